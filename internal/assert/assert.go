@@ -1,0 +1,18 @@
+// Package assert stops the node when an invariant is broken. Bad input is an error, never an assertion.
+package assert
+
+import "fmt"
+
+// That panics unless ok. A node that has lost an invariant must not go on answering.
+func That(ok bool, format string, args ...any) {
+	if !ok {
+		panic("invariant broken: " + fmt.Sprintf(format, args...))
+	}
+}
+
+// NoError panics on an error that the node cannot outlive, such as a corrupt disk.
+func NoError(err error, doing string) {
+	if err != nil {
+		panic(fmt.Errorf("%s: %w", doing, err))
+	}
+}

@@ -1,0 +1,74 @@
+// Package base holds the words that every layer shares: one type for each concept, so that
+// swapped arguments do not compile.
+package base
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+)
+
+// NodeID names a data folder for life. A node that starts with an empty folder gets a new one.
+type NodeID uint32
+
+// Process is one run of a node, from start to exit. Run is random.
+type Process struct {
+	Node NodeID
+	Run  uint32
+}
+
+// RangeID names a range. It is never reused.
+type RangeID uint64
+
+// Timestamp is a point in the cluster's own time (package clock), in nanoseconds.
+// It has nothing to do with the wall clock.
+type Timestamp int64
+
+// MaxTimestamp is later than every real timestamp.
+const MaxTimestamp Timestamp = math.MaxInt64
+
+// Add returns the timestamp d later.
+func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d) }
+
+// Sub returns the time from u to t.
+func (t Timestamp) Sub(u Timestamp) time.Duration { return time.Duration(t - u) }
+
+// Interval is a reading of the cluster's time. A timestamp below Earliest is past: from now on,
+// every node's Latest is above it.
+type Interval struct{ Earliest, Latest Timestamp }
+
+// Clock tells the cluster's time. It is safe for concurrent use.
+type Clock interface {
+	// Now returns false while the node has no time, as when it reaches no majority of keepers.
+	Now() (Interval, bool)
+}
+
+// TxnID names a transaction, or one attempt to commit it. Time is the gateway's Latest when it
+// made the id, raised if need be to make the id unique.
+type TxnID struct {
+	Time    Timestamp
+	Gateway Process
+}
+
+// Compare orders ids, the older first.
+func (a TxnID) Compare(b TxnID) int {
+	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Gateway.Node, b.Gateway.Node), cmp.Compare(a.Gateway.Run, b.Gateway.Run))
+}
+
+func (a TxnID) String() string { return fmt.Sprintf("t%d@n%d", a.Time, a.Gateway.Node) }
+
+// Version names one committed write of a row. Two adds can commit at one timestamp, so the
+// transaction breaks the tie.
+type Version struct {
+	Time Timestamp
+	Txn  TxnID
+}
+
+// Compare orders versions, the older first.
+func (a Version) Compare(b Version) int {
+	if a.Time != b.Time {
+		return cmp.Compare(a.Time, b.Time)
+	}
+	return a.Txn.Compare(b.Txn)
+}

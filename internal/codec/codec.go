@@ -1,0 +1,197 @@
+// Package codec is the binary form of everything that nodes send to each other or keep on disk.
+//
+// A type describes its fields once, and that one method both writes and reads them, so the two
+// directions cannot drift apart:
+//
+//	func (p *Ping) Code(c *codec.Coder) {
+//		codec.Uint(c, &p.Epoch)
+//		c.Bytes(&p.Body)
+//	}
+//
+// Decoded byte slices point into the input; strings are copied. Malformed input is an error and
+// never a panic, and allocates no more than a small multiple of its own length.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"regionfast/internal/base"
+)
+
+// Message is anything with a binary form.
+type Message interface{ Code(*Coder) }
+
+// ErrMalformed means that the input was not made by the same Code method.
+var ErrMalformed = errors.New("malformed message")
+
+// Coder writes or reads, according to how it was made. The zero Coder writes.
+type Coder struct {
+	buf     []byte
+	reading bool
+	failed  bool
+}
+
+// Append appends m's binary form to buf.
+func Append(buf []byte, m Message) []byte {
+	c := Coder{buf: buf}
+	m.Code(&c)
+	return c.buf
+}
+
+// Decode fills m, which must be zero, from all of data.
+func Decode(data []byte, m Message) error {
+	c := Reader(data)
+	m.Code(c)
+	if c.More() {
+		return ErrMalformed
+	}
+	return c.Err()
+}
+
+// Reader returns a Coder that reads data, for input that holds several messages in a row.
+func Reader(data []byte) *Coder { return &Coder{buf: data, reading: true} }
+
+// Reading reports whether the Coder reads.
+func (c *Coder) Reading() bool { return c.reading }
+
+// More reports whether a reader has input left.
+func (c *Coder) More() bool { return len(c.buf) > 0 }
+
+// Written returns what a writer has written, valid until Reset.
+func (c *Coder) Written() []byte { return c.buf }
+
+// Reset empties a writer, keeping its buffer unless that has grown large.
+func (c *Coder) Reset() {
+	if c.buf = c.buf[:0]; cap(c.buf) > 1<<20 {
+		c.buf = nil
+	}
+}
+
+// Fail marks the input as malformed.
+func (c *Coder) Fail() { c.failed, c.buf = true, nil }
+
+// Err returns ErrMalformed if any read has failed.
+func (c *Coder) Err() error {
+	if c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+type integer interface {
+	~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+// Uint codes an integer that is seldom negative.
+func Uint[T integer](c *Coder, v *T) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	*v = T(c.uvarint())
+}
+
+func (c *Coder) uvarint() uint64 {
+	u, n := binary.Uvarint(c.buf)
+	if n <= 0 {
+		c.Fail()
+		return 0
+	}
+	c.buf = c.buf[n:]
+	return u
+}
+
+func (c *Coder) take(n uint64) []byte {
+	if n > uint64(len(c.buf)) {
+		c.Fail()
+		return nil
+	}
+	b := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return b
+}
+
+// Bool codes a flag, and returns it so that optional parts can follow.
+func (c *Coder) Bool(v *bool) bool {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	if Uint(c, &b); c.reading {
+		*v = b != 0
+	}
+	return *v
+}
+
+// Bytes codes a byte slice. Nil and empty stay distinct.
+func (c *Coder) Bytes(v *[]byte) {
+	switch {
+	case c.reading:
+		if n := c.uvarint(); n > 0 {
+			*v = c.take(n - 1)
+		}
+	case *v == nil:
+		c.buf = append(c.buf, 0)
+	default:
+		c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))+1), *v...)
+	}
+}
+
+// String codes a string or a key.
+func String[T ~string](c *Coder, v *T) {
+	if c.reading {
+		*v = T(c.take(c.uvarint()))
+		return
+	}
+	c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))), *v...)
+}
+
+// Slice codes a slice, each element with code, which must take at least one byte.
+func Slice[T any](c *Coder, v *[]T, code func(*T, *Coder)) {
+	n := uint64(len(*v))
+	if Uint(c, &n); c.reading && n > 0 {
+		if n > uint64(len(c.buf)) {
+			c.Fail()
+			return
+		}
+		*v = make([]T, n)
+	}
+	for i := range *v {
+		code(&(*v)[i], c)
+	}
+}
+
+// Uints codes a slice of integers.
+func Uints[T integer](c *Coder, v *[]T) { Slice(c, v, func(e *T, c *Coder) { Uint(c, e) }) }
+
+// Optional codes a pointer that may be nil.
+func Optional[T any](c *Coder, v **T, code func(*T, *Coder)) {
+	if present := *v != nil; c.Bool(&present) {
+		if c.reading {
+			*v = new(T)
+		}
+		code(*v, c)
+	}
+}
+
+// Span codes a span.
+func (c *Coder) Span(s *base.Span) {
+	String(c, &s.Start)
+	String(c, &s.End)
+}
+
+// Spans codes a list of spans.
+func (c *Coder) Spans(v *[]base.Span) { Slice(c, v, func(s *base.Span, c *Coder) { c.Span(s) }) }
+
+// Process codes a process.
+func (c *Coder) Process(p *base.Process) {
+	Uint(c, &p.Node)
+	Uint(c, &p.Run)
+}
+
+// Txn codes a transaction id.
+func (c *Coder) Txn(id *base.TxnID) {
+	Uint(c, &id.Time)
+	c.Process(&id.Gateway)
+}

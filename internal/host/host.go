@@ -1,0 +1,89 @@
+// Package host is everything that protocol code may ask of the machine under it: a monotonic
+// clock, tasks, a way to wait, and a network.
+//
+// A server runs on Machine, where a task is a goroutine. The simulator provides another Host, where
+// a task is a coroutine and time is made up, and so it runs the very same code and can replay a
+// failure from a seed. For that to hold, protocol code never uses a go statement, a channel, package
+// time's clocks or the order of a map, and never holds a mutex while it waits.
+package host
+
+import (
+	"context"
+	"time"
+
+	"regionfast/internal/base"
+)
+
+// Host runs tasks. It is safe for concurrent use.
+type Host interface {
+	// Now reads a monotonic clock that keeps running while the process is paused. It is above zero.
+	Now() time.Duration
+	// Go starts a task.
+	Go(task func())
+	// NewSignal returns a signal that has not been notified.
+	NewSignal() Signal
+	// Random returns random bits.
+	Random() uint64
+}
+
+// Signal wakes one waiting task. Notifications do not add up, and are not lost: one that comes
+// before Wait makes Wait return at once.
+type Signal interface {
+	Notify()
+	// Wait returns on a notification, after the timeout, or when ctx is done. Callers check for
+	// themselves which it was.
+	Wait(ctx context.Context, timeout time.Duration)
+}
+
+// Sleep waits for d, and returns ctx's error if that is done sooner.
+func Sleep(ctx context.Context, h Host, d time.Duration) error {
+	h.NewSignal().Wait(ctx, d)
+	return ctx.Err()
+}
+
+// Every starts a task that calls do, with a pause of d between calls, until ctx is done.
+func Every(ctx context.Context, h Host, d time.Duration, do func()) {
+	h.Go(func() {
+		for s := h.NewSignal(); ctx.Err() == nil; s.Wait(ctx, d) {
+			do()
+		}
+	})
+}
+
+// Class is a kind of traffic. Each has connections of its own, so that none waits behind another.
+type Class uint8
+
+// The classes, most urgent first.
+const (
+	Control Class = iota // time and liveness: tiny, and never held back to fill a frame
+	Live                 // requests, replies and replication
+	Bulk                 // snapshots and catching up
+	Classes = 3
+)
+
+// Port says which part of a node a message is for.
+type Port uint8
+
+// The ports.
+const (
+	ClockPort Port = iota
+	LivenessPort
+	RosterPort
+	DirectoryPort
+	ReplyPort       // answers to a gateway's requests
+	CoordinatorPort // questions about a gateway's transactions
+	ShardPort       // shard i of a node's replicas has ShardPort + i; keep it last
+)
+
+// Network carries messages to nodes, this one included. It is safe for concurrent use.
+//
+// A message may be lost or late, but is never damaged, and arrives at most once.
+type Network interface {
+	// Send copies the message and returns without waiting. It never calls a Receiver itself, so the
+	// caller may hold locks.
+	Send(to base.NodeID, class Class, port Port, message []byte)
+}
+
+// Receiver takes a message, which is its own to keep. It may be called from many goroutines at
+// once, and must not wait. It may call Send.
+type Receiver func(from base.Process, port Port, message []byte)

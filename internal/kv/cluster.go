@@ -1,0 +1,43 @@
+package kv
+
+import (
+	"context"
+
+	"regionfast/internal/base"
+)
+
+// Cluster is what SQL's placement functions and views need. It is safe for concurrent use.
+type Cluster interface {
+	// Split starts a range at each key, never to be merged away by itself. A call costs a few trips
+	// however many keys it has, so callers collect a statement's keys.
+	Split(ctx context.Context, keys []base.Key) error
+	// SetHome splits at both ends of the span, and keeps its leases in a region. It fails with
+	// ErrUnknownRegion.
+	SetHome(ctx context.Context, span base.Span, region string) error
+	// Discard drops the rows, splits and homes of a span that will never be used again.
+	Discard(ctx context.Context, span base.Span) error
+	// Nodes and Ranges make no trip. Ranges are in order of key.
+	Nodes() []NodeStatus
+	Ranges() []RangeStatus
+}
+
+// NodeStatus is a row of regionfast.nodes.
+type NodeStatus struct {
+	ID                          base.NodeID
+	Region, Address, SQLAddress string
+	Live                        bool
+	Replicas, Leases            int
+}
+
+// RangeStatus is a row of regionfast.ranges.
+type RangeStatus struct {
+	ID                base.RangeID // zero for a span of which this node has heard nothing
+	Span              base.Span
+	Leaseholder       base.NodeID // zero if there is none
+	LeaseholderRegion string
+	Home              string
+	Replicas          []base.NodeID
+	ReplicaRegions    []string
+	Bytes             int64
+	Healthy           bool
+}

@@ -1,0 +1,21 @@
+package kv
+
+import "errors"
+
+// The ways in which a transaction fails, each with its SQLSTATE. They may be wrapped, with detail for
+// the user. Only ErrAmbiguous leaves open whether it committed.
+var (
+	ErrAmbiguous     = errors.New("the transaction may or may not have committed")               // 40003
+	ErrKeyUsed       = errors.New("an earlier transaction committed under this idempotency key") // 23505
+	ErrConflict      = errors.New("could not serialize access due to concurrent update")         // 40001
+	ErrDeadlock      = errors.New("deadlock detected")                                           // 40P01
+	ErrLocked        = errors.New("could not obtain lock on row")                                // 55P03
+	ErrUnavailable   = errors.New("the cluster cannot serve this request now")                   // 57P03
+	ErrOverloaded    = errors.New("the node is overloaded")                                      // 53000
+	ErrDiskFull      = errors.New("the disk is full")                                            // 53100
+	ErrTooLarge      = errors.New("the transaction is too large")                                // 54000
+	ErrTooOld        = errors.New("snapshot too old")                                            // 72000
+	ErrUnknownRegion = errors.New("no node is in that region")                                   // 22023
+	// ErrWrongGuess never reaches a client: see Options.Guess.
+	ErrWrongGuess = errors.New("a guess was wrong")
+)

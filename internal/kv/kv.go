@@ -1,0 +1,141 @@
+// Package kv is the floor that SQL stands on: strictly serializable transactions over ordered keys.
+// SQL knows these interfaces and nothing of ranges; package txn implements them.
+//
+// Keys below FirstSQLKey are the cluster's own. A nil row means no row; a row may be empty. Rows that
+// are passed in or returned are never modified afterwards, by either side.
+package kv
+
+import (
+	"context"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/row"
+)
+
+// FirstSQLKey is where SQL's keys begin. They end below base.MaxKey.
+const FirstSQLKey base.Key = "\x10"
+
+// DB starts transactions. It is safe for concurrent use.
+type DB interface {
+	// Begin makes no trip. The snapshot is taken by the first read.
+	Begin(Options) Txn
+}
+
+// Options say how a transaction runs.
+type Options struct {
+	// Guess is for a transaction whose results nobody sees until it has committed. Its Absent and
+	// Change operations make no trip: they report success, and are checked by Commit. If Commit
+	// returns ErrWrongGuess, or anything before it fails, the caller runs it again without Guess.
+	Guess bool
+	// MaxStaleness, above zero, lets a transaction that only reads use a nearby replica.
+	MaxStaleness time.Duration
+	// Catalog is nil for a transaction that relies on no cached catalog.
+	Catalog Catalog
+}
+
+// Catalog is the cached schema that a transaction's statements were planned with.
+//
+// A cache needs no lease, because the ranges check it. A schema change calls Txn.Fence on the spans
+// of the tables that it changes; those ranges then remember its timestamp, and turn away any request
+// that was planned with a catalog read before that.
+type Catalog interface {
+	// ReadAt returns the snapshot at which the cached catalog was read.
+	ReadAt() base.Timestamp
+	// Refresh is called when a range has a fence above ReadAt. It reads the catalog again, in a
+	// transaction of its own, so that ReadAt is at least fence. It returns nil if everything that this
+	// transaction has used is unchanged, and the request is then sent again. Any error goes to the caller.
+	Refresh(ctx context.Context, fence base.Timestamp) error
+}
+
+// Txn is one transaction, for use by one goroutine at a time. It sees its own writes, which are
+// buffered until Commit. It must end with Commit or Rollback.
+type Txn interface {
+	// Statement runs one statement. If run fails, its writes are undone. If a lock shows that a row
+	// which this statement has read is out of date, its reads and writes are undone, the snapshot moves
+	// up, and run is called again: so run must return the errors that it gets (wrapped or not), and
+	// must send nothing to the client before its last Lock or Absent. If run fails and an earlier
+	// transaction has committed under this one's key, the error is ErrKeyUsed instead.
+	Statement(ctx context.Context, run func() error) error
+
+	// Do runs operations on distinct or repeated keys, all in one trip, and fills in their results.
+	Do(ctx context.Context, ops []Op) error
+	// Scan reads a span at the snapshot, from many ranges at once if it has no limit. It returns at most
+	// limit rows (0: as many as fit in a few megabytes) and the part of the span that is still to be read,
+	// which is empty at the end. It may return fewer rows, even none, with more to read.
+	Scan(ctx context.Context, span base.Span, limit int, reverse bool) (rows []Pair, rest base.Span, err error)
+	// Put writes a row, or deletes it if value is nil. It makes no trip. The key is usually one that Lock
+	// or Absent has returned; otherwise the write is blind.
+	Put(key base.Key, value []byte)
+
+	// UseKey puts the transaction under an idempotency key: a row that must not exist, and that Commit
+	// writes. It fails with ErrKeyUsed, or under Guess leaves that to Commit.
+	UseKey(ctx context.Context, key base.Key, value []byte) error
+	// Fence makes this transaction a schema change of the span: see Catalog.
+	Fence(span base.Span)
+	// Snapshot returns the timestamp of reads, taking it if there is none yet. It is first moved up to
+	// atLeast, if that is later, which fails with ErrConflict if an earlier read no longer holds. SQL
+	// passes the version of a table's definition, so that it never reads a table as it was before that.
+	Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error)
+
+	// Savepoint marks the present state of the writes, and RollbackTo returns to it. Locks stay.
+	Savepoint() Savepoint
+	RollbackTo(Savepoint)
+
+	// Commit ends the transaction. Every error but ErrAmbiguous means that it did not commit. That
+	// holds for ctx's error too: a cancelled Commit finds out what happened, or says ErrAmbiguous.
+	Commit(ctx context.Context) error
+	// Rollback ends the transaction without waiting. After Commit it does nothing.
+	Rollback()
+}
+
+// Savepoint is a state of a transaction's writes.
+type Savepoint int
+
+// Pair is a row with its key.
+type Pair struct {
+	Key     base.Key
+	Row     []byte
+	Written base.Timestamp // when the row was committed; zero for this transaction's own
+}
+
+// OpKind says what an Op does.
+type OpKind uint8
+
+// The kinds of operation.
+const (
+	// Get reads the row at the snapshot.
+	Get OpKind = iota
+	// Lock takes the exclusive lock, whether or not there is a row, and reads the newest row.
+	Lock
+	// Absent is Lock for a key that is about to be inserted. Under Guess it reports that there is no row,
+	// unless this transaction knows of one.
+	Absent
+	// Change makes Op.Change under a lock that other changes share, and sets Done. Otherwise nothing
+	// is written and Row is a row that shows why: nil, or one that fails a test or does not suit.
+	// The caller then evaluates its statement on that row in the ordinary way, to get PostgreSQL's
+	// error or "UPDATE 0". If that comes to a write after all, it must Lock the row and start over.
+	Change
+)
+
+// WaitPolicy says what a Lock does when the row is locked.
+type WaitPolicy uint8
+
+// The policies.
+const (
+	Wait       WaitPolicy = iota
+	NoWait                // fail with ErrLocked
+	SkipLocked            // leave Done false
+)
+
+// Op is one operation on one key.
+type Op struct {
+	Kind   OpKind
+	Wait   WaitPolicy
+	Key    base.Key
+	Change *row.Change
+
+	Row     []byte         // result
+	Written base.Timestamp // result of Get: as in Pair
+	Done    bool           // result: false only for a skipped Lock, or a Change that was not made
+}
