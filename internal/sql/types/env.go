@@ -1,0 +1,42 @@
+package types
+
+import (
+	"context"
+	"time"
+)
+
+// Env is what conversions and functions may know of a session. The zero Env is in UTC and has no catalog.
+type Env struct {
+	Context       context.Context  // of the running statement; may be nil
+	Zone          *time.Location   // from LoadZone; nil means UTC
+	TxnTime       time.Time        // now()
+	StatementTime time.Time        // statement_timestamp()
+	Clock         func() time.Time // clock_timestamp()
+	Names         Names            // may be nil
+	Session       any              // for the functions that other packages give to builtin.Register
+}
+
+// Names translates between the OIDs and the names of the catalog's objects. The kind is RegClass,
+// RegType, RegNamespace, RegRole or RegProc. Built-in types are never asked about.
+type Names interface {
+	// OIDOf looks up a name as the user wrote it, perhaps quoted and qualified.
+	OIDOf(kind *Type, name string) (OID, error)
+	// NameOf returns false for an OID that names nothing.
+	NameOf(kind *Type, oid OID) (string, bool)
+}
+
+// Location returns the session's time zone.
+func (e *Env) Location() *time.Location {
+	if e == nil || e.Zone == nil {
+		return time.UTC
+	}
+	return e.Zone
+}
+
+// Interrupted returns an error if the statement has been cancelled. Long loops call it.
+func (e *Env) Interrupted() error {
+	if e == nil || e.Context == nil {
+		return nil
+	}
+	return context.Cause(e.Context)
+}
