@@ -1,0 +1,87 @@
+package memkv
+
+import (
+	"context"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+type lockMode uint8
+
+const (
+	shared lockMode = iota + 1
+	exclusive
+)
+
+// blockers returns the transactions that keep t from a lock.
+func (t *txn) blockers(key base.Key, mode lockMode) (others []*txn) {
+	for holder, held := range t.db.locks[key] {
+		if holder != t && (mode == exclusive || held == exclusive) {
+			others = append(others, holder)
+		}
+	}
+	return others
+}
+
+// waitsFor reports whether t waits, perhaps through others, for target.
+func (t *txn) waitsFor(target *txn, seen map[*txn]bool) bool {
+	if t.wantMode == 0 || seen[t] {
+		return false
+	}
+	seen[t] = true
+	for _, other := range t.blockers(t.wantKey, t.wantMode) {
+		if other == target || other.waitsFor(target, seen) {
+			return true
+		}
+	}
+	return false
+}
+
+// lock takes a lock, letting go of db.mu while it waits. If it may not wait, it fails with ErrLocked.
+func (t *txn) lock(ctx context.Context, key base.Key, mode lockMode, wait bool) error {
+	db := t.db
+	t.wantKey, t.wantMode = key, mode
+	defer func() { t.wantMode = 0 }()
+	for len(t.blockers(key, mode)) > 0 {
+		if !wait {
+			return kv.ErrLocked
+		}
+		if t.waitsFor(t, map[*txn]bool{}) {
+			return kv.ErrDeadlock
+		}
+		db.stats.Waits++
+		released := db.released
+		db.mu.Unlock()
+		select {
+		case <-released:
+		case <-ctx.Done():
+		}
+		db.mu.Lock()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	if db.locks[key] == nil {
+		db.locks[key] = map[*txn]lockMode{}
+	}
+	if db.locks[key][t] == 0 {
+		t.held = append(t.held, key)
+	}
+	db.locks[key][t] = max(db.locks[key][t], mode)
+	return nil
+}
+
+func (t *txn) unlockAll() {
+	if len(t.held) == 0 {
+		return
+	}
+	for _, key := range t.held {
+		if delete(t.db.locks[key], t); len(t.db.locks[key]) == 0 {
+			delete(t.db.locks, key)
+		}
+	}
+	t.held = nil
+	close(t.db.released)
+	t.db.released = make(chan struct{})
+}

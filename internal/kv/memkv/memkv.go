@@ -1,0 +1,184 @@
+// Package memkv is package kv in one process's memory, for testing what stands on it.
+//
+// It keeps kv's contract with the plainest means: one mutex, every version of every row, and a
+// recheck of all reads at commit. Unlike a cluster it has no escrow, so of two changes that cannot
+// both be made, the second to commit fails with ErrConflict instead of having waited.
+package memkv
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// Regions are the regions of the pretended cluster, which has one node in each.
+var Regions = []string{"us-east", "us-central", "us-west", "eu-west", "eu-central"}
+
+// DB is a kv.DB and a kv.Cluster.
+type DB struct {
+	mu       sync.Mutex
+	rows     btree.Map[base.Key, []version]
+	now      base.Timestamp
+	fences   []fence
+	locks    map[base.Key]map[*txn]lockMode
+	released chan struct{}               // closed and replaced whenever locks are released
+	homes    btree.Map[base.Key, string] // by the start of each range
+	stats    Stats
+	failNext []error
+}
+
+// Stats counts what would cost time on a cluster.
+type Stats struct {
+	Trips   int // reads, locks and commits that a gateway could not answer itself
+	Scanned int // rows returned by scans
+	Locks   int // exclusive locks taken before commit
+	Waits   int // times that a transaction began to wait for a lock
+}
+
+type version struct {
+	at  base.Timestamp
+	row []byte
+}
+
+type fence struct {
+	span base.Span
+	at   base.Timestamp
+}
+
+// New returns an empty database.
+func New() *DB {
+	db := &DB{now: 1, locks: map[base.Key]map[*txn]lockMode{}, released: make(chan struct{})}
+	db.homes.Set("", "")
+	return db
+}
+
+// Begin implements kv.DB.
+func (db *DB) Begin(options kv.Options) kv.Txn { return &txn{db: db, options: options} }
+
+// Stats returns the counts so far.
+func (db *DB) Stats() Stats {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.stats
+}
+
+// FailCommits makes the next commits that write fail with these errors, one each, and write nothing.
+func (db *DB) FailCommits(errs ...error) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.failNext = errs
+}
+
+func visible(versions []version, at base.Timestamp) version {
+	for _, v := range slices.Backward(versions) {
+		if v.at <= at {
+			return v
+		}
+	}
+	return version{}
+}
+
+func (db *DB) read(key base.Key, at base.Timestamp) version {
+	versions, _ := db.rows.Get(key)
+	return visible(versions, at)
+}
+
+func (db *DB) write(key base.Key, row []byte) {
+	versions, _ := db.rows.Get(key)
+	db.rows.Set(key, append(versions, version{db.now, row}))
+}
+
+// changedSince reports whether any of the spans was written after a timestamp.
+func (db *DB) changedSince(spans []base.Span, at base.Timestamp) (changed bool) {
+	for _, span := range spans {
+		db.rows.Ascend(span.Start, func(key base.Key, versions []version) bool {
+			changed = changed || key < span.End && versions[len(versions)-1].at > at
+			return !changed && key < span.End
+		})
+	}
+	return changed
+}
+
+// Split implements kv.Cluster.
+func (db *DB) Split(_ context.Context, keys []base.Key) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for _, key := range keys {
+		db.split(key)
+	}
+	return nil
+}
+
+func (db *DB) split(key base.Key) {
+	var home string
+	db.homes.Descend(key, func(_ base.Key, h string) bool { home = h; return false })
+	db.homes.Set(key, home)
+}
+
+// SetHome implements kv.Cluster.
+func (db *DB) SetHome(_ context.Context, span base.Span, region string) error {
+	if !slices.Contains(Regions, region) {
+		return fmt.Errorf("%w: %q", kv.ErrUnknownRegion, region)
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.split(span.Start)
+	db.split(span.End)
+	for _, start := range db.homes.Keys() {
+		if span.Contains(start) {
+			db.homes.Set(start, region)
+		}
+	}
+	return nil
+}
+
+// Discard implements kv.Cluster.
+func (db *DB) Discard(_ context.Context, span base.Span) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for _, key := range db.rows.Keys() {
+		if span.Contains(key) {
+			db.rows.Delete(key)
+		}
+	}
+	db.split(span.End)
+	for _, start := range db.homes.Keys() {
+		if span.Contains(start) {
+			db.homes.Delete(start)
+		}
+	}
+	db.homes.Set(span.Start, "")
+	return nil
+}
+
+// Nodes implements kv.Cluster.
+func (db *DB) Nodes() []kv.NodeStatus {
+	nodes := make([]kv.NodeStatus, len(Regions))
+	for i, region := range Regions {
+		nodes[i] = kv.NodeStatus{ID: base.NodeID(i + 1), Region: region, Live: true,
+			Address: fmt.Sprintf("node%d:7000", i+1), SQLAddress: fmt.Sprintf("node%d:5432", i+1)}
+	}
+	return nodes
+}
+
+// Ranges implements kv.Cluster.
+func (db *DB) Ranges() []kv.RangeStatus {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	starts, homes := db.homes.KeyValues()
+	starts = append(starts, base.MaxKey)
+	ranges := make([]kv.RangeStatus, len(homes))
+	for i, home := range homes {
+		holder := max(0, slices.Index(Regions, home))
+		ranges[i] = kv.RangeStatus{ID: base.RangeID(i + 1), Span: base.Span{Start: starts[i], End: starts[i+1]},
+			Leaseholder: base.NodeID(holder + 1), LeaseholderRegion: Regions[holder], Home: home,
+			Replicas: []base.NodeID{1, 2, 3, 4, 5}, ReplicaRegions: Regions, Healthy: true}
+	}
+	return ranges
+}

@@ -1,0 +1,420 @@
+package memkv
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+)
+
+// errRestart unwinds a statement whose reads are out of date.
+var errRestart = errors.New("the statement must run again")
+
+type txn struct {
+	db       *DB
+	options  kv.Options
+	snapshot base.Timestamp
+
+	reads          []base.Span
+	statementReads int // reads from here on are the running statement's
+	inStatement    bool
+
+	log    []write
+	byKey  btree.Map[base.Key, []int] // positions in log
+	absent []base.Key                 // guessed
+	fences []base.Span
+
+	key      base.Key // the idempotency key, if any
+	keyValue []byte
+
+	held     []base.Key
+	wantKey  base.Key
+	wantMode lockMode
+}
+
+// write is a Put, or else a Change.
+type write struct {
+	key    base.Key
+	value  []byte
+	change *row.Change
+}
+
+// own returns a row as the transaction's writes leave it, and whether that depends on the stored row.
+// It reports a change that no longer fits.
+func (t *txn) own(key base.Key, stored []byte) (value []byte, depends, fits bool) {
+	value, depends, fits = stored, true, true
+	positions, _ := t.byKey.Get(key)
+	for _, i := range positions {
+		switch w := t.log[i]; {
+		case w.change == nil:
+			value, depends = w.value, false
+		case w.change.Fits(value):
+			value = w.change.Apply(value)
+		default:
+			fits = false
+		}
+	}
+	return value, depends, fits
+}
+
+func (t *txn) record(w write) {
+	positions, _ := t.byKey.Get(w.key)
+	t.byKey.Set(w.key, append(positions, len(t.log)))
+	t.log = append(t.log, w)
+}
+
+func (t *txn) Put(key base.Key, value []byte) { t.record(write{key: key, value: value}) }
+func (t *txn) Fence(span base.Span)           { t.fences = append(t.fences, span) }
+func (t *txn) Savepoint() kv.Savepoint        { return kv.Savepoint(len(t.log)) }
+
+func (t *txn) RollbackTo(s kv.Savepoint) {
+	for _, w := range t.log[s:] {
+		if positions, _ := t.byKey.Get(w.key); len(positions) > 1 {
+			t.byKey.Set(w.key, positions[:len(positions)-1])
+		} else {
+			t.byKey.Delete(w.key)
+		}
+	}
+	t.log = t.log[:s]
+}
+
+func (t *txn) Statement(_ context.Context, run func() error) error {
+	start := t.Savepoint()
+	t.statementReads, t.inStatement = len(t.reads), true
+	defer func() { t.inStatement = false }()
+	for {
+		err := run()
+		if err == nil {
+			return nil
+		}
+		t.RollbackTo(start)
+		if errors.Is(err, errRestart) {
+			continue
+		}
+		t.db.mu.Lock()
+		defer t.db.mu.Unlock()
+		if t.keyUsed() {
+			return kv.ErrKeyUsed
+		}
+		return err
+	}
+}
+
+func (t *txn) keyUsed() bool { return t.key != "" && t.db.read(t.key, t.db.now).row != nil }
+
+// moveUp brings the snapshot to the present, if what was read allows it.
+func (t *txn) moveUp() error {
+	earlier := len(t.reads)
+	if t.inStatement {
+		earlier = t.statementReads
+	}
+	if t.keyUsed() && !t.options.Guess {
+		return kv.ErrKeyUsed
+	}
+	if t.db.changedSince(t.reads[:earlier], t.snapshot) {
+		return kv.ErrConflict
+	}
+	restart := t.db.changedSince(t.reads[earlier:], t.snapshot)
+	if t.snapshot = t.db.now; restart {
+		t.reads = t.reads[:earlier]
+		return errRestart
+	}
+	return nil
+}
+
+func (t *txn) Snapshot(_ context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	t.begin()
+	if atLeast > t.snapshot {
+		if err := t.moveUp(); err != nil {
+			return 0, err
+		}
+	}
+	return t.snapshot, nil
+}
+
+func (t *txn) begin() {
+	if t.snapshot == 0 {
+		t.snapshot = t.db.now
+	}
+}
+
+// checkFences has the catalog refreshed if the span has a later fence. It may let go of db.mu.
+func (t *txn) checkFences(ctx context.Context, span base.Span) error {
+	for i := 0; t.options.Catalog != nil && i < len(t.db.fences); i++ {
+		if f := t.db.fences[i]; f.span.Overlaps(span) && f.at > t.options.Catalog.ReadAt() {
+			t.db.mu.Unlock()
+			err := t.options.Catalog.Refresh(ctx, f.at)
+			t.db.mu.Lock()
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *txn) Do(ctx context.Context, ops []kv.Op) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	t.begin()
+	tripped := false
+	for i := range ops {
+		op := &ops[i]
+		op.Row, op.Written, op.Done = nil, 0, true
+		if t.answerLocally(op) {
+			continue
+		}
+		if !tripped {
+			t.db.stats.Trips++
+			tripped = true
+		}
+		if err := t.answerAtRange(ctx, op); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// answerLocally answers from the transaction's own writes, or by guessing.
+func (t *txn) answerLocally(op *kv.Op) bool {
+	value, depends, _ := t.own(op.Key, nil)
+	_, changed := t.byKey.Get(op.Key)
+	switch {
+	case !depends:
+		t.answer(op, value)
+	case t.options.Guess && op.Kind == kv.Change:
+		t.record(write{key: op.Key, change: op.Change})
+	case t.options.Guess && op.Kind == kv.Absent && !changed:
+		t.absent = append(t.absent, op.Key)
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *txn) answer(op *kv.Op, value []byte) {
+	if op.Kind == kv.Change && op.Change.Fits(value) {
+		t.record(write{key: op.Key, change: op.Change})
+		return
+	}
+	op.Row, op.Done = value, op.Kind != kv.Change
+}
+
+func (t *txn) answerAtRange(ctx context.Context, op *kv.Op) error {
+	if op.Kind != kv.Get {
+		mode := shared
+		if op.Kind != kv.Change {
+			mode = exclusive
+			t.db.stats.Locks++
+		}
+		err := t.lock(ctx, op.Key, mode, op.Wait == kv.Wait)
+		if errors.Is(err, kv.ErrLocked) && op.Wait == kv.SkipLocked {
+			op.Done = false
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	if err := t.checkFences(ctx, base.Point(op.Key)); err != nil {
+		return err
+	}
+	if op.Kind != kv.Get {
+		newest := t.db.read(op.Key, t.db.now)
+		if value, _, _ := t.own(op.Key, newest.row); op.Kind == kv.Change && op.Change.Fits(value) {
+			t.answer(op, value)
+			return nil
+		}
+		if newest.at > t.snapshot {
+			if err := t.moveUp(); err != nil {
+				return err
+			}
+		}
+	}
+	stored := t.db.read(op.Key, t.snapshot)
+	value, _, fits := t.own(op.Key, stored.row)
+	if !fits {
+		return t.misfit()
+	}
+	t.reads = append(t.reads, base.Point(op.Key))
+	op.Written = stored.at
+	t.answer(op, value)
+	return nil
+}
+
+func (t *txn) misfit() error {
+	if t.options.Guess {
+		return kv.ErrWrongGuess
+	}
+	return kv.ErrConflict
+}
+
+// pageRows is small, so that callers' paging gets tested.
+const pageRows = 500
+
+func (t *txn) Scan(ctx context.Context, span base.Span, limit int, reverse bool) ([]kv.Pair, base.Span, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, span, err
+	}
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	t.begin()
+	t.db.stats.Trips++
+	if err := t.checkFences(ctx, span); err != nil {
+		return nil, span, err
+	}
+	if limit == 0 || limit > pageRows {
+		limit = pageRows
+	}
+	keys := append(firstKeys(&t.db.rows, span, limit, reverse), firstKeys(&t.byKey, span, limit, reverse)...)
+	slices.Sort(keys)
+	if keys = slices.Compact(keys); reverse {
+		slices.Reverse(keys)
+	}
+	var rest base.Span
+	if len(keys) >= limit {
+		keys = keys[:limit]
+		if last := keys[limit-1]; reverse {
+			rest, span.Start = base.Span{Start: span.Start, End: last}, last
+		} else {
+			rest, span.End = base.Span{Start: last.Next(), End: span.End}, last.Next()
+		}
+	}
+	t.reads = append(t.reads, span)
+	var pairs []kv.Pair
+	for _, key := range keys {
+		stored := t.db.read(key, t.snapshot)
+		value, depends, fits := t.own(key, stored.row)
+		if !fits {
+			return nil, span, t.misfit()
+		}
+		if !depends {
+			stored.at = 0
+		}
+		if value != nil {
+			pairs = append(pairs, kv.Pair{Key: key, Row: value, Written: stored.at})
+		}
+	}
+	t.db.stats.Scanned += len(pairs)
+	return pairs, rest, nil
+}
+
+func firstKeys[V any](m *btree.Map[base.Key, V], span base.Span, limit int, reverse bool) (keys []base.Key) {
+	visit := func(key base.Key, _ V) bool {
+		if span.Contains(key) {
+			keys = append(keys, key)
+		}
+		return len(keys) < limit && (span.Contains(key) || reverse && key == span.End)
+	}
+	if reverse {
+		m.Descend(span.End, visit)
+	} else {
+		m.Ascend(span.Start, visit)
+	}
+	return keys
+}
+
+func (t *txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	t.key, t.keyValue = key, value
+	if t.options.Guess {
+		return nil
+	}
+	t.db.stats.Trips++
+	if err := t.lock(ctx, key, exclusive, true); err != nil {
+		return err
+	}
+	if t.keyUsed() {
+		return kv.ErrKeyUsed
+	}
+	return nil
+}
+
+func (t *txn) Commit(ctx context.Context) error {
+	db := t.db
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	defer t.unlockAll()
+	if len(t.log)+len(t.absent)+len(t.fences) == 0 && t.key == "" {
+		return nil
+	}
+	db.stats.Trips++
+	if len(db.failNext) > 0 {
+		err := db.failNext[0]
+		db.failNext = db.failNext[1:]
+		return err
+	}
+	if err := t.prepare(ctx); err != nil {
+		return err
+	}
+	keys := t.byKey.Keys()
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		var fits bool
+		if values[i], _, fits = t.own(key, db.read(key, db.now).row); !fits {
+			return t.misfit()
+		}
+	}
+	db.now++
+	for i, key := range keys {
+		positions, _ := t.byKey.Get(key)
+		if slices.ContainsFunc(positions, func(i int) bool { return t.log[i].change == nil || t.log[i].change.Writes() }) {
+			db.write(key, values[i])
+		}
+	}
+	if t.key != "" {
+		db.write(t.key, t.keyValue)
+	}
+	for _, span := range t.fences {
+		db.fences = append(db.fences, fence{span, db.now})
+	}
+	return nil
+}
+
+// prepare locks what is written, and then rechecks everything but the changes.
+func (t *txn) prepare(ctx context.Context) error {
+	spans := slices.Clone(t.reads)
+	for _, w := range t.log {
+		mode := exclusive
+		if w.change != nil {
+			mode = shared
+		}
+		if err := t.lock(ctx, w.key, mode, true); err != nil {
+			return err
+		}
+		spans = append(spans, base.Point(w.key))
+	}
+	for checked := -1; checked != len(t.db.fences); {
+		checked = len(t.db.fences)
+		for _, span := range spans {
+			if err := t.checkFences(ctx, span); err != nil {
+				return err
+			}
+		}
+	}
+	switch {
+	case t.keyUsed():
+		return kv.ErrKeyUsed
+	case t.db.changedSince(t.reads, t.snapshot):
+		return kv.ErrConflict
+	case slices.ContainsFunc(t.absent, func(key base.Key) bool { return t.db.read(key, t.db.now).row != nil }):
+		return kv.ErrWrongGuess
+	}
+	return nil
+}
+
+func (t *txn) Rollback() {
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	t.unlockAll()
+}
