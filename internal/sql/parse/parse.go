@@ -1,0 +1,65 @@
+// Package parse turns SQL text into PostgreSQL's own syntax trees.
+//
+// The grammar is PostgreSQL's, compiled from C. That code recurses once for each level of the tree, on
+// a thread's fixed stack, and an overflow there kills the process: no recover can catch it. So long
+// text is first measured with the scanner, which does not recurse, and refused if it could be too deep.
+// The same bound protects every Go function that later walks the tree.
+package parse
+
+import (
+	"errors"
+	"strings"
+	"unicode/utf8"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"github.com/pganalyze/pg_query_go/v6/parser"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Statement is one statement of a query string.
+type Statement struct {
+	Text string // without the semicolon and the white space around it
+	// Offset is where Text starts in the query string, in bytes. The locations in Node count from
+	// the start of the query string too.
+	Offset int
+	Node   *pg_query.Node
+}
+
+// Statements parses a query string, which may hold any number of statements. Errors are *sqlerr.Error.
+func Statements(sql string) ([]Statement, error) {
+	// C would take a zero byte for the end of the text, and silently drop the rest.
+	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
+		return nil, sqlerr.New("22021", `invalid byte sequence for encoding "UTF8"`)
+	}
+	if err := checkDepth(sql); err != nil {
+		return nil, err
+	}
+	tree, err := pg_query.Parse(sql)
+	if err != nil {
+		return nil, syntaxError(err)
+	}
+	statements := make([]Statement, len(tree.Stmts))
+	for i, raw := range tree.Stmts {
+		start, end := int(raw.StmtLocation), len(sql)
+		if raw.StmtLen > 0 {
+			end = start + int(raw.StmtLen)
+		}
+		text := strings.TrimLeft(sql[start:end], whiteSpace)
+		statements[i] = Statement{Text: strings.TrimRight(text, whiteSpace), Offset: end - len(text), Node: raw.Stmt}
+	}
+	return statements, nil
+}
+
+const whiteSpace = " \t\r\n\f"
+
+func syntaxError(err error) error {
+	var refused *parser.Error
+	if !errors.As(err, &refused) {
+		return tooDeep() // the one other failure: decoding the tree met its own limit on recursion
+	}
+	// The library drops the SQLSTATE. Nearly all of the grammar's errors have this one.
+	e := sqlerr.New("42601", "%s", refused.Message)
+	e.Position = refused.Cursorpos
+	return e
+}

@@ -1,0 +1,81 @@
+package parse
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+func code(err error) string {
+	var e *sqlerr.Error
+	if errors.As(err, &e) {
+		return string(e.Code)
+	}
+	return ""
+}
+
+func TestStatementsAreSplitAtSemicolons(t *testing.T) {
+	const sql = " SELECT ';' ;;\n COMMIT \n"
+	got, err := Statements(sql)
+	if err != nil || len(got) != 2 {
+		t.Fatal(got, err)
+	}
+	for i, want := range []string{"SELECT ';'", "COMMIT"} {
+		if got[i].Text != want || !strings.HasPrefix(sql[got[i].Offset:], want) {
+			t.Errorf("statement %d is %q at %d", i, got[i].Text, got[i].Offset)
+		}
+	}
+}
+
+func TestBadText(t *testing.T) {
+	for sql, want := range map[string]string{"SELEC 1": "42601", "SELECT '\xff'": "22021", "DELETE FROM t\x00 WHERE false": "22021"} {
+		if _, err := Statements(sql); code(err) != want {
+			t.Errorf("%q: got %v, want %s", sql, err, want)
+		}
+	}
+}
+
+// Without the guard, the long form of most of these kills the test binary.
+func TestDeepTreesAreRefused(t *testing.T) {
+	for _, shape := range []struct{ head, before, middle, after string }{
+		{"SELECT ", "1+", "1", ""},
+		{"SELECT ", "- + ", "a", ""},
+		{"SELECT ", "", "1", "::int"},
+		{"SELECT ", "NOT ", "true", ""},
+		{"SELECT ", "f(1,", "1", ")"},
+		{"SELECT ", "(SELECT ", "1", ")"},
+		{"SELECT ", "f(1,2)+", "1", ""},
+		{"SELECT ", "t./**/case+t.when+t.end+", "1", ""},
+		{"SELECT ", "CASE WHEN a THEN ", "1", " END"},
+		{"SELECT ", "CASE WHEN a THEN 1 END+", "1", ""},
+		{"SELECT ARRAY", "[1,", "1", "]"},
+		{"", "SELECT 1,2 UNION ", "SELECT 1,2", ""},
+		{"", "SELECT 1 case,2 UNION SELECT 1 end,2 UNION ", "SELECT 1,2", ""},
+		{"SELECT FROM ", "a CROSS JOIN ", "a", ""},
+	} {
+		for n, want := range map[int]string{200: "", 40000: "54001"} {
+			sql := shape.head + strings.Repeat(shape.before, n) + shape.middle + strings.Repeat(shape.after, n)
+			if n == 200 && strings.HasPrefix(shape.before, "[") {
+				sql = shape.head + strings.Repeat("[", n) + "1" + strings.Repeat("]", n)
+			}
+			if _, err := Statements(sql); code(err) != want {
+				t.Errorf("%v × %d: got %v, want %q", shape, n, err, want)
+			}
+		}
+	}
+}
+
+func TestLongFlatTextIsAccepted(t *testing.T) {
+	for _, sql := range []string{
+		"INSERT INTO t VALUES " + strings.Repeat("(-1, NULL, 'a'::text), ", 5000) + "(1, 2, 3)",
+		"SELECT CASE " + strings.Repeat("WHEN id = 1 THEN 2 ", 5000) + "END",
+		strings.Repeat("SELECT 1 UNION SELECT 2 FROM t;", 5000),
+		"SELECT 1" + strings.Repeat("+1", maxDepth-1),
+	} {
+		if _, err := Statements(sql); err != nil {
+			t.Errorf("%.40s: %v", sql, err)
+		}
+	}
+}
