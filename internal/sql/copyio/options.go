@@ -1,0 +1,150 @@
+// Package copyio reads and writes the three formats of COPY: text, CSV and binary.
+//
+// It deals in fields, not values: a field is a type's text form (or in the binary format its binary
+// form), and nil is NULL. Errors are *sqlerr.Error, with PostgreSQL's SQLSTATEs.
+package copyio
+
+import (
+	"strconv"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Options are those of one COPY statement.
+type Options struct {
+	Binary bool
+
+	csv, header, matchHeader            bool
+	delimiter, quote, escape            byte
+	null                                string
+	forceQuote, forceNull, forceNotNull columnSet
+}
+
+// columnSet holds names of columns, or "" for all.
+type columnSet map[string]bool
+
+func (s columnSet) has(column string) bool { return s != nil && (s[""] || s[column]) }
+
+// ParseOptions checks a statement's options, and fills in the defaults.
+func ParseOptions(nodes []*pg_query.Node) (Options, error) {
+	given := map[string]*pg_query.Node{}
+	for _, node := range nodes {
+		option := node.GetDefElem()
+		if _, twice := given[option.Defname]; twice {
+			return Options{}, sqlerr.New("42601", "conflicting or redundant options")
+		}
+		given[option.Defname] = option.Arg
+	}
+	o := Options{delimiter: '\t', null: `\N`}
+	if arg, ok := given["format"]; ok {
+		switch word(arg) {
+		case "text":
+		case "csv":
+			o = Options{csv: true, delimiter: ',', quote: '"'}
+		case "binary":
+			o.Binary = true
+		default:
+			return o, sqlerr.New("22023", "COPY format %q not recognized", word(arg))
+		}
+	}
+	for _, node := range nodes {
+		if err := o.set(node.GetDefElem().Defname, node.GetDefElem().Arg); err != nil {
+			return o, err
+		}
+	}
+	if o.escape == 0 {
+		o.escape = o.quote
+	}
+	return o, o.check()
+}
+
+func (o *Options) set(name string, arg *pg_query.Node) (err error) {
+	switch name {
+	case "quote", "escape", "force_quote", "force_null", "force_not_null":
+		if !o.csv {
+			return sqlerr.New("0A000", "COPY %s available only in CSV mode", name)
+		}
+	case "delimiter", "null":
+		if o.Binary {
+			return sqlerr.New("42601", "cannot specify %s in BINARY mode", strings.ToUpper(name))
+		}
+	}
+	switch name {
+	case "format", "freeze": // FREEZE only saves PostgreSQL a later vacuum
+	case "delimiter":
+		o.delimiter, err = oneByte(name, arg)
+	case "quote":
+		o.quote, err = oneByte(name, arg)
+	case "escape":
+		o.escape, err = oneByte(name, arg)
+	case "null":
+		o.null = word(arg)
+	case "force_quote":
+		o.forceQuote = columns(arg)
+	case "force_null":
+		o.forceNull = columns(arg)
+	case "force_not_null":
+		o.forceNotNull = columns(arg)
+	case "header":
+		switch strings.ToLower(word(arg)) {
+		case "", "true", "on", "1":
+			o.header = true
+		case "match":
+			o.header, o.matchHeader = true, true
+		case "false", "off", "0":
+		default:
+			err = sqlerr.New("42601", `header requires a Boolean value or "match"`)
+		}
+	case "encoding":
+		if e := strings.ToLower(word(arg)); e != "utf8" && e != "utf-8" {
+			err = sqlerr.New("0A000", "COPY encoding %q is not supported", word(arg))
+		}
+	default:
+		err = sqlerr.New("42601", "option %q not recognized", name)
+	}
+	return err
+}
+
+func (o *Options) check() error {
+	switch {
+	case o.Binary && o.header:
+		return sqlerr.New("0A000", "cannot specify HEADER in BINARY mode")
+	case strings.ContainsAny(o.null+string(rune(o.delimiter)), "\r\n"):
+		return sqlerr.New("22023", "COPY delimiter and null representation cannot use newline or carriage return")
+	case !o.csv && strings.IndexByte(`\.abcdefghijklmnopqrstuvwxyz0123456789`, o.delimiter) >= 0:
+		return sqlerr.New("22023", `COPY delimiter cannot be "%c"`, o.delimiter)
+	case o.csv && o.delimiter == o.quote:
+		return sqlerr.New("22023", "COPY delimiter and quote must be different")
+	case strings.IndexByte(o.null, o.delimiter) >= 0:
+		return sqlerr.New("0A000", "COPY delimiter must not appear in the NULL specification")
+	}
+	return nil
+}
+
+func word(arg *pg_query.Node) string {
+	switch {
+	case arg.GetBoolean() != nil:
+		return strconv.FormatBool(arg.GetBoolean().Boolval)
+	case arg.GetInteger() != nil:
+		return strconv.Itoa(int(arg.GetInteger().Ival))
+	}
+	return arg.GetString_().GetSval()
+}
+
+func oneByte(name string, arg *pg_query.Node) (byte, error) {
+	if s := word(arg); len(s) == 1 {
+		return s[0], nil
+	}
+	return 0, sqlerr.New("0A000", "COPY %s must be a single one-byte character", name)
+}
+
+func columns(arg *pg_query.Node) columnSet {
+	set := columnSet{"": arg.GetAStar() != nil}
+	for _, item := range arg.GetList().GetItems() {
+		set[word(item)] = true
+	}
+	return set
+}

@@ -1,0 +1,276 @@
+package copyio
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+	"strings"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// maxRow is the size of the protocol's longest message, so COPY takes any row that INSERT could.
+const maxRow = 64 << 20
+
+func badFormat(format string, args ...any) error { return sqlerr.New("22P04", format, args...) }
+
+func rowTooLong() error { return sqlerr.New("54000", "a row of COPY data exceeds %d bytes", maxRow) }
+
+// Reader parses rows.
+type Reader struct {
+	Options
+	columns []string
+	from    *bufio.Reader
+	started bool
+	line    []byte
+	decoded []byte // what fields point into; never nil, so that an empty field is not NULL
+	fields  [][]byte
+}
+
+// NewReader returns a reader of rows with the named columns.
+func NewReader(from io.Reader, options Options, columns []string) *Reader {
+	return &Reader{Options: options, columns: columns, from: bufio.NewReaderSize(from, 32<<10), decoded: []byte{}}
+}
+
+// Next returns a field for each column, valid until the next call. It returns io.EOF only once the
+// stream beneath has ended well, even if the data marked its own end before that.
+func (r *Reader) Next() ([][]byte, error) {
+	if !r.started {
+		r.started = true
+		if err := r.readHeader(); err != nil {
+			return nil, err
+		}
+	}
+	if r.Binary {
+		err := r.readBinary()
+		return r.fields, err
+	}
+	err := r.readText()
+	return r.fields, err
+}
+
+func (r *Reader) readHeader() error {
+	switch {
+	case r.Binary:
+		return r.readBinaryHeader()
+	case r.matchHeader:
+		if err := r.readText(); err != nil {
+			return err
+		}
+		for i, name := range r.fields {
+			if string(name) != r.columns[i] {
+				return badFormat("column name mismatch in header line field %d: got %q, expected %q", i+1, name, r.columns[i])
+			}
+		}
+	case r.header:
+		return r.readLine()
+	}
+	return nil
+}
+
+func (r *Reader) readText() error {
+	if err := r.readLine(); err != nil {
+		return err
+	}
+	r.fields, r.decoded = r.fields[:0], r.decoded[:0]
+	if len(r.columns) == 0 && len(r.line) == 0 {
+		return nil
+	}
+	for rest := r.line; ; rest = rest[1:] {
+		if len(r.fields) == len(r.columns) {
+			return badFormat("extra data after last expected column")
+		}
+		if r.csv {
+			rest = r.csvField(rest)
+		} else {
+			rest = r.textField(rest)
+		}
+		if len(rest) == 0 {
+			break
+		}
+	}
+	if len(r.fields) < len(r.columns) {
+		return badFormat("missing data for column %q", r.columns[len(r.fields)])
+	}
+	return nil
+}
+
+// readLine reads one row's text, without its line ending. It may hold newlines, quoted or escaped.
+func (r *Reader) readLine() error {
+	r.line = r.line[:0]
+	var quoted, escaped bool
+	for {
+		part, err := r.from.ReadSlice('\n')
+		if r.line = append(r.line, part...); len(r.line) > maxRow {
+			return rowTooLong()
+		}
+		literal := false // the last byte was escaped
+		for _, b := range part {
+			literal = escaped
+			switch {
+			case escaped:
+				escaped = false
+			case !r.csv:
+				escaped = b == '\\'
+			case b == r.quote:
+				quoted = !quoted
+			default:
+				escaped = quoted && b == r.escape
+			}
+		}
+		switch {
+		case err == bufio.ErrBufferFull || err == nil && (quoted || literal):
+			continue
+		case err == nil:
+			r.line = bytes.TrimSuffix(r.line[:len(r.line)-1], []byte{'\r'})
+		case err != io.EOF || len(r.line) == 0:
+			return err
+		case quoted:
+			return badFormat("unterminated CSV quoted field")
+		}
+		if string(r.line) == endMarker {
+			if _, err := io.Copy(io.Discard, r.from); err != nil {
+				return err
+			}
+			return io.EOF
+		}
+		return nil
+	}
+}
+
+// textField decodes the first field of line, and returns what follows, from its delimiter on.
+func (r *Reader) textField(line []byte) []byte {
+	start, i := len(r.decoded), 0
+	for i < len(line) && line[i] != r.delimiter {
+		b := line[i]
+		if i++; b == '\\' && i < len(line) {
+			var n int
+			b, n = unescape(line[i:])
+			i += n
+		}
+		r.decoded = append(r.decoded, b)
+	}
+	r.addField(start, string(line[:i]) == r.null)
+	return line[i:]
+}
+
+// unescape decodes what follows a backslash, and says how long that was.
+func unescape(s []byte) (b byte, n int) {
+	if b, n := number(s, "01234567", 3); n > 0 {
+		return b, n
+	}
+	if b, n := number(s[1:], "0123456789abcdef", 2); s[0] == 'x' && n > 0 {
+		return b, n + 1
+	}
+	if i := strings.IndexByte(escapeLetters, s[0]); i >= 0 {
+		return escapedBytes[i], 1
+	}
+	return s[0], 1
+}
+
+func number(s []byte, digits string, longest int) (value byte, n int) {
+	for ; n < min(longest, len(s)); n++ {
+		b := s[n]
+		if b >= 'A' && b <= 'F' {
+			b += 'a' - 'A'
+		}
+		digit := strings.IndexByte(digits, b)
+		if digit < 0 {
+			break
+		}
+		value = value*byte(len(digits)) + byte(digit)
+	}
+	return value, n
+}
+
+// csvField is textField for CSV, where quotes may open and close anywhere in a field.
+func (r *Reader) csvField(line []byte) []byte {
+	start, i := len(r.decoded), 0
+	var quoted, hadQuotes bool
+	for ; i < len(line) && (quoted || line[i] != r.delimiter); i++ {
+		switch b := line[i]; {
+		case quoted && b == r.escape && i+1 < len(line) && (line[i+1] == r.quote || line[i+1] == r.escape):
+			i++
+			r.decoded = append(r.decoded, line[i])
+		case b == r.quote:
+			quoted, hadQuotes = !quoted, true
+		default:
+			r.decoded = append(r.decoded, b)
+		}
+	}
+	column := r.columns[len(r.fields)]
+	mayBeNull := hadQuotes && r.forceNull.has(column) || !hadQuotes && !r.forceNotNull.has(column)
+	r.addField(start, mayBeNull && string(r.decoded[start:]) == r.null)
+	return line[i:]
+}
+
+func (r *Reader) addField(start int, null bool) {
+	if null {
+		r.fields = append(r.fields, nil)
+	} else {
+		r.fields = append(r.fields, slices.Clip(r.decoded[start:]))
+	}
+}
+
+// take appends the next n bytes to decoded, and returns them.
+func (r *Reader) take(n int) ([]byte, error) {
+	start := len(r.decoded)
+	if n < 0 {
+		return nil, badFormat("invalid field size")
+	} else if start+n > maxRow {
+		return nil, rowTooLong()
+	}
+	r.decoded = slices.Grow(r.decoded, n)[:start+n]
+	_, err := io.ReadFull(r.from, r.decoded[start:])
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
+		err = badFormat("unexpected EOF in COPY data")
+	}
+	return r.decoded[start:], err
+}
+
+func (r *Reader) readBinaryHeader() error {
+	header, err := r.take(len(binarySignature) + 8)
+	if err != nil {
+		return err
+	}
+	rest, ok := bytes.CutPrefix(header, []byte(binarySignature))
+	if !ok || binary.BigEndian.Uint16(rest) != 0 { // the flags that a reader must understand
+		return badFormat("COPY file signature not recognized")
+	}
+	_, err = r.take(int(int32(binary.BigEndian.Uint32(rest[4:]))))
+	return err
+}
+
+func (r *Reader) readBinary() error {
+	r.fields, r.decoded = r.fields[:0], r.decoded[:0]
+	if _, err := r.from.Peek(1); err != nil {
+		return err // the trailer is optional
+	}
+	raw, err := r.take(2)
+	if err != nil {
+		return err
+	}
+	if count := int(int16(binary.BigEndian.Uint16(raw))); count == -1 {
+		if _, err := r.from.Peek(1); err != nil {
+			return err
+		}
+		return badFormat("received copy data after EOF marker")
+	} else if count != len(r.columns) {
+		return badFormat("row field count is %d, expected %d", count, len(r.columns))
+	}
+	for range r.columns {
+		if raw, err = r.take(4); err != nil {
+			return err
+		}
+		start, length := len(r.decoded), int(int32(binary.BigEndian.Uint32(raw)))
+		if length != -1 {
+			if _, err := r.take(length); err != nil {
+				return err
+			}
+		}
+		r.addField(start, length == -1)
+	}
+	return nil
+}
