@@ -1,0 +1,167 @@
+package pgwire
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"regionfast/internal/sql"
+	"regionfast/internal/sql/sqlerr"
+)
+
+const (
+	// A batch that reaches either bound is run as far as it has come. The results are the same; the
+	// transaction is just not seen whole.
+	maxBatchRequests = 4096
+	maxBatchBytes    = 1 << 20
+	// A connection keeps between batches no more than a few transfers need.
+	keptRequests = 64
+	keptParams   = 256
+	keptNames    = 64
+	keptNameSize = 128
+)
+
+// batch decodes messages into requests. Decoding them with pgproto3 would allocate four times for each
+// Bind; here, once a connection has seen its statements, nothing is allocated.
+type batch struct {
+	requests []sql.Request
+	size     int
+	params   [][]byte // requests' slices are cut from these two
+	formats  []int16
+	names    map[string]string
+}
+
+func (b *batch) full() bool { return len(b.requests) >= maxBatchRequests || b.size >= maxBatchBytes }
+
+func (b *batch) reset() {
+	b.requests = emptied(b.requests, keptRequests)
+	b.params = emptied(b.params, keptParams)
+	b.formats = emptied(b.formats, 2*keptParams)
+	b.size = 0
+}
+
+func emptied[T any](s []T, keep int) []T {
+	if cap(s) > keep {
+		return nil
+	}
+	clear(s)
+	return s[:0]
+}
+
+// add appends one message. Its parameters point into body.
+func (b *batch) add(kind byte, body []byte) error {
+	var r sql.Request
+	f := fields{rest: body}
+	switch kind {
+	case 'Q':
+		r.Kind, r.SQL = sql.Query, string(f.cstring())
+	case 'P':
+		r.Kind, r.Statement, r.SQL = sql.Parse, b.name(f.cstring()), string(f.cstring())
+		for n := f.uint16(); n > 0 && !f.short; n-- {
+			r.ParamOIDs = append(r.ParamOIDs, uint32(f.int32()))
+		}
+	case 'B':
+		r.Kind, r.Portal, r.Statement = sql.Bind, b.name(f.cstring()), b.name(f.cstring())
+		r.ParamFormats, r.Params, r.ResultFormats = b.readFormats(&f), b.readParams(&f), b.readFormats(&f)
+	case 'E':
+		r.Kind, r.Portal, r.MaxRows = sql.Execute, b.name(f.cstring()), max(f.int32(), 0)
+	case 'D':
+		r = b.readTarget(&f, sql.DescribeStatement, sql.DescribePortal)
+	case 'C':
+		r = b.readTarget(&f, sql.CloseStatement, sql.ClosePortal)
+	case 'S':
+		r.Kind = sql.Sync
+	case 'F':
+		return sqlerr.New("0A000", "the fast-path function call protocol is not supported")
+	default:
+		return protocolViolation("invalid frontend message type %d", kind)
+	}
+	if f.short || len(f.rest) > 0 {
+		return protocolViolation("invalid format of a message of type %q", kind)
+	}
+	b.requests = append(b.requests, r)
+	b.size += len(body)
+	return nil
+}
+
+func (b *batch) readTarget(f *fields, ifStatement, ifPortal sql.RequestKind) sql.Request {
+	switch string(f.take(1)) {
+	case "S":
+		return sql.Request{Kind: ifStatement, Statement: b.name(f.cstring())}
+	case "P":
+		return sql.Request{Kind: ifPortal, Portal: b.name(f.cstring())}
+	}
+	f.short = true
+	return sql.Request{}
+}
+
+func (b *batch) readFormats(f *fields) []int16 {
+	first := len(b.formats)
+	for n := f.uint16(); n > 0 && !f.short; n-- {
+		b.formats = append(b.formats, int16(f.uint16()))
+	}
+	return b.formats[first:len(b.formats):len(b.formats)]
+}
+
+func (b *batch) readParams(f *fields) [][]byte {
+	first := len(b.params)
+	for n := f.uint16(); n > 0 && !f.short; n-- {
+		var value []byte
+		if length := f.int32(); length != -1 {
+			value = f.take(length)
+		}
+		b.params = append(b.params, value)
+	}
+	return b.params[first:len(b.params):len(b.params)]
+}
+
+// name returns the name of a statement or portal as a string, the same one each time.
+func (b *batch) name(raw []byte) string {
+	if len(raw) == 0 || len(raw) > keptNameSize {
+		return string(raw)
+	}
+	name, ok := b.names[string(raw)]
+	if !ok {
+		if b.names == nil || len(b.names) == keptNames {
+			b.names = map[string]string{}
+		}
+		name = string(raw)
+		b.names[name] = name
+	}
+	return name
+}
+
+// fields reads a message's body. Reading past its end yields zeros and sets short.
+type fields struct {
+	rest  []byte
+	short bool
+}
+
+func (f *fields) take(n int) []byte {
+	if n < 0 || n > len(f.rest) {
+		f.short = true
+		return nil
+	}
+	taken := f.rest[:n:n]
+	f.rest = f.rest[n:]
+	return taken
+}
+
+func (f *fields) cstring() []byte {
+	s := f.take(bytes.IndexByte(f.rest, 0))
+	f.take(1)
+	return s
+}
+
+func (f *fields) uint16() int {
+	if b := f.take(2); b != nil {
+		return int(binary.BigEndian.Uint16(b))
+	}
+	return 0
+}
+
+func (f *fields) int32() int {
+	if b := f.take(4); b != nil {
+		return int(int32(binary.BigEndian.Uint32(b)))
+	}
+	return 0
+}

@@ -1,0 +1,29 @@
+package pgwire
+
+import "time"
+
+// hangUpInterval is longer than a healthy transfer takes, so those are never looked at.
+const hangUpInterval = 250 * time.Millisecond
+
+// watchForHangUps cancels the statements of clients that have gone, so that their locks are freed.
+//
+// The usual way is a second goroutine that reads from each socket while its statement runs, which
+// costs every batch a hand-over between goroutines. Here a batch costs two atomic additions, and only one
+// that has run for a whole interval has its socket examined.
+func (s *Server) watchForHangUps(done <-chan struct{}) {
+	ticker := time.NewTicker(hangUpInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+		}
+		for _, c := range s.connections() {
+			now := c.progress.Load()
+			if c.lastProgress.Swap(now) == now && now%2 == 1 && hungUp(c.socket) {
+				c.cancel()
+			}
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package pgwire
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// What a startup packet may begin with, other than a version of the protocol.
+const (
+	cancelRequest = 80877102
+	tlsRequest    = 80877103
+	gssRequest    = 80877104
+)
+
+// start takes a connection to its first ReadyForQuery. After a cancel request it leaves no session.
+func (c *conn) start() error {
+	params, err := c.admit()
+	if err != nil || params == nil {
+		return err
+	}
+	c.keep((&pgproto3.AuthenticationOk{}).Encode(c.buf))
+	session, err := c.server.engine.NewSession(c.ctx, params, c)
+	if err != nil {
+		return c.refuse(err)
+	}
+	c.session = session
+	rand.Read(c.secret[:])
+	if !c.server.register(c) {
+		return sqlerr.New("53300", "sorry, too many clients already")
+	}
+	c.keep((&pgproto3.BackendKeyData{ProcessID: session.ID(), SecretKey: c.secret[:]}).Encode(c.buf))
+	c.ReadyForQuery('I')
+	return c.Flush()
+}
+
+// refuse gives a failure to open a session an SQLSTATE, if it has none.
+func (c *conn) refuse(err error) error {
+	if known := (*sqlerr.Error)(nil); errors.As(err, &known) {
+		return err
+	}
+	return sqlerr.New("57P03", "cannot open a session: %v", err)
+}
+
+// admit is the part of start in which the client is a stranger, and is held to a stranger's bounds.
+func (c *conn) admit() (params map[string]string, err error) {
+	defer func() { <-c.server.strangers }()
+	c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	defer c.socket.SetDeadline(time.Time{})
+	if params, err = c.negotiate(); err != nil || params == nil {
+		return nil, err
+	}
+	if params["user"] == "" {
+		return nil, sqlerr.New("28000", "no PostgreSQL user name specified in startup packet")
+	}
+	return params, c.authenticate(params["user"])
+}
+
+// negotiate settles encryption, and returns the parameters of the startup message.
+func (c *conn) negotiate() (map[string]string, error) {
+	for range 3 { // GSS, then TLS, then the startup message
+		packet, err := c.in.startupPacket()
+		if err != nil {
+			return nil, err
+		}
+		f := fields{rest: packet}
+		switch code := f.int32(); {
+		case code == cancelRequest:
+			c.server.cancelStatement(uint32(f.int32()), f.rest)
+			return nil, nil
+		case code == tlsRequest && c.server.tls != nil && c.encrypted() == nil:
+			err = c.startTLS()
+		case code == tlsRequest || code == gssRequest:
+			c.buf = append(c.buf, 'N')
+			err = c.Flush()
+		case code>>16 == 3:
+			return c.readParameters(&f, code&0xffff)
+		default:
+			err = sqlerr.New("0A000", "unsupported frontend protocol %d.%d: server supports 3.0", code>>16, code&0xffff)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, protocolViolation("too many requests for encryption")
+}
+
+func (c *conn) encrypted() *tls.Conn {
+	stream, _ := c.to.(*tls.Conn)
+	return stream
+}
+
+func (c *conn) startTLS() error {
+	// Somebody on the path could have put these bytes here, to have them taken for encrypted ones.
+	if c.in.unread() > 0 {
+		return protocolViolation("received unencrypted data after SSL request")
+	}
+	c.buf = append(c.buf, 'S')
+	if err := c.Flush(); err != nil {
+		return err
+	}
+	stream := tls.Server(c.socket, c.server.tls)
+	c.in.from, c.to = stream, stream
+	err := stream.Handshake()
+	if err != nil {
+		c.server.log.Info("SQL login refused", "client", c.socket.RemoteAddr().String(), "reason", err)
+	}
+	return err
+}
+
+// readParameters reads a startup message, and talks a newer client down to version 3.0.
+func (c *conn) readParameters(f *fields, minorVersion int) (map[string]string, error) {
+	params := map[string]string{}
+	var extensions []string
+	for name := string(f.cstring()); name != ""; name = string(f.cstring()) {
+		if value := string(f.cstring()); !strings.HasPrefix(name, "_pq_.") {
+			params[name] = value
+		} else if !slices.Contains(extensions, name) {
+			extensions = append(extensions, name)
+		}
+	}
+	if f.short || len(f.rest) > 0 {
+		return nil, protocolViolation("invalid startup packet layout")
+	}
+	if minorVersion > 0 || len(extensions) > 0 {
+		// Despite the field's name, PostgreSQL sends the whole version here, and libpq insists on it.
+		offer := pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions}
+		c.keep(offer.Encode(c.buf))
+	}
+	return params, nil
+}
