@@ -1,0 +1,148 @@
+// Package proc runs child processes that cannot outlive this one, and measures them.
+//
+// The kernel kills a child when its parent dies, even by SIGKILL, so an interrupted benchmark
+// leaves nothing running. Each child has a process group of its own: Ctrl-C reaches only the
+// parent, which decides how the children end.
+package proc
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Process is a child. It is safe for concurrent use.
+type Process struct {
+	cmd    *exec.Cmd
+	exited chan struct{}
+}
+
+// Usage is what a process has cost so far.
+type Usage struct {
+	CPU time.Duration // user and system
+	RSS int64         // bytes resident now
+}
+
+// Plus returns the sum of two usages.
+func (u Usage) Plus(v Usage) Usage { return Usage{u.CPU + v.CPU, u.RSS + v.RSS} }
+
+// forker runs every fork on one thread that never ends, as the kernel's "parent" is the thread.
+var forker = sync.OnceValue(func() chan<- func() {
+	jobs := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for job := range jobs {
+			job()
+		}
+	}()
+	return jobs
+})
+
+// Start starts cmd.
+func Start(cmd *exec.Cmd) (*Process, error) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	started := make(chan error)
+	forker() <- func() { started <- cmd.Start() }
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	p := &Process{cmd: cmd, exited: make(chan struct{})}
+	go func() {
+		_ = cmd.Wait() // Status tells how it ended
+		close(p.exited)
+	}()
+	return p, nil
+}
+
+// PID is the process's id.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
+
+// Exited is closed once the process has ended.
+func (p *Process) Exited() <-chan struct{} { return p.exited }
+
+// Running reports whether the process has yet to end.
+func (p *Process) Running() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// Status waits for the process to end and says how it did.
+func (p *Process) Status() *os.ProcessState {
+	<-p.exited
+	return p.cmd.ProcessState
+}
+
+// Signal sends a signal. It does nothing to a process that has ended.
+func (p *Process) Signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
+
+// Kill ends the process and waits until it is gone.
+func (p *Process) Kill() {
+	p.Signal(syscall.SIGKILL)
+	<-p.exited
+}
+
+// Usage measures the process. Once it has ended, its CPU time stays and its memory is zero.
+func (p *Process) Usage() Usage {
+	if p.Running() {
+		if u, err := measure(strconv.Itoa(p.PID())); err == nil {
+			return u
+		}
+		select { // most likely it ended just now
+		case <-p.exited:
+		case <-time.After(time.Second):
+			return Usage{}
+		}
+	}
+	return Usage{CPU: p.Status().UserTime() + p.Status().SystemTime()}
+}
+
+// OwnCPU is the CPU time of this process, without its children.
+func OwnCPU() time.Duration {
+	var r syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for bad arguments
+	return time.Duration(r.Utime.Nano() + r.Stime.Nano())
+}
+
+func measure(pid string) (Usage, error) {
+	stat, err := os.ReadFile("/proc/" + pid + "/stat")
+	if err != nil {
+		return Usage{}, err
+	}
+	// The second field is a name in brackets, which may hold spaces. proc(5) numbers from 1.
+	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
+	const first, utime, stime, rss = 3, 14, 15, 24
+	if len(fields) <= rss-first {
+		return Usage{}, fmt.Errorf("/proc/%s/stat is too short", pid)
+	}
+	field := func(number int) int64 {
+		n, _ := strconv.ParseInt(fields[number-first], 10, 64)
+		return n
+	}
+	const tick = 10 * time.Millisecond // USER_HZ is 100 on every Linux
+	return Usage{time.Duration(field(utime)+field(stime)) * tick, field(rss) * int64(os.Getpagesize())}, nil
+}
+
+// AwaitStopped returns once a SIGSTOP has reached every thread, or the process has ended.
+func (p *Process) AwaitStopped() {
+	const stoppedCode = 5 // CLD_STOPPED
+	for p.Running() {
+		var info unix.Siginfo
+		err := unix.Waitid(unix.P_PID, p.PID(), &info, unix.WSTOPPED|unix.WNOWAIT|unix.WNOHANG, nil)
+		if err == nil && info.Code == stoppedCode {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}

@@ -1,0 +1,155 @@
+package wan
+
+import (
+	"bytes"
+	"container/heap"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	window       = 8 << 20 // in flight in one flow, as TCP's window: 110 MB/s one way over our longest link
+	maxChunk     = 64 << 10
+	maxLinkQueue = 250 * time.Millisecond // a router's buffer; beyond it, flows take turns with a chunk each
+	maxVector    = 64                     // chunks in one write
+	late         = time.Millisecond
+)
+
+// flow is one direction of a connection.
+type flow struct {
+	src, dst int
+	back     *flow
+	link     *link
+	cut      *atomic.Bool
+	delay    time.Duration
+	wide     bool // between two regions, so subject to the cap
+
+	queue     []chunk
+	queued    int           // bytes
+	notBefore time.Duration // when the last chunk set out; none overtakes it
+	wake      time.Duration // its key in worker.due, or zero if it is not there
+
+	readable bool // src may have something to read
+	ending   bool // src has been closed, so a short read does not mean that all is read
+	drained  bool // the end of src is in the queue
+	blocked  bool // dst is full
+	stalled  bool // the head of the queue has waited for dst or a cut, which is not the relay's lateness
+	held     bool // in worker.held
+	done     bool
+}
+
+// chunk is what one read returned. No data stands for the end of the stream.
+type chunk struct {
+	due  time.Duration
+	data []byte
+}
+
+func (w *worker) newFlow(src, dst, from, to int) *flow {
+	a, b := w.Sites[from].Region, w.Sites[to].Region
+	f := &flow{src: src, dst: dst, link: &w.board.links[a][b], cut: &w.board.cut[from][to], delay: a.RoundTrip(b) / 2, wide: a != b}
+	w.readers[int32(src)] = f
+	return f
+}
+
+// pump moves a flow on as far as it can go now, and arranges for the next time.
+func (w *worker) pump(f *flow) {
+	if f.done || f.held {
+		return
+	}
+	if f.cut.Load() {
+		f.held, f.stalled = true, len(f.queue) > 0
+		w.held = append(w.held, f)
+		return
+	}
+	w.deliver(f)
+	w.fill(f)
+	if len(f.queue) > 0 && !f.blocked && f.wake == 0 {
+		f.wake = f.queue[0].due
+		heap.Push(&w.due, f)
+	}
+}
+
+// fill reads while there is room, and works out when each chunk is due.
+func (w *worker) fill(f *flow) {
+	for f.readable && !f.drained && !f.done && f.queued < window {
+		now, rate := w.now(), w.board.bytesPerSecond.Load()
+		capped := rate > 0 && f.wide
+		if capped && len(f.queue) > 0 && time.Duration(f.link.busyUntil.Load())-now > maxLinkQueue {
+			return
+		}
+		n, err := unix.Read(f.src, w.buffer)
+		if err == unix.EAGAIN {
+			f.readable = false
+			return
+		}
+		n = max(n, 0) // a reset is passed on as a close
+		f.drained, f.readable = n == 0, n == len(w.buffer) || f.ending
+		leaves := w.now()
+		if capped {
+			leaves = f.link.enqueue(leaves, n, rate)
+		}
+		f.notBefore = max(f.notBefore, leaves)
+		f.queue = append(f.queue, chunk{f.notBefore + f.delay, bytes.Clone(w.buffer[:n])})
+		f.queued += n
+	}
+}
+
+// deliver writes the chunks that are due.
+func (w *worker) deliver(f *flow) {
+	for now := w.now(); len(f.queue) > 0 && f.queue[0].due <= now && !f.blocked; {
+		if len(f.queue[0].data) == 0 {
+			w.finish(f)
+			return
+		}
+		w.vector = w.vector[:0]
+		for _, c := range f.queue[:min(len(f.queue), maxVector)] {
+			if c.due > now || len(c.data) == 0 {
+				break
+			}
+			w.vector = append(w.vector, c.data)
+		}
+		n, err := unix.Writev(f.dst, w.vector)
+		if err == unix.EAGAIN {
+			f.blocked, f.stalled = true, true
+			return
+		} else if err != nil {
+			w.finish(f)
+			return
+		}
+		f.link.bytes.Add(int64(n))
+		f.link.writes.Add(1)
+		if now-f.queue[0].due > late && !f.stalled {
+			f.link.lateWrites.Add(1)
+		}
+		f.consume(n)
+	}
+	f.stalled = f.blocked
+}
+
+// consume drops n bytes from the head of the queue.
+func (f *flow) consume(n int) {
+	for f.queued -= n; n > 0; {
+		head := &f.queue[0]
+		if n < len(head.data) {
+			head.data = head.data[n:]
+			return
+		}
+		n -= len(head.data)
+		head.data = nil
+		f.queue = f.queue[1:]
+	}
+}
+
+// finish passes a close on, and frees the connection once both directions have ended.
+func (w *worker) finish(f *flow) {
+	f.done, f.queue = true, nil
+	_ = unix.Shutdown(f.dst, unix.SHUT_WR) // fails if the other end is gone already
+	if f.back.done {
+		for _, fd := range [...]int{f.src, f.dst} {
+			delete(w.readers, int32(fd))
+			_ = unix.Close(fd)
+		}
+	}
+}
