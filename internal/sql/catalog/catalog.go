@@ -1,0 +1,265 @@
+// Package catalog is the schema: what tables there are, and how their rows become keys and values.
+//
+// Every object is one row in package kv, and every node keeps all of them in memory:
+//
+//	kv rows --Store.Reload--> Snapshot --With, Without--> Snapshot --Write--> kv rows
+//	                         (immutable)                  (private to a transaction until it commits)
+//
+// The cache has no lease. A schema change fences the tables that it affects, and their ranges turn
+// away whoever planned with an older catalog (see kv.Catalog); a Pin then decides whether that
+// transaction can go on. An object that did not change keeps its pointer from one Snapshot to the
+// next, so "unchanged" is pointer equality. Deciding what a DDL statement changes is package ddl's job.
+package catalog
+
+import (
+	"encoding/json"
+	"slices"
+
+	"regionfast/internal/assert"
+	"regionfast/internal/base"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/types"
+)
+
+// ID names an object for life. It is also its OID in pg_catalog.
+type ID = uint32
+
+// Object is a *Database, *Schema, *Table or *Enum. One that is in a Snapshot is never modified.
+type Object interface{ Header() *Meta }
+
+// Meta is what every object has.
+type Meta struct {
+	ID      ID
+	Parent  ID // a schema's database (0 for system schemas, which all share), or else the schema
+	Name    string
+	Comment string `json:",omitempty"`
+	// Written is when this definition was committed, and zero for built-in and uncommitted ones.
+	Written base.Timestamp `json:"-"`
+}
+
+// Header implements Object.
+func (m *Meta) Header() *Meta { return m }
+
+// Database holds schemas.
+type Database struct{ Meta }
+
+// Schema holds tables and types.
+type Schema struct{ Meta }
+
+// Enum is an enumerated type.
+type Enum struct {
+	Meta
+	ArrayID ID // always ID + 1
+	Labels  []types.Label
+	Type    *types.Type `json:"-"`
+}
+
+// Kind says what sort of relation a Table is.
+type Kind uint8
+
+// The kinds of relation.
+const (
+	Stored Kind = iota
+	View
+	Sequence
+	Virtual // its rows are computed: see RegisterVirtual
+)
+
+// Table is any relation but an index.
+type Table struct {
+	Meta
+	Kind       Kind
+	Columns    []*Column  // in order of ID; dropped ones are gone
+	LastColumn row.Column // the highest ID ever used
+
+	Space       uint32        `json:",omitempty"` // numbers the table's part of the key space
+	LastIndex   uint32        `json:",omitempty"` // the highest Index.Number ever used
+	Primary     *Index        `json:",omitempty"` // holds the rows; without a primary key it has no Keys and no Name
+	Indexes     []*Index      `json:",omitempty"` // the others
+	Checks      []*Check      `json:",omitempty"`
+	ForeignKeys []*ForeignKey `json:",omitempty"`
+
+	View     *ViewDef     `json:",omitempty"`
+	Sequence *SequenceDef `json:",omitempty"`
+	Rows     RowSource    `json:"-"` // of a Virtual table
+}
+
+// Identity says whether a column is GENERATED ... AS IDENTITY. It is pg_attribute.attidentity.
+type Identity byte
+
+// The kinds of identity column.
+const (
+	IdentityAlways    Identity = 'a'
+	IdentityByDefault Identity = 'd'
+)
+
+// Column is a column of a relation. Expressions here and below are SQL text.
+type Column struct {
+	ID      row.Column // from 1; pg_attribute.attnum
+	Name    string
+	TypeOID types.OID
+	TypeMod int32
+	Type    *types.Type `json:"-"`
+	NotNull bool        `json:",omitempty"`
+	Comment string      `json:",omitempty"`
+
+	// At most one of Default, Sequence and Generated gives the column its value.
+	Default   string   `json:",omitempty"`
+	Sequence  ID       `json:",omitempty"` // the default is nextval of this
+	Identity  Identity `json:",omitempty"`
+	Generated string   `json:",omitempty"` // GENERATED ALWAYS AS (...) STORED
+
+	// Missing is the value in rows that were written before the column was added, if that is not NULL.
+	Missing *row.Field `json:",omitempty"`
+
+	inKey bool // only the primary key holds it
+}
+
+// SetType sets the three fields that say what the column's type is.
+func (c *Column) SetType(t *types.Type) { c.Type, c.TypeOID, c.TypeMod = t, t.OID, t.Mod }
+
+// Index is a primary key, a UNIQUE constraint or a plain index.
+type Index struct {
+	ID               ID
+	ConstraintID     ID `json:",omitempty"` // if it was made as a constraint
+	Name             string
+	Comment          string `json:",omitempty"`
+	Number           uint32 // in keys
+	Keys             []IndexKey
+	Include          []row.Column `json:",omitempty"`
+	Unique           bool         `json:",omitempty"`
+	NullsNotDistinct bool         `json:",omitempty"`
+	Where            string       `json:",omitempty"`
+	Uses             []row.Column // every column that Keys, Include and Where name
+	// Building says that writers keep the index up, but that it is not yet complete enough to read.
+	Building bool `json:",omitempty"`
+
+	prefix base.Key
+}
+
+// IndexKey is a column of an index, or else an expression.
+type IndexKey struct {
+	Column row.Column `json:",omitempty"`
+	Expr   string     `json:",omitempty"`
+	Order  types.Order
+}
+
+// Check is a CHECK constraint.
+type Check struct {
+	ID       ID
+	Name     string
+	Expr     string
+	Uses     []row.Column
+	NotValid bool `json:",omitempty"`
+}
+
+// Action is what a foreign key does when its parent goes. It is pg_constraint.confdeltype.
+type Action byte
+
+// The actions.
+const (
+	NoAction   Action = 'a'
+	Restrict   Action = 'r'
+	Cascade    Action = 'c'
+	SetNull    Action = 'n'
+	SetDefault Action = 'd'
+)
+
+// ForeignKey is a constraint of the child table.
+type ForeignKey struct {
+	ID                   ID
+	Name                 string
+	Columns              []row.Column
+	Parent               ID
+	ParentIndex          ID           // the parent's primary key or unique index
+	ParentColumns        []row.Column // matching Columns, in any order of the index's
+	OnDelete, OnUpdate   Action
+	MatchFull            bool `json:",omitempty"`
+	Deferrable, Deferred bool `json:",omitempty"`
+	NotValid             bool `json:",omitempty"`
+}
+
+// ViewDef is a view's query. Its table names were resolved when it was made, so that it outlives
+// renames and added columns.
+type ViewDef struct {
+	Query   string
+	Path    []string     // the search path, for names of types
+	Sources []ViewSource // none for a system view, whose names are resolved each time
+}
+
+// ViewSource is one mention of a relation in a view's query.
+type ViewSource struct {
+	Location int32 // in Query
+	Table    ID
+	Columns  []ViewColumn // as they were then
+}
+
+// ViewColumn is a column as a view knows it.
+type ViewColumn struct {
+	ID   row.Column
+	Name string
+	Used bool
+}
+
+// SequenceDef is a sequence's settings. Its position is outside the catalog, at SequenceKey.
+type SequenceDef struct {
+	TypeOID                           types.OID
+	Start, Increment, Min, Max, Cache int64
+	Cycle                             bool
+	// RESTART takes a new Generation, whose first value is First. That makes it transactional.
+	Generation  uint32
+	First       int64
+	OwnerTable  ID         `json:",omitempty"`
+	OwnerColumn row.Column `json:",omitempty"`
+}
+
+// Ordinal returns the position of a column in Columns, or -1.
+func (t *Table) Ordinal(id row.Column) int {
+	return slices.IndexFunc(t.Columns, func(c *Column) bool { return c.ID == id })
+}
+
+// Column returns a column by its ID, or nil.
+func (t *Table) Column(id row.Column) *Column {
+	if i := t.Ordinal(id); i >= 0 {
+		return t.Columns[i]
+	}
+	return nil
+}
+
+// Named returns the position of a column in Columns, or -1.
+func (t *Table) Named(name string) int {
+	return slices.IndexFunc(t.Columns, func(c *Column) bool { return c.Name == name })
+}
+
+// HasPrimaryKey reports whether the table's rows are keyed by columns, and not by a hidden row id.
+func (t *Table) HasPrimaryKey() bool { return t.Primary != nil && len(t.Primary.Keys) > 0 }
+
+// AllIndexes returns the primary key, if there is one, and then Indexes.
+func (t *Table) AllIndexes() []*Index {
+	if !t.HasPrimaryKey() {
+		return t.Indexes
+	}
+	return append([]*Index{t.Primary}, t.Indexes...)
+}
+
+// Index returns an index by its ID, or nil.
+func (t *Table) Index(id ID) *Index {
+	for _, index := range t.AllIndexes() {
+		if index.ID == id {
+			return index
+		}
+	}
+	return nil
+}
+
+// Clone returns a deep copy, to be changed and given to Snapshot.With.
+func (t *Table) Clone() *Table {
+	data, err := json.Marshal(t)
+	assert.NoError(err, "encoding a table")
+	clone := new(Table)
+	assert.NoError(json.Unmarshal(data, clone), "decoding a table")
+	for i, c := range t.Columns {
+		clone.Columns[i].Type = c.Type
+	}
+	return clone
+}

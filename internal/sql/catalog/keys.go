@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/types"
+)
+
+// The layout of keys. Spaces and index numbers below 224 take one byte.
+//
+//	space 0     'a' advisory locks | 'o' objects | 's' sequences | 'v' the catalog's version
+//	a row       space, index number, primary key                 ->  the other columns
+//	an entry    space, index number, indexed values, primary key ->  how long that primary key is
+//	... unique  space, index number, indexed values              ->  the primary key
+const (
+	advisoryPrefix = kv.FirstSQLKey + "a"
+	objectPrefix   = kv.FirstSQLKey + "o"
+	sequencePrefix = kv.FirstSQLKey + "s"
+	versionKey     = kv.FirstSQLKey + "v"
+)
+
+// appendNumber appends a number so that keys sort by it, from kv.FirstSQLKey up.
+func appendNumber(buf []byte, n uint32) []byte {
+	switch {
+	case n < 0xe0:
+		return append(buf, kv.FirstSQLKey[0]+byte(n))
+	case n <= 0xffff:
+		return binary.BigEndian.AppendUint16(append(buf, 0xf0), uint16(n))
+	}
+	return binary.BigEndian.AppendUint32(append(buf, 0xf1), n)
+}
+
+func objectKey(id ID) base.Key { return base.Key(appendNumber([]byte(objectPrefix), id)) }
+
+// SequenceKey is where a sequence's position is kept.
+func (t *Table) SequenceKey() base.Key {
+	return base.Key(appendNumber(appendNumber([]byte(sequencePrefix), t.ID), t.Sequence.Generation))
+}
+
+// AdvisoryKey is the key whose lock is an advisory lock. Those named by one number and by two differ.
+func AdvisoryKey(database ID, numbers ...int64) base.Key {
+	key := appendNumber([]byte(advisoryPrefix), database)
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, uint64(n))
+	}
+	return base.Key(key)
+}
+
+// Span returns all the keys of a stored table. It ends where the next table begins.
+func (t *Table) Span() base.Span {
+	return base.Span{Start: base.Key(appendNumber(nil, t.Space)), End: base.Key(appendNumber(nil, t.Space+1))}
+}
+
+// Prefix returns what all the index's keys begin with.
+func (x *Index) Prefix() base.Key { return x.prefix }
+
+// Span returns all the keys of the index.
+func (x *Index) Span() base.Span { return base.Prefix(x.prefix) }
+
+// AppendRowKey appends the key of a row, whose values are in the order of Columns. The table must have
+// a primary key.
+func (t *Table) AppendRowKey(buf []byte, values []types.Value) []byte {
+	buf = append(buf, t.Primary.prefix...)
+	for _, key := range t.Primary.Keys {
+		i := t.Ordinal(key.Column)
+		buf = t.Columns[i].Type.AppendKey(buf, values[i], key.Order)
+	}
+	return buf
+}
+
+// Entry completes an entry of a secondary index, given its key as far as the indexed values. An entry
+// is unique if its index is and no NULL exempts it.
+func (t *Table) Entry(indexed []byte, unique bool, rowKey base.Key) (base.Key, []byte) {
+	suffix := rowKey[len(t.Primary.prefix):]
+	if unique {
+		return base.Key(indexed), row.Append(nil, row.Field{Kind: row.Opaque, Bytes: []byte(suffix)})
+	}
+	return base.Key(indexed) + suffix, row.Append(nil, row.Field{Kind: row.Integer, Int: int64(len(suffix))})
+}
+
+// RowKeyOf returns the key of the row that an entry of a secondary index points to.
+func (t *Table) RowKeyOf(entry base.Key, value []byte) base.Key {
+	f := row.Find(value, 0)
+	if f.Kind == row.Opaque {
+		return t.Primary.prefix + base.Key(f.Bytes)
+	}
+	return t.Primary.prefix + entry[len(entry)-int(f.Int):]
+}
+
+// NullMarker returns the field whose presence says that a column with a Missing value is really NULL.
+func (c *Column) NullMarker() row.Column { return c.ID + MaxColumns }
+
+// MaxColumns is PostgreSQL's limit, which counts dropped columns too.
+const MaxColumns = 1600
+
+// AppendRow appends the stored form of a row.
+func (t *Table) AppendRow(buf []byte, values []types.Value) []byte {
+	for i, c := range t.Columns {
+		if !c.inKey && !values[i].IsNull() {
+			buf = row.Append(buf, c.Type.Field(c.ID, values[i]))
+		}
+	}
+	for i, c := range t.Columns {
+		if c.Missing != nil && values[i].IsNull() {
+			buf = row.Append(buf, row.Field{Column: c.NullMarker(), Kind: row.Integer})
+		}
+	}
+	return buf
+}
+
+// Slot is a place for a value while a statement runs. Slot 0 stands for none.
+type Slot int32
+
+// Decode reads a stored row: column i goes to into[slots[i]], unless that slot is 0.
+func (t *Table) Decode(key base.Key, stored []byte, slots []Slot, into []types.Value) (err error) {
+	needKey := false
+	for i, c := range t.Columns {
+		if slot := slots[i]; slot != 0 {
+			into[slot], needKey = types.Null, needKey || c.inKey
+			if c.Missing != nil && row.Find(stored, c.NullMarker()).Kind == row.Null {
+				if into[slot], err = c.Type.FromField(*c.Missing); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	i := 0
+	for f := range row.Fields(stored) {
+		for i < len(t.Columns) && t.Columns[i].ID < f.Column {
+			i++
+		}
+		if i < len(t.Columns) && t.Columns[i].ID == f.Column && slots[i] != 0 {
+			if into[slots[i]], err = t.Columns[i].Type.FromField(f); err != nil {
+				return err
+			}
+		}
+	}
+	if needKey {
+		return t.DecodeKey(key, slots, into)
+	}
+	return nil
+}
+
+// DecodeKey is Decode for the columns that the key alone gives exactly.
+func (t *Table) DecodeKey(key base.Key, slots []Slot, into []types.Value) error {
+	rest := string(key[len(t.Primary.prefix):])
+	for _, part := range t.Primary.Keys {
+		i := t.Ordinal(part.Column)
+		value, after, err := t.Columns[i].Type.DecodeKey(rest, part.Order)
+		if err != nil {
+			return err
+		}
+		if rest = after; t.Columns[i].inKey && slots[i] != 0 {
+			into[slots[i]] = value
+		}
+	}
+	return nil
+}
+
+// Values returns all the values of a stored row, in the order of Columns.
+func (t *Table) Values(key base.Key, stored []byte) ([]types.Value, error) {
+	slots, values := make([]Slot, len(t.Columns)), make([]types.Value, len(t.Columns)+1)
+	for i := range slots {
+		slots[i] = Slot(i + 1)
+	}
+	return values[1:], t.Decode(key, stored, slots, values)
+}
+
+// InKey reports whether the column is read from the row's key, and is not among its fields.
+func (c *Column) InKey() bool { return c.inKey }
+
+// link fills in what is not stored.
+func (t *Table) link(s *Snapshot) {
+	for _, c := range t.Columns {
+		typ := s.Type(c.TypeOID)
+		if c.TypeMod != -1 {
+			typ = typ.WithMod(c.TypeMod)
+		}
+		c.Type, c.inKey = typ, false
+	}
+	if t.Kind != Stored {
+		return
+	}
+	for _, index := range append([]*Index{t.Primary}, t.Indexes...) {
+		index.prefix = base.Key(appendNumber(appendNumber(nil, t.Space), index.Number))
+	}
+	for _, key := range t.Primary.Keys {
+		c := t.Column(key.Column)
+		c.inKey = c.Type.KeyIsExact()
+	}
+}

@@ -1,0 +1,201 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Scope resolves names as one session does. It implements types.Names.
+type Scope struct {
+	*Snapshot
+	DatabaseID ID
+	Path       []string // search_path, with "$user" replaced
+}
+
+// Schemas returns the schemas of the search path that exist, with pg_catalog if implicit is set.
+func (s Scope) Schemas(implicit bool) (schemas []*Schema) {
+	if implicit && !slices.Contains(s.Path, "pg_catalog") {
+		schemas = append(schemas, Get[*Schema](s.Snapshot, PgCatalog))
+	}
+	for _, name := range s.Path {
+		if schema := s.Schema(s.DatabaseID, name); schema != nil && !slices.Contains(schemas, schema) {
+			schemas = append(schemas, schema)
+		}
+	}
+	return schemas
+}
+
+// searched returns the one schema that is named, or else the search path.
+func (s Scope) searched(schemaName string) []*Schema {
+	if schemaName == "" {
+		return s.Schemas(true)
+	}
+	if schema := s.Schema(s.DatabaseID, schemaName); schema != nil {
+		return []*Schema{schema}
+	}
+	return nil
+}
+
+// FindRelation is Snapshot.Relation for a schema's name, which may be empty.
+func (s Scope) FindRelation(schemaName, name string) (*Table, *Index) {
+	for _, schema := range s.searched(schemaName) {
+		if table, index := s.Relation(schema.ID, name); table != nil {
+			return table, index
+		}
+	}
+	return nil, nil
+}
+
+// FindTable is FindRelation for what must exist and not be an index.
+func (s Scope) FindTable(schemaName, name string) (*Table, error) {
+	switch table, index := s.FindRelation(schemaName, name); {
+	case table == nil:
+		return nil, sqlerr.New(sqlerr.UndefinedTable, "relation %q does not exist", Qualified(schemaName, name))
+	case index != nil:
+		return nil, sqlerr.New(sqlerr.WrongObjectType, "%q is an index", name)
+	default:
+		return table, nil
+	}
+}
+
+// FindEnum returns an enum, or nil.
+func (s Scope) FindEnum(schemaName, name string) *Enum {
+	for _, schema := range s.searched(schemaName) {
+		if enum := s.Enum(schema.ID, name); enum != nil {
+			return enum
+		}
+	}
+	return nil
+}
+
+// Qualified joins two names for a message.
+func Qualified(schemaName, name string) string {
+	if schemaName == "" {
+		return name
+	}
+	return schemaName + "." + name
+}
+
+// SplitNames reads identifiers, perhaps quoted, that a separator divides.
+func SplitNames(text string, separator byte) (names []string, ok bool) {
+	for text = strings.TrimSpace(text); text != ""; {
+		var name string
+		if text[0] == '"' {
+			for strings.HasPrefix(text, `"`) {
+				part, rest, closed := strings.Cut(text[1:], `"`)
+				if !closed {
+					return nil, false
+				}
+				name, text = name+`"`+part, rest
+			}
+			name = name[1:]
+		} else {
+			end := strings.IndexAny(text+" ", " "+string(separator))
+			if name, text = strings.ToLower(text[:end]), text[end:]; name == "" {
+				return nil, false
+			}
+		}
+		names = append(names, name)
+		if text = strings.TrimSpace(text); text != "" {
+			if text[0] != separator || len(text) == 1 {
+				return nil, false
+			}
+			text = strings.TrimSpace(text[1:])
+		}
+	}
+	return names, true
+}
+
+// Quote returns an identifier as SQL must spell it. It leaves keywords alone, so it is for showing
+// names; SQL that is built to be run uses QuoteAlways.
+func Quote(name string) string {
+	if name != "" && (name[0] < '0' || name[0] > '9') && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789_") == "" {
+		return name
+	}
+	return QuoteAlways(name)
+}
+
+// QuoteAlways returns an identifier in double quotes.
+func QuoteAlways(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+// FullName returns a table's name for SQL that is built to be run.
+func (s *Snapshot) FullName(t *Table) string {
+	return QuoteAlways(Get[*Schema](s, t.Parent).Name) + "." + QuoteAlways(t.Name)
+}
+
+// OwnerRole is the OID of the one role, which owns everything.
+const OwnerRole ID = 10
+
+// OIDOf implements types.Names.
+func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
+	names, ok := SplitNames(text, '.')
+	if !ok || len(names) == 0 || len(names) > 3 {
+		return 0, sqlerr.New(sqlerr.InvalidName, "invalid name syntax")
+	}
+	names = append([]string{""}, names...)
+	schemaName, name := names[len(names)-2], names[len(names)-1]
+	switch kind.Base() {
+	case types.RegClass:
+		if table, index := s.FindRelation(schemaName, name); index != nil {
+			return index.ID, nil
+		} else if table != nil {
+			return table.ID, nil
+		}
+		return 0, sqlerr.New(sqlerr.UndefinedTable, "relation %q does not exist", Qualified(schemaName, name))
+	case types.RegNamespace:
+		if schema := s.Schema(s.DatabaseID, name); schema != nil {
+			return schema.ID, nil
+		}
+		return 0, sqlerr.New(sqlerr.InvalidSchemaName, "schema %q does not exist", name)
+	case types.RegType:
+		if enum := s.FindEnum(schemaName, name); enum != nil {
+			return enum.ID, nil
+		}
+		return 0, sqlerr.New(sqlerr.UndefinedObject, "type %q does not exist", Qualified(schemaName, name))
+	case types.RegRole:
+		if name == "admin" {
+			return OwnerRole, nil
+		}
+		return 0, sqlerr.New(sqlerr.UndefinedObject, "role %q does not exist", name)
+	}
+	return 0, sqlerr.New(sqlerr.UndefinedFunction, "function %q does not exist", text)
+}
+
+// NameOf implements types.Names. It qualifies only what the search path would not find.
+func (s Scope) NameOf(kind *types.Type, oid types.OID) (string, bool) {
+	qualified := func(schema ID, name string, visible bool) string {
+		if visible {
+			return Quote(name)
+		}
+		return Quote(Get[*Schema](s.Snapshot, schema).Name) + "." + Quote(name)
+	}
+	switch kind.Base() {
+	case types.RegClass:
+		if table, index := s.Index(oid); index != nil {
+			_, found := s.FindRelation("", index.Name)
+			return qualified(table.Parent, index.Name, found == index), true
+		}
+		if table := Get[*Table](s.Snapshot, oid); table != nil {
+			found, _ := s.FindRelation("", table.Name)
+			return qualified(table.Parent, table.Name, found == table), true
+		}
+	case types.RegNamespace:
+		if schema := Get[*Schema](s.Snapshot, oid); schema != nil {
+			return Quote(schema.Name), true
+		}
+	case types.RegType:
+		if enum := Get[*Enum](s.Snapshot, oid); enum != nil {
+			return qualified(enum.Parent, enum.Name, s.FindEnum("", enum.Name) == enum), true
+		}
+		if enum := Get[*Enum](s.Snapshot, oid-1); enum != nil {
+			name, _ := s.NameOf(kind, enum.ID)
+			return name + "[]", true
+		}
+	case types.RegRole:
+		return "admin", oid == OwnerRole
+	}
+	return "", false
+}

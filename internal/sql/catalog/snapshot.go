@@ -1,0 +1,184 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"regionfast/internal/base"
+	"regionfast/internal/sql/types"
+)
+
+// Snapshot is the whole catalog at one moment, system objects included. It is immutable.
+type Snapshot struct {
+	counters counters
+	version  base.Timestamp // when the stored catalog that it comes from was written; 0 if it never was
+	objects  map[ID]Object
+
+	once   sync.Once // what follows is derived on first use, since DDL makes many snapshots that nobody asks
+	sorted []Object
+	names  map[name]Object // an index's name gives its table
+	owners map[ID]*Table   // of indexes
+	refs   map[ID][]Reference
+}
+
+type counters struct {
+	NextID    ID
+	NextSpace uint32
+}
+
+type name struct {
+	parent ID
+	isType bool
+	name   string
+}
+
+// Reference is a foreign key, as its parent sees it.
+type Reference struct {
+	Child *Table
+	Key   *ForeignKey
+}
+
+func (s *Snapshot) derive() {
+	s.once.Do(func() {
+		s.sorted = slices.SortedFunc(maps.Values(s.objects), func(a, b Object) int { return cmp.Compare(a.Header().ID, b.Header().ID) })
+		s.names, s.owners, s.refs = map[name]Object{}, map[ID]*Table{}, map[ID][]Reference{}
+		for _, object := range s.sorted {
+			key := name{parent: object.Header().Parent, name: object.Header().Name}
+			switch o := object.(type) {
+			case *Database:
+				key.isType = true // keeps databases apart from system schemas, which have no parent either
+			case *Enum:
+				key.isType = true
+			case *Table:
+				for _, index := range o.AllIndexes() {
+					s.names[name{parent: o.Parent, name: index.Name}], s.owners[index.ID] = o, o
+				}
+				for _, fk := range o.ForeignKeys {
+					s.refs[fk.Parent] = append(s.refs[fk.Parent], Reference{o, fk})
+				}
+			}
+			s.names[key] = object
+		}
+	})
+}
+
+// Get returns the object with an ID, or nil if there is none of that type.
+func Get[T Object](s *Snapshot, id ID) T {
+	object, _ := s.objects[id].(T)
+	return object
+}
+
+// All returns the objects of one type, of all databases, in order of ID.
+func All[T Object](s *Snapshot) (all []T) {
+	s.derive()
+	for _, object := range s.sorted {
+		if o, ok := object.(T); ok {
+			all = append(all, o)
+		}
+	}
+	return all
+}
+
+// Has reports whether the snapshot holds this very definition.
+func (s *Snapshot) Has(o Object) bool { return s.objects[o.Header().ID] == o }
+
+// Database returns a database by name, or nil.
+func (s *Snapshot) Database(databaseName string) *Database {
+	s.derive()
+	database, _ := s.names[name{0, true, databaseName}].(*Database)
+	return database
+}
+
+// Schema returns a schema by name, or nil.
+func (s *Snapshot) Schema(database ID, schemaName string) *Schema {
+	s.derive()
+	schema, _ := cmp.Or(s.names[name{0, false, schemaName}], s.names[name{database, false, schemaName}]).(*Schema)
+	return schema
+}
+
+// Relation returns what has a name in a schema: nothing, a table, or a table and one of its indexes.
+func (s *Snapshot) Relation(schema ID, relationName string) (*Table, *Index) {
+	s.derive()
+	table, _ := s.names[name{schema, false, relationName}].(*Table)
+	if table == nil || table.Name == relationName {
+		return table, nil
+	}
+	indexes := table.AllIndexes()
+	return table, indexes[slices.IndexFunc(indexes, func(x *Index) bool { return x.Name == relationName })]
+}
+
+// Enum returns an enum by name, or nil.
+func (s *Snapshot) Enum(schema ID, typeName string) *Enum {
+	s.derive()
+	enum, _ := s.names[name{schema, true, typeName}].(*Enum)
+	return enum
+}
+
+// Index returns an index by its ID, with its table, or nils.
+func (s *Snapshot) Index(id ID) (*Table, *Index) {
+	s.derive()
+	if table, ok := s.owners[id]; ok {
+		return table, table.Index(id)
+	}
+	return nil, nil
+}
+
+// References returns the foreign keys whose parent is the table.
+func (s *Snapshot) References(parent ID) []Reference {
+	s.derive()
+	return s.refs[parent]
+}
+
+// Type returns a built-in type, an enum or an enum's array type, or nil.
+func (s *Snapshot) Type(oid types.OID) *types.Type {
+	if t := types.ByOID(oid); t != nil {
+		return t
+	}
+	if enum := Get[*Enum](s, oid); enum != nil {
+		return enum.Type
+	}
+	if enum := Get[*Enum](s, oid-1); enum != nil && enum.ArrayID == oid {
+		return enum.Type.Array()
+	}
+	return nil
+}
+
+func (s *Snapshot) copy() *Snapshot {
+	return &Snapshot{counters: s.counters, version: s.version, objects: maps.Clone(s.objects)}
+}
+
+// With returns a snapshot in which the object is added or replaced. It takes the object over.
+func (s *Snapshot) With(object Object) *Snapshot {
+	next := s.copy()
+	next.add(object)
+	return next
+}
+
+func (s *Snapshot) add(object Object) {
+	s.objects[object.Header().ID] = object
+	switch o := object.(type) {
+	case *Table:
+		o.link(s)
+	case *Enum:
+		o.Type = types.NewEnum(o.ID, o.ArrayID, o.Name, o.Labels)
+	}
+}
+
+// Without returns a snapshot that lacks an object.
+func (s *Snapshot) Without(id ID) *Snapshot {
+	next := s.copy()
+	delete(next.objects, id)
+	return next
+}
+
+// NewID returns an unused ID, and the snapshot that knows it to be used.
+func (s *Snapshot) NewID() (ID, *Snapshot) {
+	return s.counters.NextID, &Snapshot{counters: counters{s.counters.NextID + 1, s.counters.NextSpace}, version: s.version, objects: s.objects}
+}
+
+// NewSpace is NewID for Table.Space.
+func (s *Snapshot) NewSpace() (uint32, *Snapshot) {
+	return s.counters.NextSpace, &Snapshot{counters: counters{s.counters.NextID, s.counters.NextSpace + 1}, version: s.version, objects: s.objects}
+}

@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"regionfast/internal/row"
+	"regionfast/internal/sql/types"
+)
+
+// The IDs of what every cluster starts with. Those that PostgreSQL has too are its own.
+const (
+	DefaultDatabase   ID = 5
+	PgCatalog         ID = 11
+	PublicSchema      ID = 2200
+	InformationSchema ID = 13000
+	RegionfastSchema  ID = 16000 // its tables follow it
+	FirstUserID       ID = 16384
+)
+
+// RowSource computes a virtual table. Each row that it emits has a value for every column, and is not
+// kept. For the catalog and the settings, see ViewerOf.
+type RowSource func(env *types.Env, emit func(values []types.Value) error) error
+
+// Viewer is the session, as virtual tables and catalog functions see it.
+type Viewer interface {
+	// Scope returns the catalog as the running transaction sees it.
+	Scope() Scope
+	User() string
+	// Setting returns a setting as SHOW does, and Settings returns the names of all.
+	Setting(name string) (string, bool)
+	Settings() []string
+}
+
+// ViewerOf returns the session that a function or a RowSource runs in.
+func ViewerOf(env *types.Env) Viewer { return env.Session.(Viewer) }
+
+// system holds the objects that are built in, and never stored.
+var system = &Snapshot{objects: map[ID]Object{
+	PgCatalog:         &Schema{Meta{ID: PgCatalog, Name: "pg_catalog"}},
+	InformationSchema: &Schema{Meta{ID: InformationSchema, Name: "information_schema"}},
+	RegionfastSchema:  &Schema{Meta{ID: RegionfastSchema, Name: "regionfast"}},
+}}
+
+// IsSystem reports whether an object is built in, and so cannot be changed.
+func IsSystem(o Object) bool { return system.Has(o) }
+
+// IdempotencyKeys is regionfast.idempotency_keys.
+var IdempotencyKeys = &Table{
+	Meta:    Meta{ID: RegionfastSchema + 1, Parent: RegionfastSchema, Name: "idempotency_keys"},
+	Columns: columnsOf([]types.Field{{Name: "key", Type: types.Text}, {Name: "committed_at", Type: types.Timestamptz}}),
+	Space:   1,
+	Primary: &Index{ID: RegionfastSchema + 2, ConstraintID: RegionfastSchema + 3, Name: "idempotency_key",
+		Keys: []IndexKey{{Column: 1}}, Uses: []row.Column{1}, Unique: true},
+}
+
+func init() {
+	IdempotencyKeys.Columns[0].NotNull = true
+	system.add(IdempotencyKeys)
+}
+
+func columnsOf(fields []types.Field) []*Column {
+	columns := make([]*Column, len(fields))
+	for i, f := range fields {
+		columns[i] = &Column{ID: row.Column(i + 1), Name: f.Name}
+		columns[i].SetType(f.Type)
+	}
+	return columns
+}
+
+// RegisterVirtual adds a computed table to a system schema. It is for use while packages initialise.
+// A statement that reads one outside the schema regionfast first makes sure that its catalog is fresh.
+func RegisterVirtual(schema, id ID, name string, columns []types.Field, rows RowSource) {
+	system.add(&Table{Meta: Meta{ID: id, Parent: schema, Name: name}, Kind: Virtual, Columns: columnsOf(columns), Rows: rows})
+}
+
+// RegisterView is RegisterVirtual for a view. It has no Columns: they are those of its query.
+func RegisterView(schema, id ID, name, query string) {
+	system.add(&Table{Meta: Meta{ID: id, Parent: schema, Name: name}, Kind: View, View: &ViewDef{Query: query}})
+}
+
+// initial returns the catalog of a cluster that has never changed its own. Because that needs no
+// write, any number of nodes can start at once.
+func initial() *Snapshot {
+	s := system.copy()
+	s.counters = counters{NextID: FirstUserID, NextSpace: 2}
+	s.add(&Database{Meta{ID: DefaultDatabase, Name: "regionfast"}})
+	s.add(&Schema{Meta{ID: PublicSchema, Parent: DefaultDatabase, Name: "public", Comment: "standard public schema"}})
+	return s
+}
