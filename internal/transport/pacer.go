@@ -7,7 +7,7 @@ import (
 
 // journal/filling-frames.md has the measurements behind these.
 const (
-	frameGap   = 500 * time.Microsecond // the least time between a busy node's Live writes to one peer
+	frameGap   = time.Millisecond // the least time between a busy node's Live writes to one peer
 	loadWindow = 50 * time.Millisecond
 	busyAt     = 200 // messages in a window: 4,000 a second, which as lone frames cost a tenth of a core
 )
