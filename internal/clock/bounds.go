@@ -1,0 +1,157 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+)
+
+// resolution allows for clocks that advance in steps.
+const resolution = time.Microsecond
+
+// bounds enclose a counter at the local time at.
+type bounds struct {
+	at        time.Duration
+	low, high base.Timestamp
+}
+
+// boundsOf encloses a counter that was read at some moment between asked and now.
+func boundsOf(counter base.Timestamp, asked, now time.Duration) bounds {
+	trip := now - asked
+	return bounds{now, counter.Add(-resolution), counter.Add(trip + driftOver(trip) + resolution)}
+}
+
+func driftOver(d time.Duration) time.Duration { return d / (1e6 / Drift) }
+
+// advance returns the bounds at a later time.
+func (b bounds) advance(now time.Duration) bounds {
+	d := now - b.at
+	return bounds{now, b.low.Add(d - driftOver(d)), b.high.Add(d + driftOver(d))}
+}
+
+// A view is the newest reply from a slot's holder.
+type view struct {
+	reply    message
+	run      uint32 // the holder's
+	speaking bool
+	bounds   bounds // the tightest from all replies since the keeper began to speak
+}
+
+// heard reports whether the view still counts. The zero view does not.
+func (v *view) heard(now time.Duration) bool { return v.reply.isReply && now < v.expires() }
+
+func (v *view) speaks(now time.Duration) bool { return v.speaking && v.heard(now) }
+
+func (v *view) expires() time.Duration { return v.reply.asked + expiry }
+
+// tighten combines b with what the view knew. A keeper is silent for longer than expiry before it
+// starts another counter, so two replies that both count are of one counter, and the older one's
+// bounds live on with the newer. It returns false if they contradict each other.
+func (v *view) tighten(b bounds) (bounds, bool) {
+	if !v.speaks(b.at) {
+		return b, true
+	}
+	old := v.bounds.advance(b.at)
+	both := bounds{b.at, max(old.low, b.low), min(old.high, b.high)}
+	if both.low > both.high {
+		return b, false
+	}
+	return both, true
+}
+
+// views holds a view for each slot, of its present tenure and era only.
+type views [Slots]view
+
+// where returns the slots whose holder is heard and passes the test.
+func (vs *views) where(now time.Duration, test func(*view) bool) (s slotSet) {
+	for i := range vs {
+		if vs[i].heard(now) && test(&vs[i]) {
+			s.add(i)
+		}
+	}
+	return s
+}
+
+func (vs *views) heard(now time.Duration) slotSet {
+	return vs.where(now, func(*view) bool { return true })
+}
+
+func (vs *views) speaking(now time.Duration) slotSet {
+	return vs.where(now, func(v *view) bool { return v.speaking })
+}
+
+// span is the time according to a set of slots, good until the first of their replies expires.
+type span struct {
+	bounds
+	ceiling base.Timestamp
+	until   time.Duration
+	first   int // the slot that expires first
+}
+
+// span combines three or more speaking slots.
+func (vs *views) span(now time.Duration, of slotSet) span {
+	var lows, highs, ceilings [Slots]base.Timestamp
+	s, n := span{until: now + expiry + 1}, 0
+	for i := range vs {
+		if v := &vs[i]; of.has(i) {
+			b := v.bounds.advance(now)
+			lows[n], highs[n], ceilings[n] = b.low, b.high, v.reply.record.ceiling
+			if n++; v.expires() < s.until {
+				s.until, s.first = v.expires(), i
+			}
+		}
+	}
+	slices.Sort(lows[:n])
+	slices.Sort(highs[:n])
+	slices.Sort(ceilings[:n])
+	s.bounds, s.ceiling = bounds{now, lows[n-majority], highs[majority-1]}, ceilings[n-majority]
+	return s
+}
+
+// median is the best guess at the middle counter, taking each trip to be as long out as back.
+func (vs *views) median(now time.Duration) (base.Timestamp, bool) {
+	var middles [Slots]base.Timestamp
+	n := 0
+	for i := range vs {
+		if vs[i].speaks(now) {
+			b := vs[i].bounds.advance(now)
+			middles[n] = b.low + (b.high-b.low)/2
+			n++
+		}
+	}
+	if n == 0 {
+		return 0, false
+	}
+	slices.Sort(middles[:n])
+	return middles[(n-1)/2] + (middles[n/2]-middles[(n-1)/2])/2, true
+}
+
+// A reading answers Now until the next reply, with no lock and no sorting: all lower bounds rise at
+// one rate and all upper bounds at another, so their order changes only when a reply expires.
+type reading struct {
+	spans [Slots - majority + 1]span // by five slots, four and three
+	exact bool                       // three of the counters are this node's own, and do not drift from its clock
+}
+
+func (vs *views) reading(now time.Duration) (r reading) {
+	for i, left := 0, vs.speaking(now); left.size() >= majority; i++ {
+		r.spans[i] = vs.span(now, left)
+		left &^= 1 << r.spans[i].first
+	}
+	return r
+}
+
+// at returns the time at now, which is not before the reading was made.
+func (r *reading) at(now time.Duration) (base.Interval, bool) {
+	for i := range r.spans {
+		if s := &r.spans[i]; now < s.until {
+			b := s.advance(now)
+			if r.exact {
+				b.low, b.high = s.low.Add(now-s.at), s.high.Add(now-s.at)
+			}
+			return base.Interval{Earliest: b.low, Latest: b.high}, b.high <= s.ceiling
+		}
+	}
+	return base.Interval{}, false
+}

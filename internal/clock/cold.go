@@ -1,0 +1,183 @@
+package clock
+
+import (
+	"time"
+
+	"regionfast/internal/base"
+)
+
+// A keeper needs three running slots to start, so with fewer than three a holder starts cold:
+//
+//  1. It proposes a new era. A node that learns of one stops its keepers and forgets its bounds.
+//  2. It waits until a cold quorum has stored that era, and the same holders as itself. No older era
+//     can have three keepers again, and the quorum's records hold the highest ceiling ever used.
+//  3. It waits out the expiry, so that no node still has the older era's time.
+//  4. It starts its counter above the ceiling, and invites the holders that it hears to copy it.
+//     Each is its slot's first keeper in this era, so it has no predecessor to wait for.
+//
+// Proposing stops time, so a holder does it only when it can see that the rest will succeed.
+type coldStart struct {
+	proposeAt time.Duration // when to propose, if the need lasts; zero without a need
+	notBefore time.Duration // leaves another node's proposal the time to succeed
+	giveUpAt  time.Duration // nonzero while this process's proposal is under way
+	openAt    time.Duration // the end of step 3
+	forced    bool          // an operator has said that whoever is not heard is gone
+	invited   [Slots]invitation
+}
+
+// An invitation names a process, as a later run of the same node may have a predecessor in this era.
+type invitation struct {
+	tenure tenure
+	run    uint32
+}
+
+const (
+	firstTimestamp = base.Timestamp(time.Hour) // leaves room to subtract durations from a timestamp
+
+	coldListen   = 400 * time.Millisecond // for the answers of a few polls across the world
+	coldStagger  = 700 * time.Millisecond // between holders, so that the first one's proposal arrives
+	coldPatience = fence + 1500*time.Millisecond
+	copyTime     = 300 * time.Millisecond // an invited keeper takes several samples, to see through jitter
+
+	// forcedJump allows for ceilings that only the lost nodes knew.
+	forcedJump = time.Hour
+)
+
+// found starts the time of a new cluster.
+func (m *machine) found(now time.Duration) {
+	m.era = era{1, m.self}
+	for i := range m.holders {
+		m.holders[i] = tenure{1, m.self.Node}
+	}
+	m.open(now, firstTimestamp)
+}
+
+// coldQuorum reports whether these slots, between them, know all that any three ever stored.
+func (m *machine) coldQuorum(now time.Duration, slots slotSet, members []Member) bool {
+	var intact slotSet
+	for i := range m.views {
+		if slots.has(i) && m.views[i].reply.intact.has(i) {
+			intact.add(i)
+		}
+	}
+	if intact.size() >= majority {
+		return true
+	}
+	// Any disk may be an older copy, but at most two are, so one of any three has kept its word.
+	if slots.size() < Slots {
+		return false
+	}
+	// That fails if two disks can claim three slots, as a copy from the cluster's first seconds does.
+	return m.cold.forced || !m.crowded() || len(m.unheard(now, members)) == 0
+}
+
+// crowded reports whether some node holds several slots.
+func (m *machine) crowded() bool {
+	for _, t := range m.holders {
+		if m.heldBy(t.node).size() > 1 {
+			return true
+		}
+	}
+	return false
+}
+
+// unheard returns the members that have not answered lately.
+func (m *machine) unheard(now time.Duration, members []Member) (nodes []base.NodeID) {
+	for _, member := range members {
+		if !member.Removed && member.ID != m.self.Node && now >= m.contacts[member.ID].answeredUntil {
+			nodes = append(nodes, member.ID)
+		}
+	}
+	return nodes
+}
+
+// startCold makes what progress it can, on a node that hears fewer than three keepers.
+func (m *machine) startCold(now time.Duration, members []Member) {
+	c := &m.cold
+	if c.giveUpAt == 0 {
+		m.considerProposing(now, members)
+		return
+	}
+	agreed := m.views.where(now, func(v *view) bool { return v.reply.record.era == m.era && v.reply.record.holders == m.holders })
+	quorum := m.coldQuorum(now, agreed, members) && m.heldBy(m.self.Node) != 0
+	switch {
+	case !quorum && now >= c.giveUpAt:
+		*c = coldStart{}
+	case !quorum:
+	case c.openAt == 0:
+		c.openAt = now + fence
+	case now >= c.openAt:
+		start := m.ceiling.Add(ColdJump)
+		if c.forced {
+			start = start.Add(forcedJump)
+		}
+		m.note("time starts again from %v, in era %d", time.Duration(start), m.era.round)
+		m.open(now, start)
+	}
+}
+
+func (m *machine) considerProposing(now time.Duration, members []Member) {
+	c := &m.cold
+	heard, own := m.views.heard(now), m.heldBy(m.self.Node)
+	othersRun := m.views.where(now, func(v *view) bool { return v.reply.running }) != 0
+	switch {
+	case othersRun:
+		c.proposeAt, c.forced = 0, false
+	case !c.forced && (own == 0 || !m.coldQuorum(now, heard, members)):
+		c.proposeAt = 0
+	case c.proposeAt == 0:
+		before := heard & (own&-own - 1) // the slots that are heard and come before this node's first
+		c.proposeAt = max(now+coldListen, c.notBefore) + time.Duration(before.size())*coldStagger
+	case now >= c.proposeAt:
+		forced := c.forced
+		if forced {
+			m.seize(now, heard)
+		}
+		m.enter(now, era{m.era.round + 1, m.self})
+		*c = coldStart{giveUpAt: now + coldPatience, forced: forced}
+	}
+}
+
+// seize takes the slots of holders that are not heard, and at least one, as a proposer needs one.
+func (m *machine) seize(now time.Duration, heard slotSet) {
+	for i, t := range m.holders {
+		if !heard.has(i) || i == Slots-1 && m.heldBy(m.self.Node) == 0 {
+			m.appoint(now, i, tenure{t.generation + 1, m.self.Node})
+		}
+	}
+}
+
+// open starts the era's first counter.
+func (m *machine) open(now time.Duration, start base.Timestamp) {
+	m.cold = coldStart{notBefore: now + coldPatience}
+	m.counter, m.ceiling = counter{since: now, value: start}, ceilingFor(start)
+	for i, t := range m.holders {
+		if t.node == m.self.Node {
+			m.inherit(i, now, start)
+		} else if m.views[i].heard(now) {
+			m.cold.invited[i] = invitation{t, m.views[i].run}
+		}
+	}
+}
+
+// invitations returns the slots that the poller may start by copying this node's counter.
+func (m *machine) invitations(poller base.Process) (s slotSet) {
+	for i, t := range m.stored.holders {
+		if t.node == poller.Node && m.cold.invited[i] == (invitation{t, poller.Run}) {
+			s.add(i)
+		}
+	}
+	return s
+}
+
+// accept takes up the invitations in a reply, at most once in an era.
+func (m *machine) accept(now time.Duration, reply *message) {
+	if reply.record.era != m.era || m.seatedIn == m.era {
+		return
+	}
+	for i, t := range m.holders {
+		if reply.invited.has(i) && t == reply.record.holders[i] && t.node == m.self.Node {
+			m.inherit(i, now+copyTime, reply.counter)
+		}
+	}
+}

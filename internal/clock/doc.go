@@ -1,0 +1,62 @@
+// Package clock tells the cluster's time, as an interval, without trusting any wall clock.
+//
+// There are five slots, one in each region. The node that holds a slot runs a keeper: a counter
+// driven by its monotonic clock. Every node polls the keepers, and each reply bounds one counter
+// from below and above. Earliest is the third-highest lower bound, Latest the third-lowest upper one:
+//
+//	slot 0              [--]
+//	slot 1          [----------]
+//	slot 2      [------------------]
+//	slot 3   [------------------------]
+//	slot 4  (silent)
+//	Now()       [==================]     as wide as the round trip to a majority
+//
+// Any two sets of three slots share one, so: if one node has seen Earliest > t, every node's Latest
+// is above t from then on. The only assumption is that each machine's monotonic clock runs within
+// 200 parts per million of true time, also while the process is paused.
+//
+// The rest of the package keeps that promise while keepers come and go. It rests on one fact: a
+// reply is good for two seconds from when it was asked for, so whatever three slots have stored is
+// known, two seconds later, to every node that has time. What they store is the record (record.go):
+// who holds each slot, the era, and a ceiling above every Latest.
+//
+//   - bounds.go turns replies into an interval.
+//   - keeper.go starts a keeper, after a restart or a move, above all that its predecessor made past.
+//   - moves.go and plan.go move slots: away from dead nodes, and apart into regions.
+//   - cold.go opens a new era, above the ceiling, when fewer than three keepers are left running.
+//   - machine.go ties those into a state machine with no I/O, which service.go drives.
+//
+// Nothing here depends on a range, as ranges need time to elect a leader. The wall clock (wall.go)
+// is only for people and for SQL's now().
+package clock
+
+import "time"
+
+// Slots is the number of keeper slots, whatever the size of the cluster.
+const Slots = 5
+
+const majority = Slots/2 + 1
+
+// Rates, in parts per million.
+const (
+	// MaxRateError is how far a machine's monotonic clock may run from true time. Ordinary quartz is
+	// specified to 100 or better.
+	MaxRateError = 200
+	// maxSlew is how hard a keeper steers. It must outrun two clocks that err in opposite directions.
+	maxSlew = 500
+	// Drift bounds how far a counter runs from an observer's clock: both machines' errors and the
+	// slewing make 900, and the rest covers their products and rounding.
+	Drift = 1000
+)
+
+const (
+	// expiry is how long a reply counts, from when it was asked for. A longer one rides out more lost
+	// polls; every restart and move of a keeper takes this long.
+	expiry = 2 * time.Second
+	// fence is a wait that outlasts expiry on any other machine's clock.
+	fence = expiry + expiry*Drift/1e6
+
+	// ColdJump is the least by which a cold start moves time beyond every Latest seen before it. An
+	// outage is not counted, so a read that may be staler than this could miss a very old commit.
+	ColdJump = 10 * time.Second
+)

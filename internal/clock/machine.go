@@ -1,0 +1,263 @@
+package clock
+
+import (
+	"fmt"
+	"time"
+
+	"regionfast/internal/base"
+)
+
+const (
+	// Bounds widen by 2*Drift, so polling this often adds at most half a millisecond to the width.
+	pollPeriod = 250 * time.Millisecond
+	// In a cluster above largeCluster nodes the period doubles: 2,000 polls a second for each keeper at 1,000 nodes.
+	largeCluster = 250
+	// busyPeriod is for the few nodes that are starting a keeper or moving a slot.
+	busyPeriod = 100 * time.Millisecond
+	// scouts is how many members a node without time asks, each period, in case its holders are out of date.
+	scouts = 3
+)
+
+// A machine is one process's part in keeping time. It has no I/O, clock or task: each method takes
+// the monotonic time, which never falls, and leaves its effects in out. Whenever durable differs
+// from stored, the caller is to store it and then call saved.
+type machine struct {
+	self base.Process
+	durable
+	stored   durable
+	views    views
+	contacts map[base.NodeID]contact // of nodes that poll this one or answer it
+	reading  reading
+	scouted  int
+
+	seats       [Slots]seat
+	counter     counter
+	seatedIn    era           // the last in which this process inherited a slot
+	steadyUntil time.Duration // an exact reading may be in use, so the counter must not slew
+	cold        coldStart
+
+	health          [Slots]health
+	wish            moves
+	wishAfter       time.Duration
+	candidates      []candidate // reused
+	leaving         bool
+	heldWhenLeaving slotSet
+
+	out effects
+}
+
+type effects struct {
+	sends      []envelope
+	notes      []string // for the log
+	newReading bool
+	pollNow    bool // call tick without waiting for the period to end
+}
+
+type envelope struct {
+	to      base.NodeID
+	message message
+}
+
+func newMachine(self base.Process, stored durable) *machine {
+	return &machine{self: self, durable: stored, stored: stored, contacts: map[base.NodeID]contact{}}
+}
+
+func (m *machine) note(format string, args ...any) {
+	m.out.notes = append(m.out.notes, fmt.Sprintf(format, args...))
+}
+
+// running reports whether this node hears three keepers.
+func (m *machine) running(now time.Duration) bool { return m.views.speaking(now).size() >= majority }
+
+// tick does the regular work, and returns how long to wait before the next.
+func (m *machine) tick(now time.Duration, members []Member) time.Duration {
+	m.advance(now)
+	running := m.running(now)
+	if running {
+		m.cold.proposeAt, m.cold.forced = 0, false
+	} else {
+		m.wish = moves{}
+		for i := range m.health {
+			m.health[i] = health{now, now}
+		}
+		m.startCold(now, members)
+	}
+	if m.speaking() != 0 {
+		if running {
+			m.reconsider(now, members)
+		}
+		m.keep(now)
+	}
+	m.advance(now)
+	m.poll(now, members, running)
+	m.out.pollNow = false
+
+	switch own := m.heldBy(m.self.Node); {
+	case own != m.speaking() || own != 0 && !running || m.wish != moves{} || m.cold.forced:
+		return busyPeriod
+	case len(members) > largeCluster && own == 0:
+		return 2 * pollPeriod
+	}
+	return pollPeriod
+}
+
+func (m *machine) poll(now time.Duration, members []Member, running bool) {
+	poll := message{run: m.self.Run, asked: now, record: m.stored.record, fit: m.fit(now)}
+	ask := func(node base.NodeID) {
+		if node != 0 && node != m.self.Node {
+			m.out.sends = append(m.out.sends, envelope{node, poll})
+		}
+	}
+	for i, t := range m.holders {
+		if m.heldBy(t.node)&(1<<i-1) == 0 { // once for each node
+			ask(t.node)
+		}
+	}
+	if running {
+		return
+	}
+	n := min(scouts, len(members))
+	if m.cold.forced || m.crowded() && m.heldBy(m.self.Node) != 0 {
+		n = len(members) // see coldQuorum
+	}
+	for range n {
+		m.scouted++
+		if member := members[(int(m.self.Node)+m.scouted)%len(members)]; !member.Removed && m.heldBy(member.ID) == 0 {
+			ask(member.ID)
+		}
+	}
+}
+
+func (m *machine) fit(now time.Duration) bool {
+	t, ok := m.reading.at(now)
+	return ok && t.Latest < m.stored.ceiling && !m.leaving
+}
+
+// receive takes a poll or a reply.
+func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
+	changed := m.learn(now, &msg.record)
+	c := m.contacts[from.Node]
+	switch {
+	case !msg.isReply:
+		c.noteFit(now, msg.fit)
+		m.out.sends = append(m.out.sends, envelope{from.Node, m.answer(now, from, msg.run, msg.asked)})
+	case msg.run == m.self.Run && msg.asked <= now && now < msg.asked+expiry:
+		c.answeredUntil = max(c.answeredUntil, msg.asked+expiry)
+		m.observe(now, from, msg)
+		m.accept(now, msg)
+		changed = true
+	}
+	m.contacts[from.Node] = c
+	if changed {
+		m.advance(now)
+	}
+}
+
+// saved takes note that d is on the disk.
+func (m *machine) saved(now time.Duration, d durable) {
+	if d.heldBy(m.self.Node) != 0 && (d.era != m.stored.era || d.holders != m.stored.holders) {
+		m.out.pollNow = true // polls spread the news
+	}
+	m.stored = d
+	m.advance(now)
+}
+
+// learn merges another node's record, and reports whether the era or a holder has changed.
+func (m *machine) learn(now time.Duration, r *record) (changed bool) {
+	if r.era.after(m.era) {
+		m.enter(now, r.era)
+		changed = true
+	}
+	for i, t := range r.holders {
+		if t.after(m.holders[i]) {
+			m.appoint(now, i, t)
+			changed = true
+		}
+	}
+	m.ceiling = max(m.ceiling, r.ceiling)
+	return changed
+}
+
+// enter leaves the present era for a later one.
+func (m *machine) enter(now time.Duration, e era) {
+	m.era = e
+	for i := range m.seats {
+		m.leaveSeat(i)
+	}
+	m.cold = coldStart{notBefore: now + coldPatience, forced: m.cold.forced && m.cold.giveUpAt == 0}
+	m.wish, m.out.pollNow = moves{}, true
+}
+
+func (m *machine) answer(now time.Duration, poller base.Process, run uint32, asked time.Duration) message {
+	reply := message{
+		run: run, asked: asked, record: m.stored.record, isReply: true,
+		speaking: m.speaking(), intact: m.stored.intact(m.self.Node), running: m.running(now), leaving: m.leaving,
+	}
+	if reply.speaking != 0 {
+		reply.counter, reply.invited = m.counter.at(now), m.invitations(poller)
+		if m.stored.holders == m.holders {
+			reply.wish = m.wish
+		}
+	}
+	return reply
+}
+
+// observe files an unexpired reply under each slot that its sender holds.
+func (m *machine) observe(now time.Duration, from base.Process, reply *message) {
+	for i, t := range m.holders {
+		v := &m.views[i]
+		if t.node != from.Node || reply.asked < v.reply.asked {
+			continue
+		}
+		next := view{reply: *reply, run: from.Run}
+		m.health[i].answered = now
+		if reply.record.holders[i] != t {
+			next.reply.intact = 0 // it speaks of an earlier tenure
+		} else if reply.speaking.has(i) && reply.record.era == m.era {
+			var consistent bool
+			if next.bounds, consistent = v.tighten(boundsOf(reply.counter, reply.asked, now)); !consistent {
+				m.note("the monotonic clocks of this node and node %d differ in rate by more than is safe", from.Node)
+			}
+			if next.speaking = true; reply.counter < reply.record.ceiling {
+				m.health[i].worked = now
+			}
+		}
+		*v = next
+	}
+}
+
+// advance does whatever the latest input has made possible, and renews the reading.
+func (m *machine) advance(now time.Duration) {
+	if own := m.heldBy(m.self.Node); own != 0 {
+		m.observeSelf(now)
+		m.grantWish(now)
+		for i, t := range m.holders {
+			if t.node == m.self.Node {
+				m.takeSeat(now, i)
+			}
+		}
+		if m.speaking() != m.views.speaking(now)&own {
+			m.observeSelf(now)
+		}
+	}
+	if m.speaking().size() >= majority {
+		m.counter.steer(now, 0)
+		m.steadyUntil = now + expiry
+		t := m.counter.at(now)
+		m.reading = reading{exact: true}
+		m.reading.spans[0] = span{bounds: bounds{now, t, t}, ceiling: m.stored.ceiling, until: m.steadyUntil}
+	} else {
+		m.reading = m.views.reading(now)
+	}
+	m.out.newReading = true
+
+	c := m.contacts[m.self.Node]
+	c.noteFit(now, m.fit(now))
+	m.contacts[m.self.Node] = c
+}
+
+// observeSelf polls this node's own keepers, which takes no time.
+func (m *machine) observeSelf(now time.Duration) {
+	reply := m.answer(now, m.self, m.self.Run, now)
+	m.observe(now, m.self, &reply)
+}

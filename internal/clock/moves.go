@@ -1,0 +1,120 @@
+package clock
+
+import (
+	"time"
+
+	"regionfast/internal/base"
+)
+
+// Any appointment is safe, as the new holder takes its seat with care. But each silences a slot for
+// a while, and three at once would stop time. So every keeper says in its replies what it wishes to
+// move, and a move is made by whichever keeper sees that three slots wish the same.
+
+const (
+	silentLimit  = 3 * time.Second  // a holder that has not answered for this long has failed
+	uselessLimit = 8 * time.Second  // so has one that answers, but neither speaks nor stores
+	regionLimit  = 30 * time.Second // shorter outages of a whole region move nothing
+
+	contactGap = 1200 * time.Millisecond // two of the slowest polls
+	settleTime = time.Second
+	wishLife   = 500 * time.Millisecond
+)
+
+// A contact is what a node knows of another from its messages.
+type contact struct {
+	fitSince, fitUntil time.Duration
+	answeredUntil      time.Duration
+}
+
+func (c *contact) noteFit(now time.Duration, fit bool) {
+	if now >= c.fitUntil {
+		c.fitSince = now
+	}
+	if c.fitUntil = 0; fit {
+		c.fitUntil = now + contactGap
+	}
+}
+
+// health is when a slot last answered, and last did its job. Time in which this node heard no
+// majority, or the holder was not yet appointed, is not held against it.
+type health struct{ answered, worked time.Duration }
+
+// reconsider renews this keeper's wish.
+func (m *machine) reconsider(now time.Duration, members []Member) {
+	var l layout
+	for i, t := range m.holders {
+		v, h := &m.views[i], m.health[i]
+		failed := now-h.answered > silentLimit || now-h.worked > uselessLimit
+		l[i] = holding{
+			place:     place{node: t.node},
+			speaking:  v.speaks(now) && !failed && now-h.answered < contactGap,
+			leaving:   v.reply.leaving,
+			failed:    failed,
+			abandoned: now-h.worked > regionLimit,
+		}
+	}
+	candidates := m.candidates[:0]
+	for _, member := range members {
+		p := place{member.ID, member.Region, true}
+		for i := range l {
+			if l[i].node == member.ID {
+				l[i].place, l[i].leaving = p, l[i].leaving || member.Removed
+			}
+		}
+		if c := m.contacts[member.ID]; member.Live && !member.Removed && now < c.fitUntil {
+			candidates = append(candidates, candidate{p, now-c.fitSince >= settleTime})
+		}
+	}
+	m.candidates = candidates
+
+	// A withdrawn wish may still be acted on, so the next one waits until that would be known.
+	if wish := plan(l, candidates); wish != m.wish && m.wish != (moves{}) {
+		m.wish, m.wishAfter = moves{}, now+wishLife+wishLife/2
+	} else if now >= m.wishAfter {
+		m.wish = wish
+	}
+}
+
+// grantWish makes this keeper's moves if three slots wish the same.
+func (m *machine) grantWish(now time.Duration) {
+	wish := m.wish
+	if wish == (moves{}) {
+		return
+	}
+	agreed := m.views.where(now, func(v *view) bool {
+		return v.speaking && v.reply.wish == wish && v.reply.record.holders == m.holders && now-v.reply.asked < wishLife
+	})
+	if agreed.size() < majority {
+		return
+	}
+	for i, node := range wish {
+		if node != 0 {
+			m.note("time slot %d moves from node %d to node %d", i, m.holders[i].node, node)
+			m.appoint(now, i, tenure{m.holders[i].generation + 1, node})
+		}
+	}
+}
+
+// appoint records a slot's new holder, and drops all that concerned the old one.
+func (m *machine) appoint(now time.Duration, i int, t tenure) {
+	m.holders[i] = t
+	m.leaveSeat(i)
+	m.health[i] = health{now, now}
+	m.wish, m.cold.openAt, m.out.pollNow = moves{}, 0, true
+}
+
+// retired reports whether the slots that this node gave up all speak elsewhere.
+func (m *machine) retired(now time.Duration) bool {
+	speaking := m.views.speaking(now)
+	return m.heldBy(m.self.Node) == 0 && m.heldWhenLeaving&^speaking == 0
+}
+
+// hasHeir reports whether any other node could ever take this one's slots.
+func hasHeir(self base.NodeID, members []Member) bool {
+	for _, member := range members {
+		if member.ID != self && !member.Removed {
+			return true
+		}
+	}
+	return false
+}

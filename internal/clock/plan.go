@@ -1,0 +1,137 @@
+package clock
+
+import "regionfast/internal/base"
+
+// moves names a new holder for each slot that is to move, and zero for the others.
+type moves [Slots]base.NodeID
+
+// A place is where a slot is, or could be.
+type place struct {
+	node   base.NodeID
+	region string
+	known  bool // gossip has told this node the region
+}
+
+// A holding is what one keeper makes of a slot.
+type holding struct {
+	place
+	speaking  bool
+	leaving   bool // the holder is removed, or has asked to lose its slots
+	failed    bool // silent for longer than a restart takes
+	abandoned bool // silent for so long that even another region will do
+}
+
+// A candidate is a node that could take a slot.
+type candidate struct {
+	place
+	settled bool // it has been fit for a while
+}
+
+type layout [Slots]holding
+
+// plan decides what to move next. It is a pure function, so keepers that see the same agree.
+//
+// A slot is silent for some seconds while it moves. So a speaking slot moves only when no other is
+// on its way, and alone, unless its node holds a majority and is the weak point anyway.
+func plan(l layout, candidates []candidate) (result moves) {
+	speaking, repaired := 0, false
+	for i, h := range l {
+		if h.speaking {
+			speaking++
+		} else if !h.failed {
+			speaking = -Slots
+		} else if to, _ := l.best(i, candidates); to != nil && to.settled {
+			l[i].place, result[i], repaired = to.place, to.node, true
+		}
+	}
+	if repaired || speaking <= majority {
+		return result
+	}
+	before, source := l, base.NodeID(0)
+	for range speaking - majority {
+		i, to := l.nextMove(candidates, source, speaking == Slots)
+		if to == nil {
+			break
+		}
+		if !to.settled {
+			return moves{} // nodes are arriving: a better plan may follow in a moment
+		}
+		source = l[i].node
+		l[i], result[i] = holding{place: to.place}, to.node
+		if nodes, _ := before.count(before[i].place); nodes < majority {
+			break
+		}
+	}
+	return result
+}
+
+// nextMove picks the speaking slot that most needs to move, from the source node if one is given.
+func (l *layout) nextMove(candidates []candidate, source base.NodeID, balance bool) (slot int, to *candidate) {
+	least := l.crowding()
+	for i := Slots - 1; i >= 0; i-- {
+		if !l[i].speaking || source != 0 && l[i].node != source {
+			continue
+		}
+		c, crowding := l.best(i, candidates)
+		if c != nil && l[i].leaving {
+			return i, c
+		}
+		if c != nil && balance && l[i].known && crowding < least {
+			slot, to, least = i, c, crowding
+		}
+	}
+	return slot, to
+}
+
+// best returns the best other node for slot i, if any will do, and the crowding that would result.
+func (l *layout) best(i int, candidates []candidate) (best *candidate, crowding int) {
+	h, present, bestScore := l[i], l.crowding(), 0
+	for j := range candidates {
+		c, after := &candidates[j], *l
+		after[i].place = c.place
+		cost := after.crowding()
+		if c.node == h.node {
+			continue
+		}
+		if h.failed && !h.leaving {
+			// The holder may return. A slot that doubles up meanwhile makes some other loss count twice.
+			onNode, inRegion := after.count(c.place)
+			if onNode > 1 || cost > present && (!h.abandoned || inRegion >= majority) {
+				continue
+			}
+		}
+		score := 4 * cost
+		if c.region != h.region {
+			score += 2
+		}
+		if !c.settled {
+			score++
+		}
+		if best == nil || score < bestScore {
+			best, crowding, bestScore = c, cost, score
+		}
+	}
+	return best, crowding
+}
+
+// count returns how many slots are on p's node, and how many in its region.
+func (l *layout) count(p place) (onNode, inRegion int) {
+	for i := range l {
+		if l[i].node == p.node {
+			onNode++
+		}
+		if l[i].node == p.node || p.known && l[i].known && l[i].region == p.region {
+			inRegion++
+		}
+	}
+	return onNode, inRegion
+}
+
+// crowding is least when the slots are spread over regions and, after that, over nodes.
+func (l *layout) crowding() (sum int) {
+	for i := range l {
+		onNode, inRegion := l.count(l[i].place)
+		sum += Slots*Slots*inRegion + onNode
+	}
+	return sum
+}
