@@ -215,7 +215,7 @@ func (l *Log) add(r *record) place {
 // startSegment makes a new head, in memory. Sync creates its file. The caller holds l.mu.
 func (l *Log) startSegment(number uint32, previousSize int64) *segment {
 	s := &segment{
-		header: header{number: number, salt: uint32(l.run), previousSize: previousSize, extent: l.extent},
+		header: header{number: number, salt: uint32(l.run), previousSize: previousSize, extent: l.extent, sealed: l.sealed},
 		size:   headerBytes,
 	}
 	l.segments = append(l.segments, s)

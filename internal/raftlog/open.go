@@ -113,7 +113,7 @@ func (l *Log) openSegments() (litter []string, err error) {
 
 // replay rebuilds the groups and notes. It may begin anywhere before the last whole checkpoint.
 func (l *Log) replay() error {
-	l.extent = l.head().extent
+	l.extent, l.sealed = l.head().extent, l.head().sealed
 	var buf []byte
 	for _, s := range l.segments[len(l.before(l.extent.replayFrom)):] {
 		info, err := s.file.Stat()
@@ -169,7 +169,9 @@ func (l *Log) apply(at place, r *record) {
 	case checkpointRecord:
 		l.extent = r.extent
 	case sealRecord:
-		l.sealed = r.seal
+		if r.seal.syncs > l.sealed.syncs {
+			l.sealed = r.seal
+		}
 	}
 }
 

@@ -85,6 +85,12 @@ type seal struct {
 	durableTo  place // before this sync began
 }
 
+func (s *seal) Code(c *codec.Coder) {
+	codec.Uint(c, &s.run)
+	codec.Uint(c, &s.syncs)
+	codec.Uint(c, &s.durableTo)
+}
+
 // sealMark is what recovery searches for. A seal's body is its kind, the mark's length and the mark.
 const (
 	sealMark       = "\xf5sealed\xf5"
@@ -127,9 +133,7 @@ func (r *record) Code(c *codec.Coder) {
 	case sealRecord:
 		mark := sealMark
 		codec.String(c, &mark)
-		codec.Uint(c, &r.seal.run)
-		codec.Uint(c, &r.seal.syncs)
-		codec.Uint(c, &r.seal.durableTo)
+		r.seal.Code(c)
 	case emptyRecord:
 	default:
 		c.Fail()

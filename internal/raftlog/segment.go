@@ -26,10 +26,11 @@ type header struct {
 	salt         uint32 // keeps a client from composing data that would pass as frames after recycling
 	previousSize int64  // where the previous segment ends
 	extent       extent // of some durable checkpoint, maybe not the last
+	sealed       seal   // some durable seal, for when a checkpoint has outlived the seal that followed it
 }
 
 const (
-	headerBytes   = 64
+	headerBytes   = 80 // a frame and nine numbers, of at most 56 bytes together
 	formatVersion = 1
 
 	segmentSuffix = ".log"
@@ -45,6 +46,7 @@ func (h *header) Code(c *codec.Coder) {
 	codec.Uint(c, &h.salt)
 	codec.Uint(c, &h.previousSize)
 	h.extent.Code(c)
+	h.sealed.Code(c)
 }
 
 // seed starts the checksum of the frame at an offset. The multiplier is odd, so no two segments
