@@ -1,0 +1,214 @@
+package world
+
+import (
+	"bytes"
+	"hash/crc32"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/host"
+)
+
+// Region is one of the five places where a process can run.
+type Region int
+
+// The regions.
+const (
+	USEast Region = iota
+	USCentral
+	USWest
+	EUWest
+	EUCentral
+	Regions = 5
+)
+
+func (r Region) String() string {
+	return [Regions]string{"us-east", "us-central", "us-west", "eu-west", "eu-central"}[r]
+}
+
+// RoundTrip is the time between two regions and back, without jitter. Each way takes half.
+func RoundTrip(a, b Region) time.Duration {
+	const local = 100 * time.Microsecond
+	return local + time.Duration(roundTripMillis[a][b])*time.Millisecond
+}
+
+var roundTripMillis = [Regions][Regions]int{
+	{0, 30, 65, 70, 90},
+	{30, 0, 40, 95, 115},
+	{65, 40, 0, 130, 150},
+	{70, 95, 130, 0, 30},
+	{90, 115, 150, 30, 0},
+}
+
+// selfDelay is how long a node's message to itself takes. Conditions and cuts spare those.
+const selfDelay = 5 * time.Microsecond
+
+// Message is a message on its way.
+type Message struct {
+	From  base.Process
+	To    base.NodeID
+	Class host.Class
+	Port  host.Port
+	Data  []byte // Intercept must neither change nor keep it
+}
+
+// Fate is what Intercept decides for a message. The zero Fate leaves it alone.
+type Fate struct {
+	Drop   bool
+	Delay  time.Duration // it takes this much longer, and may be overtaken
+	Repeat time.Duration // if positive, a copy arrives this much later, as when a sender retries
+}
+
+// Cut is what a link does to its messages.
+type Cut uint8
+
+// The kinds of cut.
+const (
+	Open Cut = iota
+	Drop     // messages are lost, as when connections break
+	Hold     // messages arrive, in order, when the cut heals, as when connections outlast it
+)
+
+// A node is an address. It outlasts its processes.
+type node struct {
+	index   int
+	region  Region
+	process *Process
+	links   []*link // to other nodes, by index; nil until used
+}
+
+// A link is one direction between two nodes.
+type link struct {
+	to          *node
+	cut         Cut
+	held        []*event
+	lastArrival [host.Classes]time.Duration
+}
+
+func (w *World) node(id base.NodeID) *node {
+	n := w.nodes[id]
+	if n == nil {
+		n = &node{index: len(w.nodes)}
+		w.nodes[id] = n
+	}
+	return n
+}
+
+func (n *node) linkTo(to *node) *link {
+	for len(n.links) <= to.index {
+		n.links = append(n.links, nil)
+	}
+	if n.links[to.index] == nil {
+		n.links[to.index] = &link{to: to}
+	}
+	return n.links[to.index]
+}
+
+// CutOneWay sets what happens to messages from some nodes to others, those in flight too. It holds
+// for the nodes' later runs, and for nodes not yet started. Open heals.
+func (w *World) CutOneWay(from, to []base.NodeID, cut Cut) {
+	for _, a := range from {
+		for _, b := range to {
+			if a != b {
+				w.setCut(w.node(a).linkTo(w.node(b)), cut)
+			}
+		}
+	}
+}
+
+// Partition is CutOneWay in both directions.
+func (w *World) Partition(a, b []base.NodeID, cut Cut) {
+	w.CutOneWay(a, b, cut)
+	w.CutOneWay(b, a, cut)
+}
+
+// Heal opens every link.
+func (w *World) Heal() {
+	byIndex := make([]*node, len(w.nodes))
+	for _, n := range w.nodes {
+		byIndex[n.index] = n
+	}
+	for _, n := range byIndex {
+		for _, l := range n.links {
+			if l != nil {
+				w.setCut(l, Open)
+			}
+		}
+	}
+}
+
+func (w *World) setCut(l *link, cut Cut) {
+	if l.cut = cut; cut == Hold {
+		return
+	}
+	for _, e := range l.held {
+		if cut == Open {
+			w.events.push(e, w.now)
+		}
+	}
+	l.held = nil
+}
+
+// Send copies the message and sends it. Messages of one class between two nodes keep their order,
+// but for the late ones. Whichever run of the node is listening when it arrives gets it.
+func (p *Process) Send(to base.NodeID, class host.Class, port host.Port, data []byte) {
+	if p.dead {
+		return
+	}
+	w, m := p.w, Message{p.id, to, class, port, data}
+	var fate Fate
+	if w.Intercept != nil {
+		fate = w.Intercept(m)
+	}
+	l, at := p.node.linkTo(w.node(to)), w.now+selfDelay
+	if c := &w.Conditions; to != p.id.Node {
+		at = w.now + RoundTrip(p.node.region, l.to.region)/2 + w.upTo(c.Jitter)
+		if w.chance(c.Late) {
+			fate.Delay += w.upTo(c.LateBy)
+		}
+		fate.Drop = fate.Drop || w.chance(c.Loss)
+	}
+	if fate.Drop || l.cut == Drop {
+		return
+	}
+	at = max(at, l.lastArrival[class])
+	l.lastArrival[class] = at
+	w.post(m, l, at+fate.Delay)
+	if fate.Repeat > 0 {
+		w.post(m, l, at+fate.Delay+fate.Repeat)
+	}
+}
+
+func (w *World) post(m Message, l *link, at time.Duration) {
+	e := w.newEvent()
+	m.Data = bytes.Clone(m.Data)
+	e.message, e.link = m, l
+	w.events.push(e, at)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// arrive delivers a message, or keeps it, or loses it.
+func (w *World) arrive(e *event) {
+	m, l := e.message, e.link
+	var p *Process
+	switch {
+	case l == nil:
+		p = w.nodes[m.To].process
+	case l.cut == Open:
+		p = l.to.process
+	case l.cut == Hold:
+		l.held = append(l.held, e)
+		return
+	}
+	if p != nil && p.paused {
+		p.inbox = append(p.inbox, e)
+		return
+	}
+	w.freeEvent(e)
+	if p != nil && p.receiver != nil {
+		w.record("message", p, uint64(m.From.Node)<<40|uint64(m.Port)<<32|uint64(crc32.Checksum(m.Data, castagnoli)))
+		p.receiver(m.From, m.Port, m.Data)
+		p.noticeCancelled()
+	}
+}
