@@ -44,6 +44,11 @@ type Func struct {
 	// Grows says that an Accumulator keeps its input, so that the input counts as memory in use.
 	Grows bool
 
+	// Params names the arguments of a function that can be called with names, as in make_interval(days => 3).
+	// Defaults are the values of the last of them.
+	Params   []string
+	Defaults []types.Value
+
 	// Bind, in a declaration, completes a copy whose Args and Result have been made concrete.
 	Bind func(*Func) error
 }

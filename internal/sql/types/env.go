@@ -3,6 +3,8 @@ package types
 import (
 	"context"
 	"time"
+
+	"regionfast/internal/sql/types/datetime"
 )
 
 // Env is what conversions and functions may know of a session. The zero Env is in UTC and has no catalog.
@@ -40,3 +42,14 @@ func (e *Env) Interrupted() error {
 	}
 	return context.Cause(e.Context)
 }
+
+// now returns the start of the transaction in the session's zone.
+func (e *Env) now() time.Time {
+	if e == nil {
+		return time.Time{}
+	}
+	return e.TxnTime.In(e.Location())
+}
+
+// LoadZone reads a value of the setting TimeZone. The zone's String is what SHOW gives.
+func LoadZone(name string) (*time.Location, error) { return datetime.LoadZone(name) }

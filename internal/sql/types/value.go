@@ -2,9 +2,11 @@ package types
 
 import (
 	"math"
+	"time"
 	"unsafe"
 
-	"github.com/cockroachdb/apd/v3"
+	"regionfast/internal/sql/types/datetime"
+	"regionfast/internal/sql/types/decimal"
 )
 
 // Kind is how a Value is held. Many types share one kind, and values of one kind can be compared.
@@ -87,37 +89,49 @@ func NewPadded(s string) Value {
 	return v
 }
 
-// Str returns the content of a value of KindString or KindPadded. To print any value, see Type.Format.
+// NewJSONB returns a jsonb, from text that is canonical as package jsontext has it.
+func NewJSONB(canonical string) Value {
+	v := NewString(canonical)
+	v.kind = KindJSONB
+	return v
+}
+
+// Str returns the content of a value of KindString, KindPadded or KindJSONB. To print any value, see
+// Type.Format.
 func (v Value) Str() string {
-	if v.kind != KindString && v.kind != KindPadded {
+	if v.kind != KindString && v.kind != KindPadded && v.kind != KindJSONB {
 		return ""
 	}
 	return unsafe.String((*byte)(v.p), v.n)
 }
 
-// NewNumeric returns a numeric, and takes d over. Its exponent is minus the scale that is shown, so a
-// positive one is multiplied out.
-func NewNumeric(d *apd.Decimal) Value {
-	if d.Form == apd.Finite {
-		if d.Exponent > 0 {
-			d.Coeff.Mul(&d.Coeff, pow10(int64(d.Exponent)))
-			d.Exponent = 0
-		}
-		d.Negative = d.Negative && d.Coeff.Sign() != 0
-	}
-	return Value{kind: KindNumeric, p: unsafe.Pointer(d)}
-}
-
-func pow10(n int64) *apd.BigInt {
-	return new(apd.BigInt).Exp(apd.NewBigInt(10), apd.NewBigInt(n), nil)
+// NewNumeric returns a numeric, and takes d over.
+func NewNumeric(d *decimal.Number) Value {
+	return Value{kind: KindNumeric, p: unsafe.Pointer(decimal.Normalize(d))}
 }
 
 // Numeric returns the content of a numeric, which must not be modified.
-func (v Value) Numeric() *apd.Decimal {
+func (v Value) Numeric() *decimal.Number {
 	if v.kind != KindNumeric {
-		return new(apd.Decimal)
+		return decimal.Zero
 	}
-	return (*apd.Decimal)(v.p)
+	return (*decimal.Number)(v.p)
+}
+
+// NewTimestamptz returns the timestamptz of an instant.
+func NewTimestamptz(t time.Time) Value { return NewInt(datetime.FromTime(t)) }
+
+// NewInterval returns an interval.
+func NewInterval(iv datetime.Interval) Value {
+	return Value{kind: KindInterval, p: unsafe.Pointer(&iv)}
+}
+
+// Interval returns the content of an interval.
+func (v Value) Interval() datetime.Interval {
+	if v.kind != KindInterval {
+		return datetime.Interval{}
+	}
+	return *(*datetime.Interval)(v.p)
 }
 
 // NewList returns an array, numbered from one, or a record. It takes the elements over.

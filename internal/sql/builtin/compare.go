@@ -1,0 +1,36 @@
+package builtin
+
+import "regionfast/internal/sql/types"
+
+// ordered lists the types that have comparisons of their own. The others, such as varchar and regclass,
+// get there by an implicit cast.
+var ordered = of(types.Bool, types.Bytea, types.QChar, types.Bpchar, types.Oid, types.Xid, types.Numeric, types.UUID, types.JSONB,
+	types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.AnyEnum, types.AnyArray, types.Record)
+
+// families are types of one kind, which compare with each other as they are.
+var families = [][]*types.Type{{types.Int2, types.Int4, types.Int8}, {types.Float4, types.Float8}, {types.Name, types.Text}}
+
+func init() {
+	for _, t := range ordered {
+		defineComparisons(t, t)
+	}
+	for _, family := range families {
+		for _, left := range family {
+			for _, right := range family {
+				defineComparisons(left, right)
+			}
+		}
+	}
+}
+
+func defineComparisons(left, right *types.Type) {
+	// Each operator's answers when the left is below, equal to and above the right.
+	for name, answers := range map[string][3]bool{
+		"<": {true, false, false}, "<=": {true, true, false}, "=": {false, true, false},
+		"<>": {true, false, true}, ">=": {false, true, true}, ">": {false, false, true},
+	} {
+		define(name, of(left, right), types.Bool, func(_ *env, a []value) (value, error) {
+			return types.NewBool(answers[types.Compare(a[0], a[1])+1]), nil
+		}).comparing()
+	}
+}

@@ -1,0 +1,55 @@
+package builtin
+
+import (
+	"crypto/rand"
+
+	"regionfast/internal/sql/types"
+)
+
+func init() {
+	define("gen_random_uuid", nil, types.UUID, func(*env, []value) (value, error) {
+		var id [16]byte
+		rand.Read(id[:])
+		id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80 // version 4, RFC 4122
+		return types.NewString(string(id[:])), nil
+	}).volatile()
+	typed("pg_typeof", of(types.Any), types.RegType, func(_ *env, t []*types.Type, _ []value) (value, error) {
+		return types.NewInt(int64(t[0].OID)), nil
+	}).onNull().stable()
+	for name, counted := range map[string]bool{"num_nulls": true, "num_nonnulls": false} {
+		define(name, of(types.Any), types.Int4, func(_ *env, a []value) (value, error) {
+			var n int64
+			for _, v := range a {
+				if v.IsNull() == counted {
+					n++
+				}
+			}
+			return int4.put(n)
+		}).onNull().variadic()
+	}
+	defineEnumFunctions()
+}
+
+func defineEnumFunctions() {
+	// labels returns the values of an enum from first to last, where NULL is no bound.
+	labels := func(t *types.Type, first, last value) (values []value) {
+		for _, label := range t.Labels {
+			if v := types.NewInt(label.Rank); (first.IsNull() || label.Rank >= first.Int()) && types.Compare(v, last) <= 0 {
+				values = append(values, v)
+			}
+		}
+		return values
+	}
+	typed("enum_first", of(types.AnyEnum), types.AnyEnum, func(_ *env, t []*types.Type, _ []value) (value, error) {
+		return types.NewList(labels(t[0], null, null)).Element(1), nil
+	}).onNull().stable()
+	typed("enum_last", of(types.AnyEnum), types.AnyEnum, func(_ *env, t []*types.Type, _ []value) (value, error) {
+		return types.NewList(labels(t[0], null, null)).Element(int64(len(t[0].Labels))), nil
+	}).onNull().stable()
+	typed("enum_range", of(types.AnyEnum), types.AnyArray, func(_ *env, t []*types.Type, _ []value) (value, error) {
+		return types.NewList(labels(t[0], null, null)), nil
+	}).onNull().stable()
+	typed("enum_range", of(types.AnyEnum, types.AnyEnum), types.AnyArray, func(_ *env, t []*types.Type, a []value) (value, error) {
+		return types.NewList(labels(t[0], a[0], a[1])), nil
+	}).onNull().stable()
+}

@@ -1,0 +1,80 @@
+package builtin
+
+import (
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+	"regionfast/internal/sql/types/decimal"
+)
+
+type number = *decimal.Number
+
+func init() {
+	pure2("+", numeric, numeric, numeric, decimal.Add)
+	pure2("-", numeric, numeric, numeric, decimal.Sub)
+	pure2("*", numeric, numeric, numeric, decimal.Mul)
+	try2("/", numeric, numeric, numeric, decimal.Div)
+	try2("% mod", numeric, numeric, numeric, decimal.Mod)
+	try2("div", numeric, numeric, numeric, decimal.Quotient)
+	try2("^ power pow", numeric, numeric, numeric, decimal.Pow)
+	pure1("+", numeric, numeric, func(d number) number { return d })
+	pure1("-", numeric, numeric, decimal.Neg)
+	pure1("@ abs", numeric, numeric, decimal.Abs)
+	pure1("ceil ceiling", numeric, numeric, decimal.Ceil)
+	pure1("floor", numeric, numeric, decimal.Floor)
+	pure2("round", numeric, int4, numeric, func(d number, scale int64) number { return decimal.Round(d, int(scale)) }).withDefaults(types.NewInt(0))
+	pure2("trunc", numeric, int4, numeric, func(d number, scale int64) number { return decimal.Trunc(d, int(scale)) }).withDefaults(types.NewInt(0))
+	pure1("trim_scale", numeric, numeric, func(d number) number { return decimal.Trunc(d, decimal.MinScale(d)) })
+	pure1("sign", numeric, numeric, func(d number) number {
+		if decimal.IsNaN(d) {
+			return d
+		}
+		return decimal.FromInt(int64(d.Sign()))
+	})
+	try1("sqrt", numeric, numeric, decimal.Sqrt)
+	try1("exp", numeric, numeric, decimal.Exp)
+	try1("ln", numeric, numeric, decimal.Ln)
+	try2("log", numeric, numeric, numeric, decimal.Log)
+	try1("log log10", numeric, numeric, func(d number) (number, error) { return decimal.Log(decimal.FromInt(10), d) })
+	try1("factorial", int8, numeric, factorial)
+	for name, scale := range map[string]func(number) int{"scale": decimal.Scale, "min_scale": decimal.MinScale} {
+		pure1(name, numeric, raw(types.Int4), func(d number) value {
+			if !decimal.IsFinite(d) {
+				return null
+			}
+			return types.NewInt(int64(scale(d)))
+		})
+	}
+	define("width_bucket", of(types.Numeric, types.Numeric, types.Numeric, types.Int4), types.Int4, func(_ *env, a []value) (value, error) {
+		return int4.result(widthBucket(a[0].Numeric(), a[1].Numeric(), a[2].Numeric(), a[3].Int()))
+	})
+}
+
+func factorial(n int64) (number, error) {
+	const highest = 32177 // whose factorial is the last to fit a numeric
+	if n < 0 {
+		return nil, sqlerr.New(sqlerr.NumericValueOutOfRange, "factorial of a negative number is undefined")
+	} else if n > highest {
+		return nil, sqlerr.New(sqlerr.NumericValueOutOfRange, "value overflows numeric format")
+	}
+	product := new(decimal.Number)
+	product.Coeff.MulRange(1, n)
+	return product, nil
+}
+
+func widthBucket(x, from, to number, count int64) (int64, error) {
+	direction := decimal.Compare(to, from)
+	switch {
+	case count <= 0 || direction == 0 || decimal.IsNaN(x) || !decimal.IsFinite(from) || !decimal.IsFinite(to):
+		return 0, sqlerr.New(sqlerr.InvalidArgumentForWidthBucket, "width_bucket needs a number, two different finite bounds, and a count above zero")
+	case decimal.Compare(from, x) == direction:
+		return 0, nil
+	case decimal.Compare(to, x) != direction:
+		return count + 1, nil
+	}
+	below, err := decimal.Quotient(decimal.Mul(decimal.Sub(x, from), decimal.FromInt(count)), decimal.Sub(to, from))
+	if err != nil {
+		return 0, err
+	}
+	n, _ := decimal.Int(below)
+	return n + 1, nil
+}

@@ -1,0 +1,454 @@
+package datetime
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// The ways in which input is wrong. explain adds the input to them.
+var (
+	errSyntax = errors.New("syntax")
+	errField  = errors.New("field")
+	errOffset = errors.New("offset")
+)
+
+func explain(err error, typeName, text string) error {
+	switch {
+	case err == errSyntax:
+		return sqlerr.New(sqlerr.InvalidDatetimeFormat, `invalid input syntax for type %s: "%s"`, typeName, text)
+	case err == errField && typeName == "interval":
+		return sqlerr.New(sqlerr.IntervalFieldOverflow, `interval field value out of range: "%s"`, text)
+	case err == errField:
+		return sqlerr.New(sqlerr.DatetimeFieldOverflow, `date/time field value out of range: "%s"`, text)
+	case err == errOffset:
+		return sqlerr.New(sqlerr.InvalidTimeZoneDisplacement, `time zone displacement out of range: "%s"`, text)
+	}
+	return err
+}
+
+// ParseDate reads a date. Words like "today" are taken from now, which is in the session's zone.
+func ParseDate(text string, now time.Time) (int64, error) {
+	m, err := parseMoment(text, now, false)
+	if err != nil || !IsFinite(m.date) {
+		return m.date, explain(err, "date", text)
+	}
+	return CheckDate(m.date)
+}
+
+// ParseTime reads a time of day.
+func ParseTime(text string, now time.Time) (int64, error) {
+	m, err := parseMoment(text, now, true)
+	return m.clock, explain(err, "time", text)
+}
+
+// ParseTimestamp reads a timestamp without a time zone, and ignores any zone in the text.
+func ParseTimestamp(text string, now time.Time) (int64, error) {
+	m, err := parseMoment(text, now, false)
+	if err != nil {
+		return 0, explain(err, "timestamp", text)
+	}
+	return Join(m.date, m.clock)
+}
+
+// ParseInstant reads a timestamp with a time zone, which is now's if the text has none.
+func ParseInstant(text string, now time.Time) (int64, error) {
+	m, err := parseMoment(text, now, false)
+	if err != nil {
+		return 0, explain(err, "timestamp with time zone", text)
+	}
+	local, err := Join(m.date, m.clock)
+	if err != nil {
+		return 0, err
+	}
+	return FromLocal(local, m.zone)
+}
+
+func isDigit(c byte) bool  { return c >= '0' && c <= '9' }
+func isLetter(c byte) bool { return c >= 'a' && c <= 'z' }
+
+// prefix returns the length of the run of s that consists of the given bytes.
+func prefix(s, set string) int { return len(s) - len(strings.TrimLeft(s, set)) }
+
+const (
+	digits  = "0123456789"
+	letters = "abcdefghijklmnopqrstuvwxyz"
+	spaces  = " \t\n\r\f\v"
+	// maxInput is several times the longest text that means anything.
+	maxInput = 256
+)
+
+// tokenize cuts text into words, numbers, dates, clocks, signed numbers and zone names, in lower case.
+func tokenize(text string) ([]string, error) {
+	if len(text) > maxInput {
+		return nil, errSyntax
+	}
+	var tokens []string
+	for s := strings.ToLower(text); s != ""; {
+		var n int
+		switch c := s[0]; {
+		case c == '+' || c == '-':
+			s = s[:1] + strings.TrimLeft(s[1:], spaces)
+			if n = 1 + prefix(s[1:], letters); n == 1 {
+				if len(s) == 1 || !isDigit(s[1]) {
+					return nil, errSyntax
+				}
+				n += prefix(s[1:], digits+":.-")
+			}
+		case isDigit(c):
+			n = numberLength(s)
+		case c == '.':
+			n = 1 + prefix(s[1:], digits)
+		case isLetter(c):
+			n = prefix(s, letters)
+			if rest := s[n:]; rest != "" && (strings.Contains("-/._", rest[:1]) || (rest[0] == '+' || isDigit(rest[0])) && !isKeyword(s[:n])) {
+				n = prefix(s, letters+digits+"+-/_.:")
+			}
+		case c > '~' || c < ' ' && !strings.Contains(spaces, s[:1]):
+			return nil, errSyntax
+		default:
+			s = s[1:]
+			continue
+		}
+		tokens, s = append(tokens, s[:n]), s[n:]
+	}
+	return tokens, nil
+}
+
+// numberLength returns the length of a token that begins with a digit.
+func numberLength(s string) int {
+	n := prefix(s, digits)
+	switch {
+	case n == len(s):
+	case s[n] == ':':
+		n = prefix(s, digits+":.")
+	case strings.Contains("-/.", s[n:n+1]):
+		if n+1 < len(s) && isDigit(s[n+1]) {
+			return prefix(s, digits+s[n:n+1])
+		}
+		n = prefix(s, digits+letters+s[n:n+1])
+	}
+	return n
+}
+
+func isKeyword(word string) bool {
+	return len(word) == 1 && strings.Contains("tjdhmsy", word) || MonthNamed(word) > 0
+}
+
+// MonthNamed returns the number of a month's English name or abbreviation in lower case, or zero.
+func MonthNamed(word string) int {
+	for m := time.January; m <= time.December; m++ {
+		if name := m.String(); strings.EqualFold(word, name) || strings.EqualFold(word, name[:3]) {
+			return int(m)
+		}
+	}
+	if word == "sept" {
+		return 9
+	}
+	return 0
+}
+
+func isWeekday(word string) bool {
+	const names = " sun sunday mon monday tue tues tuesday wed weds wednesday thu thur thurs thursday fri friday sat saturday "
+	return strings.Contains(names, " "+word+" ")
+}
+
+// part is a set of the things that a text may state, each at most once.
+type part uint
+
+const (
+	partYear part = 1 << iota
+	partMonth
+	partDay
+	partClock
+	partZone
+	partEra
+	partMeridiem
+	partDate = partYear | partMonth | partDay
+)
+
+// moment gathers a date and a time from tokens in nearly any order.
+type moment struct {
+	date, clock int64 // the results, with zone
+	zone        *time.Location
+
+	seen                        part
+	repeated                    bool
+	year, month, day, dayOfYear int
+	shortYear, namedMonth       bool
+	bc, pm                      bool
+	clockOnly                   bool
+	now                         time.Time
+}
+
+func (m *moment) saw(p part) {
+	m.repeated = m.repeated || m.seen&p != 0
+	m.seen |= p
+}
+
+func parseMoment(text string, now time.Time, clockOnly bool) (moment, error) {
+	m := moment{zone: now.Location(), now: now, clockOnly: clockOnly}
+	tokens, err := tokenize(text)
+	if len(tokens) == 1 && !clockOnly {
+		switch tokens[0] {
+		case "infinity":
+			return moment{date: Infinity}, nil
+		case "-infinity":
+			return moment{date: NegInfinity}, nil
+		case "epoch":
+			return moment{date: UnixEpoch / Day, zone: time.UTC}, nil
+		}
+	}
+	for i := 0; i < len(tokens) && err == nil; i++ {
+		if err = m.token(tokens[i]); err == nil && m.repeated {
+			err = errSyntax
+		}
+	}
+	if err == nil {
+		err = m.finish()
+	}
+	return m, err
+}
+
+func (m *moment) token(s string) (err error) {
+	switch {
+	case s[0] == '+' || s[0] == '-':
+		return m.offset(s)
+	case prefix(s, letters) == len(s):
+		return m.word(s)
+	case isLetter(s[0]) && MonthNamed(s[:prefix(s, letters)]) == 0:
+		m.saw(partZone)
+		m.zone, err = FindZone(s)
+		return err
+	case strings.Contains(s, ":"):
+		m.saw(partClock)
+		if m.clock, err = parseClock(s, false); err == nil && m.clock > Day {
+			err = errField
+		}
+		return err
+	case prefix(s, digits+".") == len(s) && strings.Count(s, ".") <= 1:
+		return m.number(s)
+	case m.seen&partDate == partDate && strings.Contains(s, "-"): // 040506-08
+		i := strings.Index(s, "-")
+		if err := m.number(s[:i]); err != nil {
+			return err
+		}
+		return m.offset(s[i:])
+	}
+	return m.wholeDate(s)
+}
+
+func (m *moment) setDate(t time.Time) {
+	m.saw(partDate)
+	m.year, m.month, m.day = t.Year(), int(t.Month()), t.Day()
+}
+
+func (m *moment) word(s string) error {
+	switch s {
+	case "t", "at", "on":
+	case "am", "pm":
+		m.saw(partMeridiem)
+		m.pm = s == "pm"
+	case "ad", "bc":
+		m.saw(partEra)
+		m.bc = s == "bc"
+	case "allballs":
+		m.saw(partClock | partZone)
+		m.zone = time.UTC
+	case "now":
+		m.setDate(m.now)
+		m.saw(partClock | partZone)
+		_, offset := m.now.Zone()
+		_, m.clock = Split(FromTime(m.now) + int64(offset)*Second)
+		m.zone = time.FixedZone("", offset)
+	case "today":
+		m.setDate(m.now)
+	case "tomorrow":
+		m.setDate(m.now.AddDate(0, 0, 1))
+	case "yesterday":
+		m.setDate(m.now.AddDate(0, 0, -1))
+	default:
+		if month := MonthNamed(s); month > 0 {
+			if m.seen&(partMonth|partDay) == partMonth && !m.namedMonth { // the 8 of "8 Jan" was not a month
+				m.day, m.seen = m.month, m.seen^(partMonth|partDay)
+			}
+			m.saw(partMonth)
+			m.month, m.namedMonth = month, true
+		} else if !isWeekday(s) {
+			zone, err := FindZone(s)
+			if err != nil {
+				return errSyntax
+			}
+			m.saw(partZone)
+			m.zone = zone
+		}
+	}
+	return nil
+}
+
+// wholeDate reads 2024-01-08, 1/8/2024 or 08-jan-2024.
+func (m *moment) wholeDate(s string) error {
+	pieces := strings.FieldsFunc(s, func(r rune) bool { return !isDigit(byte(r)) && !isLetter(byte(r)) })
+	for _, piece := range pieces {
+		if isLetter(piece[0]) {
+			if MonthNamed(piece) == 0 {
+				return errSyntax
+			}
+			m.saw(partMonth)
+			m.month, m.namedMonth = MonthNamed(piece), true
+		}
+	}
+	for _, piece := range pieces {
+		if isDigit(piece[0]) {
+			if err := m.dateNumber(piece); err != nil {
+				return err
+			}
+		}
+	}
+	if m.seen&^partZone != partDate {
+		return errSyntax
+	}
+	return nil
+}
+
+// number reads one part of a date, or a date or a clock that is written without separators.
+func (m *moment) number(s string) (err error) {
+	whole, fraction, dotted := strings.Cut(s, ".")
+	switch {
+	case m.clockOnly || m.seen&partDate == partDate:
+		if len(whole) != 4 && len(whole) != 6 {
+			return errSyntax
+		}
+		m.saw(partClock)
+		m.clock, err = parseClock(whole[:2]+":"+whole[2:4]+":"+(whole + "00")[4:6]+"."+fraction, false)
+		return err
+	case dotted:
+		return m.wholeDate(s)
+	case len(s) >= 6 && m.seen&partDate == 0:
+		n, err := atoi(s)
+		m.saw(partDate)
+		m.year, m.month, m.day, m.shortYear = n/10000, n/100%100, n%100, len(s) == 6
+		return err
+	}
+	return m.dateNumber(s)
+}
+
+func atoi(s string) (int, error) {
+	n, err := strconv.ParseInt(s, 10, 32)
+	switch {
+	case errors.Is(err, strconv.ErrRange):
+		return 0, errField
+	case err != nil:
+		return 0, errSyntax
+	}
+	return int(n), nil
+}
+
+// dateNumber places a number by what has come before. Where that leaves it open, the month is first.
+func (m *moment) dateNumber(s string) error {
+	n, err := atoi(s)
+	if err != nil {
+		return err
+	}
+	long := len(s) >= 3
+	switch seen := m.seen & partDate; {
+	case seen == partYear && len(s) == 3 && n >= 1 && n <= 366:
+		m.saw(partMonth | partDay)
+		m.month, m.day, m.dayOfYear = 1, 1, n
+	case seen == partMonth|partDay, seen == 0 && long, seen == partMonth && m.namedMonth && long:
+		m.saw(partYear)
+		m.year, m.shortYear = n, !long
+	case seen&partMonth == 0:
+		m.saw(partMonth)
+		m.month = n
+	default:
+		m.saw(partDay)
+		m.day = n
+	}
+	return nil
+}
+
+// offset reads +2, -0830 or +05:30:15.
+func (m *moment) offset(s string) error {
+	pieces := strings.Split(s[1:], ":")
+	if n := len(pieces[0]); len(pieces) == 1 && n > 2 && isDigit(s[1]) {
+		pieces = []string{pieces[0][:n-2], pieces[0][n-2:]}
+	}
+	seconds := 0
+	for i, piece := range pieces {
+		n, err := atoi(piece)
+		if err == errSyntax || i > 2 {
+			return errSyntax
+		}
+		if err != nil || n < 0 || n > [...]int{15, 59, 59}[i] {
+			return errOffset
+		}
+		seconds += n * [...]int{3600, 60, 1}[i]
+	}
+	if s[0] == '-' {
+		seconds = -seconds
+	}
+	m.saw(partZone)
+	m.zone = time.FixedZone("", seconds)
+	return nil
+}
+
+// parseClock reads h:m, h:m:s, h:m:s.f or m:s.f, with any number of hours. Two parts can be told to mean m:s.
+func parseClock(s string, minutesFirst bool) (int64, error) {
+	whole, fraction, dotted := strings.Cut(s, ".")
+	pieces := strings.Split(whole, ":")
+	if len(pieces) == 2 && (dotted || minutesFirst) {
+		pieces = []string{"0", pieces[0], pieces[1]}
+	}
+	f, err := strconv.ParseFloat("0."+fraction, 64)
+	if err != nil || len(pieces) > 3 || prefix(s, digits+":.") < len(s) {
+		return 0, errSyntax
+	}
+	var sum checked
+	micros := int64(math.RoundToEven(f * 1e6))
+	for i, piece := range pieces {
+		n, err := strconv.ParseInt("0"+piece, 10, 64)
+		if err != nil || i == 1 && n > 59 || i == 2 && n > 60 {
+			return 0, errField
+		}
+		micros = sum.add(micros, sum.mul(n, [...]int64{Hour, Minute, Second}[i]))
+	}
+	if sum.overflowed {
+		return 0, errField
+	}
+	return micros, nil
+}
+
+func (m *moment) finish() error {
+	if m.seen&partMeridiem != 0 {
+		if m.clock >= 13*Hour {
+			return errField
+		}
+		if m.clock %= 12 * Hour; m.pm {
+			m.clock += 12 * Hour
+		}
+	}
+	switch {
+	case m.seen&partYear == 0:
+	case m.year == 0 && (m.bc || !m.shortYear):
+		return errField
+	case m.bc:
+		m.year = 1 - m.year
+	case m.shortYear && m.year < 70:
+		m.year += 2000
+	case m.shortYear:
+		m.year += 1900
+	}
+	switch {
+	case m.clock > Day, m.seen&partMonth != 0 && (m.month < 1 || m.month > 12), m.seen&partDay != 0 && !ValidDay(m.year, m.month, m.day):
+		return errField
+	case m.clockOnly && m.seen&partClock == 0, !m.clockOnly && m.seen&partDate != partDate:
+		return errSyntax
+	}
+	m.date = DateOf(m.year, m.month, max(m.day, m.dayOfYear))
+	return nil
+}

@@ -1,0 +1,139 @@
+package datetime
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	_ "time/tzdata" // so that a machine needs nothing installed
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Offset returns a zone's seconds east of Greenwich at a finite instant.
+func Offset(t int64, zone *time.Location) int64 {
+	if zone == time.UTC {
+		return 0
+	}
+	_, offset := ToTime(t).In(zone).Zone()
+	return int64(offset)
+}
+
+// ToLocal returns what a zone's clocks show at an instant.
+func ToLocal(t int64, zone *time.Location) (int64, error) {
+	if !IsFinite(t) {
+		return t, nil
+	}
+	return Shift(t, Offset(t, zone)*Second)
+}
+
+// FromLocal returns the instant at which a zone's clocks show a time. If they show it twice or never,
+// it is the later of the two candidates.
+func FromLocal(local int64, zone *time.Location) (int64, error) {
+	if !IsFinite(local) {
+		return local, nil
+	}
+	offset := Offset(local+Day, zone)
+	if Offset(local-offset*Second, zone) != offset {
+		offset = Offset(local-Day, zone)
+	}
+	return Shift(local, -offset*Second)
+}
+
+// InZone applies an operation on wall clocks to an instant.
+func InZone(t int64, zone *time.Location, op func(local int64) (int64, error)) (int64, error) {
+	local, err := ToLocal(t, zone)
+	if err == nil {
+		local, err = op(local)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return FromLocal(local, zone)
+}
+
+// abbreviations are the common ones of PostgreSQL's default set, in minutes east.
+var abbreviations = map[string]int{
+	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "west": 60, "bst": 60, "wat": 60,
+	"cet": 60, "met": 60, "cest": 120, "mest": 120, "eet": 120, "ist": 120, "sast": 120, "eest": 180,
+	"eat": 180, "msk": 180, "pkt": 300, "hkt": 480, "sgt": 480, "awst": 480, "jst": 540, "kst": 540,
+	"acst": 570, "aest": 600, "acdt": 630, "aedt": 660, "nzst": 720, "nzdt": 780, "ndt": -150, "brt": -180,
+	"adt": -180, "nst": -210, "ast": -240, "edt": -240, "est": -300, "cdt": -300, "cst": -360, "mdt": -360,
+	"mst": -420, "pdt": -420, "pst": -480, "akdt": -480, "akst": -540, "hst": -600,
+}
+
+// FindZone looks a zone up as AT TIME ZONE and timestamp literals do: an abbreviation comes first.
+func FindZone(name string) (*time.Location, error) {
+	if minutes, ok := abbreviations[strings.ToLower(name)]; ok {
+		return time.FixedZone(strings.ToUpper(name), 60*minutes), nil
+	}
+	if zone := namedZone(name); zone != nil {
+		return zone, nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `time zone "%s" not recognized`, name)
+}
+
+// LoadZone reads a value of the setting TimeZone, where a bare number is hours east. The zone's String
+// is what SHOW gives.
+func LoadZone(name string) (*time.Location, error) {
+	if hours, err := strconv.ParseFloat(name, 64); err == nil && hours > -168 && hours < 168 {
+		offset := int64(hours * 3600)
+		east, west := AppendOffset(nil, offset, false), AppendOffset(nil, -offset, false)
+		return time.FixedZone("<"+string(east)+">"+string(west), int(offset)), nil
+	}
+	if zone := namedZone(name); zone != nil {
+		return zone, nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `invalid value for parameter "TimeZone": "%s"`, name)
+}
+
+var (
+	loadedZones sync.Map // by name in lower case; bounded by the zones that exist
+	posixZone   = regexp.MustCompile(`^(?:[A-Za-z]*|<[^<>]*>)([+-]?)(\d{1,3})(?::([0-5]?\d))?(?::([0-5]?\d))?$`)
+	zoneWord    = regexp.MustCompile(`[a-z]+`)
+)
+
+// namedZone finds a zone of the IANA database, or one in POSIX's form, where UTC+3 is three hours west.
+func namedZone(name string) *time.Location {
+	lower := strings.ToLower(name)
+	if lower == "utc" {
+		return time.UTC
+	}
+	if zone, ok := loadedZones.Load(lower); ok {
+		return zone.(*time.Location)
+	}
+	// Go takes "" and "Local" for zones, and would read any spelling of a file's path.
+	if name == "" || len(name) > 64 || strings.HasPrefix(lower, "local") || strings.Contains(name, ".") || strings.Contains(name, "//") {
+		return nil
+	}
+	// Go wants the right case, which is nearly always one of these.
+	titled := zoneWord.ReplaceAllStringFunc(lower, func(word string) string {
+		if word == "us" || word == "utc" || word == "gmt" {
+			return strings.ToUpper(word)
+		}
+		return strings.ToUpper(word[:1]) + word[1:]
+	})
+	for _, spelling := range []string{name, titled, strings.ToUpper(name)} {
+		if zone, err := time.LoadLocation(spelling); err == nil {
+			loadedZones.Store(lower, zone)
+			return zone
+		}
+	}
+	parts := posixZone.FindStringSubmatch(name)
+	if parts == nil {
+		return nil
+	}
+	west := 0
+	for _, part := range parts[2:] {
+		n, _ := strconv.Atoi(part)
+		west = west*60 + n
+	}
+	if west >= 168*3600 {
+		return nil
+	}
+	if parts[1] == "-" {
+		west = -west
+	}
+	return time.FixedZone(strings.ToUpper(name), -west)
+}

@@ -1,0 +1,73 @@
+package decimal
+
+import (
+	"encoding/binary"
+	"strconv"
+	"strings"
+)
+
+// On the wire a numeric is 16-bit words: the count of digits, the power of the first, the sign, the
+// scale, and then the digits, in base 10,000.
+const (
+	signNegative    = 0x4000
+	signNaN         = 0xc000
+	signInfinity    = 0xd000
+	signNegInfinity = 0xf000
+)
+
+// AppendBinary appends d as PostgreSQL sends it.
+func AppendBinary(buf []byte, d *Number) []byte {
+	sign, scale, weight, digits := 0, Scale(d), 0, ""
+	switch {
+	case IsNaN(d):
+		sign = signNaN
+	case !IsFinite(d) && d.Negative:
+		sign, scale = signNegInfinity, 32 // what PostgreSQL happens to send
+	case !IsFinite(d):
+		sign, scale = signInfinity, 32
+	case !d.IsZero():
+		weight = Magnitude(d) >> 2
+		digits = "000"[Magnitude(d)&3:] + Digits(d)
+		if digits += "000"[:-len(digits)&3]; d.Negative {
+			sign = signNegative
+		}
+	}
+	for _, word := range [...]int{len(digits) / 4, weight, sign, scale} {
+		buf = binary.BigEndian.AppendUint16(buf, uint16(word))
+	}
+	for ; digits != ""; digits = digits[4:] {
+		group, _ := strconv.Atoi(digits[:4])
+		buf = binary.BigEndian.AppendUint16(buf, uint16(group))
+	}
+	return buf
+}
+
+// ParseBinary is the inverse of AppendBinary. It returns false for malformed data.
+func ParseBinary(data []byte) (*Number, bool) {
+	word := func(i int) int { return int(binary.BigEndian.Uint16(data[2*i:])) }
+	if len(data) < 8 || len(data) != 8+2*word(0) {
+		return nil, false
+	}
+	count, weight, sign, scale := word(0), int(int16(word(1))), word(2), word(3)
+	switch {
+	case sign == signNaN:
+		return NaN, true
+	case sign == signInfinity:
+		return Infinity, true
+	case sign == signNegInfinity:
+		return NegInfinity, true
+	case sign&^signNegative != 0 || scale > MaxScale:
+		return nil, false
+	}
+	var digits strings.Builder
+	digits.WriteByte('0')
+	for i := range count {
+		if word(4+i) > 9999 {
+			return nil, false
+		}
+		digits.WriteString(strconv.Itoa(10000 + word(4+i))[1:])
+	}
+	d := &Number{Negative: sign == signNegative, Exponent: int32(4 * (weight + 1 - count))}
+	d.Coeff.SetString(digits.String(), 10)
+	return Trunc(Normalize(d), scale), true
+}

@@ -1,0 +1,185 @@
+package types
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// This file has the text forms of arrays and records.
+
+// ErrDimensions returns the error for an array of arrays.
+func ErrDimensions() error { return sqlerr.Unsupported("an array of more than one dimension") }
+
+func (t *Type) isVector() bool { return t == Int2Vector || t == OidVector }
+
+// FieldType returns the type of a record's field. If the plan has lost it, the value's kind must do.
+func (t *Type) FieldType(i int, v Value) *Type {
+	if i < len(t.Fields) {
+		return t.Fields[i].Type
+	}
+	return [...]*Type{
+		KindNull: Text, KindInt: Int8, KindFloat: Float8, KindNumeric: Numeric, KindString: Text,
+		KindPadded: Bpchar, KindInterval: Interval, KindJSONB: JSONB, KindList: Record,
+	}[v.kind]
+}
+
+func (t *Type) appendArray(env *Env, buf []byte, v Value) []byte {
+	open, separator, closing := "{", byte(','), "}"
+	if t.isVector() {
+		open, separator, closing = "", ' ', ""
+	} else if v.shift != 0 {
+		buf = fmt.Appendf(buf, "[%d:%d]=", v.LowerBound(), v.LowerBound()+v.n-1)
+	}
+	buf = append(buf, open...)
+	for i, e := range v.List() {
+		if i > 0 {
+			buf = append(buf, separator)
+		}
+		if e.IsNull() {
+			buf = append(buf, "NULL"...)
+			continue
+		}
+		start := len(buf)
+		buf = t.Elem.AppendText(env, buf, e)
+		if text := buf[start:]; len(text) == 0 || bytes.ContainsAny(text, `{},"\`+spaces) || bytes.EqualFold(text, []byte("null")) {
+			buf = append(buf[:start], `"`+elementEscaper.Replace(string(text))+`"`...)
+		}
+	}
+	return append(buf, closing...)
+}
+
+var (
+	elementEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+	fieldEscaper   = strings.NewReplacer(`"`, `""`, `\`, `\\`)
+	arrayBounds    = regexp.MustCompile(`^\[(?:([+-]?\d+):)?([+-]?\d+)\]\s*=\s*`)
+)
+
+// maxEscaped bounds a field that has to be escaped. Each level of ROW(ROW(...)) doubles its quotes, so
+// forty levels would otherwise print a terabyte.
+const maxEscaped = 16 << 20
+
+func (t *Type) appendRecord(env *Env, buf []byte, v Value) []byte {
+	buf = append(buf, '(')
+	for i, field := range v.List() {
+		if i > 0 {
+			buf = append(buf, ',')
+		}
+		if field.IsNull() {
+			continue
+		}
+		start := len(buf)
+		buf = t.FieldType(i, field).AppendText(env, buf, field)
+		if text := buf[start:]; field.kind == KindList && len(text) > maxEscaped {
+			buf = append(buf[:start], "..."...)
+		} else if len(text) == 0 || bytes.ContainsAny(text, `(),"\`+spaces) {
+			buf = append(buf[:start], `"`+fieldEscaper.Replace(string(text))+`"`...)
+		}
+	}
+	return append(buf, ')')
+}
+
+func (t *Type) parseArray(env *Env, text string, explicit bool) (Value, error) {
+	array, err := splitArray(text, t.isVector())
+	if err != nil {
+		return Null, err
+	}
+	return mapElements(array, func(e Value) (Value, error) { return t.Elem.parse(env, e.Str(), explicit) })
+}
+
+// MaxValueBytes bounds a value that can be much larger than what it is made from.
+const MaxValueBytes = 64 << 20
+
+// ErrTooLarge returns the error for a value over MaxValueBytes.
+func ErrTooLarge() error {
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "requested length too large").
+		WithDetail("A value may take at most %d MiB.", MaxValueBytes>>20)
+}
+
+// mapElements converts the elements of an array that are not NULL.
+func mapElements(array Value, convert func(Value) (Value, error)) (_ Value, err error) {
+	elements, grown := make([]Value, array.n), 0
+	for i, e := range array.List() {
+		if e.IsNull() {
+			continue
+		}
+		if elements[i], err = convert(e); err != nil {
+			return Null, err
+		}
+		if grown += elements[i].Size() - e.Size(); grown > MaxValueBytes {
+			return Null, ErrTooLarge()
+		}
+	}
+	return NewList(elements).WithLowerBound(array.shift + 1), nil
+}
+
+// splitArray reads an array's text as an array of strings.
+func splitArray(text string, vector bool) (Value, error) {
+	var elements []Value
+	if vector {
+		for word := range strings.FieldsSeq(text) {
+			elements = append(elements, NewString(word))
+		}
+		return NewList(elements).WithLowerBound(0), nil
+	}
+	malformed := func() (Value, error) {
+		return Null, sqlerr.New(sqlerr.InvalidTextRepresentation, `malformed array literal: "%s"`, text)
+	}
+	s := strings.Trim(text, spaces)
+	first, count := int64(1), int64(-1)
+	if bounds := arrayBounds.FindStringSubmatch(s); bounds != nil {
+		if bounds[1] != "" {
+			first, _ = strconv.ParseInt(bounds[1], 10, 32)
+		}
+		last, _ := strconv.ParseInt(bounds[2], 10, 32)
+		if last < first || first == math.MinInt32 {
+			return Null, sqlerr.New(sqlerr.ArraySubscriptError, "upper bound cannot be less than lower bound")
+		}
+		count, s = last-first+1, s[len(bounds[0]):]
+	}
+	s, ok := strings.CutPrefix(s, "{")
+	if s = strings.TrimLeft(s, spaces); ok && strings.HasPrefix(s, "{") {
+		return Null, ErrDimensions()
+	}
+	for more := s != "}"; ok && more; {
+		var e Value
+		e, s, ok = cutElement(strings.TrimLeft(s, spaces))
+		elements = append(elements, e)
+		s, more = strings.CutPrefix(strings.TrimLeft(s, spaces), ",")
+	}
+	if !ok || s != "}" || count >= 0 && count != int64(len(elements)) {
+		return malformed()
+	}
+	return NewList(elements).WithLowerBound(int32(first)), nil
+}
+
+// cutElement reads one element, in quotes or bare. Spaces after a bare one are not part of it.
+func cutElement(s string) (e Value, rest string, ok bool) {
+	s, quoted := strings.CutPrefix(s, `"`)
+	var text []byte
+	kept, escaped := 0, false
+	for i := 0; i < len(s); i++ {
+		switch c := s[i]; {
+		case c == '\\' && i+1 < len(s):
+			i++
+			text, kept, escaped = append(text, s[i]), len(text)+1, true
+		case c == '"' && quoted:
+			return NewString(string(text)), s[i+1:], true
+		case !quoted && strings.IndexByte(`,{}"`, c) >= 0:
+			if !escaped && bytes.EqualFold(text[:kept], []byte("null")) {
+				return Null, s[i:], true
+			}
+			return NewString(string(text[:kept])), s[i:], kept > 0
+		default:
+			if text = append(text, c); strings.IndexByte(spaces, c) < 0 {
+				kept = len(text)
+			}
+		}
+	}
+	return Null, "", false
+}

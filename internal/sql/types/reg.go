@@ -1,0 +1,68 @@
+package types
+
+import (
+	"strconv"
+	"strings"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// isReg reports whether t is an OID that reads and prints as a name.
+func (t *Type) isReg() bool {
+	return t == RegClass || t == RegType || t == RegProc || t == RegNamespace || t == RegRole
+}
+
+func (t *Type) parseReg(env *Env, text string) (Value, error) {
+	if oid, err := strconv.ParseUint(text, 10, 32); err == nil || text == "-" {
+		return NewInt(int64(oid)), nil
+	}
+	if t == RegType {
+		if named := builtinNamed(text); named != nil {
+			return NewInt(int64(named.OID)), nil
+		}
+	}
+	if env == nil || env.Names == nil {
+		return Null, sqlerr.New(sqlerr.UndefinedObject, `%s "%s" does not exist`, strings.TrimPrefix(t.Name, "reg"), text)
+	}
+	oid, err := env.Names.OIDOf(t, text)
+	return NewInt(int64(oid)), err
+}
+
+// builtinNamed finds a built-in type by a name that SQL has for it, and ignores its modifier.
+func builtinNamed(text string) *Type {
+	name := strings.TrimPrefix(strings.ToLower(strings.Trim(text, spaces)), "pg_catalog.")
+	if elem, ok := strings.CutSuffix(name, "[]"); ok && !strings.HasSuffix(elem, "]") {
+		if t := builtinNamed(elem); t != nil {
+			return t.array
+		}
+		return nil
+	}
+	if before, rest, ok := strings.Cut(name, "("); ok {
+		_, after, _ := strings.Cut(rest, ")")
+		name = strings.TrimRight(before, " ") + after
+	}
+	if t := map[string]*Type{"int": Int4, "decimal": Numeric, "float": Float8, "char": Bpchar}[name]; t != nil {
+		return t
+	}
+	for _, t := range all {
+		if t.display == name || t.Name == strings.Trim(name, `"`) {
+			return t
+		}
+	}
+	return nil
+}
+
+func (t *Type) regName(env *Env, oid OID) string {
+	if oid == 0 {
+		return "-"
+	}
+	if named := byOID[oid]; t == RegType && named != nil {
+		return named.display
+	}
+	if env != nil && env.Names != nil {
+		if name, ok := env.Names.NameOf(t, oid); ok {
+			return name
+		}
+	}
+	return strconv.FormatUint(uint64(oid), 10)
+}
