@@ -1,0 +1,109 @@
+// Package directory tells every node where every range is.
+//
+// The directory is stored nowhere. A range's descriptor lives in the range itself, and its leaseholder
+// publishes it to all nodes, in numbered batches that name only what changed. Each node holds the whole
+// picture in memory, and asks a publisher again for whatever it missed.
+//
+//	n1: "changes 41..42: r7 is mine in term 6, r9 is healthy"  -->  every node
+//
+// So no range and no node is on the path of a look-up or of a failover. The picture may be stale, or
+// have gaps where no leaseholder has spoken yet; a request that goes to the wrong place is turned away.
+package directory
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+)
+
+// Entry is the last word from a range's leaseholder. It is never modified.
+type Entry struct {
+	*Descriptor
+	Term      uint64
+	Publisher base.Process
+	Change    uint64 // the publisher's count of changes
+	Leased    bool   // false once the publisher has given the lease up
+	Whole     bool   // every replica is where it belongs, votes, and has caught up
+	Bytes     int64
+}
+
+// Code is the entry's binary form.
+func (e *Entry) Code(c *codec.Coder) {
+	if c.Reading() {
+		e.Descriptor = new(Descriptor)
+	}
+	e.Descriptor.Code(c)
+	codec.Uint(c, &e.Term)
+	c.Process(&e.Publisher)
+	codec.Uint(c, &e.Change)
+	c.Bool(&e.Leased)
+	c.Bool(&e.Whole)
+	codec.Uint(c, &e.Bytes)
+}
+
+func (e *Entry) newerThan(old *Entry) bool {
+	if e.ID != old.ID {
+		return e.Generation > old.Generation
+	}
+	return cmp.Or(cmp.Compare(e.Generation, old.Generation), cmp.Compare(e.Term, old.Term), cmp.Compare(e.Change, old.Change)) > 0
+}
+
+// Map holds entries that do not overlap. It is safe for concurrent use.
+type Map struct {
+	mu    sync.RWMutex
+	byEnd btree.Map[base.Key, *Entry]
+}
+
+// Find returns the entry for a key, or nil, and the end of the stretch for which that is the answer.
+func (m *Map) Find(key base.Key) (found *Entry, end base.Key) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	end = base.MaxKey
+	m.byEnd.Ascend(key, func(_ base.Key, e *Entry) bool {
+		if e.Span.Contains(key) {
+			found, end = e, e.Span.End
+		} else if e.Span.Start > key {
+			end = e.Span.Start
+		}
+		return e.Span.End == key
+	})
+	return found, end
+}
+
+// Within returns the entries that overlap a span, in order.
+func (m *Map) Within(span base.Span) []*Entry {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.within(span)
+}
+
+func (m *Map) within(span base.Span) (entries []*Entry) {
+	m.byEnd.Ascend(span.Start, func(_ base.Key, e *Entry) bool {
+		if e.Span.Overlaps(span) {
+			entries = append(entries, e)
+		}
+		return e.Span.End < span.End
+	})
+	return entries
+}
+
+// Learn takes the entry in if it is newer than all that it overlaps.
+func (m *Map) Learn(e *Entry) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	overlapped := m.within(e.Span)
+	for _, old := range overlapped {
+		if !e.newerThan(old) {
+			return false
+		}
+	}
+	for _, old := range overlapped {
+		m.byEnd.Delete(old.Span.End)
+	}
+	m.byEnd.Set(e.Span.End, e)
+	return true
+}

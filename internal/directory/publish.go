@@ -1,0 +1,163 @@
+package directory
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/host"
+)
+
+const (
+	batchEvery = 20 * time.Millisecond
+	askEvery   = time.Second // long enough for a whole answer to cross the world
+)
+
+// Config is what a Directory needs.
+type Config struct {
+	Self    base.Process
+	Host    host.Host
+	Network host.Network
+	Nodes   func() []base.NodeID
+	Learned func(*Entry) // called for each new entry of another node
+}
+
+// Directory is a Map that keeps itself up to date.
+type Directory struct {
+	Map
+	cfg  Config
+	wake host.Signal
+
+	mu      sync.Mutex
+	changes uint64 // published here
+	unsent  []Entry
+	sources map[base.NodeID]*source
+}
+
+// source is how much of a publisher's changes this node has.
+type source struct {
+	run     uint32
+	have    uint64
+	known   uint64 // what its last ping said that there is
+	askedAt time.Duration
+}
+
+// batch holds what is current of the changes in (After, Through], or asks for all after After.
+type batch struct {
+	Ask            bool
+	After, Through uint64
+	Entries        []Entry
+}
+
+func (b *batch) Code(c *codec.Coder) {
+	c.Bool(&b.Ask)
+	codec.Uint(c, &b.After)
+	codec.Uint(c, &b.Through)
+	codec.Slice(c, &b.Entries, (*Entry).Code)
+}
+
+// New returns an empty directory.
+func New(cfg Config) *Directory {
+	return &Directory{cfg: cfg, wake: cfg.Host.NewSignal(), sources: map[base.NodeID]*source{}}
+}
+
+// Start sends batches until ctx is done.
+func (d *Directory) Start(ctx context.Context) {
+	d.cfg.Host.Go(func() {
+		for ; ctx.Err() == nil; d.wake.Wait(ctx, time.Hour) {
+			d.flush()
+			host.Sleep(ctx, d.cfg.Host, batchEvery)
+		}
+	})
+}
+
+// Publish tells every node about a range that this one leads, or has just stopped leading.
+func (d *Directory) Publish(e Entry) *Entry {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.changes++
+	e.Publisher, e.Change = d.cfg.Self, d.changes
+	d.Learn(&e)
+	d.unsent = append(d.unsent, e)
+	d.wake.Notify()
+	return &e
+}
+
+// Published returns how many changes have been sent, for gossip.
+func (d *Directory) Published() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.changes - uint64(len(d.unsent))
+}
+
+func (d *Directory) flush() {
+	d.mu.Lock()
+	b := batch{After: d.changes - uint64(len(d.unsent)), Through: d.changes, Entries: d.unsent}
+	d.unsent = nil
+	d.mu.Unlock()
+	if len(b.Entries) == 0 {
+		return
+	}
+	message := codec.Append(nil, &b)
+	for _, node := range d.cfg.Nodes() {
+		if node != d.cfg.Self.Node {
+			d.cfg.Network.Send(node, host.Live, host.DirectoryPort, message)
+		}
+	}
+}
+
+func (d *Directory) source(of base.Process) *source {
+	s := d.sources[of.Node]
+	if s == nil || s.run != of.Run {
+		s = &source{run: of.Run, askedAt: -askEvery}
+		d.sources[of.Node] = s
+	}
+	return s
+}
+
+// Heard takes a node's gossip of how many changes it has sent. A ping can overtake a batch, so it asks
+// only for what the ping before had already promised.
+func (d *Directory) Heard(from base.Process, published uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s, now := d.source(from), d.cfg.Host.Now()
+	if (s.have < s.known || s.known == 0 && s.have < published) && now-s.askedAt >= askEvery {
+		s.askedAt = now
+		d.cfg.Network.Send(from.Node, host.Live, host.DirectoryPort, codec.Append(nil, &batch{Ask: true, After: s.have}))
+	}
+	s.known = published
+}
+
+// Receive takes a message for host.DirectoryPort.
+func (d *Directory) Receive(from base.Process, message []byte) {
+	var b batch
+	if codec.Decode(message, &b) != nil {
+		return
+	}
+	if b.Ask {
+		d.answer(from.Node, b.After)
+		return
+	}
+	for _, e := range b.Entries { // a copy each, so that one entry does not keep its whole batch alive
+		if d.Learn(&e) {
+			d.cfg.Learned(&e)
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s := d.source(from); b.After <= s.have {
+		s.have = max(s.have, b.Through)
+	}
+}
+
+func (d *Directory) answer(to base.NodeID, after uint64) {
+	b := batch{After: after, Through: d.Published()}
+	for _, e := range d.Within(base.Everything) {
+		if e.Publisher == d.cfg.Self && e.Change > after {
+			b.Entries = append(b.Entries, *e)
+		}
+	}
+	d.cfg.Network.Send(to, host.Live, host.DirectoryPort, codec.Append(nil, &b))
+}

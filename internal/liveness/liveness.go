@@ -1,0 +1,262 @@
+// Package liveness keeps one heartbeat for each pair of nodes, in place of one for each range.
+//
+// Its product is support. A node that gives another support until T promises: "in every range where I
+// have acknowledged you as leader under this epoch, I neither vote nor campaign until T is past,
+// unless you release me". Leases are computed from it, so renewing 12,000 of them takes four messages.
+//
+//	n1 --ping-->  n2     n2 moves T to its Earliest + Period, in the same epoch
+//	n1 <--pong--  n2     (epoch, T)
+//	n1    ...     n2     T is past: n2 ends the epoch for good, and may vote again
+//
+// A ping earns support only if it echoes a recent pong. So a node that can speak but not hear loses
+// its leases, and pings that a partition held back renew nothing.
+package liveness
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/host"
+)
+
+const (
+	// Period is how far ahead support is given, and so most of the time that a failover takes.
+	Period = 2 * time.Second
+
+	pingEvery    = 200 * time.Millisecond  // to partners, and to all in a small cluster
+	pingStranger = 4 * time.Millisecond    // for each node of the cluster, which keeps a node's pings near 250 a second
+	silence      = 1300 * time.Millisecond // beyond its next ping, before a peer no longer counts as live
+	tickEvery    = 25 * time.Millisecond
+)
+
+// Support is a promise that lasts until a timestamp. The zero epoch is no promise.
+type Support struct {
+	Epoch uint64
+	Until base.Timestamp
+}
+
+// Peer is what this node knows of another.
+type Peer struct {
+	Run       uint32
+	Live      bool          // it answers
+	LastLive  time.Duration // on the host's clock
+	RoundTrip time.Duration // the lowest of late
+	Queueing  time.Duration // how much longer the last round trip took
+	Given     uint64        // the epoch of this node's promise to it, or zero once that has lapsed
+	Received  Support
+	Gossip    Gossip
+}
+
+// View is every peer at one moment. It is never modified.
+type View struct {
+	Peers map[base.NodeID]Peer
+	// Changes rises when a peer comes or goes, restarts, or changes an epoch or its fitness.
+	Changes uint64
+}
+
+// Config is what a Tracker needs.
+type Config struct {
+	Self    base.Process
+	Host    host.Host
+	Network host.Network
+	Clock   base.Clock
+	Nodes   func() []base.NodeID       // every node that is not removed
+	Gossip  func() Gossip              // this node's; Links is filled in here
+	Heard   func(base.Process, Gossip) // called on each ping
+	Changed func()                     // called after View.Changes has risen
+}
+
+// Tracker gives and asks for support. It is safe for concurrent use.
+type Tracker struct {
+	cfg  Config
+	view atomic.Pointer[View]
+
+	mu        sync.Mutex
+	peers     map[base.NodeID]*peer
+	lastEpoch uint64
+	stale     bool // the view lacks something
+	changed   bool // ... that is worth a rise of Changes
+}
+
+type peer struct {
+	Peer
+	partner    bool
+	pingAt     time.Duration
+	answered   time.Duration // when the newest ping that it has answered was sent
+	echo       time.Duration // its clock, in that answer
+	lowest     time.Duration // round trip since RoundTrip was last renewed
+	samples    int
+	givenTo    uint32 // the run that holds Given
+	givenUntil base.Timestamp
+}
+
+// New returns a tracker that knows no peers yet.
+func New(cfg Config) *Tracker {
+	// Epochs start at random, so that those of two runs never meet.
+	t := &Tracker{cfg: cfg, peers: map[base.NodeID]*peer{}, lastEpoch: cfg.Host.Random() >> 24}
+	t.view.Store(&View{})
+	return t
+}
+
+// Start pings until ctx is done.
+func (t *Tracker) Start(ctx context.Context) { host.Every(ctx, t.cfg.Host, tickEvery, t.tick) }
+
+// View returns the peers as they were at most a tick ago. An old view errs on the safe side: it shows
+// a promise that has lapsed, or less support than there is.
+func (t *Tracker) View() *View { return t.view.Load() }
+
+// Partner notes that this node shares ranges with another, and so must keep its support fresh.
+func (t *Tracker) Partner(node base.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peer(node); !p.partner {
+		p.partner, p.pingAt = true, 0
+	}
+}
+
+func (t *Tracker) peer(node base.NodeID) *peer {
+	p := t.peers[node]
+	if p == nil {
+		p = &peer{Peer: Peer{LastLive: t.cfg.Host.Now()}}
+		t.peers[node], t.stale = p, true
+	}
+	return p
+}
+
+func (t *Tracker) tick() {
+	nodes, gossip := t.cfg.Nodes(), t.cfg.Gossip()
+	t.mu.Lock()
+	now := t.cfg.Host.Now()
+	known := slices.Sorted(maps.Keys(t.peers))
+	t.endLapsedPromises(known)
+	for _, node := range known {
+		p := t.peers[node]
+		if p.Live && now-p.answered > t.interval(p, len(nodes))+silence {
+			p.Live, t.changed = false, true
+		}
+		if p.Live && p.partner {
+			gossip.Links = append(gossip.Links, Link{node, p.RoundTrip})
+		}
+	}
+	for _, node := range nodes {
+		if p := t.peer(node); node != t.cfg.Self.Node && now >= p.pingAt {
+			p.pingAt = now + t.interval(p, len(nodes))
+			t.send(node, &message{Sent: now, Echo: p.echo, EchoRun: p.Run, Gossip: gossip})
+		}
+	}
+	changed := t.publish()
+	t.mu.Unlock()
+	if changed {
+		t.cfg.Changed()
+	}
+}
+
+func (t *Tracker) interval(p *peer, nodes int) time.Duration {
+	if p.partner {
+		return pingEvery
+	}
+	return max(pingEvery, time.Duration(nodes)*pingStranger)
+}
+
+// endLapsedPromises is the only place where a promise ends. Ranges compare epochs and read no clock, so
+// none can vote while another goroutine renews the promise.
+func (t *Tracker) endLapsedPromises(nodes []base.NodeID) {
+	now, ok := t.cfg.Clock.Now()
+	for _, node := range nodes {
+		if p := t.peers[node]; ok && p.Given != 0 && p.givenUntil < now.Earliest {
+			p.Given, t.changed = 0, true
+		}
+	}
+}
+
+func (t *Tracker) publish() (changed bool) {
+	if !t.stale && !t.changed {
+		return false
+	}
+	view := &View{Peers: make(map[base.NodeID]Peer, len(t.peers)), Changes: t.View().Changes}
+	for node, p := range t.peers {
+		view.Peers[node] = p.Peer
+	}
+	if changed = t.changed; changed {
+		view.Changes++
+	}
+	t.stale, t.changed = false, false
+	t.view.Store(view)
+	return changed
+}
+
+func (t *Tracker) send(to base.NodeID, m *message) {
+	t.cfg.Network.Send(to, host.Control, host.LivenessPort, codec.Append(nil, m))
+}
+
+// Receive takes a message for host.LivenessPort.
+func (t *Tracker) Receive(from base.Process, data []byte) {
+	var m message
+	if codec.Decode(data, &m) != nil {
+		return
+	}
+	t.mu.Lock()
+	p, now := t.peer(from.Node), t.cfg.Host.Now()
+	if p.Run != from.Run {
+		p.Run, p.Received, p.echo, p.Gossip, p.pingAt, t.changed = from.Run, Support{}, 0, Gossip{}, 0, true
+	}
+	if t.stale = true; m.Pong {
+		t.onPong(p, &m, now)
+	} else {
+		t.onPing(from, p, &m, now)
+	}
+	changed := t.changed && t.publish()
+	t.mu.Unlock()
+	if !m.Pong {
+		t.cfg.Heard(from, m.Gossip)
+	}
+	if changed {
+		t.cfg.Changed()
+	}
+}
+
+func (t *Tracker) onPing(from base.Process, p *peer, m *message, now time.Duration) {
+	t.changed = t.changed || m.Gossip.Fit != p.Gossip.Fit || m.Gossip.Draining != p.Gossip.Draining
+	p.Gossip = m.Gossip
+	hears := m.EchoRun == t.cfg.Self.Run && m.Echo != 0 && now-m.Echo < silence
+	// A promise to an earlier run is left to lapse: what that run served may not be past yet.
+	if clock, ok := t.cfg.Clock.Now(); ok && hears && m.Gossip.Fit && (p.Given == 0 || p.givenTo == from.Run) {
+		if p.Given == 0 {
+			t.lastEpoch++
+			p.Given, p.givenTo, t.changed = t.lastEpoch, from.Run, true
+		}
+		p.givenUntil = max(p.givenUntil, clock.Earliest.Add(Period))
+	}
+	pong := &message{Pong: true, Sent: now, Echo: m.Sent, EchoRun: from.Run}
+	if p.Given != 0 && p.givenTo == from.Run {
+		pong.Support = Support{p.Given, p.givenUntil}
+	}
+	t.send(from.Node, pong)
+}
+
+func (t *Tracker) onPong(p *peer, m *message, now time.Duration) {
+	took := now - m.Echo
+	if m.EchoRun != t.cfg.Self.Run || m.Echo <= p.answered || took > silence {
+		return
+	}
+	t.changed = t.changed || !p.Live || m.Support.Epoch != p.Received.Epoch
+	if p.echo == 0 {
+		p.pingAt = 0 // the first ping had nothing to echo, so earned nothing
+	}
+	p.Live, p.LastLive, p.answered, p.echo, p.Received = true, now, m.Echo, m.Sent, m.Support
+
+	// The lowest round trip is the link's own. It is renewed every few minutes, as routes change.
+	if p.samples++; p.samples == 1 || took < p.lowest {
+		p.lowest = took
+	}
+	if p.RoundTrip == 0 || p.lowest < p.RoundTrip || p.samples == 1000 {
+		p.RoundTrip = p.lowest
+	}
+	p.samples, p.Queueing = p.samples%1000, took-p.RoundTrip
+}

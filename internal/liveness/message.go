@@ -1,0 +1,64 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+)
+
+// Gossip is what a node says of itself with each ping.
+type Gossip struct {
+	Fit       bool           // it has time and its disk works, so it may hold leases
+	Draining  bool           // it wants no leases
+	Roster    uint64         // digest of its roster
+	Published uint64         // how many changes it has published to the directory
+	Finished  base.Timestamp // every commit attempt of this run below it needs no outcome kept
+	Links     []Link         // its partners that answer
+}
+
+// Link is a partner that answers, and how far off it is.
+type Link struct {
+	Node      base.NodeID
+	RoundTrip time.Duration
+}
+
+// Reaches returns the round trip to a node, if that is among the links.
+func (g *Gossip) Reaches(node base.NodeID) (time.Duration, bool) {
+	if i := slices.IndexFunc(g.Links, func(l Link) bool { return l.Node == node }); i >= 0 {
+		return g.Links[i].RoundTrip, true
+	}
+	return 0, false
+}
+
+// message is a ping or a pong. Sent is the sender's monotonic clock, and Echo the receiver's own, from
+// the last message that the sender had of run EchoRun.
+type message struct {
+	Pong       bool
+	Sent, Echo time.Duration
+	EchoRun    uint32
+	Support    Support // in a pong
+	Gossip     Gossip  // in a ping
+}
+
+func (m *message) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Sent)
+	codec.Uint(c, &m.Echo)
+	codec.Uint(c, &m.EchoRun)
+	if c.Bool(&m.Pong) {
+		codec.Uint(c, &m.Support.Epoch)
+		codec.Uint(c, &m.Support.Until)
+		return
+	}
+	g := &m.Gossip
+	c.Bool(&g.Fit)
+	c.Bool(&g.Draining)
+	codec.Uint(c, &g.Roster)
+	codec.Uint(c, &g.Published)
+	codec.Uint(c, &g.Finished)
+	codec.Slice(c, &g.Links, func(l *Link, c *codec.Coder) {
+		codec.Uint(c, &l.Node)
+		codec.Uint(c, &l.RoundTrip)
+	})
+}

@@ -1,0 +1,145 @@
+package locks
+
+import (
+	"regionfast/internal/replica/state"
+	"regionfast/internal/rpc"
+)
+
+// Admit says whether a record may be prepared: rpc.OK, rpc.Waiting, or a refusal. It checks every
+// condition as if the transaction held no locks, since it may have lost them.
+//
+// A prepare may have claims in other ranges that readers are waiting on. So it never waits for a mere
+// lock, whose holder may be idle, and for another record only if that is younger, which rules out a cycle.
+func (t *Table) Admit(r *state.Record) rpc.Status {
+	if t.fences > 0 || t.fenceQueued {
+		return rpc.Busy
+	}
+	if r.Fences() && t.pending > 0 {
+		// Nothing else waits for a schema change, so it can wait for anything.
+		t.fenceQueued = true
+		return rpc.Waiting
+	}
+	verdict := rpc.OK
+	meet := func(other *Prepared) {
+		if !r.Older(other.Record) {
+			verdict = rpc.Busy
+		} else if verdict == rpc.OK {
+			verdict = rpc.Waiting
+		}
+	}
+	for _, stretch := range r.Stretches {
+		t.eachSlot(stretch.Span, func(s *slot) bool {
+			for _, c := range s.undecided {
+				if c.Writes() {
+					meet(c.prepared)
+				}
+			}
+			return verdict != rpc.Busy
+		})
+		if t.changed(stretch) {
+			return rpc.Changed
+		}
+	}
+	for i := range r.Items {
+		status := t.admitItem(r, &r.Items[i], meet)
+		if status == rpc.Waiting && verdict == rpc.Waiting && r.Items[i].Writes() {
+			t.enqueue(r.Items[i].Key, prepareQueued)
+		}
+		if status > rpc.Waiting || verdict == rpc.Busy {
+			t.tidyAll(r.Items[:i+1])
+			return max(status, verdict)
+		}
+	}
+	if verdict != rpc.OK {
+		t.tidyAll(r.Items)
+	}
+	return verdict // if OK, Add follows, and uses the rows that were loaded
+}
+
+func (t *Table) tidyAll(items []rpc.Item) {
+	for i := range items {
+		if s, ok := t.slots.Get(items[i].Key); ok {
+			t.tidy(s)
+		}
+	}
+}
+
+// admitItem calls meet for each record in the way, and then returns rpc.Waiting.
+func (t *Table) admitItem(r *state.Record, it *rpc.Item, meet func(*Prepared)) rpc.Status {
+	s := t.slot(it.Key)
+	own := s.heldBy(r.Owner)
+	if it.ReadAt != 0 && t.newest(s) > it.ReadAt {
+		return rpc.Changed
+	}
+	switch queued := t.queued[s.key]; it.Mode {
+	case rpc.Write, rpc.Change:
+		if s.lockedAgainst(r.Owner, it.Mode) || own == nil && queued != 0 {
+			return rpc.Busy
+		}
+	default:
+		if queued&prepareQueued != 0 && !r.Urgent {
+			return rpc.Busy
+		}
+	}
+	if t.meetRivals(s, it, meet) {
+		return rpc.Waiting
+	}
+
+	switch it.Mode {
+	case rpc.Change:
+		if s.beingReplaced() {
+			return rpc.Busy
+		}
+		return [...]rpc.Status{passes: rpc.OK, fails: rpc.Unmet, depends: rpc.Busy}[t.assess(s, own, it.Change)]
+	case rpc.Exists:
+		if t.load(s); t.mayVanishOrAppear(s) {
+			return rpc.Busy
+		} else if s.row == nil {
+			return rpc.Unmet
+		}
+	default:
+		if s.unfolded() && (it.Mode == rpc.Write || it.Absent) {
+			return rpc.Busy
+		}
+		if it.Absent {
+			if t.load(s); s.row != nil {
+				return rpc.Unmet
+			}
+		}
+	}
+	return rpc.OK
+}
+
+// meetRivals calls meet for the undecided records that cannot be pending beside the item.
+func (t *Table) meetRivals(s *slot, it *rpc.Item, meet func(*Prepared)) (met bool) {
+	for _, p := range t.spanning {
+		for _, stretch := range p.Stretches {
+			if it.Writes() && stretch.Span.Contains(it.Key) {
+				meet(p)
+				met = true
+			}
+		}
+	}
+	if (it.Mode == rpc.Change || it.Mode == rpc.Exists) && s.prepared[rpc.Write]+s.prepared[rpc.Read] == 0 {
+		return met // the hot row's case, with no walk through its thousand claims
+	}
+	for _, c := range s.undecided {
+		if conflict(it, c.Item) || conflict(c.Item, it) {
+			meet(c.prepared)
+			met = true
+		}
+	}
+	return met
+}
+
+// conflict reports whether committing a could spoil b.
+func conflict(a, b *rpc.Item) bool {
+	switch b.Mode {
+	case rpc.Read:
+		return a.Writes()
+	case rpc.Exists:
+		return a.Mode == rpc.Write && a.Row == nil
+	default:
+		return a.Mode == rpc.Write
+	}
+}

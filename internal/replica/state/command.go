@@ -1,0 +1,99 @@
+package state
+
+import (
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/rpc"
+)
+
+// Kind says what a command does.
+type Kind uint8
+
+// The kinds of command. An entry with no data does nothing.
+const (
+	Prepare  Kind = iota + 1 // adds Record
+	Resolve                  // settles Txn, whether or not it has a record
+	Split                    // replaces the descriptor with the first of Descriptors, and starts a range for each other
+	Describe                 // replaces the descriptor
+	Discard                  // replaces the descriptor, and drops every row
+)
+
+// Command is the content of a log entry. The leaseholder has made every decision before it proposes
+// one, so applying it checks nothing and reads no row.
+type Command struct {
+	Kind Kind
+
+	// Prepare: the gateway, if any, that each replica tells when it has synced this entry.
+	Tell    base.NodeID
+	Request uint64
+	Record  *Record
+
+	// Resolve: when Txn committed, or zero. Split: the range's mark.
+	Time base.Timestamp
+	Txn  base.TxnID
+	// Folded has the row that results from each of the record's changes, in their order.
+	Folded [][]byte
+
+	Descriptors []*directory.Descriptor
+}
+
+// Code is the command's binary form.
+func (m *Command) Code(c *codec.Coder) {
+	switch codec.Uint(c, &m.Kind); m.Kind {
+	case Prepare:
+		codec.Uint(c, &m.Tell)
+		codec.Uint(c, &m.Request)
+		codec.Optional(c, &m.Record, (*Record).Code)
+	case Resolve:
+		codec.Uint(c, &m.Time)
+		c.Txn(&m.Txn)
+		codec.Slice(c, &m.Folded, func(row *[]byte, c *codec.Coder) { c.Bytes(row) })
+	default:
+		codec.Uint(c, &m.Time)
+		codec.Slice(c, &m.Descriptors, func(d **directory.Descriptor, c *codec.Coder) {
+			codec.Optional(c, d, (*directory.Descriptor).Code)
+		})
+	}
+}
+
+// Told returns the gateway and the request that a command names in Tell, without decoding the rest.
+func Told(command []byte) (gateway base.NodeID, request uint64) {
+	if len(command) < 2 || Kind(command[0]) != Prepare || command[1] == 0 {
+		return 0, 0
+	}
+	c := codec.Reader(command[1:])
+	codec.Uint(c, &gateway)
+	codec.Uint(c, &request)
+	return gateway, request
+}
+
+// Record is one range's vote for a transaction: all its conditions here hold, and will go on holding
+// until it is resolved. A record is never modified.
+type Record struct {
+	Txn, Owner base.TxnID
+	Urgent     bool
+	Time       base.Timestamp // the transaction commits no earlier
+	rpc.Part
+	Anchor base.Key
+	Whole  rpc.Part // only in the range that has Anchor
+}
+
+// Code is the record's binary form.
+func (r *Record) Code(c *codec.Coder) {
+	c.Txn(&r.Txn)
+	c.Txn(&r.Owner)
+	c.Bool(&r.Urgent)
+	codec.Uint(c, &r.Time)
+	r.Part.Code(c)
+	codec.String(c, &r.Anchor)
+	r.Whole.Code(c)
+}
+
+// Older reports whether r's transaction goes first when two want the same row.
+func (r *Record) Older(o *Record) bool {
+	if r.Urgent != o.Urgent {
+		return r.Urgent
+	}
+	return r.Owner.Compare(o.Owner) < 0
+}

@@ -1,0 +1,180 @@
+// Package state is a range's replicated state machine: what every replica computes from the log.
+//
+// A transaction passes through it in two steps:
+//
+//	Prepare --> record --Resolve--> outcome, and row versions --(nobody needs it)--> floor
+//
+// Only the row versions go to storage as they happen. The rest is short-lived, so it stays in memory
+// and is written whole at each checkpoint; after a crash the log since then is applied again. That is
+// harmless, because a version is an immutable fact, and writing it twice changes nothing.
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/rpc"
+)
+
+// A new range's log begins after this made-up entry, so that a replica with nothing needs a snapshot.
+const (
+	FirstIndex = 1
+	FirstTerm  = 1
+)
+
+// State is a range, apart from its rows.
+type State struct {
+	Descriptor           *directory.Descriptor
+	Applied, AppliedTerm uint64
+
+	Records map[base.TxnID]*Record
+	// Outcomes has the commit timestamp of each resolved attempt, or zero for one that can never commit.
+	Outcomes map[base.TxnID]base.Timestamp
+	// Floor is the newest attempt whose outcome this replica has dropped. An unknown attempt at or below
+	// it may have been prepared before, so must not be prepared now. Replicas drop outcomes each in
+	// their own time; a floor is right for the outcomes that it is stored with.
+	Floor base.Timestamp
+
+	Fence base.Timestamp // when the last schema change here committed
+	Mark  base.Timestamp // what the range that this one split from had served
+
+	Written     int64 // bytes of rows, ever
+	Overwritten int64 // versions that may have made an older one garbage, ever
+}
+
+// Rows takes the row versions that commands write.
+type Rows interface {
+	Put(key base.Key, v base.Version, row []byte)
+}
+
+// New returns the state of a range with nothing in it.
+func New(d *directory.Descriptor) *State {
+	return &State{Descriptor: d, Applied: FirstIndex, AppliedTerm: FirstTerm}
+}
+
+// Prepare adds a record.
+func (s *State) Prepare(r *Record) {
+	if s.Records == nil {
+		s.Records = map[base.TxnID]*Record{}
+	}
+	s.Records[r.Txn] = r
+}
+
+// Resolve applies a command of that kind. The first outcome of an attempt stands.
+func (s *State) Resolve(m *Command, rows Rows) {
+	if _, resolved := s.Outcomes[m.Txn]; resolved {
+		return
+	}
+	if s.Outcomes == nil {
+		s.Outcomes = map[base.TxnID]base.Timestamp{}
+	}
+	s.Outcomes[m.Txn] = m.Time
+	r := s.Records[m.Txn]
+	if delete(s.Records, m.Txn); r == nil || m.Time == 0 {
+		return
+	}
+	if r.Fences() {
+		s.Fence = max(s.Fence, m.Time)
+	}
+	folded := m.Folded
+	for i := range r.Items {
+		it := &r.Items[i]
+		if !it.Writes() {
+			continue
+		}
+		row := it.Row
+		if it.Mode == rpc.Change {
+			row, folded = folded[0], folded[1:]
+		}
+		rows.Put(it.Key, base.Version{Time: m.Time, Txn: m.Txn}, row)
+		if s.Written += int64(len(it.Key) + len(row)); !it.Absent {
+			s.Overwritten++
+		}
+	}
+}
+
+// Split applies a command of that kind, and returns the new ranges. Each gets its share of every record,
+// and all the outcomes: an attempt that was refused for good must stay refused on both sides.
+func (s *State) Split(m *Command) (born []*State) {
+	records := s.SortedRecords()
+	s.Descriptor, s.Records = m.Descriptors[0], nil
+	for _, d := range m.Descriptors[1:] {
+		right := New(d)
+		right.Outcomes, right.Floor, right.Fence = maps.Clone(s.Outcomes), s.Floor, s.Fence
+		right.Mark, right.Overwritten = m.Time, s.Overwritten/int64(len(m.Descriptors))
+		born = append(born, right)
+	}
+	for _, r := range records {
+		rest := r.Part
+		for _, half := range append([]*State{s}, born...) {
+			share := *r
+			if share.Part, rest = rest.Cut(half.Descriptor.Span.End); share.Empty() {
+				continue
+			}
+			if !half.Descriptor.Span.Contains(r.Anchor) {
+				share.Whole = rpc.Part{}
+			}
+			half.Prepare(&share)
+		}
+	}
+	return born
+}
+
+// Forget drops the outcomes that nobody can need again, and raises the floor over them.
+func (s *State) Forget(finished func(base.TxnID) bool) {
+	for id := range s.Outcomes {
+		if finished(id) {
+			s.Floor = max(s.Floor, id.Time)
+			delete(s.Outcomes, id)
+		}
+	}
+	if len(s.Outcomes) == 0 {
+		s.Outcomes = nil // an empty map keeps its memory
+	}
+	if len(s.Records) == 0 {
+		s.Records = nil
+	}
+}
+
+// SortedRecords returns the records in the order in which they were prepared.
+func (s *State) SortedRecords() []*Record {
+	if len(s.Records) == 0 {
+		return nil
+	}
+	return slices.SortedFunc(maps.Values(s.Records), func(a, b *Record) int {
+		return base.Version{Time: a.Time, Txn: a.Txn}.Compare(base.Version{Time: b.Time, Txn: b.Txn})
+	})
+}
+
+// Code is the state's form in a checkpoint or a snapshot.
+func (s *State) Code(c *codec.Coder) {
+	codec.Optional(c, &s.Descriptor, (*directory.Descriptor).Code)
+	codec.Uint(c, &s.Applied)
+	codec.Uint(c, &s.AppliedTerm)
+	codec.Uint(c, &s.Floor)
+	codec.Uint(c, &s.Fence)
+	codec.Uint(c, &s.Mark)
+	codec.Uint(c, &s.Written)
+	codec.Uint(c, &s.Overwritten)
+
+	records := s.SortedRecords()
+	codec.Slice(c, &records, func(r **Record, c *codec.Coder) {
+		if codec.Optional(c, r, (*Record).Code); c.Reading() && *r != nil {
+			s.Prepare(*r)
+		}
+	})
+	var resolved []base.TxnID
+	if len(s.Outcomes) > 0 {
+		resolved = slices.SortedFunc(maps.Keys(s.Outcomes), base.TxnID.Compare)
+	}
+	codec.Slice(c, &resolved, func(id *base.TxnID, c *codec.Coder) {
+		c.Txn(id)
+		at := s.Outcomes[*id]
+		if codec.Uint(c, &at); c.Reading() {
+			s.Resolve(&Command{Txn: *id, Time: at}, nil) // it has no record, so writes nothing
+		}
+	})
+}

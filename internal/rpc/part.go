@@ -1,0 +1,168 @@
+package rpc
+
+import (
+	"slices"
+	"sort"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/row"
+)
+
+// Mode is what a transaction does with a key.
+type Mode uint8
+
+// The modes.
+const (
+	Read   Mode = iota // relies on the row as it was at ReadAt
+	Exists             // relies only on there being a row
+	Change             // makes a row.Change, which commutes with others
+	Write              // replaces or deletes the row
+)
+
+// Item is one key of a request, with the conditions under which the transaction may commit.
+type Item struct {
+	Key    base.Key
+	Mode   Mode
+	ReadAt base.Timestamp // if not zero, the row must have no later version
+	Absent bool           // there must be no row
+	Row    []byte         // for Write; nil deletes
+	Change *row.Change    // for Change
+}
+
+// Writes reports whether committing the item makes a new version.
+func (it *Item) Writes() bool { return it.Mode == Write || it.Mode == Change && it.Change.Writes() }
+
+// Stretch is one span of a request: one that was read, or that a schema change fences.
+type Stretch struct {
+	Span   base.Span
+	ReadAt base.Timestamp // if not zero, the span must have no later version
+	Fence  bool
+}
+
+// Part is the keys and spans of a request. It can be cut wherever ranges happen to meet.
+type Part struct {
+	Items     []Item // in order of key, each key once
+	Stretches []Stretch
+}
+
+// Empty reports whether the part names no key.
+func (p Part) Empty() bool { return len(p.Items) == 0 && len(p.Stretches) == 0 }
+
+// Bounds returns the smallest span that holds all of a part that is not empty.
+func (p Part) Bounds() base.Span {
+	bounds := base.Span{Start: base.MaxKey}
+	if n := len(p.Items); n > 0 {
+		bounds = base.Span{Start: p.Items[0].Key, End: p.Items[n-1].Key.Next()}
+	}
+	for _, s := range p.Stretches {
+		bounds = base.Span{Start: min(bounds.Start, s.Span.Start), End: max(bounds.End, s.Span.End)}
+	}
+	return bounds
+}
+
+// First returns the lowest key of a part that is not empty.
+func (p Part) First() base.Key {
+	first := base.MaxKey
+	if len(p.Items) > 0 {
+		first = p.Items[0].Key
+	}
+	for _, s := range p.Stretches {
+		first = min(first, s.Span.Start)
+	}
+	return first
+}
+
+// Within reports whether all of the part is in the span.
+func (p Part) Within(span base.Span) bool {
+	if n := len(p.Items); n > 0 && (p.Items[0].Key < span.Start || p.Items[n-1].Key >= span.End) {
+		return false
+	}
+	return !slices.ContainsFunc(p.Stretches, func(s Stretch) bool { return !span.Covers(s.Span) })
+}
+
+// From returns the index of the first item at or above a key.
+func (p Part) From(key base.Key) int {
+	return sort.Search(len(p.Items), func(i int) bool { return p.Items[i].Key >= key })
+}
+
+// Cut returns the part below a key, and the rest. They share the items with p.
+func (p Part) Cut(at base.Key) (below, rest Part) {
+	i := p.From(at)
+	below.Items, rest.Items = p.Items[:i:i], p.Items[i:]
+	for _, s := range p.Stretches {
+		left, right := s, s
+		left.Span.End, right.Span.Start = min(s.Span.End, at), max(s.Span.Start, at)
+		if !left.Span.Empty() {
+			below.Stretches = append(below.Stretches, left)
+		}
+		if !right.Span.Empty() {
+			rest.Stretches = append(rest.Stretches, right)
+		}
+	}
+	return below, rest
+}
+
+// Outline returns the part's keys and spans, and nothing else.
+func (p Part) Outline() Part {
+	outline := Part{Items: make([]Item, len(p.Items))}
+	for i := range p.Items {
+		outline.Items[i].Key = p.Items[i].Key
+	}
+	for _, s := range p.Stretches {
+		outline.Stretches = append(outline.Stretches, Stretch{Span: s.Span})
+	}
+	return outline
+}
+
+// Covers reports whether p names every key of o. Both were cut from one part, so each span of o must
+// lie within one span of p.
+func (p Part) Covers(o Part) bool {
+	for _, it := range o.Items {
+		if i := p.From(it.Key); i < len(p.Items) && p.Items[i].Key == it.Key {
+			continue
+		}
+		if !slices.ContainsFunc(p.Stretches, func(s Stretch) bool { return s.Span.Contains(it.Key) }) {
+			return false
+		}
+	}
+	for _, want := range o.Stretches {
+		if !slices.ContainsFunc(p.Stretches, func(s Stretch) bool { return s.Span.Covers(want.Span) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// Fences reports whether the part is of a schema change that fences some of it.
+func (p Part) Fences() bool {
+	return slices.ContainsFunc(p.Stretches, func(s Stretch) bool { return s.Fence })
+}
+
+// Code is the part's binary form.
+func (p *Part) Code(c *codec.Coder) {
+	codec.Slice(c, &p.Items, (*Item).code)
+	codec.Slice(c, &p.Stretches, func(s *Stretch, c *codec.Coder) {
+		c.Span(&s.Span)
+		codec.Uint(c, &s.ReadAt)
+		c.Bool(&s.Fence)
+	})
+}
+
+func (it *Item) code(c *codec.Coder) {
+	codec.String(c, &it.Key)
+	codec.Uint(c, &it.Mode)
+	codec.Uint(c, &it.ReadAt)
+	switch it.Mode {
+	case Write:
+		c.Bool(&it.Absent)
+		c.Bytes(&it.Row)
+	case Read:
+		c.Bool(&it.Absent)
+	case Change:
+		if c.Reading() {
+			it.Change = new(row.Change)
+		}
+		it.Change.Code(c)
+	}
+}

@@ -1,0 +1,200 @@
+// Package rpc is the language between a gateway, which coordinates a transaction, and the replicas of
+// the ranges that it touches. It holds only messages.
+//
+//	gateway                      leaseholder
+//	Get, Scan, Recheck   ---->   answers at a timestamp, and writes only above it from then on
+//	Lock                 ---->   holds rows in memory, as a courtesy: nothing relies on it
+//	Prepare              ---->   checks everything again, and replicates a record
+//	Resolve              ---->   writes the rows, or drops the record
+//	Inquire              ---->   says whether there is a record, and if not, makes sure there never is
+//
+// Every request may be sent again, to the same replica or another.
+package rpc
+
+import (
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/host"
+)
+
+// Shards is how many independent loops a node divides its ranges among. It is the same on every node,
+// so that a shard's messages for a peer all go to one shard there, as one batch.
+const Shards = 8
+
+// Port returns the port of a range's shard.
+func Port(id base.RangeID) host.Port { return host.ShardPort + host.Port(id%Shards) }
+
+// RequestTag is the first byte of a request. The other messages on a shard's port are package replica's own.
+const RequestTag = 0
+
+// Kind says what a request asks for.
+type Kind uint8
+
+// The kinds of request.
+const (
+	Get     Kind = iota // the Items' rows at Time
+	Scan                // the rows of one Stretch at Time
+	Recheck             // that what was read still holds at Time
+	Lock                // each Item in its mode, for Owner
+	Release             // Owner's locks; has no reply
+	Prepare             // attempt Txn, at a timestamp no lower than its id's
+	Resolve             // attempt Txn committed at Time, or aborted if that is zero
+	Inquire             // after attempt Txn
+	Split               // at each Item's key
+	SetHome             // of the ranges that the Stretch holds
+	Discard             // the ranges that the Stretch holds
+)
+
+// Flags are a request's options.
+type Flags uint8
+
+// The flags.
+const (
+	Resent    Flags = 1 << iota // another copy of this Prepare may get through, so a refusal must be replicated
+	Urgent                      // this Prepare is of a schema change, which counts as older than all others
+	Recovered                   // this Resolve is not the gateway's own word
+	Stale                       // any replica that is sure of the answer may give it
+	Reverse                     // Scan from the end
+	NoWait                      // Lock what is free, and skip the rest
+)
+
+// Request is one range's share of a call.
+type Request struct {
+	ID      uint64
+	Range   base.RangeID
+	Kind    Kind
+	Flags   Flags
+	Time    base.Timestamp
+	Catalog base.Timestamp // when the schema that planned this was read; zero if none did
+	Owner   base.TxnID     // the transaction, which holds locks and has an age; it outlives its attempts
+	Txn     base.TxnID     // the attempt
+	Part
+
+	Anchor base.Key // Prepare: a key of the range that gets Whole
+	Whole  Part     // Prepare, at the anchor: an outline of all parts
+	Limit  int      // Scan: rows
+	Home   string
+}
+
+// Code is the request's binary form.
+func (r *Request) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Range)
+	codec.Uint(c, &r.Kind)
+	codec.Uint(c, &r.Flags)
+	codec.Uint(c, &r.Time)
+	codec.Uint(c, &r.Catalog)
+	r.Part.Code(c)
+	switch r.Kind {
+	case Scan:
+		codec.Uint(c, &r.Limit)
+	case Lock, Release:
+		c.Txn(&r.Owner)
+	case Prepare:
+		codec.String(c, &r.Anchor)
+		r.Whole.Code(c)
+		fallthrough
+	case Resolve, Inquire:
+		c.Txn(&r.Owner)
+		c.Txn(&r.Txn)
+	case SetHome:
+		codec.String(c, &r.Home)
+	}
+}
+
+// Status says how a request went.
+type Status uint8
+
+// The statuses. From Busy on, each is a refusal: to a Prepare, it says that this attempt can never commit.
+const (
+	OK        Status = iota
+	Elsewhere        // not looked at: this replica has no lease, or not these keys
+	Dropped          // the lease was lost with the request under way
+	Stored           // not an answer: one replica has synced this Prepare's entry
+	Waiting          // not an answer: this Lock waits for Holders
+
+	Busy       // met another transaction's lock; worth another attempt
+	Changed    // something that was read no longer holds
+	Unmet      // a row was or was not there, or failed a test
+	Fenced     // the schema changed at Time
+	TooOld     // versions of that age have been collected
+	Overloaded // too much is queued
+	DiskFull
+)
+
+// Reply answers a request.
+type Reply struct {
+	ID     uint64
+	Status Status
+	// Time is the timestamp of a prepare, of a commit, or of a fence.
+	Time base.Timestamp
+	// Rows has one for each Item of a Get or Lock, or the rows of a Scan.
+	Rows []Row
+
+	Rest      base.Span        // Scan: what is still to be read
+	Committed bool             // Prepare, Inquire: the outcome is known already
+	Whole     Part             // Inquire, from the anchor
+	Entry     *directory.Entry // Elsewhere: the range as this leaseholder has it
+	Try       base.NodeID      // Elsewhere, Dropped: who may have the lease
+	Holders   []base.TxnID     // Waiting
+
+	// Stored: who synced which entry. The leader's also has Time, and the Voters that count.
+	Replica     directory.ReplicaID
+	Term, Index uint64
+	Voters      []directory.ReplicaID
+}
+
+// Row is one row of a reply.
+type Row struct {
+	Key     base.Key // only in a Scan
+	Row     []byte
+	Written base.Timestamp
+	Granted bool // Lock
+}
+
+// Code is the reply's binary form. A message on host.ReplyPort holds several in a row.
+func (r *Reply) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Status)
+	codec.Uint(c, &r.Time)
+	switch r.Status {
+	case OK:
+		codec.Slice(c, &r.Rows, func(row *Row, c *codec.Coder) {
+			codec.String(c, &row.Key)
+			c.Bytes(&row.Row)
+			codec.Uint(c, &row.Written)
+			c.Bool(&row.Granted)
+		})
+		c.Span(&r.Rest)
+		c.Bool(&r.Committed)
+		r.Whole.Code(c)
+	case Elsewhere, Dropped:
+		codec.Optional(c, &r.Entry, (*directory.Entry).Code)
+		codec.Uint(c, &r.Try)
+	case Stored:
+		codec.Uint(c, &r.Replica)
+		codec.Uint(c, &r.Term)
+		codec.Uint(c, &r.Index)
+		codec.Uints(c, &r.Voters)
+	case Waiting:
+		codec.Slice(c, &r.Holders, func(id *base.TxnID, c *codec.Coder) { c.Txn(id) })
+	}
+}
+
+// Question goes to the gateway of a transaction, on host.CoordinatorPort.
+type Question struct {
+	About base.TxnID
+	// Range, if not zero, has held the transaction's locks for a while. It is sent a Release if the
+	// transaction is over.
+	Range base.RangeID
+	// Waiters otherwise is a chain of transactions, each waiting for the next and the last for About.
+	Waiters []base.TxnID
+}
+
+// Code is the question's binary form.
+func (q *Question) Code(c *codec.Coder) {
+	c.Txn(&q.About)
+	codec.Uint(c, &q.Range)
+	codec.Slice(c, &q.Waiters, func(id *base.TxnID, c *codec.Coder) { c.Txn(id) })
+}
