@@ -78,7 +78,7 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 	} else {
 		m.wish = moves{}
 		for i := range m.health {
-			m.health[i] = health{now, now}
+			m.health[i] = freshHealth(now)
 		}
 		m.startCold(now, members)
 	}

@@ -16,6 +16,7 @@ const (
 	regionLimit  = 30 * time.Second // shorter outages of a whole region move nothing
 
 	contactGap = 1200 * time.Millisecond // two of the slowest polls
+	newsTime   = 700 * time.Millisecond  // the slowest poll, and its round trip
 	settleTime = time.Second
 	wishLife   = 500 * time.Millisecond
 )
@@ -37,28 +38,36 @@ func (c *contact) noteFit(now time.Duration, fit bool) {
 
 // health is when a slot last answered, and last did its job. Time in which this node heard no
 // majority, or the holder was not yet appointed, is not held against it.
-type health struct{ answered, worked time.Duration }
+type health struct {
+	answered, worked time.Duration
+	silent           time.Duration // when it was last seen not to speak
+	member           time.Duration // when its holder was last seen not to be removed
+}
+
+func freshHealth(now time.Duration) health { return health{now, now, now, now} }
+
+// steady reports whether a speaking slot can be leant on while another moves.
+func (h *health) steady(now time.Duration, removed bool) bool {
+	// Every node must have had the time to hear it. And a removed holder is most often dead, with its
+	// replacement about to join, so it must show that it still runs.
+	return now-h.silent > newsTime && now-h.answered < contactGap && (!removed || h.answered-h.member > settleTime)
+}
 
 // reconsider renews this keeper's wish.
 func (m *machine) reconsider(now time.Duration, members []Member) {
 	var l layout
+	var removed slotSet
 	for i, t := range m.holders {
-		v, h := &m.views[i], m.health[i]
-		failed := now-h.answered > silentLimit || now-h.worked > uselessLimit
-		l[i] = holding{
-			place:     place{node: t.node},
-			speaking:  v.speaks(now) && !failed && now-h.answered < contactGap,
-			leaving:   v.reply.leaving,
-			failed:    failed,
-			abandoned: now-h.worked > regionLimit,
-		}
+		l[i].node = t.node
 	}
 	candidates := m.candidates[:0]
 	for _, member := range members {
 		p := place{member.ID, member.Region, true}
 		for i := range l {
 			if l[i].node == member.ID {
-				l[i].place, l[i].leaving = p, l[i].leaving || member.Removed
+				if l[i].place = p; member.Removed {
+					removed.add(i)
+				}
 			}
 		}
 		if c := m.contacts[member.ID]; member.Live && !member.Removed && now < c.fitUntil {
@@ -66,6 +75,20 @@ func (m *machine) reconsider(now time.Duration, members []Member) {
 		}
 	}
 	m.candidates = candidates
+
+	for i := range l {
+		v, h := &m.views[i], &m.health[i]
+		if !v.speaks(now) {
+			h.silent = now
+		}
+		if !removed.has(i) {
+			h.member = now
+		}
+		l[i].failed = now-h.answered > silentLimit || now-h.worked > uselessLimit
+		l[i].abandoned = now-h.worked > regionLimit
+		l[i].speaking = !l[i].failed && h.steady(now, removed.has(i))
+		l[i].leaving = v.reply.leaving || removed.has(i)
+	}
 
 	// A withdrawn wish may still be acted on, so the next one waits until that would be known.
 	if wish := plan(l, candidates); wish != m.wish && m.wish != (moves{}) {
@@ -99,7 +122,7 @@ func (m *machine) grantWish(now time.Duration) {
 func (m *machine) appoint(now time.Duration, i int, t tenure) {
 	m.holders[i] = t
 	m.leaveSeat(i)
-	m.health[i] = health{now, now}
+	m.health[i] = freshHealth(now)
 	m.wish, m.cold.openAt, m.out.pollNow = moves{}, 0, true
 }
 
