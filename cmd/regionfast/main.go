@@ -18,6 +18,13 @@ import (
 // commands lists the subcommands, in the order of the help text.
 func commands() []*cobra.Command {
 	return []*cobra.Command{
+		initCommand(),
+		statusCommand(),
+		nodeCommand(),
+		regionCommand(),
+		recoverCommand(),
+		certCommand(),
+		loginCommand(),
 		versionCommand(),
 	}
 }

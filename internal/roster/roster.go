@@ -13,6 +13,7 @@ package roster
 
 import (
 	"hash/fnv"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -49,6 +50,11 @@ func (v *View) Member(id base.NodeID) (Member, bool) {
 		return v.Members[i], true
 	}
 	return Member{}, false
+}
+
+// Replaced reports whether a later member has had m's address.
+func (v *View) Replaced(m Member) bool {
+	return slices.ContainsFunc(v.Members, func(other Member) bool { return other.ID > m.ID && other.Address == m.Address })
 }
 
 // Config is what a Roster needs.

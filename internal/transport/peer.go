@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -156,7 +155,7 @@ func (n *Network) vet(h *peerHello) *Refusal {
 	case h.Cluster != n.cfg.Cluster:
 		return Refuse(WrongCluster, "the node at that address belongs to another cluster")
 	case known.Standing == roster.Removed:
-		if slices.ContainsFunc(view.Members, func(m roster.Member) bool { return m.ID > known.ID && m.Address == h.From.Address }) {
+		if view.Replaced(h.From) {
 			return Refuse(Replaced, "node %d has been replaced by another at %s", known.ID, h.From.Address)
 		}
 		return Refuse(Removed, "node %d has been removed from the cluster", known.ID)

@@ -1,0 +1,239 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"regionfast/internal/admin"
+	"regionfast/internal/base"
+	"regionfast/internal/certs"
+	"regionfast/internal/transport"
+)
+
+// operatorCommand gives cmd the flags that say which node to call, and makes run its action.
+func operatorCommand(cmd *cobra.Command, run func(ctx context.Context, c admin.Client, out io.Writer, args []string) error) *cobra.Command {
+	var (
+		c        admin.Client
+		certsDir string
+		insecure bool
+	)
+	cmd.Flags().StringVar(&c.Address, "host", admin.DefaultAddress, "a node's --listen address, as `HOST:PORT`")
+	cmd.Flags().StringVar(&certsDir, "certs", "", "a `folder` with ca.crt, and client.admin.crt or node.crt with its key")
+	cmd.Flags().BoolVar(&insecure, "insecure", false, "call a node that runs with --insecure")
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		switch host, _, err := net.SplitHostPort(c.Address); {
+		case err != nil:
+			return fmt.Errorf("--host %q must be a HOST:PORT, such as %s", c.Address, admin.DefaultAddress)
+		case certsDir != "" && insecure:
+			return errors.New("--certs and --insecure contradict each other; give one")
+		case certsDir != "":
+			keyring, err := certs.LoadOperator(certsDir)
+			if err != nil {
+				return err
+			}
+			c.Dialer.TLS = keyring.Client()
+		case !insecure && host != "localhost" && !net.ParseIP(host).IsLoopback():
+			return fmt.Errorf("%s is another machine; give --certs DIR, or --insecure if the node runs that way", host)
+		}
+		return run(cmd.Context(), c, cmd.OutOrStdout(), args)
+	}
+	return cmd
+}
+
+// commandGroup returns a command that only holds others. Unlike cobra's default, it fails on one that it does not know.
+func commandGroup(name, short string, subcommands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(subcommands...)
+	return cmd
+}
+
+// arguments checks the number of arguments (most is -1 for any), and says what they should be.
+func arguments(least, most int, what string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || most >= 0 && len(args) > most {
+			return fmt.Errorf("'%s' takes %s", cmd.CommandPath(), what)
+		}
+		return nil
+	}
+}
+
+func initCommand() *cobra.Command {
+	return operatorCommand(&cobra.Command{
+		Use:     "init",
+		Short:   "Turn the nodes that were started with --join into a cluster, once",
+		Example: "  regionfast init --host 10.0.1.5:7400 --certs certs",
+	}, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
+		done, err := c.Init(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "Initialised cluster %s. The other nodes now join by themselves; follow them with 'regionfast status'.\n", done.Cluster)
+		if len(done.Unreached) > 0 {
+			fmt.Fprintf(out, "These --join addresses did not answer: %s. If they are in a cluster already, this is a second one.\n", strings.Join(done.Unreached, ", "))
+		}
+		return nil
+	})
+}
+
+func loginCommand() *cobra.Command {
+	return operatorCommand(&cobra.Command{
+		Use:   "login",
+		Short: "Print a link that logs a browser in to a node's console",
+		Long:  "Print a link that logs a browser in to a node's console. In a secure cluster it works once, within five minutes.",
+	}, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
+		url, err := c.Login(ctx)
+		if err == nil {
+			fmt.Fprintln(out, url)
+		}
+		return err
+	})
+}
+
+func nodeCommand() *cobra.Command {
+	return commandGroup("node", "List, drain and decommission nodes", nodeListCommand(), drainCommand(), decommissionCommand())
+}
+
+func parseNodeIDs(args []string) (ids []base.NodeID, err error) {
+	for _, arg := range args {
+		id, err := strconv.ParseUint(arg, 10, 32)
+		if err != nil || id == 0 {
+			return nil, fmt.Errorf("%q is not a node's id; see 'regionfast node list'", arg)
+		}
+		ids = append(ids, base.NodeID(id))
+	}
+	return ids, nil
+}
+
+func drainCommand() *cobra.Command {
+	var request admin.DrainRequest
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "drain [ID]",
+		Short: "Take a node out of service until it is restarted",
+		Long: `Take a node (by default the one at --host) out of service: it ends its SQL connections and hands its
+leases over, and keeps its replicas. SIGTERM does the same and exits, but does not first check that the
+cluster can spare the node.`,
+		Example: "  regionfast node drain 7 && systemctl restart regionfast",
+		Args:    arguments(0, 1, "at most one node's id"),
+	}, func(ctx context.Context, c admin.Client, out io.Writer, args []string) error {
+		ids, err := parseNodeIDs(args)
+		if err != nil {
+			return err
+		}
+		if len(ids) > 0 {
+			request.Node = ids[0]
+		}
+		if err := c.Drain(ctx, request); err != nil {
+			return err
+		}
+		fmt.Fprintln(out, "Drained. The node can be stopped, and serves again once it is restarted.")
+		return nil
+	})
+	cmd.Flags().BoolVar(&request.Force, "force", false, "even if stopping the node would cost a range its majority")
+	return cmd
+}
+
+func decommissionCommand() *cobra.Command {
+	return operatorCommand(&cobra.Command{
+		Use:   "decommission ID...",
+		Short: "Move all replicas off nodes, and remove them for good",
+		Long: `Move all replicas off nodes, and remove them for good. A live node keeps serving until it is empty,
+and then exits. A dead node is removed at once, and its replicas are rebuilt from the others.
+It cannot be undone. If the command is interrupted, the moves go on; run it again to finish.`,
+		Example: "  regionfast node decommission 7 8",
+		Args:    arguments(1, -1, "the ids of one or more nodes"),
+	}, func(ctx context.Context, c admin.Client, out io.Writer, args []string) error {
+		ids, err := parseNodeIDs(args)
+		if err != nil {
+			return err
+		}
+		return retire(ctx, c, out, admin.RetireRequest{Nodes: ids})
+	})
+}
+
+func regionCommand() *cobra.Command {
+	return commandGroup("region", "Remove a region", operatorCommand(&cobra.Command{
+		Use:   "remove NAME",
+		Short: "Remove all of a region's nodes for good",
+		Long: `Remove all of a region's nodes for good, and rebuild their replicas in the other regions. The cluster
+never does that by itself, as a region that is down usually comes back. It cannot be undone.`,
+		Example: "  regionfast region remove eu-west",
+		Args:    arguments(1, 1, "the name of one region"),
+	}, func(ctx context.Context, c admin.Client, out io.Writer, args []string) error {
+		return retire(ctx, c, out, admin.RetireRequest{Region: args[0]})
+	}))
+}
+
+// retire steps a retirement along. The pause between steps is as long as the views may be behind, so a
+// replica that was on its way to a node is seen before the node is taken to be empty.
+func retire(ctx context.Context, c admin.Client, out io.Writer, request admin.RetireRequest) error {
+	const pause = 2 * time.Second
+	for last, most := -1, 0; ; {
+		progress, err := c.Retire(ctx, request)
+		switch {
+		case transport.ReasonOf(err) == transport.NotYet && last >= 0:
+			fmt.Fprintf(out, "Waiting: %v\n", err)
+		case err != nil:
+			return err
+		case progress.Done:
+			fmt.Fprintf(out, "Removed: %s.\n", listOfNodes(progress.Nodes))
+			return nil
+		case progress.Replicas != last:
+			last, most = progress.Replicas, max(most, progress.Replicas)
+			fmt.Fprintf(out, "%d of %d replicas have moved off %s.\n", most-last, most, listOfNodes(progress.Nodes))
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return errors.New("interrupted; the moves go on, and running this command again will finish the removal")
+		}
+	}
+}
+
+func listOfNodes(ids []base.NodeID) string {
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(ids), "[]"), " ", ", ")
+	if len(ids) == 1 {
+		return "node " + list
+	}
+	return "nodes " + list
+}
+
+const recoveryWarning = `THIS CAN LOSE COMMITS THAT WERE ACKNOWLEDGED TO CLIENTS.
+
+After every machine has lost power, a node cannot prove that its disk is current until it has heard from
+all who might know better, and the cluster's time cannot restart without its keepers. This command tells
+one node to stop waiting for them. If a missing node knew better, its commits are lost. If the missing
+nodes are in fact still running somewhere, there will be two clusters that disagree.
+
+Use it only when the missing nodes are gone for good, and never start them again from their old disks.`
+
+func recoverCommand() *cobra.Command {
+	var accepted bool
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "recover",
+		Short: "Make a node stop waiting for others that are gone for good (can lose commits)",
+		Long:  recoveryWarning,
+	}, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
+		fmt.Fprint(out, recoveryWarning, "\n\n")
+		if !accepted {
+			return errors.New("nothing was changed; to go ahead, add --accept-data-loss")
+		}
+		if err := c.Recover(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintln(out, "The node has stopped waiting. Follow it with 'regionfast status', and then check the ledger against your own records.")
+		return nil
+	})
+	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")
+	return cmd
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"regionfast/internal/admin"
+)
+
+// reportCommand makes cmd print a part of a node's report, for people or as JSON.
+func reportCommand(cmd *cobra.Command, request admin.StatusRequest, part func(admin.Report) any, print func(io.Writer, admin.Report)) *cobra.Command {
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return operatorCommand(cmd, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
+		report, err := c.Status(ctx, request)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			encoder := json.NewEncoder(out)
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(part(report))
+		}
+		table := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+		print(table, report)
+		return table.Flush()
+	})
+}
+
+func statusCommand() *cobra.Command {
+	return reportCommand(&cobra.Command{
+		Use:     "status",
+		Short:   "Say how the cluster is, and whether it would survive losing a region",
+		Example: "  regionfast status --host 10.0.1.5:7400 --certs certs --json",
+	}, admin.StatusRequest{}, func(r admin.Report) any { return r }, printStatus)
+}
+
+func printStatus(w io.Writer, r admin.Report) {
+	fmt.Fprintf(w, "Cluster %s, as seen by node %d, which is %s.\n\n", r.Cluster, r.From, r.State)
+	fmt.Fprintln(w, "REGION\tLIVE NODES\tREPLICAS\tLEASES")
+	for _, region := range r.Regions {
+		fmt.Fprintf(w, "%s\t%d of %d\t%d\t%d\n", region.Name, region.Live, region.Nodes, region.Replicas, region.Leases)
+	}
+	fmt.Fprintf(w, "\nRanges: %d healthy, %d degraded, %d unavailable; %s of rows.\n", r.Ranges.Healthy, r.Ranges.Degraded, r.Ranges.Unavailable, inGiB(r.Ranges.Bytes))
+	shown := r.Troubled[:min(len(r.Troubled), 10)]
+	for _, t := range shown {
+		fmt.Fprintf(w, "  range %d, on %s: %s\n", t.Range, listOfNodes(t.Replicas), t.Why)
+	}
+	if more := r.Ranges.Total - r.Ranges.Healthy - len(shown); more > 0 {
+		fmt.Fprintf(w, "  and %d more: SELECT * FROM regionfast.ranges WHERE NOT healthy\n", more)
+	}
+	fmt.Fprintf(w, "\nWould we survive losing a region right now? %s\n", r.Verdict)
+}
+
+func nodeListCommand() *cobra.Command {
+	return reportCommand(&cobra.Command{Use: "list", Short: "List the nodes"},
+		admin.StatusRequest{Vitals: true}, func(r admin.Report) any { return r.Nodes }, printNodes)
+}
+
+func printNodes(w io.Writer, r admin.Report) {
+	fmt.Fprintln(w, "ID\tREGION\tADDRESS\tSQL\tSTATE\tREPLICAS\tLEASES\tDISK FREE\tVERSION")
+	for _, n := range r.Nodes {
+		state, free, version := "down", "-", "-"
+		if n.Vitals != nil {
+			state, free, version = n.Vitals.State, inGiB(n.Vitals.DiskFree), n.Vitals.Version
+		} else if n.Live {
+			state = "live"
+		}
+		if n.Leaving {
+			state += ", leaving"
+		}
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", n.ID, n.Region, n.Address, n.SQLAddress, state, n.Replicas, n.Leases, free, version)
+	}
+}
+
+func inGiB(bytes int64) string { return fmt.Sprintf("%.2f GiB", float64(bytes)/(1<<30)) }

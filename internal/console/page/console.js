@@ -1,0 +1,129 @@
+// Polls the node for its report, turns counts into rates, and fills the page in.
+import {count, drawChart, drawMap, drawTable, html} from "./draw.js";
+
+const pollEvery = 2000, historySeconds = 600;
+const $ = id => document.getElementById(id);
+
+let previous; // the last reply that had a report
+let samples = [];
+let rates = new Map(); // of each node, since the previous report
+
+// quantile takes the waits in a bucket to be spread evenly. It returns milliseconds.
+function quantile(bounds, counts, q) {
+  let rank = q * counts.reduce((a, b) => a + b, 0);
+  if (!rank) return undefined;
+  for (const [i, n] of counts.entries()) {
+    const low = bounds[i - 1] ?? 0, high = bounds[i] ?? low;
+    if (rank <= n) return 1000 * (low + (high - low) * rank / n);
+    rank -= n;
+  }
+}
+
+function takeSample(reply) {
+  const seconds = (reply.millis - (previous?.millis ?? Infinity)) / 1000;
+  if (seconds === 0) return;
+  if (seconds < 0) samples = []; // the first report, or the node has restarted
+  const before = new Map(seconds > 0 ? previous.report.nodes.map(n => [n.id, n.vitals]) : []);
+  const sample = {time: reply.millis / 1000, rate: 0, failures: 0, catchUp: 0}, total = [];
+  let bounds = [];
+  rates = new Map();
+  for (const {id, vitals} of reply.report.nodes) {
+    const old = before.get(id);
+    if (!vitals || old?.run !== vitals.run) continue;
+    const counts = vitals.commits.counts.map((n, i) => n - old.commits.counts[i]);
+    counts.forEach((n, i) => total[i] = (total[i] ?? 0) + n);
+    bounds = vitals.commits.bounds_seconds;
+    const rate = counts.reduce((a, b) => a + b, 0) / seconds;
+    rates.set(id, {rate, p99: quantile(bounds, counts, .99)});
+    sample.rate += rate;
+    sample.failures += (vitals.failed_commits - old.failed_commits) / seconds;
+    sample.catchUp += (vitals.catch_up_received_bytes - old.catch_up_received_bytes) / seconds;
+  }
+  previous = reply;
+  if (seconds < 0) return;
+  samples = [...samples.filter(s => s.time > sample.time - historySeconds), {...sample, p50: quantile(bounds, total, .5), p99: quantile(bounds, total, .99)}];
+}
+
+function size(bytes) {
+  const unit = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  return `${(bytes / 1024 ** unit).toFixed(unit ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][unit]}`;
+}
+const millis = ms => ms === undefined ? "–" : `${ms < 10 ? ms.toFixed(1) : count(ms)} ms`;
+const tinted = (tint, text) => html("span", {class: tint}, text);
+
+function stateOf({live, leaving, vitals}) {
+  if (!live && !vitals) return tinted("bad", "● down");
+  if (vitals?.disk_full) return tinted("bad", "● disk full");
+  const state = vitals?.state ?? "no answer";
+  return tinted(state === "ready" && !leaving ? "good" : "warn", `● ${state}${leaving ? ", leaving" : ""}`);
+}
+
+function show(report) {
+  const {ranges, nodes, regions} = report, latest = samples.at(-1), live = nodes.filter(n => n.live).length;
+  $("who").textContent = `Cluster ${report.cluster}, as seen by node ${report.from_node} (${report.state})`;
+  $("answer").replaceChildren(tinted(report.survives_region_loss ? "good" : ranges.unavailable ? "bad" : "warn", report.verdict));
+  $("figures").replaceChildren(...[
+    ["Commits a second", latest ? count(latest.rate) : "–"],
+    ["Wait, 99th percentile", millis(latest?.p99)],
+    ["Failed commits a second", latest ? count(latest.failures) : "–"],
+    ["Live nodes", `${live} of ${nodes.length}`, live < nodes.length && "bad"],
+    ["Healthy ranges", `${count(ranges.healthy)} of ${count(ranges.total)}`, ranges.unavailable ? "bad" : ranges.degraded && "warn"],
+    ["Rows", size(ranges.bytes)],
+  ].map(([name, value, tint]) => html("div", {}, html("h2", {}, name), html("b", {class: tint || ""}, value))));
+
+  drawMap($("map"), regions, (a, b) => {
+    const trips = nodes.map(n => n.vitals?.round_trip_ms[n.region === a ? b : n.region === b ? a : ""]).filter(ms => ms > 0);
+    return trips.length ? Math.min(...trips) : undefined;
+  });
+  drawChart($("rate"), samples, ["rate"]);
+  drawChart($("waits"), samples, ["p50", "p99"]);
+
+  $("trouble").hidden = ranges.healthy === ranges.total;
+  Object.assign($("progress"), {max: ranges.total || 1, value: ranges.healthy});
+  $("recovery").textContent = `${count(ranges.unavailable)} unavailable, ${count(ranges.degraded)} degraded; catching up at ${size(latest?.catchUp ?? 0)}/s`;
+  drawTable($("ranges"), [
+    ["Range", t => t.range], ["Why", t => tinted(t.unavailable ? "bad" : "warn", t.why)], ["On nodes", t => (t.replicas ?? []).join(", ")],
+  ], report.troubled_ranges ?? []);
+
+  drawTable($("nodes"), [
+    ["Node", n => n.id], ["Region", n => n.region], ["State", stateOf], ["SQL address", n => n.sql_address],
+    ["Replicas", n => count(n.replicas), true], ["Leases", n => count(n.leases), true],
+    ["Commits/s", n => rates.has(n.id) ? count(rates.get(n.id).rate) : "–", true], ["Wait, p99", n => millis(rates.get(n.id)?.p99), true],
+    ["Disk free", n => n.vitals ? size(n.vitals.disk_free_bytes) : "–", true],
+    ["Keeps time", n => n.time_slots ? "yes" : ""], ["Version", n => n.vitals?.version ?? "–"],
+  ], nodes.toSorted((a, b) => a.region.localeCompare(b.region) || a.id - b.id));
+}
+
+function showActions(regions, actions) {
+  if (!actions.length || $("actions").childElementCount === regions.length) return;
+  $("actions").replaceChildren(...regions.map(({name}) => html("span", {}, name, ...actions.map(action => {
+    const button = html("button", {}, action);
+    button.onclick = async () => {
+      const response = await fetch(`api/regions/${encodeURIComponent(name)}/${encodeURIComponent(action)}`, {method: "POST"});
+      if (!response.ok) complain(await response.text());
+    };
+    return button;
+  }))));
+}
+
+function complain(problem) {
+  Object.assign($("problem"), {hidden: !problem, textContent: problem});
+  document.querySelector("main").classList.toggle("stale", !!problem);
+}
+
+async function poll() {
+  try {
+    const response = await fetch("api/report", {signal: AbortSignal.timeout(5000)});
+    if (!response.ok) throw new Error(await response.text());
+    const reply = await response.json();
+    if (!reply.report) throw new Error(reply.problem);
+    takeSample(reply);
+    show(reply.report);
+    showActions(reply.report.regions, reply.actions);
+    complain("");
+  } catch (error) {
+    complain(`No news from this node, so what follows is out of date: ${error.message}`);
+  }
+  setTimeout(poll, pollEvery);
+}
+poll();

@@ -1,0 +1,61 @@
+package datadir
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Space is the room on the folder's disk, in bytes.
+type Space struct{ Free, Total int64 }
+
+// Space measures the disk.
+func (d *Dir) Space() (Space, error) {
+	var fs syscall.Statfs_t
+	err := syscall.Statfs(d.Path, &fs)
+	return Space{Free: int64(fs.Bavail) * int64(fs.Bsize), Total: int64(fs.Blocks) * int64(fs.Bsize)}, err
+}
+
+// Guard calls a disk full while there is still room, because a node needs room to vote, to apply what is
+// already committed, and to delete anything.
+//
+//	free:  0 ---- reserve/4 ------------ reserve ------------ 2 x reserve ---->
+//	       the ballast is given back     full below here      no longer full above here
+//
+// The ballast is for when something else fills the disk.
+type Guard struct {
+	ballast string
+	most    int64
+	full    bool
+}
+
+// Guard returns a guard for a node with that much memory, which is what sets the size of its flushes and compactions.
+func (d *Dir) Guard(memory int64) *Guard {
+	return &Guard{ballast: filepath.Join(d.Path, "ballast"), most: memory / 4}
+}
+
+// Check reports whether the node should refuse writes, and keeps or gives back the ballast.
+func (g *Guard) Check(s Space) (full bool) {
+	reserve := min(g.most, s.Total/20)
+	switch {
+	case s.Free < reserve/4:
+		g.full = true
+		os.Remove(g.ballast)
+	case s.Free < reserve:
+		g.full = true
+	case s.Free > 2*reserve:
+		g.full = false
+		g.keepBallast(reserve / 4)
+	}
+	return g.full
+}
+
+func (g *Guard) keepBallast(size int64) {
+	if _, err := os.Stat(g.ballast); err == nil {
+		return
+	}
+	if f, err := os.OpenFile(g.ballast, os.O_CREATE|os.O_WRONLY, 0o600); err == nil {
+		_ = allocate(f, size) // a file system that cannot reserve space leaves us with the reserve alone
+		f.Close()
+	}
+}
