@@ -1,0 +1,178 @@
+package pattern
+
+import (
+	"errors"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+	"sync"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+const (
+	// maxPattern and maxProgram bound a compiled expression to about a megabyte, and so the cache to 128.
+	maxPattern = 32 << 10
+	maxProgram = 20000
+	maxCached  = 128
+)
+
+// cache saves compiling a pattern for each row. When it is full it starts again.
+var cache struct {
+	sync.RWMutex
+	compiled map[[2]string]*regexp.Regexp
+}
+
+func errInvalid(why string) error {
+	return sqlerr.New(sqlerr.InvalidRegularExpression, "invalid regular expression: %s", why)
+}
+
+// Compile compiles one of PostgreSQL's regular expressions. It ignores the flag g.
+func Compile(pattern, flags string) (*regexp.Regexp, error) {
+	cache.RLock()
+	re := cache.compiled[[2]string{pattern, flags}]
+	cache.RUnlock()
+	if re != nil {
+		return re, nil
+	}
+	re, err := compile(pattern, flags)
+	if err != nil {
+		return nil, err
+	}
+	cache.Lock()
+	defer cache.Unlock()
+	if cache.compiled == nil || len(cache.compiled) >= maxCached {
+		cache.compiled = map[[2]string]*regexp.Regexp{}
+	}
+	cache.compiled[[2]string{strings.Clone(pattern), strings.Clone(flags)}] = re
+	return re, nil
+}
+
+var embeddedFlags = regexp.MustCompile(`^\(\?([a-z]+)\)`)
+
+func compile(pattern, flags string) (*regexp.Regexp, error) {
+	if len(pattern)+len(flags) > maxPattern {
+		return nil, errInvalid("regular expression is too complex")
+	}
+	if embedded := embeddedFlags.FindStringSubmatch(pattern); embedded != nil {
+		pattern, flags = pattern[len(embedded[0]):], flags+embedded[1]
+	}
+	var fold, literal string
+	lines := "s"
+	for _, flag := range flags {
+		switch flag {
+		case 'g', 't':
+		case 'i':
+			fold = "i"
+		case 'c':
+			fold = ""
+		case 'n', 'm':
+			lines = "m"
+		case 's':
+			lines = "s"
+		case 'w':
+			lines = "ms"
+		case 'q':
+			literal = regexp.QuoteMeta(pattern)
+		case 'b', 'e', 'p', 'x':
+			return nil, sqlerr.Unsupported(`regular expression option "%c"`, flag)
+		default:
+			return nil, sqlerr.New(sqlerr.InvalidParameterValue, `invalid regular expression option: "%c"`, flag)
+		}
+	}
+	if literal != "" {
+		pattern = literal
+	}
+	source, lazy, err := translate(pattern, lines == "m")
+	if err != nil {
+		return nil, err
+	}
+	source = "(?" + fold + lines + ")" + source
+	tree, err := syntax.Parse(source, syntax.Perl)
+	if cause, ok := errors.AsType[*syntax.Error](err); ok {
+		return nil, errInvalid(cause.Code.String())
+	}
+	if cost(tree) > maxProgram {
+		return nil, errInvalid("regular expression is too complex")
+	}
+	re, err := regexp.Compile(source)
+	if err == nil && !lazy {
+		re.Longest() // of a|ab, PostgreSQL takes ab
+	}
+	return re, err
+}
+
+// cost estimates the instructions to which an expression compiles.
+func cost(re *syntax.Regexp) int {
+	n := 1 + len(re.Rune)/16
+	for _, sub := range re.Sub {
+		n += cost(sub)
+	}
+	return n * max(1, re.Min, re.Max)
+}
+
+// Go's classes of letters know only ASCII.
+var classes = strings.NewReplacer("[:alpha:]", `\pL`, "[:alnum:]", `\pL\d`, "[:upper:]", `\p{Lu}`, "[:lower:]", `\p{Ll}`, "[:word:]", `\pL\d_`)
+
+// escapes are those that Go spells differently. It cannot tell the start of a word from its end.
+var escapes = map[byte]string{
+	'y': `\b`, 'm': `\b`, 'M': `\b`, 'Y': `\B`, 'Z': `\z`, 'b': `\x08`, 'B': `\\`, 'e': `\x1b`, 's': `[[:space:]]`, 'w': `[\pL\d_]`, 'W': `[^\pL\d_]`,
+}
+
+var (
+	codePoint  = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
+	namedClass = regexp.MustCompile(`^\[:[a-z]+:\]`)
+)
+
+// translate rewrites a pattern in Go's syntax, and reports whether it has a lazy quantifier.
+func translate(pattern string, byLine bool) (source string, lazy bool, err error) {
+	var out strings.Builder
+	inClass, afterQuantifier := false, false
+	for s := pattern; s != ""; {
+		n, piece := 1, s[:1]
+		switch {
+		case s[0] == '\\' && len(s) > 1:
+			if n, piece, err = translateEscape(s, inClass); err != nil {
+				return "", false, err
+			}
+		case inClass && namedClass.MatchString(s):
+			n = len(namedClass.FindString(s))
+			piece = classes.Replace(s[:n])
+		case inClass:
+			inClass = s[0] != ']'
+		case s[0] == '[':
+			rest, negated := strings.CutPrefix(s[1:], "^")
+			n, inClass = len(s)-len(strings.TrimPrefix(rest, "]")), true
+			if piece = s[:n]; negated && byLine {
+				piece += `\n`
+			}
+		case strings.HasPrefix(s, "(?=") || strings.HasPrefix(s, "(?!") || strings.HasPrefix(s, "(?<"):
+			return "", false, sqlerr.Unsupported("look-ahead or look-behind in a regular expression")
+		case s[0] == '?' && afterQuantifier:
+			lazy = true
+		}
+		afterQuantifier = !inClass && n == 1 && strings.Contains("*+?}", piece)
+		out.WriteString(piece)
+		s = s[n:]
+	}
+	return out.String(), lazy, nil
+}
+
+func translateEscape(s string, inClass bool) (length int, piece string, err error) {
+	if m := codePoint.FindStringSubmatch(s); m != nil {
+		return len(m[0]), `\x{` + m[1] + m[2] + m[3] + "}", nil
+	}
+	switch c := s[1]; {
+	case c >= '1' && c <= '9':
+		return 0, "", sqlerr.Unsupported("a back reference in a regular expression")
+	case strings.IndexByte("pPQECz", c) >= 0:
+		return 0, "", errInvalid(`invalid escape \ sequence`)
+	case c >= 0x80:
+		return 1, "", nil
+	case inClass && (c == 's' || c == 'w'):
+		return 2, escapes[c][1 : len(escapes[c])-1], nil
+	case escapes[c] != "" && !(inClass && c == 'W'):
+		return 2, escapes[c], nil
+	}
+	return 2, s[:2], nil
+}

@@ -1,0 +1,209 @@
+package template
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types/datetime"
+)
+
+var timeKeywords = strings.Fields(`FM FX TM TH A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF2 FF3 FF4 FF5 FF6 HH24 HH12 HH
+	IDDD ID IW IYYY IYY IY I J MI MM MONTH Month MON Mon MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y`)
+
+var romanMonths = strings.Fields("I II III IV V VI VII VIII IX X XI XII")
+
+// fields is a timestamp or an interval, taken apart.
+type fields struct {
+	year, month, day, dayOfYear int64
+	micros                      int64
+	calendar                    time.Time // only of a timestamp
+	isInterval                  bool
+	zone                        string
+	offset                      int64
+}
+
+// FormatTimestamp writes a finite timestamp, which has no time zone if zone is nil.
+func FormatTimestamp(picture string, t int64, zone *time.Location) (string, error) {
+	var f fields
+	if zone != nil {
+		f.zone, _ = datetime.ToTime(t).In(zone).Zone()
+		f.offset = datetime.Offset(t, zone)
+	}
+	date, micros := datetime.Split(t + f.offset*datetime.Second)
+	f.calendar, f.micros = datetime.Midnight(date), micros
+	f.year, f.month, f.day, f.dayOfYear = int64(f.calendar.Year()), int64(f.calendar.Month()), int64(f.calendar.Day()), int64(f.calendar.YearDay())
+	return f.format(picture)
+}
+
+// FormatInterval writes an interval.
+func FormatInterval(picture string, iv datetime.Interval) (string, error) {
+	months, days := int64(iv.Months), int64(iv.Days)
+	f := fields{year: months / 12, month: months % 12, day: days, dayOfYear: 30*months + days, micros: iv.Micros, isInterval: true}
+	return f.format(picture)
+}
+
+func (f *fields) format(picture string) (string, error) {
+	items, err := scan(picture, timeKeywords)
+	var out strings.Builder
+	for i, it := range items {
+		if n, width, ok := f.number(it.keyword); ok {
+			if it.compact && fractionDigits(it.keyword) == 0 {
+				width = 0
+			} else if n < 0 && it.keyword != "DD" && it.keyword != "DDD" {
+				width++
+			}
+			digits := fmt.Sprintf("%0*d", width, n)
+			out.WriteString(digits + it.ordinalSuffix(digits))
+			continue
+		}
+		word, width, ok := f.word(it)
+		if !ok {
+			return "", sqlerr.New(sqlerr.InvalidDatetimeFormat, "invalid format specification for an interval value")
+		}
+		if it.compact || i > 0 && items[i-1].keyword == "TM" {
+			width = 0
+		}
+		fmt.Fprintf(&out, "%-*s", width, word)
+	}
+	return out.String(), err
+}
+
+// yearOfEra counts years before Christ upwards.
+func (f *fields) yearOfEra(year int64) int64 {
+	if year <= 0 && !f.isInterval {
+		return 1 - year
+	}
+	return year
+}
+
+// number returns the value and the width of a keyword that stands for a number.
+func (f *fields) number(keyword string) (n int64, width int, ok bool) {
+	lastDigits := func(year int64) (int64, int, bool) {
+		if year = f.yearOfEra(year); len(keyword) < 4 {
+			year %= int64(math.Pow10(len(keyword)))
+		}
+		return year, len(keyword), true
+	}
+	switch keyword {
+	case "HH24":
+		return f.micros / datetime.Hour, 2, true
+	case "HH", "HH12":
+		if n = f.micros / datetime.Hour % 12; n == 0 {
+			n = 12
+		}
+		return n, 2, true
+	case "MI":
+		return f.micros / datetime.Minute % 60, 2, true
+	case "SS":
+		return f.micros / datetime.Second % 60, 2, true
+	case "SSSS", "SSSSS":
+		return f.micros / datetime.Second, 0, true
+	case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6":
+		width = fractionDigits(keyword)
+		return f.micros % datetime.Second / int64(math.Pow10(6-width)), width, true
+	case "YYYY", "YYY", "YY", "Y":
+		return lastDigits(f.year)
+	case "CC":
+		if n = f.year / 100; !f.isInterval && f.year > 0 {
+			n = (f.year + 99) / 100
+		} else if !f.isInterval {
+			n--
+		}
+		return n, 2, true
+	case "Q":
+		return (f.month + 2) / 3, 0, true
+	case "MM":
+		return f.month, 2, true
+	case "DD":
+		return f.day, 2, true
+	case "DDD":
+		return f.dayOfYear, 3, true
+	case "W":
+		return (f.day-1)/7 + 1, 0, true
+	case "WW":
+		return (f.dayOfYear-1)/7 + 1, 2, true
+	}
+	isoYear, isoWeek := f.calendar.ISOWeek()
+	isoDay := int64(f.calendar.Weekday()+6)%7 + 1
+	switch keyword {
+	case "IYYY", "IYY", "IY", "I":
+		n, width, _ = lastDigits(int64(isoYear))
+	case "IW":
+		n, width = int64(isoWeek), 2
+	case "ID":
+		n = isoDay
+	case "IDDD":
+		n, width = 7*int64(isoWeek-1)+isoDay, 3
+	case "D":
+		n = isoDay%7 + 1
+	case "J":
+		n = datetime.DateOf(int(f.year), int(f.month), int(f.day)) - datetime.JulianEpoch
+	default:
+		return 0, 0, false
+	}
+	return n, width, !f.isInterval
+}
+
+// fractionDigits returns how many digits of a second's fraction a keyword stands for, if any.
+func fractionDigits(keyword string) int {
+	switch {
+	case keyword == "MS":
+		return 3
+	case keyword == "US":
+		return 6
+	case strings.HasPrefix(keyword, "FF"):
+		return int(keyword[2] - '0')
+	}
+	return 0
+}
+
+// either picks the first or the second of two abbreviations, and dots it if the keyword is dotted.
+func either(it item, second bool, words ...string) string {
+	word := words[0]
+	if second {
+		word = words[1]
+	}
+	if strings.Contains(it.keyword, ".") {
+		word = word[:1] + "." + word[1:] + "."
+	}
+	return inCaseOf(it.text, word)
+}
+
+// word returns the text and the width of any other item, or false if an interval has no such thing.
+func (f *fields) word(it item) (word string, width int, ok bool) {
+	switch it.keyword {
+	case "", "TH":
+		return it.text, 0, true
+	case "FM", "FX", "TM":
+		return "", 0, true
+	case "AM", "PM", "A.M.", "P.M.":
+		return either(it, f.micros%datetime.Day >= 12*datetime.Hour, "AM", "PM"), 0, true
+	case "Y,YYY":
+		word = fmt.Sprintf("%d,%03d", f.yearOfEra(f.year)/1000, f.yearOfEra(f.year)%1000)
+		return word + it.ordinalSuffix(word), 0, true
+	case "AD", "BC", "A.D.", "B.C.":
+		word = either(it, f.year <= 0, "AD", "BC")
+	case "MONTH":
+		word, width = inCaseOf(it.text, f.calendar.Month().String()), 9
+	case "MON":
+		word = inCaseOf(it.text, f.calendar.Month().String()[:3])
+	case "DAY":
+		word, width = inCaseOf(it.text, f.calendar.Weekday().String()), 9
+	case "DY":
+		word = inCaseOf(it.text, f.calendar.Weekday().String()[:3])
+	case "RM":
+		word, width = inCaseOf(it.text, romanMonths[f.calendar.Month()-1]), 4
+	case "TZ":
+		word = inCaseOf(it.text, f.zone)
+	case "TZH":
+		word = string(datetime.AppendOffset(nil, f.offset, true)[:3])
+	case "TZM":
+		word = fmt.Sprintf("%02d", max(f.offset, -f.offset)/60%60)
+	case "OF":
+		word = string(datetime.AppendOffset(nil, f.offset/60*60, false))
+	}
+	return word, width, !f.isInterval
+}

@@ -1,0 +1,186 @@
+package template
+
+import (
+	"math"
+	"strconv"
+	"strings"
+
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types/decimal"
+)
+
+var numberKeywords = strings.Fields("FM TH EEEE RN MI PL PR SG 9 0 . , D G L S V")
+
+// layout is a picture of a number. It has places for digits, which count from the left.
+type layout struct {
+	items               []item
+	has                 map[string]bool
+	whole, fraction     int // places before and after the point
+	firstZero, lastZero int // the first place with a 0, and the one after the last
+	signFirst           bool
+}
+
+func newLayout(picture string) (*layout, error) {
+	items, err := scan(picture, numberKeywords)
+	l := &layout{items: items, has: map[string]bool{}, firstZero: math.MaxInt}
+	for i, it := range items {
+		switch it.keyword {
+		case "EEEE", "RN", "V":
+			return nil, sqlerr.Unsupported(`"%s" in a number format`, it.text)
+		case "D", ".":
+			if items[i].keyword = "."; l.has["."] {
+				return nil, sqlerr.New(sqlerr.SyntaxError, "multiple decimal points")
+			}
+		case "S", "MI", "SG", "PR":
+			if l.has["S"] || l.has["PR"] || it.keyword != "MI" && it.keyword != "SG" && (l.has["MI"] || l.has["SG"] || l.has["PL"]) {
+				return nil, sqlerr.New(sqlerr.SyntaxError, `cannot use "%s" and another sign together`, it.text)
+			}
+			l.signFirst = l.whole == 0 && !l.has["."]
+		case "0", "9":
+			if it.keyword == "0" {
+				l.lastZero = l.whole + l.fraction + 1
+				l.firstZero = min(l.firstZero, l.lastZero-1)
+			}
+			if l.has["."] {
+				l.fraction++
+			} else {
+				l.whole++
+			}
+		}
+		l.has[items[i].keyword] = true
+	}
+	return l, err
+}
+
+// FormatNumber writes a number.
+func FormatNumber(picture string, d *decimal.Number) (string, error) {
+	l, err := newLayout(picture)
+	if err != nil {
+		return "", err
+	}
+	return l.format(decimal.String(decimal.Round(d, l.fraction))), nil
+}
+
+// FormatFloat writes a finite float, with no more digits after the point than make up the given number.
+func FormatFloat(picture string, f float64, digits int) (string, error) {
+	l, err := newLayout(picture)
+	if err != nil {
+		return "", err
+	}
+	l.fraction = max(min(l.fraction, digits-len(strconv.FormatFloat(math.Abs(f), 'f', 0, 64))), 0)
+	return l.format(strconv.FormatFloat(f, 'f', l.fraction, 64)), nil
+}
+
+// places returns what goes into each place, where a space is none.
+func (l *layout) places(unsigned string) string {
+	whole, fraction, _ := strings.Cut(unsigned, ".")
+	if whole == "0" && l.fraction > 0 {
+		whole = ""
+	}
+	if len(whole) > l.whole || whole == "Infinity" {
+		return strings.Repeat("#", l.whole+l.fraction)
+	}
+	if l.has["FM"] {
+		fraction = fraction[:max(len(strings.TrimRight(fraction, "0")), min(l.lastZero-l.whole, len(fraction)))]
+		if whole == "" && fraction == "" && l.whole > 0 {
+			whole = "0"
+		}
+	}
+	blanks := min(l.whole-len(whole), l.firstZero)
+	return strings.Repeat(" ", blanks) + strings.Repeat("0", l.whole-len(whole)-blanks) + whole + fraction
+}
+
+// signs returns what goes directly before and after the digits, and at each keyword that is a sign.
+func (l *layout) signs(negative bool) (before, after string, at map[string]string) {
+	blank := " "
+	if l.has["FM"] {
+		blank = ""
+	}
+	at = map[string]string{"MI": blank, "PL": "+", "SG": "+"}
+	if negative {
+		at = map[string]string{"MI": "-", "PL": blank, "SG": "-"}
+	}
+	switch {
+	case l.has["S"] && l.signFirst:
+		before = at["SG"]
+	case l.has["S"]:
+		after = at["SG"]
+	case l.has["PR"] && negative:
+		before, after = "<", ">"
+	case l.has["PR"]:
+		before, after = blank, blank
+	case !l.has["MI"] && !l.has["SG"]:
+		before = at["MI"]
+	}
+	return before, after, at
+}
+
+func (l *layout) format(number string) string {
+	unsigned, negative := strings.CutPrefix(number, "-")
+	places := l.places(unsigned)
+	before, after, at := l.signs(negative)
+	var out strings.Builder
+	started, place := false, 0
+	write := func(s string) {
+		if s != " " {
+			s, before, started = before+s, "", true
+		} else if l.has["FM"] {
+			return
+		}
+		out.WriteString(s)
+	}
+	for _, it := range l.items {
+		switch it.keyword {
+		case "0", "9":
+			if place < len(places) {
+				write(places[place : place+1])
+			}
+			if place++; place == l.whole+l.fraction {
+				out.WriteString(after)
+			}
+		case ".":
+			if l.fraction > 0 || l.has["FM"] && unsigned != "NaN" {
+				write(".")
+			}
+		case ",", "G":
+			if started {
+				write(",")
+			} else {
+				write(" ")
+			}
+		case "L":
+			out.WriteString(" ")
+		case "":
+			out.WriteString(it.text)
+		default:
+			out.WriteString(at[it.keyword])
+		}
+		if it.ordinal != "" && !negative && !l.has["."] && !strings.Contains(places, "#") {
+			out.WriteString(it.ordinalSuffix(unsigned))
+		}
+	}
+	return out.String()
+}
+
+// ParseNumber reads a number. It takes as many digits as the picture has places for, and a sign from anywhere.
+func ParseNumber(picture, text string) (*decimal.Number, error) {
+	l, err := newLayout(picture)
+	if err != nil {
+		return nil, err
+	}
+	digits := func(s string, limit int) string {
+		s = strings.Map(func(r rune) rune {
+			if r < '0' || r > '9' {
+				return -1
+			}
+			return r
+		}, s)
+		return s[:min(len(s), limit)]
+	}
+	whole, fraction, _ := strings.Cut(text, ".")
+	number := digits(whole, l.whole) + "." + digits(fraction, l.fraction)
+	if strings.Contains(text, "-") || l.has["PR"] && strings.Contains(text, "<") {
+		number = "-" + number
+	}
+	return decimal.Parse(number)
+}
