@@ -25,6 +25,8 @@ func commands() []*cobra.Command {
 		recoverCommand(),
 		certCommand(),
 		loginCommand(),
+		demoCommand(),
+		benchCommand(),
 		versionCommand(),
 	}
 }

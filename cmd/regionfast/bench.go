@@ -1,0 +1,110 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"regionfast/internal/lab/bench"
+	"regionfast/internal/lab/cluster"
+	"regionfast/internal/lab/ledger"
+	"regionfast/internal/lab/screen"
+	"regionfast/internal/lab/wan"
+)
+
+func benchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure transfers, failover, idle cost and catching up",
+		Long:  "The project's benchmarks. docs/benchmarking.md says what each does and how to read it.",
+	}
+	cmd.AddCommand(benchLedgerCommand(), benchMergeCommand(), benchFailoverCommand(), benchIdleCommand(), benchReturnCommand())
+	return cmd
+}
+
+// runsBenchmark makes cmd call run, and write its report as the output flags ask.
+func runsBenchmark(cmd *cobra.Command, run func(bench.Observer) (bench.Report, error)) *cobra.Command {
+	cmd.Flags().SortFlags = false
+	jsonFile := cmd.Flags().String("json", "", "also write the report as JSON to this `file`; - writes it instead of the table")
+	svgFile := cmd.Flags().String("svg", "", "also draw the timeline in this `file`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		for _, file := range []string{*jsonFile, *svgFile} { // better now than after an hour's run
+			if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
+				return err
+			}
+		}
+		debug.SetGCPercent(200) // the generator's pauses would count as the database's
+		bar := screen.NewBar(os.Stderr)
+		report, err := run(bench.Observer{Progress: bar.Progress, Note: bar.Note})
+		if bar.Clear(); cmd.Context().Err() != nil {
+			return errors.New("interrupted")
+		} else if err != nil {
+			return err
+		}
+		text, err := json.MarshalIndent(report, "", " ")
+		if err != nil {
+			return err
+		}
+		if text = append(text, '\n'); *jsonFile == "-" {
+			_, err = cmd.OutOrStdout().Write(text)
+		} else if report.WriteTable(cmd.OutOrStdout()); *jsonFile != "" {
+			err = os.WriteFile(*jsonFile, text, 0o644)
+		}
+		if *svgFile != "" {
+			err = errors.Join(err, report.Picture().WriteFile(*svgFile))
+		}
+		return err
+	}
+	return cmd
+}
+
+// addLocalClusterFlags and addWorkloadFlags take their defaults from what they are given.
+func addLocalClusterFlags(flags *pflag.FlagSet, c *cluster.Config) {
+	flags.IntVar(&c.NodesPerRegion, "nodes-per-region", max(1, c.NodesPerRegion), "node processes to start in each region")
+	flags.StringVar(&c.Memory, "memory", c.Memory, "each node's --memory")
+	flags.StringVar(&c.Binary, "bin", "", "run the nodes of this other build")
+	flags.StringVar(&c.Dir, "dir", "", "keep the nodes' data and logs in this empty `folder` (default: a temporary one)")
+	flags.StringArrayVar(&c.Env, "node-env", nil, "add `NAME=value` to each node's environment")
+}
+
+func addWorkloadFlags(flags *pflag.FlagSet, w *ledger.Workload) {
+	flags.Int64Var(&w.Accounts, "accounts", w.Accounts, "accounts, a fifth in each region")
+	flags.IntVar(&w.Ranges, "ranges", w.Ranges, "ranges, a quarter each of accounts, transfers, entries and keys; 0 splits nothing ahead")
+	flags.Uint64Var(&w.Seed, "seed", 0, "of the data and the load (default: a new one)")
+	flags.BoolVar(&w.Uniform, "uniform", w.Uniform, "no busy accounts and no merchant")
+	flags.BoolVar(&w.Fee, "fee", w.Fee, "every transfer also pays one fee account")
+	flags.BoolVar(&w.Flash, "flash", w.Flash, "the merchant changes every 10 s")
+	flags.BoolVar(&w.NearZero, "near-zero", w.NearZero, "the merchant opens empty, is in half of all transfers, and pays out half of those")
+	flags.BoolVar(&w.OneByOne, "one-by-one", w.OneByOne, "each statement waits for its answer")
+	flags.BoolVar(&w.ForUpdate, "for-update", w.ForUpdate, "lock and read both accounts first")
+	flags.BoolVar(&w.NoHomes, "no-homes", w.NoHomes, "do not say which region each account belongs to")
+}
+
+func completeWorkload(w *ledger.Workload) error {
+	if w.Seed == 0 {
+		w.Seed = 1 + rand.Uint64N(1e9)
+	}
+	return w.Validate()
+}
+
+// parseRegions takes "all" for the five.
+func parseRegions(names []string) (regions []wan.Region, err error) {
+	for _, name := range names {
+		if name == "all" {
+			regions = append(regions, wan.AllRegions[:]...)
+			continue
+		}
+		r, err := wan.ParseRegion(name)
+		if err != nil {
+			return nil, err
+		}
+		regions = append(regions, r)
+	}
+	return regions, nil
+}

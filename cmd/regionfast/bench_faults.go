@@ -1,0 +1,120 @@
+package main
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"regionfast/internal/lab/bench"
+	"regionfast/internal/lab/cluster"
+	"regionfast/internal/lab/ledger"
+	"regionfast/internal/lab/wan"
+)
+
+func benchFailoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "failover",
+		Short: "Lose each region under load, and time how soon every range takes a write",
+		Long: `Starts a cluster on this machine, and loses each region in turn while transfers flow. As a region
+goes, a write is aimed at every range: at once at that region's, and over 2 s at the others'.
+With --how term it restarts the nodes one at a time instead.
+
+The defaults are the full benchmark, which wants about 32 cores.`,
+		Example: "  regionfast bench failover --nodes-per-region 1 --ranges 600 --rate 200 --region us-east --svg failover.svg",
+		Args:    cobra.NoArgs,
+	}
+	o := bench.FailoverOptions{
+		Cluster:  cluster.Config{NodesPerRegion: 5},
+		Workload: ledger.Workload{Accounts: 1_000_000, Ranges: 60_000, Uniform: true, OneByOne: true},
+	}
+	f := cmd.Flags()
+	regions := f.StringSlice("region", []string{"all"}, "the regions to lose, in turn")
+	f.StringVar((*string)(&o.How), "how", "kill", "kill, cut or term")
+	f.Float64Var(&o.Rate, "rate", 2000, "transfers a second")
+	f.DurationVar(&o.Calm, "calm", 5*time.Second, "before each loss")
+	f.DurationVar(&o.Hold, "hold", 5*time.Second, "from takeover until the region returns")
+	addWorkloadFlags(f, &o.Workload)
+	addLocalClusterFlags(f, &o.Cluster)
+	return runsBenchmark(cmd, func(observer bench.Observer) (_ bench.Report, err error) {
+		o.Regions, err = parseRegions(*regions)
+		if err = errors.Join(err, o.How.Validate(), completeWorkload(&o.Workload)); err != nil {
+			return nil, err
+		}
+		if !(o.Rate > 0) || len(o.Regions) == 0 {
+			return nil, errors.New("--rate must be above zero, and --region must name a region")
+		}
+		return bench.Failover(cmd.Context(), o, observer)
+	})
+}
+
+func benchIdleCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "idle",
+		Short: "Measure what ranges cost when nothing is happening",
+		Long: `Starts a cluster on this machine, and measures its CPU, network and memory with no load: as it
+starts, and again with many ranges. It also times making the ranges, and a killed node's restart.`,
+		Args: cobra.NoArgs,
+	}
+	o := bench.IdleOptions{Cluster: cluster.Config{NodesPerRegion: 5}, Workload: ledger.Workload{Accounts: 1_000_000}}
+	f := cmd.Flags()
+	f.IntVar(&o.Workload.Ranges, "ranges", 60_000, "ranges to make")
+	f.DurationVar(&o.Rest, "rest", 15*time.Second, "before each measurement")
+	f.DurationVar(&o.Measure, "duration", 20*time.Second, "of each measurement")
+	addLocalClusterFlags(f, &o.Cluster)
+	return runsBenchmark(cmd, func(observer bench.Observer) (bench.Report, error) {
+		if err := completeWorkload(&o.Workload); err != nil {
+			return nil, err
+		}
+		if o.Measure < time.Second {
+			return nil, errors.New("--duration must be at least a second")
+		}
+		return bench.Idle(cmd.Context(), o, observer)
+	})
+}
+
+func benchReturnCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "return",
+		Short: "Bring a region back after an outage, and measure its catching up",
+		Long: `Starts a cluster on this machine, caps its links, and kills us-east while transfers flow. After
+every range has been written to, us-east returns as after a reboot.
+
+The defaults are the full benchmark but for the length of the outage. They want about 32 cores and
+50 GB of disk.`,
+		Example: `  regionfast bench return --ranges 600 --ballast-gb 0.1 --rate 200 --outage 30s --svg return.svg
+  regionfast bench return --outage 1h --headroom 5
+  regionfast bench return --wipe --ranges 40`,
+		Args: cobra.NoArgs,
+	}
+	o := bench.ReturnOptions{Cluster: cluster.Config{Memory: "4GiB"}, Workload: ledger.Workload{Accounts: 1_000_000, Ranges: 60_000}}
+	f := cmd.Flags()
+	f.Float64Var(&o.Rate, "rate", 2000, "transfers a second")
+	f.DurationVar(&o.Outage, "outage", 3*time.Minute, "how long us-east is gone")
+	f.Float64Var(&o.Headroom, "headroom", 2, "cap each link at this many times the busiest one's live traffic; 0 caps nothing")
+	ballast := f.Float64("ballast-gb", 5, "old transfers to load, so that the ranges are large")
+	f.BoolVar(&o.Wipe, "wipe", false, "us-east returns with empty disks")
+	second := f.String("second-loss", "", "kill this `region` in the middle of the catching up")
+	f.DurationVar(&o.SecondLossAfter, "second-loss-after", 5*time.Second, "how long after the return")
+	f.DurationVar(&o.Calm, "calm", 10*time.Second, "each period with all regions up")
+	f.DurationVar(&o.Patience, "patience", time.Hour, "give up if catching up takes longer")
+	addWorkloadFlags(f, &o.Workload)
+	addLocalClusterFlags(f, &o.Cluster)
+	return runsBenchmark(cmd, func(observer bench.Observer) (bench.Report, error) {
+		o.Workload.Ballast = int64(*ballast * 1e9)
+		if !(o.Rate > 0) || o.Calm < time.Second || o.Outage < 6*time.Second || o.Headroom != 0 && o.Headroom <= 1 || *ballast < 0 {
+			return nil, errors.New("--rate must be above 0, --headroom above 1, --calm at least 1s, --outage at least 6s and --ballast-gb at least 0")
+		}
+		if *second != "" {
+			region, err := wan.ParseRegion(*second)
+			if err != nil || region == wan.USEast {
+				return nil, errors.Join(err, errors.New("--second-loss needs a region other than us-east"))
+			}
+			o.SecondLoss = &region
+		}
+		if err := completeWorkload(&o.Workload); err != nil {
+			return nil, err
+		}
+		return bench.Return(cmd.Context(), o, observer)
+	})
+}

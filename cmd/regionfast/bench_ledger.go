@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"regionfast/internal/lab/bench"
+	"regionfast/internal/lab/cluster"
+	"regionfast/internal/lab/ledger"
+)
+
+// ledgerFlags holds the options of 'bench ledger', and the flags that become options.
+type ledgerFlags struct {
+	bench.LedgerOptions
+	local                  cluster.Config
+	nodes, from            []string
+	clusterFile            string
+	httpPort               int
+	postgres, earlyRelease bool
+}
+
+func benchLedgerCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ledger",
+		Short: "Send transfers from five regions, report the waits, and check every answer",
+		Long: `Loads a ledger, sends transfers and reads at each rate in turn, and checks every answer.
+It starts a cluster on this machine, unless --node or --cluster names one.`,
+		Example: `  regionfast bench ledger --rate 500,1000,2000
+  regionfast bench ledger --ranges 60000 --memory 4GiB --find-peak
+  regionfast bench ledger --nodes-per-region 3 --duration 60s --lose us-east --lose-how cut --svg cut.svg
+  regionfast bench ledger --node us-east=10.0.1.1:5432,us-west=10.0.3.1:5432 --real-network \
+      --seed 7 --parts 2 --part 0 --from us-east --json part0.json`,
+		Args: cobra.NoArgs,
+	}
+	var o ledgerFlags
+	o.Accounts = 1_000_000
+	f := cmd.Flags()
+	f.Float64SliceVar(&o.Rates, "rate", []float64{1000}, "transfers a second; a list makes a step of each")
+	f.Lookup("rate").DefValue = "1000"
+	f.DurationVar(&o.Duration, "duration", 20*time.Second, "of each step")
+	f.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "before each step, not counted")
+	f.DurationVar(&o.Drain, "drain", 20*time.Second, "after each step, how long to wait for answers")
+	f.BoolVar(&o.FindPeak, "find-peak", false, "search for the highest rate that is held, starting from --rate")
+	f.DurationVar(&o.PeakP99, "peak-p99", 200*time.Millisecond, "the most that a held rate's p99 may be; 0 asks only that the backlog does not grow")
+	f.DurationVar(&o.Confirm, "confirm", time.Minute, "for how long the peak must be held")
+	addWorkloadFlags(f, &o.Workload)
+	f.StringVar(&o.Lose, "lose", "", "in each step, lose this region, this node (us-west-1), or \"merchant\" for its leaseholder")
+	f.StringVar((*string)(&o.LoseHow), "lose-how", "kill", "kill, cut or term")
+	f.DurationVar(&o.LoseAt, "lose-at", 5*time.Second, "how far into the step")
+	f.DurationVar(&o.LoseFor, "lose-for", 0, "bring it back after this long (default: after the step)")
+	f.StringVar(&o.ProfileDir, "profile", "", "save profiles of a node in each region, and of the generator, for each step in this `folder`")
+	addLocalClusterFlags(f, &o.local)
+	f.StringSliceVar(&o.nodes, "node", nil, "use this running node: `REGION=HOST:PORT` or REGION=postgres://...")
+	f.IntVar(&o.httpPort, "http-port", 0, "where each --node has /metrics and profiles")
+	f.StringVar(&o.clusterFile, "cluster", "", "use the running cluster that this JSON `file` describes")
+	f.BoolVar(&o.Drop, "drop", false, "first drop the tables accounts, transfers and entries, with all their rows")
+	f.BoolVar(&o.postgres, "postgres", false, "each --node is the way from its region to a PostgreSQL primary")
+	f.BoolVar(&o.earlyRelease, "early-release", false, "PostgreSQL commits locally, freeing its locks, and then waits for the standbys")
+	f.IntVar(&o.Connections, "connections", 0, fmt.Sprintf("at most (default %d, or 2500 for PostgreSQL)", ledger.DefaultConnections))
+	f.IntVar(&o.Parts, "parts", 1, "load machines that share --rate; give each the same flags and --seed")
+	f.IntVar(&o.Part, "part", 0, "which of them this is, from 0")
+	f.StringSliceVar(&o.from, "from", nil, "the `regions` whose clients this machine plays (default: all)")
+	f.BoolVar(&o.RealNetwork, "real-network", false, "add no round trip when a client uses another region's node")
+	return runsBenchmark(cmd, func(observer bench.Observer) (bench.Report, error) { return o.run(cmd.Context(), observer) })
+}
+
+func (o *ledgerFlags) run(ctx context.Context, observer bench.Observer) (report *bench.LedgerReport, err error) {
+	target, err := o.complete()
+	if err != nil {
+		return nil, err
+	}
+	if target != nil {
+		if report, err = bench.Ledger(ctx, target, o.LedgerOptions, observer); errors.Is(err, ledger.ErrTablesExist) {
+			err = fmt.Errorf("%w; --drop removes the ledger's tables", err)
+		}
+		return report, err
+	}
+	observer.Progress("starting the cluster", 0, 0)
+	err = bench.WithCluster(ctx, o.local, func(ctx context.Context, c *cluster.Cluster) (err error) {
+		report, err = bench.Ledger(ctx, bench.Local(c), o.LedgerOptions, observer)
+		return err
+	})
+	return report, err
+}
+
+// complete checks the flags and fills in the options. It returns the target, unless one is to be started.
+func (o *ledgerFlags) complete() (target *bench.Target, err error) {
+	switch {
+	case o.clusterFile != "" && len(o.nodes) > 0:
+		err = errors.New("give --cluster or --node, not both")
+	case o.clusterFile != "":
+		target, err = bench.Described(o.clusterFile)
+	case len(o.nodes) > 0 && o.Lose != "":
+		err = errors.New("--lose cannot stop nodes that are given with --node")
+	case len(o.nodes) > 0:
+		target, err = bench.Given(o.nodes, o.httpPort)
+	case o.postgres || o.Parts > 1:
+		err = errors.New("--postgres and --parts need a running database: give --node or --cluster")
+	}
+	if err != nil {
+		return nil, err
+	}
+	switch postgres := o.postgres || target != nil && target.Postgres; {
+	case postgres && o.earlyRelease:
+		o.System = ledger.PostgresEarlyRelease
+	case postgres:
+		o.System = ledger.Postgres
+	case o.earlyRelease:
+		return nil, errors.New("--early-release is for PostgreSQL")
+	}
+	if o.Parts > 1 && o.Seed == 0 {
+		return nil, errors.New("--parts needs a --seed, the same on every machine and new for every run")
+	}
+	if o.From, err = parseRegions(o.from); err != nil {
+		return nil, err
+	}
+	if err := completeWorkload(&o.Workload); err != nil {
+		return nil, err
+	}
+	return target, o.LedgerOptions.Validate()
+}
+
+func benchMergeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "merge PART.json...",
+		Short: "Join the reports of the load machines of one 'bench ledger'",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	return runsBenchmark(cmd, func(bench.Observer) (bench.Report, error) {
+		reports := make([]bench.LedgerReport, cmd.Flags().NArg())
+		for i, file := range cmd.Flags().Args() {
+			if err := bench.ReadJSON(file, &reports[i]); err != nil {
+				return nil, err
+			}
+		}
+		return bench.Merge(reports)
+	})
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"regionfast/internal/lab/demo"
+	"regionfast/internal/lab/ledger"
+)
+
+func demoCommand() *cobra.Command {
+	o := demo.Options{Workload: ledger.Workload{Accounts: 100_000, Ranges: 100}}
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Run five regions on this machine, with a ledger, and break them",
+		Long: `Starts five regions as separate processes, with real round trips between them, loads a ledger and
+sends transfers from every region. Kill a region, cut it off, revive it, and watch the waits.
+
+q checks every answer and quits. Ctrl-C quits at once. Nothing is left behind.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !(o.Rate > 0) {
+				return errors.New("--rate must be above zero")
+			}
+			if err := completeWorkload(&o.Workload); err != nil {
+				return err
+			}
+			return demo.Run(cmd.Context(), o, os.Stdin, os.Stdout)
+		},
+	}
+	cmd.Flags().SortFlags = false
+	cmd.Flags().Float64Var(&o.Rate, "rate", 100, "transfers a second, from all regions together")
+	cmd.Flags().DurationVar(&o.Duration, "duration", 0, "check and quit after this long (default: when you say so)")
+	addWorkloadFlags(cmd.Flags(), &o.Workload)
+	addLocalClusterFlags(cmd.Flags(), &o.Cluster)
+	return cmd
+}

@@ -1,0 +1,146 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"regionfast/internal/lab/cluster"
+	"regionfast/internal/lab/ledger"
+	"regionfast/internal/lab/wan"
+)
+
+// FailoverOptions describes a run of Failover.
+type FailoverOptions struct {
+	Cluster  cluster.Config
+	Workload ledger.Workload
+	Rate     float64
+	Regions  []wan.Region  // lost in turn
+	How      Loss          // Terminated restarts their nodes one at a time instead
+	Calm     time.Duration // before each loss
+	Hold     time.Duration // from takeover until the region returns
+}
+
+// Failover loses regions under load, and measures how long it is until every range has taken a write.
+// The load alone would leave most ranges unwritten, so a transfer is aimed at each as the region goes.
+func Failover(ctx context.Context, o FailoverOptions, observer Observer) (*Findings, error) {
+	return runExperiment(ctx, o.Cluster, o.Workload, observer, func(ctx context.Context, e *experiment) error {
+		if o.How == Terminated {
+			e.Title = fmt.Sprintf("Rolling restart of %d nodes at %.0f transfers/s", len(e.cluster.Nodes), o.Rate)
+			return e.rollingRestart(ctx, o)
+		}
+		e.Title = fmt.Sprintf("Failover (%s) of %d nodes at %.0f transfers/s", o.How, len(e.cluster.Nodes), o.Rate)
+		var times []float64
+		err := e.underLoad(ctx, o.Rate, func() error {
+			for _, region := range o.Regions {
+				took, err := e.loseRegion(ctx, region, o)
+				if err != nil {
+					return err
+				}
+				times = append(times, took.Seconds())
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		slices.Sort(times)
+		e.add(times[len(times)/2], "s", "until every range had taken a write: median of %d", len(times))
+		e.add(times[len(times)-1], "s", "until every range had taken a write: worst")
+		e.add(e.Whole.All.Max.Seconds(), "s", "longest wait of a transfer")
+		e.panels = append(e.panels, e.cpuPanel())
+		return nil
+	})
+}
+
+func (e *experiment) loseRegion(ctx context.Context, region wan.Region, o FailoverOptions) (time.Duration, error) {
+	name, calm := region.String(), e.bank.Now()
+	if err := e.wait(ctx, "all regions up", o.Calm); err != nil {
+		return 0, err
+	}
+	e.note("before losing "+name, calm)
+
+	lost := e.bank.Now()
+	if err := e.keeper.lose(ctx, name, o.How); err != nil {
+		return 0, err
+	}
+	its, all, err := e.sweep(ctx, region)
+	if err != nil {
+		return 0, err
+	}
+	e.add((its - lost).Seconds(), "s", "%s lost: until each of its ranges had taken a write", name)
+	e.add((all - lost).Seconds(), "s", "%s lost: until every range had", name)
+	e.Note("%s lost: its ranges had taken a write after %.2f s, and every range after %.2f s", name, (its - lost).Seconds(), (all - lost).Seconds())
+	// Clients that were on their way to the lost region need a last timeout to be answered.
+	if err := e.wait(ctx, "the backlog drains", 2*time.Second); err != nil {
+		return 0, err
+	}
+	e.note("losing "+name, lost)
+
+	takenOver := e.bank.Now()
+	if err := e.wait(ctx, name+" is gone", o.Hold); err != nil {
+		return 0, err
+	}
+	e.note("without "+name, takenOver)
+
+	back := e.bank.Now()
+	e.mark(fmt.Sprintf("%s %s", o.How, name), lost, back)
+	e.mark("all written", all, all)
+	if err := e.keeper.restore(ctx, name); err != nil {
+		return 0, err
+	}
+	if o.How == Killed {
+		e.add((e.bank.Now() - back).Seconds(), "s", "%s back: until its nodes were ready", name)
+	}
+	if err := e.bank.Settle(ctx, e.Progress); err != nil {
+		return 0, err
+	}
+	e.add((e.bank.Now() - back - ledger.ViewLag).Seconds(), "s", "%s back: until the cluster had settled", name)
+	e.note(name+" returning", back)
+	return all - lost, nil
+}
+
+// rollingRestart ends each node with SIGTERM and starts it again, and looks at the other nodes' clients.
+func (e *experiment) rollingRestart(ctx context.Context, o FailoverOptions) error {
+	restarts := map[int]span{} // by the node's index
+	err := e.underLoad(ctx, o.Rate, func() error {
+		for i, n := range e.cluster.Nodes {
+			if !slices.Contains(o.Regions, n.Region) {
+				continue
+			}
+			// A transfer that is under way when the signal comes belongs to this restart.
+			from := e.bank.Now()
+			if err := e.wait(ctx, "about to restart "+n.Name, time.Second); err != nil {
+				return err
+			}
+			stopped := e.bank.Now()
+			if err := e.keeper.lose(ctx, n.Name, Terminated); err != nil {
+				return err
+			}
+			if err := e.keeper.restore(ctx, n.Name); err != nil {
+				return err
+			}
+			e.mark(n.Name, stopped, e.bank.Now())
+			if err := e.bank.Settle(ctx, e.Progress); err != nil {
+				return err
+			}
+			restarts[i] = span{n.Name, from, e.bank.Now()}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var others ledger.Summary
+	for i, s := range restarts {
+		others.Merge(e.bank.SummarizeWithout(s.from, s.to, i))
+	}
+	others.Timeline = nil
+	e.Periods = []Period{{"clients of other nodes", others}}
+	e.add(float64(len(restarts)), "", "nodes restarted")
+	e.add(others.All.Max.Seconds(), "s", "clients of other nodes: longest wait of a transfer")
+	e.add(float64(others.Retried+others.Failed), "", "clients of other nodes: transfers that met an error or silence")
+	e.add(e.Whole.All.Max.Seconds(), "s", "all clients: longest wait of a transfer")
+	return nil
+}

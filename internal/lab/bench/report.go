@@ -1,0 +1,186 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"regionfast/internal/lab/client"
+	"regionfast/internal/lab/ledger"
+	"regionfast/internal/lab/plot"
+	"regionfast/internal/lab/waits"
+)
+
+// Report is a benchmark's result. It also marshals as JSON.
+type Report interface {
+	WriteTable(io.Writer)
+	Picture() plot.Timeline
+}
+
+// WriteTable writes each step in full, and then all of them a line each.
+func (r *LedgerReport) WriteTable(w io.Writer) {
+	fmt.Fprintf(w, "%s, on %s\n", describe(r.Workload), r.Target)
+	if r.LoadSeconds > 0 {
+		fmt.Fprintf(w, "Tables and ranges took %.1f s, and loading %.1f s.\n", r.CreateSeconds, r.LoadSeconds)
+	}
+	if len(r.Included) < r.Parts {
+		fmt.Fprintf(w, "These are the figures of part %d of %d alone; 'bench merge' joins them.\n", r.Included[0], r.Parts)
+	}
+	for _, s := range r.Steps {
+		if r.Peak == nil || s.Offered == *r.Peak && s.Held {
+			s.writeTable(w)
+		}
+	}
+	if len(r.Steps) > 1 {
+		fmt.Fprintln(w)
+		for _, s := range r.Steps {
+			fmt.Fprintln(w, s.line())
+		}
+	}
+	if r.Peak != nil {
+		fmt.Fprintf(w, "\nPeak: %.0f transfers/s\n", *r.Peak)
+	}
+	fmt.Fprintf(w, "\nChecked: %v.\n", r.Check)
+}
+
+func describe(w ledger.Workload) string {
+	text := fmt.Sprintf("%s: %d accounts, seed %d", w.System, w.Accounts, w.Seed)
+	if w.Ranges > 0 && w.System == ledger.Regionfast {
+		text += fmt.Sprintf(", %d ranges", w.Ranges)
+	}
+	variants := map[string]bool{"fee": w.Fee, "flash": w.Flash, "near-zero": w.NearZero, "one-by-one": w.OneByOne,
+		"for-update": w.ForUpdate, "no-homes": w.NoHomes, "uniform": w.Uniform}
+	for _, name := range slices.Sorted(maps.Keys(variants)) {
+		if variants[name] {
+			text += " --" + name
+		}
+	}
+	return text
+}
+
+func millis(h waits.Histogram, percentile float64) float64 {
+	return waits.Millis(h.Percentile(percentile))
+}
+
+func (s Step) line() string {
+	text := fmt.Sprintf("%7.0f/s offered, %7.0f achieved in %3.0f s; p50 %7.1f ms, p99 %7.1f ms; %6.2f ms CPU each; ",
+		s.Offered, s.Achieved, s.Seconds, millis(s.All, 50), millis(s.All, 99), s.Cost.MillisPerTransfer)
+	switch {
+	case s.Held:
+		return text + "held"
+	case s.Failed > 0:
+		return text + fmt.Sprintf("%d failed", s.Failed)
+	case s.BacklogGrows():
+		return text + "backlog grows"
+	case s.UnansweredReads > 0:
+		return text + fmt.Sprintf("%d reads unanswered", s.UnansweredReads)
+	}
+	return text + "too slow"
+}
+
+func writeHeading(w io.Writer) {
+	fmt.Fprintf(w, "  %-34s %9s %9s %9s %9s %9s\n", "wait, ms", "count", "p50", "p99", "p99.9", "max")
+}
+
+func writeRow(w io.Writer, name string, h waits.Histogram) {
+	if h.Count > 0 {
+		fmt.Fprintf(w, "  %-34s %9d %9.1f %9.1f %9.1f %9.1f\n", name, h.Count, millis(h, 50), millis(h, 99), millis(h, 99.9), waits.Millis(h.Max))
+	}
+}
+
+func (s Step) writeTable(w io.Writer) {
+	fmt.Fprintf(w, "\n%s\n", strings.Join(strings.Fields(s.line()), " "))
+	writeHeading(w)
+	writeRow(w, "all transfers", s.All)
+	writeRow(w, "  local", s.Local)
+	writeRow(w, "  cross-region", s.CrossRegion)
+	writeRow(w, "  merchant", s.Merchant)
+	for _, r := range s.Regions {
+		writeRow(w, "from "+r.Region.String(), r.All)
+		writeRow(w, fmt.Sprintf("  local (majority: %d)", r.Region.ToMajority().Milliseconds()), r.Local)
+	}
+	writeRow(w, "all reads", s.Reads)
+	writeRow(w, "  quiet local balances", s.QuietReads)
+	if o := s.Outage; o != nil {
+		writePeriods(w, o.Periods)
+		gone := fmt.Sprintf("was gone %.1f s later", o.BacklogGone)
+		if o.BacklogGone < 0 {
+			gone = "never went"
+		}
+		fmt.Fprintf(w, "  Lost %s (%s) at %.1f s. The backlog %s.\n", o.Lost, o.How, o.At, gone)
+	}
+	writeOutcomes(w, s.Summary, s.Clients)
+	c := s.Cost
+	if c.NodeCores > 0 {
+		fmt.Fprintf(w, "  Nodes: %.2f cores, %.2f ms a transfer, %d MiB.\n", c.NodeCores, c.MillisPerTransfer, c.NodeMemory>>20)
+	}
+	if c.RelayCores > 0 {
+		fmt.Fprintf(w, "  Relay: %.2f cores, %.1f MB/s, %.2f%% of its writes late.\n", c.RelayCores, float64(c.NetworkBytes)/1e6/s.Seconds, c.RelayLatePercent)
+	}
+	fmt.Fprintf(w, "  Generator: %.2f cores; late by %.2f ms (p50), %.2f (p99); %d requests had to connect, %d waited for a connection.\n",
+		c.GeneratorCores, millis(s.Lateness, 50), millis(s.Lateness, 99), s.Clients.ColdDials, s.Clients.PoolWaits)
+}
+
+func writePeriods(w io.Writer, periods []Period) {
+	for _, p := range periods {
+		writeRow(w, p.Name, p.All)
+		writeRow(w, "  reads", p.Reads)
+	}
+}
+
+func writeOutcomes(w io.Writer, s ledger.Summary, clients client.Stats) {
+	fmt.Fprintf(w, "  Of %d: %d committed, %d declined, %d failed, %d unfinished; %d retried, %d sent twice, %d waited over 2 s; %d reads unanswered.\n",
+		s.Due, s.Committed, s.Declined, s.Failed, s.Unfinished, s.Retried, s.SentTwice, s.OverCardTimeout, s.UnansweredReads)
+	for _, name := range slices.Sorted(maps.Keys(clients.Errors)) {
+		t := clients.Errors[name]
+		fmt.Fprintf(w, "  %d attempts ended in %s, such as: %.160s\n", t.Count, name, strings.Join(strings.Fields(t.Example), " "))
+	}
+}
+
+// Picture lays the steps' timelines end to end.
+func (r *LedgerReport) Picture() plot.Timeline {
+	picture := plot.Timeline{Title: describe(r.Workload)}
+	var all []ledger.Second
+	for _, s := range r.Steps {
+		start := float64(len(all))
+		picture.Marks = append(picture.Marks, plot.Mark{Label: fmt.Sprintf("%.0f/s", s.Offered), From: start})
+		if o := s.Outage; o != nil {
+			picture.Marks = append(picture.Marks, plot.Mark{Label: fmt.Sprintf("%s %s", o.How, o.Lost), From: start + o.At, To: start + o.Until})
+		}
+		all = append(all, s.Timeline...)
+	}
+	picture.Panels = loadPanels(all)
+	return picture
+}
+
+// loadPanels draws a timeline's waits and rates.
+func loadPanels(timeline []ledger.Second) []plot.Panel {
+	series := func(name string, y func(ledger.Second) float64) plot.Series {
+		s := plot.Series{Name: name}
+		for i, second := range timeline {
+			s.Add(float64(i)+0.5, y(second))
+		}
+		return s
+	}
+	wait := func(h waits.Histogram, percentile float64) float64 {
+		if h.Count == 0 {
+			return math.NaN()
+		}
+		return millis(h, percentile)
+	}
+	return []plot.Panel{
+		{Title: "Wait of what fell due in each second, ms", Log: true, Series: []plot.Series{
+			series("p50", func(s ledger.Second) float64 { return wait(s.Transfers, 50) }),
+			series("p99", func(s ledger.Second) float64 { return wait(s.Transfers, 99) }),
+			series("max", func(s ledger.Second) float64 { return wait(s.Transfers, 100) }),
+			series("reads, p99", func(s ledger.Second) float64 { return wait(s.Reads, 99) }),
+		}},
+		{Title: "Transfers", Series: []plot.Series{
+			series("answered in the second", func(s ledger.Second) float64 { return float64(s.Answered) }),
+			series("backlog", func(s ledger.Second) float64 { return float64(s.Backlog) }),
+		}},
+	}
+}

@@ -1,0 +1,251 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"regionfast/internal/lab/client"
+	"regionfast/internal/lab/cluster"
+	"regionfast/internal/lab/ledger"
+	"regionfast/internal/lab/plot"
+	"regionfast/internal/lab/wan"
+)
+
+// ReturnOptions describes a run of Return.
+type ReturnOptions struct {
+	Cluster  cluster.Config
+	Workload ledger.Workload
+	Rate     float64
+
+	Calm     time.Duration // twice: to measure live traffic, and then under the cap
+	Outage   time.Duration
+	Patience time.Duration // for the catching up
+	Headroom float64       // links are capped at this many times the busiest one's live traffic; zero: no cap
+	Wipe     bool          // the region returns with empty disks
+
+	SecondLoss      *wan.Region // killed in the middle of the catching up
+	SecondLossAfter time.Duration
+}
+
+const returning = wan.USEast
+
+// Return loses us-east under load, writes to every range, brings the region back as after a reboot,
+// and measures its catching up.
+//
+// The relay counts bytes, but cannot tell what they are for. So "missed" is what the region was being
+// sent each second before the outage times its length, and the bytes for catching up are what it was
+// sent beyond that same rate.
+func Return(ctx context.Context, o ReturnOptions, observer Observer) (*Findings, error) {
+	return runExperiment(ctx, o.Cluster, o.Workload, observer, func(ctx context.Context, e *experiment) error {
+		e.Title = fmt.Sprintf("%v returns after %v, with %d nodes at %.0f transfers/s", returning, o.Outage, len(e.cluster.Nodes), o.Rate)
+		r := &returnRun{experiment: e, options: o, behind: plot.Series{Name: "not healthy"}}
+		err := e.underLoad(ctx, o.Rate, func() error {
+			for _, act := range []func(context.Context) error{r.capLinks, r.outage, r.catchUp} {
+				if err := act(ctx); err != nil {
+					return err
+				}
+			}
+			return e.wait(ctx, "all regions up again", o.Calm)
+		})
+		if err == nil {
+			r.conclude()
+		}
+		return err
+	})
+}
+
+type returnRun struct {
+	*experiment
+	options ReturnOptions
+
+	live           [wan.Regions]float64 // bytes a second to the returning region, by sender, before the outage
+	limit          float64              // bytes a second on each link, or zero
+	missed         float64
+	before, during int // in Periods
+	behind         plot.Series
+}
+
+func (r *returnRun) capLinks(ctx context.Context) error {
+	start := r.sample()
+	if err := r.wait(ctx, "measuring live traffic", r.options.Calm); err != nil {
+		return err
+	}
+	end := r.sample()
+	sent, seconds := end.relay.Since(start.relay).Bytes, (end.at - start.at).Seconds()
+	var busiest float64
+	for _, from := range wan.AllRegions {
+		sent[from][from] = 0
+		r.live[from] = float64(sent[from][returning]) / seconds
+		busiest = max(busiest, float64(slices.Max(sent[from][:]))/seconds)
+	}
+	r.limit = r.options.Headroom * busiest
+	r.cluster.WAN.Cap(int64(r.limit))
+	var disk int64
+	for _, n := range r.cluster.In(returning) {
+		disk += n.DiskBytes()
+	}
+	r.add(float64(disk)/1e6, "MB", "on the disks of %v", returning)
+	r.add(busiest/1e6, "MB/s", "live traffic on the busiest link")
+	r.add(r.limit/1e6, "MB/s", "cap on each link")
+	err := r.wait(ctx, "all regions up", r.options.Calm)
+	r.note("all regions up", end.at)
+	return err
+}
+
+func (r *returnRun) outage(ctx context.Context) error {
+	nodes, length, lost := r.cluster.In(returning), r.options.Outage, r.bank.Now()
+	cluster.Kill(nodes...)
+	if err := r.wait(ctx, "taking over", min(takeover, length/6)); err != nil {
+		return err
+	}
+	memory := r.cluster.Usage().RSS
+
+	// The sweep ends before the period that catching up is compared with begins.
+	compared := min(time.Minute, length/3)
+	r.Progress("writing to every range", 0, 0)
+	sweeping, cancel := context.WithTimeout(ctx, length+sweepPatience)
+	defer cancel()
+	err := client.InParallel(sweeping, wan.Regions, wan.Regions, func(ctx context.Context, i int) error {
+		_, err := r.bank.Sweep(ctx, wan.Region(i), wan.Region(i), min(time.Minute, length/3))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.wait(ctx, fmt.Sprintf("%v is gone", returning), lost+length-compared-r.bank.Now()); err != nil {
+		return err
+	}
+	start := r.bank.Now()
+	if err := r.wait(ctx, "just before the return", compared); err != nil {
+		return err
+	}
+	r.before = r.note("just before the return", start)
+	r.mark(fmt.Sprintf("%v lost", returning), lost, r.bank.Now())
+	r.add(float64(memory>>20), "MiB", "memory of the other nodes, just after takeover")
+	r.add(float64(r.cluster.Usage().RSS>>20), "MiB", "memory of the other nodes, at the end of the outage")
+	for _, rate := range r.live {
+		r.missed += rate * (r.bank.Now() - lost).Seconds()
+	}
+	return nil
+}
+
+func (r *returnRun) catchUp(ctx context.Context) error {
+	start := r.sample()
+	for _, n := range r.cluster.In(returning) {
+		if r.options.Wipe {
+			if err := n.Wipe(); err != nil {
+				return err
+			}
+		}
+		if err := n.StartAfterReboot(); err != nil {
+			return err
+		}
+	}
+	second := r.options.SecondLoss
+	var most, strayed, memory int64
+	var end sample // the first of an unbroken run with every range healthy
+	for end.at == 0 || r.bank.Now()-end.at <= ledger.ViewLag {
+		if second != nil && r.bank.Now()-start.at >= r.options.SecondLossAfter {
+			if err := r.loseSecond(ctx, *second); err != nil {
+				return err
+			}
+			second = nil
+		}
+		now := r.sample()
+		unhealthy, away, err := r.survey(ctx)
+		if err != nil {
+			return err
+		}
+		if unhealthy > 0 {
+			end = sample{}
+		} else if end.at == 0 {
+			end = now
+		}
+		if now.at-start.at > r.options.Patience {
+			return fmt.Errorf("%d ranges are still not healthy %v after %v returned", unhealthy, r.options.Patience, returning)
+		}
+		most, strayed = max(most, unhealthy), max(strayed, away)
+		for _, n := range r.cluster.Nodes {
+			memory = max(memory, n.Usage().RSS)
+		}
+		r.behind.Add(r.second(now.at), float64(unhealthy))
+		r.Progress("catching up", most-unhealthy, most)
+		if err := sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+	if second != nil {
+		return fmt.Errorf("%v had caught up before the second loss was due; lengthen the outage", returning)
+	}
+	r.during = r.note("catching up", start.at)
+	r.periods[r.during].to = max(end.at, start.at+time.Second)
+	r.mark("catching up", start.at, end.at)
+	r.add((end.at - start.at).Seconds(), "s", "from the restart until every range was healthy")
+	r.add(float64(strayed), "", "most leases of other regions seen away from home meanwhile")
+	r.add(float64(memory>>20), "MiB", "most memory of one node meanwhile")
+	r.addTraffic(start, end)
+	return nil
+}
+
+// survey counts the ranges that are not healthy, and the leases that other regions have lost.
+func (r *returnRun) survey(ctx context.Context) (unhealthy, away int64, err error) {
+	if unhealthy, err = r.bank.CountRanges(ctx, wan.USCentral, "NOT healthy"); err != nil {
+		return 0, 0, err
+	}
+	away, err = r.bank.CountRanges(ctx, wan.USCentral, fmt.Sprintf(
+		"home_region NOT IN ('', '%v') AND (leaseholder_region IS NULL OR leaseholder_region <> home_region)", returning))
+	return unhealthy, away, err
+}
+
+// loseSecond kills a region, and restarts it once every range has taken a write.
+func (r *returnRun) loseSecond(ctx context.Context, region wan.Region) error {
+	lost := r.bank.Now()
+	cluster.Kill(r.cluster.In(region)...)
+	_, all, err := r.sweep(ctx, region)
+	if err != nil {
+		return err
+	}
+	r.add((all - lost).Seconds(), "s", "%v lost too: until every range had taken a write", region)
+	r.mark(fmt.Sprintf("%v lost", region), lost, r.bank.Now())
+	return r.keeper.restore(ctx, region.String())
+}
+
+func (r *returnRun) addTraffic(start, end sample) {
+	sent, seconds := end.relay.Since(start.relay).Bytes, (end.at - start.at).Seconds()
+	var extra, spare, fullest float64
+	for _, from := range wan.AllRegions {
+		if from != returning {
+			used, free := float64(sent[from][returning])-r.live[from]*seconds, (r.limit-r.live[from])*seconds
+			extra, spare, fullest = extra+used, spare+free, max(fullest, used/max(1, free))
+		}
+	}
+	r.add(r.missed/1e6, "MB", "traffic that %v missed (estimated)", returning)
+	r.add(extra/1e6, "MB", "sent to it beyond live traffic")
+	r.add(extra/max(1, r.missed), "times", "sent, for each byte missed")
+	if r.limit > 0 {
+		r.add(100*fullest, "%", "use of the spare bandwidth: the fullest link to it")
+		r.add(100*extra/max(1, spare), "%", "use of the spare bandwidth: all four links to it")
+	}
+}
+
+func (r *returnRun) conclude() {
+	before, during := r.Periods[r.before], r.Periods[r.during]
+	growth := func(now, then float64) float64 { return 100 * (now/max(then, 0.001) - 1) }
+	r.add(growth(millis(during.All, 99), millis(before.All, 99)), "%", "p99 of transfers while catching up, over what it was just before")
+	r.add(growth(millis(during.Reads, 99), millis(before.Reads, 99)), "%", "p99 of reads, likewise")
+	r.add(float64(r.Whole.Failed+r.Whole.Unfinished), "", "transfers that failed or never finished")
+
+	links := plot.Panel{Title: fmt.Sprintf("Sent to %v, MB/s", returning)}
+	for _, from := range wan.AllRegions {
+		if from != returning {
+			links.Series = append(links.Series, r.rate(from.String(), func(u usage) float64 { return float64(u.relay.Bytes[from][returning]) / 1e6 }))
+		}
+	}
+	if r.limit > 0 {
+		points := []plot.Point{{X: r.options.Calm.Seconds(), Y: r.limit / 1e6}, {X: r.Whole.Seconds, Y: r.limit / 1e6}}
+		links.Series = append(links.Series, plot.Series{Name: "cap", Points: points, Colour: "#888888"})
+	}
+	r.panels = append(r.panels, links, plot.Panel{Title: "Ranges", Series: []plot.Series{r.behind}}, r.memoryPanel())
+}

@@ -1,0 +1,166 @@
+// Package bench runs the project's benchmarks, and reports them as tables, JSON and pictures.
+//
+//	Ledger    the main job, at given rates or in search of the peak, against any Target
+//	Failover  how long after a region is lost every range has taken a write
+//	Idle      what ranges cost when nothing is happening
+//	Return    what a region's catching up does to live traffic
+//
+// Each is a script over package ledger, which makes the load and checks every answer. A run whose
+// check fails returns an error and no figures.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"regionfast/internal/lab/client"
+	"regionfast/internal/lab/cluster"
+	"regionfast/internal/lab/proc"
+	"regionfast/internal/lab/wan"
+)
+
+// Target is a running database.
+type Target struct {
+	Description string
+	Postgres    bool
+	Nodes       []Node
+	keeper      keeper
+}
+
+// Node is one server of a Target.
+type Node struct {
+	client.Endpoint
+	HTTP      string `json:"http"`      // host:port, if known
+	Advertise string `json:"advertise"` // the same
+}
+
+// keeper is whatever runs a target's servers. A name is a node's or a region's.
+type keeper interface {
+	usage(ctx context.Context) (usage, error)
+	lose(ctx context.Context, name string, how Loss) error
+	restore(ctx context.Context, name string) error
+}
+
+// usage counts from some start.
+type usage struct {
+	nodes proc.Usage
+	relay wan.Stats
+}
+
+// Loss is a way to lose servers.
+type Loss string
+
+// The ways.
+const (
+	Killed     Loss = "kill" // SIGKILL, so peers' connections are reset
+	CutOff     Loss = "cut"  // the servers run on, and their links fall silent
+	Terminated Loss = "term" // SIGTERM
+)
+
+// Validate refuses any other way.
+func (l Loss) Validate() error {
+	if !slices.Contains([]Loss{Killed, CutOff, Terminated}, l) {
+		return fmt.Errorf("the ways to lose a node are kill, cut and term, not %q", l)
+	}
+	return nil
+}
+
+// Endpoints lists the nodes as clients know them.
+func (t *Target) Endpoints() (all []client.Endpoint) {
+	for _, n := range t.Nodes {
+		all = append(all, n.Endpoint)
+	}
+	return all
+}
+
+func (t *Target) has(name string) bool {
+	return slices.ContainsFunc(t.Nodes, func(n Node) bool { return n.Name == name || n.Region.String() == name })
+}
+
+// startPatience allows for 150 nodes on a busy machine.
+const startPatience = 5 * time.Minute
+
+// WithCluster starts a local cluster, calls use, and ends the cluster. If a node crashes, use's
+// context ends, and the crash is the error.
+func WithCluster(ctx context.Context, config cluster.Config, use func(context.Context, *cluster.Cluster) error) error {
+	starting, cancelStart := context.WithTimeout(ctx, startPatience)
+	defer cancelStart()
+	c, err := cluster.Start(starting, config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for sleep(ctx, time.Second) == nil && c.Crashed() == nil {
+		}
+		cancel()
+	}()
+	err = use(ctx, c)
+	if crash := c.Crashed(); crash != nil {
+		return crash
+	}
+	return err
+}
+
+// Local is a cluster on this machine as a Target.
+func Local(c *cluster.Cluster) *Target {
+	t := &Target{Description: fmt.Sprintf("%d nodes on this machine", len(c.Nodes)), keeper: localKeeper{c}}
+	for _, n := range c.Nodes {
+		t.Nodes = append(t.Nodes, Node{client.Endpoint{Name: n.Name, Region: n.Region, DSN: n.DSN()}, n.HTTP.String(), n.Advertise.String()})
+	}
+	return t
+}
+
+type localKeeper struct{ *cluster.Cluster }
+
+func (c localKeeper) usage(context.Context) (usage, error) {
+	return usage{c.Usage(), c.WAN.Stats()}, nil
+}
+
+func (c localKeeper) lose(ctx context.Context, name string, how Loss) error {
+	nodes, err := c.Select(name)
+	if err != nil {
+		return err
+	}
+	switch how {
+	case Killed:
+		cluster.Kill(nodes...)
+	case CutOff:
+		c.Isolate(nodes...)
+	case Terminated:
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		return client.InParallel(ctx, len(nodes), len(nodes), func(ctx context.Context, i int) error { return nodes[i].Term(ctx) })
+	}
+	return nil
+}
+
+// restore returns once the nodes are ready.
+func (c localKeeper) restore(ctx context.Context, name string) error {
+	nodes, err := c.Select(name)
+	if err != nil {
+		return err
+	}
+	c.Heal()
+	for _, n := range nodes {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	return c.WaitReady(ctx, nodes...)
+}
+
+// sleep returns early, with an error, if ctx ends.
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return context.Cause(ctx)
+}

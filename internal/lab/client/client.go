@@ -1,0 +1,236 @@
+// Package client plays an application's servers in five regions, cheaply enough to stand for all of
+// them on a few cores.
+//
+// A client uses a node of its own region. If that is silent for a second, or lost, or cut off, the
+// client tries another: in the same region if one is live, else in the nearest, with the round
+// trip to it added. Like a real connection pool, the clients remember a node that answers nobody,
+// and shun it until a probe gets through.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"regionfast/internal/lab/wan"
+)
+
+const (
+	// Silence is how long a client waits for an answer before it tries another node.
+	Silence = time.Second
+
+	probeInterval = 250 * time.Millisecond
+	maxPause      = 200 * time.Millisecond // between tries
+)
+
+// Endpoint is a node as a client knows it.
+type Endpoint struct {
+	Name   string     `json:"name"`
+	Region wan.Region `json:"region"`
+	DSN    string     `json:"dsn"`
+}
+
+// Config describes a Fleet.
+type Config struct {
+	Endpoints   []Endpoint
+	Statements  []Statement
+	Connections int  // at most, in all; each node gets an equal share
+	RealNetwork bool // the way to other regions has its own delay, so add none
+	// Probe asks a node of the given region something that only a working node can answer.
+	Probe func(*Conn, wan.Region) error
+}
+
+// Fleet is all the clients. It is safe for concurrent use.
+type Fleet struct {
+	config   Config
+	nodes    []*node
+	inRegion [wan.Regions][]*node
+	nearest  [wan.Regions][wan.Regions]wan.Region
+	started  time.Time
+	closed   atomic.Bool
+
+	coldDials, poolWaits atomic.Int64
+
+	mu     sync.Mutex
+	errors map[string]Trouble
+}
+
+// New returns a fleet that has not connected yet.
+func New(config Config) (*Fleet, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("there is no node to connect to")
+	}
+	f := &Fleet{config: config, started: time.Now(), errors: map[string]Trouble{}}
+	for i, e := range config.Endpoints {
+		parsed, err := pgconn.ParseConfig(e.DSN)
+		if err != nil {
+			return nil, fmt.Errorf("node %s: %w", e.Name, err)
+		}
+		share := max(1, config.Connections/len(config.Endpoints))
+		n := &node{Endpoint: e, index: i, fleet: f, config: parsed, busy: make(chan struct{}, share)}
+		f.nodes = append(f.nodes, n)
+		f.inRegion[e.Region] = append(f.inRegion[e.Region], n)
+	}
+	for _, r := range wan.AllRegions {
+		f.nearest[r] = r.Nearest()
+	}
+	return f, nil
+}
+
+// Warm opens connections ahead of need, until the nodes that serve a region's clients have so
+// many on average, and room for chance.
+func (f *Fleet) Warm(ctx context.Context, from wan.Region, connections int) error {
+	const atOnce, patience = 16, 10 * time.Second
+	nodes := f.inRegion[f.choose(from, none).Region]
+	var wg sync.WaitGroup
+	mean := float64(connections) / float64(len(nodes))
+	var failure atomic.Pointer[error]
+	for _, n := range nodes {
+		var missing atomic.Int64
+		missing.Store(int64(min(cap(n.busy), int(mean+5*math.Sqrt(mean))+8) - n.open()))
+		for range atOnce {
+			wg.Go(func() {
+				for !n.shunned.Load() && missing.Add(-1) >= 0 {
+					ctx, cancel := context.WithTimeout(ctx, patience)
+					c, err := dial(ctx, n.config, f.config.Statements)
+					cancel()
+					if err == nil {
+						n.keep(c)
+						continue
+					}
+					if !Transient(err) { // a node that is down is the business of Do
+						failure.Store(new(fmt.Errorf("node %s: %w", n.Name, err)))
+					}
+					return
+				}
+			})
+		}
+	}
+	wg.Wait()
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return ctx.Err()
+}
+
+// Journey is how a request went.
+type Journey struct {
+	Tries int
+	First int // the index of the endpoint that was asked first
+}
+
+// Do runs attempt for a client in a region, again and again until it returns nil or an error that
+// is not Transient, or ctx ends. An attempt that has begun is not interrupted.
+func (f *Fleet) Do(ctx context.Context, from wan.Region, attempt func(*Conn) error) (Journey, error) {
+	n := f.choose(from, none)
+	journey := Journey{First: n.index}
+	for ctx.Err() == nil {
+		journey.Tries++
+		var distance time.Duration
+		if !f.config.RealNetwork {
+			distance = from.RoundTrip(n.Region)
+		}
+		err := n.try(distance, attempt)
+		if err == nil {
+			n.answered.Store(int64(time.Since(f.started)))
+			return journey, nil
+		}
+		if f.note(err); !Transient(err) {
+			return journey, err
+		}
+		if nodesFault(err) {
+			n.blame(err)
+			// The nodes of a region that has just been cut off all look alive, so two failures are enough to leave it.
+			failed, leave := n, journey.Tries%2 == 0
+			n = f.choose(from, func(m *node) bool { return m == failed || leave && m.Region == failed.Region })
+		}
+		if overloaded(err) {
+			time.Sleep(maxPause/2 + rand.N(maxPause))
+		} else if journey.Tries > 1 && !silent(err) {
+			time.Sleep(rand.N(min(maxPause, time.Duration(journey.Tries)*10*time.Millisecond)))
+		}
+	}
+	return journey, ctx.Err()
+}
+
+// choose picks the nearest node that is neither shunned nor to be avoided, or any if there is none.
+func (f *Fleet) choose(from wan.Region, avoid func(*node) bool) *node {
+	start := rand.IntN(1 << 20)
+	for _, r := range f.nearest[from] {
+		for i, nodes := 0, f.inRegion[r]; i < len(nodes); i++ {
+			if n := nodes[(start+i)%len(nodes)]; !avoid(n) && !n.shunned.Load() {
+				return n
+			}
+		}
+	}
+	return f.nodes[start%len(f.nodes)]
+}
+
+func none(*node) bool { return false }
+
+// Trouble counts the attempts that ended with one kind of error.
+type Trouble struct {
+	Count   int64  `json:"count"`
+	Example string `json:"example"`
+}
+
+func (f *Fleet) note(err error) {
+	name := kind(err)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t, seen := f.errors[name]
+	if !seen {
+		t.Example = err.Error()
+	}
+	t.Count++
+	f.errors[name] = t
+}
+
+// Stats is what the clients met.
+type Stats struct {
+	Errors    map[string]Trouble `json:"errors"`     // by SQLSTATE, or "silence" and the like
+	ColdDials int64              `json:"cold_dials"` // requests that had to connect first
+	PoolWaits int64              `json:"pool_waits"` // requests that found all of a node's connections busy
+}
+
+// TakeStats returns what was counted since the last call.
+func (f *Fleet) TakeStats() Stats {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := Stats{maps.Clone(f.errors), f.coldDials.Swap(0), f.poolWaits.Swap(0)}
+	clear(f.errors)
+	return s
+}
+
+// Merge adds another fleet's counts.
+func (s *Stats) Merge(other Stats) {
+	if s.Errors == nil {
+		s.Errors = map[string]Trouble{}
+	}
+	for name, t := range other.Errors {
+		s.Errors[name] = Trouble{s.Errors[name].Count + t.Count, t.Example}
+	}
+	s.ColdDials += other.ColdDials
+	s.PoolWaits += other.PoolWaits
+}
+
+// Rest closes the connections that are not in use.
+func (f *Fleet) Rest() {
+	for _, n := range f.nodes {
+		n.dropIdle()
+	}
+}
+
+// Close closes every connection, those in use as soon as they come back.
+func (f *Fleet) Close() {
+	f.closed.Store(true)
+	f.Rest()
+}

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// node is the connections to one endpoint, and what the clients think of it.
+type node struct {
+	Endpoint
+	index  int
+	fleet  *Fleet
+	config *pgconn.Config
+	busy   chan struct{} // a token for each connection that is lent out
+
+	shunned  atomic.Bool
+	answered atomic.Int64 // when an attempt last succeeded, since Fleet.started
+
+	mu   sync.Mutex
+	idle []*Conn // a stack, so that the same few stay hot
+}
+
+// try runs one attempt on one of the node's connections.
+func (n *node) try(distance time.Duration, attempt func(*Conn) error) error {
+	c, err := n.borrow()
+	if err != nil {
+		return err
+	}
+	c.distance = distance
+	if err = attempt(c); c.inBlock && !c.broken {
+		go func() { // the client has its answer, and does not wait for this
+			c.rollBack()
+			n.giveBack(c)
+		}()
+	} else {
+		n.giveBack(c)
+	}
+	return err
+}
+
+func (n *node) borrow() (*Conn, error) {
+	select {
+	case n.busy <- struct{}{}:
+	default:
+		n.fleet.poolWaits.Add(1)
+		select {
+		case n.busy <- struct{}{}:
+		case <-time.After(Silence):
+			return nil, errNoConnection
+		}
+	}
+	n.mu.Lock()
+	if last := len(n.idle) - 1; last >= 0 {
+		c := n.idle[last]
+		n.idle = n.idle[:last]
+		n.mu.Unlock()
+		return c, nil
+	}
+	n.mu.Unlock()
+	n.fleet.coldDials.Add(1)
+	ctx, cancel := context.WithTimeout(context.Background(), Silence)
+	defer cancel()
+	c, err := dial(ctx, n.config, n.fleet.config.Statements)
+	if err != nil {
+		<-n.busy
+	}
+	return c, err
+}
+
+func (n *node) giveBack(c *Conn) {
+	n.keep(c)
+	<-n.busy
+}
+
+func (n *node) keep(c *Conn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if c.broken || n.fleet.closed.Load() {
+		c.close()
+	} else {
+		n.idle = append(n.idle, c)
+	}
+}
+
+func (n *node) open() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.idle) + len(n.busy)
+}
+
+func (n *node) dropIdle() {
+	n.mu.Lock()
+	idle := n.idle
+	n.idle = nil
+	n.mu.Unlock()
+	for _, c := range idle {
+		c.close()
+	}
+}
+
+// blame shuns the node if it is gone, or answers nobody. A node that is slow only for the ranges of
+// a lost region keeps its clients.
+func (n *node) blame(err error) {
+	gone := Code(err) == "" && !silent(err) && err != errNoConnection || Code(err) == "57P01"
+	if !gone && time.Since(n.fleet.started)-time.Duration(n.answered.Load()) < Silence/2 {
+		return
+	}
+	if !n.shunned.Swap(true) {
+		if gone {
+			n.dropIdle()
+		}
+		go n.awaitRecovery()
+	}
+}
+
+func (n *node) awaitRecovery() {
+	probe := func(c *Conn) error { return n.fleet.config.Probe(c, n.Region) }
+	for !n.fleet.closed.Load() && n.try(0, probe) != nil {
+		time.Sleep(probeInterval)
+	}
+	n.shunned.Store(false)
+}

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"regionfast/internal/lab/client"
+	"regionfast/internal/lab/wan"
+)
+
+// Config describes one load machine's share of a run.
+type Config struct {
+	Workload
+	Endpoints   []client.Endpoint
+	Connections int          // at most; default: DefaultConnections, or what PostgreSQL can bear
+	From        []wan.Region // whose clients this machine plays; default: all
+	RealNetwork bool         // add no round trips, as the network has them
+	Part, Parts int          // this is load machine number Part, from 0, of Parts; default: the only one
+
+	// Watch, if set, is told of every answered transfer, by many goroutines at once.
+	Watch func(from wan.Region, wait time.Duration)
+}
+
+// DefaultConnections fits a limit of 20,000 open files, and 40,000 transfers a second.
+const DefaultConnections = 17_500
+
+const postgresConnections = 2_500 // each is a process
+
+// Bank is a ledger in a database, with the record of all that was asked of it.
+type Bank struct {
+	Config
+	Clients *client.Fleet
+
+	epoch   time.Time
+	log     log
+	streams uint64 // of random numbers, used so far
+	faults  faults
+}
+
+// Open returns a bank. It does not touch the database.
+func Open(config Config) (*Bank, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	if config.System == "" {
+		config.System = Regionfast
+	}
+	if len(config.From) == 0 {
+		config.From = wan.AllRegions[:]
+	}
+	if config.Connections == 0 {
+		if config.Connections = DefaultConnections; config.System != Regionfast {
+			config.Connections = postgresConnections
+		}
+	}
+	config.Parts = max(1, config.Parts)
+	b := &Bank{Config: config, epoch: time.Now()}
+	var err error
+	b.Clients, err = client.New(client.Config{Endpoints: config.Endpoints, Statements: config.statements(),
+		Connections: config.Connections, RealNetwork: config.RealNetwork, Probe: b.askLiveness})
+	return b, err
+}
+
+// Close closes the bank's connections.
+func (b *Bank) Close() { b.Clients.Close() }
+
+// Now is the bank's clock, by which all its times are given.
+func (b *Bank) Now() time.Duration { return time.Since(b.epoch) }
+
+func (b *Bank) id(t *transfer) id { return newID(t.random, b.Part, t.serial) }
+
+func (b *Bank) newDrawer() *drawer {
+	b.streams++
+	return newDrawer(b.Workload, uint64(b.Part)<<32|b.streams)
+}
+
+// faults collects wrong answers.
+type faults struct {
+	mu       sync.Mutex
+	count    int
+	examples []string
+}
+
+func (f *faults) add(format string, args ...any) {
+	const kept = 20
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.count++; f.count <= kept {
+		f.examples = append(f.examples, fmt.Sprintf(format, args...))
+	}
+}

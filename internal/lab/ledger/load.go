@@ -1,0 +1,209 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionfast/internal/lab/client"
+	"regionfast/internal/lab/wan"
+)
+
+// Progress is told how far a long piece of work has got, by one goroutine at a time. A total of zero
+// means that there is nothing to count.
+type Progress func(stage string, done, total int64)
+
+const (
+	rowsPerCopy   = 100_000
+	splitsPerCall = 500
+	memoBytes     = 4000 // in each row of ballast
+	memosPerCopy  = 1000
+	keysTable     = "regionfast.idempotency_keys"
+)
+
+// ErrTablesExist means that Create found the ledger's tables already there.
+var ErrTablesExist = errors.New("the database already has a table that the ledger needs")
+
+func (b *Bank) schema() []string {
+	memo := ""
+	if b.Ballast > 0 {
+		memo = "memo text, "
+	}
+	schema := []string{
+		"CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0))",
+		"CREATE TABLE transfers (payer bigint, id uuid, payee bigint NOT NULL, amount bigint NOT NULL CHECK (amount > 0), " + memo + "PRIMARY KEY (payer, id))",
+		"CREATE TABLE entries (account bigint REFERENCES accounts, at timestamptz DEFAULT now(), transfer uuid, amount bigint NOT NULL, PRIMARY KEY (account, at, transfer))",
+	}
+	if b.System != Regionfast {
+		schema = append(schema, `CREATE TABLE idempotency_keys (key text COLLATE "C" CONSTRAINT idempotency_key PRIMARY KEY, committed_at timestamptz DEFAULT now())`)
+	}
+	return schema
+}
+
+// Drop removes the ledger's tables.
+func (b *Bank) Drop(ctx context.Context) error {
+	names := []string{"entries", "transfers", "accounts"}
+	if b.System != Regionfast {
+		names = append(names, "idempotency_keys")
+	}
+	for _, table := range names {
+		if err := b.Clients.Exec(ctx, wan.USCentral, "DROP TABLE IF EXISTS "+table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Create makes the tables, gives them their homes and ranges, and waits until those have settled.
+func (b *Bank) Create(ctx context.Context, progress Progress) error {
+	progress("creating tables", 0, 0)
+	for _, sql := range b.schema() {
+		if err := b.Clients.Exec(ctx, wan.USCentral, sql); client.Code(err) == "42P07" {
+			return fmt.Errorf("%w: %w", ErrTablesExist, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	if b.System != Regionfast {
+		return nil
+	}
+	homes, splits := b.placement()
+	err := runAll(ctx, progress, "giving each region its accounts", tables, len(homes), func(ctx context.Context, i int) error {
+		return b.Clients.Exec(ctx, homes[i].near, homes[i].sql)
+	})
+	if err != nil {
+		return err
+	}
+	// Leases first go home, so that the many new ranges are born there.
+	if err := b.Settle(ctx, progress); err != nil || len(splits) == 0 {
+		return err
+	}
+	err = runAll(ctx, progress, "splitting ranges", tables*wan.Regions, len(splits), func(ctx context.Context, i int) error {
+		return b.Clients.Exec(ctx, splits[i].near, splits[i].sql)
+	})
+	if err != nil {
+		return err
+	}
+	return b.Settle(ctx, progress)
+}
+
+type command struct {
+	near wan.Region
+	sql  string
+}
+
+// placement returns the statements that lay the tables out. Neighbours in each list touch different ranges.
+func (w Workload) placement() (homes, splits []command) {
+	byAccount := []string{"accounts", "transfers", "entries"}
+	for _, r := range wan.AllRegions {
+		if w.NoHomes {
+			break
+		}
+		for _, table := range byAccount {
+			homes = append(homes, command{r, fmt.Sprintf("SELECT regionfast.set_home('%s', %d, %d, '%v')", table, w.firstAccount(r), w.firstAccount(r+1), r)})
+		}
+		homes = append(homes, command{r, fmt.Sprintf("SELECT regionfast.set_home('%s', '%v/', '%[2]v0', '%[2]v')", keysTable, r)})
+	}
+	for first := int64(0); w.Ranges > 0 && first < w.slices(); first += splitsPerCall {
+		series := func(first, last int64) string {
+			return fmt.Sprintf("FROM generate_series(%d::bigint, %d::bigint) AS k", first, last)
+		}
+		last := min(first+splitsPerCall, w.slices()) - 1
+		for _, r := range wan.AllRegions {
+			for _, table := range byAccount { // as sliceStart
+				splits = append(splits, command{r, fmt.Sprintf("SELECT regionfast.split_at('%s', %d + k * %d / %d) %s",
+					table, w.firstAccount(r), w.perRegion(), w.slices(), series(first, last))})
+			}
+			// As keyStart. The first range starts at the bare prefix, as the home does.
+			splits = append(splits, command{r, fmt.Sprintf("SELECT regionfast.split_at('%s', CASE WHEN k = 0 THEN '%v/' ELSE '%[2]v/' || lpad(to_hex(k * %d / %d), %d, '0') END) %s",
+				keysTable, r, 1<<keyBits, w.slices(), keyBits/4, series(first, last))})
+		}
+	}
+	return homes, splits
+}
+
+// Load opens the accounts, and adds the ballast.
+func (b *Bank) Load(ctx context.Context, progress Progress) error {
+	copies := int((b.perRegion() + rowsPerCopy - 1) / rowsPerCopy)
+	err := runAll(ctx, progress, "loading accounts", 2*wan.Regions, copies*wan.Regions, func(ctx context.Context, i int) error {
+		r := wan.Region(i % wan.Regions)
+		first := b.firstAccount(r) + int64(i/wan.Regions)*rowsPerCopy
+		var rows []byte
+		for id := first; id < min(first+rowsPerCopy, b.firstAccount(r+1)); id++ {
+			rows = append(strconv.AppendInt(rows, id, 10), '\t')
+			rows = append(strconv.AppendInt(rows, b.openingOf(id), 10), '\n')
+		}
+		return b.copyIn(ctx, r, "accounts", rows)
+	})
+	if err != nil {
+		return err
+	}
+	if err := b.loadBallast(ctx, progress); err != nil {
+		return err
+	}
+	if b.System != Regionfast {
+		return b.Clients.Exec(ctx, wan.USCentral, "VACUUM ANALYZE accounts")
+	}
+	return b.Settle(ctx, progress)
+}
+
+// loadBallast spreads old transfers with long memos evenly over the accounts. They have no entries,
+// and the check passes over them.
+func (b *Bank) loadBallast(ctx context.Context, progress Progress) error {
+	copies := int(b.Ballast/(memoBytes*memosPerCopy)+wan.Regions-1) / wan.Regions
+	return runAll(ctx, progress, "loading ballast", 2*wan.Regions, copies*wan.Regions, func(ctx context.Context, i int) error {
+		r := wan.Region(i % wan.Regions)
+		var seed [32]byte
+		binary.BigEndian.PutUint64(seed[:], b.Seed+uint64(i))
+		random, memo := rand.NewChaCha8(seed), make([]byte, memoBytes*3/4)
+		var rows []byte
+		for j := range memosPerCopy {
+			n := int64(i/wan.Regions*memosPerCopy + j)
+			payer := b.firstAccount(r) + n*b.perRegion()/int64(copies*memosPerCopy)
+			_, _ = random.Read(memo) // never fails
+			rows = fmt.Appendf(rows, "%d\t%v\t0\t1\t", payer, newID(random.Uint64(), ballastPart, uint32(n)))
+			rows = append(base64.StdEncoding.AppendEncode(rows, memo), '\n')
+		}
+		return b.copyIn(ctx, r, "transfers", rows)
+	})
+}
+
+func (b *Bank) copyIn(ctx context.Context, near wan.Region, table string, rows []byte) error {
+	var doubt bool
+	return b.Clients.Admin(ctx, near, func(ctx context.Context, conn *pgx.Conn) error {
+		_, err := conn.PgConn().CopyFrom(ctx, bytes.NewReader(rows), "COPY "+table+" FROM STDIN")
+		if doubt && client.Code(err) == uniqueViolation {
+			return nil // the attempt in doubt went through
+		}
+		doubt = doubt || client.Ambiguous(err)
+		return err
+	})
+}
+
+// runAll is client.InParallel with a progress report.
+func runAll(ctx context.Context, progress Progress, stage string, atOnce, jobs int, job func(context.Context, int) error) error {
+	if jobs == 0 {
+		return nil
+	}
+	var mu sync.Mutex
+	var done int64
+	progress(stage, 0, int64(jobs))
+	return client.InParallel(ctx, atOnce, jobs, func(ctx context.Context, i int) error {
+		if err := job(ctx, i); err != nil {
+			return fmt.Errorf("%s: %w", stage, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		done++
+		progress(stage, done, int64(jobs))
+		return nil
+	})
+}

@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"regionfast/internal/lab/wan"
+)
+
+// ViewLag is how far behind the cluster's views may be.
+const ViewLag = 2 * time.Second
+
+// CountRanges asks a node near a region how many ranges meet a condition.
+func (b *Bank) CountRanges(ctx context.Context, near wan.Region, condition string) (count int64, err error) {
+	err = b.Clients.Admin(ctx, near, func(ctx context.Context, conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, "SELECT count(*) FROM regionfast.ranges WHERE "+condition).Scan(&count)
+	})
+	return count, err
+}
+
+// Settle returns once every range has been healthy for longer than ViewLag. It fails if the count of
+// unhealthy ranges stops falling.
+func (b *Bank) Settle(ctx context.Context, progress Progress) error {
+	const pause, patience = 250 * time.Millisecond, 3 * time.Minute
+	var most, last int64
+	lastUnhealthy, lastFall := time.Now(), time.Now()
+	for b.System == Regionfast {
+		asked := time.Now()
+		unhealthy, err := b.CountRanges(ctx, wan.USCentral, "NOT healthy")
+		if err != nil {
+			return err
+		}
+		most = max(most, unhealthy)
+		progress("waiting for ranges to settle", most-unhealthy, most)
+		if unhealthy > 0 {
+			lastUnhealthy = time.Now()
+		} else if asked.Sub(lastUnhealthy) > ViewLag {
+			break
+		}
+		if unhealthy < last {
+			lastFall = time.Now()
+		} else if time.Since(lastFall) > patience {
+			return fmt.Errorf("%d ranges are not healthy, and none has recovered for %v", unhealthy, patience)
+		}
+		last = unhealthy
+		time.Sleep(pause)
+	}
+	return nil
+}
+
+// MerchantLeaseholder returns the advertised address of the node that holds the merchant's lease.
+func (b *Bank) MerchantLeaseholder(ctx context.Context) (address string, err error) {
+	err = b.Clients.Admin(ctx, wan.USEast, func(ctx context.Context, conn *pgx.Conn) error {
+		var start *string
+		var node, holder *int64
+		best := int64(-2)
+		rows, _ := conn.Query(ctx, "SELECT start_key, leaseholder_node FROM regionfast.ranges WHERE table_name = 'accounts'")
+		_, err := pgx.ForEachRow(rows, []any{&start, &node}, func() error {
+			first := int64(-1) // stays so for the range that starts before any account
+			if start != nil {
+				_, _ = fmt.Sscan(*start, &first)
+			}
+			if first > best && first <= b.merchantAt(b.Now()) {
+				best, holder = first, node
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return conn.QueryRow(ctx, "SELECT advertise_address FROM regionfast.nodes WHERE node_id = $1", holder).Scan(&address)
+	})
+	return address, err
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const (
+	rowsPerScan = 20_000 // roughly: short enough for any server, long enough to hide a round trip
+	scansAtOnce = 10
+)
+
+// chunk is the accounts from first up to end, with about so many entries.
+type chunk struct{ first, end, entries int64 }
+
+// chunks divides the accounts into pieces of about rowsPerScan rows. A busier account is a chunk by itself.
+func (b *Bank) chunks() (all []chunk) {
+	entries := make([]int32, b.Accounts)
+	for t := range b.log.all() {
+		var room [3]leg
+		for _, l := range b.legs(t, &room) {
+			entries[l.account] += int32(b.Parts)
+		}
+	}
+	const memoWeight = 10 // a row of ballast costs the server as much as several others
+	perAccount := 1 + memoWeight*b.Ballast/memoBytes/b.Accounts
+	var c chunk
+	for _, n := range entries {
+		if c.end > c.first && (c.end-c.first)*perAccount+c.entries+int64(n) > rowsPerScan {
+			all = append(all, c)
+			c = chunk{c.end, c.end, 0}
+		}
+		c.end++
+		c.entries += int64(n)
+	}
+	return append(all, c)
+}
+
+// fetch reads a chunk with plain range scans. Nothing is being written, so it needs no transaction.
+func (b *Bank) fetch(ctx context.Context, c chunk) (r rows, err error) {
+	err = b.Clients.Admin(ctx, b.home(c.first), func(ctx context.Context, conn *pgx.Conn) (err error) {
+		r = rows{}
+		scan := func(sql string, take func(values [][]byte)) {
+			if err == nil {
+				result := conn.PgConn().ExecParams(ctx, sql, nil, nil, nil, []int16{pgx.BinaryFormatCode})
+				for result.NextRow() {
+					take(result.Values())
+				}
+				_, err = result.Close()
+			}
+		}
+		number := func(value []byte) int64 { return int64(binary.BigEndian.Uint64(value)) }
+		scan(fmt.Sprintf("SELECT id, balance FROM accounts WHERE id >= %d AND id < %d", c.first, c.end), func(v [][]byte) {
+			r.accounts = append(r.accounts, leg{number(v[0]), number(v[1])})
+		})
+		for _, where := range c.conditions("payer", "id", idAt) {
+			scan("SELECT id, payer, payee, amount FROM transfers WHERE "+where, func(v [][]byte) {
+				r.transfers = append(r.transfers, transferRow{id(v[0]), number(v[1]), number(v[2]), number(v[3])})
+			})
+		}
+		for _, where := range c.conditions("account", "at", b.timeAt) {
+			scan("SELECT transfer, account, amount FROM entries WHERE "+where, func(v [][]byte) {
+				r.entries = append(r.entries, entryRow{id(v[0]), leg{number(v[1]), number(v[2])}})
+			})
+		}
+		return err
+	})
+	return r, err
+}
+
+// conditions returns WHERE clauses that together cover a chunk's rows exactly once. A busy account's
+// are divided by the second column of the key, at the values that boundary gives for fractions of 1.
+func (c chunk) conditions(first, second string, boundary func(fraction float64) string) (all []string) {
+	if c.end-c.first > 1 {
+		return []string{fmt.Sprintf("%s >= %d AND %[1]s < %[3]d", first, c.first, c.end)}
+	}
+	pieces := float64(1 + c.entries/rowsPerScan)
+	for i := 0.0; i < pieces; i++ {
+		where := fmt.Sprintf("%s = %d", first, c.first)
+		if i > 0 {
+			where += fmt.Sprintf(" AND %s >= '%s'", second, boundary(i/pieces))
+		}
+		if i+1 < pieces {
+			where += fmt.Sprintf(" AND %s < '%s'", second, boundary((i+1)/pieces))
+		}
+		all = append(all, where)
+	}
+	return all
+}
+
+func idAt(fraction float64) string {
+	return newID(uint64(fraction*math.MaxUint32)<<32, 0, 0).String()
+}
+
+// timeAt is the time that fraction of the way from the first transfer to the last.
+func (b *Bank) timeAt(fraction float64) string {
+	first, last := b.log.at(0).due, b.log.at(b.log.length-1).due
+	at := first + time.Duration(fraction*float64(max(0, last-first)))
+	return b.epoch.Add(at).UTC().Format("2006-01-02 15:04:05.000000+00")
+}

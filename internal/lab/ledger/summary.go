@@ -1,0 +1,188 @@
+package ledger
+
+import (
+	"time"
+
+	"regionfast/internal/lab/waits"
+	"regionfast/internal/lab/wan"
+)
+
+// CardTimeout is how long a card payment waits before it fails at the till.
+const CardTimeout = 2 * time.Second
+
+// Summary describes the transfers that fell due in a period. Those of several load machines merge.
+type Summary struct {
+	Seconds float64 `json:"seconds"`
+
+	Due             int64 `json:"due"`
+	Committed       int64 `json:"committed"`
+	Declined        int64 `json:"declined"`
+	Failed          int64 `json:"failed"`     // with an error that is not worth a retry
+	Unfinished      int64 `json:"unfinished"` // given up
+	Retried         int64 `json:"retried"`
+	SentTwice       int64 `json:"sent_twice"`
+	OverCardTimeout int64 `json:"over_2s"`
+	UnansweredReads int64 `json:"unanswered_reads"`
+	// Answered counts the transfers answered during the period, whenever they were due.
+	Answered int64 `json:"answered"`
+
+	// A request with no answer counts as having waited until the summary was made.
+	All         waits.Histogram            `json:"all"`
+	Local       waits.Histogram            `json:"local"`
+	CrossRegion waits.Histogram            `json:"cross_region"`
+	Merchant    waits.Histogram            `json:"merchant"`
+	Reads       waits.Histogram            `json:"reads"`
+	QuietReads  waits.Histogram            `json:"quiet_reads"` // of the balance of a local account that is seldom written
+	Regions     [wan.Regions]RegionSummary `json:"regions"`
+	Lateness    waits.Histogram            `json:"generator_lateness"` // part of every wait above
+
+	Timeline []Second `json:"timeline"`
+}
+
+// RegionSummary has the waits of one region's clients.
+type RegionSummary struct {
+	Region wan.Region      `json:"region"`
+	All    waits.Histogram `json:"all"`
+	Local  waits.Histogram `json:"local"`
+}
+
+// Second is one second of a period.
+type Second struct {
+	Answered  int64           `json:"answered"`
+	Backlog   int64           `json:"backlog"`   // due and not answered, at its end
+	Transfers waits.Histogram `json:"transfers"` // that fell due in it
+	Reads     waits.Histogram `json:"reads"`
+}
+
+// Summarize describes a period. No flow may be running.
+func (b *Bank) Summarize(from, to time.Duration) Summary { return b.SummarizeWithout(from, to, -1) }
+
+// SummarizeWithout leaves out the transfers that first asked the endpoint of that index.
+func (b *Bank) SummarizeWithout(from, to time.Duration, endpoint int) Summary {
+	s := Summary{Seconds: (to - from).Seconds(), Timeline: make([]Second, (to-from)/time.Second)}
+	for _, r := range wan.AllRegions {
+		s.Regions[r].Region = r
+	}
+	var beyond Second // takes what falls outside the timeline
+	second := func(t time.Duration) *Second {
+		if i := int(max(0, t-from) / time.Second); i < len(s.Timeline) {
+			return &s.Timeline[i]
+		}
+		return &beyond
+	}
+	now := b.Now()
+	orNow := func(ended time.Duration) time.Duration {
+		if ended == 0 {
+			return max(now, to+CardTimeout)
+		}
+		return ended
+	}
+	for t := range b.log.all() {
+		if t.class == probeClass || int(t.first.node) == endpoint || t.due >= to {
+			continue
+		}
+		if ended := t.first.ended; ended >= from || ended == 0 && t.due >= from {
+			second(t.due).Backlog++ // changes for now, summed below
+			second(orNow(ended)).Backlog--
+			if from <= ended && ended < to {
+				s.Answered++
+				second(ended).Answered++
+			}
+		}
+		if t.due < from {
+			continue
+		}
+		wait, readWait := orNow(t.first.ended)-t.due, orNow(t.read.ended)-t.readDue()
+		s.count(t, wait, readWait)
+		second(t.due).Transfers.AddRoughly(wait)
+		second(t.due).Reads.AddRoughly(readWait)
+	}
+	for i := 1; i < len(s.Timeline); i++ {
+		s.Timeline[i].Backlog += s.Timeline[i-1].Backlog
+	}
+	return s
+}
+
+func (s *Summary) count(t *transfer, wait, readWait time.Duration) {
+	s.Due++
+	s.Committed += one(t.first.acknowledged())
+	s.Declined += one(t.first.outcome == declined)
+	s.Failed += one(t.first.outcome == failed)
+	s.Unfinished += one(t.first.outcome == unfinished)
+	s.Retried += one(t.first.retried)
+	s.SentTwice += one(t.twice)
+	s.OverCardTimeout += one(wait > CardTimeout)
+	s.UnansweredReads += one(t.read.ended == 0)
+
+	s.All.Add(wait)
+	s.Regions[t.from].All.Add(wait)
+	switch t.class {
+	case localClass:
+		s.Local.Add(wait)
+		s.Regions[t.from].Local.Add(wait)
+	case crossRegionClass:
+		s.CrossRegion.Add(wait)
+	case merchantClass:
+		s.Merchant.Add(wait)
+	}
+	if s.Reads.Add(readWait); t.read.kind == quietRead {
+		s.QuietReads.Add(readWait)
+	}
+	s.Lateness.AddRoughly(time.Duration(t.first.late) * time.Microsecond)
+}
+
+func one(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (s *Summary) parts() (counts []*int64, histograms []*waits.Histogram) {
+	counts = []*int64{&s.Due, &s.Committed, &s.Declined, &s.Failed, &s.Unfinished, &s.Retried, &s.SentTwice,
+		&s.OverCardTimeout, &s.UnansweredReads, &s.Answered}
+	histograms = []*waits.Histogram{&s.All, &s.Local, &s.CrossRegion, &s.Merchant, &s.Reads, &s.QuietReads, &s.Lateness}
+	for i := range s.Regions {
+		histograms = append(histograms, &s.Regions[i].All, &s.Regions[i].Local)
+	}
+	for i := range s.Timeline {
+		second := &s.Timeline[i]
+		counts = append(counts, &second.Answered, &second.Backlog)
+		histograms = append(histograms, &second.Transfers, &second.Reads)
+	}
+	return counts, histograms
+}
+
+// Merge adds another load machine's summary of the same period.
+func (s *Summary) Merge(other Summary) {
+	for len(s.Timeline) < len(other.Timeline) {
+		s.Timeline = append(s.Timeline, Second{})
+	}
+	counts, histograms := s.parts()
+	otherCounts, otherHistograms := other.parts()
+	for i, n := range otherCounts {
+		*counts[i] += *n
+	}
+	for i, h := range otherHistograms {
+		histograms[i].Merge(*h)
+	}
+}
+
+// Achieved is the rate of answers.
+func (s Summary) Achieved() float64 { return float64(s.Answered) / s.Seconds }
+
+// BacklogGrows reports whether the database fell behind: some transfers never finished, or the
+// backlog of the last quarter is well above that of the first. Means are compared, and chance is
+// allowed for, as a single stall or a light load makes the backlog jump about.
+func (s Summary) BacklogGrows() bool {
+	mean := func(seconds []Second) (sum float64) {
+		for _, second := range seconds {
+			sum += float64(second.Backlog) / float64(len(seconds))
+		}
+		return sum
+	}
+	quarter := (len(s.Timeline) + 3) / 4
+	first, last := mean(s.Timeline[:quarter]), mean(s.Timeline[len(s.Timeline)-quarter:])
+	slack := 10 + 0.05*float64(s.Due)/s.Seconds // 50 ms of arrivals
+	return s.Unfinished > 0 || last > 1.25*first+slack
+}

@@ -1,0 +1,245 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"regionfast/internal/lab/wan"
+)
+
+// Workload says what data there is and what is done to it.
+type Workload struct {
+	Seed     uint64 `json:"seed"`
+	Accounts int64  `json:"accounts"`
+	Ranges   int    `json:"ranges"`  // a quarter for each table; zero: only what homes need
+	Ballast  int64  `json:"ballast"` // bytes of old transfers, which make the ranges large
+
+	Fee       bool `json:"fee"`        // a third leg, to one account
+	Flash     bool `json:"flash"`      // the merchant changes every 10 s
+	NearZero  bool `json:"near_zero"`  // the merchant opens empty, is in half of all transfers, and pays out half of those
+	OneByOne  bool `json:"one_by_one"` // each statement waits for its answer
+	ForUpdate bool `json:"for_update"` // both accounts are locked and read first
+	NoHomes   bool `json:"no_homes"`
+	Uniform   bool `json:"uniform"` // no Zipf and no merchant
+
+	System System `json:"system"`
+}
+
+// System is the database, and the way it is used.
+type System string
+
+// The systems.
+const (
+	Regionfast System = "regionfast"
+	Postgres   System = "postgres"
+	// PostgresEarlyRelease commits locally, which frees the locks, and then waits for the standbys.
+	// Other clients can see a transfer that a failover undoes.
+	PostgresEarlyRelease System = "postgres-early-release"
+)
+
+const (
+	opening     = 1_000_000_000_000
+	maxAmount   = 10_000
+	tooMuch     = 1000 * opening // no account comes near it
+	feeAmount   = 1
+	flashPeriod = 10 * time.Second
+	zipfSkew    = 0.99
+	tables      = 4
+	quietRank   = 1000 // an account below the busiest thousand of its region is quiet
+)
+
+// Validate says what is wrong with the workload, if anything.
+func (w Workload) Validate() error {
+	switch {
+	case w.Accounts < 100 || w.Accounts > 5e9 || w.Accounts%wan.Regions != 0:
+		return fmt.Errorf("the number of accounts must be a multiple of 5 from 100 to 5,000,000,000, not %d", w.Accounts)
+	case w.Ranges < 0 || w.Ranges%(tables*wan.Regions) != 0:
+		return fmt.Errorf("the number of ranges must be a multiple of 20 (four tables in five regions), not %d", w.Ranges)
+	case w.slices()*4 > w.perRegion():
+		return fmt.Errorf("%d ranges need at least %d accounts", w.Ranges, w.Ranges)
+	case w.Uniform && (w.Flash || w.NearZero):
+		return errors.New("--uniform has no merchant, so it does not go with --flash or --near-zero")
+	case w.Flash && w.NearZero:
+		return errors.New("--near-zero needs one merchant, so it does not go with --flash")
+	}
+	return nil
+}
+
+// Region r is home to the accounts from r*perRegion up to the next region's.
+func (w Workload) perRegion() int64 { return w.Accounts / wan.Regions }
+
+func (w Workload) home(account int64) wan.Region { return wan.Region(account / w.perRegion()) }
+
+func (w Workload) firstAccount(r wan.Region) int64 { return int64(r) * w.perRegion() }
+
+// slices is how many ranges each table has in each region.
+func (w Workload) slices() int64 { return max(1, int64(w.Ranges)/tables/wan.Regions) }
+
+// sliceStart is the first account of a slice.
+func (w Workload) sliceStart(r wan.Region, slice int64) int64 {
+	return w.firstAccount(r) + slice*w.perRegion()/w.slices()
+}
+
+// Merchant is the busiest account, at home in us-east. With Flash it is the first of many.
+func (w Workload) Merchant() int64 { return w.perRegion() / 2 }
+
+func (w Workload) feeAccount() int64 { return w.perRegion() / 4 }
+
+func (w Workload) merchantAt(t time.Duration) int64 {
+	if !w.Flash {
+		return w.Merchant()
+	}
+	// Golden steps spread the merchants over the upper half of us-east, away from the fee account.
+	_, fraction := math.Modf(float64(t/flashPeriod) * math.Phi)
+	return w.Merchant() + int64(fraction*float64(w.perRegion()/2))
+}
+
+func (w Workload) openingOf(account int64) int64 {
+	if w.NearZero && account == w.Merchant() {
+		return 0
+	}
+	return opening
+}
+
+// leg is one entry of a transfer.
+type leg struct{ account, amount int64 }
+
+// legs returns a transfer's entries, the payer's first. They sum to zero.
+func (w Workload) legs(t *transfer, room *[3]leg) []leg {
+	room[0], room[1] = leg{t.payer, -t.amount}, leg{t.payee, t.amount}
+	if !w.Fee {
+		return room[:2]
+	}
+	room[0].amount -= feeAmount
+	room[2] = leg{w.feeAccount(), feeAmount}
+	return room[:]
+}
+
+// drawer draws transfers.
+type drawer struct {
+	Workload
+	random         *rand.Rand
+	zipf           zipf
+	stride, offset int64 // scatter ranks over a region's accounts, one to one
+}
+
+func newDrawer(w Workload, stream uint64) *drawer {
+	n := w.perRegion()
+	d := &drawer{Workload: w, random: rand.New(rand.NewPCG(w.Seed, stream)), zipf: newZipf(n, zipfSkew)}
+	d.offset = int64(w.Seed % uint64(n))
+	for d.stride = int64(float64(n) / math.Phi); gcd(d.stride, n) != 1; {
+		d.stride++
+	}
+	return d
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+func (d *drawer) chance(p float64) bool { return d.random.Float64() < p }
+
+func (d *drawer) otherRegion(r wan.Region) wan.Region {
+	return (r + 1 + wan.Region(d.random.IntN(wan.Regions-1))) % wan.Regions
+}
+
+// account draws an ordinary account: not the merchant, the fee account or the one to avoid.
+func (d *drawer) account(r wan.Region, merchant, avoid int64) (account int64, quiet bool) {
+	for {
+		rank := d.random.Int64N(d.perRegion())
+		if !d.Uniform {
+			rank = d.zipf.draw(d.random)
+		}
+		account = d.firstAccount(r) + (rank*d.stride+d.offset)%d.perRegion()
+		if account != merchant && account != avoid && account != d.feeAccount() {
+			return account, d.Uniform || rank >= quietRank
+		}
+	}
+}
+
+// draw fills in what a client in a region wants at a time.
+func (d *drawer) draw(t *transfer, from wan.Region, due time.Duration) {
+	t.from, t.due, t.random = from, due, d.random.Uint64()
+	t.amount = 1 + d.random.Int64N(maxAmount)
+	merchant := d.merchantAt(due)
+	var quiet bool
+	t.payer, quiet = d.account(from, merchant, -1)
+
+	withMerchant, payouts := 0.1, 0.15
+	if d.NearZero {
+		withMerchant, payouts = 0.5, 0.5
+	}
+	switch {
+	case !d.Uniform && d.chance(withMerchant):
+		if t.class, t.payee = merchantClass, merchant; d.chance(payouts) {
+			t.payer, t.payee, quiet = t.payee, t.payer, false
+		}
+	case d.chance(0.2):
+		t.class = crossRegionClass
+		t.payee, _ = d.account(d.otherRegion(from), merchant, t.payer)
+	default:
+		t.class = localClass
+		t.payee, _ = d.account(from, merchant, t.payer)
+	}
+	if d.chance(0.02) {
+		t.amount += tooMuch
+	}
+	if t.twice = d.chance(0.01); t.twice {
+		t.secondFrom = d.otherRegion(from)
+	}
+	switch p := d.random.Float64(); {
+	case p < 0.1:
+		t.read.kind = historyRead
+	case p < 0.11 && !d.Uniform:
+		t.read.kind = merchantRead
+	case quiet:
+		t.read.kind = quietRead
+	default:
+		t.read.kind = busyRead
+	}
+}
+
+// drawProbe fills in a transfer that writes to one slice of a region in all four tables.
+func (d *drawer) drawProbe(t *transfer, r wan.Region, slice int64, due time.Duration) {
+	first, end := d.sliceStart(r, slice), d.sliceStart(r, slice+1)
+	special := func(account int64) bool { return account == d.feeAccount() || account == d.Merchant() }
+	for t.payer == t.payee || special(t.payer) || special(t.payee) {
+		t.payer, t.payee = first+d.random.Int64N(end-first), first+d.random.Int64N(end-first)
+	}
+	t.from, t.due, t.class, t.amount = r, due, probeClass, 1
+	t.random = uint64(d.keyStart(slice))<<(64-keyBits) | d.random.Uint64()>>keyBits
+}
+
+// Keys are split by the first keyBits bits of their uuid.
+const keyBits = 24
+
+func (w Workload) keyStart(slice int64) int64 { return slice << keyBits / w.slices() }
+
+// zipf draws ranks from 0 to n-1, rank k in proportion to (k+1)^-s. The standard library's needs s
+// above 1. This is rejection-inversion (Hörmann and Derflinger, 1996), which is exact and needs no table.
+type zipf struct{ n, s, low, high float64 }
+
+func newZipf(n int64, s float64) zipf {
+	z := zipf{n: float64(n), s: s}
+	z.low, z.high = z.area(1.5)-1, z.area(z.n+0.5)
+	return z
+}
+
+// area is an integral of x^-s.
+func (z zipf) area(x float64) float64 { return math.Pow(x, 1-z.s) / (1 - z.s) }
+
+func (z zipf) draw(random *rand.Rand) int64 {
+	for {
+		u := z.low + random.Float64()*(z.high-z.low)
+		k := min(z.n, max(1, math.Round(math.Pow(u*(1-z.s), 1/(1-z.s)))))
+		if u >= z.area(k+0.5)-math.Pow(k, -z.s) {
+			return int64(k) - 1
+		}
+	}
+}
