@@ -71,6 +71,7 @@ type Log struct {
 	encoder   codec.Coder
 	notes     map[string][]byte
 	run       uint64
+	syncs     uint64 // failed ones count too: their seals may reach the disk, with less before them
 	sealed    seal   // the last durable seal
 	durableTo place  // everything before it is durable
 	extent    extent // of the last durable checkpoint
@@ -235,7 +236,8 @@ func (l *Log) Sync() (uint64, error) {
 		defer l.mu.Unlock()
 		return l.durable.Load(), l.broken
 	}
-	next := seal{run: l.run, syncs: l.sealed.syncs + 1, durableTo: l.durableTo}
+	l.syncs++
+	next := seal{run: l.run, syncs: l.syncs, durableTo: l.durableTo}
 	l.add(&record{kind: sealRecord, seal: next})
 	l.taken = len(l.chunks)
 	chunks, written := l.chunks, l.written.Load()

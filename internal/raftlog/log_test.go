@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -340,5 +341,30 @@ func TestGroupsSyncAndCollectRunTogether(t *testing.T) {
 		if must(t, readBack(t, l.Group(id), 200)); l.Group(id).LastIndex() != entries {
 			t.Errorf("r%d ends at %d", id, l.Group(id).LastIndex())
 		}
+	}
+}
+
+// A sync that a full disk cut short leaves its seal behind. A copy made then must not pass for the
+// folder after the sync that succeeded.
+func TestACopyMadeBetweenAttemptsHasAnOlderStamp(t *testing.T) {
+	fs, writesLeft := vfs.NewMem(), -1
+	l := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			if writesLeft--; writesLeft == -1 {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})), 0)
+	for _, writesLeft = range []int{0, 1} {
+		appendNext(l.Group(1))
+		if _, err := l.Sync(); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatal(err)
+		}
+	}
+	_, copied := open(t, diskWith(t, readAll(t, fs)), 0).Stamp()
+	mustSync(t, l)
+	if _, syncs := l.Stamp(); syncs <= copied {
+		t.Errorf("the copy's count is %d, the original's %d", copied, syncs)
 	}
 }

@@ -75,7 +75,7 @@ func (l *Log) recover() error {
 	}
 	// Each run starts a segment, whose header says where the last one ends. Writing over a torn
 	// tail instead could join new records to pieces of it that did reach the disk.
-	l.run = l.sealed.run
+	l.run, l.syncs = l.sealed.run, l.sealed.syncs
 	head := l.startSegment(next, previousSize)
 	l.durableTo = placeOf(next, head.size)
 	return l.createFile(head)

@@ -87,7 +87,8 @@ func (r *Reader) within(span base.Span, walk func(*pebble.Iterator)) error {
 	r.it = nil
 	it.SetBounds(bounds(span))
 	walk(it)
-	if err := it.Error(); err != nil || r.it != nil || changes != r.store.changes.Load() {
+	// If the store has changed, walk may have called Refresh, which could not reach this iterator.
+	if it.Error() != nil || r.it != nil || changes != r.store.changes.Load() {
 		return it.Close()
 	}
 	r.it, r.changes, r.bounded = it, changes, true
@@ -134,10 +135,7 @@ func scanBackward(it *pebble.Iterator, at base.Timestamp, visit func(*pebble.Ite
 		n := len(target)
 		if timeOf(it.Key()) <= at {
 			target = appendSeek(target, at)
-			if !it.SeekGE(target) || !visit(it) {
-				return
-			}
-			if !it.Prev() {
+			if !it.SeekGE(target) || !visit(it) || !it.Prev() {
 				return
 			}
 			if !bytes.Equal(prefixOf(it.Key()), target[:n]) {

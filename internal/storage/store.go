@@ -71,7 +71,7 @@ func Open(opts Options) (*Store, error) {
 // pebbleOptions holds the tuning. The measurements are in journal/storage-tuning.md.
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	memory := cmp.Or(opts.Memory, 256<<20)
-	memTable := min(max(memory/32, 1<<20), 128<<20)
+	memTable := min(max(memory/32, 1<<20), 32<<20)
 	o := &pebble.Options{
 		FS:                      cmp.Or(opts.FS, vfs.Default),
 		Comparer:                comparer,
