@@ -24,7 +24,7 @@ import (
 // ID names an object for life. It is also its OID in pg_catalog.
 type ID = uint32
 
-// Object is a *Database, *Schema, *Table or *Enum. One that is in a Snapshot is never modified.
+// Object is a *Database, *Schema, *Table, *Enum or *Role. One that is in a Snapshot is never modified.
 type Object interface{ Header() *Meta }
 
 // Meta is what every object has.

@@ -126,8 +126,9 @@ func (s *Snapshot) FullName(t *Table) string {
 	return QuoteAlways(Get[*Schema](s, t.Parent).Name) + "." + QuoteAlways(t.Name)
 }
 
-// OwnerRole is the OID of the one role, which owns everything.
-const OwnerRole ID = 10
+// Procedures are the functions that have OIDs, which are PostgreSQL's. Drivers tell arrays from other
+// types by them.
+var Procedures = map[string]ID{"array_in": 750, "array_out": 751, "array_recv": 2400, "array_send": 2401, "array_subscript_handler": 6179}
 
 // OIDOf implements types.Names.
 func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
@@ -155,9 +156,13 @@ func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
 			return enum.ID, nil
 		}
 		return 0, sqlerr.New(sqlerr.UndefinedObject, "type %q does not exist", Qualified(schemaName, name))
+	case types.RegProc:
+		if id, ok := Procedures[name]; ok {
+			return id, nil
+		}
 	case types.RegRole:
-		if name == "admin" {
-			return OwnerRole, nil
+		if role := s.Role(name); role != nil {
+			return role.ID, nil
 		}
 		return 0, sqlerr.New(sqlerr.UndefinedObject, "role %q does not exist", name)
 	}
@@ -194,8 +199,16 @@ func (s Scope) NameOf(kind *types.Type, oid types.OID) (string, bool) {
 			name, _ := s.NameOf(kind, enum.ID)
 			return name + "[]", true
 		}
+	case types.RegProc:
+		for name, id := range Procedures {
+			if id == oid {
+				return name, true
+			}
+		}
 	case types.RegRole:
-		return "admin", oid == OwnerRole
+		if role := Get[*Role](s.Snapshot, oid); role != nil {
+			return Quote(role.Name), true
+		}
 	}
 	return "", false
 }

@@ -51,6 +51,8 @@ func (s *Snapshot) derive() {
 				key.isType = true // keeps databases apart from system schemas, which have no parent either
 			case *Enum:
 				key.isType = true
+			case *Role:
+				key.parent = roleNames
 			case *Table:
 				for _, index := range o.AllIndexes() {
 					s.names[name{parent: o.Parent, name: index.Name}], s.owners[index.ID] = o, o

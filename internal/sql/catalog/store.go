@@ -108,6 +108,7 @@ type stored struct {
 	Schema   *Schema   `json:",omitempty"`
 	Enum     *Enum     `json:",omitempty"`
 	Table    *Table    `json:",omitempty"`
+	Role     *Role     `json:",omitempty"`
 }
 
 // build makes a snapshot from rows, sharing with an older one the objects that have not changed.
@@ -141,6 +142,9 @@ func build(old *Snapshot, version kv.Op, pairs []kv.Pair) (*Snapshot, error) {
 		case o.Enum != nil:
 			o.Enum.Written = pair.Written
 			s.add(o.Enum)
+		case o.Role != nil:
+			o.Role.Written = pair.Written
+			s.add(o.Role)
 		case o.Table != nil:
 			o.Table.Written, tables = pair.Written, append(tables, o.Table)
 		default:
@@ -191,6 +195,7 @@ func write(txn kv.Txn, before, after *Snapshot) {
 		o.Schema, _ = object.(*Schema)
 		o.Enum, _ = object.(*Enum)
 		o.Table, _ = object.(*Table)
+		o.Role, _ = object.(*Role)
 		txn.Put(objectKey(id), encode(o))
 	}
 	for id, object := range before.objects {

@@ -81,6 +81,8 @@ func RegisterView(schema, id ID, name, query string) {
 func initial() *Snapshot {
 	s := system.copy()
 	s.counters = counters{NextID: FirstUserID, NextSpace: 2}
+	s.add(&Role{Meta: Meta{ID: Everybody, Name: "public"}})
+	s.add(&Role{Meta: Meta{ID: OwnerRole, Name: "admin"}, Login: true, Superuser: true})
 	s.add(&Database{Meta{ID: DefaultDatabase, Name: "regionfast"}})
 	s.add(&Schema{Meta{ID: PublicSchema, Parent: DefaultDatabase, Name: "public", Comment: "standard public schema"}})
 	return s

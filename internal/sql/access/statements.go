@@ -1,0 +1,223 @@
+package access
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Tag returns the command tag of a statement that Apply runs, and "" for any other.
+func Tag(statement *pg_query.Node) string {
+	switch n := statement.Node.(type) {
+	case *pg_query.Node_CreateRoleStmt:
+		return "CREATE ROLE"
+	case *pg_query.Node_AlterRoleStmt:
+		return "ALTER ROLE"
+	case *pg_query.Node_DropRoleStmt:
+		return "DROP ROLE"
+	case *pg_query.Node_GrantStmt:
+		return grantOrRevoke(n.GrantStmt.IsGrant)
+	case *pg_query.Node_GrantRoleStmt:
+		return grantOrRevoke(n.GrantRoleStmt.IsGrant) + " ROLE"
+	}
+	return ""
+}
+
+func grantOrRevoke(isGrant bool) string {
+	if isGrant {
+		return "GRANT"
+	}
+	return "REVOKE"
+}
+
+// Apply returns the catalog after a statement that user has sent, and a line for the log that holds no password.
+func Apply(scope catalog.Scope, user *catalog.Role, statement *pg_query.Node) (after *catalog.Snapshot, summary string, err error) {
+	c := change{Scope: scope, user: user}
+	if err := CheckSuperuser(user, "change roles or privileges"); err != nil && !c.changesOwnPassword(statement.GetAlterRoleStmt()) {
+		return nil, "", err
+	}
+	switch n := statement.Node.(type) {
+	case *pg_query.Node_CreateRoleStmt:
+		err = c.createRole(n.CreateRoleStmt)
+	case *pg_query.Node_AlterRoleStmt:
+		err = c.alterRole(n.AlterRoleStmt)
+	case *pg_query.Node_DropRoleStmt:
+		err = c.dropRoles(n.DropRoleStmt)
+	case *pg_query.Node_GrantStmt:
+		err = c.grant(n.GrantStmt)
+	case *pg_query.Node_GrantRoleStmt:
+		err = c.grantRoles(n.GrantRoleStmt)
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	return fenceLosses(scope.Snapshot, c.Snapshot), strings.Join(c.notes, "; "), nil
+}
+
+// change is a statement at work. Its Snapshot is replaced as it goes.
+type change struct {
+	catalog.Scope
+	user  *catalog.Role
+	notes []string
+}
+
+func (c *change) note(format string, args ...any) {
+	c.notes = append(c.notes, fmt.Sprintf(format, args...))
+}
+
+// edit replaces a role with a changed copy.
+func (c *change) edit(id catalog.ID, f func(*catalog.Role)) {
+	role := *catalog.Get[*catalog.Role](c.Snapshot, id)
+	role.MemberOf, role.Grants = slices.Clone(role.MemberOf), maps.Clone(role.Grants)
+	f(&role)
+	c.Snapshot = c.With(&role)
+}
+
+func (c *change) changesOwnPassword(s *pg_query.AlterRoleStmt) bool {
+	if s == nil || c.user == nil || len(s.Options) != 1 || s.Options[0].GetDefElem().Defname != "password" {
+		return false
+	}
+	role, err := c.find(s.Role)
+	return err == nil && role.ID == c.user.ID
+}
+
+// find returns a role other than PUBLIC.
+func (c *change) find(spec *pg_query.RoleSpec) (*catalog.Role, error) {
+	name := spec.Rolename
+	switch spec.Roletype {
+	case pg_query.RoleSpecType_ROLESPEC_PUBLIC:
+		name = "public"
+	case pg_query.RoleSpecType_ROLESPEC_CSTRING:
+	default:
+		name = c.user.Name
+	}
+	if role := c.Role(name); role != nil && role.ID != catalog.Everybody {
+		return role, nil
+	}
+	return nil, sqlerr.New(sqlerr.UndefinedObject, "role %q does not exist", name)
+}
+
+func (c *change) createRole(s *pg_query.CreateRoleStmt) error {
+	if c.Role(s.Role) != nil {
+		return sqlerr.New(sqlerr.DuplicateObject, "role %q already exists", s.Role)
+	}
+	id, next := c.NewID()
+	role := &catalog.Role{Meta: catalog.Meta{ID: id, Name: s.Role}, Login: s.StmtType == pg_query.RoleStmtType_ROLESTMT_USER}
+	c.Snapshot = next.With(role)
+	c.note("create role %q", s.Role)
+	return c.setOptions(role, s.Options)
+}
+
+func (c *change) alterRole(s *pg_query.AlterRoleStmt) error {
+	role, err := c.find(s.Role)
+	if err != nil {
+		return err
+	}
+	return c.setOptions(role, s.Options)
+}
+
+func (c *change) setOptions(role *catalog.Role, options []*pg_query.Node) error {
+	for _, node := range options {
+		name, arg := node.GetDefElem().Defname, node.GetDefElem().Arg
+		on := arg.GetBoolean().GetBoolval()
+		switch {
+		case name == "password":
+			stored, err := verifier(arg.GetString_().GetSval())
+			if err != nil {
+				return err
+			}
+			c.edit(role.ID, func(r *catalog.Role) { r.Password = stored })
+			c.note("set the password of %q", role.Name)
+		case (name == "canlogin" || name == "superuser") && role.ID == catalog.OwnerRole && !on:
+			return sqlerr.New(sqlerr.InsufficientPrivilege, "role %q must stay a superuser that can log in", role.Name)
+		case name == "canlogin":
+			c.edit(role.ID, func(r *catalog.Role) { r.Login = on })
+			c.note("set login of %q to %v", role.Name, on)
+		case name == "superuser":
+			c.edit(role.ID, func(r *catalog.Role) { r.Superuser = on })
+			c.note("set superuser of %q to %v", role.Name, on)
+		case name == "addroleto":
+			for _, group := range arg.GetList().Items {
+				if err := c.setMembership(group.GetRoleSpec(), named(role.Name), true); err != nil {
+					return err
+				}
+			}
+		case arg.GetBoolean() != nil && on == (name == "inherit"): // NOCREATEDB and the like: as every role is
+		default:
+			return sqlerr.Unsupported("the role option %q", name)
+		}
+	}
+	return nil
+}
+
+func named(name string) *pg_query.RoleSpec {
+	return &pg_query.RoleSpec{Roletype: pg_query.RoleSpecType_ROLESPEC_CSTRING, Rolename: name}
+}
+
+func (c *change) dropRoles(s *pg_query.DropRoleStmt) error {
+	for _, spec := range s.Roles {
+		role, err := c.find(spec.GetRoleSpec())
+		switch {
+		case err != nil && s.MissingOk:
+			continue
+		case err != nil:
+			return err
+		case role.ID == c.user.ID:
+			return sqlerr.New("55006", "current user cannot be dropped")
+		case role.ID == catalog.OwnerRole || slices.ContainsFunc(catalog.All[*catalog.Table](c.Snapshot), func(t *catalog.Table) bool { return role.Grants[t.ID] != 0 }):
+			return sqlerr.New(sqlerr.DependentObjectsStillExist, "role %q cannot be dropped because some objects depend on it", role.Name).
+				WithHint("Revoke its privileges first.")
+		}
+		for _, member := range catalog.All[*catalog.Role](c.Snapshot) {
+			if i := slices.Index(member.MemberOf, role.ID); i >= 0 {
+				c.edit(member.ID, func(r *catalog.Role) { r.MemberOf = slices.Delete(r.MemberOf, i, i+1) })
+			}
+		}
+		c.Snapshot = c.Without(role.ID)
+		c.note("drop role %q", role.Name)
+	}
+	return nil
+}
+
+func (c *change) grantRoles(s *pg_query.GrantRoleStmt) error {
+	if len(s.Opt) > 0 {
+		return sqlerr.Unsupported("an option of a role's membership")
+	}
+	for _, group := range s.GrantedRoles {
+		for _, member := range s.GranteeRoles {
+			if err := c.setMembership(named(group.GetAccessPriv().PrivName), member.GetRoleSpec(), s.IsGrant); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *change) setMembership(groupSpec, memberSpec *pg_query.RoleSpec, isGrant bool) error {
+	group, err := c.find(groupSpec)
+	if err != nil {
+		return err
+	}
+	member, err := c.find(memberSpec)
+	switch {
+	case err != nil:
+		return err
+	case group.ID == catalog.OwnerRole:
+		return sqlerr.Unsupported("membership of the role that owns everything").WithHint("Use ALTER ROLE ... SUPERUSER.")
+	case isGrant && slices.Contains(slices.Collect(Memberships(c.Snapshot, group)), member):
+		return sqlerr.New("0LP01", "role %q is a member of role %q", group.Name, member.Name)
+	}
+	c.edit(member.ID, func(r *catalog.Role) {
+		if r.MemberOf = slices.DeleteFunc(r.MemberOf, func(id catalog.ID) bool { return id == group.ID }); isGrant {
+			r.MemberOf = append(r.MemberOf, group.ID)
+		}
+	})
+	c.note("%s role %q, for %q", grantOrRevoke(isGrant), group.Name, member.Name)
+	return nil
+}
