@@ -1,0 +1,68 @@
+# Prometheus alert rules. They expect every node's /metrics to be scraped under the job "regionfast".
+# Each node reports on the whole cluster, and one that is cut off sees the worst. So the rules about the
+# cluster believe the most hopeful node, and a node that is cut off raises RegionfastNodeNotReady instead.
+groups:
+  - name: regionfast
+    rules:
+      - alert: RegionfastRangesUnavailable
+        expr: min(regionfast_cluster_ranges{state="unavailable"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} ranges cannot be read or written. Run 'regionfast status'."}
+      - alert: RegionfastNoNodeReady
+        expr: max(regionfast_ready) == 0 or absent(regionfast_ready)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No node serves SQL. /health/ready says why."}
+      - alert: RegionfastWouldNotSurviveRegionLoss
+        expr: max(regionfast_cluster_survives_region_loss) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Losing one more region would stop payments."}
+      - alert: RegionfastRegionDown
+        expr: max by (region) (regionfast_cluster_nodes{state="live"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No node in {{ $labels.region }} is live."}
+      - alert: RegionfastCommitsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(regionfast_commit_duration_seconds_bucket[2m]))) > 0.5
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "One commit in a hundred waits over half a second."}
+      - alert: RegionfastDiskFull
+        expr: regionfast_disk_full == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses writes for lack of space."}
+      - alert: RegionfastNodeNotReady
+        expr: up{job="regionfast"} == 0 or regionfast_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not serve SQL."}
+      - alert: RegionfastRangesDegraded
+        expr: min(regionfast_cluster_ranges{state="degraded"}) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Some ranges have lacked a replica, or had a lease away from home, for an hour."}
+      - alert: RegionfastTimeKeeperMissing
+        expr: max(regionfast_time_keepers) < 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Only {{ $value }} of 5 keepers of time are heard. Time needs three."}
+      - alert: RegionfastCommitsFailing
+        expr: sum(rate(regionfast_commit_failures_total{reason=~"ambiguous|unavailable|overloaded"}[5m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Clients keep having to retry commits."}
+      - alert: RegionfastDiskFilling
+        expr: regionfast_disk_free_bytes / regionfast_disk_size_bytes < 0.15
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has under 15% of its disk left."}
+      - alert: RegionfastStoreErrors
+        expr: increase(regionfast_store_background_errors_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Flushes or compactions fail on {{ $labels.instance }}. Read its log."}
+      - alert: RegionfastCertificateExpiring
+        expr: regionfast_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} runs out within 30 days."}
