@@ -32,6 +32,7 @@ type cluster struct {
 
 	past     base.Timestamp            // the highest Earliest that any node has seen
 	latestIn map[uint32]base.Timestamp // the highest Latest of each era
+	spoke    [Slots]tenure             // the newest that has spoken
 	mustRun  []*node                   // these must have time at every check
 }
 
@@ -217,6 +218,15 @@ func (c *cluster) check(n *node) {
 		c.fail("n%d's time is only %v", n.id, now)
 	}
 	n.last = now
+	for i, t := range n.m.holders {
+		if !n.m.views[i].speaks(n.process.Now()) {
+			continue
+		}
+		if c.spoke[i].after(t) {
+			c.fail("n%d counts n%d for slot %d, for which n%d has spoken", n.id, t.node, i, c.spoke[i].node)
+		}
+		c.spoke[i] = t
+	}
 	round := n.m.era.round
 	c.latestIn[round] = max(c.latestIn[round], now.Latest)
 	for earlier := range round {
@@ -266,12 +276,13 @@ func (c *cluster) allHaveTime() bool {
 
 func (c *cluster) noneHasTime() bool { return !slices.ContainsFunc(c.up(), (*node).hasTime) }
 
-// holders returns each slot's holder, by the newest that any node has known.
+// holders returns each slot's holder, by the newest that any node knows. A wiped node may have
+// taken a move to its grave.
 func (c *cluster) holders() (holders []*node) {
 	for i := range Slots {
 		var newest tenure
 		for _, n := range c.nodes {
-			if n.m.holders[i].after(newest) {
+			if wiped := n.removed && !n.process.Alive(); !wiped && n.m.holders[i].after(newest) {
 				newest = n.m.holders[i]
 			}
 		}

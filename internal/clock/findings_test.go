@@ -185,8 +185,8 @@ func TestFinding21ExpiryCountsFromThePoll(t *testing.T) {
 // Three keepers have run ahead of the other two, and made timestamps past that those have not reached.
 // One of the three restarts, and hears mostly the two.
 func TestARestartedKeeperStartsAboveAllThatItMadePast(t *testing.T) {
-	eachSeed(t, func(t *testing.T, seed uint64) time.Duration {
-		c := settled(t, seed, 7)
+	for _, apart := range []time.Duration{time.Minute, 20 * time.Minute} {
+		c := settled(t, 1, 7)
 		holders := c.holders()
 		fast, slow := holders[:3], holders[3:]
 		observers := without(c.nodes, holders...)
@@ -198,7 +198,7 @@ func TestARestartedKeeperStartsAboveAllThatItMadePast(t *testing.T) {
 			n.process.SetDrift(MaxRateError)
 		}
 		c.Partition(ids(fast), ids(slow), world.Drop)
-		c.Run(time.Minute)
+		c.Run(apart)
 		// One observer hears only the fast keepers; the other hears the slow ones and the one to restart.
 		c.Partition(ids(observers[:1]), ids(slow), world.Drop)
 		c.Partition(ids(observers[1:]), ids(fast[1:]), world.Drop)
@@ -210,6 +210,27 @@ func TestARestartedKeeperStartsAboveAllThatItMadePast(t *testing.T) {
 		if c.Run(second); !slices.Equal(holders, c.holders()) {
 			c.fail("a slot moved")
 		}
-		return 0
-	})
+	}
+}
+
+// The new holder hears of its appointment from one keeper, and has a slow disk, so its polls do not
+// spread the news. The old holder goes on with the two keepers that know nothing.
+func TestFinding19ANewKeeperWaitsUntilThreeSlotsKnowOfIt(t *testing.T) {
+	c := settled(t, 1, 6)
+	holders := c.holders()
+	heir := without(c.nodes, holders...)[0]
+	c.Partition(ids(holders[:3]), ids(holders[3:]), world.Drop)
+	c.Partition(ids(holders[:1]), ids([]*node{heir}), world.Drop)
+	for _, n := range c.nodes {
+		n.members, n.noGossip = nil, true // so that no other slot moves
+	}
+	heir.diskFails = true
+	mover := holders[4]
+	mover.step(func(now time.Duration) { mover.m.appoint(now, 0, tenure{mover.m.holders[0].generation + 1, heir.id}) })
+	c.Run(5 * second)
+	heir.diskFails = false
+	c.CutOneWay(ids([]*node{heir}), ids(holders[:3]), world.Drop)
+	c.Run(5 * second)
+	c.Heal()
+	c.within(4*second, "the move ends", func() bool { return heir.Status().Ready && heir.m.speaking() != 0 })
 }
