@@ -32,7 +32,7 @@ func TestChaos(t *testing.T) {
 
 func TestChaosReplays(t *testing.T) {
 	for seed := range uint64(5) {
-		if runChaos(t, seed) != runChaos(t, seed) {
+		if first, again := runChaos(t, seed), runChaos(t, seed); first != again {
 			t.Errorf("seed %d took two different courses", seed)
 		}
 	}
