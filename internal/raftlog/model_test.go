@@ -99,11 +99,16 @@ type trial struct {
 	crashIn int        // operations on the disk
 	crashed *vfs.MemFS
 	full    bool
+	syncing bool
 }
 
 func (t *trial) MaybeError(op errorfs.Op) error {
 	if op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
 		return nil
+	}
+	if t.syncing && t.rng.IntN(4) == 0 { // as from another task
+		t.syncing = false
+		t.unlessFull(t.log.Collect())
 	}
 	if t.crashIn--; t.crashIn == 0 {
 		t.crashed = t.afterPowerLoss()
@@ -201,10 +206,21 @@ func (t *trial) restart(segmentBytes int64) {
 			}
 			t.history = []plainLog{t.model}
 			t.log.SetRun(t.rng.Uint64())
+			t.spreadGroups()
 			return
 		}
 	}
 	t.Fatalf("the recovered log is no prefix of what was handed in: %v", errors.Join(errs...))
+}
+
+// spreadGroups puts unused groups between the real ones, so that a checkpoint takes many steps.
+func (t *trial) spreadGroups() {
+	unused := slices.Repeat([]*Group{{}}, []int{0, summariesPerSync, summariesPerCollect / 2}[t.rng.IntN(3)])
+	var all []*Group
+	for _, g := range t.log.all {
+		all = append(append(all, unused...), g)
+	}
+	t.log.all = all
 }
 
 func (t *trial) data() []byte {
@@ -268,9 +284,11 @@ func (t *trial) step() {
 		t.unlessFull(t.log.Collect())
 	default:
 		written := t.log.Written()
+		t.syncing = true
 		durable, err := t.log.Sync()
+		t.syncing = false
 		if t.unlessFull(err); err == nil && t.crashed == nil {
-			if durable < written || t.log.Buffered() != 0 {
+			if durable < written || t.log.Buffered() != int64(t.log.Written()-durable) {
 				t.Fatalf("synced to %d of %d, with %d bytes left", durable, written, t.log.Buffered())
 			}
 			t.history = nil

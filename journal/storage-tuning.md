@@ -1,0 +1,50 @@
+# What a row costs in Pebble, and finding old versions cheaply
+
+**Problem.** Every replica writes six rows for each transfer, at random places. That is among the largest costs of a
+transfer, so we looked for a setting that lowers it.
+
+`go test ./internal/storage -run '^$' -bench Ledger -benchtime 8000000x`: 8 million rows shaped like the ledger's, from
+8 goroutines, with a flush every 500,000 and `Memory` 4 GiB. CPU time, background work included. One run of each unless more
+are given, several at once on a busy 32-core VM. Reads are timed after compactions have settled, which flatters them.
+
+| Setting | µs a write | Bytes written a row | Account, µs | Miss, µs | Sorted runs |
+| --- | --- | --- | --- | --- | --- |
+| First guess: 128 MiB memtables, 4 KiB blocks, Snappy | 10.5, 11.5 | 226, 230 | 4.6, 4.0 | 1.9, 1.5 | 1 |
+| 32 MiB memtables | 9.7 | 171 | 8.4 | 2.6 | 2 |
+| 8 MiB memtables | 10.4 | 236 | 4.7 | 2.0 | 2 |
+| Row blocks instead of columnar | 9.6 | 200 | 5.4 | 2.1 | 1 |
+| No compression | 10.8 | 306 | 4.7 | 2.0 | 1 |
+| 16 KiB blocks | 11.2 | 236 | 4.3 | 2.6 | 1 |
+| Level 0 compacted at 8 runs, not 4 | 9.9 | 167 | 5.4 | 3.1 | 3 |
+| **Chosen:** 32 MiB memtables, and the base level sized to match | 8.5, 9.4 | 167, 212 | 8.7, 5.6 | 3.6, 2.3 | 3, 2 |
+| The same code with `Memory` 256 MiB | 9.0 | 238 | 9.9 | 3.3 | 3 |
+
+**Wrong guesses.** We expected large memtables and no compression to help. Neither does, and most differences here are no larger
+than those between two runs. In the first guess's profile 31% of the time is the search in the memtable's skip list, 31% is
+writing files, and only 3% is Snappy's encoder. The smaller memtable was chosen because it is no slower and takes less memory.
+To save more, write fewer rows. A larger store will have more levels, and cost more than this.
+
+A new iterator costs 0.2 to 1.8 µs more than a reused one, so readers may be refreshed freely. An idle store that has flushed 50
+times holds 5 to 6 MB, whatever `Memory` is.
+
+## Collecting old versions
+
+Two thirds of these rows are written once and never have anything to collect. A plain pass over them costs 0.8 to 1.5 µs for each
+row in the store: 6 to 12 s here, every time, and growing with the ledger.
+
+A block property of version times cannot help, since old rows are the very ones that it would select. Instead each block notes
+the time from which it holds *garbage*: a deletion, or a version stored next to an older one. The same pass then takes under
+0.3 ms. The price is that versions in different files are noticed only when a compaction brings them together.
+
+- Pebble hides values from block properties, so that a version is a deletion had to go into its key.
+- An iterator that skips blocks also skips tombstones, and so shows deleted keys. It only suggests rows; a plain one decides.
+- What is collected then depends on background compactions. A store under 1 MiB is searched in full, so that simulations replay.
+
+## Two ways to bring a deleted row back
+
+Both were foreseen, and `TestASnapshotMergesIntoAStaleReplica` fails if either guard is removed.
+
+- A snapshot's chunk ends after a deletion, `Collect` drops that deletion, and the next chunk brings the version it hid.
+  So `Collect` skips a row that an import has delivered in part.
+- A deletion exactly at the horizon hides a version with the same time. If the sender dropped both, the receiver would keep the
+  version, as `Import` removes only what is below the horizon. So a deletion at the horizon stays.
