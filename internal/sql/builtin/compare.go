@@ -4,7 +4,7 @@ import "regionfast/internal/sql/types"
 
 // ordered lists the types that have comparisons of their own. The others, such as varchar and regclass,
 // get there by an implicit cast.
-var ordered = of(types.Bool, types.Bytea, types.QChar, types.Bpchar, types.Oid, types.Xid, types.Numeric, types.UUID, types.JSONB,
+var ordered = of(types.Bool, types.Bytea, types.QChar, types.Bpchar, types.Oid, types.Numeric, types.UUID, types.JSONB,
 	types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.AnyEnum, types.AnyArray, types.Record)
 
 // families are types of one kind, which compare with each other as they are.
@@ -13,6 +13,10 @@ var families = [][]*types.Type{{types.Int2, types.Int4, types.Int8}, {types.Floa
 func init() {
 	for _, t := range ordered {
 		defineComparisons(t, t)
+	}
+	for _, other := range of(types.Xid, types.Int4) { // transaction ids wrap round, so they have no order
+		pure2("=", countType(types.Xid), countType(other), boolean, func(a, b int64) bool { return uint32(a) == uint32(b) })
+		pure2("<>", countType(types.Xid), countType(other), boolean, func(a, b int64) bool { return uint32(a) != uint32(b) })
 	}
 	for _, family := range families {
 		for _, left := range family {

@@ -8,6 +8,8 @@ import (
 	"regionfast/internal/sql/types/decimal"
 )
 
+const secondsAYear = 365.25 * 86400
+
 func init() {
 	for _, t := range of(types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval) {
 		exact := define("extract", of(types.Text, t), types.Numeric, func(env *env, a []value) (value, error) {
@@ -24,6 +26,9 @@ func init() {
 					return null, err
 				}
 				t = types.Timestamp
+			}
+			if iv := v.Interval(); t == types.Interval && strings.EqualFold(a[0].Str(), "epoch") { // rounded at each step
+				return float8.put(float64(iv.Micros)/1e6 + float64(iv.Months/12)*secondsAYear + float64(iv.Months%12)*30*86400 + float64(iv.Days)*86400)
 			}
 			d, err := extract(env, a[0].Str(), t, v)
 			if d == nil {
@@ -88,7 +93,6 @@ func clockField(unit datetime.Unit, micros int64) number {
 func intervalField(name string, unit datetime.Unit, iv span) number {
 	years, months := int64(iv.Months/12), int64(iv.Months%12)
 	if name == "epoch" {
-		const secondsAYear = 365.25 * 86400
 		return decimal.Add(decimal.FromInt(years*secondsAYear+(30*months+int64(iv.Days))*86400), decimal.Scaled(iv.Micros, 6))
 	}
 	n, ok := map[datetime.Unit]int64{

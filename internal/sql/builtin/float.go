@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -26,16 +27,13 @@ func init() {
 		pure1("-", left, left, func(f float64) float64 { return -f })
 		pure1("@ abs", left, left, math.Abs)
 	}
-	for names, f := range map[string]func(float64) float64{
-		"ceil ceiling": math.Ceil, "floor": math.Floor, "round": math.RoundToEven, "trunc": math.Trunc, "||/ cbrt": math.Cbrt,
-		"atan": math.Atan, "sinh": math.Sinh, "cosh": math.Cosh, "tanh": math.Tanh, "asinh": math.Asinh,
-	} {
-		pure1(names, float8, float8, f)
-	}
-	for name, f := range map[string]func(float64) float64{
-		"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "cot": func(x float64) float64 { return 1 / math.Tan(x) },
-		"asin": math.Asin, "acos": math.Acos, "acosh": math.Acosh, "atanh": math.Atanh,
-	} {
+	pure1("ceil ceiling", float8, float8, math.Ceil)
+	pure1("floor", float8, float8, math.Floor)
+	pure1("round", float8, float8, math.RoundToEven)
+	pure1("trunc", float8, float8, math.Trunc)
+	pure1("||/ cbrt", float8, float8, libm["cbrt"])
+	for name := range strings.FieldsSeq("sin cos tan cot asin acos atan sinh cosh tanh asinh acosh atanh") {
+		f := libm[name]
 		try1(name, float8, float8, func(x float64) (float64, error) {
 			if y := f(x); !math.IsNaN(y) || math.IsNaN(x) {
 				return y, nil
@@ -43,7 +41,7 @@ func init() {
 			return 0, sqlerr.New(sqlerr.NumericValueOutOfRange, "input is out of range")
 		})
 	}
-	pure2("atan2", float8, float8, float8, math.Atan2)
+	pure2("atan2", float8, float8, float8, libmAtan2)
 	pure1("sign", float8, float8, func(x float64) float64 {
 		if math.IsNaN(x) {
 			return 0
@@ -52,15 +50,15 @@ func init() {
 	})
 	try1("degrees", float8, floatResult, func(x float64) (value, error) { return types.Float8.CheckFloat(x/(math.Pi/180), isInf(x), x == 0) })
 	try1("radians", float8, floatResult, func(x float64) (value, error) { return types.Float8.CheckFloat(x*(math.Pi/180), isInf(x), x == 0) })
-	try1("exp", float8, floatResult, func(x float64) (value, error) { return types.Float8.CheckFloat(math.Exp(x), isInf(x), isInf(x)) })
+	try1("exp", float8, floatResult, func(x float64) (value, error) { return types.Float8.CheckFloat(libm["exp"](x), isInf(x), isInf(x)) })
 	try1("|/ sqrt", float8, float8, func(x float64) (float64, error) {
 		if x < 0 {
 			return 0, sqlerr.New(sqlerr.InvalidArgumentForPower, "cannot take square root of a negative number")
 		}
 		return math.Sqrt(x), nil
 	})
-	try1("ln", float8, float8, logarithm(math.Log))
-	try1("log log10", float8, float8, logarithm(log10))
+	try1("ln", float8, float8, logarithm(libm["log"]))
+	try1("log log10", float8, float8, logarithm(libm["log10"]))
 	try2("^ power pow", float8, float8, floatResult, powFloats)
 	define("width_bucket", of(types.Float8, types.Float8, types.Float8, types.Int4), types.Int4, func(_ *env, a []value) (value, error) {
 		return int4.result(widthBucket(floatNumber(a[0].Float()), floatNumber(a[1].Float()), floatNumber(a[2].Float()), a[3].Int()))
@@ -99,15 +97,6 @@ func logarithm(log func(float64) float64) func(float64) (float64, error) {
 	}
 }
 
-// log10 is exact for powers of ten, unlike Go's, which gives 2.9999999999999996 for 1000.
-func log10(x float64) float64 {
-	y := math.Log10(x)
-	if n := math.Round(y); !isInf(y) && math.Pow10(int(n)) == x {
-		return n
-	}
-	return y
-}
-
 func powFloats(x, y float64) (value, error) {
 	switch {
 	case x == 0 && y < 0:
@@ -116,5 +105,5 @@ func powFloats(x, y float64) (value, error) {
 		return null, sqlerr.New(sqlerr.InvalidArgumentForPower, "a negative number raised to a non-integer power yields a complex result")
 	}
 	infinite := isInf(x) || isInf(y)
-	return types.Float8.CheckFloat(math.Pow(x, y), infinite, infinite || x == 0)
+	return types.Float8.CheckFloat(libmPow(x, y), infinite, infinite || x == 0)
 }

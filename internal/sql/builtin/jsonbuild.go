@@ -110,7 +110,7 @@ func (w *jsonWriter) list(env *env, t *types.Type, list []value) {
 func (w *jsonWriter) member(env *env, t []*types.Type, pair []value) error {
 	switch {
 	case pair[0].IsNull():
-		return sqlerr.New(sqlerr.NullValueNotAllowed, "null value not allowed for object key")
+		return invalid("object key must not be null")
 	case pair[0].Kind() == types.KindList || t[0] == types.JSON || t[0] == types.JSONB:
 		return invalid("key value must be scalar, not array, composite, or json")
 	}
@@ -138,9 +138,6 @@ func defineJSONBuilders(j jsonType) {
 		var w jsonWriter
 		w.add("{")
 		for i := 0; i < len(a); i += 2 {
-			if a[i].IsNull() && j.Type == types.JSONB {
-				return null, invalid("argument %d: key must not be null", i+1)
-			}
 			if err := w.member(env, t[i:], a[i:]); err != nil {
 				return null, err
 			}
@@ -159,6 +156,9 @@ func defineJSONBuilders(j jsonType) {
 		var w jsonWriter
 		w.add("{")
 		for i := range keys {
+			if keys[i].IsNull() {
+				return null, sqlerr.New(sqlerr.NullValueNotAllowed, "null value not allowed for object key")
+			}
 			if err := w.member(nil, of(types.Text, types.Text), []value{keys[i], values[i]}); err != nil {
 				return null, err
 			}
@@ -177,10 +177,13 @@ func defineJSONBuilders(j jsonType) {
 
 func defineJSONAggregates(j jsonType) {
 	for name, args := range map[string][]*types.Type{"_agg": of(types.AnyElement), "_object_agg": of(types.Any, types.Any)} {
-		declare(j.Name+name, Func{Args: args, Result: j.Type, Bind: func(f *Func) error {
+		bind := func(f *Func) error {
 			f.Aggregate = func() Accumulator { return &jsonCollector{result: j, args: f.Args} }
 			return nil
-		}}).onNull().grows().stable()
+		}
+		f := Func{Args: args, Result: j.Type, Bind: bind}
+		_ = bind(&f) // so that the declaration, too, shows that it is an aggregate
+		declare(j.Name+name, f).onNull().grows().stable()
 	}
 }
 

@@ -1,9 +1,7 @@
 package builtin
 
 import (
-	"regexp"
 	"strings"
-	"unicode/utf8"
 
 	"regionfast/internal/sql/builtin/pattern"
 	"regionfast/internal/sql/types"
@@ -82,7 +80,7 @@ func defineRegexpFunctions() {
 }
 
 // compileOnce is for the functions to which "every match" means nothing.
-func compileOnce(p, flags string) (*regexp.Regexp, error) {
+func compileOnce(p, flags string) (*pattern.Regexp, error) {
 	if strings.Contains(flags, "g") {
 		return nil, invalid(`this function does not support the "global" option`)
 	}
@@ -104,32 +102,11 @@ func findAll(s, p, flags string) ([][]int, error) {
 		return re.FindAllStringSubmatchIndex(s, 1), nil
 	}
 	limit := maxMatchBytes / (40 + 16*re.NumSubexp())
-	matches := re.FindAllStringSubmatchIndex(s, limit)
-	if len(matches) == limit {
+	matches := re.Matches(s, limit)
+	if len(matches) >= limit {
 		return nil, types.ErrTooLarge()
 	}
-	return withEmptyMatches(re, s, matches), nil
-}
-
-// withEmptyMatches adds the empty matches that directly follow another match, which Go leaves out.
-func withEmptyMatches(re *regexp.Regexp, s string, matches [][]int) (all [][]int) {
-	for i, match := range matches {
-		all = append(all, match)
-		end := match[1]
-		if match[0] == end || i+1 < len(matches) && matches[i+1][0] == end || strings.ContainsAny(re.String(), "^") {
-			continue
-		}
-		_, size := utf8.DecodeRuneInString(s[end:])
-		if empty := re.FindStringSubmatchIndex(s[end : end+size]); empty != nil && empty[1] == 0 && !strings.Contains(re.String(), `\b`) {
-			for j := range empty {
-				if empty[j] == 0 {
-					empty[j] = end
-				}
-			}
-			all = append(all, empty)
-		}
-	}
-	return all
+	return matches, nil
 }
 
 // groups returns an array of a match's groups, or of the whole match if it has none.

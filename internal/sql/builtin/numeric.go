@@ -35,6 +35,18 @@ func init() {
 	try1("ln", numeric, numeric, decimal.Ln)
 	try2("log", numeric, numeric, numeric, decimal.Log)
 	try1("log log10", numeric, numeric, func(d number) (number, error) { return decimal.Log(decimal.FromInt(10), d) })
+	pure2("gcd", numeric, numeric, numeric, decimal.GCD)
+	try2("lcm", numeric, numeric, numeric, func(a, b number) (number, error) {
+		divisor := decimal.GCD(a, b)
+		if divisor.IsZero() {
+			return divisor, nil
+		}
+		cofactor, err := decimal.Quotient(a, divisor)
+		if err != nil {
+			return nil, err
+		}
+		return decimal.Round(decimal.Abs(decimal.Mul(cofactor, b)), decimal.Scale(divisor)), nil
+	})
 	try1("factorial", int8, numeric, factorial)
 	for name, scale := range map[string]func(number) int{"scale": decimal.Scale, "min_scale": decimal.MinScale} {
 		pure1(name, numeric, raw(types.Int4), func(d number) value {

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"time"
@@ -136,18 +137,26 @@ func defineTimestampFunctions(t sqlType[int64], volatility Volatility, zoneOf fu
 		year, month, day := env.TxnTime.In(env.Location()).Date()
 		return age(datetime.DateOf(year, int(month), day)*datetime.Day, a[0].Int(), zoneOf(env))
 	}).stable()
-	define("overlaps", of(t.Type, t.Type, t.Type, t.Type), types.Bool, func(_ *env, a []value) (value, error) {
-		return overlaps(a[0], a[1], a[2], a[3]), nil
-	}).onNull()
-	zoned("overlaps", of(t.Type, types.Interval, t.Type, types.Interval), types.Bool, func(env *env, a []value) (_ value, err error) {
-		var ends [2]value
-		for i := range ends {
-			if start, length := a[2*i], a[2*i+1]; !start.IsNull() && !length.IsNull() && err == nil {
-				ends[i], err = t.result(length.Interval().AddTo(start.Int(), zoneOf(env)))
-			}
+	for _, first := range of(t.Type, types.Interval) {
+		for _, second := range of(t.Type, types.Interval) {
+			zoned("overlaps", of(t.Type, first, t.Type, second), types.Bool, func(env *env, a []value) (value, error) {
+				end, err := periodEnd(a[0], a[1], zoneOf(env))
+				otherEnd, otherErr := periodEnd(a[2], a[3], zoneOf(env))
+				return overlaps(a[0], end, a[2], otherEnd), cmp.Or(err, otherErr)
+			}).onNull()
 		}
-		return overlaps(a[0], ends[0], a[2], ends[1]), err
-	}).onNull()
+	}
+}
+
+// periodEnd returns the end of a period that was given with either its end or its length.
+func periodEnd(start, extent value, zone *time.Location) (value, error) {
+	switch {
+	case extent.Kind() != types.KindInterval:
+		return extent, nil
+	case start.IsNull():
+		return null, nil
+	}
+	return timestamp.result(extent.Interval().AddTo(start.Int(), zone))
 }
 
 func age(local, since int64, zone *time.Location) (value, error) {

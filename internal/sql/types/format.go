@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"unsafe"
 
@@ -82,6 +83,22 @@ func (t *Type) appendInt(env *Env, buf []byte, n int64) []byte {
 	return strconv.AppendInt(buf, n, 10)
 }
 
+// isTie reports whether digits lie halfway between f and the next float, or beyond. Go lets a tie stand
+// for f, and PostgreSQL does not: it prints 1e23 as 9.999999999999999e+22.
+func isTie(digits []byte, f float64, single bool) bool {
+	if magnitude := math.Abs(f); magnitude < 1<<24 || !single && magnitude < 1<<53 {
+		return false // a tie has more digits than are ever printed
+	}
+	shown, _ := new(big.Rat).SetString(string(digits))
+	gap := new(big.Rat).Sub(shown, new(big.Rat).SetFloat64(f))
+	mirrored := shown.Add(shown, gap) // is the next float, or beyond, for a tie
+	next := math.Nextafter(f, math.Inf(gap.Sign()))
+	if single {
+		next = float64(math.Nextafter32(float32(f), float32(math.Inf(gap.Sign()))))
+	}
+	return gap.Sign() != 0 && !math.IsInf(next, 0) && mirrored.Cmp(new(big.Rat).SetFloat64(next)) != -gap.Sign()
+}
+
 // appendFloat appends the shortest digits that read back as f.
 func appendFloat(buf []byte, f float64, single bool) []byte {
 	size, plainDigits := 64, 15
@@ -97,6 +114,9 @@ func appendFloat(buf []byte, f float64, single bool) []byte {
 		return append(buf, "-Infinity"...)
 	}
 	scientific := strconv.AppendFloat(buf, f, 'e', -1, size)
+	for digits := bytes.IndexByte(scientific[len(buf):], 'e') - 3; isTie(scientific[len(buf):], f, single); digits++ {
+		scientific = strconv.AppendFloat(buf, f, 'e', max(digits, 0), size)
+	}
 	exponent, _ := strconv.Atoi(string(scientific[bytes.LastIndexByte(scientific, 'e')+1:]))
 	if exponent < -4 || exponent >= plainDigits {
 		return scientific

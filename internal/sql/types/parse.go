@@ -73,6 +73,9 @@ func (t *Type) parseScalar(env *Env, text string) (Value, error) {
 	case Name:
 		return NewString(strings.ToValidUTF8(text[:min(len(text), maxNameBytes)], "")), nil
 	case QChar:
+		if octal, err := strconv.ParseUint(strings.TrimPrefix(text, `\`), 8, 8); err == nil && len(text) == 4 && text[0] == '\\' {
+			return qchar(byte(octal)), nil
+		}
 		return NewString(text[:min(len(text), 1)]), nil
 	case Void:
 		return NewString(""), nil
@@ -157,6 +160,9 @@ func (t *Type) parseFloat(text string) (Value, error) {
 	f, err := strconv.ParseFloat(s, 8*int(t.Size))
 	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(s, "_") {
 		return Null, t.errSyntax(text)
+	}
+	if math.IsNaN(f) {
+		f = math.Float64frombits(0x7ff8 << 48) // C's NaN, which the binary format shows
 	}
 	mantissa, _, _ := strings.Cut(strings.ToLower(s), "e")
 	if underflow := f == 0 && strings.ContainsAny(mantissa, "123456789"); err != nil || underflow {

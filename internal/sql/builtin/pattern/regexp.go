@@ -4,6 +4,7 @@ import (
 	"errors"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"sync"
 
@@ -20,7 +21,35 @@ const (
 // cache saves compiling a pattern for each row. When it is full it starts again.
 var cache struct {
 	sync.RWMutex
-	compiled map[[2]string]*regexp.Regexp
+	compiled map[[2]string]*Regexp
+}
+
+// Regexp is a compiled expression.
+type Regexp struct {
+	*regexp.Regexp
+	looksBack bool // a match depends on what comes before it
+}
+
+// Matches returns the positions of about limit matches at most, with their groups. Go leaves out an empty
+// match that directly follows another match; PostgreSQL does not, so we try for one on the text that is left.
+func (re *Regexp) Matches(s string, limit int) (all [][]int) {
+	matches := re.FindAllStringSubmatchIndex(s, limit)
+	for i, match := range matches {
+		all = append(all, match)
+		end := match[1]
+		if re.looksBack || match[0] == end || i+1 < len(matches) && matches[i+1][0] == end {
+			continue
+		}
+		if empty := re.FindStringSubmatchIndex(s[end : len(s)-len(afterFirst(s[end:]))]); empty != nil && empty[1] == 0 {
+			for j, position := range empty {
+				if position == 0 {
+					empty[j] = end
+				}
+			}
+			all = append(all, empty)
+		}
+	}
+	return all
 }
 
 func errInvalid(why string) error {
@@ -28,7 +57,7 @@ func errInvalid(why string) error {
 }
 
 // Compile compiles one of PostgreSQL's regular expressions. It ignores the flag g.
-func Compile(pattern, flags string) (*regexp.Regexp, error) {
+func Compile(pattern, flags string) (*Regexp, error) {
 	cache.RLock()
 	re := cache.compiled[[2]string{pattern, flags}]
 	cache.RUnlock()
@@ -42,7 +71,7 @@ func Compile(pattern, flags string) (*regexp.Regexp, error) {
 	cache.Lock()
 	defer cache.Unlock()
 	if cache.compiled == nil || len(cache.compiled) >= maxCached {
-		cache.compiled = map[[2]string]*regexp.Regexp{}
+		cache.compiled = map[[2]string]*Regexp{}
 	}
 	cache.compiled[[2]string{strings.Clone(pattern), strings.Clone(flags)}] = re
 	return re, nil
@@ -50,7 +79,7 @@ func Compile(pattern, flags string) (*regexp.Regexp, error) {
 
 var embeddedFlags = regexp.MustCompile(`^\(\?([a-z]+)\)`)
 
-func compile(pattern, flags string) (*regexp.Regexp, error) {
+func compile(pattern, flags string) (*Regexp, error) {
 	if len(pattern)+len(flags) > maxPattern {
 		return nil, errInvalid("regular expression is too complex")
 	}
@@ -96,10 +125,21 @@ func compile(pattern, flags string) (*regexp.Regexp, error) {
 		return nil, errInvalid("regular expression is too complex")
 	}
 	re, err := regexp.Compile(source)
-	if err == nil && !lazy {
+	if err != nil {
+		return nil, errInvalid(err.Error())
+	}
+	if !lazy {
 		re.Longest() // of a|ab, PostgreSQL takes ab
 	}
-	return re, err
+	return &Regexp{re, looksBack(tree)}, nil
+}
+
+func looksBack(re *syntax.Regexp) bool {
+	switch re.Op {
+	case syntax.OpBeginLine, syntax.OpBeginText, syntax.OpWordBoundary, syntax.OpNoWordBoundary:
+		return true
+	}
+	return slices.ContainsFunc(re.Sub, looksBack)
 }
 
 // cost estimates the instructions to which an expression compiles.

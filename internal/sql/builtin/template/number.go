@@ -74,7 +74,7 @@ func FormatFloat(picture string, f float64, digits int) (string, error) {
 // places returns what goes into each place, where a space is none.
 func (l *layout) places(unsigned string) string {
 	whole, fraction, _ := strings.Cut(unsigned, ".")
-	if whole == "0" && l.fraction > 0 {
+	if whole == "0" && l.fraction > 0 && l.whole > 0 {
 		whole = ""
 	}
 	if len(whole) > l.whole || whole == "Infinity" {
@@ -139,9 +139,10 @@ func (l *layout) format(number string) string {
 				out.WriteString(after)
 			}
 		case ".":
-			if l.fraction > 0 || l.has["FM"] && unsigned != "NaN" {
-				write(".")
+			if !strings.ContainsAny(unsigned+places, ".#") {
+				return out.String()
 			}
+			write(".")
 		case ",", "G":
 			if started {
 				write(",")

@@ -135,12 +135,13 @@ func numberLength(s string) int {
 	return n
 }
 
+// isKeyword reports whether a word stands alone even before a number, rather than begin a zone like EST5EDT.
 func isKeyword(word string) bool {
-	return len(word) == 1 && strings.Contains("tjdhmsy", word) || MonthNamed(word) > 0
+	return strings.Contains(" t d h m s y am pm ad bc ", " "+word+" ") || isWeekday(word) || monthNamed(word) > 0
 }
 
-// MonthNamed returns the number of a month's English name or abbreviation in lower case, or zero.
-func MonthNamed(word string) int {
+// monthNamed returns the number of a month's English name or abbreviation in lower case, or zero.
+func monthNamed(word string) int {
 	for m := time.January; m <= time.December; m++ {
 		if name := m.String(); strings.EqualFold(word, name) || strings.EqualFold(word, name[:3]) {
 			return int(m)
@@ -220,9 +221,11 @@ func (m *moment) token(s string) (err error) {
 		return m.offset(s)
 	case prefix(s, letters) == len(s):
 		return m.word(s)
-	case isLetter(s[0]) && MonthNamed(s[:prefix(s, letters)]) == 0:
+	case isLetter(s[0]) && monthNamed(s[:prefix(s, letters)]) == 0:
 		m.saw(partZone)
-		m.zone, err = FindZone(s)
+		if m.zone, err = FindZone(s); err != nil && !strings.Contains(s, "/") {
+			return errSyntax
+		}
 		return err
 	case strings.Contains(s, ":"):
 		m.saw(partClock)
@@ -272,7 +275,7 @@ func (m *moment) word(s string) error {
 	case "yesterday":
 		m.setDate(m.now.AddDate(0, 0, -1))
 	default:
-		if month := MonthNamed(s); month > 0 {
+		if month := monthNamed(s); month > 0 {
 			if m.seen&(partMonth|partDay) == partMonth && !m.namedMonth { // the 8 of "8 Jan" was not a month
 				m.day, m.seen = m.month, m.seen^(partMonth|partDay)
 			}
@@ -295,11 +298,11 @@ func (m *moment) wholeDate(s string) error {
 	pieces := strings.FieldsFunc(s, func(r rune) bool { return !isDigit(byte(r)) && !isLetter(byte(r)) })
 	for _, piece := range pieces {
 		if isLetter(piece[0]) {
-			if MonthNamed(piece) == 0 {
+			if monthNamed(piece) == 0 {
 				return errSyntax
 			}
 			m.saw(partMonth)
-			m.month, m.namedMonth = MonthNamed(piece), true
+			m.month, m.namedMonth = monthNamed(piece), true
 		}
 	}
 	for _, piece := range pieces {

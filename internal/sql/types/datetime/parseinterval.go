@@ -140,7 +140,7 @@ func (sum *intervalSum) iso(text string) error {
 func (sum *intervalSum) designated(text, designators string, meanings ...Unit) error {
 	for text != "" {
 		end := strings.IndexAny(text, designators)
-		if end < 0 {
+		if end < 0 || text[0] == '+' {
 			return errSyntax
 		}
 		if err := sum.quantity(text[:end], meanings[strings.IndexByte(designators, text[end])]); err != nil {

@@ -318,6 +318,17 @@ func Mod(a, b *Number) (*Number, error) {
 	return Sub(a, Mul(q, b)), nil
 }
 
+// GCD returns the highest number of which both are whole multiples.
+func GCD(a, b *Number) *Number {
+	if !IsFinite(a) || !IsFinite(b) {
+		return NaN
+	}
+	scale := max(Scale(a), Scale(b))
+	divisor := &Number{Exponent: int32(-scale)}
+	divisor.Coeff.GCD(nil, nil, &Round(a, scale).Coeff, &Round(b, scale).Coeff)
+	return divisor
+}
+
 // Round returns d with the given scale, a half going away from zero. A negative scale rounds to tens,
 // hundreds and so on.
 func Round(d *Number, scale int) *Number { return rescale(d, scale, true) }
