@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -39,7 +38,7 @@ func runsBenchmark(cmd *cobra.Command, run func(bench.Observer) (bench.Report, e
 				return err
 			}
 		}
-		debug.SetGCPercent(200) // the generator's pauses would count as the database's
+		bench.TuneRuntime()
 		bar := screen.NewBar(os.Stderr)
 		report, err := run(bench.Observer{Progress: bar.Progress, Note: bar.Note})
 		if bar.Clear(); cmd.Context().Err() != nil {

@@ -1,17 +1,21 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"net/http"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"regionfast/internal/admin"
+	"regionfast/internal/console"
 	"regionfast/internal/lab/demo"
 	"regionfast/internal/lab/ledger"
 )
 
 func demoCommand() *cobra.Command {
-	o := demo.Options{Workload: ledger.Workload{Accounts: 100_000, Ranges: 100}}
+	o := demo.Options{Workload: ledger.Workload{Accounts: 100_000, Ranges: 100}, Console: demoConsole}
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Run five regions on this machine, with a ledger, and break them",
@@ -36,4 +40,16 @@ q checks every answer and quits. Ctrl-C quits at once. Nothing is left behind.`,
 	addWorkloadFlags(cmd.Flags(), &o.Workload)
 	addLocalClusterFlags(cmd.Flags(), &o.Cluster)
 	return cmd
+}
+
+// demoConsole is a node's console with buttons.
+func demoConsole(controls demo.Controls) http.Handler {
+	var buttons []console.Action
+	for _, action := range []demo.Action{demo.Kill, demo.Cut, demo.Revive} {
+		do := func(ctx context.Context, region string) error { return controls.Do(ctx, action, region) }
+		buttons = append(buttons, console.Action{Name: string(action), Do: do})
+	}
+	return console.Handler(func(ctx context.Context) (admin.Report, error) {
+		return admin.Client{Address: controls.LiveNode()}.Status(ctx, admin.StatusRequest{Vitals: true})
+	}, buttons)
 }

@@ -60,6 +60,10 @@ func (e *experiment) loseRegion(ctx context.Context, region wan.Region, o Failov
 		return 0, err
 	}
 	e.note("before losing "+name, calm)
+	caught := e.bank.Now()
+	if err := sleep(ctx, underWay); err != nil {
+		return 0, err
+	}
 
 	lost := e.bank.Now()
 	if err := e.keeper.lose(ctx, name, o.How); err != nil {
@@ -76,7 +80,7 @@ func (e *experiment) loseRegion(ctx context.Context, region wan.Region, o Failov
 	if err := e.wait(ctx, "the backlog drains", 2*time.Second); err != nil {
 		return 0, err
 	}
-	e.note("losing "+name, lost)
+	e.note("losing "+name, caught)
 
 	takenOver := e.bank.Now()
 	if err := e.wait(ctx, name+" is gone", o.Hold); err != nil {
@@ -109,9 +113,8 @@ func (e *experiment) rollingRestart(ctx context.Context, o FailoverOptions) erro
 			if !slices.Contains(o.Regions, n.Region) {
 				continue
 			}
-			// A transfer that is under way when the signal comes belongs to this restart.
 			from := e.bank.Now()
-			if err := e.wait(ctx, "about to restart "+n.Name, time.Second); err != nil {
+			if err := e.wait(ctx, "about to restart "+n.Name, underWay); err != nil {
 				return err
 			}
 			stopped := e.bank.Now()

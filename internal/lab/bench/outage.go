@@ -12,6 +12,9 @@ import (
 // takeover is how long the cluster has to get over a loss. What comes later counts as after it.
 const takeover = 10 * time.Second
 
+// underWay is how long before a loss a transfer can fall due and still be caught by it.
+const underWay = time.Second
+
 // Outage is a loss in the middle of a step. Times are seconds into the step.
 type Outage struct {
 	Lost  string  `json:"lost"`
@@ -71,8 +74,8 @@ func (r *ledgerRun) endOutage(ctx context.Context, step *Step, from, to time.Dur
 		}
 	}
 	lost, back := from+duration(o.At), from+duration(o.Until)
-	edges := []time.Duration{from, lost, min(back, lost+takeover), back, to}
-	for i, name := range []string{"before the loss", "the first 10 s", "after takeover", "after the return"} {
+	edges := []time.Duration{from, max(from, lost-underWay), min(back, lost+takeover), back, to}
+	for i, name := range []string{"before the loss", "the loss, and 10 s more", "after takeover", "after the return"} {
 		if edges[i+1]-edges[i] >= time.Second/2 {
 			o.Periods = append(o.Periods, period(r.bank, name, edges[i], edges[i+1]))
 		}

@@ -29,10 +29,17 @@ func (r *LedgerReport) WriteTable(w io.Writer) {
 	if len(r.Included) < r.Parts {
 		fmt.Fprintf(w, "These are the figures of part %d of %d alone; 'bench merge' joins them.\n", r.Included[0], r.Parts)
 	}
-	for _, s := range r.Steps {
-		if r.Peak == nil || s.Offered == *r.Peak && s.Held {
-			s.writeTable(w)
+	inFull := r.Steps
+	if r.Peak != nil { // only the step that confirmed it
+		inFull = nil
+		for _, s := range r.Steps {
+			if s.Offered == *r.Peak && s.Held {
+				inFull = []Step{s}
+			}
 		}
+	}
+	for _, s := range inFull {
+		s.writeTable(w)
 	}
 	if len(r.Steps) > 1 {
 		fmt.Fprintln(w)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -91,7 +92,7 @@ func (r *returnRun) capLinks(ctx context.Context) error {
 	r.add(r.limit/1e6, "MB/s", "cap on each link")
 	err := r.wait(ctx, "all regions up", r.options.Calm)
 	r.note("all regions up", end.at)
-	return err
+	return errors.Join(err, sleep(ctx, underWay))
 }
 
 func (r *returnRun) outage(ctx context.Context) error {

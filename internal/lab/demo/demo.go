@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -26,7 +27,22 @@ type Options struct {
 	Workload ledger.Workload
 	Rate     float64
 	Duration time.Duration // zero: until the user quits
+
+	// Console, if set, makes a web page to serve beside the terminal's view.
+	Console func(Controls) http.Handler
 }
+
+// Action is something that the user can do to a region.
+type Action string
+
+// The actions.
+const (
+	Kill   Action = "kill"
+	Cut    Action = "cut"
+	Revive Action = "revive"
+)
+
+var actionKeys = map[byte]Action{'k': Kill, 'c': Cut, 'r': Revive}
 
 type state int
 
@@ -41,9 +57,11 @@ type demo struct {
 	cluster *cluster.Cluster
 	bank    *ledger.Bank
 	rate    float64
+	orders  chan order // from the web page
+	page    string     // its address, if there is one
 
 	selected wan.Region
-	states   [wan.Regions]state
+	states   [wan.Regions]state // written under mu, as other goroutines read it
 	events   []string
 	began    time.Time
 	history  [wan.Regions][]second // the latest last
@@ -59,7 +77,7 @@ func Run(ctx context.Context, o Options, in, out *os.File) error {
 	defer bar.Clear()
 	bar.Progress("starting five regions", 0, 0)
 	err := bench.WithCluster(ctx, o.Cluster, func(ctx context.Context, c *cluster.Cluster) (err error) {
-		d := &demo{cluster: c, rate: o.Rate}
+		d := &demo{cluster: c, rate: o.Rate, orders: make(chan order)}
 		if d.bank, err = ledger.Open(ledger.Config{Workload: o.Workload, Endpoints: bench.Local(c).Endpoints(), Watch: d.count}); err != nil {
 			return err
 		}
@@ -72,6 +90,13 @@ func Run(ctx context.Context, o Options, in, out *os.File) error {
 		}
 		if err := d.bank.Warm(ctx, o.Rate); err != nil {
 			return err
+		}
+		if o.Console != nil {
+			stop, err := d.serve(o.Console(Controls{d}))
+			if err != nil {
+				return err
+			}
+			defer stop()
 		}
 		bar.Clear()
 		flow := d.bank.Start(ctx, o.Rate)
@@ -109,6 +134,11 @@ func (d *demo) play(ctx context.Context, length time.Duration, in, out *os.File)
 		case <-tick.C:
 			d.endSecond()
 			view.tick()
+		case o := <-d.orders:
+			if err := d.act(o.action, o.region); err != nil {
+				return err
+			}
+			view.redraw()
 		case key := <-keys:
 			if key == 'q' {
 				return nil
@@ -124,20 +154,29 @@ func (d *demo) play(ctx context.Context, length time.Duration, in, out *os.File)
 
 func (d *demo) press(key byte) error {
 	r := d.selected
-	switch nodes := d.cluster.In(r); {
+	switch {
 	case key >= '1' && key < '1'+wan.Regions:
 		d.selected = wan.Region(key - '1')
 	case key == 'A': // the last byte of the up arrow
 		d.selected = (r + wan.Regions - 1) % wan.Regions
 	case key == 'B':
 		d.selected = (r + 1) % wan.Regions
-	case key == 'k' && d.states[r] != killed:
+	default:
+		return d.act(actionKeys[key], r)
+	}
+	return nil
+}
+
+// act does nothing if the action makes no sense for the region as it is.
+func (d *demo) act(action Action, r wan.Region) error {
+	switch nodes := d.cluster.In(r); {
+	case action == Kill && d.states[r] != killed:
 		cluster.Kill(nodes...)
 		d.become(r, killed, "killed: its clients move to the nearest live region")
-	case key == 'c' && d.states[r] != killed && d.states[r] != cutOff:
+	case action == Cut && d.states[r] != killed && d.states[r] != cutOff:
 		d.cluster.Isolate(nodes...)
 		d.become(r, cutOff, "cut off: its nodes run on, but its links are silent")
-	case key == 'r' && (d.states[r] == killed || d.states[r] == cutOff):
+	case action == Revive && (d.states[r] == killed || d.states[r] == cutOff):
 		d.become(r, returning, "revived: it catches up, and then its leases come home")
 		return d.revive(r)
 	}
@@ -145,7 +184,9 @@ func (d *demo) press(key byte) error {
 }
 
 func (d *demo) become(r wan.Region, s state, what string) {
+	d.mu.Lock()
 	d.states[r] = s
+	d.mu.Unlock()
 	d.events = append(d.events, fmt.Sprintf("%4.0f s  %v %s", time.Since(d.began).Seconds(), r, what))
 }
 
@@ -166,7 +207,7 @@ func (d *demo) revive(r wan.Region) error {
 
 func (d *demo) reviveAll(ctx context.Context, bar *screen.Bar) error {
 	bar.Progress("bringing every region back", 0, 0)
-	d.states = [wan.Regions]state{}
+	d.cluster.Heal()
 	for _, r := range wan.AllRegions {
 		if err := d.revive(r); err != nil {
 			return err
@@ -184,7 +225,7 @@ func (d *demo) check(ctx context.Context, began time.Duration, bar *screen.Bar) 
 	if err = errors.Join(err, verdict.Err()); err != nil {
 		return err
 	}
-	bar.Note("%d transfers: %d committed, %d declined for want of funds, %d without an answer. The longest wait was %v.",
+	bar.Note("%d transfers: %d committed, %d declined for want of funds, %d without an answer.\nThe longest wait was %v.",
 		s.Due, s.Committed, s.Declined, s.Failed+s.Unfinished, s.All.Max.Round(time.Millisecond))
 	bar.Note("Checked: %v.", verdict)
 	return nil

@@ -2,10 +2,12 @@ package demo
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"regionfast/internal/lab/cluster"
 	"regionfast/internal/lab/wan"
 )
 
@@ -25,29 +27,35 @@ func (d *demo) watchHealth(ctx context.Context) {
 	}
 }
 
+// liveNode returns a node of a region that has not been lost, if there is one.
+func (d *demo) liveNode() *cluster.Node {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.cluster.In(wan.Region(max(0, slices.Index(d.states[:], up))))[0]
+}
+
 func (d *demo) askHealth(ctx context.Context) (h health) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	err := d.bank.Clients.Admin(ctx, wan.USCentral, func(ctx context.Context, conn *pgx.Conn) error {
-		h = health{known: true}
-		var holder *string
-		var healthy bool
-		rows, _ := conn.Query(ctx, "SELECT leaseholder_region, healthy FROM regionfast.ranges")
-		_, err := pgx.ForEachRow(rows, []any{&holder, &healthy}, func() error {
-			if h.ranges++; !healthy {
-				h.unhealthy++
-			}
-			if holder != nil {
-				if r, err := wan.ParseRegion(*holder); err == nil {
-					h.leases[r]++
-				}
-			}
-			return nil
-		})
-		return err
-	})
+	conn, err := pgx.Connect(ctx, d.liveNode().DSN())
 	if err != nil {
-		return health{}
+		return h
 	}
+	defer conn.Close(ctx)
+	var holder *string
+	var healthy bool
+	rows, _ := conn.Query(ctx, "SELECT leaseholder_region, healthy FROM regionfast.ranges")
+	_, err = pgx.ForEachRow(rows, []any{&holder, &healthy}, func() error {
+		if h.ranges++; !healthy {
+			h.unhealthy++
+		}
+		if holder != nil {
+			if r, err := wan.ParseRegion(*holder); err == nil {
+				h.leases[r]++
+			}
+		}
+		return nil
+	})
+	h.known = err == nil
 	return h
 }

@@ -48,6 +48,7 @@ func newView(d *demo, out *os.File) *view {
 	for _, r := range wan.AllRegions {
 		fmt.Fprintf(out, "%-10v  %s\n", r, v.howToConnect(r))
 	}
+	fmt.Fprintln(out, v.page)
 	return v
 }
 
@@ -100,8 +101,8 @@ func (v *view) redraw() {
 	line := func(format string, args ...any) { fmt.Fprintf(&page, format+plain+toEnd+"\n", args...) }
 	line(bold+"Regionfast"+plain+": %d nodes in five regions, %d accounts, %.0f transfers/s", len(v.cluster.Nodes), v.bank.Accounts, v.rate)
 	line("")
-	line(dim+"%-15s%-8s%6s%8s%7s%6s%6s   %s", "", "", "", "trans-", "", "wait,", "ms", "longest wait,")
-	line(dim+"%-15s%-8s%6s%8s%7s%6s%6s   last %d s", "    clients in", "nodes", "leases", "fers/s", "floor", "p50", "p99", historyLength)
+	line(dim+"%58s  longest wait,", "--- wait, ms ---")
+	line(dim+"%-15s%-7s%6s%12s%7s%5s%6s  last %d s", "    clients in", "nodes", "leases", "transfers/s", "floor", "p50", "p99", historyLength)
 	lost := 0
 	for _, r := range wan.AllRegions {
 		cursor := " "
@@ -112,7 +113,7 @@ func (v *view) redraw() {
 			lost++
 		}
 		rate, p50, p99 := v.figures(r, smoothing)
-		line("%s %d %-11v%s%-8s"+plain+"%6d%8.0f"+dim+"%7d"+plain+"%6s%6s   %s", cursor, r+1, r, stateColours[v.states[r]], stateNames[v.states[r]],
+		line("%s %d %-11v%s%-7s"+plain+"%6d%12.0f"+dim+"%7d"+plain+"%5s%6s  %s", cursor, r+1, r, stateColours[v.states[r]], stateNames[v.states[r]],
 			h.leases[r], rate, r.ToMajority().Milliseconds(), p50, p99, trace(v.history[r]))
 	}
 	line("")
@@ -130,6 +131,9 @@ func (v *view) redraw() {
 	line("")
 	line("Connect to %v:  "+bold+"%s", v.selected, v.howToConnect(v.selected))
 	line(dim + "  SELECT * FROM regionfast.nodes;   SELECT * FROM entries LIMIT 5;")
+	if v.page != "" {
+		line("Or watch in a browser:  "+bold+"%s", v.page)
+	}
 	line("")
 	key := func(k string) string { return bold + k + plain }
 	line("%s choose a region   %s kill it   %s cut it off   %s revive it   %s check and quit", key("1-5"), key("k"), key("c"), key("r"), key("q"))
