@@ -34,6 +34,6 @@ would be a closed loop. It is due 500 ms after the transfer is.
 **A mistake.** The period "before the loss" first ended at the loss, and showed a p99 of 3,408 ms where 160 was true: transfers that were
 under way had been caught by it. It now ends a second earlier.
 
-**Does it agree with others?** Against PostgreSQL 15 over the same round trips it gave a median of 83 ms and a p99 of 159 to 176 ms at light
+**Does it agree with others?** Against PostgreSQL 15 over the same round trips it gave a median of 83 ms and a p99 of 159 to 182 ms at light
 load, and a peak of 141 transfers/s without early release (steps of 4 s, 50,000 accounts). A separately written generator had measured 83 ms,
 160 ms, and 116 to 158.
