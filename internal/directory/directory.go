@@ -107,3 +107,29 @@ func (m *Map) Learn(e *Entry) bool {
 	m.byEnd.Set(e.Span.End, e)
 	return true
 }
+
+// Stretch returns as much of one end of a span as n entries hold, and any gaps between them.
+func (m *Map) Stretch(span base.Span, n int, fromEnd bool) base.Span {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if fromEnd {
+		m.byEnd.Descend(span.End, func(end base.Key, _ *Entry) bool {
+			if end < span.End && end > span.Start {
+				if n--; n == 0 {
+					span.Start = end
+				}
+			}
+			return end > span.Start
+		})
+		return span
+	}
+	m.byEnd.Ascend(span.Start, func(end base.Key, _ *Entry) bool {
+		if end > span.Start && end < span.End {
+			if n--; n == 0 {
+				span.End = end
+			}
+		}
+		return end < span.End
+	})
+	return span
+}

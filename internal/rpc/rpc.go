@@ -132,12 +132,10 @@ type Reply struct {
 	// Rows has one for each Item of a Get or Lock, or the rows of a Scan.
 	Rows []Row
 
-	Rest      base.Span        // Scan: what is still to be read
-	Committed bool             // Prepare, Inquire: the outcome is known already
-	Whole     Part             // Inquire, from the anchor
-	Entry     *directory.Entry // Elsewhere: the range as this leaseholder has it
-	Try       base.NodeID      // Elsewhere, Dropped: who may have the lease
-	Holders   []base.TxnID     // Waiting
+	Rest      base.Span    // Scan: what is still to be read
+	Committed bool         // Prepare, Inquire: the outcome is known already
+	Whole     Part         // Inquire, from the anchor
+	Holders   []base.TxnID // Waiting
 
 	// Stored: who synced which entry. The leader's also has Time, and the Voters that count.
 	Replica     directory.ReplicaID
@@ -169,9 +167,6 @@ func (r *Reply) Code(c *codec.Coder) {
 		c.Span(&r.Rest)
 		c.Bool(&r.Committed)
 		r.Whole.Code(c)
-	case Elsewhere, Dropped:
-		codec.Optional(c, &r.Entry, (*directory.Entry).Code)
-		codec.Uint(c, &r.Try)
 	case Stored:
 		codec.Uint(c, &r.Replica)
 		codec.Uint(c, &r.Term)

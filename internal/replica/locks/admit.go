@@ -56,6 +56,9 @@ func (t *Table) Admit(r *state.Record) rpc.Status {
 	return verdict // if OK, Add follows, and uses the rows that were loaded
 }
 
+// Abandon is for a record that was admitted, but will not be added after all.
+func (t *Table) Abandon(r *state.Record) { t.tidyAll(r.Items) }
+
 func (t *Table) tidyAll(items []rpc.Item) {
 	for i := range items {
 		if s, ok := t.slots.Get(items[i].Key); ok {

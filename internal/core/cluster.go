@@ -1,0 +1,109 @@
+package core
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/directory"
+	"regionfast/internal/kv"
+	"regionfast/internal/placement"
+	"regionfast/internal/roster"
+	"regionfast/internal/route"
+	"regionfast/internal/rpc"
+)
+
+// Cluster returns the placement functions and views.
+func (c *Core) Cluster() kv.Cluster { return cluster{c} }
+
+type cluster struct{ *Core }
+
+func (c cluster) do(ctx context.Context, request rpc.Request) error {
+	return c.router.Do(ctx, &route.Call{Request: request, Signal: c.cfg.Host.NewSignal()})
+}
+
+func (c cluster) Split(ctx context.Context, keys []base.Key) error {
+	request := rpc.Request{Kind: rpc.Split}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		if key < base.MaxKey {
+			request.Items = append(request.Items, rpc.Item{Key: key})
+		}
+	}
+	return c.do(ctx, request)
+}
+
+func (c cluster) SetHome(ctx context.Context, span base.Span, region string) error {
+	if !slices.ContainsFunc(c.roster.View().Members, func(m roster.Member) bool { return m.Region == region && m.Standing != roster.Removed }) {
+		return fmt.Errorf("%w: %q", kv.ErrUnknownRegion, region)
+	}
+	return c.overSpan(ctx, rpc.Request{Kind: rpc.SetHome, Home: region}, span)
+}
+
+func (c cluster) Discard(ctx context.Context, span base.Span) error {
+	return c.overSpan(ctx, rpc.Request{Kind: rpc.Discard}, span)
+}
+
+func (c cluster) overSpan(ctx context.Context, request rpc.Request, span base.Span) error {
+	if span.Empty() {
+		return nil
+	}
+	request.Stretches = []rpc.Stretch{{Span: span}}
+	if err := c.Split(ctx, []base.Key{span.Start, span.End}); err != nil {
+		return err
+	}
+	return c.do(ctx, request)
+}
+
+func (c cluster) leased(e *directory.Entry) bool { return e.Leased && c.running(e.Publisher) }
+
+func (c cluster) Nodes() (nodes []kv.NodeStatus) {
+	replicas, leases := map[base.NodeID]int{}, map[base.NodeID]int{}
+	for _, e := range c.directory.Within(base.Everything) {
+		for _, r := range e.Replicas {
+			replicas[r.ID.Node()]++
+		}
+		if c.leased(e) {
+			leases[e.Publisher.Node]++
+		}
+	}
+	for _, m := range c.roster.View().Members {
+		if m.Standing != roster.Removed {
+			nodes = append(nodes, kv.NodeStatus{
+				ID: m.ID, Region: m.Region, Address: m.Address, SQLAddress: m.SQLAddress,
+				Live: c.live(m.ID), Replicas: replicas[m.ID], Leases: leases[m.ID],
+			})
+		}
+	}
+	return nodes
+}
+
+func (c cluster) Ranges() (ranges []kv.RangeStatus) {
+	members, nodes := c.roster.View(), c.Core.cluster.Load()
+	var end base.Key
+	gapTo := func(start base.Key) {
+		if end < start {
+			ranges = append(ranges, kv.RangeStatus{Span: base.Span{Start: end, End: start}})
+		}
+	}
+	for _, e := range c.directory.Within(base.Everything) {
+		gapTo(e.Span.Start)
+		end = e.Span.End
+		status := kv.RangeStatus{ID: e.ID, Span: e.Span, Home: e.Home, Bytes: e.Bytes}
+		// The leaseholder's word may be older than what this node knows of the others.
+		status.Healthy = e.Whole && c.leased(e) && placement.Settled(e.Descriptor, nodes.Targets(e.Descriptor))
+		homeUp := false
+		for _, r := range e.Replicas {
+			m, _ := members.Member(r.ID.Node())
+			status.Replicas, status.ReplicaRegions = append(status.Replicas, r.ID.Node()), append(status.ReplicaRegions, m.Region)
+			status.Healthy, homeUp = status.Healthy && c.live(r.ID.Node()), homeUp || m.Region == e.Home
+		}
+		if c.leased(e) {
+			status.Leaseholder, status.LeaseholderRegion = e.Publisher.Node, nodes.Node(e.Publisher.Node).Region
+		}
+		status.Healthy = status.Healthy && (!homeUp || status.LeaseholderRegion == e.Home)
+		ranges = append(ranges, status)
+	}
+	gapTo(base.MaxKey)
+	return ranges
+}

@@ -1,0 +1,233 @@
+// Package core wires the protocol into one node: time, liveness, the directory, replicas and transactions.
+// It does no I/O of its own, so a server and the simulator run the same thing, and differ only in the Config.
+package core
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/clock"
+	"regionfast/internal/directory"
+	"regionfast/internal/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/liveness"
+	"regionfast/internal/placement"
+	"regionfast/internal/raftlog"
+	"regionfast/internal/replica"
+	"regionfast/internal/replica/state"
+	"regionfast/internal/roster"
+	"regionfast/internal/route"
+	"regionfast/internal/storage"
+	"regionfast/internal/txn"
+)
+
+// Config is what a node's protocol needs from around it.
+type Config struct {
+	Self    base.Process
+	Founder bool            // start a new cluster, unless the disk shows that this has been done
+	Members []roster.Member // known at the start, this node included
+	InDoubt bool            // the disk may be an older copy
+
+	Host      host.Host
+	Network   host.Network
+	Monotonic func() time.Duration
+	Log       *raftlog.Log
+	Store     *storage.Store
+	Synced    func() // called after each sync of the log, before anything relies on it
+	Logger    *slog.Logger
+
+	Memory    int64
+	Limits    replica.Limits // zero: replica.DefaultLimits
+	DeadAfter time.Duration  // before a dead node's replicas are rebuilt; zero: five minutes
+}
+
+// The notes that the node keeps in its log, so that one witness vouches for them all.
+const (
+	rosterNote     = "roster"
+	clockNote      = "clock"
+	clockDoubtNote = "clock doubt"
+)
+
+// Core is a node's protocol. It is safe for concurrent use.
+type Core struct {
+	cfg  Config
+	life context.Context
+	end  context.CancelFunc
+
+	roster    *roster.Roster
+	clock     *clock.Service
+	liveness  *liveness.Tracker
+	directory *directory.Directory
+	replicas  *replica.Store
+	router    *route.Router
+	txns      *txn.Coordinator
+
+	draining atomic.Bool
+	ready    atomic.Bool
+	cluster  atomic.Pointer[placement.Cluster]
+
+	mu      sync.Mutex // guards nodes, and orders the updates of cluster
+	nodes   []placement.Node
+	changes uint64 // of liveness, when the replicas were last woken
+
+	finishedMu sync.RWMutex
+	finished   map[base.Process]base.Timestamp
+}
+
+// New loads a node's state. Nothing runs until Start.
+func New(cfg Config) (*Core, error) {
+	if cfg.Limits == (replica.Limits{}) {
+		cfg.Limits = replica.DefaultLimits
+	}
+	if cfg.DeadAfter == 0 {
+		cfg.DeadAfter = 5 * time.Minute
+	}
+	c := &Core{cfg: cfg, finished: map[base.Process]base.Timestamp{}}
+	c.life, c.end = context.WithCancel(context.Background())
+
+	c.roster = roster.New(roster.Config{
+		Self: cfg.Self.Node, Network: cfg.Network, Saved: cfg.Log.Note(rosterNote),
+		Save: func(saved []byte) { cfg.Log.SetNote(rosterNote, saved) }, Changed: c.survey,
+	})
+	if cfg.InDoubt {
+		cfg.Log.SetNote(clockDoubtNote, []byte{1})
+	}
+	c.clock = clock.New(clock.Config{
+		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Monotonic: cfg.Monotonic, Members: c.keepers, Log: cfg.Logger,
+		Saved: cfg.Log.Note(clockNote), InDoubt: len(cfg.Log.Note(clockDoubtNote)) > 0, Founder: cfg.Founder && cfg.Log.Note(clockNote) == nil,
+		Save: func(saved []byte) error {
+			cfg.Log.SetNote(clockNote, saved)
+			cfg.Log.SetNote(clockDoubtNote, nil) // the clock keeps its doubt itself from here on
+			return c.replicas.Sync(c.life)
+		},
+	})
+	c.liveness = liveness.New(liveness.Config{
+		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Nodes: c.members,
+		Gossip: c.gossip, Heard: c.heard, Changed: c.survey,
+	})
+	c.directory = directory.New(directory.Config{
+		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Nodes: c.members,
+		Learned: func(e *directory.Entry) { c.replicas.Learned(e) },
+	})
+	c.router = route.New(route.Config{Host: cfg.Host, Network: cfg.Network, Directory: &c.directory.Map, Running: c.running, Nearby: c.nearby})
+	c.txns = txn.New(c.life, txn.Config{Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Router: c.router})
+
+	var err error
+	c.replicas, err = replica.Open(replica.Config{
+		Self: cfg.Self, Founder: cfg.Founder, InDoubt: cfg.InDoubt, Limits: cfg.Limits,
+		Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
+		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished,
+		Abandoned: func(r *state.Record) { c.txns.Recover(r.Txn, r.Anchor, r.Part) },
+	})
+	if err != nil {
+		c.end()
+		return nil, err
+	}
+	c.roster.Merge(cfg.Members...)
+	c.survey()
+	return c, nil
+}
+
+// Start runs the node until ctx is done.
+func (c *Core) Start(ctx context.Context) {
+	c.cfg.Host.Go(func() {
+		defer c.end()
+		for signal := c.cfg.Host.NewSignal(); ctx.Err() == nil; signal.Wait(ctx, 100*time.Millisecond) {
+			c.survey()
+			c.noteFinished(c.cfg.Self, c.txns.Finished())
+		}
+	})
+	c.replicas.Start(ctx)
+	c.clock.Start(ctx)
+	c.liveness.Start(ctx)
+	c.directory.Start(ctx)
+}
+
+// Receive is the node's host.Receiver.
+func (c *Core) Receive(from base.Process, port host.Port, message []byte) {
+	switch port {
+	case host.ClockPort:
+		c.clock.Receive(from, message)
+	case host.LivenessPort:
+		c.liveness.Receive(from, message)
+	case host.RosterPort:
+		c.roster.Receive(from, message)
+	case host.DirectoryPort:
+		c.directory.Receive(from, message)
+	case host.ReplyPort:
+		c.router.Receive(message)
+	case host.CoordinatorPort:
+		c.txns.Receive(from, message)
+	default:
+		c.replicas.Receive(from, port, message)
+	}
+}
+
+// DB returns the node's transactions.
+func (c *Core) DB() kv.DB { return c.txns }
+
+// Roster returns who is in the cluster.
+func (c *Core) Roster() *roster.Roster { return c.roster }
+
+// Clock returns the cluster's time.
+func (c *Core) Clock() *clock.Service { return c.clock }
+
+// Ready reports whether the node can serve transactions: it has time, and has heard from a leaseholder.
+func (c *Core) Ready() bool {
+	if !c.ready.Load() {
+		e, _ := c.directory.Find("")
+		c.ready.Store(e != nil && e.Leased && c.clock.Status().Ready)
+	}
+	_, ok := c.clock.Now()
+	return ok && c.ready.Load()
+}
+
+// Drain hands the node's leases over, and takes no more. It returns early if there is nobody to take them.
+func (c *Core) Drain(ctx context.Context) error {
+	c.draining.Store(true)
+	c.survey()
+	const patience = 3 * time.Second
+	h := c.cfg.Host
+	fewest, progressAt := int64(1<<62), h.Now()
+	for start := h.Now(); len(c.members()) > 1; {
+		leases := c.replicas.Stats().Leases
+		if leases < fewest {
+			fewest, progressAt = leases, h.Now()
+		}
+		// The others must have heard that it drains, and the last heirs must have been elected.
+		if leases == 0 && h.Now()-max(start, progressAt) > 500*time.Millisecond {
+			break
+		} else if h.Now()-progressAt > patience {
+			return fmt.Errorf("no other node can take %d leases", leases)
+		} else if err := host.Sleep(ctx, h, 20*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SetDiskFull makes the node refuse writes, or take them again.
+func (c *Core) SetDiskFull(full bool) { c.replicas.SetDiskFull(full) }
+
+// ForceRecovery is the operator's override for ranges that cannot recover by themselves.
+func (c *Core) ForceRecovery() { c.replicas.Force() }
+
+// Stats are the node's numbers.
+type Stats struct {
+	replicaStats
+	txnStats
+	LogBytes int64 `help:"Raft log on disk."`
+}
+
+type (
+	replicaStats = replica.Stats
+	txnStats     = txn.Stats
+)
+
+// Stats returns the node's numbers.
+func (c *Core) Stats() Stats { return Stats{c.replicas.Stats(), c.txns.Stats(), c.cfg.Log.Bytes()} }

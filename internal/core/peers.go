@@ -1,0 +1,122 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/clock"
+	"regionfast/internal/directory"
+	"regionfast/internal/liveness"
+	"regionfast/internal/placement"
+	"regionfast/internal/roster"
+)
+
+// members returns the nodes that have not been removed.
+func (c *Core) members() []base.NodeID {
+	all := c.roster.View().Members
+	nodes := make([]base.NodeID, 0, len(all))
+	for i := range all {
+		if all[i].Standing != roster.Removed {
+			nodes = append(nodes, all[i].ID)
+		}
+	}
+	return nodes
+}
+
+func (c *Core) live(node base.NodeID) bool {
+	return node == c.cfg.Self.Node || c.liveness.View().Peers[node].Live
+}
+
+func (c *Core) running(p base.Process) bool {
+	if p.Node == c.cfg.Self.Node {
+		return p == c.cfg.Self
+	}
+	peer := c.liveness.View().Peers[p.Node]
+	return peer.Live && peer.Run == p.Run
+}
+
+func (c *Core) keepers() (members []clock.Member) {
+	for _, m := range c.roster.View().Members {
+		members = append(members, clock.Member{ID: m.ID, Region: m.Region, Live: c.live(m.ID) && m.Standing == roster.Active, Removed: m.Standing == roster.Removed})
+	}
+	return members
+}
+
+func (c *Core) nearby(d *directory.Descriptor) (nearest base.NodeID) {
+	cluster := c.cluster.Load()
+	self := cluster.Node(c.cfg.Self.Node)
+	for _, r := range d.Replicas {
+		if n := cluster.Node(r.ID.Node()); n.Region == self.Region && n.Live && r.Role != directory.Learner && nearest != self.ID {
+			nearest = n.ID
+		}
+	}
+	return nearest
+}
+
+// fit reports whether this node could use a lease.
+func (c *Core) fit() bool {
+	_, hasTime := c.clock.Now()
+	return hasTime && !c.replicas.Stalled()
+}
+
+func (c *Core) gossip() liveness.Gossip {
+	return liveness.Gossip{
+		Fit: c.fit(), Draining: c.draining.Load(), Roster: c.roster.View().Digest,
+		Published: c.directory.Published(), Finished: c.txns.Finished(),
+	}
+}
+
+func (c *Core) heard(from base.Process, g liveness.Gossip) {
+	if g.Roster != c.roster.View().Digest {
+		c.roster.Offer(from.Node)
+	}
+	c.directory.Heard(from, g.Published)
+	c.noteFinished(from, g.Finished)
+}
+
+func (c *Core) noteFinished(gateway base.Process, below base.Timestamp) {
+	c.finishedMu.Lock()
+	defer c.finishedMu.Unlock()
+	c.finished[gateway] = max(c.finished[gateway], below)
+}
+
+func (c *Core) isFinished(id base.TxnID) bool {
+	c.finishedMu.RLock()
+	defer c.finishedMu.RUnlock()
+	return id.Time < c.finished[id.Gateway]
+}
+
+// survey works out what placement is to know of the nodes, and has the replicas look at it.
+func (c *Core) survey() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.replicas == nil {
+		return // New calls it again
+	}
+	peers, now := c.liveness.View().Peers, c.cfg.Host.Now()
+	var nodes []placement.Node
+	for _, m := range c.roster.View().Members {
+		if m.Standing == roster.Removed {
+			continue
+		}
+		n := placement.Node{ID: m.ID, Region: m.Region, Seat: m.Seat, Live: true, Fit: c.fit() && !c.draining.Load()}
+		if peer, met := peers[m.ID]; m.ID != c.cfg.Self.Node {
+			n.Live, n.Fit = peer.Live, peer.Gossip.Fit && !peer.Gossip.Draining
+			n.Unwanted = met && !peer.Live && now-peer.LastLive > c.cfg.DeadAfter
+			n.RoundTrip = peer.RoundTrip.Round(16 * time.Millisecond) // coarse, so that it seldom changes
+		}
+		if m.Standing == roster.Leaving {
+			n.Unwanted, n.Fit = true, false
+		}
+		nodes = append(nodes, n)
+	}
+	if !slices.Equal(nodes, c.nodes) || c.cluster.Load() == nil {
+		c.nodes = nodes
+		c.cluster.Store(placement.NewCluster(slices.Clone(nodes)))
+		c.replicas.Wake()
+	} else if changes := c.liveness.View().Changes; changes != c.changes {
+		c.changes = changes
+		c.replicas.Wake()
+	}
+}

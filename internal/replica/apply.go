@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/assert"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/replica/state"
+)
+
+// applyAll applies committed entries, which this node's log has made durable.
+func (r *replica) applyAll(m *raftpb.Message) {
+	for i := 0; i < len(m.Entries) && !r.gone; i++ {
+		r.apply(&m.Entries[i])
+	}
+	if r.gone {
+		return
+	}
+	for _, response := range m.Responses {
+		r.step(response)
+	}
+	if r.noteApplied(); r.lead == nil {
+		r.log.Release(r.Applied)
+	} else {
+		r.lead.onApplied()
+	}
+}
+
+func (r *replica) apply(e *raftpb.Entry) {
+	r.Applied, r.AppliedTerm = e.Index, e.Term
+	data := e.Data
+	if e.Type == raftpb.EntryConfChangeV2 {
+		var change raftpb.ConfChangeV2
+		assert.NoError(change.Unmarshal(data), "reading the log")
+		data = change.Context
+	}
+	if len(data) == 0 {
+		return
+	}
+	var command state.Command
+	assert.NoError(codec.Decode(data, &command), "reading the log")
+	switch command.Kind {
+	case state.Prepare:
+		if r.Prepare(command.Record); r.lead != nil {
+			r.lead.onPrepared(command.Record.Txn)
+		}
+	case state.Resolve:
+		if r.Resolve(&command, r.shard.rows.batch); r.lead != nil {
+			r.lead.onResolved(command.Txn)
+		}
+	case state.Split:
+		r.applySplit(&command)
+	case state.Discard:
+		r.shard.rows.commit()
+		r.shard.rows.batch.Clear(r.Descriptor.Span)
+		r.describe(command.Descriptors[0])
+		save(r.shard.rows.batch, r.State)
+	case state.Describe:
+		r.describe(command.Descriptors[0])
+	}
+}
+
+func (r *replica) applySplit(command *state.Command) {
+	s := r.shard
+	born := r.Split(command)
+	// The halves go to the disk in one batch, so a restart finds either the split to be applied, or all of them.
+	save(s.rows.batch, r.State)
+	for _, half := range born {
+		save(s.rows.batch, half)
+	}
+	s.rows.commit()
+	s.store.spans.set(r.Descriptor.ID, r.Descriptor.Span)
+
+	// If this split is one that a doubted disk may have seen before, so are the new ranges.
+	var trusted uint64
+	if hard := r.log.State(); r.Applied > hard.FloorIndex {
+		trusted = hard.Trusted
+	}
+	leads := r.lead != nil && r.AppliedTerm == r.term
+	for _, half := range born {
+		d := half.Descriptor
+		s.store.spans.set(d.ID, d.Span)
+		home := s.store.shard(d.ID)
+		home.post(func() { home.openHalf(half, trusted, leads) })
+	}
+	if r.lead != nil && r.lead.table != nil {
+		s.count.splits.Add(int64(len(born)))
+		r.lead.takeUpRecords()
+	}
+}
+
+func (s *shard) openHalf(half *state.State, trusted uint64, campaign bool) {
+	if id := half.Descriptor.ID; s.replicas[id] != nil || s.store.spans.owner(half.Descriptor.Span.Start) != id {
+		return // a snapshot came first
+	}
+	r := s.open(half, half.Applied, trusted)
+	if r == nil || r.raft == nil {
+		return
+	}
+	r.campaignAt = max(r.campaignAt, s.now+2*nextInLine+s.jitter(2*nextInLine))
+	if campaign && r.term == state.FirstTerm {
+		// As in a handover: there is no earlier lease, and no need to sound the voters out.
+		m := r.message(raftMessage, r.id)
+		m.Type = raftpb.MsgTimeoutNow
+		r.onHandover(m)
+	}
+}
+
+// describe makes a descriptor the range's own, and tells Raft how the members have changed.
+func (r *replica) describe(next *directory.Descriptor) {
+	old := r.Descriptor
+	if !next.Has(r.id) {
+		r.destroy()
+		return
+	}
+	r.Descriptor = next
+	r.shard.meet(next)
+	if r.lead != nil {
+		r.lead.matchFollowers(true)
+		r.lead.leaseEnd = 0
+		r.lead.rename()
+	}
+	for _, change := range confChanges(old, next) {
+		r.raft.ApplyConfChange(change)
+	}
+	r.observe()
+	r.visitIn(0)
+}
+
+// confChanges returns the steps that take Raft from one descriptor's members to the next one's.
+func confChanges(old, next *directory.Descriptor) (steps []raftpb.ConfChangeV2) {
+	single := func(kind raftpb.ConfChangeType, id directory.ReplicaID) []raftpb.ConfChangeSingle {
+		return []raftpb.ConfChangeSingle{{Type: kind, NodeID: uint64(id)}}
+	}
+	switch {
+	case old.Joint() && !next.Joint():
+		return []raftpb.ConfChangeV2{{}}
+	case !old.Joint() && next.Joint():
+		enter := raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit}
+		for _, member := range next.Replicas {
+			switch member.Role {
+			case directory.Incoming:
+				enter.Changes = append(enter.Changes, single(raftpb.ConfChangeAddNode, member.ID)...)
+			case directory.Outgoing:
+				enter.Changes = append(enter.Changes, single(raftpb.ConfChangeAddLearnerNode, member.ID)...)
+			}
+		}
+		return []raftpb.ConfChangeV2{enter}
+	}
+	for _, member := range old.Replicas { // only learners come and go outside a joint configuration
+		if !next.Has(member.ID) {
+			steps = append(steps, raftpb.ConfChangeV2{Changes: single(raftpb.ConfChangeRemoveNode, member.ID)})
+		}
+	}
+	for _, member := range next.Replicas {
+		if !old.Has(member.ID) {
+			steps = append(steps, raftpb.ConfChangeV2{Changes: single(raftpb.ConfChangeAddLearnerNode, member.ID)})
+		}
+	}
+	return steps
+}
+
+func (l *leader) onApplied() {
+	l.establish()
+	l.rename()
+	if l.changing != 0 && l.Applied >= l.changing {
+		l.changing, l.splitting = 0, false
+		l.stir()
+		l.visitIn(0)
+	}
+	for _, f := range l.followers {
+		if f.doubts {
+			l.visitIn(0)
+		}
+	}
+}

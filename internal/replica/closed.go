@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/rpc"
+)
+
+// Announcements are how followers learn what has committed, and below which timestamp nothing more will.
+// A shard sends each partner one numbered stream of them, and each names only the ranges that changed:
+//
+//	#7  closed 100:  r3 ends at index 12
+//	#8  closed 105:                          so r3, if applied up to 12, can be read at 105
+//	#9  closed 110:  r3 ends at index 14     ... and at 110 once it is applied up to 14
+//
+// Silence about a range is a promise, so a follower that misses one trusts the stream no further, and asks
+// for a new one.
+const (
+	announceBusy = 50 * time.Millisecond
+	announceIdle = 250 * time.Millisecond
+	// unanswered marks a made-up heartbeat, whose answer nobody wants.
+	unanswered = "-"
+)
+
+type announced struct {
+	Number uint64
+	All    bool // every range is named
+	Closed base.Timestamp
+	Names  []name
+}
+
+type name struct {
+	Range              base.RangeID
+	Term, Commit, Last uint64
+	Keep               uint64 // every replica has the log up to here
+	Closing            bool   // Closed holds for this range, until it is named again
+}
+
+func (a *announced) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Number)
+	c.Bool(&a.All)
+	codec.Uint(c, &a.Closed)
+	codec.Slice(c, &a.Names, func(n *name, c *codec.Coder) {
+		codec.Uint(c, &n.Range)
+		codec.Uint(c, &n.Term)
+		codec.Uint(c, &n.Commit)
+		codec.Uint(c, &n.Last)
+		codec.Uint(c, &n.Keep)
+		c.Bool(&n.Closing)
+	})
+}
+
+// closing is a shard's side of its announcements.
+type closing struct {
+	closed   base.Timestamp // no leader here prepares at or below it
+	sentAt   time.Duration
+	renamed  []*leader
+	received []receivedAnnouncement
+}
+
+type receivedAnnouncement struct {
+	from base.Process
+	*announced
+}
+
+type closingPeer struct {
+	next    announced // to this peer
+	covered uint64    // the epoch of its support, if that reached past the last closed timestamp
+	stream  *stream   // from this peer
+
+	announcedAt time.Duration
+}
+
+type stream struct {
+	run     uint32
+	number  uint64
+	closed  base.Timestamp
+	all     bool
+	askedAt time.Duration
+}
+
+// closedReplica is what a follower has been promised.
+type closedReplica struct {
+	stream      *stream
+	term, index uint64         // the stream's promise holds once index is applied
+	known       base.Timestamp // holds now
+	soon        []closedAt     // earlier promises, whose index is yet to be applied
+}
+
+type closedAt struct {
+	index uint64
+	at    base.Timestamp
+}
+
+func (c *closing) due() time.Duration {
+	if len(c.renamed) > 0 {
+		return c.sentAt + announceBusy
+	}
+	return c.sentAt + announceIdle
+}
+
+// rename puts the range in the next announcement.
+func (l *leader) rename() {
+	if c := &l.shard.closing; !l.renamed {
+		l.renamed, c.renamed = true, append(c.renamed, l)
+	}
+}
+
+func (l *leader) name() name {
+	closing := l.table != nil && l.heir == 0 && l.covers(l.shard.closing.closed)
+	return name{Range: l.Descriptor.ID, Term: l.term, Commit: l.Applied, Last: l.last, Keep: l.keep, Closing: closing}
+}
+
+// unname tells a follower that this leader's silence means nothing from now on.
+func (l *leader) unname(f *follower) {
+	next := &l.shard.peer(f.id.Node()).next
+	next.Names = append(next.Names, name{Range: l.Descriptor.ID, Term: l.term})
+}
+
+func (s *shard) nameAll(p *peer) {
+	p.next.All = true
+	for _, r := range s.sorted() {
+		if _, shared := r.Descriptor.On(p.node); shared && r.lead != nil {
+			r.lead.rename()
+		}
+	}
+}
+
+func (s *shard) announce() {
+	c := &s.closing
+	if now, ok := s.cfg.Clock.Now(); ok {
+		c.closed = max(c.closed, now.Earliest-1)
+	}
+	// A lease can only stop covering the closed timestamp if some node's support has.
+	for _, p := range s.peerList {
+		support := s.view.Peers[p.node].Received
+		if support.Until <= c.closed {
+			support.Epoch = 0
+		}
+		if support.Epoch != p.covered {
+			all := p.next.All
+			s.nameAll(p)
+			p.covered, p.next.All = support.Epoch, all
+		}
+	}
+	for _, l := range c.renamed {
+		if l.renamed = false; l.lead != l {
+			continue
+		}
+		l.leaseEnd = 0 // what an ended epoch gave is not watched by the loop above
+		n := l.name()
+		for _, f := range l.followers {
+			next := &s.peer(f.id.Node()).next
+			next.Names = append(next.Names, n)
+		}
+	}
+	c.renamed, c.sentAt = emptied(c.renamed), s.now
+	for _, p := range s.peerList {
+		if len(p.next.Names) == 0 && !p.next.All && (p.next.Number == 0 || s.now-p.announcedAt < announceIdle) {
+			continue
+		}
+		p.next.Number, p.next.Closed, p.announcedAt = p.next.Number+1, c.closed, s.now
+		if s.live(p.node) {
+			s.send(p.node, &message{Kind: announcement, Announcement: &p.next})
+		}
+		if p.next.Names, p.next.All = p.next.Names[:0], false; cap(p.next.Names) > 1024 {
+			p.next.Names = nil
+		}
+	}
+}
+
+// takeAnnouncements runs after the turn's appends have reached the log, since it looks at that.
+func (s *shard) takeAnnouncements() {
+	for _, a := range s.closing.received {
+		p := s.peer(a.from.Node)
+		if a.announced == nil || p.stream != nil && p.stream.run == a.from.Run && a.Number <= p.stream.number {
+			continue
+		}
+		if p.stream == nil || p.stream.run != a.from.Run || a.Number != p.stream.number+1 {
+			p.stream = &stream{run: a.from.Run, all: a.Number == 1}
+		}
+		for _, n := range a.Names {
+			if r := s.replicas[n.Range]; r != nil && r.lead == nil {
+				r.onNamed(p, n)
+			}
+		}
+		p.stream.number, p.stream.closed, p.stream.all = a.Number, a.Closed, p.stream.all || a.All
+		if !p.stream.all && (p.stream.askedAt == 0 || s.now-p.stream.askedAt > time.Second) {
+			p.stream.askedAt = s.now
+			s.send(p.node, &message{Kind: announceAll})
+		}
+	}
+	s.closing.received = emptied(s.closing.received)
+}
+
+func (r *replica) onNamed(from *peer, n name) {
+	if c := &r.closed; n.Term >= c.term {
+		if r.closedAt(); c.stream != nil && c.index > r.Applied && len(c.soon) < 16 {
+			c.soon = append(c.soon, closedAt{c.index, c.stream.closed})
+		}
+		if c.stream, c.term, c.index = nil, n.Term, n.Last; n.Closing {
+			c.stream = from.stream
+		}
+	}
+	if r.raft == nil || n.Term != r.term || n.Commit == 0 {
+		return
+	}
+	r.keepLogFrom(n.Keep)
+	// An entry of the leader's own term proves that the logs are the same up to there.
+	if term, err := r.log.Term(n.Commit); err == nil && term == n.Term && n.Commit > r.Applied && r.promise.term == n.Term && r.raft.BasicStatus().Lead != 0 {
+		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(r.promise.to), To: uint64(r.id), Term: n.Term, Commit: n.Commit, Context: []byte(unanswered)})
+	}
+}
+
+// closedAt returns the timestamp up to which this replica has applied every prepare that there will ever be.
+func (r *replica) closedAt() base.Timestamp {
+	c := &r.closed
+	for len(c.soon) > 0 && c.soon[0].index <= r.Applied {
+		c.known, c.soon = max(c.known, c.soon[0].at), c.soon[1:]
+	}
+	if c.stream != nil && c.index <= r.Applied {
+		c.known = max(c.known, c.stream.closed)
+	}
+	return c.known
+}
+
+// canAnswer reports whether a follower has everything that a read must see.
+func (r *replica) canAnswer(q *request) bool {
+	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.Descriptor.Span) || q.Time > r.closedAt() || r.outdated(q) {
+		return false
+	}
+	span := q.Bounds()
+	for _, record := range r.Records {
+		if record.Time <= q.Time && record.Bounds().Overlaps(span) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,272 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"regionfast/internal/assert"
+	"regionfast/internal/base"
+	"regionfast/internal/replica/locks"
+	"regionfast/internal/replica/state"
+	"regionfast/internal/rpc"
+)
+
+const (
+	// abandonedAfter is how long a live gateway gets to resolve a record: more than a failover takes,
+	// since recovery would only wait for the same range and then abort what could have committed.
+	abandonedAfter = 4 * time.Second
+	// maxUnsynced is how much log may wait for the disk before writes are refused.
+	maxUnsynced = 256 << 20
+)
+
+// attempt is a try at a commit that has a record here, or an entry on the way.
+type attempt struct {
+	prepared  *locks.Prepared // nil if it is only being refused for good
+	applied   bool            // its record is
+	resolving bool            // its outcome is proposed, or will be once it is folded
+	waiting   []*request      // served again when one of its entries is applied
+	since     time.Duration
+}
+
+func (l *leader) addAttempt(id base.TxnID, a *attempt) *attempt {
+	if l.attempts == nil {
+		l.attempts = map[base.TxnID]*attempt{}
+	}
+	l.attempts[id], a.since = a, l.shard.now
+	return a
+}
+
+// wait holds a request until the attempt's next entry is applied. From here on it may have had an
+// effect, whatever becomes of this leader.
+func (a *attempt) wait(q *request) {
+	q.Flags |= rpc.Resent
+	a.waiting = append(a.waiting, q)
+}
+
+// known answers a Prepare or an Inquire for an attempt that has been here before, and reports whether it had.
+// Only what is applied counts, since only that is sure to outlive this leader.
+func (l *leader) known(q *request) bool {
+	at, resolved := l.Outcomes[q.Txn]
+	a := l.attempts[q.Txn]
+	switch {
+	case resolved && at == 0:
+		l.shard.answer(q, rpc.Reply{Status: rpc.Busy})
+	case resolved:
+		l.shard.answer(q, rpc.Reply{Time: at, Committed: true})
+	case a == nil:
+		return false
+	case !a.applied:
+		a.wait(q)
+	case !a.prepared.Covers(q.Part):
+		if !l.open() {
+			return false
+		}
+		l.refuseForGood(q)
+	case q.Kind == rpc.Inquire:
+		l.shard.answer(q, rpc.Reply{Time: a.prepared.Time, Whole: a.prepared.Whole})
+	default:
+		l.shard.answer(q, rpc.Reply{Time: a.prepared.Time})
+	}
+	return true
+}
+
+// refuseForGood replicates that the attempt can never commit, and answers q after that.
+func (l *leader) refuseForGood(q *request) {
+	a := l.attempts[q.Txn]
+	if a == nil {
+		a = l.addAttempt(q.Txn, &attempt{})
+	}
+	if a.wait(q); !a.resolving {
+		a.resolving = true
+		l.propose(&state.Command{Kind: state.Resolve, Txn: q.Txn})
+	}
+}
+
+func (l *leader) inquire(q *request) {
+	if !l.known(q) {
+		l.refuseForGood(q)
+	}
+}
+
+func (l *leader) prepare(q *request) {
+	if l.known(q) {
+		return
+	}
+	s := l.shard
+	record := &state.Record{
+		Txn: q.Txn, Owner: q.Owner, Urgent: q.Flags&rpc.Urgent != 0, Part: q.Part, Anchor: q.Anchor, Whole: q.Whole,
+		Time: max(q.Txn.Time, l.mark+1, s.closing.closed+1),
+	}
+	switch status := l.admit(q, record); {
+	case status == rpc.OK:
+	case status == rpc.Waiting:
+		l.park(q)
+		return
+	case q.Flags&rpc.Resent != 0:
+		s.count.refusals.Add(1)
+		l.refuseForGood(q)
+		return
+	default:
+		s.count.refusals.Add(1)
+		s.answer(q, rpc.Reply{Status: status, Time: l.Fence})
+		return
+	}
+
+	s.count.prepares.Add(1)
+	l.mark = record.Time
+	l.addAttempt(q.Txn, &attempt{prepared: l.table.Add(record)}).wait(q)
+	command := state.Command{Kind: state.Prepare, Record: record}
+	if l.changing == 0 && !l.Descriptor.Joint() && s.cluster.Node(q.from.Node).Region != s.cluster.Node(l.id.Node()).Region {
+		command.Tell, command.Request = q.from.Node, q.ID
+		if l.telling == nil {
+			l.telling = map[uint64]base.Timestamp{}
+		}
+		l.telling[l.last+1] = record.Time
+	}
+	l.propose(&command)
+}
+
+func (l *leader) admit(q *request, record *state.Record) rpc.Status {
+	st := l.shard.store
+	switch {
+	case q.Txn.Time <= l.Floor:
+		return rpc.Busy
+	case l.outdated(q):
+		return rpc.Fenced
+	case st.diskFull.Load() && slices.ContainsFunc(q.Items, func(it rpc.Item) bool { return it.Writes() }):
+		return rpc.DiskFull
+	case st.cfg.Log.Buffered() > maxUnsynced:
+		return rpc.Overloaded
+	case !l.covers(record.Time):
+		return rpc.Waiting
+	}
+	status := l.table.Admit(record)
+	if status == rpc.OK && st.collected(record.Time, q.Part) {
+		l.table.Abandon(record)
+		return rpc.TooOld
+	}
+	return status
+}
+
+// resolve takes an outcome. A commit is acknowledged only once it is applied, because on that word the
+// other participants will forget it.
+func (l *leader) resolve(q *request) {
+	_, resolved := l.Outcomes[q.Txn]
+	a, recovered := l.attempts[q.Txn], q.Flags&rpc.Recovered != 0
+	switch {
+	case q.Time == 0 && recovered && a != nil:
+		// Recovery takes "no record" for an abort, which is wrong if the transaction committed and was
+		// forgotten everywhere. Only a deposed leader can still have the record then, so act on it only once
+		// it is in the log, which that one cannot achieve.
+		l.refuseForGood(q)
+	case resolved || a == nil && (q.Time == 0 || recovered):
+		l.dropParkedPrepare(q.Txn)
+		l.shard.answer(q, rpc.Reply{})
+	case a == nil:
+		l.shard.turnAway(q) // a committed record is missing, so this leader has been deposed
+	default:
+		if !a.resolving {
+			a.resolving = true
+			l.decide(a, q.Time)
+		}
+		if q.Time == 0 {
+			l.shard.answer(q, rpc.Reply{})
+		} else {
+			a.wait(q)
+		}
+	}
+}
+
+func (l *leader) dropParkedPrepare(id base.TxnID) {
+	if i := slices.IndexFunc(l.parked, func(q *request) bool { return q.Kind == rpc.Prepare && q.Txn == id }); i >= 0 {
+		l.parked = slices.Delete(l.parked, i, i+1)
+		l.stir()
+	}
+}
+
+// decide acts on an outcome at once, without waiting for the log: it is a fact, which a later leader
+// would find out again.
+func (l *leader) decide(a *attempt, at base.Timestamp) {
+	if l.mark = max(l.mark, at); at == 0 {
+		l.propose(&state.Command{Kind: state.Resolve, Txn: a.prepared.Txn})
+	}
+	l.table.Decide(a.prepared, at, l.proposeFolded)
+	if len(l.parked) > 0 {
+		l.stir()
+	}
+}
+
+func (l *leader) proposeFolded(p *locks.Prepared, at base.Timestamp, rows [][]byte) {
+	if l.open() { // otherwise the table is about to be built anew, here or by the heir
+		l.propose(&state.Command{Kind: state.Resolve, Txn: p.Txn, Time: at, Folded: rows})
+	}
+}
+
+func (l *leader) onPrepared(id base.TxnID) {
+	if a := l.attempts[id]; a != nil {
+		a.applied = true
+		l.serveWaiting(a)
+	}
+}
+
+func (l *leader) onResolved(id base.TxnID) {
+	a := l.attempts[id]
+	if a == nil {
+		return
+	}
+	if delete(l.attempts, id); a.prepared != nil {
+		if !a.prepared.Decided() {
+			assert.That(l.Outcomes[id] == 0, "%v committed without the leader's knowing", id)
+			l.table.Decide(a.prepared, 0, l.proposeFolded)
+		}
+		l.table.Remove(a.prepared)
+	}
+	if l.serveWaiting(a); len(l.parked) > 0 {
+		l.stir()
+	}
+}
+
+func (l *leader) serveWaiting(a *attempt) {
+	waiting := a.waiting
+	a.waiting = nil
+	for _, q := range waiting {
+		// A handover or a split does not make what has been applied any less so.
+		if q.Kind == rpc.Resolve || !l.known(q) {
+			l.serve(q)
+		}
+	}
+}
+
+func (l *leader) sortedAttempts() []*attempt {
+	var list []*attempt
+	for _, id := range slices.SortedFunc(maps.Keys(l.attempts), base.TxnID.Compare) {
+		list = append(list, l.attempts[id])
+	}
+	return list
+}
+
+// takeWaiting returns the requests that wait for the log.
+func (l *leader) takeWaiting() (waiting []*request) {
+	for _, a := range l.sortedAttempts() {
+		waiting, a.waiting = append(waiting, a.waiting...), nil
+	}
+	return waiting
+}
+
+func (l *leader) tendAttempts() {
+	if len(l.attempts) == 0 {
+		l.attempts, l.telling = nil, nil // an empty map keeps its memory
+		return
+	}
+	var abandoned []*state.Record
+	for id, a := range l.attempts {
+		if a.applied && !a.resolving && (l.shard.now-a.since > abandonedAfter || !l.shard.running(id.Gateway)) {
+			abandoned = append(abandoned, a.prepared.Record)
+		}
+	}
+	slices.SortFunc(abandoned, func(a, b *state.Record) int { return a.Txn.Compare(b.Txn) })
+	for _, record := range abandoned {
+		l.shard.cfg.Abandoned(record)
+	}
+}

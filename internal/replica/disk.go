@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/assert"
+	"regionfast/internal/base"
+	"regionfast/internal/host"
+	"regionfast/internal/raftlog"
+)
+
+const (
+	// syncEvery paces syncs. Each costs over 100 µs of CPU, so under load it pays to let them fill.
+	syncEvery = time.Millisecond
+	// flushEvery paces the flushes that snapshots wait for.
+	flushEvery = 100 * time.Millisecond
+	// stalledAfter is how long a sync or a shard's turn may take before the node gives up its leases.
+	stalledAfter = 2 * time.Second
+	// keepOutcomes is how long even a finished attempt's outcome stays. Dropping it raises the floor, and a
+	// prepare that is slower than this then has to be tried again.
+	keepOutcomes = 3 * time.Second
+)
+
+// disk is what the tasks that wait for the disk share with the shards.
+type disk struct {
+	unsynced     host.Signal
+	synced       atomic.Uint64
+	syncingSince atomic.Int64 // on the host's clock, or zero
+
+	unflushed host.Signal
+	mu        sync.Mutex
+	flushed   []func() // to call after the next flush
+	garbage   []garbage
+}
+
+// stored is how far the disk has got with a replica.
+type stored struct {
+	durable    uint64 // applied index of the last flushed checkpoint
+	keep       uint64 // the log above this may be needed by another replica
+	unsaved    bool
+	collected  int64 // State.Overwritten, as of the last collection
+	collecting bool
+}
+
+func (d *disk) init(h host.Host) { d.unsynced, d.unflushed = h.NewSignal(), h.NewSignal() }
+
+// Stalled reports whether the disk, or anything else, has held the replicas up for too long.
+func (st *Store) Stalled() bool {
+	stalled := func(since *atomic.Int64) bool {
+		t := time.Duration(since.Load())
+		return t != 0 && st.cfg.Host.Now()-t > stalledAfter
+	}
+	for _, s := range st.shards {
+		if stalled(&s.busySince) {
+			return true
+		}
+	}
+	return stalled(&st.disk.syncingSince)
+}
+
+// Sync waits until all that the log has been given is durable.
+func (st *Store) Sync(ctx context.Context) error {
+	for written := st.cfg.Log.Written(); st.disk.synced.Load() < written; {
+		st.disk.unsynced.Notify()
+		if err := host.Sleep(ctx, st.cfg.Host, syncEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (st *Store) syncLog(ctx context.Context) {
+	d, h := &st.disk, st.cfg.Host
+	pause := h.NewSignal()
+	for ; ctx.Err() == nil; d.unsynced.Wait(ctx, time.Second) {
+		start := h.Now()
+		d.syncingSince.Store(int64(start))
+		synced, err := st.cfg.Log.Sync()
+		for ; err != nil && !errors.Is(err, raftlog.ErrBroken) && ctx.Err() == nil; synced, err = st.cfg.Log.Sync() {
+			st.cfg.Logger.Warn("cannot write the log, and will try again", "error", err)
+			pause.Wait(ctx, time.Second)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		assert.NoError(err, "syncing the log") // after a failed fsync, nobody knows what the disk has
+		st.cfg.Synced()
+		d.syncingSince.Store(0)
+		advanced := d.synced.Swap(synced) != synced
+		for _, s := range st.shards {
+			if s.awaitSync.Swap(false) {
+				s.wake.Notify()
+			}
+		}
+		if left := start + syncEvery - h.Now(); advanced && left > syncEvery/4 {
+			pause.Wait(ctx, left)
+		}
+	}
+}
+
+func (r *replica) noteApplied() {
+	if !r.unsaved && (r.Applied > r.durable || len(r.Outcomes) > 0) {
+		r.unsaved, r.shard.unsaved = true, append(r.shard.unsaved, r)
+	}
+}
+
+func (r *replica) keepLogFrom(keep uint64) {
+	r.keep = keep
+	r.log.Compact(min(r.durable, keep))
+}
+
+// afterFlush has the shard call do once all that it has written is durable.
+func (s *shard) afterFlush(do func()) {
+	s.rows.commit()
+	d := &s.store.disk
+	d.mu.Lock()
+	d.flushed = append(d.flushed, func() { s.post(do) })
+	d.mu.Unlock()
+	d.unflushed.Notify()
+}
+
+// checkpoints makes the rows durable, with the states that go with them, so that the log can be cut.
+func (st *Store) checkpoints(ctx context.Context) {
+	d, h := &st.disk, st.cfg.Host
+	for next := h.Now() + st.cfg.Limits.Checkpoints; ctx.Err() == nil; d.unflushed.Wait(ctx, next-h.Now()) {
+		if h.Now() >= next {
+			next = h.Now() + st.cfg.Limits.Checkpoints
+			st.everyShard((*shard).checkpoint)
+			st.trimLog()
+		}
+		host.Sleep(ctx, h, flushEvery) // lets the other shards join in
+		d.mu.Lock()
+		waiting := d.flushed
+		d.flushed = nil
+		d.mu.Unlock()
+		if len(waiting) > 0 && ctx.Err() == nil {
+			assert.NoError(st.cfg.Rows.Flush(), "flushing rows")
+			for _, done := range waiting {
+				done()
+			}
+		}
+	}
+}
+
+func (s *shard) checkpoint() {
+	now, _ := s.cfg.Clock.Now()
+	list, applied := s.unsaved, make([]uint64, len(s.unsaved))
+	s.unsaved = nil
+	for i, r := range list {
+		if r.unsaved = false; r.gone {
+			continue
+		}
+		young := false
+		r.Forget(func(id base.TxnID) bool {
+			finished := now.Earliest.Sub(id.Time) > keepOutcomes && s.cfg.Finished(id)
+			young = young || !finished && now.Earliest.Sub(id.Time) < 10*time.Minute
+			return finished
+		})
+		if applied[i] = r.Applied; r.Applied > r.durable {
+			save(s.rows.batch, r.State)
+		}
+		if young {
+			r.noteApplied()
+		}
+	}
+	if s.rows.batch.Empty() {
+		return
+	}
+	s.afterFlush(func() {
+		for i, r := range list {
+			if r.gone || applied[i] <= r.durable {
+				continue
+			}
+			r.durable = applied[i]
+			r.keepLogFrom(r.keep)
+			if r.noteGarbage(); r.lead != nil {
+				r.lead.measure()
+			}
+		}
+	})
+}
+
+// trimLog keeps the log within its budget, at the cost of snapshots for the replicas that have been away longest.
+func (st *Store) trimLog() {
+	budget := st.cfg.Limits.LogBytes
+	if st.diskFull.Load() {
+		budget = 0
+	}
+	for _, id := range st.cfg.Log.Oldest(budget) {
+		s := st.shard(id)
+		s.post(func() {
+			log := st.cfg.Log.Group(id)
+			if r := s.replicas[id]; r != nil {
+				log.Compact(r.durable)
+			}
+			log.Relocate()
+		})
+	}
+}
+
+// garbage is a range that will have versions to collect, once they are old enough.
+type garbage struct {
+	span     base.Span
+	versions int64
+	due      time.Duration
+	done     func(collected bool)
+}
+
+func (r *replica) noteGarbage() {
+	s, overwritten := r.shard, r.Overwritten
+	if r.collecting || overwritten-r.collected < 32 {
+		return
+	}
+	r.collecting = true
+	d := &s.store.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.garbage = append(d.garbage, garbage{r.Descriptor.Span, overwritten - r.collected, s.now + s.cfg.Limits.Retention*17/16, func(collected bool) {
+		s.post(func() {
+			if r.collecting = false; collected && !r.gone {
+				r.collected = overwritten
+				r.noteGarbage()
+			}
+		})
+	}})
+}
+
+func (st *Store) raiseHorizon(to base.Timestamp) {
+	for old := st.horizon.Load(); old < int64(to) && to != base.MaxTimestamp && !st.horizon.CompareAndSwap(old, int64(to)); {
+		old = st.horizon.Load()
+	}
+}
+
+// collectGarbage deletes old versions. Each replica does so for itself, as no read can tell.
+func (st *Store) collectGarbage(ctx context.Context) {
+	d, h := &st.disk, st.cfg.Host
+	for ctx.Err() == nil {
+		now, ok := st.cfg.Clock.Now()
+		d.mu.Lock()
+		if !ok || len(d.garbage) == 0 || d.garbage[0].due > h.Now() {
+			d.mu.Unlock()
+			host.Sleep(ctx, h, time.Second)
+			continue
+		}
+		g := d.garbage[0]
+		d.garbage = d.garbage[1:]
+		d.mu.Unlock()
+
+		size, err := st.cfg.Rows.Size(g.span)
+		assert.NoError(err, "measuring a range")
+		worthwhile := size < g.versions<<10 // reading the range is paid for by about a twentieth of it
+		horizon := now.Earliest.Add(-st.cfg.Limits.Retention)
+		st.raiseHorizon(horizon)
+		for rest := g.span; worthwhile && !rest.Empty() && ctx.Err() == nil; {
+			start := h.Now()
+			rest, err = st.cfg.Rows.Collect(rest, horizon, 10_000)
+			assert.NoError(err, "collecting old versions")
+			host.Sleep(ctx, h, h.Now()-start) // at most half a core
+		}
+		g.done(worthwhile)
+	}
+}

@@ -1,0 +1,227 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/base"
+	"regionfast/internal/directory"
+)
+
+const (
+	// nextInLine is how long a follower leaves the one before it: the spread of the voters' promises,
+	// and the two trips of an election.
+	nextInLine    = 600 * time.Millisecond
+	campaignAgain = 600 * time.Millisecond
+	// handoverContext is Raft's mark on the votes of a leadership transfer.
+	handoverContext = "CampaignTransfer"
+)
+
+// election is what keeps a replica's promises. Raft would let any follower depose a healthy leader, so
+// no request for a vote reaches it, and it starts no campaign, unless the replica is free.
+type election struct {
+	promise  promise
+	released uint64 // no leader of this term or below has a lease
+	// served is the mark of this replica's own last lease.
+	served    base.Timestamp
+	releasing *releasing
+
+	heldVote   *raftpb.Message // came while the replica was not free
+	campaignAt time.Duration   // zero until it is free
+	campaigns  int             // since it last had a leader
+}
+
+// promise ties a range to its node's support for the leader's node. It holds as long as that epoch does.
+type promise struct {
+	to          directory.ReplicaID
+	term, epoch uint64
+}
+
+// releasing is the followers that have yet to hear that a lease is over. Support belongs to the node
+// and goes on being renewed, so without this they would stay bound for ever.
+type releasing struct {
+	term   uint64
+	to     []directory.ReplicaID
+	sendAt time.Duration
+}
+
+func (r *replica) bound() bool {
+	p := &r.promise
+	return p.epoch != 0 && p.term > r.released && r.shard.view.Peers[p.to.Node()].Given == p.epoch
+}
+
+// follow binds the replica to the leader of its term.
+func (r *replica) follow(leader directory.ReplicaID) {
+	if r.term <= r.released {
+		return
+	}
+	fresh := r.promise.term != r.term
+	r.promise = promise{leader, r.term, r.shard.view.Peers[leader.Node()].Given}
+	if r.promise.epoch != 0 {
+		r.heldVote, r.campaignAt, r.campaigns, r.releasing = nil, 0, 0, nil
+	} else if fresh {
+		r.campaignAt = r.shard.now + 2*nextInLine // it may yet earn support
+		r.visitIn(2 * nextInLine)
+	}
+}
+
+func (r *replica) onRelease(m *message) {
+	if m.Term > r.released {
+		r.released = m.Term
+		r.visitIn(0)
+	}
+}
+
+// onHandover takes the leader's word to campaign now, which it gives only once its lease is over.
+func (r *replica) onHandover(m *message) {
+	if r.onRelease(m); m.Term >= r.term && r.lead == nil && r.meetsFloor(r.lastEntry()) && r.shard.past(r.served) {
+		r.campaignAt = r.shard.now + 2*campaignAgain
+		r.step(m.Message)
+	}
+}
+
+func (r *replica) onVoteRequest(m raftpb.Message) {
+	// Whoever asks under these two circumstances proves that the lease is over.
+	handover := m.Type == raftpb.MsgVote && string(m.Context) == handoverContext
+	if handover {
+		r.released = max(r.released, m.Term-1)
+	} else if directory.ReplicaID(m.From) == r.promise.to && m.Term > r.promise.term {
+		r.released = max(r.released, r.promise.term)
+	}
+	if r.lead != nil {
+		if handover && r.lead.handedOver && m.Term > r.term {
+			r.step(m)
+			r.campaignAt = r.shard.now + 2*campaignAgain
+		}
+		return
+	}
+	if r.bound() || !r.shard.past(r.served) || !handover && !r.shard.store.mayVote.Load() {
+		// Promises end a little apart. Dropping the request would cost its sender a whole retry.
+		if r.heldVote = &m; !r.bound() {
+			r.visitIn(20 * time.Millisecond)
+		}
+		return
+	}
+	theirs := position{m.LogTerm, m.Index}
+	if r.meetsFloor(theirs) {
+		r.step(m)
+	}
+	if theirs.compare(r.lastEntry()) < 0 {
+		// It lacks entries that the dead leader sent here. It may still win, but should not be waited for.
+		if soon := r.shard.now + time.Duration(r.placeInLine())*nextInLine/4; r.campaigns == 0 && (r.campaignAt == 0 || soon < r.campaignAt) {
+			r.campaignAt = soon
+		}
+	} else if m.Type == raftpb.MsgVote || r.campaigns == 0 {
+		r.campaignAt = max(r.campaignAt, r.shard.now+campaignAgain+r.shard.jitter(campaignAgain))
+	}
+	r.visitIn(0)
+}
+
+func (r *replica) tendElection() {
+	s := r.shard
+	if r.bound() || !s.store.mayVote.Load() && r.served == 0 {
+		return // visitAll comes when either changes
+	}
+	if !s.past(r.served) || !s.store.mayVote.Load() {
+		r.visitIn(20 * time.Millisecond)
+		return
+	}
+	if m := r.heldVote; m != nil {
+		r.heldVote = nil
+		r.onVoteRequest(*m)
+	}
+	if !r.canWin() {
+		r.campaignAt, r.campaigns = 0, 0
+		return
+	}
+	if r.campaignAt == 0 {
+		r.campaignAt = s.now + time.Duration(r.placeInLine())*nextInLine
+	}
+	if s.now >= r.campaignAt {
+		// One that keeps losing is probably cut off from a leader that the others still have.
+		wait := campaignAgain << min(r.campaigns/3, 2)
+		r.campaigns++
+		r.campaignAt = s.now + wait + s.jitter(wait)
+		if r.meetsFloor(r.lastEntry()) {
+			_ = r.raft.Campaign()
+			r.observe()
+		}
+	}
+	r.visitIn(r.campaignAt - s.now)
+}
+
+func (r *replica) canWin() bool {
+	self, _ := r.Descriptor.On(r.id.Node())
+	return self.Role != directory.Learner && !r.shard.store.Stalled() &&
+		r.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return r.shard.live(id.Node()) })
+}
+
+// placeInLine returns how many live voters should campaign before this one. All work out the same
+// order: the nearest to the old leader first, since it is the likeliest to have that one's last entries.
+func (r *replica) placeInLine() (place int) {
+	s, old := r.shard, r.promise.to
+	gossip := s.view.Peers[old.Node()].Gossip
+	rank := func(id directory.ReplicaID) (order [2]uint64) {
+		distance, known := gossip.Reaches(id.Node())
+		switch {
+		case old != 0 && id == old, !s.cluster.Node(id.Node()).Fit:
+			order[0] = 1 << 62
+		case known:
+			order[0] = uint64(distance / (4 * time.Millisecond))
+		case s.cluster.Node(id.Node()).Region != r.Descriptor.Home:
+			order[0] = 1 << 61
+		}
+		order[1] = (uint64(id) ^ uint64(r.Descriptor.ID)) * 0x9e3779b97f4a7c15 // spreads ties over the nodes
+		return order
+	}
+	own := rank(r.id)
+	for _, other := range r.Descriptor.Replicas {
+		if theirs := rank(other.ID); other.Role != directory.Learner && s.live(other.ID.Node()) && slices.Compare(theirs[:], own[:]) < 0 {
+			place++
+		}
+	}
+	return place
+}
+
+func (r *replica) tendRelease() {
+	rel := r.releasing
+	if rel == nil || !r.shard.past(r.served) {
+		return // tendElection comes back for the latter
+	}
+	if r.shard.now >= rel.sendAt {
+		rel.sendAt = r.shard.now + nextInLine
+		for _, follower := range rel.to {
+			if r.shard.live(follower.Node()) {
+				m := r.message(release, follower)
+				m.Term = rel.term
+				r.send(m)
+			}
+		}
+	}
+	if slices.ContainsFunc(rel.to, func(id directory.ReplicaID) bool { return r.shard.live(id.Node()) }) {
+		r.visitIn(rel.sendAt - r.shard.now)
+	}
+}
+
+func (r *replica) onReleased(m *message) {
+	if rel := r.releasing; rel != nil && rel.term == m.Term {
+		if rel.to = slices.DeleteFunc(rel.to, func(id directory.ReplicaID) bool { return id == m.from() }); len(rel.to) == 0 {
+			r.releasing = nil
+		}
+	}
+}
+
+// position is a place in a log. Of two logs, the one that ends at the higher position is the better.
+type position struct{ term, index uint64 }
+
+func (p position) compare(o position) int {
+	return cmp.Or(cmp.Compare(p.term, o.term), cmp.Compare(p.index, o.index))
+}
+
+func (r *replica) lastEntry() position {
+	term, _ := r.log.Term(r.log.LastIndex())
+	return position{term, r.log.LastIndex()}
+}

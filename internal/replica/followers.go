@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"regionfast/internal/base"
+	"regionfast/internal/directory"
+)
+
+const (
+	nudgeAfter = 700 * time.Millisecond
+	// behindAfter is how far a follower's log may trail before it counts as behind.
+	behindAfter = 2 * time.Second
+)
+
+// follower is what a leader knows of another replica, beyond what Raft does.
+type follower struct {
+	id    directory.ReplicaID
+	epoch uint64 // of the promise under which it has acknowledged this term
+	run   uint32
+
+	match, next uint64 // Raft's, as of the last visit
+	// current says that it keeps up: it reaches each goal, the end of the log at the time, soon enough.
+	current bool
+	goal    uint64
+	goalAt  time.Duration
+	nudgeAt time.Duration
+	nudged  uint64 // the epoch of its support at the time
+
+	missing    bool // it has no state
+	snapshot   *outgoing
+	snapshotAt time.Duration // no new one before this
+
+	// A run that is in doubt, and the entry whose commit will vouch for it.
+	doubter uint32
+	barrier uint64
+	doubts  bool
+}
+
+func (l *leader) follower(id directory.ReplicaID) *follower {
+	for _, f := range l.followers {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+// matchFollowers makes the followers those of the descriptor. A replica that has just been added has nothing.
+func (l *leader) matchFollowers(added bool) {
+	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool {
+		if !l.Descriptor.Has(f.id) {
+			l.dropFollower(f)
+		}
+		return !l.Descriptor.Has(f.id)
+	})
+	for _, member := range l.Descriptor.Replicas {
+		if member.ID != l.id && l.follower(member.ID) == nil {
+			peer := l.shard.view.Peers[member.ID.Node()]
+			l.followers = append(l.followers, &follower{
+				id: member.ID, run: peer.Run, missing: added, goal: l.log.LastIndex(), goalAt: l.shard.now,
+				nudgeAt: l.shard.now + nudgeAfter, nudged: peer.Received.Epoch,
+			})
+		}
+	}
+}
+
+func (l *leader) dropFollower(f *follower) {
+	l.shard.endSnapshot(f.snapshot)
+	l.unname(f)
+}
+
+func (l *leader) readProgress() {
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if f := l.follower(directory.ReplicaID(id)); f != nil {
+			f.match, f.next = p.Match, p.Next
+		} else if l.last == 0 {
+			l.last = max(l.last, p.Next) // a new leader's own Next is the index of its first entry
+		}
+	})
+}
+
+// onAnswer takes a follower's answer to an append or a heartbeat of this term.
+func (l *leader) onAnswer(m *message) {
+	f := l.follower(m.from())
+	if f == nil {
+		return
+	}
+	if m.Epoch != 0 && m.Epoch != f.epoch {
+		f.epoch = m.Epoch
+		l.rename()
+		l.stir()
+	}
+	if m.Reject {
+		if l.readProgress(); m.RejectHint < f.match {
+			// It has lost entries that it acknowledged. Raft never lowers its idea of a follower's log
+			// within a term, so start a new one.
+			l.yield(l.id)
+			return
+		}
+	}
+	l.probing = l.probing || m.Reject || m.Type == raftpb.MsgHeartbeatResp
+	if f.missing, f.doubts = false, false; !f.current {
+		l.visitIn(10 * time.Millisecond)
+	}
+	l.step(m.Message)
+}
+
+// onTrouble takes a follower's word that it cannot take part.
+func (l *leader) onTrouble(from base.Process, m *message) {
+	f := l.follower(m.from())
+	if f == nil {
+		return
+	}
+	if f.current = false; m.Kind == missing {
+		f.missing = true
+	} else if f.doubts = true; f.barrier == 0 || f.doubter != from.Run {
+		f.doubter, f.barrier = from.Run, 0
+	}
+	l.visitIn(0)
+}
+
+// tendFollowers does what Raft would do on a tick, for the followers that need it, and reports whether
+// any does. One that is not live is left until it is.
+func (l *leader) tendFollowers() (unfinished bool) {
+	s := l.shard
+	l.readProgress()
+	keep, cached := l.Applied, l.Applied
+	for _, f := range l.followers {
+		peer := s.view.Peers[f.id.Node()]
+		if keep = min(keep, f.match); !peer.Live || peer.Run != f.run {
+			f.current, f.run, f.nudgeAt = false, peer.Run, 0
+			f.goal, f.goalAt = l.last, s.now
+			l.raft.ReportUnreachable(uint64(f.id))
+			if s.endSnapshot(f.snapshot); !peer.Live {
+				continue
+			}
+		}
+		bound := f.epoch != 0 && f.epoch == peer.Received.Epoch
+		if f.match >= f.goal {
+			f.current = bound && !f.doubts && !f.missing && (f.current || f.match == l.last || s.now-f.goalAt < behindAfter)
+			if f.goal, f.goalAt = l.last, s.now; bound {
+				f.nudgeAt = s.now + nudgeAfter
+			}
+		} else if s.now-f.goalAt > behindAfter || !bound {
+			f.current = false
+		}
+		if f.current {
+			cached = min(cached, f.match)
+		}
+		if f.current && f.match == l.last {
+			continue
+		}
+		// Without its support, all that a heartbeat can do is bring its log up to date.
+		unfinished = unfinished || peer.Received.Epoch != 0 || f.match < l.last
+		switch {
+		case f.doubts && l.heir == 0:
+			l.vouchFor(f)
+		case f.missing || f.next < l.log.FirstIndex():
+			l.sendSnapshot(f)
+		}
+		if s.now >= f.nudgeAt || !bound && f.nudged != peer.Received.Epoch {
+			l.nudge(f)
+		}
+	}
+	l.log.Release(cached)
+	if keep != l.keep {
+		l.keepLogFrom(keep)
+		l.rename()
+	}
+	return unfinished
+}
+
+// nudge sends a heartbeat. The answer binds the follower, and makes Raft send whatever it lacks. It
+// carries no commit index, which a follower that had lost entries would take on trust.
+func (l *leader) nudge(f *follower) {
+	f.nudgeAt, f.nudged = l.shard.now+nudgeAfter, l.shard.view.Peers[f.id.Node()].Received.Epoch
+	m := l.message(raftMessage, f.id)
+	m.Type, m.Start = raftpb.MsgHeartbeat, l.Descriptor.Span.Start
+	l.send(m)
+}
+
+// vouchFor commits an entry without a follower that is in doubt, and then tells it so.
+func (l *leader) vouchFor(f *follower) {
+	if f.barrier == 0 {
+		l.proposeEntry(raftpb.Entry{})
+		f.barrier = l.last
+	} else if l.Applied >= f.barrier {
+		m := l.message(vouch, f.id)
+		m.Nonce, m.Index = uint64(f.doubter), f.barrier
+		l.send(m)
+		f.doubts, f.nudgeAt = false, 0
+	}
+}
+
+func (l *leader) caughtUp(id directory.ReplicaID) bool { return id == l.id || l.follower(id).current }

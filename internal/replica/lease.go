@@ -1,0 +1,249 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/replica/locks"
+	"regionfast/internal/replica/state"
+	"regionfast/internal/rpc"
+)
+
+const (
+	// routine is how often a leader with unfinished work is visited.
+	routine = 400 * time.Millisecond
+	// patience is how long a leader goes without a lease, or waits for a handover, before it steps down.
+	patience = 1500 * time.Millisecond
+)
+
+// leader is a replica's state for one term as Raft's leader. It holds the lease, which ends at the highest
+// timestamp that a majority's support reaches:
+//
+//	served: below the end   |   the next leader is elected only after it, and writes above it
+//
+// The check compares two timestamps and reads no clock, so a pause cannot make it wrong.
+type leader struct {
+	*replica
+	followers []*follower
+
+	leaseEnd base.Timestamp // as last worked out
+	// mark is the highest timestamp served. Every later write goes above it.
+	mark       base.Timestamp
+	unleasedAt time.Duration // since when there has been no lease, or zero
+
+	// table is nil until an entry of this term is applied, and with it all earlier ones.
+	table    *locks.Table
+	attempts map[base.TxnID]*attempt
+	parked   []*request
+	stirred  bool
+	askAt    time.Duration // when to ask after the holders of locks
+
+	proposals []raftpb.Entry
+	last      uint64 // index of the last entry, proposals included
+	telling   map[uint64]base.Timestamp
+
+	// heir is set once a handover has begun. The lease never resumes.
+	heir       directory.ReplicaID
+	yieldedAt  time.Duration
+	handedOver bool
+
+	shape
+	published *directory.Entry
+	renamed   bool // it is in the next announcement
+}
+
+func newLeader(r *replica) *leader {
+	r.heldVote, r.campaignAt, r.campaigns, r.releasing = nil, 0, 0, nil
+	l := &leader{replica: r, unleasedAt: r.shard.now}
+	l.matchFollowers(false)
+	l.readProgress()
+	r.shard.count.elections.Add(1)
+	r.shard.count.leases.Add(1)
+	r.visitIn(routine)
+	return l
+}
+
+// covers reports whether a timestamp is below the end of the lease.
+func (l *leader) covers(t base.Timestamp) bool {
+	if t >= l.leaseEnd {
+		l.leaseEnd = base.Timestamp(l.Descriptor.Majority(func(id directory.ReplicaID) int64 { return int64(l.support(id)) }))
+	}
+	return t < l.leaseEnd
+}
+
+// support returns until when a voter will elect nobody else. It counts only under the epoch in which
+// that voter acknowledged this term.
+func (l *leader) support(id directory.ReplicaID) base.Timestamp {
+	if id == l.id {
+		return base.MaxTimestamp // it votes only once its mark is past
+	}
+	if s := l.shard.view.Peers[id.Node()].Received; s.Epoch != 0 && s.Epoch == l.follower(id).epoch {
+		return s.Until
+	}
+	return 0
+}
+
+// open reports whether requests can be looked at now.
+func (l *leader) open() bool { return l.table != nil && l.heir == 0 && !l.splitting }
+
+// establish starts serving, once the log is applied and there is time.
+func (l *leader) establish() {
+	now, ok := l.shard.cfg.Clock.Now()
+	if l.table == nil && ok && l.AppliedTerm == l.term {
+		// Whatever an earlier leader served was past before this one was elected.
+		l.mark = max(now.Latest, l.Mark)
+		l.takeUpRecords()
+		l.visitIn(0)
+	}
+}
+
+// takeUpRecords builds the lock table from the replicated state. Locks that were only held are lost.
+func (l *leader) takeUpRecords() {
+	for _, q := range l.takeWaiting() {
+		l.park(q)
+	}
+	l.table, l.attempts = locks.NewTable(&l.shard.rows), nil
+	for _, record := range l.SortedRecords() {
+		l.mark = max(l.mark, record.Time)
+		l.addAttempt(record.Txn, &attempt{prepared: l.table.Add(record), applied: true})
+	}
+	l.stir()
+}
+
+// propose queues a command for the log. All of a turn's go to each follower in one message.
+func (l *leader) propose(command *state.Command) {
+	l.proposeEntry(raftpb.Entry{Data: codec.Append(make([]byte, 0, 128), command)})
+}
+
+func (l *leader) proposeEntry(e raftpb.Entry) {
+	l.proposals = append(l.proposals, e)
+	l.last++
+	l.touch()
+	l.rename()
+	l.visitIn(routine)
+}
+
+func (l *leader) flushProposals() {
+	if entries := l.proposals; len(entries) > 0 {
+		l.proposals = nil
+		if l.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(l.id), Entries: entries}) != nil {
+			l.stepDown()
+		}
+	}
+}
+
+// tend is the leader's visit.
+func (l *leader) tend() {
+	l.establish()
+	unfinished := l.tendFollowers()
+	if !l.tendLease() {
+		return
+	}
+	if l.open() {
+		unfinished = l.tendShape() || unfinished
+		l.publish(true)
+	}
+	l.tendWaiters()
+	if unfinished || l.unleasedAt != 0 || len(l.parked)+len(l.attempts) > 0 || l.askAt != 0 {
+		l.visitIn(routine)
+	}
+}
+
+// tendLease steps down if the lease is lost or handed over, and otherwise returns true.
+func (l *leader) tendLease() bool {
+	s := l.shard
+	now, ok := s.cfg.Clock.Now()
+	supported := l.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return s.live(id.Node()) && l.support(id) != 0 })
+	if ok && supported && l.table != nil && l.covers(now.Latest) {
+		l.unleasedAt = 0
+	} else if l.unleasedAt == 0 {
+		l.unleasedAt = s.now
+	}
+	if l.unleasedAt != 0 && s.now-l.unleasedAt > patience || l.heir != 0 && s.now-l.yieldedAt > patience {
+		l.stepDown()
+		return false
+	}
+	if l.heir == 0 || l.handedOver {
+		return true
+	}
+	if !s.past(l.mark) {
+		l.visitIn(max(min(l.mark.Sub(now.Earliest), routine), time.Millisecond))
+		return true
+	}
+	if l.heir == l.id {
+		l.stepDown()
+		l.campaignAt = s.now
+		return false
+	}
+	if l.flushProposals(); l.lead == l {
+		l.handedOver = true
+		l.raft.TransferLeader(uint64(l.heir))
+		l.touch()
+		l.visitIn(patience)
+	}
+	return l.lead == l
+}
+
+// yield begins a handover, which may be to this replica itself, in a new term.
+func (l *leader) yield(heir directory.ReplicaID) {
+	if l.heir == 0 {
+		l.heir, l.yieldedAt = heir, l.shard.now
+		l.rename()
+		l.visitIn(0)
+	}
+}
+
+// stepDown makes Raft a follower, in the only way that it offers: by showing it a higher term.
+func (l *leader) stepDown() {
+	l.step(raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(l.id), To: uint64(l.id), Term: l.term + 1})
+}
+
+// end is called when Raft is no longer the leader.
+func (l *leader) end() {
+	r, s := l.replica, l.shard
+	r.lead, r.served, r.released = nil, max(r.served, l.mark), max(r.released, l.term)
+	r.promise = promise{to: r.id, term: l.term}
+	r.releasing = &releasing{term: l.term}
+	if l.handedOver {
+		r.releasing.sendAt = s.now + nextInLine // the heir's request for votes says the same
+	}
+	for _, f := range l.followers {
+		r.releasing.to = append(r.releasing.to, f.id)
+		l.dropFollower(f)
+	}
+	for _, q := range append(l.takeWaiting(), l.parked...) {
+		s.turnAway(q)
+	}
+	l.parked = nil
+	l.setMoving(false)
+	if l.published != nil {
+		l.publish(false)
+	}
+	s.count.leases.Add(-1)
+	r.visitIn(0)
+}
+
+// publish tells the gateways, if there is anything new to tell.
+func (l *leader) publish(leased bool) {
+	e := directory.Entry{Descriptor: l.Descriptor, Term: l.term, Leased: leased, Whole: leased && l.whole(), Bytes: l.bytes}
+	if p := l.published; p == nil || p.Descriptor != e.Descriptor || p.Leased != e.Leased || p.Whole != e.Whole || p.Bytes != e.Bytes {
+		l.published = l.shard.cfg.Directory.Publish(e)
+	}
+}
+
+// describeStored adds what only the leader knows to its word that it has synced a prepare.
+func (l *leader) describeStored(reply *rpc.Reply) {
+	at, ok := l.telling[reply.Index]
+	if delete(l.telling, reply.Index); ok && l.changing == 0 {
+		reply.Time = at
+		for _, member := range l.Descriptor.Replicas {
+			if member.Role == directory.Voter {
+				reply.Voters = append(reply.Voters, member.ID)
+			}
+		}
+	}
+}

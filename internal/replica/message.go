@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/rpc"
+)
+
+type messageKind uint8
+
+const (
+	raftMessage  messageKind = rpc.RequestTag + 1 + iota
+	missing                  // there is no such replica here, so send a snapshot
+	release                  // the leader of Term has given its lease up
+	released                 // ... and this follower knows
+	doubting                 // this replica may have lost state
+	vouch                    // the entry at (Term, Index) was committed without it, after run Nonce said so
+	poll                     // how far have you got?
+	polled                   // ... to Term, with the log ending at (LogTerm, Index)
+	chunk                    // number Index of snapshot Nonce
+	chunkTaken               // ... has been written
+	installed                // ... is durable, and the replica has applied Index
+	chunkRefused             // ... is not wanted now
+	announcement             // for the whole shard: see closed.go
+	announceAll              // an announcement was lost
+)
+
+// message is what one replica says to another. Those for one node and shard travel in a row.
+type message struct {
+	Kind  messageKind
+	Range base.RangeID
+	// Raft's message. The other kinds borrow its To, From, Term, LogTerm and Index.
+	raftpb.Message
+	Epoch uint64   // a follower's answer: the promise that binds it to this leader
+	Start base.Key // a heartbeat: where the range starts
+
+	Nonce        uint64
+	Descriptor   *directory.Descriptor // polled
+	Chunk        *snapshotChunk
+	Announcement *announced
+}
+
+func (m *message) from() directory.ReplicaID { return directory.ReplicaID(m.From) }
+func (m *message) to() directory.ReplicaID   { return directory.ReplicaID(m.To) }
+
+// answer returns a message back to m's sender.
+func (m *message) answer(kind messageKind) *message {
+	return &message{Kind: kind, Range: m.Range, Nonce: m.Nonce, Message: raftpb.Message{To: m.From, From: m.To, Term: m.Term, Index: m.Index}}
+}
+
+// Code codes all but the first byte, Kind, which a reader has used to tell messages from requests.
+func (m *message) Code(c *codec.Coder) {
+	if !c.Reading() {
+		codec.Uint(c, &m.Kind)
+	}
+	codec.Uint(c, &m.Range)
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.LogTerm)
+	codec.Uint(c, &m.Index)
+	if m.Kind != raftMessage {
+		codec.Uint(c, &m.Nonce)
+		codec.Optional(c, &m.Descriptor, (*directory.Descriptor).Code)
+		codec.Optional(c, &m.Chunk, (*snapshotChunk).Code)
+		codec.Optional(c, &m.Announcement, (*announced).Code)
+		return
+	}
+	switch codec.Uint(c, &m.Type); m.Type {
+	case raftpb.MsgApp:
+		codec.Uint(c, &m.Commit)
+		codec.Slice(c, &m.Entries, func(e *raftpb.Entry, c *codec.Coder) {
+			codec.Uint(c, &e.Term)
+			codec.Uint(c, &e.Index)
+			codec.Uint(c, &e.Type)
+			c.Bytes(&e.Data)
+		})
+	case raftpb.MsgHeartbeat:
+		codec.String(c, &m.Start)
+	default:
+		c.Bool(&m.Reject)
+		codec.Uint(c, &m.RejectHint)
+		codec.Uint(c, &m.Epoch)
+		c.Bytes(&m.Context)
+	}
+}
+
+func (s *shard) receive(from base.Process, data []byte) {
+	for c := codec.Reader(data); c.More(); {
+		var m message
+		if codec.Uint(c, &m.Kind); m.Kind == rpc.RequestTag {
+			q := &request{from: from, arrived: s.now}
+			if q.Code(c); c.Err() == nil {
+				s.request(q)
+			}
+		} else if m.Code(c); c.Err() == nil {
+			s.dispatch(from, &m)
+		}
+	}
+}
+
+func (s *shard) dispatch(from base.Process, m *message) {
+	r := s.replicas[m.Range]
+	if r != nil && r.id < m.to() { // the range has removed this replica, and added the node again
+		r.destroy()
+		r = nil
+	}
+	if r != nil && r.id != m.to() {
+		return
+	}
+	switch m.Kind {
+	case announcement:
+		s.closing.received = append(s.closing.received, receivedAnnouncement{from, m.Announcement})
+	case announceAll:
+		s.nameAll(s.peer(from.Node))
+	case chunk:
+		s.onChunk(r, m)
+	case chunkTaken, chunkRefused, installed:
+		s.onChunkAnswer(m)
+	case poll:
+		s.onPoll(r, m)
+	case release:
+		if s.send(from.Node, m.answer(released)); r != nil {
+			r.onRelease(m)
+		}
+	default:
+		if r != nil {
+			r.receive(from, m)
+		} else if m.Kind == raftMessage {
+			s.onUnknownRange(from, m)
+		}
+	}
+}
+
+func (r *replica) receive(from base.Process, m *message) {
+	switch m.Kind {
+	case raftMessage:
+		r.onRaft(m)
+	case released:
+		r.onReleased(m)
+	case vouch:
+		r.onVouch(m)
+	case polled:
+		r.onPolled(from, m)
+	case missing, doubting:
+		if r.lead != nil && m.Term == r.term {
+			r.lead.onTrouble(from, m)
+		}
+	}
+}
+
+// early holds messages for ranges that do not exist here yet. The right half of a split holds its
+// election before the followers have heard that the split committed.
+type early struct {
+	fresh, old map[base.RangeID][]earlyMessage
+	agedAt     time.Duration
+}
+
+type earlyMessage struct {
+	from base.Process
+	message
+}
+
+func (s *shard) onUnknownRange(from base.Process, m *message) {
+	switch e := &s.early; {
+	case m.Type == raftpb.MsgHeartbeat:
+		// If another range has its keys, that one will split or be removed first.
+		if owner := s.store.spans.owner(m.Start); owner == 0 {
+			s.send(from.Node, m.answer(missing))
+		}
+	case len(e.fresh) < 4096 && len(e.fresh[m.Range]) < 2:
+		if e.fresh == nil {
+			e.fresh = map[base.RangeID][]earlyMessage{}
+		}
+		e.fresh[m.Range] = append(e.fresh[m.Range], earlyMessage{from, *m})
+	}
+}
+
+func (e *early) take(id base.RangeID) []earlyMessage {
+	messages := append(e.old[id], e.fresh[id]...)
+	delete(e.old, id)
+	delete(e.fresh, id)
+	return messages
+}
+
+func (e *early) expire(now time.Duration) {
+	if now-e.agedAt > time.Second {
+		e.fresh, e.old, e.agedAt = nil, e.fresh, now
+	}
+}

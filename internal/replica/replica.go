@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/assert"
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/raftlog"
+	"regionfast/internal/replica/state"
+	"regionfast/internal/storage"
+)
+
+// replica is this node's member of one range. Only its shard's task touches it.
+type replica struct {
+	shard *shard
+	id    directory.ReplicaID
+	*state.State
+	log *raftlog.Group
+
+	// raft is nil while the replica takes no part: when it is in doubt, or waits for a snapshot to reach the disk.
+	raft *raft.RawNode
+	term uint64
+	// probing says that Raft's next empty appends look for a gap, and are not mere news of a commit.
+	probing bool
+
+	election
+	lead   *leader // while Raft's leader
+	doubt  *doubt
+	closed closedReplica
+	stored
+
+	due           time.Duration // of the next visit, or zero
+	touched, gone bool
+}
+
+// open starts a replica from its state, which the disk has up to index durable. trusted is what its
+// log is to say of doubt, if the replica is new.
+func (s *shard) open(st *state.State, durable, trusted uint64) *replica {
+	d := st.Descriptor
+	member, _ := d.On(s.cfg.Self.Node)
+	r := &replica{shard: s, id: member.ID, State: st, log: s.cfg.Log.Group(d.ID), stored: stored{durable: durable}}
+	s.replicas[d.ID] = r
+	s.count.replicas.Add(1)
+
+	hard := r.log.State()
+	if hard.Replica > uint64(r.id) || hard.Replica == uint64(r.id) && hard.Destroyed {
+		r.forget() // it was destroyed, but that had not reached the rows' files
+		return nil
+	}
+	if hard.Replica < uint64(r.id) {
+		r.log.Reset(st.Applied, st.AppliedTerm)
+		r.log.SetState(raftlog.State{Replica: uint64(r.id), Term: st.AppliedTerm, Commit: st.Applied, Trusted: trusted})
+	} else if r.log.FirstIndex() > st.Applied+1 {
+		r.forget() // the rows are older than the log, as in a copy of a running node's folder; a snapshot mends that
+		return nil
+	} else if term, err := r.log.Term(st.Applied); err != nil || term != st.AppliedTerm {
+		r.log.Reset(st.Applied, st.AppliedTerm) // a snapshot got there first
+	}
+	r.log.Release(st.Applied)
+	s.meet(d)
+	if r.log.State().Trusted == s.store.doubt {
+		r.startRaft()
+	} else {
+		r.doubt = &doubt{}
+		s.count.inDoubt.Add(1)
+	}
+	r.visitIn(0)
+	r.noteApplied()
+	for _, e := range s.early.take(d.ID) {
+		s.dispatch(e.from, &e.message)
+	}
+	if r.destroyIfRemoved(); r.gone {
+		return nil
+	}
+	return r
+}
+
+// meet makes sure that this node keeps up its support with a range's other nodes.
+func (s *shard) meet(d *directory.Descriptor) {
+	for _, other := range d.Replicas {
+		if p := s.peer(other.ID.Node()); !p.partner && p.node != s.cfg.Self.Node {
+			p.partner = true
+			s.cfg.Liveness.Partner(p.node)
+		}
+	}
+}
+
+// visitIn asks for a visit within d.
+func (r *replica) visitIn(d time.Duration) {
+	if at := r.shard.now + d; r.due == 0 || at < r.due {
+		r.due = at
+		heap.Push(&r.shard.timers, timer{at, r})
+	}
+}
+
+// visit does whatever is unfinished. Each part that leaves something unfinished asks for another visit.
+func (r *replica) visit() {
+	switch {
+	case r.doubt != nil:
+		r.tendDoubt()
+	case r.lead != nil:
+		r.lead.tend()
+	case r.raft != nil:
+		r.tendRelease()
+		r.tendElection()
+	}
+}
+
+// message returns a message from this replica to another of its range.
+func (r *replica) message(kind messageKind, to directory.ReplicaID) *message {
+	return &message{Kind: kind, Range: r.Descriptor.ID, Message: raftpb.Message{To: uint64(to), From: uint64(r.id), Term: r.term}}
+}
+
+func (r *replica) send(m *message) { r.shard.send(m.to().Node(), m) }
+
+func (r *replica) destroyIfRemoved() {
+	e, _ := r.shard.cfg.Directory.Find(r.Descriptor.Span.Start)
+	if !r.gone && e != nil && e.ID == r.Descriptor.ID && e.Generation > r.Descriptor.Generation && !e.Has(r.id) {
+		r.destroy()
+	}
+}
+
+// destroy removes the replica for good. Its id stays in the log, so that no late snapshot can bring it
+// back, with its votes forgotten.
+func (r *replica) destroy() {
+	r.forget()
+	r.log.Reset(0, 0)
+	r.log.SetState(raftlog.State{Replica: uint64(r.id), Destroyed: true})
+}
+
+// forget drops the replica's state and rows, but not its log.
+func (r *replica) forget() {
+	s, d := r.shard, r.Descriptor
+	r.stop()
+	delete(s.snapshots.incoming, d.ID)
+	s.rows.batch.DeleteMeta(stateName(d.ID))
+	s.clearFrom(d.ID, d.Span.Start)
+}
+
+// stop takes the replica out of its shard.
+func (r *replica) stop() {
+	if r.lead != nil {
+		r.lead.end()
+	}
+	if r.doubt != nil {
+		r.shard.count.inDoubt.Add(-1)
+	}
+	r.raft, r.doubt, r.gone = nil, nil, true
+	delete(r.shard.replicas, r.Descriptor.ID)
+	r.shard.count.replicas.Add(-1)
+}
+
+// clearFrom drops the rows that a range holds from a key on, and lets other ranges have those keys.
+func (s *shard) clearFrom(id base.RangeID, from base.Key) {
+	s.rows.commit()
+	s.store.spans.release(id, from, func(span base.Span) {
+		s.rows.batch.Clear(span)
+		s.rows.commit()
+	})
+}
+
+func stateName(id base.RangeID) string { return string(binary.BigEndian.AppendUint64(nil, uint64(id))) }
+
+func save(batch *storage.Batch, s *state.State) {
+	batch.SetMeta(stateName(s.Descriptor.ID), codec.Append(nil, s))
+}
+
+// rows is a shard's way to storage. Writes gather in a batch until the end of the turn, or the next read.
+type rows struct {
+	batch  *storage.Batch
+	reader *storage.Reader
+}
+
+func (r *rows) commit() {
+	if !r.batch.Empty() {
+		assert.NoError(r.batch.Commit(), "writing rows")
+		r.reader.Refresh()
+	}
+}
+
+func (r *rows) Get(key base.Key, at base.Timestamp) ([]byte, base.Version) {
+	r.commit()
+	row, v, err := r.reader.Get(key, at)
+	assert.NoError(err, "reading a row")
+	return row, v
+}
+
+func (r *rows) Scan(span base.Span, at base.Timestamp, reverse bool, fn func(base.Key, []byte, base.Version) bool) {
+	r.commit()
+	assert.NoError(r.reader.Scan(span, at, reverse, fn), "reading rows")
+}
+
+func (r *rows) ChangedAfter(span base.Span, t base.Timestamp) bool {
+	r.commit()
+	changed, err := r.reader.ChangedAfter(span, t)
+	assert.NoError(err, "reading rows")
+	return changed
+}

@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/assert"
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/placement"
+	"regionfast/internal/replica/state"
+	"regionfast/internal/rpc"
+)
+
+const (
+	// maxMoving bounds a shard's ranges that are changing replicas or leaseholder at once. A move takes about
+	// a second, nearly all of it waiting, so a node does some two thousand a second.
+	maxMoving = 256
+	// maxSplits bounds the ranges that one entry starts.
+	maxSplits = 1000
+	// loadWindow is how long a range must be busy before it splits for that.
+	loadWindow = 10 * time.Second
+)
+
+// shape is what a leader needs to keep its range in the right place, at the right size.
+type shape struct {
+	changing  uint64 // index of a proposed change of the descriptor; there is one at a time
+	splitting bool   // it is a split, and nothing is served or proposed until it is applied
+	moving    bool
+
+	// targets are placement's, for this descriptor and cluster.
+	targets    []base.NodeID
+	forRange   *directory.Descriptor
+	forCluster *placement.Cluster
+
+	traffic placement.Traffic
+	load    *placement.Load
+	counted int // requests since countedAt
+	countAt time.Duration
+
+	bytes, measured int64 // the size, and State.Written at the time
+}
+
+func (l *leader) noteRequest(q *request) {
+	if q.Kind != rpc.Get && q.Kind != rpc.Scan && q.Kind != rpc.Lock && q.Kind != rpc.Prepare || q.Empty() {
+		return
+	}
+	s := l.shard
+	if l.Descriptor.Home == "" && len(q.Stretches) == 0 { // a scan of everything says nothing of where a range is used
+		l.traffic.Note(s.cluster.Node(q.from.Node).Region)
+		l.visitIn(routine)
+	}
+	if s.now-l.countAt > loadWindow {
+		l.counted, l.countAt, l.load = 0, s.now, nil
+	}
+	if l.counted++; l.counted > s.cfg.Limits.RangeRate*int(loadWindow/time.Second) {
+		if l.load == nil {
+			l.load = new(placement.Load)
+		}
+		l.load.Note(q.First())
+	}
+}
+
+func (l *leader) currentTargets() []base.NodeID {
+	if l.forRange != l.Descriptor || l.forCluster != l.shard.cluster {
+		l.forRange, l.forCluster = l.Descriptor, l.shard.cluster
+		l.targets = l.forCluster.Targets(l.forRange)
+	}
+	return l.targets
+}
+
+func (l *leader) whole() bool {
+	return placement.Settled(l.Descriptor, l.currentTargets()) && !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.current })
+}
+
+func (l *leader) setMoving(moving bool) bool {
+	switch s := l.shard; {
+	case moving && !l.moving && s.moving < maxMoving:
+		l.moving, s.moving = true, s.moving+1
+	case !moving && l.moving:
+		l.moving, s.moving = false, s.moving-1
+	}
+	return l.moving
+}
+
+// tendShape takes the range one step towards where placement wants it, and reports whether it must be
+// visited again without anything else happening.
+func (l *leader) tendShape() (unfinished bool) {
+	if l.changing != 0 || l.unleasedAt != 0 {
+		return true
+	}
+	s, d := l.shard, l.Descriptor
+	self, _ := d.On(l.id.Node())
+	var next *directory.Descriptor
+	if !placement.Settled(d, l.currentTargets()) {
+		next = s.cluster.Step(d, l.targets, l.caughtUp)
+	}
+	heir, handOver := s.cluster.Heir(d, l.id.Node(), &l.traffic, l.readyToLead)
+	// A leader that stays finishes its moves first; one that is on its way out must leave before they end.
+	handOver = handOver && (next == nil || self.Role == directory.Outgoing || !s.cluster.Node(l.id.Node()).Fit)
+	filling := slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool { return r.Role == directory.Learner && s.live(r.ID.Node()) })
+	if !l.setMoving(next != nil || handOver || filling) && (next != nil || handOver) {
+		return true
+	}
+	switch {
+	case handOver:
+		l.yield(heir)
+	case next != nil && d.Joint():
+		// The new voters alone must vouch for all that has been served.
+		if self.Role != directory.Outgoing && l.covers(l.mark) {
+			l.change(state.Describe, next)
+		}
+	case next != nil:
+		l.change(state.Describe, next)
+	case l.load != nil:
+		if key, ok := l.load.Middle(); ok && key > d.Span.Start && key < d.Span.End {
+			l.split([]base.Key{key}, false)
+		}
+	}
+	// The directory does not say when a node that should have the lease is ready for it.
+	awaited := d.Home != "" && s.cluster.Node(l.id.Node()).Region != d.Home && slices.ContainsFunc(l.followers, func(f *follower) bool {
+		return f.current && s.cluster.Node(f.id.Node()).Region == d.Home
+	})
+	return l.moving || awaited || !s.cluster.Node(l.id.Node()).Fit && len(l.followers) > 0
+}
+
+// readyToLead reports whether a follower could take the lease over, and keep it.
+func (l *leader) readyToLead(id directory.ReplicaID) bool {
+	gossip := l.shard.view.Peers[id.Node()].Gossip
+	return l.follower(id).current && l.Descriptor.HasMajority(func(other directory.ReplicaID) bool {
+		_, reaches := gossip.Reaches(other.Node())
+		return reaches || other == id
+	})
+}
+
+// change proposes a new descriptor.
+func (l *leader) change(kind state.Kind, descriptors ...*directory.Descriptor) {
+	entry := raftpb.Entry{Data: codec.Append(nil, &state.Command{Kind: kind, Time: l.mark, Descriptors: descriptors})}
+	if steps := confChanges(l.Descriptor, descriptors[0]); len(steps) > 0 {
+		steps[0].Context = entry.Data // Raft looks only at the kind of change; describe works the steps out again
+		data, err := steps[0].Marshal()
+		assert.NoError(err, "proposing new members")
+		entry = raftpb.Entry{Type: raftpb.EntryConfChangeV2, Data: data}
+	}
+	l.proposeEntry(entry)
+	l.changing = l.last
+}
+
+// split proposes to start a range at each key. The keys are in order, and inside the span.
+func (l *leader) split(keys []base.Key, pinned bool) {
+	s := l.shard
+	halves := []*directory.Descriptor{l.Descriptor.Next()}
+	for _, key := range keys {
+		right := l.Descriptor.Next()
+		// Random ids need no range to hand them out. Among a million, two are alike once in ten million clusters.
+		right.ID, right.Lot = base.RangeID(s.cfg.Host.Random()>>2|1<<8), uint32(s.cfg.Host.Random())
+		right.Span.Start, right.Pinned = key, pinned
+		halves[len(halves)-1].Span.End = key
+		halves = append(halves, right)
+	}
+	l.change(state.Split, halves...)
+	l.splitting, l.load, l.counted, l.traffic = true, nil, 0, placement.Traffic{}
+	l.bytes /= int64(len(halves))
+}
+
+// reshape serves the requests that change the descriptor. Each is served again once its change is
+// applied, and then finds nothing left to do, or that it now concerns several ranges.
+func (l *leader) reshape(q *request) {
+	d := l.Descriptor
+	next := d.Next()
+	kind, keys := state.Describe, []base.Key(nil)
+	switch q.Kind {
+	case rpc.Split:
+		for _, it := range q.Items {
+			if it.Key == d.Span.Start {
+				next.Pinned = true
+			} else if len(keys) < maxSplits {
+				keys = append(keys, it.Key)
+			}
+		}
+	case rpc.SetHome:
+		next.Home = q.Home
+	case rpc.Discard:
+		kind, next.Home, next.Pinned = state.Discard, "", false
+	}
+	if span := q.Bounds(); q.Kind != rpc.Split && span != d.Span {
+		keys = slices.DeleteFunc([]base.Key{span.Start, span.End}, func(k base.Key) bool { return k == d.Span.Start || k == d.Span.End })
+	}
+	unchanged := next.Home == d.Home && next.Pinned == d.Pinned && (kind != state.Discard || q.Flags&rpc.Resent != 0)
+	switch {
+	case len(keys) == 0 && unchanged && l.changing == 0:
+		l.shard.answer(q, rpc.Reply{})
+		return
+	case l.changing != 0 || len(keys) > 0 && d.Joint() || kind == state.Discard && len(l.attempts) > 0:
+	case len(keys) > 0:
+		l.split(keys, true)
+	default:
+		l.change(kind, next)
+		q.Flags |= rpc.Resent
+	}
+	l.park(q)
+}
+
+// measure looks at the range's size if it may have changed much, and splits it if it is too large.
+func (l *leader) measure() {
+	s, span := l.shard, l.Descriptor.Span
+	if l.Written-l.measured <= l.bytes/16 && l.bytes <= s.cfg.Limits.RangeBytes || !l.open() {
+		return
+	}
+	bytes, err := s.cfg.Rows.Size(span)
+	assert.NoError(err, "measuring a range")
+	l.bytes, l.measured = bytes, l.Written
+	l.visitIn(0)
+	if bytes > s.cfg.Limits.RangeBytes && l.changing == 0 && !l.Descriptor.Joint() {
+		middle, ok, err := s.cfg.Rows.Middle(span)
+		if assert.NoError(err, "measuring a range"); ok && middle > span.Start {
+			l.split([]base.Key{middle}, false)
+		}
+	}
+}

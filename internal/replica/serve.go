@@ -1,0 +1,245 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/host"
+	"regionfast/internal/replica/locks"
+	"regionfast/internal/rpc"
+)
+
+const (
+	// A page of a scan holds its shard for a few milliseconds.
+	pageRows, pageBytes = 8000, 1 << 20
+	// maxParked bounds the requests that wait in one range.
+	maxParked = 10_000
+	// parkFor is how long a request waits for anything but a lock. Its gateway has sent another by then.
+	parkFor = 4 * time.Second
+)
+
+// request is a gateway's request, while it is being answered.
+type request struct {
+	rpc.Request
+	from    base.Process
+	arrived time.Duration
+	// blockedOn is the key that a Lock waits for. It is not empty, as every key has a prefix.
+	blockedOn base.Key
+}
+
+func (s *shard) request(q *request) {
+	r := s.replicas[q.Range]
+	switch {
+	case r != nil && r.lead != nil:
+		r.lead.noteRequest(q)
+		r.lead.serve(q)
+	case r != nil && q.Flags&rpc.Stale != 0 && r.canAnswer(q):
+		s.count.followerReads.Add(1)
+		r.read(q, locks.NewTable(&s.rows))
+	default:
+		s.turnAway(q)
+	}
+}
+
+func (s *shard) answer(q *request, reply rpc.Reply) {
+	reply.ID = q.ID
+	s.reply(q.from.Node, &reply)
+}
+
+func (s *shard) turnAway(q *request) {
+	if q.Flags&rpc.Resent != 0 {
+		s.answer(q, rpc.Reply{Status: rpc.Dropped})
+	} else if q.Kind != rpc.Release {
+		s.answer(q, rpc.Reply{Status: rpc.Elsewhere})
+	}
+}
+
+// serve answers a request, or parks it. A parked request is served again from the start whenever something
+// has changed, so there is no half-served state to keep right.
+func (l *leader) serve(q *request) {
+	switch {
+	case q.Kind == rpc.Release:
+		l.release(q.Owner)
+	case q.Empty() || !q.Within(l.Descriptor.Span):
+		l.shard.turnAway(q)
+	case !l.open():
+		l.park(q)
+	case q.Kind == rpc.Prepare:
+		l.prepare(q)
+	case q.Kind == rpc.Resolve:
+		l.resolve(q)
+	case q.Kind == rpc.Inquire:
+		l.inquire(q)
+	case q.Kind >= rpc.Split:
+		l.reshape(q)
+	case l.table.Fenced() || !l.covers(q.Time):
+		l.park(q)
+	case l.outdated(q):
+		l.shard.answer(q, rpc.Reply{Status: rpc.Fenced, Time: l.Fence})
+	default:
+		// The mark rises before any wait, so that what is waited for is only what was there first.
+		if l.mark = max(l.mark, q.Time); q.Kind == rpc.Lock {
+			l.lock(q)
+		} else if l.table.Readable(q.Part, q.Time) {
+			l.read(q, l.table)
+		} else {
+			l.park(q)
+		}
+	}
+}
+
+// outdated reports whether the request was planned before the last schema change here.
+func (r *replica) outdated(q *request) bool { return q.Catalog != 0 && q.Catalog < r.Fence }
+
+// read answers a Get, a Scan or a Recheck, all of whose writes are decided.
+func (r *replica) read(q *request, table *locks.Table) {
+	var reply rpc.Reply
+	switch q.Kind {
+	case rpc.Get:
+		reply.Rows = make([]rpc.Row, len(q.Items))
+		for i := range q.Items {
+			reply.Rows[i].Row, reply.Rows[i].Written = table.Get(q.Items[i].Key, q.Time)
+		}
+	case rpc.Scan:
+		scan(q, table, &reply)
+	default:
+		if !table.Unchanged(q.Part) {
+			reply.Status = rpc.Changed
+		}
+	}
+	if r.shard.store.collected(q.Time, q.Part) {
+		reply = rpc.Reply{Status: rpc.TooOld}
+	}
+	r.shard.answer(q, reply)
+}
+
+// collected reports whether versions that a read needed may be gone. It is asked after the read, since
+// collection runs beside it.
+func (st *Store) collected(at base.Timestamp, part rpc.Part) bool {
+	horizon := base.Timestamp(st.horizon.Load())
+	return at < horizon ||
+		slices.ContainsFunc(part.Items, func(it rpc.Item) bool { return it.ReadAt != 0 && it.ReadAt < horizon }) ||
+		slices.ContainsFunc(part.Stretches, func(s rpc.Stretch) bool { return s.ReadAt != 0 && s.ReadAt < horizon })
+}
+
+func scan(q *request, table *locks.Table, reply *rpc.Reply) {
+	span, reverse := q.Bounds(), q.Flags&rpc.Reverse != 0
+	rows, bytes := pageRows, pageBytes
+	if q.Limit > 0 {
+		rows = min(rows, q.Limit)
+	}
+	table.Scan(span, q.Time, reverse, func(key base.Key, row []byte, written base.Timestamp) bool {
+		reply.Rows = append(reply.Rows, rpc.Row{Key: key, Row: row, Written: written})
+		if bytes -= len(key) + len(row); len(reply.Rows) < rows && bytes > 0 {
+			return true
+		}
+		if reply.Rest = span; reverse {
+			reply.Rest.End = key
+		} else {
+			reply.Rest.Start = key.Next()
+		}
+		return false
+	})
+}
+
+func (l *leader) lock(q *request) {
+	rows, wait := make([]rpc.Row, len(q.Items)), q.Flags&rpc.NoWait == 0
+	if l.askAt == 0 {
+		l.askAt = l.shard.now + askAfter
+		l.visitIn(routine)
+	}
+	for i := range q.Items {
+		it := &q.Items[i]
+		answer, row, written := l.table.Hold(q.Owner, it, q.Time, wait)
+		if answer == locks.Undecided {
+			q.Time = l.mark
+		}
+		// Even one that will not wait for a lock waits for a commit, which takes no longer than a trip.
+		if answer >= locks.Blocked && (wait || len(l.table.Holders(it.Key, q.Owner)) == 0) {
+			q.blockedOn = it.Key
+			l.park(q)
+			return
+		}
+		rows[i] = rpc.Row{Row: row, Written: written, Granted: answer == locks.Granted}
+	}
+	l.shard.answer(q, rpc.Reply{Rows: rows})
+}
+
+func (l *leader) release(owner base.TxnID) {
+	l.parked = slices.DeleteFunc(l.parked, func(q *request) bool { return q.Kind == rpc.Lock && q.Owner == owner })
+	if l.table != nil {
+		l.table.Release(owner)
+		l.stir()
+	}
+}
+
+func (l *leader) park(q *request) {
+	if len(l.parked) >= maxParked {
+		l.shard.turnAway(q)
+		return
+	}
+	l.parked = append(l.parked, q)
+	l.visitIn(routine)
+}
+
+// stir has the parked requests served again before the turn ends.
+func (l *leader) stir() {
+	if !l.stirred {
+		l.stirred, l.shard.stirred = true, append(l.shard.stirred, l.replica)
+	}
+}
+
+func (r *replica) resume() {
+	l := r.lead
+	if l == nil || !l.stirred {
+		return
+	}
+	parked := l.parked
+	if l.stirred, l.parked = false, nil; l.table != nil {
+		l.table.Requeue()
+	}
+	for _, q := range parked {
+		q.blockedOn = ""
+		l.serve(q)
+	}
+}
+
+// askAfter is how long locks are held before their gateways are asked whether they still want them. A
+// Release is sent only once, and may be lost or overtaken.
+const askAfter = 2 * time.Second
+
+// tendWaiters sees to it that nothing waits for a gateway that is gone, or in a circle.
+func (l *leader) tendWaiters() {
+	s := l.shard
+	if l.table == nil {
+		return
+	}
+	l.tendAttempts()
+	owners := l.table.Owners()
+	for _, owner := range owners {
+		if !s.running(owner.Gateway) {
+			l.release(owner)
+		} else if s.now >= l.askAt {
+			s.cfg.Network.Send(owner.Gateway.Node, host.Live, host.CoordinatorPort, codec.Append(nil, &rpc.Question{About: owner, Range: l.Descriptor.ID}))
+		}
+	}
+	l.parked = slices.DeleteFunc(l.parked, func(q *request) bool {
+		var holders []base.TxnID
+		if q.blockedOn != "" {
+			holders = l.table.Holders(q.blockedOn, q.Owner)
+		}
+		if len(holders) > 0 && s.running(q.from) {
+			q.arrived = s.now
+			s.answer(q, rpc.Reply{Status: rpc.Waiting, Holders: holders})
+		}
+		return s.now-q.arrived > parkFor
+	})
+	if len(owners)+len(l.parked) == 0 {
+		l.askAt = 0
+	} else if s.now >= l.askAt {
+		l.askAt = s.now + askAfter
+	}
+	l.stir()
+}

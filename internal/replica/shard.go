@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"container/heap"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/host"
+	"regionfast/internal/liveness"
+	"regionfast/internal/placement"
+	"regionfast/internal/rpc"
+)
+
+// maxInbox bounds a shard's queue: about a second of work. Beyond it messages are dropped, as a network
+// would drop them.
+const maxInbox = 100_000
+
+// shard is one task and the replicas that it owns. It works in turns: everything that has arrived, then
+// what is due, then Raft's output, and last one message to each peer. The busier it is, the more each
+// turn holds and the less each item costs.
+type shard struct {
+	store *Store
+	cfg   *Config
+	port  host.Port
+	wake  host.Signal
+	count counters
+
+	mu    sync.Mutex
+	inbox []event
+
+	busySince atomic.Int64 // on the host's clock; zero between turns
+	awaitSync atomic.Bool
+
+	// The rest is the task's own.
+	now     time.Duration
+	view    *liveness.View
+	cluster *placement.Cluster
+
+	replicas map[base.RangeID]*replica
+	rows     rows
+	timers   timers
+	touched  []*replica // Raft may have something to say
+	stirred  []*replica // a waiting request may be able to go on
+	unsaved  []*replica // applied since the last checkpoint
+	unsynced []unsynced
+
+	peers    map[base.NodeID]*peer
+	peerList []*peer
+	unsent   []*peer
+
+	closing   closing
+	snapshots snapshots
+	early     early
+	moving    int // leaders that are moving replicas or handing over
+}
+
+// event is a message, or else something to do.
+type event struct {
+	from    base.Process
+	message []byte
+	do      func()
+}
+
+// peer is what a shard has for another node, or for this one's gateway.
+type peer struct {
+	node                base.NodeID
+	live, bulk, replies codec.Coder
+	unsent, partner     bool
+	closingPeer
+}
+
+func newShard(st *Store, index int) *shard {
+	return &shard{
+		store: st, cfg: &st.cfg, port: host.ShardPort + host.Port(index), wake: st.cfg.Host.NewSignal(),
+		view: &liveness.View{}, replicas: map[base.RangeID]*replica{}, peers: map[base.NodeID]*peer{},
+		rows: rows{batch: st.cfg.Rows.NewBatch(), reader: st.cfg.Rows.NewReader()},
+	}
+}
+
+func (s *shard) post(do func()) { s.deliver(event{do: do}) }
+
+func (s *shard) deliver(e event) {
+	s.mu.Lock()
+	first := len(s.inbox) == 0
+	if len(s.inbox) < maxInbox || e.do != nil {
+		s.inbox = append(s.inbox, e)
+	}
+	s.mu.Unlock()
+	if first {
+		s.wake.Notify()
+	}
+}
+
+func (s *shard) run(ctx context.Context) {
+	defer s.rows.reader.Close()
+	defer s.snapshots.close()
+	var events []event
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		events, s.inbox = s.inbox, events[:0]
+		s.mu.Unlock()
+		s.now = s.cfg.Host.Now()
+		s.busySince.Store(int64(s.now))
+		s.turn(events)
+		clear(events)
+		s.busySince.Store(0)
+
+		next := s.closing.due()
+		if len(s.timers) > 0 {
+			next = min(next, s.timers[0].at)
+		}
+		s.wake.Wait(ctx, max(next-s.now, time.Millisecond))
+	}
+}
+
+func (s *shard) turn(events []event) {
+	view, cluster := s.cfg.Liveness.View(), s.cfg.Cluster()
+	changed := view.Changes != s.view.Changes || cluster != s.cluster
+	if s.view, s.cluster = view, cluster; changed {
+		s.visitAll()
+	}
+	s.afterSync()
+	for i := range events {
+		if e := &events[i]; e.do != nil {
+			e.do()
+		} else {
+			s.receive(e.from, e.message)
+		}
+	}
+	s.settle()
+	s.takeAnnouncements()
+	for len(s.timers) > 0 && s.timers[0].at <= s.now {
+		if t := heap.Pop(&s.timers).(timer); t.replica.due == t.at && !t.replica.gone {
+			t.replica.due = 0
+			t.replica.visit()
+		}
+	}
+	s.settle()
+	if s.now >= s.closing.due() {
+		s.announce()
+		s.expireSnapshots()
+		s.early.expire(s.now)
+	}
+	s.flush()
+}
+
+// settle runs Raft and the waiting requests until neither has more to do.
+func (s *shard) settle() {
+	for len(s.touched)+len(s.stirred) > 0 {
+		for i := 0; i < len(s.touched); i++ {
+			s.touched[i].ready()
+		}
+		s.touched = emptied(s.touched)
+		for i := 0; i < len(s.stirred); i++ {
+			s.stirred[i].resume()
+		}
+		s.stirred = emptied(s.stirred)
+	}
+}
+
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
+
+func (s *shard) flush() {
+	for _, p := range s.unsent {
+		s.sendBuffer(p.node, host.Live, host.ReplyPort, &p.replies)
+		s.sendBuffer(p.node, host.Live, s.port, &p.live)
+		s.sendBuffer(p.node, host.Bulk, s.port, &p.bulk)
+		p.unsent = false
+	}
+	s.unsent = emptied(s.unsent)
+	if len(s.unsynced) > 0 {
+		s.awaitSync.Store(true)
+		s.store.disk.unsynced.Notify()
+	}
+	s.rows.commit()
+	s.rows.reader.Refresh()
+}
+
+func (s *shard) sendBuffer(to base.NodeID, class host.Class, port host.Port, buffer *codec.Coder) {
+	if message := buffer.Written(); len(message) > 0 {
+		s.cfg.Network.Send(to, class, port, message)
+		buffer.Reset()
+	}
+}
+
+func (s *shard) peer(node base.NodeID) *peer {
+	p := s.peers[node]
+	if p == nil {
+		p = &peer{node: node}
+		s.peers[node], s.peerList = p, append(s.peerList, p)
+	}
+	return p
+}
+
+// outbox returns a peer whose buffers are sent at the end of the turn.
+func (s *shard) outbox(node base.NodeID) *peer {
+	p := s.peer(node)
+	if !p.unsent {
+		p.unsent, s.unsent = true, append(s.unsent, p)
+	}
+	return p
+}
+
+func (s *shard) send(to base.NodeID, m *message) { m.Code(&s.outbox(to).live) }
+
+func (s *shard) reply(to base.NodeID, reply *rpc.Reply) { reply.Code(&s.outbox(to).replies) }
+
+// live reports whether a node answers. This one always does.
+func (s *shard) live(node base.NodeID) bool {
+	return node == s.cfg.Self.Node || s.view.Peers[node].Live
+}
+
+// running reports whether a gateway is still there.
+func (s *shard) running(p base.Process) bool {
+	peer := s.view.Peers[p.Node]
+	return p == s.cfg.Self || peer.Live && peer.Run == p.Run
+}
+
+// past reports whether every node's Latest is above a timestamp.
+func (s *shard) past(t base.Timestamp) bool {
+	if t == 0 {
+		return true
+	}
+	now, ok := s.cfg.Clock.Now()
+	return ok && now.Earliest > t
+}
+
+func (s *shard) jitter(upTo time.Duration) time.Duration {
+	return time.Duration(s.cfg.Host.Random() % uint64(upTo))
+}
+
+// sorted returns all replicas, in an order that the simulator can repeat.
+func (s *shard) sorted() []*replica {
+	list := make([]*replica, 0, len(s.replicas))
+	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
+		list = append(list, s.replicas[id])
+	}
+	return list
+}
+
+// visitAll is the one walk over every replica. It happens when a node comes or goes.
+func (s *shard) visitAll() {
+	for _, r := range s.sorted() {
+		if r.lead != nil || !r.bound() {
+			r.visitIn(0)
+		}
+	}
+}
+
+type timer struct {
+	at      time.Duration
+	replica *replica
+}
+
+type timers []timer
+
+func (t timers) Len() int           { return len(t) }
+func (t timers) Less(i, j int) bool { return t[i].at < t[j].at }
+func (t timers) Swap(i, j int)      { t[i], t[j] = t[j], t[i] }
+func (t *timers) Push(x any)        { *t = append(*t, x.(timer)) }
+func (t *timers) Pop() any {
+	last := (*t)[len(*t)-1]
+	(*t)[len(*t)-1], *t = timer{}, (*t)[:len(*t)-1]
+	return last
+}

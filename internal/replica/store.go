@@ -1,0 +1,252 @@
+// Package replica runs one node's replicas: it drives their Raft groups, keeps their leases, and answers
+// gateways. It knows keys and rows, and no SQL.
+//
+// Ranges have no goroutines and no heartbeats. They are divided among a few shards, each one task that
+// owns its replicas outright, so nothing here takes a lock to do its work:
+//
+//	network --> shard: step Raft, serve requests --> log buffer --> one fsync for all --> acknowledgements
+//	                        \--> apply --> rows (no WAL; made durable by a checkpoint every few seconds)
+//
+// A replica is visited when a message names it, when a timer that it set for unfinished work is due, or
+// when a node comes or goes. An idle one costs only memory.
+//
+// To read the package, follow a range's life: raft.go drives the group; election.go says when it may
+// vote; lease.go what a leader may serve; serve.go and commit.go serve it; apply.go applies the log;
+// followers.go and reshape.go keep the replicas in step and in place. closed.go lets followers answer,
+// snapshot.go starts new ones, doubt.go deals with old disks, and disk.go with checkpoints.
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/host"
+	"regionfast/internal/liveness"
+	"regionfast/internal/placement"
+	"regionfast/internal/raftlog"
+	"regionfast/internal/replica/state"
+	"regionfast/internal/rpc"
+	"regionfast/internal/storage"
+)
+
+// Config is what a Store needs.
+type Config struct {
+	Self    base.Process
+	Founder bool // start the cluster's first range, if the disk is empty
+	InDoubt bool // the disk may be an older copy
+	Limits  Limits
+
+	Host      host.Host
+	Network   host.Network
+	Clock     base.Clock
+	Log       *raftlog.Log
+	Rows      *storage.Store
+	Liveness  *liveness.Tracker
+	Directory *directory.Directory
+	Logger    *slog.Logger
+
+	// Cluster returns the same value until something changes. The caller then calls Wake.
+	Cluster func() *placement.Cluster
+	// Synced is called after each sync of the log, before anything relies on it.
+	Synced func()
+	// Finished reports whether an attempt's gateway has said that nobody needs its outcome any more.
+	Finished func(base.TxnID) bool
+	// Abandoned is called, again and again, for a record whose gateway seems to be gone. It must not wait.
+	Abandoned func(*state.Record)
+}
+
+// Limits are the sizes and times that tests make smaller.
+type Limits struct {
+	RangeBytes  int64         // a larger range splits
+	RangeRate   int           // requests a second; a busier range splits
+	LogBytes    int64         // log kept for absent replicas; beyond it, they get snapshots
+	Retention   time.Duration // how long old versions stay readable
+	Checkpoints time.Duration // between them, and so how much log a restart applies again
+}
+
+// DefaultLimits are a server's.
+var DefaultLimits = Limits{RangeBytes: 512 << 20, RangeRate: 4000, LogBytes: 4 << 30, Retention: 5 * time.Minute, Checkpoints: 10 * time.Second}
+
+// Store is a node's replicas. It is safe for concurrent use.
+type Store struct {
+	cfg    Config
+	shards [rpc.Shards]*shard
+	spans  spans
+	disk   disk
+
+	// doubt names this disk's last start in doubt, or is zero. A replica takes part only once its log says
+	// that it has been trusted since.
+	doubt uint64
+	// mayVote is set once any promise that an earlier run gave has lapsed.
+	mayVote     atomic.Bool
+	forcedUntil atomic.Int64 // on the host's clock
+	diskFull    atomic.Bool
+	// horizon is the timestamp below which versions may have been collected.
+	horizon atomic.Int64
+}
+
+const doubtNote = "doubt"
+
+// Open loads the replicas that the disk has.
+func Open(cfg Config) (*Store, error) {
+	st := &Store{cfg: cfg}
+	st.disk.init(cfg.Host)
+	for i := range st.shards {
+		st.shards[i] = newShard(st, i)
+	}
+	if cfg.InDoubt {
+		cfg.Log.SetNote(doubtNote, binary.BigEndian.AppendUint64(nil, cfg.Host.Random()|1))
+	}
+	if note := cfg.Log.Note(doubtNote); note != nil {
+		st.doubt = binary.BigEndian.Uint64(note)
+	}
+	var states []*state.State
+	var malformed error
+	err := cfg.Rows.Meta(func(name string, value []byte) {
+		s := new(state.State)
+		if err := codec.Decode(append([]byte(nil), value...), s); err != nil {
+			malformed = fmt.Errorf("the state of range %x: %w", name, err)
+		}
+		states = append(states, s)
+	})
+	if err != nil {
+		return nil, err
+	} else if malformed != nil {
+		return nil, malformed
+	}
+	empty := len(states) == 0 && len(cfg.Log.Groups()) == 0
+	st.mayVote.Store(empty && st.doubt == 0)
+	if !empty {
+		st.horizon.Store(int64(base.MaxTimestamp)) // until there is time to work it out
+	} else if cfg.Founder {
+		first := &directory.Descriptor{ID: 1, Span: base.Everything, Pinned: true}
+		first.Add(cfg.Self.Node, directory.Voter)
+		states = append(states, state.New(first))
+		batch := cfg.Rows.NewBatch()
+		save(batch, states[0])
+		if err := batch.Commit(); err != nil {
+			return nil, err
+		} else if err := cfg.Rows.Flush(); err != nil {
+			return nil, err
+		}
+	}
+	for _, s := range states {
+		st.spans.set(s.Descriptor.ID, s.Descriptor.Span)
+		shard := st.shard(s.Descriptor.ID)
+		shard.post(func() { shard.open(s, s.Applied, 0) })
+	}
+	return st, nil
+}
+
+// Start runs the store until ctx is done.
+func (st *Store) Start(ctx context.Context) {
+	for _, s := range st.shards {
+		st.cfg.Host.Go(func() { s.run(ctx) })
+	}
+	st.cfg.Host.Go(func() { st.syncLog(ctx) })
+	st.cfg.Host.Go(func() { st.checkpoints(ctx) })
+	host.Every(ctx, st.cfg.Host, 500*time.Millisecond, func() {
+		if err := st.cfg.Log.Collect(); err != nil {
+			st.cfg.Logger.Warn("cannot delete old log", "error", err)
+		}
+	})
+	st.cfg.Host.Go(func() { st.waitOutPromises(ctx); st.collectGarbage(ctx) })
+}
+
+// waitOutPromises waits until whatever support an earlier run gave has lapsed, as it is not on the disk.
+func (st *Store) waitOutPromises(ctx context.Context) {
+	var lapse base.Timestamp
+	for ; ctx.Err() == nil && !st.mayVote.Load(); host.Sleep(ctx, st.cfg.Host, 20*time.Millisecond) {
+		if now, ok := st.cfg.Clock.Now(); ok && lapse == 0 {
+			lapse = now.Latest.Add(liveness.Period)
+			st.horizon.CompareAndSwap(int64(base.MaxTimestamp), int64(now.Latest.Add(-st.cfg.Limits.Retention)))
+		} else if ok && now.Earliest > lapse {
+			st.mayVote.Store(true)
+			st.everyShard((*shard).visitAll)
+		}
+	}
+}
+
+func (st *Store) shard(id base.RangeID) *shard { return st.shards[id%rpc.Shards] }
+
+func (st *Store) everyShard(do func(*shard)) {
+	for _, s := range st.shards {
+		s.post(func() { do(s) })
+	}
+}
+
+// Receive takes a message for one of the shards' ports.
+func (st *Store) Receive(from base.Process, port host.Port, message []byte) {
+	if i := int(port - host.ShardPort); i < len(st.shards) {
+		st.shards[i].deliver(event{from: from, message: message})
+	}
+}
+
+// Wake makes the shards look at liveness and the cluster again.
+func (st *Store) Wake() {
+	for _, s := range st.shards {
+		s.wake.Notify()
+	}
+}
+
+// Learned takes news from the directory, which is how a replica that was removed finds out.
+func (st *Store) Learned(e *directory.Entry) {
+	if _, member := e.On(st.cfg.Self.Node); !member && st.spans.owner(e.Span.Start) == e.ID {
+		s := st.shard(e.ID)
+		s.post(func() {
+			if r := s.replicas[e.ID]; r != nil {
+				r.destroyIfRemoved()
+			}
+		})
+	}
+}
+
+// SetDiskFull makes leaseholders refuse new writes, or take them again.
+func (st *Store) SetDiskFull(full bool) { st.diskFull.Store(full) }
+
+// Force is the operator's word that the nodes which are not live now will not be back. For a minute,
+// ranges that cannot recover by themselves make do with the others, which may lose committed data.
+func (st *Store) Force() {
+	st.forcedUntil.Store(int64(st.cfg.Host.Now() + time.Minute))
+	st.everyShard((*shard).visitAll)
+}
+
+// Stats are counts over a node's replicas.
+type Stats struct {
+	Replicas        int64 `help:"Replicas on this node."`
+	Leases          int64 `help:"Ranges that this node leads."`
+	ReplicasInDoubt int64 `help:"Replicas that wait to be shown current after a reboot."`
+	Elections       int64 `counter:"" help:"Elections and handovers that this node has won."`
+	Prepares        int64 `counter:"" help:"Prepares that this node has proposed."`
+	Refusals        int64 `counter:"" help:"Prepares that this node has refused."`
+	FollowerReads   int64 `counter:"" help:"Bounded-staleness reads answered without the lease."`
+	SnapshotsSent   int64 `counter:"" help:"Snapshots that other nodes have installed."`
+	Splits          int64 `counter:"" help:"Ranges that this node has split off."`
+}
+
+type counters struct {
+	replicas, leases, inDoubt, elections, prepares, refusals, followerReads, snapshotsSent, splits atomic.Int64
+}
+
+// Stats returns the counts.
+func (st *Store) Stats() (sum Stats) {
+	for _, s := range st.shards {
+		sum.Replicas += s.count.replicas.Load()
+		sum.Leases += s.count.leases.Load()
+		sum.ReplicasInDoubt += s.count.inDoubt.Load()
+		sum.Elections += s.count.elections.Load()
+		sum.Prepares += s.count.prepares.Load()
+		sum.Refusals += s.count.refusals.Load()
+		sum.FollowerReads += s.count.followerReads.Load()
+		sum.SnapshotsSent += s.count.snapshotsSent.Load()
+		sum.Splits += s.count.splits.Load()
+	}
+	return sum
+}

@@ -1,0 +1,296 @@
+// Package route gets a request to the leaseholders of its keys, however the ranges split and move meanwhile.
+//
+// A call is cut into legs, one for each range, and all are sent at once. A leg that is turned away, or
+// whose leaseholder has changed, is cut and sent again. The gateway learns of a death from the directory,
+// when the successor speaks, and not from a time-out.
+package route
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/directory"
+	"regionfast/internal/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/rpc"
+)
+
+const (
+	// Patience is how long a call goes without progress before it fails: a failover is promised within it.
+	Patience = 10 * time.Second
+	// resendAfter covers a lost message. Each item adds to it, since a large request takes its time.
+	resendAfter, resendPerItem = 2 * time.Second, 100 * time.Microsecond
+	// A call looks at the directory again this often: at first, and at most.
+	firstLook, lastLook = 5 * time.Millisecond, 100 * time.Millisecond
+)
+
+// Config is what a Router needs.
+type Config struct {
+	Host      host.Host
+	Network   host.Network
+	Directory *directory.Map
+	Running   func(base.Process) bool                 // whether it answers
+	Nearby    func(*directory.Descriptor) base.NodeID // a live replica in this region, or zero
+}
+
+// Router sends calls. It is safe for concurrent use.
+type Router struct {
+	cfg     Config
+	lastID  atomic.Uint64
+	pending [64]struct {
+		sync.Mutex
+		legs map[uint64]*leg
+	}
+}
+
+// New returns a router.
+func New(cfg Config) *Router {
+	r := &Router{cfg: cfg}
+	r.lastID.Store(cfg.Host.Random() >> 16) // so that no answer to an earlier run is taken for ours
+	for i := range r.pending {
+		r.pending[i].legs = map[uint64]*leg{}
+	}
+	return r
+}
+
+// Call is a request for any number of ranges.
+type Call struct {
+	rpc.Request
+	// Signal is the calling task's.
+	Signal host.Signal
+	// Each, if not nil, takes the answer for one range's share. An error ends the call.
+	Each func(share rpc.Part, reply *rpc.Reply) error
+	// Check, if not nil, is asked whenever the task wakes. An error ends the call.
+	Check func() error
+
+	legs []*leg
+
+	mu       sync.Mutex
+	inFlight int
+	answered []answer
+}
+
+type answer struct {
+	leg   *leg
+	reply rpc.Reply
+}
+
+type leg struct {
+	call  *Call
+	share rpc.Part
+	entry *directory.Entry // by which it was cut
+	id    uint64           // zero unless it is in flight
+	due   time.Duration    // when to send it again, even if the directory has no news
+	pause time.Duration
+	done  bool
+
+	nearby bool // a replica near by is yet to be tried
+	maybe  bool // an earlier copy may have been acted on
+
+	stored []rpc.Reply // guarded by call.mu
+}
+
+// Do sends the call, and returns once every range has answered.
+func (r *Router) Do(ctx context.Context, c *Call) error {
+	defer r.abandon(c)
+	now := r.cfg.Host.Now()
+	r.dispatch(c, leg{share: c.Part, nearby: c.Flags&rpc.Stale != 0}, now)
+	patience := Patience + time.Duration(len(c.Items))*resendPerItem
+	giveUp, look := now+patience, now
+	for left := len(c.legs); ; {
+		if now >= look {
+			if look, left = r.lookAgain(c, now); left == 0 {
+				return nil
+			}
+		}
+		c.Signal.Wait(ctx, look-now)
+		now = r.cfg.Host.Now()
+		c.mu.Lock()
+		answered := c.answered
+		c.answered = nil
+		c.mu.Unlock()
+		for i := range answered {
+			l, reply := answered[i].leg, &answered[i].reply
+			switch {
+			case reply.ID != l.id:
+				continue // it has been sent again since
+			case reply.Status == rpc.Waiting:
+				l.due = now + resendAfter
+			case reply.Status == rpc.Elsewhere || reply.Status == rpc.Dropped:
+				l.id, l.maybe = 0, l.maybe || reply.Status == rpc.Dropped
+				if l.due = now + l.pause; l.nearby {
+					l.due, l.nearby = now, false
+				}
+				look = min(look, now+min(l.due-now, firstLook))
+				continue
+			default:
+				l.id, l.done = 0, true
+				left--
+			}
+			if giveUp = now + patience; c.Each != nil {
+				if err := c.Each(l.share, reply); err != nil {
+					return err
+				}
+			}
+		}
+		if left == 0 {
+			return nil
+		} else if err := ctx.Err(); err != nil {
+			return err
+		} else if now > giveUp {
+			return c.unavailable()
+		} else if c.Check != nil {
+			if err := c.Check(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Post sends the request once to each range that has a leaseholder, and waits for nothing.
+func (r *Router) Post(request rpc.Request) {
+	c := &Call{Request: request, Signal: r.cfg.Host.NewSignal()}
+	r.dispatch(c, leg{share: c.Part}, r.cfg.Host.Now())
+	r.abandon(c)
+}
+
+// lookAgain sends the legs that are due, or that the directory has news of.
+func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left int) {
+	for _, l := range c.legs {
+		if l.done || l.id != 0 && now < l.due && now-(l.due-resendAfter) < lastLook {
+			continue
+		}
+		if e, _ := r.cfg.Directory.Find(l.share.First()); now >= l.due || moved(l.entry, e, l.id != 0) {
+			again := leg{share: l.share, pause: l.pause, maybe: l.maybe || l.id != 0}
+			r.forget(l)
+			l.done = true
+			r.dispatch(c, again, now)
+		}
+	}
+	next = now + lastLook
+	for _, l := range c.legs {
+		if !l.done {
+			if c.legs[left], left = l, left+1; l.id == 0 {
+				next = min(next, now+min(l.pause, lastLook))
+			}
+		}
+	}
+	c.legs = c.legs[:left]
+	return next, left
+}
+
+func moved(old, e *directory.Entry, inFlight bool) bool {
+	if e == nil || !e.Leased || e == old {
+		return false
+	}
+	return old == nil || e.ID != old.ID || e.Term != old.Term || !inFlight && e.Generation != old.Generation
+}
+
+// dispatch cuts a leg by the directory, and sends each piece that has somewhere to go.
+func (r *Router) dispatch(c *Call, whole leg, now time.Duration) {
+	for rest := whole.share; !rest.Empty(); {
+		l := &leg{call: c, nearby: whole.nearby, maybe: whole.maybe, pause: min(max(2*whole.pause, 4*firstLook), 4*lastLook)}
+		entry, end := r.cfg.Directory.Find(rest.First())
+		l.share, rest = rest.Cut(end)
+		l.entry, l.due, c.legs = entry, now+l.pause, append(c.legs, l)
+		if entry == nil {
+			continue
+		}
+		var to base.NodeID
+		if l.nearby {
+			to = r.cfg.Nearby(entry.Descriptor)
+		}
+		if l.nearby = to != 0; to == 0 && entry.Leased && r.cfg.Running(entry.Publisher) {
+			to = entry.Publisher.Node
+		}
+		if to != 0 {
+			l.due = now + resendAfter + time.Duration(len(l.share.Items))*resendPerItem
+			r.send(l, to)
+		}
+	}
+}
+
+var coders = sync.Pool{New: func() any { return new(codec.Coder) }}
+
+func (r *Router) send(l *leg, to base.NodeID) {
+	c := l.call
+	l.id = r.lastID.Add(1)
+	c.mu.Lock()
+	c.inFlight++
+	c.mu.Unlock()
+	p := &r.pending[l.id%uint64(len(r.pending))]
+	p.Lock()
+	p.legs[l.id] = l
+	p.Unlock()
+
+	q := c.Request
+	q.ID, q.Range, q.Part = l.id, l.entry.ID, l.share
+	if q.Kind == rpc.Prepare && l.maybe {
+		q.Flags |= rpc.Resent
+	}
+	if !l.entry.Span.Contains(q.Anchor) {
+		q.Whole = rpc.Part{}
+	}
+	coder, tag := coders.Get().(*codec.Coder), uint8(rpc.RequestTag)
+	codec.Uint(coder, &tag)
+	q.Code(coder)
+	r.cfg.Network.Send(to, host.Live, rpc.Port(q.Range), coder.Written())
+	coder.Reset()
+	coders.Put(coder)
+}
+
+// take finds the leg that waits for a reply, and if the reply is final stops it from waiting.
+func (r *Router) take(id uint64, final bool) *leg {
+	p := &r.pending[id%uint64(len(r.pending))]
+	p.Lock()
+	defer p.Unlock()
+	l := p.legs[id]
+	if final {
+		delete(p.legs, id)
+	}
+	return l
+}
+
+func (r *Router) forget(l *leg) {
+	if l.id != 0 && r.take(l.id, true) != nil {
+		l.call.mu.Lock()
+		l.call.inFlight--
+		l.call.mu.Unlock()
+	}
+	l.maybe, l.id = l.maybe || l.id != 0, 0
+}
+
+func (r *Router) abandon(c *Call) {
+	for _, l := range c.legs {
+		r.forget(l)
+	}
+}
+
+// Undelivered reports, after Do has failed, whether some range's share was never acted on and never will be.
+func (c *Call) Undelivered() bool {
+	for _, l := range c.legs {
+		if !l.done && !l.maybe {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Call) unavailable() error {
+	for _, l := range c.legs {
+		if !l.done && l.entry != nil {
+			return fmt.Errorf("%w: range %d has not answered for %v; it may have no majority, or this node may be cut off", kv.ErrUnavailable, l.entry.ID, Patience)
+		}
+	}
+	return fmt.Errorf("%w: no node has held the lease for some keys for %v", kv.ErrUnavailable, Patience)
+}
+
+// Stretch returns as much of one end of a span as about n ranges hold.
+func (r *Router) Stretch(span base.Span, n int, fromEnd bool) base.Span {
+	return r.cfg.Directory.Stretch(span, n, fromEnd)
+}

@@ -1,0 +1,234 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/route"
+	"regionfast/internal/rpc"
+)
+
+const (
+	// maxAttempts bounds the tries at one commit. A transaction keeps its age, so it is soon the one that waits.
+	maxAttempts = 12
+	// grace is how long a cancelled commit goes on, to be able to say what happened: a few trips.
+	grace = time.Second
+)
+
+// Commit ends the transaction.
+func (t *Txn) Commit(ctx context.Context) error {
+	defer t.Rollback()
+	if t.ended {
+		return errors.New("the transaction has already ended")
+	} else if t.bytes > maxBytes {
+		return kv.ErrTooLarge
+	} else if t.needsNoPrepare() {
+		return t.recheckLocked(ctx)
+	}
+	for tries := 1; ; tries++ {
+		err := t.attempt(ctx)
+		fence, isFenced := errors.AsType[fenced](err)
+		switch {
+		case err == nil:
+			t.c.commits.Add(1)
+			t.end(func(e *entry) bool { return e.asked && !e.matters() }) // the outcome releases the others
+			return nil
+		case isFenced:
+			err = t.options.Catalog.Refresh(ctx, fence.at)
+		case t.options.Guess && (err == errBusy || err == errUnmet):
+			t.c.wrongGuesses.Add(1)
+			return kv.ErrWrongGuess
+		case err == errBusy && tries < maxAttempts:
+			t.c.retries.Add(1)
+			err = t.lockAgain(ctx, tries)
+		}
+		if errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrDeadlock) {
+			return t.explain(ctx, err)
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (e *entry) matters() bool { return e.put || e.known() || e.absent || e.exists }
+
+// needsNoPrepare reports whether the transaction writes nothing, and all that it saw has a timestamp. What a
+// change reported has none, and is only right by itself.
+func (t *Txn) needsNoPrepare() bool {
+	writes, reported, seen := len(t.fences) > 0, false, len(t.reads)
+	t.entries.Scan(func(_ base.Key, e *entry) bool {
+		if writes = writes || e.put || e.change != nil; e.matters() && !e.read {
+			seen, reported = seen+1, reported || !e.known()
+		}
+		return !writes
+	})
+	return !writes && (!reported || seen == 1 && !t.options.Guess)
+}
+
+// recheckLocked makes sure that rows which were read under locks all held at one time. Locks can be lost.
+func (t *Txn) recheckLocked(ctx context.Context) error {
+	if !t.askedLocks {
+		return nil
+	}
+	at := t.snapshot
+	t.entries.Scan(func(_ base.Key, e *entry) bool {
+		at = max(at, e.written)
+		return true
+	})
+	var part rpc.Part
+	t.entries.Scan(func(_ base.Key, e *entry) bool {
+		if e.lockedAt != 0 && e.lockedAt < at {
+			part.Items = append(part.Items, rpc.Item{Key: e.key, ReadAt: e.lockedAt})
+		}
+		return true
+	})
+	return t.recheck(ctx, part, at)
+}
+
+// part returns everything that the transaction relies on and does.
+func (t *Txn) part() rpc.Part {
+	part := rpc.Part{Items: make([]rpc.Item, 0, t.entries.Len()), Stretches: t.scanned()}
+	for _, span := range t.fences {
+		part.Stretches = append(part.Stretches, rpc.Stretch{Span: span, Fence: true})
+	}
+	t.entries.Scan(func(key base.Key, e *entry) bool {
+		if !e.matters() {
+			return true
+		}
+		it := rpc.Item{Key: key, ReadAt: e.lockedAt, Absent: e.absent || e.known() && e.stored == nil}
+		if e.read {
+			it.ReadAt = t.snapshot
+		}
+		switch {
+		case e.put:
+			it.Mode, it.Row = rpc.Write, e.row
+		case e.known() || e.absent:
+			it.Mode = rpc.Read
+		case e.change == nil && len(e.tests) == 0:
+			it.Mode = rpc.Exists
+		default:
+			it.Mode, it.Change = rpc.Change, e.pending()
+		}
+		part.Items = append(part.Items, it)
+		return true
+	})
+	return part
+}
+
+// lockAgain queues for the rows that a prepare found busy, which a prepare itself may not do.
+func (t *Txn) lockAgain(ctx context.Context, tries int) error {
+	if tries > 1 {
+		pause := time.Duration(t.c.cfg.Host.Random() % uint64(time.Duration(tries)*30*time.Millisecond))
+		if err := host.Sleep(ctx, t.c.cfg.Host, pause); err != nil {
+			return err
+		}
+	}
+	var entries []*entry
+	changes := map[*entry]*pendingChange{}
+	t.entries.Scan(func(_ base.Key, e *entry) bool {
+		if e.put && e != t.key {
+			entries = append(entries, e)
+		} else if e.exists && !e.known() && !e.put {
+			entries, changes[e] = append(entries, e), &pendingChange{change: e.pending()}
+		}
+		return true
+	})
+	if _, err := t.hold(ctx, entries, changes, kv.Wait); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e *entry) bool { return changes[e] != nil && !changes[e].granted }) {
+		return errUnmet
+	}
+	if t.snapshot == 0 {
+		return nil
+	}
+	return t.advance(ctx)
+}
+
+// attempt tries once to commit. Any error but ErrAmbiguous means that this attempt never will.
+func (t *Txn) attempt(ctx context.Context) error {
+	c := t.c
+	now, err := c.now(ctx)
+	if err != nil {
+		return err
+	} else if err := ctx.Err(); err != nil {
+		return err
+	}
+	t.takeAge(now.Latest)
+	a, part := c.newAttempt(now.Latest), t.part()
+	whole := part.Outline()
+	call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{
+		Kind: rpc.Prepare, Owner: t.owner, Txn: a.id, Part: part, Anchor: part.First(), Whole: whole,
+	}}
+	if t.options.Catalog != nil {
+		call.Catalog = t.options.Catalog.ReadAt()
+	}
+	if len(t.fences) > 0 {
+		call.Flags = rpc.Urgent
+	}
+	var at base.Timestamp
+	var refused bool
+	call.Each = func(_ rpc.Part, reply *rpc.Reply) error {
+		if refused = reply.Status != rpc.OK; refused {
+			return refusal(reply)
+		}
+		at = max(at, reply.Time)
+		return nil
+	}
+	var cancelledAt time.Duration
+	call.Check = func() error {
+		if ctx.Err() != nil && cancelledAt == 0 {
+			cancelledAt = c.cfg.Host.Now()
+		} else if cancelledAt != 0 && c.cfg.Host.Now()-cancelledAt > grace {
+			return ctx.Err()
+		}
+		return nil
+	}
+
+	err = c.cfg.Router.Do(c.life, call)
+	if refused || err != nil && call.Undelivered() {
+		a.finished.Store(true)
+		// Sent before the next attempt's prepares, which would otherwise run into this one's records.
+		abort := rpc.Request{Kind: rpc.Resolve, Txn: a.id, Part: whole}
+		if c.cfg.Router.Post(abort); !refused {
+			c.cfg.Host.Go(func() { _ = c.send(abort, nil) })
+		}
+		return err
+	}
+	if err == nil {
+		err = c.waitPast(c.life, t.signal, at)
+	}
+	if err != nil {
+		c.ambiguous.Add(1)
+		c.cfg.Host.Go(func() { c.finish(a, whole, nil) })
+		return fmt.Errorf("%w: %v", kv.ErrAmbiguous, err)
+	}
+	c.cfg.Host.Go(func() { c.finish(a, whole, &at) })
+	return nil
+}
+
+// finish tells the participants the outcome, which it first finds out if that is nil. It never gives up: until
+// all have applied a commit, the others must remember it.
+func (c *Coordinator) finish(a *attempt, whole rpc.Part, outcome *base.Timestamp) {
+	for c.life.Err() == nil {
+		if outcome == nil {
+			if at, err := c.findOut(a.id, whole); err == nil {
+				outcome = &at
+			}
+		} else if c.send(rpc.Request{Kind: rpc.Resolve, Txn: a.id, Time: *outcome, Part: whole}, nil) == nil {
+			a.finished.Store(true)
+			return
+		}
+	}
+}
+
+// send makes a call from a background task.
+func (c *Coordinator) send(request rpc.Request, each func(rpc.Part, *rpc.Reply) error) error {
+	return c.cfg.Router.Do(c.life, &route.Call{Request: request, Signal: c.cfg.Host.NewSignal(), Each: each})
+}

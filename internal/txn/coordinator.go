@@ -1,0 +1,133 @@
+// Package txn coordinates transactions at the gateway, the node that the client is connected to.
+//
+// Reads use a snapshot, and writes wait in a buffer. Commit is one round: every range that was read or
+// written is sent a prepare at once, checks the transaction's conditions, and replicates a record.
+//
+//	gateway  --prepare-->  r1: record at 103   \
+//	         --prepare-->  r2: record at 107   /  committed at 107, the moment both have a majority
+//	         waits until 107 is past, answers the client, and only then tells r1 and r2
+//
+// There is no commit record, so nobody decides: a transaction is committed exactly when all its records
+// exist, and anyone can find that out (recover.go). It takes effect at a timestamp within its own
+// lifetime, which makes the order of timestamps a strict serial order.
+package txn
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/route"
+)
+
+// Config is what a Coordinator needs.
+type Config struct {
+	Self    base.Process
+	Host    host.Host
+	Network host.Network
+	Clock   base.Clock
+	Router  *route.Router
+}
+
+// Coordinator is a node's kv.DB. It is safe for concurrent use.
+type Coordinator struct {
+	cfg  Config
+	life context.Context // of work that outlasts its client
+
+	mu         sync.Mutex
+	lastID     base.Timestamp
+	unfinished []*attempt // in order of id
+	locking    map[base.TxnID]*Txn
+	recovering map[base.TxnID]bool
+
+	commits, retries, wrongGuesses, ambiguous, deadlocks, recoveries atomic.Int64
+}
+
+// Stats are counts since the node started.
+type Stats struct {
+	Commits          int64 `counter:"" help:"Transactions that wrote and committed through this node."`
+	CommitRetries    int64 `counter:"" help:"Commits tried again after meeting a lock."`
+	WrongGuesses     int64 `counter:"" help:"Whole transactions that had to be run statement by statement."`
+	AmbiguousCommits int64 `counter:"" help:"Commits whose outcome was not known in time."`
+	Deadlocks        int64 `counter:"" help:"Transactions aborted to end a deadlock."`
+	Recoveries       int64 `counter:"" help:"Transactions of other gateways that this node has settled."`
+}
+
+// New returns a coordinator. Its background work ends with life.
+func New(life context.Context, cfg Config) *Coordinator {
+	return &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, recovering: map[base.TxnID]bool{}}
+}
+
+// Stats returns the counts.
+func (c *Coordinator) Stats() Stats {
+	return Stats{c.commits.Load(), c.retries.Load(), c.wrongGuesses.Load(), c.ambiguous.Load(), c.deadlocks.Load(), c.recoveries.Load()}
+}
+
+// Begin starts a transaction.
+func (c *Coordinator) Begin(options kv.Options) kv.Txn { return &Txn{c: c, options: options} }
+
+// now waits a while for the node to have time.
+func (c *Coordinator) now(ctx context.Context) (base.Interval, error) {
+	for waited := time.Duration(0); waited < route.Patience; waited += 20 * time.Millisecond {
+		if now, ok := c.cfg.Clock.Now(); ok {
+			return now, nil
+		} else if err := host.Sleep(ctx, c.cfg.Host, 20*time.Millisecond); err != nil {
+			return now, err
+		}
+	}
+	return base.Interval{}, fmt.Errorf("%w: this node reaches no majority of the nodes that keep time", kv.ErrUnavailable)
+}
+
+// waitPast returns once every node's Latest is above a timestamp. For a commit that is nearly always so
+// already: the clock's uncertainty is a trip to a majority, which the prepares have just made.
+func (c *Coordinator) waitPast(ctx context.Context, signal host.Signal, t base.Timestamp) error {
+	for {
+		now, err := c.now(ctx)
+		if err != nil || now.Earliest > t {
+			return err
+		} else if err := ctx.Err(); err != nil {
+			return err
+		}
+		signal.Wait(ctx, t.Sub(now.Earliest)*1002/1000+time.Microsecond)
+	}
+}
+
+// newID returns an id that is unique, and no lower than latest. The caller holds c.mu.
+func (c *Coordinator) newID(latest base.Timestamp) base.TxnID {
+	c.lastID = max(c.lastID+1, latest)
+	return base.TxnID{Time: c.lastID, Gateway: c.cfg.Self}
+}
+
+// attempt is one try at a commit. It is finished once no participant can need another's word on it: when it
+// has aborted, or when all have applied its commit.
+type attempt struct {
+	id       base.TxnID
+	finished atomic.Bool
+}
+
+func (c *Coordinator) newAttempt(latest base.Timestamp) *attempt {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := &attempt{id: c.newID(latest)}
+	c.unfinished = append(c.unfinished, a)
+	return a
+}
+
+// Finished returns the timestamp below which all of this process's attempts are finished. Gossiping that one
+// number lets every replica drop their outcomes, with no message and no log entry for each.
+func (c *Coordinator) Finished() base.Timestamp {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.unfinished) > 0 && c.unfinished[0].finished.Load() {
+		c.unfinished[0], c.unfinished = nil, c.unfinished[1:]
+	}
+	if len(c.unfinished) > 0 {
+		return c.unfinished[0].id.Time
+	}
+	return c.lastID + 1
+}

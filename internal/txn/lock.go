@@ -1,0 +1,317 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/route"
+	"regionfast/internal/row"
+	"regionfast/internal/rpc"
+)
+
+// Do runs operations. Nearly always that takes one trip, or none.
+func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
+	var left []*kv.Op
+	for i := range ops {
+		if !t.local(&ops[i]) {
+			left = append(left, &ops[i])
+		}
+	}
+	for len(left) > 0 {
+		answered, err := t.fetch(ctx, left)
+		if err != nil {
+			return err
+		}
+		left = slices.DeleteFunc(left, func(op *kv.Op) bool { return answered[op] || t.local(op) })
+	}
+	return nil
+}
+
+// local runs an operation if that takes no trip.
+func (t *Txn) local(op *kv.Op) bool {
+	e := t.entry(op.Key)
+	current, ok := e.current()
+	mine := e.lockedAt != 0 || e.put || t.options.Guess && e.absent
+	switch op.Kind {
+	case kv.Absent:
+		if t.options.Guess && !ok && !e.exists {
+			e.absent, mine = true, true
+		}
+		fallthrough
+	case kv.Lock:
+		ok = mine || op.Kind == kv.Absent && ok && t.options.Guess
+	case kv.Change:
+		return t.localChange(op, e, mine)
+	}
+	if op.Row, op.Done = current, ok; !e.put {
+		op.Written = e.written
+	}
+	return ok
+}
+
+func (t *Txn) localChange(op *kv.Op, e *entry, mine bool) bool {
+	if current, ok := e.current(); ok {
+		fits := op.Change.Fits(current)
+		if op.Change.Writes() && !mine && e.known() {
+			return false // it was read, so the change would not commute with others
+		}
+		if op.Done, op.Row = fits, current; fits && op.Change.Writes() {
+			t.setWrite(e, write{put: true, row: op.Change.Apply(current)})
+		}
+		return true
+	}
+	if e.exists && onlyExists(op.Change) {
+		op.Done = true
+		return true
+	}
+	both, ok := e.combined(op.Change)
+	if ok = ok && t.options.Guess; ok {
+		t.setChange(op, e, both)
+	}
+	return ok
+}
+
+func onlyExists(c *row.Change) bool { return !c.Writes() && len(c.Tests) == 0 }
+
+// combined returns what the entry's change would be with another after it.
+func (e *entry) combined(next *row.Change) (*row.Change, bool) {
+	if e.change == nil && len(e.tests) == 0 {
+		return next, true
+	}
+	return e.pending().Then(next)
+}
+
+func (t *Txn) setChange(op *kv.Op, e *entry, c *row.Change) {
+	if e.exists, e.tests, op.Done = true, c.Tests, true; c.Writes() {
+		t.setWrite(e, write{change: c})
+	}
+}
+
+// fetch makes the trips that let the operations go on, and returns those that it has answered itself.
+func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool, err error) {
+	var gets, locks []*entry
+	changes := map[*entry]*pendingChange{}
+	policy := kv.Wait
+	for _, op := range ops {
+		switch e := t.entry(op.Key); {
+		case op.Kind == kv.Get && e.change == nil:
+			gets = append(gets, e)
+		case op.Kind == kv.Change && changes[e] != nil: // in the next trip
+		case op.Kind == kv.Change && !e.known():
+			if both, ok := e.combined(op.Change); ok {
+				changes[e] = &pendingChange{op: op, change: both}
+			}
+			locks = append(locks, e)
+		default:
+			locks, policy = append(locks, e), max(policy, op.Wait)
+		}
+	}
+	for _, op := range ops { // an exclusive lock does for a change too
+		if op.Kind == kv.Lock || op.Kind == kv.Absent {
+			delete(changes, t.entry(op.Key))
+		}
+	}
+	skipped, err := t.hold(ctx, locks, changes, policy)
+	if err != nil {
+		return nil, err
+	}
+	answered = map[*kv.Op]bool{}
+	var unsuited []*entry
+	declined := false
+	for _, op := range ops {
+		e := t.entry(op.Key)
+		switch p := changes[e]; {
+		case skipped[e] && op.Wait == kv.NoWait:
+			return nil, kv.ErrLocked
+		case skipped[e] && op.Wait == kv.SkipLocked:
+			op.Row, op.Done, answered[op] = nil, false, true
+		case p == nil || p.op != op || skipped[e]:
+		case p.granted:
+			t.setChange(op, e, p.change)
+			answered[op] = true
+		case p.row != nil && !p.change.Suits(p.row):
+			unsuited = append(unsuited, e)
+		case !e.agrees(p.row):
+			return nil, t.disagreement()
+		default:
+			e.decline(op, p)
+			answered[op], declined = true, true
+		}
+	}
+	if _, err := t.lock(ctx, unsuited, kv.Wait); err != nil {
+		return nil, err
+	}
+	if declined {
+		if err := t.checkKey(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return answered, t.get(ctx, slices.DeleteFunc(gets, (*entry).known))
+}
+
+type pendingChange struct {
+	op      *kv.Op // nil when the lock is only being taken again
+	change  *row.Change
+	granted bool
+	row     []byte
+}
+
+// decline notes why a change was not made. Only that reason has to hold at commit, and not the whole row,
+// which on a hot account never would.
+func (e *entry) decline(op *kv.Op, p *pendingChange) {
+	if op.Done, op.Row = false, p.row; p.row == nil {
+		e.absent = true
+		return
+	}
+	op.Row = e.pending().Apply(p.row)
+	failed := p.change.FirstFailure(p.row)
+	e.exists, e.tests = true, append(slices.Clone(p.change.Tests[:failed]), p.change.Tests[failed].Negated())
+}
+
+// lock takes exclusive locks.
+func (t *Txn) lock(ctx context.Context, entries []*entry, policy kv.WaitPolicy) (skipped map[*entry]bool, err error) {
+	return t.hold(ctx, entries, nil, policy)
+}
+
+// hold takes a lock for each entry: for its change if it has one in the map, and otherwise exclusive.
+func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pendingChange, policy kv.WaitPolicy) (skipped map[*entry]bool, err error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	now, err := t.c.now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t.register(now.Latest)
+	call := &route.Call{Request: rpc.Request{Kind: rpc.Lock, Owner: t.owner, Time: now.Latest}, Check: t.checkVictim}
+	call.Part = items(entries, func(e *entry) rpc.Item {
+		switch p := changes[e]; {
+		case p != nil && onlyExists(p.change):
+			return rpc.Item{Key: e.key, Mode: rpc.Exists}
+		case p != nil:
+			e.asked = true
+			return rpc.Item{Key: e.key, Mode: rpc.Change, Change: p.change}
+		}
+		e.asked = true
+		return rpc.Item{Key: e.key, Mode: rpc.Write}
+	})
+	if policy != kv.Wait {
+		call.Flags, skipped = rpc.NoWait, map[*entry]bool{}
+	}
+	var newest base.Timestamp
+	err = t.call(ctx, call, func(share rpc.Part, reply *rpc.Reply) error {
+		if reply.Status == rpc.Waiting {
+			t.onWaiting(reply.Holders)
+			return nil
+		}
+		for i, got := range reply.Rows {
+			e := t.entry(share.Items[i].Key)
+			switch p := changes[e]; {
+			case !got.Granted && skipped != nil:
+				skipped[e] = true
+			case p != nil:
+				p.granted, p.row = got.Granted, got.Row
+			case e.lockedAt != 0 && got.Written > e.lockedAt:
+				return kv.ErrConflict // the lock was lost, and someone has used the chance
+			case !e.agrees(got.Row):
+				return t.disagreement()
+			default:
+				e.lockedAt, e.stored, e.written = max(now.Latest, got.Written), got.Row, got.Written
+				e.settleChange()
+				newest = max(newest, got.Written)
+			}
+		}
+		return nil
+	})
+	t.waitsFor.Store(nil)
+	t.victim.Store(false)
+	// Statements must not see a mixed state, so what is newer than the snapshot pulls it up.
+	switch {
+	case err != nil || t.snapshot == 0 || newest <= t.snapshot:
+		return skipped, err
+	case t.inStatement && len(t.reads) > t.statement:
+		return nil, errRestart
+	}
+	return skipped, t.advance(ctx)
+}
+
+// takeAge gives the transaction its id, which also says how old it is.
+func (t *Txn) takeAge(latest base.Timestamp) {
+	if t.owner.Time == 0 {
+		t.c.mu.Lock()
+		t.owner = t.c.newID(latest)
+		t.c.mu.Unlock()
+	}
+}
+
+// register lets questions about the transaction find it.
+func (t *Txn) register(latest base.Timestamp) {
+	if t.takeAge(latest); !t.askedLocks {
+		t.taskSignal()
+		t.askedLocks = true
+		t.c.mu.Lock()
+		t.c.locking[t.owner] = t
+		t.c.mu.Unlock()
+	}
+}
+
+// Deadlocks are found by chasing edges. Each waiter sends a question along the chain of whom it waits for,
+// but only through transactions older than itself. If it comes back, it is the youngest of a circle, and the
+// only one to give up.
+
+func (t *Txn) onWaiting(holders []base.TxnID) {
+	all := slices.Clone(holders)
+	if old := t.waitsFor.Load(); old != nil { // a call may wait in several ranges
+		for _, holder := range *old {
+			if !slices.Contains(all, holder) && len(all) < 64 {
+				all = append(all, holder)
+			}
+		}
+	}
+	t.waitsFor.Store(&all)
+	t.c.chase([]base.TxnID{t.owner}, holders)
+}
+
+func (c *Coordinator) chase(waiters, holders []base.TxnID) {
+	for _, holder := range holders {
+		if holder.Compare(waiters[0]) <= 0 && !slices.Contains(waiters[1:], holder) && len(waiters) < 16 {
+			c.cfg.Network.Send(holder.Gateway.Node, host.Live, host.CoordinatorPort, codec.Append(nil, &rpc.Question{About: holder, Waiters: waiters}))
+		}
+	}
+}
+
+func (t *Txn) checkVictim() error {
+	if t.victim.Load() {
+		t.c.deadlocks.Add(1)
+		return kv.ErrDeadlock
+	}
+	return nil
+}
+
+// Receive takes a message for host.CoordinatorPort.
+func (c *Coordinator) Receive(from base.Process, message []byte) {
+	var q rpc.Question
+	if codec.Decode(message, &q) != nil {
+		return
+	}
+	c.mu.Lock()
+	t := c.locking[q.About]
+	c.mu.Unlock()
+	switch {
+	case t == nil && q.Range != 0:
+		release := &rpc.Request{Kind: rpc.Release, Range: q.Range, Owner: q.About}
+		c.cfg.Network.Send(from.Node, host.Live, rpc.Port(q.Range), codec.Append([]byte{rpc.RequestTag}, release))
+	case t == nil || len(q.Waiters) == 0:
+	default:
+		if holders := t.waitsFor.Load(); holders != nil && q.Waiters[0] == q.About {
+			t.victim.Store(true)
+			t.signal.Notify()
+		} else if holders != nil {
+			c.chase(append(q.Waiters, q.About), *holders)
+		}
+	}
+}

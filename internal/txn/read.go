@@ -1,0 +1,242 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/route"
+	"regionfast/internal/rpc"
+)
+
+const (
+	// maxStaleness caps what a client may ask for. A cold start moves time on by more than this, so that an
+	// outage can never hide inside the bound.
+	maxStaleness = 5 * time.Second
+	// A scan asks at most maxFan ranges at once, each for up to a megabyte.
+	firstFan, maxFan = 64, 512
+)
+
+// Snapshot returns the timestamp of reads.
+func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
+	if t.snapshot == 0 {
+		now, err := t.c.now(ctx)
+		if err != nil {
+			return 0, err
+		}
+		// The cluster's time may run a little slow, and Latest is ahead of it.
+		age := min(t.options.MaxStaleness, maxStaleness)*99/100 - now.Latest.Sub(now.Earliest)
+		t.snapshot, t.stale = now.Latest.Add(-max(age, 0)), age > 0
+	}
+	if t.snapshot < atLeast {
+		if err := t.advance(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return t.snapshot, nil
+}
+
+// advance moves the snapshot up to the present, if all that has been read still holds there.
+func (t *Txn) advance(ctx context.Context) error {
+	now, err := t.c.now(ctx)
+	if err != nil {
+		return err
+	}
+	part := rpc.Part{Stretches: t.scanned()}
+	for _, r := range t.reads {
+		if r.entry != nil {
+			part.Items = append(part.Items, rpc.Item{Key: r.entry.key, ReadAt: t.snapshot})
+		}
+	}
+	slices.SortFunc(part.Items, func(a, b rpc.Item) int { return cmp.Compare(a.Key, b.Key) })
+	if err := t.recheck(ctx, part, now.Latest); err != nil {
+		return err
+	}
+	t.snapshot, t.stale = max(t.snapshot, now.Latest), false
+	return nil
+}
+
+func (t *Txn) recheck(ctx context.Context, part rpc.Part, at base.Timestamp) error {
+	if part.Empty() {
+		return nil
+	}
+	return t.call(ctx, &route.Call{Request: rpc.Request{Kind: rpc.Recheck, Time: at, Part: part}}, func(rpc.Part, *rpc.Reply) error { return nil })
+}
+
+// scanned returns the spans that have been read, joined where they touch.
+func (t *Txn) scanned() (stretches []rpc.Stretch) {
+	var spans []base.Span
+	for _, r := range t.reads {
+		if r.entry == nil {
+			spans = append(spans, r.span)
+		}
+	}
+	slices.SortFunc(spans, func(a, b base.Span) int { return cmp.Compare(a.Start, b.Start) })
+	for _, span := range spans {
+		if last := len(stretches) - 1; last >= 0 && span.Start <= stretches[last].Span.End {
+			stretches[last].Span.End = max(stretches[last].Span.End, span.End)
+		} else {
+			stretches = append(stretches, rpc.Stretch{Span: span, ReadAt: t.snapshot})
+		}
+	}
+	return stretches
+}
+
+func (t *Txn) readCall(ctx context.Context, kind rpc.Kind, part rpc.Part) (*route.Call, error) {
+	at, err := t.Snapshot(ctx, 0)
+	call := &route.Call{Request: rpc.Request{Kind: kind, Time: at, Part: part}}
+	if t.stale {
+		call.Flags = rpc.Stale
+	}
+	return call, err
+}
+
+// get reads entries at the snapshot.
+func (t *Txn) get(ctx context.Context, entries []*entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	call, err := t.readCall(ctx, rpc.Get, items(entries, func(e *entry) rpc.Item { return rpc.Item{Key: e.key} }))
+	if err != nil {
+		return err
+	}
+	return t.call(ctx, call, func(share rpc.Part, reply *rpc.Reply) error {
+		for i, got := range reply.Rows {
+			if e := t.entry(share.Items[i].Key); !e.agrees(got.Row) {
+				return t.disagreement()
+			} else if !e.read {
+				e.read, e.stored, e.written = true, got.Row, got.Written
+				t.reads = append(t.reads, read{entry: e})
+			}
+		}
+		return nil
+	})
+}
+
+// disagreement is the error for a row that is not as was guessed or reported.
+func (t *Txn) disagreement() error {
+	if t.options.Guess {
+		return kv.ErrWrongGuess
+	}
+	return errUnmet
+}
+
+// items sorts the entries, and returns an item for each distinct one.
+func items(entries []*entry, item func(*entry) rpc.Item) (part rpc.Part) {
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.key, b.key) })
+	part.Items = make([]rpc.Item, 0, len(entries))
+	for i, e := range entries {
+		if i == 0 || e != entries[i-1] {
+			part.Items = append(part.Items, item(e))
+		}
+	}
+	return part
+}
+
+func (t *Txn) eachEntry(span base.Span, fn func(*entry)) {
+	t.entries.Ascend(span.Start, func(key base.Key, e *entry) bool {
+		if key < span.End {
+			fn(e)
+		}
+		return key < span.End
+	})
+}
+
+// Scan reads a page of a span.
+func (t *Txn) Scan(ctx context.Context, span base.Span, limit int, reverse bool) (rows []kv.Pair, rest base.Span, err error) {
+	if span.Empty() {
+		return nil, rest, nil
+	}
+	var changed []*entry
+	t.eachEntry(span, func(e *entry) {
+		if e.change != nil {
+			changed = append(changed, e)
+		}
+	})
+	if _, err := t.lock(ctx, changed, kv.Wait); err != nil {
+		return nil, rest, err
+	}
+	rows, covered, err := t.scanStored(ctx, span, limit, reverse)
+	if err != nil {
+		return nil, rest, err
+	}
+	rows = t.withWrites(rows, covered)
+	if reverse {
+		slices.Reverse(rows)
+	}
+	if limit > 0 && len(rows) >= limit {
+		if rows = rows[:limit]; reverse {
+			covered.Start = rows[limit-1].Key
+		} else {
+			covered.End = rows[limit-1].Key.Next()
+		}
+	}
+	t.reads = append(t.reads, read{span: covered})
+	if reverse {
+		return rows, base.Span{Start: span.Start, End: covered.Start}, nil
+	}
+	return rows, base.Span{Start: covered.End, End: span.End}, nil
+}
+
+// scanStored returns the stored rows, in ascending order, of a stretch at one end of the span.
+func (t *Txn) scanStored(ctx context.Context, span base.Span, limit int, reverse bool) (rows []kv.Pair, covered base.Span, err error) {
+	fan := cmp.Or(t.fan, firstFan)
+	if limit > 0 {
+		fan = cmp.Or(t.fan, 2)
+	}
+	covered = t.c.cfg.Router.Stretch(span, fan, reverse)
+	call, err := t.readCall(ctx, rpc.Scan, rpc.Part{Stretches: []rpc.Stretch{{Span: covered}}})
+	if err != nil {
+		return nil, covered, err
+	}
+	if call.Limit = limit; reverse {
+		call.Flags |= rpc.Reverse
+	}
+	asked := covered
+	err = t.call(ctx, call, func(_ rpc.Part, reply *rpc.Reply) error {
+		for _, r := range reply.Rows {
+			rows = append(rows, kv.Pair{Key: r.Key, Row: r.Row, Written: r.Written})
+		}
+		if reply.Rest.Empty() {
+		} else if reverse {
+			covered.Start = max(covered.Start, reply.Rest.End)
+		} else {
+			covered.End = min(covered.End, reply.Rest.Start)
+		}
+		return nil
+	})
+	// What came from beyond a full page is wasted, so ask fewer ranges next time.
+	if covered != asked && limit == 0 {
+		t.fan = max(fan/8, 1)
+	} else if covered == asked && asked != span {
+		t.fan = min(fan*4, maxFan)
+	}
+	rows = slices.DeleteFunc(rows, func(p kv.Pair) bool { return !covered.Contains(p.Key) })
+	slices.SortFunc(rows, func(a, b kv.Pair) int { return cmp.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(rows, func(a, b kv.Pair) bool { return a.Key == b.Key }), covered, err
+}
+
+// withWrites lays the transaction's own writes over the stored rows of a span.
+func (t *Txn) withWrites(stored []kv.Pair, span base.Span) []kv.Pair {
+	var merged []kv.Pair
+	t.eachEntry(span, func(e *entry) {
+		if !e.put {
+			return
+		}
+		for ; len(stored) > 0 && stored[0].Key <= e.key; stored = stored[1:] {
+			if stored[0].Key < e.key {
+				merged = append(merged, stored[0])
+			}
+		}
+		if e.row != nil {
+			merged = append(merged, kv.Pair{Key: e.key, Row: e.row})
+		}
+	})
+	if merged == nil {
+		return stored
+	}
+	return append(merged, stored...)
+}
