@@ -18,6 +18,7 @@ import (
 // commands lists the subcommands, in the order of the help text.
 func commands() []*cobra.Command {
 	return []*cobra.Command{
+		startCommand(),
 		initCommand(),
 		statusCommand(),
 		nodeCommand(),

@@ -5,15 +5,21 @@ import (
 	"runtime"
 
 	"github.com/spf13/cobra"
+
+	"regionfast/internal/datadir"
+	"regionfast/internal/node"
+	"regionfast/internal/transport"
 )
 
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print the version of this binary",
+		Short: "Print this binary's version, and the protocols and disk formats that it knows",
 		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintln(cmd.OutOrStdout(), "regionfast", runtime.Version())
+			fmt.Fprintf(cmd.OutOrStdout(), "regionfast %s (%s %s/%s)\nnode protocol: %d to %d\ndisk format:   %d to %d\n",
+				node.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH,
+				transport.OldestProtocol, transport.NewestProtocol, datadir.OldestFormat, datadir.NewestFormat)
 		},
 	}
 }

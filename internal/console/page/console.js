@@ -65,7 +65,7 @@ function show(report) {
   $("figures").replaceChildren(...[
     ["Commits a second", latest ? count(latest.rate) : "–"],
     ["Wait, 99th percentile", millis(latest?.p99)],
-    ["Failed commits a second", latest ? count(latest.failures) : "–"],
+    ["Failures a second", latest ? count(latest.failures) : "–"],
     ["Live nodes", `${live} of ${nodes.length}`, live < nodes.length && "bad"],
     ["Healthy ranges", `${count(ranges.healthy)} of ${count(ranges.total)}`, ranges.unavailable ? "bad" : ranges.degraded && "warn"],
     ["Rows", size(ranges.bytes)],

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"regionfast/internal/node"
+)
+
+func startCommand() *cobra.Command {
+	var (
+		cfg                 node.Config
+		memory              string
+		logLevel, logFormat string
+	)
+	cmd := &cobra.Command{
+		Use:   "start",
+		Short: "Run a node, in the foreground",
+		Long: `Run a node, in the foreground. With no flags it is a one-node database on this machine.
+
+With --join, a node with an empty data folder joins the cluster at those addresses, or waits for
+'regionfast init' if there is none yet. The same command line restarts it, whether its folder is
+intact, an older copy, or empty. SIGTERM hands its leases over and exits; SIGKILL is always safe.`,
+		Example: `  regionfast start
+  regionfast start --region us-east --data /var/lib/regionfast --certs /etc/regionfast/certs \
+      --listen 10.0.1.5:7400 --sql 10.0.1.5:5432 --http 10.0.1.5:7480 \
+      --join 10.0.1.5:7400,10.0.2.5:7400,10.0.3.5:7400`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Memory = node.DefaultMemory(); memory != "" {
+				if cfg.Memory, err = parseSize(memory); err != nil {
+					return fmt.Errorf("--memory %w", err)
+				}
+			}
+			if cfg.Log, err = newLogger(logLevel, logFormat); err != nil {
+				return err
+			}
+			slog.SetDefault(cfg.Log)
+			cfg.WitnessDir = os.Getenv("REGIONFAST_WITNESS_DIR")
+			go node.TuneCollector(cmd.Context(), cfg.Memory)
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&cfg.Data, "data", node.DefaultData, "the `folder` for this node's data")
+	f.StringVar(&cfg.Region, "region", "", "the `name` of this node's region, which never changes (default \""+node.DefaultRegion+"\")")
+	f.StringVar(&cfg.Listen, "listen", node.DefaultListen, "the `IP:PORT` for other nodes and for operator commands")
+	f.StringVar(&cfg.Advertise, "advertise", "", "the `HOST:PORT` at which other nodes reach this one (default: --listen)")
+	f.StringVar(&cfg.SQL, "sql", node.DefaultSQL, "the `IP:PORT` for PostgreSQL clients")
+	f.StringVar(&cfg.HTTP, "http", node.DefaultHTTP, "the `IP:PORT` for the console, health checks and metrics")
+	f.StringSliceVar(&cfg.Join, "join", nil, "the advertised `addresses` of some nodes; this one's may be among them")
+	f.StringVar(&memory, "memory", "", "the `size` to aim for, such as 512MiB (default: a quarter of the machine's)")
+	f.StringVar(&cfg.Certs, "certs", "", "a `folder` with ca.crt, node.crt and node.key: require TLS and logins")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "let anybody in, even beyond loopback")
+	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	f.StringVar(&logFormat, "log-format", "text", "text or json")
+	return cmd
+}
+
+func newLogger(level, format string) (*slog.Logger, error) {
+	var least slog.Level
+	if least.UnmarshalText([]byte(level)) != nil {
+		return nil, fmt.Errorf("--log-level %q must be debug, info, warn or error", level)
+	}
+	switch options := (&slog.HandlerOptions{Level: least}); format {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format %q must be text or json", format)
+}
+
+func parseSize(text string) (int64, error) {
+	units := map[string]float64{"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12}
+	unit := strings.TrimLeft(text, "0123456789.")
+	number, err := strconv.ParseFloat(strings.TrimSuffix(text, unit), 64)
+	if size := number * units[strings.ToLower(strings.TrimSpace(unit))]; err == nil && size >= 1 && size < 1<<60 {
+		return int64(size), nil
+	}
+	return 0, fmt.Errorf("%q must be a size with a unit, such as 512MiB or 16GiB", text)
+}

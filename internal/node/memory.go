@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// gcPercent lets the heap grow to five times what is live, while --memory allows: a node has little
+// live data and much garbage.
+const gcPercent = 400
+
+// DefaultMemory is a quarter of what the machine, or the process's container, has.
+func DefaultMemory() int64 {
+	total := int64(4 << 30) // where there is no /proc to ask
+	if info, err := os.ReadFile("/proc/meminfo"); err == nil {
+		var kibibytes int64
+		if _, err := fmt.Sscanf(string(info), "MemTotal: %d", &kibibytes); err == nil {
+			total = kibibytes << 10
+		}
+	}
+	for _, file := range []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"} {
+		text, _ := os.ReadFile(file)
+		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			total = min(total, limit)
+		}
+	}
+	return max(total/4, minMemory)
+}
+
+// TuneCollector fits Go's garbage collector to --memory until ctx ends, unless GOGC or GOMEMLIMIT say
+// otherwise. It acts on the whole process, which is why Run does not call it.
+func TuneCollector(ctx context.Context, memory int64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for ok := true; ok; ok = sleep(ctx, 500*time.Millisecond) {
+		metrics.Read(live)
+		debug.SetMemoryLimit(heapLimit(memory, int64(live[0].Value.Uint64()+live[1].Value.Uint64())))
+	}
+}
+
+// heapLimit is the 5/8 of memory that the store leaves. A limit near what is live would have the collector
+// run without pause and take half the CPU, so there the limit gives way.
+func heapLimit(memory, live int64) int64 { return max(memory/8*5, live+live/2+32<<20) }

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"runtime/debug"
+	"sync"
+)
+
+// Version names this build by its commit, with a "+" if the tree had other changes.
+var Version = sync.OnceValue(func() string {
+	commit, changed := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				commit = s.Value[:min(len(s.Value), 10)]
+			} else if s.Key == "vcs.modified" && s.Value == "true" {
+				changed = "+"
+			}
+		}
+	}
+	return commit + changed
+})
