@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -62,6 +63,9 @@ func (p *planner) plan(node *pg.Node) expr {
 		return p.cast(p.plan(n.TypeCast.Arg), typeNamed(n.TypeCast.TypeName), types.Explicit)
 	case *pg.Node_FuncCall:
 		args, argTypes := p.planAll(n.FuncCall.Args)
+		if n.FuncCall.AggWithinGroup {
+			args, argTypes = append(args, p.x), append(argTypes, p.x.t)
+		}
 		return p.call(must(Function(lastName(n.FuncCall.Funcname), argTypes)), args)
 	case *pg.Node_AExpr:
 		args, argTypes := p.planAll([]*pg.Node{n.AExpr.Lexpr, n.AExpr.Rexpr})
@@ -200,7 +204,11 @@ func ask(env *env, question string) (t *types.Type, rows []value, err error) {
 	p.x = expr{t: source.t, eval: func() (value, error) { return x, nil }}
 	e := p.plan(target)
 	accumulator := e.f.Aggregate()
-	for _, x = range p.rows(source) {
+	input := p.rows(source)
+	if e.f.WithinGroup {
+		input = slices.SortedStableFunc(slices.Values(input), types.Compare)
+	}
+	for _, x = range input {
 		must(0, e.f.Accumulate(env, accumulator, evalAll(e.args)))
 	}
 	return e.t, []value{must(accumulator.Result())}, nil

@@ -34,6 +34,10 @@ func init() {
 			if d == nil {
 				return null, err
 			}
+			if unit := datetime.UnitNamed(strings.ToLower(a[0].Str())); unit == datetime.Seconds || unit == datetime.Milliseconds {
+				seconds := decimal.Trunc(d, decimal.Scale(d)-6) // PostgreSQL adds the fraction in floating point
+				return float8.put(decimal.Float(seconds) + decimal.Float(decimal.Sub(d, seconds)))
+			}
 			return float8.put(decimal.Float(d))
 		})
 		if t == types.Timestamptz {

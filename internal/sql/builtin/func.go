@@ -43,6 +43,9 @@ type Func struct {
 	Columns []types.Field
 	// Grows says that an Accumulator keeps its input, so that the input counts as memory in use.
 	Grows bool
+	// WithinGroup says that an aggregate is called as f(a) WITHIN GROUP (ORDER BY b). Its arguments are then
+	// a and b, and it must be given the rows in that order.
+	WithinGroup bool
 
 	// Params names the arguments of a function that can be called with names, as in make_interval(days => 3).
 	// Defaults are the values of the last of them.

@@ -20,7 +20,7 @@ var samples = map[string][]string{
 	"int4":    words("0|1|1|-1|2|2|3|4|5|-2|-3|7|10|12|31|65|233|2024|-45|100000|2147483647|-2147483648"),
 	"int8":    words("0|1|-1|2|3|-7|20|1000|4294967296|123456789012|9223372036854775807|-9223372036854775808"),
 	"oid":     words("0|23|4294967295"),
-	"numeric": words("0|0.00|1|-1|2|0.5|-0.5|1.5|2.5|-2.50|3|10|0.1|0.95|1.0001|12.345|-99.99|100.00|1234.5678|9999|10000|0.000012|1e-20|123456789.123456789|1e25|-98765432109876543210.5|NaN|Infinity|-Infinity"),
+	"numeric": words("0|0.00|1|-1|2|0.5|-0.5|1.5|2.5|-2.50|3|10|0.1|0.95|1.0001|12.345|-99.99|100.00|1234.5678|9999|10000|0.000012|1e-20|e-308|123456789.123456789|1e25|-98765432109876543210.5|NaN|Infinity|-Infinity"),
 	"float4":  words("0|-0|1|-1|0.1|2.5|-3.5|123456|1234567|1e-5|3e38|1e-38|NaN|Infinity|-Infinity"),
 	"float8":  words("0|-0|1|-1|2|0.1|0.5|1.5|2.5|-3.5|3|30.25|1000|0.0001|1e-5|1234.5678|1700000000.123|123456789012345|1e15|1e308|1e-308|NaN|Infinity|-Infinity"),
 	"text":    words(`|a|b|ab|abc|abcabc|Hello, World| pad  |a,b,,c|,|héllo wörld|ÉA|日本語|it's|back\slash|"q"|NULL|12|-3.50|x_y%z|select|foo bar-baz|aaa`),
@@ -92,10 +92,10 @@ var departures = regexp.MustCompile(strings.Join([]string{
 	`^(trunc|"overlaps"|unnest)\(.*NULL[,)]`, `^timezone.*::time\)`, `^regexp_replace.*::int[24]\)`,
 	// We take an unknown argument for text, and the test has no catalog.
 	`^pg_typeof\((NULL\)|.*mood)`,
-	// A power with tens of thousands of digits is an overflow.
-	`(\^|^pow.*,) '(9999|10000)'::numeric`,
+	// A power with thousands of digits is an overflow.
+	`(\^|^pow.*,) '(1234.5678|9999|10000)'::numeric`,
 	// Accidents of PostgreSQL's own.
-	`^to_char\('(-?Infinity|123456|123456789012345|1e15)'::float`, `日本語.*upper`,
+	`^to_char\('(-?Infinity|NaN|1234567?|123456789012345|1e15|3e38)'::float`, `^width_bucket.*(e-1\d|e-20|e-308|98765432109876543210|e25)`, `日本語.*upper`,
 }, "|"))
 
 // unrepeatable functions have no one right answer.
@@ -244,6 +244,15 @@ func (g generator) call(f *Func, astray bool) string {
 		elem = "mood"
 	} else if t.Kind != types.KindNull && !astray {
 		elem = t.Name
+	}
+	if f.WithinGroup {
+		fraction := []string{g.pick(words("0|0.25|0.5|0.9|1|NULL::float8"))}[:len(args)-1]
+		if t := f.param(len(args)); t.Kind != types.KindNull {
+			elem = t.Name
+		} else if elem == "json" {
+			elem = "jsonb"
+		}
+		return callText(f.Name, fraction) + " WITHIN GROUP (ORDER BY x) FROM unnest(" + g.value(elem+"[]") + ") x"
 	}
 	args[0] = "x"
 	return callText(f.Name, args) + " FROM unnest(" + g.value(elem+"[]") + ") x"

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 
 	"regionfast/internal/sql/types"
+	"regionfast/internal/sql/types/decimal"
 )
 
 func init() {
@@ -27,7 +28,26 @@ func init() {
 			return int4.put(n)
 		}).onNull().variadic()
 	}
+	pure1("pg_size_pretty", numeric, text, prettySize)
+	pure1("pg_size_pretty", int8, text, func(n int64) string { return prettySize(decimal.FromInt(n)) })
 	defineEnumFunctions()
+}
+
+// prettySize gives a number of bytes in the smallest unit in which it is below 10,240.
+func prettySize(size number) string {
+	below := func(d number, limit int64) bool { return decimal.Compare(decimal.Abs(d), decimal.FromInt(limit)) < 0 }
+	if below(size, 10240) {
+		return decimal.String(size) + " bytes"
+	}
+	var pretty string
+	for i, unit := range []string{"kB", "MB", "GB", "TB", "PB"} {
+		halves, _ := decimal.Quotient(size, decimal.FromInt(512<<(10*i)))
+		scaled := decimal.Round(decimal.Mul(halves, decimal.Scaled(5, 1)), 0)
+		if pretty = decimal.String(scaled) + " " + unit; below(scaled, 10240) {
+			break
+		}
+	}
+	return pretty
 }
 
 func defineEnumFunctions() {

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"slices"
 	"strconv"
 
 	"regionfast/internal/sql/sqlerr"
@@ -109,6 +110,10 @@ func Converts(from, to *Type) bool {
 	return listed && known.context == Implicit
 }
 
+func sameFieldType(a, b Field) bool {
+	return a.Type.Is(b.Type) && slices.EqualFunc(a.Type.Fields, b.Type.Fields, sameFieldType)
+}
+
 // Common returns the type to which the branches of a CASE, UNION, VALUES and so on are converted.
 // The construct is for the error message.
 func Common(construct string, branches ...*Type) (*Type, error) {
@@ -119,6 +124,10 @@ func Common(construct string, branches ...*Type) (*Type, error) {
 		case t == Unknown:
 		case best == Unknown:
 			best = t
+		case t.Is(Record) && best.Is(Record):
+			if !slices.EqualFunc(t.Fields, best.Fields, sameFieldType) {
+				best = Record // whose fields are not known
+			}
 		case t.Category != best.Category:
 			return nil, sqlerr.New(sqlerr.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, best.display, t.display)
 		case !best.Preferred && Converts(best, t) && !Converts(t, best):

@@ -115,10 +115,12 @@ func (r *keyReader) value(t *Type) Value {
 	case KindFloat:
 		r.expect(tagValue)
 		n := r.fixed(0, 8)
+		f := math.Float64frombits(uint64(n & math.MaxInt64))
 		if n >= 0 {
-			return NewFloat(math.Float64frombits(uint64(^n)))
+			f = math.Float64frombits(uint64(^n))
 		}
-		return NewFloat(math.Float64frombits(uint64(n & math.MaxInt64)))
+		r.require(t != Float4 || f == float64(float32(f)) || math.IsNaN(f))
+		return NewFloat(f)
 	case KindNumeric:
 		return NewNumeric(r.numeric())
 	case KindInterval:

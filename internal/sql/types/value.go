@@ -28,10 +28,15 @@ const (
 // Value is one SQL value, in three words. The zero Value is NULL. It is immutable, and does not know
 // its Type: the plan does. Asking for the wrong kind of content gives that kind's zero.
 type Value struct {
-	_     [0]func()      // == would compare addresses; use Compare
-	p     unsafe.Pointer // what kind says: bytes, Values, or a boxed struct
-	n     int64          // the number, or the length of what p points to
-	shift int32          // an array's lower bound, minus one
+	_ [0]func()      // == would compare addresses; use Compare
+	p unsafe.Pointer // what kind says: bytes, Values, or a boxed struct
+	n int64          // the number, or the length of what p points to
+	shape
+}
+
+// shape is a struct of its own because Go keeps a struct of more than four fields out of registers.
+type shape struct {
+	shift int32 // an array's lower bound, minus one
 	kind  Kind
 }
 
@@ -45,7 +50,7 @@ func (v Value) Kind() Kind { return v.kind }
 func (v Value) IsNull() bool { return v.kind == KindNull }
 
 // NewInt returns a value of any type of KindInt.
-func NewInt(n int64) Value { return Value{kind: KindInt, n: n} }
+func NewInt(n int64) Value { return Value{shape: shape{kind: KindInt}, n: n} }
 
 // Int returns the content of a value of KindInt.
 func (v Value) Int() int64 {
@@ -67,7 +72,9 @@ func NewBool(b bool) Value {
 func (v Value) Bool() bool { return v.Int() != 0 }
 
 // NewFloat returns a double precision, or a real if f has been rounded to one.
-func NewFloat(f float64) Value { return Value{kind: KindFloat, n: int64(math.Float64bits(f))} }
+func NewFloat(f float64) Value {
+	return Value{shape: shape{kind: KindFloat}, n: int64(math.Float64bits(f))}
+}
 
 // Float returns the content of a value of KindFloat.
 func (v Value) Float() float64 {
@@ -79,7 +86,7 @@ func (v Value) Float() float64 {
 
 // NewString returns a value of any type of KindString. It does not allocate.
 func NewString(s string) Value {
-	return Value{kind: KindString, p: unsafe.Pointer(unsafe.StringData(s)), n: int64(len(s))}
+	return Value{shape: shape{kind: KindString}, p: unsafe.Pointer(unsafe.StringData(s)), n: int64(len(s))}
 }
 
 // NewPadded returns a character(n).
@@ -107,7 +114,7 @@ func (v Value) Str() string {
 
 // NewNumeric returns a numeric, and takes d over.
 func NewNumeric(d *decimal.Number) Value {
-	return Value{kind: KindNumeric, p: unsafe.Pointer(decimal.Normalize(d))}
+	return Value{shape: shape{kind: KindNumeric}, p: unsafe.Pointer(decimal.Normalize(d))}
 }
 
 // Numeric returns the content of a numeric, which must not be modified.
@@ -123,7 +130,7 @@ func NewTimestamptz(t time.Time) Value { return NewInt(datetime.FromTime(t)) }
 
 // NewInterval returns an interval.
 func NewInterval(iv datetime.Interval) Value {
-	return Value{kind: KindInterval, p: unsafe.Pointer(&iv)}
+	return Value{shape: shape{kind: KindInterval}, p: unsafe.Pointer(&iv)}
 }
 
 // Interval returns the content of an interval.
@@ -136,7 +143,7 @@ func (v Value) Interval() datetime.Interval {
 
 // NewList returns an array, numbered from one, or a record. It takes the elements over.
 func NewList(elements []Value) Value {
-	return Value{kind: KindList, p: unsafe.Pointer(unsafe.SliceData(elements)), n: int64(len(elements))}
+	return Value{shape: shape{kind: KindList}, p: unsafe.Pointer(unsafe.SliceData(elements)), n: int64(len(elements))}
 }
 
 // List returns the elements of an array or the fields of a record, which must not be modified.

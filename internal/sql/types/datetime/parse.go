@@ -323,12 +323,14 @@ func (m *moment) number(s string) (err error) {
 	whole, fraction, dotted := strings.Cut(s, ".")
 	switch {
 	case m.clockOnly || m.seen&partDate == partDate:
-		if len(whole) != 4 && len(whole) != 6 {
+		if len(whole) != 4 && len(whole) != 6 || dotted && fraction == "" {
 			return errSyntax
 		}
 		m.saw(partClock)
 		m.clock, err = parseClock(whole[:2]+":"+whole[2:4]+":"+(whole + "00")[4:6]+"."+fraction, false)
 		return err
+	case dotted && m.seen&partDate != 0:
+		return errSyntax
 	case dotted:
 		return m.wholeDate(s)
 	case len(s) >= 6 && m.seen&partDate == 0:

@@ -3,7 +3,8 @@ package decimal
 import (
 	"encoding/binary"
 	"strconv"
-	"strings"
+
+	"github.com/cockroachdb/apd/v3"
 )
 
 // On the wire a numeric is 16-bit words: the count of digits, the power of the first, the sign, the
@@ -56,18 +57,16 @@ func ParseBinary(data []byte) (*Number, bool) {
 		return Infinity, true
 	case sign == signNegInfinity:
 		return NegInfinity, true
-	case sign&^signNegative != 0 || scale > MaxScale:
+	case sign&^signNegative != 0 || count > (MaxWhole+MaxScale)/4+1 || scale > MaxScale:
 		return nil, false
 	}
-	var digits strings.Builder
-	digits.WriteByte('0')
+	d := &Number{Negative: sign == signNegative, Exponent: int32(4 * (weight + 1 - count))}
+	var digit apd.BigInt
 	for i := range count {
 		if word(4+i) > 9999 {
 			return nil, false
 		}
-		digits.WriteString(strconv.Itoa(10000 + word(4+i))[1:])
+		d.Coeff.Add(d.Coeff.Mul(&d.Coeff, pow10(4)), digit.SetInt64(int64(word(4+i))))
 	}
-	d := &Number{Negative: sign == signNegative, Exponent: int32(4 * (weight + 1 - count))}
-	d.Coeff.SetString(digits.String(), 10)
 	return Trunc(Normalize(d), scale), true
 }

@@ -12,9 +12,9 @@ import (
 
 const (
 	guardDigits = 12
-	// maxDigits bounds the digits of an inexact result, and so the time that it takes. It covers all that
-	// exp can return: 2,606 digits before the point and 1,000 after.
-	maxDigits = 4000
+	// maxDigits bounds the digits of an inexact result, and so the time that it takes. A longer one is
+	// an overflow here, though PostgreSQL would compute it.
+	maxDigits = 2000
 	// maxExp is the size of x from which exp(x) overflows, or is zero.
 	maxExp = 6000
 )
