@@ -16,6 +16,13 @@ func (d *Dir) Space() (Space, error) {
 	return Space{Free: int64(fs.Bavail) * int64(fs.Bsize), Total: int64(fs.Blocks) * int64(fs.Bsize)}, err
 }
 
+// Many nodes may share a disk, as in the demo, and each has a ballast of its own. So it is only enough
+// for the log to carry votes and truncations.
+const (
+	maxReserve = 1 << 30
+	maxBallast = 16 << 20
+)
+
 // Guard calls a disk full while there is still room, because a node needs room to vote, to apply what is
 // already committed, and to delete anything.
 //
@@ -31,7 +38,7 @@ type Guard struct {
 
 // Guard returns a guard for a node with that much memory, which is what sets the size of its flushes and compactions.
 func (d *Dir) Guard(memory int64) *Guard {
-	return &Guard{ballast: filepath.Join(d.Path, "ballast"), most: memory / 4}
+	return &Guard{ballast: filepath.Join(d.Path, "ballast"), most: min(memory/4, maxReserve)}
 }
 
 // Check reports whether the node should refuse writes, and keeps or gives back the ballast.
@@ -45,7 +52,7 @@ func (g *Guard) Check(s Space) (full bool) {
 		g.full = true
 	case s.Free > 2*reserve:
 		g.full = false
-		g.keepBallast(reserve / 4)
+		g.keepBallast(min(reserve/4, maxBallast))
 	}
 	return g.full
 }
