@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -41,8 +42,8 @@ func runsBenchmark(cmd *cobra.Command, run func(bench.Observer) (bench.Report, e
 		bench.TuneRuntime()
 		bar := screen.NewBar(os.Stderr)
 		report, err := run(bench.Observer{Progress: bar.Progress, Note: bar.Note})
-		if bar.Clear(); cmd.Context().Err() != nil {
-			return errors.New("interrupted")
+		if bar.Clear(); err != nil && cmd.Context().Err() != nil {
+			return fmt.Errorf("interrupted: %w", err)
 		} else if err != nil {
 			return err
 		}
