@@ -1,0 +1,36 @@
+# Leases from support between pairs of nodes
+
+**Problem.** A leaseholder answers reads alone, so it must know that no other replica can be elected meanwhile. The usual way
+is a heartbeat and an election timer for each range. Ticking 60,000 groups every 100 ms costs 2.5 to 2.8 cores and 2.4 million
+messages a second in the Raft library alone (measured while choosing libraries; see [libraries](libraries.md)), before any work is done.
+
+| Option | Idle cost | A region's 12,000 leases | Why not |
+| --- | --- | --- | --- |
+| A heartbeat for each range | 2.5 cores | 12,000 timers, spread at random | the cost |
+| A liveness record in one range, and leases tied to its epoch | flat | first that range fails over, then the rest | one range on the path of every failover |
+| **Support between each pair of nodes** | flat: four partners, five pings a second | all lapse at one moment | needs the rules below |
+
+**The choice.** A follower that acknowledges a leader binds that range to its node's support for the leader's node. While that
+support's epoch lasts it neither votes nor campaigns. The lease ends at the highest timestamp that a majority's support reaches,
+and a request is served only if its timestamp is below that. No clock is read in the check, so a pause cannot spoil it.
+
+**How the first draft broke.** A review of it, scripted on the Raft library, found these before any code was written:
+
+- *Support outlives leadership.* It belongs to the node and is renewed for ever, so a leader that had lost its lease (a lost
+  handover, a quick restart, a link that carries one way) kept its followers bound. 112 of the 998 link patterns that allow a leader
+  were stuck. Now such a leader steps down and sends *release* until it is acknowledged, and a ping earns support only if it echoes a recent pong.
+- *Raft resends nothing without ticks.* A leader now sets a timer only while some live follower lacks something, and then sends a heartbeat of its own making.
+- *"Writes above everything served" had no mechanism.* A leader votes, releases or hands over only once its mark is past, and a
+  new one starts its mark at `Latest`. Only followers that acknowledged this term under their present epoch count.
+- *A split under a paused leader* served the right half under the left lease. Nothing is served from proposing a split until it is applied.
+- *The successor can lose.* Promises end a little apart, so voters hold a request until theirs has; and the successor is the one nearest the old leader, which most likely has its last entries.
+
+**What building it added.**
+
+- *Only one place ends a promise.* If each shard compared the support's end with the clock, one could vote while another goroutine
+  renewed the same epoch from a slightly earlier reading. So `liveness` alone declares a lapse, and ranges compare epochs.
+- *A follower binds only to an epoch that is already granted.* Binding to the next epoch in advance would let it vote now and be counted later.
+- *Stepping down* is done by showing Raft a message of a higher term, which needs none of its internals. It costs one term.
+- *A follower that has lost entries* is dealt with by a new term, and not by a new replica id as first planned: see [old disks](old-disks.md).
+- *The whole range pauses for a split,* about one trip, and its lock table is then rebuilt as a new leader's would be. Serving the left
+  half meanwhile would need a second way to divide locks, records and half-folded changes, for a gain of 65 ms once in a range's life.
