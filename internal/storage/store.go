@@ -16,6 +16,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"math/bits"
@@ -38,6 +39,9 @@ type Options struct {
 	// outside Go's heap.
 	Memory int64
 	Log    *slog.Logger
+	// Repeatable is for the simulator: files are compacted within Flush and never in the background, so
+	// that even Size depends only on the calls that were made.
+	Repeatable bool
 }
 
 // Store is safe for concurrent use. Its batches, readers and exports are each for one goroutine at a
@@ -45,6 +49,9 @@ type Options struct {
 type Store struct {
 	db  *pebble.DB
 	log *slog.Logger
+
+	repeatable bool
+	flushes    atomic.Uint64
 
 	changes          atomic.Uint64 // commits and flushes, so that a reader can tell that it is current
 	backgroundErrors atomic.Uint64
@@ -59,7 +66,7 @@ type Store struct {
 
 // Open opens a store, or creates one.
 func Open(opts Options) (*Store, error) {
-	s := &Store{log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), partial: map[base.Key]struct{}{}}
+	s := &Store{log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), repeatable: opts.Repeatable, partial: map[base.Key]struct{}{}}
 	db, err := pebble.Open(opts.Dir, s.pebbleOptions(opts))
 	if err != nil {
 		return nil, fmt.Errorf("opening the rows in %s: %w", opts.Dir, err)
@@ -67,6 +74,9 @@ func Open(opts Options) (*Store, error) {
 	s.db = db
 	return s, nil
 }
+
+// l0Files is how many flushes are compacted together.
+const l0Files = 4
 
 // pebbleOptions holds the tuning. The measurements are in journal/storage-tuning.md.
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
@@ -86,13 +96,14 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 
 		// Every flush spans all keys, so each compaction out of level 0 rewrites the level below.
-		L0CompactionThreshold: 4,
+		L0CompactionThreshold: l0Files,
 		// A write that stalls holds up every range of a shard. Slower reads are the lesser evil.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              max(4*memTable, 64<<20),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
 		MaxOpenFiles:               10000,
 	}
+	o.DisableAutomaticCompactions, o.DisableTableStats = opts.Repeatable, opts.Repeatable
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,
@@ -115,7 +126,11 @@ func (s *Store) Flush() error {
 		return err
 	}
 	defer s.changes.Add(1)
-	return s.db.Flush()
+	if err := s.db.Flush(); err != nil || !s.repeatable || s.flushes.Add(1)%l0Files != 0 {
+		return err
+	}
+	lower, upper := bounds(base.Span{End: base.MaxKey + base.MaxKey}) // the metadata too
+	return s.db.Compact(context.Background(), lower, upper, false)
 }
 
 // Meta calls fn with a copy of each piece of metadata, in order.

@@ -21,7 +21,9 @@ type version struct {
 	row []byte
 }
 
-func (vs *versions) Put(key base.Key, v base.Version, row []byte) { *vs = append(*vs, version{key, v, row}) }
+func (vs *versions) Put(key base.Key, v base.Version, row []byte) {
+	*vs = append(*vs, version{key, v, row})
+}
 
 func (vs *versions) Get(key base.Key, at base.Timestamp) (row []byte, newest base.Version) {
 	for _, v := range *vs {
@@ -49,7 +51,9 @@ func (vs *versions) ChangedAfter(span base.Span, t base.Timestamp) bool {
 
 var keys = []base.Key{"a", "b", "c"}
 
-func number(column row.Column, n int64) row.Field { return row.Field{Column: column, Kind: row.Integer, Int: n} }
+func number(column row.Column, n int64) row.Field {
+	return row.Field{Column: column, Kind: row.Integer, Int: n}
+}
 
 // model is a leaseholder that keeps losing its lease, with the plain truth beside it: the committed
 // transactions, run one by one in order of timestamp.

@@ -22,6 +22,7 @@ type task struct {
 	process *Process
 	body    func() // nil once it has returned
 	index   int    // in process.tasks
+	label   any
 
 	waiting    bool
 	timer      event
@@ -38,9 +39,20 @@ func (p *Process) Go(body func()) {
 		return
 	}
 	t := p.w.newTask()
-	t.process, t.body, t.index = p, body, len(p.tasks)
+	t.process, t.body, t.index, t.label = p, body, len(p.tasks), nil
 	p.tasks = append(p.tasks, t)
 	p.w.schedule(t)
+}
+
+// SetLabel attaches a value to the running task, so that Intercept can tell on whose behalf it sends.
+func (w *World) SetLabel(label any) { w.running.label = label }
+
+// Label returns the running task's label, or nil if it has none or no task runs.
+func (w *World) Label() any {
+	if w.running == nil {
+		return nil
+	}
+	return w.running.label
 }
 
 func (w *World) newTask() *task {

@@ -1,0 +1,290 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/history"
+	"regionfast/internal/sim/world"
+)
+
+// workload is the clients' side of a run.
+type workload struct {
+	txns    []*history.Txn
+	serial  int64
+	hot     []base.Key
+	retries []*order // under idempotency keys, for any client to send again
+	calls   []*call  // one for each client
+	closing bool
+}
+
+// order is what a client wants done. It may take several transactions.
+type order struct {
+	statements []statement
+	key        base.Key
+	whole      bool // the gateway may guess
+	planned    bool // with the gateway's cached catalog
+	staleness  time.Duration
+	timeout    time.Duration
+	abandon    bool // roll back at the end
+}
+
+type statement func(*session) error
+
+// call is an order under way.
+type call struct {
+	gateway *world.Process
+	done    bool
+	err     error
+}
+
+func (k *call) ended() bool { return k.done || !k.gateway.Alive() }
+
+// startClients has each client send one order after another, each to any node.
+func (c *cluster) startClients() {
+	c.calls = make([]*call, c.clients)
+	for i := range c.calls {
+		home := oneOf(c.rand, c.nodes...) // a client that stays in one place draws leases to it
+		var next func()
+		next = func() {
+			if c.closing {
+				return
+			}
+			c.After(c.upTo(c.think), next)
+			if running := c.running(); len(running) > 0 && (c.calls[i] == nil || c.calls[i].ended()) {
+				if !home.up() || i%2 == 0 {
+					home = oneOf(c.rand, running...)
+				}
+				c.calls[i] = c.send(home, c.nextOrder())
+			}
+		}
+		c.After(c.upTo(c.think), next)
+	}
+}
+
+func (c *cluster) nextOrder() *order {
+	if len(c.retries) > 0 && c.oneIn(3) {
+		o := c.retries[0]
+		c.retries = c.retries[1:]
+		return o
+	}
+	o := &order{whole: c.oneIn(2), planned: c.oneIn(4), abandon: c.oneIn(20)}
+	if c.oneIn(8) {
+		o.timeout = c.upTo(oneOf(c.rand, 200*ms, 2*second))
+	}
+	if oneOf(c.rand, c.programs...)(c, o); o.key != "" && c.oneIn(2) {
+		c.retries = append(c.retries, o) // perhaps while the first is still under way
+	}
+	return o
+}
+
+// send runs an order on a node, as SQL would: whole if it can be, and otherwise statement by statement.
+func (c *cluster) send(n *node, o *order) *call {
+	p, db, cached := n.process, n.DB(), n.catalog
+	k := &call{gateway: p}
+	p.Go(func() {
+		ctx := context.Background()
+		if o.timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = p.WithTimeout(ctx, o.timeout)
+			defer cancel()
+		}
+		s := session{c: c, ctx: ctx, process: p, db: db, cached: cached}
+		if k.err = s.run(o, o.whole); o.whole && k.err != nil && !errors.Is(k.err, kv.ErrAmbiguous) {
+			k.err = s.run(o, false)
+		}
+		if k.done = true; o.key != "" && errors.Is(k.err, kv.ErrAmbiguous) {
+			c.retries = append(c.retries, o)
+		}
+	})
+	return k
+}
+
+// session runs transactions and records them.
+type session struct {
+	c       *cluster
+	ctx     context.Context
+	process *world.Process
+	db      kv.DB
+	cached  *catalog
+
+	txn       kv.Txn
+	record    *history.Txn
+	savepoint kv.Savepoint
+	uses      []byte // the catalog that it was planned with
+}
+
+var (
+	errAbandoned = errors.New("the client rolled back")
+	errDeclined  = errors.New("a statement failed")
+	errReplan    = errors.New("the schema has changed")
+)
+
+// expected is every way in which a transaction may fail.
+var expected = []error{
+	errAbandoned, errDeclined, errReplan, context.Canceled, kv.ErrAmbiguous, kv.ErrKeyUsed, kv.ErrConflict, kv.ErrDeadlock,
+	kv.ErrLocked, kv.ErrUnavailable, kv.ErrDiskFull, kv.ErrTooOld, kv.ErrWrongGuess,
+}
+
+func (s *session) run(o *order, guess bool) error {
+	c := s.c
+	t := &history.Txn{
+		Name:  fmt.Sprintf("#%d on n%d", len(c.txns), s.process.ID().Node),
+		Start: c.Now(), End: history.Never, Staleness: o.staleness, Guessed: guess, Key: o.key,
+	}
+	c.txns = append(c.txns, t)
+	options := kv.Options{Guess: guess, MaxStaleness: o.staleness}
+	if o.planned {
+		options.Catalog = s
+	}
+	s.txn, s.record = s.db.Begin(options), t
+	err := s.runStatements(o)
+	if err == nil {
+		t.Outcome = history.Unknown
+		c.SetLabel(t)
+		err = s.txn.Commit(s.ctx)
+		c.SetLabel(nil)
+	}
+	s.txn.Rollback()
+	switch t.End, t.Err = c.Now(), err; {
+	case err == nil:
+		t.Outcome = history.Committed
+		c.acknowledged[t] = c.lowestLatest()
+	case !errors.Is(err, kv.ErrAmbiguous):
+		t.Outcome = history.Failed
+	}
+	if err != nil && !slices.ContainsFunc(expected, func(e error) bool { return errors.Is(err, e) }) || errors.Is(err, kv.ErrWrongGuess) && !guess {
+		c.fail("an unexpected error: %v", t)
+	}
+	return err
+}
+
+func (s *session) runStatements(o *order) error {
+	if o.planned {
+		if err := s.plan(); err != nil {
+			return err
+		}
+	}
+	if o.key != "" {
+		mark := s.c.newRow(0)
+		if err := s.txn.UseKey(s.ctx, o.key, mark); err != nil {
+			return err
+		}
+		s.note(history.Step{Kind: history.Lock, Key: o.key})
+		s.note(history.Step{Kind: history.Put, Key: o.key, Row: mark})
+	}
+	for _, run := range o.statements {
+		before := len(s.record.Steps)
+		if err := s.txn.Statement(s.ctx, func() error {
+			s.record.Steps = s.record.Steps[:before]
+			return run(s)
+		}); err != nil {
+			if !errors.Is(err, errDeclined) {
+				s.record.Steps = s.record.Steps[:before] // the client saw none of it
+			}
+			return err
+		}
+		if !s.record.Guessed && len(o.statements) > 1 && s.c.oneIn(6) {
+			_ = host.Sleep(s.ctx, s.process, s.c.upTo(oneOf(s.c.rand, 50*ms, 300*ms, 1500*ms))) // idle, with its locks
+		}
+	}
+	if o.abandon {
+		return errAbandoned
+	}
+	return nil
+}
+
+func (s *session) note(step history.Step) { s.record.Steps = append(s.record.Steps, step) }
+
+func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
+	if err := s.txn.Do(s.ctx, ops); err != nil {
+		return nil, err
+	}
+	for _, op := range ops {
+		switch {
+		case op.Kind == kv.Change:
+			s.note(history.Step{Kind: history.Change, Key: op.Key, Change: op.Change, Done: op.Done, Row: op.Row})
+		case op.Kind == kv.Get:
+			s.note(history.Step{Kind: history.Get, Key: op.Key, Row: op.Row})
+		case op.Done:
+			s.note(history.Step{Kind: history.Lock, Key: op.Key, Row: op.Row})
+		}
+	}
+	return ops, nil
+}
+
+func (s *session) put(key base.Key, row []byte) {
+	s.txn.Put(key, row)
+	s.note(history.Step{Kind: history.Put, Key: key, Row: row})
+}
+
+// scan reads one page, and returns what is left of the span.
+func (s *session) scan(span base.Span, limit int, reverse bool) (rest base.Span, err error) {
+	rows, rest, err := s.txn.Scan(s.ctx, span, limit, reverse)
+	if err != nil {
+		return rest, err
+	}
+	if reverse {
+		slices.Reverse(rows)
+	}
+	if !rest.Empty() && reverse {
+		span.Start = rest.End
+	} else if !rest.Empty() {
+		span.End = rest.Start
+	}
+	s.note(history.Step{Kind: history.Scan, Span: span, Rows: rows})
+	return rest, nil
+}
+
+// catalog is a gateway's cached copy of the schema, which here is one row.
+type catalog struct {
+	readAt, written base.Timestamp
+	row             []byte
+}
+
+func (s *session) plan() error {
+	if s.cached.readAt == 0 {
+		if err := s.readCatalog(s.ctx, 0); err != nil {
+			return err
+		}
+	}
+	s.uses = s.cached.row
+	s.note(history.Step{Kind: history.Plan, Key: schemaKey, Row: s.uses})
+	_, err := s.txn.Snapshot(s.ctx, s.cached.written)
+	return err
+}
+
+func (s *session) readCatalog(ctx context.Context, atLeast base.Timestamp) error {
+	txn, ops := s.db.Begin(kv.Options{}), []kv.Op{{Key: schemaKey}}
+	defer txn.Rollback()
+	at, err := txn.Snapshot(ctx, atLeast)
+	if err == nil {
+		err = txn.Do(ctx, ops)
+	}
+	if err == nil && at > s.cached.readAt {
+		*s.cached = catalog{at, ops[0].Written, ops[0].Row}
+	}
+	return err
+}
+
+// ReadAt implements kv.Catalog. Once the cache has moved on, it no longer speaks for this transaction.
+func (s *session) ReadAt() base.Timestamp {
+	if !history.Same(s.uses, s.cached.row) {
+		return 1
+	}
+	return s.cached.readAt
+}
+
+// Refresh implements kv.Catalog.
+func (s *session) Refresh(ctx context.Context, fence base.Timestamp) error {
+	if err := s.readCatalog(ctx, fence); err != nil || history.Same(s.uses, s.cached.row) {
+		return err
+	}
+	return errReplan
+}

@@ -1,0 +1,272 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"regionfast/internal/assert"
+	"regionfast/internal/base"
+	"regionfast/internal/clock"
+	"regionfast/internal/core"
+	"regionfast/internal/host"
+	"regionfast/internal/raftlog"
+	"regionfast/internal/roster"
+	"regionfast/internal/sim/world"
+	"regionfast/internal/storage"
+	"regionfast/internal/witness"
+)
+
+// cluster is one run.
+type cluster struct {
+	*world.World
+	*plan
+	rand *rand.Rand
+
+	nodes   []*node // every one that is a member, running or not
+	joining int
+	leaving *node
+
+	workload
+	weather
+	wire
+
+	unclosed []*storage.Store
+
+	story []string
+	err   error // the first violation
+}
+
+// node is a machine with its data folder.
+type node struct {
+	roster.Member
+	region  world.Region
+	joined  []roster.Member // as its admission told
+	disk    folder
+	backup  folder // an earlier copy
+	witness *witness.Page
+
+	stalledUntil time.Duration
+
+	// The present run, or the last.
+	process *world.Process
+	*core.Core
+	rows    *storage.Store
+	catalog *catalog
+}
+
+func (n *node) up() bool { return n.process.Alive() }
+
+func (n *node) String() string { return fmt.Sprintf("n%d", n.ID) }
+
+func (c *cluster) tell(format string, args ...any) {
+	c.story = append(c.story, fmt.Sprintf("%8.3f ", c.Now().Seconds())+fmt.Sprintf(format, args...))
+}
+
+// fail notes a violation. The run ends after the present step.
+func (c *cluster) fail(format string, args ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (c *cluster) upTo(d time.Duration) time.Duration { return upTo(c.rand, d) }
+func (c *cluster) oneIn(n int) bool                   { return c.rand.IntN(n) == 0 }
+
+func (c *cluster) running() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.up() })
+}
+
+func (c *cluster) addNode(m roster.Member, region world.Region, all []roster.Member) {
+	n := &node{Member: m, region: region, joined: all, disk: newFolder(), backup: newFolder(), witness: new(witness.Page)}
+	c.nodes = append(c.nodes, n)
+	c.start(n)
+}
+
+// start runs a node from its folder, as package node does.
+func (c *cluster) start(n *node) {
+	fresh := n.process == nil
+	if !fresh && n.up() || !slices.Contains(c.nodes, n) {
+		return
+	}
+	p, ctx, opened := c.Start(n.ID, n.region), context.Background(), false
+	p.SetDrift(oneOf(c.rand, -1, 0, 1) * clock.MaxRateError)
+	pause := p.NewSignal()
+	log, err := raftlog.Open(raftlog.Options{Dir: "log", SegmentBytes: 8 << 10, FS: slowFS{n.disk.log, func() {
+		if opened {
+			pause.Wait(ctx, max(n.stalledUntil-c.Now(), 1+time.Duration(p.Random()%uint64(c.syncTime))))
+		}
+	}}})
+	assert.NoError(err, "opening the log")
+	rows, err := storage.Open(storage.Options{FS: n.disk.rows, Memory: 32 << 20, Repeatable: true})
+	assert.NoError(err, "opening the rows")
+	w := witness.New(n.witness, p.Random())
+	inDoubt := !w.Vouches(log.Stamp()) && !fresh
+	log.SetRun(w.Run())
+	n.process, n.rows, n.catalog, opened = p, rows, &catalog{}, true
+	n.Core, err = core.New(core.Config{
+		Self: p.ID(), Founder: fresh && n.ID == roster.FounderID, Members: n.joined, InDoubt: inDoubt,
+		Host: p, Network: p, Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
+		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, DeadAfter: c.deadAfter,
+	})
+	assert.NoError(err, "starting a node")
+	c.tell("%v starts in %v, in doubt: %t", n, n.region, inDoubt)
+	p.Listen(n.Receive)
+	n.Start(ctx)
+	c.retireIfLeaving(n)
+}
+
+// kill ends a node's process. Its machine keeps the witness, and what was written but not synced.
+func (c *cluster) kill(n *node) {
+	if !n.up() {
+		return
+	}
+	c.tell("%v is killed", n)
+	n.process.Crash()
+	rows := n.rows
+	if c.oneIn(3) { // as when a memtable fills between two checkpoints
+		assert.NoError(rows.Flush(), "flushing rows")
+	}
+	n.disk.rows = n.disk.synced().rows
+	c.closeLater(rows)
+}
+
+// closeLater closes a store once the tasks of its process have let go of it.
+func (c *cluster) closeLater(rows *storage.Store) {
+	c.unclosed = append(c.unclosed, rows)
+	c.After(0, c.closeStores)
+}
+
+func (c *cluster) closeStores() {
+	for _, rows := range c.unclosed {
+		_ = rows.Close() // a crash may have left an iterator open
+	}
+	c.unclosed = nil
+}
+
+// cutPower also loses the witness, and perhaps the unsynced writes.
+func (c *cluster) cutPower(n *node) {
+	c.kill(n)
+	c.tell("%v loses power", n)
+	if n.witness = new(witness.Page); c.oneIn(4) {
+		n.disk = n.disk.written()
+	} else {
+		n.disk = n.disk.synced()
+	}
+}
+
+// remove ends a node for good.
+func (c *cluster) remove(n *node) {
+	c.kill(n)
+	c.nodes = slices.DeleteFunc(c.nodes, func(other *node) bool { return other == n })
+}
+
+// command runs an operator's command on some node, and again on others until one reports success.
+func (c *cluster) command(run func(context.Context, *node) error, then func()) {
+	done := false
+	var try func()
+	try = func() {
+		if done {
+			return
+		}
+		if running := c.running(); len(running) > 0 {
+			n := oneOf(c.rand, running...)
+			n.process.Go(func() {
+				if run(context.Background(), n) == nil && !done {
+					done = true
+					c.After(0, then)
+				}
+			})
+		}
+		c.After(3*second, try)
+	}
+	try()
+}
+
+// join admits new nodes. One at the address of a member replaces it.
+func (c *cluster) join(regions []world.Region, address string) {
+	var applicants []roster.Applicant
+	for _, region := range regions {
+		a := roster.Applicant{Token: c.rand.Uint64(), Member: roster.Member{Region: region.String(), Address: address}}
+		if address == "" {
+			a.Member.Address = fmt.Sprintf("%x", a.Token>>32)
+		}
+		applicants = append(applicants, a)
+	}
+	c.joining++
+	var admitted, all []roster.Member
+	c.command(func(ctx context.Context, n *node) error {
+		these, table, err := roster.Admit(ctx, n.DB(), n.Roster().View(), applicants...)
+		if err == nil {
+			admitted, all = these, table
+			n.Roster().Announce(all...)
+		}
+		return err
+	}, func() {
+		for i, m := range admitted {
+			c.addNode(m, regions[i], all)
+		}
+		c.joining--
+	})
+}
+
+// decommission takes a node out as an operator would: it leaves once it has no replica and keeps no time.
+func (c *cluster) decommission(n *node) {
+	c.tell("%v is to leave", n)
+	c.leaving = n
+	c.setStanding(n, roster.Leaving, func() {
+		n.Standing = roster.Leaving
+		c.retireIfLeaving(n)
+	})
+}
+
+func (c *cluster) retireIfLeaving(n *node) {
+	if n.Standing != roster.Leaving {
+		return
+	}
+	p, ctx := n.process, context.Background()
+	p.Go(func() {
+		for n.Clock().Retire(ctx) != nil || c.holdsReplicas(n) {
+			_ = host.Sleep(ctx, p, 200*ms)
+		}
+		n.Standing = roster.Removed
+		c.After(0, func() {
+			c.tell("%v has left", n)
+			c.remove(n)
+			c.setStanding(n, roster.Removed, func() { c.leaving = nil })
+		})
+	})
+}
+
+func (c *cluster) holdsReplicas(n *node) bool {
+	for _, r := range n.Cluster().Ranges() {
+		if !r.Healthy || slices.Contains(r.Replicas, n.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cluster) setStanding(of *node, standing roster.Standing, then func()) {
+	c.command(func(ctx context.Context, n *node) error {
+		all, err := roster.SetStanding(ctx, n.DB(), n.Roster().View(), standing, of.ID)
+		if err == nil {
+			n.Roster().Announce(all...)
+		}
+		return err
+	}, then)
+}
+
+func ids(nodes []*node) (ids []base.NodeID) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	return ids
+}
+
+func without(nodes []*node, drop ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(drop, n) })
+}

@@ -1,0 +1,13 @@
+// Package sim runs whole clusters of the real protocol (package core, with the real log, witness and row
+// store) under clients and faults, in made-up time. A seed decides everything, so a failure replays.
+//
+//	plan.go     what a seed picks: the size, the limits, and some of the programs and faults
+//	run.go      found, join, load; a few episodes of faults; heal; settle; check
+//	cluster.go  nodes that start, crash, join and leave, on disks (disk.go) that forget
+//	client.go   transactions at the kv.DB of every node (programs.go), recorded for package history
+//	faults.go   what goes wrong, and the operator's commands in the middle of it
+//	wire.go     watches requests and replies for the invariants that clients cannot see
+//	settle.go   what must be true once the faults have ended
+//
+// Left out: SQL, the transport, the cost of computing, and races between two waits.
+package sim

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/placement"
+	"regionfast/internal/sim/world"
+)
+
+// An episode is some seconds of faults, which have all ended when it returns.
+type episode func(*cluster)
+
+// storm is faults that lose nothing which was synced, in any number.
+func storm(c *cluster) { c.strike(c.faults) }
+
+func (c *cluster) strike(faults []fault) {
+	for end := c.Now() + 4*second + c.upTo(5*second); c.Now() < end; c.pass(c.upTo(c.gap)) {
+		oneOf(c.rand, faults...)(c)
+	}
+	c.heal()
+}
+
+// losers waits for the cluster to be whole, and picks as many nodes as may then lose data: a minority.
+func (c *cluster) losers() (losers []*node) {
+	c.settle()
+	for range (min(len(c.nodes), placement.Copies) - 1) / 2 {
+		if n := c.victim(); !slices.Contains(losers, n) {
+			losers = append(losers, n)
+		}
+	}
+	return losers
+}
+
+// oldDisks is a storm in which some nodes go back to earlier copies of their folders, again and again.
+func oldDisks(c *cluster) {
+	losers := c.losers()
+	if len(losers) == 0 {
+		storm(c)
+		return
+	}
+	backUp := func(c *cluster) {
+		n := oneOf(c.rand, losers...)
+		c.tell("%v's folder is copied", n)
+		n.backup = n.disk.synced()
+	}
+	restore := func(c *cluster) {
+		n := oneOf(c.rand, losers...)
+		c.restart(oneOf(c.rand, c.kill, c.cutPower), []*node{n})
+		c.tell("%v's folder is replaced by the copy", n)
+		n.disk = n.backup.synced()
+		if c.oneIn(2) {
+			c.start(n)
+		}
+	}
+	if c.oneIn(2) {
+		backUp(c)
+	}
+	c.strike(append(slices.Repeat([]fault{restore, restore, backUp}, 1+len(c.faults)/4), c.faults...))
+}
+
+// wipes is a storm in which some nodes lose their folders, and come back as new ones.
+func wipes(c *cluster) {
+	losers := c.losers()
+	c.wiping = true
+	wipe := func(c *cluster) {
+		if len(losers) > 0 {
+			n := losers[0]
+			losers = losers[1:]
+			c.tell("%v is wiped", n)
+			c.remove(n)
+			c.later(func() { c.join([]world.Region{n.region}, n.Address) })
+		}
+	}
+	c.strike(append(slices.Repeat([]fault{wipe}, 1+len(c.faults)/2), c.faults...))
+	c.settle()
+	c.wiping = false
+}
+
+// recovery is the promise: after the loss of a region, every range takes writes again within this.
+const recovery = 10 * time.Second
+
+func regionLoss(c *cluster) {
+	c.settle()
+	lost := c.in(c.victim().region)
+	ranges := c.nodes[0].Cluster().Ranges()
+	regions := map[world.Region]bool{}
+	for _, n := range c.nodes {
+		regions[n.region] = true
+	}
+	if len(regions) < 3 || len(c.nodes) < placement.Copies && 2*len(lost) >= len(c.nodes) {
+		storm(c)
+		return
+	}
+	c.tell("%v is lost", lost[0].region)
+	survivors := without(c.nodes, lost...)
+	switch c.rand.IntN(3) {
+	case 0:
+		c.Partition(ids(lost), ids(survivors), oneOf(c.rand, world.Drop, world.Hold))
+	case 1:
+		for _, n := range lost {
+			n.process.Pause()
+		}
+	default:
+		for _, n := range lost {
+			c.cutPower(n)
+		}
+	}
+	start := c.Now()
+	probes := make([]*call, len(ranges))
+	c.within(recovery, "every range takes a write", func() bool {
+		all := true
+		for i, r := range ranges {
+			if k := probes[i]; k == nil || k.done && k.err != nil {
+				probes[i] = c.send(oneOf(c.rand, survivors...), &order{statements: []statement{overwriting(probeKey(r.Span))}})
+			}
+			all = all && probes[i].done && probes[i].err == nil
+		}
+		return all
+	})
+	c.recoveries = append(c.recoveries, c.Now()-start)
+	c.pass(c.upTo(3 * second))
+	c.tell("%v is back", lost[0].region)
+	c.Heal()
+	for _, n := range lost {
+		n.process.Resume()
+		c.start(n)
+	}
+}
+
+// probeKey is a row of a range that no client writes.
+func probeKey(span base.Span) base.Key { return span.Start + "!" }

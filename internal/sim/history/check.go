@@ -1,0 +1,132 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// Check returns a serial order that explains every result and respects real time, or says what stands in
+// the way. A failed transaction is left out of it, so if any read saw its writes there is none.
+func Check(txns []*Txn) (*Order, error) {
+	var prepared []*Txn
+	for _, t := range txns {
+		if t.Version.Time != 0 && t.Outcome == Failed {
+			return nil, fmt.Errorf("a client was told that this did not commit: %v", t)
+		} else if t.Version.Time != 0 {
+			prepared = append(prepared, t)
+		}
+	}
+	slices.SortFunc(prepared, func(a, b *Txn) int { return a.Version.Compare(b.Version) })
+	o := &Order{writes: map[base.Key][]write{}}
+	for _, t := range prepared {
+		if err := o.add(t); err != nil {
+			return nil, err
+		}
+	}
+	return o, o.checkRealTime(txns)
+}
+
+// milestone says that by a time, some client knew of a place.
+type milestone struct {
+	at    time.Duration
+	place int
+	by    *Txn
+}
+
+// checkRealTime goes through the transactions as they began. Giving each reader the earliest place that
+// suits it leaves the most room for those after it, so if that fails, so would any other choice.
+func (o *Order) checkRealTime(txns []*Txn) error {
+	places := map[*Txn]int{}
+	for i, t := range o.txns {
+		places[t] = i + 1
+	}
+	byStart := slices.SortedStableFunc(slices.Values(txns), func(a, b *Txn) int { return cmp.Compare(a.Start, b.Start) })
+	byEnd := slices.SortedStableFunc(slices.Values(txns), func(a, b *Txn) int { return cmp.Compare(a.End, b.End) })
+	known := []milestone{{at: -Never}}
+	for _, t := range byStart {
+		for ; byEnd[0].End < t.Start; byEnd = byEnd[1:] {
+			if ended := byEnd[0]; ended.Outcome != Unknown && places[ended] > known[len(known)-1].place {
+				known = append(known, milestone{ended.End, places[ended], ended})
+			}
+		}
+		from := known[sort.Search(len(known), func(i int) bool { return known[i].at >= t.Start-t.Staleness })-1]
+		if t.Version.Time != 0 {
+			if places[t] <= from.place {
+				return fmt.Errorf("place %d is taken by %v\nwhich began after place %d was known to %v", places[t], t, from.place, from.by)
+			}
+			continue
+		}
+		for _, steps := range t.claims() {
+			place, err := o.fit(t, steps, from.place)
+			if err != nil {
+				return err
+			} else if t.Staleness == 0 {
+				places[t] = max(places[t], place)
+			}
+		}
+		if errors.Is(t.Err, kv.ErrKeyUsed) {
+			if w := o.writes[t.Key]; len(w) == 0 || o.txns[w[0].place-1].Start > t.End {
+				return fmt.Errorf("nothing had used the key %q of %v", t.Key, t)
+			}
+		}
+	}
+	return nil
+}
+
+// fit returns the earliest place from a given one at which some steps have their results, and write nothing
+// if they were committed.
+func (o *Order) fit(t *Txn, steps []Step, from int) (place int, err error) {
+	furthest, truth, at := -1, "", 0
+	for place = from; place == from || place <= len(o.txns) && o.txns[place-1].Start <= t.End; place++ {
+		v := o.view(place)
+		switch i, seen := v.run(steps); {
+		case i < 0 && len(v.own) > 0 && t.Outcome == Committed:
+			return 0, fmt.Errorf("the cluster never committed the writes of %v", t)
+		case i < 0:
+			return place, nil
+		case i > furthest:
+			furthest, truth, at = i, seen, place
+		}
+	}
+	return 0, fmt.Errorf("no place from %d to %d explains %v\nat best, at place %d, %q meets %s%s",
+		from, place-1, t, at, steps[furthest], truth, o.Near(steps[furthest].Key, at))
+}
+
+// claims returns the lists of steps that must each hold at some one place, for a transaction that is not in
+// the order. One that failed may have lost its locks, so less is asked of it: that its first plain reads were
+// of one state, and that a change was declined only when it had to be, and its key was still unused.
+func (t *Txn) claims() (claims [][]Step) {
+	if t.Outcome == Committed {
+		steps := t.Steps
+		if len(steps) > 1 && steps[0].Kind == Plan && steps[1].Kind != Get && steps[1].Kind != Scan {
+			steps = steps[1:] // it may have asked no range, and only ranges know of fences
+		}
+		return [][]Step{steps}
+	} else if t.Guessed {
+		return nil
+	}
+	reads := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Kind != Get && s.Kind != Scan })
+	if reads < 0 {
+		reads = len(t.Steps)
+	}
+	if reads > 0 {
+		claims = append(claims, t.Steps[:reads])
+	}
+	for i, s := range t.Steps {
+		if s.Kind == Change && !s.Done && !slices.ContainsFunc(t.Steps[:i], func(earlier Step) bool { return earlier.Key == s.Key }) {
+			claim := []Step{s}
+			if t.Key != "" {
+				claim = append(claim, Step{Kind: Get, Key: t.Key})
+			}
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}

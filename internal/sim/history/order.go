@@ -1,0 +1,146 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// Order is the committed transactions, run one by one. A place in it is how many of them have run.
+type Order struct {
+	txns   []*Txn
+	keys   []base.Key // every one that was written, sorted
+	writes map[base.Key][]write
+}
+
+type write struct {
+	place int // the first at which it shows
+	row   []byte
+}
+
+// Place returns the place after every commit at or below a timestamp.
+func (o *Order) Place(at base.Timestamp) int {
+	return sort.Search(len(o.txns), func(i int) bool { return o.txns[i].Version.Time > at })
+}
+
+// Rows returns the rows of a span at a place, in order.
+func (o *Order) Rows(span base.Span, place int) []kv.Pair { return o.view(place).scan(span) }
+
+// Row returns one row at a place.
+func (o *Order) Row(key base.Key, place int) []byte {
+	writes := o.writes[key]
+	if n := sort.Search(len(writes), func(i int) bool { return writes[i].place > place }); n > 0 {
+		return writes[n-1].row
+	}
+	return nil
+}
+
+// Near describes the last writers of a key before a place, and the next one.
+func (o *Order) Near(key base.Key, place int) (text string) {
+	writes := o.writes[key]
+	n := sort.Search(len(writes), func(i int) bool { return writes[i].place > place })
+	for _, w := range writes[max(n-3, 0):min(n+1, len(writes))] {
+		text += fmt.Sprintf("\nfrom place %d, %q is %s, by %v", w.place, key, Show(w.row), o.txns[w.place-1])
+	}
+	return text
+}
+
+// add runs a transaction after all the others.
+func (o *Order) add(t *Txn) error {
+	v := o.view(len(o.txns))
+	if i, truth := v.run(t.Steps); i >= 0 {
+		return fmt.Errorf("in timestamp order, step %d meets %s in %v%s", i, truth, t, o.Near(t.Steps[i].Key, v.place))
+	}
+	o.txns = append(o.txns, t)
+	for key, row := range v.own {
+		if i, found := slices.BinarySearch(o.keys, key); !found {
+			o.keys = slices.Insert(o.keys, i, key)
+		}
+		o.writes[key] = append(o.writes[key], write{len(o.txns), row})
+	}
+	return nil
+}
+
+// view is what a transaction sees: the rows at a place, under its own writes.
+type view struct {
+	*Order
+	place      int
+	own, saved map[base.Key][]byte
+}
+
+func (o *Order) view(place int) *view { return &view{Order: o, place: place} }
+
+func (v *view) get(key base.Key) []byte {
+	if row, ok := v.own[key]; ok {
+		return row
+	}
+	return v.Row(key, v.place)
+}
+
+func (v *view) put(key base.Key, row []byte) {
+	if v.own == nil {
+		v.own = map[base.Key][]byte{}
+	}
+	v.own[key] = row
+}
+
+func (v *view) scan(span base.Span) (rows []kv.Pair) {
+	from, _ := slices.BinarySearch(v.keys, span.Start)
+	to, _ := slices.BinarySearch(v.keys, max(span.Start, span.End))
+	keys := slices.AppendSeq(v.keys[from:to:to], maps.Keys(v.own))
+	if len(v.own) > 0 {
+		slices.Sort(keys)
+		keys = slices.Compact(keys)
+	}
+	for _, key := range keys {
+		if row := v.get(key); row != nil && span.Contains(key) {
+			rows = append(rows, kv.Pair{Key: key, Row: row})
+		}
+	}
+	return rows
+}
+
+// run returns the first step whose result is not as recorded, with what it should have seen, or -1.
+func (v *view) run(steps []Step) (wrong int, truth string) {
+	for i := range steps {
+		s := &steps[i]
+		row, right := v.get(s.Key), true
+		switch s.Kind {
+		case Get, Lock, Plan:
+			right = Same(row, s.Row)
+		case Put:
+			v.put(s.Key, s.Row)
+		case Change:
+			if right = s.Change.Fits(row) == s.Done; !s.Done { // the reason decides which error SQL gives
+				right = right && (row == nil) == (s.Row == nil) && (row == nil || s.Change.FirstFailure(row) == s.Change.FirstFailure(s.Row))
+			} else if right && s.Change.Writes() {
+				v.put(s.Key, s.Change.Apply(row))
+			}
+		case Scan:
+			if rows := v.scan(s.Span); !SameRows(rows, s.Rows) {
+				return i, ShowAll(rows)
+			}
+		case Savepoint:
+			v.saved = maps.Clone(v.own)
+		case RollbackTo:
+			v.own = maps.Clone(v.saved)
+		}
+		if !right {
+			return i, Show(row)
+		}
+	}
+	return -1, ""
+}
+
+// Same reports whether two rows are equal, or both missing.
+func Same(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
+
+// SameRows reports whether two lists have the same keys and rows.
+func SameRows(a, b []kv.Pair) bool {
+	return slices.EqualFunc(a, b, func(a, b kv.Pair) bool { return a.Key == b.Key && Same(a.Row, b.Row) })
+}

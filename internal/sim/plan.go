@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"regionfast/internal/replica"
+	"regionfast/internal/sim/world"
+)
+
+const (
+	ms     = time.Millisecond
+	second = time.Second
+)
+
+// plan is the shape of one run. Each seed gets only some of the programs and faults: a rare interleaving
+// is likelier in a run that does a few things often than in one that does everything.
+type plan struct {
+	nodes     []world.Region // the first is the founder
+	limits    replica.Limits
+	deadAfter time.Duration
+	syncTime  time.Duration // of a healthy disk, at most
+
+	splits   int // before the clients start
+	clients  int
+	think    time.Duration // between a client's transactions, at most
+	hotRows  int           // how many rows get half of the traffic
+	programs []program
+
+	faults   []fault
+	episodes []episode
+	gap      time.Duration // between faults, at most
+}
+
+func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// someOf keeps each choice with even odds, and at least one.
+func someOf[T any](r *rand.Rand, choices []T) []T {
+	some := []T{oneOf(r, choices...)}
+	for _, choice := range choices {
+		if r.IntN(2) == 0 {
+			some = append(some, choice)
+		}
+	}
+	return some
+}
+
+func upTo(r *rand.Rand, d time.Duration) time.Duration { return 1 + time.Duration(r.Int64N(int64(d))) }
+
+func newPlan(seed uint64) *plan {
+	r := rand.New(rand.NewPCG(seed, 3))
+	p := &plan{
+		limits: replica.Limits{
+			RangeBytes: 1 << 40, RangeRate: 4000, LogBytes: oneOf[int64](r, 0, 32<<10, 1<<30),
+			Retention: oneOf(r, 3*second, 6*second, time.Hour), Checkpoints: oneOf(r, 1500*ms, 3*second, 5*second),
+		},
+		deadAfter: oneOf(r, 2*second, time.Hour),
+		syncTime:  oneOf(r, ms, ms, 10*ms, 80*ms),
+		splits:    r.IntN(5), clients: 3 + r.IntN(5), think: oneOf(r, 20*ms, 200*ms, 400*ms), hotRows: 1 + r.IntN(4),
+		programs: someOf(r, programs),
+		faults:   someOf(r, faults), gap: oneOf(r, 500*ms, 1500*ms, 3*second),
+	}
+	regions := r.Perm(world.Regions)[:oneOf(r, 5, 5, 5, 5, 5, 5, 4, 3, 3, 3, 2, 1)]
+	for _, region := range regions {
+		p.nodes = append(p.nodes, world.Region(region))
+	}
+	for range min(oneOf(r, 0, 0, 0, 0, 0, 1, 1, 2, 2, 3, oneOf(r, 4, 5, 10)), 2*len(regions)) {
+		p.nodes = append(p.nodes, p.nodes[len(p.nodes)%len(regions)])
+	}
+	for range 1 + r.IntN(2) {
+		p.episodes = append(p.episodes, oneOf(r, storm, storm, storm, oldDisks, oldDisks, wipes, regionLoss))
+	}
+	return p
+}

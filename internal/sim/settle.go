@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/clock"
+	"regionfast/internal/kv"
+	"regionfast/internal/replica"
+	"regionfast/internal/sim/history"
+)
+
+// patience is how long anything may take once the faults have ended: the latest stray message, a snapshot
+// that was broken off, and a few steps of a move.
+const patience = 60 * time.Second
+
+// stopped is the panic that ends a run after a violation.
+type stopped struct{}
+
+// pass lets time pass.
+func (c *cluster) pass(d time.Duration) {
+	if c.RunUntil(d, func() bool { return c.err != nil }) {
+		panic(stopped{})
+	}
+}
+
+// within lets time pass until a condition holds, which it must by the limit.
+func (c *cluster) within(limit time.Duration, what string, holds func() bool) {
+	for end := c.Now() + limit; !holds(); c.pass(100 * ms) {
+		if c.Now() >= end {
+			state := c.describe()
+			c.fail("not within %v: %s\n%s", limit, what, state)
+		}
+	}
+}
+
+// settle waits until every range and every slot of time is where it belongs, and no node is in doubt.
+func (c *cluster) settle() {
+	var since time.Duration
+	c.within(patience, "the cluster is whole", func() bool {
+		if since == 0 || !c.whole() {
+			since = c.Now()
+		}
+		return c.Now()-since >= 500*ms // a leader's word that it is whole may be a little old
+	})
+}
+
+func (c *cluster) whole() bool {
+	if c.joining > 0 || c.leaving != nil {
+		return false
+	}
+	for _, n := range c.nodes {
+		slots := map[base.NodeID]int{}
+		for _, slot := range n.Clock().Status().Slots {
+			if slots[slot.Holder]++; !slot.Speaking || slots[slot.Holder] > (clock.Slots-1)/len(c.nodes)+1 && len(c.in(n.region)) == 1 {
+				return false
+			}
+		}
+		if !n.Ready() || n.Stats().ReplicasInDoubt > 0 || n.Roster().View().Digest != c.nodes[0].Roster().View().Digest ||
+			slices.ContainsFunc(n.Cluster().Ranges(), func(r kv.RangeStatus) bool { return !r.Healthy }) {
+			return false
+		}
+	}
+	return true
+}
+
+// inspect returns every running replica, by range and node.
+func (c *cluster) inspect() (reports []replica.Report) {
+	for _, n := range c.running() {
+		n.Inspect(func(r replica.Report) { reports = append(reports, r) })
+	}
+	c.pass(c.Conditions.Lag + time.Microsecond)
+	slices.SortFunc(reports, func(a, b replica.Report) int {
+		return cmp.Or(cmp.Compare(a.Span.Start, b.Span.Start), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Replica.Node(), b.Replica.Node()))
+	})
+	return reports
+}
+
+func (c *cluster) describe() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "joining: %d, leaving: %v\n", c.joining, c.leaving)
+	for _, n := range c.running() {
+		fmt.Fprintf(&b, "%v in %v: time %+v; takes for unhealthy:", n, n.region, n.Clock().Status())
+		for _, r := range n.Cluster().Ranges() {
+			if !r.Healthy {
+				fmt.Fprintf(&b, " %v@n%d", r.Span, r.Leaseholder)
+			}
+		}
+		b.WriteString("\n")
+	}
+	for _, r := range c.inspect() {
+		fmt.Fprintf(&b, "r%d %v n%d: generation %d, home %q, members", r.ID, r.Span, r.Replica.Node(), r.Generation, r.Home)
+		for _, member := range r.Replicas {
+			fmt.Fprintf(&b, " %d%s", member.ID.Node(), [...]string{"", "(learner)", "(in)", "(out)"}[member.Role])
+		}
+		fmt.Fprintf(&b, ", term %d, applied %d of %d, in doubt %t, records %v, %d outcomes, %d pending; %s\n",
+			r.Term, r.Applied, r.Last, r.InDoubt, r.Records, len(r.Outcomes), r.Pending, r.Detail)
+	}
+	for _, t := range c.txns {
+		if t.End == history.Never && c.Now()-t.Start < 2*patience && slices.ContainsFunc(c.calls, func(k *call) bool { return k != nil && !k.ended() }) {
+			fmt.Fprintf(&b, "unended: %v\n", t)
+		}
+	}
+	return b.String()
+}
+
+// quiet reports whether nothing is locked, prepared or waiting, each range has exactly its replicas, all have
+// applied everything, and the outcomes of running gateways are forgotten.
+func (c *cluster) quiet(reports []replica.Report) bool {
+	leaders := map[base.RangeID]replica.Report{}
+	members := 0
+	for _, r := range reports {
+		if r.Leads {
+			leaders[r.ID] = r
+			members += len(r.Replicas)
+		}
+	}
+	forgettable := func(id base.TxnID) bool {
+		return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.process.ID() == id.Gateway })
+	}
+	return members == len(reports) && !slices.ContainsFunc(reports, func(r replica.Report) bool {
+		leader, led := leaders[r.ID]
+		return !led || r.Applied != leader.Last || r.Pending+len(r.Records) > 0 || slices.ContainsFunc(r.Outcomes, forgettable)
+	})
+}
+
+// checkRows demands that every replica holds exactly what the serial order leaves.
+func (c *cluster) checkRows(reports []replica.Report, order *history.Order) error {
+	for _, r := range reports {
+		n := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.ID == r.Replica.Node() })]
+		span := r.Span.Intersect(base.Span{Start: kv.FirstSQLKey, End: base.MaxKey})
+		var rows []kv.Pair
+		reader := n.rows.NewReader()
+		err := reader.Scan(span, base.MaxTimestamp, false, func(key base.Key, row []byte, _ base.Version) bool {
+			rows = append(rows, kv.Pair{Key: key, Row: slices.Clone(row)})
+			return true
+		})
+		reader.Close()
+		if want := order.Rows(span, order.Place(base.MaxTimestamp)); err != nil || !history.SameRows(rows, want) {
+			return fmt.Errorf("%v ends with r%d %v as\n%s and not\n%s (%v)", n, r.ID, span, history.ShowAll(rows), history.ShowAll(want), err)
+		}
+	}
+	return nil
+}

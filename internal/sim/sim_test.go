@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 30, "how many seeds TestSeeds runs")
+	first = flag.Uint64("first", 1, "its first seed")
+)
+
+// hang is far longer than any seed takes. A loop that never waits stops made-up time, so only a real timer sees it.
+const hang = 5 * time.Minute
+
+// eachSeed runs seeds on every core, and calls done for one result at a time, until that returns false.
+func eachSeed(from, count uint64, run func(uint64) Result, done func(uint64, Result) bool) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // a run's heap is a few megabytes
+	var next atomic.Uint64
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
+				watchdog := time.AfterFunc(hang, func() { debug.SetTraceback("all"); panic(fmt.Sprintf("seed %d hangs", from+i)) })
+				result := run(from + i)
+				watchdog.Stop()
+				mu.Lock()
+				if !done(from+i, result) {
+					next.Store(count)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// TestSeeds is the simulator's runner. With one seed it tells the whole story.
+//
+//	go test ./internal/sim -run TestSeeds -timeout 0 -v -seeds 100000 -first 1
+func TestSeeds(t *testing.T) {
+	var sum Result
+	var failed []uint64
+	ran := 0
+	eachSeed(*first, *seeds, Run, func(seed uint64, r Result) bool {
+		if *seeds == 1 {
+			t.Logf("\n%s\n%v", r.Story, r.Err)
+		}
+		if r.Err != nil {
+			headline, _, _ := strings.Cut(r.Err.Error(), "\n")
+			t.Errorf("seed %d: %.200s", seed, headline)
+			failed = append(failed, seed)
+		}
+		sum.Took, sum.Steps, sum.Recoveries = sum.Took+r.Took, sum.Steps+r.Steps, append(sum.Recoveries, r.Recoveries...)
+		sum.Committed, sum.Failed, sum.Unknown = sum.Committed+r.Committed, sum.Failed+r.Failed, sum.Unknown+r.Unknown
+		if ran++; ran%5000 == 0 {
+			t.Logf("%d seeds so far, %d failed", ran, len(failed))
+		}
+		return true
+	})
+	t.Logf("%d seeds from %d: %v of made-up time, %d steps; transactions: %d committed, %d failed, %d unknown",
+		ran, *first, sum.Took.Round(second), sum.Steps, sum.Committed, sum.Failed, sum.Unknown)
+	if took := sum.Recoveries; len(took) > 0 {
+		slices.Sort(took)
+		t.Logf("%d lost regions; every range took a write after %v at the median, and %v at most", len(took), took[len(took)/2], took[len(took)-1])
+	}
+	if slices.Sort(failed); len(failed) > 0 {
+		t.Errorf("%d seeds failed: %v\nreplay one with: go test ./internal/sim -run TestSeeds -seeds 1 -first %d", len(failed), failed, failed[0])
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	eachSeed(*first, max(*seeds/5, 1), func(seed uint64) Result {
+		if a, b := Run(seed), Run(seed); a.Hash != b.Hash {
+			return Result{Err: fmt.Errorf("one run took %d steps, and another %d different ones", a.Steps, b.Steps)}
+		}
+		return Result{}
+	}, func(seed uint64, r Result) bool {
+		if r.Err != nil {
+			t.Errorf("seed %d: %v", seed, r.Err)
+		}
+		return true
+	})
+}

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/rpc"
+	"regionfast/internal/sim/history"
+	"regionfast/internal/sim/world"
+)
+
+// wire is what the run has learned from the gateways' messages. A broken invariant shows here at once,
+// where a client would see it only if it looked at the right row at the right moment.
+type wire struct {
+	attempts     map[base.TxnID]*history.Txn     // of clients
+	outcomes     map[base.TxnID]base.Timestamp   // as announced; zero for an abort
+	acknowledged map[*history.Txn]base.Timestamp // the lowest Latest of any node, when the client was told
+	asked        map[uint64]*rpc.Request         // reads, by id
+	served       []served
+	past         base.Timestamp // the highest Earliest that any node has had
+}
+
+// served is a replica's answer to a read.
+type served struct {
+	by    base.NodeID
+	when  time.Duration
+	asked *rpc.Request
+	reply rpc.Reply
+}
+
+// intercept sees each message, and decides its fate.
+func (c *cluster) intercept(m world.Message) (fate world.Fate) {
+	repeatable, request := true, m.Port >= host.ShardPort && m.Data[0] == rpc.RequestTag
+	if request {
+		q := new(rpc.Request)
+		if err := codec.Decode(append([]byte(nil), m.Data[1:]...), q); err != nil {
+			c.fail("n%d sent a malformed request: %v", m.From.Node, err)
+		}
+		c.onRequest(m.From, q)
+		// The network promises at most one copy, and only a first prepare relies on that.
+		repeatable = q.Kind != rpc.Prepare || q.Flags&rpc.Resent != 0
+	} else if m.Port == host.ReplyPort {
+		c.onReplies(m)
+	}
+	if m.To == m.From.Node {
+		return fate
+	}
+	if (request || m.Port == host.ReplyPort) && c.chance(c.strays) {
+		if fate.Drop = c.dice.IntN(3) == 0; !fate.Drop {
+			fate.Delay = upTo(c.dice, oneOf(c.dice, 300*ms, 3*second, 10*second))
+		}
+	}
+	if repeatable && (c.chance(c.repeats) || request && c.chance(c.strays)) {
+		fate.Repeat = upTo(c.dice, oneOf(c.dice, ms, 300*ms, 3*second, 10*second))
+	}
+	return fate
+}
+
+func (c *cluster) chance(p float64) bool { return p > 0 && c.dice.Float64() < p }
+
+func (c *cluster) onRequest(from base.Process, q *rpc.Request) {
+	switch q.Kind {
+	case rpc.Get, rpc.Scan:
+		c.asked[q.ID] = q
+	case rpc.Prepare:
+		if t, ok := c.Label().(*history.Txn); ok {
+			c.attempts[q.Txn] = t
+		}
+	case rpc.Resolve:
+		if q.Time == 0 && q.Flags&rpc.Recovered != 0 {
+			return // it may have committed and been forgotten; see replica's resolve
+		}
+		if at, known := c.outcomes[q.Txn]; known && at != q.Time {
+			c.fail("%v has two outcomes, %d and now n%d's %d: %v", q.Txn, at, from.Node, q.Time, c.attempts[q.Txn])
+		} else if !known {
+			c.outcomes[q.Txn] = q.Time
+			c.onOutcome(q.Txn, q.Time)
+		}
+	}
+}
+
+func (c *cluster) onOutcome(id base.TxnID, at base.Timestamp) {
+	if at >= c.lowestLatest() {
+		c.fail("the commit of %v was announced before %d was past", id, at)
+	}
+	if t := c.attempts[id]; t != nil && at != 0 {
+		if t.Version.Time != 0 {
+			c.fail("%v is a second attempt to commit of %v", id, t)
+		}
+		t.Version = base.Version{Time: at, Txn: id}
+	}
+}
+
+func (c *cluster) onReplies(m world.Message) {
+	for coder := codec.Reader(append([]byte(nil), m.Data...)); coder.More(); {
+		var reply rpc.Reply
+		if reply.Code(coder); reply.Status == rpc.OK && c.asked[reply.ID] != nil {
+			c.served = append(c.served, served{m.From.Node, c.Now(), c.asked[reply.ID], reply})
+		}
+	}
+}
+
+// lowestLatest reads every node's time, and checks that none is below what another has seen as past.
+func (c *cluster) lowestLatest() base.Timestamp {
+	lowest := base.MaxTimestamp
+	for _, n := range c.nodes {
+		if !n.up() {
+			continue
+		}
+		if now, ok := n.Clock().Now(); ok {
+			lowest, c.past = min(lowest, now.Latest), max(c.past, now.Earliest)
+		}
+	}
+	if lowest < c.past {
+		c.fail("a node's Latest is %v below a timestamp that is past", c.past.Sub(lowest))
+	}
+	return lowest
+}
+
+// checkWire demands that no client heard of a commit before it was past, and that every read which any replica
+// answered, heard or not, saw exactly the commits at or below its timestamp. That is what leases, marks and
+// closed timestamps are for.
+func (c *cluster) checkWire(order *history.Order) error {
+	for _, t := range c.txns {
+		if latest, told := c.acknowledged[t]; told && t.Version.Time >= latest {
+			return fmt.Errorf("some node's Latest was still %d at the end of %v", latest, t)
+		}
+	}
+	for _, s := range c.served {
+		q, place := s.asked, order.Place(s.asked.Time)
+		wrong := func(what any, got, want string) string {
+			return fmt.Sprintf("at %v, n%d read %q of r%d at %d (place %d, flags %b) as %s, and not %s", s.when, s.by, what, q.Range, q.Time, place, q.Flags, got, want)
+		}
+		for i, it := range q.Items {
+			if got, want := s.reply.Rows[i].Row, order.Row(it.Key, place); !history.Same(got, want) {
+				return fmt.Errorf("%s%s", wrong(it.Key, history.Show(got), history.Show(want)), order.Near(it.Key, place))
+			}
+		}
+		if q.Kind != rpc.Scan {
+			continue
+		}
+		for _, want := range order.Rows(q.Bounds(), place) {
+			got := kv.Pair{}
+			for _, r := range s.reply.Rows {
+				if r.Key == want.Key {
+					got.Row = r.Row
+				}
+			}
+			if !s.reply.Rest.Contains(want.Key) && !history.Same(got.Row, want.Row) {
+				return fmt.Errorf("%s%s", wrong(want.Key, history.Show(got.Row), history.Show(want.Row)), order.Near(want.Key, place))
+			}
+		}
+	}
+	return nil
+}
