@@ -27,7 +27,7 @@ type Item struct {
 	ReadAt base.Timestamp // if not zero, the row must have no later version
 	Absent bool           // there must be no row
 	Row    []byte         // for Write; nil deletes
-	Change *row.Change    // for Change
+	Change *row.Change    // for Change; for Write, if not nil, the row that is replaced must fit it
 }
 
 // Writes reports whether committing the item makes a new version.
@@ -157,6 +157,7 @@ func (it *Item) code(c *codec.Coder) {
 	case Write:
 		c.Bool(&it.Absent)
 		c.Bytes(&it.Row)
+		codec.Optional(c, &it.Change, (*row.Change).Code)
 	case Read:
 		c.Bool(&it.Absent)
 	case Change:

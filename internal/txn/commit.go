@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/route"
+	"regionfast/internal/row"
 	"regionfast/internal/rpc"
 )
 
@@ -107,7 +108,9 @@ func (t *Txn) part() rpc.Part {
 		}
 		switch {
 		case e.put:
-			it.Mode, it.Row = rpc.Write, e.row
+			if it.Mode, it.Row = rpc.Write, e.row; e.exists && !e.known() {
+				it.Change = &row.Change{Tests: e.tests} // what an earlier change reported must still hold
+			}
 		case e.known() || e.absent:
 			it.Mode = rpc.Read
 		case e.change == nil && len(e.tests) == 0:

@@ -104,8 +104,8 @@ func (t *Table) admitItem(r *state.Record, it *rpc.Item, meet func(*Prepared)) r
 		if s.unfolded() && (it.Mode == rpc.Write || it.Absent) {
 			return rpc.Busy
 		}
-		if it.Absent {
-			if t.load(s); s.row != nil {
+		if it.Absent || it.Change != nil {
+			if t.load(s); it.Absent && s.row != nil || it.Change != nil && !it.Change.Fits(s.row) {
 				return rpc.Unmet
 			}
 		}
