@@ -39,12 +39,12 @@ type statement func(*session) error
 
 // call is an order under way.
 type call struct {
-	gateway *world.Process
-	done    bool
-	err     error
+	session
+	done bool
+	err  error
 }
 
-func (k *call) ended() bool { return k.done || !k.gateway.Alive() }
+func (k *call) ended() bool { return k.done || !k.process.Alive() }
 
 // startClients has each client send one order after another, each to any node.
 func (c *cluster) startClients() {
@@ -86,18 +86,15 @@ func (c *cluster) nextOrder() *order {
 
 // send runs an order on a node, as SQL would: whole if it can be, and otherwise statement by statement.
 func (c *cluster) send(n *node, o *order) *call {
-	p, db, cached := n.process, n.DB(), n.catalog
-	k := &call{gateway: p}
-	p.Go(func() {
-		ctx := context.Background()
+	k := &call{session: session{c: c, ctx: context.Background(), process: n.process, db: n.DB(), cached: n.catalog}}
+	k.process.Go(func() {
 		if o.timeout > 0 {
 			var cancel context.CancelFunc
-			ctx, cancel = p.WithTimeout(ctx, o.timeout)
+			k.ctx, cancel = k.process.WithTimeout(k.ctx, o.timeout)
 			defer cancel()
 		}
-		s := session{c: c, ctx: ctx, process: p, db: db, cached: cached}
-		if k.err = s.run(o, o.whole); o.whole && k.err != nil && !errors.Is(k.err, kv.ErrAmbiguous) {
-			k.err = s.run(o, false)
+		if k.err = k.run(o, o.whole); o.whole && k.err != nil && !errors.Is(k.err, kv.ErrAmbiguous) {
+			k.err = k.run(o, false)
 		}
 		if k.done = true; o.key != "" && errors.Is(k.err, kv.ErrAmbiguous) {
 			c.retries = append(c.retries, o)

@@ -76,6 +76,14 @@ func (c *cluster) fail(format string, args ...any) {
 func (c *cluster) upTo(d time.Duration) time.Duration { return upTo(c.rand, d) }
 func (c *cluster) oneIn(n int) bool                   { return c.rand.IntN(n) == 0 }
 
+// node returns a member, or nil.
+func (c *cluster) node(id base.NodeID) *node {
+	if i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.ID == id }); i >= 0 {
+		return c.nodes[i]
+	}
+	return nil
+}
+
 func (c *cluster) running() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.up() })
 }

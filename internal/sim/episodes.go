@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/clock"
 	"regionfast/internal/placement"
 	"regionfast/internal/sim/world"
 )
@@ -65,7 +66,7 @@ func wipes(c *cluster) {
 	losers := c.losers()
 	c.wiping = true
 	wipe := func(c *cluster) {
-		if len(losers) > 0 {
+		if len(losers) > 0 && c.timeOutlives(losers[0]) {
 			n := losers[0]
 			losers = losers[1:]
 			c.tell("%v is wiped", n)
@@ -76,6 +77,19 @@ func wipes(c *cluster) {
 	c.strike(append(slices.Repeat([]fault{wipe}, 1+len(c.faults)/2), c.faults...))
 	c.settle()
 	c.wiping = false
+}
+
+// timeOutlives reports whether three slots would be left without a node, wherever any node thinks they are.
+func (c *cluster) timeOutlives(lost *node) bool {
+	var gone [clock.Slots]int
+	for _, n := range c.nodes {
+		for i, slot := range n.Clock().Status().Slots {
+			if holder := c.node(slot.Holder); holder == nil || holder == lost {
+				gone[i] = 1
+			}
+		}
+	}
+	return gone[0]+gone[1]+gone[2]+gone[3]+gone[4] <= clock.Slots/2
 }
 
 // recovery is the promise: after the loss of a region, every range takes writes again within this.

@@ -71,8 +71,8 @@ func (c *cluster) victim() *node {
 func (c *cluster) leaseholder(key base.Key) *node {
 	asked := oneOf(c.rand, c.nodes...)
 	for _, r := range asked.Cluster().Ranges() {
-		if i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.ID == r.Leaseholder }); i >= 0 && r.Span.Contains(key) {
-			return c.nodes[i]
+		if n := c.node(r.Leaseholder); n != nil && r.Span.Contains(key) {
+			return n
 		}
 	}
 	return asked

@@ -54,18 +54,30 @@ func (c *cluster) whole() bool {
 		return false
 	}
 	for _, n := range c.nodes {
-		slots := map[base.NodeID]int{}
-		for _, slot := range n.Clock().Status().Slots {
-			if slots[slot.Holder]++; !slot.Speaking || slots[slot.Holder] > (clock.Slots-1)/len(c.nodes)+1 && len(c.in(n.region)) == 1 {
-				return false
-			}
-		}
-		if !n.Ready() || n.Stats().ReplicasInDoubt > 0 || n.Roster().View().Digest != c.nodes[0].Roster().View().Digest ||
+		if !n.Ready() || !c.spread(n.Clock().Status().Slots) || n.Stats().ReplicasInDoubt > 0 || n.Roster().View().Digest != c.nodes[0].Roster().View().Digest ||
 			slices.ContainsFunc(n.Cluster().Ranges(), func(r kv.RangeStatus) bool { return !r.Healthy }) {
 			return false
 		}
 	}
 	return true
+}
+
+// spread reports whether all slots speak, from as many regions and nodes as they can.
+func (c *cluster) spread(slots [clock.Slots]clock.SlotStatus) bool {
+	var holders []*node
+	inRegion, onNode := map[string]int{}, map[*node]int{}
+	for _, slot := range slots {
+		n := c.node(slot.Holder)
+		if n == nil || !slot.Speaking {
+			return false
+		}
+		holders, inRegion[n.Region], onNode[n] = append(holders, n), inRegion[n.Region]+1, onNode[n]+1
+	}
+	return !slices.ContainsFunc(holders, func(h *node) bool {
+		return slices.ContainsFunc(c.nodes, func(n *node) bool {
+			return inRegion[h.Region] > inRegion[n.Region]+1 || h.region == n.region && onNode[h] > onNode[n]+1
+		})
+	})
 }
 
 // inspect returns every running replica, by range and node.
@@ -100,9 +112,9 @@ func (c *cluster) describe() string {
 		fmt.Fprintf(&b, ", term %d, applied %d of %d, in doubt %t, records %v, %d outcomes, %d pending; %s\n",
 			r.Term, r.Applied, r.Last, r.InDoubt, r.Records, len(r.Outcomes), r.Pending, r.Detail)
 	}
-	for _, t := range c.txns {
-		if t.End == history.Never && c.Now()-t.Start < 2*patience && slices.ContainsFunc(c.calls, func(k *call) bool { return k != nil && !k.ended() }) {
-			fmt.Fprintf(&b, "unended: %v\n", t)
+	for _, k := range c.calls {
+		if k != nil && !k.ended() && k.record != nil {
+			fmt.Fprintf(&b, "under way: %v\n", k.record)
 		}
 	}
 	return b.String()
@@ -131,7 +143,7 @@ func (c *cluster) quiet(reports []replica.Report) bool {
 // checkRows demands that every replica holds exactly what the serial order leaves.
 func (c *cluster) checkRows(reports []replica.Report, order *history.Order) error {
 	for _, r := range reports {
-		n := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.ID == r.Replica.Node() })]
+		n := c.node(r.Replica.Node())
 		span := r.Span.Intersect(base.Span{Start: kv.FirstSQLKey, End: base.MaxKey})
 		var rows []kv.Pair
 		reader := n.rows.NewReader()
