@@ -15,10 +15,12 @@ That is about 326,000 questions in a minute. The differences that we accept are 
 `generate_test.go`. For a misspelt literal we may refuse what PostgreSQL accepts, and with another code, but may not give
 another value. A long run with a new seed can still turn up a few more of the listed kinds.
 
-**What it found that we had guessed wrong.**
+**Where we had guessed wrong.**
 
 - Go's shortest float is not PostgreSQL's. Go accepts digits that lie exactly between two floats, so it prints `1e+23`
   where PostgreSQL prints `9.999999999999999e+22`.
+- Go's `math` differs from the C library in the last digit: of the integers 1 to 500, at 13 for `ln`, 57 for `exp`, and 131
+  each for `log10` and `sin`. So we call the C library, as PostgreSQL does.
 - `'4:05 PM9'::time` gave 04:05, because `PM9` is a well-formed POSIX time zone.
 - `date_part` adds in floating point, so it differs from `extract` in the last digit.
 - Go's regexp skips an empty match that follows another match, and PostgreSQL's does not.
@@ -29,5 +31,4 @@ another value. A long run with a new seed can still turn up a few more of the li
 | --- | --- | --- | --- |
 | Numeric arithmetic | PostgreSQL's scales, on apd's integers | apd's contexts, which round to significant digits | `exp`, `ln` and inexact powers still use apd, and overflow beyond 2,000 digits |
 | Regular expressions | Go's, in linear time | a backtracking engine, with which one pattern can stall a node | no back references or look-around (`0A000`) |
-| `exp`, `sin` and so on for floats | the C library, which PostgreSQL calls | Go's `math` | cgo, which the parser needs anyway |
 | Size of one value that a function makes | 64 MiB | PostgreSQL's 1 GiB, twice a small node's memory | larger ones fail with `54000` |

@@ -1,7 +1,7 @@
 package builtin
 
 // Go's own transcendental functions differ from the C library's in the last digit, which float output
-// shows: its log10(1000) is 2.9999999999999996. PostgreSQL calls the C library, so we do too.
+// shows: its ln(3) ends in 6 where it should end in 8. PostgreSQL calls the C library, so we do too.
 
 // #cgo LDFLAGS: -lm
 // #include <math.h>

@@ -203,8 +203,8 @@ func TestTheCommonPathDoesNotAllocate(t *testing.T) {
 	buf, wire := make([]byte, 0, 64), Int8.AppendBinary(nil, NewInt(1<<40))
 	if n := testing.AllocsPerRun(100, func() {
 		v, _ := Int8.Receive(nil, wire)
-		v, _, _ = Int8.DecodeKey("\x79", Order{})
 		v, _ = Int8.FromField(Int8.Field(1, v))
+		Int8.DecodeKey("\x79", Order{})
 		Timestamptz.AppendText(nil, Int8.AppendKey(buf, v, Order{}), v)
 	}); n != 0 {
 		t.Errorf("%v allocations", n)
