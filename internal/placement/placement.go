@@ -14,6 +14,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,6 +65,9 @@ func (c *Cluster) Node(id base.NodeID) Node {
 	}
 	return Node{ID: id, Unwanted: true}
 }
+
+// IDs returns every node, in order.
+func (c *Cluster) IDs() []base.NodeID { return slices.Sorted(maps.Keys(c.nodes)) }
 
 // Targets returns the nodes on which a range belongs: one in each region, and with fewer regions than
 // Copies, more in each in turn.

@@ -27,20 +27,23 @@ func (r *replica) applyAll(m *raftpb.Message) {
 	}
 }
 
-func (r *replica) apply(e *raftpb.Entry) {
-	r.Applied, r.AppliedTerm = e.Index, e.Term
+// commandOf returns an entry's command, which is of no kind if the entry is empty.
+func commandOf(e *raftpb.Entry) (command state.Command) {
 	data := e.Data
 	if e.Type == raftpb.EntryConfChangeV2 {
 		var change raftpb.ConfChangeV2
 		assert.NoError(change.Unmarshal(data), "reading the log")
 		data = change.Context
 	}
-	if len(data) == 0 {
-		return
+	if len(data) > 0 {
+		assert.NoError(codec.Decode(data, &command), "reading the log")
 	}
-	var command state.Command
-	assert.NoError(codec.Decode(data, &command), "reading the log")
-	switch command.Kind {
+	return command
+}
+
+func (r *replica) apply(e *raftpb.Entry) {
+	r.Applied, r.AppliedTerm = e.Index, e.Term
+	switch command := commandOf(e); command.Kind {
 	case state.Prepare:
 		if r.Prepare(command.Record); r.lead != nil {
 			r.lead.onPrepared(command.Record.Txn)

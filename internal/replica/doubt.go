@@ -4,13 +4,21 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/assert"
 	"regionfast/internal/base"
 	"regionfast/internal/directory"
+	"regionfast/internal/placement"
 	"regionfast/internal/raftlog"
 )
 
-// pollAfter is how long a replica in doubt gives a leader to vouch for it, and then a poll to finish.
-const pollAfter = time.Second
+const (
+	// pollAfter is how long a replica in doubt gives a leader to vouch for it, and then a poll to finish.
+	pollAfter = time.Second
+	// maxOldDisks is how many of a range's replicas may have lost state at once.
+	maxOldDisks = placement.Copies / 2
+)
 
 // doubt is the state of a replica whose disk may be an older copy. It may have forgotten a vote or an
 // entry that it acknowledged, so it does neither until one of two things has shown it the most that it
@@ -23,9 +31,13 @@ const pollAfter = time.Second
 type doubt struct {
 	confessAt, pollAt time.Duration
 
+	own *directory.Descriptor // see newestMembers
+	// The voters of the newest descriptors that it has heard of.
+	generation uint64
+	voters     []directory.ReplicaID
+
 	nonce   uint64
 	round   int
-	newest  *directory.Descriptor // whose voters are polled
 	runs    map[directory.ReplicaID]uint32
 	waiting []directory.ReplicaID
 	term    uint64
@@ -72,12 +84,11 @@ func (r *replica) tendDoubt() {
 		d.pollAt = s.now + pollAfter
 	}
 	if s.now >= d.pollAt {
-		if !r.forced() && slices.ContainsFunc(r.Descriptor.Replicas, func(other directory.Replica) bool {
-			return other.Role != directory.Learner && !s.live(other.ID.Node())
-		}) {
+		if !r.forced() && len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, func(id directory.ReplicaID) bool { return s.live(id.Node()) }) {
 			return // no poll can finish until a node comes back
 		}
-		*d = doubt{pollAt: s.now + 2*pollAfter, newest: r.Descriptor, runs: map[directory.ReplicaID]uint32{}, best: r.lastEntry()}
+		*d = doubt{pollAt: s.now + 2*pollAfter, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.lastEntry()}
+		d.widen(r.newestMembers())
 		r.startPoll(1)
 	}
 	r.visitIn(d.pollAt - s.now)
@@ -85,13 +96,72 @@ func (r *replica) tendDoubt() {
 
 func (r *replica) forced() bool { return int64(r.shard.now) < r.shard.store.forcedUntil.Load() }
 
+// newestMembers is worked out only once while the replica is in doubt, as its log then stands still.
+func (r *replica) newestMembers() *directory.Descriptor {
+	if r.doubt == nil {
+		return newestMembers(r.log, r.Descriptor, r.Applied)
+	} else if r.doubt.own == nil {
+		r.doubt.own = newestMembers(r.log, r.Descriptor, r.Applied)
+	}
+	return r.doubt.own
+}
+
+// newestMembers returns a descriptor with every voter that a log may have relied on. The applied one will not do:
+// a restart goes back to the last checkpoint, since when the range may have moved to other nodes.
+//
+// Of the changes in a log, all but the last are committed. Only leaving a joint configuration drops voters, so
+// only that one must be known to be.
+func newestMembers(log *raftlog.Group, newest *directory.Descriptor, applied uint64) *directory.Descriptor {
+	for next := max(applied+1, log.FirstIndex()); next <= log.LastIndex(); {
+		entries, err := log.Entries(next, log.LastIndex()+1, maxAppendBytes)
+		assert.NoError(err, "reading the log")
+		for _, e := range entries {
+			if e.Type != raftpb.EntryConfChangeV2 {
+				continue
+			}
+			if d := commandOf(&e).Descriptors[0]; newest == nil || !newest.Joint() || e.Index <= log.State().Commit {
+				newest = d
+			}
+		}
+		next += uint64(len(entries))
+	}
+	return newest
+}
+
+// widen takes in a descriptor, and reports whether that changes who must be polled. Two of one generation are
+// rival proposals, of which either may have been committed.
+func (d *doubt) widen(by *directory.Descriptor) (changed bool) {
+	if by == nil || by.Generation < d.generation {
+		return false
+	}
+	before := d.voters
+	if by.Generation > d.generation {
+		d.generation, d.voters = by.Generation, nil
+	}
+	for _, member := range by.Replicas {
+		if member.Role != directory.Learner && !slices.Contains(d.voters, member.ID) {
+			d.voters = append(d.voters, member.ID)
+		}
+	}
+	return !slices.Equal(before, d.voters)
+}
+
 func (r *replica) startPoll(round int) {
-	d := r.doubt
-	d.nonce, d.round, d.waiting = r.shard.cfg.Host.Random(), round, nil
-	for _, other := range d.newest.Replicas {
-		if other.ID != r.id && other.Role != directory.Learner && (!r.forced() || r.shard.live(other.ID.Node())) {
-			m := r.message(poll, other.ID)
-			m.Nonce, d.waiting = d.nonce, append(d.waiting, other.ID)
+	d, s := r.doubt, r.shard
+	asked := slices.Clone(d.voters)
+	// A copy from when the range had one or two voters may have nobody left to contradict it but strangers.
+	if len(d.voters) <= maxOldDisks {
+		for _, node := range s.cluster.IDs() {
+			if !slices.ContainsFunc(d.voters, func(id directory.ReplicaID) bool { return id.Node() == node }) {
+				asked = append(asked, anyReplica(node))
+			}
+		}
+	}
+	d.nonce, d.round, d.waiting = s.cfg.Host.Random(), round, nil
+	for _, id := range asked {
+		if id.Node() != r.id.Node() && (!r.forced() || s.live(id.Node())) {
+			m := r.message(poll, id)
+			m.Nonce, d.waiting = d.nonce, append(d.waiting, id)
 			r.send(m)
 		}
 	}
@@ -100,22 +170,29 @@ func (r *replica) startPoll(round int) {
 	}
 }
 
+// anyReplica addresses a poll to whichever replica a node has, if any. No real one has serial number zero.
+func anyReplica(node base.NodeID) directory.ReplicaID { return directory.ReplicaID(node) }
+
 // onPoll answers for a replica, which need not have been started: its log may still hold votes and entries.
 func (s *shard) onPoll(r *replica, m *message) {
 	log := s.cfg.Log.Group(m.Range)
 	hard := log.State()
-	if hard.Replica > m.To || hard.Replica == m.To && hard.Destroyed {
-		return // the range has moved on, to voters that the asker does not know
+	answer := m.answer(polled)
+	if r != nil {
+		answer.Descriptor = r.newestMembers()
+	} else {
+		answer.Descriptor = newestMembers(log, nil, 0)
+	}
+	// One that has been removed cannot say what it had. It can only point to the voters that came after it.
+	removed := hard.Replica > m.To || hard.Replica == m.To && hard.Destroyed
+	if removed && m.to() != anyReplica(s.cfg.Self.Node) && answer.Descriptor == nil {
+		return
 	}
 	last := floorOf(hard)
 	if term, err := log.Term(log.LastIndex()); err == nil && last.compare(position{term, log.LastIndex()}) < 0 {
 		last = position{term, log.LastIndex()}
 	}
-	answer := m.answer(polled)
 	answer.Term, answer.LogTerm, answer.Index = hard.Term, last.term, last.index
-	if r != nil {
-		answer.Descriptor = r.Descriptor
-	}
 	s.send(m.from().Node(), answer)
 }
 
@@ -130,8 +207,7 @@ func (r *replica) onPolled(from base.Process, m *message) {
 	}
 	d.waiting = slices.DeleteFunc(d.waiting, func(id directory.ReplicaID) bool { return id == m.from() })
 	switch {
-	case m.Descriptor != nil && m.Descriptor.Generation > d.newest.Generation:
-		d.newest = m.Descriptor
+	case d.widen(m.Descriptor):
 		r.startPoll(1)
 	case len(d.waiting) > 0:
 	case d.round == 1:

@@ -110,7 +110,7 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		r.destroy()
 		r = nil
 	}
-	if r != nil && r.id != m.to() {
+	if r != nil && r.id != m.to() && m.Kind != poll {
 		return
 	}
 	switch m.Kind {
