@@ -210,9 +210,14 @@ func (r *replica) onNamed(from *peer, n name) {
 		return
 	}
 	r.keepLogFrom(n.Keep)
+	r.learnCommit(n.Term, n.Commit)
+}
+
+// learnCommit takes the word of a term's leader that an index is committed.
+func (r *replica) learnCommit(term, index uint64) {
 	// An entry of the leader's own term proves that the logs are the same up to there.
-	if term, err := r.log.Term(n.Commit); err == nil && term == n.Term && n.Commit > r.Applied && r.promise.term == n.Term && r.raft.BasicStatus().Lead != 0 {
-		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(r.promise.to), To: uint64(r.id), Term: n.Term, Commit: n.Commit, Context: []byte(unanswered)})
+	if own, err := r.log.Term(index); err == nil && own == term && term == r.term && index > r.Applied && r.promise.term == term && r.raft.BasicStatus().Lead != 0 {
+		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(r.promise.to), To: uint64(r.id), Term: term, Commit: index, Context: []byte(unanswered)})
 	}
 }
 

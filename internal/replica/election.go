@@ -77,6 +77,11 @@ func (r *replica) onRelease(m *message) {
 
 // onHandover takes the leader's word to campaign now, which it gives only once its lease is over.
 func (r *replica) onHandover(m *message) {
+	// The heir may have become a voter a moment ago, and Raft lets it campaign only once it has applied that.
+	r.learnCommit(m.Term, m.Index)
+	if r.ready(); r.gone {
+		return
+	}
 	if r.onRelease(m); m.Term >= r.term && r.lead == nil && r.meetsFloor(r.lastEntry()) && r.shard.past(r.served) {
 		r.campaignAt = r.shard.now + 2*campaignAgain
 		r.step(m.Message)

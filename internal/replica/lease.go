@@ -148,7 +148,7 @@ func (l *leader) tend() {
 		l.publish(true)
 	}
 	l.tendWaiters()
-	if unfinished || l.unleasedAt != 0 || len(l.parked)+len(l.attempts) > 0 || l.askAt != 0 {
+	if unfinished || l.unleasedAt != 0 || l.heir != 0 || len(l.parked)+len(l.attempts) > 0 || l.askAt != 0 {
 		l.visitIn(routine)
 	}
 }
@@ -183,7 +183,6 @@ func (l *leader) tendLease() bool {
 		l.handedOver = true
 		l.raft.TransferLeader(uint64(l.heir))
 		l.touch()
-		l.visitIn(patience)
 	}
 	return l.lead == l
 }

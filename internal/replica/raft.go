@@ -113,6 +113,8 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 		if len(m.Entries) == 0 && !r.probing || !r.shard.live(out.to().Node()) {
 			return
 		}
+	case raftpb.MsgTimeoutNow:
+		out.Index = r.Applied
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if string(m.Context) == unanswered {
 			return
