@@ -122,7 +122,16 @@ func (c *cluster) start(n *node) {
 	})
 	assert.NoError(err, "starting a node")
 	c.tell("%v starts in %v, in doubt: %t", n, n.region, inDoubt)
-	p.Listen(n.Receive)
+	p.Listen(func(from base.Process, port host.Port, message []byte) {
+		// The transport learns of a node from its handshake, and talks to none that has been removed.
+		m, known := n.Roster().View().Member(from.Node)
+		if sender := c.node(from.Node); !known && sender != nil {
+			n.Roster().Merge(sender.Member)
+		}
+		if m.Standing != roster.Removed {
+			n.Receive(from, port, message)
+		}
+	})
 	n.Start(ctx)
 	c.retireIfLeaving(n)
 }
@@ -240,7 +249,6 @@ func (c *cluster) retireIfLeaving(n *node) {
 		for n.Clock().Retire(ctx) != nil || c.holdsReplicas(n) {
 			_ = host.Sleep(ctx, p, 200*ms)
 		}
-		n.Standing = roster.Removed
 		c.After(0, func() {
 			c.tell("%v has left", n)
 			c.remove(n)

@@ -103,7 +103,7 @@ func regionLoss(c *cluster) {
 	for _, n := range c.nodes {
 		regions[n.region] = true
 	}
-	if len(regions) < 3 || len(c.nodes) < placement.Copies && 2*len(lost) >= len(c.nodes) {
+	if len(regions) < 3 || len(c.nodes)-len(lost) <= min(len(c.nodes), placement.Copies)/2 { // it has a majority
 		storm(c)
 		return
 	}

@@ -84,7 +84,8 @@ func (c *cluster) found() {
 	c.command(func(ctx context.Context, n *node) error { return n.Cluster().Split(ctx, splits) }, func() {})
 	c.join(regions[1:], "")
 	c.within(patience, "the nodes join", func() bool { return c.joining == 0 })
-	c.pass(c.upTo(3 * second))
+	// A copy that knows of no other node is a sound cluster of one, so the first is taken after a sync of the roster.
+	c.pass(1200*ms + c.upTo(2*second))
 	for _, n := range c.nodes {
 		n.backup = n.disk.synced()
 	}
