@@ -28,6 +28,7 @@ func commands() []*cobra.Command {
 		loginCommand(),
 		demoCommand(),
 		benchCommand(),
+		verifyCommand(),
 		versionCommand(),
 	}
 }

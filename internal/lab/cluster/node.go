@@ -30,6 +30,7 @@ type Node struct {
 	process  *proc.Process // the latest, or nil
 	stopping bool          // the latest was asked to end
 	paused   bool
+	mayExit  bool
 	pastCPU  time.Duration // of earlier processes
 	crash    error
 }
@@ -195,8 +196,18 @@ func (n *Node) Crashed() error {
 	return n.crash
 }
 
+// MayExit says whether the node may end unasked without that being a crash, as it should on finding
+// its disk damaged.
+func (n *Node) MayExit(may bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.noteCrash()
+	n.stopping = n.stopping || !n.running()
+	n.mayExit = may
+}
+
 func (n *Node) noteCrash() {
-	if n.crash == nil && n.process != nil && !n.process.Running() && !n.stopping {
+	if n.crash == nil && n.process != nil && !n.process.Running() && !n.stopping && !n.mayExit {
 		n.crash = n.describeEnd(n.process)
 	}
 }

@@ -1,0 +1,105 @@
+// Package check judges a history against the five promises. It does no I/O.
+//
+// Every write is named by its transaction, and every read returns all the writes that came before it.
+// So the reads say which transactions took effect, whatever their clients were told, and in what order:
+//
+//	sightings.go   each read against the writes: nothing invented, refused, lost or overdue
+//	order.go       all transactions together: some serial order agrees with the reads and with real time
+//	books.go       audits add up, and each idempotency key has at most one commit
+//	balances.go    each account by itself: some order explains every balance, debit and decline
+//	faults.go      nothing commits without a majority, and every range comes back in time
+//
+// Where the interface leaves room, it is read like this. A read begins when its transaction does. A
+// read with a staleness bound is one that began that much earlier. Whatever anybody has seen is
+// committed, so later reads must see it too; 23505 for a key is such a sight. A transaction that does
+// not commit must read fresh, committed data, but need not see one snapshot.
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"regionfast/internal/lab/verify/history"
+)
+
+const never = history.Time(math.MaxInt64)
+
+// txn is a transaction and what the whole history says about it.
+type txn struct {
+	*history.Txn
+	index int
+	known history.Time // when a client first had proof that it committed, or never
+	proof *txn         // the transaction that got the proof, perhaps itself
+}
+
+func (t *txn) committed() bool { return t.known != never }
+
+// from is the earliest moment at which the transaction may take its place in the serial order.
+func (t *txn) from() history.Time { return t.Start - t.Staleness }
+
+func (t *txn) prove(by *txn) {
+	if by.End < t.known {
+		t.known, t.proof = by.End, by
+	}
+}
+
+// freshness is the promise that a read breaks by being too old.
+func (t *txn) freshness() Promise {
+	if t.Staleness > 0 {
+		return NeverStale
+	}
+	return Serializable
+}
+
+type checker struct {
+	*history.History
+	txns      []*txn // by start
+	byID      map[history.ID]*txn
+	writers   map[object][]*txn
+	sightings []sighting
+	orders    map[object]sighting // the longest read of each list
+	attempts  map[string][]*txn   // by idempotency key
+	readAtEnd map[object]bool
+	report    *Report
+}
+
+// Check judges a history.
+func Check(h *history.History) *Report {
+	c := &checker{History: h, byID: map[history.ID]*txn{}, report: newReport(h)}
+	for _, t := range h.Txns {
+		c.txns = append(c.txns, &txn{Txn: t, known: never})
+	}
+	slices.SortStableFunc(c.txns, func(a, b *txn) int { return cmp.Compare(a.Start, b.Start) })
+	for i, t := range c.txns {
+		t.index, c.byID[t.ID] = i, t
+		if t.Outcome == history.Committed {
+			t.prove(t)
+		}
+	}
+	// First learn what committed and when that was known, as all the rest depends on it.
+	c.gatherSightings()
+	c.checkKeys()
+
+	c.checkFreshness()
+	c.checkOrder()
+	c.checkAudits()
+	c.checkBalances()
+	c.checkMinorities()
+	c.checkSweeps()
+	c.checkProgress()
+	return c.report
+}
+
+// violate notes an anomaly, whose counterexample is the sentence and the transactions.
+func (c *checker) violate(p Promise, anomaly, sentence string, involved ...*txn) {
+	c.report.add(p, anomaly, involved[0].End, func() []string {
+		lines := []string{sentence}
+		for i, t := range involved {
+			if !slices.Contains(involved[:i], t) {
+				lines = append(lines, t.String())
+			}
+		}
+		return lines
+	})
+}
