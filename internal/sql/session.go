@@ -1,63 +1,346 @@
-// Package sql runs PostgreSQL's SQL on package kv.
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
 )
 
-// Config is what an Engine stands on.
-type Config struct {
-	DB        kv.DB
-	Cluster   kv.Cluster
-	WallClock func() time.Time
-	Node      base.NodeID
-	Memory    int64 // the node's budget in bytes; one statement may use a part of it
+// Session is one connection's state. Only Cancel may be called concurrently with other methods.
+type Session struct {
+	engine   *Engine
+	client   Client
+	id       uint32
+	user     string
+	database catalog.ID
+
+	settings sessionSettings
+	initial  settings.Values // what RESET returns to
+	reported settings.Values // as the client knows them
+
+	prepared    map[string]*prepared // by name
+	unnamed     prepared
+	portal      portal             // the unnamed one
+	heldCursors map[string]*portal // WITH HOLD, whose transactions have committed
+	advisory    map[base.Key]*advisoryLock
+	drawn       drawnValues
+
+	txn     transaction
+	pin     catalog.Pin
+	attempt attempt
+	skip    skipping
+
+	env  types.Env
+	run  exec.Context
+	out  output
+	lost error // why the client cannot be reached
+
+	steps       []step
+	splits      []base.Key // that the running statement has asked for
+	freshForRun bool       // the running statement has made sure of its catalog
+
+	mu       sync.Mutex // guards what Cancel uses
+	running  bool
+	parent   context.Context
+	ctx      context.Context // lasts until a cancellation, so that most statements make none
+	cancel   context.CancelFunc
+	deadline time.Time // of the last statement, which its commit shares
 }
-
-// Engine is one node's SQL layer. It is safe for concurrent use.
-type Engine struct{ config Config }
-
-// NewEngine returns an engine, which must be started.
-func NewEngine(config Config) *Engine { return &Engine{config} }
-
-// Start returns once the catalog is loaded. Background work ends with ctx.
-func (e *Engine) Start(ctx context.Context) error { return nil }
 
 // NewSession opens a session with the parameters of a client's startup message ("user", "database",
 // "options", and settings), and tells the client the ParameterStatus values. Errors are *sqlerr.Error.
 func (e *Engine) NewSession(ctx context.Context, startup map[string]string, client Client) (*Session, error) {
-	return nil, errors.New("not built yet")
+	s := &Session{engine: e, client: client, user: startup["user"], initial: settings.Defaults(), prepared: map[string]*prepared{}}
+	// Clients keep this in an int32, and expect it to differ between the connections of a pool.
+	s.id = (uint32(e.config.Node)<<20 + e.sessions.Add(1)) & (1<<31 - 1)
+	s.env = types.Env{Context: ctx, Clock: e.config.WallClock, Names: names{s}, Session: s}
+	s.run = exec.Context{Env: &s.env, Session: s, Budget: &e.budget}
+	s.pin.Reset(e.catalog)
+	if err := s.start(startup); err != nil {
+		return nil, sqlerr.From(err)
+	}
+	s.settings, s.reported = sessionSettings{s.initial, s.initial}, s.initial
+	s.initial.Report(nil, client.ParameterStatus)
+	return s, nil
 }
 
-// Session is one connection's state. Only Cancel may be called concurrently with other methods.
-type Session struct{}
+func (s *Session) start(startup map[string]string) (err error) {
+	name := cmp.Or(startup["database"], s.user)
+	s.database, err = orReload(s, func() (catalog.ID, error) {
+		if database := s.pin.Snapshot().Database(name); database != nil {
+			return database.ID, nil
+		}
+		return 0, sqlerr.New(sqlerr.InvalidCatalogName, "database %q does not exist", name)
+	})
+	if err != nil {
+		return err
+	}
+	s.initial.Force("session_authorization", s.user)
+	// A space in an option is written with a backslash.
+	for _, word := range strings.Fields(strings.ReplaceAll(startup["options"], `\ `, "\x00")) {
+		name, value, ok := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(word, "-c"), "--"), "=")
+		if ok {
+			err = s.initial.Set(strings.ReplaceAll(name, "-", "_"), strings.ReplaceAll(value, "\x00", " "))
+		} else if word != "-c" {
+			err = sqlerr.New(sqlerr.SyntaxError, "invalid command-line argument for server process: %s", word)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for name, value := range startup {
+		if name == "replication" && value != "false" {
+			return sqlerr.Unsupported("a replication connection")
+		} else if !slices.Contains([]string{"user", "database", "options", "replication"}, name) {
+			if err := s.initial.Set(name, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// step is one thing that a request asks for. A Query is a step for each of its statements, and both it
+// and a Sync end with a stepFinish and a stepReady.
+type step struct {
+	kind      stepKind
+	request   *Request
+	statement *statement // of a Parse or of a stepSimple
+	err       error      // of parsing
+	alone     bool       // a stepSimple is the only statement of its Query
+	copied    []byte     // what the client has sent to COPY FROM, kept for a second attempt
+}
+
+type stepKind uint8
+
+const (
+	stepRequest stepKind = iota // a message of the extended protocol
+	stepSimple
+	stepFinish // commit the implicit transaction
+	stepReady
+)
+
+// skipping says what an error has made the session ignore.
+type skipping uint8
+
+const (
+	skipNothing skipping = iota
+	skipQuery
+	skipToSync
+)
 
 // Run answers requests, in order. The caller gathers them up to a Sync, a Query or a Flush (or a bound of
 // its own on size), because a transaction that arrives whole commits in one round. The session sends
 // errors and ReadyForQuery itself, and after an error skips requests up to the next Sync. The caller
 // flushes afterwards. An error from Run ends the connection: a *sqlerr.Error is to be sent as FATAL.
 // Cancelling ctx stops the running statement, as when the client has gone.
-func (s *Session) Run(ctx context.Context, requests []Request) error { return nil }
+func (s *Session) Run(ctx context.Context, requests []Request) error {
+	s.setRunning(ctx, true)
+	defer s.setRunning(ctx, false)
+	s.env.StatementTime, s.out.lastComplete = s.engine.config.WallClock(), -1
+	steps := s.divide(requests)
+	for len(steps) > 0 && s.lost == nil {
+		n := 1
+		if st := &steps[0]; st.kind == stepReady {
+			s.ready(st)
+		} else if s.skip == skipNothing {
+			var err error
+			if n, err = s.runSome(steps); err != nil {
+				s.fail(err, st)
+			}
+		}
+		steps = steps[n:]
+	}
+	clear(s.steps)
+	if cap(s.steps) > 256 {
+		s.steps = nil
+	}
+	return s.lost
+}
 
-// Status returns what ReadyForQuery would say: 'I', 'T' or 'E'.
-func (s *Session) Status() byte { return 'I' }
+func (s *Session) divide(requests []Request) []step {
+	s.steps = s.steps[:0]
+	for i := range requests {
+		r := &requests[i]
+		switch r.Kind {
+		case Query:
+			statements, err := s.engine.statements.parse(r.SQL)
+			for _, st := range statements {
+				s.steps = append(s.steps, step{kind: stepSimple, request: r, statement: st, err: err, alone: len(statements) == 1})
+			}
+			fallthrough
+		case Sync:
+			s.steps = append(s.steps, step{kind: stepFinish, request: r}, step{kind: stepReady, request: r})
+		case Parse:
+			statements, err := s.engine.statements.parse(r.SQL)
+			if len(statements) > 1 {
+				err = sqlerr.New(sqlerr.SyntaxError, "cannot insert multiple commands into a prepared statement")
+			}
+			s.steps = append(s.steps, step{request: r, statement: statements[0], err: err})
+		default:
+			s.steps = append(s.steps, step{request: r})
+		}
+	}
+	return s.steps
+}
 
-// InTransaction reports whether a transaction is open, even an implicit one that awaits its Sync.
-func (s *Session) InTransaction() bool { return false }
+func (s *Session) ready(st *step) {
+	if s.skip == skipToSync && st.request.Kind != Sync {
+		return
+	}
+	s.skip = skipNothing
+	s.settings.current.Report(&s.reported, s.client.ParameterStatus)
+	s.reported = s.settings.current
+	s.client.ReadyForQuery(s.Status())
+}
 
-// IdleTimeout returns how long the client may now stay silent (idle_in_transaction_session_timeout), or 0.
-func (s *Session) IdleTimeout() time.Duration { return 0 }
+// fail reports an error, and ends or spoils the transaction.
+func (s *Session) fail(err error, at *step) {
+	e := sqlerr.From(err)
+	if errors.Is(err, context.Canceled) && s.parent.Err() != nil && e.Code != sqlerr.OutcomeUnknown {
+		s.lost = s.parent.Err()
+	}
+	if s.lost == nil {
+		s.client.Error(e)
+	}
+	if s.skip = skipToSync; at.request.Kind == Query {
+		s.skip = skipQuery
+	}
+	s.spoil()
+}
 
-// ID returns what pg_backend_pid() says, for BackendKeyData.
-func (s *Session) ID() uint32 { return 0 }
+// runSteps runs steps until one fails.
+func (s *Session) runSteps(steps []step) error {
+	for i := range steps {
+		if err := s.runStep(&steps[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) runStep(st *step) error {
+	if st.err != nil {
+		return st.err
+	}
+	if st.kind == stepFinish {
+		return s.finishImplicit()
+	}
+	s.open()
+	s.deadline, s.env.Context, s.env.Zone = time.Time{}, s.ctx, s.settings.current.Zone
+	if timeout := s.settings.current.StatementTimeout; timeout > 0 {
+		var cancel context.CancelFunc
+		s.deadline = cmp.Or(s.attempt.deadline, time.Now().Add(timeout))
+		s.env.Context, cancel = context.WithDeadline(s.ctx, s.deadline)
+		defer cancel()
+	}
+	s.pin.NextStatement()
+	if st.kind == stepSimple {
+		return s.simple(st)
+	}
+	return s.extended(st)
+}
+
+func (s *Session) setRunning(parent context.Context, running bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running = running; running && (parent != s.parent || s.ctx.Err() != nil) {
+		if s.cancel != nil {
+			s.cancel()
+		}
+		s.parent = parent
+		s.ctx, s.cancel = context.WithCancel(parent)
+	}
+}
 
 // Cancel stops the running statement, if there is one.
-func (s *Session) Cancel() {}
+func (s *Session) Cancel() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running {
+		s.cancel()
+	}
+}
+
+// Status returns what ReadyForQuery would say: 'I', 'T' or 'E'.
+func (s *Session) Status() byte {
+	switch {
+	case s.txn.failed:
+		return 'E'
+	case s.txn.explicit:
+		return 'T'
+	}
+	return 'I'
+}
+
+// InTransaction reports whether a transaction is open, even an implicit one that awaits its Sync.
+func (s *Session) InTransaction() bool { return s.txn.open }
+
+// IdleTimeout returns how long the client may now stay silent (idle_in_transaction_session_timeout), or 0.
+func (s *Session) IdleTimeout() time.Duration {
+	if !s.txn.explicit {
+		return 0
+	}
+	return s.settings.current.IdleTimeout
+}
+
+// ID returns what pg_backend_pid() says, for BackendKeyData.
+func (s *Session) ID() uint32 { return s.id }
 
 // Close rolls back the open transaction and frees what the session holds.
-func (s *Session) Close() {}
+func (s *Session) Close() {
+	s.rollback()
+	s.unlockAll()
+	s.closeHeldCursors()
+	if s.cancel != nil {
+		s.cancel()
+	}
+}
+
+// Scope implements catalog.Viewer.
+func (s *Session) Scope() catalog.Scope {
+	path := s.settings.current.Path
+	if i := slices.Index(path, "$user"); i >= 0 && s.pin.Snapshot().Schema(s.database, s.user) != nil {
+		path = slices.Clone(path)
+		path[i] = s.user
+	}
+	return catalog.Scope{Snapshot: s.pin.Snapshot(), DatabaseID: s.database, Path: path}
+}
+
+// User implements catalog.Viewer.
+func (s *Session) User() string { return s.user }
+
+// names is types.Names for whatever catalog the session has at the moment.
+type names struct{ s *Session }
+
+func (n names) OIDOf(kind *types.Type, name string) (types.OID, error) {
+	return orReload(n.s, func() (types.OID, error) { return n.s.Scope().OIDOf(kind, name) })
+}
+
+func (n names) NameOf(kind *types.Type, oid types.OID) (string, bool) {
+	return n.s.Scope().NameOf(kind, oid)
+}
+
+// Notice tells the client something that is not an error.
+func (s *Session) Notice(notice *sqlerr.Error) {
+	if !s.settings.current.HideNotices {
+		s.client.Notice("NOTICE", notice)
+	}
+}
+
+func (s *Session) warn(code sqlerr.Code, format string, args ...any) {
+	if !s.settings.current.HideWarnings {
+		s.client.Notice("WARNING", sqlerr.New(code, format, args...))
+	}
+}

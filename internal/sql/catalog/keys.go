@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -191,4 +192,43 @@ func (t *Table) link(s *Snapshot) {
 		c := t.Column(key.Column)
 		c.inKey = c.Type.KeyIsExact()
 	}
+}
+
+// Difference returns what a committed schema change means for ranges: the bounds of the tables that it
+// made, and the spans that are no longer in use, those of what it both made and dropped included.
+func Difference(before, after *Snapshot) (bounds []base.Key, garbage []base.Span) {
+	bySpace := func(s *Snapshot) map[uint32]*Table {
+		tables := map[uint32]*Table{}
+		for _, t := range All[*Table](s) {
+			if t.Kind == Stored {
+				tables[t.Space] = t
+			}
+		}
+		return tables
+	}
+	old, now := bySpace(before), bySpace(after)
+	for space := before.counters.NextSpace; space < after.counters.NextSpace; space++ {
+		old[space] = &Table{Space: space, Primary: new(Index)}
+		if t := now[space]; t != nil {
+			bounds = append(bounds, t.Span().Start, t.Span().End)
+		}
+	}
+	for space, was := range old {
+		t := now[space]
+		if t == nil {
+			garbage = append(garbage, was.Span())
+			continue
+		}
+		for number := range t.LastIndex + 1 {
+			if !t.hasIndexNumber(number) && (number > was.LastIndex || was.hasIndexNumber(number)) {
+				garbage = append(garbage, base.Prefix(base.Key(appendNumber(appendNumber(nil, space), number))))
+			}
+		}
+	}
+	slices.Sort(bounds)
+	return slices.Compact(bounds), garbage
+}
+
+func (t *Table) hasIndexNumber(number uint32) bool {
+	return t.Primary.Number == number || slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.Number == number })
 }

@@ -48,13 +48,20 @@ func (p *Pin) NextStatement() {
 	}
 }
 
-// Use notes definitions that the running statement relies on.
-func (p *Pin) Use(tables []*Table) {
+// Use notes definitions that the running statement relies on. It fails with ErrReplan if the pin has
+// already moved past one.
+func (p *Pin) Use(tables []*Table) error {
 	for _, table := range tables {
-		if p.private == nil && !slices.Contains(p.used, table) {
-			p.used = append(p.used, table)
+		if p.private != nil || slices.Contains(p.used, table) {
+			continue
 		}
+		if !p.cached.Has(table) {
+			p.used = p.used[:p.earlier]
+			return ErrReplan
+		}
+		p.used = append(p.used, table)
 	}
+	return nil
 }
 
 // ReadAt implements kv.Catalog.

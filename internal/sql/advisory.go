@@ -1,0 +1,169 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// advisoryLock is a session's hold on an advisory lock, which is the row lock of a key that no row has.
+//
+// One for a transaction is taken by that transaction, so that deadlocks are found. One for the session is
+// taken by a transaction of its own, which never commits.
+type advisoryLock struct {
+	holder kv.Txn // nil if it is the session's transaction
+	count  int    // of session-level acquisitions
+}
+
+func init() {
+	for _, args := range [][]*types.Type{of(types.Int8), of(types.Int4, types.Int4)} {
+		lock := func(name string, forTxn, wait bool) builtin.Func {
+			result := types.Bool
+			if wait {
+				result = types.Void
+			}
+			return function(name, builtin.Volatile, result, args, func(s *Session, args []types.Value) (types.Value, error) {
+				got, err := s.lockAdvisory(s.advisoryKey(args), forTxn, wait)
+				if wait {
+					return void, err
+				}
+				return types.NewBool(got), err
+			})
+		}
+		builtin.Register(
+			lock("pg_advisory_lock", false, true), lock("pg_try_advisory_lock", false, false),
+			lock("pg_advisory_xact_lock", true, true), lock("pg_try_advisory_xact_lock", true, false),
+			function("pg_advisory_unlock", builtin.Volatile, types.Bool, args, (*Session).unlockAdvisory),
+		)
+		for _, name := range []string{"pg_advisory_lock", "pg_try_advisory_lock", "pg_advisory_xact_lock", "pg_try_advisory_xact_lock", "pg_advisory_unlock"} {
+			builtin.Register(builtin.Func{Name: name + "_shared", Args: args, Result: types.Bool,
+				Bind: func(*builtin.Func) error { return sqlerr.Unsupported("a shared advisory lock") }})
+		}
+	}
+	builtin.Register(function("pg_advisory_unlock_all", builtin.Volatile, types.Void, nil, func(s *Session, _ []types.Value) (types.Value, error) {
+		s.unlockAll()
+		return void, nil
+	}))
+}
+
+func (s *Session) advisoryKey(args []types.Value) base.Key {
+	if len(args) == 1 {
+		return catalog.AdvisoryKey(s.database, args[0].Int())
+	}
+	return catalog.AdvisoryKey(s.database, args[0].Int(), args[1].Int())
+}
+
+// cannotRepeat is called before something that running the transaction again would do twice.
+func (s *Session) cannotRepeat() error {
+	if s.attempt.guessing {
+		return kv.ErrWrongGuess
+	}
+	s.attempt.final = true
+	return nil
+}
+
+func (s *Session) lockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
+	t, lock := &s.txn, s.advisory[key]
+	if !forTxn {
+		if err := s.cannotRepeat(); err != nil {
+			return false, err
+		} else if lock != nil && lock.holder == nil {
+			return false, sqlerr.Unsupported("taking for the session an advisory lock that the transaction holds")
+		}
+	}
+	if lock == nil {
+		lock = new(advisoryLock)
+		var txn kv.Txn
+		if forTxn && !t.readOnly {
+			txn = s.Txn()
+		} else {
+			lock.holder = s.engine.config.DB.Begin(kv.Options{})
+			txn = impatient{lock.holder, s.settings.current.LockTimeout}
+		}
+		ops := []kv.Op{{Kind: kv.Lock, Key: key, Wait: kv.SkipLocked}}
+		if wait {
+			ops[0].Wait = kv.Wait
+		}
+		if err := txn.Do(s.env.Context, ops); err != nil || !ops[0].Done {
+			if lock.holder != nil {
+				lock.holder.Rollback()
+			}
+			return false, err
+		}
+		if lock.holder == nil {
+			// This write moves the next holder's snapshot past our commit. And should the lock be lost with
+			// its leaseholder, two that think they hold it cannot both commit.
+			txn.Put(key, []byte{})
+		}
+		if s.advisory == nil {
+			s.advisory = map[base.Key]*advisoryLock{}
+		}
+		s.advisory[key] = lock
+	}
+	if !forTxn {
+		lock.count++
+	} else if !slices.Contains(t.advisory, key) {
+		t.advisory = append(t.advisory, key)
+	}
+	return true, nil
+}
+
+func (s *Session) unlockAdvisory(args []types.Value) (types.Value, error) {
+	if err := s.cannotRepeat(); err != nil {
+		return types.Null, err
+	}
+	key := s.advisoryKey(args)
+	lock := s.advisory[key]
+	if lock == nil || lock.count == 0 {
+		s.warn(sqlerr.Warning, "you don't own a lock of type ExclusiveLock")
+		return types.NewBool(false), nil
+	}
+	if lock.count--; !slices.Contains(s.txn.advisory, key) {
+		s.endAdvisory(key)
+	}
+	return types.NewBool(true), nil
+}
+
+func (s *Session) unlockAll() {
+	for key, lock := range s.advisory {
+		if lock.count = 0; !slices.Contains(s.txn.advisory, key) {
+			s.endAdvisory(key)
+		}
+	}
+}
+
+// endAdvisory releases a lock that the transaction does not hold, unless the session does.
+func (s *Session) endAdvisory(key base.Key) {
+	if lock := s.advisory[key]; lock.count == 0 {
+		if delete(s.advisory, key); lock.holder != nil {
+			lock.holder.Rollback()
+		}
+	}
+}
+
+// impatient is a transaction under lock_timeout, if that is not 0. The time counts the trip to the lock too.
+type impatient struct {
+	kv.Txn
+	timeout time.Duration
+}
+
+func (t impatient) Do(ctx context.Context, ops []kv.Op) error {
+	if t.timeout == 0 || !slices.ContainsFunc(ops, func(op kv.Op) bool { return op.Kind != kv.Get }) {
+		return t.Txn.Do(ctx, ops)
+	}
+	limited, cancel := context.WithTimeout(ctx, t.timeout)
+	defer cancel()
+	err := t.Txn.Do(limited, ops)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return sqlerr.New(sqlerr.LockNotAvailable, "canceling statement due to lock timeout")
+	}
+	return err
+}

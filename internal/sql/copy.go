@@ -1,0 +1,214 @@
+package sql
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/copyio"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+func (s *Session) copy(n *pg.CopyStmt, source string, at *step) (string, error) {
+	if n.IsProgram || n.Filename != "" {
+		return "", sqlerr.Unsupported("COPY with a file or a program on the server").WithHint("Use STDIN or STDOUT, as psql's \\copy does.")
+	}
+	options, err := copyio.ParseOptions(n.Options)
+	if err != nil {
+		return "", err
+	}
+	var rows int64
+	if n.IsFrom {
+		err = s.replanning(func() (err error) {
+			rows, err = s.copyFrom(n, options, source, at)
+			return err
+		})
+	} else {
+		err = s.replanning(func() (err error) {
+			rows, err = s.copyTo(n, options, source)
+			return err
+		})
+	}
+	return countedTag("COPY", rows), err
+}
+
+// copyRows is how many rows are parsed before they are written.
+const copyRows = 16384
+
+// copyFrom takes in all the data first. The transaction would have to hold it anyway, and so it can be run
+// again, and can guess that its keys are free: a COPY of any size commits in one round.
+func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string, at *step) (rows int64, err error) {
+	var fields []types.Field
+	p, err := orReload(s, func() (p *exec.Plan, err error) {
+		if at.copied == nil {
+			err = s.freshCatalog() // the client is about to be told the number of columns
+		}
+		if err == nil {
+			p, fields, err = plan.CopyFrom(plan.Options{Scope: s.Scope(), Text: source}, n)
+		}
+		return p, err
+	})
+	if err == nil {
+		err = s.mayWrite(p.Writes)
+	}
+	if err == nil && at.copied == nil {
+		at.copied, err = s.receive(options.Binary, len(fields))
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer s.engine.budget.Release(int64(len(at.copied)))
+	if err := s.engine.budget.Take(int64(len(at.copied))); err != nil {
+		return 0, err
+	}
+
+	names := make([]string, len(fields))
+	for i, field := range fields {
+		names[i] = field.Name
+	}
+	reader, table := copyio.NewReader(bytes.NewReader(at.copied), options, names), p.Uses[0]
+	// A row may refer to one of the same table that comes much later.
+	together := slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent == table.ID })
+	start := s.Txn().Savepoint()
+	for more := true; more; {
+		var values []types.Value
+		for more && (together || len(values) < copyRows*len(fields)) {
+			if values, more, err = s.parseRow(reader, fields, values); err != nil {
+				return 0, err
+			}
+		}
+		count, err := s.runPlan(p, nil, values, nil)
+		if err != nil {
+			s.Txn().RollbackTo(start)
+			return 0, err
+		}
+		rows += count
+	}
+	return rows, nil
+}
+
+func (s *Session) parseRow(reader *copyio.Reader, fields []types.Field, values []types.Value) (_ []types.Value, more bool, _ error) {
+	row, err := reader.Next()
+	if err == io.EOF {
+		return values, false, nil
+	}
+	for i := 0; i < len(row) && err == nil; i++ {
+		var v types.Value
+		v, err = s.decode(fields[i].Type, row[i], reader.Binary)
+		values = append(values, v)
+	}
+	return values, true, err
+}
+
+// receive asks the client for the data of a COPY, and returns it, never nil.
+func (s *Session) receive(binary bool, columns int) ([]byte, error) {
+	from, err := s.client.CopyIn(binary, columns)
+	if err != nil {
+		s.lost = err
+		return nil, err
+	}
+	s.attempt.mark, s.out.lastComplete = 0, -1
+	var data bytes.Buffer
+	var taken int64
+	defer func() { s.engine.budget.Release(taken) }()
+	for data.Grow(1); ; {
+		n, err := io.CopyN(&data, from, 256<<10)
+		if taken += n; s.engine.budget.Take(n) != nil {
+			err = s.engine.budget.Take(0)
+		}
+		if err == io.EOF {
+			return data.Bytes(), nil
+		} else if err == nil {
+			err = s.env.Interrupted()
+		} else if _, ours := errors.AsType[*sqlerr.Error](err); !ours {
+			s.lost = err
+		}
+		if err != nil {
+			s.attempt.final = true
+			return nil, err
+		}
+	}
+}
+
+func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) (int64, error) {
+	p, err := orReload(s, func() (*exec.Plan, error) {
+		query, text, err := n.Query, source, error(nil)
+		if query == nil {
+			if query, err = s.tableQuery(n); err != nil {
+				return nil, err
+			}
+			text = ""
+		}
+		return plan.Statement(plan.Options{Scope: s.Scope(), Text: text}, query)
+	})
+	if err != nil {
+		return 0, err
+	} else if !p.ReturnsRows {
+		return 0, sqlerr.New(sqlerr.FeatureNotSupported, "COPY query must have a RETURNING clause")
+	}
+	var names []string
+	for _, c := range p.Columns {
+		names = append(names, c.Name)
+	}
+	formats := []int16{0}
+	if options.Binary {
+		formats[0] = binaryFormat
+	}
+	writer := copyio.NewWriter(options, names)
+	send := func(data []byte) {
+		if len(data) > 0 {
+			s.client.CopyData(data)
+		}
+	}
+	s.client.CopyOutResponse(options.Binary, len(names))
+	line := writer.AppendHeader(nil)
+	if !options.Binary { // a binary header shares its message with the first row
+		send(line)
+		line = line[:0]
+	}
+	rows, err := s.runPlan(p, nil, nil, func(row []types.Value) int {
+		line = writer.AppendRow(line, s.encode(p.Columns, formats, row))
+		send(line)
+		line = line[:0]
+		return 0
+	})
+	if err == nil {
+		send(writer.AppendTrailer(line))
+		s.client.CopyDone()
+	}
+	return rows, err
+}
+
+// tableQuery returns the query that COPY of a table stands for.
+func (s *Session) tableQuery(n *pg.CopyStmt) (*pg.Node, error) {
+	scope := s.Scope()
+	table, err := scope.FindTable(n.Relation.Schemaname, n.Relation.Relname)
+	if err != nil {
+		return nil, err
+	} else if table.Kind == catalog.View || table.Kind == catalog.Sequence {
+		return nil, sqlerr.New(sqlerr.WrongObjectType, "cannot copy from %q, which is not a table", table.Name).WithHint("Try the COPY (SELECT ...) TO variant.")
+	}
+	names := plan.Strings(n.Attlist)
+	for _, c := range table.Columns {
+		if n.Attlist == nil && c.Generated == "" {
+			names = append(names, c.Name)
+		}
+	}
+	for i, name := range names {
+		names[i] = catalog.QuoteAlways(name)
+	}
+	statements, err := parse.Statements("SELECT " + strings.Join(names, ", ") + " FROM " + scope.FullName(table))
+	if err != nil {
+		return nil, err
+	}
+	return statements[0].Node, nil
+}

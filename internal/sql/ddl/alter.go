@@ -1,0 +1,259 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/row"
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+func (d *change) alterTable(s *pg.AlterTableStmt) {
+	t, index := d.relation(namesOf(s.Relation), s.MissingOk)
+	if t == nil {
+		return
+	}
+	for _, n := range s.Cmds {
+		command := n.GetAlterTableCmd()
+		if command.Subtype == pg.AlterTableType_AT_ChangeOwner {
+			d.keepOwner()
+			continue
+		}
+		refuse(s.Objtype != pg.ObjectType_OBJECT_TABLE, "this form of ALTER "+kindName(s.Objtype))
+		if t.Kind != catalog.Stored || index != nil {
+			fail(sqlerr.WrongObjectType, "%q is not a table", s.Relation.Relname)
+		}
+		d.cascade = command.Behavior == pg.DropBehavior_DROP_CASCADE
+		d.alter(d.table(t.ID), command)
+	}
+}
+
+func (d *change) alter(t *catalog.Table, command *pg.AlterTableCmd) {
+	switch name := command.Name; command.Subtype {
+	case pg.AlterTableType_AT_AddColumn:
+		d.addColumn(t, command.Def.GetColumnDef(), command.MissingOk)
+	case pg.AlterTableType_AT_DropColumn:
+		if t.Named(name) < 0 {
+			d.tolerate(command.MissingOk, sqlerr.UndefinedColumn, "column %q of relation %q does not exist", name, t.Name)
+		} else {
+			d.dropColumn(t.ID, columnOf(t, name))
+		}
+	case pg.AlterTableType_AT_AlterColumnType:
+		d.alterType(t, columnOf(t, name), command.Def.GetColumnDef())
+	case pg.AlterTableType_AT_ColumnDefault:
+		if c := columnOf(t, name); c.Identity != 0 || c.Generated != "" {
+			fail(sqlerr.SyntaxError, "column %q of relation %q is an identity or generated column", name, t.Name)
+		}
+		d.setDefault(t.ID, name, command.Def)
+	case pg.AlterTableType_AT_SetNotNull:
+		d.setNotNull(t, columnOf(t, name))
+	case pg.AlterTableType_AT_DropNotNull:
+		if c := columnOf(t, name); slices.Contains(t.Primary.Uses, c.ID) {
+			fail(sqlerr.InvalidTableDefinition, "column %q is in a primary key", name)
+		} else if c.Identity != 0 {
+			fail(sqlerr.SyntaxError, "column %q of relation %q is an identity column", name, t.Name)
+		}
+		d.editColumn(t.ID, name, func(c *catalog.Column) { c.NotNull = false })
+	case pg.AlterTableType_AT_AddConstraint:
+		d.addConstraints(t.ID, []*pg.Constraint{command.Def.GetConstraint()}, false)
+	case pg.AlterTableType_AT_DropConstraint:
+		d.dropConstraint(t, name, command.MissingOk)
+	case pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_AlterConstraint:
+		d.alterConstraint(t, name, command.Def.GetConstraint())
+	case pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity:
+		d.alterIdentity(t, columnOf(t, name), command)
+	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
+		storageOptions(command.Def.GetList().Items)
+	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage:
+		columnOf(t, name) // these tune PostgreSQL's own planner and storage
+	default:
+		refuse(true, "ALTER TABLE ... "+strings.TrimPrefix(command.Subtype.String(), "AT_"))
+	}
+}
+
+// alterConstraint validates a constraint or, given a definition, changes when it is checked.
+func (d *change) alterConstraint(t *catalog.Table, name string, def *pg.Constraint) {
+	if def != nil {
+		name = def.Conname
+	}
+	switch c, key, index := constraintNamed(t, name); {
+	case index != nil || c != nil && def != nil:
+		fail(sqlerr.WrongObjectType, "constraint %q of relation %q is not a foreign key constraint", name, t.Name)
+	case c == nil && key == nil:
+		fail(sqlerr.UndefinedObject, "constraint %q of relation %q does not exist", name, t.Name)
+	case def != nil:
+		d.edit(t.ID, func(t *catalog.Table) {
+			_, key := constraintByID(t, key.ID)
+			key.Deferrable, key.Deferred = def.Deferrable, def.Initdeferred
+		})
+		d.touch(key.Parent)
+	case c != nil && c.NotValid:
+		d.validate(t.ID, c.ID)
+	case key != nil && key.NotValid:
+		d.validate(t.ID, key.ID)
+	}
+}
+
+func (d *change) setNotNull(t *catalog.Table, c *catalog.Column) {
+	switch {
+	case c.NotNull:
+	case d.later != nil:
+		name := d.constraintName(t, "", []string{c.Name}, "not_null")
+		d.validate(t.ID, d.addCheck(t.ID, &pg.Constraint{Conname: name, RawExpr: parseExpr(catalog.QuoteAlways(c.Name) + " IS NOT NULL")}, true))
+	default:
+		d.checkNotNull(t, c.Name)
+		d.editColumn(t.ID, c.Name, func(c *catalog.Column) { c.NotNull = true })
+	}
+}
+
+// addColumn touches no row unless each needs a value of its own.
+func (d *change) addColumn(old *catalog.Table, def *pg.ColumnDef, ifNotExists bool) {
+	if old.Named(def.Colname) >= 0 {
+		d.tolerate(ifNotExists, sqlerr.DuplicateColumn, "column %q of relation %q already exists", def.Colname, old.Name)
+		return
+	}
+	d.newColumn(old.ID, def)
+	constraints := d.columnClauses(old.ID, def)
+	d.checkGenerated(old.ID)
+	t := d.table(old.ID)
+	c := columnOf(t, def.Colname)
+	if c.Generated != "" || c.Sequence != 0 ||
+		c.Default != "" && must(plan.Define(d.Scope(), t, parseExpr(c.Default), "DEFAULT expression", c.Type)).Volatility == builtin.Volatile {
+		d.rewrite(old, nil)
+		d.addConstraints(t.ID, constraints, false)
+		return
+	}
+	var value types.Value
+	check(d.Run(must(plan.Default(d.Scope(), t, c)), func(row []types.Value) error { value = row[0]; return nil }))
+	if !value.IsNull() {
+		d.editColumn(t.ID, c.Name, func(c *catalog.Column) { c.Missing = new(c.Type.Field(c.ID, value)) })
+	} else if c.NotNull {
+		d.checkNotNull(t, c.Name)
+	}
+	for _, constraint := range constraints {
+		if value.IsNull() && constraint.Contype == pg.ConstrType_CONSTR_FOREIGN {
+			d.addConstraints(t.ID, []*pg.Constraint{constraint}, true) // no row has a value to check
+		}
+	}
+	d.addConstraints(t.ID, slices.DeleteFunc(constraints, func(c *pg.Constraint) bool {
+		return value.IsNull() && c.Contype == pg.ConstrType_CONSTR_FOREIGN
+	}), false)
+}
+
+// viewsUsing returns the views that name a relation and, unless it is 0, use that column of it.
+func (d *change) viewsUsing(table catalog.ID, column row.Column) []*catalog.Table {
+	return slices.DeleteFunc(d.tables(), func(t *catalog.Table) bool {
+		return t.Kind != catalog.View || !slices.ContainsFunc(t.View.Sources, func(s catalog.ViewSource) bool {
+			return s.Table == table && (column == 0 || slices.ContainsFunc(s.Columns, func(c catalog.ViewColumn) bool { return c.ID == column && c.Used }))
+		})
+	})
+}
+
+// dropColumn touches no row: the column's ID is never used again, so what rows hold under it is ignored.
+func (d *change) dropColumn(table catalog.ID, c *catalog.Column) {
+	t := d.table(table)
+	what := "column " + c.Name + " of table " + t.Name
+	for _, view := range d.viewsUsing(table, c.ID) {
+		d.dependent(what, view, "view "+view.Name)
+		d.dropRelation(view.ID)
+	}
+	for _, other := range t.Columns {
+		if slices.Contains(d.generatedFrom(t, other), c.ID) {
+			d.dependent(what, t, "column "+other.Name+" of table "+t.Name)
+			d.dropColumn(table, other)
+		}
+	}
+	for _, key := range d.table(table).ForeignKeys {
+		if slices.Contains(key.Columns, c.ID) {
+			d.dropForeignKey(table, key)
+		}
+	}
+	for _, index := range d.table(table).AllIndexes() {
+		if slices.Contains(index.Uses, c.ID) || slices.Contains(index.Include, c.ID) {
+			d.dropIndex(table, index, what)
+		}
+	}
+	d.edit(table, func(t *catalog.Table) {
+		t.Checks = slices.DeleteFunc(t.Checks, func(check *catalog.Check) bool { return slices.Contains(check.Uses, c.ID) })
+		t.Columns = slices.Delete(t.Columns, t.Ordinal(c.ID), t.Ordinal(c.ID)+1)
+	})
+	for _, other := range d.tables() {
+		if other.Kind == catalog.Sequence && other.Sequence.OwnerTable == table && other.Sequence.OwnerColumn == c.ID {
+			d.dropRelation(other.ID)
+		}
+	}
+}
+
+// widens reports whether every stored value of one type is, as it stands, the same value of another.
+func widens(from, to *types.Type) bool {
+	switch {
+	case from.IsInteger() && to.IsInteger():
+		return from.Size <= to.Size
+	case from.Is(types.Numeric) && to.Is(types.Numeric) && to.Mod != -1:
+		precision, scale, bounded := exec.NumericMod(from)
+		newPrecision, newScale, _ := exec.NumericMod(to)
+		return bounded && precision <= newPrecision && scale == newScale
+	case (from.Is(types.Varchar) || from.Is(types.Text)) && (to.Is(types.Varchar) || to.Is(types.Text)):
+		return to.Mod == -1 || from.Mod != -1 && from.Mod <= to.Mod
+	}
+	return from.Is(to) && (to.Mod == -1 || to.Mod == from.Mod)
+}
+
+func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.ColumnDef) {
+	to := d.columnType(def)
+	refuse(len(d.viewsUsing(old.ID, c.ID)) > 0, "altering the type of a column that a view uses")
+	for _, other := range old.Columns {
+		refuse(slices.Contains(d.generatedFrom(old, other), c.ID), "altering the type of a column that a generated column uses")
+	}
+	for _, index := range old.AllIndexes() {
+		if slices.Contains(keyColumns(index), c.ID) && !to.Comparable() {
+			fail(sqlerr.UndefinedObject, "data type %s has no default operator class for access method \"btree\"", to.Plain())
+		}
+	}
+	d.editColumn(old.ID, c.Name, func(c *catalog.Column) { c.SetType(to) })
+	if c.Identity != 0 {
+		d.setSequence(c.Sequence, nil, identityType(to))
+	}
+	t := d.table(old.ID)
+	if _, err := plan.Default(d.Scope(), t, t.Column(c.ID)); err != nil {
+		fail(sqlerr.DatatypeMismatch, "default for column %q cannot be cast automatically to type %s", c.Name, to.Plain())
+	}
+	using := def.RawDefault
+	if cast := using.GetTypeCast(); cast.GetArg().GetColumnRef() != nil && plan.ColumnName(cast.Arg) == c.Name &&
+		widens(c.Type, must(plan.Type(plan.Options{Scope: d.Scope()}, cast.TypeName))) {
+		using = cast.Arg // as migration tools write it
+	}
+	inPlace := widens(c.Type, to) && (using == nil || using.GetColumnRef() != nil && plan.ColumnName(using) == c.Name) &&
+		!slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return slices.Contains(x.Uses, c.ID) && slices.Contains(keyColumns(x), 0) })
+	if !inPlace {
+		d.rewrite(old, map[row.Column]*pg.Node{c.ID: def.RawDefault})
+	}
+	for _, ref := range d.linksOf(d.table(old.ID), c.ID) {
+		child, parent := d.table(ref.Child.ID), d.table(ref.Key.Parent)
+		if checkKeyTypes(child, parent, ref.Key); !inPlace && !ref.Key.NotValid {
+			d.checkParents(child, ref.Key)
+		}
+	}
+}
+
+// linksOf returns the foreign keys that a column is at either end of.
+func (d *change) linksOf(t *catalog.Table, column row.Column) (links []catalog.Reference) {
+	for _, key := range t.ForeignKeys {
+		if slices.Contains(key.Columns, column) {
+			links = append(links, catalog.Reference{Child: t, Key: key})
+		}
+	}
+	for _, ref := range d.Scope().References(t.ID) {
+		if slices.Contains(ref.Key.ParentColumns, column) {
+			links = append(links, ref)
+		}
+	}
+	return links
+}

@@ -1,0 +1,230 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// addConstraints adds constraints, keys before what may refer to them. A fresh table has no rows to check.
+func (d *change) addConstraints(table catalog.ID, list []*pg.Constraint, fresh bool) {
+	order := []pg.ConstrType{pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_FOREIGN}
+	slices.SortStableFunc(list, func(a, b *pg.Constraint) int { return slices.Index(order, a.Contype) - slices.Index(order, b.Contype) })
+	for _, c := range list {
+		refuse(!slices.Contains(order, c.Contype), "an exclusion constraint")
+		if t := d.table(table); c.Conname != "" && hasConstraint(t, c.Conname) {
+			fail(sqlerr.DuplicateObject, "constraint %q for relation %q already exists", c.Conname, t.Name)
+		}
+		var id catalog.ID
+		switch c.Contype {
+		case pg.ConstrType_CONSTR_CHECK:
+			id = d.addCheck(table, c, !fresh)
+		case pg.ConstrType_CONSTR_FOREIGN:
+			id = d.addForeignKey(table, c, !fresh)
+		default:
+			d.addKey(table, c, fresh)
+		}
+		if id != 0 && !fresh && !c.SkipValidation {
+			d.validate(table, id)
+		}
+	}
+}
+
+func hasConstraint(t *catalog.Table, name string) bool {
+	check, key, index := constraintNamed(t, name)
+	return check != nil || key != nil || index != nil
+}
+
+// constraintNamed returns the one of the three kinds of constraint that has a name.
+func constraintNamed(t *catalog.Table, name string) (*catalog.Check, *catalog.ForeignKey, *catalog.Index) {
+	return first(t.Checks, func(c *catalog.Check) bool { return c.Name == name }),
+		first(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Name == name }),
+		first(t.AllIndexes(), func(x *catalog.Index) bool { return x.Name == name && x.ConstraintID != 0 })
+}
+
+func first[T any](list []*T, match func(*T) bool) *T {
+	if i := slices.IndexFunc(list, match); i >= 0 {
+		return list[i]
+	}
+	return nil
+}
+
+func (d *change) constraintName(t *catalog.Table, given string, columns []string, label string) string {
+	return cmp.Or(given, chooseName(t.Name, columns, label, func(name string) bool { return hasConstraint(t, name) }))
+}
+
+func (d *change) addCheck(table catalog.ID, c *pg.Constraint, notValid bool) catalog.ID {
+	t := d.table(table)
+	def := &catalog.Check{Uses: must(plan.Define(d.Scope(), t, c.RawExpr, "check constraint", types.Bool)).Uses, NotValid: notValid}
+	var names []string
+	if len(def.Uses) == 1 {
+		names = []string{t.Column(def.Uses[0]).Name}
+	}
+	def.ID, def.Name, def.Expr = d.newID(), d.constraintName(t, c.Conname, names, "check"), exprText(c.RawExpr, "", "")
+	d.edit(table, func(t *catalog.Table) { t.Checks = append(t.Checks, def) })
+	return def.ID
+}
+
+func columnIDs(t *catalog.Table, names []string, missing string) (ids []row.Column) {
+	for _, name := range names {
+		i := t.Named(name)
+		if i < 0 {
+			fail(sqlerr.UndefinedColumn, "column %q %sdoes not exist", name, missing)
+		}
+		ids = append(ids, t.Columns[i].ID)
+	}
+	return ids
+}
+
+func (d *change) addForeignKey(table catalog.ID, c *pg.Constraint, notValid bool) catalog.ID {
+	const missing = "referenced in foreign key constraint "
+	refuse(c.FkDelSetCols != nil, "a column list in ON DELETE SET NULL or SET DEFAULT")
+	t, parent, names := d.table(table), d.find(namesOf(c.Pktable), catalog.Stored, false), plan.Strings(c.FkAttrs)
+	key := &catalog.ForeignKey{
+		Name: d.constraintName(t, c.Conname, names, "fkey"), Parent: parent.ID,
+		Columns: columnIDs(t, names, missing), ParentColumns: columnIDs(parent, plan.Strings(c.PkAttrs), missing),
+		OnDelete: catalog.Action(c.FkDelAction[0]), OnUpdate: catalog.Action(c.FkUpdAction[0]),
+		MatchFull: c.FkMatchtype == "f", Deferrable: c.Deferrable, Deferred: c.Initdeferred, NotValid: notValid,
+	}
+	if c.PkAttrs == nil && !parent.HasPrimaryKey() {
+		fail(sqlerr.UndefinedObject, "there is no primary key for referenced table %q", parent.Name)
+	} else if c.PkAttrs == nil {
+		key.ParentColumns = keyColumns(parent.Primary)
+	}
+	index := first(parent.AllIndexes(), func(x *catalog.Index) bool {
+		return x.Unique && !x.Building && x.Where == "" && slices.Equal(sorted(keyColumns(x)), sorted(key.ParentColumns))
+	})
+	if index == nil {
+		fail(sqlerr.InvalidForeignKey, "there is no unique constraint matching given keys for referenced table %q", parent.Name)
+	} else if len(key.Columns) != len(key.ParentColumns) {
+		fail(sqlerr.InvalidForeignKey, "number of referencing and referenced columns for foreign key disagree")
+	}
+	checkKeyTypes(t, parent, key)
+	key.ID, key.ParentIndex = d.newID(), index.ID
+	d.edit(table, func(t *catalog.Table) { t.ForeignKeys = append(t.ForeignKeys, key) })
+	d.touch(parent.ID)
+	return key.ID
+}
+
+func sorted(ids []row.Column) []row.Column { return slices.Sorted(slices.Values(ids)) }
+
+func keyColumns(index *catalog.Index) (ids []row.Column) {
+	for _, key := range index.Keys {
+		ids = append(ids, key.Column)
+	}
+	return ids
+}
+
+func checkKeyTypes(child, parent *catalog.Table, key *catalog.ForeignKey) {
+	for i, id := range key.Columns {
+		from, to := child.Column(id), parent.Column(key.ParentColumns[i])
+		if _, ok := plan.KeyCast(from.Type, to.Type); !ok {
+			check(sqlerr.New(sqlerr.DatatypeMismatch, "foreign key constraint %q cannot be implemented", key.Name).
+				WithDetail("Key columns %q and %q are of incompatible types: %s and %s.", from.Name, to.Name, from.Type.Plain(), to.Type.Plain()))
+		}
+	}
+}
+
+// validate checks the rows against a CHECK or a foreign key, and marks it valid; or leaves that for later.
+func (d *change) validate(table, id catalog.ID) {
+	if d.later != nil {
+		*d.later = append(*d.later, id)
+		return
+	}
+	d.checkRows(table, id)
+	d.markValid(table, id)
+}
+
+func (d *change) markValid(table, id catalog.ID) {
+	d.edit(table, func(t *catalog.Table) {
+		if c, key := constraintByID(t, id); c != nil {
+			c.NotValid = false
+		} else {
+			key.NotValid = false
+		}
+	})
+}
+
+func constraintByID(t *catalog.Table, id catalog.ID) (*catalog.Check, *catalog.ForeignKey) {
+	return first(t.Checks, func(c *catalog.Check) bool { return c.ID == id }), first(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.ID == id })
+}
+
+func (d *change) checkRows(table, id catalog.ID) {
+	t := d.table(table)
+	c, key := constraintByID(t, id)
+	if key != nil {
+		d.checkParents(t, key)
+	} else if d.first("SELECT 1 FROM %s WHERE NOT (%s)", d.Scope().FullName(t), c.Expr) != nil {
+		check(violatedBySomeRow(t, c.Name))
+	}
+}
+
+func violatedBySomeRow(t *catalog.Table, name string) error {
+	err := sqlerr.New(sqlerr.CheckViolation, "check constraint %q of relation %q is violated by some row", name, t.Name)
+	err.Table, err.Constraint = t.Name, name
+	return err
+}
+
+func containsNulls(t *catalog.Table, column string) error {
+	err := sqlerr.New(sqlerr.NotNullViolation, "column %q of relation %q contains null values", column, t.Name)
+	err.Table, err.Column = t.Name, column
+	return err
+}
+
+func (d *change) checkNotNull(t *catalog.Table, column string) {
+	if d.first("SELECT 1 FROM %s WHERE %s IS NULL", d.Scope().FullName(t), catalog.QuoteAlways(column)) != nil {
+		check(containsNulls(t, column))
+	}
+}
+
+func (d *change) checkParents(t *catalog.Table, key *catalog.ForeignKey) {
+	parent := d.table(key.Parent)
+	var columns, given, matches []string
+	for i, id := range key.Columns {
+		name := "c." + catalog.QuoteAlways(t.Column(id).Name)
+		columns, given = append(columns, name), append(given, name+" IS NOT NULL")
+		matches = append(matches, "p."+catalog.QuoteAlways(parent.Column(key.ParentColumns[i]).Name)+" = "+name)
+	}
+	connective := " AND "
+	if key.MatchFull {
+		connective = " OR "
+	}
+	orphan := d.first("SELECT %s FROM %s c WHERE (%s) AND NOT EXISTS (SELECT FROM %s p WHERE %s)",
+		strings.Join(columns, ", "), d.Scope().FullName(t), strings.Join(given, connective), d.Scope().FullName(parent), strings.Join(matches, " AND "))
+	if orphan != nil {
+		err := sqlerr.New(sqlerr.ForeignKeyViolation, "insert or update on table %q violates foreign key constraint %q", t.Name, key.Name)
+		err.Table, err.Constraint = t.Name, key.Name
+		check(err.WithDetail("Key %s is not present in table %q.", exec.DescribeKey(d.Env(), t, key.Columns, orphan), parent.Name))
+	}
+}
+
+func (d *change) dropConstraint(t *catalog.Table, name string, missingOK bool) {
+	switch c, key, index := constraintNamed(t, name); {
+	case c != nil:
+		d.edit(t.ID, func(t *catalog.Table) {
+			t.Checks = slices.DeleteFunc(t.Checks, func(o *catalog.Check) bool { return o.ID == c.ID })
+		})
+	case key != nil:
+		d.dropForeignKey(t.ID, key)
+	case index != nil:
+		d.dropIndex(t.ID, index, "constraint "+name+" on table "+t.Name)
+	default:
+		d.tolerate(missingOK, sqlerr.UndefinedObject, "constraint %q of relation %q does not exist", name, t.Name)
+	}
+}
+
+func (d *change) dropForeignKey(table catalog.ID, key *catalog.ForeignKey) {
+	d.edit(table, func(t *catalog.Table) {
+		t.ForeignKeys = slices.DeleteFunc(t.ForeignKeys, func(o *catalog.ForeignKey) bool { return o.ID == key.ID })
+	})
+	d.touch(key.Parent)
+}

@@ -1,0 +1,344 @@
+// Package ddl runs the statements that change the schema.
+//
+// Each is a function from one catalog.Snapshot to the next, run inside the user's transaction, which
+// holds the catalog's lock. Rows that must be checked, indexed or rewritten are read and written by that
+// same transaction, so a migration happens entirely or not at all:
+//
+//	BEGIN;  ALTER ...  CREATE INDEX ...  UPDATE ...  COMMIT
+//	        snapshot1  snapshot2+entries  rows        catalog rows and fences, in the one commit
+//
+// What needs no row touches none: adding a column with a constant default, dropping one, renaming,
+// widening a type. Work on a large table that others are writing would conflict with them, so the
+// session runs it in steps when the statement is a transaction by itself: see online.go.
+//
+// Inside the package errors unwind by panic, which the exported functions turn back into errors.
+package ddl
+
+import (
+	"fmt"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Session is what a schema change needs of its session.
+type Session interface {
+	Scope() catalog.Scope
+	// Change makes a snapshot the transaction's catalog, which Scope then shows.
+	Change(*catalog.Snapshot)
+	Txn() kv.Txn
+	Env() *types.Env
+	Run(p *exec.Plan, emit func(row []types.Value) error) error
+	Notice(*sqlerr.Error)
+}
+
+// change is one statement in progress.
+type change struct {
+	Session
+	cascade bool
+	doomed  map[catalog.ID]bool // what the statement drops, so that nothing is kept for its sake
+	// later, if not nil, collects the constraints that are to be validated by later transactions.
+	later *[]catalog.ID
+}
+
+type failure struct{ err error }
+
+func do(s Session, work func(*change)) (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			f, ok := r.(failure)
+			if !ok {
+				panic(r)
+			}
+			err = f.err
+		}
+	}()
+	work(&change{Session: s, doomed: map[catalog.ID]bool{}})
+	return nil
+}
+
+func check(err error) {
+	if err != nil {
+		panic(failure{err})
+	}
+}
+
+func must[T any](result T, err error) T {
+	check(err)
+	return result
+}
+
+func fail(code sqlerr.Code, format string, args ...any) { check(sqlerr.New(code, format, args...)) }
+
+// refuse fails with 0A000 if a feature is used.
+func refuse(used bool, feature string) {
+	if used {
+		check(sqlerr.Unsupported("%s", feature))
+	}
+}
+
+// tolerate fails, or for IF EXISTS and IF NOT EXISTS only says that the statement is skipped.
+func (d *change) tolerate(ok bool, code sqlerr.Code, format string, args ...any) {
+	if !ok {
+		fail(code, format, args...)
+	}
+	if strings.HasSuffix(format, "does not exist") {
+		code = sqlerr.SuccessfulCompletion
+	}
+	d.Notice(sqlerr.New(code, format+", skipping", args...))
+}
+
+// handler returns the function that runs a statement, and its tag; or nil.
+func handler(n *pg.Node) (run func(*change), tag string) {
+	switch n := n.GetNode().(type) {
+	case *pg.Node_CreateStmt:
+		return func(d *change) { d.createTable(n.CreateStmt) }, "CREATE TABLE"
+	case *pg.Node_IndexStmt:
+		return func(d *change) { d.createIndex(n.IndexStmt, false) }, "CREATE INDEX"
+	case *pg.Node_ViewStmt:
+		return func(d *change) { d.createView(n.ViewStmt) }, "CREATE VIEW"
+	case *pg.Node_CreateSeqStmt:
+		return func(d *change) { d.createSequence(n.CreateSeqStmt) }, "CREATE SEQUENCE"
+	case *pg.Node_CreateSchemaStmt:
+		return func(d *change) { d.createSchema(n.CreateSchemaStmt) }, "CREATE SCHEMA"
+	case *pg.Node_CreateEnumStmt:
+		return func(d *change) { d.createEnum(n.CreateEnumStmt) }, "CREATE TYPE"
+	case *pg.Node_CreatedbStmt:
+		return func(d *change) { d.createDatabase(n.CreatedbStmt) }, "CREATE DATABASE"
+	case *pg.Node_CreateExtensionStmt:
+		return func(d *change) { d.createExtension(n.CreateExtensionStmt) }, "CREATE EXTENSION"
+	case *pg.Node_AlterTableStmt:
+		return func(d *change) { d.alterTable(n.AlterTableStmt) }, "ALTER " + kindName(n.AlterTableStmt.Objtype)
+	case *pg.Node_AlterSeqStmt:
+		return func(d *change) { d.alterSequence(n.AlterSeqStmt) }, "ALTER SEQUENCE"
+	case *pg.Node_AlterEnumStmt:
+		return func(d *change) { d.alterEnum(n.AlterEnumStmt) }, "ALTER TYPE"
+	case *pg.Node_AlterOwnerStmt:
+		return (*change).keepOwner, "ALTER " + kindName(n.AlterOwnerStmt.ObjectType)
+	case *pg.Node_AlterObjectSchemaStmt:
+		return func(d *change) { d.setSchema(n.AlterObjectSchemaStmt) }, "ALTER " + kindName(n.AlterObjectSchemaStmt.ObjectType)
+	case *pg.Node_RenameStmt:
+		return func(d *change) { d.rename(n.RenameStmt) }, "ALTER " + kindName(n.RenameStmt.RenameType)
+	case *pg.Node_CommentStmt:
+		return func(d *change) { d.comment(n.CommentStmt) }, "COMMENT"
+	case *pg.Node_TruncateStmt:
+		return func(d *change) { d.truncate(n.TruncateStmt) }, "TRUNCATE TABLE"
+	case *pg.Node_DropStmt:
+		return func(d *change) { d.drop(n.DropStmt) }, "DROP " + kindName(n.DropStmt.RemoveType)
+	case *pg.Node_DropdbStmt:
+		return func(d *change) { d.dropDatabase(n.DropdbStmt) }, "DROP DATABASE"
+	}
+	return nil, ""
+}
+
+func kindName(kind pg.ObjectType) string {
+	if kind == pg.ObjectType_OBJECT_COLUMN || kind == pg.ObjectType_OBJECT_TABCONSTRAINT {
+		return "TABLE"
+	}
+	return strings.ReplaceAll(strings.TrimPrefix(kind.String(), "OBJECT_"), "_", " ")
+}
+
+// Handles reports whether Run runs a statement.
+func Handles(n *pg.Node) bool {
+	run, _ := handler(n)
+	return run != nil || tableAs(n) != nil
+}
+
+// Standalone returns the statement's name if it may not be part of a transaction block.
+func Standalone(n *pg.Node) string {
+	switch {
+	case n.GetCreatedbStmt() != nil:
+		return "CREATE DATABASE"
+	case n.GetDropdbStmt() != nil:
+		return "DROP DATABASE"
+	case n.GetIndexStmt().GetConcurrent():
+		return "CREATE INDEX CONCURRENTLY"
+	case n.GetDropStmt().GetConcurrent():
+		return "DROP INDEX CONCURRENTLY"
+	}
+	return ""
+}
+
+// Run runs a statement, and returns its command tag.
+func Run(s Session, n *pg.Node) (tag string, err error) {
+	run, tag := handler(n)
+	if run == nil {
+		run = func(d *change) { tag = d.createTableAs(tableAs(n)) }
+	}
+	err = do(s, run)
+	return tag, err
+}
+
+func (d *change) put(o catalog.Object) { d.Change(d.Scope().With(o)) }
+
+func (d *change) remove(id catalog.ID) { d.Change(d.Scope().Without(id)) }
+
+func (d *change) newID() catalog.ID {
+	id, next := d.Scope().NewID()
+	d.Change(next)
+	return id
+}
+
+func (d *change) table(id catalog.ID) *catalog.Table {
+	return catalog.Get[*catalog.Table](d.Scope().Snapshot, id)
+}
+
+// tables returns the relations of the current database that are not built in.
+func (d *change) tables() (list []*catalog.Table) {
+	scope := d.Scope()
+	for _, t := range catalog.All[*catalog.Table](scope.Snapshot) {
+		if schema := catalog.Get[*catalog.Schema](scope.Snapshot, t.Parent); schema.Parent == scope.DatabaseID {
+			list = append(list, t)
+		}
+	}
+	return list
+}
+
+// edit replaces a table by a changed copy.
+func (d *change) edit(id catalog.ID, modify func(*catalog.Table)) *catalog.Table {
+	t := d.table(id).Clone()
+	modify(t)
+	d.put(t)
+	return t
+}
+
+// touch has a table fenced, if it is still there, because how it must be used has changed.
+func (d *change) touch(id catalog.ID) {
+	if d.table(id) != nil {
+		d.edit(id, func(*catalog.Table) {})
+	}
+}
+
+func (d *change) split(names []string) (schema, name string) {
+	schema, name, err := plan.SplitName(d.Scope(), names)
+	check(err)
+	return schema, name
+}
+
+func namesOf(r *pg.RangeVar) []string { return []string{r.Catalogname, r.Schemaname, r.Relname} }
+
+func own(o catalog.Object) {
+	if catalog.IsSystem(o) {
+		fail(sqlerr.InsufficientPrivilege, "permission denied: %q is a system object", o.Header().Name)
+	}
+}
+
+// relation finds a table or an index that is to be changed. If it may be missing and is, it returns nils.
+func (d *change) relation(names []string, missingOK bool) (*catalog.Table, *catalog.Index) {
+	schema, name := d.split(names)
+	t, index := d.Scope().FindRelation(schema, name)
+	if t == nil {
+		d.tolerate(missingOK, sqlerr.UndefinedTable, "relation %q does not exist", catalog.Qualified(schema, name))
+		return nil, nil
+	}
+	own(t)
+	return t, index
+}
+
+var kindWords = map[catalog.Kind]string{catalog.Stored: "table", catalog.View: "view", catalog.Sequence: "sequence"}
+
+// find is relation for one of a given kind.
+func (d *change) find(names []string, kind catalog.Kind, missingOK bool) *catalog.Table {
+	t, index := d.relation(names, missingOK)
+	if t != nil && (t.Kind != kind || index != nil) {
+		fail(sqlerr.WrongObjectType, "%q is not a %s", names[len(names)-1], kindWords[kind])
+	}
+	return t
+}
+
+func (d *change) schema(name string) *catalog.Schema {
+	scope := d.Scope()
+	schema := scope.Schema(scope.DatabaseID, name)
+	if schema == nil {
+		fail(sqlerr.InvalidSchemaName, "schema %q does not exist", name)
+	}
+	own(schema)
+	return schema
+}
+
+// home returns the schema and the name of something new.
+func (d *change) home(names []string) (schema catalog.ID, name string) {
+	schemaName, name := d.split(names)
+	refuse(schemaName == "pg_temp", "a temporary object")
+	if path := d.Scope().Schemas(false); schemaName == "" && len(path) == 0 {
+		fail(sqlerr.InvalidSchemaName, "no schema has been selected to create in")
+	} else if schemaName == "" {
+		schemaName = path[0].Name
+	}
+	return d.schema(schemaName).ID, name
+}
+
+func (d *change) taken(schema catalog.ID, name string) bool {
+	t, _ := d.Scope().Relation(schema, name)
+	return t != nil
+}
+
+// vacant reports whether a relation can have a name. If not, that must be tolerated.
+func (d *change) vacant(schema catalog.ID, name string, ifNotExists bool) bool {
+	if d.taken(schema, name) {
+		d.tolerate(ifNotExists, sqlerr.DuplicateTable, "relation %q already exists", name)
+		return false
+	}
+	return true
+}
+
+// newRelation returns the header of a relation that is to be made, or false if it is there already.
+func (d *change) newRelation(r *pg.RangeVar, ifNotExists bool) (catalog.Meta, bool) {
+	refuse(r.Relpersistence == "t", "a temporary table, view or sequence")
+	schema, name := d.home(namesOf(r))
+	if !d.vacant(schema, name, ifNotExists) {
+		return catalog.Meta{}, false
+	} else if d.Scope().Enum(schema, name) != nil {
+		fail(sqlerr.DuplicateObject, "type %q already exists", name)
+	}
+	return catalog.Meta{ID: d.newID(), Parent: schema, Name: name}, true
+}
+
+const maxNameBytes = 63
+
+// chooseName makes up "table_columns_label" as PostgreSQL does, with a number if that is taken.
+func chooseName(table string, columns []string, label string, taken func(string) bool) string {
+	for n := 0; ; n++ {
+		first, second, suffix := table, strings.Join(columns, "_"), "_"+label
+		if n > 0 {
+			suffix += fmt.Sprint(n)
+		}
+		if second != "" {
+			second = "_" + second
+		}
+		for len(first)+len(second)+len(suffix) > maxNameBytes {
+			if len(first) >= len(second) {
+				first = first[:len(first)-1]
+			} else {
+				second = second[:len(second)-1]
+			}
+		}
+		if name := strings.ToValidUTF8(first, "") + strings.ToValidUTF8(second, "") + suffix; !taken(name) {
+			return name
+		}
+	}
+}
+
+func parseOne(sql string) *pg.Node { return must(parse.Statements(sql))[0].Node }
+
+// first returns the first row of a query, or nil.
+func (d *change) first(format string, args ...any) (row []types.Value) {
+	p := must(plan.Statement(plan.Options{Scope: d.Scope()}, parseOne(fmt.Sprintf(format, args...)+" LIMIT 1")))
+	check(d.Run(p, func(values []types.Value) error { row = values; return nil }))
+	return row
+}
+
+func ignoreRow([]types.Value) error { return nil }
+
+// keepOwner is OWNER TO, which every dump has.
+func (d *change) keepOwner() {
+	d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "objects have no owners of their own, so OWNER TO changes nothing"))
+}

@@ -1,0 +1,187 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+)
+
+var relationKinds = map[pg.ObjectType]catalog.Kind{
+	pg.ObjectType_OBJECT_TABLE: catalog.Stored, pg.ObjectType_OBJECT_VIEW: catalog.View, pg.ObjectType_OBJECT_SEQUENCE: catalog.Sequence,
+}
+
+// dependent is called before something is dropped because it depends on what is. It belongs to owner.
+func (d *change) dependent(what string, owner catalog.Object, dependent string) {
+	switch {
+	case d.doomed[owner.Header().ID]:
+	case d.cascade:
+		d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "drop cascades to %s", dependent))
+	default:
+		check(sqlerr.New(sqlerr.DependentObjectsStillExist, "cannot drop %s because other objects depend on it", what).
+			WithDetail("%s depends on %s", dependent, what).WithHint("Use DROP ... CASCADE to drop the dependent objects too."))
+	}
+}
+
+func (d *change) drop(s *pg.DropStmt) {
+	d.cascade = s.Behavior == pg.DropBehavior_DROP_CASCADE
+	var drops []func()
+	for _, object := range s.Objects {
+		if drop := d.dropper(s.RemoveType, object, s.MissingOk); drop != nil {
+			drops = append(drops, drop)
+		}
+	}
+	for _, drop := range drops {
+		drop()
+	}
+	if s.RemoveType == pg.ObjectType_OBJECT_INDEX || len(drops) == 0 {
+		return
+	}
+	for t, err := d.broken(); t != nil; t, err = d.broken() {
+		if t.Kind != catalog.View || !d.cascade {
+			check(sqlerr.New(sqlerr.DependentObjectsStillExist, "cannot drop this because the definition of %q depends on it", t.Name).
+				WithDetail("It would fail with: %s", sqlerr.From(err).Message))
+		}
+		d.dependent("", t, "view "+t.Name)
+		d.dropRelation(t.ID)
+	}
+}
+
+// dropper finds an object, dooms it, and returns the function that drops it; or nil if it is missing.
+func (d *change) dropper(kind pg.ObjectType, object *pg.Node, missingOK bool) func() {
+	scope := d.Scope()
+	switch kind {
+	case pg.ObjectType_OBJECT_SCHEMA:
+		name := object.GetString_().Sval
+		if scope.Schema(scope.DatabaseID, name) == nil {
+			d.tolerate(missingOK, sqlerr.InvalidSchemaName, "schema %q does not exist", name)
+			return nil
+		}
+		schema := d.schema(name)
+		return func() { d.dropSchema(schema) }
+	case pg.ObjectType_OBJECT_TYPE:
+		if enum := d.enum(plan.Strings(object.GetTypeName().Names), missingOK); enum != nil {
+			return func() { d.dropEnum(enum) }
+		}
+		return nil
+	}
+	_, isRelation := relationKinds[kind]
+	refuse(!isRelation && kind != pg.ObjectType_OBJECT_INDEX, "DROP "+kindName(kind))
+	names := plan.Strings(object.GetList().Items)
+	schema, name := d.split(names)
+	t, index := scope.FindRelation(schema, name)
+	switch code := sqlerr.UndefinedTable; {
+	case t == nil && schema != "" && scope.Schema(scope.DatabaseID, schema) == nil:
+		d.tolerate(missingOK, sqlerr.InvalidSchemaName, "schema %q does not exist", schema)
+		return nil
+	case t == nil:
+		if !isRelation {
+			code = sqlerr.UndefinedObject
+		}
+		d.tolerate(missingOK, code, strings.ToLower(kindName(kind))+" %q does not exist", name)
+		return nil
+	case isRelation:
+		d.doomed[d.find(names, relationKinds[kind], false).ID] = true
+		return func() { d.dropRelation(t.ID) }
+	case index == nil:
+		fail(sqlerr.WrongObjectType, "%q is not an index", name)
+	case index.ConstraintID != 0:
+		fail(sqlerr.DependentObjectsStillExist, "cannot drop index %s because constraint %s on table %s requires it", name, name, t.Name)
+	}
+	return func() { d.dropIndex(t.ID, index, "index "+name) }
+}
+
+// dropRelation drops a table, a view or a sequence, unless that has happened already.
+func (d *change) dropRelation(id catalog.ID) {
+	t := d.table(id)
+	if t == nil {
+		return
+	}
+	what := kindWords[t.Kind] + " " + t.Name
+	d.doomed[id] = true
+	d.remove(id)
+	for _, view := range d.viewsUsing(id, 0) {
+		d.dependent(what, view, "view "+view.Name)
+		d.dropRelation(view.ID)
+	}
+	for _, ref := range d.Scope().References(id) {
+		d.dependent(what, ref.Child, "constraint "+ref.Key.Name+" on table "+ref.Child.Name)
+		d.dropForeignKey(ref.Child.ID, ref.Key)
+	}
+	for _, key := range t.ForeignKeys {
+		d.touch(key.Parent)
+	}
+	for _, other := range d.tables() {
+		if other.Kind == catalog.Sequence && other.Sequence.OwnerTable == id {
+			d.dropRelation(other.ID)
+		}
+		for _, c := range other.Columns {
+			if c.Sequence == id && c.Identity != 0 && !d.doomed[other.ID] {
+				fail(sqlerr.DependentObjectsStillExist, "cannot drop %s because column %s of table %s requires it", what, c.Name, other.Name)
+			} else if c.Sequence == id {
+				d.dependent(what, other, "default value for column "+c.Name+" of table "+other.Name)
+				d.editColumn(other.ID, c.Name, func(c *catalog.Column) { c.Sequence = 0 })
+			}
+		}
+	}
+}
+
+func (d *change) dropEnum(enum *catalog.Enum) {
+	for _, t := range d.tables() {
+		for _, c := range t.Columns {
+			if d.table(t.ID) == nil || c.TypeOID != enum.ID && c.TypeOID != enum.ArrayID {
+				continue
+			}
+			if d.dependent("type "+enum.Name, t, "column "+c.Name+" of "+kindWords[t.Kind]+" "+t.Name); t.Kind == catalog.View {
+				d.dropRelation(t.ID)
+			} else if d.table(t.ID).Column(c.ID) != nil {
+				d.dropColumn(t.ID, c)
+			}
+		}
+	}
+	d.remove(enum.ID)
+}
+
+func (d *change) dropSchema(schema *catalog.Schema) {
+	tables := slices.DeleteFunc(d.tables(), func(t *catalog.Table) bool { return t.Parent != schema.ID })
+	for _, t := range tables {
+		if t.Kind != catalog.Sequence || t.Sequence.OwnerTable == 0 {
+			d.dependent("schema "+schema.Name, t, kindWords[t.Kind]+" "+t.Name)
+		}
+		d.doomed[t.ID] = true
+	}
+	for _, t := range tables {
+		d.dropRelation(t.ID)
+	}
+	for _, enum := range catalog.All[*catalog.Enum](d.Scope().Snapshot) {
+		if enum.Parent == schema.ID {
+			d.dependent("schema "+schema.Name, enum, "type "+enum.Name)
+			d.dropEnum(enum)
+		}
+	}
+	d.remove(schema.ID)
+}
+
+// dropDatabase does not wait for the database's sessions, which then find none of their tables.
+func (d *change) dropDatabase(s *pg.DropdbStmt) {
+	database := d.database(s.Dbname, s.MissingOk)
+	if database == nil {
+		return
+	} else if database.ID == d.Scope().DatabaseID {
+		fail(sqlerr.ObjectInUse, "cannot drop the currently open database")
+	}
+	d.doomed[database.ID] = true
+	d.remove(database.ID)
+	for _, schema := range catalog.All[*catalog.Schema](d.Scope().Snapshot) {
+		d.doomed[schema.ID] = d.doomed[schema.Parent]
+	}
+	for _, object := range catalog.All[catalog.Object](d.Scope().Snapshot) {
+		if d.doomed[object.Header().Parent] {
+			d.remove(object.Header().ID)
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package ddl
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+const maxIndexKeys = 32
+
+// defineIndex returns an index without its ID and number, and the words that its name is made from.
+func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.Index, words []string) {
+	storageOptions(s.Options)
+	storagePlace(s.TableSpace, s.AccessMethod)
+	if len(s.IndexParams)+len(s.IndexIncludingParams) > maxIndexKeys {
+		fail(sqlerr.TooManyColumns, "cannot use more than %d columns in an index", maxIndexKeys)
+	}
+	index = &catalog.Index{Name: s.Idxname, Unique: s.Unique, NullsNotDistinct: s.NullsNotDistinct}
+	for _, n := range s.IndexParams {
+		elem := n.GetIndexElem()
+		check(plan.CheckCollation(elem.Collation))
+		for _, class := range plan.Strings(elem.Opclass) {
+			// Text sorts by bytes anyway, which is what the pattern classes ask for.
+			refuse(class != "pg_catalog" && !strings.HasSuffix(class, "_pattern_ops") || elem.Opclassopts != nil, "the operator class "+class)
+		}
+		e := cmp.Or(elem.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(elem.Name)}, -1))
+		defined := immutable(must(plan.Define(d.Scope(), t, e, "index expression", nil)), "index expression")
+		if !defined.Type.Comparable() || defined.Type.Category == types.CategoryPseudo {
+			fail(sqlerr.UndefinedObject, "data type %s has no default operator class for access method \"btree\"", defined.Type.Plain())
+		}
+		key := catalog.IndexKey{Order: plan.Order(elem.Ordering, elem.NullsOrdering)}
+		if e.GetColumnRef() != nil {
+			key.Column = defined.Uses[0]
+		} else {
+			key.Expr = exprText(e, "", "")
+		}
+		index.Keys, index.Uses = append(index.Keys, key), append(index.Uses, defined.Uses...)
+		words = append(words, strings.Replace(plan.ColumnName(e), "?column?", "expr", 1))
+	}
+	for _, n := range s.IndexIncludingParams {
+		refuse(n.GetIndexElem().Expr != nil, "an expression in INCLUDE")
+		words, index.Include = append(words, n.GetIndexElem().Name), append(index.Include, columnIDs(t, []string{n.GetIndexElem().Name}, "")...)
+	}
+	if s.WhereClause != nil {
+		defined := immutable(must(plan.Define(d.Scope(), t, s.WhereClause, "index predicate", types.Bool)), "index predicate")
+		index.Where, index.Uses = exprText(s.WhereClause, "", ""), append(index.Uses, defined.Uses...)
+	}
+	index.Uses = slices.Compact(sorted(index.Uses))
+	return index, words
+}
+
+func (d *change) nameIndex(t *catalog.Table, index *catalog.Index, words []string, label string) {
+	taken := func(name string) bool { return d.taken(t.Parent, name) || hasConstraint(t, name) }
+	index.Name = cmp.Or(index.Name, chooseName(t.Name, words, label, taken))
+}
+
+// createIndex makes an index, and returns its ID, or 0 if it was there already. If the index is to be
+// built later, it takes over one that an earlier try left unfinished.
+func (d *change) createIndex(s *pg.IndexStmt, later bool) catalog.ID {
+	t := d.find(namesOf(s.Relation), catalog.Stored, false)
+	index, words := d.defineIndex(t, s)
+	if unfinished := first(t.Indexes, func(x *catalog.Index) bool {
+		return x.Building && (index.Name == "" || x.Name == index.Name) && sameIndex(x, index)
+	}); unfinished != nil && later {
+		return unfinished.ID
+	}
+	if d.nameIndex(t, index, words, "idx"); !d.vacant(t.Parent, index.Name, s.IfNotExists) {
+		return 0
+	}
+	index.Building = later
+	d.addIndex(t.ID, index, !later)
+	return index.ID
+}
+
+func sameIndex(a, b *catalog.Index) bool {
+	return slices.Equal(a.Keys, b.Keys) && a.Unique == b.Unique && a.NullsNotDistinct == b.NullsNotDistinct && a.Where == b.Where
+}
+
+func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
+	index.ID = d.newID()
+	t := d.edit(table, func(t *catalog.Table) {
+		t.LastIndex++
+		index.Number, t.Indexes = t.LastIndex, append(t.Indexes, index)
+	})
+	for rest := t.Primary.Span(); fill && !rest.Empty(); {
+		rows, after, err := d.Txn().Scan(d.Env().Context, rest, 0, false)
+		check(err)
+		check(WhileIndexing(d.Run(must(plan.Backfill(d.Scope(), t, index, rows, false)), ignoreRow)))
+		rest = after
+	}
+}
+
+// WhileIndexing rewords a duplicate key that was found in rows that were already there.
+func WhileIndexing(err error) error {
+	if e, ok := err.(*sqlerr.Error); ok && e.Code == sqlerr.UniqueViolation {
+		e.Message, e.Detail = fmt.Sprintf("could not create unique index %q", e.Constraint), strings.Replace(e.Detail, "already exists", "is duplicated", 1)
+	}
+	return err
+}
+
+// addKey adds PRIMARY KEY or UNIQUE. Rows are stored by their primary key, so adding one rewrites the table.
+func (d *change) addKey(table catalog.ID, c *pg.Constraint, fresh bool) {
+	refuse(c.Deferrable, "a deferrable unique constraint")
+	old, primary := d.table(table), c.Contype == pg.ConstrType_CONSTR_PRIMARY
+	if primary && old.HasPrimaryKey() {
+		fail(sqlerr.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", old.Name)
+	}
+	index := d.keyIndex(old, c, primary)
+	index.ConstraintID = d.newID()
+	if !primary && c.Indexname != "" {
+		d.edit(table, func(t *catalog.Table) { *t.Index(index.ID) = *index })
+		return
+	} else if !primary {
+		if fresh && c.Conname == "" && first(old.AllIndexes(), func(x *catalog.Index) bool { return sameIndex(x, index) }) != nil {
+			return
+		}
+		index.Building = d.later != nil
+		if d.addIndex(table, index, !fresh && !index.Building); index.Building {
+			*d.later = append(*d.later, index.ID)
+		}
+		return
+	}
+	if index.ID == 0 {
+		index.ID = d.newID()
+	}
+	d.edit(table, func(t *catalog.Table) {
+		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == index.ID })
+		index.Number, t.Primary = t.Primary.Number, index
+		for _, id := range index.Uses {
+			t.Column(id).NotNull = true
+		}
+	})
+	if !fresh {
+		d.rewrite(old, nil)
+	}
+}
+
+// keyIndex returns the index of a constraint: a new one, or a copy of the one that USING INDEX names.
+func (d *change) keyIndex(t *catalog.Table, c *pg.Constraint, primary bool) *catalog.Index {
+	if c.Indexname != "" {
+		index := first(t.Clone().Indexes, func(x *catalog.Index) bool { return x.Name == c.Indexname })
+		if index == nil {
+			fail(sqlerr.UndefinedObject, "index %q does not exist", c.Indexname)
+		} else if !index.Unique || index.Where != "" || index.Building || index.ConstraintID != 0 ||
+			slices.ContainsFunc(index.Keys, func(k catalog.IndexKey) bool { return k.Expr != "" || k.Order != types.Order{} }) {
+			fail(sqlerr.WrongObjectType, "cannot create a primary key or unique constraint using index %q", c.Indexname)
+		}
+		if c.Conname != "" && c.Conname != index.Name && d.vacant(t.Parent, c.Conname, false) {
+			index.Name = c.Conname
+		}
+		return index
+	}
+	elements := func(names []string) (list []*pg.Node) {
+		for i, name := range names {
+			if columnIDs(t, names[i:i+1], "named in key "); slices.Index(names, name) < i {
+				fail(sqlerr.DuplicateColumn, "column %q appears twice in a primary key or unique constraint", name)
+			}
+			list = append(list, &pg.Node{Node: &pg.Node_IndexElem{IndexElem: &pg.IndexElem{Name: name}}})
+		}
+		return list
+	}
+	index, words := d.defineIndex(t, &pg.IndexStmt{Idxname: c.Conname, Unique: true, NullsNotDistinct: c.NullsNotDistinct, Options: c.Options,
+		TableSpace: c.Indexspace, IndexParams: elements(plan.Strings(c.Keys)), IndexIncludingParams: elements(plan.Strings(c.Including))})
+	if primary {
+		d.nameIndex(t, index, nil, "pkey")
+	} else {
+		d.nameIndex(t, index, words, "key")
+	}
+	d.vacant(t.Parent, index.Name, false)
+	return index
+}
+
+// dropIndex drops an index or a key. What says what it is, for a message.
+func (d *change) dropIndex(table catalog.ID, index *catalog.Index, what string) {
+	for _, ref := range d.Scope().References(table) {
+		if ref.Key.ParentIndex == index.ID {
+			d.dependent(what, ref.Child, "constraint "+ref.Key.Name+" on table "+ref.Child.Name)
+			d.dropForeignKey(ref.Child.ID, ref.Key)
+		}
+	}
+	old := d.table(table)
+	d.edit(table, func(t *catalog.Table) {
+		if t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == index.ID }); t.Primary.ID == index.ID {
+			t.Primary = new(catalog.Index)
+		}
+	})
+	if old.Primary.ID == index.ID {
+		d.rewrite(old, nil)
+	}
+}

@@ -1,0 +1,209 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file is views, enums, schemas and databases.
+
+func (d *change) createView(s *pg.ViewStmt) {
+	refuse(s.Options != nil || s.WithCheckOption > pg.ViewCheckOption_NO_CHECK_OPTION, "a view with options")
+	def := &catalog.ViewDef{Query: statementText(s.Query), Path: d.Scope().Path}
+	columns, sources, err := plan.DefineView(d.Scope(), def.Query)
+	check(err)
+	def.Sources = sources
+	names, view := plan.Strings(s.Aliases), &catalog.Table{Kind: catalog.View, View: def}
+	if len(names) > len(columns) {
+		fail(sqlerr.SyntaxError, "CREATE VIEW specifies more column names than columns")
+	}
+	for i, c := range columns {
+		if i < len(names) {
+			c.Name = names[i]
+		}
+		appendColumn(view, c.Name, storable(c.Type, c.Name))
+	}
+	if old, _ := d.Scope().Relation(d.home(namesOf(s.View))); old != nil && s.Replace {
+		view.Meta = d.find(namesOf(s.View), catalog.View, false).Meta
+		if view.Written = 0; len(view.Columns) < len(old.Columns) {
+			fail(sqlerr.InvalidTableDefinition, "cannot drop columns from view")
+		}
+		for i, was := range old.Columns {
+			if now := view.Columns[i]; now.Name != was.Name || now.TypeOID != was.TypeOID || now.TypeMod != was.TypeMod {
+				fail(sqlerr.InvalidTableDefinition, "cannot change the name or data type of view column %q", was.Name)
+			}
+		}
+		if d.restsOn(sources, old.ID) {
+			fail(sqlerr.InvalidObjectDefinition, "infinite recursion detected in rules for relation %q", old.Name)
+		}
+	} else {
+		view.Meta, _ = d.newRelation(s.View, false)
+	}
+	d.put(view)
+}
+
+func (d *change) restsOn(sources []catalog.ViewSource, id catalog.ID) bool {
+	return slices.ContainsFunc(sources, func(s catalog.ViewSource) bool {
+		t := d.table(s.Table)
+		return t.ID == id || t.Kind == catalog.View && d.restsOn(t.View.Sources, id)
+	})
+}
+
+// rankGap leaves room for 32 labels to be added, one after another, between any two.
+const rankGap = 1 << 32
+
+func (d *change) vacantType(schema catalog.ID, name string) {
+	if d.Scope().Enum(schema, name) != nil || d.taken(schema, name) {
+		fail(sqlerr.DuplicateObject, "type %q already exists", name)
+	}
+}
+
+func labelAt(labels []types.Label, name string) int {
+	return slices.IndexFunc(labels, func(l types.Label) bool { return l.Name == name })
+}
+
+func checkLabel(name string) {
+	if len(name) > maxNameBytes {
+		fail(sqlerr.InvalidName, "invalid enum label %q", name)
+	}
+}
+
+func (d *change) createEnum(s *pg.CreateEnumStmt) {
+	schema, name := d.home(plan.Strings(s.TypeName))
+	d.vacantType(schema, name)
+	enum := &catalog.Enum{Meta: catalog.Meta{ID: d.newID(), Parent: schema, Name: name}, ArrayID: d.newID()}
+	for i, label := range plan.Strings(s.Vals) {
+		if checkLabel(label); labelAt(enum.Labels, label) >= 0 {
+			fail(sqlerr.UniqueViolation, "enum label %q is given twice", label)
+		}
+		enum.Labels = append(enum.Labels, types.Label{Name: label, Rank: int64(i+1) * rankGap})
+	}
+	d.put(enum)
+}
+
+func (d *change) enum(names []string, missingOK bool) *catalog.Enum {
+	schema, name := d.split(names)
+	enum := d.Scope().FindEnum(schema, name)
+	if enum == nil {
+		d.tolerate(missingOK, sqlerr.UndefinedObject, "type %q does not exist", catalog.Qualified(schema, name))
+	}
+	return enum
+}
+
+// editEnum replaces an enum by a changed copy, and renews the relations that have columns of it.
+func (d *change) editEnum(old *catalog.Enum, modify func(*catalog.Enum)) {
+	enum := *old
+	enum.Labels = slices.Clone(old.Labels)
+	modify(&enum)
+	d.put(&enum)
+	for _, t := range d.tables() {
+		if slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool { return c.TypeOID == enum.ID || c.TypeOID == enum.ArrayID }) {
+			d.touch(t.ID)
+		}
+	}
+}
+
+func (d *change) alterEnum(s *pg.AlterEnumStmt) {
+	enum := d.enum(plan.Strings(s.TypeName), false)
+	existing := func(name string) int {
+		i := labelAt(enum.Labels, name)
+		if i < 0 {
+			fail(sqlerr.InvalidParameterValue, "%q is not an existing enum label", name)
+		}
+		return i
+	}
+	if checkLabel(s.NewVal); labelAt(enum.Labels, s.NewVal) >= 0 {
+		d.tolerate(s.SkipIfNewValExists, sqlerr.DuplicateObject, "enum label %q already exists", s.NewVal)
+		return
+	}
+	if s.OldVal != "" {
+		d.editEnum(enum, func(e *catalog.Enum) { e.Labels[existing(s.OldVal)].Name = s.NewVal })
+		d.refuseBreaking()
+		return
+	}
+	at := len(enum.Labels)
+	if s.NewValNeighbor != "" {
+		if at = existing(s.NewValNeighbor); s.NewValIsAfter {
+			at++
+		}
+	}
+	rank := int64(rankGap)
+	switch labels := enum.Labels; {
+	case len(labels) == 0:
+	case at == 0:
+		rank = labels[0].Rank - rankGap
+	case at == len(labels):
+		rank = labels[at-1].Rank + rankGap
+	default:
+		if rank = labels[at-1].Rank + (labels[at].Rank-labels[at-1].Rank)/2; rank == labels[at-1].Rank {
+			fail(sqlerr.ProgramLimitExceeded, "there is no room left between enum labels %q and %q", labels[at-1].Name, labels[at].Name)
+		}
+	}
+	d.editEnum(enum, func(e *catalog.Enum) { e.Labels = slices.Insert(e.Labels, at, types.Label{Name: s.NewVal, Rank: rank}) })
+}
+
+func (d *change) vacantSchema(name string, ifNotExists bool) bool {
+	if strings.HasPrefix(name, "pg_") {
+		fail(sqlerr.ReservedName, "unacceptable schema name %q", name)
+	}
+	scope := d.Scope()
+	taken := scope.Schema(scope.DatabaseID, name) != nil
+	if taken {
+		d.tolerate(ifNotExists, sqlerr.DuplicateSchema, "schema %q already exists", name)
+	}
+	return !taken
+}
+
+func (d *change) createSchema(s *pg.CreateSchemaStmt) {
+	refuse(s.SchemaElts != nil || s.Schemaname == "", "CREATE SCHEMA with contents or without a name")
+	if s.Authrole != nil {
+		d.keepOwner()
+	}
+	if d.vacantSchema(s.Schemaname, s.IfNotExists) {
+		d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: d.Scope().DatabaseID, Name: s.Schemaname}})
+	}
+}
+
+func (d *change) database(name string, missingOK bool) *catalog.Database {
+	database := d.Scope().Database(name)
+	if database == nil {
+		d.tolerate(missingOK, sqlerr.InvalidCatalogName, "database %q does not exist", name)
+	}
+	return database
+}
+
+// databaseOptions are the values of CREATE DATABASE's options that describe every database here.
+var databaseOptions = map[string][]string{
+	"encoding": {"utf8", "utf-8", "unicode"}, "template": {"template0", "template1"}, "tablespace": {"pg_default"}, "locale_provider": {"libc"},
+	"lc_collate": {"c", "posix", "c.utf-8"}, "lc_ctype": {"c", "posix", "c.utf-8"}, "locale": {"c", "posix", "c.utf-8"},
+}
+
+func (d *change) createDatabase(s *pg.CreatedbStmt) {
+	for _, n := range s.Options {
+		if def := n.GetDefElem(); def.Defname == "owner" {
+			d.keepOwner()
+		} else {
+			value := def.Arg.GetString_().GetSval()
+			refuse(def.Arg != nil && !slices.Contains(databaseOptions[def.Defname], strings.ToLower(value)), "CREATE DATABASE with "+def.Defname+" "+value)
+		}
+	}
+	if d.Scope().Database(s.Dbname) != nil {
+		fail(sqlerr.DuplicateDatabase, "database %q already exists", s.Dbname)
+	}
+	database := &catalog.Database{Meta: catalog.Meta{ID: d.newID(), Name: s.Dbname}}
+	d.put(database)
+	d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: database.ID, Name: "public", Comment: "standard public schema"}})
+}
+
+// createExtension accepts the two that migrations install only to get random UUIDs.
+func (d *change) createExtension(s *pg.CreateExtensionStmt) {
+	refuse(s.Extname != "pgcrypto" && s.Extname != "uuid-ossp", "the extension "+s.Extname)
+	d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "extension %q is not installed; of its functions, only the one for random UUIDs is built in", s.Extname))
+}

@@ -1,0 +1,128 @@
+package ddl
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+)
+
+func (d *change) rename(s *pg.RenameStmt) {
+	switch s.RenameType {
+	case pg.ObjectType_OBJECT_SCHEMA:
+		schema := *d.schema(s.Subname)
+		d.vacantSchema(s.Newname, false)
+		schema.Name = s.Newname
+		d.put(&schema)
+		for _, t := range d.tables() {
+			if t.Parent == schema.ID {
+				d.touch(t.ID)
+			}
+		}
+	case pg.ObjectType_OBJECT_TYPE:
+		enum := d.enum(plan.Strings(s.Object.GetList().Items), false)
+		d.vacantType(enum.Parent, s.Newname)
+		d.editEnum(enum, func(e *catalog.Enum) { e.Name = s.Newname })
+	case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_INDEX,
+		pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TABCONSTRAINT:
+		t, index := d.relation(namesOf(s.Relation), s.MissingOk)
+		if t == nil {
+			return
+		}
+		if d.edit(t.ID, func(t *catalog.Table) { d.renameIn(t, index, s) }); t.Kind != catalog.Sequence {
+			return
+		}
+	default:
+		refuse(true, "renaming a "+kindName(s.RenameType))
+	}
+	d.refuseBreaking()
+}
+
+func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameStmt) {
+	switch {
+	case s.RenameType == pg.ObjectType_OBJECT_COLUMN:
+		if t.Named(s.Subname) < 0 {
+			fail(sqlerr.UndefinedColumn, "column %q does not exist", s.Subname)
+		} else if t.Named(s.Newname) >= 0 {
+			fail(sqlerr.DuplicateColumn, "column %q of relation %q already exists", s.Newname, t.Name)
+		}
+		columnOf(t, s.Subname).Name = s.Newname
+		for _, text := range expressions(t) {
+			*text = exprText(parseExpr(*text), s.Subname, s.Newname)
+		}
+	case s.RenameType == pg.ObjectType_OBJECT_TABCONSTRAINT:
+		switch c, key, index := constraintNamed(t, s.Subname); {
+		case hasConstraint(t, s.Newname):
+			fail(sqlerr.DuplicateObject, "constraint %q for relation %q already exists", s.Newname, t.Name)
+		case c != nil:
+			c.Name = s.Newname
+		case key != nil:
+			key.Name = s.Newname
+		case index != nil && d.vacant(t.Parent, s.Newname, false):
+			index.Name = s.Newname
+		default:
+			fail(sqlerr.UndefinedObject, "constraint %q for table %q does not exist", s.Subname, t.Name)
+		}
+	case d.vacant(t.Parent, s.Newname, false) && index != nil:
+		t.Index(index.ID).Name = s.Newname
+	default:
+		t.Name = s.Newname
+	}
+}
+
+// setSchema moves a relation, with its indexes and its own sequences.
+func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
+	refuse(s.Relation == nil, "SET SCHEMA for a "+kindName(s.ObjectType))
+	moved, index := d.relation(namesOf(s.Relation), s.MissingOk)
+	schema := d.schema(s.Newschema)
+	if moved == nil || moved.Parent == schema.ID {
+		return
+	} else if index != nil {
+		fail(sqlerr.WrongObjectType, "cannot change schema of index %q", index.Name)
+	}
+	for _, t := range d.tables() {
+		if t == moved || t.Kind == catalog.Sequence && t.Sequence.OwnerTable == moved.ID {
+			d.vacant(schema.ID, t.Name, false)
+			for _, index := range t.AllIndexes() {
+				d.vacant(schema.ID, index.Name, false)
+			}
+			d.edit(t.ID, func(t *catalog.Table) { t.Parent = schema.ID })
+		}
+	}
+	d.refuseBreaking()
+}
+
+func (d *change) comment(s *pg.CommentStmt) {
+	names := plan.Strings(s.Object.GetList().GetItems())
+	switch s.Objtype {
+	case pg.ObjectType_OBJECT_SCHEMA:
+		schema := *d.schema(s.Object.GetString_().Sval)
+		schema.Comment = s.Comment
+		d.put(&schema)
+	case pg.ObjectType_OBJECT_DATABASE:
+		database := *d.database(s.Object.GetString_().Sval, false)
+		database.Comment = s.Comment
+		d.put(&database)
+	case pg.ObjectType_OBJECT_TYPE:
+		d.editEnum(d.enum(plan.Strings(s.Object.GetTypeName().Names), false), func(e *catalog.Enum) { e.Comment = s.Comment })
+	case pg.ObjectType_OBJECT_COLUMN:
+		if len(names) < 2 {
+			fail(sqlerr.SyntaxError, "column name must be qualified")
+		}
+		t, _ := d.relation(names[:len(names)-1], false)
+		d.editColumn(t.ID, names[len(names)-1], func(c *catalog.Column) { c.Comment = s.Comment })
+	case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_SEQUENCE:
+		d.edit(d.find(names, relationKinds[s.Objtype], false).ID, func(t *catalog.Table) { t.Comment = s.Comment })
+	case pg.ObjectType_OBJECT_INDEX:
+		t, index := d.relation(names, false)
+		if index == nil {
+			fail(sqlerr.WrongObjectType, "%q is not an index", t.Name)
+		}
+		d.edit(t.ID, func(t *catalog.Table) { t.Index(index.ID).Comment = s.Comment })
+	case pg.ObjectType_OBJECT_EXTENSION:
+		d.createExtension(&pg.CreateExtensionStmt{Extname: s.Object.GetString_().Sval})
+	default:
+		refuse(true, "COMMENT ON "+s.Objtype.String()[len("OBJECT_"):])
+	}
+}

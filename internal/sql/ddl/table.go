@@ -1,0 +1,348 @@
+package ddl
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"regionfast/internal/base"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// storageOptions accepts the options that tune PostgreSQL's own storage, and mean nothing here.
+func storageOptions(options []*pg.Node) {
+	for _, n := range options {
+		name := n.GetDefElem().Defname
+		refuse(name != "fillfactor" && name != "deduplicate_items" && !strings.HasPrefix(name, "autovacuum_"), "the storage parameter "+name)
+	}
+}
+
+func storagePlace(tablespace, method string) {
+	refuse(tablespace != "" && tablespace != "pg_default", "a tablespace")
+	refuse(method != "" && method != "heap" && method != "btree", "the access method "+method)
+}
+
+func (d *change) newTable(meta catalog.Meta) {
+	space, next := d.Scope().NewSpace()
+	d.Change(next.With(&catalog.Table{Meta: meta, Space: space, Primary: new(catalog.Index)}))
+}
+
+func (d *change) createTable(s *pg.CreateStmt) {
+	refuse(s.InhRelations != nil || s.Partbound != nil || s.Partspec != nil, "inheritance or partitioning")
+	refuse(s.OfTypename != nil, "a typed table")
+	refuse(s.Oncommit > pg.OnCommitAction_ONCOMMIT_NOOP, "ON COMMIT")
+	storageOptions(s.Options)
+	storagePlace(s.Tablespacename, s.AccessMethod)
+	meta, ok := d.newRelation(s.Relation, s.IfNotExists)
+	if !ok {
+		return
+	}
+	d.newTable(meta)
+	for _, element := range s.TableElts {
+		refuse(element.GetTableLikeClause() != nil, "CREATE TABLE ... LIKE")
+		if def := element.GetColumnDef(); def != nil {
+			d.newColumn(meta.ID, def)
+		}
+	}
+	var constraints []*pg.Constraint
+	for _, element := range s.TableElts {
+		if c := element.GetConstraint(); c != nil {
+			constraints = append(constraints, c)
+		} else {
+			constraints = append(constraints, d.columnClauses(meta.ID, element.GetColumnDef())...)
+		}
+	}
+	d.checkGenerated(meta.ID)
+	d.addConstraints(meta.ID, constraints, true)
+}
+
+var serials = map[string]*types.Type{
+	"smallserial": types.Int2, "serial2": types.Int2, "serial": types.Int4, "serial4": types.Int4, "bigserial": types.Int8, "serial8": types.Int8,
+}
+
+func serialType(name *pg.TypeName) *types.Type {
+	if len(name.Names) != 1 || name.ArrayBounds != nil || name.Typmods != nil {
+		return nil
+	}
+	return serials[plan.Strings(name.Names)[0]]
+}
+
+func (d *change) columnType(def *pg.ColumnDef) *types.Type {
+	refuse(def.Compression != "" || def.StorageName != "" || def.Fdwoptions != nil, "a column's storage options")
+	check(plan.CheckCollation(def.CollClause.GetCollname()))
+	return storable(must(plan.Type(plan.Options{Scope: d.Scope()}, def.TypeName)), def.Colname)
+}
+
+func storable(t *types.Type, column string) *types.Type {
+	if element := cmp.Or(t.Elem, t); element.Category == types.CategoryPseudo || element == types.Unknown {
+		fail(sqlerr.InvalidTableDefinition, "column %q has pseudo-type %s", column, t.Plain())
+	}
+	return t
+}
+
+// newColumn adds a column with only its name and type.
+func (d *change) newColumn(table catalog.ID, def *pg.ColumnDef) {
+	t := serialType(def.TypeName)
+	if t == nil {
+		t = d.columnType(def)
+	}
+	d.edit(table, func(table *catalog.Table) { appendColumn(table, def.Colname, t) })
+}
+
+func appendColumn(table *catalog.Table, name string, t *types.Type) {
+	if table.Named(name) >= 0 {
+		fail(sqlerr.DuplicateColumn, "column %q specified more than once", name)
+	} else if table.LastColumn == catalog.MaxColumns {
+		fail(sqlerr.TooManyColumns, "tables can have at most %d columns", catalog.MaxColumns)
+	}
+	table.LastColumn++
+	c := &catalog.Column{ID: table.LastColumn, Name: name}
+	c.SetType(t)
+	table.Columns = append(table.Columns, c)
+}
+
+func columnOf(t *catalog.Table, name string) *catalog.Column {
+	i := t.Named(name)
+	if i < 0 {
+		fail(sqlerr.UndefinedColumn, "column %q of relation %q does not exist", name, t.Name)
+	}
+	return t.Columns[i]
+}
+
+func (d *change) editColumn(table catalog.ID, name string, modify func(*catalog.Column)) {
+	d.edit(table, func(t *catalog.Table) { modify(columnOf(t, name)) })
+}
+
+// columnClauses applies what a column's definition says of the column alone, and returns the rest as
+// constraints of the table.
+func (d *change) columnClauses(table catalog.ID, def *pg.ColumnDef) (constraints []*pg.Constraint) {
+	name, valued, nullable := def.Colname, false, false
+	giveValue := func() {
+		if valued {
+			fail(sqlerr.SyntaxError, "multiple default values specified for column %q of table %q", name, d.table(table).Name)
+		}
+		valued = true
+	}
+	if serialType(def.TypeName) != nil {
+		giveValue()
+		d.ownSequence(table, name, 0, nil)
+	}
+	for _, n := range def.Constraints {
+		switch c := proto.CloneOf(n.GetConstraint()); c.Contype {
+		case pg.ConstrType_CONSTR_NULL:
+			nullable = true
+		case pg.ConstrType_CONSTR_NOTNULL:
+			d.editColumn(table, name, func(c *catalog.Column) { c.NotNull = true })
+		case pg.ConstrType_CONSTR_DEFAULT:
+			giveValue()
+			d.setDefault(table, name, c.RawExpr)
+		case pg.ConstrType_CONSTR_IDENTITY:
+			giveValue()
+			d.ownSequence(table, name, catalog.Identity(c.GeneratedWhen[0]), c.Options)
+		case pg.ConstrType_CONSTR_GENERATED:
+			giveValue()
+			t := d.table(table)
+			immutable(must(plan.Define(d.Scope(), t, c.RawExpr, "column generation expression", columnOf(t, name).Type)), "generation expression")
+			d.editColumn(table, name, func(column *catalog.Column) { column.Generated = exprText(c.RawExpr, "", "") })
+		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
+			if constraints == nil || constraints[len(constraints)-1].Contype == pg.ConstrType_CONSTR_CHECK {
+				fail(sqlerr.SyntaxError, "misplaced DEFERRABLE or INITIALLY clause")
+			}
+			last := constraints[len(constraints)-1]
+			last.Initdeferred = last.Initdeferred || c.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRED
+			last.Deferrable = last.Deferrable || last.Initdeferred || c.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRABLE
+		default:
+			c.Keys = []*pg.Node{pg.MakeStrNode(name)}
+			c.FkAttrs, constraints = c.Keys, append(constraints, c)
+		}
+	}
+	if nullable && columnOf(d.table(table), name).NotNull {
+		fail(sqlerr.SyntaxError, "conflicting NULL/NOT NULL declarations for column %q of table %q", name, d.table(table).Name)
+	}
+	return constraints
+}
+
+func immutable(e plan.Defined, what string) plan.Defined {
+	if e.Volatility != builtin.Immutable {
+		fail(sqlerr.InvalidObjectDefinition, "functions in %s must be marked IMMUTABLE", what)
+	}
+	return e
+}
+
+// generatedFrom returns the columns that a column is computed from, if it is.
+func (d *change) generatedFrom(t *catalog.Table, c *catalog.Column) []row.Column {
+	if c.Generated == "" {
+		return nil
+	}
+	return must(plan.Define(d.Scope(), t, parseExpr(c.Generated), "column generation expression", nil)).Uses
+}
+
+func (d *change) checkGenerated(table catalog.ID) {
+	t := d.table(table)
+	for _, c := range t.Columns {
+		for _, id := range d.generatedFrom(t, c) {
+			if t.Column(id).Generated != "" {
+				fail(sqlerr.InvalidObjectDefinition, "cannot use generated column %q in column generation expression", t.Column(id).Name)
+			}
+		}
+	}
+}
+
+// setDefault sets or, for nil, drops a default.
+func (d *change) setDefault(table catalog.ID, name string, n *pg.Node) {
+	text, sequence := "", catalog.ID(0)
+	if t := d.table(table); n != nil && !n.GetAConst().GetIsnull() {
+		if sequence = d.sequenceIn(n); sequence == 0 {
+			must(plan.Define(d.Scope(), t, n, "DEFAULT expression", columnOf(t, name).Type))
+			text = exprText(n, "", "")
+		}
+	}
+	d.editColumn(table, name, func(c *catalog.Column) { c.Default, c.Sequence = text, sequence })
+	t := d.table(table)
+	must(plan.Default(d.Scope(), t, columnOf(t, name)))
+}
+
+// sequenceIn returns the sequence of an expression that is just nextval('name'), or 0.
+func (d *change) sequenceIn(n *pg.Node) catalog.ID {
+	call := n.GetFuncCall()
+	if call == nil || len(call.Args) != 1 || plan.ColumnName(n) != "nextval" {
+		return 0
+	}
+	name := cmp.Or(call.Args[0].GetTypeCast().GetArg(), call.Args[0]).GetAConst().GetSval()
+	if name == nil {
+		return 0
+	}
+	id := must(d.Scope().OIDOf(types.RegClass, name.Sval))
+	if t := d.table(id); t == nil || t.Kind != catalog.Sequence {
+		fail(sqlerr.WrongObjectType, "%q is not a sequence", name.Sval)
+	}
+	return id
+}
+
+// tableAs returns a statement as CREATE TABLE AS, if it is that or SELECT INTO.
+func tableAs(n *pg.Node) *pg.CreateTableAsStmt {
+	if n.GetSelectStmt().GetIntoClause() == nil {
+		return n.GetCreateTableAsStmt()
+	}
+	query := proto.CloneOf(n)
+	query.GetSelectStmt().IntoClause = nil
+	return &pg.CreateTableAsStmt{Query: query, Into: n.GetSelectStmt().IntoClause, Objtype: pg.ObjectType_OBJECT_TABLE}
+}
+
+func (d *change) createTableAs(s *pg.CreateTableAsStmt) (tag string) {
+	refuse(s.Objtype != pg.ObjectType_OBJECT_TABLE, "a materialized view")
+	refuse(s.Into.OnCommit > pg.OnCommitAction_ONCOMMIT_NOOP, "ON COMMIT")
+	storageOptions(s.Into.Options)
+	storagePlace(s.Into.TableSpaceName, s.Into.AccessMethod)
+	query := must(plan.Statement(plan.Options{Scope: d.Scope()}, s.Query))
+	meta, ok := d.newRelation(s.Into.Rel, s.IfNotExists)
+	if !ok {
+		return "CREATE TABLE AS"
+	}
+	names := plan.Strings(s.Into.ColNames)
+	if len(names) > len(query.Columns) {
+		fail(sqlerr.SyntaxError, "too many column names were specified")
+	}
+	d.newTable(meta)
+	t := d.edit(meta.ID, func(t *catalog.Table) {
+		for i, c := range query.Columns {
+			if i < len(names) {
+				c.Name = names[i]
+			}
+			appendColumn(t, c.Name, storable(c.Type, c.Name))
+		}
+	})
+	if s.Into.SkipData {
+		return "CREATE TABLE AS"
+	}
+	insert, rows := parseOne("INSERT INTO "+d.Scope().FullName(t)+" DEFAULT VALUES"), 0
+	insert.GetInsertStmt().SelectStmt = s.Query
+	check(d.Run(must(plan.Statement(plan.Options{Scope: d.Scope()}, insert)), func([]types.Value) error { rows++; return nil }))
+	return fmt.Sprint("SELECT ", rows)
+}
+
+// renumber gives all of a table's indexes new and empty parts of the key space.
+func renumber(t *catalog.Table) {
+	for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
+		t.LastIndex++
+		index.Number = t.LastIndex
+	}
+	for _, c := range t.Columns {
+		c.Missing = nil
+	}
+}
+
+// rewrite copies the rows from an earlier definition of a table to its present one.
+func (d *change) rewrite(old *catalog.Table, using map[row.Column]*pg.Node) {
+	t := d.edit(old.ID, renumber)
+	err := d.Run(must(plan.Rewrite(d.Scope(), old, t, using)), ignoreRow)
+	switch e, _ := err.(*sqlerr.Error); {
+	case e == nil:
+	case e.Code == sqlerr.NotNullViolation:
+		err = containsNulls(t, e.Column)
+	case e.Code == sqlerr.CheckViolation:
+		err = violatedBySomeRow(t, e.Constraint)
+	}
+	check(WhileIndexing(err))
+}
+
+// truncateInPlace is how many keys TRUNCATE deletes one by one, which keeps the table's splits and homes.
+// A larger table moves to new keys.
+const truncateInPlace = 10000
+
+func (d *change) truncate(s *pg.TruncateStmt) {
+	var tables []catalog.ID
+	for _, name := range s.Relations {
+		tables = append(tables, d.find(namesOf(name.GetRangeVar()), catalog.Stored, false).ID)
+	}
+	for i := 0; i < len(tables); i++ {
+		for _, ref := range d.Scope().References(tables[i]) {
+			if slices.Contains(tables, ref.Child.ID) {
+				continue
+			} else if s.Behavior != pg.DropBehavior_DROP_CASCADE {
+				check(sqlerr.New(sqlerr.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").
+					WithDetail("Table %q references %q.", ref.Child.Name, d.table(tables[i]).Name))
+			}
+			d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "truncate cascades to table %q", ref.Child.Name))
+			tables = append(tables, ref.Child.ID)
+		}
+	}
+	for _, id := range tables {
+		if !d.deleteAll(d.table(id)) {
+			d.edit(id, renumber)
+		}
+	}
+	for _, t := range d.tables() {
+		if s.RestartSeqs && t.Kind == catalog.Sequence && slices.Contains(tables, t.Sequence.OwnerTable) {
+			d.edit(t.ID, func(t *catalog.Table) { restart(t.Sequence, t.Sequence.Start) })
+		}
+	}
+}
+
+// deleteAll empties a small table, and reports whether it was small.
+func (d *change) deleteAll(t *catalog.Table) bool {
+	var keys []base.Key
+	for rest := t.Span(); !rest.Empty(); {
+		page, after, err := d.Txn().Scan(d.Env().Context, rest, truncateInPlace+1, false)
+		check(err)
+		for _, pair := range page {
+			keys = append(keys, pair.Key)
+		}
+		if rest = after; len(keys) > truncateInPlace {
+			return false
+		}
+	}
+	for _, key := range keys {
+		d.Txn().Put(key, nil)
+	}
+	return true
+}

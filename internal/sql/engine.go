@@ -1,0 +1,167 @@
+// Package sql runs PostgreSQL's SQL on package kv: an Engine for each node, a Session for each connection.
+//
+//	requests --> steps --> one transaction's worth --> parse --> plan --> exec --> kv
+//	             session.go        whole.go            (both cached: statement.go)
+//
+// The idea that matters most is in whole.go. When a transaction arrives whole, the session runs it
+// without asking any range whether its rows exist or its balances suffice, holds the answers back, and
+// lets the commit check the guesses: one round in all. If one was wrong, the answers are taken back and
+// the transaction runs again the slow way, so a client only ever sees what PostgreSQL would have said.
+//
+// The packages below this one each hold a stage: parse, plan, exec; ddl for schema changes; catalog,
+// settings, types and builtin for what they work on. Package pgwire is above it.
+package sql
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	_ "regionfast/internal/sql/pgcatalog" // registers its tables and functions
+)
+
+// Config is what an Engine stands on.
+type Config struct {
+	DB        kv.DB
+	Cluster   kv.Cluster
+	WallClock func() time.Time
+	Node      base.NodeID
+	Memory    int64 // the node's budget in bytes, of which statements may hold half
+}
+
+// Engine is one node's SQL layer. It is safe for concurrent use.
+type Engine struct {
+	config     Config
+	catalog    *catalog.Store
+	statements statementCache
+	sequences  sequences
+	budget     exec.Budget
+	background context.Context // ends when the engine stops
+
+	sessions  atomic.Uint32
+	lastRowID atomic.Int64
+	instance  uint64 // random, to keep row ids apart
+}
+
+// NewEngine returns an engine, which must be started.
+func NewEngine(config Config) *Engine {
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	if config.Memory == 0 {
+		config.Memory = 512 << 20
+	}
+	e := &Engine{config: config, catalog: catalog.NewStore(config.DB), background: context.Background(), instance: rand.Uint64()}
+	e.budget.Limit = config.Memory / 2
+	return e
+}
+
+const (
+	// catalogPoll bounds how long a statement that reaches no range can go by a stale catalog.
+	catalogPoll = time.Second
+	// choreTimeout bounds one try at work that no client's context governs.
+	choreTimeout = 10 * time.Second
+)
+
+// Start returns once the catalog is loaded, trying again for as long as the cluster is unavailable.
+// Background work ends with ctx.
+func (e *Engine) Start(ctx context.Context) error {
+	e.background = ctx
+	err := e.persist(-1, func(ctx context.Context) error {
+		cached, err := e.catalog.Reload(ctx)
+		if err != nil || !cached.Untouched() {
+			return err
+		}
+		keys := catalog.IdempotencyKeys.Span()
+		return e.config.Cluster.Split(ctx, []base.Key{keys.Start, keys.End})
+	})
+	if err == nil {
+		go e.followCatalog(ctx)
+	}
+	return err
+}
+
+func (e *Engine) followCatalog(ctx context.Context) {
+	for sleep(ctx, catalogPoll) == nil {
+		// A failure costs nothing but freshness, and nobody waits for this.
+		e.persist(1, func(ctx context.Context) error {
+			_, err := e.catalog.Reload(ctx)
+			return err
+		})
+	}
+}
+
+// persist does a chore, up to so many times (without end if negative) while the cluster cannot serve it.
+func (e *Engine) persist(tries int, chore func(context.Context) error) error {
+	for {
+		ctx, cancel := context.WithTimeout(e.background, choreTimeout)
+		err := chore(ctx)
+		cancel()
+		if tries--; tries == 0 || !passing(err) {
+			return err
+		}
+		if err := sleep(e.background, 200*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// passing reports whether an error is one that time may cure.
+func passing(err error) bool {
+	for _, cause := range []error{kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrConflict, kv.ErrAmbiguous, kv.ErrTooOld, context.DeadlineExceeded} {
+		if errors.Is(err, cause) {
+			return true
+		}
+	}
+	return false
+}
+
+// schemaChanged does what follows the commit of a schema change. Nothing here is needed for
+// correctness, and nothing may make the client think that the change failed.
+func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
+	e.persist(1, func(ctx context.Context) error {
+		_, err := e.catalog.Reload(ctx)
+		return err
+	})
+	bounds, garbage := catalog.Difference(before, after)
+	if len(bounds) > 0 {
+		e.persist(2, func(ctx context.Context) error { return e.config.Cluster.Split(ctx, bounds) })
+	}
+	if len(garbage) > 0 {
+		go func() {
+			for _, span := range garbage {
+				e.persist(100, func(ctx context.Context) error { return e.config.Cluster.Discard(ctx, span) })
+			}
+		}()
+	}
+}
+
+// newRowID returns 16 bytes that no other call returns, on any node, and that rise with time.
+func (e *Engine) newRowID(now time.Time) string {
+	id := e.lastRowID.Add(1)
+	for floor := now.UnixNano(); id < floor; id = e.lastRowID.Add(1) {
+		e.lastRowID.CompareAndSwap(id, floor)
+	}
+	var bytes [16]byte
+	binary.BigEndian.PutUint64(bytes[:], uint64(id))
+	binary.BigEndian.PutUint64(bytes[8:], e.instance)
+	return string(bytes[:])
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,160 @@
+package exec
+
+import (
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/types"
+)
+
+// Aggregate emits a row for each group. That row is the group's first input row with the aggregates
+// added, so expressions above need no rewriting: the planner has checked that they read only what is the
+// same throughout a group.
+type Aggregate struct {
+	Input Node
+	Keys  []*Expr // none: one group, even of no rows
+	Calls []*AggregateCall
+	Carry []Slot
+}
+
+// AggregateCall is a call of an aggregate or a window function.
+type AggregateCall struct {
+	Func     *builtin.Func
+	Args     []*Expr
+	Distinct bool
+	Filter   *Expr
+	Order    []SortKey
+	Slot     Slot
+}
+
+// Exprs returns the expressions that the call evaluates on each row.
+func (a *AggregateCall) Exprs() []*Expr {
+	return append(append(keyExprs(a.Order), a.Filter), a.Args...)
+}
+
+func callParts(input Node, exprs []*Expr, calls []*AggregateCall) Parts {
+	p := Parts{Inputs: []Node{input}, Exprs: append([]*Expr(nil), exprs...)}
+	for _, call := range calls {
+		p.Exprs, p.Makes = append(p.Exprs, call.Exprs()...), append(p.Makes, call.Slot)
+	}
+	return p
+}
+
+// Parts implements Node.
+func (a *Aggregate) Parts() Parts { return callParts(a.Input, a.Keys, a.Calls) }
+
+// accumulation is one call's state for one group.
+type accumulation struct {
+	builtin.Accumulator
+	seen   *keySet // for DISTINCT
+	sorted *sorter // for ORDER BY
+}
+
+func (a *AggregateCall) start() accumulation {
+	state := accumulation{Accumulator: a.Func.Aggregate()}
+	if a.Distinct {
+		state.seen = new(keySet)
+	}
+	if a.Order != nil {
+		state.sorted = &sorter{keys: a.Order}
+	}
+	return state
+}
+
+// add takes in the row in the slots, and returns how much memory the accumulator has kept.
+func (a *AggregateCall) add(c *Context, state accumulation) (kept int, _ error) {
+	if ok, err := a.Filter.Holds(c); !ok || err != nil {
+		return 0, err
+	}
+	args, err := c.push(a.Args)
+	if err != nil {
+		return 0, err
+	}
+	defer c.pop(args)
+	if seen := state.seen; seen != nil {
+		seen.key = seen.key[:0]
+		for _, v := range args {
+			seen.key = types.AppendHashKey(seen.key, v)
+		}
+		if _, added, err := seen.add(c); !added || err != nil {
+			return 0, err
+		}
+	}
+	if a.Func.Grows {
+		kept = SizeOf(args)
+		if err := c.Grow(kept); err != nil {
+			return kept, err
+		}
+	}
+	if state.sorted != nil {
+		return kept, state.sorted.add(c, nil, args)
+	}
+	return kept, a.Func.Accumulate(c.Env, state.Accumulator, args)
+}
+
+func (a *AggregateCall) finish(c *Context, state accumulation) (types.Value, error) {
+	if state.seen != nil {
+		state.seen.free(c)
+	}
+	if sorted := state.sorted; sorted != nil {
+		defer sorted.free(c)
+		sorted.sort()
+		for _, values := range sorted.rows {
+			if err := a.Func.Accumulate(c.Env, state.Accumulator, values[len(a.Order):]); err != nil {
+				return types.Null, err
+			}
+		}
+	}
+	return state.Result()
+}
+
+// Run implements Node.
+func (a *Aggregate) Run(c *Context, emit func() error) error {
+	const stateBytes = 96
+	var groups keySet
+	var firsts buffer
+	var states []accumulation // each group's, one after another
+	kept := 0
+	defer func() { groups.free(c); firsts.free(c); c.used -= int64(kept) }()
+	open := func() error {
+		for _, call := range a.Calls {
+			states = append(states, call.start())
+		}
+		kept += stateBytes * len(a.Calls)
+		c.used += int64(stateBytes * len(a.Calls))
+		return firsts.add(c, a.Carry)
+	}
+	if len(a.Keys) == 0 {
+		if err := open(); err != nil {
+			return err
+		}
+	}
+	err := a.Input.Run(c, func() (err error) {
+		group := 0
+		if len(a.Keys) > 0 {
+			var added bool
+			if _, err = groups.encode(c, a.Keys); err != nil {
+				return err
+			}
+			if group, added, err = groups.add(c); added && err == nil {
+				err = open()
+			}
+		}
+		for i := 0; i < len(a.Calls) && err == nil; i++ {
+			var size int
+			size, err = a.Calls[i].add(c, states[group*len(a.Calls)+i])
+			kept += size
+		}
+		return err
+	})
+	for group := 0; group < firsts.rows && err == nil; group++ {
+		firsts.load(c, a.Carry, group)
+		for i, call := range a.Calls {
+			if c.slots[call.Slot], err = call.finish(c, states[group*len(a.Calls)+i]); err != nil {
+				return err
+			}
+		}
+		if err = c.tick(); err == nil {
+			err = emit()
+		}
+	}
+	return err
+}

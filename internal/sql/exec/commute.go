@@ -1,0 +1,268 @@
+package exec
+
+import (
+	"github.com/cockroachdb/apd/v3"
+
+	"regionfast/internal/base"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// Commute is an UPDATE in a form that need not see its row, so that many can be pending on one row:
+//
+//	SET balance = balance - $1 WHERE id = $2 AND status = 'open'      with CHECK (balance >= 0)
+//	=> if status = 'open' and balance >= $1, add -$1 to balance
+//
+// A row.Change may test for more than SQL would, never for less. Whenever it declines, or cannot be
+// built from the values at hand, the Update evaluates the statement in the ordinary way.
+type Commute struct {
+	KeyFilter *Expr // the conditions that read only the primary key
+	ReadsKey  bool  // some expression reads the primary key's columns
+	Guards    []Guard
+	Adds      []Add
+	Sets      []int   // the columns that are simply set
+	Checks    []Check // those that name a column of Sets, and nothing that needs the row
+	Returning bool    // something reads the key or Sets from Target.Row
+}
+
+// Sum is a column with terms, perhaps none, that do not depend on the row.
+type Sum struct {
+	Column *catalog.Column
+	Terms  []Term
+}
+
+// Term is one addition or subtraction.
+type Term struct {
+	Value *Expr
+	Minus bool
+	Type  *types.Type // in which the arithmetic is done; never narrower than the column's
+}
+
+// Guard is a comparison of a Sum with something that does not depend on the row.
+type Guard struct {
+	Sum
+	Comparison row.Comparison
+	Operand    *Expr // nil for NULL
+}
+
+// Add is the assignment of a Sum to its column, with the bounds that CHECKs put on that column.
+type Add struct {
+	Sum
+	Bounds []Guard
+}
+
+// number is an exact number, in an int64 if big is nil.
+type number struct {
+	small int64
+	big   *apd.Decimal
+}
+
+// maxDigits keeps sums far from the limits of numeric.
+const maxDigits = 1000
+
+// evalNumber returns false for an error, a NULL, a NaN or an infinity.
+func evalNumber(c *Context, e *Expr) (number, bool) {
+	v, err := e.Eval(c)
+	if err != nil || v.Kind() != types.KindNumeric {
+		return number{small: v.Int()}, err == nil && v.Kind() == types.KindInt
+	}
+	d := v.Numeric()
+	return number{big: d}, d.Form == apd.Finite && d.NumDigits() < maxDigits && d.Exponent > -maxDigits
+}
+
+func (n number) decimal() *apd.Decimal {
+	if n.big != nil {
+		return n.big
+	}
+	return apd.New(n.small, 0)
+}
+
+func (n number) sign() int {
+	switch {
+	case n.big != nil:
+		return n.big.Sign()
+	case n.small < 0:
+		return -1
+	}
+	return int(min(n.small, 1))
+}
+
+func (n number) minus(o number) number {
+	if d := n.small - o.small; n.big == nil && o.big == nil && (d < n.small) == (o.small > 0) {
+		return number{small: d}
+	}
+	d := new(apd.Decimal)
+	apd.BaseContext.Sub(d, n.decimal(), o.decimal()) // exact, and cannot fail within maxDigits
+	d.Negative = d.Negative && !d.IsZero()
+	return number{big: d}
+}
+
+func (n number) field(column row.Column) row.Field {
+	if n.big != nil {
+		return row.DecimalField(column, n.big)
+	}
+	return row.Field{Column: column, Kind: row.Integer, Int: n.small}
+}
+
+// pendingChange is a row.Change with room for what a transfer needs, so that it is one allocation.
+type pendingChange struct {
+	row.Change
+	tests [3]row.Test
+	adds  [1]row.Add
+}
+
+// test demands that the column, with delta added, compare so with a bound.
+func (p *pendingChange) test(column *catalog.Column, delta number, comparison row.Comparison, bound number) {
+	p.Tests = append(p.Tests, row.Test{Comparison: comparison, Operand: bound.minus(delta).field(column.ID)})
+}
+
+// limit demands that the sum stay within a type. The column is within it, so one side is enough.
+func (p *pendingChange) limit(column *catalog.Column, delta number, t *types.Type) {
+	var lowest, highest number
+	above, below := row.AtLeast, row.AtMost
+	if t.IsInteger() {
+		lowest.small, highest.small = t.IntRange()
+	} else if precision, scale, ok := NumericMod(t); ok {
+		lowest.big, highest.big = apd.New(-1, precision-scale), apd.New(1, precision-scale)
+		above, below = row.Above, row.Below
+	} else {
+		return
+	}
+	if sign := delta.sign(); sign < 0 {
+		p.test(column, delta, above, lowest)
+	} else if sign > 0 {
+		p.test(column, delta, below, highest)
+	}
+}
+
+// NumericMod returns the precision and scale of a numeric type, if it has them.
+func NumericMod(t *types.Type) (precision, scale int32, ok bool) {
+	return (t.Mod - 4) >> 16, ((t.Mod-4)&0x7ff ^ 1024) - 1024, t.Mod >= 4
+}
+
+// sum adds up the terms, and demands that no step on the way overflow.
+func (p *pendingChange) sum(c *Context, s *Sum) (delta number, _ bool) {
+	for _, term := range s.Terms {
+		n, ok := evalNumber(c, term.Value)
+		if !ok {
+			return delta, false
+		} else if !term.Minus {
+			n = number{}.minus(n)
+		}
+		delta = delta.minus(n)
+		p.limit(s.Column, delta, term.Type)
+	}
+	return delta, true
+}
+
+// change returns the Change for one row, or nil if the values at hand do not allow one.
+func (m *Commute) change(c *Context, u *Update, key base.Key) *row.Change {
+	table := u.Target.Table
+	if m.ReadsKey && (table.DecodeKey(key, u.Scan.Slots, c.slots) != nil || table.DecodeKey(key, u.Target.Row, c.slots) != nil) {
+		return nil
+	}
+	if ok, err := m.KeyFilter.Holds(c); !ok || err != nil {
+		return nil
+	}
+	p := new(pendingChange)
+	p.Tests, p.Adds = p.tests[:0], p.adds[:0]
+	for i := range m.Guards {
+		if !p.guard(c, &m.Guards[i]) {
+			return nil
+		}
+	}
+	for i := range m.Adds {
+		if !p.add(c, &m.Adds[i]) {
+			return nil
+		}
+	}
+	for _, i := range m.Sets {
+		column := table.Columns[i]
+		v, err := u.Set[i].Eval(c)
+		if err != nil || v.IsNull() && (column.NotNull || column.Missing != nil) {
+			return nil
+		}
+		c.slots[u.Target.Row[i]] = v
+		p.Sets = append(p.Sets, fieldOf(column, v))
+	}
+	for _, check := range m.Checks {
+		if v, err := check.Expr.Eval(c); err != nil || !v.IsNull() && !v.Bool() {
+			return nil
+		}
+	}
+	return &p.Change
+}
+
+func fieldOf(column *catalog.Column, v types.Value) row.Field {
+	if v.IsNull() {
+		return row.Field{Column: column.ID}
+	}
+	return column.Type.Field(column.ID, v)
+}
+
+func (p *pendingChange) guard(c *Context, g *Guard) bool {
+	if g.Comparison >= row.Same {
+		v := types.Null
+		if g.Operand != nil {
+			var err error
+			if v, err = g.Operand.Eval(c); err != nil || v.IsNull() {
+				return false
+			}
+		}
+		p.Tests = append(p.Tests, row.Test{Comparison: g.Comparison, Operand: fieldOf(g.Column, v)})
+		return true
+	}
+	delta, ok := p.sum(c, &g.Sum)
+	bound, alsoOK := evalNumber(c, g.Operand)
+	if !ok || !alsoOK {
+		return false
+	}
+	p.test(g.Column, delta, g.Comparison, bound)
+	return true
+}
+
+func (p *pendingChange) add(c *Context, a *Add) bool {
+	delta, ok := p.sum(c, &a.Sum)
+	if ok {
+		delta, ok = fitted(delta, a.Column.Type)
+	}
+	if !ok {
+		return false
+	}
+	if a.Column.Type != a.Terms[len(a.Terms)-1].Type {
+		p.limit(a.Column, delta, a.Column.Type)
+	}
+	for i := range a.Bounds {
+		b := &a.Bounds[i]
+		// The row passes its CHECKs as it is, so only those that the delta moves towards can fail.
+		if lower := b.Comparison == row.AtLeast || b.Comparison == row.Above; lower != (delta.sign() < 0) {
+			continue
+		}
+		bound, ok := evalNumber(c, b.Operand)
+		if !ok {
+			return false
+		}
+		p.test(a.Column, delta, b.Comparison, bound)
+	}
+	p.Adds = append(p.Adds, delta.field(a.Column.ID))
+	return true
+}
+
+// fitted returns a delta as its column stores numbers, or false if the sum would have to be rounded.
+func fitted(delta number, t *types.Type) (number, bool) {
+	if t.IsInteger() {
+		if delta.big == nil {
+			return delta, true
+		}
+		n, err := delta.big.Int64()
+		return number{small: n}, err == nil
+	}
+	_, scale, ok := NumericMod(t)
+	if d := delta.decimal(); !ok || scale >= 0 && d.Exponent >= -scale {
+		return number{big: d}, true
+	}
+	d := new(apd.Decimal)
+	condition, err := apd.BaseContext.WithPrecision(2*maxDigits).Quantize(d, delta.decimal(), -scale)
+	return number{big: d}, err == nil && !condition.Inexact() && scale >= 0
+}

@@ -1,0 +1,326 @@
+// Package exec runs plans: trees of operators and expressions that package plan has built.
+//
+// A plan is immutable and shared between sessions; all that changes is in a Context. Every column that
+// a statement produces, at any depth, has a slot of its own in one array. An operator puts a row into
+// its slots and calls emit; expressions read slots wherever they are. So rows are not copied on their
+// way up, and a correlated subquery needs nothing special:
+//
+//	Project  s3 := s1 + s2
+//	  Join   on s1 = s4           slots: [ - | a.id | a.n | a.id + a.n | b.id ]
+//	    Scan a -> s1, s2
+//	    Scan b -> s4
+//
+// When emit returns, the slots that the caller filled are as it left them. Operators that batch rows
+// keep this by replaying them in order, so that the last replayed is the one just received.
+//
+// Round trips are the cost that matters. Look-ups, locks and constraint checks are gathered into one
+// kv.Do, and a statement's writes reach the transaction only at its end (see write.go).
+package exec
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Slot is a place in a Context for one column's value.
+type Slot = catalog.Slot
+
+// Node is a relational operator.
+type Node interface {
+	// Run calls emit once for each row, and returns its error at once.
+	Run(c *Context, emit func() error) error
+	Parts() Parts
+}
+
+// Parts is what a node is made of, for code that treats all nodes alike.
+type Parts struct {
+	Inputs []Node
+	Exprs  []*Expr // may hold nils
+	Reads  []Slot  // apart from those in Exprs
+	Makes  []Slot
+}
+
+// Plan is a whole statement.
+type Plan struct {
+	Root          Node
+	Command       string   // "SELECT", "INSERT", "UPDATE" or "DELETE"; Root emits once for each row counted
+	Columns       []Output // of the result
+	ReturnsRows   bool
+	Params        []*types.Type
+	Slots, Caches int
+	Uses          []*catalog.Table // the definitions that it relies on
+
+	Writes       string // the command, if it writes or locks rows: "INSERT", ForUpdate, ...
+	Volatile     bool   // it calls a volatile function
+	ReadsCatalog bool   // it shows the catalog, and so needs a fresh one
+}
+
+// ForUpdate is Plan.Writes for a query that only locks.
+const ForUpdate = "SELECT FOR UPDATE"
+
+// Output is a column of a result.
+type Output struct {
+	Name   string
+	Type   *types.Type
+	Slot   Slot
+	Table  catalog.ID // with Column: where it comes from, if it is a plain column
+	Column row.Column
+}
+
+// Session is what a running plan needs of its session.
+type Session interface {
+	Txn() kv.Txn
+	Guessing() bool // see kv.Options.Guess
+	Use(tables []*catalog.Table) error
+	// NewRowID returns a key for a row of a table with no primary key.
+	NewRowID() string
+	SequenceState(*catalog.Table) (last int64, called bool, err error)
+	// Defer takes over a foreign key's check, if that is to wait for the end of the transaction.
+	Defer(key *catalog.ForeignKey, o Obligation) bool
+}
+
+// Budget is memory that all of a node's statements share.
+type Budget struct {
+	Limit int64
+	used  atomic.Int64
+}
+
+// Take counts bytes as used, until they are released, and fails if that is more than there is.
+func (b *Budget) Take(bytes int64) error {
+	if b.used.Add(bytes) <= b.Limit {
+		return nil
+	}
+	return sqlerr.New(sqlerr.OutOfMemory, "out of memory").
+		WithDetail("The statements on this node may hold %d MiB in all.", b.Limit>>20).
+		WithHint("Work on fewer rows at a time, or give the node more with --memory.")
+}
+
+// Release undoes Take, even one that failed.
+func (b *Budget) Release(bytes int64) { b.used.Add(-bytes) }
+
+// reservation is how much a statement takes from the Budget at a time. The first is free, so that small
+// statements never fail and never touch the shared counter.
+const reservation = 256 << 10
+
+// Context is the state of one running statement. It can be used for one statement after another.
+type Context struct {
+	Env     *types.Env
+	Session Session
+	Budget  *Budget
+	Params  []types.Value
+	// Contacted says that a range has answered, and so has checked that the plan's catalog is not stale.
+	Contacted bool
+
+	slots    []types.Value
+	caches   []any         // of subqueries, CTEs and virtual tables
+	stack    []types.Value // arguments of the calls in progress
+	scratch  []byte
+	writes   writeSet
+	ticks    uint
+	used     int64
+	reserved int64
+}
+
+// Value returns the value of a slot.
+func (c *Context) Value(slot Slot) types.Value { return c.slots[slot] }
+
+// Run runs a statement to its end, foreign keys included. If the plan has an input (see CTE), that is
+// given as rows one after another.
+func (c *Context) Run(p *Plan, input []types.Value, emit func() error) error {
+	defer c.finish()
+	c.Contacted = false
+	if err := c.run(p, input, emit); err != nil {
+		return err
+	}
+	return c.settle(false)
+}
+
+func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
+	if err := c.Session.Use(p.Uses); err != nil {
+		return err
+	}
+	c.prepare(p.Slots, p.Caches)
+	if input != nil {
+		c.caches[0] = &buffer{values: input}
+	}
+	if err := p.Root.Run(c, emit); err != nil {
+		return c.earliest(err)
+	}
+	return c.applyWrites()
+}
+
+func (c *Context) prepare(slots, caches int) {
+	clear(c.slots)
+	clear(c.caches)
+	c.slots = slices.Grow(c.slots[:0], slots)[:slots]
+	c.caches = slices.Grow(c.caches[:0], caches)[:caches]
+}
+
+func (c *Context) finish() {
+	c.prepare(0, 0)
+	c.writes.reset()
+	if c.reserved > 0 {
+		c.Budget.Release(c.reserved)
+	}
+	if c.stack, c.used, c.reserved = c.stack[:0], 0, 0; cap(c.scratch) > 64<<10 {
+		c.scratch = nil
+	}
+}
+
+// Grow accounts for memory that the statement has come to hold, or has let go of.
+func (c *Context) Grow(bytes int) error {
+	if c.used += int64(bytes); c.used <= c.reserved+reservation {
+		return nil
+	}
+	more := c.used - c.reserved
+	c.reserved += more
+	return c.Budget.Take(more)
+}
+
+// tick is called once a row by operators that could otherwise run long without a trip.
+func (c *Context) tick() error {
+	if c.ticks++; c.ticks%1024 != 0 {
+		return nil
+	}
+	return c.Env.Interrupted()
+}
+
+func (c *Context) ctx() context.Context { return c.Env.Context }
+
+func (c *Context) do(ops []kv.Op) error {
+	if len(ops) == 0 {
+		return nil
+	}
+	err := c.Session.Txn().Do(c.ctx(), ops)
+	c.Contacted = c.Contacted || err == nil
+	return err
+}
+
+// errEnough stops an operator's input early.
+var errEnough = errors.New("no more rows are needed")
+
+// runUntil runs a node until visit says that it has had enough.
+func runUntil(c *Context, n Node, visit func() (enough bool, err error)) error {
+	stopped := false
+	err := n.Run(c, func() (err error) {
+		if stopped, err = visit(); stopped && err == nil {
+			return errEnough
+		}
+		return err
+	})
+	if stopped && err == errEnough {
+		return nil
+	}
+	return err
+}
+
+// buffer holds rows, one after another.
+type buffer struct {
+	values []types.Value
+	rows   int
+	bytes  int
+}
+
+func (b *buffer) add(c *Context, slots []Slot) error {
+	size := 8
+	for _, slot := range slots {
+		b.values = append(b.values, c.slots[slot])
+		size += c.slots[slot].Size()
+	}
+	b.rows++
+	b.bytes += size
+	return c.Grow(size)
+}
+
+func (b *buffer) row(i, width int) []types.Value { return b.values[i*width : (i+1)*width] }
+
+func (b *buffer) load(c *Context, slots []Slot, i int) {
+	for j, value := range b.row(i, len(slots)) {
+		c.slots[slots[j]] = value
+	}
+}
+
+// replay emits every row.
+func (b *buffer) replay(c *Context, slots []Slot, emit func() error) error {
+	rows := b.rows
+	if len(slots) > 0 {
+		rows = len(b.values) / len(slots)
+	}
+	for i := range rows {
+		if err := c.tick(); err != nil {
+			return err
+		}
+		b.load(c, slots, i)
+		if err := emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *buffer) free(c *Context) {
+	c.used -= int64(b.bytes)
+	*b = buffer{values: b.values[:0]}
+}
+
+// keySet numbers the distinct tuples that it is shown.
+type keySet struct {
+	numbers map[string]int
+	key     []byte
+	bytes   int
+}
+
+// encode makes the values of exprs the present key, and reports whether one is NULL.
+func (s *keySet) encode(c *Context, exprs []*Expr) (hasNull bool, err error) {
+	s.key = s.key[:0]
+	for _, e := range exprs {
+		v, err := e.Eval(c)
+		if err != nil {
+			return false, err
+		}
+		s.key, hasNull = types.AppendHashKey(s.key, v), hasNull || v.IsNull()
+	}
+	return hasNull, nil
+}
+
+func (s *keySet) encodeSlots(c *Context, slots []Slot) {
+	s.key = s.key[:0]
+	for _, slot := range slots {
+		s.key = types.AppendHashKey(s.key, c.slots[slot])
+	}
+}
+
+func (s *keySet) find() (int, bool) {
+	n, ok := s.numbers[string(s.key)]
+	return n, ok
+}
+
+// add returns the number of the present key, and whether it is new.
+func (s *keySet) add(c *Context) (n int, added bool, err error) {
+	if n, ok := s.find(); ok {
+		return n, false, nil
+	}
+	if s.numbers == nil {
+		s.numbers = map[string]int{}
+	}
+	n = len(s.numbers)
+	s.numbers[string(s.key)] = n
+	s.bytes += len(s.key) + 48
+	return n, true, c.Grow(len(s.key) + 48)
+}
+
+func (s *keySet) free(c *Context) { c.used -= int64(s.bytes) }
+
+func (c *Context) setNull(slots []Slot) {
+	for _, slot := range slots {
+		c.slots[slot] = types.Null
+	}
+}

@@ -1,0 +1,343 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Op says what an Expr computes.
+type Op uint8
+
+// The operations, each with the fields that it uses.
+const (
+	Const    Op = iota // Value
+	Param              // Slot, as an index into Context.Params
+	Column             // Slot
+	Call               // Func(Args)
+	Convert            // Cast of Args[0]
+	And                // Args
+	Or                 // Args
+	Not                // Args[0]
+	IsNull             // Args[0]
+	IsTrue             // Args[0]
+	Case               // Args: condition, result, ..., otherwise
+	Coalesce           // Args
+	Greatest           // Args
+	Least              // Args
+	Let                // Args[1], with Args[0] in Slot
+	Any                // whether Args[1] holds with some element of Args[0] in Slot
+	List               // an array or a record of Args
+	Element            // Args[0][Args[1]]; a record's fields count from one too
+	Slice              // Args[0][Args[1]:Args[2]]
+	Once               // Args[0], which is the same throughout the statement; Slot is a cache
+	Query              // Sub; Args[0] is the test of an AnyRow
+)
+
+// Expr is a typed expression, in which every name and overload has been resolved.
+type Expr struct {
+	Op    Op
+	Slot  Slot
+	Type  *types.Type
+	Args  []*Expr
+	Value types.Value
+	Func  *builtin.Func
+	Cast  types.Cast
+	Sub   *Subquery
+	Name  string // of a Column, for messages
+}
+
+// Holds reports whether a condition is true. A nil one is.
+func (e *Expr) Holds(c *Context) (bool, error) {
+	if e == nil {
+		return true, nil
+	}
+	v, err := e.Eval(c)
+	return v.Bool(), err
+}
+
+// Eval computes the expression from the Context's slots.
+func (e *Expr) Eval(c *Context) (types.Value, error) {
+	switch e.Op {
+	case Const:
+		return e.Value, nil
+	case Param:
+		return c.Params[e.Slot], nil
+	case Column:
+		return c.slots[e.Slot], nil
+	case Call:
+		args, err := c.push(e.Args)
+		if err != nil {
+			return types.Null, err
+		}
+		v, err := e.Func.Call(c.Env, args)
+		c.pop(args)
+		return v, err
+	case And, Or:
+		return e.connective(c)
+	case Case:
+		return e.choose(c)
+	case Coalesce, Greatest, Least:
+		return e.pick(c)
+	case List, Element, Slice:
+		return e.list(c)
+	case Once:
+		return c.once(int(e.Slot), e.Args[0].Eval)
+	case Query:
+		return e.Sub.eval(c, e.Args)
+	}
+	v, err := e.Args[0].Eval(c)
+	if err != nil {
+		return types.Null, err
+	}
+	switch e.Op {
+	case Convert:
+		return e.Cast.Apply(c.Env, v)
+	case IsNull:
+		return types.NewBool(v.IsNull()), nil
+	case IsTrue:
+		return types.NewBool(v.Bool()), nil
+	case Let:
+		c.slots[e.Slot] = v
+		return e.Args[1].Eval(c)
+	}
+	if v.IsNull() {
+		return v, nil
+	} else if e.Op == Not {
+		return types.NewBool(!v.Bool()), nil
+	}
+	result := types.NewBool(false)
+	for _, c.slots[e.Slot] = range v.List() {
+		if v, err := e.Args[1].Eval(c); err != nil || v.Bool() {
+			return v, err
+		} else if v.IsNull() {
+			result = v
+		}
+	}
+	return result, nil
+}
+
+// push evaluates arguments onto the stack, from which the caller pops them.
+func (c *Context) push(args []*Expr) ([]types.Value, error) {
+	start := len(c.stack)
+	for _, arg := range args {
+		v, err := arg.Eval(c)
+		if err != nil {
+			c.stack = c.stack[:start]
+			return nil, err
+		}
+		c.stack = append(c.stack, v)
+	}
+	return c.stack[start:], nil
+}
+
+func (c *Context) pop(args []types.Value) { c.stack = c.stack[:len(c.stack)-len(args)] }
+
+func (e *Expr) connective(c *Context) (types.Value, error) {
+	deciding := e.Op == Or
+	result := types.NewBool(!deciding)
+	for _, arg := range e.Args {
+		switch v, err := arg.Eval(c); {
+		case err != nil:
+			return v, err
+		case v.IsNull():
+			result = v
+		case v.Bool() == deciding:
+			return v, nil
+		}
+	}
+	return result, nil
+}
+
+func (e *Expr) choose(c *Context) (types.Value, error) {
+	args := e.Args
+	for ; len(args) > 1; args = args[2:] {
+		if holds, err := args[0].Holds(c); err != nil {
+			return types.Null, err
+		} else if holds {
+			return args[1].Eval(c)
+		}
+	}
+	return args[0].Eval(c)
+}
+
+func (e *Expr) pick(c *Context) (best types.Value, _ error) {
+	for _, arg := range e.Args {
+		switch v, err := arg.Eval(c); {
+		case err != nil:
+			return v, err
+		case v.IsNull():
+		case e.Op == Coalesce:
+			return v, nil
+		case best.IsNull(), e.Op == Greatest && types.Compare(v, best) > 0, e.Op == Least && types.Compare(v, best) < 0:
+			best = v
+		}
+	}
+	return best, nil
+}
+
+func (e *Expr) list(c *Context) (types.Value, error) {
+	args, err := c.push(e.Args)
+	if err != nil {
+		return types.Null, err
+	}
+	defer c.pop(args)
+	switch {
+	case e.Op == List:
+		return types.NewList(slices.Clone(args)), nil
+	case slices.ContainsFunc(args, types.Value.IsNull):
+		return types.Null, nil
+	case e.Op == Element:
+		return args[0].Element(args[1].Int()), nil
+	}
+	return args[0].Slice(args[1].Int(), args[2].Int()), nil
+}
+
+// Walk calls visit on an expression and, while that returns true, on its arguments. It does not enter
+// the plans of subqueries.
+func (e *Expr) Walk(visit func(*Expr) bool) {
+	if e != nil && visit(e) {
+		for _, arg := range e.Args {
+			arg.Walk(visit)
+		}
+	}
+}
+
+// Contains reports whether the expression has a part that matches.
+func (e *Expr) Contains(match func(*Expr) bool) (found bool) {
+	e.Walk(func(part *Expr) bool {
+		found = found || match(part)
+		return !found
+	})
+	return found
+}
+
+// SubqueryKind says what is made of a subquery's rows.
+type SubqueryKind uint8
+
+// The kinds of subquery.
+const (
+	Exists   SubqueryKind = iota
+	OneValue              // or NULL if there is no row
+	OneRow                // as a record
+	AllRows               // as an array
+	AnyRow                // whether some row passes the test
+)
+
+// Subquery is a query inside an expression.
+type Subquery struct {
+	Kind    SubqueryKind
+	Plan    Node
+	Outputs []Slot
+	// Free are the slots of enclosing queries that Plan reads. If there are none, it runs only once.
+	Free     []Slot
+	Cache    int
+	Volatile bool
+	// Probe and Build, if set, say that an AnyRow's test is Probe = Build, of which only Build reads Outputs.
+	Probe, Build *Expr
+}
+
+// rowSet is the rows of an uncorrelated AnyRow.
+type rowSet struct {
+	buffer
+	keys    keySet
+	hasNull bool
+}
+
+func (s *Subquery) eval(c *Context, args []*Expr) (types.Value, error) {
+	switch {
+	case s.Kind == AnyRow:
+		return s.anyRow(c, args[0])
+	case len(s.Free) > 0:
+		return s.compute(c)
+	}
+	return c.once(s.Cache, s.compute)
+}
+
+func (c *Context) once(cache int, compute func(*Context) (types.Value, error)) (types.Value, error) {
+	if v, ok := c.caches[cache].(types.Value); ok {
+		return v, nil
+	}
+	v, err := compute(c)
+	if err == nil {
+		c.caches[cache] = v
+	}
+	return v, err
+}
+
+func (s *Subquery) compute(c *Context) (types.Value, error) {
+	var rows buffer
+	defer rows.free(c)
+	err := runUntil(c, s.Plan, func() (bool, error) {
+		if rows.rows > 0 && s.Kind != AllRows {
+			return false, sqlerr.New(sqlerr.CardinalityViolation, "more than one row returned by a subquery used as an expression")
+		}
+		return s.Kind == Exists, rows.add(c, s.Outputs)
+	})
+	switch {
+	case s.Kind == Exists:
+		return types.NewBool(rows.rows > 0), err
+	case s.Kind == AllRows || s.Kind == OneRow && rows.rows > 0:
+		return types.NewList(rows.values), err
+	case rows.rows > 0:
+		return rows.values[0], err
+	}
+	return types.Null, err
+}
+
+func (s *Subquery) anyRow(c *Context, test *Expr) (types.Value, error) {
+	result := types.NewBool(false)
+	visit := func() (bool, error) {
+		v, err := test.Eval(c)
+		if v.IsNull() || v.Bool() {
+			result = v
+		}
+		return v.Bool(), err
+	}
+	if len(s.Free) > 0 {
+		err := runUntil(c, s.Plan, visit)
+		return result, err
+	}
+	set, err := s.rowSet(c)
+	if err != nil {
+		return types.Null, err
+	}
+	if s.Probe != nil && len(set.keys.numbers) > 0 {
+		isNull, err := set.keys.encode(c, []*Expr{s.Probe})
+		if _, found := set.keys.find(); isNull || !found && set.hasNull {
+			return types.Null, err
+		} else {
+			return types.NewBool(found), err
+		}
+	}
+	for i := range set.rows {
+		set.load(c, s.Outputs, i)
+		if found, err := visit(); found || err != nil {
+			return result, err
+		}
+	}
+	return result, c.Env.Interrupted()
+}
+
+func (s *Subquery) rowSet(c *Context) (*rowSet, error) {
+	if set, ok := c.caches[s.Cache].(*rowSet); ok {
+		return set, nil
+	}
+	set := new(rowSet)
+	err := s.Plan.Run(c, func() error {
+		if s.Probe == nil {
+			return set.add(c, s.Outputs)
+		}
+		isNull, err := set.keys.encode(c, []*Expr{s.Build})
+		if set.hasNull = set.hasNull || isNull; err == nil {
+			_, _, err = set.keys.add(c)
+		}
+		return err
+	})
+	if err == nil {
+		c.caches[s.Cache] = set
+	}
+	return set, err
+}

@@ -1,0 +1,269 @@
+package exec
+
+import (
+	"slices"
+	"strings"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Parent is a foreign key as its child table sees it. A child holds its parent's key with a lock that
+// additions and other children share, so a hot parent does not make them take turns.
+type Parent struct {
+	Key          *catalog.ForeignKey
+	Child, Table *catalog.Table
+	Index        *catalog.Index
+	// For each column of Index: where the child has it, and how it becomes the parent's type.
+	Columns []int
+	Casts   []types.Cast
+	Types   []*types.Type
+}
+
+// Child is a foreign key as its parent table sees it.
+type Child struct {
+	catalog.Reference
+	Parent  *catalog.Table
+	Index   *catalog.Index
+	Columns []int // where the parent has each of Key.ParentColumns
+	// OnDelete and OnUpdate plan the action, on first use because cascades can go round in a circle. The
+	// plan's input is the old and then the new values of Columns. For NO ACTION and RESTRICT, it returns the
+	// old values that some child still has.
+	OnDelete, OnUpdate func() (*Plan, error)
+}
+
+// Obligation is foreign-key work that waits for the end of the statement, or of the transaction.
+type Obligation struct {
+	parent *Parent // the child row at key needs its parent; or else
+	child  *Child  // key, in the parent's index, has gone, and its children must be seen to
+	key    base.Key
+	update bool
+	values []types.Value // old, then new
+}
+
+// ForeignKey returns the constraint that the obligation comes from.
+func (o Obligation) ForeignKey() *catalog.ForeignKey {
+	if o.parent != nil {
+		return o.parent.Key
+	}
+	return o.child.Key
+}
+
+func (o Obligation) action() catalog.Action {
+	switch {
+	case o.parent != nil:
+		return catalog.NoAction
+	case o.update:
+		return o.child.Key.OnUpdate
+	}
+	return o.child.Key.OnDelete
+}
+
+// keyFor returns the key that a child row refers to, or none if a NULL exempts it.
+func (p *Parent) keyFor(c *Context, values []types.Value) (base.Key, error) {
+	nulls := 0
+	c.scratch = append(c.scratch[:0], p.Index.Prefix()...)
+	for i, at := range p.Columns {
+		v, err := p.Casts[i].Apply(c.Env, values[at])
+		if err != nil {
+			return "", err
+		} else if v.IsNull() {
+			nulls++
+		}
+		c.scratch = p.Types[i].AppendKey(c.scratch, v, p.Index.Keys[i].Order)
+	}
+	if nulls == 0 {
+		return base.Key(c.scratch), nil
+	} else if p.Key.MatchFull && nulls < len(p.Columns) {
+		return "", p.violation().WithDetail("MATCH FULL does not allow mixing of null and nonnull key values.")
+	}
+	return "", nil
+}
+
+func (p *Parent) violation() *sqlerr.Error {
+	err := sqlerr.New(sqlerr.ForeignKeyViolation, "insert or update on table %q violates foreign key constraint %q", p.Child.Name, p.Key.Name)
+	err.Table, err.Constraint = p.Child.Name, p.Key.Name
+	return err
+}
+
+// require asks that the parent of a row exist.
+func (p *Parent) require(c *Context, values []types.Value, rowKey base.Key) error {
+	key, err := p.keyFor(c, values)
+	if key == "" {
+		return err
+	}
+	if p.Table == p.Child || c.writes.find(key) != nil {
+		// Asking now would guess that a row exists which this statement guesses does not.
+		c.writes.obligations = append(c.writes.obligations, Obligation{parent: p, key: rowKey})
+		return c.Grow(96)
+	}
+	c.ask(kv.Op{Kind: kv.Change, Key: key, Change: exists}, question{parent: p, rowKey: rowKey})
+	return nil
+}
+
+// noteOrphans records the referenced keys that a row gives up. Its new values are nil if it is deleted.
+func (t *Target) noteOrphans(c *Context, old, now []types.Value) error {
+	for _, child := range t.Children {
+		if now != nil && sameIn(child.Columns, old, now) || slices.ContainsFunc(child.Columns, func(i int) bool { return old[i].IsNull() }) {
+			continue
+		}
+		o := Obligation{child: child, update: now != nil, values: make([]types.Value, 2*len(child.Columns))}
+		for i, at := range child.Columns {
+			if o.values[i] = old[at]; now != nil {
+				o.values[len(child.Columns)+i] = now[at]
+			}
+		}
+		c.scratch = append(c.scratch[:0], child.Index.Prefix()...)
+		for _, part := range child.Index.Keys {
+			at := t.Table.Ordinal(part.Column)
+			c.scratch = t.Table.Columns[at].Type.AppendKey(c.scratch, old[at], part.Order)
+		}
+		o.key = base.Key(c.scratch)
+		c.writes.obligations = append(c.writes.obligations, o)
+		if err := c.Grow(96 + SizeOf(o.values)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Settle meets obligations that were deferred.
+func (c *Context) Settle(obligations []Obligation) error {
+	defer c.finish()
+	c.writes.obligations = slices.Clone(obligations)
+	return c.settle(true)
+}
+
+// settle meets the statement's obligations, and those that they give rise to, breadth first. Those
+// of one constraint go together, so that a cascade costs a few trips for each level and not for each row.
+func (c *Context) settle(final bool) error {
+	type kind struct {
+		parent *Parent
+		child  *Child
+		update bool
+	}
+	for len(c.writes.obligations) > 0 {
+		var kinds []kind
+		groups := map[kind][]Obligation{}
+		for _, o := range c.writes.obligations {
+			if !final && o.action() == catalog.NoAction && c.Session.Defer(o.ForeignKey(), o) {
+				continue
+			}
+			k := kind{o.parent, o.child, o.update}
+			if groups[k] == nil {
+				kinds = append(kinds, k)
+			}
+			groups[k] = append(groups[k], o)
+		}
+		c.writes.obligations = nil
+		for _, k := range kinds {
+			var err error
+			if k.parent != nil {
+				err = k.parent.recheck(c, groups[k])
+			} else {
+				err = k.child.act(c, groups[k])
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func getAll(c *Context, obligations []Obligation) ([]kv.Op, error) {
+	ops := make([]kv.Op, len(obligations))
+	for i, o := range obligations {
+		ops[i] = kv.Op{Kind: kv.Get, Key: o.key}
+	}
+	return ops, c.do(ops)
+}
+
+// recheck checks child rows as they now are.
+func (p *Parent) recheck(c *Context, obligations []Obligation) error {
+	for chunk := range slices.Chunk(obligations, maxAsked) {
+		children, err := getAll(c, chunk)
+		if err != nil {
+			return err
+		}
+		var ops []kv.Op
+		var rows [][]types.Value
+		for _, child := range children {
+			if child.Row == nil {
+				continue
+			}
+			values, err := p.Child.Values(child.Key, child.Row)
+			if err != nil {
+				return err
+			}
+			if key, err := p.keyFor(c, values); err != nil {
+				return err
+			} else if key != "" {
+				ops, rows = append(ops, kv.Op{Kind: kv.Change, Key: key, Change: exists}), append(rows, values)
+			}
+		}
+		if err := c.do(ops); err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(ops, func(op kv.Op) bool { return !op.Done }); i >= 0 {
+			var values []types.Value
+			for _, id := range p.Key.Columns {
+				values = append(values, rows[i][p.Child.Ordinal(id)])
+			}
+			return p.violation().WithDetail("Key %s is not present in table %q.", DescribeKey(c.Env, p.Child, p.Key.Columns, values), p.Table.Name)
+		}
+	}
+	return nil
+}
+
+// DescribeKey returns "(a, b)=(1, 2)".
+func DescribeKey(env *types.Env, table *catalog.Table, columns []row.Column, values []types.Value) string {
+	var names, texts []string
+	for i, id := range columns {
+		column := table.Column(id)
+		names, texts = append(names, column.Name), append(texts, column.Type.Format(env, values[i]))
+	}
+	return "(" + strings.Join(names, ", ") + ")=(" + strings.Join(texts, ", ") + ")"
+}
+
+// act runs the foreign key's action for parents that have gone.
+func (ch *Child) act(c *Context, obligations []Obligation) error {
+	action, planner := obligations[0].action(), ch.OnDelete
+	if obligations[0].update {
+		planner = ch.OnUpdate
+	}
+	var replaced []kv.Op
+	plan, err := planner()
+	if err == nil && action == catalog.NoAction {
+		replaced, err = getAll(c, obligations)
+	}
+	if err != nil {
+		return err
+	}
+	var input []types.Value
+	for i, o := range obligations {
+		if replaced == nil || replaced[i].Row == nil {
+			input = append(input, o.values...)
+		}
+	}
+	if input == nil {
+		return nil
+	}
+	err = c.run(plan, input, func() error {
+		if !plan.ReturnsRows {
+			return nil
+		}
+		var values []types.Value
+		for _, column := range plan.Columns {
+			values = append(values, c.slots[column.Slot])
+		}
+		err := sqlerr.New(sqlerr.ForeignKeyViolation, "update or delete on table %q violates foreign key constraint %q on table %q", ch.Parent.Name, ch.Key.Name, ch.Child.Name)
+		err.Table, err.Constraint = ch.Child.Name, ch.Key.Name
+		return err.WithDetail("Key %s is still referenced from table %q.", DescribeKey(c.Env, ch.Parent, ch.Key.ParentColumns, values), ch.Child.Name)
+	})
+	return err
+}

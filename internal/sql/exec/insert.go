@@ -1,0 +1,181 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Insert writes a row for each of its input's, and emits those that it wrote, in Target.Row.
+type Insert struct {
+	Input    Node
+	Target   *Target
+	Columns  []*Expr // the value of each column
+	Conflict *OnConflict
+}
+
+// OnConflict is DO NOTHING, or DO UPDATE if it has Set.
+type OnConflict struct {
+	Arbiters           []*Index
+	Existing, Excluded []Slot  // each consecutive
+	Set                []*Expr // for each column; nil leaves it alone
+	Where              *Expr
+}
+
+// Parts implements Node.
+func (n *Insert) Parts() Parts {
+	p := Parts{Inputs: []Node{n.Input}, Exprs: n.Columns, Makes: n.Target.Row}
+	if on := n.Conflict; on != nil {
+		p.Exprs, p.Makes = slices.Concat(p.Exprs, on.Set, []*Expr{on.Where}), slices.Concat(p.Makes, on.Existing, on.Excluded)
+	}
+	return p
+}
+
+// Run implements Node.
+func (n *Insert) Run(c *Context, emit func() error) error {
+	if n.Conflict != nil {
+		return n.upsert(c, emit)
+	}
+	return n.Input.Run(c, func() error {
+		if err := n.propose(c); err != nil {
+			return err
+		}
+		if err := n.Target.write(c, oldRow{}); err != nil {
+			return err
+		}
+		return emit()
+	})
+}
+
+func (n *Insert) propose(c *Context) error {
+	if err := c.assign(n.Target.Row, n.Columns); err != nil {
+		return err
+	}
+	return n.Target.complete(c)
+}
+
+// proposals is rows that wait to learn whether they conflict.
+type proposals struct {
+	buffer
+	ops      []kv.Op
+	arbiters []*Index // of each op
+	ends     []int    // of each row's ops
+}
+
+func (n *Insert) upsert(c *Context, emit func() error) error {
+	t, kind := n.Target, kv.Absent
+	if n.Conflict.Set != nil {
+		kind = kv.Lock
+	}
+	var p proposals
+	err := n.Input.Run(c, func() error {
+		if err := n.propose(c); err != nil {
+			return err
+		}
+		for _, index := range n.Conflict.Arbiters {
+			var key base.Key
+			if index == t.Primary {
+				key = t.rowKey(c, "")
+			} else if e, err := t.entry(c, index, t.Table.Primary.Prefix()); err != nil {
+				return err
+			} else if e.unique {
+				key = e.key
+			}
+			if key != "" {
+				p.ops, p.arbiters = append(p.ops, kv.Op{Kind: kind, Key: key}), append(p.arbiters, index)
+			}
+		}
+		p.ends = append(p.ends, len(p.ops))
+		if err := p.add(c, t.Row); err != nil || p.rows < batchRows {
+			return err
+		}
+		return n.decide(c, &p, emit)
+	})
+	if err != nil {
+		return err
+	}
+	return n.decide(c, &p, emit)
+}
+
+// decide finds the conflicts of the proposed rows, and then inserts, updates or skips each.
+func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
+	t := n.Target
+	if err := c.do(p.ops); err != nil {
+		return err
+	}
+	holders, err := n.lockHolders(c, p)
+	if err != nil {
+		return err
+	}
+	start := 0
+	for i, end := range p.ends {
+		p.load(c, t.Row, i)
+		conflict := -1
+		for j := start; j < end && conflict < 0; j++ {
+			if earlier := c.writes.find(p.ops[j].Key); earlier != nil && earlier.exists() || earlier == nil && p.ops[j].Row != nil {
+				conflict = j
+			} else if earlier == nil {
+				err = c.stage(p.ops[j].Key, nil, vacant)
+			}
+		}
+		written := conflict < 0
+		switch start = end; {
+		case err != nil:
+		case written:
+			err = t.write(c, oldRow{})
+		case n.Conflict.Set != nil:
+			written, err = n.update(c, p.ops[conflict].Key, holders[conflict])
+		}
+		if written && err == nil {
+			err = emit()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	p.free(c)
+	p.ops, p.arbiters, p.ends = p.ops[:0], p.arbiters[:0], p.ends[:0]
+	return nil
+}
+
+// lockHolders returns, for DO UPDATE, the locked row that holds each arbiter's key.
+func (n *Insert) lockHolders(c *Context, p *proposals) ([]kv.Op, error) {
+	if n.Conflict.Set == nil {
+		return nil, nil
+	}
+	holders := slices.Clone(p.ops)
+	var locks []kv.Op
+	var at []int
+	for i, op := range p.ops {
+		if op.Row != nil && p.arbiters[i] != n.Target.Primary {
+			locks, at = append(locks, kv.Op{Kind: kv.Lock, Key: n.Target.Table.RowKeyOf(op.Key, op.Row)}), append(at, i)
+		}
+	}
+	err := c.do(locks)
+	for i, lock := range locks {
+		holders[at[i]] = lock
+	}
+	return holders, err
+}
+
+func (n *Insert) update(c *Context, arbiter base.Key, holder kv.Op) (bool, error) {
+	t, on := n.Target, n.Conflict
+	if c.writes.touched(arbiter) || c.writes.touched(holder.Key) {
+		return false, sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+	}
+	copy(c.slots[on.Excluded[0]:], t.values(c))
+	if err := t.Table.Decode(holder.Key, holder.Row, on.Existing, c.slots); err != nil {
+		return false, err
+	}
+	if ok, err := on.Where.Holds(c); !ok || err != nil {
+		return false, err
+	}
+	old := oldRow{holder.Key, c.slots[on.Existing[0]:][:len(on.Existing)]}
+	if err := t.compute(c, old, on.Set); err != nil {
+		return false, err
+	}
+	return true, t.write(c, old)
+}

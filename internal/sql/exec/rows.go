@@ -1,0 +1,374 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Values emits rows of expressions.
+type Values struct {
+	Rows  [][]*Expr
+	Slots []Slot
+}
+
+// OneEmptyRow is the input of a query with no FROM.
+var OneEmptyRow = &Values{Rows: [][]*Expr{{}}}
+
+// Parts implements Node.
+func (v *Values) Parts() Parts { return Parts{Exprs: slices.Concat(v.Rows...), Makes: v.Slots} }
+
+// Run implements Node.
+func (v *Values) Run(c *Context, emit func() error) error {
+	for _, exprs := range v.Rows {
+		if err := c.assign(v.Slots, exprs); err != nil {
+			return err
+		}
+		if err := emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Context) assign(slots []Slot, exprs []*Expr) error {
+	for i, e := range exprs {
+		v, err := e.Eval(c)
+		if err != nil {
+			return err
+		}
+		c.slots[slots[i]] = v
+	}
+	return nil
+}
+
+// Project adds computed columns to each row.
+type Project struct {
+	Input Node
+	Exprs []*Expr
+	Slots []Slot
+}
+
+// Parts implements Node.
+func (p *Project) Parts() Parts {
+	return Parts{Inputs: []Node{p.Input}, Exprs: p.Exprs, Makes: p.Slots}
+}
+
+// Run implements Node.
+func (p *Project) Run(c *Context, emit func() error) error {
+	return p.Input.Run(c, func() error {
+		if err := c.assign(p.Slots, p.Exprs); err != nil {
+			return err
+		}
+		return emit()
+	})
+}
+
+// Filter drops the rows for which a condition is not true.
+type Filter struct {
+	Input     Node
+	Condition *Expr
+}
+
+// Parts implements Node.
+func (f *Filter) Parts() Parts { return Parts{Inputs: []Node{f.Input}, Exprs: []*Expr{f.Condition}} }
+
+// Run implements Node.
+func (f *Filter) Run(c *Context, emit func() error) error {
+	return f.Input.Run(c, func() error {
+		if ok, err := f.Condition.Holds(c); !ok || err != nil {
+			return err
+		}
+		return emit()
+	})
+}
+
+// Limit is LIMIT and OFFSET, either of which may be nil.
+type Limit struct {
+	Input         Node
+	Count, Offset *Expr
+	Ties          []Slot // for WITH TIES, what the rows are sorted by
+}
+
+// Parts implements Node.
+func (l *Limit) Parts() Parts {
+	return Parts{Inputs: []Node{l.Input}, Exprs: []*Expr{l.Count, l.Offset}, Reads: l.Ties}
+}
+
+func rowCount(c *Context, e *Expr, ifNull int64, code sqlerr.Code, clause string) (int64, error) {
+	if e == nil {
+		return ifNull, nil
+	}
+	v, err := e.Eval(c)
+	if v.IsNull() {
+		return ifNull, err
+	} else if v.Int() < 0 {
+		return 0, sqlerr.New(code, "%s must not be negative", clause)
+	}
+	return v.Int(), err
+}
+
+// Run implements Node.
+func (l *Limit) Run(c *Context, emit func() error) error {
+	skip, err := rowCount(c, l.Offset, 0, sqlerr.InvalidRowCountInOffset, "OFFSET")
+	if err != nil {
+		return err
+	}
+	left, err := rowCount(c, l.Count, -1, sqlerr.InvalidRowCountInLimit, "LIMIT")
+	if err != nil || left == 0 {
+		return err
+	}
+	var last []types.Value
+	return runUntil(c, l.Input, func() (bool, error) {
+		switch {
+		case skip > 0:
+			skip--
+			return false, nil
+		case left == 0:
+			if !slices.EqualFunc(last, l.Ties, func(v types.Value, slot Slot) bool { return types.Compare(v, c.slots[slot]) == 0 }) {
+				return true, nil
+			}
+		default:
+			if left--; left == 0 {
+				for _, slot := range l.Ties {
+					last = append(last, c.slots[slot])
+				}
+			}
+		}
+		return left == 0 && l.Ties == nil, emit()
+	})
+}
+
+// SortKey is one term of an ORDER BY.
+type SortKey struct {
+	Expr  *Expr
+	Order types.Order
+}
+
+func keyExprs(keys []SortKey) []*Expr {
+	exprs := make([]*Expr, len(keys))
+	for i, key := range keys {
+		exprs[i] = key.Expr
+	}
+	return exprs
+}
+
+func compareKeys(keys []SortKey, a, b []types.Value) int {
+	for i, key := range keys {
+		order := types.Compare(a[i], b[i])
+		if order == 0 {
+			continue
+		}
+		if hasNull := a[i].IsNull() || b[i].IsNull(); hasNull && key.Order.NullsFirst || !hasNull && key.Order.Descending {
+			return -order
+		}
+		return order
+	}
+	return 0
+}
+
+// sorter holds rows, each of which is its sort keys and then its other values.
+type sorter struct {
+	keys  []SortKey
+	rows  [][]types.Value
+	bytes int
+}
+
+// SizeOf estimates the memory that a row holds.
+func SizeOf(values []types.Value) int {
+	size := 24
+	for _, v := range values {
+		size += v.Size()
+	}
+	return size
+}
+
+func (s *sorter) add(c *Context, slots []Slot, more []types.Value) error {
+	values := make([]types.Value, 0, len(s.keys)+len(slots)+len(more))
+	values = append(values[:len(s.keys)], more...)
+	for _, slot := range slots {
+		values = append(values, c.slots[slot])
+	}
+	for i, key := range s.keys {
+		var err error
+		if values[i], err = key.Expr.Eval(c); err != nil {
+			return err
+		}
+	}
+	size := SizeOf(values)
+	s.rows, s.bytes = append(s.rows, values), s.bytes+size
+	return c.Grow(size)
+}
+
+func (s *sorter) sort() {
+	slices.SortStableFunc(s.rows, func(a, b []types.Value) int { return compareKeys(s.keys, a, b) })
+}
+
+func (s *sorter) load(c *Context, slots []Slot, i int) {
+	for j, slot := range slots {
+		c.slots[slot] = s.rows[i][len(s.keys)+j]
+	}
+}
+
+func (s *sorter) free(c *Context) { c.used -= int64(s.bytes) }
+
+// Sort is ORDER BY.
+type Sort struct {
+	Input Node
+	Keys  []SortKey
+	Carry []Slot
+	Top   *Expr // if set, only so many rows are needed
+}
+
+// Parts implements Node.
+func (s *Sort) Parts() Parts { return Parts{Inputs: []Node{s.Input}, Exprs: keyExprs(s.Keys)} }
+
+// Run implements Node.
+func (s *Sort) Run(c *Context, emit func() error) error {
+	top := -1
+	if s.Top != nil {
+		if v, err := s.Top.Eval(c); err == nil && !v.IsNull() && v.Int() < 1<<30 {
+			top = int(v.Int())
+		}
+	}
+	rows := sorter{keys: s.Keys}
+	defer rows.free(c)
+	err := s.Input.Run(c, func() error {
+		if top >= 0 && len(rows.rows) > 2*top+256 {
+			rows.sort()
+			for _, dropped := range rows.rows[top:] {
+				size := SizeOf(dropped)
+				rows.bytes, c.used = rows.bytes-size, c.used-int64(size)
+			}
+			rows.rows = rows.rows[:top]
+		}
+		return rows.add(c, s.Carry, nil)
+	})
+	if err != nil {
+		return err
+	}
+	rows.sort()
+	for i := range rows.rows {
+		if err := c.tick(); err != nil {
+			return err
+		}
+		rows.load(c, s.Carry, i)
+		if err := emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Distinct passes the first row with each value of Keys.
+type Distinct struct {
+	Input Node
+	Keys  []Slot
+}
+
+// Parts implements Node.
+func (d *Distinct) Parts() Parts { return Parts{Inputs: []Node{d.Input}, Reads: d.Keys} }
+
+// Run implements Node.
+func (d *Distinct) Run(c *Context, emit func() error) error {
+	var seen keySet
+	defer seen.free(c)
+	return d.Input.Run(c, func() error {
+		seen.encodeSlots(c, d.Keys)
+		if _, added, err := seen.add(c); !added || err != nil {
+			return err
+		}
+		return emit()
+	})
+}
+
+// Expand joins each row with the rows of set-returning functions, which advance side by side.
+type Expand struct {
+	Input      Node
+	Calls      []SetCall
+	Ordinality Slot
+}
+
+// SetCall is a call of a set-returning function, or any other expression as a set of one.
+type SetCall struct {
+	Call  *Expr
+	Slots []Slot
+}
+
+// Parts implements Node.
+func (e *Expand) Parts() Parts {
+	p := Parts{Inputs: []Node{e.Input}, Makes: []Slot{e.Ordinality}}
+	for _, call := range e.Calls {
+		p.Exprs, p.Makes = append(p.Exprs, call.Call), append(p.Makes, call.Slots...)
+	}
+	return p
+}
+
+func (s SetCall) open(c *Context) (builtin.Next, error) {
+	if s.Call.Op != Call || s.Call.Func.Rows == nil {
+		v, err := s.Call.Eval(c)
+		values := []types.Value{v}
+		return func() (next []types.Value, _ error) {
+			next, values = values, nil
+			return next, nil
+		}, err
+	}
+	args, err := c.push(s.Call.Args)
+	if err != nil {
+		return nil, err
+	}
+	defer c.pop(args)
+	return s.Call.Func.Open(c.Env, slices.Clone(args))
+}
+
+// Run implements Node.
+func (e *Expand) Run(c *Context, emit func() error) error {
+	sets := make([]builtin.Next, len(e.Calls))
+	return e.Input.Run(c, func() (err error) {
+		for i, call := range e.Calls {
+			if sets[i], err = call.open(c); err != nil {
+				return err
+			}
+		}
+		for n := int64(1); ; n++ {
+			if more, err := e.advance(c, sets); !more {
+				return err
+			}
+			if e.Ordinality != 0 {
+				c.slots[e.Ordinality] = types.NewInt(n)
+			}
+			if err := emit(); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (e *Expand) advance(c *Context, sets []builtin.Next) (more bool, err error) {
+	for i, next := range sets {
+		var values []types.Value
+		if next != nil {
+			if values, err = next(); err != nil {
+				return false, err
+			}
+		}
+		slots := e.Calls[i].Slots
+		if values == nil {
+			sets[i] = nil
+			c.setNull(slots)
+			continue
+		}
+		if more = true; len(values) > len(slots) {
+			values = []types.Value{types.NewList(slices.Clone(values))}
+		}
+		for j, slot := range slots {
+			c.slots[slot] = values[j]
+		}
+	}
+	if err := c.tick(); err != nil {
+		return false, err
+	}
+	return more, nil
+}

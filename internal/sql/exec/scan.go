@@ -1,0 +1,442 @@
+package exec
+
+import (
+	"cmp"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// batchRows is how many rows share one trip when each needs a look-up: at 150 ms a trip, 27,000 rows a second.
+const batchRows = 4096
+
+// maxSpans bounds the product of the lists in a key's conditions.
+const maxSpans = 1 << 20
+
+// Scan reads a stored table, in the order of one of its indexes.
+type Scan struct {
+	Table *catalog.Table
+	Alias string
+	Slots []Slot // for each column; 0 if nothing reads it
+	Key   Slot   // for the row's key, if not 0
+
+	Index   *catalog.Index
+	Ranges  []KeyRange // a union; none means the whole index
+	Point   bool       // each of Ranges is a set of whole, unique keys
+	Reverse bool
+	Filter  *Expr
+	// Wanted, if set, is how many rows will probably be enough.
+	Wanted *Expr
+	// Lock, for a Point scan, locks the rows instead of reading them at the snapshot.
+	Lock bool
+	Wait kv.WaitPolicy
+}
+
+// KeyRange is conditions on an index's first columns: some are equal to values, and the next is bounded.
+type KeyRange struct {
+	Equal  []KeyTerm
+	Bounds []KeyTerm
+}
+
+// KeyTerm is a condition on one column of an index.
+type KeyTerm struct {
+	Value *Expr // nil for IS NULL
+	Many  bool  // Value is an array, of which any element will do
+	// Lower and Inclusive describe a bound, in the order of values.
+	Lower, Inclusive bool
+	Type             *types.Type
+	Order            types.Order
+}
+
+// Parts implements Node.
+func (s *Scan) Parts() Parts {
+	p := Parts{Exprs: []*Expr{s.Filter}, Makes: append(slices.Clip(s.Slots), s.Key)}
+	for _, r := range s.Ranges {
+		for _, term := range slices.Concat(r.Equal, r.Bounds) {
+			p.Exprs = append(p.Exprs, term.Value)
+		}
+	}
+	return p
+}
+
+// spans appends what is to be read, in order and disjoint. Those of a Point scan have only a Start.
+func (s *Scan) spans(c *Context, spans []base.Span) (_ []base.Span, err error) {
+	if len(s.Ranges) == 0 {
+		return append(spans, s.Index.Span()), nil
+	}
+	first := len(spans)
+	var room [64]byte
+	for i := range s.Ranges {
+		if spans, err = s.expand(c, &s.Ranges[i], 0, append(room[:0], s.Index.Prefix()...), spans); err != nil {
+			return nil, err
+		}
+	}
+	if len(spans) > first+1 {
+		spans = spans[:first+len(union(spans[first:]))]
+	}
+	return spans, nil
+}
+
+// union sorts and merges spans in place.
+func union(spans []base.Span) []base.Span {
+	slices.SortFunc(spans, func(a, b base.Span) int { return cmp.Compare(a.Start, b.Start) })
+	merged := spans[:0]
+	for _, span := range spans {
+		if n := len(merged) - 1; n >= 0 && (span.Start <= merged[n].End || span.Start == merged[n].Start) {
+			merged[n].End = max(merged[n].End, span.End)
+		} else {
+			merged = append(merged, span)
+		}
+	}
+	return merged
+}
+
+// expand appends the spans that begin with prefix, which covers the first done of r.Equal.
+func (s *Scan) expand(c *Context, r *KeyRange, done int, prefix []byte, spans []base.Span) (_ []base.Span, err error) {
+	for ; done < len(r.Equal); done++ {
+		term, v := &r.Equal[done], types.Null
+		if term.Value != nil {
+			if v, err = term.Value.Eval(c); err != nil || v.IsNull() {
+				return spans, err
+			}
+		}
+		if !term.Many {
+			prefix = term.Type.AppendKey(prefix, v, term.Order)
+			continue
+		}
+		for _, element := range v.List() {
+			if element.IsNull() {
+				continue
+			}
+			if spans, err = s.expand(c, r, done+1, term.Type.AppendKey(prefix, element, term.Order), spans); err != nil {
+				return nil, err
+			}
+		}
+		return spans, nil
+	}
+	if len(spans) > maxSpans {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "the condition names more than %d keys", maxSpans)
+	}
+	start := base.Key(prefix)
+	if s.Point {
+		return append(spans, base.Span{Start: start}), nil
+	}
+	span := base.Prefix(start)
+	if len(r.Bounds) > 0 {
+		low, high := types.NotNullKeys()
+		span = base.Span{Start: start + base.Key(low), End: start + base.Key(high)}
+	}
+	for _, bound := range r.Bounds {
+		v, err := bound.Value.Eval(c)
+		if err != nil || v.IsNull() {
+			return spans, err
+		}
+		at := base.Prefix(base.Key(bound.Type.AppendKey(prefix, v, bound.Order)))
+		if !bound.Inclusive {
+			at.Start, at.End = at.End, at.Start
+		}
+		if bound.Lower != bound.Order.Descending {
+			span.Start = max(span.Start, at.Start)
+		} else {
+			span.End = min(span.End, at.End)
+		}
+	}
+	if span.Empty() {
+		return spans, nil
+	}
+	return append(spans, span), nil
+}
+
+// Run implements Node.
+func (s *Scan) Run(c *Context, emit func() error) error {
+	spans, err := s.spans(c, nil)
+	if err != nil {
+		return err
+	}
+	wanted := 0
+	if s.Wanted != nil {
+		v, err := s.Wanted.Eval(c)
+		if n := v.Int(); err == nil && n > 0 && n < batchRows {
+			wanted = int(n)
+		}
+	}
+	return s.read(c, spans, wanted, func(_ base.Key, r kv.Pair) error {
+		if ok, err := s.load(c, r.Key, r.Row); !ok {
+			return err
+		}
+		return emit()
+	})
+}
+
+// load puts a row into the slots, and reports whether it passes the filter.
+func (s *Scan) load(c *Context, key base.Key, stored []byte) (bool, error) {
+	if s.Key != 0 {
+		c.slots[s.Key] = types.NewString(string(key))
+	}
+	if err := s.Table.Decode(key, stored, s.Slots, c.slots); err != nil {
+		return false, err
+	}
+	ok, err := s.Filter.Holds(c)
+	return ok && err == nil, err
+}
+
+// visitor is given a row, and its key in the index by which it was found.
+type visitor func(entry base.Key, r kv.Pair) error
+
+// read visits the rows in the spans.
+func (s *Scan) read(c *Context, spans []base.Span, wanted int, visit visitor) error {
+	if len(spans) == 0 {
+		return nil
+	}
+	// An index or a rewritten table does not exist at snapshots before its definition.
+	if !s.Lock || s.Index != s.Table.Primary {
+		if _, err := c.Session.Txn().Snapshot(c.ctx(), s.Table.Written); err != nil {
+			return err
+		}
+	}
+	if s.Reverse {
+		slices.Reverse(spans)
+	}
+	if s.Point {
+		return s.readPoints(c, spans, visit)
+	}
+	if len(spans) > 16 && !s.Reverse {
+		return s.readMany(c, spans, visit)
+	}
+	for _, rest := range spans {
+		for !rest.Empty() {
+			page, after, err := s.page(c, rest, wanted)
+			if err != nil {
+				return err
+			}
+			if err := s.resolve(c, page, visit); err != nil {
+				return err
+			}
+			// A filter above has turned rows down, so ask for more each time.
+			if rest = after; len(page) >= wanted {
+				if wanted *= 4; wanted > batchRows {
+					wanted = 0
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Scan) page(c *Context, span base.Span, limit int) ([]kv.Pair, base.Span, error) {
+	page, rest, err := c.Session.Txn().Scan(c.ctx(), span, limit, s.Reverse)
+	c.Contacted = c.Contacted || err == nil
+	return page, rest, err
+}
+
+// readMany reads across the gaps between spans, skipping to the next span after each page. Where
+// spans lie close together, that takes a trip for each page and not for each span.
+func (s *Scan) readMany(c *Context, spans []base.Span, visit visitor) error {
+	const fewest = 32
+	limit := 1024
+	for rest := (base.Span{End: spans[len(spans)-1].End}); len(spans) > 0; {
+		rest.Start = max(rest.Start, spans[0].Start)
+		page, after, err := s.page(c, rest, limit)
+		if err != nil {
+			return err
+		}
+		var inside []kv.Pair
+		for _, pair := range page {
+			for spans[0].End <= pair.Key {
+				spans = spans[1:]
+			}
+			if spans[0].Start <= pair.Key {
+				inside = append(inside, pair)
+			}
+		}
+		if err := s.resolve(c, inside, visit); err != nil || after.Empty() {
+			return err
+		}
+		for rest = after; len(spans) > 0 && spans[0].End <= rest.Start; {
+			spans = spans[1:]
+		}
+		if len(inside)*fewest < len(page) {
+			limit = max(limit/2, fewest)
+		} else {
+			limit = min(limit*2, batchRows)
+		}
+	}
+	return nil
+}
+
+func (s *Scan) rowOp(key base.Key) kv.Op {
+	if s.Lock {
+		return kv.Op{Kind: kv.Lock, Wait: s.Wait, Key: key}
+	}
+	return kv.Op{Kind: kv.Get, Key: key}
+}
+
+func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
+	for len(spans) > 0 {
+		ops := make([]kv.Op, min(len(spans), batchRows))
+		for i := range ops {
+			if ops[i].Key = spans[i].Start; s.Index == s.Table.Primary {
+				ops[i] = s.rowOp(spans[i].Start)
+			}
+		}
+		if err := c.do(ops); err != nil {
+			return err
+		}
+		page := make([]kv.Pair, 0, len(ops))
+		for _, op := range ops {
+			if op.Row != nil && op.Done {
+				page = append(page, kv.Pair{Key: op.Key, Row: op.Row})
+			}
+		}
+		if err := s.resolve(c, page, visit); err != nil {
+			return err
+		}
+		spans = spans[len(ops):]
+	}
+	return nil
+}
+
+// resolve visits the rows of a page of the index, fetching them first if it is a secondary one.
+func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
+	if s.Index == s.Table.Primary {
+		for _, pair := range page {
+			if err := visit(pair.Key, pair); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for entries := range slices.Chunk(page, batchRows) {
+		ops := make([]kv.Op, len(entries))
+		for i, entry := range entries {
+			ops[i] = s.rowOp(s.Table.RowKeyOf(entry.Key, entry.Row))
+		}
+		if err := c.do(ops); err != nil {
+			return err
+		}
+		for i, op := range ops {
+			if !op.Done {
+				continue
+			}
+			if op.Row == nil {
+				return sqlerr.New(sqlerr.DataCorrupted, "index %q has an entry for a row that table %q lacks", s.Index.Name, s.Table.Name)
+			}
+			if err := visit(entries[i].Key, kv.Pair{Key: op.Key, Row: op.Row}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// VirtualScan reads a virtual table, or the one row of a sequence.
+type VirtualScan struct {
+	Table *catalog.Table
+	Slots []Slot
+	Cache int
+}
+
+// Parts implements Node.
+func (s *VirtualScan) Parts() Parts { return Parts{Makes: s.Slots} }
+
+// Run implements Node. The first time it streams; if it is run again, as in a subquery, it keeps the rows.
+func (s *VirtualScan) Run(c *Context, emit func() error) error {
+	visit := emit
+	rows, again := c.caches[s.Cache].(*buffer)
+	switch {
+	case !again:
+		c.caches[s.Cache] = new(buffer)
+	case rows.rows == 0:
+		visit = func() error { return rows.add(c, s.Slots) }
+	default:
+		return rows.replay(c, s.Slots, emit)
+	}
+	err := s.rows(c, func(values []types.Value) error {
+		for i, slot := range s.Slots {
+			if slot != 0 {
+				c.slots[slot] = values[i]
+			}
+		}
+		return visit()
+	})
+	if err != nil || !again {
+		return err
+	}
+	return rows.replay(c, s.Slots, emit)
+}
+
+func (s *VirtualScan) rows(c *Context, emit func([]types.Value) error) error {
+	if s.Table.Kind == catalog.Virtual {
+		return s.Table.Rows(c.Env, emit)
+	}
+	last, called, err := c.Session.SequenceState(s.Table)
+	if err != nil {
+		return err
+	}
+	return emit([]types.Value{types.NewInt(last), types.NewInt(0), types.NewBool(called)})
+}
+
+// LockRows locks the rows that its input has read, for FOR UPDATE. If one has changed since, package
+// kv has the statement run again, so the values in hand are the newest.
+type LockRows struct {
+	Input  Node
+	Keys   []Slot
+	Wait   kv.WaitPolicy
+	Carry  []Slot // includes Keys
+	Wanted *Expr  // if set, no more rows than this are locked
+}
+
+// Parts implements Node.
+func (l *LockRows) Parts() Parts { return Parts{Inputs: []Node{l.Input}, Reads: l.Keys} }
+
+// Run implements Node.
+func (l *LockRows) Run(c *Context, emit func() error) error {
+	wanted := int64(1) << 62
+	if l.Wanted != nil {
+		if v, err := l.Wanted.Eval(c); err == nil && !v.IsNull() {
+			wanted = v.Int()
+		}
+	}
+	var rows buffer
+	var ops []kv.Op
+	var ends []int // of each row's ops
+	flush := func() error {
+		if err := c.do(ops); err != nil {
+			return err
+		}
+		start := 0
+		for i, end := range ends {
+			rows.load(c, l.Carry, i)
+			if !slices.ContainsFunc(ops[start:end], func(op kv.Op) bool { return !op.Done }) {
+				wanted--
+				if err := emit(); err != nil {
+					return err
+				}
+			}
+			start = end
+		}
+		rows.free(c)
+		ops, ends = ops[:0], ends[:0]
+		return nil
+	}
+	err := l.Input.Run(c, func() error {
+		for _, slot := range l.Keys {
+			if key := c.slots[slot]; !key.IsNull() {
+				ops = append(ops, kv.Op{Kind: kv.Lock, Wait: l.Wait, Key: base.Key(key.Str())})
+			}
+		}
+		ends = append(ends, len(ops))
+		if err := rows.add(c, l.Carry); err != nil || int64(rows.rows) < min(wanted, batchRows) {
+			return err
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}

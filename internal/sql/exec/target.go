@@ -1,0 +1,360 @@
+package exec
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Target is a table that a statement writes, with its constraints and indexes compiled. Their
+// expressions read the row being written, from Row.
+type Target struct {
+	Table     *catalog.Table
+	Row       []Slot  // for each column; consecutive
+	Generated []*Expr // for each column, or nil
+	Checks    []Check // in order of name, as PostgreSQL tries them
+	Primary   *Index
+	Indexes   []*Index
+	Parents   []*Parent
+	Children  []*Child
+}
+
+// Check is a compiled CHECK constraint.
+type Check struct {
+	Def  *catalog.Check
+	Expr *Expr
+}
+
+// Index is a compiled index.
+type Index struct {
+	Def   *catalog.Index
+	Keys  []*Expr
+	Where *Expr
+}
+
+func (t *Target) values(c *Context) []types.Value {
+	if len(t.Row) == 0 {
+		return nil
+	}
+	return c.slots[t.Row[0]:][:len(t.Row)]
+}
+
+func (t *Target) errorAt(code sqlerr.Code, constraint, format string, args ...any) *sqlerr.Error {
+	err := sqlerr.New(code, format, args...)
+	err.Table, err.Constraint = t.Table.Name, constraint
+	return err
+}
+
+// complete computes the generated columns of the row in t.Row, and checks NOT NULL and CHECK.
+func (t *Target) complete(c *Context) (err error) {
+	values := t.values(c)
+	for i, e := range t.Generated {
+		if e != nil {
+			if values[i], err = e.Eval(c); err != nil {
+				return err
+			}
+		}
+	}
+	for i, column := range t.Table.Columns {
+		if column.NotNull && values[i].IsNull() {
+			err := t.errorAt(sqlerr.NotNullViolation, "", "null value in column %q of relation %q violates not-null constraint", column.Name, t.Table.Name)
+			err.Column = column.Name
+			return t.withRow(c, err)
+		}
+	}
+	for _, check := range t.Checks {
+		if v, err := check.Expr.Eval(c); err != nil {
+			return err
+		} else if !v.IsNull() && !v.Bool() {
+			return t.withRow(c, t.errorAt(sqlerr.CheckViolation, check.Def.Name, "new row for relation %q violates check constraint %q", t.Table.Name, check.Def.Name))
+		}
+	}
+	return nil
+}
+
+func (t *Target) withRow(c *Context, err *sqlerr.Error) error {
+	texts := make([]string, len(t.Row))
+	for i, v := range t.values(c) {
+		if texts[i] = t.Table.Columns[i].Type.Format(c.Env, v); len(texts[i]) > 64 {
+			texts[i] = strings.ToValidUTF8(texts[i][:64], "") + "..."
+		}
+	}
+	return err.WithDetail("Failing row contains (%s).", strings.Join(texts, ", "))
+}
+
+// duplicate returns the error for a row whose key in an index is taken.
+func (t *Target) duplicate(c *Context, index *Index, key base.Key, stored []byte) error {
+	if err := t.Table.Decode(key, stored, t.Row, c.slots); err != nil {
+		return err
+	}
+	var names, texts []string
+	for i, e := range index.Keys {
+		v, err := e.Eval(c)
+		if err != nil {
+			return err
+		}
+		name := index.Def.Keys[i].Expr
+		if name == "" {
+			name = catalog.Quote(t.Table.Column(index.Def.Keys[i].Column).Name)
+		}
+		names, texts = append(names, name), append(texts, e.Type.Format(c.Env, v))
+	}
+	return t.errorAt(sqlerr.UniqueViolation, index.Def.Name, "duplicate key value violates unique constraint %q", index.Def.Name).
+		WithDetail("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(texts, ", "))
+}
+
+// entry is a row's entry in a secondary index. Its key is empty if a partial index leaves the row out.
+type entry struct {
+	key    base.Key
+	value  []byte
+	unique bool
+}
+
+// entry computes the entry of the row in t.Row.
+func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (entry, error) {
+	if ok, err := index.Where.Holds(c); !ok || err != nil {
+		return entry{}, err
+	}
+	e := entry{unique: index.Def.Unique}
+	c.scratch = append(c.scratch[:0], index.Def.Prefix()...)
+	for i, expr := range index.Keys {
+		v, err := expr.Eval(c)
+		if err != nil {
+			return entry{}, err
+		}
+		c.scratch = expr.Type.AppendKey(c.scratch, v, index.Def.Keys[i].Order)
+		e.unique = e.unique && (!v.IsNull() || index.Def.NullsNotDistinct)
+	}
+	e.key, e.value = t.Table.Entry(c.scratch, e.unique, rowKey)
+	return e, checkKeySize(e.key, index)
+}
+
+// maxKeyBytes is a little above PostgreSQL's limit, which applies after compression.
+const maxKeyBytes = 8191
+
+func checkKeySize(key base.Key, index *Index) error {
+	if len(key) <= maxKeyBytes {
+		return nil
+	}
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "index row size %d exceeds maximum %d for index %q", len(key), maxKeyBytes, index.Def.Name)
+}
+
+// rowKey returns the key of the row in t.Row, which had oldKey if it is not new.
+func (t *Target) rowKey(c *Context, oldKey base.Key) base.Key {
+	switch {
+	case t.Table.HasPrimaryKey():
+		if c.scratch = t.Table.AppendRowKey(c.scratch[:0], t.values(c)); string(c.scratch) != string(oldKey) {
+			return base.Key(c.scratch)
+		}
+	case oldKey == "":
+		return t.Table.Primary.Prefix() + base.Key(c.Session.NewRowID())
+	}
+	return oldKey
+}
+
+// claim stages a write to a key that must be free.
+func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, rowKey base.Key, stored []byte) error {
+	if earlier := c.writes.find(key); earlier == nil {
+		c.ask(kv.Op{Kind: kv.Absent, Key: key}, question{target: t, unique: index, entry: value, rowKey: rowKey, row: stored})
+	} else if earlier.exists() {
+		return t.duplicate(c, index, rowKey, stored)
+	}
+	return c.stage(key, value, put)
+}
+
+// oldRow is a row that is being updated or deleted. The zero oldRow stands for none.
+type oldRow struct {
+	key    base.Key
+	values []types.Value
+}
+
+// write stages the completed row in t.Row, in place of old.
+func (t *Target) write(c *Context, old oldRow) error {
+	var room [4]entry
+	oldEntries, err := t.entriesOf(c, old, room[:0])
+	if err != nil {
+		return err
+	}
+	key := t.rowKey(c, old.key)
+	c.scratch = t.Table.AppendRow(c.scratch[:0], t.values(c))
+	stored := append(make([]byte, 0, len(c.scratch)), c.scratch...)
+	if key == old.key || !t.Table.HasPrimaryKey() {
+		err = c.stage(key, stored, put)
+	} else if err = checkKeySize(key, t.Primary); err == nil {
+		if err = t.claim(c, t.Primary, key, stored, key, stored); err == nil && old.key != "" {
+			err = c.stage(old.key, nil, put)
+		}
+	}
+	for i := 0; i < len(t.Indexes) && err == nil; i++ {
+		var was entry
+		if old.key != "" {
+			was = oldEntries[i]
+		}
+		err = t.moveEntry(c, t.Indexes[i], was, key, stored)
+	}
+	if err != nil {
+		return err
+	}
+	if old.key != "" {
+		if err := t.noteOrphans(c, old.values, t.values(c)); err != nil {
+			return err
+		}
+	}
+	for _, parent := range t.Parents {
+		if key == old.key && sameIn(parent.Columns, old.values, t.values(c)) {
+			continue
+		}
+		if err := parent.require(c, t.values(c), key); err != nil {
+			return err
+		}
+	}
+	return c.rowDone()
+}
+
+// entriesOf appends an old row's entry in each index, leaving t.Row as it was.
+func (t *Target) entriesOf(c *Context, old oldRow, entries []entry) ([]entry, error) {
+	if old.key == "" || len(t.Indexes) == 0 {
+		return nil, nil
+	}
+	values, start := t.values(c), len(c.stack)
+	c.stack = append(c.stack, values...)
+	copy(values, old.values)
+	defer func() {
+		copy(values, c.stack[start:])
+		c.stack = c.stack[:start]
+	}()
+	for _, index := range t.Indexes {
+		e, err := t.entry(c, index, old.key)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func (t *Target) moveEntry(c *Context, index *Index, was entry, rowKey base.Key, stored []byte) error {
+	now, err := t.entry(c, index, rowKey)
+	if err != nil || now.key == was.key && bytes.Equal(now.value, was.value) {
+		return err
+	}
+	if err := t.removeEntry(c, index, was); err != nil || now.key == "" {
+		return err
+	}
+	if now.unique {
+		return t.claim(c, index, now.key, now.value, rowKey, stored)
+	}
+	return c.stage(now.key, now.value, put)
+}
+
+func (t *Target) removeEntry(c *Context, index *Index, e entry) error {
+	if e.key == "" {
+		return nil
+	}
+	if e.unique && index.Def.Building {
+		// Rows may still be duplicates, and then the entry may be the other one's.
+		if c.writes.touched(e.key) {
+			return nil
+		}
+		ops := []kv.Op{{Kind: kv.Lock, Key: e.key}}
+		if err := c.do(ops); err != nil || !bytes.Equal(ops[0].Row, e.value) {
+			return err
+		}
+	}
+	return c.stage(e.key, nil, put)
+}
+
+// remove stages the deletion of a row.
+func (t *Target) remove(c *Context, old oldRow) error {
+	var room [4]entry
+	entries, err := t.entriesOf(c, old, room[:0])
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = t.removeEntry(c, t.Indexes[i], entries[i])
+	}
+	if err == nil {
+		err = t.noteOrphans(c, old.values, nil)
+	}
+	if err == nil {
+		err = c.stage(old.key, nil, put)
+	}
+	if err != nil {
+		return err
+	}
+	return c.rowDone()
+}
+
+func sameIn(columns []int, a, b []types.Value) bool {
+	return !slices.ContainsFunc(columns, func(i int) bool { return types.Compare(a[i], b[i]) != 0 })
+}
+
+// Backfill writes the entries that some rows have in a new index. It emits nothing.
+type Backfill struct {
+	Target *Target
+	Index  *Index
+	Rows   []kv.Pair
+	// Recheck says that Rows were read by another transaction. Each is then held, with a lock that lets
+	// additions to other columns go on, to the values that were indexed.
+	Recheck bool
+}
+
+// Parts implements Node.
+func (b *Backfill) Parts() Parts { return Parts{} }
+
+// Run implements Node.
+func (b *Backfill) Run(c *Context, _ func() error) error {
+	rows, t := b.Rows, b.Target
+	if b.Recheck {
+		var err error
+		if rows, err = b.recheck(c); err != nil {
+			return err
+		}
+	}
+	for _, r := range rows {
+		if err := t.Table.Decode(r.Key, r.Row, t.Row, c.slots); err != nil {
+			return err
+		}
+		if err := t.moveEntry(c, b.Index, entry{}, r.Key, r.Row); err != nil {
+			return err
+		}
+		if err := c.rowDone(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Backfill) recheck(c *Context) (current []kv.Pair, _ error) {
+	ops := make([]kv.Op, len(b.Rows))
+	for i, r := range b.Rows {
+		change := new(row.Change)
+		same := func(column row.Column) {
+			change.Tests = append(change.Tests, row.Test{Comparison: row.Same, Operand: row.Find(r.Row, column)})
+		}
+		for _, id := range b.Index.Def.Uses {
+			if column := b.Target.Table.Column(id); !column.InKey() {
+				if same(id); column.Missing != nil {
+					same(column.NullMarker())
+				}
+			}
+		}
+		ops[i] = kv.Op{Kind: kv.Change, Key: r.Key, Change: change}
+	}
+	if err := c.do(ops); err != nil {
+		return nil, err
+	}
+	for i, op := range ops {
+		if op.Done {
+			current = append(current, b.Rows[i])
+		} else if op.Row != nil {
+			current = append(current, kv.Pair{Key: op.Key, Row: op.Row})
+		}
+	}
+	return current, nil
+}

@@ -1,0 +1,226 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/types"
+)
+
+// Source is where an UPDATE or a DELETE finds the rows to change.
+type Source struct {
+	Input Node
+	// Scan is the scan of the target, which reads all columns into consecutive slots. It is somewhere
+	// in Input, unless the Update is Direct.
+	Scan *Scan
+}
+
+func (s *Source) old(c *Context) oldRow {
+	old := oldRow{key: base.Key(c.slots[s.Scan.Key].Str())}
+	if slots := s.Scan.Slots; len(slots) > 0 {
+		old.values = c.slots[slots[0]:][:len(slots)]
+	}
+	return old
+}
+
+// each visits every row once, however often a join gives it, and has it locked.
+func (s *Source) each(c *Context, visit func(oldRow) error) error {
+	return s.Input.Run(c, func() error {
+		old := s.old(c)
+		if c.writes.touched(old.key) {
+			return nil
+		}
+		if !s.Scan.Lock {
+			c.ask(kv.Op{Kind: kv.Lock, Key: old.key}, question{})
+		}
+		return visit(old)
+	})
+}
+
+// Delete deletes rows, and emits each.
+type Delete struct {
+	Source
+	Target *Target
+}
+
+// Parts implements Node.
+func (d *Delete) Parts() Parts {
+	return Parts{Inputs: []Node{d.Input}, Reads: append(slices.Clip(d.Scan.Slots), d.Scan.Key)}
+}
+
+// Run implements Node.
+func (d *Delete) Run(c *Context, emit func() error) error {
+	return d.each(c, func(old oldRow) error {
+		if err := d.Target.remove(c, old); err != nil {
+			return err
+		}
+		return emit()
+	})
+}
+
+// Update changes rows, and emits each as it now is, in Target.Row.
+type Update struct {
+	Source
+	Target *Target
+	Set    []*Expr // for each column; nil leaves it alone
+
+	// Direct says that each row of Input names primary keys, through Scan's Ranges. The Update then
+	// goes straight to those rows, with Commute if that is set and otherwise with a lock.
+	Direct  bool
+	Carry   []Slot // of Input
+	Commute *Commute
+	WhyNot  string // why there is no Commute, for EXPLAIN
+}
+
+// Parts implements Node.
+func (u *Update) Parts() Parts {
+	p := Parts{Inputs: []Node{u.Input}, Exprs: u.Set, Reads: append(slices.Clip(u.Scan.Slots), u.Scan.Key), Makes: u.Target.Row}
+	if u.Direct {
+		p.Inputs = append(p.Inputs, u.Scan)
+	}
+	return p
+}
+
+// compute fills t.Row with the updated row, and checks it.
+func (t *Target) compute(c *Context, old oldRow, set []*Expr) (err error) {
+	values := t.values(c)
+	for i, e := range set {
+		if values[i] = old.values[i]; e != nil {
+			if values[i], err = e.Eval(c); err != nil {
+				return err
+			}
+		}
+	}
+	return t.complete(c)
+}
+
+func (u *Update) update(c *Context, old oldRow, emit func() error) error {
+	if err := u.Target.compute(c, old, u.Set); err != nil {
+		return err
+	}
+	if err := u.Target.write(c, old); err != nil {
+		return err
+	}
+	return emit()
+}
+
+// Run implements Node.
+func (u *Update) Run(c *Context, emit func() error) error {
+	if !u.Direct {
+		return u.each(c, func(old oldRow) error { return u.update(c, old, emit) })
+	}
+	b := new(directBatch)
+	b.ops, b.inputs = b.room.ops[:0], b.room.inputs[:0]
+	err := u.Input.Run(c, func() error {
+		if err := u.aim(c, b); err != nil || len(b.ops) < batchRows {
+			return err
+		}
+		return u.fire(c, b, emit)
+	})
+	if err != nil {
+		return err
+	}
+	return u.fire(c, b, emit)
+}
+
+// directBatch is the keys that a Direct update is about to go to.
+type directBatch struct {
+	buffer  // rows of the input
+	ops     []kv.Op
+	inputs  []int             // the row that each op comes from
+	returns []types.Value     // Target.Row for each op, if the Commute has Returning
+	aimed   map[base.Key]bool // the keys of ops, once there are several
+	room    struct {
+		ops    [1]kv.Op
+		inputs [1]int
+		spans  [1]base.Span
+	}
+}
+
+// aim adds the keys that the input's row names.
+func (u *Update) aim(c *Context, b *directBatch) error {
+	spans, err := u.Scan.spans(c, b.room.spans[:0])
+	if err != nil {
+		return err
+	}
+	for _, span := range spans {
+		if c.writes.touched(span.Start) {
+			continue
+		}
+		op := kv.Op{Kind: kv.Lock, Key: span.Start}
+		// A row that is named twice must be updated only once, so the second time only reads it.
+		if m := u.Commute; m != nil && (len(m.Adds) > 0 || c.Session.Guessing()) && !b.repeats(op.Key) {
+			if op.Change = m.change(c, u, op.Key); op.Change != nil {
+				op.Kind = kv.Change
+			}
+		}
+		b.ops, b.inputs = append(b.ops, op), append(b.inputs, b.rows)
+		if u.Commute != nil && u.Commute.Returning {
+			b.returns = append(b.returns, u.Target.values(c)...)
+		}
+	}
+	return b.add(c, u.Carry)
+}
+
+func (b *directBatch) repeats(key base.Key) bool {
+	if len(b.ops) == 0 {
+		return false
+	}
+	if b.aimed == nil {
+		b.aimed = map[base.Key]bool{b.ops[0].Key: true}
+	}
+	seen := b.aimed[key]
+	b.aimed[key] = true
+	return seen
+}
+
+// fire makes the trip, and finishes each row.
+func (u *Update) fire(c *Context, b *directBatch, emit func() error) error {
+	if err := c.do(b.ops); err != nil {
+		return err
+	}
+	for i := range b.ops {
+		b.load(c, u.Carry, b.inputs[i])
+		var err error
+		if op := &b.ops[i]; op.Kind != kv.Change || !op.Done {
+			err = u.finish(c, op, emit)
+		} else if err = c.stage(op.Key, nil, changed); err == nil {
+			if u.Commute.Returning {
+				copy(u.Target.values(c), b.returns[i*len(u.Target.Row):])
+			}
+			err = emit()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if b.rows > 0 {
+		b.load(c, u.Carry, b.rows-1)
+	}
+	b.free(c)
+	b.ops, b.inputs, b.returns, b.aimed = b.ops[:0], b.inputs[:0], b.returns[:0], nil
+	return nil
+}
+
+// finish updates a row in the ordinary way. For a Change that was declined, that gives PostgreSQL's
+// error or no row; if it comes to a write after all, the row must first be locked.
+func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
+	if op.Row == nil || c.writes.touched(op.Key) {
+		return nil
+	}
+	if ok, err := u.Scan.load(c, op.Key, op.Row); !ok {
+		return err
+	}
+	if op.Kind == kv.Lock {
+		return u.update(c, u.old(c), emit)
+	}
+	if err := u.Target.compute(c, u.old(c), u.Set); err != nil {
+		return err
+	}
+	lock := []kv.Op{{Kind: kv.Lock, Key: op.Key}}
+	if err := c.do(lock); err != nil {
+		return err
+	}
+	return u.finish(c, &lock[0], emit)
+}

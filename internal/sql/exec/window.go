@@ -1,0 +1,201 @@
+package exec
+
+import (
+	"slices"
+	"sort"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Window adds to each row the results of the window functions that share one window.
+type Window struct {
+	Input      Node
+	Partition  []SortKey
+	Order      []SortKey
+	Unit       FrameUnit
+	Start, End FrameBound
+	Calls      []*AggregateCall
+	Carry      []Slot
+}
+
+// FrameUnit is what the offsets of a frame count.
+type FrameUnit uint8
+
+// The units.
+const (
+	RangeUnit FrameUnit = iota
+	RowsUnit
+	GroupsUnit
+)
+
+// FrameBound is one end of a frame. The zero FrameBound is CURRENT ROW.
+type FrameBound struct {
+	Unbounded bool
+	Preceding bool
+	Offset    *Expr
+	// Beyond, for an Offset in RangeUnit, compares the sort key of a row, which is put in Other, with
+	// the current row's key moved by the offset: it holds from the first row of the frame on (for a
+	// Start), or from the first row after it (for an End).
+	Beyond *Expr
+	Other  Slot
+}
+
+// Parts implements Node.
+func (w *Window) Parts() Parts {
+	exprs := append(keyExprs(slices.Concat(w.Partition, w.Order)), w.Start.Offset, w.End.Offset)
+	return callParts(w.Input, exprs, w.Calls)
+}
+
+// partition is the rows [first, first+size) of a sorter, divided into groups of peers.
+type partition struct {
+	*sorter
+	first, size int
+	groups      []int // where each group of peers starts, and then size
+}
+
+// Run implements Node.
+func (w *Window) Run(c *Context, emit func() error) error {
+	for _, bound := range []FrameBound{w.Start, w.End} {
+		if err := bound.check(c); err != nil {
+			return err
+		}
+	}
+	rows := &sorter{keys: slices.Concat(w.Partition, w.Order)}
+	defer rows.free(c)
+	if err := w.Input.Run(c, func() error { return rows.add(c, w.Carry, nil) }); err != nil {
+		return err
+	}
+	rows.sort()
+	for first := 0; first < len(rows.rows); {
+		p := partition{sorter: rows, first: first}
+		for i := first; i < len(rows.rows) && compareKeys(w.Partition, rows.rows[first], rows.rows[i]) == 0; i++ {
+			if i == first || compareKeys(rows.keys, rows.rows[i-1], rows.rows[i]) != 0 {
+				p.groups = append(p.groups, p.size)
+			}
+			p.size++
+		}
+		p.groups = append(p.groups, p.size)
+		if err := w.runPartition(c, p, emit); err != nil {
+			return err
+		}
+		first += p.size
+	}
+	return nil
+}
+
+func (b FrameBound) check(c *Context) error {
+	if b.Offset == nil {
+		return nil
+	}
+	v, err := b.Offset.Eval(c)
+	switch {
+	case err != nil:
+		return err
+	case v.IsNull():
+		return sqlerr.New(sqlerr.NullValueNotAllowed, "frame offset must not be null")
+	case v.Int() < 0 && v.Kind() == types.KindInt, v.Kind() == types.KindFloat && v.Float() < 0, v.Kind() == types.KindNumeric && v.Numeric().Negative:
+		return sqlerr.New(sqlerr.InvalidPrecedingOrFollowingSize, "frame offset must not be negative")
+	}
+	return nil
+}
+
+// running is an aggregate over the rows [start, end) of a partition. A frame that only grows costs one
+// addition a row.
+type running struct {
+	accumulation
+	start, end int
+}
+
+func (w *Window) runPartition(c *Context, p partition, emit func() error) (err error) {
+	states, results := make([]running, len(w.Calls)), make([]types.Value, len(w.Calls))
+	at := builtin.WindowRow{Rows: p.size}
+	for ; at.Index < p.size; at.Index++ {
+		if at.Index == p.groups[at.PeerGroup+1] {
+			at.PeerGroup++
+		}
+		at.PeerStart, at.PeerEnd = p.groups[at.PeerGroup], p.groups[at.PeerGroup+1]
+		p.load(c, w.Carry, p.first+at.Index)
+		if at.FrameStart, err = w.locate(c, p, &at, w.Start, 0); err != nil {
+			return err
+		}
+		if at.FrameEnd, err = w.locate(c, p, &at, w.End, 1); err != nil {
+			return err
+		}
+		at.FrameEnd = max(at.FrameStart, at.FrameEnd)
+		for i, call := range w.Calls {
+			if results[i], err = w.compute(c, p, &at, call, &states[i]); err != nil {
+				return err
+			}
+		}
+		p.load(c, w.Carry, p.first+at.Index)
+		for i, call := range w.Calls {
+			c.slots[call.Slot] = results[i]
+		}
+		if err := emit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Window) compute(c *Context, p partition, at *builtin.WindowRow, call *AggregateCall, state *running) (types.Value, error) {
+	if err := c.tick(); err != nil {
+		return types.Null, err
+	}
+	if call.Func.Window != nil {
+		at.Arg = func(row, arg int) (types.Value, error) {
+			p.load(c, w.Carry, p.first+row)
+			return call.Args[arg].Eval(c)
+		}
+		return call.Func.Window(at)
+	}
+	if state.Accumulator == nil || state.start != at.FrameStart || state.end > at.FrameEnd {
+		*state = running{call.start(), at.FrameStart, at.FrameStart}
+	}
+	for ; state.end < at.FrameEnd; state.end++ {
+		p.load(c, w.Carry, p.first+state.end)
+		kept, err := call.add(c, state.accumulation)
+		if c.used -= int64(kept); err != nil { // no more than the partition, which is counted
+			return types.Null, err
+		}
+	}
+	return state.Result()
+}
+
+// locate returns the first row of the frame (after is 0), or the first row after it (after is 1).
+func (w *Window) locate(c *Context, p partition, at *builtin.WindowRow, b FrameBound, after int) (_ int, err error) {
+	if b.Unbounded {
+		return after * p.size, nil
+	}
+	if b.Beyond != nil {
+		key := func(i int) types.Value { return p.rows[p.first+i][len(w.Partition)] }
+		if key(at.Index).IsNull() {
+			return p.groups[at.PeerGroup+after], nil
+		}
+		return sort.Search(p.size, func(i int) (beyond bool) {
+			if c.slots[b.Other] = key(i); key(i).IsNull() {
+				return i > at.Index
+			}
+			if err == nil {
+				beyond, err = b.Beyond.Holds(c)
+			}
+			return beyond
+		}), err
+	}
+	offset := 0
+	if b.Offset != nil {
+		v, err := b.Offset.Eval(c)
+		if err != nil {
+			return 0, err
+		}
+		if offset = int(min(v.Int(), int64(p.size))); b.Preceding {
+			offset = -offset
+		}
+	}
+	if w.Unit == RowsUnit {
+		return min(max(at.Index+offset+after, 0), p.size), nil
+	}
+	return p.groups[min(max(at.PeerGroup+offset+after, 0), len(p.groups)-1)], nil
+}

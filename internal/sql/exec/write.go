@@ -1,0 +1,168 @@
+package exec
+
+import (
+	"bytes"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// A statement's writes are staged, and given to the transaction when it ends. So its own scans do not
+// see them, as SQL demands, and the checks of all its rows (is this key free? does that parent exist?)
+// share one trip:
+//
+//	row 1: stage, ask --+
+//	row 2: stage, ask --+--> one Do --> first failure, in order --> Put, Put, ... --> settle foreign keys
+
+// maxAsked is how many checks wait for one trip: about 1 MB of keys.
+const maxAsked = 16384
+
+type writeState uint8
+
+const (
+	put     writeState = iota
+	changed            // already made, by a kv.Change
+	vacant             // not written, but known to hold no row
+)
+
+type write struct {
+	key   base.Key
+	value []byte
+	state writeState
+}
+
+// question says what an op's answer must be, and for which row.
+type question struct {
+	target *Target
+	unique *Index  // the key must be free in this index; or else
+	parent *Parent // this parent must exist; or else the op only locks
+	entry  []byte  // what the unique key will hold
+	rowKey base.Key
+	row    []byte
+}
+
+type writeSet struct {
+	list      []write
+	positions map[base.Key]int // nil while list is short enough to search
+
+	ops       []kv.Op
+	questions []question
+
+	obligations []Obligation
+}
+
+func (w *writeSet) find(key base.Key) *write {
+	if w.positions != nil {
+		if i, ok := w.positions[key]; ok {
+			return &w.list[i]
+		}
+		return nil
+	}
+	for i := range w.list {
+		if w.list[i].key == key {
+			return &w.list[i]
+		}
+	}
+	return nil
+}
+
+// touched reports whether the statement has already written a row.
+func (w *writeSet) touched(key base.Key) bool {
+	earlier := w.find(key)
+	return earlier != nil && earlier.state != vacant
+}
+
+func (w *write) exists() bool { return w.value != nil || w.state == changed }
+
+func (c *Context) stage(key base.Key, value []byte, state writeState) error {
+	w := &c.writes
+	if earlier := w.find(key); earlier != nil {
+		earlier.value, earlier.state = value, state
+		return c.Grow(len(value))
+	}
+	w.list = append(w.list, write{key, value, state})
+	if w.positions != nil {
+		w.positions[key] = len(w.list) - 1
+	} else if len(w.list) > 16 {
+		w.positions = map[base.Key]int{}
+		for i, staged := range w.list {
+			w.positions[staged.key] = i
+		}
+	}
+	return c.Grow(len(key) + len(value) + 80)
+}
+
+// exists is the Change of a foreign key's check.
+var exists = new(row.Change)
+
+func (c *Context) ask(op kv.Op, q question) {
+	c.writes.ops, c.writes.questions = append(c.writes.ops, op), append(c.writes.questions, q)
+}
+
+// rowDone is called between rows.
+func (c *Context) rowDone() error {
+	if len(c.writes.ops) < maxAsked {
+		return nil
+	}
+	return c.answer()
+}
+
+// answer makes the trip for what has been asked.
+func (c *Context) answer() error {
+	w := &c.writes
+	ops, questions := w.ops, w.questions
+	w.ops, w.questions = ops[:0], questions[:0]
+	if err := c.do(ops); err != nil {
+		return err
+	}
+	for i, q := range questions {
+		switch op := &ops[i]; {
+		case q.parent != nil && !op.Done:
+			// The statement may yet write the parent, so this is looked at again at its end.
+			w.obligations = append(w.obligations, Obligation{parent: q.parent, key: q.rowKey})
+		case q.unique != nil && op.Row != nil && !(q.unique.Def.Building && bytes.Equal(op.Row, q.entry)):
+			return q.target.duplicate(c, q.unique, q.rowKey, q.row)
+		}
+	}
+	return nil
+}
+
+// earliest returns the error that PostgreSQL would have met first: that of an earlier row whose
+// question has not been answered yet, or else err.
+func (c *Context) earliest(err error) error {
+	if _, ours := err.(*sqlerr.Error); ours && len(c.writes.ops) > 0 {
+		if earlier := c.answer(); earlier != nil {
+			return earlier
+		}
+	}
+	return err
+}
+
+func (c *Context) applyWrites() error {
+	if err := c.answer(); err != nil || len(c.writes.list) == 0 {
+		return err
+	}
+	txn := c.Session.Txn()
+	for _, w := range c.writes.list {
+		if w.state == put {
+			txn.Put(w.key, w.value)
+		}
+	}
+	c.writes.list, c.writes.positions = emptied(c.writes.list), nil
+	return nil
+}
+
+func (w *writeSet) reset() {
+	*w = writeSet{list: emptied(w.list), ops: emptied(w.ops), questions: emptied(w.questions)}
+}
+
+// emptied returns a slice for reuse, unless it has grown large.
+func emptied[T any](s []T) []T {
+	if cap(s) > 32 {
+		return nil
+	}
+	clear(s[:cap(s)])
+	return s[:0]
+}

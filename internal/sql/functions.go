@@ -1,0 +1,93 @@
+package sql
+
+import (
+	"runtime"
+	"time"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// sessionFunc is a SQL function that needs its session.
+type sessionFunc func(s *Session, args []types.Value) (types.Value, error)
+
+func function(name string, volatility builtin.Volatility, result *types.Type, args []*types.Type, eval sessionFunc) builtin.Func {
+	return builtin.Func{Name: name, Args: args, Result: result, Volatility: volatility,
+		Eval: func(env *types.Env, args []types.Value) (types.Value, error) {
+			return eval(env.Session.(*Session), args)
+		}}
+}
+
+func of(args ...*types.Type) []*types.Type { return args }
+
+var void = types.NewString("")
+
+func init() {
+	fact := func(name string, result *types.Type, get func(*Session) types.Value) builtin.Func {
+		return function(name, builtin.Stable, result, nil, func(s *Session, _ []types.Value) (types.Value, error) { return get(s), nil })
+	}
+	user := func(s *Session) types.Value { return types.NewString(s.user) }
+	setConfig := function("set_config", builtin.Volatile, types.Text, of(types.Text, types.Text, types.Bool), (*Session).setConfig)
+	setConfig.CalledOnNull = true
+	builtin.Register(
+		setConfig,
+		function("current_setting", builtin.Stable, types.Text, of(types.Text), (*Session).currentSetting),
+		function("current_setting", builtin.Stable, types.Text, of(types.Text, types.Bool), (*Session).currentSetting),
+		fact("current_user", types.Name, user),
+		fact("session_user", types.Name, user),
+		fact("pg_backend_pid", types.Int4, func(s *Session) types.Value { return types.NewInt(int64(s.id)) }),
+		fact("version", types.Text, func(*Session) types.Value {
+			return types.NewString("PostgreSQL " + settings.Version + " (Regionfast) on " + runtime.GOARCH + "-" + runtime.GOOS + ", 64-bit")
+		}),
+		fact("current_database", types.Name, func(s *Session) types.Value {
+			if database := catalog.Get[*catalog.Database](s.pin.Snapshot(), s.database); database != nil {
+				return types.NewString(database.Name)
+			}
+			return types.Null
+		}),
+		fact("current_schema", types.Name, func(s *Session) types.Value { return s.schemaNames(false).Element(1) }),
+		function("current_schemas", builtin.Stable, types.Name.Array(), of(types.Bool), func(s *Session, args []types.Value) (types.Value, error) {
+			return s.schemaNames(args[0].Bool()), nil
+		}),
+		function("pg_sleep", builtin.Volatile, types.Void, of(types.Float8), func(s *Session, args []types.Value) (types.Value, error) {
+			return void, sleep(s.env.Context, time.Duration(min(args[0].Float(), 1e9)*float64(time.Second)))
+		}),
+	)
+}
+
+func (s *Session) schemaNames(implicit bool) types.Value {
+	var names []types.Value
+	for _, schema := range s.Scope().Schemas(implicit) {
+		names = append(names, types.NewString(schema.Name))
+	}
+	return types.NewList(names)
+}
+
+func (s *Session) setConfig(args []types.Value) (_ types.Value, err error) {
+	name, local := args[0].Str(), args[2].Bool()
+	switch {
+	case args[0].IsNull():
+		err = sqlerr.New(sqlerr.NullValueNotAllowed, "SET requires parameter name")
+	case args[1].Str() == "" && settings.Spelling(name) == settings.IdempotencyKey:
+		// An application that has lost its key must not go on as if it had one.
+		err = sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key must not be empty or null")
+	case args[1].IsNull():
+		err = s.reset(name, local)
+	default:
+		err = s.set(name, args[1].Str(), local)
+	}
+	value, _ := s.Setting(name)
+	return types.NewString(value), err
+}
+
+func (s *Session) currentSetting(args []types.Value) (types.Value, error) {
+	if value, ok := s.Setting(args[0].Str()); ok {
+		return types.NewString(value), nil
+	} else if len(args) > 1 && args[1].Bool() {
+		return types.Null, nil
+	}
+	return types.Null, settings.Unknown(args[0].Str())
+}

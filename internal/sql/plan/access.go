@@ -1,0 +1,246 @@
+package plan
+
+import (
+	"slices"
+
+	"regionfast/internal/sql/exec"
+)
+
+// path is a way to read a table through one index.
+type path struct {
+	index   *exec.Index
+	ranges  []exec.KeyRange
+	used    []*expr // the conditions that ranges enforce exactly
+	point   bool
+	ordered bool
+	reverse bool
+	rows    float64 // a guess
+}
+
+// The sizes that are guessed, for want of statistics.
+const (
+	tableRows  = 1e6
+	rangeRows  = 1e4 // between bounds
+	prefixRows = 100 // with an index's first column given
+	listRows   = 10  // of an IN list, a VALUES, a CTE or a function
+)
+
+// access chooses how a scan reads its table, and reports whether that gives the order asked for.
+func (b *builder) access(scan *exec.Scan, d demand) bool {
+	p := b.bestPath(scan, d)
+	p.apply(scan, d)
+	return p.ordered
+}
+
+func (p path) apply(scan *exec.Scan, d demand) {
+	scan.Index, scan.Ranges, scan.Point, scan.Reverse = p.index.Def, p.ranges, p.point, p.reverse
+	scan.Filter = cheapFirst(slices.DeleteFunc(slices.Clone(d.filters), func(e *expr) bool { return slices.Contains(p.used, e) }))
+	for _, e := range p.used {
+		if e.Op == exec.Query {
+			e.Sub.Kind = exec.AllRows // its term reads it as an array
+		}
+	}
+	if p.ordered || d.order == nil {
+		scan.Wanted = d.wanted
+	}
+	need := d.need.union(reads(scan.Filter))
+	scan.Slots = slices.Clone(scan.Slots)
+	for i, at := range scan.Slots {
+		if !need.has(at) {
+			scan.Slots[i] = 0
+		}
+	}
+	if !need.has(scan.Key) {
+		scan.Key = 0
+	}
+}
+
+// indexesOf returns the indexes that can be read, the primary first, compiled over the scan's slots.
+func (b *builder) indexesOf(scan *exec.Scan) []*exec.Index {
+	if b.indexes == nil {
+		b.indexes = map[*exec.Scan][]*exec.Index{}
+	}
+	if b.indexes[scan] == nil {
+		b.indexes[scan] = []*exec.Index{b.index(scan.Table, scan.Slots, scan.Table.Primary)}
+		for _, def := range scan.Table.Indexes {
+			if !def.Building {
+				b.indexes[scan] = append(b.indexes[scan], b.index(scan.Table, scan.Slots, def))
+			}
+		}
+	}
+	return b.indexes[scan]
+}
+
+func (b *builder) bestPath(scan *exec.Scan, d demand) (best path) {
+	own := makes(scan)
+	lowest := 0.0
+	for i, index := range b.indexesOf(scan) {
+		if !implied(conjuncts(index.Where), d.filters) {
+			continue
+		}
+		p := matchIndex(index, own, d.filters)
+		p.findOrder(scan, d.order)
+		cost := p.rows
+		if index.Where != nil {
+			cost /= listRows
+		}
+		if p.ordered && d.wanted != nil {
+			cost = min(cost, max(cost/rangeRows*2, 2)) * 0.9
+		} else if p.ordered {
+			cost *= 0.9
+		}
+		if i > 0 {
+			cost *= 2 // a second trip, for the rows
+		}
+		if i == 0 || cost < lowest {
+			best, lowest = p, cost
+		}
+	}
+	return best
+}
+
+// implied reports whether the conditions of a partial index surely hold.
+func implied(wanted, given []*expr) bool {
+	return !slices.ContainsFunc(wanted, func(w *expr) bool {
+		return !slices.ContainsFunc(given, func(g *expr) bool {
+			if _, l, r, ok := comparison(g); ok && w.Op == exec.Not && w.Args[0].Op == exec.IsNull {
+				return equal(l, w.Args[0].Args[0]) || equal(r, w.Args[0].Args[0])
+			}
+			return equal(w, g)
+		})
+	})
+}
+
+// matchIndex finds the keys of an index that conditions allow. If the conditions together say nothing
+// of its first column, one that is an OR may, with a range for each of its branches.
+func matchIndex(index *exec.Index, own slotSet, conditions []*expr) path {
+	best := matchRange(index, own, conditions, true)
+	for _, e := range conditions {
+		if e.Op != exec.Or || best.point {
+			continue
+		}
+		union := path{index: index, point: true}
+		for _, branch := range terms(exec.Or, e) {
+			p := matchRange(index, own, slices.Concat(conjuncts(branch), conditions), false)
+			union.ranges, union.point = append(union.ranges, p.ranges...), union.point && p.point
+			if union.rows = max(union.rows, 2*p.rows); union.rows >= best.rows {
+				break
+			}
+		}
+		if union.rows < best.rows {
+			best = union
+		}
+	}
+	return best
+}
+
+func matchRange(index *exec.Index, own slotSet, conditions []*expr, alone bool) path {
+	p := path{index: index, rows: tableRows}
+	var r exec.KeyRange
+	lists, unique := 1.0, index.Def.Unique
+	for i, key := range index.Keys {
+		var equalTo *exec.KeyTerm
+		var by *expr
+		var bounding []*expr
+		for _, e := range conditions {
+			term, isBound, ok := keyTerm(key, own, e)
+			if term.Type, term.Order = key.Type, index.Def.Keys[i].Order; !ok || e.Op == exec.Query && !alone {
+				continue
+			} else if isBound {
+				r.Bounds, bounding = append(r.Bounds, term), append(bounding, e)
+			} else if equalTo == nil || equalTo.Many && !term.Many {
+				equalTo, by = &term, e
+			}
+		}
+		if equalTo == nil {
+			p.used = append(p.used, bounding...)
+			break
+		}
+		r.Equal, r.Bounds, p.used = append(r.Equal, *equalTo), nil, append(p.used, by)
+		if unique = unique && equalTo.Value != nil; equalTo.Many {
+			lists *= listRows
+		}
+	}
+	switch {
+	case r.Equal == nil && r.Bounds == nil:
+		return p
+	case unique && len(r.Equal) == len(index.Keys):
+		p.point, p.rows = true, min(lists, listRows)
+	case r.Equal == nil:
+		p.rows = rangeRows * 4 / float64(int(1)<<min(len(r.Bounds), 2))
+	default:
+		p.rows = prefixRows * min(lists, listRows) / float64(len(r.Equal)*2+min(len(r.Bounds), 1)-1)
+	}
+	p.ranges = []exec.KeyRange{r}
+	return p
+}
+
+// keyTerm reads a condition as one on a key, whose table fills the slots own.
+func keyTerm(key *expr, own slotSet, e *expr) (term exec.KeyTerm, isBound, ok bool) {
+	isKey := func(e *expr) bool { return equal(e, key) && alike(e.Type, key.Type) }
+	given := func(e *expr) bool { return !reads(e).meets(own) && !volatile(e) }
+	switch {
+	case e.Op == exec.IsNull:
+		return term, false, isKey(e.Args[0])
+	case e.Op == exec.Any:
+		l, r, ok := equality(e.Args[1])
+		return exec.KeyTerm{Value: e.Args[0], Many: true}, false, ok && isKey(l) && r.Op == exec.Column && r.Slot == e.Slot && given(e.Args[0])
+	case e.Op == exec.Query:
+		// The subquery runs once either way, so it may be volatile.
+		sub := e.Sub
+		ok = sub.Kind == exec.AnyRow && sub.Probe != nil && len(sub.Free) == 0 && isKey(sub.Probe) && sub.Build.Op == exec.Column
+		return exec.KeyTerm{Value: &expr{Op: exec.Query, Sub: sub, Type: key.Type}, Many: true}, false, ok
+	}
+	name, l, r, ok := comparison(e)
+	if ok && !isKey(l) {
+		name, l, r = flipped[name], r, l
+	}
+	if !ok || name == "<>" || !isKey(l) || !given(r) {
+		return term, false, false
+	}
+	return exec.KeyTerm{Value: r, Lower: name[0] == '>', Inclusive: len(name) == 2}, name != "=", true
+}
+
+func atMostOne(scan *exec.Scan) bool {
+	return scan.Point && len(scan.Ranges) == 1 && !slices.ContainsFunc(scan.Ranges[0].Equal, func(t exec.KeyTerm) bool { return t.Many })
+}
+
+// findOrder sees whether reading the path forwards or backwards gives an order. The entries of a
+// secondary index that are equal in its columns lie in the order of the primary key.
+func (p *path) findOrder(scan *exec.Scan, order []exec.SortKey) {
+	table := scan.Table
+	var have []exec.SortKey
+	var fixed []*expr
+	for i, key := range p.index.Keys {
+		if len(p.ranges) == 1 && i < len(p.ranges[0].Equal) && !p.ranges[0].Equal[i].Many {
+			fixed = append(fixed, key)
+		} else {
+			have = append(have, exec.SortKey{Expr: key, Order: p.index.Def.Keys[i].Order})
+		}
+	}
+	for _, key := range table.Primary.Keys {
+		if i := table.Ordinal(key.Column); p.index.Def != table.Primary {
+			have = append(have, exec.SortKey{Expr: slotExpr(scan.Slots[i], table.Columns[i].Type), Order: key.Order})
+		}
+	}
+	decided, reverse := false, false
+	for _, want := range order {
+		if includes(fixed, []*expr{want.Expr}) {
+			continue
+		}
+		for len(have) > 0 && includes(fixed, []*expr{have[0].Expr}) {
+			have = have[1:]
+		}
+		if len(have) == 0 || !equal(have[0].Expr, want.Expr) || !alike(have[0].Expr.Type, want.Expr.Type) {
+			return
+		}
+		backwards := have[0].Order.Descending != want.Order.Descending
+		at := slices.Index(scan.Slots, have[0].Expr.Slot)
+		neverNull := have[0].Expr.Op == exec.Column && table.Columns[at].NotNull
+		if decided && backwards != reverse || !neverNull && (have[0].Order.NullsFirst != want.Order.NullsFirst) != backwards {
+			return
+		}
+		decided, reverse, fixed, have = true, backwards, append(fixed, want.Expr), have[1:]
+	}
+	p.ordered, p.reverse = order != nil, reverse
+}

@@ -1,0 +1,219 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/types"
+)
+
+// commuter decides whether an UPDATE by primary key can be made without seeing the row: see exec.Commute.
+// It looks only at the shapes of expressions.
+type commuter struct {
+	*exec.Commute
+	update *exec.Update
+	table  *catalog.Table
+	// Each of these holds a column's slot both in the old row and in the new.
+	unseen     slotSet // the columns that only the stored row would tell
+	key        slotSet // those that the key tells
+	added, set slotSet
+}
+
+// commute returns the commuting form of an update, or why it has none. Above are the slots read by RETURNING.
+func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
+	m := &commuter{Commute: new(exec.Commute), update: u, table: u.Target.Table}
+	for i, c := range m.table.Columns {
+		if c.InKey() {
+			m.key.add(u.Scan.Slots[i], u.Target.Row[i])
+		} else {
+			m.unseen.add(u.Scan.Slots[i], u.Target.Row[i])
+		}
+	}
+	for _, stage := range []func() string{m.assignments, m.guards, m.checks} {
+		if why := stage(); why != "" {
+			return nil, why
+		}
+	}
+	if above.meets(m.unseen.minus(m.set)) {
+		return nil, "RETURNING reads the row"
+	}
+	m.Returning = above.meets(m.key.union(m.set))
+	m.ReadsKey = m.ReadsKey || above.union(reads(u.Set...)).union(reads(u.Scan.Filter)).meets(m.key)
+	return m.Commute, ""
+}
+
+func (m *commuter) assignments() string {
+	u := m.update
+	for i, e := range u.Set {
+		if e == nil {
+			continue
+		}
+		c := m.table.Columns[i]
+		for _, index := range m.table.AllIndexes() {
+			if slices.Contains(index.Uses, c.ID) {
+				return fmt.Sprintf("index %q names %q", index.Name, c.Name)
+			}
+		}
+		for _, key := range m.table.ForeignKeys {
+			if slices.Contains(key.Columns, c.ID) {
+				return fmt.Sprintf("foreign key %q names %q", key.Name, c.Name)
+			}
+		}
+		if c.Generated != "" || reads(u.Target.Generated...).has(u.Target.Row[i]) {
+			return fmt.Sprintf("a generated column depends on %q", c.Name)
+		}
+		if !reads(e).meets(m.unseen) {
+			m.Sets = append(m.Sets, i)
+			m.set.add(u.Scan.Slots[i], u.Target.Row[i])
+			continue
+		}
+		if e = bare(e); e.Op == exec.Convert && e.Type.Is(c.Type) && e.Type.Mod == c.Type.Mod {
+			e = e.Args[0] // the assignment, whose limits the Change tests
+		}
+		sum, ok := m.sum(e)
+		if !ok || sum.Column != c || sum.Terms == nil {
+			return fmt.Sprintf("the new %q is not its old value plus or minus exact numbers", c.Name)
+		}
+		m.Adds = append(m.Adds, exec.Add{Sum: sum})
+		m.added.add(u.Scan.Slots[i], u.Target.Row[i])
+	}
+	return ""
+}
+
+func exact(t *types.Type) bool { return t.IsInteger() || t.Is(types.Numeric) }
+
+// column returns the stored column that an expression is, or nil.
+func (m *commuter) column(e *expr) *catalog.Column {
+	if e = bare(e); e.Op != exec.Column || !m.unseen.has(e.Slot) {
+		return nil
+	}
+	return m.table.Columns[max(slices.Index(m.update.Scan.Slots, e.Slot), slices.Index(m.update.Target.Row, e.Slot))]
+}
+
+// sum reads an expression as a column with exact numbers added or subtracted.
+func (m *commuter) sum(e *expr) (exec.Sum, bool) {
+	if !exact(e.Type) {
+		return exec.Sum{}, false
+	}
+	switch e = bare(e); {
+	case e.Op == exec.Column:
+		c := m.column(e)
+		return exec.Sum{Column: c}, c != nil && exact(c.Type)
+	case e.Op == exec.Convert && e.Type == types.Numeric:
+		return m.sum(e.Args[0])
+	case e.Op != exec.Call || len(e.Args) != 2 || e.Func.Name != "+" && e.Func.Name != "-":
+		return exec.Sum{}, false
+	}
+	inner, term := e.Args[0], exec.Term{Value: e.Args[1], Minus: e.Func.Name == "-", Type: e.Type}
+	if !term.Minus && reads(term.Value).meets(m.unseen) {
+		inner, term.Value = term.Value, inner
+	}
+	sum, ok := m.sum(inner)
+	sum.Terms = append(sum.Terms, term)
+	return sum, ok && exact(term.Value.Type) && !reads(term.Value).meets(m.unseen)
+}
+
+var numericTests = map[string][]row.Comparison{
+	">=": {row.AtLeast}, ">": {row.Above}, "<=": {row.AtMost}, "<": {row.Below}, "=": {row.AtLeast, row.AtMost},
+}
+
+// tests reads a condition as tests of one column, or returns none.
+func (m *commuter) tests(e *expr) (guards []exec.Guard) {
+	stored := func(c *catalog.Column, comparison row.Comparison, operand *expr) exec.Guard {
+		return exec.Guard{Sum: exec.Sum{Column: c}, Comparison: comparison, Operand: operand}
+	}
+	holds := e.Op != exec.Not
+	inner := e
+	if !holds {
+		inner = e.Args[0]
+	}
+	if c := m.column(inner); c != nil {
+		return []exec.Guard{stored(c, row.Same, constant(types.Bool, types.NewBool(holds)))}
+	}
+	if inner.Op == exec.IsNull {
+		switch c := m.column(inner.Args[0]); {
+		case c != nil && !holds:
+			return []exec.Guard{stored(c, row.Different, nil)}
+		case c != nil && c.Missing == nil:
+			return []exec.Guard{stored(c, row.Same, nil)}
+		}
+	}
+	name, l, r, ok := comparison(e)
+	if ok && reads(r).meets(m.unseen) {
+		name, l, r = flipped[name], r, l
+	}
+	if !ok || reads(r).meets(m.unseen) {
+		return nil
+	}
+	if sum, ok := m.sum(l); ok && name != "<>" {
+		for _, comparison := range numericTests[name] {
+			guards = append(guards, exec.Guard{Sum: sum, Comparison: comparison, Operand: r})
+		}
+		return guards
+	}
+	// Where equal values are stored alike, comparing the bytes is comparing the values.
+	switch c := m.column(l); {
+	case c == nil || !c.Type.KeyIsExact() || c.Type.Elem != nil || !alike(c.Type, r.Type):
+	case name == "=":
+		return []exec.Guard{stored(c, row.Same, r)}
+	case name == "<>":
+		return []exec.Guard{stored(c, row.Different, nil), stored(c, row.Different, r)}
+	}
+	return nil
+}
+
+func (m *commuter) guards() string {
+	onRow, onKey := divide(conjuncts(m.update.Scan.Filter), func(e *expr) bool { return reads(e).meets(m.unseen) })
+	m.KeyFilter = connect(exec.And, onKey...)
+	for _, e := range onRow {
+		guards := m.tests(e)
+		switch read := reads(e); {
+		case guards == nil, guards[0].Comparison >= row.Same && read.meets(m.added):
+			return "its WHERE clause does more than compare columns with values"
+		case read.meets(m.set):
+			return fmt.Sprintf("it both tests and sets %q", guards[0].Column.Name)
+		}
+		m.Guards = append(m.Guards, guards...)
+	}
+	return ""
+}
+
+func (m *commuter) checks() string {
+	for _, check := range m.update.Target.Checks {
+		if check.Def.NotValid {
+			return fmt.Sprintf("constraint %q is not validated", check.Def.Name)
+		}
+		for _, e := range conjuncts(check.Expr) {
+			read := reads(e)
+			if !read.meets(m.added.union(m.set)) {
+				continue // it holds already
+			}
+			if !read.meets(m.unseen.minus(m.set)) {
+				m.Checks, m.ReadsKey = append(m.Checks, exec.Check{Def: check.Def, Expr: e}), m.ReadsKey || read.meets(m.key)
+				continue
+			}
+			bounds := m.tests(e)
+			if len(bounds) != 1 || bounds[0].Comparison >= row.Same || bounds[0].Terms != nil || !reads(bounds[0].Operand).empty() {
+				return fmt.Sprintf("constraint %q does more than compare a column with a constant", check.Def.Name)
+			}
+			add := &m.Adds[slices.IndexFunc(m.Adds, func(a exec.Add) bool { return a.Column == bounds[0].Column })]
+			add.Bounds = append(add.Bounds, bounds[0])
+		}
+	}
+	return ""
+}
+
+// withdrawCommutes takes the commuting form from updates of tables that the statement also reads: a
+// Change is made at once, and those reads must not see it.
+func (b *builder) withdrawCommutes() {
+	for _, u := range b.updates {
+		if u.Commute != nil && slices.ContainsFunc(b.scans, func(scan *exec.Scan) bool {
+			return scan.Table == u.Target.Table && !slices.ContainsFunc(b.updates, func(o *exec.Update) bool { return o.Direct && o.Scan == scan })
+		}) {
+			u.Commute, u.WhyNot = nil, "the statement also reads the table"
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package plan
+
+import (
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// relabel returns e as another type that holds its values in the same way.
+func relabel(e *expr, t *types.Type) *expr {
+	switch {
+	case e.Type == t:
+		return e
+	case e.Op == exec.Column || e.Op == exec.Param || e.Op == exec.Const:
+		copied := *e
+		copied.Type = t
+		return &copied
+	}
+	return &expr{Op: exec.Convert, Type: t, Args: []*expr{e}}
+}
+
+// convert returns e as another type, or nil if there is no such cast. This is where literals and
+// parameters get their types.
+func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, location int32) *expr {
+	if e.Op == exec.Param && e.Type == types.Unknown {
+		if b.Params[e.Slot] == types.Unknown {
+			b.Params[e.Slot] = to.Base()
+		}
+		e = relabel(e, b.Params[e.Slot])
+	}
+	if e.Type == to || to.Base() == types.Record && e.Type.Is(to) {
+		return e
+	}
+	cast, ok := types.FindCast(e.Type, to, context)
+	if !ok {
+		return nil
+	} else if cast.Convert == nil {
+		return relabel(e, to)
+	}
+	converted := &expr{Op: exec.Convert, Type: to, Cast: cast, Args: []*expr{e}}
+	if e.Op != exec.Const || e.Type != types.Unknown {
+		return b.fold(converted)
+	}
+	// Bad input is an error at once, but a value that is merely too long only if it is used.
+	_, err := to.Base().Parse(b.env, e.Value.Str())
+	if !e.Value.IsNull() {
+		b.check(location, err)
+	}
+	if cast.Stable && !e.Value.IsNull() {
+		return &expr{Op: exec.Once, Slot: slot(b.newCache()), Type: to, Args: []*expr{converted}}
+	}
+	return b.fold(converted)
+}
+
+// fold computes an expression of constants now, unless that fails: it may be in a branch that is never taken.
+func (b *builder) fold(e *expr) *expr {
+	if e.Op == exec.Call && (e.Func.Volatility != builtin.Immutable || e.Func.Eval == nil) || e.Cast.Stable && !e.Args[0].Value.IsNull() ||
+		slices.ContainsFunc(e.Args, func(arg *expr) bool { return arg.Op != exec.Const }) {
+		return e
+	}
+	const maxKept = 64 << 10 // since plans are cached
+	v, err := e.Eval(&exec.Context{Env: b.env})
+	if err != nil || v.Size() > maxKept && e.Op == exec.Call {
+		return e
+	}
+	return constant(e.Type, v)
+}
+
+// known makes text of what has no type.
+func (b *builder) known(e *expr) *expr {
+	if e.Type != types.Unknown {
+		return e
+	} else if e.Op == exec.Param && b.Params[e.Slot] != types.Unknown {
+		return relabel(e, b.Params[e.Slot])
+	}
+	return b.implicit(e, types.Text, "")
+}
+
+func (b *builder) implicit(e *expr, to *types.Type, construct string) *expr {
+	converted := b.convert(e, to, types.Implicit, nowhere)
+	if converted == nil && e.Op == exec.Param {
+		b.fail(nowhere, sqlerr.AmbiguousParameter, "inconsistent types deduced for parameter $%d", e.Slot+1)
+	} else if converted == nil {
+		b.fail(nowhere, sqlerr.CannotCoerce, "%s could not convert type %s to %s", construct, e.Type.Plain(), to.Plain())
+	}
+	return converted
+}
+
+func (b *builder) explicit(e *expr, to *types.Type, location int32) *expr {
+	converted := b.convert(e, to, types.Explicit, location)
+	if converted == nil {
+		b.fail(location, sqlerr.CannotCoerce, "cannot cast type %s to %s", e.Type.Plain(), to.Plain())
+	}
+	return converted
+}
+
+// argument converts what a construct such as WHERE or LIMIT is given.
+func (b *builder) argument(e *expr, to *types.Type, construct string) *expr {
+	converted := b.convert(e, to, types.Assignment, nowhere)
+	if converted == nil {
+		b.fail(nowhere, sqlerr.DatatypeMismatch, "argument of %s must be type %s, not type %s", construct, to.Plain(), e.Type.Plain())
+	}
+	return converted
+}
+
+// assign converts a value for a column.
+func (b *builder) assign(e *expr, to *types.Type, columnName string, location int32) *expr {
+	converted := b.convert(e, to, types.Assignment, location)
+	if converted == nil {
+		b.check(location, sqlerr.New(sqlerr.DatatypeMismatch, "column %q is of type %s but expression is of type %s", columnName, to.Plain(), e.Type.Plain()).
+			WithHint("You will need to rewrite or cast the expression."))
+	}
+	return converted
+}
+
+// common returns the type of a construct's branches, with its modifier if all have the same.
+func (b *builder) common(construct string, branches ...*types.Type) *types.Type {
+	t, err := types.Common(construct, branches...)
+	b.check(nowhere, err)
+	if !slices.ContainsFunc(branches, func(o *types.Type) bool { return !o.Is(t) || o.Mod != branches[0].Mod }) {
+		return branches[0]
+	} else if t.Fields != nil {
+		return t
+	}
+	return t.Base()
+}
+
+// unify converts branches to their common type.
+func (b *builder) unify(construct string, branches ...*expr) ([]*expr, *types.Type) {
+	t := b.common(construct, typesOf(branches)...)
+	converted := make([]*expr, len(branches))
+	for i, e := range branches {
+		converted[i] = b.implicit(e, t, construct)
+	}
+	return converted, t
+}
+
+func typesOf(exprs []*expr) []*types.Type {
+	list := make([]*types.Type, len(exprs))
+	for i, e := range exprs {
+		list[i] = e.Type
+	}
+	return list
+}
+
+func (s site) typeCast(n *pg.TypeCast) *expr {
+	t := s.typeName(n.TypeName)
+	if array := n.Arg.GetAArrayExpr(); array != nil && t.Elem != nil {
+		return s.array(array, t)
+	}
+	location := n.Location
+	if c := n.Arg.GetAConst(); c != nil {
+		location = c.Location
+	}
+	return s.explicit(s.expr(n.Arg), t, location)
+}
+
+// Type resolves the name of a type.
+func Type(o Options, name *pg.TypeName) (*types.Type, error) {
+	return build(o, func(b *builder) *types.Type { return b.typeName(name) })
+}
+
+// missingTypes are PostgreSQL's own that we lack.
+var missingTypes = []string{"bit", "varbit", "money", "inet", "cidr", "macaddr", "macaddr8", "xml", "timetz", "point", "line", "lseg", "box",
+	"path", "polygon", "circle", "tsvector", "tsquery", "jsonpath", "int4range", "int8range", "numrange", "tsrange", "tstzrange", "daterange", "pg_lsn", "tid"}
+
+func (b *builder) typeName(n *pg.TypeName) (t *types.Type) {
+	b.refuse(n.Setof || n.PctType, "SETOF or %TYPE")
+	schema, name := b.split(Strings(n.Names), n.Location)
+	if schema == "" || schema == "pg_catalog" {
+		t = types.ByName(name)
+		b.refuse(t == nil && slices.Contains(missingTypes, name) && b.Scope.FindEnum(schema, name) == nil, "the type "+name)
+	}
+	if t == nil {
+		enum := b.Scope.FindEnum(schema, name)
+		if enum == nil {
+			b.fail(n.Location, sqlerr.UndefinedObject, "type %q does not exist", catalog.Qualified(schema, name))
+		}
+		t = enum.Type
+	}
+	if n.Typmods != nil {
+		var modifiers []int32
+		for _, m := range n.Typmods {
+			number, err := strconv.ParseInt(m.GetAConst().GetSval().GetSval(), 10, 32)
+			if i := m.GetAConst().GetIval(); i != nil {
+				number = int64(i.Ival)
+			} else if err != nil {
+				b.fail(n.Location, sqlerr.SyntaxError, "type modifiers must be simple constants or identifiers")
+			}
+			modifiers = append(modifiers, int32(number))
+		}
+		var err error
+		t, err = t.WithModifiers(modifiers)
+		b.check(n.Location, err)
+	}
+	if n.ArrayBounds != nil {
+		return b.arrayOf(t)
+	}
+	return t
+}

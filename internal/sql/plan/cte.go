@@ -1,0 +1,189 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// cte is a name that WITH has given to a query.
+type cte struct {
+	*exec.CTE
+	columns []*column
+	silent  bool
+	readers int
+	kept    bool // it must run exactly as written, and not as a part of its one reader
+	tooSoon bool // it is recursive, and its first term is being bound
+}
+
+func (c *cte) inlined() bool { return c.readers == 1 && !c.kept }
+
+func (s *scope) cte(name *pg.RangeVar) *cte {
+	for ; s != nil && name.Schemaname == ""; s = s.outer {
+		for _, c := range slices.Backward(s.ctes) {
+			if c.Name == name.Relname {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
+func (b *builder) newCTE(name string) *cte {
+	c := &cte{CTE: &exec.CTE{Name: name, Cache: b.newCache()}}
+	if b.ctes == nil {
+		b.ctes = map[*exec.CTE]*cte{}
+	}
+	b.ctes[c.CTE] = c
+	return c
+}
+
+// inputCTE returns a CTE whose rows are the plan's input.
+func (b *builder) inputCTE(name string, fields []types.Field) *cte {
+	c := b.newCTE(name)
+	c.Cache, c.kept = 0, true
+	for _, field := range fields {
+		c.columns = append(c.columns, &column{name: field.Name, typ: field.Type})
+	}
+	return c
+}
+
+func (b *builder) cteItem(c *cte, name *pg.RangeVar) item {
+	if c.tooSoon {
+		b.fail(name.Location, sqlerr.InvalidRecursion, "recursive reference to query %q must not appear within its non-recursive term", c.Name)
+	} else if c.silent {
+		b.fail(name.Location, sqlerr.FeatureNotSupported, "WITH query %q does not have a RETURNING clause", c.Name)
+	}
+	c.readers++
+	scan := &exec.CTEScan{CTE: c.CTE, Slots: b.newSlots(len(c.columns))}
+	r := b.alias(&relation{name: c.Name, columns: c.columns}, name.Alias)
+	for i, column := range r.columns {
+		column.slot = scan.Slots[i]
+	}
+	return itemOf(scan, r)
+}
+
+// with binds a WITH clause, which may be nil, and the statement that it belongs to.
+func (b *builder) with(clause *pg.WithClause, outer *scope, body func(*scope) *query) *query {
+	if clause == nil {
+		return body(outer)
+	}
+	in := &scope{outer: outer, nested: outer.nested}
+	with := new(exec.With)
+	for _, n := range clause.Ctes {
+		def := n.GetCommonTableExpr()
+		b.refuse(def.SearchClause != nil || def.CycleClause != nil, "SEARCH or CYCLE")
+		if slices.ContainsFunc(in.ctes, func(c *cte) bool { return c.Name == def.Ctename }) {
+			b.fail(def.Location, sqlerr.DuplicateAlias, "WITH query name %q specified more than once", def.Ctename)
+		}
+		c, effects := b.newCTE(def.Ctename), b.effects
+		var q *query
+		if sel := def.Ctequery.GetSelectStmt(); sel == nil {
+			if c.Modifies = true; outer.nested {
+				b.fail(def.Location, sqlerr.FeatureNotSupported, "WITH clause containing a data-modifying statement must be at the top level")
+			}
+			q = b.statement(def.Ctequery, in.inner())
+		} else if clause.Recursive {
+			q = b.recursive(def, sel, in.inner())
+		} else {
+			q = b.statement(def.Ctequery, in.inner())
+		}
+		c.Side, c.columns, c.silent = q.side(), b.cteColumns(def, q), q.silent
+		c.kept = b.effects != effects || def.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways
+		if !free(q.root).empty() {
+			c.Marker = b.newSlot()
+		}
+		in.ctes, with.CTEs = append(in.ctes, c), append(with.CTEs, c.CTE)
+	}
+	q := body(in)
+	with.Body, q.root = q.root, with
+	return q
+}
+
+func (b *builder) cteColumns(def *pg.CommonTableExpr, q *query) []*column {
+	if len(def.Aliascolnames) > len(q.outputs) {
+		b.fail(def.Location, sqlerr.InvalidColumnReference, "WITH query %q has %d columns available but %d columns specified", def.Ctename, len(q.outputs), len(def.Aliascolnames))
+	}
+	return b.alias(&relation{columns: q.outputs}, &pg.Alias{Aliasname: def.Ctename, Colnames: def.Aliascolnames}).columns
+}
+
+// recursive binds a query under WITH RECURSIVE, which need not refer to itself.
+func (b *builder) recursive(def *pg.CommonTableExpr, s *pg.SelectStmt, in *scope) *query {
+	work := b.newCTE(def.Ctename)
+	work.Marker, work.kept, work.tooSoon = b.newSlot(), true, true
+	in.ctes = []*cte{work}
+	if s.Op != pg.SetOperation_SETOP_UNION {
+		return b.typed(b.query(s, in))
+	}
+	return b.with(s.WithClause, in, func(in *scope) *query {
+		seed := b.typed(b.query(s.Larg, in))
+		work.columns, work.tooSoon = b.cteColumns(def, seed), false
+		step := b.query(s.Rarg, in)
+		if work.readers == 0 {
+			return b.ordered(s, b.combine(s, seed, step), in)
+		}
+		if work.readers > 1 {
+			b.fail(def.Location, sqlerr.InvalidRecursion, "recursive reference to query %q must not appear more than once", def.Ctename)
+		} else if step.noLocks == "aggregate functions" {
+			b.fail(def.Location, sqlerr.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
+		}
+		b.refuse(s.SortClause != nil || s.LimitCount != nil || s.LimitOffset != nil || s.LockingClause != nil, "ORDER BY, LIMIT or FOR UPDATE in a recursive query")
+		q := b.alignSides("UNION", seed, step)
+		for i, c := range q.outputs {
+			if was := work.columns[i].typ; !c.typ.Is(was) {
+				b.fail(def.Location, sqlerr.DatatypeMismatch, "recursive query %q column %d has type %s in non-recursive term but type %s overall", def.Ctename, i+1, was, c.typ)
+			}
+		}
+		q.root = &exec.Recursive{Seed: seed.side(), Step: step.side(), Work: work.CTE, All: s.All, Slots: q.slots()}
+		return q
+	})
+}
+
+// combine binds UNION, INTERSECT or EXCEPT.
+func (b *builder) combine(s *pg.SelectStmt, left, right *query) *query {
+	kind, name := exec.Union, "UNION"
+	if s.Op == pg.SetOperation_SETOP_INTERSECT {
+		kind, name = exec.Intersect, "INTERSECT"
+	} else if s.Op == pg.SetOperation_SETOP_EXCEPT {
+		kind, name = exec.Except, "EXCEPT"
+	}
+	q := b.alignSides(name, left, right)
+	op := &exec.SetOp{Kind: kind, Left: left.side(), Right: right.side(), Slots: q.slots()}
+	if q.root = op; kind != exec.Union || !s.All {
+		for _, c := range q.outputs {
+			b.comparable(c.ref(), "equality")
+		}
+	}
+	if !s.All && kind == exec.Union {
+		q.root = &exec.Distinct{Input: op, Keys: op.Slots}
+	} else if !s.All {
+		op.Left.Node = &exec.Distinct{Input: op.Left.Node, Keys: op.Left.Slots}
+	}
+	return q
+}
+
+// alignSides converts two queries' columns to common types, and returns a query with such columns and no root.
+func (b *builder) alignSides(name string, left, right *query) *query {
+	if len(left.outputs) != len(right.outputs) {
+		b.fail(nowhere, sqlerr.SyntaxError, "each %s query must have the same number of columns", name)
+	}
+	q := &query{command: "SELECT", noLocks: "UNION/INTERSECT/EXCEPT"}
+	for i, c := range left.outputs {
+		q.outputs = append(q.outputs, &column{name: c.name, typ: b.common(name, c.typ, right.outputs[i].typ), slot: b.newSlot()})
+	}
+	for _, side := range []*query{left, right} {
+		project := &exec.Project{Input: side.root}
+		for i, c := range side.outputs {
+			to := q.outputs[i].typ
+			b.resolve(c, to)
+			if e := b.implicit(c.ref(), to, name); e.Op != exec.Column {
+				side.outputs[i], side.root = b.projected(project, e), project
+			}
+		}
+	}
+	return q
+}

@@ -1,0 +1,104 @@
+package plan
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file is what schema changes need of the planner.
+
+// Defined is what is known of an expression in a table's definition.
+type Defined struct {
+	Type       *types.Type
+	Uses       []row.Column
+	Volatility builtin.Volatility
+}
+
+// Define checks an expression for a clause of a table's definition, and that it can be assigned to a
+// type unless that is nil. A "DEFAULT expression" may name no column.
+func Define(in catalog.Scope, table *catalog.Table, n *pg.Node, clause string, as *types.Type) (Defined, error) {
+	return build(Options{Scope: in}, func(b *builder) (d Defined) {
+		var slots []slot
+		if clause != "DEFAULT expression" {
+			slots = b.newSlots(len(table.Columns))
+		}
+		e := b.definedExpr(table, slots, n, clause)
+		if as != nil {
+			e = b.argument(e, as, clause)
+		}
+		d.Type = b.known(e).Type
+		read := reads(e)
+		for i, at := range slots {
+			if read.has(at) {
+				d.Uses = append(d.Uses, table.Columns[i].ID)
+			}
+		}
+		e.Walk(func(e *expr) bool {
+			if e.Op == exec.Call {
+				d.Volatility = max(d.Volatility, e.Func.Volatility)
+			} else if e.Cast.Stable {
+				d.Volatility = max(d.Volatility, builtin.Stable)
+			}
+			return e.Op != exec.Once // a literal
+		})
+		return d
+	})
+}
+
+// DefineView checks a view's query, and returns its columns and the relations that it names.
+func DefineView(in catalog.Scope, sql string) (columns []exec.Output, sources []catalog.ViewSource, err error) {
+	columns, err = build(Options{Scope: in}, func(b *builder) []exec.Output {
+		p := b.finish(b.statement(b.parse(sql), &scope{nested: true}))
+		sources = b.sources
+		return p.Columns
+	})
+	return columns, sources, err
+}
+
+// Default plans a query of a column's default.
+func Default(in catalog.Scope, table *catalog.Table, c *catalog.Column) (*exec.Plan, error) {
+	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
+		project := &exec.Project{Input: exec.OneEmptyRow}
+		return b.finish(&query{root: project, outputs: []*column{b.projected(project, b.defaultOf(table, c))}})
+	})
+}
+
+// Rewrite plans the copying of a table's rows to a new definition of it, whose indexes are empty. A
+// column gets its expression in using, which reads the old row; or else its old value; or else its default.
+func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg.Node) (*exec.Plan, error) {
+	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
+		scan := b.newScan(old, "")
+		n := &exec.Insert{Input: scan, Target: b.unlinkedTarget(now)}
+		for _, c := range now.Columns {
+			e := b.defaultOf(now, c)
+			if using[c.ID] != nil {
+				e = b.definedExpr(old, scan.Slots, using[c.ID], "transform expression")
+			} else if i := old.Ordinal(c.ID); i >= 0 {
+				e = slotExpr(scan.Slots[i], old.Columns[i].Type)
+			}
+			if e = b.convert(e, c.Type, types.Assignment, nowhere); e == nil {
+				b.check(nowhere, sqlerr.New(sqlerr.DatatypeMismatch, "column %q cannot be cast automatically to type %s", c.Name, c.Type.Plain()).
+					WithHint("You might need to specify \"USING %s::%s\".", catalog.Quote(c.Name), c.Type))
+			}
+			n.Columns = append(n.Columns, e)
+		}
+		return b.finish(&query{root: n, silent: true})
+	})
+}
+
+// Backfill plans the writing of some rows' entries in an index: see exec.Backfill.
+func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index, rows []kv.Pair, recheck bool) (*exec.Plan, error) {
+	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
+		b.use(table)
+		t := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns))}
+		b.plan.Root = &exec.Backfill{Target: t, Index: b.index(table, t.Row, index), Rows: rows, Recheck: recheck}
+		return b.plan
+	})
+}

@@ -1,0 +1,135 @@
+package plan
+
+import (
+	"fmt"
+	"strings"
+
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/types"
+)
+
+// Explain returns the lines that EXPLAIN shows for a plan.
+func Explain(p *exec.Plan) (lines []string) {
+	var visit func(n node, indent, arrow string)
+	visit = func(n node, indent, arrow string) {
+		title, details := describe(n)
+		lines = append(lines, indent+arrow+title)
+		indent += strings.Repeat(" ", len(arrow)+2)
+		for _, detail := range details {
+			lines = append(lines, indent+detail)
+		}
+		parts := n.Parts()
+		for _, input := range parts.Inputs {
+			if input != exec.OneEmptyRow {
+				visit(input, indent, "->  ")
+			}
+		}
+		for _, e := range parts.Exprs {
+			e.Walk(func(e *expr) bool {
+				if e.Op == exec.Query {
+					visit(e.Sub.Plan, indent, "Subquery: ")
+				}
+				return true
+			})
+		}
+	}
+	visit(p.Root, "", "")
+	return lines
+}
+
+func describe(n node) (title string, details []string) {
+	condition := func(label string, e *expr) {
+		if e != nil {
+			details = append(details, label+": "+show(e))
+		}
+	}
+	switch n := n.(type) {
+	case *exec.Scan:
+		title = describeScan(n)
+		condition("Filter", n.Filter)
+		condition("Rows at first", n.Wanted)
+	case *exec.Join:
+		title = [...]string{"Hash", "Batched Lookup", "Lateral"}[n.Method] + [...]string{"", " Left", " Full", " Semi", " Anti"}[n.Kind] + " Join"
+		condition("Join Filter", n.On)
+	case *exec.Filter:
+		title = "Filter: " + show(n.Condition)
+	case *exec.Update:
+		title, details = "Update on "+n.Target.Table.Name, []string{"Commutes: no, because " + n.WhyNot}
+		if n.Commute != nil && n.Commute.Adds == nil {
+			details[0] = "Commutes: in a transaction that arrives whole"
+		} else if n.Commute != nil {
+			details[0] = "Commutes: yes"
+		}
+	case *exec.Insert:
+		title = "Insert on " + n.Target.Table.Name
+	case *exec.Delete:
+		title = "Delete on " + n.Target.Table.Name
+	case *exec.VirtualScan:
+		title = "Virtual Scan on " + n.Table.Name
+	case *exec.CTEScan:
+		title = "CTE Scan on " + n.CTE.Name
+	case *exec.SetOp:
+		title = [...]string{"Append", "Intersect", "Except"}[n.Kind]
+	default:
+		title = strings.TrimPrefix(fmt.Sprintf("%T", n), "*exec.")
+	}
+	return title, details
+}
+
+func describeScan(s *exec.Scan) string {
+	title := "Index Scan"
+	switch {
+	case s.Point && s.Lock:
+		title = "Locking Key Lookup"
+	case s.Point:
+		title = "Key Lookup"
+	case s.Ranges == nil && s.Index == s.Table.Primary:
+		title = "Full Scan"
+	}
+	if s.Reverse {
+		title += " Backward"
+	}
+	if s.Index.Name != "" {
+		title += " using " + s.Index.Name
+	}
+	return strings.TrimSpace(title + " on " + s.Table.Name + " " + s.Alias)
+}
+
+// show spells an expression, closely enough to recognise it by.
+func show(e *expr) string {
+	args := make([]string, len(e.Args))
+	for i, arg := range e.Args {
+		args[i] = show(arg)
+	}
+	switch e.Op {
+	case exec.Const:
+		text := e.Type.Format(new(types.Env), e.Value)
+		if e.Value.IsNull() || e.Type.Category == types.CategoryNumeric {
+			return text
+		}
+		return "'" + strings.ReplaceAll(text, "'", "''") + "'"
+	case exec.Param:
+		return "$" + itoa(int(e.Slot)+1)
+	case exec.Column:
+		if e.Name == "" {
+			return "?"
+		}
+		return e.Name
+	case exec.Convert, exec.Once:
+		return args[0]
+	case exec.And:
+		return "(" + strings.Join(args, " AND ") + ")"
+	case exec.Or:
+		return "(" + strings.Join(args, " OR ") + ")"
+	case exec.IsNull:
+		return "(" + args[0] + " IS NULL)"
+	case exec.Call:
+		if name := e.Func.Name; len(args) == 2 && (name[0] < 'a' || name[0] > 'z') {
+			return "(" + args[0] + " " + name + " " + args[1] + ")"
+		}
+		return e.Func.Name + "(" + strings.Join(args, ", ") + ")"
+	}
+	name := map[exec.Op]string{exec.Not: "NOT", exec.IsTrue: "IS TRUE", exec.Case: "CASE", exec.Coalesce: "COALESCE", exec.Greatest: "GREATEST",
+		exec.Least: "LEAST", exec.Let: "WITH", exec.Any: "ANY", exec.Element: "ELEMENT", exec.Slice: "SLICE", exec.Query: "SUBQUERY"}[e.Op]
+	return name + "(" + strings.Join(args, ", ") + ")"
+}

@@ -1,0 +1,402 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// site is a place in a statement where expressions stand.
+type site struct {
+	*builder
+	scope  *scope
+	clause string // for messages
+	allow  permission
+	level  *level
+}
+
+type permission uint8
+
+const (
+	allowAggregates permission = 1 << iota
+	allowWindows
+	allowSets
+	noSubqueries
+	noColumns
+)
+
+func (b *builder) site(in *scope, clause string) site {
+	return site{builder: b, scope: in, clause: clause}
+}
+
+// within returns a site in the same place that allows no more than this.
+func (s site) within(clause string, allow permission) site {
+	s.clause, s.allow = clause, s.allow&(allow|noSubqueries|noColumns)
+	return s
+}
+
+var itoa = strconv.Itoa
+
+func (s site) exprs(list []*pg.Node) []*expr {
+	exprs := make([]*expr, len(list))
+	for i, n := range list {
+		exprs[i] = s.expr(n)
+	}
+	return exprs
+}
+
+func (s site) condition(n *pg.Node, construct string) *expr {
+	return s.argument(s.expr(n), types.Bool, construct)
+}
+
+func (s site) expr(n *pg.Node) *expr {
+	switch n := n.Node.(type) {
+	case *pg.Node_AConst:
+		return s.literal(n.AConst)
+	case *pg.Node_ParamRef:
+		return s.param(n.ParamRef)
+	case *pg.Node_ColumnRef:
+		return s.columnRef(n.ColumnRef)
+	case *pg.Node_AExpr:
+		return s.operation(n.AExpr)
+	case *pg.Node_BoolExpr:
+		return s.logical(n.BoolExpr)
+	case *pg.Node_FuncCall:
+		return s.function(n.FuncCall, false)
+	case *pg.Node_SqlvalueFunction:
+		return s.valueFunction(n.SqlvalueFunction)
+	case *pg.Node_TypeCast:
+		return s.typeCast(n.TypeCast)
+	case *pg.Node_SubLink:
+		return s.subLink(n.SubLink)
+	case *pg.Node_CaseExpr:
+		return s.caseExpr(n.CaseExpr)
+	case *pg.Node_NullTest:
+		return s.nullTest(n.NullTest)
+	case *pg.Node_BooleanTest:
+		return s.booleanTest(n.BooleanTest)
+	case *pg.Node_AArrayExpr:
+		return s.array(n.AArrayExpr, nil)
+	case *pg.Node_AIndirection:
+		return s.indirection(n.AIndirection.Arg, n.AIndirection.Indirection)
+	case *pg.Node_RowExpr:
+		return s.record(s.rowItems(n.RowExpr))
+	case *pg.Node_CoalesceExpr:
+		args, t := s.unify("COALESCE", s.within("COALESCE", allowAggregates|allowWindows).exprs(n.CoalesceExpr.Args)...)
+		return &expr{Op: exec.Coalesce, Type: t, Args: args}
+	case *pg.Node_MinMaxExpr:
+		op, name := exec.Greatest, "GREATEST"
+		if n.MinMaxExpr.Op == pg.MinMaxOp_IS_LEAST {
+			op, name = exec.Least, "LEAST"
+		}
+		args, t := s.unify(name, s.exprs(n.MinMaxExpr.Args)...)
+		return s.comparable(&expr{Op: op, Type: t, Args: args}, "ordering")
+	case *pg.Node_CollateClause:
+		s.check(n.CollateClause.Location, CheckCollation(n.CollateClause.Collname))
+		return s.expr(n.CollateClause.Arg)
+	case *pg.Node_SetToDefault:
+		s.fail(n.SetToDefault.Location, sqlerr.SyntaxError, "DEFAULT is not allowed in this context")
+	}
+	s.refuse(true, Describe(n))
+	return nil
+}
+
+// CheckCollation accepts the names of the one collation that there is, which sorts by bytes.
+func CheckCollation(names []*pg.Node) error {
+	if len(names) == 0 {
+		return nil
+	}
+	if name := Strings(names)[len(names)-1]; !slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, name) {
+		return sqlerr.Unsupported("the collation %q", name)
+	}
+	return nil
+}
+
+func (s site) literal(c *pg.A_Const) *expr {
+	switch v := c.Val.(type) {
+	case *pg.A_Const_Ival:
+		return constant(types.Int4, types.NewInt(int64(v.Ival.Ival)))
+	case *pg.A_Const_Fval:
+		value, t, err := types.NumberLiteral(v.Fval.Fval)
+		s.check(c.Location, err)
+		return constant(t, value)
+	case *pg.A_Const_Boolval:
+		return constant(types.Bool, types.NewBool(v.Boolval.Boolval))
+	case *pg.A_Const_Sval:
+		return constant(types.Unknown, types.NewString(v.Sval.Sval))
+	}
+	s.refuse(!c.Isnull, "a bit string")
+	return constant(types.Unknown, types.Null)
+}
+
+func (s site) param(p *pg.ParamRef) *expr {
+	n := int(p.Number)
+	if n < 1 || n > math.MaxUint16 || n > len(s.Params) && !s.MoreParams {
+		s.fail(p.Location, sqlerr.UndefinedParameter, "there is no parameter $%d", n)
+	}
+	for len(s.Params) < n {
+		s.Params = append(s.Params, nil)
+	}
+	if s.Params[n-1] == nil {
+		s.Params[n-1] = types.Unknown
+	}
+	return &expr{Op: exec.Param, Slot: slot(n - 1), Type: s.Params[n-1]}
+}
+
+func (s site) logical(n *pg.BoolExpr) *expr {
+	op, name := exec.And, "AND"
+	if n.Boolop == pg.BoolExprType_OR_EXPR {
+		op, name = exec.Or, "OR"
+	} else if n.Boolop == pg.BoolExprType_NOT_EXPR {
+		op, name = exec.Not, "NOT"
+	}
+	e := boolean(op)
+	for _, arg := range n.Args {
+		e.Args = append(e.Args, s.condition(arg, name))
+	}
+	return e
+}
+
+// reuse lets body mention e several times. Only a small, pure expression is simply repeated.
+func (b *builder) reuse(e *expr, body func(*expr) *expr) *expr {
+	size := 0
+	if !e.Contains(func(*expr) bool { size++; return size > 8 }) && !hasSubquery(e) && !volatile(e) {
+		return body(e)
+	}
+	held := slotExpr(b.newSlot(), e.Type)
+	result := body(held)
+	return &expr{Op: exec.Let, Slot: held.Slot, Type: result.Type, Args: []*expr{e, result}}
+}
+
+// reuseAll is reuse for a list, of which done have been seen to.
+func (b *builder) reuseAll(list, done []*expr, body func([]*expr) *expr) *expr {
+	if len(list) == 0 {
+		return body(done)
+	}
+	return b.reuse(list[0], func(e *expr) *expr { return b.reuseAll(list[1:], append(done, e), body) })
+}
+
+func (s site) caseExpr(n *pg.CaseExpr) *expr {
+	s = s.within("CASE", allowAggregates|allowWindows)
+	build := func(subject *expr) *expr {
+		var conditions []*expr
+		results := []*expr{constant(types.Unknown, types.Null)}
+		for _, arg := range n.Args {
+			when := arg.GetCaseWhen()
+			condition := s.expr(when.Expr)
+			if subject != nil {
+				condition = s.operator("=", subject, condition, when.Location)
+			}
+			conditions, results = append(conditions, s.argument(condition, types.Bool, "CASE/WHEN")), append(results, s.expr(when.Result))
+		}
+		if n.Defresult != nil {
+			results[0] = s.expr(n.Defresult)
+		}
+		results, t := s.unify("CASE", results...)
+		e := &expr{Op: exec.Case, Type: t}
+		for i, condition := range conditions {
+			e.Args = append(e.Args, condition, results[i+1])
+		}
+		e.Args = append(e.Args, results[0])
+		return e
+	}
+	if n.Arg == nil {
+		return build(nil)
+	}
+	return s.reuse(s.known(s.expr(n.Arg)), build)
+}
+
+func (s site) nullTest(n *pg.NullTest) *expr {
+	test := func(e *expr) *expr {
+		if n.Nulltesttype == pg.NullTestType_IS_NOT_NULL {
+			return not(boolean(exec.IsNull, e))
+		}
+		return boolean(exec.IsNull, e)
+	}
+	arg := s.expr(n.Arg)
+	if len(arg.Type.Fields) == 0 {
+		return test(arg)
+	}
+	return s.reuse(arg, func(record *expr) *expr {
+		all := boolean(exec.And)
+		for i := range record.Type.Fields {
+			all.Args = append(all.Args, test(fieldOf(record, i)))
+		}
+		return all
+	})
+}
+
+func (s site) booleanTest(n *pg.BooleanTest) *expr {
+	e := s.condition(n.Arg, "IS")
+	switch n.Booltesttype {
+	case pg.BoolTestType_IS_TRUE:
+		return boolean(exec.IsTrue, e)
+	case pg.BoolTestType_IS_NOT_TRUE:
+		return not(boolean(exec.IsTrue, e))
+	case pg.BoolTestType_IS_FALSE:
+		return boolean(exec.IsTrue, not(e))
+	case pg.BoolTestType_IS_NOT_FALSE:
+		return not(boolean(exec.IsTrue, not(e)))
+	case pg.BoolTestType_IS_UNKNOWN:
+		return boolean(exec.IsNull, e)
+	}
+	return not(boolean(exec.IsNull, e))
+}
+
+// array binds ARRAY[...], whose type may be given by a cast around it.
+func (s site) array(n *pg.A_ArrayExpr, t *types.Type) *expr {
+	elements := s.exprs(n.Elements)
+	s.refuse(slices.ContainsFunc(elements, func(e *expr) bool { return e.Type.Elem != nil }), "a multidimensional array")
+	if t != nil {
+		for i, e := range elements {
+			elements[i] = s.explicit(e, t.Elem, n.Location)
+		}
+		return s.fold(&expr{Op: exec.List, Type: t, Args: elements})
+	}
+	if len(elements) == 0 {
+		s.fail(n.Location, sqlerr.IndeterminateDatatype, "cannot determine type of empty array")
+	}
+	elements, t = s.unify("ARRAY", elements...)
+	return s.fold(&expr{Op: exec.List, Type: s.arrayOf(t), Args: elements})
+}
+
+func (b *builder) arrayOf(t *types.Type) *types.Type {
+	array := t.Array()
+	b.refuse(array == nil, "an array of "+t.Plain())
+	return array
+}
+
+func (s site) rowItems(n *pg.RowExpr) (items []*expr) {
+	for _, arg := range n.Args {
+		if ref := arg.GetColumnRef(); isStar(ref) {
+			items = append(items, wholeRow(s.star(ref)).Args...)
+		} else {
+			items = append(items, s.expr(arg))
+		}
+	}
+	return items
+}
+
+func (b *builder) record(items []*expr) *expr {
+	fields := make([]types.Field, len(items))
+	for i := range items {
+		items[i] = b.known(items[i])
+		fields[i] = types.Field{Name: "f" + itoa(i+1), Type: items[i].Type}
+	}
+	return &expr{Op: exec.List, Type: types.NewRecord(fields), Args: items}
+}
+
+func fieldOf(record *expr, i int) *expr {
+	if record.Op == exec.List {
+		return record.Args[i]
+	}
+	return &expr{Op: exec.Element, Type: record.Type.Fields[i].Type, Args: []*expr{record, constant(types.Int4, types.NewInt(int64(i+1)))}}
+}
+
+// indirection binds subscripts and field names.
+func (s site) indirection(arg *pg.Node, parts []*pg.Node) *expr {
+	e := s.expr(arg)
+	for _, part := range parts {
+		if indices := part.GetAIndices(); indices != nil {
+			e = s.subscript(e, indices)
+			continue
+		}
+		s.refuse(part.GetAStar() != nil, "row expansion via \"*\" here")
+		name := part.GetString_().Sval
+		i := slices.IndexFunc(e.Type.Fields, func(f types.Field) bool { return f.Name == name })
+		if e.Type.Fields == nil {
+			s.fail(nowhere, sqlerr.WrongObjectType, "column notation .%s applied to type %s, which is not a composite type", name, e.Type.Plain())
+		} else if i < 0 {
+			s.fail(nowhere, sqlerr.UndefinedColumn, "could not identify column %q in record data type", name)
+		}
+		e = fieldOf(e, i)
+	}
+	return e
+}
+
+func (s site) subscript(e *expr, indices *pg.A_Indices) *expr {
+	if e.Type.Is(types.JSONB) && !indices.IsSlice {
+		return s.operator("->", e, s.known(s.expr(indices.Uidx)), nowhere)
+	} else if e.Type.Elem == nil {
+		s.fail(nowhere, sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", e.Type.Plain())
+	}
+	index := func(n *pg.Node, otherwise int64) *expr {
+		if n == nil {
+			return constant(types.Int4, types.NewInt(otherwise))
+		}
+		return s.argument(s.expr(n), types.Int4, "array subscript")
+	}
+	if indices.IsSlice {
+		return &expr{Op: exec.Slice, Type: s.arrayOf(e.Type.Elem), Args: []*expr{e, index(indices.Lidx, math.MinInt32), index(indices.Uidx, math.MaxInt32)}}
+	}
+	return &expr{Op: exec.Element, Type: e.Type.Elem, Args: []*expr{e, index(indices.Uidx, 0)}}
+}
+
+// columnName returns the name that PostgreSQL gives to an expression in a target list, and how strong a
+// claim that has against the name of a type that it is cast to.
+func columnName(n *pg.Node) (name string, strength int) {
+	last := func(nodes []*pg.Node) string {
+		for _, n := range slices.Backward(nodes) {
+			if s := n.GetString_(); s != nil {
+				return s.Sval
+			}
+		}
+		return ""
+	}
+	orElse := func(inner *pg.Node, fallback string) (string, int) {
+		if name, strength := columnName(inner); strength > 1 {
+			return name, strength
+		}
+		return fallback, 1
+	}
+	switch n := n.GetNode().(type) {
+	case *pg.Node_ColumnRef:
+		name = last(n.ColumnRef.Fields)
+	case *pg.Node_AIndirection:
+		if name = last(n.AIndirection.Indirection); name == "" {
+			return columnName(n.AIndirection.Arg)
+		}
+	case *pg.Node_FuncCall:
+		name = last(n.FuncCall.Funcname)
+	case *pg.Node_TypeCast:
+		return orElse(n.TypeCast.Arg, last(n.TypeCast.TypeName.Names))
+	case *pg.Node_CaseExpr:
+		return orElse(n.CaseExpr.Defresult, "case")
+	case *pg.Node_CollateClause:
+		return columnName(n.CollateClause.Arg)
+	case *pg.Node_AExpr:
+		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
+			name = "nullif"
+		}
+	case *pg.Node_SubLink:
+		name = subLinkName(n.SubLink)
+	case *pg.Node_AArrayExpr:
+		name = "array"
+	case *pg.Node_RowExpr:
+		name = "row"
+	case *pg.Node_CoalesceExpr:
+		name = "coalesce"
+	case *pg.Node_MinMaxExpr:
+		if name = "greatest"; n.MinMaxExpr.Op == pg.MinMaxOp_IS_LEAST {
+			name = "least"
+		}
+	case *pg.Node_SqlvalueFunction:
+		name = valueFunctionName(n.SqlvalueFunction)
+	}
+	if name == "" {
+		return "?column?", 0
+	}
+	return name, 2
+}
+
+// ColumnName returns the name that an expression has in a target list, or "?column?".
+func ColumnName(n *pg.Node) string {
+	name, _ := columnName(n)
+	return name
+}

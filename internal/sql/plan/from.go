@@ -1,0 +1,283 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// item is a bound part of a FROM clause.
+type item struct {
+	root      node
+	relations []*relation
+	columns   []*column
+}
+
+func itemOf(root node, r *relation) item { return item{root, []*relation{r}, r.columns} }
+
+// from binds a FROM clause into a scope, and returns nil if it is empty.
+func (b *builder) from(list []*pg.Node, in *scope) (root node) {
+	for _, n := range list {
+		next := b.item(n, in.outer, in)
+		if b.add(in, next.relations, next.columns); root == nil {
+			root = next.root
+		} else {
+			root = &exec.Join{Left: root, Right: next.root}
+		}
+	}
+	return root
+}
+
+// item binds one part. It sees outer or, if it is lateral, the items before it too.
+func (b *builder) item(n *pg.Node, outer, lateral *scope) item {
+	switch n := n.Node.(type) {
+	case *pg.Node_RangeVar:
+		return b.namedItem(n.RangeVar, outer)
+	case *pg.Node_JoinExpr:
+		return b.join(n.JoinExpr, outer, lateral)
+	case *pg.Node_RangeFunction:
+		return b.functionItem(n.RangeFunction, lateral)
+	case *pg.Node_RangeSubselect:
+		if n.RangeSubselect.Lateral {
+			outer = lateral
+		}
+		q := b.typed(b.query(n.RangeSubselect.Subquery.GetSelectStmt(), outer.inner()))
+		return itemOf(q.root, b.alias(&relation{columns: q.outputs, scans: q.scans, noLocks: q.noLocks}, n.RangeSubselect.Alias))
+	}
+	b.refuse(true, Describe(n))
+	return item{}
+}
+
+// table resolves a table's name. Inside a view, that was done when the view was made.
+func (b *builder) table(name *pg.RangeVar) (*catalog.Table, *catalog.ViewSource) {
+	if b.view != nil {
+		if i := slices.IndexFunc(b.view.Sources, func(s catalog.ViewSource) bool { return s.Location == name.Location }); i >= 0 {
+			table := catalog.Get[*catalog.Table](b.Scope.Snapshot, b.view.Sources[i].Table)
+			b.use(table)
+			return table, &b.view.Sources[i]
+		}
+	}
+	table, err := b.Scope.FindTable(b.split([]string{name.Catalogname, name.Schemaname, name.Relname}, name.Location))
+	b.check(name.Location, err)
+	b.use(table)
+	return table, nil
+}
+
+func (b *builder) namedItem(name *pg.RangeVar, outer *scope) item {
+	if with := outer.cte(name); with != nil {
+		return b.cteItem(with, name)
+	}
+	table, asKnown := b.table(name)
+	var root node
+	var r *relation
+	switch table.Kind {
+	case catalog.View:
+		root, r = b.viewRelation(table)
+	case catalog.Stored:
+		scan := b.newScan(table, name.Alias.GetAliasname())
+		root, r = scan, b.tableRelation(table, scan.Slots)
+		r.scans = []*exec.Scan{scan}
+	default:
+		scan := &exec.VirtualScan{Table: table, Slots: b.newSlots(len(table.Columns)), Cache: b.newCache()}
+		root, r = scan, b.tableRelation(table, scan.Slots)
+		r.noLocks = "a system view or a sequence"
+		b.plan.ReadsCatalog = b.plan.ReadsCatalog || table.Kind == catalog.Virtual && table.Parent != catalog.RegionfastSchema
+	}
+	if asKnown != nil {
+		r.name, r.schema, r.columns = name.Relname, cmp.Or(name.Schemaname, r.schema), asViewKnows(r.columns, asKnown.Columns)
+	} else if b.viewDepth == 0 {
+		source := catalog.ViewSource{Location: name.Location, Table: table.ID, Columns: make([]catalog.ViewColumn, len(r.columns))}
+		for i, c := range r.columns {
+			source.Columns[i], c.used = catalog.ViewColumn{ID: c.id, Name: c.name}, &source.Columns[i].Used
+		}
+		b.sources = append(b.sources, source)
+	}
+	return itemOf(root, b.alias(r, name.Alias))
+}
+
+func (b *builder) newScan(table *catalog.Table, alias string) *exec.Scan {
+	scan := &exec.Scan{Table: table, Alias: alias, Index: table.Primary, Slots: b.newSlots(len(table.Columns)), Key: b.newSlot()}
+	b.scans = append(b.scans, scan)
+	return scan
+}
+
+// asViewKnows returns the columns that there were when a view was made, under the names that they had.
+func asViewKnows(columns []*column, known []catalog.ViewColumn) (then []*column) {
+	for _, k := range known {
+		if i := slices.IndexFunc(columns, func(c *column) bool { return c.id == k.ID }); i >= 0 {
+			columns[i].name = k.Name
+			then = append(then, columns[i])
+		} else {
+			then = append(then, &column{name: k.Name, typ: types.Text}) // dropped, so unused; it keeps the others in place
+		}
+	}
+	return then
+}
+
+func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
+	if b.viewDepth > 100 {
+		b.fail(nowhere, sqlerr.InvalidObjectDefinition, "infinite recursion detected in rules for relation %q", view.Name)
+	}
+	outerView, path, text := b.view, b.Scope.Path, b.Text
+	b.view, b.Scope.Path, b.Text = view.View, view.View.Path, ""
+	b.viewDepth++
+	q := b.typed(b.query(b.parse(view.View.Query).GetSelectStmt(), &scope{nested: true}))
+	b.viewDepth--
+	b.view, b.Scope.Path, b.Text = outerView, path, text
+
+	r := &relation{name: view.Name, schema: catalog.Get[*catalog.Schema](b.Scope.Snapshot, view.Parent).Name, scans: q.scans, noLocks: q.noLocks}
+	for i, output := range q.outputs {
+		c := &column{name: output.name, typ: output.typ, slot: output.slot, table: view.ID, id: 1}
+		if i > 0 {
+			c.id = r.columns[i-1].id + 1
+		}
+		if i < len(view.Columns) {
+			c.name = view.Columns[i].Name
+		}
+		r.columns = append(r.columns, c)
+	}
+	return q.root, r
+}
+
+func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
+	b.refuse(f.Coldeflist != nil, "a column definition list")
+	s := b.site(lateral, "functions in FROM")
+	expand := &exec.Expand{Input: exec.OneEmptyRow}
+	r := new(relation)
+	for _, function := range f.Functions {
+		parts := function.GetList().Items
+		b.refuse(parts[1].GetList() != nil, "a column definition list")
+		name, _ := columnName(parts[0])
+		r.name = cmp.Or(r.name, name)
+		calls := s.setCalls(parts[0])
+		for _, call := range calls {
+			fields := []types.Field{{Name: name, Type: call.Type}}
+			if call.Op == exec.Call && len(call.Func.Columns) > 0 {
+				fields = call.Func.Columns
+			} else if f.Alias != nil && len(f.Functions) == 1 && len(calls) == 1 {
+				fields[0].Name = f.Alias.Aliasname
+			}
+			slots := b.newSlots(len(fields))
+			expand.Calls = append(expand.Calls, exec.SetCall{Call: call, Slots: slots})
+			for i, field := range fields {
+				r.columns = append(r.columns, &column{name: field.Name, typ: field.Type, slot: slots[i]})
+			}
+		}
+	}
+	r.scalar = len(r.columns) == 1 && !f.Ordinality
+	if f.Ordinality {
+		expand.Ordinality = b.newSlot()
+		r.columns = append(r.columns, &column{name: "ordinality", typ: types.Int8, slot: expand.Ordinality})
+	}
+	return itemOf(expand, b.alias(r, f.Alias))
+}
+
+// setCalls binds a function in FROM. There, unnest(a, b) stands for unnest(a) beside unnest(b).
+func (s site) setCalls(n *pg.Node) (calls []*expr) {
+	call := n.GetFuncCall()
+	if call == nil {
+		return []*expr{s.known(s.expr(n))}
+	}
+	if names := Strings(call.Funcname); names[len(names)-1] != "unnest" || len(call.Args) < 2 {
+		return []*expr{s.function(call, true)}
+	}
+	for _, arg := range call.Args {
+		calls = append(calls, s.function(&pg.FuncCall{Funcname: call.Funcname, Args: []*pg.Node{arg}, Location: call.Location}, true))
+	}
+	return calls
+}
+
+func (b *builder) join(j *pg.JoinExpr, outer, lateral *scope) item {
+	left := b.item(j.Larg, outer, lateral)
+	right := b.item(j.Rarg, outer, &scope{outer: lateral, relations: left.relations, columns: left.columns})
+	in := outer.inner()
+	b.add(in, left.relations, left.columns)
+	b.add(in, right.relations, right.columns)
+
+	join := &exec.Join{Left: left.root, Right: right.root}
+	var nullable []*relation
+	switch j.Jointype {
+	case pg.JoinType_JOIN_LEFT:
+		join.Kind, nullable = exec.LeftOuter, right.relations
+	case pg.JoinType_JOIN_RIGHT:
+		join.Kind, join.Left, join.Right, nullable = exec.LeftOuter, right.root, left.root, left.relations
+	case pg.JoinType_JOIN_FULL:
+		join.Kind, nullable = exec.FullOuter, in.relations
+	}
+	for _, r := range nullable {
+		r.noLocks = "the nullable side of an outer join"
+	}
+	if (j.Jointype == pg.JoinType_JOIN_RIGHT || j.Jointype == pg.JoinType_JOIN_FULL) && free(right.root).meets(makes(left.root)) {
+		b.fail(nowhere, sqlerr.InvalidColumnReference, "the combining JOIN type must be INNER or LEFT for a LATERAL reference")
+	}
+	result := item{root: join, relations: in.relations, columns: in.columns}
+	if j.Quals != nil {
+		join.On = b.site(in, "JOIN conditions").condition(j.Quals, "JOIN/ON")
+	} else {
+		b.using(j, join, left, right, &result)
+	}
+	if j.Alias == nil {
+		return result
+	}
+	r := &relation{columns: result.columns}
+	for _, inner := range result.relations {
+		r.scans, r.noLocks = append(r.scans, inner.scans...), cmp.Or(r.noLocks, inner.noLocks)
+	}
+	return itemOf(result.root, b.alias(r, j.Alias))
+}
+
+// using binds USING or NATURAL: the columns of one name are equal, and appear once, before the others.
+func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, result *item) {
+	names := Strings(j.UsingClause)
+	for _, c := range left.columns {
+		if j.IsNatural && b.named(right.columns, c.name, nowhere) != nil {
+			names = append(names, c.name)
+		}
+	}
+	project := &exec.Project{Input: join}
+	var merged []*column
+	var conditions []*expr
+	for i, name := range names {
+		l, r := b.named(left.columns, name, nowhere), b.named(right.columns, name, nowhere)
+		switch {
+		case slices.Index(names, name) < i:
+			b.fail(nowhere, sqlerr.DuplicateColumn, "column name %q appears more than once in USING clause", name)
+		case l == nil:
+			b.fail(nowhere, sqlerr.UndefinedColumn, "column %q specified in USING clause does not exist in left table", name)
+		case r == nil:
+			b.fail(nowhere, sqlerr.UndefinedColumn, "column %q specified in USING clause does not exist in right table", name)
+		}
+		both, t := b.unify("JOIN/USING", l.ref(), r.ref())
+		conditions = append(conditions, b.operator("=", l.ref(), r.ref(), nowhere))
+		value := both[0]
+		if j.Jointype == pg.JoinType_JOIN_RIGHT {
+			value = both[1]
+		} else if j.Jointype == pg.JoinType_JOIN_FULL {
+			value = &expr{Op: exec.Coalesce, Type: t, Args: both}
+		}
+		c := &column{typ: t, slot: value.Slot}
+		if value.Op != exec.Column {
+			c, result.root = b.projected(project, value), project
+		}
+		c.name = name
+		merged = append(merged, c)
+		result.columns = slices.DeleteFunc(slices.Clone(result.columns), func(c *column) bool { return c == l || c == r })
+	}
+	join.On, result.columns = connect(exec.And, conditions...), slices.Concat(merged, result.columns)
+	if j.JoinUsingAlias != nil {
+		result.relations = append(result.relations, b.alias(&relation{columns: merged}, j.JoinUsingAlias))
+	}
+}
+
+// projected adds an expression to a projection, and returns its column.
+func (b *builder) projected(p *exec.Project, e *expr) *column {
+	c := &column{typ: e.Type, slot: b.newSlot()}
+	p.Exprs, p.Slots = append(p.Exprs, e), append(p.Slots, c.slot)
+	return c
+}

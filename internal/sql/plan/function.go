@@ -1,0 +1,124 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// function binds a call. One in a FROM clause may itself return a set.
+func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
+	s.refuse(n.AggWithinGroup, "WITHIN GROUP")
+	s.refuse(n.FuncVariadic, "VARIADIC in a call")
+	schema, name := s.split(Strings(n.Funcname), n.Location)
+	if schema != "" && schema != "pg_catalog" && schema != "public" {
+		name = schema + "." + name
+	}
+	inside := s
+	if n.Over != nil {
+		inside = s.within("window function calls", allowAggregates)
+	} else if slices.ContainsFunc(builtin.Overloads(name), func(f *builtin.Func) bool { return f.Aggregate != nil }) {
+		inside = s.within("aggregate function calls", 0)
+	}
+	args := inside.exprs(inPosition(name, n.Args))
+	for i, arg := range args {
+		args[i] = s.latest(arg)
+	}
+	s.typeKeys(name, args)
+	f, err := builtin.Function(name, typesOf(args))
+	if t := types.ByName(name); err != nil && t != nil && len(args) == 1 {
+		if converted := s.convert(args[0], t, types.Explicit, n.Location); converted != nil {
+			return converted
+		}
+	}
+	s.check(n.Location, err)
+	if f.Aggregate != nil || f.Window != nil {
+		return s.aggregate(n, f, s.arguments(f, args, n.Location))
+	}
+	if n.Over != nil || n.AggStar || n.AggDistinct || n.AggOrder != nil || n.AggFilter != nil {
+		s.fail(n.Location, sqlerr.WrongObjectType, "%s is not an aggregate or a window function", name)
+	}
+	call := s.call(f, args, n.Location)
+	if f.Rows != nil && !inFrom {
+		return s.expansion(call, n.Location)
+	}
+	return call
+}
+
+// inPosition puts named arguments in their places. Only make_interval has names that people use.
+func inPosition(function string, args []*pg.Node) []*pg.Node {
+	names := []string{"years", "months", "weeks", "days", "hours", "mins", "secs"}
+	if function != "make_interval" || len(args) > len(names) {
+		return args
+	}
+	placed := make([]*pg.Node, len(names))
+	for i, arg := range args {
+		if named := arg.GetNamedArgExpr(); named != nil {
+			i, arg = slices.Index(names, named.Name), named.Arg
+		}
+		if i < 0 || placed[i] != nil {
+			return args
+		}
+		placed[i] = arg
+	}
+	for i, arg := range placed {
+		if arg == nil {
+			placed[i] = pg.MakeAConstIntNode(0, nowhere)
+		}
+	}
+	return placed
+}
+
+// typeKeys gives the parameters of split_at and set_home the type of the named table's first key column,
+// so that a driver can send them.
+func (s site) typeKeys(function string, args []*expr) {
+	keys := map[string]int{"regionfast.split_at": 1, "regionfast.set_home": 2}[function]
+	if keys == 0 || len(args) <= keys || args[0].Op != exec.Const {
+		return
+	}
+	id, err := s.Scope.OIDOf(types.RegClass, args[0].Value.Str())
+	if table := tableByID(s.Scope, id); err == nil && table != nil && table.HasPrimaryKey() {
+		for i := 1; i <= keys; i++ {
+			if args[i].Type == types.Unknown {
+				args[i] = s.implicit(args[i], table.Column(table.Primary.Keys[0].Column).Type.Base(), function)
+			}
+		}
+	}
+}
+
+func (b *builder) builtinCall(name string, args ...*expr) *expr {
+	f, err := builtin.Function(name, typesOf(args))
+	b.check(nowhere, err)
+	return b.call(f, args, nowhere)
+}
+
+// valueFunctionName returns "current_date" and the like.
+func valueFunctionName(n *pg.SQLValueFunction) string {
+	return strings.ToLower(strings.TrimSuffix(strings.TrimPrefix(n.Op.String(), "SVFOP_"), "_N"))
+}
+
+func (s site) valueFunction(n *pg.SQLValueFunction) *expr {
+	name := valueFunctionName(n)
+	t := map[string]*types.Type{"current_date": types.Date, "current_timestamp": types.Timestamptz, "localtime": types.Time, "localtimestamp": types.Timestamp}[name]
+	switch {
+	case t != nil:
+		if n.Typmod >= 0 {
+			var err error
+			t, err = t.WithModifiers([]int32{n.Typmod})
+			s.check(n.Location, err)
+		}
+		return s.explicit(s.builtinCall("now"), t, n.Location)
+	case name == "current_catalog":
+		return s.builtinCall("current_database")
+	case name == "current_schema":
+		return s.builtinCall("current_schema")
+	}
+	s.refuse(name == "current_time", "time with time zone")
+	return s.builtinCall("current_user")
+}

@@ -1,0 +1,303 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// level collects what one SELECT's expressions need operators for. In an expression, each such call
+// is only the slot of its result.
+type level struct {
+	own        slotSet // filled by its FROM clause
+	aggregates []*exec.AggregateCall
+	windowDefs []*pg.Node
+	windows    []*exec.Window
+	expansions []*exec.Expand // each reads the one before, for nested calls
+}
+
+func sameKeys(a, b []exec.SortKey) bool {
+	return slices.EqualFunc(a, b, func(x, y exec.SortKey) bool { return x.Order == y.Order && equal(x.Expr, y.Expr) })
+}
+
+// result adds a call to a list that does not have it yet, and returns its result.
+func (b *builder) result(list *[]*exec.AggregateCall, call *exec.AggregateCall) *expr {
+	i := slices.IndexFunc(*list, func(o *exec.AggregateCall) bool {
+		return o.Func.Name == call.Func.Name && o.Distinct == call.Distinct && equal(o.Filter, call.Filter) &&
+			slices.EqualFunc(o.Args, call.Args, equal) && sameKeys(o.Order, call.Order) && o.Func.Result.Is(call.Func.Result)
+	})
+	if i < 0 {
+		call.Slot, i = b.newSlot(), len(*list)
+		*list = append(*list, call)
+	}
+	return &expr{Op: exec.Column, Slot: (*list)[i].Slot, Type: call.Func.Result, Name: call.Func.Name + "(...)"}
+}
+
+func (s site) sortBy(list []*pg.Node) (keys []exec.SortKey) {
+	for _, n := range list {
+		by := n.GetSortBy()
+		keys = append(keys, exec.SortKey{Expr: s.comparable(s.expr(by.Node), "ordering"), Order: s.order(by)})
+	}
+	return keys
+}
+
+// aggregate binds the rest of a call whose function and arguments are known.
+func (s site) aggregate(n *pg.FuncCall, f *builtin.Func, args []*expr) *expr {
+	inside := s.within("aggregate function calls", 0)
+	call := &exec.AggregateCall{Func: f, Args: args, Distinct: n.AggDistinct, Order: inside.sortBy(n.AggOrder)}
+	if n.AggFilter != nil {
+		call.Filter = s.within("FILTER", 0).condition(n.AggFilter, "FILTER")
+	}
+	if len(args) == 0 && !n.AggStar && f.Aggregate != nil {
+		s.fail(n.Location, sqlerr.WrongObjectType, "%s(*) must be used to call a parameterless aggregate function", f.Name)
+	}
+	if n.Over != nil {
+		s.refuse(call.Distinct || call.Order != nil, "DISTINCT or ORDER BY in a window function's arguments")
+		s.refuse(call.Filter != nil && f.Aggregate == nil, "FILTER on a window function that is not an aggregate")
+		if s.allow&allowWindows == 0 {
+			s.fail(n.Location, sqlerr.WindowingError, "window functions are not allowed in %s", s.clause)
+		}
+		return s.result(&s.window(n.Over).Calls, call)
+	}
+	if f.Aggregate == nil {
+		s.fail(n.Location, sqlerr.WrongObjectType, "window function %s requires an OVER clause", f.Name)
+	}
+	if s.allow&allowAggregates == 0 {
+		s.fail(n.Location, sqlerr.GroupingError, "aggregate functions are not allowed in %s", s.clause)
+	}
+	if read := reads(call.Exprs()...); !read.empty() && !read.meets(s.level.own) {
+		s.refuse(true, "an aggregate of an outer query's columns")
+	}
+	if call.Distinct {
+		for _, key := range call.Order {
+			if !slices.ContainsFunc(args, func(arg *expr) bool { return equal(arg, key.Expr) }) {
+				s.fail(n.Location, sqlerr.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
+			}
+		}
+		for _, arg := range args {
+			// PostgreSQL finds duplicates by sorting, and what keeps its input shows that.
+			if s.comparable(arg, "equality"); f.Grows {
+				call.Order = append(call.Order, exec.SortKey{Expr: arg})
+			}
+		}
+	}
+	return s.result(&s.level.aggregates, call)
+}
+
+// group binds GROUP BY and HAVING, and checks that all that is computed afterwards has one value for a group.
+func (s *selection) group(list []*pg.Node, having *expr, input node) node {
+	g := &exec.Aggregate{Input: input, Calls: s.level.aggregates}
+	var results slotSet
+	for _, call := range g.Calls {
+		results.add(call.Slot)
+	}
+	for _, w := range s.level.windows {
+		results.add(w.Parts().Makes...)
+	}
+	for len(list) > 0 {
+		n := list[0]
+		if list = list[1:]; n.GetRowExpr().GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST {
+			list = slices.Concat(n.GetRowExpr().Args, list)
+			continue
+		} else if set := n.GetGroupingSet(); set != nil {
+			s.refuse(set.Kind != pg.GroupingSetKind_GROUPING_SET_EMPTY, "GROUPING SETS, ROLLUP or CUBE")
+			continue
+		}
+		t := s.find(n, s.within("GROUP BY", 0), "equality")
+		if reads(t.expr).meets(results) {
+			s.fail(nowhere, sqlerr.GroupingError, "aggregate functions are not allowed in GROUP BY")
+		}
+		for _, expand := range s.level.expansions {
+			s.refuse(reads(t.expr).meets(setOf(expand.Parts().Makes...)), "GROUP BY a set-returning function")
+		}
+		if volatile(t.expr) {
+			p := &exec.Project{Input: g.Input}
+			g.Input, t.expr = p, s.projected(p, t.expr).ref()
+		}
+		g.Keys = append(g.Keys, t.expr)
+	}
+	after := []*expr{having}
+	for _, t := range s.targets {
+		after = append(after, t.expr)
+	}
+	for _, w := range s.level.windows {
+		after = append(after, w.Parts().Exprs...)
+	}
+	for _, expand := range s.level.expansions {
+		after = append(after, expand.Parts().Exprs...)
+	}
+	s.checkGrouped(after, g.Keys)
+	if having == nil {
+		return g
+	}
+	return &exec.Filter{Input: g, Condition: having}
+}
+
+func (s *selection) checkGrouped(exprs, keys []*expr) {
+	var grouped slotSet
+	for _, key := range keys {
+		if key := bare(key); key.Op == exec.Column {
+			grouped.add(key.Slot)
+		}
+	}
+	for _, r := range s.scope.relations {
+		if r.table == nil || !r.table.HasPrimaryKey() {
+			continue
+		}
+		matched := 0
+		for _, c := range r.columns {
+			if grouped.has(c.slot) && slices.Contains(r.table.Primary.Uses, c.id) {
+				matched++
+			}
+		}
+		for _, c := range r.columns {
+			if matched == len(r.table.Primary.Uses) {
+				grouped.add(c.slot)
+			}
+		}
+	}
+	loose := s.level.own.minus(grouped)
+	for _, e := range exprs {
+		e.Walk(func(e *expr) bool {
+			switch {
+			case slices.ContainsFunc(keys, func(key *expr) bool { return equal(key, e) }):
+				return false
+			case e.Op == exec.Column && loose.has(e.Slot):
+				s.fail(nowhere, sqlerr.GroupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", e.Name)
+			case e.Op == exec.Query && setOf(e.Sub.Free...).meets(loose):
+				s.fail(nowhere, sqlerr.GroupingError, "subquery uses ungrouped column from outer query")
+			}
+			return true
+		})
+	}
+}
+
+// The bits of WindowDef.FrameOptions. Each of an end is that of a start, doubled.
+const (
+	frameGiven     = 0x1
+	frameRows      = 0x4
+	frameGroups    = 0x8
+	frameUnbounded = 0x20 | 0x80
+	framePreceding = 0x800
+	frameFollowing = 0x2000
+	frameExclude   = 0x38000
+)
+
+// namedWindow returns a window with what it inherits, of which there are at most so many to come.
+func (s site) namedWindow(def *pg.WindowDef, defs []*pg.Node) *pg.WindowDef {
+	find := func(name string) *pg.WindowDef {
+		i := slices.IndexFunc(defs, func(n *pg.Node) bool { return n.GetWindowDef().Name == name })
+		if i < 0 {
+			s.fail(def.Location, sqlerr.UndefinedObject, "window %q does not exist", name)
+		}
+		named := defs[i].GetWindowDef()
+		return s.namedWindow(&pg.WindowDef{Refname: named.Refname, PartitionClause: named.PartitionClause, OrderClause: named.OrderClause,
+			FrameOptions: named.FrameOptions, StartOffset: named.StartOffset, EndOffset: named.EndOffset, Location: named.Location}, defs[:i])
+	}
+	if def.Name != "" {
+		return find(def.Name)
+	} else if def.Refname == "" {
+		return def
+	}
+	parent := find(def.Refname)
+	if def.PartitionClause != nil || def.OrderClause != nil && parent.OrderClause != nil || parent.FrameOptions&frameGiven != 0 {
+		s.fail(def.Location, sqlerr.WindowingError, "cannot override the clauses of window %q", def.Refname)
+	}
+	return &pg.WindowDef{PartitionClause: parent.PartitionClause, OrderClause: slices.Concat(parent.OrderClause, def.OrderClause),
+		FrameOptions: def.FrameOptions, StartOffset: def.StartOffset, EndOffset: def.EndOffset, Location: def.Location}
+}
+
+// window returns the operator for a window, which calls over the same window share.
+func (s site) window(def *pg.WindowDef) *exec.Window {
+	def = s.namedWindow(def, s.level.windowDefs)
+	s.refuse(def.FrameOptions&frameExclude != 0, "EXCLUDE in a window frame")
+	inside := s.within("window definitions", allowAggregates)
+	w := &exec.Window{Order: inside.sortBy(def.OrderClause)}
+	for _, n := range def.PartitionClause {
+		w.Partition = append(w.Partition, exec.SortKey{Expr: s.comparable(inside.expr(n), "equality")})
+	}
+	if def.FrameOptions&frameRows != 0 {
+		w.Unit = exec.RowsUnit
+	} else if def.FrameOptions&frameGroups != 0 {
+		if w.Unit = exec.GroupsUnit; w.Order == nil {
+			s.fail(def.Location, sqlerr.WindowingError, "GROUPS mode requires an ORDER BY clause")
+		}
+	}
+	w.Start, w.End = s.frameBound(w, def.FrameOptions, def.StartOffset, ">="), s.frameBound(w, def.FrameOptions>>1, def.EndOffset, ">")
+	same := func(a, b exec.FrameBound) bool {
+		return a.Unbounded == b.Unbounded && a.Preceding == b.Preceding && equal(a.Offset, b.Offset)
+	}
+	for _, o := range s.level.windows {
+		if sameKeys(o.Partition, w.Partition) && sameKeys(o.Order, w.Order) && o.Unit == w.Unit && same(o.Start, w.Start) && same(o.End, w.End) {
+			return o
+		}
+	}
+	s.level.windows = append(s.level.windows, w)
+	return w
+}
+
+func (s site) frameBound(w *exec.Window, options int32, offset *pg.Node, beyond string) exec.FrameBound {
+	bound := exec.FrameBound{Unbounded: options&frameUnbounded != 0, Preceding: options&framePreceding != 0}
+	if options&(framePreceding|frameFollowing) == 0 {
+		return bound
+	}
+	if bound.Offset = s.within("window frames", 0).expr(offset); reads(bound.Offset).meets(s.level.own) {
+		s.fail(nowhere, sqlerr.InvalidColumnReference, "argument of a window frame must not contain variables")
+	}
+	if w.Unit != exec.RangeUnit {
+		bound.Offset = s.argument(bound.Offset, types.Int8, "ROWS")
+		return bound
+	}
+	if len(w.Order) != 1 {
+		s.fail(nowhere, sqlerr.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
+	}
+	key, move := w.Order[0].Expr, "+"
+	switch key.Type.Category {
+	case types.CategoryDateTime, types.CategoryTimespan:
+		bound.Offset = s.argument(bound.Offset, types.Interval, "RANGE")
+	case types.CategoryNumeric:
+		if key.Type.IsInteger() {
+			key = s.implicit(key, types.Numeric, "RANGE") // cannot overflow
+		}
+		bound.Offset = s.argument(bound.Offset, key.Type.Base(), "RANGE")
+	default:
+		s.refuse(true, "RANGE with an offset for type "+key.Type.Plain())
+	}
+	if bound.Preceding != w.Order[0].Order.Descending {
+		move = "-"
+	}
+	if w.Order[0].Order.Descending {
+		beyond = flipped[beyond]
+	}
+	bound.Other = s.newSlot()
+	bound.Beyond = s.operator(beyond, slotExpr(bound.Other, w.Order[0].Expr.Type), s.operator(move, key, bound.Offset, nowhere), nowhere)
+	return bound
+}
+
+// expansion returns the slot of a set-returning call in a target list.
+func (s site) expansion(call *expr, location int32) *expr {
+	if s.allow&allowSets == 0 {
+		s.fail(location, sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause)
+	}
+	depth, read := 0, reads(call)
+	for i, expand := range s.level.expansions {
+		for _, earlier := range expand.Calls {
+			if equal(earlier.Call, call) {
+				return slotExpr(earlier.Slots[0], call.Type)
+			} else if read.has(earlier.Slots[0]) {
+				depth = i + 1
+			}
+		}
+	}
+	if depth == len(s.level.expansions) {
+		s.level.expansions = append(s.level.expansions, &exec.Expand{Input: exec.OneEmptyRow})
+	}
+	expand, slots := s.level.expansions[depth], s.newSlots(1)
+	expand.Calls = append(expand.Calls, exec.SetCall{Call: call, Slots: slots})
+	return slotExpr(slots[0], call.Type)
+}

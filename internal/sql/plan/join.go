@@ -1,0 +1,234 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"regionfast/internal/sql/exec"
+)
+
+// leaf is an input of a group of inner joins.
+type leaf struct {
+	root        node
+	makes, free slotSet
+}
+
+func leafOf(n node) *leaf { return &leaf{n, makes(n), free(n)} }
+
+func (b *builder) optimizeJoin(j *exec.Join, d demand) (node, bool) {
+	d.exact = false
+	if j.Kind == exec.LeftOuter && slices.ContainsFunc(d.filters, rejectsNulls(makes(j.Right))) {
+		j.Kind = exec.Inner
+	}
+	if j.Kind == exec.Inner {
+		return b.optimizeInner(j, d)
+	}
+	right := leafOf(j.Right)
+	below, above := d.pass(j, func(e *expr) bool { return j.Kind != exec.FullOuter && !reads(e).meets(right.makes) })
+	if j.Kind == exec.FullOuter {
+		below = below.anyOrder()
+	}
+	on := conjuncts(j.On)
+	below.need = below.need.union(right.free)
+	left, ordered := b.optimizeLeft(j.Left, below)
+	return filtered(b.joinTo(j.Kind, left, right, on, d.need.union(reads(above...)), below.wantedIf(ordered)), above), ordered
+}
+
+// wantedIf returns the number of rows wanted, unless they are still to be sorted.
+func (d demand) wantedIf(ordered bool) *expr {
+	if d.order != nil && !ordered {
+		return nil
+	}
+	return d.wanted
+}
+
+// optimizeLeft optimizes the input whose order a join keeps.
+func (b *builder) optimizeLeft(n node, d demand) (node, bool) {
+	own := makes(n)
+	if slices.ContainsFunc(d.order, func(key exec.SortKey) bool { return !reads(key.Expr).minus(own).empty() }) {
+		d = d.anyOrder()
+	}
+	return b.optimize(n, d)
+}
+
+// rejectsNulls returns a test for conditions that cannot hold when some slots are all NULL.
+func rejectsNulls(slots slotSet) func(*expr) bool {
+	return func(e *expr) bool {
+		return e.Op == exec.Call && !e.Func.CalledOnNull && slices.ContainsFunc(e.Args, func(arg *expr) bool { return arg.Op == exec.Column && slots.has(arg.Slot) })
+	}
+}
+
+// flatten collects the inputs and the conditions of nested inner joins.
+func flatten(n node, leaves []*leaf, conditions []*expr) ([]*leaf, []*expr) {
+	j, ok := n.(*exec.Join)
+	if !ok || j.Kind != exec.Inner {
+		return append(leaves, leafOf(n)), conditions
+	}
+	leaves, conditions = flatten(j.Left, leaves, conditions)
+	leaves, conditions = flatten(j.Right, leaves, conditions)
+	return leaves, append(conditions, conjuncts(j.On)...)
+}
+
+// step is a leaf with the conditions that can be applied once it has been joined.
+type step struct {
+	*leaf
+	conditions []*expr
+}
+
+func (b *builder) optimizeInner(j *exec.Join, d demand) (node, bool) {
+	leaves, conditions := flatten(j, nil, nil)
+	last, conditions := divide(append(conditions, d.filters...), volatile)
+	var best []step
+	lowest := math.Inf(1)
+	for i, first := range leaves {
+		const maxTried = 8 // each try is quadratic
+		if best != nil && i >= maxTried {
+			break
+		}
+		if steps, cost := b.joinOrder(first, leaves, conditions, d); steps != nil && (best == nil || cost < lowest) {
+			best, lowest = steps, cost
+		}
+	}
+	// What each step must hand on is what the later ones read.
+	needs := make([]slotSet, len(best))
+	need := d.need.union(reads(last...))
+	for i, s := range slices.Backward(best) {
+		needs[i], need = need, need.union(reads(s.conditions...)).union(s.free)
+	}
+	root, ordered := b.optimizeLeft(best[0].root, demand{filters: best[0].conditions, need: needs[0], order: d.order, wanted: d.wanted})
+	for i, s := range best[1:] {
+		root = b.joinTo(exec.Inner, root, s.leaf, s.conditions, needs[i+1], d.wantedIf(ordered))
+	}
+	return filtered(root, last), ordered
+}
+
+// joinOrder starts with one leaf, and takes the cheapest next each time. It returns nil if that leaf is
+// lateral to another.
+func (b *builder) joinOrder(first *leaf, leaves []*leaf, conditions []*expr, d demand) (steps []step, total float64) {
+	var missing slotSet
+	for _, l := range leaves {
+		missing = missing.union(l.makes)
+	}
+	read := make(map[*expr]slotSet, len(conditions))
+	for _, e := range conditions {
+		read[e] = reads(e)
+	}
+	all, rows := missing, 1.0
+	for candidates := []*leaf{first}; len(candidates) > 0; candidates = leaves {
+		var next step
+		var nextRows, nextCost float64
+		for _, l := range candidates {
+			if l.free.meets(missing) {
+				continue
+			}
+			later := missing.minus(l.makes)
+			ready, _ := divide(conditions, func(e *expr) bool { return !read[e].meets(later) })
+			out, cost := b.joinCost(rows, all.minus(missing), l, ready)
+			if scan, ok := l.root.(*exec.Scan); ok && steps == nil && d.wanted != nil && b.bestPath(scan, demand{filters: ready, order: d.order, wanted: d.wanted}).ordered {
+				out, cost = min(out, prefixRows), min(cost, prefixRows)
+			}
+			if next.leaf == nil || cost < nextCost {
+				next, nextRows, nextCost = step{l, ready}, out, cost
+			}
+		}
+		if next.leaf == nil {
+			return nil, 0
+		}
+		steps, rows, total, missing = append(steps, next), nextRows, total+nextCost, missing.minus(next.makes)
+		_, conditions = divide(conditions, func(e *expr) bool { return slices.Contains(next.conditions, e) })
+		leaves = slices.DeleteFunc(slices.Clone(leaves), func(l *leaf) bool { return l == next.leaf })
+	}
+	return steps, total
+}
+
+// joinCost guesses the rows that come of joining a leaf to so many, and the work.
+func (b *builder) joinCost(rows float64, left slotSet, l *leaf, conditions []*expr) (out, cost float64) {
+	across, own := divide(conditions, func(e *expr) bool { return reads(e).meets(left) })
+	size, work := b.size(l.root, own)
+	if left.empty() {
+		return size, work
+	}
+	if p, ok := b.lookupPath(l, left, conditions, own); ok {
+		out = rows * min(p.rows, listRows)
+		return out, out
+	}
+	if keys, _, _ := hashKeys(across, left, l.makes); keys != nil {
+		return min(rows, size) * 2, work + 3*size + rows
+	}
+	return rows * size, work + rows*size
+}
+
+// size guesses the rows of a tree under conditions, and how many it reads for them.
+func (b *builder) size(n node, conditions []*expr) (rows, work float64) {
+	switch n := n.(type) {
+	case *exec.Scan:
+		p := b.bestPath(n, demand{filters: conditions})
+		if len(conditions) > len(p.used) {
+			return max(p.rows/listRows, 1), p.rows
+		}
+		return p.rows, p.rows
+	case *exec.Join:
+		left := only(n, makes(n.Left))
+		conditions, _ = divide(conditions, left)
+		return b.size(n.Left, conditions)
+	case *exec.Filter:
+		return b.size(n.Input, slices.Concat(conditions, conjuncts(n.Condition)))
+	case *exec.Project:
+		return b.size(n.Input, conditions)
+	case *exec.Values, *exec.CTEScan, *exec.Expand, *exec.Limit:
+		return listRows, listRows
+	}
+	if conditions != nil {
+		return listRows, prefixRows
+	}
+	return prefixRows, prefixRows
+}
+
+// lookupPath returns how a table is read for each left row, if that beats reading it once.
+func (b *builder) lookupPath(right *leaf, left slotSet, conditions, own []*expr) (path, bool) {
+	scan, ok := right.root.(*exec.Scan)
+	if !ok {
+		return path{}, false
+	}
+	p := b.bestPath(scan, demand{filters: conditions})
+	keyed := len(p.ranges) > 0 && !slices.ContainsFunc(p.ranges, func(r exec.KeyRange) bool {
+		return !slices.ContainsFunc(r.Equal, func(t exec.KeyTerm) bool { return reads(t.Value).meets(left) })
+	})
+	return p, keyed && p.rows < b.bestPath(scan, demand{filters: own}).rows
+}
+
+// hashKeys picks out the conditions that equate something of each side.
+func hashKeys(conditions []*expr, left, right slotSet) (leftKeys, rightKeys, rest []*expr) {
+	for _, e := range conditions {
+		l, r, ok := equality(e)
+		if ok && reads(l).meets(right) {
+			l, r = r, l
+		}
+		if ok && !volatile(e) && !reads(l).meets(right) && !reads(r).meets(left) {
+			leftKeys, rightKeys = append(leftKeys, l), append(rightKeys, r)
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	return leftKeys, rightKeys, rest
+}
+
+// joinTo joins an optimized tree with a leaf, choosing the method.
+func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr, need slotSet, wanted *expr) node {
+	j := &exec.Join{Kind: kind, Left: left, Wanted: wanted}
+	leftSlots := makes(left)
+	stay, movable := divide(on, func(e *expr) bool { return kind == exec.FullOuter || volatile(e) })
+	across, own := divide(movable, func(e *expr) bool { return reads(e).meets(leftSlots) })
+	if right.free.meets(leftSlots) {
+		j.Method, own = exec.Lateral, movable
+	} else if _, ok := b.lookupPath(right, leftSlots, movable, own); ok {
+		j.Method, own = exec.Lookup, movable
+	} else {
+		j.LeftKeys, j.RightKeys, stay = hashKeys(append(stay, across...), leftSlots, right.makes)
+	}
+	j.On = cheapFirst(stay)
+	j.Right, _ = b.optimize(right.root, demand{filters: own, need: need.union(reads(j.On)).union(reads(j.RightKeys...))})
+	need = need.union(reads(on...))
+	j.LeftCarry, j.RightCarry = leftSlots.within(need).list(), makes(j.Right).within(need).list()
+	return j
+}

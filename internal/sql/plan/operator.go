@@ -1,0 +1,349 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// flipped gives the comparison that says the same with its operands swapped.
+var flipped = map[string]string{"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+
+// operator binds an operator. Left is nil for a prefix one.
+func (b *builder) operator(name string, left, right *expr, location int32) *expr {
+	args := []*expr{b.latest(right)}
+	var leftType *types.Type
+	if left != nil {
+		args = []*expr{b.latest(left), args[0]}
+		leftType = args[0].Type
+	}
+	f, err := builtin.Operator(name, leftType, args[len(args)-1].Type)
+	b.check(location, err)
+	return b.call(f, args, location)
+}
+
+// latest gives a parameter the type that has been inferred for it since it was bound.
+func (b *builder) latest(e *expr) *expr {
+	if e.Op == exec.Param && e.Type == types.Unknown {
+		return relabel(e, b.Params[e.Slot])
+	}
+	return e
+}
+
+func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*expr {
+	converted := make([]*expr, len(args))
+	for i, arg := range args {
+		if converted[i] = b.convert(arg, f.Args[i], types.Implicit, location); converted[i] == nil {
+			converted[i] = b.implicit(arg, f.Args[i], f.Name)
+		}
+	}
+	if f.Volatility == builtin.Volatile {
+		b.effects++
+		b.plan.Volatile = true
+	}
+	return converted
+}
+
+func (b *builder) call(f *builtin.Func, args []*expr, location int32) *expr {
+	return b.fold(&expr{Op: exec.Call, Func: f, Type: f.Result, Args: b.arguments(f, args, location)})
+}
+
+func (s site) operatorName(nodes []*pg.Node) string {
+	names := Strings(nodes)
+	if len(names) > 1 && names[len(names)-2] != "pg_catalog" {
+		s.fail(nowhere, sqlerr.UndefinedFunction, "operator does not exist: %s.%s", names[len(names)-2], names[len(names)-1])
+	}
+	return names[len(names)-1]
+}
+
+// operand binds a side of a comparison: the items of a row, or one expression.
+func (s site) operand(n *pg.Node) (items []*expr, isRow bool) {
+	if row := n.GetRowExpr(); row != nil {
+		return s.rowItems(row), true
+	}
+	return []*expr{s.expr(n)}, false
+}
+
+func (s site) operation(n *pg.A_Expr) *expr {
+	name := s.operatorName(n.Name)
+	switch n.Kind {
+	case pg.A_Expr_Kind_AEXPR_OP, pg.A_Expr_Kind_AEXPR_LIKE, pg.A_Expr_Kind_AEXPR_ILIKE, pg.A_Expr_Kind_AEXPR_SIMILAR:
+		switch left, right := n.Lexpr.GetRowExpr(), n.Rexpr.GetRowExpr(); {
+		case n.Lexpr == nil:
+			return s.operator(name, nil, s.expr(n.Rexpr), n.Location)
+		case left != nil && right != nil:
+			return s.compareRows(name, s.rowItems(left), s.rowItems(right), n.Location)
+		case left != nil && n.Rexpr.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK:
+			return s.reuse(s.rowSubquery(n.Rexpr.GetSubLink()), func(record *expr) *expr {
+				return s.compareRows(name, s.rowItems(left), fieldsOf(record), n.Location)
+			})
+		}
+		return s.operator(name, s.expr(n.Lexpr), s.expr(n.Rexpr), n.Location)
+	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
+		return s.anyElement(name, s.expr(n.Lexpr), s.expr(n.Rexpr), n.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, n.Location)
+	case pg.A_Expr_Kind_AEXPR_IN:
+		if name == "<>" {
+			return not(s.in(n))
+		}
+		return s.in(n)
+	case pg.A_Expr_Kind_AEXPR_DISTINCT:
+		return not(s.notDistinct(n))
+	case pg.A_Expr_Kind_AEXPR_NOT_DISTINCT:
+		return s.notDistinct(n)
+	case pg.A_Expr_Kind_AEXPR_NULLIF:
+		return s.reuse(s.expr(n.Lexpr), func(value *expr) *expr {
+			right := s.expr(n.Rexpr)
+			f, err := builtin.Operator("=", value.Type, right.Type)
+			s.check(n.Location, err)
+			if !value.Type.Is(f.Args[0]) {
+				value = s.implicit(value, f.Args[0], "NULLIF")
+			}
+			same := s.call(f, []*expr{value, right}, n.Location)
+			return &expr{Op: exec.Case, Type: value.Type, Args: []*expr{same, constant(value.Type, types.Null), value}}
+		})
+	}
+	return s.between(n)
+}
+
+func fieldsOf(record *expr) []*expr {
+	fields := make([]*expr, len(record.Type.Fields))
+	for i := range fields {
+		fields[i] = fieldOf(record, i)
+	}
+	return fields
+}
+
+func (s site) between(n *pg.A_Expr) *expr {
+	ends := n.Rexpr.GetList().Items
+	e := s.reuse(s.expr(n.Lexpr), func(value *expr) *expr {
+		within := func(low, high *expr) *expr {
+			return boolean(exec.And, s.operator(">=", value, low, n.Location), s.operator("<=", value, high, n.Location))
+		}
+		low, high := s.expr(ends[0]), s.expr(ends[1])
+		if n.Kind == pg.A_Expr_Kind_AEXPR_BETWEEN || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN {
+			return within(low, high)
+		}
+		return s.reuse(low, func(low *expr) *expr {
+			return s.reuse(high, func(high *expr) *expr { return boolean(exec.Or, within(low, high), within(high, low)) })
+		})
+	})
+	if n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
+		return not(e)
+	}
+	return e
+}
+
+func (b *builder) sameLength(left, right []*expr, location int32) {
+	if len(left) != len(right) {
+		b.fail(location, sqlerr.SyntaxError, "unequal number of entries in row expressions")
+	}
+	b.refuse(len(left) == 0, "comparing rows of zero length")
+}
+
+// compareRows spells out a comparison of rows, in a way that an index can use.
+func (b *builder) compareRows(name string, left, right []*expr, location int32) *expr {
+	b.sameLength(left, right, location)
+	if len(left) == 1 {
+		return b.argument(b.operator(name, left[0], right[0], location), types.Bool, "a row comparison")
+	}
+	b.refuse(flipped[name] == "", "comparing rows with "+name)
+	rest := b.compareRows(name, left[1:], right[1:], location)
+	switch name {
+	case "=":
+		return boolean(exec.And, b.operator(name, left[0], right[0], location), rest)
+	case "<>":
+		return boolean(exec.Or, b.operator(name, left[0], right[0], location), rest)
+	}
+	return b.reuse(left[0], func(l *expr) *expr {
+		return b.reuse(right[0], func(r *expr) *expr {
+			compare := func(name string) *expr { return b.operator(name, l, r, location) }
+			// Within the bound on the first pair, either that differs or the rest decides.
+			return boolean(exec.And, compare(name[:1]+"="), boolean(exec.Or, compare("<>"), rest))
+		})
+	})
+}
+
+func (s site) notDistinct(n *pg.A_Expr) *expr {
+	left, leftIsRow := s.operand(n.Lexpr)
+	right, rightIsRow := s.operand(n.Rexpr)
+	if leftIsRow && !rightIsRow {
+		left = []*expr{s.record(left)}
+	} else if rightIsRow && !leftIsRow {
+		right = []*expr{s.record(right)}
+	}
+	s.sameLength(left, right, n.Location)
+	var pairs []*expr
+	for i := range left {
+		pairs = append(pairs, s.reuse(left[i], func(l *expr) *expr {
+			return s.reuse(right[i], func(r *expr) *expr {
+				same := boolean(exec.IsTrue, s.operator("=", l, r, n.Location))
+				return boolean(exec.Or, same, boolean(exec.And, boolean(exec.IsNull, l), boolean(exec.IsNull, r)))
+			})
+		}))
+	}
+	return connect(exec.And, pairs...)
+}
+
+// in binds x IN (a, b, ...): as = ANY of an array if the list is fit for one, and otherwise as ORs.
+func (s site) in(n *pg.A_Expr) *expr {
+	list := n.Rexpr.GetList().Items
+	var choices []*expr
+	left, isRow := s.operand(n.Lexpr)
+	if isRow {
+		return s.reuseAll(left, nil, func(left []*expr) *expr {
+			for _, item := range list {
+				right, _ := s.operand(item)
+				choices = append(choices, s.compareRows("=", left, right, n.Location))
+			}
+			return connect(exec.Or, choices...)
+		})
+	}
+	items := s.exprs(list)
+	t, err := types.Common("IN", typesOf(slices.Concat(left, items))...)
+	if err == nil && len(items) > 1 && t.Array() != nil && t.Fields == nil && reads(items...).empty() {
+		for i, item := range items {
+			items[i] = s.implicit(item, t.Base(), "IN")
+		}
+		return s.anyElement("=", left[0], s.fold(&expr{Op: exec.List, Type: t.Base().Array(), Args: items}), false, n.Location)
+	}
+	return s.reuse(left[0], func(value *expr) *expr {
+		for _, item := range items {
+			choices = append(choices, s.operator("=", value, item, n.Location))
+		}
+		return connect(exec.Or, choices...)
+	})
+}
+
+// anyElement binds x op ANY (array), or ALL, which holds when no element fails.
+func (b *builder) anyElement(name string, left, array *expr, all bool, location int32) *expr {
+	if array = b.latest(array); array.Type == types.Unknown {
+		f, err := builtin.Operator(name, left.Type, types.Unknown)
+		b.check(location, err)
+		array = b.implicit(array, b.arrayOf(f.Args[1]), "ANY")
+	} else if array.Type.Elem == nil {
+		b.fail(location, sqlerr.WrongObjectType, "op ANY/ALL (array) requires array on right side")
+	}
+	e := b.reuse(left, func(value *expr) *expr {
+		element := slotExpr(b.newSlot(), array.Type.Elem)
+		test := b.argument(b.operator(name, value, element, location), types.Bool, "ANY/ALL")
+		if all {
+			test = not(test)
+		}
+		return &expr{Op: exec.Any, Slot: element.Slot, Type: types.Bool, Args: []*expr{array, test}}
+	})
+	if all {
+		return not(e)
+	}
+	return e
+}
+
+// subquery binds a query inside an expression.
+func (s site) subquery(n *pg.SubLink, kind exec.SubqueryKind) (*exec.Subquery, *query) {
+	if s.allow&noSubqueries != 0 {
+		s.fail(n.Location, sqlerr.FeatureNotSupported, "cannot use subquery in %s", s.clause)
+	}
+	effects := s.effects
+	q := s.typed(s.query(n.Subselect.GetSelectStmt(), s.scope.inner()))
+	sub := &exec.Subquery{Kind: kind, Plan: q.root, Free: free(q.root).list(), Cache: s.newCache(), Volatile: s.effects != effects}
+	if kind != exec.Exists {
+		sub.Outputs = q.slots()
+	}
+	s.subqueries = append(s.subqueries, sub)
+	return sub, q
+}
+
+func (s site) rowSubquery(n *pg.SubLink) *expr {
+	sub, q := s.subquery(n, exec.OneRow)
+	return &expr{Op: exec.Query, Sub: sub, Type: wholeRow(q.outputs).Type}
+}
+
+func (s site) subLink(n *pg.SubLink) *expr {
+	switch n.SubLinkType {
+	case pg.SubLinkType_EXISTS_SUBLINK:
+		sub, _ := s.subquery(n, exec.Exists)
+		return &expr{Op: exec.Query, Sub: sub, Type: types.Bool}
+	case pg.SubLinkType_ANY_SUBLINK:
+		return s.anyRow(n)
+	case pg.SubLinkType_ALL_SUBLINK:
+		return not(s.anyRow(n))
+	}
+	sub, q := s.subquery(n, exec.OneValue)
+	if len(q.outputs) != 1 {
+		s.fail(n.Location, sqlerr.SyntaxError, "subquery must return only one column")
+	}
+	e := &expr{Op: exec.Query, Sub: sub, Type: q.outputs[0].typ}
+	if n.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
+		sub.Kind, e.Type = exec.AllRows, s.arrayOf(e.Type)
+	}
+	return e
+}
+
+// anyRow binds IN or ANY over a subquery. For ALL, it asks whether any row fails.
+func (s site) anyRow(n *pg.SubLink) *expr {
+	name := "="
+	if n.OperName != nil {
+		name = s.operatorName(n.OperName)
+	}
+	sub, q := s.subquery(n, exec.AnyRow)
+	left, _ := s.operand(n.Testexpr)
+	if len(q.outputs) > len(left) {
+		s.fail(n.Location, sqlerr.SyntaxError, "subquery has too many columns")
+	} else if len(q.outputs) < len(left) {
+		s.fail(n.Location, sqlerr.SyntaxError, "subquery has too few columns")
+	}
+	return s.reuseAll(left, nil, func(left []*expr) *expr {
+		test := s.compareRows(name, left, wholeRow(q.outputs).Args, n.Location)
+		if n.SubLinkType == pg.SubLinkType_ALL_SUBLINK {
+			test = not(test)
+		} else if l, r, ok := equality(test); ok {
+			sub.Probe, sub.Build = l, r
+		}
+		return &expr{Op: exec.Query, Sub: sub, Type: types.Bool, Args: []*expr{test}}
+	})
+}
+
+func subLinkName(n *pg.SubLink) string {
+	switch n.SubLinkType {
+	case pg.SubLinkType_EXISTS_SUBLINK:
+		return "exists"
+	case pg.SubLinkType_ARRAY_SUBLINK:
+		return "array"
+	case pg.SubLinkType_EXPR_SUBLINK:
+		s := n.Subselect.GetSelectStmt()
+		for s.Larg != nil {
+			s = s.Larg
+		}
+		if len(s.TargetList) == 0 {
+			return "column1"
+		} else if res := s.TargetList[0].GetResTarget(); res.Name != "" {
+			return res.Name
+		} else {
+			return ColumnName(res.Val)
+		}
+	}
+	return ""
+}
+
+// alike reports whether values of two types compare, and encode as keys, as those of one type do.
+func alike(a, b *types.Type) bool {
+	isText := func(t *types.Type) bool { return t.Category == types.CategoryString && t.Kind == types.KindString }
+	return a.Is(b) && a.Fields == nil && a.Comparable() || a.IsInteger() && b.IsInteger() || isText(a) && isText(b)
+}
+
+// comparison takes apart a comparison of two alike values.
+func comparison(e *expr) (name string, left, right *expr, ok bool) {
+	if e.Op != exec.Call || len(e.Args) != 2 || flipped[e.Func.Name] == "" || !alike(e.Args[0].Type, e.Args[1].Type) {
+		return "", nil, nil, false
+	}
+	return e.Func.Name, e.Args[0], e.Args[1], true
+}
+
+func equality(e *expr) (left, right *expr, ok bool) {
+	name, left, right, ok := comparison(e)
+	return left, right, ok && name == "="
+}

@@ -1,0 +1,338 @@
+package plan
+
+import (
+	"slices"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/types"
+)
+
+// demand is what the operators above want of a tree.
+type demand struct {
+	filters []*expr        // must be applied
+	need    slotSet        // are read
+	order   []exec.SortKey // would spare a sort
+	wanted  *expr          // so many rows will probably do, if they come in that order
+	exact   bool           // ... will surely do
+}
+
+func (b *builder) optimized(n node, need slotSet) node {
+	n, _ = b.optimize(n, demand{need: need})
+	return n
+}
+
+// filtered applies conditions above a node, those with subqueries last.
+func filtered(n node, filters []*expr) node {
+	if len(filters) == 0 {
+		return n
+	}
+	return &exec.Filter{Input: n, Condition: cheapFirst(filters)}
+}
+
+func cheapFirst(filters []*expr) *expr {
+	costly, cheap := divide(filters, hasSubquery)
+	return connect(exec.And, append(cheap, costly...)...)
+}
+
+// pass splits a demand on a node into what its input can take over and the filters that must stay above.
+func (d demand) pass(n node, can func(*expr) bool) (below demand, above []*expr) {
+	below = d
+	below.filters, above = divide(d.filters, func(e *expr) bool { return !volatile(e) && can(e) })
+	below.need = d.need.union(reads(above...)).union(ownReads(n.Parts()))
+	below.exact = d.exact && above == nil
+	return below, above
+}
+
+// anyOrder drops what only makes sense for the rows as they come out.
+func (d demand) anyOrder() demand { return demand{filters: d.filters, need: d.need} }
+
+func none(*expr) bool { return false }
+
+// only returns a test for conditions that read nothing from a tree but the given slots.
+func only(n node, allowed slotSet) func(*expr) bool {
+	others := makes(n).minus(allowed)
+	return func(e *expr) bool { return !reads(e).meets(others) }
+}
+
+// plainSlots returns the slots of those expressions that are columns, and whose equal values are identical.
+func plainSlots(exprs []*expr) (s slotSet) {
+	for _, e := range exprs {
+		if e.Op == exec.Column && e.Type.KeyIsExact() {
+			s.add(e.Slot)
+		}
+	}
+	return s
+}
+
+// optimize returns a tree that meets a demand, and whether its rows come in the order asked for.
+func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
+	switch n := n.(type) {
+	case *exec.Scan:
+		return n, b.access(n, d)
+	case *exec.Join:
+		return b.optimizeJoin(n, d)
+	case *exec.Filter:
+		return b.optimizeFilter(n, d)
+	case *exec.Project:
+		return b.optimizeProject(n, d)
+	case *exec.Sort:
+		return b.optimizeSort(n, d), false
+	case *exec.Limit:
+		return b.optimizeLimit(n, d), false
+	case *exec.LockRows:
+		return b.optimizeLock(n, d), false
+	case *exec.Aggregate:
+		return b.optimizeAggregate(n, d), false
+	case *exec.SetOp:
+		return b.optimizeSetOp(n, d), false
+	case *exec.Update:
+		b.optimizeUpdate(n, d.need)
+	case *exec.Delete:
+		b.optimizeSource(&n.Source, d.need.union(ownReads(n.Parts())))
+	case *exec.Insert:
+		n.Input = b.optimized(n.Input, ownReads(n.Parts()))
+	case *exec.Recursive:
+		n.Seed.Node, n.Step.Node = b.optimized(n.Seed.Node, setOf(n.Seed.Slots...)), b.optimized(n.Step.Node, setOf(n.Step.Slots...))
+	case *exec.With:
+		n.CTEs = slices.DeleteFunc(n.CTEs, func(c *exec.CTE) bool { return b.ctes[c].inlined() })
+		for _, c := range n.CTEs {
+			c.Node = b.optimized(c.Node, setOf(c.Slots...))
+		}
+		if n.Body, ordered = b.optimize(n.Body, d); len(n.CTEs) == 0 {
+			return n.Body, ordered
+		}
+		return n, ordered
+	case *exec.CTEScan:
+		if c := b.ctes[n.CTE]; c.inlined() {
+			p := &exec.Project{Input: c.Node, Slots: n.Slots}
+			for _, column := range c.columns {
+				p.Exprs = append(p.Exprs, column.ref())
+			}
+			return b.optimize(p, d)
+		}
+	case *exec.Distinct:
+		below, above := d.pass(n, only(n, setOf(n.Keys...)))
+		n.Input, _ = b.optimize(n.Input, below.anyOrder())
+		return filtered(n, above), false
+	case *exec.Expand:
+		below, above := d.pass(n, only(n, makes(n.Input)))
+		n.Input, _ = b.optimize(n.Input, below.anyOrder())
+		return filtered(n, above), false
+	case *exec.Window:
+		below, above := d.pass(n, only(n, plainSlots(n.Parts().Exprs[:len(n.Partition)])))
+		n.Input, _ = b.optimize(n.Input, below.anyOrder())
+		n.Carry = makes(n.Input).within(below.need).list()
+		return filtered(n, above), false
+	}
+	return filtered(n, d.filters), false
+}
+
+func (b *builder) optimizeFilter(f *exec.Filter, d demand) (node, bool) {
+	stay, movable := divide(conjuncts(f.Condition), volatile)
+	input := f.Input
+	d.need, d.filters = d.need.union(reads(stay...)), slices.Clone(d.filters)
+	for _, e := range movable {
+		if join := semiJoin(input, e); join != nil {
+			input = join
+		} else {
+			d.filters = append(d.filters, e)
+		}
+	}
+	d.exact = false
+	input, ordered := b.optimize(input, d)
+	return filtered(input, stay), ordered
+}
+
+// semiJoin turns [NOT] EXISTS over one table into a join, so that it costs no trip for each row.
+func semiJoin(input node, e *expr) node {
+	kind := exec.Semi
+	if e.Op == exec.Not {
+		kind, e = exec.Anti, e.Args[0]
+	}
+	if e.Op != exec.Query || e.Sub.Kind != exec.Exists || !setOf(e.Sub.Free...).meets(makes(input)) {
+		return nil
+	}
+	body := e.Sub.Plan
+	if p, ok := body.(*exec.Project); ok {
+		body = p.Input
+	}
+	if l, ok := body.(*exec.Limit); ok && l.Offset == nil && l.Count.Op == exec.Const && l.Count.Value.Int() > 0 {
+		body = l.Input
+	}
+	filter, ok := body.(*exec.Filter)
+	if !ok {
+		return nil
+	}
+	switch filter.Input.(type) {
+	case *exec.Scan, *exec.VirtualScan, *exec.CTEScan:
+		e.Sub.Plan = nil
+		return &exec.Join{Kind: kind, Left: input, Right: filter.Input, On: filter.Condition}
+	}
+	return nil
+}
+
+func (b *builder) optimizeProject(p *exec.Project, d demand) (node, bool) {
+	// What is cheap and pure can be computed again below, in a filter or a sort key.
+	var slots, opaque []slot
+	var exprs []*expr
+	for i, e := range p.Exprs {
+		size := 0
+		if volatile(e) || hasSubquery(e) || e.Contains(func(*expr) bool { size++; return size > 32 }) {
+			opaque = append(opaque, p.Slots[i])
+		} else {
+			slots, exprs = append(slots, p.Slots[i]), append(exprs, e)
+		}
+	}
+	movable := func(e *expr) bool {
+		read := reads(e)
+		return !read.meets(setOf(opaque...)) && !(hasSubquery(e) && read.meets(setOf(slots...)))
+	}
+	below := d
+	var above []*expr
+	below.filters, above = divide(d.filters, func(e *expr) bool { return movable(e) && !slices.ContainsFunc(p.Exprs, volatile) })
+	for i, e := range below.filters {
+		if !hasSubquery(e) {
+			below.filters[i] = substitute(e, slots, exprs)
+		}
+	}
+	below.order, below.exact = nil, d.exact && above == nil
+	for _, key := range d.order {
+		if !movable(key.Expr) {
+			below.order, below.wanted = nil, nil
+			break
+		}
+		below.order = append(below.order, exec.SortKey{Expr: substitute(key.Expr, slots, exprs), Order: key.Order})
+	}
+	need := d.need.union(reads(above...))
+	kept := new(exec.Project)
+	for i, e := range p.Exprs {
+		if need.has(p.Slots[i]) || volatile(e) {
+			kept.Exprs, kept.Slots = append(kept.Exprs, e), append(kept.Slots, p.Slots[i])
+		}
+	}
+	below.need = need.union(reads(kept.Exprs...))
+	input, ordered := b.optimize(p.Input, below)
+	if kept.Input = input; kept.Exprs != nil {
+		input = kept
+	}
+	return filtered(input, above), ordered && below.order != nil
+}
+
+func (b *builder) optimizeSort(s *exec.Sort, d demand) node {
+	if d.order != nil {
+		d.wanted, d.exact = nil, false
+	}
+	below := d
+	below.order, below.need, below.exact = s.Keys, d.need.union(ownReads(s.Parts())), false
+	input, ordered := b.optimize(s.Input, below)
+	if ordered {
+		return input
+	}
+	if s.Input, s.Carry = input, makes(input).within(d.need).list(); d.exact {
+		s.Top = d.wanted
+	}
+	return s
+}
+
+func (b *builder) optimizeLimit(l *exec.Limit, d demand) node {
+	below, above := d.pass(l, none)
+	below = below.anyOrder()
+	// The count is evaluated again below, so it must be simple.
+	simple := func(e *expr) bool { return e == nil || reads(e).empty() && !volatile(e) && !hasSubquery(e) }
+	if l.Count != nil && simple(l.Count) && simple(l.Offset) {
+		if below.wanted, below.exact = l.Count, l.Ties == nil; l.Offset != nil {
+			plus, err := builtin.Operator("+", types.Int8, types.Int8)
+			b.check(nowhere, err)
+			below.wanted = b.call(plus, []*expr{l.Count, l.Offset}, nowhere)
+		}
+	}
+	l.Input, _ = b.optimize(l.Input, below)
+	return filtered(l, above)
+}
+
+// optimizeLock has a look-up by key lock its rows as it reads them, which saves a trip.
+func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
+	below, above := d.pass(l, func(*expr) bool { return true })
+	if below.exact = false; d.order != nil {
+		below = below.anyOrder()
+	}
+	l.Input, _ = b.optimize(l.Input, below)
+	source := l.Input
+	if sort, ok := source.(*exec.Sort); ok {
+		source = sort.Input
+	}
+	if scan, ok := source.(*exec.Scan); ok && scan.Point && (d.wanted == nil || atMostOne(scan)) {
+		scan.Lock, scan.Wait = true, l.Wait
+		return filtered(l.Input, above)
+	}
+	l.Carry, l.Wanted = makes(l.Input).within(below.need).list(), below.wanted
+	return filtered(l, above)
+}
+
+func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
+	can := none
+	if a.Keys != nil {
+		can = only(a, plainSlots(a.Keys))
+	}
+	below, above := d.pass(a, can)
+	below = below.anyOrder()
+	// A lone min or max is the first row in some order, if an index has that order.
+	if call := a.Calls; a.Keys == nil && len(call) == 1 && call[0].Filter == nil && (call[0].Func.Name == "min" || call[0].Func.Name == "max") {
+		descending, arg := call[0].Func.Name == "max", call[0].Args[0]
+		below.order, below.wanted = []exec.SortKey{{Expr: arg, Order: types.Order{Descending: descending}}}, constant(types.Int8, types.NewInt(1))
+	}
+	input, ordered := b.optimize(a.Input, below)
+	if a.Input = input; ordered {
+		a.Input = &exec.Limit{Input: input, Count: below.wanted}
+	}
+	a.Carry = makes(input).within(d.need.union(reads(above...))).list()
+	return filtered(a, above)
+}
+
+func (b *builder) optimizeSetOp(op *exec.SetOp, d demand) node {
+	below, above := d.pass(op, func(e *expr) bool { return op.Kind == exec.Union && !hasSubquery(e) })
+	for _, side := range []*exec.Side{&op.Left, &op.Right} {
+		own := demand{need: setOf(side.Slots...)}
+		columns := make([]*expr, len(side.Slots))
+		for i, at := range side.Slots {
+			columns[i] = slotExpr(at, types.Unknown)
+		}
+		for _, e := range below.filters {
+			own.filters = append(own.filters, substitute(e, op.Slots, columns))
+		}
+		side.Node, _ = b.optimize(side.Node, own)
+	}
+	return filtered(op, above)
+}
+
+// optimizeSource has an UPDATE or a DELETE lock rows as it reads them, if it finds them by key.
+func (b *builder) optimizeSource(s *exec.Source, need slotSet) {
+	s.Input = b.optimized(s.Input, need)
+	s.Scan.Lock = s.Scan.Point
+}
+
+func (b *builder) optimizeUpdate(u *exec.Update, above slotSet) {
+	need := above.union(ownReads(u.Parts()))
+	var conditions []*expr
+	from, others := u.Input, node(exec.OneEmptyRow)
+	if filter, ok := from.(*exec.Filter); ok {
+		from, conditions = filter.Input, conjuncts(filter.Condition)
+	}
+	if join, ok := from.(*exec.Join); ok {
+		others = join.Right
+	}
+	target := makes(u.Scan)
+	own, rest := divide(conditions, func(e *expr) bool { return reads(e).meets(target) })
+	path := b.bestPath(u.Scan, demand{filters: own})
+	if !path.point || path.index.Def != u.Scan.Table.Primary {
+		u.WhyNot = "it does not name its rows by primary key"
+		b.optimizeSource(&u.Source, need)
+		return
+	}
+	path.apply(u.Scan, demand{filters: own, need: need})
+	need = need.union(reads(own...))
+	u.Direct, u.Input = true, b.optimized(filtered(others, rest), need)
+	u.Carry = makes(u.Input).within(need).list()
+	u.Commute, u.WhyNot = commute(u, above)
+}

@@ -1,0 +1,221 @@
+// Package plan turns a syntax tree into a plan for package exec, in two passes over one kind of tree.
+//
+//	syntax --bind--> operators as the SQL spelled them --optimize--> operators as they will run
+//
+// Binding resolves names, types and overloads, and gives each column a slot. Optimizing pushes
+// conditions down to the tables, chooses indexes and the order of joins, and recognises the updates
+// that commute (commute.go). There are no statistics: a trip across the WAN outweighs nearly anything
+// else, so the choices follow from the shape of the statement, and one plan serves all parameters.
+//
+// Syntax that is not handled fails with 0A000. Inside the package errors unwind by panic, which the
+// exported functions turn back into errors.
+package plan
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+type (
+	expr = exec.Expr
+	node = exec.Node
+	slot = exec.Slot
+)
+
+// Options are what a plan depends on, apart from its statement.
+type Options struct {
+	Scope catalog.Scope
+	Text  string // that the tree's locations count in
+	// Params are the declared types of parameters, with types.Unknown for those to be inferred. Unless
+	// MoreParams is set, a statement may mention no others.
+	Params     []*types.Type
+	MoreParams bool
+}
+
+// builder builds one plan.
+type builder struct {
+	Options
+	plan *exec.Plan
+	env  *types.Env // for constants; no session's, since plans are shared
+
+	effects    int // counts what must not be repeated or skipped: volatile calls, locks and writes
+	subqueries []*exec.Subquery
+	ctes       map[*exec.CTE]*cte
+	scans      []*exec.Scan
+	indexes    map[*exec.Scan][]*exec.Index
+	updates    []*exec.Update
+
+	view      *catalog.ViewDef // whose query is being bound
+	viewDepth int
+	sources   []catalog.ViewSource // the relations that the statement itself names
+}
+
+type failure struct{ err error }
+
+// build runs bind with a new builder.
+func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			f, ok := r.(failure)
+			if !ok {
+				panic(r)
+			}
+			err = f.err
+		}
+	}()
+	o.Params = slices.Clone(o.Params)
+	// Slot 0 stands for none, and cache 0 is the plan's input.
+	return bind(&builder{Options: o, plan: &exec.Plan{Slots: 1, Caches: 1}, env: &types.Env{Names: o.Scope}}), nil
+}
+
+const nowhere = -1
+
+// check fails with err, if there is one, pointing at a location in the text.
+func (b *builder) check(location int32, err error) {
+	if err == nil {
+		return
+	}
+	if e, ok := err.(*sqlerr.Error); ok && e.Position == 0 && location >= 0 && int(location) < len(b.Text) {
+		positioned := *e
+		positioned.Position = utf8.RuneCountInString(b.Text[:location]) + 1
+		err = &positioned
+	}
+	panic(failure{err})
+}
+
+func (b *builder) fail(location int32, code sqlerr.Code, format string, args ...any) {
+	b.check(location, sqlerr.New(code, format, args...))
+}
+
+// refuse fails with 0A000 if a feature is used.
+func (b *builder) refuse(used bool, feature string) {
+	if used {
+		b.check(nowhere, sqlerr.Unsupported("%s", feature))
+	}
+}
+
+func (b *builder) newSlot() slot { return b.newSlots(1)[0] }
+
+// newSlots returns consecutive slots.
+func (b *builder) newSlots(n int) []slot {
+	// Views that each name the one before twice would otherwise double without end.
+	const maxSlots = 1 << 18
+	if b.plan.Slots > maxSlots {
+		b.fail(nowhere, sqlerr.StatementTooComplex, "the statement is too complex")
+	}
+	slots := make([]slot, n)
+	for i := range slots {
+		slots[i] = slot(b.plan.Slots + i)
+	}
+	b.plan.Slots += n
+	return slots
+}
+
+func (b *builder) newCache() int {
+	b.plan.Caches++
+	return b.plan.Caches - 1
+}
+
+func (b *builder) use(table *catalog.Table) {
+	if !slices.Contains(b.plan.Uses, table) {
+		b.plan.Uses = append(b.plan.Uses, table)
+	}
+}
+
+// parse parses one statement that the catalog holds or that the planner has written.
+func (b *builder) parse(sql string) *pg.Node {
+	statements, err := parse.Statements(sql)
+	b.check(nowhere, err)
+	return statements[0].Node
+}
+
+// Statement plans a SELECT, INSERT, UPDATE or DELETE.
+func Statement(o Options, statement *pg.Node) (*exec.Plan, error) {
+	return build(o, func(b *builder) *exec.Plan { return b.finish(b.statement(statement, new(scope))) })
+}
+
+// query is a bound statement or subquery.
+type query struct {
+	root    node
+	outputs []*column
+	command string
+	silent  bool // it returns no rows to speak of: a write without RETURNING
+	// scans are what FOR UPDATE from outside would lock, unless noLocks names what rules that out.
+	scans   []*exec.Scan
+	noLocks string
+}
+
+func (q *query) slots() []slot {
+	slots := make([]slot, len(q.outputs))
+	for i, output := range q.outputs {
+		slots[i] = output.slot
+	}
+	return slots
+}
+
+func (q *query) side() exec.Side { return exec.Side{Node: q.root, Slots: q.slots()} }
+
+func (b *builder) statement(n *pg.Node, outer *scope) *query {
+	switch s := n.Node.(type) {
+	case *pg.Node_SelectStmt:
+		return b.typed(b.query(s.SelectStmt, outer))
+	case *pg.Node_InsertStmt:
+		return b.with(s.InsertStmt.WithClause, outer, func(in *scope) *query { return b.insert(s.InsertStmt, in) })
+	case *pg.Node_UpdateStmt:
+		return b.with(s.UpdateStmt.WithClause, outer, func(in *scope) *query { return b.update(s.UpdateStmt, in) })
+	case *pg.Node_DeleteStmt:
+		return b.with(s.DeleteStmt.WithClause, outer, func(in *scope) *query { return b.delete(s.DeleteStmt, in) })
+	}
+	b.refuse(true, Describe(n))
+	return nil
+}
+
+// finish optimizes a bound statement.
+func (b *builder) finish(q *query) *exec.Plan {
+	p := b.plan
+	p.Command, p.ReturnsRows, p.Params = q.command, !q.silent, b.Params
+	for _, c := range q.outputs {
+		p.Columns = append(p.Columns, exec.Output{Name: c.name, Type: c.typ, Slot: c.slot, Table: c.table, Column: c.id})
+	}
+	for i, t := range p.Params {
+		if t == nil {
+			b.fail(nowhere, sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
+		} else if t == types.Unknown {
+			p.Params[i] = types.Text
+		}
+	}
+	p.Root = b.optimized(q.root, setOf(q.slots()...))
+	// Outer ones come later in the list, and may absorb inner ones.
+	for _, sub := range slices.Backward(b.subqueries) {
+		if sub.Plan != nil {
+			d := demand{need: setOf(sub.Outputs...)}
+			if sub.Kind == exec.Exists {
+				d.wanted = constant(types.Int8, types.NewInt(1))
+			}
+			sub.Plan, _ = b.optimize(sub.Plan, d)
+		}
+	}
+	b.withdrawCommutes()
+	return p
+}
+
+// Values plans a query of one row, whose expressions are assigned to the given types.
+func Values(o Options, exprs []*pg.Node, to []*types.Type) (*exec.Plan, error) {
+	return build(o, func(b *builder) *exec.Plan {
+		s := b.site(new(scope), "EXECUTE parameters")
+		project := &exec.Project{Input: exec.OneEmptyRow}
+		q := &query{root: project, command: "SELECT"}
+		for i, n := range exprs {
+			q.outputs = append(q.outputs, b.projected(project, b.assign(s.expr(n), to[i], "parameter", nowhere)))
+		}
+		return b.finish(q)
+	})
+}

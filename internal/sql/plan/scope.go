@@ -1,0 +1,255 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// column is a column that a name can refer to.
+type column struct {
+	name      string
+	qualifier string // for messages
+	typ       *types.Type
+	slot      slot
+	table     catalog.ID // with id: the stored column that it shows, if any
+	id        row.Column
+	used      *bool  // set when it is referred to, if not nil
+	untyped   **expr // where its expression is, while that is a literal or parameter of unknown type
+}
+
+func (c *column) ref() *expr {
+	if c.used != nil {
+		*c.used = true
+	}
+	return &expr{Op: exec.Column, Slot: c.slot, Type: c.typ, Name: catalog.Qualified(c.qualifier, c.name)}
+}
+
+// relation is an item of a FROM clause that has a name.
+type relation struct {
+	name, schema string // schema is empty if name is an alias
+	columns      []*column
+	table        *catalog.Table // if it is one
+	scans        []*exec.Scan   // as in query
+	noLocks      string
+	scalar       bool // it is a function of one column, which its name stands for
+}
+
+// scope is the names that one level of a statement can see.
+type scope struct {
+	outer     *scope
+	relations []*relation
+	columns   []*column // those that need no qualifier, in the order of *
+	ctes      []*cte
+	nested    bool // it is inside another statement
+}
+
+func (s *scope) inner() *scope { return &scope{outer: s, nested: true} }
+
+// add brings in the names of a FROM item.
+func (b *builder) add(s *scope, relations []*relation, columns []*column) {
+	for _, r := range relations {
+		if slices.ContainsFunc(s.relations, func(o *relation) bool {
+			return o.name == r.name && r.name != "" && (o.schema == r.schema || o.schema == "" || r.schema == "")
+		}) {
+			b.fail(nowhere, sqlerr.DuplicateAlias, "table name %q specified more than once", r.name)
+		}
+		s.relations = append(s.relations, r)
+	}
+	s.columns = append(s.columns, columns...)
+}
+
+// named returns the one column with a name, or nil.
+func (b *builder) named(columns []*column, name string, location int32) (found *column) {
+	for _, c := range columns {
+		if c.name == name {
+			if found != nil {
+				b.fail(location, sqlerr.AmbiguousColumn, "column reference %q is ambiguous", name)
+			}
+			found = c
+		}
+	}
+	return found
+}
+
+func (s *scope) relation(schema, name string) *relation {
+	for ; s != nil; s = s.outer {
+		for _, r := range s.relations {
+			if r.name == name && (schema == "" || schema == r.schema) {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// qualifier returns the relation that the first parts of a column reference name.
+func (s site) qualifier(names []string, location int32) *relation {
+	schema, name := s.split(names, location)
+	r := s.scope.relation(schema, name)
+	if r == nil {
+		s.fail(location, sqlerr.UndefinedTable, "missing FROM-clause entry for table %q", name)
+	}
+	return r
+}
+
+// split divides a name that may have a schema, and before that the database.
+func (b *builder) split(names []string, location int32) (schema, name string) {
+	schema, name, err := SplitName(b.Scope, names)
+	b.check(location, err)
+	return schema, name
+}
+
+// SplitName divides a name that may have a schema, and before that the current database.
+func SplitName(scope catalog.Scope, names []string) (schema, name string, _ error) {
+	switch n := len(names); {
+	case n == 1:
+		return "", names[0], nil
+	case n > 3:
+		return "", "", sqlerr.New(sqlerr.SyntaxError, "improper qualified name (too many dotted names): %s", strings.Join(names, "."))
+	case n == 3 && names[0] != "" && scope.Database(names[0]) != catalog.Get[*catalog.Database](scope.Snapshot, scope.DatabaseID):
+		return "", "", sqlerr.New(sqlerr.FeatureNotSupported, "cross-database references are not implemented: %s", strings.Join(names, "."))
+	default:
+		return names[n-2], names[n-1], nil
+	}
+}
+
+// Strings returns the names in a list of String nodes.
+func Strings(nodes []*pg.Node) []string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.GetString_().GetSval()
+	}
+	return names
+}
+
+// Describe names the kind of a node for a message: "CreateTrigStmt" becomes "CREATE TRIG".
+func Describe(n *pg.Node) string {
+	name := strings.TrimSuffix(strings.TrimPrefix(fmt.Sprintf("%T", n.GetNode()), "*pg_query.Node_"), "Stmt")
+	var words strings.Builder
+	for i, r := range name {
+		if i > 0 && r >= 'A' && r <= 'Z' {
+			words.WriteByte(' ')
+		}
+		words.WriteRune(r)
+	}
+	return strings.NewReplacer("TRIG", "TRIGGER").Replace(strings.ToUpper(words.String()))
+}
+
+func isStar(ref *pg.ColumnRef) bool {
+	return ref != nil && ref.Fields[len(ref.Fields)-1].GetAStar() != nil
+}
+
+// star returns the columns of * or t.*.
+func (s site) star(ref *pg.ColumnRef) []*column {
+	if len(ref.Fields) > 1 {
+		return s.qualifier(Strings(ref.Fields[:len(ref.Fields)-1]), ref.Location).columns
+	}
+	if len(s.scope.relations) == 0 {
+		s.fail(ref.Location, sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
+	}
+	return s.scope.columns
+}
+
+// findColumn returns the column that a reference names, or nil if it may name a whole row.
+func (s site) findColumn(ref *pg.ColumnRef) *column {
+	names := Strings(ref.Fields)
+	name := names[len(names)-1]
+	if isStar(ref) {
+		return nil
+	}
+	if len(names) > 1 {
+		r := s.qualifier(names[:len(names)-1], ref.Location)
+		c := s.named(r.columns, name, ref.Location)
+		if c == nil {
+			s.refuseSystemColumn(name, r)
+			s.fail(ref.Location, sqlerr.UndefinedColumn, "column %s.%s does not exist", r.name, name)
+		}
+		return c
+	}
+	for in := s.scope; in != nil; in = in.outer {
+		if c := s.named(in.columns, name, ref.Location); c != nil {
+			return c
+		}
+	}
+	return nil
+}
+
+func (b *builder) refuseSystemColumn(name string, r *relation) {
+	system := []string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}
+	b.refuse(r.table != nil && slices.Contains(system, name), "the system column "+name)
+}
+
+func (s site) columnRef(ref *pg.ColumnRef) *expr {
+	if s.allow&noColumns != 0 {
+		s.fail(ref.Location, sqlerr.FeatureNotSupported, "cannot use column reference in %s", s.clause)
+	}
+	if c := s.findColumn(ref); c != nil {
+		return c.ref()
+	}
+	if isStar(ref) {
+		return wholeRow(s.star(ref))
+	}
+	name := Strings(ref.Fields)[0]
+	r := s.scope.relation("", name)
+	if r == nil {
+		for _, r := range s.scope.relations {
+			s.refuseSystemColumn(name, r)
+		}
+		s.fail(ref.Location, sqlerr.UndefinedColumn, "column %q does not exist", name)
+	}
+	if r.scalar {
+		return r.columns[0].ref()
+	}
+	return wholeRow(r.columns)
+}
+
+func wholeRow(columns []*column) *expr {
+	e := &expr{Op: exec.List}
+	var fields []types.Field
+	for _, c := range columns {
+		e.Args, fields = append(e.Args, c.ref()), append(fields, types.Field{Name: c.name, Type: c.typ})
+	}
+	e.Type = types.NewRecord(fields)
+	return e
+}
+
+// tableRelation returns a relation that shows a table's columns in the given slots.
+func (b *builder) tableRelation(table *catalog.Table, slots []slot) *relation {
+	r := &relation{name: table.Name, table: table}
+	if schema := catalog.Get[*catalog.Schema](b.Scope.Snapshot, table.Parent); schema != nil {
+		r.schema = schema.Name
+	}
+	for i, c := range table.Columns {
+		r.columns = append(r.columns, &column{name: c.Name, qualifier: r.name, typ: c.Type, slot: slots[i], table: table.ID, id: c.ID})
+	}
+	return r
+}
+
+// alias renames a relation and its first columns. It copies the columns, which may belong to others.
+func (b *builder) alias(r *relation, alias *pg.Alias) *relation {
+	names := Strings(alias.GetColnames())
+	if alias != nil {
+		r.name, r.schema = alias.Aliasname, ""
+	}
+	if len(names) > len(r.columns) {
+		b.fail(nowhere, sqlerr.InvalidColumnReference, "table %q has %d columns available but %d columns specified", r.name, len(r.columns), len(names))
+	}
+	r.columns = slices.Clone(r.columns)
+	for i, c := range r.columns {
+		renamed := *c
+		if renamed.qualifier = r.name; i < len(names) {
+			renamed.name = names[i]
+		}
+		r.columns[i] = &renamed
+	}
+	return r
+}

@@ -1,0 +1,144 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/types"
+)
+
+func tableByID(s catalog.Scope, id catalog.ID) *catalog.Table {
+	return catalog.Get[*catalog.Table](s.Snapshot, id)
+}
+
+// tableExpr binds an expression of a table's definition. With no slots, it can name no column.
+func (b *builder) tableExpr(table *catalog.Table, slots []slot, sql string) *expr {
+	return b.definedExpr(table, slots, b.parseExpr(sql), "this expression")
+}
+
+func (b *builder) parseExpr(sql string) *pg.Node {
+	return b.parse("SELECT " + sql).GetSelectStmt().TargetList[0].GetResTarget().Val
+}
+
+func (b *builder) definedExpr(table *catalog.Table, slots []slot, n *pg.Node, clause string) *expr {
+	outer, text := b.Scope, b.Text
+	defer func() { b.Scope, b.Text, b.env.Names = outer, text, outer }()
+	s := site{builder: b, scope: new(scope), clause: clause, allow: noSubqueries | noColumns}
+	if slots != nil {
+		s.scope, s.allow = b.scopeOf(s.scope, b.tableRelation(table, slots)), noSubqueries
+	}
+	b.Scope.Path, b.Text = []string{catalog.Get[*catalog.Schema](b.Scope.Snapshot, table.Parent).Name, "public"}, ""
+	b.env.Names = b.Scope
+	return s.expr(n)
+}
+
+// index compiles an index over a row in the given slots.
+func (b *builder) index(table *catalog.Table, slots []slot, def *catalog.Index) *exec.Index {
+	index := &exec.Index{Def: def}
+	for _, key := range def.Keys {
+		if i := table.Ordinal(key.Column); i >= 0 {
+			index.Keys = append(index.Keys, slotExpr(slots[i], table.Columns[i].Type))
+		} else {
+			index.Keys = append(index.Keys, b.known(b.tableExpr(table, slots, key.Expr)))
+		}
+	}
+	if def.Where != "" {
+		index.Where = b.argument(b.tableExpr(table, slots, def.Where), types.Bool, "WHERE")
+	}
+	return index
+}
+
+// target compiles what writing a table involves.
+func (b *builder) target(table *catalog.Table) *exec.Target {
+	t := b.unlinkedTarget(table)
+	for _, key := range table.ForeignKeys {
+		t.Parents = append(t.Parents, b.parent(table, key))
+	}
+	scope := b.Scope
+	for _, ref := range scope.References(table.ID) {
+		child := &exec.Child{Reference: ref, Parent: table, Index: table.Index(ref.Key.ParentIndex)}
+		for _, id := range ref.Key.ParentColumns {
+			child.Columns = append(child.Columns, table.Ordinal(id))
+		}
+		child.OnDelete = sync.OnceValues(func() (*exec.Plan, error) { return referentialAction(scope, child, false) })
+		child.OnUpdate = sync.OnceValues(func() (*exec.Plan, error) { return referentialAction(scope, child, true) })
+		t.Children = append(t.Children, child)
+	}
+	return t
+}
+
+// unlinkedTarget is target without the foreign keys.
+func (b *builder) unlinkedTarget(table *catalog.Table) *exec.Target {
+	t := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns))}
+	t.Primary = b.index(table, t.Row, table.Primary)
+	for _, def := range table.Indexes {
+		t.Indexes = append(t.Indexes, b.index(table, t.Row, def))
+	}
+	for i, c := range table.Columns {
+		if c.Generated != "" {
+			t.Generated = append(t.Generated, make([]*expr, i+1-len(t.Generated))...)
+			t.Generated[i] = b.assign(b.tableExpr(table, t.Row, c.Generated), c.Type, c.Name, nowhere)
+		}
+	}
+	for _, def := range table.Checks {
+		t.Checks = append(t.Checks, exec.Check{Def: def, Expr: b.argument(b.tableExpr(table, t.Row, def.Expr), types.Bool, "CHECK")})
+	}
+	slices.SortFunc(t.Checks, func(a, b exec.Check) int { return cmp.Compare(a.Def.Name, b.Def.Name) })
+	return t
+}
+
+func (b *builder) parent(child *catalog.Table, key *catalog.ForeignKey) *exec.Parent {
+	table := tableByID(b.Scope, key.Parent)
+	b.use(table)
+	p := &exec.Parent{Key: key, Child: child, Table: table, Index: table.Index(key.ParentIndex)}
+	for _, part := range p.Index.Keys {
+		at := child.Ordinal(key.Columns[slices.Index(key.ParentColumns, part.Column)])
+		to := table.Column(part.Column).Type.Base()
+		cast, _ := KeyCast(child.Columns[at].Type, to)
+		p.Columns, p.Casts, p.Types = append(p.Columns, at), append(p.Casts, cast), append(p.Types, to)
+	}
+	return p
+}
+
+// KeyCast returns how a foreign key's value is made into its parent's, or false if it cannot be.
+func KeyCast(child, parent *types.Type) (types.Cast, bool) {
+	if alike(child, parent) {
+		return types.Cast{}, true
+	}
+	cast, ok := types.FindCast(child, parent.Base(), types.Implicit)
+	return cast, ok && !cast.Stable
+}
+
+// referentialAction plans what happens to children whose parents have gone or changed their keys. It
+// is ordinary SQL over the plan's input, so it uses whatever index the child has.
+func referentialAction(in catalog.Scope, child *exec.Child, update bool) (*exec.Plan, error) {
+	action := child.Key.OnDelete
+	if update {
+		action = child.Key.OnUpdate
+	}
+	var old, now []types.Field
+	var olds, matches, sets []string
+	for i, id := range child.Key.Columns {
+		t, name := child.Parent.Columns[child.Columns[i]].Type, catalog.QuoteAlways(child.Child.Column(id).Name)
+		old, now = append(old, types.Field{Name: "old" + itoa(i), Type: t}), append(now, types.Field{Name: "new" + itoa(i), Type: t})
+		value := map[catalog.Action]string{catalog.Cascade: "k.new" + itoa(i), catalog.SetNull: "NULL", catalog.SetDefault: "DEFAULT"}[action]
+		olds, matches, sets = append(olds, "k.old"+itoa(i)), append(matches, "c."+name+" = k.old"+itoa(i)), append(sets, name+" = "+value)
+	}
+	table, where := in.FullName(child.Child), strings.Join(matches, " AND ")
+	sql := fmt.Sprintf("UPDATE %s c SET %s FROM k WHERE %s", table, strings.Join(sets, ", "), where)
+	if action == catalog.NoAction || action == catalog.Restrict {
+		sql = fmt.Sprintf("SELECT %s FROM k, %s c WHERE %s LIMIT 1", strings.Join(olds, ", "), table, where)
+	} else if action == catalog.Cascade && !update {
+		sql = fmt.Sprintf("DELETE FROM %s c USING k WHERE %s", table, where)
+	}
+	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
+		return b.finish(b.statement(b.parse(sql), &scope{ctes: []*cte{b.inputCTE("k", slices.Concat(old, now))}}))
+	})
+}

@@ -1,0 +1,327 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// written resolves the table that a command writes.
+func (b *builder) written(name *pg.RangeVar, command string) *catalog.Table {
+	table, _ := b.table(name)
+	switch {
+	case catalog.IsSystem(table) && (table != catalog.IdempotencyKeys || command != "DELETE"):
+		b.fail(nowhere, sqlerr.InsufficientPrivilege, "permission denied for table %s", table.Name)
+	case table.Kind == catalog.Sequence:
+		b.fail(nowhere, sqlerr.WrongObjectType, "cannot change sequence %q", table.Name)
+	}
+	b.refuse(table.Kind == catalog.View, "writing through a view")
+	b.effects++
+	b.plan.Writes = command
+	return table
+}
+
+// shown returns a relation for a written table under its alias.
+func (b *builder) shown(table *catalog.Table, slots []slot, name *pg.RangeVar) *relation {
+	return b.alias(b.tableRelation(table, slots), name.Alias)
+}
+
+// scopeOf returns a scope of some relations.
+func (b *builder) scopeOf(outer *scope, relations ...*relation) *scope {
+	in := outer.inner()
+	for _, r := range relations {
+		b.add(in, []*relation{r}, r.columns)
+	}
+	return in
+}
+
+func (b *builder) returning(command string, root node, list []*pg.Node, in *scope) *query {
+	sel := &selection{site: b.site(in, "RETURNING")}
+	sel.targetList(list)
+	q := &query{root: sel.project(root, sel.targets), command: command, silent: list == nil}
+	for _, t := range sel.targets {
+		q.outputs = append(q.outputs, t.column)
+	}
+	return b.typed(q)
+}
+
+// ordinal returns the position of a column that a statement assigns to.
+func (b *builder) ordinal(table *catalog.Table, res *pg.ResTarget) int {
+	b.refuse(res.Indirection != nil, "assigning to a part of a column")
+	i := table.Named(res.Name)
+	if i < 0 {
+		b.fail(res.Location, sqlerr.UndefinedColumn, "column %q of relation %q does not exist", res.Name, table.Name)
+	}
+	return i
+}
+
+// defaultOf returns a column's default. For a generated column, that is a NULL to be replaced.
+func (b *builder) defaultOf(table *catalog.Table, c *catalog.Column) *expr {
+	switch {
+	case c.Sequence != 0:
+		b.use(tableByID(b.Scope, c.Sequence))
+		return b.assign(b.builtinCall("nextval", constant(types.RegClass, types.NewInt(int64(c.Sequence)))), c.Type, c.Name, nowhere)
+	case c.Default != "":
+		return b.assign(b.tableExpr(table, nil, c.Default), c.Type, c.Name, nowhere)
+	}
+	return constant(c.Type, types.Null)
+}
+
+// assigned converts a value for a column, if that may be given one.
+func (b *builder) assigned(e *expr, c *catalog.Column, override pg.OverridingKind, location int32) *expr {
+	if c.Generated != "" || c.Identity == catalog.IdentityAlways && override < pg.OverridingKind_OVERRIDING_USER_VALUE {
+		b.fail(nowhere, sqlerr.GeneratedAlways, "cannot assign a non-DEFAULT value to column %q", c.Name)
+	}
+	return b.assign(e, c.Type, c.Name, location)
+}
+
+// value binds what is assigned to a column, which may be DEFAULT.
+func (s site) value(n *pg.Node, table *catalog.Table, c *catalog.Column, override pg.OverridingKind) *expr {
+	if n.GetSetToDefault() != nil {
+		return s.defaultOf(table, c)
+	}
+	location := int32(nowhere)
+	if literal := n.GetAConst(); literal != nil {
+		location = literal.Location
+	}
+	return s.assigned(s.expr(n), c, override, location)
+}
+
+// insertColumns returns the positions of the columns that an INSERT or a COPY names, or of all.
+func (b *builder) insertColumns(table *catalog.Table, list []*pg.Node) (ordinals []int) {
+	for _, n := range list {
+		res := n.GetResTarget()
+		if res == nil {
+			res = &pg.ResTarget{Name: n.GetString_().Sval, Location: nowhere}
+		}
+		i := b.ordinal(table, res)
+		if slices.Contains(ordinals, i) {
+			b.fail(res.Location, sqlerr.DuplicateColumn, "column %q specified more than once", res.Name)
+		}
+		ordinals = append(ordinals, i)
+	}
+	for i := 0; list == nil && i < len(table.Columns); i++ {
+		ordinals = append(ordinals, i)
+	}
+	return ordinals
+}
+
+func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
+	table := b.written(s.Relation, "INSERT")
+	n := &exec.Insert{Input: exec.OneEmptyRow, Target: b.target(table), Columns: make([]*expr, len(table.Columns))}
+	ordinals := b.insertColumns(table, s.Cols)
+	count := func(given int) {
+		if given > len(ordinals) {
+			b.fail(nowhere, sqlerr.SyntaxError, "INSERT has more expressions than target columns")
+		} else if given < len(ordinals) && s.Cols != nil {
+			b.fail(nowhere, sqlerr.SyntaxError, "INSERT has more target columns than expressions")
+		}
+		ordinals = ordinals[:given]
+	}
+	switch source := s.SelectStmt.GetSelectStmt(); {
+	case source == nil:
+	case source.ValuesLists != nil && source.SortClause == nil && source.LimitCount == nil && source.LimitOffset == nil && source.WithClause == nil && source.LockingClause == nil:
+		count(len(source.ValuesLists[0].GetList().Items))
+		b.insertValues(n, source.ValuesLists, ordinals, s.Override, outer)
+	default:
+		q := b.query(source, outer.inner())
+		count(len(q.outputs))
+		for i, output := range q.outputs {
+			c := table.Columns[ordinals[i]]
+			b.resolve(output, c.Type)
+			n.Columns[ordinals[i]] = b.assigned(output.ref(), c, s.Override, nowhere)
+		}
+		n.Input = q.root
+	}
+	for i, c := range table.Columns {
+		if n.Columns[i] == nil || c.Identity != 0 && s.Override == pg.OverridingKind_OVERRIDING_USER_VALUE {
+			n.Columns[i] = b.defaultOf(table, c)
+		}
+	}
+	if s.OnConflictClause != nil {
+		n.Conflict = b.onConflict(s.OnConflictClause, n.Target, s.Relation, outer)
+	}
+	return b.returning("INSERT", n, s.ReturningList, b.scopeOf(outer, b.shown(table, n.Target.Row, s.Relation)))
+}
+
+func (b *builder) insertValues(n *exec.Insert, lists []*pg.Node, ordinals []int, override pg.OverridingKind, outer *scope) {
+	table, s := n.Target.Table, b.site(outer.inner(), "VALUES")
+	if len(lists) == 1 {
+		s.level, s.allow = new(level), allowSets
+	}
+	values := &exec.Values{Rows: make([][]*expr, len(lists))}
+	for i, list := range lists {
+		items := list.GetList().Items
+		if len(items) != len(ordinals) {
+			b.fail(nowhere, sqlerr.SyntaxError, "VALUES lists must all be the same length")
+		}
+		for j, item := range items {
+			values.Rows[i] = append(values.Rows[i], s.value(item, table, table.Columns[ordinals[j]], override))
+		}
+	}
+	given := values.Rows[0]
+	if len(lists) == 1 {
+		for _, expand := range s.level.expansions {
+			expand.Input, n.Input = n.Input, expand
+		}
+	} else {
+		n.Input, values.Slots, given = values, b.newSlots(len(ordinals)), nil
+		for j, at := range values.Slots {
+			given = append(given, slotExpr(at, table.Columns[ordinals[j]].Type))
+		}
+	}
+	for j, e := range given {
+		n.Columns[ordinals[j]] = e
+	}
+}
+
+func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *pg.RangeVar, outer *scope) *exec.OnConflict {
+	on := &exec.OnConflict{Arbiters: b.arbiters(clause.Infer, t, name)}
+	if clause.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
+		return on
+	} else if clause.Infer == nil {
+		b.fail(clause.Location, sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
+	}
+	on.Existing, on.Excluded = b.newSlots(len(t.Row)), b.newSlots(len(t.Row))
+	in := b.scopeOf(outer, b.shown(t.Table, on.Existing, name), b.alias(b.tableRelation(t.Table, on.Excluded), &pg.Alias{Aliasname: "excluded"}))
+	on.Set = b.site(in, "UPDATE").assignments(clause.TargetList, t.Table)
+	if clause.WhereClause != nil {
+		on.Where = b.site(in, "WHERE").condition(clause.WhereClause, "WHERE")
+	}
+	return on
+}
+
+// arbiters returns the unique indexes that ON CONFLICT watches.
+func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, name *pg.RangeVar) []*exec.Index {
+	all := slices.DeleteFunc(append([]*exec.Index{t.Primary}, t.Indexes...), func(x *exec.Index) bool { return !x.Def.Unique || x.Def.Building })
+	if infer == nil {
+		return all
+	}
+	if infer.Conname != "" {
+		all = slices.DeleteFunc(all, func(x *exec.Index) bool { return x.Def.Name != infer.Conname || x.Def.ConstraintID == 0 })
+		if len(all) == 0 {
+			b.fail(nowhere, sqlerr.UndefinedObject, "constraint %q for table %q does not exist", infer.Conname, t.Table.Name)
+		}
+		return all
+	}
+	s := b.site(b.scopeOf(new(scope), b.shown(t.Table, t.Row, name)), "index expressions")
+	var keys, where []*expr
+	for _, n := range infer.IndexElems {
+		elem := n.GetIndexElem()
+		b.check(nowhere, CheckCollation(elem.Collation))
+		keys = append(keys, s.expr(cmp.Or(elem.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(elem.Name)}, infer.Location))))
+	}
+	if infer.WhereClause != nil {
+		where = conjuncts(s.condition(infer.WhereClause, "WHERE"))
+	}
+	all = slices.DeleteFunc(all, func(x *exec.Index) bool {
+		return !includes(keys, x.Keys) || !includes(x.Keys, keys) || !includes(where, conjuncts(x.Where))
+	})
+	if len(all) == 0 {
+		b.fail(nowhere, sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+	}
+	return all
+}
+
+// includes reports whether each of some expressions is in a list.
+func includes(list, some []*expr) bool {
+	return !slices.ContainsFunc(some, func(e *expr) bool { return !slices.ContainsFunc(list, func(o *expr) bool { return equal(e, o) }) })
+}
+
+// assignments binds a SET list, as the new value of each column or nil.
+func (s site) assignments(list []*pg.Node, table *catalog.Table) []*expr {
+	set := make([]*expr, len(table.Columns))
+	var record *expr // of the subquery that several columns are being set from
+	for _, n := range list {
+		res := n.GetResTarget()
+		i := s.ordinal(table, res)
+		if set[i] != nil {
+			s.fail(nowhere, sqlerr.SyntaxError, "multiple assignments to same column %q", res.Name)
+		}
+		multi, c := res.Val.GetMultiAssignRef(), table.Columns[i]
+		row, sub := multi.GetSource().GetRowExpr(), multi.GetSource().GetSubLink()
+		if sub != nil && multi.Colno == 1 {
+			record = s.rowSubquery(sub)
+		}
+		switch {
+		case multi == nil:
+			set[i] = s.value(res.Val, table, c, 0)
+		case row != nil && len(row.Args) == int(multi.Ncolumns):
+			set[i] = s.value(row.Args[multi.Colno-1], table, c, 0)
+		case sub != nil && len(record.Type.Fields) == int(multi.Ncolumns):
+			set[i] = s.assigned(fieldOf(record, int(multi.Colno-1)), c, 0, res.Location)
+		default:
+			s.refuse(row == nil && sub == nil, "a multiple-column UPDATE from anything but a sub-SELECT or ROW()")
+			s.fail(res.Location, sqlerr.SyntaxError, "number of columns does not match number of values")
+		}
+	}
+	return set
+}
+
+// source binds the target, the other tables and the WHERE of an UPDATE or a DELETE. It returns the scope
+// of them all, and that of the others alone.
+func (b *builder) source(table *catalog.Table, name *pg.RangeVar, from []*pg.Node, where *pg.Node, outer *scope) (s exec.Source, in, others *scope) {
+	s.Scan, others = b.newScan(table, name.Alias.GetAliasname()), outer.inner()
+	if s.Input = s.Scan; from != nil {
+		s.Input = &exec.Join{Left: s.Scan, Right: b.from(from, others)}
+	}
+	in = b.scopeOf(outer, b.shown(table, s.Scan.Slots, name))
+	if b.add(in, others.relations, others.columns); where != nil {
+		s.Input = &exec.Filter{Input: s.Input, Condition: b.site(in, "WHERE").condition(where, "WHERE")}
+	}
+	return s, in, others
+}
+
+func (b *builder) update(s *pg.UpdateStmt, outer *scope) *query {
+	table := b.written(s.Relation, "UPDATE")
+	source, in, others := b.source(table, s.Relation, s.FromClause, s.WhereClause, outer)
+	u := &exec.Update{Source: source, Target: b.target(table)}
+	after := b.scopeOf(outer, b.shown(table, u.Target.Row, s.Relation))
+	b.add(after, others.relations, others.columns)
+	u.Set = b.site(in, "UPDATE").assignments(s.TargetList, table)
+	b.updates = append(b.updates, u)
+	return b.returning("UPDATE", u, s.ReturningList, after)
+}
+
+func (b *builder) delete(s *pg.DeleteStmt, outer *scope) *query {
+	table := b.written(s.Relation, "DELETE")
+	source, in, _ := b.source(table, s.Relation, s.UsingClause, s.WhereClause, outer)
+	return b.returning("DELETE", &exec.Delete{Source: source, Target: b.target(table)}, s.ReturningList, in)
+}
+
+// CopyFrom plans COPY FROM as an INSERT of the plan's input, whose columns it returns too.
+func CopyFrom(o Options, s *pg.CopyStmt) (p *exec.Plan, fields []types.Field, err error) {
+	p, err = build(o, func(b *builder) *exec.Plan {
+		table := b.written(s.Relation, "COPY FROM")
+		n := &exec.Insert{Target: b.target(table), Columns: make([]*expr, len(table.Columns))}
+		for _, i := range b.insertColumns(table, s.Attlist) {
+			if c := table.Columns[i]; c.Generated == "" {
+				fields = append(fields, types.Field{Name: c.Name, Type: c.Type})
+			} else if s.Attlist != nil {
+				b.fail(nowhere, sqlerr.InvalidColumnReference, "column %q is a generated column", c.Name)
+			}
+		}
+		b.refuse(fields == nil, "COPY of no columns")
+		input := b.cteItem(b.inputCTE(table.Name, fields), new(pg.RangeVar))
+		if n.Input = input.root; s.WhereClause != nil {
+			in := b.site(b.scopeOf(new(scope), input.relations...), "COPY FROM WHERE conditions")
+			in.allow = noSubqueries
+			n.Input = &exec.Filter{Input: n.Input, Condition: in.condition(s.WhereClause, "WHERE")}
+		}
+		for i, c := range table.Columns {
+			if given := b.named(input.columns, c.Name, nowhere); given != nil {
+				n.Columns[i] = given.ref()
+			} else {
+				n.Columns[i] = b.defaultOf(table, c)
+			}
+		}
+		return b.finish(&query{root: n, command: "COPY", silent: true})
+	})
+	return p, fields, err
+}

@@ -1,0 +1,355 @@
+package sql
+
+import (
+	"errors"
+	"iter"
+	"math"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// portal is a statement with the values of its parameters. A cursor is one too.
+type portal struct {
+	prepared
+	values  []types.Value
+	formats []int16
+	done    bool
+	cursor  *cursor // once it is being read a part at a time
+	depth   int     // how many savepoints there were when it was made
+	hold    bool
+}
+
+func (p *portal) close() {
+	if p.cursor != nil {
+		p.cursor.close()
+	}
+	clear(p.values)
+	*p = portal{values: p.values[:0], formats: p.formats[:0]}
+}
+
+// maxPortals bounds the named portals of a session, each of which may hold a running query.
+const maxPortals = 4096
+
+func (s *Session) newPortal(name string) (*portal, error) {
+	if _, err := s.portalNamed(name); err == nil {
+		return nil, sqlerr.New(sqlerr.DuplicateCursor, "cursor %q already exists", name)
+	} else if len(s.txn.portals)+len(s.heldCursors) >= maxPortals {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "a session may have at most %d cursors", maxPortals)
+	}
+	if s.txn.portals == nil {
+		s.txn.portals = map[string]*portal{}
+	}
+	s.txn.portals[name] = &portal{depth: len(s.txn.savepoints)}
+	return s.txn.portals[name], nil
+}
+
+func (s *Session) portalNamed(name string) (*portal, error) {
+	if name == "" && s.portal.statement != nil {
+		return &s.portal, nil
+	} else if p := s.txn.portals[name]; p != nil {
+		return p, nil
+	} else if p := s.heldCursors[name]; p != nil {
+		return p, nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidCursorName, "cursor %q does not exist", name)
+}
+
+func (s *Session) closePortal(name string) {
+	if p, err := s.portalNamed(name); err == nil {
+		p.close()
+		delete(s.txn.portals, name)
+		delete(s.heldCursors, name)
+	}
+}
+
+func (s *Session) closeHeldCursors() {
+	for name := range s.heldCursors {
+		s.closePortal(name)
+	}
+}
+
+// cursor is a position in a result. A query that only reads is run as far as it has been asked for, as a
+// coroutine; before the transaction writes, it is run to its end, so that it does not see those writes.
+type cursor struct {
+	command string
+	next    func() ([]types.Value, error, bool) // nil once the query has ended
+	stop    func()
+	err     error
+
+	rows     [][]types.Value
+	dropped  int64 // rows that came before those
+	position int64 // of the current row, from 1
+	scroll   bool  // no row is dropped
+	forward  bool  // NO SCROLL
+
+	budget *exec.Budget
+	bytes  int64
+}
+
+func (c *cursor) close() {
+	if c.stop != nil {
+		c.stop()
+	}
+	c.budget.Release(c.bytes)
+}
+
+func (c *cursor) keep(row []types.Value) error {
+	size := int64(exec.SizeOf(row))
+	c.rows, c.bytes = append(c.rows, row), c.bytes+size
+	return c.budget.Take(size)
+}
+
+// reach runs the query until it has given row n or has ended, and returns how many rows it has given.
+func (c *cursor) reach(n int64) (int64, error) {
+	for c.err == nil && c.next != nil && c.dropped+int64(len(c.rows)) < n {
+		if row, err, ok := c.next(); !ok {
+			c.next = nil
+		} else if c.err = err; err == nil {
+			c.err = c.keep(row)
+		}
+	}
+	return c.dropped + int64(len(c.rows)), c.err
+}
+
+// moveTo makes row n the current one and returns it. If there is none, it stops just outside the rows.
+func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
+	if n <= c.position && c.forward || n <= c.dropped && c.dropped > 0 {
+		return nil, false, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "cursor can only scan forward").
+			WithHint("Declare it with SCROLL option to enable backward scan.")
+	}
+	const remembered = 256 << 10
+	if !c.scroll && c.bytes > remembered && c.next != nil && c.position == c.dropped+int64(len(c.rows)) && n > c.position {
+		c.budget.Release(c.bytes)
+		c.rows, c.dropped, c.bytes = nil, c.position, 0
+	}
+	count, err := c.reach(n)
+	if c.position = min(max(n, 0), count+1); err != nil || c.position == 0 || c.position > count {
+		return nil, false, err
+	}
+	return c.rows[n-c.dropped-1], true, nil
+}
+
+// openCursor starts a portal's query.
+func (s *Session) openCursor(p *portal) error {
+	return s.replanning(func() error {
+		plan, err := s.currentPlan(p)
+		if err != nil {
+			return err
+		}
+		p.columns, p.returnsRows = plan.Columns, true
+		if plan.Writes != "" || plan.Volatile || s.attempt.whole {
+			rows, err := s.collect(plan, p.values)
+			if err != nil {
+				return err
+			}
+			return s.cursorOver(p, plan.Command, rows)
+		}
+		c := &cursor{command: plan.Command, budget: &s.engine.budget}
+		c.next, c.stop = iter.Pull2(s.lazily(plan, p.values))
+		s.txn.queried = true
+		// A stale catalog shows at the first row. Any other error belongs to the first fetch.
+		if _, err := c.reach(1); errors.Is(err, catalog.ErrReplan) {
+			c.close()
+			return err
+		}
+		p.cursor = c
+		return nil
+	})
+}
+
+func (s *Session) cursorOver(p *portal, command string, rows [][]types.Value) error {
+	p.cursor = &cursor{command: command, budget: &s.engine.budget}
+	for _, row := range rows {
+		if err := p.cursor.keep(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errCursorClosed = errors.New("the cursor was closed")
+
+func (s *Session) lazily(plan *exec.Plan, params []types.Value) iter.Seq2[[]types.Value, error] {
+	run := &exec.Context{Env: &s.env, Session: s, Budget: &s.engine.budget, Params: slices.Clone(params)}
+	return func(yield func([]types.Value, error) bool) {
+		err := run.Run(plan, nil, func() error {
+			row := make([]types.Value, len(plan.Columns))
+			for i, c := range plan.Columns {
+				row[i] = run.Value(c.Slot)
+			}
+			if !yield(row, nil) {
+				return errCursorClosed
+			}
+			return nil
+		})
+		if err != nil && err != errCursorClosed {
+			yield(nil, err)
+		}
+	}
+}
+
+func (p *portal) drain() (err error) {
+	if p.cursor != nil && p.cursor.next != nil {
+		_, err = p.cursor.reach(math.MaxInt64)
+	}
+	return err
+}
+
+func (s *Session) drainPortals() error {
+	for _, p := range s.txn.portals {
+		if err := p.drain(); err != nil {
+			return err
+		}
+	}
+	return s.portal.drain()
+}
+
+func (s *Session) drainHeldPortals() error {
+	for _, p := range s.txn.portals {
+		if p.hold {
+			if err := p.drain(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Session) keepHeldPortals() {
+	for name, p := range s.txn.portals {
+		if p.hold {
+			if s.heldCursors == nil {
+				s.heldCursors = map[string]*portal{}
+			}
+			s.heldCursors[name] = p
+			delete(s.txn.portals, name)
+		}
+	}
+}
+
+// resume sends a portal's next rows: at most limit, unless that is 0.
+func (s *Session) resume(p *portal, limit int) error {
+	c, sent := p.cursor, int64(0)
+	for ; limit == 0 || sent < int64(limit); sent++ {
+		row, ok, err := c.moveTo(c.position + 1)
+		if err != nil {
+			return err
+		} else if !ok {
+			if c.command == "SHOW" || c.command == "EXPLAIN" {
+				s.complete(c.command)
+			} else {
+				s.complete(countedTag(c.command, sent))
+			}
+			return nil
+		}
+		s.client.DataRow(s.encode(p.columns, p.formats, row))
+		if err := s.stream(); err != nil {
+			return err
+		}
+	}
+	s.out.lastComplete = s.client.Buffered()
+	s.client.PortalSuspended()
+	return nil
+}
+
+// The bits of DeclareCursorStmt.Options.
+const (
+	cursorBinary   = 0x1
+	cursorScroll   = 0x2
+	cursorNoScroll = 0x4
+	cursorHold     = 0x20
+)
+
+func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error {
+	if n.Options&cursorHold == 0 && !s.inBlock(at) {
+		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "DECLARE CURSOR can only be used in transaction blocks")
+	}
+	p, err := s.newPortal(n.Portalname)
+	if err != nil {
+		return err
+	}
+	if p.prepared, p.values, p.hold = from.prepared, slices.Clone(from.values), n.Options&cursorHold != 0; n.Options&cursorBinary != 0 {
+		p.formats = []int16{binaryFormat}
+	}
+	if err := s.openCursor(p); err != nil {
+		s.closePortal(n.Portalname)
+		return err
+	}
+	p.cursor.scroll, p.cursor.forward = n.Options&cursorScroll != 0, n.Options&cursorNoScroll != 0
+	return nil
+}
+
+// fetch runs FETCH or MOVE for a portal.
+func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
+	from, err := s.portalNamed(n.Portalname)
+	if err == nil && from.cursor == nil {
+		if from.statement.class != classQuery || from.done {
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", n.Portalname)
+		}
+		err = s.openCursor(from)
+	}
+	if err != nil {
+		return err
+	}
+	c, count, stride := from.cursor, n.HowMany, int64(1)
+	first := c.position + 1
+	switch {
+	case n.Direction == pg.FetchDirection_FETCH_ABSOLUTE && count < 0:
+		rows, _ := c.reach(math.MaxInt64) // moveTo returns the error
+		first, count = rows+1+count, 1
+	case n.Direction == pg.FetchDirection_FETCH_ABSOLUTE:
+		first, count = count, 1
+	case n.Direction == pg.FetchDirection_FETCH_RELATIVE || count == 0:
+		first, count = c.position+count, 1
+	case (n.Direction == pg.FetchDirection_FETCH_BACKWARD) == (count > 0):
+		first, stride = c.position-1, -1
+	}
+	if into.columns = from.columns; into.simple && !n.Ismove {
+		into.formats = append(into.formats, from.formats...)
+		s.sendColumns(into.columns, into.formats)
+	}
+	var rows [][]types.Value
+	moved := int64(0)
+	for ; moved < max(count, -count); moved++ {
+		row, ok, err := c.moveTo(first + moved*stride)
+		switch {
+		case err != nil || !ok || n.Ismove:
+		case at.request.MaxRows > 0:
+			rows = append(rows, row)
+		default:
+			s.client.DataRow(s.encode(into.columns, into.formats, row))
+			err = s.stream()
+		}
+		if err != nil {
+			return err
+		} else if !ok {
+			break
+		}
+	}
+	switch {
+	case n.Ismove:
+		s.complete(countedTag("MOVE", moved))
+	case at.request.MaxRows > 0:
+		return s.sendRows(into, at, "FETCH", rows)
+	default:
+		s.complete(countedTag("FETCH", moved))
+	}
+	return nil
+}
+
+// sendRows sends the result of a statement that is not a query.
+func (s *Session) sendRows(p *portal, at *step, command string, rows [][]types.Value) error {
+	if err := s.cursorOver(p, command, rows); err != nil {
+		return err
+	}
+	if p.simple {
+		s.sendColumns(p.columns, p.formats)
+	}
+	return s.resume(p, at.request.MaxRows)
+}

@@ -1,0 +1,369 @@
+package sql
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// prepared is a statement whose parameters and result have been fixed.
+type prepared struct {
+	statement   *statement
+	declared    []types.OID // by the client; 0 to be inferred
+	params      []*types.Type
+	columns     []exec.Output
+	returnsRows bool
+	simple      bool // it comes from a Query, so it has no parameters and nobody has seen its columns
+}
+
+var errTransactionFailed = sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+
+// admit refuses, in a failed transaction, all but the ways out.
+func (s *Session) admit(st *statement) error {
+	if s.txn.failed && st.class != classCommit && st.class != classRollback && st.class != classRollbackTo && st.class != classEmpty {
+		return errTransactionFailed
+	}
+	return nil
+}
+
+func (s *Session) simple(st *step) error {
+	s.unnamed = prepared{}
+	s.portal.close()
+	if err := s.admit(st.statement); err != nil {
+		return err
+	}
+	s.portal.prepared = prepared{statement: st.statement, simple: true}
+	defer s.portal.close()
+	return s.execute(&s.portal, st)
+}
+
+func (s *Session) extended(st *step) error {
+	switch r := st.request; r.Kind {
+	case Parse:
+		if r.Statement == "" {
+			s.unnamed = prepared{}
+		}
+		p, err := s.prepare(st.statement, r.ParamOIDs)
+		if err == nil {
+			err = s.name(r.Statement, p)
+		}
+		if err != nil {
+			return err
+		}
+		s.client.ParseComplete()
+	case Bind:
+		return s.bind(r)
+	case DescribeStatement:
+		return s.describeStatement(r.Statement)
+	case DescribePortal:
+		p, err := s.portalNamed(r.Portal)
+		if err != nil {
+			return err
+		}
+		return s.describe(&p.prepared, p.formats)
+	case Execute:
+		p, err := s.portalNamed(r.Portal)
+		if err == nil {
+			err = s.admit(p.statement)
+		}
+		if err != nil {
+			return err
+		}
+		return s.execute(p, st)
+	case CloseStatement:
+		s.forget(r.Statement)
+		s.client.CloseComplete()
+	case ClosePortal:
+		s.closePortal(r.Portal)
+		s.client.CloseComplete()
+	}
+	return nil
+}
+
+func (s *Session) prepare(st *statement, declared []types.OID) (p prepared, err error) {
+	if err := s.admit(st); err != nil {
+		return p, err
+	}
+	p = prepared{statement: st, declared: slices.Clone(declared)}
+	if st.query != nil {
+		plan, err := s.plan(st, declared, true)
+		if err != nil {
+			return p, err
+		}
+		if p.params = plan.Params; st.class == classQuery {
+			p.columns, p.returnsRows = plan.Columns, plan.ReturnsRows
+			return p, nil
+		}
+	} else if p.params, err = typesOf(s.Scope(), declared); err != nil {
+		return p, err
+	}
+	p.columns, p.returnsRows, err = s.utilityColumns(st)
+	return p, err
+}
+
+// maxPrepared bounds a session's named statements, each of which keeps a plan alive.
+const maxPrepared = 1 << 16
+
+func (s *Session) name(name string, p prepared) error {
+	switch {
+	case name == "":
+		s.unnamed = p
+	case s.prepared[name] != nil:
+		return sqlerr.New(sqlerr.DuplicatePreparedStatement, "prepared statement %q already exists", name)
+	case len(s.prepared) >= maxPrepared:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a session may have at most %d prepared statements", maxPrepared)
+	default:
+		s.prepared[name] = new(p)
+		s.onRetry(func() { delete(s.prepared, name) })
+	}
+	return nil
+}
+
+func (s *Session) forget(name string) {
+	if p := s.prepared[name]; p != nil {
+		delete(s.prepared, name)
+		s.onRetry(func() { s.prepared[name] = p })
+	} else if name == "" {
+		s.unnamed = prepared{}
+	}
+}
+
+func (s *Session) preparedNamed(name string) *prepared {
+	if name == "" && s.unnamed.statement != nil {
+		return &s.unnamed
+	}
+	return s.prepared[name]
+}
+
+func noSuchStatement(name string) error {
+	if name == "" {
+		return sqlerr.New(sqlerr.InvalidSQLStatementName, "unnamed prepared statement does not exist")
+	}
+	return sqlerr.New(sqlerr.InvalidSQLStatementName, "prepared statement %q does not exist", name)
+}
+
+// planFor returns the present plan of a prepared statement, which must still fit what the client knows.
+func (s *Session) planFor(p *prepared) (*exec.Plan, error) {
+	plan, err := s.plan(p.statement, p.declared, !p.simple)
+	if err == nil && !slices.EqualFunc(plan.Params, p.params, (*types.Type).Is) {
+		fixed := make([]types.OID, len(p.params))
+		for i, t := range p.params {
+			fixed[i] = t.OID
+		}
+		plan, err = s.plan(p.statement, fixed, true)
+	}
+	if err != nil || p.statement.class != classQuery {
+		return plan, err
+	}
+	if !p.simple && !slices.EqualFunc(plan.Columns, p.columns, func(a, b exec.Output) bool {
+		return a.Name == b.Name && a.Type.Is(b.Type) && a.Type.Mod == b.Type.Mod
+	}) {
+		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
+	}
+	p.columns, p.returnsRows = plan.Columns, plan.ReturnsRows
+	return plan, nil
+}
+
+func (s *Session) describeStatement(name string) error {
+	p := s.preparedNamed(name)
+	if p == nil {
+		return noSuchStatement(name)
+	} else if s.txn.failed && p.returnsRows {
+		return errTransactionFailed
+	}
+	oids := make([]uint32, len(p.params))
+	for i, t := range p.params {
+		oids[i] = t.OID
+	}
+	s.client.ParameterDescription(oids)
+	return s.describe(p, nil)
+}
+
+func (s *Session) describe(p *prepared, formats []int16) error {
+	if !p.returnsRows {
+		s.client.NoData()
+	} else if s.txn.failed {
+		return errTransactionFailed
+	} else {
+		s.sendColumns(p.columns, formats)
+	}
+	return nil
+}
+
+const binaryFormat = 1
+
+func formatAt(formats []int16, i int) int16 {
+	if len(formats) == 0 {
+		return 0
+	}
+	return formats[min(i, len(formats)-1)]
+}
+
+func checkBind(r *Request, p *prepared) error {
+	switch {
+	case len(r.ParamFormats) > 1 && len(r.ParamFormats) != len(r.Params):
+		return sqlerr.New(sqlerr.ProtocolViolation, "bind message has %d parameter formats but %d parameters", len(r.ParamFormats), len(r.Params))
+	case len(r.Params) != len(p.params):
+		return sqlerr.New(sqlerr.ProtocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d", len(r.Params), r.Statement, len(p.params))
+	case len(r.ResultFormats) > 1 && p.returnsRows && len(r.ResultFormats) != len(p.columns):
+		return sqlerr.New(sqlerr.ProtocolViolation, "bind message has %d result formats but query has %d columns", len(r.ResultFormats), len(p.columns))
+	}
+	for _, formats := range [][]int16{r.ParamFormats, r.ResultFormats} {
+		for _, format := range formats {
+			if format != 0 && format != binaryFormat {
+				return sqlerr.New(sqlerr.InvalidParameterValue, "unsupported format code: %d", format)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Session) bind(r *Request) (err error) {
+	from := s.preparedNamed(r.Statement)
+	if from == nil {
+		return noSuchStatement(r.Statement)
+	}
+	if err = checkBind(r, from); err == nil {
+		err = s.admit(from.statement)
+	}
+	if err != nil {
+		return err
+	}
+	p := &s.portal
+	if r.Portal == "" {
+		p.close()
+	} else if p, err = s.newPortal(r.Portal); err != nil {
+		return err
+	}
+	p.prepared, p.formats = *from, append(p.formats, r.ResultFormats...)
+	for i, data := range r.Params {
+		v, err := s.decodeParam(from.params[i], data, formatAt(r.ParamFormats, i) == binaryFormat)
+		if err != nil {
+			s.closePortal(r.Portal)
+			return err
+		}
+		p.values = append(p.values, v)
+	}
+	s.client.BindComplete()
+	return nil
+}
+
+func (s *Session) decodeParam(t *types.Type, data []byte, binary bool) (types.Value, error) {
+	if t.OID < catalog.FirstUserID {
+		return s.decode(t, data, binary)
+	}
+	return orReload(s, func() (types.Value, error) { // an enum may have gained a label
+		if now := s.pin.Snapshot().Type(t.OID); now != nil {
+			t = now
+		}
+		return s.decode(t, data, binary)
+	})
+}
+
+// decode reads a value from the client.
+func (s *Session) decode(t *types.Type, data []byte, binary bool) (types.Value, error) {
+	switch {
+	case data == nil:
+		return types.Null, nil
+	case binary:
+		return t.Receive(&s.env, data)
+	case !utf8.Valid(data) || bytes.IndexByte(data, 0) >= 0:
+		return types.Null, sqlerr.New(sqlerr.CharacterNotInRepertoire, "invalid byte sequence for encoding \"UTF8\"")
+	}
+	return t.Parse(&s.env, string(data))
+}
+
+// output is the session's room for encoding answers.
+type output struct {
+	scratch []byte
+	ends    []int
+	values  [][]byte
+	row     []types.Value
+	fields  []Field
+	// lastComplete is where in the client's buffer the last CommandComplete starts, or -1.
+	lastComplete int
+	flushes      int
+}
+
+func (s *Session) sendColumns(columns []exec.Output, formats []int16) {
+	s.out.fields = s.out.fields[:0]
+	for i, c := range columns {
+		s.out.fields = append(s.out.fields, Field{Name: c.Name, TableOID: c.Table, Column: int16(c.Column),
+			TypeOID: c.Type.OID, Size: c.Type.Size, Modifier: c.Type.Mod, Format: formatAt(formats, i)})
+	}
+	s.client.RowDescription(s.out.fields)
+}
+
+// encode returns a row's values as the client gets them, valid until the next call.
+func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Value) [][]byte {
+	o := &s.out
+	if o.scratch == nil || cap(o.scratch) > 64<<10 {
+		o.scratch = make([]byte, 0, 256)
+	}
+	o.scratch, o.ends, o.values = o.scratch[:0], o.ends[:0], o.values[:0]
+	for i, v := range row {
+		switch {
+		case v.IsNull():
+		case formatAt(formats, i) == binaryFormat:
+			o.scratch = columns[i].Type.AppendBinary(o.scratch, v)
+		default:
+			o.scratch = columns[i].Type.AppendText(&s.env, o.scratch, v)
+		}
+		o.ends = append(o.ends, len(o.scratch))
+	}
+	start := 0
+	for i, end := range o.ends {
+		if o.values = append(o.values, nil); !row[i].IsNull() {
+			o.values[i] = o.scratch[start:end]
+		}
+		start = end
+	}
+	return o.values
+}
+
+const (
+	// streamBytes is how much is buffered before it is sent, and holdBytes how much a guessing attempt holds.
+	streamBytes = 64 << 10
+	holdBytes   = 1 << 20
+)
+
+// stream sends what has been buffered, if that is much. After that the transaction cannot be run again.
+func (s *Session) stream() error {
+	switch buffered := s.client.Buffered(); {
+	case buffered < streamBytes, s.attempt.guessing && buffered < holdBytes:
+		return nil
+	case s.attempt.guessing:
+		return errTooMuchToHold
+	}
+	s.attempt.final, s.out.lastComplete = true, -1
+	s.out.flushes++
+	s.lost = s.client.Flush()
+	return s.lost
+}
+
+func (s *Session) complete(tag string) {
+	s.out.lastComplete = s.client.Buffered()
+	s.client.CommandComplete(tag)
+}
+
+// countedTag returns "UPDATE 3" and the like, without allocating for the commonest.
+func countedTag(command string, rows int64) string {
+	if tags, ok := smallTags[command]; ok && rows < int64(len(tags)) {
+		return tags[rows]
+	} else if command == "INSERT" {
+		command = "INSERT 0"
+	}
+	return fmt.Sprint(command, " ", rows)
+}
+
+var smallTags = map[string][]string{
+	"SELECT": {"SELECT 0", "SELECT 1"},
+	"UPDATE": {"UPDATE 0", "UPDATE 1"},
+	"INSERT": {"INSERT 0 0", "INSERT 0 1", "INSERT 0 2", "INSERT 0 3"},
+}

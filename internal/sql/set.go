@@ -1,0 +1,140 @@
+package sql
+
+import (
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// sessionSettings is the settings that apply, and those that will once SET LOCAL has lapsed.
+type sessionSettings struct{ current, session settings.Values }
+
+// Setting implements catalog.Viewer.
+func (s *Session) Setting(name string) (string, bool) {
+	switch strings.ToLower(name) {
+	case settings.IdempotencyKey:
+		return s.txn.key, true
+	case settings.ReadOnly:
+		return settings.OnOff(s.txn.readOnly), true
+	}
+	return s.settings.current.Get(name)
+}
+
+// Settings implements catalog.Viewer.
+func (s *Session) Settings() []string { return settings.Names() }
+
+func (s *Session) set(name, value string, local bool) error {
+	switch strings.ToLower(name) {
+	case settings.IdempotencyKey:
+		return s.useKey(value, local)
+	case settings.ReadOnly:
+		readOnly, err := settings.Bool(name, value)
+		if err == nil && !readOnly && s.txn.readOnly && (s.txn.queried || len(s.txn.savepoints) > 0) {
+			return sqlerr.New(sqlerr.ActiveSQLTransaction, "transaction read-write mode must be set before any query")
+		} else if err == nil {
+			s.txn.readOnly = readOnly
+		}
+		return err
+	}
+	if err := s.settings.current.Set(name, value); err != nil {
+		return err
+	}
+	if s.env.Zone = s.settings.current.Zone; local {
+		return nil
+	}
+	return s.settings.session.Set(name, value)
+}
+
+func (s *Session) reset(name string, local bool) error {
+	value, _ := s.initial.Get(name)
+	return s.set(name, value, local)
+}
+
+func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) {
+	if n.IsLocal && !s.inBlock(at) && s.attempt.statements < 2 {
+		s.warn(sqlerr.NoActiveSQLTransaction, "SET LOCAL can only be used in transaction blocks")
+	}
+	switch n.Kind {
+	case pg.VariableSetKind_VAR_RESET_ALL:
+		s.settings = sessionSettings{s.initial, s.initial}
+		return "RESET", nil
+	case pg.VariableSetKind_VAR_RESET:
+		return "RESET", s.reset(n.Name, false)
+	case pg.VariableSetKind_VAR_SET_DEFAULT:
+		return "SET", s.reset(n.Name, n.IsLocal)
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		value, err := settingValue(n.Name, n.Args)
+		if err != nil {
+			return "", err
+		}
+		return "SET", s.set(n.Name, value, n.IsLocal)
+	}
+	switch n.Name {
+	case "SESSION CHARACTERISTICS":
+		return "SET", s.setModes(n.Args, "default_transaction_")
+	case "TRANSACTION":
+		if !s.inBlock(at) && s.attempt.statements < 2 {
+			s.warn(sqlerr.NoActiveSQLTransaction, "SET TRANSACTION can only be used in transaction blocks")
+		}
+		return "SET", s.setModes(n.Args, "transaction_")
+	}
+	return "", sqlerr.Unsupported("this form of SET %s", n.Name)
+}
+
+// setModes applies READ ONLY or READ WRITE. The isolation level and DEFERRABLE ask for no more than
+// every transaction has.
+func (s *Session) setModes(modes []*pg.Node, prefix string) error {
+	for _, mode := range modes {
+		if def := mode.GetDefElem(); def.Defname == settings.ReadOnly {
+			if err := s.set(prefix+"read_only", settings.OnOff(def.Arg.GetAConst().GetIval().GetIval() != 0), false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func settingValue(name string, args []*pg.Node) (string, error) {
+	isPath := strings.EqualFold(name, "search_path")
+	if len(args) > 1 && !isPath && !strings.EqualFold(name, "datestyle") {
+		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", name)
+	}
+	var parts []string
+	for _, arg := range args {
+		switch c := arg.GetAConst(); {
+		case c == nil:
+			return "", sqlerr.Unsupported("SET %s to an interval", name)
+		case c.GetIval() != nil:
+			parts = append(parts, strconv.Itoa(int(c.GetIval().Ival)))
+		case c.GetFval() != nil:
+			parts = append(parts, c.GetFval().Fval)
+		case isPath:
+			parts = append(parts, catalog.Quote(c.GetSval().GetSval()))
+		default:
+			parts = append(parts, c.GetSval().GetSval())
+		}
+	}
+	return strings.Join(parts, ", "), nil
+}
+
+func (s *Session) show(name string, p *portal, at *step) error {
+	var rows [][]types.Value
+	if name == "all" {
+		for _, name := range settings.Names() {
+			value, _ := s.Setting(name)
+			rows = append(rows, []types.Value{types.NewString(name), types.NewString(value), types.NewString("")})
+		}
+	} else if value, ok := s.Setting(name); ok {
+		rows = append(rows, []types.Value{types.NewString(value)})
+	} else {
+		return settings.Unknown(name)
+	}
+	p.columns, _, _ = s.utilityColumns(p.statement)
+	return s.sendRows(p, at, "SHOW", rows)
+}

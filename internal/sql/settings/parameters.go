@@ -1,0 +1,214 @@
+package settings
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// The version of PostgreSQL that we behave as.
+const (
+	Version       = "15.0"
+	versionNumber = "150000"
+)
+
+// The parameters that belong to a transaction. The session keeps their values itself.
+const (
+	IdempotencyKey = "regionfast.idempotency_key"
+	ReadOnly       = "transaction_read_only"
+)
+
+var parameters = []parameter{
+	{"regionfast.max_staleness", "0", false, duration(func(v *Values) *time.Duration { return &v.MaxStaleness })},
+	{IdempotencyKey, "", false, nil},
+	{ReadOnly, "off", false, nil},
+	{"statement_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.StatementTimeout })},
+	{"lock_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.LockTimeout })},
+	{"idle_in_transaction_session_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.IdleTimeout })},
+	{"search_path", `"$user", public`, false, searchPath},
+	{"TimeZone", "UTC", true, timeZone},
+	{"default_transaction_read_only", "off", true, defaultReadOnly},
+	{"client_min_messages", "notice", false, minMessages},
+	{"application_name", "", true, anything},
+
+	// Every transaction is serializable, whatever it asks for.
+	{"default_transaction_isolation", "serializable", false, isolation},
+	{"transaction_isolation", "serializable", false, isolation},
+	{"default_transaction_deferrable", "off", false, boolean},
+	{"transaction_deferrable", "off", false, boolean},
+
+	// These accept only what we do.
+	{"client_encoding", "UTF8", true, only("UTF8", "utf-8", "unicode", "'utf-8'", "sql_ascii")},
+	{"DateStyle", "ISO, MDY", true, only("ISO, MDY", "iso", "iso,mdy", "mdy", "iso, us", "default")},
+	{"IntervalStyle", "postgres", true, only("postgres")},
+	{"standard_conforming_strings", "on", true, only("on", "true")},
+	{"bytea_output", "hex", false, only("hex")},
+	{"array_nulls", "on", false, only("on", "true")},
+	{"backslash_quote", "safe_encoding", false, only("safe_encoding")},
+	{"default_tablespace", "", false, only("", `""`, "pg_default")},
+	{"default_table_access_method", "heap", false, only("heap")},
+	{"default_with_oids", "off", false, only("off", "false")},
+	{"session_replication_role", "origin", false, only("origin")},
+	{"transaction_timeout", "0", false, only("0")},
+	{"idle_session_timeout", "0", false, only("0")},
+	{"password_encryption", "scram-sha-256", false, only("scram-sha-256")},
+	{"extra_float_digits", "1", false, floatDigits},
+	{"lc_monetary", "C", false, only("C")},
+	{"lc_numeric", "C", false, only("C")},
+	{"lc_time", "C", false, only("C")},
+	{"lc_messages", "C", false, only("C")},
+
+	// These change no result here. A commit is always synchronous.
+	{"synchronous_commit", "on", false, anything},
+	{"check_function_bodies", "on", false, boolean},
+	{"escape_string_warning", "on", false, boolean},
+	{"row_security", "on", false, boolean},
+	{"synchronize_seqscans", "on", false, boolean},
+	{"xmloption", "content", false, anything},
+	{"jit", "off", false, boolean},
+	{"work_mem", "4MB", false, anything},
+	{"maintenance_work_mem", "64MB", false, anything},
+	{"deadlock_timeout", "1s", false, anything},
+	{"plan_cache_mode", "auto", false, anything},
+	{"max_parallel_workers_per_gather", "0", false, anything},
+	{"enable_seqscan", "on", false, boolean},
+	{"enable_indexscan", "on", false, boolean},
+	{"enable_bitmapscan", "on", false, boolean},
+	{"enable_hashjoin", "on", false, boolean},
+	{"enable_mergejoin", "on", false, boolean},
+	{"enable_nestloop", "on", false, boolean},
+
+	{"server_version", Version, true, nil},
+	{"server_version_num", versionNumber, false, nil},
+	{"server_encoding", "UTF8", true, nil},
+	{"integer_datetimes", "on", true, nil},
+	{"in_hot_standby", "off", true, nil},
+	{"is_superuser", "on", true, nil},
+	{"session_authorization", "admin", true, nil},
+	{"lc_collate", "C", false, nil},
+	{"lc_ctype", "C", false, nil},
+	{"max_identifier_length", "63", false, nil},
+	{"max_index_keys", "32", false, nil},
+	{"max_prepared_transactions", "0", false, nil},
+}
+
+func invalid(name, text string) error {
+	return sqlerr.New(sqlerr.InvalidParameterValue, "invalid value for parameter %q: %q", name, text)
+}
+
+func anything(_ *Values, _, text string) (string, error) { return text, nil }
+
+// only accepts one value, under several spellings.
+func only(spellings ...string) func(*Values, string, string) (string, error) {
+	return func(_ *Values, name, text string) (string, error) {
+		if !slices.ContainsFunc(spellings, func(s string) bool { return strings.EqualFold(s, text) }) {
+			return "", sqlerr.Unsupported("setting %s to %q", name, text).WithHint("It is always %q.", spellings[0])
+		}
+		return spellings[0], nil
+	}
+}
+
+// Bool reads the value of a parameter that is on or off.
+func Bool(name, text string) (bool, error) {
+	v, err := types.Bool.Parse(new(types.Env), text)
+	if err != nil {
+		return false, sqlerr.New(sqlerr.InvalidParameterValue, "parameter %q requires a Boolean value", name)
+	}
+	return v.Bool(), nil
+}
+
+// OnOff spells such a value.
+func OnOff(on bool) string {
+	if on {
+		return "on"
+	}
+	return "off"
+}
+
+func boolean(_ *Values, name, text string) (string, error) {
+	on, err := Bool(name, text)
+	return OnOff(on), err
+}
+
+func defaultReadOnly(v *Values, name, text string) (_ string, err error) {
+	v.DefaultReadOnly, err = Bool(name, text)
+	return OnOff(v.DefaultReadOnly), err
+}
+
+func isolation(_ *Values, name, text string) (string, error) {
+	if !slices.Contains([]string{"serializable", "repeatable read", "read committed", "read uncommitted"}, strings.ToLower(text)) {
+		return "", invalid(name, text)
+	}
+	return "serializable", nil
+}
+
+// floatDigits accepts the values that ask for the shortest exact form.
+func floatDigits(v *Values, name, text string) (string, error) {
+	if text == "2" || text == "3" {
+		return text, nil
+	}
+	return only("1")(v, name, text)
+}
+
+func minMessages(v *Values, name, text string) (string, error) {
+	text = strings.ToLower(text)
+	level := slices.Index([]string{"error", "warning", "notice", "log", "debug", "debug1", "debug2", "debug3", "debug4", "debug5"}, text)
+	if level < 0 {
+		return "", invalid(name, text)
+	}
+	v.HideWarnings, v.HideNotices = level < 1, level < 2
+	return text, nil
+}
+
+func searchPath(v *Values, name, text string) (string, error) {
+	path, ok := catalog.SplitNames(text, ',')
+	if !ok {
+		return "", invalid(name, text)
+	}
+	v.SearchPath, v.Path = text, path
+	return text, nil
+}
+
+func timeZone(v *Values, _, text string) (_ string, err error) {
+	if v.Zone, err = types.LoadZone(text); err != nil {
+		return "", err
+	}
+	return v.Zone.String(), nil
+}
+
+var units = []struct {
+	name string
+	size time.Duration
+}{{"d", 24 * time.Hour}, {"h", time.Hour}, {"min", time.Minute}, {"s", time.Second}, {"ms", time.Millisecond}, {"us", time.Microsecond}, {"", time.Millisecond}}
+
+// duration is a parameter in whole milliseconds, with an optional unit.
+func duration(field func(*Values) *time.Duration) func(*Values, string, string) (string, error) {
+	return func(v *Values, name, text string) (string, error) {
+		trimmed := strings.TrimSpace(text)
+		digits := strings.TrimRight(trimmed, "abcdefghijklmnopqrstuvwxyz")
+		n, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+		ms := math.NaN()
+		for _, unit := range units {
+			if err == nil && unit.name == trimmed[len(digits):] {
+				ms = math.Round(n * float64(unit.size) / float64(time.Millisecond))
+			}
+		}
+		if !(ms >= 0 && ms <= math.MaxInt32) {
+			return "", invalid(name, text)
+		}
+		d := time.Duration(ms) * time.Millisecond
+		*field(v) = d
+		for _, unit := range units {
+			if d > 0 && d%unit.size == 0 {
+				return strconv.FormatInt(int64(d/unit.size), 10) + unit.name, nil
+			}
+		}
+		return "0", nil
+	}
+}

@@ -1,0 +1,133 @@
+// Package settings is the run-time parameters of a session: what SET changes and SHOW shows.
+//
+// A Values is cheap to copy and a copy is independent, which is all that transactions, savepoints and
+// retries need in order to undo a SET. A parameter is either obeyed, or makes no difference to any result,
+// or accepts only the values that describe what we do anyway. Others are refused.
+package settings
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Values is the value of every parameter. The zero Values is not valid: start from Defaults.
+type Values struct {
+	StatementTimeout, LockTimeout, IdleTimeout time.Duration
+	MaxStaleness                               time.Duration
+	Zone                                       *time.Location
+	SearchPath                                 string
+	Path                                       []string // SearchPath, divided
+	DefaultReadOnly                            bool
+	HideNotices, HideWarnings                  bool
+
+	changed *map[string]string // by name in lower case; never modified
+}
+
+// parameter describes one setting.
+type parameter struct {
+	name     string // as SHOW spells it
+	initial  string
+	reported bool // the client is told when it changes
+	// apply checks a value, acts on it, and returns it as SHOW gives it. Nil means that it cannot be changed.
+	apply func(v *Values, name, text string) (string, error)
+}
+
+var byName = func() map[string]*parameter {
+	m := map[string]*parameter{}
+	for i, p := range parameters {
+		m[strings.ToLower(p.name)] = &parameters[i]
+	}
+	return m
+}()
+
+// Defaults returns the values that a session starts with.
+func Defaults() Values {
+	return Values{Zone: time.UTC, SearchPath: `"$user", public`, Path: []string{"$user", "public"}, changed: new(map[string]string)}
+}
+
+// Names returns the names of the built-in parameters, in order.
+func Names() (names []string) {
+	for _, key := range slices.Sorted(maps.Keys(byName)) {
+		names = append(names, byName[key].name)
+	}
+	return names
+}
+
+// Spelling returns a parameter's name as SHOW gives it.
+func Spelling(name string) string {
+	if p := byName[strings.ToLower(name)]; p != nil {
+		return p.name
+	}
+	return strings.ToLower(name)
+}
+
+// Unknown returns the error for a name that is no parameter's.
+func Unknown(name string) error {
+	return sqlerr.New(sqlerr.UndefinedObject, "unrecognized configuration parameter %q", name)
+}
+
+// Get returns a parameter as SHOW gives it.
+func (v *Values) Get(name string) (string, bool) {
+	name = strings.ToLower(name)
+	if text, ok := (*v.changed)[name]; ok {
+		return text, true
+	} else if p := byName[name]; p != nil {
+		return p.initial, true
+	}
+	return "", false
+}
+
+// maxCustom bounds the parameters that an application makes up, like "app.tenant".
+const maxCustom = 1000
+
+// Set changes a parameter. If it fails, nothing has changed.
+func (v *Values) Set(name, text string) (err error) {
+	key, next := strings.ToLower(name), *v
+	switch p := byName[key]; {
+	case p == nil && (!strings.Contains(key, ".") || strings.HasPrefix(key, "regionfast.")):
+		return Unknown(name)
+	case p == nil && len(*v.changed) > maxCustom:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a session may set at most %d parameters", maxCustom)
+	case p == nil:
+	case p.apply == nil:
+		return sqlerr.New(sqlerr.CantChangeRuntimeParam, "parameter %q cannot be changed", p.name)
+	default:
+		if text, err = p.apply(&next, p.name, text); err != nil {
+			return err
+		}
+	}
+	*v = next
+	v.Force(key, text)
+	return nil
+}
+
+// Force sets what SHOW gives for a parameter, even one that the user cannot change.
+func (v *Values) Force(name, text string) {
+	changed := map[string]string{}
+	maps.Copy(changed, *v.changed)
+	changed[strings.ToLower(name)] = text
+	v.changed = &changed
+}
+
+// Report calls tell for each parameter that the client must hear of, if it knows those in known. With
+// a nil known, that is all of them.
+func (v *Values) Report(known *Values, tell func(name, value string)) {
+	if known != nil && known.changed == v.changed {
+		return
+	}
+	for _, p := range parameters {
+		if !p.reported {
+			continue
+		}
+		now, _ := v.Get(p.name)
+		if known == nil {
+			tell(p.name, now)
+		} else if was, _ := known.Get(p.name); was != now {
+			tell(p.name, now)
+		}
+	}
+}

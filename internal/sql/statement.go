@@ -1,0 +1,212 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// class is what the session must know of a statement before running it.
+type class uint8
+
+const (
+	classEmpty class = iota
+	classQuery       // SELECT, INSERT, UPDATE, DELETE
+	classSetting
+	classBegin
+	classCommit
+	classRollback
+	classRollbackTo
+	classCopyFrom
+	classUtility  // anything else that can be undone and run again
+	classOnlyOnce // cursors, and the like
+)
+
+// statement is one parsed statement, which all sessions share.
+type statement struct {
+	source   string // the whole query string
+	node     *pg.Node
+	query    *pg.Node // the part that is planned: node itself, or what EXPLAIN or DECLARE is given
+	class    class
+	mayWrite bool // so guessing could save trips
+	plans    atomic.Pointer[[]*planned]
+}
+
+// planned is a plan with all that it depends on.
+type planned struct {
+	*exec.Plan
+	snapshot   *catalog.Snapshot
+	database   catalog.ID
+	path       []string
+	declared   []types.OID
+	moreParams bool
+}
+
+func newStatement(source string, parsed parse.Statement) *statement {
+	st := &statement{source: source, node: parsed.Node, class: classUtility}
+	lower := strings.ToLower(parsed.Text)
+	switch n := parsed.Node.Node.(type) {
+	case *pg.Node_SelectStmt:
+		if n.SelectStmt.IntoClause != nil {
+			break
+		}
+		st.class, st.query = classQuery, parsed.Node
+		st.mayWrite = strings.Contains(lower, "set_config") || slices.ContainsFunc(n.SelectStmt.WithClause.GetCtes(), func(cte *pg.Node) bool {
+			return cte.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil
+		})
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt:
+		st.class, st.query, st.mayWrite = classQuery, parsed.Node, true
+	case *pg.Node_VariableSetStmt:
+		st.class, st.mayWrite = classSetting, strings.Contains(lower, "idempotency_key")
+	case *pg.Node_VariableShowStmt:
+		st.class = classSetting
+	case *pg.Node_TransactionStmt:
+		st.class = transactionClass(n.TransactionStmt.Kind)
+	case *pg.Node_ExplainStmt:
+		st.query = n.ExplainStmt.Query
+	case *pg.Node_DeclareCursorStmt:
+		st.class, st.query = classOnlyOnce, n.DeclareCursorStmt.Query
+	case *pg.Node_CopyStmt:
+		if st.class = classOnlyOnce; n.CopyStmt.IsFrom {
+			st.class, st.mayWrite = classCopyFrom, true
+		}
+	case *pg.Node_FetchStmt, *pg.Node_ClosePortalStmt, *pg.Node_DiscardStmt:
+		st.class = classOnlyOnce
+	}
+	return st
+}
+
+func transactionClass(kind pg.TransactionStmtKind) class {
+	switch kind {
+	case pg.TransactionStmtKind_TRANS_STMT_BEGIN, pg.TransactionStmtKind_TRANS_STMT_START:
+		return classBegin
+	case pg.TransactionStmtKind_TRANS_STMT_COMMIT:
+		return classCommit
+	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
+		return classRollback
+	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return classRollbackTo
+	}
+	return classUtility
+}
+
+// statementCache keeps parsed query strings. It has two generations: when the young one is full the old
+// one is dropped, and whatever is still in use has by then been carried over.
+type statementCache struct {
+	mu         sync.RWMutex
+	young, old map[string][]*statement
+	bytes      int
+}
+
+const (
+	maxCachedText = 16 << 10
+	// A tree and a plan take some 60 times their text, so a generation holds about 12 MB.
+	generationText = 192 << 10
+)
+
+var emptyQuery = []*statement{{class: classEmpty}}
+
+// parse returns the statements of a query string, of which there is at least one.
+func (c *statementCache) parse(sql string) ([]*statement, error) {
+	c.mu.RLock()
+	statements, young := c.young[sql]
+	if !young {
+		statements = c.old[sql]
+	}
+	c.mu.RUnlock()
+	if young {
+		return statements, nil
+	}
+	if statements == nil {
+		all, err := parse.Statements(sql)
+		if err != nil || len(all) == 0 {
+			return emptyQuery, err
+		}
+		for _, parsed := range all {
+			statements = append(statements, newStatement(sql, parsed))
+		}
+	}
+	if len(sql) <= maxCachedText {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.bytes += len(sql) + 32; c.young == nil || c.bytes > generationText {
+			c.old, c.young, c.bytes = c.young, map[string][]*statement{}, len(sql)
+		}
+		c.young[sql] = statements
+	}
+	return statements, nil
+}
+
+// maxPlans bounds the plans of one statement, for several search paths or types of parameters.
+const maxPlans = 8
+
+// plan returns a plan for the statement's query. If there is none to be had, that may be because the
+// node's catalog is behind, so it looks for a newer one before it says so.
+func (s *Session) plan(st *statement, declared []types.OID, moreParams bool) (*exec.Plan, error) {
+	scope := s.Scope()
+	var known []*planned
+	if list := st.plans.Load(); list != nil {
+		known = *list
+	}
+	for _, p := range known {
+		if p.snapshot == scope.Snapshot && p.database == scope.DatabaseID && p.moreParams == moreParams &&
+			slices.Equal(p.path, scope.Path) && slices.Equal(p.declared, declared) {
+			return p.Plan, nil
+		}
+	}
+	built, err := orReload(s, func() (*exec.Plan, error) {
+		scope = s.Scope()
+		o := plan.Options{Scope: scope, Text: st.source, MoreParams: moreParams}
+		var err error
+		if o.Params, err = typesOf(scope, declared); err != nil {
+			return nil, err
+		}
+		return plan.Statement(o, st.query)
+	})
+	if err == nil && !s.pin.Locked() {
+		known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return p.snapshot != scope.Snapshot })
+		known = append(known[max(0, len(known)-maxPlans+1):], &planned{built, scope.Snapshot, scope.DatabaseID, scope.Path, slices.Clone(declared), moreParams})
+		st.plans.Store(&known)
+	}
+	return built, err
+}
+
+// orReload calls resolve, and if that fails, again with a newer catalog if there is one.
+func orReload[T any](s *Session, resolve func() (T, error)) (T, error) {
+	result, err := resolve()
+	if err == nil {
+		return result, nil
+	}
+	if changed, reloadErr := s.pin.Reload(s.env.Context); reloadErr != nil {
+		return result, reloadErr
+	} else if changed {
+		return resolve()
+	}
+	return result, err
+}
+
+func typesOf(scope catalog.Scope, oids []types.OID) ([]*types.Type, error) {
+	list := make([]*types.Type, len(oids))
+	for i, oid := range oids {
+		if oid == 0 {
+			list[i] = types.Unknown
+		} else if list[i] = scope.Type(oid); list[i] == nil {
+			return nil, sqlerr.Unsupported("a parameter of the type with OID %d", oid)
+		}
+	}
+	return list, nil
+}
+
+// schemaChange reports whether package ddl runs the statement.
+func (st *statement) schemaChange() bool { return ddl.Handles(st.node) }

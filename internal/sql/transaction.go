@@ -1,0 +1,350 @@
+package sql
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// transaction is the state of the open transaction. Its zero value stands for none.
+type transaction struct {
+	open     bool
+	explicit bool // there has been a BEGIN
+	failed   bool // only ROLLBACK will do
+	readOnly bool
+	queried  bool // so it is too late to stop being read-only
+	wrote    bool
+	stale    bool // it reads with bounded staleness, or will if it starts now
+
+	kv     kv.Txn // begun when first needed, by when its options are known
+	traced kv.Txn // stands in for kv during EXPLAIN ANALYZE
+	key    string
+	doomed error // why it must never commit, whatever savepoint it returns to
+
+	settings   sessionSettings // at its start
+	savepoints []savepoint
+	portals    map[string]*portal // the named ones
+	deferred   []exec.Obligation
+	timing     []timing   // from SET CONSTRAINTS, the latest last
+	advisory   []base.Key // locks that it holds
+}
+
+type savepoint struct {
+	name          string
+	writes        kv.Savepoint
+	catalog       *catalog.Snapshot
+	catalogLocked bool
+	settings      sessionSettings
+	readOnly      bool
+	deferred      []exec.Obligation
+	timing        []timing
+}
+
+// timing is what SET CONSTRAINTS has said of some constraints, or with no names of all.
+type timing struct {
+	names    []string
+	deferred bool
+}
+
+// untouched reports whether a copy of the struct is all that there is to the transaction.
+func (t *transaction) untouched() bool {
+	return t.kv == nil && !t.failed && t.savepoints == nil && t.portals == nil && t.advisory == nil
+}
+
+// open starts an implicit transaction, if there is none.
+func (s *Session) open() {
+	if !s.txn.open {
+		s.txn = transaction{open: true, settings: s.settings, readOnly: s.settings.current.DefaultReadOnly}
+		s.env.TxnTime = s.env.StatementTime
+		s.pin.Reset(s.engine.catalog)
+	}
+}
+
+// Txn implements exec.Session.
+func (s *Session) Txn() kv.Txn {
+	t := &s.txn
+	if t.kv == nil {
+		options := kv.Options{Guess: s.attempt.guessing, Catalog: &s.pin}
+		if t.stale = (t.stale || t.readOnly) && s.settings.current.MaxStaleness > 0; t.stale {
+			options.MaxStaleness = s.settings.current.MaxStaleness
+		}
+		t.kv = s.engine.config.DB.Begin(options)
+	}
+	txn := t.kv
+	if t.traced != nil {
+		txn = t.traced
+	}
+	if timeout := s.settings.current.LockTimeout; timeout > 0 {
+		return impatient{txn, timeout}
+	}
+	return txn
+}
+
+// Use implements exec.Session.
+func (s *Session) Use(tables []*catalog.Table) error { return s.pin.Use(tables) }
+
+// NewRowID implements exec.Session.
+func (s *Session) NewRowID() string { return s.engine.newRowID(s.env.StatementTime) }
+
+// Defer implements exec.Session.
+func (s *Session) Defer(key *catalog.ForeignKey, o exec.Obligation) bool {
+	deferred := s.txn.defers(key)
+	if deferred {
+		s.txn.deferred = append(s.txn.deferred, o)
+	}
+	return deferred
+}
+
+func (t *transaction) defers(key *catalog.ForeignKey) bool {
+	for _, said := range slices.Backward(t.timing) {
+		if key.Deferrable && (said.names == nil || slices.Contains(said.names, key.Name)) {
+			return said.deferred
+		}
+	}
+	return key.Deferred
+}
+
+// settle makes the deferred checks: all, or those that are no longer to be deferred.
+func (s *Session) settle(all bool) error {
+	if len(s.txn.deferred) == 0 {
+		return nil
+	}
+	var due, later []exec.Obligation
+	for _, o := range s.txn.deferred {
+		if all || !s.txn.defers(o.ForeignKey()) {
+			due = append(due, o)
+		} else {
+			later = append(later, o)
+		}
+	}
+	s.txn.deferred = later
+	return s.Txn().Statement(s.env.Context, func() error { return s.run.Settle(due) })
+}
+
+func (s *Session) setConstraints(n *pg.ConstraintsSetStmt) error {
+	said := timing{deferred: n.Deferred}
+	for _, name := range n.Constraints {
+		name, found := name.GetRangeVar().Relname, false
+		for _, table := range catalog.All[*catalog.Table](s.pin.Snapshot()) {
+			for _, key := range table.ForeignKeys {
+				if found = found || key.Name == name; key.Name == name && n.Deferred && !key.Deferrable {
+					return sqlerr.New(sqlerr.WrongObjectType, "constraint %q is not deferrable", name)
+				}
+			}
+		}
+		if !found {
+			return sqlerr.New(sqlerr.UndefinedObject, "constraint %q does not exist", name)
+		}
+		said.names = append(said.names, name)
+	}
+	s.txn.timing = append(slices.Clip(s.txn.timing), said)
+	return s.settle(false)
+}
+
+// mayWrite fails in a read-only transaction, and otherwise readies it for a write.
+func (s *Session) mayWrite(command string) error {
+	if s.txn.readOnly || s.txn.stale {
+		return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
+	}
+	return s.drainPortals()
+}
+
+// maxKeyBytes bounds an idempotency key.
+const maxKeyBytes = 1024
+
+// useKey puts the transaction under an idempotency key.
+func (s *Session) useKey(key string, local bool) error {
+	t := &s.txn
+	switch {
+	case key == t.key:
+		return t.doomed
+	case !local:
+		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key belongs to one transaction").
+			WithHint("Use SET LOCAL, or set_config with true as its last argument.")
+	case t.key != "":
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "the transaction already has an idempotency key")
+	case t.wrote:
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "the idempotency key must be set before the transaction's first write")
+	case len(key) > maxKeyBytes:
+		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key may have at most %d bytes", maxKeyBytes)
+	}
+	if err := s.mayWrite("SET regionfast.idempotency_key"); err != nil {
+		return err
+	}
+	table, values := catalog.IdempotencyKeys, []types.Value{types.NewString(key), types.NewTimestamptz(s.env.StatementTime)}
+	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
+	t.key = key
+	t.doomed = s.Txn().UseKey(s.env.Context, base.Key(s.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
+	return t.doomed
+}
+
+// finishImplicit commits a transaction that had no BEGIN.
+func (s *Session) finishImplicit() error {
+	if !s.txn.open || s.txn.explicit {
+		return nil
+	}
+	s.env.Context = s.ctx
+	if !s.deadline.IsZero() {
+		var cancel context.CancelFunc
+		s.env.Context, cancel = context.WithDeadline(s.ctx, s.deadline)
+		defer cancel()
+	}
+	err := s.commit()
+	if err != nil && s.out.lastComplete >= 0 {
+		s.client.Truncate(s.out.lastComplete) // a client may take that for success
+	}
+	return err
+}
+
+// commit ends the transaction, one way or the other.
+func (s *Session) commit() error {
+	t := &s.txn
+	err := t.doomed
+	if err == nil {
+		err = s.settle(true)
+	}
+	if err == nil {
+		err = s.drainHeldPortals()
+	}
+	if err == nil && t.kv != nil {
+		s.pin.Prepare(t.kv)
+		err = t.kv.Commit(s.env.Context)
+	}
+	if err != nil {
+		s.rollback()
+		return err
+	}
+	if before, after := s.pin.Committed(), s.pin.Snapshot(); before != after {
+		s.engine.schemaChanged(before, after)
+	}
+	s.keepHeldPortals()
+	s.settings.current = s.settings.session
+	s.end()
+	return nil
+}
+
+func (s *Session) rollback() {
+	if s.txn.open {
+		s.settings = s.txn.settings
+		s.end()
+	}
+}
+
+func (s *Session) end() {
+	s.release()
+	s.txn = transaction{}
+}
+
+// release lets go of all that the transaction holds.
+func (s *Session) release() {
+	t := &s.txn
+	s.portal.close()
+	for _, p := range t.portals {
+		p.close()
+	}
+	if t.kv != nil {
+		t.kv.Rollback()
+	}
+	for _, key := range t.advisory {
+		s.endAdvisory(key)
+	}
+	t.kv, t.portals, t.advisory = nil, nil, nil
+}
+
+// spoil is what an error does to the transaction.
+func (s *Session) spoil() {
+	if !s.txn.explicit {
+		s.rollback()
+	} else if s.txn.failed = true; s.txn.savepoints == nil {
+		s.release() // so that others do not wait for the client's ROLLBACK
+	}
+}
+
+func (s *Session) transactionStatement(n *pg.TransactionStmt) (tag string, err error) {
+	t := &s.txn
+	switch n.Kind {
+	case pg.TransactionStmtKind_TRANS_STMT_BEGIN, pg.TransactionStmtKind_TRANS_STMT_START:
+		if t.explicit {
+			s.warn(sqlerr.ActiveSQLTransaction, "there is already a transaction in progress")
+		}
+		if t.explicit, tag = true, "BEGIN"; n.Kind == pg.TransactionStmtKind_TRANS_STMT_START {
+			tag = "START TRANSACTION"
+		}
+		return tag, s.setModes(n.Options, "transaction_")
+	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
+		return s.endStatement(n)
+	case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT, pg.TransactionStmtKind_TRANS_STMT_RELEASE, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return s.savepointStatement(n)
+	}
+	return "", sqlerr.Unsupported("two-phase commit")
+}
+
+func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
+	t, readOnly := &s.txn, s.txn.readOnly
+	if !t.explicit && n.Chain {
+		return "", sqlerr.New(sqlerr.NoActiveSQLTransaction, "AND CHAIN can only be used in transaction blocks")
+	} else if !t.explicit {
+		s.warn(sqlerr.NoActiveSQLTransaction, "there is no transaction in progress")
+	}
+	if tag = "ROLLBACK"; t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
+		s.rollback()
+	} else {
+		tag, err = "COMMIT", s.commit()
+	}
+	if n.Chain && err == nil {
+		s.open()
+		t.explicit, t.readOnly = true, readOnly
+	}
+	return tag, err
+}
+
+func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
+	t := &s.txn
+	if !t.explicit {
+		return "", sqlerr.New(sqlerr.NoActiveSQLTransaction, "savepoints can only be used in transaction blocks")
+	}
+	if n.Kind == pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT {
+		point := savepoint{name: n.SavepointName, catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
+			settings: s.settings, readOnly: t.readOnly, deferred: slices.Clip(t.deferred), timing: t.timing}
+		if t.kv != nil { // or else zero, which is before any write
+			point.writes = t.kv.Savepoint()
+		}
+		t.savepoints = append(t.savepoints, point)
+		return "SAVEPOINT", nil
+	}
+	i := len(t.savepoints) - 1
+	for i >= 0 && t.savepoints[i].name != n.SavepointName {
+		i--
+	}
+	if i < 0 {
+		return "", sqlerr.New(sqlerr.InvalidSavepointSpecification, "savepoint %q does not exist", n.SavepointName)
+	}
+	if n.Kind == pg.TransactionStmtKind_TRANS_STMT_RELEASE {
+		t.savepoints = t.savepoints[:i]
+		for _, p := range t.portals {
+			p.depth = min(p.depth, i)
+		}
+		return "RELEASE", nil
+	}
+	for name, p := range t.portals {
+		if p.depth > i {
+			s.closePortal(name)
+		}
+	}
+	point := t.savepoints[i]
+	if t.kv != nil {
+		t.kv.RollbackTo(point.writes)
+	}
+	s.pin.RollbackTo(point.catalog, point.catalogLocked)
+	s.settings, t.deferred, t.timing = point.settings, point.deferred, point.timing
+	t.savepoints, t.readOnly, t.failed = t.savepoints[:i+1], point.readOnly, false
+	return "ROLLBACK", nil
+}

@@ -1,0 +1,235 @@
+package sql
+
+import (
+	"maps"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// inBlock reports whether a step is part of a transaction block: after BEGIN, or one of several in a Query.
+func (s *Session) inBlock(at *step) bool { return s.txn.explicit || at.kind == stepSimple && !at.alone }
+
+func (s *Session) outsideBlock(at *step, command string) error {
+	if s.inBlock(at) || s.txn.queried {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "%s cannot run inside a transaction block", command)
+	}
+	return nil
+}
+
+// utility runs any statement that is not a query.
+func (s *Session) utility(p *portal, at *step) (err error) {
+	var tag string
+	switch n := p.statement.node.Node.(type) {
+	case *pg.Node_TransactionStmt:
+		tag, err = s.transactionStatement(n.TransactionStmt)
+	case *pg.Node_VariableSetStmt:
+		tag, err = s.setStatement(n.VariableSetStmt, at)
+	case *pg.Node_ConstraintsSetStmt:
+		if !s.inBlock(at) {
+			s.warn(sqlerr.NoActiveSQLTransaction, "SET CONSTRAINTS can only be used in transaction blocks")
+		}
+		tag, err = "SET CONSTRAINTS", s.setConstraints(n.ConstraintsSetStmt)
+	case *pg.Node_VariableShowStmt:
+		return s.show(n.VariableShowStmt.Name, p, at)
+	case *pg.Node_PrepareStmt:
+		tag, err = "PREPARE", s.prepareStatement(n.PrepareStmt, p.statement.source)
+	case *pg.Node_ExecuteStmt:
+		return s.executeStatement(n.ExecuteStmt, p, at)
+	case *pg.Node_DeallocateStmt:
+		tag, err = s.deallocate(n.DeallocateStmt)
+	case *pg.Node_DeclareCursorStmt:
+		tag, err = "DECLARE CURSOR", s.declare(n.DeclareCursorStmt, p, at)
+	case *pg.Node_FetchStmt:
+		return s.fetch(n.FetchStmt, p, at)
+	case *pg.Node_ClosePortalStmt:
+		tag, err = s.closeCursor(n.ClosePortalStmt.Portalname)
+	case *pg.Node_DiscardStmt:
+		tag, err = s.discard(n.DiscardStmt.Target, at)
+	case *pg.Node_ExplainStmt:
+		return s.explain(n.ExplainStmt, p, at)
+	case *pg.Node_CopyStmt:
+		tag, err = s.copy(n.CopyStmt, p.statement.source, at)
+	case *pg.Node_VacuumStmt:
+		tag, err = s.vacuum(n.VacuumStmt, at)
+	case *pg.Node_LockStmt:
+		tag, err = "LOCK TABLE", s.lockTables(n.LockStmt, at)
+	default:
+		if !p.statement.schemaChange() {
+			return sqlerr.Unsupported("%s", plan.Describe(p.statement.node))
+		}
+		tag, err = s.changeSchema(p.statement.node, at)
+	}
+	if err == nil {
+		s.complete(tag)
+	}
+	return err
+}
+
+func textColumns(names ...string) (columns []exec.Output) {
+	for _, name := range names {
+		columns = append(columns, exec.Output{Name: name, Type: types.Text})
+	}
+	return columns
+}
+
+// utilityColumns describes the result of a statement that is not a query.
+func (s *Session) utilityColumns(st *statement) (_ []exec.Output, returnsRows bool, _ error) {
+	switch n := st.node.GetNode().(type) {
+	case *pg.Node_VariableShowStmt:
+		if n.VariableShowStmt.Name == "all" {
+			return textColumns("name", "setting", "description"), true, nil
+		}
+		return textColumns(settings.Spelling(n.VariableShowStmt.Name)), true, nil
+	case *pg.Node_ExplainStmt:
+		return textColumns("QUERY PLAN"), true, nil
+	case *pg.Node_ExecuteStmt:
+		if p := s.prepared[n.ExecuteStmt.Name]; p != nil {
+			return p.columns, p.returnsRows, nil
+		}
+	case *pg.Node_FetchStmt:
+		if p, err := s.portalNamed(n.FetchStmt.Portalname); err == nil && !n.FetchStmt.Ismove {
+			return p.columns, true, nil
+		}
+	}
+	return nil, false, nil
+}
+
+func (s *Session) prepareStatement(n *pg.PrepareStmt, source string) error {
+	var declared []types.OID
+	for _, name := range n.Argtypes {
+		t, err := orReload(s, func() (*types.Type, error) { return plan.Type(plan.Options{Scope: s.Scope()}, name.GetTypeName()) })
+		if err != nil {
+			return err
+		}
+		declared = append(declared, t.OID)
+	}
+	p, err := s.prepare(newStatement(source, parse.Statement{Text: source, Node: n.Query}), declared)
+	if err != nil {
+		return err
+	}
+	return s.name(n.Name, p)
+}
+
+// executeStatement turns a portal for EXECUTE into one for the statement that it names, and runs that.
+func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error {
+	target := s.prepared[n.Name]
+	if target == nil {
+		return noSuchStatement(n.Name)
+	} else if len(n.Params) != len(target.params) {
+		return sqlerr.New(sqlerr.SyntaxError, "wrong number of parameters for prepared statement %q", n.Name)
+	} else if target.statement.node.GetExecuteStmt() != nil {
+		return sqlerr.Unsupported("EXECUTE of an EXECUTE")
+	}
+	arguments, err := plan.Values(plan.Options{Scope: s.Scope(), Text: p.statement.source, Params: p.params}, n.Params, target.params)
+	if err != nil {
+		return err
+	}
+	rows, err := s.collect(arguments, p.values)
+	if err != nil {
+		return err
+	}
+	if p.simple && target.returnsRows {
+		s.sendColumns(target.columns, nil)
+	}
+	p.prepared, p.values, p.done = *target, rows[0], false
+	return s.execute(p, at)
+}
+
+func (s *Session) deallocate(n *pg.DeallocateStmt) (string, error) {
+	if n.Isall {
+		for _, name := range slices.Collect(maps.Keys(s.prepared)) {
+			s.forget(name)
+		}
+		return "DEALLOCATE ALL", nil
+	} else if s.prepared[n.Name] == nil {
+		return "", noSuchStatement(n.Name)
+	}
+	s.forget(n.Name)
+	return "DEALLOCATE", nil
+}
+
+func (s *Session) closeCursor(name string) (string, error) {
+	if name != "" {
+		_, err := s.portalNamed(name)
+		s.closePortal(name)
+		return "CLOSE CURSOR", err
+	}
+	for name, p := range s.txn.portals {
+		if p.cursor != nil {
+			s.closePortal(name)
+		}
+	}
+	s.closeHeldCursors()
+	return "CLOSE CURSOR ALL", nil
+}
+
+func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
+	switch what {
+	case pg.DiscardMode_DISCARD_PLANS:
+		return "DISCARD PLANS", nil
+	case pg.DiscardMode_DISCARD_TEMP:
+		return "DISCARD TEMP", nil
+	case pg.DiscardMode_DISCARD_SEQUENCES:
+		s.drawn = drawnValues{}
+		return "DISCARD SEQUENCES", nil
+	}
+	if err := s.outsideBlock(at, "DISCARD ALL"); err != nil {
+		return "", err
+	}
+	clear(s.prepared)
+	s.closeHeldCursors()
+	s.unlockAll()
+	s.settings, s.drawn = sessionSettings{s.initial, s.initial}, drawnValues{}
+	return "DISCARD ALL", nil
+}
+
+func (s *Session) checkTables(names []*pg.RangeVar) error {
+	_, err := orReload(s, func() (none struct{}, err error) {
+		for _, name := range names {
+			if _, err = s.Scope().FindTable(name.Schemaname, name.Relname); err != nil {
+				break
+			}
+		}
+		return none, err
+	})
+	return err
+}
+
+// vacuum has nothing to do: old versions go by themselves, and the planner keeps no statistics.
+func (s *Session) vacuum(n *pg.VacuumStmt, at *step) (string, error) {
+	var names []*pg.RangeVar
+	for _, rel := range n.Rels {
+		names = append(names, rel.GetVacuumRelation().Relation)
+	}
+	if !n.IsVacuumcmd {
+		return "ANALYZE", s.checkTables(names)
+	} else if err := s.outsideBlock(at, "VACUUM"); err != nil {
+		return "", err
+	}
+	return "VACUUM", s.checkTables(names)
+}
+
+// lockTables accepts the modes that only keep a definition from changing, as any statement's use of a
+// table does here. Nothing can keep other transactions out of a whole table.
+func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
+	const rowExclusive = 3
+	if !s.inBlock(at) {
+		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
+	} else if n.Mode > rowExclusive {
+		return sqlerr.Unsupported("LOCK TABLE in a mode above ROW EXCLUSIVE").
+			WithHint("Transactions are serializable without it. To make them take turns, use pg_advisory_xact_lock.")
+	}
+	var names []*pg.RangeVar
+	for _, rel := range n.Relations {
+		names = append(names, rel.GetRangeVar())
+	}
+	return s.checkTables(names)
+}

@@ -1,0 +1,200 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"regionfast/internal/kv"
+)
+
+// A transaction is whole when all its statements, and its end, are in hand before any has run. Until its
+// answers have been sent, the session can then take them back and run it again. That allows two things:
+// retrying a conflict without troubling the client, and guessing (see kv.Options.Guess).
+
+// shape is what a look ahead has found out about the steps of one transaction.
+type shape struct {
+	steps      int // up to its end, or as far as there are any
+	whole      bool
+	guess      bool
+	statements int // that are executed, BEGIN and COMMIT included
+	queries    int
+	implicit   bool
+}
+
+// attempt is one run of a whole transaction. The zero attempt stands for a transaction that is not whole.
+type attempt struct {
+	shape
+	guessing bool
+	mark     int       // of the client's buffer, where the answers begin
+	final    bool      // something has been sent or done that cannot be taken back
+	deadline time.Time // of a lone statement, whose timeout covers all attempts
+	undo     []func()
+
+	names []binding // for survey
+}
+
+// binding is a name that a step not yet run will give to a statement or a portal.
+type binding struct {
+	portal    bool
+	name      string
+	statement *statement
+}
+
+// maxAttempts bounds the retries of one transaction. After that the client gets the 40001.
+const maxAttempts = 16
+
+// errTooMuchToHold ends a guessing attempt whose answers should be streamed.
+var errTooMuchToHold = errors.New("the answers are too large to hold back")
+
+// runSome runs steps from the first on, and returns how many it has dealt with. They hold no stepReady.
+func (s *Session) runSome(steps []step) (int, error) {
+	found := s.survey(steps)
+	if !found.whole {
+		return found.steps, s.runSteps(steps[:found.steps])
+	}
+	return found.steps, s.runWhole(steps[:found.steps], found)
+}
+
+// survey looks ahead to the end of the transaction. One that has begun counts as whole if it has not yet
+// read or written, as after a BEGIN that came by itself.
+func (s *Session) survey(steps []step) shape {
+	found := shape{whole: s.txn.untouched(), implicit: !s.txn.explicit}
+	canGuess, ended := true, false
+	s.attempt.names = s.attempt.names[:0]
+	for !ended && found.steps < len(steps) && steps[found.steps].kind != stepReady {
+		step := &steps[found.steps]
+		found.steps++
+		st, executes := s.foresee(step)
+		if ended = step.kind == stepFinish && found.implicit; !executes {
+			continue
+		}
+		if found.statements++; st == nil {
+			found.whole = false
+			continue
+		}
+		switch found.guess = found.guess || st.mayWrite; st.class {
+		case classQuery:
+			found.queries++
+		case classBegin:
+			found.implicit = false
+		case classCommit:
+			ended = true
+		case classRollback:
+			ended, canGuess = true, false
+		case classCopyFrom:
+			found.whole = found.whole && found.steps == 1 // asking for its data sends what is held
+		case classOnlyOnce:
+			found.whole = false
+		case classUtility, classRollbackTo:
+			canGuess = false
+		}
+	}
+	found.whole = found.whole && ended && found.statements > 0
+	found.guess = found.guess && canGuess
+	return found
+}
+
+// foresee returns the statement that a step will execute, which is nil if that cannot be told.
+func (s *Session) foresee(step *step) (st *statement, executes bool) {
+	names, r := &s.attempt.names, step.request
+	find := func(portal bool, name string) *statement {
+		for _, b := range slices.Backward(*names) {
+			if b.portal == portal && b.name == name {
+				return b.statement
+			}
+		}
+		if p := s.preparedNamed(name); p != nil && !portal {
+			return p.statement
+		}
+		return nil
+	}
+	switch {
+	case step.kind == stepSimple:
+		st = step.statement
+	case r.Kind == Execute:
+		st = find(true, r.Portal)
+	case r.Kind == Parse:
+		*names = append(*names, binding{false, r.Statement, step.statement})
+		return nil, false
+	case r.Kind == Bind:
+		*names = append(*names, binding{true, r.Portal, find(false, r.Statement)})
+		return nil, false
+	default:
+		return nil, false
+	}
+	if st != nil && st.class == classUtility && st.node.GetExecuteStmt() != nil {
+		if target := find(false, st.node.GetExecuteStmt().Name); target != nil {
+			st = target
+		}
+	}
+	return st, true
+}
+
+func (s *Session) runWhole(steps []step, found shape) error {
+	a := &s.attempt
+	*a = attempt{shape: found, guessing: found.guess, mark: s.client.Buffered(), undo: a.undo[:0], names: a.names}
+	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
+		a.deadline = time.Now().Add(timeout)
+	}
+	txn, settings, unnamed := s.txn, s.settings, s.unnamed
+	defer func() {
+		clear(a.undo)
+		*a = attempt{undo: a.undo[:0], names: a.names}
+		s.drawn.forget()
+	}()
+	for tries := 1; ; tries++ {
+		err := s.runSteps(steps)
+		if err == nil || a.final || s.lost != nil {
+			return err
+		}
+		conflict := errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrDeadlock)
+		again := !settled(err) && (a.guessing || conflict && tries < maxAttempts)
+		if !again && !a.guessing {
+			return err
+		}
+
+		// Answers that rest on guesses are never sent, even before an error that ends the matter. That
+		// error then stands for the whole transaction, in place of its first answer.
+		s.rollback()
+		s.client.Truncate(a.mark)
+		for _, undo := range slices.Backward(a.undo) {
+			undo()
+		}
+		a.undo, s.out.lastComplete = a.undo[:0], -1
+		s.txn, s.settings, s.unnamed = txn, settings, unnamed
+		s.pin.Reset(s.engine.catalog)
+		if !again {
+			return err
+		}
+		s.drawn.rewind()
+		// A first conflict is most likely bad luck. After that, locks make the rivals take turns.
+		if a.guessing = a.guessing && conflict && tries == 1; conflict && tries > 2 {
+			if err := sleep(s.ctx, rand.N(time.Duration(tries)*5*time.Millisecond)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// settled reports whether an error ends a transaction whatever it guessed.
+func settled(err error) bool {
+	for _, cause := range []error{kv.ErrAmbiguous, kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrDiskFull, context.Canceled, context.DeadlineExceeded} {
+		if errors.Is(err, cause) {
+			return true
+		}
+	}
+	return false
+}
+
+// onRetry has something undone if the transaction is run again.
+func (s *Session) onRetry(undo func()) {
+	if s.attempt.whole {
+		s.attempt.undo = append(s.attempt.undo, undo)
+	}
+}
+
+// Guessing implements exec.Session.
+func (s *Session) Guessing() bool { return s.attempt.guessing }
