@@ -38,7 +38,11 @@ func (c *checker) checkBalances() {
 			declines++
 			note(x.Book, x.Legs[0].Account, event{txn: t, to: t.End, most: -x.Legs[0].Amount - 1})
 		case t.Balance != nil:
-			note(t.Balance.Book, t.Balance.Account, event{txn: t, to: t.End, least: t.Balance.Amount, most: t.Balance.Amount})
+			b := *t.Balance
+			if b.Amount < 0 && c.mayPredate(t, b.Book) {
+				b.Amount = history.Opening[b.Account] // as before any transfer
+			}
+			note(b.Book, b.Account, event{txn: t, to: t.End, least: b.Amount, most: b.Amount})
 		}
 	}
 	decided, undecided := 0, 0

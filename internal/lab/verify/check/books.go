@@ -57,12 +57,17 @@ func (c *checker) winner(key string) *txn {
 	return nil
 }
 
+// mayPredate reports whether a read is allowed to be so stale that the book is not there yet.
+func (c *checker) mayPredate(t *txn, book int64) bool {
+	return t.Staleness > 0 && t.from() <= c.opened[book]
+}
+
 // checkAudits checks that each audit saw all or nothing of every transfer.
 func (c *checker) checkAudits() {
 	audits := 0
 	for _, t := range c.txns {
 		a := t.Audit
-		if a == nil {
+		if a == nil || c.mayPredate(t, a.Book) && len(a.Balances)+len(a.Transfers) == 0 && a.Entries == [history.Accounts]int64{} {
 			continue
 		}
 		audits++

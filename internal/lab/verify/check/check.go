@@ -58,15 +58,19 @@ type checker struct {
 	byID      map[history.ID]*txn
 	writers   map[object][]*txn
 	sightings []sighting
-	orders    map[object]sighting // the longest read of each list
-	attempts  map[string][]*txn   // by idempotency key
+	orders    map[object]sighting    // the longest read of each list
+	attempts  map[string][]*txn      // by idempotency key
+	opened    map[int64]history.Time // by book
 	readAtEnd map[object]bool
 	report    *Report
 }
 
 // Check judges a history.
 func Check(h *history.History) *Report {
-	c := &checker{History: h, byID: map[history.ID]*txn{}, report: newReport(h)}
+	c := &checker{History: h, byID: map[history.ID]*txn{}, opened: map[int64]history.Time{}, report: newReport(h)}
+	for _, b := range h.Books {
+		c.opened[b.Number] = b.Opened
+	}
 	for _, t := range h.Txns {
 		c.txns = append(c.txns, &txn{Txn: t, known: never})
 	}
@@ -97,9 +101,23 @@ func (c *checker) violate(p Promise, anomaly, sentence string, involved ...*txn)
 		lines := []string{sentence}
 		for i, t := range involved {
 			if !slices.Contains(involved[:i], t) {
-				lines = append(lines, t.String())
+				lines = append(lines, narrowed(t, involved).String())
 			}
 		}
 		return lines
 	})
+}
+
+// narrowed leaves out the lists that t does not contend for with the others, unless that is all of them.
+func narrowed(t *txn, others []*txn) *history.Txn {
+	short := *t.Txn
+	short.Ops = slices.DeleteFunc(slices.Clone(t.Ops), func(op history.Op) bool {
+		return !slices.ContainsFunc(others, func(other *txn) bool {
+			return other != t && slices.ContainsFunc(other.Ops, func(o history.Op) bool { return o.List == op.List && (o.Append || op.Append) })
+		})
+	})
+	if len(short.Ops) == 0 {
+		return t.Txn
+	}
+	return &short
 }

@@ -90,6 +90,13 @@ func sweep(s history.Sweep) *history.History {
 	return with(of(), func(h *history.History) { h.Sweeps = []history.Sweep{s} })
 }
 
+// unopened has two stale reads that find no accounts, 3 s after those were opened.
+func unopened(bound float64) *history.History {
+	h := of(T(1, 4, 5, stale(bound), audits()), T(2, 4, 5, stale(bound), balance(1, -1)), T(9, 8, 9, final, audits()))
+	h.Txns[0].Audit.Balances, h.Books = nil, []history.Book{{Opened: seconds(1)}}
+	return h
+}
+
 func cutOff(h *history.History) {
 	h.Minorities = []history.Minority{{Nodes: []string{"n1"}, From: seconds(1), To: seconds(5)}}
 }
@@ -188,6 +195,8 @@ func TestHandMadeHistories(t *testing.T) {
 			of(T(1, 0, 1, appends(1)), T(2, 2, 3, appends(2)), T(3, 4, 5, stale(5), reads(1), reads(2, 2)), T(9, 8, 9, final, reads(1, 1), reads(2, 2)))},
 		{"a balance is older than its bound", "4: impossible stale balance",
 			of(T(1, 0, 1, pays("a", 2, 0, 3)), T(2, 4, 5, stale(2), balance(0, 0)), T(9, 8, 9, final, audits(1)))},
+		{"a stale read is from before the book was opened", "", unopened(5)},
+		{"which its bound does not allow", "4: book does not add up; 4: impossible stale balance", unopened(2)},
 
 		{"a failed write is there", "5: refused write took effect", of(T(1, 0, 1, appends(1), failed), T(9, 8, 9, final, reads(1, 1)))},
 		{"a retry pays again", "5: two commits under one key",

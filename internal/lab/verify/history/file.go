@@ -15,6 +15,7 @@ import (
 type Event struct {
 	Run      *Run      `json:",omitempty"`
 	Txn      *Txn      `json:",omitempty"`
+	Book     *Book     `json:",omitempty"`
 	Fault    *Fault    `json:",omitempty"`
 	Minority *Minority `json:",omitempty"`
 	Sweep    *Sweep    `json:",omitempty"`
@@ -91,6 +92,8 @@ func Read(path string) (*History, error) {
 			h.Run = *e.Run
 		case e.Txn != nil:
 			h.Txns = append(h.Txns, e.Txn)
+		case e.Book != nil:
+			h.Books = append(h.Books, *e.Book)
 		case e.Fault != nil:
 			h.Faults = append(h.Faults, *e.Fault)
 		case e.Minority != nil:

@@ -28,6 +28,7 @@ func (id ID) String() string { return fmt.Sprintf("T%d", int64(id)) }
 type History struct {
 	Run        Run
 	Txns       []*Txn
+	Books      []Book
 	Faults     []Fault
 	Minorities []Minority
 	Sweeps     []Sweep
@@ -87,6 +88,12 @@ const Accounts = 5
 
 // Opening is what a book's accounts start with. Account 0 is hot, and stays near zero.
 var Opening = [Accounts]int64{0, 10, 200, 200, 200}
+
+// Book is the acknowledged opening of a book's accounts. No client uses them before it.
+type Book struct {
+	Number int64
+	Opened Time
+}
 
 // Transfer moves money inside a book, under an idempotency key.
 type Transfer struct {

@@ -32,7 +32,11 @@ func (l *Load) openBook(ctx context.Context, book int64) error {
 	for account, balance := range history.Opening {
 		inserts = append(inserts, sql("INSERT INTO verify_accounts (id, balance) VALUES ($1, $2) ON CONFLICT (id) DO NOTHING", accountKey(book, account), balance))
 	}
-	return l.insist(ctx, inserts...)
+	err := l.insist(ctx, inserts...)
+	if err == nil {
+		l.record.Add(history.Event{Book: &history.Book{Number: book, Opened: l.record.Now()}})
+	}
+	return err
 }
 
 func (l *Load) openBooks(ctx context.Context) {
