@@ -94,10 +94,11 @@ func (r *replica) applySplit(command *state.Command) {
 }
 
 func (s *shard) openHalf(half *state.State, trusted uint64, campaign bool) {
-	if id := half.Descriptor.ID; s.replicas[id] != nil || s.store.spans.owner(half.Descriptor.Span.Start) != id {
+	id := half.Descriptor.ID
+	if in := s.snapshots.incoming[id]; s.replicas[id] != nil || in != nil && in.done != nil || s.store.spans.owner(half.Descriptor.Span.Start) != id {
 		return // a snapshot came first
 	}
-	r := s.open(half, half.Applied, trusted)
+	r := s.open(half, trusted, election{})
 	if r == nil || r.raft == nil {
 		return
 	}

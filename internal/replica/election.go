@@ -61,7 +61,7 @@ func (r *replica) follow(leader directory.ReplicaID) {
 	fresh := r.promise.term != r.term
 	r.promise = promise{leader, r.term, r.shard.view.Peers[leader.Node()].Given}
 	if r.promise.epoch != 0 {
-		r.heldVote, r.campaignAt, r.campaigns, r.releasing = nil, 0, 0, nil
+		r.heldVote, r.campaignAt, r.campaigns = nil, 0, 0
 	} else if fresh {
 		r.campaignAt = r.shard.now + 2*nextInLine // it may yet earn support
 		r.visitIn(2 * nextInLine)
@@ -95,6 +95,10 @@ func (r *replica) onVoteRequest(m raftpb.Message) {
 		r.released = max(r.released, m.Term-1)
 	} else if directory.ReplicaID(m.From) == r.promise.to && m.Term > r.promise.term {
 		r.released = max(r.released, r.promise.term)
+	}
+	// So does a later leader. The one that this replica is bound to may have been removed without releasing it.
+	if e, _ := r.shard.cfg.Directory.Find(r.Descriptor.Span.Start); e != nil && e.ID == r.Descriptor.ID {
+		r.released = max(r.released, e.Term-1)
 	}
 	if r.lead != nil {
 		if handover && r.lead.handedOver && m.Term > r.term {
@@ -193,8 +197,11 @@ func (r *replica) placeInLine() (place int) {
 
 func (r *replica) tendRelease() {
 	rel := r.releasing
-	if rel == nil || !r.shard.past(r.served) {
-		return // tendElection comes back for the latter
+	if rel == nil {
+		return
+	} else if !r.shard.past(r.served) {
+		r.visitIn(20 * time.Millisecond)
+		return
 	}
 	if r.shard.now >= rel.sendAt {
 		rel.sendAt = r.shard.now + nextInLine

@@ -58,6 +58,7 @@ type leader struct {
 
 func newLeader(r *replica) *leader {
 	r.heldVote, r.campaignAt, r.campaigns, r.releasing = nil, 0, 0, nil
+	r.closed = closedReplica{term: r.term} // it will not hear an earlier leader end its promise
 	l := &leader{replica: r, unleasedAt: r.shard.now}
 	l.matchFollowers(false)
 	l.readProgress()

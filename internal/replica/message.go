@@ -170,7 +170,7 @@ func (s *shard) onUnknownRange(from base.Process, m *message) {
 	switch e := &s.early; {
 	case m.Type == raftpb.MsgHeartbeat:
 		// If another range has its keys, that one will split or be removed first.
-		if owner := s.store.spans.owner(m.Start); owner == 0 {
+		if in := s.snapshots.incoming[m.Range]; s.store.spans.owner(m.Start) == 0 || in != nil && in.holds && in.done == nil {
 			s.send(from.Node, m.answer(missing))
 		}
 	case len(e.fresh) < 4096 && len(e.fresh[m.Range]) < 2:

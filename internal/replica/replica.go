@@ -40,12 +40,13 @@ type replica struct {
 	touched, gone bool
 }
 
-// open starts a replica from its state, which the disk has up to index durable. trusted is what its
-// log is to say of doubt, if the replica is new.
-func (s *shard) open(st *state.State, durable, trusted uint64) *replica {
+// open starts a replica from its state, which has been written to the rows' store. trusted is what its
+// log is to say of doubt, if the replica is new, and promised what it has promised, if it is not.
+func (s *shard) open(st *state.State, trusted uint64, promised election) *replica {
 	d := st.Descriptor
+	assert.That(s.replicas[d.ID] == nil, "range %d has two replicas here", d.ID)
 	member, _ := d.On(s.cfg.Self.Node)
-	r := &replica{shard: s, id: member.ID, State: st, log: s.cfg.Log.Group(d.ID), stored: stored{durable: durable}}
+	r := &replica{shard: s, id: member.ID, State: st, log: s.cfg.Log.Group(d.ID), election: promised, stored: stored{durable: st.Applied}}
 	s.replicas[d.ID] = r
 	s.count.replicas.Add(1)
 

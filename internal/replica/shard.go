@@ -250,7 +250,7 @@ func (s *shard) sorted() []*replica {
 // visitAll is the one walk over every replica. It happens when a node comes or goes.
 func (s *shard) visitAll() {
 	for _, r := range s.sorted() {
-		if r.lead != nil || !r.bound() {
+		if r.lead != nil || r.releasing != nil || !r.bound() {
 			r.visitIn(0)
 		}
 	}

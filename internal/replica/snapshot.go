@@ -62,6 +62,7 @@ type incoming struct {
 	nonce   uint64
 	state   *state.State
 	next    uint64
+	holds   bool // the span, by this transfer or one that broke off before it
 	heardAt time.Duration
 	done    *message // sent once the disk has it all
 }
@@ -170,6 +171,7 @@ func (s *shard) onChunk(r *replica, m *message) {
 	if !s.store.spans.take(m.Range, span) {
 		return
 	}
+	in.holds = true
 	s.rows.commit()
 	s.store.raiseHorizon(m.Chunk.Horizon)
 	if err := s.cfg.Rows.Import(m.Chunk.Rows, span, m.Chunk.Horizon); err != nil {
@@ -190,7 +192,9 @@ func (s *shard) admitSnapshot(r *replica, m *message) *incoming {
 		hard.Replica > m.To || hard.Replica == m.To && (hard.Destroyed || r == nil && log.FirstIndex() > in.state.Applied+1) {
 		return nil
 	}
-	if s.snapshots.incoming == nil {
+	if old := s.snapshots.incoming[m.Range]; old != nil {
+		in.holds = old.holds
+	} else if s.snapshots.incoming == nil {
 		s.snapshots.incoming = map[base.RangeID]*incoming{}
 	}
 	s.snapshots.incoming[m.Range] = in
@@ -200,9 +204,12 @@ func (s *shard) admitSnapshot(r *replica, m *message) *incoming {
 // install writes the state. The log must not move on until that is durable, so the replica is out of
 // service until the next flush.
 func (s *shard) install(r *replica, in *incoming, m *message) {
+	var promised election
 	if r != nil {
 		r.stop()
+		promised = r.election // its leader still counts on it
 	}
+	promised.heldVote, promised.campaignAt = nil, s.now+2*nextInLine
 	d := in.state.Descriptor
 	save(s.rows.batch, in.state)
 	s.clearFrom(d.ID, d.Span.End) // what has split off meanwhile
@@ -210,8 +217,7 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 	in.done.Index = in.state.Applied
 	s.afterFlush(func() {
 		delete(s.snapshots.incoming, d.ID)
-		if s.open(in.state, in.state.Applied, 0) != nil {
-			s.replicas[d.ID].campaignAt = s.now + 2*nextInLine
+		if s.open(in.state, 0, promised) != nil {
 			s.send(in.done.to().Node(), in.done)
 		}
 	})
@@ -229,7 +235,7 @@ func (s *shard) expireSnapshots() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.snapshots.incoming)) {
 		if in := s.snapshots.incoming[id]; in.done == nil && s.now-in.heardAt > 6*snapshotSilence {
-			if delete(s.snapshots.incoming, id); s.replicas[id] == nil && in.next > 0 {
+			if delete(s.snapshots.incoming, id); s.replicas[id] == nil && in.holds {
 				s.clearFrom(id, in.state.Descriptor.Span.Start)
 			}
 		}

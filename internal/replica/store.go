@@ -140,7 +140,7 @@ func Open(cfg Config) (*Store, error) {
 	for _, s := range states {
 		st.spans.set(s.Descriptor.ID, s.Descriptor.Span)
 		shard := st.shard(s.Descriptor.ID)
-		shard.post(func() { shard.open(s, s.Applied, 0) })
+		shard.post(func() { shard.open(s, 0, election{}) })
 	}
 	return st, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/assert"
 	"regionfast/internal/base"
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
@@ -77,11 +78,7 @@ func (t *Txn) recheckLocked(ctx context.Context) error {
 	if !t.askedLocks {
 		return nil
 	}
-	at := t.snapshot
-	t.entries.Scan(func(_ base.Key, e *entry) bool {
-		at = max(at, e.written)
-		return true
-	})
+	at := max(t.snapshot, t.newest)
 	var part rpc.Part
 	t.entries.Scan(func(_ base.Key, e *entry) bool {
 		if e.lockedAt != 0 && e.lockedAt < at {
@@ -102,6 +99,7 @@ func (t *Txn) part() rpc.Part {
 		if !e.matters() {
 			return true
 		}
+		assert.That(e.change == nil || !e.known(), "a change to %q would be lost", key)
 		it := rpc.Item{Key: key, ReadAt: e.lockedAt, Absent: e.absent || e.known() && e.stored == nil}
 		if e.read {
 			it.ReadAt = t.snapshot

@@ -15,6 +15,11 @@ import (
 
 // Do runs operations. Nearly always that takes one trip, or none.
 func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
+	if t.behind() { // an earlier statement failed, and was undone, with such a row in hand
+		if err := t.advance(ctx); err != nil {
+			return err
+		}
+	}
 	var left []*kv.Op
 	for i := range ops {
 		if !t.local(&ops[i]) {
@@ -150,7 +155,8 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 			return nil, err
 		}
 	}
-	return answered, t.get(ctx, slices.DeleteFunc(gets, (*entry).known))
+	// A row that has just been changed must be locked to be read, which the next trip does.
+	return answered, t.get(ctx, slices.DeleteFunc(gets, func(e *entry) bool { return e.known() || e.change != nil }))
 }
 
 type pendingChange struct {
@@ -202,7 +208,6 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 	if policy != kv.Wait {
 		call.Flags, skipped = rpc.NoWait, map[*entry]bool{}
 	}
-	var newest base.Timestamp
 	err = t.call(ctx, call, func(share rpc.Part, reply *rpc.Reply) error {
 		if reply.Status == rpc.Waiting {
 			t.onWaiting(reply.Holders)
@@ -222,7 +227,7 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 			default:
 				e.lockedAt, e.stored, e.written = max(now.Latest, got.Written), got.Row, got.Written
 				e.settleChange()
-				newest = max(newest, got.Written)
+				t.newest = max(t.newest, got.Written)
 			}
 		}
 		return nil
@@ -231,13 +236,16 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 	t.victim.Store(false)
 	// Statements must not see a mixed state, so what is newer than the snapshot pulls it up.
 	switch {
-	case err != nil || t.snapshot == 0 || newest <= t.snapshot:
+	case err != nil || !t.behind():
 		return skipped, err
 	case t.inStatement && len(t.reads) > t.statement:
 		return nil, errRestart
 	}
 	return skipped, t.advance(ctx)
 }
+
+// behind reports whether a lock has shown a row that is newer than the snapshot.
+func (t *Txn) behind() bool { return t.snapshot != 0 && t.snapshot < t.newest }
 
 // takeAge gives the transaction its id, which also says how old it is.
 func (t *Txn) takeAge(latest base.Timestamp) {

@@ -31,7 +31,7 @@ func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timest
 		age := min(t.options.MaxStaleness, maxStaleness)*99/100 - now.Latest.Sub(now.Earliest)
 		t.snapshot, t.stale = now.Latest.Add(-max(age, 0)), age > 0
 	}
-	if t.snapshot < atLeast {
+	if t.snapshot < max(atLeast, t.newest) {
 		if err := t.advance(ctx); err != nil {
 			return 0, err
 		}

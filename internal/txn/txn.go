@@ -33,9 +33,10 @@ type Txn struct {
 	ended   bool
 
 	snapshot base.Timestamp
-	stale    bool   // the snapshot is old enough for a follower to answer
-	reads    []read // at the snapshot
-	fan      int    // how many ranges the next Scan asks at once
+	newest   base.Timestamp // of the rows read under locks
+	stale    bool           // the snapshot is old enough for a follower to answer
+	reads    []read         // at the snapshot
+	fan      int            // how many ranges the next Scan asks at once
 
 	entries btree.Map[base.Key, *entry]
 	undo    []undo
