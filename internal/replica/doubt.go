@@ -63,15 +63,26 @@ func (r *replica) trust(term uint64, floor position) {
 	if term > hard.Term || hard.Vote == 0 {
 		hard.Term, hard.Vote = max(term, hard.Term), uint64(r.id)
 	}
-	if floor.compare(floorOf(hard)) > 0 {
-		hard.FloorTerm, hard.FloorIndex = floor.term, floor.index
-	}
-	hard.Trusted = r.shard.store.doubt
+	hard.FloorTerm, hard.FloorIndex, hard.Trusted = floor.term, floor.index, r.shard.store.doubt
 	r.log.SetState(hard)
 	r.doubt = nil
 	r.shard.count.inDoubt.Add(-1)
 	r.startRaft()
 	r.visitIn(nextInLine)
+}
+
+// doubtAgain is for a replica whose floor may be what keeps its range from electing anyone. The entry that set it
+// may never have been committed, and have been lost since; a new poll shows what the logs hold now.
+func (r *replica) doubtAgain() bool {
+	if r.meetsFloor(r.lastEntry()) || !r.forced() && slices.ContainsFunc(r.Descriptor.Replicas, func(other directory.Replica) bool {
+		return other.Role != directory.Learner && !r.shard.live(other.ID.Node())
+	}) {
+		return false
+	}
+	r.raft, r.doubt, r.campaigns = nil, &doubt{pollAt: r.shard.now}, 0
+	r.shard.count.inDoubt.Add(1)
+	r.visitIn(0)
+	return true
 }
 
 func floorOf(hard raftlog.State) position { return position{hard.FloorTerm, hard.FloorIndex} }
@@ -188,11 +199,10 @@ func (s *shard) onPoll(r *replica, m *message) {
 	if removed && m.to() != anyReplica(s.cfg.Self.Node) && answer.Descriptor == nil {
 		return
 	}
-	last := floorOf(hard)
-	if term, err := log.Term(log.LastIndex()); err == nil && last.compare(position{term, log.LastIndex()}) < 0 {
-		last = position{term, log.LastIndex()}
-	}
-	answer.Term, answer.LogTerm, answer.Index = hard.Term, last.term, last.index
+	// Its own floor is left out, or one that no log reaches would be passed round for ever. Whatever was
+	// committed is still in some log, as at most a minority has lost state.
+	answer.Term, answer.Index = hard.Term, log.LastIndex()
+	answer.LogTerm, _ = log.Term(answer.Index)
 	s.send(m.from().Node(), answer)
 }
 

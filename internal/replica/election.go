@@ -150,6 +150,9 @@ func (r *replica) tendElection() {
 		r.campaignAt = s.now + time.Duration(r.placeInLine())*nextInLine
 	}
 	if s.now >= r.campaignAt {
+		if r.campaigns >= 3 && r.doubtAgain() {
+			return
+		}
 		// One that keeps losing is probably cut off from a leader that the others still have.
 		wait := campaignAgain << min(r.campaigns/3, 2)
 		r.campaigns++

@@ -37,7 +37,7 @@ type message struct {
 	// Raft's message. The other kinds borrow its To, From, Term, LogTerm and Index.
 	raftpb.Message
 	Epoch uint64   // a follower's answer: the promise that binds it to this leader
-	Start base.Key // a heartbeat: where the range starts
+	Start base.Key // a heartbeat or a pre-vote: where the range starts
 
 	Nonce        uint64
 	Descriptor   *directory.Descriptor // polled
@@ -80,7 +80,7 @@ func (m *message) Code(c *codec.Coder) {
 			codec.Uint(c, &e.Type)
 			c.Bytes(&e.Data)
 		})
-	case raftpb.MsgHeartbeat:
+	case raftpb.MsgHeartbeat, raftpb.MsgPreVote:
 		codec.String(c, &m.Start)
 	default:
 		c.Bool(&m.Reject)
@@ -150,6 +150,9 @@ func (r *replica) receive(from base.Process, m *message) {
 	case missing, doubting:
 		if r.lead != nil && m.Term == r.term {
 			r.lead.onTrouble(from, m)
+		} else if r.lead == nil && m.Kind == missing && r.campaigns > 1 && r.Descriptor.Has(m.from()) {
+			// It missed the split that started this range, and its vote may be the one that is lacking.
+			r.startSnapshot(m.from(), nil)
 		}
 	}
 }
@@ -168,7 +171,7 @@ type earlyMessage struct {
 
 func (s *shard) onUnknownRange(from base.Process, m *message) {
 	switch e := &s.early; {
-	case m.Type == raftpb.MsgHeartbeat:
+	case m.Type == raftpb.MsgHeartbeat || m.Type == raftpb.MsgPreVote:
 		// If another range has its keys, that one will split or be removed first.
 		if in := s.snapshots.incoming[m.Range]; s.store.spans.owner(m.Start) == 0 || in != nil && in.holds && in.done == nil {
 			s.send(from.Node, m.answer(missing))

@@ -113,6 +113,8 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 		if len(m.Entries) == 0 && !r.probing || !r.shard.live(out.to().Node()) {
 			return
 		}
+	case raftpb.MsgPreVote:
+		out.Start = r.Descriptor.Span.Start
 	case raftpb.MsgTimeoutNow:
 		out.Index = r.Applied
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:

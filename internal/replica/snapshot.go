@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/assert"
 	"regionfast/internal/base"
 	"regionfast/internal/codec"
+	"regionfast/internal/directory"
 	"regionfast/internal/replica/state"
 	"regionfast/internal/storage"
 )
@@ -48,8 +49,9 @@ type snapshots struct {
 }
 
 type outgoing struct {
-	leader   *leader
-	follower *follower
+	from     *replica
+	to       directory.ReplicaID
+	follower *follower // nil if it is not sent as a leader
 	nonce    uint64
 	first    snapshotChunk
 	export   *storage.Export // nil once all is sent
@@ -68,22 +70,31 @@ type incoming struct {
 }
 
 func (l *leader) sendSnapshot(f *follower) {
-	s := l.shard
-	if f.snapshot != nil || s.now < f.snapshotAt || len(s.snapshots.outgoing) >= maxSnapshots || s.snapshots.inFlight >= maxSnapshotBytes {
-		return
+	if f.snapshot == nil && l.shard.now >= f.snapshotAt {
+		f.snapshot = l.startSnapshot(f.id, f)
+	}
+}
+
+// startSnapshot returns nil if this is not the time. Any replica may send one, since what it has applied is committed.
+func (r *replica) startSnapshot(to directory.ReplicaID, f *follower) *outgoing {
+	s := r.shard
+	if len(s.snapshots.outgoing) >= maxSnapshots || s.snapshots.inFlight >= maxSnapshotBytes ||
+		slices.ContainsFunc(s.snapshots.outgoing, func(o *outgoing) bool { return o.from == r && o.to == to }) {
+		return nil
 	}
 	s.rows.commit()
-	f.snapshot = &outgoing{leader: l, follower: f, nonce: s.cfg.Host.Random(), export: s.cfg.Rows.Export(l.Descriptor.Span), heardAt: s.now}
-	f.snapshot.first = snapshotChunk{State: codec.Append(nil, l.State), Horizon: base.Timestamp(s.store.horizon.Load())}
-	s.snapshots.outgoing = append(s.snapshots.outgoing, f.snapshot)
+	o := &outgoing{from: r, to: to, follower: f, nonce: s.cfg.Host.Random(), export: s.cfg.Rows.Export(r.Descriptor.Span), heardAt: s.now}
+	o.first = snapshotChunk{State: codec.Append(nil, r.State), Horizon: base.Timestamp(s.store.horizon.Load())}
+	s.snapshots.outgoing = append(s.snapshots.outgoing, o)
 	s.sendChunks()
+	return o
 }
 
 // sendChunks fills the window, for the oldest snapshots first. Each waits for its first chunk to be taken.
 func (s *shard) sendChunks() {
 	for _, o := range s.snapshots.outgoing {
 		for o.export != nil && (o.sent == 0 || s.snapshots.inFlight < maxSnapshotBytes && (o.sent > 1 || len(o.unacked) == 0)) {
-			m, c := o.leader.message(chunk, o.follower.id), o.first
+			m, c := o.from.message(chunk, o.to), o.first
 			var err error
 			c.Rows, c.Last, err = o.export.Next(chunkBytes)
 			assert.NoError(err, "reading rows for a snapshot")
@@ -104,16 +115,18 @@ func (s *shard) onChunkAnswer(m *message) {
 		return
 	}
 	o := s.snapshots.outgoing[i]
-	l, f := o.leader, o.follower
-	switch o.heardAt = s.now; m.Kind {
-	case chunkTaken:
+	l, f := o.from.lead, o.follower
+	switch o.heardAt = s.now; {
+	case m.Kind == chunkTaken:
 		if len(o.unacked) > 0 {
 			s.snapshots.inFlight, o.unacked = s.snapshots.inFlight-o.unacked[0], o.unacked[1:]
 		}
-	case chunkRefused:
+	case f == nil:
+		s.endSnapshot(o)
+	case m.Kind == chunkRefused:
 		s.endSnapshot(o)
 		f.missing, f.snapshotAt = false, s.now+time.Second
-	case installed:
+	case m.Kind == installed:
 		s.endSnapshot(o)
 		s.count.snapshotsSent.Add(1)
 		f.missing, l.probing = false, true
@@ -136,7 +149,9 @@ func (s *shard) endSnapshot(o *outgoing) {
 	if o.export != nil {
 		o.export.Close()
 	}
-	o.follower.snapshot = nil
+	if o.follower != nil {
+		o.follower.snapshot = nil
+	}
 	s.snapshots.outgoing = slices.DeleteFunc(s.snapshots.outgoing, func(other *outgoing) bool { return other == o })
 }
 
