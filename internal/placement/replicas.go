@@ -77,7 +77,7 @@ func (c *Cluster) Step(d *directory.Descriptor, targets []base.NodeID, caughtUp 
 	return next
 }
 
-// spare reports whether a region has fewer voters than targets.
+// spare reports whether a region can keep one more voter: it has fewer than its targets, or would stay a minority.
 func (c *Cluster) spare(region string, targets []base.NodeID, voters []Node) bool {
 	room := 0
 	for _, t := range targets {
@@ -85,6 +85,7 @@ func (c *Cluster) spare(region string, targets []base.NodeID, voters []Node) boo
 			room++
 		}
 	}
+	room = max(room, Copies/2)
 	for _, v := range voters {
 		if v.Region == region {
 			room--
