@@ -249,10 +249,12 @@ func (c *cluster) retireIfLeaving(n *node) {
 		for n.Clock().Retire(ctx) != nil || c.holdsReplicas(n) {
 			_ = host.Sleep(ctx, p, 200*ms)
 		}
-		c.After(0, func() {
-			c.tell("%v has left", n)
-			c.remove(n)
-			c.setStanding(n, roster.Removed, func() { c.leaving = nil })
+		c.setStanding(n, roster.Removed, func() {
+			if c.leaving == n {
+				c.tell("%v has left", n)
+				c.remove(n)
+				c.leaving = nil
+			}
 		})
 	})
 }

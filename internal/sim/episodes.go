@@ -65,6 +65,7 @@ func oldDisks(c *cluster) {
 func wipes(c *cluster) {
 	losers := c.losers()
 	c.wiping = true
+	before := c.nodes[0].Clock().Status().Slots
 	wipe := func(c *cluster) {
 		if len(losers) > 0 && c.timeOutlives(losers[0]) {
 			n := losers[0]
@@ -75,21 +76,43 @@ func wipes(c *cluster) {
 		}
 	}
 	c.strike(append(slices.Repeat([]fault{wipe}, 1+len(c.faults)/2), c.faults...))
+	for end := c.Now() + recovery; !c.whole(); c.pass(100 * ms) {
+		if c.Now() > end {
+			c.forceTimeIfLost(before)
+			break
+		}
+	}
 	c.settle()
 	c.wiping = false
 }
 
-// timeOutlives reports whether three slots would be left without a node, wherever any node thinks they are.
-func (c *cluster) timeOutlives(lost *node) bool {
-	var gone [clock.Slots]int
+// forceTimeIfLost is the operator, in the one case that needs one: a slot that is on the move vouches for
+// nothing until its new keeper speaks, so with those of wiped nodes it may make three.
+func (c *cluster) forceTimeIfLost(before [clock.Slots]clock.SlotStatus) {
+	lost := c.countSlots(func(i int, slot clock.SlotStatus) bool {
+		return c.node(slot.Holder) == nil || slot.Generation != before[i].Generation && !slot.Speaking
+	})
+	if lost > clock.Slots/2 && c.nodes[0].Clock().Force() == nil {
+		c.tell("an operator forces time to restart")
+	}
+}
+
+// countSlots returns how many slots are as asked, in the view of any node.
+func (c *cluster) countSlots(is func(int, clock.SlotStatus) bool) int {
+	found := map[int]bool{}
 	for _, n := range c.nodes {
 		for i, slot := range n.Clock().Status().Slots {
-			if holder := c.node(slot.Holder); holder == nil || holder == lost {
-				gone[i] = 1
+			if is(i, slot) {
+				found[i] = true
 			}
 		}
 	}
-	return gone[0]+gone[1]+gone[2]+gone[3]+gone[4] <= clock.Slots/2
+	return len(found)
+}
+
+// timeOutlives reports whether three slots would be left without a node, wherever any node thinks they are.
+func (c *cluster) timeOutlives(lost *node) bool {
+	return c.countSlots(func(_ int, slot clock.SlotStatus) bool { return c.node(slot.Holder) == nil || slot.Holder == lost.ID }) <= clock.Slots/2
 }
 
 // recovery is the promise: after the loss of a region, every range takes writes again within this.
