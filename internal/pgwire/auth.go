@@ -1,31 +1,79 @@
 package pgwire
 
-import "regionfast/internal/sql/sqlerr"
+import (
+	"crypto/x509"
+	"slices"
 
-// authenticate returns nil if the client has proved that it is user, or need not.
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
+
+	"regionfast/internal/sql/sqlerr"
+)
+
+// authenticate returns nil if the client has proved that it is user, or need not. One that shows a
+// certificate is judged by that, and any other by its password.
 func (c *conn) authenticate(user string) error {
 	if c.server.tls == nil {
 		return nil
-	}
-	err := c.checkCertificate(user)
-	if err != nil {
-		c.server.log.Info("SQL login refused", "user", user, "client", c.socket.RemoteAddr().String(), "reason", err)
-	} else {
-		c.server.log.Info("SQL login", "user", user, "client", c.socket.RemoteAddr().String())
-	}
-	return err
-}
-
-func (c *conn) checkCertificate(user string) error {
-	if c.encrypted() == nil {
-		return sqlerr.New("28000", "this server admits only connections that use TLS")
+	} else if c.encrypted() == nil {
+		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "this server admits only connections that use TLS")
 	}
 	chains := c.encrypted().ConnectionState().VerifiedChains
 	if len(chains) == 0 {
-		return sqlerr.New("28000", "connection requires a valid client certificate")
+		return c.checkPassword(user)
 	}
-	if chains[0][0].Subject.CommonName != user {
-		return sqlerr.New("28000", "certificate authentication failed for user %q", user)
+	// A certificate that can serve is a node's, whatever it is called.
+	if leaf := chains[0][0]; leaf.Subject.CommonName != user || slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
+		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "certificate authentication failed for user %q", user)
 	}
 	return nil
+}
+
+const scramMechanism = "SCRAM-SHA-256"
+
+// checkPassword runs SCRAM (RFC 7677), in which the password never reaches us.
+func (c *conn) checkPassword(user string) error {
+	// Whatever goes wrong, the client learns no more than this.
+	refused := sqlerr.New(sqlerr.InvalidPassword, "password authentication failed for user %q", user)
+	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) {
+		return c.server.engine.Credentials(c.ctx, user), nil // the name inside the exchange does not count
+	})
+	if err != nil {
+		return err
+	}
+	exchange := server.NewConversation()
+
+	answer, err := c.ask(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	if err != nil {
+		return err
+	}
+	var first pgproto3.SASLInitialResponse
+	if first.Decode(answer) != nil || first.AuthMechanism != scramMechanism {
+		return refused
+	}
+	challenge, err := exchange.Step(string(first.Data))
+	if err != nil {
+		return refused
+	}
+	if answer, err = c.ask(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
+		return err
+	}
+	proof, err := exchange.Step(string(answer))
+	if err != nil || !exchange.Valid() {
+		return refused
+	}
+	c.keep((&pgproto3.AuthenticationSASLFinal{Data: []byte(proof)}).Encode(c.buf))
+	return nil
+}
+
+// ask sends a message of authentication, and returns the body of the answer.
+func (c *conn) ask(question pgproto3.BackendMessage) ([]byte, error) {
+	c.keep(question.Encode(c.buf))
+	if err := c.Flush(); err != nil {
+		return nil, err
+	}
+	if kind, err := c.in.peek(); err == nil && kind != 'p' {
+		return nil, protocolViolation("expected SASL response, got message type %d", kind)
+	}
+	return c.in.message(maxStartupPacket)
 }

@@ -71,7 +71,7 @@ func (b *batch) add(kind byte, body []byte) error {
 	case 'S':
 		r.Kind = sql.Sync
 	case 'F':
-		return sqlerr.New("0A000", "the fast-path function call protocol is not supported")
+		return sqlerr.New(sqlerr.FeatureNotSupported, "the fast-path function call protocol is not supported")
 	default:
 		return protocolViolation("invalid frontend message type %d", kind)
 	}

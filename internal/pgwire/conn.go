@@ -41,10 +41,10 @@ func newConn(s *Server, socket net.Conn) *conn {
 	return c
 }
 
-var errShutdown = sqlerr.New("57P01", "terminating connection due to administrator command")
+var errShutdown = sqlerr.New(sqlerr.AdminShutdown, "terminating connection due to administrator command")
 
 func protocolViolation(format string, args ...any) error {
-	return sqlerr.New("08P01", format, args...)
+	return sqlerr.New(sqlerr.ProtocolViolation, format, args...)
 }
 
 // wake ends a wait for the client's next message.
@@ -75,7 +75,7 @@ func (c *conn) guard(f func() error) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			c.server.log.Error("panic in an SQL connection", "panic", p, "stack", string(debug.Stack()))
-			err = sqlerr.New("XX000", "internal error: see the node's log")
+			err = sqlerr.New(sqlerr.InternalError, "internal error: see the node's log")
 		}
 	}()
 	return f()
@@ -128,7 +128,7 @@ func (c *conn) gatherInTime() (last bool, err error) {
 	c.socket.SetReadDeadline(time.Now().Add(limit))
 	defer c.socket.SetReadDeadline(time.Time{})
 	if last, err = c.gather(); errors.Is(err, os.ErrDeadlineExceeded) {
-		err = sqlerr.New("25P03", "terminating connection due to idle-in-transaction timeout")
+		err = sqlerr.New(sqlerr.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
 	}
 	return last, err
 }
@@ -219,14 +219,14 @@ func (r *copyReader) next() ([]byte, error) {
 	}
 	switch {
 	case err != nil: // never io.EOF, which would commit half of the data
-		return nil, sqlerr.New("08006", "lost the connection during COPY: %v", err)
+		return nil, sqlerr.New(sqlerr.ConnectionFailure, "lost the connection during COPY: %v", err)
 	case kind == 'd':
 		return body, nil
 	case kind == 'c':
 		return nil, io.EOF
 	case kind == 'f':
 		f := fields{rest: body}
-		return nil, sqlerr.New("57014", "COPY from stdin failed: %s", f.cstring())
+		return nil, sqlerr.New(sqlerr.QueryCanceled, "COPY from stdin failed: %s", f.cstring())
 	case kind == 'H' || kind == 'S':
 		return nil, nil
 	}

@@ -3,7 +3,6 @@ package pgwire
 import (
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -23,30 +22,33 @@ const (
 // start takes a connection to its first ReadyForQuery. After a cancel request it leaves no session.
 func (c *conn) start() error {
 	params, err := c.admit()
-	if err != nil || params == nil {
+	if params == nil {
 		return err
 	}
-	c.keep((&pgproto3.AuthenticationOk{}).Encode(c.buf))
-	session, err := c.server.engine.NewSession(c.ctx, params, c)
-	if err != nil {
-		return c.refuse(err)
+	if err == nil {
+		c.keep((&pgproto3.AuthenticationOk{}).Encode(c.buf))
+		c.session, err = c.server.engine.NewSession(c.ctx, params, c)
 	}
-	c.session = session
+	if c.logLogin(params["user"], err); err != nil {
+		return err
+	}
 	rand.Read(c.secret[:])
 	if !c.server.register(c) {
-		return sqlerr.New("53300", "sorry, too many clients already")
+		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already")
 	}
-	c.keep((&pgproto3.BackendKeyData{ProcessID: session.ID(), SecretKey: c.secret[:]}).Encode(c.buf))
+	c.keep((&pgproto3.BackendKeyData{ProcessID: c.session.ID(), SecretKey: c.secret[:]}).Encode(c.buf))
 	c.ReadyForQuery('I')
 	return c.Flush()
 }
 
-// refuse gives a failure to open a session an SQLSTATE, if it has none.
-func (c *conn) refuse(err error) error {
-	if known := (*sqlerr.Error)(nil); errors.As(err, &known) {
-		return err
+func (c *conn) logLogin(user string, err error) {
+	switch client := c.socket.RemoteAddr().String(); {
+	case c.server.tls == nil: // the name proves nothing
+	case err == nil:
+		c.server.log.Info("SQL login", "user", user, "client", client)
+	default:
+		c.server.log.Info("SQL login refused", "user", user, "client", client, "reason", err)
 	}
-	return sqlerr.New("57P03", "cannot open a session: %v", err)
 }
 
 // admit is the part of start in which the client is a stranger, and is held to a stranger's bounds.
@@ -58,7 +60,7 @@ func (c *conn) admit() (params map[string]string, err error) {
 		return nil, err
 	}
 	if params["user"] == "" {
-		return nil, sqlerr.New("28000", "no PostgreSQL user name specified in startup packet")
+		return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "no PostgreSQL user name specified in startup packet")
 	}
 	return params, c.authenticate(params["user"])
 }
@@ -83,7 +85,7 @@ func (c *conn) negotiate() (map[string]string, error) {
 		case code>>16 == 3:
 			return c.readParameters(&f, code&0xffff)
 		default:
-			err = sqlerr.New("0A000", "unsupported frontend protocol %d.%d: server supports 3.0", code>>16, code&0xffff)
+			err = sqlerr.New(sqlerr.FeatureNotSupported, "unsupported frontend protocol %d.%d: server supports 3.0", code>>16, code&0xffff)
 		}
 		if err != nil {
 			return nil, err

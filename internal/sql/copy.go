@@ -2,7 +2,6 @@ package sql
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -44,8 +43,8 @@ func (s *Session) copy(n *pg.CopyStmt, source string, at *step) (string, error) 
 // copyRows is how many rows are parsed before they are written.
 const copyRows = 16384
 
-// copyFrom takes in all the data first. The transaction would have to hold it anyway, and so it can be run
-// again, and can guess that its keys are free: a COPY of any size commits in one round.
+// copyFrom keeps the data that it reads, so that it can be run again, and so can guess that its keys are
+// free: a COPY of any size commits in one round.
 func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string, at *step) (rows int64, err error) {
 	var fields []types.Field
 	p, err := orReload(s, func() (p *exec.Plan, err error) {
@@ -61,21 +60,19 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		err = s.mayWrite(p.Writes)
 	}
 	if err == nil && at.copied == nil {
-		at.copied, err = s.receive(options.Binary, len(fields))
+		at.copied = &copyData{budget: &s.engine.budget}
+		at.copied.from, s.lost = s.client.CopyIn(options.Binary, len(fields))
+		s.attempt.mark, s.out.lastComplete, err = 0, -1, s.lost
 	}
 	if err != nil {
 		return 0, err
 	}
-	defer s.engine.budget.Release(int64(len(at.copied)))
-	if err := s.engine.budget.Take(int64(len(at.copied))); err != nil {
-		return 0, err
-	}
-
+	at.copied.next = 0
 	names := make([]string, len(fields))
 	for i, field := range fields {
 		names[i] = field.Name
 	}
-	reader, table := copyio.NewReader(bytes.NewReader(at.copied), options, names), p.Uses[0]
+	reader, table := copyio.NewReader(at.copied, options, names), p.Uses[0]
 	// A row may refer to one of the same table that comes much later.
 	together := slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent == table.ID })
 	start := s.Txn().Savepoint()
@@ -101,42 +98,47 @@ func (s *Session) parseRow(reader *copyio.Reader, fields []types.Field, values [
 	if err == io.EOF {
 		return values, false, nil
 	}
-	for i := 0; i < len(row) && err == nil; i++ {
-		var v types.Value
-		v, err = s.decode(fields[i].Type, row[i], reader.Binary)
+	// PostgreSQL converts the fields that a line has before it misses the others.
+	short := err != nil && !reader.Binary && len(row) < len(fields) && sqlerr.CodeOf(err) == sqlerr.BadCopyFileFormat
+	for i := 0; i < len(row) && (err == nil || short); i++ {
+		v, err := s.decode(fields[i].Type, row[i], reader.Binary)
+		if err != nil {
+			return nil, false, err
+		}
 		values = append(values, v)
 	}
 	return values, true, err
 }
 
-// receive asks the client for the data of a COPY, and returns it, never nil.
-func (s *Session) receive(binary bool, columns int) ([]byte, error) {
-	from, err := s.client.CopyIn(binary, columns)
-	if err != nil {
-		s.lost = err
-		return nil, err
-	}
-	s.attempt.mark, s.out.lastComplete = 0, -1
-	var data bytes.Buffer
-	var taken int64
-	defer func() { s.engine.budget.Release(taken) }()
-	for data.Grow(1); ; {
-		n, err := io.CopyN(&data, from, 256<<10)
-		if taken += n; s.engine.budget.Take(n) != nil {
-			err = s.engine.budget.Take(0)
-		}
-		if err == io.EOF {
-			return data.Bytes(), nil
-		} else if err == nil {
-			err = s.env.Interrupted()
-		} else if _, ours := errors.AsType[*sqlerr.Error](err); !ours {
-			s.lost = err
-		}
-		if err != nil {
-			s.attempt.final = true
-			return nil, err
+// copyData is the client's side of COPY FROM, as a reader that can start over.
+type copyData struct {
+	from   io.Reader
+	err    error // that from has ended with
+	chunks [][]byte
+	next   int // the chunk to read
+	budget *exec.Budget
+	bytes  int64
+}
+
+func (d *copyData) Read(p []byte) (int, error) {
+	if d.next == len(d.chunks) && d.err == nil {
+		var n int
+		n, d.err = d.from.Read(p)
+		d.chunks, d.bytes = append(d.chunks, bytes.Clone(p[:n])), d.bytes+int64(n)
+		if err := d.budget.Take(int64(n)); err != nil {
+			d.err = err
 		}
 	}
+	if d.next == len(d.chunks) {
+		return 0, d.err
+	}
+	n := copy(p, d.chunks[d.next])
+	if rest := d.chunks[d.next][n:]; len(rest) > 0 {
+		d.chunks[d.next] = d.chunks[d.next][:n]
+		d.chunks = slices.Insert(d.chunks, d.next+1, rest)
+	}
+	d.next++
+	return n, nil
 }
 
 func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) (int64, error) {

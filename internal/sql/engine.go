@@ -16,6 +16,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -33,7 +34,8 @@ type Config struct {
 	Cluster   kv.Cluster
 	WallClock func() time.Time
 	Node      base.NodeID
-	Memory    int64 // the node's budget in bytes, of which statements may hold half
+	Memory    int64        // the node's budget in bytes, of which statements may hold half
+	Log       *slog.Logger // for changes of privileges; may be nil
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.
@@ -54,6 +56,9 @@ type Engine struct {
 func NewEngine(config Config) *Engine {
 	if config.WallClock == nil {
 		config.WallClock = time.Now
+	}
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
 	}
 	if config.Memory == 0 {
 		config.Memory = 512 << 20

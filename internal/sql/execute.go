@@ -97,11 +97,14 @@ func (s *Session) freshCatalog() (err error) {
 // if that is not nil, which writes it to the client's buffer or says how many bytes of it it has kept.
 func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, send func([]types.Value) (kept int)) (rows int64, err error) {
 	t := &s.txn
+	if err := s.permitPlan(plan); err != nil {
+		return 0, err
+	}
 	if plan.Writes != "" {
 		if err := s.mayWrite(plan.Writes); err != nil {
 			return 0, err
 		}
-	} else if a := &s.attempt; t.kv == nil && a.whole && a.implicit && a.queries == 1 && !a.guess && !plan.Volatile {
+	} else if a := &s.attempt; t.kv == nil && a.whole && a.implicit && a.work == 1 && !a.guess && !plan.Volatile {
 		t.stale = s.settings.current.MaxStaleness > 0
 	}
 	t.queried = true
@@ -120,13 +123,14 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, send fun
 		}
 		return s.stream()
 	}
-	flushes := s.out.flushes
+	flushes, key := s.out.flushes, t.key
 	run := func() error {
 		if restarted {
 			if s.out.flushes != flushes {
 				return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to concurrent update")
 			}
 			s.client.Truncate(mark)
+			t.key = key // if this statement set it, that write has been undone
 		}
 		restarted, rows, t.deferred, s.splits, s.run.Params = true, 0, t.deferred[:deferred], nil, params
 		return s.run.Run(plan, input, emit)

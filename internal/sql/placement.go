@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
@@ -63,6 +64,8 @@ func (s *Session) placed(function, name string) (*catalog.Index, *catalog.Column
 	if s.txn.readOnly {
 		return nil, nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute %s() in a read-only transaction", function)
 	} else if err := s.freshCatalog(); err != nil {
+		return nil, nil, err
+	} else if err := access.CheckSuperuser(s.role(), "change placement"); err != nil {
 		return nil, nil, err
 	}
 	scope := s.Scope()

@@ -139,6 +139,9 @@ func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
 func (s *Session) openCursor(p *portal) error {
 	return s.replanning(func() error {
 		plan, err := s.currentPlan(p)
+		if err == nil {
+			err = s.permitPlan(plan)
+		}
 		if err != nil {
 			return err
 		}

@@ -235,6 +235,11 @@ func (s *Session) bind(r *Request) (err error) {
 	if err != nil {
 		return err
 	}
+	if from.statement.class == classQuery {
+		if _, err := s.planFor(from); err != nil {
+			return err
+		}
+	}
 	p := &s.portal
 	if r.Portal == "" {
 		p.close()

@@ -35,6 +35,9 @@ func (c changer) Run(p *exec.Plan, emit func([]types.Value) error) error {
 
 // changeSchema runs a DDL statement.
 func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
+	if err := s.permitSchemaChange(n); err != nil {
+		return "", err
+	}
 	if command := ddl.Standalone(n); command != "" {
 		if err := s.outsideBlock(at, command); err != nil {
 			return "", err

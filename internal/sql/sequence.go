@@ -246,6 +246,8 @@ func init() {
 				return types.Null, sqlerr.New(sqlerr.WrongObjectType, "%q is not a sequence", types.RegClass.Format(&s.env, args[0]))
 			} else if s.txn.readOnly && name != "currval" {
 				return types.Null, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute %s() in a read-only transaction", name)
+			} else if err := s.permitSequence(name, table); err != nil {
+				return types.Null, err
 			}
 			n, err := eval(s, table, args[1:])
 			return types.NewInt(n), err

@@ -23,6 +23,7 @@ type Session struct {
 	client   Client
 	id       uint32
 	user     string
+	roleID   catalog.ID
 	database catalog.ID
 
 	settings sessionSettings
@@ -76,6 +77,9 @@ func (e *Engine) NewSession(ctx context.Context, startup map[string]string, clie
 }
 
 func (s *Session) start(startup map[string]string) (err error) {
+	if err := s.logIn(); err != nil {
+		return err
+	}
 	name := cmp.Or(startup["database"], s.user)
 	s.database, err = orReload(s, func() (catalog.ID, error) {
 		if database := s.pin.Snapshot().Database(name); database != nil {
@@ -119,7 +123,7 @@ type step struct {
 	statement *statement // of a Parse or of a stepSimple
 	err       error      // of parsing
 	alone     bool       // a stepSimple is the only statement of its Query
-	copied    []byte     // what the client has sent to COPY FROM, kept for a second attempt
+	copied    *copyData  // what the client has sent to COPY FROM, kept for a second attempt
 }
 
 type stepKind uint8
@@ -161,6 +165,11 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 			}
 		}
 		steps = steps[n:]
+	}
+	for _, st := range s.steps {
+		if st.copied != nil {
+			s.engine.budget.Release(st.copied.bytes)
+		}
 	}
 	clear(s.steps)
 	if cap(s.steps) > 256 {

@@ -27,7 +27,8 @@ type transaction struct {
 	kv     kv.Txn // begun when first needed, by when its options are known
 	traced kv.Txn // stands in for kv during EXPLAIN ANALYZE
 	key    string
-	doomed error // why it must never commit, whatever savepoint it returns to
+	keyAt  kv.Savepoint // just before the key was written
+	doomed error        // why it must never commit, whatever savepoint it returns to
 
 	settings   sessionSettings // at its start
 	savepoints []savepoint
@@ -179,10 +180,16 @@ func (s *Session) useKey(key string, local bool) error {
 	if err := s.mayWrite("SET regionfast.idempotency_key"); err != nil {
 		return err
 	}
-	table, values := catalog.IdempotencyKeys, []types.Value{types.NewString(key), types.NewTimestamptz(s.env.StatementTime)}
-	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
 	t.key = key
-	t.doomed = s.Txn().UseKey(s.env.Context, base.Key(s.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
+	return s.writeKey()
+}
+
+func (s *Session) writeKey() error {
+	t, txn := &s.txn, s.Txn()
+	table, values := catalog.IdempotencyKeys, []types.Value{types.NewString(t.key), types.NewTimestamptz(s.env.StatementTime)}
+	s.out.scratch = table.AppendRowKey(s.out.scratch[:0], values)
+	t.keyAt = txn.Savepoint()
+	t.doomed = txn.UseKey(s.env.Context, base.Key(s.out.scratch), table.AppendRow(make([]byte, 0, 16), values))
 	return t.doomed
 }
 
@@ -346,5 +353,11 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 	s.pin.RollbackTo(point.catalog, point.catalogLocked)
 	s.settings, t.deferred, t.timing = point.settings, point.deferred, point.timing
 	t.savepoints, t.readOnly, t.failed = t.savepoints[:i+1], point.readOnly, false
+	// The key is not rolled back: a transaction that has named one never commits without it.
+	if t.key != "" && t.doomed == nil && point.writes <= t.keyAt {
+		if err := s.writeKey(); err != nil {
+			return "", err
+		}
+	}
 	return "ROLLBACK", nil
 }

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
@@ -62,7 +63,10 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 	case *pg.Node_LockStmt:
 		tag, err = "LOCK TABLE", s.lockTables(n.LockStmt, at)
 	default:
-		if !p.statement.schemaChange() {
+		if tag = access.Tag(p.statement.node); tag != "" {
+			err = s.changeAccess(p.statement.node)
+			break
+		} else if !p.statement.schemaChange() {
 			return sqlerr.Unsupported("%s", plan.Describe(p.statement.node))
 		}
 		tag, err = s.changeSchema(p.statement.node, at)

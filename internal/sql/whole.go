@@ -20,7 +20,7 @@ type shape struct {
 	whole      bool
 	guess      bool
 	statements int // that are executed, BEGIN and COMMIT included
-	queries    int
+	work       int // those of them that are not SET or SHOW
 	implicit   bool
 }
 
@@ -75,9 +75,10 @@ func (s *Session) survey(steps []step) shape {
 			found.whole = false
 			continue
 		}
+		if st.class != classSetting {
+			found.work++
+		}
 		switch found.guess = found.guess || st.mayWrite; st.class {
-		case classQuery:
-			found.queries++
 		case classBegin:
 			found.implicit = false
 		case classCommit:
@@ -181,7 +182,7 @@ func (s *Session) runWhole(steps []step, found shape) error {
 
 // settled reports whether an error ends a transaction whatever it guessed.
 func settled(err error) bool {
-	for _, cause := range []error{kv.ErrAmbiguous, kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrDiskFull, context.Canceled, context.DeadlineExceeded} {
+	for _, cause := range []error{kv.ErrAmbiguous, kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrDiskFull, kv.ErrTooLarge, context.Canceled, context.DeadlineExceeded} {
 		if errors.Is(err, cause) {
 			return true
 		}

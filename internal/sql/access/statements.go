@@ -36,12 +36,21 @@ func grantOrRevoke(isGrant bool) string {
 	return "REVOKE"
 }
 
+// Permit returns an error unless the user is a superuser, or only sets their own password.
+func Permit(user *catalog.Role, statement *pg_query.Node) error {
+	if s := statement.GetAlterRoleStmt(); user != nil && len(s.GetOptions()) == 1 && s.Options[0].GetDefElem().Defname == "password" &&
+		(s.Role.Rolename == user.Name || s.Role.Roletype != pg_query.RoleSpecType_ROLESPEC_CSTRING) {
+		return nil
+	}
+	return CheckSuperuser(user, "change roles or privileges")
+}
+
 // Apply returns the catalog after a statement that user has sent, and a line for the log that holds no password.
 func Apply(scope catalog.Scope, user *catalog.Role, statement *pg_query.Node) (after *catalog.Snapshot, summary string, err error) {
-	c := change{Scope: scope, user: user}
-	if err := CheckSuperuser(user, "change roles or privileges"); err != nil && !c.changesOwnPassword(statement.GetAlterRoleStmt()) {
+	if err := Permit(user, statement); err != nil {
 		return nil, "", err
 	}
+	c := change{Scope: scope, user: user}
 	switch n := statement.Node.(type) {
 	case *pg_query.Node_CreateRoleStmt:
 		err = c.createRole(n.CreateRoleStmt)
@@ -77,14 +86,6 @@ func (c *change) edit(id catalog.ID, f func(*catalog.Role)) {
 	role.MemberOf, role.Grants = slices.Clone(role.MemberOf), maps.Clone(role.Grants)
 	f(&role)
 	c.Snapshot = c.With(&role)
-}
-
-func (c *change) changesOwnPassword(s *pg_query.AlterRoleStmt) bool {
-	if s == nil || c.user == nil || len(s.Options) != 1 || s.Options[0].GetDefElem().Defname != "password" {
-		return false
-	}
-	role, err := c.find(s.Role)
-	return err == nil && role.ID == c.user.ID
 }
 
 // find returns a role other than PUBLIC.
@@ -169,7 +170,7 @@ func (c *change) dropRoles(s *pg_query.DropRoleStmt) error {
 		case err != nil:
 			return err
 		case role.ID == c.user.ID:
-			return sqlerr.New("55006", "current user cannot be dropped")
+			return sqlerr.New(sqlerr.ObjectInUse, "current user cannot be dropped")
 		case role.ID == catalog.OwnerRole || slices.ContainsFunc(catalog.All[*catalog.Table](c.Snapshot), func(t *catalog.Table) bool { return role.Grants[t.ID] != 0 }):
 			return sqlerr.New(sqlerr.DependentObjectsStillExist, "role %q cannot be dropped because some objects depend on it", role.Name).
 				WithHint("Revoke its privileges first.")

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -76,7 +75,8 @@ func (p *Pin) Refresh(ctx context.Context, fence base.Timestamp) error {
 	return p.adopt(next)
 }
 
-// Reload brings in every change that has committed, and reports whether there was any.
+// Reload brings in every change that has committed, and reports whether there was any. It fails as
+// Refresh does.
 func (p *Pin) Reload(ctx context.Context) (changed bool, err error) {
 	if p.private != nil {
 		return false, nil
@@ -86,10 +86,7 @@ func (p *Pin) Reload(ctx context.Context) (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if err = p.adopt(next); errors.Is(err, ErrReplan) {
-		err = nil
-	}
-	return next.Snapshot != before, err
+	return next.Snapshot != before, p.adopt(next)
 }
 
 func (p *Pin) unchanged(next *Cached, tables []*Table) bool {

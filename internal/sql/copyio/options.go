@@ -34,7 +34,7 @@ func ParseOptions(nodes []*pg_query.Node) (Options, error) {
 	for _, node := range nodes {
 		option := node.GetDefElem()
 		if _, twice := given[option.Defname]; twice {
-			return Options{}, sqlerr.New("42601", "conflicting or redundant options")
+			return Options{}, sqlerr.New(sqlerr.SyntaxError, "conflicting or redundant options")
 		}
 		given[option.Defname] = option.Arg
 	}
@@ -47,7 +47,7 @@ func ParseOptions(nodes []*pg_query.Node) (Options, error) {
 		case "binary":
 			o.Binary = true
 		default:
-			return o, sqlerr.New("22023", "COPY format %q not recognized", word(arg))
+			return o, sqlerr.New(sqlerr.InvalidParameterValue, "COPY format %q not recognized", word(arg))
 		}
 	}
 	for _, node := range nodes {
@@ -65,11 +65,11 @@ func (o *Options) set(name string, arg *pg_query.Node) (err error) {
 	switch name {
 	case "quote", "escape", "force_quote", "force_null", "force_not_null":
 		if !o.csv {
-			return sqlerr.New("0A000", "COPY %s available only in CSV mode", name)
+			return sqlerr.New(sqlerr.FeatureNotSupported, "COPY %s available only in CSV mode", name)
 		}
 	case "delimiter", "null":
 		if o.Binary {
-			return sqlerr.New("42601", "cannot specify %s in BINARY mode", strings.ToUpper(name))
+			return sqlerr.New(sqlerr.SyntaxError, "cannot specify %s in BINARY mode", strings.ToUpper(name))
 		}
 	}
 	switch name {
@@ -96,14 +96,14 @@ func (o *Options) set(name string, arg *pg_query.Node) (err error) {
 			o.header, o.matchHeader = true, true
 		case "false", "off", "0":
 		default:
-			err = sqlerr.New("42601", `header requires a Boolean value or "match"`)
+			err = sqlerr.New(sqlerr.SyntaxError, `header requires a Boolean value or "match"`)
 		}
 	case "encoding":
 		if e := strings.ToLower(word(arg)); e != "utf8" && e != "utf-8" {
-			err = sqlerr.New("0A000", "COPY encoding %q is not supported", word(arg))
+			err = sqlerr.New(sqlerr.FeatureNotSupported, "COPY encoding %q is not supported", word(arg))
 		}
 	default:
-		err = sqlerr.New("42601", "option %q not recognized", name)
+		err = sqlerr.New(sqlerr.SyntaxError, "option %q not recognized", name)
 	}
 	return err
 }
@@ -111,15 +111,15 @@ func (o *Options) set(name string, arg *pg_query.Node) (err error) {
 func (o *Options) check() error {
 	switch {
 	case o.Binary && o.header:
-		return sqlerr.New("0A000", "cannot specify HEADER in BINARY mode")
+		return sqlerr.New(sqlerr.FeatureNotSupported, "cannot specify HEADER in BINARY mode")
 	case strings.ContainsAny(o.null+string(rune(o.delimiter)), "\r\n"):
-		return sqlerr.New("22023", "COPY delimiter and null representation cannot use newline or carriage return")
+		return sqlerr.New(sqlerr.InvalidParameterValue, "COPY delimiter and null representation cannot use newline or carriage return")
 	case !o.csv && strings.IndexByte(`\.abcdefghijklmnopqrstuvwxyz0123456789`, o.delimiter) >= 0:
-		return sqlerr.New("22023", `COPY delimiter cannot be "%c"`, o.delimiter)
+		return sqlerr.New(sqlerr.InvalidParameterValue, `COPY delimiter cannot be "%c"`, o.delimiter)
 	case o.csv && o.delimiter == o.quote:
-		return sqlerr.New("22023", "COPY delimiter and quote must be different")
+		return sqlerr.New(sqlerr.InvalidParameterValue, "COPY delimiter and quote must be different")
 	case strings.IndexByte(o.null, o.delimiter) >= 0:
-		return sqlerr.New("0A000", "COPY delimiter must not appear in the NULL specification")
+		return sqlerr.New(sqlerr.FeatureNotSupported, "COPY delimiter must not appear in the NULL specification")
 	}
 	return nil
 }
@@ -138,7 +138,7 @@ func oneByte(name string, arg *pg_query.Node) (byte, error) {
 	if s := word(arg); len(s) == 1 {
 		return s[0], nil
 	}
-	return 0, sqlerr.New("0A000", "COPY %s must be a single one-byte character", name)
+	return 0, sqlerr.New(sqlerr.FeatureNotSupported, "COPY %s must be a single one-byte character", name)
 }
 
 func columns(arg *pg_query.Node) columnSet {

@@ -43,11 +43,11 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 			key.Expr = exprText(e, "", "")
 		}
 		index.Keys, index.Uses = append(index.Keys, key), append(index.Uses, defined.Uses...)
-		words = append(words, strings.Replace(plan.ColumnName(e), "?column?", "expr", 1))
+		words = appendWord(words, strings.Replace(plan.ColumnName(e), "?column?", "expr", 1))
 	}
 	for _, n := range s.IndexIncludingParams {
 		refuse(n.GetIndexElem().Expr != nil, "an expression in INCLUDE")
-		words, index.Include = append(words, n.GetIndexElem().Name), append(index.Include, columnIDs(t, []string{n.GetIndexElem().Name}, "")...)
+		words, index.Include = appendWord(words, n.GetIndexElem().Name), append(index.Include, columnIDs(t, []string{n.GetIndexElem().Name}, "")...)
 	}
 	if s.WhereClause != nil {
 		defined := immutable(must(plan.Define(d.Scope(), t, s.WhereClause, "index predicate", types.Bool)), "index predicate")
@@ -55,6 +55,15 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 	}
 	index.Uses = slices.Compact(sorted(index.Uses))
 	return index, words
+}
+
+// appendWord numbers a word that is there already.
+func appendWord(words []string, word string) []string {
+	unique := word
+	for n := 1; slices.Contains(words, unique); n++ {
+		unique = fmt.Sprint(word, n)
+	}
+	return append(words, unique)
 }
 
 func (d *change) nameIndex(t *catalog.Table, index *catalog.Index, words []string, label string) {

@@ -25,6 +25,7 @@ import (
 
 	"regionfast/internal/kv"
 	"regionfast/internal/row"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -57,6 +58,7 @@ type Plan struct {
 	Params        []*types.Type
 	Slots, Caches int
 	Uses          []*catalog.Table // the definitions that it relies on
+	Needs         []access.Need    // the privileges that its user must hold
 
 	Writes       string // the command, if it writes or locks rows: "INSERT", ForUpdate, ...
 	Volatile     bool   // it calls a volatile function

@@ -1,12 +1,6 @@
 package exec
 
-import (
-	"cmp"
-	"slices"
-
-	"regionfast/internal/base"
-	"regionfast/internal/kv"
-)
+import "slices"
 
 // JoinKind says which rows a Join emits.
 type JoinKind uint8
@@ -20,26 +14,17 @@ const (
 	Anti // each left row that has none
 )
 
-// JoinMethod says how a Join finds the matches of a left row.
-type JoinMethod uint8
-
-// The methods.
-const (
-	Hash    JoinMethod = iota // read the right side once, into a table by RightKeys
-	Lookup                    // the right side is a Scan whose keys come from the left; many rows share a trip
-	Lateral                   // run the right side again
-)
-
 // Join combines two inputs, and keeps the order of the left one.
 type Join struct {
-	Kind                JoinKind
-	Method              JoinMethod
+	Kind JoinKind
+	// Again says that the right side reads the left row, and is run for each (with a Prefetch on the left,
+	// if that saves trips). Otherwise it is read once, into a table by RightKeys.
+	Again               bool
 	Left, Right         Node
 	On                  *Expr
 	LeftKeys, RightKeys []*Expr
 	// LeftCarry and RightCarry are the slots of each side that are read here or above.
 	LeftCarry, RightCarry []Slot
-	Wanted                *Expr // as in Scan
 }
 
 // Parts implements Node.
@@ -70,11 +55,8 @@ func (j *Join) conclude(c *Context, matched bool, emit func() error) error {
 
 // Run implements Node.
 func (j *Join) Run(c *Context, emit func() error) error {
-	switch j.Method {
-	case Hash:
+	if !j.Again {
 		return j.hash(c, emit)
-	case Lookup:
-		return j.lookup(c, emit)
 	}
 	return j.Left.Run(c, func() error {
 		matched := false
@@ -164,87 +146,6 @@ func (j *Join) hash(c *Context, emit func() error) error {
 				return err
 			}
 		}
-	}
-	return nil
-}
-
-// lookupBatch is left rows that await their matches.
-type lookupBatch struct {
-	buffer
-	spans []base.Span
-	ends  []int // of each row's spans
-}
-
-func (j *Join) lookup(c *Context, emit func() error) error {
-	scan, size := j.Right.(*Scan), batchRows
-	if !scan.Point {
-		size = 256 // each row may have many matches, all of which are held
-	}
-	most := size
-	if j.Wanted != nil {
-		if v, err := j.Wanted.Eval(c); err == nil && v.Int() > 0 {
-			size = int(min(v.Int(), int64(size)))
-		}
-	}
-	var b lookupBatch
-	err := j.Left.Run(c, func() (err error) {
-		if b.spans, err = scan.spans(c, b.spans); err != nil {
-			return err
-		}
-		b.ends = append(b.ends, len(b.spans))
-		if err := b.add(c, j.LeftCarry); err != nil || b.rows < size {
-			return err
-		}
-		size = min(size*4, most)
-		return j.flush(c, scan, &b, emit)
-	})
-	if err != nil {
-		return err
-	}
-	return j.flush(c, scan, &b, emit)
-}
-
-func (j *Join) flush(c *Context, scan *Scan, b *lookupBatch, emit func() error) error {
-	type match struct {
-		entry base.Key
-		kv.Pair
-	}
-	var found []match
-	bytes := 0
-	defer func() {
-		c.used -= int64(bytes)
-		b.free(c)
-		b.spans, b.ends = b.spans[:0], b.ends[:0]
-	}()
-	err := scan.read(c, union(slices.Clone(b.spans)), 0, func(entry base.Key, r kv.Pair) error {
-		size := len(entry) + len(r.Row) + 80
-		found, bytes = append(found, match{entry, r}), bytes+size
-		return c.Grow(size)
-	})
-	if err != nil {
-		return err
-	}
-	start := 0
-	for i, end := range b.ends {
-		b.load(c, j.LeftCarry, i)
-		matched := false
-		for _, span := range b.spans[start:end] {
-			k, _ := slices.BinarySearchFunc(found, span.Start, func(m match, key base.Key) int { return cmp.Compare(m.entry, key) })
-			for ; k < len(found) && (found[k].entry < span.End || found[k].entry == span.Start) && !(matched && j.Kind >= Semi); k++ {
-				ok, err := scan.load(c, found[k].Key, found[k].Row)
-				if ok {
-					ok, err = j.pair(c, emit)
-				}
-				if err != nil {
-					return err
-				}
-				matched = matched || ok
-			}
-		}
-		if err := j.conclude(c, matched, emit); err != nil {
-			return err
-		}
-		start = end
 	}
 	return nil
 }

@@ -34,6 +34,8 @@ type Scan struct {
 	// Lock, for a Point scan, locks the rows instead of reading them at the snapshot.
 	Lock bool
 	Wait kv.WaitPolicy
+	// Cache, if not 0, is where a Prefetch leaves rows.
+	Cache int
 }
 
 // KeyRange is conditions on an index's first columns: some are equal to values, and the next is bounded.
@@ -157,6 +159,15 @@ func (s *Scan) Run(c *Context, emit func() error) error {
 	if err != nil {
 		return err
 	}
+	visit := func(_ base.Key, r kv.Pair) error {
+		if ok, err := s.load(c, r.Key, r.Row); !ok {
+			return err
+		}
+		return emit()
+	}
+	if f, ok := c.caches[s.Cache].(*fetched); ok && !slices.ContainsFunc(spans, func(span base.Span) bool { return !f.covers(span) }) {
+		return f.visit(spans, s.Reverse, visit)
+	}
 	wanted := 0
 	if s.Wanted != nil {
 		v, err := s.Wanted.Eval(c)
@@ -164,12 +175,7 @@ func (s *Scan) Run(c *Context, emit func() error) error {
 			wanted = int(n)
 		}
 	}
-	return s.read(c, spans, wanted, func(_ base.Key, r kv.Pair) error {
-		if ok, err := s.load(c, r.Key, r.Row); !ok {
-			return err
-		}
-		return emit()
-	})
+	return s.read(c, spans, wanted, visit)
 }
 
 // load puts a row into the slots, and reports whether it passes the filter.

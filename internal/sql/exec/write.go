@@ -129,10 +129,16 @@ func (c *Context) answer() error {
 	return nil
 }
 
+// ownFault reports whether an error is in the statement, and not one of the layers below.
+func ownFault(err error) bool {
+	_, ok := err.(*sqlerr.Error)
+	return ok
+}
+
 // earliest returns the error that PostgreSQL would have met first: that of an earlier row whose
 // question has not been answered yet, or else err.
 func (c *Context) earliest(err error) error {
-	if _, ours := err.(*sqlerr.Error); ours && len(c.writes.ops) > 0 {
+	if ownFault(err) && len(c.writes.ops) > 0 {
 		if earlier := c.answer(); earlier != nil {
 			return earlier
 		}

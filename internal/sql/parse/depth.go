@@ -11,7 +11,7 @@ import (
 const maxDepth = 2000
 
 func tooDeep() error {
-	e := sqlerr.New("54001", "stack depth limit exceeded")
+	e := sqlerr.New(sqlerr.StatementTooComplex, "stack depth limit exceeded")
 	e.Hint = "Use fewer nested or chained operations in one statement. Lists, as in IN (...) and VALUES, may be long."
 	return e
 }

@@ -30,7 +30,7 @@ type Statement struct {
 func Statements(sql string) ([]Statement, error) {
 	// C would take a zero byte for the end of the text, and silently drop the rest.
 	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
-		return nil, sqlerr.New("22021", `invalid byte sequence for encoding "UTF8"`)
+		return nil, sqlerr.New(sqlerr.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
 	}
 	if err := checkDepth(sql); err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func syntaxError(err error) error {
 		return tooDeep() // the one other failure: decoding the tree met its own limit on recursion
 	}
 	// The library drops the SQLSTATE. Nearly all of the grammar's errors have this one.
-	e := sqlerr.New("42601", "%s", refused.Message)
+	e := sqlerr.New(sqlerr.SyntaxError, "%s", refused.Message)
 	e.Position = refused.Cursorpos
 	return e
 }

@@ -49,7 +49,11 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 		return b.fold(converted)
 	}
 	// Bad input is an error at once, but a value that is merely too long only if it is used.
-	_, err := to.Base().Parse(b.env, e.Value.Str())
+	checked := to.Base()
+	if checked == types.Interval { // whose modifier says what a bare number means
+		checked = to
+	}
+	_, err := checked.Parse(b.env, e.Value.Str())
 	if !e.Value.IsNull() {
 		b.check(location, err)
 	}

@@ -49,8 +49,13 @@ func describe(n node) (title string, details []string) {
 		condition("Filter", n.Filter)
 		condition("Rows at first", n.Wanted)
 	case *exec.Join:
-		title = [...]string{"Hash", "Batched Lookup", "Lateral"}[n.Method] + [...]string{"", " Left", " Full", " Semi", " Anti"}[n.Kind] + " Join"
+		title = map[bool]string{false: "Hash", true: "Nested Loop"}[n.Again] + [...]string{"", " Left", " Full", " Semi", " Anti"}[n.Kind] + " Join"
 		condition("Join Filter", n.On)
+	case *exec.Prefetch:
+		title = "Batch Lookups"
+		for _, scan := range n.Scans {
+			details = append(details, "For: "+describeScan(scan))
+		}
 	case *exec.Filter:
 		title = "Filter: " + show(n.Condition)
 	case *exec.Update:

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
@@ -74,6 +75,7 @@ func (b *builder) namedItem(name *pg.RangeVar, outer *scope) item {
 		return b.cteItem(with, name)
 	}
 	table, asKnown := b.table(name)
+	b.need(table, access.Select)
 	var root node
 	var r *relation
 	switch table.Kind {

@@ -14,7 +14,6 @@ import (
 
 // function binds a call. One in a FROM clause may itself return a set.
 func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
-	s.refuse(n.AggWithinGroup, "WITHIN GROUP")
 	s.refuse(n.FuncVariadic, "VARIADIC in a call")
 	schema, name := s.split(Strings(n.Funcname), n.Location)
 	if schema != "" && schema != "pg_catalog" && schema != "public" {
@@ -27,6 +26,13 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		inside = s.within("aggregate function calls", 0)
 	}
 	args := inside.exprs(inPosition(name, n.Args))
+	if n.AggWithinGroup {
+		s.refuse(!slices.ContainsFunc(builtin.Overloads(name), func(f *builtin.Func) bool { return f.WithinGroup }), "WITHIN GROUP for "+name)
+		s.refuse(reads(args...).meets(s.level.own), "a column as the direct argument of an ordered-set aggregate")
+		for _, key := range inside.sortBy(n.AggOrder) {
+			args = append(args, key.Expr)
+		}
+	}
 	for i, arg := range args {
 		args[i] = s.latest(arg)
 	}
@@ -38,6 +44,9 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		}
 	}
 	s.check(n.Location, err)
+	if f.WithinGroup && !n.AggWithinGroup {
+		s.fail(n.Location, sqlerr.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", name)
+	}
 	if f.Aggregate != nil || f.Window != nil {
 		return s.aggregate(n, f, s.arguments(f, args, n.Location))
 	}

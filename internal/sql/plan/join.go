@@ -215,14 +215,12 @@ func hashKeys(conditions []*expr, left, right slotSet) (leftKeys, rightKeys, res
 
 // joinTo joins an optimized tree with a leaf, choosing the method.
 func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr, need slotSet, wanted *expr) node {
-	j := &exec.Join{Kind: kind, Left: left, Wanted: wanted}
+	j := &exec.Join{Kind: kind, Left: left}
 	leftSlots := makes(left)
 	stay, movable := divide(on, func(e *expr) bool { return kind == exec.FullOuter || volatile(e) })
 	across, own := divide(movable, func(e *expr) bool { return reads(e).meets(leftSlots) })
-	if right.free.meets(leftSlots) {
-		j.Method, own = exec.Lateral, movable
-	} else if _, ok := b.lookupPath(right, leftSlots, movable, own); ok {
-		j.Method, own = exec.Lookup, movable
+	if _, byKey := b.lookupPath(right, leftSlots, movable, own); byKey || right.free.meets(leftSlots) {
+		j.Again, own = true, movable
 	} else {
 		j.LeftKeys, j.RightKeys, stay = hashKeys(append(stay, across...), leftSlots, right.makes)
 	}
@@ -230,5 +228,55 @@ func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr,
 	j.Right, _ = b.optimize(right.root, demand{filters: own, need: need.union(reads(j.On)).union(reads(j.RightKeys...))})
 	need = need.union(reads(on...))
 	j.LeftCarry, j.RightCarry = leftSlots.within(need).list(), makes(j.Right).within(need).list()
+	if j.Again {
+		j.Left = b.prefetched(left, []node{j.Right}, need.union(right.free), wanted)
+	}
 	return j
+}
+
+// prefetched puts a Prefetch above an input, for the scans in some trees whose keys come from its rows.
+func (b *builder) prefetched(input node, trees []node, need slotSet, wanted *expr) node {
+	p, given := &exec.Prefetch{Input: input, Wanted: wanted}, makes(input)
+	for _, tree := range trees {
+		inside := makes(tree)
+		walkTree(tree, func(n node) {
+			if scan, ok := n.(*exec.Scan); ok && scan.Cache == 0 {
+				keys := scan.Parts().Exprs[1:]
+				if read := reads(keys...); read.meets(given) && !read.meets(inside) && !slices.ContainsFunc(keys, volatile) && !scan.Lock {
+					scan.Cache, p.Scans = b.newCache(), append(p.Scans, scan)
+				}
+			}
+		})
+	}
+	if p.Scans == nil {
+		return input
+	}
+	p.Carry = given.within(need).list()
+	return p
+}
+
+// correlated returns the subqueries in some expressions that read a tree's rows.
+func correlated(input node, exprs ...*expr) (subs []*exec.Subquery) {
+	for _, e := range exprs {
+		e.Walk(func(e *expr) bool {
+			if e.Op == exec.Query && e.Sub.Free != nil && setOf(e.Sub.Free...).meets(makes(input)) {
+				subs = append(subs, e.Sub)
+			}
+			return true
+		})
+	}
+	return subs
+}
+
+// forSubqueries is prefetched for the subqueries of expressions that are evaluated on an input's rows.
+func (b *builder) forSubqueries(input node, exprs []*expr, need slotSet, wanted *expr) node {
+	var trees []node
+	for _, sub := range correlated(input, exprs...) {
+		b.optimizeSubquery(sub)
+		trees = append(trees, sub.Plan)
+	}
+	if trees == nil {
+		return input
+	}
+	return b.prefetched(input, trees, need, wanted)
 }

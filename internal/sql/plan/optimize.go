@@ -22,6 +22,17 @@ func (b *builder) optimized(n node, need slotSet) node {
 	return n
 }
 
+func (b *builder) optimizeSubquery(sub *exec.Subquery) {
+	if b.finished[sub] {
+		return
+	}
+	d := demand{need: setOf(sub.Outputs...)}
+	if b.finished[sub] = true; sub.Kind == exec.Exists {
+		d.wanted = constant(types.Int8, types.NewInt(1))
+	}
+	sub.Plan, _ = b.optimize(sub.Plan, d)
+}
+
 // filtered applies conditions above a node, those with subqueries last.
 func filtered(n node, filters []*expr) node {
 	if len(filters) == 0 {
@@ -129,28 +140,30 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 }
 
 func (b *builder) optimizeFilter(f *exec.Filter, d demand) (node, bool) {
-	stay, movable := divide(conjuncts(f.Condition), volatile)
+	var stay []*expr
 	input := f.Input
-	d.need, d.filters = d.need.union(reads(stay...)), slices.Clone(d.filters)
-	for _, e := range movable {
-		if join := semiJoin(input, e); join != nil {
+	d.filters = slices.Clone(d.filters)
+	for _, e := range conjuncts(f.Condition) {
+		if join := b.semiJoin(input, e); join != nil {
 			input = join
+		} else if volatile(e) || correlated(input, e) != nil {
+			stay = append(stay, e)
 		} else {
 			d.filters = append(d.filters, e)
 		}
 	}
-	d.exact = false
+	d.need, d.exact = d.need.union(reads(stay...)), false
 	input, ordered := b.optimize(input, d)
-	return filtered(input, stay), ordered
+	return filtered(b.forSubqueries(input, stay, d.need, d.wantedIf(ordered)), stay), ordered
 }
 
 // semiJoin turns [NOT] EXISTS over one table into a join, so that it costs no trip for each row.
-func semiJoin(input node, e *expr) node {
+func (b *builder) semiJoin(input node, e *expr) node {
 	kind := exec.Semi
 	if e.Op == exec.Not {
 		kind, e = exec.Anti, e.Args[0]
 	}
-	if e.Op != exec.Query || e.Sub.Kind != exec.Exists || !setOf(e.Sub.Free...).meets(makes(input)) {
+	if e.Op != exec.Query || e.Sub.Kind != exec.Exists || e.Sub.Volatile || b.finished[e.Sub] || !setOf(e.Sub.Free...).meets(makes(input)) {
 		return nil
 	}
 	body := e.Sub.Plan
@@ -166,7 +179,7 @@ func semiJoin(input node, e *expr) node {
 	}
 	switch filter.Input.(type) {
 	case *exec.Scan, *exec.VirtualScan, *exec.CTEScan:
-		e.Sub.Plan = nil
+		b.finished[e.Sub] = true
 		return &exec.Join{Kind: kind, Left: input, Right: filter.Input, On: filter.Condition}
 	}
 	return nil
@@ -213,8 +226,8 @@ func (b *builder) optimizeProject(p *exec.Project, d demand) (node, bool) {
 	}
 	below.need = need.union(reads(kept.Exprs...))
 	input, ordered := b.optimize(p.Input, below)
-	if kept.Input = input; kept.Exprs != nil {
-		input = kept
+	if kept.Exprs != nil {
+		kept.Input, input = b.forSubqueries(input, kept.Exprs, below.need, below.wantedIf(ordered)), kept
 	}
 	return filtered(input, above), ordered && below.order != nil
 }
@@ -328,6 +341,7 @@ func (b *builder) optimizeUpdate(u *exec.Update, above slotSet) {
 	if !path.point || path.index.Def != u.Scan.Table.Primary {
 		u.WhyNot = "it does not name its rows by primary key"
 		b.optimizeSource(&u.Source, need)
+		u.Input = b.forSubqueries(u.Input, u.Set, need, nil)
 		return
 	}
 	path.apply(u.Scan, demand{filters: own, need: need})

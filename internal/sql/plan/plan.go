@@ -48,10 +48,12 @@ type builder struct {
 
 	effects    int // counts what must not be repeated or skipped: volatile calls, locks and writes
 	subqueries []*exec.Subquery
+	finished   map[*exec.Subquery]bool // optimized, or absorbed by a join
 	ctes       map[*exec.CTE]*cte
 	scans      []*exec.Scan
 	indexes    map[*exec.Scan][]*exec.Index
 	updates    []*exec.Update
+	watched    []*watched
 
 	view      *catalog.ViewDef // whose query is being bound
 	viewDepth int
@@ -73,7 +75,7 @@ func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
 	}()
 	o.Params = slices.Clone(o.Params)
 	// Slot 0 stands for none, and cache 0 is the plan's input.
-	return bind(&builder{Options: o, plan: &exec.Plan{Slots: 1, Caches: 1}, env: &types.Env{Names: o.Scope}}), nil
+	return bind(&builder{Options: o, plan: &exec.Plan{Slots: 1, Caches: 1}, env: &types.Env{Names: o.Scope}, finished: map[*exec.Subquery]bool{}}), nil
 }
 
 const nowhere = -1
@@ -180,6 +182,7 @@ func (b *builder) statement(n *pg.Node, outer *scope) *query {
 
 // finish optimizes a bound statement.
 func (b *builder) finish(q *query) *exec.Plan {
+	b.needWatched()
 	p := b.plan
 	p.Command, p.ReturnsRows, p.Params = q.command, !q.silent, b.Params
 	for _, c := range q.outputs {
@@ -195,13 +198,7 @@ func (b *builder) finish(q *query) *exec.Plan {
 	p.Root = b.optimized(q.root, setOf(q.slots()...))
 	// Outer ones come later in the list, and may absorb inner ones.
 	for _, sub := range slices.Backward(b.subqueries) {
-		if sub.Plan != nil {
-			d := demand{need: setOf(sub.Outputs...)}
-			if sub.Kind == exec.Exists {
-				d.wanted = constant(types.Int8, types.NewInt(1))
-			}
-			sub.Plan, _ = b.optimize(sub.Plan, d)
-		}
+		b.optimizeSubquery(sub)
 	}
 	b.withdrawCommutes()
 	return p

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,10 +25,13 @@ type column struct {
 	id        row.Column
 	used      *bool  // set when it is referred to, if not nil
 	untyped   **expr // where its expression is, while that is a literal or parameter of unknown type
+	computed  *expr  // what it stands for, if it has no slot
 }
 
 func (c *column) ref() *expr {
-	if c.used != nil {
+	if c.computed != nil {
+		return c.computed
+	} else if c.used != nil {
 		*c.used = true
 	}
 	return &expr{Op: exec.Column, Slot: c.slot, Type: c.typ, Name: catalog.Qualified(c.qualifier, c.name)}
@@ -168,7 +172,7 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 	}
 	if len(names) > 1 {
 		r := s.qualifier(names[:len(names)-1], ref.Location)
-		c := s.named(r.columns, name, ref.Location)
+		c := cmp.Or(s.named(r.columns, name, ref.Location), r.tableOID(name))
 		if c == nil {
 			s.refuseSystemColumn(name, r)
 			s.fail(ref.Location, sqlerr.UndefinedColumn, "column %s.%s does not exist", r.name, name)
@@ -178,9 +182,21 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 	for in := s.scope; in != nil; in = in.outer {
 		if c := s.named(in.columns, name, ref.Location); c != nil {
 			return c
+		} else if len(in.relations) == 1 && in.relations[0].tableOID(name) != nil {
+			return in.relations[0].tableOID(name)
 		}
 	}
 	return nil
+}
+
+// tableOID returns the system column of that name, which pg_dump reads from the tables of pg_catalog.
+func (r *relation) tableOID(name string) *column {
+	if name != "tableoid" || r.table == nil || r.table.Parent != catalog.PgCatalog {
+		return nil
+	}
+	missing := boolean(exec.IsNull, r.columns[0].ref()) // as an outer join makes it
+	return &column{name: name, typ: types.Oid, computed: &expr{Op: exec.Case, Type: types.Oid,
+		Args: []*expr{missing, constant(types.Oid, types.Null), constant(types.Oid, types.NewInt(int64(r.table.ID)))}}}
 }
 
 func (b *builder) refuseSystemColumn(name string, r *relation) {

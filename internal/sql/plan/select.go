@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -366,6 +367,7 @@ func (b *builder) lock(clauses []*pg.Node, input node, in *scope, forbidden stri
 			b.refuse(r.noLocks != "", "FOR UPDATE with "+r.noLocks)
 			for _, scan := range r.scans {
 				lock.Keys = append(lock.Keys, scan.Key)
+				b.need(scan.Table, access.Update)
 			}
 		}
 		if clause.WaitPolicy == pg.LockWaitPolicy_LockWaitError {

@@ -96,17 +96,24 @@ func reads(exprs ...*expr) (s slotSet) {
 	return s
 }
 
-func walkNodes(n node, visit func(exec.Parts)) {
+func walkTree(n node, visit func(node)) {
+	visit(n)
+	for _, input := range n.Parts().Inputs {
+		walkTree(input, visit)
+	}
+}
+
+func walkParts(n node, visit func(exec.Parts)) {
 	parts := n.Parts()
 	visit(parts)
 	for _, input := range parts.Inputs {
-		walkNodes(input, visit)
+		walkParts(input, visit)
 	}
 }
 
 // makes returns the slots that a tree fills.
 func makes(n node) (s slotSet) {
-	walkNodes(n, func(p exec.Parts) { s.add(p.Makes...) })
+	walkParts(n, func(p exec.Parts) { s.add(p.Makes...) })
 	return s
 }
 
@@ -119,7 +126,7 @@ func ownReads(p exec.Parts) slotSet {
 
 // free returns the slots that a tree reads from outside itself.
 func free(n node) (s slotSet) {
-	walkNodes(n, func(p exec.Parts) { s = s.union(ownReads(p)) })
+	walkParts(n, func(p exec.Parts) { s = s.union(ownReads(p)) })
 	return s.minus(makes(n))
 }
 

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
@@ -22,6 +23,7 @@ func (b *builder) written(name *pg.RangeVar, command string) *catalog.Table {
 		b.fail(nowhere, sqlerr.WrongObjectType, "cannot change sequence %q", table.Name)
 	}
 	b.refuse(table.Kind == catalog.View, "writing through a view")
+	b.need(table, writePrivileges[command])
 	b.effects++
 	b.plan.Writes = command
 	return table
@@ -29,7 +31,7 @@ func (b *builder) written(name *pg.RangeVar, command string) *catalog.Table {
 
 // shown returns a relation for a written table under its alias.
 func (b *builder) shown(table *catalog.Table, slots []slot, name *pg.RangeVar) *relation {
-	return b.alias(b.tableRelation(table, slots), name.Alias)
+	return b.watch(b.alias(b.tableRelation(table, slots), name.Alias))
 }
 
 // scopeOf returns a scope of some relations.
@@ -188,6 +190,7 @@ func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *
 	} else if clause.Infer == nil {
 		b.fail(clause.Location, sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
+	b.need(t.Table, access.Update)
 	on.Existing, on.Excluded = b.newSlots(len(t.Row)), b.newSlots(len(t.Row))
 	in := b.scopeOf(outer, b.shown(t.Table, on.Existing, name), b.alias(b.tableRelation(t.Table, on.Excluded), &pg.Alias{Aliasname: "excluded"}))
 	on.Set = b.site(in, "UPDATE").assignments(clause.TargetList, t.Table)

@@ -1,0 +1,138 @@
+package exec
+
+import (
+	"cmp"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// Prefetch passes its input's rows on, a batch at a time, having first read in one trip what some scans
+// above it will want for those rows. That is all there is to a batched join, or a batched subquery: they
+// run their scans once for each row, and find the rows at hand.
+type Prefetch struct {
+	Input  Node
+	Scans  []*Scan // each with a Cache
+	Carry  []Slot
+	Wanted *Expr // as in Scan
+}
+
+// Parts implements Node.
+func (p *Prefetch) Parts() Parts { return Parts{Inputs: []Node{p.Input}} }
+
+const (
+	// spanBatch is the batch for scans that may find many rows each.
+	spanBatch = 256
+	// maxFetched bounds what is read ahead for them. A span that does not fit is streamed when its turn comes.
+	maxFetched = 16384
+)
+
+// Run implements Node.
+func (p *Prefetch) Run(c *Context, emit func() error) error {
+	most := batchRows
+	if slices.ContainsFunc(p.Scans, func(s *Scan) bool { return !s.Point }) {
+		most = spanBatch
+	}
+	size := most
+	if p.Wanted != nil {
+		if v, err := p.Wanted.Eval(c); err == nil && v.Int() > 0 {
+			size = int(min(v.Int(), int64(most)))
+		}
+	}
+	var rows buffer
+	wanted := make([][]base.Span, len(p.Scans))
+	flush := func() error {
+		defer rows.free(c)
+		for i, scan := range p.Scans {
+			f := new(fetched)
+			defer func() { c.caches[scan.Cache], c.used = nil, c.used-int64(f.bytes) }()
+			if err := f.read(c, scan, union(wanted[i])); err != nil {
+				return err
+			}
+			c.caches[scan.Cache], wanted[i] = f, nil
+		}
+		return rows.replay(c, p.Carry, emit)
+	}
+	err := p.Input.Run(c, func() error {
+		for i, scan := range p.Scans {
+			// An error is the scan's to report, if it comes to run for this row.
+			if more, err := scan.spans(c, wanted[i]); err == nil {
+				wanted[i] = more
+			} else if !ownFault(err) {
+				return err
+			}
+		}
+		if err := rows.add(c, p.Carry); err != nil || rows.rows < size {
+			return err
+		}
+		size = min(size*4, most)
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// fetched is all the rows of some spans of an index.
+type fetched struct {
+	spans   []base.Span
+	entries []base.Key
+	rows    []kv.Pair
+	bytes   int
+}
+
+func (f *fetched) read(c *Context, scan *Scan, spans []base.Span) error {
+	if !scan.Point && (len(spans) == 1 || scan.Wanted != nil && len(spans) <= 4) {
+		return nil // the scan does better by itself
+	}
+	f.spans = spans
+	forward := *scan
+	forward.Reverse = false
+	err := forward.read(c, spans, 0, func(entry base.Key, r kv.Pair) error {
+		if !scan.Point && len(f.rows) == maxFetched {
+			f.spans = spans[:slices.IndexFunc(spans, func(s base.Span) bool { return s.End > entry })]
+			return errEnough
+		}
+		size := len(entry) + len(r.Row) + 80
+		f.entries, f.rows, f.bytes = append(f.entries, entry), append(f.rows, r), f.bytes+size
+		return c.Grow(size)
+	})
+	if err == errEnough {
+		return nil
+	}
+	return err
+}
+
+func (f *fetched) covers(span base.Span) bool {
+	i, found := slices.BinarySearchFunc(f.spans, span.Start, func(s base.Span, key base.Key) int { return cmp.Compare(s.Start, key) })
+	if found {
+		return span.End <= f.spans[i].End
+	}
+	return i > 0 && span.Start < f.spans[i-1].End && span.End <= f.spans[i-1].End
+}
+
+// visit is Scan.read for spans that it covers.
+func (f *fetched) visit(spans []base.Span, reverse bool, visit visitor) error {
+	for k := range spans {
+		if reverse {
+			k = len(spans) - 1 - k
+		}
+		start, found := slices.BinarySearch(f.entries, spans[k].Start)
+		end, _ := slices.BinarySearch(f.entries, spans[k].End)
+		if spans[k].End == "" && found { // a point
+			end = start + 1
+		}
+		for n := start; n < end; n++ {
+			i := n
+			if reverse {
+				i = start + end - 1 - n
+			}
+			if err := visit(f.entries[i], f.rows[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

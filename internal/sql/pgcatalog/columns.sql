@@ -1,0 +1,20 @@
+-- Prints columns.txt when PostgreSQL 15 runs it: psql -XAtf columns.sql
+SELECT '# Schema, name, OID, and columns with their types; "!" means NOT NULL. Made by columns.sql.';
+SELECT concat_ws(' ', c.relnamespace::regnamespace, c.relname,
+         CASE WHEN c.oid < 10000 THEN c.oid::int8 ELSE 13000 + row_number() OVER (ORDER BY c.oid) END,
+         string_agg(a.attname || ':' ||
+           CASE WHEN t.typname IN ('anyarray', 'inet', 'pg_lsn') THEN 'text' ELSE coalesce(b.typname, t.typname) END ||
+           CASE WHEN a.attnotnull THEN '!' ELSE '' END, ' ' ORDER BY a.attnum))
+FROM pg_class c
+JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0
+JOIN pg_type t ON t.oid = a.atttypid
+LEFT JOIN pg_type b ON b.oid = t.typbasetype
+WHERE c.relnamespace = 'pg_catalog'::regnamespace AND (
+        c.relkind = 'r' AND c.relname NOT IN ('pg_authid', 'pg_statistic', 'pg_statistic_ext_data')
+        OR c.relname IN ('pg_roles', 'pg_user', 'pg_settings', 'pg_tables', 'pg_views', 'pg_matviews', 'pg_indexes',
+                         'pg_sequences', 'pg_seclabels', 'pg_policies', 'pg_available_extensions'))
+   OR c.relnamespace = 'information_schema'::regnamespace AND c.relname IN (
+        'schemata', 'tables', 'columns', 'views', 'sequences', 'table_constraints', 'key_column_usage', 'check_constraints',
+        'constraint_column_usage', 'referential_constraints', 'table_privileges', 'role_table_grants', 'triggers', 'domains')
+GROUP BY c.oid
+ORDER BY c.relnamespace, c.relname;

@@ -1,0 +1,207 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// This file turns definitions back into SQL, in the layout that PostgreSQL uses, because clients take
+// that text apart with regular expressions. Expressions inside it mean the same as PostgreSQL's, but lack
+// the casts and inner brackets that it adds.
+
+func itoa(n any) string { return fmt.Sprint(n) }
+
+// quote is catalog.Quote for names that may be keywords, such as a column called "order".
+func quote(name string) string {
+	if catalog.Quote(name) == name {
+		scanned, err := pg_query.Scan(name)
+		if err == nil && scanned.Tokens[0].KeywordKind <= pg_query.KeywordKind_UNRESERVED_KEYWORD {
+			return name
+		}
+	}
+	return catalog.QuoteAlways(name)
+}
+
+func quoteLiteral(s string) string { return "'" + strings.ReplaceAll(s, "'", "''") + "'" }
+
+func (s scope) fullName(t *catalog.Table) string {
+	return quote(s.schemaName(t.Parent)) + "." + quote(t.Name)
+}
+
+func (s scope) visible(t *catalog.Table) bool {
+	found, _ := s.FindRelation("", t.Name)
+	return found == t
+}
+
+// shortName leaves out a schema that the search path implies.
+func (s scope) shortName(t *catalog.Table) string {
+	return choose(s.visible(t), quote(t.Name), s.fullName(t))
+}
+
+func columnList(t *catalog.Table, columns []row.Column) string {
+	names := make([]string, len(columns))
+	for i, id := range columns {
+		names[i] = quote(t.Column(id).Name)
+	}
+	return "(" + strings.Join(names, ", ") + ")"
+}
+
+// expression parses a stored expression. It was parsed once before, so this does not fail.
+func expression(text string) *pg_query.Node {
+	tree, err := pg_query.Parse("SELECT " + text)
+	if err != nil {
+		return nil
+	}
+	return tree.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val
+}
+
+func (s scope) defaultExpression(c *catalog.Column) string {
+	if c.Sequence != 0 {
+		return "nextval(" + quoteLiteral(s.shortName(s.table(c.Sequence))) + "::regclass)"
+	}
+	text := cmp.Or(c.Generated, c.Default)
+	e := expression(text)
+	literal := e.GetAConst()
+	if cast := e.GetTypeCast(); cast != nil && c.Type.Category == types.CategoryEnum {
+		literal = cast.Arg.GetAConst() // the type's name must be qualified anew
+	}
+	switch {
+	case literal.GetSval() != nil && !c.Type.IsInteger():
+		return quoteLiteral(literal.GetSval().Sval) + "::" + s.typeName(c.TypeOID, -1, true)
+	case literal.GetSval() != nil:
+		return strings.TrimSpace(literal.GetSval().Sval)
+	case e.GetSqlvalueFunction() != nil:
+		return strings.ToUpper(text)
+	case e.GetAExpr() != nil || e.GetBoolExpr() != nil || e.GetNullTest() != nil:
+		return "(" + text + ")"
+	}
+	return text
+}
+
+// withoutBrackets drops brackets that enclose all of an expression, for the "pretty" forms.
+func withoutBrackets(text string) string {
+	if len(text) > 2 && text[0] == '(' && text[len(text)-1] == ')' && expression(text[1:len(text)-1]) != nil {
+		return text[1 : len(text)-1]
+	}
+	return text
+}
+
+func indexKey(t *catalog.Table, key catalog.IndexKey) string {
+	switch {
+	case key.Expr == "":
+		return quote(t.Column(key.Column).Name)
+	case expression(key.Expr).GetFuncCall() != nil:
+		return key.Expr
+	}
+	return "(" + key.Expr + ")"
+}
+
+func includeClause(t *catalog.Table, x *catalog.Index) string {
+	return choose(len(x.Include) > 0, " INCLUDE "+columnList(t, x.Include), "")
+}
+
+func (s scope) indexDefinition(t *catalog.Table, x *catalog.Index, pretty bool) string {
+	var keys []string
+	for _, key := range x.Keys {
+		text := indexKey(t, key) + choose(key.Order.Descending, " DESC", "")
+		if key.Order.NullsFirst != key.Order.Descending {
+			text += choose(key.Order.NullsFirst, " NULLS FIRST", " NULLS LAST")
+		}
+		keys = append(keys, text)
+	}
+	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING btree (%s)", choose(x.Unique, "UNIQUE ", ""), quote(x.Name),
+		choose(pretty, s.shortName(t), s.fullName(t)), strings.Join(keys, ", "))
+	text += includeClause(t, x) + choose(x.NullsNotDistinct, " NULLS NOT DISTINCT", "")
+	if x.Where != "" {
+		text += " WHERE " + choose(pretty || expression(x.Where).GetColumnRef() != nil, x.Where, "("+x.Where+")")
+	}
+	return text
+}
+
+var actionNames = map[catalog.Action]string{
+	catalog.NoAction: "NO ACTION", catalog.Restrict: "RESTRICT", catalog.Cascade: "CASCADE", catalog.SetNull: "SET NULL", catalog.SetDefault: "SET DEFAULT",
+}
+
+func (s scope) constraintDefinition(c constraint, pretty bool) string {
+	switch {
+	case c.index != nil:
+		return choose(c.kind == "p", "PRIMARY KEY ", "UNIQUE ") + choose(c.index.NullsNotDistinct, "NULLS NOT DISTINCT ", "") +
+			columnList(c.table, c.columns) + includeClause(c.table, c.index)
+	case c.check != nil:
+		return "CHECK (" + choose(pretty, c.check.Expr, "("+c.check.Expr+")") + ")" + choose(c.check.NotValid, " NOT VALID", "")
+	}
+	k, parent := c.foreign, s.table(c.foreign.Parent)
+	return "FOREIGN KEY " + columnList(c.table, k.Columns) + " REFERENCES " + s.shortName(parent) + columnList(parent, k.ParentColumns) +
+		choose(k.MatchFull, " MATCH FULL", "") +
+		choose(k.OnUpdate != catalog.NoAction, " ON UPDATE "+actionNames[k.OnUpdate], "") +
+		choose(k.OnDelete != catalog.NoAction, " ON DELETE "+actionNames[k.OnDelete], "") +
+		choose(k.Deferrable, " DEFERRABLE", "") + choose(k.Deferred, " INITIALLY DEFERRED", "") + choose(k.NotValid, " NOT VALID", "")
+}
+
+// viewDefinition returns a query that means now, under this search path, what the view's meant when
+// it was made.
+func (s scope) viewDefinition(view *catalog.Table) string {
+	tree, err := pg_query.Parse(view.View.Query)
+	if err != nil {
+		return view.View.Query + ";"
+	}
+	protorange.Range(tree.ProtoReflect(), func(path protopath.Values) error {
+		if m, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			if mention, ok := m.Interface().(*pg_query.RangeVar); ok {
+				s.rename(mention, view.View.Sources)
+			}
+		}
+		return nil
+	})
+	query := tree.Stmts[0].Stmt.GetSelectStmt()
+	for query.Larg != nil {
+		query = query.Larg
+	}
+	for i, node := range query.TargetList {
+		target := node.GetResTarget()
+		parts := target.Val.GetColumnRef().GetFields()
+		if i >= len(view.Columns) || len(parts) > 0 && parts[len(parts)-1].GetAStar() != nil {
+			break
+		}
+		if len(parts) == 0 || target.Name != "" || parts[len(parts)-1].GetString_().Sval != view.Columns[i].Name {
+			target.Name = view.Columns[i].Name
+		}
+	}
+	text, err := pg_query.Deparse(tree)
+	return " " + choose(err == nil, text, view.View.Query) + ";"
+}
+
+// rename points a view's mention of a table at its present name, and gives it the old names as aliases.
+func (s scope) rename(mention *pg_query.RangeVar, sources []catalog.ViewSource) {
+	i := slices.IndexFunc(sources, func(source catalog.ViewSource) bool { return source.Location == mention.Location })
+	if i < 0 {
+		return // it names a query of WITH
+	}
+	t := s.table(sources[i].Table)
+	alias := cmp.Or(mention.Alias, &pg_query.Alias{Aliasname: mention.Relname})
+	var names []*pg_query.Node
+	renamed := false
+	for _, old := range sources[i].Columns {
+		if c := t.Column(old.ID); c != nil {
+			names, renamed = append(names, pg_query.MakeStrNode(old.Name)), renamed || c.Name != old.Name
+		}
+	}
+	if renamed && len(alias.Colnames) == 0 {
+		alias.Colnames = names
+	}
+	if renamed || t.Name != mention.Relname {
+		mention.Alias = alias
+	}
+	mention.Schemaname, mention.Relname = choose(s.visible(t), "", s.schemaName(t.Parent)), t.Name
+}

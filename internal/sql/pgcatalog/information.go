@@ -1,0 +1,164 @@
+package pgcatalog
+
+import (
+	"slices"
+	"strings"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// This file is information_schema, the standard's view of the same things.
+
+func yesNo(b bool) string { return choose(b, "YES", "NO") }
+
+// named adds the three columns that name an object: PREFIX_catalog, PREFIX_schema and PREFIX_name.
+func (s scope) named(f fields, prefix string, schema catalog.ID, name string) fields {
+	f[prefix+"_catalog"], f[prefix+"_schema"], f[prefix+"_name"] = s.databaseName(), s.schemaName(schema), name
+	return f
+}
+
+func (s scope) ofTable(t *catalog.Table, f fields) fields {
+	return s.named(f, "table", t.Parent, t.Name)
+}
+
+func (s scope) ofConstraint(c constraint, f fields) fields {
+	return s.named(f, "constraint", c.table.Parent, c.name)
+}
+
+func schemata(s scope, add func(fields)) {
+	for _, schema := range s.schemas() {
+		add(fields{"catalog_name": s.databaseName(), "schema_name": schema.Name, "schema_owner": owner})
+	}
+}
+
+func tables(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Stored, catalog.View, catalog.Virtual) {
+		add(s.ofTable(t, fields{"table_type": choose(relationKind(t) == "v", "VIEW", "BASE TABLE"),
+			"is_insertable_into": yesNo(t.Kind == catalog.Stored), "is_typed": "NO"}))
+	}
+}
+
+func views(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.View) {
+		add(s.ofTable(t, fields{"view_definition": s.viewDefinition(t), "check_option": "NONE", "is_updatable": "NO", "is_insertable_into": "NO"}))
+	}
+}
+
+func columns(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Stored, catalog.View, catalog.Virtual) {
+		for _, c := range t.Columns {
+			f := s.ofTable(t, fields{"column_name": c.Name, "ordinal_position": c.ID, "dtd_identifier": itoa(c.ID), "is_nullable": yesNo(!c.NotNull),
+				"is_self_referencing": "NO", "is_identity": yesNo(c.Identity != 0), "identity_cycle": "NO",
+				"is_generated": choose(c.Generated != "", "ALWAYS", "NEVER"), "is_updatable": yesNo(t.Kind == catalog.Stored)})
+			if hasDefault(c) {
+				f[choose(c.Generated != "", "generation_expression", "column_default")] = s.defaultExpression(c)
+			}
+			if c.Identity != 0 {
+				q := s.table(c.Sequence).Sequence
+				f["identity_generation"], f["identity_cycle"] = choose(c.Identity == catalog.IdentityAlways, "ALWAYS", "BY DEFAULT"), yesNo(q.Cycle)
+				f["identity_start"], f["identity_increment"] = itoa(q.Start), itoa(q.Increment)
+				f["identity_minimum"], f["identity_maximum"] = itoa(q.Min), itoa(q.Max)
+			}
+			s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name)
+			describeType(f, c.Type)
+			add(f)
+		}
+	}
+}
+
+func (s scope) schemaOfType(oid types.OID) catalog.ID {
+	t := s.Type(oid)
+	if t.Elem != nil {
+		t = t.Elem
+	}
+	if e := catalog.Get[*catalog.Enum](s.Snapshot, t.OID); e != nil {
+		return e.Parent
+	}
+	return catalog.PgCatalog
+}
+
+func describeType(f fields, t *types.Type) {
+	f["data_type"] = t.Plain()
+	switch base := t.Base(); {
+	case t.Elem != nil:
+		f["data_type"] = "ARRAY"
+	case t.Category == types.CategoryEnum:
+		f["data_type"] = "USER-DEFINED"
+	case t.IsInteger():
+		f["numeric_precision"], f["numeric_precision_radix"], f["numeric_scale"] = 8*t.Size, 2, 0
+	case t.Kind == types.KindFloat:
+		f["numeric_precision"], f["numeric_precision_radix"] = choose(t == types.Float4, 24, 53), 2
+	case base == types.Numeric:
+		precision, scale := t.PrecisionAndScale()
+		f["numeric_precision"], f["numeric_precision_radix"], f["numeric_scale"] = when(t.Mod >= 0, precision), 10, when(t.Mod >= 0, scale)
+	case base == types.Text || base == types.Varchar || base == types.Bpchar:
+		f["character_maximum_length"], f["character_octet_length"] = when(t.Mod >= 0, t.Mod-4), choose(t.Mod >= 0, 4*(t.Mod-4), 1<<30)
+	case t.Category == types.CategoryDateTime || base == types.Interval:
+		f["datetime_precision"] = choose(base == types.Date, 0, min(t.Mod&0xffff, 6))
+	}
+}
+
+func sequences(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Sequence) {
+		q := t.Sequence
+		if q.OwnerTable != 0 && s.table(q.OwnerTable).Column(q.OwnerColumn).Identity != 0 {
+			continue
+		}
+		f := fields{"start_value": itoa(q.Start), "minimum_value": itoa(q.Min), "maximum_value": itoa(q.Max), "increment": itoa(q.Increment), "cycle_option": yesNo(q.Cycle)}
+		describeType(f, s.Type(q.TypeOID))
+		add(s.named(f, "sequence", t.Parent, t.Name))
+	}
+}
+
+var constraintTypes = map[string]string{"p": "PRIMARY KEY", "u": "UNIQUE", "c": "CHECK", "f": "FOREIGN KEY"}
+
+func tableConstraints(s scope, add func(fields)) {
+	for _, c := range s.constraints() {
+		add(s.ofConstraint(c, s.ofTable(c.table, fields{"constraint_type": constraintTypes[c.kind], "enforced": "YES",
+			"is_deferrable": yesNo(c.foreign != nil && c.foreign.Deferrable), "initially_deferred": yesNo(c.foreign != nil && c.foreign.Deferred),
+			"nulls_distinct": when(c.kind == "u", yesNo(c.index != nil && !c.index.NullsNotDistinct))})))
+	}
+}
+
+func checkConstraints(s scope, add func(fields)) {
+	for _, c := range s.constraints() {
+		if c.check != nil {
+			add(s.ofConstraint(c, fields{"check_clause": strings.TrimPrefix(s.constraintDefinition(c, false), "CHECK ")}))
+		}
+	}
+}
+
+func keyColumnUsage(s scope, add func(fields)) {
+	for _, c := range s.constraints() {
+		for i, id := range choose(c.check == nil, c.columns, nil) {
+			f := s.ofConstraint(c, s.ofTable(c.table, fields{"column_name": c.table.Column(id).Name, "ordinal_position": i + 1}))
+			if k := c.foreign; k != nil {
+				f["position_in_unique_constraint"] = slices.Index(indexColumns(s.table(k.Parent).Index(k.ParentIndex)), k.ParentColumns[i]) + 1
+			}
+			add(f)
+		}
+	}
+}
+
+func constraintColumnUsage(s scope, add func(fields)) {
+	for _, c := range s.constraints() {
+		t, used := c.table, c.columns
+		if c.foreign != nil {
+			t, used = s.table(c.foreign.Parent), c.foreign.ParentColumns
+		}
+		for _, id := range used {
+			add(s.ofConstraint(c, s.ofTable(t, fields{"column_name": t.Column(id).Name})))
+		}
+	}
+}
+
+func referentialConstraints(s scope, add func(fields)) {
+	for _, c := range s.constraints() {
+		if k := c.foreign; k != nil {
+			f := s.ofConstraint(c, fields{"match_option": choose(k.MatchFull, "FULL", "NONE"), "update_rule": actionNames[k.OnUpdate], "delete_rule": actionNames[k.OnDelete]})
+			parent := s.table(k.Parent)
+			add(s.named(f, "unique_constraint", parent.Parent, parent.Index(k.ParentIndex).Name))
+		}
+	}
+}

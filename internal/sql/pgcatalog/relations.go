@@ -1,0 +1,297 @@
+package pgcatalog
+
+import (
+	"slices"
+	"strings"
+
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+)
+
+// PostgreSQL's own OIDs.
+const (
+	heapMethod        = 2
+	btreeMethod       = 403
+	defaultTablespace = 1663
+	defaultOpclass    = 1978
+	utf8Encoding      = 6
+)
+
+func pgNamespace(s scope, add func(fields)) {
+	for _, schema := range s.schemas() {
+		add(fields{"oid": schema.ID, "nspname": schema.Name, "nspowner": catalog.OwnerRole})
+	}
+}
+
+func pgDatabase(s scope, add func(fields)) {
+	for _, d := range catalog.All[*catalog.Database](s.Snapshot) {
+		add(fields{"oid": d.ID, "datname": d.Name, "datdba": catalog.OwnerRole, "encoding": utf8Encoding, "datlocprovider": "c",
+			"datallowconn": true, "datconnlimit": -1, "dattablespace": defaultTablespace, "datcollate": "C", "datctype": "C.UTF-8"})
+	}
+}
+
+func pgTablespace(_ scope, add func(fields)) {
+	add(fields{"oid": defaultTablespace, "spcname": "pg_default", "spcowner": catalog.OwnerRole})
+}
+
+// Tools take any other method for something unusual that must be written into a schema.
+func pgAm(_ scope, add func(fields)) {
+	add(fields{"oid": heapMethod, "amname": "heap", "amtype": "t"})
+	add(fields{"oid": btreeMethod, "amname": "btree", "amtype": "i"})
+}
+
+func pgOpclass(_ scope, add func(fields)) {
+	add(fields{"oid": defaultOpclass, "opcmethod": btreeMethod, "opcname": "default_ops", "opcnamespace": catalog.PgCatalog,
+		"opcowner": catalog.OwnerRole, "opcdefault": true})
+}
+
+func relationKind(t *catalog.Table) string {
+	switch {
+	case t.Kind == catalog.Sequence:
+		return "S"
+	case t.Kind == catalog.View || t.Kind == catalog.Virtual && t.ID >= catalog.InformationSchema:
+		return "v"
+	}
+	return "r"
+}
+
+func pgClass(s scope, add func(fields)) {
+	for _, t := range s.relations() {
+		kind := relationKind(t)
+		add(fields{"oid": t.ID, "relname": t.Name, "relnamespace": t.Parent, "relowner": catalog.OwnerRole, "relkind": kind,
+			"relam": choose(kind == "r", heapMethod, 0), "relreplident": choose(kind == "r", "d", "n"),
+			"reltuples": -1.0, "relpersistence": "p", "relispopulated": true, "relnatts": len(t.Columns), "relchecks": len(t.Checks),
+			"relhasindex": len(t.AllIndexes()) > 0, "relhasrules": kind == "v", "relacl": s.acl(t),
+			// In PostgreSQL foreign keys are triggers, and psql looks for them only if there are any.
+			"relhastriggers": len(t.ForeignKeys) > 0 || len(s.References(t.ID)) > 0})
+		for _, x := range t.AllIndexes() {
+			add(fields{"oid": x.ID, "relname": x.Name, "relnamespace": t.Parent, "relowner": catalog.OwnerRole, "relkind": "i",
+				"relam": btreeMethod, "relreplident": "n", "relpersistence": "p", "relispopulated": true, "relnatts": len(indexColumns(x))})
+		}
+	}
+}
+
+// indexColumns returns an index's keys, with 0 for an expression, and then what it includes.
+func indexColumns(x *catalog.Index) []row.Column {
+	var columns []row.Column
+	for _, key := range x.Keys {
+		columns = append(columns, key.Column)
+	}
+	return append(columns, x.Include...)
+}
+
+func attribute(relation catalog.ID, number int, c *catalog.Column) fields {
+	return fields{"attrelid": relation, "attnum": number, "attname": c.Name, "atttypid": c.TypeOID, "atttypmod": c.TypeMod,
+		"attlen": c.Type.Size, "attndims": choose(c.Type.Elem != nil, 1, 0), "attbyval": byValue(c.Type), "attalign": alignment(c.Type),
+		"attstorage": storage(c.Type), "attcollation": collation(c.Type), "attstattarget": -1, "attcacheoff": -1, "attislocal": true}
+}
+
+func hasDefault(c *catalog.Column) bool {
+	return c.Default != "" || c.Generated != "" || c.Sequence != 0 && c.Identity == 0
+}
+
+func pgAttribute(s scope, add func(fields)) {
+	for _, t := range s.relations() {
+		for _, c := range t.Columns {
+			f := attribute(t.ID, int(c.ID), c)
+			f["attnotnull"], f["atthasdef"], f["attgenerated"] = c.NotNull, hasDefault(c), choose(c.Generated != "", "s", "")
+			f["attidentity"] = choose(c.Identity != 0, string(rune(c.Identity)), "")
+			add(f)
+		}
+		for id := row.Column(1); id <= t.LastColumn; id++ { // pg_dump refuses gaps in the numbers
+			if t.Column(id) == nil {
+				add(fields{"attrelid": t.ID, "attnum": id, "attname": "........pg.dropped." + itoa(id) + "........",
+					"attisdropped": true, "attislocal": true, "atttypmod": -1, "attlen": -1, "attalign": "i", "attstorage": "p"})
+			}
+		}
+		for _, x := range t.AllIndexes() {
+			for i, id := range indexColumns(x) {
+				c := t.Column(id)
+				if c == nil {
+					c = &expressionColumn
+				}
+				add(attribute(x.ID, i+1, c))
+			}
+		}
+	}
+}
+
+// derivedOID numbers what has no ID of its own: a column's default, a view's rule, an enum's label.
+// An OID need only be unique in its own table, and these are while there are under two million objects.
+func derivedOID(owner catalog.ID, part int) uint32 { return owner<<11 | uint32(part) }
+
+func pgAttrdef(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Stored) {
+		for _, c := range t.Columns {
+			if hasDefault(c) {
+				add(fields{"oid": derivedOID(t.ID, int(c.ID)), "adrelid": t.ID, "adnum": c.ID, "adbin": s.defaultExpression(c)})
+			}
+		}
+	}
+}
+
+func pgIndex(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Stored) {
+		for _, x := range t.AllIndexes() {
+			var options, collations []int
+			var expressions []string
+			for _, key := range x.Keys {
+				options = append(options, choose(key.Order.Descending, 1, 0)|choose(key.Order.NullsFirst, 2, 0))
+				if key.Expr != "" {
+					expressions, collations = append(expressions, key.Expr), append(collations, 0)
+				} else {
+					collations = append(collations, collation(t.Column(key.Column).Type))
+				}
+			}
+			add(fields{"indexrelid": x.ID, "indrelid": t.ID, "indnatts": len(indexColumns(x)), "indnkeyatts": len(x.Keys),
+				"indisunique": x.Unique, "indnullsnotdistinct": x.NullsNotDistinct, "indisprimary": x == t.Primary,
+				"indimmediate": true, "indisvalid": !x.Building, "indisready": true, "indislive": true,
+				"indkey": indexColumns(x), "indoption": options, "indcollation": collations, "indclass": slices.Repeat([]int{defaultOpclass}, len(x.Keys)),
+				"indexprs": orNull(strings.Join(expressions, ", ")), "indpred": when(x.Where != "", "("+x.Where+")")})
+		}
+	}
+}
+
+// constraint is any of the three forms that the catalog keeps constraints in.
+type constraint struct {
+	id      catalog.ID
+	name    string
+	kind    string // pg_constraint.contype
+	table   *catalog.Table
+	columns []row.Column
+	index   *catalog.Index
+	check   *catalog.Check
+	foreign *catalog.ForeignKey
+}
+
+func (s scope) constraints() (all []constraint) {
+	for _, t := range s.relations(catalog.Stored) {
+		for _, x := range t.AllIndexes() {
+			if x.ConstraintID != 0 {
+				all = append(all, constraint{id: x.ConstraintID, name: x.Name, kind: choose(x == t.Primary, "p", "u"), table: t,
+					columns: indexColumns(x)[:len(x.Keys)], index: x})
+			}
+		}
+		for _, c := range t.Checks {
+			all = append(all, constraint{id: c.ID, name: c.Name, kind: "c", table: t, columns: c.Uses, check: c})
+		}
+		for _, k := range t.ForeignKeys {
+			all = append(all, constraint{id: k.ID, name: k.Name, kind: "f", table: t, columns: k.Columns, foreign: k})
+		}
+	}
+	return all
+}
+
+func pgConstraint(s scope, add func(fields)) {
+	for _, c := range s.constraints() {
+		f := fields{"oid": c.id, "conname": c.name, "connamespace": c.table.Parent, "contype": c.kind, "conrelid": c.table.ID,
+			"conkey": when(len(c.columns) > 0, c.columns), "convalidated": true, "conislocal": true, "connoinherit": c.check == nil,
+			"confupdtype": " ", "confdeltype": " ", "confmatchtype": " "}
+		switch k := c.foreign; {
+		case c.index != nil:
+			f["conindid"] = c.index.ID
+		case c.check != nil:
+			f["conbin"], f["convalidated"] = "("+c.check.Expr+")", !c.check.NotValid
+		default:
+			f["confrelid"], f["conindid"], f["confkey"] = k.Parent, k.ParentIndex, k.ParentColumns
+			f["confupdtype"], f["confdeltype"], f["confmatchtype"] = string(rune(k.OnUpdate)), string(rune(k.OnDelete)), choose(k.MatchFull, "f", "s")
+			f["condeferrable"], f["condeferred"], f["convalidated"] = k.Deferrable, k.Deferred, !k.NotValid
+		}
+		add(f)
+	}
+}
+
+func pgSequence(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Sequence) {
+		q := t.Sequence
+		add(fields{"seqrelid": t.ID, "seqtypid": q.TypeOID, "seqstart": q.Start, "seqincrement": q.Increment,
+			"seqmin": q.Min, "seqmax": q.Max, "seqcache": q.Cache, "seqcycle": q.Cycle})
+	}
+}
+
+func pgRewrite(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.View) {
+		add(fields{"oid": derivedOID(t.ID, 0), "rulename": "_RETURN", "ev_class": t.ID, "ev_type": "1", "ev_enabled": "O", "is_instead": true})
+	}
+}
+
+// pgDepend holds what tells a tool who owns a sequence, and in which order to create things.
+func pgDepend(s scope, add func(fields)) {
+	depend := func(class int, id catalog.ID, on catalog.ID, column row.Column, kind string) {
+		add(fields{"classid": class, "objid": id, "refclassid": classOfRelations, "refobjid": on, "refobjsubid": column, "deptype": kind})
+	}
+	for _, t := range s.relations() {
+		for _, c := range t.Columns {
+			if hasDefault(c) {
+				depend(classOfDefaults, derivedOID(t.ID, int(c.ID)), t.ID, c.ID, "a")
+			}
+			if hasDefault(c) && c.Sequence != 0 {
+				depend(classOfDefaults, derivedOID(t.ID, int(c.ID)), c.Sequence, 0, "n")
+			}
+		}
+		if q := t.Sequence; q != nil && q.OwnerTable != 0 {
+			identity := s.table(q.OwnerTable).Column(q.OwnerColumn).Identity != 0
+			depend(classOfRelations, t.ID, q.OwnerTable, q.OwnerColumn, choose(identity, "i", "a"))
+		}
+		if t.View != nil {
+			depend(classOfRules, derivedOID(t.ID, 0), t.ID, 0, "i")
+			for _, source := range t.View.Sources {
+				depend(classOfRules, derivedOID(t.ID, 0), source.Table, 0, "n")
+			}
+		}
+	}
+}
+
+func pgDescription(s scope, add func(fields)) {
+	describe := func(class int, object catalog.ID, column row.Column, comment string) {
+		if comment != "" {
+			add(fields{"classoid": class, "objoid": object, "objsubid": column, "description": comment})
+		}
+	}
+	for _, schema := range s.schemas() {
+		describe(classOfSchemas, schema.ID, 0, schema.Comment)
+	}
+	for _, e := range s.enums() {
+		describe(classOfTypes, e.ID, 0, e.Comment)
+	}
+	for _, t := range s.relations() {
+		describe(classOfRelations, t.ID, 0, t.Comment)
+		for _, c := range t.Columns {
+			describe(classOfRelations, t.ID, c.ID, c.Comment)
+		}
+		for _, x := range t.AllIndexes() {
+			describe(classOfRelations, x.ID, 0, x.Comment)
+		}
+	}
+}
+
+func pgTables(s scope, add func(fields)) {
+	for _, t := range s.relations() {
+		if relationKind(t) == "r" {
+			add(fields{"schemaname": s.schemaName(t.Parent), "tablename": t.Name, "tableowner": owner, "hasindexes": len(t.AllIndexes()) > 0,
+				"hasrules": false, "hastriggers": len(t.ForeignKeys) > 0 || len(s.References(t.ID)) > 0, "rowsecurity": false})
+		}
+	}
+}
+
+func pgViews(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.View) {
+		add(fields{"schemaname": s.schemaName(t.Parent), "viewname": t.Name, "viewowner": owner, "definition": s.viewDefinition(t)})
+	}
+}
+
+func pgIndexes(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Stored) {
+		for _, x := range t.AllIndexes() {
+			add(fields{"schemaname": s.schemaName(t.Parent), "tablename": t.Name, "indexname": x.Name, "indexdef": s.indexDefinition(t, x, false)})
+		}
+	}
+}
+
+func pgSequences(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Sequence) {
+		q := t.Sequence
+		add(fields{"schemaname": s.schemaName(t.Parent), "sequencename": t.Name, "sequenceowner": owner, "data_type": q.TypeOID, "start_value": q.Start,
+			"min_value": q.Min, "max_value": q.Max, "increment_by": q.Increment, "cycle": q.Cycle, "cache_size": q.Cache})
+	}
+}

@@ -1,0 +1,118 @@
+package pgcatalog
+
+import (
+	"maps"
+	"slices"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+const (
+	defaultCollation = 100
+	cCollation       = 950
+)
+
+// expressionColumn stands for an index's expression, whose type the catalog does not keep.
+var expressionColumn = catalog.Column{Name: "expr", Type: types.Text, TypeOID: types.Text.OID, TypeMod: -1}
+
+func byValue(t *types.Type) bool { return t.Size > 0 && t.Size <= 8 }
+
+func alignment(t *types.Type) string {
+	switch {
+	case t.Size == 1 || t.Size > 8 && t.Kind == types.KindString:
+		return "c"
+	case t.Size == 2:
+		return "s"
+	}
+	return choose(t.Size >= 8, "d", "i")
+}
+
+func storage(t *types.Type) string {
+	return choose(t.Size != -1, "p", choose(t.Is(types.Numeric), "m", "x"))
+}
+
+func collation(t *types.Type) int {
+	switch {
+	case t.Elem != nil:
+		return collation(t.Elem)
+	case t.Is(types.Name):
+		return cCollation
+	}
+	return choose(t.Category == types.CategoryString, defaultCollation, 0)
+}
+
+func pgCollation(_ scope, add func(fields)) {
+	for _, c := range []fields{
+		{"oid": defaultCollation, "collname": "default", "collprovider": "d"},
+		{"oid": cCollation, "collname": "C", "collprovider": "c", "collcollate": "C", "collctype": "C"},
+	} {
+		maps.Copy(c, fields{"collnamespace": catalog.PgCatalog, "collowner": catalog.OwnerRole, "collisdeterministic": true, "collencoding": -1})
+		add(c)
+	}
+}
+
+func pgType(s scope, add func(fields)) {
+	for _, t := range types.All() {
+		add(typeRow(t, catalog.PgCatalog))
+	}
+	for _, e := range s.enums() {
+		add(typeRow(e.Type, e.Parent))
+		add(typeRow(e.Type.Array(), e.Parent))
+	}
+}
+
+func typeRow(t *types.Type, schema catalog.ID) fields {
+	f := fields{"oid": t.OID, "typname": t.Name, "typnamespace": schema, "typowner": catalog.OwnerRole, "typlen": t.Size, "typbyval": byValue(t),
+		"typtype": "b", "typcategory": string(rune(t.Category)), "typispreferred": t.Preferred, "typisdefined": true, "typdelim": ",",
+		"typalign": alignment(t), "typstorage": storage(t), "typtypmod": -1, "typcollation": collation(t)}
+	switch t.Category {
+	case types.CategoryEnum:
+		f["typtype"] = "e"
+	case types.CategoryPseudo, types.CategoryUnknown:
+		f["typtype"] = "p"
+	}
+	if t.Array() != nil {
+		f["typarray"] = t.Array().OID
+	}
+	if t.Elem != nil {
+		f["typelem"] = t.Elem.OID
+	}
+	if t.Elem != nil && t.Elem.Array() == t {
+		f["typinput"], f["typoutput"] = catalog.Procedures["array_in"], catalog.Procedures["array_out"]
+		f["typreceive"], f["typsend"] = catalog.Procedures["array_recv"], catalog.Procedures["array_send"]
+		f["typsubscript"] = catalog.Procedures["array_subscript_handler"]
+	}
+	return f
+}
+
+func pgEnum(s scope, add func(fields)) {
+	for _, e := range s.enums() {
+		for i, label := range e.Labels {
+			add(fields{"oid": derivedOID(e.ID, i), "enumtypid": e.ID, "enumsortorder": float64(i + 1), "enumlabel": label.Name})
+		}
+	}
+}
+
+func pgProc(_ scope, add func(fields)) {
+	for _, name := range slices.Sorted(maps.Keys(catalog.Procedures)) {
+		add(fields{"oid": catalog.Procedures[name], "proname": name, "pronamespace": catalog.PgCatalog, "proowner": catalog.OwnerRole, "prokind": "f"})
+	}
+}
+
+// typeName is format_type. A modifier of -1 is known to be absent, which for "character" would mean 1.
+func (s scope) typeName(oid types.OID, modifier int32, modifierKnown bool) string {
+	t := types.ByOID(oid)
+	switch {
+	case oid == 0:
+		return "-"
+	case t == types.Bpchar && modifierKnown && modifier < 0:
+		return "bpchar"
+	case t != nil:
+		return t.WithMod(modifier).String()
+	}
+	if name, ok := s.NameOf(types.RegType, oid); ok {
+		return name
+	}
+	return "???"
+}

@@ -1,0 +1,109 @@
+package sql
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/xdg-go/scram"
+
+	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// This file is where a session asks package access what it may do.
+
+// Credentials returns what a user's password is checked against. It looks for a newer catalog first,
+// whether or not the user exists, so that the time taken does not tell. A node that is cut off goes by
+// the catalog that it has.
+func (e *Engine) Credentials(ctx context.Context, user string) scram.StoredCredentials {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	e.catalog.Reload(ctx)
+	return access.Credentials(e.catalog.Current().Snapshot, user)
+}
+
+func (s *Session) logIn() error {
+	role, err := orReload(s, func() (*catalog.Role, error) {
+		role := s.pin.Snapshot().Role(s.user)
+		if role == nil {
+			return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "role %q does not exist", s.user).WithHint("The first role is called admin.")
+		} else if !role.Login {
+			return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "role %q is not permitted to log in", s.user)
+		}
+		return role, nil
+	})
+	if err == nil {
+		s.roleID = role.ID
+		s.initial.Force("is_superuser", settings.OnOff(role.Superuser))
+	}
+	return err
+}
+
+// role returns nil if the session's role has been dropped.
+func (s *Session) role() *catalog.Role { return catalog.Get[*catalog.Role](s.pin.Snapshot(), s.roleID) }
+
+// permit returns the error of a check, unless a newer catalog lets it pass.
+func (s *Session) permit(check func() error) error {
+	if s.roleID == catalog.OwnerRole { // always a superuser
+		return nil
+	}
+	_, err := orReload(s, func() (struct{}, error) { return struct{}{}, check() })
+	return err
+}
+
+func (s *Session) permitPlan(plan *exec.Plan) error {
+	return s.permit(func() error { return access.Check(s.pin.Snapshot(), s.role(), plan.Needs...) })
+}
+
+// permitSequence lets whoever may insert into a table draw from the sequences that it owns.
+func (s *Session) permitSequence(function string, sequence *catalog.Table) error {
+	return s.permit(func() error {
+		held := access.Held(s.pin.Snapshot(), s.role(), sequence)
+		if owner := catalog.Get[*catalog.Table](s.pin.Snapshot(), sequence.Sequence.OwnerTable); owner != nil && access.Held(s.pin.Snapshot(), s.role(), owner)&access.Insert != 0 {
+			held |= access.Usage
+		}
+		if held&access.Update != 0 || held&access.Usage != 0 && function != "setval" || held != 0 && function == "currval" {
+			return nil
+		}
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for sequence %s", sequence.Name)
+	})
+}
+
+// permitSchemaChange admits superusers, and a plain TRUNCATE by whoever has been granted that.
+func (s *Session) permitSchemaChange(n *pg.Node) error {
+	if s.roleID == catalog.OwnerRole {
+		return nil
+	} else if err := s.freshCatalog(); err != nil {
+		return err
+	}
+	truncate := n.GetTruncateStmt()
+	if truncate != nil && !truncate.RestartSeqs && truncate.Behavior != pg.DropBehavior_DROP_CASCADE &&
+		!slices.ContainsFunc(truncate.Relations, func(name *pg.Node) bool {
+			table, err := s.Scope().FindTable(name.GetRangeVar().Schemaname, name.GetRangeVar().Relname)
+			return err != nil || access.Held(s.pin.Snapshot(), s.role(), table)&access.Truncate == 0
+		}) {
+		return nil
+	}
+	return access.CheckSuperuser(s.role(), "change the schema")
+}
+
+// changeAccess runs a statement about roles or privileges.
+func (s *Session) changeAccess(n *pg.Node) error {
+	// Refuse before taking the catalog's lock, which an open transaction would keep from everybody else.
+	if err := s.permit(func() error { return access.Permit(s.role(), n) }); err != nil {
+		return err
+	}
+	return s.asSchemaChange(access.Tag(n), func() error {
+		after, summary, err := access.Apply(s.Scope(), s.role(), n)
+		if err == nil {
+			s.pin.Change(after)
+			s.engine.config.Log.Info("a transaction is changing roles or privileges", "user", s.user, "change", summary)
+		}
+		return err
+	})
+}
