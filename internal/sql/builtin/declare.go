@@ -152,10 +152,9 @@ func typed(names string, args []*types.Type, result *types.Type, eval func(*env,
 // withDefaults also declares each function without its last arguments, which then take these values.
 func (all aliases) withDefaults(defaults ...value) aliases {
 	return all.with(func(f *Func) {
-		f.Defaults = defaults
 		for i := range defaults {
 			short, rest := *f, defaults[i:]
-			short.Args, short.Params, short.Defaults = f.Args[:len(f.Args)-len(rest)], nil, nil
+			short.Args = f.Args[:len(f.Args)-len(rest)]
 			if f.Rows != nil {
 				short.Rows = func(env *env, a []value) (Next, error) { return f.Rows(env, append(a[:len(a):len(a)], rest...)) }
 			} else {

@@ -47,11 +47,6 @@ type Func struct {
 	// a and b, and it must be given the rows in that order.
 	WithinGroup bool
 
-	// Params names the arguments of a function that can be called with names, as in make_interval(days => 3).
-	// Defaults are the values of the last of them.
-	Params   []string
-	Defaults []types.Value
-
 	// Bind, in a declaration, completes a copy whose Args and Result have been made concrete.
 	Bind func(*Func) error
 }

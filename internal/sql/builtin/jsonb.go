@@ -37,7 +37,7 @@ func init() {
 		return jsonEdit{action: remove}.apply(s, []value{types.NewString(strconv.FormatInt(i, 10))})
 	})
 	try2("#-", doc, textArray, doc, jsonEdit{action: remove}.apply)
-	editor := func(name, flag string, ifFalse, ifTrue editAction, byDefault bool) {
+	editor := func(name string, ifFalse, ifTrue editAction, byDefault bool) {
 		define(name, of(doc.Type, textArray.Type, doc.Type, types.Bool), doc.Type, func(_ *env, a []value) (value, error) {
 			edit := jsonEdit{action: map[bool]editAction{false: ifFalse, true: ifTrue}[a[3].Bool()], value: a[2].Str()}
 			s, err := edit.apply(a[0].Str(), a[1].List())
@@ -45,10 +45,10 @@ func init() {
 				return null, err
 			}
 			return jsonb.adopt(s)
-		}).with(func(f *Func) { f.Params = []string{"jsonb_in", "path", "replacement", flag} }).withDefaults(types.NewBool(byDefault))
+		}).withDefaults(types.NewBool(byDefault))
 	}
-	editor("jsonb_set", "create_if_missing", overwrite, overwriteOrCreate, true)
-	editor("jsonb_insert", "insert_after", insertBefore, insertAfter, false)
+	editor("jsonb_set", overwrite, overwriteOrCreate, true)
+	editor("jsonb_insert", insertBefore, insertAfter, false)
 	try1("jsonb_pretty", doc, text, func(s string) (string, error) {
 		var w jsonWriter
 		w.indented(s, "\n")

@@ -293,8 +293,6 @@ func defineTimeConstructors() {
 	zero := types.NewInt(0)
 	define("make_interval", append(of(types.Int4), fields...), types.Interval, func(_ *env, a []value) (value, error) {
 		return interval.result(datetime.NewInterval(12*a[0].Int()+a[1].Int(), 7*a[2].Int()+a[3].Int(), 60*a[4].Int()+a[5].Int(), a[6].Float()))
-	}).with(func(f *Func) {
-		f.Params = []string{"years", "months", "weeks", "days", "hours", "mins", "secs"}
 	}).withDefaults(zero, zero, zero, zero, zero, zero, types.NewFloat(0))
 	try1("to_timestamp", float8, timestamptz, func(seconds float64) (int64, error) {
 		micros := math.RoundToEven((seconds + float64(datetime.UnixEpoch/datetime.Second)) * 1e6)
