@@ -176,7 +176,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		return nil, err
 	}
 	m.db = &meteredDB{DB: m.core.DB()}
-	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.core.Cluster(), WallClock: clock.Wall, Node: id.Node, Memory: n.cfg.Memory})
+	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.core.Cluster(), WallClock: clock.Wall, Node: id.Node, Memory: n.cfg.Memory, Log: m.log})
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log})
 	return m, nil
 }
