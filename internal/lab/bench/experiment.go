@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -186,10 +187,13 @@ func (e *experiment) underLoad(ctx context.Context, rate float64, script func() 
 	err := script()
 	end := e.bank.Now()
 	stopSampling()
-	flow.Stop(drain)
 	if err != nil {
-		return err
+		flow.Stop(0)
+		var met strings.Builder
+		writeOutcomes(&met, e.bank.Summarize(e.began, end), e.bank.Clients.TakeStats())
+		return fmt.Errorf("%w\n%s", err, strings.TrimRight(met.String(), "\n"))
 	}
+	flow.Stop(drain)
 	e.Whole, e.Clients = new(e.bank.Summarize(e.began, end)), e.bank.Clients.TakeStats()
 	e.panels = loadPanels(e.Whole.Timeline)
 	for _, p := range e.periods {
@@ -213,22 +217,22 @@ const (
 	// sweepSpread paces the writes to ranges that kept their leaseholder. At 60,000 ranges they are
 	// 12,000 transfers, and sending those at once would be a worse blow than the failure.
 	sweepSpread   = 2 * time.Second
-	sweepPatience = 2 * time.Minute
+	sweepPatience = time.Minute
 )
 
-// sweep writes to every range, at once to those of a lost region. It returns when the last of that
-// region's had been written, and the last of all.
-func (e *experiment) sweep(ctx context.Context, lost wan.Region) (its, all time.Duration, err error) {
+// sweep writes to every range: to a lost region's over one period, and to the others' over another. It
+// returns when the last of that region's had been written, and the last of all.
+func (e *experiment) sweep(ctx context.Context, lost wan.Region, itsSpread, othersSpread time.Duration) (its, all time.Duration, err error) {
 	e.Progress("writing to every range", 0, 0)
-	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+	ctx, cancel := context.WithTimeout(ctx, othersSpread+sweepPatience)
 	defer cancel()
 	var last [wan.Regions]time.Duration
 	var errs [wan.Regions]error
 	var wg sync.WaitGroup
 	for _, r := range wan.AllRegions {
-		from, spread := r, sweepSpread
+		from, spread := r, othersSpread
 		if r == lost {
-			from, spread = r.Nearest()[1], 0
+			from, spread = r.Nearest()[1], itsSpread
 		}
 		wg.Go(func() { last[r], errs[r] = e.bank.Sweep(ctx, r, from, spread) })
 	}

@@ -69,7 +69,7 @@ func (e *experiment) loseRegion(ctx context.Context, region wan.Region, o Failov
 	if err := e.keeper.lose(ctx, name, o.How); err != nil {
 		return 0, err
 	}
-	its, all, err := e.sweep(ctx, region)
+	its, all, err := e.sweep(ctx, region, 0, sweepSpread)
 	if err != nil {
 		return 0, err
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"regionfast/internal/lab/client"
 	"regionfast/internal/lab/cluster"
 	"regionfast/internal/lab/ledger"
 	"regionfast/internal/lab/plot"
@@ -105,14 +104,7 @@ func (r *returnRun) outage(ctx context.Context) error {
 
 	// The sweep ends before the period that catching up is compared with begins.
 	compared := min(time.Minute, length/3)
-	r.Progress("writing to every range", 0, 0)
-	sweeping, cancel := context.WithTimeout(ctx, length+sweepPatience)
-	defer cancel()
-	err := client.InParallel(sweeping, wan.Regions, wan.Regions, func(ctx context.Context, i int) error {
-		_, err := r.bank.Sweep(ctx, wan.Region(i), wan.Region(i), min(time.Minute, length/3))
-		return err
-	})
-	if err != nil {
+	if _, _, err := r.sweep(ctx, returning, compared, compared); err != nil {
 		return err
 	}
 	if err := r.wait(ctx, fmt.Sprintf("%v is gone", returning), lost+length-compared-r.bank.Now()); err != nil {
@@ -204,7 +196,7 @@ func (r *returnRun) survey(ctx context.Context) (unhealthy, away int64, err erro
 func (r *returnRun) loseSecond(ctx context.Context, region wan.Region) error {
 	lost := r.bank.Now()
 	cluster.Kill(r.cluster.In(region)...)
-	_, all, err := r.sweep(ctx, region)
+	_, all, err := r.sweep(ctx, region, 0, sweepSpread)
 	if err != nil {
 		return err
 	}
