@@ -15,8 +15,9 @@ import (
 	"regionfast/internal/lab/verify/history"
 )
 
-// Each lane has a few lists in use, and moves on by one after so many appends.
-const listsInUse, appendsPerList = 3, 12
+// Each lane has a few lists in use, and moves on by one after so many appends. With fewer in use,
+// transactions that last a trip across the world spend the run waiting for each other.
+const listsInUse, appendsPerList = 8, 8
 
 func listKey(lane int, n int64) int64 { return int64(lane)*laneWidth + firstKey + 2*n }
 
@@ -147,15 +148,15 @@ func (l *Load) useLists(_ context.Context, g *gateway, rng *rand.Rand) {
 	var written []int64
 	for range 1 + rng.IntN(4) {
 		lane := rng.IntN(lanes)
-		oldest := l.oldestInUse(lane)
-		key := listKey(lane, oldest+rng.Int64N(listsInUse))
+		n := l.oldestInUse(lane) + rng.Int64N(listsInUse)
+		key := listKey(lane, n)
 		switch choice := rng.IntN(10); {
 		case choice < 5 && !readOnly && !slices.Contains(written, key):
 			written = append(written, key)
 			l.appends[lane].Add(1)
 			x.append(rng, key)
 		case choice%3 == 0:
-			x.readSpan(listKey(lane, max(0, oldest-1)), listKey(lane, oldest+listsInUse))
+			x.readSpan(key, listKey(lane, n+2))
 		default:
 			x.readOne(key, "")
 		}
