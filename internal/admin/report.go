@@ -88,7 +88,7 @@ type RangeCounts struct {
 
 // Trouble is a range that is not healthy. It shows no key, as keys are users' data.
 type Trouble struct {
-	Range       base.RangeID  `json:"range"`
+	Range       base.RangeID  `json:"range,string"` // JavaScript would round so large a number
 	Unavailable bool          `json:"unavailable"`
 	Why         string        `json:"why"`
 	Replicas    []base.NodeID `json:"replicas"`

@@ -76,7 +76,7 @@ function show(report) {
     return trips.length ? Math.min(...trips) : undefined;
   });
   drawChart($("rate"), samples, ["rate"]);
-  drawChart($("waits"), samples, ["p50", "p99"]);
+  drawChart($("waits"), samples, ["p50", "p99"], true);
 
   $("trouble").hidden = ranges.healthy === ranges.total;
   Object.assign($("progress"), {max: ranges.total || 1, value: ranges.healthy});

@@ -40,17 +40,19 @@ export function drawMap(map, regions, trip) {
 }
 
 // drawChart draws one line for each field of the samples, which have a time in seconds. An undefined value is a gap.
-export function drawChart(chart, samples, fields) {
+// A logarithmic chart runs from 1 to 10,000, so that one failover does not flatten all the rest.
+export function drawChart(chart, samples, fields, logarithmic) {
   const left = 52, right = 620, top = 10, bottom = 165;
   const now = samples.at(-1)?.time ?? 0, span = Math.max(60, 60 * Math.ceil((now - (samples[0]?.time ?? 0)) / 60));
   const highest = Math.max(4, ...samples.flatMap(s => fields.map(f => s[f] ?? 0)));
   const power = 10 ** Math.floor(Math.log10(highest / 4)), step = power * [1, 2, 5, 10].find(m => 4 * m * power >= highest);
-  const x = time => right - (now - time) / span * (right - left), y = value => bottom - value / (4 * step) * (bottom - top);
+  const x = time => right - (now - time) / span * (right - left);
+  const y = value => bottom - (logarithmic ? Math.log10(Math.max(1, value)) : value / step) / 4 * (bottom - top);
   const parts = [];
   for (let i = 0; i <= 4; i++) {
-    const ago = span * i / 4;
-    parts.push(svg("line", {x1: left, x2: right, y1: y(i * step), y2: y(i * step)}),
-      svg("text", {x: left - 8, y: y(i * step), class: "axis"}, count(i * step)),
+    const ago = span * i / 4, mark = logarithmic ? 10 ** i : i * step;
+    parts.push(svg("line", {x1: left, x2: right, y1: y(mark), y2: y(mark)}),
+      svg("text", {x: left - 8, y: y(mark), class: "axis"}, count(mark)),
       svg("text", {x: x(now - ago), y: bottom + 16}, ago ? `−${ago} s` : "now"));
   }
   fields.forEach((field, line) => {
