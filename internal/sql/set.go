@@ -33,6 +33,10 @@ func (s *Session) set(name, value string, local bool) error {
 	switch strings.ToLower(name) {
 	case settings.IdempotencyKey:
 		return s.useKey(value, local)
+	case "role", "session_authorization": // tools put these back as they found them
+		if value == s.user {
+			return nil
+		}
 	case settings.ReadOnly:
 		readOnly, err := settings.Bool(name, value)
 		if err == nil && !readOnly && s.txn.readOnly && (s.txn.queried || len(s.txn.savepoints) > 0) {

@@ -60,6 +60,8 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 		tag, err = s.copy(n.CopyStmt, p.statement.source, at)
 	case *pg.Node_VacuumStmt:
 		tag, err = s.vacuum(n.VacuumStmt, at)
+	case *pg.Node_UnlistenStmt: // pools send it, and without LISTEN there is nothing to undo
+		tag = "UNLISTEN"
 	case *pg.Node_LockStmt:
 		tag, err = "LOCK TABLE", s.lockTables(n.LockStmt, at)
 	default:

@@ -14,9 +14,13 @@ import (
 // maxRow is the size of the protocol's longest message, so COPY takes any row that INSERT could.
 const maxRow = 64 << 20
 
-func badFormat(format string, args ...any) error { return sqlerr.New(sqlerr.BadCopyFileFormat, format, args...) }
+func badFormat(format string, args ...any) error {
+	return sqlerr.New(sqlerr.BadCopyFileFormat, format, args...)
+}
 
-func rowTooLong() error { return sqlerr.New(sqlerr.ProgramLimitExceeded, "a row of COPY data exceeds %d bytes", maxRow) }
+func rowTooLong() error {
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "a row of COPY data exceeds %d bytes", maxRow)
+}
 
 // Reader parses rows.
 type Reader struct {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"regionfast/internal/row"
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
 )
@@ -22,18 +23,7 @@ import (
 
 func itoa(n any) string { return fmt.Sprint(n) }
 
-// quote is catalog.Quote for names that may be keywords, such as a column called "order".
-func quote(name string) string {
-	if catalog.Quote(name) == name {
-		scanned, err := pg_query.Scan(name)
-		if err == nil && scanned.Tokens[0].KeywordKind <= pg_query.KeywordKind_UNRESERVED_KEYWORD {
-			return name
-		}
-	}
-	return catalog.QuoteAlways(name)
-}
-
-func quoteLiteral(s string) string { return "'" + strings.ReplaceAll(s, "'", "''") + "'" }
+var quote, quoteLiteral = builtin.QuoteIdentifier, builtin.QuoteLiteral
 
 func (s scope) fullName(t *catalog.Table) string {
 	return quote(s.schemaName(t.Parent)) + "." + quote(t.Name)

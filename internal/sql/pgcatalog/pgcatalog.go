@@ -32,7 +32,7 @@ type fields map[string]any
 type source func(s scope, add func(fields))
 
 var sources = map[string]source{
-	"pg_namespace": pgNamespace, "pg_database": pgDatabase, "pg_tablespace": pgTablespace,
+	"pg_namespace": pgNamespace, "pg_database": pgDatabase, "pg_tablespace": pgTablespace, "pg_extension": pgExtension,
 	"pg_class": pgClass, "pg_attribute": pgAttribute, "pg_attrdef": pgAttrdef, "pg_index": pgIndex,
 	"pg_constraint": pgConstraint, "pg_sequence": pgSequence, "pg_rewrite": pgRewrite, "pg_depend": pgDepend,
 	"pg_description": pgDescription, "pg_am": pgAm, "pg_opclass": pgOpclass,
@@ -48,11 +48,12 @@ var sources = map[string]source{
 
 // The OIDs of catalog tables that other rows refer to.
 const (
-	classOfTypes     = 1247
-	classOfRelations = 1259
-	classOfDefaults  = 2604
-	classOfSchemas   = 2615
-	classOfRules     = 2618
+	classOfTypes      = 1247
+	classOfRelations  = 1259
+	classOfDefaults   = 2604
+	classOfSchemas    = 2615
+	classOfRules      = 2618
+	classOfExtensions = 3079
 )
 
 func init() {

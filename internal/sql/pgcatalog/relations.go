@@ -34,6 +34,14 @@ func pgTablespace(_ scope, add func(fields)) {
 	add(fields{"oid": defaultTablespace, "spcname": "pg_default", "spcowner": catalog.OwnerRole})
 }
 
+// ownExtension is what the schema regionfast and its tables are said to belong to. Its OID marks it as built
+// in, so pg_dump leaves them out.
+const ownExtension = catalog.RegionfastSchema - 1
+
+func pgExtension(_ scope, add func(fields)) {
+	add(fields{"oid": ownExtension, "extname": "regionfast", "extowner": catalog.OwnerRole, "extnamespace": catalog.PgCatalog, "extversion": "1.0"})
+}
+
 // Tools take any other method for something unusual that must be written into a schema.
 func pgAm(_ scope, add func(fields)) {
 	add(fields{"oid": heapMethod, "amname": "heap", "amtype": "t"})
@@ -220,7 +228,14 @@ func pgDepend(s scope, add func(fields)) {
 	depend := func(class int, id catalog.ID, on catalog.ID, column row.Column, kind string) {
 		add(fields{"classid": class, "objid": id, "refclassid": classOfRelations, "refobjid": on, "refobjsubid": column, "deptype": kind})
 	}
+	member := func(class int, id catalog.ID) {
+		add(fields{"classid": class, "objid": id, "refclassid": classOfExtensions, "refobjid": ownExtension, "deptype": "e"})
+	}
+	member(classOfSchemas, catalog.RegionfastSchema)
 	for _, t := range s.relations() {
+		if t.Parent == catalog.RegionfastSchema {
+			member(classOfRelations, t.ID)
+		}
 		for _, c := range t.Columns {
 			if hasDefault(c) {
 				depend(classOfDefaults, derivedOID(t.ID, int(c.ID)), t.ID, c.ID, "a")

@@ -323,6 +323,10 @@ func (s site) indirection(arg *pg.Node, parts []*pg.Node) *expr {
 func (s site) subscript(e *expr, indices *pg.A_Indices) *expr {
 	if e.Type.Is(types.JSONB) && !indices.IsSlice {
 		return s.operator("->", e, s.known(s.expr(indices.Uidx)), nowhere)
+	} else if e.Type == types.Name && !indices.IsSlice { // its characters count from zero
+		one := constant(types.Int4, types.NewInt(1))
+		position := s.operator("+", s.argument(s.expr(indices.Uidx), types.Int4, "array subscript"), one, nowhere)
+		return s.explicit(s.builtinCall("substr", e, position, one), types.QChar, nowhere)
 	} else if e.Type.Elem == nil {
 		s.fail(nowhere, sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", e.Type.Plain())
 	}

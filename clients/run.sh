@@ -1,0 +1,159 @@
+#!/usr/bin/env bash
+# Tests real PostgreSQL clients against a node, and compares generated queries with PostgreSQL's answers.
+#
+#   clients/run.sh [CHECK...]      all checks, or the named ones
+#
+# It builds and starts a node of its own, unless REGIONFAST_SQL=HOST:PORT names one. It needs Python, Node.js,
+# a JDK and Maven, and installs the clients into clients/.installed. It needs PostgreSQL 15 too (PG_BIN), and
+# installs that if it is run as root on Debian.
+set -euo pipefail
+cd "$(dirname "$0")"
+here=$PWD installed=$PWD/.installed work=$(mktemp -d)
+PG_BIN=${PG_BIN:-/usr/lib/postgresql/15/bin}
+export PATH=$installed/python/bin:$PG_BIN:$PATH NODE_PATH=$installed/node_modules CLASSPATH=$installed/jars/*
+export PGUSER=admin PGTZ=UTC PYTHONDONTWRITEBYTECODE=1
+
+install() {
+  if [ ! -x "$PG_BIN/postgres" ]; then
+    apt-get update -qq
+    DEBIAN_FRONTEND=noninteractive apt-get install -qqy postgresql-15
+  fi
+  local wanted
+  wanted=$(cat python/requirements.txt node/package.json java/pom.xml | cksum)
+  [ "$(cat "$installed/done" 2>/dev/null)" = "$wanted" ] && return
+  rm -rf "$installed" && mkdir "$installed" && cp node/package.json "$installed"
+  local jobs=()
+  { python3 -m venv "$installed/python" && "$installed/python/bin/pip" install -q -r python/requirements.txt; } & jobs+=($!)
+  npm install --silent --prefix "$installed" & jobs+=($!)
+  mvn -q -B -f java/pom.xml dependency:copy-dependencies -DoutputDirectory="$installed/jars" & jobs+=($!)
+  for job in "${jobs[@]}"; do wait "$job"; done
+  echo "$wanted" >"$installed/done"
+}
+
+free_port() { python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])'; }
+
+start_node() {
+  (cd .. && go build -o bin/regionfast ./cmd/regionfast)
+  REGIONFAST_SQL=127.0.0.1:$(free_port)
+  REGIONFAST_WITNESS_DIR=$work ../bin/regionfast start --data "$work/data" --sql "$REGIONFAST_SQL" \
+    --listen "127.0.0.1:$(free_port)" --http "127.0.0.1:$(free_port)" 2>"$work/node.log" &
+  node=$!
+}
+
+# PostgreSQL refuses to run as root.
+as_postgres() { if [ "$(id -u)" = 0 ]; then (cd / && runuser -u postgres -- "$@"); else "$@"; fi; }
+
+start_postgres() {
+  chmod 755 "$work" && mkdir -m 777 "$work/postgres"
+  postgres_port=$(free_port)
+  as_postgres "$PG_BIN/initdb" -N -D "$work/postgres/data" -U admin -A trust -E UTF8 --lc-collate=C --lc-ctype=C.UTF-8
+  as_postgres "$PG_BIN/pg_ctl" -D "$work/postgres/data" -l "$work/postgres/log" -w start \
+    -o "-p $postgres_port -h 127.0.0.1 -k $work/postgres -c fsync=off"
+}
+
+stop() {
+  if [ -n "${node:-}" ]; then kill "$node" && wait "$node" || true; fi
+  if [ -n "${postgres_port:-}" ]; then as_postgres "$PG_BIN/pg_ctl" -s -D "$work/postgres/data" -m immediate stop || true; fi
+  rm -rf "$work"
+}
+trap stop EXIT
+
+sql() { psql -X -q -v ON_ERROR_STOP=1 "$@"; }
+on_postgres() { PGHOST=127.0.0.1 PGPORT=$postgres_port "$@"; }
+jdbc_url() { echo "jdbc:postgresql://$PGHOST:$PGPORT/$PGDATABASE?user=$PGUSER"; }
+load_into_postgres() { on_postgres sql -d postgres -c "CREATE DATABASE $PGDATABASE" -c "\\c $PGDATABASE" -f "$1"; }
+
+both_describe_alike() {
+  on_postgres sql -A -f psql/describe.sql >"$work/theirs"
+  sql -A -f psql/describe.sql >"$work/ours"
+  diff "$work/theirs" "$work/ours"
+}
+
+# Each check has an empty database, and passes if it ends well.
+
+check_psql() {
+  sql -f psql/ledger.sql
+  load_into_postgres psql/ledger.sql
+  both_describe_alike
+  sql -A -c '\l' -c '\dn' -c '\du' -c '\d' -c '\dt+' -c '\dp' >"$work/lists"
+  grep "^$PGDATABASE|admin|UTF8" "$work/lists"
+}
+
+# A dump of either system, loaded into the other, looks like the original.
+check_dump_from_postgres() {
+  load_into_postgres psql/ledger.sql
+  on_postgres pg_dump | sql
+  both_describe_alike
+}
+
+check_pg_dump() {
+  sql -f psql/ledger.sql
+  pg_dump >"$work/dump.sql"
+  load_into_postgres "$work/dump.sql"
+  both_describe_alike
+}
+
+check_pgbench() {
+  pgbench -i -q --foreign-keys
+  for mode in simple extended prepared; do
+    for script in select-only simple-update tpcb-like; do
+      pgbench -M $mode -b $script -c 4 -t 10 --max-tries 100 | grep 'actually processed: 40/40'
+    done
+  done
+  [ "$(sql -At -c 'SELECT (SELECT sum(bbalance) FROM pgbench_branches) = (SELECT sum(tbalance) FROM pgbench_tellers)')" = t ]
+}
+
+check_psycopg() { python python/check_psycopg.py; }
+check_asyncpg() { python python/check_asyncpg.py; }
+check_sqlalchemy() { python python/check_sqlalchemy.py; }
+check_django() { python python/check_django.py; }
+check_node() { node node/check.js; }
+check_jdbc() { java java/CheckJdbc.java "$(jdbc_url)"; }
+check_flyway() { java java/CheckFlyway.java "$(jdbc_url)" java/migrations; }
+
+check_examples() {
+  cd ../examples
+  sql -f schema.sql
+  go build -o "$work/transfer" ./go
+  local program paid refused
+  for program in "$work/transfer" "python python/transfer.py" "node javascript/transfer.js" "java java/Transfer.java"; do
+    read -r paid refused < <(python -c 'import uuid; print(uuid.uuid4(), uuid.uuid4())')
+    [ "$($program "$paid" 1 2 30)" = paid ]
+    [ "$($program "$paid" 1 2 30)" = paid ]
+    [ "$($program "$refused" 1 2 5000)" = declined ]
+    [ "$($program "$refused" 1 2 5)" = declined ] # a refusal is final
+  done
+  [ "$(sql -At -c 'SELECT array_agg(balance ORDER BY id) FROM accounts')" = '{880,120}' ]
+}
+
+check_generated_queries() {
+  cd .. && go run ./internal/sql/sqltest/oracle -n 3000 -postgres "postgres://admin@127.0.0.1:$postgres_port/postgres" \
+    -regionfast "postgres://admin@$PGHOST:$PGPORT/$PGDATABASE" compare
+}
+
+install
+[ -n "${REGIONFAST_SQL:-}" ] || start_node
+start_postgres >/dev/null
+export PGHOST=${REGIONFAST_SQL%:*} PGPORT=${REGIONFAST_SQL##*:}
+for _ in $(seq 300); do sql -d regionfast -c 'SELECT 1' &>/dev/null && break; sleep 0.1; done
+
+checks=("$@")
+[ $# -gt 0 ] || mapfile -t checks < <(compgen -A function check_ | sed 's/^check_//')
+passed=0 failed=0
+for check in "${checks[@]}"; do
+  export PGDATABASE=${check}_$$
+  began=$SECONDS
+  # Not inside an "if", where bash would ignore the failure of every command but the last.
+  set +e
+  (set -ex; cd "$here"; sql -d regionfast -c "CREATE DATABASE $PGDATABASE"; "check_$check") &>"$work/log"
+  status=$?
+  set -e
+  if [ $status = 0 ]; then
+    passed=$((passed + 1)) && echo "ok    $check ($((SECONDS - began)) s)"
+  else
+    failed=$((failed + 1)) && echo "FAIL  $check" && tail -n 40 "$work/log"
+  fi
+done
+[ $failed = 0 ] || tail -n 20 "$work/node.log" 2>/dev/null || true
+echo "$passed passed, $failed failed"
+[ $failed = 0 ]

@@ -1,0 +1,81 @@
+// Command go makes one transfer, exactly once. Usage: go run ./examples/go ID PAYER PAYEE AMOUNT
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+type transfer struct {
+	id                   string
+	payer, payee, amount int64
+}
+
+var retryable = []string{"40001", "40P01", "40003", "53000", "57P01", "57P03"}
+
+// settle reports whether the transfer was paid. After an error, call it again later with the same id.
+func settle(ctx context.Context, db *pgxpool.Pool, t transfer) (paid bool, err error) {
+	var declined, settled bool
+	for attempt := range 20 {
+		if settled {
+			err = db.QueryRow(ctx, "SELECT EXISTS (SELECT FROM transfers WHERE payer = $1 AND id = $2)", t.payer, t.id).Scan(&paid)
+		} else {
+			paid, err = !declined, db.SendBatch(ctx, statements(t, declined)).Close()
+		}
+		var refusal *pgconn.PgError
+		switch {
+		case err == nil:
+			return paid, nil
+		case !errors.As(err, &refusal) || slices.Contains(retryable, refusal.Code):
+			time.Sleep(rand.N(min(10*time.Millisecond<<attempt, time.Second)))
+		case refusal.ConstraintName == "idempotency_key":
+			settled = true
+		case strings.HasPrefix(refusal.Code, "23"): // an overdraft, or no such account
+			declined = true
+		default:
+			return false, err
+		}
+	}
+	return false, err
+}
+
+// statements returns one attempt. A batch is one transaction.
+func statements(t transfer, declined bool) *pgx.Batch {
+	b := &pgx.Batch{}
+	b.Queue("SELECT set_config('regionfast.idempotency_key', $1, true)", t.id)
+	if !declined {
+		b.Queue("UPDATE accounts SET balance = balance - $1 WHERE id = $2", t.amount, t.payer)
+		b.Queue("UPDATE accounts SET balance = balance + $1 WHERE id = $2", t.amount, t.payee)
+		b.Queue("INSERT INTO transfers VALUES ($1, $2, $3, $4)", t.payer, t.id, t.payee, t.amount)
+		b.Queue("INSERT INTO entries (account, transfer, amount) VALUES ($1, $2, $3), ($4, $2, $5)", t.payer, t.id, -t.amount, t.payee, t.amount)
+	}
+	return b
+}
+
+func main() {
+	var t transfer
+	if _, err := fmt.Sscan(strings.Join(os.Args[1:], " "), &t.id, &t.payer, &t.payee, &t.amount); err != nil {
+		log.Fatal("usage: ID PAYER PAYEE AMOUNT")
+	}
+	db, err := pgxpool.New(context.Background(), "") // from PGHOST, PGPORT, PGUSER and PGDATABASE
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer db.Close()
+	paid, err := settle(context.Background(), db, t)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println(map[bool]string{true: "paid", false: "declined"}[paid])
+}

@@ -1,0 +1,49 @@
+// Makes one transfer, exactly once. Usage: java -cp postgresql.jar Transfer.java ID PAYER PAYEE AMOUNT
+import java.sql.*;
+import java.util.*;
+import org.postgresql.util.PSQLException;
+
+public record Transfer(UUID id, long payer, long payee, long amount) {
+  static final Set<String> RETRYABLE = Set.of("40001", "40P01", "40003", "53000", "57P01", "57P03");
+  static final String USE_KEY = "SELECT set_config('regionfast.idempotency_key', ?, true);";
+  // Statements that are sent together are one transaction.
+  static final String PAY = USE_KEY + """
+      UPDATE accounts SET balance = balance - ? WHERE id = ?;
+      UPDATE accounts SET balance = balance + ? WHERE id = ?;
+      INSERT INTO transfers VALUES (?, ?, ?, ?);
+      INSERT INTO entries (account, transfer, amount) VALUES (?, ?, ?), (?, ?, ?)""";
+
+  /** Returns whether the transfer was paid. After an exception, call it again later with the same id. */
+  boolean settle(String url) throws SQLException, InterruptedException {
+    boolean declined = false, settled = false;
+    for (int n = 0; n < 20; n++) {
+      try (Connection db = DriverManager.getConnection(url)) { // a service would take one from its pool
+        if (settled) return run(db, "SELECT 1 FROM transfers WHERE payer = ? AND id = ?", payer, id).next();
+        if (declined) run(db, USE_KEY, id.toString());
+        else run(db, PAY, id.toString(), amount, payer, amount, payee, payer, id, payee, amount, payer, id, -amount, payee, id, amount);
+        return !declined;
+      } catch (PSQLException e) {
+        String state = e.getSQLState();
+        if (state.startsWith("08") || RETRYABLE.contains(state)) Thread.sleep((long) (Math.random() * Math.min(10 << n, 1000)));
+        else if (!state.startsWith("23")) throw e;
+        else if ("idempotency_key".equals(e.getServerErrorMessage().getConstraint())) settled = true;
+        else declined = true; // an overdraft, or no such account
+      }
+    }
+    throw new SQLTimeoutException("transfer " + id + " is not settled yet");
+  }
+
+  static ResultSet run(Connection db, String sql, Object... values) throws SQLException {
+    PreparedStatement statement = db.prepareStatement(sql);
+    for (int i = 0; i < values.length; i++) statement.setObject(i + 1, values[i]);
+    statement.execute();
+    return statement.getResultSet();
+  }
+
+  public static void main(String[] args) throws Exception {
+    var env = System.getenv();
+    var url = "jdbc:postgresql://%s:%s/%s?user=%s".formatted(env.get("PGHOST"), env.get("PGPORT"), env.get("PGDATABASE"), env.get("PGUSER"));
+    var transfer = new Transfer(UUID.fromString(args[0]), Long.parseLong(args[1]), Long.parseLong(args[2]), Long.parseLong(args[3]));
+    System.out.println(transfer.settle(url) ? "paid" : "declined");
+  }
+}

@@ -1,0 +1,53 @@
+// Makes one transfer, exactly once. Usage: node transfer.js ID PAYER PAYEE AMOUNT (needs the package pg).
+const { Pool, DatabaseError } = require("pg");
+const { setTimeout: sleep } = require("node:timers/promises");
+
+const retryable = ["40001", "40P01", "40003", "53000", "57P01", "57P03"];
+
+async function attempt(pool, { id, payer, payee, amount }, declined) {
+  const db = await pool.connect();
+  const ignore = () => {}; // a lost connection fails the query too
+  db.on("error", ignore);
+  try {
+    await db.query("BEGIN");
+    await db.query("SELECT set_config('regionfast.idempotency_key', $1, true)", [id]);
+    if (!declined) {
+      await db.query("UPDATE accounts SET balance = balance - $1 WHERE id = $2", [amount, payer]);
+      await db.query("UPDATE accounts SET balance = balance + $1 WHERE id = $2", [amount, payee]);
+      await db.query("INSERT INTO transfers VALUES ($1, $2, $3, $4)", [payer, id, payee, amount]);
+      await db.query("INSERT INTO entries (account, transfer, amount) VALUES ($1, $2, $3), ($4, $2, $5)", [payer, id, -amount, payee, amount]);
+    }
+    await db.query("COMMIT");
+  } catch (error) {
+    db.release(error); // closes the connection, which rolls back
+    throw error;
+  }
+  db.off("error", ignore).release();
+}
+
+// Returns whether the transfer was paid. After an exception, call it again later with the same id.
+async function settle(pool, transfer) {
+  let declined = false, settled = false;
+  for (let n = 0; n < 20; n++) {
+    try {
+      if (settled) {
+        const found = await pool.query("SELECT 1 FROM transfers WHERE payer = $1 AND id = $2", [transfer.payer, transfer.id]);
+        return found.rowCount > 0;
+      }
+      await attempt(pool, transfer, declined);
+      return !declined;
+    } catch (error) {
+      if (!(error instanceof DatabaseError) || retryable.includes(error.code)) await sleep(Math.random() * Math.min(10 * 2 ** n, 1000));
+      else if (error.constraint === "idempotency_key") settled = true;
+      else if (error.code.startsWith("23")) declined = true; // an overdraft, or no such account
+      else throw error;
+    }
+  }
+  throw new Error(`transfer ${transfer.id} is not settled yet`);
+}
+
+const [id, payer, payee, amount] = process.argv.slice(2);
+const pool = new Pool(); // from PGHOST, PGPORT, PGUSER and PGDATABASE
+settle(pool, { id, payer, payee, amount: BigInt(amount) })
+  .then((paid) => console.log(paid ? "paid" : "declined"))
+  .finally(() => pool.end());

@@ -1,0 +1,46 @@
+"""Makes one transfer, exactly once. Usage: python transfer.py ID PAYER PAYEE AMOUNT (needs psycopg 3)."""
+import random
+import sys
+import time
+
+import psycopg
+
+RETRYABLE = {None, "40001", "40P01", "40003", "53000", "57P01", "57P03"}  # None: the connection was lost
+
+
+def attempt(db, id, payer, payee, amount, declined):
+    with db.pipeline():  # what one pipeline holds is one transaction
+        db.execute("SELECT set_config('regionfast.idempotency_key', %s, true)", [id])
+        if not declined:
+            db.execute("UPDATE accounts SET balance = balance - %s WHERE id = %s", [amount, payer])
+            db.execute("UPDATE accounts SET balance = balance + %s WHERE id = %s", [amount, payee])
+            db.execute("INSERT INTO transfers VALUES (%s, %s, %s, %s)", [payer, id, payee, amount])
+            db.execute("INSERT INTO entries (account, transfer, amount) VALUES (%s, %s, %s), (%s, %s, %s)",
+                       [payer, id, -amount, payee, id, amount])
+
+
+def settle(id, payer, payee, amount):
+    """Returns whether the transfer was paid. After an exception, call it again later with the same id."""
+    declined = settled = False
+    for n in range(20):
+        try:
+            # From PGHOST, PGPORT, PGUSER and PGDATABASE. A service would take a connection from its pool.
+            with psycopg.connect(autocommit=True) as db:
+                if settled:
+                    return bool(db.execute("SELECT 1 FROM transfers WHERE payer = %s AND id = %s", [payer, id]).rowcount)
+                attempt(db, id, payer, payee, amount, declined)
+                return not declined
+        except psycopg.IntegrityError as error:
+            if error.diag.constraint_name == "idempotency_key":
+                settled = True
+            else:  # an overdraft, or no such account
+                declined = True
+        except psycopg.OperationalError as error:
+            if error.sqlstate not in RETRYABLE:
+                raise
+            time.sleep(random.uniform(0, min(0.01 * 2**n, 1)))
+    raise TimeoutError(f"transfer {id} is not settled yet")
+
+
+if __name__ == "__main__":
+    print("paid" if settle(sys.argv[1], *map(int, sys.argv[2:])) else "declined")
