@@ -249,11 +249,10 @@ func TestCounterexampleIsSmall(t *testing.T) {
              T3  0.000-5.000 s  n1 (steps)  committed: list 1 = []; list 2 = [T2]
              T1  1.000-2.000 s  n1 (steps)  committed: append to list 1
              T2  3.000-4.000 s  n1 (steps)  committed: append to list 2
-             At 5.000 s, in or after the round "kill-node":
-               1.000 s  kill n1
+             At 5.000 s, in or after the round "kill-node".
 
 untested  3.`
-	if !strings.Contains(r.String(), want) {
+	if !strings.Contains(r.String(), want) || !strings.HasSuffix(r.String(), "1.000 s  kill n1\n") {
 		t.Errorf("got\n%v\nwhich lacks%s", r, want)
 	}
 	if !strings.Contains(string(r.Picture().SVG()), "no serial order") {

@@ -87,6 +87,7 @@ func (r *Report) String() string {
 		}
 	}
 	fmt.Fprintf(&b, "Seed %d, %d nodes, %d rounds of faults (%s)\n", run.Seed, run.Nodes, rounds, strings.Join(run.Scenarios, ", "))
+	var suspects []history.Fault
 	for p, v := range r.Verdicts {
 		word := "KEPT"
 		if len(v.Findings) > 0 {
@@ -105,29 +106,38 @@ func (r *Report) String() string {
 		}
 		for _, f := range v.Findings {
 			line(10, fmt.Sprintf("!! %s (%d found)", f.Anomaly, f.Count))
-			for _, text := range slices.Concat(f.Example, r.faultsAround(f.At)) {
+			for _, text := range f.Example {
 				line(13, text)
 			}
+			if round := r.roundOf(f.At); round.Round {
+				line(13, fmt.Sprintf("At %.3f s, in or after the round %q.", f.At.Seconds(), round.What))
+				if !slices.Contains(suspects, round) {
+					suspects = append(suspects, round)
+				}
+			}
 		}
+	}
+	for _, round := range suspects {
+		r.writeRound(&b, round)
 	}
 	return b.String()
 }
 
-// faultsAround tells what had been done in the round that holds a moment, or the last before it.
-func (r *Report) faultsAround(at history.Time) (lines []string) {
-	var round history.Fault
+// roundOf returns the round that holds a moment, or the last before it.
+func (r *Report) roundOf(at history.Time) (round history.Fault) {
 	for _, f := range r.history.Faults {
 		if f.Round && f.From <= at {
 			round = f
 		}
 	}
-	if !round.Round {
-		return nil
-	}
+	return round
+}
+
+func (r *Report) writeRound(b *strings.Builder, round history.Fault) {
+	fmt.Fprintf(b, "\nThe round %q from %.3f s:\n", round.What, round.From.Seconds())
 	for _, f := range r.history.Faults {
-		if !f.Round && f.From >= round.From && f.From <= min(at, round.To) {
-			lines = append(lines, fmt.Sprintf("  %.3f s  %s", f.From.Seconds(), f.What))
+		if !f.Round && f.From >= round.From && f.From <= round.To {
+			fmt.Fprintf(b, "%10.3f s  %s\n", f.From.Seconds(), f.What)
 		}
 	}
-	return append([]string{fmt.Sprintf("At %.3f s, in or after the round %q:", at.Seconds(), round.What)}, lines[max(0, len(lines)-8):]...)
 }
