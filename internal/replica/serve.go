@@ -153,6 +153,11 @@ func (l *leader) lock(q *request) {
 	for i := range q.Items {
 		it := &q.Items[i]
 		answer, row, written := l.table.Hold(q.Owner, it, q.Time, wait)
+		if answer == locks.Declined && q.Time < l.mark && l.shard.store.collected(q.Time, rpc.Part{}) {
+			// It has waited for so long that the row of its time may be gone. Any later one will do.
+			q.Time = l.mark
+			answer, row, written = l.table.Hold(q.Owner, it, q.Time, wait)
+		}
 		if answer == locks.Undecided {
 			q.Time = l.mark
 		}
