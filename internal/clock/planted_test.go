@@ -3,13 +3,9 @@
 package clock
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
+
+	"regionfast/internal/planted"
 )
 
 // plantedBugs each take one rule out of the protocol.
@@ -43,30 +39,10 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 //
 //	go test -tags planted -run TestPlantedBugs -v ./internal/clock
 func TestPlantedBugs(t *testing.T) {
-	failures := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			source, err := os.ReadFile(bug.file)
-			if err != nil || strings.Count(string(source), bug.right) != 1 {
-				t.Fatalf("%s must hold %q exactly once (%v)", bug.file, bug.right, err)
-			}
-			dir := t.TempDir()
-			planted, overlay := filepath.Join(dir, bug.file), filepath.Join(dir, "overlay.json")
-			replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{bug.file: planted}})
-			for path, data := range map[string][]byte{planted: []byte(strings.Replace(string(source), bug.right, bug.wrong, 1)), overlay: replace} {
-				if err := os.WriteFile(path, data, 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, ".").CombinedOutput()
-			var caughtBy []string
-			for _, match := range failures.FindAllSubmatch(output, -1) {
-				caughtBy = append(caughtBy, string(match[1]))
-			}
-			if t.Logf("caught by %v", caughtBy); len(caughtBy) == 0 {
-				t.Errorf("no test noticed:\n%.500s", output)
-			}
+			planted.Build(t, bug.file, bug.right, bug.wrong).MustFail(t)
 		})
 	}
 }

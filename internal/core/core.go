@@ -217,8 +217,8 @@ func (c *Core) SetDiskFull(full bool) { c.replicas.SetDiskFull(full) }
 // ForceRecovery is the operator's override for ranges that cannot recover by themselves.
 func (c *Core) ForceRecovery() { c.replicas.Force() }
 
-// Inspect has report called soon for each of the node's replicas, perhaps from several tasks at once.
-func (c *Core) Inspect(report func(replica.Report)) { c.replicas.Inspect(report) }
+// Inspector is the simulator's window on the replicas.
+func (c *Core) Inspector() replica.Inspector { return c.replicas.Inspector() }
 
 // Stats are the node's numbers.
 type Stats struct {

@@ -23,13 +23,41 @@ type Report struct {
 	Detail string
 }
 
-// Inspect has each shard call report for its replicas, in its next turn.
-func (st *Store) Inspect(report func(Report)) {
-	st.everyShard(func(s *shard) {
+// Lease is what a leader would serve now: reads below End, and writes above Mark.
+type Lease struct {
+	*directory.Descriptor
+	Node      base.NodeID
+	Term      uint64
+	Mark, End base.Timestamp
+}
+
+// Inspector reads the shards' own state without their knowing, so that looking changes nothing. It may be used
+// only while no task runs, which only the simulator can see to.
+type Inspector struct{ st *Store }
+
+// Inspector returns the simulator's window on the store.
+func (st *Store) Inspector() Inspector { return Inspector{st} }
+
+// Reports appends a report of each replica.
+func (in Inspector) Reports(reports []Report) []Report {
+	for _, s := range in.st.shards {
 		for _, r := range s.sorted() {
-			report(r.report())
+			reports = append(reports, r.report())
 		}
-	})
+	}
+	return reports
+}
+
+// Leases appends the leases that are in use, in no particular order.
+func (in Inspector) Leases(leases []Lease) []Lease {
+	for _, s := range in.st.shards {
+		for _, r := range s.replicas {
+			if l := r.lead; l != nil && l.open() {
+				leases = append(leases, Lease{l.Descriptor, l.id.Node(), l.term, l.mark, max(l.leaseEnd, l.supported())})
+			}
+		}
+	}
+	return leases
 }
 
 func (r *replica) report() Report {

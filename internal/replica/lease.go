@@ -71,9 +71,14 @@ func newLeader(r *replica) *leader {
 // covers reports whether a timestamp is below the end of the lease.
 func (l *leader) covers(t base.Timestamp) bool {
 	if t >= l.leaseEnd {
-		l.leaseEnd = base.Timestamp(l.Descriptor.Majority(func(id directory.ReplicaID) int64 { return int64(l.support(id)) }))
+		l.leaseEnd = l.supported()
 	}
 	return t < l.leaseEnd
+}
+
+// supported returns the highest timestamp that a majority's support reaches now.
+func (l *leader) supported() base.Timestamp {
+	return base.Timestamp(l.Descriptor.Majority(func(id directory.ReplicaID) int64 { return int64(l.support(id)) }))
 }
 
 // support returns until when a voter will elect nobody else. It counts only under the epoch in which

@@ -21,7 +21,6 @@ import (
 // staged, an old replica goes on voting meanwhile, and a transfer that breaks off does no harm. The range's
 // state is written last, and that alone is the moment of installation.
 const (
-	chunkBytes = 256 << 10
 	// A shard has at most this many snapshots under way, and this much unacknowledged: 13 MiB/s over our
 	// longest round trip.
 	maxSnapshots, maxSnapshotBytes = 256, 2 << 20
@@ -96,7 +95,7 @@ func (s *shard) sendChunks() {
 		for o.export != nil && (o.sent == 0 || s.snapshots.inFlight < maxSnapshotBytes && (o.sent > 1 || len(o.unacked) == 0)) {
 			m, c := o.from.message(chunk, o.to), o.first
 			var err error
-			c.Rows, c.Last, err = o.export.Next(chunkBytes)
+			c.Rows, c.Last, err = o.export.Next(s.cfg.Limits.ChunkBytes)
 			assert.NoError(err, "reading rows for a snapshot")
 			m.Nonce, m.Index, m.Chunk = o.nonce, o.sent, &c
 			m.Code(&s.outbox(m.to().Node()).bulk)

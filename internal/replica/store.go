@@ -67,12 +67,13 @@ type Limits struct {
 	RangeBytes  int64         // a larger range splits
 	RangeRate   int           // requests a second; a busier range splits
 	LogBytes    int64         // log kept for absent replicas; beyond it, they get snapshots
+	ChunkBytes  int           // of a snapshot, in one message
 	Retention   time.Duration // how long old versions stay readable
 	Checkpoints time.Duration // between them, and so how much log a restart applies again
 }
 
 // DefaultLimits are a server's.
-var DefaultLimits = Limits{RangeBytes: 512 << 20, RangeRate: 4000, LogBytes: 4 << 30, Retention: 5 * time.Minute, Checkpoints: 10 * time.Second}
+var DefaultLimits = Limits{RangeBytes: 512 << 20, RangeRate: 4000, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute, Checkpoints: 10 * time.Second}
 
 // Store is a node's replicas. It is safe for concurrent use.
 type Store struct {

@@ -185,7 +185,9 @@ func (s *session) runStatements(o *order) error {
 			if !errors.Is(err, errDeclined) {
 				s.record.Steps = s.record.Steps[:before] // the client saw none of it
 			}
-			return err
+			if !errors.Is(err, kv.ErrLocked) || s.record.Guessed { // otherwise it goes on, as after a savepoint
+				return err
+			}
 		}
 		if !s.record.Guessed && len(o.statements) > 1 && s.c.oneIn(6) {
 			_ = host.Sleep(s.ctx, s.process, s.c.upTo(oneOf(s.c.rand, 50*ms, 300*ms, 1500*ms))) // idle, with its locks

@@ -175,6 +175,18 @@ func (c *cluster) cutPower(n *node) {
 	}
 }
 
+func (c *cluster) backUp(n *node) {
+	c.tell("%v's folder is copied", n)
+	n.backup = n.disk.synced()
+}
+
+// restore puts a node's folder back to its last copy.
+func (c *cluster) restore(n *node) {
+	c.kill(n)
+	c.tell("%v's folder is replaced by the copy", n)
+	n.disk = n.backup.synced()
+}
+
 // remove ends a node for good.
 func (c *cluster) remove(n *node) {
 	c.kill(n)
@@ -245,6 +257,7 @@ func (c *cluster) retireIfLeaving(n *node) {
 		return
 	}
 	p, ctx := n.process, context.Background()
+	n.Roster().Announce(n.Member) // the operator asks again, in case the first announcement was lost with a disk
 	p.Go(func() {
 		for n.Clock().Retire(ctx) != nil || c.holdsReplicas(n) {
 			_ = host.Sleep(ctx, p, 200*ms)

@@ -6,7 +6,9 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/clock"
+	"regionfast/internal/directory"
 	"regionfast/internal/placement"
+	"regionfast/internal/replica"
 	"regionfast/internal/sim/world"
 )
 
@@ -41,17 +43,11 @@ func oldDisks(c *cluster) {
 		storm(c)
 		return
 	}
-	backUp := func(c *cluster) {
-		n := oneOf(c.rand, losers...)
-		c.tell("%v's folder is copied", n)
-		n.backup = n.disk.synced()
-	}
+	backUp := func(c *cluster) { c.backUp(oneOf(c.rand, losers...)) }
 	restore := func(c *cluster) {
 		n := oneOf(c.rand, losers...)
 		c.restart(oneOf(c.rand, c.kill, c.cutPower), []*node{n})
-		c.tell("%v's folder is replaced by the copy", n)
-		n.disk = n.backup.synced()
-		if c.oneIn(2) {
+		if c.restore(n); c.oneIn(2) {
 			c.start(n)
 		}
 	}
@@ -76,17 +72,18 @@ func wipes(c *cluster) {
 		}
 	}
 	c.strike(append(slices.Repeat([]fault{wipe}, 1+len(c.faults)/2), c.faults...))
-	for end := c.Now() + recovery; !c.whole(); c.pass(100 * ms) {
-		if c.Now() > end {
-			c.forceTimeIfLost(before)
-			break
+	for range 2 { // first time, and then the ranges
+		for end := c.Now() + recovery; !c.whole() && c.Now() < end; {
+			c.pass(100 * ms)
 		}
+		c.forceTimeIfLost(before)
+		c.forceRangesIfLost()
 	}
 	c.settle()
 	c.wiping = false
 }
 
-// forceTimeIfLost is the operator, in the one case that needs one: a slot that is on the move vouches for
+// forceTimeIfLost is the operator, in one of two cases that need one: a slot that is on the move vouches for
 // nothing until its new keeper speaks, so with those of wiped nodes it may make three.
 func (c *cluster) forceTimeIfLost(before [clock.Slots]clock.SlotStatus) {
 	lost := c.countSlots(func(i int, slot clock.SlotStatus) bool {
@@ -94,6 +91,20 @@ func (c *cluster) forceTimeIfLost(before [clock.Slots]clock.SlotStatus) {
 	})
 	if lost > clock.Slots/2 && c.nodes[0].Clock().Force() == nil {
 		c.tell("an operator forces time to restart")
+	}
+}
+
+// forceRangesIfLost is the other. On a node that has ever rebooted, a new replica starts in doubt, so with wiped
+// ones it may leave no majority. It has in truth lost nothing, so every check still holds.
+func (c *cluster) forceRangesIfLost() {
+	reports := c.inspect()
+	for _, r := range reports {
+		if r.InDoubt && !r.HasMajority(func(id directory.ReplicaID) bool {
+			return slices.ContainsFunc(reports, func(other replica.Report) bool { return other.ID == r.ID && other.Replica == id && !other.InDoubt })
+		}) && slices.ContainsFunc(r.Replicas, func(m directory.Replica) bool { return c.node(m.ID.Node()) == nil }) {
+			c.tell("an operator forces r%d to recover on n%d", r.ID, r.Replica.Node())
+			c.node(r.Replica.Node()).ForceRecovery()
+		}
 	}
 }
 
@@ -121,7 +132,6 @@ const recovery = 10 * time.Second
 func regionLoss(c *cluster) {
 	c.settle()
 	lost := c.in(c.victim().region)
-	ranges := c.nodes[0].Cluster().Ranges()
 	regions := map[world.Region]bool{}
 	for _, n := range c.nodes {
 		regions[n.region] = true
@@ -144,7 +154,19 @@ func regionLoss(c *cluster) {
 			c.cutPower(n)
 		}
 	}
-	start := c.Now()
+	c.recoveries = append(c.recoveries, c.mustRecover(survivors))
+	c.pass(c.upTo(3 * second))
+	c.tell("%v is back", lost[0].region)
+	c.Heal()
+	for _, n := range lost {
+		n.process.Resume()
+		c.start(n)
+	}
+}
+
+// mustRecover demands that every range takes a write through some nodes in time, and returns how long that took.
+func (c *cluster) mustRecover(survivors []*node) time.Duration {
+	start, ranges := c.Now(), survivors[0].Cluster().Ranges()
 	probes := make([]*call, len(ranges))
 	c.within(recovery, "every range takes a write", func() bool {
 		all := true
@@ -156,14 +178,7 @@ func regionLoss(c *cluster) {
 		}
 		return all
 	})
-	c.recoveries = append(c.recoveries, c.Now()-start)
-	c.pass(c.upTo(3 * second))
-	c.tell("%v is back", lost[0].region)
-	c.Heal()
-	for _, n := range lost {
-		n.process.Resume()
-		c.start(n)
-	}
+	return c.Now() - start
 }
 
 // probeKey is a row of a range that no client writes.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/host"
 	"regionfast/internal/placement"
 	"regionfast/internal/sim/world"
 )
@@ -15,6 +16,7 @@ import (
 type weather struct {
 	dice            *rand.Rand // for the fates of messages, so that one more message does not reshuffle the faults
 	repeats, strays float64    // the chances that any message is repeated, and that a request or reply is lost or very late
+	filters         []*filter
 	undo            []*func()
 	recoveries      []time.Duration // from the loss of a region
 	// While a node is being replaced, no other may lose power: the range would rightly wait for an operator.
@@ -26,7 +28,7 @@ type weather struct {
 type fault func(*cluster)
 
 var faults = []fault{
-	killSome, killSome, killAll, rebootSome, blackout, pauseSome, isolateSome, cutOneWay, bridge, cutLinks,
+	killSome, killSome, killAll, rebootSome, blackout, pauseSome, isolateSome, cutOneWay, bridge, cutLinks, cutTraffic, cutTraffic,
 	badNetwork, strayRequests, stallDisk, fillDisk, split, moveHome, drain, grow, shrink,
 }
 
@@ -170,6 +172,38 @@ func cutLinks(c *cluster) {
 	for range 1 + c.rand.IntN(4) {
 		c.cut([]*node{c.victim()}, []*node{c.victim()}, c.oneIn(2))
 	}
+}
+
+// filter drops one kind of traffic between some nodes and all the others. Each class has its own connections,
+// so one can fail alone; and a node that still has time when all else is cut is the one most tempted to serve.
+type filter struct {
+	nodes []base.NodeID
+	kind  func(world.Message) bool
+}
+
+func (f *filter) drops(m world.Message) bool {
+	return slices.Contains(f.nodes, m.From.Node) != slices.Contains(f.nodes, m.To) && f.kind(m)
+}
+
+func allButTime(m world.Message) bool  { return m.Port != host.ClockPort }
+func onlyTime(m world.Message) bool    { return m.Port == host.ClockPort }
+func live(m world.Message) bool        { return m.Class == host.Live }
+func bulk(m world.Message) bool        { return m.Class == host.Bulk }
+func replication(m world.Message) bool { return m.Port >= host.ShardPort && !isRequest(m) }
+
+// sever sets a filter, and returns what lifts it.
+func (c *cluster) sever(kind func(world.Message) bool, nodes ...*node) (lift func()) {
+	f := &filter{ids(nodes), kind}
+	c.tell("%v are cut off from some traffic", nodes)
+	c.filters = append(c.filters, f)
+	return func() {
+		c.tell("%v get that traffic again", nodes)
+		c.filters = slices.DeleteFunc(c.filters, func(other *filter) bool { return other == f })
+	}
+}
+
+func cutTraffic(c *cluster) {
+	c.later(c.sever(oneOf(c.rand, allButTime, allButTime, allButTime, onlyTime, live, bulk, replication), c.victims()...))
 }
 
 var calm = world.Conditions{Jitter: ms}

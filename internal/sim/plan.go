@@ -51,12 +51,13 @@ func newPlan(seed uint64) *plan {
 	r := rand.New(rand.NewPCG(seed, 3))
 	p := &plan{
 		limits: replica.Limits{
-			RangeBytes: 1 << 40, RangeRate: 4000, LogBytes: oneOf[int64](r, 0, 32<<10, 1<<30),
-			Retention: oneOf(r, 3*second, 6*second, time.Hour), Checkpoints: oneOf(r, 1500*ms, 3*second, 5*second),
+			RangeBytes: 1 << 40, RangeRate: oneOf(r, 1, 4000, 4000, 4000),
+			LogBytes: oneOf[int64](r, 0, 0, 32<<10, 1<<30), ChunkBytes: oneOf(r, 200, 256<<10),
+			Retention: oneOf(r, 3*second, 6*second, time.Hour), Checkpoints: oneOf(r, 700*ms, 1500*ms, 3*second, 5*second),
 		},
 		deadAfter: oneOf(r, 2*second, time.Hour),
 		syncTime:  oneOf(r, ms, ms, 10*ms, 80*ms),
-		splits:    r.IntN(5), clients: 3 + r.IntN(5), think: oneOf(r, 20*ms, 200*ms, 400*ms), hotRows: 1 + r.IntN(4),
+		splits:    r.IntN(5), clients: oneOf(r, 3, 6, 10, 16, 24), think: oneOf(r, 20*ms, 200*ms, 400*ms), hotRows: 1 + r.IntN(4),
 		programs: someOf(r, programs),
 		faults:   someOf(r, faults), gap: oneOf(r, 500*ms, 1500*ms, 3*second),
 	}

@@ -43,6 +43,14 @@ func (c *cluster) key() base.Key {
 	return c.anyAccount()
 }
 
+func (c *cluster) other(than base.Key) base.Key {
+	for {
+		if key := c.key(); key != than {
+			return key
+		}
+	}
+}
+
 func (c *cluster) span() base.Span {
 	if c.oneIn(4) {
 		return accounts
@@ -82,7 +90,7 @@ func (c *cluster) amount() int64 { return 1 + c.rand.Int64N(9) }
 // A program makes up an order.
 type program func(*cluster, *order)
 
-var programs = []program{transfer, transfer, keyedTransfer, adjust, read, staleRead, rewrite, lockAndRewrite, insertOrDelete, anything, changeSchema}
+var programs = []program{transfer, transfer, keyedTransfer, adjust, read, staleRead, rewrite, lockAndRewrite, insertOrDelete, anything, anything, changeSchema}
 
 func transfer(c *cluster, o *order) {
 	amount := c.amount()
@@ -140,7 +148,7 @@ func anything(c *cluster, o *order) {
 	keys, saved := []base.Key{c.key(), c.key(), c.key()}, false
 	for range 2 + c.rand.IntN(4) {
 		var next statement
-		switch key := oneOf(c.rand, keys...); c.rand.IntN(12) {
+		switch key := oneOf(c.rand, keys...); c.rand.IntN(15) {
 		case 0:
 			next = c.reading()
 		case 1:
@@ -155,6 +163,13 @@ func anything(c *cluster, o *order) {
 			next = overwriting(key)
 		case 6:
 			next = changing(false, key, &row.Change{})
+		case 9:
+			wait := oneOf(c.rand, kv.Wait, kv.NoWait, kv.NoWait, kv.SkipLocked)
+			next = doing(kv.Op{Kind: kv.Lock, Key: key, Wait: wait}, kv.Op{Kind: kv.Lock, Key: oneOf(c.rand, c.hot...), Wait: wait})
+		case 10:
+			next = changingAndGetting(key, c.add(c.amount()))
+		case 11:
+			next = doing(kv.Op{Kind: kv.Change, Key: key, Change: c.add(-c.amount())}, kv.Op{Kind: kv.Change, Key: c.other(key), Change: c.add(c.amount())})
 		case 7, 8:
 			if next = marking; saved {
 				next = undoing
@@ -209,6 +224,17 @@ func changing(strict bool, key base.Key, change *row.Change) statement {
 		ops, err := s.do(kv.Op{Kind: kv.Change, Key: key, Change: change})
 		if err == nil && strict && !ops[0].Done {
 			return errDeclined
+		}
+		return err
+	}
+}
+
+// changingAndGetting names one key twice in a call. The Get may see the change or not, so it goes unrecorded.
+func changingAndGetting(key base.Key, change *row.Change) statement {
+	return func(s *session) error {
+		_, err := s.do(kv.Op{Kind: kv.Change, Key: key, Change: change}, kv.Op{Key: key})
+		if err == nil {
+			s.record.Steps = s.record.Steps[:len(s.record.Steps)-1]
 		}
 		return err
 	}

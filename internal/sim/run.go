@@ -67,7 +67,10 @@ func (c *cluster) found() {
 	regions := c.plan.nodes
 	founder := roster.Founder(roster.Member{Region: regions[0].String(), Address: "founder"})
 	c.addNode(founder, regions[0], []roster.Member{founder})
-	c.Every(50*ms, func() { c.lowestLatest() })
+	c.Every(50*ms, func() {
+		c.lowestLatest()
+		c.checkLeases()
+	})
 	c.within(patience, "the founder is ready", c.nodes[0].Ready)
 
 	for range c.hotRows {

@@ -83,9 +83,8 @@ func (c *cluster) spread(slots [clock.Slots]clock.SlotStatus) bool {
 // inspect returns every running replica, by range and node.
 func (c *cluster) inspect() (reports []replica.Report) {
 	for _, n := range c.running() {
-		n.Inspect(func(r replica.Report) { reports = append(reports, r) })
+		reports = n.Inspector().Reports(reports)
 	}
-	c.pass(c.Conditions.Lag + time.Microsecond)
 	slices.SortFunc(reports, func(a, b replica.Report) int {
 		return cmp.Or(cmp.Compare(a.Span.Start, b.Span.Start), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Replica.Node(), b.Replica.Node()))
 	})

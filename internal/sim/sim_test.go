@@ -65,7 +65,7 @@ func TestSeeds(t *testing.T) {
 		if ran++; ran%5000 == 0 {
 			t.Logf("%d seeds so far, %d failed", ran, len(failed))
 		}
-		return true
+		return len(failed) == 0 || flag.Lookup("test.failfast").Value.String() != "true"
 	})
 	t.Logf("%d seeds from %d: %v of made-up time, %d steps; transactions: %d committed, %d failed, %d unknown",
 		ran, *first, sum.Took.Round(second), sum.Steps, sum.Committed, sum.Failed, sum.Unknown)

@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/codec"
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/replica"
 	"regionfast/internal/rpc"
 	"regionfast/internal/sim/history"
 	"regionfast/internal/sim/world"
@@ -21,6 +22,7 @@ type wire struct {
 	acknowledged map[*history.Txn]base.Timestamp // the lowest Latest of any node, when the client was told
 	asked        map[uint64]*rpc.Request         // reads, by id
 	served       []served
+	leases       []replica.Lease
 	past         base.Timestamp // the highest Earliest that any node has had
 }
 
@@ -32,9 +34,11 @@ type served struct {
 	reply rpc.Reply
 }
 
+func isRequest(m world.Message) bool { return m.Port >= host.ShardPort && m.Data[0] == rpc.RequestTag }
+
 // intercept sees each message, and decides its fate.
 func (c *cluster) intercept(m world.Message) (fate world.Fate) {
-	repeatable, request := true, m.Port >= host.ShardPort && m.Data[0] == rpc.RequestTag
+	repeatable, request := true, isRequest(m)
 	if request {
 		q := new(rpc.Request)
 		if err := codec.Decode(append([]byte(nil), m.Data[1:]...), q); err != nil {
@@ -48,6 +52,11 @@ func (c *cluster) intercept(m world.Message) (fate world.Fate) {
 	}
 	if m.To == m.From.Node {
 		return fate
+	}
+	for _, f := range c.filters {
+		if f.drops(m) {
+			return world.Fate{Drop: true}
+		}
 	}
 	if (request || m.Port == host.ReplyPort) && c.chance(c.strays) {
 		if fate.Drop = c.dice.IntN(3) == 0; !fate.Drop {
@@ -119,6 +128,25 @@ func (c *cluster) lowestLatest() base.Timestamp {
 		c.fail("a node's Latest is %v below a timestamp that is past", c.past.Sub(lowest))
 	}
 	return lowest
+}
+
+// checkLeases demands that no leader could still read where a later one, of any of its keys, could write.
+func (c *cluster) checkLeases() {
+	c.leases = c.leases[:0]
+	for _, n := range c.nodes {
+		if n.up() {
+			c.leases = n.Inspector().Leases(c.leases)
+		}
+	}
+	for _, old := range c.leases {
+		for _, later := range c.leases {
+			if (old.ID == later.ID && old.Term < later.Term || old.ID != later.ID && old.Generation < later.Generation) &&
+				old.Span.Overlaps(later.Span) && old.End > later.Mark+1 {
+				c.fail("n%d's lease of r%d in term %d reaches %v past the mark of n%d's, of r%d in term %d",
+					old.Node, old.ID, old.Term, old.End.Sub(later.Mark), later.Node, later.ID, later.Term)
+			}
+		}
+	}
 }
 
 // checkWire demands that no client heard of a commit before it was past, and that every read which any replica

@@ -1,0 +1,83 @@
+//go:build planted
+
+package sim
+
+import (
+	"regexp"
+	"testing"
+
+	"regionfast/internal/planted"
+)
+
+// plantedBugs each take one rule out of the protocol, or put a bug back. story is the test that must notice;
+// without one, the random runs must.
+var plantedBugs = []struct{ name, story, file, right, wrong string }{
+	{"no commit wait", "", "txn/commit.go", "err = c.waitPast(c.life, t.signal, at)", "_ = at"},
+	{"recovery does not wait", "", "txn/recover.go", "return at, c.waitPast(c.life, c.cfg.Host.NewSignal(), at)", "return at, nil"},
+	{"acknowledgement before the sync", "", "replica/raft.go", "s.unsynced[done].written <= synced", "s.unsynced[done].written <= synced+1<<40"},
+	{"unknown outcome reported as failure", "", "txn/commit.go", "err != nil && call.Undelivered()", "err != nil"},
+	{"vote while bound", "", "replica/election.go", "return p.epoch != 0 && p.term > r.released &&", "return false && p.term > r.released &&"},
+	{"a restart forgets promises", "", "replica/store.go", "st.mayVote.Store(empty && st.doubt == 0)", "st.mayVote.Store(true)"},
+	{"reads do not raise the mark", "", "replica/serve.go", "if l.mark = max(l.mark, q.Time); q.Kind", "if q.Kind"},
+	{"reads pass prepared writes", "", "replica/serve.go", "l.table.Readable(q.Part, q.Time)", "true"},
+	{"scans are not rechecked", "", "replica/locks/admit.go", "if t.changed(stretch) {", "if false {"},
+	{"fences are ignored", "", "replica/serve.go", "return q.Catalog != 0 && q.Catalog < r.Fence", "return false"},
+	{"reads below the horizon", "", "replica/serve.go", "if r.shard.store.collected(q.Time, q.Part) {", "if false {"},
+	{"a snapshot drops the promise", "", "replica/snapshot.go", "promised = r.election", "_ = r.election"},
+
+	{"no doubt", "Finding01", "replica/store.go", "if cfg.InDoubt {", "if false {"},
+	{"a rolled-back follower keeps its match", "Finding02", "replica/followers.go", "m.RejectHint < f.match {", "false {"},
+	{"doubt is not stored", "Finding03", "replica/store.go", "note != nil {", "note != nil && cfg.InDoubt {"},
+	{"forgetting raises no floor", "Finding04", "replica/state/state.go", "s.Floor = max(s.Floor, id.Time)", ""},
+	{"an outcome does not raise the mark", "Finding05", "replica/commit.go", "if l.mark = max(l.mark, at); at == 0", "if at == 0"},
+	{"recovery asks only the anchor", "Finding06", "txn/recover.go", "c.findOut(id, first.Whole)", "c.findOut(id, share.Outline())"},
+	{"no recheck of locked reads", "Finding08ALost", "replica/locks/admit.go", "it.ReadAt != 0 && t.newest(s) > it.ReadAt", "own == nil && it.Mode == rpc.Read && it.ReadAt != 0 && t.newest(s) > it.ReadAt"},
+	{"a refusal only in memory", "Finding08ARefusal", "replica/commit.go", "case q.Flags&rpc.Resent != 0:", "case false:"},
+	{"a gateway counts two copies", "Finding09", "route/replies.go", "votes > len(leader.Voters)/2", "votes >= len(leader.Voters)/2"},
+	{"prepares wait for any record", "Finding10", "replica/locks/admit.go", "if !r.Older(other.Record) {", "if false {"},
+	{"a decline does not read the key", "Finding11", "txn/txn.go", "if t.key == nil || !t.key.put || t.options.Guess {", "if true {"},
+	{"no release", "Finding12", "replica/election.go", "return p.epoch != 0 && p.term > r.released &&", "return p.epoch != 0 &&"},
+	{"support without an echo", "Finding12", "liveness/liveness.go", "ok && hears && m.Gossip.Fit", "ok && (hears || true)"},
+	{"no heartbeat to a lagging follower", "Finding13", "replica/followers.go", "if s.now >= f.nudgeAt || !bound", "if !bound"},
+	{"a new leader's mark starts low", "Finding14ANew", "replica/lease.go", "l.mark = max(now.Latest, l.Mark)", "l.mark = max(now.Latest.Add(-time.Second), l.Mark)"},
+	{"a handover does not wait for the mark", "Finding14ANew", "replica/lease.go", "if !s.past(l.mark) {", "if false {"},
+	{"no lease check", "Finding14ACut", "replica/lease.go", "return t < l.leaseEnd", "return true"},
+	{"a splitting range goes on serving", "Finding15", "replica/lease.go", " && !l.splitting }", " }"},
+	{"a held vote is dropped", "Finding16", "replica/election.go", "r.campaignAt = s.now + time.Duration(r.placeInLine())*nextInLine\n", "r.campaignAt = s.now + 4*nextInLine\n"},
+	{"closed timestamp without its index", "Finding20AFollower", "replica/closed.go", "if c.stream != nil && c.index <= r.Applied {", "if c.stream != nil {"},
+	{"a follower passes prepared writes", "Finding20AFollower", "replica/closed.go", "record.Time <= q.Time &&", "false &&"},
+	{"staleness beyond the bound", "Finding20AFollower", "txn/read.go", "*99/100", "*2"},
+	{"a cold start does not jump", "Finding20AnOutage", "clock/doc.go", "ColdJump = 10 * time.Second", "ColdJump = 0 * time.Second"},
+	{"escrow ignores pending debits", "Finding22", "replica/locks/escrow.go", "accumulate(lowest, &col.down, 1)", ""},
+	{"a set rides past a guard", "Finding23", "replica/locks/escrow.go", "if s.escrow.entangles(c) {", "if false {"},
+	{"no acknowledgements to the gateway", "Finding24", "replica/commit.go", "if l.changing == 0 && !l.Descriptor.Joint() &&", "if false &&"},
+	{"a gateway does not load the directory", "Finding25", "directory/publish.go", "&& now-s.askedAt >= askEvery", "&& false"},
+
+	{"a blind write drops conditions", "ABlindWrite", "txn/commit.go", "e.exists && !e.known() {\n\t\t\t\tit.Change", "false {\n\t\t\t\tit.Change"},
+	{"a get beside a change", "AGetBeside", "txn/lock.go", "return e.known() || e.change != nil", "return e.known()"},
+	{"a failed lock leaves a mixed state", "AFailedLock", "txn/lock.go", "if t.behind() { //", "if false { //"},
+	{"a decline on a collected row", "ALongWait", "replica/serve.go", "answer == locks.Declined && q.Time < l.mark", "false"},
+	{"the heir is not told of commits", "AHandoverToANew", "replica/raft.go", "out.Index = r.Applied", ""},
+	{"a stalled handover is never visited", "AStalledHandover", "replica/lease.go", "l.unleasedAt != 0 || l.heir != 0 ||", "l.unleasedAt != 0 ||"},
+	{"a poll asks the applied voters", "RangesThatMoved", "replica/doubt.go", "if e.Type != raftpb.EntryConfChangeV2 {", "if e.Type != raftpb.EntryConfChangeV2 || true {"},
+	{"a lone voter trusts itself", "ACopyFromWhen", "replica/doubt.go", "if len(d.voters) <= maxOldDisks {", "if false {"},
+	{"a floor stays for ever", "AFloorThat", "replica/election.go", "r.campaigns >= 3 && r.doubtAgain()", "false"},
+	{"only leaders send snapshots", "AVoterThatMissed", "replica/message.go", "r.startSnapshot(m.from(), nil)", ""},
+}
+
+// TestPlantedBugs builds the simulator with each bug in turn, and demands that it notices. It logs the seed that
+// did, which shows how much room there is.
+//
+//	go test -tags planted -run TestPlantedBugs -timeout 0 -v ./internal/sim
+func TestPlantedBugs(t *testing.T) {
+	verdict := regexp.MustCompile(`seed \d+: .{0,120}`)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			flags := []string{"-test.run", "^Test" + bug.story, "-stories", "200"}
+			if bug.story == "" {
+				flags = []string{"-test.run", "^TestSeeds$", "-seeds", "20000", "-test.failfast"}
+			}
+			t.Log(verdict.FindString(planted.Build(t, "../"+bug.file, bug.right, bug.wrong).MustFail(t, flags...)))
+		})
+	}
+}

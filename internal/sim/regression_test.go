@@ -1,0 +1,123 @@
+package sim
+
+// A story for each bug in journal/bugs.md that the simulator can show. planted_test.go puts each back.
+
+import (
+	"testing"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/world"
+)
+
+func TestABlindWriteKeepsTheConditionsOfAnEarlierChange(t *testing.T) {
+	tell(t, busy(func(c *cluster, o *order) {
+		key := c.key()
+		o.statements = []statement{changing(false, key, c.add(-c.amount())), overwriting(key)}
+	}), peace)
+}
+
+func TestAGetBesideAChangeLosesNoWrite(t *testing.T) {
+	tell(t, busy(func(c *cluster, o *order) { o.statements = []statement{changingAndGetting(c.key(), c.add(1))} }), peace)
+}
+
+func TestAFailedLockLeavesNoMixedState(t *testing.T) {
+	tell(t, busy(blindPair, lockAndRewrite, func(c *cluster, o *order) {
+		key := c.key()
+		o.whole, o.statements = false, []statement{
+			doing(kv.Op{Key: c.key()}),
+			doing(kv.Op{Kind: kv.Lock, Key: key, Wait: kv.NoWait}, kv.Op{Kind: kv.Lock, Key: c.key(), Wait: kv.NoWait}),
+			doing(kv.Op{Key: key}),
+		}
+	}), peace)
+}
+
+func TestALongWaitIsNotDeclinedOnACollectedRow(t *testing.T) {
+	tell(t, func(p *plan) {
+		busy(transfer, transfer, adjust, lockAndRewrite)(p)
+		p.limits.Retention, p.limits.Checkpoints, p.hotRows, p.clients, p.splits = 500*ms, 700*ms, 1, 32, 0
+	}, func(c *cluster) { c.pass(12 * second) })
+}
+
+func TestAHandoverToANewVoterCompletes(t *testing.T) {
+	tell(t, func(p *plan) { p.clients, p.splits = 0, 4 }, func(c *cluster) {
+		c.pin(world.USEast)
+		c.grow(world.USEast, world.USEast)
+		c.within(5*second, "the ranges have moved", c.whole)
+	})
+}
+
+func TestAStalledHandoverIsGivenUp(t *testing.T) {
+	tell(t, func(p *plan) { p.clients = 0 }, func(c *cluster) {
+		leader := c.pin(world.USEast)
+		lift := c.sever(replication, leader)
+		leader.process.Go(func() { _ = leader.Drain(t.Context()) })
+		c.pass(second)
+		lift()
+		c.within(5*second, "the leases have left", func() bool { return leader.Stats().Leases == 0 })
+		c.kill(leader)
+	})
+}
+
+func TestRangesThatMovedSinceTheCheckpointOutliveABlackout(t *testing.T) {
+	tell(t, func(p *plan) { p.limits.Checkpoints, p.splits, p.clients = 12*second, 4, 2 }, func(c *cluster) {
+		c.grow(world.USEast, world.USWest, world.EUWest)
+		c.settle()
+		for _, n := range c.nodes {
+			c.cutPower(n)
+		}
+	})
+}
+
+func TestACopyFromWhenTheFounderWasAloneDoesNotLead(t *testing.T) {
+	tell(t, func(p *plan) { p.nodes = p.nodes[:1] }, func(c *cluster) {
+		founder := c.nodes[0]
+		lift := c.sever(rangesOnly, founder)
+		c.grow(world.USCentral, world.USWest)
+		c.pass(1200 * ms)
+		c.backUp(founder)
+		lift()
+		c.settle()
+		c.pass(2 * second)
+		c.restore(founder)
+		c.sever(replication, founder)
+		c.start(founder)
+		c.pass(8 * second)
+	})
+}
+
+func TestAFloorThatNoLogReachesIsLowered(t *testing.T) {
+	tell(t, func(p *plan) { busy(blindPair)(p); p.nodes, p.splits = p.nodes[:3], 0 }, func(c *cluster) {
+		leader := c.pin(world.USEast)
+		c.backUp(leader)
+		c.sever(replication, leader)
+		c.send(leader, &order{whole: true, statements: []statement{overwriting(probeKey(accounts))}}) // an entry that only it gets
+		c.pass(200 * ms)
+		for _, n := range c.nodes {
+			c.cutPower(n)
+		}
+		c.filters = nil
+		c.startAll()
+		c.within(patience, "the others have polled it", func() bool {
+			return c.nodes[1].Stats().Replicas > 0 && c.nodes[1].Stats().ReplicasInDoubt+c.nodes[2].Stats().ReplicasInDoubt == 0
+		})
+		c.restore(leader)
+	})
+}
+
+func TestAVoterThatMissedASplitIsStartedWithoutALeader(t *testing.T) {
+	tell(t, func(p *plan) { p.nodes, p.splits, p.limits.LogBytes, p.limits.Checkpoints = p.nodes[:3], 0, 0, 700*ms }, func(c *cluster) {
+		leader, late := c.pin(world.USEast), c.nodes[2]
+		lift := c.sever(allButTime, late)
+		c.splitAt(leader, "d")
+		c.pass(8 * second) // until the log with the split has been cut
+		// The left half sends it a snapshot; the right half's leader dies first.
+		c.filters = append(c.filters, &filter{ids([]*node{late}), func(m world.Message) bool {
+			return rangesOnly(m) && m.Port != firstRangePort
+		}})
+		lift()
+		c.pass(3 * second)
+		c.kill(leader)
+		c.filters = nil
+		c.mustRecover(c.running())
+	})
+}
