@@ -77,8 +77,8 @@ func benchReturnCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "return",
 		Short: "Bring a region back after an outage, and measure its catching up",
-		Long: `Starts a cluster on this machine, caps its links, and kills us-east while transfers flow. After
-every range has been written to, us-east returns as after a reboot.
+		Long: `Starts a cluster on this machine, and kills us-east while transfers flow. After every range has
+been written to, the links are capped, and us-east returns as after a reboot.
 
 The defaults are the full benchmark but for the length of the outage. They want about 32 cores and
 50 GB of disk.`,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"regionfast/internal/lab/cluster"
@@ -19,7 +18,7 @@ type ReturnOptions struct {
 	Workload ledger.Workload
 	Rate     float64
 
-	Calm     time.Duration // twice: to measure live traffic, and then under the cap
+	Calm     time.Duration // with all regions up, at the start and at the end
 	Outage   time.Duration
 	Patience time.Duration // for the catching up
 	Headroom float64       // links are capped at this many times the busiest one's live traffic; zero: no cap
@@ -42,7 +41,7 @@ func Return(ctx context.Context, o ReturnOptions, observer Observer) (*Findings,
 		e.Title = fmt.Sprintf("%v returns after %v, with %d nodes at %.0f transfers/s", returning, o.Outage, len(e.cluster.Nodes), o.Rate)
 		r := &returnRun{experiment: e, options: o, behind: plot.Series{Name: "not healthy"}}
 		err := e.underLoad(ctx, o.Rate, func() error {
-			for _, act := range []func(context.Context) error{r.capLinks, r.outage, r.catchUp} {
+			for _, act := range []func(context.Context) error{r.calm, r.outage, r.catchUp} {
 				if err := act(ctx); err != nil {
 					return err
 				}
@@ -61,37 +60,54 @@ type returnRun struct {
 	options ReturnOptions
 
 	live           [wan.Regions]float64 // bytes a second to the returning region, by sender, before the outage
-	limit          float64              // bytes a second on each link, or zero
+	busiest        float64              // bytes a second on any link
+	cappedAt       time.Duration
+	limit          float64 // bytes a second on each link, or zero
 	missed         float64
 	before, during int // in Periods
 	behind         plot.Series
 }
 
-func (r *returnRun) capLinks(ctx context.Context) error {
+// measureLinks lets time pass, and returns the bytes a second between regions meanwhile.
+func (r *returnRun) measureLinks(ctx context.Context, length time.Duration) (rates [wan.Regions][wan.Regions]float64, err error) {
 	start := r.sample()
-	if err := r.wait(ctx, "measuring live traffic", r.options.Calm); err != nil {
-		return err
-	}
+	err = r.wait(ctx, "measuring live traffic", length)
 	end := r.sample()
-	sent, seconds := end.relay.Since(start.relay).Bytes, (end.at - start.at).Seconds()
-	var busiest float64
-	for _, from := range wan.AllRegions {
-		sent[from][from] = 0
-		r.live[from] = float64(sent[from][returning]) / seconds
-		busiest = max(busiest, float64(slices.Max(sent[from][:]))/seconds)
+	for from, row := range end.relay.Since(start.relay).Bytes {
+		for to, bytes := range row {
+			if from != to {
+				rates[from][to] = float64(bytes) / (end.at - start.at).Seconds()
+				r.busiest = max(r.busiest, rates[from][to])
+			}
+		}
 	}
-	r.limit = r.options.Headroom * busiest
-	r.cluster.WAN.Cap(int64(r.limit))
+	return rates, err
+}
+
+func (r *returnRun) calm(ctx context.Context) error {
+	rates, err := r.measureLinks(ctx, r.options.Calm)
+	r.note("all regions up", r.began)
+	for from := range rates {
+		r.live[from] = rates[from][returning]
+	}
 	var disk int64
 	for _, n := range r.cluster.In(returning) {
 		disk += n.DiskBytes()
 	}
 	r.add(float64(disk)/1e6, "MB", "on the disks of %v", returning)
-	r.add(busiest/1e6, "MB/s", "live traffic on the busiest link")
-	r.add(r.limit/1e6, "MB/s", "cap on each link")
-	err := r.wait(ctx, "all regions up", r.options.Calm)
-	r.note("all regions up", end.at)
+	r.add(r.busiest/1e6, "MB/s", "live traffic on the busiest link, with all regions up")
 	return errors.Join(err, sleep(ctx, underWay))
+}
+
+// capLinks waits until the outage to choose the cap. The region that takes over then sends for two, and a
+// cap chosen before would leave no room for live traffic itself.
+func (r *returnRun) capLinks(ctx context.Context, length time.Duration) error {
+	_, err := r.measureLinks(ctx, length)
+	r.limit, r.cappedAt = r.options.Headroom*r.busiest, r.bank.Now()
+	r.cluster.WAN.Cap(int64(r.limit))
+	r.add(r.busiest/1e6, "MB/s", "live traffic on the busiest link, at most")
+	r.add(r.limit/1e6, "MB/s", "cap on each link")
+	return err
 }
 
 func (r *returnRun) outage(ctx context.Context) error {
@@ -105,6 +121,9 @@ func (r *returnRun) outage(ctx context.Context) error {
 	// The sweep ends before the period that catching up is compared with begins.
 	compared := min(time.Minute, length/3)
 	if _, _, err := r.sweep(ctx, returning, compared, compared); err != nil {
+		return err
+	}
+	if err := r.capLinks(ctx, min(r.options.Calm, length/6)); err != nil {
 		return err
 	}
 	if err := r.wait(ctx, fmt.Sprintf("%v is gone", returning), lost+length-compared-r.bank.Now()); err != nil {
@@ -237,7 +256,7 @@ func (r *returnRun) conclude() {
 		}
 	}
 	if r.limit > 0 {
-		points := []plot.Point{{X: r.options.Calm.Seconds(), Y: r.limit / 1e6}, {X: r.Whole.Seconds, Y: r.limit / 1e6}}
+		points := []plot.Point{{X: r.second(r.cappedAt), Y: r.limit / 1e6}, {X: r.Whole.Seconds, Y: r.limit / 1e6}}
 		links.Series = append(links.Series, plot.Series{Name: "cap", Points: points, Colour: "#888888"})
 	}
 	r.panels = append(r.panels, links, plot.Panel{Title: "Ranges", Series: []plot.Series{r.behind}}, r.memoryPanel())
