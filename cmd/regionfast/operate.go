@@ -231,7 +231,8 @@ func recoverCommand() *cobra.Command {
 		if err := c.Recover(ctx); err != nil {
 			return err
 		}
-		fmt.Fprintln(out, "The node has stopped waiting. Follow it with 'regionfast status', and then check the ledger against your own records.")
+		fmt.Fprintln(out, `The node has stopped waiting. Once 'regionfast status' no longer says that there is no time, repeat this on
+further nodes until no range is unavailable. Then check the ledger against your own records.`)
 		return nil
 	})
 	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")

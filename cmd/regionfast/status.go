@@ -48,7 +48,11 @@ func printStatus(w io.Writer, r admin.Report) {
 	fmt.Fprintf(w, "\nRanges: %d healthy, %d degraded, %d unavailable; %s of rows.\n", r.Ranges.Healthy, r.Ranges.Degraded, r.Ranges.Unavailable, inGiB(r.Ranges.Bytes))
 	shown := r.Troubled[:min(len(r.Troubled), 10)]
 	for _, t := range shown {
-		fmt.Fprintf(w, "  range %d, on %s: %s\n", t.Range, listOfNodes(t.Replicas), t.Why)
+		if t.Range == 0 {
+			fmt.Fprintf(w, "  a span of keys: %s\n", t.Why)
+		} else {
+			fmt.Fprintf(w, "  range %d, on %s: %s\n", t.Range, listOfNodes(t.Replicas), t.Why)
+		}
 	}
 	if more := r.Ranges.Total - r.Ranges.Healthy - len(shown); more > 0 {
 		fmt.Fprintf(w, "  and %d more: SELECT * FROM regionfast.ranges WHERE NOT healthy\n", more)

@@ -214,6 +214,8 @@ func (n *node) whyNotReady() string {
 	if m := n.member.Load(); m != nil && state != Draining {
 		if status := m.core.Clock().Status(); !status.HasTime {
 			return fmt.Sprintf("the node is %s: %s", state, status.Problem)
+		} else if state == Starting && status.Ready {
+			return "the node is starting: it waits for the first ranges to have a leaseholder; see 'regionfast status'"
 		}
 	}
 	return fmt.Sprintf("the node is %s", state)
