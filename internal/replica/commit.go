@@ -116,6 +116,7 @@ func (l *leader) prepare(q *request) {
 	s.count.prepares.Add(1)
 	l.mark = record.Time
 	l.addAttempt(q.Txn, &attempt{prepared: l.table.Add(record)}).wait(q)
+	l.proposeDeferred()
 	command := state.Command{Kind: state.Prepare, Record: record}
 	if l.changing == 0 && !l.Descriptor.Joint() && s.cluster.Node(q.from.Node).Region != s.cluster.Node(l.id.Node()).Region {
 		command.Tell, command.Request = q.from.Node, q.ID
@@ -189,7 +190,9 @@ func (l *leader) dropParkedPrepare(id base.TxnID) {
 // would find out again.
 func (l *leader) decide(a *attempt, at base.Timestamp) {
 	if l.mark = max(l.mark, at); at == 0 {
-		l.propose(&state.Command{Kind: state.Resolve, Txn: a.prepared.Txn})
+		if l.proposeSoon(&state.Command{Kind: state.Resolve, Txn: a.prepared.Txn}); a.prepared.Fences() {
+			l.proposeDeferred()
+		}
 	}
 	l.table.Decide(a.prepared, at, l.proposeFolded)
 	if len(l.parked) > 0 {
@@ -198,8 +201,11 @@ func (l *leader) decide(a *attempt, at base.Timestamp) {
 }
 
 func (l *leader) proposeFolded(p *locks.Prepared, at base.Timestamp, rows [][]byte) {
-	if l.open() { // otherwise the table is about to be built anew, here or by the heir
-		l.propose(&state.Command{Kind: state.Resolve, Txn: p.Txn, Time: at, Folded: rows})
+	if !l.open() {
+		return // the table is about to be built anew, here or by the heir
+	}
+	if l.proposeSoon(&state.Command{Kind: state.Resolve, Txn: p.Txn, Time: at, Folded: rows}); p.Fences() || len(p.Items) > 100 {
+		l.proposeDeferred() // everything waits for a fence, and a large record is not worth keeping
 	}
 }
 

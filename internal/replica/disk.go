@@ -93,7 +93,7 @@ func (st *Store) syncLog(ctx context.Context) {
 		advanced := d.synced.Swap(synced) != synced
 		for _, s := range st.shards {
 			if s.awaitSync.Swap(false) {
-				s.wake.Notify()
+				s.job.Wake()
 			}
 		}
 		if left := start + syncEvery - h.Now(); advanced && left > syncEvery/4 {

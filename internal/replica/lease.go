@@ -16,6 +16,8 @@ import (
 const (
 	// routine is how often a leader with unfinished work is visited.
 	routine = 400 * time.Millisecond
+	// deferFor is how long an outcome waits for company, give or take a visit.
+	deferFor = 500 * time.Millisecond
 	// patience is how long a leader goes without a lease, or waits for a handover, before it steps down.
 	patience = 1500 * time.Millisecond
 )
@@ -42,9 +44,11 @@ type leader struct {
 	stirred  bool
 	askAt    time.Duration // when to ask after the holders of locks
 
-	proposals []raftpb.Entry
-	last      uint64 // index of the last entry, proposals included
-	telling   map[uint64]base.Timestamp
+	deferred   []raftpb.Entry
+	deferredAt time.Duration
+	proposals  []raftpb.Entry
+	last       uint64 // index of the last entry, proposals included
+	telling    map[uint64]base.Timestamp
 
 	// heir is set once a handover has begun. The lease never resumes.
 	heir       directory.ReplicaID
@@ -125,7 +129,27 @@ func (l *leader) propose(command *state.Command) {
 	l.proposeEntry(raftpb.Entry{Data: codec.Append(make([]byte, 0, 128), command)})
 }
 
+// proposeSoon queues a command that nobody is waiting for. It rides with the next one that somebody is, which
+// saves a whole round of messages, or else goes by itself after a while.
+func (l *leader) proposeSoon(command *state.Command) {
+	if len(l.deferred) == 0 {
+		l.deferredAt = l.shard.now
+	}
+	l.deferred = append(l.deferred, raftpb.Entry{Data: codec.Append(make([]byte, 0, 64), command)})
+	l.visitIn(routine)
+}
+
+// proposeDeferred must come before any other proposal: the lock table counts on the log's order.
+func (l *leader) proposeDeferred() {
+	deferred := l.deferred
+	l.deferred = nil
+	for _, e := range deferred {
+		l.proposeEntry(e)
+	}
+}
+
 func (l *leader) proposeEntry(e raftpb.Entry) {
+	l.proposeDeferred()
 	l.proposals = append(l.proposals, e)
 	l.last++
 	l.touch()
@@ -144,7 +168,9 @@ func (l *leader) flushProposals() {
 
 // tend is the leader's visit.
 func (l *leader) tend() {
-	l.establish()
+	if l.establish(); l.shard.now-l.deferredAt >= deferFor {
+		l.proposeDeferred()
+	}
 	unfinished := l.tendFollowers()
 	if !l.tendLease() {
 		return
@@ -196,6 +222,7 @@ func (l *leader) tendLease() bool {
 // yield begins a handover, which may be to this replica itself, in a new term.
 func (l *leader) yield(heir directory.ReplicaID) {
 	if l.heir == 0 {
+		l.proposeDeferred()
 		l.heir, l.yieldedAt = heir, l.shard.now
 		l.rename()
 		l.visitIn(0)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"container/heap"
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/codec"
+	"regionfast/internal/crew"
 	"regionfast/internal/host"
 	"regionfast/internal/liveness"
 	"regionfast/internal/placement"
@@ -21,14 +21,14 @@ import (
 // would drop them.
 const maxInbox = 100_000
 
-// shard is one task and the replicas that it owns. It works in turns: everything that has arrived, then
+// shard is one job and the replicas that it owns. It works in turns: everything that has arrived, then
 // what is due, then Raft's output, and last one message to each peer. The busier it is, the more each
 // turn holds and the less each item costs.
 type shard struct {
 	store *Store
 	cfg   *Config
 	port  host.Port
-	wake  host.Signal
+	job   *crew.Job
 	count counters
 
 	mu    sync.Mutex
@@ -37,7 +37,8 @@ type shard struct {
 	busySince atomic.Int64 // on the host's clock; zero between turns
 	awaitSync atomic.Bool
 
-	// The rest is the task's own.
+	// The rest is the job's own.
+	spare   []event // the next inbox
 	now     time.Duration
 	view    *liveness.View
 	cluster *placement.Cluster
@@ -76,47 +77,48 @@ type peer struct {
 }
 
 func newShard(st *Store, index int) *shard {
-	return &shard{
-		store: st, cfg: &st.cfg, port: host.ShardPort + host.Port(index), wake: st.cfg.Host.NewSignal(),
+	s := &shard{
+		store: st, cfg: &st.cfg, port: host.ShardPort + host.Port(index),
 		view: &liveness.View{}, replicas: map[base.RangeID]*replica{}, peers: map[base.NodeID]*peer{},
 		rows: rows{batch: st.cfg.Rows.NewBatch(), reader: st.cfg.Rows.NewReader()},
 	}
+	s.job = st.crew.Add(s.run)
+	return s
 }
 
 func (s *shard) post(do func()) { s.deliver(event{do: do}) }
 
 func (s *shard) deliver(e event) {
 	s.mu.Lock()
-	first := len(s.inbox) == 0
 	if len(s.inbox) < maxInbox || e.do != nil {
 		s.inbox = append(s.inbox, e)
 	}
 	s.mu.Unlock()
-	if first {
-		s.wake.Notify()
-	}
+	s.job.Wake()
 }
 
-func (s *shard) run(ctx context.Context) {
-	defer s.rows.reader.Close()
-	defer s.snapshots.close()
-	var events []event
-	for ctx.Err() == nil {
-		s.mu.Lock()
-		events, s.inbox = s.inbox, events[:0]
-		s.mu.Unlock()
-		s.now = s.cfg.Host.Now()
-		s.busySince.Store(int64(s.now))
-		s.turn(events)
-		clear(events)
-		s.busySince.Store(0)
+// run takes one turn, and returns when the next is due.
+func (s *shard) run() time.Duration {
+	s.mu.Lock()
+	events := s.inbox
+	s.inbox = s.spare
+	s.mu.Unlock()
+	s.now = s.cfg.Host.Now()
+	s.busySince.Store(int64(s.now))
+	s.turn(events)
+	s.spare = emptied(events)
+	s.busySince.Store(0)
 
-		next := s.closing.due()
-		if len(s.timers) > 0 {
-			next = min(next, s.timers[0].at)
-		}
-		s.wake.Wait(ctx, max(next-s.now, time.Millisecond))
+	next := s.closing.due()
+	if len(s.timers) > 0 {
+		next = min(next, s.timers[0].at)
 	}
+	return max(next, s.now+time.Millisecond)
+}
+
+func (s *shard) close() {
+	s.snapshots.close()
+	s.rows.reader.Close()
 }
 
 func (s *shard) turn(events []event) {

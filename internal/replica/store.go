@@ -1,7 +1,7 @@
 // Package replica runs one node's replicas: it drives their Raft groups, keeps their leases, and answers
 // gateways. It knows keys and rows, and no SQL.
 //
-// Ranges have no goroutines and no heartbeats. They are divided among a few shards, each one task that
+// Ranges have no goroutines and no heartbeats. They are divided among a few shards, each of which
 // owns its replicas outright, so nothing here takes a lock to do its work:
 //
 //	network --> shard: step Raft, serve requests --> log buffer --> one fsync for all --> acknowledgements
@@ -26,6 +26,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/codec"
+	"regionfast/internal/crew"
 	"regionfast/internal/directory"
 	"regionfast/internal/host"
 	"regionfast/internal/liveness"
@@ -79,6 +80,7 @@ var DefaultLimits = Limits{RangeBytes: 512 << 20, RangeRate: 4000, LogBytes: 4 <
 type Store struct {
 	cfg    Config
 	shards [rpc.Shards]*shard
+	crew   *crew.Crew
 	spans  spans
 	disk   disk
 
@@ -97,7 +99,7 @@ const doubtNote = "doubt"
 
 // Open loads the replicas that the disk has.
 func Open(cfg Config) (*Store, error) {
-	st := &Store{cfg: cfg}
+	st := &Store{cfg: cfg, crew: crew.New(cfg.Host)}
 	st.disk.init(cfg.Host)
 	for i := range st.shards {
 		st.shards[i] = newShard(st, i)
@@ -148,9 +150,11 @@ func Open(cfg Config) (*Store, error) {
 
 // Start runs the store until ctx is done.
 func (st *Store) Start(ctx context.Context) {
-	for _, s := range st.shards {
-		st.cfg.Host.Go(func() { s.run(ctx) })
-	}
+	st.crew.Start(ctx, func() {
+		for _, s := range st.shards {
+			s.close()
+		}
+	})
 	st.cfg.Host.Go(func() { st.syncLog(ctx) })
 	st.cfg.Host.Go(func() { st.checkpoints(ctx) })
 	host.Every(ctx, st.cfg.Host, 500*time.Millisecond, func() {
@@ -193,7 +197,7 @@ func (st *Store) Receive(from base.Process, port host.Port, message []byte) {
 // Wake makes the shards look at liveness and the cluster again.
 func (st *Store) Wake() {
 	for _, s := range st.shards {
-		s.wake.Notify()
+		s.job.Wake()
 	}
 }
 

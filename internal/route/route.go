@@ -27,6 +27,8 @@ const (
 	resendAfter, resendPerItem = 2 * time.Second, 100 * time.Microsecond
 	// A call looks at the directory again this often: at first, and at most.
 	firstLook, lastLook = 5 * time.Millisecond, 100 * time.Millisecond
+	// An outcome is acknowledged late, as it waits for an entry to share.
+	resolveLook = 400 * time.Millisecond
 )
 
 // Config is what a Router needs.
@@ -172,7 +174,9 @@ func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left
 			r.dispatch(c, again, now)
 		}
 	}
-	next = now + lastLook
+	if next = now + lastLook; c.Kind == rpc.Resolve {
+		next = now + resolveLook
+	}
 	for _, l := range c.legs {
 		if !l.done {
 			if c.legs[left], left = l, left+1; l.id == 0 {
