@@ -2,6 +2,7 @@ package sql
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"slices"
 	"strings"
@@ -56,8 +57,12 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		}
 		return p, err
 	})
+	names := make([]string, len(fields))
+	for i, field := range fields {
+		names[i] = field.Name
+	}
 	if err == nil {
-		err = s.mayWrite(p.Writes)
+		err = cmp.Or(s.permitPlan(p), options.CheckColumns(names), s.mayWrite(p.Writes))
 	}
 	if err == nil && at.copied == nil {
 		at.copied = &copyData{budget: &s.engine.budget}
@@ -68,10 +73,6 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		return 0, err
 	}
 	at.copied.next = 0
-	names := make([]string, len(fields))
-	for i, field := range fields {
-		names[i] = field.Name
-	}
 	reader, table := copyio.NewReader(at.copied, options, names), p.Uses[0]
 	// A row may refer to one of the same table that comes much later.
 	together := slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent == table.ID })
@@ -161,6 +162,9 @@ func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) 
 	for _, c := range p.Columns {
 		names = append(names, c.Name)
 	}
+	if err := options.CheckColumns(names); err != nil {
+		return 0, err
+	}
 	formats := []int16{0}
 	if options.Binary {
 		formats[0] = binaryFormat
@@ -177,12 +181,12 @@ func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) 
 		send(line)
 		line = line[:0]
 	}
-	rows, err := s.runPlan(p, nil, nil, func(row []types.Value) int {
+	rows, err := s.runPlan(p, nil, nil, sinkFunc(func(row []types.Value) int {
 		line = writer.AppendRow(line, s.encode(p.Columns, formats, row))
 		send(line)
 		line = line[:0]
 		return 0
-	})
+	}))
 	if err == nil {
 		send(writer.AppendTrailer(line))
 		s.client.CopyDone()
@@ -206,6 +210,9 @@ func (s *Session) tableQuery(n *pg.CopyStmt) (*pg.Node, error) {
 		}
 	}
 	for i, name := range names {
+		if table.Named(name) < 0 {
+			return nil, sqlerr.New(sqlerr.UndefinedColumn, "column %q of relation %q does not exist", name, table.Name)
+		}
 		names[i] = catalog.QuoteAlways(name)
 	}
 	statements, err := parse.Statements("SELECT " + strings.Join(names, ", ") + " FROM " + scope.FullName(table))

@@ -89,6 +89,7 @@ func (e *Engine) Start(ctx context.Context) error {
 	})
 	if err == nil {
 		go e.followCatalog(ctx)
+		go e.sweepLeftovers()
 	}
 	return err
 }

@@ -48,10 +48,7 @@ func (s *Session) query(p *portal) error {
 		if p.simple && plan.ReturnsRows {
 			s.sendColumns(plan.Columns, p.formats)
 		}
-		rows, err := s.runPlan(plan, p.values, nil, func(row []types.Value) int {
-			s.client.DataRow(s.encode(plan.Columns, p.formats, row))
-			return 0
-		})
+		rows, err := s.runPlan(plan, p.values, nil, (*dataRows)(p))
 		if err == nil {
 			s.complete(countedTag(plan.Command, rows))
 		}
@@ -93,9 +90,37 @@ func (s *Session) freshCatalog() (err error) {
 	return err
 }
 
-// runPlan runs a plan as a statement, and returns its count of rows. Each row of the result goes to send,
-// if that is not nil, which writes it to the client's buffer or says how many bytes of it it has kept.
-func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, send func([]types.Value) (kept int)) (rows int64, err error) {
+// sink is where a result's rows go: to the client's buffer, or else it says how many bytes it has kept.
+type sink interface {
+	take(s *Session, row []types.Value) (kept int)
+}
+
+// dataRows sends rows as a portal describes them.
+type dataRows portal
+
+func (p *dataRows) take(s *Session, row []types.Value) int {
+	s.client.DataRow(s.encode(p.columns, p.formats, row))
+	return 0
+}
+
+type sinkFunc func(row []types.Value) (kept int)
+
+func (f sinkFunc) take(_ *Session, row []types.Value) int { return f(row) }
+
+// execution is the plan that a session is running. It lives in the session, so that running one allocates nothing.
+type execution struct {
+	plan  *exec.Plan
+	input []types.Value
+	to    sink
+	rows  int64
+	runs  int
+	// The state to start over from.
+	mark, flushes, deferred int
+	key                     string
+}
+
+// runPlan runs a plan as a statement, and returns its count of rows. The sink may be nil.
+func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink) (rows int64, err error) {
 	t := &s.txn
 	if err := s.permitPlan(plan); err != nil {
 		return 0, err
@@ -107,47 +132,53 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, send fun
 	} else if a := &s.attempt; t.kv == nil && a.whole && a.implicit && a.work == 1 && !a.guess && !plan.Volatile {
 		t.stale = s.settings.current.MaxStaleness > 0
 	}
-	t.queried = true
-	mark, deferred, restarted := s.client.Buffered(), len(t.deferred), false
-	emit := func() error {
-		if rows++; send == nil || !plan.ReturnsRows {
-			return nil
-		}
-		s.out.row = s.out.row[:0]
-		for _, c := range plan.Columns {
-			s.out.row = append(s.out.row, s.run.Value(c.Slot))
-		}
-		before := s.client.Buffered()
-		if kept := send(s.out.row); kept > 0 || plan.Writes != "" { // it may yet start over, so nothing can be sent
-			return s.run.Grow(kept + s.client.Buffered() - before)
-		}
-		return s.stream()
-	}
-	flushes, key := s.out.flushes, t.key
-	run := func() error {
-		if restarted {
-			if s.out.flushes != flushes {
-				return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to concurrent update")
-			}
-			s.client.Truncate(mark)
-			t.key = key // if this statement set it, that write has been undone
-		}
-		restarted, rows, t.deferred, s.splits, s.run.Params = true, 0, t.deferred[:deferred], nil, params
-		return s.run.Run(plan, input, emit)
-	}
+	t.queried, s.run.Params = true, params
+	s.execution = execution{plan: plan, input: input, to: to, mark: s.client.Buffered(), flushes: s.out.flushes, deferred: len(t.deferred), key: t.key}
+	defer func() { s.execution = execution{} }()
 	if stored(plan) {
-		err = s.Txn().Statement(s.env.Context, run)
+		err = s.Txn().Statement(s.env.Context, s.bound.runOnce)
 	} else {
-		err = run()
+		err = s.runOnce()
 	}
 	if err != nil {
 		if plan.Writes != "" {
-			s.client.Truncate(mark)
+			s.client.Truncate(s.execution.mark)
 		}
 		return 0, s.unlessStale(plan, err)
 	}
 	t.wrote = t.wrote || plan.Writes != "" && plan.Writes != exec.ForUpdate
-	return rows, s.applySplits()
+	return s.execution.rows, s.applySplits()
+}
+
+// runOnce runs the plan, which package kv may have it do more than once.
+func (s *Session) runOnce() error {
+	e, t := &s.execution, &s.txn
+	if s.out.flushes != e.flushes {
+		return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to concurrent update")
+	}
+	if e.runs++; e.runs > 1 {
+		s.client.Truncate(e.mark)
+		e.rows, t.deferred = 0, t.deferred[:e.deferred]
+		t.key = e.key // if this statement set it, that write has been undone
+	}
+	s.splits = nil
+	return s.run.Run(e.plan, e.input, s.bound.emit)
+}
+
+func (s *Session) emit() error {
+	e := &s.execution
+	if e.rows++; e.to == nil || !e.plan.ReturnsRows {
+		return nil
+	}
+	s.out.row = s.out.row[:0]
+	for _, c := range e.plan.Columns {
+		s.out.row = append(s.out.row, s.run.Value(c.Slot))
+	}
+	before := s.client.Buffered()
+	if kept := e.to.take(s, s.out.row); kept > 0 || e.plan.Writes != "" { // it may yet start over, so nothing can be sent
+		return s.run.Grow(kept + s.client.Buffered() - before)
+	}
+	return s.stream()
 }
 
 func stored(plan *exec.Plan) bool {
@@ -170,9 +201,9 @@ func (s *Session) unlessStale(plan *exec.Plan, err error) error {
 
 // collect runs a plan as a statement, and returns its rows.
 func (s *Session) collect(plan *exec.Plan, params []types.Value) (rows [][]types.Value, err error) {
-	count, err := s.runPlan(plan, params, nil, func(row []types.Value) int {
+	count, err := s.runPlan(plan, params, nil, sinkFunc(func(row []types.Value) int {
 		rows = append(rows, slices.Clone(row))
 		return exec.SizeOf(row)
-	})
+	}))
 	return rows[max(0, len(rows)-int(count)):], err // a statement that started over has sent some twice
 }

@@ -71,10 +71,7 @@ func (s *Session) setConfig(args []types.Value) (_ types.Value, err error) {
 	switch {
 	case args[0].IsNull():
 		err = sqlerr.New(sqlerr.NullValueNotAllowed, "SET requires parameter name")
-	case args[1].Str() == "" && settings.Spelling(name) == settings.IdempotencyKey:
-		// An application that has lost its key must not go on as if it had one.
-		err = sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key must not be empty or null")
-	case args[1].IsNull():
+	case args[1].IsNull() && settings.Spelling(name) != settings.IdempotencyKey:
 		err = s.reset(name, local)
 	default:
 		err = s.set(name, args[1].Str(), local)

@@ -19,12 +19,13 @@ import (
 
 // Session is one connection's state. Only Cancel may be called concurrently with other methods.
 type Session struct {
-	engine   *Engine
-	client   Client
-	id       uint32
-	user     string
-	roleID   catalog.ID
-	database catalog.ID
+	engine     *Engine
+	client     Client
+	id         uint32
+	user       string
+	roleID     catalog.ID
+	database   catalog.ID
+	tempSchema string // once it has made a temporary table
 
 	settings sessionSettings
 	initial  settings.Values // what RESET returns to
@@ -42,10 +43,12 @@ type Session struct {
 	attempt attempt
 	skip    skipping
 
-	env  types.Env
-	run  exec.Context
-	out  output
-	lost error // why the client cannot be reached
+	env       types.Env
+	run       exec.Context
+	execution execution
+	bound     struct{ runOnce, emit func() error } // methods, bound once
+	out       output
+	lost      error // why the client cannot be reached
 
 	steps       []step
 	splits      []base.Key // that the running statement has asked for
@@ -62,18 +65,25 @@ type Session struct {
 // NewSession opens a session with the parameters of a client's startup message ("user", "database",
 // "options", and settings), and tells the client the ParameterStatus values. Errors are *sqlerr.Error.
 func (e *Engine) NewSession(ctx context.Context, startup map[string]string, client Client) (*Session, error) {
-	s := &Session{engine: e, client: client, user: startup["user"], initial: settings.Defaults(), prepared: map[string]*prepared{}}
-	// Clients keep this in an int32, and expect it to differ between the connections of a pool.
-	s.id = (uint32(e.config.Node)<<20 + e.sessions.Add(1)) & (1<<31 - 1)
-	s.env = types.Env{Context: ctx, Clock: e.config.WallClock, Names: names{s}, Session: s}
-	s.run = exec.Context{Env: &s.env, Session: s, Budget: &e.budget}
-	s.pin.Reset(e.catalog)
+	s := e.newSession(client)
+	s.user, s.env.Context = startup["user"], ctx
 	if err := s.start(startup); err != nil {
 		return nil, sqlerr.From(err)
 	}
 	s.settings, s.reported = sessionSettings{s.initial, s.initial}, s.initial
 	s.initial.Report(nil, client.ParameterStatus)
 	return s, nil
+}
+
+func (e *Engine) newSession(client Client) *Session {
+	s := &Session{engine: e, client: client, initial: settings.Defaults(), prepared: map[string]*prepared{}}
+	// Clients keep this in an int32, and expect it to differ between the connections of a pool.
+	s.id = (uint32(e.config.Node)<<20 + e.sessions.Add(1)) & (1<<31 - 1)
+	s.env = types.Env{Clock: e.config.WallClock, Names: names{s}, Session: s}
+	s.run = exec.Context{Env: &s.env, Session: s, Budget: &e.budget}
+	s.bound.runOnce, s.bound.emit = s.runOnce, s.emit
+	s.pin.Reset(e.catalog)
+	return s
 }
 
 func (s *Session) start(startup map[string]string) (err error) {
@@ -312,6 +322,9 @@ func (s *Session) Close() {
 	s.rollback()
 	s.unlockAll()
 	s.closeHeldCursors()
+	if s.tempSchema != "" {
+		go s.engine.sweep(s.database, s.tempSchema)
+	}
 	if s.cancel != nil {
 		s.cancel()
 	}
@@ -324,7 +337,7 @@ func (s *Session) Scope() catalog.Scope {
 		path = slices.Clone(path)
 		path[i] = s.user
 	}
-	return catalog.Scope{Snapshot: s.pin.Snapshot(), DatabaseID: s.database, Path: path}
+	return catalog.Scope{Snapshot: s.pin.Snapshot(), DatabaseID: s.database, Path: path, Temp: s.tempSchema}
 }
 
 // User implements catalog.Viewer.

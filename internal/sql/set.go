@@ -56,6 +56,9 @@ func (s *Session) set(name, value string, local bool) error {
 }
 
 func (s *Session) reset(name string, local bool) error {
+	if settings.Spelling(name) == settings.IdempotencyKey && s.txn.key == "" {
+		return nil
+	}
 	value, _ := s.initial.Get(name)
 	return s.set(name, value, local)
 }

@@ -46,9 +46,7 @@ type statement struct {
 // planned is a plan with all that it depends on.
 type planned struct {
 	*exec.Plan
-	snapshot   *catalog.Snapshot
-	database   catalog.ID
-	path       []string
+	scope      catalog.Scope
 	declared   []types.OID
 	moreParams bool
 }
@@ -151,8 +149,7 @@ func (c *statementCache) parse(sql string) ([]*statement, error) {
 // maxPlans bounds the plans of one statement, for several search paths or types of parameters.
 const maxPlans = 8
 
-// plan returns a plan for the statement's query. If there is none to be had, that may be because the
-// node's catalog is behind, so it looks for a newer one before it says so.
+// plan returns a plan for the statement's query.
 func (s *Session) plan(st *statement, declared []types.OID, moreParams bool) (*exec.Plan, error) {
 	scope := s.Scope()
 	var known []*planned
@@ -160,11 +157,18 @@ func (s *Session) plan(st *statement, declared []types.OID, moreParams bool) (*e
 		known = *list
 	}
 	for _, p := range known {
-		if p.snapshot == scope.Snapshot && p.database == scope.DatabaseID && p.moreParams == moreParams &&
-			slices.Equal(p.path, scope.Path) && slices.Equal(p.declared, declared) {
+		if p.scope.Snapshot == scope.Snapshot && p.scope.DatabaseID == scope.DatabaseID && p.scope.Temp == scope.Temp &&
+			p.moreParams == moreParams && slices.Equal(p.scope.Path, scope.Path) && slices.Equal(p.declared, declared) {
 			return p.Plan, nil
 		}
 	}
+	return s.newPlan(st, known, declared, moreParams)
+}
+
+// newPlan plans a statement, and adds that to its known plans. If it cannot be planned, that may be
+// because the node's catalog is behind, so it looks for a newer one before it says so.
+func (s *Session) newPlan(st *statement, known []*planned, declared []types.OID, moreParams bool) (*exec.Plan, error) {
+	var scope catalog.Scope
 	built, err := orReload(s, func() (*exec.Plan, error) {
 		scope = s.Scope()
 		o := plan.Options{Scope: scope, Text: st.source, MoreParams: moreParams}
@@ -175,9 +179,9 @@ func (s *Session) plan(st *statement, declared []types.OID, moreParams bool) (*e
 		return plan.Statement(o, st.query)
 	})
 	if err == nil && !s.pin.Locked() {
-		known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return p.snapshot != scope.Snapshot })
-		known = append(known[max(0, len(known)-maxPlans+1):], &planned{built, scope.Snapshot, scope.DatabaseID, scope.Path, slices.Clone(declared), moreParams})
-		st.plans.Store(&known)
+		known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return p.scope.Snapshot != scope.Snapshot })
+		known = append(known[max(0, len(known)-maxPlans+1):], &planned{built, scope, slices.Clone(declared), moreParams})
+		st.plans.Store(new(known))
 	}
 	return built, err
 }

@@ -165,6 +165,8 @@ const maxKeyBytes = 1024
 func (s *Session) useKey(key string, local bool) error {
 	t := &s.txn
 	switch {
+	case key == "": // an application that has lost its key must not go on as if it had one
+		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key must not be empty or null")
 	case key == t.key:
 		return t.doomed
 	case !local:

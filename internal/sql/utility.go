@@ -182,7 +182,7 @@ func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
 	case pg.DiscardMode_DISCARD_PLANS:
 		return "DISCARD PLANS", nil
 	case pg.DiscardMode_DISCARD_TEMP:
-		return "DISCARD TEMP", nil
+		return "DISCARD TEMP", s.dropTemporaries(s.tempSchema)
 	case pg.DiscardMode_DISCARD_SEQUENCES:
 		s.drawn = drawnValues{}
 		return "DISCARD SEQUENCES", nil
@@ -194,7 +194,7 @@ func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
 	s.closeHeldCursors()
 	s.unlockAll()
 	s.settings, s.drawn = sessionSettings{s.initial, s.initial}, drawnValues{}
-	return "DISCARD ALL", nil
+	return "DISCARD ALL", s.dropTemporaries(s.tempSchema)
 }
 
 func (s *Session) checkTables(names []*pg.RangeVar) error {

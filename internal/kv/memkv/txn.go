@@ -29,8 +29,7 @@ type txn struct {
 	absent []base.Key                 // guessed
 	fences []base.Span
 
-	key      base.Key // the idempotency key, if any
-	keyValue []byte
+	key base.Key // the idempotency key, if any
 
 	held     []base.Key
 	wantKey  base.Key
@@ -323,20 +322,15 @@ func firstKeys[V any](m *btree.Map[base.Key, V], span base.Span, limit int, reve
 	return keys
 }
 
-func (t *txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
+func (t *txn) UseKey(_ context.Context, key base.Key, value []byte) error {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
-	t.key, t.keyValue = key, value
-	if t.options.Guess {
-		return nil
+	if t.key = key; !t.options.Guess {
+		if t.db.stats.Trips++; t.keyUsed() {
+			return kv.ErrKeyUsed
+		}
 	}
-	t.db.stats.Trips++
-	if err := t.lock(ctx, key, exclusive, true); err != nil {
-		return err
-	}
-	if t.keyUsed() {
-		return kv.ErrKeyUsed
-	}
+	t.Put(key, value) // and so undone with other writes
 	return nil
 }
 
@@ -345,7 +339,7 @@ func (t *txn) Commit(ctx context.Context) error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	defer t.unlockAll()
-	if len(t.log)+len(t.absent)+len(t.fences) == 0 && t.key == "" {
+	if len(t.log)+len(t.absent)+len(t.fences) == 0 {
 		return nil
 	}
 	db.stats.Trips++
@@ -371,9 +365,6 @@ func (t *txn) Commit(ctx context.Context) error {
 		if slices.ContainsFunc(positions, func(i int) bool { return t.log[i].change == nil || t.log[i].change.Writes() }) {
 			db.write(key, values[i])
 		}
-	}
-	if t.key != "" {
-		db.write(t.key, t.keyValue)
 	}
 	for _, span := range t.fences {
 		db.fences = append(db.fences, fence{span, db.now})

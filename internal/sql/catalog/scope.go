@@ -13,10 +13,18 @@ type Scope struct {
 	*Snapshot
 	DatabaseID ID
 	Path       []string // search_path, with "$user" replaced
+	Temp       string   // the schema of the session's temporary tables, if it has had any
 }
 
-// Schemas returns the schemas of the search path that exist, with pg_catalog if implicit is set.
+// TempPrefix begins the name of each schema of temporary tables.
+const TempPrefix = "pg_temp_"
+
+// Schemas returns the schemas of the search path that exist, after those that are always searched if
+// implicit is set.
 func (s Scope) Schemas(implicit bool) (schemas []*Schema) {
+	if temp := s.Schema(s.DatabaseID, s.Temp); implicit && temp != nil {
+		schemas = append(schemas, temp)
+	}
 	if implicit && !slices.Contains(s.Path, "pg_catalog") {
 		schemas = append(schemas, Get[*Schema](s.Snapshot, PgCatalog))
 	}
@@ -32,6 +40,8 @@ func (s Scope) Schemas(implicit bool) (schemas []*Schema) {
 func (s Scope) searched(schemaName string) []*Schema {
 	if schemaName == "" {
 		return s.Schemas(true)
+	} else if schemaName == "pg_temp" {
+		schemaName = s.Temp
 	}
 	if schema := s.Schema(s.DatabaseID, schemaName); schema != nil {
 		return []*Schema{schema}

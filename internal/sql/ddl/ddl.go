@@ -38,6 +38,8 @@ type Session interface {
 	Env() *types.Env
 	Run(p *exec.Plan, emit func(row []types.Value) error) error
 	Notice(*sqlerr.Error)
+	// TempSchema names the schema for the session's temporary tables, which need not exist.
+	TempSchema() string
 }
 
 // change is one statement in progress.
@@ -223,7 +225,14 @@ func (d *change) split(names []string) (schema, name string) {
 	return schema, name
 }
 
-func namesOf(r *pg.RangeVar) []string { return []string{r.Catalogname, r.Schemaname, r.Relname} }
+func namesOf(r *pg.RangeVar) []string {
+	if r.Relpersistence != "t" {
+		return []string{r.Catalogname, r.Schemaname, r.Relname}
+	} else if r.Schemaname != "" && r.Schemaname != "pg_temp" {
+		fail(sqlerr.InvalidTableDefinition, "cannot create temporary relation in non-temporary schema")
+	}
+	return []string{r.Catalogname, "pg_temp", r.Relname}
+}
 
 func own(o catalog.Object) {
 	if catalog.IsSystem(o) {
@@ -267,7 +276,11 @@ func (d *change) schema(name string) *catalog.Schema {
 // home returns the schema and the name of something new.
 func (d *change) home(names []string) (schema catalog.ID, name string) {
 	schemaName, name := d.split(names)
-	refuse(schemaName == "pg_temp", "a temporary object")
+	if schemaName == "pg_temp" {
+		if schemaName = d.TempSchema(); d.Scope().Schema(d.Scope().DatabaseID, schemaName) == nil {
+			d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: d.Scope().DatabaseID, Name: schemaName}})
+		}
+	}
 	if path := d.Scope().Schemas(false); schemaName == "" && len(path) == 0 {
 		fail(sqlerr.InvalidSchemaName, "no schema has been selected to create in")
 	} else if schemaName == "" {
@@ -292,7 +305,6 @@ func (d *change) vacant(schema catalog.ID, name string, ifNotExists bool) bool {
 
 // newRelation returns the header of a relation that is to be made, or false if it is there already.
 func (d *change) newRelation(r *pg.RangeVar, ifNotExists bool) (catalog.Meta, bool) {
-	refuse(r.Relpersistence == "t", "a temporary table, view or sequence")
 	schema, name := d.home(namesOf(r))
 	if !d.vacant(schema, name, ifNotExists) {
 		return catalog.Meta{}, false

@@ -166,6 +166,19 @@ func (d *change) dropSchema(schema *catalog.Schema) {
 	d.remove(schema.ID)
 }
 
+// DropTemporaries drops a schema of temporary tables, if it exists.
+func DropTemporaries(s Session, name string) error {
+	return do(s, func(d *change) {
+		if schema := d.Scope().Schema(d.Scope().DatabaseID, name); schema != nil {
+			d.cascade = true
+			for _, object := range catalog.All[catalog.Object](d.Scope().Snapshot) {
+				d.doomed[object.Header().ID] = object.Header().Parent == schema.ID
+			}
+			d.dropSchema(schema)
+		}
+	})
+}
+
 // dropDatabase does not wait for the database's sessions, which then find none of their tables.
 func (d *change) dropDatabase(s *pg.DropdbStmt) {
 	database := d.database(s.Dbname, s.MissingOk)

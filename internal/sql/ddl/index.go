@@ -43,7 +43,7 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 			key.Expr = exprText(e, "", "")
 		}
 		index.Keys, index.Uses = append(index.Keys, key), append(index.Uses, defined.Uses...)
-		words = appendWord(words, strings.Replace(plan.ColumnName(e), "?column?", "expr", 1))
+		words = appendWord(words, indexWord(e))
 	}
 	for _, n := range s.IndexIncludingParams {
 		refuse(n.GetIndexElem().Expr != nil, "an expression in INCLUDE")
@@ -55,6 +55,10 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 	}
 	index.Uses = slices.Compact(sorted(index.Uses))
 	return index, words
+}
+
+func indexWord(key *pg.Node) string {
+	return strings.Replace(plan.ColumnName(key), "?column?", "expr", 1)
 }
 
 // appendWord numbers a word that is there already.

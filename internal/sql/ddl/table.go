@@ -39,7 +39,7 @@ func (d *change) newTable(meta catalog.Meta) {
 func (d *change) createTable(s *pg.CreateStmt) {
 	refuse(s.InhRelations != nil || s.Partbound != nil || s.Partspec != nil, "inheritance or partitioning")
 	refuse(s.OfTypename != nil, "a typed table")
-	refuse(s.Oncommit > pg.OnCommitAction_ONCOMMIT_NOOP, "ON COMMIT")
+	refuse(s.Oncommit > pg.OnCommitAction_ONCOMMIT_PRESERVE_ROWS, "ON COMMIT DROP or DELETE ROWS")
 	storageOptions(s.Options)
 	storagePlace(s.Tablespacename, s.AccessMethod)
 	meta, ok := d.newRelation(s.Relation, s.IfNotExists)
@@ -48,21 +48,27 @@ func (d *change) createTable(s *pg.CreateStmt) {
 	}
 	d.newTable(meta)
 	for _, element := range s.TableElts {
-		refuse(element.GetTableLikeClause() != nil, "CREATE TABLE ... LIKE")
 		if def := element.GetColumnDef(); def != nil {
 			d.newColumn(meta.ID, def)
+		} else if like := element.GetTableLikeClause(); like != nil {
+			d.likeColumns(meta.ID, like)
 		}
 	}
 	var constraints []*pg.Constraint
 	for _, element := range s.TableElts {
 		if c := element.GetConstraint(); c != nil {
 			constraints = append(constraints, c)
-		} else {
-			constraints = append(constraints, d.columnClauses(meta.ID, element.GetColumnDef())...)
+		} else if def := element.GetColumnDef(); def != nil {
+			constraints = append(constraints, d.columnClauses(meta.ID, def)...)
 		}
 	}
 	d.checkGenerated(meta.ID)
 	d.addConstraints(meta.ID, constraints, true)
+	for _, element := range s.TableElts {
+		if like := element.GetTableLikeClause(); like != nil {
+			d.likeConstraints(meta.ID, like)
+		}
+	}
 }
 
 var serials = map[string]*types.Type{
@@ -240,7 +246,7 @@ func tableAs(n *pg.Node) *pg.CreateTableAsStmt {
 
 func (d *change) createTableAs(s *pg.CreateTableAsStmt) (tag string) {
 	refuse(s.Objtype != pg.ObjectType_OBJECT_TABLE, "a materialized view")
-	refuse(s.Into.OnCommit > pg.OnCommitAction_ONCOMMIT_NOOP, "ON COMMIT")
+	refuse(s.Into.OnCommit > pg.OnCommitAction_ONCOMMIT_PRESERVE_ROWS, "ON COMMIT DROP or DELETE ROWS")
 	storageOptions(s.Into.Options)
 	storagePlace(s.Into.TableSpaceName, s.Into.AccessMethod)
 	query := must(plan.Statement(plan.Options{Scope: d.Scope()}, s.Query))

@@ -13,6 +13,10 @@ type Aggregate struct {
 	Keys  []*Expr // none: one group, even of no rows
 	Calls []*AggregateCall
 	Carry []Slot
+	// With grouping sets, Set is the key that numbers them. Totals are the empty ones, which have a group
+	// even if there are no rows.
+	Set    Slot
+	Totals []types.Value
 }
 
 // AggregateCall is a call of an aggregate or a window function.
@@ -145,6 +149,11 @@ func (a *Aggregate) Run(c *Context, emit func() error) error {
 		}
 		return err
 	})
+	for i := 0; len(groups.numbers) == 0 && i < len(a.Totals) && err == nil; i++ {
+		c.setNull(a.Carry)
+		c.slots[a.Set] = a.Totals[i]
+		err = open()
+	}
 	for group := 0; group < firsts.rows && err == nil; group++ {
 		firsts.load(c, a.Carry, group)
 		for i, call := range a.Calls {

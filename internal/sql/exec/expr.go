@@ -32,6 +32,7 @@ const (
 	List               // an array or a record of Args
 	Element            // Args[0][Args[1]]; a record's fields count from one too
 	Slice              // Args[0][Args[1]:Args[2]]
+	Replace            // Args[0] with Args[2] at subscript Args[1]
 	Once               // Args[0], which is the same throughout the statement; Slot is a cache
 	Query              // Sub; Args[0] is the test of an AnyRow
 )
@@ -81,7 +82,7 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 		return e.choose(c)
 	case Coalesce, Greatest, Least:
 		return e.pick(c)
-	case List, Element, Slice:
+	case List, Element, Slice, Replace:
 		return e.list(c)
 	case Once:
 		return c.once(int(e.Slot), e.Args[0].Eval)
@@ -187,12 +188,33 @@ func (e *Expr) list(c *Context) (types.Value, error) {
 	switch {
 	case e.Op == List:
 		return types.NewList(slices.Clone(args)), nil
+	case e.Op == Replace:
+		return replace(args[0], args[1], args[2])
 	case slices.ContainsFunc(args, types.Value.IsNull):
 		return types.Null, nil
 	case e.Op == Element:
 		return args[0].Element(args[1].Int()), nil
 	}
 	return args[0].Slice(args[1].Int(), args[2].Int()), nil
+}
+
+// replace sets an element of an array, which grows with NULLs to reach it.
+func replace(array, subscript, element types.Value) (types.Value, error) {
+	const maxGrowth = 1 << 20
+	i, list := subscript.Int(), array.List()
+	first := i
+	if len(list) > 0 {
+		first = array.LowerBound()
+	}
+	before, after := max(first-i, 0), max(i+1-first-int64(len(list)), 0)
+	if subscript.IsNull() {
+		return types.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "array subscript in assignment must not be null")
+	} else if before+after > maxGrowth {
+		return types.Null, types.ErrTooLarge()
+	}
+	list = slices.Concat(make([]types.Value, before), list, make([]types.Value, after))
+	list[i-first+before] = element
+	return types.NewList(list).WithLowerBound(int32(first - before)), nil
 }
 
 // Walk calls visit on an expression and, while that returns true, on its arguments. It does not enter

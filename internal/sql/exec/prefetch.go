@@ -47,7 +47,7 @@ func (p *Prefetch) Run(c *Context, emit func() error) error {
 		for i, scan := range p.Scans {
 			f := new(fetched)
 			defer func() { c.caches[scan.Cache], c.used = nil, c.used-int64(f.bytes) }()
-			if err := f.read(c, scan, union(wanted[i])); err != nil {
+			if err := f.read(c, scan, wanted[i]); err != nil {
 				return err
 			}
 			c.caches[scan.Cache], wanted[i] = f, nil
@@ -87,6 +87,7 @@ func (f *fetched) read(c *Context, scan *Scan, spans []base.Span) error {
 	if !scan.Point && (len(spans) == 1 || scan.Wanted != nil && len(spans) <= 4) {
 		return nil // the scan does better by itself
 	}
+	spans = union(spans)
 	f.spans = spans
 	forward := *scan
 	forward.Reverse = false

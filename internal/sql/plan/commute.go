@@ -183,12 +183,9 @@ func (m *commuter) guards() string {
 
 func (m *commuter) checks() string {
 	for _, check := range m.update.Target.Checks {
-		if check.Def.NotValid {
-			return fmt.Sprintf("constraint %q is not validated", check.Def.Name)
-		}
 		for _, e := range conjuncts(check.Expr) {
 			read := reads(e)
-			if !read.meets(m.added.union(m.set)) {
+			if !read.meets(m.added.union(m.set)) && !check.Def.NotValid {
 				continue // it holds already
 			}
 			if !read.meets(m.unseen.minus(m.set)) {
@@ -196,11 +193,23 @@ func (m *commuter) checks() string {
 				continue
 			}
 			bounds := m.tests(e)
-			if len(bounds) != 1 || bounds[0].Comparison >= row.Same || bounds[0].Terms != nil || !reads(bounds[0].Operand).empty() {
+			if check.Def.NotValid && bounds != nil && !read.meets(m.added.union(m.set)) {
+				m.Guards = append(m.Guards, bounds...) // the row may not pass as it is
+				continue
+			}
+			if len(bounds) != 1 || read.meets(m.set) || bounds[0].Comparison >= row.Same || bounds[0].Terms != nil || !reads(bounds[0].Operand).empty() {
 				return fmt.Sprintf("constraint %q does more than compare a column with a constant", check.Def.Name)
 			}
 			add := &m.Adds[slices.IndexFunc(m.Adds, func(a exec.Add) bool { return a.Column == bounds[0].Column })]
-			add.Bounds = append(add.Bounds, bounds[0])
+			if check.Def.NotValid {
+				if slices.ContainsFunc(add.Terms, func(t exec.Term) bool { return volatile(t.Value) }) {
+					return fmt.Sprintf("constraint %q is not validated", check.Def.Name)
+				}
+				bounds[0].Terms = add.Terms
+				m.Guards = append(m.Guards, bounds[0])
+			} else {
+				add.Bounds = append(add.Bounds, bounds[0])
+			}
 		}
 	}
 	return ""

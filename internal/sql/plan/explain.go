@@ -135,6 +135,6 @@ func show(e *expr) string {
 		return e.Func.Name + "(" + strings.Join(args, ", ") + ")"
 	}
 	name := map[exec.Op]string{exec.Not: "NOT", exec.IsTrue: "IS TRUE", exec.Case: "CASE", exec.Coalesce: "COALESCE", exec.Greatest: "GREATEST",
-		exec.Least: "LEAST", exec.Let: "WITH", exec.Any: "ANY", exec.Element: "ELEMENT", exec.Slice: "SLICE", exec.Query: "SUBQUERY"}[e.Op]
+		exec.Least: "LEAST", exec.Let: "WITH", exec.Any: "ANY", exec.Element: "ELEMENT", exec.Slice: "SLICE", exec.Replace: "REPLACE", exec.Query: "SUBQUERY"}[e.Op]
 	return name + "(" + strings.Join(args, ", ") + ")"
 }

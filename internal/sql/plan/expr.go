@@ -97,6 +97,8 @@ func (s site) expr(n *pg.Node) *expr {
 		}
 		args, t := s.unify(name, s.exprs(n.MinMaxExpr.Args)...)
 		return s.comparable(&expr{Op: op, Type: t, Args: args}, "ordering")
+	case *pg.Node_GroupingFunc:
+		return s.grouping(n.GroupingFunc)
 	case *pg.Node_CollateClause:
 		s.check(n.CollateClause.Location, CheckCollation(n.CollateClause.Collname))
 		return s.expr(n.CollateClause.Arg)
@@ -382,6 +384,8 @@ func columnName(n *pg.Node) (name string, strength int) {
 		name = subLinkName(n.SubLink)
 	case *pg.Node_AArrayExpr:
 		name = "array"
+	case *pg.Node_GroupingFunc:
+		name = "grouping"
 	case *pg.Node_RowExpr:
 		name = "row"
 	case *pg.Node_CoalesceExpr:

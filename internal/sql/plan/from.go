@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -148,8 +149,10 @@ func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
 }
 
 func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
-	b.refuse(f.Coldeflist != nil, "a column definition list")
 	s := b.site(lateral, "functions in FROM")
+	if f.Coldeflist != nil {
+		return s.jsonRecords(f)
+	}
 	expand := &exec.Expand{Input: exec.OneEmptyRow}
 	r := new(relation)
 	for _, function := range f.Functions {
@@ -178,6 +181,35 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 		r.columns = append(r.columns, &column{name: "ordinality", typ: types.Int8, slot: expand.Ordinality})
 	}
 	return itemOf(expand, b.alias(r, f.Alias))
+}
+
+// jsonRecords binds jsonb_to_recordset and its kin, the only functions whose columns the caller defines.
+func (s site) jsonRecords(f *pg.RangeFunction) item {
+	function := f.Functions[0].GetList().Items[0]
+	name, args := ColumnName(function), function.GetFuncCall().GetArgs()
+	format, shape, _ := strings.Cut(name, "_to_")
+	s.refuse(format != "json" && format != "jsonb" || shape != "record" && shape != "recordset" || len(args) != 1 || len(f.Functions) > 1 || f.Ordinality,
+		"a column definition list for "+name)
+	document := s.argument(s.expr(args[0]), types.ByName(format), name)
+	if shape == "recordset" {
+		document = s.builtinCall(format+"_array_elements", document)
+	}
+	object := slotExpr(s.newSlot(), types.ByName(format))
+	p := &exec.Project{Input: &exec.Expand{Input: exec.OneEmptyRow, Calls: []exec.SetCall{{Call: document, Slots: []slot{object.Slot}}}}}
+	r := &relation{name: name}
+	for _, n := range f.Coldeflist {
+		def := n.GetColumnDef()
+		t, key := s.typeName(def.TypeName), constant(types.Text, types.NewString(def.Colname))
+		s.refuse(t.Elem != nil, "an array column from "+name)
+		value := s.operator("->>", object, key, nowhere)
+		if t.Is(types.JSON) || t.Is(types.JSONB) {
+			nested := s.operator("->", object, key, nowhere)
+			value = &expr{Op: exec.Case, Type: nested.Type, Args: []*expr{boolean(exec.IsNull, value), constant(nested.Type, types.Null), nested}}
+		}
+		c := s.projected(p, s.assign(s.explicit(value, t.Base(), nowhere), t, def.Colname, nowhere))
+		c.name, r.columns = def.Colname, append(r.columns, c)
+	}
+	return itemOf(p, s.alias(r, f.Alias))
 }
 
 // setCalls binds a function in FROM. There, unnest(a, b) stands for unnest(a) beside unnest(b).

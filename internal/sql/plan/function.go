@@ -14,7 +14,6 @@ import (
 
 // function binds a call. One in a FROM clause may itself return a set.
 func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
-	s.refuse(n.FuncVariadic, "VARIADIC in a call")
 	schema, name := s.split(Strings(n.Funcname), n.Location)
 	if schema != "" && schema != "pg_catalog" && schema != "public" {
 		name = schema + "." + name
@@ -25,7 +24,7 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	} else if slices.ContainsFunc(builtin.Overloads(name), func(f *builtin.Func) bool { return f.Aggregate != nil }) {
 		inside = s.within("aggregate function calls", 0)
 	}
-	args := inside.exprs(inPosition(name, n.Args))
+	args := inside.exprs(inPosition(name, s.spread(n)))
 	if n.AggWithinGroup {
 		s.refuse(!slices.ContainsFunc(builtin.Overloads(name), func(f *builtin.Func) bool { return f.WithinGroup }), "WITHIN GROUP for "+name)
 		s.refuse(reads(args...).meets(s.level.own), "a column as the direct argument of an ordered-set aggregate")
@@ -38,11 +37,6 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	}
 	s.typeKeys(name, args)
 	f, err := builtin.Function(name, typesOf(args))
-	if t := types.ByName(name); err != nil && t != nil && len(args) == 1 {
-		if converted := s.convert(args[0], t, types.Explicit, n.Location); converted != nil {
-			return converted
-		}
-	}
 	s.check(n.Location, err)
 	if f.WithinGroup && !n.AggWithinGroup {
 		s.fail(n.Location, sqlerr.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", name)
@@ -58,6 +52,16 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		return s.expansion(call, n.Location)
 	}
 	return call
+}
+
+// spread returns a call's arguments, with the elements of VARIADIC ARRAY[...] in its place.
+func (s site) spread(n *pg.FuncCall) []*pg.Node {
+	if !n.FuncVariadic {
+		return n.Args
+	}
+	last := n.Args[len(n.Args)-1].GetAArrayExpr()
+	s.refuse(last == nil, "VARIADIC with anything but ARRAY[...]")
+	return slices.Concat(n.Args[:len(n.Args)-1], last.Elements)
 }
 
 // inPosition puts named arguments in their places. Only make_interval has names that people use.

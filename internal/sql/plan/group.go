@@ -16,6 +16,7 @@ import (
 type level struct {
 	own        slotSet // filled by its FROM clause
 	aggregates []*exec.AggregateCall
+	groupings  []*expr
 	windowDefs []*pg.Node
 	windows    []*exec.Window
 	expansions []*exec.Expand // each reads the one before, for nested calls
@@ -99,16 +100,11 @@ func (s *selection) group(list []*pg.Node, having *expr, input node) node {
 	for _, w := range s.level.windows {
 		results.add(w.Parts().Makes...)
 	}
-	for len(list) > 0 {
-		n := list[0]
-		if list = list[1:]; n.GetRowExpr().GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST {
-			list = slices.Concat(n.GetRowExpr().Args, list)
-			continue
-		} else if set := n.GetGroupingSet(); set != nil {
-			s.refuse(set.Kind != pg.GroupingSetKind_GROUPING_SET_EMPTY, "GROUPING SETS, ROLLUP or CUBE")
+	sets := s.groupingSets(list)
+	for _, t := range slices.Concat(sets...) {
+		if includes(g.Keys, []*expr{t.expr}) {
 			continue
 		}
-		t := s.find(n, s.within("GROUP BY", 0), "equality")
 		if reads(t.expr).meets(results) {
 			s.fail(nowhere, sqlerr.GroupingError, "aggregate functions are not allowed in GROUP BY")
 		}
@@ -131,7 +127,9 @@ func (s *selection) group(list []*pg.Node, having *expr, input node) node {
 	for _, expand := range s.level.expansions {
 		after = append(after, expand.Parts().Exprs...)
 	}
-	s.checkGrouped(after, g.Keys)
+	if s.checkGrouped(after, g.Keys); len(sets) > 1 || s.level.groupings != nil {
+		s.bySets(g, sets, after)
+	}
 	if having == nil {
 		return g
 	}

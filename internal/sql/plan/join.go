@@ -225,7 +225,13 @@ func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr,
 		j.LeftKeys, j.RightKeys, stay = hashKeys(append(stay, across...), leftSlots, right.makes)
 	}
 	j.On = cheapFirst(stay)
-	j.Right, _ = b.optimize(right.root, demand{filters: own, need: need.union(reads(j.On)).union(reads(j.RightKeys...))})
+	d := demand{filters: own, need: need.union(reads(j.On)).union(reads(j.RightKeys...))}
+	if j.Again && kind >= exec.Semi {
+		d.wanted = oneRow
+	} else if j.Again {
+		d.wanted = wanted
+	}
+	j.Right, _ = b.optimize(right.root, d)
 	need = need.union(reads(on...))
 	j.LeftCarry, j.RightCarry = leftSlots.within(need).list(), makes(j.Right).within(need).list()
 	if j.Again {

@@ -17,6 +17,8 @@ type demand struct {
 	exact   bool           // ... will surely do
 }
 
+var oneRow = constant(types.Int8, types.NewInt(1))
+
 func (b *builder) optimized(n node, need slotSet) node {
 	n, _ = b.optimize(n, demand{need: need})
 	return n
@@ -28,7 +30,7 @@ func (b *builder) optimizeSubquery(sub *exec.Subquery) {
 	}
 	d := demand{need: setOf(sub.Outputs...)}
 	if b.finished[sub] = true; sub.Kind == exec.Exists {
-		d.wanted = constant(types.Int8, types.NewInt(1))
+		d.wanted = oneRow
 	}
 	sub.Plan, _ = b.optimize(sub.Plan, d)
 }
@@ -285,7 +287,7 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 
 func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
 	can := none
-	if a.Keys != nil {
+	if a.Keys != nil && a.Set == 0 {
 		can = only(a, plainSlots(a.Keys))
 	}
 	below, above := d.pass(a, can)
@@ -293,7 +295,7 @@ func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
 	// A lone min or max is the first row in some order, if an index has that order.
 	if call := a.Calls; a.Keys == nil && len(call) == 1 && call[0].Filter == nil && (call[0].Func.Name == "min" || call[0].Func.Name == "max") {
 		descending, arg := call[0].Func.Name == "max", call[0].Args[0]
-		below.order, below.wanted = []exec.SortKey{{Expr: arg, Order: types.Order{Descending: descending}}}, constant(types.Int8, types.NewInt(1))
+		below.order, below.wanted = []exec.SortKey{{Expr: arg, Order: types.Order{Descending: descending}}}, oneRow
 	}
 	input, ordered := b.optimize(a.Input, below)
 	if a.Input = input; ordered {

@@ -148,7 +148,7 @@ func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
 	distinct := sel.distinct(s.DistinctClause, keys)
 
 	q := &query{command: "SELECT"}
-	if s.GroupClause != nil || having != nil || level.aggregates != nil {
+	if s.GroupClause != nil || having != nil || level.aggregates != nil || level.groupings != nil {
 		root, q.noLocks = sel.group(s.GroupClause, having, root), "aggregate functions"
 	}
 	for _, w := range level.windows {

@@ -55,7 +55,6 @@ func (b *builder) returning(command string, root node, list []*pg.Node, in *scop
 
 // ordinal returns the position of a column that a statement assigns to.
 func (b *builder) ordinal(table *catalog.Table, res *pg.ResTarget) int {
-	b.refuse(res.Indirection != nil, "assigning to a part of a column")
 	i := table.Named(res.Name)
 	if i < 0 {
 		b.fail(res.Location, sqlerr.UndefinedColumn, "column %q of relation %q does not exist", res.Name, table.Name)
@@ -102,6 +101,7 @@ func (b *builder) insertColumns(table *catalog.Table, list []*pg.Node) (ordinals
 		if res == nil {
 			res = &pg.ResTarget{Name: n.GetString_().Sval, Location: nowhere}
 		}
+		b.refuse(res.Indirection != nil, "inserting into a part of a column")
 		i := b.ordinal(table, res)
 		if slices.Contains(ordinals, i) {
 			b.fail(res.Location, sqlerr.DuplicateColumn, "column %q specified more than once", res.Name)
@@ -193,7 +193,7 @@ func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *
 	b.need(t.Table, access.Update)
 	on.Existing, on.Excluded = b.newSlots(len(t.Row)), b.newSlots(len(t.Row))
 	in := b.scopeOf(outer, b.shown(t.Table, on.Existing, name), b.alias(b.tableRelation(t.Table, on.Excluded), &pg.Alias{Aliasname: "excluded"}))
-	on.Set = b.site(in, "UPDATE").assignments(clause.TargetList, t.Table)
+	on.Set = b.site(in, "UPDATE").assignments(clause.TargetList, t.Table, on.Existing)
 	if clause.WhereClause != nil {
 		on.Where = b.site(in, "WHERE").condition(clause.WhereClause, "WHERE")
 	}
@@ -238,13 +238,16 @@ func includes(list, some []*expr) bool {
 }
 
 // assignments binds a SET list, as the new value of each column or nil.
-func (s site) assignments(list []*pg.Node, table *catalog.Table) []*expr {
+func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*expr {
 	set := make([]*expr, len(table.Columns))
 	var record *expr // of the subquery that several columns are being set from
 	for _, n := range list {
 		res := n.GetResTarget()
 		i := s.ordinal(table, res)
-		if set[i] != nil {
+		if res.Indirection != nil {
+			set[i] = s.setElement(cmp.Or(set[i], slotExpr(old[i], table.Columns[i].Type)), res, table.Columns[i])
+			continue
+		} else if set[i] != nil {
 			s.fail(nowhere, sqlerr.SyntaxError, "multiple assignments to same column %q", res.Name)
 		}
 		multi, c := res.Val.GetMultiAssignRef(), table.Columns[i]
@@ -267,6 +270,14 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table) []*expr {
 	return set
 }
 
+// setElement binds SET column[i] = value.
+func (s site) setElement(array *expr, res *pg.ResTarget, c *catalog.Column) *expr {
+	indices := res.Indirection[0].GetAIndices()
+	s.refuse(len(res.Indirection) > 1 || indices == nil || indices.IsSlice || c.Type.Elem == nil, "assigning to any part of a column but one element of an array")
+	subscript, element := s.argument(s.expr(indices.Uidx), types.Int4, "array subscript"), s.assign(s.expr(res.Val), c.Type.Elem, c.Name, nowhere)
+	return s.assigned(&expr{Op: exec.Replace, Type: c.Type, Args: []*expr{array, subscript, element}}, c, 0, nowhere)
+}
+
 // source binds the target, the other tables and the WHERE of an UPDATE or a DELETE. It returns the scope
 // of them all, and that of the others alone.
 func (b *builder) source(table *catalog.Table, name *pg.RangeVar, from []*pg.Node, where *pg.Node, outer *scope) (s exec.Source, in, others *scope) {
@@ -287,7 +298,7 @@ func (b *builder) update(s *pg.UpdateStmt, outer *scope) *query {
 	u := &exec.Update{Source: source, Target: b.target(table)}
 	after := b.scopeOf(outer, b.shown(table, u.Target.Row, s.Relation))
 	b.add(after, others.relations, others.columns)
-	u.Set = b.site(in, "UPDATE").assignments(s.TargetList, table)
+	u.Set = b.site(in, "UPDATE").assignments(s.TargetList, table, u.Scan.Slots)
 	b.updates = append(b.updates, u)
 	return b.returning("UPDATE", u, s.ReturningList, after)
 }

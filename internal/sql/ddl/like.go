@@ -1,0 +1,100 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// The bits of TableLikeClause.Options. The others are of things that tables here do not have.
+const (
+	likeComments    = 1 << 0
+	likeConstraints = 1 << 2
+	likeDefaults    = 1 << 3
+	likeGenerated   = 1 << 4
+	likeIdentity    = 1 << 5
+	likeIndexes     = 1 << 6
+)
+
+func (d *change) model(like *pg.TableLikeClause) *catalog.Table {
+	return must(d.Scope().FindTable(d.split(namesOf(like.Relation))))
+}
+
+func (d *change) likeColumns(table catalog.ID, like *pg.TableLikeClause) {
+	for _, from := range d.model(like).Columns {
+		d.edit(table, func(t *catalog.Table) {
+			appendColumn(t, from.Name, from.Type)
+			c := columnOf(t, from.Name)
+			if c.NotNull = from.NotNull; like.Options&likeDefaults != 0 && from.Identity == 0 {
+				c.Default, c.Sequence = from.Default, from.Sequence
+			}
+			if like.Options&likeGenerated != 0 {
+				c.Generated = from.Generated
+			}
+			if like.Options&likeComments != 0 {
+				c.Comment = from.Comment
+			}
+		})
+		if like.Options&likeIdentity != 0 && from.Identity != 0 {
+			d.ownSequence(table, from.Name, from.Identity, nil)
+			d.edit(columnOf(d.table(table), from.Name).Sequence, func(t *catalog.Table) {
+				def := *d.table(from.Sequence).Sequence
+				def.First, def.OwnerTable, def.OwnerColumn = def.Start, table, t.Sequence.OwnerColumn
+				t.Sequence = &def
+			})
+		}
+	}
+}
+
+func (d *change) likeConstraints(table catalog.ID, like *pg.TableLikeClause) {
+	model := d.model(like).Clone()
+	for _, c := range model.Checks {
+		if like.Options&likeConstraints != 0 {
+			d.addConstraints(table, []*pg.Constraint{{Contype: pg.ConstrType_CONSTR_CHECK, Conname: c.Name, RawExpr: parseExpr(c.Expr)}}, true)
+		}
+	}
+	for _, index := range model.AllIndexes() {
+		if like.Options&likeIndexes != 0 && !index.Building {
+			d.copyIndex(d.table(table), model, index)
+		}
+	}
+}
+
+// copyIndex takes over an index of a copy of another table.
+func (d *change) copyIndex(t, model *catalog.Table, index *catalog.Index) {
+	var words []string
+	translate := func(id *row.Column) { *id = columnOf(t, model.Column(*id).Name).ID }
+	for i, key := range index.Keys {
+		if key.Column == 0 {
+			words = appendWord(words, indexWord(parseExpr(key.Expr)))
+		} else {
+			words = appendWord(words, model.Column(key.Column).Name)
+			translate(&index.Keys[i].Column)
+		}
+	}
+	for _, list := range [][]row.Column{index.Include, index.Uses} {
+		for i := range list {
+			translate(&list[i])
+		}
+	}
+	slices.Sort(index.Uses)
+	index.Name, index.Comment = "", ""
+	label := "idx"
+	if index.ConstraintID != 0 {
+		index.ConstraintID, label = d.newID(), "key"
+	}
+	if index != model.Primary {
+		d.nameIndex(t, index, words, label)
+		d.addIndex(t.ID, index, false)
+		return
+	} else if t.HasPrimaryKey() {
+		fail(sqlerr.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", t.Name)
+	}
+	d.nameIndex(t, index, nil, "pkey")
+	index.ID, index.Number = d.newID(), t.Primary.Number
+	d.edit(t.ID, func(t *catalog.Table) { t.Primary = index })
+}

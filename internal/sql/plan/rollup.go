@@ -1,0 +1,132 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// With several grouping sets, each input row is repeated once for each set, with NULL in the keys that
+// the set lacks, and the rows are then grouped once:
+//
+//	ROLLUP (a, b):  (a, b, x)  ->  (set 1, a, b, x), (set 2, a, NULL, x), (set 3, NULL, NULL, x)
+
+// maxGroupingSets is PostgreSQL's limit.
+const maxGroupingSets = 4096
+
+// groupingSets returns the sets of keys that a list stands for: every way to take one set from each item.
+func (s *selection) groupingSets(list []*pg.Node) [][]*target {
+	sets := [][]*target{nil}
+	for _, n := range list {
+		var longer [][]*target
+		for _, more := range s.setsOf(n) {
+			for _, set := range sets {
+				longer = append(longer, slices.Concat(set, more))
+			}
+			s.checkSetCount(longer)
+		}
+		sets = longer
+	}
+	return sets
+}
+
+func (s *selection) checkSetCount(sets [][]*target) {
+	if len(sets) > maxGroupingSets {
+		s.fail(nowhere, sqlerr.StatementTooComplex, "too many grouping sets present (maximum %d)", maxGroupingSets)
+	}
+}
+
+func (s *selection) setsOf(n *pg.Node) (sets [][]*target) {
+	set := n.GetGroupingSet()
+	switch {
+	case n.GetRowExpr().GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST:
+		return s.groupingSets(n.GetRowExpr().Args)
+	case set == nil:
+		return [][]*target{{s.find(n, s.within("GROUP BY", 0), "equality")}}
+	case set.Kind != pg.GroupingSetKind_GROUPING_SET_SETS:
+		sets = [][]*target{nil}
+	}
+	for _, item := range set.Content {
+		switch more := s.setsOf(item); set.Kind {
+		case pg.GroupingSetKind_GROUPING_SET_SETS:
+			sets = append(sets, more...)
+		case pg.GroupingSetKind_GROUPING_SET_ROLLUP:
+			sets = append(sets, slices.Concat(sets[len(sets)-1], more[0]))
+		default:
+			for _, without := range slices.Clone(sets) {
+				sets = append(sets, slices.Concat(without, more[0]))
+			}
+		}
+		s.checkSetCount(sets)
+	}
+	return sets
+}
+
+// grouping binds GROUPING(...), which becomes a look-up by set once the sets are known.
+func (s site) grouping(n *pg.GroupingFunc) *expr {
+	if s.allow&allowAggregates == 0 {
+		s.fail(n.Location, sqlerr.GroupingError, "grouping operations are not allowed in %s", s.clause)
+	}
+	e := &expr{Op: exec.Element, Type: types.Int4, Args: s.within("GROUPING", 0).exprs(n.Args)}
+	s.level.groupings = append(s.level.groupings, e)
+	return e
+}
+
+// bySets makes an Aggregate group by each of the sets, and the expressions above it read its keys.
+func (s *selection) bySets(g *exec.Aggregate, sets [][]*target, above []*expr) {
+	g.Set = s.newSlot()
+	current := slotExpr(g.Set, types.Int4)
+	has := func(set []*target, key *expr) bool {
+		return slices.ContainsFunc(set, func(t *target) bool { return equal(t.expr, key) })
+	}
+	bySet := func(t *types.Type, value func(set []*target) types.Value) *expr {
+		var values []types.Value
+		for _, set := range sets {
+			values = append(values, value(set))
+		}
+		return &expr{Op: exec.Element, Type: t, Args: []*expr{constant(t.Array(), types.NewList(values)), current}}
+	}
+	for _, e := range s.level.groupings {
+		if !includes(g.Keys, e.Args) {
+			s.fail(nowhere, sqlerr.GroupingError, "arguments to GROUPING must be grouping expressions of the associated query level")
+		}
+		*e = *bySet(types.Int4, func(set []*target) types.Value {
+			mask := int64(0)
+			for _, arg := range e.Args {
+				if mask <<= 1; !has(set, arg) {
+					mask++
+				}
+			}
+			return types.NewInt(mask)
+		})
+	}
+	numbers := &exec.Values{Slots: []slot{g.Set}}
+	for i, set := range sets {
+		number := types.NewInt(int64(i + 1))
+		if numbers.Rows = append(numbers.Rows, []*expr{constant(types.Int4, number)}); len(set) == 0 {
+			g.Totals = append(g.Totals, number)
+		}
+	}
+	p := &exec.Project{Input: &exec.Join{Kind: exec.LeftOuter, Left: g.Input, Right: numbers}} // so the input is the side that streams
+	var originals []*expr
+	for i, key := range g.Keys {
+		kept := bySet(types.Bool, func(set []*target) types.Value { return types.NewBool(has(set, key)) })
+		originals = append(originals, new(*key)) // a copy, since the key is also above
+		g.Keys[i] = s.projected(p, &expr{Op: exec.Case, Type: key.Type, Args: []*expr{kept, originals[i], constant(key.Type, types.Null)}}).ref()
+	}
+	for _, e := range above {
+		e.Walk(func(e *expr) bool {
+			i := slices.IndexFunc(originals, func(key *expr) bool { return equal(key, e) })
+			if i >= 0 {
+				*e = *relabel(g.Keys[i], e.Type)
+			}
+			return i < 0
+		})
+	}
+	s.refuse(reads(above...).meets(s.level.own), "reading a column other than as a whole key, with grouping sets")
+	g.Input, g.Keys = p, append(g.Keys, current)
+}

@@ -1,0 +1,52 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+)
+
+// A session's temporary tables are ordinary ones, in a schema of its own that it searches first. The
+// schema is dropped when the session ends or, if its node dies first, when that node next starts.
+
+// tempPrefix begins the names of this node's temporary schemas, and tempRun those of this process.
+func (e *Engine) tempPrefix() string { return fmt.Sprintf("%s%d_", catalog.TempPrefix, e.config.Node) }
+func (e *Engine) tempRun() string    { return fmt.Sprintf("%s%x_", e.tempPrefix(), uint32(e.instance)) }
+
+// TempSchema implements ddl.Session.
+func (c changer) TempSchema() string {
+	if c.tempSchema == "" {
+		c.tempSchema = fmt.Sprint(c.engine.tempRun(), c.id)
+	}
+	return c.tempSchema
+}
+
+// dropTemporaries drops a schema of the session's database, in the running transaction.
+func (s *Session) dropTemporaries(schema string) error {
+	if schema == "" {
+		return nil
+	}
+	return s.asSchemaChange("DISCARD TEMP", func() error { return ddl.DropTemporaries(changer{s}, schema) })
+}
+
+// sweep drops a temporary schema that has no session any more.
+func (e *Engine) sweep(database catalog.ID, schema string) {
+	s := e.newSession(nil)
+	s.database, s.settings.current.HideNotices = database, true
+	e.persist(100, func(ctx context.Context) error {
+		s.env.Context = ctx
+		return s.ownTransaction(func() error { return s.dropTemporaries(schema) })
+	})
+}
+
+// sweepLeftovers sweeps what an earlier process of this node left.
+func (e *Engine) sweepLeftovers() {
+	for _, schema := range catalog.All[*catalog.Schema](e.catalog.Current().Snapshot) {
+		if strings.HasPrefix(schema.Name, e.tempPrefix()) && !strings.HasPrefix(schema.Name, e.tempRun()) {
+			e.sweep(schema.Parent, schema.Name)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package sql
+
+import (
+	"strings"
+	"testing"
+)
+
+// These hold the planner to the trips, and the rows scanned, that each shape of statement should cost.
+func TestTripsAndRowsScanned(t *testing.T) {
+	c, db := open(t, append(ledger,
+		`INSERT INTO entries SELECT a, '2030-01-01'::timestamptz + n * interval '1s', md5(a || '/' || n)::uuid, n FROM generate_series(1, 50) a, generate_series(1, 30) n`,
+		`INSERT INTO transfers SELECT i % 100 + 1, md5(i::text)::uuid, i % 77 + 1, i FROM generate_series(1, 400) i`,
+		`CREATE INDEX ON transfers (payee, amount DESC)`, `CREATE UNIQUE INDEX ON transfers (id)`, `CREATE INDEX ON transfers (amount) WHERE payee = 3`,
+		`CREATE VIEW rich AS SELECT id AS account, balance * 2 AS twice FROM accounts`)...)
+	for _, test := range []struct {
+		sql            string
+		trips, scanned int
+	}{
+		{"SELECT balance FROM accounts WHERE id = 7", 1, 0},
+		{"SELECT balance FROM accounts WHERE id IN (7, 9, 11) OR id = 50 ORDER BY id DESC", 1, 0},
+		{"SELECT balance FROM accounts WHERE id = ANY ('{1,2,3}') FOR UPDATE", 1, 0},
+		{"SELECT twice FROM rich WHERE account = 7", 1, 0},
+		{"WITH a AS (SELECT * FROM accounts) SELECT * FROM a WHERE id = 7", 1, 0},
+		{"SELECT * FROM entries WHERE account = 7 ORDER BY at DESC LIMIT 20", 1, 20},
+		{"SELECT * FROM entries WHERE account = 7 AND (at, transfer) < ('2030-01-01 00:00:20', md5('')::uuid) ORDER BY at DESC, transfer DESC LIMIT 5", 1, 5},
+		{"SELECT max(at) FROM entries WHERE account = 7", 1, 1},
+		{"SELECT sum(balance) FROM accounts WHERE id BETWEEN 10 AND 19", 1, 10},
+		{"SELECT * FROM transfers WHERE (payer, id) IN ((2, md5('1')::uuid), (3, md5('2')::uuid))", 1, 0},
+		{"SELECT * FROM transfers WHERE id = md5('5')::uuid", 2, 0},
+		{"SELECT * FROM transfers WHERE payee = 5 ORDER BY amount DESC LIMIT 2", 2, 2},
+		{"SELECT * FROM accounts a JOIN transfers t ON t.payee = a.id WHERE t.payer = 3", 2, 4},
+		{"SELECT count(*) FROM transfers t LEFT JOIN accounts a ON a.id = t.payee", 2, 400},
+		{"SELECT count(*) FROM accounts a JOIN entries e ON e.account = a.id WHERE a.id <= 40", 4, 1240}, // memkv's pages are of 500 rows
+		{"SELECT count(*) FROM transfers t WHERE NOT EXISTS (SELECT FROM accounts WHERE id = t.payee)", 2, 400},
+		{"SELECT (SELECT balance FROM accounts WHERE id = t.payee) FROM transfers t", 2, 400},
+		{"SELECT id FROM accounts a WHERE id <= 40 AND balance < (SELECT sum(amount) FROM entries WHERE account = a.id)", 4, 1240},
+		{"SELECT * FROM accounts a, LATERAL (SELECT * FROM entries WHERE account = a.id ORDER BY at DESC LIMIT 1) e WHERE id <= 40", 4, 1240},
+		{"SELECT * FROM accounts WHERE id IN (SELECT payee FROM transfers WHERE payer = 3)", 2, 4},
+		{"INSERT INTO entries SELECT i, now(), md5('x')::uuid, 1 FROM generate_series(1, 100) i", 1, 0},
+		{"INSERT INTO accounts VALUES (1, 1), (200, 1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1", 1, 0},
+		{"UPDATE accounts SET balance = balance * 2 WHERE id = 1", 1, 0},
+		{"DELETE FROM accounts WHERE id = 99", 3, 0}, // its lock, its key again, its children
+	} {
+		c.must("BEGIN")
+		if got := cost(db, func() { c.must(test.sql) }); got.Trips > test.trips || got.Scanned != test.scanned {
+			t.Errorf("%s cost %+v, not %d trips and %d rows:\n%s", test.sql, got, test.trips, test.scanned, strings.ReplaceAll(c.ask("EXPLAIN "+test.sql), "; ", "\n"))
+		}
+		c.must("ROLLBACK")
+	}
+}
+
+func TestExplainSaysWhyAnUpdateDoesNotCommute(t *testing.T) {
+	c, _ := open(t, append(ledger, "ALTER TABLE accounts ADD floor bigint, ADD tag int, ADD f float8", "CREATE INDEX by_tag ON accounts (tag)")...)
+	for sql, want := range map[string]string{
+		"SET balance = balance - 1 WHERE id = 1":                                   "Commutes: yes",
+		"SET balance = balance - 1 WHERE id < 9":                                   "does not name its rows by primary key",
+		"SET balance = balance * 2 WHERE id = 1":                                   "not its old value plus or minus",
+		"SET f = f + 1 WHERE id = 1":                                               "not its old value plus or minus",
+		"SET tag = tag + 1 WHERE id = 1":                                           `index "by_tag" names "tag"`,
+		"SET balance = balance - 1 WHERE id = 1 AND balance > floor":               "WHERE clause does more",
+		"SET balance = balance - 1 WHERE id = 1 RETURNING balance":                 "RETURNING reads the row",
+		"SET balance = balance + (SELECT min(balance) FROM accounts) WHERE id = 1": "also reads the table",
+	} {
+		if got := c.ask("EXPLAIN UPDATE accounts " + sql); !strings.Contains(got, want) {
+			t.Errorf("%s:\n%s", sql, got)
+		}
+	}
+	c.must("SELECT regionfast.set_home('accounts', 50, NULL, 'eu-west')")
+	got := c.ask("EXPLAIN ANALYZE SELECT * FROM accounts WHERE id IN (1, 60)")
+	if want := "Rows: 2; Ranges: 2; Leaseholder Regions: eu-west, us-east; Trips Before Commit: 1, of which 1 to other regions"; !strings.Contains(got, want) {
+		t.Error(got)
+	}
+}
+
+func TestPlacement(t *testing.T) {
+	c, _ := open(t, ledger...)
+	c.must("SELECT regionfast.split_at('accounts', k) FROM generate_series(10, 30, 10) k", "SELECT regionfast.set_home('public.accounts', 20, 40, 'us-west')",
+		"SELECT regionfast.set_home('regionfast.idempotency_keys', 'eu/', 'eu0', 'eu-west')")
+	c.expect("SELECT start_key, end_key, home_region FROM regionfast.ranges WHERE table_name = 'accounts'",
+		"NULL|10|NULL; 10|20|NULL; 20|30|us-west; 30|40|us-west; 40|NULL|NULL; SELECT 5")
+	c.expect("SELECT table_name, start_key, replica_nodes FROM regionfast.ranges WHERE home_region = 'eu-west'", "regionfast.idempotency_keys|eu/|{1,2,3,4,5}; SELECT 1")
+	for arguments, code := range map[string]string{
+		"'nothing', 1, 2, 'us-west'": "42P01", "'accounts', 1, 2, 'mars'": "22023", "'accounts', 2, 1, 'us-west'": "22023",
+		"'accounts', 'x', 'y', 'us-west'": "22P02", "'accounts', true, true, 'us-west'": "42804", "'regionfast.nodes', 1, 2, 'us-west'": "42809",
+	} {
+		c.expect("SELECT regionfast.set_home("+arguments+")", "ERROR "+code)
+	}
+}
