@@ -5,6 +5,7 @@
 package copyio
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,6 +29,18 @@ type columnSet map[string]bool
 
 func (s columnSet) has(column string) bool { return s != nil && (s[""] || s[column]) }
 
+// CheckColumns returns an error if an option names a column that is not one of those copied.
+func (o Options) CheckColumns(copied []string) error {
+	for _, set := range []columnSet{o.forceQuote, o.forceNull, o.forceNotNull} {
+		for name := range set {
+			if name != "" && !slices.Contains(copied, name) {
+				return sqlerr.New(sqlerr.UndefinedColumn, "column %q is not among those of the COPY", name)
+			}
+		}
+	}
+	return nil
+}
+
 // ParseOptions checks a statement's options, and fills in the defaults.
 func ParseOptions(nodes []*pg_query.Node) (Options, error) {
 	given := map[string]*pg_query.Node{}
@@ -35,6 +48,9 @@ func ParseOptions(nodes []*pg_query.Node) (Options, error) {
 		option := node.GetDefElem()
 		if _, twice := given[option.Defname]; twice {
 			return Options{}, sqlerr.New(sqlerr.SyntaxError, "conflicting or redundant options")
+		}
+		if option.Arg == nil && option.Defname != "header" && option.Defname != "freeze" {
+			return Options{}, sqlerr.New(sqlerr.SyntaxError, "option %q is not recognized without a parameter", option.Defname)
 		}
 		given[option.Defname] = option.Arg
 	}
@@ -83,11 +99,11 @@ func (o *Options) set(name string, arg *pg_query.Node) (err error) {
 	case "null":
 		o.null = word(arg)
 	case "force_quote":
-		o.forceQuote = columns(arg)
+		o.forceQuote, err = columns(name, arg)
 	case "force_null":
-		o.forceNull = columns(arg)
+		o.forceNull, err = columns(name, arg)
 	case "force_not_null":
-		o.forceNotNull = columns(arg)
+		o.forceNotNull, err = columns(name, arg)
 	case "header":
 		switch strings.ToLower(word(arg)) {
 		case "", "true", "on", "1":
@@ -141,10 +157,13 @@ func oneByte(name string, arg *pg_query.Node) (byte, error) {
 	return 0, sqlerr.New(sqlerr.FeatureNotSupported, "COPY %s must be a single one-byte character", name)
 }
 
-func columns(arg *pg_query.Node) columnSet {
+func columns(option string, arg *pg_query.Node) (columnSet, error) {
+	if arg.GetAStar() == nil && arg.GetList() == nil {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "argument to option %q must be a list of column names", option)
+	}
 	set := columnSet{"": arg.GetAStar() != nil}
 	for _, item := range arg.GetList().GetItems() {
 		set[word(item)] = true
 	}
-	return set
+	return set, nil
 }

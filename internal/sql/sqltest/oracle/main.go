@@ -1,0 +1,184 @@
+// Command oracle asks a running PostgreSQL 15 for the right answers. It makes a scratch database there.
+//
+//	oracle -postgres URL record FILE...             write PostgreSQL's answers into scripts
+//	oracle -postgres URL [-seed 1] [-n 10000] compare   run generated statements on both systems
+//	oracle [-seed 1] [-n 10000] generate            print them as a script, to be recorded
+//
+// PostgreSQL's user should be called admin, as Regionfast's is.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"regionfast/internal/kv/memkv"
+	"regionfast/internal/sql/sqltest"
+)
+
+var (
+	postgres   = flag.String("postgres", "postgres://admin@127.0.0.1:5433/postgres", "URL of PostgreSQL")
+	regionfast = flag.String("regionfast", "", "URL of Regionfast (default: an engine in this process, over memory)")
+	seed       = flag.Uint64("seed", 1, "seed of the first set of tables; each later set takes the next")
+	count      = flag.Int("n", 10000, "number of statements")
+)
+
+const statementsPerSetup = 100
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	var err error
+	switch flag.Arg(0) {
+	case "record":
+		for _, path := range flag.Args()[1:] {
+			err = errors.Join(err, withPostgres(func(pg *sqltest.Client) error { return record(pg, path) }))
+		}
+	case "compare":
+		err = withPostgres(compare)
+	case "generate":
+		for i := range uint64(*count / statementsPerSetup) {
+			g := sqltest.NewGenerator(*seed + i)
+			fmt.Println(strings.Join(append(g.Setup(), statements(g)...), "\n"))
+		}
+	default:
+		err = errors.New("usage: oracle [flags] record FILE... | compare | generate")
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func statements(g *sqltest.Generator) []string {
+	all := make([]string, statementsPerSetup)
+	for i := range all {
+		all[i] = g.Statement()
+	}
+	return all
+}
+
+// withPostgres runs f on an empty database that sorts text by its bytes, as Regionfast does.
+func withPostgres(f func(*sqltest.Client) error) error {
+	admin, err := sqltest.Connect(context.Background(), *postgres)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	name := fmt.Sprint("oracle_", os.Getpid())
+	if _, err := admin.Play("CREATE DATABASE " + name + " TEMPLATE template0 ENCODING 'UTF8' LC_COLLATE 'C' LC_CTYPE 'C.UTF-8'"); err != nil || admin.Message != "" {
+		return errors.Join(err, errors.New(admin.Message))
+	}
+	defer admin.Play("DROP DATABASE " + name + " WITH (FORCE)")
+	scratch, err := url.Parse(*postgres)
+	if err != nil {
+		return err
+	}
+	scratch.Path, scratch.RawQuery = name, strings.TrimPrefix(scratch.RawQuery+"&TimeZone=UTC&jit=off", "&")
+	pg, err := sqltest.Connect(context.Background(), scratch.String())
+	if err != nil {
+		return err
+	}
+	defer pg.Close()
+	return f(pg)
+}
+
+func record(pg *sqltest.Client, path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	steps := sqltest.ParseScript(string(text))
+	for i, step := range steps {
+		if step.Differs() {
+			continue
+		}
+		if steps[i].Output, err = pg.Play(step.Input); err != nil {
+			return fmt.Errorf("%s:%d: %w", path, step.Line, err)
+		}
+	}
+	return os.WriteFile(path, []byte(sqltest.FormatScript(steps)), 0o644)
+}
+
+func compare(pg *sqltest.Client) error {
+	if *regionfast == "" {
+		server, err := sqltest.StartServer(memkv.New())
+		if err != nil {
+			return err
+		}
+		defer server.Stop()
+		*regionfast = server.URL("admin")
+	}
+	ours, err := sqltest.Connect(context.Background(), *regionfast)
+	if err != nil {
+		return err
+	}
+	defer ours.Close()
+	c := comparison{pg: pg, ours: ours}
+	for i := range uint64(*count / statementsPerSetup) {
+		if err := c.round(*seed + i); err != nil {
+			return fmt.Errorf("seed %d: %w", *seed+i, err)
+		}
+	}
+	fmt.Printf("PostgreSQL refused %d statements, which are not counted\n%d passed, %d failed\n", c.refused, c.passed, c.failed)
+	if c.failed > 0 {
+		return errors.New("the answers differ")
+	}
+	return nil
+}
+
+var modifier = regexp.MustCompile(`\(\d+\)`)
+
+type comparison struct {
+	pg, ours                *sqltest.Client
+	passed, failed, refused int
+}
+
+// round compares the answers over one set of tables.
+func (c *comparison) round(seed uint64) error {
+	g := sqltest.NewGenerator(seed)
+	setup := strings.Join(g.Setup(), ";")
+	for _, client := range []*sqltest.Client{c.pg, c.ours} {
+		if _, err := client.Play(setup); err != nil || client.Message != "" {
+			return fmt.Errorf("%s: %s: %v", setup, client.Message, err)
+		}
+	}
+	all := statements(g)
+	for _, split := range g.Splits() {
+		if _, err := c.ours.Play(split); err != nil {
+			return err
+		}
+	}
+	for _, statement := range all {
+		want, err := c.pg.Play(statement)
+		if err != nil {
+			return err
+		}
+		if c.pg.Message != "" { // a FULL JOIN that it cannot plan, for one
+			c.refused++
+			continue
+		}
+		got, err := c.ours.Play(statement)
+		if err != nil {
+			return fmt.Errorf("%s: %w", statement, err)
+		}
+		// PostgreSQL reports a column's modifier after simplifying the query, so that depends on its planner.
+		got[0], want[0] = modifier.ReplaceAllString(got[0], ""), modifier.ReplaceAllString(want[0], "")
+		if slices.Equal(got, want) {
+			c.passed++
+			continue
+		}
+		c.failed++
+		fmt.Printf("seed %d: %s\n got: %s %s\nwant: %s\n", seed, statement, strings.Join(got, " ¶ "), c.ours.Message, strings.Join(want, " ¶ "))
+		if !strings.Contains(want[len(want)-1], "SELECT") {
+			break // after a wrong write, the tables differ
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package sqltest
+
+import (
+	"strings"
+	"testing"
+
+	"regionfast/internal/kv/memkv"
+)
+
+// expect plays statements, each followed by " => " and the last line of its answer.
+func expect(t *testing.T, c *Client, script string) {
+	t.Helper()
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		statement, want, _ := strings.Cut(strings.TrimSpace(line), " => ")
+		got, err := c.Play(statement)
+		if err != nil || !strings.HasPrefix(got[len(got)-1], want) || want == "" && c.Message != "" {
+			t.Errorf("%s: got %q %s %v, want %s", statement, got, c.Message, err, want)
+		}
+	}
+}
+
+// twoNodes returns admin on one node, and teller on another, whose cache of the catalog is behind.
+func twoNodes(t *testing.T) (admin, teller *Client) {
+	store := memkv.New()
+	admin = connect(t, serve(t, store), "admin")
+	expect(t, admin, `
+		CREATE TABLE entries (id serial PRIMARY KEY, amount int); CREATE TABLE secrets (id int PRIMARY KEY, text text); CREATE SEQUENCE counter
+		INSERT INTO secrets VALUES (1, 'a'); CREATE VIEW some_secrets AS SELECT id FROM secrets; CREATE TABLE notes (secret int REFERENCES secrets)
+		CREATE ROLE tellers; CREATE USER teller IN ROLE tellers; GRANT USAGE ON SCHEMA public TO tellers
+		GRANT INSERT ON entries, notes TO tellers; GRANT SELECT ON some_secrets TO PUBLIC`)
+	return admin, connect(t, serve(t, store), "teller")
+}
+
+func TestARoleMayAddEntriesButNeverChangeThem(t *testing.T) {
+	admin, teller := twoNodes(t)
+	expect(t, teller, `
+		BEGIN; SET LOCAL regionfast.idempotency_key = 'k'; INSERT INTO entries (amount) VALUES (5); COMMIT => COMMIT
+		INSERT INTO entries (id) VALUES (1) ON CONFLICT DO NOTHING => INSERT 0 0
+		INSERT INTO notes VALUES (1) => INSERT 0 1
+		TABLE some_secrets => SELECT 1
+		SELECT FROM pg_class WHERE relname = 'secrets' AND NOT has_table_privilege(oid, 'SELECT') => SELECT 1
+		SELECT FROM regionfast.nodes => SELECT`)
+	for statement := range strings.Lines(`UPDATE entries SET amount = 0
+		DELETE FROM entries
+		TRUNCATE entries
+		INSERT INTO entries (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = 0
+		WITH gone AS (DELETE FROM entries) SELECT 1
+		INSERT INTO entries (amount) VALUES (1) RETURNING amount
+		INSERT INTO entries (amount) SELECT length(text) FROM secrets
+		SELECT (SELECT count(*) FROM secrets)
+		SELECT FROM some_secrets FOR UPDATE
+		COPY secrets TO STDOUT
+		COPY (TABLE secrets) TO STDOUT
+		EXPLAIN ANALYZE DELETE FROM entries
+		PREPARE p AS TABLE secrets; EXECUTE p
+		DECLARE c CURSOR WITH HOLD FOR TABLE secrets
+		SELECT nextval('counter')
+		SELECT setval('entries_id_seq', 1)
+		TABLE regionfast.idempotency_keys
+		DELETE FROM regionfast.idempotency_keys
+		SELECT regionfast.split_at('entries', 5)
+		DROP TABLE entries
+		ALTER TABLE entries DROP amount
+		CREATE INDEX ON entries (amount)
+		CREATE TABLE copied AS TABLE secrets
+		SELECT * INTO copied FROM secrets
+		CREATE DATABASE mine
+		GRANT UPDATE ON entries TO teller
+		ALTER ROLE teller SUPERUSER
+		ALTER ROLE admin PASSWORD 'mine'
+		CREATE USER friend`) {
+		expect(t, teller, strings.TrimSpace(statement)+" => ERROR 42501")
+	}
+	for _, messages := range []string{`Parse "" "TABLE secrets" | Bind "" "" | Execute "" 1 | Sync`, `Query "COPY secrets FROM STDIN" | CopyData "2\tb\n" | CopyDone`} {
+		if teller.Play("wire: " + messages); !strings.HasPrefix(teller.Message, "permission denied") {
+			t.Errorf("%s: got %q", messages, teller.Message)
+		}
+	}
+	expect(t, teller, "SET ROLE admin => ERROR\nSET SESSION AUTHORIZATION admin => ERROR")
+	expect(t, admin, "TABLE entries => SELECT 1\nTABLE secrets => SELECT 1")
+}
+
+func TestGrantsAndRevocationsHoldAtOnceOnEveryNode(t *testing.T) {
+	admin, teller := twoNodes(t)
+	for _, step := range []struct{ change, statement, want string }{
+		{"GRANT UPDATE ON entries TO teller", "UPDATE entries SET amount = 1", "UPDATE"},
+		{"", "UPDATE entries SET amount = 1 WHERE id = 1", "ERROR 42501"},
+		{"GRANT ALL ON ALL TABLES IN SCHEMA public TO teller", "UPDATE entries SET amount = amount + 1 WHERE id = 1", "UPDATE"},
+		{"", "TRUNCATE entries", "TRUNCATE"},
+		{"REVOKE ALL ON ALL TABLES IN SCHEMA public FROM teller", "UPDATE entries SET amount = amount + 1 WHERE id = 1", "ERROR 42501"},
+		{"REVOKE SELECT ON some_secrets FROM PUBLIC", "TABLE some_secrets", "ERROR 42501"},
+		{"BEGIN; REVOKE tellers FROM teller; ROLLBACK", "INSERT INTO notes VALUES (1)", "INSERT"},
+		{"REVOKE tellers FROM teller", "INSERT INTO notes VALUES (1)", "ERROR 42501"},
+		{"ALTER ROLE teller SUPERUSER", "CREATE TABLE mine (); TABLE secrets", "SELECT"},
+		{"ALTER ROLE teller NOSUPERUSER", "DROP TABLE mine", "ERROR 42501"},
+		{"GRANT tellers TO teller", "INSERT INTO notes VALUES (1)", "INSERT"},
+		{"DROP ROLE teller; CREATE USER teller SUPERUSER", "INSERT INTO notes VALUES (1)", "ERROR 42501"},
+	} {
+		if step.change != "" {
+			expect(t, admin, step.change)
+		}
+		expect(t, teller, step.statement+" => "+step.want)
+	}
+	expect(t, admin, `
+		CREATE ROLE tellers => ERROR 42710
+		DROP ROLE tellers => ERROR 2BP01
+		DROP ROLE admin => ERROR 55006
+		ALTER ROLE admin NOLOGIN => ERROR 42501
+		GRANT teller TO tellers; GRANT tellers TO teller => ERROR 0LP01
+		GRANT SELECT ON secrets TO nobody => ERROR 42704
+		GRANT SELECT (id) ON secrets TO teller => ERROR 0A000
+		REVOKE CONNECT ON DATABASE regionfast FROM PUBLIC => ERROR 0A000`)
+}
