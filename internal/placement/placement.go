@@ -91,7 +91,23 @@ func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
 			}
 		}
 	}
+	// A further replica is no gain if it lets one region's loss take the majority with it.
+	for len(c.regions) >= 3 && len(targets) > 3 && c.lopsided(targets) {
+		targets = targets[:len(targets)-1]
+	}
 	return targets
+}
+
+func (c *Cluster) lopsided(nodes []base.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(a base.NodeID) bool {
+		together := 0
+		for _, b := range nodes {
+			if c.nodes[a].Region == c.nodes[b].Region {
+				together++
+			}
+		}
+		return 2*together >= len(nodes)
+	})
 }
 
 // pick returns the node for a lot. If its seat is empty or taken, the lot is drawn again, which spreads

@@ -63,6 +63,16 @@ func TestDeadRegionKeepsItsReplicaAndDeadNodeDoesNot(t *testing.T) {
 	}
 }
 
+func TestThreeRegionsSurviveTheLossOfAny(t *testing.T) {
+	nodes := grid(3, 1)
+	for seat := 1; seat < 4; seat++ {
+		nodes = append(nodes, Node{ID: base.NodeID(10 + seat), Region: "r2", Seat: seat, Live: true})
+		if targets := NewCluster(slices.Clone(nodes)).Targets(&directory.Descriptor{}); len(targets) != 3 {
+			t.Errorf("with %d nodes in one region and one in each other, the targets are %v", seat+1, targets)
+		}
+	}
+}
+
 func TestMovesEndAtTheTargetsAndNeverLoseARegion(t *testing.T) {
 	for seed := range uint64(2000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
