@@ -59,6 +59,9 @@ func runsBenchmark(cmd *cobra.Command, run func(bench.Observer) (bench.Report, e
 		if *svgFile != "" {
 			err = errors.Join(err, report.Picture().WriteFile(*svgFile))
 		}
+		if findings, ok := report.(*bench.Findings); ok && findings.Failure != "" {
+			err = errors.Join(err, errors.New(findings.Failure))
+		}
 		return err
 	}
 	return cmd

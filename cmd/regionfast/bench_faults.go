@@ -92,6 +92,7 @@ The defaults are the full benchmark but for the length of the outage. They want 
 	f.Float64Var(&o.Rate, "rate", 2000, "transfers a second")
 	f.DurationVar(&o.Outage, "outage", 3*time.Minute, "how long us-east is gone")
 	f.Float64Var(&o.Headroom, "headroom", 2, "cap each link at this many times the busiest one's live traffic; 0 caps nothing")
+	f.BoolVar(&o.CapEarly, "cap-early", false, "choose the cap before the loss, which makes it tighter, and keep it through the takeover")
 	ballast := f.Float64("ballast-gb", 5, "old transfers to load, so that the ranges are large")
 	f.BoolVar(&o.Wipe, "wipe", false, "us-east returns with empty disks")
 	second := f.String("second-loss", "", "kill this `region` in the middle of the catching up")

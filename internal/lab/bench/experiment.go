@@ -26,6 +26,7 @@ type Findings struct {
 	Whole    *ledger.Summary `json:"whole,omitempty"`
 	Clients  client.Stats    `json:"clients"`
 	Check    *ledger.Verdict `json:"check,omitempty"`
+	Failure  string          `json:"failure,omitempty"` // of the cluster, in a run whose figures show why
 
 	marks  []plot.Mark
 	panels []plot.Panel
@@ -58,6 +59,9 @@ func (f *Findings) WriteTable(w io.Writer) {
 		writePeriods(w, f.Periods)
 		writeOutcomes(w, *f.Whole, f.Clients)
 		fmt.Fprintf(w, "\nChecked: %v.\n", f.Check)
+	}
+	if f.Failure != "" {
+		fmt.Fprintf(w, "FAILED: %s.\n", f.Failure)
 	}
 }
 

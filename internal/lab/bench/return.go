@@ -22,7 +22,10 @@ type ReturnOptions struct {
 	Outage   time.Duration
 	Patience time.Duration // for the catching up
 	Headroom float64       // links are capped at this many times the busiest one's live traffic; zero: no cap
-	Wipe     bool          // the region returns with empty disks
+	// CapEarly chooses the cap before the loss, and not during the outage, when the region that took
+	// over sends half as much again. It is tighter, and the takeover must fit under it too.
+	CapEarly bool
+	Wipe     bool // the region returns with empty disks
 
 	SecondLoss      *wan.Region // killed in the middle of the catching up
 	SecondLossAfter time.Duration
@@ -46,7 +49,7 @@ func Return(ctx context.Context, o ReturnOptions, observer Observer) (*Findings,
 					return err
 				}
 			}
-			return e.wait(ctx, "all regions up again", o.Calm)
+			return e.wait(ctx, "afterwards", o.Calm)
 		})
 		if err == nil {
 			r.conclude()
@@ -96,18 +99,16 @@ func (r *returnRun) calm(ctx context.Context) error {
 	}
 	r.add(float64(disk)/1e6, "MB", "on the disks of %v", returning)
 	r.add(r.busiest/1e6, "MB/s", "live traffic on the busiest link, with all regions up")
+	if r.options.CapEarly {
+		r.capLinks()
+	}
 	return errors.Join(err, sleep(ctx, underWay))
 }
 
-// capLinks waits until the outage to choose the cap. The region that takes over then sends for two, and a
-// cap chosen before would leave no room for live traffic itself.
-func (r *returnRun) capLinks(ctx context.Context, length time.Duration) error {
-	_, err := r.measureLinks(ctx, length)
+func (r *returnRun) capLinks() {
 	r.limit, r.cappedAt = r.options.Headroom*r.busiest, r.bank.Now()
 	r.cluster.WAN.Cap(int64(r.limit))
-	r.add(r.busiest/1e6, "MB/s", "live traffic on the busiest link, at most")
 	r.add(r.limit/1e6, "MB/s", "cap on each link")
-	return err
 }
 
 func (r *returnRun) outage(ctx context.Context) error {
@@ -123,8 +124,12 @@ func (r *returnRun) outage(ctx context.Context) error {
 	if _, _, err := r.sweep(ctx, returning, compared, compared); err != nil {
 		return err
 	}
-	if err := r.capLinks(ctx, min(r.options.Calm, length/6)); err != nil {
+	if _, err := r.measureLinks(ctx, min(r.options.Calm, length/6)); err != nil {
 		return err
+	}
+	r.add(r.busiest/1e6, "MB/s", "live traffic on the busiest link, at most")
+	if !r.options.CapEarly {
+		r.capLinks()
 	}
 	if err := r.wait(ctx, fmt.Sprintf("%v is gone", returning), lost+length-compared-r.bank.Now()); err != nil {
 		return err
@@ -156,6 +161,7 @@ func (r *returnRun) catchUp(ctx context.Context) error {
 		}
 	}
 	second := r.options.SecondLoss
+	until := "every range was healthy"
 	var most, strayed, memory int64
 	var end sample // the first of an unbroken run with every range healthy
 	for end.at == 0 || r.bank.Now()-end.at <= ledger.ViewLag {
@@ -175,8 +181,11 @@ func (r *returnRun) catchUp(ctx context.Context) error {
 		} else if end.at == 0 {
 			end = now
 		}
-		if now.at-start.at > r.options.Patience {
-			return fmt.Errorf("%d ranges are still not healthy %v after %v returned", unhealthy, r.options.Patience, returning)
+		if unhealthy > 0 && now.at-start.at > r.options.Patience { // the figures so far show why
+			r.Failure = fmt.Sprintf("%d ranges were still not healthy %v after %v returned", unhealthy, r.options.Patience, returning)
+			end, until = now, "the benchmark gave up"
+			r.cluster.WAN.Cap(0)
+			break
 		}
 		most, strayed = max(most, unhealthy), max(strayed, away)
 		for _, n := range r.cluster.Nodes {
@@ -194,7 +203,7 @@ func (r *returnRun) catchUp(ctx context.Context) error {
 	r.during = r.note("catching up", start.at)
 	r.periods[r.during].to = max(end.at, start.at+time.Second)
 	r.mark("catching up", start.at, end.at)
-	r.add((end.at - start.at).Seconds(), "s", "from the restart until every range was healthy")
+	r.add((end.at - start.at).Seconds(), "s", "from the restart until %s", until)
 	r.add(float64(strayed), "", "most leases of other regions seen away from home meanwhile")
 	r.add(float64(memory>>20), "MiB", "most memory of one node meanwhile")
 	r.addTraffic(start, end)
