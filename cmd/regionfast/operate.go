@@ -210,9 +210,10 @@ func listOfNodes(ids []base.NodeID) string {
 
 const recoveryWarning = `THIS CAN LOSE COMMITS THAT WERE ACKNOWLEDGED TO CLIENTS.
 
-After every machine has lost power, a node cannot prove that its disk is current until it has heard from
-all who might know better, and the cluster's time cannot restart without its keepers. This command tells
-one node to stop waiting for them. If a missing node knew better, its commits are lost. If the missing
+A range waits if a majority of its replicas is down, or if rebooted nodes cannot prove that their disks are
+current; so does the cluster's time without its keepers. This command tells all nodes that are live to stop
+waiting for those that are not. A range without a majority carries on from its best surviving replica.
+Whatever only the missing nodes had is lost, and a transaction may be left half applied. If the missing
 nodes are in fact still running somewhere, there will be two clusters that disagree.
 
 Use it only when the missing nodes are gone for good, and never start them again from their old disks.`
@@ -221,7 +222,7 @@ func recoverCommand() *cobra.Command {
 	var accepted bool
 	cmd := operatorCommand(&cobra.Command{
 		Use:   "recover",
-		Short: "Make a node stop waiting for others that are gone for good (can lose commits)",
+		Short: "Make the cluster stop waiting for nodes that are gone for good (can lose commits)",
 		Long:  recoveryWarning,
 	}, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
 		fmt.Fprint(out, recoveryWarning, "\n\n")
@@ -231,8 +232,8 @@ func recoverCommand() *cobra.Command {
 		if err := c.Recover(ctx); err != nil {
 			return err
 		}
-		fmt.Fprintln(out, `The node has stopped waiting. Once 'regionfast status' no longer says that there is no time, repeat this on
-further nodes until no range is unavailable. Then check the ledger against your own records.`)
+		fmt.Fprintln(out, `The live nodes have stopped waiting. Follow them with 'regionfast status', and do not repeat this on another
+node while that says that there is no time. Then remove the missing nodes, and check the ledger against your own records.`)
 		return nil
 	})
 	cmd.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead")

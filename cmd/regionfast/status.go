@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -36,7 +37,7 @@ func statusCommand() *cobra.Command {
 		Use:     "status",
 		Short:   "Say how the cluster is, and whether it would survive losing a region",
 		Example: "  regionfast status --host 10.0.1.5:7400 --certs certs --json",
-	}, admin.StatusRequest{}, func(r admin.Report) any { return r }, printStatus)
+	}, admin.StatusRequest{Vitals: true}, func(r admin.Report) any { return r }, printStatus)
 }
 
 func printStatus(w io.Writer, r admin.Report) {
@@ -57,7 +58,27 @@ func printStatus(w io.Writer, r admin.Report) {
 	if more := r.Ranges.Total - r.Ranges.Healthy - len(shown); more > 0 {
 		fmt.Fprintf(w, "  and %d more: SELECT * FROM regionfast.ranges WHERE NOT healthy\n", more)
 	}
+	printWaits(w, r.Nodes)
 	fmt.Fprintf(w, "\nWould we survive losing a region right now? %s\n", r.Verdict)
+}
+
+// printWaits shows what the first few nodes say of ranges that cannot recover by themselves.
+func printWaits(w io.Writer, nodes []admin.Node) {
+	const most = 5
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n admin.Node) bool { return n.Vitals == nil || len(n.Vitals.Waiting) == 0 })
+	if len(nodes) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nWaiting for nodes that are down:")
+	for _, n := range nodes[:min(len(nodes), most)] {
+		for _, sentence := range n.Vitals.Waiting {
+			fmt.Fprintf(w, "  on node %d, %s\n", n.ID, sentence)
+		}
+	}
+	if len(nodes) > most {
+		fmt.Fprintf(w, "  and on %d more nodes: see --json\n", len(nodes)-most)
+	}
+	fmt.Fprintln(w, "Bring them back. If they are gone for good, see 'regionfast recover --help'.")
 }
 
 func nodeListCommand() *cobra.Command {

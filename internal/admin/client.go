@@ -108,7 +108,7 @@ func (c Client) Retire(ctx context.Context, r RetireRequest) (Progress, error) {
 	return call[Progress](ctx, c, RetireMethod, r)
 }
 
-// Recover tells the node to stop waiting for proof that its disk is current. That can lose commits.
+// Recover tells the live nodes to stop waiting for the others. That can lose commits.
 func (c Client) Recover(ctx context.Context) error {
 	_, err := call[any](ctx, c, RecoverMethod, nil)
 	return err

@@ -56,6 +56,7 @@ type Vitals struct {
 	Commits    Histogram          `json:"commits"`       // waits of the transactions that wrote through this node
 	Failures   uint64             `json:"failed_commits"`
 	BulkBytes  uint64             `json:"catch_up_received_bytes"`
+	Waiting    []string           `json:"waiting,omitempty"` // why ranges with a replica here cannot recover by themselves
 }
 
 // Histogram counts waits. Counts[i] is those above the bound before and at most Bounds[i]; the last is for all the rest.
@@ -212,7 +213,7 @@ func (p Picture) diagnose(r kv.RangeStatus) (why string, unavailable bool) {
 	case r.ID == 0:
 		return "this node has heard nothing of it", true
 	case !isMajority(live, len(r.Replicas)):
-		return "a majority of its replicas is down", true
+		return "it has no majority, and waits for " + p.down(r), true
 	case r.Leaseholder == 0:
 		return "it has no leaseholder", true
 	case live < len(r.Replicas):
@@ -223,6 +224,17 @@ func (p Picture) diagnose(r kv.RangeStatus) (why string, unavailable bool) {
 		return "its lease is away from home", false
 	}
 	return "a replica is catching up or moving", false
+}
+
+// down names a range's nodes that are not up.
+func (p Picture) down(r kv.RangeStatus) string {
+	var nodes []string
+	for _, id := range slices.Sorted(slices.Values(r.Replicas)) {
+		if !p.nodes[id].Live {
+			nodes = append(nodes, fmt.Sprint("node ", id))
+		}
+	}
+	return strings.Join(nodes, ", ")
 }
 
 func (p Picture) verdict(r Report) (survives bool, sentence string) {

@@ -215,7 +215,10 @@ func (c *Core) Drain(ctx context.Context) error {
 func (c *Core) SetDiskFull(full bool) { c.replicas.SetDiskFull(full) }
 
 // ForceRecovery is the operator's override for ranges that cannot recover by themselves.
-func (c *Core) ForceRecovery() { c.replicas.Force() }
+func (c *Core) ForceRecovery() { c.replicas.Force(c.life) }
+
+// Waiting says in plain words which of this node's ranges cannot recover by themselves, and why.
+func (c *Core) Waiting() []string { return c.replicas.Waiting() }
 
 // Inspector is the simulator's window on the replicas.
 func (c *Core) Inspector() replica.Inspector { return c.replicas.Inspector() }

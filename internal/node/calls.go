@@ -110,6 +110,7 @@ func (n *node) vitals(m *member) *admin.Vitals {
 		Run: m.self.Run, Version: Version(), State: string(n.state()), Uptime: time.Since(n.began).Seconds(),
 		DiskFree: m.space.Load().Free, DiskFull: m.diskFull.Load(), RoundTrips: map[string]float64{},
 		Commits: m.db.waits(), Failures: m.db.failures(), BulkBytes: m.network.Traffic(host.Bulk).ReceivedBytes,
+		Waiting: m.core.Waiting(),
 	}
 	for region, trip := range m.roundTrips() {
 		v.RoundTrips[region] = trip.Seconds() * 1000

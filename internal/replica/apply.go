@@ -73,7 +73,7 @@ func (r *replica) applySplit(command *state.Command) {
 		save(s.rows.batch, half)
 	}
 	s.rows.commit()
-	s.store.spans.set(r.Descriptor.ID, r.Descriptor.Span)
+	s.store.spans.set(r.Descriptor)
 
 	// If this split is one that a doubted disk may have seen before, so are the new ranges.
 	var trusted uint64
@@ -83,7 +83,7 @@ func (r *replica) applySplit(command *state.Command) {
 	leads := r.lead != nil && r.AppliedTerm == r.term
 	for _, half := range born {
 		d := half.Descriptor
-		s.store.spans.set(d.ID, d.Span)
+		s.store.spans.set(d)
 		home := s.store.shard(d.ID)
 		home.post(func() { home.openHalf(half, trusted, leads) })
 	}

@@ -164,6 +164,10 @@ func (l *leader) resolve(q *request) {
 	case resolved || a == nil && (q.Time == 0 || recovered):
 		l.dropParkedPrepare(q.Txn)
 		l.shard.answer(q, rpc.Reply{})
+	case a == nil && l.recovered():
+		// The record may have been lost with the majority. A deposed leader cannot get this into the log.
+		l.addAttempt(q.Txn, &attempt{resolving: true}).wait(q)
+		l.propose(&state.Command{Kind: state.Resolve, Txn: q.Txn, Time: q.Time})
 	case a == nil:
 		l.shard.turnAway(q) // a committed record is missing, so this leader has been deposed
 	default:

@@ -74,8 +74,8 @@ func (r *replica) trust(term uint64, floor position) {
 // doubtAgain is for a replica whose floor may be what keeps its range from electing anyone. The entry that set it
 // may never have been committed, and have been lost since; a new poll shows what the logs hold now.
 func (r *replica) doubtAgain() bool {
-	if r.meetsFloor(r.lastEntry()) || !r.forced() && slices.ContainsFunc(r.Descriptor.Replicas, func(other directory.Replica) bool {
-		return other.Role != directory.Learner && !r.shard.live(other.ID.Node())
+	if r.meetsFloor(r.lastEntry()) || slices.ContainsFunc(r.Descriptor.Replicas, func(other directory.Replica) bool {
+		return other.Role != directory.Learner && r.shard.awaited(other.ID.Node())
 	}) {
 		return false
 	}
@@ -95,7 +95,7 @@ func (r *replica) tendDoubt() {
 		d.pollAt = s.now + pollAfter
 	}
 	if s.now >= d.pollAt {
-		if !r.forced() && len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, func(id directory.ReplicaID) bool { return s.live(id.Node()) }) {
+		if len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, func(id directory.ReplicaID) bool { return !s.awaited(id.Node()) }) {
 			return // no poll can finish until a node comes back
 		}
 		*d = doubt{pollAt: s.now + 2*pollAfter, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.lastEntry()}
@@ -105,7 +105,8 @@ func (r *replica) tendDoubt() {
 	r.visitIn(d.pollAt - s.now)
 }
 
-func (r *replica) forced() bool { return int64(r.shard.now) < r.shard.store.forcedUntil.Load() }
+// awaited reports whether a node is down, and may yet be back.
+func (s *shard) awaited(node base.NodeID) bool { return !s.live(node) && !s.writtenOff(node) }
 
 // newestMembers is worked out only once while the replica is in doubt, as its log then stands still.
 func (r *replica) newestMembers() *directory.Descriptor {
@@ -170,7 +171,7 @@ func (r *replica) startPoll(round int) {
 	}
 	d.nonce, d.round, d.waiting = s.cfg.Host.Random(), round, nil
 	for _, id := range asked {
-		if id.Node() != r.id.Node() && (!r.forced() || s.live(id.Node())) {
+		if id.Node() != r.id.Node() && !s.writtenOff(id.Node()) {
 			m := r.message(poll, id)
 			m.Nonce, d.waiting = d.nonce, append(d.waiting, id)
 			r.send(m)

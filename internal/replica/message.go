@@ -28,6 +28,9 @@ const (
 	chunkRefused             // ... is not wanted now
 	announcement             // for the whole shard: see closed.go
 	announceAll              // an announcement was lost
+	overridden               // for the whole node: see override.go
+	claiming                 // may this replica, whose log ends at (LogTerm, Index), carry on alone?
+	consenting               // ... yes, up to where Descriptor starts
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -43,6 +46,7 @@ type message struct {
 	Descriptor   *directory.Descriptor // polled
 	Chunk        *snapshotChunk
 	Announcement *announced
+	Body         []byte // of the rarer kinds
 }
 
 func (m *message) from() directory.ReplicaID { return directory.ReplicaID(m.From) }
@@ -69,6 +73,7 @@ func (m *message) Code(c *codec.Coder) {
 		codec.Optional(c, &m.Descriptor, (*directory.Descriptor).Code)
 		codec.Optional(c, &m.Chunk, (*snapshotChunk).Code)
 		codec.Optional(c, &m.Announcement, (*announced).Code)
+		c.Bytes(&m.Body)
 		return
 	}
 	switch codec.Uint(c, &m.Type); m.Type {
@@ -110,7 +115,7 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		r.destroy()
 		r = nil
 	}
-	if r != nil && r.id != m.to() && m.Kind != poll {
+	if r != nil && r.id != m.to() && m.to() != anyReplica(s.cfg.Self.Node) && m.Kind != poll {
 		return
 	}
 	switch m.Kind {
@@ -124,6 +129,10 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		s.onChunkAnswer(m)
 	case poll:
 		s.onPoll(r, m)
+	case overridden:
+		s.onOverridden(m)
+	case claiming:
+		s.onClaiming(r, m)
 	case release:
 		if s.send(from.Node, m.answer(released)); r != nil {
 			r.onRelease(m)
@@ -145,6 +154,8 @@ func (r *replica) receive(from base.Process, m *message) {
 		r.onReleased(m)
 	case vouch:
 		r.onVouch(m)
+	case consenting:
+		r.onConsenting(m)
 	case polled:
 		r.onPolled(from, m)
 	case missing, doubting:

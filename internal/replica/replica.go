@@ -111,6 +111,7 @@ func (r *replica) visit() {
 	case r.raft != nil:
 		r.tendRelease()
 		r.tendElection()
+		r.tendClaim()
 	}
 }
 
@@ -122,9 +123,25 @@ func (r *replica) message(kind messageKind, to directory.ReplicaID) *message {
 func (r *replica) send(m *message) { r.shard.send(m.to().Node(), m) }
 
 func (r *replica) destroyIfRemoved() {
-	e, _ := r.shard.cfg.Directory.Find(r.Descriptor.Span.Start)
-	if !r.gone && e != nil && e.ID == r.Descriptor.ID && e.Generation > r.Descriptor.Generation && !e.Has(r.id) {
+	if e, _ := r.shard.cfg.Directory.Find(r.Descriptor.Span.Start); !r.gone && e != nil && supersedes(e.Descriptor, r.Descriptor, r.id) {
 		r.destroy()
+	}
+}
+
+// supersedes reports whether a committed descriptor shows that a replica has no future. A range's start never
+// moves, so if another range has that key later, the range itself has ended.
+func supersedes(newer, own *directory.Descriptor, id directory.ReplicaID) bool {
+	return newer.Generation > own.Generation && newer.Span.Contains(own.Span.Start) && (newer.ID != own.ID || !newer.Has(id))
+}
+
+// evict drops what this node has of a range, if a descriptor supersedes it.
+func (s *shard) evict(id base.RangeID, by *directory.Descriptor) {
+	r, in := s.replicas[id], s.snapshots.incoming[id]
+	if r != nil && supersedes(by, r.Descriptor, r.id) {
+		r.destroy()
+	} else if r == nil && in != nil && in.done == nil && id != by.ID && supersedes(by, in.state.Descriptor, 0) {
+		delete(s.snapshots.incoming, id)
+		s.clearFrom(id, in.state.Descriptor.Span.Start)
 	}
 }
 

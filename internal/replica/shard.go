@@ -58,6 +58,7 @@ type shard struct {
 	closing   closing
 	snapshots snapshots
 	early     early
+	claims    map[base.RangeID]*claim
 	moving    int // leaders that are moving replicas or handing over
 }
 

@@ -182,7 +182,7 @@ func (s *shard) onChunk(r *replica, m *message) {
 		answer.Kind, answer.Index = installed, r.Applied
 		return
 	}
-	if !s.store.spans.take(m.Range, span) {
+	if !s.store.spans.take(in.state.Descriptor) {
 		return
 	}
 	in.holds = true

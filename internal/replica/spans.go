@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"regionfast/internal/base"
+	"regionfast/internal/directory"
 )
 
 // spans says which range each key on this node belongs to. All shards share one store of rows, and a
@@ -18,7 +19,8 @@ type spans struct {
 
 type heldSpan struct {
 	base.Span
-	by base.RangeID
+	by         base.RangeID
+	generation uint64 // one that the range has had; it may since have moved on
 }
 
 func (s *spans) overlapping(span base.Span) (found []heldSpan) {
@@ -31,6 +33,13 @@ func (s *spans) overlapping(span base.Span) (found []heldSpan) {
 	return found
 }
 
+// within returns the holds that overlap a span, in order.
+func (s *spans) within(span base.Span) []heldSpan {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.overlapping(span)
+}
+
 // owner returns the range that holds a key, or zero.
 func (s *spans) owner(key base.Key) base.RangeID {
 	s.mu.Lock()
@@ -41,20 +50,22 @@ func (s *spans) owner(key base.Key) base.RangeID {
 	return 0
 }
 
-// take makes sure that a range holds at least a span, unless another holds some of it.
-func (s *spans) take(id base.RangeID, span base.Span) bool {
+// take makes sure that a range holds at least its span, unless another holds some of it.
+func (s *spans) take(d *directory.Descriptor) bool {
+	id, span := d.ID, d.Span
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found := s.overlapping(span)
 	if len(found) == 0 {
-		s.byEnd.Set(span.End, heldSpan{span, id})
+		s.byEnd.Set(span.End, heldSpan{span, id, d.Generation})
 		return true
 	}
 	return len(found) == 1 && found[0].by == id && found[0].Covers(span)
 }
 
-// set gives a span to a range. Whoever held any of it keeps only what lies beyond.
-func (s *spans) set(id base.RangeID, span base.Span) {
+// set gives a range its span. Whoever held any of it keeps only what lies beyond.
+func (s *spans) set(d *directory.Descriptor) {
+	span := d.Span
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range s.overlapping(span) {
@@ -63,7 +74,7 @@ func (s *spans) set(id base.RangeID, span base.Span) {
 			s.byEnd.Set(h.End, h)
 		}
 	}
-	s.byEnd.Set(span.End, heldSpan{span, id})
+	s.byEnd.Set(span.End, heldSpan{span, d.ID, d.Generation})
 }
 
 // release gives up a range's hold on everything from a key on, and calls clear first for what that is.

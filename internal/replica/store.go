@@ -14,6 +14,7 @@
 // vote; lease.go what a leader may serve; serve.go and commit.go serve it; apply.go applies the log;
 // followers.go and reshape.go keep the replicas in step and in place. closed.go lets followers answer,
 // snapshot.go starts new ones, doubt.go deals with old disks, and disk.go with checkpoints.
+// waiting.go says why a range cannot recover, and override.go makes it, on an operator's word.
 package replica
 
 import (
@@ -83,14 +84,15 @@ type Store struct {
 	crew   *crew.Crew
 	spans  spans
 	disk   disk
+	waits  waits
 
 	// doubt names this disk's last start in doubt, or is zero. A replica takes part only once its log says
 	// that it has been trusted since.
 	doubt uint64
 	// mayVote is set once any promise that an earlier run gave has lapsed.
-	mayVote     atomic.Bool
-	forcedUntil atomic.Int64 // on the host's clock
-	diskFull    atomic.Bool
+	mayVote  atomic.Bool
+	override atomic.Pointer[override] // the last
+	diskFull atomic.Bool
 	// horizon is the timestamp below which versions may have been collected.
 	horizon atomic.Int64
 }
@@ -141,7 +143,7 @@ func Open(cfg Config) (*Store, error) {
 		}
 	}
 	for _, s := range states {
-		st.spans.set(s.Descriptor.ID, s.Descriptor.Span)
+		st.spans.set(s.Descriptor)
 		shard := st.shard(s.Descriptor.ID)
 		shard.post(func() { shard.open(s, 0, election{}) })
 	}
@@ -157,6 +159,7 @@ func (st *Store) Start(ctx context.Context) {
 	})
 	st.cfg.Host.Go(func() { st.syncLog(ctx) })
 	st.cfg.Host.Go(func() { st.checkpoints(ctx) })
+	st.cfg.Host.Go(func() { st.explainWaits(ctx) })
 	host.Every(ctx, st.cfg.Host, 500*time.Millisecond, func() {
 		if err := st.cfg.Log.Collect(); err != nil {
 			st.cfg.Logger.Warn("cannot delete old log", "error", err)
@@ -201,27 +204,20 @@ func (st *Store) Wake() {
 	}
 }
 
-// Learned takes news from the directory, which is how a replica that was removed finds out.
+// Learned takes news from the directory, which is how a replica finds out that it was removed, or that its
+// range is no more.
 func (st *Store) Learned(e *directory.Entry) {
-	if _, member := e.On(st.cfg.Self.Node); !member && st.spans.owner(e.Span.Start) == e.ID {
-		s := st.shard(e.ID)
-		s.post(func() {
-			if r := s.replicas[e.ID]; r != nil {
-				r.destroyIfRemoved()
-			}
-		})
+	_, member := e.On(st.cfg.Self.Node)
+	for _, h := range st.spans.within(e.Span) {
+		if (h.by != e.ID || !member) && e.Span.Contains(h.Start) {
+			s := st.shard(h.by)
+			s.post(func() { s.evict(h.by, e.Descriptor) })
+		}
 	}
 }
 
 // SetDiskFull makes leaseholders refuse new writes, or take them again.
 func (st *Store) SetDiskFull(full bool) { st.diskFull.Store(full) }
-
-// Force is the operator's word that the nodes which are not live now will not be back. For a minute,
-// ranges that cannot recover by themselves make do with the others, which may lose committed data.
-func (st *Store) Force() {
-	st.forcedUntil.Store(int64(st.cfg.Host.Now() + time.Minute))
-	st.everyShard((*shard).visitAll)
-}
 
 // Stats are counts over a node's replicas.
 type Stats struct {
@@ -234,9 +230,12 @@ type Stats struct {
 	FollowerReads   int64 `counter:"" help:"Bounded-staleness reads answered without the lease."`
 	SnapshotsSent   int64 `counter:"" help:"Snapshots that other nodes have installed."`
 	Splits          int64 `counter:"" help:"Ranges that this node has split off."`
+	Overrides       int64 `counter:"" help:"Ranges that an operator has had carry on from this node's replica alone."`
 }
 
 type counters struct {
+	overrides atomic.Int64
+
 	replicas, leases, inDoubt, elections, prepares, refusals, followerReads, snapshotsSent, splits atomic.Int64
 }
 
@@ -252,6 +251,7 @@ func (st *Store) Stats() (sum Stats) {
 		sum.FollowerReads += s.count.followerReads.Load()
 		sum.SnapshotsSent += s.count.snapshotsSent.Load()
 		sum.Splits += s.count.splits.Load()
+		sum.Overrides += s.count.overrides.Load()
 	}
 	return sum
 }

@@ -29,6 +29,7 @@ type plan struct {
 
 	faults   []fault
 	episodes []episode
+	lossy    bool          // an operator gives commits up, so the history is not checked
 	gap      time.Duration // between faults, at most
 }
 

@@ -119,6 +119,10 @@ func (c *cluster) finish() {
 		reports = c.inspect()
 		return c.quiet(reports)
 	})
+	if c.lossy {
+		c.checkAgreement(reports)
+		return
+	}
 	order, err := history.Check(c.txns)
 	if err == nil {
 		err = c.checkWire(order)

@@ -157,3 +157,15 @@ func (c *cluster) checkRows(reports []replica.Report, order *history.Order) erro
 	}
 	return nil
 }
+
+// checkAgreement demands that the replicas of each range hold the same rows.
+func (c *cluster) checkAgreement(reports []replica.Report) {
+	sums := map[base.RangeID]uint64{}
+	for _, r := range reports {
+		sum, err := c.node(r.Replica.Node()).rows.Checksum(r.Span, base.MaxTimestamp)
+		if other, seen := sums[r.ID]; err != nil || seen && other != sum {
+			c.fail("the replicas of r%d end with different rows (%v)", r.ID, err)
+		}
+		sums[r.ID] = sum
+	}
+}
