@@ -225,7 +225,7 @@ func (d *demo) check(ctx context.Context, began time.Duration, bar *screen.Bar) 
 	if err = errors.Join(err, verdict.Err()); err != nil {
 		return err
 	}
-	bar.Note("%d transfers: %d committed, %d declined for want of funds, %d without an answer.\nThe longest wait was %v.",
+	bar.Note("%d transfers: %d committed, %d declined, %d without an answer.\nThe longest wait was %v.",
 		s.Due, s.Committed, s.Declined, s.Failed+s.Unfinished, s.All.Max.Round(time.Millisecond))
 	bar.Note("Checked: %v.", verdict)
 	return nil
