@@ -84,7 +84,7 @@ func (c *checker) checkAccount(book int64, account int, events []event) bool {
 	return true
 }
 
-// maxStates bounds a search to about a second.
+// maxStates bounds a search to a few seconds.
 const maxStates = 500_000
 
 // search looks for an order of one account's events that respects real time and every event's
@@ -137,7 +137,11 @@ func (s *search) extend(set []byte, placed int, balance int64) bool {
 	if read := slices.IndexFunc(next, func(i int) bool { return s.events[i].add == 0 }); read >= 0 {
 		next = next[read : read+1]
 	}
-	for _, i := range next {
+	for k, i := range next {
+		// Of equal amounts, the one that ends first can always go first.
+		if slices.ContainsFunc(next[:k], func(j int) bool { return s.events[j].add == s.events[i].add }) {
+			continue
+		}
 		set[i/8] ^= 1 << (i % 8)
 		if s.extend(set, placed+1, balance+s.events[i].add) {
 			return true

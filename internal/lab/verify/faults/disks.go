@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -125,9 +126,13 @@ func corruptFiles(r *round) {
 	r.tryDamaged(n, true)
 }
 
+// refusal matches the line in which a node blames its disk.
+var refusal = regexp.MustCompile(`(?im)^.*(corrupt|damaged|checksum|cannot start from the data folder).*$`)
+
 // tryDamaged starts a node that may refuse its disk, and reads through it for as long as it runs.
 // If it refuses, or the damage may still lie hidden, it gets an empty disk, as an operator would give it.
 func (r *round) tryDamaged(n *cluster.Node, mayLieHidden bool) {
+	logged, _ := os.ReadFile(n.LogFile()) // without it, more is searched below
 	n.MayExit(true)
 	defer n.MayExit(false)
 	r.start(n)
@@ -141,9 +146,13 @@ func (r *round) tryDamaged(n *cluster.Node, mayLieHidden bool) {
 	}()
 	r.load.Browse(ctx, n.Name, rand.New(rand.NewPCG(r.rng.Uint64(), 0)))
 	if !n.Running() {
-		log, _ := os.ReadFile(n.LogFile()) // only to be quoted
-		lines := strings.Split(strings.TrimSpace(string(log)), "\n")
-		r.step("%s has refused its disk: %.200s", n.Name, lines[len(lines)-1])
+		log, err := os.ReadFile(n.LogFile())
+		r.must(err)
+		if why := refusal.Find(log[min(len(logged), len(log)):]); why != nil {
+			r.step("%s has refused its disk: %.200s", n.Name, why)
+		} else { // so that some other crash does not pass for a refusal
+			r.record.Trouble("node exited without blaming its disk", fmt.Errorf("see %s", n.LogFile()))
+		}
 	} else if mayLieHidden {
 		r.kill(n)
 	} else {
