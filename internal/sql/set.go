@@ -3,6 +3,7 @@ package sql
 import (
 	"strconv"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -116,7 +117,7 @@ func settingValue(name string, args []*pg.Node) (string, error) {
 	for _, arg := range args {
 		switch c := arg.GetAConst(); {
 		case c == nil:
-			return "", sqlerr.Unsupported("SET %s to an interval", name)
+			return zoneOfInterval(arg.GetTypeCast().GetArg().GetAConst().GetSval().GetSval())
 		case c.GetIval() != nil:
 			parts = append(parts, strconv.Itoa(int(c.GetIval().Ival)))
 		case c.GetFval() != nil:
@@ -128,6 +129,15 @@ func settingValue(name string, args []*pg.Node) (string, error) {
 		}
 	}
 	return strings.Join(parts, ", "), nil
+}
+
+// zoneOfInterval turns the '-08:00' of SET TIME ZONE INTERVAL into hours.
+func zoneOfInterval(text string) (string, error) {
+	offset, err := time.ParseDuration(strings.Replace(text, ":", "h", 1) + "m")
+	if err != nil || !strings.Contains(text, ":") {
+		return "", sqlerr.Unsupported("a time zone's interval that is not in the form '+05:30'")
+	}
+	return strconv.FormatFloat(offset.Hours(), 'f', -1, 64), nil
 }
 
 func (s *Session) show(name string, p *portal, at *step) error {

@@ -99,7 +99,7 @@ var departures = regexp.MustCompile(strings.Join([]string{
 }, "|"))
 
 // unrepeatable functions have no one right answer.
-var unrepeatable = words("now|transaction_timestamp|statement_timestamp|clock_timestamp|random|gen_random_uuid")
+var unrepeatable = words("now|transaction_timestamp|statement_timestamp|clock_timestamp|random|gen_random_uuid|uuid_generate_v4")
 
 var (
 	scalarNames = slices.Sorted(maps.Keys(samples))

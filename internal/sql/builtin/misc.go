@@ -8,12 +8,14 @@ import (
 )
 
 func init() {
-	define("gen_random_uuid", nil, types.UUID, func(*env, []value) (value, error) {
+	randomUUID := func(*env, []value) (value, error) {
 		var id [16]byte
 		rand.Read(id[:])
 		id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80 // version 4, RFC 4122
 		return types.NewString(string(id[:])), nil
-	}).volatile()
+	}
+	define("gen_random_uuid", nil, types.UUID, randomUUID).volatile()
+	define("uuid_generate_v4", nil, types.UUID, randomUUID).volatile() // of the extension uuid-ossp
 	typed("pg_typeof", of(types.Any), types.RegType, func(_ *env, t []*types.Type, _ []value) (value, error) {
 		return types.NewInt(int64(t[0].OID)), nil
 	}).onNull().stable()

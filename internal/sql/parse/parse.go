@@ -32,6 +32,9 @@ func Statements(sql string) ([]Statement, error) {
 	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
 		return nil, sqlerr.New(sqlerr.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
 	}
+	if err := checkSize(sql); err != nil {
+		return nil, err
+	}
 	if err := checkDepth(sql); err != nil {
 		return nil, err
 	}
@@ -49,6 +52,28 @@ func Statements(sql string) ([]Statement, error) {
 		statements[i] = Statement{Text: strings.TrimRight(text, whiteSpace), Offset: end - len(text), Node: raw.Stmt}
 	}
 	return statements, nil
+}
+
+// maxTokens bounds the memory of one parse. A list of numbers took 235 bytes a token, so this is 470 MB.
+const maxTokens = 2_000_000
+
+// checkSize counts words and signs, which is about what the tokens are, outside literals.
+// The scanner cannot be asked, because it needs memory for every token too.
+func checkSize(sql string) error {
+	count, inWord := 0, false
+	for i := 0; i < len(sql) && len(sql) > maxTokens; i++ {
+		b := sql[i]
+		word := b >= '0' && b <= '9' || b|0x20 >= 'a' && b|0x20 <= 'z' || b >= utf8.RuneSelf
+		if b > ' ' && !(word && inWord) {
+			count++
+		}
+		inWord = word
+	}
+	if count > maxTokens {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the query has more than %d words and signs", maxTokens).
+			WithHint("Send many rows with COPY, and large values as parameters.")
+	}
+	return nil
 }
 
 const whiteSpace = " \t\r\n\f"

@@ -67,6 +67,15 @@ func TestDeepTreesAreRefused(t *testing.T) {
 	}
 }
 
+func TestTextThatWouldFillTheMemoryIsRefused(t *testing.T) {
+	if _, err := Statements("VALUES " + strings.Repeat("(1),", maxTokens/4) + "(1)"); code(err) != "54000" {
+		t.Error(err)
+	}
+	if _, err := Statements("SELECT '" + strings.Repeat("long word ", maxTokens/4) + "'"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestLongFlatTextIsAccepted(t *testing.T) {
 	for _, sql := range []string{
 		"INSERT INTO t VALUES " + strings.Repeat("(-1, NULL, 'a'::text), ", 5000) + "(1, 2, 3)",

@@ -72,18 +72,19 @@ func init() {
 			}})
 	}
 
+	lookup("pg_char_to_encoding", types.Int4, func(_ scope, a args) any { return choose(strings.EqualFold(a[0].Str(), "UTF8"), utf8Encoding, -1) }, "name")
 	constant("pg_is_in_recovery", types.Bool, false, "")
 	constant("getdatabaseencoding", types.Name, "UTF8", "")
 	constant("pg_client_encoding", types.Name, "UTF8", "")
-	constant("pg_my_temp_schema", types.Oid, 0, "")
-	constant("pg_is_other_temp_schema", types.Bool, false, "oid")
+	lookup("pg_my_temp_schema", types.Oid, func(s scope, _ args) any { return cmp.Or(s.Schema(s.DatabaseID, s.Temp), &catalog.Schema{}).ID }, "")
+	lookup("pg_is_other_temp_schema", types.Bool, func(s scope, a args) any { return s.temporary(a.oid(0)) && s.schemaName(a.oid(0)) != s.Temp }, "oid")
 	constant("pg_tablespace_location", types.Text, "", "oid")
-	for _, kind := range []string{"function", "collation", "operator", "opclass", "statistics_obj"} {
+	for _, kind := range []string{"function", "collation", "operator", "opclass", "opfamily", "statistics_obj"} {
 		constant("pg_"+kind+"_is_visible", types.Bool, true, "oid")
 	}
 	// These describe objects of which there are none, and PostgreSQL answers NULL for an unknown OID.
 	for _, name := range []string{"triggerdef", "ruledef", "partkeydef", "partition_constraintdef", "statisticsobjdef", "statisticsobjdef_columns",
-		"functiondef", "function_result", "function_arguments", "function_identity_arguments"} {
+		"functiondef", "function_sqlbody", "function_result", "function_arguments", "function_identity_arguments"} {
 		constant("pg_get_"+name, types.Text, nil, "oid", "oid bool")
 	}
 	// Sizes are kept for ranges, in regionfast.ranges, and not for relations.

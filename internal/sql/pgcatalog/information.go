@@ -34,7 +34,7 @@ func schemata(s scope, add func(fields)) {
 
 func tables(s scope, add func(fields)) {
 	for _, t := range s.relations(catalog.Stored, catalog.View, catalog.Virtual) {
-		add(s.ofTable(t, fields{"table_type": choose(relationKind(t) == "v", "VIEW", "BASE TABLE"),
+		add(s.ofTable(t, fields{"table_type": choose(relationKind(t) == "v", "VIEW", choose(s.temporary(t.Parent), "LOCAL TEMPORARY", "BASE TABLE")),
 			"is_insertable_into": yesNo(t.Kind == catalog.Stored), "is_typed": "NO"}))
 	}
 }

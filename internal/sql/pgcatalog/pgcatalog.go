@@ -39,6 +39,7 @@ var sources = map[string]source{
 	"pg_type": pgType, "pg_enum": pgEnum, "pg_collation": pgCollation, "pg_proc": pgProc,
 	"pg_roles": pgRoles, "pg_user": pgUser, "pg_auth_members": pgAuthMembers,
 	"pg_tables": pgTables, "pg_views": pgViews, "pg_indexes": pgIndexes, "pg_sequences": pgSequences,
+	"pg_statio_all_tables": tableStatistics, "pg_stat_all_tables": tableStatistics, "pg_stat_user_tables": tableStatistics,
 
 	"schemata": schemata, "tables": tables, "columns": columns, "views": views, "sequences": sequences,
 	"table_constraints": tableConstraints, "key_column_usage": keyColumnUsage, "check_constraints": checkConstraints,
@@ -57,6 +58,7 @@ const (
 )
 
 func init() {
+	taken := map[int]bool{}
 	for line := range strings.Lines(definitions) {
 		words := strings.Fields(line)
 		if words[0] == "#" {
@@ -68,6 +70,8 @@ func init() {
 		}
 		id, err := strconv.Atoi(words[2])
 		assert.NoError(err, "reading columns.txt")
+		assert.That(!taken[id], "%s has the OID of another table", words[1])
+		taken[id] = true
 		t := newTable(words[3:], sources[words[1]])
 		rows := t.cachedRows
 		if words[1] == "pg_settings" {
@@ -114,7 +118,7 @@ func (t *table) cachedRows(env *types.Env, emit func([]types.Value) error) error
 		return nil
 	}
 	s, c := scopeOf(env), t.last.Load()
-	if c == nil || c.scope.Snapshot != s.Snapshot || c.scope.DatabaseID != s.DatabaseID || !slices.Equal(c.scope.Path, s.Path) {
+	if c == nil || c.scope.Snapshot != s.Snapshot || c.scope.DatabaseID != s.DatabaseID || c.scope.Temp != s.Temp || !slices.Equal(c.scope.Path, s.Path) {
 		c = &computed{scope: s.Scope}
 		t.source(s, func(f fields) { c.rows = append(c.rows, t.row(f)) })
 		t.last.Store(c)
@@ -222,6 +226,11 @@ func (s scope) table(id catalog.ID) *catalog.Table {
 
 func (s scope) schemaName(id catalog.ID) string {
 	return catalog.Get[*catalog.Schema](s.Snapshot, id).Name
+}
+
+func (s scope) temporary(schemaID catalog.ID) bool {
+	schema := catalog.Get[*catalog.Schema](s.Snapshot, schemaID)
+	return schema != nil && strings.HasPrefix(schema.Name, catalog.TempPrefix)
 }
 
 func (s scope) databaseName() string {

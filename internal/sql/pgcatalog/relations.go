@@ -14,6 +14,7 @@ const (
 	btreeMethod       = 403
 	defaultTablespace = 1663
 	defaultOpclass    = 1978
+	firstViewOID      = 10000
 	utf8Encoding      = 6
 )
 
@@ -57,7 +58,7 @@ func relationKind(t *catalog.Table) string {
 	switch {
 	case t.Kind == catalog.Sequence:
 		return "S"
-	case t.Kind == catalog.View || t.Kind == catalog.Virtual && t.ID >= catalog.InformationSchema:
+	case t.Kind == catalog.View || t.Kind == catalog.Virtual && t.ID >= firstViewOID:
 		return "v"
 	}
 	return "r"
@@ -65,16 +66,16 @@ func relationKind(t *catalog.Table) string {
 
 func pgClass(s scope, add func(fields)) {
 	for _, t := range s.relations() {
-		kind := relationKind(t)
+		kind, persistence := relationKind(t), choose(s.temporary(t.Parent), "t", "p")
 		add(fields{"oid": t.ID, "relname": t.Name, "relnamespace": t.Parent, "relowner": catalog.OwnerRole, "relkind": kind,
 			"relam": choose(kind == "r", heapMethod, 0), "relreplident": choose(kind == "r", "d", "n"),
-			"reltuples": -1.0, "relpersistence": "p", "relispopulated": true, "relnatts": len(t.Columns), "relchecks": len(t.Checks),
+			"reltuples": -1.0, "relpersistence": persistence, "relispopulated": true, "relnatts": len(t.Columns), "relchecks": len(t.Checks),
 			"relhasindex": len(t.AllIndexes()) > 0, "relhasrules": kind == "v", "relacl": s.acl(t),
 			// In PostgreSQL foreign keys are triggers, and psql looks for them only if there are any.
 			"relhastriggers": len(t.ForeignKeys) > 0 || len(s.References(t.ID)) > 0})
 		for _, x := range t.AllIndexes() {
 			add(fields{"oid": x.ID, "relname": x.Name, "relnamespace": t.Parent, "relowner": catalog.OwnerRole, "relkind": "i",
-				"relam": btreeMethod, "relreplident": "n", "relpersistence": "p", "relispopulated": true, "relnatts": len(indexColumns(x))})
+				"relam": btreeMethod, "relreplident": "n", "relpersistence": persistence, "relispopulated": true, "relnatts": len(indexColumns(x))})
 		}
 	}
 }
@@ -286,6 +287,13 @@ func pgTables(s scope, add func(fields)) {
 			add(fields{"schemaname": s.schemaName(t.Parent), "tablename": t.Name, "tableowner": owner, "hasindexes": len(t.AllIndexes()) > 0,
 				"hasrules": false, "hastriggers": len(t.ForeignKeys) > 0 || len(s.References(t.ID)) > 0, "rowsecurity": false})
 		}
+	}
+}
+
+// tableStatistics names the tables, which is all that some ORMs read these views for. The counts are NULL.
+func tableStatistics(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Stored) {
+		add(fields{"relid": t.ID, "schemaname": s.schemaName(t.Parent), "relname": t.Name})
 	}
 }
 

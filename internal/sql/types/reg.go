@@ -31,6 +31,7 @@ func (t *Type) parseReg(env *Env, text string) (Value, error) {
 // builtinNamed finds a built-in type by a name that SQL has for it, and ignores its modifier.
 func builtinNamed(text string) *Type {
 	name := strings.TrimPrefix(strings.ToLower(strings.Trim(text, spaces)), "pg_catalog.")
+	name = strings.TrimPrefix(name, `"pg_catalog".`)
 	if elem, ok := strings.CutSuffix(name, "[]"); ok && !strings.HasSuffix(elem, "]") {
 		if t := builtinNamed(elem); t != nil {
 			return t.array

@@ -91,6 +91,10 @@ SELECT format_type(1042, -1), format_type(1042, NULL), format_type(1015, 9), for
 	format_type:text | format_type:text | format_type:text | format_type:text | format_type:text | format_type:text
 	bpchar | character | character varying(5)[] | - | ??? | NULL
 	SELECT 1
+SELECT '"pg_catalog"."uuid"'::regtype, relname FROM pg_statio_all_tables WHERE schemaname = 'app'
+	regtype:2206 | relname:name
+	uuid | c
+	SELECT 1
 SELECT 'missing'::regclass
 	ERROR 42P01
 SELECT tableoid::regclass FROM pg_namespace WHERE nspname = 'app'
@@ -150,6 +154,16 @@ SELECT unique_constraint_name, delete_rule::text, table_name, column_name \
 SELECT sequence_name, data_type::text FROM information_schema.sequences
 	sequence_name:name | data_type:text
 	c_id_seq | integer
+	SELECT 1
+
+CREATE TEMP TABLE scratch (a int); SELECT relpersistence, relnamespace = pg_my_temp_schema(), pg_is_other_temp_schema(relnamespace) FROM pg_class WHERE relname = 'scratch'
+	CREATE TABLE
+	relpersistence:char | ?column?:bool | pg_is_other_temp_schema:bool
+	t | t | f
+	SELECT 1
+SELECT typname[0], typname[1] FROM pg_type WHERE typname = '_int4'
+	typname:char | typname:char
+	_ | i
 	SELECT 1
 
 # The tables show a transaction its own changes.

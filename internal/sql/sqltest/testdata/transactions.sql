@@ -213,6 +213,9 @@ SELECT timestamptz '2024-07-01 12:00Z', timestamp '2024-01-01'::timestamptz
 	timestamptz:timestamptz | timestamptz:timestamptz
 	2024-07-01 08:00:00-04 | 2024-01-01 00:00:00-05
 	SELECT 1
+SET TIME ZONE INTERVAL '-08:30' HOUR TO MINUTE
+	SET
+	TimeZone = <-08:30>+08:30
 SET TIME ZONE 'Nowhere/Land'
 	ERROR 22023
 SET TIME ZONE 'UTC'

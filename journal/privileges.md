@@ -1,0 +1,21 @@
+# Revoking a privilege from a cache that has no lease
+
+**Problem, and how we knew.** Each node caches the catalog, roles included, and polls it once a second. A privilege must be checked on
+every statement without a trip, yet after `REVOKE UPDATE ON entries` has committed, no node may go on allowing it.
+
+| Option | Cost for each statement | After a REVOKE |
+| --- | --- | --- |
+| Read the role in the transaction | a trip to the catalog's range, from every region | exact |
+| Trust the cache | none | allowed for up to a second, and longer on a node that cannot reach the catalog |
+| Keep grants in the table's definition, as PostgreSQL does | none | exact for the table's own grants, but not for memberships, NOSUPERUSER or DROP ROLE |
+| Keep grants with the role; rewrite every table on which anybody lost something | none | exact |
+
+These were reasoned, not measured.
+
+**The choice.** The last. After any statement about roles, `access.fenceLosses` compares what each role holds on each table, before and
+after, so no kind of statement can be forgotten. The rewritten tables are fenced like any schema change (schema-fences.md). A refusal
+first looks for a newer catalog, so a GRANT holds at once too. The cost: open transactions on those tables get `40001`, and a REVOKE
+takes time in proportion to roles times tables. What has no ranges of its own to fence still goes by the poll.
+
+**What failed.** The check went into the one function that runs plans, and that was not the only one: cursors run theirs lazily, and
+let a role without SELECT declare a cursor on any table. A test that tries some thirty ways around a grant found it.

@@ -1,0 +1,21 @@
+# PostgreSQL as the oracle for whole statements
+
+**Problem.** Expected results that we write ourselves share our misreadings of PostgreSQL. But the everyday tests must not need it.
+
+**The choice.** Scripts are recorded from PostgreSQL 15 and replayed through the wire protocol (package sqltest). The live comparisons
+are separate, in `clients/run.sh`.
+
+| Check | Size of the run | What it found |
+| --- | --- | --- |
+| Generated queries and writes, compared live (seeds 1000, 2000, 3000 and 4000, 26,000 each, over the store in memory) | 102,911 compared; 1,089 that PostgreSQL refused | no wrong row |
+| The scripts' statements with words spliced in, compared once by hand | 27,896 | COPY options that were silently ignored; many errors whose SQLSTATE differs, such as 42704 for 3F000 |
+| The same splicing against our engine alone (`FuzzStatements`) | about 900,000, most of them syntax errors | no panic or hang |
+| Random bytes as messages (`FuzzMessages`) | 296,000 | no panic or hang |
+| Real clients | those in docs/clients.md | gaps that no script had: `UNLISTEN`, `typname[0]`, `SET TIME ZONE INTERVAL`, ... |
+
+**What failed, and wrong guesses.**
+- The first comparison had 39 mismatches. Those we read were all in a column's type modifier: PostgreSQL reports that after simplifying
+  the query, so `CASE WHEN true THEN n ELSE 0 END` keeps n's. The generated comparison now ignores modifiers, and then had none. The scripts
+  still check them.
+- Half of the first generator's queries returned no rows. It now makes larger tables and fewer conjunctions.
+- pg_dump tried to dump the schema `regionfast`. The catalog now shows it as part of a built-in extension.
