@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"regionfast/internal/base"
@@ -107,10 +108,24 @@ func BenchmarkTransfer(b *testing.B)        { benchmark(b, transferCalls, true) 
 func BenchmarkTransferUnnamed(b *testing.B) { benchmark(b, transferCalls, false) }
 func BenchmarkBalance(b *testing.B)         { benchmark(b, readCalls, true) }
 
+// BenchmarkTransferWithLiterals is a driver that writes the values into the text, which is new each time.
+func BenchmarkTransferWithLiterals(b *testing.B) {
+	_, db := open(b, ledger...)
+	store := &agreeable{DB: db}
+	c := connect(b, newEngine(b, store, db))
+	store.on, c.client = true, deaf{c.out}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		if got := c.ask(transfer(fmt.Sprint("us-east/", i), i, i+1, i%10000+1)); got != "" {
+			b.Fatal(got)
+		}
+	}
+}
+
 // Parsing or planning a statement again would allocate hundreds of times.
 func TestATransferAllocatesLittle(t *testing.T) {
 	for _, named := range []bool{true, false} {
-		if got := testing.AllocsPerRun(10, pipeline(t, transferCalls, named)); got > 50 {
+		if got := testing.AllocsPerRun(10, pipeline(t, transferCalls, named)); got > 30 {
 			t.Errorf("named %v: %v allocations", named, got)
 		}
 	}

@@ -44,6 +44,7 @@ type Engine struct {
 	catalog    *catalog.Store
 	statements statementCache
 	sequences  sequences
+	roster     roster
 	budget     exec.Budget
 	background context.Context // ends when the engine stops
 
@@ -95,13 +96,22 @@ func (e *Engine) Start(ctx context.Context) error {
 }
 
 func (e *Engine) followCatalog(ctx context.Context) {
-	for sleep(ctx, catalogPoll) == nil {
-		// A failure costs nothing but freshness, and nobody waits for this.
-		e.persist(1, func(ctx context.Context) error {
-			_, err := e.catalog.Reload(ctx)
-			return err
-		})
+	for last := e.catalog.Current().Snapshot; sleep(ctx, catalogPoll) == nil; {
+		e.reloadCatalog()
+		if now := e.catalog.Current().Snapshot; now != last {
+			last = now
+			e.statements.forgetPlans(now)
+			e.sequences.forgetDropped(now)
+		}
 	}
+}
+
+// reloadCatalog tries once. A failure costs nothing but freshness.
+func (e *Engine) reloadCatalog() {
+	e.persist(1, func(ctx context.Context) error {
+		_, err := e.catalog.Reload(ctx)
+		return err
+	})
 }
 
 // persist does a chore, up to so many times (without end if negative) while the cluster cannot serve it.
@@ -132,10 +142,7 @@ func passing(err error) bool {
 // schemaChanged does what follows the commit of a schema change. Nothing here is needed for
 // correctness, and nothing may make the client think that the change failed.
 func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
-	e.persist(1, func(ctx context.Context) error {
-		_, err := e.catalog.Reload(ctx)
-		return err
-	})
+	e.reloadCatalog()
 	bounds, garbage := catalog.Difference(before, after)
 	if len(bounds) > 0 {
 		e.persist(2, func(ctx context.Context) error { return e.config.Cluster.Split(ctx, bounds) })

@@ -12,6 +12,7 @@ import (
 
 // execute runs a portal, or goes on with one that was suspended.
 func (s *Session) execute(p *portal, at *step) error {
+	s.publish(p.statement)
 	limit := at.request.MaxRows
 	switch {
 	case p.statement.class == classEmpty:
@@ -121,18 +122,11 @@ type execution struct {
 
 // runPlan runs a plan as a statement, and returns its count of rows. The sink may be nil.
 func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink) (rows int64, err error) {
-	t := &s.txn
-	if err := s.permitPlan(plan); err != nil {
+	if err := s.beginQuery(plan); err != nil {
 		return 0, err
 	}
-	if plan.Writes != "" {
-		if err := s.mayWrite(plan.Writes); err != nil {
-			return 0, err
-		}
-	} else if a := &s.attempt; t.kv == nil && a.whole && a.implicit && a.work == 1 && !a.guess && !plan.Volatile {
-		t.stale = s.settings.current.MaxStaleness > 0
-	}
-	t.queried, s.run.Params = true, params
+	t := &s.txn
+	s.run.Params = params
 	s.execution = execution{plan: plan, input: input, to: to, mark: s.client.Buffered(), flushes: s.out.flushes, deferred: len(t.deferred), key: t.key}
 	defer func() { s.execution = execution{} }()
 	if stored(plan) {
@@ -148,6 +142,20 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	}
 	t.wrote = t.wrote || plan.Writes != "" && plan.Writes != exec.ForUpdate
 	return s.execution.rows, s.applySplits()
+}
+
+// beginQuery checks that the transaction may run a plan, and decides whether it is a lone SELECT.
+func (s *Session) beginQuery(plan *exec.Plan) error {
+	if err := s.permitPlan(plan); err != nil {
+		return err
+	}
+	if s.txn.queried = true; plan.Writes != "" {
+		return s.mayWrite(plan.Writes)
+	}
+	if a := &s.attempt; s.txn.kv == nil && a.whole && a.implicit && a.work == 1 && !a.guess && !plan.Volatile {
+		s.txn.stale = s.settings.current.MaxStaleness > 0
+	}
+	return nil
 }
 
 // runOnce runs the plan, which package kv may have it do more than once.

@@ -140,13 +140,13 @@ func (s *Session) openCursor(p *portal) error {
 	return s.replanning(func() error {
 		plan, err := s.currentPlan(p)
 		if err == nil {
-			err = s.permitPlan(plan)
+			err = s.beginQuery(plan)
 		}
 		if err != nil {
 			return err
 		}
 		p.columns, p.returnsRows = plan.Columns, true
-		if plan.Writes != "" || plan.Volatile || s.attempt.whole {
+		if plan.Writes != "" || plan.Volatile {
 			rows, err := s.collect(plan, p.values)
 			if err != nil {
 				return err
@@ -155,7 +155,6 @@ func (s *Session) openCursor(p *portal) error {
 		}
 		c := &cursor{command: plan.Command, budget: &s.engine.budget}
 		c.next, c.stop = iter.Pull2(s.lazily(plan, p.values))
-		s.txn.queried = true
 		// A stale catalog shows at the first row. Any other error belongs to the first fetch.
 		if _, err := c.reach(1); errors.Is(err, catalog.ErrReplan) {
 			c.close()

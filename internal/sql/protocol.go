@@ -19,7 +19,7 @@ type prepared struct {
 	params      []*types.Type
 	columns     []exec.Output
 	returnsRows bool
-	simple      bool // it comes from a Query, so it has no parameters and nobody has seen its columns
+	simple      bool // it comes from a Query, so nobody has seen its columns yet
 }
 
 var errTransactionFailed = sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
@@ -40,6 +40,11 @@ func (s *Session) simple(st *step) error {
 	}
 	s.portal.prepared = prepared{statement: st.statement, simple: true}
 	defer s.portal.close()
+	if st.literals != nil {
+		if err := s.bindLiterals(&s.portal, st); err != nil {
+			return err
+		}
+	}
 	return s.execute(&s.portal, st)
 }
 

@@ -159,7 +159,7 @@ func (s *Session) backfill(id catalog.ID) error {
 			return err
 		})
 		if err == nil && len(rows) > 0 {
-			err = s.stubbornly(func() error {
+			write := func() error {
 				if err := find(); err != nil {
 					return err
 				}
@@ -168,7 +168,13 @@ func (s *Session) backfill(id catalog.ID) error {
 					return err
 				}
 				return s.Txn().Statement(s.env.Context, func() error { return s.run.Run(p, nil, nil) })
-			})
+			}
+			// Nearly always the rows are as they were, and then guessing so takes one round and no lock.
+			s.attempt.guessing = true
+			err = s.ownTransaction(write)
+			if s.attempt.guessing = false; err != nil {
+				err = s.stubbornly(write)
+			}
 		}
 		if err != nil {
 			return ddl.WhileIndexing(err)

@@ -143,6 +143,13 @@ func TestWhatIsDroppedIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestASequenceThatWasRolledBackLeavesNoPosition(t *testing.T) {
+	c, _ := open(t)
+	for range 2 {
+		c.expect("BEGIN; CREATE SEQUENCE s; SELECT nextval('s'); ROLLBACK", "BEGIN; CREATE SEQUENCE; 1; SELECT 1; ROLLBACK")
+	}
+}
+
 func TestSequencesAreUniqueAcrossNodesAndSeldomMakeATrip(t *testing.T) {
 	a, db := open(t, "CREATE TABLE t (id bigserial PRIMARY KEY)")
 	b := connect(t, newEngine(t, db, db))

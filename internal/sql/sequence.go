@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
@@ -44,7 +46,8 @@ type block struct{ next, count int64 }
 
 // allocator hands out one sequence's values on one node.
 type allocator struct {
-	turn chan struct{} // holds a token while anyone uses the fields below
+	turn    chan struct{} // holds a token while anyone uses the fields below
+	waiting atomic.Int64  // for the turn
 
 	def      catalog.SequenceDef
 	current  block
@@ -67,6 +70,8 @@ func (q *sequences) take(ctx context.Context, table *catalog.Table) (*allocator,
 		q.blocks[table.ID] = a
 	}
 	q.mu.Unlock()
+	a.waiting.Add(1)
+	defer a.waiting.Add(-1)
 	select {
 	case a.turn <- struct{}{}:
 	case <-ctx.Done():
@@ -79,6 +84,15 @@ func (q *sequences) take(ctx context.Context, table *catalog.Table) (*allocator,
 		a.def, a.current, a.ahead, a.size = *table.Sequence, block{}, nil, 0
 	}
 	return a, nil
+}
+
+// forgetDropped lets go of the allocators of sequences that a catalog lacks.
+func (q *sequences) forgetDropped(s *catalog.Snapshot) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	maps.DeleteFunc(q.blocks, func(id catalog.ID, _ *allocator) bool {
+		return catalog.Get[*catalog.Table](s, id) == nil && !s.Unborn(id)
+	})
 }
 
 func (a *allocator) release() { <-a.turn }
@@ -176,7 +190,7 @@ func (e *Engine) nextValue(ctx context.Context, table *catalog.Table) (int64, er
 		return 0, err
 	}
 	defer a.release()
-	grown := min(max(a.size*4, a.def.Cache, 1), maxBlock)
+	grown := min(max(a.size*4, a.waiting.Load()*64, a.def.Cache, 1), maxBlock)
 	if a.current.count == 0 {
 		if a.ahead != nil {
 			select {
@@ -274,8 +288,7 @@ func (s *Session) nextval(table *catalog.Table, _ []types.Value) (n int64, err e
 	} else if n, err = s.engine.nextValue(s.env.Context, table); err != nil {
 		return 0, err
 	}
-	// A sequence that is not yet committed may have another ID next time.
-	if s.attempt.whole && table.Written != 0 {
+	if s.attempt.whole {
 		d.note(key, n)
 	}
 	d.setCurrent(table.ID, n)

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -56,6 +57,7 @@ type Session struct {
 
 	mu       sync.Mutex // guards what Cancel uses
 	running  bool
+	activity activity
 	parent   context.Context
 	ctx      context.Context // lasts until a cancellation, so that most statements make none
 	cancel   context.CancelFunc
@@ -72,6 +74,9 @@ func (e *Engine) NewSession(ctx context.Context, startup map[string]string, clie
 	}
 	s.settings, s.reported = sessionSettings{s.initial, s.initial}, s.initial
 	s.initial.Report(nil, client.ParameterStatus)
+	s.activity.opened = e.config.WallClock()
+	s.publish(nil)
+	e.roster.add(s)
 	return s, nil
 }
 
@@ -130,10 +135,12 @@ func (s *Session) start(startup map[string]string) (err error) {
 type step struct {
 	kind      stepKind
 	request   *Request
-	statement *statement // of a Parse or of a stepSimple
-	err       error      // of parsing
-	alone     bool       // a stepSimple is the only statement of its Query
-	copied    *copyData  // what the client has sent to COPY FROM, kept for a second attempt
+	statement *statement      // of a Parse or of a stepSimple
+	err       error           // of parsing
+	alone     bool            // a stepSimple is the only statement of its Query
+	literals  []parse.Literal // if statement is a template
+	position  int             // of a template among the statements of its Query
+	copied    *copyData       // what the client has sent to COPY FROM, kept for a second attempt
 }
 
 type stepKind uint8
@@ -181,6 +188,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 			s.engine.budget.Release(st.copied.bytes)
 		}
 	}
+	s.publish(nil)
 	clear(s.steps)
 	if cap(s.steps) > 256 {
 		s.steps = nil
@@ -194,10 +202,7 @@ func (s *Session) divide(requests []Request) []step {
 		r := &requests[i]
 		switch r.Kind {
 		case Query:
-			statements, err := s.engine.statements.parse(r.SQL)
-			for _, st := range statements {
-				s.steps = append(s.steps, step{kind: stepSimple, request: r, statement: st, err: err, alone: len(statements) == 1})
-			}
+			s.querySteps(r)
 			fallthrough
 		case Sync:
 			s.steps = append(s.steps, step{kind: stepFinish, request: r}, step{kind: stepReady, request: r})
@@ -319,6 +324,7 @@ func (s *Session) ID() uint32 { return s.id }
 
 // Close rolls back the open transaction and frees what the session holds.
 func (s *Session) Close() {
+	s.engine.roster.remove(s)
 	s.rollback()
 	s.unlockAll()
 	s.closeHeldCursors()

@@ -40,6 +40,7 @@ type statement struct {
 	query    *pg.Node // the part that is planned: node itself, or what EXPLAIN or DECLARE is given
 	class    class
 	mayWrite bool // so guessing could save trips
+	secret   bool // its source may hold a password
 	plans    atomic.Pointer[[]*planned]
 }
 
@@ -131,8 +132,12 @@ func (c *statementCache) parse(sql string) ([]*statement, error) {
 		if err != nil || len(all) == 0 {
 			return emptyQuery, err
 		}
+		secret := slices.ContainsFunc(all, func(p parse.Statement) bool {
+			return p.Node.GetCreateRoleStmt() != nil || p.Node.GetAlterRoleStmt() != nil
+		})
 		for _, parsed := range all {
 			statements = append(statements, newStatement(sql, parsed))
+			statements[len(statements)-1].secret = secret
 		}
 	}
 	if len(sql) <= maxCachedText {
@@ -146,11 +151,32 @@ func (c *statementCache) parse(sql string) ([]*statement, error) {
 	return statements, nil
 }
 
+// forgetPlans drops the plans for other catalogs than this, each of which keeps its own alive.
+func (c *statementCache) forgetPlans(current *catalog.Snapshot) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, generation := range []map[string][]*statement{c.young, c.old} {
+		for _, statements := range generation {
+			for _, st := range statements {
+				if plans := st.plans.Load(); plans != nil && (*plans)[0].scope.Snapshot != current {
+					st.plans.CompareAndSwap(plans, nil)
+				}
+			}
+		}
+	}
+}
+
 // maxPlans bounds the plans of one statement, for several search paths or types of parameters.
 const maxPlans = 8
 
-// plan returns a plan for the statement's query.
+// plan returns a plan for the statement's query. If there is none to be had, that may be because the
+// node's catalog is behind, so it looks for a newer one before it says so.
 func (s *Session) plan(st *statement, declared []types.OID, moreParams bool) (*exec.Plan, error) {
+	return orReload(s, func() (*exec.Plan, error) { return s.planAsCached(st, declared, moreParams) })
+}
+
+// planAsCached is plan for the catalog that the session has now.
+func (s *Session) planAsCached(st *statement, declared []types.OID, moreParams bool) (*exec.Plan, error) {
 	scope := s.Scope()
 	var known []*planned
 	if list := st.plans.Load(); list != nil {
@@ -162,26 +188,14 @@ func (s *Session) plan(st *statement, declared []types.OID, moreParams bool) (*e
 			return p.Plan, nil
 		}
 	}
-	return s.newPlan(st, known, declared, moreParams)
-}
-
-// newPlan plans a statement, and adds that to its known plans. If it cannot be planned, that may be
-// because the node's catalog is behind, so it looks for a newer one before it says so.
-func (s *Session) newPlan(st *statement, known []*planned, declared []types.OID, moreParams bool) (*exec.Plan, error) {
-	var scope catalog.Scope
-	built, err := orReload(s, func() (*exec.Plan, error) {
-		scope = s.Scope()
-		o := plan.Options{Scope: scope, Text: st.source, MoreParams: moreParams}
-		var err error
-		if o.Params, err = typesOf(scope, declared); err != nil {
-			return nil, err
-		}
-		return plan.Statement(o, st.query)
-	})
+	params, err := typesOf(scope, declared)
+	if err != nil {
+		return nil, err
+	}
+	built, err := plan.Statement(plan.Options{Scope: scope, Text: st.source, Params: params, MoreParams: moreParams}, st.query)
 	if err == nil && !s.pin.Locked() {
 		known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return p.scope.Snapshot != scope.Snapshot })
-		known = append(known[max(0, len(known)-maxPlans+1):], &planned{built, scope, slices.Clone(declared), moreParams})
-		st.plans.Store(new(known))
+		st.plans.Store(new(append(known[max(0, len(known)-maxPlans+1):], &planned{built, scope, slices.Clone(declared), moreParams})))
 	}
 	return built, err
 }

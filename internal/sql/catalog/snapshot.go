@@ -180,6 +180,9 @@ func (s *Snapshot) NewID() (ID, *Snapshot) {
 	return s.counters.NextID, &Snapshot{counters: counters{s.counters.NextID + 1, s.counters.NextSpace}, version: s.version, objects: s.objects}
 }
 
+// Unborn reports whether an ID has not been given out yet, unless by a transaction that is still open.
+func (s *Snapshot) Unborn(id ID) bool { return id >= s.counters.NextID }
+
 // NewSpace is NewID for Table.Space.
 func (s *Snapshot) NewSpace() (uint32, *Snapshot) {
 	return s.counters.NextSpace, &Snapshot{counters: counters{s.counters.NextID, s.counters.NextSpace + 1}, version: s.version, objects: s.objects}

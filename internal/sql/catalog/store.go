@@ -204,6 +204,9 @@ func write(txn kv.Txn, before, after *Snapshot) {
 		}
 		if table, ok := object.(*Table); ok && !after.Has(table) {
 			fence(txn, before, table)
+			if now := Get[*Table](after, id); table.Kind == Sequence && (now == nil || now.SequenceKey() != table.SequenceKey()) {
+				txn.Put(table.SequenceKey(), nil)
+			}
 		}
 	}
 	txn.Put(versionKey, encode(after.counters))

@@ -43,7 +43,8 @@ func (d *change) likeColumns(table catalog.ID, like *pg.TableLikeClause) {
 			d.ownSequence(table, from.Name, from.Identity, nil)
 			d.edit(columnOf(d.table(table), from.Name).Sequence, func(t *catalog.Table) {
 				def := *d.table(from.Sequence).Sequence
-				def.First, def.OwnerTable, def.OwnerColumn = def.Start, table, t.Sequence.OwnerColumn
+				def.OwnerTable, def.OwnerColumn = table, t.Sequence.OwnerColumn
+				restart(&def, def.Start)
 				t.Sequence = &def
 			})
 		}

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"math"
+	"math/rand/v2"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -80,7 +81,8 @@ func (d *change) alterIdentity(t *catalog.Table, c *catalog.Column, command *pg.
 	}
 }
 
-func restart(def *catalog.SequenceDef, at int64) { def.Generation, def.First = def.Generation+1, at }
+// restart takes a random generation, since one that was rolled back has left its position behind.
+func restart(def *catalog.SequenceDef, at int64) { def.Generation, def.First = rand.Uint32(), at }
 
 // setSequence applies options and, unless it is nil or they name another, a type.
 func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {

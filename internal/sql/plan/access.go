@@ -119,9 +119,12 @@ func matchIndex(index *exec.Index, own slotSet, conditions []*expr) path {
 		if e.Op != exec.Or || best.point {
 			continue
 		}
-		union := path{index: index, point: true}
+		union := path{index: index, point: true, used: []*expr{e}}
 		for _, branch := range terms(exec.Or, e) {
 			p := matchRange(index, own, slices.Concat(conjuncts(branch), conditions), false)
+			if slices.ContainsFunc(conjuncts(branch), func(part *expr) bool { return !slices.Contains(p.used, part) }) {
+				union.used = nil
+			}
 			union.ranges, union.point = append(union.ranges, p.ranges...), union.point && p.point
 			if union.rows = max(union.rows, 2*p.rows); union.rows >= best.rows {
 				break

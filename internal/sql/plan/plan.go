@@ -109,7 +109,7 @@ func (b *builder) newSlot() slot { return b.newSlots(1)[0] }
 // newSlots returns consecutive slots.
 func (b *builder) newSlots(n int) []slot {
 	// Views that each name the one before twice would otherwise double without end.
-	const maxSlots = 1 << 18
+	const maxSlots = 1 << 16
 	if b.plan.Slots > maxSlots {
 		b.fail(nowhere, sqlerr.StatementTooComplex, "the statement is too complex")
 	}

@@ -126,7 +126,7 @@ func ownReads(p exec.Parts) slotSet {
 
 // free returns the slots that a tree reads from outside itself.
 func free(n node) (s slotSet) {
-	walkParts(n, func(p exec.Parts) { s = s.union(ownReads(p)) })
+	walkParts(n, func(p exec.Parts) { s.add(ownReads(p).list()...) })
 	return s.minus(makes(n))
 }
 

@@ -1,0 +1,30 @@
+# One array of slots, and trips as the only cost
+
+**Problem.** Plans must be shared by all sessions, cost microseconds for a point update, and still do joins, correlated subqueries and windows without a WAN trip for each row.
+
+**The choice** (the alternatives were not built).
+
+| Question | Chosen | Instead of | Because |
+| --- | --- | --- | --- |
+| Where a row lives | Every column of a statement has a slot in one array | A tuple passed from operator to operator | Reordering joins and pushing filters down renumbers nothing, and an outer reference is an ordinary read |
+| Control | An operator calls `emit` | Iterators | Batching is a loop and a buffer. A cursor gets its iterator from a coroutine |
+| Grouping | A group keeps its first row | Rewriting expressions to read group keys | Only grouping sets need the rewriting |
+| Writes | Staged until the statement ends | Written row by row | Scans cannot see them, and all rows' checks share one trip |
+| Costs | Guessed from keys and indexes | Statistics | One plan serves all parameters, and nothing has to be gathered across regions |
+
+**Batched look-ups.** The first version had a look-up join, which left a correlated subquery at one trip for each row, and held all of a batch's matches in memory, which one busy
+account would overflow. It became `Prefetch`: an operator that reads ahead, up to a bound, for any scan above it whose keys come from its rows. Joins, LATERAL and subqueries all use it,
+and the look-up join is gone. For 40 accounts with 30 entries each, in pages of 500 rows (`trips_test.go`):
+
+| | Trips |
+| --- | --- |
+| A scan for each account | 41 |
+| Prefetched | 4 |
+
+The first row was measured by accident: adjacent spans had merged into one, and `Prefetch` took that for a single look-up, not worth reading ahead.
+
+`kv.Txn.Scan` takes one span, so many spans are read by scanning across the gaps and skipping ahead after each page. That is good where they lie close together. Where they do not, it
+is still a trip for each, and it reads, and so can conflict on, rows that nobody asked for. A scan of many spans in one call would mend both.
+
+**Not done: filters and aggregates at the ranges.** On one local node, `sum(balance)` over a million rows took 0.74 s, of which the profile gives a quarter to the gateway and most of the rest to
+reading the store. Across regions the rows also cross the WAN.
