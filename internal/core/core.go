@@ -41,9 +41,10 @@ type Config struct {
 	Synced    func() // called after each sync of the log, before anything relies on it
 	Logger    *slog.Logger
 
-	Memory    int64
-	Limits    replica.Limits // zero: replica.DefaultLimits
-	DeadAfter time.Duration  // before a dead node's replicas are rebuilt; zero: five minutes
+	Memory      int64
+	CatchUpRate int64          // see replica.Config
+	Limits      replica.Limits // zero: replica.DefaultLimits
+	DeadAfter   time.Duration  // before a dead node's replicas are rebuilt; zero: five minutes
 }
 
 // The notes that the node keeps in its log, so that one witness vouches for them all.
@@ -119,7 +120,7 @@ func New(cfg Config) (*Core, error) {
 
 	var err error
 	c.replicas, err = replica.Open(replica.Config{
-		Self: cfg.Self, Founder: cfg.Founder, InDoubt: cfg.InDoubt, Limits: cfg.Limits,
+		Self: cfg.Self, Founder: cfg.Founder, InDoubt: cfg.InDoubt, Limits: cfg.Limits, CatchUpRate: cfg.CatchUpRate,
 		Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
 		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished,
 		Abandoned: func(r *state.Record) { c.txns.Recover(r.Txn, r.Anchor, r.Part) },

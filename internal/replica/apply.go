@@ -67,6 +67,7 @@ func (r *replica) apply(e *raftpb.Entry) {
 func (r *replica) applySplit(command *state.Command) {
 	s := r.shard
 	born := r.Split(command)
+	r.splitAt = r.Applied
 	// The halves go to the disk in one batch, so a restart finds either the split to be applied, or all of them.
 	save(s.rows.batch, r.State)
 	for _, half := range born {

@@ -41,6 +41,7 @@ type disk struct {
 type stored struct {
 	durable    uint64 // applied index of the last flushed checkpoint
 	keep       uint64 // the log above this may be needed by another replica
+	splitAt    uint64 // index of the last split that this run applied
 	unsaved    bool
 	collected  int64 // State.Overwritten, as of the last collection
 	collecting bool
@@ -91,6 +92,9 @@ func (st *Store) syncLog(ctx context.Context) {
 		st.cfg.Synced()
 		d.syncingSince.Store(0)
 		advanced := d.synced.Swap(synced) != synced
+		if now := h.Now(); advanced {
+			st.lanes.gate.Synced(now, now-start)
+		}
 		for _, s := range st.shards {
 			if s.awaitSync.Swap(false) {
 				s.job.Wake()

@@ -94,6 +94,9 @@ func (r *replica) tendDoubt() {
 	if d.pollAt == 0 {
 		d.pollAt = s.now + pollAfter
 	}
+	if s.now >= d.pollAt && (r.hushed() || !s.store.mayVote.Load()) {
+		d.pollAt = s.now + pollAfter/2 + s.jitter(pollAfter/2)
+	}
 	if s.now >= d.pollAt {
 		if len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, func(id directory.ReplicaID) bool { return !s.awaited(id.Node()) }) {
 			return // no poll can finish until a node comes back

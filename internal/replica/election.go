@@ -32,6 +32,7 @@ type election struct {
 	heldVote   *raftpb.Message // came while the replica was not free
 	campaignAt time.Duration   // zero until it is free
 	campaigns  int             // since it last had a leader
+	askedAt    time.Duration   // for its vote
 }
 
 // promise ties a range to its node's support for the leader's node. It holds as long as that epoch does.
@@ -148,6 +149,9 @@ func (r *replica) tendElection() {
 	}
 	if r.campaignAt == 0 {
 		r.campaignAt = s.now + time.Duration(r.placeInLine())*nextInLine
+	}
+	if s.now >= r.campaignAt && r.hushed() {
+		r.campaignAt = s.now + hushFor + s.jitter(hushFor)
 	}
 	if s.now >= r.campaignAt {
 		if r.campaigns >= 3 && r.doubtAgain() {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"regionfast/internal/base"
+	"regionfast/internal/catchup"
 	"regionfast/internal/directory"
 )
 
@@ -31,6 +32,11 @@ type follower struct {
 	goalAt  time.Duration
 	nudgeAt time.Duration
 	nudged  uint64 // the epoch of its support at the time
+
+	lag
+	queued   catchup.Priority // at which it is in line, or zero
+	owed     int64            // bytes, as counted in its lane
+	returned bool             // it was away, and its turn to have the lease back has not come
 
 	missing    bool // it has no state
 	snapshot   *outgoing
@@ -71,7 +77,7 @@ func (l *leader) matchFollowers(added bool) {
 }
 
 func (l *leader) dropFollower(f *follower) {
-	l.shard.endSnapshot(f.snapshot)
+	l.handBack(f)
 	l.unname(f)
 }
 
@@ -104,11 +110,14 @@ func (l *leader) onAnswer(m *message) {
 			return
 		}
 	}
-	l.probing = l.probing || m.Reject || m.Type == raftpb.MsgHeartbeatResp
-	if f.missing, f.doubts = false, false; !f.current {
+	f.missing, f.doubts = false, false
+	if !l.answeredBehind(f, m) {
+		l.probing = l.probing || m.Reject || m.Type == raftpb.MsgHeartbeatResp
+		l.step(m.Message)
+	}
+	if !f.current && l.lead == l {
 		l.visitIn(10 * time.Millisecond)
 	}
-	l.step(m.Message)
 }
 
 // onTrouble takes a follower's word that it cannot take part.
@@ -117,8 +126,8 @@ func (l *leader) onTrouble(from base.Process, m *message) {
 	if f == nil {
 		return
 	}
-	if f.current = false; m.Kind == missing {
-		f.missing = true
+	if l.hold(f); m.Kind == missing {
+		f.missing, f.answerBy = true, 0
 	} else if f.doubts = true; f.barrier == 0 || f.doubter != from.Run {
 		f.doubter, f.barrier = from.Run, 0
 	}
@@ -133,17 +142,26 @@ func (l *leader) tendFollowers() (unfinished bool) {
 	keep, cached := l.Applied, l.Applied
 	for _, f := range l.followers {
 		peer := s.view.Peers[f.id.Node()]
-		if keep = min(keep, f.match); !peer.Live || peer.Run != f.run {
-			f.current, f.run, f.nudgeAt = false, peer.Run, 0
+		if !peer.Live || peer.Run != f.run {
+			l.hold(f)
+			f.lag, f.queued, f.returned, f.run, f.nudgeAt = lag{held: true}, 0, true, peer.Run, 0
 			f.goal, f.goalAt = l.last, s.now
-			l.raft.ReportUnreachable(uint64(f.id))
-			if s.endSnapshot(f.snapshot); !peer.Live {
-				continue
-			}
+			s.endSnapshot(f.snapshot)
+		} else if f.missing || f.next < l.log.FirstIndex() {
+			l.hold(f)
+		}
+		l.owe(f, f.held)
+		if keep = min(keep, l.keepFor(f, peer.Live)); !peer.Live {
+			continue
 		}
 		bound := f.epoch != 0 && f.epoch == peer.Received.Epoch
+		if f.held {
+			f.goal, f.goalAt = l.last, s.now
+			unfinished = l.tendBehind(f, bound) || unfinished
+			continue
+		}
 		if f.match >= f.goal {
-			f.current = bound && !f.doubts && !f.missing && (f.current || f.match == l.last || s.now-f.goalAt < behindAfter)
+			f.current = bound && (f.current || f.match == l.last || s.now-f.goalAt < behindAfter)
 			if f.goal, f.goalAt = l.last, s.now; bound {
 				f.nudgeAt = s.now + nudgeAfter
 			}
@@ -158,12 +176,6 @@ func (l *leader) tendFollowers() (unfinished bool) {
 		}
 		// Without its support, all that a heartbeat can do is bring its log up to date.
 		unfinished = unfinished || peer.Received.Epoch != 0 || f.match < l.last
-		switch {
-		case f.doubts && l.heir == 0:
-			l.vouchFor(f)
-		case f.missing || f.next < l.log.FirstIndex():
-			l.sendSnapshot(f)
-		}
 		if s.now >= f.nudgeAt || !bound && f.nudged != peer.Received.Epoch {
 			l.nudge(f)
 		}

@@ -79,7 +79,7 @@ func (r *replica) report() Report {
 	report.Detail = fmt.Sprintf("open %t, heir n%d, changing %d, attempts %d, parked %d, log from %d", l.open(), l.heir.Node(), l.changing, len(l.attempts), len(l.parked), r.log.FirstIndex())
 	for _, f := range l.followers {
 		if report.Detail += fmt.Sprintf("; n%d has %d", f.id.Node(), f.match); !f.current {
-			report.Detail += fmt.Sprintf(" and is behind (next %d, bound %t, missing %t, doubts %t, snapshot %t)", f.next, l.support(f.id) != 0, f.missing, f.doubts, f.snapshot != nil)
+			report.Detail += fmt.Sprintf(" and is behind (next %d, %+v, in line %d, bound %t, missing %t, doubts %t, snapshot %t)", f.next, f.lag, f.queued, l.support(f.id) != 0, f.missing, f.doubts, f.snapshot != nil)
 		}
 	}
 	return report

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base"
+	"regionfast/internal/catchup"
 	"regionfast/internal/codec"
 	"regionfast/internal/directory"
 	"regionfast/internal/rpc"
@@ -23,7 +24,6 @@ const (
 	poll                     // how far have you got?
 	polled                   // ... to Term, with the log ending at (LogTerm, Index)
 	chunk                    // number Index of snapshot Nonce
-	chunkTaken               // ... has been written
 	installed                // ... is durable, and the replica has applied Index
 	chunkRefused             // ... is not wanted now
 	announcement             // for the whole shard: see closed.go
@@ -31,6 +31,9 @@ const (
 	overridden               // for the whole node: see override.go
 	claiming                 // may this replica, whose log ends at (LogTerm, Index), carry on alone?
 	consenting               // ... yes, up to where Descriptor starts
+	probe                    // follows a turn of catching up: see lanes.go
+	probeGreeted             // ... with more of those to come
+	probed                   // ... and all before it is on the disk
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -47,6 +50,7 @@ type message struct {
 	Chunk        *snapshotChunk
 	Announcement *announced
 	Body         []byte // of the rarer kinds
+	Probe        *catchup.Answer
 }
 
 func (m *message) from() directory.ReplicaID { return directory.ReplicaID(m.From) }
@@ -74,6 +78,7 @@ func (m *message) Code(c *codec.Coder) {
 		codec.Optional(c, &m.Chunk, (*snapshotChunk).Code)
 		codec.Optional(c, &m.Announcement, (*announced).Code)
 		c.Bytes(&m.Body)
+		codec.Optional(c, &m.Probe, (*catchup.Answer).Code)
 		return
 	}
 	switch codec.Uint(c, &m.Type); m.Type {
@@ -125,7 +130,9 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		s.nameAll(s.peer(from.Node))
 	case chunk:
 		s.onChunk(r, m)
-	case chunkTaken, chunkRefused, installed:
+	case probe, probeGreeted, probed:
+		s.onProbe(from.Node, m)
+	case chunkRefused, installed:
 		s.onChunkAnswer(m)
 	case poll:
 		s.onPoll(r, m)
@@ -163,7 +170,7 @@ func (r *replica) receive(from base.Process, m *message) {
 			r.lead.onTrouble(from, m)
 		} else if r.lead == nil && m.Kind == missing && r.campaigns > 1 && r.Descriptor.Has(m.from()) {
 			// It missed the split that started this range, and its vote may be the one that is lacking.
-			r.startSnapshot(m.from(), nil)
+			r.offerSnapshot(m.from())
 		}
 	}
 }

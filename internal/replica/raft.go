@@ -42,6 +42,9 @@ func (r *replica) touch() {
 
 func (r *replica) onRaft(m *message) {
 	fromLeader := m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat
+	if m.Type == raftpb.MsgPreVote {
+		r.askedAt = r.shard.now
+	}
 	switch {
 	case r.raft == nil:
 		if r.doubt != nil && fromLeader {
@@ -110,7 +113,7 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgApp:
 		// Raft follows each commit with an empty append to every follower, which then answers: half of all
 		// its messages. Announcements (closed.go) bring the same news, for all ranges at once.
-		if len(m.Entries) == 0 && !r.probing || !r.shard.live(out.to().Node()) {
+		if len(m.Entries) == 0 && !r.probing || !r.shard.live(out.to().Node()) || r.lead != nil && r.lead.holds(out.to()) {
 			return
 		}
 	case raftpb.MsgPreVote:
@@ -120,6 +123,10 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if string(m.Context) == unanswered {
 			return
+		}
+		if m.Type == raftpb.MsgHeartbeatResp { // only a hint, as it may not be durable
+			last := r.lastEntry()
+			out.LogTerm, out.Index = last.term, last.index
 		}
 		if r.promise.to == out.to() && r.promise.term == m.Term {
 			out.Epoch = r.promise.epoch

@@ -60,6 +60,8 @@ type shard struct {
 	early     early
 	claims    map[base.RangeID]*claim
 	moving    int // leaders that are moving replicas or handing over
+
+	catchingUp catchingUp
 }
 
 // event is a message, or else something to do.
@@ -74,6 +76,7 @@ type peer struct {
 	node                base.NodeID
 	live, bulk, replies codec.Coder
 	unsent, partner     bool
+	line                *line
 	closingPeer
 }
 
@@ -110,7 +113,7 @@ func (s *shard) run() time.Duration {
 	s.spare = emptied(events)
 	s.busySince.Store(0)
 
-	next := s.closing.due()
+	next := min(s.closing.due(), s.catchingUp.turnAt)
 	if len(s.timers) > 0 {
 		next = min(next, s.timers[0].at)
 	}
@@ -145,6 +148,7 @@ func (s *shard) turn(events []event) {
 		}
 	}
 	s.settle()
+	s.catchUp()
 	if s.now >= s.closing.due() {
 		s.announce()
 		s.expireSnapshots()
@@ -180,7 +184,7 @@ func (s *shard) flush() {
 		p.unsent = false
 	}
 	s.unsent = emptied(s.unsent)
-	if len(s.unsynced) > 0 {
+	if len(s.unsynced)+len(s.catchingUp.probes) > 0 {
 		s.awaitSync.Store(true)
 		s.store.disk.unsynced.Notify()
 	}

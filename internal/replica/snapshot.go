@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/assert"
 	"regionfast/internal/base"
+	"regionfast/internal/catchup"
 	"regionfast/internal/codec"
 	"regionfast/internal/directory"
 	"regionfast/internal/replica/state"
@@ -21,10 +22,9 @@ import (
 // staged, an old replica goes on voting meanwhile, and a transfer that breaks off does no harm. The range's
 // state is written last, and that alone is the moment of installation.
 const (
-	// A shard has at most this many snapshots under way, and this much unacknowledged: 13 MiB/s over our
-	// longest round trip.
-	maxSnapshots, maxSnapshotBytes = 256, 2 << 20
-	snapshotSilence                = 10 * time.Second
+	// maxSnapshots bounds a shard's snapshots under way. Nearly all of those only wait for the receiver's flush.
+	maxSnapshots    = 256
+	snapshotSilence = 10 * time.Second
 )
 
 type snapshotChunk struct {
@@ -43,7 +43,6 @@ func (s *snapshotChunk) Code(c *codec.Coder) {
 
 type snapshots struct {
 	outgoing []*outgoing
-	inFlight int // bytes
 	incoming map[base.RangeID]*incoming
 }
 
@@ -54,9 +53,10 @@ type outgoing struct {
 	nonce    uint64
 	first    snapshotChunk
 	export   *storage.Export // nil once all is sent
-	sent     uint64
-	unacked  []int // sizes
-	heardAt  time.Duration
+	index    uint64          // applied
+	sent     uint64          // chunks
+	bytes    int64
+	sentAt   time.Duration
 }
 
 type incoming struct {
@@ -68,44 +68,45 @@ type incoming struct {
 	done    *message // sent once the disk has it all
 }
 
-func (l *leader) sendSnapshot(f *follower) {
-	if f.snapshot == nil && l.shard.now >= f.snapshotAt {
-		f.snapshot = l.startSnapshot(f.id, f)
+// offerSnapshot sends one without leading.
+func (r *replica) offerSnapshot(to directory.ReplicaID) {
+	if o := r.startSnapshot(to, nil); o != nil {
+		r.shard.enqueue(to.Node(), catchup.Needed, waiter{snapshot: o})
 	}
 }
 
 // startSnapshot returns nil if this is not the time. Any replica may send one, since what it has applied is committed.
 func (r *replica) startSnapshot(to directory.ReplicaID, f *follower) *outgoing {
 	s := r.shard
-	if len(s.snapshots.outgoing) >= maxSnapshots || s.snapshots.inFlight >= maxSnapshotBytes ||
+	if len(s.snapshots.outgoing) >= maxSnapshots ||
 		slices.ContainsFunc(s.snapshots.outgoing, func(o *outgoing) bool { return o.from == r && o.to == to }) {
 		return nil
 	}
 	s.rows.commit()
-	o := &outgoing{from: r, to: to, follower: f, nonce: s.cfg.Host.Random(), export: s.cfg.Rows.Export(r.Descriptor.Span), heardAt: s.now}
+	o := &outgoing{from: r, to: to, follower: f, nonce: s.cfg.Host.Random(), export: s.cfg.Rows.Export(r.Descriptor.Span), index: r.Applied, sentAt: s.now}
 	o.first = snapshotChunk{State: codec.Append(nil, r.State), Horizon: base.Timestamp(s.store.horizon.Load())}
 	s.snapshots.outgoing = append(s.snapshots.outgoing, o)
-	s.sendChunks()
 	return o
 }
 
-// sendChunks fills the window, for the oldest snapshots first. Each waits for its first chunk to be taken.
-func (s *shard) sendChunks() {
-	for _, o := range s.snapshots.outgoing {
-		for o.export != nil && (o.sent == 0 || s.snapshots.inFlight < maxSnapshotBytes && (o.sent > 1 || len(o.unacked) == 0)) {
-			m, c := o.from.message(chunk, o.to), o.first
-			var err error
-			c.Rows, c.Last, err = o.export.Next(s.cfg.Limits.ChunkBytes)
-			assert.NoError(err, "reading rows for a snapshot")
-			m.Nonce, m.Index, m.Chunk = o.nonce, o.sent, &c
-			m.Code(&s.outbox(m.to().Node()).bulk)
-			o.first.State, o.sent, o.unacked, o.heardAt = nil, o.sent+1, append(o.unacked, len(c.Rows)), s.now
-			if s.snapshots.inFlight += len(c.Rows); c.Last {
-				o.export.Close()
-				o.export = nil
-			}
-		}
+// sendChunk sends about so many bytes. It returns how many, and whether more are left.
+func (s *shard) sendChunk(o *outgoing, bytes int) (spent int, more bool) {
+	if o.export == nil {
+		return 0, false
 	}
+	m, c := o.from.message(chunk, o.to), o.first
+	var err error
+	c.Rows, c.Last, err = o.export.Next(min(bytes, s.cfg.Limits.ChunkBytes))
+	assert.NoError(err, "reading rows for a snapshot")
+	m.Nonce, m.Index, m.Chunk = o.nonce, o.sent, &c
+	if o.first.State, o.sent, o.bytes, o.sentAt = nil, o.sent+1, o.bytes+int64(len(c.Rows)), s.now; c.Last {
+		o.export.Close()
+		o.export = nil
+	}
+	if o.follower != nil {
+		o.from.lead.owe(o.follower, true)
+	}
+	return s.sendBulk(m), !c.Last
 }
 
 func (s *shard) onChunkAnswer(m *message) {
@@ -115,38 +116,28 @@ func (s *shard) onChunkAnswer(m *message) {
 	}
 	o := s.snapshots.outgoing[i]
 	l, f := o.from.lead, o.follower
-	switch o.heardAt = s.now; {
-	case m.Kind == chunkTaken:
-		if len(o.unacked) > 0 {
-			s.snapshots.inFlight, o.unacked = s.snapshots.inFlight-o.unacked[0], o.unacked[1:]
-		}
+	switch s.endSnapshot(o); {
 	case f == nil:
-		s.endSnapshot(o)
 	case m.Kind == chunkRefused:
-		s.endSnapshot(o)
-		f.missing, f.snapshotAt = false, s.now+time.Second
-	case m.Kind == installed:
-		s.endSnapshot(o)
+		f.missing, f.snapshotAt, f.lag, f.queued = false, s.now+time.Second, lag{held: true, answerBy: s.now + nudgeAfter}, 0
+		l.visitIn(routine)
+	default:
 		s.count.snapshotsSent.Add(1)
-		f.missing, l.probing = false, true
 		l.rename()
 		l.nudge(f)
-		l.visitIn(0)
-		// Raft need only hear that the follower has the log up to there, which is committed.
-		l.step(raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(f.id), To: uint64(l.id), Term: l.term, Index: min(m.Index, l.Applied)})
+		// The follower has the log up to there, which is committed, as if by an append.
+		f.queued, l.probing = 0, true
+		l.onAnswer(&message{Message: raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(f.id), To: uint64(l.id), Term: l.term, Index: min(m.Index, l.Applied)}})
 	}
-	s.sendChunks()
 }
 
 func (s *shard) endSnapshot(o *outgoing) {
 	if o == nil {
 		return
 	}
-	for _, size := range o.unacked {
-		s.snapshots.inFlight -= size
-	}
 	if o.export != nil {
 		o.export.Close()
+		o.export = nil
 	}
 	if o.follower != nil {
 		o.follower.snapshot = nil
@@ -172,7 +163,11 @@ func (s *shard) onChunk(r *replica, m *message) {
 		return // a repeat
 	}
 	answer := m.answer(chunkRefused)
-	defer s.send(m.from().Node(), answer)
+	defer func() {
+		if answer != nil { // a chunk that is taken needs none, as the lane's probes follow it
+			s.send(m.from().Node(), answer)
+		}
+	}()
 	if m.Chunk == nil || in == nil || in.nonce != m.Nonce || in.next != m.Index || s.store.diskFull.Load() {
 		return
 	}
@@ -193,7 +188,7 @@ func (s *shard) onChunk(r *replica, m *message) {
 		return
 	}
 	s.rows.reader.Refresh()
-	if in.next, in.heardAt, answer.Kind = in.next+1, s.now, chunkTaken; m.Chunk.Last {
+	if in.next, in.heardAt, answer = in.next+1, s.now, nil; m.Chunk.Last {
 		s.install(r, in, m)
 	}
 }
@@ -239,11 +234,10 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 
 func (s *shard) expireSnapshots() {
 	for _, o := range slices.Clone(s.snapshots.outgoing) {
-		if s.now-o.heardAt > snapshotSilence && (len(o.unacked) > 0 || o.export == nil) {
+		if s.now-o.sentAt > snapshotSilence && o.export == nil || s.now-o.sentAt > 6*snapshotSilence {
 			s.endSnapshot(o)
 		}
 	}
-	s.sendChunks()
 	if len(s.snapshots.incoming) == 0 {
 		return
 	}

@@ -13,7 +13,8 @@
 // To read the package, follow a range's life: raft.go drives the group; election.go says when it may
 // vote; lease.go what a leader may serve; serve.go and commit.go serve it; apply.go applies the log;
 // followers.go and reshape.go keep the replicas in step and in place. closed.go lets followers answer,
-// snapshot.go starts new ones, doubt.go deals with old disks, and disk.go with checkpoints.
+// snapshot.go starts new ones, behind.go and lanes.go catch them up, doubt.go deals with old disks, and
+// disk.go with checkpoints.
 // waiting.go says why a range cannot recover, and override.go makes it, on an operator's word.
 package replica
 
@@ -44,6 +45,8 @@ type Config struct {
 	Founder bool // start the cluster's first range, if the disk is empty
 	InDoubt bool // the disk may be an older copy
 	Limits  Limits
+	// CatchUpRate caps the bytes a second that other nodes send this one to catch up. Zero is no cap.
+	CatchUpRate int64
 
 	Host      host.Host
 	Network   host.Network
@@ -85,6 +88,7 @@ type Store struct {
 	spans  spans
 	disk   disk
 	waits  waits
+	lanes  lanes
 
 	// doubt names this disk's last start in doubt, or is zero. A replica takes part only once its log says
 	// that it has been trusted since.
@@ -103,6 +107,7 @@ const doubtNote = "doubt"
 func Open(cfg Config) (*Store, error) {
 	st := &Store{cfg: cfg, crew: crew.New(cfg.Host)}
 	st.disk.init(cfg.Host)
+	st.lanes.gate.Cap, st.lanes.byNode = cfg.CatchUpRate, map[base.NodeID]*lane{}
 	for i := range st.shards {
 		st.shards[i] = newShard(st, i)
 	}
@@ -231,6 +236,10 @@ type Stats struct {
 	SnapshotsSent   int64 `counter:"" help:"Snapshots that other nodes have installed."`
 	Splits          int64 `counter:"" help:"Ranges that this node has split off."`
 	Overrides       int64 `counter:"" help:"Ranges that an operator has had carry on from this node's replica alone."`
+
+	CatchUpReplicas    int64 `help:"Replicas of this node's leases that are behind, on nodes that are up or down."`
+	CatchUpBytesLeft   int64 `help:"About how much this node has yet to send them."`
+	CatchUpSecondsLeft int64 `help:"How long that will take at the present speed, for the nodes that are up."`
 }
 
 type counters struct {
@@ -253,5 +262,6 @@ func (st *Store) Stats() (sum Stats) {
 		sum.Splits += s.count.splits.Load()
 		sum.Overrides += s.count.overrides.Load()
 	}
+	st.addCatchUp(&sum)
 	return sum
 }

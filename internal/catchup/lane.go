@@ -1,0 +1,221 @@
+// Package catchup paces what a node sends to bring another's replicas up to date, so that it fills the
+// bandwidth that live traffic leaves, and no more. It has no I/O and no clock.
+//
+// A sender has one Lane to each receiver, which its shards take turns at. Each turn is a few milliseconds'
+// worth of bytes, with a Probe behind them. The probe queues wherever they do, and comes back as an Answer:
+//
+//	shard --piece, probe--> link --> receiver's shard --> its disk --Answer--> Lane
+//
+// Whatever that took beyond the bare round trip is queueing, which live traffic suffers too. The lane
+// speeds up while there is none, and slows down when it passes a target. All senders see the queues that
+// they share, so they need not know of each other. The receiver has the last word, through its Gate: only a
+// window of bytes may be unanswered, and an answer may carry a share of the operator's cap.
+//
+// A Queue says whose turn is next. What is sent, log or snapshot, is package replica's business.
+package catchup
+
+import (
+	"sync"
+	"time"
+)
+
+// journal/catching-up.md has the measurements behind these. Rates are bytes a second.
+const (
+	// target is the queueing that a lane may cause: a transfer may meet it twice, and has 40 ms to spare.
+	target = 10 * time.Millisecond
+	// urgentTarget holds while some range cannot commit until the receiver has caught up. It is far below
+	// what would make a node seem dead.
+	urgentTarget = 150 * time.Millisecond
+	maxAmbient   = 200 * time.Millisecond
+
+	minRate, firstRate, maxRate = 48 << 10, 128 << 10, 1 << 30
+
+	// A turn is worth this much time, since live traffic may have to wait behind the whole of it.
+	turn     = 4 * time.Millisecond
+	minPiece = 1400
+	// minWindow may be sent before the receiver has said anything.
+	minWindow = 32 << 10
+	// sampling is how long a rate is tried for. The lowest queueing seen counts, which leaves out hiccups.
+	sampling = 50 * time.Millisecond
+	// lostAfter is when unanswered bytes are given up for lost.
+	lostAfter = 2 * time.Second
+	// forgetAfter is how long a rate that is not used stays good.
+	forgetAfter = 10 * time.Second
+)
+
+// Lane is the way to one receiver. The zero value is ready, and it is safe for concurrent use.
+type Lane struct {
+	mu    sync.Mutex
+	flows []*Flow
+
+	rate      float64
+	share     float64 // of the receiver's cap, or zero
+	roundTrip time.Duration
+	// ambient is queueing that stays when the lane is at its slowest, and so is not its doing.
+	ambient time.Duration
+	calm    int // rounds in a row that were short of bandwidth, with no queue
+
+	paid     time.Duration // when all that has been sent is covered by the rate
+	booked   time.Duration // when the last turn that has been promised ends
+	urgentAt time.Duration
+
+	round round
+	speed float64 // what it has really sent, smoothed
+}
+
+// round is one try of a rate. It ends when the probes of its first 50 ms are back.
+type round struct {
+	began    time.Duration
+	bytes    int
+	queueing time.Duration
+	samples  int
+}
+
+// Flow is one shard's use of a lane.
+type Flow struct {
+	lane        *Lane
+	turnAt      time.Duration // promised, or zero
+	turnEnd     time.Duration
+	sent, taken int64
+	heardAt     time.Duration
+}
+
+// NewFlow adds a user of the lane.
+func (l *Lane) NewFlow() *Flow {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.flows = append(l.flows, &Flow{lane: l})
+	return l.flows[len(l.flows)-1]
+}
+
+// Allow returns how many bytes to send now, after which the caller must call Sent; or else when to ask
+// again. Urgent bytes ignore the cap, and put up with more queueing.
+func (f *Flow) Allow(now time.Duration, urgent bool) (bytes int, again time.Duration) {
+	l := f.lane
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.rate == 0 || now-l.paid > forgetAfter {
+		l.rate, l.calm, l.ambient, l.speed, l.paid, l.round = firstRate, 100, 0, 0, now-turn, round{began: now}
+	}
+	if urgent {
+		l.urgentAt = now
+	}
+	piece := max(minPiece, l.pace(now)*turn.Seconds())
+	// The flow before may have overdrawn, as an entry cannot be cut.
+	if f.turnAt == 0 || now >= f.turnAt && now < l.paid-turn {
+		f.turnAt = max(now, l.paid, l.booked)
+		f.turnEnd = f.turnAt + l.cost(now, piece)
+		l.booked = f.turnEnd
+	}
+	if now < f.turnAt {
+		return 0, f.turnAt
+	}
+	if f.turnAt = 0; l.booked == f.turnEnd {
+		l.booked = 0 // nobody is behind it, so what it leaves unused is not lost
+	}
+	if l.unanswered(now) >= l.window(now) {
+		return 0, now + 2*turn
+	}
+	return int(piece), 0
+}
+
+// Sent records what a turn was used for, which may be more or less than was allowed. The probe must follow it.
+func (f *Flow) Sent(now time.Duration, bytes int) Probe {
+	l := f.lane
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if f.sent == f.taken {
+		f.heardAt = now
+	}
+	cost := l.cost(now, float64(bytes))
+	l.paid = max(l.paid, now-turn) + cost // a turn that is taken a little late is made up for
+	f.sent, l.round.bytes = f.sent+int64(bytes), l.round.bytes+bytes
+	return Probe{At: now, Total: f.sent, Own: max(0, cost-turn)}
+}
+
+// Answered takes an answer. roundTrip is the link's own, without queues.
+func (f *Flow) Answered(now, roundTrip time.Duration, a Answer) {
+	l := f.lane
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if a.Total <= f.taken || a.Total > f.sent || a.At > now {
+		return // late, or for an earlier run
+	}
+	f.taken, f.heardAt, l.share, l.roundTrip = a.Total, now, float64(a.Share), roundTrip
+	r := &l.round
+	if a.At < r.began {
+		return // it tells of an earlier rate
+	}
+	queueing := max(0, now-a.At-roundTrip-a.Own-a.Excused)
+	if r.samples++; r.samples == 1 || queueing < r.queueing {
+		r.queueing = queueing
+	}
+	if a.At >= r.began+sampling {
+		l.adjust(now)
+	}
+}
+
+// adjust ends a round.
+func (l *Lane) adjust(now time.Duration) {
+	r, limit := l.round, target
+	if l.urgent(now) {
+		limit = urgentTarget
+	}
+	length := now - r.began
+	used := float64(r.bytes) / length.Seconds()
+	if l.rate == minRate || r.queueing < l.ambient {
+		l.ambient = min(l.ambient+(r.queueing-l.ambient)/3, maxAmbient)
+	}
+	switch queueing := r.queueing - l.ambient; {
+	case queueing > limit:
+		// Enough less to drain the queue in about a round.
+		l.rate, l.calm = l.pace(now)*max(0.5, 0.95-queueing.Seconds()/length.Seconds()), 0
+	case queueing > limit/2:
+		l.calm = 0
+	case used > l.rate/2:
+		// Near a rate that has just made a queue, creep. The longer that none shows, the more has changed.
+		l.calm++
+		l.rate *= 1 + min(0.3, 0.015*float64(l.calm))
+	}
+	l.rate = min(max(l.rate, minRate), maxRate)
+	l.speed += (used - l.speed) * min(1, length.Seconds()/2)
+	l.round = round{began: now}
+}
+
+func (l *Lane) urgent(now time.Duration) bool { return l.urgentAt != 0 && now-l.urgentAt < time.Second }
+
+func (l *Lane) pace(now time.Duration) float64 {
+	if l.share > 0 && !l.urgent(now) {
+		return min(l.rate, l.share)
+	}
+	return l.rate
+}
+
+func (l *Lane) cost(now time.Duration, bytes float64) time.Duration {
+	return time.Duration(bytes / l.pace(now) * float64(time.Second))
+}
+
+// window is what stops a lane at once if the receiver stalls, when no answer comes to slow it.
+func (l *Lane) window(now time.Duration) int64 {
+	return max(minWindow, int64(l.pace(now)*(l.roundTrip+l.ambient+urgentTarget).Seconds()))
+}
+
+func (l *Lane) unanswered(now time.Duration) (bytes int64) {
+	for _, f := range l.flows {
+		if f.sent > f.taken && now-f.heardAt > lostAfter {
+			f.taken, l.rate, l.calm = f.sent, max(minRate, l.rate/2), 0
+		}
+		bytes += f.sent - f.taken
+	}
+	return bytes
+}
+
+// Speed returns the bytes a second that the lane has lately carried, or zero if it is idle.
+func (l *Lane) Speed(now time.Duration) float64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now-l.paid > lostAfter {
+		return 0
+	}
+	return l.speed
+}

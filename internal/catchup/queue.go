@@ -1,0 +1,40 @@
+package catchup
+
+// Priority orders the work for one receiver. The zero value is none.
+type Priority uint8
+
+// The priorities, first to last.
+const (
+	Needed     Priority = iota + 1 // the range has no majority without this replica
+	Greeting                       // a few bytes find out what it lacks, and let it vote again
+	NoSpare                        // one more loss would stop the range
+	OneSpare                       // two would
+	Safe                           // three would
+	Homecoming                     // it has caught up, and the lease is to go back to it
+)
+
+// Queue holds work by priority, and then by age. The zero value is empty.
+type Queue[T any] struct {
+	waiting [Homecoming + 1][]T
+}
+
+// Push adds work.
+func (q *Queue[T]) Push(p Priority, work T) { q.waiting[p] = append(q.waiting[p], work) }
+
+// First returns the work that is next, and its priority, which is zero if there is none.
+func (q *Queue[T]) First() (work T, p Priority) {
+	for p, list := range q.waiting {
+		if len(list) > 0 {
+			return list[0], Priority(p)
+		}
+	}
+	return work, 0
+}
+
+// Pop removes the oldest work of a priority.
+func (q *Queue[T]) Pop(p Priority) {
+	clear(q.waiting[p][:1])
+	if q.waiting[p] = q.waiting[p][1:]; len(q.waiting[p]) == 0 {
+		q.waiting[p] = nil
+	}
+}

@@ -1,0 +1,264 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/assert"
+	"regionfast/internal/catchup"
+	"regionfast/internal/directory"
+)
+
+// Raft sends a follower all that it lacks at once, which for a node that is back is every range's log. So a
+// follower that is behind is taken from Raft: its answers are kept from it, and Raft's appends to it are
+// dropped. The leader feeds it by hand, in turns that lanes.go gives out, and hands it back near the end.
+//
+//	away --> greeted: where does your log end? --> log, or a snapshot and then log --> Raft --> lease goes home
+//
+// What it is sent are ordinary appends, and Raft merely thinks it further behind than it is, which is safe.
+const (
+	// direct is the most log that is left to Raft, for a follower that was current or that is needed.
+	direct = 32 << 10
+	// tail is the most that is left to Raft at the end of catching up.
+	tail = 1 << 10
+	// A turn is charged for the messages that it sets off.
+	greetingBytes, handoverBytes = 256, 2 << 10
+
+	// Log is kept while it is less than a snapshot. Rows are several times larger on the wire than in their
+	// files, and even an empty snapshot costs a flush, and is followed by one for each range that has split off.
+	wireBytesPerStored, minKeptLog = 4, 1 << 20
+)
+
+// lag is what a leader knows of a follower that is behind. It is zero while Raft has the follower.
+type lag struct {
+	held     bool
+	from     uint64        // the next entry to send, or zero until it has been greeted
+	end      uint64        // the last entry, if all have been sent
+	answerBy time.Duration // nothing more is sent until it answers, or until then
+	silences int
+
+	// Each append after a lost one is rejected. Only the first rejection is news.
+	rewoundTo uint64
+	rewoundAt time.Duration
+}
+
+// hold takes a follower from Raft.
+func (l *leader) hold(f *follower) {
+	if f.current = false; !f.held {
+		f.lag = lag{held: true}
+		l.raft.ReportUnreachable(uint64(f.id)) // it drops its list of appends in flight, and keeps no new one
+	}
+}
+
+// holds reports whether Raft's appends to a replica are to be dropped.
+func (l *leader) holds(id directory.ReplicaID) bool {
+	f := l.follower(id)
+	return f != nil && f.held
+}
+
+func (l *leader) handBack(f *follower) {
+	l.shard.endSnapshot(f.snapshot)
+	f.lag, f.queued = lag{}, 0
+	l.owe(f, false)
+}
+
+// answeredBehind takes an answer, unless it is for Raft, and reports whether it did.
+func (l *leader) answeredBehind(f *follower, m *message) (taken bool) {
+	if !f.held && !m.Reject {
+		return false
+	}
+	has := m.Index
+	switch {
+	case m.Reject:
+		has = l.agreesUpTo(position{m.LogTerm, m.RejectHint})
+	case m.Type == raftpb.MsgHeartbeatResp:
+		has = max(l.agreesUpTo(position{m.LogTerm, m.Index}), f.match)
+	}
+	acknowledged, lacks := m.Type == raftpb.MsgAppResp && !m.Reject, l.logBytesAfter(has)
+	kept := has+1 >= l.log.FirstIndex() && (acknowledged || f.next >= l.log.FirstIndex()) // the log from where Raft would go on
+	done := f.match == l.last || acknowledged && (lacks <= tail || f.end != 0 && has >= f.end)
+	if kept && (done || lacks <= direct && (f.current || l.needs(f))) {
+		l.handBack(f)
+		return false
+	}
+	l.hold(f)
+	switch now := l.shard.now; {
+	case m.Reject && (has != f.rewoundTo || now-f.rewoundAt > nudgeAfter):
+		f.lag = lag{held: true, from: has + 1, rewoundTo: has, rewoundAt: now}
+	case f.from == 0 || acknowledged && has >= f.from:
+		f.lag = lag{held: true, from: has + 1}
+	case acknowledged && f.end != 0:
+		f.answerBy = now + behindAfter
+	}
+	return true
+}
+
+// agreesUpTo returns the highest index at which another log, with this entry in it, may agree with this one.
+func (l *leader) agreesUpTo(theirs position) uint64 {
+	index := min(theirs.index, l.log.LastIndex())
+	for term, err := l.log.Term(index); err == nil && term > theirs.term; term, err = l.log.Term(index) {
+		index--
+	}
+	return index
+}
+
+func (l *leader) logBytesAfter(index uint64) int64 {
+	first, last := l.log.FirstIndex(), l.log.LastIndex()
+	if index >= last || last < first {
+		return 0
+	}
+	return int64(float64(l.log.Bytes()) * float64(last-max(index, first-1)) / float64(last-first+1))
+}
+
+func (l *leader) keepsUp(id directory.ReplicaID) bool {
+	f := l.follower(id)
+	return f == nil || !f.held && l.shard.live(id.Node()) && (f.current || l.shard.now-f.goalAt <= behindAfter)
+}
+
+// needs reports whether the range may be unable to commit until a follower has caught up.
+func (l *leader) needs(f *follower) bool {
+	member, _ := l.Descriptor.On(f.id.Node())
+	return member.Role != directory.Learner && !l.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return id != f.id && l.keepsUp(id) })
+}
+
+func (l *leader) risk() catchup.Priority {
+	voters, current := 0, 0
+	for _, member := range l.Descriptor.Replicas {
+		if member.Role == directory.Learner {
+			continue
+		}
+		if voters++; l.keepsUp(member.ID) {
+			current++
+		}
+	}
+	return catchup.NoSpare + catchup.Priority(min(max(current-voters/2-1, 0), 2))
+}
+
+func (l *leader) lacksLog(f *follower) bool {
+	return f.missing || f.from != 0 && f.from < l.log.FirstIndex()
+}
+
+// tendBehind puts a live follower in line for what it needs next. It reports whether it must be visited
+// again, which it need not be while it is in line.
+func (l *leader) tendBehind(f *follower, bound bool) (unfinished bool) {
+	s := l.shard
+	if f.doubts {
+		if l.heir == 0 {
+			l.vouchFor(f)
+		}
+		if f.queued, f.lag = 0, (lag{held: true, answerBy: s.now + nudgeAfter}); s.now >= f.nudgeAt {
+			l.nudge(f)
+		}
+		return true
+	}
+	if f.snapshot != nil && f.snapshot.export == nil {
+		return true
+	}
+	needed := l.needs(f)
+	if needed && f.from == 0 {
+		f.answerBy = min(f.answerBy, f.nudgeAt)
+	}
+	if f.answerBy != 0 && s.now >= f.answerBy {
+		f.lag = lag{held: true, silences: f.silences + 1}
+	} else if !bound && f.nudged != s.view.Peers[f.id.Node()].Received.Epoch && !f.missing {
+		f.lag = lag{held: true} // a greeting binds it
+	}
+	switch {
+	case f.answerBy != 0 || l.lacksLog(f) && s.now < f.snapshotAt:
+	case needed && f.from == 0 && !f.missing:
+		l.greet(f)
+	case needed:
+		l.enqueue(f, catchup.Needed)
+	case f.from == 0 && !f.missing && f.silences == 0:
+		l.enqueue(f, catchup.Greeting)
+	default:
+		l.enqueue(f, l.risk())
+	}
+	return f.queued == 0
+}
+
+func (l *leader) greet(f *follower) {
+	l.nudge(f)
+	// It is silent if it has yet to apply the split that started this range, which may take long.
+	f.queued, f.answerBy = 0, l.shard.now+nudgeAfter<<min(f.silences, 2)
+}
+
+// feed uses a follower's turn. It returns the bytes that it cost, and whether the follower stays in line.
+func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
+	s := l.shard
+	switch {
+	case !f.held:
+		f.returned = false
+		return handoverBytes, false
+	case f.snapshot != nil || l.lacksLog(f):
+		if f.snapshot == nil {
+			f.snapshot = l.startSnapshot(f.id, f)
+		}
+		if f.snapshot == nil {
+			f.snapshotAt = s.now + flushEvery
+			return 0, false
+		}
+		return s.sendChunk(f.snapshot, bytes)
+	case f.from == 0:
+		l.greet(f)
+		return greetingBytes, false
+	}
+	m := l.message(raftMessage, f.id)
+	m.Type, m.Index, m.Commit = raftpb.MsgApp, f.from-1, l.Applied
+	var err error
+	if m.LogTerm, err = l.log.Term(m.Index); err == nil {
+		m.Entries, err = l.log.Entries(f.from, l.log.LastIndex()+1, uint64(min(bytes, maxAppendBytes)))
+	}
+	assert.NoError(err, "reading the log for a follower")
+	if f.from += uint64(len(m.Entries)); f.from > l.log.LastIndex() {
+		f.end, f.answerBy = l.log.LastIndex(), s.now+behindAfter
+	}
+	l.owe(f, true)
+	return s.sendBulk(m), f.end == 0
+}
+
+// mayTakeOver paces the leases that go back to a node that was away, each of which stops its range for a few trips.
+func (l *leader) mayTakeOver(id directory.ReplicaID) bool {
+	f := l.follower(id)
+	if f.returned {
+		l.enqueue(f, catchup.Homecoming)
+	}
+	return !f.returned
+}
+
+// keepFor returns the index above which the log is worth keeping for a follower.
+func (l *leader) keepFor(f *follower, live bool) uint64 {
+	switch {
+	case f.snapshot != nil:
+		return f.snapshot.index
+	case f.missing:
+		return l.Applied
+	case !live && l.measured != 0 && l.splitAt <= f.match && l.logBytesAfter(f.match) > max(minKeptLog, l.snapshotBytes()):
+		return l.Applied
+	}
+	return f.match
+}
+
+func (l *leader) snapshotBytes() int64 { return l.bytes * wireBytesPerStored }
+
+// owe brings the count of what a follower lacks up to date.
+func (l *leader) owe(f *follower, behind bool) {
+	if !behind && f.owed == 0 {
+		return
+	}
+	var owed int64
+	switch {
+	case !behind:
+	case f.snapshot != nil:
+		owed = max(1, l.snapshotBytes()-f.snapshot.bytes)
+	case l.lacksLog(f) || f.from == 0 && f.match != 0 && f.match+1 < l.log.FirstIndex():
+		owed = max(1, l.snapshotBytes())
+	default:
+		owed = l.logBytesAfter(max(f.match+1, f.from) - 1)
+	}
+	lane := l.shard.lane(f.id.Node()).lane
+	lane.replicas.Add(min(owed, 1) - min(f.owed, 1))
+	lane.bytes.Add(owed - f.owed)
+	f.owed = owed
+}
