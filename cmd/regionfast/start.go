@@ -15,7 +15,7 @@ import (
 func startCommand() *cobra.Command {
 	var (
 		cfg                 node.Config
-		memory              string
+		memory, catchUpRate string
 		logLevel, logFormat string
 	)
 	cmd := &cobra.Command{
@@ -37,6 +37,11 @@ intact, an older copy, or empty. SIGTERM hands its leases over and exits; SIGKIL
 					return fmt.Errorf("--memory %w", err)
 				}
 			}
+			if catchUpRate != "" {
+				if cfg.CatchUpRate, err = parseSize(catchUpRate); err != nil {
+					return fmt.Errorf("--catch-up-rate %w", err)
+				}
+			}
 			if cfg.Log, err = newLogger(logLevel, logFormat); err != nil {
 				return err
 			}
@@ -56,6 +61,7 @@ intact, an older copy, or empty. SIGTERM hands its leases over and exits; SIGKIL
 	f.StringVar(&cfg.HTTP, "http", node.DefaultHTTP, "the `IP:PORT` for the console, health checks and metrics")
 	f.StringSliceVar(&cfg.Join, "join", nil, "the advertised `addresses` of some nodes; this one's may be among them")
 	f.StringVar(&memory, "memory", "", "the `size` to aim for, such as 512MiB (default: a quarter of the machine's)")
+	f.StringVar(&catchUpRate, "catch-up-rate", "", "the most that this node is sent each second to catch up, a `size` (default: what live traffic leaves)")
 	f.StringVar(&cfg.Certs, "certs", "", "a `folder` with ca.crt, node.crt and node.key: require TLS and logins")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "let anybody in, even beyond loopback")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")

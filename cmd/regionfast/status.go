@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -59,6 +60,13 @@ func printStatus(w io.Writer, r admin.Report) {
 		fmt.Fprintf(w, "  and %d more: SELECT * FROM regionfast.ranges WHERE NOT healthy\n", more)
 	}
 	printWaits(w, r.Nodes)
+	if c := r.CatchUp; c.Replicas > 0 {
+		when := "nothing is being sent now"
+		if c.SecondsLeft > 0 {
+			when = fmt.Sprintf("about %v at the present speed", time.Duration(c.SecondsLeft)*time.Second)
+		}
+		fmt.Fprintf(w, "\nCatching up: %d replicas behind, by about %.1f MiB; %s.\n", c.Replicas, float64(c.BytesLeft)/(1<<20), when)
+	}
 	fmt.Fprintf(w, "\nWould we survive losing a region right now? %s\n", r.Verdict)
 }
 

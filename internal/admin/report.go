@@ -24,6 +24,7 @@ type Report struct {
 	Regions  []Region    `json:"regions"`
 	Ranges   RangeCounts `json:"ranges"`
 	Troubled []Trouble   `json:"troubled_ranges"` // the first few, the unavailable before the others
+	CatchUp  CatchUp     `json:"catch_up"`        // the sum of the nodes' Vitals, if those were asked for
 	// Survives answers "would we survive losing a region right now?", and Verdict says so in a sentence.
 	Survives bool   `json:"survives_region_loss"`
 	Verdict  string `json:"verdict"`
@@ -57,6 +58,19 @@ type Vitals struct {
 	Failures   uint64             `json:"failed_commits"`
 	BulkBytes  uint64             `json:"catch_up_received_bytes"`
 	Waiting    []string           `json:"waiting,omitempty"` // why ranges with a replica here cannot recover by themselves
+	CatchUp    CatchUp            `json:"catch_up"`          // for this node's leases
+}
+
+// CatchUp is what leaseholders have yet to send to replicas that are behind, whether their nodes are up or down.
+type CatchUp struct {
+	Replicas    int64 `json:"replicas_behind"`
+	BytesLeft   int64 `json:"bytes_left"`
+	SecondsLeft int64 `json:"seconds_left"` // at the present speed; zero if nothing is being sent
+}
+
+// Add takes in another node's part. Nodes send side by side.
+func (c *CatchUp) Add(other CatchUp) {
+	c.Replicas, c.BytesLeft, c.SecondsLeft = c.Replicas+other.Replicas, c.BytesLeft+other.BytesLeft, max(c.SecondsLeft, other.SecondsLeft)
 }
 
 // Histogram counts waits. Counts[i] is those above the bound before and at most Bounds[i]; the last is for all the rest.

@@ -52,8 +52,10 @@ type Lane struct {
 	share     float64 // of the receiver's cap, or zero
 	roundTrip time.Duration
 	// ambient is queueing that stays when the lane is at its slowest, and so is not its doing.
-	ambient time.Duration
-	calm    int // rounds in a row that were short of bandwidth, with no queue
+	ambient  time.Duration
+	queueing time.Duration // in the last round
+	ceiling  float64       // the rate that last made a queue
+	calm     int           // rounds in a row that were short of bandwidth, with no queue
 
 	paid     time.Duration // when all that has been sent is covered by the rate
 	booked   time.Duration // when the last turn that has been promised ends
@@ -95,12 +97,13 @@ func (f *Flow) Allow(now time.Duration, urgent bool) (bytes int, again time.Dura
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.rate == 0 || now-l.paid > forgetAfter {
-		l.rate, l.calm, l.ambient, l.speed, l.paid, l.round = firstRate, 100, 0, 0, now-turn, round{began: now}
+		l.rate, l.ceiling, l.calm, l.ambient, l.speed = firstRate, 0, 100, 0, 0
+		l.paid, l.round = now-turn, round{began: now}
 	}
 	if urgent {
 		l.urgentAt = now
 	}
-	piece := max(minPiece, l.pace(now)*turn.Seconds())
+	piece := l.piece(now)
 	// The flow before may have overdrawn, as an entry cannot be cut.
 	if f.turnAt == 0 || now >= f.turnAt && now < l.paid-turn {
 		f.turnAt = max(now, l.paid, l.booked)
@@ -130,7 +133,7 @@ func (f *Flow) Sent(now time.Duration, bytes int) Probe {
 	cost := l.cost(now, float64(bytes))
 	l.paid = max(l.paid, now-turn) + cost // a turn that is taken a little late is made up for
 	f.sent, l.round.bytes = f.sent+int64(bytes), l.round.bytes+bytes
-	return Probe{At: now, Total: f.sent, Own: max(0, cost-turn)}
+	return Probe{At: now, Total: f.sent, Own: max(0, cost-l.cost(now, 2*l.piece(now)))}
 }
 
 // Answered takes an answer. roundTrip is the link's own, without queues.
@@ -163,20 +166,28 @@ func (l *Lane) adjust(now time.Duration) {
 	}
 	length := now - r.began
 	used := float64(r.bytes) / length.Seconds()
-	if l.rate == minRate || r.queueing < l.ambient {
-		l.ambient = min(l.ambient+(r.queueing-l.ambient)/3, maxAmbient)
+	if r.queueing < l.ambient {
+		l.ambient += (r.queueing - l.ambient) / 2
+	} else if l.rate == minRate {
+		l.ambient = min(r.queueing, l.queueing, maxAmbient)
 	}
 	switch queueing := r.queueing - l.ambient; {
+	case queueing > limit && r.queueing < l.queueing*9/10: // the last cut is at work
 	case queueing > limit:
-		// Enough less to drain the queue in about a round.
-		l.rate, l.calm = l.pace(now)*max(0.5, 0.95-queueing.Seconds()/length.Seconds()), 0
+		// Enough less to drain the queue in a few rounds.
+		l.ceiling, l.calm = l.pace(now), 0
+		l.rate = l.ceiling * max(0.5, 0.95-0.7*queueing.Seconds()/length.Seconds())
+	case used < l.rate/2: // it says nothing of this rate
+	case l.rate < 0.8*l.ceiling:
+		l.rate *= 1.08
 	case queueing > limit/2:
-		l.calm = 0
-	case used > l.rate/2:
-		// Near a rate that has just made a queue, creep. The longer that none shows, the more has changed.
+		l.rate, l.calm = l.rate*1.005, 0
+	default:
+		// Near a rate that has made a queue, creep. The longer that none shows, the more must have changed.
 		l.calm++
-		l.rate *= 1 + min(0.3, 0.015*float64(l.calm))
+		l.rate *= 1 + min(max(0.015, 0.01*float64(l.calm-12)), 0.3)
 	}
+	l.queueing = r.queueing
 	l.rate = min(max(l.rate, minRate), maxRate)
 	l.speed += (used - l.speed) * min(1, length.Seconds()/2)
 	l.round = round{began: now}
@@ -190,6 +201,8 @@ func (l *Lane) pace(now time.Duration) float64 {
 	}
 	return l.rate
 }
+
+func (l *Lane) piece(now time.Duration) float64 { return max(minPiece, l.pace(now)*turn.Seconds()) }
 
 func (l *Lane) cost(now time.Duration, bytes float64) time.Duration {
 	return time.Duration(bytes / l.pace(now) * float64(time.Second))

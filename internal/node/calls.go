@@ -102,6 +102,11 @@ func (n *node) report(ctx context.Context, request admin.StatusRequest) (admin.R
 		}
 	}
 	wg.Wait()
+	for _, other := range report.Nodes {
+		if other.Vitals != nil {
+			report.CatchUp.Add(other.Vitals.CatchUp)
+		}
+	}
 	return report, nil
 }
 
@@ -112,6 +117,8 @@ func (n *node) vitals(m *member) *admin.Vitals {
 		Commits: m.db.waits(), Failures: m.db.failures(), BulkBytes: m.network.Traffic(host.Bulk).ReceivedBytes,
 		Waiting: m.core.Waiting(),
 	}
+	stats := m.core.Stats()
+	v.CatchUp = admin.CatchUp{Replicas: stats.CatchUpReplicas, BytesLeft: stats.CatchUpBytesLeft, SecondsLeft: stats.CatchUpSecondsLeft}
 	for region, trip := range m.roundTrips() {
 		v.RoundTrips[region] = trip.Seconds() * 1000
 	}

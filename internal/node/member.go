@@ -19,6 +19,7 @@ import (
 	"regionfast/internal/host"
 	"regionfast/internal/pgwire"
 	"regionfast/internal/raftlog"
+	"regionfast/internal/replica"
 	"regionfast/internal/roster"
 	"regionfast/internal/sql"
 	"regionfast/internal/storage"
@@ -165,11 +166,16 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	}
 	m.network = transport.NewNetwork(transport.Config{Cluster: id.Cluster, Self: m.self, Dialer: n.dialer, Log: m.log,
 		Removed: func(replaced bool) { n.removed(m, replaced) }})
+	// An hour's log at full load is some 10 GB. If the disk fills all the same, the log goes first.
+	limits := replica.DefaultLimits
+	if space, err := n.dir.Space(); err == nil {
+		limits.LogBytes = space.Total / 10
+	}
 	m.core, err = core.New(core.Config{
 		Self: m.self, Founder: founder, Members: members, InDoubt: inDoubt,
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic,
 		Log: m.raftLog, Store: m.store, Synced: func() { m.witness.Note(m.raftLog.Stamp()) },
-		Memory: n.cfg.Memory, Logger: m.log,
+		Memory: n.cfg.Memory, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
 	})
 	if err != nil {
 		m.network.Close()

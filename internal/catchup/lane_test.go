@@ -1,0 +1,162 @@
+package catchup
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"regionfast/internal/base"
+)
+
+const ms = time.Millisecond
+
+// model is senders with endless work, on one link that live traffic shares, in made-up time.
+type model struct {
+	capacity  float64                         // bytes a second
+	live      func(now time.Duration) float64 // share of it
+	roundTrip time.Duration
+	senders   int
+	cap       int64
+	urgent    bool
+	noise     time.Duration // added to every answer, whatever is sent
+	deaf      bool          // the receiver answers nothing
+}
+
+// run returns the bytes a second that were sent in the second half, and the p99 of live traffic's queueing then.
+func (m model) run(length time.Duration) (rate float64, p99 time.Duration) {
+	type sender struct {
+		*Flow
+		node base.NodeID
+		at   time.Duration
+	}
+	type answer struct {
+		Probe
+		to *sender
+		at time.Duration
+	}
+	var senders []*sender
+	for node := range m.senders {
+		lane := new(Lane)
+		for range 8 {
+			senders = append(senders, &sender{Flow: lane.NewFlow(), node: base.NodeID(node), at: time.Duration(node) * 300 * ms})
+		}
+	}
+	var (
+		gate      = Gate{Cap: m.cap}
+		dice      = rand.New(rand.NewPCG(1, 2))
+		busyUntil time.Duration
+		answers   []answer
+		waits     []time.Duration
+	)
+	gate.Synced(0, ms)
+	carry := func(now time.Duration, bytes float64) time.Duration {
+		busyUntil = max(busyUntil, now) + time.Duration(bytes/m.capacity*float64(time.Second))
+		return busyUntil
+	}
+	for now := time.Second; now < length; now += ms {
+		counts := now >= length/2
+		if wait := carry(now, m.live(now)*m.capacity*2*dice.Float64()/1000) - now; counts {
+			waits = append(waits, wait)
+		}
+		for ; len(answers) > 0 && answers[0].at <= now; answers = answers[1:] {
+			a := answers[0]
+			a.to.Answered(now, m.roundTrip, gate.Answer(now, a.to.node, a.Probe, 0))
+		}
+		for _, s := range senders {
+			if now < s.at {
+				continue
+			}
+			var bytes int
+			if bytes, s.at = s.Allow(now, m.urgent); bytes == 0 {
+				continue
+			}
+			if a := (answer{s.Sent(now, bytes), s, carry(now, float64(bytes)) + m.roundTrip + m.noise}); !m.deaf {
+				answers = append(answers, a)
+			}
+			if counts {
+				rate += float64(bytes) / (length / 2).Seconds()
+			}
+		}
+	}
+	slices.Sort(waits)
+	return rate, waits[len(waits)*99/100]
+}
+
+func half(time.Duration) float64 { return 0.5 }
+
+func TestLanesFillTheSpareBandwidthWithoutAQueue(t *testing.T) {
+	for _, capacity := range []float64{4e6, 50e6, 1e9} {
+		for _, roundTrip := range []time.Duration{ms, 30 * ms, 150 * ms} {
+			for _, senders := range []int{1, 5} {
+				m := model{capacity: capacity, live: half, roundTrip: roundTrip, senders: senders}
+				rate, p99 := m.run(40 * time.Second)
+				used := rate / (capacity / 2)
+				t.Logf("%4.0f MB/s, %5v, %d senders: %3.0f%% of the spare, p99 %v", capacity/1e6, roundTrip, senders, 100*used, p99.Round(ms))
+				if used < 0.75 || p99 > 45*ms {
+					t.Errorf("that is too little, or too long")
+				}
+			}
+		}
+	}
+}
+
+func TestALaneMakesWayAndComesBack(t *testing.T) {
+	m := model{capacity: 10e6, roundTrip: 70 * ms, senders: 1}
+	step := func(before, after float64) func(time.Duration) float64 {
+		return func(now time.Duration) float64 {
+			if now < 15*time.Second {
+				return before
+			}
+			return after
+		}
+	}
+	m.live = step(0.2, 0.8)
+	if _, p99 := m.run(40 * time.Second); p99 > 60*ms {
+		t.Errorf("5 s after live traffic grew, it waits %v", p99)
+	}
+	m.live = step(0.9, 0.2)
+	if rate, _ := m.run(40 * time.Second); rate < 6e6 {
+		t.Errorf("5 s after live traffic shrank, the lane sends %.0f of 8e6", rate)
+	}
+}
+
+func TestQueueingThatIsNotALanesDoingDoesNotStopIt(t *testing.T) {
+	if rate, p99 := (model{capacity: 10e6, live: half, roundTrip: 70 * ms, senders: 1, noise: 60 * ms}).run(40 * time.Second); rate < 3e6 || p99 > 35*ms {
+		t.Errorf("it sends %.0f of 5e6, and live traffic waits %v", rate, p99)
+	}
+}
+
+func TestTheCapIsSharedAndYieldsToUrgency(t *testing.T) {
+	m := model{capacity: 100e6, live: half, roundTrip: 70 * ms, senders: 4, cap: 2e6}
+	if rate, _ := m.run(20 * time.Second); rate < 1.8e6 || rate > 2.05e6 {
+		t.Errorf("under a cap of 2e6 they send %.0f", rate)
+	}
+	m.urgent = true
+	if rate, p99 := m.run(20 * time.Second); rate < 30e6 || p99 > 600*ms {
+		t.Errorf("when it is urgent they send %.0f, with a queue of %v", rate, p99)
+	}
+}
+
+func TestASilentReceiverGetsATrickle(t *testing.T) {
+	if rate, _ := (model{capacity: 100e6, live: half, roundTrip: ms, senders: 1, deaf: true}).run(40 * time.Second); rate == 0 || rate > minWindow {
+		t.Errorf("it is sent %.0f bytes a second", rate)
+	}
+}
+
+func TestAQueueGoesByPriorityAndThenByAge(t *testing.T) {
+	var q Queue[string]
+	q.Push(OneSpare, "c")
+	q.Push(Homecoming, "e")
+	q.Push(NoSpare, "b")
+	q.Push(OneSpare, "d")
+	q.Push(Needed, "a")
+	order := ""
+	for work, p := q.First(); p != 0; work, p = q.First() {
+		order += work
+		q.Pop(p)
+	}
+	if order != "abcde" {
+		t.Errorf("the order is %s", order)
+	}
+}
