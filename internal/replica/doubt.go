@@ -94,7 +94,7 @@ func (r *replica) tendDoubt() {
 	if d.pollAt == 0 {
 		d.pollAt = s.now + pollAfter
 	}
-	if s.now >= d.pollAt && (r.hushed() || !s.store.mayVote.Load()) {
+	if s.now >= d.pollAt && r.hushed() {
 		d.pollAt = s.now + pollAfter/2 + s.jitter(pollAfter/2)
 	}
 	if s.now >= d.pollAt {

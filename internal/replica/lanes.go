@@ -160,7 +160,7 @@ func (s *shard) onProbe(from base.NodeID, m *message) {
 		s.lane(from).flow.Answered(s.now, s.view.Peers[from].RoundTrip, *m.Probe)
 	default:
 		if c.probes = append(c.probes, heldProbe{Probe: m.Probe.Probe, from: from, since: s.now}); m.Kind == probeGreeted {
-			c.hushedUntil = s.now + hushFor
+			c.hushedUntil = max(c.hushedUntil, s.now+hushFor)
 		}
 	}
 }

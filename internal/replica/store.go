@@ -152,6 +152,9 @@ func Open(cfg Config) (*Store, error) {
 		shard := st.shard(s.Descriptor.ID)
 		shard.post(func() { shard.open(s, 0, election{}) })
 	}
+	if !empty { // it may not vote for this long anyway, and leaders will have begun to greet it by then
+		st.everyShard(func(s *shard) { s.catchingUp.hushedUntil = cfg.Host.Now() + liveness.Period })
+	}
 	return st, nil
 }
 
