@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"regionfast/internal/lab/cluster"
@@ -149,6 +151,14 @@ func (r *returnRun) outage(ctx context.Context) error {
 }
 
 func (r *returnRun) catchUp(ctx context.Context) error {
+	owed, err := r.metric(ctx, owedMetric)
+	if err != nil {
+		return err
+	}
+	bulk, err := r.metric(ctx, bulkMetric)
+	if err != nil {
+		return err
+	}
 	start := r.sample()
 	for _, n := range r.cluster.In(returning) {
 		if r.options.Wipe {
@@ -207,6 +217,52 @@ func (r *returnRun) catchUp(ctx context.Context) error {
 	r.add(float64(strayed), "", "most leases of other regions seen away from home meanwhile")
 	r.add(float64(memory>>20), "MiB", "most memory of one node meanwhile")
 	r.addTraffic(start, end)
+	return r.addCounts(ctx, start, end, owed, bulk)
+}
+
+// The nodes' own counts, which are exact where the relay's are guesses. They know only of the Bulk class.
+const (
+	owedMetric = "regionfast_catch_up_bytes_left"
+	bulkMetric = `regionfast_network_sent_bytes_total{class="bulk"}`
+)
+
+// metric sums a line of /metrics over each region but the returning one.
+func (r *returnRun) metric(ctx context.Context, name string) (sums [wan.Regions]float64, err error) {
+	for _, n := range r.cluster.Nodes {
+		if n.Region == returning {
+			continue
+		}
+		page, err := call(ctx, "http://"+n.HTTP.String()+"/metrics", nil)
+		if err != nil {
+			return sums, err
+		}
+		for line := range strings.Lines(string(page)) {
+			if text, ok := strings.CutPrefix(strings.TrimSpace(line), name+" "); ok {
+				value, _ := strconv.ParseFloat(text, 64)
+				sums[n.Region] += value
+			}
+		}
+	}
+	return sums, nil
+}
+
+func (r *returnRun) addCounts(ctx context.Context, start, end sample, owed, bulkBefore [wan.Regions]float64) error {
+	bulk, err := r.metric(ctx, bulkMetric)
+	if err != nil || r.options.SecondLoss != nil { // a restart has reset some counts
+		return err
+	}
+	sent := end.relay.Since(start.relay).Bytes
+	var lacked, used, fullest float64
+	for _, from := range wan.AllRegions {
+		own := bulk[from] - bulkBefore[from]
+		spare := r.limit*(end.at-start.at).Seconds() - (float64(sent[from][returning]) - own)
+		lacked, used, fullest = lacked+owed[from], used+own, max(fullest, own/max(1, spare))
+	}
+	r.add(lacked/1e6, "MB", "by the nodes' counts: what it lacked as it returned")
+	r.add(used/1e6, "MB", "by the nodes' counts: sent as catching up")
+	if r.limit > 0 {
+		r.add(100*fullest, "%", "by the nodes' counts: its share of the spare bandwidth, on the fullest link")
+	}
 	return nil
 }
 
