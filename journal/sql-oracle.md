@@ -19,3 +19,6 @@ are separate, in `clients/run.sh`.
   still check them.
 - Half of the first generator's queries returned no rows. It now makes larger tables and fewer conjunctions.
 - pg_dump tried to dump the schema `regionfast`. The catalog now shows it as part of a built-in extension.
+
+Once, by hand, every script and every check of `clients/run.sh` was also run against the five regions of `regionfast demo`, with the
+same answers as over the store in memory.

@@ -30,6 +30,7 @@ type conn struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	atRest       atomic.Bool   // between transactions
+	terminated   atomic.Bool   // by pg_terminate_backend
 	progress     atomic.Uint64 // odd while a batch runs
 	lastProgress atomic.Uint64 // what watchForHangUps saw last
 }
@@ -87,7 +88,7 @@ func (c *conn) sayWhy(err error) {
 	switch {
 	case err == nil:
 		return
-	case c.server.draining.Load():
+	case c.server.draining.Load() || c.terminated.Load():
 		reason = errShutdown
 	case !errors.As(err, &reason):
 		return
@@ -126,6 +127,9 @@ func (c *conn) gatherInTime() (last bool, err error) {
 		return c.gather()
 	}
 	c.socket.SetReadDeadline(time.Now().Add(limit))
+	if err = c.ctx.Err(); err != nil { // that may have undone an interruption
+		return false, err
+	}
 	defer c.socket.SetReadDeadline(time.Time{})
 	if last, err = c.gather(); errors.Is(err, os.ErrDeadlineExceeded) {
 		err = sqlerr.New(sqlerr.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")

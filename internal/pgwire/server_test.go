@@ -239,6 +239,28 @@ func TestAHangUpCancelsTheStatementAndFreesItsLocks(t *testing.T) {
 	f.expectRows(conn, 1)
 }
 
+func TestOneSessionCanWatchAndStopAnother(t *testing.T) {
+	f := serve(t)
+	conn, other := f.connect(), f.connect()
+	expect := func(want, query string) {
+		t.Helper()
+		var got string
+		if f.must(conn.QueryRow(t.Context(), query+" FROM pg_stat_activity WHERE pid <> pg_backend_pid()").Scan(&got)); got != want {
+			t.Errorf("%s: got %q, want %q", query, got, want)
+		}
+	}
+	f.exec(other, "BEGIN; CREATE USER u PASSWORD 'secret'; SELECT 1")
+	expect("idle in transaction false", "SELECT state || ' ' || (query LIKE '%secret%')")
+	result := make(chan error, 1)
+	go func() { _, err := other.Exec(t.Context(), "SELECT test_block()"); result <- err }()
+	<-blocked
+	expect("active SELECT test_block()", "SELECT state || ' ' || query")
+	expect("true", "SELECT pg_cancel_backend(pid)::text")
+	f.expectError(<-result, "ERROR 57014")
+	expect("true", "SELECT pg_terminate_backend(pid)::text")
+	f.expectFatal(other, "57P01")
+}
+
 func TestBadInputEndsOnlyItsOwnConnection(t *testing.T) {
 	f := serve(t)
 	bystander := f.connect()

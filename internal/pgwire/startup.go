@@ -32,6 +32,10 @@ func (c *conn) start() error {
 	if c.logLogin(params["user"], err); err != nil {
 		return err
 	}
+	c.session.OnTerminate(func() {
+		c.terminated.Store(true)
+		c.interrupt()
+	})
 	rand.Read(c.secret[:])
 	if !c.server.register(c) {
 		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already")

@@ -80,6 +80,14 @@ func TestARoleMayAddEntriesButNeverChangeThem(t *testing.T) {
 	expect(t, admin, "TABLE entries => SELECT 1\nTABLE secrets => SELECT 1")
 }
 
+func TestARoleCannotWatchOrStopAnother(t *testing.T) {
+	server := serve(t, memkv.New())
+	expect(t, connect(t, server, "admin"), "CREATE USER teller\nSELECT 'private'")
+	expect(t, connect(t, server, "teller"), `
+		SELECT FROM pg_stat_activity WHERE usename = 'admin' AND query NOT LIKE '%private%' => SELECT 1
+		SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'admin' => ERROR 42501`)
+}
+
 func TestGrantsAndRevocationsHoldAtOnceOnEveryNode(t *testing.T) {
 	admin, teller := twoNodes(t)
 	for _, step := range []struct{ change, statement, want string }{
