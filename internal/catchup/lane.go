@@ -28,7 +28,10 @@ const (
 	urgentTarget = 150 * time.Millisecond
 	maxAmbient   = 200 * time.Millisecond
 
-	minRate, firstRate, maxRate = 48 << 10, 128 << 10, 1 << 30
+	minRate, maxRate           = 48 << 10, 1 << 30
+	firstRate, firstUrgentRate = 128 << 10, 512 << 10
+	// eager is as good as so many calm rounds: the rate grows as fast as it ever does.
+	eager = 100
 
 	// A turn is worth this much time, since live traffic may have to wait behind the whole of it.
 	turn     = 4 * time.Millisecond
@@ -97,11 +100,18 @@ func (f *Flow) Allow(now time.Duration, urgent bool) (bytes int, again time.Dura
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.rate == 0 || now-l.paid > forgetAfter {
-		l.rate, l.ceiling, l.calm, l.ambient, l.speed = firstRate, 0, 100, 0, 0
+		l.rate, l.ceiling, l.calm, l.ambient, l.speed = firstRate, 0, eager, 0, 0
 		l.paid, l.round = now-turn, round{began: now}
 	}
 	if urgent {
-		l.urgentAt = now
+		// Under a low cap, what was booked or overdrawn may reach far ahead.
+		if !l.urgent(now) {
+			l.paid, l.booked = min(l.paid, now), 0
+			l.rate, l.ceiling, l.calm = max(l.rate, firstUrgentRate), 0, eager
+		}
+		if l.urgentAt = now; f.turnAt > now+urgentTarget {
+			f.turnAt, l.booked = 0, 0
+		}
 	}
 	piece := l.piece(now)
 	// The flow before may have overdrawn, as an entry cannot be cut.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -122,6 +123,14 @@ func (l *leader) needs(f *follower) bool {
 	return member.Role != directory.Learner && !l.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return id != f.id && l.keepsUp(id) })
 }
 
+// feedsMajority reports whether the range only waits for a follower that is catching up. Another leader
+// would have to begin that again.
+func (l *leader) feedsMajority() bool {
+	return slices.ContainsFunc(l.followers, func(f *follower) bool {
+		return f.held && (f.from != 0 || f.missing) && l.shard.now-l.shard.lane(f.id.Node()).answeredAt < patience && l.needs(f)
+	})
+}
+
 func (l *leader) risk() catchup.Priority {
 	voters, current := 0, 0
 	for _, member := range l.Descriptor.Replicas {
@@ -161,8 +170,12 @@ func (l *leader) tendBehind(f *follower, bound bool) (unfinished bool) {
 	}
 	if f.answerBy != 0 && s.now >= f.answerBy {
 		f.lag = lag{held: true, silences: f.silences + 1}
-	} else if !bound && f.nudged != s.view.Peers[f.id.Node()].Received.Epoch && !f.missing {
-		f.lag = lag{held: true} // a greeting binds it
+	}
+	// An answer binds it, so that it does not campaign. That takes its support, which comes a trip after it is live.
+	supports := s.view.Peers[f.id.Node()].Received.Epoch != 0
+	unbound := supports && !bound && f.from != 0
+	if unbound && s.now >= f.nudgeAt {
+		l.nudge(f)
 	}
 	switch {
 	case f.answerBy != 0 || l.lacksLog(f) && s.now < f.snapshotAt:
@@ -170,12 +183,14 @@ func (l *leader) tendBehind(f *follower, bound bool) (unfinished bool) {
 		l.greet(f)
 	case needed:
 		l.enqueue(f, catchup.Needed)
+	case !supports && f.from == 0:
+		return false // visitAll comes with its support
 	case f.from == 0 && !f.missing && f.silences == 0:
 		l.enqueue(f, catchup.Greeting)
 	default:
 		l.enqueue(f, l.risk())
 	}
-	return f.queued == 0
+	return f.queued == 0 || unbound
 }
 
 func (l *leader) greet(f *follower) {

@@ -26,11 +26,12 @@ type lane struct {
 
 // line is a shard's work for one lane.
 type line struct {
-	node  base.NodeID
-	lane  *lane
-	flow  *catchup.Flow
-	queue catchup.Queue[waiter]
-	busy  bool
+	node       base.NodeID
+	lane       *lane
+	flow       *catchup.Flow
+	queue      catchup.Queue[waiter]
+	busy       bool
+	answeredAt time.Duration
 }
 
 // waiter is a leader's follower, or else a snapshot that is sent without leading.
@@ -157,7 +158,9 @@ func (s *shard) onProbe(from base.NodeID, m *message) {
 	switch c := &s.catchingUp; {
 	case m.Probe == nil:
 	case m.Kind == probed:
-		s.lane(from).flow.Answered(s.now, s.view.Peers[from].RoundTrip, *m.Probe)
+		line := s.lane(from)
+		line.answeredAt = s.now
+		line.flow.Answered(s.now, s.view.Peers[from].RoundTrip, *m.Probe)
 	default:
 		if c.probes = append(c.probes, heldProbe{Probe: m.Probe.Probe, from: from, since: s.now}); m.Kind == probeGreeted {
 			c.hushedUntil = max(c.hushedUntil, s.now+hushFor)

@@ -192,7 +192,7 @@ func (l *leader) tendLease() bool {
 	supported := l.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return s.live(id.Node()) && l.support(id) != 0 })
 	if ok && supported && l.table != nil && l.covers(now.Latest) {
 		l.unleasedAt = 0
-	} else if l.unleasedAt == 0 {
+	} else if l.unleasedAt == 0 || ok && supported && l.feedsMajority() {
 		l.unleasedAt = s.now
 	}
 	if l.unleasedAt != 0 && s.now-l.unleasedAt > patience || l.heir != 0 && s.now-l.yieldedAt > patience {

@@ -16,10 +16,11 @@ const (
 // plan is the shape of one run. Each seed gets only some of the programs and faults: a rare interleaving
 // is likelier in a run that does a few things often than in one that does everything.
 type plan struct {
-	nodes     []world.Region // the first is the founder
-	limits    replica.Limits
-	deadAfter time.Duration
-	syncTime  time.Duration // of a healthy disk, at most
+	nodes       []world.Region // the first is the founder
+	limits      replica.Limits
+	catchUpRate int64
+	deadAfter   time.Duration
+	syncTime    time.Duration // of a healthy disk, at most
 
 	splits   int // before the clients start
 	clients  int
