@@ -78,6 +78,11 @@ func (t *Txn) recheckLocked(ctx context.Context) error {
 	if !t.askedLocks {
 		return nil
 	}
+	if t.behind() { // a statement failed with a newer row in hand, which may be what an earlier change reported
+		if err := t.advance(ctx); err != nil {
+			return err
+		}
+	}
 	at := max(t.snapshot, t.newest)
 	var part rpc.Part
 	t.entries.Scan(func(_ base.Key, e *entry) bool {
