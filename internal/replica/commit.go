@@ -26,14 +26,13 @@ type attempt struct {
 	applied   bool            // its record is
 	resolving bool            // its outcome is proposed, or will be once it is folded
 	waiting   []*request      // served again when one of its entries is applied
-	since     time.Duration
 }
 
 func (l *leader) addAttempt(id base.TxnID, a *attempt) *attempt {
 	if l.attempts == nil {
 		l.attempts = map[base.TxnID]*attempt{}
 	}
-	l.attempts[id], a.since = a, l.shard.now
+	l.attempts[id] = a
 	return a
 }
 
@@ -270,8 +269,10 @@ func (l *leader) tendAttempts() {
 		return
 	}
 	var abandoned []*state.Record
+	// The age is the record's own: counted from each new lease, it would never come while the lease kept moving.
+	now, _ := l.shard.cfg.Clock.Now()
 	for id, a := range l.attempts {
-		if a.applied && !a.resolving && (l.shard.now-a.since > abandonedAfter || !l.shard.running(id.Gateway)) {
+		if a.applied && !a.resolving && (now.Earliest.Sub(a.prepared.Time) > abandonedAfter || !l.shard.running(id.Gateway)) {
 			abandoned = append(abandoned, a.prepared.Record)
 		}
 	}

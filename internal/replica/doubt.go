@@ -176,7 +176,7 @@ func (r *replica) startPoll(round int) {
 	for _, id := range asked {
 		if id.Node() != r.id.Node() && !s.writtenOff(id.Node()) {
 			m := r.message(poll, id)
-			m.Nonce, d.waiting = d.nonce, append(d.waiting, id)
+			m.Nonce, m.Descriptor, d.waiting = d.nonce, r.Descriptor, append(d.waiting, id)
 			r.send(m)
 		}
 	}
@@ -197,6 +197,9 @@ func (s *shard) onPoll(r *replica, m *message) {
 		answer.Descriptor = r.newestMembers()
 	} else {
 		answer.Descriptor = newestMembers(log, nil, 0)
+		if hard.Replica == m.To && !hard.Destroyed { // its log may set a floor that only it can meet
+			s.askForSnapshot(m, m.Descriptor.Span.Start)
+		}
 	}
 	// One that has been removed cannot say what it had. It can only point to the voters that came after it.
 	removed := hard.Replica > m.To || hard.Replica == m.To && hard.Destroyed

@@ -168,8 +168,8 @@ func (r *replica) receive(from base.Process, m *message) {
 	case missing, doubting:
 		if r.lead != nil && m.Term == r.term {
 			r.lead.onTrouble(from, m)
-		} else if r.lead == nil && m.Kind == missing && r.campaigns > 1 && r.Descriptor.Has(m.from()) {
-			// It missed the split that started this range, and its vote may be the one that is lacking.
+		} else if r.lead == nil && m.Kind == missing && (r.campaigns > 1 || r.doubt != nil) && r.Descriptor.Has(m.from()) {
+			// It missed the split that started this range, or has lost its rows. Its vote or its log may be what is lacking.
 			r.offerSnapshot(m.from())
 		}
 	}
@@ -190,15 +190,20 @@ type earlyMessage struct {
 func (s *shard) onUnknownRange(from base.Process, m *message) {
 	switch e := &s.early; {
 	case m.Type == raftpb.MsgHeartbeat || m.Type == raftpb.MsgPreVote:
-		// If another range has its keys, that one will split or be removed first.
-		if in := s.snapshots.incoming[m.Range]; s.store.spans.owner(m.Start) == 0 || in != nil && in.holds && in.done == nil {
-			s.send(from.Node, m.answer(missing))
-		}
+		s.askForSnapshot(m, m.Start)
 	case len(e.fresh) < 4096 && len(e.fresh[m.Range]) < 2:
 		if e.fresh == nil {
 			e.fresh = map[base.RangeID][]earlyMessage{}
 		}
 		e.fresh[m.Range] = append(e.fresh[m.Range], earlyMessage{from, *m})
+	}
+}
+
+// askForSnapshot answers a message for a replica that is not here, of a range that starts at a key. If another
+// range has that key, it will split or be removed first.
+func (s *shard) askForSnapshot(m *message, start base.Key) {
+	if in := s.snapshots.incoming[m.Range]; s.store.spans.owner(start) == 0 || in != nil && in.holds && in.done == nil {
+		s.send(m.from().Node(), m.answer(missing))
 	}
 }
 
