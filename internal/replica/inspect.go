@@ -29,7 +29,12 @@ type Lease struct {
 	Node      base.NodeID
 	Term      uint64
 	Mark, End base.Timestamp
+
+	leader *leader
 }
+
+// Support returns until when the leader counts on a replica to elect nobody else.
+func (l Lease) Support(id directory.ReplicaID) base.Timestamp { return l.leader.support(id) }
 
 // Inspector reads the shards' own state without their knowing, so that looking changes nothing. It may be used
 // only while no task runs, which only the simulator can see to.
@@ -53,11 +58,17 @@ func (in Inspector) Leases(leases []Lease) []Lease {
 	for _, s := range in.st.shards {
 		for _, r := range s.replicas {
 			if l := r.lead; l != nil && l.open() {
-				leases = append(leases, Lease{l.Descriptor, l.id.Node(), l.term, l.mark, max(l.leaseEnd, l.supported())})
+				leases = append(leases, Lease{l.Descriptor, l.id.Node(), l.term, l.mark, max(l.leaseEnd, l.supported()), l})
 			}
 		}
 	}
 	return leases
+}
+
+// Free reports whether a follower would vote now, though it has heard nothing of the end of a lease.
+func (in Inspector) Free(id directory.ReplicaID, of Lease) bool {
+	r := in.st.shard(of.ID).replicas[of.ID]
+	return r != nil && r.id == id && r.raft != nil && r.term <= of.Term && r.released < of.Term && in.st.mayVote.Load() && !r.bound()
 }
 
 func (r *replica) report() Report {

@@ -32,6 +32,7 @@ type order struct {
 	planned    bool // with the gateway's cached catalog
 	staleness  time.Duration
 	timeout    time.Duration
+	persists   bool // go on after a statement has failed
 	abandon    bool // roll back at the end
 }
 
@@ -74,7 +75,7 @@ func (c *cluster) nextOrder() *order {
 		c.retries = c.retries[1:]
 		return o
 	}
-	o := &order{whole: c.oneIn(2), planned: c.oneIn(4), abandon: c.oneIn(20)}
+	o := &order{whole: c.oneIn(2), planned: c.oneIn(4), persists: c.oneIn(3), abandon: c.oneIn(20)}
 	if c.oneIn(8) {
 		o.timeout = c.upTo(oneOf(c.rand, 200*ms, 2*second))
 	}
@@ -185,7 +186,8 @@ func (s *session) runStatements(o *order) error {
 			if !errors.Is(err, errDeclined) {
 				s.record.Steps = s.record.Steps[:before] // the client saw none of it
 			}
-			if !errors.Is(err, kv.ErrLocked) || s.record.Guessed { // otherwise it goes on, as after a savepoint
+			// A client that has set a savepoint may go on after any error.
+			if s.record.Guessed || errors.Is(err, errDeclined) || errors.Is(err, errReplan) || !o.persists {
 				return err
 			}
 		}

@@ -43,11 +43,11 @@ type cluster struct {
 // node is a machine with its data folder.
 type node struct {
 	roster.Member
-	region  world.Region
-	joined  []roster.Member // as its admission told
-	disk    folder
-	backup  folder // an earlier copy
-	witness *witness.Page
+	region          world.Region
+	joined          []roster.Member // as its admission told
+	disk            folder
+	backup, earlier folder // the last two copies
+	witness         *witness.Page
 
 	stalledUntil time.Duration
 
@@ -89,7 +89,7 @@ func (c *cluster) running() []*node {
 }
 
 func (c *cluster) addNode(m roster.Member, region world.Region, all []roster.Member) {
-	n := &node{Member: m, region: region, joined: all, disk: newFolder(), backup: newFolder(), witness: new(witness.Page)}
+	n := &node{Member: m, region: region, joined: all, disk: newFolder(), backup: newFolder(), earlier: newFolder(), witness: new(witness.Page)}
 	c.nodes = append(c.nodes, n)
 	c.start(n)
 }
@@ -177,7 +177,7 @@ func (c *cluster) cutPower(n *node) {
 
 func (c *cluster) backUp(n *node) {
 	c.tell("%v's folder is copied", n)
-	n.backup = n.disk.synced()
+	n.earlier, n.backup = n.backup, n.disk.synced()
 }
 
 // restore puts a node's folder back to its last copy.

@@ -28,7 +28,11 @@ func (c *cluster) strike(faults []fault) {
 // losers waits for the cluster to be whole, and picks as many nodes as may then lose data: a minority.
 func (c *cluster) losers() (losers []*node) {
 	c.settle()
-	for range (min(len(c.nodes), placement.Copies) - 1) / 2 {
+	copies := placement.Copies
+	for _, r := range c.nodes[0].Cluster().Ranges() {
+		copies = min(copies, len(r.Replicas))
+	}
+	for range (copies - 1) / 2 {
 		if n := c.victim(); !slices.Contains(losers, n) {
 			losers = append(losers, n)
 		}
@@ -47,7 +51,11 @@ func oldDisks(c *cluster) {
 	restore := func(c *cluster) {
 		n := oneOf(c.rand, losers...)
 		c.restart(oneOf(c.rand, c.kill, c.cutPower), []*node{n})
-		if c.restore(n); c.oneIn(2) {
+		if c.restore(n); c.oneIn(4) {
+			c.tell("%v's rows are from the copy before, as when a running node's folder is copied", n)
+			n.disk.rows = n.earlier.synced().rows
+		}
+		if c.oneIn(2) {
 			c.start(n)
 		}
 	}
@@ -136,7 +144,7 @@ func regionLoss(c *cluster) {
 	for _, n := range c.nodes {
 		regions[n.region] = true
 	}
-	if len(regions) < 3 || len(c.nodes)-len(lost) <= min(len(c.nodes), placement.Copies)/2 { // it has a majority
+	if len(regions) < 3 { // one of them has a majority
 		storm(c)
 		return
 	}

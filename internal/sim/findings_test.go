@@ -73,7 +73,23 @@ func TestFinding04AForgottenTransferIsNotAppliedAgain(t *testing.T) {
 }
 
 func TestFinding05NothingIsWrittenUnderAnEarlierCommit(t *testing.T) {
-	tell(t, func(p *plan) { busy(transfer, blindPair, read)(p); p.splits = 4 }, peace)
+	tell(t, idle, func(c *cluster) {
+		c.splitAt(c.nodes[0], "c")
+		near := c.pin(world.EUCentral)
+		for range 10 {
+			// The older transaction comes from afar, and waits for the younger, whose timestamp a read
+			// of its other range has raised.
+			older := c.send(c.in(world.USWest)[0], &order{whole: true, statements: []statement{overwriting("a0")}})
+			c.pass(10 * ms)
+			younger := c.send(c.in(world.EUWest)[0], &order{whole: true, statements: []statement{overwriting("a0", "c0")}})
+			c.pass(14 * ms)
+			c.send(near, &order{statements: []statement{doing(kv.Op{Key: "c1"})}})
+			c.pass(500*ms + c.upTo(100*ms))
+			if older.record.Version.Time <= younger.record.Version.Time {
+				c.fail("%v\nwas written under %v", older.record, younger.record)
+			}
+		}
+	})
 }
 
 func blindPair(c *cluster, o *order) { o.statements = []statement{overwriting(c.key(), c.key())} }
@@ -94,7 +110,7 @@ func TestFinding06RecoveryNeedsARecordOfEveryKeyAfterASplit(t *testing.T) {
 }
 
 func TestFinding07TwoAddsAtOneTimestampBothCount(t *testing.T) {
-	tell(t, func(p *plan) { p.clients, p.splits = 0, 0 }, func(c *cluster) {
+	tell(t, idle, func(c *cluster) {
 		c.splitAt(c.nodes[0], "c", "e")
 		near, far := c.pin(world.EUCentral), c.in(world.USWest)[0]
 		addAnd := func(other base.Key) *call {
@@ -136,14 +152,11 @@ func TestFinding09AGatewayCountsOnlyAMajorityOfOneTerm(t *testing.T) {
 }
 
 func TestFinding10PreparesNeverWaitInACircle(t *testing.T) {
-	tell(t, func(p *plan) { busy(blindPair)(p); p.splits = 4 }, func(c *cluster) {
-		from := len(c.txns)
-		peace(c)
-		for _, t := range c.txns[from:] {
-			if t.Guessed && min(t.End, c.Now())-t.Start > 3*second {
-				c.fail("a whole transaction was stuck: %v", t)
-			}
-		}
+	tell(t, idle, func(c *cluster) {
+		west, east := c.pinSpan(base.Span{End: "c"}, world.USWest), c.pinSpan(base.Span{Start: "c", End: base.MaxKey}, world.EUCentral)
+		both := &order{whole: true, statements: []statement{overwriting("a0", "c0")}}
+		one, two := c.send(west, both), c.send(east, both)
+		c.within(2*second, "both commit", func() bool { return one.done && one.err == nil && two.done && two.err == nil })
 	})
 }
 

@@ -3,11 +3,34 @@ package sim
 // A story for each bug in journal/bugs.md that the simulator can show. planted_test.go puts each back.
 
 import (
+	"slices"
 	"testing"
 
+	"regionfast/internal/base"
+	"regionfast/internal/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/replica"
+	"regionfast/internal/row"
 	"regionfast/internal/sim/world"
 )
+
+func TestNothingIsAcknowledgedBeforeItsSync(t *testing.T) {
+	tell(t, func(p *plan) { busy(blindPair)(p); p.syncTime = 300 * ms }, func(c *cluster) {
+		for _, n := range c.nodes {
+			c.cutPower(n)
+		}
+	})
+}
+
+func TestASnapshotKeepsAFollowersPromise(t *testing.T) {
+	tell(t, func(p *plan) { p.limits.LogBytes, p.limits.Checkpoints = 0, 700*ms }, func(c *cluster) {
+		c.pin(world.USWest)
+		c.sever(replication, c.in(world.EUCentral)...)
+		c.pass(8 * second)
+		c.closing = true
+		c.pass(second)
+	})
+}
 
 func TestABlindWriteKeepsTheConditionsOfAnEarlierChange(t *testing.T) {
 	tell(t, busy(func(c *cluster, o *order) {
@@ -23,12 +46,24 @@ func TestAGetBesideAChangeLosesNoWrite(t *testing.T) {
 func TestAFailedLockLeavesNoMixedState(t *testing.T) {
 	tell(t, busy(blindPair, lockAndRewrite, func(c *cluster, o *order) {
 		key := c.key()
-		o.whole, o.statements = false, []statement{
+		o.whole, o.persists, o.statements = false, true, []statement{
 			doing(kv.Op{Key: c.key()}),
-			doing(kv.Op{Kind: kv.Lock, Key: key, Wait: kv.NoWait}, kv.Op{Kind: kv.Lock, Key: c.key(), Wait: kv.NoWait}),
+			doing(kv.Op{Kind: kv.Lock, Key: key}),
 			doing(kv.Op{Key: key}),
 		}
 	}), peace)
+}
+
+func TestAReadOnlyCommitNoticesAFailedLock(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		wait := func(s *session) error { return host.Sleep(s.ctx, s.process, 2*second) }
+		c.send(c.nodes[0], &order{persists: true, statements: []statement{
+			scanning(accounts, 0, false), wait, changing(false, "a0", &row.Change{}), doing(kv.Op{Kind: kv.Lock, Key: "a0"}),
+		}})
+		c.pass(second)
+		c.mustCommit(deleting("a0"))
+		c.pass(6 * second)
+	})
 }
 
 func TestALongWaitIsNotDeclinedOnACollectedRow(t *testing.T) {
@@ -38,11 +73,49 @@ func TestALongWaitIsNotDeclinedOnACollectedRow(t *testing.T) {
 	}, func(c *cluster) { c.pass(12 * second) })
 }
 
+func TestARecordIsRecoveredThoughItsLeaseKeepsMoving(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		gateway := c.in(world.USWest)[0]
+		c.pin(world.USEast)
+		c.filters = append(c.filters, &filter{ids([]*node{gateway}), func(m world.Message) bool {
+			return isRequest(m) && c.Label() == nil // its prepare gets through, and its outcome never
+		}})
+		c.send(gateway, &order{whole: true, statements: []statement{overwriting("a0")}})
+		for _, region := range []world.Region{world.USCentral, world.USEast, world.USCentral, world.USEast} {
+			c.pass(2 * second)
+			n := c.in(region)[0]
+			n.process.Go(func() { _ = n.Cluster().SetHome(t.Context(), base.Everything, n.Region) })
+		}
+		if slices.ContainsFunc(c.inspect(), func(r replica.Report) bool { return len(r.Records) > 0 }) {
+			c.fail("the record is still there")
+		}
+	})
+}
+
+func TestAReplicaWithTheBestLogAndNoRowsGetsASnapshot(t *testing.T) {
+	tell(t, func(p *plan) { idle(p); p.nodes = p.nodes[:3] }, func(c *cluster) {
+		leader := c.pin(world.USEast)
+		c.backUp(leader)
+		c.mustCommit(overwriting("a0"))
+		c.pass(4 * second) // until the log has been cut beyond the copy's rows
+		c.sever(replication, leader)
+		c.send(leader, &order{whole: true, statements: []statement{overwriting("a1")}}) // an entry that only it gets
+		c.pass(200 * ms)
+		for _, n := range c.nodes {
+			c.cutPower(n)
+		}
+		leader.disk.rows = leader.backup.synced().rows
+	})
+}
+
 func TestAHandoverToANewVoterCompletes(t *testing.T) {
 	tell(t, func(p *plan) { p.clients, p.splits = 0, 4 }, func(c *cluster) {
 		c.pin(world.USEast)
 		c.grow(world.USEast, world.USEast)
-		c.within(5*second, "the ranges have moved", c.whole)
+		for range 30 {
+			c.within(second, "every range has a lease", func() bool { return len(c.leases) == len(c.nodes[0].Cluster().Ranges()) })
+			c.pass(100 * ms)
+		}
 	})
 }
 

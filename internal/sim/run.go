@@ -67,7 +67,7 @@ func (c *cluster) found() {
 	regions := c.plan.nodes
 	founder := roster.Founder(roster.Member{Region: regions[0].String(), Address: "founder"})
 	c.addNode(founder, regions[0], []roster.Member{founder})
-	c.Every(50*ms, func() {
+	c.Every(lookEvery, func() {
 		c.lowestLatest()
 		c.checkLeases()
 	})
@@ -91,6 +91,7 @@ func (c *cluster) found() {
 	c.pass(1200*ms + c.upTo(2*second))
 	for _, n := range c.nodes {
 		n.backup = n.disk.synced()
+		n.earlier = n.backup
 	}
 }
 

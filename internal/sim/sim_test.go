@@ -50,7 +50,7 @@ func eachSeed(from, count uint64, run func(uint64) Result, done func(uint64, Res
 func TestSeeds(t *testing.T) {
 	var sum Result
 	var failed []uint64
-	ran := 0
+	ran, slowest, slowestSeed := 0, time.Duration(0), uint64(0)
 	eachSeed(*first, *seeds, Run, func(seed uint64, r Result) bool {
 		if *seeds == 1 {
 			t.Logf("\n%s\n%v", r.Story, r.Err)
@@ -59,6 +59,11 @@ func TestSeeds(t *testing.T) {
 			headline, _, _ := strings.Cut(r.Err.Error(), "\n")
 			t.Errorf("seed %d: %.200s", seed, headline)
 			failed = append(failed, seed)
+		}
+		for _, took := range r.Recoveries {
+			if took > slowest {
+				slowest, slowestSeed = took, seed
+			}
 		}
 		sum.Took, sum.Steps, sum.Recoveries = sum.Took+r.Took, sum.Steps+r.Steps, append(sum.Recoveries, r.Recoveries...)
 		sum.Committed, sum.Failed, sum.Unknown = sum.Committed+r.Committed, sum.Failed+r.Failed, sum.Unknown+r.Unknown
@@ -71,7 +76,8 @@ func TestSeeds(t *testing.T) {
 		ran, *first, sum.Took.Round(second), sum.Steps, sum.Committed, sum.Failed, sum.Unknown)
 	if took := sum.Recoveries; len(took) > 0 {
 		slices.Sort(took)
-		t.Logf("%d lost regions; every range took a write after %v at the median, and %v at most", len(took), took[len(took)/2], took[len(took)-1])
+		t.Logf("%d lost regions; every range took a write after %v at the median, %v at p99, and %v at most (seed %d)",
+			len(took), took[len(took)/2], took[len(took)*99/100], slowest, slowestSeed)
 	}
 	if slices.Sort(failed); len(failed) > 0 {
 		t.Errorf("%d seeds failed: %v\nreplay one with: go test ./internal/sim -run TestSeeds -seeds 1 -first %d", len(failed), failed, failed[0])

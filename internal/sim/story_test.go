@@ -53,6 +53,9 @@ func busy(programs ...program) func(*plan) {
 	return func(p *plan) { p.programs, p.clients, p.think, p.hotRows = programs, 16, 50*ms, 2 }
 }
 
+// idle has no clients, and one range.
+func idle(p *plan) { p.clients, p.splits = 0, 0 }
+
 func striking(faults ...fault) episode {
 	return func(c *cluster) {
 		c.faults = faults
@@ -76,10 +79,12 @@ func (c *cluster) splitAt(n *node, keys ...base.Key) {
 }
 
 // pin keeps every lease in one region, and returns its node.
-func (c *cluster) pin(region world.Region) *node {
+func (c *cluster) pin(region world.Region) *node { return c.pinSpan(base.Everything, region) }
+
+func (c *cluster) pinSpan(span base.Span, region world.Region) *node {
 	done := false
 	c.command(func(ctx context.Context, n *node) error {
-		return n.Cluster().SetHome(ctx, base.Everything, region.String())
+		return n.Cluster().SetHome(ctx, span, region.String())
 	}, func() { done = true })
 	c.within(patience, "the home is set", func() bool { return done })
 	c.settle()

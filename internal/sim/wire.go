@@ -14,6 +14,9 @@ import (
 	"regionfast/internal/sim/world"
 )
 
+// lookEvery is how often all clocks and leases are checked.
+const lookEvery = 50 * ms
+
 // wire is what the run has learned from the gateways' messages. A broken invariant shows here at once,
 // where a client would see it only if it looked at the right row at the right moment.
 type wire struct {
@@ -130,8 +133,10 @@ func (c *cluster) lowestLatest() base.Timestamp {
 	return lowest
 }
 
-// checkLeases demands that no leader could still read where a later one, of any of its keys, could write.
+// checkLeases demands that no leader could still read where a later one, of any of its keys, could write, and
+// that each promise which a leader counts on is being kept.
 func (c *cluster) checkLeases() {
+	past := c.past.Add(2 * lookEvery) // a node may have seen more since the last look, and then lost its time
 	c.leases = c.leases[:0]
 	for _, n := range c.nodes {
 		if n.up() {
@@ -139,6 +144,11 @@ func (c *cluster) checkLeases() {
 		}
 	}
 	for _, old := range c.leases {
+		for _, r := range old.Replicas {
+			if n := c.node(r.ID.Node()); n != nil && n.up() && n.ID != old.Node && old.Support(r.ID) > past && n.Inspector().Free(r.ID, old) {
+				c.fail("n%d counts on %v for its lease of r%d in term %d, but that is free to vote", old.Node, n, old.ID, old.Term)
+			}
+		}
 		for _, later := range c.leases {
 			if (old.ID == later.ID && old.Term < later.Term || old.ID != later.ID && old.Generation < later.Generation) &&
 				old.Span.Overlaps(later.Span) && old.End > later.Mark+1 {

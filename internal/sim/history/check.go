@@ -105,7 +105,7 @@ func (o *Order) fit(t *Txn, steps []Step, from int) (place int, err error) {
 func (t *Txn) claims() (claims [][]Step) {
 	if t.Outcome == Committed {
 		steps := t.Steps
-		if len(steps) > 1 && steps[0].Kind == Plan && steps[1].Kind != Get && steps[1].Kind != Scan {
+		if len(steps) > 0 && steps[0].Kind == Plan && (len(steps) == 1 || steps[1].Kind != Get && steps[1].Kind != Scan) {
 			steps = steps[1:] // it may have asked no range, and only ranges know of fences
 		}
 		return [][]Step{steps}
