@@ -28,3 +28,7 @@ is still a trip for each, and it reads, and so can conflict on, rows that nobody
 
 **Not done: filters and aggregates at the ranges.** On one local node, `sum(balance)` over a million rows took 0.74 s, of which the profile gives a quarter to the gateway and most of the rest to
 reading the store. Across regions the rows also cross the WAN.
+
+**SKIP LOCKED.** Six workers in three regions each take the first free job and delete it. With the scan inside the transaction, 23 of 48 failed with `40001`: each had read the jobs that
+the others then deleted. The scan now reads outside, and the transaction answers only for the rows that it locks: 2 of 192 failed, for a reason that we have not found. The first try
+at this changed nothing, because of a second fault: `WHERE id = (SELECT ... FOR UPDATE)` counted as volatile, and so was a full scan.

@@ -99,9 +99,9 @@ func (s *Session) lockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 			return false, err
 		}
 		if lock.holder == nil {
-			// This write moves the next holder's snapshot past our commit. And should the lock be lost with
+			// This deletion moves the next holder's snapshot past our commit. And should the lock be lost with
 			// its leaseholder, two that think they hold it cannot both commit.
-			txn.Put(key, []byte{})
+			txn.Put(key, nil)
 		}
 		if s.advisory == nil {
 			s.advisory = map[base.Key]*advisoryLock{}

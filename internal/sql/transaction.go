@@ -89,6 +89,14 @@ func (s *Session) Txn() kv.Txn {
 	return txn
 }
 
+// Aside implements exec.Session.
+func (s *Session) Aside() kv.Txn {
+	if s.txn.wrote {
+		return nil
+	}
+	return s.engine.config.DB.Begin(kv.Options{Catalog: &s.pin})
+}
+
 // Use implements exec.Session.
 func (s *Session) Use(tables []*catalog.Table) error { return s.pin.Use(tables) }
 

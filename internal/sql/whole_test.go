@@ -205,6 +205,19 @@ func TestLocks(t *testing.T) {
 	b.expect("SELECT pg_try_advisory_lock(8)", "t; SELECT 1")
 }
 
+func TestTheWorkersOfAQueueDoNotConflict(t *testing.T) {
+	a, _ := open(t, "CREATE TABLE jobs (id int PRIMARY KEY, due int, done bool); INSERT INTO jobs SELECT i, -i, false FROM generate_series(1, 9) i")
+	b := connect(t, a.engine)
+	for order, want := range map[string][2]string{"id": {"1", "2"}, "due": {"9", "8"}} {
+		take := "BEGIN; UPDATE jobs SET done = true WHERE id IN (SELECT id FROM jobs WHERE NOT done ORDER BY " + order + " LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id"
+		a.expect(take, "BEGIN; "+want[0]+"; UPDATE 1")
+		b.expect(take, "BEGIN; "+want[1]+"; UPDATE 1")
+		a.must("COMMIT")
+		b.must("COMMIT")
+	}
+	a.expect("INSERT INTO jobs VALUES (0, 0, false); SELECT id FROM jobs WHERE NOT done LIMIT 1 FOR UPDATE SKIP LOCKED", "INSERT 0 1; 0; SELECT 1")
+}
+
 func TestAStatementOverItsMemoryFailsAlone(t *testing.T) {
 	c, _ := open(t)
 	c.expect("SELECT repeat('x', 1000) || i FROM generate_series(1, 100000) i ORDER BY 1", "ERROR 53200")

@@ -80,6 +80,9 @@ type Output struct {
 // Session is what a running plan needs of its session.
 type Session interface {
 	Txn() kv.Txn
+	// Aside begins a transaction for reads that the session's own need not answer for. It returns nil if that
+	// has written, since the other would not see it.
+	Aside() kv.Txn
 	Guessing() bool // see kv.Options.Guess
 	Use(tables []*catalog.Table) error
 	// NewRowID returns a key for a row of a table with no primary key.
@@ -126,6 +129,7 @@ type Context struct {
 	stack    []types.Value // arguments of the calls in progress
 	scratch  []byte
 	writes   writeSet
+	aside    kv.Txn // of the running LockRows
 	ticks    uint
 	used     int64
 	reserved int64
@@ -201,7 +205,11 @@ func (c *Context) do(ops []kv.Op) error {
 	if len(ops) == 0 {
 		return nil
 	}
-	err := c.Session.Txn().Do(c.ctx(), ops)
+	return c.doIn(c.Session.Txn(), ops)
+}
+
+func (c *Context) doIn(txn kv.Txn, ops []kv.Op) error {
+	err := txn.Do(c.ctx(), ops)
 	c.Contacted = c.Contacted || err == nil
 	return err
 }

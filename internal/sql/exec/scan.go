@@ -34,6 +34,8 @@ type Scan struct {
 	// Lock, for a Point scan, locks the rows instead of reading them at the snapshot.
 	Lock bool
 	Wait kv.WaitPolicy
+	// Stored, if not 0, is a slot for the row as it is stored, for a LockRows that has it as its Peek.
+	Stored Slot
 	// Cache, if not 0, is where a Prefetch leaves rows.
 	Cache int
 }
@@ -56,7 +58,7 @@ type KeyTerm struct {
 
 // Parts implements Node.
 func (s *Scan) Parts() Parts {
-	p := Parts{Exprs: []*Expr{s.Filter}, Makes: append(slices.Clip(s.Slots), s.Key)}
+	p := Parts{Exprs: []*Expr{s.Filter}, Makes: append(slices.Clip(s.Slots), s.Key, s.Stored)}
 	for _, r := range s.Ranges {
 		for _, term := range slices.Concat(r.Equal, r.Bounds) {
 			p.Exprs = append(p.Exprs, term.Value)
@@ -183,11 +185,22 @@ func (s *Scan) load(c *Context, key base.Key, stored []byte) (bool, error) {
 	if s.Key != 0 {
 		c.slots[s.Key] = types.NewString(string(key))
 	}
+	if s.Stored != 0 {
+		c.slots[s.Stored] = types.NewString(string(stored))
+	}
 	if err := s.Table.Decode(key, stored, s.Slots, c.slots); err != nil {
 		return false, err
 	}
 	ok, err := s.Filter.Holds(c)
 	return ok && err == nil, err
+}
+
+// txn returns the transaction that the scan reads through.
+func (s *Scan) txn(c *Context) kv.Txn {
+	if s.Stored != 0 && c.aside != nil {
+		return c.aside
+	}
+	return c.Session.Txn()
 }
 
 // visitor is given a row, and its key in the index by which it was found.
@@ -200,7 +213,7 @@ func (s *Scan) read(c *Context, spans []base.Span, wanted int, visit visitor) er
 	}
 	// An index or a rewritten table does not exist at snapshots before its definition.
 	if !s.Lock || s.Index != s.Table.Primary {
-		if _, err := c.Session.Txn().Snapshot(c.ctx(), s.Table.Written); err != nil {
+		if _, err := s.txn(c).Snapshot(c.ctx(), s.Table.Written); err != nil {
 			return err
 		}
 	}
@@ -234,7 +247,7 @@ func (s *Scan) read(c *Context, spans []base.Span, wanted int, visit visitor) er
 }
 
 func (s *Scan) page(c *Context, span base.Span, limit int) ([]kv.Pair, base.Span, error) {
-	page, rest, err := c.Session.Txn().Scan(c.ctx(), span, limit, s.Reverse)
+	page, rest, err := s.txn(c).Scan(c.ctx(), span, limit, s.Reverse)
 	c.Contacted = c.Contacted || err == nil
 	return page, rest, err
 }
@@ -289,7 +302,7 @@ func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
 				ops[i] = s.rowOp(spans[i].Start)
 			}
 		}
-		if err := c.do(ops); err != nil {
+		if err := c.doIn(s.txn(c), ops); err != nil {
 			return err
 		}
 		page := make([]kv.Pair, 0, len(ops))
@@ -321,7 +334,7 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 		for i, entry := range entries {
 			ops[i] = s.rowOp(s.Table.RowKeyOf(entry.Key, entry.Row))
 		}
-		if err := c.do(ops); err != nil {
+		if err := c.doIn(s.txn(c), ops); err != nil {
 			return err
 		}
 		for i, op := range ops {
@@ -384,65 +397,4 @@ func (s *VirtualScan) rows(c *Context, emit func([]types.Value) error) error {
 		return err
 	}
 	return emit([]types.Value{types.NewInt(last), types.NewInt(0), types.NewBool(called)})
-}
-
-// LockRows locks the rows that its input has read, for FOR UPDATE. If one has changed since, package
-// kv has the statement run again, so the values in hand are the newest.
-type LockRows struct {
-	Input  Node
-	Keys   []Slot
-	Wait   kv.WaitPolicy
-	Carry  []Slot // includes Keys
-	Wanted *Expr  // if set, no more rows than this are locked
-}
-
-// Parts implements Node.
-func (l *LockRows) Parts() Parts { return Parts{Inputs: []Node{l.Input}, Reads: l.Keys} }
-
-// Run implements Node.
-func (l *LockRows) Run(c *Context, emit func() error) error {
-	wanted := int64(1) << 62
-	if l.Wanted != nil {
-		if v, err := l.Wanted.Eval(c); err == nil && !v.IsNull() {
-			wanted = v.Int()
-		}
-	}
-	var rows buffer
-	var ops []kv.Op
-	var ends []int // of each row's ops
-	flush := func() error {
-		if err := c.do(ops); err != nil {
-			return err
-		}
-		start := 0
-		for i, end := range ends {
-			rows.load(c, l.Carry, i)
-			if !slices.ContainsFunc(ops[start:end], func(op kv.Op) bool { return !op.Done }) {
-				wanted--
-				if err := emit(); err != nil {
-					return err
-				}
-			}
-			start = end
-		}
-		rows.free(c)
-		ops, ends = ops[:0], ends[:0]
-		return nil
-	}
-	err := l.Input.Run(c, func() error {
-		for _, slot := range l.Keys {
-			if key := c.slots[slot]; !key.IsNull() {
-				ops = append(ops, kv.Op{Kind: kv.Lock, Wait: l.Wait, Key: base.Key(key.Str())})
-			}
-		}
-		ends = append(ends, len(ops))
-		if err := rows.add(c, l.Carry); err != nil || int64(rows.rows) < min(wanted, batchRows) {
-			return err
-		}
-		return flush()
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
 }

@@ -189,7 +189,6 @@ func keyTerm(key *expr, own slotSet, e *expr) (term exec.KeyTerm, isBound, ok bo
 		l, r, ok := equality(e.Args[1])
 		return exec.KeyTerm{Value: e.Args[0], Many: true}, false, ok && isKey(l) && r.Op == exec.Column && r.Slot == e.Slot && given(e.Args[0])
 	case e.Op == exec.Query:
-		// The subquery runs once either way, so it may be volatile.
 		sub := e.Sub
 		ok = sub.Kind == exec.AnyRow && sub.Probe != nil && len(sub.Free) == 0 && isKey(sub.Probe) && sub.Build.Op == exec.Column
 		return exec.KeyTerm{Value: &expr{Op: exec.Query, Sub: sub, Type: key.Type}, Many: true}, false, ok

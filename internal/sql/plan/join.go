@@ -246,7 +246,7 @@ func (b *builder) prefetched(input node, trees []node, need slotSet, wanted *exp
 	for _, tree := range trees {
 		inside := makes(tree)
 		walkTree(tree, func(n node) {
-			if scan, ok := n.(*exec.Scan); ok && scan.Cache == 0 {
+			if scan, ok := n.(*exec.Scan); ok && scan.Cache == 0 && scan.Stored == 0 {
 				keys := scan.Parts().Exprs[1:]
 				if read := reads(keys...); read.meets(given) && !read.meets(inside) && !slices.ContainsFunc(keys, volatile) && !scan.Lock {
 					scan.Cache, p.Scans = b.newCache(), append(p.Scans, scan)

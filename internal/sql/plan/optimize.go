@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/types"
@@ -274,14 +275,22 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 	}
 	l.Input, _ = b.optimize(l.Input, below)
 	source := l.Input
-	if sort, ok := source.(*exec.Sort); ok {
+	sort, _ := source.(*exec.Sort)
+	if sort != nil {
 		source = sort.Input
 	}
-	if scan, ok := source.(*exec.Scan); ok && scan.Point && (d.wanted == nil || atMostOne(scan)) {
+	scan, ok := source.(*exec.Scan)
+	if ok && scan.Point && (d.wanted == nil || atMostOne(scan)) {
 		scan.Lock, scan.Wait = true, l.Wait
 		return filtered(l.Input, above)
 	}
 	l.Carry, l.Wanted = makes(l.Input).within(below.need).list(), below.wanted
+	if ok && l.Wait == kv.SkipLocked && scan.Stored == 0 {
+		l.Peek, scan.Stored = scan, b.newSlot()
+		if l.Carry = append(l.Carry, scan.Stored); sort != nil {
+			sort.Carry = append(sort.Carry, scan.Stored)
+		}
+	}
 	return filtered(l, above)
 }
 

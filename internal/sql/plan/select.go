@@ -132,6 +132,7 @@ type sortKey struct {
 }
 
 func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
+	b.refuse(s.GroupDistinct, "GROUP BY DISTINCT")
 	in := outer.inner()
 	root := cmp.Or[node](b.from(s.FromClause, in), exec.OneEmptyRow)
 	level := &level{own: makes(root), windowDefs: s.WindowClause}

@@ -130,9 +130,11 @@ func free(n node) (s slotSet) {
 	return s.minus(makes(n))
 }
 
+// volatile reports whether evaluating an expression again may give another value. A subquery that is not
+// correlated runs only once.
 func volatile(e *expr) bool {
 	return e.Contains(func(e *expr) bool {
-		return e.Op == exec.Call && e.Func.Volatility == builtin.Volatile || e.Op == exec.Query && e.Sub.Volatile
+		return e.Op == exec.Call && e.Func.Volatility == builtin.Volatile || e.Op == exec.Query && e.Sub.Volatile && e.Sub.Free != nil
 	})
 }
 

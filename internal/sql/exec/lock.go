@@ -1,0 +1,84 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// LockRows locks the rows that its input has read, for FOR UPDATE. If one has changed since, package
+// kv has the statement run again, so the values in hand are the newest.
+type LockRows struct {
+	Input  Node
+	Keys   []Slot
+	Wait   kv.WaitPolicy
+	Carry  []Slot // includes Keys
+	Wanted *Expr  // if set, no more rows than this are locked
+	// Peek, for SKIP LOCKED over one table, is its scan. That reads outside the transaction, which then
+	// relies only on the rows that it has locked, and skips one that has changed meanwhile as well. Otherwise
+	// the workers of a queue would all conflict, over the jobs that each had passed by.
+	Peek *Scan
+}
+
+// Parts implements Node.
+func (l *LockRows) Parts() Parts { return Parts{Inputs: []Node{l.Input}, Reads: l.Keys} }
+
+// Run implements Node.
+func (l *LockRows) Run(c *Context, emit func() error) error {
+	wanted := int64(1) << 62
+	if l.Wanted != nil {
+		if v, err := l.Wanted.Eval(c); err == nil && !v.IsNull() {
+			wanted = v.Int()
+		}
+	}
+	var aside kv.Txn
+	if l.Peek != nil {
+		if aside = c.Session.Aside(); aside != nil {
+			defer aside.Rollback()
+		}
+		defer func(outer kv.Txn) { c.aside = outer }(c.aside)
+		c.aside = aside
+	}
+	missed := func(op kv.Op) bool {
+		return !op.Done || aside != nil && (op.Row == nil || string(op.Row) != c.slots[l.Peek.Stored].Str())
+	}
+	var rows buffer
+	var ops []kv.Op
+	var ends []int // of each row's ops
+	flush := func() error {
+		if err := c.do(ops); err != nil {
+			return err
+		}
+		start := 0
+		for i, end := range ends {
+			rows.load(c, l.Carry, i)
+			if !slices.ContainsFunc(ops[start:end], missed) {
+				wanted--
+				if err := emit(); err != nil {
+					return err
+				}
+			}
+			start = end
+		}
+		rows.free(c)
+		ops, ends = ops[:0], ends[:0]
+		return nil
+	}
+	err := l.Input.Run(c, func() error {
+		for _, slot := range l.Keys {
+			if key := c.slots[slot]; !key.IsNull() {
+				ops = append(ops, kv.Op{Kind: kv.Lock, Wait: l.Wait, Key: base.Key(key.Str())})
+			}
+		}
+		ends = append(ends, len(ops))
+		if err := rows.add(c, l.Carry); err != nil || int64(rows.rows) < min(wanted, batchRows) {
+			return err
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
