@@ -114,6 +114,7 @@ type session struct {
 
 	txn       kv.Txn
 	record    *history.Txn
+	unseen    []history.Step // of a statement that has yet to return
 	savepoint kv.Savepoint
 	uses      []byte // the catalog that it was planned with
 }
@@ -141,7 +142,7 @@ func (s *session) run(o *order, guess bool) error {
 	if o.planned {
 		options.Catalog = s
 	}
-	s.txn, s.record = s.db.Begin(options), t
+	s.txn, s.record, s.unseen = s.db.Begin(options), t, nil
 	err := s.runStatements(o)
 	if err == nil {
 		t.Outcome = history.Unknown
@@ -177,19 +178,18 @@ func (s *session) runStatements(o *order) error {
 		s.note(history.Step{Kind: history.Lock, Key: o.key})
 		s.note(history.Step{Kind: history.Put, Key: o.key, Row: mark})
 	}
+	s.show()
 	for _, run := range o.statements {
-		before := len(s.record.Steps)
-		if err := s.txn.Statement(s.ctx, func() error {
-			s.record.Steps = s.record.Steps[:before]
+		err := s.txn.Statement(s.ctx, func() error {
+			s.unseen = nil
 			return run(s)
-		}); err != nil {
-			if !errors.Is(err, errDeclined) {
-				s.record.Steps = s.record.Steps[:before] // the client saw none of it
-			}
-			// A client that has set a savepoint may go on after any error.
-			if s.record.Guessed || errors.Is(err, errDeclined) || errors.Is(err, errReplan) || !o.persists {
-				return err
-			}
+		})
+		if err == nil || errors.Is(err, errDeclined) {
+			s.show()
+		}
+		// A client that has set a savepoint may go on after any error.
+		if err != nil && (!o.persists || s.record.Guessed || errors.Is(err, errDeclined) || errors.Is(err, errReplan)) {
+			return err
 		}
 		if !s.record.Guessed && len(o.statements) > 1 && s.c.oneIn(6) {
 			_ = host.Sleep(s.ctx, s.process, s.c.upTo(oneOf(s.c.rand, 50*ms, 300*ms, 1500*ms))) // idle, with its locks
@@ -201,7 +201,10 @@ func (s *session) runStatements(o *order) error {
 	return nil
 }
 
-func (s *session) note(step history.Step) { s.record.Steps = append(s.record.Steps, step) }
+func (s *session) note(step history.Step) { s.unseen = append(s.unseen, step) }
+
+// show records that the client has been given the results.
+func (s *session) show() { s.record.Steps, s.unseen = append(s.record.Steps, s.unseen...), nil }
 
 func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
 	if err := s.txn.Do(s.ctx, ops); err != nil {

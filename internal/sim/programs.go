@@ -234,7 +234,7 @@ func changingAndGetting(key base.Key, change *row.Change) statement {
 	return func(s *session) error {
 		_, err := s.do(kv.Op{Kind: kv.Change, Key: key, Change: change}, kv.Op{Key: key})
 		if err == nil {
-			s.record.Steps = s.record.Steps[:len(s.record.Steps)-1]
+			s.unseen = s.unseen[:len(s.unseen)-1]
 		}
 		return err
 	}
