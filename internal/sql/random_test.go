@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -64,6 +66,34 @@ func TestCommutingUpdatesAgreeWithPlainOnes(t *testing.T) {
 	if withoutLock < 150 {
 		t.Errorf("only %d updates commuted", withoutLock)
 	}
+}
+
+// Sessions on two nodes share plans, race under the same keys, and are interrupted by schema changes.
+func TestConcurrentTransfersKeepTheBooks(t *testing.T) {
+	auditor, db := open(t, ledger...)
+	engines := []*Engine{auditor.engine, newEngine(t, db, db)}
+	var committed atomic.Int64
+	var clients sync.WaitGroup
+	for i := range 6 {
+		c, random := connect(t, engines[i%2]), rand.New(rand.NewPCG(1, uint64(i)))
+		clients.Go(func() {
+			for n := range 100 {
+				key := fmt.Sprint(i/2, "/", n)
+				switch got := c.ask(transfer(key, 1+random.IntN(2), 3+random.IntN(2), random.IntN(3))); {
+				case got == transferred(key):
+					committed.Add(1)
+				case !strings.Contains(got, "ERROR 23514") && !strings.HasSuffix(got, "ERROR 23505 idempotency_key"):
+					t.Error(got)
+				}
+				c.ask("ROLLBACK")
+			}
+		})
+	}
+	auditor.must("CREATE INDEX ON entries (transfer)", "ALTER TABLE accounts ADD note text DEFAULT ''", "ALTER TABLE accounts ADD CHECK (balance < 1000)")
+	clients.Wait()
+	auditor.expect(`SELECT (SELECT count(*) FROM regionfast.idempotency_keys), (SELECT count(*) FROM transfers t JOIN entries e ON e.transfer = t.id AND e.amount > 0),
+		(SELECT count(*) FROM accounts WHERE balance <> 100 + (SELECT coalesce(sum(amount), 0) FROM entries WHERE account = id))`,
+		fmt.Sprintf("%[1]d|%[1]d|0; SELECT 1", committed.Load()))
 }
 
 // A table with many indexes must answer as one with none, through inserts, updates and deletes.
