@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/admission"
 	"regionfast/internal/base"
 	"regionfast/internal/clock"
 	"regionfast/internal/directory"
@@ -67,6 +68,7 @@ type Core struct {
 	replicas  *replica.Store
 	router    *route.Router
 	txns      *txn.Coordinator
+	gate      admission.Gate
 
 	draining atomic.Bool
 	ready    atomic.Bool
@@ -116,7 +118,7 @@ func New(cfg Config) (*Core, error) {
 		Learned: func(e *directory.Entry) { c.replicas.Learned(e) },
 	})
 	c.router = route.New(route.Config{Host: cfg.Host, Network: cfg.Network, Directory: &c.directory.Map, Running: c.running, Nearby: c.nearby})
-	c.txns = txn.New(c.life, txn.Config{Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Router: c.router})
+	c.txns = txn.New(c.life, txn.Config{Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Router: c.router, Gate: &c.gate})
 
 	var err error
 	c.replicas, err = replica.Open(replica.Config{
@@ -143,6 +145,7 @@ func (c *Core) Start(ctx context.Context) {
 			c.noteFinished(c.cfg.Self, c.txns.Finished())
 		}
 	})
+	c.cfg.Host.Go(func() { c.watchQueues(ctx) })
 	c.replicas.Start(ctx)
 	c.clock.Start(ctx)
 	c.liveness.Start(ctx)
@@ -228,7 +231,8 @@ func (c *Core) Inspector() replica.Inspector { return c.replicas.Inspector() }
 type Stats struct {
 	replicaStats
 	txnStats
-	LogBytes int64 `help:"Raft log on disk."`
+	Overloaded int64 `counter:"" help:"Transactions turned away with 53000 before they began."`
+	LogBytes   int64 `help:"Raft log on disk."`
 }
 
 type (
@@ -237,4 +241,6 @@ type (
 )
 
 // Stats returns the node's numbers.
-func (c *Core) Stats() Stats { return Stats{c.replicas.Stats(), c.txns.Stats(), c.cfg.Log.Bytes()} }
+func (c *Core) Stats() Stats {
+	return Stats{c.replicas.Stats(), c.txns.Stats(), c.gate.Refused(), c.cfg.Log.Bytes()}
+}

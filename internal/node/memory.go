@@ -36,6 +36,9 @@ func DefaultMemory() int64 {
 // TuneCollector fits Go's garbage collector to --memory until ctx ends, unless GOGC or GOMEMLIMIT say
 // otherwise. It acts on the whole process, which is why Run does not call it.
 func TuneCollector(ctx context.Context, memory int64) {
+	if memory >= 1<<30 { // they round a small node's memory up by too much
+		go useHugePages(ctx, min(heapLimit(memory, 0), 4<<30))
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

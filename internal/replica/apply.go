@@ -168,8 +168,9 @@ func confChanges(old, next *directory.Descriptor) (steps []raftpb.ConfChangeV2) 
 
 func (l *leader) onApplied() {
 	l.establish()
-	l.rename()
+	l.renameLater()
 	if l.changing != 0 && l.Applied >= l.changing {
+		l.rename()
 		l.changing, l.splitting = 0, false
 		l.stir()
 		l.visitIn(0)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,7 +20,11 @@ import (
 //
 // Silence about a range is a promise, so a follower that misses one trusts the stream no further, and asks
 // for a new one.
+//
+// The closed timestamp trails the present by closeAfter. By then a transaction's two entries have committed
+// everywhere, so one mention of its range says all that there is to say, and followers apply both at once.
 const (
+	closeAfter   = 1200 * time.Millisecond
 	announceBusy = 50 * time.Millisecond
 	announceIdle = 250 * time.Millisecond
 	// unanswered marks a made-up heartbeat, whose answer nobody wants.
@@ -56,10 +61,20 @@ func (a *announced) Code(c *codec.Coder) {
 
 // closing is a shard's side of its announcements.
 type closing struct {
-	closed   base.Timestamp // no leader here prepares at or below it
+	floor    base.Timestamp // no leader here prepares at or below it
+	closed   base.Timestamp // an earlier floor, which has been announced
 	sentAt   time.Duration
 	renamed  []*leader
+	written  []*leader // since the floor was last raised
+	waiting  []unclosed
 	received []receivedAnnouncement
+}
+
+// unclosed is a floor, and the ranges that must be named before it is announced.
+type unclosed struct {
+	floor   base.Timestamp
+	at      time.Duration
+	written []*leader
 }
 
 type receivedAnnouncement struct {
@@ -97,7 +112,7 @@ type closedAt struct {
 }
 
 func (c *closing) due() time.Duration {
-	if len(c.renamed) > 0 {
+	if len(c.renamed) > 0 || len(c.waiting) > 0 && len(c.waiting[0].written)+len(c.written) > 0 {
 		return c.sentAt + announceBusy
 	}
 	return c.sentAt + announceIdle
@@ -107,6 +122,13 @@ func (c *closing) due() time.Duration {
 func (l *leader) rename() {
 	if c := &l.shard.closing; !l.renamed {
 		l.renamed, c.renamed = true, append(c.renamed, l)
+	}
+}
+
+// renameLater is for ordinary traffic. It has the range named before anything that it has prepared is closed.
+func (l *leader) renameLater() {
+	if c := &l.shard.closing; !l.unclosed {
+		l.unclosed, c.written = true, append(c.written, l)
 	}
 }
 
@@ -133,7 +155,21 @@ func (s *shard) nameAll(p *peer) {
 func (s *shard) announce() {
 	c := &s.closing
 	if now, ok := s.cfg.Clock.Now(); ok {
-		c.closed = max(c.closed, now.Earliest-1)
+		c.floor = max(c.floor, now.Earliest-1)
+	}
+	c.waiting, c.written = append(c.waiting, unclosed{c.floor, s.now, c.written}), nil
+	for ; s.now-c.waiting[0].at >= closeAfter; c.waiting = c.waiting[1:] {
+		for _, l := range c.waiting[0].written {
+			if l.lead == l {
+				l.due = 0 // this visit does instead
+				if l.tend(); l.Applied < l.last || slices.ContainsFunc(l.followers, func(f *follower) bool { return f.current && f.match < l.last }) {
+					l.visitIn(leisure)
+				}
+				l.rename()
+			}
+			l.unclosed = false
+		}
+		c.closed, c.waiting[0].written = c.waiting[0].floor, nil
 	}
 	// A lease can only stop covering the closed timestamp if some node's support has.
 	for _, p := range s.peerList {

@@ -95,7 +95,7 @@ func (l *leader) prepare(q *request) {
 	s := l.shard
 	record := &state.Record{
 		Txn: q.Txn, Owner: q.Owner, Urgent: q.Flags&rpc.Urgent != 0, Part: q.Part, Anchor: q.Anchor, Whole: q.Whole,
-		Time: max(q.Txn.Time, l.mark+1, s.closing.closed+1),
+		Time: max(q.Txn.Time, l.mark+1, s.closing.floor+1),
 	}
 	switch status := l.admit(q, record); {
 	case status == rpc.OK:

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +33,7 @@ type disk struct {
 	synced       atomic.Uint64
 	syncingSince atomic.Int64 // on the host's clock, or zero
 
+	saving    atomic.Int32 // shards that are part of the way through a checkpoint
 	unflushed host.Signal
 	mu        sync.Mutex
 	flushed   []func() // to call after the next flush
@@ -39,7 +42,8 @@ type disk struct {
 
 // stored is how far the disk has got with a replica.
 type stored struct {
-	durable    uint64 // applied index of the last flushed checkpoint
+	saved      uint64 // applied index of the last checkpoint
+	durable    uint64 // ... and of the last that has been flushed
 	keep       uint64 // the log above this may be needed by another replica
 	splitAt    uint64 // index of the last split that this run applied
 	unsaved    bool
@@ -61,6 +65,19 @@ func (st *Store) Stalled() bool {
 		}
 	}
 	return stalled(&st.disk.syncingSince)
+}
+
+// Wait returns how long the typical shard, or the disk, has been at its present piece of work. A shard's turn
+// holds all that arrived during the last, so that is also about how long a message waits.
+func (st *Store) Wait() time.Duration {
+	now := st.cfg.Host.Now()
+	age := func(since *atomic.Int64) time.Duration { return now - cmp.Or(time.Duration(since.Load()), now) }
+	var waits [len(st.shards)]time.Duration
+	for i, s := range st.shards {
+		waits[i] = max(age(&s.busySince), age(&s.queuedSince))
+	}
+	slices.Sort(waits[:])
+	return max(waits[len(waits)*3/4-1], age(&st.disk.syncingSince)/4)
 }
 
 // Sync waits until all that the log has been given is durable.
@@ -107,7 +124,7 @@ func (st *Store) syncLog(ctx context.Context) {
 }
 
 func (r *replica) noteApplied() {
-	if !r.unsaved && (r.Applied > r.durable || len(r.Outcomes) > 0) {
+	if !r.unsaved && (r.Applied > r.saved || len(r.Outcomes) > 0) {
 		r.unsaved, r.shard.unsaved = true, append(r.shard.unsaved, r)
 	}
 }
@@ -137,6 +154,9 @@ func (st *Store) checkpoints(ctx context.Context) {
 			st.trimLog()
 		}
 		host.Sleep(ctx, h, flushEvery) // lets the other shards join in
+		for waited := 0; waited < 20 && d.saving.Load() > 0; waited++ {
+			host.Sleep(ctx, h, flushEvery)
+		}
 		d.mu.Lock()
 		waiting := d.flushed
 		d.flushed = nil
@@ -150,42 +170,51 @@ func (st *Store) checkpoints(ctx context.Context) {
 	}
 }
 
+// checkpoint saves the states that have changed. Each need only go with its own rows, so they are saved a few
+// at a time, and count once all are flushed.
 func (s *shard) checkpoint() {
+	if len(s.chores) > 0 {
+		return // the last one is still at it
+	}
 	now, _ := s.cfg.Clock.Now()
-	list, applied := s.unsaved, make([]uint64, len(s.unsaved))
-	s.unsaved = nil
-	for i, r := range list {
-		if r.unsaved = false; r.gone {
-			continue
-		}
+	var saved []*replica
+	s.store.disk.saving.Add(1)
+	s.chores, s.unsaved = append(s.chores, &chore{replicas: s.unsaved, each: func(r *replica) {
 		young := false
 		r.Forget(func(id base.TxnID) bool {
 			finished := now.Earliest.Sub(id.Time) > keepOutcomes && s.cfg.Finished(id)
 			young = young || !finished && now.Earliest.Sub(id.Time) < 10*time.Minute
 			return finished
 		})
-		if applied[i] = r.Applied; r.Applied > r.durable {
+		if r.unsaved = false; r.Applied > r.saved {
 			save(s.rows.batch, r.State)
+			r.saved, saved = r.Applied, append(saved, r)
 		}
 		if young {
 			r.noteApplied()
 		}
-	}
-	if s.rows.batch.Empty() {
-		return
-	}
-	s.afterFlush(func() {
-		for i, r := range list {
-			if r.gone || applied[i] <= r.durable {
-				continue
-			}
-			r.durable = applied[i]
-			r.keepLogFrom(r.keep)
-			if r.noteGarbage(); r.lead != nil {
-				r.lead.measure()
-			}
+	}, done: func() {
+		if s.store.disk.saving.Add(-1); len(saved) == 0 {
+			return
 		}
-	})
+		indexes := make([]uint64, len(saved))
+		for i, r := range saved {
+			indexes[i] = r.saved
+		}
+		s.afterFlush(func() {
+			for i, r := range saved {
+				r.durable = max(r.durable, indexes[i])
+			}
+			s.chores = append(s.chores, &chore{replicas: saved, each: (*replica).afterCheckpoint})
+		})
+	}}), nil
+}
+
+func (r *replica) afterCheckpoint() {
+	r.keepLogFrom(r.keep)
+	if r.noteGarbage(); r.lead != nil {
+		r.lead.measure()
+	}
 }
 
 // trimLog keeps the log within its budget, at the cost of snapshots for the replicas that have been away longest.

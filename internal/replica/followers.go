@@ -171,8 +171,8 @@ func (l *leader) tendFollowers() (unfinished bool) {
 		if f.current {
 			cached = min(cached, f.match)
 		}
-		if f.current && f.match == l.last {
-			continue
+		if f.current && (f.match == l.last || l.unclosed && f.goalAt == s.now) {
+			continue // or else it has only just been sent something, and the announcement brings another visit
 		}
 		// Without its support, all that a heartbeat can do is bring its log up to date.
 		unfinished = unfinished || peer.Received.Epoch != 0 || f.match < l.last
@@ -183,7 +183,7 @@ func (l *leader) tendFollowers() (unfinished bool) {
 	l.log.Release(cached)
 	if keep != l.keep {
 		l.keepLogFrom(keep)
-		l.rename()
+		l.renameLater()
 	}
 	return unfinished
 }

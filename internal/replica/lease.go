@@ -16,6 +16,8 @@ import (
 const (
 	// routine is how often a leader with unfinished work is visited.
 	routine = 400 * time.Millisecond
+	// leisure is the same, for one that only has entries on their way.
+	leisure = 800 * time.Millisecond
 	// deferFor is how long an outcome waits for company, give or take a visit.
 	deferFor = 500 * time.Millisecond
 	// patience is how long a leader goes without a lease, or waits for a handover, before it steps down.
@@ -58,6 +60,7 @@ type leader struct {
 	shape
 	published *directory.Entry
 	renamed   bool // it is in the next announcement
+	unclosed  bool // ... or in a later one
 }
 
 func newLeader(r *replica) *leader {
@@ -107,6 +110,7 @@ func (l *leader) establish() {
 		// Whatever an earlier leader served was past before this one was elected.
 		l.mark = max(now.Latest, l.Mark)
 		l.takeUpRecords()
+		l.rename()
 		l.visitIn(0)
 	}
 }
@@ -136,7 +140,7 @@ func (l *leader) proposeSoon(command *state.Command) {
 		l.deferredAt = l.shard.now
 	}
 	l.deferred = append(l.deferred, raftpb.Entry{Data: codec.Append(make([]byte, 0, 64), command)})
-	l.visitIn(routine)
+	l.visitIn(leisure)
 }
 
 // proposeDeferred must come before any other proposal: the lock table counts on the log's order.
@@ -153,8 +157,8 @@ func (l *leader) proposeEntry(e raftpb.Entry) {
 	l.proposals = append(l.proposals, e)
 	l.last++
 	l.touch()
-	l.rename()
-	l.visitIn(routine)
+	l.renameLater()
+	l.visitIn(leisure)
 }
 
 func (l *leader) flushProposals() {
@@ -180,8 +184,10 @@ func (l *leader) tend() {
 		l.publish(true)
 	}
 	l.tendWaiters()
-	if unfinished || l.unleasedAt != 0 || l.heir != 0 || len(l.parked)+len(l.attempts) > 0 || l.askAt != 0 {
+	if unfinished || l.unleasedAt != 0 || l.heir != 0 || len(l.parked) > 0 || l.askAt != 0 {
 		l.visitIn(routine)
+	} else if len(l.attempts) > 0 {
+		l.visitIn(leisure)
 	}
 }
 

@@ -46,7 +46,7 @@ func (s *shard) open(st *state.State, trusted uint64, promised election) *replic
 	d := st.Descriptor
 	assert.That(s.replicas[d.ID] == nil, "range %d has two replicas here", d.ID)
 	member, _ := d.On(s.cfg.Self.Node)
-	r := &replica{shard: s, id: member.ID, State: st, log: s.cfg.Log.Group(d.ID), election: promised, stored: stored{durable: st.Applied}}
+	r := &replica{shard: s, id: member.ID, State: st, log: s.cfg.Log.Group(d.ID), election: promised, stored: stored{saved: st.Applied, durable: st.Applied}}
 	s.replicas[d.ID] = r
 	s.count.replicas.Add(1)
 

@@ -21,6 +21,8 @@ const (
 	maxMoving = 256
 	// maxSplits bounds the ranges that one entry starts.
 	maxSplits = 1000
+	// measureEvery is how many bytes are written between looks at a range's size, which take 100 µs each.
+	measureEvery = 256 << 10
 	// loadWindow is how long a range must be busy before it splits for that.
 	loadWindow = 10 * time.Second
 )
@@ -210,7 +212,14 @@ func (l *leader) reshape(q *request) {
 // measure looks at the range's size if it may have changed much, and splits it if it is too large.
 func (l *leader) measure() {
 	s, span := l.shard, l.Descriptor.Span
-	if l.Written-l.measured <= l.bytes/16 && l.bytes <= s.cfg.Limits.RangeBytes || !l.open() {
+	written := l.Written - l.measured
+	if !l.open() {
+		return
+	} else if written <= max(l.bytes/16, min(measureEvery, s.cfg.Limits.RangeBytes/16)) && l.bytes <= s.cfg.Limits.RangeBytes {
+		if written > 2*l.bytes { // a guess will do for a small range
+			l.bytes = written
+			l.publish(true)
+		}
 		return
 	}
 	bytes, err := s.cfg.Rows.Size(span)

@@ -34,8 +34,9 @@ type shard struct {
 	mu    sync.Mutex
 	inbox []event
 
-	busySince atomic.Int64 // on the host's clock; zero between turns
-	awaitSync atomic.Bool
+	busySince   atomic.Int64 // on the host's clock; zero between turns
+	queuedSince atomic.Int64 // of the oldest in the inbox, or zero
+	awaitSync   atomic.Bool
 
 	// The rest is the job's own.
 	spare   []event // the next inbox
@@ -50,6 +51,7 @@ type shard struct {
 	stirred  []*replica // a waiting request may be able to go on
 	unsaved  []*replica // applied since the last checkpoint
 	unsynced []unsynced
+	chores   []*chore
 
 	peers    map[base.NodeID]*peer
 	peerList []*peer
@@ -94,6 +96,9 @@ func (s *shard) post(do func()) { s.deliver(event{do: do}) }
 
 func (s *shard) deliver(e event) {
 	s.mu.Lock()
+	if len(s.inbox) == 0 {
+		s.queuedSince.Store(int64(s.cfg.Host.Now()))
+	}
 	if len(s.inbox) < maxInbox || e.do != nil {
 		s.inbox = append(s.inbox, e)
 	}
@@ -106,6 +111,7 @@ func (s *shard) run() time.Duration {
 	s.mu.Lock()
 	events := s.inbox
 	s.inbox = s.spare
+	s.queuedSince.Store(0)
 	s.mu.Unlock()
 	s.now = s.cfg.Host.Now()
 	s.busySince.Store(int64(s.now))
@@ -116,6 +122,9 @@ func (s *shard) run() time.Duration {
 	next := min(s.closing.due(), s.catchingUp.turnAt)
 	if len(s.timers) > 0 {
 		next = min(next, s.timers[0].at)
+	}
+	if len(s.chores) > 0 {
+		next = 0
 	}
 	return max(next, s.now+time.Millisecond)
 }
@@ -154,7 +163,36 @@ func (s *shard) turn(events []event) {
 		s.expireSnapshots()
 		s.early.expire(s.now)
 	}
+	s.doChores()
+	s.settle()
 	s.flush()
+}
+
+// chore is work on many replicas that is in no hurry. Done all at once, a checkpoint of 7,500 would hold
+// up the shard's transactions for longer than they take.
+type chore struct {
+	replicas []*replica
+	each     func(*replica)
+	done     func()
+}
+
+const choresPerTurn = 24
+
+func (s *shard) doChores() {
+	if len(s.chores) == 0 {
+		return
+	}
+	c := s.chores[0]
+	for n := min(choresPerTurn, len(c.replicas)); n > 0; n, c.replicas = n-1, c.replicas[1:] {
+		if r := c.replicas[0]; !r.gone {
+			c.each(r)
+		}
+	}
+	if len(c.replicas) == 0 {
+		if s.chores = slices.Delete(s.chores, 0, 1); c.done != nil {
+			c.done()
+		}
+	}
 }
 
 // settle runs Raft and the waiting requests until neither has more to do.

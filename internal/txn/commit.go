@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,7 +164,7 @@ func (t *Txn) attempt(ctx context.Context) error {
 	now, err := c.now(ctx)
 	if err != nil {
 		return err
-	} else if err := ctx.Err(); err != nil {
+	} else if err := cmp.Or(ctx.Err(), t.admit()); err != nil {
 		return err
 	}
 	t.takeAge(now.Latest)
@@ -197,7 +198,7 @@ func (t *Txn) attempt(ctx context.Context) error {
 		return nil
 	}
 
-	err = c.cfg.Router.Do(c.life, call)
+	err = t.do(c.life, call)
 	if refused || err != nil && call.Undelivered() {
 		a.finished.Store(true)
 		// Sent before the next attempt's prepares, which would otherwise run into this one's records.

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/admission"
 	"regionfast/internal/base"
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
@@ -32,6 +33,7 @@ type Config struct {
 	Network host.Network
 	Clock   base.Clock
 	Router  *route.Router
+	Gate    *admission.Gate
 }
 
 // Coordinator is a node's kv.DB. It is safe for concurrent use.

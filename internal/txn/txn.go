@@ -26,11 +26,11 @@ const (
 
 // Txn is a kv.Txn.
 type Txn struct {
-	c       *Coordinator
-	options kv.Options
-	signal  host.Signal
-	owner   base.TxnID // zero until it locks or commits
-	ended   bool
+	c               *Coordinator
+	options         kv.Options
+	signal          host.Signal
+	owner           base.TxnID // zero until it locks or commits
+	admitted, ended bool
 
 	snapshot base.Timestamp
 	newest   base.Timestamp // of the rows read under locks
@@ -261,7 +261,10 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Part, *r
 			}
 			return each(share, reply)
 		}
-		err := t.c.cfg.Router.Do(ctx, call)
+		if err := t.admit(); err != nil {
+			return err
+		}
+		err := t.do(ctx, call)
 		fence, ok := errors.AsType[fenced](err)
 		if !ok {
 			return err
@@ -270,6 +273,21 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Part, *r
 		}
 		call = &route.Call{Request: call.Request, Check: call.Check}
 	}
+}
+
+// admit may refuse a transaction's first trip. After that, refusing it would waste what it has cost so far.
+func (t *Txn) admit() error {
+	// Those with no catalog are the cluster's own, and few.
+	if t.admitted = t.admitted || t.options.Catalog == nil || t.c.cfg.Gate.Admit(); !t.admitted {
+		return kv.ErrOverloaded
+	}
+	return nil
+}
+
+func (t *Txn) do(ctx context.Context, call *route.Call) error {
+	t.c.cfg.Gate.Enter()
+	defer t.c.cfg.Gate.Leave()
+	return t.c.cfg.Router.Do(ctx, call)
 }
 
 func (t *Txn) taskSignal() host.Signal {
