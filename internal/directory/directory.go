@@ -13,6 +13,7 @@ package directory
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -56,7 +57,11 @@ func (e *Entry) newerThan(old *Entry) bool {
 type Map struct {
 	mu    sync.RWMutex
 	byEnd btree.Map[base.Key, *Entry]
+	news  atomic.Uint64
 }
+
+// News rises whenever some keys get a new leaseholder or a new range.
+func (m *Map) News() uint64 { return m.news.Load() }
 
 // Find returns the entry for a key, or nil, and the end of the stretch for which that is the answer.
 func (m *Map) Find(key base.Key) (found *Entry, end base.Key) {
@@ -104,7 +109,9 @@ func (m *Map) Learn(e *Entry) bool {
 	for _, old := range overlapped {
 		m.byEnd.Delete(old.Span.End)
 	}
-	m.byEnd.Set(e.Span.End, e)
+	if m.byEnd.Set(e.Span.End, e); len(overlapped) != 1 || overlapped[0].ID != e.ID || overlapped[0].Term != e.Term {
+		m.news.Add(1)
+	}
 	return true
 }
 

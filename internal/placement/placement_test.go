@@ -73,6 +73,10 @@ func TestThreeRegionsSurviveTheLossOfAny(t *testing.T) {
 	}
 }
 
+func voters(d *directory.Descriptor) int {
+	return len(slices.DeleteFunc(slices.Clone(d.Replicas), func(r directory.Replica) bool { return r.Role == directory.Learner || r.Role == directory.Outgoing }))
+}
+
 func TestMovesEndAtTheTargetsAndNeverLoseARegion(t *testing.T) {
 	for seed := range uint64(2000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
@@ -101,6 +105,9 @@ func TestMovesEndAtTheTargetsAndNeverLoseARegion(t *testing.T) {
 					break
 				} else if next == nil || steps > 8 {
 					t.Fatalf("seed %d: stuck at %v on the way to %v", seed, d.Replicas, c.Targets(d))
+				}
+				if had := voters(d); voters(next) < min(had, len(c.Targets(d))) {
+					t.Fatalf("seed %d: %v has fewer voters than %v", seed, next.Replicas, d.Replicas)
 				}
 				if d = next; regions(c) < before {
 					t.Fatalf("seed %d: %v has lost a region", seed, d.Replicas)

@@ -57,18 +57,25 @@ func (c *Cluster) Step(d *directory.Descriptor, targets []base.NodeID, caughtUp 
 			voters = append(voters, n)
 		}
 	}
-	// An old voter stays while it is its region's only one, or while a target has yet to turn up.
-	for i, r := range next.Replicas {
-		if n := c.Node(r.ID.Node()); r.Role == directory.Voter && !slices.Contains(targets, n.ID) {
-			covered := slices.ContainsFunc(voters, func(v Node) bool { return v.Region == n.Region })
-			awaited := slices.ContainsFunc(targets, func(t base.NodeID) bool {
-				return !slices.ContainsFunc(voters, func(v Node) bool { return v.ID == t })
-			})
-			if n.Region != "" && awaited && (!covered || len(voters) < len(targets) && c.spare(n.Region, targets, voters)) {
+	// While a target has yet to turn up, an old voter stays: if it is its region's only one, or else to keep
+	// the number up, and then first where a region is short.
+	awaited := len(voters) < len(targets)
+	for _, needed := range []func(Node) bool{
+		func(n Node) bool {
+			return !slices.ContainsFunc(voters, func(v Node) bool { return v.Region == n.Region })
+		},
+		func(n Node) bool { return len(voters) < len(targets) && c.spare(n.Region, targets, voters) },
+		func(Node) bool { return len(voters) < len(targets) },
+	} {
+		for _, r := range d.Replicas {
+			if n := c.Node(r.ID.Node()); awaited && r.Role == directory.Voter && n.Region != "" && !slices.Contains(voters, n) && needed(n) {
 				voters = append(voters, n)
-			} else {
-				next.Replicas[i].Role = directory.Outgoing
 			}
+		}
+	}
+	for i, r := range next.Replicas {
+		if r.Role == directory.Voter && !slices.Contains(voters, c.Node(r.ID.Node())) {
+			next.Replicas[i].Role = directory.Outgoing
 		}
 	}
 	if len(voters) == 0 || !next.Joint() || !next.HasMajority(caughtUp) {

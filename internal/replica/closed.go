@@ -251,10 +251,20 @@ func (r *replica) onNamed(from *peer, n name) {
 
 // learnCommit takes the word of a term's leader that an index is committed.
 func (r *replica) learnCommit(term, index uint64) {
-	// An entry of the leader's own term proves that the logs are the same up to there.
-	if own, err := r.log.Term(index); err == nil && own == term && term == r.term && index > r.Applied && r.promise.term == term && r.raft.BasicStatus().Lead != 0 {
-		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(r.promise.to), To: uint64(r.id), Term: term, Commit: index, Context: []byte(unanswered)})
+	if term != r.term || index <= r.Applied || r.promise.term != term || r.raft.BasicStatus().Lead == 0 {
+		return
 	}
+	// An entry of the leader's own term proves that the logs are the same up to there.
+	if own, err := r.log.Term(index); err == nil && own == term && r.raft.resting() {
+		r.raft.commitTo(index)
+	} else if err == nil && own == term {
+		r.step(r.commitNotice(index))
+	}
+}
+
+// commitNotice is the heartbeat by which the leader would have told Raft of a commit.
+func (r *replica) commitNotice(index uint64) raftpb.Message {
+	return raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(r.promise.to), To: uint64(r.id), Term: r.term, Commit: index, Context: []byte(unanswered)}
 }
 
 // closedAt returns the timestamp up to which this replica has applied every prepare that there will ever be.

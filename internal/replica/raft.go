@@ -22,6 +22,12 @@ const (
 // startRaft builds the Raft node from the log. It is never ticked: see election.go and followers.go for
 // what is done instead.
 func (r *replica) startRaft() {
+	r.group = group{RawNode: r.newRawNode(), r: r}
+	r.raft, r.term = &r.group, r.group.BasicStatus().Term
+	r.touch()
+}
+
+func (r *replica) newRawNode() *raft.RawNode {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.id), Storage: raftStorage{r}, Applied: r.Applied, Logger: raftLogger{},
 		HeartbeatTick: 1, ElectionTick: 1 << 30,
@@ -30,8 +36,7 @@ func (r *replica) startRaft() {
 		MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
 	})
 	assert.NoError(err, "starting Raft")
-	r.raft, r.term = node, node.BasicStatus().Term
-	r.touch()
+	return node
 }
 
 func (r *replica) touch() {
@@ -54,6 +59,8 @@ func (r *replica) onRaft(m *message) {
 		r.onVoteRequest(m.Message)
 	case m.Type == raftpb.MsgTimeoutNow:
 		r.onHandover(m)
+	case r.raft.takeAppend(m):
+		r.follow(m.from())
 	case fromLeader:
 		if r.step(m.Message); m.Term == r.term {
 			r.follow(m.from())
@@ -104,7 +111,9 @@ func (r *replica) ready() {
 			}
 		}
 	}
-	r.touched, r.probing = false, false
+	if r.touched, r.probing = false, false; r.raft != nil {
+		r.raft.rest()
+	}
 }
 
 func (r *replica) sendRaft(m *raftpb.Message) {
@@ -142,6 +151,9 @@ type unsynced struct {
 	node      *raft.RawNode
 	responses []raftpb.Message
 	told      []told
+	// A resting follower's answer to an append, in place of responses.
+	acknowledge position
+	to          uint64
 }
 
 // told is word to a gateway that this replica has a prepare.
@@ -155,7 +167,7 @@ func (r *replica) append(m *raftpb.Message) {
 		hard.Term, hard.Vote = m.Term, m.Vote
 		r.log.SetState(hard)
 	}
-	wait := unsynced{replica: r, node: r.raft}
+	wait := unsynced{replica: r, node: r.raft.RawNode}
 	if len(m.Entries) > 0 {
 		commit := r.raft.BasicStatus().Commit
 		r.log.Append(m.Entries, commit)
@@ -194,12 +206,15 @@ func (s *shard) afterSync() {
 	for ; done < len(s.unsynced) && s.unsynced[done].written <= synced; done++ {
 		u := &s.unsynced[done]
 		r := u.replica
-		for i := 0; i < len(u.responses) && r.raft == u.node; i++ {
-			if m := &u.responses[i]; m.To == uint64(r.id) {
-				r.step(*m)
-			} else {
+		for i := 0; i < len(u.responses) && r.raft != nil; i++ {
+			if m := &u.responses[i]; m.To != uint64(r.id) {
 				r.sendRaft(m)
+			} else if r.raft.RawNode == u.node {
+				r.step(*m)
 			}
+		}
+		if u.to != 0 && r.raft != nil {
+			r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp, To: u.to, From: uint64(r.id), Term: u.acknowledge.term, Index: u.acknowledge.index})
 		}
 		for i := range u.told {
 			s.reply(u.told[i].gateway, &u.told[i].reply)

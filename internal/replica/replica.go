@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/assert"
@@ -25,8 +24,9 @@ type replica struct {
 	log *raftlog.Group
 
 	// raft is nil while the replica takes no part: when it is in doubt, or waits for a snapshot to reach the disk.
-	raft *raft.RawNode
-	term uint64
+	raft  *group
+	group group // what raft points to
+	term  uint64
 	// probing says that Raft's next empty appends look for a gap, and are not mere news of a commit.
 	probing bool
 

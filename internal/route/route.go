@@ -8,6 +8,7 @@ package route
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +71,12 @@ type Call struct {
 	// Check, if not nil, is asked whenever the task wakes. An error ends the call.
 	Check func() error
 
+	// Ranges, in order of key, are where the call is expected to go, and afterwards where it first went. A second
+	// call with the same keys can take them over, and spare the directory.
+	Ranges []*directory.Entry
+
 	legs []*leg
+	news uint64 // the directory's, when it was last looked at
 
 	mu       sync.Mutex
 	inFlight int
@@ -101,9 +107,18 @@ type leg struct {
 func (r *Router) Do(ctx context.Context, c *Call) error {
 	defer r.abandon(c)
 	now := r.cfg.Host.Now()
-	r.dispatch(c, leg{share: c.Part, nearby: c.Flags&rpc.Stale != 0}, now)
+	if c.Ranges == nil { // otherwise there may be news already
+		c.news = r.cfg.Directory.News()
+	}
+	r.dispatch(c, leg{share: c.Part, nearby: c.Flags&rpc.Stale != 0}, c.Ranges, now)
+	if c.Kind == rpc.Prepare {
+		c.Ranges = make([]*directory.Entry, len(c.legs))
+		for i, l := range c.legs {
+			c.Ranges[i] = l.entry
+		}
+	}
 	patience := Patience + time.Duration(len(c.Items))*resendPerItem
-	giveUp, look := now+patience, now
+	giveUp, look := now+patience, now+c.firstLook()
 	for left := len(c.legs); ; {
 		if now >= look {
 			if look, left = r.lookAgain(c, now); left == 0 {
@@ -154,29 +169,45 @@ func (r *Router) Do(ctx context.Context, c *Call) error {
 	}
 }
 
+// firstLook returns how soon a call that has just been dispatched needs attention, if no answer asks for it.
+func (c *Call) firstLook() time.Duration {
+	if len(c.legs) == 0 || slices.ContainsFunc(c.legs, func(l *leg) bool { return l.id == 0 }) {
+		return 0
+	}
+	return c.lookEvery()
+}
+
+func (c *Call) lookEvery() time.Duration {
+	if c.Kind == rpc.Resolve {
+		return resolveLook
+	}
+	return lastLook
+}
+
 // Post sends the request once to each range that has a leaseholder, and waits for nothing.
 func (r *Router) Post(request rpc.Request) {
 	c := &Call{Request: request, Signal: r.cfg.Host.NewSignal()}
-	r.dispatch(c, leg{share: c.Part}, r.cfg.Host.Now())
+	r.dispatch(c, leg{share: c.Part}, nil, r.cfg.Host.Now())
 	r.abandon(c)
 }
 
 // lookAgain sends the legs that are due, or that the directory has news of.
 func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left int) {
+	news := r.cfg.Directory.News()
+	quiet := news == c.news
+	c.news = news
 	for _, l := range c.legs {
-		if l.done || l.id != 0 && now < l.due && now-(l.due-resendAfter) < lastLook {
+		if l.done || l.id != 0 && now < l.due && quiet {
 			continue
 		}
 		if e, _ := r.cfg.Directory.Find(l.share.First()); now >= l.due || moved(l.entry, e, l.id != 0) {
 			again := leg{share: l.share, pause: l.pause, maybe: l.maybe || l.id != 0}
 			r.forget(l)
 			l.done = true
-			r.dispatch(c, again, now)
+			r.dispatch(c, again, nil, now)
 		}
 	}
-	if next = now + lastLook; c.Kind == rpc.Resolve {
-		next = now + resolveLook
-	}
+	next = now + c.lookEvery()
 	for _, l := range c.legs {
 		if !l.done {
 			if c.legs[left], left = l, left+1; l.id == 0 {
@@ -196,10 +227,16 @@ func moved(old, e *directory.Entry, inFlight bool) bool {
 }
 
 // dispatch cuts a leg by the directory, and sends each piece that has somewhere to go.
-func (r *Router) dispatch(c *Call, whole leg, now time.Duration) {
+func (r *Router) dispatch(c *Call, whole leg, expected []*directory.Entry, now time.Duration) {
 	for rest := whole.share; !rest.Empty(); {
 		l := &leg{call: c, nearby: whole.nearby, maybe: whole.maybe, pause: min(max(2*whole.pause, 4*firstLook), 4*lastLook)}
-		entry, end := r.cfg.Directory.Find(rest.First())
+		var entry *directory.Entry
+		var end base.Key
+		if len(expected) > 0 && expected[0] != nil && expected[0].Span.Contains(rest.First()) {
+			entry, end, expected = expected[0], expected[0].Span.End, expected[1:]
+		} else {
+			entry, end = r.cfg.Directory.Find(rest.First())
+		}
 		l.share, rest = rest.Cut(end)
 		l.entry, l.due, c.legs = entry, now+l.pause, append(c.legs, l)
 		if entry == nil {

@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/assert"
 	"regionfast/internal/base"
+	"regionfast/internal/directory"
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/route"
@@ -213,25 +214,30 @@ func (t *Txn) attempt(ctx context.Context) error {
 	}
 	if err != nil {
 		c.ambiguous.Add(1)
-		c.cfg.Host.Go(func() { c.finish(a, whole, nil) })
+		c.cfg.Host.Go(func() { c.finish(a, whole, nil, nil) })
 		return fmt.Errorf("%w: %v", kv.ErrAmbiguous, err)
 	}
-	c.cfg.Host.Go(func() { c.finish(a, whole, &at) })
+	ranges := call.Ranges
+	c.cfg.Host.Go(func() { c.finish(a, whole, &at, ranges) })
 	return nil
 }
 
 // finish tells the participants the outcome, which it first finds out if that is nil. It never gives up: until
 // all have applied a commit, the others must remember it.
-func (c *Coordinator) finish(a *attempt, whole rpc.Part, outcome *base.Timestamp) {
+func (c *Coordinator) finish(a *attempt, whole rpc.Part, outcome *base.Timestamp, ranges []*directory.Entry) {
 	for c.life.Err() == nil {
 		if outcome == nil {
 			if at, err := c.findOut(a.id, whole); err == nil {
 				outcome = &at
 			}
-		} else if c.send(rpc.Request{Kind: rpc.Resolve, Txn: a.id, Time: *outcome, Part: whole}, nil) == nil {
+			continue
+		}
+		resolve := rpc.Request{Kind: rpc.Resolve, Txn: a.id, Time: *outcome, Part: whole}
+		if c.cfg.Router.Do(c.life, &route.Call{Request: resolve, Signal: c.cfg.Host.NewSignal(), Ranges: ranges}) == nil {
 			a.finished.Store(true)
 			return
 		}
+		ranges = nil
 	}
 }
 
