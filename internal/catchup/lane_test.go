@@ -147,7 +147,7 @@ func TestASilentReceiverGetsATrickle(t *testing.T) {
 func TestAQueueGoesByPriorityAndThenByAge(t *testing.T) {
 	var q Queue[string]
 	q.Push(OneSpare, "c")
-	q.Push(Homecoming, "e")
+	q.Push(Safe, "e")
 	q.Push(NoSpare, "b")
 	q.Push(OneSpare, "d")
 	q.Push(Needed, "a")

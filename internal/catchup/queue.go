@@ -5,17 +5,16 @@ type Priority uint8
 
 // The priorities, first to last.
 const (
-	Needed     Priority = iota + 1 // the range has no majority without this replica
-	Greeting                       // a few bytes find out what it lacks, and let it vote again
-	NoSpare                        // one more loss would stop the range
-	OneSpare                       // two would
-	Safe                           // three would
-	Homecoming                     // it has caught up, and the lease is to go back to it
+	Needed   Priority = iota + 1 // the range has no majority without this replica
+	Greeting                     // a few bytes find out what it lacks, and let it vote again
+	NoSpare                      // one more loss would stop the range
+	OneSpare                     // two would
+	Safe                         // three would
 )
 
 // Queue holds work by priority, and then by age. The zero value is empty.
 type Queue[T any] struct {
-	waiting [Homecoming + 1][]T
+	waiting [Safe + 1][]T
 }
 
 // Push adds work.

@@ -23,8 +23,10 @@ const (
 	direct = 32 << 10
 	// tail is the most that is left to Raft at the end of catching up.
 	tail = 1 << 10
-	// A turn is charged for the messages that it sets off.
-	greetingBytes, handoverBytes = 256, 2 << 10
+	// greetingBytes is what a turn is charged for a greeting, and for the messages that it sets off.
+	greetingBytes = 256
+	// homeEvery spaces the leases that a shard gives back: a node gives 500 a second.
+	homeEvery = 16 * time.Millisecond
 
 	// Log is kept while it is less than a snapshot. Rows are several times larger on the wire than in their
 	// files, and even an empty snapshot costs a flush, and is followed by one for each range that has split off.
@@ -203,9 +205,6 @@ func (l *leader) greet(f *follower) {
 func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 	s := l.shard
 	switch {
-	case !f.held:
-		f.returned = false
-		return handoverBytes, false
 	case f.snapshot != nil || l.lacksLog(f):
 		if f.snapshot == nil {
 			f.snapshot = l.startSnapshot(f.id, f)
@@ -233,13 +232,18 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 	return s.sendBulk(m), f.end == 0
 }
 
-// mayTakeOver paces the leases that go back to a node that was away, each of which stops its range for a few trips.
+// mayTakeOver spaces the leases that go back to a node that was away, each of which stops its range for a few
+// trips. If it says no, it has asked for a visit.
 func (l *leader) mayTakeOver(id directory.ReplicaID) bool {
-	f := l.follower(id)
-	if f.returned {
-		l.enqueue(f, catchup.Homecoming)
+	f, s := l.follower(id), l.shard
+	if c := &s.catchingUp; f.returned {
+		c.homeAt = max(c.homeAt+homeEvery, s.now)
+		f.returned, f.homeAt = false, c.homeAt
 	}
-	return !f.returned
+	if s.now < f.homeAt {
+		l.visitIn(f.homeAt - s.now)
+	}
+	return s.now >= f.homeAt
 }
 
 // keepFor returns the index above which the log is worth keeping for a follower.

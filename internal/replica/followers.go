@@ -36,7 +36,8 @@ type follower struct {
 	lag
 	queued   catchup.Priority // at which it is in line, or zero
 	owed     int64            // bytes, as counted in its lane
-	returned bool             // it was away, and its turn to have the lease back has not come
+	returned bool             // it was away, so a lease goes back to it no sooner than homeAt
+	homeAt   time.Duration
 
 	missing    bool // it has no state
 	snapshot   *outgoing

@@ -104,7 +104,7 @@ func (l *leader) tendShape() (unfinished bool) {
 	// A leader that stays finishes its moves first; one that is on its way out must leave before they end.
 	handOver = handOver && (next == nil || self.Role == directory.Outgoing || !s.cluster.Node(l.id.Node()).Fit)
 	if handOver && self.Role != directory.Outgoing && s.cluster.Node(l.id.Node()).Fit && !l.mayTakeOver(heir) {
-		return l.setMoving(false) // it is visited when its turn comes
+		return l.setMoving(false)
 	}
 	filling := slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool { return r.Role == directory.Learner && s.live(r.ID.Node()) })
 	if !l.setMoving(next != nil || handOver || filling) && (next != nil || handOver) {

@@ -10,7 +10,7 @@ import (
 var queueLimit = [host.Classes]int{
 	host.Control: 1 << 20,  // many seconds of pings
 	host.Live:    32 << 20, // over half a second at 50 MiB/s
-	host.Bulk:    64 << 20, // senders pace themselves by Queued, far below this
+	host.Bulk:    64 << 20, // senders are paced, and stay far below this
 }
 
 const (
