@@ -1,6 +1,7 @@
 
-## A move left four voters while it waited for the fifth
+## A range was left with four voters
 
-**Symptom.** In the simulator, a range that lost two disks never came back. **Cause.** With fewer regions than replicas, the new fifth replica was in
-another region than the old one; while its node was unreachable, `Step` dropped the old voter anyway, because that region had another. **Fix.** An old voter
-stays until the count is made up. **Test.** `TestMovesEndAtTheTargetsAndNeverLoseARegion` now also counts voters.
+**Symptom.** In the simulator, a range of five nodes in four regions lost two disks and never came back. **Cause.** A node that had been dead for long was
+dropped from the targets although no other could replace it; the disks went before it had been made a voter again. **A wrong guess** was `Step`, which did
+have the same fault while it waited for an unreachable target, but mending that left the seed failing. **Fix.** Neither lowers the number of voters now.
+**Tests.** `TestDeadNodeStaysIfNoneCanReplaceIt`, and `TestMovesEndAtTheTargetsAndNeverLoseARegion` counts voters.

@@ -91,6 +91,12 @@ func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
 			}
 		}
 	}
+	// Nor is a dead node's replica dropped with nothing to replace it: it may come back.
+	for _, r := range d.Replicas {
+		if n := c.nodes[r.ID.Node()]; n != nil && !n.Live && len(targets) < Copies && !slices.Contains(targets, n.ID) {
+			targets = append(targets, n.ID)
+		}
+	}
 	// A further replica is no gain if it lets one region's loss take the majority with it.
 	for len(c.regions) >= 3 && len(targets) > 3 && c.lopsided(targets) {
 		targets = targets[:len(targets)-1]

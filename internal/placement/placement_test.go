@@ -73,6 +73,16 @@ func TestThreeRegionsSurviveTheLossOfAny(t *testing.T) {
 	}
 }
 
+func TestDeadNodeStaysIfNoneCanReplaceIt(t *testing.T) {
+	nodes, d := append(grid(4, 1), Node{ID: 5, Region: "r0", Seat: 1, Unwanted: true}), &directory.Descriptor{}
+	for _, n := range nodes {
+		d.Add(n.ID, directory.Voter)
+	}
+	if targets := NewCluster(nodes).Targets(d); len(targets) != 5 {
+		t.Errorf("the targets are %v", targets)
+	}
+}
+
 func voters(d *directory.Descriptor) int {
 	return len(slices.DeleteFunc(slices.Clone(d.Replicas), func(r directory.Replica) bool { return r.Role == directory.Learner || r.Role == directory.Outgoing }))
 }
