@@ -24,6 +24,8 @@ func commands() []*cobra.Command {
 		nodeCommand(),
 		regionCommand(),
 		recoverCommand(),
+		backupCommand(),
+		restoreCommand(),
 		certCommand(),
 		loginCommand(),
 		demoCommand(),

@@ -42,6 +42,13 @@ type Gate struct {
 	syncedAt time.Duration
 }
 
+// SetCap changes Cap while the gate is in use.
+func (g *Gate) SetCap(bytesPerSecond int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.Cap = bytesPerSecond
+}
+
 // Synced notes how long a sync of the log took.
 func (g *Gate) Synced(now, took time.Duration) {
 	g.mu.Lock()

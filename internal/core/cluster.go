@@ -89,7 +89,7 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 	for _, e := range c.directory.Within(base.Everything) {
 		gapTo(e.Span.Start)
 		end = e.Span.End
-		status := kv.RangeStatus{ID: e.ID, Span: e.Span, Home: e.Home, Bytes: e.Bytes}
+		status := kv.RangeStatus{ID: e.ID, Span: e.Span, Home: e.Home, Pinned: e.Pinned, Bytes: e.Bytes}
 		// The leaseholder's word may be older than what this node knows of the others.
 		status.Healthy = e.Whole && c.leased(e) && placement.Settled(e.Descriptor, nodes.Targets(e.Descriptor))
 		homeUp := false

@@ -74,7 +74,7 @@ type Core struct {
 	ready    atomic.Bool
 	cluster  atomic.Pointer[placement.Cluster]
 
-	mu      sync.Mutex // guards nodes, and orders the updates of cluster
+	mu      sync.Mutex // guards nodes and cfg.DeadAfter, and orders the updates of cluster
 	nodes   []placement.Node
 	changes uint64 // of liveness, when the replicas were last woken
 
@@ -213,6 +213,21 @@ func (c *Core) Drain(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Tuning is what can be changed while a node runs. It replaces Config.Limits.Retention, if it is longer, and
+// Config's other fields of these names.
+type Tuning struct {
+	Retention, DeadAfter time.Duration
+	CatchUpRate          int64
+}
+
+// Tune takes effect at once.
+func (c *Core) Tune(t Tuning) {
+	c.replicas.Tune(t.Retention, t.CatchUpRate)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cfg.DeadAfter = t.DeadAfter
 }
 
 // SetDiskFull makes the node refuse writes, or take them again.

@@ -36,6 +36,7 @@ type RangeStatus struct {
 	Leaseholder       base.NodeID // zero if there is none
 	LeaseholderRegion string
 	Home              string
+	Pinned            bool // its start was asked for
 	Replicas          []base.NodeID
 	ReplicaRegions    []string
 	Bytes             int64

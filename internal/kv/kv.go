@@ -16,6 +16,9 @@ import (
 // FirstSQLKey is where SQL's keys begin. They end below base.MaxKey.
 const FirstSQLKey base.Key = "\x10"
 
+// FirstTableKey is where the rows of tables begin. The few keys from FirstSQLKey up to it describe them.
+const FirstTableKey base.Key = "\x11"
+
 // DB starts transactions. It is safe for concurrent use.
 type DB interface {
 	// Begin makes no trip. The snapshot is taken by the first read.
@@ -30,6 +33,8 @@ type Options struct {
 	Guess bool
 	// MaxStaleness, above zero, lets a transaction that only reads use a nearby replica.
 	MaxStaleness time.Duration
+	// At, if not zero, is the snapshot of a transaction that only reads: one that another has had.
+	At base.Timestamp
 	// Catalog is nil for a transaction that relies on no cached catalog.
 	Catalog Catalog
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regionfast/internal/admin"
+	"regionfast/internal/backup"
 	"regionfast/internal/base"
 	"regionfast/internal/clock"
 	"regionfast/internal/host"
@@ -52,6 +53,11 @@ func (n *node) answer(ctx context.Context, caller transport.Caller, method strin
 	switch method {
 	case vitalsMethod:
 		return n.vitals(m), nil
+	case backup.Method:
+		if !m.serving.Load() {
+			return nil, n.notYet()
+		}
+		return transport.Answerer(backup.Server{DB: m.core.DB(), Cluster: m.core.Cluster(), ClusterID: *n.cluster.Load(), Log: m.log}.Answer), nil
 	case admin.DrainMethod:
 		return decoded(ctx, request, n.drainNode)
 	case admin.RetireMethod:

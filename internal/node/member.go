@@ -22,6 +22,7 @@ import (
 	"regionfast/internal/replica"
 	"regionfast/internal/roster"
 	"regionfast/internal/sql"
+	"regionfast/internal/sql/settings"
 	"regionfast/internal/storage"
 	"regionfast/internal/transport"
 	"regionfast/internal/witness"
@@ -60,6 +61,7 @@ type member struct {
 	drain        func() error // runs once
 	diskFull     atomic.Bool
 	space        atomic.Pointer[datadir.Space]
+	settings     atomic.Pointer[settings.Cluster] // nil until they have been read
 }
 
 // taskHost is the real machine, keeping count of its tasks, so that files are closed only after the last.
@@ -206,6 +208,8 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 			return fmt.Errorf("cannot write to the data folder: %w", err)
 		}
 	}
+	m.tasks.Go(func() { n.followSettings(ctx, m) })
+	m.tasks.Go(func() { m.expireKeys(ctx) })
 	n.gate.open()
 	m.serving.Store(true)
 	close(n.admitting)

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/assert"
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/replica/locks"
 	"regionfast/internal/replica/state"
 	"regionfast/internal/rpc"
@@ -134,7 +135,7 @@ func (l *leader) admit(q *request, record *state.Record) rpc.Status {
 		return rpc.Busy
 	case l.outdated(q):
 		return rpc.Fenced
-	case st.diskFull.Load() && slices.ContainsFunc(q.Items, func(it rpc.Item) bool { return it.Writes() }):
+	case st.diskFull.Load() && slices.ContainsFunc(q.Items, fills):
 		return rpc.DiskFull
 	case st.cfg.Log.Buffered() > maxUnsynced:
 		return rpc.Overloaded
@@ -147,6 +148,12 @@ func (l *leader) admit(q *request, record *state.Record) rpc.Status {
 		return rpc.TooOld
 	}
 	return status
+}
+
+// fills reports whether an item adds to a table. A full disk still takes deletions and changes of the catalog and
+// of the roster, as those are how room is made.
+func fills(it rpc.Item) bool {
+	return it.Writes() && (it.Mode != rpc.Write || it.Row != nil) && it.Key >= kv.FirstTableKey
 }
 
 // resolve takes an outcome. A commit is acknowledged only once it is applied, because on that word the

@@ -239,7 +239,7 @@ func (st *Store) trimLog() {
 type garbage struct {
 	span     base.Span
 	versions int64
-	due      time.Duration
+	noted    time.Duration
 	done     func(collected bool)
 }
 
@@ -252,7 +252,7 @@ func (r *replica) noteGarbage() {
 	d := &s.store.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.garbage = append(d.garbage, garbage{r.Descriptor.Span, overwritten - r.collected, s.now + s.cfg.Limits.Retention*17/16, func(collected bool) {
+	d.garbage = append(d.garbage, garbage{r.Descriptor.Span, overwritten - r.collected, s.now, func(collected bool) {
 		s.post(func() {
 			if r.collecting = false; collected && !r.gone {
 				r.collected = overwritten
@@ -274,7 +274,8 @@ func (st *Store) collectGarbage(ctx context.Context) {
 	for ctx.Err() == nil {
 		now, ok := st.cfg.Clock.Now()
 		d.mu.Lock()
-		if !ok || len(d.garbage) == 0 || d.garbage[0].due > h.Now() {
+		retention := max(st.cfg.Limits.Retention, time.Duration(st.retention.Load()))
+		if !ok || len(d.garbage) == 0 || d.garbage[0].noted+retention*17/16 > h.Now() {
 			d.mu.Unlock()
 			host.Sleep(ctx, h, time.Second)
 			continue
@@ -286,7 +287,7 @@ func (st *Store) collectGarbage(ctx context.Context) {
 		size, err := st.cfg.Rows.Size(g.span)
 		assert.NoError(err, "measuring a range")
 		worthwhile := size < g.versions<<10 // reading the range is paid for by about a twentieth of it
-		horizon := now.Earliest.Add(-st.cfg.Limits.Retention)
+		horizon := now.Earliest.Add(-retention)
 		st.raiseHorizon(horizon)
 		for rest := g.span; worthwhile && !rest.Empty() && ctx.Err() == nil; {
 			start := h.Now()

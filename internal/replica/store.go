@@ -99,6 +99,8 @@ type Store struct {
 	diskFull atomic.Bool
 	// horizon is the timestamp below which versions may have been collected.
 	horizon atomic.Int64
+	// retention may lengthen Limits.Retention, but never shorten it: a restart goes by that to find the horizon.
+	retention atomic.Int64
 }
 
 const doubtNote = "doubt"
@@ -222,6 +224,12 @@ func (st *Store) Learned(e *directory.Entry) {
 			s.post(func() { s.evict(h.by, e.Descriptor) })
 		}
 	}
+}
+
+// Tune keeps old versions for at least so long, and replaces Config.CatchUpRate.
+func (st *Store) Tune(retention time.Duration, catchUpRate int64) {
+	st.retention.Store(int64(retention))
+	st.lanes.gate.SetCap(catchUpRate)
 }
 
 // SetDiskFull makes leaseholders refuse new writes, or take them again.

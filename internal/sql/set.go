@@ -47,7 +47,9 @@ func (s *Session) set(name, value string, local bool) error {
 		}
 		return err
 	}
-	if err := s.settings.current.Set(name, value); err != nil {
+	if settings.FindCluster(name) != nil {
+		return sqlerr.New("55P02", "parameter %q is for the whole cluster", name).WithHint("Use ALTER SYSTEM.")
+	} else if err := s.settings.current.Set(name, value); err != nil {
 		return err
 	}
 	if s.env.Zone = s.settings.current.Zone; local {

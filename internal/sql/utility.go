@@ -58,6 +58,8 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 		return s.explain(n.ExplainStmt, p, at)
 	case *pg.Node_CopyStmt:
 		tag, err = s.copy(n.CopyStmt, p.statement.source, at)
+	case *pg.Node_AlterSystemStmt:
+		tag, err = "ALTER SYSTEM", s.alterSystem(n.AlterSystemStmt.Setstmt, at)
 	case *pg.Node_VacuumStmt:
 		tag, err = s.vacuum(n.VacuumStmt, at)
 	case *pg.Node_UnlistenStmt: // pools send it, and without LISTEN there is nothing to undo

@@ -39,6 +39,7 @@ type hello struct {
 	Peer           *peerHello      `json:",omitempty"`
 	Method         string          `json:",omitempty"`
 	Request        json.RawMessage `json:",omitempty"`
+	Line           bool            `json:",omitempty"`
 }
 
 type peerHello struct {
@@ -92,6 +93,13 @@ func ReasonOf(err error) Reason {
 	return ""
 }
 
+func asRefusal(err error) (r *Refusal) {
+	if err != nil && !errors.As(err, &r) {
+		r = Refuse(Failed, "%v", err)
+	}
+	return r
+}
+
 // agree returns the newest version that both sides speak.
 func agree(h hello) (int, *Refusal) {
 	version := min(h.Newest, NewestProtocol)
@@ -107,27 +115,34 @@ func writeJSON(w io.Writer, v any) error {
 	if err != nil {
 		return err
 	}
-	_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-	return err
+	return writeMessage(w, body)
 }
 
 var errForeign = errors.New("what answers there is not a Regionfast node's --listen address")
 
 func readJSON(r io.Reader, limit uint32, v any) error {
+	body, err := readMessage(r, limit)
+	if err == nil && json.Unmarshal(body, v) != nil {
+		return errForeign
+	}
+	return err
+}
+
+func writeMessage(w io.Writer, body []byte) error {
+	_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	return err
+}
+
+func readMessage(r io.Reader, limit uint32) ([]byte, error) {
 	var header [4]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return err
+		return nil, err
 	}
 	length := binary.BigEndian.Uint32(header[:])
 	if length > limit {
-		return errForeign
+		return nil, errForeign
 	}
 	body := make([]byte, length)
-	if _, err := io.ReadFull(r, body); err != nil {
-		return err
-	}
-	if json.Unmarshal(body, v) != nil {
-		return errForeign
-	}
-	return nil
+	_, err := io.ReadFull(r, body)
+	return body, err
 }

@@ -91,6 +91,10 @@ func (s *Server) serve(raw net.Conn, established func()) {
 	version, refusal := agree(h)
 	switch network := s.network.Load(); {
 	case refusal != nil:
+	case h.Line:
+		established()
+		s.line(conn, caller, h)
+		return
 	case h.Peer == nil:
 		established()
 		_ = writeJSON(conn, s.call(conn, caller, h))
@@ -144,9 +148,7 @@ func (s *Server) call(conn net.Conn, caller Caller, h hello) welcome {
 	if err == nil {
 		w.Reply, err = json.Marshal(reply)
 	}
-	if err != nil && !errors.As(err, &w.Refusal) {
-		w.Refusal = Refuse(Failed, "%v", err)
-	}
+	w.Refusal = asRefusal(err)
 	conn.SetWriteDeadline(time.Now().Add(time.Minute))
 	return w
 }

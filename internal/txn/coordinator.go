@@ -71,7 +71,9 @@ func (c *Coordinator) Stats() Stats {
 }
 
 // Begin starts a transaction.
-func (c *Coordinator) Begin(options kv.Options) kv.Txn { return &Txn{c: c, options: options} }
+func (c *Coordinator) Begin(options kv.Options) kv.Txn {
+	return &Txn{c: c, options: options, snapshot: options.At, stale: options.At != 0 && options.MaxStaleness > 0}
+}
 
 // now waits a while for the node to have time.
 func (c *Coordinator) now(ctx context.Context) (base.Interval, error) {

@@ -12,7 +12,7 @@ import (
 
 // The layout of keys. Spaces and index numbers below 224 take one byte.
 //
-//	space 0     'a' advisory locks | 'o' objects | 's' sequences | 'v' the catalog's version
+//	space 0     'a' advisory locks | 'c' the cluster's settings | 'o' objects | 's' sequences | 'v' the catalog's version
 //	a row       space, index number, primary key                 ->  the other columns
 //	an entry    space, index number, indexed values, primary key ->  how long that primary key is
 //	... unique  space, index number, indexed values              ->  the primary key

@@ -172,8 +172,14 @@ func encode(value any) []byte {
 
 // lock makes txn the only one that can change the catalog, and returns the catalog as it then is.
 func (s *Store) lock(ctx context.Context, txn kv.Txn) (*Cached, error) {
-	if err := txn.Do(ctx, []kv.Op{{Kind: kv.Lock, Key: versionKey}}); err != nil {
+	ops := []kv.Op{{Kind: kv.Lock, Key: RestoreKey}, {Kind: kv.Lock, Key: versionKey}}
+	if !s.Current().Untouched() { // only a new cluster can be restored into
+		ops = ops[1:]
+	}
+	if err := txn.Do(ctx, ops); err != nil {
 		return nil, err
+	} else if len(ops) == 2 && ops[0].Row != nil {
+		return nil, errRestoring
 	}
 	// The lock has moved the snapshot past the last change. Should it be lost, the recheck of this
 	// read at commit refuses to write over a later one.

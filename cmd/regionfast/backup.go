@@ -1,0 +1,197 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"regionfast/internal/admin"
+	"regionfast/internal/backup"
+)
+
+const placeHelp = `PLACE is a folder on this machine, or s3://BUCKET?prefix=PATH/ with the usual AWS_* variables. For a store
+other than Amazon's, add &endpoint=https://HOST&use_path_style=true.`
+
+var onePlace = arguments(1, 1, "one folder or s3:// URL")
+
+// backupOptions gives cmd the flags that all of these commands have.
+func backupOptions(cmd *cobra.Command, o *backup.Options) *cobra.Command {
+	cmd.Flags().IntVar(&o.Workers, "workers", 8, "how many parts to work on at once")
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		var bar *progressbar.ProgressBar
+		o.Progress = func(stage string, done, total int64) {
+			if done == 0 {
+				bar = progressbar.NewOptions64(total, progressbar.OptionSetDescription(stage), progressbar.OptionSetWriter(os.Stderr),
+					progressbar.OptionSetRenderBlankState(true), progressbar.OptionClearOnFinish())
+			}
+			_ = bar.Set64(done)
+		}
+	}
+	return cmd
+}
+
+func backupCommand() *cobra.Command {
+	var (
+		o           backup.Options
+		incremental bool
+		rate        string
+	)
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "backup PLACE",
+		Short: "Copy the whole database, as of one moment, to a folder or to S3",
+		Long:  "Copy the whole database, as of one moment and while it is in use: tables, roles, idempotency keys, settings, splits and homes.\n\n" + placeHelp,
+		Example: `  regionfast backup /backups/ledger
+  regionfast backup 's3://backups?prefix=ledger/' --incremental
+  regionfast backup list /backups/ledger`,
+		Args: onePlace,
+	}, func(ctx context.Context, c admin.Client, out io.Writer, args []string) (err error) {
+		if o.Rate, err = parseSize(rate); err != nil {
+			return fmt.Errorf("--rate: %w", err)
+		}
+		node, err := backup.Dial(ctx, c.Dialer, c.Address)
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		archive, err := backup.Open(ctx, args[0], !incremental)
+		if err != nil {
+			return err
+		}
+		defer archive.Close()
+		var parent *backup.Chain
+		if incremental {
+			if parent, err = archive.Chain(ctx, 0); err != nil {
+				return fmt.Errorf("%w; take a full backup", err)
+			}
+		}
+		start := time.Now()
+		m, err := backup.Take(ctx, node, archive, parent, o)
+		if err == nil {
+			fmt.Fprintf(out, "Finished %s, in %v.\n", describeBackup(m), time.Since(start).Round(100*time.Millisecond))
+		}
+		return err
+	})
+	cmd.Flags().BoolVar(&incremental, "incremental", false, "store only what differs from the last backup in PLACE")
+	cmd.Flags().StringVar(&rate, "rate", "32MiB", "the most rows to read in a second, as a `size`")
+	cmd.AddCommand(listBackupsCommand(), verifyBackupCommand())
+	return backupOptions(cmd, &o)
+}
+
+func describeBackup(m *backup.Manifest) string {
+	kind := "full"
+	if m.Parent != 0 {
+		kind = fmt.Sprint("incremental on ", m.Parent)
+	}
+	rows, bytes := m.Size()
+	return fmt.Sprintf("backup %d (%s) of cluster %s as of %s: %d rows, %.1f MiB", m.Number, kind, m.Cluster, m.Taken.Format(time.RFC3339), rows, float64(bytes)/(1<<20))
+}
+
+func listBackupsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list PLACE",
+		Short: "List the backups in a place",
+		Args:  onePlace,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			archive, err := backup.Open(cmd.Context(), args[0], false)
+			if err != nil {
+				return err
+			}
+			defer archive.Close()
+			numbers, err := archive.Numbers(cmd.Context())
+			for _, n := range numbers {
+				if m, err := archive.Manifest(cmd.Context(), n); err != nil {
+					fmt.Fprintln(cmd.OutOrStdout(), err)
+				} else {
+					fmt.Fprintln(cmd.OutOrStdout(), describeBackup(m))
+				}
+			}
+			return err
+		},
+	}
+}
+
+// withChain calls do with the backup that has a number, or with the last that finished.
+func withChain(ctx context.Context, out io.Writer, place string, number int, do func(*backup.Chain) error) error {
+	if number < 0 {
+		return errors.New("--backup must be a number from 'regionfast backup list'")
+	}
+	archive, err := backup.Open(ctx, place, false)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	chain, err := archive.Chain(ctx, number)
+	if err != nil {
+		return err
+	}
+	for _, n := range chain.Skipped {
+		fmt.Fprintf(out, "Passing over backup %d, which did not finish or has lost its manifest.\n", n)
+	}
+	fmt.Fprintf(out, "Reading %s.\n", describeBackup(chain.Manifests[0]))
+	return do(chain)
+}
+
+const numberHelp = "the backup's `number` (default: the last that finished)"
+
+func verifyBackupCommand() *cobra.Command {
+	var o backup.Options
+	var number int
+	cmd := &cobra.Command{
+		Use:   "verify PLACE",
+		Short: "Check every file that restoring a backup would need",
+		Args:  onePlace,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return withChain(cmd.Context(), cmd.OutOrStdout(), args[0], number, func(chain *backup.Chain) error {
+				err := chain.Verify(cmd.Context(), o)
+				if err == nil {
+					fmt.Fprintln(cmd.OutOrStdout(), "Every file is whole.")
+				}
+				return err
+			})
+		},
+	}
+	cmd.Flags().IntVar(&number, "backup", 0, numberHelp)
+	return backupOptions(cmd, &o)
+}
+
+func restoreCommand() *cobra.Command {
+	var o backup.Options
+	var number int
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "restore PLACE",
+		Short: "Fill a new cluster, of any size, from a backup",
+		Long: `Fill a new cluster, of any size, from a backup. Every file is checked before anything is changed, and no table
+shows until all are whole. If the command is interrupted, run it again.
+
+` + placeHelp,
+		Example: "  regionfast restore /backups/ledger --backup 3",
+		Args:    onePlace,
+	}, func(ctx context.Context, c admin.Client, out io.Writer, args []string) error {
+		node, err := backup.Dial(ctx, c.Dialer, c.Address)
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		return withChain(ctx, out, args[0], number, func(chain *backup.Chain) error {
+			start := time.Now()
+			homeless, err := chain.Restore(ctx, node, o)
+			if len(homeless) > 0 {
+				fmt.Fprintf(out, "Left out the homes in %s, where this cluster has no node.\n", strings.Join(homeless, ", "))
+			}
+			if err == nil {
+				fmt.Fprintf(out, "Restored, in %v.\n", time.Since(start).Round(100*time.Millisecond))
+			}
+			return err
+		})
+	})
+	cmd.Flags().IntVar(&number, "backup", 0, numberHelp)
+	return backupOptions(cmd, &o)
+}

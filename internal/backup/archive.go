@@ -1,0 +1,224 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/fileblob"
+	_ "gocloud.dev/blob/s3blob" // registers s3://
+	"gocloud.dev/gcerrors"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// format is the version of manifests and of files of rows, and so of the rows and the catalog in them.
+const format = 1
+
+// Archive is a place that holds backups, numbered from 1.
+type Archive struct {
+	bucket *blob.Bucket
+	folder string // if it is one
+}
+
+// Open opens a folder, or a URL such as s3://bucket?prefix=ledger/.
+func Open(ctx context.Context, place string, create bool) (a *Archive, err error) {
+	a = new(Archive)
+	if strings.HasPrefix(place, "s3://") {
+		a.bucket, err = blob.OpenBucket(ctx, place)
+	} else if strings.Contains(place, "://") {
+		err = errors.New("it must be a folder, or begin with s3://")
+	} else {
+		a.folder = place
+		a.bucket, err = fileblob.OpenBucket(place, &fileblob.Options{CreateDir: create, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot open %s: %w", place, err)
+	}
+	return a, nil
+}
+
+// Close lets go of the archive.
+func (a *Archive) Close() { a.bucket.Close() }
+
+// Manifest describes one backup. It is written last, so a backup that has one is whole.
+type Manifest struct {
+	Number  int
+	Cluster string
+	Taken   time.Time // by the wall clock of the machine that took it
+	// An incremental backup holds what differs from its parent, whose manifest has that checksum.
+	Parent    int    `json:",omitempty"`
+	ParentSum string `json:",omitempty"`
+	Splits    [][]byte
+	Homes     []Home
+	Files     []File // in order of key
+
+	sum string
+}
+
+// Home is a span whose leases belong in a region.
+type Home struct {
+	Start, End []byte
+	Region     string
+}
+
+// Size adds up the backup's own files.
+func (m *Manifest) Size() (rows, bytes int64) {
+	for _, f := range m.Files {
+		rows, bytes = rows+int64(f.Rows), bytes+f.Bytes
+	}
+	return rows, bytes
+}
+
+// envelope is a manifest's file. Its fields are all that every format has in common.
+type envelope struct {
+	Format   int
+	SHA256   string
+	Manifest json.RawMessage
+}
+
+func checksum(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:])
+}
+
+func folderOf(number int) string     { return fmt.Sprintf("%06d/", number) }
+func manifestName(number int) string { return folderOf(number) + "manifest.json" }
+
+// put writes a new file durably.
+func (a *Archive) put(ctx context.Context, name string, data []byte) error {
+	err := a.bucket.WriteAll(ctx, name, data, &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: true})
+	if a.folder != "" { // the library does not sync
+		file := filepath.Join(a.folder, name)
+		for _, path := range []string{file, filepath.Dir(file), a.folder} {
+			var f *os.File
+			if err == nil {
+				f, err = os.Open(path)
+			}
+			if err == nil {
+				err = errors.Join(f.Sync(), f.Close())
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", name, err)
+	}
+	return nil
+}
+
+var errMissing = errors.New("is missing")
+
+func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
+	data, err := a.bucket.ReadAll(ctx, name)
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		return nil, fmt.Errorf("%s %w", name, errMissing)
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot read %s: %w", name, err)
+	}
+	return data, nil
+}
+
+func (a *Archive) putManifest(ctx context.Context, m *Manifest) error {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(envelope{format, checksum(body), body})
+	if err != nil {
+		return err
+	}
+	return a.put(ctx, manifestName(m.Number), data)
+}
+
+// ErrUnfinished is the error for a backup without a manifest.
+var ErrUnfinished = errors.New("did not finish")
+
+// Manifest reads and checks one backup's manifest.
+func (a *Archive) Manifest(ctx context.Context, number int) (*Manifest, error) {
+	name := manifestName(number)
+	data, err := a.get(ctx, name)
+	if errors.Is(err, errMissing) {
+		return nil, fmt.Errorf("backup %d %w, or is gone: %w", number, ErrUnfinished, err)
+	} else if err != nil {
+		return nil, err
+	}
+	var e envelope
+	m := new(Manifest)
+	switch err := json.Unmarshal(data, &e); {
+	case err == nil && e.Format != format:
+		return nil, fmt.Errorf("%s has format %d, and this binary reads only %d", name, e.Format, format)
+	case err != nil || checksum(e.Manifest) != e.SHA256 || json.Unmarshal(e.Manifest, m) != nil || m.Number != number || m.Parent >= number:
+		return nil, fmt.Errorf("%s is corrupt", name)
+	}
+	m.sum = e.SHA256
+	return m, nil
+}
+
+// Numbers lists the backups that were begun, in order.
+func (a *Archive) Numbers(ctx context.Context) (numbers []int, _ error) {
+	for list := a.bucket.List(&blob.ListOptions{Delimiter: "/"}); ; {
+		object, err := list.Next(ctx)
+		if err == io.EOF {
+			slices.Sort(numbers)
+			return numbers, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("cannot list the backups: %w", err)
+		}
+		if n, _ := strconv.Atoi(strings.TrimSuffix(object.Key, "/")); n > 0 && object.Key == folderOf(n) {
+			numbers = append(numbers, n)
+		}
+	}
+}
+
+// Chain is a backup, followed by those that it builds on. The last is a full one.
+type Chain struct {
+	archive   *Archive
+	Manifests []*Manifest
+	Skipped   []int // later backups that did not finish
+}
+
+// Chain reads the manifests of a backup: with the number 0, of the last that finished.
+func (a *Archive) Chain(ctx context.Context, number int) (*Chain, error) {
+	c, candidates := &Chain{archive: a}, []int{number}
+	var m *Manifest
+	var err error
+	if number == 0 {
+		if candidates, err = a.Numbers(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for _, n := range slices.Backward(candidates) {
+		if m, err = a.Manifest(ctx, n); number != 0 || !errors.Is(err, ErrUnfinished) {
+			break
+		}
+		c.Skipped, err = append(c.Skipped, n), nil
+	}
+	if m == nil && err == nil {
+		return nil, errors.New("there is no finished backup in that place")
+	}
+	for err == nil {
+		child := m
+		if c.Manifests = append(c.Manifests, m); m.Parent == 0 {
+			return c, nil
+		}
+		if m, err = a.Manifest(ctx, child.Parent); err == nil && m.sum != child.ParentSum {
+			err = fmt.Errorf("backup %d is not the one that backup %d builds on", m.Number, child.Number)
+		}
+	}
+	return nil, err
+}
+
+// everything is the keys that a backup holds. Those below are the cluster's own: its nodes, for one.
+var everything = base.Span{Start: kv.FirstSQLKey, End: base.MaxKey}

@@ -1,0 +1,223 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/codec"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+)
+
+const (
+	requestTimeout = 30 * time.Second
+	// pageRows keeps a range's shard from other work for well under a millisecond.
+	pageRows = 1000
+	// holdLife is how long a hold outlives a command that has died.
+	holdLife = 5 * time.Minute
+	// A hold is a row without a value, whose key ends with the timestamp. It is renewed by writing it again.
+	holdPrefix base.Key = "\x02hold"
+	// restoredKey names the backup that the cluster was restored from.
+	restoredKey = catalog.RestoreKey + "d"
+)
+
+// Server is a node's side of backups. It keeps nothing between requests.
+type Server struct {
+	DB        kv.DB
+	Cluster   kv.Cluster
+	ClusterID string
+	Log       *slog.Logger
+}
+
+// Answer is a transport.Answerer, for an operator only.
+func (s Server) Answer(ctx context.Context, body []byte) []byte {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var request, reply message
+	err := codec.Decode(body, &request)
+	if err == nil {
+		err = s.do(ctx, &request, &reply)
+	}
+	if errors.Is(err, kv.ErrTooOld) {
+		err = errors.New("a node has dropped old versions that this backup needs, as one that restarts may; take it again")
+	}
+	if err != nil {
+		passing := []error{kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrConflict, kv.ErrDeadlock, kv.ErrAmbiguous, context.DeadlineExceeded, context.Canceled}
+		reply = message{problem: err.Error(), passing: slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) })}
+	}
+	return codec.Append(nil, &reply)
+}
+
+func (s Server) do(ctx context.Context, q, reply *message) error {
+	var options kv.Options
+	if q.op == opRead {
+		options = kv.Options{At: q.at, MaxStaleness: 1}
+	}
+	txn := s.DB.Begin(options)
+	defer txn.Rollback()
+	var err error
+	switch q.op {
+	case opBegin:
+		err = s.begin(ctx, txn, reply)
+	case opHold:
+		txn.Put(holdKey(q.at), []byte{})
+	case opRelease:
+		txn.Put(holdKey(q.at), nil)
+	case opRead:
+		return read(ctx, txn, q.span, reply)
+	case opConfirm:
+		return s.confirm(ctx, q.at)
+	case opCheck:
+		return claim(ctx, txn, q.text)
+	case opClaim:
+		s.Log.Info("an operator is restoring a backup")
+		err = claim(ctx, txn, q.text)
+	case opSplit:
+		var keys []base.Key
+		for _, p := range q.rows {
+			keys = append(keys, p.key)
+		}
+		return s.Cluster.Split(ctx, keys)
+	case opHome:
+		if err = s.Cluster.SetHome(ctx, q.span, q.text); errors.Is(err, kv.ErrUnknownRegion) {
+			reply.text, err = q.text, nil
+		}
+		return err
+	case opWrite, opFinish:
+		err = write(ctx, txn, q)
+	default:
+		err = codec.ErrMalformed
+	}
+	if err != nil {
+		return err
+	}
+	return txn.Commit(ctx)
+}
+
+func holdKey(at base.Timestamp) base.Key {
+	return base.Key(binary.BigEndian.AppendUint64([]byte(holdPrefix), uint64(at)))
+}
+
+// Held returns how far back the backups that are running read, or zero if there are none.
+func Held(ctx context.Context, txn kv.Txn) (age time.Duration, _ error) {
+	now, err := txn.Snapshot(ctx, 0)
+	for rest := base.Prefix(holdPrefix); err == nil && !rest.Empty(); {
+		var holds []kv.Pair
+		holds, rest, err = txn.Scan(ctx, rest, 0, false)
+		for _, hold := range holds {
+			if now.Sub(hold.Written) < holdLife {
+				age = max(age, now.Sub(base.Timestamp(binary.BigEndian.Uint64([]byte(hold.Key[len(holdPrefix):])))))
+			}
+		}
+	}
+	return age, err
+}
+
+func (s Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err error) {
+	for _, r := range s.Cluster.Ranges() {
+		if r.ID == 0 {
+			return fmt.Errorf("%w: this node has not heard of every range", kv.ErrUnavailable)
+		} else if span := r.Span.Intersect(everything); !span.Empty() {
+			reply.ranges = append(reply.ranges, rangeInfo{span, r.Bytes, r.Home, r.Pinned && span == r.Span})
+		}
+	}
+	restoring := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}}
+	if err := txn.Do(ctx, restoring); err != nil {
+		return err
+	} else if restoring[0].Row != nil {
+		return errors.New("a restore into this cluster has not finished")
+	}
+	reply.text = s.ClusterID
+	reply.at, err = txn.Snapshot(ctx, 0)
+	txn.Put(holdKey(reply.at), []byte{})
+	s.Log.Info("an operator is taking a backup")
+	return err
+}
+
+func read(ctx context.Context, txn kv.Txn, span base.Span, reply *message) error {
+	start := time.Now()
+	rows, rest, err := txn.Scan(ctx, span, pageRows, false)
+	for _, r := range rows {
+		reply.rows = append(reply.rows, pair{r.Key, r.Row})
+	}
+	reply.span, reply.took = rest, time.Since(start)
+	return err
+}
+
+// confirm is called after the last read. Rows are discarded only after their table's drop has committed, so
+// if none has by now, every read found what there was.
+func (s Server) confirm(ctx context.Context, at base.Timestamp) error {
+	before, err := catalog.NewStore(past{s.DB, at}).Reload(ctx)
+	if err != nil {
+		return err
+	}
+	after, err := catalog.NewStore(s.DB).Reload(ctx)
+	if err != nil {
+		return err
+	} else if table := catalog.Dropped(before.Snapshot, after.Snapshot); table != nil {
+		return fmt.Errorf("the table %q, or an index of it, was dropped, truncated or rewritten meanwhile; take the backup again", table.Name)
+	}
+	return nil
+}
+
+// past is a database as it was.
+type past struct {
+	kv.DB
+	at base.Timestamp
+}
+
+func (p past) Begin(kv.Options) kv.Txn { return p.DB.Begin(kv.Options{At: p.at}) }
+
+var errNotNew = errors.New("the cluster is not new: a backup can be restored only where no table or role has been made, and no idempotency key used")
+
+// claim reserves a new cluster for restoring a backup.
+func claim(ctx context.Context, txn kv.Txn, backup string) error {
+	if unclaimed, err := catalog.Unclaimed(ctx, txn); err != nil {
+		return err
+	} else if !unclaimed {
+		return errNotNew
+	}
+	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}}
+	if err := txn.Do(ctx, ops); err != nil || string(ops[0].Row) == backup {
+		return err
+	} else if ops[0].Row != nil {
+		return errors.New("the cluster holds part of another backup; finish restoring that, or start a new cluster")
+	}
+	for rest := (base.Span{Start: kv.FirstTableKey, End: base.MaxKey}); !rest.Empty(); {
+		rows, after, err := txn.Scan(ctx, rest, 1, false)
+		if err != nil {
+			return err
+		} else if rest = after; len(rows) > 0 {
+			return errNotNew
+		}
+	}
+	txn.Put(catalog.RestoreKey, []byte(backup))
+	return nil
+}
+
+// write reads the claim, so that a request which was held up cannot write over a cluster that has come into use.
+func write(ctx context.Context, txn kv.Txn, q *message) error {
+	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}, {Kind: kv.Get, Key: restoredKey}}
+	if err := txn.Do(ctx, ops); err != nil || string(ops[1].Row) == q.text {
+		return err
+	} else if string(ops[0].Row) != q.text {
+		return errors.New("the cluster is not restoring this backup")
+	}
+	for _, p := range q.rows {
+		if !everything.Contains(p.key) {
+			return fmt.Errorf("the backup has a row with the key %q, which is not the database's", p.key)
+		}
+		txn.Put(p.key, p.value)
+	}
+	if q.op == opFinish {
+		txn.Put(catalog.RestoreKey, nil)
+		txn.Put(restoredKey, []byte(q.text))
+	}
+	return nil
+}

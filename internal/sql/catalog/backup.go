@@ -1,0 +1,43 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// This file is what backups need to know of the catalog.
+
+// Unclaimed locks the catalog, and reports whether the cluster has never changed it.
+func Unclaimed(ctx context.Context, txn kv.Txn) (bool, error) {
+	ops := []kv.Op{{Kind: kv.Lock, Key: versionKey}}
+	err := txn.Do(ctx, ops)
+	return ops[0].Row == nil, err
+}
+
+// RestoreKey has a row while a restore is unfinished. That keeps schema changes out: a new table would get
+// the keys of one that is being restored, and so its rows.
+const RestoreKey base.Key = "\x02restore"
+
+var errRestoring = sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "a restore into this cluster has not finished").
+	WithHint("Let 'regionfast restore' finish, or run it again.")
+
+// Dropped returns a table that has since lost its keys, or an index's. Those are discarded with all their
+// versions, so a read from before can no longer be trusted. Temporary tables do not count.
+func Dropped(before, after *Snapshot) *Table {
+	for _, was := range All[*Table](before) {
+		if was.Kind != Stored || strings.HasPrefix(Get[*Schema](before, was.Parent).Name, TempPrefix) {
+			continue
+		}
+		now := Get[*Table](after, was.ID)
+		if now == nil || now.Space != was.Space || !now.hasIndexNumber(was.Primary.Number) ||
+			slices.ContainsFunc(was.Indexes, func(x *Index) bool { return !now.hasIndexNumber(x.Number) }) {
+			return was
+		}
+	}
+	return nil
+}

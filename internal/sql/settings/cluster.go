@@ -1,0 +1,100 @@
+package settings
+
+import (
+	"context"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Cluster is the settings that hold for all nodes, which ALTER SYSTEM changes.
+type Cluster struct {
+	VersionRetention time.Duration
+	KeyRetention     time.Duration // zero: for ever
+	DeadNodeDelay    time.Duration
+	CatchUpRate      int64 // zero: no cap
+}
+
+// ClusterSetting describes one of them. Its value is kept as the text that was given.
+type ClusterSetting struct {
+	Name, Default, Description string
+
+	units       map[string]int64
+	least, most string // and "0", if that is the default
+	field       func(*Cluster) *int64
+}
+
+var (
+	timeUnits = map[string]int64{"s": 1e9, "min": 60e9, "h": 3600e9, "d": 86400e9}
+	sizeUnits = map[string]int64{"kb": 1 << 10, "mb": 1 << 20, "gb": 1 << 30, "kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30}
+)
+
+// ClusterSettings lists them in order of name.
+var ClusterSettings = []ClusterSetting{
+	{"regionfast.catch_up_rate", "0", "The most bytes a second that one node takes in to catch up; 0 is no cap.",
+		sizeUnits, "1MB", "100GB", func(c *Cluster) *int64 { return &c.CatchUpRate }},
+	{"regionfast.dead_node_delay", "5min", "How long a node is away before its replicas are rebuilt in its region.",
+		timeUnits, "15s", "30d", func(c *Cluster) *int64 { return (*int64)(&c.DeadNodeDelay) }},
+	{"regionfast.key_retention", "0", "How long idempotency keys are kept; 0 is for ever. A retry after that commits again.",
+		timeUnits, "1h", "36500d", func(c *Cluster) *int64 { return (*int64)(&c.KeyRetention) }},
+	{"regionfast.version_retention", "5min", "How long old versions of rows are kept, and so how long a transaction may read.",
+		timeUnits, "5min", "7d", func(c *Cluster) *int64 { return (*int64)(&c.VersionRetention) }},
+}
+
+// FindCluster returns the cluster setting with a name, or nil.
+func FindCluster(name string) *ClusterSetting {
+	for i := range ClusterSettings {
+		if strings.EqualFold(name, ClusterSettings[i].Name) {
+			return &ClusterSettings[i]
+		}
+	}
+	return nil
+}
+
+// Key is where the setting is kept, unless it has its default. That is among the catalog's keys, so backups have it.
+func (s *ClusterSetting) Key() base.Key { return kv.FirstSQLKey + "c" + base.Key(s.Name) }
+
+var quantity = regexp.MustCompile(`^([0-9]{1,9}) ?([a-z]+)$`)
+
+// number returns zero for text that is not a quantity.
+func (s *ClusterSetting) number(text string) float64 {
+	parts := quantity.FindStringSubmatch(strings.ToLower(text))
+	if parts == nil {
+		return 0
+	}
+	n, _ := strconv.ParseFloat(parts[1], 64)
+	return n * float64(s.units[parts[2]])
+}
+
+// Check returns an error unless the text is a value that the setting can have.
+func (s *ClusterSetting) Check(text string) error {
+	if n := s.number(text); text == s.Default || s.number(s.least) <= n && n <= s.number(s.most) {
+		return nil
+	}
+	return sqlerr.New(sqlerr.InvalidParameterValue, "invalid value for parameter %q: %q", s.Name, text).
+		WithHint("Give a whole number with a unit, from '" + s.least + "' to '" + s.most + "'. The default is '" + s.Default + "'.")
+}
+
+// ReadCluster returns the settings, and the text of each of ClusterSettings.
+func ReadCluster(ctx context.Context, txn kv.Txn) (c Cluster, texts []string, _ error) {
+	ops := make([]kv.Op, len(ClusterSettings))
+	for i := range ops {
+		ops[i].Key = ClusterSettings[i].Key()
+	}
+	if err := txn.Do(ctx, ops); err != nil {
+		return c, nil, err
+	}
+	for i, s := range ClusterSettings {
+		text := s.Default
+		if ops[i].Row != nil {
+			text = string(ops[i].Row)
+		}
+		*s.field(&c), texts = int64(s.number(text)), append(texts, text)
+	}
+	return c, texts, nil
+}

@@ -1,0 +1,25 @@
+package sqltest
+
+import "testing"
+
+func TestClusterSettingsAreValidatedAndPrivileged(t *testing.T) {
+	admin, teller := twoNodes(t)
+	expect(t, admin, `
+		ALTER SYSTEM SET regionfast.key_retention = '30d' => ALTER SYSTEM
+		ALTER SYSTEM SET regionfast.catch_up_rate = 0 => ALTER SYSTEM
+		ALTER SYSTEM SET regionfast.key_retention = 30 => ERROR 22023
+		ALTER SYSTEM SET regionfast.key_retention = '30s' => ERROR 22023
+		ALTER SYSTEM SET regionfast.key_retention = '999999999d' => ERROR 22023
+		ALTER SYSTEM SET regionfast.version_retention = 0 => ERROR 22023
+		ALTER SYSTEM SET regionfast.dead_node_delay = '-5min' => ERROR 22023
+		ALTER SYSTEM SET regionfast.catch_up_rate = '5min' => ERROR 22023
+		ALTER SYSTEM SET work_mem = '1GB' => ERROR 42704
+		SET regionfast.key_retention = '1d' => ERROR 55P02
+		SELECT 1; ALTER SYSTEM RESET ALL => ERROR 25001`)
+	expect(t, teller, `
+		ALTER SYSTEM RESET ALL => ERROR 42501
+		SELECT FROM regionfast.settings WHERE setting = '30d' => SELECT 1`)
+	expect(t, admin, `
+		ALTER SYSTEM RESET ALL => ALTER SYSTEM
+		SELECT FROM regionfast.settings WHERE setting = default_setting => SELECT 4`)
+}
