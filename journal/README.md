@@ -1,0 +1,39 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong guesses.
+
+## The protocol
+- [Time from a majority of regions](time.md)
+- [Leases from support between pairs of nodes](leases.md)
+- [A commit in one round, and forgetting it afterwards](commit.md)
+- [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)
+- [A replica whose disk may be old](old-disks.md)
+- [A directory that is stored nowhere](directory.md)
+- [Carrying on without a majority](override.md)
+- [The catalog is cached with no lease](schema-fences.md)
+
+## Speed
+- [Go, and which libraries](libraries.md)
+- [How long should a busy node wait to fill a frame?](filling-frames.md)
+- [A shared Raft log that may grow for an hour](raft-log.md)
+- [What a row costs in Pebble, and finding old versions cheaply](storage-tuning.md)
+
+## SQL
+- [Guess, hold the answers back, and run it again](whole-transactions-in-sql.md)
+- [One array of slots, and trips as the only cost](executor.md)
+- [How a SQL value is held](values.md)
+- [Reading a transaction whole off the wire](wire-protocol.md)
+- [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
+- [PostgreSQL as the oracle for whole statements](sql-oracle.md)
+- [Revoking a privilege from a cache that has no lease](privileges.md)
+
+## Testing and measuring
+- [A range was left with four voters](bugs.md)
+- [Running real protocol code from a seed](simulated-world.md)
+- [Checking hot balances from outside](outside-check.md)
+- [A load generator that can be believed](load-generator.md)
+- [Five regions on one machine](the-relay-between-regions.md)
+
+## The rest
+- [Telling a dead connection from an idle one, and an old process from a new](dead-connections-and-old-runs.md)
+- [Telling a restart from an older copy of the data folder](witness.md)
