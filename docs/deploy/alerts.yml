@@ -33,6 +33,10 @@ groups:
         expr: regionfast_disk_full == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} refuses writes for lack of space."}
+      - alert: RegionfastReplicasDiffer
+        expr: increase(regionfast_replicas_diverged_total[1h]) > 0 or increase(regionfast_audits_undecided_total[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has found replicas with different rows. Its log names the range."}
       - alert: RegionfastNodeNotReady
         expr: up{job="regionfast"} == 0 or regionfast_ready == 0
         for: 5m

@@ -24,7 +24,16 @@ func (c cluster) do(ctx context.Context, request rpc.Request) error {
 }
 
 func (c cluster) Split(ctx context.Context, keys []base.Key) error {
-	request := rpc.Request{Kind: rpc.Split}
+	return c.atKeys(ctx, rpc.Split, keys)
+}
+
+// Unpin takes back a Split: the ranges that start at the keys may be merged away again.
+func (c *Core) Unpin(ctx context.Context, keys []base.Key) error {
+	return cluster{c}.atKeys(ctx, rpc.Unpin, keys)
+}
+
+func (c cluster) atKeys(ctx context.Context, kind rpc.Kind, keys []base.Key) error {
+	request := rpc.Request{Kind: kind}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		if key < base.MaxKey {
 			request.Items = append(request.Items, rpc.Item{Key: key})

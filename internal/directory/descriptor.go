@@ -36,15 +36,16 @@ type Replica struct {
 // log, and a value is never modified: a change makes a new one.
 type Descriptor struct {
 	ID base.RangeID
-	// Generation rises with every change, and the halves of a split inherit it. So of two descriptors
-	// that share a key, the higher is the newer.
+	// Generation rises with every change, the halves of a split inherit it, and a merge tops both. So of two
+	// descriptors that share a key, the higher is the newer.
 	Generation uint64
 	Span       base.Span
 	Replicas   []Replica
-	Serial     uint32 // of the newest replica
-	Lot        uint32 // picks the range's node in each region: see package placement
-	Home       string // the region that should hold the lease, if any
-	Pinned     bool   // its start was asked for, so it is never merged into the range before it
+	Serial     uint32       // of the newest replica
+	Lot        uint32       // picks the range's node in each region: see package placement
+	Home       string       // the region that should hold the lease, if any
+	Pinned     bool         // its start was asked for, so it is never merged into the range before it
+	Neighbour  base.RangeID // the range that starts where this one ends
 }
 
 // On returns the replica on a node.
@@ -124,4 +125,5 @@ func (d *Descriptor) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Lot)
 	codec.String(c, &d.Home)
 	c.Bool(&d.Pinned)
+	codec.Uint(c, &d.Neighbour)
 }

@@ -79,6 +79,14 @@ func (m *Map) Find(key base.Key) (found *Entry, end base.Key) {
 	return found, end
 }
 
+// Before returns the entry that ends at a key, or nil.
+func (m *Map) Before(key base.Key) *Entry {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	e, _ := m.byEnd.Get(key)
+	return e
+}
+
 // Within returns the entries that overlap a span, in order.
 func (m *Map) Within(span base.Span) []*Entry {
 	m.mu.RLock()

@@ -12,9 +12,13 @@ import (
 // applyAll applies committed entries, which this node's log has made durable.
 func (r *replica) applyAll(m *raftpb.Message) {
 	for i := 0; i < len(m.Entries) && !r.gone; i++ {
-		r.apply(&m.Entries[i])
+		if r.canApply(&m.Entries[i]) {
+			r.apply(&m.Entries[i])
+		} else {
+			r.stallAt(m, i)
+		}
 	}
-	if r.gone {
+	if r.gone || len(m.Entries) == 0 {
 		return
 	}
 	for _, response := range m.Responses {
@@ -54,7 +58,12 @@ func (r *replica) apply(e *raftpb.Entry) {
 		}
 	case state.Split:
 		r.applySplit(&command)
+	case state.Freeze:
+		r.Freeze(&command)
+	case state.Merge:
+		r.applyMerge(&command)
 	case state.Discard:
+		r.Discarded = command.Descriptors[0].Generation
 		r.shard.rows.commit()
 		r.shard.rows.batch.Clear(r.Descriptor.Span)
 		r.describe(command.Descriptors[0])
@@ -66,6 +75,7 @@ func (r *replica) apply(e *raftpb.Entry) {
 
 func (r *replica) applySplit(command *state.Command) {
 	s := r.shard
+	r.shedSnapshot()
 	born := r.Split(command)
 	r.splitAt = r.Applied
 	// The halves go to the disk in one batch, so a restart finds either the split to be applied, or all of them.

@@ -133,7 +133,7 @@ func (l *leader) renameLater() {
 }
 
 func (l *leader) name() name {
-	closing := l.table != nil && l.heir == 0 && l.covers(l.shard.closing.closed)
+	closing := l.open() && l.covers(l.shard.closing.closed)
 	return name{Range: l.Descriptor.ID, Term: l.term, Commit: l.Applied, Last: l.last, Keep: l.keep, Closing: closing}
 }
 
@@ -281,7 +281,7 @@ func (r *replica) closedAt() base.Timestamp {
 
 // canAnswer reports whether a follower has everything that a read must see.
 func (r *replica) canAnswer(q *request) bool {
-	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.Descriptor.Span) || q.Time > r.closedAt() || r.outdated(q) {
+	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.Descriptor.Span) || q.Time > r.closedAt() || r.outdated(q) || r.wiped() {
 		return false
 	}
 	span := q.Bounds()

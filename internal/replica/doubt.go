@@ -195,6 +195,8 @@ func (s *shard) onPoll(r *replica, m *message) {
 	answer := m.answer(polled)
 	if r != nil {
 		answer.Descriptor = r.newestMembers()
+	} else if s.hasEnded(m.Descriptor) {
+		return // no newer voters can be named, and "I have nothing" would let a lone old voter bring the range back
 	} else {
 		answer.Descriptor = newestMembers(log, nil, 0)
 		if hard.Replica == m.To && !hard.Destroyed { // its log may set a floor that only it can meet

@@ -33,6 +33,7 @@ type election struct {
 	campaignAt time.Duration   // zero until it is free
 	campaigns  int             // since it last had a leader
 	askedAt    time.Duration   // for its vote
+	mending    bool            // it has asked for a snapshot to end a stall
 }
 
 // promise ties a range to its node's support for the leader's node. It holds as long as that epoch does.
@@ -192,6 +193,9 @@ func (r *replica) placeInLine() (place int) {
 		}
 		order[1] = (uint64(id) ^ uint64(r.Descriptor.ID)) * 0x9e3779b97f4a7c15 // spreads ties over the nodes
 		return order
+	}
+	if r.stall != nil {
+		return len(r.Descriptor.Replicas) // it cannot serve, but its log may be the only one that can win
 	}
 	own := rank(r.id)
 	for _, other := range r.Descriptor.Replicas {

@@ -16,8 +16,9 @@ type Report struct {
 	Term              uint64
 	Applied, Last     uint64
 	Leads, InDoubt    bool
+	Frozen            bool
 	Records, Outcomes []base.TxnID
-	// Pending counts a leader's attempts, holders of locks and waiting requests.
+	// Pending counts a leader's attempts, holders of locks and waiting requests, and a stall.
 	Pending int
 	// Detail is for people.
 	Detail string
@@ -78,13 +79,16 @@ func (r *replica) report() Report {
 		Records:  slices.SortedFunc(maps.Keys(r.Records), base.TxnID.Compare),
 		Outcomes: slices.SortedFunc(maps.Keys(r.Outcomes), base.TxnID.Compare),
 	}
+	if report.Frozen = r.Into != nil; r.stall != nil {
+		report.Pending++
+	}
 	l := r.lead
 	if l == nil {
 		report.Detail = fmt.Sprintf("follows n%d in term %d, bound %t, released %d, campaigns %d, log from %d, floor %v",
 			r.promise.to.Node(), r.promise.term, r.bound(), r.released, r.campaigns, r.log.FirstIndex(), floorOf(r.log.State()))
 		return report
 	}
-	if report.Pending = len(l.attempts) + len(l.parked); l.table != nil {
+	if report.Pending += len(l.attempts) + len(l.parked); l.table != nil {
 		report.Pending += len(l.table.Owners())
 	}
 	report.Detail = fmt.Sprintf("open %t, heir n%d, changing %d, attempts %d, parked %d, log from %d", l.open(), l.heir.Node(), l.changing, len(l.attempts), len(l.parked), r.log.FirstIndex())

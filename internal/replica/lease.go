@@ -58,6 +58,7 @@ type leader struct {
 	handedOver bool
 
 	shape
+	merging
 	published *directory.Entry
 	renamed   bool // it is in the next announcement
 	unclosed  bool // ... or in a later one
@@ -66,7 +67,7 @@ type leader struct {
 func newLeader(r *replica) *leader {
 	r.heldVote, r.campaignAt, r.campaigns, r.releasing = nil, 0, 0, nil
 	r.closed = closedReplica{term: r.term} // it will not hear an earlier leader end its promise
-	l := &leader{replica: r, unleasedAt: r.shard.now}
+	l := &leader{replica: r, unleasedAt: r.shard.now, merging: merging{warmAt: r.shard.now}}
 	l.matchFollowers(false)
 	l.readProgress()
 	r.shard.count.elections.Add(1)
@@ -101,7 +102,7 @@ func (l *leader) support(id directory.ReplicaID) base.Timestamp {
 }
 
 // open reports whether requests can be looked at now.
-func (l *leader) open() bool { return l.table != nil && l.heir == 0 && !l.splitting }
+func (l *leader) open() bool { return l.table != nil && l.Into == nil && l.heir == 0 && !l.splitting }
 
 // establish starts serving, once the log is applied and there is time.
 func (l *leader) establish() {
@@ -183,6 +184,7 @@ func (l *leader) tend() {
 		unfinished = l.tendShape() || unfinished
 		l.publish(true)
 	}
+	l.tendMerge()
 	l.tendWaiters()
 	if unfinished || l.unleasedAt != 0 || l.heir != 0 || len(l.parked) > 0 || l.askAt != 0 {
 		l.visitIn(routine)

@@ -34,6 +34,13 @@ const (
 	probe                    // follows a turn of catching up: see lanes.go
 	probeGreeted             // ... with more of those to come
 	probed                   // ... and all before it is on the disk
+	stalled                  // this replica has a log, and yet needs a snapshot of at least Index, or has had it: see stall.go
+	auditing                 // what do the rows of generation Index sum to, at timestamp LogTerm?
+	audited                  // ... to Index
+	diverged                 // ... and a majority's to something else
+	courting                 // to the range on the left: see merge.go
+	welcoming                // ... its agreement
+	bequeathing              // ... and the frozen range's state and rows
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -161,10 +168,22 @@ func (r *replica) receive(from base.Process, m *message) {
 		r.onReleased(m)
 	case vouch:
 		r.onVouch(m)
+	case auditing:
+		r.onAuditing(m)
+	case audited:
+		r.onAudited(m)
+	case diverged:
+		r.onDiverged(m)
+	case courting, welcoming, bequeathing:
+		if r.lead != nil {
+			r.lead.onNeighbour(m)
+		}
 	case consenting:
 		r.onConsenting(m)
 	case polled:
 		r.onPolled(from, m)
+	case stalled:
+		r.onStalled(m)
 	case missing, doubting:
 		if r.lead != nil && m.Term == r.term {
 			r.lead.onTrouble(from, m)

@@ -91,7 +91,7 @@ func (r *replica) lost() bool {
 
 func (r *replica) tendClaim() {
 	s, id := r.shard, r.Descriptor.ID
-	if s.store.override.Load() == nil || !r.lost() {
+	if s.store.override.Load() == nil || !r.lost() || r.wiped() {
 		delete(s.claims, id)
 		return
 	}
@@ -119,7 +119,7 @@ func (s *shard) onClaiming(r *replica, m *message) {
 	if in := s.snapshots.incoming[m.Range]; d == nil || in != nil && in.done != nil {
 		return
 	}
-	if r != nil && !own {
+	if r != nil && !own && !r.wiped() {
 		order := r.lastEntry().compare(position{m.LogTerm, m.Index})
 		if r.lead != nil || order > 0 || order == 0 && r.id < m.from() {
 			return
@@ -149,7 +149,7 @@ func (r *replica) onConsenting(m *message) {
 		c.newer = heldSpan{Span: d.Span, by: d.ID}
 	}
 	c.waiting = slices.DeleteFunc(c.waiting, func(node base.NodeID) bool { return node == m.from().Node() })
-	if len(c.waiting) == 0 && r.raft != nil && r.lead == nil && r.lost() {
+	if len(c.waiting) == 0 && r.raft != nil && r.lead == nil && r.lost() && !r.wiped() {
 		r.seize(c.newer)
 	}
 }
@@ -174,7 +174,7 @@ func (r *replica) seize(newer heldSpan) {
 	next.Generation, next.Serial, next.Replicas = next.Generation+leap, next.Serial+serialLeap, []directory.Replica{{ID: r.id}}
 	halves := []*directory.Descriptor{next}
 	if newer.by != 0 && newer.Start < old.Span.End {
-		next.Span.End = newer.Start
+		next.Span.End, next.Neighbour = newer.Start, newer.by
 		halves = append(halves, &directory.Descriptor{Span: base.Span{Start: newer.Start, End: old.Span.End}})
 	}
 	s.cfg.Logger.Warn("a range carries on from this replica alone; commits that only the others had are lost",

@@ -24,6 +24,9 @@ const (
 func (r *replica) startRaft() {
 	r.group = group{RawNode: r.newRawNode(), r: r}
 	r.raft, r.term = &r.group, r.group.BasicStatus().Term
+	if r.stall != nil {
+		r.stall.pending = nil // the new node hands them over again
+	}
 	r.touch()
 }
 

@@ -33,11 +33,14 @@ type replica struct {
 	election
 	lead   *leader // while Raft's leader
 	doubt  *doubt
+	stall  *stall
 	closed closedReplica
 	stored
 
+	audited       uint64        // the last audit that it answered
 	due           time.Duration // of the next visit, or zero
 	touched, gone bool
+	ended         bool // it is gone with its whole range
 }
 
 // open starts a replica from its state, which has been written to the rows' store. trusted is what its
@@ -103,7 +106,11 @@ func (r *replica) visitIn(d time.Duration) {
 
 // visit does whatever is unfinished. Each part that leaves something unfinished asks for another visit.
 func (r *replica) visit() {
+	if r.stall != nil {
+		r.tendStall()
+	}
 	switch {
+	case r.gone:
 	case r.doubt != nil:
 		r.tendDoubt()
 	case r.lead != nil:
@@ -112,6 +119,7 @@ func (r *replica) visit() {
 		r.tendRelease()
 		r.tendElection()
 		r.tendClaim()
+		r.tendMended()
 	}
 }
 
@@ -121,37 +129,6 @@ func (r *replica) message(kind messageKind, to directory.ReplicaID) *message {
 }
 
 func (r *replica) send(m *message) { r.shard.send(m.to().Node(), m) }
-
-func (r *replica) destroyIfRemoved() {
-	if e, _ := r.shard.cfg.Directory.Find(r.Descriptor.Span.Start); !r.gone && e != nil && supersedes(e.Descriptor, r.Descriptor, r.id) {
-		r.destroy()
-	}
-}
-
-// supersedes reports whether a committed descriptor shows that a replica has no future. A range's start never
-// moves, so if another range has that key later, the range itself has ended.
-func supersedes(newer, own *directory.Descriptor, id directory.ReplicaID) bool {
-	return newer.Generation > own.Generation && newer.Span.Contains(own.Span.Start) && (newer.ID != own.ID || !newer.Has(id))
-}
-
-// evict drops what this node has of a range, if a descriptor supersedes it.
-func (s *shard) evict(id base.RangeID, by *directory.Descriptor) {
-	r, in := s.replicas[id], s.snapshots.incoming[id]
-	if r != nil && supersedes(by, r.Descriptor, r.id) {
-		r.destroy()
-	} else if r == nil && in != nil && in.done == nil && id != by.ID && supersedes(by, in.state.Descriptor, 0) {
-		delete(s.snapshots.incoming, id)
-		s.clearFrom(id, in.state.Descriptor.Span.Start)
-	}
-}
-
-// destroy removes the replica for good. Its id stays in the log, so that no late snapshot can bring it
-// back, with its votes forgotten.
-func (r *replica) destroy() {
-	r.forget()
-	r.log.Reset(0, 0)
-	r.log.SetState(raftlog.State{Replica: uint64(r.id), Destroyed: true})
-}
 
 // forget drops the replica's state and rows, but not its log.
 func (r *replica) forget() {

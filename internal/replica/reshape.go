@@ -30,7 +30,7 @@ const (
 // shape is what a leader needs to keep its range in the right place, at the right size.
 type shape struct {
 	changing  uint64 // index of a proposed change of the descriptor; there is one at a time
-	splitting bool   // it is a split, and nothing is served or proposed until it is applied
+	splitting bool   // it is a split or part of a merge, and nothing is served or proposed until it is applied
 	moving    bool
 
 	// targets are placement's, for this descriptor and cluster.
@@ -58,7 +58,11 @@ func (l *leader) noteRequest(q *request) {
 	if s.now-l.countAt > loadWindow {
 		l.counted, l.countAt, l.load = 0, s.now, nil
 	}
-	if l.counted++; l.counted > s.cfg.Limits.RangeRate*int(loadWindow/time.Second) {
+	hot := s.cfg.Limits.RangeRate * int(loadWindow/time.Second)
+	if l.counted++; l.counted > hot/coldShare {
+		l.warmAt = s.now
+	}
+	if l.counted > hot {
 		if l.load == nil {
 			l.load = new(placement.Load)
 		}
@@ -163,7 +167,7 @@ func (l *leader) split(keys []base.Key, pinned bool) {
 		// Random ids need no range to hand them out. Among a million, two are alike once in ten million clusters.
 		right.ID, right.Lot = base.RangeID(s.cfg.Host.Random()>>2|1<<8), uint32(s.cfg.Host.Random())
 		right.Span.Start, right.Pinned = key, pinned
-		halves[len(halves)-1].Span.End = key
+		halves[len(halves)-1].Span.End, halves[len(halves)-1].Neighbour = key, right.ID
 		halves = append(halves, right)
 	}
 	l.change(state.Split, halves...)
@@ -186,12 +190,14 @@ func (l *leader) reshape(q *request) {
 				keys = append(keys, it.Key)
 			}
 		}
+	case rpc.Unpin:
+		next.Pinned = d.Pinned && q.First() != d.Span.Start
 	case rpc.SetHome:
 		next.Home = q.Home
 	case rpc.Discard:
 		kind, next.Home, next.Pinned = state.Discard, "", false
 	}
-	if span := q.Bounds(); q.Kind != rpc.Split && span != d.Span {
+	if span := q.Bounds(); len(q.Stretches) > 0 && span != d.Span {
 		keys = slices.DeleteFunc([]base.Key{span.Start, span.End}, func(k base.Key) bool { return k == d.Span.Start || k == d.Span.End })
 	}
 	unchanged := next.Home == d.Home && next.Pinned == d.Pinned && (kind != state.Discard || q.Flags&rpc.Resent != 0)

@@ -24,7 +24,7 @@ func (g *group) resting() bool { return g.RawNode == nil }
 // rest is called when Raft has nothing more to say, so the log has all that it knows but the commit index.
 func (g *group) rest() {
 	r := g.r
-	if g.resting() || r.lead != nil || r.promise.term != r.term || !r.bound() {
+	if g.resting() || r.lead != nil || r.stall != nil || r.promise.term != r.term || !r.bound() {
 		return
 	}
 	if status := g.BasicStatus(); status.Lead == uint64(r.promise.to) && r.lastEntry().term == r.term {

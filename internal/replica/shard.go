@@ -60,6 +60,7 @@ type shard struct {
 	closing   closing
 	snapshots snapshots
 	early     early
+	auditor   auditor
 	claims    map[base.RangeID]*claim
 	moving    int // leaders that are moving replicas or handing over
 

@@ -78,7 +78,7 @@ func (r *replica) offerSnapshot(to directory.ReplicaID) {
 // startSnapshot returns nil if this is not the time. Any replica may send one, since what it has applied is committed.
 func (r *replica) startSnapshot(to directory.ReplicaID, f *follower) *outgoing {
 	s := r.shard
-	if len(s.snapshots.outgoing) >= maxSnapshots ||
+	if r.wiped() || len(s.snapshots.outgoing) >= maxSnapshots ||
 		slices.ContainsFunc(s.snapshots.outgoing, func(o *outgoing) bool { return o.from == r && o.to == to }) {
 		return nil
 	}
@@ -172,12 +172,12 @@ func (s *shard) onChunk(r *replica, m *message) {
 		return
 	}
 	span := in.state.Descriptor.Span
-	if r != nil && (r.Applied >= in.state.Applied || r.lead != nil) {
+	if r != nil && (r.Applied > in.state.Applied || r.Applied == in.state.Applied && !r.wiped() || r.lead != nil) {
 		delete(s.snapshots.incoming, m.Range)
 		answer.Kind, answer.Index = installed, r.Applied
 		return
 	}
-	if !s.store.spans.take(in.state.Descriptor) {
+	if !s.store.hold(in.state.Descriptor) {
 		return
 	}
 	in.holds = true
@@ -200,6 +200,9 @@ func (s *shard) admitSnapshot(r *replica, m *message) *incoming {
 	if codec.Decode(m.Chunk.State, in.state) != nil || !in.state.Descriptor.Has(m.to()) ||
 		hard.Replica > m.To || hard.Replica == m.To && (hard.Destroyed || r == nil && log.FirstIndex() > in.state.Applied+1) {
 		return nil
+	}
+	if r != nil && r.lead == nil && !r.wiped() && in.state.Discarded > r.Descriptor.Generation {
+		r.wipe()
 	}
 	if old := s.snapshots.incoming[m.Range]; old != nil {
 		in.holds = old.holds

@@ -56,11 +56,15 @@ func (s *spans) take(d *directory.Descriptor) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found := s.overlapping(span)
-	if len(found) == 0 {
-		s.byEnd.Set(span.End, heldSpan{span, id, d.Generation})
-		return true
+	if len(found) > 1 || len(found) == 1 && found[0].by != id {
+		return false
 	}
-	return len(found) == 1 && found[0].by == id && found[0].Covers(span)
+	if len(found) == 1 { // a merge has made it grow, or a split shrink
+		s.byEnd.Delete(found[0].End)
+		span.End = max(span.End, found[0].End)
+	}
+	s.byEnd.Set(span.End, heldSpan{span, id, d.Generation})
+	return true
 }
 
 // set gives a range its span. Whoever held any of it keeps only what lies beyond.

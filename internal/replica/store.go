@@ -15,7 +15,8 @@
 // followers.go and reshape.go keep the replicas in step and in place. closed.go lets followers answer,
 // snapshot.go starts new ones, behind.go and lanes.go catch them up, doubt.go deals with old disks, and
 // disk.go with checkpoints.
-// waiting.go says why a range cannot recover, and override.go makes it, on an operator's word.
+// waiting.go says why a range cannot recover, and override.go makes it, on an operator's word. merge.go joins
+// ranges, audit.go compares replicas, and stall.go has one that cannot apply its log meanwhile. retire.go ends one.
 package replica
 
 import (
@@ -75,10 +76,15 @@ type Limits struct {
 	ChunkBytes  int           // of a snapshot, in one message
 	Retention   time.Duration // how long old versions stay readable
 	Checkpoints time.Duration // between them, and so how much log a restart applies again
+	MergeAfter  time.Duration // how long small neighbours are cold before they merge; zero: never
+	Audits      time.Duration // between the audits that a node starts, at least; zero: none
 }
 
 // DefaultLimits are a server's.
-var DefaultLimits = Limits{RangeBytes: 512 << 20, RangeRate: 4000, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute, Checkpoints: 10 * time.Second}
+var DefaultLimits = Limits{
+	RangeBytes: 512 << 20, RangeRate: 4000, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute, Checkpoints: 10 * time.Second,
+	MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
+}
 
 // Store is a node's replicas. It is safe for concurrent use.
 type Store struct {
@@ -89,6 +95,7 @@ type Store struct {
 	disk   disk
 	waits  waits
 	lanes  lanes
+	audits audits
 
 	// doubt names this disk's last start in doubt, or is zero. A replica takes part only once its log says
 	// that it has been trusted since.
@@ -170,6 +177,10 @@ func (st *Store) Start(ctx context.Context) {
 	st.cfg.Host.Go(func() { st.syncLog(ctx) })
 	st.cfg.Host.Go(func() { st.checkpoints(ctx) })
 	st.cfg.Host.Go(func() { st.explainWaits(ctx) })
+	st.cfg.Host.Go(func() { st.auditInTurn(ctx) })
+	if every := st.cfg.Limits.sweepEvery(); every > 0 {
+		host.Every(ctx, st.cfg.Host, every, func() { st.everyShard((*shard).sweep) })
+	}
 	host.Every(ctx, st.cfg.Host, 500*time.Millisecond, func() {
 		if err := st.cfg.Log.Collect(); err != nil {
 			st.cfg.Logger.Warn("cannot delete old log", "error", err)
@@ -237,16 +248,21 @@ func (st *Store) SetDiskFull(full bool) { st.diskFull.Store(full) }
 
 // Stats are counts over a node's replicas.
 type Stats struct {
-	Replicas        int64 `help:"Replicas on this node."`
-	Leases          int64 `help:"Ranges that this node leads."`
-	ReplicasInDoubt int64 `help:"Replicas that wait to be shown current after a reboot."`
-	Elections       int64 `counter:"" help:"Elections and handovers that this node has won."`
-	Prepares        int64 `counter:"" help:"Prepares that this node has proposed."`
-	Refusals        int64 `counter:"" help:"Prepares that this node has refused."`
-	FollowerReads   int64 `counter:"" help:"Bounded-staleness reads answered without the lease."`
-	SnapshotsSent   int64 `counter:"" help:"Snapshots that other nodes have installed."`
-	Splits          int64 `counter:"" help:"Ranges that this node has split off."`
-	Overrides       int64 `counter:"" help:"Ranges that an operator has had carry on from this node's replica alone."`
+	Replicas         int64 `help:"Replicas on this node."`
+	Leases           int64 `help:"Ranges that this node leads."`
+	ReplicasInDoubt  int64 `help:"Replicas that wait to be shown current after a reboot."`
+	Elections        int64 `counter:"" help:"Elections and handovers that this node has won."`
+	Prepares         int64 `counter:"" help:"Prepares that this node has proposed."`
+	Refusals         int64 `counter:"" help:"Prepares that this node has refused."`
+	FollowerReads    int64 `counter:"" help:"Bounded-staleness reads answered without the lease."`
+	SnapshotsSent    int64 `counter:"" help:"Snapshots that other nodes have installed."`
+	Splits           int64 `counter:"" help:"Ranges that this node has split off."`
+	Overrides        int64 `counter:"" help:"Ranges that an operator has had carry on from this node's replica alone."`
+	Merges           int64 `counter:"" help:"Ranges that this node has merged into their neighbours."`
+	Thaws            int64 `counter:"" help:"Merges that were abandoned after the range had stopped serving."`
+	Checksums        int64 `counter:"" help:"Replicas' checksums that this node has compared."`
+	ReplicasDiverged int64 `counter:"" help:"Replicas on this node whose rows differed from the majority's, and were dropped."`
+	AuditsUndecided  int64 `counter:"" help:"Comparisons in which replicas differed and no majority agreed."`
 
 	CatchUpReplicas    int64 `help:"Replicas of this node's leases that are behind, on nodes that are up or down."`
 	CatchUpBytesLeft   int64 `help:"About how much this node has yet to send them."`
@@ -254,7 +270,7 @@ type Stats struct {
 }
 
 type counters struct {
-	overrides atomic.Int64
+	overrides, merges, thaws, audited, diverged, undecided atomic.Int64
 
 	replicas, leases, inDoubt, elections, prepares, refusals, followerReads, snapshotsSent, splits atomic.Int64
 }
@@ -272,6 +288,11 @@ func (st *Store) Stats() (sum Stats) {
 		sum.SnapshotsSent += s.count.snapshotsSent.Load()
 		sum.Splits += s.count.splits.Load()
 		sum.Overrides += s.count.overrides.Load()
+		sum.Merges += s.count.merges.Load()
+		sum.Thaws += s.count.thaws.Load()
+		sum.Checksums += s.count.audited.Load()
+		sum.ReplicasDiverged += s.count.diverged.Load()
+		sum.AuditsUndecided += s.count.undecided.Load()
 	}
 	st.addCatchUp(&sum)
 	return sum

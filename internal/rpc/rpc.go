@@ -44,6 +44,7 @@ const (
 	Split               // at each Item's key
 	SetHome             // of the ranges that the Stretch holds
 	Discard             // the ranges that the Stretch holds
+	Unpin               // the range that starts at each Item's key, so that it may be merged away
 )
 
 // Flags are a request's options.

@@ -35,6 +35,8 @@ type cluster struct {
 	wire
 
 	unclosed []*storage.Store
+	reshaped Reshaped
+	damaged  bool // a story has changed rows behind the replicas' backs
 
 	story []string
 	err   error // the first violation
@@ -142,6 +144,7 @@ func (c *cluster) kill(n *node) {
 		return
 	}
 	c.tell("%v is killed", n)
+	c.tally(n)
 	n.process.Crash()
 	rows := n.rows
 	if c.oneIn(3) { // as when a memtable fills between two checkpoints

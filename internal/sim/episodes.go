@@ -19,7 +19,11 @@ type episode func(*cluster)
 func storm(c *cluster) { c.strike(c.faults) }
 
 func (c *cluster) strike(faults []fault) {
-	for end := c.Now() + 4*second + c.upTo(5*second); c.Now() < end; c.pass(c.upTo(c.gap)) {
+	end := c.Now() + 4*second + c.upTo(5*second)
+	if c.limits.MergeAfter > 0 {
+		c.churn(end)
+	}
+	for ; c.Now() < end; c.pass(c.upTo(c.gap)) {
 		oneOf(c.rand, faults...)(c)
 	}
 	c.heal()

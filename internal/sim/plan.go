@@ -73,5 +73,6 @@ func newPlan(seed uint64) *plan {
 	for range 1 + r.IntN(2) {
 		p.episodes = append(p.episodes, oneOf(r, storm, storm, storm, oldDisks, oldDisks, wipes, regionLoss))
 	}
+	p.limits.MergeAfter, p.limits.Audits = oneOf(r, 0, 0, 200*ms, 800*ms), oneOf(r, 100*ms, second)
 	return p
 }

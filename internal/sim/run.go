@@ -27,6 +27,7 @@ type Result struct {
 	Steps                      uint64
 	Committed, Failed, Unknown int
 	Recoveries                 []time.Duration // from the loss of a region
+	Reshaped
 }
 
 // Run runs one seed. Any number may run at once.
@@ -137,7 +138,10 @@ func (c *cluster) finish() {
 }
 
 func (c *cluster) result() Result {
-	r := Result{Story: strings.Join(c.story, "\n"), Hash: c.Hash(), Took: c.Now(), Steps: c.Steps(), Recoveries: c.recoveries}
+	for _, n := range c.running() {
+		c.tally(n)
+	}
+	r := Result{Story: strings.Join(c.story, "\n"), Hash: c.Hash(), Took: c.Now(), Steps: c.Steps(), Recoveries: c.recoveries, Reshaped: c.reshaped}
 	if c.err != nil {
 		r.Err = fmt.Errorf("at %v: %w", c.Now().Round(ms), c.err)
 	}

@@ -135,7 +135,7 @@ func (c *cluster) quiet(reports []replica.Report) bool {
 	}
 	return members == len(reports) && !slices.ContainsFunc(reports, func(r replica.Report) bool {
 		leader, led := leaders[r.ID]
-		return !led || r.Applied != leader.Last || r.Pending+len(r.Records) > 0 || slices.ContainsFunc(r.Outcomes, forgettable)
+		return !led || r.Frozen || r.Applied != leader.Last || r.Pending+len(r.Records) > 0 || slices.ContainsFunc(r.Outcomes, forgettable)
 	})
 }
 

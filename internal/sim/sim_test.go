@@ -67,6 +67,7 @@ func TestSeeds(t *testing.T) {
 		}
 		sum.Took, sum.Steps, sum.Recoveries = sum.Took+r.Took, sum.Steps+r.Steps, append(sum.Recoveries, r.Recoveries...)
 		sum.Committed, sum.Failed, sum.Unknown = sum.Committed+r.Committed, sum.Failed+r.Failed, sum.Unknown+r.Unknown
+		sum.Add(r.Reshaped)
 		if ran++; ran%5000 == 0 {
 			t.Logf("%d seeds so far, %d failed", ran, len(failed))
 		}
@@ -74,6 +75,7 @@ func TestSeeds(t *testing.T) {
 	})
 	t.Logf("%d seeds from %d: %v of made-up time, %d steps; transactions: %d committed, %d failed, %d unknown",
 		ran, *first, sum.Took.Round(second), sum.Steps, sum.Committed, sum.Failed, sum.Unknown)
+	t.Logf("%d merges, %d abandoned after freezing; %d checksums compared", sum.Merges, sum.Thaws, sum.Checksums)
 	if took := sum.Recoveries; len(took) > 0 {
 		slices.Sort(took)
 		t.Logf("%d lost regions; every range took a write after %v at the median, %v at p99, and %v at most (seed %d)",

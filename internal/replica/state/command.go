@@ -17,6 +17,8 @@ const (
 	Split                    // replaces the descriptor with the first of Descriptors, and starts a range for each other
 	Describe                 // replaces the descriptor
 	Discard                  // replaces the descriptor, and drops every row
+	Freeze                   // the range serves nothing until it is merged into the first of Descriptors; with none, it thaws
+	Merge                    // replaces the descriptor, and takes in Bequest
 )
 
 // Command is the content of a log entry. The leaseholder has made every decision before it proposes
@@ -29,13 +31,14 @@ type Command struct {
 	Request uint64
 	Record  *Record
 
-	// Resolve: when Txn committed, or zero. Split: the range's mark.
+	// Resolve: when Txn committed, or zero. Split, Freeze: the range's mark.
 	Time base.Timestamp
 	Txn  base.TxnID
 	// Folded has the row that results from each of the record's changes, in their order.
 	Folded [][]byte
 
 	Descriptors []*directory.Descriptor
+	Bequest     *Bequest
 }
 
 // Code is the command's binary form.
@@ -49,6 +52,9 @@ func (m *Command) Code(c *codec.Coder) {
 		codec.Uint(c, &m.Time)
 		c.Txn(&m.Txn)
 		codec.Slice(c, &m.Folded, func(row *[]byte, c *codec.Coder) { c.Bytes(row) })
+	case Merge:
+		codec.Optional(c, &m.Bequest, (*Bequest).Code)
+		fallthrough
 	default:
 		codec.Uint(c, &m.Time)
 		codec.Slice(c, &m.Descriptors, func(d **directory.Descriptor, c *codec.Coder) {

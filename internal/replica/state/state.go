@@ -39,7 +39,12 @@ type State struct {
 	Floor base.Timestamp
 
 	Fence base.Timestamp // when the last schema change here committed
-	Mark  base.Timestamp // what the range that this one split from had served
+	Mark  base.Timestamp // what was served before the last split, freeze or merge
+
+	// Into is the neighbour that this range is frozen for, or nil.
+	Into *directory.Descriptor
+	// Discarded is the generation at which rows were last dropped, which a snapshot's versions do not show.
+	Discarded uint64
 
 	Written     int64 // bytes of rows, ever
 	Overwritten int64 // versions that may have made an older one garbage, ever
@@ -104,6 +109,7 @@ func (s *State) Split(m *Command) (born []*State) {
 	for _, d := range m.Descriptors[1:] {
 		right := New(d)
 		right.Outcomes, right.Floor, right.Fence = maps.Clone(s.Outcomes), s.Floor, s.Fence
+		right.Discarded = s.Discarded
 		right.Mark, right.Overwritten = m.Time, s.Overwritten/int64(len(m.Descriptors))
 		born = append(born, right)
 	}
@@ -159,6 +165,8 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Mark)
 	codec.Uint(c, &s.Written)
 	codec.Uint(c, &s.Overwritten)
+	codec.Uint(c, &s.Discarded)
+	codec.Optional(c, &s.Into, (*directory.Descriptor).Code)
 
 	records := s.SortedRecords()
 	codec.Slice(c, &records, func(r **Record, c *codec.Coder) {

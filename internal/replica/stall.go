@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// stall is a replica that cannot apply its log for now. It goes on voting and appending, so it still counts for a
+// majority, and keeps its promises. If it is elected it steps down.
+//
+// Either the next entry is a merge whose keys another replica on this node still holds, or the replica has
+// been wiped. A snapshot ends both.
+type stall struct {
+	pending      []raftpb.Message // from Raft, to be applied
+	at           uint64           // the index of the first
+	wiped        bool
+	since, askAt time.Duration
+}
+
+const (
+	// An eviction takes a turn of another shard. One that has not happened after stalledFor hardly will.
+	evictionTakes, stalledFor = 5 * time.Millisecond, 300 * time.Millisecond
+	askForSnapshotEvery       = 300 * time.Millisecond
+)
+
+func (r *replica) wiped() bool { return r.stall != nil && r.stall.wiped }
+
+// stallAt sets a message's entries aside from one on, and leaves the message with those before it.
+func (r *replica) stallAt(m *raftpb.Message, i int) {
+	if r.stall == nil {
+		r.stall = &stall{at: m.Entries[i].Index, since: r.shard.now}
+		r.visitIn(evictionTakes)
+	}
+	if r.raft.resting() { // Raft will hand them over again
+		r.raft.wake()
+		m.Entries = m.Entries[:i]
+		return
+	}
+	part := func(entries []raftpb.Entry) raftpb.Message {
+		done := m.Responses[0]
+		done.Entries = entries
+		return raftpb.Message{Entries: entries, Responses: []raftpb.Message{done}}
+	}
+	r.stall.pending = append(r.stall.pending, part(m.Entries[i:]))
+	*m = part(m.Entries[:i])
+}
+
+func (r *replica) applyPending() {
+	was := r.stall
+	r.stall = nil
+	for i := 0; i < len(was.pending) && !r.gone; i++ {
+		r.applyAll(&was.pending[i])
+	}
+	if r.stall != nil && r.Applied+1 == was.at {
+		r.stall.since, r.stall.askAt = was.since, was.askAt
+	}
+}
+
+func (r *replica) tendStall() {
+	if !r.wiped() && r.raft != nil {
+		r.applyPending()
+	}
+	if r.destroyIfRemoved(); r.stall == nil || r.gone {
+		return
+	}
+	s, was := r.shard, r.stall
+	if !was.wiped && s.now-was.since < stalledFor {
+		r.visitIn(evictionTakes)
+		return
+	}
+	if r.lead != nil {
+		r.lead.stepDown()
+	}
+	if in := s.snapshots.incoming[r.Descriptor.ID]; s.now >= r.stall.askAt && (in == nil || s.now-in.heardAt > snapshotSilence/4) {
+		// Without a leader any replica will do, as the range may need this one before it can have a lease.
+		members := r.Descriptor.Replicas
+		m := r.message(stalled, members[s.cfg.Host.Random()%uint64(len(members))].ID)
+		if m.Index = r.Applied; !was.wiped {
+			m.Index++
+		}
+		if r.bound() {
+			m.To = uint64(r.promise.to)
+		}
+		r.stall.askAt, r.mending = s.now+askForSnapshotEvery, true
+		r.send(m)
+	}
+	r.visitIn(askForSnapshotEvery)
+}
+
+// tendMended gets the leader's attention after the snapshot. The leader saw the log keep up all along, and does
+// not know that the new Raft node has yet to hear what has committed.
+func (r *replica) tendMended() {
+	if !r.mending || r.stall != nil {
+		return
+	}
+	if r.mending = r.bound() && r.raft.BasicStatus().Lead == 0; r.mending {
+		r.send(r.message(stalled, r.promise.to))
+		r.visitIn(askForSnapshotEvery)
+	}
+}
+
+func (r *replica) onStalled(m *message) {
+	switch l := r.lead; {
+	case !r.Descriptor.Has(m.from()) || m.from() == r.id:
+	case m.Index == 0 && l != nil:
+		l.nudge(l.follower(m.from()))
+		l.rename()
+	case m.Index != 0 && r.Applied >= m.Index:
+		r.offerSnapshot(m.from())
+	}
+}
+
+// wipe drops a follower's rows, and with them its saved state, so that not even a restart can serve them.
+func (r *replica) wipe() {
+	s, d := r.shard, r.Descriptor
+	r.shedSnapshot()
+	delete(s.snapshots.incoming, d.ID)
+	s.rows.commit()
+	s.rows.batch.DeleteMeta(stateName(d.ID))
+	s.rows.batch.Clear(d.Span)
+	s.afterFlush(func() {})
+	r.stall, r.saved = &stall{wiped: true}, r.Applied // no checkpoint saves it again
+	r.visitIn(0)
+}
+
+// shedSnapshot gives up a snapshot from beyond a merge, and the keys that it holds past the replica's end.
+func (r *replica) shedSnapshot() {
+	if s, d := r.shard, r.Descriptor; s.store.spans.owner(d.Span.End) == d.ID {
+		delete(s.snapshots.incoming, d.ID)
+		s.clearFrom(d.ID, d.Span.End)
+	}
+}

@@ -1,0 +1,44 @@
+# Merging ranges in one entry
+
+**Problem.** Splits for load, and the splits of a dropped table, leave ranges that hold next to nothing. A merge joins two Raft groups, and
+either may fail over, move or restart half way.
+
+| Option (by argument; only the last was built) | Largest range that can end | Trouble |
+| --- | --- | --- |
+| Move both onto the same nodes, and wait until *every* replica has frozen | any | one dead replica stops the merge with the range frozen |
+| The same, but a replica that lacks the right's rows takes a snapshot | any | moves the data first anyway; a majority must prove that its copy is complete *and flushed*, across two shards |
+| **The merge's entry carries the right's rows** | 1 MiB | larger ranges never merge |
+
+**The choice** (`replica/merge.go`). Raft makes the rows durable, every left replica can apply the entry whatever its node had, and the two ranges need share no
+node. The price is that a table which was split for load at 100 MB stays split. Revisit that if such ranges come to outnumber the rest.
+
+- *One decision.* The right freezes for one generation of the left. The left's next descriptor is either the merge or proof that there will be none.
+- *Proof must survive a later split at the same key,* after which the spans look just as they did before. So a descriptor names its right neighbour, by an id that is never reused.
+- *No transaction straddles a merge.* The right has no records, and the left declines while it has a record of an attempt whose outcome the right holds. An attempt
+  that has reached only the left is refused when its second share comes, and is tried again.
+- *Asking first* costs a trip, and is not needed for safety. Without it a row of small ranges would all freeze at once, each waiting for the next.
+- *No flapping:* both must have been below a sixteenth of the splitting load for two minutes, and the left below half the splitting size.
+
+## What the simulator found
+
+Half of its seeds split and merge throughout their faults. None of these had been foreseen.
+
+| Symptom | Cause | Cure | Test |
+| --- | --- | --- | --- |
+| A range vanished after a restart | The right's log was dropped at once, but a split in it had not reached the rows' files | A replica applies what it knows to be committed before it is destroyed, and its log goes only after the next flush | `TestMergesSurviveRestartsOfEverything` |
+| Two leaseholders for one key | An old disk had the right with itself as only voter. It asks all nodes for newer voters, and after a merge there are none to name | A node that knows that the range has ended does not answer | `TestMergesOutliveAnOldCopyOfTheRightRange` |
+| No lease after a power loss | A replica replayed an old merge while a newer range held those keys. Only a leader could send it a snapshot, and it was the leader | It steps down, and any replica may send one (`stall.go`) | `TestMergesSurviveAFaultWhileFrozen` |
+| No lease, for ever | Orphans blocked the snapshots that the merged range needed for a majority, and waited for its lease to be published | A snapshot evicts what it supersedes | random runs only |
+
+One planted bug, a merge that drops the right's mark, changed no result in 100 runs made for it: a late prepare has to fall within a few milliseconds. Its test watches the mark itself.
+
+**Numbers.** Seeds 3,001 to 7,000 made 10,332 merges, and abandoned 2,558 after freezing. On five real processes, with the two minutes cut to 16 s, a dropped table's
+201 ranges merged away within 12 s of the first, while 6,546 transfers on its neighbours met no error and took at most 167 ms.
+
+## Comparing replicas
+
+A checksum at a log entry would be the usual way, but the rows' files may be *ahead* of a replica's state, after a restart or part of a snapshot. At a closed timestamp below
+every record that does not matter, and it needs no entry. A replica that differs keeps its log and its vote, and drops only its rows, which makes it the same case as one that cannot apply a merge.
+
+Working out what could raise a false alarm showed a real difference: a snapshot adds versions, so a replica that missed a `Discard` kept the dropped rows. The state now says when that last happened.
+Every run of the simulator audits, and fails if an audit finds anything.
