@@ -1,4 +1,4 @@
-// Package admission keeps an overloaded node useful, by turning new transactions away at once.
+// Package admission keeps an overloaded node useful, by turning new transactions away.
 //
 // A node that takes all comers gets slower until its clients time out and send everything again, and from
 // then on finishes only work that nobody is waiting for. So the number of transactions that may be under way
@@ -19,6 +19,9 @@ import (
 const (
 	// Every is how often Observe is to be called.
 	Every = 20 * time.Millisecond
+	// A newcomer asks Tries times, Pause apart, before it is refused. Refusing at once only brings it back at
+	// once, and each return costs a tenth of a whole transfer.
+	Tries, Pause = 4, 100 * time.Millisecond
 	// long is a wait in one queue that a healthy node does not have. A commit passes through about ten.
 	long = 20 * time.Millisecond
 	// tolerance is how much more time with long queues than with short makes an overload.
@@ -31,19 +34,12 @@ const (
 type Gate struct {
 	underWay atomic.Int64
 	spare    atomic.Int64 // how far the limit is below the most, so that the zero Gate is open
-	refused  atomic.Int64
 	strain   time.Duration
 	at       time.Duration
 }
 
 // Admit reports whether a new transaction may start.
-func (g *Gate) Admit() bool {
-	if g.underWay.Load() < g.Limit() {
-		return true
-	}
-	g.refused.Add(1)
-	return false
-}
+func (g *Gate) Admit() bool { return g.underWay.Load() < g.Limit() }
 
 // Enter and Leave bracket each wait of a transaction for the ranges. One that is idle costs nothing.
 func (g *Gate) Enter() { g.underWay.Add(1) }
@@ -56,9 +52,6 @@ func (g *Gate) Limit() int64 { return most - g.spare.Load() }
 
 // Quiet reports whether so little is under way that Observe can wait.
 func (g *Gate) Quiet() bool { return g.underWay.Load() < fewest/2 && g.Limit() == most }
-
-// Refused returns how many have been turned away.
-func (g *Gate) Refused() int64 { return g.refused.Load() }
 
 // Observe takes how long work is now waiting in the node's queues.
 func (g *Gate) Observe(now, wait time.Duration) {

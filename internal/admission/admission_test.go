@@ -7,7 +7,7 @@ import (
 
 // serve plays a node that finishes so many transactions a millisecond, each after 100 ms of network, and
 // returns how many it finished and its longest queue, both in the second half of the run.
-func serve(g *Gate, offered int, capacity func(ms int) int) (finished int, longest time.Duration) {
+func serve(g *Gate, offered int, capacity func(ms int) int) (finished, refused int, longest time.Duration) {
 	const run = 20_000
 	queue, inNetwork := 0, make([]int, run+100)
 	for ms := range run {
@@ -15,6 +15,8 @@ func serve(g *Gate, offered int, capacity func(ms int) int) (finished int, longe
 			if g.Admit() {
 				g.Enter()
 				queue++
+			} else {
+				refused++
 			}
 		}
 		inNetwork[ms+100] = min(queue, capacity(ms))
@@ -30,25 +32,24 @@ func serve(g *Gate, offered int, capacity func(ms int) int) (finished int, longe
 			finished, longest = finished+inNetwork[ms], max(longest, wait)
 		}
 	}
-	return finished, longest
+	return finished, refused, longest
 }
 
 func TestTwiceTheCapacityStillGetsTheCapacity(t *testing.T) {
-	finished, longest := serve(&Gate{}, 20, func(int) int { return 10 })
+	finished, _, longest := serve(&Gate{}, 20, func(int) int { return 10 })
 	if finished < 95_000 || longest > 60*time.Millisecond {
 		t.Errorf("%d of a possible 100,000 finished, after up to %v in the queue", finished, longest)
 	}
 }
 
 func TestAShortStallRefusesNobody(t *testing.T) {
-	g := &Gate{}
-	serve(g, 5, func(ms int) int {
+	_, refused, _ := serve(&Gate{}, 5, func(ms int) int {
 		if ms%5000 < 150 {
 			return 0
 		}
 		return 10
 	})
-	if g.Refused() > 0 {
-		t.Errorf("%d were refused", g.Refused())
+	if refused > 0 {
+		t.Errorf("%d were refused", refused)
 	}
 }

@@ -246,8 +246,7 @@ func (c *Core) Inspector() replica.Inspector { return c.replicas.Inspector() }
 type Stats struct {
 	replicaStats
 	txnStats
-	Overloaded int64 `counter:"" help:"Transactions turned away with 53000 before they began."`
-	LogBytes   int64 `help:"Raft log on disk."`
+	LogBytes int64 `help:"Raft log on disk."`
 }
 
 type (
@@ -257,5 +256,5 @@ type (
 
 // Stats returns the node's numbers.
 func (c *Core) Stats() Stats {
-	return Stats{c.replicas.Stats(), c.txns.Stats(), c.gate.Refused(), c.cfg.Log.Bytes()}
+	return Stats{c.replicas.Stats(), c.txns.Stats(), c.cfg.Log.Bytes()}
 }

@@ -162,10 +162,11 @@ func (t *Txn) lockAgain(ctx context.Context, tries int) error {
 // attempt tries once to commit. Any error but ErrAmbiguous means that this attempt never will.
 func (t *Txn) attempt(ctx context.Context) error {
 	c := t.c
-	now, err := c.now(ctx)
-	if err != nil {
+	if err := t.admit(ctx); err != nil {
 		return err
-	} else if err := cmp.Or(ctx.Err(), t.admit()); err != nil {
+	}
+	now, err := c.now(ctx)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	t.takeAge(now.Latest)

@@ -47,7 +47,7 @@ type Coordinator struct {
 	locking    map[base.TxnID]*Txn
 	recovering map[base.TxnID]bool
 
-	commits, retries, wrongGuesses, ambiguous, deadlocks, recoveries atomic.Int64
+	commits, retries, wrongGuesses, ambiguous, deadlocks, recoveries, overloaded atomic.Int64
 }
 
 // Stats are counts since the node started.
@@ -58,6 +58,7 @@ type Stats struct {
 	AmbiguousCommits int64 `counter:"" help:"Commits whose outcome was not known in time."`
 	Deadlocks        int64 `counter:"" help:"Transactions aborted to end a deadlock."`
 	Recoveries       int64 `counter:"" help:"Transactions of other gateways that this node has settled."`
+	Overloaded       int64 `counter:"" help:"Transactions turned away with 53000 before they began."`
 }
 
 // New returns a coordinator. Its background work ends with life.
@@ -67,7 +68,7 @@ func New(life context.Context, cfg Config) *Coordinator {
 
 // Stats returns the counts.
 func (c *Coordinator) Stats() Stats {
-	return Stats{c.commits.Load(), c.retries.Load(), c.wrongGuesses.Load(), c.ambiguous.Load(), c.deadlocks.Load(), c.recoveries.Load()}
+	return Stats{c.commits.Load(), c.retries.Load(), c.wrongGuesses.Load(), c.ambiguous.Load(), c.deadlocks.Load(), c.recoveries.Load(), c.overloaded.Load()}
 }
 
 // Begin starts a transaction.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"regionfast/internal/admission"
 	"regionfast/internal/base"
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
@@ -261,7 +262,7 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Part, *r
 			}
 			return each(share, reply)
 		}
-		if err := t.admit(); err != nil {
+		if err := t.admit(ctx); err != nil {
 			return err
 		}
 		err := t.do(ctx, call)
@@ -276,11 +277,20 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Part, *r
 }
 
 // admit may refuse a transaction's first trip. After that, refusing it would waste what it has cost so far.
-func (t *Txn) admit() error {
+func (t *Txn) admit(ctx context.Context) error {
 	// Those with no catalog are the cluster's own, and few.
-	if t.admitted = t.admitted || t.options.Catalog == nil || t.c.cfg.Gate.Admit(); !t.admitted {
-		return kv.ErrOverloaded
+	if t.admitted || t.options.Catalog == nil {
+		return nil
 	}
+	for tries := 1; !t.c.cfg.Gate.Admit(); tries++ {
+		if tries == admission.Tries {
+			t.c.overloaded.Add(1)
+			return kv.ErrOverloaded
+		} else if err := host.Sleep(ctx, t.c.cfg.Host, admission.Pause); err != nil {
+			return err
+		}
+	}
+	t.admitted = true
 	return nil
 }
 
