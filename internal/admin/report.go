@@ -59,6 +59,27 @@ type Vitals struct {
 	BulkBytes  uint64             `json:"catch_up_received_bytes"`
 	Waiting    []string           `json:"waiting,omitempty"` // why ranges with a replica here cannot recover by themselves
 	CatchUp    CatchUp            `json:"catch_up"`          // for this node's leases
+	Hotspots   *Hotspots          `json:"hotspots,omitempty"`
+}
+
+// Hotspots are estimates, from samples of some seconds of one node's clients.
+type Hotspots struct {
+	Rows       []HotRow        `json:"rows"`
+	Statements []SlowStatement `json:"statements"`
+}
+
+// HotRow is a row that is often written.
+type HotRow struct {
+	Table  string  `json:"table"`
+	Key    string  `json:"key"`
+	Writes float64 `json:"writes_per_second"`
+}
+
+// SlowStatement is a statement that was seen running.
+type SlowStatement struct {
+	Text     string  `json:"text"`
+	Longest  float64 `json:"longest_ms"` // that it had been running when seen
+	Sessions float64 `json:"sessions"`   // that were running it, on average
 }
 
 // CatchUp is what leaseholders have yet to send to replicas that are behind, whether their nodes are up or down.

@@ -11,9 +11,11 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -22,9 +24,10 @@ import (
 	"regionfast/internal/roster"
 )
 
-// The formats of the folder that this binary can read. It writes the first.
+// The formats of the folder that this binary can read. A new folder gets the first, and one that has
+// served keeps its own, so that an upgrade can be undone. Format 2 added the checksum of identity.json.
 const (
-	NewestFormat = 1
+	NewestFormat = 2
 	OldestFormat = 1
 )
 
@@ -32,10 +35,12 @@ const identityFile = "identity.json"
 
 // Identity says which node a folder is.
 type Identity struct {
-	Format  int
-	Cluster string
-	Node    base.NodeID
-	Region  string
+	Format int
+	// Checksum is of the whole file, with zeros in its own place. Every format from 2 on has it in this form.
+	Checksum string
+	Cluster  string
+	Node     base.NodeID
+	Region   string
 	// Served is set once the node has first been ready. From then on, missing data is lost data.
 	Served bool
 	// Members is the roster at admission, this node included. The log has a later one, if the node got that far.
@@ -90,15 +95,21 @@ func (d *Dir) readIdentity() error {
 	} else if err != nil {
 		return fmt.Errorf("cannot use the data folder: %w", err)
 	}
-	var version struct{ Format int } // all that every format has in common
+	var version struct {
+		Format   int
+		Checksum string
+	} // all that every format has in common
 	id := new(Identity)
+	damaged := fmt.Errorf("%s is damaged; restore it, or empty the folder to join as a new node", file)
 	switch err := json.Unmarshal(data, &version); {
+	case version.Checksum != "" && checksum(bytes.Replace(data, []byte(version.Checksum), []byte(noChecksum), 1)) != version.Checksum:
+		return damaged
 	case err == nil && version.Format > NewestFormat:
 		return fmt.Errorf("the data folder %s has format %d, and this binary reads only up to %d; use a newer one", d.Path, version.Format, NewestFormat)
 	case err == nil && version.Format < OldestFormat:
 		return fmt.Errorf("the data folder %s has format %d, and this binary reads only from %d; upgrade one release at a time", d.Path, version.Format, OldestFormat)
-	case err != nil || json.Unmarshal(data, id) != nil || id.Cluster == "" || id.Node == 0:
-		return fmt.Errorf("%s is damaged; restore it, or empty the folder to join as a new node", file)
+	case err != nil || json.Unmarshal(data, id) != nil || id.Cluster == "" || id.Node == 0 || id.Format > 1 && id.Checksum == "":
+		return damaged
 	}
 	d.Identity = id
 	if !id.Served {
@@ -111,6 +122,10 @@ func (d *Dir) readIdentity() error {
 	}
 	return nil
 }
+
+const noChecksum = "00000000"
+
+func checksum(data []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(data)) }
 
 // checkEmpty makes sure that a folder without an identity has not merely lost it.
 func (d *Dir) checkEmpty() error {
@@ -145,13 +160,15 @@ func (d *Dir) Save(id Identity) error {
 	if _, err := os.Stat(d.nodeDir(id.Node)); err == nil && d.Identity == nil {
 		return fmt.Errorf("%s holds the data of an earlier node; move it away", d.nodeDir(id.Node))
 	}
-	id.Format = NewestFormat
+	id.Format, id.Checksum = NewestFormat, noChecksum
 	data, err := json.MarshalIndent(id, "", "\t")
 	if err != nil {
 		return err
 	}
+	data = append(data, '\n')
+	data = bytes.Replace(data, []byte(noChecksum), []byte(checksum(data)), 1)
 	file := filepath.Join(d.Path, identityFile)
-	if err := os.WriteFile(file+".new", append(data, '\n'), 0o600); err != nil {
+	if err := os.WriteFile(file+".new", data, 0o600); err != nil {
 		return err
 	}
 	if err := syncPaths(file + ".new"); err != nil {

@@ -47,6 +47,22 @@ func TestUnusableFolderIsRefused(t *testing.T) {
 	}
 }
 
+func TestEveryFlippedBitOfTheIdentityIsNoticed(t *testing.T) {
+	d := used(t)
+	whole, err := os.ReadFile(d.Path + "/identity.json")
+	ok(t, err)
+	for bit := range 8 * len(whole) {
+		whole[bit/8] ^= 1 << (bit % 8)
+		ok(t, os.WriteFile(d.Path+"/identity.json", whole, 0o600))
+		if err := d.readIdentity(); err == nil || !strings.Contains(err.Error(), "is damaged") {
+			t.Errorf("%s: %v", whole, err)
+		}
+		whole[bit/8] ^= 1 << (bit % 8)
+	}
+	ok(t, os.WriteFile(d.Path+"/identity.json", []byte(`{"Format": 1, "Cluster": "c", "Node": 7}`), 0o600))
+	ok(t, d.readIdentity())
+}
+
 func TestOneProcessAtATime(t *testing.T) {
 	d := used(t)
 	if _, err := Open(d.Path); err == nil || !strings.Contains(err.Error(), "in use") {

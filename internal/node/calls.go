@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/clock"
 	"regionfast/internal/host"
 	"regionfast/internal/roster"
+	"regionfast/internal/sql"
 	"regionfast/internal/transport"
 )
 
@@ -23,7 +24,7 @@ const vitalsTimeout = time.Second
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
-	case probeMethod, joinMethod, vitalsMethod:
+	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, signalMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -53,6 +54,10 @@ func (n *node) answer(ctx context.Context, caller transport.Caller, method strin
 	switch method {
 	case vitalsMethod:
 		return n.vitals(m), nil
+	case sessionsMethod:
+		return m.engine.Sessions(), nil
+	case signalMethod:
+		return decoded(ctx, request, func(_ context.Context, s sql.Signal) (sql.Signalled, error) { return m.engine.Signal(s), nil })
 	case backup.Method:
 		if !m.serving.Load() {
 			return nil, n.notYet()
@@ -121,7 +126,7 @@ func (n *node) vitals(m *member) *admin.Vitals {
 		Run: m.self.Run, Version: Version(), State: string(n.state()), Uptime: time.Since(n.began).Seconds(),
 		DiskFree: m.space.Load().Free, DiskFull: m.diskFull.Load(), RoundTrips: map[string]float64{},
 		Commits: m.db.waits(), Failures: m.db.failures(), BulkBytes: m.network.Traffic(host.Bulk).ReceivedBytes,
-		Waiting: m.core.Waiting(),
+		Waiting: m.core.Waiting(), Hotspots: m.db.sampler.shown.Load(),
 	}
 	stats := m.core.Stats()
 	v.CatchUp = admin.CatchUp{Replicas: stats.CatchUpReplicas, BytesLeft: stats.CatchUpBytesLeft, SecondsLeft: stats.CatchUpSecondsLeft}

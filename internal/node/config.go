@@ -37,6 +37,9 @@ type Config struct {
 	Certs       string
 	Insecure    bool
 
+	// Abort ends the process at once, with a sentence for the operator. If it is nil, the node panics instead.
+	Abort func(error)
+
 	WitnessDir string // see package witness
 	Log        *slog.Logger
 }

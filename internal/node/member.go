@@ -142,7 +142,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if m.raftLog, err = raftlog.Open(raftlog.Options{Dir: n.dir.LogDir(), Log: m.log}); err != nil {
 		return nil, err
 	}
-	if m.store, err = storage.Open(storage.Options{Dir: n.dir.RowsDir(), Memory: n.cfg.Memory, Log: m.log}); err != nil {
+	if m.store, err = storage.Open(storage.Options{Dir: n.dir.RowsDir(), Memory: n.cfg.Memory, Log: m.log, Corrupt: n.corrupt}); err != nil {
 		return nil, err
 	}
 	cluster, err := strconv.ParseUint(id.Cluster, 16, 64)
@@ -184,9 +184,16 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		return nil, err
 	}
 	m.db = &meteredDB{DB: m.core.DB()}
-	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.core.Cluster(), WallClock: clock.Wall, Node: id.Node, Memory: n.cfg.Memory, Log: m.log})
+	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.core.Cluster(), Peers: peers{n, m}, WallClock: clock.Wall, Node: id.Node, Memory: n.cfg.Memory, Log: m.log})
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log})
 	return m, nil
+}
+
+// corrupt does not wait for a clean exit: the task that met the damage cannot go on, and others may depend on it.
+func (n *node) corrupt(damage error) {
+	if n.cfg.Abort != nil {
+		n.cfg.Abort(fmt.Errorf("%w; empty %s and start this node again to rebuild it from the others, or if there are none, restore a backup", damage, n.cfg.Data))
+	}
 }
 
 // becomeReady opens the SQL port, once the protocol can serve and the catalog is loaded.
@@ -210,6 +217,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	}
 	m.tasks.Go(func() { n.followSettings(ctx, m) })
 	m.tasks.Go(func() { m.expireKeys(ctx) })
+	m.tasks.Go(func() { m.sample(ctx) })
 	n.gate.open()
 	m.serving.Store(true)
 	close(n.admitting)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,10 +31,11 @@ type meteredDB struct {
 	counts    [len(waitBounds) + 1]atomic.Uint64
 	totalWait atomic.Int64
 	failed    [len(failureKinds)]atomic.Uint64
+	sampler   sampler
 }
 
 func (db *meteredDB) Begin(options kv.Options) kv.Txn {
-	return &meteredTxn{Txn: db.DB.Begin(options), db: db}
+	return &meteredTxn{Txn: db.DB.Begin(options), db: db, sampled: rand.N(sampleOneIn) == 0}
 }
 
 func (db *meteredDB) waits() admin.Histogram {
@@ -72,16 +74,27 @@ type meteredTxn struct {
 	kv.Txn
 	db    *meteredDB
 	wrote bool
+
+	sampled bool
+	keys    []base.Key // that it writes, if it is sampled
+}
+
+func (t *meteredTxn) writes(key base.Key) {
+	if t.wrote = true; t.sampled && len(t.keys) < maxTxnKeys && !slices.Contains(t.keys, key) {
+		t.keys = append(t.keys, key)
+	}
 }
 
 func (t *meteredTxn) Put(key base.Key, value []byte) {
-	t.wrote = true
+	t.writes(key)
 	t.Txn.Put(key, value)
 }
 
 func (t *meteredTxn) Do(ctx context.Context, ops []kv.Op) error {
 	for i := range ops {
-		t.wrote = t.wrote || ops[i].Kind == kv.Change
+		if ops[i].Kind == kv.Change {
+			t.writes(ops[i].Key)
+		}
 	}
 	return t.Txn.Do(ctx, ops)
 }
@@ -92,6 +105,8 @@ func (t *meteredTxn) Commit(ctx context.Context) error {
 	}
 	began := time.Now()
 	err := t.Txn.Commit(ctx)
-	t.db.note(time.Since(began), err)
+	if t.db.note(time.Since(began), err); t.sampled && err == nil {
+		t.db.sampler.noteWrites(t.keys)
+	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/assert"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -71,10 +72,14 @@ func (c *conn) serve() {
 	c.sayWhy(err)
 }
 
-// guard turns a panic into an error, so that one statement's bug does not stop the node.
+// guard turns a panic into an error, so that one statement's bug does not stop the node. A failed
+// assertion does, as it is about state that others share.
 func (c *conn) guard(f func() error) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
+			if _, broken := p.(assert.Failure); broken {
+				panic(p)
+			}
 			c.server.log.Error("panic in an SQL connection", "panic", p, "stack", string(debug.Stack()))
 			err = sqlerr.New(sqlerr.InternalError, "internal error: see the node's log")
 		}

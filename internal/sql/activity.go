@@ -1,11 +1,14 @@
 package sql
 
 import (
+	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
@@ -13,7 +16,12 @@ import (
 	"regionfast/internal/sql/types"
 )
 
-// This file is pg_stat_activity and the functions that stop a session. They know this node's sessions only.
+// This file is pg_stat_activity and the functions that stop a session.
+
+// processID puts a node's id above a count, so that any node can tell where a session is. Clients keep it in an int32.
+func processID(node base.NodeID, count uint32) uint32 {
+	return (uint32(node)<<20 | count%(1<<20)) & (1<<31 - 1)
+}
 
 // roster is a node's open sessions.
 type roster struct {
@@ -50,7 +58,7 @@ func (r *roster) all() []*Session {
 
 // activity is what other sessions may know of one. Session.mu guards it.
 type activity struct {
-	statement              *statement // the running one, or the last
+	statement, before      *statement // the running one or the last, and the one before
 	status                 byte
 	application            string
 	opened, began, queried time.Time // the session, the transaction (if any), and the statement's batch
@@ -66,7 +74,7 @@ func (s *Session) publish(st *statement) {
 		a.began = s.env.TxnTime
 	}
 	if st != nil {
-		a.statement, a.queried = st, s.env.StatementTime
+		a.before, a.statement, a.queried = a.statement, st, s.env.StatementTime
 	} else {
 		a.application, _ = s.settings.current.Get("application_name")
 	}
@@ -86,21 +94,79 @@ func init() {
 		{Name: "usesysid", Type: types.Oid}, {Name: "usename", Type: types.Name}, {Name: "application_name", Type: types.Text},
 		{Name: "backend_start", Type: types.Timestamptz}, {Name: "xact_start", Type: types.Timestamptz}, {Name: "query_start", Type: types.Timestamptz},
 		{Name: "state", Type: types.Text}, {Name: "query", Type: types.Text}, {Name: "backend_type", Type: types.Text},
+		{Name: "node_id", Type: types.Int8},
 	}, activityRows)
-	builtin.Register(
-		signal("pg_cancel_backend", (*Session).Cancel),
-		signal("pg_terminate_backend", func(target *Session) {
-			target.mu.Lock()
-			terminate := target.activity.terminate
-			target.mu.Unlock()
-			if terminate != nil {
-				terminate()
-			}
-		}),
-	)
+	builtin.Register(signalFunction("pg_cancel_backend", false), signalFunction("pg_terminate_backend", true))
+}
+
+// Peers is the other live nodes.
+type Peers interface {
+	// Sessions returns their Engine.Sessions, and which of them did not answer.
+	Sessions(context.Context) (_ []Activity, silent []base.NodeID)
+	// Signal calls Engine.Signal where the session is.
+	Signal(context.Context, Signal) (Signalled, error)
+}
+
+// Activity is a row of pg_stat_activity, before any check of who is looking.
+type Activity struct {
+	Node                            base.NodeID
+	PID                             uint32
+	Database, Role                  catalog.ID
+	User, Application, State, Query string
+	Opened, Began, Queried          time.Time
 }
 
 var idleStates = map[byte]string{'I': "idle", 'T': "idle in transaction", 'E': "idle in transaction (aborted)"}
+
+// shown returns what others may see of a statement, which may be nil.
+func (st *statement) shown() string {
+	if st == nil {
+		return ""
+	} else if st.secret {
+		return "<a statement that may hold a password>"
+	}
+	return types.FirstChars(st.source, 1024)
+}
+
+func (s *Session) look() (_ activity, running bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.activity, s.running
+}
+
+// Sessions returns this node's sessions.
+func (e *Engine) Sessions() (all []Activity) {
+	for _, s := range e.roster.all() {
+		a, running := s.look()
+		state := idleStates[a.status]
+		if running {
+			state = "active"
+		}
+		all = append(all, Activity{e.config.Node, s.id, s.database, s.roleID, s.user, a.application, state, a.statement.shown(), a.opened, a.began, a.queried})
+	}
+	return all
+}
+
+// Running yields the statements that this node is running, and for how long it has. A COMMIT comes with the
+// statement before it, to tell it from others.
+func (e *Engine) Running() iter.Seq2[string, time.Duration] {
+	return func(yield func(string, time.Duration) bool) {
+		now := e.config.WallClock()
+		for _, s := range e.roster.all() {
+			a, running := s.look()
+			if !running || a.statement == nil {
+				continue
+			}
+			text := a.statement.shown()
+			if a.statement.class == classCommit && a.before != nil && a.before.source != a.statement.source {
+				text = "COMMIT, after " + a.before.shown()
+			}
+			if !yield(text, max(now.Sub(a.queried), 0)) {
+				return
+			}
+		}
+	}
+}
 
 func activityRows(env *types.Env, emit func([]types.Value) error) error {
 	viewer, text := env.Session.(*Session), types.NewString
@@ -110,27 +176,24 @@ func activityRows(env *types.Env, emit func([]types.Value) error) error {
 		}
 		return types.NewTimestamptz(t)
 	}
-	for _, s := range viewer.engine.roster.all() {
-		s.mu.Lock()
-		a, running := s.activity, s.running
-		s.mu.Unlock()
-		state, query, database := idleStates[a.status], "", types.Null
-		if running {
-			state = "active"
+	all := viewer.engine.Sessions()
+	if peers := viewer.engine.config.Peers; peers != nil {
+		theirs, silent := peers.Sessions(env.Context)
+		if all = append(all, theirs...); silent != nil {
+			viewer.warn(sqlerr.Warning, "the sessions of nodes %v are missing, as those did not answer", silent)
 		}
-		switch {
-		case viewer.mayOversee(s) != nil:
-			query = "<insufficient privilege>"
-		case a.statement != nil && a.statement.secret:
-			query = "<a statement that may hold a password>"
-		case a.statement != nil:
-			query = types.FirstChars(a.statement.source, 1024)
-		}
-		if d := catalog.Get[*catalog.Database](viewer.pin.Snapshot(), s.database); d != nil {
+	}
+	seesAll := access.CheckSuperuser(viewer.role(), "") == nil
+	for _, a := range all {
+		database := types.Null
+		if d := catalog.Get[*catalog.Database](viewer.pin.Snapshot(), a.Database); d != nil {
 			database = text(d.Name)
 		}
-		err := emit([]types.Value{types.NewInt(int64(s.database)), database, types.NewInt(int64(s.id)), types.NewInt(int64(s.roleID)), text(s.user),
-			text(a.application), moment(a.opened), moment(a.began), moment(a.queried), text(state), text(query), text("client backend")})
+		if !seesAll && a.Role != viewer.roleID {
+			a.Query = "<insufficient privilege>"
+		}
+		err := emit([]types.Value{types.NewInt(int64(a.Database)), database, types.NewInt(int64(a.PID)), types.NewInt(int64(a.Role)), text(a.User),
+			text(a.Application), moment(a.Opened), moment(a.Began), moment(a.Queried), text(a.State), text(a.Query), text("client backend"), types.NewInt(int64(a.Node))})
 		if err != nil {
 			return err
 		}
@@ -138,27 +201,60 @@ func activityRows(env *types.Env, emit func([]types.Value) error) error {
 	return nil
 }
 
-func (s *Session) mayOversee(other *Session) error {
-	if other.roleID == s.roleID {
-		return nil
-	}
-	return access.CheckSuperuser(s.role(), "stop another role's session")
+// Signal asks that a session's statement be cancelled, or its connection ended.
+type Signal struct {
+	PID       uint32
+	Terminate bool
+	Role      catalog.ID // who asks
+	Superuser bool
 }
 
-func signal(name string, send func(target *Session)) builtin.Func {
-	return function(name, builtin.Volatile, types.Bool, of(types.Int4), func(s *Session, args []types.Value) (types.Value, error) {
-		target := s.engine.roster.find(uint32(args[0].Int()))
-		if target == nil {
-			s.warn(sqlerr.Warning, "PID %d is not a session of this node", args[0].Int())
-			return types.NewBool(false), nil
+// MayBeOn reports whether the session can be a node's.
+func (s Signal) MayBeOn(node base.NodeID) bool { return processID(node, s.PID) == s.PID }
+
+// Signalled is the outcome of a Signal.
+type Signalled int
+
+// The outcomes.
+const (
+	NoSuchSession Signalled = iota
+	NotPermitted
+	Delivered
+)
+
+// Signal stops a session of this node.
+func (e *Engine) Signal(signal Signal) Signalled {
+	target := e.roster.find(signal.PID)
+	if target == nil {
+		return NoSuchSession
+	} else if !signal.Superuser && target.roleID != signal.Role {
+		return NotPermitted
+	}
+	if a, _ := target.look(); !signal.Terminate {
+		target.Cancel()
+	} else if a.terminate != nil {
+		a.terminate()
+	}
+	return Delivered
+}
+
+func signalFunction(name string, terminate bool) builtin.Func {
+	return function(name, builtin.Volatile, types.Bool, of(types.Int4), func(s *Session, args []types.Value) (_ types.Value, err error) {
+		if err := s.cannotRepeat(); err != nil {
+			return types.Null, err
 		}
-		err := s.mayOversee(target)
-		if err == nil {
-			err = s.cannotRepeat()
+		// By the node's newest catalog, not the transaction's; and with no trip, as this may be needed when ranges are stuck.
+		role := catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.roleID)
+		signal := Signal{PID: uint32(args[0].Int()), Terminate: terminate, Role: s.roleID, Superuser: role != nil && role.Superuser}
+		outcome := s.engine.Signal(signal)
+		if peers := s.engine.config.Peers; outcome == NoSuchSession && peers != nil {
+			outcome, err = peers.Signal(s.env.Context, signal)
 		}
-		if err == nil {
-			send(target)
+		if outcome == NotPermitted {
+			err = access.CheckSuperuser(nil, "stop another role's session")
+		} else if outcome == NoSuchSession && err == nil {
+			s.warn(sqlerr.Warning, "PID %d is not a session of any live node", args[0].Int())
 		}
-		return types.NewBool(true), err
+		return types.NewBool(outcome == Delivered), err
 	})
 }

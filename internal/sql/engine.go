@@ -32,6 +32,7 @@ import (
 type Config struct {
 	DB        kv.DB
 	Cluster   kv.Cluster
+	Peers     Peers // nil if there are none
 	WallClock func() time.Time
 	Node      base.NodeID
 	Memory    int64        // the node's budget in bytes, of which statements may hold half

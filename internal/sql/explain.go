@@ -48,6 +48,9 @@ func (s *Session) explain(n *pg.ExplainStmt, p *portal, at *step) error {
 			return err
 		}
 		current, err := s.planFor(&p.prepared)
+		if err == nil {
+			err = s.permitPlan(current)
+		}
 		if err != nil {
 			return err
 		} else if lines = plan.Explain(current); !analyze {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -178,7 +179,9 @@ func rangeRows(env *types.Env, emit func([]types.Value) error) error {
 		}
 		owner, start, end := "", "", ""
 		if span.Contains(r.Span.Start) {
-			owner, start, end = name, showKey(env, table, r.Span.Start), showKey(env, table, r.Span.End)
+			if owner = name; access.Held(snapshot, s.role(), table)&access.Select != 0 { // keys are the values of rows
+				start, end = showKey(env, table, r.Span.Start), showKey(env, table, r.Span.End)
+			}
 		}
 		lists := make([]types.Value, 0, len(r.Replicas)+len(r.ReplicaRegions))
 		for _, id := range r.Replicas {
@@ -195,6 +198,18 @@ func rangeRows(env *types.Env, emit func([]types.Value) error) error {
 		}
 	}
 	return nil
+}
+
+// DescribeKey returns the name of the table that a key is in, or "", and the values in the key.
+func (e *Engine) DescribeKey(key base.Key) (table, values string) {
+	s := e.newSession(nil)
+	s.env.Zone = time.UTC
+	for _, t := range catalog.All[*catalog.Table](s.pin.Snapshot()) {
+		if t.Kind == catalog.Stored && t.Span().Contains(key) {
+			return t.Name, showKey(&s.env, t, key)
+		}
+	}
+	return "", ""
 }
 
 // showKey returns the values in a key, after the index's name if it is a secondary one. It returns ""

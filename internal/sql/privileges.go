@@ -52,12 +52,30 @@ func (s *Session) permit(check func() error) error {
 	if s.roleID == catalog.OwnerRole { // always a superuser
 		return nil
 	}
+	// A transaction stays on an old catalog once a table that it has used changes, as by a REVOKE.
+	if s.pin.Committed() != s.engine.catalog.Current().Snapshot {
+		if _, err := s.pin.Reload(s.env.Context); err != nil {
+			return err
+		}
+	}
 	_, err := orReload(s, func() (struct{}, error) { return struct{}{}, check() })
 	return err
 }
 
 func (s *Session) permitPlan(plan *exec.Plan) error {
 	return s.permit(func() error { return access.Check(s.pin.Snapshot(), s.role(), plan.Needs...) })
+}
+
+// censored leaves the values of a row out of an error, unless the role may read them.
+func (s *Session) censored(e *sqlerr.Error) *sqlerr.Error {
+	if e.Reveals == 0 || access.CheckSuperuser(s.role(), "") == nil {
+		return e
+	} else if table := catalog.Get[*catalog.Table](s.pin.Snapshot(), e.Reveals); table != nil && access.Held(s.pin.Snapshot(), s.role(), table)&access.Select != 0 {
+		return e
+	}
+	plain := *e
+	plain.Detail = ""
+	return &plain
 }
 
 // permitSequence lets whoever may insert into a table draw from the sequences that it owns.
@@ -97,6 +115,9 @@ func (s *Session) changeAccess(n *pg.Node) error {
 	// Refuse before taking the catalog's lock, which an open transaction would keep from everybody else.
 	if err := s.permit(func() error { return access.Permit(s.role(), n) }); err != nil {
 		return err
+	}
+	if alone := s.attempt.whole && s.attempt.implicit && s.attempt.statements == 1; !alone && access.CheckSuperuser(s.role(), "") != nil {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "a role can change its own password only in a transaction of that one statement")
 	}
 	return s.asSchemaChange(access.Tag(n), func() error {
 		after, summary, err := access.Apply(s.Scope(), s.role(), n)

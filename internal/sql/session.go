@@ -82,8 +82,9 @@ func (e *Engine) NewSession(ctx context.Context, startup map[string]string, clie
 
 func (e *Engine) newSession(client Client) *Session {
 	s := &Session{engine: e, client: client, initial: settings.Defaults(), prepared: map[string]*prepared{}}
-	// Clients keep this in an int32, and expect it to differ between the connections of a pool.
-	s.id = (uint32(e.config.Node)<<20 + e.sessions.Add(1)) & (1<<31 - 1)
+	for s.id == 0 || e.roster.find(s.id) != nil { // the count goes round
+		s.id = processID(e.config.Node, e.sessions.Add(1))
+	}
 	s.env = types.Env{Clock: e.config.WallClock, Names: names{s}, Session: s}
 	s.run = exec.Context{Env: &s.env, Session: s, Budget: &e.budget}
 	s.bound.runOnce, s.bound.emit = s.runOnce, s.emit
@@ -236,7 +237,7 @@ func (s *Session) fail(err error, at *step) {
 		s.lost = s.parent.Err()
 	}
 	if s.lost == nil {
-		s.client.Error(e)
+		s.client.Error(s.censored(e))
 	}
 	if s.skip = skipToSync; at.request.Kind == Query {
 		s.skip = skipQuery

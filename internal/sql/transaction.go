@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
@@ -188,6 +189,8 @@ func (s *Session) useKey(key string, local bool) error {
 		return sqlerr.New(sqlerr.InvalidParameterValue, "an idempotency key may have at most %d bytes", maxKeyBytes)
 	}
 	if err := s.mayWrite("SET regionfast.idempotency_key"); err != nil {
+		return err
+	} else if err := s.permit(func() error { return access.CheckWriter(s.pin.Snapshot(), s.role()) }); err != nil {
 		return err
 	}
 	t.key = key

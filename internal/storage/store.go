@@ -39,6 +39,8 @@ type Options struct {
 	// outside Go's heap.
 	Memory int64
 	Log    *slog.Logger
+	// Corrupt, if not nil, is told of damage first, before the call that met it fails.
+	Corrupt func(error)
 	// Repeatable is for the simulator: files are compacted within Flush and never in the background, so
 	// that even Size depends only on the calls that were made.
 	Repeatable bool
@@ -56,6 +58,7 @@ type Store struct {
 	changes          atomic.Uint64 // commits and flushes, so that a reader can tell that it is current
 	backgroundErrors atomic.Uint64
 	corruption       atomic.Pointer[error]
+	onCorruption     func(error)
 
 	// merging keeps Collect and Import apart. Otherwise Collect could drop a deletion just as Import
 	// brings a version that it hides. For the same reason Collect leaves alone the rows that an
@@ -66,7 +69,7 @@ type Store struct {
 
 // Open opens a store, or creates one.
 func Open(opts Options) (*Store, error) {
-	s := &Store{log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), repeatable: opts.Repeatable, partial: map[base.Key]struct{}{}}
+	s := &Store{log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), repeatable: opts.Repeatable, onCorruption: opts.Corrupt, partial: map[base.Key]struct{}{}}
 	db, err := pebble.Open(opts.Dir, s.pebbleOptions(opts))
 	if err != nil {
 		return nil, fmt.Errorf("opening the rows in %s: %w", opts.Dir, err)
@@ -169,6 +172,9 @@ func (s *Store) foundCorruption(info pebble.DataCorruptionInfo) {
 	err := fmt.Errorf("the rows in %s are corrupt: %w", info.Path, info.Details)
 	if s.corruption.CompareAndSwap(nil, &err) {
 		s.log.Error("corruption on disk", "error", err.Error())
+	}
+	if s.onCorruption != nil {
+		s.onCorruption(fmt.Errorf("%s is damaged", info.Path))
 	}
 }
 

@@ -58,6 +58,21 @@ function stateOf({live, leaving, vitals}) {
   return tinted(state === "ready" && !leaving ? "good" : "warn", `● ${state}${leaving ? ", leaving" : ""}`);
 }
 
+// showHotspots joins the nodes' own lists.
+function showHotspots(nodes) {
+  const sum = (list, field) => list.reduce((total, item) => total + item[field], 0);
+  const grouped = (field, by) => [...Map.groupBy(nodes.flatMap(n => n.vitals?.hotspots?.[field] ?? []), by).values()];
+  const top = (list, field) => list.toSorted((a, b) => b[field] - a[field]).slice(0, 8);
+  const rows = grouped("rows", r => `${r.table} ${r.key}`).map(same => ({...same[0], rate: sum(same, "writes_per_second")}));
+  const statements = grouped("statements", s => s.text).map(same =>
+    ({text: same[0].text, longest: Math.max(...same.map(s => s.longest_ms)), sessions: sum(same, "sessions")}));
+  $("hot").hidden = $("slow").hidden = !rows.length && !statements.length;
+  drawTable($("rows"), [["Table", r => r.table], ["Key", r => r.key], ["Writes/s", r => count(r.rate), true]], top(rows, "rate"));
+  drawTable($("statements"), [
+    ["Statement", s => html("span", {title: s.text}, s.text)], ["Longest", s => millis(s.longest), true], ["Sessions", s => s.sessions.toFixed(1), true],
+  ], top(statements, "longest"));
+}
+
 function show(report) {
   const {ranges, nodes, regions} = report, latest = samples.at(-1), live = nodes.filter(n => n.live).length;
   $("who").textContent = `Cluster ${report.cluster}, as seen by node ${report.from_node} (${report.state})`;
@@ -85,6 +100,7 @@ function show(report) {
     ["Range", t => t.range], ["Why", t => tinted(t.unavailable ? "bad" : "warn", t.why)], ["On nodes", t => (t.replicas ?? []).join(", ")],
   ], report.troubled_ranges ?? []);
 
+  showHotspots(nodes);
   drawTable($("nodes"), [
     ["Node", n => n.id], ["Region", n => n.region], ["State", stateOf], ["SQL address", n => n.sql_address],
     ["Replicas", n => count(n.replicas), true], ["Leases", n => count(n.leases), true],

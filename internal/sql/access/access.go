@@ -113,6 +113,24 @@ func Check(s *catalog.Snapshot, role *catalog.Role, needs ...Need) error {
 	return nil
 }
 
+// CheckWriter returns an error unless the role may write to some table. No other may use an idempotency key:
+// it could use up that of a payment to come, which would then be taken to have been made.
+func CheckWriter(s *catalog.Snapshot, role *catalog.Role) error {
+	if role != nil {
+		for member := range Memberships(s, role) {
+			for id, held := range member.Grants {
+				if t := catalog.Get[*catalog.Table](s, id); held&(Insert|Update|Delete) != 0 && t != nil && t.Kind == catalog.Stored {
+					return nil
+				}
+			}
+		}
+	}
+	if CheckSuperuser(role, "") == nil {
+		return nil
+	}
+	return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to use an idempotency key").WithHint("Only a role that may write to some table may.")
+}
+
 // CheckSuperuser returns an error unless the role is one. The action completes "permission denied to".
 func CheckSuperuser(role *catalog.Role, action string) error {
 	if role == nil || !role.Superuser {

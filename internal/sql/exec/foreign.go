@@ -86,7 +86,7 @@ func (p *Parent) keyFor(c *Context, values []types.Value) (base.Key, error) {
 
 func (p *Parent) violation() *sqlerr.Error {
 	err := sqlerr.New(sqlerr.ForeignKeyViolation, "insert or update on table %q violates foreign key constraint %q", p.Child.Name, p.Key.Name)
-	err.Table, err.Constraint = p.Child.Name, p.Key.Name
+	err.Table, err.Constraint, err.Reveals = p.Child.Name, p.Key.Name, p.Child.ID
 	return err
 }
 
@@ -262,7 +262,7 @@ func (ch *Child) act(c *Context, obligations []Obligation) error {
 			values = append(values, c.slots[column.Slot])
 		}
 		err := sqlerr.New(sqlerr.ForeignKeyViolation, "update or delete on table %q violates foreign key constraint %q on table %q", ch.Parent.Name, ch.Key.Name, ch.Child.Name)
-		err.Table, err.Constraint = ch.Child.Name, ch.Key.Name
+		err.Table, err.Constraint, err.Reveals = ch.Child.Name, ch.Key.Name, ch.Parent.ID
 		return err.WithDetail("Key %s is still referenced from table %q.", DescribeKey(c.Env, ch.Parent, ch.Key.ParentColumns, values), ch.Child.Name)
 	})
 	return err

@@ -48,7 +48,7 @@ func (t *Target) values(c *Context) []types.Value {
 
 func (t *Target) errorAt(code sqlerr.Code, constraint, format string, args ...any) *sqlerr.Error {
 	err := sqlerr.New(code, format, args...)
-	err.Table, err.Constraint = t.Table.Name, constraint
+	err.Table, err.Constraint, err.Reveals = t.Table.Name, constraint, t.Table.ID
 	return err
 }
 

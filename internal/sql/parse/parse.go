@@ -35,6 +35,9 @@ func Statements(sql string) ([]Statement, error) {
 	if err := checkSize(sql); err != nil {
 		return nil, err
 	}
+	if err := checkOperators(sql); err != nil {
+		return nil, err
+	}
 	if err := checkDepth(sql); err != nil {
 		return nil, err
 	}
@@ -72,6 +75,30 @@ func checkSize(sql string) error {
 	if count > maxTokens {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the query has more than %d words and signs", maxTokens).
 			WithHint("Send many rows with COPY, and large values as parameters.")
+	}
+	return nil
+}
+
+// maxRescanned bounds the time of one scan, which nothing can cancel, to some tens of milliseconds.
+const maxRescanned = 1 << 23
+
+// checkOperators refuses long runs such as -+-+-+ or /*/*/*. The scanner reads to the end of the run to find
+// each token in it, which takes time in proportion to the square. All but one in two hold a + or a /.
+func checkOperators(sql string) error {
+	rescanned, tokens := 0, 0
+	for i := range len(sql) {
+		switch sql[i] {
+		case '+', '/':
+			tokens++
+			fallthrough
+		case '-', '*', '<', '>', '=', '~', '!', '@', '#', '%', '^', '&', '|', '`', '?':
+			rescanned += max(tokens-1, 0)
+		default:
+			tokens = 0
+		}
+	}
+	if rescanned > maxRescanned {
+		return sqlerr.New(sqlerr.StatementTooComplex, "the query has thousands of operator signs in a row").WithHint("Send such a value as a parameter.")
 	}
 	return nil
 }

@@ -76,6 +76,17 @@ func TestTextThatWouldFillTheMemoryIsRefused(t *testing.T) {
 	}
 }
 
+func TestTextThatWouldKeepTheScannerBusyIsRefused(t *testing.T) {
+	for _, signs := range []string{"-+", "+", "/*", "+/**/", "-/**/"} {
+		if err := checkOperators("SELECT " + strings.Repeat(signs, 100_000) + "1"); code(err) != "54001" {
+			t.Errorf("%s: %v", signs, err)
+		}
+	}
+	if _, err := Statements("SELECT '" + strings.Repeat("-=", 100_000) + strings.Repeat("http://a+b/", 100_000) + "'"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestLongFlatTextIsAccepted(t *testing.T) {
 	for _, sql := range []string{
 		"INSERT INTO t VALUES " + strings.Repeat("(-1, NULL, 'a'::text), ", 5000) + "(1, 2, 3)",

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/types"
 )
 
@@ -47,13 +48,13 @@ func columnList(t *catalog.Table, columns []row.Column) string {
 	return "(" + strings.Join(names, ", ") + ")"
 }
 
-// expression parses a stored expression. It was parsed once before, so this does not fail.
+// expression returns nil for text that is not an expression. Through pg_get_expr it can be anybody's.
 func expression(text string) *pg_query.Node {
-	tree, err := pg_query.Parse("SELECT " + text)
-	if err != nil {
+	statements, err := parse.Statements("SELECT " + text)
+	if err != nil || len(statements[0].Node.GetSelectStmt().GetTargetList()) == 0 {
 		return nil
 	}
-	return tree.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val
+	return statements[0].Node.GetSelectStmt().TargetList[0].GetResTarget().Val
 }
 
 func (s scope) defaultExpression(c *catalog.Column) string {

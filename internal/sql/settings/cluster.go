@@ -77,7 +77,7 @@ func (s *ClusterSetting) Check(text string) error {
 		return nil
 	}
 	return sqlerr.New(sqlerr.InvalidParameterValue, "invalid value for parameter %q: %q", s.Name, text).
-		WithHint("Give a whole number with a unit, from '" + s.least + "' to '" + s.most + "'. The default is '" + s.Default + "'.")
+		WithHint("Give a whole number with a unit, from '%s' to '%s'. The default is '%s'.", s.least, s.most, s.Default)
 }
 
 // ReadCluster returns the settings, and the text of each of ClusterSettings.

@@ -20,6 +20,7 @@ type Error struct {
 	Position                  int // in characters of the query, from 1; 0 if there is none
 	Constraint, Table, Column string
 	Schema                    string
+	Reveals                   uint32 // the OID of the table whose values Detail shows, if any
 	cause                     error
 }
 

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql"
+)
+
+// The calls by which nodes watch and stop each other's sessions.
+const (
+	sessionsMethod = "sessions" // nothing: []sql.Activity
+	signalMethod   = "signal"   // sql.Signal: sql.Signalled
+
+	sessionsTimeout = 5 * time.Second
+)
+
+// peers implements sql.Peers.
+type peers struct {
+	n *node
+	m *member
+}
+
+// others returns the live nodes but this one.
+func (p peers) others() (nodes []kv.NodeStatus) {
+	for _, other := range p.m.core.Cluster().Nodes() {
+		if other.Live && other.ID != p.m.self.Node {
+			nodes = append(nodes, other)
+		}
+	}
+	return nodes
+}
+
+func (p peers) Sessions(ctx context.Context) (all []sql.Activity, silent []base.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, sessionsTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, other := range p.others() {
+		wg.Go(func() {
+			var theirs []sql.Activity
+			err := p.n.dialer.Call(ctx, other.Address, sessionsMethod, nil, &theirs)
+			mu.Lock()
+			defer mu.Unlock()
+			if all = append(all, theirs...); err != nil {
+				silent = append(silent, other.ID)
+			}
+		})
+	}
+	wg.Wait()
+	return all, silent
+}
+
+func (p peers) Signal(ctx context.Context, signal sql.Signal) (outcome sql.Signalled, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, sessionsTimeout)
+	defer cancel()
+	for _, other := range p.others() {
+		if outcome == sql.NoSuchSession && signal.MayBeOn(other.ID) {
+			if err := p.n.dialer.Call(ctx, other.Address, signalMethod, signal, &outcome); err != nil {
+				return outcome, fmt.Errorf("%w: node %d did not answer", kv.ErrUnavailable, other.ID)
+			}
+		}
+	}
+	return outcome, nil
+}
