@@ -5,3 +5,71 @@
 dropped from the targets although no other could replace it; the disks went before it had been made a voter again. **A wrong guess** was `Step`, which did
 have the same fault while it waited for an unreachable target, but mending that left the seed failing. **Fix.** Neither lowers the number of voters now.
 **Tests.** `TestDeadNodeStaysIfNoneCanReplaceIt`, and `TestMovesEndAtTheTargetsAndNeverLoseARegion` counts voters.
+
+**Symptom.** In the simulator, a range that lost two disks never came back. **Cause.** With fewer regions than replicas, the new fifth replica was in
+another region than the old one; while its node was unreachable, `Step` dropped the old voter anyway, because that region had another. **Fix.** An old voter
+stays until the count is made up. **Test.** `TestMovesEndAtTheTargetsAndNeverLoseARegion` now also counts voters.
+
+## Found by the simulator
+
+The tests are in `internal/sim/regression_test.go` unless it says otherwise, and `planted_test.go` puts each of those bugs back to show
+that its test notices.
+
+### Wrong answers
+
+**A copy of the founder's folder started a second history.** Rows vanished; a leader with 18 entries led followers with 89.
+*Cause:* the copy was from when the range had one voter. In doubt, it polled all the other voters, which was none, trusted itself and won alone.
+*Fix:* a replica that knows of two voters or fewer polls every node. A copy that knows of no other node, and hears from none within a second,
+still cannot be told from a cluster of one. *Test:* `TestACopyFromWhenTheFounderWasAloneDoesNotLead`.
+
+**A blind write dropped the conditions of an earlier change.** A transaction was told that it had debited a row which did not exist.
+*Cause:* after a change and then a `Put` of one key, the prepare carried only the write. *Fix:* a write carries the tests too.
+*Test:* `TestABlindWriteKeepsTheConditionsOfAnEarlierChange`.
+
+**An add was declined for a row that was there.** *Cause:* it had waited longer than versions are kept, and was then judged on the row as of
+its own timestamp, which had been collected. Reads check the horizon; locks did not. *Fix:* it is judged as of the range's mark instead.
+*Test:* `TestALongWaitIsNotDeclinedOnACollectedRow`.
+
+**A read-only transaction committed a mixed state.** It saw a row in a scan and `UPDATE 0` for it. *Cause:* a lock on that row failed to move
+the snapshot up, the client went on from a savepoint, and the commit took the row for locked and so for sound. *Fix:* such a commit moves the
+snapshot up first, or fails. *Test:* `TestAReadOnlyCommitNoticesAFailedLock`.
+
+### Ranges that stayed down
+
+**After a loss of power, replicas polled nodes that had left the range.** *Cause:* they took the voters from the last checkpoint, though their
+logs held later changes. By argument it was unsafe too: the voters who mattered were never asked. *Fix:* asker and answerers take the newest
+members from their logs. *Test:* `TestRangesThatMovedSinceTheCheckpointOutliveABlackout`.
+
+**A floor that no log reached.** *Cause:* a poll saw an entry that was never committed, its only holder then lost it, and nobody could be elected.
+Answers passed floors on, so a new poll would not have helped. *Fix:* answers tell only of logs, and a replica that is below its floor and keeps
+finding no leader polls again. *Test:* `TestAFloorThatNoLogReachesIsLowered`.
+
+**A voter that had missed a split could not vote.** *Cause:* it got the left half by snapshot, so it never started the right half, and only a
+leader sent snapshots. With the leader dead, a live majority elected nobody. *Fix:* a candidate sends one.
+*Test:* `TestAVoterThatMissedASplitIsStartedWithoutALeader`.
+
+**The best log was on a node without the rows.** *Cause:* in a copy of a running node's folder the rows were older than the log. The replica was
+dropped, yet its log set the others' floor. *Fix:* it asks whoever polls it for a snapshot. *Test:* `TestAReplicaWithTheBestLogAndNoRowsGetsASnapshot`.
+
+**A handover to a new voter was ignored.** *Cause:* the heir had not heard that its promotion had committed, and Raft lets no learner campaign.
+*Fix:* the handover carries the commit index. *Test:* `TestAHandoverToANewVoterCompletes`.
+
+**A stalled handover was never given up.** *Cause:* an earlier visit replaced the timer, and asked for no other. The range had a leader, bound
+followers and no lease, for ever. *Fix:* a handover counts as unfinished work. *Test:* `TestAStalledHandoverIsGivenUp`.
+
+**A range took no write for over 10 s after a region was lost.** *Cause:* an abort was lost with the old leader, and the record's age was counted
+from each new lease, which the blocked clients' retries kept moving. *Fix:* the age is the record's own. The slowest recovery fell from over 10 s
+(739 losses) to 5.2 s (1,115). *Test:* `TestARecordIsRecoveredThoughItsLeaseKeepsMoving`.
+
+**A range went down to four voters while a new region's node was down,** so that two old disks stopped it. *Cause:* a region's second voter left
+before its replacement had caught up. *Fix:* it stays while its region is a minority. *Test:* `TestAVoterStaysWhileItsReplacementIsDown`, in `internal/placement`.
+
+## Found by review, and then taught to the simulator
+
+The simulator had missed these, so each became a new kind of statement or a new check.
+
+| Bug | Test |
+| --- | --- |
+| Installing a snapshot dropped the follower's promise to its leader | `TestASnapshotKeepsAFollowersPromise` |
+| A `Get` and a change of one key in one call lost the write | `TestAGetBesideAChangeLosesNoWrite` |
+| After a failed lock, the next statement saw a mixed state | `TestAFailedLockLeavesNoMixedState` |

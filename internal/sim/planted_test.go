@@ -26,7 +26,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a snapshot drops the promise", "ASnapshotKeeps", "replica/snapshot.go", "promised = r.election", "_ = r.election"},
 
 	{"no doubt", "Finding01", "replica/store.go", "if cfg.InDoubt {", "if false {"},
-	{"a rolled-back follower keeps its match", "Finding02", "replica/followers.go", "m.RejectHint < f.match {", "false {"},
+	{"nobody vouches for a rolled-back follower", "Finding02", "replica/followers.go", "l.vouchFor(f)", ""},
 	{"doubt is not stored", "Finding03", "replica/store.go", "note != nil {", "note != nil && cfg.InDoubt {"},
 	{"forgetting raises no floor", "Finding04", "replica/state/state.go", "s.Floor = max(s.Floor, id.Time)", ""},
 	{"an outcome does not raise the mark", "Finding05", "replica/commit.go", "if l.mark = max(l.mark, at); at == 0", "if at == 0"},
@@ -78,7 +78,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a poll asks the applied voters", "RangesThatMoved", "replica/doubt.go", "if e.Type != raftpb.EntryConfChangeV2 {", "if e.Type != raftpb.EntryConfChangeV2 || true {"},
 	{"a lone voter trusts itself", "ACopyFromWhen", "replica/doubt.go", "if len(d.voters) <= maxOldDisks {", "if false {"},
 	{"a floor stays for ever", "AFloorThat", "replica/election.go", "r.campaigns >= 3 && r.doubtAgain()", "false"},
-	{"only leaders send snapshots", "AVoterThatMissed", "replica/message.go", "r.startSnapshot(m.from(), nil)", ""},
+	{"only leaders send snapshots", "AVoterThatMissed", "replica/message.go", "r.offerSnapshot(m.from())", ""},
 }
 
 // TestPlantedBugs builds the simulator with each bug in turn, and demands that it notices. It logs the seed that
