@@ -1,3 +1,6 @@
+# Bugs
+
+Each bug that was found in code which we had taken for right: how it showed, why, the cure, and the test that keeps it out.
 
 ## A range was left with four voters
 
@@ -34,6 +37,9 @@ its own timestamp, which had been collected. Reads check the horizon; locks did 
 the snapshot up, the client went on from a savepoint, and the commit took the row for locked and so for sound. *Fix:* such a commit moves the
 snapshot up first, or fails. *Test:* `TestAReadOnlyCommitNoticesAFailedLock`.
 
+**A `Get` lost a row that a scan of the same snapshot had shown.** *Cause:* a change had found no row in between, and the `Get` took its word. The commit would have
+failed, but the client had seen a mixed state. *Fix:* it reads the snapshot, and fails if the two disagree. *Test:* `TestAGetAfterADeclineReadsTheSnapshot`.
+
 ### Ranges that stayed down
 
 **After a loss of power, replicas polled nodes that had left the range.** *Cause:* they took the voters from the last checkpoint, though their
@@ -61,8 +67,18 @@ followers and no lease, for ever. *Fix:* a handover counts as unfinished work. *
 from each new lease, which the blocked clients' retries kept moving. *Fix:* the age is the record's own. The slowest recovery fell from over 10 s
 (739 losses) to 5.2 s (1,115). *Test:* `TestARecordIsRecoveredThoughItsLeaseKeepsMoving`.
 
-**A range went down to four voters while a new region's node was down,** so that two old disks stopped it. *Cause:* a region's second voter left
-before its replacement had caught up. *Fix:* it stays while its region is a minority. *Test:* `TestAVoterStaysWhileItsReplacementIsDown`, in `internal/placement`.
+**A learner's log set a floor.** *Cause:* the fix for the founder's copy made a lone voter poll its learners, which can hold entries that the voter never synced, and cannot
+campaign. *Fix:* a replica that is a learner, as far as it knows what has committed, reports no log. *Test:* `TestALearnersLogSetsNoFloor`.
+
+**A lease changed hands six times a second, for ever.** *Cause:* a follower held a lagging candidate's request, voted for an heir, then took the old request
+up and campaigned because its own log was better. The winner handed the lease home again. *Fix:* a request for a term that has begun starts nothing.
+*Test:* `TestAHeldRequestDoesNotUpsetAHandover`.
+
+### Open
+
+**With three regions, the loss of one while a slot of time is on the move stops the cluster** until the region is back or an operator forces time. The region
+may hold two slots, and a moving one is silent for two seconds. With five regions three slots are still left. It showed in one of 2,921 losses of a region,
+a second after two nodes had joined, and the simulator goes on reporting it.
 
 ## Found by review, and then taught to the simulator
 

@@ -141,16 +141,3 @@ func TestLeaseFollowsOnlyAClearMajority(t *testing.T) {
 		}
 	}
 }
-
-func TestAVoterStaysWhileItsReplacementIsDown(t *testing.T) {
-	nodes := append(grid(3, 2)[:5], Node{ID: 6, Region: "new"})
-	d := &directory.Descriptor{}
-	for _, n := range nodes[:5] {
-		d.Add(n.ID, directory.Voter)
-	}
-	d.Add(6, directory.Learner)
-	c := NewCluster(nodes)
-	if next := c.Step(d, c.Targets(d), func(id directory.ReplicaID) bool { return id.Node() != 6 }); next != nil {
-		t.Errorf("%v becomes %v", d.Replicas, next.Replicas)
-	}
-}

@@ -114,9 +114,9 @@ func (s *shard) awaited(node base.NodeID) bool { return !s.live(node) && !s.writ
 // newestMembers is worked out only once while the replica is in doubt, as its log then stands still.
 func (r *replica) newestMembers() *directory.Descriptor {
 	if r.doubt == nil {
-		return newestMembers(r.log, r.Descriptor, r.Applied)
+		return newestMembers(r.log, r.Descriptor, r.Applied, r.log.LastIndex())
 	} else if r.doubt.own == nil {
-		r.doubt.own = newestMembers(r.log, r.Descriptor, r.Applied)
+		r.doubt.own = newestMembers(r.log, r.Descriptor, r.Applied, r.log.LastIndex())
 	}
 	return r.doubt.own
 }
@@ -126,9 +126,9 @@ func (r *replica) newestMembers() *directory.Descriptor {
 //
 // Of the changes in a log, all but the last are committed. Only leaving a joint configuration drops voters, so
 // only that one must be known to be.
-func newestMembers(log *raftlog.Group, newest *directory.Descriptor, applied uint64) *directory.Descriptor {
-	for next := max(applied+1, log.FirstIndex()); next <= log.LastIndex(); {
-		entries, err := log.Entries(next, log.LastIndex()+1, maxAppendBytes)
+func newestMembers(log *raftlog.Group, newest *directory.Descriptor, applied, through uint64) *directory.Descriptor {
+	for next := max(applied+1, log.FirstIndex()); next <= through; {
+		entries, err := log.Entries(next, through+1, maxAppendBytes)
 		assert.NoError(err, "reading the log")
 		for _, e := range entries {
 			if e.Type != raftpb.EntryConfChangeV2 {
@@ -198,7 +198,7 @@ func (s *shard) onPoll(r *replica, m *message) {
 	} else if s.hasEnded(m.Descriptor) {
 		return // no newer voters can be named, and "I have nothing" would let a lone old voter bring the range back
 	} else {
-		answer.Descriptor = newestMembers(log, nil, 0)
+		answer.Descriptor = newestMembers(log, nil, 0, log.LastIndex())
 		if hard.Replica == m.To && !hard.Destroyed { // its log may set a floor that only it can meet
 			s.askForSnapshot(m, m.Descriptor.Span.Start)
 		}
@@ -211,8 +211,20 @@ func (s *shard) onPoll(r *replica, m *message) {
 	// Its own floor is left out, or one that no log reaches would be passed round for ever. Whatever was
 	// committed is still in some log, as at most a minority has lost state.
 	answer.Term, answer.Index = hard.Term, log.LastIndex()
-	answer.LogTerm, _ = log.Term(answer.Index)
+	if answer.LogTerm, _ = log.Term(answer.Index); r != nil && r.onlyLearns(answer.Descriptor) {
+		answer.LogTerm, answer.Index = 0, 0
+	}
 	s.send(m.from().Node(), answer)
+}
+
+// onlyLearns reports whether the replica is a learner as far as it knows what has committed. Its log must then set
+// no floor: it cannot campaign to meet it, and whatever of it was committed, a majority of the others had.
+func (r *replica) onlyLearns(newest *directory.Descriptor) bool {
+	self, _ := newest.On(r.id.Node())
+	if self.Role == directory.Incoming {
+		self, _ = newestMembers(r.log, r.Descriptor, r.Applied, min(r.log.State().Commit, r.log.LastIndex())).On(r.id.Node())
+	}
+	return self.Role == directory.Learner
 }
 
 func (r *replica) onPolled(from base.Process, m *message) {

@@ -116,9 +116,12 @@ func (r *replica) onVoteRequest(m raftpb.Message) {
 		}
 		return
 	}
-	theirs := position{m.LogTerm, m.Index}
+	theirs, overtaken := position{m.LogTerm, m.Index}, m.Term <= r.term
 	if r.meetsFloor(theirs) {
 		r.step(m)
+	}
+	if overtaken {
+		return // it was held while this term's election began, and is no reason to start another
 	}
 	if theirs.compare(r.lastEntry()) < 0 {
 		// It lacks entries that the dead leader sent here. It may still win, but should not be waited for.

@@ -26,7 +26,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a snapshot drops the promise", "ASnapshotKeeps", "replica/snapshot.go", "promised = r.election", "_ = r.election"},
 
 	{"no doubt", "Finding01", "replica/store.go", "if cfg.InDoubt {", "if false {"},
-	{"nobody vouches for a rolled-back follower", "Finding02", "replica/followers.go", "l.vouchFor(f)", ""},
+	{"nobody vouches for a rolled-back follower", "Finding02", "replica/behind.go", "l.vouchFor(f)", ""},
 	{"doubt is not stored", "Finding03", "replica/store.go", "note != nil {", "note != nil && cfg.InDoubt {"},
 	{"forgetting raises no floor", "Finding04", "replica/state/state.go", "s.Floor = max(s.Floor, id.Time)", ""},
 	{"an outcome does not raise the mark", "Finding05", "replica/commit.go", "if l.mark = max(l.mark, at); at == 0", "if at == 0"},
@@ -73,6 +73,9 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a decline on a collected row", "ALongWait", "replica/serve.go", "answer == locks.Declined && q.Time < l.mark", "false"},
 	{"a record's age is not its own", "ARecordIsRecovered", "replica/commit.go", "Sub(a.prepared.Time) > abandonedAfter", "Sub(a.prepared.Time) > 10*abandonedAfter"},
 	{"a log without rows gets no snapshot", "AReplicaWithTheBest", "replica/doubt.go", "s.askForSnapshot(m, m.Descriptor.Span.Start)", ""},
+	{"a get trusts a decline", "AGetAfterADecline", "txn/lock.go", "ok = ok && (e.put || e.known() || t.options.Guess)", ""},
+	{"a learner sets the floor", "ALearnersLog", "replica/doubt.go", "r != nil && r.onlyLearns(answer.Descriptor)", "false"},
+	{"an old request starts an election", "AHeldRequest", "replica/election.go", "if overtaken {", "if overtaken && false {"},
 	{"the heir is not told of commits", "AHandoverToANew", "replica/raft.go", "out.Index = r.Applied", ""},
 	{"a stalled handover is never visited", "AStalledHandover", "replica/lease.go", "l.unleasedAt != 0 || l.heir != 0 ||", "l.unleasedAt != 0 ||"},
 	{"a poll asks the applied voters", "RangesThatMoved", "replica/doubt.go", "if e.Type != raftpb.EntryConfChangeV2 {", "if e.Type != raftpb.EntryConfChangeV2 || true {"},

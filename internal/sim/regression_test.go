@@ -108,6 +108,53 @@ func TestAReplicaWithTheBestLogAndNoRowsGetsASnapshot(t *testing.T) {
 	})
 }
 
+func TestAGetAfterADeclineReadsTheSnapshot(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		wait := func(s *session) error { return host.Sleep(s.ctx, s.process, 2*second) }
+		k := c.send(c.nodes[0], &order{statements: []statement{
+			scanning(accounts, 0, false), wait, changing(false, "a0", &row.Change{}), doing(kv.Op{Key: "a0"}),
+		}})
+		c.pass(second)
+		c.mustCommit(deleting("a0"))
+		if c.pass(4 * second); len(k.record.Steps) > 2 {
+			c.fail("a row has gone from the snapshot of %v", k.record)
+		}
+	})
+}
+
+func TestALearnersLogSetsNoFloor(t *testing.T) {
+	tell(t, func(p *plan) { busy(adjust)(p); p.nodes, p.syncTime = p.nodes[:1], 200*ms }, func(c *cluster) {
+		founder := c.nodes[0]
+		c.grow(world.USEast)
+		c.within(patience, "it has a learner", func() bool { return c.nodes[1].Stats().Replicas > 0 })
+		founder.stalledUntil = c.Now() + second // the learner gets entries that the only voter never syncs
+		c.pass(900 * ms)
+		c.cutPower(founder)
+	})
+}
+
+func TestAHeldRequestDoesNotUpsetAHandover(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		// The first follower in line is nearer than the heir, and holds the requests of one that lags.
+		leader, laggard := c.pin(world.USEast), c.in(world.USWest)[0]
+		heir := c.in(world.EUCentral)[0]
+		c.Partition(ids([]*node{laggard}), ids([]*node{leader, heir}), world.Drop)
+		c.mustCommit(overwriting("a0"))
+		c.pass(4 * second)
+		c.sever(func(m world.Message) bool { return m.Port == host.DirectoryPort }, laggard)
+		for range 12 {
+			before := leader.Stats().Elections + heir.Stats().Elections
+			to := heir
+			to.process.Go(func() { _ = to.Cluster().SetHome(t.Context(), base.Everything, to.Region) })
+			c.pass(2*second + c.upTo(second))
+			if n := leader.Stats().Elections + heir.Stats().Elections - before; n > 1 || c.nodes[1].Stats().Elections+c.nodes[3].Stats().Elections > 0 {
+				c.fail("one handover took more than one election")
+			}
+			leader, heir = heir, leader
+		}
+	})
+}
+
 func TestAHandoverToANewVoterCompletes(t *testing.T) {
 	tell(t, func(p *plan) { p.clients, p.splits = 0, 4 }, func(c *cluster) {
 		c.pin(world.USEast)

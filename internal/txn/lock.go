@@ -42,6 +42,9 @@ func (t *Txn) local(op *kv.Op) bool {
 	current, ok := e.current()
 	mine := e.lockedAt != 0 || e.put || t.options.Guess && e.absent
 	switch op.Kind {
+	case kv.Get:
+		// That a change found no row says nothing of the snapshot.
+		ok = ok && (e.put || e.known() || t.options.Guess)
 	case kv.Absent:
 		if t.options.Guess && !ok && !e.exists {
 			e.absent, mine = true, true
