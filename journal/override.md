@@ -20,12 +20,15 @@ generation, holds its first key. That covers ranges that split off in the lost h
 
 **What thinking it through found.**
 - *The best log can predate a split,* whose right half has moved on and is healthy. With the leap, the stale parent would override it. So a consent names
-  the first newer range that its node holds within the span, and the winner stops there. (No test reaches this yet.)
+  the first newer range that its node holds within the span, and the winner stops there.
 - *A surviving gateway can know of a commit whose record was lost.* A leader takes that for proof that it has been deposed, and turns the outcome
   away, for ever; and the gateway's number, by which all outcomes are forgotten, would never rise. A recovered range logs the outcome instead.
 
-**What it cannot do.** Each range loses its own tail, so transactions can be torn. A range with no surviving replica stays a gap, as does the right half of a split
-that the survivors know only from a snapshot of the left. Lost nodes that run where the survivors cannot hear them are a second cluster.
+**What the simulator found.** Survivors heard of a merge from the directory and dropped the right range, while their logs of the left never got the entry: a gap. A node
+that has the left now keeps the right until it applies the merge itself (`TestAnOverrideAmidMerges`).
+
+**What it cannot do.** Each range loses its own tail, so transactions can be torn. Keys of which no survivor has a replica stay a gap, and nothing yet starts an empty range there.
+That includes what a stale parent held beyond the first newer range, and a range whose merge into one on other nodes was lost. Lost nodes that run where the survivors cannot hear them are a second cluster.
 
 **Evidence.** `internal/sim/override_test.go`. When one survivor has every commit and the other lags, the full check of the history holds. When commits
 are really lost, every record is settled and the replicas end up alike. In both, the three lost nodes then start at once, and fall in line.

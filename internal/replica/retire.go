@@ -10,9 +10,17 @@ import (
 )
 
 func (r *replica) destroyIfRemoved() {
-	if e, _ := r.shard.cfg.Directory.Find(r.Descriptor.Span.Start); !r.gone && e != nil && r.supersededBy(e.Descriptor) {
+	if e, _ := r.shard.cfg.Directory.Find(r.Descriptor.Span.Start); !r.gone && e != nil && r.supersededBy(e.Descriptor) &&
+		(e.ID == r.Descriptor.ID || !r.shard.store.followsHere(e.Descriptor)) {
 		r.retire(e.Descriptor)
 	}
+}
+
+// followsHere reports whether this node has a replica of a range, which will itself evict whatever it merges with.
+// Until it does, those are this node's only copy of their rows, which an override would need.
+func (st *Store) followsHere(d *directory.Descriptor) bool {
+	_, member := d.On(st.cfg.Self.Node)
+	return member && d.Generation < leap && st.spans.owner(d.Span.Start) == d.ID
 }
 
 // supersedes reports whether a committed descriptor shows that a replica has no future. A range's start never

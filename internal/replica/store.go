@@ -229,6 +229,9 @@ func (st *Store) Wake() {
 // range is no more.
 func (st *Store) Learned(e *directory.Entry) {
 	_, member := e.On(st.cfg.Self.Node)
+	if st.followsHere(e.Descriptor) {
+		return
+	}
 	for _, h := range st.spans.within(e.Span) {
 		if (h.by != e.ID || !member) && e.Span.Contains(h.Start) {
 			s := st.shard(h.by)

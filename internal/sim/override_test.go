@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/replica"
 	"regionfast/internal/sim/world"
 )
 
@@ -120,5 +121,57 @@ func TestReplicasInDoubtSayWhomTheyWaitFor(t *testing.T) {
 		c.force(c.nodes[0])
 		c.mustServeAfterOverride(without(c.nodes, last))
 		c.within(15*second, "nothing waits", func() bool { return len(c.nodes[0].Waiting()) == 0 })
+	})
+}
+
+// The survivors of the left half missed a split, whose right half (in half of the seeds) has since moved to the other nodes of their regions.
+func TestAnOverrideStopsAtARangeThatSplitOff(t *testing.T) {
+	tell(t, func(p *plan) { p.nodes, p.splits, p.clients, p.lossy = append(p.nodes, p.nodes...), 0, 2, true }, func(c *cluster) {
+		leader := c.pin(world.USEast)
+		members := leader.Cluster().Ranges()[0].Replicas
+		survivors := append(c.in(world.EUWest), c.in(world.EUCentral)...)
+		laggards := slices.DeleteFunc(slices.Clone(survivors), func(n *node) bool { return !slices.Contains(members, n.ID) })
+		for _, n := range laggards {
+			c.kill(n)
+		}
+		c.must(leader.Cluster().Split, "d")
+		c.pass(8 * second)
+		moved := slices.DeleteFunc(leader.Cluster().Ranges(), func(r kv.RangeStatus) bool { return slices.Contains(r.Replicas, laggards[0].ID) })
+		lost := without(c.nodes, survivors...)
+		for _, n := range lost {
+			c.kill(n)
+		}
+		for _, n := range laggards {
+			c.start(n)
+		}
+		c.pass(5 * second)
+		c.force(laggards[0])
+		c.pass(20 * second)
+		for _, r := range moved {
+			if !slices.ContainsFunc(c.inspect(), func(now replica.Report) bool { return now.ID == r.ID && now.Leads }) {
+				c.fail("r%d did not survive", r.ID)
+			}
+		}
+		c.bringBack(lost)
+	})
+}
+
+// The survivors hear from the directory of merges that their logs never get.
+func TestAnOverrideAmidMerges(t *testing.T) {
+	tell(t, func(p *plan) { p.lossy, p.limits.MergeAfter, p.clients = true, 200*ms, 3 }, func(c *cluster) {
+		c.churn(c.Now() + 6*second)
+		c.pass(3*second + c.upTo(3*second))
+		cast := c.cast()
+		lost, survivors := cast[:3], cast[3:]
+		lift := c.sever(replication, survivors[:c.rand.IntN(3)]...)
+		c.pass(c.upTo(500 * ms))
+		for _, n := range lost {
+			c.kill(n)
+		}
+		lift()
+		c.pass(8 * second)
+		c.force(oneOf(c.rand, survivors...))
+		c.mustServeAfterOverride(survivors)
+		c.bringBack(lost)
 	})
 }

@@ -64,6 +64,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a snapshot keeps discarded rows", "AReplicaThatMissedADiscard", "replica/snapshot.go", "in.state.Discarded > r.Descriptor.Generation", "false"},
 	{"a replica that differs is kept", "AReplicaThatDiffers", "replica/audit.go", "\tr.wipe()\n", ""},
 	{"the worse log is recovered", "AnOverrideKeeps", "replica/override.go", "order > 0 ||", "order < 0 ||"},
+	{"a stale parent takes all its old keys", "AnOverrideStops", "replica/override.go", "if newer.by != 0 &&", "if false &&"},
+	{"the directory evicts before the merge", "AnOverrideAmid", "replica/retire.go", "return member &&", "return false && member &&"},
 	{"a lost commit is turned away for ever", "AnOverrideSettles", "replica/commit.go", "a == nil && l.recovered()", "false"},
 
 	{"a blind write drops conditions", "ABlindWrite", "txn/commit.go", "e.exists && !e.known() {\n\t\t\t\tit.Change", "false {\n\t\t\t\tit.Change"},
