@@ -1,5 +1,7 @@
 package base
 
+import "sort"
+
 import "fmt"
 
 // Key is the bytes of a row's key. It is a string so that it can be compared, shared and used in maps.
@@ -46,3 +48,12 @@ func (s Span) Overlaps(o Span) bool { return s.Start < o.End && o.Start < s.End 
 func (s Span) Intersect(o Span) Span { return Span{max(s.Start, o.Start), min(s.End, o.End)} }
 
 func (s Span) String() string { return fmt.Sprintf("[%q, %q)", s.Start, s.End) }
+
+// Clip returns the parts within s of some spans, which are in order and apart.
+func (s Span) Clip(spans []Span) (parts []Span) {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].End > s.Start })
+	for ; i < len(spans) && spans[i].Start < s.End && !s.Empty(); i++ {
+		parts = append(parts, Span{Start: max(s.Start, spans[i].Start), End: min(s.End, spans[i].End)})
+	}
+	return parts
+}

@@ -65,9 +65,9 @@ type Txn interface {
 
 	// Do runs operations on distinct or repeated keys, all in one trip, and fills in their results.
 	Do(ctx context.Context, ops []Op) error
-	// Scan reads a span at the snapshot, from many ranges at once if it has no limit. It returns at most
-	// limit rows (0: as many as fit in a few megabytes) and the part of the span that is still to be read,
-	// which is empty at the end. It may return fewer rows, even none, with more to read.
+	// Read reads spans at the snapshot, from many ranges at once, and returns a page of the answer.
+	Read(ctx context.Context, q Query) (Page, error)
+	// Scan is Read for one span, which may be empty, and no sieve. The rest is empty at the end.
 	Scan(ctx context.Context, span base.Span, limit int, reverse bool) (rows []Pair, rest base.Span, err error)
 	// Put writes a row, or deletes it if value is nil. It makes no trip. The key is usually one that Lock
 	// or Absent has returned; otherwise the write is blind.

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// A page of a scan holds its shard for a few milliseconds.
-	pageRows, pageBytes = 8000, 1 << 20
 	// maxParked bounds the requests that wait in one range.
 	maxParked = 10_000
 	// parkFor is how long a request waits for anything but a lock. Its gateway has sent another by then.
@@ -27,6 +25,7 @@ type request struct {
 	arrived time.Duration
 	// blockedOn is the key that a Lock waits for. It is not empty, as every key has a prefix.
 	blockedOn base.Key
+	gathered  *gathered // of a Scan that has begun
 }
 
 func (s *shard) request(q *request) {
@@ -103,7 +102,11 @@ func (r *replica) read(q *request, table *locks.Table) {
 			reply.Rows[i].Row, reply.Rows[i].Written = table.Get(q.Items[i].Key, q.Time)
 		}
 	case rpc.Scan:
-		scan(q, table, &reply)
+		whole := r.shard.scan(q, table)
+		if whole == nil {
+			return
+		}
+		reply = *whole
 	default:
 		if !table.Unchanged(q.Part) {
 			reply.Status = rpc.Changed
@@ -122,26 +125,6 @@ func (st *Store) collected(at base.Timestamp, part rpc.Part) bool {
 	return at < horizon ||
 		slices.ContainsFunc(part.Items, func(it rpc.Item) bool { return it.ReadAt != 0 && it.ReadAt < horizon }) ||
 		slices.ContainsFunc(part.Stretches, func(s rpc.Stretch) bool { return s.ReadAt != 0 && s.ReadAt < horizon })
-}
-
-func scan(q *request, table *locks.Table, reply *rpc.Reply) {
-	span, reverse := q.Bounds(), q.Flags&rpc.Reverse != 0
-	rows, bytes := pageRows, pageBytes
-	if q.Limit > 0 {
-		rows = min(rows, q.Limit)
-	}
-	table.Scan(span, q.Time, reverse, func(key base.Key, row []byte, written base.Timestamp) bool {
-		reply.Rows = append(reply.Rows, rpc.Row{Key: key, Row: row, Written: written})
-		if bytes -= len(key) + len(row); len(reply.Rows) < rows && bytes > 0 {
-			return true
-		}
-		if reply.Rest = span; reverse {
-			reply.Rest.End = key
-		} else {
-			reply.Rest.Start = key.Next()
-		}
-		return false
-	})
 }
 
 func (l *leader) lock(q *request) {

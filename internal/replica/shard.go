@@ -52,6 +52,7 @@ type shard struct {
 	unsaved  []*replica // applied since the last checkpoint
 	unsynced []unsynced
 	chores   []*chore
+	scans    scans
 
 	peers    map[base.NodeID]*peer
 	peerList []*peer
@@ -124,7 +125,7 @@ func (s *shard) run() time.Duration {
 	if len(s.timers) > 0 {
 		next = min(next, s.timers[0].at)
 	}
-	if len(s.chores) > 0 {
+	if len(s.chores)+len(s.scans.queue) > 0 {
 		next = 0
 	}
 	return max(next, s.now+time.Millisecond)
@@ -167,6 +168,11 @@ func (s *shard) turn(events []event) {
 	s.doChores()
 	s.settle()
 	s.flush()
+	if len(s.scans.queue) > 0 { // last, so that no other answer waits for it
+		s.goOnScanning()
+		s.settle()
+		s.flush()
+	}
 }
 
 // chore is work on many replicas that is in no hurry. Done all at once, a checkpoint of 7,500 would hold

@@ -16,6 +16,7 @@ import (
 	"regionfast/internal/codec"
 	"regionfast/internal/directory"
 	"regionfast/internal/host"
+	"regionfast/internal/row"
 )
 
 // Shards is how many independent loops a node divides its ranges among. It is the same on every node,
@@ -34,7 +35,7 @@ type Kind uint8
 // The kinds of request.
 const (
 	Get     Kind = iota // the Items' rows at Time
-	Scan                // the rows of one Stretch at Time
+	Scan                // the rows of the Stretches, which are in order, at Time
 	Recheck             // that what was read still holds at Time
 	Lock                // each Item in its mode, for Owner
 	Release             // Owner's locks; has no reply
@@ -72,9 +73,10 @@ type Request struct {
 	Txn     base.TxnID     // the attempt
 	Part
 
-	Anchor base.Key // Prepare: a key of the range that gets Whole
-	Whole  Part     // Prepare, at the anchor: an outline of all parts
-	Limit  int      // Scan: rows
+	Anchor base.Key   // Prepare: a key of the range that gets Whole
+	Whole  Part       // Prepare, at the anchor: an outline of all parts
+	Limit  int        // Scan: rows
+	Sieve  *row.Sieve // Scan
 	Home   string
 }
 
@@ -90,6 +92,7 @@ func (r *Request) Code(c *codec.Coder) {
 	switch r.Kind {
 	case Scan:
 		codec.Uint(c, &r.Limit)
+		codec.Optional(c, &r.Sieve, (*row.Sieve).Code)
 	case Lock, Release:
 		c.Txn(&r.Owner)
 	case Prepare:
@@ -133,7 +136,8 @@ type Reply struct {
 	// Rows has one for each Item of a Get or Lock, or the rows of a Scan.
 	Rows []Row
 
-	Rest      base.Span    // Scan: what is still to be read
+	Totals    []row.Total  // Scan
+	Rest      base.Span    // Scan: the bounds of what is still to be read
 	Committed bool         // Prepare, Inquire: the outcome is known already
 	Whole     Part         // Inquire, from the anchor
 	Holders   []base.TxnID // Waiting
@@ -165,6 +169,7 @@ func (r *Reply) Code(c *codec.Coder) {
 			codec.Uint(c, &row.Written)
 			c.Bool(&row.Granted)
 		})
+		codec.Slice(c, &r.Totals, (*row.Total).Code)
 		c.Span(&r.Rest)
 		c.Bool(&r.Committed)
 		r.Whole.Code(c)

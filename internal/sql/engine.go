@@ -36,7 +36,7 @@ type Config struct {
 	WallClock func() time.Time
 	Node      base.NodeID
 	Memory    int64        // the node's budget in bytes, of which statements may hold half
-	Log       *slog.Logger // for changes of privileges; may be nil
+	Log       *slog.Logger // for changes of privileges, and work taken over; may be nil
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.
@@ -92,6 +92,7 @@ func (e *Engine) Start(ctx context.Context) error {
 	if err == nil {
 		go e.followCatalog(ctx)
 		go e.sweepLeftovers()
+		go e.watchForOrphans(ctx)
 	}
 	return err
 }

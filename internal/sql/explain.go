@@ -89,6 +89,7 @@ type tracer struct {
 
 	touched       map[int]bool // positions in ranges
 	trips, remote int
+	rows          int // that scans have sent here
 }
 
 // touch notes the ranges of a span, and reports whether one has its lease in another region.
@@ -115,15 +116,18 @@ func (t *tracer) Do(ctx context.Context, ops []kv.Op) error {
 	return t.Txn.Do(ctx, ops)
 }
 
-func (t *tracer) Scan(ctx context.Context, span base.Span, limit int, reverse bool) ([]kv.Pair, base.Span, error) {
-	rows, rest, err := t.Txn.Scan(ctx, span, limit, reverse)
-	if !rest.Empty() && reverse {
-		span.Start = rest.End
-	} else if !rest.Empty() {
-		span.End = rest.Start
+func (t *tracer) Read(ctx context.Context, q kv.Query) (kv.Page, error) {
+	page, err := t.Txn.Read(ctx, q)
+	remote, done := false, base.Key("")
+	for _, unread := range append(slices.Clip(page.Rest), base.Point(base.MaxKey)) {
+		for _, span := range (base.Span{Start: done, End: unread.Start}).Clip(q.Spans) {
+			remote = t.touch(span) || remote
+		}
+		done = unread.End
 	}
-	t.trip(t.touch(span))
-	return rows, rest, err
+	t.trip(remote)
+	t.rows += len(page.Rows)
+	return page, err
 }
 
 func (t *tracer) Put(key base.Key, value []byte) {
@@ -140,5 +144,6 @@ func (t *tracer) report() []string {
 		fmt.Sprint("Ranges: ", len(t.touched)),
 		"Leaseholder Regions: " + cmp.Or(strings.Join(slices.Sorted(maps.Keys(regions)), ", "), "none"),
 		fmt.Sprintf("Trips Before Commit: %d, of which %d to other regions", t.trips, t.remote),
+		fmt.Sprint("Rows Sent By Scans: ", t.rows),
 	}
 }

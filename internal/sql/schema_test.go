@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
 )
 
 func TestANodeWithAStaleCatalogObeysTheNewOne(t *testing.T) {
@@ -161,5 +162,46 @@ func TestSequencesAreUniqueAcrossNodesAndSeldomMakeATrip(t *testing.T) {
 	})
 	if got.Trips > 100 {
 		t.Errorf("20,000 values cost %+v", got)
+	}
+}
+
+func TestAnotherNodeFinishesOrRemovesWhatADeadOneBegan(t *testing.T) {
+	for change, want := range map[string]string{
+		"CREATE INDEX ON t (v)": "1|0|f", "ALTER TABLE t ADD UNIQUE (v)": "1|1|f", "CREATE UNIQUE INDEX ON t (w)": "0|0|f",
+		"ALTER TABLE t ADD CHECK (v > 0)": "0|1|f", "ALTER TABLE t ADD CHECK (v > 1)": "0|0|f",
+		"ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES t": "0|1|f", "ALTER TABLE t ADD FOREIGN KEY (w) REFERENCES t": "0|0|f",
+		"ALTER TABLE t ALTER v SET NOT NULL": "0|0|t", "ALTER TABLE t ALTER w SET NOT NULL": "0|0|f",
+	} {
+		survivor, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int, w int); INSERT INTO t VALUES (1, 1, 9), (2, 2, 9), (3, 3, NULL)")
+		unfinished := func() []ddl.Job {
+			survivor.engine.reloadCatalog()
+			return ddl.Unfinished(survivor.engine.catalog.Current().Snapshot)
+		}
+		hook, since := &meddling{DB: db, meddle: func() {}}, 0
+		doomed := connect(t, newEngine(t, hook, db))
+		hook.meddle = func() {
+			if since += len(unfinished()); since == 3 { // by now it holds the job's lock
+				if survivor.engine.adopt(t.Context(), unfinished()[0]); len(unfinished()) == 0 {
+					t.Errorf("%s was taken from a node that was still at it", change)
+				}
+				since++
+				panic("the node dies")
+			}
+		}
+		func() {
+			defer func() { recover() }()
+			doomed.ask(change)
+		}()
+		jobs := unfinished()
+		if len(jobs) != 1 {
+			t.Fatalf("%s did not die halfway: %v", change, jobs)
+		}
+		if survivor.engine.adopt(t.Context(), jobs[0]); len(unfinished()) > 0 {
+			t.Errorf("%s is still unfinished", change)
+		}
+		survivor.expect(`SELECT (SELECT count(*) FROM pg_index WHERE indrelid = 't'::regclass AND indisvalid AND NOT indisprimary),
+			(SELECT count(*) FROM pg_constraint WHERE conrelid = 't'::regclass AND convalidated AND contype <> 'p'),
+			(SELECT bool_or(attnotnull) FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 1)`, want+"; SELECT 1")
+		checkIndexes(survivor, db, "t")
 	}
 }

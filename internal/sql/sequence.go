@@ -25,6 +25,8 @@ import (
 const (
 	// maxBlock lasts some seconds at a node's highest rate.
 	maxBlock = 1 << 16
+	// secondBlock follows a first of one value, so that a sequence which is used only now and then has no gaps.
+	secondBlock = 64
 	// blockLife is how long an idle block is trusted: setval elsewhere goes unseen until then.
 	blockLife = 10 * time.Second
 )
@@ -190,7 +192,7 @@ func (e *Engine) nextValue(ctx context.Context, table *catalog.Table) (int64, er
 		return 0, err
 	}
 	defer a.release()
-	grown := min(max(a.size*4, a.waiting.Load()*64, a.def.Cache, 1), maxBlock)
+	grown := min(max(a.size*4, min(a.size, 1)*secondBlock, a.waiting.Load()*64, a.def.Cache, 1), maxBlock)
 	if a.current.count == 0 {
 		if a.ahead != nil {
 			select {

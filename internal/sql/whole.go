@@ -89,7 +89,9 @@ func (s *Session) survey(steps []step) shape {
 			found.whole = found.whole && found.steps == 1 // asking for its data sends what is held
 		case classOnlyOnce:
 			found.whole = false
-		case classUtility, classRollbackTo:
+		case classUtility:
+			canGuess = canGuess && st.node.GetTransactionStmt() != nil // SAVEPOINT and RELEASE do no harm
+		case classRollbackTo:
 			canGuess = false
 		}
 	}

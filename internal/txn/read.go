@@ -12,13 +12,9 @@ import (
 	"regionfast/internal/rpc"
 )
 
-const (
-	// maxStaleness caps what a client may ask for. A cold start moves time on by more than this, so that an
-	// outage can never hide inside the bound.
-	maxStaleness = 5 * time.Second
-	// A scan asks at most maxFan ranges at once, each for up to a megabyte.
-	firstFan, maxFan = 64, 512
-)
+// maxStaleness caps what a client may ask for. A cold start moves time on by more than this, so that an
+// outage can never hide inside the bound.
+const maxStaleness = 5 * time.Second
 
 // Snapshot returns the timestamp of reads.
 func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
@@ -143,100 +139,4 @@ func (t *Txn) eachEntry(span base.Span, fn func(*entry)) {
 		}
 		return key < span.End
 	})
-}
-
-// Scan reads a page of a span.
-func (t *Txn) Scan(ctx context.Context, span base.Span, limit int, reverse bool) (rows []kv.Pair, rest base.Span, err error) {
-	if span.Empty() {
-		return nil, rest, nil
-	}
-	var changed []*entry
-	t.eachEntry(span, func(e *entry) {
-		if e.change != nil {
-			changed = append(changed, e)
-		}
-	})
-	if _, err := t.lock(ctx, changed, kv.Wait); err != nil {
-		return nil, rest, err
-	}
-	rows, covered, err := t.scanStored(ctx, span, limit, reverse)
-	if err != nil {
-		return nil, rest, err
-	}
-	rows = t.withWrites(rows, covered)
-	if reverse {
-		slices.Reverse(rows)
-	}
-	if limit > 0 && len(rows) >= limit {
-		if rows = rows[:limit]; reverse {
-			covered.Start = rows[limit-1].Key
-		} else {
-			covered.End = rows[limit-1].Key.Next()
-		}
-	}
-	t.reads = append(t.reads, read{span: covered})
-	if reverse {
-		return rows, base.Span{Start: span.Start, End: covered.Start}, nil
-	}
-	return rows, base.Span{Start: covered.End, End: span.End}, nil
-}
-
-// scanStored returns the stored rows, in ascending order, of a stretch at one end of the span.
-func (t *Txn) scanStored(ctx context.Context, span base.Span, limit int, reverse bool) (rows []kv.Pair, covered base.Span, err error) {
-	fan := cmp.Or(t.fan, firstFan)
-	if limit > 0 {
-		fan = cmp.Or(t.fan, 2)
-	}
-	covered = t.c.cfg.Router.Stretch(span, fan, reverse)
-	call, err := t.readCall(ctx, rpc.Scan, rpc.Part{Stretches: []rpc.Stretch{{Span: covered}}})
-	if err != nil {
-		return nil, covered, err
-	}
-	if call.Limit = limit; reverse {
-		call.Flags |= rpc.Reverse
-	}
-	asked := covered
-	err = t.call(ctx, call, func(_ rpc.Part, reply *rpc.Reply) error {
-		for _, r := range reply.Rows {
-			rows = append(rows, kv.Pair{Key: r.Key, Row: r.Row, Written: r.Written})
-		}
-		if reply.Rest.Empty() {
-		} else if reverse {
-			covered.Start = max(covered.Start, reply.Rest.End)
-		} else {
-			covered.End = min(covered.End, reply.Rest.Start)
-		}
-		return nil
-	})
-	// What came from beyond a full page is wasted, so ask fewer ranges next time.
-	if covered != asked && limit == 0 {
-		t.fan = max(fan/8, 1)
-	} else if covered == asked && asked != span {
-		t.fan = min(fan*4, maxFan)
-	}
-	rows = slices.DeleteFunc(rows, func(p kv.Pair) bool { return !covered.Contains(p.Key) })
-	slices.SortFunc(rows, func(a, b kv.Pair) int { return cmp.Compare(a.Key, b.Key) })
-	return slices.CompactFunc(rows, func(a, b kv.Pair) bool { return a.Key == b.Key }), covered, err
-}
-
-// withWrites lays the transaction's own writes over the stored rows of a span.
-func (t *Txn) withWrites(stored []kv.Pair, span base.Span) []kv.Pair {
-	var merged []kv.Pair
-	t.eachEntry(span, func(e *entry) {
-		if !e.put {
-			return
-		}
-		for ; len(stored) > 0 && stored[0].Key <= e.key; stored = stored[1:] {
-			if stored[0].Key < e.key {
-				merged = append(merged, stored[0])
-			}
-		}
-		if e.row != nil {
-			merged = append(merged, kv.Pair{Key: e.key, Row: e.row})
-		}
-	})
-	if merged == nil {
-		return stored
-	}
-	return append(merged, stored...)
 }

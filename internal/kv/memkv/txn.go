@@ -261,18 +261,44 @@ func (t *txn) misfit() error {
 const pageRows = 500
 
 func (t *txn) Scan(ctx context.Context, span base.Span, limit int, reverse bool) ([]kv.Pair, base.Span, error) {
+	return kv.ScanBy(ctx, t.Read, span, limit, reverse)
+}
+
+func (t *txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	if err := ctx.Err(); err != nil {
-		return nil, span, err
+		return page, err
 	}
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
 	t.begin()
 	t.db.stats.Trips++
+	if q.Limit == 0 || q.Limit > pageRows {
+		q.Limit = pageRows
+	}
+	totals := q.Sieve.Totals()
+	if totals != nil {
+		page.Totals = append(page.Totals, totals)
+	}
+	for page.Rest = slices.Clone(q.Spans); len(page.Rest) > 0 && len(page.Rows) < q.Limit; {
+		i := 0
+		if q.Reverse {
+			i = len(page.Rest) - 1
+		}
+		var rows []kv.Pair
+		if rows, page.Rest[i], err = t.scan(ctx, page.Rest[i], q.Limit-len(page.Rows), q.Reverse); err != nil {
+			return kv.Page{}, err
+		} else if page.Rest[i].Empty() {
+			page.Rest = slices.Delete(page.Rest, i, i+1)
+		}
+		page.Rows = append(page.Rows, slices.DeleteFunc(rows, func(p kv.Pair) bool { return !q.Sieve.Sift(p.Row, totals) })...)
+	}
+	t.db.stats.Scanned += len(page.Rows)
+	return page, nil
+}
+
+func (t *txn) scan(ctx context.Context, span base.Span, limit int, reverse bool) ([]kv.Pair, base.Span, error) {
 	if err := t.checkFences(ctx, span); err != nil {
 		return nil, span, err
-	}
-	if limit == 0 || limit > pageRows {
-		limit = pageRows
 	}
 	keys := append(firstKeys(&t.db.rows, span, limit, reverse), firstKeys(&t.byKey, span, limit, reverse)...)
 	slices.Sort(keys)
@@ -303,7 +329,6 @@ func (t *txn) Scan(ctx context.Context, span base.Span, limit int, reverse bool)
 			pairs = append(pairs, kv.Pair{Key: key, Row: value, Written: stored.at})
 		}
 	}
-	t.db.stats.Scanned += len(pairs)
 	return pairs, rest, nil
 }
 

@@ -38,6 +38,8 @@ type counter struct{ n int64 }
 func (c *counter) Add(*env, []value) error { c.n++; return nil }
 func (c *counter) Result() (value, error)  { return types.NewInt(c.n), nil }
 
+func (c *counter) Merge(count, _ int64, _ number) error { c.n += count; return nil }
+
 // fold declares an aggregate that starts from the first value, and combines each later one with it.
 func fold(names string, t *types.Type, combine func(sofar, next value) (value, error)) aliases {
 	return aggregate(names, of(t), t, func() Accumulator { return &folder{combine: combine} })

@@ -10,7 +10,11 @@
 // planner's own. Functions that need the catalog or the session are added with Register.
 package builtin
 
-import "regionfast/internal/sql/types"
+import (
+	"github.com/cockroachdb/apd/v3"
+
+	"regionfast/internal/sql/types"
+)
 
 // Volatility says when a call may be evaluated ahead of time.
 type Volatility uint8
@@ -62,6 +66,12 @@ type Accumulator interface {
 	Add(env *types.Env, args []types.Value) error
 	// Result may be called between Adds, as a running total does.
 	Result() (types.Value, error)
+}
+
+// Merger is an Accumulator that can take many values at once, given their count and their sum, which is
+// small + large. Those of count, and of sum and avg over exact numbers, are.
+type Merger interface {
+	Merge(count, small int64, large *apd.Decimal) error
 }
 
 // WindowRow is one row's place in its partition. Rows count from zero, and ends are exclusive.

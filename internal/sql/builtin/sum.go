@@ -79,6 +79,11 @@ func (s *exactSum) Add(_ *env, a []value) error {
 	return nil
 }
 
+func (s *exactSum) Merge(count, small int64, large number) error {
+	s.count, s.large = s.count+count-1, decimal.Add(s.large, large)
+	return s.Add(nil, []value{types.NewInt(small)})
+}
+
 func (s *exactSum) total() number { return decimal.Add(s.large, decimal.FromInt(s.small)) }
 
 func (s *exactSum) Result() (value, error) {

@@ -151,6 +151,8 @@ type Check struct {
 	Expr     string
 	Uses     []row.Column
 	NotValid bool `json:",omitempty"`
+	// Adding says that the statement which made it is still checking the old rows. ForNotNull says that that is a SET NOT NULL.
+	Adding, ForNotNull bool `json:",omitempty"`
 }
 
 // Action is what a foreign key does when its parent goes. It is pg_constraint.confdeltype.
@@ -176,7 +178,7 @@ type ForeignKey struct {
 	OnDelete, OnUpdate   Action
 	MatchFull            bool `json:",omitempty"`
 	Deferrable, Deferred bool `json:",omitempty"`
-	NotValid             bool `json:",omitempty"`
+	NotValid, Adding     bool `json:",omitempty"` // as in Check
 }
 
 // ViewDef is a view's query. Its table names were resolved when it was made, so that it outlives

@@ -147,9 +147,9 @@ func (d *change) validate(table, id catalog.ID) {
 func (d *change) markValid(table, id catalog.ID) {
 	d.edit(table, func(t *catalog.Table) {
 		if c, key := constraintByID(t, id); c != nil {
-			c.NotValid = false
+			c.NotValid, c.Adding = false, false
 		} else {
-			key.NotValid = false
+			key.NotValid, key.Adding = false, false
 		}
 	})
 }

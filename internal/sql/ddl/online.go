@@ -14,16 +14,15 @@ import (
 //  2. The rows that were already there are indexed (by the session, in chunks) or checked (by Check).
 //  3. Finish lets queries rely on it or, if a row was at fault, removes it.
 //
-// If the node dies on the way, what is left is harmless and visible, and running CREATE INDEX or VALIDATE
-// CONSTRAINT again takes the work up.
+// If the node dies on the way, the catalog says what is Unfinished, and any node can do steps 2 and 3.
 
 // Job is an online change that has begun.
 type Job struct {
-	Table  catalog.ID
-	ID     catalog.ID // of the index or constraint; 0 if there is nothing more to do
-	Index  bool
-	Column string // for SET NOT NULL, whose constraint is a CHECK that stands in for it meanwhile
-	keep   bool   // the constraint was there before, and stays even if rows violate it
+	Table   catalog.ID
+	ID      catalog.ID // of the index or constraint; 0 if there is nothing more to do
+	Index   bool
+	NotNull bool // for SET NOT NULL, whose constraint is a CHECK that stands in for it meanwhile
+	keep    bool // the constraint was there before, and stays even if rows violate it
 }
 
 // ErrGone means that another schema change has interfered with a Job.
@@ -61,10 +60,48 @@ func Begin(s Session, n *pg.Node) (job Job, err error) {
 		t, command := d.find(namesOf(alter.Relation), catalog.Stored, false), alter.Cmds[0].GetAlterTableCmd()
 		job = Job{Table: t.ID, ID: later[0], Index: t.Index(later[0]) != nil, keep: command.Subtype == pg.AlterTableType_AT_ValidateConstraint}
 		if command.Subtype == pg.AlterTableType_AT_SetNotNull {
-			job.Column = command.Name
+			job.NotNull = true
+		}
+		if !job.Index && !job.keep {
+			d.edit(t.ID, func(t *catalog.Table) {
+				if c, key := constraintByID(t, job.ID); c != nil {
+					c.Adding, c.ForNotNull = true, job.NotNull
+				} else {
+					key.Adding = true
+				}
+			})
 		}
 	})
 	return job, err
+}
+
+// Unfinished returns the jobs that have begun and not finished. A VALIDATE CONSTRAINT is not among them, as
+// it changes nothing before its last step.
+func Unfinished(s *catalog.Snapshot) (jobs []Job) {
+	for _, t := range catalog.All[*catalog.Table](s) {
+		for _, index := range t.Indexes {
+			if index.Building {
+				jobs = append(jobs, Job{Table: t.ID, ID: index.ID, Index: true})
+			}
+		}
+		for _, c := range t.Checks {
+			if c.Adding {
+				jobs = append(jobs, Job{Table: t.ID, ID: c.ID, NotNull: c.ForNotNull})
+			}
+		}
+		for _, key := range t.ForeignKeys {
+			if key.Adding {
+				jobs = append(jobs, Job{Table: t.ID, ID: key.ID})
+			}
+		}
+	}
+	return jobs
+}
+
+// notNullColumn returns the column of a SET NOT NULL's stand-in.
+func notNullColumn(t *catalog.Table, job Job) *catalog.Column {
+	c, _ := constraintByID(t, job.ID)
+	return t.Column(c.Uses[0])
 }
 
 func (d *change) subject(job Job) (t *catalog.Table, name string) {
@@ -83,8 +120,8 @@ func (d *change) subject(job Job) (t *catalog.Table, name string) {
 // Check is the second step for a constraint. It only reads.
 func Check(s Session, job Job) error {
 	return do(s, func(d *change) {
-		if t, _ := d.subject(job); job.Column != "" {
-			d.checkNotNull(t, job.Column)
+		if t, _ := d.subject(job); job.NotNull {
+			d.checkNotNull(t, notNullColumn(t, job).Name)
 		} else {
 			d.checkRows(job.Table, job.ID)
 		}
@@ -101,9 +138,8 @@ func Finish(s Session, job Job, succeeded bool) error {
 		case job.Index && t.Index(job.ID).Building:
 			d.dropIndex(t.ID, t.Index(job.ID), name)
 		case job.Index:
-		case job.Column != "":
-			c, _ := constraintByID(t, job.ID)
-			d.edit(t.ID, func(t *catalog.Table) { t.Column(c.Uses[0]).NotNull = t.Column(c.Uses[0]).NotNull || succeeded })
+		case job.NotNull:
+			d.edit(t.ID, func(t *catalog.Table) { notNullColumn(t, job).NotNull = notNullColumn(t, job).NotNull || succeeded })
 			d.dropConstraint(t, name, false)
 		case succeeded:
 			d.markValid(t.ID, job.ID)

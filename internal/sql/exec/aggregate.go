@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"regionfast/internal/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/types"
 )
@@ -17,6 +18,8 @@ type Aggregate struct {
 	// even if there are no rows.
 	Set    Slot
 	Totals []types.Value
+	// Tallies has one for each call if there is one group, Input is a Scan, and the ranges can do the work.
+	Tallies []row.Tally
 }
 
 // AggregateCall is a call of an aggregate or a window function.
@@ -131,7 +134,18 @@ func (a *Aggregate) Run(c *Context, emit func() error) error {
 			return err
 		}
 	}
-	err := a.Input.Run(c, func() (err error) {
+	run := a.Input.Run
+	if scan, ok := a.Input.(*Scan); ok && a.Tallies != nil {
+		run = func(c *Context, emit func() error) error {
+			return scan.tally(c, a.Tallies, func(totals []row.Total) (err error) {
+				for i := 0; i < len(a.Calls) && err == nil; i++ {
+					err = a.Calls[i].merge(c, states[i], &totals[i])
+				}
+				return err
+			}, emit)
+		}
+	}
+	err := run(c, func() (err error) {
 		group := 0
 		if len(a.Keys) > 0 {
 			var added bool

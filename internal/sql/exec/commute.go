@@ -17,13 +17,14 @@ import (
 // A row.Change may test for more than SQL would, never for less. Whenever it declines, or cannot be
 // built from the values at hand, the Update evaluates the statement in the ordinary way.
 type Commute struct {
-	KeyFilter *Expr // the conditions that read only the primary key
-	ReadsKey  bool  // some expression reads the primary key's columns
+	Pinned    *Pinned // may be nil
+	KeyFilter *Expr   // the conditions that read only the primary key and what is pinned
+	ReadsKey  bool    // some expression reads the primary key's columns
 	Guards    []Guard
 	Adds      []Add
 	Sets      []int   // the columns that are simply set
 	Checks    []Check // those that name a column of Sets, and nothing that needs the row
-	Returning bool    // something reads the key or Sets from Target.Row
+	Returning bool    // something reads the key, Sets or what is pinned from Target.Row
 }
 
 // Sum is a column with terms, perhaps none, that do not depend on the row.
@@ -36,6 +37,7 @@ type Sum struct {
 type Term struct {
 	Value *Expr
 	Minus bool
+	When  *Expr       // for a branch of a CASE; nil means always
 	Type  *types.Type // in which the arithmetic is done; never narrower than the column's
 }
 
@@ -44,6 +46,7 @@ type Guard struct {
 	Sum
 	Comparison row.Comparison
 	Operand    *Expr // nil for NULL
+	Unless     *Expr // if not nil and true, the guard does not apply
 }
 
 // Add is the assignment of a Sum to its column, with the bounds that CHECKs put on that column.
@@ -141,9 +144,14 @@ func NumericMod(t *types.Type) (precision, scale int32, ok bool) {
 	return (t.Mod - 4) >> 16, ((t.Mod-4)&0x7ff ^ 1024) - 1024, t.Mod >= 4
 }
 
-// sum adds up the terms, and demands that no step on the way overflow.
-func (p *pendingChange) sum(c *Context, s *Sum) (delta number, _ bool) {
+// sum adds the terms to delta, and demands that no step on the way overflow.
+func (p *pendingChange) sum(c *Context, s *Sum, delta number) (number, bool) {
 	for _, term := range s.Terms {
+		if taken, err := term.When.Holds(c); err != nil {
+			return delta, false
+		} else if !taken {
+			continue
+		}
 		n, ok := evalNumber(c, term.Value)
 		if !ok {
 			return delta, false
@@ -156,10 +164,15 @@ func (p *pendingChange) sum(c *Context, s *Sum) (delta number, _ bool) {
 	return delta, true
 }
 
-// change returns the Change for one row, or nil if the values at hand do not allow one.
-func (m *Commute) change(c *Context, u *Update, key base.Key) *row.Change {
+// change returns the Change for one row, or nil if the values at hand do not allow one. Pinned is
+// what the row's pinned fields are thought to be, if there are any.
+func (m *Commute) change(c *Context, u *Update, key base.Key, pinned []byte) *row.Change {
 	table := u.Target.Table
-	if m.ReadsKey && (table.DecodeKey(key, u.Scan.Slots, c.slots) != nil || table.DecodeKey(key, u.Target.Row, c.slots) != nil) {
+	if m.Pinned != nil {
+		if pinned == nil || table.Decode(key, pinned, u.Scan.Slots, c.slots) != nil || table.Decode(key, pinned, u.Target.Row, c.slots) != nil {
+			return nil
+		}
+	} else if m.ReadsKey && (table.DecodeKey(key, u.Scan.Slots, c.slots) != nil || table.DecodeKey(key, u.Target.Row, c.slots) != nil) {
 		return nil
 	}
 	if ok, err := m.KeyFilter.Holds(c); !ok || err != nil {
@@ -167,8 +180,13 @@ func (m *Commute) change(c *Context, u *Update, key base.Key) *row.Change {
 	}
 	p := new(pendingChange)
 	p.Tests, p.Adds = p.tests[:0], p.adds[:0]
+	if m.Pinned != nil {
+		for _, column := range m.Pinned.Columns {
+			p.Tests = append(p.Tests, row.Test{Comparison: row.Same, Operand: row.Find(pinned, column)})
+		}
+	}
 	for i := range m.Guards {
-		if !p.guard(c, &m.Guards[i]) {
+		if !p.guard(c, &m.Guards[i], number{}) {
 			return nil
 		}
 	}
@@ -201,7 +219,13 @@ func fieldOf(column *catalog.Column, v types.Value) row.Field {
 	return column.Type.Field(column.ID, v)
 }
 
-func (p *pendingChange) guard(c *Context, g *Guard) bool {
+// guard demands that a guard hold once delta has been added to its column.
+func (p *pendingChange) guard(c *Context, g *Guard, delta number) bool {
+	if g.Unless != nil {
+		if exempt, err := g.Unless.Holds(c); exempt || err != nil {
+			return err == nil
+		}
+	}
 	if g.Comparison >= row.Same {
 		v := types.Null
 		if g.Operand != nil {
@@ -213,7 +237,7 @@ func (p *pendingChange) guard(c *Context, g *Guard) bool {
 		p.Tests = append(p.Tests, row.Test{Comparison: g.Comparison, Operand: fieldOf(g.Column, v)})
 		return true
 	}
-	delta, ok := p.sum(c, &g.Sum)
+	delta, ok := p.sum(c, &g.Sum, delta)
 	bound, alsoOK := evalNumber(c, g.Operand)
 	if !ok || !alsoOK {
 		return false
@@ -223,27 +247,25 @@ func (p *pendingChange) guard(c *Context, g *Guard) bool {
 }
 
 func (p *pendingChange) add(c *Context, a *Add) bool {
-	delta, ok := p.sum(c, &a.Sum)
+	delta, ok := p.sum(c, &a.Sum, number{})
 	if ok {
 		delta, ok = fitted(delta, a.Column.Type)
 	}
 	if !ok {
 		return false
 	}
-	if a.Column.Type != a.Terms[len(a.Terms)-1].Type {
+	if last := a.Terms[len(a.Terms)-1]; a.Column.Type != last.Type || last.When != nil {
 		p.limit(a.Column, delta, a.Column.Type)
 	}
 	for i := range a.Bounds {
 		b := &a.Bounds[i]
 		// The row passes its CHECKs as it is, so only those that the delta moves towards can fail.
-		if lower := b.Comparison == row.AtLeast || b.Comparison == row.Above; lower != (delta.sign() < 0) {
+		if lower := b.Comparison == row.AtLeast || b.Comparison == row.Above; lower != (delta.sign() < 0) && b.Terms == nil {
 			continue
 		}
-		bound, ok := evalNumber(c, b.Operand)
-		if !ok {
+		if !p.guard(c, b, delta) {
 			return false
 		}
-		p.test(a.Column, delta, b.Comparison, bound)
 	}
 	p.Adds = append(p.Adds, delta.field(a.Column.ID))
 	return true

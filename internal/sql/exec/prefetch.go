@@ -84,14 +84,14 @@ type fetched struct {
 }
 
 func (f *fetched) read(c *Context, scan *Scan, spans []base.Span) error {
-	if !scan.Point && (len(spans) == 1 || scan.Wanted != nil && len(spans) <= 4) {
+	if !scan.Point && (len(spans) == 1 || scan.Wanted != nil && len(spans) <= 2) {
 		return nil // the scan does better by itself
 	}
 	spans = union(spans)
 	f.spans = spans
 	forward := *scan
 	forward.Reverse = false
-	err := forward.read(c, spans, 0, func(entry base.Key, r kv.Pair) error {
+	err := forward.read(c, kv.Query{Spans: spans}, func(entry base.Key, r kv.Pair) error {
 		if !scan.Point && len(f.rows) == maxFetched {
 			f.spans = spans[:slices.IndexFunc(spans, func(s base.Span) bool { return s.End > entry })]
 			return errEnough

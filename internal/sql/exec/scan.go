@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -29,6 +30,8 @@ type Scan struct {
 	Point   bool       // each of Ranges is a set of whole, unique keys
 	Reverse bool
 	Filter  *Expr
+	// Clauses are those of Filter's conditions that the ranges can apply too.
+	Clauses [][]Condition
 	// Wanted, if set, is how many rows will probably be enough.
 	Wanted *Expr
 	// Lock, for a Point scan, locks the rows instead of reading them at the snapshot.
@@ -161,12 +164,7 @@ func (s *Scan) Run(c *Context, emit func() error) error {
 	if err != nil {
 		return err
 	}
-	visit := func(_ base.Key, r kv.Pair) error {
-		if ok, err := s.load(c, r.Key, r.Row); !ok {
-			return err
-		}
-		return emit()
-	}
+	visit := s.emitting(c, emit)
 	if f, ok := c.caches[s.Cache].(*fetched); ok && !slices.ContainsFunc(spans, func(span base.Span) bool { return !f.covers(span) }) {
 		return f.visit(spans, s.Reverse, visit)
 	}
@@ -177,7 +175,8 @@ func (s *Scan) Run(c *Context, emit func() error) error {
 			wanted = int(n)
 		}
 	}
-	return s.read(c, spans, wanted, visit)
+	sieve, _ := s.sieve(c)
+	return s.read(c, kv.Query{Spans: spans, Limit: wanted, Sieve: sieve}, visit)
 }
 
 // load puts a row into the slots, and reports whether it passes the filter.
@@ -206,9 +205,9 @@ func (s *Scan) txn(c *Context) kv.Txn {
 // visitor is given a row, and its key in the index by which it was found.
 type visitor func(entry base.Key, r kv.Pair) error
 
-// read visits the rows in the spans.
-func (s *Scan) read(c *Context, spans []base.Span, wanted int, visit visitor) error {
-	if len(spans) == 0 {
+// read visits the rows in a query's spans.
+func (s *Scan) read(c *Context, q kv.Query, visit visitor) error {
+	if len(q.Spans) == 0 {
 		return nil
 	}
 	// An index or a rewritten table does not exist at snapshots before its definition.
@@ -217,71 +216,34 @@ func (s *Scan) read(c *Context, spans []base.Span, wanted int, visit visitor) er
 			return err
 		}
 	}
-	if s.Reverse {
-		slices.Reverse(spans)
+	if !s.Point {
+		return s.readSpans(c, q, nil, visit)
+	} else if s.Reverse {
+		slices.Reverse(q.Spans)
 	}
-	if s.Point {
-		return s.readPoints(c, spans, visit)
-	}
-	if len(spans) > 16 && !s.Reverse {
-		return s.readMany(c, spans, visit)
-	}
-	for _, rest := range spans {
-		for !rest.Empty() {
-			page, after, err := s.page(c, rest, wanted)
-			if err != nil {
-				return err
-			}
-			if err := s.resolve(c, page, visit); err != nil {
-				return err
-			}
-			// A filter above has turned rows down, so ask for more each time.
-			if rest = after; len(page) >= wanted {
-				if wanted *= 4; wanted > batchRows {
-					wanted = 0
-				}
-			}
-		}
-	}
-	return nil
+	return s.readPoints(c, q.Spans, visit)
 }
 
-func (s *Scan) page(c *Context, span base.Span, limit int) ([]kv.Pair, base.Span, error) {
-	page, rest, err := s.txn(c).Scan(c.ctx(), span, limit, s.Reverse)
-	c.Contacted = c.Contacted || err == nil
-	return page, rest, err
-}
-
-// readMany reads across the gaps between spans, skipping to the next span after each page. Where
-// spans lie close together, that takes a trip for each page and not for each span.
-func (s *Scan) readMany(c *Context, spans []base.Span, visit visitor) error {
-	const fewest = 32
-	limit := 1024
-	for rest := (base.Span{End: spans[len(spans)-1].End}); len(spans) > 0; {
-		rest.Start = max(rest.Start, spans[0].Start)
-		page, after, err := s.page(c, rest, limit)
+func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, visit visitor) error {
+	for q.Reverse = s.Reverse; len(q.Spans) > 0; {
+		page, err := s.txn(c).Read(c.ctx(), q)
 		if err != nil {
 			return err
 		}
-		var inside []kv.Pair
-		for _, pair := range page {
-			for spans[0].End <= pair.Key {
-				spans = spans[1:]
-			}
-			if spans[0].Start <= pair.Key {
-				inside = append(inside, pair)
+		c.Contacted = true
+		for _, totals := range page.Totals {
+			if err := merge(totals); err != nil {
+				return err
 			}
 		}
-		if err := s.resolve(c, inside, visit); err != nil || after.Empty() {
+		if err := s.resolve(c, page.Rows, visit); err != nil {
 			return err
 		}
-		for rest = after; len(spans) > 0 && spans[0].End <= rest.Start; {
-			spans = spans[1:]
-		}
-		if len(inside)*fewest < len(page) {
-			limit = max(limit/2, fewest)
-		} else {
-			limit = min(limit*2, batchRows)
+		// A filter above has turned rows down, so ask for more each time.
+		if q.Spans = page.Rest; len(page.Rows) >= q.Limit {
+			if q.Limit *= 4; q.Limit > batchRows {
+				q.Limit = 0
+			}
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/row"
 	"regionfast/internal/sql/types"
 )
 
@@ -151,7 +152,11 @@ func (u *Update) aim(c *Context, b *directBatch) error {
 		op := kv.Op{Kind: kv.Lock, Key: span.Start}
 		// A row that is named twice must be updated only once, so the second time only reads it.
 		if m := u.Commute; m != nil && (len(m.Adds) > 0 || c.Session.Guessing()) && !b.repeats(op.Key) {
-			if op.Change = m.change(c, u, op.Key); op.Change != nil {
+			var pinned []byte
+			if m.Pinned != nil {
+				pinned = m.Pinned.recall(op.Key)
+			}
+			if op.Change = m.change(c, u, op.Key, pinned); op.Change != nil {
 				op.Kind = kv.Change
 			}
 		}
@@ -209,6 +214,11 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 	if op.Row == nil || c.writes.touched(op.Key) {
 		return nil
 	}
+	if m := u.Commute; m != nil && m.Pinned != nil {
+		if pinned := m.Pinned.learn(op.Key, op.Row); op.Kind == kv.Change && m.Pinned.misled(op.Change, op.Row) {
+			return u.again(c, op.Key, m.change(c, u, op.Key, pinned), emit)
+		}
+	}
 	if ok, err := u.Scan.load(c, op.Key, op.Row); !ok {
 		return err
 	}
@@ -218,9 +228,27 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 	if err := u.Target.compute(c, u.old(c), u.Set); err != nil {
 		return err
 	}
-	lock := []kv.Op{{Kind: kv.Lock, Key: op.Key}}
-	if err := c.do(lock); err != nil {
+	return u.again(c, op.Key, nil, emit)
+}
+
+// again goes to a row once more: with another change, or if that is nil with a lock.
+func (u *Update) again(c *Context, key base.Key, change *row.Change, emit func() error) error {
+	ops := []kv.Op{{Kind: kv.Lock, Key: key, Change: change}}
+	if change != nil {
+		ops[0].Kind = kv.Change
+	}
+	if err := c.do(ops); err != nil {
 		return err
 	}
-	return u.finish(c, &lock[0], emit)
+	switch op := &ops[0]; {
+	case change == nil:
+	case op.Done:
+		if err := c.stage(key, nil, changed); err != nil {
+			return err
+		}
+		return emit()
+	case op.Row != nil && u.Commute.Pinned.misled(change, op.Row):
+		return u.again(c, key, nil, emit)
+	}
+	return u.finish(c, &ops[0], emit)
 }

@@ -53,6 +53,7 @@ func (p path) apply(scan *exec.Scan, d demand) {
 	if !need.has(scan.Key) {
 		scan.Key = 0
 	}
+	scan.Clauses = clauses(scan)
 }
 
 // indexesOf returns the indexes that can be read, the primary first, compiled over the scan's slots.

@@ -18,15 +18,50 @@ type commuter struct {
 	table  *catalog.Table
 	// Each of these holds a column's slot both in the old row and in the new.
 	unseen     slotSet // the columns that only the stored row would tell
-	key        slotSet // those that the key tells
+	key        slotSet // those that the key tells, or that are pinned
 	added, set slotSet
 }
 
 // commute returns the commuting form of an update, or why it has none. Above are the slots read by RETURNING.
 func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
-	m := &commuter{Commute: new(exec.Commute), update: u, table: u.Target.Table}
+	plain, why := commutePinning(u, above, nil)
+	if plain != nil {
+		return plain, ""
+	}
+	var assigned slotSet
+	for i, e := range u.Set {
+		if e != nil {
+			assigned.add(u.Target.Row[i])
+		}
+	}
+	read := above.union(reads(u.Set...)).union(reads(u.Scan.Filter))
+	for _, check := range u.Target.Checks {
+		for _, e := range conjuncts(check.Expr) {
+			if reads(e).meets(assigned) || check.Def.NotValid {
+				read = read.union(reads(e))
+			}
+		}
+	}
+	pinned := new(exec.Pinned)
+	for i, c := range u.Target.Table.Columns {
+		if u.Set[i] == nil && !c.InKey() && read.meets(setOf(u.Scan.Slots[i], u.Target.Row[i])) {
+			if pinned.Columns = append(pinned.Columns, c.ID); c.Missing != nil {
+				pinned.Columns = append(pinned.Columns, c.NullMarker())
+			}
+		}
+	}
+	if slices.Sort(pinned.Columns); pinned.Columns != nil {
+		if m, _ := commutePinning(u, above, pinned); m != nil && m.Adds != nil {
+			return m, ""
+		}
+	}
+	return nil, why
+}
+
+func commutePinning(u *exec.Update, above slotSet, pinned *exec.Pinned) (*exec.Commute, string) {
+	m := &commuter{Commute: &exec.Commute{Pinned: pinned}, update: u, table: u.Target.Table}
 	for i, c := range m.table.Columns {
-		if c.InKey() {
+		if c.InKey() || pinned != nil && slices.Contains(pinned.Columns, c.ID) {
 			m.key.add(u.Scan.Slots[i], u.Target.Row[i])
 		} else {
 			m.unseen.add(u.Scan.Slots[i], u.Target.Row[i])
@@ -104,6 +139,11 @@ func (m *commuter) sum(e *expr) (exec.Sum, bool) {
 		return exec.Sum{Column: c}, c != nil && exact(c.Type)
 	case e.Op == exec.Convert && e.Type == types.Numeric:
 		return m.sum(e.Args[0])
+	case e.Op == exec.Coalesce: // a NULL does not suit a Change, and is left to the ordinary way
+		sum, ok := m.sum(e.Args[0])
+		return sum, ok && sum.Terms == nil
+	case e.Op == exec.Case:
+		return m.branches(e)
 	case e.Op != exec.Call || len(e.Args) != 2 || e.Func.Name != "+" && e.Func.Name != "-":
 		return exec.Sum{}, false
 	}
@@ -116,6 +156,30 @@ func (m *commuter) sum(e *expr) (exec.Sum, bool) {
 	return sum, ok && exact(term.Value.Type) && !reads(term.Value).meets(m.unseen)
 }
 
+// branches reads a CASE as a sum, each of whose terms counts only if its branch is taken.
+func (m *commuter) branches(e *expr) (all exec.Sum, _ bool) {
+	var passed []*expr
+	for rest := e.Args; len(rest) > 0; rest = rest[1:] {
+		taken := slices.Clone(passed)
+		if len(rest) > 1 {
+			if reads(rest[0]).meets(m.unseen) || volatile(rest[0]) {
+				return all, false
+			}
+			taken, passed, rest = append(taken, rest[0]), append(passed, not(boolean(exec.IsTrue, rest[0]))), rest[1:]
+		}
+		sum, ok := m.sum(rest[0])
+		if !ok || all.Column != nil && all.Column != sum.Column {
+			sum = exec.Sum{Column: all.Column, Terms: []exec.Term{{Value: constant(e.Type, types.Null), Type: e.Type}}} // no Change adds that
+		}
+		all.Column = sum.Column
+		for _, term := range sum.Terms {
+			term.When = connect(exec.And, slices.Concat(taken, conjuncts(term.When))...)
+			all.Terms = append(all.Terms, term)
+		}
+	}
+	return all, all.Column != nil
+}
+
 var numericTests = map[string][]row.Comparison{
 	">=": {row.AtLeast}, ">": {row.Above}, "<=": {row.AtMost}, "<": {row.Below}, "=": {row.AtLeast, row.AtMost},
 }
@@ -124,6 +188,13 @@ var numericTests = map[string][]row.Comparison{
 func (m *commuter) tests(e *expr) (guards []exec.Guard) {
 	stored := func(c *catalog.Column, comparison row.Comparison, operand *expr) exec.Guard {
 		return exec.Guard{Sum: exec.Sum{Column: c}, Comparison: comparison, Operand: operand}
+	}
+	if onRow, others := divide(terms(exec.Or, e), func(e *expr) bool { return reads(e).meets(m.unseen) }); len(onRow) == 1 && others != nil && !volatile(e) {
+		guards = m.tests(onRow[0])
+		for i := range guards {
+			guards[i].Unless = connect(exec.Or, others...)
+		}
+		return guards
 	}
 	holds := e.Op != exec.Not
 	inner := e
@@ -181,6 +252,10 @@ func (m *commuter) guards() string {
 	return ""
 }
 
+func (m *commuter) isAdded(c *catalog.Column) bool {
+	return slices.ContainsFunc(m.Adds, func(a exec.Add) bool { return a.Column == c })
+}
+
 func (m *commuter) checks() string {
 	for _, check := range m.update.Target.Checks {
 		for _, e := range conjuncts(check.Expr) {
@@ -194,18 +269,20 @@ func (m *commuter) checks() string {
 			}
 			bounds := m.tests(e)
 			if check.Def.NotValid && bounds != nil && !read.meets(m.added.union(m.set)) {
+				m.ReadsKey = m.ReadsKey || read.meets(m.key)
 				m.Guards = append(m.Guards, bounds...) // the row may not pass as it is
 				continue
 			}
-			if len(bounds) != 1 || read.meets(m.set) || bounds[0].Comparison >= row.Same || bounds[0].Terms != nil || !reads(bounds[0].Operand).empty() {
-				return fmt.Sprintf("constraint %q does more than compare a column with a constant", check.Def.Name)
+			if len(bounds) != 1 || read.meets(m.set) || bounds[0].Comparison >= row.Same || !m.isAdded(bounds[0].Column) || volatile(e) {
+				return fmt.Sprintf("constraint %q does more than put a bound on a column", check.Def.Name)
 			}
+			m.ReadsKey = m.ReadsKey || read.meets(m.key)
 			add := &m.Adds[slices.IndexFunc(m.Adds, func(a exec.Add) bool { return a.Column == bounds[0].Column })]
 			if check.Def.NotValid {
 				if slices.ContainsFunc(add.Terms, func(t exec.Term) bool { return volatile(t.Value) }) {
 					return fmt.Sprintf("constraint %q is not validated", check.Def.Name)
 				}
-				bounds[0].Terms = add.Terms
+				bounds[0].Terms = slices.Concat(add.Terms, bounds[0].Terms)
 				m.Guards = append(m.Guards, bounds[0])
 			} else {
 				add.Bounds = append(add.Bounds, bounds[0])

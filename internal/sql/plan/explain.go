@@ -47,10 +47,17 @@ func describe(n node) (title string, details []string) {
 	case *exec.Scan:
 		title = describeScan(n)
 		condition("Filter", n.Filter)
+		if n.Clauses != nil {
+			details = append(details, fmt.Sprintf("At the ranges: %d of %d conditions", len(n.Clauses), len(conjuncts(n.Filter))))
+		}
 		condition("Rows at first", n.Wanted)
 	case *exec.Join:
 		title = map[bool]string{false: "Hash", true: "Nested Loop"}[n.Again] + [...]string{"", " Left", " Full", " Semi", " Anti"}[n.Kind] + " Join"
 		condition("Join Filter", n.On)
+	case *exec.Aggregate:
+		if title = "Aggregate"; n.Tallies != nil {
+			title += " at the ranges"
+		}
 	case *exec.Prefetch:
 		title = "Batch Lookups"
 		for _, scan := range n.Scans {
@@ -62,6 +69,8 @@ func describe(n node) (title string, details []string) {
 		title, details = "Update on "+n.Target.Table.Name, []string{"Commutes: no, because " + n.WhyNot}
 		if n.Commute != nil && n.Commute.Adds == nil {
 			details[0] = "Commutes: in a transaction that arrives whole"
+		} else if n.Commute != nil && n.Commute.Pinned != nil {
+			details[0] = "Commutes: yes, while the other columns that it reads stay as this node last saw them"
 		} else if n.Commute != nil {
 			details[0] = "Commutes: yes"
 		}

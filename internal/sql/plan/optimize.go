@@ -310,7 +310,7 @@ func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
 	if a.Input = input; ordered {
 		a.Input = &exec.Limit{Input: input, Count: below.wanted}
 	}
-	a.Carry = makes(input).within(d.need.union(reads(above...))).list()
+	a.Carry, a.Tallies = makes(input).within(d.need.union(reads(above...))).list(), tallies(a)
 	return filtered(a, above)
 }
 

@@ -1,0 +1,42 @@
+package kv
+
+import (
+	"context"
+
+	"regionfast/internal/base"
+	"regionfast/internal/row"
+)
+
+// Query is what Txn.Read is asked for.
+type Query struct {
+	Spans   []base.Span // in ascending order, apart, and none empty
+	Limit   int         // on the rows returned; 0 is as many as fit in a few megabytes
+	Reverse bool
+	// Sieve, if not nil, lets the ranges drop or count rows. They need not, so the caller must treat every
+	// row that it gets as if there were no sieve. With tallies, the order and the limit mean nothing.
+	Sieve *row.Sieve
+}
+
+// Bounds returns the smallest span that holds all of a query's, of which there must be one.
+func (q Query) Bounds() base.Span {
+	return base.Span{Start: q.Spans[0].Start, End: q.Spans[len(q.Spans)-1].End}
+}
+
+// Page is some of the answer to a Query. It may have no rows, and yet a Rest.
+type Page struct {
+	Rows   []Pair
+	Totals [][]row.Total // of several sets of rows; each has one for every tally
+	Rest   []base.Span   // what is still to be read
+}
+
+// ScanBy is Txn.Scan for whoever has a Txn.Read.
+func ScanBy(ctx context.Context, read func(context.Context, Query) (Page, error), span base.Span, limit int, reverse bool) (_ []Pair, rest base.Span, _ error) {
+	if span.Empty() {
+		return nil, rest, nil
+	}
+	page, err := read(ctx, Query{Spans: []base.Span{span}, Limit: limit, Reverse: reverse})
+	if len(page.Rest) > 0 {
+		rest = page.Rest[0]
+	}
+	return page.Rows, rest, err
+}

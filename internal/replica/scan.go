@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/replica/locks"
+	"regionfast/internal/rpc"
+)
+
+// A scan may have a million rows to add up, and must neither hold up its shard's transactions nor cross
+// the WAN for every few thousand. So it is done in slices. Between them the request waits in a queue with
+// what it has gathered, cut down to what is left, and then goes through all of serve's checks again.
+
+const (
+	// In each sliceEvery a shard reads sliceRows for the scans in its queue, which takes under a millisecond,
+	// and as many again for new ones. Each of those gets firstRows, so that a short one waits for no long one.
+	sliceEvery           = time.Millisecond
+	sliceRows, firstRows = 1500, 128
+	// seekRows is how many rows could be read in the time that it takes to begin on a span.
+	seekRows = 24
+	// A reply holds this much. One with totals holds less, since thousands of ranges are asked at once.
+	pageRows, pageBytes, totalsPageBytes = 8000, 1 << 20, 16 << 10
+	// scanFor is when a scan answers with what it has, well before its gateway would ask again.
+	scanFor = 700 * time.Millisecond
+)
+
+// scans is a shard's unfinished scans.
+type scans struct {
+	queue       []*request
+	next        time.Duration // when the allowances are renewed
+	queued, new int           // rows still allowed
+}
+
+// gathered is what a scan has read so far.
+type gathered struct {
+	reply rpc.Reply
+	bytes int
+}
+
+func (c *scans) renew(now time.Duration) {
+	if now >= c.next {
+		c.next, c.queued, c.new = now+sliceEvery, sliceRows, sliceRows
+	}
+}
+
+// goOnScanning gives the scans in the queue their slices, in turn.
+func (s *shard) goOnScanning() {
+	c := &s.scans
+	for c.renew(s.now); len(c.queue) > 0 && c.queued > 0; {
+		q := c.queue[0]
+		c.queue[0], c.queue = nil, c.queue[1:]
+		s.request(q)
+	}
+}
+
+// scan reads a slice, and returns the reply if that completes it. If not, the request has been dealt with.
+func (s *shard) scan(q *request, table *locks.Table) *rpc.Reply {
+	c := &s.scans
+	c.renew(s.now)
+	allowance, most := &c.queued, sliceRows
+	if q.gathered == nil {
+		allowance, most, q.gathered = &c.new, firstRows, &gathered{reply: rpc.Reply{Totals: q.Sieve.Totals()}}
+	}
+	allowed := max(min(*allowance, most), 0)
+	left, full := q.readSlice(table, allowed)
+	if *allowance -= allowed - left; q.Empty() {
+		return &q.gathered.reply
+	}
+	if full || allowed > 0 && s.now-q.arrived > scanFor {
+		q.gathered.reply.Rest = q.Bounds()
+		return &q.gathered.reply
+	}
+	if len(c.queue) < maxParked {
+		c.queue = append(c.queue, q)
+	} else {
+		s.turnAway(q)
+	}
+	return nil
+}
+
+// readSlice reads about so many rows, and takes them off the request's stretches.
+func (q *request) readSlice(table *locks.Table, rows int) (left int, full bool) {
+	g, reverse := q.gathered, q.Flags&rpc.Reverse != 0
+	maxRows, maxBytes := pageRows, pageBytes
+	if q.Limit > 0 {
+		maxRows = min(maxRows, q.Limit)
+	}
+	if q.Sieve.Counts() {
+		maxBytes = totalsPageBytes
+	}
+	for ; rows > 0 && !full && !q.Empty(); rows -= seekRows {
+		stretch, others := &q.Stretches[0], q.Stretches[1:]
+		if reverse {
+			stretch, others = &q.Stretches[len(others)], q.Stretches[:len(others)]
+		}
+		var rest base.Span
+		table.Scan(stretch.Span, q.Time, reverse, func(key base.Key, row []byte, written base.Timestamp) bool {
+			if q.Sieve.Sift(row, g.reply.Totals) {
+				g.reply.Rows, g.bytes = append(g.reply.Rows, rpc.Row{Key: key, Row: row, Written: written}), g.bytes+len(key)+len(row)
+				full = len(g.reply.Rows) >= maxRows || g.bytes >= maxBytes
+			}
+			if rows -= 1 + len(row)/512; rows > 0 && !full {
+				return true
+			}
+			if rest = stretch.Span; reverse {
+				rest.End = key
+			} else {
+				rest.Start = key.Next()
+			}
+			return false
+		})
+		if stretch.Span = rest; rest.Empty() {
+			q.Stretches = others
+		}
+	}
+	return rows, full
+}

@@ -1,0 +1,103 @@
+package exec
+
+import (
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// Condition is a row.Condition whose operand is known only when the statement runs.
+type Condition struct {
+	Column  *catalog.Column
+	Operand *Expr // nil in a test for NULL
+	Many    bool  // Operand is an array, of which any element will do
+	Order   row.Ordering
+	Accept  row.Outcomes
+}
+
+// maxConditions bounds a clause, which a range goes through one by one for every row.
+const maxConditions = 32
+
+// sieve returns the clauses that the ranges are to apply, and whether that is all of Clauses.
+func (s *Scan) sieve(c *Context) (sieve *row.Sieve, all bool) {
+	if s.Clauses == nil {
+		return nil, true
+	}
+	sieve = new(row.Sieve)
+	for _, clause := range s.Clauses {
+		if conditions, ok := evalClause(c, clause); ok {
+			sieve.Clauses = append(sieve.Clauses, conditions)
+		}
+	}
+	return sieve, len(sieve.Clauses) == len(s.Clauses)
+}
+
+// evalClause gives up at an error, which is the filter's to report if any row comes to it.
+func evalClause(c *Context, clause []Condition) (conditions []row.Condition, ok bool) {
+	for _, k := range clause {
+		if k.Operand == nil {
+			conditions = append(conditions, row.Condition{Operand: row.Field{Column: k.Column.ID}, Accept: k.Accept})
+			continue
+		}
+		v, err := k.Operand.Eval(c)
+		values, t := []types.Value{v}, k.Operand.Type
+		if k.Many && err == nil && !v.IsNull() {
+			values, t = v.List(), t.Elem
+		}
+		if err != nil || len(conditions)+len(values) > maxConditions {
+			return nil, false
+		}
+		for _, v := range values {
+			if !v.IsNull() {
+				conditions = append(conditions, row.Condition{Operand: t.Field(k.Column.ID, v), Order: k.Order, Accept: k.Accept})
+			}
+		}
+	}
+	return conditions, true
+}
+
+// tally is Run for an aggregate of one group. The ranges count what they can, and the other rows are emitted.
+func (s *Scan) tally(c *Context, tallies []row.Tally, merge func([]row.Total) error, emit func() error) error {
+	sieve, all := s.sieve(c)
+	if !all || s.Cache != 0 {
+		return s.Run(c, emit)
+	} else if sieve == nil {
+		sieve = new(row.Sieve)
+	}
+	sieve.Tallies = tallies
+	spans, err := s.spans(c, nil)
+	if err != nil || len(spans) == 0 {
+		return err
+	}
+	if _, err := s.txn(c).Snapshot(c.ctx(), s.Table.Written); err != nil {
+		return err
+	}
+	return s.readSpans(c, kv.Query{Spans: spans, Sieve: sieve}, merge, s.emitting(c, emit))
+}
+
+func (s *Scan) emitting(c *Context, emit func() error) visitor {
+	return func(_ base.Key, r kv.Pair) error {
+		if ok, err := s.load(c, r.Key, r.Row); !ok {
+			return err
+		}
+		return emit()
+	}
+}
+
+// merge takes in what a range has counted.
+func (a *AggregateCall) merge(c *Context, state accumulation, total *row.Total) error {
+	if total.Count == 0 {
+		return nil
+	}
+	if merger, ok := state.Accumulator.(builtin.Merger); ok {
+		return merger.Merge(total.Count, total.Small, &total.Large)
+	}
+	v, err := a.Args[0].Type.FromField(total.Extreme)
+	if err != nil {
+		return err
+	}
+	return state.Add(c.Env, []types.Value{v})
+}
