@@ -224,6 +224,8 @@ func (n *node) watchSeed(ctx context.Context, seed string, open chan<- string) {
 			case open <- seed:
 			case <-ctx.Done():
 			}
+		case transport.ReasonOf(err) == transport.Incompatible:
+			n.fail(fmt.Errorf("cannot join through %s: %w", seed, err))
 		case err != nil && ctx.Err() == nil && complaint.due():
 			n.log.Warn("cannot reach an address in --join", "address", seed, "why", err)
 		}
