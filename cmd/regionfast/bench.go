@@ -73,6 +73,7 @@ func addLocalClusterFlags(flags *pflag.FlagSet, c *cluster.Config) {
 	flags.StringVar(&c.Memory, "memory", c.Memory, "each node's --memory")
 	flags.StringVar(&c.Binary, "bin", "", "run the nodes of this other build")
 	flags.StringVar(&c.Dir, "dir", "", "keep the nodes' data and logs in this empty `folder` (default: a temporary one)")
+	flags.BoolVar(&c.Secure, "secure", false, "use TLS, between nodes and for clients")
 	flags.StringArrayVar(&c.Env, "node-env", nil, "add `NAME=value` to each node's environment")
 }
 

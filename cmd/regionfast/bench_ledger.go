@@ -52,6 +52,7 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.StringVar((*string)(&o.LoseHow), "lose-how", "kill", "kill, cut or term")
 	f.DurationVar(&o.LoseAt, "lose-at", 5*time.Second, "how far into the step")
 	f.DurationVar(&o.LoseFor, "lose-for", 0, "bring it back after this long (default: after the step)")
+	f.BoolVar(&o.Backup, "backup", false, "take backups all through every second step; at the end restore into a new cluster, and check that too")
 	f.StringVar(&o.ProfileDir, "profile", "", "save profiles of a node in each region, and of the generator, for each step in this `folder`")
 	addLocalClusterFlags(f, &o.local)
 	f.StringSliceVar(&o.nodes, "node", nil, "use this running node: `REGION=HOST:PORT` or REGION=postgres://...")

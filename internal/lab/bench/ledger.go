@@ -36,6 +36,8 @@ type LedgerOptions struct {
 	LoseHow         Loss
 	LoseAt, LoseFor time.Duration // LoseFor zero: until the step ends
 
+	Backup bool // during every second step; and at the end restore, and check again
+
 	ProfileDir string
 }
 
@@ -53,6 +55,8 @@ func (o LedgerOptions) Validate() error {
 		return errors.New("--lose-at and --lose-for must fit inside --duration")
 	case o.Parts > 1 && (o.FindPeak || o.Lose != ""):
 		return errors.New("--find-peak and --lose need a single load machine")
+	case o.Backup && (len(o.Rates) < 2 || o.FindPeak):
+		return errors.New("--backup runs during every second step, so give a rate twice: --rate 1000,1000")
 	case o.Part < 0 || o.Part >= max(1, o.Parts):
 		return errors.New("--part counts from 0, and must be below --parts")
 	}
@@ -69,10 +73,11 @@ type LedgerReport struct {
 	CreateSeconds float64 `json:"create_seconds"` // tables, homes and splits, until settled
 	LoadSeconds   float64 `json:"load_seconds"`
 
-	PeakP99 float64        `json:"peak_p99_ms"`
-	Steps   []Step         `json:"steps"`
-	Peak    *float64       `json:"peak,omitempty"` // if it was searched for; zero if no rate was held
-	Check   ledger.Verdict `json:"check"`
+	PeakP99  float64         `json:"peak_p99_ms"`
+	Steps    []Step          `json:"steps"`
+	Peak     *float64        `json:"peak,omitempty"` // if it was searched for; zero if no rate was held
+	Check    ledger.Verdict  `json:"check"`
+	Restored *ledger.Verdict `json:"restored,omitempty"` // the check of a restored backup
 }
 
 // Step is a period at one rate.
@@ -83,6 +88,7 @@ type Step struct {
 	ledger.Summary
 	Clients client.Stats `json:"clients"` // warm-up and drain included
 	Cost    Cost         `json:"cost"`
+	Backups int          `json:"backups,omitempty"`
 	Outage  *Outage      `json:"outage,omitempty"`
 }
 
@@ -119,6 +125,9 @@ func Ledger(ctx context.Context, target *Target, options LedgerOptions, observer
 	if options.Lose != "" && options.Lose != Merchant && !target.has(options.Lose) {
 		return nil, fmt.Errorf("there is no node or region %q to lose", options.Lose)
 	}
+	if _, local := target.keeper.(localKeeper); options.Backup && !local {
+		return nil, errors.New("--backup needs a cluster that the benchmark starts itself")
+	}
 	options.Endpoints = target.Endpoints()
 	bank, err := ledger.Open(options.Config)
 	if err != nil {
@@ -128,7 +137,7 @@ func Ledger(ctx context.Context, target *Target, options LedgerOptions, observer
 	r := &ledgerRun{LedgerOptions: options, Observer: observer, target: target, bank: bank, meeting: &meeting{bank: bank}}
 	r.report = LedgerReport{Target: target.Description, Workload: bank.Workload, Parts: bank.Parts, Included: []int{bank.Part},
 		PeakP99: waits.Millis(options.PeakP99)}
-	for _, stage := range []func(context.Context) error{r.prepare, r.steps, r.check} {
+	for _, stage := range []func(context.Context) error{r.prepare, r.steps, r.check, r.checkRestored} {
 		if err := stage(ctx); err != nil {
 			return nil, err
 		}
@@ -239,7 +248,10 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 			}
 		})
 	}
-	var lossErr error
+	var lossErr, backupErr error
+	if r.Backup && len(r.report.Steps)%2 == 1 {
+		side.Go(func() { backupErr = r.keepBackingUp(sideCtx, from+length, step) })
+	}
 	if r.Lose != "" {
 		step.Outage = &Outage{How: r.LoseHow}
 		side.Go(func() { lossErr = r.causeOutage(sideCtx, step.Outage, from) })
@@ -255,7 +267,7 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 	}
 	step.Cost = stopMeter()
 	side.Wait()
-	return from, to, errors.Join(context.Cause(ctx), lossErr)
+	return from, to, errors.Join(context.Cause(ctx), lossErr, backupErr)
 }
 
 // meter starts to measure costs, and returns the function that ends it.

@@ -51,6 +51,9 @@ func (r *LedgerReport) WriteTable(w io.Writer) {
 		fmt.Fprintf(w, "\nPeak: %.0f transfers/s\n", *r.Peak)
 	}
 	fmt.Fprintf(w, "\nChecked: %v.\n", r.Check)
+	if r.Restored != nil {
+		fmt.Fprintf(w, "Restored from a backup: %v.\n", *r.Restored)
+	}
 }
 
 func describe(w ledger.Workload) string {
@@ -75,6 +78,9 @@ func millis(h waits.Histogram, percentile float64) float64 {
 func (s Step) line() string {
 	text := fmt.Sprintf("%7.0f/s offered, %7.0f achieved in %3.0f s; p50 %7.1f ms, p99 %7.1f ms; %6.2f ms CPU each; ",
 		s.Offered, s.Achieved, s.Seconds, millis(s.All, 50), millis(s.All, 99), s.Cost.MillisPerTransfer)
+	if s.Backups > 0 {
+		text += "backing up; "
+	}
 	switch {
 	case s.Held:
 		return text + "held"

@@ -21,7 +21,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -37,6 +36,7 @@ type Config struct {
 	NodesPerRegion int      // default 1
 	Memory         string   // each node's --memory; default: the node's own
 	Env            []string // NAME=value, added to each node's environment
+	Secure         bool     // TLS on every connection
 }
 
 // Cluster is a running cluster. It is safe for concurrent use.
@@ -72,6 +72,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context) error {
 	if err := c.layOut(); err != nil {
+		return err
+	}
+	if err := c.makeCerts(ctx); err != nil {
 		return err
 	}
 	for _, n := range c.Nodes {
@@ -162,10 +165,15 @@ func (c *Cluster) initialise(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if out, err := exec.CommandContext(ctx, c.config.Binary, "init", "--host", host, "--insecure").CombinedOutput(); err != nil {
-		return errors.Join(fmt.Errorf("init: %w: %s", err, out), c.Crashed())
-	}
-	return nil
+	_, err = c.Operate(ctx, "init")
+	return err
+}
+
+// Successor describes another cluster like this one, in a temporary folder.
+func (c *Cluster) Successor() Config {
+	config := c.config
+	config.Dir = ""
+	return config
 }
 
 // In returns the nodes of a region.

@@ -37,7 +37,11 @@ type Node struct {
 
 // DSN is the node's connection string.
 func (n *Node) DSN() string {
-	return "postgres://admin@" + n.SQL.String() + "/regionfast?sslmode=disable"
+	security := "disable"
+	if dir := n.cluster.certsDir(); n.cluster.config.Secure {
+		security = fmt.Sprintf("verify-full&sslrootcert=%[1]s/ca.crt&sslcert=%[1]s/client.admin.crt&sslkey=%[1]s/client.admin.key", dir)
+	}
+	return "postgres://admin@" + n.SQL.String() + "/regionfast?sslmode=" + security
 }
 
 // LogFile holds the output of all the node's processes.
@@ -78,7 +82,7 @@ func (n *Node) start(witnessed bool) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(c.config.Binary, "start", "--insecure", "--data", n.DataDir(), "--region", n.Region.String(),
+	cmd := exec.Command(c.config.Binary, "start", c.security(), "--data", n.DataDir(), "--region", n.Region.String(),
 		"--listen", n.Listen.String(), "--advertise", n.Advertise.String(),
 		"--sql", n.SQL.String(), "--http", n.HTTP.String(), "--join", c.join)
 	if c.config.Memory != "" {

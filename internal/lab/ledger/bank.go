@@ -56,10 +56,20 @@ func Open(config Config) (*Bank, error) {
 	}
 	config.Parts = max(1, config.Parts)
 	b := &Bank{Config: config, epoch: time.Now()}
-	var err error
-	b.Clients, err = client.New(client.Config{Endpoints: config.Endpoints, Statements: config.statements(),
-		Connections: config.Connections, RealNetwork: config.RealNetwork, Probe: b.askLiveness})
-	return b, err
+	return b, b.MoveTo(config.Endpoints)
+}
+
+// MoveTo points the bank at another database, such as a restored one. No flow may be running.
+func (b *Bank) MoveTo(endpoints []client.Endpoint) error {
+	clients, err := client.New(client.Config{Endpoints: endpoints, Statements: b.statements(),
+		Connections: b.Connections, RealNetwork: b.RealNetwork, Probe: b.askLiveness})
+	if err != nil {
+		return err
+	} else if b.Clients != nil {
+		b.Close()
+	}
+	b.Clients, b.Endpoints = clients, endpoints
+	return nil
 }
 
 // Close closes the bank's connections.

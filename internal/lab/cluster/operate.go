@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+)
+
+func (c *Cluster) certsDir() string { return filepath.Join(c.Dir, "certs") }
+
+// security is the flag that every command of this cluster is given.
+func (c *Cluster) security() string {
+	if c.config.Secure {
+		return "--certs=" + c.certsDir()
+	}
+	return "--insecure"
+}
+
+// makeCerts makes one certificate for all the nodes, and the administrator's.
+func (c *Cluster) makeCerts(ctx context.Context) error {
+	if !c.config.Secure {
+		return nil
+	}
+	node := []string{"cert", "node", "--ca", c.certsDir()}
+	for _, n := range c.Nodes {
+		node = append(node, n.SQL.Addr().String())
+	}
+	for _, args := range [][]string{{"cert", "ca"}, node, {"cert", "client", "admin", "--ca", c.certsDir()}} {
+		if _, err := c.run(ctx, args...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Operate runs an operator's command, such as "backup", against the first node, and returns what it printed.
+func (c *Cluster) Operate(ctx context.Context, args ...string) (string, error) {
+	return c.run(ctx, append(args, "--host", c.Nodes[0].Listen.String())...)
+}
+
+func (c *Cluster) run(ctx context.Context, args ...string) (string, error) {
+	out, err := exec.CommandContext(ctx, c.config.Binary, append(args, c.security())...).CombinedOutput()
+	if err != nil {
+		return "", errors.Join(fmt.Errorf("%s: %w: %s", args[0], err, out), c.Crashed())
+	}
+	return string(out), nil
+}
