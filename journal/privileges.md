@@ -19,3 +19,11 @@ takes time in proportion to roles times tables. What has no ranges of its own to
 
 **What failed.** The check went into the one function that runs plans, and that was not the only one: cursors run theirs lazily, and
 let a role without SELECT declare a cursor on any table. A test that tries some thirty ways around a grant found it.
+
+**A second attack,** by someone who had not written the checks (`sqltest/attack_test.go`), found no way around a grant on a table, and
+six beside them. The detail of a constraint's error showed the row to a role with UPDATE and no SELECT. `regionfast.ranges` showed keys.
+`pg_get_expr` handed any text to the parser without the check of depth, so any role could crash its node. An open transaction that had
+used a fenced table stayed on the old catalog, and so kept its rights to sequences and idempotency keys without limit. A role that could
+only read could use up the key of a payment to come, and could hold the catalog's lock, and so block its own REVOKE, by changing its
+password in a transaction. Still open: a role with TRUNCATE can hold that lock until it is terminated; any role can take advisory locks;
+and as in PostgreSQL, a view's WHERE does not keep an error from quoting a row that it hides.

@@ -227,7 +227,12 @@ func testUpgrade(t *testing.T, present, next, afterNext string) {
 
 func testDamage(t *testing.T, binary string) {
 	m := newMachine(t, "a").start(binary)
-	m.awaitAnswer("CREATE TABLE t AS SELECT md5(i::text) FROM generate_series(1, 200000) i", "")
+	// In small transactions, so that blocks have the usual size. Pebble searches a damaged one for the flipped bit
+	// before it reports it, which takes minutes if the block holds a record of megabytes.
+	m.awaitAnswer("CREATE TABLE t (sum text)", "")
+	for range 400 {
+		m.awaitAnswer("INSERT INTO t SELECT md5(random()::text) FROM generate_series(1, 500)", "")
+	}
 	var files []string
 	await(t, func() error {
 		if files, _ = filepath.Glob(m.dir + "/data/n*/rows/*.sst"); len(files) < 2 {
