@@ -29,9 +29,7 @@ const (
 	maxAmbient   = 200 * time.Millisecond
 
 	minRate, maxRate           = 48 << 10, 1 << 30
-	firstRate, firstUrgentRate = 128 << 10, 512 << 10
-	// eager is as good as so many calm rounds: the rate grows as fast as it ever does.
-	eager = 100
+	firstRate, firstUrgentRate = 256 << 10, 512 << 10
 
 	// A turn is worth this much time, since live traffic may have to wait behind the whole of it.
 	turn     = 4 * time.Millisecond
@@ -100,14 +98,14 @@ func (f *Flow) Allow(now time.Duration, urgent bool) (bytes int, again time.Dura
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.rate == 0 || now-l.paid > forgetAfter {
-		l.rate, l.ceiling, l.calm, l.ambient, l.speed = firstRate, 0, eager, 0, 0
+		l.rate, l.ceiling, l.ambient, l.speed = firstRate, 0, 0, 0
 		l.paid, l.round = now-turn, round{began: now}
 	}
 	if urgent {
 		// Under a low cap, what was booked or overdrawn may reach far ahead.
 		if !l.urgent(now) {
 			l.paid, l.booked = min(l.paid, now), 0
-			l.rate, l.ceiling, l.calm = max(l.rate, firstUrgentRate), 0, eager
+			l.rate, l.ceiling = max(l.rate, firstUrgentRate), 0
 		}
 		if l.urgentAt = now; f.turnAt > now+urgentTarget {
 			f.turnAt, l.booked = 0, 0
@@ -188,6 +186,10 @@ func (l *Lane) adjust(now time.Duration) {
 		l.ceiling, l.calm = l.pace(now), 0
 		l.rate = l.ceiling * max(0.5, 0.95-0.7*queueing.Seconds()/length.Seconds())
 	case used < l.rate/2: // it says nothing of this rate
+	case l.ceiling == 0: // it has made no queue yet
+		if queueing <= limit/2 {
+			l.rate *= 1.5
+		}
 	case l.rate < 0.8*l.ceiling:
 		l.rate *= 1.08
 	case queueing > limit/2:

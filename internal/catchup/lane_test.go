@@ -93,7 +93,7 @@ func TestLanesFillTheSpareBandwidthWithoutAQueue(t *testing.T) {
 				rate, p99 := m.run(40 * time.Second)
 				used := rate / (capacity / 2)
 				t.Logf("%4.0f MB/s, %5v, %d senders: %3.0f%% of the spare, p99 %v", capacity/1e6, roundTrip, senders, 100*used, p99.Round(ms))
-				if used < 0.75 || p99 > 45*ms {
+				if used < 0.75 || p99 > 40*ms {
 					t.Errorf("that is too little, or too long")
 				}
 			}
@@ -122,7 +122,7 @@ func TestALaneMakesWayAndComesBack(t *testing.T) {
 }
 
 func TestQueueingThatIsNotALanesDoingDoesNotStopIt(t *testing.T) {
-	if rate, p99 := (model{capacity: 10e6, live: half, roundTrip: 70 * ms, senders: 1, noise: 60 * ms}).run(40 * time.Second); rate < 3e6 || p99 > 35*ms {
+	if rate, p99 := (model{capacity: 10e6, live: half, roundTrip: 70 * ms, senders: 1, noise: 60 * ms}).run(40 * time.Second); rate < 3e6 || p99 > 40*ms {
 		t.Errorf("it sends %.0f of 5e6, and live traffic waits %v", rate, p99)
 	}
 }

@@ -28,9 +28,9 @@ const (
 	// homeEvery spaces the leases that a shard gives back: a node gives 500 a second.
 	homeEvery = 16 * time.Millisecond
 
-	// Log is kept while it is less than a snapshot. Rows are several times larger on the wire than in their
+	// Log is kept while it is less than a snapshot. Rows are larger on the wire than in their
 	// files, and even an empty snapshot costs a flush, and is followed by one for each range that has split off.
-	wireBytesPerStored, minKeptLog = 4, 1 << 20
+	wireBytesPerStored, minKeptLog = 2, 1 << 20
 )
 
 // lag is what a leader knows of a follower that is behind. It is zero while Raft has the follower.
