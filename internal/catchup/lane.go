@@ -37,7 +37,7 @@ const (
 	// minWindow may be sent before the receiver has said anything.
 	minWindow = 32 << 10
 	// sampling is how long a rate is tried for. The lowest queueing seen counts, which leaves out hiccups.
-	sampling = 50 * time.Millisecond
+	sampling, minSamples = 50 * time.Millisecond, 4
 	// lostAfter is when unanswered bytes are given up for lost.
 	lostAfter = 2 * time.Second
 	// forgetAfter is how long a rate that is not used stays good.
@@ -49,14 +49,13 @@ type Lane struct {
 	mu    sync.Mutex
 	flows []*Flow
 
-	rate      float64
-	share     float64 // of the receiver's cap, or zero
+	setting
+	uncut     *setting // as it was, if the last round ended in a cut
+	share     float64  // of the receiver's cap, or zero
 	roundTrip time.Duration
 	// ambient is queueing that stays when the lane is at its slowest, and so is not its doing.
 	ambient  time.Duration
 	queueing time.Duration // in the last round
-	ceiling  float64       // the rate that last made a queue
-	calm     int           // rounds in a row that were short of bandwidth, with no queue
 
 	paid     time.Duration // when all that has been sent is covered by the rate
 	booked   time.Duration // when the last turn that has been promised ends
@@ -64,6 +63,12 @@ type Lane struct {
 
 	round round
 	speed float64 // what it has really sent, smoothed
+}
+
+type setting struct {
+	rate    float64
+	ceiling float64 // the rate that last made a queue, or zero
+	calm    int     // rounds in a row that were short of bandwidth, with no queue
 }
 
 // round is one try of a rate. It ends when the probes of its first 50 ms are back.
@@ -98,7 +103,7 @@ func (f *Flow) Allow(now time.Duration, urgent bool) (bytes int, again time.Dura
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.rate == 0 || now-l.paid > forgetAfter {
-		l.rate, l.ceiling, l.ambient, l.speed = firstRate, 0, 0, 0
+		l.setting, l.uncut, l.ambient, l.speed = setting{rate: firstRate}, nil, 0, 0
 		l.paid, l.round = now-turn, round{began: now}
 	}
 	if urgent {
@@ -161,7 +166,7 @@ func (f *Flow) Answered(now, roundTrip time.Duration, a Answer) {
 	if r.samples++; r.samples == 1 || queueing < r.queueing {
 		r.queueing = queueing
 	}
-	if a.At >= r.began+sampling {
+	if a.At >= r.began+sampling && r.samples >= minSamples {
 		l.adjust(now)
 	}
 }
@@ -179,10 +184,15 @@ func (l *Lane) adjust(now time.Duration) {
 	} else if l.rate == minRate {
 		l.ambient = min(r.queueing, l.queueing, maxAmbient)
 	}
+	uncut := l.uncut
+	l.uncut = nil
 	switch queueing := r.queueing - l.ambient; {
+	case uncut != nil && queueing < min(limit/2, (l.queueing-l.ambient)/4):
+		l.setting = *uncut // no cut drains a queue so soon, so that was a hiccup
 	case queueing > limit && r.queueing < l.queueing*9/10: // the last cut is at work
 	case queueing > limit:
 		// Enough less to drain the queue in a few rounds.
+		l.uncut = new(l.setting)
 		l.ceiling, l.calm = l.pace(now), 0
 		l.rate = l.ceiling * max(0.5, 0.95-0.7*queueing.Seconds()/length.Seconds())
 	case used < l.rate/2: // it says nothing of this rate
