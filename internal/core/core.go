@@ -191,23 +191,29 @@ func (c *Core) Ready() bool {
 	return ok && c.ready.Load()
 }
 
-// Drain hands the node's leases over, and takes no more. It returns early if there is nobody to take them.
+// Drain hands the node's leases over, takes no more, and waits until its commits are known to their ranges,
+// whose readers would otherwise wait for a recovery. It gives up when it makes no progress.
 func (c *Core) Drain(ctx context.Context) error {
 	c.draining.Store(true)
 	c.survey()
 	const patience = 3 * time.Second
 	h := c.cfg.Host
 	fewest, progressAt := int64(1<<62), h.Now()
-	for start := h.Now(); len(c.members()) > 1; {
-		leases := c.replicas.Stats().Leases
-		if leases < fewest {
-			fewest, progressAt = leases, h.Now()
+	for busyAt := h.Now(); len(c.members()) > 1; {
+		leases, commits := c.replicas.Stats().Leases, int64(c.txns.Unsettled())
+		if leases+commits < fewest {
+			fewest, progressAt = leases+commits, h.Now()
+		}
+		if leases+commits > 0 {
+			busyAt = h.Now()
 		}
 		// The others must have heard that it drains, and the last heirs must have been elected.
-		if leases == 0 && h.Now()-max(start, progressAt) > 500*time.Millisecond {
+		if h.Now()-busyAt > 500*time.Millisecond {
 			break
-		} else if h.Now()-progressAt > patience {
+		} else if stuck := h.Now()-progressAt > patience; stuck && leases > 0 {
 			return fmt.Errorf("no other node can take %d leases", leases)
+		} else if stuck && commits > 0 {
+			return fmt.Errorf("%d commits are left for other nodes to settle", commits)
 		} else if err := host.Sleep(ctx, h, 20*time.Millisecond); err != nil {
 			return err
 		}

@@ -141,7 +141,7 @@ func (t *Tracker) tick() {
 			p.Live, t.changed = false, true
 		}
 		if p.Live && p.partner {
-			gossip.Links = append(gossip.Links, Link{node, p.RoundTrip})
+			gossip.Links = append(gossip.Links, Link{node, p.RoundTrip, p.Received.Epoch != 0})
 		}
 	}
 	for _, node := range nodes {

@@ -22,6 +22,7 @@ type Gossip struct {
 type Link struct {
 	Node      base.NodeID
 	RoundTrip time.Duration
+	Supports  bool // not so for a while after a restart, until its promise to the last run has lapsed
 }
 
 // Reaches returns the round trip to a node, if that is among the links.
@@ -30,6 +31,11 @@ func (g *Gossip) Reaches(node base.NodeID) (time.Duration, bool) {
 		return g.Links[i].RoundTrip, true
 	}
 	return 0, false
+}
+
+// SupportedBy reports whether a node answers and gives its support.
+func (g *Gossip) SupportedBy(node base.NodeID) bool {
+	return slices.ContainsFunc(g.Links, func(l Link) bool { return l.Node == node && l.Supports })
 }
 
 // message is a ping or a pong. Sent is the sender's monotonic clock, and Echo the receiver's own, from
@@ -60,5 +66,6 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Slice(c, &g.Links, func(l *Link, c *codec.Coder) {
 		codec.Uint(c, &l.Node)
 		codec.Uint(c, &l.RoundTrip)
+		c.Bool(&l.Supports)
 	})
 }

@@ -140,8 +140,7 @@ func (l *leader) tendShape() (unfinished bool) {
 func (l *leader) readyToLead(id directory.ReplicaID) bool {
 	gossip := l.shard.view.Peers[id.Node()].Gossip
 	return l.follower(id).current && l.Descriptor.HasMajority(func(other directory.ReplicaID) bool {
-		_, reaches := gossip.Reaches(other.Node())
-		return reaches || other == id
+		return other == id || gossip.SupportedBy(other.Node())
 	})
 }
 

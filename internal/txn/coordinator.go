@@ -123,6 +123,14 @@ func (c *Coordinator) newAttempt(latest base.Timestamp) *attempt {
 	return a
 }
 
+// Unsettled returns how many commits have yet to be made known to their ranges, of this gateway or of one that is gone.
+func (c *Coordinator) Unsettled() int {
+	c.Finished()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.unfinished) + len(c.recovering)
+}
+
 // Finished returns the timestamp below which all of this process's attempts are finished. Gossiping that one
 // number lets every replica drop their outcomes, with no message and no log entry for each.
 func (c *Coordinator) Finished() base.Timestamp {
