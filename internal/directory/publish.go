@@ -41,6 +41,7 @@ type source struct {
 	run     uint32
 	have    uint64
 	known   uint64 // what its last ping said that there is
+	had     uint64 // have, at that time
 	askedAt time.Duration
 }
 
@@ -118,16 +119,16 @@ func (d *Directory) source(of base.Process) *source {
 }
 
 // Heard takes a node's gossip of how many changes it has sent. A ping can overtake a batch, so it asks
-// only for what the ping before had already promised.
+// only for what the ping before had already promised, and only if no batch has come in order since.
 func (d *Directory) Heard(from base.Process, published uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s, now := d.source(from), d.cfg.Host.Now()
-	if (s.have < s.known || s.known == 0 && s.have < published) && now-s.askedAt >= askEvery {
+	if (s.have < s.known && s.have == s.had || s.known == 0 && s.have < published) && now-s.askedAt >= askEvery {
 		s.askedAt = now
 		d.cfg.Network.Send(from.Node, host.Live, host.DirectoryPort, codec.Append(nil, &batch{Ask: true, After: s.have}))
 	}
-	s.known = published
+	s.known, s.had = published, s.have
 }
 
 // Receive takes a message for host.DirectoryPort.

@@ -29,10 +29,14 @@ const (
 	// Period is how far ahead support is given, and so most of the time that a failover takes.
 	Period = 2 * time.Second
 
-	pingEvery    = 200 * time.Millisecond  // to partners, and to all in a small cluster
-	pingStranger = 4 * time.Millisecond    // for each node of the cluster, which keeps a node's pings near 250 a second
-	silence      = 1300 * time.Millisecond // beyond its next ping, before a peer no longer counts as live
-	tickEvery    = 25 * time.Millisecond
+	pingEvery = 200 * time.Millisecond // to partners, and to all in a small cluster
+	// A stranger need only be missed by the time that its leases have moved. Beyond 150 nodes even that
+	// gives way, to keep a node's pings near 250 a second.
+	pingStranger, pingPerNode = 600 * time.Millisecond, 4 * time.Millisecond
+	smallCluster              = 10
+
+	silence   = 1300 * time.Millisecond // beyond its next ping, before a peer no longer counts as live
+	tickEvery = 25 * time.Millisecond
 )
 
 // Support is a promise that lasts until a timestamp. The zero epoch is no promise.
@@ -79,6 +83,7 @@ type Tracker struct {
 
 	mu        sync.Mutex
 	peers     map[base.NodeID]*peer
+	nodes     int // in the cluster
 	lastEpoch uint64
 	stale     bool // the view lacks something
 	changed   bool // ... that is worth a rise of Changes
@@ -86,7 +91,8 @@ type Tracker struct {
 
 type peer struct {
 	Peer
-	partner    bool
+	sharing    int           // calls of Partner, less those of Part
+	deadAt     time.Duration // unless it answers again
 	pingAt     time.Duration
 	answered   time.Duration // when the newest ping that it has answered was sent
 	echo       time.Duration // its clock, in that answer
@@ -115,9 +121,17 @@ func (t *Tracker) View() *View { return t.view.Load() }
 func (t *Tracker) Partner(node base.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p := t.peer(node); !p.partner {
-		p.partner, p.pingAt = true, 0
+	p := t.peer(node)
+	if p.sharing++; p.sharing == 1 {
+		p.pingAt = 0
 	}
+}
+
+// Part undoes one call of Partner.
+func (t *Tracker) Part(node base.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(node).sharing--
 }
 
 func (t *Tracker) peer(node base.NodeID) *peer {
@@ -134,19 +148,20 @@ func (t *Tracker) tick() {
 	t.mu.Lock()
 	now := t.cfg.Host.Now()
 	known := slices.Sorted(maps.Keys(t.peers))
+	t.nodes = len(nodes)
 	t.endLapsedPromises(known)
 	for _, node := range known {
 		p := t.peers[node]
-		if p.Live && now-p.answered > t.interval(p, len(nodes))+silence {
+		if p.Live && now > p.deadAt {
 			p.Live, t.changed = false, true
 		}
-		if p.Live && p.partner {
+		if p.Live && p.sharing > 0 {
 			gossip.Links = append(gossip.Links, Link{node, p.RoundTrip, p.Received.Epoch != 0})
 		}
 	}
 	for _, node := range nodes {
 		if p := t.peer(node); node != t.cfg.Self.Node && now >= p.pingAt {
-			p.pingAt = now + t.interval(p, len(nodes))
+			p.pingAt = now + t.interval(p)
 			t.send(node, &message{Sent: now, Echo: p.echo, EchoRun: p.Run, Gossip: gossip})
 		}
 	}
@@ -157,11 +172,11 @@ func (t *Tracker) tick() {
 	}
 }
 
-func (t *Tracker) interval(p *peer, nodes int) time.Duration {
-	if p.partner {
+func (t *Tracker) interval(p *peer) time.Duration {
+	if p.sharing > 0 || t.nodes <= smallCluster {
 		return pingEvery
 	}
-	return max(pingEvery, time.Duration(nodes)*pingStranger)
+	return max(pingStranger, time.Duration(t.nodes)*pingPerNode)
 }
 
 // endLapsedPromises is the only place where a promise ends. Ranges compare epochs and read no clock, so
@@ -223,7 +238,9 @@ func (t *Tracker) Receive(from base.Process, data []byte) {
 
 func (t *Tracker) onPing(from base.Process, p *peer, m *message, now time.Duration) {
 	t.changed = t.changed || m.Gossip.Fit != p.Gossip.Fit || m.Gossip.Draining != p.Gossip.Draining
-	p.Gossip = m.Gossip
+	if p.Gossip = m.Gossip; !p.Live {
+		p.pingAt = min(p.pingAt, now+pingEvery) // it may be back
+	}
 	hears := m.EchoRun == t.cfg.Self.Run && m.Echo != 0 && now-m.Echo < silence
 	// A promise to an earlier run is left to lapse: what that run served may not be past yet.
 	if clock, ok := t.cfg.Clock.Now(); ok && hears && m.Gossip.Fit && (p.Given == 0 || p.givenTo == from.Run) {
@@ -250,6 +267,7 @@ func (t *Tracker) onPong(p *peer, m *message, now time.Duration) {
 		p.pingAt = 0 // the first ping had nothing to echo, so earned nothing
 	}
 	p.Live, p.LastLive, p.answered, p.echo, p.Received = true, now, m.Echo, m.Sent, m.Support
+	p.deadAt = p.answered + t.interval(p) + silence
 
 	// The lowest round trip is the link's own. It is renewed every few minutes, as routes change.
 	if p.samples++; p.samples == 1 || took < p.lowest {

@@ -42,6 +42,7 @@ func TuneCollector(ctx context.Context, memory int64) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	go returnMemory(ctx)
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -49,6 +50,22 @@ func TuneCollector(ctx context.Context, memory int64) {
 	for ok := true; ok; ok = sleep(ctx, 500*time.Millisecond) {
 		metrics.Read(live)
 		debug.SetMemoryLimit(heapLimit(memory, int64(live[0].Value.Uint64()+live[1].Value.Uint64())))
+	}
+}
+
+// returnMemory gives the collector's headroom back to the system whenever the node has been idle for a while.
+// Left alone, an idle node keeps several times what its replicas need.
+func returnMemory(ctx context.Context) {
+	const idleFor, idleAllocates, minGarbage = 4 * time.Second, 8 << 20, 8 << 20
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	for before, returnedAt := uint64(0), uint64(0); sleep(ctx, idleFor); {
+		metrics.Read(samples)
+		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		if allocated-before < idleAllocates && allocated-returnedAt > max(minGarbage, live/4) {
+			debug.FreeOSMemory()
+			returnedAt = allocated
+		}
+		before = allocated
 	}
 }
 

@@ -87,6 +87,7 @@ type closingPeer struct {
 	covered uint64    // the epoch of its support, if that reached past the last closed timestamp
 	stream  *stream   // from this peer
 
+	followers   int // of this shard's leaders; with none, there is nothing to promise it
 	announcedAt time.Duration
 }
 
@@ -115,8 +116,11 @@ func (c *closing) due() time.Duration {
 	if len(c.renamed) > 0 || len(c.waiting) > 0 && len(c.waiting[0].written)+len(c.written) > 0 {
 		return c.sentAt + announceBusy
 	}
-	return c.sentAt + announceIdle
+	return nextBeat(c.sentAt)
 }
+
+// nextBeat is the same moment in every shard, so that an idle node wakes once for all, and sends one frame.
+func nextBeat(after time.Duration) time.Duration { return after.Truncate(announceIdle) + announceIdle }
 
 // rename puts the range in the next announcement.
 func (l *leader) rename() {
@@ -196,7 +200,7 @@ func (s *shard) announce() {
 	}
 	c.renamed, c.sentAt = emptied(c.renamed), s.now
 	for _, p := range s.peerList {
-		if len(p.next.Names) == 0 && !p.next.All && (p.next.Number == 0 || s.now-p.announcedAt < announceIdle) {
+		if len(p.next.Names) == 0 && !p.next.All && (p.followers == 0 || s.now < nextBeat(p.announcedAt)) {
 			continue
 		}
 		p.next.Number, p.next.Closed, p.announcedAt = p.next.Number+1, c.closed, s.now

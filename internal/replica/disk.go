@@ -151,6 +151,7 @@ func (st *Store) checkpoints(ctx context.Context) {
 		if h.Now() >= next {
 			next = h.Now() + st.cfg.Limits.Checkpoints
 			st.everyShard((*shard).checkpoint)
+			st.everyShard((*shard).part)
 			st.trimLog()
 		}
 		host.Sleep(ctx, h, flushEvery) // lets the other shards join in

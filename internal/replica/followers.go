@@ -69,6 +69,7 @@ func (l *leader) matchFollowers(added bool) {
 	for _, member := range l.Descriptor.Replicas {
 		if member.ID != l.id && l.follower(member.ID) == nil {
 			peer := l.shard.view.Peers[member.ID.Node()]
+			l.shard.peer(member.ID.Node()).followers++
 			l.followers = append(l.followers, &follower{
 				id: member.ID, run: peer.Run, missing: added, goal: l.log.LastIndex(), goalAt: l.shard.now,
 				nudgeAt: l.shard.now + nudgeAfter, nudged: peer.Received.Epoch,
@@ -80,6 +81,7 @@ func (l *leader) matchFollowers(added bool) {
 func (l *leader) dropFollower(f *follower) {
 	l.handBack(f)
 	l.unname(f)
+	l.shard.peer(f.id.Node()).followers--
 }
 
 func (l *leader) readProgress() {

@@ -88,10 +88,31 @@ func (s *shard) open(st *state.State, trusted uint64, promised election) *replic
 
 // meet makes sure that this node keeps up its support with a range's other nodes.
 func (s *shard) meet(d *directory.Descriptor) {
+	s.regrouped = true
 	for _, other := range d.Replicas {
 		if p := s.peer(other.ID.Node()); !p.partner && p.node != s.cfg.Self.Node {
 			p.partner = true
 			s.cfg.Liveness.Partner(p.node)
+		}
+	}
+}
+
+// part lets go of the nodes that no range here shares any more. While ranges move, a node meets nearly all.
+func (s *shard) part() {
+	if !s.regrouped {
+		return
+	}
+	s.regrouped = false
+	shared := map[base.NodeID]bool{}
+	for _, r := range s.replicas {
+		for _, other := range r.Descriptor.Replicas {
+			shared[other.ID.Node()] = true
+		}
+	}
+	for _, p := range s.peerList {
+		if p.partner && !shared[p.node] {
+			p.partner = false
+			s.cfg.Liveness.Part(p.node)
 		}
 	}
 }
@@ -150,6 +171,7 @@ func (r *replica) stop() {
 	r.raft, r.doubt, r.gone = nil, nil, true
 	delete(r.shard.replicas, r.Descriptor.ID)
 	r.shard.count.replicas.Add(-1)
+	r.shard.regrouped = true
 }
 
 // clearFrom drops the rows that a range holds from a key on, and lets other ranges have those keys.

@@ -54,9 +54,10 @@ type shard struct {
 	chores   []*chore
 	scans    scans
 
-	peers    map[base.NodeID]*peer
-	peerList []*peer
-	unsent   []*peer
+	peers     map[base.NodeID]*peer
+	peerList  []*peer
+	unsent    []*peer
+	regrouped bool // a replica has come or gone since the partners were counted
 
 	closing   closing
 	snapshots snapshots
