@@ -115,7 +115,9 @@ func (m *Map) Learn(e *Entry) bool {
 		}
 	}
 	for _, old := range overlapped {
-		m.byEnd.Delete(old.Span.End)
+		if old.Span.End != e.Span.End {
+			m.byEnd.Delete(old.Span.End)
+		}
 	}
 	if m.byEnd.Set(e.Span.End, e); len(overlapped) != 1 || overlapped[0].ID != e.ID || overlapped[0].Term != e.Term {
 		m.news.Add(1)

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
@@ -33,7 +34,11 @@ type Directory struct {
 	mu      sync.Mutex
 	changes uint64 // published here
 	unsent  []Entry
-	sources map[base.NodeID]*source
+
+	// Pings use these, and so must never wait for the map, which in a storm of changes has a long queue.
+	sent      atomic.Uint64 // changes
+	sourcesMu sync.Mutex
+	sources   map[base.NodeID]*source
 }
 
 // source is how much of a publisher's changes this node has.
@@ -87,11 +92,7 @@ func (d *Directory) Publish(e Entry) *Entry {
 }
 
 // Published returns how many changes have been sent, for gossip.
-func (d *Directory) Published() uint64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.changes - uint64(len(d.unsent))
-}
+func (d *Directory) Published() uint64 { return d.sent.Load() }
 
 func (d *Directory) flush() {
 	d.mu.Lock()
@@ -107,6 +108,7 @@ func (d *Directory) flush() {
 			d.cfg.Network.Send(node, host.Live, host.DirectoryPort, message)
 		}
 	}
+	d.sent.Store(b.Through)
 }
 
 func (d *Directory) source(of base.Process) *source {
@@ -121,8 +123,8 @@ func (d *Directory) source(of base.Process) *source {
 // Heard takes a node's gossip of how many changes it has sent. A ping can overtake a batch, so it asks
 // only for what the ping before had already promised, and only if no batch has come in order since.
 func (d *Directory) Heard(from base.Process, published uint64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.sourcesMu.Lock()
+	defer d.sourcesMu.Unlock()
 	s, now := d.source(from), d.cfg.Host.Now()
 	if (s.have < s.known && s.have == s.had || s.known == 0 && s.have < published) && now-s.askedAt >= askEvery {
 		s.askedAt = now
@@ -146,8 +148,8 @@ func (d *Directory) Receive(from base.Process, message []byte) {
 			d.cfg.Learned(&e)
 		}
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.sourcesMu.Lock()
+	defer d.sourcesMu.Unlock()
 	if s := d.source(from); b.After <= s.have {
 		s.have = max(s.have, b.Through)
 	}

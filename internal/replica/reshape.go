@@ -84,7 +84,8 @@ func (l *leader) whole() bool {
 
 func (l *leader) setMoving(moving bool) bool {
 	switch s := l.shard; {
-	case moving && !l.moving && s.moving < maxMoving:
+	// A move that a new leader finds half done goes on at once: the range cannot split until it is over.
+	case moving && !l.moving && (s.moving < maxMoving || l.Descriptor.Joint()):
 		l.moving, s.moving = true, s.moving+1
 	case !moving && l.moving:
 		l.moving, s.moving = false, s.moving-1
