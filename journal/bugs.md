@@ -68,7 +68,8 @@ from each new lease, which the blocked clients' retries kept moving. *Fix:* the 
 (739 losses) to 5.2 s (1,115). *Test:* `TestARecordIsRecoveredThoughItsLeaseKeepsMoving`.
 
 **A learner's log set a floor.** *Cause:* the fix for the founder's copy made a lone voter poll its learners, which can hold entries that the voter never synced, and cannot
-campaign. *Fix:* a replica that is a learner, as far as it knows what has committed, reports no log. *Test:* `TestALearnersLogSetsNoFloor`.
+campaign. *Fix:* a replica that is a learner, as far as it knows what has committed, reports no log. That at first missed one whose own log drops it.
+*Tests:* `TestALearnersLogSetsNoFloor`, and `TestAReplicaThatItsLogDropsSetsNoFloor` in `internal/replica`.
 
 **A lease changed hands six times a second, for ever.** *Cause:* a follower held a lagging candidate's request, voted for an heir, then took the old request
 up and campaigned because its own log was better. The winner handed the lease home again. *Fix:* a request for a term that has begun starts nothing.
@@ -79,6 +80,9 @@ up and campaigned because its own log was better. The winner handed the lease ho
 **With three regions, the loss of one while a slot of time is on the move stops the cluster** until the region is back or an operator forces time. The region
 may hold two slots, and a moving one is silent for two seconds. With five regions three slots are still left. It showed in one of 2,921 losses of a region,
 a second after two nodes had joined, and the simulator goes on reporting it.
+
+**Time waits for a node that was decommissioned,** in 2 of 12,000 seeds. In both, one node still held three slots and all restarted in doubt, so a cold
+start needed every node; and none knew of the removal. We suspect that the roster's change had not been synced anywhere. The status says whom it waits for.
 
 ## Found by review, and then taught to the simulator
 

@@ -220,11 +220,11 @@ func (s *shard) onPoll(r *replica, m *message) {
 // onlyLearns reports whether the replica is a learner as far as it knows what has committed. Its log must then set
 // no floor: it cannot campaign to meet it, and whatever of it was committed, a majority of the others had.
 func (r *replica) onlyLearns(newest *directory.Descriptor) bool {
-	self, _ := newest.On(r.id.Node())
+	self, member := newest.On(r.id.Node())
 	if self.Role == directory.Incoming {
 		self, _ = newestMembers(r.log, r.Descriptor, r.Applied, min(r.log.State().Commit, r.log.LastIndex())).On(r.id.Node())
 	}
-	return self.Role == directory.Learner
+	return !member || self.Role == directory.Learner // only a learner is ever dropped
 }
 
 func (r *replica) onPolled(from base.Process, m *message) {
