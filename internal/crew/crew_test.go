@@ -25,6 +25,7 @@ func TestASlowJobHoldsUpNoOtherAndNoWakeIsLost(t *testing.T) {
 		quick := c.Add(func() time.Duration { ran <- "quick"; return h.Now() + time.Minute })
 		expect := func(want ...string) {
 			t.Helper()
+			time.Sleep(beat)
 			if synctest.Wait(); len(ran) != len(want) {
 				t.Fatalf("%d jobs ran, not %v", len(ran), want)
 			}
@@ -44,7 +45,6 @@ func TestASlowJobHoldsUpNoOtherAndNoWakeIsLost(t *testing.T) {
 		slow.Wake() // while it runs
 		quick.Wake()
 		expect()
-		time.Sleep(patience)
 		quick.Wake()
 		expect("quick")
 		release <- true

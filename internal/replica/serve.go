@@ -25,6 +25,7 @@ type request struct {
 	arrived time.Duration
 	// blockedOn is the key that a Lock waits for. It is not empty, as every key has a prefix.
 	blockedOn base.Key
+	undecided int       // times that a change has had to take a later timestamp
 	gathered  *gathered // of a Scan that has begun
 }
 
@@ -142,7 +143,10 @@ func (l *leader) lock(q *request) {
 			answer, row, written = l.table.Hold(q.Owner, it, q.Time, wait)
 		}
 		if answer == locks.Undecided {
-			q.Time = l.mark
+			q.Time, q.undecided = l.mark, q.undecided+1
+		}
+		if answer >= locks.Blocked && q.undecided >= 2 && it.Mode == rpc.Change {
+			l.table.Starving(it)
 		}
 		// Even one that will not wait for a lock waits for a commit, which takes no longer than a trip.
 		if answer >= locks.Blocked && (wait || len(l.table.Holders(it.Key, q.Owner)) == 0) {

@@ -76,7 +76,7 @@ func (t *Table) admitItem(r *state.Record, it *rpc.Item, meet func(*Prepared)) r
 	}
 	switch queued := t.queued[s.key]; it.Mode {
 	case rpc.Write, rpc.Change:
-		if s.lockedAgainst(r.Owner, it.Mode) || own == nil && queued != 0 {
+		if s.lockedAgainst(r.Owner, it.Mode) || own == nil && queued&writeQueued != 0 {
 			return rpc.Busy
 		}
 	default:

@@ -178,6 +178,9 @@ func (t *Table) assess(s *slot, own *claim, c *row.Change) assessment {
 			return fails
 		}
 	}
+	if queued := t.queued[s.key]; own == nil && queued != 0 && queued&direction(c) != 0 {
+		return depends
+	}
 	if !s.escrow.hasRoom(s.row, c) {
 		if s.recomputeBounds(own); !s.escrow.hasRoom(s.row, c) {
 			return depends

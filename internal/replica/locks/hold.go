@@ -58,7 +58,7 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 	own := s.heldBy(owner)
 	switch it.Mode {
 	case rpc.Write:
-		if s.lockedAgainst(owner, rpc.Write) || s.blocksRead(base.MaxTimestamp) || s.unfolded() || own == nil && t.queued[s.key] != 0 {
+		if s.lockedAgainst(owner, rpc.Write) || s.blocksRead(base.MaxTimestamp) || s.unfolded() || own == nil && t.queued[s.key]&writeQueued != 0 {
 			if queue {
 				t.enqueue(s.key, lockQueued)
 			}
@@ -68,7 +68,7 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 		t.load(s)
 		return Granted, s.row, s.written
 	case rpc.Change:
-		if s.lockedAgainst(owner, rpc.Change) || s.beingReplaced() || own == nil && t.queued[s.key] != 0 {
+		if s.lockedAgainst(owner, rpc.Change) || s.beingReplaced() || own == nil && t.queued[s.key]&writeQueued != 0 {
 			return Blocked, nil, 0
 		}
 		return t.holdChange(s, own, owner, it, at)

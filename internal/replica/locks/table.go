@@ -16,10 +16,12 @@ package locks
 import (
 	"slices"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/tidwall/btree"
 
 	"regionfast/internal/base"
 	"regionfast/internal/replica/state"
+	"regionfast/internal/row"
 	"regionfast/internal/rpc"
 )
 
@@ -49,7 +51,28 @@ type queue uint8
 const (
 	lockQueued queue = 1 << iota
 	prepareQueued
+	// A change has found no room, twice, although the row had enough. Others that go the same way wait behind it.
+	downQueued
+	upQueued
+
+	writeQueued = lockQueued | prepareQueued
 )
+
+// direction returns which ways a change moves its columns.
+func direction(c *row.Change) (q queue) {
+	for _, add := range c.Adds {
+		var delta apd.Decimal
+		if add.Number(&delta); delta.Sign() < 0 {
+			q |= downQueued
+		} else {
+			q |= upQueued
+		}
+	}
+	return q
+}
+
+// Starving has later changes that need the same room wait for this one, until Requeue.
+func (t *Table) Starving(it *rpc.Item) { t.enqueue(it.Key, direction(it.Change)) }
 
 // slot is the claims on one key.
 type slot struct {
