@@ -93,3 +93,9 @@ The simulator had missed these, so each became a new kind of statement or a new 
 | Installing a snapshot dropped the follower's promise to its leader | `TestASnapshotKeepsAFollowersPromise` |
 | A `Get` and a change of one key in one call lost the write | `TestAGetBesideAChangeLosesNoWrite` |
 | After a failed lock, the next statement saw a mixed state | `TestAFailedLockLeavesNoMixedState` |
+
+## A lock missed a deletion that had been collected
+
+**Symptom.** A transaction that outlived the retention committed having seen one row as of its snapshot and another, deleted since, as gone.
+**Cause.** A lock pulls the snapshot up if its row is newer; once the deletion's marker was collected, the row looked as if it had never been there.
+**Fix.** A missing row counts as written at the horizon, so such a snapshot moves, and fails as too old.

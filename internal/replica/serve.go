@@ -154,6 +154,10 @@ func (l *leader) lock(q *request) {
 			l.park(q)
 			return
 		}
+		if row == nil && answer != locks.Blocked && (it.Mode == rpc.Write || answer == locks.Declined) {
+			// Its deletion may have been collected, and a snapshot from before that must not go on as if it were current.
+			written = max(written, min(base.Timestamp(l.shard.store.horizon.Load()), l.mark))
+		}
 		rows[i] = rpc.Row{Row: row, Written: written, Granted: answer == locks.Granted}
 	}
 	l.shard.answer(q, rpc.Reply{Rows: rows})
