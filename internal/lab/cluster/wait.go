@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,19 +23,33 @@ func (c *Cluster) WaitReady(ctx context.Context, nodes ...*Node) error {
 }
 
 func (n *Node) ready(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP.String()+"/health/ready", nil)
+	_, err := n.get(ctx, "/health/ready")
+	return err
+}
+
+func (n *Node) survives(ctx context.Context) error {
+	page, err := n.get(ctx, "/metrics")
+	if err == nil && !strings.Contains(page, "\nregionfast_cluster_survives_region_loss 1") {
+		return errors.New("it would not survive that yet")
+	}
+	return err
+}
+
+func (n *Node) get(ctx context.Context, path string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP.String()+path, nil)
 	if err != nil {
-		return err
+		return "", err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return "", err
 	}
-	response.Body.Close()
+	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
+		return "", errors.New(response.Status)
 	}
-	return nil
+	page, err := io.ReadAll(response.Body)
+	return string(page), err
 }
 
 // viewLag is how far behind the cluster's views may be.
