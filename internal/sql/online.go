@@ -47,7 +47,7 @@ func (s *Session) alter(tag string, change func() error) error {
 
 // claim tries for a job's lock, which is held until the transaction is rolled back.
 func (e *Engine) claim(ctx context.Context, job ddl.Job) (_ kv.Txn, got bool) {
-	txn, ops := e.config.DB.Begin(kv.Options{}), []kv.Op{{Kind: kv.Lock, Wait: kv.SkipLocked, Key: catalog.JobKey(job.ID)}}
+	txn, ops := e.config.DB.Begin(kv.Options{}), []kv.Op{{Kind: kv.Lock, Wait: kv.SkipLocked, Key: catalog.LockKey(job.ID)}}
 	return txn, txn.Do(ctx, ops) == nil && ops[0].Done
 }
 

@@ -22,7 +22,7 @@ type class uint8
 
 const (
 	classEmpty class = iota
-	classQuery       // SELECT, INSERT, UPDATE, DELETE
+	classQuery       // SELECT, INSERT, UPDATE, DELETE, MERGE
 	classSetting
 	classBegin
 	classCommit
@@ -64,7 +64,7 @@ func newStatement(source string, parsed parse.Statement) *statement {
 		st.mayWrite = strings.Contains(lower, "set_config") || slices.ContainsFunc(n.SelectStmt.WithClause.GetCtes(), func(cte *pg.Node) bool {
 			return cte.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil
 		})
-	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt:
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
 		st.class, st.query, st.mayWrite = classQuery, parsed.Node, true
 	case *pg.Node_VariableSetStmt:
 		st.class, st.mayWrite = classSetting, strings.Contains(lower, "idempotency_key")

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
@@ -62,6 +63,8 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 		tag, err = "ALTER SYSTEM", s.alterSystem(n.AlterSystemStmt.Setstmt, at)
 	case *pg.Node_VacuumStmt:
 		tag, err = s.vacuum(n.VacuumStmt, at)
+	case *pg.Node_CheckPointStmt: // every commit is durable already
+		tag = "CHECKPOINT"
 	case *pg.Node_UnlistenStmt: // pools send it, and without LISTEN there is nothing to undo
 		tag = "UNLISTEN"
 	case *pg.Node_LockStmt:
@@ -225,19 +228,30 @@ func (s *Session) vacuum(n *pg.VacuumStmt, at *step) (string, error) {
 	return "VACUUM", s.checkTables(names)
 }
 
-// lockTables accepts the modes that only keep a definition from changing, as any statement's use of a
-// table does here. Nothing can keep other transactions out of a whole table.
+// lockTables does nothing for the modes that only keep a definition from changing, as any statement's use of
+// a table does here. Those who ask for a stronger one take turns with each other. Nobody else is kept out, but
+// nobody else can upset what the transaction has read and still let it commit.
 func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 	const rowExclusive = 3
 	if !s.inBlock(at) {
 		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
-	} else if n.Mode > rowExclusive {
-		return sqlerr.Unsupported("LOCK TABLE in a mode above ROW EXCLUSIVE").
-			WithHint("Transactions are serializable without it. To make them take turns, use pg_advisory_xact_lock.")
 	}
-	var names []*pg.RangeVar
 	for _, rel := range n.Relations {
-		names = append(names, rel.GetRangeVar())
+		name := rel.GetRangeVar()
+		table, err := orReload(s, func() (*catalog.Table, error) { return s.Scope().FindTable(name.Schemaname, name.Relname) })
+		if err != nil {
+			return err
+		} else if n.Mode <= rowExclusive {
+			continue
+		}
+		if err := s.permitPlan(&exec.Plan{Needs: []access.Need{{Table: table, Privileges: access.Update}}}); err != nil {
+			return err
+		}
+		if got, err := s.lockAdvisory(catalog.LockKey(table.ID), true, !n.Nowait); err != nil {
+			return err
+		} else if !got {
+			return sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on relation %q", table.Name)
+		}
 	}
-	return s.checkTables(names)
+	return nil
 }

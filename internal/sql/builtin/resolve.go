@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	_ "embed"
 	"slices"
 	"strings"
 
@@ -72,7 +73,9 @@ func Function(name string, args []*types.Type) (*Func, error) {
 		names[i] = t.Plain()
 	}
 	call := name + "(" + strings.Join(names, ", ") + ")"
-	if len(best) == 0 {
+	if len(declared[name]) == 0 && strings.Contains(postgresFunctions, "\n"+name+"\n") {
+		return nil, sqlerr.Unsupported("the function %s", name)
+	} else if len(best) == 0 {
 		return nil, sqlerr.New(sqlerr.UndefinedFunction, "function %s does not exist", call).
 			WithHint("No function matches the given name and argument types. " + hintCasts)
 	}
@@ -298,3 +301,8 @@ func (f *Func) bind(args []*types.Type) (_ *Func, err error) {
 	}
 	return &bound, nil
 }
+
+// postgresFunctions names PostgreSQL 15's functions, so that one which we lack is not reported as a misspelling.
+//
+//go:embed postgres_functions.txt
+var postgresFunctions string

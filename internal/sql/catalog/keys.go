@@ -12,14 +12,14 @@ import (
 
 // The layout of keys. Spaces and index numbers below 224 take one byte.
 //
-//	space 0     'a' advisory locks | 'c' the cluster's settings | 'j' online changes' locks | 'o' objects |
+//	space 0     'a' advisory locks | 'c' the cluster's settings | 'l' objects' locks | 'o' objects |
 //	            's' sequences | 'v' the catalog's version
 //	a row       space, index number, primary key                 ->  the other columns
 //	an entry    space, index number, indexed values, primary key ->  how long that primary key is
 //	... unique  space, index number, indexed values              ->  the primary key
 const (
 	advisoryPrefix = kv.FirstSQLKey + "a"
-	jobPrefix      = kv.FirstSQLKey + "j"
+	lockPrefix     = kv.FirstSQLKey + "l"
 	objectPrefix   = kv.FirstSQLKey + "o"
 	sequencePrefix = kv.FirstSQLKey + "s"
 	versionKey     = kv.FirstSQLKey + "v"
@@ -38,8 +38,9 @@ func appendNumber(buf []byte, n uint32) []byte {
 
 func objectKey(id ID) base.Key { return base.Key(appendNumber([]byte(objectPrefix), id)) }
 
-// JobKey is the key whose lock says that someone is building an index, or checking a constraint.
-func JobKey(id ID) base.Key { return base.Key(appendNumber([]byte(jobPrefix), id)) }
+// LockKey is the key whose lock stands for an object: an index being built, a constraint being checked, or a table
+// under LOCK TABLE.
+func LockKey(id ID) base.Key { return base.Key(appendNumber([]byte(lockPrefix), id)) }
 
 // SequenceKey is where a sequence's position is kept.
 func (t *Table) SequenceKey() base.Key {

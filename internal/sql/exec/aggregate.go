@@ -137,7 +137,7 @@ func (a *Aggregate) Run(c *Context, emit func() error) error {
 	run := a.Input.Run
 	if scan, ok := a.Input.(*Scan); ok && a.Tallies != nil {
 		run = func(c *Context, emit func() error) error {
-			return scan.tally(c, a.Tallies, func(totals []row.Total) (err error) {
+			return scan.run(c, a.Tallies, func(totals []row.Total) (err error) {
 				for i := 0; i < len(a.Calls) && err == nil; i++ {
 					err = a.Calls[i].merge(c, states[i], &totals[i])
 				}

@@ -6,6 +6,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
 )
 
 // Insert writes a row for each of its input's, and emits those that it wrote, in Target.Row.
@@ -22,13 +23,14 @@ type OnConflict struct {
 	Existing, Excluded []Slot  // each consecutive
 	Set                []*Expr // for each column; nil leaves it alone
 	Where              *Expr
+	Updated            Slot // is 0 for a row that was inserted, and 1 for one that was updated
 }
 
 // Parts implements Node.
 func (n *Insert) Parts() Parts {
 	p := Parts{Inputs: []Node{n.Input}, Exprs: n.Columns, Makes: n.Target.Row}
 	if on := n.Conflict; on != nil {
-		p.Exprs, p.Makes = slices.Concat(p.Exprs, on.Set, []*Expr{on.Where}), slices.Concat(p.Makes, on.Existing, on.Excluded)
+		p.Exprs, p.Makes = slices.Concat(p.Exprs, on.Set, []*Expr{on.Where}), slices.Concat(p.Makes, on.Existing, on.Excluded, []Slot{on.Updated})
 	}
 	return p
 }
@@ -121,6 +123,9 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 			}
 		}
 		written := conflict < 0
+		if c.slots[n.Conflict.Updated] = types.NewInt(1); written {
+			c.slots[n.Conflict.Updated] = types.NewInt(0)
+		}
 		switch start = end; {
 		case err != nil:
 		case written:

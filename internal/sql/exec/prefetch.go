@@ -25,7 +25,7 @@ const (
 	// spanBatch is the batch for scans that may find many rows each.
 	spanBatch = 256
 	// maxFetched bounds what is read ahead for them. A span that does not fit is streamed when its turn comes.
-	maxFetched = 16384
+	maxFetched, maxFetchedBytes = 16384, 16 << 20
 )
 
 // Run implements Node.
@@ -47,8 +47,11 @@ func (p *Prefetch) Run(c *Context, emit func() error) error {
 		for i, scan := range p.Scans {
 			f := new(fetched)
 			defer func() { c.caches[scan.Cache], c.used = nil, c.used-int64(f.bytes) }()
-			if err := f.read(c, scan, wanted[i]); err != nil {
-				return err
+			// For very few spans the scan does better by itself.
+			if n := len(wanted[i]); scan.Point || n > 2 || n == 2 && scan.Wanted == nil {
+				if err := f.read(c, scan, wanted[i]); err != nil {
+					return err
+				}
 			}
 			c.caches[scan.Cache], wanted[i] = f, nil
 		}
@@ -84,15 +87,12 @@ type fetched struct {
 }
 
 func (f *fetched) read(c *Context, scan *Scan, spans []base.Span) error {
-	if !scan.Point && (len(spans) == 1 || scan.Wanted != nil && len(spans) <= 2) {
-		return nil // the scan does better by itself
-	}
 	spans = union(spans)
 	f.spans = spans
 	forward := *scan
 	forward.Reverse = false
-	err := forward.read(c, kv.Query{Spans: spans}, func(entry base.Key, r kv.Pair) error {
-		if !scan.Point && len(f.rows) == maxFetched {
+	err := forward.read(c, kv.Query{Spans: spans}, nil, func(entry base.Key, r kv.Pair) error {
+		if !scan.Point && (len(f.rows) == maxFetched || f.bytes > maxFetchedBytes) {
 			f.spans = spans[:slices.IndexFunc(spans, func(s base.Span) bool { return s.End > entry })]
 			return errEnough
 		}
@@ -104,6 +104,46 @@ func (f *fetched) read(c *Context, scan *Scan, spans []base.Span) error {
 		return nil
 	}
 	return err
+}
+
+// lastRun is what a scan read the last time that it ran in this statement.
+type lastRun struct {
+	spans    []base.Span
+	rows     *fetched
+	tooLarge bool
+}
+
+// atHand returns the rows of the spans if they have been read ahead, and otherwise nil. A scan that comes to the
+// same spans a second time, as in a subquery that no index serves, keeps their rows from then on.
+func (s *Scan) atHand(c *Context, spans []base.Span) (*fetched, error) {
+	if f, ok := c.caches[s.Cache].(*fetched); ok && f.coversAll(spans) {
+		return f, nil
+	} else if s.Point || s.Stored != 0 || s.Last == 0 {
+		return nil, nil
+	}
+	last, ok := c.caches[s.Last].(*lastRun)
+	switch {
+	case !ok:
+		c.caches[s.Last] = &lastRun{spans: spans}
+	case last.rows != nil && last.rows.coversAll(spans):
+		return last.rows, nil
+	case last.tooLarge || !slices.Equal(last.spans, spans):
+		last.spans = spans
+	default:
+		if last.rows != nil {
+			c.used -= int64(last.rows.bytes)
+		}
+		last.rows = new(fetched)
+		if err := last.rows.read(c, s, slices.Clone(spans)); err != nil || last.rows.coversAll(spans) {
+			return last.rows, err
+		}
+		c.used, last.rows, last.tooLarge = c.used-int64(last.rows.bytes), nil, true
+	}
+	return nil, nil
+}
+
+func (f *fetched) coversAll(spans []base.Span) bool {
+	return !slices.ContainsFunc(spans, func(span base.Span) bool { return !f.covers(span) })
 }
 
 func (f *fetched) covers(span base.Span) bool {

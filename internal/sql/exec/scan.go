@@ -41,6 +41,8 @@ type Scan struct {
 	Stored Slot
 	// Cache, if not 0, is where a Prefetch leaves rows.
 	Cache int
+	// Last, if not 0, is the cache in which the scan remembers its last run.
+	Last int
 }
 
 // KeyRange is conditions on an index's first columns: some are equal to values, and the next is bounded.
@@ -159,24 +161,35 @@ func (s *Scan) expand(c *Context, r *KeyRange, done int, prefix []byte, spans []
 }
 
 // Run implements Node.
-func (s *Scan) Run(c *Context, emit func() error) error {
+func (s *Scan) Run(c *Context, emit func() error) error { return s.run(c, nil, nil, emit) }
+
+// run is Run, except that the ranges may count rows into tallies, for merge, instead of sending them.
+func (s *Scan) run(c *Context, tallies []row.Tally, merge func([]row.Total) error, emit func() error) error {
 	spans, err := s.spans(c, nil)
 	if err != nil {
 		return err
 	}
-	visit := s.emitting(c, emit)
-	if f, ok := c.caches[s.Cache].(*fetched); ok && !slices.ContainsFunc(spans, func(span base.Span) bool { return !f.covers(span) }) {
+	visit := func(_ base.Key, r kv.Pair) error {
+		if err := c.tick(); err != nil {
+			return err
+		} else if ok, err := s.load(c, r.Key, r.Row); !ok {
+			return err
+		}
+		return emit()
+	}
+	if f, err := s.atHand(c, spans); err != nil {
+		return err
+	} else if f != nil {
 		return f.visit(spans, s.Reverse, visit)
 	}
-	wanted := 0
-	if s.Wanted != nil {
+	q := kv.Query{Spans: spans, Sieve: s.sieve(c, tallies)}
+	if s.Wanted != nil && !q.Sieve.Counts() {
 		v, err := s.Wanted.Eval(c)
 		if n := v.Int(); err == nil && n > 0 && n < batchRows {
-			wanted = int(n)
+			q.Limit = int(n)
 		}
 	}
-	sieve, _ := s.sieve(c)
-	return s.read(c, kv.Query{Spans: spans, Limit: wanted, Sieve: sieve}, visit)
+	return s.read(c, q, merge, visit)
 }
 
 // load puts a row into the slots, and reports whether it passes the filter.
@@ -206,7 +219,7 @@ func (s *Scan) txn(c *Context) kv.Txn {
 type visitor func(entry base.Key, r kv.Pair) error
 
 // read visits the rows in a query's spans.
-func (s *Scan) read(c *Context, q kv.Query, visit visitor) error {
+func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit visitor) error {
 	if len(q.Spans) == 0 {
 		return nil
 	}
@@ -217,7 +230,7 @@ func (s *Scan) read(c *Context, q kv.Query, visit visitor) error {
 		}
 	}
 	if !s.Point {
-		return s.readSpans(c, q, nil, visit)
+		return s.readSpans(c, q, merge, visit)
 	} else if s.Reverse {
 		slices.Reverse(q.Spans)
 	}

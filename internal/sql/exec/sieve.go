@@ -1,8 +1,6 @@
 package exec
 
 import (
-	"regionfast/internal/base"
-	"regionfast/internal/kv"
 	"regionfast/internal/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
@@ -21,18 +19,20 @@ type Condition struct {
 // maxConditions bounds a clause, which a range goes through one by one for every row.
 const maxConditions = 32
 
-// sieve returns the clauses that the ranges are to apply, and whether that is all of Clauses.
-func (s *Scan) sieve(c *Context) (sieve *row.Sieve, all bool) {
-	if s.Clauses == nil {
-		return nil, true
+// sieve returns what the ranges are to do, or nil. They can count only if they can apply every clause.
+func (s *Scan) sieve(c *Context, tallies []row.Tally) *row.Sieve {
+	if s.Clauses == nil && tallies == nil {
+		return nil
 	}
-	sieve = new(row.Sieve)
+	sieve := &row.Sieve{Tallies: tallies}
 	for _, clause := range s.Clauses {
 		if conditions, ok := evalClause(c, clause); ok {
 			sieve.Clauses = append(sieve.Clauses, conditions)
+		} else {
+			sieve.Tallies = nil
 		}
 	}
-	return sieve, len(sieve.Clauses) == len(s.Clauses)
+	return sieve
 }
 
 // evalClause gives up at an error, which is the filter's to report if any row comes to it.
@@ -57,34 +57,6 @@ func evalClause(c *Context, clause []Condition) (conditions []row.Condition, ok 
 		}
 	}
 	return conditions, true
-}
-
-// tally is Run for an aggregate of one group. The ranges count what they can, and the other rows are emitted.
-func (s *Scan) tally(c *Context, tallies []row.Tally, merge func([]row.Total) error, emit func() error) error {
-	sieve, all := s.sieve(c)
-	if !all || s.Cache != 0 {
-		return s.Run(c, emit)
-	} else if sieve == nil {
-		sieve = new(row.Sieve)
-	}
-	sieve.Tallies = tallies
-	spans, err := s.spans(c, nil)
-	if err != nil || len(spans) == 0 {
-		return err
-	}
-	if _, err := s.txn(c).Snapshot(c.ctx(), s.Table.Written); err != nil {
-		return err
-	}
-	return s.readSpans(c, kv.Query{Spans: spans, Sieve: sieve}, merge, s.emitting(c, emit))
-}
-
-func (s *Scan) emitting(c *Context, emit func() error) visitor {
-	return func(_ base.Key, r kv.Pair) error {
-		if ok, err := s.load(c, r.Key, r.Row); !ok {
-			return err
-		}
-		return emit()
-	}
 }
 
 // merge takes in what a range has counted.

@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 	"sort"
+	"strings"
 
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/sqlerr"
@@ -16,6 +17,7 @@ type Window struct {
 	Order      []SortKey
 	Unit       FrameUnit
 	Start, End FrameBound
+	Exclude    Exclusion
 	Calls      []*AggregateCall
 	Carry      []Slot
 }
@@ -29,6 +31,27 @@ const (
 	RowsUnit
 	GroupsUnit
 )
+
+// Exclusion is the rows that are left out of a frame.
+type Exclusion uint8
+
+// The exclusions, numbered as the parser does.
+const (
+	ExcludeRow Exclusion = 1 << iota
+	ExcludeGroup
+	ExcludeTies
+)
+
+// kept returns the rows of a frame that are not excluded.
+func (x Exclusion) kept(at *builtin.WindowRow) (rows []int) {
+	for i := at.FrameStart; i < at.FrameEnd; i++ {
+		peer := at.PeerStart <= i && i < at.PeerEnd
+		if !peer || x == ExcludeRow && i != at.Index || x == ExcludeTies && i == at.Index {
+			rows = append(rows, i)
+		}
+	}
+	return rows
+}
 
 // FrameBound is one end of a frame. The zero FrameBound is CURRENT ROW.
 type FrameBound struct {
@@ -144,9 +167,16 @@ func (w *Window) compute(c *Context, p partition, at *builtin.WindowRow, call *A
 	if err := c.tick(); err != nil {
 		return types.Null, err
 	}
+	position := func(row int) int { return p.first + row }
+	if w.Exclude != 0 && (call.Func.Window == nil || strings.HasSuffix(call.Func.Name, "_value")) {
+		// A function that looks at the frame is shown one with the gaps closed, and the current row before it.
+		rows, closed := append([]int{at.Index}, w.Exclude.kept(at)...), builtin.WindowRow{FrameStart: 1}
+		closed.Rows, closed.FrameEnd = len(rows), len(rows)
+		at, state, position = &closed, new(running), func(row int) int { return p.first + rows[row] }
+	}
 	if call.Func.Window != nil {
 		at.Arg = func(row, arg int) (types.Value, error) {
-			p.load(c, w.Carry, p.first+row)
+			p.load(c, w.Carry, position(row))
 			return call.Args[arg].Eval(c)
 		}
 		return call.Func.Window(at)
@@ -155,7 +185,7 @@ func (w *Window) compute(c *Context, p partition, at *builtin.WindowRow, call *A
 		*state = running{call.start(), at.FrameStart, at.FrameStart}
 	}
 	for ; state.end < at.FrameEnd; state.end++ {
-		p.load(c, w.Carry, p.first+state.end)
+		p.load(c, w.Carry, position(state.end))
 		kept, err := call.add(c, state.accumulation)
 		if c.used -= int64(kept); err != nil { // no more than the partition, which is counted
 			return types.Null, err

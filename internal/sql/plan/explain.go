@@ -76,6 +76,8 @@ func describe(n node) (title string, details []string) {
 		}
 	case *exec.Insert:
 		title = "Insert on " + n.Target.Table.Name
+	case *exec.Merge:
+		title = "Merge on " + n.Target.Table.Name
 	case *exec.Delete:
 		title = "Delete on " + n.Target.Table.Name
 	case *exec.VirtualScan:

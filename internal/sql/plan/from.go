@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -105,7 +106,7 @@ func (b *builder) namedItem(name *pg.RangeVar, outer *scope) item {
 }
 
 func (b *builder) newScan(table *catalog.Table, alias string) *exec.Scan {
-	scan := &exec.Scan{Table: table, Alias: alias, Index: table.Primary, Slots: b.newSlots(len(table.Columns)), Key: b.newSlot()}
+	scan := &exec.Scan{Table: table, Alias: alias, Index: table.Primary, Slots: b.newSlots(len(table.Columns)), Key: b.newSlot(), Last: b.newCache()}
 	b.scans = append(b.scans, scan)
 	return scan
 }
@@ -235,17 +236,17 @@ func (b *builder) join(j *pg.JoinExpr, outer, lateral *scope) item {
 	b.add(in, right.relations, right.columns)
 
 	join := &exec.Join{Left: left.root, Right: right.root}
-	var nullable []*relation
 	switch j.Jointype {
 	case pg.JoinType_JOIN_LEFT:
-		join.Kind, nullable = exec.LeftOuter, right.relations
+		join.Kind = exec.LeftOuter
+		b.nullable(&join.Right, right.relations)
 	case pg.JoinType_JOIN_RIGHT:
-		join.Kind, join.Left, join.Right, nullable = exec.LeftOuter, right.root, left.root, left.relations
+		join.Kind, join.Left, join.Right = exec.LeftOuter, right.root, left.root
+		b.nullable(&join.Right, left.relations)
 	case pg.JoinType_JOIN_FULL:
-		join.Kind, nullable = exec.FullOuter, in.relations
-	}
-	for _, r := range nullable {
-		r.noLocks = "the nullable side of an outer join"
+		join.Kind = exec.FullOuter
+		b.nullable(&join.Left, left.relations)
+		b.nullable(&join.Right, right.relations)
 	}
 	if (j.Jointype == pg.JoinType_JOIN_RIGHT || j.Jointype == pg.JoinType_JOIN_FULL) && free(right.root).meets(makes(left.root)) {
 		b.fail(nowhere, sqlerr.InvalidColumnReference, "the combining JOIN type must be INNER or LEFT for a LATERAL reference")
@@ -264,6 +265,23 @@ func (b *builder) join(j *pg.JoinExpr, outer, lateral *scope) item {
 		r.scans, r.noLocks = append(r.scans, inner.scans...), cmp.Or(r.noLocks, inner.noLocks)
 	}
 	return itemOf(result.root, b.alias(r, j.Alias))
+}
+
+// nullable notes that the relations on one side of an outer join may have no row.
+func (b *builder) nullable(side *node, relations []*relation) {
+	present := sync.OnceValue(func() *expr {
+		if scan, ok := (*side).(*exec.Scan); ok {
+			return slotExpr(scan.Key, types.Bytea)
+		}
+		p := &exec.Project{Input: *side}
+		*side = p
+		return b.projected(p, constant(types.Bool, types.NewBool(true))).ref()
+	})
+	for _, r := range relations {
+		if r.noLocks = "the nullable side of an outer join"; r.present == nil {
+			r.present = present
+		}
+	}
 }
 
 // using binds USING or NATURAL: the columns of one name are equal, and appear once, before the others.

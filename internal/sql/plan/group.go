@@ -15,6 +15,7 @@ import (
 // is only the slot of its result.
 type level struct {
 	own        slotSet // filled by its FROM clause
+	closed     bool    // what is being bound comes before the grouping, and may not call aggregates
 	aggregates []*exec.AggregateCall
 	groupings  []*expr
 	windowDefs []*pg.Node
@@ -68,11 +69,16 @@ func (s site) aggregate(n *pg.FuncCall, f *builtin.Func, args []*expr) *expr {
 	if f.Aggregate == nil {
 		s.fail(n.Location, sqlerr.WrongObjectType, "window function %s requires an OVER clause", f.Name)
 	}
-	if s.allow&allowAggregates == 0 {
-		s.fail(n.Location, sqlerr.GroupingError, "aggregate functions are not allowed in %s", s.clause)
+	owner := s.scope.levelOf(reads(call.Exprs()...))
+	if owner == nil || owner == s.level {
+		if owner = s.level; s.allow&allowAggregates == 0 {
+			owner = nil
+		}
+		read := reads(call.Exprs()...)
+		s.refuse(owner != nil && !read.empty() && !read.meets(owner.own), "an aggregate of the columns of an outer statement, here,")
 	}
-	if read := reads(call.Exprs()...); !read.empty() && !read.meets(s.level.own) {
-		s.refuse(true, "an aggregate of an outer query's columns")
+	if owner == nil || owner.closed {
+		s.fail(n.Location, sqlerr.GroupingError, "aggregate functions are not allowed in %s", s.clause)
 	}
 	if call.Distinct {
 		for _, key := range call.Order {
@@ -87,11 +93,24 @@ func (s site) aggregate(n *pg.FuncCall, f *builtin.Func, args []*expr) *expr {
 			}
 		}
 	}
-	return s.result(&s.level.aggregates, call)
+	return s.result(&owner.aggregates, call)
+}
+
+// levelOf returns the SELECT that an aggregate belongs to: the innermost of those whose columns it reads.
+func (s *scope) levelOf(read slotSet) *level {
+	for ; s != nil; s = s.outer {
+		if s.level != nil && read.meets(s.level.own) {
+			return s.level
+		}
+		if slices.ContainsFunc(s.columns, func(c *column) bool { return read.has(c.slot) }) {
+			break
+		}
+	}
+	return nil
 }
 
 // group binds GROUP BY and HAVING, and checks that all that is computed afterwards has one value for a group.
-func (s *selection) group(list []*pg.Node, having *expr, input node) node {
+func (s *selection) group(list []*pg.Node, distinct bool, having *expr, input node) node {
 	g := &exec.Aggregate{Input: input, Calls: s.level.aggregates}
 	var results slotSet
 	for _, call := range g.Calls {
@@ -100,7 +119,11 @@ func (s *selection) group(list []*pg.Node, having *expr, input node) node {
 	for _, w := range s.level.windows {
 		results.add(w.Parts().Makes...)
 	}
+	s.level.closed = true
 	sets := s.groupingSets(list)
+	if distinct {
+		sets = distinctSets(sets)
+	}
 	for _, t := range slices.Concat(sets...) {
 		if includes(g.Keys, []*expr{t.expr}) {
 			continue
@@ -108,9 +131,7 @@ func (s *selection) group(list []*pg.Node, having *expr, input node) node {
 		if reads(t.expr).meets(results) {
 			s.fail(nowhere, sqlerr.GroupingError, "aggregate functions are not allowed in GROUP BY")
 		}
-		for _, expand := range s.level.expansions {
-			s.refuse(reads(t.expr).meets(setOf(expand.Parts().Makes...)), "GROUP BY a set-returning function")
-		}
+		g.Input = s.expandFirst(g.Input, reads(t.expr), sets)
 		if volatile(t.expr) {
 			p := &exec.Project{Input: g.Input}
 			g.Input, t.expr = p, s.projected(p, t.expr).ref()
@@ -136,6 +157,31 @@ func (s *selection) group(list []*pg.Node, having *expr, input node) node {
 	return &exec.Filter{Input: g, Condition: having}
 }
 
+// expandFirst puts the set-returning calls below the grouping, if a key reads one of them.
+func (s *selection) expandFirst(input node, key slotSet, sets [][]*target) node {
+	var made, wanted slotSet
+	for _, expand := range s.level.expansions {
+		made, wanted = made.union(setOf(expand.Parts().Makes...)), wanted.union(ownReads(expand.Parts()))
+	}
+	if !key.meets(made) {
+		return input
+	}
+	for _, call := range s.level.aggregates {
+		if wanted.has(call.Slot) {
+			s.fail(nowhere, sqlerr.GroupingError, "aggregate functions are not allowed in GROUP BY")
+		}
+	}
+	for _, t := range slices.Concat(sets...) {
+		wanted = wanted.union(reads(t.expr))
+	}
+	s.refuse(!made.minus(wanted).empty(), "grouping by some set-returning functions and not by others")
+	for _, expand := range s.level.expansions {
+		expand.Input, input = input, expand
+	}
+	s.level.expansions, s.level.own = nil, s.level.own.union(made)
+	return input
+}
+
 func (s *selection) checkGrouped(exprs, keys []*expr) {
 	var grouped slotSet
 	for _, key := range keys {
@@ -153,10 +199,14 @@ func (s *selection) checkGrouped(exprs, keys []*expr) {
 				matched++
 			}
 		}
+		if matched < len(r.table.Primary.Uses) {
+			continue
+		}
 		for _, c := range r.columns {
-			if matched == len(r.table.Primary.Uses) {
-				grouped.add(c.slot)
-			}
+			grouped.add(c.slot)
+		}
+		for _, scan := range r.scans {
+			grouped.add(scan.Key)
 		}
 	}
 	loose := s.level.own.minus(grouped)
@@ -183,7 +233,8 @@ const (
 	frameUnbounded = 0x20 | 0x80
 	framePreceding = 0x800
 	frameFollowing = 0x2000
-	frameExclude   = 0x38000
+
+	frameExcludeShift = 15
 )
 
 // namedWindow returns a window with what it inherits, of which there are at most so many to come.
@@ -213,9 +264,8 @@ func (s site) namedWindow(def *pg.WindowDef, defs []*pg.Node) *pg.WindowDef {
 // window returns the operator for a window, which calls over the same window share.
 func (s site) window(def *pg.WindowDef) *exec.Window {
 	def = s.namedWindow(def, s.level.windowDefs)
-	s.refuse(def.FrameOptions&frameExclude != 0, "EXCLUDE in a window frame")
 	inside := s.within("window definitions", allowAggregates)
-	w := &exec.Window{Order: inside.sortBy(def.OrderClause)}
+	w := &exec.Window{Order: inside.sortBy(def.OrderClause), Exclude: exec.Exclusion(def.FrameOptions >> frameExcludeShift & 7)}
 	for _, n := range def.PartitionClause {
 		w.Partition = append(w.Partition, exec.SortKey{Expr: s.comparable(inside.expr(n), "equality")})
 	}
@@ -231,7 +281,7 @@ func (s site) window(def *pg.WindowDef) *exec.Window {
 		return a.Unbounded == b.Unbounded && a.Preceding == b.Preceding && equal(a.Offset, b.Offset)
 	}
 	for _, o := range s.level.windows {
-		if sameKeys(o.Partition, w.Partition) && sameKeys(o.Order, w.Order) && o.Unit == w.Unit && same(o.Start, w.Start) && same(o.End, w.End) {
+		if sameKeys(o.Partition, w.Partition) && sameKeys(o.Order, w.Order) && o.Unit == w.Unit && o.Exclude == w.Exclude && same(o.Start, w.Start) && same(o.End, w.End) {
 			return o
 		}
 	}

@@ -104,6 +104,8 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 		b.optimizeUpdate(n, d.need)
 	case *exec.Delete:
 		b.optimizeSource(&n.Source, d.need.union(ownReads(n.Parts())))
+	case *exec.Merge:
+		n.Input = b.optimized(n.Input, ownReads(n.Parts()))
 	case *exec.Insert:
 		n.Input = b.optimized(n.Input, ownReads(n.Parts()))
 	case *exec.Recursive:

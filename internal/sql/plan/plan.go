@@ -139,7 +139,7 @@ func (b *builder) parse(sql string) *pg.Node {
 	return statements[0].Node
 }
 
-// Statement plans a SELECT, INSERT, UPDATE or DELETE.
+// Statement plans a SELECT, INSERT, UPDATE, DELETE or MERGE.
 func Statement(o Options, statement *pg.Node) (*exec.Plan, error) {
 	return build(o, func(b *builder) *exec.Plan { return b.finish(b.statement(statement, new(scope))) })
 }
@@ -175,6 +175,8 @@ func (b *builder) statement(n *pg.Node, outer *scope) *query {
 		return b.with(s.UpdateStmt.WithClause, outer, func(in *scope) *query { return b.update(s.UpdateStmt, in) })
 	case *pg.Node_DeleteStmt:
 		return b.with(s.DeleteStmt.WithClause, outer, func(in *scope) *query { return b.delete(s.DeleteStmt, in) })
+	case *pg.Node_MergeStmt:
+		return b.with(s.MergeStmt.WithClause, outer, func(in *scope) *query { return b.merge(s.MergeStmt, in) })
 	}
 	b.refuse(true, Describe(n))
 	return nil

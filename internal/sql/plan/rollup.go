@@ -46,7 +46,7 @@ func (s *selection) setsOf(n *pg.Node) (sets [][]*target) {
 	case n.GetRowExpr().GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST:
 		return s.groupingSets(n.GetRowExpr().Args)
 	case set == nil:
-		return [][]*target{{s.find(n, s.within("GROUP BY", 0), "equality")}}
+		return [][]*target{{s.find(n, s.within("GROUP BY", allowSets), "equality")}}
 	case set.Kind != pg.GroupingSetKind_GROUPING_SET_SETS:
 		sets = [][]*target{nil}
 	}
@@ -129,4 +129,19 @@ func (s *selection) bySets(g *exec.Aggregate, sets [][]*target, above []*expr) {
 	}
 	s.refuse(reads(above...).meets(s.level.own), "reading a column other than as a whole key, with grouping sets")
 	g.Input, g.Keys = p, append(g.Keys, current)
+}
+
+// distinctSets drops the sets that have the same keys as an earlier one.
+func distinctSets(sets [][]*target) (kept [][]*target) {
+	var seen [][]*expr
+	for _, set := range sets {
+		var keys []*expr
+		for _, t := range set {
+			keys = append(keys, t.expr)
+		}
+		if !slices.ContainsFunc(seen, func(o []*expr) bool { return includes(o, keys) && includes(keys, o) }) {
+			seen, kept = append(seen, keys), append(kept, set)
+		}
+	}
+	return kept
 }

@@ -44,7 +44,10 @@ type relation struct {
 	table        *catalog.Table // if it is one
 	scans        []*exec.Scan   // as in query
 	noLocks      string
-	scalar       bool // it is a function of one column, which its name stands for
+	xmax         *column // in the RETURNING of an upsert
+	// present, on the nullable side of an outer join, returns what is NULL where the join found no row.
+	present func() *expr
+	scalar  bool // it is a function of one column, which its name stands for
 }
 
 // scope is the names that one level of a statement can see.
@@ -53,7 +56,8 @@ type scope struct {
 	relations []*relation
 	columns   []*column // those that need no qualifier, in the order of *
 	ctes      []*cte
-	nested    bool // it is inside another statement
+	level     *level // of a SELECT, once its FROM clause is bound
+	nested    bool   // it is inside another statement
 }
 
 func (s *scope) inner() *scope { return &scope{outer: s, nested: true} }
@@ -172,7 +176,7 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 	}
 	if len(names) > 1 {
 		r := s.qualifier(names[:len(names)-1], ref.Location)
-		c := cmp.Or(s.named(r.columns, name, ref.Location), r.tableOID(name))
+		c := cmp.Or(s.named(r.columns, name, ref.Location), r.systemColumn(name))
 		if c == nil {
 			s.refuseSystemColumn(name, r)
 			s.fail(ref.Location, sqlerr.UndefinedColumn, "column %s.%s does not exist", r.name, name)
@@ -182,15 +186,19 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 	for in := s.scope; in != nil; in = in.outer {
 		if c := s.named(in.columns, name, ref.Location); c != nil {
 			return c
-		} else if len(in.relations) == 1 && in.relations[0].tableOID(name) != nil {
-			return in.relations[0].tableOID(name)
+		} else if len(in.relations) == 1 && in.relations[0].systemColumn(name) != nil {
+			return in.relations[0].systemColumn(name)
 		}
 	}
 	return nil
 }
 
-// tableOID returns the system column of that name, which pg_dump reads from the tables of pg_catalog.
-func (r *relation) tableOID(name string) *column {
+// systemColumn returns one of the two that there are: tableoid, which pg_dump reads from the tables of pg_catalog,
+// and xmax, which is how applications ask whether an upsert inserted.
+func (r *relation) systemColumn(name string) *column {
+	if name == "xmax" {
+		return r.xmax
+	}
 	if name != "tableoid" || r.table == nil || r.table.Parent != catalog.PgCatalog {
 		return nil
 	}
@@ -211,7 +219,9 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 	if c := s.findColumn(ref); c != nil {
 		return c.ref()
 	}
-	if isStar(ref) {
+	if isStar(ref) && len(ref.Fields) > 1 {
+		return s.qualifier(Strings(ref.Fields[:len(ref.Fields)-1]), ref.Location).row()
+	} else if isStar(ref) {
 		return wholeRow(s.star(ref))
 	}
 	name := Strings(ref.Fields)[0]
@@ -225,7 +235,16 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 	if r.scalar {
 		return r.columns[0].ref()
 	}
-	return wholeRow(r.columns)
+	return r.row()
+}
+
+// row returns a relation's row as one value. One that an outer join has made up is NULL, and not a row of NULLs.
+func (r *relation) row() *expr {
+	e := wholeRow(r.columns)
+	if r.present == nil {
+		return e
+	}
+	return &expr{Op: exec.Case, Type: e.Type, Args: []*expr{boolean(exec.IsNull, r.present()), constant(e.Type, types.Null), e}}
 }
 
 func wholeRow(columns []*column) *expr {

@@ -132,14 +132,16 @@ type sortKey struct {
 }
 
 func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
-	b.refuse(s.GroupDistinct, "GROUP BY DISTINCT")
 	in := outer.inner()
 	root := cmp.Or[node](b.from(s.FromClause, in), exec.OneEmptyRow)
 	level := &level{own: makes(root), windowDefs: s.WindowClause}
 	sel := &selection{site: site{builder: b, scope: in, level: level, allow: allowAggregates | allowWindows | allowSets}}
+	in.level = level
 	sel.targetList(s.TargetList)
 	if s.WhereClause != nil {
+		level.closed = true
 		root = &exec.Filter{Input: root, Condition: b.site(in, "WHERE").condition(s.WhereClause, "WHERE")}
+		level.closed = false
 	}
 	var having *expr
 	if s.HavingClause != nil {
@@ -150,7 +152,7 @@ func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
 
 	q := &query{command: "SELECT"}
 	if s.GroupClause != nil || having != nil || level.aggregates != nil || level.groupings != nil {
-		root, q.noLocks = sel.group(s.GroupClause, having, root), "aggregate functions"
+		root, q.noLocks = sel.group(s.GroupClause, s.GroupDistinct, having, root), "aggregate functions"
 	}
 	for _, w := range level.windows {
 		w.Input, root, q.noLocks = root, w, "window functions"

@@ -118,14 +118,7 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 	table := b.written(s.Relation, "INSERT")
 	n := &exec.Insert{Input: exec.OneEmptyRow, Target: b.target(table), Columns: make([]*expr, len(table.Columns))}
 	ordinals := b.insertColumns(table, s.Cols)
-	count := func(given int) {
-		if given > len(ordinals) {
-			b.fail(nowhere, sqlerr.SyntaxError, "INSERT has more expressions than target columns")
-		} else if given < len(ordinals) && s.Cols != nil {
-			b.fail(nowhere, sqlerr.SyntaxError, "INSERT has more target columns than expressions")
-		}
-		ordinals = ordinals[:given]
-	}
+	count := func(given int) { ordinals = b.givenColumns(ordinals, given, s.Cols != nil) }
 	switch source := s.SelectStmt.GetSelectStmt(); {
 	case source == nil:
 	case source.ValuesLists != nil && source.SortClause == nil && source.LimitCount == nil && source.LimitOffset == nil && source.WithClause == nil && source.LockingClause == nil:
@@ -141,15 +134,32 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 		}
 		n.Input = q.root
 	}
-	for i, c := range table.Columns {
-		if n.Columns[i] == nil || c.Identity != 0 && s.Override == pg.OverridingKind_OVERRIDING_USER_VALUE {
-			n.Columns[i] = b.defaultOf(table, c)
-		}
-	}
+	b.fillDefaults(table, n.Columns, s.Override)
+	returned := b.shown(table, n.Target.Row, s.Relation)
 	if s.OnConflictClause != nil {
 		n.Conflict = b.onConflict(s.OnConflictClause, n.Target, s.Relation, outer)
+		n.Conflict.Updated = b.newSlot()
+		returned.xmax = &column{name: "xmax", typ: types.Oid, slot: n.Conflict.Updated}
 	}
-	return b.returning("INSERT", n, s.ReturningList, b.scopeOf(outer, b.shown(table, n.Target.Row, s.Relation)))
+	return b.returning("INSERT", n, s.ReturningList, b.scopeOf(outer, returned))
+}
+
+// givenColumns returns those of an INSERT's columns for which it has values.
+func (b *builder) givenColumns(ordinals []int, given int, named bool) []int {
+	if given > len(ordinals) {
+		b.fail(nowhere, sqlerr.SyntaxError, "INSERT has more expressions than target columns")
+	} else if given < len(ordinals) && named {
+		b.fail(nowhere, sqlerr.SyntaxError, "INSERT has more target columns than expressions")
+	}
+	return ordinals[:given]
+}
+
+func (b *builder) fillDefaults(table *catalog.Table, values []*expr, override pg.OverridingKind) {
+	for i, c := range table.Columns {
+		if values[i] == nil || c.Identity != 0 && override == pg.OverridingKind_OVERRIDING_USER_VALUE {
+			values[i] = b.defaultOf(table, c)
+		}
+	}
 }
 
 func (b *builder) insertValues(n *exec.Insert, lists []*pg.Node, ordinals []int, override pg.OverridingKind, outer *scope) {

@@ -246,8 +246,10 @@ SELECT d, (SELECT name FROM d WHERE d.id = e.d) FROM e GROUP BY d
 	3 | tech
 	NULL | NULL
 	SELECT 3
-differs: SELECT (SELECT max(e.id)) FROM e
-	ERROR 0A000
+SELECT (SELECT max(e.id)) FROM e
+	max:int4
+	5
+	SELECT 1
 SELECT d, sum(pay), grouping(d) FROM e WHERE d IS NOT NULL GROUP BY ROLLUP (d)
 	d:int4 | sum:numeric | grouping:int4
 	2 | 250.50 | 0

@@ -1,0 +1,75 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Merge does for each row of its input the first clause that applies, and emits if that writes. The input is
+// the source, left-joined to the target.
+type Merge struct {
+	Source
+	Target  *Target
+	Clauses []MergeClause
+}
+
+// MergeClause is one WHEN.
+type MergeClause struct {
+	Matched bool
+	When    *Expr
+	Command string  // "INSERT", "UPDATE", "DELETE", or empty for DO NOTHING
+	Values  []*Expr // as Insert.Columns or Update.Set
+}
+
+// Parts implements Node.
+func (m *Merge) Parts() Parts {
+	p := Parts{Inputs: []Node{m.Input}, Reads: append(slices.Clip(m.Scan.Slots), m.Scan.Key), Makes: m.Target.Row}
+	for _, clause := range m.Clauses {
+		p.Exprs = append(append(p.Exprs, clause.When), clause.Values...)
+	}
+	return p
+}
+
+// Run implements Node.
+func (m *Merge) Run(c *Context, emit func() error) error {
+	return m.Input.Run(c, func() error {
+		for _, clause := range m.Clauses {
+			if clause.Matched == c.slots[m.Scan.Key].IsNull() {
+				continue
+			}
+			if applies, err := clause.When.Holds(c); err != nil || applies && clause.Command == "" {
+				return err
+			} else if !applies {
+				continue
+			}
+			if err := m.write(c, clause); err != nil {
+				return err
+			}
+			return emit()
+		}
+		return nil
+	})
+}
+
+func (m *Merge) write(c *Context, clause MergeClause) error {
+	if !clause.Matched {
+		if err := (&Insert{Target: m.Target, Columns: clause.Values}).propose(c); err != nil {
+			return err
+		}
+		return m.Target.write(c, oldRow{})
+	}
+	old := m.old(c)
+	if c.writes.touched(old.key) {
+		return sqlerr.New(sqlerr.CardinalityViolation, "MERGE command cannot affect row a second time").
+			WithHint("Ensure that not more than one source row matches any one target row.")
+	}
+	if c.ask(kv.Op{Kind: kv.Lock, Key: old.key}, question{}); clause.Command == "DELETE" {
+		return m.Target.remove(c, old)
+	}
+	if err := m.Target.compute(c, old, clause.Values); err != nil {
+		return err
+	}
+	return m.Target.write(c, old)
+}

@@ -1,0 +1,50 @@
+package plan
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+)
+
+var mergeCommands = map[pg.CmdType]string{pg.CmdType_CMD_INSERT: "INSERT", pg.CmdType_CMD_UPDATE: "UPDATE", pg.CmdType_CMD_DELETE: "DELETE"}
+
+func (b *builder) merge(s *pg.MergeStmt, outer *scope) *query {
+	b.refuse(outer.nested, "MERGE inside another statement")
+	b.refuse(s.ReturningList != nil, "MERGE with RETURNING")
+	table := b.written(s.Relation, "MERGE")
+	m := &exec.Merge{Source: exec.Source{Scan: b.newScan(table, s.Relation.Alias.GetAliasname())}, Target: b.target(table)}
+	source := outer.inner()
+	join := &exec.Join{Left: b.from([]*pg.Node{s.SourceRelation}, source), Right: m.Scan}
+	both := b.scopeOf(outer, b.shown(table, m.Scan.Slots, s.Relation))
+	b.add(both, source.relations, source.columns)
+	m.Input, join.On = join, b.site(both, "JOIN conditions").condition(s.JoinCondition, "JOIN/ON")
+
+	exhausted := map[bool]bool{}
+	for _, n := range s.MergeWhenClauses {
+		when := n.GetMergeWhenClause()
+		b.refuse(when.MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE, "WHEN NOT MATCHED BY SOURCE")
+		clause, in := exec.MergeClause{Matched: when.MatchKind == pg.MergeMatchKind_MERGE_WHEN_MATCHED, Command: mergeCommands[when.CommandType]}, both
+		if exhausted[clause.Matched] {
+			b.fail(nowhere, sqlerr.SyntaxError, "unreachable WHEN clause specified after unconditional WHEN clause")
+		}
+		if !clause.Matched {
+			in, join.Kind = source, exec.LeftOuter
+		}
+		if exhausted[clause.Matched] = when.Condition == nil; when.Condition != nil {
+			clause.When = b.site(in, "MERGE WHEN conditions").condition(when.Condition, "WHEN")
+		}
+		switch b.need(table, writePrivileges[clause.Command]); clause.Command {
+		case "UPDATE":
+			clause.Values = b.site(in, "UPDATE").assignments(when.TargetList, table, m.Scan.Slots)
+		case "INSERT":
+			clause.Values = make([]*expr, len(table.Columns))
+			for i, at := range b.givenColumns(b.insertColumns(table, when.TargetList), len(when.Values), when.TargetList != nil) {
+				clause.Values[at] = b.site(in, "VALUES").value(when.Values[i], table, table.Columns[at], when.Override)
+			}
+			b.fillDefaults(table, clause.Values, when.Override)
+		}
+		m.Clauses = append(m.Clauses, clause)
+	}
+	return &query{root: m, command: "MERGE", silent: true}
+}
