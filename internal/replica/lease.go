@@ -259,7 +259,7 @@ func (l *leader) end() {
 		s.turnAway(q)
 	}
 	l.parked = nil
-	l.setMoving(false)
+	l.stopMoving()
 	if l.published != nil {
 		l.publish(false)
 	}

@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// maxMoving bounds a shard's ranges that are changing replicas or leaseholder at once. A move takes about
-	// a second, nearly all of it waiting, so a node does some two thousand a second.
-	maxMoving = 256
+	// maxMoving bounds a shard's ranges that are changing replicas at once. A move takes a second or two, nearly
+	// all of it waiting. With many more, a busy cluster's queues outgrow its time-outs: see journal/placement.md.
+	maxMoving = 32
+	// maxYielding is the same, if only the lease moves.
+	maxYielding = 256
 	// maxSplits bounds the ranges that one entry starts.
 	maxSplits = 1000
 	// measureEvery is how many bytes are written between looks at a range's size, which take 100 µs each.
@@ -82,15 +84,19 @@ func (l *leader) whole() bool {
 	return placement.Settled(l.Descriptor, l.currentTargets()) && !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.current })
 }
 
-func (l *leader) setMoving(moving bool) bool {
-	switch s := l.shard; {
+// startMoving counts the range among those that are moving, unless so many already are.
+func (l *leader) startMoving(most int) bool {
 	// A move that a new leader finds half done goes on at once: the range cannot split until it is over.
-	case moving && !l.moving && (s.moving < maxMoving || l.Descriptor.Joint()):
+	if s := l.shard; !l.moving && (s.moving < most || l.Descriptor.Joint()) {
 		l.moving, s.moving = true, s.moving+1
-	case !moving && l.moving:
-		l.moving, s.moving = false, s.moving-1
 	}
 	return l.moving
+}
+
+func (l *leader) stopMoving() {
+	if l.moving {
+		l.moving, l.shard.moving = false, l.shard.moving-1
+	}
 }
 
 // tendShape takes the range one step towards where placement wants it, and reports whether it must be
@@ -109,11 +115,18 @@ func (l *leader) tendShape() (unfinished bool) {
 	// A leader that stays finishes its moves first; one that is on its way out must leave before they end.
 	handOver = handOver && (next == nil || self.Role == directory.Outgoing || !s.cluster.Node(l.id.Node()).Fit)
 	if handOver && self.Role != directory.Outgoing && s.cluster.Node(l.id.Node()).Fit && !l.mayTakeOver(heir) {
-		return l.setMoving(false)
+		l.stopMoving()
+		return false
 	}
 	filling := slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool { return r.Role == directory.Learner && s.live(r.ID.Node()) })
-	if !l.setMoving(next != nil || handOver || filling) && (next != nil || handOver) {
+	switch {
+	case handOver && !l.startMoving(maxYielding), !handOver && next != nil && !l.startMoving(maxMoving):
 		return true
+	case handOver || next != nil:
+	case filling:
+		l.startMoving(maxMoving)
+	default:
+		l.stopMoving()
 	}
 	switch {
 	case handOver:
