@@ -47,18 +47,23 @@ type source struct {
 	have    uint64
 	known   uint64 // what its last ping said that there is
 	had     uint64 // have, at that time
+	gap     bool   // a batch has come that does not follow on
 	askedAt time.Duration
 }
 
 // batch holds what is current of the changes in (After, Through], or asks for all after After.
+//
+// A batch that is missed is most often only late, and sending it twice would make the queue longer still. So a
+// node first sounds the publisher, whose empty answer waits in the same queue, and shows a gap if there is one.
 type batch struct {
-	Ask            bool
+	Ask, Sound     bool
 	After, Through uint64
 	Entries        []Entry
 }
 
 func (b *batch) Code(c *codec.Coder) {
 	c.Bool(&b.Ask)
+	c.Bool(&b.Sound)
 	codec.Uint(c, &b.After)
 	codec.Uint(c, &b.Through)
 	codec.Slice(c, &b.Entries, (*Entry).Code)
@@ -120,17 +125,30 @@ func (d *Directory) source(of base.Process) *source {
 	return s
 }
 
-// Heard takes a node's gossip of how many changes it has sent. A ping can overtake a batch, so it asks
-// only for what the ping before had already promised, and only if no batch has come in order since.
+// Heard takes a node's gossip of how many changes it has sent. A ping can overtake a batch, so it minds
+// only what the ping before had already promised, and only if no batch has come in order since.
 func (d *Directory) Heard(from base.Process, published uint64) {
 	d.sourcesMu.Lock()
 	defer d.sourcesMu.Unlock()
-	s, now := d.source(from), d.cfg.Host.Now()
-	if (s.have < s.known && s.have == s.had || s.known == 0 && s.have < published) && now-s.askedAt >= askEvery {
-		s.askedAt = now
-		d.cfg.Network.Send(from.Node, host.Live, host.DirectoryPort, codec.Append(nil, &batch{Ask: true, After: s.have}))
+	s := d.source(from)
+	switch stuck := s.have < s.known && s.have == s.had; {
+	case stuck && s.gap, s.known == 0 && s.have < published:
+		d.ask(from.Node, s)
+	case stuck:
+		d.send(from.Node, &batch{Sound: true})
 	}
 	s.known, s.had = published, s.have
+}
+
+func (d *Directory) ask(node base.NodeID, s *source) {
+	if now := d.cfg.Host.Now(); now-s.askedAt >= askEvery {
+		s.askedAt = now
+		d.send(node, &batch{Ask: true, After: s.have})
+	}
+}
+
+func (d *Directory) send(to base.NodeID, b *batch) {
+	d.cfg.Network.Send(to, host.Live, host.DirectoryPort, codec.Append(nil, b))
 }
 
 // Receive takes a message for host.DirectoryPort.
@@ -142,6 +160,9 @@ func (d *Directory) Receive(from base.Process, message []byte) {
 	if b.Ask {
 		d.answer(from.Node, b.After)
 		return
+	} else if sent := d.Published(); b.Sound {
+		d.send(from.Node, &batch{After: sent, Through: sent})
+		return
 	}
 	for _, e := range b.Entries { // a copy each, so that one entry does not keep its whole batch alive
 		if d.Learn(&e) {
@@ -150,7 +171,10 @@ func (d *Directory) Receive(from base.Process, message []byte) {
 	}
 	d.sourcesMu.Lock()
 	defer d.sourcesMu.Unlock()
-	if s := d.source(from); b.After <= s.have {
+	s := d.source(from)
+	if s.gap = b.After > s.have; s.gap {
+		d.ask(from.Node, s)
+	} else {
 		s.have = max(s.have, b.Through)
 	}
 }
@@ -162,5 +186,5 @@ func (d *Directory) answer(to base.NodeID, after uint64) {
 			b.Entries = append(b.Entries, *e)
 		}
 	}
-	d.cfg.Network.Send(to, host.Live, host.DirectoryPort, codec.Append(nil, &b))
+	d.send(to, &b)
 }
