@@ -163,7 +163,10 @@ func (s *shard) dispatch(from base.Process, m *message) {
 func (r *replica) receive(from base.Process, m *message) {
 	switch m.Kind {
 	case raftMessage:
-		r.onRaft(m)
+		// A late word from a leader's earlier run would bind the follower to the present one, which may never release it.
+		if peer := r.shard.view.Peers[from.Node]; m.Type != raftpb.MsgApp && m.Type != raftpb.MsgHeartbeat || peer.Given == 0 || peer.Run == from.Run {
+			r.onRaft(m)
+		}
 	case released:
 		r.onReleased(m)
 	case vouch:
