@@ -84,6 +84,9 @@ a second after two nodes had joined, and the simulator goes on reporting it.
 **Time waits for a node that was decommissioned,** in 2 of 12,000 seeds. In both, one node still held three slots and all restarted in doubt, so a cold
 start needed every node; and none knew of the removal. We suspect that the roster's change had not been synced anywhere. The status says whom it waits for.
 
+**A range of three stays without a leader after an old disk,** in 1 of 4,000 seeds (228, at commit e235c02). All three have the floor (3, 34). The one replica that
+meets it is neither bound nor in doubt, and yet does not campaign. The cause is not known.
+
 ## Found by review, and then taught to the simulator
 
 The simulator had missed these, so each became a new kind of statement or a new check.
