@@ -75,6 +75,9 @@ campaign. *Fix:* a replica that is a learner, as far as it knows what has commit
 up and campaigned because its own log was better. The winner handed the lease home again. *Fix:* a request for a term that has begun starts nothing.
 *Test:* `TestAHeldRequestDoesNotUpsetAHandover`.
 
+**The only replica that could win never campaigned again.** *Cause:* its turn came while its disk was stalled, and the stall ended before anything that
+wakes replicas had noticed it. *Fix:* a stalled replica looks again. *Test:* none of its own yet; seed 228 at commit e235c02 fails without the fix and passes with it.
+
 ### Open
 
 **With three regions, the loss of one while a slot of time is on the move stops the cluster** until the region is back or an operator forces time. The region
@@ -83,9 +86,6 @@ a second after two nodes had joined, and the simulator goes on reporting it.
 
 **Time waits for a node that was decommissioned,** in 2 of 12,000 seeds. In both, one node still held three slots and all restarted in doubt, so a cold
 start needed every node; and none knew of the removal. We suspect that the roster's change had not been synced anywhere. The status says whom it waits for.
-
-**A range of three stays without a leader after an old disk,** in 1 of 4,000 seeds (228, at commit e235c02). All three have the floor (3, 34). The one replica that
-meets it is neither bound nor in doubt, and yet does not campaign. The cause is not known.
 
 ## Found by review, and then taught to the simulator
 

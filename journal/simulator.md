@@ -32,7 +32,7 @@ equal hashes. The first version cost 0.14 s of CPU a seed (1,500 seeds, 204 s), 
 | With torn copies | 4,000 | 3 | a log without rows; a record that outlived its leases |
 | The same, after those | 16,000 | 4 | a `Get` after a decline, a learner's floor, endless handovers, a region lost while a slot moved |
 
-Nine of the fourteen [bugs](bugs.md) that were mended were ranges that stayed down, and five were in the way back from an old disk. A new kind of fault or statement
+Ten of the fifteen [bugs](bugs.md) that were mended were ranges that stayed down, and five were in the way back from an old disk. A new kind of fault or statement
 found more for its cost than more seeds did, but the last row is seeds alone.
 
 ## Wrong guesses, and what planted bugs showed

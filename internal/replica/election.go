@@ -148,7 +148,9 @@ func (r *replica) tendElection() {
 		r.onVoteRequest(*m)
 	}
 	if !r.canWin() {
-		r.campaignAt, r.campaigns = 0, 0
+		if r.campaignAt, r.campaigns = 0, 0; s.store.Stalled() {
+			r.visitIn(routine) // a short stall may end without anything having noticed it
+		}
 		return
 	}
 	if r.campaignAt == 0 {
