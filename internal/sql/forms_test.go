@@ -88,6 +88,17 @@ func TestOtherPeoplesTransfersCommitInOneRoundWithNoLock(t *testing.T) {
 	}
 }
 
+func TestAnAdditionByAUniqueKeyTakesATripAndNoLock(t *testing.T) {
+	c, db := open(t, otherLedger)
+	const sql = "UPDATE accounts SET balance = balance - 60 WHERE number IN ('a', 'z') AND balance >= 60"
+	if got := cost(db, func() { c.expect(sql, "UPDATE 1") }); got != (memkv.Stats{Trips: 2}) {
+		t.Errorf("it cost %+v", got)
+	}
+	c.expect(sql, "UPDATE 0")
+	c.expect("UPDATE accounts SET number = 'c' WHERE number = 'b'; UPDATE accounts SET balance = balance + 1 WHERE number = 'c' RETURNING number", "UPDATE 1; c; UPDATE 1")
+	c.expect("SELECT number, balance FROM accounts", "a|40.0000; c|101.0000; SELECT 2")
+}
+
 var (
 	formName   = regexp.MustCompile(`@\w+`)
 	formValues = map[string]string{"@a": "00000000-0000-0000-0000-00000000000a", "@b": "00000000-0000-0000-0000-00000000000b", "@amount": "1.5"}

@@ -66,7 +66,7 @@ type Update struct {
 	Target *Target
 	Set    []*Expr // for each column; nil leaves it alone
 
-	// Direct says that each row of Input names primary keys, through Scan's Ranges. The Update then
+	// Direct says that each row of Input names unique keys, through Scan's Ranges. The Update then
 	// goes straight to those rows, with Commute if that is set and otherwise with a lock.
 	Direct  bool
 	Carry   []Slot // of Input
@@ -142,6 +142,9 @@ type directBatch struct {
 // aim adds the keys that the input's row names.
 func (u *Update) aim(c *Context, b *directBatch) error {
 	spans, err := u.Scan.spans(c, b.room.spans[:0])
+	if err == nil && u.Scan.Index != u.Scan.Table.Primary {
+		spans, err = u.Scan.rowKeys(c, spans)
+	}
 	if err != nil {
 		return err
 	}
@@ -251,4 +254,22 @@ func (u *Update) again(c *Context, key base.Key, change *row.Change, emit func()
 		return u.again(c, key, nil, emit)
 	}
 	return u.finish(c, &ops[0], emit)
+}
+
+// rowKeys turns keys of a unique index into those of their rows. It does not read the rows, which may be busy.
+func (s *Scan) rowKeys(c *Context, entries []base.Span) (rows []base.Span, _ error) {
+	if _, err := c.Session.Txn().Snapshot(c.ctx(), s.Table.Written); err != nil {
+		return nil, err
+	}
+	ops := make([]kv.Op, len(entries))
+	for i, entry := range entries {
+		ops[i].Key = entry.Start
+	}
+	err := c.do(ops)
+	for _, op := range ops {
+		if op.Row != nil {
+			rows = append(rows, base.Span{Start: s.Table.RowKeyOf(op.Key, op.Row)})
+		}
+	}
+	return rows, err
 }

@@ -17,6 +17,7 @@ WHERE c.relnamespace = 'pg_catalog'::regnamespace AND (
                          'pg_statio_all_tables', 'pg_stat_all_tables', 'pg_stat_user_tables'))
    OR c.relnamespace = 'information_schema'::regnamespace AND c.relname IN (
         'schemata', 'tables', 'columns', 'views', 'sequences', 'table_constraints', 'key_column_usage', 'check_constraints',
-        'constraint_column_usage', 'referential_constraints', 'table_privileges', 'role_table_grants', 'triggers', 'domains')
+        'constraint_column_usage', 'referential_constraints', 'table_privileges', 'role_table_grants', 'triggers', 'domains',
+        'routines', 'parameters')
 GROUP BY c.oid
 ORDER BY c.relnamespace, c.relname;

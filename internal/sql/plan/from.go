@@ -125,16 +125,8 @@ func asViewKnows(columns []*column, known []catalog.ViewColumn) (then []*column)
 }
 
 func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
-	if b.viewDepth > 100 {
-		b.fail(nowhere, sqlerr.InvalidObjectDefinition, "infinite recursion detected in rules for relation %q", view.Name)
-	}
-	outerView, path, text := b.view, b.Scope.Path, b.Text
-	b.view, b.Scope.Path, b.Text = view.View, view.View.Path, ""
-	b.viewDepth++
-	q := b.typed(b.query(b.parse(view.View.Query).GetSelectStmt(), &scope{nested: true}))
-	b.viewDepth--
-	b.view, b.Scope.Path, b.Text = outerView, path, text
-
+	var q *query
+	b.inView(view, func() { q = b.typed(b.query(b.parse(view.View.Query).GetSelectStmt(), &scope{nested: true})) })
 	r := &relation{name: view.Name, schema: catalog.Get[*catalog.Schema](b.Scope.Snapshot, view.Parent).Name, scans: q.scans, noLocks: q.noLocks}
 	for i, output := range q.outputs {
 		c := &column{name: output.name, typ: output.typ, slot: output.slot, table: view.ID, id: 1}

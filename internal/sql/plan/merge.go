@@ -12,11 +12,12 @@ var mergeCommands = map[pg.CmdType]string{pg.CmdType_CMD_INSERT: "INSERT", pg.Cm
 func (b *builder) merge(s *pg.MergeStmt, outer *scope) *query {
 	b.refuse(outer.nested, "MERGE inside another statement")
 	b.refuse(s.ReturningList != nil, "MERGE with RETURNING")
-	table := b.written(s.Relation, "MERGE")
+	l := b.written(s.Relation, "MERGE")
+	table := l.table
 	m := &exec.Merge{Source: exec.Source{Scan: b.newScan(table, s.Relation.Alias.GetAliasname())}, Target: b.target(table)}
 	source := outer.inner()
 	join := &exec.Join{Left: b.from([]*pg.Node{s.SourceRelation}, source), Right: m.Scan}
-	both := b.scopeOf(outer, b.shown(table, m.Scan.Slots, s.Relation))
+	both := b.scopeOf(outer, b.shown(l, m.Scan.Slots, s.Relation))
 	b.add(both, source.relations, source.columns)
 	m.Input, join.On = join, b.site(both, "JOIN conditions").condition(s.JoinCondition, "JOIN/ON")
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"regionfast/internal/kv"
@@ -351,8 +352,15 @@ func (b *builder) optimizeUpdate(u *exec.Update, above slotSet) {
 	target := makes(u.Scan)
 	own, rest := divide(conditions, func(e *expr) bool { return reads(e).meets(target) })
 	path := b.bestPath(u.Scan, demand{filters: own})
-	if !path.point || path.index.Def != u.Scan.Table.Primary {
-		u.WhyNot = "it does not name its rows by primary key"
+	direct := path.point && path.index.Def == u.Scan.Table.Primary
+	u.WhyNot = "it does not name its rows by primary key"
+	if path.point && !direct && others == node(exec.OneEmptyRow) { // a unique index is worth a trip if the row is then not locked
+		path.apply(u.Scan, demand{filters: own, need: need})
+		u.Commute, u.WhyNot = commute(u, above)
+		direct = u.Commute != nil && u.Commute.Adds != nil
+	}
+	if !direct {
+		u.Commute, u.WhyNot = nil, cmp.Or(u.WhyNot, "it adds nothing")
 		b.optimizeSource(&u.Source, need)
 		u.Input = b.forSubqueries(u.Input, u.Set, need, nil)
 		return

@@ -29,10 +29,11 @@ type column struct {
 }
 
 func (c *column) ref() *expr {
+	if c.used != nil {
+		*c.used = true
+	}
 	if c.computed != nil {
 		return c.computed
-	} else if c.used != nil {
-		*c.used = true
 	}
 	return &expr{Op: exec.Column, Slot: c.slot, Type: c.typ, Name: catalog.Qualified(c.qualifier, c.name)}
 }

@@ -14,24 +14,29 @@ import (
 )
 
 // written resolves the table that a command writes.
-func (b *builder) written(name *pg.RangeVar, command string) *catalog.Table {
-	table, _ := b.table(name)
-	switch {
+func (b *builder) written(name *pg.RangeVar, command string) lens {
+	named, _ := b.table(name)
+	l := lens{table: named}
+	if !catalog.IsSystem(named) {
+		l = b.lensOf(named)
+	}
+	switch table := l.table; {
 	case catalog.IsSystem(table) && (table != catalog.IdempotencyKeys || command != "DELETE"):
 		b.fail(nowhere, sqlerr.InsufficientPrivilege, "permission denied for table %s", table.Name)
 	case table.Kind == catalog.Sequence:
 		b.fail(nowhere, sqlerr.WrongObjectType, "cannot change sequence %q", table.Name)
 	}
-	b.refuse(table.Kind == catalog.View, "writing through a view")
-	b.need(table, writePrivileges[command])
+	b.refuse(l.views != nil && (command == "MERGE" || command == "COPY FROM"), command+" through a view")
+	b.need(named, writePrivileges[command])
 	b.effects++
 	b.plan.Writes = command
-	return table
+	return l
 }
 
 // shown returns a relation for a written table under its alias.
-func (b *builder) shown(table *catalog.Table, slots []slot, name *pg.RangeVar) *relation {
-	return b.watch(b.alias(b.tableRelation(table, slots), name.Alias))
+func (b *builder) shown(l lens, slots []slot, name *pg.RangeVar) *relation {
+	r, _ := b.through(l, slots, false)
+	return b.watch(b.alias(r, name.Alias))
 }
 
 // scopeOf returns a scope of some relations.
@@ -115,10 +120,16 @@ func (b *builder) insertColumns(table *catalog.Table, list []*pg.Node) (ordinals
 }
 
 func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
-	table := b.written(s.Relation, "INSERT")
+	l := b.written(s.Relation, "INSERT")
+	table := l.table
 	n := &exec.Insert{Input: exec.OneEmptyRow, Target: b.target(table), Columns: make([]*expr, len(table.Columns))}
-	ordinals := b.insertColumns(table, s.Cols)
-	count := func(given int) { ordinals = b.givenColumns(ordinals, given, s.Cols != nil) }
+	ordinals := b.insertColumns(table, b.inTableTerms(l, s.Cols, 0))
+	count := func(given int) {
+		if s.Cols == nil {
+			ordinals = b.insertColumns(table, b.inTableTerms(l, nil, given))
+		}
+		ordinals = b.givenColumns(ordinals, given, s.Cols != nil)
+	}
 	switch source := s.SelectStmt.GetSelectStmt(); {
 	case source == nil:
 	case source.ValuesLists != nil && source.SortClause == nil && source.LimitCount == nil && source.LimitOffset == nil && source.WithClause == nil && source.LockingClause == nil:
@@ -135,8 +146,9 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 		n.Input = q.root
 	}
 	b.fillDefaults(table, n.Columns, s.Override)
-	returned := b.shown(table, n.Target.Row, s.Relation)
+	returned := b.shown(l, n.Target.Row, s.Relation)
 	if s.OnConflictClause != nil {
+		b.refuse(l.views != nil, "ON CONFLICT through a view")
 		n.Conflict = b.onConflict(s.OnConflictClause, n.Target, s.Relation, outer)
 		n.Conflict.Updated = b.newSlot()
 		returned.xmax = &column{name: "xmax", typ: types.Oid, slot: n.Conflict.Updated}
@@ -202,7 +214,7 @@ func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *
 	}
 	b.need(t.Table, access.Update)
 	on.Existing, on.Excluded = b.newSlots(len(t.Row)), b.newSlots(len(t.Row))
-	in := b.scopeOf(outer, b.shown(t.Table, on.Existing, name), b.alias(b.tableRelation(t.Table, on.Excluded), &pg.Alias{Aliasname: "excluded"}))
+	in := b.scopeOf(outer, b.shown(lens{table: t.Table}, on.Existing, name), b.alias(b.tableRelation(t.Table, on.Excluded), &pg.Alias{Aliasname: "excluded"}))
 	on.Set = b.site(in, "UPDATE").assignments(clause.TargetList, t.Table, on.Existing)
 	if clause.WhereClause != nil {
 		on.Where = b.site(in, "WHERE").condition(clause.WhereClause, "WHERE")
@@ -223,7 +235,7 @@ func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, name *pg.Range
 		}
 		return all
 	}
-	s := b.site(b.scopeOf(new(scope), b.shown(t.Table, t.Row, name)), "index expressions")
+	s := b.site(b.scopeOf(new(scope), b.shown(lens{table: t.Table}, t.Row, name)), "index expressions")
 	var keys, where []*expr
 	for _, n := range infer.IndexElems {
 		elem := n.GetIndexElem()
@@ -290,39 +302,43 @@ func (s site) setElement(array *expr, res *pg.ResTarget, c *catalog.Column) *exp
 
 // source binds the target, the other tables and the WHERE of an UPDATE or a DELETE. It returns the scope
 // of them all, and that of the others alone.
-func (b *builder) source(table *catalog.Table, name *pg.RangeVar, from []*pg.Node, where *pg.Node, outer *scope) (s exec.Source, in, others *scope) {
-	s.Scan, others = b.newScan(table, name.Alias.GetAliasname()), outer.inner()
+func (b *builder) source(l lens, name *pg.RangeVar, from []*pg.Node, where *pg.Node, outer *scope) (s exec.Source, in, others *scope) {
+	s.Scan, others = b.newScan(l.table, name.Alias.GetAliasname()), outer.inner()
 	if s.Input = s.Scan; from != nil {
 		s.Input = &exec.Join{Left: s.Scan, Right: b.from(from, others)}
 	}
-	in = b.scopeOf(outer, b.shown(table, s.Scan.Slots, name))
+	r, conditions := b.through(l, s.Scan.Slots, true)
+	in = b.scopeOf(outer, b.watch(b.alias(r, name.Alias)))
 	if b.add(in, others.relations, others.columns); where != nil {
-		s.Input = &exec.Filter{Input: s.Input, Condition: b.site(in, "WHERE").condition(where, "WHERE")}
+		conditions = append(conditions, b.site(in, "WHERE").condition(where, "WHERE"))
+	}
+	if conditions != nil {
+		s.Input = &exec.Filter{Input: s.Input, Condition: connect(exec.And, conditions...)}
 	}
 	return s, in, others
 }
 
 func (b *builder) update(s *pg.UpdateStmt, outer *scope) *query {
-	table := b.written(s.Relation, "UPDATE")
-	source, in, others := b.source(table, s.Relation, s.FromClause, s.WhereClause, outer)
-	u := &exec.Update{Source: source, Target: b.target(table)}
-	after := b.scopeOf(outer, b.shown(table, u.Target.Row, s.Relation))
+	l := b.written(s.Relation, "UPDATE")
+	source, in, others := b.source(l, s.Relation, s.FromClause, s.WhereClause, outer)
+	u := &exec.Update{Source: source, Target: b.target(l.table)}
+	after := b.scopeOf(outer, b.shown(l, u.Target.Row, s.Relation))
 	b.add(after, others.relations, others.columns)
-	u.Set = b.site(in, "UPDATE").assignments(s.TargetList, table, u.Scan.Slots)
+	u.Set = b.site(in, "UPDATE").assignments(b.inTableTerms(l, s.TargetList, 0), l.table, u.Scan.Slots)
 	b.updates = append(b.updates, u)
 	return b.returning("UPDATE", u, s.ReturningList, after)
 }
 
 func (b *builder) delete(s *pg.DeleteStmt, outer *scope) *query {
-	table := b.written(s.Relation, "DELETE")
-	source, in, _ := b.source(table, s.Relation, s.UsingClause, s.WhereClause, outer)
-	return b.returning("DELETE", &exec.Delete{Source: source, Target: b.target(table)}, s.ReturningList, in)
+	l := b.written(s.Relation, "DELETE")
+	source, in, _ := b.source(l, s.Relation, s.UsingClause, s.WhereClause, outer)
+	return b.returning("DELETE", &exec.Delete{Source: source, Target: b.target(l.table)}, s.ReturningList, in)
 }
 
 // CopyFrom plans COPY FROM as an INSERT of the plan's input, whose columns it returns too.
 func CopyFrom(o Options, s *pg.CopyStmt) (p *exec.Plan, fields []types.Field, err error) {
 	p, err = build(o, func(b *builder) *exec.Plan {
-		table := b.written(s.Relation, "COPY FROM")
+		table := b.written(s.Relation, "COPY FROM").table
 		n := &exec.Insert{Target: b.target(table), Columns: make([]*expr, len(table.Columns))}
 		for _, i := range b.insertColumns(table, s.Attlist) {
 			if c := table.Columns[i]; c.Generated == "" {

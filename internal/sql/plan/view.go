@@ -1,0 +1,123 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// A view that only picks rows and columns of one table can be written. The statement is then one on that table:
+// the view's select list says what its names mean, and its WHERE is added to the statement's.
+
+// lens is how a statement sees the table that it writes: as it is, or through views.
+type lens struct {
+	table *catalog.Table
+	views []viewLayer // from the table outwards
+}
+
+// viewLayer is a view that can be written.
+type viewLayer struct {
+	view   *catalog.Table
+	query  *pg.SelectStmt
+	from   *pg.RangeVar
+	source *catalog.ViewSource
+}
+
+// inView runs bind as a part of a view's query.
+func (b *builder) inView(view *catalog.Table, bind func()) {
+	if b.viewDepth > 100 {
+		b.fail(nowhere, sqlerr.InvalidObjectDefinition, "infinite recursion detected in rules for relation %q", view.Name)
+	}
+	outerView, path, text := b.view, b.Scope.Path, b.Text
+	b.view, b.Scope.Path, b.Text = view.View, view.View.Path, ""
+	b.viewDepth++
+	bind()
+	b.viewDepth--
+	b.view, b.Scope.Path, b.Text = outerView, path, text
+}
+
+func (b *builder) lensOf(table *catalog.Table) (l lens) {
+	if table.Kind != catalog.View {
+		return lens{table: table}
+	}
+	b.inView(table, func() {
+		s := b.parse(table.View.Query).GetSelectStmt()
+		// What rules out FOR UPDATE rules this out too.
+		simple := len(s.FromClause) == 1 && s.FromClause[0].GetRangeVar() != nil && s.WithClause == nil && s.LimitCount == nil && s.LimitOffset == nil
+		if !simple || b.trial(s) != "" {
+			b.fail(nowhere, sqlerr.ObjectNotInPrerequisiteState, "cannot write through view %q, which does more than pick rows and columns of one table", table.Name)
+		}
+		layer := viewLayer{view: table, query: s, from: s.FromClause[0].GetRangeVar()}
+		var below *catalog.Table
+		below, layer.source = b.table(layer.from)
+		l = b.lensOf(below)
+		l.views = append(l.views, layer)
+	})
+	return l
+}
+
+// trial binds a view's query apart from the statement, and returns what would keep its rows from being locked.
+func (b *builder) trial(s *pg.SelectStmt) string {
+	noLocks, err := build(b.Options, func(other *builder) string {
+		other.view, other.viewDepth = b.view, b.viewDepth
+		return other.query(s, &scope{nested: true}).noLocks
+	})
+	b.check(nowhere, err)
+	return noLocks
+}
+
+// through returns the relation that the statement sees over a row of the table, and if asked the views'
+// conditions on that row.
+func (b *builder) through(l lens, slots []slot, withConditions bool) (r *relation, conditions []*expr) {
+	r = b.tableRelation(l.table, slots)
+	for _, layer := range l.views {
+		b.inView(layer.view, func() {
+			r.name, r.schema, r.columns = layer.from.Relname, cmp.Or(layer.from.Schemaname, r.schema), asViewKnows(r.columns, layer.source.Columns)
+			sel := &selection{site: b.site(b.scopeOf(new(scope), b.alias(r, layer.from.Alias)), "a view")}
+			if sel.targetList(layer.query.TargetList); withConditions && layer.query.WhereClause != nil {
+				conditions = append(conditions, sel.condition(layer.query.WhereClause, "WHERE"))
+			}
+			r = b.tableRelation(layer.view, make([]slot, len(layer.view.Columns)))
+			for i, c := range r.columns {
+				if e := b.known(sel.targets[i].expr); e.Op == exec.Column {
+					c.slot = e.Slot
+				} else {
+					c.slot, c.computed = b.newSlot(), e
+				}
+			}
+		})
+	}
+	return r, conditions
+}
+
+// inTableTerms returns a list of columns to be assigned, each under the name that it has in the table. No list
+// stands for the first so many.
+func (b *builder) inTableTerms(l lens, list []*pg.Node, count int) (renamed []*pg.Node) {
+	if l.views == nil {
+		return list
+	}
+	slots := b.newSlots(len(l.table.Columns))
+	r, _ := b.through(l, slots, false)
+	if list == nil {
+		for _, c := range r.columns[:min(count, len(r.columns))] {
+			list = append(list, pg.MakeResTargetNodeWithName(c.name, nowhere))
+		}
+	}
+	for _, n := range list {
+		res := n.GetResTarget()
+		c := b.named(r.columns, res.Name, res.Location)
+		if c == nil {
+			b.fail(res.Location, sqlerr.UndefinedColumn, "column %q of relation %q does not exist", res.Name, r.name)
+		}
+		i := slices.Index(slots, c.slot)
+		b.refuse(i < 0, "writing a column that a view computes")
+		res = &pg.ResTarget{Name: l.table.Columns[i].Name, Indirection: res.Indirection, Val: res.Val, Location: res.Location}
+		renamed = append(renamed, &pg.Node{Node: &pg.Node_ResTarget{ResTarget: res}})
+	}
+	return renamed
+}
