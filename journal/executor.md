@@ -23,11 +23,7 @@ and the look-up join is gone. For 40 accounts with 30 entries each, in pages of 
 
 The first row was measured by accident: adjacent spans had merged into one, and `Prefetch` took that for a single look-up, not worth reading ahead.
 
-`kv.Txn.Scan` takes one span, so many spans are read by scanning across the gaps and skipping ahead after each page. That is good where they lie close together. Where they do not, it
-is still a trip for each, and it reads, and so can conflict on, rows that nobody asked for. A scan of many spans in one call would mend both.
-
-**Not done: filters and aggregates at the ranges.** On one local node, `sum(balance)` over a million rows took 0.74 s, of which the profile gives a quarter to the gateway and most of the rest to
-reading the store. Across regions the rows also cross the WAN.
+Many spans are read in one call, and filters and aggregates run at the ranges: see [Counting at the ranges](counting-at-the-ranges.md).
 
 **SKIP LOCKED.** Six workers in three regions each take the first free job and delete it. With the scan inside the transaction, 23 of 48 failed with `40001`: each had read the jobs that
 the others then deleted. The scan now reads outside, and the transaction answers only for the rows that it locks: 2 of 192 failed, for a reason that we have not found. The first try

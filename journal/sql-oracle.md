@@ -22,3 +22,9 @@ are separate, in `clients/run.sh`.
 
 Once, by hand, every script and every check of `clients/run.sh` was also run against the five regions of `regionfast demo`, with the
 same answers as over the store in memory.
+
+**A second pass, by hand.** About 300 more statements, written to be unlike the first scripts, found one wrong answer: the row that an outer join makes up was a row of NULLs, and not NULL,
+so `count(t.*)` and `json_agg(t)` over a LEFT JOIN were wrong. The generator never names a whole row. The rest were refusals, of which we filled the commonest.
+
+On a real node, the generated queries found what the store in memory had hidden: a correlated subquery that no index serves scanned its table again for every outer row, and one query (seed 6580)
+took over a minute. Across regions each of those scans would have been a WAN trip. A scan that comes to the same spans twice in a statement now keeps their rows.
