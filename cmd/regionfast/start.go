@@ -47,7 +47,7 @@ intact, an older copy, or empty. SIGTERM hands its leases over and exits; SIGKIL
 			}
 			slog.SetDefault(cfg.Log)
 			cfg.WitnessDir, cfg.Abort = os.Getenv("REGIONFAST_WITNESS_DIR"), exit
-			go node.TuneCollector(cmd.Context(), cfg.Memory)
+			go node.TuneRuntime(cmd.Context(), cfg.Memory)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

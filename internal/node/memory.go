@@ -33,9 +33,10 @@ func DefaultMemory() int64 {
 	return max(total/4, minMemory)
 }
 
-// TuneCollector fits Go's garbage collector to --memory until ctx ends, unless GOGC or GOMEMLIMIT say
+// TuneRuntime fits Go's runtime to --memory and to the load until ctx ends, unless GOGC or GOMEMLIMIT say
 // otherwise. It acts on the whole process, which is why Run does not call it.
-func TuneCollector(ctx context.Context, memory int64) {
+func TuneRuntime(ctx context.Context, memory int64) {
+	go fitProcessors(ctx)
 	if memory >= 1<<30 { // they round a small node's memory up by too much
 		go useHugePages(ctx, min(heapLimit(memory, 0), 4<<30))
 	}

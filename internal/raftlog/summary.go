@@ -30,6 +30,21 @@ type held struct {
 	cache []raftpb.Entry
 }
 
+// newHeld puts the lists of a short log beside their header. An append touches them all, and among 60,000
+// groups each separate allocation is a cache miss.
+func newHeld() *held {
+	together := new(struct {
+		held
+		terms [1]termRun
+		trees [2]root
+		pins  [1]pin
+		cache [2]raftpb.Entry
+	})
+	h := &together.held
+	h.terms, h.trees, h.pins, h.cache = together.terms[:0], together.trees[:0], together.pins[:0], together.cache[:0]
+	return h
+}
+
 // termRun gives the term of the entries from an index up to the next run.
 type termRun struct{ from, term uint64 }
 
@@ -50,7 +65,7 @@ const entryOverhead = 32
 // extend records that entries, which replace any suffix from their first index, were written.
 func (s *summary) extend(at place, n node, entries []raftpb.Entry) {
 	if s.held == nil {
-		s.held = new(held)
+		s.held = newHeld()
 	}
 	h, first := s.held, entries[0].Index
 	if first <= s.last {
