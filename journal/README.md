@@ -28,6 +28,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
 - [PostgreSQL as the oracle for whole statements](sql-oracle.md)
 - [Revoking a privilege from a cache that has no lease](privileges.md)
+- [Backups from a store that forgets after five minutes](backups.md)
 
 ## Testing and measuring
 - [A range was left with four voters](bugs.md)

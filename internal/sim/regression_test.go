@@ -241,3 +241,16 @@ func TestAVoterThatMissedASplitIsStartedWithoutALeader(t *testing.T) {
 		c.mustRecover(c.running())
 	})
 }
+
+func TestAFullDiskTakesDeletions(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		setFull := func(full bool) {
+			for _, n := range c.nodes {
+				n.Core.SetDiskFull(full)
+			}
+		}
+		setFull(true)
+		c.mustCommit(deleting("a0"))
+		setFull(false)
+	})
+}

@@ -55,7 +55,7 @@ type Store struct {
 	repeatable bool
 	flushes    atomic.Uint64
 
-	changes          atomic.Uint64 // commits and flushes, so that a reader can tell that it is current
+	changes          atomic.Uint64 // commits, flushes and compactions, so that a reader can tell that it is current
 	backgroundErrors atomic.Uint64
 	corruption       atomic.Pointer[error]
 	onCorruption     func(error)
@@ -91,7 +91,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		DisableWAL:              true,
 		Logger:                  pebbleLog{s.log},
-		EventListener:           &pebble.EventListener{BackgroundError: s.backgroundError, DataCorruption: s.foundCorruption},
+		EventListener:           &pebble.EventListener{BackgroundError: s.backgroundError, DataCorruption: s.foundCorruption, CompactionEnd: s.compacted},
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newGarbageCollector},
 
 		CacheSize:                   memory * 3 / 8, // memtables are counted in it
@@ -165,6 +165,9 @@ func (s *Store) iterate(span base.Span) (*pebble.Iterator, error) {
 	lower, upper := bounds(span)
 	return s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 }
+
+// compacted has readers let go of the files that were replaced. On a full disk no write may come to do that.
+func (s *Store) compacted(pebble.CompactionInfo) { s.changes.Add(1) }
 
 // foundCorruption makes every later Commit and Flush fail, so that the node stops even if only a
 // compaction met the damage.
