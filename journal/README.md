@@ -9,11 +9,13 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)
 - [A replica whose disk may be old](old-disks.md)
 - [A directory that is stored nowhere](directory.md)
+- [Merging ranges in one entry](merges.md)
 - [Carrying on without a majority](override.md)
 - [The catalog is cached with no lease](schema-fences.md)
 
 ## Speed
 - [Go, and which libraries](libraries.md)
+- [Where a transfer's CPU goes](speed.md)
 - [How long should a busy node wait to fill a frame?](filling-frames.md)
 - [A shared Raft log that may grow for an hour](raft-log.md)
 - [What a row costs in Pebble, and finding old versions cheaply](storage-tuning.md)
@@ -21,8 +23,6 @@ One file for each key decision: the problem and how we knew, the options with th
 ## SQL
 - [Guess, hold the answers back, and run it again](whole-transactions-in-sql.md)
 - [One array of slots, and trips as the only cost](executor.md)
-- [Counting at the ranges, a millisecond at a time](counting-at-the-ranges.md)
-- [Other people's ledgers: pinning the columns that an addition reads](pinned-columns.md)
 - [How a SQL value is held](values.md)
 - [Reading a transaction whole off the wire](wire-protocol.md)
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
@@ -31,12 +31,15 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Backups from a store that forgets after five minutes](backups.md)
 
 ## Testing and measuring
-- [A range was left with four voters](bugs.md)
+- [Bugs](bugs.md)
+- [The simulator: what to check, and how to know that it can fail](simulator.md)
 - [Running real protocol code from a seed](simulated-world.md)
 - [Checking hot balances from outside](outside-check.md)
 - [A load generator that can be believed](load-generator.md)
 - [Five regions on one machine](the-relay-between-regions.md)
 
 ## The rest
+- [Backups from a store that forgets after five minutes](backups.md)
 - [Telling a dead connection from an idle one, and an old process from a new](dead-connections-and-old-runs.md)
+- [Other people's ledgers: pinning the columns that an addition reads](pinned-columns.md)
 - [Telling a restart from an older copy of the data folder](witness.md)
