@@ -263,7 +263,8 @@ func (s *Session) runStep(st *step) error {
 		return s.finishImplicit()
 	}
 	s.open()
-	s.deadline, s.env.Context, s.env.Zone = time.Time{}, s.ctx, s.settings.current.Zone
+	s.deadline, s.env.Context = time.Time{}, s.ctx
+	s.env.Zone, s.env.ISOIntervals = s.settings.current.Zone, s.settings.current.ISOIntervals
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 {
 		var cancel context.CancelFunc
 		s.deadline = cmp.Or(s.attempt.deadline, time.Now().Add(timeout))

@@ -52,7 +52,7 @@ func (s *Session) set(name, value string, local bool) error {
 	} else if err := s.settings.current.Set(name, value); err != nil {
 		return err
 	}
-	if s.env.Zone = s.settings.current.Zone; local {
+	if s.env.Zone, s.env.ISOIntervals = s.settings.current.Zone, s.settings.current.ISOIntervals; local {
 		return nil
 	}
 	return s.settings.session.Set(name, value)

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +50,18 @@ func init() {
 	}
 	editor("jsonb_set", overwrite, overwriteOrCreate, true)
 	editor("jsonb_insert", insertBefore, insertAfter, false)
+	// This is what an assignment to a subscript calls.
+	define("jsonb_set_member", of(doc.Type, types.Text, doc.Type), doc.Type, func(_ *env, a []value) (value, error) {
+		s := cmp.Or(a[0].Str(), "{}")
+		if jsontext.KindOf(s) < jsontext.Array {
+			return null, invalid("cannot replace existing key")
+		}
+		s, err := jsonEdit{action: overwriteOrCreate, value: cmp.Or(a[2].Str(), "null")}.apply(s, a[1:2])
+		if err != nil {
+			return null, err
+		}
+		return jsonb.adopt(s)
+	}).onNull()
 	try1("jsonb_pretty", doc, text, func(s string) (string, error) {
 		var w jsonWriter
 		w.indented(s, "\n")

@@ -58,17 +58,6 @@ func defineRegexpFunctions() {
 		}
 		return each(rows, 1), err
 	}).withDefaults(noFlags)
-	try2("regexp_count", text, text, int4, func(s, p string) (int64, error) {
-		matches, err := findAll(s, p, "g")
-		return int64(len(matches)), err
-	})
-	try2("regexp_substr", text, text, raw(types.Text), func(s, p string) (value, error) {
-		matches, err := findAll(s, p, "")
-		if matches == nil {
-			return null, err
-		}
-		return text.put(s[matches[0][0]:matches[0][1]])
-	})
 	define("regexp_replace", append(three[:3:3], types.Text), types.Text, func(_ *env, a []value) (value, error) {
 		return text.result(regexpReplace(a[0].Str(), a[1].Str(), a[2].Str(), a[3].Str()))
 	}).withDefaults(noFlags)
@@ -136,7 +125,14 @@ func regexpSubstring(s, p string) (value, error) {
 
 func regexpReplace(s, p, replacement, flags string) (string, error) {
 	matches, err := findAll(s, p, flags)
-	out, done := builder{err: err}, 0
+	if err != nil {
+		return "", err
+	}
+	return replaceMatches(s, replacement, matches)
+}
+
+func replaceMatches(s, replacement string, matches [][]int) (string, error) {
+	out, done := builder{}, 0
 	for _, match := range matches {
 		out.add(s[done:match[0]])
 		for rest := replacement; rest != "" && out.err == nil; {

@@ -176,9 +176,10 @@ type ForeignKey struct {
 	ParentIndex          ID           // the parent's primary key or unique index
 	ParentColumns        []row.Column // matching Columns, in any order of the index's
 	OnDelete, OnUpdate   Action
-	MatchFull            bool `json:",omitempty"`
-	Deferrable, Deferred bool `json:",omitempty"`
-	NotValid, Adding     bool `json:",omitempty"` // as in Check
+	DeleteSets           []row.Column `json:",omitempty"` // if ON DELETE SET NULL or SET DEFAULT sets only some of Columns
+	MatchFull            bool         `json:",omitempty"`
+	Deferrable, Deferred bool         `json:",omitempty"`
+	NotValid, Adding     bool         `json:",omitempty"` // as in Check
 }
 
 // ViewDef is a view's query. Its table names were resolved when it was made, so that it outlives

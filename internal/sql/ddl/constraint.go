@@ -87,13 +87,18 @@ func columnIDs(t *catalog.Table, names []string, missing string) (ids []row.Colu
 
 func (d *change) addForeignKey(table catalog.ID, c *pg.Constraint, notValid bool) catalog.ID {
 	const missing = "referenced in foreign key constraint "
-	refuse(c.FkDelSetCols != nil, "a column list in ON DELETE SET NULL or SET DEFAULT")
 	t, parent, names := d.table(table), d.find(namesOf(c.Pktable), catalog.Stored, false), plan.Strings(c.FkAttrs)
 	key := &catalog.ForeignKey{
 		Name: d.constraintName(t, c.Conname, names, "fkey"), Parent: parent.ID,
 		Columns: columnIDs(t, names, missing), ParentColumns: columnIDs(parent, plan.Strings(c.PkAttrs), missing),
 		OnDelete: catalog.Action(c.FkDelAction[0]), OnUpdate: catalog.Action(c.FkUpdAction[0]),
 		MatchFull: c.FkMatchtype == "f", Deferrable: c.Deferrable, Deferred: c.Initdeferred, NotValid: notValid,
+	}
+	key.DeleteSets = columnIDs(t, plan.Strings(c.FkDelSetCols), missing)
+	for _, id := range key.DeleteSets {
+		if !slices.Contains(key.Columns, id) {
+			fail(sqlerr.InvalidColumnReference, "column %q referenced in ON DELETE SET action must be part of foreign key", t.Column(id).Name)
+		}
 	}
 	if c.PkAttrs == nil && !parent.HasPrimaryKey() {
 		fail(sqlerr.UndefinedObject, "there is no primary key for referenced table %q", parent.Name)

@@ -137,6 +137,7 @@ func (s scope) constraintDefinition(c constraint, pretty bool) string {
 		choose(k.MatchFull, " MATCH FULL", "") +
 		choose(k.OnUpdate != catalog.NoAction, " ON UPDATE "+actionNames[k.OnUpdate], "") +
 		choose(k.OnDelete != catalog.NoAction, " ON DELETE "+actionNames[k.OnDelete], "") +
+		choose(k.DeleteSets != nil, " "+columnList(c.table, k.DeleteSets), "") +
 		choose(k.Deferrable, " DEFERRABLE", "") + choose(k.Deferred, " INITIALLY DEFERRED", "") + choose(k.NotValid, " NOT VALID", "")
 }
 

@@ -143,7 +143,7 @@ func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
 
 func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 	s := b.site(lateral, "functions in FROM")
-	if f.Coldeflist != nil {
+	if f.Coldeflist != nil || strings.Contains(ColumnName(f.Functions[0].GetList().Items[0]), "_populate_record") {
 		return s.jsonRecords(f)
 	}
 	expand := &exec.Expand{Input: exec.OneEmptyRow}
@@ -176,11 +176,26 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 	return itemOf(expand, b.alias(r, f.Alias))
 }
 
-// jsonRecords binds jsonb_to_recordset and its kin, the only functions whose columns the caller defines.
+// jsonRecords binds jsonb_to_recordset and its kin, the only functions whose columns the caller defines: by a
+// list, or for jsonb_populate_recordset(NULL::t, ...) by a table.
 func (s site) jsonRecords(f *pg.RangeFunction) item {
 	function := f.Functions[0].GetList().Items[0]
 	name, args := ColumnName(function), function.GetFuncCall().GetArgs()
-	format, shape, _ := strings.Cut(name, "_to_")
+	format, shape, _ := strings.Cut(strings.Replace(name, "_populate_", "_to_", 1), "_to_")
+	var fields []types.Field
+	for _, n := range f.Coldeflist {
+		fields = append(fields, types.Field{Name: n.GetColumnDef().Colname, Type: s.typeName(n.GetColumnDef().TypeName)})
+	}
+	if f.Coldeflist == nil {
+		s.refuse(len(args) != 2 || !args[0].GetTypeCast().GetArg().GetAConst().GetIsnull(), name+" with anything but NULL::table")
+		table, err := s.Scope.FindTable(s.split(Strings(args[0].GetTypeCast().TypeName.Names), nowhere))
+		s.check(nowhere, err)
+		s.use(table)
+		for _, c := range table.Columns {
+			fields = append(fields, types.Field{Name: c.Name, Type: c.Type})
+		}
+		args = args[1:]
+	}
 	s.refuse(format != "json" && format != "jsonb" || shape != "record" && shape != "recordset" || len(args) != 1 || len(f.Functions) > 1 || f.Ordinality,
 		"a column definition list for "+name)
 	document := s.argument(s.expr(args[0]), types.ByName(format), name)
@@ -190,17 +205,16 @@ func (s site) jsonRecords(f *pg.RangeFunction) item {
 	object := slotExpr(s.newSlot(), types.ByName(format))
 	p := &exec.Project{Input: &exec.Expand{Input: exec.OneEmptyRow, Calls: []exec.SetCall{{Call: document, Slots: []slot{object.Slot}}}}}
 	r := &relation{name: name}
-	for _, n := range f.Coldeflist {
-		def := n.GetColumnDef()
-		t, key := s.typeName(def.TypeName), constant(types.Text, types.NewString(def.Colname))
+	for _, field := range fields {
+		t, key := field.Type, constant(types.Text, types.NewString(field.Name))
 		s.refuse(t.Elem != nil, "an array column from "+name)
 		value := s.operator("->>", object, key, nowhere)
 		if t.Is(types.JSON) || t.Is(types.JSONB) {
 			nested := s.operator("->", object, key, nowhere)
 			value = &expr{Op: exec.Case, Type: nested.Type, Args: []*expr{boolean(exec.IsNull, value), constant(nested.Type, types.Null), nested}}
 		}
-		c := s.projected(p, s.assign(s.explicit(value, t.Base(), nowhere), t, def.Colname, nowhere))
-		c.name, r.columns = def.Colname, append(r.columns, c)
+		c := s.projected(p, s.assign(s.explicit(value, t.Base(), nowhere), t, field.Name, nowhere))
+		c.name, r.columns = field.Name, append(r.columns, c)
 	}
 	return itemOf(p, s.alias(r, f.Alias))
 }

@@ -129,7 +129,10 @@ func referentialAction(in catalog.Scope, child *exec.Child, update bool) (*exec.
 		t, name := child.Parent.Columns[child.Columns[i]].Type, catalog.QuoteAlways(child.Child.Column(id).Name)
 		old, now = append(old, types.Field{Name: "old" + itoa(i), Type: t}), append(now, types.Field{Name: "new" + itoa(i), Type: t})
 		value := map[catalog.Action]string{catalog.Cascade: "k.new" + itoa(i), catalog.SetNull: "NULL", catalog.SetDefault: "DEFAULT"}[action]
-		olds, matches, sets = append(olds, "k.old"+itoa(i)), append(matches, "c."+name+" = k.old"+itoa(i)), append(sets, name+" = "+value)
+		olds, matches = append(olds, "k.old"+itoa(i)), append(matches, "c."+name+" = k.old"+itoa(i))
+		if update || child.Key.DeleteSets == nil || slices.Contains(child.Key.DeleteSets, id) {
+			sets = append(sets, name+" = "+value)
+		}
 	}
 	table, where := in.FullName(child.Child), strings.Join(matches, " AND ")
 	sql := fmt.Sprintf("UPDATE %s c SET %s FROM k WHERE %s", table, strings.Join(sets, ", "), where)

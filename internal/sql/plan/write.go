@@ -294,10 +294,27 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*
 
 // setElement binds SET column[i] = value.
 func (s site) setElement(array *expr, res *pg.ResTarget, c *catalog.Column) *expr {
+	if c.Type.Is(types.JSONB) {
+		return s.assigned(s.setMember(array, res.Indirection, s.assign(s.expr(res.Val), c.Type, c.Name, nowhere)), c, 0, nowhere)
+	}
 	indices := res.Indirection[0].GetAIndices()
 	s.refuse(len(res.Indirection) > 1 || indices == nil || indices.IsSlice || c.Type.Elem == nil, "assigning to any part of a column but one element of an array")
 	subscript, element := s.argument(s.expr(indices.Uidx), types.Int4, "array subscript"), s.assign(s.expr(res.Val), c.Type.Elem, c.Name, nowhere)
 	return s.assigned(&expr{Op: exec.Replace, Type: c.Type, Args: []*expr{array, subscript, element}}, c, 0, nowhere)
+}
+
+// setMember binds SET column['a']['b'] = value.
+func (s site) setMember(document *expr, path []*pg.Node, value *expr) *expr {
+	indices := path[0].GetAIndices()
+	s.refuse(indices == nil || indices.IsSlice, "assigning to a field or a slice of jsonb")
+	key := s.known(s.expr(indices.Uidx))
+	s.refuse(!alike(key.Type, types.Text), "assigning to an element of a jsonb array by subscript")
+	return s.reuse(key, func(key *expr) *expr {
+		if len(path) > 1 {
+			value = s.setMember(s.operator("->", document, key, nowhere), path[1:], value)
+		}
+		return s.builtinCall("jsonb_set_member", document, key, value)
+	})
 }
 
 // source binds the target, the other tables and the WHERE of an UPDATE or a DELETE. It returns the scope

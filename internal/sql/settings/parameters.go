@@ -33,6 +33,7 @@ var parameters = []parameter{
 	{"idle_in_transaction_session_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.IdleTimeout })},
 	{"search_path", `"$user", public`, false, searchPath},
 	{"TimeZone", "UTC", true, timeZone},
+	{"IntervalStyle", "postgres", true, intervalStyle},
 	{"default_transaction_read_only", "off", true, defaultReadOnly},
 	{"client_min_messages", "notice", false, minMessages},
 	{"application_name", "", true, anything},
@@ -46,7 +47,6 @@ var parameters = []parameter{
 	// These accept only what we do.
 	{"client_encoding", "UTF8", true, only("UTF8", "utf-8", "unicode", "'utf-8'", "sql_ascii")},
 	{"DateStyle", "ISO, MDY", true, only("ISO, MDY", "iso", "iso,mdy", "mdy", "iso, us", "default")},
-	{"IntervalStyle", "postgres", true, only("postgres")},
 	{"standard_conforming_strings", "on", true, only("on", "true")},
 	{"bytea_output", "hex", false, only("hex")},
 	{"array_nulls", "on", false, only("on", "true")},
@@ -104,6 +104,13 @@ func invalid(name, text string) error {
 }
 
 func anything(_ *Values, _, text string) (string, error) { return text, nil }
+
+func intervalStyle(v *Values, name, text string) (string, error) {
+	if v.ISOIntervals = strings.EqualFold(text, "iso_8601"); v.ISOIntervals {
+		return "iso_8601", nil
+	}
+	return only("postgres")(v, name, text)
+}
 
 // only accepts one value, under several spellings.
 func only(spellings ...string) func(*Values, string, string) (string, error) {

@@ -18,6 +18,7 @@ import (
 type Values struct {
 	StatementTimeout, LockTimeout, IdleTimeout time.Duration
 	MaxStaleness                               time.Duration
+	ISOIntervals                               bool
 	Zone                                       *time.Location
 	SearchPath                                 string
 	Path                                       []string // SearchPath, divided

@@ -89,13 +89,13 @@ func FindCast(from, to *Type, context Coercion) (Cast, bool) {
 	return cast, true
 }
 
-// textIsStable reports whether the text of t's values depends on the session: on its zone, on the time
+// textIsStable reports whether the text of t's values depends on the session: on its zone or IntervalStyle, on the time
 // (for "now" and "today"), or on the catalog.
 func (t *Type) textIsStable() bool {
 	if t.Elem != nil {
 		return t.Elem.textIsStable()
 	}
-	return t.Category == CategoryDateTime || t.isReg() || t.Is(Record)
+	return t.Is(Interval) || t.Category == CategoryDateTime || t.isReg() || t.Is(Record)
 }
 
 // Converts reports whether there is an implicit cast. It does not allocate, unlike FindCast.

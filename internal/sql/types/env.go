@@ -11,6 +11,7 @@ import (
 type Env struct {
 	Context       context.Context  // of the running statement; may be nil
 	Zone          *time.Location   // from LoadZone; nil means UTC
+	ISOIntervals  bool             // IntervalStyle is iso_8601
 	TxnTime       time.Time        // now()
 	StatementTime time.Time        // statement_timestamp()
 	Clock         func() time.Time // clock_timestamp()

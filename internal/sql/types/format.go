@@ -34,6 +34,9 @@ func (t *Type) AppendText(env *Env, buf []byte, v Value) []byte {
 	case KindNumeric:
 		return decimal.Append(buf, v.Numeric())
 	case KindInterval:
+		if env != nil && env.ISOIntervals {
+			return v.Interval().AppendISO(buf)
+		}
 		return v.Interval().Append(buf)
 	case KindList:
 		if t.Elem != nil {

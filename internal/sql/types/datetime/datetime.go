@@ -6,7 +6,7 @@
 //
 //	instant --ToLocal--> wall clock --add a month, truncate--> wall clock --FromLocal--> instant
 //
-// Output is always that of DateStyle ISO and IntervalStyle postgres.
+// Output is that of DateStyle ISO, and of IntervalStyle postgres or iso_8601.
 package datetime
 
 import (

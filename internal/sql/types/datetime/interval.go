@@ -221,3 +221,26 @@ func (iv Interval) Append(buf []byte) []byte {
 	}
 	return AppendClock(buf, uint64(iv.Micros))
 }
+
+// AppendISO appends the interval as IntervalStyle iso_8601 shows it.
+func (iv Interval) AppendISO(buf []byte) []byte {
+	const second, minute, hour = 1e6, 60e6, 3600e6
+	part := func(n int64, unit byte) {
+		if n != 0 {
+			buf = append(strconv.AppendInt(buf, n, 10), unit)
+		}
+	}
+	if buf = append(buf, 'P'); iv == (Interval{}) {
+		return append(buf, "T0S"...)
+	}
+	part(int64(iv.Months/12), 'Y')
+	part(int64(iv.Months%12), 'M')
+	if part(int64(iv.Days), 'D'); iv.Micros != 0 {
+		buf = append(buf, 'T')
+	}
+	part(iv.Micros/hour, 'H')
+	if part(iv.Micros%hour/minute, 'M'); iv.Micros%minute != 0 {
+		buf = append(strconv.AppendFloat(buf, float64(iv.Micros%minute)/second, 'f', -1, 64), 'S')
+	}
+	return buf
+}
