@@ -66,6 +66,13 @@ func (c cluster) overSpan(ctx context.Context, request rpc.Request, span base.Sp
 
 func (c cluster) leased(e *directory.Entry) bool { return e.Leased && c.running(e.Publisher) }
 
+// bothReach reports whether a node answers this one, and the leaseholder, which is in no hurry to publish that it does not.
+func (c cluster) bothReach(leaseholder, node base.NodeID) bool {
+	gossip := c.liveness.View().Peers[leaseholder].Gossip
+	_, reaches := gossip.Reaches(node)
+	return c.live(node) && (reaches || leaseholder == node || leaseholder == c.cfg.Self.Node)
+}
+
 func (c cluster) Nodes() (nodes []kv.NodeStatus) {
 	replicas, leases := map[base.NodeID]int{}, map[base.NodeID]int{}
 	for _, e := range c.directory.Within(base.Everything) {
@@ -105,7 +112,7 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 		for _, r := range e.Replicas {
 			m, _ := members.Member(r.ID.Node())
 			status.Replicas, status.ReplicaRegions = append(status.Replicas, r.ID.Node()), append(status.ReplicaRegions, m.Region)
-			status.Healthy, homeUp = status.Healthy && c.live(r.ID.Node()), homeUp || m.Region == e.Home
+			status.Healthy, homeUp = status.Healthy && c.bothReach(e.Publisher.Node, r.ID.Node()), homeUp || m.Region == e.Home
 		}
 		if c.leased(e) {
 			status.Leaseholder, status.LeaseholderRegion = e.Publisher.Node, nodes.Node(e.Publisher.Node).Region

@@ -22,6 +22,8 @@ const (
 	deferFor = 500 * time.Millisecond
 	// patience is how long a leader goes without a lease, or waits for a handover, before it steps down.
 	patience = 1500 * time.Millisecond
+	// makeWayFor outlasts a failover. What has made way is spread over as long again.
+	makeWayFor = 4 * time.Second
 )
 
 // leader is a replica's state for one term as Raft's leader. It holds the lease, which ends at the highest
@@ -270,9 +272,22 @@ func (l *leader) end() {
 // publish tells the gateways, if there is anything new to tell.
 func (l *leader) publish(leased bool) {
 	e := directory.Entry{Descriptor: l.Descriptor, Term: l.term, Leased: leased, Whole: leased && l.whole(), Bytes: l.bytes}
-	if p := l.published; p == nil || p.Descriptor != e.Descriptor || p.Leased != e.Leased || p.Whole != e.Whole || p.Bytes != e.Bytes {
+	if p := l.published; p == nil || p.Descriptor != e.Descriptor || p.Leased != e.Leased || (p.Whole != e.Whole || p.Bytes != e.Bytes) && !l.makesWay() {
 		l.published = l.shard.cfg.Directory.Publish(e)
 	}
+}
+
+// makesWay reports whether lesser news should wait, because a follower has just died. Every node hears that by
+// gossip, and after a region's loss 48,000 ranges would say so just ahead of the 12,000 new leases.
+func (l *leader) makesWay() bool {
+	for _, f := range l.followers {
+		peer := l.shard.view.Peers[f.id.Node()]
+		if left := peer.LastLive + makeWayFor + time.Duration(l.Descriptor.Lot)%makeWayFor - l.shard.now; !peer.Live && left > 0 {
+			l.visitIn(left)
+			return true
+		}
+	}
+	return false
 }
 
 // describeStored adds what only the leader knows to its word that it has synced a prepare.
