@@ -178,6 +178,9 @@ func (s *Service) Now() (base.Interval, bool) {
 	return t, true
 }
 
+// Past returns the highest Earliest that Now has returned, even if the node has since lost its time.
+func (s *Service) Past() base.Timestamp { return base.Timestamp(s.earliest.Load()) }
+
 func raise(highest *atomic.Int64, t base.Timestamp) base.Timestamp {
 	for {
 		old := highest.Load()

@@ -120,7 +120,7 @@ func (c *cluster) onReplies(m world.Message) {
 func (c *cluster) lowestLatest() base.Timestamp {
 	lowest := base.MaxTimestamp
 	for _, n := range c.nodes {
-		if !n.up() {
+		if c.past = max(c.past, n.Clock().Past()); !n.up() { // it may have had time only between two looks
 			continue
 		}
 		if now, ok := n.Clock().Now(); ok {
