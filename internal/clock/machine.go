@@ -32,6 +32,8 @@ type machine struct {
 
 	seats       [Slots]seat
 	counter     counter
+	hasRun      bool          // this process has heard three keepers
+	unspoken    slotSet       // appointed here since then, so no earlier run can have spoken for them
 	seatedIn    era           // the last in which this process inherited a slot
 	steadyUntil time.Duration // an exact reading may be in use, so the counter must not slew
 	cold        coldStart
@@ -74,7 +76,7 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 	m.advance(now)
 	running := m.running(now)
 	if running {
-		m.cold.proposeAt, m.cold.forced = 0, false
+		m.cold.proposeAt, m.cold.forced, m.hasRun = 0, false, true
 	} else {
 		m.wish = moves{}
 		for i := range m.health {
@@ -112,6 +114,9 @@ func (m *machine) poll(now time.Duration, members []Member, running bool) {
 		if m.heldBy(t.node)&(1<<i-1) == 0 { // once for each node
 			ask(t.node)
 		}
+		if former := m.former[i].node; m.awaitsBequest(i) && m.heldBy(former) == 0 {
+			ask(former)
+		}
 	}
 	if running {
 		return
@@ -145,6 +150,7 @@ func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 		c.answeredUntil = max(c.answeredUntil, msg.asked+expiry)
 		m.observe(now, from, msg)
 		m.accept(now, msg)
+		m.succeed(now, from.Node, msg)
 		changed = true
 	}
 	m.contacts[from.Node] = c
@@ -173,6 +179,11 @@ func (m *machine) learn(now time.Duration, r *record) (changed bool) {
 			m.appoint(now, i, t)
 			changed = true
 		}
+		for _, earlier := range [...]tenure{t, r.former[i]} {
+			if earlier != m.holders[i] && earlier.after(m.former[i]) {
+				m.former[i] = earlier
+			}
+		}
 	}
 	m.ceiling = max(m.ceiling, r.ceiling)
 	return changed
@@ -191,7 +202,8 @@ func (m *machine) enter(now time.Duration, e era) {
 func (m *machine) answer(now time.Duration, poller base.Process, run uint32, asked time.Duration) message {
 	reply := message{
 		run: run, asked: asked, record: m.stored.record, isReply: true,
-		speaking: m.speaking(), intact: m.stored.intact(m.self.Node), running: m.running(now), leaving: m.leaving,
+		speaking: m.speaking(), running: m.running(now), leaving: m.leaving,
+		intact: m.stored.intact(m.self.Node), yielded: m.stored.yielded(m.self.Node),
 	}
 	if reply.speaking != 0 {
 		reply.counter, reply.invited = m.counter.at(now), m.invitations(poller)

@@ -20,6 +20,7 @@ type message struct {
 	speaking slotSet        // the slots that counter stands for
 	counter  base.Timestamp // read between the poll's arrival and the reply's departure
 	intact   slotSet        // see durable.intact
+	yielded  slotSet        // see durable.yielded
 	invited  slotSet        // the poller may start these by copying counter; see cold.go
 	running  bool           // the sender hears three keepers
 	leaving  bool           // the sender wants to lose its slots
@@ -37,6 +38,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.speaking)
 	codec.Uint(c, &m.counter)
 	codec.Uint(c, &m.intact)
+	codec.Uint(c, &m.yielded)
 	codec.Uint(c, &m.invited)
 	c.Bool(&m.running)
 	c.Bool(&m.leaving)

@@ -24,6 +24,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"keeper never slews", "keeper.go", "m.counter.steer(now, median.Sub(own))", "m.counter.steer(now, 0)"},
 	{"replaced keeper counts", "moves.go", "m.leaveSeat(i)", "m.seats[i] = seat{}"},
 	{"one keeper moves a slot", "moves.go", "agreed.size() < majority", "agreed.size() < 1"},
+	{"a moving slot answers for nothing", "machine.go", "m.succeed(now, from.Node, msg)", ""},
 	{"doubt is ignored", "service.go", "if cfg.InDoubt {", "if false {"},
 	{"doubt is not stored", "service.go", " || s.doubtUnsaved", " && !s.doubtUnsaved || func() bool { s.doubtUnsaved = false; return false }()"},
 	{"cold start from two", "cold.go", "intact.size() >= majority", "intact.size() >= majority-1"},

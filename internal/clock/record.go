@@ -14,6 +14,7 @@ import (
 type record struct {
 	era     era
 	holders [Slots]tenure
+	former  [Slots]tenure // the next highest that any merged record has named
 	// ceiling is above every Latest: a node has time only below a ceiling that three slots have stored.
 	ceiling base.Timestamp
 }
@@ -41,7 +42,7 @@ func (t tenure) after(o tenure) bool {
 // covers reports whether r knows all that o does.
 func (r *record) covers(o *record) bool {
 	for i, t := range o.holders {
-		if t.after(r.holders[i]) {
+		if t.after(r.holders[i]) || o.former[i].after(r.former[i]) {
 			return false
 		}
 	}
@@ -68,8 +69,10 @@ func (r *record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.era.round)
 	c.Process(&r.era.by)
 	for i := range r.holders {
-		codec.Uint(c, &r.holders[i].generation)
-		codec.Uint(c, &r.holders[i].node)
+		for _, t := range [...]*tenure{&r.holders[i], &r.former[i]} {
+			codec.Uint(c, &t.generation)
+			codec.Uint(c, &t.node)
+		}
 	}
 	codec.Uint(c, &r.ceiling)
 }
@@ -84,8 +87,13 @@ type durable struct {
 }
 
 // intact returns the slots for whose whole history this disk can answer.
-func (d *durable) intact(self base.NodeID) (s slotSet) {
-	for i, t := range d.holders {
+func (d *durable) intact(self base.NodeID) slotSet { return d.answersFor(&d.holders, self) }
+
+// yielded returns the slots for whose whole history it could answer, until they went to their present holders.
+func (d *durable) yielded(self base.NodeID) slotSet { return d.answersFor(&d.former, self) }
+
+func (d *durable) answersFor(tenures *[Slots]tenure, self base.NodeID) (s slotSet) {
+	for i, t := range tenures {
 		if t == (tenure{d.inherited[i], self}) {
 			s.add(i)
 		}
@@ -93,7 +101,7 @@ func (d *durable) intact(self base.NodeID) (s slotSet) {
 	return s
 }
 
-const durableFormat = 1
+const durableFormat = 2
 
 func (d *durable) Code(c *codec.Coder) {
 	format := durableFormat
