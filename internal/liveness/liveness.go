@@ -53,6 +53,7 @@ type Peer struct {
 	RoundTrip time.Duration // the lowest of late
 	Queueing  time.Duration // how much longer the last round trip took
 	Given     uint64        // the epoch of this node's promise to it, or zero once that has lapsed
+	GivenTo   uint32        // the run that holds that promise
 	Received  Support
 	Gossip    Gossip
 }
@@ -98,7 +99,6 @@ type peer struct {
 	echo       time.Duration // its clock, in that answer
 	lowest     time.Duration // round trip since RoundTrip was last renewed
 	samples    int
-	givenTo    uint32 // the run that holds Given
 	givenUntil base.Timestamp
 }
 
@@ -243,15 +243,15 @@ func (t *Tracker) onPing(from base.Process, p *peer, m *message, now time.Durati
 	}
 	hears := m.EchoRun == t.cfg.Self.Run && m.Echo != 0 && now-m.Echo < silence
 	// A promise to an earlier run is left to lapse: what that run served may not be past yet.
-	if clock, ok := t.cfg.Clock.Now(); ok && hears && m.Gossip.Fit && (p.Given == 0 || p.givenTo == from.Run) {
+	if clock, ok := t.cfg.Clock.Now(); ok && hears && m.Gossip.Fit && (p.Given == 0 || p.GivenTo == from.Run) {
 		if p.Given == 0 {
 			t.lastEpoch++
-			p.Given, p.givenTo, t.changed = t.lastEpoch, from.Run, true
+			p.Given, p.GivenTo, t.changed = t.lastEpoch, from.Run, true
 		}
 		p.givenUntil = max(p.givenUntil, clock.Earliest.Add(Period))
 	}
 	pong := &message{Pong: true, Sent: now, Echo: m.Sent, EchoRun: from.Run}
-	if p.Given != 0 && p.givenTo == from.Run {
+	if p.Given != 0 && p.GivenTo == from.Run {
 		pong.Support = Support{p.Given, p.givenUntil}
 	}
 	t.send(from.Node, pong)

@@ -129,6 +129,12 @@ func (r *replica) describe(next *directory.Descriptor) {
 		r.destroy()
 		return
 	}
+	// A restart must not bring the old voters back, who may be gone by then. No later append need tell of this commit.
+	if hard := r.log.State(); old.Joint() && !next.Joint() && hard.Commit < r.Applied {
+		hard.Commit = r.Applied
+		r.log.SetState(hard)
+		r.shard.store.SyncSoon()
+	}
 	r.Descriptor = next
 	r.shard.meet(next)
 	if r.lead != nil {

@@ -80,6 +80,9 @@ func (st *Store) Wait() time.Duration {
 	return max(waits[len(waits)*3/4-1], age(&st.disk.syncingSince)/4)
 }
 
+// SyncSoon starts a sync that nobody waits for.
+func (st *Store) SyncSoon() { st.disk.unsynced.Notify() }
+
 // Sync waits until all that the log has been given is durable.
 func (st *Store) Sync(ctx context.Context) error {
 	for written := st.cfg.Log.Written(); st.disk.synced.Load() < written; {

@@ -56,12 +56,16 @@ func (r *replica) bound() bool {
 }
 
 // follow binds the replica to the leader of its term.
-func (r *replica) follow(leader directory.ReplicaID) {
+func (r *replica) follow(leader directory.ReplicaID, run uint32) {
 	if r.term <= r.released {
 		return
 	}
 	fresh := r.promise.term != r.term
-	r.promise = promise{leader, r.term, r.shard.view.Peers[leader.Node()].Given}
+	r.promise = promise{to: leader, term: r.term}
+	// A late message must not bind it to the node's next run, which knows of no lease and would release nobody.
+	if peer := r.shard.view.Peers[leader.Node()]; peer.GivenTo == run {
+		r.promise.epoch = peer.Given
+	}
 	if r.promise.epoch != 0 {
 		r.heldVote, r.campaignAt, r.campaigns = nil, 0, 0
 	} else if fresh {

@@ -16,7 +16,7 @@ type messageKind uint8
 
 const (
 	raftMessage  messageKind = rpc.RequestTag + 1 + iota
-	missing                  // there is no such replica here, so send a snapshot
+	missing                  // there is no such replica here, so send a snapshot; its log, if any, starts after (LogTerm, Index)
 	release                  // the leader of Term has given its lease up
 	released                 // ... and this follower knows
 	doubting                 // this replica may have lost state
@@ -163,10 +163,7 @@ func (s *shard) dispatch(from base.Process, m *message) {
 func (r *replica) receive(from base.Process, m *message) {
 	switch m.Kind {
 	case raftMessage:
-		// A late word from a leader's earlier run would bind the follower to the present one, which may never release it.
-		if peer := r.shard.view.Peers[from.Node]; m.Type != raftpb.MsgApp && m.Type != raftpb.MsgHeartbeat || peer.Given == 0 || peer.Run == from.Run {
-			r.onRaft(m)
-		}
+		r.onRaft(from, m)
 	case released:
 		r.onReleased(m)
 	case vouch:
@@ -191,8 +188,7 @@ func (r *replica) receive(from base.Process, m *message) {
 		if r.lead != nil && m.Term == r.term {
 			r.lead.onTrouble(from, m)
 		} else if r.lead == nil && m.Kind == missing && (r.campaigns > 1 || r.doubt != nil) && r.Descriptor.Has(m.from()) {
-			// It missed the split that started this range, or has lost its rows. Its vote or its log may be what is lacking.
-			r.offerSnapshot(m.from())
+			r.onMissing(m)
 		}
 	}
 }
@@ -222,10 +218,34 @@ func (s *shard) onUnknownRange(from base.Process, m *message) {
 }
 
 // askForSnapshot answers a message for a replica that is not here, of a range that starts at a key. If another
-// range has that key, it will split or be removed first.
+// range has that key, it will split or be removed first; unless it starts there too, so that one of the two has ended.
 func (s *shard) askForSnapshot(m *message, start base.Key) {
-	if in := s.snapshots.incoming[m.Range]; s.store.spans.owner(start) == 0 || in != nil && in.holds && in.done == nil {
-		s.send(m.from().Node(), m.answer(missing))
+	held, in := s.store.spans.within(base.Point(start)), s.snapshots.incoming[m.Range]
+	if len(held) == 0 || held[0].Start == start && held[0].by != m.Range || in != nil && in.holds && in.done == nil {
+		answer, log := m.answer(missing), s.cfg.Log.Group(m.Range)
+		answer.Index = log.FirstIndex() - 1
+		answer.LogTerm, _ = log.Term(answer.Index)
+		s.send(m.from().Node(), answer)
+	}
+}
+
+// onMissing takes a member's word that it missed the split that started this range, or has lost its rows, when
+// there is no leader. Its vote or its log may be what is lacking.
+func (r *replica) onMissing(m *message) {
+	if r.ready(); r.gone || r.lead != nil {
+		return
+	}
+	// A snapshot must reach its log, which may have been cut at an entry that only it knew to be committed.
+	hard := r.log.State()
+	if term, err := r.log.Term(m.Index); err == nil && term == m.LogTerm && m.Index > max(r.Applied, hard.Commit) {
+		hard.Commit = m.Index
+		if r.log.SetState(hard); r.raft != nil {
+			r.startRaft()
+			r.ready()
+		}
+	}
+	if !r.gone {
+		r.offerSnapshot(m.from())
 	}
 }
 

@@ -48,7 +48,7 @@ func (r *replica) touch() {
 	}
 }
 
-func (r *replica) onRaft(m *message) {
+func (r *replica) onRaft(from base.Process, m *message) {
 	fromLeader := m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat
 	if m.Type == raftpb.MsgPreVote {
 		r.askedAt = r.shard.now
@@ -63,10 +63,10 @@ func (r *replica) onRaft(m *message) {
 	case m.Type == raftpb.MsgTimeoutNow:
 		r.onHandover(m)
 	case r.raft.takeAppend(m):
-		r.follow(m.from())
+		r.follow(m.from(), from.Run)
 	case fromLeader:
 		if r.step(m.Message); m.Term == r.term {
-			r.follow(m.from())
+			r.follow(m.from(), from.Run)
 		}
 	case r.lead != nil && m.Term == r.term && (m.Type == raftpb.MsgAppResp || m.Type == raftpb.MsgHeartbeatResp):
 		r.lead.onAnswer(m)

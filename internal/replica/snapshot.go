@@ -245,10 +245,19 @@ func (s *shard) expireSnapshots() {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.snapshots.incoming)) {
-		if in := s.snapshots.incoming[id]; in.done == nil && s.now-in.heardAt > 6*snapshotSilence {
+		if in := s.snapshots.incoming[id]; in.done == nil && (s.now-in.heardAt > 6*snapshotSilence || s.unwanted(in)) {
 			if delete(s.snapshots.incoming, id); s.replicas[id] == nil && in.holds {
 				s.clearFrom(id, in.state.Descriptor.Span.Start)
 			}
 		}
 	}
+}
+
+// unwanted reports whether a snapshot is for a replica that has since been removed. Nobody will finish it, and
+// another range may be waiting for its keys.
+func (s *shard) unwanted(in *incoming) bool {
+	d := in.state.Descriptor
+	member, _ := d.On(s.cfg.Self.Node)
+	e, _ := s.cfg.Directory.Find(d.Span.Start)
+	return e != nil && supersedes(e.Descriptor, d, member.ID)
 }
