@@ -95,7 +95,11 @@ func New(cfg Config) (*Core, error) {
 
 	c.roster = roster.New(roster.Config{
 		Self: cfg.Self.Node, Network: cfg.Network, Saved: cfg.Log.Note(rosterNote),
-		Save: func(saved []byte) { cfg.Log.SetNote(rosterNote, saved) }, Changed: c.survey,
+		Changed: c.survey,
+		Save: func(saved []byte) {
+			cfg.Log.SetNote(rosterNote, saved)
+			c.replicas.SyncSoon()
+		},
 	})
 	if cfg.InDoubt {
 		cfg.Log.SetNote(clockDoubtNote, []byte{1})

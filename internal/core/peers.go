@@ -1,12 +1,15 @@
 package core
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/clock"
 	"regionfast/internal/directory"
+	"regionfast/internal/host"
 	"regionfast/internal/liveness"
 	"regionfast/internal/placement"
 	"regionfast/internal/roster"
@@ -22,6 +25,39 @@ func (c *Core) members() []base.NodeID {
 		}
 	}
 	return nodes
+}
+
+// SetStanding raises the standing of members, and returns once enough nodes have heard that neither a loss of power
+// nor an old disk can undo it. A cold start may need every member, and cannot read the register to see who is one.
+func (c *Core) SetStanding(ctx context.Context, standing roster.Standing, ids ...base.NodeID) error {
+	all, err := roster.SetStanding(ctx, c.DB(), c.roster.View(), standing, ids...)
+	if err != nil {
+		return err
+	}
+	if c.roster.Announce(all...); !slices.Contains(c.members(), c.cfg.Self.Node) {
+		return nil // nobody talks to this node any more
+	}
+	const patience = 3 * time.Second
+	for end := c.cfg.Host.Now() + patience; !c.rosterHasSpread(); {
+		if c.cfg.Host.Now() >= end {
+			return errors.New("too few nodes have heard of it")
+		} else if err := host.Sleep(ctx, c.cfg.Host, 50*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return c.replicas.Sync(ctx)
+}
+
+// rosterHasSpread reports whether more members have this node's roster than may lose their disks at once.
+func (c *Core) rosterHasSpread() bool {
+	members, digest, peers := c.members(), c.roster.View().Digest, c.liveness.View().Peers
+	have := 0
+	for _, id := range members {
+		if id == c.cfg.Self.Node || peers[id].Gossip.Roster == digest {
+			have++
+		}
+	}
+	return have > min(len(members), placement.Copies)/2
 }
 
 func (c *Core) live(node base.NodeID) bool {

@@ -176,7 +176,6 @@ func (m *member) retire(ctx context.Context, request admin.RetireRequest) (admin
 	if err != nil {
 		return admin.Progress{}, err
 	}
-	r := m.core.Roster()
 	for _, change := range []struct {
 		to  roster.Standing
 		ids []base.NodeID
@@ -184,12 +183,10 @@ func (m *member) retire(ctx context.Context, request admin.RetireRequest) (admin
 		if len(change.ids) == 0 {
 			continue
 		}
-		all, err := roster.SetStanding(ctx, m.core.DB(), r.View(), change.to, change.ids...)
-		if err != nil {
+		if err := m.core.SetStanding(ctx, change.to, change.ids...); err != nil {
 			return admin.Progress{}, transport.Refuse(transport.NotYet, "could not record the change: %v", err)
 		}
 		m.log.Info("an operator has changed the standing of nodes", "nodes", change.ids, "to", change.to.String())
-		r.Announce(all...)
 	}
 	return step.Progress, nil
 }

@@ -308,6 +308,12 @@ func (n *node) adopt(a admission) error {
 // admit answers an applicant.
 func (n *node) admit(ctx context.Context, a roster.Applicant) (admission, error) {
 	m := n.member.Load()
+	if m != nil { // one that missed its answer is a member, and a cold start may be waiting for it
+		view := m.core.Roster().View()
+		if self, ok := view.Admitted(a); ok {
+			return admission{Cluster: *n.cluster.Load(), Self: self, Members: view.Members}, nil
+		}
+	}
 	if n.state() != Ready {
 		return admission{}, n.notYet()
 	}

@@ -30,23 +30,9 @@ type Applicant struct {
 }
 
 // register is the record of admissions.
-type register struct {
-	members table
-	tickets []ticket
-}
+type register struct{ members table }
 
-type ticket struct {
-	token uint64
-	id    base.NodeID
-}
-
-func (g *register) Code(c *codec.Coder) {
-	g.members.Code(c)
-	codec.Slice(c, &g.tickets, func(t *ticket, c *codec.Coder) {
-		codec.Uint(c, &t.token)
-		codec.Uint(c, &t.id)
-	})
-}
+func (g *register) Code(c *codec.Coder) { g.members.Code(c) }
 
 // Admit gives each applicant an id and a seat, all in one transaction, and returns them in order with
 // the whole table, for the caller to Announce. An applicant at the address of a member replaces it.
@@ -54,6 +40,15 @@ func (g *register) Code(c *codec.Coder) {
 // known is the caller's view. It supplies what only gossip knows: the founder, and changed addresses.
 // After any error, kv.ErrAmbiguous included, it is safe to call Admit again, on any node.
 func Admit(ctx context.Context, db kv.DB, known *View, applicants ...Applicant) (admitted, all []Member, err error) {
+	// A repeat takes no transaction, as the cluster may be unable to start until these very members answer.
+	for _, a := range applicants {
+		if m, ok := known.Admitted(a); ok {
+			admitted = append(admitted, m)
+		}
+	}
+	if len(admitted) == len(applicants) {
+		return admitted, known.Members, nil
+	}
 	all, err = change(ctx, db, known, func(g *register) error {
 		admitted = admitted[:0]
 		ids := make([]base.NodeID, len(applicants))
@@ -73,11 +68,11 @@ func Admit(ctx context.Context, db kv.DB, known *View, applicants ...Applicant) 
 }
 
 func (g *register) admit(a Applicant) base.NodeID {
-	if i := slices.IndexFunc(g.tickets, func(t ticket) bool { return t.token == a.Token }); i >= 0 {
-		return g.tickets[i].id
+	if m, ok := g.members.admitted(a); ok {
+		return m.ID
 	}
 	m := a.Member
-	m.ID, m.Seat, m.Standing = FounderID+1, -1, Active
+	m.ID, m.Seat, m.Standing, m.Token = FounderID+1, -1, Active, a.Token
 	taken := make([]bool, len(g.members)+1)
 	for i := range g.members {
 		switch other := &g.members[i]; {
@@ -96,7 +91,6 @@ func (g *register) admit(a Applicant) base.NodeID {
 		m.Seat = slices.Index(taken, false)
 	}
 	g.members = append(g.members, m)
-	g.tickets = append(g.tickets, ticket{a.Token, m.ID})
 	return m.ID
 }
 

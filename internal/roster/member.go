@@ -28,7 +28,7 @@ func (s Standing) String() string {
 	return "removed"
 }
 
-// Member is one node of the cluster. ID, Region and Seat never change.
+// Member is one node of the cluster. ID, Region, Seat and Token never change.
 type Member struct {
 	ID          base.NodeID
 	Region      string
@@ -40,6 +40,7 @@ type Member struct {
 	Seat     int
 	Standing Standing
 	Version  uint64 // of the addresses; only the member itself raises it
+	Token    uint64 // with which it applied
 }
 
 // FounderID is the id of the node on which the cluster was initialised.
@@ -61,6 +62,7 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Seat)
 	codec.Uint(c, &m.Standing)
 	codec.Uint(c, &m.Version)
+	codec.Uint(c, &m.Token)
 }
 
 func compareAddresses(a, b Member) int {
@@ -88,6 +90,14 @@ func (t table) find(id base.NodeID) (int, bool) {
 		return i, true
 	}
 	return slices.BinarySearchFunc(t, id, func(m Member, id base.NodeID) int { return cmp.Compare(m.ID, id) })
+}
+
+// admitted returns the member that an applicant has become.
+func (t table) admitted(a Applicant) (Member, bool) {
+	if i := slices.IndexFunc(t, func(m Member) bool { return m.Token == a.Token && m.ID != FounderID }); i >= 0 {
+		return t[i], true
+	}
+	return Member{}, false
 }
 
 // merge returns t with the news in members, and whether there was any. It does not modify t.

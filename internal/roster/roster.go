@@ -52,6 +52,9 @@ func (v *View) Member(id base.NodeID) (Member, bool) {
 	return Member{}, false
 }
 
+// Admitted returns the member that an applicant has become, in case it did not get the answer.
+func (v *View) Admitted(a Applicant) (Member, bool) { return table(v.Members).admitted(a) }
+
 // Replaced reports whether a later member has had m's address.
 func (v *View) Replaced(m Member) bool {
 	return slices.ContainsFunc(v.Members, func(other Member) bool { return other.ID > m.ID && other.Address == m.Address })

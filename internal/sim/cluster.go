@@ -228,6 +228,11 @@ func (c *cluster) join(regions []world.Region, address string) {
 		}
 		applicants = append(applicants, a)
 	}
+	c.admit(regions, applicants)
+}
+
+// admit applies until it gets an answer, and then starts the nodes.
+func (c *cluster) admit(regions []world.Region, applicants []roster.Applicant) {
 	c.joining++
 	var admitted, all []roster.Member
 	c.command(func(ctx context.Context, n *node) error {
@@ -285,13 +290,7 @@ func (c *cluster) holdsReplicas(n *node) bool {
 }
 
 func (c *cluster) setStanding(of *node, standing roster.Standing, then func()) {
-	c.command(func(ctx context.Context, n *node) error {
-		all, err := roster.SetStanding(ctx, n.DB(), n.Roster().View(), standing, of.ID)
-		if err == nil {
-			n.Roster().Announce(all...)
-		}
-		return err
-	}, then)
+	c.command(func(ctx context.Context, n *node) error { return n.SetStanding(ctx, standing, of.ID) }, then)
 }
 
 func ids(nodes []*node) (ids []base.NodeID) {
