@@ -78,14 +78,41 @@ up and campaigned because its own log was better. The winner handed the lease ho
 **The only replica that could win never campaigned again.** *Cause:* its turn came while its disk was stalled, and the stall ended before anything that
 wakes replicas had noticed it. *Fix:* a stalled replica looks again. *Test:* none of its own yet; seed 228 at commit e235c02 fails without the fix and passes with it.
 
-### Open
+### Stalls that took tens of thousands of seeds
 
-**With three regions, the loss of one while a slot of time is on the move stops the cluster** until the region is back or an operator forces time. The region
-may hold two slots, and a moving one is silent for two seconds. With five regions three slots are still left. It showed in one of 2,921 losses of a region,
-a second after two nodes had joined, and the simulator goes on reporting it.
+Each showed between once and four times in 78,000 seeds. The tests are in `internal/sim/stalls_test.go` unless it says otherwise.
 
-**Time waits for a node that was decommissioned,** in 2 of 12,000 seeds. In both, one node still held three slots and all restarted in doubt, so a cold
-start needed every node; and none knew of the removal. We suspect that the roster's change had not been synced anywhere. The status says whom it waits for.
+**With three regions, the loss of one while a slot of time was on the move stopped the cluster.** *Cause:* the region held two slots, and the moving
+one could vouch for its history only once it had heard three others run. *Fix:* it takes the history from its last holder ([time](time.md)).
+*Test:* `TestTwoSlotsAreLostWhileAThirdMoves` in `internal/clock`.
+
+**Time waited for a node that was decommissioned.** *Cause:* a cold start may need every member, and the removal had been reported before any node
+had synced its roster. *Fix:* a change of the roster starts a sync, and the command waits until three nodes have it. A node that is asked to remove
+itself cannot wait, as nobody talks to it any more. *Test:* `TestARemovalOutlivesABlackout`.
+
+**Time waited for a node that was waiting to join.** *Cause:* its admission had committed, the answer was lost, and a blackout followed. The cold start
+needed the new member, and asking again needed a transaction. *Fix:* the roster has each member's token, so any node can repeat the answer.
+*Test:* `TestAnApplicantThatMissedItsAnswerJoinsWithoutTime`.
+
+**A follower stayed bound to a leader that had restarted.** *Cause:* a late append of the old run bound it under the support given to the new one, which knew
+of no lease to release. *Fix:* a promise is made only to the run that has the support. *Test:* `TestALateAppendBindsNobodyToTheNextRun`.
+
+**The best log refused every snapshot.** *Cause:* its rows were lost, and it had been cut at an entry that only it knew to be committed, so the others'
+snapshots stopped one short of it. *Fix:* the request says where the log starts, which proves that commit.
+*Test:* `TestASnapshotReachesALogThatWasCutAtAnUnannouncedCommit`.
+
+**A range that had been merged away kept its successor from a majority.** *Cause:* after a merge and a new split at the same key, a node that had missed
+both asked for no snapshot, as it expected the range that held the key to split. *Fix:* it asks if both start there, since one of them must have ended.
+*Test:* `TestAnEndedRangeMakesWayForOneWithTheSameStart`.
+
+**A learner stayed empty for a minute.** *Cause:* its keys were held by half a snapshot of another range, which had since dropped that node.
+*Fix:* such a snapshot goes as soon as the directory shows it. *Test:* `TestAnAbandonedSnapshotGivesItsKeysBack`.
+
+**A restart brought the old voters back.** *Cause:* followers had heard that a joint configuration was over, but stored no commit index. After a restart
+they needed the founder's vote again, and it was gone. *Fix:* that commit is stored and synced. *Test:* `TestARestartDoesNotBringTheOldVotersBack`.
+
+**Not a bug: "counts on a node that is free to vote".** In an outage, one node had time for less than the 50 ms between two of the simulator's looks, and
+rightly let its promise lapse. The check now knows every timestamp that any node has seen as past.
 
 ## Found by review, and then taught to the simulator
 
@@ -102,3 +129,4 @@ The simulator had missed these, so each became a new kind of statement or a new 
 **Symptom.** A transaction that outlived the retention committed having seen one row as of its snapshot and another, deleted since, as gone.
 **Cause.** A lock pulls the snapshot up if its row is newer; once the deletion's marker was collected, the row looked as if it had never been there.
 **Fix.** A missing row counts as written at the horizon, so such a snapshot moves, and fails as too old.
+**Test.** `TestALockNoticesACollectedDeletion`.

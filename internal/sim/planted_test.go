@@ -84,6 +84,14 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a lone voter trusts itself", "ACopyFromWhen", "replica/doubt.go", "if len(d.voters) <= maxOldDisks {", "if false {"},
 	{"a floor stays for ever", "AFloorThat", "replica/election.go", "r.campaigns >= 3 && r.doubtAgain()", "false"},
 	{"only leaders send snapshots", "AVoterThatMissed", "replica/message.go", "r.offerSnapshot(m.from())", ""},
+	{"a lock misses a collected deletion", "ALockNotices", "replica/serve.go", "if row == nil && answer != locks.Blocked", "if false && answer != locks.Blocked"},
+	{"a late append binds to the next run", "ALateAppend", "replica/election.go", "peer.GivenTo == run", "true"},
+	{"a snapshot stops short of the log", "ASnapshotReaches", "replica/message.go", "hard.Commit = m.Index", ""},
+	{"an ended range keeps its successor out", "AnEndedRange", "replica/message.go", "held[0].Start == start && held[0].by != m.Range", "false"},
+	{"an abandoned snapshot keeps its keys", "AnAbandonedSnapshot", "replica/snapshot.go", " || s.unwanted(in)", ""},
+	{"a restart brings the old voters back", "ARestartDoesNot", "replica/apply.go", "hard.Commit = r.Applied", ""},
+	{"a repeated application needs time", "AnApplicant", "roster/admit.go", "len(admitted) == len(applicants)", "false"},
+	{"a removal is reported before it is stored", "ARemoval", "core/peers.go", "!slices.Contains(c.members(), c.cfg.Self.Node)", "true"},
 }
 
 // TestPlantedBugs builds the simulator with each bug in turn, and demands that it notices. It logs the seed that

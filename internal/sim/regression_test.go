@@ -73,6 +73,20 @@ func TestALongWaitIsNotDeclinedOnACollectedRow(t *testing.T) {
 	}, func(c *cluster) { c.pass(12 * second) })
 }
 
+func TestALockNoticesACollectedDeletion(t *testing.T) {
+	tell(t, func(p *plan) { idle(p); p.limits.Retention, p.limits.Checkpoints = 500*ms, 700*ms }, func(c *cluster) {
+		wait := func(s *session) error { return host.Sleep(s.ctx, s.process, 10*second) }
+		c.send(c.nodes[0], &order{statements: []statement{doing(kv.Op{Key: "a1"}), wait, doing(kv.Op{Kind: kv.Lock, Key: "a0"})}})
+		c.pass(second)
+		c.mustCommit(overwriting("a1"))
+		c.mustCommit(deleting("a0"))
+		for range 8 { // enough garbage to be worth collecting
+			c.mustCommit(overwriting("b0", "b1", "b2", "c0", "c1", "c2"))
+		}
+		c.pass(10 * second)
+	})
+}
+
 func TestARecordIsRecoveredThoughItsLeaseKeepsMoving(t *testing.T) {
 	tell(t, idle, func(c *cluster) {
 		gateway := c.in(world.USWest)[0]
