@@ -23,6 +23,7 @@ One file for each key decision: the problem and how we knew, the options with th
 ## SQL
 - [Guess, hold the answers back, and run it again](whole-transactions-in-sql.md)
 - [One array of slots, and trips as the only cost](executor.md)
+- [Counting at the ranges, a millisecond at a time](counting-at-the-ranges.md)
 - [How a SQL value is held](values.md)
 - [Reading a transaction whole off the wire](wire-protocol.md)
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
