@@ -198,6 +198,7 @@ func claim(ctx context.Context, txn kv.Txn, backup string) error {
 		}
 	}
 	txn.Put(catalog.RestoreKey, []byte(backup))
+	txn.Put(restoredKey, nil) // an empty backup leaves the cluster new
 	return nil
 }
 
