@@ -43,17 +43,17 @@ fits GOMAXPROCS to its load. The pauses are constants (`crew.beat`, `replica.syn
 
 ## What is left
 
-Five separate 4-core machines at 6,000/s, 1.86 ms for each transfer, before the last two steps:
+Five separate 4-core machines at 6,000/s, 1.86 ms for each transfer, before the last step:
 
 | Share of CPU | |
 | --- | --- |
-| 17% | Pebble: the memtable's skip list 6, compactions 6, reads 4 |
+| 15% | Pebble: the memtable 6, compactions 5, reads 4 |
 | 12% | pgwire, SQL and the gateway's side of the commit |
-| 12% | Raft on the leaders, mostly taking four acknowledgements one at a time |
+| 11% | Raft on the leaders, mostly taking four acknowledgements one at a time |
 | 11% | applying: decoding records, and the maps of records and outcomes |
 | 10% | allocating and collecting, counted in the other rows too |
 | 8% | system calls, likewise |
-| 5% | adding to the log |
+| 4% | adding to the log |
 
 Nothing is over a fifth, so the required 15,000/s needs several of these at once, or fewer touches. The next things to try, in order of promise: keep an
 account's rows in one range, which takes six participants to three; touch a turn's replicas in one pass first, so that their misses overlap; and count
