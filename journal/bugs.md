@@ -130,3 +130,9 @@ The simulator had missed these, so each became a new kind of statement or a new 
 **Cause.** A lock pulls the snapshot up if its row is newer; once the deletion's marker was collected, the row looked as if it had never been there.
 **Fix.** A missing row counts as written at the horizon, so such a snapshot moves, and fails as too old.
 **Test.** `TestALockNoticesACollectedDeletion`.
+
+## A new cluster called itself settled before it could lose its founder
+
+**Symptom.** Killing the first node a few seconds after `init` stopped the cluster until that node came back, although every range was healthy.
+**Cause.** Ranges reach five replicas in a second, but the five time slots take up to nine to leave the founder. **Fix.** The window stays, but the
+first range is not reported healthy until the slots have spread. **Test.** Every simulator run waits for that before it loses a region; none aims at the window itself.

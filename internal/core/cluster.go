@@ -3,9 +3,11 @@ package core
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/clock"
 	"regionfast/internal/directory"
 	"regionfast/internal/kv"
 	"regionfast/internal/placement"
@@ -121,5 +123,32 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 		ranges = append(ranges, status)
 	}
 	gapTo(base.MaxKey)
+	ranges[0].Healthy = ranges[0].Healthy && c.timeHasSpread(members)
 	return ranges
+}
+
+// timeHasSpread is false for the first seconds of a cluster, in which the founder's region still keeps most of
+// its time. Ranges are whole sooner, but whoever waits for the cluster to settle means that it could lose a region.
+func (c cluster) timeHasSpread(members *roster.View) bool {
+	if c.timeSpread.Load() {
+		return true
+	}
+	speaking, total := map[string]int{}, 0
+	for _, m := range members.Members {
+		if m.Standing == roster.Active {
+			speaking[m.Region] = 0
+		}
+	}
+	regions := len(speaking)
+	for _, slot := range c.clock.Status().Slots {
+		if m, ok := members.Member(slot.Holder); ok && slot.Speaking {
+			speaking[m.Region]++
+			total++
+		}
+	}
+	if regions < 3 {
+		return true
+	}
+	c.timeSpread.Store(total == clock.Slots && slices.Max(slices.Collect(maps.Values(speaking))) <= (clock.Slots+regions-1)/regions)
+	return c.timeSpread.Load()
 }

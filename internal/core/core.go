@@ -70,9 +70,9 @@ type Core struct {
 	txns      *txn.Coordinator
 	gate      admission.Gate
 
-	draining atomic.Bool
-	ready    atomic.Bool
-	cluster  atomic.Pointer[placement.Cluster]
+	timeSpread, draining atomic.Bool
+	ready                atomic.Bool
+	cluster              atomic.Pointer[placement.Cluster]
 
 	mu      sync.Mutex // guards nodes and cfg.DeadAfter, and orders the updates of cluster
 	nodes   []placement.Node

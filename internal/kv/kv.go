@@ -74,7 +74,8 @@ type Txn interface {
 	Put(key base.Key, value []byte)
 
 	// UseKey puts the transaction under an idempotency key: a row that must not exist, and that Commit
-	// writes. It fails with ErrKeyUsed, or under Guess leaves that to Commit.
+	// writes. It fails with ErrKeyUsed, or under Guess leaves that to Commit. It is a write like any other,
+	// which RollbackTo undoes.
 	UseKey(ctx context.Context, key base.Key, value []byte) error
 	// Fence makes this transaction a schema change of the span: see Catalog.
 	Fence(span base.Span)
