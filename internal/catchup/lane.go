@@ -29,7 +29,7 @@ const (
 	maxAmbient   = 200 * time.Millisecond
 
 	minRate, maxRate           = 48 << 10, 1 << 30
-	firstRate, firstUrgentRate = 256 << 10, 512 << 10
+	firstRate, firstUrgentRate = 128 << 10, 512 << 10
 
 	// A turn is worth this much time, since live traffic may have to wait behind the whole of it.
 	turn     = 4 * time.Millisecond
@@ -198,7 +198,7 @@ func (l *Lane) adjust(now time.Duration) {
 	case used < l.rate/2: // it says nothing of this rate
 	case l.ceiling == 0: // it has made no queue yet
 		if queueing <= limit/2 {
-			l.rate *= 1.5
+			l.rate *= 1.3
 		}
 	case l.rate < 0.8*l.ceiling:
 		l.rate *= 1.08

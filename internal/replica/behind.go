@@ -24,7 +24,7 @@ const (
 	// tail is the most that is left to Raft at the end of catching up.
 	tail = 1 << 10
 	// greetingBytes is what a turn is charged for a greeting, and for the messages that it sets off.
-	greetingBytes = 256
+	greetingBytes = 128
 	// homeEvery spaces the leases that a shard gives back: a node gives 500 a second.
 	homeEvery = 16 * time.Millisecond
 
