@@ -10,6 +10,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [A replica whose disk may be old](old-disks.md)
 - [A directory that is stored nowhere](directory.md)
 - [Merging ranges in one entry](merges.md)
+- [Catching up in the bandwidth that live traffic leaves](catching-up.md)
 - [Carrying on without a majority](override.md)
 - [The catalog is cached with no lease](schema-fences.md)
 
