@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -253,7 +254,7 @@ func (l *leader) keepFor(f *follower, live bool) uint64 {
 		return f.snapshot.index
 	case f.missing:
 		return l.Applied
-	case !live && l.measured != 0 && l.splitAt <= f.match && l.logBytesAfter(f.match) > max(minKeptLog, l.snapshotBytes()):
+	case !live && l.measured != 0 && l.splitAt <= f.match && l.logBytesAfter(cmp.Or(f.match, f.met)) > max(minKeptLog, l.snapshotBytes()):
 		return l.Applied
 	}
 	return f.match

@@ -35,6 +35,7 @@ type follower struct {
 
 	lag
 	queued   catchup.Priority // at which it is in line, or zero
+	met      uint64           // the log's end when this leader began: it lacks at least what follows
 	owed     int64            // bytes, as counted in its lane
 	returned bool             // it was away, so a lease goes back to it no sooner than homeAt
 	homeAt   time.Duration
@@ -71,7 +72,7 @@ func (l *leader) matchFollowers(added bool) {
 			peer := l.shard.view.Peers[member.ID.Node()]
 			l.shard.peer(member.ID.Node()).followers++
 			l.followers = append(l.followers, &follower{
-				id: member.ID, run: peer.Run, missing: added, goal: l.log.LastIndex(), goalAt: l.shard.now,
+				id: member.ID, run: peer.Run, missing: added, met: l.log.LastIndex(), goal: l.log.LastIndex(), goalAt: l.shard.now,
 				nudgeAt: l.shard.now + nudgeAfter, nudged: peer.Received.Epoch,
 			})
 		}
