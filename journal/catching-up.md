@@ -17,6 +17,7 @@ average of 60 to 190, so a difference of ten points in p99 means nothing. The lo
 | Fixed, 1 MB/s on each lane | not in 90 s | 183 → 398 ms | 175 → 604 ms | 99% |
 | Fixed, 0.25 MB/s | 103 s | 215 → 202 ms | 180 → 181 ms | 41% |
 | **By the queueing that it causes** | 65 s | 203 → 213 ms | 182 → 192 ms | 57% |
+| The same, with the changes below | 42 s | 199 → 176 ms | 185 → 191 ms | 71% |
 
 A fixed rate is fine if someone knows the spare bandwidth, of each link, at each hour. One that is too high is not even faster: it
 sent 88 MB where 45 do, as appends that had queued too long were sent again.
@@ -65,6 +66,7 @@ builds appends by hand (`replica/behind.go`). Raft then holds nothing in flight 
 - *A leader gave up after 1.5 s without a lease,* while the follower that it needed was still catching up, and so did each next one.
 - *A follower in line for long was not bound,* campaigned, and after three tries went back into doubt. Both were found by
   `TestTheCapHoldsUntilAMajorityNeedsTheNode`.
+- *A new leader took an absent follower to lack all of its log,* and gave that up for a snapshot where four entries would have done.
 - *Polls waited until the node could vote,* which takes time, which a cluster that has lost power may never have.
 
 **Left open.** An entry is never cut, so one of a megabyte holds a slow link up for its whole length. Only leaseholders send, so the
