@@ -40,6 +40,10 @@ snapshot up first, or fails. *Test:* `TestAReadOnlyCommitNoticesAFailedLock`.
 **A `Get` lost a row that a scan of the same snapshot had shown.** *Cause:* a change had found no row in between, and the `Get` took its word. The commit would have
 failed, but the client had seen a mixed state. *Fix:* it reads the snapshot, and fails if the two disagree. *Test:* `TestAGetAfterADeclineReadsTheSnapshot`.
 
+**A retry was declined because of its own first attempt.** *Cause:* a decline is shown only after the idempotency key has been read again, but it was
+remembered before. That check failed, the client went on from a savepoint, and its next change was declined from memory. *Fix:* it is remembered after the check.
+*Test:* `TestADeclineIsNotKeptIfTheKeyWasUsed`.
+
 ### Ranges that stayed down
 
 **After a loss of power, replicas polled nodes that had left the range.** *Cause:* they took the voters from the last checkpoint, though their

@@ -73,6 +73,17 @@ func TestALongWaitIsNotDeclinedOnACollectedRow(t *testing.T) {
 	}, func(c *cluster) { c.pass(12 * second) })
 }
 
+func TestADeclineIsNotKeptIfTheKeyWasUsed(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		wait := func(s *session) error { return host.Sleep(s.ctx, s.process, 3*second) }
+		debit := changing(false, "a0", c.add(-1))
+		c.send(c.nodes[0], &order{key: "k1", persists: true, statements: []statement{wait, debit, debit}})
+		c.pass(second)
+		c.send(c.nodes[1], &order{key: "k1", statements: []statement{deleting("a0")}})
+		c.pass(5 * second)
+	})
+}
+
 func TestALockNoticesACollectedDeletion(t *testing.T) {
 	tell(t, func(p *plan) { idle(p); p.limits.Retention, p.limits.Checkpoints = 500*ms, 700*ms }, func(c *cluster) {
 		wait := func(s *session) error { return host.Sleep(s.ctx, s.process, 10*second) }

@@ -128,8 +128,7 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		return nil, err
 	}
 	answered = map[*kv.Op]bool{}
-	var unsuited []*entry
-	declined := false
+	var unsuited, declined []*entry
 	for _, op := range ops {
 		e := t.entry(op.Key)
 		switch p := changes[e]; {
@@ -146,17 +145,19 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		case !e.agrees(p.row):
 			return nil, t.disagreement()
 		default:
-			e.decline(op, p)
-			answered[op], declined = true, true
+			answered[op], declined = true, append(declined, e)
 		}
 	}
 	if _, err := t.lock(ctx, unsuited, kv.Wait); err != nil {
 		return nil, err
 	}
-	if declined {
+	if len(declined) > 0 {
 		if err := t.checkKey(ctx); err != nil {
 			return nil, err
 		}
+	}
+	for _, e := range declined { // only now, or a statement after a failed check would be declined without one
+		e.decline(changes[e])
 	}
 	// A row that has just been changed must be locked to be read, which the next trip does.
 	return answered, t.get(ctx, slices.DeleteFunc(gets, func(e *entry) bool { return e.known() || e.change != nil }))
@@ -171,7 +172,8 @@ type pendingChange struct {
 
 // decline notes why a change was not made. Only that reason has to hold at commit, and not the whole row,
 // which on a hot account never would.
-func (e *entry) decline(op *kv.Op, p *pendingChange) {
+func (e *entry) decline(p *pendingChange) {
+	op := p.op
 	if op.Done, op.Row = false, p.row; p.row == nil {
 		e.absent = true
 		return
