@@ -97,8 +97,9 @@ type leg struct {
 	pause time.Duration
 	done  bool
 
-	nearby bool // a replica near by is yet to be tried
-	maybe  bool // an earlier copy may have been acted on
+	nearby     bool // a replica near by is yet to be tried
+	unanswered bool // the last copy was
+	maybe      bool // an earlier copy may have been acted on
 
 	stored []rpc.Reply // guarded by call.mu
 }
@@ -201,7 +202,7 @@ func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left
 			continue
 		}
 		if e, _ := r.cfg.Directory.Find(l.share.First()); now >= l.due || moved(l.entry, e, l.id != 0) {
-			again := leg{share: l.share, pause: l.pause, maybe: l.maybe || l.id != 0}
+			again := leg{share: l.share, pause: l.pause, maybe: l.maybe || l.id != 0, unanswered: l.id != 0 && now >= l.due}
 			r.forget(l)
 			l.done = true
 			r.dispatch(c, again, nil, now)
@@ -229,7 +230,7 @@ func moved(old, e *directory.Entry, inFlight bool) bool {
 // dispatch cuts a leg by the directory, and sends each piece that has somewhere to go.
 func (r *Router) dispatch(c *Call, whole leg, expected []*directory.Entry, now time.Duration) {
 	for rest := whole.share; !rest.Empty(); {
-		l := &leg{call: c, nearby: whole.nearby, maybe: whole.maybe, pause: min(max(2*whole.pause, 4*firstLook), 4*lastLook)}
+		l := &leg{call: c, nearby: whole.nearby, maybe: whole.maybe, unanswered: whole.unanswered, pause: min(max(2*whole.pause, 4*firstLook), 4*lastLook)}
 		var entry *directory.Entry
 		var end base.Key
 		if len(expected) > 0 && expected[0] != nil && expected[0].Span.Contains(rest.First()) {
@@ -250,10 +251,20 @@ func (r *Router) dispatch(c *Call, whole leg, expected []*directory.Entry, now t
 			to = entry.Publisher.Node
 		}
 		if to != 0 {
-			l.due = now + resendAfter + time.Duration(len(l.share.Items))*resendPerItem
+			l.due = now + l.silence()
 			r.send(l, to)
 		}
 	}
+}
+
+// silence returns how long the leg may go unanswered. Messages are seldom lost, but a full link is slow, and
+// sending again only makes it fuller. So a page of a scan gets longer, and so does a second copy of anything.
+func (l *leg) silence() time.Duration {
+	d := resendAfter + time.Duration(len(l.share.Items))*resendPerItem
+	if l.call.Kind == rpc.Scan || l.unanswered {
+		d *= 2
+	}
+	return d
 }
 
 var coders = sync.Pool{New: func() any { return new(codec.Coder) }}
