@@ -24,3 +24,6 @@ enough: a table made in the meantime would get a restored table's keys, so schem
 
 **What gocloud.dev costs.** Its S3 driver brings 99 packages of Amazon's, 64 of gRPC and 40 of OpenTelemetry. Compiling them took
 60 s of CPU, once, on a busy machine. The binary went from 50 to 75 MB, all of backup's code and a few other commits included.
+
+**The hold, tried.** On one node whose rows were all overwritten five times, a backup slowed to 6 min 35 s restored to the rows of its
+first moment. Beside it, a node without a backup refused a transaction of 6 min 10 s as too old, and one with `version_retention = '1h'` did not.
