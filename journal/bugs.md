@@ -84,7 +84,7 @@ wakes replicas had noticed it. *Fix:* a stalled replica looks again. *Test:* non
 
 ### Stalls that took tens of thousands of seeds
 
-Each showed between once and four times in 78,000 seeds. The tests are in `internal/sim/stalls_test.go` unless it says otherwise.
+Each showed between once and four times in some 250,000 seeds. The tests are in `internal/sim/stalls_test.go` unless it says otherwise.
 
 **With three regions, the loss of one while a slot of time was on the move stopped the cluster.** *Cause:* the region held two slots, and the moving
 one could vouch for its history only once it had heard three others run. *Fix:* it takes the history from its last holder ([time](time.md)).
@@ -114,6 +114,10 @@ both asked for no snapshot, as it expected the range that held the key to split.
 
 **A restart brought the old voters back.** *Cause:* followers had heard that a joint configuration was over, but stored no commit index. After a restart
 they needed the founder's vote again, and it was gone. *Fix:* that commit is stored and synced. *Test:* `TestARestartDoesNotBringTheOldVotersBack`.
+
+**A range went down to three voters, and then lost two disks.** *Cause:* with three regions and several nodes dead for long, placement chose a third
+node of one region in place of a dead one, and then cut the lopsided list back to three. *Fix:* no region is offered more than two, so the dead replica stays.
+*Test:* `TestDeadNodesNeverLowerTheNumberOfTargets` in `internal/placement`.
 
 **Not a bug: "counts on a node that is free to vote".** In an outage, one node had time for less than the 50 ms between two of the simulator's looks, and
 rightly let its promise lapse. The check now knows every timestamp that any node has seen as past.

@@ -77,7 +77,11 @@ func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
 	if home := slices.IndexFunc(c.regions, func(r []*Node) bool { return r[0].Region == d.Home }); home >= 0 {
 		first = home
 	}
-	for round := range Copies {
+	share := Copies // the most that one region may have
+	if len(c.regions) >= 3 {
+		share = Copies / 2
+	}
+	for round := range share {
 		for i := 0; i < len(c.regions) && len(targets) < Copies; i++ {
 			region := c.regions[(first+i)%len(c.regions)]
 			if n := pick(region, d.Lot, targets); n != nil {
@@ -93,7 +97,7 @@ func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
 	}
 	// Nor is a dead node's replica dropped with nothing to replace it: it may come back.
 	for _, r := range d.Replicas {
-		if n := c.nodes[r.ID.Node()]; n != nil && !n.Live && len(targets) < Copies && !slices.Contains(targets, n.ID) {
+		if n := c.nodes[r.ID.Node()]; n != nil && !n.Live && len(targets) < Copies && !slices.Contains(targets, n.ID) && c.countIn(n.Region, targets) < share {
 			targets = append(targets, n.ID)
 		}
 	}
@@ -105,15 +109,16 @@ func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
 }
 
 func (c *Cluster) lopsided(nodes []base.NodeID) bool {
-	return slices.ContainsFunc(nodes, func(a base.NodeID) bool {
-		together := 0
-		for _, b := range nodes {
-			if c.nodes[a].Region == c.nodes[b].Region {
-				together++
-			}
+	return slices.ContainsFunc(nodes, func(a base.NodeID) bool { return 2*c.countIn(c.nodes[a].Region, nodes) >= len(nodes) })
+}
+
+func (c *Cluster) countIn(region string, nodes []base.NodeID) (count int) {
+	for _, id := range nodes {
+		if c.Node(id).Region == region {
+			count++
 		}
-		return 2*together >= len(nodes)
-	})
+	}
+	return count
 }
 
 // pick returns the node for a lot. If its seat is empty or taken, the lot is drawn again, which spreads

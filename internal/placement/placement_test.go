@@ -87,6 +87,25 @@ func voters(d *directory.Descriptor) int {
 	return len(slices.DeleteFunc(slices.Clone(d.Replicas), func(r directory.Replica) bool { return r.Role == directory.Learner || r.Role == directory.Outgoing }))
 }
 
+func TestDeadNodesNeverLowerTheNumberOfTargets(t *testing.T) {
+	for seed := range uint64(5000) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		nodes := grid(1+rng.IntN(5), 1+rng.IntN(4))
+		d := &directory.Descriptor{Lot: rng.Uint32()}
+		for _, id := range NewCluster(slices.Clone(nodes)).Targets(d) {
+			d.Add(id, directory.Voter)
+		}
+		for i := range nodes {
+			if rng.IntN(2) == 0 {
+				nodes[i].Live, nodes[i].Unwanted = false, true
+			}
+		}
+		if targets := NewCluster(nodes).Targets(d); len(targets) < len(d.Replicas) {
+			t.Fatalf("seed %d: %v is to shrink to %v, among %+v", seed, d.Replicas, targets, nodes)
+		}
+	}
+}
+
 func TestMovesEndAtTheTargetsAndNeverLoseARegion(t *testing.T) {
 	for seed := range uint64(2000) {
 		rng := rand.New(rand.NewPCG(seed, 0))

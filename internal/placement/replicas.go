@@ -86,13 +86,7 @@ func (c *Cluster) Step(d *directory.Descriptor, targets []base.NodeID, caughtUp 
 
 // spare reports whether a region can keep one more voter: it has fewer than its targets, or would stay a minority.
 func (c *Cluster) spare(region string, targets []base.NodeID, voters []Node) bool {
-	room := 0
-	for _, t := range targets {
-		if c.Node(t).Region == region {
-			room++
-		}
-	}
-	room = max(room, Copies/2)
+	room := max(c.countIn(region, targets), Copies/2)
 	for _, v := range voters {
 		if v.Region == region {
 			room--
