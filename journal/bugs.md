@@ -144,3 +144,27 @@ The simulator had missed these, so each became a new kind of statement or a new 
 **Symptom.** Killing the first node a few seconds after `init` stopped the cluster until that node came back, although every range was healthy.
 **Cause.** Ranges reach five replicas in a second, but the five time slots take up to nine to leave the founder. **Fix.** The window stays, but the
 first range is not reported healthy until the slots have spread. **Test.** Every simulator run waits for that before it loses a region; none aims at the window itself.
+
+## Found by reading
+
+Two reviews of the range layer, by people who had not written it, found these. None had shown in a run. Where no test is named there is none but the random seeds.
+
+| Fault | Fix |
+| --- | --- |
+| Installing a snapshot threw the follower's promise away, so two leases could overlap | the promise is carried over |
+| A replica that led kept an earlier leader's stream of closed timestamps, and could later read stale without bound | a new leader drops it |
+| A Get and a Change of one key in one call committed as a plain read | the Get waits for the next trip; `Txn.part` asserts it |
+| After a failed lock and ROLLBACK TO SAVEPOINT, a reader could commit a mixed state | the snapshot follows the newest row ever locked |
+| Followers that missed a handover stayed bound to a removed leader | releases go on; a later term in the directory releases too |
+| A snapshot that broke off silenced its learner for a minute, or for good | it goes on saying that it is missing |
+| A split's new half raced with its snapshot, leaving two replicas on one log | the half yields; `shard.open` asserts it |
+| An override could commit a merge whose other half it seized unfrozen | it stops before a merge that is not known to be committed |
+| Scans queued for over 2 s were sent again, and all then failed | an overdue scan answers with what it has |
+| A snapshot from a node with no time yet carried no horizon | the receiver works one out |
+
+## Elections that fed on themselves
+
+**Symptom.** With five nodes and 60,000 ranges held to two shared cores, a node that had won a dead region's leases lost them all again. Three earlier runs on
+starved machines never finished, probably for the same reason. **Likely cause.** Long turns made the node call itself stalled, and made new leaders give up before their followers'
+answers had been looked at; each step down was another election. **Change.** A turn makes at most 256 visits, patience grows with the length of turns, and a leader that a
+majority has acknowledged waits three times as long. **Test.** None: it takes real starvation.

@@ -42,7 +42,7 @@ found more for its cost than more seeds did, but the last row is seeds alone.
 - Partitions seldom tempt a deposed leader, because they take its time away too. Cutting everything *but* the clock does.
 - Eight of the first 49 planted bugs went unnoticed. For "an outcome raises the mark" and "prepares wait only for younger records", random load
   never made the interleaving in 200 seeds; scripts with exact delays do.
-- Two were dropped, as something else hides them here. A handover that does not wait for its mark is covered by the election's two trips, and a cold
+- Two were dropped, as something else hides them here. A handover that does not wait for its mark is covered by the election's two trips (an assertion now watches it, and it is planted again), and a cold
   start without its jump by the ceiling (the clock's own tests catch that one). A third, "a follower that lost entries starts a new term", was caught
   until catching up was rewritten, and is not now.
 - An acknowledgement before the sync took 486 random seeds to show, and a recovery that does not wait 546 and 1,069. A thousand clean seeds say little.

@@ -20,7 +20,7 @@ const (
 	syncEvery = time.Millisecond
 	// flushEvery paces the flushes that snapshots wait for.
 	flushEvery = 100 * time.Millisecond
-	// stalledAfter is how long a sync or a shard's turn may take before the node gives up its leases.
+	// stalledAfter is how long a sync may take before the node gives up its leases.
 	stalledAfter = 2 * time.Second
 	// keepOutcomes is how long even a finished attempt's outcome stays. Dropping it raises the floor, and a
 	// prepare that is slower than this then has to be tried again.
@@ -55,16 +55,16 @@ func (d *disk) init(h host.Host) { d.unsynced, d.unflushed = h.NewSignal(), h.Ne
 
 // Stalled reports whether the disk, or anything else, has held the replicas up for too long.
 func (st *Store) Stalled() bool {
-	stalled := func(since *atomic.Int64) bool {
+	stalled := func(since *atomic.Int64, after time.Duration) bool {
 		t := time.Duration(since.Load())
-		return t != 0 && st.cfg.Host.Now()-t > stalledAfter
+		return t != 0 && st.cfg.Host.Now()-t > after
 	}
 	for _, s := range st.shards {
-		if stalled(&s.busySince) {
+		if stalled(&s.busySince, 3*stalledAfter) { // it may only be short of CPU, and losing its leases would make more work
 			return true
 		}
 	}
-	return stalled(&st.disk.syncingSince)
+	return stalled(&st.disk.syncingSince, stalledAfter)
 }
 
 // Wait returns how long the typical shard, or the disk, has been at its present piece of work. A shard's turn

@@ -168,7 +168,7 @@ func (r *replica) tendElection() {
 			return
 		}
 		// One that keeps losing is probably cut off from a leader that the others still have.
-		wait := campaignAgain << min(r.campaigns/3, 2)
+		wait := campaignAgain<<min(r.campaigns/3, 2) + 2*s.slowest
 		r.campaigns++
 		r.campaignAt = s.now + wait + s.jitter(wait)
 		if r.meetsFloor(r.lastEntry()) {

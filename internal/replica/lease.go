@@ -205,7 +205,12 @@ func (l *leader) tendLease() bool {
 	} else if l.unleasedAt == 0 || ok && supported && l.feedsMajority() {
 		l.unleasedAt = s.now
 	}
-	if l.unleasedAt != 0 && s.now-l.unleasedAt > patience || l.heir != 0 && s.now-l.yieldedAt > patience {
+	// A majority that has acknowledged it and is merely slow would be no quicker for another election.
+	limit := patience + 2*s.slowest
+	if supported && ok {
+		limit *= 3
+	}
+	if l.unleasedAt != 0 && s.now-l.unleasedAt > limit || l.heir != 0 && s.now-l.yieldedAt > patience {
 		l.stepDown()
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/assert"
 	"regionfast/internal/base"
 	"regionfast/internal/codec"
 	"regionfast/internal/directory"
@@ -160,10 +161,10 @@ func (r *replica) seize(newer heldSpan) {
 	// Any entry may have been committed, and one that was not does no harm: a leader proposed it.
 	r.ready()
 	hard := r.log.State()
-	hard.Commit = r.log.LastIndex()
 	if r.gone || r.lead != nil {
 		return
 	}
+	hard.Commit = r.lastHarmless(max(hard.Commit, r.raft.BasicStatus().Commit))
 	r.log.SetState(hard)
 	r.startRaft()
 	if r.ready(); r.gone || r.Applied < hard.Commit {
@@ -196,3 +197,19 @@ func (r *replica) seize(newer heldSpan) {
 
 // recovered reports whether the range, or one that it came from, has been through an override.
 func (r *replica) recovered() bool { return r.Descriptor.Generation >= leap }
+
+// lastHarmless returns the end of the log, unless a merge that is not known to be committed comes first: the
+// other half may be seized without its freeze. A leader proposes nothing after a merge until that has committed.
+func (r *replica) lastHarmless(committed uint64) uint64 {
+	for next := max(committed, r.Applied) + 1; next <= r.log.LastIndex(); {
+		entries, err := r.log.Entries(next, r.log.LastIndex()+1, maxAppendBytes)
+		assert.NoError(err, "reading the log")
+		for i := range entries {
+			if commandOf(&entries[i]).Kind == state.Merge {
+				return entries[i].Index - 1
+			}
+		}
+		next += uint64(len(entries))
+	}
+	return r.log.LastIndex()
+}

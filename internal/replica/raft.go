@@ -131,6 +131,9 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgPreVote:
 		out.Start = r.Descriptor.Span.Start
 	case raftpb.MsgTimeoutNow:
+		if now, ok := r.shard.cfg.Clock.Now(); ok && r.lead != nil {
+			assert.That(now.Earliest > r.lead.mark, "range %d is handed over before what it has served is past", r.Descriptor.ID)
+		}
 		out.Index = r.Applied
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if string(m.Context) == unanswered {

@@ -47,7 +47,8 @@ func (c *scans) renew(now time.Duration) {
 // goOnScanning gives the scans in the queue their slices, in turn.
 func (s *shard) goOnScanning() {
 	c := &s.scans
-	for c.renew(s.now); len(c.queue) > 0 && c.queued > 0; {
+	// One that is overdue goes on whatever the allowance, or its gateway would ask again and lengthen the queue.
+	for c.renew(s.now); len(c.queue) > 0 && (c.queued > 0 || s.now-c.queue[0].arrived > scanFor); {
 		q := c.queue[0]
 		c.queue[0], c.queue = nil, c.queue[1:]
 		s.request(q)
@@ -62,12 +63,15 @@ func (s *shard) scan(q *request, table *locks.Table) *rpc.Reply {
 	if q.gathered == nil {
 		allowance, most, q.gathered = &c.new, firstRows, &gathered{reply: rpc.Reply{Totals: q.Sieve.Totals()}}
 	}
-	allowed := max(min(*allowance, most), 0)
+	allowed, overdue := max(min(*allowance, most), 0), s.now-q.arrived > scanFor
+	if overdue {
+		allowed = max(allowed, firstRows)
+	}
 	left, full := q.readSlice(table, allowed)
 	if *allowance -= allowed - left; q.Empty() {
 		return &q.gathered.reply
 	}
-	if full || allowed > 0 && s.now-q.arrived > scanFor {
+	if full || overdue {
 		q.gathered.reply.Rest = q.Bounds()
 		return &q.gathered.reply
 	}

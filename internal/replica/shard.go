@@ -39,10 +39,12 @@ type shard struct {
 	awaitSync   atomic.Bool
 
 	// The rest is the job's own.
-	spare   []event // the next inbox
-	now     time.Duration
-	view    *liveness.View
-	cluster *placement.Cluster
+	spare []event // the next inbox
+	now   time.Duration
+	view  *liveness.View
+	// slowest is the longest recent turn. Where turns are long answers are late, and giving up on them makes more work.
+	slowest, lastTurn time.Duration
+	cluster           *placement.Cluster
 
 	replicas map[base.RangeID]*replica
 	rows     rows
@@ -120,6 +122,9 @@ func (s *shard) run() time.Duration {
 	s.busySince.Store(int64(s.now))
 	s.turn(events)
 	s.spare = emptied(events)
+	took := s.cfg.Host.Now() - s.now
+	s.slowest = min(max(took, s.slowest-(s.now-s.lastTurn)/8), time.Second)
+	s.lastTurn = s.now
 	s.busySince.Store(0)
 
 	next := min(s.closing.due(), s.catchingUp.turnAt)
@@ -153,7 +158,7 @@ func (s *shard) turn(events []event) {
 	}
 	s.settle()
 	s.takeAnnouncements()
-	for len(s.timers) > 0 && s.timers[0].at <= s.now {
+	for n := 0; n < visitsPerTurn && len(s.timers) > 0 && s.timers[0].at <= s.now; n++ {
 		if t := heap.Pop(&s.timers).(timer); t.replica.due == t.at && !t.replica.gone {
 			t.replica.due = 0
 			t.replica.visit()
@@ -184,7 +189,8 @@ type chore struct {
 	done     func()
 }
 
-const choresPerTurn = 24
+// When a node comes or goes, every replica is due a visit. In one turn that would hold up the answers to the first.
+const choresPerTurn, visitsPerTurn = 24, 256
 
 func (s *shard) doChores() {
 	if len(s.chores) == 0 {

@@ -177,13 +177,19 @@ func (s *shard) onChunk(r *replica, m *message) {
 		answer.Kind, answer.Index = installed, r.Applied
 		return
 	}
+	horizon := m.Chunk.Horizon
+	if now, ok := s.cfg.Clock.Now(); horizon == base.MaxTimestamp && ok { // the sender has restarted, and cannot say yet
+		horizon = now.Latest.Add(-s.cfg.Limits.Retention)
+	} else if horizon == base.MaxTimestamp && s.store.horizon.Load() != int64(horizon) {
+		return
+	}
 	if !s.store.hold(in.state.Descriptor) {
 		return
 	}
 	in.holds = true
 	s.rows.commit()
-	s.store.raiseHorizon(m.Chunk.Horizon)
-	if err := s.cfg.Rows.Import(m.Chunk.Rows, span, m.Chunk.Horizon); err != nil {
+	s.store.raiseHorizon(horizon)
+	if err := s.cfg.Rows.Import(m.Chunk.Rows, span, horizon); err != nil {
 		s.cfg.Logger.Warn("cannot take a snapshot", "range", m.Range, "error", err)
 		return
 	}

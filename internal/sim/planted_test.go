@@ -79,6 +79,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a learner sets the floor", "ALearnersLog", "replica/doubt.go", "r != nil && r.onlyLearns(answer.Descriptor)", "false"},
 	{"an old request starts an election", "AHeldRequest", "replica/election.go", "if overtaken {", "if overtaken && false {"},
 	{"the heir is not told of commits", "AHandoverToANew", "replica/raft.go", "out.Index = r.Applied", ""},
+	{"a handover does not wait for its mark", "", "replica/lease.go", "if !s.past(l.mark) {", "if false {"},
 	{"a stalled handover is never visited", "AStalledHandover", "replica/lease.go", "l.unleasedAt != 0 || l.heir != 0 ||", "l.unleasedAt != 0 ||"},
 	{"a poll asks the applied voters", "RangesThatMoved", "replica/doubt.go", "if e.Type != raftpb.EntryConfChangeV2 {", "if e.Type != raftpb.EntryConfChangeV2 || true {"},
 	{"a lone voter trusts itself", "ACopyFromWhen", "replica/doubt.go", "if len(d.voters) <= maxOldDisks {", "if false {"},
