@@ -3,7 +3,9 @@
 package sim
 
 import (
+	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"regionfast/internal/planted"
@@ -110,5 +112,14 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			t.Log(verdict.FindString(planted.Build(t, "../"+bug.file, bug.right, bug.wrong).MustFail(t, flags...)))
 		})
+	}
+}
+
+// TestPlantedBugsStillFit is quick, and says which entries a change to the code has left behind.
+func TestPlantedBugsStillFit(t *testing.T) {
+	for _, bug := range plantedBugs {
+		if source, err := os.ReadFile("../" + bug.file); err != nil || strings.Count(string(source), bug.right) != 1 {
+			t.Errorf("%s: %s must hold %q exactly once", bug.name, bug.file, bug.right)
+		}
 	}
 }
