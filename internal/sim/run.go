@@ -99,7 +99,7 @@ func (c *cluster) found() {
 func (c *cluster) mustCommit(statements ...statement) {
 	var k *call
 	c.within(patience, "a transaction commits", func() bool {
-		if k == nil || k.ended() && k.err != nil {
+		if k == nil || k.ended() && (!k.done || k.err != nil) { // its node may have died
 			k = c.send(oneOf(c.rand, c.nodes...), &order{statements: statements})
 		}
 		return k.done && k.err == nil
