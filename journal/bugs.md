@@ -168,3 +168,14 @@ Two reviews of the range layer, by people who had not written it, found these. N
 starved machines never finished, probably for the same reason. **Likely cause.** Long turns made the node call itself stalled, and made new leaders give up before their followers'
 answers had been looked at; each step down was another election. **Change.** A turn makes at most 256 visits, patience grows with the length of turns, and a leader that a
 majority has acknowledged waits three times as long. **Test.** None: it takes real starvation.
+
+## An index built online kept entries for balances that were gone
+
+**Symptom.** Found by an outside check of a running cluster. After `CREATE INDEX` on a column that transfers were changing, a query through the index
+returned more rows than the table had: in 3 builds of 8, with no fault at all. **Wrong guesses** were the fence, a cached plan and the takeover of a build.
+**Cause.** The backfill holds each row to the values that it scanned, with a `kv.Change` that only tests. If that was declined, it indexed the row that came
+back instead. But a declined change binds its transaction only to the reason ("the balance is not 7"), not to the row ("it is 8"). A writer then moved the
+row to 9 and deleted the entry for 8, and the backfill committed that entry again. The tests of SQL could not see it, because `memkv` was stricter than a
+cluster and rechecked the whole row. **Fix.** The backfill locks a row whose change is declined, as `UPDATE` always has, and `memkv` now keeps only the
+reason. `ADD UNIQUE` shares the backfill and the fix. No other schema change uses a `kv.Change` that tests: constraints are checked at a snapshot after their
+fence, and rewrites and drops are one transaction. **Test.** `TestAnIndexHasOneEntryForARowThatNeverStopsChanging`, in `internal/sql`.

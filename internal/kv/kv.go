@@ -120,7 +120,8 @@ const (
 	// Change makes Op.Change under a lock that other changes share, and sets Done. Otherwise nothing
 	// is written and Row is a row that shows why: nil, or one that fails a test or does not suit.
 	// The caller then evaluates its statement on that row in the ordinary way, to get PostgreSQL's
-	// error or "UPDATE 0". If that comes to a write after all, it must Lock the row and start over.
+	// error or "UPDATE 0". If that comes to a write after all, it must Lock the row and start over:
+	// Commit checks only that the reason still holds, and not that the row is still Row.
 	Change
 )
 

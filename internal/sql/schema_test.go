@@ -96,6 +96,39 @@ func TestAnIndexBuiltWhileRowsChangeMatchesItsTable(t *testing.T) {
 	}
 }
 
+// restless calls a function before each transaction begins, and again before it commits.
+type restless meddling
+
+func (r *restless) Begin(options kv.Options) kv.Txn {
+	r.meddle()
+	return restlessTxn{r.DB.Begin(options), r}
+}
+
+type restlessTxn struct {
+	kv.Txn
+	db *restless
+}
+
+func (t restlessTxn) Commit(ctx context.Context) error {
+	t.db.meddle()
+	return t.Txn.Commit(ctx)
+}
+
+func TestAnIndexHasOneEntryForARowThatNeverStopsChanging(t *testing.T) {
+	for _, index := range []string{"INDEX ON t (v)", "UNIQUE INDEX ON t (v)", "INDEX ON t (id, (v / 1000))", "INDEX ON t (id) WHERE v > 0"} {
+		writer, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)")
+		hook := &restless{DB: db, meddle: func() {}}
+		builder := connect(t, newEngine(t, hook, db))
+		hook.meddle = func() {
+			writer.must("UPDATE t SET v = v + 1 WHERE id IN (SELECT id FROM t WHERE id = 3 FOR UPDATE SKIP LOCKED)")
+		}
+		builder.must("CREATE " + index)
+		if checkIndexes(writer, db, "t"); t.Failed() {
+			t.Fatal(index)
+		}
+	}
+}
+
 func TestAnIndexOutlivesTheNodeThatBeganIt(t *testing.T) {
 	survivor, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, i FROM generate_series(1, 2000) i")
 	hook, begun := &meddling{DB: db, meddle: func() {}}, 0

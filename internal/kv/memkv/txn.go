@@ -29,6 +29,8 @@ type txn struct {
 	absent []base.Key                 // guessed
 	fences []base.Span
 
+	declined []write // for each change that failed a test, that it still would
+
 	key base.Key // the idempotency key, if any
 
 	held     []base.Key
@@ -209,7 +211,25 @@ func (t *txn) answer(op *kv.Op, value []byte) {
 	op.Row, op.Done = value, op.Kind != kv.Change
 }
 
+// decline answers a change that fails a test, if nobody holds its row. As on a cluster, only the reason has to
+// hold at commit: the row is neither read nor locked.
+func (t *txn) decline(op *kv.Op) bool {
+	stored := t.db.read(op.Key, t.db.now).row
+	if _, changed := t.byKey.Get(op.Key); op.Kind != kv.Change || changed || len(t.db.locks[op.Key]) > 0 ||
+		stored == nil || !op.Change.Suits(stored) || op.Change.Fits(stored) {
+		return false
+	}
+	failed := op.Change.FirstFailure(stored)
+	reason := append(slices.Clone(op.Change.Tests[:failed]), op.Change.Tests[failed].Negated())
+	t.declined = append(t.declined, write{key: op.Key, change: &row.Change{Tests: reason}})
+	op.Row, op.Done = stored, false
+	return true
+}
+
 func (t *txn) answerAtRange(ctx context.Context, op *kv.Op) error {
+	if err := t.checkFences(ctx, base.Point(op.Key)); err != nil || t.decline(op) {
+		return err
+	}
 	if op.Kind != kv.Get {
 		mode := shared
 		if op.Kind != kv.Change {
@@ -421,7 +441,8 @@ func (t *txn) prepare(ctx context.Context) error {
 	switch {
 	case t.keyUsed():
 		return kv.ErrKeyUsed
-	case t.db.changedSince(t.reads, t.snapshot):
+	case t.db.changedSince(t.reads, t.snapshot),
+		slices.ContainsFunc(t.declined, func(w write) bool { return !w.change.Fits(t.db.read(w.key, t.db.now).row) }):
 		return kv.ErrConflict
 	case slices.ContainsFunc(t.absent, func(key base.Key) bool { return t.db.read(key, t.db.now).row != nil }):
 		return kv.ErrWrongGuess

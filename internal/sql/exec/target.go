@@ -349,10 +349,20 @@ func (b *Backfill) recheck(c *Context) (current []kv.Pair, _ error) {
 	if err := c.do(ops); err != nil {
 		return nil, err
 	}
+	// A Change that is declined holds its row only to being different, so what it shows cannot be indexed.
+	var locks []kv.Op
 	for i, op := range ops {
 		if op.Done {
 			current = append(current, b.Rows[i])
 		} else if op.Row != nil {
+			locks = append(locks, kv.Op{Kind: kv.Lock, Key: op.Key})
+		}
+	}
+	if err := c.do(locks); err != nil {
+		return nil, err
+	}
+	for _, op := range locks {
+		if op.Row != nil {
 			current = append(current, kv.Pair{Key: op.Key, Row: op.Row})
 		}
 	}
