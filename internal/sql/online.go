@@ -117,8 +117,13 @@ func (e *Engine) adopt(ctx context.Context, job ddl.Job) {
 	e.config.Log.Info("took over a schema change that its node left unfinished", "table", table.Name, "error", err)
 }
 
-// backfillRows is how many rows one transaction of an online build indexes. Their writers may wait for it.
-const backfillRows = 4096
+const (
+	// backfillRows is how many rows one transaction of an online build indexes.
+	backfillRows = 4096
+	// backfillGuesses is how often it tries without locks, for which writers would wait. Each try can leave more
+	// of the busy rows to their writers: see exec.Backfill.
+	backfillGuesses = 4
+)
 
 func (s *Session) backfill(id catalog.ID) error {
 	var table *catalog.Table
@@ -135,41 +140,54 @@ func (s *Session) backfill(id catalog.ID) error {
 	if err := s.ownTransaction(find); err != nil {
 		return err
 	}
-	for rest := primary.Span(); !rest.Empty(); {
-		var rows []kv.Pair
-		var after base.Span
-		// The rows are read apart from the writing, or any addition to one would be a conflict.
-		err := s.stubbornly(func() (err error) {
-			if err = find(); err == nil {
-				_, err = s.Txn().Snapshot(s.env.Context, table.Written)
-			}
-			if err == nil {
-				rows, after, err = s.Txn().Scan(s.env.Context, rest, backfillRows, false)
-			}
+	var rows []kv.Pair
+	var rest, after base.Span
+	var earlier map[base.Key][]byte
+	// The rows are read apart from the writing, or any addition to one would be a conflict.
+	read := func() (err error) {
+		if err = find(); err == nil {
+			_, err = s.Txn().Snapshot(s.env.Context, table.Written)
+		}
+		if err == nil {
+			rows, after, err = s.Txn().Scan(s.env.Context, rest, backfillRows, false)
+		}
+		return err
+	}
+	write := func() error {
+		if err := find(); err != nil || len(rows) == 0 {
 			return err
-		})
-		if err == nil && len(rows) > 0 {
-			write := func() error {
-				if err := find(); err != nil {
-					return err
-				}
-				p, err := plan.Backfill(s.Scope(), table, index, rows, true)
-				if err != nil {
-					return err
-				}
-				return s.Txn().Statement(s.env.Context, func() error { return s.run.Run(p, nil, nil) })
+		}
+		p, err := plan.Backfill(s.Scope(), table, index, rows, true, earlier)
+		if err != nil {
+			return err
+		}
+		return s.Txn().Statement(s.env.Context, func() error { return s.run.Run(p, nil, nil) })
+	}
+	chunk := func() error {
+		earlier = nil
+		for guesses := 0; ; guesses++ {
+			if err := s.stubbornly(read); err != nil {
+				return err
+			} else if guesses == backfillGuesses {
+				return s.stubbornly(write)
 			}
 			// Nearly always the rows are as they were, and then guessing so takes one round and no lock.
 			s.attempt.guessing = true
-			err = s.ownTransaction(write)
-			if s.attempt.guessing = false; err != nil {
-				err = s.stubbornly(write)
+			err := s.ownTransaction(write)
+			if s.attempt.guessing = false; err == nil {
+				return nil
+			} else if earlier == nil {
+				earlier = make(map[base.Key][]byte, len(rows))
+				for _, r := range rows {
+					earlier[r.Key] = r.Row
+				}
 			}
 		}
-		if err != nil {
+	}
+	for rest = primary.Span(); !rest.Empty(); rest = after {
+		if err := chunk(); err != nil {
 			return ddl.WhileIndexing(err)
 		}
-		rest = after
 	}
 	return nil
 }

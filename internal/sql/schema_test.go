@@ -129,6 +129,23 @@ func TestAnIndexHasOneEntryForARowThatNeverStopsChanging(t *testing.T) {
 	}
 }
 
+func TestABuildLeavesBusyRowsToTheirWriters(t *testing.T) {
+	// The last two have a row that changes while its entry does not, which its writer therefore never makes.
+	for index, wantLocks := range map[string]bool{"(v)": false, "(v) WHERE v > 0": false, "(id, (v / 100000))": true, "(id) WHERE v > 0": true} {
+		writer, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, i FROM generate_series(1, 240) i")
+		hook, skipped := &restless{DB: db, meddle: func() {}}, false
+		builder := connect(t, newEngine(t, hook, db))
+		hook.meddle = func() {
+			got := writer.ask("UPDATE t SET v = v + 1 WHERE id IN (SELECT id FROM t WHERE id IN (1, 70, 140, 240) FOR UPDATE SKIP LOCKED)")
+			skipped = skipped || got != "UPDATE 4"
+		}
+		builder.must("CREATE INDEX ON t " + index)
+		if checkIndexes(writer, db, "t"); skipped != wantLocks {
+			t.Errorf("%s: held up a writer: %v", index, skipped)
+		}
+	}
+}
+
 func TestAnIndexOutlivesTheNodeThatBeganIt(t *testing.T) {
 	survivor, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, i FROM generate_series(1, 2000) i")
 	hook, begun := &meddling{DB: db, meddle: func() {}}, 0

@@ -111,7 +111,7 @@ func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
 	for rest := t.Primary.Span(); fill && !rest.Empty(); {
 		rows, after, err := d.Txn().Scan(d.Env().Context, rest, 0, false)
 		check(err)
-		check(WhileIndexing(d.Run(must(plan.Backfill(d.Scope(), t, index, rows, false)), ignoreRow)))
+		check(WhileIndexing(d.Run(must(plan.Backfill(d.Scope(), t, index, rows, false, nil)), ignoreRow)))
 		rest = after
 	}
 }

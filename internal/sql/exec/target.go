@@ -302,6 +302,9 @@ type Backfill struct {
 	// Recheck says that Rows were read by another transaction. Each is then held, with a lock that lets
 	// additions to other columns go on, to the values that were indexed.
 	Recheck bool
+	// Earlier has some of the rows as they were before, but after every writer had begun to keep the index.
+	// A row whose entry has moved since then has been indexed by its writer, and is left alone.
+	Earlier map[base.Key][]byte
 }
 
 // Parts implements Node.
@@ -330,9 +333,38 @@ func (b *Backfill) Run(c *Context, _ func() error) error {
 	return nil
 }
 
+// unmoved returns the rows that are not known to have been indexed by a writer.
+func (b *Backfill) unmoved(c *Context) (rows []kv.Pair, err error) {
+	for _, r := range b.Rows {
+		var was, now entry
+		if earlier := b.Earlier[r.Key]; earlier != nil {
+			if was, err = b.entry(c, r.Key, earlier); err == nil {
+				now, err = b.entry(c, r.Key, r.Row)
+			}
+		}
+		if err != nil {
+			return nil, err
+		} else if was.key == now.key {
+			rows = append(rows, r)
+		}
+	}
+	return rows, nil
+}
+
+func (b *Backfill) entry(c *Context, key base.Key, stored []byte) (entry, error) {
+	if err := b.Target.Table.Decode(key, stored, b.Target.Row, c.slots); err != nil {
+		return entry{}, err
+	}
+	return b.Target.entry(c, b.Index, key)
+}
+
 func (b *Backfill) recheck(c *Context) (current []kv.Pair, _ error) {
-	ops := make([]kv.Op, len(b.Rows))
-	for i, r := range b.Rows {
+	rows, err := b.unmoved(c)
+	if err != nil {
+		return nil, err
+	}
+	ops := make([]kv.Op, len(rows))
+	for i, r := range rows {
 		change := new(row.Change)
 		same := func(column row.Column) {
 			change.Tests = append(change.Tests, row.Test{Comparison: row.Same, Operand: row.Find(r.Row, column)})
@@ -353,7 +385,7 @@ func (b *Backfill) recheck(c *Context) (current []kv.Pair, _ error) {
 	var locks []kv.Op
 	for i, op := range ops {
 		if op.Done {
-			current = append(current, b.Rows[i])
+			current = append(current, rows[i])
 		} else if op.Row != nil {
 			locks = append(locks, kv.Op{Kind: kv.Lock, Key: op.Key})
 		}

@@ -3,6 +3,7 @@ package plan
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/row"
 	"regionfast/internal/sql/builtin"
@@ -94,11 +95,11 @@ func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 }
 
 // Backfill plans the writing of some rows' entries in an index: see exec.Backfill.
-func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index, rows []kv.Pair, recheck bool) (*exec.Plan, error) {
+func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index, rows []kv.Pair, recheck bool, earlier map[base.Key][]byte) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
 		b.use(table)
 		t := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns))}
-		b.plan.Root = &exec.Backfill{Target: t, Index: b.index(table, t.Row, index), Rows: rows, Recheck: recheck}
+		b.plan.Root = &exec.Backfill{Target: t, Index: b.index(table, t.Row, index), Rows: rows, Recheck: recheck, Earlier: earlier}
 		return b.plan
 	})
 }
