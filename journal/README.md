@@ -10,8 +10,8 @@ One file for each key decision: the problem and how we knew, the options with th
 - [A replica whose disk may be old](old-disks.md)
 - [A directory that is stored nowhere](directory.md)
 - [Merging ranges in one entry](merges.md)
-- [Catching up in the bandwidth that live traffic leaves](catching-up.md)
 - [Carrying on without a majority](override.md)
+- [Catching up in the bandwidth that live traffic leaves](catching-up.md)
 - [The catalog is cached with no lease](schema-fences.md)
 
 ## Speed
@@ -24,13 +24,11 @@ One file for each key decision: the problem and how we knew, the options with th
 ## SQL
 - [Guess, hold the answers back, and run it again](whole-transactions-in-sql.md)
 - [One array of slots, and trips as the only cost](executor.md)
-- [Counting at the ranges, a millisecond at a time](counting-at-the-ranges.md)
 - [How a SQL value is held](values.md)
 - [Reading a transaction whole off the wire](wire-protocol.md)
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
 - [PostgreSQL as the oracle for whole statements](sql-oracle.md)
 - [Revoking a privilege from a cache that has no lease](privileges.md)
-- [Backups from a store that forgets after five minutes](backups.md)
 
 ## Testing and measuring
 - [Bugs](bugs.md)
@@ -42,6 +40,7 @@ One file for each key decision: the problem and how we knew, the options with th
 
 ## The rest
 - [Backups from a store that forgets after five minutes](backups.md)
+- [Counting at the ranges, a millisecond at a time](counting-at-the-ranges.md)
 - [Telling a dead connection from an idle one, and an old process from a new](dead-connections-and-old-runs.md)
 - [Other people's ledgers: pinning the columns that an addition reads](pinned-columns.md)
 - [Telling a restart from an older copy of the data folder](witness.md)

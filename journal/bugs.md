@@ -167,7 +167,8 @@ Two reviews of the range layer, by people who had not written it, found these. N
 **Symptom.** With five nodes and 60,000 ranges held to two shared cores, a node that had won a dead region's leases lost them all again. Three earlier runs on
 starved machines never finished, probably for the same reason. **Likely cause.** Long turns made the node call itself stalled, and made new leaders give up before their followers'
 answers had been looked at; each step down was another election. **Change.** A turn makes at most 256 visits, patience grows with the length of turns, and a leader that a
-majority has acknowledged waits three times as long. **Test.** None: it takes real starvation.
+majority has acknowledged waits three times as long. **Result.** It is not cured. With five nodes, the relay and the load on four cores, the build
+before had not recovered after a minute; this one did, with waits of up to 41 s. On two and on three cores neither had. Taking over 12,000 leases costs each node some seconds of CPU.
 
 ## An index built online kept entries for balances that were gone
 
@@ -179,3 +180,8 @@ row to 9 and deleted the entry for 8, and the backfill committed that entry agai
 cluster and rechecked the whole row. **Fix.** The backfill locks a row whose change is declined, as `UPDATE` always has, and `memkv` now keeps only the
 reason. `ADD UNIQUE` shares the backfill and the fix. No other schema change uses a `kv.Change` that tests: constraints are checked at a snapshot after their
 fence, and rewrites and drops are one transaction. **Test.** `TestAnIndexHasOneEntryForARowThatNeverStopsChanging`, in `internal/sql`.
+
+## Old versions stayed for twice the retention
+
+**Symptom.** An outside check saw the rows' folder still growing in a straight line 12 minutes into steady updates, with a retention of 5. **Cause.** A range asked for its
+next collection only when the last was done, and each waits a whole retention; so the first found almost nothing old enough. **Fix.** It asks five times in a retention.

@@ -42,13 +42,14 @@ type disk struct {
 
 // stored is how far the disk has got with a replica.
 type stored struct {
-	saved      uint64 // applied index of the last checkpoint
-	durable    uint64 // ... and of the last that has been flushed
-	keep       uint64 // the log above this may be needed by another replica
-	splitAt    uint64 // index of the last split that this run applied
-	unsaved    bool
-	collected  int64 // State.Overwritten, as of the last collection
-	collecting bool
+	saved     uint64 // applied index of the last checkpoint
+	durable   uint64 // ... and of the last that has been flushed
+	keep      uint64 // the log above this may be needed by another replica
+	splitAt   uint64 // index of the last split that this run applied
+	unsaved   bool
+	collected int64 // State.Overwritten, as of the last collection
+	noted     int64 // ... and as of the last that was asked for
+	notedAt   time.Duration
 }
 
 func (d *disk) init(h host.Host) { d.unsynced, d.unflushed = h.NewSignal(), h.NewSignal() }
@@ -249,17 +250,20 @@ type garbage struct {
 
 func (r *replica) noteGarbage() {
 	s, overwritten := r.shard, r.Overwritten
-	if r.collecting || overwritten-r.collected < 32 {
+	// A steady writer has several notes on their way, so that garbage goes soon after it is old enough.
+	if overwritten-r.collected < 32 || overwritten == r.noted || r.notedAt != 0 && s.now-r.notedAt < s.cfg.Limits.Retention/5 {
 		return
 	}
-	r.collecting = true
+	r.noted, r.notedAt = overwritten, s.now
 	d := &s.store.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.garbage = append(d.garbage, garbage{r.Descriptor.Span, overwritten - r.collected, s.now, func(collected bool) {
 		s.post(func() {
-			if r.collecting = false; collected && !r.gone {
+			if collected {
 				r.collected = overwritten
+			}
+			if !r.gone {
 				r.noteGarbage()
 			}
 		})
