@@ -95,7 +95,11 @@ func (r *round) witness(some nodes) {
 	if some = slices.DeleteFunc(slices.Clone(some), func(n *cluster.Node) bool { return !r.rebooted[n] }); len(some) > 0 && !r.reboot {
 		r.kill(some...)
 		r.start(some...)
-		r.settle()
+		// A cluster whose leases are being moved all the time cannot be asked to have none out of place.
+		churning := r.endChurn()
+		if r.settle(); churning {
+			r.churn()
+		}
 	}
 }
 
@@ -185,10 +189,18 @@ func (r *round) undo() {
 	if len(stopped) > 0 {
 		r.start(stopped...)
 	}
-	if r.stopChurn != nil {
-		r.stopChurn()
-		r.within("homes could not be set", r.load.SendHome)
+	r.endChurn()
+}
+
+// endChurn reports whether there was any.
+func (r *round) endChurn() bool {
+	if r.stopChurn == nil {
+		return false
 	}
+	r.stopChurn()
+	r.stopChurn = nil
+	r.within("homes could not be set", r.load.SendHome)
+	return true
 }
 
 // settle reports whether all nodes serve and all ranges are healthy again.
