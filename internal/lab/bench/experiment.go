@@ -198,6 +198,7 @@ func (e *experiment) underLoad(ctx context.Context, rate float64, script func() 
 		return fmt.Errorf("%w\n%s", err, strings.TrimRight(met.String(), "\n"))
 	}
 	flow.Stop(drain)
+	e.cluster.WAN.Cap(0) // only now: the check reads rows across regions, and is not what is measured
 	e.Whole, e.Clients = new(e.bank.Summarize(e.began, end)), e.bank.Clients.TakeStats()
 	e.panels = loadPanels(e.Whole.Timeline)
 	for _, p := range e.periods {

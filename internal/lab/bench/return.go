@@ -51,7 +51,6 @@ func Return(ctx context.Context, o ReturnOptions, observer Observer) (*Findings,
 					return err
 				}
 			}
-			defer e.cluster.WAN.Cap(0) // the check may read a region's rows from another
 			return e.wait(ctx, "afterwards", o.Calm)
 		})
 		if err == nil {
