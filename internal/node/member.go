@@ -244,7 +244,11 @@ func (n *node) watch(ctx context.Context, m *member, guard *datadir.Guard) {
 			}
 		})
 	})
+	var stats core.Stats
 	for ok := true; ok; ok = sleep(ctx, watchEvery) {
+		before := stats
+		stats = m.core.Stats()
+		noteBuilding(before, stats)
 		if space, err := n.dir.Space(); err == nil {
 			m.space.Store(&space)
 			if full := guard.Check(space); full != m.diskFull.Swap(full) {

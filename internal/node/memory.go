@@ -8,7 +8,10 @@ import (
 	"runtime/metrics"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"regionfast/internal/core"
 )
 
 // gcPercent lets the heap grow to five times what is live, while --memory allows: a node has little
@@ -42,6 +45,7 @@ func TuneRuntime(ctx context.Context, memory int64) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+		go packNewReplicas(ctx)
 	}
 	go returnMemory(ctx)
 	if os.Getenv("GOMEMLIMIT") != "" {
@@ -51,6 +55,36 @@ func TuneRuntime(ctx context.Context, memory int64) {
 	for ok := true; ok; ok = sleep(ctx, 500*time.Millisecond) {
 		metrics.Read(live)
 		debug.SetMemoryLimit(heapLimit(memory, int64(live[0].Value.Uint64()+live[1].Value.Uint64())))
+	}
+}
+
+// building is set when a node of this process gains or loses replicas in bulk, and has little else to do.
+var building atomic.Bool
+
+// packNewReplicas keeps the heap small while replicas are being made. Go never moves an object, so those born
+// in a roomy heap pin its pages for good, and an idle replica then costs twice as much.
+func packNewReplicas(ctx context.Context) {
+	const tightPercent, linger = 50, 5 * time.Second
+	for builtAt, percent := (time.Time{}), gcPercent; sleep(ctx, watchEvery); {
+		if building.Swap(false) {
+			builtAt = time.Now()
+		}
+		wanted := gcPercent
+		if time.Since(builtAt) < linger {
+			wanted = tightPercent
+		}
+		if wanted != percent {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+// noteBuilding takes a node's counts, watchEvery apart. Under load the collector's CPU matters more than memory.
+func noteBuilding(before, now core.Stats) {
+	const bulk, busy = 32, 50
+	if max(now.Replicas-before.Replicas, before.Replicas-now.Replicas) >= bulk && before.Replicas > 0 && now.Prepares-before.Prepares < busy {
+		building.Store(true)
 	}
 }
 
