@@ -9,6 +9,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)
 - [A replica whose disk may be old](old-disks.md)
 - [A directory that is stored nowhere](directory.md)
+- [Seats and lots](placement.md)
 - [Merging ranges in one entry](merges.md)
 - [Carrying on without a majority](override.md)
 - [Catching up in the bandwidth that live traffic leaves](catching-up.md)

@@ -34,3 +34,20 @@ and a request is served only if its timestamp is below that. No clock is read in
 - *A follower that has lost entries* is dealt with by a new term, and not by a new replica id as first planned: see [old disks](old-disks.md).
 - *The whole range pauses for a split,* about one trip, and its lock table is then rebuilt as a new leader's would be. Serving the left
   half meanwhile would need a second way to divide locks, records and half-folded changes, for a gain of 65 ms once in a range's life.
+- *An heir needs support, and not just a link.* A restarted node is reached at once, but supported only when the promise to its last run has lapsed. Leases that went home
+  before that were of no use, and a rolling restart made other nodes' clients wait 3.70 s. With support in the gossip, and a drain that waits for the node's own commits, it is 0.90 s.
+- *A late append from a leader's earlier run* bound a follower to the node's new run, which had no lease to release (found by the simulator). It is now dropped.
+
+## How long should support last?
+
+Builds that differ only in `liveness.Period`, and in the silence that makes a peer dead. Real: five processes, 600 ranges, three regions killed in turn, load average 93 to 121.
+Simulated: 200 seeds, with 28 lost regions.
+
+| Period (silence) | Real, until every range had taken a write | Simulated: median, worst | Simulated commits, among all faults |
+| --- | --- | --- | --- |
+| 1 s (0.55 s) | 2.09 to 2.12 s, of which the measurement takes 2 | 1.5, 2.9 s | 21,681 |
+| **2 s (1.3 s)** | 2.32 to 2.42 s | 2.5, 2.8 s | 20,470 |
+| 4 s (2.8 s) | 4.32 to 4.50 s | 4.5, 5.6 s | 18,742 |
+
+A failover takes the period and half a second. 4 s misses the target with nothing else wrong. 1 s lost nothing in these runs, so keeping 2 s is a judgement: after a ping
+interval, the clock's uncertainty and a trip, 1 s rides out only about half a second of pause or of lost packets, and a false lapse moves thousands of leases. We did not run 1 s at 60,000 ranges.
