@@ -41,6 +41,7 @@ One file for each key decision: the problem and how we knew, the options with th
 
 ## The rest
 - [Backups from a store that forgets after five minutes](backups.md)
+- [Indexing rows that never stand still](busy-backfill.md)
 - [Counting at the ranges, a millisecond at a time](counting-at-the-ranges.md)
 - [Telling a dead connection from an idle one, and an old process from a new](dead-connections-and-old-runs.md)
 - [Other people's ledgers: pinning the columns that an addition reads](pinned-columns.md)
