@@ -185,3 +185,8 @@ fence, and rewrites and drops are one transaction. **Test.** `TestAnIndexHasOneE
 
 **Symptom.** An outside check saw the rows' folder still growing in a straight line 12 minutes into steady updates, with a retention of 5. **Cause.** A range asked for its
 next collection only when the last was done, and each waits a whole retention; so the first found almost nothing old enough. **Fix.** It asks five times in a retention.
+
+## A moving time slot trusted silent witnesses
+
+Found by reading, never seen. A silent keeper could vouch for a new tenure, then restart from an older disk into a cold start and forget it, which could leave two
+clocks running. Only speaking keepers are witnesses now. **Test.** `TestASlotIsInheritedOnlyIfNobodyElseCanHaveKeptIt`.

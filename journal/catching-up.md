@@ -72,3 +72,10 @@ builds appends by hand (`replica/behind.go`). Raft then holds nothing in flight 
 **Left open.** An entry is never cut, so one of a megabyte holds a slow link up for its whole length. Only leaseholders send, so the
 region that took over sends twice as much as the others, whose links then idle. The directory and the first announcement reach a
 returning node unpaced.
+
+## A busy machine held lanes at their floor
+
+With too few cores every probe is late by a varying amount, which reads as queueing, and lanes stayed at 48 KiB/s. Ten nodes on four cores, with 6,000 ranges and 500 transfers/s
+(`bench failover --region us-east`), had not settled over two minutes after the region's return, in two runs of two. Now a lane that has crawled for three seconds under delays that no other lane would cause
+puts up with more of them, up to 1 MiB/s; two runs of two settled, the whole benchmark taking under 200 s. **Two first tries failed the model:** a target that grew at any rate made live traffic wait 50 ms, and
+one that grew at any crawl let five senders on a narrow link push each other to 93 ms.

@@ -31,6 +31,10 @@ const (
 	minRate, maxRate           = 48 << 10, 1 << 30
 	firstRate, firstUrgentRate = 128 << 10, 512 << 10
 
+	// After so long at a crawl, the target grows by 10 ms for each further second, up to a limit, for rates below a walk.
+	crawling, walking           = 2 * minRate, 1 << 20
+	crawlPatience, maxAllowance = 3 * time.Second, 100 * time.Millisecond
+
 	// A turn is worth this much time, since live traffic may have to wait behind the whole of it.
 	turn     = 4 * time.Millisecond
 	minPiece = 1400
@@ -56,6 +60,7 @@ type Lane struct {
 	// ambient is queueing that stays when the lane is at its slowest, and so is not its doing.
 	ambient  time.Duration
 	queueing time.Duration // in the last round
+	crawled  time.Duration // in all, since it was last idle
 
 	paid     time.Duration // when all that has been sent is covered by the rate
 	booked   time.Duration // when the last turn that has been promised ends
@@ -103,7 +108,7 @@ func (f *Flow) Allow(now time.Duration, urgent bool) (bytes int, again time.Dura
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.rate == 0 || now-l.paid > forgetAfter {
-		l.setting, l.uncut, l.ambient, l.speed = setting{rate: firstRate}, nil, 0, 0
+		l.setting, l.uncut, l.ambient, l.crawled, l.speed = setting{rate: firstRate}, nil, 0, 0, 0
 		l.paid, l.round = now-turn, round{began: now}
 	}
 	if urgent {
@@ -173,7 +178,15 @@ func (f *Flow) Answered(now, roundTrip time.Duration, a Answer) {
 
 // adjust ends a round.
 func (l *Lane) adjust(now time.Duration) {
+	// On a machine that is short of cores every probe is late by a varying amount, and the lane would crawl for
+	// ever. A region that stays behind is a risk too, so the longer it crawls, the more queueing it puts up with.
+	if l.rate < crawling && l.round.queueing > 3*target { // other lanes, which keep to the target, cannot be the cause
+		l.crawled += now - l.round.began
+	}
 	r, limit := l.round, target
+	if l.rate < walking {
+		limit += min(max(l.crawled-crawlPatience, 0)/100, maxAllowance)
+	}
 	if l.urgent(now) {
 		limit = urgentTarget
 	}

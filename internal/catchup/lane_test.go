@@ -21,6 +21,7 @@ type model struct {
 	urgent    bool
 	noise     time.Duration // added to every answer, whatever is sent
 	hiccups   float64       // the share of tenths of a second in which answers are 40 ms late
+	busy      time.Duration // answers are late by up to this, by an amount that changes every tenth of a second
 	deaf      bool          // the receiver answers nothing
 }
 
@@ -60,6 +61,9 @@ func (m model) run(length time.Duration) (rate float64, p99 time.Duration) {
 		if now%(100*ms) == 0 {
 			if hiccup = 0; dice.Float64() < m.hiccups {
 				hiccup = 40 * ms
+			}
+			if m.busy > 0 {
+				hiccup = time.Duration(dice.Int64N(int64(m.busy)))
 			}
 		}
 		counts := now >= length/2
@@ -131,6 +135,12 @@ func TestALaneMakesWayAndComesBack(t *testing.T) {
 func TestQueueingThatIsNotALanesDoingDoesNotStopIt(t *testing.T) {
 	if rate, p99 := (model{capacity: 10e6, live: half, roundTrip: 70 * ms, senders: 1, noise: 60 * ms}).run(40 * time.Second); rate < 3e6 || p99 > 45*ms {
 		t.Errorf("it sends %.0f of 5e6, and live traffic waits %v", rate, p99)
+	}
+}
+
+func TestABusyMachineDoesNotHoldALaneAtACrawl(t *testing.T) {
+	if rate, p99 := (model{capacity: 50e6, live: half, roundTrip: 70 * ms, senders: 1, busy: 60 * ms}).run(80 * time.Second); rate < 4*minRate || p99 > 45*ms {
+		t.Errorf("it sends %.0f, and live traffic waits %v", rate, p99)
 	}
 }
 

@@ -139,6 +139,7 @@ func (m *machine) awaitsBequest(i int) bool {
 //
 // The last holder has stored its successor, so it adds nothing more. Any keeper in between needed three other
 // slots to store its tenure, so two intact ones that name none show that there was none, and never will be.
+// They must be speaking: a silent one may yet join a cold start from an older disk, and forget this tenure.
 func (m *machine) succeed(now time.Duration, from base.NodeID, reply *message) {
 	for i, t := range m.holders {
 		if !m.awaitsBequest(i) || from != m.former[i].node || !reply.yielded.has(i) || reply.record.holders[i] != t || reply.record.former[i] != m.former[i] {
@@ -146,7 +147,7 @@ func (m *machine) succeed(now time.Duration, from base.NodeID, reply *message) {
 		}
 		var witnesses slotSet
 		for j := range m.views {
-			if v := &m.views[j]; j != i && v.heard(now) && v.reply.intact.has(j) && v.reply.record.holders[i] == t {
+			if v := &m.views[j]; j != i && v.speaks(now) && v.reply.intact.has(j) && v.reply.record.holders[i] == t {
 				witnesses.add(j)
 			}
 		}

@@ -10,9 +10,9 @@ import (
 func TestASlotIsInheritedOnlyIfNobodyElseCanHaveKeptIt(t *testing.T) {
 	const heir, rival = 9, 8
 	type story struct {
-		hasRun, yielded bool
-		witnesses       int
-		between         tenure // known to the witnesses alone
+		hasRun, yielded, silent bool
+		witnesses               int
+		between                 tenure // known to the witnesses alone
 	}
 	inherits := func(s story) bool {
 		var moved record
@@ -27,6 +27,7 @@ func TestASlotIsInheritedOnlyIfNobodyElseCanHaveKeptIt(t *testing.T) {
 				reply.record.former[0] = s.between
 			}
 			m.receive(second, base.Process{Node: base.NodeID(j + 1)}, &reply)
+			m.views[j].speaking = !s.silent
 		}
 		last := message{run: 1, asked: second, isReply: true, record: moved}
 		if s.yielded {
@@ -42,6 +43,7 @@ func TestASlotIsInheritedOnlyIfNobodyElseCanHaveKeptIt(t *testing.T) {
 		"an earlier run may have spoken":    {yielded: true, witnesses: 2},
 		"the last holder's disk is doubted": {hasRun: true, witnesses: 2},
 		"three slots may know of a rival":   {hasRun: true, yielded: true, witnesses: 1},
+		"the witnesses are silent":          {hasRun: true, yielded: true, witnesses: 2, silent: true},
 		"there was a rival":                 {hasRun: true, yielded: true, witnesses: 2, between: tenure{2, rival}},
 	} {
 		if inherits(s) {
