@@ -190,3 +190,9 @@ next collection only when the last was done, and each waits a whole retention; s
 
 Found by reading, never seen. A silent keeper could vouch for a new tenure, then restart from an older disk into a cold start and forget it, which could leave two
 clocks running. Only speaking keepers are witnesses now. **Test.** `TestASlotIsInheritedOnlyIfNobodyElseCanHaveKeptIt`.
+
+## A unique index was built, and reported as failed
+
+**Symptom.** Found from outside: a gateway paused for ten seconds during CREATE UNIQUE INDEX then said `23505`, although the index was there and right. **Cause.** Another node had
+taken the build over and finished it; to the first, the finished index's entries looked like duplicates. **Fix.** A builder stops once the index is published.
+**Test.** `TestABuilderThatWasOvertakenSucceeds`.

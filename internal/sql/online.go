@@ -59,7 +59,9 @@ func (s *Session) carryOut(job ddl.Job, tag string) error {
 		return err
 	})
 	if err == nil && job.Index {
-		err = s.backfill(job.ID)
+		if err = s.backfill(job.ID); errors.Is(err, errBuilt) {
+			return nil
+		}
 	} else if err == nil {
 		err = s.stubbornly(func() error { return ddl.Check(changer{s}, job) })
 	}
@@ -125,6 +127,9 @@ const (
 	backfillGuesses = 4
 )
 
+// errBuilt means that another node has finished the index. Its entries would now look like duplicates.
+var errBuilt = errors.New("the index has been built")
+
 func (s *Session) backfill(id catalog.ID) error {
 	var table *catalog.Table
 	var index, primary *catalog.Index
@@ -133,6 +138,8 @@ func (s *Session) backfill(id catalog.ID) error {
 			return ddl.ErrGone
 		} else if primary != nil && primary.Number != table.Primary.Number {
 			return ddl.ErrGone
+		} else if !index.Building {
+			return errBuilt
 		}
 		primary = table.Primary
 		return s.pin.Use([]*catalog.Table{table})

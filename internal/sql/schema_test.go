@@ -168,6 +168,21 @@ func TestAnIndexOutlivesTheNodeThatBeganIt(t *testing.T) {
 	checkIndexes(survivor, db, "t")
 }
 
+func TestABuilderThatWasOvertakenSucceeds(t *testing.T) {
+	other, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, i FROM generate_series(1, 9000) i")
+	hook, begun := &meddling{DB: db, meddle: func() {}}, 0
+	paused := connect(t, newEngine(t, hook, db))
+	hook.meddle = func() {
+		if begun++; begun == 8 {
+			other.must("CREATE UNIQUE INDEX by_v ON t (v)")
+		}
+	}
+	if paused.must("CREATE UNIQUE INDEX by_v ON t (v)"); begun < 8 {
+		t.Fatal("it was not overtaken")
+	}
+	checkIndexes(other, db, "t")
+}
+
 func TestAnOnlineChangeThatFailsLeavesNothing(t *testing.T) {
 	c, _ := open(t, "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 5), (2, 5), (3, NULL)")
 	for change, code := range map[string]string{
