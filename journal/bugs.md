@@ -196,3 +196,8 @@ clocks running. Only speaking keepers are witnesses now. **Test.** `TestASlotIsI
 **Symptom.** Found from outside: a gateway paused for ten seconds during CREATE UNIQUE INDEX then said `23505`, although the index was there and right. **Cause.** Another node had
 taken the build over and finished it; to the first, the finished index's entries looked like duplicates. **Fix.** A builder stops once the index is published.
 **Test.** `TestABuilderThatWasOvertakenSucceeds`.
+
+## A follower stayed bound to a leader that had long been replaced
+
+**Symptom.** One seed in 100,000 (4,002,059 at 2381fed): after two wipes a range never elected anyone. **Cause.** A follower had missed a handover and the move that followed. The old leader was gone
+from the range, so released nobody, and the new one was wiped before the follower's directory had heard of it. **Fix.** An entry of a later term in a candidate's log proves as much as the directory does. **Test.** That seed passed with the fix; there is no story.

@@ -103,6 +103,8 @@ func (r *replica) onVoteRequest(m raftpb.Message) {
 		r.released = max(r.released, r.promise.term)
 	}
 	// So does a later leader. The one that this replica is bound to may have been removed without releasing it.
+	// It shows in the candidate's log, or in the directory.
+	r.released = max(r.released, max(m.LogTerm, 1)-1)
 	if e, _ := r.shard.cfg.Directory.Find(r.Descriptor.Span.Start); e != nil && e.ID == r.Descriptor.ID {
 		r.released = max(r.released, e.Term-1)
 	}
