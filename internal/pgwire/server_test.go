@@ -343,12 +343,14 @@ func TestShutdownLetsTransactionsFinishForAMoment(t *testing.T) {
 		f.exec(finishing, "BEGIN; CREATE TABLE t ()")
 		f.send(stuck, &pgproto3.Query{String: "SELECT pg_sleep(3600)"})
 		synctest.Wait()
-		go f.server.Shutdown(t.Context())
+		done := make(chan struct{})
+		go func() { f.server.Shutdown(t.Context()); close(done) }()
 		f.expectFatal(idle, "57P01")
 		time.Sleep(shutdownGrace / 2)
 		f.exec(finishing, "COMMIT")
 		f.expectFatal(finishing, "57P01")
 		f.expectFatal(stuck, "57P01")
+		<-done // it may still be asleep, which the end of the bubble would take for a deadlock
 	})
 }
 
