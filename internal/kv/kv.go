@@ -35,6 +35,8 @@ type Options struct {
 	MaxStaleness time.Duration
 	// At, if not zero, is the snapshot of a transaction that only reads: one that another has had.
 	At base.Timestamp
+	// Retry is the ID of an earlier try at the same work that has ended, whose place in the queues for locks this one takes.
+	Retry base.TxnID
 	// Catalog is nil for a transaction that relies on no cached catalog.
 	Catalog Catalog
 }
@@ -83,6 +85,9 @@ type Txn interface {
 	// atLeast, if that is later, which fails with ErrConflict if an earlier read no longer holds. SQL
 	// passes the version of a table's definition, so that it never reads a table as it was before that.
 	Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error)
+
+	// ID is zero until the transaction has asked for a lock, or tried to commit.
+	ID() base.TxnID
 
 	// Savepoint marks the present state of the writes, and RollbackTo returns to it. Locks stay.
 	Savepoint() Savepoint

@@ -25,8 +25,9 @@ type request struct {
 	arrived time.Duration
 	// blockedOn is the key that a Lock waits for. It is not empty, as every key has a prefix.
 	blockedOn base.Key
-	undecided int       // times that a change has had to take a later timestamp
-	gathered  *gathered // of a Scan that has begun
+	blockedBy base.TxnID // as its gateway was last told
+	undecided int        // times that a change has had to take a later timestamp
+	gathered  *gathered  // of a Scan that has begun
 }
 
 func (s *shard) request(q *request) {
@@ -150,7 +151,9 @@ func (l *leader) lock(q *request) {
 		}
 		// Even one that will not wait for a lock waits for a commit, which takes no longer than a trip.
 		if answer >= locks.Blocked && (wait || len(l.table.Holders(it.Key, q.Owner)) == 0) {
-			q.blockedOn = it.Key
+			if q.blockedOn = it.Key; q.Flags&rpc.Holding != 0 {
+				l.tellWhoBlocks(q)
+			}
 			l.park(q)
 			return
 		}
@@ -196,6 +199,7 @@ func (r *replica) resume() {
 	if l.stirred, l.parked = false, nil; l.table != nil {
 		l.table.Requeue()
 	}
+	orderQueues(parked)
 	for _, q := range parked {
 		q.blockedOn = ""
 		l.serve(q)

@@ -59,6 +59,7 @@ const (
 	Stale                       // any replica that is sure of the answer may give it
 	Reverse                     // Scan from the end
 	NoWait                      // Lock what is free, and skip the rest
+	Holding                     // this Lock's transaction has others, so its wait may be part of a deadlock
 )
 
 // Request is one range's share of a call.
@@ -189,7 +190,8 @@ type Question struct {
 	// Range, if not zero, has held the transaction's locks for a while. It is sent a Release if the
 	// transaction is over.
 	Range base.RangeID
-	// Waiters otherwise is a chain of transactions, each waiting for the next and the last for About.
+	// Waiters otherwise is a chain of transactions, each waiting for the next and the last for About. If there
+	// are none, an older transaction has just begun to wait for About, which is to look for a deadlock now.
 	Waiters []base.TxnID
 }
 

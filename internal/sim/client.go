@@ -113,6 +113,7 @@ type session struct {
 	cached  *catalog
 
 	txn       kv.Txn
+	retry     base.TxnID // of the last try, if this is another
 	record    *history.Txn
 	unseen    []history.Step // of a statement that has yet to return
 	savepoint kv.Savepoint
@@ -138,7 +139,7 @@ func (s *session) run(o *order, guess bool) error {
 		Start: c.Now(), End: history.Never, Staleness: o.staleness, Guessed: guess, Key: o.key,
 	}
 	c.txns = append(c.txns, t)
-	options := kv.Options{Guess: guess, MaxStaleness: o.staleness}
+	options := kv.Options{Guess: guess, MaxStaleness: o.staleness, Retry: s.retry}
 	if o.planned {
 		options.Catalog = s
 	}

@@ -42,6 +42,7 @@ func (*agreeable) UseKey(context.Context, base.Key, []byte) error               
 func (*agreeable) Commit(context.Context) error                                     { return nil }
 func (*agreeable) Savepoint() kv.Savepoint                                          { return 0 }
 func (*agreeable) Put(base.Key, []byte)                                             {}
+func (*agreeable) ID() base.TxnID                                                   { return base.TxnID{} }
 func (*agreeable) Rollback()                                                        {}
 
 // deaf is a Client that keeps only errors.

@@ -74,11 +74,11 @@ func (s *Session) open() {
 func (s *Session) Txn() kv.Txn {
 	t := &s.txn
 	if t.kv == nil {
-		options := kv.Options{Guess: s.attempt.guessing, Catalog: &s.pin}
+		options := kv.Options{Guess: s.attempt.guessing, Retry: s.attempt.retry, Catalog: &s.pin}
 		if t.stale = (t.stale || t.readOnly) && s.settings.current.MaxStaleness > 0; t.stale {
 			options.MaxStaleness = s.settings.current.MaxStaleness
 		}
-		t.kv = s.engine.config.DB.Begin(options)
+		t.kv, s.attempt.retry = s.engine.config.DB.Begin(options), base.TxnID{}
 	}
 	txn := t.kv
 	if t.traced != nil {
@@ -272,6 +272,7 @@ func (s *Session) release() {
 	}
 	if t.kv != nil {
 		t.kv.Rollback()
+		s.attempt.ended = t.kv.ID()
 	}
 	for _, key := range t.advisory {
 		s.endAdvisory(key)

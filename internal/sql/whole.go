@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 )
 
@@ -32,6 +33,8 @@ type attempt struct {
 	final    bool      // something has been sent or done that cannot be taken back
 	deadline time.Time // of a lone statement, whose timeout covers all attempts
 	undo     []func()
+	// ended is the last transaction, and retry is that if the next is to take its place: see kv.Options.Retry.
+	ended, retry base.TxnID
 
 	names []binding // for survey
 }
@@ -173,6 +176,7 @@ func (s *Session) runWhole(steps []step, found shape) error {
 			return err
 		}
 		s.drawn.rewind()
+		a.retry = a.ended
 		// A first conflict is most likely bad luck. After that, locks make the rivals take turns.
 		if a.guessing = a.guessing && conflict && tries == 1; conflict && tries > 2 {
 			if err := sleep(s.ctx, rand.N(time.Duration(tries)*5*time.Millisecond)); err != nil {

@@ -73,7 +73,7 @@ func (c *Coordinator) Stats() Stats {
 
 // Begin starts a transaction.
 func (c *Coordinator) Begin(options kv.Options) kv.Txn {
-	return &Txn{c: c, options: options, snapshot: options.At, stale: options.At != 0 && options.MaxStaleness > 0}
+	return &Txn{c: c, options: options, owner: options.Retry, snapshot: options.At, stale: options.At != 0 && options.MaxStaleness > 0}
 }
 
 // now waits a while for the node to have time.

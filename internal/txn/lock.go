@@ -197,8 +197,12 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 	if err != nil {
 		return nil, err
 	}
+	holding := t.askedLocks || len(entries) > 1
 	t.register(now.Latest)
 	call := &route.Call{Request: rpc.Request{Kind: rpc.Lock, Owner: t.owner, Time: now.Latest}, Check: t.checkVictim}
+	if holding {
+		call.Flags = rpc.Holding
+	}
 	call.Part = items(entries, func(e *entry) rpc.Item {
 		switch p := changes[e]; {
 		case p != nil && onlyExists(p.change):
@@ -252,6 +256,9 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 // behind reports whether a lock has shown a row that is newer than the snapshot.
 func (t *Txn) behind() bool { return t.snapshot != 0 && t.snapshot < t.newest }
 
+// ID returns the id, if there is one yet.
+func (t *Txn) ID() base.TxnID { return t.owner }
+
 // takeAge gives the transaction its id, which also says how old it is.
 func (t *Txn) takeAge(latest base.Timestamp) {
 	if t.owner.Time == 0 {
@@ -287,14 +294,21 @@ func (t *Txn) onWaiting(holders []base.TxnID) {
 	}
 	t.waitsFor.Store(&all)
 	t.c.chase([]base.TxnID{t.owner}, holders)
+	if len(holders) == 1 && holders[0].Compare(t.owner) > 0 { // if this closes a circle, it is for the younger to find
+		t.c.ask(&rpc.Question{About: holders[0]})
+	}
 }
 
 func (c *Coordinator) chase(waiters, holders []base.TxnID) {
 	for _, holder := range holders {
 		if holder.Compare(waiters[0]) <= 0 && !slices.Contains(waiters[1:], holder) && len(waiters) < 16 {
-			c.cfg.Network.Send(holder.Gateway.Node, host.Live, host.CoordinatorPort, codec.Append(nil, &rpc.Question{About: holder, Waiters: waiters}))
+			c.ask(&rpc.Question{About: holder, Waiters: waiters})
 		}
 	}
+}
+
+func (c *Coordinator) ask(q *rpc.Question) {
+	c.cfg.Network.Send(q.About.Gateway.Node, host.Live, host.CoordinatorPort, codec.Append(nil, q))
 }
 
 func (t *Txn) checkVictim() error {
@@ -318,9 +332,9 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	case t == nil && q.Range != 0:
 		release := &rpc.Request{Kind: rpc.Release, Range: q.Range, Owner: q.About}
 		c.cfg.Network.Send(from.Node, host.Live, rpc.Port(q.Range), codec.Append([]byte{rpc.RequestTag}, release))
-	case t == nil || len(q.Waiters) == 0:
+	case t == nil || q.Range != 0:
 	default:
-		if holders := t.waitsFor.Load(); holders != nil && q.Waiters[0] == q.About {
+		if holders := t.waitsFor.Load(); holders != nil && len(q.Waiters) > 0 && q.Waiters[0] == q.About {
 			t.victim.Store(true)
 			t.signal.Notify()
 		} else if holders != nil {

@@ -70,6 +70,7 @@ func (t *txn) record(w write) {
 }
 
 func (t *txn) Put(key base.Key, value []byte) { t.record(write{key: key, value: value}) }
+func (t *txn) ID() base.TxnID                 { return base.TxnID{} }
 func (t *txn) Fence(span base.Span)           { t.fences = append(t.fences, span) }
 func (t *txn) Savepoint() kv.Savepoint        { return kv.Savepoint(len(t.log)) }
 

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/world"
+)
+
+// Twenty clients lock two of four rows each, in any order, as transfers do when an index names the balance.
+func TestALockQueueKeepsMovingWhenARegionIsLost(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		rows := []base.Key{"a0", "b0", "c0", "d0"}
+		for i, region := range []world.Region{world.USEast, world.USWest, world.EUWest, world.EUCentral} {
+			c.pinSpan(base.Span{Start: rows[i][:1], End: rows[i].Next()}, region)
+		}
+		lost := c.in(world.USWest)[0]
+		var waits []time.Duration
+		deadlocks := 0
+		end, busy := c.Now()+40*second, 0
+		for i := range 20 {
+			n := without(c.nodes, lost)[i%4]
+			s := &session{c: c, ctx: t.Context(), process: n.process, db: n.DB()}
+			busy++
+			n.process.Go(func() {
+				for c.Now() < end {
+					pick, began := c.rand.Perm(4), c.Now()
+					o := &order{statements: []statement{updating(rows[pick[0]], kv.Lock, kv.Wait), updating(rows[pick[1]], kv.Lock, kv.Wait)}}
+					for err := s.run(o, false); err != nil; err = s.run(o, false) {
+						if s.retry = s.txn.ID(); errors.Is(err, kv.ErrDeadlock) {
+							deadlocks++
+						}
+					}
+					s.retry = base.TxnID{}
+					waits = append(waits, c.Now()-began)
+				}
+				busy--
+			})
+		}
+		c.pass(15 * second)
+		c.kill(lost)
+		c.within(5*time.Minute, "the clients finish", func() bool { return busy == 0 })
+		slices.Sort(waits)
+		t.Logf("%d commits, %d deadlocks, median %v, worst %v", len(waits), deadlocks, waits[len(waits)/2], slices.Max(waits))
+		// The queue alone is 5 s long. In order of arrival there were about 40 commits, and some waited a minute.
+		if len(waits) < 140 || slices.Max(waits) > 5*second+recovery {
+			c.fail("%d commits, and a wait of %v", len(waits), slices.Max(waits))
+		}
+	})
+}
