@@ -24,7 +24,7 @@ func benchCommand() *cobra.Command {
 		Short: "Measure transfers, failover, idle cost and catching up",
 		Long:  "The project's benchmarks. docs/benchmarking.md says what each does and how to read it.",
 	}
-	cmd.AddCommand(benchLedgerCommand(), benchMergeCommand(), benchFailoverCommand(), benchIdleCommand(), benchReturnCommand())
+	cmd.AddCommand(benchLedgerCommand(), benchFailoverCommand(), benchIdleCommand(), benchReturnCommand())
 	return cmd
 }
 

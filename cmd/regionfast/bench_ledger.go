@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,13 +12,16 @@ import (
 	"regionfast/internal/lab/bench"
 	"regionfast/internal/lab/cluster"
 	"regionfast/internal/lab/ledger"
+	"regionfast/internal/lab/team"
 )
 
 // ledgerFlags holds the options of 'bench ledger', and the flags that become options.
 type ledgerFlags struct {
 	bench.LedgerOptions
 	local                  cluster.Config
-	nodes, from            []string
+	nodes, from, await     []string
+	members                []string
+	part                   int
 	clusterFile            string
 	httpPort               int
 	postgres, earlyRelease bool
@@ -32,8 +36,8 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 		Example: `  regionfast bench ledger --rate 500,1000,2000
   regionfast bench ledger --ranges 60000 --memory 4GiB --find-peak
   regionfast bench ledger --nodes-per-region 3 --duration 60s --lose us-east --lose-how cut --svg cut.svg
-  regionfast bench ledger --node us-east=10.0.1.1:5432,us-west=10.0.3.1:5432 --real-network \
-      --seed 7 --parts 2 --part 0 --from us-east --json part0.json`,
+  regionfast bench ledger --cluster cluster.json --real-network --seed 7 --rate 50000 \
+      --team east:7500,central:7500,west:7500,euw:7500,euc:7500 --part 0`,
 		Args: cobra.NoArgs,
 	}
 	var o ledgerFlags
@@ -45,6 +49,7 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "before each step, not counted")
 	f.DurationVar(&o.Drain, "drain", 20*time.Second, "after each step, how long to wait for answers")
 	f.BoolVar(&o.FindPeak, "find-peak", false, "search for the highest rate that is held, starting from --rate")
+	f.Float64Var(&o.Growth, "growth", 2, "the search multiplies the rate by this until it is no longer held")
 	f.DurationVar(&o.PeakP99, "peak-p99", 200*time.Millisecond, "the most that a held rate's p99 may be; 0 asks only that the backlog does not grow")
 	f.DurationVar(&o.Confirm, "confirm", time.Minute, "for how long the peak must be held")
 	addWorkloadFlags(f, &o.Workload)
@@ -52,6 +57,8 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.StringVar((*string)(&o.LoseHow), "lose-how", "kill", "kill, cut or term")
 	f.DurationVar(&o.LoseAt, "lose-at", 5*time.Second, "how far into the step")
 	f.DurationVar(&o.LoseFor, "lose-for", 0, "bring it back after this long (default: after the step)")
+	f.StringSliceVar(&o.await, "await-loss", nil, "a step for each of these `regions`: wait until somebody takes nodes of it away, and until they are back")
+	f.DurationVar(&o.AwaitFor, "await-for", 10*time.Minute, "at most, for the loss and again for the return")
 	f.BoolVar(&o.Backup, "backup", false, "take backups all through every second step; at the end restore into a new cluster, and check that too")
 	f.StringVar(&o.ProfileDir, "profile", "", "save profiles of a node in each region, and of the generator, for each step in this `folder`")
 	addLocalClusterFlags(f, &o.local)
@@ -62,9 +69,10 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.BoolVar(&o.postgres, "postgres", false, "each --node is the way from its region to a PostgreSQL primary")
 	f.BoolVar(&o.earlyRelease, "early-release", false, "PostgreSQL commits locally, freeing its locks, and then waits for the standbys")
 	f.IntVar(&o.Connections, "connections", 0, fmt.Sprintf("at most (default %d, or 2500 for PostgreSQL)", ledger.DefaultConnections))
-	f.IntVar(&o.Parts, "parts", 1, "load machines that share --rate; give each the same flags and --seed")
-	f.IntVar(&o.Part, "part", 0, "which of them this is, from 0")
-	f.StringSliceVar(&o.from, "from", nil, "the `regions` whose clients this machine plays (default: all)")
+	f.Uint8Var(&o.Run, "run", 0, "use the ledger that so many earlier runs have left, with the same --seed, --accounts and --ranges")
+	f.StringSliceVar(&o.members, "team", nil, "the `HOST:PORT` of each load machine that shares --rate, in the order of their regions; give all the same flags and --seed")
+	f.IntVar(&o.part, "part", 0, "which of them this is, from 0")
+	f.StringSliceVar(&o.from, "from", nil, "the `regions` whose clients this machine plays (default: all; in a team of 5, 10, ... one, by --part)")
 	f.BoolVar(&o.RealNetwork, "real-network", false, "add no round trip when a client uses another region's node")
 	return runsBenchmark(cmd, func(observer bench.Observer) (bench.Report, error) { return o.run(cmd.Context(), observer) })
 }
@@ -73,6 +81,13 @@ func (o *ledgerFlags) run(ctx context.Context, observer bench.Observer) (report 
 	target, err := o.complete()
 	if err != nil {
 		return nil, err
+	}
+	if len(o.members) > 1 {
+		observer.Progress("waiting for the other load machines", 0, 0)
+		if o.Team, err = o.join(ctx); err != nil {
+			return nil, err
+		}
+		defer o.Team.Close()
 	}
 	if target != nil {
 		if report, err = bench.Ledger(ctx, target, o.LedgerOptions, observer); errors.Is(err, ledger.ErrTablesExist) {
@@ -88,19 +103,31 @@ func (o *ledgerFlags) run(ctx context.Context, observer bench.Observer) (report 
 	return report, err
 }
 
+func (o *ledgerFlags) join(ctx context.Context) (*team.Team, error) {
+	listener, err := net.Listen("tcp", o.members[o.part])
+	if err != nil {
+		return nil, err
+	}
+	return team.Join(ctx, o.members, o.part, listener)
+}
+
 // complete checks the flags and fills in the options. It returns the target, unless one is to be started.
 func (o *ledgerFlags) complete() (target *bench.Target, err error) {
 	switch {
 	case o.clusterFile != "" && len(o.nodes) > 0:
 		err = errors.New("give --cluster or --node, not both")
+	case len(o.members) > 1 && o.Lose != "":
+		err = errors.New("--lose needs a single load machine; see --await-loss")
+	case o.part < 0 || o.part >= max(1, len(o.members)) || len(o.members) > 250:
+		err = errors.New("--part counts the members of --team from 0, and there may be 250")
 	case o.clusterFile != "":
 		target, err = bench.Described(o.clusterFile)
 	case len(o.nodes) > 0 && o.Lose != "":
 		err = errors.New("--lose cannot stop nodes that are given with --node")
 	case len(o.nodes) > 0:
 		target, err = bench.Given(o.nodes, o.httpPort)
-	case o.postgres || o.Parts > 1:
-		err = errors.New("--postgres and --parts need a running database: give --node or --cluster")
+	case o.postgres || len(o.members) > 1 || o.Run > 0 || len(o.await) > 0:
+		err = errors.New("--postgres, --team, --run and --await-loss need a running database: give --node or --cluster")
 	}
 	if err != nil {
 		return nil, err
@@ -113,8 +140,11 @@ func (o *ledgerFlags) complete() (target *bench.Target, err error) {
 	case o.earlyRelease:
 		return nil, errors.New("--early-release is for PostgreSQL")
 	}
-	if o.Parts > 1 && o.Seed == 0 {
-		return nil, errors.New("--parts needs a --seed, the same on every machine and new for every run")
+	if (len(o.members) > 1 || o.Run > 0) && o.Seed == 0 {
+		return nil, errors.New("--team and --run need a --seed, the same on every machine and new for every ledger")
+	}
+	if o.Await, err = parseRegions(o.await); err != nil {
+		return nil, err
 	}
 	if o.From, err = parseRegions(o.from); err != nil {
 		return nil, err
@@ -123,21 +153,4 @@ func (o *ledgerFlags) complete() (target *bench.Target, err error) {
 		return nil, err
 	}
 	return target, o.LedgerOptions.Validate()
-}
-
-func benchMergeCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "merge PART.json...",
-		Short: "Join the reports of the load machines of one 'bench ledger'",
-		Args:  cobra.MinimumNArgs(1),
-	}
-	return runsBenchmark(cmd, func(bench.Observer) (bench.Report, error) {
-		reports := make([]bench.LedgerReport, cmd.Flags().NArg())
-		for i, file := range cmd.Flags().Args() {
-			if err := bench.ReadJSON(file, &reports[i]); err != nil {
-				return nil, err
-			}
-		}
-		return bench.Merge(reports)
-	})
 }

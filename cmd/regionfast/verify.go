@@ -9,14 +9,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regionfast/internal/lab/bench"
 	"regionfast/internal/lab/verify"
 	"regionfast/internal/lab/verify/check"
 	"regionfast/internal/lab/verify/faults"
+	"regionfast/internal/lab/verify/load"
 )
 
 func verifyCommand() *cobra.Command {
 	var o verify.Options
-	var again string
+	var again, clusterFile string
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Test the five promises on this machine, with real processes and faults",
@@ -29,6 +31,7 @@ Scenarios:
 		Example: `  regionfast verify
   regionfast verify --duration 1h --nodes-per-region 2
   regionfast verify --scenario kill-three,restart-all --restart reboot --duration 0
+  regionfast verify --cluster cluster.json --duration 10m
   regionfast verify --check FOLDER`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -36,7 +39,7 @@ Scenarios:
 			if again != "" {
 				o.Dir = again
 				report, err = verify.Check(again)
-			} else if err = completeVerify(cmd, &o); err == nil {
+			} else if err = completeVerify(cmd, &o, clusterFile); err == nil {
 				report, err = verify.Run(cmd.Context(), o)
 			}
 			if err != nil {
@@ -63,11 +66,25 @@ Scenarios:
 	flags.StringVar(&o.Cluster.Memory, "memory", "512MiB", "each node's --memory")
 	flags.StringVar(&o.Cluster.Binary, "bin", "", "run the nodes of this other build")
 	flags.StringVar(&o.Dir, "dir", "", "leave the results in this empty `folder` (default: a new temporary one)")
+	flags.StringVar(&clusterFile, "cluster", "", "start nothing and break nothing, but record the running cluster that this JSON `file` describes, for --duration")
 	flags.StringVar(&again, "check", "", "start nothing, but check the record in this `folder` again")
 	return cmd
 }
 
-func completeVerify(cmd *cobra.Command, o *verify.Options) (err error) {
+func completeVerify(cmd *cobra.Command, o *verify.Options, clusterFile string) (err error) {
+	what := "Starting five regions"
+	if clusterFile != "" {
+		target, err := bench.Described(clusterFile)
+		if err != nil {
+			return err
+		}
+		for _, e := range target.Endpoints() {
+			o.Given = append(o.Given, load.Node(e))
+		}
+		if what = "Recording " + target.Description; len(o.Given) == 0 {
+			return fmt.Errorf("%s names no node", clusterFile)
+		}
+	}
 	if !(o.Rate > 0) || o.IdleRanges < 0 || o.Faults.Patience <= 0 {
 		return errors.New("--rate and --patience must be above zero, and --ranges not below")
 	}
@@ -83,7 +100,7 @@ func completeVerify(cmd *cobra.Command, o *verify.Options) (err error) {
 		}
 	}
 	o.Faults.Note = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
-	o.Faults.Note(fmt.Sprintf("Starting five regions in %s, with seed %d", o.Dir, o.Faults.Seed))
+	o.Faults.Note(fmt.Sprintf("%s in %s, with seed %d", what, o.Dir, o.Faults.Seed))
 	return nil
 }
 

@@ -114,7 +114,7 @@ func runExperiment(ctx context.Context, config cluster.Config, w ledger.Workload
 }
 
 func (e *experiment) sample() sample {
-	return sample{e.bank.Now(), usage{e.cluster.Usage(), e.cluster.WAN.Stats()}}
+	return sample{e.bank.Now(), usage{nodes: e.cluster.Usage(), relay: e.cluster.WAN.Stats()}}
 }
 
 // startSampling starts the timeline, and takes a sample each second until stop is called.
@@ -229,17 +229,21 @@ const (
 // returns when the last of that region's had been written, and the last of all.
 func (e *experiment) sweep(ctx context.Context, lost wan.Region, itsSpread, othersSpread time.Duration) (its, all time.Duration, err error) {
 	e.Progress("writing to every range", 0, 0)
+	return sweep(ctx, e.bank, wan.AllRegions[:], lost, itsSpread, othersSpread)
+}
+
+func sweep(ctx context.Context, bank *ledger.Bank, regions []wan.Region, lost wan.Region, itsSpread, othersSpread time.Duration) (its, all time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, othersSpread+sweepPatience)
 	defer cancel()
 	var last [wan.Regions]time.Duration
 	var errs [wan.Regions]error
 	var wg sync.WaitGroup
-	for _, r := range wan.AllRegions {
+	for _, r := range regions {
 		from, spread := r, othersSpread
 		if r == lost {
 			from, spread = r.Nearest()[1], itsSpread
 		}
-		wg.Go(func() { last[r], errs[r] = e.bank.Sweep(ctx, r, from, spread) })
+		wg.Go(func() { last[r], errs[r] = bank.Sweep(ctx, r, from, spread) })
 	}
 	wg.Wait()
 	return last[lost], slices.Max(last[:]), errors.Join(errs[:]...)

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"regionfast/internal/lab/client"
 	"regionfast/internal/lab/ledger"
 	"regionfast/internal/lab/proc"
+	"regionfast/internal/lab/team"
 	"regionfast/internal/lab/waits"
+	"regionfast/internal/lab/wan"
 )
 
 // Observer is told what a benchmark is doing. What it hears has not been checked yet.
@@ -29,12 +32,16 @@ type LedgerOptions struct {
 	WarmUp, Duration, Drain time.Duration
 
 	FindPeak bool          // starting from Rates[0]
+	Growth   float64       // of the rate, from step to step, until the peak is passed
 	PeakP99  time.Duration // the most that a rate which is held may have; zero: any
 	Confirm  time.Duration // for how long the peak must be held
 
 	Lose            string // in each step: a region, a node, or Merchant
 	LoseHow         Loss
 	LoseAt, LoseFor time.Duration // LoseFor zero: until the step ends
+
+	Await    []wan.Region  // each step waits for nodes of the next of these to be lost from outside
+	AwaitFor time.Duration // at most, for the loss and again for the return
 
 	Backup bool // during every second step; and at the end restore, and check again
 
@@ -53,12 +60,14 @@ func (o LedgerOptions) Validate() error {
 		return errors.New("--duration and --drain must be at least a second, and --warm-up cannot be negative")
 	case o.Lose != "" && (o.LoseAt < 0 || o.LoseAt+o.LoseFor >= o.Duration):
 		return errors.New("--lose-at and --lose-for must fit inside --duration")
-	case o.Parts > 1 && (o.FindPeak || o.Lose != ""):
-		return errors.New("--find-peak and --lose need a single load machine")
+	case o.FindPeak && !(o.Growth > 1):
+		return errors.New("--growth must be above 1")
+	case len(o.Await) > 0 && (len(o.Rates) > 1 || o.FindPeak || o.Lose != ""):
+		return errors.New("--await-loss takes one rate, and goes with neither --find-peak nor --lose")
+	case o.Run > 0 && o.Drop:
+		return errors.New("--drop starts the ledger afresh, so it goes with --run 0")
 	case o.Backup && (len(o.Rates) < 2 || o.FindPeak):
 		return errors.New("--backup runs during every second step, so give a rate twice: --rate 1000,1000")
-	case o.Part < 0 || o.Part >= max(1, o.Parts):
-		return errors.New("--part counts from 0, and must be below --parts")
 	}
 	return errors.Join(o.LoseHow.Validate(), o.Workload.Validate())
 }
@@ -67,11 +76,11 @@ func (o LedgerOptions) Validate() error {
 type LedgerReport struct {
 	Target   string          `json:"target"`
 	Workload ledger.Workload `json:"workload"`
-	Parts    int             `json:"parts"`    // load machines in the run
-	Included []int           `json:"included"` // those whose figures are here
+	Parts    int             `json:"parts"` // load machines in the run
 
 	CreateSeconds float64 `json:"create_seconds"` // tables, homes and splits, until settled
 	LoadSeconds   float64 `json:"load_seconds"`
+	CheckSeconds  float64 `json:"check_seconds"`
 
 	PeakP99  float64         `json:"peak_p99_ms"`
 	Steps    []Step          `json:"steps"`
@@ -88,6 +97,7 @@ type Step struct {
 	ledger.Summary
 	Clients client.Stats `json:"clients"` // warm-up and drain included
 	Cost    Cost         `json:"cost"`
+	GivenUp bool         `json:"given_up,omitempty"` // before its time was over
 	Backups int          `json:"backups,omitempty"`
 	Outage  *Outage      `json:"outage,omitempty"`
 }
@@ -97,6 +107,8 @@ type Cost struct {
 	NodeCores         float64 `json:"node_cores"`
 	MillisPerTransfer float64 `json:"node_cpu_ms_per_transfer"`
 	NodeMemory        int64   `json:"node_memory_bytes"` // resident, at the end
+	Busiest           string  `json:"busiest_node,omitempty"`
+	BusiestCores      float64 `json:"busiest_node_cores,omitempty"`
 	NetworkBytes      int64   `json:"network_bytes"`
 	GeneratorCores    float64 `json:"generator_cores"`
 	RelayCores        float64 `json:"relay_cores"`
@@ -108,16 +120,18 @@ func (s *Step) judge(p99Millis float64) {
 	s.Achieved = s.Summary.Achieved()
 	s.Cost.MillisPerTransfer = 1000 * s.Cost.NodeCores / max(s.Achieved, 1)
 	quick := p99Millis == 0 || waits.Millis(s.All.Percentile(99)) <= p99Millis
-	s.Held = quick && s.Failed+s.UnansweredReads == 0 && !s.BacklogGrows()
+	s.Held = quick && !s.GivenUp && s.Failed+s.UnansweredReads == 0 && !s.BacklogGrows()
+	if o := s.Outage; o != nil {
+		o.BacklogGone = backlogGone(s.Timeline[:min(len(s.Timeline), int(o.Until))], o.At, s.Offered)
+	}
 }
 
 type ledgerRun struct {
 	LedgerOptions
 	Observer
-	target  *Target
-	bank    *ledger.Bank
-	meeting *meeting
-	report  LedgerReport
+	target *Target
+	bank   *ledger.Bank
+	report LedgerReport
 }
 
 // Ledger loads a ledger, runs the steps, and checks every answer.
@@ -128,15 +142,18 @@ func Ledger(ctx context.Context, target *Target, options LedgerOptions, observer
 	if _, local := target.keeper.(localKeeper); options.Backup && !local {
 		return nil, errors.New("--backup needs a cluster that the benchmark starts itself")
 	}
+	if len(options.Await) > 0 && target.Nodes[0].HTTP == "" {
+		return nil, errors.New("--await-loss needs the nodes' HTTP addresses")
+	}
 	options.Endpoints = target.Endpoints()
 	bank, err := ledger.Open(options.Config)
 	if err != nil {
 		return nil, err
 	}
 	defer bank.Close()
-	r := &ledgerRun{LedgerOptions: options, Observer: observer, target: target, bank: bank, meeting: &meeting{bank: bank}}
-	r.report = LedgerReport{Target: target.Description, Workload: bank.Workload, Parts: bank.Parts, Included: []int{bank.Part},
-		PeakP99: waits.Millis(options.PeakP99)}
+	options.Config = bank.Config
+	r := &ledgerRun{LedgerOptions: options, Observer: observer, target: target, bank: bank}
+	r.report = LedgerReport{Target: target.Description, Workload: bank.Workload, Parts: bank.Team.Size(), PeakP99: waits.Millis(options.PeakP99)}
 	for _, stage := range []func(context.Context) error{r.prepare, r.steps, r.check, r.checkRestored} {
 		if err := stage(ctx); err != nil {
 			return nil, err
@@ -146,30 +163,41 @@ func Ledger(ctx context.Context, target *Target, options LedgerOptions, observer
 }
 
 func (r *ledgerRun) prepare(ctx context.Context) error {
-	if r.Part > 0 {
-		r.Progress("waiting for part 0 to load the ledger", 0, 0)
-		return r.meeting.meet(ctx)
-	}
-	if r.Drop {
-		if err := r.bank.Drop(ctx); err != nil {
-			return err
-		}
+	if r.Run > 0 {
+		return nil
 	}
 	start := r.bank.Now()
-	if err := r.bank.Create(ctx, r.Progress); err != nil {
+	if err := r.create(ctx); err != nil {
+		return err
+	}
+	if err := r.Team.Meet(ctx); err != nil {
 		return err
 	}
 	created := r.bank.Now()
 	if err := r.bank.Load(ctx, r.Progress); err != nil {
 		return err
 	}
+	err := r.Team.Meet(ctx)
 	r.report.CreateSeconds, r.report.LoadSeconds = (created - start).Seconds(), (r.bank.Now() - created).Seconds()
-	return r.meeting.meet(ctx)
+	return err
+}
+
+func (r *ledgerRun) create(ctx context.Context) error {
+	if r.Team.Part > 0 {
+		r.Progress("waiting for part 0 to create the tables", 0, 0)
+		return nil
+	}
+	if r.Drop {
+		if err := r.bank.Drop(ctx); err != nil {
+			return err
+		}
+	}
+	return r.bank.Create(ctx, r.Progress)
 }
 
 func (r *ledgerRun) steps(ctx context.Context) error {
 	if r.FindPeak {
-		peak, err := findPeak(r.Rates[0], func(rate float64, confirm bool) (bool, error) {
+		peak, err := findPeak(r.Rates[0], r.Growth, func(rate float64, confirm bool) (bool, error) {
 			if confirm && r.Confirm <= r.Duration {
 				return true, nil
 			} else if confirm {
@@ -180,6 +208,9 @@ func (r *ledgerRun) steps(ctx context.Context) error {
 		r.report.Peak = &peak
 		return err
 	}
+	if len(r.Await) > 0 {
+		return r.awaitLosses(ctx)
+	}
 	for _, rate := range r.Rates {
 		if _, err := r.step(ctx, rate, r.Duration); err != nil {
 			return err
@@ -189,24 +220,18 @@ func (r *ledgerRun) steps(ctx context.Context) error {
 }
 
 func (r *ledgerRun) check(ctx context.Context) (err error) {
-	if err := r.meeting.meet(ctx); err != nil {
-		return err
-	}
+	start := r.bank.Now()
 	r.report.Check, err = r.bank.Check(ctx, r.Progress)
+	r.report.CheckSeconds = (r.bank.Now() - start).Seconds()
 	return errors.Join(err, r.report.Check.Err())
 }
 
 // step runs one rate, adds it to the report, and says whether it was held.
 func (r *ledgerRun) step(ctx context.Context, rate float64, length time.Duration) (bool, error) {
-	share := rate / float64(r.bank.Parts)
-	if err := r.bank.Warm(ctx, share); err != nil {
+	flow, err := r.begin(ctx, rate)
+	if err != nil {
 		return false, err
 	}
-	if err := r.meeting.meet(ctx); err != nil {
-		return false, err
-	}
-	r.bank.Clients.TakeStats()
-	flow := r.bank.Start(ctx, share)
 	step := Step{Offered: rate}
 	from, to, err := r.measure(ctx, flow, length, &step)
 	r.Progress("waiting for the last answers", 0, 0)
@@ -214,17 +239,55 @@ func (r *ledgerRun) step(ctx context.Context, rate float64, length time.Duration
 	if err != nil {
 		return false, err
 	}
-	step.Summary, step.Clients = r.bank.Summarize(from, to), r.bank.Clients.TakeStats()
-	step.judge(r.report.PeakP99)
-	step.Held = step.Held && to-from >= length
+	step.Summary, step.GivenUp = r.bank.Summarize(from, to), to-from < length
 	if step.Outage != nil {
 		if err := r.endOutage(ctx, &step, from, to); err != nil {
 			return false, err
 		}
 	}
-	r.report.Steps = append(r.report.Steps, step)
-	r.Note("%s", step.line())
-	return step.Held, r.bank.Seal(ctx, r.Progress)
+	err = r.finish(ctx, &step)
+	return step.Held, err
+}
+
+// begin starts this machine's share of a rate, at the same moment as the others.
+func (r *ledgerRun) begin(ctx context.Context, rate float64) (*ledger.Flow, error) {
+	share := rate / float64(r.Team.Size())
+	if err := r.bank.Warm(ctx, share); err != nil {
+		return nil, err
+	}
+	if err := r.Team.Meet(ctx); err != nil {
+		return nil, err
+	}
+	r.bank.Clients.TakeStats()
+	return r.bank.Start(ctx, share), nil
+}
+
+// finish makes this machine's step that of the whole team, judges it, and adds it to the report.
+func (r *ledgerRun) finish(ctx context.Context, step *Step) error {
+	step.Clients = r.bank.Clients.TakeStats()
+	parts, err := team.Gather(ctx, r.Team, *step)
+	if err != nil {
+		return err
+	}
+	*step = parts[0] // which measured the nodes
+	for _, other := range parts[1:] {
+		step.Summary.Merge(other.Summary)
+		step.Clients.Merge(other.Clients)
+		step.Cost.GeneratorCores += other.Cost.GeneratorCores
+		if step.Outage != nil {
+			step.Outage.merge(other.Outage)
+		}
+	}
+	step.judge(r.report.PeakP99)
+	r.report.Steps = append(r.report.Steps, *step)
+	if r.Team.Size() > 1 { // such runs are long, and too dear to repeat
+		var table strings.Builder
+		step.writeTable(&table)
+		r.Note("%s", &table)
+	} else {
+		r.Note("%s", step.line())
+	}
+	return r.bank.Seal(ctx, r.Progress)
 }
 
 // measure lets the flow run, and returns the period that counts.
@@ -236,11 +299,11 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 		return 0, 0, err
 	}
 	from = r.bank.Now()
-	stopMeter := r.target.meter(ctx)
+	stopMeter := r.meter(ctx)
 	var side sync.WaitGroup
 	sideCtx, cancelSide := context.WithCancel(ctx)
 	defer cancelSide()
-	if r.ProfileDir != "" {
+	if r.ProfileDir != "" && r.Team.Part == 0 {
 		side.Go(func() {
 			err := r.target.profile(sideCtx, fmt.Sprintf("%s/%.0f", r.ProfileDir, step.Offered), length)
 			if err != nil && sideCtx.Err() == nil {
@@ -260,7 +323,10 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 		r.Progress(stage, int64((to - from).Seconds()), int64(length.Seconds()))
 		to = min(to+time.Second, from+length)
 		_ = sleep(ctx, to-r.bank.Now()) // the loop's condition sees to it
-		if r.FindPeak && r.Lose == "" && flow.Behind() > hopeless {
+		if !r.FindPeak || r.Lose != "" {
+			continue
+		}
+		if behind, err := team.Gather(ctx, r.Team, flow.Behind()); err != nil || slices.Max(behind) > hopeless { // finish reports an error
 			cancelSide()
 			break
 		}
@@ -270,16 +336,24 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 	return from, to, errors.Join(context.Cause(ctx), lossErr, backupErr)
 }
 
-// meter starts to measure costs, and returns the function that ends it.
-func (t *Target) meter(ctx context.Context) (stop func() Cost) {
-	start, own := time.Now(), proc.OwnCPU()
-	before, errBefore := t.keeper.usage(ctx)
+// meter starts to measure costs, and returns the function that ends it. Only part 0 asks the nodes.
+func (r *ledgerRun) meter(ctx context.Context) (stop func() Cost) {
+	start, own, keeper := time.Now(), proc.OwnCPU(), r.target.keeper
+	if r.Team.Part > 0 {
+		keeper = nobody{}
+	}
+	before, errBefore := keeper.usage(ctx)
 	return func() Cost {
 		elapsed := time.Since(start).Seconds()
 		cost := Cost{GeneratorCores: (proc.OwnCPU() - own).Seconds() / elapsed}
-		if after, err := t.keeper.usage(ctx); err == nil && errBefore == nil {
+		if after, err := keeper.usage(ctx); err == nil && errBefore == nil {
 			relay := after.relay.Since(before.relay)
 			cost.NodeCores, cost.NodeMemory = (after.nodes.CPU-before.nodes.CPU).Seconds()/elapsed, after.nodes.RSS
+			for name, cpu := range after.byNode {
+				if cores := (cpu - before.byNode[name]).Seconds() / elapsed; cores > cost.BusiestCores {
+					cost.Busiest, cost.BusiestCores = name, cores
+				}
+			}
 			cost.RelayCores, cost.NetworkBytes = relay.CPU.Seconds()/elapsed, relay.TotalBytes()
 			cost.RelayLatePercent = 100 * float64(relay.LateWrites) / float64(max(1, relay.Writes))
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,6 +25,11 @@ type Outage struct {
 	// BacklogGone is how long after the loss the backlog was last unusual, or -1 if it stayed so.
 	BacklogGone float64  `json:"backlog_gone_seconds"`
 	Periods     []Period `json:"periods"`
+
+	// Of a loss from Outside: how long until the region's ranges had each taken a write, and until all had.
+	ItsWritten float64 `json:"its_ranges_written_seconds,omitempty"`
+	AllWritten float64 `json:"all_ranges_written_seconds,omitempty"`
+	Failure    string  `json:"failure,omitempty"`
 }
 
 // Period is a part of a run with a name.
@@ -41,14 +47,9 @@ func period(bank *ledger.Bank, name string, from, to time.Duration) Period {
 
 func (r *ledgerRun) causeOutage(ctx context.Context, o *Outage, from time.Duration) (err error) {
 	if o.Lost = r.Lose; o.Lost == Merchant {
-		address, err := r.bank.MerchantLeaseholder(ctx)
-		i := slices.IndexFunc(r.target.Nodes, func(n Node) bool { return n.Advertise == address })
-		if err != nil {
-			return fmt.Errorf("finding the merchant's leaseholder: %w", err)
-		} else if i < 0 {
-			return fmt.Errorf("the merchant's leaseholder, %s, is none of the known nodes", address)
+		if o.Lost, err = r.merchantLeaseholder(ctx); err != nil {
+			return err
 		}
-		o.Lost = r.target.Nodes[i].Name
 	}
 	if err := sleep(ctx, from+r.LoseAt-r.bank.Now()); err != nil {
 		return err
@@ -73,15 +74,39 @@ func (r *ledgerRun) endOutage(ctx context.Context, step *Step, from, to time.Dur
 			return err
 		}
 	}
+	o.describePeriods(r.bank, from, to, "after the return")
+	return r.bank.Settle(ctx, r.Progress)
+}
+
+func (o *Outage) describePeriods(bank *ledger.Bank, from, to time.Duration, last string) {
 	lost, back := from+duration(o.At), from+duration(o.Until)
 	edges := []time.Duration{from, max(from, lost-underWay), min(back, lost+takeover), back, to}
-	for i, name := range []string{"before the loss", "the loss, and 10 s more", "after takeover", "after the return"} {
+	for i, name := range []string{"before the loss", "the loss, and 10 s more", "after takeover", last} {
 		if edges[i+1]-edges[i] >= time.Second/2 {
-			o.Periods = append(o.Periods, period(r.bank, name, edges[i], edges[i+1]))
+			o.Periods = append(o.Periods, period(bank, name, edges[i], edges[i+1]))
 		}
 	}
-	o.BacklogGone = backlogGone(step.Timeline[:min(len(step.Timeline), int(o.Until))], o.At, step.Offered)
-	return r.bank.Settle(ctx, r.Progress)
+}
+
+// merge adds what another load machine saw of the same outage.
+func (o *Outage) merge(other *Outage) {
+	o.Lost, o.Failure = cmp.Or(o.Lost, other.Lost), cmp.Or(o.Failure, other.Failure)
+	o.ItsWritten, o.AllWritten = max(o.ItsWritten, other.ItsWritten), max(o.AllWritten, other.AllWritten)
+	for i := range o.Periods {
+		o.Periods[i].Merge(other.Periods[i].Summary)
+	}
+}
+
+func (r *ledgerRun) merchantLeaseholder(ctx context.Context) (name string, err error) {
+	address, err := r.bank.MerchantLeaseholder(ctx)
+	if err != nil {
+		return "", fmt.Errorf("finding the merchant's leaseholder: %w", err)
+	}
+	i := slices.IndexFunc(r.target.Nodes, func(n Node) bool { return n.Advertise == address })
+	if i < 0 {
+		return address, fmt.Errorf("the merchant's leaseholder, %s, is none of the known nodes", address)
+	}
+	return r.target.Nodes[i].Name, nil
 }
 
 // backlogGone returns how long after a loss the backlog came down for good to what waits of 300 ms

@@ -7,10 +7,10 @@ const (
 	lowestRate    = 5
 )
 
-// findPeak returns the highest rate that is held, or zero. It doubles or halves the rate until the
+// findPeak returns the highest rate that is held, or zero. It multiplies or divides the rate by growth until the
 // peak is bracketed, narrows the bracket, and then has the answer confirmed by a longer step, backing
 // off by ever more until one is.
-func findPeak(rate float64, holds func(rate float64, confirm bool) (bool, error)) (float64, error) {
+func findPeak(rate, growth float64, holds func(rate float64, confirm bool) (bool, error)) (float64, error) {
 	low, high := 0.0, math.Inf(1)
 	for high > low*peakPrecision+1 && high > lowestRate {
 		held, err := holds(rate, false)
@@ -24,9 +24,9 @@ func findPeak(rate float64, holds func(rate float64, confirm bool) (bool, error)
 		}
 		switch {
 		case low == 0:
-			rate = math.Round(high / 2)
+			rate = math.Round(high / growth)
 		case math.IsInf(high, 1):
-			rate = 2 * low
+			rate = math.Ceil(growth * low)
 		default:
 			rate = math.Round(math.Sqrt(low * high))
 		}

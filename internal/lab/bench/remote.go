@@ -63,7 +63,8 @@ func (nobody) restore(context.Context, string) error    { return errNoKeeper }
 
 func (k nobody) usage(ctx context.Context) (sum usage, err error) {
 	var mu sync.Mutex
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	sum.byNode = map[string]time.Duration{}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	err = client.InParallel(ctx, len(k.nodes), len(k.nodes), func(ctx context.Context, i int) error {
 		if k.nodes[i].HTTP == "" {
@@ -77,6 +78,7 @@ func (k nobody) usage(ctx context.Context) (sum usage, err error) {
 			switch value, _ := strconv.ParseFloat(text, 64); name {
 			case "process_cpu_seconds_total":
 				sum.nodes.CPU += duration(value)
+				sum.byNode[k.nodes[i].Name] = duration(value)
 			case "process_resident_memory_bytes":
 				sum.nodes.RSS += int64(value)
 			}

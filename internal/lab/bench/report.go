@@ -26,9 +26,6 @@ func (r *LedgerReport) WriteTable(w io.Writer) {
 	if r.LoadSeconds > 0 {
 		fmt.Fprintf(w, "Tables and ranges took %.1f s, and loading %.1f s.\n", r.CreateSeconds, r.LoadSeconds)
 	}
-	if len(r.Included) < r.Parts {
-		fmt.Fprintf(w, "These are the figures of part %d of %d alone; 'bench merge' joins them.\n", r.Included[0], r.Parts)
-	}
 	inFull := r.Steps
 	if r.Peak != nil { // only the step that confirmed it
 		inFull = nil
@@ -50,7 +47,7 @@ func (r *LedgerReport) WriteTable(w io.Writer) {
 	if r.Peak != nil {
 		fmt.Fprintf(w, "\nPeak: %.0f transfers/s\n", *r.Peak)
 	}
-	fmt.Fprintf(w, "\nChecked: %v.\n", r.Check)
+	fmt.Fprintf(w, "\nChecked in %.0f s: %v.\n", r.CheckSeconds, r.Check)
 	if r.Restored != nil {
 		fmt.Fprintf(w, "Restored from a backup: %v.\n", *r.Restored)
 	}
@@ -124,11 +121,21 @@ func (s Step) writeTable(w io.Writer) {
 			gone = "never went"
 		}
 		fmt.Fprintf(w, "  Lost %s (%s) at %.1f s. The backlog %s.\n", o.Lost, o.How, o.At, gone)
+		if o.How == Outside {
+			fmt.Fprintf(w, "  The region's ranges had each taken a write %.2f s after the loss, and all ranges %.2f s. Away for %.0f s; settled %.0f s later.\n",
+				o.ItsWritten, o.AllWritten, o.Until-o.At, s.Seconds-o.Until)
+		}
+		if o.Failure != "" {
+			fmt.Fprintf(w, "  FAILED: %s.\n", o.Failure)
+		}
 	}
 	writeOutcomes(w, s.Summary, s.Clients)
 	c := s.Cost
 	if c.NodeCores > 0 {
 		fmt.Fprintf(w, "  Nodes: %.2f cores, %.2f ms a transfer, %d MiB.\n", c.NodeCores, c.MillisPerTransfer, c.NodeMemory>>20)
+	}
+	if c.Busiest != "" {
+		fmt.Fprintf(w, "  The busiest node, %s: %.2f cores.\n", c.Busiest, c.BusiestCores)
 	}
 	if c.RelayCores > 0 {
 		fmt.Fprintf(w, "  Relay: %.2f cores, %.1f MB/s, %.2f%% of its writes late.\n", c.RelayCores, float64(c.NetworkBytes)/1e6/s.Seconds, c.RelayLatePercent)

@@ -48,8 +48,9 @@ type keeper interface {
 
 // usage counts from some start.
 type usage struct {
-	nodes proc.Usage
-	relay wan.Stats
+	nodes  proc.Usage
+	relay  wan.Stats
+	byNode map[string]time.Duration // CPU, where nodes have machines of their own
 }
 
 // Loss is a way to lose servers.
@@ -121,7 +122,7 @@ func Local(c *cluster.Cluster) *Target {
 type localKeeper struct{ *cluster.Cluster }
 
 func (c localKeeper) usage(context.Context) (usage, error) {
-	return usage{c.Usage(), c.WAN.Stats()}, nil
+	return usage{nodes: c.Usage(), relay: c.WAN.Stats()}, nil
 }
 
 func (c localKeeper) lose(ctx context.Context, name string, how Loss) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/lab/client"
+	"regionfast/internal/lab/team"
 	"regionfast/internal/lab/wan"
 )
 
@@ -14,9 +15,10 @@ type Config struct {
 	Workload
 	Endpoints   []client.Endpoint
 	Connections int          // at most; default: DefaultConnections, or what PostgreSQL can bear
-	From        []wan.Region // whose clients this machine plays; default: all
+	From        []wan.Region // whose clients this machine plays; default: all, or in a team of 5, 10, ... the home of its share
 	RealNetwork bool         // add no round trips, as the network has them
-	Part, Parts int          // this is load machine number Part, from 0, of Parts; default: the only one
+	Team        *team.Team   // the load machines; default: this one alone
+	Run         uint8        // from 0: how many runs have used the ledger before this one
 
 	// Watch, if set, is told of every answered transfer, by many goroutines at once.
 	Watch func(from wan.Region, wait time.Duration)
@@ -46,7 +48,12 @@ func Open(config Config) (*Bank, error) {
 	if config.System == "" {
 		config.System = Regionfast
 	}
-	if len(config.From) == 0 {
+	if config.Team == nil {
+		config.Team = new(team.Team)
+	}
+	if parts := config.Team.Size(); len(config.From) == 0 && parts%wan.Regions == 0 {
+		config.From = []wan.Region{wan.Region(config.Team.Part * wan.Regions / parts)}
+	} else if len(config.From) == 0 {
 		config.From = wan.AllRegions[:]
 	}
 	if config.Connections == 0 {
@@ -54,7 +61,6 @@ func Open(config Config) (*Bank, error) {
 			config.Connections = postgresConnections
 		}
 	}
-	config.Parts = max(1, config.Parts)
 	b := &Bank{Config: config, epoch: time.Now()}
 	return b, b.MoveTo(config.Endpoints)
 }
@@ -78,11 +84,17 @@ func (b *Bank) Close() { b.Clients.Close() }
 // Now is the bank's clock, by which all its times are given.
 func (b *Bank) Now() time.Duration { return time.Since(b.epoch) }
 
-func (b *Bank) id(t *transfer) id { return newID(t.random, b.Part, t.serial) }
+func (b *Bank) id(t *transfer) id { return newID(t.random, b.Run, t.part, t.serial) }
+
+func (b *Bank) newTransfer() *transfer {
+	t := b.log.add()
+	t.part = uint8(b.Team.Part)
+	return t
+}
 
 func (b *Bank) newDrawer() *drawer {
 	b.streams++
-	return newDrawer(b.Workload, uint64(b.Part)<<32|b.streams)
+	return newDrawer(b.Workload, uint64(b.Run)<<40|uint64(b.Team.Part)<<32|b.streams)
 }
 
 // faults collects wrong answers.

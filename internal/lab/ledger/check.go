@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"regionfast/internal/lab/team"
 )
 
 // Verdict is the result of a check that ran to its end.
@@ -15,6 +18,7 @@ type Verdict struct {
 	Transfers int64    `json:"transfers"`
 	Entries   int64    `json:"entries"`
 	Reads     int64    `json:"reads"` // balances checked for freshness
+	Gain      int64    `json:"gain"`  // over the opening balances, whose own sum would overflow
 	Faults    int      `json:"faults"`
 	Examples  []string `json:"examples,omitempty"`
 }
@@ -37,32 +41,39 @@ func (b *Bank) Seal(ctx context.Context, progress Progress) error {
 	const atOnce, patience = 200, 5 * time.Minute
 	var open []*transfer
 	for t := range b.log.all() {
-		if (t.first.doubt || t.second.doubt) && !t.first.answered() && !t.second.answered() && !t.sealed {
+		if (t.first.doubt || t.second.doubt) && !t.first.answered() && !t.second.answered() && t.sealed == unfinished {
 			open = append(open, t)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return runAll(ctx, progress, "sealing unanswered transfers", atOnce, len(open), func(ctx context.Context, i int) error {
-		_, err := b.seal(ctx, open[i], open[i].from)
-		open[i].sealed = err == nil
+		answer, err := b.seal(ctx, open[i], open[i].from)
+		if err == nil {
+			open[i].sealed = answer
+		}
 		return err
 	})
 }
 
-// Check reads the whole ledger and compares it with every answer that this machine was given:
+// Check reads the whole ledger and compares it with every answer that the team was given:
 //
 //   - money is conserved, and each balance is its opening amount plus its entries;
 //   - each acknowledged transfer is there once, with its entries, and each declined one not at all;
-//   - one with no answer is there wholly or not at all, and nothing else is there;
+//   - one with no answer is there wholly or not at all, as Seal found, and nothing else is there;
 //   - no read or decline contradicts the transfers acknowledged before it (see checkFreshness).
 //
-// All load machines must have stopped and called Seal.
+// Every load machine calls it, after Seal, and all get the same verdict.
 func (b *Bank) Check(ctx context.Context, progress Progress) (Verdict, error) {
 	b.Clients.Rest()
-	a := b.newAudit()
-	chunks := b.chunks()
-	err := runAll(ctx, progress, "checking every answer", scansAtOnce, len(chunks), func(ctx context.Context, i int) error {
+	progress("sharing the answers", 0, 0)
+	logs, err := b.swapLogs(ctx)
+	if err != nil {
+		return Verdict{}, err
+	}
+	a := b.newAudit(b.ownShare(), logs)
+	chunks := a.chunks()
+	err = runAll(ctx, progress, "checking every answer", b.bulkAtOnce(), len(chunks), func(ctx context.Context, i int) error {
 		rows, err := b.fetch(ctx, chunks[i])
 		if err == nil {
 			a.take(chunks[i], rows)
@@ -72,7 +83,22 @@ func (b *Bank) Check(ctx context.Context, progress Progress) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	return a.finish(), nil
+	progress("checking every read", 0, 0)
+	verdicts, err := team.Gather(ctx, b.Team, a.finish())
+	return sum(verdicts), err
+}
+
+// sum joins the verdicts on all shares.
+func sum(verdicts []Verdict) (all Verdict) {
+	for _, v := range verdicts {
+		all = Verdict{all.Accounts + v.Accounts, all.Transfers + v.Transfers, all.Entries + v.Entries, all.Reads + v.Reads,
+			all.Gain + v.Gain, all.Faults + v.Faults, append(all.Examples, v.Examples...)}
+	}
+	if all.Gain != 0 {
+		all.Faults++
+		all.Examples = append(all.Examples, fmt.Sprintf("money is not conserved: the balances have gained %d", all.Gain))
+	}
+	return all
 }
 
 // rows is all that the database holds about some accounts.
@@ -92,22 +118,40 @@ type entryRow struct {
 	leg
 }
 
-// audit compares rows with the log.
+// audit compares the rows of a share with the transfers that concern it.
 type audit struct {
 	*Bank
-	found                        []atomic.Uint32 // for each transfer: a bit for each leg, and rowBit
-	accounts, transfers, entries atomic.Int64
-	gain                         atomic.Int64 // over the opening balances, whose own sum would overflow
+	share
+	known   []*transfer
+	sent    [][]*transfer     // by part and serial; nil where it is not known
+	found   [][]atomic.Uint32 // likewise: a bit for each leg, and rowBit
+	earlier []int64           // for each account: the sum of the entries of earlier runs
+
+	accounts, transfers, entries, gain atomic.Int64
 }
 
 const rowBit = 1 << 3
 
-func (b *Bank) newAudit() *audit { return &audit{Bank: b, found: make([]atomic.Uint32, b.log.length)} }
+// newAudit takes each part's transfers, in order of serial.
+func (b *Bank) newAudit(s share, logs [][]*transfer) *audit {
+	a := &audit{Bank: b, share: s, known: slices.Concat(logs...), earlier: make([]int64, s.end-s.first)}
+	for _, log := range logs {
+		var sent []*transfer
+		if len(log) > 0 {
+			sent = make([]*transfer, log[len(log)-1].serial+1)
+		}
+		for _, t := range log {
+			sent[t.serial] = t
+		}
+		a.sent, a.found = append(a.sent, sent), append(a.found, make([]atomic.Uint32, len(sent)))
+	}
+	return a
+}
 
 // take checks the rows of one chunk. It is safe for concurrent use.
 func (a *audit) take(c chunk, r rows) {
 	for _, row := range r.transfers {
-		if row.id.part() == ballastPart {
+		if row.id.part() == ballastPart || row.id.run() < a.Run {
 			continue
 		}
 		a.transfers.Add(1)
@@ -121,7 +165,9 @@ func (a *audit) take(c chunk, r rows) {
 	sums := map[int64]int64{}
 	for _, e := range r.entries {
 		sums[e.account] += e.amount
-		if t := a.lookUp(e.transfer); t != nil {
+		if e.transfer.run() < a.Run {
+			a.earlier[e.account-a.first] += e.amount
+		} else if t := a.lookUp(e.transfer); t != nil {
 			a.takeEntry(t, e.leg)
 		}
 	}
@@ -141,13 +187,11 @@ func (a *audit) take(c chunk, r rows) {
 	a.entries.Add(int64(len(r.entries)))
 }
 
-// lookUp returns nil for another load machine's transfer, which that machine checks.
 func (a *audit) lookUp(u id) *transfer {
-	if u.part() != a.Part && u.part() < a.Parts {
-		return nil
-	}
-	if u.serial() < a.log.length && a.id(a.log.at(u.serial())) == u {
-		return a.log.at(u.serial())
+	if u.part() < len(a.sent) && int(u.serial()) < len(a.sent[u.part()]) {
+		if t := a.sent[u.part()][u.serial()]; t != nil && a.id(t) == u {
+			return t
+		}
 	}
 	a.faults.add("nobody sent transfer %v", u)
 	return nil
@@ -165,36 +209,44 @@ func (a *audit) takeEntry(t *transfer, entry leg) {
 }
 
 func (a *audit) mark(t *transfer, bit uint32) {
-	if a.found[t.serial].Or(bit)&bit != 0 {
+	if a.found[t.part][t.serial].Or(bit)&bit != 0 {
 		a.faults.add("%v is there twice", t)
 	}
 }
 
-func (a *audit) present(t *transfer) bool { return a.found[t.serial].Load() != 0 }
+func (a *audit) present(t *transfer) bool { return a.found[t.part][t.serial].Load() != 0 }
 
 func (a *audit) finish() Verdict {
-	if gain := a.gain.Load(); gain != 0 {
-		a.faults.add("money is not conserved: the balances have gained %d", gain)
-	}
-	for t := range a.log.all() {
+	for _, t := range a.known {
 		if fault := a.judge(t); fault != "" {
 			a.faults.add("%v %s", t, fault)
 		}
 	}
-	var reads int64
-	if a.Parts == 1 { // otherwise the times of other machines' transfers are unknown
-		reads = a.checkFreshness()
-	}
-	return Verdict{a.accounts.Load(), a.transfers.Load(), a.entries.Load(), reads, a.faults.count, a.faults.examples}
+	reads := a.checkFreshness()
+	return Verdict{a.accounts.Load(), a.transfers.Load(), a.entries.Load(), reads, a.gain.Load(), a.faults.count, a.faults.examples}
 }
 
-// judge says what is wrong with one transfer's answers, if anything.
-func (a *audit) judge(t *transfer) string {
+// whole is the bits of the rows that the transfer has in this share, if it committed.
+func (a *audit) whole(t *transfer) (bits uint32) {
 	var room [3]leg
-	whole := uint32(rowBit | (1<<len(a.legs(t, &room)) - 1))
-	either := func(o outcome) bool { return t.first.outcome == o || t.second.outcome == o }
-	switch present := a.present(t); {
-	case present && a.found[t.serial].Load() != whole:
+	for i, l := range a.legs(t, &room) {
+		if a.has(l.account) {
+			bits |= 1 << i
+		}
+	}
+	if a.has(t.payer) {
+		bits |= rowBit
+	}
+	return bits
+}
+
+// judge says what is wrong with one transfer's answers, if anything. After Seal they settle whether it
+// committed, so shares that are each right also agree with each other.
+func (a *audit) judge(t *transfer) string {
+	either := func(o outcome) bool { return t.first.outcome == o || t.second.outcome == o || t.sealed == o }
+	switch present, whole := a.present(t), a.whole(t); {
+	case whole == 0: // only its read is ours
+	case present && a.found[t.part][t.serial].Load() != whole:
 		return "is only partly there"
 	case !present && (either(committed) || either(repeated)):
 		return "was acknowledged, but is not there"
@@ -206,7 +258,7 @@ func (a *audit) judge(t *transfer) string {
 		return "committed twice"
 	case present && t.amount >= tooMuch:
 		return "overdrew its payer"
-	case either(declined) && t.amount < tooMuch && !a.mayBounce(t):
+	case either(declined) && t.sealed != declined && t.amount < tooMuch && !a.mayBounce(t):
 		return "was declined, though its payer had the money"
 	}
 	return ""

@@ -1,18 +1,20 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"regionfast/internal/lab/team"
 	"regionfast/internal/lab/wan"
 )
 
 // perfectRun plays a database that runs the transfers one by one, a second apart.
 func perfectRun(w Workload) (*Bank, *rows) {
 	w.Seed, w.Accounts = 1, 1000
-	b, r := &Bank{Config: Config{Workload: w, Parts: 1}}, &rows{}
+	b, r := &Bank{Config: Config{Workload: w, Team: new(team.Team)}}, &rows{}
 	for account := range w.Accounts {
 		r.accounts = append(r.accounts, leg{account, w.openingOf(account)})
 	}
@@ -25,7 +27,7 @@ func perfectRun(w Workload) (*Bank, *rows) {
 			t.first.outcome = committed
 			r.apply(b, t)
 		}
-		t.read.ended, t.read.balance = t.readDue()+time.Millisecond, r.accounts[b.accountRead(t)].amount
+		t.read.ended, t.read.balance = t.readDue()+time.Millisecond, r.accounts[t.read.account].amount
 	}
 	return b, r
 }
@@ -46,10 +48,26 @@ func (r *rows) undo(b *Bank, t *transfer) {
 	}
 }
 
+// verdict is that of three load machines, which have been sent the log by a fourth whose clock is an hour behind.
 func verdict(b *Bank, r *rows) Verdict {
-	a := b.newAudit()
-	a.take(chunk{first: 0, end: b.Accounts}, *r)
-	return a.finish()
+	var verdicts []Verdict
+	for part := range 3 {
+		s := b.share(part, 3)
+		var wire bytes.Buffer
+		_ = writeLog(&wire, b.concerning(s))
+		log, _ := readLog(&wire)
+		for _, t := range log {
+			t.translate(team.Offset{Least: time.Hour - 50*time.Millisecond, Most: time.Hour + 50*time.Millisecond}, time.Hour+t.due)
+		}
+		a := (&Bank{Config: b.Config}).newAudit(s, [][]*transfer{log})
+		a.take(chunk{first: s.first, end: s.end}, rows{
+			slices.DeleteFunc(slices.Clone(r.accounts), func(l leg) bool { return !s.has(l.account) }),
+			slices.DeleteFunc(slices.Clone(r.transfers), func(t transferRow) bool { return !s.has(t.payer) }),
+			slices.DeleteFunc(slices.Clone(r.entries), func(e entryRow) bool { return !s.has(e.account) }),
+		})
+		verdicts = append(verdicts, a.finish())
+	}
+	return sum(verdicts)
 }
 
 func TestAPerfectRunPasses(t *testing.T) {
@@ -78,6 +96,7 @@ func TestEveryPlantedFaultIsFound(t *testing.T) {
 		{"was declined, but is there", tooLarge, func(b *Bank, r *rows, t *transfer) { r.apply(b, t) }},
 		{"overdrew its payer", tooLarge, func(b *Bank, r *rows, t *transfer) { r.apply(b, t); t.first.outcome = committed }},
 		{"every attempt was told", plain, func(_ *Bank, _ *rows, t *transfer) { t.first.outcome = failed }},
+		{"was declined, but is there", plain, func(_ *Bank, _ *rows, t *transfer) { t.first, t.sealed = sending{doubt: true}, declined }},
 		{"had the money", plain, func(b *Bank, r *rows, t *transfer) { r.undo(b, t); t.first.outcome = declined }},
 		{"held at least", payout, func(b *Bank, r *rows, t *transfer) { r.undo(b, t); t.first.outcome = declined }},
 		{"only partly there", plain, func(_ *Bank, r *rows, _ *transfer) { r.transfers = r.transfers[1:] }},
@@ -86,7 +105,7 @@ func TestEveryPlantedFaultIsFound(t *testing.T) {
 		{"nobody sent", plain, func(_ *Bank, r *rows, _ *transfer) { r.transfers[0].id[0]++ }},
 		{"not conserved", plain, func(_ *Bank, r *rows, _ *transfer) { r.accounts[7].amount++ }},
 		{"but opened with", plain, func(_ *Bank, r *rows, _ *transfer) { r.accounts[7].amount++; r.accounts[8].amount-- }},
-		{"are 999 rows", plain, func(_ *Bank, r *rows, _ *transfer) { r.accounts = r.accounts[1:] }},
+		{"are 332 rows", plain, func(_ *Bank, r *rows, _ *transfer) { r.accounts = r.accounts[1:] }},
 		{"a read of account", plain, func(_ *Bank, _ *rows, t *transfer) { t.read.balance += t.amount }}, // stale
 	} {
 		b, r := perfectRun(Workload{NearZero: true})
@@ -100,6 +119,21 @@ func TestEveryPlantedFaultIsFound(t *testing.T) {
 		if err := verdict(b, r).Err(); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("expected %q, got: %v", c.want, err)
 		}
+	}
+}
+
+func TestALaterRunStartsFromWhatEarlierOnesLeft(t *testing.T) {
+	b, r := perfectRun(Workload{})
+	earlier := b.log.at(0)
+	b.Run, b.log = 1, log{}
+	later := b.newTransfer()
+	later.payer, later.payee, later.amount, later.first.outcome = earlier.payer, earlier.payee, tooMuch, declined
+	later.read = reading{ended: time.Second, account: later.payer, balance: r.accounts[later.payer].amount}
+	if err := verdict(b, r).Err(); err != nil {
+		t.Error(err)
+	}
+	if later.read.balance = opening; verdict(b, r).Err() == nil {
+		t.Error("a read that missed the earlier run passed")
 	}
 }
 

@@ -77,7 +77,7 @@ func (f *Flow) schedule(d *drawer) {
 			f.dispatch(job{unread[0], true})
 			unread = unread[1:]
 		case next <= now && next < stop:
-			t := b.log.add()
+			t := b.newTransfer()
 			d.draw(t, b.From[d.random.IntN(len(b.From))], next)
 			f.dispatch(job{t, false})
 			unread = append(unread, t)
@@ -174,7 +174,7 @@ func (b *Bank) Sweep(ctx context.Context, r, from wan.Region, spread time.Durati
 	var missed atomic.Int64
 	var wg sync.WaitGroup
 	for slice := range b.slices() {
-		t := b.log.add()
+		t := b.newTransfer()
 		d.drawProbe(t, r, slice, start+spread*time.Duration(slice)/time.Duration(b.slices()))
 		time.Sleep(t.due - b.Now())
 		wg.Go(func() {

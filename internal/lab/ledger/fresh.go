@@ -19,13 +19,13 @@ import (
 //	at least: opening + credits acknowledged before it - debits due before its answer
 //	at most:  opening + credits due before its answer  - debits acknowledged before it
 func (a *audit) checkFreshness() int64 {
-	const shares, atOnce = 32, 4 // of the accounts, to bound the memory
+	const piles, atOnce = 32, 4 // of the accounts, to bound the memory
 	var reads atomic.Int64
 	var wg sync.WaitGroup
 	for first := range int64(atOnce) {
 		wg.Go(func() {
-			for share := first; share < shares; share += atOnce {
-				reads.Add(a.checkShare(func(account int64) bool { return account%shares == share }))
+			for pile := first; pile < piles; pile += atOnce {
+				reads.Add(a.checkSome(func(account int64) bool { return account%piles == pile && a.has(account) }))
 			}
 		})
 	}
@@ -33,10 +33,10 @@ func (a *audit) checkFreshness() int64 {
 	return reads.Load()
 }
 
-func (a *audit) checkShare(mine func(account int64) bool) (reads int64) {
+func (a *audit) checkSome(mine func(account int64) bool) (reads int64) {
 	var due, acknowledged history
 	var room [3]leg
-	for t := range a.log.all() {
+	for _, t := range a.known {
 		for _, l := range a.legs(t, &room) {
 			if mine(l.account) && a.present(t) {
 				due.add(l, t.due)
@@ -48,10 +48,11 @@ func (a *audit) checkShare(mine func(account int64) bool) (reads int64) {
 	acknowledged.sum()
 	bounds := func(account int64, start, end time.Duration) (least, most int64) {
 		sure, possible := acknowledged.before(account, start), due.before(account, end)
-		return a.openingOf(account) + sure.credits - possible.debits, a.openingOf(account) + possible.credits - sure.debits
+		opening := a.openingOf(account) + a.earlier[account-a.first]
+		return opening + sure.credits - possible.debits, opening + possible.credits - sure.debits
 	}
-	for t := range a.log.all() {
-		if account := a.accountRead(t); mine(account) && t.read.ended != 0 && t.read.kind != historyRead {
+	for _, t := range a.known {
+		if account := t.read.account; mine(account) && t.read.ended != 0 && t.read.kind != historyRead {
 			reads++
 			if least, most := bounds(account, t.readDue(), t.read.ended); t.read.balance < least || t.read.balance > most {
 				a.faults.add("a read of account %d, due at %v, saw %d when it held from %d to %d", account, t.readDue(), t.read.balance, least, most)

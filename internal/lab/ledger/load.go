@@ -130,20 +130,30 @@ func (w Workload) placement() (homes, splits []command) {
 	return homes, splits
 }
 
-// Load opens the accounts, and adds the ballast.
+// Load opens this machine's share of the accounts. Part 0 also adds the ballast.
 func (b *Bank) Load(ctx context.Context, progress Progress) error {
-	copies := int((b.perRegion() + rowsPerCopy - 1) / rowsPerCopy)
-	err := runAll(ctx, progress, "loading accounts", 2*wan.Regions, copies*wan.Regions, func(ctx context.Context, i int) error {
-		r := wan.Region(i % wan.Regions)
-		first := b.firstAccount(r) + int64(i/wan.Regions)*rowsPerCopy
+	var copies []share // neighbours are of different regions
+	own := b.ownShare()
+	for offset := int64(0); offset < b.perRegion(); offset += rowsPerCopy {
+		for _, r := range wan.AllRegions {
+			first := b.firstAccount(r) + offset
+			if c := (share{max(first, own.first), min(first+rowsPerCopy, b.firstAccount(r+1), own.end)}); c.first < c.end {
+				copies = append(copies, c)
+			}
+		}
+	}
+	err := runAll(ctx, progress, "loading accounts", b.bulkAtOnce(), len(copies), func(ctx context.Context, i int) error {
 		var rows []byte
-		for id := first; id < min(first+rowsPerCopy, b.firstAccount(r+1)); id++ {
+		for id := copies[i].first; id < copies[i].end; id++ {
 			rows = append(strconv.AppendInt(rows, id, 10), '\t')
 			rows = append(strconv.AppendInt(rows, b.openingOf(id), 10), '\n')
 		}
-		return b.copyIn(ctx, r, "accounts", rows)
+		return b.copyIn(ctx, b.home(copies[i].first), "accounts", rows)
 	})
 	if err != nil {
+		return err
+	}
+	if err := b.Team.Meet(ctx); err != nil || b.Team.Part > 0 {
 		return err
 	}
 	if err := b.loadBallast(ctx, progress); err != nil {
@@ -169,7 +179,7 @@ func (b *Bank) loadBallast(ctx context.Context, progress Progress) error {
 			n := int64(i/wan.Regions*memosPerCopy + j)
 			payer := b.firstAccount(r) + n*b.perRegion()/int64(copies*memosPerCopy)
 			_, _ = random.Read(memo) // never fails
-			rows = fmt.Appendf(rows, "%d\t%v\t0\t1\t", payer, newID(random.Uint64(), ballastPart, uint32(n)))
+			rows = fmt.Appendf(rows, "%d\t%v\t0\t1\t", payer, newID(random.Uint64(), 0, ballastPart, uint32(n)))
 			rows = append(base64.StdEncoding.AppendEncode(rows, memo), '\n')
 		}
 		return b.copyIn(ctx, r, "transfers", rows)

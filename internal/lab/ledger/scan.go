@@ -1,35 +1,44 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"regionfast/internal/lab/wan"
 )
 
-const (
-	rowsPerScan = 20_000 // roughly: short enough for any server, long enough to hide a round trip
-	scansAtOnce = 10
-)
+const rowsPerScan = 20_000 // roughly: short enough for any server, long enough to hide a round trip
+
+// bulkAtOnce is how many copies or scans this machine keeps going: two for each node, over the whole team.
+func (b *Bank) bulkAtOnce() int {
+	return 2 * max(wan.Regions, len(b.Endpoints), b.Team.Size()) / b.Team.Size()
+}
 
 // chunk is the accounts from first up to end, with about so many entries.
 type chunk struct{ first, end, entries int64 }
 
-// chunks divides the accounts into pieces of about rowsPerScan rows. A busier account is a chunk by itself.
-func (b *Bank) chunks() (all []chunk) {
-	entries := make([]int32, b.Accounts)
-	for t := range b.log.all() {
+// chunks divides the share into pieces of about rowsPerScan rows. A busier account is a chunk by itself.
+// The largest come first, so that they do not finish last.
+func (a *audit) chunks() (all []chunk) {
+	entries := make([]int32, a.end-a.first)
+	for _, t := range a.known {
 		var room [3]leg
-		for _, l := range b.legs(t, &room) {
-			entries[l.account] += int32(b.Parts)
+		for _, l := range a.legs(t, &room) {
+			if a.has(l.account) {
+				entries[l.account-a.first] += 1 + int32(a.Run) // a guess at what earlier runs left
+			}
 		}
 	}
 	const memoWeight = 10 // a row of ballast costs the server as much as several others
-	perAccount := 1 + memoWeight*b.Ballast/memoBytes/b.Accounts
-	var c chunk
+	perAccount := 1 + memoWeight*a.Ballast/memoBytes/a.Accounts
+	c := chunk{a.first, a.first, 0}
 	for _, n := range entries {
 		if c.end > c.first && (c.end-c.first)*perAccount+c.entries+int64(n) > rowsPerScan {
 			all = append(all, c)
@@ -38,7 +47,9 @@ func (b *Bank) chunks() (all []chunk) {
 		c.end++
 		c.entries += int64(n)
 	}
-	return append(all, c)
+	all = append(all, c)
+	slices.SortStableFunc(all, func(x, y chunk) int { return cmp.Compare(y.entries, x.entries) })
+	return all
 }
 
 // fetch reads a chunk with plain range scans. Nothing is being written, so it needs no transaction.
@@ -94,7 +105,7 @@ func (c chunk) conditions(first, second string, boundary func(fraction float64) 
 }
 
 func idAt(fraction float64) string {
-	return newID(uint64(fraction*math.MaxUint32)<<32, 0, 0).String()
+	return newID(uint64(fraction*math.MaxUint32)<<32, 0, 0, 0).String()
 }
 
 // timeAt is the time that fraction of the way from the first transfer to the last.

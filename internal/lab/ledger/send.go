@@ -217,7 +217,7 @@ func (b *Bank) sendRead(ctx context.Context, t *transfer) {
 	}
 	var result client.Result
 	_, err := b.Clients.Do(ctx, t.from, func(c *client.Conn) (err error) {
-		c.Queue(statement, c.Int(b.accountRead(t)))
+		c.Queue(statement, c.Int(t.read.account))
 		result, err = c.Sync()
 		return err
 	})
@@ -226,7 +226,7 @@ func (b *Bank) sendRead(ctx context.Context, t *transfer) {
 	}
 	t.read.ended, t.read.balance = b.Now(), result.Int
 	if result.Rows < least || result.Rows > most {
-		b.faults.add("a read of account %d returned %d rows", b.accountRead(t), result.Rows)
+		b.faults.add("a read of account %d returned %d rows", t.read.account, result.Rows)
 	}
 }
 

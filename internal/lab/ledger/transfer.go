@@ -21,7 +21,8 @@ type transfer struct {
 	from, secondFrom     wan.Region
 	class                class
 	twice                bool
-	sealed               bool // after it was given up
+	part                 uint8   // the load machine that sent it
+	sealed               outcome // what Seal found, if it was given up in doubt
 
 	first, second sending
 	read          reading
@@ -60,9 +61,9 @@ func (s sending) acknowledged() bool { return s.outcome == committed || s.outcom
 func (s sending) answered() bool     { return s.acknowledged() || s.outcome == declined }
 
 type reading struct {
-	ended   time.Duration // zero if it was never answered
-	balance int64
-	kind    readKind
+	ended            time.Duration // zero if it was never answered
+	account, balance int64
+	kind             readKind
 }
 
 type readKind uint8
@@ -81,32 +82,26 @@ const readDelay = 500 * time.Millisecond
 
 func (t *transfer) readDue() time.Duration { return t.due + readDelay }
 
-func (w Workload) accountRead(t *transfer) int64 {
-	if t.read.kind == merchantRead {
-		return w.merchantAt(t.due)
-	}
-	return t.payer
-}
-
 func (t *transfer) String() string {
-	return fmt.Sprintf("transfer %d (%d from account %d to %d, due at %v)", t.serial, t.amount, t.payer, t.payee, t.due.Round(time.Millisecond))
+	return fmt.Sprintf("transfer %d of part %d (%d from account %d to %d, due at %v)", t.serial, t.part, t.amount, t.payer, t.payee, t.due.Round(time.Millisecond))
 }
 
-// id is a transfer's uuid: random at first, so that keys spread evenly, and then naming the load
+// id is a transfer's uuid: random at first, so that keys spread evenly, and then naming the run, the load
 // machine and the place in its log, so that the check needs no index.
 type id [16]byte
 
-const ballastPart = 0xffff
+const ballastPart = 0xff
 
-func newID(random uint64, part int, serial uint32) (u id) {
+func newID(random uint64, run, part uint8, serial uint32) (u id) {
 	binary.BigEndian.PutUint64(u[0:], random)
 	u[6], u[8] = u[6]&0x0f|0x80, 0x80 // version 8: laid out as we please
-	binary.BigEndian.PutUint16(u[10:], uint16(part))
+	u[10], u[11] = run, part
 	binary.BigEndian.PutUint32(u[12:], serial)
 	return u
 }
 
-func (u id) part() int      { return int(binary.BigEndian.Uint16(u[10:])) }
+func (u id) run() uint8     { return u[10] }
+func (u id) part() int      { return int(u[11]) }
 func (u id) serial() uint32 { return binary.BigEndian.Uint32(u[12:]) }
 
 func (u id) appendText(text []byte) []byte {

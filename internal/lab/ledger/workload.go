@@ -193,11 +193,12 @@ func (d *drawer) draw(t *transfer, from wan.Region, due time.Duration) {
 	if t.twice = d.chance(0.01); t.twice {
 		t.secondFrom = d.otherRegion(from)
 	}
+	t.read.account = t.payer
 	switch p := d.random.Float64(); {
 	case p < 0.1:
 		t.read.kind = historyRead
 	case p < 0.11 && !d.Uniform:
-		t.read.kind = merchantRead
+		t.read.kind, t.read.account = merchantRead, merchant
 	case quiet:
 		t.read.kind = quietRead
 	default:
@@ -213,6 +214,7 @@ func (d *drawer) drawProbe(t *transfer, r wan.Region, slice int64, due time.Dura
 		t.payer, t.payee = first+d.random.Int64N(end-first), first+d.random.Int64N(end-first)
 	}
 	t.from, t.due, t.class, t.amount = r, due, probeClass, 1
+	t.read.account = t.payer
 	t.random = uint64(d.keyStart(slice))<<(64-keyBits) | d.random.Uint64()>>keyBits
 }
 

@@ -58,7 +58,7 @@ func TestTheMixIsAsDefined(t *testing.T) {
 
 func TestAProbeLandsInItsOwnRanges(t *testing.T) {
 	b := &Bank{Config: Config{Workload: Workload{Accounts: 100_000, Ranges: 60_000}}}
-	d := b.newDrawer()
+	d := newDrawer(b.Workload, 1)
 	firstKey := func(slice int64) string { return fmt.Sprintf("us-east/%06x", b.keyStart(slice)) }
 	for slice := range b.slices() {
 		var x transfer

@@ -36,6 +36,7 @@ const (
 type Options struct {
 	Dir        string // empty or new
 	Cluster    cluster.Config
+	Given      []load.Node // if set, a running cluster takes the place of Cluster, and its faults come from outside
 	Faults     faults.Config
 	Rate       float64
 	IdleRanges int
@@ -52,7 +53,11 @@ func Run(ctx context.Context, o Options) (*check.Report, error) {
 		return nil, fmt.Errorf("the folder %s is not empty", o.Dir)
 	}
 	o.Cluster.Dir = filepath.Join(o.Dir, "nodes")
-	if err := makeHistory(ctx, o); err != nil {
+	record := makeHistory
+	if len(o.Given) > 0 {
+		record = watchGiven
+	}
+	if err := record(ctx, o); err != nil {
 		return nil, err
 	}
 	report, err := Check(o.Dir)
@@ -87,8 +92,7 @@ func makeHistory(ctx context.Context, o Options) (err error) {
 		return fmt.Errorf("starting the cluster: %w", err)
 	}
 	defer c.Close()
-	run := history.Run{Seed: o.Faults.Seed, Nodes: len(c.Nodes), Scenarios: o.Faults.Scenarios, Untimed: o.Untimed, Began: time.Now()}
-	record, err := history.Create(filepath.Join(o.Dir, HistoryFile), run)
+	record, err := o.createRecord(len(c.Nodes), o.Faults.Scenarios)
 	if err != nil {
 		return err
 	}
@@ -122,6 +126,22 @@ func makeHistory(ctx context.Context, o Options) (err error) {
 		return fmt.Errorf("making a fault: %w", err)
 	}
 
+	o.readEverything(ctx, clients, record)
+	if err := c.Crashed(); err != nil && !crashed {
+		record.Trouble(exited, err)
+	}
+	return nil
+}
+
+func (o Options) createRecord(nodes int, scenarios []string) (*history.Recorder, error) {
+	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	run := history.Run{Seed: o.Faults.Seed, Nodes: nodes, Scenarios: scenarios, Untimed: o.Untimed, Began: time.Now()}
+	return history.Create(filepath.Join(o.Dir, HistoryFile), run)
+}
+
+func (o Options) readEverything(ctx context.Context, clients *load.Load, record *history.Recorder) {
 	o.Faults.Note(fmt.Sprintf("%7.1f s  reading everything", record.Now().Seconds()))
 	// There is more to read after a longer run.
 	reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), o.Faults.Patience+record.Now()/4)
@@ -129,10 +149,6 @@ func makeHistory(ctx context.Context, o Options) (err error) {
 	if err := clients.ReadEverything(reading); err != nil {
 		record.Trouble("final reading failed", err)
 	}
-	if err := c.Crashed(); err != nil && !crashed {
-		record.Trouble(exited, err)
-	}
-	return nil
 }
 
 const exited = "node exited unasked"

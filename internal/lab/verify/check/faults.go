@@ -63,7 +63,11 @@ func (c *checker) checkSweeps() {
 			})
 		}
 	}
-	for promise, what := range map[Promise]string{FailsOver: "losses of a node or a region", StaysUp: "worse outages and restarts"} {
+	losses := "losses of a node or a region"
+	if len(c.Faults) == 0 {
+		losses = "moments, between which any faults came from outside"
+	}
+	for promise, what := range map[Promise]string{FailsOver: losses, StaysUp: "worse outages and restarts"} {
 		if took := times[promise]; len(took) > 0 {
 			slices.Sort(took)
 			c.report.tested(promise, len(took), "after %d %s, every range took a write within %.1f s (median %.1f s)",

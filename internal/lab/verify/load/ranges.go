@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"regionfast/internal/lab/client"
 	"regionfast/internal/lab/verify/history"
 	"regionfast/internal/lab/wan"
@@ -74,6 +76,20 @@ func splitAt(table string, key int64) statement {
 }
 
 var homed = []string{lists, accounts, transfers, entries, keys, idle}
+
+// Unused fails if an earlier run has left its rows and keys, which the checks would take for invented ones.
+func (l *Load) Unused(ctx context.Context) error {
+	found := sql("SELECT 1 FROM pg_class WHERE relname = $1", lists)
+	var rows int
+	found.got = func(r *pgconn.Result) error {
+		rows = len(r.Rows)
+		return nil
+	}
+	if err := l.insist(ctx, found); err != nil || rows == 0 {
+		return err
+	}
+	return fmt.Errorf("the table %s exists: a cluster can be recorded only once", lists)
+}
 
 // SetUp creates the tables and their ranges, and opens the first book.
 func (l *Load) SetUp(ctx context.Context) error {

@@ -1,0 +1,171 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"regionfast/internal/lab/client"
+	"regionfast/internal/lab/team"
+	"regionfast/internal/lab/wan"
+)
+
+// Outside is a loss that somebody else brings about and ends, by whatever means: the benchmark only notices.
+const Outside Loss = "outside"
+
+func (r *ledgerRun) awaitLosses(ctx context.Context) error {
+	for _, region := range r.Await {
+		if err := r.awaitLoss(ctx, r.Rates[0], region); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitLoss is a step that lasts until some nodes of a region have been lost, are back, and have caught up. One
+// load machine watches them, from the nearest other region, and tells the rest.
+func (r *ledgerRun) awaitLoss(ctx context.Context, rate float64, region wan.Region) error {
+	flow, err := r.begin(ctx, rate)
+	if err != nil {
+		return err
+	}
+	w := &watch{ledgerRun: r, region: region, watcher: r.bank.PartFor(region.Nearest()[1])}
+	step := Step{Offered: rate, Outage: &Outage{How: Outside}}
+	edges, err := w.follow(ctx, step.Outage)
+	flow.Stop(r.Drain)
+	if err != nil {
+		return err
+	}
+	from, lost, back, to := edges[0], edges[1], edges[2], edges[3]
+	step.Summary = r.bank.Summarize(from, to)
+	step.Outage.At, step.Outage.Until = (lost - from).Seconds(), (back - from).Seconds()
+	step.Outage.describePeriods(r.bank, from, to, "catching up")
+	return r.finish(ctx, &step)
+}
+
+type watch struct {
+	*ledgerRun
+	region  wan.Region
+	watcher int // a part
+}
+
+// follow returns when the step began, the nodes were lost, they were back, and it ended. Every load machine has the
+// same spans between those. What the cluster fails to do goes into the outage, so that the figures are kept.
+func (w *watch) follow(ctx context.Context, o *Outage) (edges [4]time.Duration, err error) {
+	if err := sleep(ctx, w.WarmUp); err != nil {
+		return edges, err
+	}
+	began := w.bank.Now()
+	nodes := slices.DeleteFunc(slices.Clone(w.target.Nodes), func(n Node) bool { return n.Region != w.region })
+	var seen struct{ Before, Ago, Away, CatchingUp time.Duration }
+	var lost time.Duration
+	var failures [2]error
+	if w.watching() {
+		merchant, _ := w.merchantLeaseholder(ctx) // only a hint
+		w.Note("ready to lose nodes of %v; the merchant's leaseholder is %s", w.region, merchant)
+		lost, failures[0] = w.firstChange(ctx, nodes, true)
+		seen.Before, seen.Ago = lost-began, w.bank.Now()-lost
+	}
+	all, err := team.Gather(ctx, w.Team, seen)
+	if err != nil {
+		return edges, err
+	}
+	if seen = all[w.watcher]; !w.watching() {
+		lost = w.bank.Now() - seen.Ago - w.From[0].RoundTrip(w.region.Nearest()[1])/2
+	}
+	failures[1] = w.sweep(ctx, o, lost)
+
+	if w.watching() && failures[0] == nil {
+		nodes = silent(ctx, nodes)
+		o.Lost = fmt.Sprintf("%d nodes of %v", len(nodes), w.region)
+		if len(nodes) == 1 {
+			o.Lost = nodes[0].Name
+		}
+		w.Note("lost %s; waiting for the return", o.Lost)
+		var back time.Duration
+		if back, failures[0] = w.firstChange(ctx, nodes, false); failures[0] == nil {
+			failures[0] = w.bank.Settle(ctx, w.Progress)
+		}
+		seen.Away, seen.CatchingUp = back-lost, w.bank.Now()-back
+	}
+	if err := errors.Join(failures[:]...); err != nil {
+		o.Failure = err.Error()
+	}
+	all, err = team.Gather(ctx, w.Team, seen)
+	if err != nil {
+		return edges, err
+	}
+	seen = all[w.watcher]
+	return [4]time.Duration{lost - seen.Before, lost, lost + seen.Away, lost + seen.Away + seen.CatchingUp}, nil
+}
+
+func (w *watch) watching() bool { return w.Team.Part == w.watcher }
+
+// sweep writes to every range of the regions that this machine stands for: see experiment.sweep.
+func (w *watch) sweep(ctx context.Context, o *Outage, lost time.Duration) error {
+	regions := slices.DeleteFunc(slices.Clone(wan.AllRegions[:]), func(r wan.Region) bool { return w.bank.PartFor(r) != w.Team.Part })
+	its, all, err := sweep(ctx, w.bank, regions, w.region, 0, max(sweepSpread/2, lost+sweepSpread-w.bank.Now()))
+	o.ItsWritten, o.AllWritten = max(0, its-lost).Seconds(), max(0, all-lost).Seconds()
+	return err
+}
+
+// answers reports whether the node runs and can be reached. Whether it is ready would change too late.
+func (n Node) answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, client.Silence)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+n.HTTP+"/health/ready", nil)
+	if err != nil {
+		return false
+	}
+	response, err := http.DefaultClient.Do(request)
+	return err == nil && response.Body.Close() == nil
+}
+
+// firstChange waits until one of the nodes is no longer as up says. It returns when that node was last asked
+// and found so, which is never after the change.
+func (w *watch) firstChange(ctx context.Context, nodes []Node, up bool) (time.Duration, error) {
+	const pause = 30 * time.Millisecond
+	if len(nodes) == 0 {
+		return w.bank.Now(), errors.New("no node stayed lost")
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.AwaitFor)
+	defer cancel()
+	changed := make(chan time.Duration, len(nodes))
+	for _, n := range nodes {
+		go func() {
+			last := w.bank.Now()
+			for asked := last; n.answers(ctx) == up && sleep(ctx, pause) == nil; asked = w.bank.Now() {
+				last = asked
+			}
+			if ctx.Err() == nil {
+				changed <- last
+			}
+		}()
+	}
+	select {
+	case at := <-changed:
+		return at, nil
+	case <-ctx.Done():
+		return w.bank.Now(), fmt.Errorf("no node of %v came or went in %v", w.region, w.AwaitFor)
+	}
+}
+
+// silent returns the nodes that do not answer.
+func silent(ctx context.Context, nodes []Node) (gone []Node) {
+	up := make([]bool, len(nodes))
+	var wg sync.WaitGroup
+	for i, n := range nodes {
+		wg.Go(func() { up[i] = n.answers(ctx) })
+	}
+	wg.Wait()
+	for i, n := range nodes {
+		if !up[i] {
+			gone = append(gone, n)
+		}
+	}
+	return gone
+}
