@@ -201,3 +201,8 @@ taken the build over and finished it; to the first, the finished index's entries
 
 **Symptom.** One seed in 100,000 (4,002,059 at 2381fed): after two wipes a range never elected anyone. **Cause.** A follower had missed a handover and the move that followed. The old leader was gone
 from the range, so released nobody, and the new one was wiped before the follower's directory had heard of it. **Fix.** An entry of a later term in a candidate's log proves as much as the directory does. **Test.** That seed passed with the fix; there is no story.
+
+## A role with TRUNCATE could hold up every schema change
+
+Found by reading. `BEGIN; TRUNCATE t` takes the catalog's lock, and a role that left the transaction open kept it, even from its own REVOKE. **Fix.** Only a superuser
+keeps that lock beyond one statement. **Test.** `TestARoleThatMayTruncateCannotKeepTheCatalogLocked`.

@@ -105,9 +105,18 @@ func (s *Session) permitSchemaChange(n *pg.Node) error {
 			table, err := s.Scope().FindTable(name.GetRangeVar().Schemaname, name.GetRangeVar().Relname)
 			return err != nil || access.Held(s.pin.Snapshot(), s.role(), table)&access.Truncate == 0
 		}) {
-		return nil
+		return s.permitCatalogLock("truncate a table")
 	}
 	return access.CheckSuperuser(s.role(), "change the schema")
+}
+
+// permitCatalogLock lets only a superuser keep the catalog's lock beyond one statement. Anybody else could leave
+// the transaction open, and so hold up every change of the schema, and the REVOKE that is meant for them.
+func (s *Session) permitCatalogLock(to string) error {
+	if alone := s.attempt.whole && s.attempt.implicit && s.attempt.statements == 1; !alone && access.CheckSuperuser(s.role(), "") != nil {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "a role that is not a superuser can %s only in a transaction of that one statement", to)
+	}
+	return nil
 }
 
 // changeAccess runs a statement about roles or privileges.
@@ -116,8 +125,8 @@ func (s *Session) changeAccess(n *pg.Node) error {
 	if err := s.permit(func() error { return access.Permit(s.role(), n) }); err != nil {
 		return err
 	}
-	if alone := s.attempt.whole && s.attempt.implicit && s.attempt.statements == 1; !alone && access.CheckSuperuser(s.role(), "") != nil {
-		return sqlerr.New(sqlerr.ActiveSQLTransaction, "a role can change its own password only in a transaction of that one statement")
+	if err := s.permitCatalogLock("change its own password"); err != nil {
+		return err
 	}
 	return s.asSchemaChange(access.Tag(n), func() error {
 		after, summary, err := access.Apply(s.Scope(), s.role(), n)
