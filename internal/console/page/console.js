@@ -95,7 +95,9 @@ function show(report) {
 
   $("trouble").hidden = ranges.healthy === ranges.total;
   Object.assign($("progress"), {max: ranges.total || 1, value: ranges.healthy});
-  $("recovery").textContent = `${count(ranges.unavailable)} unavailable, ${count(ranges.degraded)} degraded; catching up at ${size(latest?.catchUp ?? 0)}/s`;
+  const {bytes_left: left, seconds_left: seconds} = report.catch_up;
+  $("recovery").textContent = `${count(ranges.unavailable)} unavailable, ${count(ranges.degraded)} degraded` +
+    (left ? `; ${size(left)} to catch up on` : "") + (seconds ? `, about ${count(seconds)} s at ${size(latest?.catchUp ?? 0)}/s` : "");
   drawTable($("ranges"), [
     ["Range", t => t.range], ["Why", t => tinted(t.unavailable ? "bad" : "warn", t.why)], ["On nodes", t => (t.replicas ?? []).join(", ")],
   ], report.troubled_ranges ?? []);
