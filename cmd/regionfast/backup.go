@@ -18,13 +18,18 @@ import (
 )
 
 const placeHelp = `PLACE is a folder on this machine, or s3://BUCKET?prefix=PATH/ with the usual AWS_* variables. For a store
-other than Amazon's, add &endpoint=https://HOST&use_path_style=true.`
+other than Amazon's, add &endpoint=https://HOST&use_path_style=true.
+
+Rows pass through this command and the node at --host. With --direct every node reads or writes PLACE itself, side by
+side, and so needs its own AWS_* variables, or the same shared folder at the same path.`
+
+const directHelp = "have all the nodes reach PLACE themselves, in parallel"
 
 var onePlace = arguments(1, 1, "one folder or s3:// URL")
 
 // backupOptions gives cmd the flags that all of these commands have.
 func backupOptions(cmd *cobra.Command, o *backup.Options) *cobra.Command {
-	cmd.Flags().IntVar(&o.Workers, "workers", 8, "how many parts to work on at once")
+	cmd.Flags().IntVar(&o.Workers, "workers", 8, "how many parts to work on at once, for each node that takes part")
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		var bar *progressbar.ProgressBar
 		o.Progress = func(stage string, done, total int64) {
@@ -49,7 +54,7 @@ func backupCommand() *cobra.Command {
 		Short: "Copy the whole database, as of one moment, to a folder or to S3",
 		Long:  "Copy the whole database, as of one moment and while it is in use: tables, roles, idempotency keys, settings, splits and homes.\n\n" + placeHelp,
 		Example: `  regionfast backup /backups/ledger
-  regionfast backup 's3://backups?prefix=ledger/' --incremental
+  regionfast backup 's3://backups?prefix=ledger/' --incremental --direct
   regionfast backup list /backups/ledger`,
 		Args: onePlace,
 	}, func(ctx context.Context, c admin.Client, out io.Writer, args []string) (err error) {
@@ -80,7 +85,8 @@ func backupCommand() *cobra.Command {
 		return err
 	})
 	cmd.Flags().BoolVar(&incremental, "incremental", false, "store only what differs from the last backup in PLACE")
-	cmd.Flags().StringVar(&rate, "rate", "32MiB", "the most rows to read in a second, as a `size`")
+	cmd.Flags().StringVar(&rate, "rate", "32MiB", "the most rows to read from one node in a second, as a `size`")
+	cmd.Flags().BoolVar(&o.Direct, "direct", false, directHelp)
 	cmd.AddCommand(listBackupsCommand(), verifyBackupCommand())
 	return backupOptions(cmd, &o)
 }
@@ -193,5 +199,6 @@ shows until all are whole. If the command is interrupted, run it again.
 		})
 	})
 	cmd.Flags().IntVar(&number, "backup", 0, numberHelp)
+	cmd.Flags().BoolVar(&o.Direct, "direct", false, directHelp)
 	return backupOptions(cmd, &o)
 }

@@ -24,6 +24,7 @@ type ledgerFlags struct {
 	part                   int
 	clusterFile            string
 	httpPort               int
+	ballastGB              float64
 	postgres, earlyRelease bool
 }
 
@@ -60,6 +61,8 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.StringSliceVar(&o.await, "await-loss", nil, "a step for each of these `regions`: wait until somebody takes nodes of it away, and until they are back")
 	f.DurationVar(&o.AwaitFor, "await-for", 10*time.Minute, "at most, for the loss and again for the return")
 	f.BoolVar(&o.Backup, "backup", false, "take backups all through every second step; at the end restore into a new cluster, and check that too")
+	f.BoolVar(&o.BackupDirect, "backup-direct", true, "take those backups and restore them with --direct")
+	f.Float64Var(&o.ballastGB, "ballast-gb", 0, "old transfers to load, so that the ranges are large")
 	f.StringVar(&o.ProfileDir, "profile", "", "save profiles of a node in each region, and of the generator, for each step in this `folder`")
 	addLocalClusterFlags(f, &o.local)
 	f.StringSliceVar(&o.nodes, "node", nil, "use this running node: `REGION=HOST:PORT` or REGION=postgres://...")
@@ -149,6 +152,7 @@ func (o *ledgerFlags) complete() (target *bench.Target, err error) {
 	if o.From, err = parseRegions(o.from); err != nil {
 		return nil, err
 	}
+	o.Ballast = int64(max(o.ballastGB, 0) * 1e9)
 	if err := completeWorkload(&o.Workload); err != nil {
 		return nil, err
 	}

@@ -30,18 +30,19 @@ const format = 1
 // Archive is a place that holds backups, numbered from 1.
 type Archive struct {
 	bucket *blob.Bucket
+	place  string // as another process would open it
 	folder string // if it is one
 }
 
 // Open opens a folder, or a URL such as s3://bucket?prefix=ledger/.
 func Open(ctx context.Context, place string, create bool) (a *Archive, err error) {
-	a = new(Archive)
+	a = &Archive{place: place}
 	if strings.HasPrefix(place, "s3://") {
 		a.bucket, err = blob.OpenBucket(ctx, place)
 	} else if strings.Contains(place, "://") {
 		err = errors.New("it must be a folder, or begin with s3://")
-	} else {
-		a.folder = place
+	} else if a.folder, err = filepath.Abs(place); err == nil {
+		a.place = a.folder
 		a.bucket, err = fileblob.OpenBucket(place, &fileblob.Options{CreateDir: create, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 	}
 	if err != nil {
@@ -59,9 +60,10 @@ type Manifest struct {
 	Cluster string
 	Taken   time.Time // by the wall clock of the machine that took it
 	// An incremental backup holds what differs from its parent, whose manifest has that checksum.
-	Parent    int    `json:",omitempty"`
-	ParentSum string `json:",omitempty"`
-	Splits    [][]byte
+	Parent    int      `json:",omitempty"`
+	ParentSum string   `json:",omitempty"`
+	Splits    [][]byte // that were asked for
+	Cuts      [][]byte `json:",omitempty"` // where the other ranges began
 	Homes     []Home
 	Files     []File // in order of key
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	"regionfast/internal/codec"
 )
 
-// fileBytes is the rows in one file, before compression. A worker holds one file for each backup in the chain.
+// fileBytes is the weight of the rows in one file. A worker holds one file for each backup in the chain.
 const fileBytes = 8 << 20
 
 // pair is a row. In an incremental backup, a nil value says that the parent's row is gone.
@@ -23,6 +24,9 @@ type pair struct {
 }
 
 func (p pair) size() int { return len(p.key) + len(p.value) }
+
+// weight is about what a row takes in memory, which is also a fair measure of the work that it makes.
+func (p pair) weight() int { return p.size() + 64 }
 
 type pairs []pair
 
@@ -42,6 +46,15 @@ type File struct {
 	SHA256      string
 }
 
+func (f *File) code(c *codec.Coder) {
+	codec.String(c, &f.Name)
+	c.Bytes(&f.First)
+	c.Bytes(&f.Last)
+	codec.Uint(c, &f.Rows)
+	codec.Uint(c, &f.Bytes)
+	codec.String(c, &f.SHA256)
+}
+
 // These fail only on bad options.
 var (
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
@@ -51,6 +64,14 @@ var (
 func (a *Archive) putRows(ctx context.Context, name string, rows pairs) (File, error) {
 	data := compressor.EncodeAll(codec.Append(nil, &rows), nil)
 	return File{name, []byte(rows[0].key), []byte(rows[len(rows)-1].key), len(rows), int64(len(data)), checksum(data)}, a.put(ctx, name, data)
+}
+
+// shared makes sure that a file which a node has written is in this archive, and not in a namesake of the node's own.
+func (a *Archive) shared(ctx context.Context, f File) error {
+	if found, err := a.bucket.Attributes(ctx, f.Name); err != nil || found.Size != f.Bytes {
+		return errors.Join(fmt.Errorf("a node has written %s, but it is not in %s as this machine sees it; a direct backup needs a place that all share", f.Name, a.place), err)
+	}
+	return nil
 }
 
 func (a *Archive) getRows(ctx context.Context, f File) (rows pairs, _ error) {
@@ -93,15 +114,40 @@ func (s *stream) peek() (*pair, error) {
 	return &s.page[0], nil
 }
 
-// streams returns the rows that each backup of the chain has in a span, the newest backup's first.
-func (c *Chain) streams(ctx context.Context, span base.Span) (streams []*stream) {
+// overlapping returns those of a backup's files that may have rows in a span.
+func overlapping(files []File, span base.Span) []File {
+	files = files[sort.Search(len(files), func(i int) bool { return base.Key(files[i].Last) >= span.Start }):]
+	return files[:sort.Search(len(files), func(i int) bool { return base.Key(files[i].First) >= span.End })]
+}
+
+// files returns the files that each backup of the chain has in a span, the newest backup's first.
+func (c *Chain) files(span base.Span) (files [][]File) {
 	for _, m := range c.Manifests {
-		files := m.Files[sort.Search(len(m.Files), func(i int) bool { return base.Key(m.Files[i].Last) >= span.Start }):]
+		files = append(files, overlapping(m.Files, span))
+	}
+	return files
+}
+
+// rows yields the rows that restoring a chain's files puts in a span.
+func (a *Archive) rows(ctx context.Context, chain [][]File, span base.Span) iter.Seq2[pair, error] {
+	return func(yield func(pair, error) bool) {
+		for m, err := range merge(append([]*stream{{}}, a.streams(ctx, chain, span)...)) {
+			if (err != nil || m.older != nil) && !yield(pair{m.key, m.older}, err) {
+				return
+			}
+		}
+	}
+}
+
+// streams returns the rows that each backup of a chain has in a span.
+func (a *Archive) streams(ctx context.Context, chain [][]File, span base.Span) (streams []*stream) {
+	for _, files := range chain {
+		files = overlapping(files, span)
 		streams = append(streams, &stream{more: func() (pairs, bool, error) {
-			if len(files) == 0 || base.Key(files[0].First) >= span.End {
+			if len(files) == 0 {
 				return nil, true, nil
 			}
-			rows, err := c.archive.getRows(ctx, files[0])
+			rows, err := a.getRows(ctx, files[0])
 			files = files[1:]
 			return slices.DeleteFunc(rows, func(p pair) bool { return !span.Contains(p.key) }), false, err
 		}})
@@ -145,16 +191,16 @@ func merge(streams []*stream) iter.Seq2[merged, error] {
 	}
 }
 
-// batcher hands rows on in batches of about a size.
+// batcher hands rows on in batches of about a weight.
 type batcher struct {
-	limit int
-	send  func(pairs) error
-	rows  pairs
-	bytes int
+	limit  int
+	send   func(pairs) error
+	rows   pairs
+	weight int
 }
 
 func (b *batcher) add(p pair) error {
-	if b.rows, b.bytes = append(b.rows, p), b.bytes+p.size(); b.bytes < b.limit {
+	if b.rows, b.weight = append(b.rows, p), b.weight+p.weight(); b.weight < b.limit {
 		return nil
 	}
 	return b.flush()
@@ -162,7 +208,7 @@ func (b *batcher) add(p pair) error {
 
 func (b *batcher) flush() error {
 	rows := b.rows
-	if b.rows, b.bytes = nil, 0; len(rows) == 0 {
+	if b.rows, b.weight = nil, 0; len(rows) == 0 {
 		return nil
 	}
 	return b.send(rows)

@@ -27,21 +27,35 @@ const (
 	restoredKey = catalog.RestoreKey + "d"
 )
 
-// Server is a node's side of backups. It keeps nothing between requests.
+// Server is a node's side of backups. It keeps nothing between requests but its pace.
 type Server struct {
 	DB        kv.DB
 	Cluster   kv.Cluster
+	Unpin     func(context.Context, []base.Key) error // takes back a Split
+	Queueing  func() time.Duration                    // how long work now waits in the node's shards and links
 	ClusterID string
 	Log       *slog.Logger
+
+	pace pacer
 }
 
 // Answer is a transport.Answerer, for an operator only.
-func (s Server) Answer(ctx context.Context, body []byte) []byte {
+func (s *Server) Answer(ctx context.Context, body []byte) []byte {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var request, reply message
-	err := codec.Decode(body, &request)
-	if err == nil {
+	var request message
+	if err := codec.Decode(body, &request); err != nil || request.op.takesSpans() && len(request.spans) == 0 {
+		return codec.Append(nil, &message{problem: codec.ErrMalformed.Error()})
+	}
+	reply := s.try(ctx, request)
+	return codec.Append(nil, &reply)
+}
+
+func (s *Server) try(ctx context.Context, request message) (reply message) {
+	var err error
+	if request.op >= opCopy {
+		reply, err = s.work(ctx, request)
+	} else {
 		err = s.do(ctx, &request, &reply)
 	}
 	if errors.Is(err, kv.ErrTooOld) {
@@ -51,10 +65,22 @@ func (s Server) Answer(ctx context.Context, body []byte) []byte {
 		passing := []error{kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrConflict, kv.ErrDeadlock, kv.ErrAmbiguous, context.DeadlineExceeded, context.Canceled}
 		reply = message{problem: err.Error(), passing: slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) })}
 	}
-	return codec.Append(nil, &reply)
+	return reply
 }
 
-func (s Server) do(ctx context.Context, q, reply *message) error {
+func (s *Server) work(ctx context.Context, request message) (message, error) {
+	archive, err := Open(ctx, request.place, false)
+	if err != nil {
+		return message{}, fmt.Errorf("%w; in a direct job every node must be able to", err)
+	}
+	defer archive.Close()
+	ask := func(ctx context.Context, q message) (message, error) {
+		return persist(ctx, func() message { return s.try(ctx, q) })
+	}
+	return worker{ask, archive, workTime}.do(ctx, request)
+}
+
+func (s *Server) do(ctx context.Context, q, reply *message) error {
 	var options kv.Options
 	if q.op == opRead {
 		options = kv.Options{At: q.at, MaxStaleness: 1}
@@ -70,22 +96,25 @@ func (s Server) do(ctx context.Context, q, reply *message) error {
 	case opRelease:
 		txn.Put(holdKey(q.at), nil)
 	case opRead:
-		return read(ctx, txn, q.span, reply)
+		return s.read(ctx, txn, q, reply)
 	case opConfirm:
 		return s.confirm(ctx, q.at)
 	case opCheck:
+		for _, n := range s.Cluster.Nodes() {
+			if n.Live {
+				reply.nodes = append(reply.nodes, n.Address)
+			}
+		}
 		return claim(ctx, txn, q.text)
 	case opClaim:
 		s.Log.Info("an operator is restoring a backup")
 		err = claim(ctx, txn, q.text)
 	case opSplit:
-		var keys []base.Key
-		for _, p := range q.rows {
-			keys = append(keys, p.key)
-		}
-		return s.Cluster.Split(ctx, keys)
+		return s.Cluster.Split(ctx, starts(q.spans))
+	case opUnpin:
+		return s.Unpin(ctx, starts(q.spans))
 	case opHome:
-		if err = s.Cluster.SetHome(ctx, q.span, q.text); errors.Is(err, kv.ErrUnknownRegion) {
+		if err = s.Cluster.SetHome(ctx, q.spans[0], q.text); errors.Is(err, kv.ErrUnknownRegion) {
 			reply.text, err = q.text, nil
 		}
 		return err
@@ -98,6 +127,13 @@ func (s Server) do(ctx context.Context, q, reply *message) error {
 		return err
 	}
 	return txn.Commit(ctx)
+}
+
+func starts(spans []base.Span) (keys []base.Key) {
+	for _, span := range spans {
+		keys = append(keys, span.Start)
+	}
+	return keys
 }
 
 func holdKey(at base.Timestamp) base.Key {
@@ -119,12 +155,16 @@ func Held(ctx context.Context, txn kv.Txn) (age time.Duration, _ error) {
 	return age, err
 }
 
-func (s Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err error) {
+func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err error) {
+	addresses := map[base.NodeID]string{}
+	for _, n := range s.Cluster.Nodes() {
+		addresses[n.ID] = n.Address
+	}
 	for _, r := range s.Cluster.Ranges() {
 		if r.ID == 0 {
 			return fmt.Errorf("%w: this node has not heard of every range", kv.ErrUnavailable)
 		} else if span := r.Span.Intersect(everything); !span.Empty() {
-			reply.ranges = append(reply.ranges, rangeInfo{span, r.Bytes, r.Home, r.Pinned && span == r.Span})
+			reply.ranges = append(reply.ranges, rangeInfo{span, r.Bytes, r.Home, r.Pinned && span == r.Span, addresses[r.Leaseholder]})
 		}
 	}
 	restoring := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}}
@@ -140,19 +180,20 @@ func (s Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err erro
 	return err
 }
 
-func read(ctx context.Context, txn kv.Txn, span base.Span, reply *message) error {
-	start := time.Now()
-	rows, rest, err := txn.Scan(ctx, span, pageRows, false)
-	for _, r := range rows {
-		reply.rows = append(reply.rows, pair{r.Key, r.Row})
+func (s *Server) read(ctx context.Context, txn kv.Txn, q, reply *message) error {
+	queueing := max(coreWait(), s.Queueing())
+	rows, rest, err := txn.Scan(ctx, q.spans[0], pageRows, false)
+	reply.rows, reply.spans = make(pairs, len(rows)), []base.Span{rest}
+	for i, r := range rows {
+		reply.rows[i] = pair{r.Key, r.Row}
 	}
-	reply.span, reply.took = rest, time.Since(start)
+	reply.pause = s.pace.pause(time.Now(), reply.rows, queueing, q.bytes)
 	return err
 }
 
 // confirm is called after the last read. Rows are discarded only after their table's drop has committed, so
 // if none has by now, every read found what there was.
-func (s Server) confirm(ctx context.Context, at base.Timestamp) error {
+func (s *Server) confirm(ctx context.Context, at base.Timestamp) error {
 	before, err := catalog.NewStore(past{s.DB, at}).Reload(ctx)
 	if err != nil {
 		return err

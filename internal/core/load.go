@@ -19,9 +19,12 @@ func (c *Core) watchQueues(ctx context.Context) {
 		due := h.Now() + pause
 		signal.Wait(ctx, pause)
 		now := h.Now()
-		c.gate.Observe(now, max(now-due, c.replicas.Wait(), c.linkWait()))
+		c.gate.Observe(now, max(now-due, c.Queueing()))
 	}
 }
+
+// Queueing returns how long work is now waiting in the shards or on the links. Backups are paced by it.
+func (c *Core) Queueing() time.Duration { return max(c.replicas.Wait(), c.linkWait()) }
 
 // linkWait is how long messages queue on the way to the typical partner. One slow link, or one sick node,
 // slows no commit. A region catching up fills links a little on purpose, so this counts for less.

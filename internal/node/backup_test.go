@@ -89,7 +89,9 @@ func TestEachBackupOfAChainInS3RestoresItsOwnMoment(t *testing.T) {
 	} {
 		sum, err := source.query(digest)
 		ok(t, err)
-		m, err := backup.Take(t.Context(), source.backups(), a, parent, meanwhile("backing up", func() { source.run(change) }))
+		o := meanwhile("backing up", func() { source.run(change) })
+		o.Direct = i == 1
+		m, err := backup.Take(t.Context(), source.backups(), a, parent, o)
 		ok(t, err)
 		if rows, _ := m.Size(); i == 2 && rows != 5 {
 			t.Errorf("three rows and two entries of an index were added, and the backup has %d", rows)
@@ -100,7 +102,7 @@ func TestEachBackupOfAChainInS3RestoresItsOwnMoment(t *testing.T) {
 	for i, want := range digests {
 		region := []string{"east", "west", "east"}[i]
 		target := newTestNode(t, region).start().awaitReady()
-		homeless, err := chainOf(t, a, i+1).Restore(t.Context(), target.backups(), backup.Options{Workers: 2})
+		homeless, err := chainOf(t, a, i+1).Restore(t.Context(), target.backups(), backup.Options{Workers: 2, Direct: i == 2})
 		ok(t, err)
 		target.expect(digest, want)
 		target.expect("SELECT has_table_privilege('teller', 'bare', 'INSERT')", "t")
@@ -145,9 +147,28 @@ func TestBackupsAmidTransfersKeepTheTotal(t *testing.T) {
 	clients.Wait()
 
 	nodes := threeRegions(t)
-	_, err := parent.Restore(t.Context(), nodes[1].backups(), backup.Options{Workers: 4})
+	_, err := parent.Restore(t.Context(), nodes[1].backups(), backup.Options{Workers: 4, Direct: true})
 	ok(t, err)
-	nodes[2].expect("SELECT sum(balance) || ' ' || (min(balance) < 100) FROM accounts", "300000 true")
+	const total = "SELECT sum(balance) || ' ' || (min(balance) < 100) FROM accounts"
+	nodes[2].expect(total, "300000 true")
+
+	// And back into one node, although the node that was to write the backup goes away.
+	nodes[0].awaitSettled(3)
+	nodes[0].run("SELECT regionfast.set_home('accounts', 0, 5000, 'c')")
+	eventually(t, func() error {
+		if got, err := nodes[0].query("SELECT leaseholder_region FROM regionfast.ranges ORDER BY size_bytes DESC LIMIT 1"); got != "c" {
+			return fmt.Errorf("the largest range is led from %q, %v", got, err)
+		}
+		return nil
+	})
+	o := meanwhile("backing up", nodes[2].stop)
+	o.Direct = true
+	_, err = backup.Take(t.Context(), nodes[0].backups(), a, nil, o)
+	ok(t, err)
+	small := newTestNode(t, "a").start().awaitReady()
+	_, err = chainOf(t, a, 0).Restore(t.Context(), small.backups(), backup.Options{})
+	ok(t, err)
+	small.expect(total, "300000 true")
 }
 
 func TestWhatWentWrongNeverLooksRight(t *testing.T) {

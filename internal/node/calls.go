@@ -62,7 +62,7 @@ func (n *node) answer(ctx context.Context, caller transport.Caller, method strin
 		if !m.serving.Load() {
 			return nil, n.notYet()
 		}
-		return transport.Answerer(backup.Server{DB: m.core.DB(), Cluster: m.core.Cluster(), ClusterID: *n.cluster.Load(), Log: m.log}.Answer), nil
+		return transport.Answerer(m.backups.Answer), nil
 	case admin.DrainMethod:
 		return decoded(ctx, request, n.drainNode)
 	case admin.RetireMethod:

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/backup"
 	"regionfast/internal/base"
 	"regionfast/internal/clock"
 	"regionfast/internal/core"
@@ -49,6 +50,7 @@ type member struct {
 	core    *core.Core
 	db      *meteredDB
 	engine  *sql.Engine
+	backups *backup.Server
 	clients *pgwire.Server
 	tasks   taskHost
 
@@ -219,6 +221,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	m.tasks.Go(func() { m.expireKeys(ctx) })
 	m.tasks.Go(func() { m.sample(ctx) })
 	n.gate.open()
+	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.core.Cluster(), Unpin: m.core.Unpin, Queueing: m.core.Queueing, ClusterID: *n.cluster.Load(), Log: m.log}
 	m.serving.Store(true)
 	close(n.admitting)
 	m.log.Info("ready", "took", time.Since(n.began).Round(time.Millisecond), "sql", n.sqlURL(), "console", n.consoleURL())

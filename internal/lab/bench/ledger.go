@@ -43,7 +43,8 @@ type LedgerOptions struct {
 	Await    []wan.Region  // each step waits for nodes of the next of these to be lost from outside
 	AwaitFor time.Duration // at most, for the loss and again for the return
 
-	Backup bool // during every second step; and at the end restore, and check again
+	Backup       bool // during every second step; and at the end restore, and check again
+	BackupDirect bool // the nodes write and read the files themselves
 
 	ProfileDir string
 }

@@ -173,10 +173,12 @@ func (c *Cluster) initialise(ctx context.Context) error {
 	return err
 }
 
-// Successor describes another cluster like this one, in a temporary folder.
+// Successor describes a cluster like this one but of another size, in a temporary folder.
 func (c *Cluster) Successor() Config {
 	config := c.config
-	config.Dir = ""
+	if config.Dir, config.NodesPerRegion = "", 1; c.config.NodesPerRegion <= 1 {
+		config.NodesPerRegion = 2
+	}
 	return config
 }
 

@@ -1,0 +1,105 @@
+package backup
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Options are common to backing up and restoring.
+type Options struct {
+	// Direct has all the nodes reach the archive themselves, so that no row passes through the command.
+	Direct  bool
+	Workers int   // for each node that takes part
+	Rate    int64 // the most bytes of rows a second that a backup reads from one node, or zero
+	// Progress, which may be nil, is told how much of a stage is done. Calls do not overlap.
+	Progress func(stage string, done, total int64)
+}
+
+// job is the command's side of a backup or a restore. It hands out the work.
+type job struct {
+	Options
+	node    *Client
+	archive *Archive
+}
+
+// task is a piece of a stage.
+type task struct {
+	address string // of the node that is to do it; empty unless the job is direct
+	weight  int64
+	request message
+	files   []File // that it has written
+}
+
+// run does a stage's tasks, and stops at the first error.
+func (j job) run(ctx context.Context, stage string, tasks []*task) error {
+	var mu sync.Mutex
+	var done, total int64
+	advance := func(by int64) {
+		mu.Lock()
+		defer mu.Unlock()
+		if done += by; j.Progress != nil && total > 0 && (by > 0 || done == 0) {
+			j.Progress(stage, done, total)
+		}
+	}
+	queues := map[string][]*task{}
+	for _, t := range tasks {
+		total, queues[t.address] = total+t.weight, append(queues[t.address], t)
+	}
+	advance(0)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, queue := range queues {
+		var taken atomic.Int64
+		for range max(j.Workers, 1) {
+			group.Go(func() (err error) {
+				for i := taken.Add(1); i <= int64(len(queue)) && err == nil; i = taken.Add(1) {
+					err = j.finish(ctx, queue[i-1], advance)
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// finish repeats a task's request until nothing is left of it.
+func (j job) finish(ctx context.Context, t *task, advance func(int64)) error {
+	for q, left := t.request, t.weight; ctx.Err() == nil; {
+		reply, err := j.do(ctx, t.address, q)
+		if err != nil {
+			return err
+		}
+		for _, files := range reply.files {
+			t.files = append(t.files, files...)
+		}
+		step := min(reply.bytes, left-1) // a weight is only an estimate
+		if q.spans = reply.spans; len(q.spans) == 0 {
+			step = left
+		}
+		if left -= step; step > 0 {
+			advance(step)
+		}
+		if err := sleep(ctx, reply.pause); err != nil || len(q.spans) == 0 {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (j job) do(ctx context.Context, address string, q message) (message, error) {
+	if !j.Direct {
+		return worker{j.node.ask, j.archive, workTime}.do(ctx, q)
+	}
+	q.place = j.archive.place
+	reply, err := j.node.askAt(ctx, address, q)
+	for _, files := range reply.files {
+		for _, f := range files {
+			if err == nil {
+				err = j.archive.shared(ctx, f)
+			}
+		}
+	}
+	return reply, err
+}

@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"regionfast/internal/base"
+)
+
+// A request for work ends early after so much, and says what is left. So it is cheap to repeat, it ends well
+// within requestTimeout, and progress shows.
+const workTime, workBytes = 10 * time.Second, 4 * fileBytes
+
+// worker moves rows between a node and an archive. It runs in the command, or with Options.Direct in the node.
+type worker struct {
+	ask     func(context.Context, message) (message, error)
+	archive *Archive
+	stint   time.Duration // workTime, but for tests
+}
+
+func (w worker) do(ctx context.Context, q message) (reply message, err error) {
+	switch q.op {
+	case opCopy:
+		return w.copy(ctx, q)
+	case opLoad:
+		return w.load(ctx, q)
+	}
+	for _, f := range slices.Concat(q.files...) {
+		if _, err := w.archive.getRows(ctx, f); err != nil {
+			return reply, err
+		}
+	}
+	return reply, nil
+}
+
+// copy stores the rows of neighbouring spans, where they differ from those of the earlier backups.
+func (w worker) copy(ctx context.Context, q message) (reply message, _ error) {
+	var files []File
+	out := batcher{limit: fileBytes, send: func(rows pairs) error {
+		// Neither two commands nor two tries of one request may share a file.
+		f, err := w.archive.putRows(ctx, fmt.Sprintf("%s%s.rows", q.text, strings.ToLower(rand.Text()[:16])), rows)
+		files = append(files, f)
+		return err
+	}}
+	start, rest, covered := time.Now(), slices.Clone(q.spans), bounds(q.spans)
+	live := &stream{more: func() (pairs, bool, error) {
+		page, err := w.ask(ctx, message{op: opRead, at: q.at, spans: rest[:1], bytes: q.bytes})
+		if err != nil {
+			return nil, false, err
+		}
+		if rest[0] = page.spans[0]; rest[0].Empty() {
+			rest = rest[1:]
+		}
+		for _, row := range page.rows {
+			reply.bytes += int64(row.size())
+		}
+		if len(rest) > 0 && reply.bytes < workBytes && time.Since(start)+page.pause < w.stint {
+			return page.rows, false, sleep(ctx, page.pause)
+		}
+		if reply.spans, reply.pause = rest, page.pause; len(rest) > 0 {
+			covered.End = rest[0].Start
+		}
+		return page.rows, true, nil
+	}}
+	for m, err := range merge(append([]*stream{live}, w.archive.streams(ctx, q.files, covered)...)) {
+		if err == nil && m.key >= covered.End {
+			break // the earlier backups' rows from here on have not been deleted, only not reached
+		}
+		if err == nil && (!bytes.Equal(m.first, m.older) || (m.first == nil) != (m.older == nil)) {
+			err = out.add(pair{m.key, m.first})
+		}
+		if err != nil {
+			return reply, err
+		}
+	}
+	err := out.flush()
+	reply.files = [][]File{files}
+	return reply, err
+}
+
+// load writes the rows that a chain has in a span.
+func (w worker) load(ctx context.Context, q message) (reply message, _ error) {
+	start, late := time.Now(), false
+	out := batcher{limit: batchBytes, send: func(rows pairs) error {
+		_, err := w.ask(ctx, message{op: opWrite, text: q.text, rows: rows})
+		late = time.Since(start) >= w.stint
+		return err
+	}}
+	for row, err := range w.archive.rows(ctx, q.files, q.spans[0]) {
+		if err == nil && late {
+			return message{spans: []base.Span{{Start: row.key, End: q.spans[0].End}}}, nil
+		} else if err == nil {
+			err = out.add(row)
+		}
+		if err != nil {
+			return reply, err
+		}
+	}
+	return reply, out.flush()
+}
+
+// bounds joins neighbouring spans.
+func bounds(spans []base.Span) base.Span {
+	return base.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}
+}

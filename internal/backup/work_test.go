@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"regionfast/internal/base"
+)
+
+// table is a node that reads three rows at a time.
+type table map[base.Key]string
+
+func (db table) ask(_ context.Context, q message) (reply message, _ error) {
+	for _, row := range q.rows {
+		db[row.key] = string(row.value)
+	}
+	if q.op != opRead {
+		return reply, nil
+	}
+	reply.spans = []base.Span{{}}
+	for _, key := range slices.Sorted(maps.Keys(db)) {
+		if q.spans[0].Contains(key) && len(reply.rows) < 3 {
+			if reply.rows = append(reply.rows, pair{key, append([]byte{}, db[key]...)}); len(reply.rows) == 3 {
+				reply.spans[0] = base.Span{Start: key.Next(), End: q.spans[0].End}
+			}
+		}
+	}
+	return reply, nil
+}
+
+func TestWorkThatEndsEarlyIsTakenUpWhereItStopped(t *testing.T) {
+	a, err := Open(t.Context(), t.TempDir(), true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	finish := func(db table, q message) (files []File, requests int) {
+		for ; len(q.spans) > 0; requests++ {
+			reply, err := worker{db.ask, a, 0}.do(t.Context(), q)
+			if err != nil {
+				t.Fatal(err)
+			}
+			files, q.spans = append(files, slices.Concat(reply.files...)...), reply.spans
+		}
+		return files, requests
+	}
+	db, random := table{}, rand.New(rand.NewPCG(1, 2))
+	var chain [][]File
+	for round := range 4 {
+		before := maps.Clone(db)
+		for range 30 {
+			key := base.Key(fmt.Sprintf("%c%d", 'a'+random.IntN(5), random.IntN(8)))
+			if db[key] = string(slices.Repeat([]byte{byte(round)}, random.IntN(3)*batchBytes/8)); random.IntN(3) == 0 {
+				delete(db, key)
+			}
+		}
+		files, copies := finish(db, message{op: opCopy, files: chain, spans: []base.Span{{Start: "a", End: "c"}, {Start: "c", End: "z"}}})
+		chain = append([][]File{files}, chain...)
+		restored := table{}
+		if _, loads := finish(restored, message{op: opLoad, files: chain, spans: []base.Span{{Start: "a", End: "z"}}}); copies < 3 || loads < 2 {
+			t.Fatalf("round %d took only %d and %d requests", round, copies, loads)
+		}
+		if !maps.Equal(restored, db) {
+			t.Fatalf("round %d restored %q, and not %q", round, slices.Sorted(maps.Keys(restored)), slices.Sorted(maps.Keys(db)))
+		}
+		changed := len(db)
+		for key, was := range before {
+			if now, there := db[key]; !there {
+				changed++
+			} else if now == was {
+				changed--
+			}
+		}
+		if stored, _ := (&Manifest{Files: files}).Size(); stored != int64(changed) {
+			t.Errorf("round %d changed %d rows, and stored %d", round, changed, stored)
+		}
+	}
+}
+
+func TestFileThatOnlyTheNodeSeesIsNoticed(t *testing.T) {
+	nodes, _ := Open(t.Context(), t.TempDir(), true)
+	commands, _ := Open(t.Context(), t.TempDir(), true)
+	f, err := nodes.putRows(t.Context(), "000001/a.rows", pairs{{"k", nil}})
+	if err != nil || nodes.shared(t.Context(), f) != nil || commands.shared(t.Context(), f) == nil {
+		t.Fatal(err, nodes.shared(t.Context(), f), commands.shared(t.Context(), f))
+	}
+}
