@@ -25,10 +25,11 @@ import (
 )
 
 // The formats of the folder that this binary can read. A new folder gets the first, and one that has
-// served keeps its own, so that an upgrade can be undone. Format 2 added the checksum of identity.json.
+// served keeps its own, so that an upgrade can be undone.
+// A test in package house says when to raise them.
 const (
-	NewestFormat = 2
-	OldestFormat = 1
+	NewestFormat = 3
+	OldestFormat = 3
 )
 
 const identityFile = "identity.json"
@@ -108,7 +109,7 @@ func (d *Dir) readIdentity() error {
 		return fmt.Errorf("the data folder %s has format %d, and this binary reads only up to %d; use a newer one", d.Path, version.Format, NewestFormat)
 	case err == nil && version.Format < OldestFormat:
 		return fmt.Errorf("the data folder %s has format %d, and this binary reads only from %d; upgrade one release at a time", d.Path, version.Format, OldestFormat)
-	case err != nil || json.Unmarshal(data, id) != nil || id.Cluster == "" || id.Node == 0 || id.Format > 1 && id.Checksum == "":
+	case err != nil || json.Unmarshal(data, id) != nil || id.Cluster == "" || id.Node == 0 || id.Checksum == "":
 		return damaged
 	}
 	d.Identity = id

@@ -59,8 +59,6 @@ func TestEveryFlippedBitOfTheIdentityIsNoticed(t *testing.T) {
 		}
 		whole[bit/8] ^= 1 << (bit % 8)
 	}
-	ok(t, os.WriteFile(d.Path+"/identity.json", []byte(`{"Format": 1, "Cluster": "c", "Node": 7}`), 0o600))
-	ok(t, d.readIdentity())
 }
 
 func TestOneProcessAtATime(t *testing.T) {

@@ -29,9 +29,10 @@ const (
 
 // The versions of the node protocol that this binary speaks. A release that changes the protocol raises
 // the first and still speaks the one before, so that a cluster can be upgraded a node at a time.
+// A test in package house fails when an encoding changes, and says what to do.
 const (
-	NewestProtocol = 1
-	OldestProtocol = 1
+	NewestProtocol = 2
+	OldestProtocol = 2
 )
 
 type hello struct {
