@@ -206,3 +206,14 @@ from the range, so released nobody, and the new one was wiped before the followe
 
 Found by reading. `BEGIN; TRUNCATE t` takes the catalog's lock, and a role that left the transaction open kept it, even from its own REVOKE. **Fix.** Only a superuser
 keeps that lock beyond one statement. **Test.** `TestARoleThatMayTruncateCannotKeepTheCatalogLocked`.
+
+## Stored constraints and views lost their brackets
+
+**Symptom.** Found by comparing with PostgreSQL: a column generated as `(a OR b) IS NULL` held the values of `a OR b IS NULL`. CHECKs, partial indexes, views and their dumps could change
+likewise. **Cause.** The catalog keeps them as text, and the parser library's way back from a tree leaves out brackets that matter. **Fix.** `parse.Text` parses its own text again, brackets every
+operand if the tree differs, and refuses if it still does. Definitions stored before this keep the wrong text. **Test.** `sqltest/testdata/definitions.sql`.
+
+## A time in a definition was read in each session's zone
+
+**Symptom.** With `CREATE UNIQUE INDEX ... WHERE at >= '2021-01-01'`, a session in Tokyo indexed other rows than one in UTC, so the index stopped matching its table. CHECKs, defaults and views shifted
+too. **Cause.** The literal was stored as written. **Fix.** `plan.Respelling` writes it with its offset when the definition is made. **Test.** The same script.

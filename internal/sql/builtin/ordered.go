@@ -1,7 +1,9 @@
 package builtin
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -32,19 +34,20 @@ type picker func(sorted []value, fraction float64) (value, error)
 func orderedSet(name string, args []*types.Type, pick picker) {
 	start := func() Accumulator { return &sortedSet{pick: pick} }
 	declare(name, Func{Args: args, Result: args[len(args)-1], Aggregate: start, WithinGroup: true}).grows()
+	if len(args) > 1 { // and for several fractions at once
+		declare(name, Func{Args: of(types.Float8.Array(), args[1]), Result: cmp.Or(args[1].Array(), types.AnyArray), Aggregate: start, WithinGroup: true}).grows()
+	}
 }
 
 type sortedSet struct {
 	sorted   []value
-	fraction float64
+	fraction value // or an array of them
 	pick     picker
 }
 
 func (s *sortedSet) Add(_ *env, a []value) error {
 	if len(a) > 1 {
-		if s.fraction = a[0].Float(); !(s.fraction >= 0 && s.fraction <= 1) {
-			return sqlerr.New(sqlerr.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", s.fraction)
-		}
+		s.fraction = a[0]
 	}
 	s.sorted = append(s.sorted, a[len(a)-1])
 	return nil
@@ -54,7 +57,22 @@ func (s *sortedSet) Result() (value, error) {
 	if len(s.sorted) == 0 {
 		return null, nil
 	}
-	return s.pick(s.sorted, s.fraction)
+	return s.at(s.fraction)
+}
+
+func (s *sortedSet) at(fraction value) (_ value, err error) {
+	if f := fraction.Float(); !(f >= 0 && f <= 1) {
+		return null, sqlerr.New(sqlerr.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", f)
+	} else if fraction.Kind() != types.KindList {
+		return s.pick(s.sorted, f)
+	}
+	values := slices.Clone(fraction.List())
+	for i := 0; i < len(values) && err == nil; i++ {
+		if !values[i].IsNull() {
+			values[i], err = s.at(values[i])
+		}
+	}
+	return types.NewList(values), err
 }
 
 // mode returns the first value of the first of the longest runs.

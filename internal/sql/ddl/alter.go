@@ -221,7 +221,11 @@ func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.Column
 	if c.Identity != 0 {
 		d.setSequence(c.Sequence, nil, identityType(to))
 	}
-	t := d.table(old.ID)
+	t := d.edit(old.ID, func(t *catalog.Table) { // a literal beside the column may now be of another type
+		for _, e := range expressions(t) {
+			*e.text = exprText(d.settled(d.table(t.ID), parseExpr(*e.text), e.as), "", "")
+		}
+	})
 	if _, err := plan.Default(d.Scope(), t, t.Column(c.ID)); err != nil {
 		fail(sqlerr.DatatypeMismatch, "default for column %q cannot be cast automatically to type %s", c.Name, to.Plain())
 	}
@@ -233,7 +237,10 @@ func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.Column
 	inPlace := widens(c.Type, to) && (using == nil || using.GetColumnRef() != nil && plan.ColumnName(using) == c.Name) &&
 		!slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return slices.Contains(x.Uses, c.ID) && slices.Contains(keyColumns(x), 0) })
 	if !inPlace {
-		d.rewrite(old, map[row.Column]*pg.Node{c.ID: def.RawDefault})
+		if using = def.RawDefault; using != nil {
+			using = d.settled(old, using, to)
+		}
+		d.rewrite(old, map[row.Column]*pg.Node{c.ID: using})
 	}
 	for _, ref := range d.linksOf(d.table(old.ID), c.ID) {
 		child, parent := d.table(ref.Child.ID), d.table(ref.Key.Parent)

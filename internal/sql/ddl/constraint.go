@@ -64,12 +64,13 @@ func (d *change) constraintName(t *catalog.Table, given string, columns []string
 
 func (d *change) addCheck(table catalog.ID, c *pg.Constraint, notValid bool) catalog.ID {
 	t := d.table(table)
-	def := &catalog.Check{Uses: must(plan.Define(d.Scope(), t, c.RawExpr, "check constraint", types.Bool)).Uses, NotValid: notValid}
+	condition := d.settled(t, c.RawExpr, nil)
+	def := &catalog.Check{Uses: must(plan.Define(d.Scope(), t, condition, "check constraint", types.Bool)).Uses, NotValid: notValid}
 	var names []string
 	if len(def.Uses) == 1 {
 		names = []string{t.Column(def.Uses[0]).Name}
 	}
-	def.ID, def.Name, def.Expr = d.newID(), d.constraintName(t, c.Conname, names, "check"), exprText(c.RawExpr, "", "")
+	def.ID, def.Name, def.Expr = d.newID(), d.constraintName(t, c.Conname, names, "check"), exprText(condition, "", "")
 	d.edit(table, func(t *catalog.Table) { t.Checks = append(t.Checks, def) })
 	return def.ID
 }

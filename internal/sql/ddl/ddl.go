@@ -128,7 +128,11 @@ func handler(n *pg.Node) (run func(*change), tag string) {
 	case *pg.Node_AlterObjectSchemaStmt:
 		return func(d *change) { d.setSchema(n.AlterObjectSchemaStmt) }, "ALTER " + kindName(n.AlterObjectSchemaStmt.ObjectType)
 	case *pg.Node_RenameStmt:
-		return func(d *change) { d.rename(n.RenameStmt) }, "ALTER " + kindName(n.RenameStmt.RenameType)
+		kind := n.RenameStmt.RenameType
+		if n.RenameStmt.RelationType == pg.ObjectType_OBJECT_VIEW {
+			kind = pg.ObjectType_OBJECT_VIEW
+		}
+		return func(d *change) { d.rename(n.RenameStmt) }, "ALTER " + kindName(kind)
 	case *pg.Node_CommentStmt:
 		return func(d *change) { d.comment(n.CommentStmt) }, "COMMENT"
 	case *pg.Node_TruncateStmt:

@@ -36,7 +36,7 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 			// Text sorts by bytes anyway, which is what the pattern classes ask for.
 			refuse(class != "pg_catalog" && !strings.HasSuffix(class, "_pattern_ops") || elem.Opclassopts != nil, "the operator class "+class)
 		}
-		e := cmp.Or(elem.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(elem.Name)}, -1))
+		e := d.settled(t, cmp.Or(elem.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(elem.Name)}, -1)), nil)
 		defined := immutable(must(plan.Define(d.Scope(), t, e, "index expression", nil)), "index expression")
 		if !defined.Type.Comparable() || defined.Type.Category == types.CategoryPseudo {
 			fail(sqlerr.UndefinedObject, "data type %s has no default operator class for access method \"btree\"", defined.Type.Plain())
@@ -55,8 +55,9 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 		words, index.Include = appendWord(words, n.GetIndexElem().Name), append(index.Include, columnIDs(t, []string{n.GetIndexElem().Name}, "")...)
 	}
 	if s.WhereClause != nil {
-		defined := immutable(must(plan.Define(d.Scope(), t, s.WhereClause, "index predicate", types.Bool)), "index predicate")
-		index.Where, index.Uses = exprText(s.WhereClause, "", ""), append(index.Uses, defined.Uses...)
+		where := d.settled(t, s.WhereClause, nil)
+		defined := immutable(must(plan.Define(d.Scope(), t, where, "index predicate", types.Bool)), "index predicate")
+		index.Where, index.Uses = exprText(where, "", ""), append(index.Uses, defined.Uses...)
 	}
 	index.Uses = slices.Compact(sorted(index.Uses))
 	return index, words

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
@@ -16,7 +17,9 @@ import (
 
 func (d *change) createView(s *pg.ViewStmt) {
 	refuse(s.Options != nil || s.WithCheckOption > pg.ViewCheckOption_NO_CHECK_OPTION, "a view with options")
-	def := &catalog.ViewDef{Query: statementText(s.Query), Path: d.Scope().Path}
+	query := proto.CloneOf(s.Query)
+	check(plan.Respelling{From: d.Scope(), To: d.Scope(), Env: d.Env()}.View(nil, query))
+	def := &catalog.ViewDef{Query: statementText(query), Path: d.Scope().Path}
 	columns, sources, err := plan.DefineView(d.Scope(), def.Query)
 	check(err)
 	def.Sources = sources
@@ -124,8 +127,9 @@ func (d *change) alterEnum(s *pg.AlterEnumStmt) {
 		return
 	}
 	if s.OldVal != "" {
+		before := d.Scope()
 		d.editEnum(enum, func(e *catalog.Enum) { e.Labels[existing(s.OldVal)].Name = s.NewVal })
-		d.refuseBreaking()
+		d.followRenames(before)
 		return
 	}
 	at := len(enum.Labels)

@@ -9,6 +9,7 @@ import (
 )
 
 func (d *change) rename(s *pg.RenameStmt) {
+	before := d.Scope()
 	switch s.RenameType {
 	case pg.ObjectType_OBJECT_SCHEMA:
 		schema := *d.schema(s.Subname)
@@ -30,13 +31,13 @@ func (d *change) rename(s *pg.RenameStmt) {
 		if t == nil {
 			return
 		}
-		if d.edit(t.ID, func(t *catalog.Table) { d.renameIn(t, index, s) }); t.Kind != catalog.Sequence {
+		if d.edit(t.ID, func(t *catalog.Table) { d.renameIn(t, index, s) }); s.RenameType == pg.ObjectType_OBJECT_COLUMN {
 			return
 		}
 	default:
 		refuse(true, "renaming a "+kindName(s.RenameType))
 	}
-	d.refuseBreaking()
+	d.followRenames(before)
 }
 
 func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameStmt) {
@@ -48,8 +49,8 @@ func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameSt
 			fail(sqlerr.DuplicateColumn, "column %q of relation %q already exists", s.Newname, t.Name)
 		}
 		columnOf(t, s.Subname).Name = s.Newname
-		for _, text := range expressions(t) {
-			*text = exprText(parseExpr(*text), s.Subname, s.Newname)
+		for _, e := range expressions(t) {
+			*e.text = exprText(parseExpr(*e.text), s.Subname, s.Newname)
 		}
 	case s.RenameType == pg.ObjectType_OBJECT_TABCONSTRAINT:
 		switch c, key, index := constraintNamed(t, s.Subname); {
@@ -71,8 +72,18 @@ func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameSt
 	}
 }
 
-// setSchema moves a relation, with its indexes and its own sequences.
+// setSchema moves a type, or a relation, with its indexes and its own sequences.
 func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
+	before := d.Scope()
+	if s.ObjectType == pg.ObjectType_OBJECT_TYPE {
+		enum, schema := d.enum(plan.Strings(s.Object.GetList().Items), false), d.schema(s.Newschema)
+		if schema.ID != enum.Parent {
+			d.vacantType(schema.ID, enum.Name)
+			d.editEnum(enum, func(e *catalog.Enum) { e.Parent = schema.ID })
+			d.followRenames(before)
+		}
+		return
+	}
 	refuse(s.Relation == nil, "SET SCHEMA for a "+kindName(s.ObjectType))
 	moved, index := d.relation(namesOf(s.Relation), s.MissingOk)
 	schema := d.schema(s.Newschema)
@@ -90,7 +101,7 @@ func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 			d.edit(t.ID, func(t *catalog.Table) { t.Parent = schema.ID })
 		}
 	}
-	d.refuseBreaking()
+	d.followRenames(before)
 }
 
 func (d *change) comment(s *pg.CommentStmt) {

@@ -157,6 +157,7 @@ func (d *change) columnClauses(table catalog.ID, def *pg.ColumnDef) (constraints
 		case pg.ConstrType_CONSTR_GENERATED:
 			giveValue()
 			t := d.table(table)
+			c.RawExpr = d.settled(t, c.RawExpr, columnOf(t, name).Type)
 			immutable(must(plan.Define(d.Scope(), t, c.RawExpr, "column generation expression", columnOf(t, name).Type)), "generation expression")
 			d.editColumn(table, name, func(column *catalog.Column) { column.Generated = exprText(c.RawExpr, "", "") })
 		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
@@ -208,6 +209,7 @@ func (d *change) setDefault(table catalog.ID, name string, n *pg.Node) {
 	text, sequence := "", catalog.ID(0)
 	if t := d.table(table); n != nil && !n.GetAConst().GetIsnull() {
 		if sequence = d.sequenceIn(n); sequence == 0 {
+			n = d.settled(t, n, columnOf(t, name).Type)
 			must(plan.Define(d.Scope(), t, n, "DEFAULT expression", columnOf(t, name).Type))
 			text = exprText(n, "", "")
 		}

@@ -1,80 +1,72 @@
 package ddl
 
 import (
-	"strings"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
 )
 
 // The catalog keeps expressions as SQL text. This file goes between that and syntax trees.
 
-func statementText(n *pg.Node) string {
-	tree := must(pg.Parse("")) // for its version
-	tree.Stmts = []*pg.RawStmt{{Stmt: n}}
-	return must(pg.Deparse(tree))
-}
+func statementText(n *pg.Node) string { return must(parse.Text(n)) }
 
 // exprText returns the text of an expression over one table, with column from called to, and no qualifiers.
 func exprText(n *pg.Node, from, to string) string {
 	n = proto.CloneOf(n)
-	eachColumnRef(n.ProtoReflect(), func(ref *pg.ColumnRef) {
+	parse.Each(n, func(ref *pg.ColumnRef) {
 		if name := ref.Fields[len(ref.Fields)-1].GetString_(); name != nil {
 			if ref.Fields = ref.Fields[len(ref.Fields)-1:]; name.Sval == from {
 				name.Sval = to
 			}
 		}
 	})
-	query := &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(n, 0)}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
-	return strings.TrimPrefix(statementText(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}), "SELECT ")
+	return must(parse.ExprText(n))
 }
 
 func parseExpr(sql string) *pg.Node {
 	return parseOne("SELECT " + sql).GetSelectStmt().TargetList[0].GetResTarget().Val
 }
 
-func eachColumnRef(m protoreflect.Message, visit func(*pg.ColumnRef)) {
-	if ref, ok := m.Interface().(*pg.ColumnRef); ok {
-		visit(ref)
-		return
-	}
-	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
-		switch {
-		case field.Message() == nil:
-		case field.IsList():
-			for i := range v.List().Len() {
-				eachColumnRef(v.List().Get(i).Message(), visit)
-			}
-		default:
-			eachColumnRef(v.Message(), visit)
-		}
-		return true
-	})
+// settled returns a copy of an expression that the user has written, spelled so that it will mean the same in a
+// table's definition. One that makes no sense is left for plan.Define to explain.
+func (d *change) settled(t *catalog.Table, n *pg.Node, as *types.Type) *pg.Node {
+	from, to := d.Scope(), plan.TableScope(d.Scope(), t)
+	from.Path = slices.Concat(from.Path, to.Path)
+	n = proto.CloneOf(n)
+	plan.Respelling{From: from, To: to, Env: d.Env()}.Expr(t, n, as)
+	return n
 }
 
-// expressions returns the places in a table's definition that hold an expression over its columns.
-func expressions(t *catalog.Table) (list []*string) {
-	add := func(text *string) {
+// expression is a place in a table's definition that holds an expression over its columns.
+type expression struct {
+	text *string
+	as   *types.Type // of the column that it gives a value
+}
+
+func expressions(t *catalog.Table) (list []expression) {
+	add := func(text *string, as *types.Type) {
 		if *text != "" {
-			list = append(list, text)
+			list = append(list, expression{text, as})
 		}
 	}
 	for _, c := range t.Columns {
-		add(&c.Default)
-		add(&c.Generated)
+		add(&c.Default, c.Type)
+		add(&c.Generated, c.Type)
 	}
 	for _, c := range t.Checks {
-		add(&c.Expr)
+		add(&c.Expr, nil)
 	}
 	for _, index := range t.Indexes {
-		add(&index.Where)
+		add(&index.Where, nil)
 		for i := range index.Keys {
-			add(&index.Keys[i].Expr)
+			add(&index.Keys[i].Expr, nil)
 		}
 	}
 	return list
@@ -89,8 +81,8 @@ func (d *change) broken() (*catalog.Table, error) {
 				return t, err
 			}
 		}
-		for _, text := range expressions(t) {
-			if _, err := plan.Define(d.Scope(), t, parseExpr(*text), "a definition", nil); err != nil {
+		for _, e := range expressions(t) {
+			if _, err := plan.Define(d.Scope(), t, parseExpr(*e.text), "a definition", nil); err != nil {
 				return t, err
 			}
 		}
@@ -98,9 +90,41 @@ func (d *change) broken() (*catalog.Table, error) {
 	return nil, nil
 }
 
-// refuseBreaking fails if a renaming has broken something.
-func (d *change) refuseBreaking() {
+// followRenames makes all definitions mean what they did before something was renamed or moved.
+func (d *change) followRenames(before catalog.Scope) {
+	for _, t := range d.tables() {
+		old := catalog.Get[*catalog.Table](before.Snapshot, t.ID)
+		if t.View != nil {
+			d.respellView(before, old)
+		}
+		r := plan.Respelling{From: plan.TableScope(before, old), To: plan.TableScope(d.Scope(), t)}
+		for i, e := range expressions(old) {
+			n := parseExpr(*e.text)
+			if check(r.Expr(old, n, e.as)); !parse.Same(n, parseExpr(*e.text)) {
+				d.edit(t.ID, func(t *catalog.Table) { *expressions(t)[i].text = exprText(n, "", "") })
+			}
+		}
+	}
 	if t, err := d.broken(); t != nil {
 		check(sqlerr.Unsupported("renaming what the definition of %q spells out", t.Name).WithDetail("It would fail with: %s", sqlerr.From(err).Message))
 	}
+}
+
+func (d *change) respellView(before catalog.Scope, old *catalog.Table) {
+	r, query := plan.Respelling{From: before, To: d.Scope()}, parseOne(old.View.Query)
+	r.From.Path, r.To.Path = old.View.Path, old.View.Path
+	if check(r.View(old.View, query)); parse.Same(query, parseOne(old.View.Query)) {
+		return
+	}
+	locations := func(n *pg.Node) (list []int32) {
+		parse.Each(n, func(name *pg.RangeVar) { list = append(list, name.Location) })
+		return list
+	}
+	d.edit(old.ID, func(t *catalog.Table) {
+		t.View.Query = statementText(query)
+		was, now := locations(query), locations(parseOne(t.View.Query))
+		for i, source := range t.View.Sources {
+			t.View.Sources[i].Location = now[slices.Index(was, source.Location)]
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
+	"regionfast/internal/sql/types/datetime"
 )
 
 // Window adds to each row the results of the window functions that share one window.
@@ -118,7 +119,8 @@ func (b FrameBound) check(c *Context) error {
 		return err
 	case v.IsNull():
 		return sqlerr.New(sqlerr.NullValueNotAllowed, "frame offset must not be null")
-	case v.Int() < 0 && v.Kind() == types.KindInt, v.Kind() == types.KindFloat && v.Float() < 0, v.Kind() == types.KindNumeric && v.Numeric().Negative:
+	case v.Int() < 0 && v.Kind() == types.KindInt, v.Kind() == types.KindFloat && v.Float() < 0, v.Kind() == types.KindNumeric && v.Numeric().Negative,
+		v.Kind() == types.KindInterval && types.Compare(v, types.NewInterval(datetime.Interval{})) < 0:
 		return sqlerr.New(sqlerr.InvalidPrecedingOrFollowingSize, "frame offset must not be negative")
 	}
 	return nil

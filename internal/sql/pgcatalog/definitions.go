@@ -7,14 +7,12 @@ import (
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"regionfast/internal/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/types"
 )
 
@@ -57,11 +55,21 @@ func expression(text string) *pg_query.Node {
 	return statements[0].Node.GetSelectStmt().TargetList[0].GetResTarget().Val
 }
 
-func (s scope) defaultExpression(c *catalog.Column) string {
+// spelled returns an expression of a table's definition as it must be written under this search path.
+func (s scope) spelled(t *catalog.Table, text string) string {
+	n := expression(text)
+	if n == nil || (plan.Respelling{From: plan.TableScope(s.Scope, t), To: s.Scope}).Expr(t, n, nil) != nil || parse.Same(n, expression(text)) {
+		return text
+	}
+	respelled, _ := parse.ExprText(n)
+	return cmp.Or(respelled, text)
+}
+
+func (s scope) defaultExpression(t *catalog.Table, c *catalog.Column) string {
 	if c.Sequence != 0 {
 		return "nextval(" + quoteLiteral(s.shortName(s.table(c.Sequence))) + "::regclass)"
 	}
-	text := cmp.Or(c.Generated, c.Default)
+	text := s.spelled(t, cmp.Or(c.Generated, c.Default))
 	e := expression(text)
 	literal := e.GetAConst()
 	if cast := e.GetTypeCast(); cast != nil && c.Type.Category == types.CategoryEnum {
@@ -88,14 +96,14 @@ func withoutBrackets(text string) string {
 	return text
 }
 
-func indexKey(t *catalog.Table, key catalog.IndexKey) string {
+func (s scope) indexKey(t *catalog.Table, key catalog.IndexKey) string {
 	switch {
 	case key.Expr == "":
 		return quote(t.Column(key.Column).Name)
 	case expression(key.Expr).GetFuncCall() != nil:
-		return key.Expr
+		return s.spelled(t, key.Expr)
 	}
-	return "(" + key.Expr + ")"
+	return "(" + s.spelled(t, key.Expr) + ")"
 }
 
 func includeClause(t *catalog.Table, x *catalog.Index) string {
@@ -105,7 +113,7 @@ func includeClause(t *catalog.Table, x *catalog.Index) string {
 func (s scope) indexDefinition(t *catalog.Table, x *catalog.Index, pretty bool) string {
 	var keys []string
 	for _, key := range x.Keys {
-		text := indexKey(t, key) + choose(key.Order.Descending, " DESC", "")
+		text := s.indexKey(t, key) + choose(key.Order.Descending, " DESC", "")
 		if key.Order.NullsFirst != key.Order.Descending {
 			text += choose(key.Order.NullsFirst, " NULLS FIRST", " NULLS LAST")
 		}
@@ -114,8 +122,8 @@ func (s scope) indexDefinition(t *catalog.Table, x *catalog.Index, pretty bool) 
 	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING btree (%s)", choose(x.Unique, "UNIQUE ", ""), quote(x.Name),
 		choose(pretty, s.shortName(t), s.fullName(t)), strings.Join(keys, ", "))
 	text += includeClause(t, x) + choose(x.NullsNotDistinct, " NULLS NOT DISTINCT", "")
-	if x.Where != "" {
-		text += " WHERE " + choose(pretty || expression(x.Where).GetColumnRef() != nil, x.Where, "("+x.Where+")")
+	if where := s.spelled(t, x.Where); where != "" {
+		text += " WHERE " + choose(pretty || expression(where).GetColumnRef() != nil, where, "("+where+")")
 	}
 	return text
 }
@@ -130,7 +138,8 @@ func (s scope) constraintDefinition(c constraint, pretty bool) string {
 		return choose(c.kind == "p", "PRIMARY KEY ", "UNIQUE ") + choose(c.index.NullsNotDistinct, "NULLS NOT DISTINCT ", "") +
 			columnList(c.table, c.columns) + includeClause(c.table, c.index)
 	case c.check != nil:
-		return "CHECK (" + choose(pretty, c.check.Expr, "("+c.check.Expr+")") + ")" + choose(c.check.NotValid, " NOT VALID", "")
+		text := s.spelled(c.table, c.check.Expr)
+		return "CHECK (" + choose(pretty, text, "("+text+")") + ")" + choose(c.check.NotValid, " NOT VALID", "")
 	}
 	k, parent := c.foreign, s.table(c.foreign.Parent)
 	return "FOREIGN KEY " + columnList(c.table, k.Columns) + " REFERENCES " + s.shortName(parent) + columnList(parent, k.ParentColumns) +
@@ -148,14 +157,10 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 	if err != nil {
 		return view.View.Query + ";"
 	}
-	protorange.Range(tree.ProtoReflect(), func(path protopath.Values) error {
-		if m, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
-			if mention, ok := m.Interface().(*pg_query.RangeVar); ok {
-				s.rename(mention, view.View.Sources)
-			}
-		}
-		return nil
-	})
+	r := plan.Respelling{From: s.Scope, To: s.Scope}
+	r.From.Path = view.View.Path
+	r.View(view.View, tree.Stmts[0].Stmt)
+	parse.Each(tree, func(mention *pg_query.RangeVar) { s.rename(mention, view.View.Sources) })
 	query := tree.Stmts[0].Stmt.GetSelectStmt()
 	for query.Larg != nil {
 		query = query.Larg
@@ -170,7 +175,7 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 			target.Name = view.Columns[i].Name
 		}
 	}
-	text, err := pg_query.Deparse(tree)
+	text, err := parse.Text(tree.Stmts[0].Stmt)
 	return " " + choose(err == nil, text, view.View.Query) + ";"
 }
 

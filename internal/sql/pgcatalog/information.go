@@ -52,7 +52,7 @@ func columns(s scope, add func(fields)) {
 				"is_self_referencing": "NO", "is_identity": yesNo(c.Identity != 0), "identity_cycle": "NO",
 				"is_generated": choose(c.Generated != "", "ALWAYS", "NEVER"), "is_updatable": yesNo(t.Kind == catalog.Stored)})
 			if hasDefault(c) {
-				f[choose(c.Generated != "", "generation_expression", "column_default")] = s.defaultExpression(c)
+				f[choose(c.Generated != "", "generation_expression", "column_default")] = s.defaultExpression(t, c)
 			}
 			if c.Identity != 0 {
 				q := s.table(c.Sequence).Sequence

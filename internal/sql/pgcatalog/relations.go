@@ -133,7 +133,7 @@ func pgAttrdef(s scope, add func(fields)) {
 	for _, t := range s.relations(catalog.Stored) {
 		for _, c := range t.Columns {
 			if hasDefault(c) {
-				add(fields{"oid": derivedOID(t.ID, int(c.ID)), "adrelid": t.ID, "adnum": c.ID, "adbin": s.defaultExpression(c)})
+				add(fields{"oid": derivedOID(t.ID, int(c.ID)), "adrelid": t.ID, "adnum": c.ID, "adbin": s.defaultExpression(t, c)})
 			}
 		}
 	}

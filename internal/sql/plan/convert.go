@@ -53,9 +53,10 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 	if checked == types.Interval { // whose modifier says what a bare number means
 		checked = to
 	}
-	_, err := checked.Parse(b.env, e.Value.Str())
+	v, err := checked.Parse(b.env, e.Value.Str())
 	if !e.Value.IsNull() {
 		b.check(location, err)
+		b.spellLiteral(e, checked, v)
 	}
 	if cast.Stable && !e.Value.IsNull() {
 		return &expr{Op: exec.Once, Slot: slot(b.newCache()), Type: to, Args: []*expr{converted}}
@@ -188,6 +189,7 @@ func (b *builder) typeName(n *pg.TypeName) (t *types.Type) {
 			b.fail(n.Location, sqlerr.UndefinedObject, "type %q does not exist", catalog.Qualified(schema, name))
 		}
 		t = enum.Type
+		b.spellName(&n.Names, enum.ID, typeNamed)
 	}
 	if n.Typmods != nil {
 		var modifiers []int32

@@ -134,7 +134,7 @@ func (b *builder) recursive(def *pg.CommonTableExpr, s *pg.SelectStmt, in *scope
 		b.refuse(s.SortClause != nil || s.LimitCount != nil || s.LimitOffset != nil || s.LockingClause != nil, "ORDER BY, LIMIT or FOR UPDATE in a recursive query")
 		q := b.alignSides("UNION", seed, step)
 		for i, c := range q.outputs {
-			if was := work.columns[i].typ; !c.typ.Is(was) {
+			if was := work.columns[i].typ; !c.typ.Is(was) || c.typ.Mod != was.Mod {
 				b.fail(def.Location, sqlerr.DatatypeMismatch, "recursive query %q column %d has type %s in non-recursive term but type %s overall", def.Ctename, i+1, was, c.typ)
 			}
 		}

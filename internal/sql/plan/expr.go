@@ -131,7 +131,11 @@ func (s site) literal(c *pg.A_Const) *expr {
 	case *pg.A_Const_Boolval:
 		return constant(types.Bool, types.NewBool(v.Boolval.Boolval))
 	case *pg.A_Const_Sval:
-		return constant(types.Unknown, types.NewString(v.Sval.Sval))
+		e := constant(types.Unknown, types.NewString(v.Sval.Sval))
+		if s.speller != nil {
+			s.speller.literals[e] = v.Sval
+		}
+		return e
 	}
 	s.refuse(!c.Isnull, "a bit string")
 	return constant(types.Unknown, types.Null)

@@ -147,7 +147,7 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 		return s.jsonRecords(f)
 	}
 	expand := &exec.Expand{Input: exec.OneEmptyRow}
-	r := new(relation)
+	r, spread := new(relation), &exec.Project{Input: expand} // which takes records apart
 	for _, function := range f.Functions {
 		parts := function.GetList().Items
 		b.refuse(parts[1].GetList() != nil, "a column definition list")
@@ -158,6 +158,14 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 			fields := []types.Field{{Name: name, Type: call.Type}}
 			if call.Op == exec.Call && len(call.Func.Columns) > 0 {
 				fields = call.Func.Columns
+			} else if call.Type.Fields != nil {
+				record := slotExpr(b.newSlot(), call.Type)
+				expand.Calls = append(expand.Calls, exec.SetCall{Call: call, Slots: []slot{record.Slot}})
+				for i, field := range call.Type.Fields {
+					c := b.projected(spread, fieldOf(record, i))
+					c.name, r.columns = field.Name, append(r.columns, c)
+				}
+				continue
 			} else if f.Alias != nil && len(f.Functions) == 1 && len(calls) == 1 {
 				fields[0].Name = f.Alias.Aliasname
 			}
@@ -168,10 +176,13 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 			}
 		}
 	}
-	r.scalar = len(r.columns) == 1 && !f.Ordinality
+	r.scalar = len(r.columns) == 1 && !f.Ordinality && spread.Exprs == nil
 	if f.Ordinality {
 		expand.Ordinality = b.newSlot()
 		r.columns = append(r.columns, &column{name: "ordinality", typ: types.Int8, slot: expand.Ordinality})
+	}
+	if spread.Exprs != nil {
+		return itemOf(spread, b.alias(r, f.Alias))
 	}
 	return itemOf(expand, b.alias(r, f.Alias))
 }

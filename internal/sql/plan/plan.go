@@ -58,6 +58,7 @@ type builder struct {
 	view      *catalog.ViewDef // whose query is being bound
 	viewDepth int
 	sources   []catalog.ViewSource // the relations that the statement itself names
+	speller   *speller
 }
 
 type failure struct{ err error }

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -114,6 +115,7 @@ func (b *builder) limit(s *pg.SelectStmt, input node, keys []exec.SortKey, outer
 type target struct {
 	name   string
 	expr   *expr
+	syntax *pg.Node
 	source *column // if it is a plain column
 	hidden bool    // it is only for sorting or grouping
 	column *column // once it has a slot
@@ -215,7 +217,7 @@ func (s *selection) targetList(list []*pg.Node) {
 			}
 		default:
 			name, _ := columnName(res.Val)
-			t := &target{name: cmp.Or(res.Name, name), expr: s.expr(res.Val)}
+			t := &target{name: cmp.Or(res.Name, name), expr: s.expr(res.Val), syntax: res.Val}
 			if ref != nil {
 				t.source = s.findColumn(ref)
 			}
@@ -284,10 +286,12 @@ func (s *selection) find(n *pg.Node, in site, operator string) (found *target) {
 		return s.targets[c.GetIval().Ival-1]
 	}
 	e := in.expr(n)
-	if i := slices.IndexFunc(s.targets, func(t *target) bool { return equal(t.expr, e) }); i >= 0 {
+	if i := slices.IndexFunc(s.targets, func(t *target) bool {
+		return equal(t.expr, e) || t.syntax != nil && hasSubquery(e) && hasSubquery(t.expr) && parse.Same(t.syntax, n)
+	}); i >= 0 {
 		return s.targets[i]
 	}
-	s.targets = append(s.targets, &target{expr: e, hidden: true})
+	s.targets = append(s.targets, &target{expr: e, syntax: n, hidden: true})
 	return s.targets[len(s.targets)-1]
 }
 

@@ -3,6 +3,7 @@ package plan
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/exec"
@@ -166,6 +167,10 @@ func equalUnder(a, b *expr, bound [][2]slot) bool {
 		return a.Slot == b.Slot
 	case exec.Const:
 		return a.Type.Is(b.Type) && a.Value.Kind() == b.Value.Kind() && (a.Value.IsNull() || sameText(a, b))
+	case exec.Once:
+		if sameEverywhere(a, b) {
+			return true
+		}
 	case exec.Let, exec.Any:
 		bound = append(slices.Clip(bound), [2]slot{a.Slot, b.Slot})
 	case exec.Call:
@@ -175,6 +180,21 @@ func equalUnder(a, b *expr, bound [][2]slot) bool {
 	}
 	return a.Type.Is(b.Type) && a.Type.Mod == b.Type.Mod &&
 		slices.EqualFunc(a.Args, b.Args, func(x, y *expr) bool { return equalUnder(x, y, bound) })
+}
+
+// sameEverywhere reports whether two literals of dates or times are equal whenever and wherever they are read.
+func sameEverywhere(a, b *expr) bool {
+	if a.Type != b.Type || a.Type.Category != types.CategoryDateTime {
+		return false
+	}
+	for _, env := range []*types.Env{{}, {Zone: time.FixedZone("", 4321), TxnTime: time.Unix(1e9, 0)}} {
+		x, errX := a.Args[0].Eval(&exec.Context{Env: env})
+		y, errY := b.Args[0].Eval(&exec.Context{Env: env})
+		if errX != nil || errY != nil || types.Compare(x, y) != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func sameText(a, b *expr) bool {

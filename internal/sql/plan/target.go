@@ -34,7 +34,7 @@ func (b *builder) definedExpr(table *catalog.Table, slots []slot, n *pg.Node, cl
 	if slots != nil {
 		s.scope, s.allow = b.scopeOf(s.scope, b.tableRelation(table, slots)), noSubqueries
 	}
-	b.Scope.Path, b.Text = []string{catalog.Get[*catalog.Schema](b.Scope.Snapshot, table.Parent).Name, "public"}, ""
+	b.Scope, b.Text = TableScope(b.Scope, table), ""
 	b.env.Names = b.Scope
 	return s.expr(n)
 }

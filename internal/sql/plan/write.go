@@ -243,15 +243,31 @@ func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, name *pg.Range
 		keys = append(keys, s.expr(cmp.Or(elem.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(elem.Name)}, infer.Location))))
 	}
 	if infer.WhereClause != nil {
-		where = conjuncts(s.condition(infer.WhereClause, "WHERE"))
+		where = conjuncts(timeless(s.condition(infer.WhereClause, "WHERE")))
 	}
 	all = slices.DeleteFunc(all, func(x *exec.Index) bool {
-		return !includes(keys, x.Keys) || !includes(x.Keys, keys) || !includes(where, conjuncts(x.Where))
+		return !includes(keys, x.Keys) || !includes(x.Keys, keys) || !includes(where, conjuncts(timeless(x.Where)))
 	})
 	if len(all) == 0 {
 		b.fail(nowhere, sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
 	}
 	return all
+}
+
+// timeless blanks out an expression's timestamptz literals. A plan is shared between time zones, so it cannot
+// tell whether '2030-01-01' is the instant that an index has.
+func timeless(e *expr) *expr {
+	if e == nil {
+		return nil
+	} else if e.Op == exec.Once && e.Type.Is(types.Timestamptz) {
+		return constant(types.Timestamptz, types.Null)
+	}
+	copied := *e
+	copied.Args = nil
+	for _, arg := range e.Args {
+		copied.Args = append(copied.Args, timeless(arg))
+	}
+	return &copied
 }
 
 // includes reports whether each of some expressions is in a list.
@@ -282,6 +298,8 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*
 			set[i] = s.value(res.Val, table, c, 0)
 		case row != nil && len(row.Args) == int(multi.Ncolumns):
 			set[i] = s.value(row.Args[multi.Colno-1], table, c, 0)
+		case row != nil && len(row.Args) == 1 && isStar(row.Args[0].GetColumnRef()) && len(s.star(row.Args[0].GetColumnRef())) == int(multi.Ncolumns):
+			set[i] = s.assigned(s.star(row.Args[0].GetColumnRef())[multi.Colno-1].ref(), c, 0, res.Location)
 		case sub != nil && len(record.Type.Fields) == int(multi.Ncolumns):
 			set[i] = s.assigned(fieldOf(record, int(multi.Colno-1)), c, 0, res.Location)
 		default:

@@ -1,0 +1,111 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// The catalog keeps defaults, constraints, index expressions and views as text, and that text must mean one
+// thing for ever. But '2030-01-01' is another instant in each time zone, 'now' in each transaction, and a name
+// depends on the search path and on renames. So the text is bound where it is known to be right, and each such
+// part is spelled anew for where it will be read:
+//
+//	at >= '2030-01-01' AND kind <> 'fee'::kind   ->   at >= '2030-01-01 05:00:00+00' AND kind <> 'fee'::app.kind
+
+// Respelling says where a definition means the right thing, and where it is to mean the same.
+type Respelling struct {
+	From, To catalog.Scope
+	Env      *types.Env // for the time and the zone; may be nil
+}
+
+// speller changes a syntax tree once the whole of it has been bound.
+type speller struct {
+	Respelling
+	depth    int // of views, at which the tree is bound
+	literals map[*expr]*pg.String
+	edits    []func()
+}
+
+// TableScope returns the scope in which the expressions of a table's definition are read.
+func TableScope(in catalog.Scope, table *catalog.Table) catalog.Scope {
+	in.Path = []string{catalog.Get[*catalog.Schema](in.Snapshot, table.Parent).Name, "public"}
+	return in
+}
+
+// Expr respells in place an expression over a table, as From has that. Unless as is nil, it is assigned to that type.
+func (r Respelling) Expr(table *catalog.Table, n *pg.Node, as *types.Type) error {
+	return r.respell(0, func(b *builder) {
+		e := b.site(b.scopeOf(new(scope), b.tableRelation(table, b.newSlots(len(table.Columns)))), "this expression").expr(n)
+		if as != nil {
+			b.convert(e, as, types.Assignment, nowhere)
+		}
+	})
+}
+
+// View respells in place a view's query, but not the names of the relations in it.
+func (r Respelling) View(def *catalog.ViewDef, query *pg.Node) error {
+	return r.respell(1, func(b *builder) {
+		b.view = def
+		b.statement(query, &scope{nested: true})
+	})
+}
+
+func (r Respelling) respell(depth int, bind func(*builder)) error {
+	s := &speller{Respelling: r, depth: depth, literals: map[*expr]*pg.String{}}
+	_, err := build(Options{Scope: r.From}, func(b *builder) bool {
+		if b.speller, b.viewDepth = s, depth; r.Env != nil {
+			b.env.Zone, b.env.TxnTime = r.Env.Zone, r.Env.TxnTime
+		}
+		bind(b)
+		return true
+	})
+	for _, edit := range s.edits {
+		edit()
+	}
+	return err
+}
+
+func (b *builder) respelling() bool { return b.speller != nil && b.speller.depth == b.viewDepth }
+
+// spellLiteral notes that a quoted literal has been read as a value of a type.
+func (b *builder) spellLiteral(e *expr, t *types.Type, v types.Value) {
+	if !b.respelling() || b.speller.literals[e] == nil {
+		return
+	}
+	element, to := t, b.speller.To
+	if t.Elem != nil {
+		element = t.Elem
+	}
+	if element.Category == types.CategoryEnum {
+		t = to.Type(t.OID)
+	} else if element.Category != types.CategoryDateTime && element != types.RegClass && element != types.RegType {
+		return
+	}
+	text, literal := t.Format(&types.Env{Names: to}, v), b.speller.literals[e]
+	b.speller.edits = append(b.speller.edits, func() { literal.Sval = text })
+}
+
+// spellName notes that a name stands for an object. Find looks up a bare name, and returns 0 if nothing has it.
+func (b *builder) spellName(name *[]*pg.Node, id catalog.ID, find func(in catalog.Scope, name string) catalog.ID) {
+	if !b.respelling() {
+		return
+	}
+	to := b.speller.To
+	object := catalog.Get[catalog.Object](to.Snapshot, id).Header()
+	spelled := []*pg.Node{pg.MakeStrNode(object.Name)}
+	if find(to, object.Name) != id {
+		spelled = slices.Insert(spelled, 0, pg.MakeStrNode(catalog.Get[*catalog.Schema](to.Snapshot, object.Parent).Name))
+	}
+	b.speller.edits = append(b.speller.edits, func() { *name = spelled })
+}
+
+func typeNamed(in catalog.Scope, name string) catalog.ID {
+	if enum := in.FindEnum("", name); enum != nil && types.ByName(name) == nil {
+		return enum.ID
+	}
+	return 0
+}
