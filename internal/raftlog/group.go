@@ -147,6 +147,21 @@ func (g *Group) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	return w.entries, nil
 }
 
+// View is Entries, but spares the copy if it can. The slice must not be changed, and lasts until the group next is.
+func (g *Group) View(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
+	h := g.summary.held
+	if h == nil || len(h.cache) == 0 || lo < h.cache[0].Index || lo >= hi || hi > g.summary.last+1 {
+		return g.Entries(lo, hi, maxBytes)
+	}
+	entries := h.cache[lo-h.cache[0].Index : hi-h.cache[0].Index]
+	for i, size := 0, uint64(0); i < len(entries); i++ {
+		if size += uint64(len(entries[i].Data)) + entryOverhead; size > maxBytes && i > 0 {
+			return entries[:i], nil
+		}
+	}
+	return entries, nil
+}
+
 // Release lets the entries up to an index leave memory. They are read back if they are asked for.
 func (g *Group) Release(index uint64) {
 	h := g.summary.held

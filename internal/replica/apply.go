@@ -9,7 +9,7 @@ import (
 	"regionfast/internal/replica/state"
 )
 
-// applyAll applies committed entries, which this node's log has made durable.
+// applyAll applies committed entries, in order.
 func (r *replica) applyAll(m *raftpb.Message) {
 	for i := 0; i < len(m.Entries) && !r.gone; i++ {
 		if r.canApply(&m.Entries[i]) {
@@ -137,7 +137,9 @@ func (r *replica) describe(next *directory.Descriptor) {
 	}
 	r.Descriptor = next
 	r.shard.meet(next)
-	if r.lead != nil {
+	if self, _ := next.On(r.id.Node()); r.lead != nil && self.Role == directory.Learner {
+		r.lead.end()
+	} else if r.lead != nil {
 		r.lead.matchFollowers(true)
 		r.lead.leaseEnd = 0
 		r.lead.rename()

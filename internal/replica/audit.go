@@ -72,7 +72,7 @@ func (s *shard) auditNext() {
 		return
 	}
 	at := s.closing.closed
-	for _, attempt := range r.lead.attempts {
+	for _, attempt := range r.lead.attempts.All() {
 		if attempt.prepared != nil {
 			at = min(at, attempt.prepared.Time-1)
 		}
@@ -91,7 +91,7 @@ func (s *shard) auditNext() {
 
 func (r *replica) onAuditing(m *message) {
 	at := base.Timestamp(m.LogTerm)
-	for _, record := range r.Records {
+	for _, record := range r.Records.All() {
 		if record.Time <= at {
 			return
 		}

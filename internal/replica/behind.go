@@ -51,14 +51,8 @@ type lag struct {
 func (l *leader) hold(f *follower) {
 	if f.current = false; !f.held {
 		f.lag = lag{held: true}
-		l.raft.ReportUnreachable(uint64(f.id)) // it drops its list of appends in flight, and keeps no new one
+		f.rewind()
 	}
-}
-
-// holds reports whether Raft's appends to a replica are to be dropped.
-func (l *leader) holds(id directory.ReplicaID) bool {
-	f := l.follower(id)
-	return f != nil && f.held
 }
 
 func (l *leader) handBack(f *follower) {

@@ -289,7 +289,7 @@ func (r *replica) canAnswer(q *request) bool {
 		return false
 	}
 	span := q.Bounds()
-	for _, record := range r.Records {
+	for _, record := range r.Records.All() {
 		if record.Time <= q.Time && record.Bounds().Overlaps(span) {
 			return false
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -30,10 +29,7 @@ type attempt struct {
 }
 
 func (l *leader) addAttempt(id base.TxnID, a *attempt) *attempt {
-	if l.attempts == nil {
-		l.attempts = map[base.TxnID]*attempt{}
-	}
-	l.attempts[id] = a
+	l.attempts.Set(id, a)
 	return a
 }
 
@@ -47,8 +43,8 @@ func (a *attempt) wait(q *request) {
 // known answers a Prepare or an Inquire for an attempt that has been here before, and reports whether it had.
 // Only what is applied counts, since only that is sure to outlive this leader.
 func (l *leader) known(q *request) bool {
-	at, resolved := l.Outcomes[q.Txn]
-	a := l.attempts[q.Txn]
+	at, resolved := l.Outcomes.Lookup(q.Txn)
+	a := l.attempts.Get(q.Txn)
 	switch {
 	case resolved && at == 0:
 		l.shard.answer(q, rpc.Reply{Status: rpc.Busy})
@@ -73,7 +69,7 @@ func (l *leader) known(q *request) bool {
 
 // refuseForGood replicates that the attempt can never commit, and answers q after that.
 func (l *leader) refuseForGood(q *request) {
-	a := l.attempts[q.Txn]
+	a := l.attempts.Get(q.Txn)
 	if a == nil {
 		a = l.addAttempt(q.Txn, &attempt{})
 	}
@@ -120,10 +116,6 @@ func (l *leader) prepare(q *request) {
 	command := state.Command{Kind: state.Prepare, Record: record}
 	if l.changing == 0 && !l.Descriptor.Joint() && s.cluster.Node(q.from.Node).Region != s.cluster.Node(l.id.Node()).Region {
 		command.Tell, command.Request = q.from.Node, q.ID
-		if l.telling == nil {
-			l.telling = map[uint64]base.Timestamp{}
-		}
-		l.telling[l.last+1] = record.Time
 	}
 	l.propose(&command)
 }
@@ -159,8 +151,8 @@ func fills(it rpc.Item) bool {
 // resolve takes an outcome. A commit is acknowledged only once it is applied, because on that word the
 // other participants will forget it.
 func (l *leader) resolve(q *request) {
-	_, resolved := l.Outcomes[q.Txn]
-	a, recovered := l.attempts[q.Txn], q.Flags&rpc.Recovered != 0
+	_, resolved := l.Outcomes.Lookup(q.Txn)
+	a, recovered := l.attempts.Get(q.Txn), q.Flags&rpc.Recovered != 0
 	switch {
 	case q.Time == 0 && recovered && a != nil:
 		// Recovery takes "no record" for an abort, which is wrong if the transaction committed and was
@@ -220,20 +212,20 @@ func (l *leader) proposeFolded(p *locks.Prepared, at base.Timestamp, rows [][]by
 }
 
 func (l *leader) onPrepared(id base.TxnID) {
-	if a := l.attempts[id]; a != nil {
+	if a := l.attempts.Get(id); a != nil {
 		a.applied = true
 		l.serveWaiting(a)
 	}
 }
 
 func (l *leader) onResolved(id base.TxnID) {
-	a := l.attempts[id]
+	a := l.attempts.Take(id)
 	if a == nil {
 		return
 	}
-	if delete(l.attempts, id); a.prepared != nil {
+	if a.prepared != nil {
 		if !a.prepared.Decided() {
-			assert.That(l.Outcomes[id] == 0, "%v committed without the leader's knowing", id)
+			assert.That(l.Outcomes.Get(id) == 0, "%v committed without the leader's knowing", id)
 			l.table.Decide(a.prepared, 0, l.proposeFolded)
 		}
 		l.table.Remove(a.prepared)
@@ -254,37 +246,23 @@ func (l *leader) serveWaiting(a *attempt) {
 	}
 }
 
-func (l *leader) sortedAttempts() []*attempt {
-	var list []*attempt
-	for _, id := range slices.SortedFunc(maps.Keys(l.attempts), base.TxnID.Compare) {
-		list = append(list, l.attempts[id])
-	}
-	return list
-}
-
 // takeWaiting returns the requests that wait for the log.
 func (l *leader) takeWaiting() (waiting []*request) {
-	for _, a := range l.sortedAttempts() {
+	for _, a := range l.attempts.All() {
 		waiting, a.waiting = append(waiting, a.waiting...), nil
 	}
 	return waiting
 }
 
 func (l *leader) tendAttempts() {
-	if len(l.attempts) == 0 {
-		l.attempts, l.telling = nil, nil // an empty map keeps its memory
+	if l.attempts.Len() == 0 {
 		return
 	}
-	var abandoned []*state.Record
 	// The age is the record's own: counted from each new lease, it would never come while the lease kept moving.
 	now, _ := l.shard.cfg.Clock.Now()
-	for id, a := range l.attempts {
+	for id, a := range l.attempts.All() {
 		if a.applied && !a.resolving && (now.Earliest.Sub(a.prepared.Time) > abandonedAfter || !l.shard.running(id.Gateway)) {
-			abandoned = append(abandoned, a.prepared.Record)
+			l.shard.cfg.Abandoned(a.prepared.Record)
 		}
-	}
-	slices.SortFunc(abandoned, func(a, b *state.Record) int { return a.Txn.Compare(b.Txn) })
-	for _, record := range abandoned {
-		l.shard.cfg.Abandoned(record)
 	}
 }

@@ -128,7 +128,7 @@ func (st *Store) syncLog(ctx context.Context) {
 }
 
 func (r *replica) noteApplied() {
-	if !r.unsaved && (r.Applied > r.saved || len(r.Outcomes) > 0) {
+	if !r.unsaved && (r.Applied > r.saved || r.Outcomes.Len() > 0) {
 		r.unsaved, r.shard.unsaved = true, append(r.shard.unsaved, r)
 	}
 }

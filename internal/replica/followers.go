@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"regionfast/internal/base"
 	"regionfast/internal/catchup"
@@ -19,13 +17,13 @@ const (
 	behindAfter = 2 * time.Second
 )
 
-// follower is what a leader knows of another replica, beyond what Raft does.
+// follower is what a leader knows of another replica.
 type follower struct {
 	id    directory.ReplicaID
 	epoch uint64 // of the promise under which it has acknowledged this term
 	run   uint32
 
-	match, next uint64 // Raft's, as of the last visit
+	progress
 	// current says that it keeps up: it reaches each goal, the end of the log at the time, soon enough.
 	current bool
 	goal    uint64
@@ -73,7 +71,7 @@ func (l *leader) matchFollowers(added bool) {
 			l.shard.peer(member.ID.Node()).followers++
 			l.followers = append(l.followers, &follower{
 				id: member.ID, run: peer.Run, missing: added, met: l.log.LastIndex(), goal: l.log.LastIndex(), goalAt: l.shard.now,
-				nudgeAt: l.shard.now + nudgeAfter, nudged: peer.Received.Epoch,
+				nudgeAt: l.shard.now + nudgeAfter, nudged: peer.Received.Epoch, progress: progress{next: l.log.LastIndex() + 1},
 			})
 		}
 	}
@@ -83,16 +81,6 @@ func (l *leader) dropFollower(f *follower) {
 	l.handBack(f)
 	l.unname(f)
 	l.shard.peer(f.id.Node()).followers--
-}
-
-func (l *leader) readProgress() {
-	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if f := l.follower(directory.ReplicaID(id)); f != nil {
-			f.match, f.next = p.Match, p.Next
-		} else if l.last == 0 {
-			l.last = max(l.last, p.Next) // a new leader's own Next is the index of its first entry
-		}
-	})
 }
 
 // onAnswer takes a follower's answer to an append or a heartbeat of this term.
@@ -106,20 +94,16 @@ func (l *leader) onAnswer(m *message) {
 		l.rename()
 		l.stir()
 	}
-	if m.Reject {
-		if l.readProgress(); m.RejectHint < f.match {
-			// It has lost entries that it acknowledged. Raft never lowers its idea of a follower's log
-			// within a term, so start a new one.
-			l.yield(l.id)
-			return
-		}
+	if m.Reject && m.RejectHint < f.match {
+		// It has lost entries that it acknowledged. What is counted in a term stays counted, so start a new one.
+		l.yield(l.id)
+		return
 	}
 	f.missing, f.doubts = false, false
 	if !l.answeredBehind(f, m) {
-		l.probing = l.probing || m.Reject || m.Type == raftpb.MsgHeartbeatResp
-		l.step(m.Message)
+		l.advance(f, m)
 	}
-	if !f.current && l.lead == l {
+	if !f.current {
 		l.visitIn(10 * time.Millisecond)
 	}
 }
@@ -142,7 +126,6 @@ func (l *leader) onTrouble(from base.Process, m *message) {
 // any does. One that is not live is left until it is.
 func (l *leader) tendFollowers() (unfinished bool) {
 	s := l.shard
-	l.readProgress()
 	keep, cached := l.Applied, l.Applied
 	for _, f := range l.followers {
 		peer := s.view.Peers[f.id.Node()]
@@ -192,7 +175,7 @@ func (l *leader) tendFollowers() (unfinished bool) {
 	return unfinished
 }
 
-// nudge sends a heartbeat. The answer binds the follower, and makes Raft send whatever it lacks. It
+// nudge sends a heartbeat. The answer binds the follower, and has it sent whatever it lacks. It
 // carries no commit index, which a follower that had lost entries would take on trust.
 func (l *leader) nudge(f *follower) {
 	f.nudgeAt, f.nudged = l.shard.now+nudgeAfter, l.shard.view.Peers[f.id.Node()].Received.Epoch

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/directory"
@@ -76,8 +74,8 @@ func (r *replica) report() Report {
 	report := Report{
 		Descriptor: r.Descriptor, Replica: r.id, Term: r.term, Applied: r.Applied, Last: r.log.LastIndex(),
 		Leads: r.lead != nil, InDoubt: r.doubt != nil,
-		Records:  slices.SortedFunc(maps.Keys(r.Records), base.TxnID.Compare),
-		Outcomes: slices.SortedFunc(maps.Keys(r.Outcomes), base.TxnID.Compare),
+		Records:  r.Records.IDs(),
+		Outcomes: r.Outcomes.IDs(),
 	}
 	if report.Frozen = r.Into != nil; r.stall != nil {
 		report.Pending++
@@ -88,10 +86,10 @@ func (r *replica) report() Report {
 			r.promise.to.Node(), r.promise.term, r.bound(), r.released, r.campaigns, r.log.FirstIndex(), floorOf(r.log.State()))
 		return report
 	}
-	if report.Pending += len(l.attempts) + len(l.parked); l.table != nil {
+	if report.Pending += l.attempts.Len() + len(l.parked); l.table != nil {
 		report.Pending += len(l.table.Owners())
 	}
-	report.Detail = fmt.Sprintf("open %t, heir n%d, changing %d, attempts %d, parked %d, log from %d", l.open(), l.heir.Node(), l.changing, len(l.attempts), len(l.parked), r.log.FirstIndex())
+	report.Detail = fmt.Sprintf("open %t, heir n%d, changing %d, attempts %d, parked %d, log from %d", l.open(), l.heir.Node(), l.changing, l.attempts.Len(), len(l.parked), r.log.FirstIndex())
 	for _, f := range l.followers {
 		if report.Detail += fmt.Sprintf("; n%d has %d", f.id.Node(), f.match); !f.current {
 			report.Detail += fmt.Sprintf(" and is behind (next %d, %+v, in line %d, bound %t, missing %t, doubts %t, snapshot %t)", f.next, f.lag, f.queued, l.support(f.id) != 0, f.missing, f.doubts, f.snapshot != nil)

@@ -10,7 +10,6 @@ import (
 	"regionfast/internal/directory"
 	"regionfast/internal/replica/locks"
 	"regionfast/internal/replica/state"
-	"regionfast/internal/rpc"
 )
 
 const (
@@ -43,7 +42,7 @@ type leader struct {
 
 	// table is nil until an entry of this term is applied, and with it all earlier ones.
 	table    *locks.Table
-	attempts map[base.TxnID]*attempt
+	attempts state.ByTxn[*attempt]
 	parked   []*request
 	stirred  bool
 	askAt    time.Duration // when to ask after the holders of locks
@@ -51,8 +50,8 @@ type leader struct {
 	deferred   []raftpb.Entry
 	deferredAt time.Duration
 	proposals  []raftpb.Entry
-	last       uint64 // index of the last entry, proposals included
-	telling    map[uint64]base.Timestamp
+	// Indexes: of this term's first entry, of the last with the proposals, and of the last on the disk.
+	first, last, synced uint64
 
 	// heir is set once a handover has begun. The lease never resumes.
 	heir       directory.ReplicaID
@@ -70,8 +69,9 @@ func newLeader(r *replica) *leader {
 	r.heldVote, r.campaignAt, r.campaigns, r.releasing = nil, 0, 0, nil
 	r.closed = closedReplica{term: r.term} // it will not hear an earlier leader end its promise
 	l := &leader{replica: r, unleasedAt: r.shard.now, merging: merging{warmAt: r.shard.now}}
+	l.first, l.last = r.log.LastIndex()+1, r.log.LastIndex()
 	l.matchFollowers(false)
-	l.readProgress()
+	l.proposeEntry(raftpb.Entry{})
 	r.shard.count.elections.Add(1)
 	r.shard.count.leases.Add(1)
 	r.visitIn(routine)
@@ -123,7 +123,7 @@ func (l *leader) takeUpRecords() {
 	for _, q := range l.takeWaiting() {
 		l.park(q)
 	}
-	l.table, l.attempts = locks.NewTable(&l.shard.rows), nil
+	l.table, l.attempts = locks.NewTable(&l.shard.rows), state.ByTxn[*attempt]{}
 	for _, record := range l.SortedRecords() {
 		l.mark = max(l.mark, record.Time)
 		l.addAttempt(record.Txn, &attempt{prepared: l.table.Add(record), applied: true})
@@ -157,20 +157,12 @@ func (l *leader) proposeDeferred() {
 
 func (l *leader) proposeEntry(e raftpb.Entry) {
 	l.proposeDeferred()
-	l.proposals = append(l.proposals, e)
 	l.last++
+	e.Term, e.Index = l.term, l.last
+	l.proposals = append(l.proposals, e)
 	l.touch()
 	l.renameLater()
 	l.visitIn(leisure)
-}
-
-func (l *leader) flushProposals() {
-	if entries := l.proposals; len(entries) > 0 {
-		l.proposals = nil
-		if l.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: uint64(l.id), Entries: entries}) != nil {
-			l.stepDown()
-		}
-	}
 }
 
 // tend is the leader's visit.
@@ -190,7 +182,7 @@ func (l *leader) tend() {
 	l.tendWaiters()
 	if unfinished || l.unleasedAt != 0 || l.heir != 0 || len(l.parked) > 0 || l.askAt != 0 {
 		l.visitIn(routine)
-	} else if len(l.attempts) > 0 {
+	} else if l.attempts.Len() > 0 {
 		l.visitIn(leisure)
 	}
 }
@@ -226,12 +218,9 @@ func (l *leader) tendLease() bool {
 		l.campaignAt = s.now
 		return false
 	}
-	if l.flushProposals(); l.lead == l {
-		l.handedOver = true
-		l.raft.TransferLeader(uint64(l.heir))
-		l.touch()
-	}
-	return l.lead == l
+	l.handedOver = true
+	l.urgeHeir(l.follower(l.heir))
+	return true
 }
 
 // yield begins a handover, which may be to this replica itself, in a new term.
@@ -244,12 +233,12 @@ func (l *leader) yield(heir directory.ReplicaID) {
 	}
 }
 
-// stepDown makes Raft a follower, in the only way that it offers: by showing it a higher term.
+// stepDown ends the term, by showing Raft a higher one.
 func (l *leader) stepDown() {
 	l.step(raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(l.id), To: uint64(l.id), Term: l.term + 1})
 }
 
-// end is called when Raft is no longer the leader.
+// end makes the replica a follower.
 func (l *leader) end() {
 	r, s := l.replica, l.shard
 	r.lead, r.served, r.released = nil, max(r.served, l.mark), max(r.released, l.term)
@@ -293,17 +282,4 @@ func (l *leader) makesWay() bool {
 		}
 	}
 	return false
-}
-
-// describeStored adds what only the leader knows to its word that it has synced a prepare.
-func (l *leader) describeStored(reply *rpc.Reply) {
-	at, ok := l.telling[reply.Index]
-	if delete(l.telling, reply.Index); ok && l.changing == 0 {
-		reply.Time = at
-		for _, member := range l.Descriptor.Replicas {
-			if member.Role == directory.Voter {
-				reply.Voters = append(reply.Voters, member.ID)
-			}
-		}
-	}
 }

@@ -116,7 +116,7 @@ func (l *leader) tendMerge() {
 	case l.into != nil:
 		if s.now > l.intoUntil || !l.mayEnd() || !mergeable(l.into, d) {
 			l.into = nil
-		} else if l.proposeDeferred(); len(l.attempts) > 0 {
+		} else if l.proposeDeferred(); l.attempts.Len() > 0 {
 			l.visitIn(20 * time.Millisecond)
 		} else {
 			// Followers have read up to the closed timestamp, as the leader has up to its mark.
@@ -189,8 +189,8 @@ func (l *leader) inherit(b *state.Bequest) {
 	}
 	// An outcome of the right's would pass for that of a record here, whose rows would then never be written.
 	entangled := false
-	for id := range l.attempts {
-		_, resolved := b.Outcomes[id]
+	for id := range l.attempts.All() {
+		_, resolved := b.Outcomes.Lookup(id)
 		entangled = entangled || resolved
 	}
 	next := d.Next()

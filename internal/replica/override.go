@@ -179,7 +179,7 @@ func (r *replica) seize(newer heldSpan) {
 		halves = append(halves, &directory.Descriptor{Span: base.Span{Start: newer.Start, End: old.Span.End}})
 	}
 	s.cfg.Logger.Warn("a range carries on from this replica alone; commits that only the others had are lost",
-		"range", old.ID, "index", r.Applied, "prepared", len(r.Records))
+		"range", old.ID, "index", r.Applied, "prepared", r.Records.Len())
 	s.count.overrides.Add(1)
 	delete(s.claims, old.ID)
 

@@ -9,14 +9,6 @@ import (
 	"regionfast/internal/assert"
 	"regionfast/internal/base"
 	"regionfast/internal/directory"
-	"regionfast/internal/replica/state"
-	"regionfast/internal/rpc"
-)
-
-const (
-	maxAppendBytes   = 256 << 10
-	maxInflightBytes = 8 << 20 // for one follower of one range: 50 MiB/s over our longest round trip
-	maxInflight      = 2048    // messages; a hot range sends one a turn
 )
 
 // startRaft builds the Raft node from the log. It is never ticked: see election.go and followers.go for
@@ -34,9 +26,8 @@ func (r *replica) newRawNode() *raft.RawNode {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.id), Storage: raftStorage{r}, Applied: r.Applied, Logger: raftLogger{},
 		HeartbeatTick: 1, ElectionTick: 1 << 30,
-		PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true, AsyncStorageWrites: true,
-		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: 16 << 20,
-		MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
+		PreVote: true, AsyncStorageWrites: true,
+		MaxCommittedSizePerReady: 16 << 20, MaxInflightMsgs: 1,
 	})
 	assert.NoError(err, "starting Raft")
 	return node
@@ -76,65 +67,66 @@ func (r *replica) onRaft(from base.Process, m *message) {
 }
 
 func (r *replica) step(m raftpb.Message) {
+	if l := r.lead; l != nil && !l.deposedBy(&m) {
+		return
+	} else if l != nil {
+		l.end()
+	}
 	_ = r.raft.Step(m) // fails only for a sender that is not a member
 	r.observe()
 }
 
-// observe notices at once if Raft has gained or lost the leadership.
+// observe notices at once if Raft has won an election. Its work is done then: see replicate.go.
 func (r *replica) observe() {
 	r.touch()
 	status := r.raft.BasicStatus()
-	leads := status.RaftState == raft.StateLeader
-	if r.lead != nil && (!leads || status.Term != r.term) {
-		r.lead.end()
+	if r.term = status.Term; status.RaftState != raft.StateLeader {
+		return
 	}
-	if r.term = status.Term; leads && r.lead == nil {
-		r.lead = newLeader(r)
+	if r.raft.RawNode, r.raft.commit = nil, status.Commit; r.stall != nil {
+		r.stall.pending = nil
+	}
+	r.lead = newLeader(r)
+}
+
+// ready carries out what has been decided.
+func (r *replica) ready() {
+	for r.raft != nil && (r.lead != nil && r.lead.replicate() || r.takeReady()) {
+	}
+	if r.touched = false; r.raft != nil {
+		r.raft.rest()
 	}
 }
 
-// ready carries out what Raft has decided.
-func (r *replica) ready() {
-	for r.raft != nil {
-		if r.lead != nil {
-			r.lead.flushProposals()
-		}
-		if !r.raft.HasReady() {
-			break
-		}
-		messages := r.raft.Ready().Messages
-		for i := 0; i < len(messages) && r.raft != nil; i++ {
-			switch m := &messages[i]; m.To {
-			case raft.LocalAppendThread:
-				r.append(m)
-			case raft.LocalApplyThread:
-				r.applyAll(m)
-			default:
-				r.sendRaft(m)
-			}
+func (r *replica) takeReady() bool {
+	if !r.raft.HasReady() {
+		return false
+	}
+	var requests []raftpb.Message
+	messages := r.raft.Ready().Messages
+	for i := 0; i < len(messages) && r.raft != nil; i++ {
+		switch m := &messages[i]; {
+		case m.To == raft.LocalAppendThread:
+			r.append(m)
+		case m.To == raft.LocalApplyThread:
+			r.applyAll(m)
+		case m.Type == raftpb.MsgVote:
+			requests = append(requests, *m)
+		default:
+			r.sendRaft(m)
 		}
 	}
-	if r.touched, r.probing = false, false; r.raft != nil {
-		r.raft.rest()
+	if len(requests) > 0 { // or it could win a term, lose its own vote in a crash, and win that term again
+		r.afterSync(unsynced{responses: requests})
 	}
+	return true
 }
 
 func (r *replica) sendRaft(m *raftpb.Message) {
 	out := message{Kind: raftMessage, Range: r.Descriptor.ID, Message: *m}
 	switch m.Type {
-	case raftpb.MsgApp:
-		// Raft follows each commit with an empty append to every follower, which then answers: half of all
-		// its messages. Announcements (closed.go) bring the same news, for all ranges at once.
-		if len(m.Entries) == 0 && !r.probing || !r.shard.live(out.to().Node()) || r.lead != nil && r.lead.holds(out.to()) {
-			return
-		}
 	case raftpb.MsgPreVote:
 		out.Start = r.Descriptor.Span.Start
-	case raftpb.MsgTimeoutNow:
-		if now, ok := r.shard.cfg.Clock.Now(); ok && r.lead != nil {
-			assert.That(now.Earliest > r.lead.mark, "range %d is handed over before what it has served is past", r.Descriptor.ID)
-		}
-		out.Index = r.Applied
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if string(m.Context) == unanswered {
 			return
@@ -150,86 +142,15 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	r.send(&out)
 }
 
-// unsynced is what must wait until the log is durable up to a point.
-type unsynced struct {
-	written   uint64
-	replica   *replica
-	node      *raft.RawNode
-	responses []raftpb.Message
-	told      []told
-	// A resting follower's answer to an append, in place of responses.
-	acknowledge position
-	to          uint64
-}
-
-// told is word to a gateway that this replica has a prepare.
-type told struct {
-	gateway base.NodeID
-	reply   rpc.Reply
-}
-
+// append stores what Raft wants stored.
 func (r *replica) append(m *raftpb.Message) {
 	if hard := r.log.State(); m.Term != 0 && (m.Term != hard.Term || m.Vote != hard.Vote) {
 		hard.Term, hard.Vote = m.Term, m.Vote
 		r.log.SetState(hard)
 	}
-	wait := unsynced{replica: r, node: r.raft.RawNode}
-	if len(m.Entries) > 0 {
-		commit := r.raft.BasicStatus().Commit
-		r.log.Append(m.Entries, commit)
-		wait.told = r.toTell(m.Entries, commit)
-	}
-	if len(m.Responses) == 1 && string(m.Responses[0].Context) == unanswered || len(m.Responses) == 0 {
-		return
-	}
-	wait.written, wait.responses = r.shard.cfg.Log.Written(), m.Responses
-	r.shard.unsynced = append(r.shard.unsynced, wait)
-}
-
-// toTell returns the acknowledgements that go straight to gateways. A gateway that counts a majority of
-// them knows what the leader is about to know, and need not wait for the way back through it. Only an
-// entry of the present term commits by being counted.
-func (r *replica) toTell(entries []raftpb.Entry, commit uint64) (list []told) {
-	for i := range entries {
-		e := &entries[i]
-		if e.Type != raftpb.EntryNormal || e.Term != r.term || e.Index <= commit {
-			continue
-		}
-		if gateway, id := state.Told(e.Data); gateway != 0 {
-			reply := rpc.Reply{ID: id, Status: rpc.Stored, Replica: r.id, Term: e.Term, Index: e.Index}
-			if r.lead != nil {
-				r.lead.describeStored(&reply)
-			}
-			list = append(list, told{gateway, reply})
-		}
-	}
-	return list
-}
-
-// afterSync sends what was waiting for the disk.
-func (s *shard) afterSync() {
-	synced, done := s.store.disk.synced.Load(), 0
-	for ; done < len(s.unsynced) && s.unsynced[done].written <= synced; done++ {
-		u := &s.unsynced[done]
-		r := u.replica
-		for i := 0; i < len(u.responses) && r.raft != nil; i++ {
-			if m := &u.responses[i]; m.To != uint64(r.id) {
-				r.sendRaft(m)
-			} else if r.raft.RawNode == u.node {
-				r.step(*m)
-			}
-		}
-		if u.to != 0 && r.raft != nil {
-			r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp, To: u.to, From: uint64(r.id), Term: u.acknowledge.term, Index: u.acknowledge.index})
-		}
-		for i := range u.told {
-			s.reply(u.told[i].gateway, &u.told[i].reply)
-		}
-	}
-	if done > 0 {
-		left := copy(s.unsynced, s.unsynced[done:])
-		clear(s.unsynced[left:])
-		s.unsynced = s.unsynced[:left]
+	r.store(m.Entries, r.raft.BasicStatus().Commit, 0)
+	if len(m.Responses) > 1 || len(m.Responses) == 1 && string(m.Responses[0].Context) != unanswered {
+		r.afterSync(unsynced{node: r.raft.RawNode, responses: m.Responses})
 	}
 }
 

@@ -27,8 +27,6 @@ type replica struct {
 	raft  *group
 	group group // what raft points to
 	term  uint64
-	// probing says that Raft's next empty appends look for a gap, and are not mere news of a commit.
-	probing bool
 
 	election
 	lead   *leader // while Raft's leader

@@ -218,7 +218,7 @@ func (l *leader) reshape(q *request) {
 	case len(keys) == 0 && unchanged && l.changing == 0:
 		l.shard.answer(q, rpc.Reply{})
 		return
-	case l.changing != 0 || len(keys) > 0 && d.Joint() || kind == state.Discard && len(l.attempts) > 0:
+	case l.changing != 0 || len(keys) > 0 && d.Joint() || kind == state.Discard && l.attempts.Len() > 0:
 	case len(keys) > 0:
 		l.split(keys, true)
 	default:

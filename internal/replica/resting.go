@@ -7,12 +7,13 @@ import (
 	"regionfast/internal/assert"
 )
 
-// group is a replica's Raft node, which it lets go of while it is a follower with nothing to decide.
+// group is a replica's Raft node, which it lets go of while there is nothing to decide.
 //
 // Four replicas in five spend their lives adding the next entry to the end of their log. Through Raft that
 // takes four steps and two Readys over some thirty cache lines, all cold when there are 60,000 ranges. So a
 // follower that is bound to its leader, and whose log ends in that leader's term, rests: it takes such appends
-// by itself. For anything else the node is built again from the log, as after a restart, which takes 20 µs.
+// by itself. So does a leader (replicate.go). For anything else the node is built again from the log, as after a
+// restart, which takes 20 µs.
 type group struct {
 	*raft.RawNode // nil while it rests
 	r             *replica
@@ -24,7 +25,7 @@ func (g *group) resting() bool { return g.RawNode == nil }
 // rest is called when Raft has nothing more to say, so the log has all that it knows but the commit index.
 func (g *group) rest() {
 	r := g.r
-	if g.resting() || r.lead != nil || r.stall != nil || r.promise.term != r.term || !r.bound() {
+	if g.resting() || r.stall != nil || r.promise.term != r.term || !r.bound() {
 		return
 	}
 	if status := g.BasicStatus(); status.Lead == uint64(r.promise.to) && r.lastEntry().term == r.term {
@@ -39,7 +40,9 @@ func (g *group) wake() {
 	}
 	r := g.r
 	g.RawNode = r.newRawNode()
-	_ = g.RawNode.Step(r.commitNotice(g.commit))
+	if r.promise.to != r.id {
+		_ = g.RawNode.Step(r.commitNotice(g.commit))
+	}
 	r.touch()
 }
 
@@ -49,26 +52,18 @@ func (g *group) takeAppend(m *message) bool {
 	if !g.resting() || m.Type != raftpb.MsgApp || m.Term != r.term || m.LogTerm != r.term || m.Index != r.log.LastIndex() {
 		return false
 	}
-	last := m.Index + uint64(len(m.Entries))
-	commit := min(m.Commit, last)
-	if len(m.Entries) > 0 {
-		r.log.Append(m.Entries, commit)
-	}
-	s := r.shard
-	s.unsynced = append(s.unsynced, unsynced{
-		written: s.cfg.Log.Written(), replica: r, told: r.toTell(m.Entries, commit),
-		acknowledge: position{m.Term, last}, to: m.From,
-	})
+	commit := min(m.Commit, m.Index+uint64(len(m.Entries)))
+	r.store(m.Entries, commit, m.from())
 	g.commitTo(commit)
 	return true
 }
 
-// commitTo applies a resting follower's log up to an index that is committed. The entries need not be durable
+// commitTo applies a resting replica's log up to an index that is committed. The entries need not be durable
 // here yet: a restart that finds the rows ahead of the log takes them for a snapshot.
 func (g *group) commitTo(index uint64) {
 	r := g.r
-	for g.commit = max(g.commit, index); r.Applied < g.commit && r.raft == g && g.resting(); {
-		entries, err := r.log.Entries(r.Applied+1, g.commit+1, maxAppendBytes)
+	for g.commit = max(g.commit, index); r.Applied < g.commit && r.raft == g && g.resting() && r.stall == nil; {
+		entries, err := r.log.View(r.Applied+1, g.commit+1, maxAppendBytes)
 		assert.NoError(err, "reading the log")
 		r.applyAll(&raftpb.Message{Entries: entries})
 	}
@@ -86,7 +81,7 @@ func (g *group) Campaign() error {
 
 func (g *group) HasReady() bool { return !g.resting() && g.RawNode.HasReady() }
 
-// ApplyConfChange has nothing to do while the follower rests: a new node gets its members from the descriptor.
+// ApplyConfChange has nothing to do while the replica rests: a new node gets its members from the descriptor.
 func (g *group) ApplyConfChange(change raftpb.ConfChangeV2) {
 	if !g.resting() {
 		g.RawNode.ApplyConfChange(change)

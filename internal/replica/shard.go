@@ -148,7 +148,7 @@ func (s *shard) turn(events []event) {
 	if s.view, s.cluster = view, cluster; changed {
 		s.visitAll()
 	}
-	s.afterSync()
+	s.takeSynced()
 	for i := range events {
 		if e := &events[i]; e.do != nil {
 			e.do()

@@ -126,7 +126,7 @@ func (s *shard) onChunkAnswer(m *message) {
 		l.rename()
 		l.nudge(f)
 		// The follower has the log up to there, which is committed, as if by an append.
-		f.queued, l.probing = 0, true
+		f.queued = 0
 		l.onAnswer(&message{Message: raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(f.id), To: uint64(l.id), Term: l.term, Index: min(m.Index, l.Applied)}})
 	}
 }

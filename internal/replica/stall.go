@@ -32,8 +32,7 @@ func (r *replica) stallAt(m *raftpb.Message, i int) {
 		r.stall = &stall{at: m.Entries[i].Index, since: r.shard.now}
 		r.visitIn(evictionTakes)
 	}
-	if r.raft.resting() { // Raft will hand them over again
-		r.raft.wake()
+	if r.raft.resting() { // they stay in the log
 		m.Entries = m.Entries[:i]
 		return
 	}
@@ -51,6 +50,9 @@ func (r *replica) applyPending() {
 	r.stall = nil
 	for i := 0; i < len(was.pending) && !r.gone; i++ {
 		r.applyAll(&was.pending[i])
+	}
+	if r.raft != nil && r.raft.resting() {
+		r.raft.commitTo(0)
 	}
 	if r.stall != nil && r.Applied+1 == was.at {
 		r.stall.since, r.stall.askAt = was.since, was.askAt

@@ -219,7 +219,7 @@ func TestResultIsThatOfTimestampOrder(t *testing.T) {
 				}
 			}
 		}
-		for len(m.log) > 0 || len(m.applied.Records) > 0 {
+		for len(m.log) > 0 || m.applied.Records.Len() > 0 {
 			if len(m.log) > 0 {
 				m.applyOne()
 			} else {

@@ -63,15 +63,25 @@ func (m *Command) Code(c *codec.Coder) {
 	}
 }
 
-// Told returns the gateway and the request that a command names in Tell, without decoding the rest.
-func Told(command []byte) (gateway base.NodeID, request uint64) {
+// Told is whom to tell of a prepare, and its record's timestamp.
+type Told struct {
+	Gateway base.NodeID // zero for nobody
+	Request uint64
+	Time    base.Timestamp
+}
+
+// Tells reads that much of a command, without decoding the rest.
+func Tells(command []byte) (t Told) {
 	if len(command) < 2 || Kind(command[0]) != Prepare || command[1] == 0 {
-		return 0, 0
+		return t
 	}
+	var present bool
 	c := codec.Reader(command[1:])
-	codec.Uint(c, &gateway)
-	codec.Uint(c, &request)
-	return gateway, request
+	codec.Uint(c, &t.Gateway)
+	codec.Uint(c, &t.Request)
+	c.Bool(&present)
+	codec.Uint(c, &t.Time)
+	return t
 }
 
 // Record is one range's vote for a transaction: all its conditions here hold, and will go on holding
@@ -87,10 +97,10 @@ type Record struct {
 
 // Code is the record's binary form.
 func (r *Record) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Time) // first, for Tells
 	c.Txn(&r.Txn)
 	c.Txn(&r.Owner)
 	c.Bool(&r.Urgent)
-	codec.Uint(c, &r.Time)
 	r.Part.Code(c)
 	codec.String(c, &r.Anchor)
 	r.Whole.Code(c)

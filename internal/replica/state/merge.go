@@ -31,12 +31,9 @@ func (s *State) Freeze(m *Command) {
 func (s *State) Merge(m *Command) {
 	right := m.Bequest
 	s.Descriptor = m.Descriptors[0]
-	if s.Outcomes == nil && len(right.Outcomes) > 0 {
-		s.Outcomes = map[base.TxnID]base.Timestamp{}
-	}
-	for id, at := range right.Outcomes {
+	for id, at := range right.Outcomes.All() {
 		// They differ only if one side forgot a commit, and was asked again.
-		s.Outcomes[id] = max(s.Outcomes[id], at)
+		s.Outcomes.Set(id, max(s.Outcomes.Get(id), at))
 	}
 	s.Floor = max(s.Floor, right.Floor)
 	s.Fence = max(s.Fence, right.Fence)

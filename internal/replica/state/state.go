@@ -10,7 +10,7 @@
 package state
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"regionfast/internal/base"
@@ -30,9 +30,9 @@ type State struct {
 	Descriptor           *directory.Descriptor
 	Applied, AppliedTerm uint64
 
-	Records map[base.TxnID]*Record
+	Records ByTxn[*Record]
 	// Outcomes has the commit timestamp of each resolved attempt, or zero for one that can never commit.
-	Outcomes map[base.TxnID]base.Timestamp
+	Outcomes ByTxn[base.Timestamp]
 	// Floor is the newest attempt whose outcome this replica has dropped. An unknown attempt at or below
 	// it may have been prepared before, so must not be prepared now. Replicas drop outcomes each in
 	// their own time; a floor is right for the outcomes that it is stored with.
@@ -61,24 +61,16 @@ func New(d *directory.Descriptor) *State {
 }
 
 // Prepare adds a record.
-func (s *State) Prepare(r *Record) {
-	if s.Records == nil {
-		s.Records = map[base.TxnID]*Record{}
-	}
-	s.Records[r.Txn] = r
-}
+func (s *State) Prepare(r *Record) { s.Records.Set(r.Txn, r) }
 
 // Resolve applies a command of that kind. The first outcome of an attempt stands.
 func (s *State) Resolve(m *Command, rows Rows) {
-	if _, resolved := s.Outcomes[m.Txn]; resolved {
+	if _, resolved := s.Outcomes.Lookup(m.Txn); resolved {
 		return
 	}
-	if s.Outcomes == nil {
-		s.Outcomes = map[base.TxnID]base.Timestamp{}
-	}
-	s.Outcomes[m.Txn] = m.Time
-	r := s.Records[m.Txn]
-	if delete(s.Records, m.Txn); r == nil || m.Time == 0 {
+	s.Outcomes.Set(m.Txn, m.Time)
+	r := s.Records.Take(m.Txn)
+	if r == nil || m.Time == 0 {
 		return
 	}
 	if r.Fences() {
@@ -105,10 +97,10 @@ func (s *State) Resolve(m *Command, rows Rows) {
 // and all the outcomes: an attempt that was refused for good must stay refused on both sides.
 func (s *State) Split(m *Command) (born []*State) {
 	records := s.SortedRecords()
-	s.Descriptor, s.Records = m.Descriptors[0], nil
+	s.Descriptor, s.Records = m.Descriptors[0], ByTxn[*Record]{}
 	for _, d := range m.Descriptors[1:] {
 		right := New(d)
-		right.Outcomes, right.Floor, right.Fence = maps.Clone(s.Outcomes), s.Floor, s.Fence
+		right.Outcomes, right.Floor, right.Fence = s.Outcomes.Clone(), s.Floor, s.Fence
 		right.Discarded = s.Discarded
 		right.Mark, right.Overwritten = m.Time, s.Overwritten/int64(len(m.Descriptors))
 		born = append(born, right)
@@ -131,28 +123,22 @@ func (s *State) Split(m *Command) (born []*State) {
 
 // Forget drops the outcomes that nobody can need again, and raises the floor over them.
 func (s *State) Forget(finished func(base.TxnID) bool) {
-	for id := range s.Outcomes {
-		if finished(id) {
-			s.Floor = max(s.Floor, id.Time)
-			delete(s.Outcomes, id)
+	s.Outcomes.Drop(func(id base.TxnID) bool {
+		if !finished(id) {
+			return false
 		}
-	}
-	if len(s.Outcomes) == 0 {
-		s.Outcomes = nil // an empty map keeps its memory
-	}
-	if len(s.Records) == 0 {
-		s.Records = nil
-	}
+		s.Floor = max(s.Floor, id.Time)
+		return true
+	})
 }
 
 // SortedRecords returns the records in the order in which they were prepared.
-func (s *State) SortedRecords() []*Record {
-	if len(s.Records) == 0 {
-		return nil
+func (s *State) SortedRecords() (records []*Record) {
+	for _, r := range s.Records.All() {
+		records = append(records, r)
 	}
-	return slices.SortedFunc(maps.Values(s.Records), func(a, b *Record) int {
-		return base.Version{Time: a.Time, Txn: a.Txn}.Compare(base.Version{Time: b.Time, Txn: b.Txn})
-	})
+	slices.SortStableFunc(records, func(a, b *Record) int { return cmp.Compare(a.Time, b.Time) })
+	return records
 }
 
 // Code is the state's form in a checkpoint or a snapshot.
@@ -174,15 +160,8 @@ func (s *State) Code(c *codec.Coder) {
 			s.Prepare(*r)
 		}
 	})
-	var resolved []base.TxnID
-	if len(s.Outcomes) > 0 {
-		resolved = slices.SortedFunc(maps.Keys(s.Outcomes), base.TxnID.Compare)
-	}
-	codec.Slice(c, &resolved, func(id *base.TxnID, c *codec.Coder) {
-		c.Txn(id)
-		at := s.Outcomes[*id]
-		if codec.Uint(c, &at); c.Reading() {
-			s.Resolve(&Command{Txn: *id, Time: at}, nil) // it has no record, so writes nothing
-		}
+	codec.Slice(c, &s.Outcomes.list, func(o *withTxn[base.Timestamp], c *codec.Coder) {
+		c.Txn(&o.id)
+		codec.Uint(c, &o.value)
 	})
 }
