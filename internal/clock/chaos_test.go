@@ -160,12 +160,34 @@ func (c *chaos) recover() {
 	c.lost = nil
 }
 
+// needsForce reports whether a wiped disk and doubtful ones have between them left three slots without a past.
 func (c *chaos) needsForce() bool {
-	wiped, intact := false, 0
-	for i, h := range c.holders() {
-		if wiped = wiped || h.removed; !h.removed && h.m.stored.intact(h.id).has(i) {
-			intact++
+	var all record
+	for _, n := range c.present() {
+		for i, t := range n.m.holders {
+			if t.after(all.holders[i]) {
+				all.holders[i], all.former[i] = t, all.former[i].with(all.holders[i])
+			}
+			all.former[i] = all.lineageWith(&n.m.record, i)
 		}
 	}
-	return wiped && intact < majority
+	hasPast := func(i int) bool {
+		for _, t := range all.tenures(i) {
+			if t.node == 0 || c.nodes[t.node-1].removed {
+				break
+			} else if disk := c.nodes[t.node-1].m.stored; disk.inherited[i] == t.generation {
+				return true
+			} else if !disk.sure() || t.generation < disk.sureFrom[i] {
+				break
+			}
+		}
+		return false
+	}
+	wiped, lost := false, 0
+	for i, h := range c.holders() {
+		if wiped = wiped || h.removed; !hasPast(i) {
+			lost++
+		}
+	}
+	return wiped && lost >= majority
 }

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"regionfast/internal/base"
@@ -52,17 +53,62 @@ func (m *machine) found(now time.Duration) {
 	m.open(now, firstTimestamp)
 }
 
-// coldQuorum reports whether these slots, between them, know all that any three ever stored.
-func (m *machine) coldQuorum(now time.Duration, slots slotSet, members []Member) bool {
-	var intact slotSet
-	for i := range m.views {
-		if slots.has(i) && m.views[i].reply.intact.has(i) {
-			intact.add(i)
+// anyRecord lets every reply count for a cold quorum.
+func anyRecord(*record) bool { return true }
+
+// accounted reports whether all that slot i has ever stored is with nodes that answer, and whose records count.
+//
+// That is its holder alone, once it has inherited. A slot that is on the move needs every node that it has been
+// given to, back to the last that inherited: each may have spoken, so each must be sure of its own disk.
+//
+// Three such slots can have had no keeper but those. The first that was unknown would have needed three other
+// slots to store its tenure, and so one of these.
+func (m *machine) accounted(now time.Duration, i int, counts func(*record) bool) bool {
+	for _, t := range m.tenures(i) {
+		stored := m.stored
+		if c := m.contacts[t.node]; c.answers(now) {
+			stored = durable{c.reply.record, c.reply.memory}
+		} else if t.node != m.self.Node {
+			return false
+		}
+		switch {
+		case !counts(&stored.record):
+			return false
+		case stored.inherited[i] == t.generation:
+			return true
+		case !stored.sure() || t.generation < stored.sureFrom[i]:
+			return false
 		}
 	}
-	if intact.size() >= majority {
+	return false
+}
+
+// formerKeepers returns the nodes without a slot that this one, if it may start cold, needs to hear from.
+func (m *machine) formerKeepers(now time.Duration) (nodes []base.NodeID) {
+	for i := range m.views {
+		if v := &m.views[i]; m.heldBy(m.self.Node) != 0 && v.heard(now) && v.reply.memory.inherited[i] != m.holders[i].generation {
+			for _, t := range m.former[i] {
+				if m.heldBy(t.node) == 0 && !slices.Contains(nodes, t.node) {
+					nodes = append(nodes, t.node)
+				}
+			}
+		}
+	}
+	return nodes
+}
+
+// coldQuorum reports whether the nodes whose records count know, between them, all that any three slots ever stored.
+func (m *machine) coldQuorum(now time.Duration, counts func(*record) bool, members []Member) bool {
+	var accounted slotSet
+	for i := range Slots {
+		if m.accounted(now, i, counts) {
+			accounted.add(i)
+		}
+	}
+	if accounted.size() >= majority {
 		return true
 	}
+	slots := m.views.where(now, func(v *view) bool { return counts(&v.reply.record) })
 	// Any disk may be an older copy, but at most two are, so one of any three has kept its word.
 	if slots.size() < Slots {
 		return false
@@ -84,7 +130,7 @@ func (m *machine) crowded() bool {
 // unheard returns the members that have not answered lately.
 func (m *machine) unheard(now time.Duration, members []Member) (nodes []base.NodeID) {
 	for _, member := range members {
-		if !member.Removed && member.ID != m.self.Node && now >= m.contacts[member.ID].answeredUntil {
+		if !member.Removed && member.ID != m.self.Node && !m.contacts[member.ID].answers(now) {
 			nodes = append(nodes, member.ID)
 		}
 	}
@@ -98,7 +144,7 @@ func (m *machine) startCold(now time.Duration, members []Member) {
 		m.considerProposing(now, members)
 		return
 	}
-	agreed := m.views.where(now, func(v *view) bool { return v.reply.record.era == m.era && v.reply.record.holders == m.holders })
+	agreed := func(r *record) bool { return r.era == m.era && r.holders == m.holders }
 	quorum := m.coldQuorum(now, agreed, members) && m.heldBy(m.self.Node) != 0
 	switch {
 	case !quorum && now >= c.giveUpAt:
@@ -123,7 +169,7 @@ func (m *machine) considerProposing(now time.Duration, members []Member) {
 	switch {
 	case othersRun:
 		c.proposeAt, c.forced = 0, false
-	case !c.forced && (own == 0 || !m.coldQuorum(now, heard, members)):
+	case !c.forced && (own == 0 || !m.coldQuorum(now, anyRecord, members)):
 		c.proposeAt = 0
 	case c.proposeAt == 0:
 		before := heard & (own&-own - 1) // the slots that are heard and come before this node's first

@@ -71,7 +71,7 @@ func (m *machine) takeSeat(now time.Duration, i int) {
 		if anew.size() >= majority {
 			m.inherit(i, now, m.views.span(now, anew).high)
 		}
-	case now >= s.quietUntil && m.stored.covers(&s.legacy) && m.stored.intact(m.self.Node).has(i):
+	case now >= s.quietUntil && m.stored.covers(&s.legacy) && m.stored.intact(m.self.Node, i):
 		if median, ok := m.views.median(now); ok && !m.counter.running() && median >= s.floor {
 			m.counter = counter{since: now, value: median}
 		}

@@ -32,8 +32,6 @@ type machine struct {
 
 	seats       [Slots]seat
 	counter     counter
-	hasRun      bool          // this process has heard three keepers
-	unspoken    slotSet       // appointed here since then, so no earlier run can have spoken for them
 	seatedIn    era           // the last in which this process inherited a slot
 	steadyUntil time.Duration // an exact reading may be in use, so the counter must not slew
 	cold        coldStart
@@ -76,7 +74,11 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 	m.advance(now)
 	running := m.running(now)
 	if running {
-		m.cold.proposeAt, m.cold.forced, m.hasRun = 0, false, true
+		if m.cold.proposeAt, m.cold.forced = 0, false; !m.sure() {
+			for i, t := range m.holders {
+				m.sureFrom[i] = t.generation + 1
+			}
+		}
 	} else {
 		m.wish = moves{}
 		for i := range m.health {
@@ -114,12 +116,12 @@ func (m *machine) poll(now time.Duration, members []Member, running bool) {
 		if m.heldBy(t.node)&(1<<i-1) == 0 { // once for each node
 			ask(t.node)
 		}
-		if former := m.former[i].node; m.awaitsBequest(i) && m.heldBy(former) == 0 {
-			ask(former)
-		}
 	}
 	if running {
 		return
+	}
+	for _, node := range m.formerKeepers(now) {
+		ask(node)
 	}
 	n := min(scouts, len(members))
 	if m.cold.forced || m.crowded() && m.heldBy(m.self.Node) != 0 {
@@ -135,10 +137,10 @@ func (m *machine) poll(now time.Duration, members []Member, running bool) {
 
 func (m *machine) fit(now time.Duration) bool {
 	t, ok := m.reading.at(now)
-	return ok && t.Latest < m.stored.ceiling && !m.leaving
+	return ok && t.Latest < m.stored.ceiling && m.stored.sure() && !m.leaving
 }
 
-// receive takes a poll or a reply.
+// receive takes a poll or a reply, which it may keep.
 func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 	changed := m.learn(now, &msg.record)
 	c := m.contacts[from.Node]
@@ -147,10 +149,11 @@ func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 		c.noteFit(now, msg.fit)
 		m.out.sends = append(m.out.sends, envelope{from.Node, m.answer(now, from, msg.run, msg.asked)})
 	case msg.run == m.self.Run && msg.asked <= now && now < msg.asked+expiry:
-		c.answeredUntil = max(c.answeredUntil, msg.asked+expiry)
+		if c.reply == nil || msg.asked >= c.reply.asked {
+			c.reply = msg
+		}
 		m.observe(now, from, msg)
 		m.accept(now, msg)
-		m.succeed(now, from.Node, msg)
 		changed = true
 	}
 	m.contacts[from.Node] = c
@@ -179,11 +182,7 @@ func (m *machine) learn(now time.Duration, r *record) (changed bool) {
 			m.appoint(now, i, t)
 			changed = true
 		}
-		for _, earlier := range [...]tenure{t, r.former[i]} {
-			if earlier != m.holders[i] && earlier.after(m.former[i]) {
-				m.former[i] = earlier
-			}
-		}
+		m.former[i] = m.lineageWith(r, i)
 	}
 	m.ceiling = max(m.ceiling, r.ceiling)
 	return changed
@@ -201,9 +200,8 @@ func (m *machine) enter(now time.Duration, e era) {
 
 func (m *machine) answer(now time.Duration, poller base.Process, run uint32, asked time.Duration) message {
 	reply := message{
-		run: run, asked: asked, record: m.stored.record, isReply: true,
+		run: run, asked: asked, record: m.stored.record, memory: m.stored.memory, isReply: true,
 		speaking: m.speaking(), running: m.running(now), leaving: m.leaving,
-		intact: m.stored.intact(m.self.Node), yielded: m.stored.yielded(m.self.Node),
 	}
 	if reply.speaking != 0 {
 		reply.counter, reply.invited = m.counter.at(now), m.invitations(poller)
@@ -223,9 +221,7 @@ func (m *machine) observe(now time.Duration, from base.Process, reply *message) 
 		}
 		next := view{reply: *reply, run: from.Run}
 		m.health[i].answered = now
-		if reply.record.holders[i] != t {
-			next.reply.intact = 0 // it speaks of an earlier tenure
-		} else if reply.speaking.has(i) && reply.record.era == m.era {
+		if reply.record.holders[i] == t && reply.speaking.has(i) && reply.record.era == m.era {
 			var consistent bool
 			if next.bounds, consistent = v.tighten(boundsOf(reply.counter, reply.asked, now)); !consistent {
 				m.note("the monotonic clocks of this node and node %d differ in rate by more than is safe", from.Node)

@@ -19,8 +19,7 @@ type message struct {
 	isReply  bool
 	speaking slotSet        // the slots that counter stands for
 	counter  base.Timestamp // read between the poll's arrival and the reply's departure
-	intact   slotSet        // see durable.intact
-	yielded  slotSet        // see durable.yielded
+	memory   memory         // as the sender has stored it
 	invited  slotSet        // the poller may start these by copying counter; see cold.go
 	running  bool           // the sender hears three keepers
 	leaving  bool           // the sender wants to lose its slots
@@ -37,8 +36,7 @@ func (m *message) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &m.speaking)
 	codec.Uint(c, &m.counter)
-	codec.Uint(c, &m.intact)
-	codec.Uint(c, &m.yielded)
+	m.memory.Code(c)
 	codec.Uint(c, &m.invited)
 	c.Bool(&m.running)
 	c.Bool(&m.leaving)

@@ -24,8 +24,10 @@ const (
 // A contact is what a node knows of another from its messages.
 type contact struct {
 	fitSince, fitUntil time.Duration
-	answeredUntil      time.Duration
+	reply              *message // the newest
 }
+
+func (c contact) answers(now time.Duration) bool { return c.reply != nil && now < c.reply.asked+expiry }
 
 func (c *contact) noteFit(now time.Duration, fit bool) {
 	if now >= c.fitUntil {
@@ -120,41 +122,10 @@ func (m *machine) grantWish(now time.Duration) {
 
 // appoint records a slot's new holder, and drops all that concerned the old one.
 func (m *machine) appoint(now time.Duration, i int, t tenure) {
-	m.holders[i], m.former[i] = t, m.holders[i]
-	if m.hasRun {
-		m.unspoken.add(i)
-	}
+	m.holders[i], m.former[i] = t, m.former[i].with(m.holders[i])
 	m.leaveSeat(i)
 	m.health[i] = freshHealth(now)
 	m.wish, m.cold.openAt, m.out.pollNow = moves{}, 0, true
-}
-
-// awaitsBequest reports whether this node has just been given slot i, and cannot yet answer for its history.
-func (m *machine) awaitsBequest(i int) bool {
-	return m.unspoken.has(i) && m.holders[i].node == m.self.Node && !m.intact(m.self.Node).has(i)
-}
-
-// succeed takes a slot's history from its last holder's reply, without the three running slots that a seat
-// needs. Otherwise a moving slot could not count in a cold start, and losing two others would stop time for good.
-//
-// The last holder has stored its successor, so it adds nothing more. Any keeper in between needed three other
-// slots to store its tenure, so two intact ones that name none show that there was none, and never will be.
-// They must be speaking: a silent one may yet join a cold start from an older disk, and forget this tenure.
-func (m *machine) succeed(now time.Duration, from base.NodeID, reply *message) {
-	for i, t := range m.holders {
-		if !m.awaitsBequest(i) || from != m.former[i].node || !reply.yielded.has(i) || reply.record.holders[i] != t || reply.record.former[i] != m.former[i] {
-			continue
-		}
-		var witnesses slotSet
-		for j := range m.views {
-			if v := &m.views[j]; j != i && v.speaks(now) && v.reply.intact.has(j) && v.reply.record.holders[i] == t {
-				witnesses.add(j)
-			}
-		}
-		if witnesses.size() >= majority-1 {
-			m.inherited[i] = t.generation
-		}
-	}
 }
 
 // retired reports whether the slots that this node gave up all speak elsewhere.

@@ -1,53 +1,70 @@
 package clock
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/sim/world"
 )
 
 // Random faults hardly ever appoint a rival, so the replies here are made by hand.
-func TestASlotIsInheritedOnlyIfNobodyElseCanHaveKeptIt(t *testing.T) {
-	const heir, rival = 9, 8
-	type story struct {
-		hasRun, yielded, silent bool
-		witnesses               int
-		between                 tenure // known to the witnesses alone
-	}
-	inherits := func(s story) bool {
-		var moved record
-		for i := range moved.holders {
-			moved.holders[i] = tenure{1, base.NodeID(i + 1)}
+func TestAMovingSlotCountsOnlyWithAllWhoMayHaveKeptIt(t *testing.T) {
+	const last, rival, heir = 1, 8, 9
+	sureFrom := func(generation uint32) memory { return memory{sureFrom: [Slots]uint32{generation}} }
+	accounted := func(change func(replies map[base.NodeID]*message)) bool {
+		moved := record{era: era{round: 2}}
+		moved.holders[0], moved.former[0] = tenure{2, heir}, lineage{{1, last}}
+		replies := map[base.NodeID]*message{
+			heir: {record: moved, memory: sureFrom(2)},
+			last: {record: moved, memory: memory{inherited: [Slots]uint32{1}}},
 		}
-		m := newMachine(base.Process{Node: heir, Run: 1}, durable{record: moved})
-		m.hasRun, moved.holders[0], moved.former[0] = s.hasRun, tenure{2, heir}, moved.holders[0]
-		for j := 1; j <= s.witnesses; j++ {
-			reply := message{run: 1, asked: second, isReply: true, record: moved, intact: 1 << j}
-			if s.between != (tenure{}) {
-				reply.record.former[0] = s.between
-			}
-			m.receive(second, base.Process{Node: base.NodeID(j + 1)}, &reply)
-			m.views[j].speaking = !s.silent
+		change(replies)
+		m := newMachine(base.Process{Node: 2, Run: 1}, durable{record: moved})
+		for node, reply := range replies {
+			reply.run, reply.asked, reply.isReply = 1, second, true
+			m.receive(second, base.Process{Node: node}, reply)
 		}
-		last := message{run: 1, asked: second, isReply: true, record: moved}
-		if s.yielded {
-			last.yielded.add(0)
-		}
-		m.receive(second, base.Process{Node: 1}, &last)
-		return m.intact(heir).has(0)
+		return m.accounted(second, 0, func(r *record) bool { return r.era == moved.era })
 	}
-	if !inherits(story{hasRun: true, yielded: true, witnesses: 2}) {
-		t.Error("a plain move inherits nothing")
-	}
-	for name, s := range map[string]story{
-		"an earlier run may have spoken":    {yielded: true, witnesses: 2},
-		"the last holder's disk is doubted": {hasRun: true, witnesses: 2},
-		"three slots may know of a rival":   {hasRun: true, yielded: true, witnesses: 1},
-		"the witnesses are silent":          {hasRun: true, yielded: true, witnesses: 2, silent: true},
-		"there was a rival":                 {hasRun: true, yielded: true, witnesses: 2, between: tenure{2, rival}},
+	withRival := func(r map[base.NodeID]*message) { r[last].record.former[0] = lineage{{2, rival}, {1, last}} }
+	for name, change := range map[string]func(map[base.NodeID]*message){
+		"a plain move": func(map[base.NodeID]*message) {},
+		"a rival that answers": func(r map[base.NodeID]*message) {
+			withRival(r)
+			r[rival] = &message{record: r[last].record, memory: sureFrom(1)}
+		},
 	} {
-		if inherits(s) {
-			t.Errorf("the slot is inherited though %s", name)
+		if !accounted(change) {
+			t.Errorf("the slot does not count after %s", name)
 		}
 	}
+	for name, change := range map[string]func(map[base.NodeID]*message){
+		"the heir is silent":                func(r map[base.NodeID]*message) { delete(r, heir) },
+		"the heir's disk is doubted":        func(r map[base.NodeID]*message) { r[heir].memory = memory{} },
+		"an earlier run may have spoken":    func(r map[base.NodeID]*message) { r[heir].memory = sureFrom(3) },
+		"the last holder is silent":         func(r map[base.NodeID]*message) { delete(r, last) },
+		"the last holder's disk is doubted": func(r map[base.NodeID]*message) { r[last].memory = sureFrom(2) },
+		"the last holder is in an old era":  func(r map[base.NodeID]*message) { r[last].record.era = era{round: 1} },
+		"there was a rival":                 withRival,
+	} {
+		if accounted(change) {
+			t.Errorf("the slot counts though %s", name)
+		}
+	}
+}
+
+// The slot's new holder has had no time to take it, and every process that is left restarts.
+func TestTwoHoldersAreLostWhileAThirdSlotMoves(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) time.Duration {
+		c := settled(t, seed, 2, 2, 2, 2, 2)
+		before, absent := c.holders(), c.holderIn(world.USWest)
+		c.kill(absent)
+		c.within(5*second, "its slot is on its way", func() bool { return !slices.Equal(before, c.holders()) })
+		c.Run(c.upTo(second))
+		c.kill(c.holderIn(world.USEast), c.holderIn(world.EUWest))
+		c.restart(false, append(c.up(), absent)...)
+		return c.within(6*second, "time is back", c.allHaveTime)
+	})
 }

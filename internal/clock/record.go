@@ -14,7 +14,7 @@ import (
 type record struct {
 	era     era
 	holders [Slots]tenure
-	former  [Slots]tenure // the next highest that any merged record has named
+	former  [Slots]lineage
 	// ceiling is above every Latest: a node has time only below a ceiling that three slots have stored.
 	ceiling base.Timestamp
 }
@@ -31,6 +31,20 @@ type tenure struct {
 	node       base.NodeID
 }
 
+// A lineage is the highest tenures below a slot's present one that any merged record has named, newest first.
+// A slot that moves on more often than this before any keeper has taken it counts for nothing in a cold start.
+type lineage [3]tenure
+
+// with returns the lineage with one more tenure in its place.
+func (l lineage) with(t tenure) lineage {
+	for i := 0; i < len(l) && l[i] != t; i++ {
+		if t.after(l[i]) {
+			l[i], t = t, l[i]
+		}
+	}
+	return l
+}
+
 func (e era) after(o era) bool {
 	return cmp.Or(cmp.Compare(e.round, o.round), cmp.Compare(e.by.Node, o.by.Node), cmp.Compare(e.by.Run, o.by.Run)) > 0
 }
@@ -42,11 +56,29 @@ func (t tenure) after(o tenure) bool {
 // covers reports whether r knows all that o does.
 func (r *record) covers(o *record) bool {
 	for i, t := range o.holders {
-		if t.after(r.holders[i]) || o.former[i].after(r.former[i]) {
+		if t.after(r.holders[i]) || r.lineageWith(o, i) != r.former[i] {
 			return false
 		}
 	}
 	return !o.era.after(r.era) && r.ceiling >= o.ceiling
+}
+
+// tenures returns slot i's present tenure, and then its lineage.
+func (r *record) tenures(i int) (all [1 + len(lineage{})]tenure) {
+	all[0] = r.holders[i]
+	copy(all[1:], r.former[i][:])
+	return all
+}
+
+// lineageWith returns slot i's lineage with all that o knows of it. o must know of no later holder.
+func (r *record) lineageWith(o *record, i int) lineage {
+	l := r.former[i]
+	for _, t := range o.tenures(i) {
+		if t != r.holders[i] {
+			l = l.with(t)
+		}
+	}
+	return l
 }
 
 func (r *record) heldBy(node base.NodeID) (s slotSet) {
@@ -69,39 +101,52 @@ func (r *record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.era.round)
 	c.Process(&r.era.by)
 	for i := range r.holders {
-		for _, t := range [...]*tenure{&r.holders[i], &r.former[i]} {
-			codec.Uint(c, &t.generation)
-			codec.Uint(c, &t.node)
+		r.holders[i].Code(c)
+		for j := range r.former[i] {
+			r.former[i][j].Code(c)
 		}
 	}
 	codec.Uint(c, &r.ceiling)
 }
 
+func (t *tenure) Code(c *codec.Coder) {
+	if codec.Uint(c, &t.generation); t.generation != 0 {
+		codec.Uint(c, &t.node)
+	}
+}
+
+// A memory says which parts of the slots' pasts a disk can answer for. One that may be an older copy can
+// answer for none, so doubt is stored by erasing this.
+type memory struct {
+	// inherited names, for each slot, the generation in which this node learned all that the slot's
+	// earlier keepers had stored.
+	inherited [Slots]uint32
+	// sureFrom names the generation from which the disk has whatever this node itself did for the slot. It is
+	// zero until the node has heard three keepers, who between them know of every tenure that has spoken.
+	sureFrom [Slots]uint32
+}
+
+func (m *memory) sure() bool { return m.sureFrom[0] != 0 }
+
+func (m *memory) Code(c *codec.Coder) {
+	for i := range Slots {
+		codec.Uint(c, &m.inherited[i])
+		codec.Uint(c, &m.sureFrom[i])
+	}
+}
+
 // durable is all that a node stores.
 type durable struct {
 	record
-	// inherited names, for each slot, the generation in which this node learned all that the slot's
-	// earlier keepers had stored. A disk that may be an older copy cannot claim that, so doubt is
-	// stored by erasing this.
-	inherited [Slots]uint32
+	memory
 }
 
-// intact returns the slots for whose whole history this disk can answer.
-func (d *durable) intact(self base.NodeID) slotSet { return d.answersFor(&d.holders, self) }
-
-// yielded returns the slots for whose whole history it could answer, until they went to their present holders.
-func (d *durable) yielded(self base.NodeID) slotSet { return d.answersFor(&d.former, self) }
-
-func (d *durable) answersFor(tenures *[Slots]tenure, self base.NodeID) (s slotSet) {
-	for i, t := range tenures {
-		if t == (tenure{d.inherited[i], self}) {
-			s.add(i)
-		}
-	}
-	return s
+// intact reports whether this disk can answer for the whole history of slot i.
+func (d *durable) intact(self base.NodeID, i int) bool {
+	return d.holders[i] == tenure{d.inherited[i], self}
 }
 
-const durableFormat = 2
+const durableFormat = 3
 
 func (d *durable) Code(c *codec.Coder) {
 	format := durableFormat
@@ -109,9 +154,7 @@ func (d *durable) Code(c *codec.Coder) {
 		c.Fail()
 	}
 	d.record.Code(c)
-	for i := range d.inherited {
-		codec.Uint(c, &d.inherited[i])
-	}
+	d.memory.Code(c)
 }
 
 type slotSet uint8

@@ -35,7 +35,7 @@ type Config struct {
 	// Saved is what Save was last given, or nil on a new node.
 	Saved []byte
 	// Save replaces Saved, atomically, and returns once that is durable. It is called from a task of
-	// its own, about every ten seconds, with less than 100 bytes.
+	// its own, about every ten seconds, with some 100 bytes.
 	Save func([]byte) error
 	// InDoubt says that Saved may be an older copy. The first Save stores the doubt; until then (see
 	// WaitSaved) a restart must be in doubt too.
@@ -75,8 +75,8 @@ func New(cfg Config) *Service {
 	}
 	s := &Service{cfg: cfg, pollNow: cfg.Host.NewSignal(), saveNow: cfg.Host.NewSignal()}
 	if cfg.InDoubt {
-		s.doubtUnsaved = stored.inherited != [Slots]uint32{}
-		stored.inherited = [Slots]uint32{}
+		s.doubtUnsaved = stored.memory != memory{}
+		stored.memory = memory{}
 	}
 	s.m = newMachine(cfg.Self, stored)
 	if cfg.Founder && len(cfg.Saved) == 0 {

@@ -56,9 +56,9 @@ func (m *machine) problem(now time.Duration, members []Member) string {
 		return fmt.Sprintf("This node reaches only %d of the five time keepers and needs three: nodes %v do not answer. %s", heard.size(), missing, remedy)
 	case m.views.where(now, func(v *view) bool { return v.reply.running }) != 0:
 		return "Other nodes have time, but this one does not yet hear three running time keepers."
-	case heard.size() < Slots && !m.coldQuorum(now, heard, members):
+	case heard.size() < Slots && !m.coldQuorum(now, anyRecord, members):
 		return fmt.Sprintf("The time keepers must start again, but fewer than three are sure that their disks are current, so all five are needed: nodes %v do not answer. %s", missing, remedy)
-	case m.heldBy(m.self.Node) != 0 && !m.coldQuorum(now, heard, members):
+	case m.heldBy(m.self.Node) != 0 && !m.coldQuorum(now, anyRecord, members):
 		return fmt.Sprintf("The time keepers must start again from disks that may be older copies, so every node is needed: nodes %v do not answer. %s", m.unheard(now, members), remedy)
 	}
 	return "The time keepers are starting again, which takes a few seconds."

@@ -69,6 +69,7 @@ func (r *replica) apply(e *raftpb.Entry) {
 		r.describe(command.Descriptors[0])
 		save(r.shard.rows.batch, r.State)
 	case state.Describe:
+		r.NoteBirths(&command)
 		r.describe(command.Descriptors[0])
 	}
 }
@@ -86,17 +87,12 @@ func (r *replica) applySplit(command *state.Command) {
 	s.rows.commit()
 	s.store.spans.set(r.Descriptor)
 
-	// If this split is one that a doubted disk may have seen before, so are the new ranges.
-	var trusted uint64
-	if hard := r.log.State(); r.Applied > hard.FloorIndex {
-		trusted = hard.Trusted
-	}
 	leads := r.lead != nil && r.AppliedTerm == r.term
 	for _, half := range born {
 		d := half.Descriptor
 		s.store.spans.set(d)
 		home := s.store.shard(d.ID)
-		home.post(func() { home.openHalf(half, trusted, leads) })
+		home.post(func() { home.openHalf(half, leads) })
 	}
 	if r.lead != nil && r.lead.table != nil {
 		s.count.splits.Add(int64(len(born)))
@@ -104,12 +100,12 @@ func (r *replica) applySplit(command *state.Command) {
 	}
 }
 
-func (s *shard) openHalf(half *state.State, trusted uint64, campaign bool) {
+func (s *shard) openHalf(half *state.State, campaign bool) {
 	id := half.Descriptor.ID
 	if in := s.snapshots.incoming[id]; s.replicas[id] != nil || in != nil && in.done != nil || s.store.spans.owner(half.Descriptor.Span.Start) != id {
 		return // a snapshot came first
 	}
-	r := s.open(half, trusted, election{})
+	r := s.open(half, election{})
 	if r == nil || r.raft == nil {
 		return
 	}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,6 +21,42 @@ const (
 	// maxOldDisks is how many of a range's replicas may have lost state at once.
 	maxOldDisks = placement.Copies / 2
 )
+
+// diskDoubt is a disk's last start in doubt, kept as a note in its log.
+type diskDoubt struct {
+	id uint64 // zero if there has been none
+	// since is the node's Latest at some moment after that start, or zero until it has had time.
+	since atomic.Int64
+}
+
+const doubtNote = "doubt"
+
+func (d *diskDoubt) load(cfg *Config) {
+	if cfg.InDoubt {
+		d.id = cfg.Host.Random() | 1
+		d.save(cfg.Log)
+	} else if note := cfg.Log.Note(doubtNote); note != nil {
+		d.id = binary.BigEndian.Uint64(note)
+		d.since.Store(int64(binary.BigEndian.Uint64(note[8:])))
+	}
+}
+
+func (d *diskDoubt) save(log *raftlog.Log) {
+	log.SetNote(doubtNote, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.id), uint64(d.since.Load())))
+}
+
+func (st *Store) dateDoubt(latest base.Timestamp) {
+	if d := &st.doubt; d.id != 0 && d.since.CompareAndSwap(0, int64(latest)) {
+		d.save(st.cfg.Log)
+		st.SyncSoon()
+	}
+}
+
+// spares reports whether a replica may take part: it has been cleared since that start, or was born after it.
+func (d *diskDoubt) spares(r *replica) bool {
+	since := base.Timestamp(d.since.Load())
+	return r.log.State().Trusted == d.id || since != 0 && r.BirthOf(r.id) > since
+}
 
 // doubt is the state of a replica whose disk may be an older copy. It may have forgotten a vote or an
 // entry that it acknowledged, so it does neither until one of two things has shown it the most that it
@@ -63,7 +101,7 @@ func (r *replica) trust(term uint64, floor position) {
 	if term > hard.Term || hard.Vote == 0 {
 		hard.Term, hard.Vote = max(term, hard.Term), uint64(r.id)
 	}
-	hard.FloorTerm, hard.FloorIndex, hard.Trusted = floor.term, floor.index, r.shard.store.doubt
+	hard.FloorTerm, hard.FloorIndex, hard.Trusted = floor.term, floor.index, r.shard.store.doubt.id
 	r.log.SetState(hard)
 	r.doubt = nil
 	r.shard.count.inDoubt.Add(-1)

@@ -41,9 +41,9 @@ type replica struct {
 	ended         bool // it is gone with its whole range
 }
 
-// open starts a replica from its state, which has been written to the rows' store. trusted is what its
-// log is to say of doubt, if the replica is new, and promised what it has promised, if it is not.
-func (s *shard) open(st *state.State, trusted uint64, promised election) *replica {
+// open starts a replica from its state, which has been written to the rows' store. promised is what it has
+// promised, if it is not new.
+func (s *shard) open(st *state.State, promised election) *replica {
 	d := st.Descriptor
 	assert.That(s.replicas[d.ID] == nil, "range %d has two replicas here", d.ID)
 	member, _ := d.On(s.cfg.Self.Node)
@@ -58,7 +58,7 @@ func (s *shard) open(st *state.State, trusted uint64, promised election) *replic
 	}
 	if hard.Replica < uint64(r.id) {
 		r.log.Reset(st.Applied, st.AppliedTerm)
-		r.log.SetState(raftlog.State{Replica: uint64(r.id), Term: st.AppliedTerm, Commit: st.Applied, Trusted: trusted})
+		r.log.SetState(raftlog.State{Replica: uint64(r.id), Term: st.AppliedTerm, Commit: st.Applied})
 	} else if r.log.FirstIndex() > st.Applied+1 {
 		r.forget() // the rows are older than the log, as in a copy of a running node's folder; a snapshot mends that
 		return nil
@@ -67,7 +67,7 @@ func (s *shard) open(st *state.State, trusted uint64, promised election) *replic
 	}
 	r.log.Release(st.Applied)
 	s.meet(d)
-	if r.log.State().Trusted == s.store.doubt {
+	if s.store.doubt.spares(r) {
 		r.startRaft()
 	} else {
 		r.doubt = &doubt{}

@@ -160,7 +160,8 @@ func (l *leader) readyToLead(id directory.ReplicaID) bool {
 
 // change proposes a new descriptor.
 func (l *leader) change(kind state.Kind, descriptors ...*directory.Descriptor) {
-	entry := raftpb.Entry{Data: codec.Append(nil, &state.Command{Kind: kind, Time: l.mark, Descriptors: descriptors})}
+	now, _ := l.shard.cfg.Clock.Now()
+	entry := raftpb.Entry{Data: codec.Append(nil, &state.Command{Kind: kind, Time: l.mark, Past: now.Earliest, Descriptors: descriptors})}
 	if steps := confChanges(l.Descriptor, descriptors[0]); len(steps) > 0 {
 		steps[0].Context = entry.Data // Raft looks only at the kind of change; describe works the steps out again
 		data, err := steps[0].Marshal()

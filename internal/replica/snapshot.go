@@ -235,7 +235,7 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 	in.done.Index = in.state.Applied
 	s.afterFlush(func() {
 		delete(s.snapshots.incoming, d.ID)
-		if s.open(in.state, 0, promised) != nil {
+		if s.open(in.state, promised) != nil {
 			s.send(in.done.to().Node(), in.done)
 		}
 	})

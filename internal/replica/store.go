@@ -21,7 +21,6 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -97,9 +96,7 @@ type Store struct {
 	lanes  lanes
 	audits audits
 
-	// doubt names this disk's last start in doubt, or is zero. A replica takes part only once its log says
-	// that it has been trusted since.
-	doubt uint64
+	doubt diskDoubt
 	// mayVote is set once any promise that an earlier run gave has lapsed.
 	mayVote  atomic.Bool
 	override atomic.Pointer[override] // the last
@@ -110,8 +107,6 @@ type Store struct {
 	retention atomic.Int64
 }
 
-const doubtNote = "doubt"
-
 // Open loads the replicas that the disk has.
 func Open(cfg Config) (*Store, error) {
 	st := &Store{cfg: cfg, crew: crew.New(cfg.Host)}
@@ -120,12 +115,7 @@ func Open(cfg Config) (*Store, error) {
 	for i := range st.shards {
 		st.shards[i] = newShard(st, i)
 	}
-	if cfg.InDoubt {
-		cfg.Log.SetNote(doubtNote, binary.BigEndian.AppendUint64(nil, cfg.Host.Random()|1))
-	}
-	if note := cfg.Log.Note(doubtNote); note != nil {
-		st.doubt = binary.BigEndian.Uint64(note)
-	}
+	st.doubt.load(&cfg)
 	var states []*state.State
 	var malformed error
 	err := cfg.Rows.Meta(func(name string, value []byte) {
@@ -141,7 +131,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, malformed
 	}
 	empty := len(states) == 0 && len(cfg.Log.Groups()) == 0
-	st.mayVote.Store(empty && st.doubt == 0)
+	st.mayVote.Store(empty && st.doubt.id == 0)
 	if !empty {
 		st.horizon.Store(int64(base.MaxTimestamp)) // until there is time to work it out
 	} else if cfg.Founder {
@@ -159,7 +149,7 @@ func Open(cfg Config) (*Store, error) {
 	for _, s := range states {
 		st.spans.set(s.Descriptor)
 		shard := st.shard(s.Descriptor.ID)
-		shard.post(func() { shard.open(s, 0, election{}) })
+		shard.post(func() { shard.open(s, election{}) })
 	}
 	if !empty { // it may not vote for this long anyway, and leaders will have begun to greet it by then
 		st.everyShard(func(s *shard) { s.catchingUp.hushedUntil = cfg.Host.Now() + liveness.Period })
@@ -195,6 +185,7 @@ func (st *Store) waitOutPromises(ctx context.Context) {
 	for ; ctx.Err() == nil && !st.mayVote.Load(); host.Sleep(ctx, st.cfg.Host, 20*time.Millisecond) {
 		if now, ok := st.cfg.Clock.Now(); ok && lapse == 0 {
 			lapse = now.Latest.Add(liveness.Period)
+			st.dateDoubt(now.Latest)
 			st.horizon.CompareAndSwap(int64(base.MaxTimestamp), int64(now.Latest.Add(-st.cfg.Limits.Retention)))
 		} else if ok && now.Earliest > lapse {
 			st.mayVote.Store(true)

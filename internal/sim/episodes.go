@@ -6,9 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/clock"
-	"regionfast/internal/directory"
 	"regionfast/internal/placement"
-	"regionfast/internal/replica"
 	"regionfast/internal/sim/world"
 )
 
@@ -73,7 +71,6 @@ func oldDisks(c *cluster) {
 func wipes(c *cluster) {
 	losers := c.losers()
 	c.wiping = true
-	before := c.nodes[0].Clock().Status().Slots
 	wipe := func(c *cluster) {
 		if len(losers) > 0 && c.timeOutlives(losers[0]) {
 			n := losers[0]
@@ -84,40 +81,8 @@ func wipes(c *cluster) {
 		}
 	}
 	c.strike(append(slices.Repeat([]fault{wipe}, 1+len(c.faults)/2), c.faults...))
-	for range 2 { // first time, and then the ranges
-		for end := c.Now() + recovery; !c.whole() && c.Now() < end; {
-			c.pass(100 * ms)
-		}
-		c.forceTimeIfLost(before)
-		c.forceRangesIfLost()
-	}
 	c.settle()
 	c.wiping = false
-}
-
-// forceTimeIfLost is the operator, in one of two cases that need one: a slot that is on the move vouches for
-// nothing until its new keeper speaks, so with those of wiped nodes it may make three.
-func (c *cluster) forceTimeIfLost(before [clock.Slots]clock.SlotStatus) {
-	lost := c.countSlots(func(i int, slot clock.SlotStatus) bool {
-		return c.node(slot.Holder) == nil || slot.Generation != before[i].Generation && !slot.Speaking
-	})
-	if lost > clock.Slots/2 && c.nodes[0].Clock().Force() == nil {
-		c.tell("an operator forces time to restart")
-	}
-}
-
-// forceRangesIfLost is the other. On a node that has ever rebooted, a new replica starts in doubt, so with wiped
-// ones it may leave no majority. It has in truth lost nothing, so every check still holds.
-func (c *cluster) forceRangesIfLost() {
-	reports := c.inspect()
-	for _, r := range reports {
-		if r.InDoubt && !r.HasMajority(func(id directory.ReplicaID) bool {
-			return slices.ContainsFunc(reports, func(other replica.Report) bool { return other.ID == r.ID && other.Replica == id && !other.InDoubt })
-		}) && slices.ContainsFunc(r.Replicas, func(m directory.Replica) bool { return c.node(m.ID.Node()) == nil }) {
-			c.tell("an operator forces r%d to recover on n%d", r.ID, r.Replica.Node())
-			c.node(r.Replica.Node()).ForceRecovery()
-		}
-	}
 }
 
 // countSlots returns how many slots are as asked, in the view of any node.

@@ -28,9 +28,9 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"reads below the horizon", "", "replica/serve.go", "if r.shard.store.collected(q.Time, q.Part) {", "if false {"},
 	{"a snapshot drops the promise", "ASnapshotKeeps", "replica/snapshot.go", "promised = r.election", "_ = r.election"},
 
-	{"no doubt", "Finding01", "replica/store.go", "if cfg.InDoubt {", "if false {"},
+	{"no doubt", "Finding01", "replica/doubt.go", "if cfg.InDoubt {", "if false {"},
 	{"nobody vouches for a rolled-back follower", "Finding02", "replica/behind.go", "l.vouchFor(f)", ""},
-	{"doubt is not stored", "Finding03", "replica/store.go", "note != nil {", "note != nil && cfg.InDoubt {"},
+	{"doubt is not stored", "Finding03", "replica/doubt.go", "note != nil {", "note != nil && cfg.InDoubt {"},
 	{"forgetting raises no floor", "Finding04", "replica/state/state.go", "s.Floor = max(s.Floor, id.Time)", ""},
 	{"an outcome does not raise the mark", "Finding05", "replica/commit.go", "if l.mark = max(l.mark, at); at == 0", "if at == 0"},
 	{"recovery asks only the anchor", "Finding06", "txn/recover.go", "c.findOut(id, first.Whole)", "c.findOut(id, share.Outline())"},

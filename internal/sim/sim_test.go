@@ -16,6 +16,7 @@ import (
 var (
 	seeds = flag.Uint64("seeds", 30, "how many seeds TestSeeds runs")
 	first = flag.Uint64("first", 1, "its first seed")
+	only  = flag.String("episode", "", "make every episode of TestSeeds this one: storm, old-disks, wipes or region-loss")
 )
 
 // hang is far longer than any seed takes. A loop that never waits stops made-up time, so only a real timer sees it.
@@ -44,6 +45,17 @@ func eachSeed(from, count uint64, run func(uint64) Result, done func(uint64, Res
 	workers.Wait()
 }
 
+// runAimed runs a seed, with the episodes that -episode asks for.
+func runAimed(seed uint64) Result {
+	p := newPlan(seed)
+	if *only != "" {
+		for i := range p.episodes {
+			p.episodes[i] = map[string]episode{"storm": storm, "old-disks": oldDisks, "wipes": wipes, "region-loss": regionLoss}[*only]
+		}
+	}
+	return run(seed, p)
+}
+
 // TestSeeds is the simulator's runner. With one seed it tells the whole story.
 //
 //	go test ./internal/sim -run TestSeeds -timeout 0 -v -seeds 100000 -first 1
@@ -51,7 +63,7 @@ func TestSeeds(t *testing.T) {
 	var sum Result
 	var failed []uint64
 	ran, slowest, slowestSeed := 0, time.Duration(0), uint64(0)
-	eachSeed(*first, *seeds, Run, func(seed uint64, r Result) bool {
+	eachSeed(*first, *seeds, runAimed, func(seed uint64, r Result) bool {
 		if *seeds == 1 {
 			t.Logf("\n%s\n%v", r.Story, r.Err)
 		}

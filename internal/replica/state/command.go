@@ -38,6 +38,7 @@ type Command struct {
 	Folded [][]byte
 
 	Descriptors []*directory.Descriptor
+	Past        base.Timestamp // when the descriptors were proposed: see Birth
 	Bequest     *Bequest
 }
 
@@ -57,6 +58,7 @@ func (m *Command) Code(c *codec.Coder) {
 		fallthrough
 	default:
 		codec.Uint(c, &m.Time)
+		codec.Uint(c, &m.Past)
 		codec.Slice(c, &m.Descriptors, func(d **directory.Descriptor, c *codec.Coder) {
 			codec.Optional(c, d, (*directory.Descriptor).Code)
 		})

@@ -46,6 +46,10 @@ type State struct {
 	// Discarded is the generation at which rows were last dropped, which a snapshot's versions do not show.
 	Discarded uint64
 
+	// Born was past when the range split off, and Joined has the same for each member that was added since.
+	Born   base.Timestamp
+	Joined []Birth
+
 	Written     int64 // bytes of rows, ever
 	Overwritten int64 // versions that may have made an older one garbage, ever
 }
@@ -101,7 +105,7 @@ func (s *State) Split(m *Command) (born []*State) {
 	for _, d := range m.Descriptors[1:] {
 		right := New(d)
 		right.Outcomes, right.Floor, right.Fence = s.Outcomes.Clone(), s.Floor, s.Fence
-		right.Discarded = s.Discarded
+		right.Discarded, right.Born = s.Discarded, m.Past
 		right.Mark, right.Overwritten = m.Time, s.Overwritten/int64(len(m.Descriptors))
 		born = append(born, right)
 	}
@@ -152,6 +156,11 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Written)
 	codec.Uint(c, &s.Overwritten)
 	codec.Uint(c, &s.Discarded)
+	codec.Uint(c, &s.Born)
+	codec.Slice(c, &s.Joined, func(b *Birth, c *codec.Coder) {
+		codec.Uint(c, &b.Replica)
+		codec.Uint(c, &b.Past)
+	})
 	codec.Optional(c, &s.Into, (*directory.Descriptor).Code)
 
 	records := s.SortedRecords()
