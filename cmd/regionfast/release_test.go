@@ -150,7 +150,13 @@ func (m *machine) fingerprint() string {
 func TestReleases(t *testing.T) {
 	present, next, afterNext := release(t, 0, 0), release(t, 0, 1), release(t, 1, 2)
 	t.Run("a rolling upgrade loses nothing, and a release cannot be skipped", func(t *testing.T) { testUpgrade(t, present, next, afterNext) })
-	t.Run("damaged rows end the node with a sentence", func(t *testing.T) { testDamage(t, present) })
+	t.Run("damaged rows end the node with a sentence", func(t *testing.T) {
+		testDamage(t, present, "CREATE TABLE t AS SELECT md5(i::text) FROM generate_series(1, 200000) i", 0)
+	})
+	t.Run("so does a damaged block of megabytes", func(t *testing.T) {
+		testDamage(t, present, "CREATE TABLE t AS SELECT string_agg(md5(i::text), '') FROM generate_series(1, 400000) i GROUP BY i % 2", 4<<20)
+	})
+	t.Run("the founder can be lost as soon as anything is promised", func(t *testing.T) { testLostFounder(t, present) })
 }
 
 func testUpgrade(t *testing.T, present, next, afterNext string) {
@@ -225,14 +231,10 @@ func testUpgrade(t *testing.T, present, next, afterNext string) {
 	}
 }
 
-func testDamage(t *testing.T, binary string) {
+// testDamage flips a bit in each file of rows that has at least so many bytes.
+func testDamage(t *testing.T, binary, fill string, least int) {
 	m := newMachine(t, "a").start(binary)
-	// In small transactions, so that blocks have the usual size. Pebble searches a damaged one for the flipped bit
-	// before it reports it, which takes minutes if the block holds a record of megabytes.
-	m.awaitAnswer("CREATE TABLE t (sum text)", "")
-	for range 400 {
-		m.awaitAnswer("INSERT INTO t SELECT md5(random()::text) FROM generate_series(1, 500)", "")
-	}
+	m.awaitAnswer(fill, "")
 	var files []string
 	await(t, func() error {
 		if files, _ = filepath.Glob(m.dir + "/data/n*/rows/*.sst"); len(files) < 2 {
@@ -245,7 +247,9 @@ func testDamage(t *testing.T, binary string) {
 	for _, file := range files {
 		data, err := os.ReadFile(file)
 		must(t, err)
-		data[len(data)/2] ^= 1
+		if len(data) >= least {
+			data[len(data)/2] ^= 1
+		}
 		must(t, os.WriteFile(file, data, 0o600))
 	}
 	m.start(binary)

@@ -86,7 +86,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	memory := cmp.Or(opts.Memory, 256<<20)
 	memTable := min(max(memory/32, 1<<20), 32<<20)
 	o := &pebble.Options{
-		FS:                      cmp.Or(opts.FS, vfs.Default),
+		FS:                      checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption},
 		Comparer:                comparer,
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		DisableWAL:              true,
