@@ -72,13 +72,14 @@ func initCommand() *cobra.Command {
 	return operatorCommand(&cobra.Command{
 		Use:     "init",
 		Short:   "Turn the nodes that were started with --join into a cluster, once",
+		Long:    "Turn the nodes that were started with --join into a cluster, once. If they are in three or more regions, it returns when the cluster could lose one, in about ten seconds.",
 		Example: "  regionfast init --host 10.0.1.5:7400 --certs certs",
 	}, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
 		done, err := c.Init(ctx)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(out, "Initialised cluster %s. The other nodes now join by themselves; follow them with 'regionfast status'.\n", done.Cluster)
+		fmt.Fprintf(out, "Initialised cluster %s. It serves SQL, and other nodes join by themselves; see 'regionfast status'.\n", done.Cluster)
 		if len(done.Unreached) > 0 {
 			fmt.Fprintf(out, "These --join addresses did not answer: %s. If they are in a cluster already, this is a second one.\n", strings.Join(done.Unreached, ", "))
 		}

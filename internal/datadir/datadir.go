@@ -42,6 +42,8 @@ type Identity struct {
 	Cluster  string
 	Node     base.NodeID
 	Region   string
+	// Regions is in how many the founder knew nodes to be waiting. The other nodes have none.
+	Regions int `json:",omitempty"`
 	// Served is set once the node has first been ready. From then on, missing data is lost data.
 	Served bool
 	// Members is the roster at admission, this node included. The log has a later one, if the node got that far.

@@ -36,11 +36,14 @@ type probeRequest struct {
 	Hold bool
 	// Claim says that the caller is about to found a cluster.
 	Claim *claim
+	// Region is the caller's, if it waits to join.
+	Region string
 }
 
 type probeReply struct {
 	Token     uint64
 	Cluster   string // empty while it has none
+	Region    string
 	Admitting bool
 	Rival     string // the address of another node whose claim it has granted
 }
@@ -65,6 +68,7 @@ type candidate struct {
 	mu        sync.Mutex
 	claim     claim
 	claimedAt time.Time
+	regions   map[string]time.Time // of other waiting nodes, and when one was last heard
 }
 
 type initOutcome struct {
@@ -73,7 +77,27 @@ type initOutcome struct {
 }
 
 func newCandidate() *candidate {
-	return &candidate{inits: make(chan chan initOutcome), founders: make(chan string, 8), decided: make(chan struct{})}
+	return &candidate{inits: make(chan chan initOutcome), founders: make(chan string, 8), decided: make(chan struct{}), regions: map[string]time.Time{}}
+}
+
+func (c *candidate) noteRegion(region string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if region != "" {
+		c.regions[region] = time.Now()
+	}
+}
+
+// countRegions returns in how many regions nodes are known to wait.
+func (c *candidate) countRegions() (count int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, heard := range c.regions {
+		if time.Since(heard) < probeHold+probeTimeout {
+			count++
+		}
+	}
+	return count
 }
 
 // grant lets one node at a time found a cluster, so that of two inits that share a seed at most one succeeds.
@@ -92,7 +116,8 @@ func (c *candidate) grant(to claim) (rival string) {
 }
 
 func (n *node) probed(ctx context.Context, r probeRequest) (probeReply, error) {
-	reply := probeReply{Token: n.token}
+	reply := probeReply{Token: n.token, Region: n.self.Region}
+	n.candidate.noteRegion(r.Region)
 	if r.Claim != nil {
 		reply.Rival = n.candidate.grant(*r.Claim)
 	}
@@ -103,7 +128,7 @@ func (n *node) probed(ctx context.Context, r probeRequest) (probeReply, error) {
 		case <-ctx.Done():
 		}
 	}
-	reply.Admitting = n.state() == Ready
+	reply.Admitting = n.admits()
 	if id := n.cluster.Load(); id != nil {
 		reply.Cluster = *id
 	}
@@ -201,7 +226,7 @@ func (n *node) becomeMember(ctx context.Context) error {
 			cancel()
 			if err == nil {
 				n.log.Info("joined a cluster", "cluster", a.Cluster, "node", a.Self.ID, "through", seed)
-				return n.adopt(a)
+				return n.adopt(a, 0)
 			}
 			if ctx.Err() == nil && complaint.due() {
 				n.log.Warn("could not join; trying again", "through", seed, "why", err)
@@ -215,7 +240,7 @@ func (n *node) watchSeed(ctx context.Context, seed string, open chan<- string) {
 	complaint := complaint{last: time.Now()} // nodes that are started together need a moment
 	for delay := minRetry; ctx.Err() == nil; delay = min(2*delay, maxRetry) {
 		began := time.Now()
-		reply, err := n.probe(ctx, seed, probeRequest{Hold: seed != n.self.Address})
+		reply, err := n.probe(ctx, seed, probeRequest{Hold: seed != n.self.Address, Region: n.self.Region})
 		switch {
 		case err == nil && reply.Token == n.token:
 			return
@@ -254,6 +279,9 @@ func (n *node) initialise(ctx context.Context, _ struct{}) (admin.Initialised, e
 		select {
 		case n.candidate.inits <- reply:
 			outcome := <-reply
+			if outcome.err == nil {
+				outcome.err = n.awaitServing(ctx)
+			}
 			return outcome.Initialised, outcome.err
 		case <-n.candidate.decided:
 		case <-ctx.Done():
@@ -274,7 +302,9 @@ func (n *node) clearToFound(ctx context.Context) (unreached []string, err error)
 		request.Claim = nil
 	}
 	replies := n.probeSeeds(ctx, request)
+	n.candidate.noteRegion(n.self.Region)
 	for _, seed := range n.cfg.Join {
+		n.candidate.noteRegion(replies[seed].Region)
 		switch reply, answered := replies[seed]; {
 		case !answered && seed != n.self.Address:
 			unreached = append(unreached, seed)
@@ -294,11 +324,11 @@ func (n *node) found() error {
 	a := admission{Cluster: fmt.Sprintf("%016x", rand.Uint64()), Self: roster.Founder(n.self)}
 	a.Members = []roster.Member{a.Self}
 	n.log.Info("founding a cluster", "cluster", a.Cluster)
-	return n.adopt(a)
+	return n.adopt(a, n.candidate.countRegions())
 }
 
-func (n *node) adopt(a admission) error {
-	if err := n.dir.Save(datadir.Identity{Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Members: a.Members}); err != nil {
+func (n *node) adopt(a admission, regions int) error {
+	if err := n.dir.Save(datadir.Identity{Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members}); err != nil {
 		return fmt.Errorf("cannot write to the data folder: %w", err)
 	}
 	n.cluster.Store(&a.Cluster)
@@ -314,7 +344,7 @@ func (n *node) admit(ctx context.Context, a roster.Applicant) (admission, error)
 			return admission{Cluster: *n.cluster.Load(), Self: self, Members: view.Members}, nil
 		}
 	}
-	if n.state() != Ready {
+	if !n.admits() {
 		return admission{}, n.notYet()
 	}
 	// Admission removes whoever has that address, so first see that it is the applicant who answers there.

@@ -58,6 +58,7 @@ type member struct {
 	closed  bool
 
 	applications chan application
+	unformed     atomic.Pointer[error] // why it last waited for a new cluster to form
 	serving      atomic.Bool
 	draining     atomic.Bool
 	drain        func() error // runs once
@@ -212,10 +213,17 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 		return fmt.Errorf("cannot load the catalog: %w", err)
 	}
 	if id := *n.dir.Identity; !id.Served {
+		if err := m.beginForming(ctx, id.Regions); err != nil {
+			return err
+		}
 		id.Served = true
 		if err := n.dir.Save(id); err != nil {
 			return fmt.Errorf("cannot write to the data folder: %w", err)
 		}
+	}
+	close(n.admitting)
+	if err := m.awaitFormed(ctx); err != nil {
+		return err
 	}
 	m.tasks.Go(func() { n.followSettings(ctx, m) })
 	m.tasks.Go(func() { m.expireKeys(ctx) })
@@ -223,7 +231,6 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	n.gate.open()
 	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.core.Cluster(), Unpin: m.core.Unpin, Queueing: m.core.Queueing, ClusterID: *n.cluster.Load(), Log: m.log}
 	m.serving.Store(true)
-	close(n.admitting)
 	m.log.Info("ready", "took", time.Since(n.began).Round(time.Millisecond), "sql", n.sqlURL(), "console", n.consoleURL())
 	if err := m.clients.Serve(n.gate); err != nil && !m.draining.Load() {
 		return fmt.Errorf("cannot accept SQL connections: %w", err)

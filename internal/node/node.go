@@ -205,6 +205,17 @@ func (n *node) state() State {
 	return Ready
 }
 
+// admits reports whether the node can admit others, which a new cluster needs before it serves SQL.
+func (n *node) admits() bool {
+	select {
+	case <-n.admitting:
+		m := n.member.Load()
+		return !m.draining.Load() && m.core.Ready()
+	default:
+		return false
+	}
+}
+
 // whyNotReady is a sentence for whoever is turned away.
 func (n *node) whyNotReady() string {
 	state := n.state()
@@ -214,6 +225,8 @@ func (n *node) whyNotReady() string {
 	if m := n.member.Load(); m != nil && state != Draining {
 		if status := m.core.Clock().Status(); !status.HasTime {
 			return fmt.Sprintf("the node is %s: %s", state, status.Problem)
+		} else if why := m.unformed.Load(); state == Starting && why != nil {
+			return fmt.Sprintf("the node is starting: %v", *why)
 		} else if state == Starting && status.Ready {
 			return "the node is starting: it waits for the first ranges to have a leaseholder; see 'regionfast status'"
 		}

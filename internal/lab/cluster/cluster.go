@@ -88,10 +88,6 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.WaitReady(ctx, c.Nodes...); err != nil {
 		return err
 	}
-	// The founder begins with all of time's slots, and ranges are healthy before it has handed them out.
-	if err := c.poll(ctx, "the cluster to be able to lose a region", c.Nodes[0].survives); err != nil {
-		return err
-	}
 	return c.Settle(ctx)
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,14 +23,6 @@ func (c *Cluster) WaitReady(ctx context.Context, nodes ...*Node) error {
 
 func (n *Node) ready(ctx context.Context) error {
 	_, err := n.get(ctx, "/health/ready")
-	return err
-}
-
-func (n *Node) survives(ctx context.Context) error {
-	page, err := n.get(ctx, "/metrics")
-	if err == nil && !strings.Contains(page, "\nregionfast_cluster_survives_region_loss 1") {
-		return errors.New("it would not survive that yet")
-	}
 	return err
 }
 
