@@ -55,6 +55,10 @@ func (c cluster) Discard(ctx context.Context, span base.Span) error {
 	return c.overSpan(ctx, rpc.Request{Kind: rpc.Discard}, span)
 }
 
+func (c cluster) Retire(ctx context.Context, span base.Span, before base.Timestamp) error {
+	return c.do(ctx, rpc.Request{Kind: rpc.Retire, Time: before, Part: rpc.Part{Stretches: []rpc.Stretch{{Span: span}}}})
+}
+
 func (c cluster) overSpan(ctx context.Context, request rpc.Request, span base.Span) error {
 	if span.Empty() {
 		return nil

@@ -86,6 +86,8 @@ type Txn interface {
 	// passes the version of a table's definition, so that it never reads a table as it was before that.
 	Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error)
 
+	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
+	Holds(span base.Span) bool
 	// ID is zero until the transaction has asked for a lock, or tried to commit.
 	ID() base.TxnID
 
@@ -146,6 +148,9 @@ type Op struct {
 	Wait   WaitPolicy
 	Key    base.Key
 	Change *row.Change
+	// After, if not nil, is given the row as a Change that writes, and is Done, leaves it, by the time that Commit succeeds. That
+	// takes no lock, but a trip after the commit; if that trip fails, Commit returns ErrAmbiguous.
+	After *[]byte
 
 	Row     []byte         // result
 	Written base.Timestamp // result of Get: as in Pair

@@ -56,6 +56,10 @@ func (r *replica) apply(e *raftpb.Entry) {
 		if r.Resolve(&command, r.shard.rows.batch); r.lead != nil {
 			r.lead.onResolved(command.Txn)
 		}
+	case state.Retire:
+		if r.Fence = max(r.Fence, command.Time); r.lead != nil {
+			r.lead.stir()
+		}
 	case state.Split:
 		r.applySplit(&command)
 	case state.Freeze:

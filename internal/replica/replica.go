@@ -207,6 +207,13 @@ func (r *rows) Get(key base.Key, at base.Timestamp) ([]byte, base.Version) {
 	return row, v
 }
 
+func (r *rows) Before(key base.Key, v base.Version) []byte {
+	r.commit()
+	row, err := r.reader.Before(key, v)
+	assert.NoError(err, "reading a row")
+	return row
+}
+
 func (r *rows) Scan(span base.Span, at base.Timestamp, reverse bool, fn func(base.Key, []byte, base.Version) bool) {
 	r.commit()
 	assert.NoError(r.reader.Scan(span, at, reverse, fn), "reading rows")

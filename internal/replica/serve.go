@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/codec"
 	"regionfast/internal/host"
 	"regionfast/internal/replica/locks"
+	"regionfast/internal/replica/state"
 	"regionfast/internal/rpc"
 )
 
@@ -28,6 +29,9 @@ type request struct {
 	blockedBy base.TxnID // as its gateway was last told
 	undecided int        // times that a change has had to take a later timestamp
 	gathered  *gathered  // of a Scan that has begun
+	// Of a Retire: whether its entry is on the way, and the mark once that is applied.
+	proposed bool
+	admitted base.Timestamp
 }
 
 func (s *shard) request(q *request) {
@@ -73,6 +77,8 @@ func (l *leader) serve(q *request) {
 		l.resolve(q)
 	case q.Kind == rpc.Inquire:
 		l.inquire(q)
+	case q.Kind == rpc.Retire:
+		l.retireCatalogs(q)
 	case q.Kind >= rpc.Split:
 		l.reshape(q)
 	case l.table.Fenced() || !l.covers(q.Time):
@@ -94,6 +100,22 @@ func (l *leader) serve(q *request) {
 // outdated reports whether the request was planned before the last schema change here.
 func (r *replica) outdated(q *request) bool { return q.Catalog != 0 && q.Catalog < r.Fence }
 
+// retireCatalogs raises the fence without holding anybody up. What was admitted before that may yet commit at any
+// timestamp, so the answer waits for those outcomes, which are past by the time that they are known.
+func (l *leader) retireCatalogs(q *request) {
+	if l.Fence >= q.Time && q.admitted == 0 {
+		q.admitted = l.mark
+	} else if l.Fence < q.Time && !q.proposed {
+		q.proposed = true
+		l.propose(&state.Command{Kind: state.Retire, Time: q.Time})
+	}
+	if q.admitted != 0 && l.table.Readable(q.Part, q.admitted) {
+		l.shard.answer(q, rpc.Reply{})
+	} else {
+		l.park(q)
+	}
+}
+
 // read answers a Get, a Scan or a Recheck, all of whose writes are decided.
 func (r *replica) read(q *request, table *locks.Table) {
 	var reply rpc.Reply
@@ -101,7 +123,11 @@ func (r *replica) read(q *request, table *locks.Table) {
 	case rpc.Get:
 		reply.Rows = make([]rpc.Row, len(q.Items))
 		for i := range q.Items {
-			reply.Rows[i].Row, reply.Rows[i].Written = table.Get(q.Items[i].Key, q.Time)
+			if q.Txn.Time != 0 {
+				reply.Rows[i].Row = table.Before(q.Items[i].Key, base.Version{Time: q.Time, Txn: q.Txn})
+			} else {
+				reply.Rows[i].Row, reply.Rows[i].Written = table.Get(q.Items[i].Key, q.Time)
+			}
 		}
 	case rpc.Scan:
 		whole := r.shard.scan(q, table)

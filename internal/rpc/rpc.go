@@ -34,7 +34,7 @@ type Kind uint8
 
 // The kinds of request.
 const (
-	Get     Kind = iota // the Items' rows at Time
+	Get     Kind = iota // the Items' rows at Time; with Txn, as they were just before that attempt committed at Time
 	Scan                // the rows of the Stretches, which are in order, at Time
 	Recheck             // that what was read still holds at Time
 	Lock                // each Item in its mode, for Owner
@@ -46,6 +46,7 @@ const (
 	SetHome             // of the ranges that the Stretch holds
 	Discard             // the ranges that the Stretch holds
 	Unpin               // the range that starts at each Item's key, so that it may be merged away
+	Retire              // the catalogs that were read before Time, in the Stretch; answered once no write under one is undecided
 )
 
 // Flags are a request's options.
@@ -91,6 +92,8 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Catalog)
 	r.Part.Code(c)
 	switch r.Kind {
+	case Get:
+		c.Txn(&r.Txn)
 	case Scan:
 		codec.Uint(c, &r.Limit)
 		codec.Optional(c, &r.Sieve, (*row.Sieve).Code)

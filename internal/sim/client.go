@@ -214,7 +214,7 @@ func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
 	for _, op := range ops {
 		switch {
 		case op.Kind == kv.Change:
-			s.note(history.Step{Kind: history.Change, Key: op.Key, Change: op.Change, Done: op.Done, Row: op.Row})
+			s.note(history.Step{Kind: history.Change, Key: op.Key, Change: op.Change, Done: op.Done, Row: op.Row, After: op.After})
 		case op.Kind == kv.Get:
 			s.note(history.Step{Kind: history.Get, Key: op.Key, Row: op.Row})
 		case op.Done:

@@ -71,6 +71,11 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"the directory evicts before the merge", "AnOverrideAmid", "replica/retire.go", "return member &&", "return false && member &&"},
 	{"a lost commit is turned away for ever", "AnOverrideSettles", "replica/commit.go", "a == nil && l.recovered()", "false"},
 
+	{"a catalog is retired with writes under way", "RetiringACatalog", "replica/serve.go", "&& l.table.Readable(q.Part, q.admitted)", ""},
+	{"a retired catalog is served", "RetiringACatalog", "replica/serve.go", "if l.Fence >= q.Time && q.admitted == 0 {", "if q.admitted == 0 {"},
+	{"a change's result skips unfolded changes", "AChangeLearns", "replica/locks/read.go", "row = c.result\n\t\t\tcase c.Mode == rpc.Change:\n\t\t\t\trow = c.Change.Apply(row)", "row = c.result\n\t\t\tcase c.Mode == rpc.Change:"},
+	{"locks go in order of arrival", "ALockQueue", "replica/serve.go", "\torderQueues(parked)\n", ""},
+
 	{"a blind write drops conditions", "ABlindWrite", "txn/commit.go", "e.exists && !e.known() {\n\t\t\t\tit.Change", "false {\n\t\t\t\tit.Change"},
 	{"a get beside a change", "AGetBeside", "txn/lock.go", "return e.known() || e.change != nil", "return e.known()"},
 	{"a failed lock leaves a mixed state", "AFailedLock", "txn/lock.go", "if t.behind() { //", "if false { //"},

@@ -77,7 +77,9 @@ func (c *cluster) chance(p float64) bool { return p > 0 && c.dice.Float64() < p 
 func (c *cluster) onRequest(from base.Process, q *rpc.Request) {
 	switch q.Kind {
 	case rpc.Get, rpc.Scan:
-		c.asked[q.ID] = q
+		if q.Txn.Time == 0 { // otherwise its client's history answers for it
+			c.asked[q.ID] = q
+		}
 	case rpc.Prepare:
 		if t, ok := c.Label().(*history.Txn); ok {
 			c.attempts[q.Txn] = t

@@ -147,6 +147,18 @@ func (h *history) check(t testing.TB, r *Reader) {
 		if must(t, err); !reflect.DeepEqual(row, want.row) || v != want.v && !collected {
 			t.Fatalf("%q at %d is %v, want %v", key, at, v, want.v)
 		}
+		if want.v.Time > h.horizon {
+			var before visible
+			for f, row := range h.model {
+				if f.key == key && f.v.Compare(want.v) < 0 && f.v.Compare(before.v) > 0 {
+					before = visible{f, row}
+				}
+			}
+			row, err := r.Before(key, want.v)
+			if must(t, err); !reflect.DeepEqual(row, before.row) {
+				t.Fatalf("%q before %v is not %v", key, want.v, before.v)
+			}
+		}
 	}
 	changed := false
 	for f := range h.model {

@@ -74,6 +74,18 @@ func (r *Reader) Get(key base.Key, at base.Timestamp) (row []byte, v base.Versio
 	return row, versionOf(r.it.Key()), nil
 }
 
+// Before returns a copy of a row as its versions below v leave it.
+func (r *Reader) Before(key base.Key, v base.Version) ([]byte, error) {
+	found, err := r.seek(key, v.Time)
+	for found && versionOf(r.it.Key()).Compare(v) >= 0 {
+		found, err = r.it.Next(), r.it.Error()
+	}
+	if !found || deleted(r.it.Key()) {
+		return nil, err
+	}
+	return copyValue(r.it)
+}
+
 // within lends the iterator to walk, bounded to a span. Meanwhile the reader has none, so that walk
 // may call the reader again.
 func (r *Reader) within(span base.Span, walk func(*pebble.Iterator)) error {

@@ -220,7 +220,7 @@ func (t *Txn) attempt(ctx context.Context) error {
 	}
 	ranges := call.Ranges
 	c.cfg.Host.Go(func() { c.finish(a, whole, &at, ranges) })
-	return nil
+	return t.readOwed(ctx, base.Version{Time: at, Txn: a.id})
 }
 
 // finish tells the participants the outcome, which it first finds out if that is nil. It never gives up: until

@@ -70,6 +70,9 @@ func (t *Txn) localChange(op *kv.Op, e *entry, mine bool) bool {
 		if op.Done, op.Row = fits, current; fits && op.Change.Writes() {
 			t.setWrite(e, write{put: true, row: op.Change.Apply(current)})
 		}
+		if fits && op.After != nil {
+			*op.After, _ = e.current()
+		}
 		return true
 	}
 	if e.exists && onlyExists(op.Change) {
@@ -96,6 +99,9 @@ func (e *entry) combined(next *row.Change) (*row.Change, bool) {
 func (t *Txn) setChange(op *kv.Op, e *entry, c *row.Change) {
 	if e.exists, e.tests, op.Done = true, c.Tests, true; c.Writes() {
 		t.setWrite(e, write{change: c})
+	}
+	if op.After != nil {
+		t.owed = append(t.owed, owedRow{e, c, op.After})
 	}
 }
 

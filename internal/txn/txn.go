@@ -42,6 +42,7 @@ type Txn struct {
 	entries btree.Map[base.Key, *entry]
 	undo    []undo
 	fences  []base.Span
+	owed    []owedRow
 	bytes   int
 	key     *entry // the idempotency key
 
@@ -144,6 +145,12 @@ func (t *Txn) Fence(span base.Span) {
 	if !slices.Contains(t.fences, span) {
 		t.fences = append(t.fences, span)
 	}
+}
+
+// Holds reports whether the transaction has written, or asked to lock, any key of a span.
+func (t *Txn) Holds(span base.Span) (holds bool) {
+	t.eachEntry(span, func(e *entry) { holds = holds || e.put || e.change != nil || e.asked })
+	return holds
 }
 
 // Savepoint marks the present state of the writes.

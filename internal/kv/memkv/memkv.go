@@ -59,7 +59,9 @@ func New() *DB {
 }
 
 // Begin implements kv.DB.
-func (db *DB) Begin(options kv.Options) kv.Txn { return &txn{db: db, options: options} }
+func (db *DB) Begin(options kv.Options) kv.Txn {
+	return &txn{db: db, options: options, snapshot: options.At}
+}
 
 // Stats returns the counts so far.
 func (db *DB) Stats() Stats {
@@ -154,6 +156,14 @@ func (db *DB) Discard(_ context.Context, span base.Span) error {
 		}
 	}
 	db.homes.Set(span.Start, "")
+	return nil
+}
+
+// Retire implements kv.Cluster.
+func (db *DB) Retire(_ context.Context, span base.Span, before base.Timestamp) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.fences = append(db.fences, fence{span, before})
 	return nil
 }
 

@@ -43,6 +43,7 @@ type write struct {
 	key    base.Key
 	value  []byte
 	change *row.Change
+	after  *[]byte
 }
 
 // own returns a row as the transaction's writes leave it, and whether that depends on the stored row.
@@ -55,7 +56,9 @@ func (t *txn) own(key base.Key, stored []byte) (value []byte, depends, fits bool
 		case w.change == nil:
 			value, depends = w.value, false
 		case w.change.Fits(value):
-			value = w.change.Apply(value)
+			if value = w.change.Apply(value); w.after != nil {
+				*w.after = value // the last time is at the commit
+			}
 		default:
 			fits = false
 		}
@@ -73,6 +76,10 @@ func (t *txn) Put(key base.Key, value []byte) { t.record(write{key: key, value: 
 func (t *txn) ID() base.TxnID                 { return base.TxnID{} }
 func (t *txn) Fence(span base.Span)           { t.fences = append(t.fences, span) }
 func (t *txn) Savepoint() kv.Savepoint        { return kv.Savepoint(len(t.log)) }
+
+func (t *txn) Holds(span base.Span) bool {
+	return slices.ContainsFunc(t.held, span.Contains) || slices.ContainsFunc(t.log, func(w write) bool { return span.Contains(w.key) })
+}
 
 func (t *txn) RollbackTo(s kv.Savepoint) {
 	for _, w := range t.log[s:] {
@@ -195,7 +202,7 @@ func (t *txn) answerLocally(op *kv.Op) bool {
 	case !depends:
 		t.answer(op, value)
 	case t.options.Guess && op.Kind == kv.Change:
-		t.record(write{key: op.Key, change: op.Change})
+		t.record(write{key: op.Key, change: op.Change, after: op.After})
 	case t.options.Guess && op.Kind == kv.Absent && !changed:
 		t.absent = append(t.absent, op.Key)
 	default:
@@ -206,7 +213,7 @@ func (t *txn) answerLocally(op *kv.Op) bool {
 
 func (t *txn) answer(op *kv.Op, value []byte) {
 	if op.Kind == kv.Change && op.Change.Fits(value) {
-		t.record(write{key: op.Key, change: op.Change})
+		t.record(write{key: op.Key, change: op.Change, after: op.After})
 		return
 	}
 	op.Row, op.Done = value, op.Kind != kv.Change

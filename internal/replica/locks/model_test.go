@@ -34,6 +34,12 @@ func (vs *versions) Get(key base.Key, at base.Timestamp) (row []byte, newest bas
 	return row, newest
 }
 
+func (vs *versions) Before(key base.Key, bound base.Version) []byte {
+	below := slices.DeleteFunc(slices.Clone(*vs), func(v version) bool { return v.Compare(bound) >= 0 })
+	row, _ := below.Get(key, bound.Time)
+	return row
+}
+
 func (vs *versions) Scan(span base.Span, at base.Timestamp, reverse bool, fn func(base.Key, []byte, base.Version) bool) {
 	for i := range keys {
 		if reverse {
@@ -70,6 +76,7 @@ type model struct {
 	outcomes  map[base.TxnID]base.Timestamp
 	committed []*state.Record // with Time the commit's
 	seen      []version       // what was read
+	found     []version       // and by Before
 	admitted  int
 }
 
@@ -159,6 +166,8 @@ func (m *model) read() {
 	for _, key := range keys {
 		row, _ := m.table.Get(key, at)
 		m.seen = append(m.seen, version{key, base.Version{Time: at}, row}, version{key, base.Version{Time: at}, scanned[key]})
+		between := base.Version{Time: at, Txn: base.TxnID{Time: 500_000}} // some of those that commit at once
+		m.found = append(m.found, version{key, between, m.table.Before(key, between)})
 	}
 }
 
@@ -189,6 +198,11 @@ func (m *model) check() {
 	for _, key := range keys {
 		row, _ := m.stored.Get(key, base.MaxTimestamp)
 		m.seen = append(m.seen, version{key, base.Version{Time: base.MaxTimestamp}, row})
+	}
+	for _, read := range m.found {
+		if want := truth.Before(read.key, read.Version); !bytes.Equal(read.row, want) {
+			m.Fatalf("%s before %v was read as %v, but was %v", read.key, read.Version, read.row, want)
+		}
 	}
 	for _, read := range m.seen {
 		if want, _ := truth.Get(read.key, read.Time); !bytes.Equal(read.row, want) {

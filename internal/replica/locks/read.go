@@ -44,6 +44,25 @@ func (t *Table) Get(key base.Key, at base.Timestamp) ([]byte, base.Timestamp) {
 	return row, v.Time
 }
 
+// Before returns a row as the writer of a version found it. It must be Readable at that time, at which others may have
+// committed too.
+func (t *Table) Before(key base.Key, v base.Version) []byte {
+	row := t.stored.Before(key, v)
+	if s, ok := t.slots.Get(key); ok {
+		for i := 0; i < len(s.decided) && s.decided[i].prepared.version.Compare(v) < 0; i++ {
+			switch c := s.decided[i]; {
+			case i < s.folded:
+				row = c.result
+			case c.Mode == rpc.Change:
+				row = c.Change.Apply(row)
+			default:
+				row = c.Row
+			}
+		}
+	}
+	return row
+}
+
 func (t *Table) rowAt(s *slot, at base.Timestamp) (row []byte, written base.Timestamp) {
 	seen := len(s.decided)
 	for seen > 0 && s.decided[seen-1].prepared.version.Time > at {

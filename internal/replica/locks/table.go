@@ -28,6 +28,7 @@ import (
 // Stored is the rows that the range has applied. A failure to read them stops the node.
 type Stored interface {
 	Get(key base.Key, at base.Timestamp) ([]byte, base.Version)
+	Before(key base.Key, v base.Version) []byte
 	Scan(span base.Span, at base.Timestamp, reverse bool, fn func(base.Key, []byte, base.Version) bool)
 	ChangedAfter(span base.Span, t base.Timestamp) bool
 }

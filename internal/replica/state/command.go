@@ -19,6 +19,7 @@ const (
 	Discard                  // replaces the descriptor, and drops every row
 	Freeze                   // the range serves nothing until it is merged into the first of Descriptors; with none, it thaws
 	Merge                    // replaces the descriptor, and takes in Bequest
+	Retire                   // raises the fence to Time
 )
 
 // Command is the content of a log entry. The leaseholder has made every decision before it proposes

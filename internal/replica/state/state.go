@@ -38,7 +38,7 @@ type State struct {
 	// their own time; a floor is right for the outcomes that it is stored with.
 	Floor base.Timestamp
 
-	Fence base.Timestamp // when the last schema change here committed
+	Fence base.Timestamp // catalogs that were read before this are turned away
 	Mark  base.Timestamp // what was served before the last split, freeze or merge
 
 	// Into is the neighbour that this range is frozen for, or nil.

@@ -73,6 +73,7 @@ type Step struct {
 	Row    []byte
 	Change *row.Change
 	Done   bool
+	After  *[]byte // of a Change, if the client asked: the row as it left it, or nil if the commit was not acknowledged
 	Span   base.Span
 	Rows   []kv.Pair
 }

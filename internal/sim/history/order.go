@@ -120,6 +120,7 @@ func (v *view) run(steps []Step) (wrong int, truth string) {
 				right = right && (row == nil) == (s.Row == nil) && (row == nil || s.Change.FirstFailure(row) == s.Change.FirstFailure(s.Row))
 			} else if right && s.Change.Writes() {
 				v.put(s.Key, s.Change.Apply(row))
+				right = s.After == nil || *s.After == nil || Same(*s.After, v.get(s.Key))
 			}
 		case Scan:
 			if rows := v.scan(s.Span); !SameRows(rows, s.Rows) {

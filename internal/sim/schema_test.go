@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/world"
+)
+
+func TestRetiringACatalogWaitsForItsWritesAndHoldsUpNobody(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		retired := base.Span{Start: "a", End: "c"}
+		west, far := c.pinSpan(retired, world.USWest), c.pinSpan(base.Span{Start: "c", End: "g"}, world.EUCentral)
+		east, central := c.in(world.USEast)[0], c.in(world.USCentral)[0]
+		planned := func(n *node, keys ...base.Key) *call {
+			return c.send(n, &order{planned: true, statements: []statement{overwriting(keys...)}})
+		}
+		await := func(what string, k *call) { c.within(second, what, func() bool { return k.done && k.err == nil }) }
+		await("a gateway has a catalog", planned(east, "a0"))
+		await("so has another", planned(central, "a1"))
+
+		lift := c.sever(isRequest, far)
+		old := planned(east, "a0", "c0") // prepared in the west only
+		c.pass(300 * ms)
+		var before base.Timestamp
+		done := false
+		west.process.Go(func() {
+			before, _ = west.DB().Begin(kv.Options{}).Snapshot(t.Context(), 0)
+			if err := west.Cluster().Retire(t.Context(), retired, before); err != nil || !old.done {
+				c.fail("a catalog was retired with a write under way: %v", err)
+			}
+			done = true
+		})
+		c.pass(300 * ms)
+		lift()
+		if await("others go on writing", planned(central, "a1")); central.catalog.readAt < before {
+			c.fail("a retired catalog was used")
+		}
+		c.within(recovery, "the catalog is retired", func() bool { return done })
+	})
+}
+
+// The check of the history holds each result to the place of its transaction.
+func TestAChangeLearnsWhatItMadeOfAHotRow(t *testing.T) {
+	returning := func(c *cluster, o *order) {
+		for range 2 {
+			key, change := c.key(), c.add(c.amount()*oneOf[int64](c.rand, -1, 1))
+			o.statements = append(o.statements, func(s *session) error {
+				_, err := s.do(kv.Op{Kind: kv.Change, Key: key, Change: change, After: new([]byte)})
+				return err
+			})
+		}
+	}
+	tell(t, busy(returning, returning, returning, transfer, read), func(c *cluster) {
+		peace(c)
+		c.kill(c.cast()[0])
+		peace(c)
+	})
+}
