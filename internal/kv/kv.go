@@ -33,7 +33,7 @@ type Options struct {
 	Guess bool
 	// MaxStaleness, above zero, lets a transaction that only reads use a nearby replica.
 	MaxStaleness time.Duration
-	// At, if not zero, is the snapshot of a transaction that only reads: one that another has had.
+	// At, if not zero, is the transaction's snapshot: one that another has had.
 	At base.Timestamp
 	// Retry is the ID of an earlier try at the same work that has ended, whose place in the queues for locks this one takes.
 	Retry base.TxnID
@@ -124,6 +124,9 @@ const (
 	// Absent is Lock for a key that is about to be inserted. Under Guess it reports that there is no row,
 	// unless this transaction knows of one.
 	Absent
+	// Queue takes the exclusive lock of a key that is used for nothing else, only so as to take turns. Commit does
+	// not check that it is still held.
+	Queue
 	// Change makes Op.Change under a lock that other changes share, and sets Done. Otherwise nothing
 	// is written and Row is a row that shows why: nil, or one that fails a test or does not suit.
 	// The caller then evaluates its statement on that row in the ordinary way, to get PostgreSQL's

@@ -24,7 +24,7 @@ const vitalsTimeout = time.Second
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
-	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, signalMethod:
+	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -56,6 +56,10 @@ func (n *node) answer(ctx context.Context, caller transport.Caller, method strin
 		return n.vitals(m), nil
 	case sessionsMethod:
 		return m.engine.Sessions(), nil
+	case catalogMethod:
+		return decoded(ctx, request, func(ctx context.Context, news sql.CatalogNews) (struct{}, error) {
+			return struct{}{}, m.engine.Hear(ctx, news)
+		})
 	case signalMethod:
 		return decoded(ctx, request, func(_ context.Context, s sql.Signal) (sql.Signalled, error) { return m.engine.Signal(s), nil })
 	case backup.Method:

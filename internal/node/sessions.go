@@ -15,6 +15,7 @@ import (
 const (
 	sessionsMethod = "sessions" // nothing: []sql.Activity
 	signalMethod   = "signal"   // sql.Signal: sql.Signalled
+	catalogMethod  = "catalog"  // sql.CatalogNews: nothing
 
 	sessionsTimeout = 5 * time.Second
 )
@@ -66,4 +67,13 @@ func (p peers) Signal(ctx context.Context, signal sql.Signal) (outcome sql.Signa
 		}
 	}
 	return outcome, nil
+}
+
+func (p peers) Tell(ctx context.Context, news sql.CatalogNews) {
+	var wg sync.WaitGroup
+	for _, other := range p.others() {
+		wg.Go(func() { _ = p.n.dialer.Call(ctx, other.Address, catalogMethod, news, new(struct{})) }) // it will find out by itself
+	}
+	_ = p.m.engine.Hear(ctx, news)
+	wg.Wait()
 }

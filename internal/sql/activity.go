@@ -63,6 +63,7 @@ type activity struct {
 	application            string
 	opened, began, queried time.Time // the session, the transaction (if any), and the statement's batch
 	terminate              func()
+	catalog                base.Timestamp // the version that its open transaction uses, unless that is changing it
 }
 
 // publish shows other sessions the transaction's state, and a statement unless that is nil.
@@ -70,8 +71,10 @@ func (s *Session) publish(st *statement) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := &s.activity
-	if a.status, a.began = s.Status(), (time.Time{}); s.txn.open {
-		a.began = s.env.TxnTime
+	if a.status, a.began, a.catalog = s.Status(), (time.Time{}), 0; s.txn.open {
+		if a.began = s.env.TxnTime; !s.pin.Locked() && !s.txn.failed {
+			a.catalog = s.pin.Snapshot().Version()
+		}
 	}
 	if st != nil {
 		a.before, a.statement, a.queried = a.statement, st, s.env.StatementTime
@@ -105,6 +108,8 @@ type Peers interface {
 	Sessions(context.Context) (_ []Activity, silent []base.NodeID)
 	// Signal calls Engine.Signal where the session is.
 	Signal(context.Context, Signal) (Signalled, error)
+	// Tell calls Engine.Hear on each of them, and on this node, and waits for those that answer.
+	Tell(context.Context, CatalogNews)
 }
 
 // Activity is a row of pg_stat_activity, before any check of who is looking.

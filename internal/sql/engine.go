@@ -93,6 +93,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.followCatalog(ctx)
 		go e.sweepLeftovers()
 		go e.watchForOrphans(ctx)
+		go e.watchTrials(ctx)
 	}
 	return err
 }
@@ -144,7 +145,9 @@ func passing(err error) bool {
 // schemaChanged does what follows the commit of a schema change. Nothing here is needed for
 // correctness, and nothing may make the client think that the change failed.
 func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
-	e.reloadCatalog()
+	if e.reloadCatalog(); len(before.Tried()) > 0 { // writers may be waiting
+		go e.tellPeers(e.background, CatalogNews{Version: e.catalog.Current().Version()})
+	}
 	bounds, garbage := catalog.Difference(before, after)
 	if len(bounds) > 0 {
 		e.persist(2, func(ctx context.Context) error { return e.config.Cluster.Split(ctx, bounds) })

@@ -1,10 +1,12 @@
 package sql
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -62,6 +64,12 @@ func (s *Session) replanning(run func() error) error {
 	mark, flushes := s.client.Buffered(), s.out.flushes
 	for tries := 1; ; tries++ {
 		err := run()
+		if errors.Is(err, catalog.ErrClosed) && !s.attempt.whole && s.mayAwaitMigration() {
+			if err = s.awaitMigration(s.env.Context, s.pin.Snapshot()); err == nil {
+				_, err = s.pin.Reload(s.env.Context)
+			}
+			tries, err = 0, cmp.Or(err, catalog.ErrReplan)
+		}
 		// A whole transaction starts over instead, which renews the descriptions that the client gets too.
 		if err == nil || !errors.Is(err, catalog.ErrReplan) || tries == maxAttempts || s.out.flushes != flushes || s.attempt.whole {
 			return err
@@ -150,7 +158,10 @@ func (s *Session) beginQuery(plan *exec.Plan) error {
 		return err
 	}
 	if s.txn.queried = true; plan.Writes != "" {
-		return s.mayWrite(plan.Writes)
+		if err := s.mayWrite(plan.Writes); err != nil || !s.pin.Locked() {
+			return err
+		}
+		return ddl.CloseAltered(changer{s}, plan.Scans)
 	}
 	if a := &s.attempt; s.txn.kv == nil && a.whole && a.implicit && a.work == 1 && !a.guess && !plan.Volatile {
 		s.txn.stale = s.settings.current.MaxStaleness > 0
@@ -194,9 +205,9 @@ func stored(plan *exec.Plan) bool {
 }
 
 // unlessStale checks an error that a statement met before any range had checked its catalog: it may come
-// from a constraint that has since been dropped.
+// from a constraint that has since been dropped. Nor do the ranges know that a change is no longer unfinished.
 func (s *Session) unlessStale(plan *exec.Plan, err error) error {
-	if _, ours := err.(*sqlerr.Error); !ours || s.run.Contacted || s.attempt.guessing || plan.Writes == "" {
+	if _, ours := err.(*sqlerr.Error); (!ours || s.run.Contacted || s.attempt.guessing || plan.Writes == "") && err != catalog.ErrUnfinished {
 		return err
 	}
 	if changed, reloadErr := s.pin.Reload(s.env.Context); reloadErr != nil {

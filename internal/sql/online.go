@@ -3,16 +3,15 @@ package sql
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
-	"regionfast/internal/sql/plan"
 )
 
 // An online change is made in the steps that package ddl describes. Whoever works on one holds a lock that
@@ -24,7 +23,9 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 	s.attempt.final = true
 	var job ddl.Job
 	err := s.alter(tag, func() (err error) {
-		job, err = ddl.Begin(changer{s}, n)
+		if job, err = ddl.Begin(changer{s}, n); job.ID != 0 {
+			s.pin.Gently()
+		}
 		return err
 	})
 	if err != nil || job.ID == 0 {
@@ -32,18 +33,26 @@ func (s *Session) changeOnline(n *pg.Node, tag string) error {
 	}
 	claim, _ := s.engine.claim(s.env.Context, job)
 	defer claim.Rollback()
-	if err = s.carryOut(job, tag); err == nil || errors.Is(err, kv.ErrAmbiguous) {
-		return err
+	if err = s.carryOut(job); err == nil {
+		return nil
 	}
-	// The statement's own context may be what has ended.
+	// The statement's own context may be what has ended. Its error must not leave the change made, nor about to be.
 	defer func(ctx context.Context) { s.env.Context = ctx }(s.env.Context)
-	s.abandon(job, tag)
+	switch finished, failure := s.abandon(job); {
+	case finished:
+		return nil
+	case failure != nil && !errors.Is(failure, ddl.ErrGone) && !job.Keep:
+		return fmt.Errorf("%w: the schema change failed (%v) but could not be undone, and another node will take it over", kv.ErrAmbiguous, err)
+	}
 	return err
 }
 
 func (s *Session) alter(tag string, change func() error) error {
 	return s.ownTransaction(func() error { return s.asSchemaChange(tag, change) })
 }
+
+// stepTag is the command that a later step of a job counts as.
+const stepTag = "ALTER TABLE"
 
 // claim tries for a job's lock, which is held until the transaction is rolled back.
 func (e *Engine) claim(ctx context.Context, job ddl.Job) (_ kv.Txn, got bool) {
@@ -52,33 +61,53 @@ func (e *Engine) claim(ctx context.Context, job ddl.Job) (_ kv.Txn, got bool) {
 }
 
 // carryOut takes a job that has begun to its end.
-func (s *Session) carryOut(job ddl.Job, tag string) error {
-	// Only at a snapshot after the first step do all writers obey it. This also gets the node its catalog.
-	err := s.stubbornly(func() error {
-		_, err := s.pin.Reload(s.env.Context)
-		return err
-	})
+func (s *Session) carryOut(job ddl.Job) error {
+	ctx := s.env.Context
+	step := func(change func(ddl.Session, ddl.Job) error) error {
+		return stubbornly(ctx, func() error {
+			return s.alter(stepTag, func() error {
+				s.pin.Gently()
+				return change(changer{s}, job)
+			})
+		})
+	}
+	obeyed, err := s.engine.enforce(ctx, job.Table, job.Parent)
 	if err == nil && job.Index {
-		if err = s.backfill(job.ID); errors.Is(err, errBuilt) {
-			return nil
+		if err = step(ddl.StartWriting); err == nil {
+			obeyed, err = s.engine.enforce(ctx, job.Table)
 		}
-	} else if err == nil {
-		err = s.stubbornly(func() error { return ddl.Check(changer{s}, job) })
 	}
-	if err != nil {
-		return err
+	switch {
+	case err != nil:
+	case job.Index:
+		err = ddl.ErrGone
+		if table, index := obeyed.Index(job.ID); index != nil {
+			scope := s.Scope()
+			scope.Snapshot = obeyed
+			err = s.backfill(scope, table, index)
+		}
+	default:
+		err = stubbornly(ctx, func() error { return s.ownTransaction(func() error { return ddl.Check(changer{s}, job) }) })
 	}
-	return s.stubbornly(func() error {
-		return s.asSchemaChange(tag, func() error { return ddl.Finish(changer{s}, job, true) })
-	})
+	if err == nil {
+		err = step(ddl.Finish)
+	}
+	if err == nil {
+		s.engine.tellPeers(ctx, CatalogNews{Version: s.engine.catalog.Current().Version()})
+	}
+	return err
 }
 
-// abandon removes what a job has made. If it cannot, the job is left to be taken over.
-func (s *Session) abandon(job ddl.Job, tag string) {
-	s.engine.persist(1, func(ctx context.Context) error {
+// abandon removes what a job has made, unless it turns out to be finished. If it fails, the job is left to be taken over.
+func (s *Session) abandon(job ddl.Job) (finished bool, err error) {
+	err = s.engine.persist(2, func(ctx context.Context) error {
 		s.env.Context = ctx
-		return s.alter(tag, func() error { return ddl.Finish(changer{s}, job, false) })
+		return s.alter(stepTag, func() error {
+			finished = job.Finished(s.pin.Snapshot())
+			return ddl.Abandon(changer{s}, job)
+		})
 	})
+	return finished, err
 }
 
 // orphanPoll is how often a node looks for jobs to take over. It leaves alone those that it sees for the
@@ -109,101 +138,28 @@ func (e *Engine) adopt(ctx context.Context, job ddl.Job) {
 		return
 	}
 	table := catalog.Get[*catalog.Table](current.Snapshot, job.Table)
-	s := e.newSession(nil)
-	s.database, s.settings.current.HideNotices, s.env.Context = catalog.Get[*catalog.Schema](current.Snapshot, table.Parent).Parent, true, ctx
-	const tag = "ALTER TABLE"
-	err = s.carryOut(job, tag)
-	if err != nil && !passing(err) && ctx.Err() == nil {
-		s.abandon(job, tag)
+	s := e.helper(ctx, catalog.Get[*catalog.Schema](current.Snapshot, table.Parent).Parent)
+	if err = s.carryOut(job); err != nil && !passing(err) && ctx.Err() == nil {
+		_, _ = s.abandon(job) // if it cannot, it will be back
 	}
 	e.config.Log.Info("took over a schema change that its node left unfinished", "table", table.Name, "error", err)
 }
 
-const (
-	// backfillRows is how many rows one transaction of an online build indexes.
-	backfillRows = 4096
-	// backfillGuesses is how often it tries without locks, for which writers would wait. Each try can leave more
-	// of the busy rows to their writers: see exec.Backfill.
-	backfillGuesses = 4
-)
-
-// errBuilt means that another node has finished the index. Its entries would now look like duplicates.
-var errBuilt = errors.New("the index has been built")
-
-func (s *Session) backfill(id catalog.ID) error {
-	var table *catalog.Table
-	var index, primary *catalog.Index
-	find := func() error {
-		if table, index = s.pin.Snapshot().Index(id); index == nil {
-			return ddl.ErrGone
-		} else if primary != nil && primary.Number != table.Primary.Number {
-			return ddl.ErrGone
-		} else if !index.Building {
-			return errBuilt
-		}
-		primary = table.Primary
-		return s.pin.Use([]*catalog.Table{table})
-	}
-	if err := s.ownTransaction(find); err != nil {
-		return err
-	}
-	var rows []kv.Pair
-	var rest, after base.Span
-	var earlier map[base.Key][]byte
-	// The rows are read apart from the writing, or any addition to one would be a conflict.
-	read := func() (err error) {
-		if err = find(); err == nil {
-			_, err = s.Txn().Snapshot(s.env.Context, table.Written)
-		}
-		if err == nil {
-			rows, after, err = s.Txn().Scan(s.env.Context, rest, backfillRows, false)
-		}
-		return err
-	}
-	write := func() error {
-		if err := find(); err != nil || len(rows) == 0 {
-			return err
-		}
-		p, err := plan.Backfill(s.Scope(), table, index, rows, true, earlier)
-		if err != nil {
-			return err
-		}
-		return s.Txn().Statement(s.env.Context, func() error { return s.run.Run(p, nil, nil) })
-	}
-	chunk := func() error {
-		earlier = nil
-		for guesses := 0; ; guesses++ {
-			if err := s.stubbornly(read); err != nil {
-				return err
-			} else if guesses == backfillGuesses {
-				return s.stubbornly(write)
-			}
-			// Nearly always the rows are as they were, and then guessing so takes one round and no lock.
-			s.attempt.guessing = true
-			err := s.ownTransaction(write)
-			if s.attempt.guessing = false; err == nil {
-				return nil
-			} else if earlier == nil {
-				earlier = make(map[base.Key][]byte, len(rows))
-				for _, r := range rows {
-					earlier[r.Key] = r.Row
-				}
-			}
-		}
-	}
-	for rest = primary.Span(); !rest.Empty(); rest = after {
-		if err := chunk(); err != nil {
-			return ddl.WhileIndexing(err)
-		}
-	}
-	return nil
+// helper returns a session with no client.
+func (e *Engine) helper(ctx context.Context, database catalog.ID) *Session {
+	s := e.newSession(nil)
+	s.initial.HideNotices = true
+	s.database, s.settings, s.env.Context = database, sessionSettings{s.initial, s.initial}, ctx
+	return s
 }
 
-// stubbornly is ownTransaction for work that can be repeated, and that should outlast a failover.
-func (s *Session) stubbornly(work func() error) (err error) {
+// stubbornly does work that can be repeated, and that should outlast a failover.
+func stubbornly(ctx context.Context, work func() error) (err error) {
 	for range 60 {
-		if err = s.ownTransaction(work); !passing(err) || sleep(s.env.Context, 500*time.Millisecond) != nil {
+		if err = work(); !passing(err) {
 			break
+		} else if err := sleep(ctx, 500*time.Millisecond); err != nil {
+			return err
 		}
 	}
 	return err

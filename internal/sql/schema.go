@@ -58,11 +58,12 @@ func (s *Session) asSchemaChange(command string, change func() error) error {
 		err = s.settle(true) // they were planned for the definitions as they are now
 	}
 	if err == nil {
-		err = s.pin.Lock(s.env.Context, s.Txn())
+		err = s.pin.Lock(s.env.Context, s.Txn(), kv.Wait)
 	}
 	if err != nil {
 		return err
 	}
+	s.publish(nil) // it is not among those that a gentle change waits for
 	s.txn.queried, s.txn.wrote = true, true
 	before := s.pin.Snapshot()
 	return s.Txn().Statement(s.env.Context, func() error {

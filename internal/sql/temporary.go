@@ -34,10 +34,8 @@ func (s *Session) dropTemporaries(schema string) error {
 
 // sweep drops a temporary schema that has no session any more.
 func (e *Engine) sweep(database catalog.ID, schema string) {
-	s := e.newSession(nil)
-	s.database, s.settings.current.HideNotices = database, true
 	e.persist(100, func(ctx context.Context) error {
-		s.env.Context = ctx
+		s := e.helper(ctx, database)
 		return s.ownTransaction(func() error { return s.dropTemporaries(schema) })
 	})
 }

@@ -23,6 +23,7 @@ type transaction struct {
 	readOnly bool
 	queried  bool // so it is too late to stop being read-only
 	wrote    bool
+	tried    bool // it may have announced trials
 	stale    bool // it reads with bounded staleness, or will if it starts now
 
 	kv     kv.Txn // begun when first needed, by when its options are known
@@ -235,14 +236,16 @@ func (s *Session) commit() error {
 		err = s.drainHeldPortals()
 	}
 	if err == nil && t.kv != nil {
-		s.pin.Prepare(t.kv)
-		err = t.kv.Commit(s.env.Context)
+		if err = s.pin.Prepare(s.env.Context, t.kv); err == nil {
+			err = t.kv.Commit(s.env.Context)
+		}
 	}
 	if err != nil {
 		s.rollback()
 		return err
 	}
 	if before, after := s.pin.Committed(), s.pin.Snapshot(); before != after {
+		t.tried = false
 		s.engine.schemaChanged(before, after)
 	}
 	s.keepHeldPortals()
@@ -277,7 +280,10 @@ func (s *Session) release() {
 	for _, key := range t.advisory {
 		s.endAdvisory(key)
 	}
-	t.kv, t.portals, t.advisory = nil, nil, nil
+	if t.tried {
+		s.engine.endTrials()
+	}
+	t.kv, t.portals, t.advisory, t.tried = nil, nil, nil, false
 }
 
 // spoil is what an error does to the transaction.

@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
 )
 
 // A transaction is whole when all its statements, and its end, are in hand before any has run. Until its
@@ -157,7 +158,8 @@ func (s *Session) runWhole(steps []step, found shape) error {
 			return err
 		}
 		conflict := errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrDeadlock)
-		again := !settled(err) && (a.guessing || conflict && tries < maxAttempts)
+		closed, planned := errors.Is(err, catalog.ErrClosed), s.pin.Snapshot()
+		again := !settled(err) && (a.guessing || closed || conflict && tries < maxAttempts)
 		if !again && !a.guessing {
 			return err
 		}
@@ -177,6 +179,13 @@ func (s *Session) runWhole(steps []step, found shape) error {
 		}
 		s.drawn.rewind()
 		a.retry = a.ended
+		if closed {
+			if err := s.awaitReopening(planned); err != nil {
+				return err
+			}
+			tries--
+			continue
+		}
 		// A first conflict is most likely bad luck. After that, locks make the rivals take turns.
 		if a.guessing = a.guessing && conflict && tries == 1; conflict && tries > 2 {
 			if err := sleep(s.ctx, rand.N(time.Duration(tries)*5*time.Millisecond)); err != nil {
@@ -184,6 +193,17 @@ func (s *Session) runWhole(steps []step, found shape) error {
 			}
 		}
 	}
+}
+
+// awaitReopening is awaitMigration between attempts, where no statement's context is at hand.
+func (s *Session) awaitReopening(closed *catalog.Snapshot) error {
+	ctx := s.ctx
+	if !s.deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, s.deadline)
+		defer cancel()
+	}
+	return s.awaitMigration(ctx, closed)
 }
 
 // settled reports whether an error ends a transaction whatever it guessed.

@@ -52,6 +52,8 @@ func (t *Txn) local(op *kv.Op) bool {
 		fallthrough
 	case kv.Lock:
 		ok = mine || op.Kind == kv.Absent && ok && t.options.Guess
+	case kv.Queue:
+		ok, e.lockedAt = mine, 0
 	case kv.Change:
 		return t.localChange(op, e, mine)
 	}

@@ -85,3 +85,10 @@ func (t *txn) unlockAll() {
 	close(t.db.released)
 	t.db.released = make(chan struct{})
 }
+
+// LoseLocks does what the death of every leaseholder would.
+func (db *DB) LoseLocks() {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	clear(db.locks)
+}

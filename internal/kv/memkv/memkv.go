@@ -38,6 +38,7 @@ type Stats struct {
 	Trips   int // reads, locks and commits that a gateway could not answer itself
 	Scanned int // rows returned by scans
 	Locks   int // exclusive locks taken before commit
+	Fences  int // spans that commits have fenced
 	Waits   int // times that a transaction began to wait for a lock
 }
 

@@ -255,7 +255,9 @@ func (t *txn) answerAtRange(ctx context.Context, op *kv.Op) error {
 	if err := t.checkFences(ctx, base.Point(op.Key)); err != nil {
 		return err
 	}
-	if op.Kind != kv.Get {
+	if op.Kind == kv.Queue {
+		return nil
+	} else if op.Kind != kv.Get {
 		newest := t.db.read(op.Key, t.db.now)
 		if value, _, _ := t.own(op.Key, newest.row); op.Kind == kv.Change && op.Change.Fits(value) {
 			t.answer(op, value)
@@ -421,6 +423,7 @@ func (t *txn) Commit(ctx context.Context) error {
 	}
 	for _, span := range t.fences {
 		db.fences = append(db.fences, fence{span, db.now})
+		db.stats.Fences++
 	}
 	return nil
 }

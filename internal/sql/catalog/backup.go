@@ -34,8 +34,8 @@ func Dropped(before, after *Snapshot) *Table {
 			continue
 		}
 		now := Get[*Table](after, was.ID)
-		if now == nil || now.Space != was.Space || !now.hasIndexNumber(was.Primary.Number) ||
-			slices.ContainsFunc(was.Indexes, func(x *Index) bool { return !now.hasIndexNumber(x.Number) }) {
+		if now == nil || now.Space != was.Space || !now.Stores(was.Primary.Number) ||
+			slices.ContainsFunc(was.Indexes, func(x *Index) bool { return !now.Stores(x.Number) }) {
 			return was
 		}
 	}

@@ -78,6 +78,7 @@ type Table struct {
 	Indexes     []*Index      `json:",omitempty"` // the others
 	Checks      []*Check      `json:",omitempty"`
 	ForeignKeys []*ForeignKey `json:",omitempty"`
+	Trials      []*Trial      `json:",omitempty"`
 
 	View     *ViewDef     `json:",omitempty"`
 	Sequence *SequenceDef `json:",omitempty"`
@@ -133,6 +134,9 @@ type Index struct {
 	Uses             []row.Column // every column that Keys, Include and Where name
 	// Building says that writers keep the index up, but that it is not yet complete enough to read.
 	Building bool `json:",omitempty"`
+	// Clearing is the first part of Building: writers remove entries and make none, since some writers do not yet know
+	// of the index, and would leave those entries behind.
+	Clearing bool `json:",omitempty"`
 
 	prefix base.Key
 }

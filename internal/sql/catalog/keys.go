@@ -13,7 +13,7 @@ import (
 // The layout of keys. Spaces and index numbers below 224 take one byte.
 //
 //	space 0     'a' advisory locks | 'c' the cluster's settings | 'l' objects' locks | 'o' objects |
-//	            's' sequences | 'v' the catalog's version
+//	            's' sequences | 't' the turn to change the catalog | 'v' the catalog's version
 //	a row       space, index number, primary key                 ->  the other columns
 //	an entry    space, index number, indexed values, primary key ->  how long that primary key is
 //	... unique  space, index number, indexed values              ->  the primary key
@@ -22,6 +22,7 @@ const (
 	lockPrefix     = kv.FirstSQLKey + "l"
 	objectPrefix   = kv.FirstSQLKey + "o"
 	sequencePrefix = kv.FirstSQLKey + "s"
+	turnKey        = kv.FirstSQLKey + "t"
 	versionKey     = kv.FirstSQLKey + "v"
 )
 
@@ -181,22 +182,27 @@ func (c *Column) InKey() bool { return c.inKey }
 
 // link fills in what is not stored.
 func (t *Table) link(s *Snapshot) {
-	for _, c := range t.Columns {
-		typ := s.Type(c.TypeOID)
-		if c.TypeMod != -1 {
-			typ = typ.WithMod(c.TypeMod)
-		}
-		c.Type, c.inKey = typ, false
+	linkColumns(s, t.Columns)
+	for _, trial := range t.Trials {
+		linkColumns(s, trial.Columns)
 	}
 	if t.Kind != Stored {
 		return
 	}
-	for _, index := range append([]*Index{t.Primary}, t.Indexes...) {
+	for _, index := range t.storedIndexes() {
 		index.prefix = base.Key(appendNumber(appendNumber(nil, t.Space), index.Number))
 	}
 	for _, key := range t.Primary.Keys {
 		c := t.Column(key.Column)
 		c.inKey = c.Type.KeyIsExact()
+	}
+}
+
+func linkColumns(s *Snapshot, columns []*Column) {
+	for _, c := range columns {
+		if c.Type, c.inKey = s.Type(c.TypeOID), false; c.TypeMod != -1 {
+			c.Type = c.Type.WithMod(c.TypeMod)
+		}
 	}
 }
 
@@ -226,7 +232,7 @@ func Difference(before, after *Snapshot) (bounds []base.Key, garbage []base.Span
 			continue
 		}
 		for number := range t.LastIndex + 1 {
-			if !t.hasIndexNumber(number) && (number > was.LastIndex || was.hasIndexNumber(number)) {
+			if !t.Stores(number) && (number > was.LastIndex || was.Stores(number)) {
 				garbage = append(garbage, base.Prefix(base.Key(appendNumber(appendNumber(nil, space), number))))
 			}
 		}
@@ -235,6 +241,18 @@ func Difference(before, after *Snapshot) (bounds []base.Key, garbage []base.Span
 	return slices.Compact(bounds), garbage
 }
 
-func (t *Table) hasIndexNumber(number uint32) bool {
-	return t.Primary.Number == number || slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.Number == number })
+// storedIndexes returns all that have keys: the rows, the indexes, and those on trial.
+func (t *Table) storedIndexes() []*Index {
+	all := append([]*Index{t.Primary}, t.Indexes...)
+	for _, trial := range t.Trials {
+		if trial.Index != nil {
+			all = append(all, trial.Index)
+		}
+	}
+	return all
+}
+
+// Stores reports whether the keys of an index number are in use.
+func (t *Table) Stores(number uint32) bool {
+	return slices.ContainsFunc(t.storedIndexes(), func(x *Index) bool { return x.Number == number })
 }

@@ -18,12 +18,17 @@ type Pin struct {
 	store   *Store
 	cached  *Cached
 	private *Snapshot // once the transaction has locked the catalog, what it has made of it
+	tried   []*Table  // those of cached that have the transaction's trials
+	gentle  bool
 	used    []*Table
 	earlier int // so many of used were used before the running statement
 }
 
 // Reset starts the pin afresh on the store's newest catalog.
 func (p *Pin) Reset(store *Store) { *p = Pin{store: store, cached: store.Current(), used: p.used[:0]} }
+
+// Copy returns a pin with the same catalog, for a transaction that only reads.
+func (p *Pin) Copy() Pin { return Pin{store: p.store, cached: p.cached, private: p.private} }
 
 // Snapshot returns the catalog to plan with.
 func (p *Pin) Snapshot() *Snapshot {
@@ -105,37 +110,56 @@ func (p *Pin) adopt(next *Cached) error {
 	return nil
 }
 
-// Lock readies the transaction to change the catalog. Schema changes take turns.
-func (p *Pin) Lock(ctx context.Context, txn kv.Txn) error {
+// Lock readies the transaction to change the catalog. Schema changes take turns, so any trials are of a
+// migration that has ended, and this one's commit removes them.
+func (p *Pin) Lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) error {
 	if p.private != nil {
 		return nil
 	}
-	next, err := p.store.lock(ctx, txn)
+	next, err := p.store.lock(ctx, txn, wait)
 	if err == nil {
 		err = p.adopt(next)
 	}
 	if err == nil {
-		p.private = next.Snapshot
+		p.private = next.withoutTrials()
 	}
 	return err
 }
 
-// Change makes a snapshot, which comes from the present one, the transaction's catalog.
-func (p *Pin) Change(next *Snapshot) { p.private = next }
+// Change makes a snapshot, which comes from the present one or an earlier, the transaction's catalog.
+func (p *Pin) Change(next *Snapshot) {
+	for _, tried := range p.tried { // a trial's keys stay in use, even if its statement is undone
+		if t := Get[*Table](next, tried.ID); t != nil && t.LastIndex < tried.LastIndex {
+			t = t.Clone()
+			t.LastIndex = tried.LastIndex
+			next = next.With(t)
+		}
+	}
+	p.private = next
+}
 
 // RollbackTo returns to what Snapshot said at a savepoint, at which the pin was or was not Locked.
 func (p *Pin) RollbackTo(s *Snapshot, locked bool) {
 	if locked {
-		p.private = s
+		p.Change(s)
 	} else if p.private != nil {
-		p.private = p.cached.Snapshot
+		p.Change(p.cached.withoutTrials())
 	}
 }
 
+// Gently says that writers who do not know of the transaction's changes can go on beside those who do. Its commit
+// then fences nothing, and whoever is to rely on the changes must first retire the older catalogs.
+func (p *Pin) Gently() { p.gentle = true }
+
 // Prepare puts the transaction's changes to the catalog, if any, into txn, which is about to commit.
-func (p *Pin) Prepare(txn kv.Txn) {
-	p.earlier = len(p.used)
-	if p.private != nil && p.private != p.cached.Snapshot {
-		write(txn, p.cached.Snapshot, p.private)
+func (p *Pin) Prepare(ctx context.Context, txn kv.Txn) error {
+	if p.earlier = len(p.used); p.private == nil || p.private == p.cached.Snapshot {
+		return nil
 	}
+	for _, table := range All[*Table](p.cached.Snapshot) {
+		if !p.private.Has(table) && (!p.gentle || table.Trials != nil) {
+			fence(txn, p.cached.Snapshot, table)
+		}
+	}
+	return write(ctx, txn, p.cached.Snapshot, p.private)
 }

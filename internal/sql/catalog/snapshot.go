@@ -26,6 +26,7 @@ type Snapshot struct {
 type counters struct {
 	NextID    ID
 	NextSpace uint32
+	Changes   uint64 // commits so far
 }
 
 type name struct {
@@ -177,7 +178,9 @@ func (s *Snapshot) Without(id ID) *Snapshot {
 
 // NewID returns an unused ID, and the snapshot that knows it to be used.
 func (s *Snapshot) NewID() (ID, *Snapshot) {
-	return s.counters.NextID, &Snapshot{counters: counters{s.counters.NextID + 1, s.counters.NextSpace}, version: s.version, objects: s.objects}
+	next := &Snapshot{counters: s.counters, version: s.version, objects: s.objects}
+	next.counters.NextID++
+	return s.counters.NextID, next
 }
 
 // Unborn reports whether an ID has not been given out yet, unless by a transaction that is still open.
@@ -185,5 +188,10 @@ func (s *Snapshot) Unborn(id ID) bool { return id >= s.counters.NextID }
 
 // NewSpace is NewID for Table.Space.
 func (s *Snapshot) NewSpace() (uint32, *Snapshot) {
-	return s.counters.NextSpace, &Snapshot{counters: counters{s.counters.NextID, s.counters.NextSpace + 1}, version: s.version, objects: s.objects}
+	next := &Snapshot{counters: s.counters, version: s.version, objects: s.objects}
+	next.counters.NextSpace++
+	return s.counters.NextSpace, next
 }
+
+// Version returns when the stored catalog that the snapshot comes from was written.
+func (s *Snapshot) Version() base.Timestamp { return s.version }

@@ -170,9 +170,9 @@ func encode(value any) []byte {
 	return row.Append(nil, row.Field{Kind: row.Opaque, Bytes: data})
 }
 
-// lock makes txn the only one that can change the catalog, and returns the catalog as it then is.
-func (s *Store) lock(ctx context.Context, txn kv.Txn) (*Cached, error) {
-	ops := []kv.Op{{Kind: kv.Lock, Key: RestoreKey}, {Kind: kv.Lock, Key: versionKey}}
+// lock gives txn the turn to change the catalog, and returns the catalog as it then is.
+func (s *Store) lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) (*Cached, error) {
+	ops := []kv.Op{{Kind: kv.Lock, Wait: wait, Key: RestoreKey}, {Kind: kv.Queue, Wait: wait, Key: turnKey}}
 	if !s.Current().Untouched() { // only a new cluster can be restored into
 		ops = ops[1:]
 	}
@@ -181,17 +181,26 @@ func (s *Store) lock(ctx context.Context, txn kv.Txn) (*Cached, error) {
 	} else if len(ops) == 2 && ops[0].Row != nil {
 		return nil, errRestoring
 	}
-	// The lock has moved the snapshot past the last change. Should it be lost, the recheck of this
-	// read at commit refuses to write over a later one.
-	at, err := txn.Snapshot(ctx, 0)
-	if err != nil {
-		return nil, err
+	current, err := s.Reload(ctx)
+	if err == nil { // a definition that is being changed no longer says when it was Written
+		_, err = txn.Snapshot(ctx, current.version)
 	}
-	return s.CatchUp(ctx, at)
+	return current, err
 }
 
-// write puts the difference between two snapshots into txn, and fences the tables in it.
-func write(txn kv.Txn, before, after *Snapshot) {
+// ErrOvertaken is for a schema change that has lost its turn.
+var ErrOvertaken = fmt.Errorf("%w: another transaction has changed the schema", kv.ErrConflict)
+
+// write puts the difference between two snapshots into txn, which then commits only if the first is still the
+// catalog: its turn is a lock, which can be lost.
+func write(ctx context.Context, txn kv.Txn, before, after *Snapshot) error {
+	ops := []kv.Op{{Kind: kv.Lock, Key: versionKey}}
+	var stands counters
+	if err := txn.Do(ctx, ops); err != nil {
+		return err
+	} else if found := ops[0].Row != nil; found == before.Untouched() || found && (decode(ops[0].Row, &stands) != nil || stands != before.counters) {
+		return ErrOvertaken
+	}
 	for id, object := range after.objects {
 		if IsSystem(object) || before.Has(object) && !before.Untouched() {
 			continue
@@ -209,13 +218,15 @@ func write(txn kv.Txn, before, after *Snapshot) {
 			txn.Put(objectKey(id), nil)
 		}
 		if table, ok := object.(*Table); ok && !after.Has(table) {
-			fence(txn, before, table)
 			if now := Get[*Table](after, id); table.Kind == Sequence && (now == nil || now.SequenceKey() != table.SequenceKey()) {
 				txn.Put(table.SequenceKey(), nil)
 			}
 		}
 	}
-	txn.Put(versionKey, encode(after.counters))
+	next := after.counters
+	next.Changes = before.counters.Changes + 1
+	txn.Put(versionKey, encode(next))
+	return nil
 }
 
 // fence fences the ranges that a user of the relation would come to.

@@ -102,13 +102,13 @@ func (d *change) alterConstraint(t *catalog.Table, name string, def *pg.Constrai
 }
 
 func (d *change) setNotNull(t *catalog.Table, c *catalog.Column) {
-	switch {
+	switch condition := catalog.QuoteAlways(c.Name) + " IS NOT NULL"; {
 	case c.NotNull:
 	case d.later != nil:
 		name := d.constraintName(t, "", []string{c.Name}, "not_null")
-		d.validate(t.ID, d.addCheck(t.ID, &pg.Constraint{Conname: name, RawExpr: parseExpr(catalog.QuoteAlways(c.Name) + " IS NOT NULL")}, true))
+		d.validate(t.ID, d.addCheck(t.ID, &pg.Constraint{Conname: name, RawExpr: parseExpr(condition)}, true))
 	default:
-		d.checkNotNull(t, c.Name)
+		d.vetCheck(t, catalog.Check{Expr: condition, Uses: []row.Column{c.ID}}, func(d *change) { d.checkNotNull(t, c.Name) })
 		d.editColumn(t.ID, c.Name, func(c *catalog.Column) { c.NotNull = true })
 	}
 }
@@ -245,6 +245,7 @@ func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.Column
 	for _, ref := range d.linksOf(d.table(old.ID), c.ID) {
 		child, parent := d.table(ref.Child.ID), d.table(ref.Key.Parent)
 		if checkKeyTypes(child, parent, ref.Key); !inPlace && !ref.Key.NotValid {
+			d.close(child, parent)
 			d.checkParents(child, ref.Key)
 		}
 	}

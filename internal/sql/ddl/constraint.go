@@ -146,7 +146,11 @@ func (d *change) validate(table, id catalog.ID) {
 		*d.later = append(*d.later, id)
 		return
 	}
-	d.checkRows(table, id)
+	if c, key := constraintByID(d.table(table), id); c != nil {
+		d.vetCheck(d.table(table), *c, func(d *change) { d.checkRows(table, id) })
+	} else {
+		d.vetKey(d.table(table), *key)
+	}
 	d.markValid(table, id)
 }
 

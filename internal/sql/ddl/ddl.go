@@ -1,15 +1,14 @@
 // Package ddl runs the statements that change the schema.
 //
 // Each is a function from one catalog.Snapshot to the next, run inside the user's transaction, which
-// holds the catalog's lock. Rows that must be checked, indexed or rewritten are read and written by that
-// same transaction, so a migration happens entirely or not at all:
+// has the turn to change the catalog. So a migration happens entirely or not at all:
 //
 //	BEGIN;  ALTER ...  CREATE INDEX ...  UPDATE ...  COMMIT
 //	        snapshot1  snapshot2+entries  rows        catalog rows and fences, in the one commit
 //
 // What needs no row touches none: adding a column with a constant default, dropping one, renaming,
-// widening a type. Work on a large table that others are writing would conflict with them, so the
-// session runs it in steps when the statement is a transaction by itself: see online.go.
+// widening a type. Work on rows that others are writing would conflict with them, so it is done in other
+// transactions: see online.go for a statement by itself, and trial.go for one in a migration.
 //
 // Inside the package errors unwind by panic, which the exported functions turn back into errors.
 package ddl
@@ -40,6 +39,7 @@ type Session interface {
 	Notice(*sqlerr.Error)
 	// TempSchema names the schema for the session's temporary tables, which need not exist.
 	TempSchema() string
+	Migration
 }
 
 // change is one statement in progress.

@@ -94,7 +94,7 @@ func (d *change) createIndex(s *pg.IndexStmt, later bool) catalog.ID {
 	if d.nameIndex(t, index, words, "idx"); !d.vacant(t.Parent, index.Name, s.IfNotExists) {
 		return 0
 	}
-	index.Building = later
+	index.Building, index.Clearing = later, later
 	d.addIndex(t.ID, index, !later)
 	return index.ID
 }
@@ -109,10 +109,13 @@ func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
 		t.LastIndex++
 		index.Number, t.Indexes = t.LastIndex, append(t.Indexes, index)
 	})
-	for rest := t.Primary.Span(); fill && !rest.Empty(); {
+	if !fill || d.tryIndex(t, index) {
+		return
+	}
+	for rest := t.Primary.Span(); !rest.Empty(); {
 		rows, after, err := d.Txn().Scan(d.Env().Context, rest, 0, false)
 		check(err)
-		check(WhileIndexing(d.Run(must(plan.Backfill(d.Scope(), t, index, rows, false, nil)), ignoreRow)))
+		check(WhileIndexing(d.Run(must(plan.Backfill(d.Scope(), t, index, rows)), ignoreRow)))
 		rest = after
 	}
 }
@@ -141,7 +144,7 @@ func (d *change) addKey(table catalog.ID, c *pg.Constraint, fresh bool) {
 		if fresh && c.Conname == "" && first(old.AllIndexes(), func(x *catalog.Index) bool { return sameIndex(x, index) }) != nil {
 			return
 		}
-		index.Building = d.later != nil
+		index.Building, index.Clearing = d.later != nil, d.later != nil
 		if d.addIndex(table, index, !fresh && !index.Building); index.Building {
 			*d.later = append(*d.later, index.ID)
 		}

@@ -1,28 +1,35 @@
 package ddl
 
 import (
+	"cmp"
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
 
 // A change that must look at every row of a busy table cannot be one transaction: some row would have
-// changed before it could commit. So it is three steps, of which only the first and last change the catalog:
+// changed before it could commit. So a statement that is a transaction by itself is made into steps:
 //
-//  1. Begin adds an index as Building, or a constraint as NotValid. Its fence makes every writer obey it.
-//  2. The rows that were already there are indexed (by the session, in chunks) or checked (by Check).
-//  3. Finish lets queries rely on it or, if a row was at fault, removes it.
+//  1. Begin adds an index as Clearing, or a constraint as Adding. For an index, StartWriting follows.
+//  2. The rows that were already there are indexed (by the session) or checked (by Check).
+//  3. Finish lets queries rely on it or, if a row was at fault, Abandon removes it.
 //
-// If the node dies on the way, the catalog says what is Unfinished, and any node can do steps 2 and 3.
+// Writers can be one step apart without harm, so the steps are gentle (see catalog.Pin.Gently), and the session waits
+// between them until every writer has caught up. If the node dies on the way, the catalog says what is Unfinished,
+// and any node can do the rest.
 
 // Job is an online change that has begun.
 type Job struct {
 	Table   catalog.ID
+	Parent  catalog.ID // of a foreign key
 	ID      catalog.ID // of the index or constraint; 0 if there is nothing more to do
 	Index   bool
-	NotNull bool // for SET NOT NULL, whose constraint is a CHECK that stands in for it meanwhile
-	keep    bool // the constraint was there before, and stays even if rows violate it
+	NotNull row.Column // for SET NOT NULL, whose constraint is a CHECK that stands in for it meanwhile
+	Keep    bool       // the constraint was there before, and stays even if rows violate it
 }
 
 // ErrGone means that another schema change has interfered with a Job.
@@ -44,35 +51,46 @@ func Online(n *pg.Node) (tag string, ok bool) {
 	return tag, false
 }
 
-// Begin is the first step.
+// Begin is the first step. For an empty table it is the only one.
 func Begin(s Session, n *pg.Node) (job Job, err error) {
 	err = do(s, func(d *change) {
-		if index := n.GetIndexStmt(); index != nil {
-			job = Job{ID: d.createIndex(index, true), Table: d.find(namesOf(index.Relation), catalog.Stored, false).ID, Index: true}
+		index, alter := n.GetIndexStmt(), n.GetAlterTableStmt()
+		t, _ := d.Scope().FindRelation(d.split(namesOf(cmp.Or(index.GetRelation(), alter.GetRelation()))))
+		if t == nil || catalog.IsSystem(t) || d.shared(t) == nil && !slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return x.Building }) {
+			run, _ := handler(n)
+			run(d)
+			return
+		} else if index != nil {
+			job = Job{Table: t.ID, ID: d.createIndex(index, true), Index: true}
 			return
 		}
 		var later []catalog.ID
-		alter := n.GetAlterTableStmt()
 		d.later = &later
 		if d.alterTable(alter); later == nil {
 			return
 		}
-		t, command := d.find(namesOf(alter.Relation), catalog.Stored, false), alter.Cmds[0].GetAlterTableCmd()
-		job = Job{Table: t.ID, ID: later[0], Index: t.Index(later[0]) != nil, keep: command.Subtype == pg.AlterTableType_AT_ValidateConstraint}
-		if command.Subtype == pg.AlterTableType_AT_SetNotNull {
-			job.NotNull = true
-		}
-		if !job.Index && !job.keep {
-			d.edit(t.ID, func(t *catalog.Table) {
-				if c, key := constraintByID(t, job.ID); c != nil {
-					c.Adding, c.ForNotNull = true, job.NotNull
-				} else {
-					key.Adding = true
+		d.edit(t.ID, func(t *catalog.Table) {
+			command := alter.Cmds[0].GetAlterTableCmd().Subtype
+			job = Job{Table: t.ID, ID: later[0], Index: t.Index(later[0]) != nil, Keep: command == pg.AlterTableType_AT_ValidateConstraint}
+			if c, key := constraintByID(t, job.ID); key != nil {
+				key.Adding, job.Parent = key.Adding || !job.Keep, key.Parent
+			} else if c != nil && !job.Keep {
+				if c.Adding, c.ForNotNull = true, command == pg.AlterTableType_AT_SetNotNull; c.ForNotNull {
+					job.NotNull = c.Uses[0]
 				}
-			})
-		}
+			}
+		})
 	})
 	return job, err
+}
+
+// StartWriting ends the Clearing of an index.
+func StartWriting(s Session, job Job) error {
+	return do(s, func(d *change) {
+		if t, _ := d.subject(job); t.Index(job.ID).Clearing {
+			d.edit(t.ID, func(t *catalog.Table) { t.Index(job.ID).Clearing = false })
+		}
+	})
 }
 
 // Unfinished returns the jobs that have begun and not finished. A VALIDATE CONSTRAINT is not among them, as
@@ -85,23 +103,19 @@ func Unfinished(s *catalog.Snapshot) (jobs []Job) {
 			}
 		}
 		for _, c := range t.Checks {
-			if c.Adding {
-				jobs = append(jobs, Job{Table: t.ID, ID: c.ID, NotNull: c.ForNotNull})
+			if c.Adding && c.ForNotNull {
+				jobs = append(jobs, Job{Table: t.ID, ID: c.ID, NotNull: c.Uses[0]})
+			} else if c.Adding {
+				jobs = append(jobs, Job{Table: t.ID, ID: c.ID})
 			}
 		}
 		for _, key := range t.ForeignKeys {
 			if key.Adding {
-				jobs = append(jobs, Job{Table: t.ID, ID: key.ID})
+				jobs = append(jobs, Job{Table: t.ID, Parent: key.Parent, ID: key.ID})
 			}
 		}
 	}
 	return jobs
-}
-
-// notNullColumn returns the column of a SET NOT NULL's stand-in.
-func notNullColumn(t *catalog.Table, job Job) *catalog.Column {
-	c, _ := constraintByID(t, job.ID)
-	return t.Column(c.Uses[0])
 }
 
 func (d *change) subject(job Job) (t *catalog.Table, name string) {
@@ -120,8 +134,8 @@ func (d *change) subject(job Job) (t *catalog.Table, name string) {
 // Check is the second step for a constraint. It only reads.
 func Check(s Session, job Job) error {
 	return do(s, func(d *change) {
-		if t, _ := d.subject(job); job.NotNull {
-			d.checkNotNull(t, notNullColumn(t, job).Name)
+		if t, _ := d.subject(job); job.NotNull != 0 {
+			d.checkNotNull(t, t.Column(job.NotNull).Name)
 		} else {
 			d.checkRows(job.Table, job.ID)
 		}
@@ -129,21 +143,44 @@ func Check(s Session, job Job) error {
 }
 
 // Finish is the third step.
-func Finish(s Session, job Job, succeeded bool) error {
+func Finish(s Session, job Job) error {
 	return do(s, func(d *change) {
-		t, name := d.subject(job)
-		switch {
-		case job.Index && succeeded:
-			d.edit(t.ID, func(t *catalog.Table) { t.Index(job.ID).Building = false })
-		case job.Index && t.Index(job.ID).Building:
-			d.dropIndex(t.ID, t.Index(job.ID), name)
+		switch t, name := d.subject(job); {
 		case job.Index:
-		case job.NotNull:
-			d.edit(t.ID, func(t *catalog.Table) { notNullColumn(t, job).NotNull = notNullColumn(t, job).NotNull || succeeded })
+			d.edit(t.ID, func(t *catalog.Table) { t.Index(job.ID).Building = false })
+		case job.NotNull != 0:
+			d.edit(t.ID, func(t *catalog.Table) { t.Column(job.NotNull).NotNull = true })
 			d.dropConstraint(t, name, false)
-		case succeeded:
+		default:
 			d.markValid(t.ID, job.ID)
-		case !job.keep:
+		}
+	})
+}
+
+// Finished reports whether a job has come to its end, on this node or another.
+func (job Job) Finished(s *catalog.Snapshot) bool {
+	t := catalog.Get[*catalog.Table](s, job.Table)
+	if t == nil {
+		return false
+	}
+	c, key := constraintByID(t, job.ID)
+	if index, column := t.Index(job.ID), t.Column(job.NotNull); index != nil {
+		return !index.Building
+	} else if column != nil {
+		return c == nil && column.NotNull
+	}
+	return c != nil && !c.NotValid || key != nil && !key.NotValid
+}
+
+// Abandon removes what a job has made, unless it is Finished.
+func Abandon(s Session, job Job) error {
+	if job.Keep || job.Finished(s.Scope().Snapshot) {
+		return nil
+	}
+	return do(s, func(d *change) {
+		if t, name := d.subject(job); job.Index {
+			d.dropIndex(t.ID, t.Index(job.ID), name)
+		} else {
 			d.dropConstraint(t, name, false)
 		}
 	})

@@ -291,6 +291,7 @@ func renumber(t *catalog.Table) {
 
 // rewrite copies the rows from an earlier definition of a table to its present one.
 func (d *change) rewrite(old *catalog.Table, using map[row.Column]*pg.Node) {
+	d.close(old)
 	t := d.edit(old.ID, renumber)
 	err := d.Run(must(plan.Rewrite(d.Scope(), old, t, using)), ignoreRow)
 	switch e, _ := err.(*sqlerr.Error); {

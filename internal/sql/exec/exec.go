@@ -58,9 +58,11 @@ type Plan struct {
 	Params        []*types.Type
 	Slots, Caches int
 	Uses          []*catalog.Table // the definitions that it relies on
+	Scans         []*catalog.Table // those of them in which it reads more than rows found by key
 	Needs         []access.Need    // the privileges that its user must hold
 
 	Writes       string // the command, if it writes or locks rows: "INSERT", ForUpdate, ...
+	Closed       bool   // it writes a table that a migration has closed
 	Volatile     bool   // it calls a volatile function
 	ReadsCatalog bool   // it shows the catalog, and so needs a fresh one
 }
@@ -150,7 +152,9 @@ func (c *Context) Run(p *Plan, input []types.Value, emit func() error) error {
 }
 
 func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
-	if err := c.Session.Use(p.Uses); err != nil {
+	if p.Closed {
+		return catalog.ErrClosed
+	} else if err := c.Session.Use(p.Uses); err != nil {
 		return err
 	}
 	c.prepare(p.Slots, p.Caches)

@@ -79,15 +79,18 @@ func (p *Parent) keyFor(c *Context, values []types.Value) (base.Key, error) {
 	if nulls == 0 {
 		return base.Key(c.scratch), nil
 	} else if p.Key.MatchFull && nulls < len(p.Columns) {
-		return "", p.violation().WithDetail("MATCH FULL does not allow mixing of null and nonnull key values.")
+		return "", p.violation("MATCH FULL does not allow mixing of null and nonnull key values.")
 	}
 	return "", nil
 }
 
-func (p *Parent) violation() *sqlerr.Error {
+func (p *Parent) violation(detail string, args ...any) error {
+	if p.Key.Adding {
+		return catalog.ErrUnfinished
+	}
 	err := sqlerr.New(sqlerr.ForeignKeyViolation, "insert or update on table %q violates foreign key constraint %q", p.Child.Name, p.Key.Name)
 	err.Table, err.Constraint, err.Reveals = p.Child.Name, p.Key.Name, p.Child.ID
-	return err
+	return err.WithDetail(detail, args...)
 }
 
 // require asks that the parent of a row exist.
@@ -214,7 +217,7 @@ func (p *Parent) recheck(c *Context, obligations []Obligation) error {
 			for _, id := range p.Key.Columns {
 				values = append(values, rows[i][p.Child.Ordinal(id)])
 			}
-			return p.violation().WithDetail("Key %s is not present in table %q.", DescribeKey(c.Env, p.Child, p.Key.Columns, values), p.Table.Name)
+			return p.violation("Key %s is not present in table %q.", DescribeKey(c.Env, p.Child, p.Key.Columns, values), p.Table.Name)
 		}
 	}
 	return nil
@@ -256,6 +259,8 @@ func (ch *Child) act(c *Context, obligations []Obligation) error {
 	err = c.run(plan, input, func() error {
 		if !plan.ReturnsRows {
 			return nil
+		} else if ch.Key.Adding {
+			return catalog.ErrUnfinished
 		}
 		var values []types.Value
 		for _, column := range plan.Columns {

@@ -7,7 +7,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -36,6 +35,7 @@ type Check struct {
 type Index struct {
 	Def   *catalog.Index
 	Keys  []*Expr
+	Names []string // of Keys, for messages
 	Where *Expr
 }
 
@@ -70,9 +70,13 @@ func (t *Target) complete(c *Context) (err error) {
 		}
 	}
 	for _, check := range t.Checks {
-		if v, err := check.Expr.Eval(c); err != nil {
+		v, err := check.Expr.Eval(c)
+		switch violated := err == nil && !v.IsNull() && !v.Bool(); {
+		case check.Def.Adding && (violated || ownFault(err)):
+			return catalog.ErrUnfinished
+		case err != nil:
 			return err
-		} else if !v.IsNull() && !v.Bool() {
+		case violated:
 			return t.withRow(c, t.errorAt(sqlerr.CheckViolation, check.Def.Name, "new row for relation %q violates check constraint %q", t.Table.Name, check.Def.Name))
 		}
 	}
@@ -91,23 +95,21 @@ func (t *Target) withRow(c *Context, err *sqlerr.Error) error {
 
 // duplicate returns the error for a row whose key in an index is taken.
 func (t *Target) duplicate(c *Context, index *Index, key base.Key, stored []byte) error {
-	if err := t.Table.Decode(key, stored, t.Row, c.slots); err != nil {
+	if index.Def.Building {
+		return catalog.ErrUnfinished
+	} else if err := t.Table.Decode(key, stored, t.Row, c.slots); err != nil {
 		return err
 	}
-	var names, texts []string
-	for i, e := range index.Keys {
+	var texts []string
+	for _, e := range index.Keys {
 		v, err := e.Eval(c)
 		if err != nil {
 			return err
 		}
-		name := index.Def.Keys[i].Expr
-		if name == "" {
-			name = catalog.Quote(t.Table.Column(index.Def.Keys[i].Column).Name)
-		}
-		names, texts = append(names, name), append(texts, e.Type.Format(c.Env, v))
+		texts = append(texts, e.Type.Format(c.Env, v))
 	}
 	return t.errorAt(sqlerr.UniqueViolation, index.Def.Name, "duplicate key value violates unique constraint %q", index.Def.Name).
-		WithDetail("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(texts, ", "))
+		WithDetail("Key (%s)=(%s) already exists.", strings.Join(index.Names, ", "), strings.Join(texts, ", "))
 }
 
 // entry is a row's entry in a secondary index. Its key is empty if a partial index leaves the row out.
@@ -118,7 +120,12 @@ type entry struct {
 }
 
 // entry computes the entry of the row in t.Row.
-func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (entry, error) {
+func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (_ entry, err error) {
+	defer func() {
+		if index.Def.Building && ownFault(err) {
+			err = catalog.ErrUnfinished
+		}
+	}()
 	if ok, err := index.Where.Holds(c); !ok || err != nil {
 		return entry{}, err
 	}
@@ -245,7 +252,7 @@ func (t *Target) moveEntry(c *Context, index *Index, was entry, rowKey base.Key,
 	if err != nil || now.key == was.key && bytes.Equal(now.value, was.value) {
 		return err
 	}
-	if err := t.removeEntry(c, index, was); err != nil || now.key == "" {
+	if err := t.removeEntry(c, index, was); err != nil || now.key == "" || index.Def.Clearing {
 		return err
 	}
 	if now.unique {
@@ -259,12 +266,13 @@ func (t *Target) removeEntry(c *Context, index *Index, e entry) error {
 		return nil
 	}
 	if e.unique && index.Def.Building {
-		// Rows may still be duplicates, and then the entry may be the other one's.
+		// Rows may still be duplicates, and then the entry may be the other one's. If there is none yet, the
+		// deletion is what stops the build from making it.
 		if c.writes.touched(e.key) {
 			return nil
 		}
 		ops := []kv.Op{{Kind: kv.Lock, Key: e.key}}
-		if err := c.do(ops); err != nil || !bytes.Equal(ops[0].Row, e.value) {
+		if err := c.do(ops); err != nil || ops[0].Row != nil && !bytes.Equal(ops[0].Row, e.value) {
 			return err
 		}
 	}
@@ -292,111 +300,4 @@ func (t *Target) remove(c *Context, old oldRow) error {
 
 func sameIn(columns []int, a, b []types.Value) bool {
 	return !slices.ContainsFunc(columns, func(i int) bool { return types.Compare(a[i], b[i]) != 0 })
-}
-
-// Backfill writes the entries that some rows have in a new index. It emits nothing.
-type Backfill struct {
-	Target *Target
-	Index  *Index
-	Rows   []kv.Pair
-	// Recheck says that Rows were read by another transaction. Each is then held, with a lock that lets
-	// additions to other columns go on, to the values that were indexed.
-	Recheck bool
-	// Earlier has some of the rows as they were before, but after every writer had begun to keep the index.
-	// A row whose entry has moved since then has been indexed by its writer, and is left alone.
-	Earlier map[base.Key][]byte
-}
-
-// Parts implements Node.
-func (b *Backfill) Parts() Parts { return Parts{} }
-
-// Run implements Node.
-func (b *Backfill) Run(c *Context, _ func() error) error {
-	rows, t := b.Rows, b.Target
-	if b.Recheck {
-		var err error
-		if rows, err = b.recheck(c); err != nil {
-			return err
-		}
-	}
-	for _, r := range rows {
-		if err := t.Table.Decode(r.Key, r.Row, t.Row, c.slots); err != nil {
-			return err
-		}
-		if err := t.moveEntry(c, b.Index, entry{}, r.Key, r.Row); err != nil {
-			return err
-		}
-		if err := c.rowDone(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// unmoved returns the rows that are not known to have been indexed by a writer.
-func (b *Backfill) unmoved(c *Context) (rows []kv.Pair, err error) {
-	for _, r := range b.Rows {
-		var was, now entry
-		if earlier := b.Earlier[r.Key]; earlier != nil {
-			if was, err = b.entry(c, r.Key, earlier); err == nil {
-				now, err = b.entry(c, r.Key, r.Row)
-			}
-		}
-		if err != nil {
-			return nil, err
-		} else if was.key == now.key {
-			rows = append(rows, r)
-		}
-	}
-	return rows, nil
-}
-
-func (b *Backfill) entry(c *Context, key base.Key, stored []byte) (entry, error) {
-	if err := b.Target.Table.Decode(key, stored, b.Target.Row, c.slots); err != nil {
-		return entry{}, err
-	}
-	return b.Target.entry(c, b.Index, key)
-}
-
-func (b *Backfill) recheck(c *Context) (current []kv.Pair, _ error) {
-	rows, err := b.unmoved(c)
-	if err != nil {
-		return nil, err
-	}
-	ops := make([]kv.Op, len(rows))
-	for i, r := range rows {
-		change := new(row.Change)
-		same := func(column row.Column) {
-			change.Tests = append(change.Tests, row.Test{Comparison: row.Same, Operand: row.Find(r.Row, column)})
-		}
-		for _, id := range b.Index.Def.Uses {
-			if column := b.Target.Table.Column(id); !column.InKey() {
-				if same(id); column.Missing != nil {
-					same(column.NullMarker())
-				}
-			}
-		}
-		ops[i] = kv.Op{Kind: kv.Change, Key: r.Key, Change: change}
-	}
-	if err := c.do(ops); err != nil {
-		return nil, err
-	}
-	// A Change that is declined holds its row only to being different, so what it shows cannot be indexed.
-	var locks []kv.Op
-	for i, op := range ops {
-		if op.Done {
-			current = append(current, rows[i])
-		} else if op.Row != nil {
-			locks = append(locks, kv.Op{Kind: kv.Lock, Key: op.Key})
-		}
-	}
-	if err := c.do(locks); err != nil {
-		return nil, err
-	}
-	for _, op := range locks {
-		if op.Row != nil {
-			current = append(current, kv.Pair{Key: op.Key, Row: op.Row})
-		}
-	}
-	return current, nil
 }

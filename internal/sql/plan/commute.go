@@ -87,14 +87,14 @@ func (m *commuter) assignments() string {
 			continue
 		}
 		c := m.table.Columns[i]
-		for _, index := range m.table.AllIndexes() {
-			if slices.Contains(index.Uses, c.ID) {
-				return fmt.Sprintf("index %q names %q", index.Name, c.Name)
+		for _, index := range append([]*exec.Index{u.Target.Primary}, u.Target.Indexes...) {
+			if slices.Contains(index.Def.Uses, c.ID) {
+				return fmt.Sprintf("index %q names %q", index.Def.Name, c.Name)
 			}
 		}
-		for _, key := range m.table.ForeignKeys {
-			if slices.Contains(key.Columns, c.ID) {
-				return fmt.Sprintf("foreign key %q names %q", key.Name, c.Name)
+		for _, parent := range u.Target.Parents {
+			if slices.Contains(parent.Key.Columns, c.ID) {
+				return fmt.Sprintf("foreign key %q names %q", parent.Key.Name, c.Name)
 			}
 		}
 		if c.Generated != "" || reads(u.Target.Generated...).has(u.Target.Row[i]) {

@@ -3,7 +3,6 @@ package plan
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/row"
 	"regionfast/internal/sql/builtin"
@@ -94,12 +93,12 @@ func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 	})
 }
 
-// Backfill plans the writing of some rows' entries in an index: see exec.Backfill.
-func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index, rows []kv.Pair, recheck bool, earlier map[base.Key][]byte) (*exec.Plan, error) {
+// Backfill plans the making of entries in an index: see exec.Backfill.
+func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index, rows []kv.Pair) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
-		b.use(table)
-		t := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns))}
-		b.plan.Root = &exec.Backfill{Target: t, Index: b.index(table, t.Row, index), Rows: rows, Recheck: recheck, Earlier: earlier}
+		t, finished := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns))}, *index
+		finished.Building, finished.Clearing = false, false // the old rows' faults are the build's own
+		b.plan.Root = &exec.Backfill{Target: t, Index: b.index(table, t.Row, &finished), Rows: rows}
 		return b.plan
 	})
 }

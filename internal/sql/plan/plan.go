@@ -204,6 +204,11 @@ func (b *builder) finish(q *query) *exec.Plan {
 		b.optimizeSubquery(sub)
 	}
 	b.withdrawCommutes()
+	for _, scan := range b.scans {
+		if !scan.Point && !slices.Contains(p.Scans, scan.Table) {
+			p.Scans = append(p.Scans, scan.Table)
+		}
+	}
 	return p
 }
 

@@ -45,8 +45,10 @@ func (b *builder) index(table *catalog.Table, slots []slot, def *catalog.Index) 
 	for _, key := range def.Keys {
 		if i := table.Ordinal(key.Column); i >= 0 {
 			index.Keys = append(index.Keys, slotExpr(slots[i], table.Columns[i].Type))
+			index.Names = append(index.Names, catalog.Quote(table.Columns[i].Name))
 		} else {
 			index.Keys = append(index.Keys, b.known(b.tableExpr(table, slots, key.Expr)))
+			index.Names = append(index.Names, key.Expr)
 		}
 	}
 	if def.Where != "" {
@@ -61,17 +63,27 @@ func (b *builder) target(table *catalog.Table) *exec.Target {
 	for _, key := range table.ForeignKeys {
 		t.Parents = append(t.Parents, b.parent(table, key))
 	}
-	scope := b.Scope
-	for _, ref := range scope.References(table.ID) {
-		child := &exec.Child{Reference: ref, Parent: table, Index: table.Index(ref.Key.ParentIndex)}
-		for _, id := range ref.Key.ParentColumns {
-			child.Columns = append(child.Columns, table.Ordinal(id))
-		}
-		child.OnDelete = sync.OnceValues(func() (*exec.Plan, error) { return referentialAction(scope, child, false) })
-		child.OnUpdate = sync.OnceValues(func() (*exec.Plan, error) { return referentialAction(scope, child, true) })
-		t.Children = append(t.Children, child)
+	for _, ref := range b.Scope.References(table.ID) {
+		t.Children = append(t.Children, b.child(table, ref))
+	}
+	for _, trial := range table.Trials {
+		b.addTrial(t, trial)
 	}
 	return t
+}
+
+func (b *builder) child(parent *catalog.Table, ref catalog.Reference) *exec.Child {
+	if ref.Key.Adding { // what it deleted or changed could not be put back if it came to nothing
+		key := *ref.Key
+		key.OnDelete, key.OnUpdate, ref.Key = catalog.NoAction, catalog.NoAction, &key
+	}
+	scope, child := b.Scope, &exec.Child{Reference: ref, Parent: parent, Index: parent.Index(ref.Key.ParentIndex)}
+	for _, id := range ref.Key.ParentColumns {
+		child.Columns = append(child.Columns, parent.Ordinal(id))
+	}
+	child.OnDelete = sync.OnceValues(func() (*exec.Plan, error) { return referentialAction(scope, child, false) })
+	child.OnUpdate = sync.OnceValues(func() (*exec.Plan, error) { return referentialAction(scope, child, true) })
+	return child
 }
 
 // unlinkedTarget is target without the foreign keys.

@@ -1,0 +1,317 @@
+package sql
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/types"
+)
+
+// A build gives the old rows their entries, once every writer keeps the index up. It neither locks a row nor relies on
+// one. A writer that moves a row's entry always writes the old key, if only to delete what is not there. So an entry
+// is right if its key has not been written since its row was read, and that is all that a chunk's commit checks.
+
+const (
+	// backfillRows is how many rows a transaction indexes. That holds a shard for a few milliseconds.
+	backfillRows = 1024
+	// A chunk takes about 0.4 s across regions, nearly all of it waiting, so these give a node 20,000 rows a second.
+	backfillersPerNode, maxBackfillers = 8, 128
+	// An index starts in a range for each bytesPerPiece of its table, or one shard would do all the work.
+	bytesPerPiece, maxPieces = 1 << 20, 32
+	// backfillGuesses is how often a chunk tries without locking its entries, for which their writers would wait.
+	backfillGuesses = 2
+)
+
+// build is one run over a table. It implements kv.Catalog.
+type build struct {
+	engine *Engine
+	table  *catalog.Table
+	index  *catalog.Index
+	readAt atomic.Int64
+
+	unread chan base.Span // closed once all is read
+	parts  atomic.Int64   // that are not
+}
+
+func (b *build) ReadAt() base.Timestamp { return base.Timestamp(b.readAt.Load()) }
+
+// Refresh lets the build go on through any schema change that leaves the rows and the entries where they are.
+func (b *build) Refresh(ctx context.Context, fence base.Timestamp) error {
+	current, err := b.engine.catalog.CatchUp(ctx, fence)
+	if err != nil {
+		return err
+	}
+	if t := catalog.Get[*catalog.Table](current.Snapshot, b.table.ID); t == nil || !t.Stores(b.table.Primary.Number) || !t.Stores(b.index.Number) {
+		return ddl.ErrGone
+	}
+	b.readAt.Store(int64(current.ReadAt))
+	return nil
+}
+
+// backfill indexes the table's ranges side by side.
+func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *catalog.Index) error {
+	p, err := plan.Backfill(scope, table, index, nil)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(s.env.Context)
+	defer cancel(nil)
+	b := &build{engine: s.engine, table: table, index: index}
+	worker := func() *backfiller {
+		env := &types.Env{Context: ctx, Zone: s.env.Zone, Names: scope}
+		return &backfiller{b, exec.NewIndexer(p, exec.Context{Env: env, Budget: &s.engine.budget}), ctx}
+	}
+	parts, size := b.divide()
+	if err := b.Refresh(ctx, 0); err != nil {
+		return err
+	} else if err := stubbornly(ctx, func() error { return worker().split(parts, min(int(size/bytesPerPiece), maxPieces)) }); err != nil {
+		return err
+	}
+	var workers sync.WaitGroup
+	var panicked atomic.Pointer[any]
+	for range min(backfillersPerNode*len(s.engine.config.Cluster.Nodes()), maxBackfillers) {
+		workers.Go(func() {
+			defer func() {
+				if r := recover(); r != nil { // it is the session's, as it would be with one goroutine
+					panicked.Store(&r)
+					cancel(nil)
+				}
+			}()
+			if err := worker().run(); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	if workers.Wait(); panicked.Load() != nil {
+		panic(*panicked.Load())
+	}
+	return ddl.WhileIndexing(context.Cause(ctx))
+}
+
+// divide cuts the rows where their ranges meet, and returns the parts and about how large they are in all.
+func (b *build) divide() (parts []base.Span, size int64) {
+	rest := b.table.Primary.Span()
+	for _, r := range b.engine.config.Cluster.Ranges() {
+		if r.Span.Overlaps(rest) {
+			if size += r.Bytes; r.Span.End < rest.End {
+				parts, rest.Start = append(parts, base.Span{Start: rest.Start, End: r.Span.End}), r.Span.End
+			}
+		}
+	}
+	parts = append(parts, rest)
+	b.unread = make(chan base.Span, len(parts))
+	b.parts.Store(int64(len(parts)))
+	for _, part := range parts {
+		b.unread <- part
+	}
+	return parts, size
+}
+
+// backfiller is one goroutine of a build.
+type backfiller struct {
+	*build
+	indexer *exec.Indexer
+	ctx     context.Context
+}
+
+func (w *backfiller) begin(options kv.Options) kv.Txn {
+	options.Catalog = w.build
+	return w.engine.config.DB.Begin(options)
+}
+
+// split cuts the index into so many ranges, by the entries of the first rows of some parts.
+func (w *backfiller) split(parts []base.Span, pieces int) error {
+	if pieces < 2 {
+		return nil
+	}
+	txn := w.begin(kv.Options{})
+	defer txn.Rollback()
+	var sample []base.Key
+	for i := 0; i < len(parts); i += max(len(parts)/pieces, 1) {
+		rows, _, err := txn.Scan(w.ctx, parts[i], 64, false)
+		if err != nil {
+			return err
+		}
+		entries, err := w.entries(rows)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			sample = append(sample, e.key)
+		}
+	}
+	slices.Sort(sample)
+	keys := []base.Key{w.index.Prefix()}
+	for i := 1; i < pieces && len(sample) > 0; i++ {
+		keys = append(keys, sample[i*len(sample)/pieces])
+	}
+	return w.engine.config.Cluster.Split(w.ctx, keys)
+}
+
+func (w *backfiller) run() error {
+	for {
+		select {
+		case <-w.ctx.Done():
+			return nil
+		case span, more := <-w.unread:
+			if !more {
+				return nil
+			} else if err := w.chunk(span); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// chunk indexes the first rows of a span, and meanwhile leaves the rest to others.
+func (w *backfiller) chunk(span base.Span) error {
+	var rows []kv.Pair
+	var rest base.Span
+	var at base.Timestamp
+	err := stubbornly(w.ctx, func() (err error) {
+		txn := w.begin(kv.Options{})
+		defer txn.Rollback()
+		if at, err = txn.Snapshot(w.ctx, 0); err == nil {
+			rows, rest, err = txn.Scan(w.ctx, span, backfillRows, false)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	} else if !rest.Empty() {
+		w.unread <- rest
+	} else if w.parts.Add(-1) == 0 {
+		close(w.unread)
+	}
+	entries, err := w.entries(rows)
+	for tries, end := 0, time.Now().Add(backfillPatience); err == nil && len(entries) > 0; tries++ {
+		if entries, err = w.write(entries, at, tries >= backfillGuesses); (passing(err) || errors.Is(err, kv.ErrWrongGuess)) && time.Now().Before(end) {
+			err = sleep(w.ctx, time.Duration(min(tries, 10))*50*time.Millisecond)
+		}
+		at = 0
+	}
+	if errors.Is(err, kv.ErrWrongGuess) {
+		return errEntriesBusy
+	}
+	return err
+}
+
+// backfillPatience outlasts a failover. It also ends the wait for a writer that is itself waiting for the migration.
+const backfillPatience = time.Minute
+
+var errEntriesBusy = fmt.Errorf("%w: other transactions kept entries of the index locked", kv.ErrConflict)
+
+// owedEntry is an entry that a row had to have when it was read.
+type owedEntry struct {
+	row   kv.Pair
+	key   base.Key
+	value []byte
+}
+
+func (w *backfiller) entries(rows []kv.Pair) (entries []owedEntry, _ error) {
+	for _, r := range rows {
+		if key, value, err := w.indexer.Entry(r); err != nil {
+			return nil, err
+		} else if key != "" {
+			entries = append(entries, owedEntry{r, key, value})
+		}
+	}
+	return entries, nil
+}
+
+// write makes entries in one transaction, and returns those that are still owed, with an error that says why. At is
+// when their rows were read, or zero to read them again.
+func (w *backfiller) write(entries []owedEntry, at base.Timestamp, lock bool) (left []owedEntry, err error) {
+	txn := w.begin(kv.Options{At: at, Guess: true}) // so that its commit waits for no lock
+	defer txn.Rollback()
+	if lock {
+		ops := entryOps(kv.Lock, entries)
+		if err := txn.Do(w.ctx, ops); err != nil {
+			return entries, err
+		}
+		var locked []owedEntry
+		for i, e := range entries {
+			if ops[i].Done {
+				locked = append(locked, e)
+			} else {
+				left = append(left, e)
+			}
+		}
+		entries = locked
+	}
+	if at == 0 {
+		entries, err = w.stillOwed(txn, entries)
+	}
+	if err == nil {
+		err = w.put(txn, entries)
+	}
+	if err != nil {
+		return append(left, entries...), err
+	} else if left != nil {
+		return left, errEntriesBusy
+	}
+	return nil, nil
+}
+
+func entryOps(kind kv.OpKind, entries []owedEntry) []kv.Op {
+	ops := make([]kv.Op, len(entries))
+	for i, e := range entries {
+		ops[i] = kv.Op{Kind: kind, Wait: kv.SkipLocked, Key: e.key}
+	}
+	return ops
+}
+
+func (w *backfiller) put(txn kv.Txn, entries []owedEntry) error {
+	ops, made := entryOps(kv.Get, entries), make(map[base.Key]bool, len(entries))
+	if err := txn.Do(w.ctx, ops); err != nil {
+		return err
+	}
+	for i, e := range entries {
+		if ops[i].Row == nil && !made[e.key] {
+			txn.Put(e.key, e.value)
+			made[e.key] = true
+		} else if !bytes.Equal(ops[i].Row, e.value) {
+			return w.indexer.Duplicate(e.row)
+		}
+	}
+	return txn.Commit(w.ctx)
+}
+
+// stillOwed leaves out the rows that their writers have indexed, as of a transaction's snapshot, without making it
+// rely on them. So the busier a row, the sooner it is out of the way.
+func (w *backfiller) stillOwed(of kv.Txn, entries []owedEntry) (owed []owedEntry, _ error) {
+	at, err := of.Snapshot(w.ctx, 0)
+	if err != nil {
+		return entries, err
+	}
+	txn, ops := w.begin(kv.Options{At: at}), entryOps(kv.Get, entries)
+	defer txn.Rollback()
+	for _, e := range entries {
+		ops = append(ops, kv.Op{Key: e.row.Key})
+	}
+	if err := txn.Do(w.ctx, ops); err != nil {
+		return entries, err
+	}
+	for i, e := range entries {
+		if now := ops[len(entries)+i]; now.Row == nil || bytes.Equal(ops[i].Row, e.value) {
+			continue
+		} else if key, _, err := w.indexer.Entry(kv.Pair{Key: now.Key, Row: now.Row}); err != nil {
+			return entries, err
+		} else if key == e.key {
+			owed = append(owed, e)
+		}
+	}
+	return owed, nil
+}

@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"regionfast/internal/kv"
+)
+
+// Trial is what a migration that has yet to commit asks of a table's other writers, so that what it finds out about the
+// rows stays true. It is committed apart from the migration, and no query sees it. However the migration ends, its
+// trials are removed: see Pin.Lock.
+type Trial struct {
+	// One of these is set.
+	Index      *Index      `json:",omitempty"` // keep this up
+	Check      *Check      `json:",omitempty"` // obey this
+	ForeignKey *ForeignKey `json:",omitempty"` // obey this as its child, or as its parent if Child is set
+	Closed     bool        `json:",omitempty"` // wait
+
+	Child ID `json:",omitempty"`
+	// Columns are those that Index or Check uses, as the migration has them. Where it has added one, every row that
+	// others write has its Missing value.
+	Columns []*Column `json:",omitempty"`
+}
+
+var (
+	// ErrUnfinished is for a write that an index or a constraint would refuse, which may never come to be.
+	ErrUnfinished = fmt.Errorf("%w: the write conflicts with a schema change that is under way", kv.ErrConflict)
+	// ErrClosed is for a write that must wait for a migration to end.
+	ErrClosed = fmt.Errorf("%w: a migration has closed the table to other writers", kv.ErrConflict)
+)
+
+// Closed reports whether a migration keeps other writers out of the table.
+func (t *Table) Closed() bool {
+	return slices.ContainsFunc(t.Trials, func(trial *Trial) bool { return trial.Closed })
+}
+
+// Tried returns the tables that have trials.
+func (s *Snapshot) Tried() []*Table {
+	return slices.DeleteFunc(All[*Table](s), func(t *Table) bool { return t.Trials == nil })
+}
+
+func (s *Snapshot) withoutTrials() *Snapshot {
+	for _, t := range s.Tried() {
+		t = t.Clone()
+		t.Trials = nil
+		s = s.With(t)
+	}
+	return s
+}
+
+// WithTrial returns a snapshot in which a table has another trial, or has it in place of one for the same index. The
+// snapshot must have the types of its columns.
+func (s *Snapshot) WithTrial(table ID, trial Trial) *Snapshot {
+	t := *Get[*Table](s, table)
+	t.Trials = slices.Clone(t.Trials)
+	if index := trial.Index; index != nil {
+		t.LastIndex = max(t.LastIndex, index.Number)
+		t.Trials = slices.DeleteFunc(t.Trials, func(o *Trial) bool { return o.Index != nil && o.Index.Number == index.Number })
+	}
+	t.Trials = append(t.Trials, &trial)
+	return s.With(t.Clone())
+}
+
+// Announce commits a snapshot that differs from Committed only in its trials. It does so gently, and apart from the
+// pin's transaction, which must be Locked.
+func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
+	txn := p.store.db.Begin(kv.Options{})
+	defer txn.Rollback()
+	err := write(ctx, txn, p.cached.Snapshot, next)
+	if err == nil {
+		err = txn.Commit(ctx)
+	}
+	if errors.Is(err, kv.ErrAmbiguous) { // of the client's own transaction, nothing is in doubt
+		return fmt.Errorf("%w: a step of the schema change did not end in time", kv.ErrUnavailable)
+	} else if err != nil {
+		return err
+	}
+	current, err := p.store.Reload(ctx)
+	if err != nil {
+		return err
+	} else if current.counters.Changes != p.cached.counters.Changes+1 {
+		return ErrOvertaken
+	}
+	p.cached, p.tried = current, current.Tried()
+	p.Change(p.private)
+	return nil
+}

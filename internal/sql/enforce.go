@@ -1,0 +1,72 @@
+package sql
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/sql/catalog"
+)
+
+// A gentle change of the catalog stops nobody. The nodes are told of it, and finish what they began without it; only
+// then do the ranges turn away older catalogs, of which there are none left unless a node or a client is slow.
+
+const (
+	// lingerFor is how long transactions get to finish on an old catalog: one sent statement by statement across
+	// regions takes about a second.
+	lingerFor = 1500 * time.Millisecond
+	// tellFor is how long a node gets to answer. Nothing relies on it but the speed of its clients.
+	tellFor = lingerFor + time.Second
+)
+
+// CatalogNews tells a node of a change of the catalog.
+type CatalogNews struct {
+	Version base.Timestamp
+	Linger  bool // answer only once no transaction has an older catalog, or after a while
+}
+
+// Hear takes news from another node.
+func (e *Engine) Hear(ctx context.Context, news CatalogNews) error {
+	if _, err := e.catalog.CatchUp(ctx, news.Version); err != nil || !news.Linger {
+		return err
+	}
+	behind := e.roster.all()
+	for end := time.Now().Add(lingerFor); time.Now().Before(end); {
+		behind = slices.DeleteFunc(behind, func(s *Session) bool {
+			a, _ := s.look()
+			return a.catalog == 0 || a.catalog >= news.Version
+		})
+		if len(behind) == 0 || sleep(ctx, 10*time.Millisecond) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+func (e *Engine) tellPeers(ctx context.Context, news CatalogNews) {
+	if peers := e.config.Peers; peers != nil {
+		ctx, cancel := context.WithTimeout(ctx, tellFor)
+		defer cancel()
+		peers.Tell(ctx, news)
+	}
+}
+
+// enforce returns the catalog, once every writer of some tables obeys it, and a new snapshot has all that others wrote.
+func (e *Engine) enforce(ctx context.Context, tables ...catalog.ID) (obeyed *catalog.Snapshot, err error) {
+	err = stubbornly(ctx, func() error {
+		current, err := e.catalog.Reload(ctx)
+		if err != nil {
+			return err
+		}
+		obeyed = current.Snapshot
+		e.tellPeers(ctx, CatalogNews{obeyed.Version(), true})
+		for _, id := range tables {
+			if t := catalog.Get[*catalog.Table](obeyed, id); t != nil && err == nil {
+				err = e.config.Cluster.Retire(ctx, t.Span(), obeyed.Version())
+			}
+		}
+		return err
+	})
+	return obeyed, err
+}

@@ -1,0 +1,59 @@
+package exec
+
+import (
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// Backfill is the root of a plan that gives old rows their entries in a new index. Run writes them in the
+// statement's transaction, and emits nothing.
+type Backfill struct {
+	Target *Target
+	Index  *Index
+	Rows   []kv.Pair
+}
+
+// Parts implements Node.
+func (b *Backfill) Parts() Parts { return Parts{} }
+
+// Run implements Node.
+func (b *Backfill) Run(c *Context, _ func() error) error {
+	t := b.Target
+	for _, r := range b.Rows {
+		if err := t.Table.Decode(r.Key, r.Row, t.Row, c.slots); err != nil {
+			return err
+		}
+		if err := t.moveEntry(c, b.Index, entry{}, r.Key, r.Row); err != nil {
+			return err
+		}
+		if err := c.rowDone(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Indexer works out entries for a build that writes them itself.
+type Indexer struct {
+	*Backfill
+	c Context
+}
+
+// NewIndexer takes a Backfill's plan, which it may share with others. The context needs no session.
+func NewIndexer(p *Plan, c Context) *Indexer {
+	x := &Indexer{p.Root.(*Backfill), c}
+	x.c.prepare(p.Slots, p.Caches)
+	return x
+}
+
+// Entry returns a row's entry, whose key is empty if the index leaves the row out.
+func (x *Indexer) Entry(r kv.Pair) (base.Key, []byte, error) {
+	if err := x.Target.Table.Decode(r.Key, r.Row, x.Target.Row, x.c.slots); err != nil {
+		return "", nil, err
+	}
+	e, err := x.Target.entry(&x.c, x.Index, r.Key)
+	return e.key, e.value, err
+}
+
+// Duplicate returns the error for a row whose entry another has.
+func (x *Indexer) Duplicate(r kv.Pair) error { return x.Target.duplicate(&x.c, x.Index, r.Key, r.Row) }

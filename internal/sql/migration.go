@@ -1,0 +1,105 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+)
+
+// This file is ddl.Migration, and how a migration's trials end.
+
+func (c changer) Committed() *catalog.Snapshot { return c.pin.Committed() }
+
+func (c changer) Announce(next *catalog.Snapshot) error {
+	var tables []catalog.ID
+	for _, t := range next.Tried() {
+		if !c.pin.Committed().Has(t) {
+			tables = append(tables, t.ID)
+		}
+	}
+	c.txn.tried = true
+	if err := c.pin.Announce(c.env.Context, next); err != nil {
+		return err
+	}
+	if _, err := c.engine.enforce(c.env.Context, tables...); err != nil {
+		c.txn.doomed = err // later statements would take the trials for obeyed
+		return err
+	}
+	return c.catchUp()
+}
+
+// catchUp has the transaction see what has been committed apart from it.
+func (s *Session) catchUp() error {
+	now, err := s.engine.config.DB.Begin(kv.Options{}).Snapshot(s.env.Context, 0)
+	if err == nil {
+		_, err = s.Txn().Snapshot(s.env.Context, now)
+	}
+	return err
+}
+
+func (c changer) Empty(t *catalog.Table) (bool, error) {
+	txn := c.engine.config.DB.Begin(kv.Options{})
+	defer txn.Rollback()
+	for rest := t.Primary.Span(); !rest.Empty(); {
+		rows, after, err := txn.Scan(c.env.Context, rest, 1, false)
+		if rest = after; err != nil || len(rows) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (c changer) Backfill(t *catalog.Table, index *catalog.Index) error {
+	err := c.backfill(c.Scope(), t, index)
+	if errors.Is(err, ddl.ErrGone) || errors.Is(err, kv.ErrAmbiguous) {
+		return catalog.ErrOvertaken
+	} else if err != nil {
+		return err
+	}
+	return c.catchUp()
+}
+
+func (c changer) Apart(work func(ddl.Session) error) error {
+	s := c.engine.helper(c.env.Context, c.database)
+	s.settings, s.tempSchema, s.env.Zone, s.env.StatementTime = c.settings, c.tempSchema, c.env.Zone, c.env.StatementTime
+	s.open()
+	defer s.rollback()
+	s.pin = c.pin.Copy()
+	return work(changer{s})
+}
+
+// endTrials removes the trials of a migration that has ended without committing, or whose node has died. If another
+// schema change has the turn, that one either is the migration or will remove them.
+func (e *Engine) endTrials() {
+	_ = e.persist(1, func(ctx context.Context) error { // each node tries again for as long as there are any
+		s := e.helper(ctx, 0)
+		return s.ownTransaction(func() error { return s.pin.Lock(ctx, s.Txn(), kv.NoWait) })
+	})
+}
+
+func (e *Engine) watchTrials(ctx context.Context) {
+	for sleep(ctx, catalogPoll) == nil {
+		if len(e.catalog.Current().Tried()) > 0 {
+			e.endTrials()
+		}
+	}
+}
+
+// mayAwaitMigration reports whether the transaction has no lock that a migration could be waiting for.
+func (s *Session) mayAwaitMigration() bool {
+	tables := base.Span{Start: catalog.IdempotencyKeys.Span().End, End: base.MaxKey}
+	return s.txn.advisory == nil && (s.txn.kv == nil || !s.txn.kv.Holds(tables))
+}
+
+// awaitMigration waits until the node has a newer catalog than one in which a table is closed.
+func (s *Session) awaitMigration(ctx context.Context, closed *catalog.Snapshot) (err error) {
+	for s.engine.catalog.Current().Snapshot == closed && err == nil {
+		err = sleep(ctx, 20*time.Millisecond)
+	}
+	return err
+}

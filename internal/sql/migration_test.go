@@ -1,0 +1,125 @@
+package sql
+
+import (
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const busyTables = `CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p SELECT generate_series(1, 9);
+	CREATE TABLE t (id int PRIMARY KEY, v int, p int, n int DEFAULT 0); INSERT INTO t SELECT i, i, 1 FROM generate_series(1, 50) i`
+
+func TestAMigrationBuildsAndChecksWhileOthersWrite(t *testing.T) {
+	writer, db := open(t, busyTables)
+	migrator, hook := meddled(t, db)
+	id := 100
+	hook.meddle = func() {
+		id++
+		writer.must("UPDATE t SET n = n + 1, v = v + 1000 WHERE id = 1")
+		writer.expect(strings.ReplaceAll("INSERT INTO p VALUES (#); INSERT INTO t (id, v, p) VALUES (#, #, #)", "#", strconv.Itoa(id)), "INSERT 0 1; INSERT 0 1")
+	}
+	migrator.must("BEGIN", "ALTER TABLE t ADD kind text NOT NULL DEFAULT 'x' CHECK (kind <> ''), ADD ref int UNIQUE, ADD other int", "ALTER TABLE t ALTER v TYPE bigint",
+		"CREATE UNIQUE INDEX by_kind ON t (kind, v)", "ALTER TABLE t ADD CHECK (n >= 0), ALTER v SET NOT NULL, ADD FOREIGN KEY (p) REFERENCES p ON DELETE CASCADE",
+		"ALTER TABLE t ADD FOREIGN KEY (other) REFERENCES p", "UPDATE t SET kind = 'y', ref = 1 WHERE id = 2")
+	hook.meddle = nil
+	if got := cost(db, func() { writer.must("UPDATE t SET n = n + 1 WHERE id = 1") }); got.Locks > 0 {
+		t.Errorf("an addition no longer commutes: %+v", got)
+	}
+	if got := madeOf(writer); got != nothingMade {
+		t.Errorf("others can see %s", got)
+	}
+	// None of these may get in, and none may be blamed on what is not yet there.
+	for _, sql := range []string{"UPDATE t SET v = 3 WHERE id = 4", "UPDATE t SET n = n - 1 WHERE id = 4", "UPDATE t SET v = NULL WHERE id = 4",
+		"UPDATE t SET p = 77 WHERE id = 4", "DELETE FROM p WHERE id = 1"} {
+		writer.must("BEGIN", "SAVEPOINT not_whole")
+		writer.expect(sql, "ERROR 40001")
+		writer.must("ROLLBACK")
+	}
+	migrator.must("COMMIT")
+	checkIndexes(writer, db, "t")
+	writer.expect("UPDATE t SET v = 3 WHERE id = 4", "ERROR 23505 by_kind")
+	writer.expect("SELECT id FROM t WHERE kind = 'y' AND v = 2", "2; SELECT 1")
+}
+
+func TestAMigrationThatDoesNotCommitLeavesNothing(t *testing.T) {
+	const migration = `ALTER TABLE t ADD c int DEFAULT 1; CREATE UNIQUE INDEX ON t (v, c); ALTER TABLE t ADD CHECK (v > 0), ADD FOREIGN KEY (p) REFERENCES p;
+		UPDATE t SET c = 2`
+	whole := madeOf(func() conn { c, _ := open(t, busyTables, migration); return c }())
+	for step, died := 1, true; died; step++ {
+		survivor, db := open(t, busyTables)
+		doomed, hook := meddled(t, db)
+		died = dieAt(doomed, hook, step, migration)
+		survivor.engine.endTrials()
+		checkIndexes(survivor, db, "t")
+		checkIndexes(survivor, db, "p")
+		switch got := madeOf(survivor); got {
+		case whole:
+			survivor.expect("SELECT sum(c) FROM t", "100; SELECT 1")
+		case nothingMade:
+			survivor.must("INSERT INTO t VALUES (98, -1, 77, 0), (99, -1, 77, 0)", "DELETE FROM t WHERE id > 97", migration)
+			checkIndexes(survivor, db, "t")
+		default:
+			t.Fatalf("a death at step %d left %s", step, got)
+		}
+	}
+}
+
+func TestAMigrationWhoseTrialsWereRemovedCannotCommit(t *testing.T) {
+	other, db := open(t, busyTables)
+	migrator := connect(t, newEngine(t, db, db))
+	migrator.must("BEGIN", "ALTER TABLE t ADD CHECK (v > 0)")
+	if other.engine.endTrials(); committed(t, db, "t").Trials == nil {
+		t.Fatal("they were taken from a migration that had its turn")
+	}
+	db.LoseLocks()
+	other.engine.endTrials()
+	other.must("UPDATE t SET v = -1 WHERE id = 1")
+	migrator.expect("COMMIT", "ERROR 40001")
+}
+
+func TestAnIndexAfterASavepointGetsKeysOfItsOwn(t *testing.T) {
+	writer, db := open(t, busyTables)
+	migrator := connect(t, newEngine(t, db, db))
+	migrator.must("BEGIN", "SAVEPOINT s", "CREATE INDEX ON t (v)", "ROLLBACK TO s", "SAVEPOINT s")
+	migrator.expect("CREATE UNIQUE INDEX ON t (p)", "ERROR 23505 t_p_idx")
+	migrator.must("ROLLBACK TO s", "CREATE INDEX ON t (n)")
+	writer.must("UPDATE t SET v = 0, n = 5 WHERE id = 7")
+	migrator.must("COMMIT")
+	checkIndexes(writer, db, "t")
+}
+
+func TestWritersWaitForAMigrationThatReadsOrRewritesTheirTable(t *testing.T) {
+	for _, migration := range []string{
+		"ALTER TABLE t ADD c int; UPDATE t SET c = v; ALTER TABLE t ALTER c SET NOT NULL, ALTER c SET DEFAULT 0",
+		"ALTER TABLE t ALTER v TYPE text", "ALTER TABLE t ADD c serial UNIQUE", "INSERT INTO t VALUES (99); CREATE INDEX ON t (v)",
+		"CREATE TYPE e AS ENUM ('a'); ALTER TABLE t ADD c e DEFAULT 'a'; CREATE INDEX ON t (c)",
+		"CREATE TABLE u (id int REFERENCES t); INSERT INTO u SELECT id FROM t",
+	} {
+		for _, begin := range []string{"SELECT 1", "BEGIN; SAVEPOINT not_whole"} {
+			writer, db := open(t, busyTables, begin)
+			migrator := connect(t, writer.engine)
+			migrator.must("BEGIN", migration)
+			if !committed(t, db, "t").Closed() {
+				t.Fatalf("%s: the table is open", migration)
+			}
+			answer := make(chan string)
+			go func() { answer <- writer.ask("UPDATE t SET n = n + 1 WHERE id = 1") }()
+			for _, running := writer.look(); !running; _, running = writer.look() {
+				runtime.Gosched()
+			}
+			if migrator.must("COMMIT"); <-answer != "UPDATE 1" {
+				t.Errorf("%s: the writer failed", migration)
+			}
+			writer.must("COMMIT")
+			checkIndexes(writer, db, "t")
+		}
+	}
+}
+
+func TestAWriterThatHoldsALockDoesNotWaitForAMigration(t *testing.T) {
+	writer, _ := open(t, busyTables, "BEGIN", "DELETE FROM p WHERE id = 9")
+	migrator := connect(t, writer.engine)
+	migrator.must("BEGIN", "ALTER TABLE t ALTER v TYPE text")
+	writer.expect("UPDATE t SET n = n + 1 WHERE id = 1", "ERROR 40001")
+}
