@@ -19,7 +19,8 @@ type Probe struct {
 // Answer says that everything before a probe has been taken in, or lost.
 type Answer struct {
 	Probe
-	Excused time.Duration // of its time at the receiver, what an idle disk would have taken too
+	Held    time.Duration // its time at the receiver
+	Excused time.Duration // of that, what an idle disk would have taken too
 	Share   int64         // the most bytes a second that the sender may send, or zero
 }
 
@@ -28,6 +29,7 @@ func (a *Answer) Code(c *codec.Coder) {
 	codec.Uint(c, &a.At)
 	codec.Uint(c, &a.Total)
 	codec.Uint(c, &a.Own)
+	codec.Uint(c, &a.Held)
 	codec.Uint(c, &a.Excused)
 	codec.Uint(c, &a.Share)
 }
@@ -60,12 +62,12 @@ func (g *Gate) Synced(now, took time.Duration) {
 	}
 }
 
-// Answer answers a probe, once what came before it is on the disk. That took held.
+// Answer answers a probe, once what came before it is on the disk. It came off the link held ago.
 func (g *Gate) Answer(now time.Duration, from base.NodeID, p Probe, held time.Duration) Answer {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// It waits for the sync that was under way, for a pause, and for its own.
-	a := Answer{Probe: p, Excused: min(held, 2*g.quickest+2*time.Millisecond)}
+	a := Answer{Probe: p, Held: held, Excused: min(held, 2*g.quickest+2*time.Millisecond)}
 	if g.Cap > 0 && g.senders != nil {
 		g.senders[from] = now
 		maps.DeleteFunc(g.senders, func(_ base.NodeID, at time.Duration) bool { return now-at > lostAfter })

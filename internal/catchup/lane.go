@@ -6,8 +6,9 @@
 //
 //	shard --piece, probe--> link --> receiver's shard --> its disk --Answer--> Lane
 //
-// Whatever that took beyond the bare round trip is queueing, which live traffic suffers too. The lane
-// speeds up while there is none, and slows down when it passes a target. All senders see the queues that
+// Whatever that took beyond the bare round trip is queueing, on the link or at the receiver, and live traffic
+// suffers it too. The lane speeds up while there is none, and slows down when either passes its target.
+// All senders see the queues that
 // they share, so they need not know of each other. The receiver has the last word, through its Gate: only a
 // window of bytes may be unanswered, and an answer may carry a share of the operator's cap.
 //
@@ -23,6 +24,9 @@ import (
 const (
 	// target is the queueing that a lane may cause: a transfer may meet it twice, and has 40 ms to spare.
 	target = 10 * time.Millisecond
+	// The receiver may queue for this many times as long. No majority has to wait for it, and on a busy machine
+	// it takes over 10 ms to get a shard, a sync and the shard again, whatever is sent.
+	receiverSlack = 4
 	// urgentTarget holds while some range cannot commit until the receiver has caught up. It is far below
 	// what would make a node seem dead.
 	urgentTarget = 150 * time.Millisecond
@@ -78,11 +82,14 @@ type setting struct {
 
 // round is one try of a rate. It ends when the probes of its first 50 ms are back.
 type round struct {
-	began    time.Duration
-	bytes    int
-	queueing time.Duration
-	samples  int
+	began time.Duration
+	bytes int
+	// The least queueing that its probes have met.
+	onLink, atReceiver time.Duration
+	samples            int
 }
+
+func (r *round) queueing() time.Duration { return max(r.onLink, r.atReceiver/receiverSlack) }
 
 // Flow is one shard's use of a lane.
 type Flow struct {
@@ -154,8 +161,8 @@ func (f *Flow) Sent(now time.Duration, bytes int) Probe {
 	return Probe{At: now, Total: f.sent, Own: max(0, cost-l.cost(now, 2*l.piece(now)))}
 }
 
-// Answered takes an answer. roundTrip is the link's own, without queues.
-func (f *Flow) Answered(now, roundTrip time.Duration, a Answer) {
+// Answered takes an answer, which came off the link at arrived. roundTrip is the link's own, without queues.
+func (f *Flow) Answered(now, arrived, roundTrip time.Duration, a Answer) {
 	l := f.lane
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -167,10 +174,11 @@ func (f *Flow) Answered(now, roundTrip time.Duration, a Answer) {
 	if a.At < r.began {
 		return // it tells of an earlier rate
 	}
-	queueing := max(0, now-a.At-roundTrip-a.Own-a.Excused)
-	if r.samples++; r.samples == 1 || queueing < r.queueing {
-		r.queueing = queueing
+	onLink, atReceiver := max(0, arrived-a.At-roundTrip-a.Own-a.Held), a.Held-a.Excused
+	if r.samples++; r.samples > 1 {
+		onLink, atReceiver = min(onLink, r.onLink), min(atReceiver, r.atReceiver)
 	}
+	r.onLink, r.atReceiver = onLink, atReceiver
 	if a.At >= r.began+sampling && r.samples >= minSamples {
 		l.adjust(now)
 	}
@@ -180,7 +188,7 @@ func (f *Flow) Answered(now, roundTrip time.Duration, a Answer) {
 func (l *Lane) adjust(now time.Duration) {
 	// On a machine that is short of cores every probe is late by a varying amount, and the lane would crawl for
 	// ever. A region that stays behind is a risk too, so the longer it crawls, the more queueing it puts up with.
-	if l.rate < crawling && l.round.queueing > 3*target { // other lanes, which keep to the target, cannot be the cause
+	if l.rate < crawling && l.round.queueing() > 3*target { // other lanes, which keep to the target, cannot be the cause
 		l.crawled += now - l.round.began
 	}
 	r, limit := l.round, target
@@ -192,17 +200,18 @@ func (l *Lane) adjust(now time.Duration) {
 	}
 	length := now - r.began
 	used := float64(r.bytes) / length.Seconds()
-	if r.queueing < l.ambient {
-		l.ambient += (r.queueing - l.ambient) / 2
+	if r.queueing() < l.ambient {
+		l.ambient += (r.queueing() - l.ambient) / 2
 	} else if l.rate == minRate {
-		l.ambient = min(r.queueing, l.queueing, maxAmbient)
+		// The queue is of others' making, so the cuts that led here say nothing of the link.
+		l.ambient, l.ceiling = min(r.queueing(), l.queueing, maxAmbient), 0
 	}
 	uncut := l.uncut
 	l.uncut = nil
-	switch queueing := r.queueing - l.ambient; {
-	case uncut != nil && queueing < min(limit/2, (l.queueing-l.ambient)/4):
-		l.setting = *uncut // no cut drains a queue so soon, so that was a hiccup
-	case queueing > limit && r.queueing < l.queueing*9/10: // the last cut is at work
+	switch queueing := r.queueing() - l.ambient; {
+	case uncut != nil && queueing < limit:
+		l.setting = *uncut // these probes left before the cut could drain much, so that was a hiccup
+	case queueing > limit && r.queueing() < l.queueing*9/10: // the last cut is at work
 	case queueing > limit:
 		// Enough less to drain the queue in a few rounds.
 		l.uncut = new(l.setting)
@@ -222,7 +231,7 @@ func (l *Lane) adjust(now time.Duration) {
 		l.calm++
 		l.rate *= 1 + min(max(0.015, 0.01*float64(l.calm-12)), 0.3)
 	}
-	l.queueing = r.queueing
+	l.queueing = r.queueing()
 	l.rate = min(max(l.rate, minRate), maxRate)
 	l.speed += (used - l.speed) * min(1, length.Seconds()/2)
 	l.round = round{began: now}

@@ -22,6 +22,8 @@ type model struct {
 	noise     time.Duration // added to every answer, whatever is sent
 	hiccups   float64       // the share of tenths of a second in which answers are 40 ms late
 	busy      time.Duration // answers are late by up to this, by an amount that changes every tenth of a second
+	jitter    time.Duration // the same, but this is the mean, and the odd one is far longer
+	slow      time.Duration // answers are held at the receiver by up to this
 	deaf      bool          // the receiver answers nothing
 }
 
@@ -34,8 +36,8 @@ func (m model) run(length time.Duration) (rate float64, p99 time.Duration) {
 	}
 	type answer struct {
 		Probe
-		to *sender
-		at time.Duration
+		to       *sender
+		at, held time.Duration
 	}
 	var senders []*sender
 	for node := range m.senders {
@@ -45,12 +47,12 @@ func (m model) run(length time.Duration) (rate float64, p99 time.Duration) {
 		}
 	}
 	var (
-		gate      = Gate{Cap: m.cap}
-		dice      = rand.New(rand.NewPCG(1, 2))
-		busyUntil time.Duration
-		answers   []answer
-		waits     []time.Duration
-		hiccup    time.Duration
+		gate         = Gate{Cap: m.cap}
+		dice         = rand.New(rand.NewPCG(1, 2))
+		busyUntil    time.Duration
+		answers      []answer
+		waits        []time.Duration
+		hiccup, held time.Duration
 	)
 	gate.Synced(0, ms)
 	carry := func(now time.Duration, bytes float64) time.Duration {
@@ -65,6 +67,8 @@ func (m model) run(length time.Duration) (rate float64, p99 time.Duration) {
 			if m.busy > 0 {
 				hiccup = time.Duration(dice.Int64N(int64(m.busy)))
 			}
+			hiccup += time.Duration(dice.ExpFloat64() * float64(m.jitter))
+			held = time.Duration(dice.Float64() * float64(m.slow))
 		}
 		counts := now >= length/2
 		if wait := carry(now, m.live(now)*m.capacity*2*dice.Float64()/1000) - now; counts {
@@ -72,7 +76,7 @@ func (m model) run(length time.Duration) (rate float64, p99 time.Duration) {
 		}
 		for ; len(answers) > 0 && answers[0].at <= now; answers = answers[1:] {
 			a := answers[0]
-			a.to.Answered(now, m.roundTrip, gate.Answer(now, a.to.node, a.Probe, 0))
+			a.to.Answered(now, now, m.roundTrip, gate.Answer(now, a.to.node, a.Probe, a.held))
 		}
 		for _, s := range senders {
 			if now < s.at {
@@ -82,7 +86,7 @@ func (m model) run(length time.Duration) (rate float64, p99 time.Duration) {
 			if bytes, s.at = s.Allow(now, m.urgent); bytes == 0 {
 				continue
 			}
-			if a := (answer{s.Sent(now, bytes), s, carry(now, float64(bytes)) + m.roundTrip + m.noise + hiccup}); !m.deaf {
+			if a := (answer{s.Sent(now, bytes), s, carry(now, float64(bytes)) + m.roundTrip + m.noise + hiccup + held, held}); !m.deaf {
 				answers = append(answers, a)
 			}
 			if counts {
@@ -141,6 +145,31 @@ func TestQueueingThatIsNotALanesDoingDoesNotStopIt(t *testing.T) {
 func TestABusyMachineDoesNotHoldALaneAtACrawl(t *testing.T) {
 	if rate, p99 := (model{capacity: 50e6, live: half, roundTrip: 70 * ms, senders: 1, busy: 60 * ms}).run(80 * time.Second); rate < 4*minRate || p99 > 45*ms {
 		t.Errorf("it sends %.0f, and live traffic waits %v", rate, p99)
+	}
+}
+
+// The two delays are what eight cores did to five nodes.
+func TestAJitteryMachineDoesNotSlowALane(t *testing.T) {
+	for _, m := range []model{{jitter: 6 * ms}, {slow: 30 * ms}} {
+		m.capacity, m.live, m.roundTrip, m.senders = 3e6, half, 30*ms, 1
+		rate, p99 := m.run(60 * time.Second)
+		if t.Logf("it sends %.0f of 1.5e6, and live traffic waits %v", rate, p99); rate < 1.1e6 || p99 > 45*ms {
+			t.Fail()
+		}
+	}
+}
+
+// The lane begins behind a queue of others' making, as it does when a node returns and is sent the directory.
+func TestALaneStartsAgainOnceABurstHasPassed(t *testing.T) {
+	m := model{capacity: 3e6, roundTrip: 30 * ms, senders: 1, jitter: 3 * ms, live: func(now time.Duration) float64 {
+		if now < 2*time.Second {
+			return 1.5
+		}
+		return 0.5
+	}}
+	rate, p99 := m.run(12 * time.Second)
+	if t.Logf("it sends %.0f of 1.5e6, and live traffic waits %v", rate, p99); rate < 1e6 {
+		t.Fail()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/catchup"
+	"regionfast/internal/host"
 )
 
 // hushFor is how long a probe's word holds that more greetings are on their way.
@@ -139,11 +140,13 @@ func (s *shard) useTurn(line *line) (again time.Duration) {
 			line.queue.Pop(p)
 		}
 	}
-	m := &message{Kind: probe, Probe: &catchup.Answer{Probe: line.flow.Sent(now, sent)}}
+	m := &message{Kind: probe, Probe: &catchup.Answer{Probe: line.flow.Sent(s.cfg.Host.Now(), sent)}}
 	if greeting {
 		m.Kind = probeGreeted
 	}
-	m.Code(&s.outbox(line.node).bulk)
+	bulk := &s.outbox(line.node).bulk
+	m.Code(bulk)
+	s.sendBuffer(line.node, host.Bulk, s.port, bulk) // the rest of the shard's turn would count as the link's queue
 	return now
 }
 
@@ -161,9 +164,9 @@ func (s *shard) onProbe(from base.NodeID, m *message) {
 	case m.Kind == probed:
 		line := s.lane(from)
 		line.answeredAt = s.now
-		line.flow.Answered(s.now, s.view.Peers[from].RoundTrip, *m.Probe)
+		line.flow.Answered(s.now, s.arrived, s.view.Peers[from].RoundTrip, *m.Probe)
 	default:
-		if c.probes = append(c.probes, heldProbe{Probe: m.Probe.Probe, from: from, since: s.now}); m.Kind == probeGreeted {
+		if c.probes = append(c.probes, heldProbe{Probe: m.Probe.Probe, from: from, since: s.arrived}); m.Kind == probeGreeted {
 			c.hushedUntil = max(c.hushedUntil, s.now+hushFor)
 		}
 	}

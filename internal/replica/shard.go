@@ -39,9 +39,10 @@ type shard struct {
 	awaitSync   atomic.Bool
 
 	// The rest is the job's own.
-	spare []event // the next inbox
-	now   time.Duration
-	view  *liveness.View
+	spare   []event // the next inbox
+	now     time.Duration
+	arrived time.Duration // when the message at hand was put in the inbox
+	view    *liveness.View
 	// slowest is the longest recent turn. Where turns are long answers are late, and giving up on them makes more work.
 	slowest, lastTurn time.Duration
 	cluster           *placement.Cluster
@@ -76,6 +77,7 @@ type event struct {
 	from    base.Process
 	message []byte
 	do      func()
+	at      time.Duration
 }
 
 // peer is what a shard has for another node, or for this one's gateway.
@@ -100,9 +102,10 @@ func newShard(st *Store, index int) *shard {
 func (s *shard) post(do func()) { s.deliver(event{do: do}) }
 
 func (s *shard) deliver(e event) {
+	e.at = s.cfg.Host.Now()
 	s.mu.Lock()
 	if len(s.inbox) == 0 {
-		s.queuedSince.Store(int64(s.cfg.Host.Now()))
+		s.queuedSince.Store(int64(e.at))
 	}
 	if len(s.inbox) < maxInbox || e.do != nil {
 		s.inbox = append(s.inbox, e)
@@ -153,6 +156,7 @@ func (s *shard) turn(events []event) {
 		if e := &events[i]; e.do != nil {
 			e.do()
 		} else {
+			s.arrived = e.at
 			s.receive(e.from, e.message)
 		}
 	}
@@ -232,7 +236,6 @@ func (s *shard) flush() {
 	for _, p := range s.unsent {
 		s.sendBuffer(p.node, host.Live, host.ReplyPort, &p.replies)
 		s.sendBuffer(p.node, host.Live, s.port, &p.live)
-		s.sendBuffer(p.node, host.Bulk, s.port, &p.bulk)
 		p.unsent = false
 	}
 	s.unsent = emptied(s.unsent)
