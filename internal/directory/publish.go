@@ -11,10 +11,7 @@ import (
 	"regionfast/internal/host"
 )
 
-const (
-	batchEvery = 20 * time.Millisecond
-	askEvery   = time.Second // long enough for a whole answer to cross the world
-)
+const batchEvery = 20 * time.Millisecond
 
 // Config is what a Directory needs.
 type Config struct {
@@ -43,27 +40,30 @@ type Directory struct {
 
 // source is how much of a publisher's changes this node has.
 type source struct {
-	run     uint32
-	have    uint64
-	known   uint64 // what its last ping said that there is
-	had     uint64 // have, at that time
-	gap     bool   // a batch has come that does not follow on
-	askedAt time.Duration
+	run    uint32
+	have   uint64
+	known  uint64 // what its last ping said that there is
+	had    uint64 // have, at that time
+	asks   uint64 // so far
+	asking bool   // the answer to the last may be on its way
 }
 
 // batch holds what is current of the changes in (After, Through], or asks for all after After.
 //
 // A batch that is missed is most often only late, and sending it twice would make the queue longer still. So a
 // node first sounds the publisher, whose empty answer waits in the same queue, and shows a gap if there is one.
+// Likewise it asks again only if a sounding that followed its last question still shows one: an answer may be megabytes.
 type batch struct {
 	Ask, Sound     bool
 	After, Through uint64
+	Asks           uint64 // in a sounding and its answer: how often the node had asked, plus one
 	Entries        []Entry
 }
 
 func (b *batch) Code(c *codec.Coder) {
 	c.Bool(&b.Ask)
 	c.Bool(&b.Sound)
+	codec.Uint(c, &b.Asks)
 	codec.Uint(c, &b.After)
 	codec.Uint(c, &b.Through)
 	codec.Slice(c, &b.Entries, (*Entry).Code)
@@ -119,7 +119,7 @@ func (d *Directory) flush() {
 func (d *Directory) source(of base.Process) *source {
 	s := d.sources[of.Node]
 	if s == nil || s.run != of.Run {
-		s = &source{run: of.Run, askedAt: -askEvery}
+		s = &source{run: of.Run}
 		d.sources[of.Node] = s
 	}
 	return s
@@ -132,19 +132,17 @@ func (d *Directory) Heard(from base.Process, published uint64) {
 	defer d.sourcesMu.Unlock()
 	s := d.source(from)
 	switch stuck := s.have < s.known && s.have == s.had; {
-	case stuck && s.gap, s.known == 0 && s.have < published:
+	case s.known == 0 && s.have < published && !s.asking:
 		d.ask(from.Node, s)
 	case stuck:
-		d.send(from.Node, &batch{Sound: true})
+		d.send(from.Node, &batch{Sound: true, Asks: s.asks + 1})
 	}
 	s.known, s.had = published, s.have
 }
 
 func (d *Directory) ask(node base.NodeID, s *source) {
-	if now := d.cfg.Host.Now(); now-s.askedAt >= askEvery {
-		s.askedAt = now
-		d.send(node, &batch{Ask: true, After: s.have})
-	}
+	s.asks, s.asking = s.asks+1, true
+	d.send(node, &batch{Ask: true, After: s.have})
 }
 
 func (d *Directory) send(to base.NodeID, b *batch) {
@@ -161,7 +159,7 @@ func (d *Directory) Receive(from base.Process, message []byte) {
 		d.answer(from.Node, b.After)
 		return
 	} else if sent := d.Published(); b.Sound {
-		d.send(from.Node, &batch{After: sent, Through: sent})
+		d.send(from.Node, &batch{After: sent, Through: sent, Asks: b.Asks})
 		return
 	}
 	for _, e := range b.Entries { // a copy each, so that one entry does not keep its whole batch alive
@@ -172,10 +170,12 @@ func (d *Directory) Receive(from base.Process, message []byte) {
 	d.sourcesMu.Lock()
 	defer d.sourcesMu.Unlock()
 	s := d.source(from)
-	if s.gap = b.After > s.have; s.gap {
-		d.ask(from.Node, s)
-	} else {
-		s.have = max(s.have, b.Through)
+	if b.After > s.have {
+		if !s.asking || b.Asks > s.asks {
+			d.ask(from.Node, s)
+		}
+	} else if b.Through > s.have {
+		s.have, s.asking = b.Through, false
 	}
 }
 

@@ -52,7 +52,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"escrow ignores pending debits", "Finding22", "replica/locks/escrow.go", "accumulate(lowest, &col.down, 1)", ""},
 	{"a set rides past a guard", "Finding23", "replica/locks/escrow.go", "if s.escrow.entangles(c) {", "if false {"},
 	{"no acknowledgements to the gateway", "Finding24", "replica/commit.go", "if l.changing == 0 && !l.Descriptor.Joint() &&", "if false &&"},
-	{"a gateway does not load the directory", "", "directory/publish.go", "now-s.askedAt >= askEvery", "false"},
+	{"a gateway does not load the directory", "", "directory/publish.go", "d.send(node, &batch{Ask: true, After: s.have})", ""},
 
 	{"a frozen range goes on serving", "Merges", "replica/lease.go", "l.Into == nil && ", ""},
 	{"a range freezes with records", "Merges", "replica/merge.go", "l.attempts.Len() > 0 {", "false {"},
