@@ -56,7 +56,9 @@ func (l *leader) hold(f *follower) {
 }
 
 func (l *leader) handBack(f *follower) {
-	l.shard.endSnapshot(f.snapshot)
+	if l.shard.endSnapshot(f.snapshot); f.held {
+		l.rename()
+	}
 	f.lag, f.queued = lag{}, 0
 	l.owe(f, false)
 }

@@ -33,7 +33,7 @@ const (
 
 type announced struct {
 	Number uint64
-	All    bool // every range is named
+	All    bool // every range is named, but for those that are behind
 	Closed base.Timestamp
 	Names  []name
 }
@@ -147,11 +147,25 @@ func (l *leader) unname(f *follower) {
 	next.Names = append(next.Names, name{Range: l.Descriptor.ID, Term: l.term})
 }
 
+// nameAll begins a new stream for a peer. A replica that is behind has no use for a promise, and is named as it is
+// handed back. So a node that is back hears of its ranges at the pace of its lanes.
 func (s *shard) nameAll(p *peer) {
 	p.next.All = true
 	for _, r := range s.sorted() {
-		if _, shared := r.Descriptor.On(p.node); shared && r.lead != nil {
-			r.lead.rename()
+		if l := r.lead; l != nil && slices.ContainsFunc(l.followers, func(f *follower) bool { return f.id.Node() == p.node && !f.held }) {
+			l.rename()
+		}
+	}
+}
+
+// recheckLeases names the ranges whose lease has stopped covering the closed timestamp, or covers it again. The
+// loss of one region does that to none, and naming them all would fill every link for a while.
+func (s *shard) recheckLeases() {
+	for _, r := range s.sorted() {
+		if l := r.lead; l != nil {
+			if l.leaseEnd = 0; l.name().Closing != l.closes {
+				l.rename()
+			}
 		}
 	}
 }
@@ -176,16 +190,16 @@ func (s *shard) announce() {
 		c.closed, c.waiting[0].written = c.waiting[0].floor, nil
 	}
 	// A lease can only stop covering the closed timestamp if some node's support has.
+	changed := false
 	for _, p := range s.peerList {
 		support := s.view.Peers[p.node].Received
 		if support.Until <= c.closed {
 			support.Epoch = 0
 		}
-		if support.Epoch != p.covered {
-			all := p.next.All
-			s.nameAll(p)
-			p.covered, p.next.All = support.Epoch, all
-		}
+		p.covered, changed = support.Epoch, changed || support.Epoch != p.covered
+	}
+	if changed {
+		s.recheckLeases()
 	}
 	for _, l := range c.renamed {
 		if l.renamed = false; l.lead != l {
@@ -193,6 +207,7 @@ func (s *shard) announce() {
 		}
 		l.leaseEnd = 0 // what an ended epoch gave is not watched by the loop above
 		n := l.name()
+		l.closes = n.Closing
 		for _, f := range l.followers {
 			next := &s.peer(f.id.Node()).next
 			next.Names = append(next.Names, n)

@@ -63,6 +63,7 @@ type leader struct {
 	published *directory.Entry
 	renamed   bool // it is in the next announcement
 	unclosed  bool // ... or in a later one
+	closes    bool // the last that named it made a promise
 }
 
 func newLeader(r *replica) *leader {
