@@ -84,7 +84,7 @@ The defaults are the full benchmark but for the length of the outage. They want 
 50 GB of disk.`,
 		Example: `  regionfast bench return --ranges 600 --ballast-gb 0.1 --rate 200 --outage 30s --svg return.svg
   regionfast bench return --outage 1h --headroom 5
-  regionfast bench return --wipe --ranges 40`,
+  regionfast bench return --wipe --large-ranges 3 --ballast-gb 0.2`,
 		Args: cobra.NoArgs,
 	}
 	o := bench.ReturnOptions{Cluster: cluster.Config{Memory: "4GiB"}, Workload: ledger.Workload{Accounts: 1_000_000, Ranges: 60_000}}
@@ -94,6 +94,7 @@ The defaults are the full benchmark but for the length of the outage. They want 
 	f.Float64Var(&o.Headroom, "headroom", 2, "cap each link at this many times the busiest one's live traffic; 0 caps nothing")
 	f.BoolVar(&o.CapEarly, "cap-early", false, "choose the cap before the loss, which makes it tighter, and keep it through the takeover")
 	ballast := f.Float64("ballast-gb", 5, "old transfers to load, so that the ranges are large")
+	f.IntVar(&o.Workload.LargeRanges, "large-ranges", 0, "also fill this many ranges, up to 5, to nearly 512 MiB")
 	f.BoolVar(&o.Wipe, "wipe", false, "us-east returns with empty disks")
 	second := f.String("second-loss", "", "kill this `region` in the middle of the catching up")
 	f.DurationVar(&o.SecondLossAfter, "second-loss-after", 5*time.Second, "how long after the return")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -119,7 +120,9 @@ func (r *returnRun) outage(ctx context.Context) error {
 	if err := r.wait(ctx, "taking over", min(takeover, length/6)); err != nil {
 		return err
 	}
-	memory := r.cluster.Usage().RSS
+	if err := r.addMemory(ctx, "just after takeover"); err != nil {
+		return err
+	}
 
 	// The sweep ends before the period that catching up is compared with begins.
 	compared := min(time.Minute, length/3)
@@ -133,8 +136,13 @@ func (r *returnRun) outage(ctx context.Context) error {
 	if !r.options.CapEarly {
 		r.capLinks()
 	}
-	if err := r.wait(ctx, fmt.Sprintf("%v is gone", returning), lost+length-compared-r.bank.Now()); err != nil {
-		return err
+	for _, until := range []time.Duration{length / 2, length - compared} {
+		if err := r.wait(ctx, fmt.Sprintf("%v is gone", returning), lost+until-r.bank.Now()); err != nil {
+			return err
+		}
+		if err := r.addMemory(ctx, fmt.Sprintf("after %v", (r.bank.Now()-lost).Round(time.Second))); err != nil {
+			return err
+		}
 	}
 	start := r.bank.Now()
 	if err := r.wait(ctx, "just before the return", compared); err != nil {
@@ -142,20 +150,23 @@ func (r *returnRun) outage(ctx context.Context) error {
 	}
 	r.before = r.note("just before the return", start)
 	r.mark(fmt.Sprintf("%v lost", returning), lost, r.bank.Now())
-	r.add(float64(memory>>20), "MiB", "memory of the other nodes, just after takeover")
-	r.add(float64(r.cluster.Usage().RSS>>20), "MiB", "memory of the other nodes, at the end of the outage")
 	for _, rate := range r.live {
 		r.missed += rate * (r.bank.Now() - lost).Seconds()
 	}
-	return nil
+	return r.addMemory(ctx, "at the end of the outage")
+}
+
+// addMemory tells what the other nodes hold on to from their caches and garbage, which grow into --memory with or without an outage.
+func (r *returnRun) addMemory(ctx context.Context, when string) error {
+	r.add(float64(r.cluster.Usage().RSS>>20), "MiB", "the other nodes, %s: resident memory", when)
+	sums, err := r.metrics(ctx, heapMetric, logMetric)
+	r.add(total(sums[heapMetric])/(1<<20), "MiB", "   their live heaps")
+	r.add(total(sums[logMetric])/(1<<20), "MiB", "   their logs, on disk")
+	return err
 }
 
 func (r *returnRun) catchUp(ctx context.Context) error {
-	owed, err := r.metric(ctx, owedMetric)
-	if err != nil {
-		return err
-	}
-	bulk, err := r.metric(ctx, bulkMetric)
+	counts, err := r.metrics(ctx, owedMetric, bulkMetric)
 	if err != nil {
 		return err
 	}
@@ -216,45 +227,62 @@ func (r *returnRun) catchUp(ctx context.Context) error {
 	r.add((end.at - start.at).Seconds(), "s", "from the restart until %s", until)
 	r.add(float64(strayed), "", "most leases of other regions seen away from home meanwhile")
 	r.add(float64(memory>>20), "MiB", "most memory of one node meanwhile")
+	large, err := r.bank.CountRanges(ctx, wan.USCentral, fmt.Sprint("size_bytes > ", 480<<20))
+	if err != nil {
+		return err
+	} else if r.Workload.LargeRanges > 0 {
+		r.add(float64(large), "", "ranges of over 480 MiB")
+	}
 	r.addTraffic(start, end)
-	return r.addCounts(ctx, start, end, owed, bulk)
+	return r.addCounts(ctx, start, end, counts[owedMetric], counts[bulkMetric])
 }
 
-// The nodes' own counts, which are exact where the relay's are guesses. They know only of the Bulk class.
+// The nodes' own counts, which are exact where the relay's are guesses. Those of traffic know only of the Bulk class.
 const (
 	owedMetric = "regionfast_catch_up_bytes_left"
 	bulkMetric = `regionfast_network_sent_bytes_total{class="bulk"}`
+	heapMetric = "go_gc_heap_live_bytes"
+	logMetric  = "regionfast_log_bytes"
 )
 
-// metric sums a line of /metrics over each region but the returning one.
-func (r *returnRun) metric(ctx context.Context, name string) (sums [wan.Regions]float64, err error) {
-	for _, n := range r.cluster.Nodes {
-		if n.Region == returning {
-			continue
-		}
+type byRegion = [wan.Regions]float64
+
+func total(values byRegion) (sum float64) {
+	for _, v := range values {
+		sum += v
+	}
+	return sum
+}
+
+// metrics sums lines of /metrics over each region but the returning one.
+func (r *returnRun) metrics(ctx context.Context, names ...string) (map[string]byRegion, error) {
+	all := map[string]byRegion{}
+	for _, n := range r.cluster.Except(r.cluster.In(returning)...) {
 		page, err := call(ctx, "http://"+n.HTTP.String()+"/metrics", nil)
 		if err != nil {
-			return sums, err
+			return nil, err
 		}
 		for line := range strings.Lines(string(page)) {
-			if text, ok := strings.CutPrefix(strings.TrimSpace(line), name+" "); ok {
+			if name, text, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains(names, name) {
 				value, _ := strconv.ParseFloat(text, 64)
+				sums := all[name]
 				sums[n.Region] += value
+				all[name] = sums
 			}
 		}
 	}
-	return sums, nil
+	return all, nil
 }
 
-func (r *returnRun) addCounts(ctx context.Context, start, end sample, owed, bulkBefore [wan.Regions]float64) error {
-	bulk, err := r.metric(ctx, bulkMetric)
+func (r *returnRun) addCounts(ctx context.Context, start, end sample, owed, bulkBefore byRegion) error {
+	counts, err := r.metrics(ctx, bulkMetric)
 	if err != nil || r.options.SecondLoss != nil { // a restart has reset some counts
 		return err
 	}
 	sent := end.relay.Since(start.relay).Bytes
 	var lacked, used, fullest float64
 	for _, from := range wan.AllRegions {
-		own := bulk[from] - bulkBefore[from]
+		own := counts[bulkMetric][from] - bulkBefore[from]
 		spare := r.limit*(end.at-start.at).Seconds() - (float64(sent[from][returning]) - own)
 		lacked, used, fullest = lacked+owed[from], used+own, max(fullest, own/max(1, spare))
 	}

@@ -22,11 +22,12 @@ import (
 type Progress func(stage string, done, total int64)
 
 const (
-	rowsPerCopy   = 100_000
-	splitsPerCall = 500
-	memoBytes     = 4000 // in each row of ballast
-	memosPerCopy  = 1000
-	keysTable     = "regionfast.idempotency_keys"
+	rowsPerCopy         = 100_000
+	splitsPerCall       = 500
+	memoBytes           = 4000 // in each row of ballast
+	memosPerCopy        = 1000
+	copiesPerLargeRange = 129 // 507 MiB, and a range splits at 512
+	keysTable           = "regionfast.idempotency_keys"
 )
 
 // ErrTablesExist means that Create found the ledger's tables already there.
@@ -34,7 +35,7 @@ var ErrTablesExist = errors.New("the database already has a table that the ledge
 
 func (b *Bank) schema() []string {
 	memo := ""
-	if b.Ballast > 0 {
+	if b.Ballast > 0 || b.LargeRanges > 0 {
 		memo = "memo text, "
 	}
 	schema := []string{
@@ -165,24 +166,36 @@ func (b *Bank) Load(ctx context.Context, progress Progress) error {
 	return b.Settle(ctx, progress)
 }
 
-// loadBallast spreads old transfers with long memos evenly over the accounts. They have no entries,
-// and the check passes over them.
+// loadBallast spreads old transfers with long memos evenly over the accounts, and then fills the large ranges.
+// They have no entries, and the check passes over them.
 func (b *Bank) loadBallast(ctx context.Context, progress Progress) error {
+	type batch struct {
+		region         wan.Region
+		accounts       int64 // the region's first so many, over which all its batches are spread
+		number, copies int
+	}
+	var batches []batch
 	copies := int(b.Ballast/(memoBytes*memosPerCopy)+wan.Regions-1) / wan.Regions
-	return runAll(ctx, progress, "loading ballast", 2*wan.Regions, copies*wan.Regions, func(ctx context.Context, i int) error {
-		r := wan.Region(i % wan.Regions)
+	for i := range copies * wan.Regions {
+		batches = append(batches, batch{wan.Region(i % wan.Regions), b.perRegion(), i / wan.Regions, copies})
+	}
+	for i := range copiesPerLargeRange * b.LargeRanges {
+		batches = append(batches, batch{wan.Regions - 1 - wan.Region(i%b.LargeRanges), b.sliceStart(0, 1), i / b.LargeRanges, copiesPerLargeRange})
+	}
+	return runAll(ctx, progress, "loading ballast", 2*wan.Regions, len(batches), func(ctx context.Context, i int) error {
+		c := batches[i]
 		var seed [32]byte
 		binary.BigEndian.PutUint64(seed[:], b.Seed+uint64(i))
 		random, memo := rand.NewChaCha8(seed), make([]byte, memoBytes*3/4)
 		var rows []byte
 		for j := range memosPerCopy {
-			n := int64(i/wan.Regions*memosPerCopy + j)
-			payer := b.firstAccount(r) + n*b.perRegion()/int64(copies*memosPerCopy)
+			n := int64(c.number*memosPerCopy + j)
+			payer := b.firstAccount(c.region) + n*c.accounts/int64(c.copies*memosPerCopy)
 			_, _ = random.Read(memo) // never fails
 			rows = fmt.Appendf(rows, "%d\t%v\t0\t1\t", payer, newID(random.Uint64(), 0, ballastPart, uint32(n)))
 			rows = append(base64.StdEncoding.AppendEncode(rows, memo), '\n')
 		}
-		return b.copyIn(ctx, r, "transfers", rows)
+		return b.copyIn(ctx, c.region, "transfers", rows)
 	})
 }
 

@@ -16,6 +16,8 @@ type Workload struct {
 	Accounts int64  `json:"accounts"`
 	Ranges   int    `json:"ranges"`  // a quarter for each table; zero: only what homes need
 	Ballast  int64  `json:"ballast"` // bytes of old transfers, which make the ranges large
+	// LargeRanges of transfers, each in another region, are filled until they are about to split.
+	LargeRanges int `json:"large_ranges,omitempty"`
 
 	Fee       bool `json:"fee"`        // a third leg, to one account
 	Flash     bool `json:"flash"`      // the merchant changes every 10 s
@@ -60,6 +62,8 @@ func (w Workload) Validate() error {
 		return fmt.Errorf("the number of ranges must be a multiple of 20 (four tables in five regions), not %d", w.Ranges)
 	case w.slices()*4 > w.perRegion():
 		return fmt.Errorf("%d ranges need at least %d accounts", w.Ranges, w.Ranges)
+	case w.LargeRanges < 0 || w.LargeRanges > wan.Regions:
+		return fmt.Errorf("there can be up to %d large ranges, not %d", wan.Regions, w.LargeRanges)
 	case w.Uniform && (w.Flash || w.NearZero):
 		return errors.New("--uniform has no merchant, so it does not go with --flash or --near-zero")
 	case w.Flash && w.NearZero:
