@@ -16,9 +16,11 @@ import (
 //
 //	length of the messages (4)   CRC-32C of them (4)   sender's stamp (4)   { length (varint)  port (1)  bytes } ...
 //
-// The checksum is there because TCP's own misses about one corruption in 65,000.
+// The length's top bit says that the messages are compressed together (squeeze.go). The checksum is there
+// because TCP's own misses about one corruption in 65,000.
 const (
 	headerSize      = 12
+	squeezedBit     = 1 << 31
 	messageOverhead = binary.MaxVarintLen32 + 1
 	frameSize       = 32 << 10 // a longer message gets a frame to itself
 
@@ -35,15 +37,23 @@ var (
 // stamp is a clock in microseconds that wraps around, which is enough to measure a round trip.
 func stamp() uint32 { return uint32(time.Since(epoch).Microseconds()) }
 
+func between(earlier, later uint32) time.Duration {
+	return time.Duration(int32(later-earlier)) * time.Microsecond
+}
+
 func appendMessage(frame []byte, port host.Port, message []byte) []byte {
 	frame = binary.AppendUvarint(frame, uint64(len(message)))
 	return append(append(frame, byte(port)), message...)
 }
 
 // seal fills in a frame's header.
-func seal(frame []byte, stamp uint32) {
+func seal(frame []byte, stamp uint32, squeezed bool) {
 	body := frame[headerSize:]
-	binary.BigEndian.PutUint32(frame, uint32(len(body)))
+	length := uint32(len(body))
+	if squeezed {
+		length |= squeezedBit
+	}
+	binary.BigEndian.PutUint32(frame, length)
 	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(body, castagnoli))
 	binary.BigEndian.PutUint32(frame[8:], stamp)
 }
@@ -54,7 +64,8 @@ func readFrame(r *bufio.Reader) (body []byte, owned bool, stamp uint32, err erro
 	if err != nil {
 		return nil, false, 0, err
 	}
-	length, sum, stamp := int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint32(header[4:]), binary.BigEndian.Uint32(header[8:])
+	first, sum, stamp := binary.BigEndian.Uint32(header), binary.BigEndian.Uint32(header[4:]), binary.BigEndian.Uint32(header[8:])
+	length := int(first &^ squeezedBit)
 	r.Discard(headerSize)
 	switch {
 	case length > MaxMessage+messageOverhead:
@@ -68,6 +79,12 @@ func readFrame(r *bufio.Reader) (body []byte, owned bool, stamp uint32, err erro
 	}
 	if err == nil && crc32.Checksum(body, castagnoli) != sum {
 		err = errBadFrame
+	}
+	if err == nil && first&squeezedBit != 0 {
+		if body, err = decompressor().DecodeAll(body, nil); err != nil {
+			err = errBadFrame
+		}
+		owned = true
 	}
 	return body, owned, stamp, err
 }

@@ -199,8 +199,13 @@ func (l *link) write(ctx context.Context, out *outbound) error {
 		l.queue.take(&b)
 		lastWrite = time.Since(epoch)
 		size := 0
-		for _, f := range b.frames {
-			seal(f, uint32(lastWrite.Microseconds()))
+		for i, f := range b.frames {
+			squeezed := false
+			if l.class == host.Live { // Bulk keeps within the link by itself, and counts on knowing what it sends
+				f, squeezed = out.squeeze(lastWrite, f, b.bytes[0] > frameSize)
+				b.frames[i] = f
+			}
+			seal(f, uint32(lastWrite.Microseconds()), squeezed)
 			size += len(f)
 		}
 		out.written.Add(uint64(size))
@@ -238,6 +243,7 @@ type outbound struct {
 
 	written, acked atomic.Uint64
 	roundTrip      atomic.Int64
+	squeezer
 
 	lastAcked uint64 // these two belong to watch
 	silence   int
@@ -251,7 +257,9 @@ func (o *outbound) readAcks() {
 			return
 		}
 		o.acked.Store(binary.BigEndian.Uint64(ack[:]))
-		o.roundTrip.Store(int64(int32(stamp()-binary.BigEndian.Uint32(ack[8:]))) * int64(time.Microsecond))
+		trip := between(binary.BigEndian.Uint32(ack[8:]), stamp())
+		o.roundTrip.Store(int64(trip))
+		o.acknowledged(time.Since(epoch), trip)
 	}
 }
 

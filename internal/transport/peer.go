@@ -117,34 +117,52 @@ func (p *peer) watch(removed bool) {
 
 // inbound is a connection that a peer has dialled.
 type inbound struct {
-	conn   net.Conn
-	from   base.Process
-	class  host.Class
-	number uint64
+	conn     net.Conn
+	from     base.Process
+	class    host.Class
+	number   uint64
+	counters *counters
 
 	read   atomic.Uint64 // counted as bytes arrive, so that a long frame is acknowledged bit by bit
 	offset atomic.Uint32 // the latest frame's stamp, less ours when it came
-	acked  uint64        // belongs to watch
+
+	mu                   sync.Mutex
+	acked                uint64
+	ackedAt, ackedOffset atomic.Uint32
 }
 
 func (in *inbound) Read(p []byte) (int, error) {
 	n, err := in.conn.Read(p)
 	in.read.Add(uint64(n))
+	in.counters.receivedBytes.Add(uint64(n))
 	return n, err
 }
 
 func (in *inbound) acknowledge() error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	read := in.read.Load()
 	if read == in.acked {
 		return nil
 	}
 	in.acked = read
+	in.ackedAt.Store(stamp())
+	in.ackedOffset.Store(in.offset.Load())
 	var ack [ackSize]byte
 	binary.BigEndian.PutUint64(ack[:], read)
 	binary.BigEndian.PutUint32(ack[8:], stamp()+in.offset.Load())
 	in.conn.SetWriteDeadline(time.Now().Add(time.Second)) // reached only if the peer has read none for hours
 	_, err := in.conn.Write(ack[:])
 	return err
+}
+
+// noteFrame takes a frame's stamp. If frames have begun to queue, the sender should not wait a second to hear of it.
+func (in *inbound) noteFrame(sent uint32) {
+	now := stamp()
+	in.offset.Store(sent - now)
+	if in.class == host.Live && between(sent-now, in.ackedOffset.Load()) > fullAbove && between(in.ackedAt.Load(), now) > warnEvery {
+		_ = in.acknowledge() // a broken connection shows at the next read
+	}
 }
 
 // vet returns why a peer may not connect, or nil.
@@ -179,7 +197,7 @@ func (n *Network) serve(conn net.Conn, h *peerHello, version int, established fu
 		return
 	}
 	p := n.peer(h.From.ID)
-	in := &inbound{conn: conn, from: base.Process{Node: p.id, Run: h.Run}, class: h.Class, number: p.hellos.Add(1)}
+	in := &inbound{conn: conn, from: base.Process{Node: p.id, Run: h.Run}, class: h.Class, number: p.hellos.Add(1), counters: &n.counters[h.Class]}
 	asked := p.runsSeen()
 	if writeJSON(conn, welcome{Version: version, Run: n.cfg.Self.Run}) != nil {
 		return
@@ -209,8 +227,7 @@ func (n *Network) read(p *peer, in *inbound, r *bufio.Reader) error {
 		if err != nil {
 			return err
 		}
-		in.offset.Store(sent - stamp())
-		n.counters[in.class].receivedBytes.Add(uint64(headerSize + len(body)))
+		in.noteFrame(sent)
 		p.mu.RLock()
 		if p.inbound[in.class] == in {
 			err = unpack(body, owned, deliver)
