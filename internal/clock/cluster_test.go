@@ -314,9 +314,17 @@ func (c *cluster) calm() bool {
 		inRegion[h.region]++
 		onNode[h]++
 	}
+	regions := map[world.Region]bool{}
+	for _, n := range up {
+		if !n.removed {
+			regions[n.region] = true
+		}
+	}
 	for _, h := range holders {
 		for _, n := range up {
-			if !n.removed && (inRegion[h.region] > inRegion[n.region]+1 || h.region == n.region && onNode[h] > onNode[n]+1) {
+			// With fewer than three regions, nodes come first.
+			lopsided := inRegion[h.region] > inRegion[n.region]+1 && (len(regions) >= majority || onNode[h] > onNode[n])
+			if !n.removed && (lopsided || (h.region == n.region || len(regions) < majority) && onNode[h] > onNode[n]+1) {
 				return false
 			}
 		}

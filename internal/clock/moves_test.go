@@ -68,3 +68,15 @@ func TestTwoHoldersAreLostWhileAThirdSlotMoves(t *testing.T) {
 		return c.within(6*second, "time is back", c.allHaveTime)
 	})
 }
+
+// Neither region can outlive the other, so a slot more in the smaller would only make its node's loss count twice.
+func TestFiveNodesInTwoRegionsKeepASlotEach(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) time.Duration {
+		c := settled(t, seed, 4, 1)
+		c.Run(10 * second)
+		if holders := slices.Sorted(slices.Values(ids(c.holders()))); len(slices.Compact(holders)) < Slots {
+			c.fail("a node keeps two slots")
+		}
+		return 0
+	})
+}

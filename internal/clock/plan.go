@@ -127,11 +127,16 @@ func (l *layout) count(p place) (onNode, inRegion int) {
 	return onNode, inRegion
 }
 
-// crowding is least when the slots are spread over regions and, after that, over nodes.
+// crowding is least when no region has a majority of the slots; after that, when they are spread over nodes; and
+// after that, over regions. Two regions cannot outlive each other, but their nodes can still outlive any two.
 func (l *layout) crowding() (sum int) {
+	const step = Slots*Slots + 1 // above any sum of counts
+	regional := 0
 	for i := range l {
 		onNode, inRegion := l.count(l[i].place)
-		sum += Slots*Slots*inRegion + onNode
+		if sum += step*onNode + inRegion; inRegion >= majority {
+			regional = step * step
+		}
 	}
-	return sum
+	return regional + sum
 }

@@ -3,6 +3,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"regionfast/internal/admission"
 	"regionfast/internal/base"
 	"regionfast/internal/clock"
+	"regionfast/internal/detour"
 	"regionfast/internal/directory"
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
@@ -42,10 +44,11 @@ type Config struct {
 	Synced    func() // called after each sync of the log, before anything relies on it
 	Logger    *slog.Logger
 
-	Memory      int64
-	CatchUpRate int64          // see replica.Config
-	Limits      replica.Limits // zero: replica.DefaultLimits
-	DeadAfter   time.Duration  // before a dead node's replicas are rebuilt; zero: five minutes
+	Memory        int64
+	CatchUpRate   int64          // see replica.Config
+	Limits        replica.Limits // zero: replica.DefaultLimits
+	DeadAfter     time.Duration  // before a dead node's replicas are rebuilt; zero: five minutes
+	OrphanedAfter time.Duration  // see txn.Config; zero: a minute
 }
 
 // The notes that the node keeps in its log, so that one witness vouches for them all.
@@ -64,6 +67,7 @@ type Core struct {
 	roster    *roster.Roster
 	clock     *clock.Service
 	liveness  *liveness.Tracker
+	detours   *detour.Network
 	directory *directory.Directory
 	replicas  *replica.Store
 	router    *route.Router
@@ -117,18 +121,23 @@ func New(cfg Config) (*Core, error) {
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Nodes: c.members,
 		Gossip: c.gossip, Heard: c.heard, Changed: c.survey,
 	})
+	c.detours = detour.New(detour.Config{
+		Self: cfg.Self, Host: cfg.Host, Direct: cfg.Network, View: c.liveness.View, Gossip: c.gossip, Heard: c.heard, Deliver: c.Receive,
+	})
 	c.directory = directory.New(directory.Config{
-		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Nodes: c.members,
+		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Nodes: c.members,
 		Learned: func(e *directory.Entry) { c.replicas.Learned(e) },
 	})
-	c.router = route.New(route.Config{Host: cfg.Host, Network: cfg.Network, Directory: &c.directory.Map, Running: c.running, Nearby: c.nearby})
-	c.txns = txn.New(c.life, txn.Config{Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Router: c.router, Gate: &c.gate})
+	c.router = route.New(route.Config{Host: cfg.Host, Network: c.detours, Directory: &c.directory.Map, Running: c.running, Nearby: c.nearby})
+	c.txns = txn.New(c.life, txn.Config{
+		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Gate: &c.gate, OrphanedAfter: cmp.Or(cfg.OrphanedAfter, time.Minute),
+	})
 
 	var err error
 	c.replicas, err = replica.Open(replica.Config{
 		Self: cfg.Self, Founder: cfg.Founder, InDoubt: cfg.InDoubt, Limits: cfg.Limits, CatchUpRate: cfg.CatchUpRate,
-		Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
-		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished,
+		Host: cfg.Host, Network: c.detours.ToGateways(), Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
+		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.running,
 		Abandoned: func(r *state.Record) { c.txns.Recover(r.Txn, r.Anchor, r.Part) },
 	})
 	if err != nil {
@@ -153,6 +162,8 @@ func (c *Core) Start(ctx context.Context) {
 	c.replicas.Start(ctx)
 	c.clock.Start(ctx)
 	c.liveness.Start(ctx)
+	c.detours.Start(ctx)
+	c.txns.StartSweeps(ctx, c.leadsFirstRange)
 	c.directory.Start(ctx)
 }
 
@@ -167,6 +178,8 @@ func (c *Core) Receive(from base.Process, port host.Port, message []byte) {
 		c.roster.Receive(from, message)
 	case host.DirectoryPort:
 		c.directory.Receive(from, message)
+	case host.DetourPort:
+		c.detours.Receive(from, message)
 	case host.ReplyPort:
 		c.router.Receive(message)
 	case host.CoordinatorPort:

@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/liveness"
 	"regionfast/internal/placement"
 	"regionfast/internal/roster"
+	"regionfast/internal/txn"
 )
 
 // members returns the nodes that have not been removed.
@@ -69,7 +70,7 @@ func (c *Core) running(p base.Process) bool {
 		return p == c.cfg.Self
 	}
 	peer := c.liveness.View().Peers[p.Node]
-	return peer.Live && peer.Run == p.Run
+	return peer.Live && peer.Run == p.Run || c.detours.Reaches(p)
 }
 
 func (c *Core) keepers() (members []clock.Member) {
@@ -97,9 +98,10 @@ func (c *Core) fit() bool {
 }
 
 func (c *Core) gossip() liveness.Gossip {
+	sweeps := c.txns.Sweeps()
 	return liveness.Gossip{
 		Fit: c.fit(), Draining: c.draining.Load(), Roster: c.roster.View().Digest,
-		Published: c.directory.Published(), Finished: c.txns.Finished(),
+		Published: c.directory.Published(), Finished: c.txns.Finished(), Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
 	}
 }
 
@@ -109,6 +111,7 @@ func (c *Core) heard(from base.Process, g liveness.Gossip) {
 	}
 	c.directory.Heard(from, g.Published)
 	c.noteFinished(from, g.Finished)
+	c.txns.HearOf(txn.Sweeps{Orphaned: g.Orphaned, Swept: g.Swept})
 }
 
 func (c *Core) noteFinished(gateway base.Process, below base.Timestamp) {
@@ -117,10 +120,15 @@ func (c *Core) noteFinished(gateway base.Process, below base.Timestamp) {
 	c.finished[gateway] = max(c.finished[gateway], below)
 }
 
-func (c *Core) isFinished(id base.TxnID) bool {
+func (c *Core) isFinished(id base.TxnID, outcome base.Timestamp) bool {
 	c.finishedMu.RLock()
 	defer c.finishedMu.RUnlock()
-	return id.Time < c.finished[id.Gateway]
+	return id.Time < c.finished[id.Gateway] || c.txns.SweptUp(id, outcome)
+}
+
+func (c *Core) leadsFirstRange() bool {
+	e, _ := c.directory.Find("")
+	return e != nil && e.Leased && e.Publisher == c.cfg.Self
 }
 
 // survey works out what placement is to know of the nodes, and has the replicas look at it.

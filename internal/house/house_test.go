@@ -20,7 +20,7 @@ var floors = []string{
 	"console backup",
 	"admin pgwire core",
 	"sql transport datadir txn replica",
-	"route roster placement",
+	"route roster placement detour",
 	"rpc kv",
 	"directory liveness clock row storage raftlog witness catchup admission crew certs lobby planted",
 	"host codec",
@@ -28,7 +28,7 @@ var floors = []string{
 }
 
 // protocol is the packages that the simulator runs.
-var protocol = strings.Fields("core txn replica route roster placement rpc directory liveness row catchup admission crew")
+var protocol = strings.Fields("core txn replica route detour roster placement rpc directory liveness row catchup admission crew")
 
 func floor(pkg string) int {
 	return slices.IndexFunc(floors, func(f string) bool { return slices.Contains(strings.Fields(f), pkg) })

@@ -10,12 +10,13 @@ import (
 
 // Gossip is what a node says of itself with each ping.
 type Gossip struct {
-	Fit       bool           // it has time and its disk works, so it may hold leases
-	Draining  bool           // it wants no leases
-	Roster    uint64         // digest of its roster
-	Published uint64         // how many changes it has published to the directory
-	Finished  base.Timestamp // every commit attempt of this run below it needs no outcome kept
-	Links     []Link         // its partners that answer
+	Fit             bool           // it has time and its disk works, so it may hold leases
+	Draining        bool           // it wants no leases
+	Roster          uint64         // digest of its roster
+	Published       uint64         // how many changes it has published to the directory
+	Finished        base.Timestamp // every commit attempt of this run below it needs no outcome kept
+	Orphaned, Swept base.Timestamp // see txn.Sweeps
+	Links           []Link         // its partners that answer
 }
 
 // Link is a partner that answers, and how far off it is.
@@ -57,12 +58,18 @@ func (m *message) Code(c *codec.Coder) {
 		codec.Uint(c, &m.Support.Until)
 		return
 	}
-	g := &m.Gossip
+	m.Gossip.Code(c)
+}
+
+// Code is gossip's binary form.
+func (g *Gossip) Code(c *codec.Coder) {
 	c.Bool(&g.Fit)
 	c.Bool(&g.Draining)
 	codec.Uint(c, &g.Roster)
 	codec.Uint(c, &g.Published)
 	codec.Uint(c, &g.Finished)
+	codec.Uint(c, &g.Orphaned)
+	codec.Uint(c, &g.Swept)
 	codec.Slice(c, &g.Links, func(l *Link, c *codec.Coder) {
 		codec.Uint(c, &l.Node)
 		codec.Uint(c, &l.RoundTrip)

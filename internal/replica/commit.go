@@ -85,6 +85,20 @@ func (l *leader) inquire(q *request) {
 	}
 }
 
+// confirmSwept is like a read of the whole range, but waits for every record until its outcome is applied.
+func (l *leader) confirmSwept(q *request) {
+	waits := !l.covers(q.Time)
+	for _, a := range l.attempts.All() {
+		waits = waits || a.prepared != nil && a.prepared.Time <= q.Time
+	}
+	if waits {
+		l.park(q)
+		return
+	}
+	l.mark = max(l.mark, q.Time)
+	l.shard.answer(q, rpc.Reply{})
+}
+
 func (l *leader) prepare(q *request) {
 	if l.known(q) {
 		return
@@ -261,7 +275,7 @@ func (l *leader) tendAttempts() {
 	// The age is the record's own: counted from each new lease, it would never come while the lease kept moving.
 	now, _ := l.shard.cfg.Clock.Now()
 	for id, a := range l.attempts.All() {
-		if a.applied && !a.resolving && (now.Earliest.Sub(a.prepared.Time) > abandonedAfter || !l.shard.running(id.Gateway)) {
+		if a.applied && !a.resolving && (now.Earliest.Sub(a.prepared.Time) > abandonedAfter || !l.shard.cfg.Running(id.Gateway)) {
 			l.shard.cfg.Abandoned(a.prepared.Record)
 		}
 	}

@@ -185,19 +185,14 @@ func (s *shard) checkpoint() {
 	var saved []*replica
 	s.store.disk.saving.Add(1)
 	s.chores, s.unsaved = append(s.chores, &chore{replicas: s.unsaved, each: func(r *replica) {
-		young := false
-		r.Forget(func(id base.TxnID) bool {
-			finished := now.Earliest.Sub(id.Time) > keepOutcomes && s.cfg.Finished(id)
-			young = young || !finished && now.Earliest.Sub(id.Time) < 10*time.Minute
-			return finished
+		r.Forget(func(id base.TxnID, outcome base.Timestamp) bool {
+			return now.Earliest.Sub(id.Time) > keepOutcomes && s.cfg.Finished(id, outcome)
 		})
 		if r.unsaved = false; r.Applied > r.saved {
 			save(s.rows.batch, r.State)
 			r.saved, saved = r.Applied, append(saved, r)
 		}
-		if young {
-			r.noteApplied()
-		}
+		r.noteApplied() // for the outcomes that are left
 	}, done: func() {
 		if s.store.disk.saving.Add(-1); len(saved) == 0 {
 			return

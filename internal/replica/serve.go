@@ -79,6 +79,8 @@ func (l *leader) serve(q *request) {
 		l.inquire(q)
 	case q.Kind == rpc.Retire:
 		l.retireCatalogs(q)
+	case q.Kind == rpc.Sweep:
+		l.confirmSwept(q)
 	case q.Kind >= rpc.Split:
 		l.reshape(q)
 	case l.table.Fenced() || !l.covers(q.Time):
@@ -245,7 +247,7 @@ func (l *leader) tendWaiters() {
 	l.tendAttempts()
 	owners := l.table.Owners()
 	for _, owner := range owners {
-		if !s.running(owner.Gateway) {
+		if !s.cfg.Running(owner.Gateway) {
 			l.release(owner)
 		} else if s.now >= l.askAt {
 			s.cfg.Network.Send(owner.Gateway.Node, host.Live, host.CoordinatorPort, codec.Append(nil, &rpc.Question{About: owner, Range: l.Descriptor.ID}))
@@ -256,7 +258,7 @@ func (l *leader) tendWaiters() {
 		if q.blockedOn != "" {
 			holders = l.table.Holders(q.blockedOn, q.Owner)
 		}
-		if len(holders) > 0 && s.running(q.from) {
+		if len(holders) > 0 && s.cfg.Running(q.from) {
 			q.arrived = s.now
 			s.answer(q, rpc.Reply{Status: rpc.Waiting, Holders: holders})
 		}

@@ -281,12 +281,6 @@ func (s *shard) live(node base.NodeID) bool {
 	return node == s.cfg.Self.Node || s.view.Peers[node].Live
 }
 
-// running reports whether a gateway is still there.
-func (s *shard) running(p base.Process) bool {
-	peer := s.view.Peers[p.Node]
-	return p == s.cfg.Self || peer.Live && peer.Run == p.Run
-}
-
 // past reports whether every node's Latest is above a timestamp.
 func (s *shard) past(t base.Timestamp) bool {
 	if t == 0 {

@@ -61,8 +61,10 @@ type Config struct {
 	Cluster func() *placement.Cluster
 	// Synced is called after each sync of the log, before anything relies on it.
 	Synced func()
-	// Finished reports whether an attempt's gateway has said that nobody needs its outcome any more.
-	Finished func(base.TxnID) bool
+	// Finished reports whether nobody needs an attempt's outcome any more.
+	Finished func(id base.TxnID, outcome base.Timestamp) bool
+	// Running reports whether a gateway is still there.
+	Running func(base.Process) bool
 	// Abandoned is called, again and again, for a record whose gateway seems to be gone. It must not wait.
 	Abandoned func(*state.Record)
 }

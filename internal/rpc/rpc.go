@@ -42,6 +42,7 @@ const (
 	Prepare             // attempt Txn, at a timestamp no lower than its id's
 	Resolve             // attempt Txn committed at Time, or aborted if that is zero
 	Inquire             // after attempt Txn
+	Sweep               // answer once no record at or below Time is left, or can come
 	Split               // at each Item's key
 	SetHome             // of the ranges that the Stretch holds
 	Discard             // the ranges that the Stretch holds

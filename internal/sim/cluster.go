@@ -120,7 +120,7 @@ func (c *cluster) start(n *node) {
 	n.Core, err = core.New(core.Config{
 		Self: p.ID(), Founder: fresh && n.ID == roster.FounderID, Members: n.joined, InDoubt: inDoubt,
 		Host: p, Network: p, Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
-		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter,
+		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter, OrphanedAfter: c.orphanedAfter,
 	})
 	assert.NoError(err, "starting a node")
 	c.tell("%v starts in %v, in doubt: %t", n, n.region, inDoubt)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/clock"
 	"regionfast/internal/placement"
 	"regionfast/internal/sim/world"
 )
@@ -72,7 +71,7 @@ func wipes(c *cluster) {
 	losers := c.losers()
 	c.wiping = true
 	wipe := func(c *cluster) {
-		if len(losers) > 0 && c.timeOutlives(losers[0]) {
+		if len(losers) > 0 {
 			n := losers[0]
 			losers = losers[1:]
 			c.tell("%v is wiped", n)
@@ -85,35 +84,13 @@ func wipes(c *cluster) {
 	c.wiping = false
 }
 
-// countSlots returns how many slots are as asked, in the view of any node.
-func (c *cluster) countSlots(is func(int, clock.SlotStatus) bool) int {
-	found := map[int]bool{}
-	for _, n := range c.nodes {
-		for i, slot := range n.Clock().Status().Slots {
-			if is(i, slot) {
-				found[i] = true
-			}
-		}
-	}
-	return len(found)
-}
-
-// timeOutlives reports whether three slots would be left without a node, wherever any node thinks they are.
-func (c *cluster) timeOutlives(lost *node) bool {
-	return c.countSlots(func(_ int, slot clock.SlotStatus) bool { return c.node(slot.Holder) == nil || slot.Holder == lost.ID }) <= clock.Slots/2
-}
-
 // recovery is the promise: after the loss of a region, every range takes writes again within this.
 const recovery = 10 * time.Second
 
 func regionLoss(c *cluster) {
 	c.settle()
 	lost := c.in(c.victim().region)
-	regions := map[world.Region]bool{}
-	for _, n := range c.nodes {
-		regions[n.region] = true
-	}
-	if len(regions) < 3 { // one of them has a majority
+	if c.regions() < 3 { // one of them has a majority
 		storm(c)
 		return
 	}

@@ -16,11 +16,12 @@ const (
 // plan is the shape of one run. Each seed gets only some of the programs and faults: a rare interleaving
 // is likelier in a run that does a few things often than in one that does everything.
 type plan struct {
-	nodes       []world.Region // the first is the founder
-	limits      replica.Limits
-	catchUpRate int64
-	deadAfter   time.Duration
-	syncTime    time.Duration // of a healthy disk, at most
+	nodes         []world.Region // the first is the founder
+	limits        replica.Limits
+	catchUpRate   int64
+	deadAfter     time.Duration
+	orphanedAfter time.Duration
+	syncTime      time.Duration // of a healthy disk, at most
 
 	splits   int // before the clients start
 	clients  int
@@ -74,5 +75,6 @@ func newPlan(seed uint64) *plan {
 		p.episodes = append(p.episodes, oneOf(r, storm, storm, storm, oldDisks, oldDisks, wipes, regionLoss))
 	}
 	p.limits.MergeAfter, p.limits.Audits = oneOf(r, 0, 0, 200*ms, 800*ms), oneOf(r, 100*ms, second)
+	p.orphanedAfter = oneOf(r, second, 3*second, 8*second)
 	return p
 }

@@ -101,6 +101,14 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"an abandoned snapshot keeps its keys", "AnAbandonedSnapshot", "replica/snapshot.go", " || s.unwanted(in)", ""},
 	{"a restart brings the old voters back", "ARestartDoesNot", "replica/apply.go", "hard.Commit = r.Applied", ""},
 	{"a repeated application needs time", "AnApplicant", "roster/admit.go", "len(admitted) == len(applicants)", "false"},
+	{"a replica's birth counts for nothing", "AReplicaBorn", "replica/doubt.go", "r.BirthOf(r.id) > since", "false"},
+	{"every replica is born after the reboot", "Finding03", "replica/doubt.go", "r.BirthOf(r.id) > since", "r.BirthOf(r.id) > 0"},
+	{"no detours", "ABridgeHolds", "core/core.go", "c.detours.Start(ctx)", ""},
+	{"a greeting is not returned", "AGatewayWithout", "detour/detour.go", "vias[to] = w.via", "_ = w"},
+	{"no sweeps", "", "core/core.go", "c.txns.StartSweeps(ctx, c.leadsFirstRange)", ""},
+	{"a sweep passes records", "ASweepWaits", "replica/commit.go", "a.prepared != nil && a.prepared.Time <= q.Time", "a == nil"},
+	{"an old refusal is believed", "ASweptCommitIsNotRep", "txn/sweep.go", "return errForgotten", "return nil"},
+	{"a swept commit is announced for ever", "ASweptCommitIsNotAnn", "txn/commit.go", "*outcome <= c.Sweeps().Swept", "false"},
 	{"a removal is reported before it is stored", "ARemoval", "core/peers.go", "!slices.Contains(c.members(), c.cfg.Self.Node)", "true"},
 }
 

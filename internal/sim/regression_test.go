@@ -250,7 +250,21 @@ func TestAFloorThatNoLogReachesIsLowered(t *testing.T) {
 }
 
 func TestAVoterThatMissedASplitIsStartedWithoutALeader(t *testing.T) {
+	missASplit(t, func(*cluster) {})
+}
+
+// The new half is younger than the reboot, so its replica has nothing that it could have forgotten.
+func TestAReplicaBornAfterARebootIsNotInDoubt(t *testing.T) {
+	missASplit(t, func(c *cluster) {
+		blackout(c)
+		c.heal()
+		c.settle()
+	})
+}
+
+func missASplit(t *testing.T, before episode) {
 	tell(t, func(p *plan) { p.nodes, p.splits, p.limits.LogBytes, p.limits.Checkpoints = p.nodes[:3], 0, 0, 700*ms }, func(c *cluster) {
+		before(c)
 		leader, late := c.pin(world.USEast), c.nodes[2]
 		lift := c.sever(allButTime, late)
 		c.splitAt(leader, "d")

@@ -121,6 +121,11 @@ func (c *cluster) finish() {
 		reports = c.inspect()
 		return c.quiet(reports)
 	})
+	// One checkpoint finds them, and the next after the sweep drops them.
+	c.within(patience+2*c.limits.Checkpoints, "the outcomes of dead gateways are collected", func() bool {
+		reports = c.inspect()
+		return c.quiet(reports) && !slices.ContainsFunc(reports, func(r replica.Report) bool { return len(r.Outcomes) > 0 })
+	})
 	if c.lossy {
 		c.checkAgreement(reports)
 		return

@@ -75,9 +75,19 @@ func (c *cluster) spread(slots [clock.Slots]clock.SlotStatus) bool {
 	}
 	return !slices.ContainsFunc(holders, func(h *node) bool {
 		return slices.ContainsFunc(c.nodes, func(n *node) bool {
-			return inRegion[h.Region] > inRegion[n.Region]+1 || h.region == n.region && onNode[h] > onNode[n]+1
+			nodesFirst := c.regions() < 3
+			return inRegion[h.Region] > inRegion[n.Region]+1 && (!nodesFirst || onNode[h] > onNode[n]) ||
+				(h.region == n.region || nodesFirst) && onNode[h] > onNode[n]+1
 		})
 	})
+}
+
+func (c *cluster) regions() int {
+	regions := map[string]bool{}
+	for _, n := range c.nodes {
+		regions[n.Region] = true
+	}
+	return len(regions)
 }
 
 // inspect returns every running replica, by range and node.

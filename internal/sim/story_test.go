@@ -24,7 +24,7 @@ func tell(t *testing.T, change func(*plan), script episode) {
 		p.nodes = []world.Region{world.USEast, world.USCentral, world.USWest, world.EUWest, world.EUCentral}
 		p.limits.LogBytes, p.limits.RangeRate, p.limits.Retention, p.limits.Checkpoints = 1<<30, 4000, time.Hour, 1500*ms
 		p.deadAfter, p.syncTime, p.splits, p.clients, p.think, p.gap = time.Hour, ms, 2, 8, 200*ms, second
-		p.programs, p.limits.MergeAfter = []program{transfer, adjust, read, rewrite}, 0
+		p.programs, p.limits.MergeAfter, p.orphanedAfter = []program{transfer, adjust, read, rewrite}, 0, 8*second
 		p.episodes = []episode{func(c *cluster) {
 			c.settle()
 			script(c)

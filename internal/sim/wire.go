@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/codec"
+	"regionfast/internal/detour"
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/replica"
@@ -39,19 +40,30 @@ type served struct {
 
 func isRequest(m world.Message) bool { return m.Port >= host.ShardPort && m.Data[0] == rpc.RequestTag }
 
+// unwrap returns what a message carries, if it is on a detour.
+func unwrap(m world.Message) world.Message {
+	var e detour.Envelope
+	if m.Port == host.DetourPort && codec.Decode(m.Data, &e) == nil {
+		m.From, m.To, m.Port, m.Data = e.From, e.To, e.Port, e.Body
+	}
+	return m
+}
+
 // intercept sees each message, and decides its fate.
 func (c *cluster) intercept(m world.Message) (fate world.Fate) {
-	repeatable, request := true, isRequest(m)
+	inner := unwrap(m)
+	repeatable, request, firstHop := true, isRequest(inner), inner.From == m.From
 	if request {
 		q := new(rpc.Request)
-		if err := codec.Decode(append([]byte(nil), m.Data[1:]...), q); err != nil {
-			c.fail("n%d sent a malformed request: %v", m.From.Node, err)
+		if err := codec.Decode(append([]byte(nil), inner.Data[1:]...), q); err != nil {
+			c.fail("n%d sent a malformed request: %v", inner.From.Node, err)
+		} else if firstHop {
+			c.onRequest(m.From, q)
 		}
-		c.onRequest(m.From, q)
 		// The network promises at most one copy, and only a first prepare relies on that.
 		repeatable = q.Kind != rpc.Prepare || q.Flags&rpc.Resent != 0
-	} else if m.Port == host.ReplyPort {
-		c.onReplies(m)
+	} else if inner.Port == host.ReplyPort && firstHop {
+		c.onReplies(inner)
 	}
 	if m.To == m.From.Node {
 		return fate
@@ -61,7 +73,7 @@ func (c *cluster) intercept(m world.Message) (fate world.Fate) {
 			return world.Fate{Drop: true}
 		}
 	}
-	if (request || m.Port == host.ReplyPort) && c.chance(c.strays) {
+	if (request || inner.Port == host.ReplyPort) && c.chance(c.strays) {
 		if fate.Drop = c.dice.IntN(3) == 0; !fate.Drop {
 			fate.Delay = upTo(c.dice, oneOf(c.dice, 300*ms, 3*second, 10*second))
 		}

@@ -201,7 +201,13 @@ func (t *Txn) attempt(ctx context.Context) error {
 	}
 
 	err = t.do(c.life, call)
-	if refused || err != nil && call.Undelivered() {
+	failed := refused || err != nil && call.Undelivered()
+	if refused {
+		if forgotten := c.checkRemembered(a.id); forgotten != nil {
+			failed, err = false, forgotten
+		}
+	}
+	if failed {
 		a.finished.Store(true)
 		// Sent before the next attempt's prepares, which would otherwise run into this one's records.
 		abort := rpc.Request{Kind: rpc.Resolve, Txn: a.id, Part: whole}
@@ -226,15 +232,19 @@ func (t *Txn) attempt(ctx context.Context) error {
 // finish tells the participants the outcome, which it first finds out if that is nil. It never gives up: until
 // all have applied a commit, the others must remember it.
 func (c *Coordinator) finish(a *attempt, whole rpc.Part, outcome *base.Timestamp, ranges []*directory.Entry) {
+	var flags rpc.Flags
 	for c.life.Err() == nil {
 		if outcome == nil {
 			if at, err := c.findOut(a.id, whole); err == nil {
-				outcome = &at
+				if outcome = &at; at == 0 {
+					flags = rpc.Recovered // it may only have been swept
+				}
 			}
 			continue
 		}
-		resolve := rpc.Request{Kind: rpc.Resolve, Txn: a.id, Time: *outcome, Part: whole}
-		if c.cfg.Router.Do(c.life, &route.Call{Request: resolve, Signal: c.cfg.Host.NewSignal(), Ranges: ranges}) == nil {
+		resolve := rpc.Request{Kind: rpc.Resolve, Flags: flags, Txn: a.id, Time: *outcome, Part: whole}
+		if c.cfg.Router.Do(c.life, &route.Call{Request: resolve, Signal: c.cfg.Host.NewSignal(), Ranges: ranges}) == nil ||
+			*outcome != 0 && *outcome <= c.Sweeps().Swept {
 			a.finished.Store(true)
 			return
 		}

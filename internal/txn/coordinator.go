@@ -34,6 +34,8 @@ type Config struct {
 	Clock   base.Clock
 	Router  *route.Router
 	Gate    *admission.Gate
+	// OrphanedAfter is the age from which an outcome may be dropped without its gateway's word. All nodes must agree on it.
+	OrphanedAfter time.Duration
 }
 
 // Coordinator is a node's kv.DB. It is safe for concurrent use.
@@ -46,6 +48,8 @@ type Coordinator struct {
 	unfinished []*attempt // in order of id
 	locking    map[base.TxnID]*Txn
 	recovering map[base.TxnID]bool
+
+	orphaned, swept atomic.Int64 // see Sweeps
 
 	commits, retries, wrongGuesses, ambiguous, deadlocks, recoveries, overloaded atomic.Int64
 }

@@ -78,8 +78,8 @@ func (m *ByTxn[V]) Take(id base.TxnID) (value V) {
 }
 
 // Drop removes the attempts that are picked.
-func (m *ByTxn[V]) Drop(pick func(base.TxnID) bool) {
-	if m.list = slices.DeleteFunc(m.list, func(e withTxn[V]) bool { return pick(e.id) }); len(m.list) == 0 {
+func (m *ByTxn[V]) Drop(pick func(base.TxnID, V) bool) {
+	if m.list = slices.DeleteFunc(m.list, func(e withTxn[V]) bool { return pick(e.id, e.value) }); len(m.list) == 0 {
 		m.list = nil
 	}
 }

@@ -22,7 +22,7 @@ func TestByTxnAgreesWithAMap(t *testing.T) {
 		switch choice := random.IntN(1000); {
 		case choice == 0:
 			old := func(other base.TxnID) bool { return other.Time < id.Time }
-			clever.Drop(old)
+			clever.Drop(func(id base.TxnID, _ int) bool { return old(id) })
 			maps.DeleteFunc(plain, func(other base.TxnID, _ int) bool { return old(other) })
 		case choice < 500:
 			clever.Set(id, step)

@@ -126,9 +126,9 @@ func (s *State) Split(m *Command) (born []*State) {
 }
 
 // Forget drops the outcomes that nobody can need again, and raises the floor over them.
-func (s *State) Forget(finished func(base.TxnID) bool) {
-	s.Outcomes.Drop(func(id base.TxnID) bool {
-		if !finished(id) {
+func (s *State) Forget(finished func(id base.TxnID, outcome base.Timestamp) bool) {
+	s.Outcomes.Drop(func(id base.TxnID, outcome base.Timestamp) bool {
+		if !finished(id, outcome) {
 			return false
 		}
 		s.Floor = max(s.Floor, id.Time)

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sim/world"
+)
+
+// mustAllCommit demands that each of some nodes commits an order soon after a cut, at its first try.
+func (c *cluster) mustAllCommit(gateways []*node, statements ...statement) {
+	var calls []*call
+	for _, n := range gateways {
+		calls = append(calls, c.send(n, &order{whole: true, statements: statements}))
+	}
+	c.within(recovery/2, "every gateway commits", func() bool {
+		return !slices.ContainsFunc(calls, func(k *call) bool { return !k.done || k.err != nil })
+	})
+}
+
+func adding(key base.Key) statement {
+	return changing(true, key, &row.Change{Adds: []row.Add{integer(balance, 1)}})
+}
+
+// Each side has a lease and keeps its majority, and every transfer needs both.
+func TestABridgeHoldsUpNoGateway(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		c.pinSpan(base.Span{End: "c"}, world.USEast)
+		c.pinSpan(base.Span{Start: "c", End: base.MaxKey}, world.EUCentral)
+		west, east := append(c.in(world.USEast), c.in(world.USWest)...), append(c.in(world.EUWest), c.in(world.EUCentral)...)
+		c.Partition(ids(west), ids(east), oneOf(c.rand, world.Drop, world.Hold))
+		c.mustAllCommit(c.nodes, adding("a0"), adding("c0"))
+		c.mustAllCommit(c.nodes, doing(kv.Op{Key: "a0"}, kv.Op{Key: "c0"}))
+	})
+}
+
+// No node's gossip names this gateway, and it must also learn of a lease that moves beyond the cut.
+func TestAGatewayWithoutReplicasTakesADetour(t *testing.T) {
+	tell(t, func(p *plan) { idle(p); p.nodes = append(p.nodes, world.USWest) }, func(c *cluster) {
+		first, next := c.pin(world.USEast), c.in(world.EUWest)[0]
+		gateway := slices.DeleteFunc(c.in(world.USWest), func(n *node) bool { return n.Stats().Replicas > 0 })
+		c.pass(3 * second) // until it is nobody's partner
+		c.CutOneWay(ids([]*node{first, next}), ids(gateway), world.Drop)
+		c.mustAllCommit(gateway, adding("a0"))
+		first.process.Go(func() { _ = first.Cluster().SetHome(t.Context(), base.Everything, next.Region) })
+		c.pass(second)
+		c.mustAllCommit(gateway, adding("a0"))
+	})
+}
