@@ -26,9 +26,10 @@ type cluster struct {
 	*plan
 	rand *rand.Rand
 
-	nodes   []*node // every one that is a member, running or not
-	joining int
-	leaving *node
+	nodes    []*node // every one that is a member, running or not
+	joining  int
+	dropping int // tables
+	leaving  *node
 
 	workload
 	weather

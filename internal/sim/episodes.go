@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/placement"
 	"regionfast/internal/sim/world"
 )
@@ -121,6 +122,8 @@ func regionLoss(c *cluster) {
 // mustRecover demands that every range takes a write through some nodes in time, and returns how long that took.
 func (c *cluster) mustRecover(survivors []*node) time.Duration {
 	start, ranges := c.Now(), survivors[0].Cluster().Ranges()
+	// A late copy of a Discard would take the probe's row with it, and nobody writes to a dropped table.
+	ranges = slices.DeleteFunc(ranges, func(r kv.RangeStatus) bool { return inTable(r.Span.Start) })
 	probes := make([]*call, len(ranges))
 	c.within(recovery, "every range takes a write", func() bool {
 		all := true

@@ -29,7 +29,7 @@ type fault func(*cluster)
 
 var faults = []fault{
 	killSome, killSome, killAll, rebootSome, blackout, pauseSome, isolateSome, cutOneWay, bridge, cutLinks, cutTraffic, cutTraffic,
-	badNetwork, strayRequests, stallDisk, fillDisk, split, moveHome, drain, grow, shrink,
+	badNetwork, strayRequests, stallDisk, fillDisk, split, moveHome, drain, grow, shrink, dropTable,
 }
 
 // spell returns how long a fault lasts: under a lease, about one, or well over.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -88,42 +89,49 @@ func TestMergesUnderTraffic(t *testing.T) {
 	})
 }
 
-// whileFrozen splits a range, and strikes as soon as the right half is frozen.
-func whileFrozen(strike func(c *cluster, left, right *node)) episode {
-	return func(c *cluster) {
-		for range 3 {
-			c.must(c.nodes[0].Cluster().Split, "d")
-			c.must(c.nodes[0].Unpin, "d")
-			var right *node
-			for end := c.Now() + 10*second; right == nil && c.Now() < end; c.pass(10 * ms) {
-				for _, r := range c.inspect() {
-					if r.Frozen && r.Leads {
-						right = c.node(r.Replica.Node())
-					}
-				}
-			}
-			if right != nil {
-				c.pass(c.upTo(oneOf(c.rand, ms, 300*ms)))
-				strike(c, c.leaseholder("a"), right)
-				c.pass(c.upTo(4 * second))
-				c.heal()
-				c.mustRecover(c.nodes)
+// strikeWhileFrozen splits a range, and strikes as soon as the right half is frozen.
+func (c *cluster) strikeWhileFrozen(strike func(left, right *node)) {
+	c.must(c.nodes[0].Cluster().Split, "d")
+	c.nodes[0].process.Go(func() { _ = c.nodes[0].Unpin(context.Background(), []base.Key{"d"}) })
+	var right *node
+	for end := c.Now() + patience; right == nil; c.pass(5 * ms) {
+		for _, r := range c.inspect() {
+			if r.Frozen && r.Leads {
+				right = c.node(r.Replica.Node())
 			}
 		}
+		if c.Now() > end {
+			c.fail("no range froze\n%s", c.describe())
+		}
 	}
+	c.pass(c.upTo(oneOf(c.rand, ms, 300*ms)))
+	strike(c.leaseholder("a"), right)
+	c.pass(c.upTo(4 * second))
+	c.heal()
+	c.mustRecover(c.nodes)
 }
 
 func TestMergesSurviveAFaultWhileFrozen(t *testing.T) {
-	tell(t, func(p *plan) { merging(p); p.programs, p.clients = programs, 4 }, whileFrozen(func(c *cluster, left, right *node) {
-		c.aimedAt = oneOf(c.rand, left, right)
-		oneOf(c.rand, killSome, killAll, blackout, pauseSome, isolateSome, cutTraffic, stallDisk)(c)
-	}))
+	tell(t, func(p *plan) { merging(p); p.programs, p.clients = programs, 4 }, func(c *cluster) {
+		for range 3 {
+			c.strikeWhileFrozen(func(left, right *node) {
+				c.aimedAt = oneOf(c.rand, left, right)
+				oneOf(c.rand, killSome, killAll, blackout, pauseSome, isolateSome, cutTraffic, stallDisk)(c)
+			})
+		}
+	})
 }
 
+// The split races with the merge, so the story goes on until it has won at least once.
 func TestMergesThawIfTheLeftMovesOn(t *testing.T) {
-	tell(t, func(p *plan) { merging(p); p.clients = 3 }, whileFrozen(func(c *cluster, left, right *node) {
-		c.splitAt(left, c.anyAccount())
-	}))
+	tell(t, func(p *plan) { merging(p); p.clients = 3 }, func(c *cluster) {
+		for round := 0; round < 3 || c.reshapedSoFar().Thaws == 0; round++ {
+			if round == 50 {
+				c.fail("no range thawed")
+			}
+			c.strikeWhileFrozen(func(left, _ *node) { c.splitAt(left, c.anyAccount(), base.Key(fmt.Sprint("a", round, "x"))) })
+		}
+	})
 }
 
 // No checkpoint comes between the splits, the merges and the crash, so each range must be found again in the logs.
@@ -133,8 +141,10 @@ func TestMergesSurviveRestartsOfEverything(t *testing.T) {
 		c.must(n.Cluster().Split, "b")
 		c.must(n.Cluster().Split, "d")
 		c.must(n.Unpin, "b")
-		for end := c.Now() + patience; c.reshapedSoFar().Merges == 0 && c.Now() < end; {
-			c.pass(10 * ms)
+		for end := c.Now() + patience; c.reshapedSoFar().Merges == 0; c.pass(10 * ms) {
+			if c.Now() > end {
+				c.fail("no ranges merged")
+			}
 		}
 		c.pass(c.upTo(400 * ms))
 		oneOf(c.rand, killAll, blackout)(c)
@@ -187,6 +197,9 @@ func TestMergesKeepTheMark(t *testing.T) {
 					}
 				}
 			}
+		}
+		if served == 0 || c.reshapedSoFar().Merges == 0 {
+			c.fail("no merge was watched")
 		}
 		c.mustStartAt("")
 	})

@@ -8,11 +8,11 @@ import (
 )
 
 // Reshaped counts what became of ranges in a run, to show that the faults had something to meet.
-type Reshaped struct{ Merges, Thaws, Checksums int64 }
+type Reshaped struct{ Splits, Merges, Thaws, Checksums int64 }
 
 // Add adds another run's counts.
 func (r *Reshaped) Add(o Reshaped) {
-	r.Merges, r.Thaws, r.Checksums = r.Merges+o.Merges, r.Thaws+o.Thaws, r.Checksums+o.Checksums
+	r.Splits, r.Merges, r.Thaws, r.Checksums = r.Splits+o.Splits, r.Merges+o.Merges, r.Thaws+o.Thaws, r.Checksums+o.Checksums
 }
 
 // churn splits ranges and lets them merge again, over and over, until a time.
@@ -38,7 +38,7 @@ func (c *cluster) churn(until time.Duration) {
 // tally takes the counts of a node's run as it ends. An audit must find nothing that was not planted.
 func (c *cluster) tally(n *node) {
 	stats := n.Stats()
-	c.reshaped.Add(Reshaped{stats.Merges, stats.Thaws, stats.Checksums})
+	c.reshaped.Add(Reshaped{stats.Splits, stats.Merges, stats.Thaws, stats.Checksums})
 	if !c.damaged && stats.ReplicasDiverged+stats.AuditsUndecided > 0 {
 		c.fail("an audit found replicas that differ, says %v", n)
 	}

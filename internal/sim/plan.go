@@ -50,6 +50,9 @@ func someOf[T any](r *rand.Rand, choices []T) []T {
 
 func upTo(r *rand.Rand, d time.Duration) time.Duration { return 1 + time.Duration(r.Int64N(int64(d))) }
 
+// smallRange is a size that a few hundred versions pass.
+const smallRange = 6 << 10
+
 func newPlan(seed uint64) *plan {
 	r := rand.New(rand.NewPCG(seed, 3))
 	p := &plan{
@@ -76,5 +79,6 @@ func newPlan(seed uint64) *plan {
 	}
 	p.limits.MergeAfter, p.limits.Audits = oneOf(r, 0, 0, 200*ms, 800*ms), oneOf(r, 100*ms, second)
 	p.orphanedAfter = oneOf(r, second, 3*second, 8*second)
+	p.limits.RangeBytes = oneOf[int64](r, 1<<40, 1<<40, 1<<40, 1<<40, smallRange)
 	return p
 }

@@ -201,8 +201,11 @@ func doing(ops ...kv.Op) statement {
 }
 
 func (c *cluster) reading() statement {
-	if c.oneIn(2) {
+	switch c.rand.IntN(6) {
+	case 0, 1, 2:
 		return doing(kv.Op{Key: c.key()}, kv.Op{Key: c.key()})
+	case 3:
+		return oneOf(c.rand, querying(c.spans(), oneOf(c.rand, 0, 0, 2, 5), c.oneIn(3)), totalling(c.spans(), c.amount()))
 	}
 	return scanning(c.span(), oneOf(c.rand, 0, 0, 2, 5), c.oneIn(3))
 }

@@ -50,7 +50,7 @@ func (c *cluster) settle() {
 }
 
 func (c *cluster) whole() bool {
-	if c.joining > 0 || c.leaving != nil {
+	if c.joining+c.dropping > 0 || c.leaving != nil {
 		return false
 	}
 	for _, n := range c.nodes {

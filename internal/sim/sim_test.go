@@ -87,7 +87,7 @@ func TestSeeds(t *testing.T) {
 	})
 	t.Logf("%d seeds from %d: %v of made-up time, %d steps; transactions: %d committed, %d failed, %d unknown",
 		ran, *first, sum.Took.Round(second), sum.Steps, sum.Committed, sum.Failed, sum.Unknown)
-	t.Logf("%d merges, %d abandoned after freezing; %d checksums compared", sum.Merges, sum.Thaws, sum.Checksums)
+	t.Logf("%d splits, %d merges, %d abandoned after freezing; %d checksums compared", sum.Splits, sum.Merges, sum.Thaws, sum.Checksums)
 	if took := sum.Recoveries; len(took) > 0 {
 		slices.Sort(took)
 		t.Logf("%d lost regions; every range took a write after %v at the median, %v at p99, and %v at most (seed %d)",

@@ -25,6 +25,7 @@ func tell(t *testing.T, change func(*plan), script episode) {
 		p.limits.LogBytes, p.limits.RangeRate, p.limits.Retention, p.limits.Checkpoints = 1<<30, 4000, time.Hour, 1500*ms
 		p.deadAfter, p.syncTime, p.splits, p.clients, p.think, p.gap = time.Hour, ms, 2, 8, 200*ms, second
 		p.programs, p.limits.MergeAfter, p.orphanedAfter = []program{transfer, adjust, read, rewrite}, 0, 8*second
+		p.limits.RangeBytes = 1 << 40
 		p.episodes = []episode{func(c *cluster) {
 			c.settle()
 			script(c)

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"regionfast/internal/base"
@@ -10,6 +12,7 @@ import (
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/replica"
+	"regionfast/internal/row"
 	"regionfast/internal/rpc"
 	"regionfast/internal/sim/history"
 	"regionfast/internal/sim/world"
@@ -90,7 +93,9 @@ func (c *cluster) onRequest(from base.Process, q *rpc.Request) {
 	switch q.Kind {
 	case rpc.Get, rpc.Scan:
 		if q.Txn.Time == 0 { // otherwise its client's history answers for it
-			c.asked[q.ID] = q
+			if q.First() >= kv.FirstSQLKey { // the cluster's own keys are in no history
+				c.asked[q.ID] = q
+			}
 		}
 	case rpc.Prepare:
 		if t, ok := c.Label().(*history.Txn); ok {
@@ -195,16 +200,25 @@ func (c *cluster) checkWire(order *history.Order) error {
 		if q.Kind != rpc.Scan {
 			continue
 		}
-		for _, want := range order.Rows(q.Bounds(), place) {
-			got := kv.Pair{}
-			for _, r := range s.reply.Rows {
-				if r.Key == want.Key {
-					got.Row = r.Row
+		var got, want []kv.Pair
+		for _, r := range s.reply.Rows {
+			got = append(got, kv.Pair{Key: r.Key, Row: r.Row})
+		}
+		if q.Flags&rpc.Reverse != 0 {
+			slices.Reverse(got)
+		}
+		totals := q.Sieve.Totals()
+		for _, stretch := range q.Stretches {
+			for _, p := range order.Rows(stretch.Span, place) {
+				if !s.reply.Rest.Contains(p.Key) && q.Sieve.Sift(p.Row, totals) {
+					want = append(want, p)
 				}
 			}
-			if !s.reply.Rest.Contains(want.Key) && !history.Same(got.Row, want.Row) {
-				return fmt.Errorf("%s%s", wrong(want.Key, history.Show(got.Row), history.Show(want.Row)), order.Near(want.Key, place))
-			}
+		}
+		if !history.SameRows(got, want) {
+			return errors.New(wrong(q.Bounds(), history.ShowAll(got), history.ShowAll(want)))
+		} else if !slices.EqualFunc(s.reply.Totals, totals, func(a, b row.Total) bool { return a.Count == b.Count && a.Small == b.Small }) {
+			return errors.New(wrong(q.Bounds(), fmt.Sprint(s.reply.Totals), fmt.Sprint(totals)))
 		}
 	}
 	return nil

@@ -105,14 +105,14 @@ func (o *Order) fit(t *Txn, steps []Step, from int) (place int, err error) {
 func (t *Txn) claims() (claims [][]Step) {
 	if t.Outcome == Committed {
 		steps := t.Steps
-		if len(steps) > 0 && steps[0].Kind == Plan && (len(steps) == 1 || steps[1].Kind != Get && steps[1].Kind != Scan) {
+		if len(steps) > 0 && steps[0].Kind == Plan && (len(steps) == 1 || !steps[1].onlyReads()) {
 			steps = steps[1:] // it may have asked no range, and only ranges know of fences
 		}
 		return [][]Step{steps}
 	} else if t.Guessed {
 		return nil
 	}
-	reads := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Kind != Get && s.Kind != Scan })
+	reads := slices.IndexFunc(t.Steps, func(s Step) bool { return !s.onlyReads() })
 	if reads < 0 {
 		reads = len(t.Steps)
 	}

@@ -63,6 +63,7 @@ const (
 	Scan                       // Span held exactly Rows, in order of key
 	Savepoint                  // the writes so far are marked
 	RollbackTo                 // the writes since the last Savepoint are undone
+	Total                      // the rows of Spans with at least Least in Column came to Count and Sum
 	Plan                       // the transaction relies on a cached catalog, which is Row at Key
 )
 
@@ -76,7 +77,25 @@ type Step struct {
 	After  *[]byte // of a Change, if the client asked: the row as it left it, or nil if the commit was not acknowledged
 	Span   base.Span
 	Rows   []kv.Pair
+	Tally
 }
+
+// Tally is an aggregate read, with its result.
+type Tally struct {
+	Spans      []base.Span
+	Column     row.Column
+	Least      int64
+	Count, Sum int64
+}
+
+// Add counts a row in, if it qualifies.
+func (t *Tally) Add(r []byte) {
+	if n := row.Find(r, t.Column).Int; n >= t.Least {
+		t.Count, t.Sum = t.Count+1, t.Sum+n
+	}
+}
+
+func (s *Step) onlyReads() bool { return s.Kind == Get || s.Kind == Scan || s.Kind == Total }
 
 func (t *Txn) String() string {
 	var b strings.Builder
@@ -104,7 +123,7 @@ func (t *Txn) String() string {
 }
 
 func (s Step) String() string {
-	switch name := [...]string{"get", "lock", "put", "change", "scan", "savepoint", "rollback to savepoint", "plan"}[s.Kind]; s.Kind {
+	switch name := [...]string{"get", "lock", "put", "change", "scan", "savepoint", "rollback to savepoint", "total", "plan"}[s.Kind]; s.Kind {
 	case Change:
 		text := fmt.Sprintf("change %q", s.Key)
 		for _, t := range s.Change.Tests {
@@ -122,6 +141,8 @@ func (s Step) String() string {
 		return text
 	case Scan:
 		return fmt.Sprintf("scan %v: %s", s.Span, ShowAll(s.Rows))
+	case Total:
+		return fmt.Sprintf("total %+v", s.Tally)
 	case Savepoint, RollbackTo:
 		return name
 	default:

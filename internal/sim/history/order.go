@@ -126,6 +126,16 @@ func (v *view) run(steps []Step) (wrong int, truth string) {
 			if rows := v.scan(s.Span); !SameRows(rows, s.Rows) {
 				return i, ShowAll(rows)
 			}
+		case Total:
+			truth := Tally{Column: s.Column, Least: s.Least}
+			for _, span := range s.Spans {
+				for _, p := range v.scan(span) {
+					truth.Add(p.Row)
+				}
+			}
+			if truth.Count != s.Count || truth.Sum != s.Sum {
+				return i, fmt.Sprintf("%d rows with a sum of %d", truth.Count, truth.Sum)
+			}
 		case Savepoint:
 			v.saved = maps.Clone(v.own)
 		case RollbackTo:

@@ -1,0 +1,137 @@
+package replica
+
+// A test for each bug in journal/bugs.md that no story of the simulator shows. planted_test.go puts each back.
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/base"
+	"regionfast/internal/directory"
+	"regionfast/internal/replica/locks"
+	"regionfast/internal/replica/state"
+	"regionfast/internal/rpc"
+)
+
+func TestAReplicaWhoseTurnComesInAStallLooksAgain(t *testing.T) {
+	w := newStill(t)
+	r := w.start()
+	w.store.disk.syncingSince.Store(int64(stillNow - 2*stalledAfter))
+	r.due = 0
+	if r.visit(); r.due == 0 {
+		t.Error("nothing would have it campaign when the stall ends")
+	}
+}
+
+func TestAnEarlierLeadersPromiseDoesNotOutliveALease(t *testing.T) {
+	w := newStill(t)
+	r := w.follower()
+	announce := func(a announced) {
+		w.hear(1, message{Kind: announcement, Announcement: &a})
+		w.takeAnnouncements()
+	}
+	announce(announced{Number: 1, Closed: 100, Names: []name{{Range: 1, Term: 2, Last: state.FirstIndex, Closing: true}}})
+	if r.closedAt() != 100 {
+		t.Fatal("the follower was promised nothing")
+	}
+	w.elect(r)
+	announce(announced{Number: 2, Closed: 100, Names: []name{{Range: 1, Term: 2}}})
+	r.lead.stepDown()
+	if announce(announced{Number: 3, Closed: 200}); r.closedAt() > 100 {
+		t.Error("it would read at a timestamp that was closed for other ranges")
+	}
+}
+
+func TestALaterLeaderReleasesAFollower(t *testing.T) {
+	for proof, show := range map[string]func(*still, *raftpb.Message){
+		"nothing": func(*still, *raftpb.Message) {},
+		"its log": func(_ *still, m *raftpb.Message) { m.LogTerm = 3 },
+		"the directory": func(w *still, _ *raftpb.Message) {
+			w.cfg.Directory.Learn(&directory.Entry{Descriptor: w.descriptor, Term: 3})
+		},
+	} {
+		w := newStill(t)
+		r, request := w.follower(), raftpb.Message{Type: raftpb.MsgPreVote, Term: 4, LogTerm: 2, Index: 9}
+		show(w, &request)
+		if w.hearRaft(3, request); r.bound() != (proof == "nothing") {
+			t.Errorf("after a candidate has shown %s, bound is %t", proof, r.bound())
+		}
+	}
+}
+
+func TestAnOldLeaderGoesOnReleasingWhileItFollows(t *testing.T) {
+	w := newStill(t)
+	r := w.follower()
+	w.elect(r)
+	w.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: r.term + 1})
+	r.due = 0
+	if w.visitAll(); !r.bound() || r.due == 0 {
+		t.Fatal("it is not visited when a node comes back")
+	}
+	if r.visit(); !w.said(release) {
+		t.Error("a follower that missed the election stays bound")
+	}
+}
+
+func TestALearnerWhoseSnapshotBrokeOffAsksAgain(t *testing.T) {
+	w := newStill(t)
+	w.chunk(state.New(w.descriptor), snapshotChunk{})
+	if w.store.spans.owner("") != 1 {
+		t.Fatal("the snapshot did not begin")
+	}
+	if w.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2}); !w.said(missing) {
+		t.Error("its leader is not told")
+	}
+}
+
+func TestANewHalfYieldsToItsSnapshot(t *testing.T) {
+	w := newStill(t)
+	later := state.New(w.descriptor)
+	later.Applied, later.AppliedTerm = 9, 2
+	w.chunk(later, snapshotChunk{Last: true})
+	if w.openHalf(state.New(w.descriptor), false); w.replicas[1] != nil {
+		t.Error("the snapshot will start a second replica on the same log")
+	}
+}
+
+func TestASnapshotFromANodeWithoutTimeGetsAHorizon(t *testing.T) {
+	w := newStill(t)
+	w.chunk(state.New(w.descriptor), snapshotChunk{Horizon: base.MaxTimestamp})
+	if old := stillTime.Add(-2 * DefaultLimits.Retention); !w.store.collected(old, rpc.Part{}) || w.store.collected(stillTime, rpc.Part{}) {
+		t.Errorf("the horizon is %d", w.store.horizon.Load())
+	}
+}
+
+func TestAnOverrideStopsBeforeAMergeThatMayNotHaveCommitted(t *testing.T) {
+	w := newStill(t)
+	w.descriptor.Span.End = "m"
+	merged, right := w.descriptor.Next(), state.New(&directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}})
+	merged.Span = base.Everything
+	export := w.cfg.Rows.Export(right.Descriptor.Span)
+	defer export.Close()
+	rows, _, _ := export.Next(1 << 10)
+	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, Bequest: &state.Bequest{State: right, Rows: rows}})
+	r.seize(heldSpan{})
+	if seized := w.snapshots.incoming[1].state.Descriptor.Span; seized.End != "m" {
+		t.Errorf("it has taken %v", seized)
+	}
+}
+
+func TestAnOverdueScanAnswersWithWhatItHas(t *testing.T) {
+	w := newStill(t)
+	r := w.start()
+	for i := range 2 * firstRows {
+		w.rows.batch.Put(base.Key([]byte{'a', byte(i)}), base.Version{Time: 1}, []byte{})
+	}
+	r.closed.known = 5
+	q := &request{arrived: w.now, Request: rpc.Request{Range: 1, Kind: rpc.Scan, Flags: rpc.Stale, Time: 5, Part: rpc.Part{Stretches: []rpc.Stretch{{Span: base.Everything}}}}}
+	if w.scan(q, locks.NewTable(&w.rows)) != nil {
+		t.Fatal("the scan did not queue")
+	}
+	q.arrived, w.scans.queued = w.now-2*scanFor, 0 // others have had every slice
+	w.goOnScanning()
+	if w.flush(); len(w.replies) != 1 || len(w.replies[0].Rows) == 0 {
+		t.Error("its gateway would ask again, and lengthen the queue")
+	}
+}
