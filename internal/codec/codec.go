@@ -15,6 +15,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"unsafe"
 
 	"regionfast/internal/base"
 )
@@ -30,6 +31,7 @@ type Coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
+	borrows bool
 }
 
 // Append appends m's binary form to buf.
@@ -51,6 +53,13 @@ func Decode(data []byte, m Message) error {
 
 // Reader returns a Coder that reads data, for input that holds several messages in a row.
 func Reader(data []byte) *Coder { return &Coder{buf: data, reading: true} }
+
+// Borrow makes the Coder a reader of data, whose strings too point into the input. That must never change, and is
+// kept in memory for as long as they are.
+func (c *Coder) Borrow(data []byte) { *c = Coder{buf: data, reading: true, borrows: true} }
+
+// Keep has strings copied from here on.
+func (c *Coder) Keep() { c.borrows = false }
 
 // Reading reports whether the Coder reads.
 func (c *Coder) Reading() bool { return c.reading }
@@ -93,6 +102,10 @@ func Uint[T integer](c *Coder, v *T) {
 }
 
 func (c *Coder) uvarint() uint64 {
+	if b := c.buf; len(b) > 0 && b[0] < 0x80 {
+		c.buf = b[1:]
+		return uint64(b[0])
+	}
 	u, n := binary.Uvarint(c.buf)
 	if n <= 0 {
 		c.Fail()
@@ -140,11 +153,13 @@ func (c *Coder) Bytes(v *[]byte) {
 
 // String codes a string or a key.
 func String[T ~string](c *Coder, v *T) {
-	if c.reading {
-		*v = T(c.take(c.uvarint()))
-		return
+	if !c.reading {
+		c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))), *v...)
+	} else if b := c.take(c.uvarint()); c.borrows && len(b) > 0 {
+		*v = T(unsafe.String(&b[0], len(b)))
+	} else {
+		*v = T(b)
 	}
-	c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))), *v...)
 }
 
 // Slice codes a slice, each element with code, which must take at least one byte.

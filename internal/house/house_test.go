@@ -24,7 +24,7 @@ var floors = []string{
 	"rpc kv",
 	"directory liveness clock row storage raftlog witness catchup admission crew certs lobby planted",
 	"host codec",
-	"base assert",
+	"base assert prefetch",
 }
 
 // protocol is the packages that the simulator runs.

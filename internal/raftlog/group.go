@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/assert"
 	"regionfast/internal/base"
+	"regionfast/internal/prefetch"
 )
 
 // State is what a replica must remember besides its entries. The log only ever raises Commit; the
@@ -45,6 +46,19 @@ func (g *Group) unlock() {
 func (g *Group) publish() {
 	g.exists.Store(true)
 	g.pinned.Store(g.summary.oldestSegment())
+}
+
+// Warm has what an append touches fetched from memory.
+func (g *Group) Warm() { prefetch.Value(g.summary.held) }
+
+// WarmEntries, a little later, does that for the oldest entries that have not been released.
+func (g *Group) WarmEntries() {
+	if h := g.summary.held; h != nil {
+		prefetch.Slice(h.trees)
+		for i := range h.cache[:min(len(h.cache), 2)] {
+			prefetch.Slice(h.cache[i].Data)
+		}
+	}
 }
 
 // State returns the state, which is zero for a new group.
@@ -170,13 +184,10 @@ func (g *Group) Release(index uint64) {
 	}
 	n := min(index-h.cache[0].Index, uint64(len(h.cache)-1)) + 1
 	clear(h.cache[:n])
-	switch {
-	case n < uint64(len(h.cache)):
-		h.cache = h.cache[n:]
-	case cap(h.cache) <= 2: // the usual case, in which the next Append need not allocate
-		h.cache = h.cache[:0]
-	default:
-		h.cache = nil
+	if h.cache = h.cache[n:]; len(h.cache) <= len(h.short.cache) { // so that the next Append need not allocate
+		left := copy(h.short.cache[:], h.cache)
+		clear(h.short.cache[left:])
+		h.cache = h.short.cache[:left]
 	}
 }
 

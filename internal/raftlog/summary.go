@@ -28,20 +28,20 @@ type held struct {
 	// cache is a suffix of the log: the entries not yet released. Unlike the rest it is not written
 	// to disk, and only the group's user touches it.
 	cache []raftpb.Entry
+
+	// The lists of a short log lie beside their header. An append touches them all, and among 60,000 groups each
+	// separate allocation is a cache miss.
+	short struct {
+		terms [1]termRun
+		trees [4]root
+		pins  [1]pin
+		cache [3]raftpb.Entry
+	}
 }
 
-// newHeld puts the lists of a short log beside their header. An append touches them all, and among 60,000
-// groups each separate allocation is a cache miss.
 func newHeld() *held {
-	together := new(struct {
-		held
-		terms [1]termRun
-		trees [2]root
-		pins  [1]pin
-		cache [2]raftpb.Entry
-	})
-	h := &together.held
-	h.terms, h.trees, h.pins, h.cache = together.terms[:0], together.trees[:0], together.pins[:0], together.cache[:0]
+	h := new(held)
+	h.terms, h.trees, h.pins, h.cache = h.short.terms[:0], h.short.trees[:0], h.short.pins[:0], h.short.cache[:0]
 	return h
 }
 

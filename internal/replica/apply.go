@@ -32,22 +32,29 @@ func (r *replica) applyAll(m *raftpb.Message) {
 }
 
 // commandOf returns an entry's command, which is of no kind if the entry is empty.
-func commandOf(e *raftpb.Entry) (command state.Command) {
+func commandOf(e *raftpb.Entry) state.Command { return decodeCommand(new(codec.Coder), e) }
+
+func decodeCommand(c *codec.Coder, e *raftpb.Entry) (command state.Command) {
 	data := e.Data
 	if e.Type == raftpb.EntryConfChangeV2 {
 		var change raftpb.ConfChangeV2
 		assert.NoError(change.Unmarshal(data), "reading the log")
 		data = change.Context
 	}
-	if len(data) > 0 {
-		assert.NoError(codec.Decode(data, &command), "reading the log")
+	if len(data) == 0 {
+		return command
 	}
+	if c.Borrow(data); state.Kind(data[0]) != state.Prepare { // only a record is short-lived
+		c.Keep()
+	}
+	command.Code(c)
+	assert.That(c.Err() == nil && !c.More(), "an entry of the log is malformed")
 	return command
 }
 
 func (r *replica) apply(e *raftpb.Entry) {
 	r.Applied, r.AppliedTerm = e.Index, e.Term
-	switch command := commandOf(e); command.Kind {
+	switch command := decodeCommand(&r.shard.commands, e); command.Kind {
 	case state.Prepare:
 		if r.Prepare(command.Record); r.lead != nil {
 			r.lead.onPrepared(command.Record.Txn)

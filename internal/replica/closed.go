@@ -177,16 +177,7 @@ func (s *shard) announce() {
 	}
 	c.waiting, c.written = append(c.waiting, unclosed{c.floor, s.now, c.written}), nil
 	for ; s.now-c.waiting[0].at >= closeAfter; c.waiting = c.waiting[1:] {
-		for _, l := range c.waiting[0].written {
-			if l.lead == l {
-				l.due = 0 // this visit does instead
-				if l.tend(); l.Applied < l.last || slices.ContainsFunc(l.followers, func(f *follower) bool { return f.current && f.match < l.last }) {
-					l.visitIn(leisure)
-				}
-				l.rename()
-			}
-			l.unclosed = false
-		}
+		eachWarm(c.waiting[0].written, func(l **leader) *replica { return (*l).replica }, func(l **leader) { (*l).beforeClosing() })
 		c.closed, c.waiting[0].written = c.waiting[0].floor, nil
 	}
 	// A lease can only stop covering the closed timestamp if some node's support has.
@@ -228,6 +219,18 @@ func (s *shard) announce() {
 	}
 }
 
+// beforeClosing has a range named whose writes are about to be closed, and visits it while it is at hand.
+func (l *leader) beforeClosing() {
+	if l.lead == l {
+		l.due = 0
+		if l.tend(); l.Applied < l.last || slices.ContainsFunc(l.followers, func(f *follower) bool { return f.current && f.match < l.last }) {
+			l.visitIn(leisure)
+		}
+		l.rename()
+	}
+	l.unclosed = false
+}
+
 // takeAnnouncements runs after the turn's appends have reached the log, since it looks at that.
 func (s *shard) takeAnnouncements() {
 	for _, a := range s.closing.received {
@@ -238,11 +241,11 @@ func (s *shard) takeAnnouncements() {
 		if p.stream == nil || p.stream.run != a.from.Run || a.Number != p.stream.number+1 {
 			p.stream = &stream{run: a.from.Run, all: a.Number == 1}
 		}
-		for _, n := range a.Names {
+		eachWarm(a.Names, func(n *name) *replica { return s.replicas[n.Range] }, func(n *name) {
 			if r := s.replicas[n.Range]; r != nil && r.lead == nil {
-				r.onNamed(p, n)
+				r.onNamed(p, *n)
 			}
-		}
+		})
 		p.stream.number, p.stream.closed, p.stream.all = a.Number, a.Closed, p.stream.all || a.All
 		if !p.stream.all && (p.stream.askedAt == 0 || s.now-p.stream.askedAt > time.Second) {
 			p.stream.askedAt = s.now

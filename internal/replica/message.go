@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -107,18 +108,44 @@ func (m *message) Code(c *codec.Coder) {
 	}
 }
 
+// arrival is a request, or else a message from another replica.
+type arrival struct {
+	from    base.Process
+	request *request
+	message
+}
+
+// receive reads a row of requests and messages. They are acted on in batches, so as to be warmed together.
 func (s *shard) receive(from base.Process, data []byte) {
-	for c := codec.Reader(data); c.More(); {
-		var m message
-		if codec.Uint(c, &m.Kind); m.Kind == rpc.RequestTag {
-			q := &request{from: from, arrived: s.now}
-			if q.Code(c); c.Err() == nil {
-				s.request(q)
-			}
-		} else if m.Code(c); c.Err() == nil {
-			s.dispatch(from, &m)
+	c := &s.messages
+	for c.Borrow(data); c.More(); {
+		s.batch = append(s.batch, arrival{from: from})
+		a := &s.batch[len(s.batch)-1]
+		if codec.Uint(c, &a.Kind); a.Kind == rpc.RequestTag {
+			a.request = &request{from: from, arrived: s.now}
+			a.request.Code(c)
+			a.Range = a.request.Range
+		} else {
+			c.Keep()
+			a.Code(c)
+		}
+		if c.Err() != nil {
+			s.batch = slices.Delete(s.batch, len(s.batch)-1, len(s.batch))
+		} else if len(s.batch) == warmBatch {
+			s.takeArrived()
 		}
 	}
+}
+
+func (s *shard) takeArrived() {
+	eachWarm(s.batch, func(a *arrival) *replica { return s.replicas[a.Range] }, func(a *arrival) {
+		if a.request != nil {
+			s.request(a.request)
+		} else {
+			s.dispatch(a.from, &a.message)
+		}
+	})
+	s.batch = emptied(s.batch)
 }
 
 func (s *shard) dispatch(from base.Process, m *message) {

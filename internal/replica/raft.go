@@ -123,7 +123,7 @@ func (r *replica) takeReady() bool {
 }
 
 func (r *replica) sendRaft(m *raftpb.Message) {
-	out := message{Kind: raftMessage, Range: r.Descriptor.ID, Message: *m}
+	out := message{Kind: raftMessage, Range: r.of, Message: *m}
 	switch m.Type {
 	case raftpb.MsgPreVote:
 		out.Start = r.Descriptor.Span.Start

@@ -20,6 +20,7 @@ import (
 type replica struct {
 	shard *shard
 	id    directory.ReplicaID
+	of    base.RangeID
 	*state.State
 	log *raftlog.Group
 
@@ -47,7 +48,7 @@ func (s *shard) open(st *state.State, promised election) *replica {
 	d := st.Descriptor
 	assert.That(s.replicas[d.ID] == nil, "range %d has two replicas here", d.ID)
 	member, _ := d.On(s.cfg.Self.Node)
-	r := &replica{shard: s, id: member.ID, State: st, log: s.cfg.Log.Group(d.ID), election: promised, stored: stored{saved: st.Applied, durable: st.Applied}}
+	r := &replica{shard: s, id: member.ID, of: d.ID, State: st, log: s.cfg.Log.Group(d.ID), election: promised, stored: stored{saved: st.Applied, durable: st.Applied}}
 	s.replicas[d.ID] = r
 	s.count.replicas.Add(1)
 
@@ -144,7 +145,7 @@ func (r *replica) visit() {
 
 // message returns a message from this replica to another of its range.
 func (r *replica) message(kind messageKind, to directory.ReplicaID) *message {
-	return &message{Kind: kind, Range: r.Descriptor.ID, Message: raftpb.Message{To: uint64(to), From: uint64(r.id), Term: r.term}}
+	return &message{Kind: kind, Range: r.of, Message: raftpb.Message{To: uint64(to), From: uint64(r.id), Term: r.term}}
 }
 
 func (r *replica) send(m *message) { r.shard.send(m.to().Node(), m) }

@@ -47,9 +47,13 @@ type shard struct {
 	slowest, lastTurn time.Duration
 	cluster           *placement.Cluster
 
+	messages, commands codec.Coder // readers, kept to spare their allocation
+	batch              []arrival
+
 	replicas map[base.RangeID]*replica
 	rows     rows
 	timers   timers
+	due      []timer
 	touched  []*replica // Raft may have something to say
 	stirred  []*replica // a waiting request may be able to go on
 	unsaved  []*replica // applied since the last checkpoint
@@ -154,20 +158,17 @@ func (s *shard) turn(events []event) {
 	s.takeSynced()
 	for i := range events {
 		if e := &events[i]; e.do != nil {
+			s.takeArrived()
 			e.do()
 		} else {
 			s.arrived = e.at
 			s.receive(e.from, e.message)
 		}
 	}
+	s.takeArrived()
 	s.settle()
 	s.takeAnnouncements()
-	for n := 0; n < visitsPerTurn && len(s.timers) > 0 && s.timers[0].at <= s.now; n++ {
-		if t := heap.Pop(&s.timers).(timer); t.replica.due == t.at && !t.replica.gone {
-			t.replica.due = 0
-			t.replica.visit()
-		}
-	}
+	s.visitDue()
 	s.settle()
 	s.catchUp()
 	if s.now >= s.closing.due() {
@@ -183,6 +184,19 @@ func (s *shard) turn(events []event) {
 		s.settle()
 		s.flush()
 	}
+}
+
+func (s *shard) visitDue() {
+	for len(s.due) < visitsPerTurn && len(s.timers) > 0 && s.timers[0].at <= s.now {
+		s.due = append(s.due, heap.Pop(&s.timers).(timer))
+	}
+	eachWarm(s.due, func(t *timer) *replica { return t.replica }, func(t *timer) {
+		if r := t.replica; r.due == t.at && !r.gone {
+			r.due = 0
+			r.visit()
+		}
+	})
+	s.due = emptied(s.due)
 }
 
 // chore is work on many replicas that is in no hurry. Done all at once, a checkpoint of 7,500 would hold
@@ -201,11 +215,14 @@ func (s *shard) doChores() {
 		return
 	}
 	c := s.chores[0]
-	for n := min(choresPerTurn, len(c.replicas)); n > 0; n, c.replicas = n-1, c.replicas[1:] {
-		if r := c.replicas[0]; !r.gone {
+	n := min(choresPerTurn, len(c.replicas))
+	warm(c.replicas[:n])
+	for _, r := range c.replicas[:n] {
+		if !r.gone {
 			c.each(r)
 		}
 	}
+	c.replicas = c.replicas[n:]
 	if len(c.replicas) == 0 {
 		if s.chores = slices.Delete(s.chores, 0, 1); c.done != nil {
 			c.done()

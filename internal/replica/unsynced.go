@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/directory"
+	"regionfast/internal/prefetch"
 	"regionfast/internal/replica/state"
 	"regionfast/internal/rpc"
 )
@@ -60,7 +61,10 @@ func (r *replica) store(entries []raftpb.Entry, commit uint64, leader directory.
 func (s *shard) takeSynced() {
 	synced, done := s.store.disk.synced.Load(), 0
 	for ; done < len(s.unsynced) && s.unsynced[done].written <= synced; done++ {
-		u := &s.unsynced[done]
+		prefetch.Value(s.unsynced[done].replica)
+	}
+	for i := range done {
+		u := &s.unsynced[i]
 		switch r := u.replica; {
 		case u.Gateway != 0:
 			s.tell(u)

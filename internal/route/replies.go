@@ -9,8 +9,9 @@ import (
 
 // Receive takes a message for host.ReplyPort.
 func (r *Router) Receive(message []byte) {
+	var reply rpc.Reply
 	for c := codec.Reader(message); c.More(); {
-		var reply rpc.Reply
+		reply = rpc.Reply{}
 		if reply.Code(c); c.Err() != nil {
 			return
 		}
@@ -22,9 +23,15 @@ func (r *Router) Receive(message []byte) {
 		if l == nil {
 			continue
 		}
-		call := l.call
+		call, a := l.call, answer{leg: l, id: reply.ID, status: reply.Status, time: reply.Time}
+		if call.Kind != rpc.Prepare && call.Kind != rpc.Resolve || reply.Committed {
+			a.whole = new(reply)
+		}
 		call.mu.Lock()
-		if call.answered = append(call.answered, answer{l, reply}); final {
+		if call.answered == nil {
+			call.answered = make([]answer, 0, call.inFlight)
+		}
+		if call.answered = append(call.answered, a); final {
 			call.inFlight--
 		}
 		wake := call.inFlight == 0 || reply.Status != rpc.OK
@@ -44,14 +51,15 @@ func (r *Router) count(reply *rpc.Reply) (committed bool) {
 	}
 	l.call.mu.Lock()
 	defer l.call.mu.Unlock()
-	l.stored = append(l.stored, *reply)
-	i := slices.IndexFunc(l.stored, func(s rpc.Reply) bool { return len(s.Voters) > 0 })
-	if i < 0 {
+	l.stored = append(slices.Grow(l.stored, max(4-len(l.stored), 1)), stored{reply.Replica, reply.Term, reply.Index})
+	if l.leader == nil && len(reply.Voters) > 0 {
+		l.leader = new(*reply)
+	} else if l.leader == nil {
 		return false
 	}
-	leader, votes := &l.stored[i], 0
+	leader, votes := l.leader, 0
 	for _, voter := range leader.Voters {
-		if slices.ContainsFunc(l.stored, func(s rpc.Reply) bool { return s.Replica == voter && s.Term == leader.Term && s.Index == leader.Index }) {
+		if slices.Contains(l.stored, stored{voter, leader.Term, leader.Index}) {
 			votes++
 		}
 	}

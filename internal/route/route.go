@@ -30,6 +30,8 @@ const (
 	firstLook, lastLook = 5 * time.Millisecond, 100 * time.Millisecond
 	// An outcome is acknowledged late, as it waits for an entry to share.
 	resolveLook = 400 * time.Millisecond
+	// fewLegs is as many as most calls have.
+	fewLegs = 8
 )
 
 // Config is what a Router needs.
@@ -66,7 +68,7 @@ type Call struct {
 	rpc.Request
 	// Signal is the calling task's.
 	Signal host.Signal
-	// Each, if not nil, takes the answer for one range's share. An error ends the call.
+	// Each, if not nil, takes the answer for one range's share, and must copy it to keep it. An error ends the call.
 	Each func(share rpc.Part, reply *rpc.Reply) error
 	// Check, if not nil, is asked whenever the task wakes. An error ends the call.
 	Check func() error
@@ -75,17 +77,28 @@ type Call struct {
 	// call with the same keys can take them over, and spare the directory.
 	Ranges []*directory.Entry
 
-	legs []*leg
-	news uint64 // the directory's, when it was last looked at
+	legs  []*leg
+	plain rpc.Reply
+	news  uint64 // the directory's, when it was last looked at
 
 	mu       sync.Mutex
 	inFlight int
 	answered []answer
 }
 
+// answer is a reply. Most say no more than how it went and when, and a whole one is six times as large.
 type answer struct {
-	leg   *leg
-	reply rpc.Reply
+	leg    *leg
+	id     uint64
+	status rpc.Status
+	time   base.Timestamp
+	whole  *rpc.Reply
+}
+
+// stored is one replica's word that it has synced a prepare.
+type stored struct {
+	replica     directory.ReplicaID
+	term, index uint64
 }
 
 type leg struct {
@@ -101,13 +114,16 @@ type leg struct {
 	unanswered bool // the last copy was
 	maybe      bool // an earlier copy may have been acted on
 
-	stored []rpc.Reply // guarded by call.mu
+	// Guarded by call.mu.
+	stored []stored
+	leader *rpc.Reply // the word that says who counts
 }
 
 // Do sends the call, and returns once every range has answered.
 func (r *Router) Do(ctx context.Context, c *Call) error {
 	defer r.abandon(c)
 	now := r.cfg.Host.Now()
+	c.legs = make([]*leg, 0, min(len(c.Items)+len(c.Stretches), fewLegs))
 	if c.Ranges == nil { // otherwise there may be news already
 		c.news = r.cfg.Directory.News()
 	}
@@ -133,7 +149,11 @@ func (r *Router) Do(ctx context.Context, c *Call) error {
 		c.answered = nil
 		c.mu.Unlock()
 		for i := range answered {
-			l, reply := answered[i].leg, &answered[i].reply
+			a := &answered[i]
+			l, reply := a.leg, a.whole
+			if reply == nil {
+				c.plain, reply = rpc.Reply{ID: a.id, Status: a.status, Time: a.time}, &c.plain
+			}
 			switch {
 			case reply.ID != l.id:
 				continue // it has been sent again since

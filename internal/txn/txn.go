@@ -132,6 +132,9 @@ func (t *Txn) entry(key base.Key) *entry {
 }
 
 func (t *Txn) setWrite(e *entry, w write) {
+	if t.undo == nil {
+		t.undo = make([]undo, 0, 8)
+	}
 	t.undo = append(t.undo, undo{e, e.write})
 	t.bytes += len(w.row)
 	e.write = w

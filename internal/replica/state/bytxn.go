@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/prefetch"
 )
 
 // ByTxn is a map from attempts, kept as a list in their order. Attempts come nearly in that order and leave nearly
@@ -98,6 +99,19 @@ func (m *ByTxn[V]) IDs() (ids []base.TxnID) {
 		ids = append(ids, id)
 	}
 	return ids
+}
+
+// First returns the oldest attempt's value, or zero.
+func (m *ByTxn[V]) First() (value V) {
+	if len(m.list) > 0 {
+		value = m.list[0].value
+	}
+	return value
+}
+
+// Warm has the end of the list fetched.
+func (m *ByTxn[V]) Warm() {
+	prefetch.Slice(m.list[max(len(m.list)-2, 0):min(len(m.list)+1, cap(m.list))])
 }
 
 // Clone returns a copy.
