@@ -3,9 +3,9 @@
 #
 #   clients/run.sh [CHECK...]      all checks, or the named ones
 #
-# It builds and starts a node of its own, unless REGIONFAST_SQL=HOST:PORT names one. It needs Python, Node.js,
-# a JDK and Maven, and installs the clients into clients/.installed. It needs PostgreSQL 15 too (PG_BIN), and
-# installs that if it is run as root on Debian.
+# It builds and starts a node of its own, unless REGIONFAST_SQL and REGIONFAST_HTTP name one. It needs Python, Node.js,
+# a JDK and Maven, and installs the clients into clients/.installed. It needs PostgreSQL 15 (PG_BIN) and Chromium too,
+# and installs those if it is run as root on Debian.
 set -euo pipefail
 cd "$(dirname "$0")"
 here=$PWD installed=$PWD/.installed work=$(mktemp -d)
@@ -18,6 +18,7 @@ install() {
     apt-get update -qq
     DEBIAN_FRONTEND=noninteractive apt-get install -qqy postgresql-15
   fi
+  command -v chromium >/dev/null || { apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -qqy chromium; }
   local wanted
   wanted=$(cat python/requirements.txt node/package.json java/pom.xml | cksum)
   [ "$(cat "$installed/done" 2>/dev/null)" = "$wanted" ] && return
@@ -34,9 +35,9 @@ free_port() { python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1
 
 start_node() {
   (cd .. && go build -o bin/regionfast ./cmd/regionfast)
-  REGIONFAST_SQL=127.0.0.1:$(free_port)
+  REGIONFAST_SQL=127.0.0.1:$(free_port) REGIONFAST_HTTP=127.0.0.1:$(free_port)
   REGIONFAST_WITNESS_DIR=$work ../bin/regionfast start --data "$work/data" --sql "$REGIONFAST_SQL" \
-    --listen "127.0.0.1:$(free_port)" --http "127.0.0.1:$(free_port)" 2>"$work/node.log" &
+    --listen "127.0.0.1:$(free_port)" --http "$REGIONFAST_HTTP" 2>"$work/node.log" &
   node=$!
 }
 
@@ -124,6 +125,15 @@ check_examples() {
     [ "$($program "$refused" 1 2 5)" = declined ] # a refusal is final
   done
   [ "$(sql -At -c 'SELECT array_agg(balance ORDER BY id) FROM accounts')" = '{880,120}' ]
+}
+
+# The page shows a problem, and stops drawing, if any of its scripts fails.
+check_console() {
+  timeout 120 chromium --headless --no-sandbox --disable-gpu --user-data-dir="$work/browser" --virtual-time-budget=5000 \
+    --dump-dom "http://$REGIONFAST_HTTP/" >"$work/page"
+  grep -q '<p id="problem" role="alert" hidden' "$work/page"
+  grep -q 'id="answer">.*\(Yes\|No\)\. ' "$work/page"
+  grep -q 'id="nodes">.*● ready' "$work/page"
 }
 
 check_generated_queries() {

@@ -53,7 +53,7 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 			q.files = parent.files(bounds(q.spans))
 		}
 	}
-	if err = (job{o, node, a}).run(ctx, "backing up", tasks); err == nil {
+	if err = newJob(o, node, a).run(ctx, "backing up", tasks); err == nil {
 		_, err = node.ask(ctx, message{op: opConfirm, at: began.at})
 	}
 	if err == nil {

@@ -51,6 +51,7 @@ type message struct {
 	rows   pairs
 	ranges []rangeInfo
 	nodes  []string // the addresses of those that are live
+	to     string   // the address of the node that is to do the work, if not the one that is asked
 	place  string
 	files  [][]File
 
@@ -82,27 +83,23 @@ func (m *message) Code(c *codec.Coder) {
 		codec.String(c, &r.leaseholder)
 	})
 	codec.Slice(c, &m.nodes, func(address *string, c *codec.Coder) { codec.String(c, address) })
+	codec.String(c, &m.to)
 	codec.String(c, &m.place)
 	codec.Slice(c, &m.files, func(files *[]File, c *codec.Coder) { codec.Slice(c, files, (*File).code) })
 	codec.String(c, &m.problem)
 	c.Bool(&m.passing)
 }
 
-const (
-	// patience is how long a request is tried for: enough for a failover, or for the node to restart.
-	patience = 2 * time.Minute
-	// shunFor is how long the first node stands in for another that could not be reached.
-	shunFor = time.Minute
-)
+// patience is how long a request is tried for: enough for a failover, or for the node to restart.
+const patience = 2 * time.Minute
 
-// Client talks to the node that the operator has named, and for a direct job to the others. It is safe for concurrent use.
+// Client talks to one node. It is safe for concurrent use.
 type Client struct {
 	dialer  transport.Dialer
 	address string
 
-	mu     sync.Mutex
-	idle   map[string][]*transport.Line
-	failed map[string]time.Time
+	mu   sync.Mutex
+	idle []*transport.Line
 }
 
 // Dial makes sure that the node is there, and lets this caller in.
@@ -111,41 +108,27 @@ func Dial(ctx context.Context, dialer transport.Dialer, address string) (*Client
 	if err != nil {
 		return nil, fmt.Errorf("calling %s: %w", address, err)
 	}
-	return &Client{dialer: dialer, address: address, idle: map[string][]*transport.Line{address: {line}}, failed: map[string]time.Time{}}, nil
+	return &Client{dialer: dialer, address: address, idle: []*transport.Line{line}}, nil
 }
 
 // Close hangs up.
 func (c *Client) Close() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, lines := range c.idle {
-		for _, line := range lines {
-			line.Close()
-		}
+	for line := c.take(); line != nil; line = c.take() {
+		line.Close()
 	}
-	clear(c.idle)
 }
 
-// take returns the node to ask, and a line to it if one is open.
-func (c *Client) take(wanted string) (address string, line *transport.Line) {
+func (c *Client) take() (line *transport.Line) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if address = wanted; wanted == "" || time.Since(c.failed[wanted]) < shunFor {
-		address = c.address
+	if n := len(c.idle); n > 0 {
+		line, c.idle = c.idle[n-1], c.idle[:n-1]
 	}
-	if lines := c.idle[address]; len(lines) > 0 {
-		line, c.idle[address] = lines[len(lines)-1], lines[:len(lines)-1]
-	}
-	return address, line
+	return line
 }
 
 func (c *Client) ask(ctx context.Context, request message) (message, error) {
-	return c.askAt(ctx, c.address, request)
-}
-
-func (c *Client) askAt(ctx context.Context, address string, request message) (message, error) {
-	body := codec.Append(nil, &request)
-	return persist(ctx, func() message { return c.try(ctx, address, body) })
+	return persist(ctx, func() message { return c.try(ctx, request) })
 }
 
 // persist tries until the reply has no problem, or one that will not pass.
@@ -163,34 +146,30 @@ func persist(ctx context.Context, try func() message) (message, error) {
 	}
 }
 
-func (c *Client) try(ctx context.Context, wanted string, body []byte) (reply message) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+10*time.Second)
-	defer cancel()
-	var err error
-	address, line := c.take(wanted)
-	if line == nil {
-		line, err = c.dialer.Open(ctx, address, Method)
-	}
-	if err == nil {
-		if body, err = line.Ask(ctx, body); err == nil {
-			err = codec.Decode(body, &reply)
-		}
-		if err != nil {
-			line.Close()
-		}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *Client) try(ctx context.Context, request message) message {
+	reply, err := c.exchange(ctx, codec.Append(nil, &request))
 	if err != nil {
-		reply = message{problem: err.Error(), passing: true}
-	} else {
-		c.idle[address] = append(c.idle[address], line)
-	}
-	if reply.passing { // it may be cut off, and answer all the same
-		c.failed[address] = time.Now()
-	}
-	if reply.problem != "" {
-		reply.problem = address + ": " + reply.problem
+		return message{problem: fmt.Sprintf("calling %s: %v", c.address, err), passing: true}
 	}
 	return reply
+}
+
+func (c *Client) exchange(ctx context.Context, body []byte) (reply message, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+10*time.Second)
+	defer cancel()
+	line := c.take()
+	if line == nil {
+		if line, err = c.dialer.Open(ctx, c.address, Method); err != nil {
+			return reply, err
+		}
+	}
+	if body, err = line.Ask(ctx, body); err != nil {
+		line.Close()
+		return reply, err
+	}
+	c.mu.Lock()
+	c.idle = append(c.idle, line)
+	c.mu.Unlock()
+	err = codec.Decode(body, &reply)
+	return reply, err
 }

@@ -2,10 +2,13 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 // Options are common to backing up and restoring.
@@ -23,6 +26,17 @@ type job struct {
 	Options
 	node    *Client
 	archive *Archive
+
+	failed  sync.Map            // when each address last did
+	standIn *semaphore.Weighted // keeps the first node from taking on all the others' workers at once
+}
+
+// shunFor is how long the first node stands in for another that has failed.
+const shunFor = time.Minute
+
+func newJob(o Options, node *Client, archive *Archive) *job {
+	o.Workers = max(o.Workers, 1)
+	return &job{Options: o, node: node, archive: archive, standIn: semaphore.NewWeighted(int64(o.Workers))}
 }
 
 // task is a piece of a stage.
@@ -34,7 +48,7 @@ type task struct {
 }
 
 // run does a stage's tasks, and stops at the first error.
-func (j job) run(ctx context.Context, stage string, tasks []*task) error {
+func (j *job) run(ctx context.Context, stage string, tasks []*task) error {
 	var mu sync.Mutex
 	var done, total int64
 	advance := func(by int64) {
@@ -52,7 +66,7 @@ func (j job) run(ctx context.Context, stage string, tasks []*task) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, queue := range queues {
 		var taken atomic.Int64
-		for range max(j.Workers, 1) {
+		for range j.Workers {
 			group.Go(func() (err error) {
 				for i := taken.Add(1); i <= int64(len(queue)) && err == nil; i = taken.Add(1) {
 					err = j.finish(ctx, queue[i-1], advance)
@@ -65,7 +79,7 @@ func (j job) run(ctx context.Context, stage string, tasks []*task) error {
 }
 
 // finish repeats a task's request until nothing is left of it.
-func (j job) finish(ctx context.Context, t *task, advance func(int64)) error {
+func (j *job) finish(ctx context.Context, t *task, advance func(int64)) error {
 	for q, left := t.request, t.weight; ctx.Err() == nil; {
 		reply, err := j.do(ctx, t.address, q)
 		if err != nil {
@@ -88,12 +102,12 @@ func (j job) finish(ctx context.Context, t *task, advance func(int64)) error {
 	return context.Cause(ctx)
 }
 
-func (j job) do(ctx context.Context, address string, q message) (message, error) {
+func (j *job) do(ctx context.Context, address string, q message) (message, error) {
 	if !j.Direct {
 		return worker{j.node.ask, j.archive, workTime}.do(ctx, q)
 	}
 	q.place = j.archive.place
-	reply, err := j.node.askAt(ctx, address, q)
+	reply, err := j.delegate(ctx, address, q)
 	for _, files := range reply.files {
 		for _, f := range files {
 			if err == nil {
@@ -102,4 +116,23 @@ func (j job) do(ctx context.Context, address string, q message) (message, error)
 		}
 	}
 	return reply, err
+}
+
+// delegate has the node at an address do a request, or failing that the first node.
+func (j *job) delegate(ctx context.Context, address string, q message) (message, error) {
+	if at, failed := j.failed.Load(address); !failed || time.Since(at.(time.Time)) > shunFor {
+		q.to = address
+		if reply := j.node.try(ctx, q); reply.problem == "" {
+			return reply, nil
+		} else if !reply.passing {
+			return reply, errors.New(reply.problem)
+		}
+		j.failed.Store(address, time.Now())
+	}
+	if err := j.standIn.Acquire(ctx, 1); err != nil {
+		return message{}, err
+	}
+	defer j.standIn.Release(1)
+	q.to = ""
+	return j.node.ask(ctx, q)
 }

@@ -19,10 +19,10 @@ const (
 
 // Verify reads every file of the chain, and reports the first that is missing, cut short or corrupt.
 func (c *Chain) Verify(ctx context.Context, o Options) error {
-	return c.verify(ctx, job{Options: o, archive: c.archive}, nil)
+	return c.verify(ctx, newJob(o, nil, c.archive), nil)
 }
 
-func (c *Chain) verify(ctx context.Context, j job, nodes []string) error {
+func (c *Chain) verify(ctx context.Context, j *job, nodes []string) error {
 	var tasks []*task
 	for _, m := range c.Manifests {
 		for _, f := range m.Files {
@@ -46,7 +46,7 @@ func deal(tasks []*task, nodes []string) []*task {
 // The catalog goes last, in one transaction, so no table shows until all are whole. If a restore is interrupted it
 // can be run again, with the same backup.
 func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless []string, err error) {
-	m, j := c.Manifests[0], job{o, node, c.archive}
+	m, j := c.Manifests[0], newJob(o, node, c.archive)
 	checked, err := node.ask(ctx, message{op: opCheck, text: m.sum}) // so as not to verify for hours in vain
 	if !o.Direct {
 		checked.nodes = nil

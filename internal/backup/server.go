@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/codec"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/transport"
 )
 
 const (
@@ -33,6 +34,7 @@ type Server struct {
 	Cluster   kv.Cluster
 	Unpin     func(context.Context, []base.Key) error // takes back a Split
 	Queueing  func() time.Duration                    // how long work now waits in the node's shards and links
+	Dialer    transport.Dialer
 	ClusterID string
 	Log       *slog.Logger
 
@@ -53,7 +55,9 @@ func (s *Server) Answer(ctx context.Context, body []byte) []byte {
 
 func (s *Server) try(ctx context.Context, request message) (reply message) {
 	var err error
-	if request.op >= opCopy {
+	if request.to != "" {
+		return s.passOn(ctx, request)
+	} else if request.op >= opCopy {
 		reply, err = s.work(ctx, request)
 	} else {
 		err = s.do(ctx, &request, &reply)
@@ -64,6 +68,20 @@ func (s *Server) try(ctx context.Context, request message) (reply message) {
 	if err != nil {
 		passing := []error{kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrConflict, kv.ErrDeadlock, kv.ErrAmbiguous, context.DeadlineExceeded, context.Canceled}
 		reply = message{problem: err.Error(), passing: slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) })}
+	}
+	return reply
+}
+
+// passOn hands work to another node, which the operator may be unable to reach.
+func (s *Server) passOn(ctx context.Context, request message) message {
+	other := &Client{dialer: s.Dialer, address: request.to}
+	defer other.Close()
+	request.to = ""
+	reply := other.try(ctx, request)
+	if reply.passing {
+		s.Log.Warn("this node stands in for another in a backup or a restore", "why", reply.problem)
+	} else if reply.problem != "" {
+		reply.problem = fmt.Sprintf("at %s: %s", other.address, reply.problem)
 	}
 	return reply
 }

@@ -149,6 +149,9 @@ func TestBackupsAmidTransfersKeepTheTotal(t *testing.T) {
 	nodes := threeRegions(t)
 	_, err := parent.Restore(t.Context(), nodes[1].backups(), backup.Options{Workers: 4, Direct: true})
 	ok(t, err)
+	if strings.Contains(nodes[1].logged.text(), "stands in") {
+		t.Error("the other nodes did not do their part")
+	}
 	const total = "SELECT sum(balance) || ' ' || (min(balance) < 100) FROM accounts"
 	nodes[2].expect(total, "300000 true")
 
@@ -165,6 +168,7 @@ func TestBackupsAmidTransfersKeepTheTotal(t *testing.T) {
 	o.Direct = true
 	_, err = backup.Take(t.Context(), nodes[0].backups(), a, nil, o)
 	ok(t, err)
+	nodes[0].awaitLog("stands in")
 	small := newTestNode(t, "a").start().awaitReady()
 	_, err = chainOf(t, a, 0).Restore(t.Context(), small.backups(), backup.Options{})
 	ok(t, err)
