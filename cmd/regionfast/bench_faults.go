@@ -34,6 +34,7 @@ The defaults are the full benchmark, which wants about 32 cores.`,
 	f.Float64Var(&o.Rate, "rate", 2000, "transfers a second")
 	f.DurationVar(&o.Calm, "calm", 5*time.Second, "before each loss")
 	f.DurationVar(&o.Hold, "hold", 5*time.Second, "from takeover until the region returns")
+	f.StringVar(&o.ProfileDir, "profile", "", "save profiles of a node in each region, for the 4 s after each loss, in this `folder`")
 	addWorkloadFlags(f, &o.Workload)
 	addLocalClusterFlags(f, &o.Cluster)
 	return runsBenchmark(cmd, func(observer bench.Observer) (_ bench.Report, err error) {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type FailoverOptions struct {
 	How      Loss          // Terminated restarts their nodes one at a time instead
 	Calm     time.Duration // before each loss
 	Hold     time.Duration // from takeover until the region returns
+
+	ProfileDir string // if not empty, the seconds after each loss are profiled
 }
 
 // Failover loses regions under load, and measures how long it is until every range has taken a write.
@@ -65,9 +68,12 @@ func (e *experiment) loseRegion(ctx context.Context, region wan.Region, o Failov
 		return 0, err
 	}
 
-	lost := e.bank.Now()
+	lost, used := e.bank.Now(), e.cluster.Usage().CPU
 	if err := e.keeper.lose(ctx, name, o.How); err != nil {
 		return 0, err
+	}
+	if o.ProfileDir != "" {
+		go e.profileWithout(ctx, region, filepath.Join(o.ProfileDir, name))
 	}
 	its, all, err := e.sweep(ctx, region, 0, sweepSpread)
 	if err != nil {
@@ -75,6 +81,7 @@ func (e *experiment) loseRegion(ctx context.Context, region wan.Region, o Failov
 	}
 	e.add((its - lost).Seconds(), "s", "%s lost: until each of its ranges had taken a write", name)
 	e.add((all - lost).Seconds(), "s", "%s lost: until every range had", name)
+	e.add((e.cluster.Usage().CPU - used).Seconds(), "s", "%s lost: the nodes' CPU meanwhile, load included", name)
 	e.Note("%s lost: its ranges had taken a write after %.2f s, and every range after %.2f s", name, (its - lost).Seconds(), (all - lost).Seconds())
 	// Clients that were on their way to the lost region need a last timeout to be answered.
 	if err := e.wait(ctx, "the backlog drains", 2*time.Second); err != nil {
@@ -103,6 +110,15 @@ func (e *experiment) loseRegion(ctx context.Context, region wan.Region, o Failov
 	e.add((e.bank.Now() - back - ledger.ViewLag).Seconds(), "s", "%s back: until the cluster had settled", name)
 	e.note(name+" returning", back)
 	return all - lost, nil
+}
+
+func (e *experiment) profileWithout(ctx context.Context, lost wan.Region, dir string) {
+	const length = 5 * time.Second
+	left := Local(e.cluster)
+	left.Nodes = slices.DeleteFunc(left.Nodes, func(n Node) bool { return n.Region == lost })
+	if err := left.profile(ctx, dir, length); err != nil {
+		e.Note("some profiles are missing: %v", err)
+	}
 }
 
 // rollingRestart ends each node with SIGTERM and starts it again, and looks at the other nodes' clients.
