@@ -31,7 +31,7 @@ func (c *Core) Queueing() time.Duration { return max(c.replicas.Wait(), c.linkWa
 func (c *Core) linkWait() time.Duration {
 	var waits []time.Duration
 	for _, peer := range c.liveness.View().Peers {
-		if peer.Live {
+		if peer.Live && peer.Watched {
 			waits = append(waits, peer.Queueing)
 		}
 	}

@@ -10,9 +10,12 @@
 //
 // A ping earns support only if it echoes a recent pong. So a node that can speak but not hear loses
 // its leases, and pings that a partition held back renew nothing.
+//
+// A node pings only a few others often, so its cost does not grow with the cluster: see pings.go.
 package liveness
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -29,13 +32,7 @@ const (
 	// Period is how far ahead support is given, and so most of the time that a failover takes.
 	Period = 2 * time.Second
 
-	pingEvery = 200 * time.Millisecond // to partners, and to all in a small cluster
-	// A stranger need only be missed by the time that its leases have moved. Beyond 150 nodes even that
-	// gives way, to keep a node's pings near 250 a second.
-	pingStranger, pingPerNode = 600 * time.Millisecond, 4 * time.Millisecond
-	smallCluster              = 10
-
-	silence   = 1300 * time.Millisecond // beyond its next ping, before a peer no longer counts as live
+	silence   = 1300 * time.Millisecond // after a ping, before a peer no longer counts as live
 	tickEvery = 25 * time.Millisecond
 )
 
@@ -49,6 +46,7 @@ type Support struct {
 type Peer struct {
 	Run       uint32
 	Live      bool          // it answers
+	Watched   bool          // it is pinged often, so that Queueing is fresh
 	LastLive  time.Duration // on the host's clock
 	RoundTrip time.Duration // the lowest of late
 	Queueing  time.Duration // how much longer the last round trip took
@@ -84,17 +82,19 @@ type Tracker struct {
 
 	mu        sync.Mutex
 	peers     map[base.NodeID]*peer
-	nodes     int // in the cluster
+	known     []*peer // in order of id
 	lastEpoch uint64
-	stale     bool // the view lacks something
-	changed   bool // ... that is worth a rise of Changes
+	stale     []*peer // the view lacks something of these
+	changed   bool    // ... that is worth a rise of Changes
+	schedule
 }
 
 type peer struct {
 	Peer
-	sharing    int           // calls of Partner, less those of Part
-	deadAt     time.Duration // unless it answers again
-	pingAt     time.Duration
+	node    base.NodeID
+	stale   bool
+	sharing int // calls of Partner, less those of Part
+	pinging
 	answered   time.Duration // when the newest ping that it has answered was sent
 	echo       time.Duration // its clock, in that answer
 	lowest     time.Duration // round trip since RoundTrip was last renewed
@@ -106,7 +106,7 @@ type peer struct {
 func New(cfg Config) *Tracker {
 	// Epochs start at random, so that those of two runs never meet.
 	t := &Tracker{cfg: cfg, peers: map[base.NodeID]*peer{}, lastEpoch: cfg.Host.Random() >> 24}
-	t.view.Store(&View{})
+	t.view.Store(&View{Peers: map[base.NodeID]Peer{}})
 	return t
 }
 
@@ -123,7 +123,7 @@ func (t *Tracker) Partner(node base.NodeID) {
 	defer t.mu.Unlock()
 	p := t.peer(node)
 	if p.sharing++; p.sharing == 1 {
-		p.pingAt = 0
+		p.atOnce = true
 	}
 }
 
@@ -137,34 +137,37 @@ func (t *Tracker) Part(node base.NodeID) {
 func (t *Tracker) peer(node base.NodeID) *peer {
 	p := t.peers[node]
 	if p == nil {
-		p = &peer{Peer: Peer{LastLive: t.cfg.Host.Now()}}
-		t.peers[node], t.stale = p, true
+		p = &peer{Peer: Peer{LastLive: t.cfg.Host.Now()}, node: node, pinging: pinging{atOnce: true}}
+		at, _ := slices.BinarySearchFunc(t.known, node, func(p *peer, node base.NodeID) int { return cmp.Compare(p.node, node) })
+		t.peers[node], t.known = p, slices.Insert(t.known, at, p)
+		t.note(p)
 	}
 	return p
+}
+
+// note has the next view show a change of a peer.
+func (t *Tracker) note(p *peer) {
+	if !p.stale {
+		p.stale, t.stale = true, append(t.stale, p)
+	}
 }
 
 func (t *Tracker) tick() {
 	nodes, gossip := t.cfg.Nodes(), t.cfg.Gossip()
 	t.mu.Lock()
 	now := t.cfg.Host.Now()
-	known := slices.Sorted(maps.Keys(t.peers))
-	t.nodes = len(nodes)
-	t.endLapsedPromises(known)
-	for _, node := range known {
-		p := t.peers[node]
-		if p.Live && now > p.deadAt {
+	t.meet(nodes)
+	t.endLapsedPromises()
+	for _, p := range t.known {
+		if p.Live && p.askedAt != 0 && now > p.askedAt+silence {
 			p.Live, t.changed = false, true
+			t.note(p)
 		}
 		if p.Live && p.sharing > 0 {
-			gossip.Links = append(gossip.Links, Link{node, p.RoundTrip, p.Received.Epoch != 0})
+			gossip.Links = append(gossip.Links, Link{p.node, p.RoundTrip, p.Received.Epoch != 0})
 		}
 	}
-	for _, node := range nodes {
-		if p := t.peer(node); node != t.cfg.Self.Node && now >= p.pingAt {
-			p.pingAt = now + t.interval(p)
-			t.send(node, &message{Sent: now, Echo: p.echo, EchoRun: p.Run, Gossip: gossip})
-		}
-	}
+	t.pingAll(gossip, now)
 	changed := t.publish()
 	t.mu.Unlock()
 	if changed {
@@ -172,36 +175,30 @@ func (t *Tracker) tick() {
 	}
 }
 
-func (t *Tracker) interval(p *peer) time.Duration {
-	if p.sharing > 0 || t.nodes <= smallCluster {
-		return pingEvery
-	}
-	return max(pingStranger, time.Duration(t.nodes)*pingPerNode)
-}
-
 // endLapsedPromises is the only place where a promise ends. Ranges compare epochs and read no clock, so
 // none can vote while another goroutine renews the promise.
-func (t *Tracker) endLapsedPromises(nodes []base.NodeID) {
+func (t *Tracker) endLapsedPromises() {
 	now, ok := t.cfg.Clock.Now()
-	for _, node := range nodes {
-		if p := t.peers[node]; ok && p.Given != 0 && p.givenUntil < now.Earliest {
+	for _, p := range t.known {
+		if ok && p.Given != 0 && p.givenUntil < now.Earliest {
 			p.Given, t.changed = 0, true
+			t.note(p)
 		}
 	}
 }
 
 func (t *Tracker) publish() (changed bool) {
-	if !t.stale && !t.changed {
+	if len(t.stale) == 0 {
 		return false
 	}
-	view := &View{Peers: make(map[base.NodeID]Peer, len(t.peers)), Changes: t.View().Changes}
-	for node, p := range t.peers {
-		view.Peers[node] = p.Peer
+	view := &View{Peers: maps.Clone(t.View().Peers), Changes: t.View().Changes}
+	for _, p := range t.stale {
+		view.Peers[p.node], p.stale = p.Peer, false
 	}
 	if changed = t.changed; changed {
 		view.Changes++
 	}
-	t.stale, t.changed = false, false
+	t.stale, t.changed = t.stale[:0], false
 	t.view.Store(view)
 	return changed
 }
@@ -219,9 +216,9 @@ func (t *Tracker) Receive(from base.Process, data []byte) {
 	t.mu.Lock()
 	p, now := t.peer(from.Node), t.cfg.Host.Now()
 	if p.Run != from.Run {
-		p.Run, p.Received, p.echo, p.Gossip, p.pingAt, t.changed = from.Run, Support{}, 0, Gossip{}, 0, true
+		p.Run, p.Received, p.echo, p.Gossip, p.atOnce, t.changed = from.Run, Support{}, 0, Gossip{}, true, true
 	}
-	if t.stale = true; m.Pong {
+	if t.note(p); m.Pong {
 		t.onPong(p, &m, now)
 	} else {
 		t.onPing(from, p, &m, now)
@@ -238,12 +235,11 @@ func (t *Tracker) Receive(from base.Process, data []byte) {
 
 func (t *Tracker) onPing(from base.Process, p *peer, m *message, now time.Duration) {
 	t.changed = t.changed || m.Gossip.Fit != p.Gossip.Fit || m.Gossip.Draining != p.Gossip.Draining
-	if p.Gossip = m.Gossip; !p.Live {
-		p.pingAt = min(p.pingAt, now+pingEvery) // it may be back
-	}
+	p.Gossip = m.Gossip
+	t.heed(p, m)
 	hears := m.EchoRun == t.cfg.Self.Run && m.Echo != 0 && now-m.Echo < silence
 	// A promise to an earlier run is left to lapse: what that run served may not be past yet.
-	if clock, ok := t.cfg.Clock.Now(); ok && hears && m.Gossip.Fit && (p.Given == 0 || p.GivenTo == from.Run) {
+	if clock, ok := t.cfg.Clock.Now(); ok && hears && m.Gossip.Fit && m.Watching && (p.Given == 0 || p.GivenTo == from.Run) {
 		if p.Given == 0 {
 			t.lastEpoch++
 			p.Given, p.GivenTo, t.changed = t.lastEpoch, from.Run, true
@@ -263,11 +259,11 @@ func (t *Tracker) onPong(p *peer, m *message, now time.Duration) {
 		return
 	}
 	t.changed = t.changed || !p.Live || m.Support.Epoch != p.Received.Epoch
-	if p.echo == 0 {
-		p.pingAt = 0 // the first ping had nothing to echo, so earned nothing
+	if p.echo == 0 || p.Watched && m.Sent-p.echo > silence {
+		p.atOnce = true // that ping had nothing recent to echo, so earned nothing
 	}
 	p.Live, p.LastLive, p.answered, p.echo, p.Received = true, now, m.Echo, m.Sent, m.Support
-	p.deadAt = p.answered + t.interval(p) + silence
+	p.onAnswer()
 
 	// The lowest round trip is the link's own. It is renewed every few minutes, as routes change.
 	if p.samples++; p.samples == 1 || took < p.lowest {

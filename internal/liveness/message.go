@@ -46,7 +46,11 @@ type message struct {
 	Sent, Echo time.Duration
 	EchoRun    uint32
 	Support    Support // in a pong
-	Gossip     Gossip  // in a ping
+
+	// In a ping.
+	Gossip   Gossip
+	Watching bool          // the sender pings often, and wants support
+	Missing  []base.NodeID // the sender watches these, and they are late
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -58,6 +62,8 @@ func (m *message) Code(c *codec.Coder) {
 		codec.Uint(c, &m.Support.Until)
 		return
 	}
+	c.Bool(&m.Watching)
+	codec.Uints(c, &m.Missing)
 	m.Gossip.Code(c)
 }
 

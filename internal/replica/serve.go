@@ -250,6 +250,7 @@ func (l *leader) tendWaiters() {
 		if !s.cfg.Running(owner.Gateway) {
 			l.release(owner)
 		} else if s.now >= l.askAt {
+			s.cfg.Liveness.Doubt(owner.Gateway.Node)
 			s.cfg.Network.Send(owner.Gateway.Node, host.Live, host.CoordinatorPort, codec.Append(nil, &rpc.Question{About: owner, Range: l.Descriptor.ID}))
 		}
 	}

@@ -1,0 +1,184 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+)
+
+// A node watches its partners, and the next few nodes by id, so that one without ranges has watchers too. All others
+// are strangers, which it pings in a slow round. What happens between two rounds is told by whoever knows:
+//
+//	n1 watches n2, which is late   -->  n1 pings everyone: "n2 is missing"  -->  each pings n2, and judges for itself
+//	n2 has news of its own         -->  n2 pings everyone, for a while
+//
+// So no node counts as dead on another's word, and an idle one sends as much among 1,000 as among 25.
+const (
+	pingEvery    = 200 * time.Millisecond // to those that it watches
+	smallCluster = 10                     // in which all are watched
+	neighbours   = 2
+
+	// A round of the strangers takes this long for each node. It also brings them Gossip.Finished, and they keep
+	// outcomes until it does, so while that rises a round takes no more than finishedEvery.
+	roundPerNode, finishedEvery = 50 * time.Millisecond, 5 * time.Second
+	// A stranger in doubt need only be missed by the time that its leases have moved. Beyond 150 nodes a round in a
+	// hurry takes longer than that, to keep a node's pings near 250 a second.
+	pingInDoubt, hurriedPerNode = 600 * time.Millisecond, 4 * time.Millisecond
+	// lateAfter is how long a watched node's answer may take before everyone is told.
+	lateAfter = 400 * time.Millisecond
+	// strangersPerTick spreads a round of 1,000 over half a second.
+	strangersPerTick = 50
+)
+
+// schedule is what decides, for all peers, when they are pinged.
+type schedule struct {
+	nodes      []base.NodeID
+	members    []*peer // the others, from the next id on and round to the one before
+	said       Gossip
+	hurryUntil time.Duration
+	alarmAt    time.Duration // the earliest for the next
+	alarm      []base.NodeID // who was missing at the last
+}
+
+// pinging is the same for one peer.
+type pinging struct {
+	pingedAt time.Duration
+	askedAt  time.Duration  // of the first ping since its last answer, or zero
+	finished base.Timestamp // as last told to it
+
+	atOnce, doubted, calling bool // reasons for the next ping: any, a rumour of its death, and its own ping
+	unwarned                 bool // it has not been told of the last alarm
+	reported                 bool // it has been named as missing, and has not answered since
+}
+
+// Doubt has a stranger pinged soon. It is for whoever waits on one, since the link between two strangers can fail
+// without any watcher noticing.
+func (t *Tracker) Doubt(node base.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(node).doubted = true
+}
+
+func (t *Tracker) meet(nodes []base.NodeID) {
+	if slices.Equal(nodes, t.nodes) {
+		return
+	}
+	for _, p := range t.members {
+		if _, stays := slices.BinarySearch(nodes, p.node); !stays && p.askedAt == 0 {
+			p.askedAt = t.cfg.Host.Now() // it is pinged no more, and so ends as one that does not answer
+		}
+	}
+	t.nodes, t.members = nodes, t.members[:0]
+	self, _ := slices.BinarySearch(nodes, t.cfg.Self.Node)
+	for _, node := range slices.Concat(nodes[self:], nodes[:self]) {
+		if p := t.peer(node); node != t.cfg.Self.Node {
+			t.members = append(t.members, p)
+		}
+	}
+}
+
+// pingAll sends the pings that are due.
+func (t *Tracker) pingAll(gossip Gossip, now time.Duration) {
+	t.watch()
+	t.tellNews(gossip, now)
+	t.raiseAlarm(now)
+	strangers := 0
+	for _, p := range t.members {
+		if !p.atOnce && now < p.pingedAt+t.interval(p, now) || !p.Watched && strangers == strangersPerTick {
+			continue
+		}
+		m := &message{Sent: now, Echo: p.echo, EchoRun: p.Run, Gossip: gossip, Watching: p.Watched}
+		if p.unwarned {
+			m.Missing = t.alarm
+		}
+		if t.send(p.node, m); !p.Watched {
+			strangers++
+		}
+		p.pinging = pinging{pingedAt: now, askedAt: p.askedAt, finished: gossip.Finished, reported: p.reported}
+		if p.askedAt == 0 {
+			p.askedAt = now
+		}
+	}
+}
+
+func (t *Tracker) watch() {
+	wanted := neighbours
+	for _, p := range t.members {
+		neighbour := wanted > 0 && p.Live
+		if neighbour {
+			wanted--
+		}
+		if watched := neighbour || p.sharing > 0 || len(t.nodes) <= smallCluster; watched != p.Watched {
+			p.Watched = watched
+			t.note(p)
+		}
+	}
+}
+
+// tellNews hurries the round while this node's gossip changes. The directory needs two pings to notice a lost
+// batch and one more to ask for it, and any of them may be lost too.
+func (t *Tracker) tellNews(gossip Gossip, now time.Duration) {
+	sameLinks := slices.EqualFunc(gossip.Links, t.said.Links, func(a, b Link) bool { return a.Node == b.Node })
+	if !sameLinks || gossip.Fit != t.said.Fit || gossip.Draining != t.said.Draining || gossip.Roster != t.said.Roster || gossip.Published != t.said.Published {
+		t.hurryUntil = now + 5*t.hurriedRound()
+	}
+	t.said = gossip
+}
+
+// raiseAlarm tells everyone of the watched nodes that are late.
+func (t *Tracker) raiseAlarm(now time.Duration) {
+	if now < t.alarmAt {
+		return
+	}
+	var missing []base.NodeID
+	for _, p := range t.members {
+		if p.Watched && !p.reported && p.answered != 0 && p.askedAt != 0 && now-p.askedAt > lateAfter+p.RoundTrip {
+			p.reported, missing = true, append(missing, p.node)
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	t.alarm, t.alarmAt = missing, now+t.hurriedRound()
+	for _, p := range t.members {
+		p.unwarned, p.atOnce = true, p.atOnce || !p.Watched
+	}
+}
+
+// heed takes what a ping means for this node's own pings.
+func (t *Tracker) heed(from *peer, m *message) {
+	from.calling = from.calling || !from.Live // it may be back
+	for _, node := range m.Missing {
+		if p := t.peers[node]; p != nil {
+			p.doubted = true
+		}
+	}
+}
+
+func (t *Tracker) hurriedRound() time.Duration {
+	return max(pingInDoubt, time.Duration(len(t.nodes))*hurriedPerNode)
+}
+
+// interval returns how long after its last ping a peer is due the next.
+func (t *Tracker) interval(p *peer, now time.Duration) time.Duration {
+	round := max(pingInDoubt, time.Duration(len(t.nodes))*roundPerNode)
+	switch {
+	case p.Watched || p.calling:
+		return pingEvery
+	case p.Live && (p.doubted || p.askedAt != 0):
+		return pingInDoubt
+	case !p.Live || now < t.hurryUntil:
+		return t.hurriedRound()
+	case p.finished != t.said.Finished:
+		return min(round, max(finishedEvery, t.hurriedRound()))
+	}
+	return round
+}
+
+// onAnswer starts the wait for a peer's next answer, if a later ping is already on its way.
+func (p *peer) onAnswer() {
+	if p.askedAt, p.reported = 0, false; p.pingedAt > p.answered {
+		p.askedAt = p.pingedAt
+	}
+}
