@@ -108,6 +108,18 @@ func (m *Map) within(span base.Span) (entries []*Entry) {
 func (m *Map) Learn(e *Entry) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	// Nearly always the span is as before, and one search of the tree does.
+	switch old, replaced := m.byEnd.Set(e.Span.End, e); {
+	case !replaced:
+		m.byEnd.Delete(e.Span.End)
+	case old.ID != e.ID || old.Span.Start != e.Span.Start || !e.newerThan(old):
+		m.byEnd.Set(e.Span.End, old)
+	default:
+		if old.Term != e.Term {
+			m.news.Add(1)
+		}
+		return true
+	}
 	overlapped := m.within(e.Span)
 	for _, old := range overlapped {
 		if !e.newerThan(old) {

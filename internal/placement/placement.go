@@ -69,6 +69,16 @@ func (c *Cluster) Node(id base.NodeID) Node {
 // IDs returns every node, in order.
 func (c *Cluster) IDs() []base.NodeID { return slices.Sorted(maps.Keys(c.nodes)) }
 
+// SameSeats reports whether the same nodes are wanted in the same seats. If so, a range's targets differ only
+// where one of its own nodes has come or gone.
+func (c *Cluster) SameSeats(other *Cluster) bool {
+	return c == other || slices.EqualFunc(c.regions, other.regions, func(a, b []*Node) bool {
+		return slices.EqualFunc(a, b, func(a, b *Node) bool {
+			return a.ID == b.ID && a.Region == b.Region && a.Seat == b.Seat && a.Unwanted == b.Unwanted
+		})
+	})
+}
+
 // Targets returns the nodes on which a range belongs: one in each region, and with fewer regions than
 // Copies, more in each in turn.
 func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {

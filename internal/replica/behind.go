@@ -183,7 +183,7 @@ func (l *leader) tendBehind(f *follower, bound bool) (unfinished bool) {
 	case needed:
 		l.enqueue(f, catchup.Needed)
 	case !supports && f.from == 0:
-		return false // visitAll comes with its support
+		return false // a visit comes with its support
 	case f.from == 0 && !f.missing && f.silences == 0:
 		l.enqueue(f, catchup.Greeting)
 	default:

@@ -123,7 +123,7 @@ func (r *replica) onVoteRequest(m raftpb.Message) {
 		return
 	}
 	theirs, overtaken := position{m.LogTerm, m.Index}, m.Term <= r.term
-	if r.meetsFloor(theirs) {
+	if r.meetsFloor(theirs) && !r.raft.grant(&m) {
 		r.step(m)
 	}
 	if overtaken {
@@ -143,7 +143,7 @@ func (r *replica) onVoteRequest(m raftpb.Message) {
 func (r *replica) tendElection() {
 	s := r.shard
 	if r.bound() || !s.store.mayVote.Load() && r.served == 0 {
-		return // visitAll comes when either changes
+		return // a visit comes when either changes
 	}
 	if !s.past(r.served) || !s.store.mayVote.Load() {
 		r.visitIn(20 * time.Millisecond)

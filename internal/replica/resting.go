@@ -12,8 +12,8 @@ import (
 // Four replicas in five spend their lives adding the next entry to the end of their log. Through Raft that
 // takes four steps and two Readys over some thirty cache lines, all cold when there are 60,000 ranges. So a
 // follower that is bound to its leader, and whose log ends in that leader's term, rests: it takes such appends
-// by itself. So does a leader (replicate.go). For anything else the node is built again from the log, as after a
-// restart, which takes 20 µs.
+// by itself. So does a leader (replicate.go). It also grants votes, so that a failover wakes only the successor. For
+// anything else the node is built again from the log, as after a restart, which takes 20 to 55 µs.
 type group struct {
 	*raft.RawNode // nil while it rests
 	r             *replica
@@ -40,7 +40,7 @@ func (g *group) wake() {
 	}
 	r := g.r
 	g.RawNode = r.newRawNode()
-	if r.promise.to != r.id {
+	if r.promise.term == r.term && r.promise.to != r.id {
 		_ = g.RawNode.Step(r.commitNotice(g.commit))
 	}
 	r.touch()
@@ -49,12 +49,32 @@ func (g *group) wake() {
 // takeAppend takes an append that continues a resting follower's log, and reports whether it was one.
 func (g *group) takeAppend(m *message) bool {
 	r := g.r
-	if !g.resting() || m.Type != raftpb.MsgApp || m.Term != r.term || m.LogTerm != r.term || m.Index != r.log.LastIndex() {
+	if !g.resting() || m.Type != raftpb.MsgApp || m.Term != r.term || r.lastEntry() != (position{m.LogTerm, m.Index}) {
 		return false
 	}
 	commit := min(m.Commit, m.Index+uint64(len(m.Entries)))
 	r.store(m.Entries, commit, m.from())
 	g.commitTo(commit)
+	return true
+}
+
+// grant answers a request for a resting follower's vote, if the answer is plainly yes, and reports whether it has.
+// The caller has seen to it that the follower is free.
+func (g *group) grant(m *raftpb.Message) bool {
+	r := g.r
+	if !g.resting() || r.stall != nil || m.Term <= r.term || r.lastEntry().compare(position{m.LogTerm, m.Index}) > 0 {
+		return false
+	}
+	answer := raftpb.Message{Type: raftpb.MsgPreVoteResp, To: m.From, From: uint64(r.id), Term: m.Term}
+	if m.Type == raftpb.MsgPreVote {
+		r.sendRaft(&answer)
+		return true
+	}
+	hard := r.log.State()
+	hard.Term, hard.Vote = m.Term, m.From
+	r.log.SetState(hard)
+	r.term, answer.Type = m.Term, raftpb.MsgVoteResp
+	r.afterSync(unsynced{responses: []raftpb.Message{answer}})
 	return true
 }
 

@@ -151,10 +151,7 @@ func (s *shard) close() {
 
 func (s *shard) turn(events []event) {
 	view, cluster := s.cfg.Liveness.View(), s.cfg.Cluster()
-	changed := view.Changes != s.view.Changes || cluster != s.cluster
-	if s.view, s.cluster = view, cluster; changed {
-		s.visitAll()
-	}
+	s.takeNews(view, cluster)
 	s.takeSynced()
 	for i := range events {
 		if e := &events[i]; e.do != nil {
@@ -318,15 +315,6 @@ func (s *shard) sorted() []*replica {
 		list = append(list, s.replicas[id])
 	}
 	return list
-}
-
-// visitAll is the one walk over every replica. It happens when a node comes or goes.
-func (s *shard) visitAll() {
-	for _, r := range s.sorted() {
-		if r.lead != nil || r.releasing != nil || !r.bound() {
-			r.visitIn(0)
-		}
-	}
 }
 
 type timer struct {
