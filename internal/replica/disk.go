@@ -50,6 +50,7 @@ type stored struct {
 	collected int64 // State.Overwritten, as of the last collection
 	noted     int64 // ... and as of the last that was asked for
 	notedAt   time.Duration
+	passed    uint8 // times in a row that collecting was not worth it
 }
 
 func (d *disk) init(h host.Host) { d.unsynced, d.unflushed = h.NewSignal(), h.NewSignal() }
@@ -238,7 +239,7 @@ func (st *Store) trimLog() {
 // garbage is a range that will have versions to collect, once they are old enough.
 type garbage struct {
 	span     base.Span
-	versions int64
+	bytes    int64 // a guess at twenty times the garbage: collecting a range of that size pays
 	noted    time.Duration
 	done     func(collected bool)
 }
@@ -253,10 +254,12 @@ func (r *replica) noteGarbage() {
 	d := &s.store.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.garbage = append(d.garbage, garbage{r.Descriptor.Span, overwritten - r.collected, s.now, func(collected bool) {
+	d.garbage = append(d.garbage, garbage{r.Descriptor.Span, (overwritten - r.collected) << (10 + r.passed), s.now, func(collected bool) {
 		s.post(func() {
 			if collected {
-				r.collected = overwritten
+				r.collected, r.passed = overwritten, 0
+			} else { // its rows may be larger than was guessed, and would then never be worth it
+				r.noted, r.passed = 0, min(r.passed+1, 20)
 			}
 			if !r.gone {
 				r.noteGarbage()
@@ -289,7 +292,7 @@ func (st *Store) collectGarbage(ctx context.Context) {
 
 		size, err := st.cfg.Rows.Size(g.span)
 		assert.NoError(err, "measuring a range")
-		worthwhile := size < g.versions<<10 // reading the range is paid for by about a twentieth of it
+		worthwhile := size < g.bytes
 		horizon := now.Earliest.Add(-retention)
 		st.raiseHorizon(horizon)
 		for rest := g.span; worthwhile && !rest.Empty() && ctx.Err() == nil; {
@@ -297,6 +300,9 @@ func (st *Store) collectGarbage(ctx context.Context) {
 			rest, err = st.cfg.Rows.Collect(rest, horizon, 10_000)
 			assert.NoError(err, "collecting old versions")
 			host.Sleep(ctx, h, h.Now()-start) // at most half a core
+		}
+		if worthwhile && size > mergeableBytes {
+			st.compactIfEmptied(ctx, g.span)
 		}
 		g.done(worthwhile)
 	}

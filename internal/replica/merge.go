@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ import (
 const (
 	// maxBequest bounds the rows in a merge's entry, which travels with live traffic.
 	maxBequest = 1 << 20
+	// mergeableBytes is the most in its files for which a range is read, to see whether it has so few.
+	mergeableBytes = 2 * maxBequest
 	// A range is cold below this share of the load that would split it, so that the two never chase each other.
 	coldShare = 16
 	// courtFor is how long an agreement is good for, and how often a bequest is sent.
@@ -85,6 +88,19 @@ func (l *leader) within(bytes int64) bool {
 	return size <= bytes
 }
 
+// compactIfEmptied lets a range merge whose rows have been deleted and collected. Its files stay as large as they
+// were until they are compacted, which among cold ranges may be never.
+func (st *Store) compactIfEmptied(ctx context.Context, span base.Span) {
+	export := st.cfg.Rows.Export(span)
+	_, all, err := export.Next(maxBequest)
+	if export.Close(); err == nil && all {
+		err = st.cfg.Rows.Compact(ctx, span)
+	}
+	if ctx.Err() == nil {
+		assert.NoError(err, "compacting a range")
+	}
+}
+
 // bequest returns all that the range has. Its Rows are nil if they are too many.
 func (l *leader) bequest() *state.Bequest {
 	s := l.shard
@@ -130,7 +146,7 @@ func (l *leader) tendMerge() {
 		if l.courtAt = 0; left == nil || !left.Leased || !l.mayEnd() {
 			return
 		}
-		if l.within(2*maxBequest) && l.bequest().Rows != nil {
+		if l.within(mergeableBytes) && l.bequest().Rows != nil {
 			l.tell(courting, left.ID, left.Publisher.Node, nil)
 		} else {
 			l.warmAt = s.now

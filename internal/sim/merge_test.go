@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -201,6 +202,34 @@ func TestMergesKeepTheMark(t *testing.T) {
 		if served == 0 || c.reshapedSoFar().Merges == 0 {
 			c.fail("no merge was watched")
 		}
+		c.mustStartAt("")
+	})
+}
+
+// Its rows are large, so there are few versions for its size, and they take up their files after they are collected.
+func TestMergesTakeAwayARangeThatDeletesHaveEmptied(t *testing.T) {
+	tell(t, func(p *plan) { idle(p); merging(p); p.limits.Retention = 2 * second }, func(c *cluster) {
+		n := c.nodes[0]
+		writeAll := func(bytes int) {
+			c.must(func(ctx context.Context, _ []base.Key) error {
+				txn := n.DB().Begin(kv.Options{})
+				for i := range 600 {
+					var row []byte
+					for len(row) < bytes {
+						row = binary.BigEndian.AppendUint64(row, c.rand.Uint64())
+					}
+					txn.Put(base.Key(fmt.Sprint("t", i)), row)
+				}
+				return txn.Commit(ctx)
+			})
+		}
+		c.must(n.Cluster().Split, "t")
+		writeAll(4 << 10)
+		c.must(n.Unpin, "t")
+		c.pass(4 * second)
+		c.mustStartAt("", "t")
+		writeAll(0)
+		c.pass(10 * second)
 		c.mustStartAt("")
 	})
 }

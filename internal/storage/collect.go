@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -64,6 +65,12 @@ func (s *Store) Collect(span base.Span, horizon base.Timestamp, maxKeys int) (re
 		return span, err
 	}
 	return s.collect(span, horizon, maxKeys, size >= smallStore)
+}
+
+// Compact rewrites the files of a span, which gives back the space of what has been collected there.
+func (s *Store) Compact(ctx context.Context, span base.Span) error {
+	lower, upper := bounds(span)
+	return s.db.Compact(ctx, lower, upper, false)
 }
 
 func (s *Store) collect(span base.Span, horizon base.Timestamp, maxKeys int, skipBlocks bool) (base.Span, error) {
