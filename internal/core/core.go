@@ -122,13 +122,17 @@ func New(cfg Config) (*Core, error) {
 		Gossip: c.gossip, Heard: c.heard, Changed: c.survey,
 	})
 	c.detours = detour.New(detour.Config{
-		Self: cfg.Self, Host: cfg.Host, Direct: cfg.Network, View: c.liveness.View, Gossip: c.gossip, Heard: c.heard, Deliver: c.Receive,
+		Self: cfg.Self, Host: cfg.Host, Direct: cfg.Network, View: c.liveness.View, Gossip: c.gossip, Deliver: c.Receive,
+		Heard: func(from base.Process, g liveness.Gossip) {
+			c.liveness.Doubt(from.Node) // it has found their link cut, which this end may not have
+			c.heard(from, g)
+		},
 	})
 	c.directory = directory.New(directory.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Nodes: c.members,
 		Learned: func(e *directory.Entry) { c.replicas.Learned(e) },
 	})
-	c.router = route.New(route.Config{Host: cfg.Host, Network: c.detours, Directory: &c.directory.Map, Running: c.running, Nearby: c.nearby})
+	c.router = route.New(route.Config{Host: cfg.Host, Network: c.detours, Directory: &c.directory.Map, Running: c.running, Nearby: c.nearby, Unanswered: c.liveness.Doubt})
 	c.txns = txn.New(c.life, txn.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Gate: &c.gate, OrphanedAfter: cmp.Or(cfg.OrphanedAfter, time.Minute),
 	})

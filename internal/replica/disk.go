@@ -238,10 +238,10 @@ func (st *Store) trimLog() {
 
 // garbage is a range that will have versions to collect, once they are old enough.
 type garbage struct {
-	span     base.Span
-	bytes    int64 // a guess at twenty times the garbage: collecting a range of that size pays
-	noted    time.Duration
-	done     func(collected bool)
+	span  base.Span
+	bytes int64 // a guess at twenty times the garbage: collecting a range of that size pays
+	noted time.Duration
+	done  func(collected bool)
 }
 
 func (r *replica) noteGarbage() {

@@ -36,11 +36,12 @@ const (
 
 // Config is what a Router needs.
 type Config struct {
-	Host      host.Host
-	Network   host.Network
-	Directory *directory.Map
-	Running   func(base.Process) bool                 // whether it answers
-	Nearby    func(*directory.Descriptor) base.NodeID // a live replica in this region, or zero
+	Host       host.Host
+	Network    host.Network
+	Directory  *directory.Map
+	Running    func(base.Process) bool                 // whether it answers
+	Unanswered func(base.NodeID)                       // called when a leaseholder has left a request unanswered for long
+	Nearby     func(*directory.Descriptor) base.NodeID // a live replica in this region, or zero
 }
 
 // Router sends calls. It is safe for concurrent use.
@@ -223,6 +224,9 @@ func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left
 		}
 		if e, _ := r.cfg.Directory.Find(l.share.First()); now >= l.due || moved(l.entry, e, l.id != 0) {
 			again := leg{share: l.share, pause: l.pause, maybe: l.maybe || l.id != 0, unanswered: l.id != 0 && now >= l.due}
+			if again.unanswered {
+				r.cfg.Unanswered(l.entry.Publisher.Node)
+			}
 			r.forget(l)
 			l.done = true
 			r.dispatch(c, again, nil, now)

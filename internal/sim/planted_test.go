@@ -19,6 +19,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"acknowledgement before the sync", "NothingIsAck", "replica/unsynced.go", "s.unsynced[done].written <= synced", "s.unsynced[done].written <= synced+1<<40"},
 	{"unknown outcome reported as failure", "", "txn/commit.go", "err != nil && call.Undelivered()", "err != nil"},
 	{"vote while bound", "", "replica/election.go", "return p.epoch != 0 && p.term > r.released &&", "return false && p.term > r.released &&"},
+	{"a resting follower votes for a shorter log", "", "replica/resting.go", "|| r.lastEntry().compare(position{m.LogTerm, m.Index}) > 0 {", "{"},
 	{"an heir without support", "AGentleRestart", "liveness/message.go", "l.Node == node && l.Supports", "l.Node == node"},
 	{"a restart forgets promises", "", "replica/store.go", "lapse = now.Latest.Add(liveness.Period)", "lapse = now.Latest.Add(-liveness.Period)"},
 	{"reads do not raise the mark", "", "replica/serve.go", "if l.mark = max(l.mark, q.Time); q.Kind", "if q.Kind"},
