@@ -28,8 +28,8 @@ import (
 // served keeps its own, so that an upgrade can be undone.
 // A test in package house says when to raise them.
 const (
-	NewestFormat = 6
-	OldestFormat = 6
+	NewestFormat = 7
+	OldestFormat = 7
 )
 
 const identityFile = "identity.json"

@@ -151,6 +151,8 @@ type Op struct {
 	Wait   WaitPolicy
 	Key    base.Key
 	Change *row.Change
+	// OrLock makes a Change that finds no row lock its key, so that the caller can insert one.
+	OrLock bool
 	// After, if not nil, is given the row as a Change that writes, and is Done, leaves it, by the time that Commit succeeds. That
 	// takes no lock, but a trip after the commit; if that trip fails, Commit returns ErrAmbiguous.
 	After *[]byte

@@ -25,8 +25,8 @@ func (q Query) Bounds() base.Span {
 // Page is some of the answer to a Query. It may have no rows, and yet a Rest.
 type Page struct {
 	Rows   []Pair
-	Totals [][]row.Total // of several sets of rows; each has one for every tally
-	Rest   []base.Span   // what is still to be read
+	Groups []row.Group // the same group may come more than once
+	Rest   []base.Span // what is still to be read
 }
 
 // ScanBy is Txn.Scan for whoever has a Txn.Read.

@@ -21,6 +21,8 @@ func TestRangesFilterAndCountAsTheGatewayDoes(t *testing.T) {
 			"s IN (md5('1'), NULL) AND b < 5", "a IN (SELECT generate_series(1, 3000, 3)) AND n <> 0", "n = NULL"} {
 			for _, query := range []string{
 				"SELECT r::text FROM (SELECT " + tallies + " FROM %s WHERE " + where + ") r",
+				"SELECT md5(string_agg(r::text, '' ORDER BY b, f)) FROM (SELECT b, f, " + tallies + " FROM %s WHERE " + where + " GROUP BY b, f) r",
+				"SELECT md5(string_agg(r::text, '' ORDER BY a, at)) FROM (SELECT a, at, sum(n) FROM %s WHERE " + where + " GROUP BY a, at) r",
 				"SELECT md5(string_agg(r::text, '')) FROM (SELECT * FROM %s WHERE " + where + " ORDER BY a, b) r",
 				"SELECT md5(string_agg(r::text, '')) FROM (SELECT * FROM %s WHERE " + where + " ORDER BY a DESC, b DESC LIMIT 700) r",
 			} {
@@ -32,4 +34,5 @@ func TestRangesFilterAndCountAsTheGatewayDoes(t *testing.T) {
 		}
 	}
 	n.expect("EXPLAIN SELECT "+tallies+" FROM t WHERE n >= 100 AND NOT f", "Aggregate at the ranges")
+	n.expect("EXPLAIN SELECT b, f, "+tallies+" FROM t GROUP BY b, f", "Aggregate at the ranges")
 }

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"bytes"
 	"io"
 	"strings"
 
@@ -58,6 +59,13 @@ func (o *output) CopyDone()        { o.keep((&pgproto3.CopyDone{}).Encode(o.buf)
 
 func (o *output) CopyData(data []byte)    { o.keep((&pgproto3.CopyData{Data: data}).Encode(o.buf)) }
 func (o *output) DataRow(values [][]byte) { o.keep((&pgproto3.DataRow{Values: values}).Encode(o.buf)) }
+
+func (o *output) InsertDataRow(n int, values [][]byte) {
+	after := bytes.Clone(o.buf[n:])
+	o.Truncate(n)
+	o.DataRow(values)
+	o.buf = append(o.buf, after...)
+}
 
 func (o *output) CommandComplete(tag string) {
 	o.keep((&pgproto3.CommandComplete{CommandTag: []byte(tag)}).Encode(o.buf))

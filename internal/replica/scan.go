@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/replica/locks"
+	"regionfast/internal/row"
 	"regionfast/internal/rpc"
 )
 
@@ -34,8 +35,9 @@ type scans struct {
 
 // gathered is what a scan has read so far.
 type gathered struct {
-	reply rpc.Reply
-	bytes int
+	reply  rpc.Reply
+	groups row.Groups
+	bytes  int
 }
 
 func (c *scans) renew(now time.Duration) {
@@ -61,13 +63,14 @@ func (s *shard) scan(q *request, table *locks.Table) *rpc.Reply {
 	c.renew(s.now)
 	allowance, most := &c.queued, sliceRows
 	if q.gathered == nil {
-		allowance, most, q.gathered = &c.new, firstRows, &gathered{reply: rpc.Reply{Totals: q.Sieve.Totals()}}
+		allowance, most, q.gathered = &c.new, firstRows, new(gathered)
 	}
 	allowed, overdue := max(min(*allowance, most), 0), s.now-q.arrived > scanFor
 	if overdue {
 		allowed = max(allowed, firstRows)
 	}
 	left, full := q.readSlice(table, allowed)
+	q.gathered.reply.Groups = q.gathered.groups.List
 	if *allowance -= allowed - left; q.Empty() {
 		return &q.gathered.reply
 	}
@@ -90,7 +93,7 @@ func (q *request) readSlice(table *locks.Table, rows int) (left int, full bool) 
 	if q.Limit > 0 {
 		maxRows = min(maxRows, q.Limit)
 	}
-	if q.Sieve.Counts() {
+	if q.Sieve.Counts() && q.Limit == 0 {
 		maxBytes = totalsPageBytes
 	}
 	for ; rows > 0 && !full && !q.Empty(); rows -= seekRows {
@@ -100,10 +103,10 @@ func (q *request) readSlice(table *locks.Table, rows int) (left int, full bool) 
 		}
 		var rest base.Span
 		table.Scan(stretch.Span, q.Time, reverse, func(key base.Key, row []byte, written base.Timestamp) bool {
-			if q.Sieve.Sift(row, g.reply.Totals) {
+			if q.Sieve.Sift(string(key), row, &g.groups) {
 				g.reply.Rows, g.bytes = append(g.reply.Rows, rpc.Row{Key: key, Row: row, Written: written}), g.bytes+len(key)+len(row)
-				full = len(g.reply.Rows) >= maxRows || g.bytes >= maxBytes
 			}
+			full = len(g.reply.Rows) >= maxRows || g.bytes+g.groups.Bytes >= maxBytes
 			if rows -= 1 + len(row)/512; rows > 0 && !full {
 				return true
 			}

@@ -21,6 +21,8 @@ type Sieve struct {
 	Clauses [][]Condition
 	// If there are Tallies, a row that is not dropped is counted into them instead of being passed on.
 	Tallies []Tally
+	// Rows are counted together if they are stored alike in these.
+	Group Grouping
 }
 
 // Ordering says how the fields of a column compare.
@@ -114,9 +116,9 @@ func (c *Condition) outcome(row []byte) Outcomes {
 	}
 }
 
-// Sift reports whether a row is to be passed on. If it is counted instead, that is into totals, which
-// has one for each tally. The totals may come to point into the row. A nil sieve passes everything.
-func (s *Sieve) Sift(row []byte, totals []Total) (pass bool) {
+// Sift reports whether a row is to be passed on. If it is counted instead, the groups may come to point into it.
+// A nil sieve passes everything.
+func (s *Sieve) Sift(key string, row []byte, groups *Groups) (pass bool) {
 	if s == nil {
 		return true
 	}
@@ -135,18 +137,14 @@ func (s *Sieve) Sift(row []byte, totals []Total) (pass bool) {
 			return true
 		}
 	}
+	if len(s.Tallies) == 0 {
+		return true
+	}
+	totals := groups.of(s, key, row)
 	for i, tally := range s.Tallies {
 		totals[i].add(tally, row)
 	}
-	return len(s.Tallies) == 0
-}
-
-// Totals returns what Sift counts into, which is nil if it only filters.
-func (s *Sieve) Totals() []Total {
-	if !s.Counts() {
-		return nil
-	}
-	return make([]Total, len(s.Tallies))
+	return false
 }
 
 // Counts reports whether there is a sieve, and it has tallies.
@@ -193,6 +191,7 @@ func (s *Sieve) Code(c *codec.Coder) {
 		codec.Uint(c, &t.Column)
 		codec.Uint(c, &t.Order)
 	})
+	s.Group.Code(c)
 }
 
 // Code is the total's form in messages.

@@ -78,7 +78,7 @@ type Request struct {
 
 	Anchor base.Key   // Prepare: a key of the range that gets Whole
 	Whole  Part       // Prepare, at the anchor: an outline of all parts
-	Limit  int        // Scan: rows
+	Limit  int        // Scan: rows; with tallies, zero asks for a small reply
 	Sieve  *row.Sieve // Scan
 	Home   string
 }
@@ -141,7 +141,7 @@ type Reply struct {
 	// Rows has one for each Item of a Get or Lock, or the rows of a Scan.
 	Rows []Row
 
-	Totals    []row.Total  // Scan
+	Groups    []row.Group  // Scan
 	Rest      base.Span    // Scan: the bounds of what is still to be read
 	Committed bool         // Prepare, Inquire: the outcome is known already
 	Whole     Part         // Inquire, from the anchor
@@ -174,7 +174,7 @@ func (r *Reply) Code(c *codec.Coder) {
 			codec.Uint(c, &row.Written)
 			c.Bool(&row.Granted)
 		})
-		codec.Slice(c, &r.Totals, (*row.Total).Code)
+		codec.Slice(c, &r.Groups, (*row.Group).Code)
 		c.Span(&r.Rest)
 		c.Bool(&r.Committed)
 		r.Whole.Code(c)

@@ -63,7 +63,7 @@ func (s *Session) advisoryKey(args []types.Value) base.Key {
 
 // cannotRepeat is called before something that running the transaction again would do twice.
 func (s *Session) cannotRepeat() error {
-	if s.attempt.guessing {
+	if s.attempt.provisional() {
 		return kv.ErrWrongGuess
 	}
 	s.attempt.final = true

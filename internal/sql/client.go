@@ -71,6 +71,8 @@ type Client interface {
 	// Buffered returns how many bytes wait to be sent, and Truncate drops those after the first n.
 	Buffered() int
 	Truncate(n int)
+	// InsertDataRow is DataRow, but goes after the first n bytes, which end a message.
+	InsertDataRow(n int, values [][]byte)
 	// Flush sends what is buffered. An error means that the connection is lost.
 	Flush() error
 	// CopyIn sends CopyInResponse, flushes, and returns the data that follows. The reader ends with

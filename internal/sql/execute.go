@@ -124,8 +124,8 @@ type execution struct {
 	rows  int64
 	runs  int
 	// The state to start over from.
-	mark, flushes, deferred int
-	key                     string
+	mark, flushes, deferred, late int
+	key                           string
 }
 
 // runPlan runs a plan as a statement, and returns its count of rows. The sink may be nil.
@@ -135,7 +135,7 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	}
 	t := &s.txn
 	s.run.Params = params
-	s.execution = execution{plan: plan, input: input, to: to, mark: s.client.Buffered(), flushes: s.out.flushes, deferred: len(t.deferred), key: t.key}
+	s.execution = execution{plan: plan, input: input, to: to, mark: s.client.Buffered(), flushes: s.out.flushes, deferred: len(t.deferred), late: len(s.attempt.late), key: t.key}
 	defer func() { s.execution = execution{} }()
 	if stored(plan) {
 		err = s.Txn().Statement(s.env.Context, s.bound.runOnce)
@@ -145,6 +145,7 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	if err != nil {
 		if plan.Writes != "" {
 			s.client.Truncate(s.execution.mark)
+			s.attempt.late = s.attempt.late[:s.execution.late]
 		}
 		return 0, s.unlessStale(plan, err)
 	}
@@ -177,7 +178,7 @@ func (s *Session) runOnce() error {
 	}
 	if e.runs++; e.runs > 1 {
 		s.client.Truncate(e.mark)
-		e.rows, t.deferred = 0, t.deferred[:e.deferred]
+		e.rows, t.deferred, s.attempt.late = 0, t.deferred[:e.deferred], s.attempt.late[:e.late]
 		t.key = e.key // if this statement set it, that write has been undone
 	}
 	s.splits = nil
@@ -192,6 +193,9 @@ func (s *Session) emit() error {
 	s.out.row = s.out.row[:0]
 	for _, c := range e.plan.Columns {
 		s.out.row = append(s.out.row, s.run.Value(c.Slot))
+	}
+	if s.run.Late.Row != nil {
+		return s.leaveGap(s.out.row)
 	}
 	before := s.client.Buffered()
 	if kept := e.to.take(s, s.out.row); kept > 0 || e.plan.Writes != "" { // it may yet start over, so nothing can be sent

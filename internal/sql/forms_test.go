@@ -72,7 +72,11 @@ func TestOtherPeoplesTransfersCommitInOneRoundWithNoLock(t *testing.T) {
 		"a guard with an exception":  `UPDATE accounts SET balance = balance - @amount WHERE id = @a AND (house OR balance >= @amount)`,
 		"a CHECK with a credit line": `UPDATE cards SET balance = balance - @amount WHERE id = 'a'; UPDATE cards SET balance = balance + @amount WHERE id = 'b'`,
 		"a CHECK with an exception":  `UPDATE books SET balance = balance - 5 WHERE (tenant, id) = (1, 1); UPDATE books SET balance = balance + 5 WHERE tenant = 1 AND id = 2`,
-		"the credit side of totals":  `UPDATE totals SET credits = credits + 5 WHERE id = 2`,
+		"the new balances": `BEGIN; UPDATE accounts SET balance = balance - @amount WHERE id = @a RETURNING balance;
+			UPDATE accounts SET balance = balance + @amount WHERE id = @b RETURNING *;` + record + `; COMMIT`,
+		"an upsert of a total":      legs + `INSERT INTO books VALUES (1, 1, 5) ON CONFLICT (tenant, id) DO UPDATE SET balance = books.balance + excluded.balance`,
+		"a counter":                 `INSERT INTO cards AS c VALUES ('a', @amount) ON CONFLICT (id) DO UPDATE SET balance = c.balance + excluded.balance RETURNING balance`,
+		"the credit side of totals": `UPDATE totals SET credits = credits + 5 WHERE id = 2`,
 	} {
 		for way, requests := range map[string]func(string) []Request{"literals": asLiterals, "parameters": asParameters} {
 			c, db := open(t, otherLedger)

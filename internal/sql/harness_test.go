@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -51,6 +52,16 @@ func (r *recorder) DataRow(values [][]byte) {
 		}
 	}
 	r.add(strings.Join(texts, "|"))
+}
+
+func (r *recorder) InsertDataRow(n int, values [][]byte) {
+	after := slices.Clone(r.lines)
+	r.Truncate(n)
+	after = after[len(r.lines):]
+	r.DataRow(values)
+	for _, line := range after {
+		r.add(line)
+	}
 }
 
 func (r *recorder) Error(err *sqlerr.Error) {

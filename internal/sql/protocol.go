@@ -346,9 +346,9 @@ const (
 // stream sends what has been buffered, if that is much. After that the transaction cannot be run again.
 func (s *Session) stream() error {
 	switch buffered := s.client.Buffered(); {
-	case buffered < streamBytes, s.attempt.guessing && buffered < holdBytes:
+	case buffered < streamBytes, s.attempt.provisional() && buffered < holdBytes:
 		return nil
-	case s.attempt.guessing:
+	case s.attempt.provisional():
 		return errTooMuchToHold
 	}
 	s.attempt.final, s.out.lastComplete = true, -1

@@ -46,7 +46,7 @@ func TestCommutingUpdatesAgreeWithPlainOnes(t *testing.T) {
 		guard := d.pick("", "", " AND "+d.pick(column(), sum(column()))+d.pick(" >= ", " < ", " = ", " <> ")+d.pick("0", "5", "1.5", "NULL"),
 			" AND "+d.pick("tag = 'a'", "tag <> 'a'", "tag IS NULL", "late IS NULL", "late IS NOT NULL", "flag", "NOT flag", "id % 2 = 0"))
 		key := d.pick("id = 1", "id = 2", "id = 3", "id = 4", "id = 9", "id IN (1, 4, 1)")
-		returning := d.pick("", " RETURNING id")
+		returning := d.pick("", []string{" RETURNING id", " RETURNING " + c, " RETURNING *, 1"}[round%3])
 		sql := "UPDATE t SET " + set + " WHERE " + key + guard + returning
 		want := plain.ask("UPDATE t SET " + set + " WHERE (" + key + " OR false)" + guard + returning)
 		var got string
@@ -63,8 +63,49 @@ func TestCommutingUpdatesAgreeWithPlainOnes(t *testing.T) {
 			t.Fatalf("%s\nwhole: %s\nsteps: %s\nplain: %s", sql, whole.ask("TABLE t"), stepwise.ask("TABLE t"), rows)
 		}
 	}
-	if withoutLock < 150 {
+	if withoutLock < 120 {
 		t.Errorf("only %d updates commuted", withoutLock)
+	}
+}
+
+// The same for upserts, and for several statements whose answers are completed after their commit.
+func TestCommutingUpsertsAgreeWithPlainOnes(t *testing.T) {
+	const schema = "CREATE TABLE t (id int PRIMARY KEY, n smallint CHECK (n >= 0), m numeric(5,2), tag text, at timestamptz DEFAULT '2030-01-01')"
+	whole, db := open(t, schema)
+	stepwise, _ := open(t, schema)
+	plain, _ := open(t, schema)
+	d := dice{rand.New(rand.NewPCG(5, 5))}
+	values := func() string {
+		return fmt.Sprintf("(%s, %s, %s)", d.pick("1", "2", "3"), d.pick("1", "2", "5", "9000", "0", "1", "NULL"), d.pick("0.5", "1.005", "400"))
+	}
+	withoutLock := 0
+	for range 120 {
+		upsert := " ON CONFLICT (id) DO UPDATE SET " + d.pick("n = t.n + excluded.n", "n = t.n - excluded.n, tag = excluded.m", "m = excluded.m + t.m, n = t.n + 1") +
+			" WHERE " + d.pick("true", "true", "t.n >= excluded.n", "excluded.m < 2", "t.tag IS NULL", "t.n > t.m") + " @" + d.pick("", " RETURNING id", " RETURNING n, xmax", " RETURNING *")
+		for range 10 {
+			var statements []string
+			for range 1 + d.IntN(3) {
+				statements = append(statements, d.pick("INSERT INTO t VALUES "+values()+d.pick("", "", ", "+values())+upsert, "INSERT INTO t VALUES "+values()+upsert,
+					"UPDATE t SET n = n - 3 WHERE id = 1 @ RETURNING n, at", d.pick("DELETE FROM t WHERE id = 1", "SELECT n FROM t WHERE id = 2", "SET LOCAL TimeZone = 'Asia/Tokyo'")))
+			}
+			sql := "BEGIN;" + strings.Join(statements, ";") + "; COMMIT"
+			reference, sql := strings.ReplaceAll(sql, "@", "AND (t.n % 2 IS NULL OR true)"), strings.ReplaceAll(sql, "@", "")
+			var got string
+			if cost(db, func() { got = whole.ask(sql) }).Locks == 0 && strings.Contains(got, "INSERT 0 1") {
+				withoutLock++
+			}
+			inSteps := stepwise.ask(strings.TrimSuffix(sql, "; COMMIT"))
+			if stepwise.Status() == 'T' {
+				inSteps += "; " + stepwise.ask("COMMIT")
+			}
+			const state = "ROLLBACK; TABLE t"
+			if want := plain.ask(reference) + plain.ask(state); got+whole.ask(state) != want || inSteps+stepwise.ask(state) != want {
+				t.Fatalf("%s\nwhole: %s\nsteps: %s\nplain: %s", sql, got, inSteps, want)
+			}
+		}
+	}
+	if withoutLock < 30 {
+		t.Errorf("only %d upserts commuted", withoutLock)
 	}
 }
 

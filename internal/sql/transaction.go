@@ -240,6 +240,9 @@ func (s *Session) commit() error {
 			err = t.kv.Commit(s.env.Context)
 		}
 	}
+	if err == nil && len(s.attempt.late) > 0 {
+		err = s.fillGaps()
+	}
 	if err != nil {
 		s.rollback()
 		return err

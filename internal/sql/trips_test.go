@@ -28,6 +28,10 @@ func TestTripsAndRowsScanned(t *testing.T) {
 		{"SELECT (SELECT count(*) FROM transfers t WHERE t.amount < a.balance + a.id) FROM accounts a", 3, 500},
 		{"SELECT count(*), min(transfer::text) FROM entries WHERE amount > 28", 1, 100},
 		{"SELECT count(*), avg(amount), max(amount) FROM entries WHERE amount IN (1, 2) OR amount > 28", 1, 0},
+		{"SELECT account, sum(amount) FROM entries GROUP BY account HAVING sum(amount) > 0", 1, 0},
+		{"SELECT payee, payer, count(*), max(amount) FROM transfers WHERE amount > 9 GROUP BY 1, 2", 1, 0},
+		{"SELECT transfer FROM entries WHERE account = 7 GROUP BY transfer", 1, 0},
+		{"SELECT id, balance, count(*) FROM accounts GROUP BY id", 1, 100},
 		{"SELECT * FROM entries WHERE account IN (1, 25, 50) ORDER BY account DESC", 1, 90},
 		{"SELECT * FROM transfers t JOIN entries e ON e.account = t.payee WHERE t.payer = 3", 2, 94},
 		{"SELECT * FROM transfers WHERE (payer, id) IN ((2, md5('1')::uuid), (3, md5('2')::uuid))", 1, 0},
@@ -65,7 +69,8 @@ func TestExplainSaysWhyAnUpdateDoesNotCommute(t *testing.T) {
 		"SET tag = tag + 1 WHERE id = 1":                                           `index "by_tag" names "tag"`,
 		"SET balance = balance - 1 WHERE id = 1 AND balance > floor":               "Commutes: yes, while",
 		"SET balance = balance - 1 WHERE id = 1 AND balance % 2 = 0":               "WHERE clause does more",
-		"SET balance = balance - 1 WHERE id = 1 RETURNING balance":                 "RETURNING reads the row",
+		"SET balance = balance - 1 WHERE id = 1 RETURNING balance":                 "arrives whole",
+		"SET balance = balance - 1 WHERE id = 1 RETURNING balance + 1":             "RETURNING reads the row",
 		"SET balance = balance + (SELECT min(balance) FROM accounts) WHERE id = 1": "also reads the table",
 	} {
 		if got := c.ask("EXPLAIN UPDATE accounts " + sql); !strings.Contains(got, want) {

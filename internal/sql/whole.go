@@ -29,11 +29,13 @@ type shape struct {
 // attempt is one run of a whole transaction. The zero attempt stands for a transaction that is not whole.
 type attempt struct {
 	shape
-	guessing bool
-	mark     int       // of the client's buffer, where the answers begin
-	final    bool      // something has been sent or done that cannot be taken back
-	deadline time.Time // of a lone statement, whose timeout covers all attempts
-	undo     []func()
+	guessing  bool
+	mark      int       // of the client's buffer, where the answers begin
+	final     bool      // something has been sent or done that cannot be taken back
+	deadline  time.Time // of a lone statement, whose timeout covers all attempts
+	undo      []func()
+	late      []lateRow
+	impatient bool // an earlier attempt failed with late rows
 	// ended is the last transaction, and retry is that if the next is to take its place: see kv.Options.Retry.
 	ended, retry base.TxnID
 
@@ -159,8 +161,8 @@ func (s *Session) runWhole(steps []step, found shape) error {
 		}
 		conflict := errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrDeadlock)
 		closed, planned := errors.Is(err, catalog.ErrClosed), s.pin.Snapshot()
-		again := !settled(err) && (a.guessing || closed || conflict && tries < maxAttempts)
-		if !again && !a.guessing {
+		again := !settled(err) && (a.provisional() || closed || conflict && tries < maxAttempts)
+		if !again && !a.provisional() {
 			return err
 		}
 
@@ -171,7 +173,8 @@ func (s *Session) runWhole(steps []step, found shape) error {
 		for _, undo := range slices.Backward(a.undo) {
 			undo()
 		}
-		a.undo, s.out.lastComplete = a.undo[:0], -1
+		a.impatient = a.impatient || !a.guessing && !closed && (!conflict || tries >= maxAttempts-1)
+		a.undo, a.late, s.out.lastComplete = a.undo[:0], nil, -1
 		s.txn, s.settings, s.unnamed = txn, settings, unnamed
 		s.pin.Reset(s.engine.catalog)
 		if !again {

@@ -148,7 +148,7 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		case p.granted:
 			t.setChange(op, e, p.change)
 			answered[op] = true
-		case p.row != nil && !p.change.Suits(p.row):
+		case p.row != nil && !p.change.Suits(p.row), p.row == nil && op.OrLock:
 			unsuited = append(unsuited, e)
 		case !e.agrees(p.row):
 			return nil, t.disagreement()

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"regionfast/internal/base"
@@ -155,7 +156,11 @@ func (t *Txn) readTotals(ctx context.Context, q kv.Query) (page kv.Page, err err
 	}
 	var pieces []piece
 	q.Limit, q.Reverse = 0, false
-	err = t.ask(ctx, q, t.reach(q, totalsFan, maxFan), func(share rpc.Part, reply *rpc.Reply) {
+	asked := t.reach(q, totalsFan, maxFan)
+	if t.manyGroups && q.Sieve.Group.Any() { // so whole pages, from as many ranges as for rows
+		q.Limit, asked = math.MaxInt32, t.reach(q, firstFan, firstFan)
+	}
+	err = t.ask(ctx, q, asked, func(share rpc.Part, reply *rpc.Reply) {
 		if pieces = append(pieces, piece{share.Bounds(), reply}); !reply.Rest.Empty() {
 			pieces[len(pieces)-1].End = reply.Rest.Start
 		}
@@ -170,7 +175,8 @@ func (t *Txn) readTotals(ctx context.Context, q kv.Query) (page kv.Page, err err
 			continue // it was asked twice, and must count once
 		}
 		page.Rest = append(page.Rest, base.Span{Start: done, End: p.Start}.Clip(q.Spans)...)
-		page.Rows, page.Totals, done = appendPairs(page.Rows, p.reply.Rows), append(page.Totals, p.reply.Totals), p.End
+		page.Rows, page.Groups, done = appendPairs(page.Rows, p.reply.Rows), append(page.Groups, p.reply.Groups...), p.End
+		t.manyGroups = t.manyGroups || len(p.reply.Groups) > 1 && !p.reply.Rest.Empty()
 		t.noteRead(p.Clip(q.Spans))
 	}
 	page.Rest = append(page.Rest, base.Span{Start: done, End: base.MaxKey}.Clip(q.Spans)...)

@@ -33,11 +33,12 @@ type Txn struct {
 	owner           base.TxnID // zero until it locks or commits
 	admitted, ended bool
 
-	snapshot base.Timestamp
-	newest   base.Timestamp // of the rows read under locks
-	stale    bool           // the snapshot is old enough for a follower to answer
-	reads    []read         // at the snapshot
-	fan      int            // how many ranges the next Scan asks at once
+	snapshot   base.Timestamp
+	newest     base.Timestamp // of the rows read under locks
+	stale      bool           // the snapshot is old enough for a follower to answer
+	reads      []read         // at the snapshot
+	fan        int            // how many ranges the next Scan asks at once
+	manyGroups bool           // a range has had more than fit in a small reply
 
 	entries btree.Map[base.Key, *entry]
 	undo    []undo

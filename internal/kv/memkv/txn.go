@@ -240,7 +240,7 @@ func (t *txn) answerAtRange(ctx context.Context, op *kv.Op) error {
 	}
 	if op.Kind != kv.Get {
 		mode := shared
-		if op.Kind != kv.Change {
+		if op.Kind != kv.Change || op.OrLock && t.db.read(op.Key, t.db.now).row == nil {
 			mode = exclusive
 			t.db.stats.Locks++
 		}
@@ -305,10 +305,7 @@ func (t *txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	if q.Limit == 0 || q.Limit > pageRows {
 		q.Limit = pageRows
 	}
-	totals := q.Sieve.Totals()
-	if totals != nil {
-		page.Totals = append(page.Totals, totals)
-	}
+	var groups row.Groups
 	for page.Rest = slices.Clone(q.Spans); len(page.Rest) > 0 && len(page.Rows) < q.Limit; {
 		i := 0
 		if q.Reverse {
@@ -320,8 +317,9 @@ func (t *txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 		} else if page.Rest[i].Empty() {
 			page.Rest = slices.Delete(page.Rest, i, i+1)
 		}
-		page.Rows = append(page.Rows, slices.DeleteFunc(rows, func(p kv.Pair) bool { return !q.Sieve.Sift(p.Row, totals) })...)
+		page.Rows = append(page.Rows, slices.DeleteFunc(rows, func(p kv.Pair) bool { return !q.Sieve.Sift(string(p.Key), p.Row, &groups) })...)
 	}
+	page.Groups = groups.List
 	t.db.stats.Scanned += len(page.Rows)
 	return page, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionfast/internal/lab/client"
@@ -46,6 +47,8 @@ type LedgerOptions struct {
 	Backup       bool // during every second step; and at the end restore, and check again
 	BackupDirect bool // the nodes write and read the files themselves
 
+	SQL []string // one of these runs during every second step
+
 	ProfileDir string
 }
 
@@ -67,6 +70,8 @@ func (o LedgerOptions) Validate() error {
 		return errors.New("--await-loss takes one rate, and goes with neither --find-peak nor --lose")
 	case o.Run > 0 && o.Drop:
 		return errors.New("--drop starts the ledger afresh, so it goes with --run 0")
+	case o.SQL != nil && (len(o.Rates) < 2 || o.FindPeak || o.Backup):
+		return errors.New("--sql runs during every second step, so give a rate twice, and no --backup")
 	case o.Backup && (len(o.Rates) < 2 || o.FindPeak):
 		return errors.New("--backup runs during every second step, so give a rate twice: --rate 1000,1000")
 	}
@@ -96,11 +101,13 @@ type Step struct {
 	Achieved float64 `json:"achieved"`
 	Held     bool    `json:"held"` // nothing failed, p99 is within bounds and the backlog does not grow
 	ledger.Summary
-	Clients client.Stats `json:"clients"` // warm-up and drain included
-	Cost    Cost         `json:"cost"`
-	GivenUp bool         `json:"given_up,omitempty"` // before its time was over
-	Backups int          `json:"backups,omitempty"`
-	Outage  *Outage      `json:"outage,omitempty"`
+	Clients    client.Stats `json:"clients"` // warm-up and drain included
+	Cost       Cost         `json:"cost"`
+	GivenUp    bool         `json:"given_up,omitempty"` // before its time was over
+	Backups    int          `json:"backups,omitempty"`
+	SQL        string       `json:"sql,omitempty"`
+	SQLSeconds []float64    `json:"sql_seconds,omitempty"` // each time that it ran
+	Outage     *Outage      `json:"outage,omitempty"`
 }
 
 // Cost is what the machines spent in a step. What is not known is zero.
@@ -312,7 +319,7 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 			}
 		})
 	}
-	var lossErr, backupErr error
+	var lossErr, backupErr, sqlErr error
 	if r.Backup && len(r.report.Steps)%2 == 1 {
 		side.Go(func() { backupErr = r.keepBackingUp(sideCtx, from+length, step) })
 	}
@@ -320,7 +327,19 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 		step.Outage = &Outage{How: r.LoseHow}
 		side.Go(func() { lossErr = r.causeOutage(sideCtx, step.Outage, from) })
 	}
-	for to = from; to < from+length && ctx.Err() == nil; {
+	var running atomic.Bool // a statement is, which the step outlasts
+	if n := len(r.report.Steps); r.SQL != nil && n%2 == 1 {
+		step.SQL = r.SQL[n/2%len(r.SQL)]
+		running.Store(true)
+		side.Go(func() {
+			sqlErr = r.keepAsking(sideCtx, from+r.Duration, step)
+			running.Store(false)
+		})
+	}
+	for to = from; (to < from+length || running.Load()) && ctx.Err() == nil; {
+		if to == from+length {
+			length += time.Second
+		}
 		r.Progress(stage, int64((to - from).Seconds()), int64(length.Seconds()))
 		to = min(to+time.Second, from+length)
 		_ = sleep(ctx, to-r.bank.Now()) // the loop's condition sees to it
@@ -334,7 +353,7 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 	}
 	step.Cost = stopMeter()
 	side.Wait()
-	return from, to, errors.Join(context.Cause(ctx), lossErr, backupErr)
+	return from, to, errors.Join(context.Cause(ctx), lossErr, backupErr, sqlErr)
 }
 
 // meter starts to measure costs, and returns the function that ends it. Only part 0 asks the nodes.

@@ -75,6 +75,9 @@ func millis(h waits.Histogram, percentile float64) float64 {
 func (s Step) line() string {
 	text := fmt.Sprintf("%7.0f/s offered, %7.0f achieved in %3.0f s; p50 %7.1f ms, p99 %7.1f ms; %6.2f ms CPU each; ",
 		s.Offered, s.Achieved, s.Seconds, millis(s.All, 50), millis(s.All, 99), s.Cost.MillisPerTransfer)
+	if s.SQLSeconds != nil {
+		text += fmt.Sprintf("%.30q %d times, in %.2f to %.2f s; ", s.SQL, len(s.SQLSeconds), slices.Min(s.SQLSeconds), slices.Max(s.SQLSeconds))
+	}
 	if s.Backups > 0 {
 		text += "backing up; "
 	}

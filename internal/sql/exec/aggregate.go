@@ -18,8 +18,8 @@ type Aggregate struct {
 	// even if there are no rows.
 	Set    Slot
 	Totals []types.Value
-	// Tallies has one for each call if there is one group, Input is a Scan, and the ranges can do the work.
-	Tallies []row.Tally
+	// Counting has a tally for each call, and no clauses, if Input is a Scan and the ranges can do the work.
+	Counting *row.Sieve
 }
 
 // AggregateCall is a call of an aggregate or a window function.
@@ -134,31 +134,37 @@ func (a *Aggregate) Run(c *Context, emit func() error) error {
 			return err
 		}
 	}
-	run := a.Input.Run
-	if scan, ok := a.Input.(*Scan); ok && a.Tallies != nil {
-		run = func(c *Context, emit func() error) error {
-			return scan.run(c, a.Tallies, func(totals []row.Total) (err error) {
-				for i := 0; i < len(a.Calls) && err == nil; i++ {
-					err = a.Calls[i].merge(c, states[i], &totals[i])
-				}
-				return err
-			}, emit)
-		}
-	}
-	err := run(c, func() (err error) {
+	// current returns the states of the group that the row in the slots is in.
+	current := func() (_ []accumulation, err error) {
 		group := 0
 		if len(a.Keys) > 0 {
 			var added bool
 			if _, err = groups.encode(c, a.Keys); err != nil {
-				return err
+				return nil, err
 			}
 			if group, added, err = groups.add(c); added && err == nil {
 				err = open()
 			}
 		}
+		return states[group*len(a.Calls):], err
+	}
+	run := a.Input.Run
+	if scan, ok := a.Input.(*Scan); ok && a.Counting != nil {
+		run = func(c *Context, emit func() error) error {
+			return scan.run(c, a.Counting, func(totals []row.Total) error {
+				own, err := current()
+				for i := 0; i < len(a.Calls) && err == nil; i++ {
+					err = a.Calls[i].merge(c, own[i], &totals[i])
+				}
+				return err
+			}, emit)
+		}
+	}
+	err := run(c, func() error {
+		own, err := current()
 		for i := 0; i < len(a.Calls) && err == nil; i++ {
 			var size int
-			size, err = a.Calls[i].add(c, states[group*len(a.Calls)+i])
+			size, err = a.Calls[i].add(c, own[i])
 			kept += size
 		}
 		return err

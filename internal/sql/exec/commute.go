@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
@@ -25,6 +26,7 @@ type Commute struct {
 	Sets      []int   // the columns that are simply set
 	Checks    []Check // those that name a column of Sets, and nothing that needs the row
 	Returning bool    // something reads the key, Sets or what is pinned from Target.Row
+	Late      bool    // RETURNING has other columns too, so the session must be Patient
 }
 
 // Sum is a column with terms, perhaps none, that do not depend on the row.
@@ -162,6 +164,20 @@ func (p *pendingChange) sum(c *Context, s *Sum, delta number) (number, bool) {
 		p.limit(s.Column, delta, term.Type)
 	}
 	return delta, true
+}
+
+// op returns the operation for one row: a Change if one can be built, and otherwise a Lock.
+func (m *Commute) op(c *Context, u *Update, key base.Key, pinned []byte) kv.Op {
+	op := kv.Op{Kind: kv.Lock, Key: key}
+	if m.Late && !c.Session.Patient() {
+		return op
+	}
+	if op.Change = m.change(c, u, key, pinned); op.Change != nil {
+		if op.Kind = kv.Change; m.Late {
+			op.After = new([]byte)
+		}
+	}
+	return op
 }
 
 // change returns the Change for one row, or nil if the values at hand do not allow one. Pinned is

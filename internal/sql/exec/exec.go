@@ -55,6 +55,7 @@ type Plan struct {
 	Command       string   // "SELECT", "INSERT", "UPDATE" or "DELETE"; Root emits once for each row counted
 	Columns       []Output // of the result
 	ReturnsRows   bool
+	Late          *Late
 	Params        []*types.Type
 	Slots, Caches int
 	Uses          []*catalog.Table // the definitions that it relies on
@@ -86,6 +87,8 @@ type Session interface {
 	// has written, since the other would not see it.
 	Aside() kv.Txn
 	Guessing() bool // see kv.Options.Guess
+	// Patient reports whether a row that the statement emits can be completed after the commit: see Late.
+	Patient() bool
 	Use(tables []*catalog.Table) error
 	// NewRowID returns a key for a row of a table with no primary key.
 	NewRowID() string
@@ -125,6 +128,8 @@ type Context struct {
 	Params  []types.Value
 	// Contacted says that a range has answered, and so has checked that the plan's catalog is not stale.
 	Contacted bool
+	// Late is set while a row is emitted whose Plan.Late columns are still to come.
+	Late LateRow
 
 	slots    []types.Value
 	caches   []any         // of subqueries, CTEs and virtual tables

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -24,6 +25,20 @@ type OnConflict struct {
 	Set                []*Expr // for each column; nil leaves it alone
 	Where              *Expr
 	Updated            Slot // is 0 for a row that was inserted, and 1 for one that was updated
+
+	// Update is DO UPDATE as an update of its own. If it has a Commute, the only arbiter is the primary key.
+	Update *Update
+	// newness is above zero while more than about a quarter of the rows have been new. To take a new row for an
+	// old one costs two trips more than a lock does.
+	newness atomic.Int32
+}
+
+func (on *OnConflict) noteRow(isNew bool) {
+	if n := on.newness.Load(); isNew {
+		on.newness.Store(min(n+3, 16))
+	} else if n > -16 {
+		on.newness.Store(n - 1)
+	}
 }
 
 // Parts implements Node.
@@ -62,8 +77,10 @@ func (n *Insert) propose(c *Context) error {
 type proposals struct {
 	buffer
 	ops      []kv.Op
-	arbiters []*Index // of each op
-	ends     []int    // of each row's ops
+	arbiters []*Index      // of each op
+	ends     []int         // of each row's ops
+	returns  []types.Value // Target.Row for each row, as its Commute left it
+	named    map[base.Key]bool
 }
 
 func (n *Insert) upsert(c *Context, emit func() error) error {
@@ -90,8 +107,10 @@ func (n *Insert) upsert(c *Context, emit func() error) error {
 			}
 		}
 		p.ends = append(p.ends, len(p.ops))
-		if err := p.add(c, t.Row); err != nil || p.rows < batchRows {
+		if err := p.add(c, t.Row); err != nil {
 			return err
+		} else if n.commute(c, &p); p.rows < batchRows {
+			return nil
 		}
 		return n.decide(c, &p, emit)
 	})
@@ -99,6 +118,23 @@ func (n *Insert) upsert(c *Context, emit func() error) error {
 		return err
 	}
 	return n.decide(c, &p, emit)
+}
+
+// commute makes the last proposal's lock into a Change, if it can be one.
+func (n *Insert) commute(c *Context, p *proposals) {
+	on := n.Conflict
+	if on.Update == nil || on.Update.Commute == nil {
+		return
+	} else if p.named == nil {
+		p.named = map[base.Key]bool{}
+	}
+	op := &p.ops[len(p.ops)-1]
+	if !p.named[op.Key] && !c.writes.touched(op.Key) && on.newness.Load() <= 0 {
+		copy(c.slots[on.Excluded[0]:], n.Target.values(c))
+		*op = on.Update.Commute.op(c, on.Update, op.Key, on.Update.Commute.Pinned.recall(op.Key))
+		op.OrLock = true
+	}
+	p.named[op.Key], p.returns = true, append(p.returns, n.Target.values(c)...)
 }
 
 // decide finds the conflicts of the proposed rows, and then inserts, updates or skips each.
@@ -113,6 +149,18 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 	}
 	start := 0
 	for i, end := range p.ends {
+		if p.returns != nil {
+			op := &p.ops[i]
+			done := op.Kind == kv.Change && op.Done
+			if n.Conflict.noteRow(!done && op.Row == nil); done {
+				copy(t.values(c), p.returns[i*len(t.Row):])
+				c.slots[n.Conflict.Updated], start = types.NewInt(1), end
+				if err := c.emitChanged(op, emit); err != nil {
+					return err
+				}
+				continue
+			}
+		}
 		p.load(c, t.Row, i)
 		conflict := -1
 		for j := start; j < end && conflict < 0; j++ {
@@ -141,7 +189,7 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 		}
 	}
 	p.free(c)
-	p.ops, p.arbiters, p.ends = p.ops[:0], p.arbiters[:0], p.ends[:0]
+	p.ops, p.arbiters, p.ends, p.returns, p.named = p.ops[:0], p.arbiters[:0], p.ends[:0], nil, nil
 	return nil
 }
 
@@ -172,15 +220,36 @@ func (n *Insert) update(c *Context, arbiter base.Key, holder kv.Op) (bool, error
 			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
 	}
 	copy(c.slots[on.Excluded[0]:], t.values(c))
-	if err := t.Table.Decode(holder.Key, holder.Row, on.Existing, c.slots); err != nil {
-		return false, err
-	}
-	if ok, err := on.Where.Holds(c); !ok || err != nil {
-		return false, err
-	}
 	old := oldRow{holder.Key, c.slots[on.Existing[0]:][:len(on.Existing)]}
-	if err := t.compute(c, old, on.Set); err != nil {
+	misled := false // then the Change was declined for a reason that says nothing of the statement
+	if m := on.Update.Commute; m != nil && m.Pinned != nil {
+		m.Pinned.learn(holder.Key, holder.Row)
+		misled = holder.Kind == kv.Change && m.Pinned.misled(holder.Change, holder.Row)
+	}
+	if !misled {
+		if ok, err := on.evaluate(c, t, holder, old); !ok || err != nil {
+			return false, err
+		} else if holder.Kind == kv.Lock {
+			return true, t.write(c, old)
+		}
+	}
+	locks := []kv.Op{{Kind: kv.Lock, Key: holder.Key}}
+	if err := c.do(locks); err != nil {
+		return false, err
+	} else if locks[0].Row == nil {
+		return false, kv.ErrConflict
+	} else if ok, err := on.evaluate(c, t, locks[0], old); !ok || err != nil {
 		return false, err
 	}
 	return true, t.write(c, old)
+}
+
+// evaluate computes the updated row, and reports whether there is to be one.
+func (on *OnConflict) evaluate(c *Context, t *Target, holder kv.Op, old oldRow) (bool, error) {
+	if err := t.Table.Decode(holder.Key, holder.Row, on.Existing, c.slots); err != nil {
+		return false, err
+	} else if ok, err := on.Where.Holds(c); !ok || err != nil {
+		return false, err
+	}
+	return true, t.compute(c, old, on.Set)
 }

@@ -42,6 +42,9 @@ const (
 
 // recall returns what a row's pinned fields probably are, or nil.
 func (p *Pinned) recall(key base.Key) []byte {
+	if p == nil {
+		return nil
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if m, ok := p.seen[key]; ok && !m.changing {

@@ -163,8 +163,9 @@ func (s *Scan) expand(c *Context, r *KeyRange, done int, prefix []byte, spans []
 // Run implements Node.
 func (s *Scan) Run(c *Context, emit func() error) error { return s.run(c, nil, nil, emit) }
 
-// run is Run, except that the ranges may count rows into tallies, for merge, instead of sending them.
-func (s *Scan) run(c *Context, tallies []row.Tally, merge func([]row.Total) error, emit func() error) error {
+// run is Run, except that the ranges may count rows instead of sending them. Merge is given their totals, with what the
+// group has in common in the slots.
+func (s *Scan) run(c *Context, counting *row.Sieve, merge func([]row.Total) error, emit func() error) error {
 	spans, err := s.spans(c, nil)
 	if err != nil {
 		return err
@@ -182,7 +183,7 @@ func (s *Scan) run(c *Context, tallies []row.Tally, merge func([]row.Total) erro
 	} else if f != nil {
 		return f.visit(spans, s.Reverse, visit)
 	}
-	q := kv.Query{Spans: spans, Sieve: s.sieve(c, tallies)}
+	q := kv.Query{Spans: spans, Sieve: s.sieve(c, counting)}
 	if s.Wanted != nil && !q.Sieve.Counts() {
 		v, err := s.Wanted.Eval(c)
 		if n := v.Int(); err == nil && n > 0 && n < batchRows {
@@ -244,8 +245,13 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 			return err
 		}
 		c.Contacted = true
-		for _, totals := range page.Totals {
-			if err := merge(totals); err != nil {
+		for _, group := range page.Groups {
+			if q.Sieve.Group.Any() {
+				err = s.Table.Decode(base.Key(group.Key), group.Row, s.Slots, c.slots)
+			}
+			if err != nil {
+				return err
+			} else if err := merge(group.Totals); err != nil {
 				return err
 			}
 		}

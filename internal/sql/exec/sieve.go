@@ -20,11 +20,14 @@ type Condition struct {
 const maxConditions = 32
 
 // sieve returns what the ranges are to do, or nil. They can count only if they can apply every clause.
-func (s *Scan) sieve(c *Context, tallies []row.Tally) *row.Sieve {
-	if s.Clauses == nil && tallies == nil {
-		return nil
+func (s *Scan) sieve(c *Context, counting *row.Sieve) *row.Sieve {
+	if s.Clauses == nil {
+		return counting
 	}
-	sieve := &row.Sieve{Tallies: tallies}
+	sieve := new(row.Sieve)
+	if counting != nil {
+		*sieve = *counting
+	}
 	for _, clause := range s.Clauses {
 		if conditions, ok := evalClause(c, clause); ok {
 			sieve.Clauses = append(sieve.Clauses, conditions)

@@ -5,7 +5,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/row"
 	"regionfast/internal/sql/types"
 )
 
@@ -155,13 +154,7 @@ func (u *Update) aim(c *Context, b *directBatch) error {
 		op := kv.Op{Kind: kv.Lock, Key: span.Start}
 		// A row that is named twice must be updated only once, so the second time only reads it.
 		if m := u.Commute; m != nil && (len(m.Adds) > 0 || c.Session.Guessing()) && !b.repeats(op.Key) {
-			var pinned []byte
-			if m.Pinned != nil {
-				pinned = m.Pinned.recall(op.Key)
-			}
-			if op.Change = m.change(c, u, op.Key, pinned); op.Change != nil {
-				op.Kind = kv.Change
-			}
+			op = m.op(c, u, op.Key, m.Pinned.recall(op.Key))
 		}
 		b.ops, b.inputs = append(b.ops, op), append(b.inputs, b.rows)
 		if u.Commute != nil && u.Commute.Returning {
@@ -193,11 +186,11 @@ func (u *Update) fire(c *Context, b *directBatch, emit func() error) error {
 		var err error
 		if op := &b.ops[i]; op.Kind != kv.Change || !op.Done {
 			err = u.finish(c, op, emit)
-		} else if err = c.stage(op.Key, nil, changed); err == nil {
+		} else {
 			if u.Commute.Returning {
 				copy(u.Target.values(c), b.returns[i*len(u.Target.Row):])
 			}
-			err = emit()
+			err = c.emitChanged(op, emit)
 		}
 		if err != nil {
 			return err
@@ -219,7 +212,7 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 	}
 	if m := u.Commute; m != nil && m.Pinned != nil {
 		if pinned := m.Pinned.learn(op.Key, op.Row); op.Kind == kv.Change && m.Pinned.misled(op.Change, op.Row) {
-			return u.again(c, op.Key, m.change(c, u, op.Key, pinned), emit)
+			return u.again(c, m.op(c, u, op.Key, pinned), emit)
 		}
 	}
 	if ok, err := u.Scan.load(c, op.Key, op.Row); !ok {
@@ -231,27 +224,21 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 	if err := u.Target.compute(c, u.old(c), u.Set); err != nil {
 		return err
 	}
-	return u.again(c, op.Key, nil, emit)
+	return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key}, emit)
 }
 
-// again goes to a row once more: with another change, or if that is nil with a lock.
-func (u *Update) again(c *Context, key base.Key, change *row.Change, emit func() error) error {
-	ops := []kv.Op{{Kind: kv.Lock, Key: key, Change: change}}
-	if change != nil {
-		ops[0].Kind = kv.Change
-	}
+// again goes to a row once more, with another change or a lock.
+func (u *Update) again(c *Context, next kv.Op, emit func() error) error {
+	ops := []kv.Op{next}
 	if err := c.do(ops); err != nil {
 		return err
 	}
 	switch op := &ops[0]; {
-	case change == nil:
+	case op.Kind == kv.Lock:
 	case op.Done:
-		if err := c.stage(key, nil, changed); err != nil {
-			return err
-		}
-		return emit()
-	case op.Row != nil && u.Commute.Pinned.misled(change, op.Row):
-		return u.again(c, key, nil, emit)
+		return c.emitChanged(op, emit)
+	case op.Row != nil && u.Commute.Pinned.misled(op.Change, op.Row):
+		return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key}, emit)
 	}
 	return u.finish(c, &ops[0], emit)
 }

@@ -24,6 +24,22 @@ type commuter struct {
 
 // commute returns the commuting form of an update, or why it has none. Above are the slots read by RETURNING.
 func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
+	if m, _ := commuteAtOnce(u, above); m != nil {
+		return m, ""
+	}
+	m, why := commuteAtOnce(u, slotSet{})
+	if m == nil {
+		return nil, why
+	} else if m.Adds == nil {
+		return nil, whyReturning
+	}
+	m.Late = true // if withdrawCommutes finds that it can be
+	return m, ""
+}
+
+const whyReturning = "RETURNING reads the row, and not just to send its columns to the client"
+
+func commuteAtOnce(u *exec.Update, above slotSet) (*exec.Commute, string) {
 	plain, why := commutePinning(u, above, nil)
 	if plain != nil {
 		return plain, ""
@@ -73,7 +89,7 @@ func commutePinning(u *exec.Update, above slotSet, pinned *exec.Pinned) (*exec.C
 		}
 	}
 	if above.meets(m.unseen.minus(m.set)) {
-		return nil, "RETURNING reads the row"
+		return nil, whyReturning
 	}
 	m.Returning = above.meets(m.key.union(m.set))
 	m.ReadsKey = m.ReadsKey || above.union(reads(u.Set...)).union(reads(u.Scan.Filter)).meets(m.key)
@@ -301,5 +317,38 @@ func (b *builder) withdrawCommutes() {
 		}) {
 			u.Commute, u.WhyNot = nil, "the statement also reads the table"
 		}
+		if u.Commute != nil && u.Commute.Late && !b.returnsLate(u) {
+			u.Commute, u.WhyNot = nil, whyReturning
+		}
+	}
+}
+
+// returnsLate reports whether an update's columns go straight to the client, and if so notes which they are.
+func (b *builder) returnsLate(u *exec.Update) bool {
+	root := b.plan.Root
+	if with, ok := root.(*exec.With); ok {
+		root = with.Body
+	}
+	if project, ok := root.(*exec.Project); ok && !reads(project.Exprs...).meets(setOf(u.Target.Row...)) {
+		root = project.Input
+	}
+	if insert, ok := root.(*exec.Insert); root != node(u) && (!ok || insert.Conflict == nil || insert.Conflict.Update != u) {
+		return false
+	}
+	b.plan.Late = &exec.Late{Table: u.Target.Table}
+	for _, output := range b.plan.Columns {
+		b.plan.Late.Columns = append(b.plan.Late.Columns, slices.Index(u.Target.Row, output.Slot))
+	}
+	return true
+}
+
+// commuteUpsert gives ON CONFLICT DO UPDATE a commuting form, if it is an addition to a row found by its primary key.
+func commuteUpsert(n *exec.Insert, above slotSet) {
+	on, u := n.Conflict, n.Conflict.Update
+	if u.WhyNot = "its conflict is not on the primary key alone"; len(on.Arbiters) != 1 || on.Arbiters[0] != n.Target.Primary {
+		return
+	}
+	if u.Commute, u.WhyNot = commute(u, above); u.Commute != nil && u.Commute.Adds == nil {
+		u.Commute, u.WhyNot = nil, "it adds nothing"
 	}
 }

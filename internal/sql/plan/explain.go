@@ -55,7 +55,7 @@ func describe(n node) (title string, details []string) {
 		title = map[bool]string{false: "Hash", true: "Nested Loop"}[n.Again] + [...]string{"", " Left", " Full", " Semi", " Anti"}[n.Kind] + " Join"
 		condition("Join Filter", n.On)
 	case *exec.Aggregate:
-		if title = "Aggregate"; n.Tallies != nil {
+		if title = "Aggregate"; n.Counting != nil {
 			title += " at the ranges"
 		}
 	case *exec.Prefetch:
@@ -66,16 +66,11 @@ func describe(n node) (title string, details []string) {
 	case *exec.Filter:
 		title = "Filter: " + show(n.Condition)
 	case *exec.Update:
-		title, details = "Update on "+n.Target.Table.Name, []string{"Commutes: no, because " + n.WhyNot}
-		if n.Commute != nil && n.Commute.Adds == nil {
-			details[0] = "Commutes: in a transaction that arrives whole"
-		} else if n.Commute != nil && n.Commute.Pinned != nil {
-			details[0] = "Commutes: yes, while the other columns that it reads stay as this node last saw them"
-		} else if n.Commute != nil {
-			details[0] = "Commutes: yes"
-		}
+		title, details = "Update on "+n.Target.Table.Name, []string{"Commutes: " + commutes(n)}
 	case *exec.Insert:
-		title = "Insert on " + n.Target.Table.Name
+		if title = "Insert on " + n.Target.Table.Name; n.Conflict != nil && n.Conflict.Update != nil {
+			details = []string{"DO UPDATE Commutes: " + commutes(n.Conflict.Update)}
+		}
 	case *exec.Merge:
 		title = "Merge on " + n.Target.Table.Name
 	case *exec.Delete:
@@ -148,4 +143,16 @@ func show(e *expr) string {
 	name := map[exec.Op]string{exec.Not: "NOT", exec.IsTrue: "IS TRUE", exec.Case: "CASE", exec.Coalesce: "COALESCE", exec.Greatest: "GREATEST",
 		exec.Least: "LEAST", exec.Let: "WITH", exec.Any: "ANY", exec.Element: "ELEMENT", exec.Slice: "SLICE", exec.Replace: "REPLACE", exec.Query: "SUBQUERY"}[e.Op]
 	return name + "(" + strings.Join(args, ", ") + ")"
+}
+
+func commutes(u *exec.Update) string {
+	switch m := u.Commute; {
+	case m == nil:
+		return "no, because " + u.WhyNot
+	case m.Adds == nil || m.Late:
+		return "in a transaction that arrives whole"
+	case m.Pinned != nil:
+		return "yes, while the other columns that it reads stay as this node last saw them"
+	}
+	return "yes"
 }

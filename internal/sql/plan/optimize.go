@@ -108,7 +108,9 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 	case *exec.Merge:
 		n.Input = b.optimized(n.Input, ownReads(n.Parts()))
 	case *exec.Insert:
-		n.Input = b.optimized(n.Input, ownReads(n.Parts()))
+		if n.Input = b.optimized(n.Input, ownReads(n.Parts())); n.Conflict != nil && n.Conflict.Update != nil {
+			commuteUpsert(n, d.need)
+		}
 	case *exec.Recursive:
 		n.Seed.Node, n.Step.Node = b.optimized(n.Seed.Node, setOf(n.Seed.Slots...)), b.optimized(n.Step.Node, setOf(n.Step.Slots...))
 	case *exec.With:
@@ -313,7 +315,7 @@ func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
 	if a.Input = input; ordered {
 		a.Input = &exec.Limit{Input: input, Count: below.wanted}
 	}
-	a.Carry, a.Tallies = makes(input).within(d.need.union(reads(above...))).list(), tallies(a)
+	a.Carry, a.Counting = makes(input).within(d.need.union(reads(above...))).list(), counting(a)
 	return filtered(a, above)
 }
 

@@ -90,11 +90,57 @@ func condition(scan *exec.Scan, e *expr) (c exec.Condition) {
 
 var folds = map[string]row.Fold{"count": row.Count, "sum": row.Sum, "avg": row.Sum, "min": row.Least, "max": row.Greatest}
 
-// tallies returns a tally for each call of an aggregate, if the ranges can work them all out.
-func tallies(a *exec.Aggregate) (all []row.Tally) {
+// counting returns what the ranges are to do of an aggregate, if they can do it all.
+func counting(a *exec.Aggregate) *row.Sieve {
 	scan, ok := a.Input.(*exec.Scan)
-	if !ok || a.Keys != nil || scan.Point || len(scan.Clauses) != len(conjuncts(scan.Filter)) {
+	if !ok || a.Set != 0 || scan.Point || len(scan.Clauses) != len(conjuncts(scan.Filter)) {
 		return nil
+	}
+	sieve := &row.Sieve{Tallies: tallies(a, scan)}
+	if sieve.Group, ok = grouping(a, scan); !ok || sieve.Tallies == nil {
+		return nil
+	}
+	return sieve
+}
+
+// grouping is for keys that are plain columns, and that do not name a single row.
+func grouping(a *exec.Aggregate, scan *exec.Scan) (g row.Grouping, _ bool) {
+	table, grouped := scan.Table, reads(a.Keys...)
+	if a.Keys == nil {
+		return g, true
+	} else if scan.Index != table.Primary || slices.ContainsFunc(a.Keys, func(e *expr) bool { return bare(e).Op != exec.Column }) {
+		return g, false
+	}
+	for i, c := range table.Columns {
+		if scan.Slots[i] != 0 && grouped.has(scan.Slots[i]) && !c.InKey() {
+			if g.Columns = append(g.Columns, c.ID); c.Missing != nil {
+				g.Columns = append(g.Columns, c.NullMarker())
+			}
+		}
+	}
+	slices.Sort(g.Columns)
+	named, legible := 0, true // legible: a range can tell where each column so far ends
+	var key []row.KeyColumn
+	for _, part := range table.Primary.Keys {
+		i := table.Ordinal(part.Column)
+		shape, known := table.Columns[i].Type.KeyShape()
+		column := row.KeyColumn{Shape: shape, Grouped: scan.Slots[i] != 0 && grouped.has(scan.Slots[i])}
+		if key, legible = append(key, column), legible && known; !column.Grouped {
+			continue
+		}
+		if named++; table.Columns[i].InKey() && !legible {
+			return g, false
+		} else if table.Columns[i].InKey() {
+			g.Prefix, g.Key = len(table.Primary.Prefix()), key
+		}
+	}
+	return g, named == 0 || named < len(table.Primary.Keys)
+}
+
+// tallies returns one for each call, or nil.
+func tallies(a *exec.Aggregate, scan *exec.Scan) (all []row.Tally) {
+	if a.Calls == nil {
+		return []row.Tally{{Fold: row.CountRows}} // only the groups are wanted
 	}
 	for _, call := range a.Calls {
 		fold, ok := folds[call.Func.Name]

@@ -219,6 +219,8 @@ func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *
 	if clause.WhereClause != nil {
 		on.Where = b.site(in, "WHERE").condition(clause.WhereClause, "WHERE")
 	}
+	on.Update = &exec.Update{Target: t, Set: on.Set, Source: exec.Source{Scan: &exec.Scan{Table: t.Table, Slots: on.Existing, Filter: on.Where}}}
+	b.updates = append(b.updates, on.Update)
 	return on
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"strings"
 
+	"regionfast/internal/row"
 	"regionfast/internal/sql/types/decimal"
 	"regionfast/internal/sql/types/jsontext"
 )
@@ -63,6 +64,17 @@ func (t *Type) KeyIsExact() bool {
 		return t.Elem.KeyIsExact()
 	}
 	return t.Kind == KindInt || t.Kind == KindString
+}
+
+// KeyShape says how a range can find the end of a key of this type, ascending and not NULL, if it can.
+func (t *Type) KeyShape() (_ row.Shape, ok bool) {
+	switch {
+	case t == UUID:
+		return row.UUIDKey, true
+	case t.Kind == KindInt:
+		return row.IntegerKey, true
+	}
+	return row.StringKey, t.Kind == KindString || t.Kind == KindPadded
 }
 
 // AppendKey appends bytes that sort as v does, never begin with 0xff, and are a prefix of no other value's.

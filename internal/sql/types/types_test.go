@@ -88,6 +88,9 @@ func checkForms(t *testing.T, typ *Type, v Value) {
 		if check("a key", typ.KeyIsExact(), back, err); rest != "\x00\xff" || key < lowest || key >= end {
 			t.Errorf("%s %.80q has the key %.80q, which leaves %.80q", typ, text, key, rest)
 		}
+		if shape, ok := typ.KeyShape(); ok && !order.Descending && shape.Size(key+"\x00\x01 and more than a uuid") != len(key) {
+			t.Errorf("a range cannot tell where the key of %s %.80q ends", typ, text)
+		}
 	}
 }
 

@@ -1,0 +1,55 @@
+package sql
+
+import (
+	"fmt"
+	"slices"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/types"
+)
+
+// UPDATE ... RETURNING balance need not lock its row, if nobody sees the answer before the commit. The addition commutes
+// as any other, the commit finds out what it made of the row (see kv.Op.After), and only then is that part of the answer
+// written. An attempt that fails with such a gap in its answers runs again, with locks.
+
+// lateRow is a row of a result, some of whose columns are not yet known.
+type lateRow struct {
+	exec.LateRow
+	at      int // in the client's buffer
+	plan    *exec.Plan
+	formats []int16
+	values  []types.Value
+	env     types.Env // a later statement may change how values are shown
+}
+
+// Patient implements exec.Session.
+func (s *Session) Patient() bool {
+	_, toClient := s.execution.to.(*dataRows)
+	return toClient && s.attempt.whole && s.attempt.guess && !s.attempt.final && !s.attempt.impatient
+}
+
+// provisional reports whether the answers so far are wrong unless the transaction commits.
+func (a *attempt) provisional() bool { return a.guessing || len(a.late) > 0 }
+
+// leaveGap takes the row that the running statement emits.
+func (s *Session) leaveGap(row []types.Value) error {
+	e := &s.execution
+	s.attempt.late = append(s.attempt.late, lateRow{s.run.Late, s.client.Buffered(), e.plan, slices.Clone(e.to.(*dataRows).formats), slices.Clone(row), s.env})
+	return s.run.Grow(exec.SizeOf(row) + 256)
+}
+
+// fillGaps follows the commit.
+func (s *Session) fillGaps() error {
+	defer func(env types.Env) { s.env = env }(s.env)
+	before := s.client.Buffered()
+	for _, r := range s.attempt.late {
+		if err := r.plan.Late.Fill(r.LateRow, r.values); err != nil {
+			return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
+		}
+		s.env = r.env
+		s.client.InsertDataRow(r.at+s.client.Buffered()-before, s.encode(r.plan.Columns, r.formats, r.values))
+	}
+	s.attempt.late = nil
+	return nil
+}
