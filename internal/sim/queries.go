@@ -74,8 +74,8 @@ func totalling(spans []base.Span, least int64) statement {
 			for _, p := range page.Rows {
 				tally.Add(p.Row)
 			}
-			for _, totals := range page.Totals {
-				tally.Count, tally.Sum = tally.Count+totals[0].Count, tally.Sum+totals[0].Small
+			for _, g := range page.Groups {
+				tally.Count, tally.Sum = tally.Count+g.Totals[0].Count, tally.Sum+g.Totals[0].Small
 			}
 			rest = page.Rest
 		}

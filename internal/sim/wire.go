@@ -207,18 +207,20 @@ func (c *cluster) checkWire(order *history.Order) error {
 		if q.Flags&rpc.Reverse != 0 {
 			slices.Reverse(got)
 		}
-		totals := q.Sieve.Totals()
+		var groups row.Groups
 		for _, stretch := range q.Stretches {
 			for _, p := range order.Rows(stretch.Span, place) {
-				if !s.reply.Rest.Contains(p.Key) && q.Sieve.Sift(p.Row, totals) {
+				if !s.reply.Rest.Contains(p.Key) && q.Sieve.Sift(string(p.Key), p.Row, &groups) {
 					want = append(want, p)
 				}
 			}
 		}
 		if !history.SameRows(got, want) {
 			return errors.New(wrong(q.Bounds(), history.ShowAll(got), history.ShowAll(want)))
-		} else if !slices.EqualFunc(s.reply.Totals, totals, func(a, b row.Total) bool { return a.Count == b.Count && a.Small == b.Small }) {
-			return errors.New(wrong(q.Bounds(), fmt.Sprint(s.reply.Totals), fmt.Sprint(totals)))
+		} else if !slices.EqualFunc(s.reply.Groups, groups.List, func(a, b row.Group) bool {
+			return slices.EqualFunc(a.Totals, b.Totals, func(a, b row.Total) bool { return a.Count == b.Count && a.Small == b.Small })
+		}) {
+			return errors.New(wrong(q.Bounds(), fmt.Sprint(s.reply.Groups), fmt.Sprint(groups.List)))
 		}
 	}
 	return nil
