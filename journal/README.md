@@ -29,6 +29,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Reading a transaction whole off the wire](wire-protocol.md)
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
 - [PostgreSQL as the oracle for whole statements](sql-oracle.md)
+- [Functions and triggers, over a transaction that has one version of each row](routines.md)
 - [Revoking a privilege from a cache that has no lease](privileges.md)
 
 ## Testing and measuring

@@ -6,6 +6,10 @@
 \dv
 \dT
 \df
+\dD audit.*
+\dd
+\sf holders
+\d leg
 \d accounts
 \d+ entries
 \d totals
@@ -18,3 +22,5 @@ SELECT * FROM entries ORDER BY id;
 SELECT * FROM totals ORDER BY account;
 INSERT INTO accounts (name) VALUES ('new') RETURNING id > 2 AS fresh;
 INSERT INTO entries (account, amount) VALUES (1, 1) RETURNING id > 2 AS fresh;
+CALL charge(7);
+SELECT * FROM richest(), holders(ARRAY[(2, 1)]::leg[]), audit.fees, (SELECT count(*) FROM audit.notes) n;

@@ -16,7 +16,6 @@ import (
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
-	"regionfast/internal/sql/types"
 )
 
 // A build gives the old rows their entries, once every writer keeps the index up. It neither locks a row nor relies on
@@ -69,14 +68,17 @@ func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *cat
 	ctx, cancel := context.WithCancelCause(s.env.Context)
 	defer cancel(nil)
 	b := &build{engine: s.engine, table: table, index: index}
-	worker := func() *backfiller {
-		env := &types.Env{Context: ctx, Zone: s.env.Zone, Names: scope}
-		return &backfiller{b, exec.NewIndexer(p, exec.Context{Env: env, Budget: &s.engine.budget}), ctx}
+	work := func(do func(*backfiller) error) error {
+		twin := s.twin(ctx) // for the functions that the index calls
+		defer twin.rollback()
+		return do(&backfiller{b, exec.NewIndexer(p, *twin.newContext()), ctx})
 	}
 	parts, size := b.divide()
 	if err := b.Refresh(ctx, 0); err != nil {
 		return err
-	} else if err := stubbornly(ctx, func() error { return worker().split(parts, min(int(size/bytesPerPiece), maxPieces)) }); err != nil {
+	} else if err := stubbornly(ctx, func() error {
+		return work(func(w *backfiller) error { return w.split(parts, min(int(size/bytesPerPiece), maxPieces)) })
+	}); err != nil {
 		return err
 	}
 	var workers sync.WaitGroup
@@ -89,7 +91,7 @@ func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *cat
 					cancel(nil)
 				}
 			}()
-			if err := worker().run(); err != nil {
+			if err := work((*backfiller).run); err != nil {
 				cancel(err)
 			}
 		})

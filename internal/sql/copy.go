@@ -74,8 +74,8 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	}
 	at.copied.next = 0
 	reader, table := copyio.NewReader(at.copied, options, names), p.Uses[0]
-	// A row may refer to one of the same table that comes much later.
-	together := slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent == table.ID })
+	// A row may refer to one of the same table that comes much later, and triggers must see one statement.
+	together := p.Calls || slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent == table.ID })
 	start := s.Txn().Savepoint()
 	for more := true; more; {
 		var values []types.Value

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
@@ -137,8 +138,13 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	s.run.Params = params
 	s.execution = execution{plan: plan, input: input, to: to, mark: s.client.Buffered(), flushes: s.out.flushes, deferred: len(t.deferred), late: len(s.attempt.late), key: t.key}
 	defer func() { s.execution = execution{} }()
-	if stored(plan) {
+	if plan.Stored() {
 		err = s.Txn().Statement(s.env.Context, s.bound.runOnce)
+	} else if plan.Calls { // each statement inside is one of the transaction's
+		point := s.savepoint("")
+		if err = s.runOnce(); errors.Is(err, kv.ErrConflict) { // it may be run again
+			s.returnTo(point)
+		}
 	} else {
 		err = s.runOnce()
 	}
@@ -159,15 +165,19 @@ func (s *Session) beginQuery(plan *exec.Plan) error {
 		return err
 	}
 	if s.txn.queried = true; plan.Writes != "" {
-		if err := s.mayWrite(plan.Writes); err != nil || !s.pin.Locked() {
-			return err
-		}
-		return ddl.CloseAltered(changer{s}, plan.Scans)
+		return s.beginWrite(plan)
 	}
 	if a := &s.attempt; s.txn.kv == nil && a.whole && a.implicit && a.work == 1 && !a.guess && !plan.Volatile {
 		s.txn.stale = s.settings.current.MaxStaleness > 0
 	}
 	return nil
+}
+
+func (s *Session) beginWrite(plan *exec.Plan) error {
+	if err := s.mayWrite(plan.Writes); err != nil || !s.pin.Locked() {
+		return err
+	}
+	return ddl.CloseAltered(changer{s}, plan.Scans)
 }
 
 // runOnce runs the plan, which package kv may have it do more than once.
@@ -198,14 +208,10 @@ func (s *Session) emit() error {
 		return s.leaveGap(s.out.row)
 	}
 	before := s.client.Buffered()
-	if kept := e.to.take(s, s.out.row); kept > 0 || e.plan.Writes != "" { // it may yet start over, so nothing can be sent
+	if kept := e.to.take(s, s.out.row); kept > 0 || e.plan.Writes != "" || e.plan.Calls && e.plan.Volatile { // it may yet start over, so nothing can be sent
 		return s.run.Grow(kept + s.client.Buffered() - before)
 	}
 	return s.stream()
-}
-
-func stored(plan *exec.Plan) bool {
-	return slices.ContainsFunc(plan.Uses, func(t *catalog.Table) bool { return t.Kind == catalog.Stored })
 }
 
 // unlessStale checks an error that a statement met before any range had checked its catalog: it may come
@@ -214,12 +220,7 @@ func (s *Session) unlessStale(plan *exec.Plan, err error) error {
 	if _, ours := err.(*sqlerr.Error); (!ours || s.run.Contacted || s.attempt.guessing || plan.Writes == "") && err != catalog.ErrUnfinished {
 		return err
 	}
-	if changed, reloadErr := s.pin.Reload(s.env.Context); reloadErr != nil {
-		return reloadErr
-	} else if changed {
-		return catalog.ErrReplan
-	}
-	return err
+	return host{s}.UnlessStale(err)
 }
 
 // collect runs a plan as a statement, and returns its rows.

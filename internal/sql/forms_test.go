@@ -26,6 +26,20 @@ const otherLedger = `
 	CREATE TABLE entries (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, transfer bigint NOT NULL REFERENCES transfers DEFERRABLE INITIALLY DEFERRED,
 		account uuid NOT NULL REFERENCES accounts DEFERRABLE INITIALLY DEFERRED, amount numeric(20,4) NOT NULL, UNIQUE (transfer, account));
 	CREATE TABLE audit (account varchar(20) REFERENCES accounts (number), at timestamptz DEFAULT clock_timestamp());
+	CREATE DOMAIN cents AS bigint NOT NULL CHECK (VALUE >= 0);
+	CREATE TABLE purses (id int PRIMARY KEY, balance cents);
+	CREATE TABLE postings (id serial PRIMARY KEY, account uuid REFERENCES accounts, amount numeric);
+	CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE accounts SET balance = balance + NEW.amount WHERE id = NEW.account; RETURN NULL; END';
+	CREATE TRIGGER post AFTER INSERT ON postings FOR EACH ROW EXECUTE FUNCTION post();
+	CREATE FUNCTION pay(k text, a uuid, b uuid, n numeric) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE made bigint; BEGIN
+		UPDATE accounts SET balance = balance - n WHERE id = a AND balance >= n;
+		IF NOT FOUND THEN RAISE 'no funds'; END IF;
+		UPDATE accounts SET balance = balance + n WHERE id = b;
+		INSERT INTO transfers (key, payer, payee, amount) VALUES (k, a, b, n) RETURNING id INTO made;
+		RETURN made;
+	END $$;
+	CREATE PROCEDURE move(k text, a uuid, b uuid, n numeric) LANGUAGE sql AS 'SELECT pay(k, a, b, n)';
+	INSERT INTO purses VALUES (1, 100);
 	INSERT INTO currencies VALUES ('USD');
 	INSERT INTO accounts (id, number, balance) VALUES ('00000000-0000-0000-0000-00000000000a', 'a', 100), ('00000000-0000-0000-0000-00000000000b', 'b', 100);
 	INSERT INTO cards VALUES ('a', 100), ('b', 100);
@@ -49,6 +63,10 @@ func TestOtherPeoplesTransfersCommitInOneRoundWithNoLock(t *testing.T) {
 		"a fee from the same row": legs + `UPDATE accounts SET balance = balance - 0.25, updated_at = now() WHERE id = @a AND balance >= 0.25;
 			UPDATE accounts SET balance = balance + round(@amount * 0.01, 2), updated_at = now() WHERE id = @b`,
 		"a hold":                `UPDATE accounts SET balance = balance - @amount, held = held + 5 WHERE id = @a AND balance - @amount >= 0`,
+		"a function":            `SELECT pay(@key, @a, @b, @amount)`,
+		"a procedure":           `CALL move(@key, @a, @b, @amount)`,
+		"a trigger that posts":  `INSERT INTO postings (account, amount) VALUES (@a, -@amount::numeric), (@b, @amount)`,
+		"a domain":              `UPDATE purses SET balance = balance - 5 WHERE id = 1`,
 		"a savepoint":           `BEGIN; SAVEPOINT s;` + legs + `RELEASE s; COMMIT`,
 		"a key to a unique one": legs + `INSERT INTO audit VALUES ('a'), ('b')`,
 		"one statement": `WITH t AS (` + record + ` ON CONFLICT (key) DO NOTHING RETURNING id, payer, payee, amount),

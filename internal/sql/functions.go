@@ -29,15 +29,15 @@ func init() {
 	fact := func(name string, result *types.Type, get func(*Session) types.Value) builtin.Func {
 		return function(name, builtin.Stable, result, nil, func(s *Session, _ []types.Value) (types.Value, error) { return get(s), nil })
 	}
-	user := func(s *Session) types.Value { return types.NewString(s.user) }
 	setConfig := function("set_config", builtin.Volatile, types.Text, of(types.Text, types.Text, types.Bool), (*Session).setConfig)
 	setConfig.CalledOnNull = true
 	builtin.Register(
 		setConfig,
 		function("current_setting", builtin.Stable, types.Text, of(types.Text), (*Session).currentSetting),
 		function("current_setting", builtin.Stable, types.Text, of(types.Text, types.Bool), (*Session).currentSetting),
-		fact("current_user", types.Name, user),
-		fact("session_user", types.Name, user),
+		fact("current_user", types.Name, func(s *Session) types.Value { return types.NewString(s.User()) }),
+		fact("pg_trigger_depth", types.Int4, func(s *Session) types.Value { return types.NewInt(int64(s.triggerDepth)) }),
+		fact("session_user", types.Name, func(s *Session) types.Value { return types.NewString(s.user) }),
 		fact("pg_backend_pid", types.Int4, func(s *Session) types.Value { return types.NewInt(int64(s.id)) }),
 		fact("version", types.Text, func(*Session) types.Value {
 			return types.NewString("PostgreSQL " + settings.Version + " (Regionfast) on " + runtime.GOARCH + "-" + runtime.GOOS + ", 64-bit")

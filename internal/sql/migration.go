@@ -65,12 +65,18 @@ func (c changer) Backfill(t *catalog.Table, index *catalog.Index) error {
 }
 
 func (c changer) Apart(work func(ddl.Session) error) error {
-	s := c.engine.helper(c.env.Context, c.database)
-	s.settings, s.tempSchema, s.env.Zone, s.env.StatementTime = c.settings, c.tempSchema, c.env.Zone, c.env.StatementTime
-	s.open()
+	s := c.twin(c.env.Context)
 	defer s.rollback()
-	s.pin = c.pin.Copy()
 	return work(changer{s})
+}
+
+// twin returns a session with the same catalog and settings, in a transaction that only reads, to be rolled back.
+func (s *Session) twin(ctx context.Context) *Session {
+	t := s.engine.helper(ctx, s.database)
+	t.settings, t.tempSchema, t.env.Zone, t.env.StatementTime = s.settings, s.tempSchema, s.env.Zone, s.env.StatementTime
+	t.open()
+	t.pin = s.pin.Copy()
+	return t
 }
 
 // endTrials removes the trials of a migration that has ended without committing, or whose node has died. If another

@@ -148,7 +148,7 @@ func (e *Engine) adopt(ctx context.Context, job ddl.Job) {
 // helper returns a session with no client.
 func (e *Engine) helper(ctx context.Context, database catalog.ID) *Session {
 	s := e.newSession(nil)
-	s.initial.HideNotices = true
+	s.initial.HideNotices, s.roleID = true, catalog.OwnerRole
 	s.database, s.settings, s.env.Context = database, sessionSettings{s.initial, s.initial}, ctx
 	return s
 }

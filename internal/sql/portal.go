@@ -108,10 +108,12 @@ func (c *cursor) keep(row []types.Value) error {
 // reach runs the query until it has given row n or has ended, and returns how many rows it has given.
 func (c *cursor) reach(n int64) (int64, error) {
 	for c.err == nil && c.next != nil && c.dropped+int64(len(c.rows)) < n {
-		if row, err, ok := c.next(); !ok {
-			c.next = nil
-		} else if c.err = err; err == nil {
-			c.err = c.keep(row)
+		next := c.next
+		c.next = nil // so that a function which the query calls cannot drain it
+		if row, err, ok := next(); ok {
+			if c.next, c.err = next, err; err == nil {
+				c.err = c.keep(row)
+			}
 		}
 	}
 	return c.dropped + int64(len(c.rows)), c.err
@@ -146,7 +148,7 @@ func (s *Session) openCursor(p *portal) error {
 			return err
 		}
 		p.columns, p.returnsRows = plan.Columns, true
-		if plan.Writes != "" || plan.Volatile {
+		if plan.Writes != "" || plan.Volatile || plan.Calls {
 			rows, err := s.collect(plan, p.values)
 			if err != nil {
 				return err
@@ -178,7 +180,8 @@ func (s *Session) cursorOver(p *portal, command string, rows [][]types.Value) er
 var errCursorClosed = errors.New("the cursor was closed")
 
 func (s *Session) lazily(plan *exec.Plan, params []types.Value) iter.Seq2[[]types.Value, error] {
-	run := &exec.Context{Env: &s.env, Session: s, Budget: &s.engine.budget, Params: slices.Clone(params)}
+	run := s.newContext()
+	run.Params = slices.Clone(params)
 	return func(yield func([]types.Value, error) bool) {
 		err := run.Run(plan, nil, func() error {
 			row := make([]types.Value, len(plan.Columns))

@@ -366,6 +366,8 @@ func (s *Session) complete(tag string) {
 func countedTag(command string, rows int64) string {
 	if tags, ok := smallTags[command]; ok && rows < int64(len(tags)) {
 		return tags[rows]
+	} else if command == "CALL" || command == "DO" {
+		return command
 	} else if command == "INSERT" {
 		command = "INSERT 0"
 	}

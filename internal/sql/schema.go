@@ -20,11 +20,11 @@ func (c changer) Env() *types.Env               { return &c.env }
 func (c changer) Change(next *catalog.Snapshot) { c.pin.Change(next) }
 
 func (c changer) Run(p *exec.Plan, emit func([]types.Value) error) error {
-	c.run.Params = nil
-	return c.run.Run(p, nil, func() error {
+	run := c.newContext()
+	return run.Run(p, nil, func() error {
 		row := make([]types.Value, len(p.Columns))
 		for i, column := range p.Columns {
-			row[i] = c.run.Value(column.Slot)
+			row[i] = run.Value(column.Slot)
 		}
 		return emit(row)
 	})

@@ -51,9 +51,10 @@ type Session struct {
 	out       output
 	lost      error // why the client cannot be reached
 
-	steps       []step
-	splits      []base.Key // that the running statement has asked for
-	freshForRun bool       // the running statement has made sure of its catalog
+	steps        []step
+	splits       []base.Key // that the running statement has asked for
+	triggerDepth int
+	freshForRun  bool // the running statement has made sure of its catalog
 
 	mu       sync.Mutex // guards what Cancel uses
 	running  bool
@@ -349,7 +350,17 @@ func (s *Session) Scope() catalog.Scope {
 }
 
 // User implements catalog.Viewer.
-func (s *Session) User() string { return s.user }
+func (s *Session) User() string {
+	if role := s.role(); role != nil { // which is not the session's inside a SECURITY DEFINER routine
+		return role.Name
+	}
+	return s.user
+}
+
+// newContext returns a Context for a plan that may run in the middle of another.
+func (s *Session) newContext() *exec.Context {
+	return &exec.Context{Env: &s.env, Session: s, Budget: &s.engine.budget}
+}
 
 // names is types.Names for whatever catalog the session has at the moment.
 type names struct{ s *Session }

@@ -22,7 +22,7 @@ type class uint8
 
 const (
 	classEmpty class = iota
-	classQuery       // SELECT, INSERT, UPDATE, DELETE, MERGE
+	classQuery       // SELECT, INSERT, UPDATE, DELETE, MERGE, CALL, DO
 	classSetting
 	classBegin
 	classCommit
@@ -61,11 +61,13 @@ func newStatement(source string, parsed parse.Statement) *statement {
 			break
 		}
 		st.class, st.query = classQuery, parsed.Node
-		st.mayWrite = strings.Contains(lower, "set_config") || slices.ContainsFunc(n.SelectStmt.WithClause.GetCtes(), func(cte *pg.Node) bool {
+		st.mayWrite = strings.Contains(lower, "set_config") || callsUserFunction(n.SelectStmt) || slices.ContainsFunc(n.SelectStmt.WithClause.GetCtes(), func(cte *pg.Node) bool {
 			return cte.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil
 		})
-	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_CallStmt:
 		st.class, st.query, st.mayWrite = classQuery, parsed.Node, true
+	case *pg.Node_DoStmt:
+		st.class, st.query = classQuery, parsed.Node
 	case *pg.Node_VariableSetStmt:
 		st.class, st.mayWrite = classSetting, strings.Contains(lower, "idempotency_key")
 	case *pg.Node_VariableShowStmt:
@@ -133,7 +135,8 @@ func (c *statementCache) parse(sql string) ([]*statement, error) {
 			return emptyQuery, err
 		}
 		secret := slices.ContainsFunc(all, func(p parse.Statement) bool {
-			return p.Node.GetCreateRoleStmt() != nil || p.Node.GetAlterRoleStmt() != nil
+			return p.Node.GetCreateRoleStmt() != nil || p.Node.GetAlterRoleStmt() != nil ||
+				p.Node.GetDoStmt() != nil && strings.Contains(strings.ToLower(p.Text), "password")
 		})
 		for _, parsed := range all {
 			statements = append(statements, newStatement(sql, parsed))

@@ -55,7 +55,7 @@ func (s *Session) alterSystem(n *pg.VariableSetStmt, at *step) (err error) {
 		return sqlerr.New(sqlerr.UndefinedObject, "%q is not a setting of the cluster", n.Name).WithHint("See the view regionfast.settings.")
 	}
 	if n.Kind == pg.VariableSetKind_VAR_SET_VALUE {
-		text, err := settingValue(n.Name, n.Args)
+		text, err := settings.Text(n.Name, n.Args)
 		if err != nil {
 			return err
 		} else if err := changed[0].Check(text); err != nil {

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -106,15 +107,15 @@ func (s *Session) Use(tables []*catalog.Table) error { return s.pin.Use(tables) 
 func (s *Session) NewRowID() string { return s.engine.newRowID(s.env.StatementTime) }
 
 // Defer implements exec.Session.
-func (s *Session) Defer(key *catalog.ForeignKey, o exec.Obligation) bool {
-	deferred := s.txn.defers(key)
+func (s *Session) Defer(o exec.Obligation) bool {
+	deferred := s.txn.defers(o.Timing())
 	if deferred {
 		s.txn.deferred = append(s.txn.deferred, o)
 	}
 	return deferred
 }
 
-func (t *transaction) defers(key *catalog.ForeignKey) bool {
+func (t *transaction) defers(key exec.Timing) bool {
 	for _, said := range slices.Backward(t.timing) {
 		if key.Deferrable && (said.names == nil || slices.Contains(said.names, key.Name)) {
 			return said.deferred
@@ -125,19 +126,27 @@ func (t *transaction) defers(key *catalog.ForeignKey) bool {
 
 // settle makes the deferred checks: all, or those that are no longer to be deferred.
 func (s *Session) settle(all bool) error {
-	if len(s.txn.deferred) == 0 {
-		return nil
-	}
-	var due, later []exec.Obligation
-	for _, o := range s.txn.deferred {
-		if all || !s.txn.defers(o.ForeignKey()) {
-			due = append(due, o)
-		} else {
-			later = append(later, o)
+	const maxRounds = 1000 // of triggers that each defer another
+	for range maxRounds {
+		var due, later []exec.Obligation
+		for _, o := range s.txn.deferred {
+			if all || !s.txn.defers(o.Timing()) {
+				due = append(due, o)
+			} else {
+				later = append(later, o)
+			}
+		}
+		if due == nil {
+			return nil
+		}
+		if err := s.Txn().Statement(s.env.Context, func() error {
+			s.txn.deferred = slices.Clip(later)
+			return s.newContext().Settle(due)
+		}); err != nil {
+			return err
 		}
 	}
-	s.txn.deferred = later
-	return s.Txn().Statement(s.env.Context, func() error { return s.run.Settle(due) })
+	return sqlerr.New(sqlerr.StatementTooComplex, "deferred triggers have fired each other %d times over", maxRounds)
 }
 
 func (s *Session) setConstraints(n *pg.ConstraintsSetStmt) error {
@@ -145,7 +154,14 @@ func (s *Session) setConstraints(n *pg.ConstraintsSetStmt) error {
 	for _, name := range n.Constraints {
 		name, found := name.GetRangeVar().Relname, false
 		for _, table := range catalog.All[*catalog.Table](s.pin.Snapshot()) {
+			var constraints []exec.Timing
 			for _, key := range table.ForeignKeys {
+				constraints = append(constraints, exec.Timing{Name: key.Name, Deferrable: key.Deferrable})
+			}
+			for _, trigger := range table.Triggers {
+				constraints = append(constraints, exec.Timing{Name: trigger.Name, Deferrable: trigger.Deferrable})
+			}
+			for _, key := range constraints {
 				if found = found || key.Name == name; key.Name == name && n.Deferred && !key.Deferrable {
 					return sqlerr.New(sqlerr.WrongObjectType, "constraint %q is not deferrable", name)
 				}
@@ -234,6 +250,9 @@ func (s *Session) commit() error {
 	}
 	if err == nil {
 		err = s.drainHeldPortals()
+	}
+	if err == nil && s.tempSchema != "" && s.pin.Locked() {
+		err = ddl.DropFleeting(changer{s})
 	}
 	if err == nil && t.kv != nil {
 		if err = s.pin.Prepare(s.env.Context, t.kv); err == nil {
@@ -342,12 +361,7 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 		return "", sqlerr.New(sqlerr.NoActiveSQLTransaction, "savepoints can only be used in transaction blocks")
 	}
 	if n.Kind == pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT {
-		point := savepoint{name: n.SavepointName, catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
-			settings: s.settings, readOnly: t.readOnly, deferred: slices.Clip(t.deferred), timing: t.timing}
-		if t.kv != nil { // or else zero, which is before any write
-			point.writes = t.kv.Savepoint()
-		}
-		t.savepoints = append(t.savepoints, point)
+		t.savepoints = append(t.savepoints, s.savepoint(n.SavepointName))
 		return "SAVEPOINT", nil
 	}
 	i := len(t.savepoints) - 1
@@ -369,18 +383,31 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 			s.closePortal(name)
 		}
 	}
-	point := t.savepoints[i]
+	t.savepoints, t.failed = t.savepoints[:i+1], false
+	return "ROLLBACK", s.returnTo(t.savepoints[i])
+}
+
+func (s *Session) savepoint(name string) savepoint {
+	t := &s.txn
+	point := savepoint{name: name, catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
+		settings: s.settings, readOnly: t.readOnly, deferred: slices.Clip(t.deferred), timing: t.timing}
+	if t.kv != nil { // or else zero, which is before any write
+		point.writes = t.kv.Savepoint()
+	}
+	return point
+}
+
+func (s *Session) returnTo(point savepoint) error {
+	t := &s.txn
 	if t.kv != nil {
 		t.kv.RollbackTo(point.writes)
 	}
 	s.pin.RollbackTo(point.catalog, point.catalogLocked)
-	s.settings, t.deferred, t.timing = point.settings, point.deferred, point.timing
-	t.savepoints, t.readOnly, t.failed = t.savepoints[:i+1], point.readOnly, false
+	s.settings, t.deferred, t.timing, t.readOnly = point.settings, point.deferred, point.timing, point.readOnly
+	s.env.Zone, s.env.ISOIntervals = s.settings.current.Zone, s.settings.current.ISOIntervals
 	// The key is not rolled back: a transaction that has named one never commits without it.
 	if t.key != "" && t.doomed == nil && point.writes <= t.keyAt {
-		if err := s.writeKey(); err != nil {
-			return "", err
-		}
+		return s.writeKey()
 	}
-	return "ROLLBACK", nil
+	return nil
 }

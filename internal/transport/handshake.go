@@ -31,8 +31,8 @@ const (
 // the first and still speaks the one before, so that a cluster can be upgraded a node at a time.
 // A test in package house fails when an encoding changes, and says what to do.
 const (
-	NewestProtocol = 8
-	OldestProtocol = 8
+	NewestProtocol = 9
+	OldestProtocol = 9
 )
 
 type hello struct {

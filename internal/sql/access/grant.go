@@ -58,11 +58,12 @@ func checkAlreadySo(s *pg_query.GrantStmt) error {
 		if !s.IsGrant {
 			return node.GetAccessPriv().PrivName == "create"
 		}
-		return node.GetAccessPriv().PrivName == "usage" || node.GetAccessPriv().PrivName == "connect"
+		return slices.Contains([]string{"usage", "connect", "execute"}, node.GetAccessPriv().PrivName)
 	}
-	if len(s.Privileges) == 0 || slices.ContainsFunc(s.Privileges, func(node *pg_query.Node) bool { return !holds(node) }) {
+	onRoutine := s.Objtype == pg_query.ObjectType_OBJECT_FUNCTION || s.Objtype == pg_query.ObjectType_OBJECT_PROCEDURE // where ALL is EXECUTE
+	if len(s.Privileges) == 0 && !(s.IsGrant && onRoutine) || slices.ContainsFunc(s.Privileges, func(node *pg_query.Node) bool { return !holds(node) }) {
 		return sqlerr.Unsupported("this %s on anything but a table, view or sequence", grantOrRevoke(s.IsGrant)).
-			WithDetail("Every role may use every database, schema and type. Only superusers may create objects.")
+			WithDetail("Every role may use every database, schema, type and function. Only superusers may create objects.")
 	}
 	return nil
 }
@@ -82,7 +83,7 @@ func (c *change) targets(s *pg_query.GrantStmt) (tables []*catalog.Table, _ erro
 			return nil, sqlerr.New(sqlerr.InvalidSchemaName, "schema %q does not exist", object.GetString_().Sval)
 		}
 		for _, t := range catalog.All[*catalog.Table](c.Snapshot) {
-			if t.Parent == schema.ID && (t.Kind == catalog.Sequence) == (s.Objtype == pg_query.ObjectType_OBJECT_SEQUENCE) {
+			if t.Parent == schema.ID && !t.IsType() && (t.Kind == catalog.Sequence) == (s.Objtype == pg_query.ObjectType_OBJECT_SEQUENCE) {
 				tables = append(tables, t)
 			}
 		}

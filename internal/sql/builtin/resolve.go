@@ -38,7 +38,7 @@ func Operator(name string, left, right *types.Type) (*Func, error) {
 	case right == types.Unknown:
 		exact[1] = left
 	}
-	best := choose(name, args, exact)
+	best := choose(declared[name], args, exact)
 	if len(best) == 1 {
 		return best[0].bind(args)
 	}
@@ -46,7 +46,9 @@ func Operator(name string, left, right *types.Type) (*Func, error) {
 	if left != nil {
 		call = left.Plain() + " " + call
 	}
-	if len(best) == 0 {
+	if left == types.JSONB && (name == "@?" || name == "@@") {
+		return nil, sqlerr.Unsupported("a JSON path")
+	} else if len(best) == 0 {
 		return nil, sqlerr.New(sqlerr.UndefinedFunction, "operator does not exist: %s", call).
 			WithHint("No operator matches the given name and argument types. " + hintCasts)
 	}
@@ -61,7 +63,7 @@ func Function(name string, args []*types.Type) (*Func, error) {
 	if len(args) > maxArgs {
 		return nil, sqlerr.New(sqlerr.TooManyArguments, "cannot pass more than %d arguments to a function", maxArgs)
 	}
-	best := choose(name, args, args)
+	best := choose(declared[name], args, args)
 	if len(best) == 1 {
 		return best[0].bind(args)
 	}
@@ -108,10 +110,13 @@ func castCall(name string, args []*types.Type) *Func {
 // param returns the declared type of an argument.
 func (f *Func) param(i int) *types.Type { return f.Args[min(i, len(f.Args)-1)] }
 
+// Choose returns those of some declarations that fit a call best, as Function would choose among its own.
+func Choose(overloads []*Func, args []*types.Type) []*Func { return choose(overloads, args, args) }
+
 // choose returns the overloads that fit best: one, unless the call is wrong or ambiguous.
-func choose(name string, args, exact []*types.Type) []*Func {
+func choose(overloads []*Func, args, exact []*types.Type) []*Func {
 	var candidates []*Func
-	for _, f := range declared[name] {
+	for _, f := range overloads {
 		if !f.Variadic && slices.EqualFunc(f.Args, exact, (*types.Type).Is) {
 			return []*Func{f}
 		}

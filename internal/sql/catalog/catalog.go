@@ -24,7 +24,7 @@ import (
 // ID names an object for life. It is also its OID in pg_catalog.
 type ID = uint32
 
-// Object is a *Database, *Schema, *Table, *Enum or *Role. One that is in a Snapshot is never modified.
+// Object is a *Database, *Schema, *Table, *Enum, *Routine or *Role. One that is in a Snapshot is never modified.
 type Object interface{ Header() *Meta }
 
 // Meta is what every object has.
@@ -63,6 +63,9 @@ const (
 	View
 	Sequence
 	Virtual // its rows are computed: see RegisterVirtual
+	// These two are types, that have a table's shape and no rows. The ID after theirs is that of their arrays.
+	Composite
+	Domain // its one column is called "value", and has the domain's base type, default and constraints
 )
 
 // Table is any relation but an index.
@@ -79,11 +82,23 @@ type Table struct {
 	Checks      []*Check      `json:",omitempty"`
 	ForeignKeys []*ForeignKey `json:",omitempty"`
 	Trials      []*Trial      `json:",omitempty"`
+	Triggers    []*Trigger    `json:",omitempty"` // in order of name, in which they fire
+
+	ConstraintComments map[ID]string `json:",omitempty"`
+	Fleeting           bool          `json:",omitempty"` // ON COMMIT DROP
 
 	View     *ViewDef     `json:",omitempty"`
 	Sequence *SequenceDef `json:",omitempty"`
 	Rows     RowSource    `json:"-"` // of a Virtual table
+
+	rowType *types.Type
 }
+
+// IsType reports whether the table only defines a type.
+func (t *Table) IsType() bool { return t.Kind == Composite || t.Kind == Domain }
+
+// RowType returns the type of a whole row.
+func (t *Table) RowType() *types.Type { return t.rowType }
 
 // Identity says whether a column is GENERATED ... AS IDENTITY. It is pg_attribute.attidentity.
 type Identity byte
@@ -101,6 +116,7 @@ type Column struct {
 	TypeOID types.OID
 	TypeMod int32
 	Type    *types.Type `json:"-"`
+	Domain  ID          `json:",omitempty"` // whose base type Type is
 	NotNull bool        `json:",omitempty"`
 	Comment string      `json:",omitempty"`
 

@@ -186,7 +186,11 @@ func (t *Table) link(s *Snapshot) {
 	for _, trial := range t.Trials {
 		linkColumns(s, trial.Columns)
 	}
-	if t.Kind != Stored {
+	fields := make([]types.Field, len(t.Columns))
+	for i, c := range t.Columns {
+		fields[i] = types.Field{Name: c.Name, Type: c.Type}
+	}
+	if t.rowType = types.NewRecord(fields); t.Kind != Stored {
 		return
 	}
 	for _, index := range t.storedIndexes() {

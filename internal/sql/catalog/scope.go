@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	_ "embed"
 	"slices"
 	"strings"
 
@@ -59,9 +61,14 @@ func (s Scope) FindRelation(schemaName, name string) (*Table, *Index) {
 	return nil, nil
 }
 
+//go:embed missing.txt
+var missing string
+
 // FindTable is FindRelation for what must exist and not be an index.
 func (s Scope) FindTable(schemaName, name string) (*Table, error) {
 	switch table, index := s.FindRelation(schemaName, name); {
+	case table == nil && strings.Contains(missing, "\n"+Qualified(cmp.Or(schemaName, "pg_catalog"), name)+"\n"):
+		return nil, sqlerr.Unsupported("the system relation %s", name)
 	case table == nil:
 		return nil, sqlerr.New(sqlerr.UndefinedTable, "relation %q does not exist", Qualified(schemaName, name))
 	case index != nil:
@@ -71,11 +78,11 @@ func (s Scope) FindTable(schemaName, name string) (*Table, error) {
 	}
 }
 
-// FindEnum returns an enum, or nil.
-func (s Scope) FindEnum(schemaName, name string) *Enum {
+// FindType is Snapshot.UserType for a schema's name, which may be empty.
+func (s Scope) FindType(schemaName, name string) Object {
 	for _, schema := range s.searched(schemaName) {
-		if enum := s.Enum(schema.ID, name); enum != nil {
-			return enum
+		if object := s.UserType(schema.ID, name); object != nil {
+			return object
 		}
 	}
 	return nil
@@ -162,13 +169,15 @@ func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
 		}
 		return 0, sqlerr.New(sqlerr.InvalidSchemaName, "schema %q does not exist", name)
 	case types.RegType:
-		if enum := s.FindEnum(schemaName, name); enum != nil {
-			return enum.ID, nil
+		if object := s.FindType(schemaName, name); object != nil {
+			return object.Header().ID, nil
 		}
 		return 0, sqlerr.New(sqlerr.UndefinedObject, "type %q does not exist", Qualified(schemaName, name))
 	case types.RegProc:
 		if id, ok := Procedures[name]; ok {
 			return id, nil
+		} else if found := s.FindRoutines(schemaName, name); len(found) == 1 {
+			return found[0].ID, nil
 		}
 	case types.RegRole:
 		if role := s.Role(name); role != nil {
@@ -202,14 +211,16 @@ func (s Scope) NameOf(kind *types.Type, oid types.OID) (string, bool) {
 			return Quote(schema.Name), true
 		}
 	case types.RegType:
-		if enum := Get[*Enum](s.Snapshot, oid); enum != nil {
-			return qualified(enum.Parent, enum.Name, s.FindEnum("", enum.Name) == enum), true
-		}
-		if enum := Get[*Enum](s.Snapshot, oid-1); enum != nil {
-			name, _ := s.NameOf(kind, enum.ID)
+		if object := Get[Object](s.Snapshot, oid); object != nil && s.Type(oid) != nil {
+			return qualified(object.Header().Parent, object.Header().Name, s.FindType("", object.Header().Name) == object), true
+		} else if s.Type(oid) != nil {
+			name, _ := s.NameOf(kind, oid-1)
 			return name + "[]", true
 		}
 	case types.RegProc:
+		if r := Get[*Routine](s.Snapshot, oid); r != nil {
+			return qualified(r.Parent, r.Name, slices.Contains(s.FindRoutines("", r.Name), r)), true
+		}
 		for name, id := range Procedures {
 			if id == oid {
 				return name, true

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"regionfast/internal/base"
 	"regionfast/internal/sql/types"
@@ -16,11 +17,12 @@ type Snapshot struct {
 	version  base.Timestamp // when the stored catalog that it comes from was written; 0 if it never was
 	objects  map[ID]Object
 
-	once   sync.Once // what follows is derived on first use, since DDL makes many snapshots that nobody asks
-	sorted []Object
-	names  map[name]Object // an index's name gives its table
-	owners map[ID]*Table   // of indexes
-	refs   map[ID][]Reference
+	once     sync.Once // what follows is derived on first use, since DDL makes many snapshots that nobody asks
+	sorted   []Object
+	names    map[name]Object // an index's name gives its table
+	owners   map[ID]*Table   // of indexes
+	refs     map[ID][]Reference
+	routines map[name][]*Routine
 }
 
 type counters struct {
@@ -45,6 +47,7 @@ func (s *Snapshot) derive() {
 	s.once.Do(func() {
 		s.sorted = slices.SortedFunc(maps.Values(s.objects), func(a, b Object) int { return cmp.Compare(a.Header().ID, b.Header().ID) })
 		s.names, s.owners, s.refs = map[name]Object{}, map[ID]*Table{}, map[ID][]Reference{}
+		s.routines = map[name][]*Routine{}
 		for _, object := range s.sorted {
 			key := name{parent: object.Header().Parent, name: object.Header().Name}
 			switch o := object.(type) {
@@ -54,7 +57,11 @@ func (s *Snapshot) derive() {
 				key.isType = true
 			case *Role:
 				key.parent = roleNames
+			case *Routine:
+				s.routines[key] = append(s.routines[key], o)
+				continue
 			case *Table:
+				key.isType = o.IsType()
 				for _, index := range o.AllIndexes() {
 					s.names[name{parent: o.Parent, name: index.Name}], s.owners[index.ID] = o, o
 				}
@@ -112,11 +119,20 @@ func (s *Snapshot) Relation(schema ID, relationName string) (*Table, *Index) {
 	return table, indexes[slices.IndexFunc(indexes, func(x *Index) bool { return x.Name == relationName })]
 }
 
-// Enum returns an enum by name, or nil.
-func (s *Snapshot) Enum(schema ID, typeName string) *Enum {
-	s.derive()
-	enum, _ := s.names[name{schema, true, typeName}].(*Enum)
-	return enum
+// UserType returns the *Enum or the *Table that defines a type of some name, or nil. Every table defines that of its rows.
+func (s *Snapshot) UserType(schema ID, typeName string) Object {
+	if t, index := s.Relation(schema, typeName); t != nil && index == nil && t.Kind != Sequence {
+		return t
+	}
+	return s.names[name{schema, true, typeName}]
+}
+
+// Domain returns the domain with an ID, or nil.
+func (s *Snapshot) Domain(id ID) *Table {
+	if t := Get[*Table](s, id); t != nil && t.Kind == Domain {
+		return t
+	}
+	return nil
 }
 
 // Index returns an index by its ID, with its table, or nils.
@@ -134,7 +150,7 @@ func (s *Snapshot) References(parent ID) []Reference {
 	return s.refs[parent]
 }
 
-// Type returns a built-in type, an enum or an enum's array type, or nil.
+// Type returns a built-in type or a user's, or nil. For a domain it returns the base type.
 func (s *Snapshot) Type(oid types.OID) *types.Type {
 	if t := types.ByOID(oid); t != nil {
 		return t
@@ -144,6 +160,13 @@ func (s *Snapshot) Type(oid types.OID) *types.Type {
 	}
 	if enum := Get[*Enum](s, oid-1); enum != nil && enum.ArrayID == oid {
 		return enum.Type.Array()
+	}
+	if t := Get[*Table](s, oid); t != nil && t.Kind == Domain {
+		return t.Columns[0].Type
+	} else if t != nil {
+		return t.rowType
+	} else if t := Get[*Table](s, oid-1); t != nil && t.Kind == Composite {
+		return t.rowType.Array()
 	}
 	return nil
 }
@@ -164,6 +187,8 @@ func (s *Snapshot) add(object Object) {
 	switch o := object.(type) {
 	case *Table:
 		o.link(s)
+	case *Routine:
+		o.Compiled = new(atomic.Value)
 	case *Enum:
 		o.Type = types.NewEnum(o.ID, o.ArrayID, o.Name, o.Labels)
 	}

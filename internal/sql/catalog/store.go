@@ -109,6 +109,7 @@ type stored struct {
 	Enum     *Enum     `json:",omitempty"`
 	Table    *Table    `json:",omitempty"`
 	Role     *Role     `json:",omitempty"`
+	Routine  *Routine  `json:",omitempty"`
 }
 
 // build makes a snapshot from rows, sharing with an older one the objects that have not changed.
@@ -145,6 +146,9 @@ func build(old *Snapshot, version kv.Op, pairs []kv.Pair) (*Snapshot, error) {
 		case o.Role != nil:
 			o.Role.Written = pair.Written
 			s.add(o.Role)
+		case o.Routine != nil:
+			o.Routine.Written = pair.Written
+			s.add(o.Routine)
 		case o.Table != nil:
 			o.Table.Written, tables = pair.Written, append(tables, o.Table)
 		default:
@@ -211,6 +215,7 @@ func write(ctx context.Context, txn kv.Txn, before, after *Snapshot) error {
 		o.Enum, _ = object.(*Enum)
 		o.Table, _ = object.(*Table)
 		o.Role, _ = object.(*Role)
+		o.Routine, _ = object.(*Routine)
 		txn.Put(objectKey(id), encode(o))
 	}
 	for id, object := range before.objects {

@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/row"
-	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
@@ -69,9 +68,16 @@ func (d *change) alter(t *catalog.Table, command *pg.AlterTableCmd) {
 		d.alterConstraint(t, name, command.Def.GetConstraint())
 	case pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity:
 		d.alterIdentity(t, columnOf(t, name), command)
+	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableTrigUser, pg.AlterTableType_AT_EnableTrigAll:
+		d.enableTriggers(t, name, true)
+	case pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_DisableTrigUser, pg.AlterTableType_AT_DisableTrigAll:
+		refuse(command.Subtype == pg.AlterTableType_AT_DisableTrigAll && len(d.Scope().References(t.ID))+len(t.ForeignKeys) > 0, "disabling foreign keys")
+		d.enableTriggers(t, name, false)
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 		storageOptions(command.Def.GetList().Items)
-	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage:
+	case pg.AlterTableType_AT_SetLogged, pg.AlterTableType_AT_SetUnLogged, pg.AlterTableType_AT_ReplicaIdentity, pg.AlterTableType_AT_ClusterOn, pg.AlterTableType_AT_DropCluster:
+		// These are for PostgreSQL's own log, logical replication and CLUSTER.
+	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetOptions, pg.AlterTableType_AT_ResetOptions:
 		columnOf(t, name) // these tune PostgreSQL's own planner and storage
 	default:
 		refuse(true, "ALTER TABLE ... "+strings.TrimPrefix(command.Subtype.String(), "AT_"))
@@ -124,18 +130,21 @@ func (d *change) addColumn(old *catalog.Table, def *pg.ColumnDef, ifNotExists bo
 	d.checkGenerated(old.ID)
 	t := d.table(old.ID)
 	c := columnOf(t, def.Colname)
-	if c.Generated != "" || c.Sequence != 0 ||
-		c.Default != "" && must(plan.Define(d.Scope(), t, parseExpr(c.Default), "DEFAULT expression", c.Type)).Volatility == builtin.Volatile {
+	byDefault := must(plan.Default(d.Scope(), t, c))
+	if c.Generated != "" || byDefault.Volatile {
 		d.rewrite(old, nil)
 		d.addConstraints(t.ID, constraints, false)
 		return
 	}
 	var value types.Value
-	check(d.Run(must(plan.Default(d.Scope(), t, c)), func(row []types.Value) error { value = row[0]; return nil }))
+	check(d.Run(byDefault, func(row []types.Value) error { value = row[0]; return nil }))
 	if !value.IsNull() {
 		d.editColumn(t.ID, c.Name, func(c *catalog.Column) { c.Missing = new(c.Type.Field(c.ID, value)) })
 	} else if c.NotNull {
 		d.checkNotNull(t, c.Name)
+	}
+	if !d.inDomain(c, value) {
+		d.checkDomain(d.table(t.ID), c) // which passes if there are no rows
 	}
 	for _, constraint := range constraints {
 		if value.IsNull() && constraint.Contype == pg.ConstrType_CONSTR_FOREIGN {
@@ -163,6 +172,10 @@ func (d *change) dropColumn(table catalog.ID, c *catalog.Column) {
 	for _, view := range d.viewsUsing(table, c.ID) {
 		d.dependent(what, view, "view "+view.Name)
 		d.dropRelation(view.ID)
+	}
+	for _, trigger := range triggersUsing(t, c) {
+		d.dependent(what, t, "trigger "+trigger.Name+" on table "+t.Name)
+		d.dropTrigger(table, trigger.ID)
 	}
 	for _, other := range t.Columns {
 		if slices.Contains(d.generatedFrom(t, other), c.ID) {
@@ -209,6 +222,7 @@ func widens(from, to *types.Type) bool {
 func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.ColumnDef) {
 	to := d.columnType(def)
 	refuse(len(d.viewsUsing(old.ID, c.ID)) > 0, "altering the type of a column that a view uses")
+	refuse(len(triggersUsing(old, c)) > 0, "altering the type of a column that a trigger uses")
 	for _, other := range old.Columns {
 		refuse(slices.Contains(d.generatedFrom(old, other), c.ID), "altering the type of a column that a generated column uses")
 	}
@@ -217,7 +231,7 @@ func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.Column
 			fail(sqlerr.UndefinedObject, "data type %s has no default operator class for access method \"btree\"", to.Plain())
 		}
 	}
-	d.editColumn(old.ID, c.Name, func(c *catalog.Column) { c.SetType(to) })
+	d.editColumn(old.ID, c.Name, func(c *catalog.Column) { c.SetType(to); c.Domain = d.domainOf(def) })
 	if c.Identity != 0 {
 		d.setSequence(c.Sequence, nil, identityType(to))
 	}
@@ -241,6 +255,8 @@ func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.Column
 			using = d.settled(old, using, to)
 		}
 		d.rewrite(old, map[row.Column]*pg.Node{c.ID: using})
+	} else {
+		d.checkDomain(t, t.Column(c.ID))
 	}
 	for _, ref := range d.linksOf(d.table(old.ID), c.ID) {
 		child, parent := d.table(ref.Child.ID), d.table(ref.Key.Parent)

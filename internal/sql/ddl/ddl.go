@@ -113,6 +113,21 @@ func handler(n *pg.Node) (run func(*change), tag string) {
 		return func(d *change) { d.createSchema(n.CreateSchemaStmt) }, "CREATE SCHEMA"
 	case *pg.Node_CreateEnumStmt:
 		return func(d *change) { d.createEnum(n.CreateEnumStmt) }, "CREATE TYPE"
+	case *pg.Node_CompositeTypeStmt:
+		return func(d *change) { d.createComposite(n.CompositeTypeStmt) }, "CREATE TYPE"
+	case *pg.Node_CreateDomainStmt:
+		return func(d *change) { d.createDomain(n.CreateDomainStmt) }, "CREATE DOMAIN"
+	case *pg.Node_AlterDomainStmt:
+		return func(d *change) { d.alterDomain(n.AlterDomainStmt) }, "ALTER DOMAIN"
+	case *pg.Node_CreateFunctionStmt:
+		if tag = "CREATE FUNCTION"; n.CreateFunctionStmt.IsProcedure {
+			tag = "CREATE PROCEDURE"
+		}
+		return func(d *change) { d.createRoutine(n.CreateFunctionStmt) }, tag
+	case *pg.Node_AlterFunctionStmt:
+		return func(d *change) { d.alterRoutine(n.AlterFunctionStmt) }, "ALTER " + kindName(n.AlterFunctionStmt.Objtype)
+	case *pg.Node_CreateTrigStmt:
+		return func(d *change) { d.createTrigger(n.CreateTrigStmt) }, "CREATE TRIGGER"
 	case *pg.Node_CreatedbStmt:
 		return func(d *change) { d.createDatabase(n.CreatedbStmt) }, "CREATE DATABASE"
 	case *pg.Node_CreateExtensionStmt:
@@ -148,6 +163,8 @@ func handler(n *pg.Node) (run func(*change), tag string) {
 func kindName(kind pg.ObjectType) string {
 	if kind == pg.ObjectType_OBJECT_COLUMN || kind == pg.ObjectType_OBJECT_TABCONSTRAINT {
 		return "TABLE"
+	} else if kind == pg.ObjectType_OBJECT_MATVIEW {
+		return "MATERIALIZED VIEW"
 	}
 	return strings.ReplaceAll(strings.TrimPrefix(kind.String(), "OBJECT_"), "_", " ")
 }
@@ -256,7 +273,7 @@ func (d *change) relation(names []string, missingOK bool) (*catalog.Table, *cata
 	return t, index
 }
 
-var kindWords = map[catalog.Kind]string{catalog.Stored: "table", catalog.View: "view", catalog.Sequence: "sequence"}
+var kindWords = map[catalog.Kind]string{catalog.Stored: "table", catalog.View: "view", catalog.Sequence: "sequence", catalog.Domain: "domain", catalog.Composite: "type"}
 
 // find is relation for one of a given kind.
 func (d *change) find(names []string, kind catalog.Kind, missingOK bool) *catalog.Table {
@@ -312,7 +329,7 @@ func (d *change) newRelation(r *pg.RangeVar, ifNotExists bool) (catalog.Meta, bo
 	schema, name := d.home(namesOf(r))
 	if !d.vacant(schema, name, ifNotExists) {
 		return catalog.Meta{}, false
-	} else if d.Scope().Enum(schema, name) != nil {
+	} else if d.Scope().UserType(schema, name) != nil {
 		fail(sqlerr.DuplicateObject, "type %q already exists", name)
 	}
 	return catalog.Meta{ID: d.newID(), Parent: schema, Name: name}, true

@@ -63,9 +63,24 @@ func (d *change) dropper(kind pg.ObjectType, object *pg.Node, missingOK bool) fu
 		}
 		schema := d.schema(name)
 		return func() { d.dropSchema(schema) }
-	case pg.ObjectType_OBJECT_TYPE:
-		if enum := d.enum(plan.Strings(object.GetTypeName().Names), missingOK); enum != nil {
-			return func() { d.dropEnum(enum) }
+	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
+		if t := d.userType(plan.Strings(object.GetTypeName().Names), missingOK); t != nil {
+			d.doomed[t.Header().ID] = true
+			return func() { d.dropType(t) }
+		}
+		return nil
+	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE:
+		if r := d.findRoutine(object.GetObjectWithArgs(), missingOK); r != nil {
+			return func() { d.dropRoutine(r) }
+		}
+		return nil
+	case pg.ObjectType_OBJECT_TRIGGER:
+		names := plan.Strings(object.GetList().Items)
+		t, name := d.find(names[:len(names)-1], catalog.Stored, missingOK), names[len(names)-1]
+		if t != nil && triggerNamed(t, name) != nil {
+			return func() { d.dropTrigger(t.ID, triggerNamed(t, name).ID) }
+		} else if t != nil {
+			d.tolerate(missingOK, sqlerr.UndefinedObject, "trigger %q for table %q does not exist", name, t.Name)
 		}
 		return nil
 	}
@@ -103,6 +118,7 @@ func (d *change) dropRelation(id catalog.ID) {
 	}
 	what := kindWords[t.Kind] + " " + t.Name
 	d.doomed[id] = true
+	d.dropRoutinesOver(what, id)
 	d.remove(id)
 	for _, view := range d.viewsUsing(id, 0) {
 		d.dependent(what, view, "view "+view.Name)
@@ -130,22 +146,6 @@ func (d *change) dropRelation(id catalog.ID) {
 	}
 }
 
-func (d *change) dropEnum(enum *catalog.Enum) {
-	for _, t := range d.tables() {
-		for _, c := range t.Columns {
-			if d.table(t.ID) == nil || c.TypeOID != enum.ID && c.TypeOID != enum.ArrayID {
-				continue
-			}
-			if d.dependent("type "+enum.Name, t, "column "+c.Name+" of "+kindWords[t.Kind]+" "+t.Name); t.Kind == catalog.View {
-				d.dropRelation(t.ID)
-			} else if d.table(t.ID).Column(c.ID) != nil {
-				d.dropColumn(t.ID, c)
-			}
-		}
-	}
-	d.remove(enum.ID)
-}
-
 func (d *change) dropSchema(schema *catalog.Schema) {
 	tables := slices.DeleteFunc(d.tables(), func(t *catalog.Table) bool { return t.Parent != schema.ID })
 	for _, t := range tables {
@@ -154,13 +154,23 @@ func (d *change) dropSchema(schema *catalog.Schema) {
 		}
 		d.doomed[t.ID] = true
 	}
-	for _, t := range tables {
-		d.dropRelation(t.ID)
+	for _, r := range catalog.All[*catalog.Routine](d.Scope().Snapshot) {
+		if r.Parent == schema.ID {
+			d.dependent("schema "+schema.Name, r, "function "+r.Name)
+			d.dropRoutine(r)
+		}
+	}
+	for _, t := range slices.Backward(tables) {
+		if t.IsType() {
+			d.dropType(t)
+		} else {
+			d.dropRelation(t.ID)
+		}
 	}
 	for _, enum := range catalog.All[*catalog.Enum](d.Scope().Snapshot) {
 		if enum.Parent == schema.ID {
 			d.dependent("schema "+schema.Name, enum, "type "+enum.Name)
-			d.dropEnum(enum)
+			d.dropType(enum)
 		}
 	}
 	d.remove(schema.ID)
@@ -175,6 +185,19 @@ func DropTemporaries(s Session, name string) error {
 				d.doomed[object.Header().ID] = object.Header().Parent == schema.ID
 			}
 			d.dropSchema(schema)
+		}
+	})
+}
+
+// DropFleeting drops the tables that were made with ON COMMIT DROP, and their rows, which need never be written.
+func DropFleeting(s Session) error {
+	return do(s, func(d *change) {
+		d.cascade = true
+		for _, t := range d.tables() {
+			if t.Fleeting {
+				d.deleteAll(t)
+				d.dropRelation(t.ID)
+			}
 		}
 	})
 }

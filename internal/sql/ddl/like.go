@@ -29,7 +29,7 @@ func (d *change) likeColumns(table catalog.ID, like *pg.TableLikeClause) {
 		d.edit(table, func(t *catalog.Table) {
 			appendColumn(t, from.Name, from.Type)
 			c := columnOf(t, from.Name)
-			if c.NotNull = from.NotNull; like.Options&likeDefaults != 0 && from.Identity == 0 {
+			if c.NotNull, c.Domain = from.NotNull, from.Domain; like.Options&likeDefaults != 0 && from.Identity == 0 {
 				c.Default, c.Sequence = from.Default, from.Sequence
 			}
 			if like.Options&likeGenerated != 0 {

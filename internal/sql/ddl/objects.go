@@ -63,7 +63,7 @@ func (d *change) restsOn(sources []catalog.ViewSource, id catalog.ID) bool {
 const rankGap = 1 << 32
 
 func (d *change) vacantType(schema catalog.ID, name string) {
-	if d.Scope().Enum(schema, name) != nil || d.taken(schema, name) {
+	if d.Scope().UserType(schema, name) != nil || d.taken(schema, name) {
 		fail(sqlerr.DuplicateObject, "type %q already exists", name)
 	}
 }
@@ -91,15 +91,6 @@ func (d *change) createEnum(s *pg.CreateEnumStmt) {
 	d.put(enum)
 }
 
-func (d *change) enum(names []string, missingOK bool) *catalog.Enum {
-	schema, name := d.split(names)
-	enum := d.Scope().FindEnum(schema, name)
-	if enum == nil {
-		d.tolerate(missingOK, sqlerr.UndefinedObject, "type %q does not exist", catalog.Qualified(schema, name))
-	}
-	return enum
-}
-
 // editEnum replaces an enum by a changed copy, and renews the relations that have columns of it.
 func (d *change) editEnum(old *catalog.Enum, modify func(*catalog.Enum)) {
 	enum := *old
@@ -114,7 +105,10 @@ func (d *change) editEnum(old *catalog.Enum, modify func(*catalog.Enum)) {
 }
 
 func (d *change) alterEnum(s *pg.AlterEnumStmt) {
-	enum := d.enum(plan.Strings(s.TypeName), false)
+	enum, ok := d.userType(plan.Strings(s.TypeName), false).(*catalog.Enum)
+	if !ok {
+		fail(sqlerr.WrongObjectType, "that type is not an enum")
+	}
 	existing := func(name string) int {
 		i := labelAt(enum.Labels, name)
 		if i < 0 {
@@ -206,8 +200,12 @@ func (d *change) createDatabase(s *pg.CreatedbStmt) {
 	d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: database.ID, Name: "public", Comment: "standard public schema"}})
 }
 
-// createExtension accepts the two that migrations install only to get random UUIDs.
+// createExtension accepts the two that migrations install mostly to get random UUIDs.
 func (d *change) createExtension(s *pg.CreateExtensionStmt) {
+	if s.Extname == "plpgsql" {
+		d.tolerate(s.IfNotExists, sqlerr.DuplicateObject, "extension %q already exists", s.Extname)
+		return
+	}
 	refuse(s.Extname != "pgcrypto" && s.Extname != "uuid-ossp", "the extension "+s.Extname)
-	d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "extension %q is not installed; of its functions, only the one for random UUIDs is built in", s.Extname))
+	d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "extension %q is not installed; of its functions, only those for random UUIDs, random bytes and digests are built in", s.Extname))
 }

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"cmp"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/catalog"
@@ -21,10 +23,18 @@ func (d *change) rename(s *pg.RenameStmt) {
 				d.touch(t.ID)
 			}
 		}
-	case pg.ObjectType_OBJECT_TYPE:
-		enum := d.enum(plan.Strings(s.Object.GetList().Items), false)
-		d.vacantType(enum.Parent, s.Newname)
-		d.editEnum(enum, func(e *catalog.Enum) { e.Name = s.Newname })
+	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
+		d.editType(d.userType(plan.Strings(s.Object.GetList().Items), false), func(m *catalog.Meta) { m.Name = s.Newname })
+	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE:
+		d.editRoutine(s.Object.GetObjectWithArgs(), func(r *catalog.Routine) { r.Name = s.Newname })
+		d.touchAll()
+	case pg.ObjectType_OBJECT_TRIGGER:
+		t := d.find(namesOf(s.Relation), catalog.Stored, false)
+		if triggerNamed(t, s.Newname) != nil {
+			fail(sqlerr.DuplicateObject, "trigger %q for relation %q already exists", s.Newname, t.Name)
+		}
+		d.editTriggers(t.ID, func(t *catalog.Table) { triggerOf(t, s.Subname).Name = s.Newname })
+		return
 	case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_INDEX,
 		pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TABCONSTRAINT:
 		t, index := d.relation(namesOf(s.Relation), s.MissingOk)
@@ -75,13 +85,9 @@ func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameSt
 // setSchema moves a type, or a relation, with its indexes and its own sequences.
 func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 	before := d.Scope()
-	if s.ObjectType == pg.ObjectType_OBJECT_TYPE {
-		enum, schema := d.enum(plan.Strings(s.Object.GetList().Items), false), d.schema(s.Newschema)
-		if schema.ID != enum.Parent {
-			d.vacantType(schema.ID, enum.Name)
-			d.editEnum(enum, func(e *catalog.Enum) { e.Parent = schema.ID })
-			d.followRenames(before)
-		}
+	if s.ObjectType == pg.ObjectType_OBJECT_TYPE || s.ObjectType == pg.ObjectType_OBJECT_DOMAIN {
+		d.editType(d.userType(plan.Strings(s.Object.GetList().Items), false), func(m *catalog.Meta) { m.Parent = d.schema(s.Newschema).ID })
+		d.followRenames(before)
 		return
 	}
 	refuse(s.Relation == nil, "SET SCHEMA for a "+kindName(s.ObjectType))
@@ -115,8 +121,23 @@ func (d *change) comment(s *pg.CommentStmt) {
 		database := *d.database(s.Object.GetString_().Sval, false)
 		database.Comment = s.Comment
 		d.put(&database)
-	case pg.ObjectType_OBJECT_TYPE:
-		d.editEnum(d.enum(plan.Strings(s.Object.GetTypeName().Names), false), func(e *catalog.Enum) { e.Comment = s.Comment })
+	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
+		d.editType(d.userType(plan.Strings(s.Object.GetTypeName().Names), false), func(m *catalog.Meta) { m.Comment = s.Comment })
+	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE:
+		d.editRoutine(s.Object.GetObjectWithArgs(), func(r *catalog.Routine) { r.Comment = s.Comment })
+	case pg.ObjectType_OBJECT_TABCONSTRAINT:
+		d.edit(d.find(names[:len(names)-1], catalog.Stored, false).ID, func(t *catalog.Table) {
+			c, key, index := constraintNamed(t, names[len(names)-1])
+			id := cmp.Or(c, new(catalog.Check)).ID + cmp.Or(key, new(catalog.ForeignKey)).ID + cmp.Or(index, new(catalog.Index)).ConstraintID
+			if id == 0 {
+				fail(sqlerr.UndefinedObject, "constraint %q for table %q does not exist", names[len(names)-1], t.Name)
+			} else if t.ConstraintComments == nil {
+				t.ConstraintComments = map[catalog.ID]string{}
+			}
+			t.ConstraintComments[id] = s.Comment
+		})
+	case pg.ObjectType_OBJECT_TRIGGER:
+		d.edit(d.find(names[:len(names)-1], catalog.Stored, false).ID, func(t *catalog.Table) { triggerOf(t, names[len(names)-1]).Comment = s.Comment })
 	case pg.ObjectType_OBJECT_COLUMN:
 		if len(names) < 2 {
 			fail(sqlerr.SyntaxError, "column name must be qualified")
@@ -132,7 +153,7 @@ func (d *change) comment(s *pg.CommentStmt) {
 		}
 		d.edit(t.ID, func(t *catalog.Table) { t.Index(index.ID).Comment = s.Comment })
 	case pg.ObjectType_OBJECT_EXTENSION:
-		d.createExtension(&pg.CreateExtensionStmt{Extname: s.Object.GetString_().Sval})
+		d.createExtension(&pg.CreateExtensionStmt{Extname: s.Object.GetString_().Sval, IfNotExists: true})
 	default:
 		refuse(true, "COMMENT ON "+s.Objtype.String()[len("OBJECT_"):])
 	}

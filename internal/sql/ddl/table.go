@@ -31,22 +31,25 @@ func storagePlace(tablespace, method string) {
 	refuse(method != "" && method != "heap" && method != "btree", "the access method "+method)
 }
 
-func (d *change) newTable(meta catalog.Meta) {
+func (d *change) newTable(meta catalog.Meta, onCommit pg.OnCommitAction) {
+	if onCommit > pg.OnCommitAction_ONCOMMIT_NOOP && catalog.Get[*catalog.Schema](d.Scope().Snapshot, meta.Parent).Name != d.Scope().Temp {
+		fail(sqlerr.InvalidTableDefinition, "ON COMMIT can only be used on temporary tables")
+	}
+	refuse(onCommit == pg.OnCommitAction_ONCOMMIT_DELETE_ROWS, "ON COMMIT DELETE ROWS")
 	space, next := d.Scope().NewSpace()
-	d.Change(next.With(&catalog.Table{Meta: meta, Space: space, Primary: new(catalog.Index)}))
+	d.Change(next.With(&catalog.Table{Meta: meta, Space: space, Primary: new(catalog.Index), Fleeting: onCommit == pg.OnCommitAction_ONCOMMIT_DROP}))
 }
 
 func (d *change) createTable(s *pg.CreateStmt) {
 	refuse(s.InhRelations != nil || s.Partbound != nil || s.Partspec != nil, "inheritance or partitioning")
 	refuse(s.OfTypename != nil, "a typed table")
-	refuse(s.Oncommit > pg.OnCommitAction_ONCOMMIT_PRESERVE_ROWS, "ON COMMIT DROP or DELETE ROWS")
 	storageOptions(s.Options)
 	storagePlace(s.Tablespacename, s.AccessMethod)
 	meta, ok := d.newRelation(s.Relation, s.IfNotExists)
 	if !ok {
 		return
 	}
-	d.newTable(meta)
+	d.newTable(meta, s.Oncommit)
 	for _, element := range s.TableElts {
 		if def := element.GetColumnDef(); def != nil {
 			d.newColumn(meta.ID, def)
@@ -89,6 +92,7 @@ func (d *change) columnType(def *pg.ColumnDef) *types.Type {
 }
 
 func storable(t *types.Type, column string) *types.Type {
+	refuse(cmp.Or(t.Elem, t).Fields != nil, "a column that holds rows")
 	if element := cmp.Or(t.Elem, t); element.Category == types.CategoryPseudo || element == types.Unknown {
 		fail(sqlerr.InvalidTableDefinition, "column %q has pseudo-type %s", column, t.Plain())
 	}
@@ -101,7 +105,18 @@ func (d *change) newColumn(table catalog.ID, def *pg.ColumnDef) {
 	if t == nil {
 		t = d.columnType(def)
 	}
-	d.edit(table, func(table *catalog.Table) { appendColumn(table, def.Colname, t) })
+	d.edit(table, func(table *catalog.Table) {
+		appendColumn(table, def.Colname, t)
+		columnOf(table, def.Colname).Domain = d.domainOf(def)
+	})
+}
+
+// domainOf returns 0 unless a column's type is a domain.
+func (d *change) domainOf(def *pg.ColumnDef) catalog.ID {
+	if _, oid, _ := plan.TypeAndOID(plan.Options{Scope: d.Scope()}, def.TypeName); d.Scope().Domain(oid) != nil {
+		return oid
+	}
+	return 0
 }
 
 func appendColumn(table *catalog.Table, name string, t *types.Type) {
@@ -207,7 +222,7 @@ func (d *change) checkGenerated(table catalog.ID) {
 // setDefault sets or, for nil, drops a default.
 func (d *change) setDefault(table catalog.ID, name string, n *pg.Node) {
 	text, sequence := "", catalog.ID(0)
-	if t := d.table(table); n != nil && !n.GetAConst().GetIsnull() {
+	if t := d.table(table); n != nil && (!n.GetAConst().GetIsnull() || columnOf(t, name).Domain != 0) {
 		if sequence = d.sequenceIn(n); sequence == 0 {
 			n = d.settled(t, n, columnOf(t, name).Type)
 			must(plan.Define(d.Scope(), t, n, "DEFAULT expression", columnOf(t, name).Type))
@@ -248,7 +263,6 @@ func tableAs(n *pg.Node) *pg.CreateTableAsStmt {
 
 func (d *change) createTableAs(s *pg.CreateTableAsStmt) (tag string) {
 	refuse(s.Objtype != pg.ObjectType_OBJECT_TABLE, "a materialized view")
-	refuse(s.Into.OnCommit > pg.OnCommitAction_ONCOMMIT_PRESERVE_ROWS, "ON COMMIT DROP or DELETE ROWS")
 	storageOptions(s.Into.Options)
 	storagePlace(s.Into.TableSpaceName, s.Into.AccessMethod)
 	query := must(plan.Statement(plan.Options{Scope: d.Scope()}, s.Query))
@@ -260,7 +274,7 @@ func (d *change) createTableAs(s *pg.CreateTableAsStmt) (tag string) {
 	if len(names) > len(query.Columns) {
 		fail(sqlerr.SyntaxError, "too many column names were specified")
 	}
-	d.newTable(meta)
+	d.newTable(meta, s.Into.OnCommit)
 	t := d.edit(meta.ID, func(t *catalog.Table) {
 		for i, c := range query.Columns {
 			if i < len(names) {
@@ -325,6 +339,12 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 			tables = append(tables, ref.Child.ID)
 		}
 	}
+	fire := func(before bool) {
+		for _, id := range tables {
+			check(d.Run(must(plan.Truncation(d.Scope(), d.table(id), before)), ignoreRow))
+		}
+	}
+	fire(true)
 	for _, id := range tables {
 		if !d.deleteAll(d.table(id)) {
 			d.edit(id, renumber)
@@ -335,6 +355,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 			d.edit(t.ID, func(t *catalog.Table) { restart(t.Sequence, t.Sequence.Start) })
 		}
 	}
+	fire(false)
 }
 
 // deleteAll empties a small table, and reports whether it was small.

@@ -17,12 +17,16 @@ import (
 
 func statementText(n *pg.Node) string { return must(parse.Text(n)) }
 
-// exprText returns the text of an expression over one table, with column from called to, and no qualifiers.
+// exprText returns the text of an expression over one table, with column from called to, and no qualifiers
+// but a trigger's.
 func exprText(n *pg.Node, from, to string) string {
 	n = proto.CloneOf(n)
 	parse.Each(n, func(ref *pg.ColumnRef) {
 		if name := ref.Fields[len(ref.Fields)-1].GetString_(); name != nil {
-			if ref.Fields = ref.Fields[len(ref.Fields)-1:]; name.Sval == from {
+			if qualifier := plan.Strings(ref.Fields)[0]; len(ref.Fields) != 2 || qualifier != "old" && qualifier != "new" {
+				ref.Fields = ref.Fields[len(ref.Fields)-1:]
+			}
+			if name.Sval == from {
 				name.Sval = to
 			}
 		}
@@ -48,12 +52,13 @@ func (d *change) settled(t *catalog.Table, n *pg.Node, as *types.Type) *pg.Node 
 type expression struct {
 	text *string
 	as   *types.Type // of the column that it gives a value
+	when bool        // it is a trigger's
 }
 
 func expressions(t *catalog.Table) (list []expression) {
 	add := func(text *string, as *types.Type) {
 		if *text != "" {
-			list = append(list, expression{text, as})
+			list = append(list, expression{text: text, as: as})
 		}
 	}
 	for _, c := range t.Columns {
@@ -69,6 +74,11 @@ func expressions(t *catalog.Table) (list []expression) {
 			add(&index.Keys[i].Expr, nil)
 		}
 	}
+	for _, trigger := range t.Triggers {
+		if trigger.When != "" {
+			list = append(list, expression{text: &trigger.When, when: true})
+		}
+	}
 	return list
 }
 
@@ -82,7 +92,13 @@ func (d *change) broken() (*catalog.Table, error) {
 			}
 		}
 		for _, e := range expressions(t) {
-			if _, err := plan.Define(d.Scope(), t, parseExpr(*e.text), "a definition", nil); err != nil {
+			var err error
+			if e.when {
+				_, _, err = plan.DefineWhen(d.Scope(), t, parseExpr(*e.text))
+			} else {
+				_, err = plan.Define(d.Scope(), t, parseExpr(*e.text), "a definition", nil)
+			}
+			if err != nil {
 				return t, err
 			}
 		}

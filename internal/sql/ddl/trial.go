@@ -1,7 +1,9 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"regionfast/internal/row"
 	"regionfast/internal/sql/catalog"
@@ -61,7 +63,7 @@ func (d *change) try(t *catalog.Table, trial catalog.Trial, uses []row.Column) b
 		return false
 	}
 	// What the migration has written, only it can see.
-	possible, theirs := !d.Txn().Holds(t.Span()), d.Scope()
+	possible, theirs := !d.Txn().Holds(t.Span()) && d.sameRoutines(trial), d.Scope()
 	for _, id := range uses {
 		trial.Columns = append(trial.Columns, t.Column(id))
 		possible = possible && d.Committed().Type(t.Column(id).TypeOID) != nil
@@ -76,6 +78,20 @@ func (d *change) try(t *catalog.Table, trial catalog.Trial, uses []row.Column) b
 		d.close(t)
 	}
 	return possible
+}
+
+// sameRoutines reports whether a trial's expressions would call the same routines for others as for the migration.
+func (d *change) sameRoutines(trial catalog.Trial) bool {
+	text := cmp.Or(trial.Check, new(catalog.Check)).Expr
+	if index := trial.Index; index != nil {
+		text = index.Where
+		for _, key := range index.Keys {
+			text += key.Expr
+		}
+	}
+	all := catalog.All[*catalog.Routine](d.Scope().Snapshot)
+	return !slices.ContainsFunc(all, func(r *catalog.Routine) bool { return strings.Contains(text, r.Name) }) ||
+		!slices.ContainsFunc(all, func(r *catalog.Routine) bool { return !d.Committed().Has(r) })
 }
 
 // tryIndex is try for a new index, which it then fills.

@@ -39,7 +39,7 @@ type Indexer struct {
 	c Context
 }
 
-// NewIndexer takes a Backfill's plan, which it may share with others. The context needs no session.
+// NewIndexer takes a Backfill's plan, which it may share with others.
 func NewIndexer(p *Plan, c Context) *Indexer {
 	x := &Indexer{p.Root.(*Backfill), c}
 	x.c.prepare(p.Slots, p.Caches)

@@ -169,7 +169,7 @@ func (p *pendingChange) sum(c *Context, s *Sum, delta number) (number, bool) {
 // op returns the operation for one row: a Change if one can be built, and otherwise a Lock.
 func (m *Commute) op(c *Context, u *Update, key base.Key, pinned []byte) kv.Op {
 	op := kv.Op{Kind: kv.Lock, Key: key}
-	if m.Late && !c.Session.Patient() {
+	if m.Late && (c.outer != nil || !c.Session.Patient()) { // a routine needs its rows now
 		return op
 	}
 	if op.Change = m.change(c, u, key, pinned); op.Change != nil {

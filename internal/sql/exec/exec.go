@@ -61,11 +61,20 @@ type Plan struct {
 	Uses          []*catalog.Table // the definitions that it relies on
 	Scans         []*catalog.Table // those of them in which it reads more than rows found by key
 	Needs         []access.Need    // the privileges that its user must hold
+	// Targets are the tables that it writes, and Changes those of them to which it does more than add rows.
+	Targets, Changes []*catalog.Table
+	Triggers         []*Trigger // FOR EACH STATEMENT
 
 	Writes       string // the command, if it writes or locks rows: "INSERT", ForUpdate, ...
 	Closed       bool   // it writes a table that a migration has closed
+	Calls        bool   // it calls a routine that may read or write tables, or fires a trigger
 	Volatile     bool   // it calls a volatile function
 	ReadsCatalog bool   // it shows the catalog, and so needs a fresh one
+}
+
+// Stored reports whether the plan uses a table that has rows of its own.
+func (p *Plan) Stored() bool {
+	return slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return t.Kind == catalog.Stored })
 }
 
 // ForUpdate is Plan.Writes for a query that only locks.
@@ -93,8 +102,12 @@ type Session interface {
 	// NewRowID returns a key for a row of a table with no primary key.
 	NewRowID() string
 	SequenceState(*catalog.Table) (last int64, called bool, err error)
-	// Defer takes over a foreign key's check, if that is to wait for the end of the transaction.
-	Defer(key *catalog.ForeignKey, o Obligation) bool
+	// Defer takes over a constraint's check, if that is to wait for the end of the transaction.
+	Defer(Obligation) bool
+	// Call runs a routine, and returns its one result or, if it returns a set, all of them.
+	Call(c *Context, r *catalog.Routine, args []types.Value) ([]types.Value, error)
+	// Fire runs a trigger's routine, and returns the row that it does.
+	Fire(c *Context, t *Trigger, old, now types.Value) (types.Value, error)
 }
 
 // Budget is memory that all of a node's statements share.
@@ -140,6 +153,7 @@ type Context struct {
 	ticks    uint
 	used     int64
 	reserved int64
+	nesting
 }
 
 // Value returns the value of a slot.
@@ -166,10 +180,19 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 	if input != nil {
 		c.caches[0] = &buffer{values: input}
 	}
-	if err := p.Root.Run(c, emit); err != nil {
-		return c.earliest(err)
+	err := c.admit(p)
+	if err == nil {
+		err = c.statementTriggers(p, true)
 	}
-	return c.applyWrites()
+	if c.plan = p; err == nil {
+		err = p.Root.Run(c, emit)
+	}
+	if c.plan, c.dirty = nil, nil; err != nil {
+		return c.earliest(err)
+	} else if err := c.applyWrites(); err != nil {
+		return err
+	}
+	return c.statementTriggers(p, false)
 }
 
 func (c *Context) prepare(slots, caches int) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -39,15 +40,16 @@ const (
 
 // Expr is a typed expression, in which every name and overload has been resolved.
 type Expr struct {
-	Op    Op
-	Slot  Slot
-	Type  *types.Type
-	Args  []*Expr
-	Value types.Value
-	Func  *builtin.Func
-	Cast  types.Cast
-	Sub   *Subquery
-	Name  string // of a Column, for messages
+	Op      Op
+	Slot    Slot
+	Type    *types.Type
+	Args    []*Expr
+	Value   types.Value
+	Func    *builtin.Func
+	Routine *catalog.Routine // that a Call runs, if Func only describes it
+	Cast    types.Cast
+	Sub     *Subquery
+	Name    string // of a Column, for messages
 }
 
 // Holds reports whether a condition is true. A nil one is.
@@ -72,6 +74,9 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 		args, err := c.push(e.Args)
 		if err != nil {
 			return types.Null, err
+		}
+		if e.Routine != nil {
+			return e.invoke(c, args)
 		}
 		v, err := e.Func.Call(c.Env, args)
 		c.pop(args)
@@ -118,6 +123,15 @@ func (e *Expr) Eval(c *Context) (types.Value, error) {
 		}
 	}
 	return result, nil
+}
+
+func (e *Expr) invoke(c *Context, args []types.Value) (types.Value, error) {
+	defer c.pop(args)
+	results, err := c.Session.Call(c, e.Routine, args)
+	if len(results) == 0 {
+		return types.Null, err
+	}
+	return results[0], err
 }
 
 // push evaluates arguments onto the stack, from which the caller pops them.
@@ -189,7 +203,7 @@ func (e *Expr) list(c *Context) (types.Value, error) {
 	case e.Op == List:
 		return types.NewList(slices.Clone(args)), nil
 	case e.Op == Replace:
-		return replace(args[0], args[1], args[2])
+		return WithElement(args[0], args[1], args[2])
 	case slices.ContainsFunc(args, types.Value.IsNull):
 		return types.Null, nil
 	case e.Op == Element:
@@ -198,8 +212,8 @@ func (e *Expr) list(c *Context) (types.Value, error) {
 	return args[0].Slice(args[1].Int(), args[2].Int()), nil
 }
 
-// replace sets an element of an array, which grows with NULLs to reach it.
-func replace(array, subscript, element types.Value) (types.Value, error) {
+// WithElement sets an element of an array, which grows with NULLs to reach it.
+func WithElement(array, subscript, element types.Value) (types.Value, error) {
 	const maxGrowth = 1 << 20
 	i, list := subscript.Int(), array.List()
 	first := i

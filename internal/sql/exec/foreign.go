@@ -36,26 +36,36 @@ type Child struct {
 	OnDelete, OnUpdate func() (*Plan, error)
 }
 
-// Obligation is foreign-key work that waits for the end of the statement, or of the transaction.
+// Obligation is a foreign key's or a trigger's work that waits for the end of the statement, or of the transaction.
 type Obligation struct {
-	parent *Parent // the child row at key needs its parent; or else
-	child  *Child  // key, in the parent's index, has gone, and its children must be seen to
-	key    base.Key
-	update bool
-	values []types.Value // old, then new
+	trigger *Trigger // it must fire, for the two rows in values; or else
+	parent  *Parent  // the child row at key needs its parent; or else
+	child   *Child   // key, in the parent's index, has gone, and its children must be seen to
+	key     base.Key
+	update  bool
+	values  []types.Value // old, then new
 }
 
-// ForeignKey returns the constraint that the obligation comes from.
-func (o Obligation) ForeignKey() *catalog.ForeignKey {
-	if o.parent != nil {
-		return o.parent.Key
+// Timing is what decides when a constraint is checked.
+type Timing struct {
+	Name                 string
+	Deferrable, Deferred bool
+}
+
+// Timing returns that of the constraint that the obligation comes from.
+func (o Obligation) Timing() Timing {
+	switch {
+	case o.trigger != nil:
+		return Timing{o.trigger.Def.Name, o.trigger.Def.Deferrable, o.trigger.Def.Deferred}
+	case o.parent != nil:
+		return Timing{o.parent.Key.Name, o.parent.Key.Deferrable, o.parent.Key.Deferred}
 	}
-	return o.child.Key
+	return Timing{o.child.Key.Name, o.child.Key.Deferrable, o.child.Key.Deferred}
 }
 
 func (o Obligation) action() catalog.Action {
 	switch {
-	case o.parent != nil:
+	case o.child == nil:
 		return catalog.NoAction
 	case o.update:
 		return o.child.Key.OnUpdate
@@ -151,9 +161,13 @@ func (c *Context) settle(final bool) error {
 	}
 	for len(c.writes.obligations) > 0 {
 		var kinds []kind
+		var triggers []Obligation
 		groups := map[kind][]Obligation{}
 		for _, o := range c.writes.obligations {
-			if !final && o.action() == catalog.NoAction && c.Session.Defer(o.ForeignKey(), o) {
+			if !final && o.action() == catalog.NoAction && c.Session.Defer(o) {
+				continue
+			} else if o.trigger != nil {
+				triggers = append(triggers, o)
 				continue
 			}
 			k := kind{o.parent, o.child, o.update}
@@ -171,6 +185,11 @@ func (c *Context) settle(final bool) error {
 				err = k.child.act(c, groups[k])
 			}
 			if err != nil {
+				return err
+			}
+		}
+		for _, o := range triggers {
+			if _, err := o.trigger.fire(c, o.values[0], o.values[1]); err != nil {
 				return err
 			}
 		}

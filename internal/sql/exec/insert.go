@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -57,7 +58,7 @@ func (n *Insert) Run(c *Context, emit func() error) error {
 	}
 	return n.Input.Run(c, func() error {
 		if err := n.propose(c); err != nil {
-			return err
+			return unlessSkipped(err)
 		}
 		if err := n.Target.write(c, oldRow{}); err != nil {
 			return err
@@ -68,6 +69,8 @@ func (n *Insert) Run(c *Context, emit func() error) error {
 
 func (n *Insert) propose(c *Context) error {
 	if err := c.assign(n.Target.Row, n.Columns); err != nil {
+		return err
+	} else if err := n.Target.before(c, catalog.OnInsert, oldRow{}); err != nil {
 		return err
 	}
 	return n.Target.complete(c)
@@ -91,7 +94,7 @@ func (n *Insert) upsert(c *Context, emit func() error) error {
 	var p proposals
 	err := n.Input.Run(c, func() error {
 		if err := n.propose(c); err != nil {
-			return err
+			return unlessSkipped(err)
 		}
 		for _, index := range n.Conflict.Arbiters {
 			var key base.Key
@@ -109,7 +112,7 @@ func (n *Insert) upsert(c *Context, emit func() error) error {
 		p.ends = append(p.ends, len(p.ops))
 		if err := p.add(c, t.Row); err != nil {
 			return err
-		} else if n.commute(c, &p); p.rows < batchRows {
+		} else if n.commute(c, &p); p.rows < batchRows && !c.plan.Calls { // a routine must see the rows before its own
 			return nil
 		}
 		return n.decide(c, &p, emit)
@@ -251,5 +254,6 @@ func (on *OnConflict) evaluate(c *Context, t *Target, holder kv.Op, old oldRow) 
 	} else if ok, err := on.Where.Holds(c); !ok || err != nil {
 		return false, err
 	}
-	return true, t.compute(c, old, on.Set)
+	err := t.compute(c, old, on.Set)
+	return err == nil, unlessSkipped(err)
 }

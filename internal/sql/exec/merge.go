@@ -45,7 +45,7 @@ func (m *Merge) Run(c *Context, emit func() error) error {
 				continue
 			}
 			if err := m.write(c, clause); err != nil {
-				return err
+				return unlessSkipped(err)
 			}
 			return emit()
 		}

@@ -307,7 +307,7 @@ func (e *Expand) Parts() Parts {
 }
 
 func (s SetCall) open(c *Context) (builtin.Next, error) {
-	if s.Call.Op != Call || s.Call.Func.Rows == nil {
+	if !s.Call.ReturnsSet() {
 		v, err := s.Call.Eval(c)
 		values := []types.Value{v}
 		return func() (next []types.Value, _ error) {
@@ -320,7 +320,26 @@ func (s SetCall) open(c *Context) (builtin.Next, error) {
 		return nil, err
 	}
 	defer c.pop(args)
-	return s.Call.Func.Open(c.Env, slices.Clone(args))
+	if s.Call.Routine == nil {
+		return s.Call.Func.Open(c.Env, slices.Clone(args))
+	}
+	results, err := c.Session.Call(c, s.Call.Routine, args)
+	if err != nil {
+		return nil, err
+	}
+	size := SizeOf(results)
+	return func() (next []types.Value, _ error) {
+		if len(results) == 0 {
+			return nil, c.Grow(-size)
+		}
+		next, results = results[:1], results[1:]
+		return next, nil
+	}, c.Grow(size)
+}
+
+// ReturnsSet reports whether an expression is a call of a set-returning function.
+func (e *Expr) ReturnsSet() bool {
+	return e.Op == Call && (e.Func.Rows != nil || e.Routine != nil && e.Routine.Set)
 }
 
 // Run implements Node.

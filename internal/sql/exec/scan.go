@@ -166,6 +166,12 @@ func (s *Scan) Run(c *Context, emit func() error) error { return s.run(c, nil, n
 // run is Run, except that the ranges may count rows instead of sending them. Merge is given their totals, with what the
 // group has in common in the slots.
 func (s *Scan) run(c *Context, counting *row.Sieve, merge func([]row.Total) error, emit func() error) error {
+	if c.plan != nil && c.plan.Calls {
+		if err := c.unsoiled(s.Table); err != nil {
+			return err
+		}
+		emit = c.whileUnsoiled(s.Table, emit)
+	}
 	spans, err := s.spans(c, nil)
 	if err != nil {
 		return err

@@ -23,12 +23,24 @@ type Target struct {
 	Indexes   []*Index
 	Parents   []*Parent
 	Children  []*Child
+	Triggers  []*Trigger // FOR EACH ROW
 }
 
 // Check is a compiled CHECK constraint.
 type Check struct {
-	Def  *catalog.Check
-	Expr *Expr
+	Def    *catalog.Check
+	Expr   *Expr
+	Domain *catalog.Table // if it is a domain's
+}
+
+// OutsideDomain returns the error for a value that fails a domain's check. That of NOT NULL has no name.
+func (k Check) OutsideDomain() error {
+	if k.Def.Name == "" {
+		return sqlerr.New(sqlerr.NotNullViolation, "domain %s does not allow null values", k.Domain.Name)
+	}
+	err := sqlerr.New(sqlerr.CheckViolation, "value for domain %s violates check constraint %q", k.Domain.Name, k.Def.Name)
+	err.Constraint = k.Def.Name
+	return err
 }
 
 // Index is a compiled index.
@@ -76,6 +88,8 @@ func (t *Target) complete(c *Context) (err error) {
 			return catalog.ErrUnfinished
 		case err != nil:
 			return err
+		case violated && check.Domain != nil:
+			return check.OutsideDomain()
 		case violated:
 			return t.withRow(c, t.errorAt(sqlerr.CheckViolation, check.Def.Name, "new row for relation %q violates check constraint %q", t.Table.Name, check.Def.Name))
 		}
@@ -168,7 +182,7 @@ func (t *Target) rowKey(c *Context, oldKey base.Key) base.Key {
 
 // claim stages a write to a key that must be free.
 func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, rowKey base.Key, stored []byte) error {
-	if earlier := c.writes.find(key); earlier == nil {
+	if earlier := c.writes.pending(key); earlier == nil {
 		c.ask(kv.Op{Kind: kv.Absent, Key: key}, question{target: t, unique: index, entry: value, rowKey: rowKey, row: stored})
 	} else if earlier.exists() {
 		return t.duplicate(c, index, rowKey, stored)
@@ -222,7 +236,10 @@ func (t *Target) write(c *Context, old oldRow) error {
 			return err
 		}
 	}
-	return c.rowDone()
+	if old.key == "" {
+		return t.after(c, catalog.OnInsert, old)
+	}
+	return t.after(c, catalog.OnUpdate, old)
 }
 
 // entriesOf appends an old row's entry in each index, leaving t.Row as it was.
@@ -281,6 +298,9 @@ func (t *Target) removeEntry(c *Context, index *Index, e entry) error {
 
 // remove stages the deletion of a row.
 func (t *Target) remove(c *Context, old oldRow) error {
+	if err := t.before(c, catalog.OnDelete, old); err != nil {
+		return err
+	}
 	var room [4]entry
 	entries, err := t.entriesOf(c, old, room[:0])
 	for i := 0; i < len(entries) && err == nil; i++ {
@@ -295,7 +315,7 @@ func (t *Target) remove(c *Context, old oldRow) error {
 	if err != nil {
 		return err
 	}
-	return c.rowDone()
+	return t.after(c, catalog.OnDelete, old)
 }
 
 func sameIn(columns []int, a, b []types.Value) bool {

@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
 )
 
@@ -53,7 +54,7 @@ func (d *Delete) Parts() Parts {
 func (d *Delete) Run(c *Context, emit func() error) error {
 	return d.each(c, func(old oldRow) error {
 		if err := d.Target.remove(c, old); err != nil {
-			return err
+			return unlessSkipped(err)
 		}
 		return emit()
 	})
@@ -92,12 +93,15 @@ func (t *Target) compute(c *Context, old oldRow, set []*Expr) (err error) {
 			}
 		}
 	}
+	if err := t.before(c, catalog.OnUpdate, old); err != nil {
+		return err
+	}
 	return t.complete(c)
 }
 
 func (u *Update) update(c *Context, old oldRow, emit func() error) error {
 	if err := u.Target.compute(c, old, u.Set); err != nil {
-		return err
+		return unlessSkipped(err)
 	}
 	if err := u.Target.write(c, old); err != nil {
 		return err

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"bytes"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -45,6 +46,7 @@ type question struct {
 
 type writeSet struct {
 	list      []write
+	handed    int              // so many of list have been given to the transaction early: see nested.go
 	positions map[base.Key]int // nil while list is short enough to search
 
 	ops       []kv.Op
@@ -60,12 +62,24 @@ func (w *writeSet) find(key base.Key) *write {
 		}
 		return nil
 	}
-	for i := range w.list {
+	for i := len(w.list) - 1; i >= 0; i-- {
 		if w.list[i].key == key {
 			return &w.list[i]
 		}
 	}
 	return nil
+}
+
+// pending is find for a write that the transaction does not have yet.
+func (w *writeSet) pending(key base.Key) *write {
+	found := w.find(key)
+	if found == nil || w.handed == 0 {
+		return found
+	}
+	if w.positions != nil && w.positions[key] < w.handed || w.positions == nil && !slices.ContainsFunc(w.list[w.handed:], func(o write) bool { return o.key == key }) {
+		return nil
+	}
+	return found
 }
 
 // touched reports whether the statement has already written a row.
@@ -78,7 +92,7 @@ func (w *write) exists() bool { return w.value != nil || w.state == changed }
 
 func (c *Context) stage(key base.Key, value []byte, state writeState) error {
 	w := &c.writes
-	if earlier := w.find(key); earlier != nil {
+	if earlier := w.pending(key); earlier != nil {
 		earlier.value, earlier.state = value, state
 		return c.Grow(len(value))
 	}
@@ -151,12 +165,12 @@ func (c *Context) applyWrites() error {
 		return err
 	}
 	txn := c.Session.Txn()
-	for _, w := range c.writes.list {
+	for _, w := range c.writes.list[c.writes.handed:] {
 		if w.state == put {
 			txn.Put(w.key, w.value)
 		}
 	}
-	c.writes.list, c.writes.positions = emptied(c.writes.list), nil
+	c.writes.list, c.writes.positions, c.writes.handed = emptied(c.writes.list), nil, 0
 	return nil
 }
 

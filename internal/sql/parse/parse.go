@@ -7,6 +7,7 @@
 package parse
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"unicode/utf8"
@@ -55,6 +56,18 @@ func Statements(sql string) ([]Statement, error) {
 		statements[i] = Statement{Text: strings.TrimRight(text, whiteSpace), Offset: end - len(text), Node: raw.Stmt}
 	}
 	return statements, nil
+}
+
+// Tokens divides text into tokens, comments included.
+func Tokens(sql string) ([]*pg_query.ScanToken, error) {
+	if err := cmp.Or(checkSize(sql), checkOperators(sql)); err != nil {
+		return nil, err
+	}
+	scanned, err := pg_query.Scan(sql)
+	if err != nil {
+		return nil, sqlerr.New(sqlerr.SyntaxError, "%s", err)
+	}
+	return scanned.Tokens, nil
 }
 
 // maxTokens bounds the memory of one parse. A list of numbers took 235 bytes a token, so this is 470 MB.

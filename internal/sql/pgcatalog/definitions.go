@@ -29,6 +29,9 @@ func (s scope) fullName(t *catalog.Table) string {
 }
 
 func (s scope) visible(t *catalog.Table) bool {
+	if t.IsType() {
+		return s.FindType("", t.Name) == catalog.Object(t)
+	}
 	found, _ := s.FindRelation("", t.Name)
 	return found == t
 }
@@ -139,6 +142,14 @@ func (s scope) constraintDefinition(c constraint, pretty bool) string {
 			columnList(c.table, c.columns) + includeClause(c.table, c.index)
 	case c.check != nil:
 		text := s.spelled(c.table, c.check.Expr)
+		if c.table.Kind == catalog.Domain {
+			tokens, _ := parse.Tokens(text)
+			for _, t := range tokens {
+				if t.Token == pg_query.Token_VALUE_P {
+					text = text[:t.Start] + "VALUE" + text[t.End:]
+				}
+			}
+		}
 		return "CHECK (" + choose(pretty, text, "("+text+")") + ")" + choose(c.check.NotValid, " NOT VALID", "")
 	}
 	k, parent := c.foreign, s.table(c.foreign.Parent)

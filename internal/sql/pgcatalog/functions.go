@@ -79,12 +79,11 @@ func init() {
 	lookup("pg_my_temp_schema", types.Oid, func(s scope, _ args) any { return cmp.Or(s.Schema(s.DatabaseID, s.Temp), &catalog.Schema{}).ID }, "")
 	lookup("pg_is_other_temp_schema", types.Bool, func(s scope, a args) any { return s.temporary(a.oid(0)) && s.schemaName(a.oid(0)) != s.Temp }, "oid")
 	constant("pg_tablespace_location", types.Text, "", "oid")
-	for _, kind := range []string{"function", "collation", "operator", "opclass", "opfamily", "statistics_obj"} {
+	for _, kind := range []string{"collation", "operator", "opclass", "opfamily", "statistics_obj"} {
 		constant("pg_"+kind+"_is_visible", types.Bool, true, "oid")
 	}
 	// These describe objects of which there are none, and PostgreSQL answers NULL for an unknown OID.
-	for _, name := range []string{"triggerdef", "ruledef", "partkeydef", "partition_constraintdef", "statisticsobjdef", "statisticsobjdef_columns",
-		"functiondef", "function_sqlbody", "function_result", "function_arguments", "function_identity_arguments"} {
+	for _, name := range []string{"ruledef", "partkeydef", "partition_constraintdef", "statisticsobjdef", "statisticsobjdef_columns", "function_sqlbody"} {
 		constant("pg_get_"+name, types.Text, nil, "oid", "oid bool")
 	}
 	// Sizes are kept for ranges, in regionfast.ranges, and not for relations.
@@ -230,6 +229,13 @@ func (s scope) comment(id catalog.ID, column row.Column) any {
 	}
 	if object := catalog.Get[catalog.Object](s.Snapshot, id); object != nil && column == 0 {
 		return orNull(object.Header().Comment)
+	}
+	for _, t := range s.relations(catalog.Stored) {
+		if i := slices.IndexFunc(t.Triggers, func(x *catalog.Trigger) bool { return x.ID == id }); i >= 0 {
+			return orNull(t.Triggers[i].Comment)
+		} else if comment, ok := t.ConstraintComments[id]; ok {
+			return orNull(comment)
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -61,19 +62,26 @@ func columns(s scope, add func(fields)) {
 				f["identity_minimum"], f["identity_maximum"] = itoa(q.Min), itoa(q.Max)
 			}
 			s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name)
-			describeType(f, c.Type)
+			if describeType(f, c.Type); c.Domain != 0 {
+				s.named(f, "domain", s.table(c.Domain).Parent, s.table(c.Domain).Name)
+			}
 			add(f)
 		}
 	}
 }
 
-func (s scope) schemaOfType(oid types.OID) catalog.ID {
-	t := s.Type(oid)
-	if t.Elem != nil {
-		t = t.Elem
+func domains(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Domain) {
+		c := t.Columns[0]
+		f := s.named(fields{"domain_default": when(hasDefault(c), s.defaultExpression(t, c))}, "domain", t.Parent, t.Name)
+		describeType(f, c.Type)
+		add(s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name))
 	}
-	if e := catalog.Get[*catalog.Enum](s.Snapshot, t.OID); e != nil {
-		return e.Parent
+}
+
+func (s scope) schemaOfType(oid types.OID) catalog.ID {
+	if types.ByOID(oid) == nil { // the ID after a type's is that of its arrays
+		return cmp.Or(catalog.Get[catalog.Object](s.Snapshot, oid), catalog.Get[catalog.Object](s.Snapshot, oid-1)).Header().Parent
 	}
 	return catalog.PgCatalog
 }
@@ -113,8 +121,12 @@ func sequences(s scope, add func(fields)) {
 
 var constraintTypes = map[string]string{"p": "PRIMARY KEY", "u": "UNIQUE", "c": "CHECK", "f": "FOREIGN KEY"}
 
+func (s scope) constraintsOfTables() []constraint {
+	return slices.DeleteFunc(s.constraints(), func(c constraint) bool { return c.table.IsType() })
+}
+
 func tableConstraints(s scope, add func(fields)) {
-	for _, c := range s.constraints() {
+	for _, c := range s.constraintsOfTables() {
 		add(s.ofConstraint(c, s.ofTable(c.table, fields{"constraint_type": constraintTypes[c.kind], "enforced": "YES",
 			"is_deferrable": yesNo(c.foreign != nil && c.foreign.Deferrable), "initially_deferred": yesNo(c.foreign != nil && c.foreign.Deferred),
 			"nulls_distinct": when(c.kind == "u", yesNo(c.index != nil && !c.index.NullsNotDistinct))})))
@@ -142,7 +154,7 @@ func keyColumnUsage(s scope, add func(fields)) {
 }
 
 func constraintColumnUsage(s scope, add func(fields)) {
-	for _, c := range s.constraints() {
+	for _, c := range s.constraintsOfTables() {
 		t, used := c.table, c.columns
 		if c.foreign != nil {
 			t, used = s.table(c.foreign.Parent), c.foreign.ParentColumns

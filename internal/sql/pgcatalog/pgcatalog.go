@@ -5,7 +5,7 @@
 // They are real tables, computed from the transaction's own catalog, that any query may join. Each has
 // all the columns of PostgreSQL 15 (see columns.txt). A source names only the columns that it has
 // something to say about; the rest are NULL, or zero where NULL is not allowed. A table with no source
-// describes something that Regionfast does not have, such as triggers, and so is empty.
+// describes something that Regionfast does not have, such as policies, and so is empty.
 package pgcatalog
 
 import (
@@ -36,7 +36,8 @@ var sources = map[string]source{
 	"pg_class": pgClass, "pg_attribute": pgAttribute, "pg_attrdef": pgAttrdef, "pg_index": pgIndex,
 	"pg_constraint": pgConstraint, "pg_sequence": pgSequence, "pg_rewrite": pgRewrite, "pg_depend": pgDepend,
 	"pg_description": pgDescription, "pg_am": pgAm, "pg_opclass": pgOpclass,
-	"pg_type": pgType, "pg_enum": pgEnum, "pg_collation": pgCollation, "pg_proc": pgProc,
+	"pg_type": pgType, "pg_enum": pgEnum, "pg_collation": pgCollation, "pg_proc": pgProc, "pg_language": pgLanguage, "pg_trigger": pgTrigger,
+	"routines": informationRoutines, "triggers": informationTriggers, "domains": domains,
 	"pg_roles": pgRoles, "pg_user": pgUser, "pg_auth_members": pgAuthMembers,
 	"pg_tables": pgTables, "pg_views": pgViews, "pg_indexes": pgIndexes, "pg_sequences": pgSequences,
 	"pg_statio_all_tables": tableStatistics, "pg_stat_all_tables": tableStatistics, "pg_stat_user_tables": tableStatistics,
@@ -49,12 +50,15 @@ var sources = map[string]source{
 
 // The OIDs of catalog tables that other rows refer to.
 const (
-	classOfTypes      = 1247
-	classOfRelations  = 1259
-	classOfDefaults   = 2604
-	classOfSchemas    = 2615
-	classOfRules      = 2618
-	classOfExtensions = 3079
+	classOfTypes       = 1247
+	classOfConstraints = 2606
+	classOfRoutines    = 1255
+	classOfTriggers    = 2620
+	classOfRelations   = 1259
+	classOfDefaults    = 2604
+	classOfSchemas     = 2615
+	classOfRules       = 2618
+	classOfExtensions  = 3079
 )
 
 func init() {
@@ -213,10 +217,10 @@ func (s scope) enums() []*catalog.Enum {
 	return slices.DeleteFunc(catalog.All[*catalog.Enum](s.Snapshot), func(e *catalog.Enum) bool { return !s.holds(e.Parent) })
 }
 
-// relations returns those of the given kinds, or all.
+// relations returns those of the given kinds, or all that are in pg_class.
 func (s scope) relations(kinds ...catalog.Kind) []*catalog.Table {
 	return slices.DeleteFunc(catalog.All[*catalog.Table](s.Snapshot), func(t *catalog.Table) bool {
-		return !s.holds(t.Parent) || len(kinds) > 0 && !slices.Contains(kinds, t.Kind)
+		return !s.holds(t.Parent) || choose(kinds == nil, t.Kind == catalog.Domain, !slices.Contains(kinds, t.Kind))
 	})
 }
 

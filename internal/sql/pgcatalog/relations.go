@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/row"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
 )
 
 // PostgreSQL's own OIDs.
@@ -58,6 +59,8 @@ func relationKind(t *catalog.Table) string {
 	switch {
 	case t.Kind == catalog.Sequence:
 		return "S"
+	case t.Kind == catalog.Composite:
+		return "c"
 	case t.Kind == catalog.View || t.Kind == catalog.Virtual && t.ID >= firstViewOID:
 		return "v"
 	}
@@ -68,16 +71,21 @@ func pgClass(s scope, add func(fields)) {
 	for _, t := range s.relations() {
 		kind, persistence := relationKind(t), choose(s.temporary(t.Parent), "t", "p")
 		add(fields{"oid": t.ID, "relname": t.Name, "relnamespace": t.Parent, "relowner": catalog.OwnerRole, "relkind": kind,
-			"relam": choose(kind == "r", heapMethod, 0), "relreplident": choose(kind == "r", "d", "n"),
+			"reltype": choose(catalog.IsSystem(t) || t.Kind == catalog.Sequence, 0, t.ID),
+			"relam":   choose(kind == "r", heapMethod, 0), "relreplident": choose(kind == "r", "d", "n"),
 			"reltuples": -1.0, "relpersistence": persistence, "relispopulated": true, "relnatts": len(t.Columns), "relchecks": len(t.Checks),
 			"relhasindex": len(t.AllIndexes()) > 0, "relhasrules": kind == "v", "relacl": s.acl(t),
-			// In PostgreSQL foreign keys are triggers, and psql looks for them only if there are any.
-			"relhastriggers": len(t.ForeignKeys) > 0 || len(s.References(t.ID)) > 0})
+			"relhastriggers": s.hasTriggers(t)})
 		for _, x := range t.AllIndexes() {
 			add(fields{"oid": x.ID, "relname": x.Name, "relnamespace": t.Parent, "relowner": catalog.OwnerRole, "relkind": "i",
 				"relam": btreeMethod, "relreplident": "n", "relpersistence": persistence, "relispopulated": true, "relnatts": len(indexColumns(x))})
 		}
 	}
+}
+
+// hasTriggers counts foreign keys, which in PostgreSQL are triggers: psql looks for them only if there are any.
+func (s scope) hasTriggers(t *catalog.Table) bool {
+	return len(t.Triggers)+len(t.ForeignKeys)+len(s.References(t.ID)) > 0
 }
 
 // indexColumns returns an index's keys, with 0 for an expression, and then what it includes.
@@ -90,7 +98,7 @@ func indexColumns(x *catalog.Index) []row.Column {
 }
 
 func attribute(relation catalog.ID, number int, c *catalog.Column) fields {
-	return fields{"attrelid": relation, "attnum": number, "attname": c.Name, "atttypid": c.TypeOID, "atttypmod": c.TypeMod,
+	return fields{"attrelid": relation, "attnum": number, "attname": c.Name, "atttypid": declaredType(c), "atttypmod": declaredMod(c),
 		"attlen": c.Type.Size, "attndims": choose(c.Type.Elem != nil, 1, 0), "attbyval": byValue(c.Type), "attalign": alignment(c.Type),
 		"attstorage": storage(c.Type), "attcollation": collation(c.Type), "attstattarget": -1, "attcacheoff": -1, "attislocal": true}
 }
@@ -174,7 +182,7 @@ type constraint struct {
 }
 
 func (s scope) constraints() (all []constraint) {
-	for _, t := range s.relations(catalog.Stored) {
+	for _, t := range s.relations(catalog.Stored, catalog.Domain) {
 		for _, x := range t.AllIndexes() {
 			if x.ConstraintID != 0 {
 				all = append(all, constraint{id: x.ConstraintID, name: x.Name, kind: choose(x == t.Primary, "p", "u"), table: t,
@@ -206,6 +214,9 @@ func pgConstraint(s scope, add func(fields)) {
 			f["confupdtype"], f["confdeltype"], f["confmatchtype"] = string(rune(k.OnUpdate)), string(rune(k.OnDelete)), choose(k.MatchFull, "f", "s")
 			f["condeferrable"], f["condeferred"], f["convalidated"] = k.Deferrable, k.Deferred, !k.NotValid
 		}
+		if c.table.Kind == catalog.Domain {
+			f["conrelid"], f["conkey"], f["contypid"] = 0, nil, c.table.ID
+		}
 		add(f)
 	}
 }
@@ -233,6 +244,26 @@ func pgDepend(s scope, add func(fields)) {
 		add(fields{"classid": class, "objid": id, "refclassid": classOfExtensions, "refobjid": ownExtension, "deptype": "e"})
 	}
 	member(classOfSchemas, catalog.RegionfastSchema)
+	onType := func(class int, id catalog.ID, on types.OID) {
+		if types.ByOID(on) == nil {
+			add(fields{"classid": class, "objid": id, "refclassid": classOfTypes, "refobjid": on, "deptype": "n"})
+		}
+	}
+	for _, r := range s.routines() {
+		onType(classOfRoutines, r.ID, r.Result)
+		for _, p := range r.Params {
+			onType(classOfRoutines, r.ID, p.TypeOID)
+		}
+	}
+	for _, t := range s.tableTypes() {
+		if !t.IsType() {
+			depend(classOfTypes, t.ID, t.ID, 0, "i")
+			continue
+		}
+		for _, c := range t.Columns {
+			onType(classOfTypes, t.ID, declaredType(c))
+		}
+	}
 	for _, t := range s.relations() {
 		if t.Parent == catalog.RegionfastSchema {
 			member(classOfRelations, t.ID)
@@ -270,8 +301,17 @@ func pgDescription(s scope, add func(fields)) {
 	for _, e := range s.enums() {
 		describe(classOfTypes, e.ID, 0, e.Comment)
 	}
-	for _, t := range s.relations() {
-		describe(classOfRelations, t.ID, 0, t.Comment)
+	for _, c := range s.constraints() {
+		describe(classOfConstraints, c.id, 0, c.table.ConstraintComments[c.id])
+	}
+	for _, r := range s.routines() {
+		describe(classOfRoutines, r.ID, 0, r.Comment)
+	}
+	for _, t := range append(s.relations(), s.relations(catalog.Domain)...) {
+		describe(choose(t.IsType(), classOfTypes, classOfRelations), t.ID, 0, t.Comment)
+		for _, x := range t.Triggers {
+			describe(classOfTriggers, x.ID, 0, x.Comment)
+		}
 		for _, c := range t.Columns {
 			describe(classOfRelations, t.ID, c.ID, c.Comment)
 		}
@@ -285,7 +325,7 @@ func pgTables(s scope, add func(fields)) {
 	for _, t := range s.relations() {
 		if relationKind(t) == "r" {
 			add(fields{"schemaname": s.schemaName(t.Parent), "tablename": t.Name, "tableowner": owner, "hasindexes": len(t.AllIndexes()) > 0,
-				"hasrules": false, "hastriggers": len(t.ForeignKeys) > 0 || len(s.References(t.ID)) > 0, "rowsecurity": false})
+				"hasrules": false, "hastriggers": s.hasTriggers(t), "rowsecurity": false})
 		}
 	}
 }

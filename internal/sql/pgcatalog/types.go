@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -60,7 +61,33 @@ func pgType(s scope, add func(fields)) {
 		add(typeRow(e.Type, e.Parent))
 		add(typeRow(e.Type.Array(), e.Parent))
 	}
+	for _, t := range s.tableTypes() {
+		f := typeRow(s.Type(t.ID), t.Parent)
+		maps.Copy(f, fields{"oid": t.ID, "typname": t.Name, "typarray": 0, "typelem": 0, "typispreferred": false})
+		if t.Kind == catalog.Domain {
+			c := t.Columns[0]
+			text := when(hasDefault(c), s.defaultExpression(t, c))
+			maps.Copy(f, fields{"typtype": "d", "typbasetype": declaredType(c), "typtypmod": declaredMod(c), "typnotnull": c.NotNull, "typdefault": text, "typdefaultbin": text})
+		} else {
+			maps.Copy(f, fields{"typtype": "c", "typcategory": "C", "typrelid": t.ID})
+		}
+		if t.Kind == catalog.Composite {
+			array := typeRow(types.Record.Array(), t.Parent)
+			maps.Copy(array, fields{"oid": t.ID + 1, "typname": "_" + t.Name, "typelem": t.ID})
+			f["typarray"] = t.ID + 1
+			add(array)
+		}
+		add(f)
+	}
 }
+
+// tableTypes returns the user's domains and composite types, and the tables and views, whose rows have a type.
+func (s scope) tableTypes() []*catalog.Table {
+	return slices.DeleteFunc(s.relations(catalog.Domain, catalog.Composite, catalog.Stored, catalog.View), func(t *catalog.Table) bool { return catalog.IsSystem(t) })
+}
+
+func declaredType(c *catalog.Column) types.OID { return cmp.Or(c.Domain, c.TypeOID) }
+func declaredMod(c *catalog.Column) int32      { return choose(c.Domain != 0, -1, c.TypeMod) }
 
 func typeRow(t *types.Type, schema catalog.ID) fields {
 	f := fields{"oid": t.OID, "typname": t.Name, "typnamespace": schema, "typowner": catalog.OwnerRole, "typlen": t.Size, "typbyval": byValue(t),
@@ -91,12 +118,6 @@ func pgEnum(s scope, add func(fields)) {
 		for i, label := range e.Labels {
 			add(fields{"oid": derivedOID(e.ID, i), "enumtypid": e.ID, "enumsortorder": float64(i + 1), "enumlabel": label.Name})
 		}
-	}
-}
-
-func pgProc(_ scope, add func(fields)) {
-	for _, name := range slices.Sorted(maps.Keys(catalog.Procedures)) {
-		add(fields{"oid": catalog.Procedures[name], "proname": name, "pronamespace": catalog.PgCatalog, "proowner": catalog.OwnerRole, "prokind": "f"})
 	}
 }
 

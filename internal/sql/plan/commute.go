@@ -24,6 +24,9 @@ type commuter struct {
 
 // commute returns the commuting form of an update, or why it has none. Above are the slots read by RETURNING.
 func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
+	if u.Target.Triggers != nil {
+		return nil, fmt.Sprintf("trigger %q needs the row", u.Target.Triggers[0].Def.Name)
+	}
 	if m, _ := commuteAtOnce(u, above); m != nil {
 		return m, ""
 	}
@@ -278,9 +281,11 @@ func (m *commuter) checks() string {
 			read := reads(e)
 			if !read.meets(m.added.union(m.set)) && !check.Def.NotValid {
 				continue // it holds already
+			} else if e.Op == exec.Not && e.Args[0].Op == exec.IsNull && m.isAdded(m.column(e.Args[0].Args[0])) {
+				continue // no Change adds NULL, or adds to one
 			}
 			if !read.meets(m.unseen.minus(m.set)) {
-				m.Checks, m.ReadsKey = append(m.Checks, exec.Check{Def: check.Def, Expr: e}), m.ReadsKey || read.meets(m.key)
+				m.Checks, m.ReadsKey = append(m.Checks, exec.Check{Def: check.Def, Expr: e, Domain: check.Domain}), m.ReadsKey || read.meets(m.key)
 				continue
 			}
 			bounds := m.tests(e)
@@ -316,6 +321,8 @@ func (b *builder) withdrawCommutes() {
 			return scan.Table == u.Target.Table && !slices.ContainsFunc(b.updates, func(o *exec.Update) bool { return o.Direct && o.Scan == scan })
 		}) {
 			u.Commute, u.WhyNot = nil, "the statement also reads the table"
+		} else if u.Commute != nil && b.callsRoutine {
+			u.Commute, u.WhyNot = nil, "the statement calls a function that may read the table"
 		}
 		if u.Commute != nil && u.Commute.Late && !b.returnsLate(u) {
 			u.Commute, u.WhyNot = nil, whyReturning

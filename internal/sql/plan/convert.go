@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -156,15 +157,14 @@ func typesOf(exprs []*expr) []*types.Type {
 }
 
 func (s site) typeCast(n *pg.TypeCast) *expr {
-	t := s.typeName(n.TypeName)
-	if array := n.Arg.GetAArrayExpr(); array != nil && t.Elem != nil {
-		return s.array(array, t)
-	}
-	location := n.Location
-	if c := n.Arg.GetAConst(); c != nil {
-		location = c.Location
-	}
-	return s.explicit(s.expr(n.Arg), t, location)
+	t, oid := s.namedType(n.TypeName)
+	return s.constrained(s.castTo(n.Arg, t, n.Location), s.Scope.Domain(oid))
+}
+
+// TypeAndOID is Type, with the OID of what is named. For a domain or a table, that is not the OID of its values' type.
+func TypeAndOID(o Options, name *pg.TypeName) (t *types.Type, oid types.OID, err error) {
+	_, err = build(o, func(b *builder) bool { t, oid = b.namedType(name); return true })
+	return t, oid, err
 }
 
 // Type resolves the name of a type.
@@ -176,20 +176,38 @@ func Type(o Options, name *pg.TypeName) (*types.Type, error) {
 var missingTypes = []string{"bit", "varbit", "money", "inet", "cidr", "macaddr", "macaddr8", "xml", "timetz", "point", "line", "lseg", "box",
 	"path", "polygon", "circle", "tsvector", "tsquery", "jsonpath", "int4range", "int8range", "numrange", "tsrange", "tstzrange", "daterange", "pg_lsn", "tid"}
 
-func (b *builder) typeName(n *pg.TypeName) (t *types.Type) {
-	b.refuse(n.Setof || n.PctType, "SETOF or %TYPE")
-	schema, name := b.split(Strings(n.Names), n.Location)
+func (b *builder) typeName(n *pg.TypeName) *types.Type {
+	t, _ := b.namedType(n)
+	return t
+}
+
+func (b *builder) namedType(n *pg.TypeName) (t *types.Type, oid types.OID) {
+	names := Strings(n.Names)
+	if last := len(names) - 1; n.PctType && last > 0 {
+		table, err := b.Scope.FindTable(b.split(names[:last], n.Location))
+		b.check(n.Location, err)
+		c := table.Columns[b.ordinal(table, &pg.ResTarget{Name: names[last], Location: n.Location})]
+		return c.Type, cmp.Or(c.Domain, c.TypeOID)
+	}
+	schema, name := b.split(names, n.Location)
 	if schema == "" || schema == "pg_catalog" {
 		t = types.ByName(name)
-		b.refuse(t == nil && slices.Contains(missingTypes, name) && b.Scope.FindEnum(schema, name) == nil, "the type "+name)
 	}
-	if t == nil {
-		enum := b.Scope.FindEnum(schema, name)
-		if enum == nil {
-			b.fail(n.Location, sqlerr.UndefinedObject, "type %q does not exist", catalog.Qualified(schema, name))
+	if t != nil {
+		oid = t.OID
+	} else if object := b.Scope.FindType(schema, name); object != nil {
+		oid = object.Header().ID
+		t = b.Scope.Type(oid)
+		b.spellName(&n.Names, oid, typeNamed(oid))
+		if table, ok := object.(*catalog.Table); ok && n.Typmods != nil {
+			b.fail(n.Location, sqlerr.SyntaxError, "type modifier is not allowed for type %q", name)
+		} else if ok && n.ArrayBounds != nil {
+			b.refuse(table.Kind != catalog.Composite, "an array of a domain, or of a table's rows,")
+			return t.Array(), oid + 1
 		}
-		t = enum.Type
-		b.spellName(&n.Names, enum.ID, typeNamed)
+	} else {
+		b.refuse((schema == "" || schema == "pg_catalog") && slices.Contains(missingTypes, name), "the type "+name)
+		b.fail(n.Location, sqlerr.UndefinedObject, "type %q does not exist", catalog.Qualified(schema, name))
 	}
 	if n.Typmods != nil {
 		var modifiers []int32
@@ -207,7 +225,7 @@ func (b *builder) typeName(n *pg.TypeName) (t *types.Type) {
 		b.check(n.Location, err)
 	}
 	if n.ArrayBounds != nil {
-		return b.arrayOf(t)
+		return b.arrayOf(t), t.Array().OID
 	}
-	return t
+	return t, oid
 }

@@ -257,7 +257,14 @@ func (s site) booleanTest(n *pg.BooleanTest) *expr {
 
 // array binds ARRAY[...], whose type may be given by a cast around it.
 func (s site) array(n *pg.A_ArrayExpr, t *types.Type) *expr {
-	elements := s.exprs(n.Elements)
+	var elements []*expr
+	for _, element := range n.Elements {
+		if t != nil && t.Elem.Fields != nil {
+			elements = append(elements, s.castTo(element, t.Elem, n.Location))
+		} else {
+			elements = append(elements, s.expr(element))
+		}
+	}
 	s.refuse(slices.ContainsFunc(elements, func(e *expr) bool { return e.Type.Elem != nil }), "a multidimensional array")
 	if t != nil {
 		for i, e := range elements {

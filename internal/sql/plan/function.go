@@ -15,7 +15,8 @@ import (
 // function binds a call. One in a FROM clause may itself return a set.
 func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	schema, name := s.split(Strings(n.Funcname), n.Location)
-	if schema != "" && schema != "pg_catalog" && schema != "public" {
+	routines := s.Scope.FindRoutines(schema, name)
+	if schema != "" && schema != "pg_catalog" && (schema != "public" || routines != nil) {
 		name = schema + "." + name
 	}
 	inside := s
@@ -24,7 +25,12 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	} else if slices.ContainsFunc(builtin.Overloads(name), func(f *builtin.Func) bool { return f.Aggregate != nil }) {
 		inside = s.within("aggregate function calls", 0)
 	}
-	args := inside.exprs(inPosition(name, s.spread(n)))
+	var args []*expr
+	if routines == nil {
+		args = inside.exprs(inPosition(name, s.spread(n)))
+	} else {
+		args = inside.exprs(unnamed(n.Args))
+	}
 	if n.AggWithinGroup {
 		s.refuse(!slices.ContainsFunc(builtin.Overloads(name), func(f *builtin.Func) bool { return f.WithinGroup }), "WITHIN GROUP for "+name)
 		s.refuse(reads(args...).meets(s.level.own), "a column as the direct argument of an ordered-set aggregate")
@@ -35,6 +41,9 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	for i, arg := range args {
 		args[i] = s.latest(arg)
 	}
+	if call := s.routineCall(n, routines, builtin.Overloads(name), args, false); call != nil {
+		return s.plainCall(n, call, inFrom)
+	}
 	s.typeKeys(name, args)
 	f, err := builtin.Function(name, typesOf(args))
 	s.check(n.Location, err)
@@ -44,11 +53,13 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	if f.Aggregate != nil || f.Window != nil {
 		return s.aggregate(n, f, s.arguments(f, args, n.Location))
 	}
+	return s.plainCall(n, s.call(f, args, n.Location), inFrom)
+}
+
+func (s site) plainCall(n *pg.FuncCall, call *expr, inFrom bool) *expr {
 	if n.Over != nil || n.AggStar || n.AggDistinct || n.AggOrder != nil || n.AggFilter != nil {
-		s.fail(n.Location, sqlerr.WrongObjectType, "%s is not an aggregate or a window function", name)
-	}
-	call := s.call(f, args, n.Location)
-	if f.Rows != nil && !inFrom {
+		s.fail(n.Location, sqlerr.WrongObjectType, "%s is not an aggregate or a window function", Strings(n.Funcname)[len(n.Funcname)-1])
+	} else if call.ReturnsSet() && !inFrom {
 		return s.expansion(call, n.Location)
 	}
 	return call
@@ -129,8 +140,8 @@ func (s site) valueFunction(n *pg.SQLValueFunction) *expr {
 		return s.explicit(s.builtinCall("now"), t, n.Location)
 	case name == "current_catalog":
 		return s.builtinCall("current_database")
-	case name == "current_schema":
-		return s.builtinCall("current_schema")
+	case name == "current_schema", name == "session_user":
+		return s.builtinCall(name)
 	}
 	s.refuse(name == "current_time", "time with time zone")
 	return s.builtinCall("current_user")

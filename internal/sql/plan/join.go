@@ -235,6 +235,7 @@ func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr,
 	need = need.union(reads(on...))
 	j.LeftCarry, j.RightCarry = leftSlots.within(need).list(), makes(j.Right).within(need).list()
 	if j.Again {
+		left = b.readFirst(left, func() bool { return treeMayWrite(j.Right) })
 		j.Left = b.prefetched(left, []node{j.Right}, need.union(right.free), wanted)
 	}
 	return j

@@ -3,11 +3,14 @@ package plan
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
 )
 
 var mergeCommands = map[pg.CmdType]string{pg.CmdType_CMD_INSERT: "INSERT", pg.CmdType_CMD_UPDATE: "UPDATE", pg.CmdType_CMD_DELETE: "DELETE"}
+
+var mergeEvents = map[string]catalog.Event{"INSERT": catalog.OnInsert, "UPDATE": catalog.OnUpdate, "DELETE": catalog.OnDelete}
 
 func (b *builder) merge(s *pg.MergeStmt, outer *scope) *query {
 	b.refuse(outer.nested, "MERGE inside another statement")
@@ -45,6 +48,7 @@ func (b *builder) merge(s *pg.MergeStmt, outer *scope) *query {
 			}
 			b.fillDefaults(table, clause.Values, when.Override)
 		}
+		b.writes(m.Target, mergeEvents[clause.Command], clause.Values)
 		m.Clauses = append(m.Clauses, clause)
 	}
 	return &query{root: m, command: "MERGE", silent: true}

@@ -103,12 +103,14 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 		return b.optimizeSetOp(n, d), false
 	case *exec.Update:
 		b.optimizeUpdate(n, d.need)
+		n.Input = b.writeLast(n, n.Input, n.Target)
 	case *exec.Delete:
 		b.optimizeSource(&n.Source, d.need.union(ownReads(n.Parts())))
+		n.Input = b.writeLast(n, n.Input, n.Target)
 	case *exec.Merge:
-		n.Input = b.optimized(n.Input, ownReads(n.Parts()))
+		n.Input = b.writeLast(n, b.optimized(n.Input, ownReads(n.Parts())), n.Target)
 	case *exec.Insert:
-		if n.Input = b.optimized(n.Input, ownReads(n.Parts())); n.Conflict != nil && n.Conflict.Update != nil {
+		if n.Input = b.writeLast(n, b.optimized(n.Input, ownReads(n.Parts())), n.Target); n.Conflict != nil && n.Conflict.Update != nil {
 			commuteUpsert(n, d.need)
 		}
 	case *exec.Recursive:
@@ -137,6 +139,7 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 	case *exec.Expand:
 		below, above := d.pass(n, only(n, makes(n.Input)))
 		n.Input, _ = b.optimize(n.Input, below.anyOrder())
+		n.Input = b.readFirst(n.Input, func() bool { return mayWrite(n.Parts().Exprs...) })
 		return filtered(n, above), false
 	case *exec.Window:
 		below, above := d.pass(n, only(n, plainSlots(n.Parts().Exprs[:len(n.Partition)])))
@@ -235,6 +238,7 @@ func (b *builder) optimizeProject(p *exec.Project, d demand) (node, bool) {
 	below.need = need.union(reads(kept.Exprs...))
 	input, ordered := b.optimize(p.Input, below)
 	if kept.Exprs != nil {
+		input = b.readFirst(input, func() bool { return mayWrite(kept.Exprs...) })
 		kept.Input, input = b.forSubqueries(input, kept.Exprs, below.need, below.wantedIf(ordered)), kept
 	}
 	return filtered(input, above), ordered && below.order != nil

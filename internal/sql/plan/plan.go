@@ -20,6 +20,7 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -38,6 +39,9 @@ type Options struct {
 	// MoreParams is set, a statement may mention no others.
 	Params     []*types.Type
 	MoreParams bool
+	// Variables, in a routine, are names for the parameters.
+	Variables *plpgsql.Variable
+	Conflict  plpgsql.Conflict
 }
 
 // builder builds one plan.
@@ -46,14 +50,15 @@ type builder struct {
 	plan *exec.Plan
 	env  *types.Env // for constants; no session's, since plans are shared
 
-	effects    int // counts what must not be repeated or skipped: volatile calls, locks and writes
-	subqueries []*exec.Subquery
-	finished   map[*exec.Subquery]bool // optimized, or absorbed by a join
-	ctes       map[*exec.CTE]*cte
-	scans      []*exec.Scan
-	indexes    map[*exec.Scan][]*exec.Index
-	updates    []*exec.Update
-	watched    []*watched
+	effects      int  // counts what must not be repeated or skipped: volatile calls, locks and writes
+	callsRoutine bool // one that may read tables
+	subqueries   []*exec.Subquery
+	finished     map[*exec.Subquery]bool // optimized, or absorbed by a join
+	ctes         map[*exec.CTE]*cte
+	scans        []*exec.Scan
+	indexes      map[*exec.Scan][]*exec.Index
+	updates      []*exec.Update
+	watched      []*watched
 
 	view      *catalog.ViewDef // whose query is being bound
 	viewDepth int
@@ -140,9 +145,9 @@ func (b *builder) parse(sql string) *pg.Node {
 	return statements[0].Node
 }
 
-// Statement plans a SELECT, INSERT, UPDATE, DELETE or MERGE.
+// Statement plans a SELECT, INSERT, UPDATE, DELETE, MERGE, CALL or DO.
 func Statement(o Options, statement *pg.Node) (*exec.Plan, error) {
-	return build(o, func(b *builder) *exec.Plan { return b.finish(b.statement(statement, new(scope))) })
+	return build(o, func(b *builder) *exec.Plan { return b.finish(b.statement(statement, b.outermost())) })
 }
 
 // query is a bound statement or subquery.
@@ -178,6 +183,10 @@ func (b *builder) statement(n *pg.Node, outer *scope) *query {
 		return b.with(s.DeleteStmt.WithClause, outer, func(in *scope) *query { return b.delete(s.DeleteStmt, in) })
 	case *pg.Node_MergeStmt:
 		return b.with(s.MergeStmt.WithClause, outer, func(in *scope) *query { return b.merge(s.MergeStmt, in) })
+	case *pg.Node_CallStmt:
+		return b.callStatement(s.CallStmt.Funccall, outer)
+	case *pg.Node_DoStmt:
+		return b.doStatement(s.DoStmt)
 	}
 	b.refuse(true, Describe(n))
 	return nil

@@ -58,6 +58,7 @@ type scope struct {
 	columns   []*column // those that need no qualifier, in the order of *
 	ctes      []*cte
 	level     *level // of a SELECT, once its FROM clause is bound
+	variables bool   // its columns are a routine's variables
 	nested    bool   // it is inside another statement
 }
 
@@ -186,7 +187,7 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 	}
 	for in := s.scope; in != nil; in = in.outer {
 		if c := s.named(in.columns, name, ref.Location); c != nil {
-			return c
+			return s.orVariable(c, in, ref.Location)
 		} else if len(in.relations) == 1 && in.relations[0].systemColumn(name) != nil {
 			return in.relations[0].systemColumn(name)
 		}

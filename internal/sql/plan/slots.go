@@ -174,7 +174,7 @@ func equalUnder(a, b *expr, bound [][2]slot) bool {
 	case exec.Let, exec.Any:
 		bound = append(slices.Clip(bound), [2]slot{a.Slot, b.Slot})
 	case exec.Call:
-		if a.Func.Name != b.Func.Name {
+		if a.Func.Name != b.Func.Name || a.Routine != b.Routine {
 			return false
 		}
 	}

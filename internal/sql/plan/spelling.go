@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/types"
 )
 
@@ -39,7 +40,7 @@ func TableScope(in catalog.Scope, table *catalog.Table) catalog.Scope {
 // Expr respells in place an expression over a table, as From has that. Unless as is nil, it is assigned to that type.
 func (r Respelling) Expr(table *catalog.Table, n *pg.Node, as *types.Type) error {
 	return r.respell(0, func(b *builder) {
-		e := b.site(b.scopeOf(new(scope), b.tableRelation(table, b.newSlots(len(table.Columns)))), "this expression").expr(n)
+		e := b.site(b.scopeOf(b.transition(table, &exec.Trigger{Old: b.newSlot(), New: b.newSlot()}), b.tableRelation(table, b.newSlots(len(table.Columns)))), "this expression").expr(n)
 		if as != nil {
 			b.convert(e, as, types.Assignment, nowhere)
 		}
@@ -89,23 +90,23 @@ func (b *builder) spellLiteral(e *expr, t *types.Type, v types.Value) {
 	b.speller.edits = append(b.speller.edits, func() { literal.Sval = text })
 }
 
-// spellName notes that a name stands for an object. Find looks up a bare name, and returns 0 if nothing has it.
-func (b *builder) spellName(name *[]*pg.Node, id catalog.ID, find func(in catalog.Scope, name string) catalog.ID) {
+// spellName notes that a name stands for an object. Finds reports whether a bare name would do.
+func (b *builder) spellName(name *[]*pg.Node, id catalog.ID, finds func(in catalog.Scope, name string) bool) {
 	if !b.respelling() {
 		return
 	}
 	to := b.speller.To
 	object := catalog.Get[catalog.Object](to.Snapshot, id).Header()
 	spelled := []*pg.Node{pg.MakeStrNode(object.Name)}
-	if find(to, object.Name) != id {
+	if !finds(to, object.Name) {
 		spelled = slices.Insert(spelled, 0, pg.MakeStrNode(catalog.Get[*catalog.Schema](to.Snapshot, object.Parent).Name))
 	}
 	b.speller.edits = append(b.speller.edits, func() { *name = spelled })
 }
 
-func typeNamed(in catalog.Scope, name string) catalog.ID {
-	if enum := in.FindEnum("", name); enum != nil && types.ByName(name) == nil {
-		return enum.ID
+func typeNamed(id catalog.ID) func(catalog.Scope, string) bool {
+	return func(in catalog.Scope, name string) bool {
+		object := in.FindType("", name)
+		return object != nil && object.Header().ID == id && types.ByName(name) == nil
 	}
-	return 0
 }

@@ -28,15 +28,20 @@ func (b *builder) parseExpr(sql string) *pg.Node {
 }
 
 func (b *builder) definedExpr(table *catalog.Table, slots []slot, n *pg.Node, clause string) *expr {
-	outer, text := b.Scope, b.Text
-	defer func() { b.Scope, b.Text, b.env.Names = outer, text, outer }()
+	defer b.inDefinition(table)()
 	s := site{builder: b, scope: new(scope), clause: clause, allow: noSubqueries | noColumns}
 	if slots != nil {
 		s.scope, s.allow = b.scopeOf(s.scope, b.tableRelation(table, slots)), noSubqueries
 	}
-	b.Scope, b.Text = TableScope(b.Scope, table), ""
-	b.env.Names = b.Scope
 	return s.expr(n)
+}
+
+// inDefinition has names looked up as a table's definition does, until leave is called.
+func (b *builder) inDefinition(table *catalog.Table) (leave func()) {
+	outer, text := b.Scope, b.Text
+	b.Scope, b.Text = TableScope(outer, table), ""
+	b.env.Names = b.Scope
+	return func() { b.Scope, b.Text, b.env.Names = outer, text, outer }
 }
 
 // index compiles an index over a row in the given slots.
@@ -103,6 +108,9 @@ func (b *builder) unlinkedTarget(table *catalog.Table) *exec.Target {
 		t.Checks = append(t.Checks, exec.Check{Def: def, Expr: b.argument(b.tableExpr(table, t.Row, def.Expr), types.Bool, "CHECK")})
 	}
 	slices.SortFunc(t.Checks, func(a, b exec.Check) int { return cmp.Compare(a.Def.Name, b.Def.Name) })
+	for i, c := range slices.Backward(table.Columns) {
+		t.Checks = append(b.domainChecks(b.Scope.Domain(c.Domain), t.Row[i]), t.Checks...)
+	}
 	return t
 }
 

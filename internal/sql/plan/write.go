@@ -75,6 +75,9 @@ func (b *builder) defaultOf(table *catalog.Table, c *catalog.Column) *expr {
 		return b.assign(b.builtinCall("nextval", constant(types.RegClass, types.NewInt(int64(c.Sequence)))), c.Type, c.Name, nowhere)
 	case c.Default != "":
 		return b.assign(b.tableExpr(table, nil, c.Default), c.Type, c.Name, nowhere)
+	case c.Domain != 0 && c.Generated == "":
+		domain := b.Scope.Domain(c.Domain)
+		return b.defaultOf(domain, domain.Columns[0])
 	}
 	return constant(c.Type, types.Null)
 }
@@ -146,6 +149,7 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 		n.Input = q.root
 	}
 	b.fillDefaults(table, n.Columns, s.Override)
+	b.writes(n.Target, catalog.OnInsert, nil)
 	returned := b.shown(l, n.Target.Row, s.Relation)
 	if s.OnConflictClause != nil {
 		b.refuse(l.views != nil, "ON CONFLICT through a view")
@@ -207,7 +211,7 @@ func (b *builder) insertValues(n *exec.Insert, lists []*pg.Node, ordinals []int,
 
 func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *pg.RangeVar, outer *scope) *exec.OnConflict {
 	on := &exec.OnConflict{Arbiters: b.arbiters(clause.Infer, t, name)}
-	if clause.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
+	if b.plan.Changes = append(b.plan.Changes, t.Table); clause.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
 		return on
 	} else if clause.Infer == nil {
 		b.fail(clause.Location, sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
@@ -216,6 +220,7 @@ func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *
 	on.Existing, on.Excluded = b.newSlots(len(t.Row)), b.newSlots(len(t.Row))
 	in := b.scopeOf(outer, b.shown(lens{table: t.Table}, on.Existing, name), b.alias(b.tableRelation(t.Table, on.Excluded), &pg.Alias{Aliasname: "excluded"}))
 	on.Set = b.site(in, "UPDATE").assignments(clause.TargetList, t.Table, on.Existing)
+	b.writes(t, catalog.OnUpdate, on.Set)
 	if clause.WhereClause != nil {
 		on.Where = b.site(in, "WHERE").condition(clause.WhereClause, "WHERE")
 	}
@@ -363,13 +368,16 @@ func (b *builder) update(s *pg.UpdateStmt, outer *scope) *query {
 	b.add(after, others.relations, others.columns)
 	u.Set = b.site(in, "UPDATE").assignments(b.inTableTerms(l, s.TargetList, 0), l.table, u.Scan.Slots)
 	b.updates = append(b.updates, u)
+	b.writes(u.Target, catalog.OnUpdate, u.Set)
 	return b.returning("UPDATE", u, s.ReturningList, after)
 }
 
 func (b *builder) delete(s *pg.DeleteStmt, outer *scope) *query {
 	l := b.written(s.Relation, "DELETE")
 	source, in, _ := b.source(l, s.Relation, s.UsingClause, s.WhereClause, outer)
-	return b.returning("DELETE", &exec.Delete{Source: source, Target: b.target(l.table)}, s.ReturningList, in)
+	d := &exec.Delete{Source: source, Target: b.target(l.table)}
+	b.writes(d.Target, catalog.OnDelete, nil)
+	return b.returning("DELETE", d, s.ReturningList, in)
 }
 
 // CopyFrom plans COPY FROM as an INSERT of the plan's input, whose columns it returns too.
@@ -398,6 +406,7 @@ func CopyFrom(o Options, s *pg.CopyStmt) (p *exec.Plan, fields []types.Field, er
 				n.Columns[i] = b.defaultOf(table, c)
 			}
 		}
+		b.writes(n.Target, catalog.OnInsert, nil)
 		return b.finish(&query{root: n, command: "COPY", silent: true})
 	})
 	return p, fields, err

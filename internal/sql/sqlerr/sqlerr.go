@@ -21,6 +21,7 @@ type Error struct {
 	Constraint, Table, Column string
 	Schema                    string
 	Reveals                   uint32 // the OID of the table whose values Detail shows, if any
+	Raised                    bool   // by a routine's RAISE
 	cause                     error
 }
 

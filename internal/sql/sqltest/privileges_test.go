@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -118,4 +119,38 @@ func TestGrantsAndRevocationsHoldAtOnceOnEveryNode(t *testing.T) {
 		GRANT SELECT ON secrets TO nobody => ERROR 42704
 		GRANT SELECT (id) ON secrets TO teller => ERROR 0A000
 		REVOKE CONNECT ON DATABASE regionfast FROM PUBLIC => ERROR 0A000`)
+}
+
+func TestARoutineHasItsCallersPrivilegesUnlessItIsTheDefiners(t *testing.T) {
+	admin, teller := twoNodes(t)
+	expect(t, admin, `
+		CREATE FUNCTION peek() RETURNS text LANGUAGE sql AS 'SELECT text FROM secrets'
+		CREATE FUNCTION tell(n int) RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT length(peek()) / n'
+		CREATE TABLE locked (id int PRIMARY KEY CHECK (id > 0), pin text DEFAULT 'hidden'); GRANT INSERT ON locked TO teller`)
+	expect(t, teller, `
+		SELECT peek() => ERROR 42501
+		SELECT tell(1) => SELECT 1
+		SELECT tell(1), peek() => ERROR 42501
+		DO $$ BEGIN PERFORM tell(0); EXCEPTION WHEN division_by_zero THEN PERFORM peek(); END $$ => ERROR 42501
+		DO $$ BEGIN EXECUTE 'DROP TABLE notes'; END $$ => ERROR 42501
+		DO $$ BEGIN ALTER ROLE teller SUPERUSER; END $$ => ERROR 42501
+		CREATE FUNCTION mine() RETURNS int SECURITY DEFINER RETURN 1 => ERROR 42501
+		DO $$ DECLARE d text; BEGIN INSERT INTO locked VALUES (0); EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS d = PG_EXCEPTION_DETAIL; ASSERT d = ''; END $$ => DO`)
+}
+
+func TestANodeNeverWritesWithARoutineThatHasBeenReplaced(t *testing.T) {
+	store := memkv.New()
+	a, b := connect(t, serve(t, store), "admin"), connect(t, serve(t, store), "admin")
+	const define = `CREATE OR REPLACE FUNCTION note() RETURNS void LANGUAGE sql AS 'INSERT INTO notes VALUES (@)'`
+	expect(t, a, "CREATE TABLE notes (n int PRIMARY KEY);"+strings.Replace(define, "@", "0", 1))
+	for n, call := range []string{"SELECT note()", "SELECT note()", "DO $$ BEGIN PERFORM note(); END $$", "BEGIN\nSELECT note()\nCOMMIT"} {
+		expect(t, a, strings.Replace(define, "@", strconv.Itoa(n), 1))
+		expect(t, b, call+"\nSELECT FROM notes => SELECT "+strconv.Itoa(n+1))
+	}
+}
+
+func TestARoutineThatNeverEndsOrHoardsFailsAlone(t *testing.T) {
+	expect(t, connect(t, serve(t, memkv.New()), "admin"), `
+		DO $$ DECLARE a text[]; s text := repeat('x', 1 << 25); BEGIN FOR i IN 1..100 LOOP a[i] := s; END LOOP; END $$ => ERROR 53200
+		SET statement_timeout = 20; DO $$ BEGIN LOOP BEGIN LOOP END LOOP; EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$ => ERROR 57014`)
 }

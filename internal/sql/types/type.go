@@ -93,7 +93,8 @@ var (
 	Interval    = preferred(define(1186, 1187, "interval", "interval", 16, CategoryTimespan, KindInterval))
 	Numeric     = define(1700, 1231, "numeric", "numeric", -1, CategoryNumeric, KindNumeric)
 	Record      = define(2249, 2287, "record", "record", -1, CategoryPseudo, KindList)
-	Void        = define(2278, 0, "void", "void", 4, CategoryPseudo, KindString) // its one value is the empty string
+	Void        = define(2278, 0, "void", "void", 4, CategoryPseudo, KindString)       // its one value is the empty string
+	Trigger     = define(2279, 0, "trigger", "trigger", 4, CategoryPseudo, KindString) // what a trigger's function is declared to return
 	UUID        = define(2950, 2951, "uuid", "uuid", 16, CategoryOther, KindString)
 	JSONB       = define(3802, 3807, "jsonb", "jsonb", -1, CategoryOther, KindJSONB)
 

@@ -1,0 +1,148 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"regionfast/internal/row"
+	"regionfast/internal/sql/types"
+)
+
+// Routine is a function or a procedure. The names in its body are looked up when it runs.
+type Routine struct {
+	Meta
+	Procedure  bool `json:",omitempty"`
+	Language   string
+	Body       string
+	Params     []Param
+	Result     types.OID // a record, if it has several outputs
+	Set        bool      `json:",omitempty"`
+	Volatility Volatility
+	Strict     bool        `json:",omitempty"`
+	Definer    bool        `json:",omitempty"` // SECURITY DEFINER
+	Settings   [][2]string `json:",omitempty"` // names and values, that apply while it runs
+	// Compiled is where package routine keeps what it has made of Body.
+	Compiled *atomic.Value `json:"-"`
+}
+
+// Volatility is pg_proc.provolatile.
+type Volatility byte
+
+// The volatilities.
+const (
+	Immutable Volatility = 'i'
+	Stable    Volatility = 's'
+	Volatile  Volatility = 'v'
+)
+
+// Mode says which way a parameter goes. It is an element of pg_proc.proargmodes.
+type Mode byte
+
+// The modes.
+const (
+	In          Mode = 'i'
+	Out         Mode = 'o'
+	InOut       Mode = 'b'
+	Variadic    Mode = 'v'
+	TableColumn Mode = 't' // of RETURNS TABLE
+)
+
+// Param is a parameter of a Routine. Its type may be a domain's or a table's ID.
+type Param struct {
+	Name    string `json:",omitempty"`
+	Mode    Mode
+	TypeOID types.OID
+	Default string `json:",omitempty"`
+}
+
+// IsInput reports whether the caller gives the parameter its value.
+func (p Param) IsInput() bool { return p.Mode != Out && p.Mode != TableColumn }
+
+// IsOutput reports whether the parameter is a part of the result.
+func (p Param) IsOutput() bool { return p.Mode != In && p.Mode != Variadic }
+
+// Inputs returns the parameters that are inputs.
+func (r *Routine) Inputs() []Param {
+	return slices.DeleteFunc(slices.Clone(r.Params), func(p Param) bool { return !p.IsInput() })
+}
+
+// Outputs returns the parameters that are outputs.
+func (r *Routine) Outputs() []Param {
+	return slices.DeleteFunc(slices.Clone(r.Params), func(p Param) bool { return !p.IsOutput() })
+}
+
+// Signature returns the types of the inputs, which tell routines of one name apart.
+func (r *Routine) Signature() (oids []types.OID) {
+	for _, p := range r.Inputs() {
+		oids = append(oids, p.TypeOID)
+	}
+	return oids
+}
+
+// ResultOf returns the type of what a routine returns, or of each of those if it returns a set.
+func (s *Snapshot) ResultOf(r *Routine) *types.Type {
+	if r.Result != types.Record.OID {
+		return s.Type(r.Result)
+	}
+	var fields []types.Field
+	for i, p := range r.Outputs() {
+		fields = append(fields, types.Field{Name: cmp.Or(p.Name, "column"+strconv.Itoa(i+1)), Type: s.Type(p.TypeOID)})
+	}
+	return types.NewRecord(fields)
+}
+
+// Routines returns those of one name in a schema.
+func (s *Snapshot) Routines(schema ID, routineName string) []*Routine {
+	s.derive()
+	return s.routines[name{parent: schema, name: routineName}]
+}
+
+// FindRoutines returns those of one name, but none that an earlier schema's hides.
+func (s Scope) FindRoutines(schemaName, name string) (found []*Routine) {
+	for _, schema := range s.searched(schemaName) {
+		for _, r := range s.Routines(schema.ID, name) {
+			if !slices.ContainsFunc(found, func(o *Routine) bool { return slices.Equal(o.Signature(), r.Signature()) }) {
+				found = append(found, r)
+			}
+		}
+	}
+	return found
+}
+
+// Event is a set of the commands that fire a trigger, as bits of pg_trigger.tgtype.
+type Event uint8
+
+// The events.
+const (
+	OnInsert Event = 4 << iota
+	OnDelete
+	OnUpdate
+	OnTruncate
+)
+
+// Commands returns the events' keywords.
+func (e Event) Commands() (commands []string) {
+	for i, command := range []string{"INSERT", "DELETE", "UPDATE", "TRUNCATE"} {
+		if e&(OnInsert<<i) != 0 {
+			commands = append(commands, command)
+		}
+	}
+	return commands
+}
+
+// Trigger calls a routine when its table is written.
+type Trigger struct {
+	ID                               ID
+	Name                             string
+	Comment                          string `json:",omitempty"`
+	Routine                          ID
+	Args                             []string `json:",omitempty"`
+	Events                           Event
+	Before, Row, Disabled            bool         `json:",omitempty"`
+	Columns                          []row.Column `json:",omitempty"` // of UPDATE OF
+	When                             string       `json:",omitempty"`
+	Uses                             []row.Column `json:",omitempty"` // the columns that When names
+	Constraint, Deferrable, Deferred bool         `json:",omitempty"`
+}

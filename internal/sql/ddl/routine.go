@@ -1,0 +1,250 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/routine"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+var modes = map[pg.FunctionParameterMode]catalog.Mode{
+	pg.FunctionParameterMode_FUNC_PARAM_OUT: catalog.Out, pg.FunctionParameterMode_FUNC_PARAM_INOUT: catalog.InOut,
+	pg.FunctionParameterMode_FUNC_PARAM_VARIADIC: catalog.Variadic, pg.FunctionParameterMode_FUNC_PARAM_TABLE: catalog.TableColumn,
+}
+
+func (d *change) typeOID(name *pg.TypeName) types.OID {
+	t, oid, err := plan.TypeAndOID(plan.Options{Scope: d.Scope()}, name)
+	check(err)
+	refuse(t.Kind == types.KindNull || t == types.Unknown || t == types.Record.Array(), "a routine with the type "+t.Plain())
+	return oid
+}
+
+func (d *change) createRoutine(s *pg.CreateFunctionStmt) {
+	r := &catalog.Routine{Procedure: s.IsProcedure, Volatility: catalog.Volatile, Result: types.Void.OID}
+	r.Parent, r.Name = d.home(plan.Strings(s.Funcname))
+	for _, n := range s.Parameters {
+		d.addParam(r, n.GetFunctionParameter())
+	}
+	if outputs := r.Outputs(); len(outputs) > 1 || len(outputs) == 1 && r.Procedure {
+		r.Result = types.Record.OID
+	} else if len(outputs) == 1 {
+		r.Result = outputs[0].TypeOID
+	}
+	if s.ReturnType != nil {
+		named := d.typeOID(s.ReturnType)
+		if len(r.Outputs()) > 0 && named != r.Result {
+			fail(sqlerr.InvalidFunctionDefinition, "function result type must be that of its OUT parameters")
+		}
+		refuse(named == types.Record.OID && len(r.Outputs()) == 0, "RETURNS record without OUT parameters")
+		r.Result, r.Set = named, s.ReturnType.Setof
+	} else if !r.Procedure && len(r.Outputs()) == 0 {
+		fail(sqlerr.InvalidFunctionDefinition, "function result type must be specified")
+	}
+	if d.routineOptions(r, s.Options); s.SqlBody != nil {
+		r.Language, r.Body = cmp.Or(r.Language, "sql"), standardBody(s.SqlBody)
+	}
+	switch {
+	case r.Language == "":
+		fail(sqlerr.InvalidFunctionDefinition, "no language specified")
+	case r.Result == types.Trigger.OID && (r.Language == "sql" || r.Params != nil || r.Set):
+		fail(sqlerr.InvalidFunctionDefinition, "a trigger function must be in PL/pgSQL, and can have no declared arguments")
+	}
+	refuse(r.Language != "sql" && r.Language != "plpgsql", "the language "+r.Language)
+	if old := d.sameSignature(r); old == nil {
+		r.ID = d.newID()
+	} else {
+		d.replaceRoutine(old, r, s.Replace)
+	}
+	d.put(r)
+	if checks, _ := catalog.ViewerOf(d.Env()).Setting("check_function_bodies"); checks == "on" {
+		check(routine.Check(d.routineScope(r), r))
+	}
+}
+
+// routineScope returns the scope in which a routine's body would be read now.
+func (d *change) routineScope(r *catalog.Routine) catalog.Scope {
+	in := d.Scope()
+	for _, setting := range r.Settings {
+		if setting[0] == "search_path" {
+			in.Path, _ = catalog.SplitNames(setting[1], ',')
+		}
+	}
+	return in
+}
+
+func (d *change) addParam(r *catalog.Routine, def *pg.FunctionParameter) {
+	p := catalog.Param{Name: def.Name, Mode: cmp.Or(modes[def.Mode], catalog.In), TypeOID: d.typeOID(def.ArgType)}
+	t, inputs := d.Scope().Type(p.TypeOID), r.Inputs()
+	refuse(t == types.Record || t == types.Trigger || t == types.Void, "a parameter of type "+t.Plain())
+	if home := (&catalog.Table{Meta: r.Meta}); def.Defexpr != nil {
+		n := d.settled(home, def.Defexpr, t)
+		must(plan.Define(d.Scope(), home, n, "DEFAULT expression", t))
+		p.Default = exprText(n, "", "")
+	}
+	switch {
+	case p.Name != "" && slices.ContainsFunc(r.Params, func(o catalog.Param) bool {
+		return o.Name == p.Name && (o.IsInput() && p.IsInput() || o.IsOutput() && p.IsOutput())
+	}):
+		fail(sqlerr.InvalidFunctionDefinition, "parameter name %q used more than once", p.Name)
+	case p.Mode == catalog.Variadic && t.Elem == nil, p.IsInput() && len(inputs) > 0 && inputs[len(inputs)-1].Mode == catalog.Variadic:
+		fail(sqlerr.InvalidFunctionDefinition, "VARIADIC parameter must be an array, and the last input parameter")
+	case p.Default != "" && !p.IsInput(), p.Default == "" && p.IsInput() && len(inputs) > 0 && inputs[len(inputs)-1].Default != "":
+		fail(sqlerr.InvalidFunctionDefinition, "only the last input parameters can have default values")
+	}
+	r.Params = append(r.Params, p)
+}
+
+// standardBody returns the text of RETURN or BEGIN ATOMIC, which is then kept like any other body.
+func standardBody(body *pg.Node) string {
+	if ret := body.GetReturnStmt(); ret != nil {
+		return "SELECT " + must(parse.ExprText(ret.Returnval))
+	} else if body.GetNode() == nil {
+		return ""
+	} else if body.GetList() == nil {
+		return statementText(body)
+	}
+	var texts []string
+	for _, n := range body.GetList().Items {
+		texts = append(texts, standardBody(n))
+	}
+	return strings.Join(texts, "; ")
+}
+
+// routineOptions ignores those that only tune PostgreSQL's planner.
+func (d *change) routineOptions(r *catalog.Routine, options []*pg.Node) {
+	for _, n := range options {
+		switch def := n.GetDefElem(); def.Defname {
+		case "as":
+			r.Body = plan.Strings(def.Arg.GetList().Items)[0]
+		case "language":
+			r.Language = strings.ToLower(def.Arg.GetString_().Sval)
+		case "volatility":
+			r.Volatility = catalog.Volatility(def.Arg.GetString_().Sval[0])
+		case "strict":
+			r.Strict = def.Arg.GetBoolean().GetBoolval()
+		case "security":
+			r.Definer = def.Arg.GetBoolean().GetBoolval()
+		case "set":
+			d.routineSetting(r, def.Arg.GetVariableSetStmt())
+		case "parallel", "cost", "rows", "leakproof":
+		default:
+			refuse(true, "a routine with "+strings.ToUpper(def.Defname))
+		}
+	}
+}
+
+func (d *change) routineSetting(r *catalog.Routine, s *pg.VariableSetStmt) {
+	name := strings.ToLower(s.Name)
+	r.Settings = slices.DeleteFunc(slices.Clone(r.Settings), func(o [2]string) bool { return o[0] == name || s.Kind == pg.VariableSetKind_VAR_RESET_ALL })
+	value, _ := catalog.ViewerOf(d.Env()).Setting(name)
+	if s.Kind == pg.VariableSetKind_VAR_SET_VALUE {
+		value = must(settings.Text(name, s.Args))
+	} else if s.Kind != pg.VariableSetKind_VAR_SET_CURRENT {
+		return
+	}
+	trial := settings.Defaults()
+	check(trial.Set(name, value))
+	r.Settings = append(r.Settings, [2]string{name, value})
+}
+
+func (d *change) sameSignature(r *catalog.Routine) *catalog.Routine {
+	return first(d.Scope().Routines(r.Parent, r.Name), func(o *catalog.Routine) bool { return slices.Equal(o.Signature(), r.Signature()) })
+}
+
+func (d *change) replaceRoutine(old, r *catalog.Routine, allowed bool) {
+	same := func(a, b catalog.Param) bool { return a.TypeOID == b.TypeOID && a.Name == b.Name }
+	switch {
+	case !allowed:
+		fail(sqlerr.DuplicateFunction, "function %q already exists with same argument types", r.Name)
+	case old.Procedure != r.Procedure:
+		fail(sqlerr.WrongObjectType, "cannot change routine kind")
+	case old.Result != r.Result || old.Set != r.Set || r.Result == types.Record.OID && !slices.EqualFunc(old.Outputs(), r.Outputs(), same):
+		fail(sqlerr.InvalidFunctionDefinition, "cannot change return type of existing function")
+	case !slices.EqualFunc(old.Inputs(), r.Inputs(), func(a, b catalog.Param) bool {
+		return (a.Name == "" || a.Name == b.Name) && (a.Default == "" || b.Default != "")
+	}):
+		fail(sqlerr.InvalidFunctionDefinition, "cannot change the name of an input parameter, or remove its default")
+	}
+	r.ID, r.Comment = old.ID, old.Comment
+	d.touchAll()
+}
+
+// touchAll fences every table, so that no transaction goes on with a routine or a type that has changed. What a
+// body uses is not known until it runs.
+func (d *change) touchAll() {
+	for _, t := range d.tables() {
+		if t.Kind == catalog.Stored && t.Written != 0 { // or else this transaction has changed it already
+			d.touch(t.ID)
+		}
+	}
+}
+
+// findRoutine finds the routine that a statement names. If it may be missing and is, it returns nil.
+func (d *change) findRoutine(o *pg.ObjectWithArgs, missingOK bool) *catalog.Routine {
+	schema, name := d.split(plan.Strings(o.Objname))
+	found := d.Scope().FindRoutines(schema, name)
+	var signature []types.OID
+	for _, n := range o.Objargs {
+		_, oid, err := plan.TypeAndOID(plan.Options{Scope: d.Scope()}, n.GetTypeName())
+		if signature = append(signature, oid); !missingOK {
+			check(err)
+		}
+	}
+	if !o.ArgsUnspecified {
+		found = slices.DeleteFunc(found, func(r *catalog.Routine) bool { return !slices.Equal(r.Signature(), signature) })
+	}
+	if len(found) > 1 {
+		fail(sqlerr.AmbiguousFunction, "function name %q is not unique", name)
+	} else if len(found) == 0 {
+		d.tolerate(missingOK, sqlerr.UndefinedFunction, "function %s does not exist", name)
+		return nil
+	}
+	return found[0]
+}
+
+// editRoutine replaces a routine by a changed copy.
+func (d *change) editRoutine(o *pg.ObjectWithArgs, modify func(*catalog.Routine)) {
+	r := *d.findRoutine(o, false)
+	modify(&r)
+	if other := d.sameSignature(&r); other != nil && other.ID != r.ID {
+		fail(sqlerr.DuplicateFunction, "function %q already exists with same argument types", r.Name)
+	}
+	d.put(&r)
+}
+
+func (d *change) alterRoutine(s *pg.AlterFunctionStmt) {
+	d.editRoutine(s.Func, func(r *catalog.Routine) { d.routineOptions(r, s.Actions) })
+	d.touchAll()
+}
+
+func (d *change) dropRoutine(r *catalog.Routine) {
+	for _, t := range d.tables() {
+		for _, trigger := range t.Triggers {
+			if trigger.Routine == r.ID {
+				d.dependent("function "+r.Name, t, "trigger "+trigger.Name+" on table "+t.Name)
+				d.dropTrigger(t.ID, trigger.ID)
+			}
+		}
+	}
+	d.remove(r.ID)
+	d.touchAll()
+}
+
+// dropRoutinesOver drops the routines that take or return a type, or arrays of it.
+func (d *change) dropRoutinesOver(what string, oids ...types.OID) {
+	for _, r := range catalog.All[*catalog.Routine](d.Scope().Snapshot) {
+		if slices.Contains(oids, r.Result) || slices.ContainsFunc(r.Params, func(p catalog.Param) bool { return slices.Contains(oids, p.TypeOID) }) {
+			d.dependent(what, r, "function "+r.Name)
+			d.dropRoutine(r)
+		}
+	}
+}

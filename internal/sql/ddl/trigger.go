@@ -1,0 +1,104 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// The values of CreateTrigStmt.Timing, for which AFTER is zero.
+const (
+	timingBefore  = 1 << 1
+	timingInstead = 1 << 6
+)
+
+func (d *change) createTrigger(s *pg.CreateTrigStmt) {
+	t, _ := d.relation(namesOf(s.Relation), false)
+	refuse(s.Timing == timingInstead || t.Kind == catalog.View, "a trigger on a view")
+	refuse(s.TransitionRels != nil || s.Constrrel != nil, "a trigger with REFERENCING or FROM")
+	t = d.find(namesOf(s.Relation), catalog.Stored, false)
+	r := d.findRoutine(&pg.ObjectWithArgs{Objname: s.Funcname}, false)
+	trigger := &catalog.Trigger{ID: d.newID(), Name: s.Trigname, Routine: r.ID, Args: plan.Strings(s.Args), Events: catalog.Event(s.Events),
+		Before: s.Timing == timingBefore, Row: s.Row, Columns: columnIDs(t, plan.Strings(s.Columns), ""),
+		Constraint: s.Isconstraint, Deferrable: s.Deferrable, Deferred: s.Initdeferred}
+	refuse(s.Row && trigger.Events&catalog.OnTruncate != 0, "TRUNCATE FOR EACH ROW")
+	if r.Result != types.Trigger.OID {
+		fail(sqlerr.InvalidObjectDefinition, "function %s must return type trigger", r.Name)
+	}
+	if s.WhenClause != nil {
+		d.setWhen(t, trigger, d.settled(t, s.WhenClause, nil))
+	}
+	if old := triggerNamed(t, s.Trigname); old != nil && !s.Replace {
+		fail(sqlerr.DuplicateObject, "trigger %q for relation %q already exists", s.Trigname, t.Name)
+	} else if old != nil {
+		d.dropTrigger(t.ID, old.ID)
+	}
+	d.editTriggers(t.ID, func(t *catalog.Table) { t.Triggers = append(t.Triggers, trigger) })
+}
+
+func (d *change) setWhen(t *catalog.Table, trigger *catalog.Trigger, n *pg.Node) {
+	old, now, err := plan.DefineWhen(d.Scope(), t, n)
+	if check(err); (old || now) && !trigger.Row || old && trigger.Events&catalog.OnInsert != 0 || now && trigger.Events&catalog.OnDelete != 0 {
+		fail(sqlerr.InvalidObjectDefinition, "the trigger's WHEN condition refers to a row that one of its events does not have")
+	}
+	parse.Each(n, func(ref *pg.ColumnRef) {
+		if i := t.Named(plan.Strings(ref.Fields)[len(ref.Fields)-1]); i >= 0 {
+			trigger.Uses = append(trigger.Uses, t.Columns[i].ID)
+		}
+	})
+	trigger.When = exprText(n, "", "")
+}
+
+func triggerNamed(t *catalog.Table, name string) *catalog.Trigger {
+	return first(t.Triggers, func(x *catalog.Trigger) bool { return x.Name == name })
+}
+
+func triggerOf(t *catalog.Table, name string) *catalog.Trigger {
+	trigger := triggerNamed(t, name)
+	if trigger == nil {
+		fail(sqlerr.UndefinedObject, "trigger %q for table %q does not exist", name, t.Name)
+	}
+	return trigger
+}
+
+// editTriggers is edit for a change to the triggers, which it keeps in order.
+func (d *change) editTriggers(table catalog.ID, modify func(*catalog.Table)) {
+	d.edit(table, func(t *catalog.Table) {
+		modify(t)
+		slices.SortFunc(t.Triggers, func(a, b *catalog.Trigger) int { return strings.Compare(a.Name, b.Name) })
+	})
+}
+
+func (d *change) dropTrigger(table, id catalog.ID) {
+	d.editTriggers(table, func(t *catalog.Table) {
+		t.Triggers = slices.DeleteFunc(t.Triggers, func(x *catalog.Trigger) bool { return x.ID == id })
+	})
+}
+
+// enableTriggers is ENABLE or DISABLE TRIGGER, for one that is named or else for all.
+func (d *change) enableTriggers(t *catalog.Table, name string, enabled bool) {
+	if name != "" {
+		triggerOf(t, name)
+	}
+	d.editTriggers(t.ID, func(t *catalog.Table) {
+		for _, trigger := range t.Triggers {
+			if name == "" || trigger.Name == name {
+				trigger.Disabled = !enabled
+			}
+		}
+	})
+}
+
+// triggersUsing returns the triggers that name a column.
+func triggersUsing(t *catalog.Table, c *catalog.Column) []*catalog.Trigger {
+	return slices.DeleteFunc(slices.Clone(t.Triggers), func(x *catalog.Trigger) bool {
+		return !slices.Contains(x.Columns, c.ID) && !slices.Contains(x.Uses, c.ID)
+	})
+}

@@ -1,0 +1,152 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file is domains and composite types. Each is kept as a table without rows, so that its default and its
+// constraints are made, renamed and dropped as a table's are.
+
+func (d *change) newType(names []string, kind catalog.Kind) catalog.ID {
+	schema, name := d.home(names)
+	d.vacantType(schema, name)
+	t := &catalog.Table{Meta: catalog.Meta{ID: d.newID(), Parent: schema, Name: name}, Kind: kind}
+	d.newID() // for its arrays
+	d.put(t)
+	return t.ID
+}
+
+func (d *change) createComposite(s *pg.CompositeTypeStmt) {
+	id := d.newType(namesOf(s.Typevar), catalog.Composite)
+	refuse(s.Coldeflist == nil, "a composite type with no fields")
+	for _, n := range s.Coldeflist {
+		d.newColumn(id, n.GetColumnDef())
+		refuse(columnOf(d.table(id), n.GetColumnDef().Colname).Domain != 0, "a domain as a field of a composite type")
+	}
+}
+
+func (d *change) createDomain(s *pg.CreateDomainStmt) {
+	def := &pg.ColumnDef{Colname: "value", TypeName: s.TypeName, CollClause: s.CollClause, Constraints: s.Constraints}
+	d.columnType(def) // which a serial is not
+	id := d.newType(plan.Strings(s.Domainname), catalog.Domain)
+	d.newColumn(id, def)
+	if base := d.table(d.domainOf(def)); base != nil && base.Columns[0].Default != "" {
+		d.setDefault(id, "value", parseExpr(base.Columns[0].Default))
+	}
+	for _, n := range s.Constraints {
+		checkDomainClause(n.GetConstraint())
+	}
+	for _, c := range d.columnClauses(id, def) {
+		d.addDomainCheck(d.table(id), c)
+	}
+}
+
+func checkDomainClause(c *pg.Constraint) {
+	if !slices.Contains([]pg.ConstrType{pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_NULL, pg.ConstrType_CONSTR_NOTNULL}, c.Contype) {
+		fail(sqlerr.SyntaxError, "a domain can have only a default, NOT NULL and CHECK constraints")
+	}
+	refuse(c.SkipValidation, "NOT VALID for a domain")
+}
+
+func (d *change) addDomainCheck(domain *catalog.Table, c *pg.Constraint) {
+	named := &pg.Constraint{Contype: c.Contype, RawExpr: c.RawExpr, Conname: d.constraintName(domain, c.Conname, nil, "check")}
+	d.addConstraints(domain.ID, []*pg.Constraint{named}, true)
+}
+
+// userType finds an enum, a domain or a composite type. If it may be missing and is, it returns nil.
+func (d *change) userType(names []string, missingOK bool) catalog.Object {
+	schema, name := d.split(names)
+	object := d.Scope().FindType(schema, name)
+	if object == nil {
+		d.tolerate(missingOK, sqlerr.UndefinedObject, "type %q does not exist", catalog.Qualified(schema, name))
+	} else if t, ok := object.(*catalog.Table); ok && !t.IsType() {
+		fail(sqlerr.WrongObjectType, "%q is the type of a table's rows", name)
+	}
+	return object
+}
+
+// editType changes the name, the schema or the comment of a type.
+func (d *change) editType(object catalog.Object, modify func(*catalog.Meta)) {
+	meta := *object.Header()
+	if modify(&meta); meta.Name != object.Header().Name || meta.Parent != object.Header().Parent {
+		d.vacantType(meta.Parent, meta.Name)
+	}
+	if enum, ok := object.(*catalog.Enum); ok {
+		d.editEnum(enum, func(e *catalog.Enum) { modify(&e.Meta) })
+	} else {
+		d.edit(meta.ID, func(t *catalog.Table) { modify(&t.Meta) })
+	}
+}
+
+func (d *change) alterDomain(s *pg.AlterDomainStmt) {
+	domain := d.Scope().Domain(d.userType(plan.Strings(s.TypeName), false).Header().ID)
+	if domain == nil {
+		fail(sqlerr.WrongObjectType, "that type is not a domain")
+	}
+	switch c := s.Def.GetConstraint(); s.Subtype {
+	case "T":
+		d.setDefault(domain.ID, "value", s.Def)
+	case "N", "O":
+		d.editColumn(domain.ID, "value", func(c *catalog.Column) { c.NotNull = s.Subtype == "O" })
+	case "C":
+		checkDomainClause(c)
+		refuse(c.Contype != pg.ConstrType_CONSTR_CHECK, "ALTER DOMAIN ... ADD NOT NULL")
+		d.addDomainCheck(domain, c)
+	case "X":
+		d.dropConstraint(domain, s.Name, s.MissingOk)
+	}
+	if d.touchAll(); s.Subtype != "O" && s.Subtype != "C" {
+		return
+	}
+	for _, t := range d.tables() {
+		for _, c := range t.Columns {
+			for id := c.Domain; id != 0 && t.Kind == catalog.Stored; id = d.table(id).Columns[0].Domain {
+				if id == domain.ID {
+					d.checkDomain(t, c)
+				}
+			}
+		}
+	}
+}
+
+// checkDomain fails if a column has a value outside its domain, if it has one.
+func (d *change) checkDomain(t *catalog.Table, c *catalog.Column) {
+	if c.Domain != 0 {
+		d.close(t)
+		d.first("SELECT count(%s::%s) FROM %s", catalog.QuoteAlways(c.Name), d.Scope().FullName(d.table(c.Domain)), d.Scope().FullName(t))
+	}
+}
+
+// inDomain reports whether a value is one that a column's domain allows, if it has one.
+func (d *change) inDomain(c *catalog.Column, v types.Value) bool {
+	return c.Domain == 0 || d.Run(must(plan.InDomain(d.Scope(), d.table(c.Domain), v)), ignoreRow) == nil
+}
+
+// dropType drops a type, and the columns, domains and routines that are of it.
+func (d *change) dropType(object catalog.Object) {
+	id, what := object.Header().ID, "type "+object.Header().Name
+	for _, t := range d.tables() {
+		for _, c := range t.Columns {
+			if d.table(t.ID) == nil || c.TypeOID != id && c.TypeOID != id+1 && c.Domain != id {
+				continue
+			}
+			if d.dependent(what, t, "column "+c.Name+" of "+kindWords[t.Kind]+" "+t.Name); t.Kind == catalog.View {
+				d.dropRelation(t.ID)
+			} else if t.IsType() {
+				refuse(t.Kind == catalog.Composite && !d.doomed[t.ID], "dropping a field of a composite type")
+				d.dropType(t)
+			} else if d.table(t.ID).Column(c.ID) != nil {
+				d.dropColumn(t.ID, c)
+			}
+		}
+	}
+	d.dropRoutinesOver(what, id, id+1)
+	d.remove(id)
+}

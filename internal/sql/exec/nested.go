@@ -1,0 +1,138 @@
+package exec
+
+import (
+	"fmt"
+	"slices"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// A routine's statements run in the middle of the statement that called it, each in a Context of its own. In
+// PostgreSQL they see the rows that the outer one has written so far, and the outer one never sees theirs. A
+// transaction here has only one version of each row, so:
+//
+//   - The outer statement's staged writes are handed to the transaction early, if an inner one uses their table.
+//   - The planner has the outer statement read its rows before it calls anything that may write.
+//   - Where that is not enough, because it has yet to read a table that has been written meanwhile, or is itself
+//     updating that table, the statement fails with 0A000. It never gives another answer than PostgreSQL's.
+
+// maxNesting bounds the calls within calls.
+const maxNesting = 200
+
+// nesting is a Context's place among those that are running.
+type nesting struct {
+	plan     *Plan // while its operators run
+	firing   bool  // a trigger is running
+	outer    *Context
+	depth    int
+	volatile bool             // its routine may write, and sees what the outer statement has written
+	dirty    []*catalog.Table // what has been written behind the plan's back
+}
+
+// Inner returns a Context for the statements of a routine that this one calls.
+func (c *Context) Inner(volatile bool) (*Context, error) {
+	if c.depth == maxNesting {
+		return nil, sqlerr.New(sqlerr.StatementTooComplex, "stack depth limit exceeded").WithDetail("Functions may call each other %d deep.", maxNesting)
+	}
+	return &Context{Env: c.Env, Session: c.Session, Budget: c.Budget, nesting: nesting{outer: c, depth: c.depth + 1, volatile: volatile}}, nil
+}
+
+// MayWrite fails unless every routine around the Context is volatile.
+func (c *Context) MayWrite(command string) error {
+	for ; c.outer != nil; c = c.outer {
+		if !c.volatile {
+			return sqlerr.New(sqlerr.FeatureNotSupported, "%s is not allowed in a non-volatile function", command)
+		}
+	}
+	return nil
+}
+
+// admit readies the statements around this Context for a plan to run in it.
+func (c *Context) admit(p *Plan) error {
+	for ; c.outer != nil; c = c.outer {
+		o := c.outer
+		if o.plan == nil || !c.volatile {
+			continue
+		}
+		for _, table := range p.Targets {
+			if slices.Contains(o.plan.Changes, table) {
+				return sqlerr.Unsupported("writing %q from a function, while the statement that called it is changing rows of that table,", table.Name).
+					WithHint("Use an AFTER trigger, or a FOR loop.")
+			}
+		}
+		o.soil(p.Targets)
+		if slices.ContainsFunc(o.plan.Targets, func(t *catalog.Table) bool { return slices.Contains(p.Uses, t) }) {
+			if err := o.handOver(); err != nil {
+				return fmt.Errorf("%w", err) // it is the outer statement's, and so not for the routine's handlers to catch
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Context) soil(tables []*catalog.Table) {
+	for _, t := range tables {
+		if !slices.Contains(c.dirty, t) {
+			c.dirty = append(c.dirty, t)
+		}
+	}
+}
+
+// unsoiled fails if reading a table now could show the statement rows that were written after it began.
+func (c *Context) unsoiled(t *catalog.Table) error {
+	if !slices.Contains(c.dirty, t) {
+		return nil
+	}
+	return sqlerr.Unsupported("reading %q in a statement, after a function that it called has written that table or read the statement's own writes,", t.Name).
+		WithHint("Declare the function STABLE if it only reads. Otherwise call it from a FOR loop.")
+}
+
+func (c *Context) whileUnsoiled(t *catalog.Table, emit func() error) func() error {
+	return func() error {
+		if err := emit(); err != nil {
+			return err
+		}
+		return c.unsoiled(t)
+	}
+}
+
+// handOver gives the transaction what has been staged so far.
+func (c *Context) handOver() error {
+	w := &c.writes
+	if err := c.answer(); err != nil || len(w.list) == w.handed {
+		return err
+	}
+	c.soil(c.plan.Targets)
+	for _, staged := range w.list[w.handed:] {
+		if staged.state == put {
+			c.Session.Txn().Put(staged.key, staged.value)
+		}
+	}
+	w.handed = len(w.list)
+	return nil
+}
+
+// Mark returns a function for when the transaction has been rolled back to this moment. The statements around the
+// Context then take back what they have handed over since.
+func (c *Context) Mark() (undo func()) {
+	var handed []int
+	for o := c.outer; o != nil; o = o.outer {
+		handed = append(handed, o.writes.handed)
+	}
+	return func() {
+		for i, o := 0, c.outer; o != nil; i, o = i+1, o.outer {
+			o.writes.handed = handed[i]
+		}
+	}
+}
+
+// Busy reports whether a statement around the Context is using a stored table, which rules out schema changes.
+func (c *Context) Busy() bool {
+	for c = c.outer; c != nil; c = c.outer {
+		if c.firing || c.plan != nil && c.plan.Stored() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,116 @@
+package exec
+
+import (
+	"errors"
+	"slices"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// Trigger is a trigger, compiled for one of its events.
+type Trigger struct {
+	Def      *catalog.Trigger
+	Table    *catalog.Table
+	Routine  *catalog.Routine
+	Event    catalog.Event
+	When     *Expr
+	Old, New Slot // where When finds the two rows
+}
+
+func (t *Trigger) applies(c *Context, old, now types.Value) (bool, error) {
+	c.slots[t.Old], c.slots[t.New] = old, now
+	return t.When.Holds(c)
+}
+
+func (t *Trigger) fire(c *Context, old, now types.Value) (types.Value, error) {
+	c.firing = true
+	defer func() { c.firing = false }()
+	return c.Session.Fire(c, t, old, now)
+}
+
+// queue has an AFTER trigger fire at the end of the statement, or of the transaction.
+func (t *Trigger) queue(c *Context, old, now types.Value) error {
+	if ok, err := t.applies(c, old, now); !ok || err != nil {
+		return err
+	}
+	o := Obligation{trigger: t, values: []types.Value{old, now}}
+	c.writes.obligations = append(c.writes.obligations, o)
+	return c.Grow(96 + SizeOf(o.values))
+}
+
+// statementTriggers fires the plan's triggers FOR EACH STATEMENT that come before it, or queues the others.
+func (c *Context) statementTriggers(p *Plan, before bool) (err error) {
+	for _, t := range p.Triggers {
+		var ok bool
+		if !before && !t.Def.Before {
+			err = t.queue(c, types.Null, types.Null)
+		} else if before && t.Def.Before {
+			if ok, err = t.When.Holds(c); ok {
+				_, err = t.fire(c, types.Null, types.Null)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// errSkipped says that a BEFORE trigger has returned NULL, so that the row is left alone and not counted.
+var errSkipped = errors.New("a trigger has skipped the row")
+
+func unlessSkipped(err error) error {
+	if err == errSkipped {
+		return nil
+	}
+	return err
+}
+
+// rows returns OLD and NEW, which is the row in t.Row.
+func (t *Target) rows(c *Context, event catalog.Event, was oldRow) (old, now types.Value) {
+	if event != catalog.OnInsert {
+		old = types.NewList(slices.Clone(was.values))
+	}
+	if event != catalog.OnDelete {
+		now = types.NewList(slices.Clone(t.values(c)))
+	}
+	return old, now
+}
+
+// before fires the BEFORE triggers for a row, which may change it in t.Row.
+func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
+	for _, trigger := range t.Triggers {
+		if trigger.Event != event || !trigger.Def.Before {
+			continue
+		}
+		old, now := t.rows(c, event, was)
+		if ok, err := trigger.applies(c, old, now); err != nil {
+			return err
+		} else if !ok {
+			continue
+		}
+		result, err := trigger.fire(c, old, now)
+		if err != nil {
+			return err
+		} else if result.IsNull() {
+			return errSkipped
+		} else if event != catalog.OnDelete {
+			copy(t.values(c), result.List())
+		}
+	}
+	return nil
+}
+
+// after queues the AFTER triggers for a row that has been staged.
+func (t *Target) after(c *Context, event catalog.Event, was oldRow) error {
+	for _, trigger := range t.Triggers {
+		if trigger.Event == event && !trigger.Def.Before {
+			old, now := t.rows(c, event, was)
+			if err := trigger.queue(c, old, now); err != nil {
+				return err
+			}
+		}
+	}
+	return c.rowDone()
+}

@@ -1,0 +1,194 @@
+package pgcatalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// This file shows functions, procedures and triggers.
+
+var languages = map[string]int{"internal": 12, "sql": 14, "plpgsql": 13999}
+
+func pgLanguage(_ scope, add func(fields)) {
+	for _, name := range slices.Sorted(maps.Keys(languages)) {
+		add(fields{"oid": languages[name], "lanname": name, "lanowner": catalog.OwnerRole, "lanispl": name == "plpgsql", "lanpltrusted": name != "internal"})
+	}
+}
+
+func (s scope) routines() []*catalog.Routine {
+	return slices.DeleteFunc(catalog.All[*catalog.Routine](s.Snapshot), func(r *catalog.Routine) bool { return !s.holds(r.Parent) })
+}
+
+func pgProc(s scope, add func(fields)) {
+	for _, name := range slices.Sorted(maps.Keys(catalog.Procedures)) {
+		add(fields{"oid": catalog.Procedures[name], "proname": name, "pronamespace": catalog.PgCatalog, "proowner": catalog.OwnerRole, "prokind": "f", "prolang": languages["internal"]})
+	}
+	for _, r := range s.routines() {
+		var all []types.OID
+		var modes, names, config []string
+		defaults := 0
+		for _, p := range r.Params {
+			all, modes, names = append(all, p.TypeOID), append(modes, string(rune(p.Mode))), append(names, p.Name)
+			defaults += choose(p.Default != "", 1, 0)
+		}
+		for _, setting := range r.Settings {
+			config = append(config, setting[0]+"="+setting[1])
+		}
+		mixed := strings.Trim(strings.Join(modes, ""), "i") != ""
+		add(fields{"oid": r.ID, "proname": r.Name, "pronamespace": r.Parent, "proowner": catalog.OwnerRole, "prolang": languages[r.Language],
+			"prokind": choose(r.Procedure, "p", "f"), "procost": 100.0, "prorows": choose(r.Set, 1000.0, 0), "proparallel": "u",
+			"prosecdef": r.Definer, "proisstrict": r.Strict, "proretset": r.Set, "provolatile": string(rune(r.Volatility)),
+			"pronargs": len(r.Inputs()), "pronargdefaults": defaults, "prorettype": r.Result, "proargtypes": r.Signature(),
+			"proallargtypes": when(mixed, all), "proargmodes": when(mixed, modes), "proargnames": when(strings.Join(names, "") != "", names),
+			"prosrc": r.Body, "proconfig": when(config != nil, config)})
+	}
+}
+
+func informationRoutines(s scope, add func(fields)) {
+	for _, r := range s.routines() {
+		f := fields{"routine_type": choose(r.Procedure, "PROCEDURE", "FUNCTION"), "data_type": when(!r.Procedure, s.typeName(r.Result, -1, false)),
+			"routine_body": choose(r.Language == "sql", "SQL", "EXTERNAL"), "routine_definition": r.Body, "external_language": strings.ToUpper(r.Language),
+			"is_deterministic": yesNo(r.Volatility == catalog.Immutable), "security_type": choose(r.Definer, "DEFINER", "INVOKER")}
+		add(s.named(s.named(f, "routine", r.Parent, r.Name), "specific", r.Parent, r.Name+"_"+itoa(r.ID)))
+	}
+}
+
+func init() {
+	describe := func(name string, text func(scope, *catalog.Routine) any) {
+		lookup("pg_get_"+name, types.Text, func(s scope, a args) any {
+			if r := catalog.Get[*catalog.Routine](s.Snapshot, a.oid(0)); r != nil {
+				return text(s, r)
+			}
+			return nil
+		}, "oid")
+	}
+	describe("function_arguments", func(s scope, r *catalog.Routine) any { return s.parameters(r, true) })
+	describe("function_identity_arguments", func(s scope, r *catalog.Routine) any { return s.parameters(r, false) })
+	describe("function_result", func(s scope, r *catalog.Routine) any { return when(!r.Procedure, s.result(r)) })
+	describe("functiondef", func(s scope, r *catalog.Routine) any { return s.routineDefinition(r) })
+	lookup("pg_function_is_visible", types.Bool, func(s scope, a args) any {
+		r := catalog.Get[*catalog.Routine](s.Snapshot, a.oid(0))
+		return r == nil || slices.Contains(s.FindRoutines("", r.Name), r)
+	}, "oid")
+	lookup("pg_get_triggerdef", types.Text, func(s scope, a args) any {
+		if t, trigger := s.trigger(a.oid(0)); t != nil {
+			return s.triggerDefinition(t, trigger, a.at(1).Bool())
+		}
+		return nil
+	}, "oid", "oid bool")
+}
+
+func (s scope) parameter(p catalog.Param) string {
+	return choose(p.Name == "", "", quote(p.Name)+" ") + s.typeName(p.TypeOID, -1, false)
+}
+
+func (s scope) parameters(r *catalog.Routine, withDefaults bool) string {
+	words := map[catalog.Mode]string{catalog.In: choose(r.Procedure, "IN ", ""), catalog.Out: "OUT ", catalog.InOut: "INOUT ", catalog.Variadic: "VARIADIC "}
+	var list []string
+	for _, p := range r.Params {
+		if word, ok := words[p.Mode]; ok && withDefaults && p.Default != "" {
+			list = append(list, word+s.parameter(p)+" DEFAULT "+s.spelled(&catalog.Table{Meta: r.Meta}, p.Default))
+		} else if ok {
+			list = append(list, word+s.parameter(p))
+		}
+	}
+	return strings.Join(list, ", ")
+}
+
+func (s scope) result(r *catalog.Routine) string {
+	var columns []string
+	for _, p := range r.Params {
+		if p.Mode == catalog.TableColumn {
+			columns = append(columns, s.parameter(p))
+		}
+	}
+	return choose(columns != nil, "TABLE("+strings.Join(columns, ", ")+")", choose(r.Set, "SETOF ", "")+s.typeName(r.Result, -1, false))
+}
+
+func (s scope) routineDefinition(r *catalog.Routine) string {
+	kind := choose(r.Procedure, "procedure", "function")
+	text := fmt.Sprintf("CREATE OR REPLACE %s %s.%s(%s)\n", strings.ToUpper(kind), quote(s.schemaName(r.Parent)), quote(r.Name), s.parameters(r, true))
+	text += choose(r.Procedure, "", " RETURNS "+s.result(r)+"\n") + " LANGUAGE " + r.Language + "\n"
+	traits := map[catalog.Volatility]string{catalog.Immutable: " IMMUTABLE", catalog.Stable: " STABLE"}[r.Volatility] +
+		choose(r.Strict, " STRICT", "") + choose(r.Definer, " SECURITY DEFINER", "")
+	text += traits + choose(traits == "", "", "\n")
+	for _, setting := range r.Settings {
+		values := setting[1:]
+		if names, _ := catalog.SplitNames(setting[1], ','); setting[0] == "search_path" && names != nil {
+			values = names
+		}
+		text += " SET " + setting[0] + " TO " + literals(values) + "\n"
+	}
+	for strings.Contains(r.Body, "$"+kind) {
+		kind += "x"
+	}
+	return text + "AS $" + kind + "$" + r.Body + "$" + kind + "$\n"
+}
+
+func literals(texts []string) string {
+	quoted := make([]string, len(texts))
+	for i, text := range texts {
+		quoted[i] = quoteLiteral(text)
+	}
+	return strings.Join(quoted, ", ")
+}
+
+func (s scope) trigger(id catalog.ID) (*catalog.Table, *catalog.Trigger) {
+	for _, t := range s.relations(catalog.Stored) {
+		for _, x := range t.Triggers {
+			if x.ID == id {
+				return t, x
+			}
+		}
+	}
+	return nil, nil
+}
+
+func pgTrigger(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Stored) {
+		for _, x := range t.Triggers {
+			add(fields{"oid": x.ID, "tgrelid": t.ID, "tgname": x.Name, "tgfoid": x.Routine, "tgtype": int(x.Events) | choose(x.Row, 1, 0) | choose(x.Before, 2, 0),
+				"tgenabled": choose(x.Disabled, "D", "O"), "tgconstraint": choose(x.Constraint, x.ID, 0), "tgdeferrable": x.Deferrable, "tginitdeferred": x.Deferred,
+				"tgnargs": len(x.Args), "tgattr": x.Columns, "tgargs": strings.Join(append(slices.Clip(x.Args), ""), "\x00"), "tgqual": orNull(x.When)})
+		}
+	}
+}
+
+func informationTriggers(s scope, add func(fields)) {
+	for _, t := range s.relations(catalog.Stored) {
+		for _, x := range t.Triggers {
+			for _, command := range (x.Events &^ catalog.OnTruncate).Commands() {
+				add(s.named(fields{"event_manipulation": command, "event_object_catalog": s.databaseName(), "event_object_schema": s.schemaName(t.Parent),
+					"event_object_table": t.Name, "action_condition": orNull(x.When), "action_statement": s.triggerAction(x),
+					"action_orientation": choose(x.Row, "ROW", "STATEMENT"), "action_timing": choose(x.Before, "BEFORE", "AFTER")}, "trigger", t.Parent, x.Name))
+			}
+		}
+	}
+}
+
+func (s scope) triggerAction(x *catalog.Trigger) string {
+	name, _ := s.NameOf(types.RegProc, x.Routine)
+	return "EXECUTE FUNCTION " + name + "(" + literals(x.Args) + ")"
+}
+
+func (s scope) triggerDefinition(t *catalog.Table, x *catalog.Trigger, pretty bool) string {
+	events := strings.Join(x.Events.Commands(), " OR ")
+	if x.Columns != nil {
+		list := columnList(t, x.Columns)
+		events = strings.Replace(events, "UPDATE", "UPDATE OF "+list[1:len(list)-1], 1)
+	}
+	text := fmt.Sprintf("CREATE %sTRIGGER %s %s %s ON %s ", choose(x.Constraint, "CONSTRAINT ", ""), quote(x.Name),
+		choose(x.Before, "BEFORE", "AFTER"), events, choose(pretty, s.shortName(t), s.fullName(t)))
+	if x.Constraint {
+		text += choose(x.Deferrable, "", "NOT ") + "DEFERRABLE INITIALLY " + choose(x.Deferred, "DEFERRED ", "IMMEDIATE ")
+	}
+	if text += "FOR EACH " + choose(x.Row, "ROW ", "STATEMENT "); x.When != "" {
+		text += "WHEN (" + choose(pretty, "", "(") + s.spelled(t, x.When) + choose(pretty, "", ")") + ") "
+	}
+	return text + s.triggerAction(x)
+}

@@ -1,0 +1,212 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// This file binds calls of the user's functions and procedures.
+
+var volatilities = map[catalog.Volatility]builtin.Volatility{
+	catalog.Immutable: builtin.Immutable, catalog.Stable: builtin.Stable, catalog.Volatile: builtin.Volatile,
+}
+
+// match is a way in which a call's arguments could be those of a routine.
+type match struct {
+	routine *catalog.Routine
+	params  []catalog.Param
+	places  []int // among params, of each argument
+	packs   bool  // the last parameter is an array of the arguments that are left
+}
+
+// matchCall returns false if the call has the wrong number or names of arguments.
+func matchCall(r *catalog.Routine, n *pg.FuncCall) (m match, _ bool) {
+	if m.routine, m.params = r, r.Inputs(); r.Procedure {
+		m.params = r.Params // CALL has an argument for each output too
+	}
+	last := len(m.params) - 1
+	m.packs = last >= 0 && m.params[last].Mode == catalog.Variadic && !n.FuncVariadic
+	for i, arg := range n.Args {
+		if named := arg.GetNamedArgExpr(); named != nil {
+			if i = slices.IndexFunc(m.params, func(p catalog.Param) bool { return p.Name == named.Name }); slices.Contains(m.places, i) {
+				return m, false
+			}
+		} else if m.packs {
+			i = min(i, last)
+		}
+		if i < 0 || i > last {
+			return m, false
+		}
+		m.places = append(m.places, i)
+	}
+	for i, p := range m.params {
+		if p.Default == "" && !slices.Contains(m.places, i) {
+			return m, false
+		}
+	}
+	return m, true
+}
+
+func (m match) argumentType(in catalog.Scope, i int) *types.Type {
+	t := in.Type(m.params[m.places[i]].TypeOID).Base()
+	if m.packs && m.places[i] == len(m.params)-1 {
+		return t.Elem
+	}
+	return t
+}
+
+// routineCall returns the call of the routine that fits the bound arguments best, or nil if none does, or if
+// a built-in function fits better.
+func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []*builtin.Func, args []*expr, procedure bool) *expr {
+	matches := map[*builtin.Func]match{}
+	for _, r := range routines {
+		if m, ok := matchCall(r, n); ok {
+			f := new(builtin.Func)
+			for i := range args {
+				f.Args = append(f.Args, m.argumentType(s.Scope, i))
+			}
+			matches[f], rivals = m, append(slices.Clip(rivals), f)
+		}
+	}
+	if len(matches) == 0 {
+		return nil
+	}
+	best := builtin.Choose(rivals, typesOf(args))
+	if len(best) == 0 || matches[best[0]].routine == nil {
+		return nil
+	}
+	m := matches[best[0]]
+	if len(best) > 1 {
+		s.fail(n.Location, sqlerr.AmbiguousFunction, "function %s is not unique", m.routine.Name)
+	} else if m.routine.Procedure != procedure {
+		s.fail(n.Location, sqlerr.WrongObjectType, "%s: a procedure is run by CALL, and a function by SELECT", m.routine.Name)
+	} else if m.routine.Result == types.Trigger.OID {
+		s.fail(n.Location, sqlerr.FeatureNotSupported, "trigger functions can only be called as triggers")
+	}
+	s.spellName(&n.Funcname, m.routine.ID, func(in catalog.Scope, name string) bool {
+		return slices.ContainsFunc(in.FindRoutines("", name), func(r *catalog.Routine) bool { return r.ID == m.routine.ID })
+	})
+	var inputs []*expr
+	for i, p := range m.params {
+		var given []*expr
+		for j, arg := range args {
+			if m.places[j] == i {
+				given = append(given, s.asType(arg, m.argumentType(s.Scope, j), types.Implicit, n.Location))
+			}
+		}
+		t := s.Scope.Type(p.TypeOID)
+		if given == nil {
+			given = append(given, s.tableExpr(&catalog.Table{Meta: m.routine.Meta}, nil, p.Default))
+		} else if m.packs && i == len(m.params)-1 {
+			given = []*expr{{Op: exec.List, Type: t, Args: given}}
+		}
+		if p.IsInput() {
+			inputs = append(inputs, s.constrained(s.asType(given[0], t, types.Assignment, n.Location), s.Scope.Domain(p.TypeOID)))
+		}
+	}
+	return s.invoke(m.routine, inputs)
+}
+
+func (b *builder) invoke(r *catalog.Routine, args []*expr) *expr {
+	f := &builtin.Func{Name: r.Name, Args: typesOf(args), Result: b.Scope.ResultOf(r), Volatility: volatilities[r.Volatility], CalledOnNull: !r.Strict}
+	if outputs := r.Outputs(); len(outputs) == 1 && outputs[0].Name != "" && f.Result.Fields == nil {
+		f.Columns = []types.Field{{Name: outputs[0].Name, Type: f.Result}}
+	}
+	if r.Volatility != catalog.Immutable {
+		b.plan.Calls, b.callsRoutine = true, true
+	}
+	return &expr{Op: exec.Call, Func: f, Routine: r, Type: f.Result, Args: b.arguments(f, args, nowhere)}
+}
+
+func unnamed(args []*pg.Node) []*pg.Node {
+	values := make([]*pg.Node, len(args))
+	for i, arg := range args {
+		values[i] = cmp.Or(arg.GetNamedArgExpr().GetArg(), arg)
+	}
+	return values
+}
+
+// callStatement binds CALL, as a query of the procedure's outputs.
+func (b *builder) callStatement(n *pg.FuncCall, outer *scope) *query {
+	s := b.site(outer.inner(), "CALL arguments")
+	schema, name := b.split(Strings(n.Funcname), n.Location)
+	call := s.routineCall(n, b.Scope.FindRoutines(schema, name), nil, s.exprs(unnamed(n.Args)), true)
+	if call == nil {
+		b.fail(n.Location, sqlerr.UndefinedFunction, "procedure %s does not exist, or not for such arguments", name)
+	}
+	return b.performing("CALL", call)
+}
+
+// doStatement binds DO, as the call of a procedure that has no name.
+func (b *builder) doStatement(n *pg.DoStmt) *query {
+	r := &catalog.Routine{Procedure: true, Language: "plpgsql", Result: types.Void.OID, Volatility: catalog.Volatile, Compiled: new(atomic.Value)}
+	for _, arg := range n.Args {
+		if def := arg.GetDefElem(); def.Defname == "as" {
+			r.Body = def.Arg.GetString_().GetSval()
+		} else {
+			b.refuse(def.Arg.GetString_().GetSval() != r.Language, "DO in the language "+def.Arg.GetString_().GetSval())
+		}
+	}
+	return b.performing("DO", b.invoke(r, nil))
+}
+
+func (b *builder) performing(command string, call *expr) *query {
+	first := &exec.Project{Input: exec.OneEmptyRow}
+	result, spread := b.projected(first, call).ref(), &exec.Project{Input: first}
+	q := &query{root: spread, command: command, silent: call.Type.Fields == nil}
+	for i, field := range call.Type.Fields {
+		q.outputs = append(q.outputs, b.projected(spread, fieldOf(result, i)))
+		q.outputs[i].name = field.Name
+	}
+	return q
+}
+
+// mayWrite reports whether some expressions call a routine that may write.
+func mayWrite(exprs ...*expr) bool {
+	return slices.ContainsFunc(exprs, func(e *expr) bool {
+		return e.Contains(func(e *expr) bool {
+			return e.Routine != nil && e.Routine.Volatility == catalog.Volatile || e.Op == exec.Query && e.Sub.Volatile && treeMayWrite(e.Sub.Plan)
+		})
+	})
+}
+
+func treeMayWrite(n node) (found bool) {
+	walkParts(n, func(p exec.Parts) { found = found || mayWrite(p.Exprs...) })
+	return found
+}
+
+// readFirst has an input give all its rows before the first is used, if they will be given to a routine that may
+// write, and it calls none itself: see exec/nested.go.
+func (b *builder) readFirst(input node, writes func() bool) node {
+	if !b.plan.Calls || input == node(exec.OneEmptyRow) || !writes() || treeMayWrite(input) {
+		return input
+	}
+	stored := false
+	walkParts(input, func(p exec.Parts) { stored = stored || slices.ContainsFunc(p.Exprs, hasSubquery) })
+	walkTree(input, func(n node) {
+		switch n.(type) {
+		case *exec.Scan, *exec.CTEScan:
+			stored = true
+		}
+	})
+	if !stored {
+		return input
+	}
+	return &exec.Sort{Input: input, Carry: makes(input).list()}
+}
+
+// writeLast is readFirst for the input of an operator that writes a target.
+func (b *builder) writeLast(n, input node, t *exec.Target) node {
+	return b.readFirst(input, func() bool {
+		return mayWrite(n.Parts().Exprs...) || slices.ContainsFunc(t.Triggers, func(t *exec.Trigger) bool { return t.Def.Before })
+	})
+}

@@ -1,0 +1,255 @@
+package routine
+
+import (
+	"cmp"
+	"errors"
+
+	"regionfast/internal/sql/plpgsql"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// RETURN, EXIT and CONTINUE unwind as errors do.
+
+var errReturn = errors.New("RETURN")
+
+type jump struct{ *plpgsql.Exit }
+
+func (jump) Error() string { return "EXIT or CONTINUE" }
+
+// ErrNoGuessing has a transaction run again without guesses, since it has come to something that cannot rest on them.
+var ErrNoGuessing = errors.New("a routine cannot go on from a guess")
+
+func (f *frame) runBody() error {
+	err := f.block(f.Body)
+	if err != nil && err != errReturn {
+		return err
+	} else if f.routine.Set || len(f.results) > 0 {
+		return nil
+	} else if err := f.yieldOutputs(); err != nil || len(f.results) > 0 {
+		return err
+	}
+	return sqlerr.New(sqlerr.NoReturnStatement, "control reached end of function without RETURN")
+}
+
+func (f *frame) statements(list []plpgsql.Statement) (err error) {
+	for i := 0; i < len(list) && err == nil; i++ {
+		switch s := list[i].(type) {
+		case *plpgsql.Block:
+			err = f.block(s)
+		case *plpgsql.Assign:
+			err = f.evaluateInto(s.Target, s.Value)
+		case *plpgsql.Case:
+			err = f.choose(s)
+		case *plpgsql.Loop:
+			err = f.loop(s)
+		case *plpgsql.Exit:
+			var now bool
+			if now, err = f.holds(s.When); now {
+				err = jump{s}
+			}
+		case *plpgsql.Return:
+			err = f.returnStatement(s)
+		case *plpgsql.Run:
+			err = f.runStatement(s)
+		case *plpgsql.Raise:
+			err = f.raise(s)
+		case *plpgsql.Diagnose:
+			err = f.diagnose(s)
+		}
+	}
+	return err
+}
+
+func (f *frame) block(b *plpgsql.Block) (err error) {
+	for _, d := range b.Declarations {
+		if err := f.declare(d); err != nil {
+			return err
+		}
+	}
+	if b.Handlers == nil {
+		err = f.statements(b.Body)
+	} else {
+		err = f.try(b)
+	}
+	if j, ok := err.(jump); ok && j.To == plpgsql.Statement(b) {
+		return nil
+	}
+	return err
+}
+
+func (f *frame) choose(s *plpgsql.Case) error {
+	if s.Subject != nil {
+		f.declared[s.Subject.Target.Index].loose = true
+		if err := f.evaluateInto(s.Subject.Target, s.Subject.Value); err != nil {
+			return err
+		}
+	}
+	for _, branch := range s.Branches {
+		if taken, err := f.holds(branch.When); err != nil {
+			return err
+		} else if taken {
+			return f.statements(branch.Body)
+		}
+	}
+	if s.MustMatch {
+		return sqlerr.New(sqlerr.CaseNotFound, "case not found").WithHint("CASE statement is missing ELSE part.")
+	}
+	return nil
+}
+
+// maxGuessedLaps bounds the laps of a call's loops that have no end of their own. One that goes on until an UPDATE
+// finds no row would never end on the guess that it does.
+const maxGuessedLaps = 100
+
+// advancer readies a loop's next lap, or returns false.
+type advancer func() (bool, error)
+
+func (f *frame) loop(s *plpgsql.Loop) (err error) {
+	next := advancer(func() (bool, error) {
+		if f.laps++; f.laps > maxGuessedLaps && f.session.Guessing() {
+			return false, ErrNoGuessing
+		}
+		return f.holds(s.While)
+	})
+	switch {
+	case s.From != nil:
+		next, err = f.overIntegers(s)
+	case s.Array != nil:
+		next, err = f.overElements(s)
+	case s.Rows != nil:
+		var found rows
+		found, err = f.rowsOf(*s.Rows, all)
+		defer f.caller.Grow(-found.bytes)
+		next, err = f.overRows(s, found), cmp.Or(err, f.caller.Grow(found.bytes))
+	}
+	ran := false
+	for more := true; more && err == nil; {
+		if more, err = next(); !more || err != nil {
+			break
+		}
+		ran, err = true, cmp.Or(f.inner.Env.Interrupted(), f.statements(s.Body))
+		if j, ok := err.(jump); ok && j.To == plpgsql.Statement(s) {
+			more, err = j.Continue, nil
+		}
+	}
+	if s.Targets != nil {
+		f.setFound(ran)
+	}
+	return err
+}
+
+func (f *frame) overIntegers(s *plpgsql.Loop) (advancer, error) {
+	numbers := [3]int64{2: 1}
+	for i, q := range []*plpgsql.Query{s.From, s.To, s.By} {
+		if q == nil {
+			break
+		}
+		v, err := f.evaluateAs(q, types.Int4)
+		if numbers[i] = v.Int(); err != nil {
+			return nil, err
+		} else if v.IsNull() {
+			return nil, sqlerr.New(sqlerr.NullValueNotAllowed, "a bound or the BY value of a FOR loop cannot be null")
+		}
+	}
+	at, last, by, sign := numbers[0], numbers[1], numbers[2], int64(1)
+	if by <= 0 {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "BY value of FOR loop must be greater than zero")
+	} else if s.Reverse {
+		sign = -1
+	}
+	return func() (bool, error) {
+		f.types[s.Targets[0].Index], f.values[s.Targets[0].Index] = types.Int4, types.NewInt(at)
+		more := sign*at <= sign*last
+		at += sign * by
+		return more, nil
+	}, nil
+}
+
+func (f *frame) overElements(s *plpgsql.Loop) (advancer, error) {
+	array, t, err := f.evaluate(s.Array)
+	if err != nil {
+		return nil, err
+	} else if array.IsNull() {
+		return nil, sqlerr.New(sqlerr.NullValueNotAllowed, "FOREACH expression must not be null")
+	} else if t.Elem == nil {
+		return nil, sqlerr.New(sqlerr.DatatypeMismatch, "FOREACH expression must yield an array, not type %s", t.Plain())
+	}
+	rest := array.List()
+	return func() (bool, error) {
+		if len(rest) == 0 {
+			return false, nil
+		}
+		element := rest[0]
+		if rest = rest[1:]; len(s.Targets) > 1 && t.Elem.Fields != nil {
+			return true, f.assignRow(s.Targets, element.List(), t.Elem)
+		}
+		return true, f.assign(s.Targets[0], element, t.Elem)
+	}, nil
+}
+
+func (f *frame) overRows(s *plpgsql.Loop, found rows) advancer {
+	rest := found.kept
+	return func() (bool, error) {
+		if found.count == 0 {
+			return false, f.assignRow(s.Targets, nil, found.typ)
+		} else if len(rest) == 0 {
+			return false, nil
+		}
+		row := rest[0]
+		rest = rest[1:]
+		return true, f.assignRow(s.Targets, row, found.typ)
+	}
+}
+
+func (f *frame) returnStatement(s *plpgsql.Return) (err error) {
+	switch {
+	case s.Rows != nil:
+		found, err := f.rowsOf(*s.Rows, all)
+		if err != nil {
+			return err
+		}
+		f.rowCount = found.count
+		f.setFound(found.count > 0)
+		return f.yieldRows(found)
+	case s.Value != nil:
+		v, t, failed := f.evaluate(s.Value)
+		if err = failed; err == nil {
+			err = f.yield(v, t)
+		}
+	case s.More:
+		err = f.yieldOutputs()
+	}
+	if err == nil && !s.More {
+		return errReturn
+	}
+	return err
+}
+
+func (f *frame) runStatement(s *plpgsql.Run) error {
+	found, err := f.rowsOf(s.Source, min(len(s.Into), 1))
+	if err != nil {
+		return err
+	}
+	p := found.plan
+	if f.rowCount = found.count; p != nil && s.Text == nil && p.Command != "CALL" && p.Command != "DO" {
+		f.setFound(found.count > 0)
+	}
+	switch returns := p != nil && p.ReturnsRows; {
+	case returns && p.Command == "CALL":
+		return sqlerr.Unsupported("CALL in PL/pgSQL of a procedure that has outputs")
+	case s.Into == nil && returns && !s.Perform && s.Text == nil:
+		return sqlerr.New(sqlerr.SyntaxError, "query has no destination for result data").WithHint("If you want to discard the results of a SELECT, use PERFORM instead.")
+	case s.Into == nil:
+		return nil
+	case !returns:
+		return sqlerr.New(sqlerr.SyntaxError, "INTO used with a command that cannot return data")
+	case found.count > 1 && (s.Strict || p.Command != "SELECT" && s.Text == nil):
+		return sqlerr.New(sqlerr.TooManyRows, "query returned more than one row")
+	case found.count == 0 && s.Strict:
+		return sqlerr.New(sqlerr.NoDataFound, "query returned no rows")
+	case found.count == 0:
+		return f.assignRow(s.Into, nil, found.typ)
+	}
+	return f.assignRow(s.Into, found.kept[0], found.typ)
+}

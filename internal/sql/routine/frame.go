@@ -1,0 +1,255 @@
+package routine
+
+import (
+	"slices"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/plpgsql"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// frame is one call of a routine.
+type frame struct {
+	*compiled
+	routine       *catalog.Routine
+	session       Session
+	caller, inner *exec.Context // memory is counted in the one, and statements run in the other
+
+	// For each variable: its value, that value's type, and what it was declared as.
+	values   []types.Value
+	types    []*types.Type
+	declared []declared
+	sizes    []int
+	found    int // the variable FOUND
+
+	result   *types.Type
+	results  []types.Value
+	bytes    int // of results and variables
+	rowCount int64
+	handling *sqlerr.Error
+	laps     int
+}
+
+// declared is what a variable's values must be.
+type declared struct {
+	domain *catalog.Table
+	loose  bool // it takes the type of what it is given, as a record does
+}
+
+func newFrame(in catalog.Scope, r *catalog.Routine, body *compiled) *frame {
+	f := &frame{compiled: body, routine: r, result: in.ResultOf(r), found: len(params(r)), declared: make([]declared, body.Variables),
+		sizes: make([]int, body.Variables), values: make([]types.Value, body.Variables), types: slices.Repeat([]*types.Type{types.Text}, body.Variables)}
+	for i, p := range params(r) {
+		f.types[i], f.declared[i].domain = in.Type(p.TypeOID), in.Domain(p.TypeOID)
+	}
+	if r.Language != "sql" {
+		f.types[f.found] = types.Bool
+		f.setFound(false)
+	}
+	return f
+}
+
+func (f *frame) setFound(found bool) { f.values[f.found] = types.NewBool(found) }
+
+func (f *frame) declare(d plpgsql.Declaration) (err error) {
+	i, in := d.Index, f.session.Scope()
+	if f.values[i] = types.Null; d.Like != nil {
+		f.declared[i] = f.declared[d.Like.Index]
+		f.types[i], _, err = f.place(*d.Like)
+	} else {
+		var oid types.OID
+		f.types[i], oid, err = plan.TypeAndOID(plan.Options{Scope: in}, d.Type)
+		f.declared[i] = declared{domain: in.Domain(oid), loose: f.types[i] == types.Record}
+	}
+	if err != nil {
+		return f.session.UnlessStale(err)
+	} else if d.Value == nil {
+		return f.inDomain(types.Null, f.declared[i].domain)
+	}
+	return f.evaluateInto(plpgsql.Target{Variable: d.Variable}, d.Value)
+}
+
+// place returns the type of a variable or of its field, and that field's position or -1.
+func (f *frame) place(t plpgsql.Target) (*types.Type, int, error) {
+	whole := f.types[t.Index]
+	if t.Field == "" {
+		return whole, -1, nil
+	} else if whole == types.Record {
+		return nil, 0, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "record %q is not assigned yet", t.Name)
+	}
+	i := slices.IndexFunc(whole.Fields, func(field types.Field) bool { return field.Name == t.Field })
+	if i < 0 {
+		return nil, 0, sqlerr.New(sqlerr.UndefinedColumn, "record %q has no field %q", t.Name, t.Field)
+	}
+	return whole.Fields[i].Type, i, nil
+}
+
+func (f *frame) evaluateInto(t plpgsql.Target, q *plpgsql.Query) error {
+	v, from, err := f.evaluate(q)
+	if err != nil {
+		return err
+	}
+	return f.assign(t, v, from)
+}
+
+func (f *frame) assign(t plpgsql.Target, v types.Value, from *types.Type) error {
+	if t.Field == "" && f.declared[t.Index].loose && !(v.IsNull() && f.types[t.Index].Is(types.Record) && from.Fields == nil) {
+		f.types[t.Index] = from
+	}
+	to, field, err := f.place(t)
+	if err != nil {
+		return err
+	}
+	whole := f.values[t.Index]
+	if t.Subscript == nil {
+		v, err = f.convert(v, from, to)
+	} else if field < 0 {
+		v, err = f.withElement(whole, to, t.Subscript, v, from)
+	} else {
+		v, err = f.withElement(whole.Element(int64(field+1)), to, t.Subscript, v, from)
+	}
+	switch {
+	case err != nil:
+	case field >= 0:
+		fields := make([]types.Value, len(f.types[t.Index].Fields))
+		copy(fields, whole.List())
+		fields[field], v = v, types.NewList(fields)
+	case v.IsNull() && t.NotNull:
+		err = sqlerr.New(sqlerr.NullValueNotAllowed, "null value cannot be assigned to variable %q declared NOT NULL", t.Name)
+	default:
+		err = f.inDomain(v, f.declared[t.Index].domain)
+	}
+	if err != nil {
+		return err
+	}
+	more := v.Size() - f.sizes[t.Index]
+	f.values[t.Index], f.sizes[t.Index], f.bytes = v, f.sizes[t.Index]+more, f.bytes+more
+	return f.caller.Grow(more)
+}
+
+func (f *frame) withElement(array types.Value, t *types.Type, subscript *plpgsql.Query, v types.Value, from *types.Type) (types.Value, error) {
+	if t.Elem == nil {
+		return v, sqlerr.Unsupported("assigning by subscript to a variable of type %s", t.Plain())
+	}
+	i, err := f.evaluateAs(subscript, types.Int4)
+	if err == nil {
+		v, err = f.convert(v, from, t.Elem)
+	}
+	if err != nil {
+		return v, err
+	}
+	return exec.WithElement(array, i, v)
+}
+
+// assignRow gives a row to one variable that holds rows, or else its fields to several, of which any left over get NULL.
+func (f *frame) assignRow(targets []plpgsql.Target, row []types.Value, t *types.Type) error {
+	if row == nil {
+		row = make([]types.Value, len(t.Fields))
+	}
+	if first := targets[0]; len(targets) == 1 && first.Field == "" && f.types[first.Index].Is(types.Record) {
+		return f.assign(first, types.NewList(row), t)
+	}
+	for i, target := range targets {
+		v, from := types.Null, types.Text
+		if i < len(row) {
+			v, from = row[i], t.Fields[i].Type
+		}
+		if err := f.assign(target, v, from); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// convert converts as an assignment to a column does, or failing that by way of text. Rows go field by field.
+func (f *frame) convert(v types.Value, from, to *types.Type) (_ types.Value, err error) {
+	switch {
+	case v.IsNull() || from == to:
+		return v, nil
+	case to.Is(types.Record) && !from.Is(types.Record):
+		return v, sqlerr.New(sqlerr.DatatypeMismatch, "cannot use a value of type %s as a row", from.Plain())
+	case to.Fields != nil:
+		fields := make([]types.Value, len(to.Fields))
+		for i, field := range v.List()[:min(len(fields), len(v.List()))] {
+			if fields[i], err = f.convert(field, from.FieldType(i, field), to.Fields[i].Type); err != nil {
+				return v, err
+			}
+		}
+		return types.NewList(fields), nil
+	case to.Elem != nil && to.Elem.Fields != nil && from.Elem != nil:
+		elements := slices.Clone(v.List())
+		for i := 0; i < len(elements) && err == nil; i++ {
+			elements[i], err = f.convert(elements[i], from.Elem, to.Elem)
+		}
+		return types.NewList(elements), err
+	}
+	if cast, ok := types.FindCast(from, to, types.Assignment); ok {
+		return cast.Apply(f.inner.Env, v)
+	}
+	return to.Parse(f.inner.Env, from.Format(f.inner.Env, v))
+}
+
+func (f *frame) inDomain(v types.Value, domain *catalog.Table) error {
+	if domain == nil {
+		return nil
+	}
+	p, err := plan.InDomain(f.session.Scope(), domain, v)
+	if err == nil {
+		_, err = f.run(p, nil, 0)
+	}
+	return err
+}
+
+// yield adds a value to the results.
+func (f *frame) yield(v types.Value, from *types.Type) (err error) {
+	if !v.IsNull() && f.result.Fields != nil && from.Is(types.Record) && len(v.List()) != len(f.result.Fields) {
+		return sqlerr.New(sqlerr.DatatypeMismatch, "the returned row has %d columns, and %s must return %d", len(v.List()), f.routine.Name, len(f.result.Fields))
+	}
+	if v, err = f.convert(v, from, f.result); err == nil {
+		err = f.inDomain(v, f.session.Scope().Domain(f.routine.Result))
+	}
+	if err != nil {
+		return err
+	}
+	f.results, f.bytes = append(f.results, v), f.bytes+v.Size()
+	return f.caller.Grow(v.Size())
+}
+
+func (f *frame) yieldRows(found rows) (err error) {
+	fields := found.typ.Fields
+	// One column is the whole result, unless that is a row and the column is its one field.
+	whole := len(fields) == 1 && (f.result.Fields == nil || fields[0].Type.Is(types.Record))
+	if !whole && len(fields) != len(f.result.Fields) {
+		return sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does not match function result type")
+	}
+	for i := 0; i < len(found.kept) && err == nil; i++ {
+		if whole {
+			err = f.yield(found.kept[i][0], fields[0].Type)
+		} else {
+			err = f.yield(types.NewList(found.kept[i]), found.typ)
+		}
+	}
+	return err
+}
+
+// yieldOutputs adds the values of the output parameters to the results.
+func (f *frame) yieldOutputs() error {
+	var outputs []types.Value
+	for i, p := range params(f.routine) {
+		if p.IsOutput() {
+			outputs = append(outputs, f.values[i])
+		}
+	}
+	switch {
+	case f.result == types.Void:
+		return f.yield(types.NewString(""), f.result)
+	case outputs == nil:
+		return nil
+	case f.routine.Result == types.Record.OID:
+		return f.yield(types.NewList(outputs), f.result)
+	}
+	return f.yield(outputs[0], f.result)
+}

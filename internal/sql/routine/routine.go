@@ -1,0 +1,238 @@
+// Package routine runs the user's functions, procedures, triggers and DO blocks.
+//
+// A body is parsed once for each definition, and each of its statements is planned when it first runs, with the
+// variables as parameters. It runs on the node that the client is connected to, in the client's transaction:
+//
+//	SELECT transfer(1, 2, 10)   exec --Session.Call--> routine --Context.Inner, Run--> exec --> ...
+//
+// So a transaction that arrives whole runs its routines on guesses too, and still commits in one round. What a
+// statement inside may see of the one outside is package exec's affair: see nested.go there.
+package routine
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plpgsql"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Session is what a routine needs of its session.
+type Session interface {
+	Scope() catalog.Scope
+	Guessing() bool
+	// Enter applies a routine's settings and privileges, until leave is called.
+	Enter(*catalog.Routine) (leave func(), _ error)
+	// Statement checks that a plan may run, and calls run as kv.Txn.Statement does.
+	Statement(p *exec.Plan, run func() error) error
+	// Utility runs a statement that is not a query.
+	Utility(c *exec.Context, n *pg.Node) error
+	// UnlessStale returns an error of planning, or catalog.ErrReplan if there is a newer catalog to blame.
+	UnlessStale(error) error
+	// Mark returns a function that rolls the transaction back to this moment.
+	Mark() (undo func() error)
+	// Censored leaves out of an error what the role may not read.
+	Censored(*sqlerr.Error) *sqlerr.Error
+	Report(severity string, notice *sqlerr.Error) error
+}
+
+// compiled is what all sessions share of a routine.
+type compiled struct {
+	*plpgsql.Program
+	plans []atomic.Pointer[[]*planned] // for each query
+}
+
+var triggerVariables = strings.Fields("new old tg_name tg_when tg_level tg_op tg_relid tg_relname tg_table_name tg_table_schema tg_nargs tg_argv")
+
+// params returns those of a routine's parameters that are its first variables.
+func params(r *catalog.Routine) []catalog.Param {
+	if r.Language == "sql" {
+		return r.Inputs()
+	}
+	return r.Params
+}
+
+func compile(r *catalog.Routine) (*compiled, error) {
+	if known, ok := r.Compiled.Load().(*compiled); ok {
+		return known, nil
+	}
+	given, parse := plpgsql.Given{Label: r.Name, Arguments: len(params(r))}, plpgsql.ParseSQL
+	for i, p := range params(r) {
+		given.Names = append(given.Names, cmp.Or(p.Name, "$"+strconv.Itoa(i+1)))
+	}
+	if r.Language != "sql" {
+		given.Names, parse = append(given.Names, "found"), plpgsql.Parse
+	}
+	if r.Result == types.Trigger.OID {
+		given.Names = append(given.Names, triggerVariables...)
+	}
+	program, err := parse(r.Body, given)
+	if err != nil {
+		return nil, err
+	}
+	c := &compiled{Program: program, plans: make([]atomic.Pointer[[]*planned], program.Queries)}
+	r.Compiled.Store(c)
+	return c, nil
+}
+
+// Check parses a routine's body and, if it is plain SQL, plans it too.
+func Check(in catalog.Scope, r *catalog.Routine) error {
+	body, err := compile(r)
+	if err != nil {
+		return err
+	} else if r.Language != "sql" {
+		return checkReturns(r, body.Returns)
+	}
+	f := newFrame(in, r, body)
+	var last *exec.Plan
+	for _, st := range body.Body.Body {
+		if last = nil; isQuery(st.(*plpgsql.Run).Query.Node) {
+			if last, err = f.planIn(in, st.(*plpgsql.Run).Query); err != nil {
+				return err
+			}
+		}
+	}
+	return f.checkResult(last)
+}
+
+func checkReturns(r *catalog.Routine, returns []*plpgsql.Return) error {
+	for _, s := range returns {
+		implied := r.Result == types.Void.OID || len(r.Outputs()) > 0 || r.Set && !s.More
+		switch {
+		case s.More && !r.Set:
+			return sqlerr.New(sqlerr.DatatypeMismatch, "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function")
+		case s.Value != nil && implied:
+			return sqlerr.New(sqlerr.DatatypeMismatch, "RETURN cannot have a parameter in this function")
+		case s.Value == nil && s.Rows == nil && !implied:
+			return sqlerr.New(sqlerr.SyntaxError, "RETURN must have a parameter in this function")
+		}
+	}
+	return nil
+}
+
+// Call implements exec.Session.Call.
+func Call(s Session, caller *exec.Context, r *catalog.Routine, args []types.Value) ([]types.Value, error) {
+	if r.Strict && slices.ContainsFunc(args, types.Value.IsNull) {
+		return nil, nil
+	}
+	return start(s, caller, r, func(f *frame) {
+		for i, p := range params(r) {
+			if p.IsInput() {
+				f.values[i], args = args[0], args[1:]
+			}
+		}
+	})
+}
+
+// Fire implements exec.Session.Fire.
+func Fire(s Session, caller *exec.Context, t *exec.Trigger, old, now types.Value) (types.Value, error) {
+	results, err := start(s, caller, t.Routine, func(f *frame) {
+		next := f.found + 1 // triggerVariables are in this order
+		set := func(typ *types.Type, v types.Value) { f.types[next], f.values[next], next = typ, v, next+1 }
+		when, level, args := "AFTER", "STATEMENT", []types.Value(nil)
+		if t.Def.Before {
+			when = "BEFORE"
+		}
+		if f.result = types.Record; t.Def.Row {
+			level = "ROW"
+		}
+		if t.Def.Before && t.Def.Row {
+			f.result = t.Table.RowType()
+		}
+		for _, arg := range t.Def.Args {
+			args = append(args, types.NewString(arg))
+		}
+		set(t.Table.RowType(), now)
+		set(t.Table.RowType(), old)
+		set(types.Name, types.NewString(t.Def.Name))
+		set(types.Text, types.NewString(when))
+		set(types.Text, types.NewString(level))
+		set(types.Text, types.NewString(t.Event.Commands()[0]))
+		set(types.Oid, types.NewInt(int64(t.Table.ID)))
+		set(types.Name, types.NewString(t.Table.Name))
+		set(types.Name, types.NewString(t.Table.Name))
+		set(types.Name, types.NewString(catalog.Get[*catalog.Schema](s.Scope().Snapshot, t.Table.Parent).Name))
+		set(types.Int4, types.NewInt(int64(len(args))))
+		if set(types.Text.Array(), types.Null); args != nil {
+			f.values[next-1] = types.NewList(args).WithLowerBound(0)
+		}
+	})
+	if len(results) == 0 {
+		return types.Null, err
+	}
+	return results[0], err
+}
+
+func start(s Session, caller *exec.Context, r *catalog.Routine, fill func(*frame)) ([]types.Value, error) {
+	body, err := compile(r)
+	if err != nil {
+		return nil, err
+	}
+	f := newFrame(s.Scope(), r, body)
+	if f.inner, err = caller.Inner(r.Volatility == catalog.Volatile); err != nil {
+		return nil, err
+	}
+	leave, err := s.Enter(r)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	defer func() { caller.Grow(-f.bytes) }()
+	f.session, f.caller = s, caller
+	if fill(f); r.Language == "sql" {
+		err = f.runSQL()
+	} else {
+		err = f.runBody()
+	}
+	return f.results, err
+}
+
+// runSQL runs a body in plain SQL, whose last statement gives the result.
+func (f *frame) runSQL() error {
+	statements := f.Body.Body
+	for i, st := range statements {
+		q := st.(*plpgsql.Run).Query
+		if i < len(statements)-1 || f.result == types.Void {
+			if _, err := f.rowsOf(plpgsql.Source{Query: q}, 0); err != nil {
+				return err
+			}
+			continue
+		}
+		keep := 1
+		if f.routine.Set {
+			keep = all
+		}
+		found, err := f.rowsOf(plpgsql.Source{Query: q}, keep)
+		if err == nil {
+			err = f.checkResult(found.plan)
+		}
+		if err != nil {
+			return err
+		}
+		return f.yieldRows(found)
+	}
+	return nil
+}
+
+// checkResult fails unless the last statement of a body in plain SQL gives what the routine returns.
+func (f *frame) checkResult(p *exec.Plan) error {
+	fits := func(from, to *types.Type) bool { _, ok := types.FindCast(from, to, types.Assignment); return ok }
+	switch {
+	case f.result == types.Void:
+		return nil
+	case p == nil || !p.ReturnsRows:
+	case len(p.Columns) == 1 && fits(p.Columns[0].Type, f.result):
+		return nil
+	case f.result.Fields != nil && slices.EqualFunc(p.Columns, f.result.Fields, func(c exec.Output, field types.Field) bool { return fits(c.Type, field.Type) }):
+		return nil
+	}
+	return sqlerr.New(sqlerr.InvalidFunctionDefinition, "return type mismatch in function %s", f.routine.Name)
+}

@@ -1,0 +1,159 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/routine"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Call implements exec.Session.
+func (s *Session) Call(c *exec.Context, r *catalog.Routine, args []types.Value) ([]types.Value, error) {
+	return routine.Call(host{s}, c, r, args)
+}
+
+// Fire implements exec.Session.
+func (s *Session) Fire(c *exec.Context, t *exec.Trigger, old, now types.Value) (types.Value, error) {
+	s.triggerDepth++
+	defer func() { s.triggerDepth-- }()
+	return routine.Fire(host{s}, c, t, old, now)
+}
+
+// callsUserFunction reports whether a query is just the call of something that is not built in, as in SELECT
+// transfer(...). That may well write.
+func callsUserFunction(s *pg.SelectStmt) bool {
+	var call *pg.FuncCall
+	if len(s.FromClause) == 0 && len(s.TargetList) == 1 {
+		call = s.TargetList[0].GetResTarget().Val.GetFuncCall()
+	} else if len(s.FromClause) == 1 && s.FromClause[0].GetRangeFunction() != nil {
+		call = s.FromClause[0].GetRangeFunction().Functions[0].GetList().Items[0].GetFuncCall()
+	}
+	return call != nil && builtin.Overloads(strings.TrimPrefix(strings.Join(plan.Strings(call.Funcname), "."), "pg_catalog.")) == nil
+}
+
+// host is the session as package routine sees it.
+type host struct{ *Session }
+
+func (h host) Censored(e *sqlerr.Error) *sqlerr.Error { return h.censored(e) }
+
+func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
+	if !r.Definer && r.Settings == nil {
+		return func() {}, nil
+	}
+	role, before := h.roleID, make([]string, len(r.Settings))
+	if r.Definer {
+		h.roleID = catalog.OwnerRole
+	}
+	for i, setting := range r.Settings {
+		before[i], _ = h.Setting(setting[0])
+		err = cmp.Or(err, h.set(setting[0], setting[1], true))
+	}
+	leave = func() {
+		for i, setting := range slices.Backward(r.Settings) {
+			h.set(setting[0], before[i], true)
+		}
+		h.roleID = role
+	}
+	if err != nil {
+		leave()
+	}
+	return leave, err
+}
+
+func (h host) Statement(p *exec.Plan, run func() error) error {
+	t, err := &h.txn, h.permitPlan(p)
+	if err == nil && p.Writes != "" {
+		err = h.beginWrite(p)
+	}
+	if err == nil && p.ReadsCatalog {
+		err = h.freshCatalog()
+	}
+	if err != nil {
+		return err
+	} else if !p.Stored() {
+		return run()
+	}
+	deferred, key := len(t.deferred), t.key
+	err = h.Txn().Statement(h.env.Context, func() error {
+		t.deferred, t.key = t.deferred[:deferred], key
+		return run()
+	})
+	t.wrote = t.wrote || err == nil && p.Writes != "" && p.Writes != exec.ForUpdate
+	return err
+}
+
+func (h host) Utility(c *exec.Context, n *pg.Node) (err error) {
+	inBlock := &step{kind: stepSimple}
+	switch set := n.GetVariableSetStmt(); {
+	case set != nil:
+		_, err = h.setStatement(set, inBlock)
+		return err
+	case h.attempt.guessing:
+		return routine.ErrNoGuessing
+	case n.GetLockStmt() != nil:
+		return h.lockTables(n.GetLockStmt(), inBlock)
+	case n.GetVacuumStmt() != nil:
+		_, err = h.vacuum(n.GetVacuumStmt(), inBlock)
+		return err
+	case c.Busy():
+		return sqlerr.Unsupported("%s in a trigger, or in a function whose caller is using a table,", plan.Describe(n))
+	case n.GetConstraintsSetStmt() != nil:
+		return h.setConstraints(n.GetConstraintsSetStmt())
+	case access.Tag(n) != "":
+		if err := h.permit(func() error { return access.CheckSuperuser(h.role(), "change roles from a routine") }); err != nil {
+			return err
+		}
+		return h.changeAccess(n)
+	case !ddl.Handles(n):
+		return sqlerr.Unsupported("%s in a routine", plan.Describe(n))
+	case ddl.Standalone(n) != "":
+		return h.outsideBlock(inBlock, ddl.Standalone(n))
+	}
+	if err := h.permitSchemaChange(n); err != nil {
+		return err
+	}
+	return h.asSchemaChange(plan.Describe(n), func() error {
+		_, err := ddl.Run(changer{h.Session}, n)
+		return err
+	})
+}
+
+func (h host) UnlessStale(err error) error {
+	if changed, reloadErr := h.pin.Reload(h.env.Context); reloadErr != nil {
+		return reloadErr
+	} else if changed {
+		return catalog.ErrReplan
+	}
+	return err
+}
+
+func (h host) Mark() (undo func() error) {
+	point := h.savepoint("")
+	return func() error { return h.returnTo(point) }
+}
+
+// maxHeldNotices bounds what a routine may say, since none of it is sent before the statement ends.
+const maxHeldNotices = 64 << 20
+
+func (h host) Report(severity string, notice *sqlerr.Error) error {
+	v := h.settings.current
+	switch {
+	case h.client == nil, severity == "DEBUG", severity == "LOG", severity == "NOTICE" && v.HideNotices, severity == "WARNING" && v.HideWarnings:
+	case h.client.Buffered() > maxHeldNotices:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement may raise at most %d MiB of notices", maxHeldNotices>>20)
+	default:
+		h.client.Notice(severity, notice)
+	}
+	return nil
+}
