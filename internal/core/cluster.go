@@ -108,10 +108,13 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 			ranges = append(ranges, kv.RangeStatus{Span: base.Span{Start: end, End: start}})
 		}
 	}
-	for _, e := range c.directory.Within(base.Everything) {
+	entries := c.directory.Within(base.Everything)
+	ranges = make([]kv.RangeStatus, 0, len(entries))
+	for _, e := range entries {
 		gapTo(e.Span.Start)
 		end = e.Span.End
 		status := kv.RangeStatus{ID: e.ID, Span: e.Span, Home: e.Home, Pinned: e.Pinned, Bytes: e.Bytes}
+		status.Replicas, status.ReplicaRegions = make([]base.NodeID, 0, len(e.Replicas)), make([]string, 0, len(e.Replicas))
 		// The leaseholder's word may be older than what this node knows of the others.
 		status.Healthy = e.Whole && c.leased(e) && placement.Settled(e.Descriptor, nodes.Targets(e.Descriptor))
 		homeUp := false

@@ -89,6 +89,13 @@ func (m *Map) Before(key base.Key) *Entry {
 
 // Within returns the entries that overlap a span, in order.
 func (m *Map) Within(span base.Span) []*Entry {
+	if span == base.Everything {
+		// That takes milliseconds, and once news waits for the lock, every look-up does. A copy shares the tree.
+		m.mu.Lock()
+		all := m.byEnd.Copy()
+		m.mu.Unlock()
+		return all.Values()
+	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.within(span)

@@ -136,8 +136,12 @@ func (r *returnRun) outage(ctx context.Context) error {
 	if !r.options.CapEarly {
 		r.capLinks()
 	}
-	for _, until := range []time.Duration{length / 2, length - compared} {
-		if err := r.wait(ctx, fmt.Sprintf("%v is gone", returning), lost+until-r.bank.Now()); err != nil {
+	for _, until := range []time.Duration{length / 4, length / 2, length - compared} {
+		left := lost + until - r.bank.Now()
+		if left <= 0 {
+			continue
+		}
+		if err := r.wait(ctx, fmt.Sprintf("%v is gone", returning), left); err != nil {
 			return err
 		}
 		if err := r.addMemory(ctx, fmt.Sprintf("after %v", (r.bank.Now()-lost).Round(time.Second))); err != nil {
@@ -227,12 +231,11 @@ func (r *returnRun) catchUp(ctx context.Context) error {
 	r.add((end.at - start.at).Seconds(), "s", "from the restart until %s", until)
 	r.add(float64(strayed), "", "most leases of other regions seen away from home meanwhile")
 	r.add(float64(memory>>20), "MiB", "most memory of one node meanwhile")
-	large, err := r.bank.CountRanges(ctx, wan.USCentral, fmt.Sprint("size_bytes > ", 480<<20))
-	if err != nil {
+	var largest int64
+	if err := r.bank.AskRanges(ctx, wan.USCentral, "max(size_bytes)", &largest); err != nil {
 		return err
-	} else if r.Workload.LargeRanges > 0 {
-		r.add(float64(large), "", "ranges of over 480 MiB")
 	}
+	r.add(float64(largest)/(1<<20), "MiB", "the largest range")
 	r.addTraffic(start, end)
 	return r.addCounts(ctx, start, end, counts[owedMetric], counts[bulkMetric])
 }
@@ -296,11 +299,8 @@ func (r *returnRun) addCounts(ctx context.Context, start, end sample, owed, bulk
 
 // survey counts the ranges that are not healthy, and the leases that other regions have lost.
 func (r *returnRun) survey(ctx context.Context) (unhealthy, away int64, err error) {
-	if unhealthy, err = r.bank.CountRanges(ctx, wan.USCentral, "NOT healthy"); err != nil {
-		return 0, 0, err
-	}
-	away, err = r.bank.CountRanges(ctx, wan.USCentral, fmt.Sprintf(
-		"home_region NOT IN ('', '%v') AND (leaseholder_region IS NULL OR leaseholder_region <> home_region)", returning))
+	err = r.bank.AskRanges(ctx, wan.USCentral, fmt.Sprintf("count(*) FILTER (WHERE NOT healthy), "+
+		"count(*) FILTER (WHERE home_region NOT IN ('', '%v') AND leaseholder_region IS DISTINCT FROM home_region)", returning), &unhealthy, &away)
 	return unhealthy, away, err
 }
 

@@ -15,10 +15,15 @@ const ViewLag = 2 * time.Second
 
 // CountRanges asks a node near a region how many ranges meet a condition.
 func (b *Bank) CountRanges(ctx context.Context, near wan.Region, condition string) (count int64, err error) {
-	err = b.Clients.Admin(ctx, near, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT count(*) FROM regionfast.ranges WHERE "+condition).Scan(&count)
-	})
+	err = b.AskRanges(ctx, near, "count(*) FILTER (WHERE "+condition+")", &count)
 	return count, err
+}
+
+// AskRanges has a node near a region work out aggregates over all ranges. At 60,000 that takes it some 50 ms.
+func (b *Bank) AskRanges(ctx context.Context, near wan.Region, aggregates string, into ...any) error {
+	return b.Clients.Admin(ctx, near, func(ctx context.Context, conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, "SELECT "+aggregates+" FROM regionfast.ranges").Scan(into...)
+	})
 }
 
 // Settle returns once every range has been healthy for longer than ViewLag. It fails if the count of
