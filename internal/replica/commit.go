@@ -124,6 +124,7 @@ func (l *leader) prepare(q *request) {
 	}
 
 	s.count.prepares.Add(1)
+	s.scans.busyUntil = s.now + busyFor
 	l.mark = record.Time
 	l.addAttempt(q.Txn, &attempt{prepared: l.table.Add(record)}).wait(q)
 	l.proposeDeferred()
@@ -209,6 +210,9 @@ func (l *leader) decide(a *attempt, at base.Timestamp) {
 		if l.proposeSoon(&state.Command{Kind: state.Resolve, Txn: a.prepared.Txn}); a.prepared.Fences() {
 			l.proposeDeferred()
 		}
+	}
+	if a.prepared.Fences() { // what applying it will do; until then a later leader has the record, which stops everything
+		l.Fence = max(l.Fence, at)
 	}
 	l.table.Decide(a.prepared, at, l.proposeFolded)
 	if len(l.parked) > 0 {

@@ -18,6 +18,8 @@ const (
 	// and as many again for new ones. Each of those gets firstRows, so that a short one waits for no long one.
 	sliceEvery           = time.Millisecond
 	sliceRows, firstRows = 1500, 128
+	// A shard that has prepared within busyFor reads only so many for its queue, and leaves most of a core to the others.
+	busyRows, busyFor = 300, time.Second
 	// seekRows is how many rows could be read in the time that it takes to begin on a span.
 	seekRows = 24
 	// A reply holds this much. One with totals holds less, since thousands of ranges are asked at once.
@@ -31,6 +33,7 @@ type scans struct {
 	queue       []*request
 	next        time.Duration // when the allowances are renewed
 	queued, new int           // rows still allowed
+	busyUntil   time.Duration
 }
 
 // gathered is what a scan has read so far.
@@ -42,7 +45,9 @@ type gathered struct {
 
 func (c *scans) renew(now time.Duration) {
 	if now >= c.next {
-		c.next, c.queued, c.new = now+sliceEvery, sliceRows, sliceRows
+		if c.next, c.queued, c.new = now+sliceEvery, sliceRows, sliceRows; now < c.busyUntil {
+			c.queued = busyRows
+		}
 	}
 }
 

@@ -81,6 +81,8 @@ func (l *leader) serve(q *request) {
 		l.retireCatalogs(q)
 	case q.Kind == rpc.Sweep:
 		l.confirmSwept(q)
+	case q.Kind == rpc.Await:
+		l.await(q)
 	case q.Kind >= rpc.Split:
 		l.reshape(q)
 	case l.table.Fenced() || !l.covers(q.Time):
@@ -101,6 +103,18 @@ func (l *leader) serve(q *request) {
 
 // outdated reports whether the request was planned before the last schema change here.
 func (r *replica) outdated(q *request) bool { return q.Catalog != 0 && q.Catalog < r.Fence }
+
+// await does the waiting that a prepare may not: the schema change may be waiting for its record in another range.
+func (l *leader) await(q *request) {
+	switch {
+	case l.table.Changing():
+		l.park(q)
+	case l.outdated(q):
+		l.shard.answer(q, rpc.Reply{Status: rpc.Fenced, Time: l.Fence})
+	default:
+		l.shard.answer(q, rpc.Reply{})
+	}
+}
 
 // retireCatalogs raises the fence without holding anybody up. What was admitted before that may yet commit at any
 // timestamp, so the answer waits for those outcomes, which are past by the time that they are known.

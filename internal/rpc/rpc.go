@@ -48,6 +48,7 @@ const (
 	Discard             // the ranges that the Stretch holds
 	Unpin               // the range that starts at each Item's key, so that it may be merged away
 	Retire              // the catalogs that were read before Time, in the Stretch; answered once no write under one is undecided
+	Await               // the end of any schema change that is committing
 )
 
 // Flags are a request's options.
@@ -124,6 +125,7 @@ const (
 	Waiting          // not an answer: this Lock waits for Holders
 
 	Busy       // met another transaction's lock; worth another attempt
+	Changing   // a schema change is committing: see Await
 	Changed    // something that was read no longer holds
 	Unmet      // a row was or was not there, or failed a test
 	Fenced     // the schema changed at Time

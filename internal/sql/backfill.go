@@ -23,10 +23,10 @@ import (
 // is right if its key has not been written since its row was read, and that is all that a chunk's commit checks.
 
 const (
-	// backfillRows is how many rows a transaction indexes. That holds a shard for a few milliseconds.
-	backfillRows = 1024
-	// A chunk takes about 0.4 s across regions, nearly all of it waiting, so these give a node 20,000 rows a second.
-	backfillersPerNode, maxBackfillers = 8, 128
+	// backfillRows is how many rows a transaction indexes, which holds a shard for a millisecond or two.
+	backfillRows, backfillPage = 256, 4096
+	// A chunk takes about 0.3 s across regions, nearly all of it waiting, so these give a node 20,000 rows a second.
+	writersPerNode, maxWriters, writersPerReader = 24, 512, 8
 	// An index starts in a range for each bytesPerPiece of its table, or one shard would do all the work.
 	bytesPerPiece, maxPieces = 1 << 20, 32
 	// backfillGuesses is how often a chunk tries without locking its entries, for which their writers would wait.
@@ -42,6 +42,13 @@ type build struct {
 
 	unread chan base.Span // closed once all is read
 	parts  atomic.Int64   // that are not
+	chunks chan chunk
+}
+
+// chunk is some rows, as they were at a timestamp.
+type chunk struct {
+	rows []kv.Pair
+	at   base.Timestamp
 }
 
 func (b *build) ReadAt() base.Timestamp { return base.Timestamp(b.readAt.Load()) }
@@ -67,7 +74,7 @@ func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *cat
 	}
 	ctx, cancel := context.WithCancelCause(s.env.Context)
 	defer cancel(nil)
-	b := &build{engine: s.engine, table: table, index: index}
+	b := &build{engine: s.engine, table: table, index: index, chunks: make(chan chunk)}
 	work := func(do func(*backfiller) error) error {
 		twin := s.twin(ctx) // for the functions that the index calls
 		defer twin.rollback()
@@ -81,22 +88,29 @@ func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *cat
 	}); err != nil {
 		return err
 	}
-	var workers sync.WaitGroup
+	var readers, writers sync.WaitGroup
 	var panicked atomic.Pointer[any]
-	for range min(backfillersPerNode*len(s.engine.config.Cluster.Nodes()), maxBackfillers) {
-		workers.Go(func() {
+	start := func(group *sync.WaitGroup, do func(*backfiller) error) {
+		group.Go(func() {
 			defer func() {
 				if r := recover(); r != nil { // it is the session's, as it would be with one goroutine
 					panicked.Store(&r)
 					cancel(nil)
 				}
 			}()
-			if err := work((*backfiller).run); err != nil {
+			if err := work(do); err != nil {
 				cancel(err)
 			}
 		})
 	}
-	if workers.Wait(); panicked.Load() != nil {
+	for i := range min(writersPerNode*len(s.engine.config.Cluster.Nodes()), maxWriters) {
+		if start(&writers, (*backfiller).writeAll); i%writersPerReader == 0 {
+			start(&readers, (*backfiller).readAll)
+		}
+	}
+	readers.Wait()
+	close(b.chunks)
+	if writers.Wait(); panicked.Load() != nil {
 		panic(*panicked.Load())
 	}
 	return ddl.WhileIndexing(context.Cause(ctx))
@@ -162,7 +176,7 @@ func (w *backfiller) split(parts []base.Span, pieces int) error {
 	return w.engine.config.Cluster.Split(w.ctx, keys)
 }
 
-func (w *backfiller) run() error {
+func (w *backfiller) readAll() error {
 	for {
 		select {
 		case <-w.ctx.Done():
@@ -170,15 +184,15 @@ func (w *backfiller) run() error {
 		case span, more := <-w.unread:
 			if !more {
 				return nil
-			} else if err := w.chunk(span); err != nil {
+			} else if err := w.read(span); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// chunk indexes the first rows of a span, and meanwhile leaves the rest to others.
-func (w *backfiller) chunk(span base.Span) error {
+// read hands the first rows of a span to the writers, and meanwhile leaves the rest to other readers.
+func (w *backfiller) read(span base.Span) error {
 	var rows []kv.Pair
 	var rest base.Span
 	var at base.Timestamp
@@ -186,7 +200,7 @@ func (w *backfiller) chunk(span base.Span) error {
 		txn := w.begin(kv.Options{})
 		defer txn.Rollback()
 		if at, err = txn.Snapshot(w.ctx, 0); err == nil {
-			rows, rest, err = txn.Scan(w.ctx, span, backfillRows, false)
+			rows, rest, err = txn.Scan(w.ctx, span, backfillPage, false)
 		}
 		return err
 	})
@@ -197,6 +211,26 @@ func (w *backfiller) chunk(span base.Span) error {
 	} else if w.parts.Add(-1) == 0 {
 		close(w.unread)
 	}
+	for rows := range slices.Chunk(rows, backfillRows) {
+		select {
+		case w.chunks <- chunk{rows, at}:
+		case <-w.ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (w *backfiller) writeAll() error {
+	for c := range w.chunks {
+		if err := w.insist(c.rows, c.at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// insist tries until the rows have their entries.
+func (w *backfiller) insist(rows []kv.Pair, at base.Timestamp) error {
 	entries, err := w.entries(rows)
 	for tries, end := 0, time.Now().Add(backfillPatience); err == nil && len(entries) > 0; tries++ {
 		if entries, err = w.write(entries, at, tries >= backfillGuesses); (passing(err) || errors.Is(err, kv.ErrWrongGuess)) && time.Now().Before(end) {

@@ -20,7 +20,7 @@ var builds = []string{
 func TestAnIndexBuiltWhileRowsChangeMatchesItsTable(t *testing.T) {
 	for i, build := range builds {
 		for _, form := range []string{"%s", "BEGIN; ALTER TABLE t RENAME n TO m; %s; ALTER TABLE t RENAME m TO n; COMMIT"} {
-			const rows = 2*backfillRows + 100
+			const rows = 4*backfillRows + 100
 			fresh, db := open(t, fmt.Sprintf("CREATE TABLE t (id int PRIMARY KEY, v int, n int); INSERT INTO t SELECT i, i, 0 FROM generate_series(1, %d) i", rows))
 			stale := connect(t, newEngine(t, db, db))
 			builder, hook := meddled(t, db)

@@ -45,6 +45,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 			return nil
 		case isFenced:
 			err = t.options.Catalog.Refresh(ctx, fence.at)
+		case err == errChanging && tries < maxAttempts:
+			err = t.call(ctx, &route.Call{Request: rpc.Request{Kind: rpc.Await, Part: t.part().Outline()}}, func(rpc.Part, *rpc.Reply) error { return nil })
 		case t.options.Guess && (err == errBusy || err == errUnmet):
 			t.c.wrongGuesses.Add(1)
 			return kv.ErrWrongGuess

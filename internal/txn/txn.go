@@ -319,14 +319,17 @@ func (t *Txn) taskSignal() host.Signal {
 }
 
 var (
-	errBusy  = fmt.Errorf("%w: other transactions kept using the same rows", kv.ErrConflict)
-	errUnmet = fmt.Errorf("%w: a row is no longer as it was", kv.ErrConflict)
+	errBusy     = fmt.Errorf("%w: other transactions kept using the same rows", kv.ErrConflict)
+	errChanging = fmt.Errorf("%w: the schema kept changing", kv.ErrConflict)
+	errUnmet    = fmt.Errorf("%w: a row is no longer as it was", kv.ErrConflict)
 )
 
 func refusal(reply *rpc.Reply) error {
 	switch reply.Status {
 	case rpc.Busy:
 		return errBusy
+	case rpc.Changing:
+		return errChanging
 	case rpc.Unmet:
 		return errUnmet
 	case rpc.Fenced:

@@ -11,8 +11,8 @@ import (
 // A prepare may have claims in other ranges that readers are waiting on. So it never waits for a mere
 // lock, whose holder may be idle, and for another record only if that is younger, which rules out a cycle.
 func (t *Table) Admit(r *state.Record) rpc.Status {
-	if t.fences > 0 || t.fenceQueued {
-		return rpc.Busy
+	if t.Changing() {
+		return rpc.Changing
 	}
 	if r.Fences() && t.pending > 0 {
 		// Nothing else waits for a schema change, so it can wait for anything.

@@ -40,7 +40,7 @@ type Table struct {
 	owners   map[base.TxnID][]*claim // held claims
 	spanning []*Prepared             // undecided, with spans
 	pending  int                     // undecided
-	fences   int                     // not yet applied
+	fences   int                     // undecided
 
 	// Requests that wait leave their mark here, so that later ones line up behind them.
 	queued      map[base.Key]queue
@@ -162,6 +162,9 @@ func (t *Table) enqueue(key base.Key, q queue) {
 // Fenced reports whether a schema change is committing. Everything else waits for it.
 func (t *Table) Fenced() bool { return t.fences > 0 }
 
+// Changing reports whether one is committing, or waits to.
+func (t *Table) Changing() bool { return t.fences > 0 || t.fenceQueued }
+
 // Add takes in a record that has been admitted, or that an earlier leaseholder left. Records must come
 // in order of timestamp.
 func (t *Table) Add(r *state.Record) *Prepared {
@@ -194,7 +197,9 @@ func (t *Table) Add(r *state.Record) *Prepared {
 // which they must enter the log. The caller calls Remove once p's outcome is applied.
 func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, at base.Timestamp, rows [][]byte)) {
 	p.decided, p.version = true, base.Version{Time: at, Txn: p.Txn}
-	t.pending--
+	if t.pending--; p.Fences() {
+		t.fences--
+	}
 	t.spanning = without(t.spanning, p)
 	for i := range p.claims {
 		c, s := &p.claims[i], p.claims[i].slot
@@ -272,9 +277,6 @@ func (t *Table) fold(p *Prepared) (changed [][]byte) {
 
 // Remove forgets a decided record, whose rows storage now has.
 func (t *Table) Remove(p *Prepared) {
-	if p.Fences() {
-		t.fences--
-	}
 	for i := range p.claims {
 		if c, s := &p.claims[i], p.claims[i].slot; p.folded && c.Writes() {
 			s.decided = without(s.decided, c)

@@ -69,18 +69,13 @@ func (s *Store) reload(ctx context.Context, atLeast base.Timestamp) (*Cached, er
 	if _, err := txn.Snapshot(ctx, max(atLeast, known.version)); err != nil {
 		return nil, err
 	}
-	ops := []kv.Op{{Kind: kv.Get, Key: versionKey}}
-	if err := txn.Do(ctx, ops); err != nil {
-		return nil, err
+	// Whoever catches up knows of a change, and a table waits meanwhile, so it asks for everything in one trip.
+	version, pairs, err := read(ctx, txn, atLeast != 0)
+	if err == nil && atLeast == 0 && version.Written != known.version {
+		version, pairs, err = read(ctx, txn, true)
 	}
-	version := ops[0]
-	var pairs []kv.Pair
-	for rest := base.Prefix(objectPrefix); version.Written != known.version && !rest.Empty(); {
-		page, after, err := txn.Scan(ctx, rest, 0, false)
-		if err != nil {
-			return nil, err
-		}
-		pairs, rest = append(pairs, page...), after
+	if err != nil {
+		return nil, err
 	}
 	readAt, err := txn.Snapshot(ctx, 0)
 	if err != nil {
@@ -102,6 +97,27 @@ func (s *Store) reload(ctx context.Context, atLeast base.Timestamp) (*Cached, er
 	return next, nil
 }
 
+// read returns the row at versionKey, and perhaps the objects'.
+func read(ctx context.Context, txn kv.Txn, withObjects bool) (version kv.Pair, objects []kv.Pair, _ error) {
+	spans := []base.Span{base.Prefix(objectPrefix), base.Point(versionKey)}
+	if !withObjects {
+		ops := []kv.Op{{Kind: kv.Get, Key: versionKey}}
+		err := txn.Do(ctx, ops)
+		return kv.Pair{Row: ops[0].Row, Written: ops[0].Written}, nil, err
+	}
+	for len(spans) > 0 {
+		page, err := txn.Read(ctx, kv.Query{Spans: spans})
+		if err != nil {
+			return version, nil, err
+		}
+		objects, spans = append(objects, page.Rows...), page.Rest
+	}
+	if last := len(objects) - 1; last >= 0 && objects[last].Key == versionKey {
+		version, objects = objects[last], objects[:last]
+	}
+	return version, objects, nil
+}
+
 // stored is an object's row: exactly one field is set.
 type stored struct {
 	Database *Database `json:",omitempty"`
@@ -113,7 +129,7 @@ type stored struct {
 }
 
 // build makes a snapshot from rows, sharing with an older one the objects that have not changed.
-func build(old *Snapshot, version kv.Op, pairs []kv.Pair) (*Snapshot, error) {
+func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 	s := system.copy()
 	s.version = version.Written
 	if err := decode(version.Row, &s.counters); err != nil {
