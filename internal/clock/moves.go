@@ -60,7 +60,7 @@ func (m *machine) reconsider(now time.Duration, members []Member) {
 	var l layout
 	var removed slotSet
 	for i, t := range m.holders {
-		l[i].node = t.node
+		l[i].node, l[i].former = t.node, m.former[i]
 	}
 	candidates := m.candidates[:0]
 	for _, member := range members {

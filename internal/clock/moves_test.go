@@ -80,3 +80,19 @@ func TestFiveNodesInTwoRegionsKeepASlotEach(t *testing.T) {
 		return 0
 	})
 }
+
+// Losing that node would cost two slots their past.
+func TestANodeGetsNoSlotWhileItsLastIsOnItsWay(t *testing.T) {
+	var l layout
+	for i, region := range []string{"a", "a", "b", "b", "c"} {
+		l[i] = holding{place: place{base.NodeID(i + 1), region, true}, speaking: i >= 2}
+	}
+	back := []candidate{{place{9, "a", true}, true}}
+	l[0].former, l[1].failed = lineage{{1, 9}}, true
+	if wish := plan(l, back); wish != (moves{}) {
+		t.Errorf("the plan is %v", wish)
+	}
+	if l[0].speaking = true; plan(l, back) != (moves{1: 9}) {
+		t.Errorf("once the first has arrived, the plan is %v", plan(l, back))
+	}
+}

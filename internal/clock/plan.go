@@ -1,6 +1,10 @@
 package clock
 
-import "regionfast/internal/base"
+import (
+	"slices"
+
+	"regionfast/internal/base"
+)
 
 // moves names a new holder for each slot that is to move, and zero for the others.
 type moves [Slots]base.NodeID
@@ -15,6 +19,7 @@ type place struct {
 // A holding is what one keeper makes of a slot.
 type holding struct {
 	place
+	former    lineage
 	speaking  bool
 	leaving   bool // the holder is removed, or has asked to lose its slots
 	failed    bool // silent for longer than a restart takes
@@ -96,7 +101,7 @@ func (l *layout) best(i int, candidates []candidate) (best *candidate, crowding 
 		if h.failed && !h.leaving {
 			// The holder may return. A slot that doubles up meanwhile makes some other loss count twice.
 			onNode, inRegion := after.count(c.place)
-			if onNode > 1 || cost > present && (!h.abandoned || inRegion >= majority) {
+			if onNode > 1 || !h.abandoned && l.needsElsewhere(c.node, i) || cost > present && (!h.abandoned || inRegion >= majority) {
 				continue
 			}
 		}
@@ -112,6 +117,16 @@ func (l *layout) best(i int, candidates []candidate) (best *candidate, crowding 
 		}
 	}
 	return best, crowding
+}
+
+// needsElsewhere reports whether a node may have the past of a silent slot other than i.
+func (l *layout) needsElsewhere(node base.NodeID, i int) bool {
+	for j, h := range l {
+		if j != i && !h.speaking && slices.ContainsFunc(h.former[:], func(t tenure) bool { return t.node == node }) {
+			return true
+		}
+	}
+	return false
 }
 
 // count returns how many slots are on p's node, and how many in its region.

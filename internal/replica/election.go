@@ -126,6 +126,9 @@ func (r *replica) onVoteRequest(m raftpb.Message) {
 	if r.meetsFloor(theirs) && !r.raft.grant(&m) {
 		r.step(m)
 	}
+	if self, _ := r.Descriptor.On(r.id.Node()); self.Role == directory.Learner && theirs.compare(r.lastEntry()) < 0 {
+		r.tellCommitted(directory.ReplicaID(m.From), m.Index)
+	}
 	if overtaken {
 		return // it was held while this term's election began, and is no reason to start another
 	}
@@ -138,6 +141,19 @@ func (r *replica) onVoteRequest(m raftpb.Message) {
 		r.campaignAt = max(r.campaignAt, r.shard.now+campaignAgain+r.shard.jitter(campaignAgain))
 	}
 	r.visitIn(0)
+}
+
+// tellCommitted is for a learner that can neither vote for a candidate nor campaign. The candidate may need its vote
+// only because it has not heard that the joint configuration is over.
+func (r *replica) tellCommitted(candidate directory.ReplicaID, upTo uint64) {
+	m := r.message(committed, candidate)
+	m.Index = min(r.Applied, upTo)
+	var err error
+	if m.LogTerm, err = r.log.Term(m.Index); err == nil {
+		r.send(m)
+	} else if r.Descriptor.Has(candidate) {
+		r.offerSnapshot(candidate)
+	}
 }
 
 func (r *replica) tendElection() {

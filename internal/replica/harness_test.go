@@ -129,13 +129,18 @@ func (w *still) follower(commands ...*state.Command) *replica {
 	return r
 }
 
-// elect has node 1 hand over to the replica, and node 3 vote for it.
-func (w *still) elect(r *replica) {
-	w.hearRaft(1, raftpb.Message{Type: raftpb.MsgTimeoutNow, Term: r.term})
+func (w *still) sync() {
 	synced, err := w.cfg.Log.Sync()
 	assert.NoError(err, "syncing")
 	w.store.disk.synced.Store(synced)
 	w.takeSynced()
+	w.settle()
+}
+
+// elect has node 1 hand over to the replica, and node 3 vote for it.
+func (w *still) elect(r *replica) {
+	w.hearRaft(1, raftpb.Message{Type: raftpb.MsgTimeoutNow, Term: r.term})
+	w.sync()
 	w.hearRaft(3, raftpb.Message{Type: raftpb.MsgVoteResp, Term: r.term})
 	assert.That(r.lead != nil, "the replica was not elected")
 }

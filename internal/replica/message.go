@@ -42,6 +42,7 @@ const (
 	courting                 // to the range on the left: see merge.go
 	welcoming                // ... its agreement
 	bequeathing              // ... and the frozen range's state and rows
+	committed                // to a candidate: the entry at (LogTerm, Index) is
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -209,6 +210,8 @@ func (r *replica) receive(from base.Process, m *message) {
 		r.onConsenting(m)
 	case polled:
 		r.onPolled(from, m)
+	case committed:
+		r.takeCommit(position{m.LogTerm, m.Index})
 	case stalled:
 		r.onStalled(m)
 	case missing, doubting:
@@ -259,20 +262,24 @@ func (s *shard) askForSnapshot(m *message, start base.Key) {
 // onMissing takes a member's word that it missed the split that started this range, or has lost its rows, when
 // there is no leader. Its vote or its log may be what is lacking.
 func (r *replica) onMissing(m *message) {
+	// A snapshot must reach its log, which may have been cut at an entry that only it knew to be committed.
+	if r.takeCommit(position{m.LogTerm, m.Index}); !r.gone && r.lead == nil {
+		r.offerSnapshot(m.from())
+	}
+}
+
+// takeCommit takes the word of a replica that does not lead, that an entry is committed.
+func (r *replica) takeCommit(entry position) {
 	if r.ready(); r.gone || r.lead != nil {
 		return
 	}
-	// A snapshot must reach its log, which may have been cut at an entry that only it knew to be committed.
 	hard := r.log.State()
-	if term, err := r.log.Term(m.Index); err == nil && term == m.LogTerm && m.Index > max(r.Applied, hard.Commit) {
-		hard.Commit = m.Index
+	if term, err := r.log.Term(entry.index); err == nil && term == entry.term && entry.index > max(r.Applied, hard.Commit) {
+		hard.Commit = entry.index
 		if r.log.SetState(hard); r.raft != nil {
 			r.startRaft()
 			r.ready()
 		}
-	}
-	if !r.gone {
-		r.offerSnapshot(m.from())
 	}
 }
 

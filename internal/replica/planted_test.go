@@ -20,6 +20,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ANewHalfYields", "apply.go", "in != nil && in.done != nil", "in != nil && false"},
 	{"ASnapshotFromANode", "snapshot.go", "horizon = now.Latest.Add(-s.cfg.Limits.Retention)", "_ = now"},
 	{"AnOverrideStopsBefore", "override.go", "return entries[i].Index - 1", "continue"},
+	{"ALearnerTells", "election.go", "r.tellCommitted(directory.ReplicaID(m.From), m.Index)", ""},
 	{"AnOverdueScan", "scan.go", " || s.now-c.queue[0].arrived > scanFor", ""},
 }
 

@@ -135,3 +135,30 @@ func TestAnOverdueScanAnswersWithWhatItHas(t *testing.T) {
 		t.Error("its gateway would ask again, and lengthen the queue")
 	}
 }
+
+// An old voter has heard that it is a learner, and has the longer log. The new ones would ask for its vote for ever.
+func TestALearnerTellsACandidateWhatHasCommitted(t *testing.T) {
+	describe := func(w *still, home string) *state.Command {
+		next := w.descriptor.Next()
+		next.Home = home
+		return &state.Command{Kind: state.Describe, Descriptors: []*directory.Descriptor{next}}
+	}
+	learner, candidate := newStill(t), newStill(t)
+	learner.descriptor.Replicas[1].Role = directory.Learner
+	l, c := learner.follower(describe(learner, "committed"), describe(learner, "not")), candidate.follower(describe(candidate, "committed"))
+	learner.sync()
+	candidate.sync()
+	learner.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2, Commit: 2})
+	learner.hear(1, message{Kind: release, Message: raftpb.Message{Term: 2}})
+	if learner.hearRaft(3, raftpb.Message{Type: raftpb.MsgPreVote, Term: 3, LogTerm: 2, Index: 2}); l.Applied != 2 || !learner.said(committed) {
+		t.Fatal("the candidate is told nothing")
+	}
+	for _, m := range learner.sent {
+		if m.Kind == committed {
+			candidate.hear(3, *m)
+		}
+	}
+	if c.Descriptor.Home != "committed" {
+		t.Error("the candidate has not applied the entry")
+	}
+}

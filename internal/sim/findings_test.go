@@ -4,7 +4,7 @@ package sim
 // planted_test.go takes the rules out again, one at a time, and demands that these stories notice.
 //
 // Findings 17, 18, 19 and 21, and the clock's half of 20, are in internal/clock/findings_test.go. Merges,
-// in 6 and 15, are not built. 26 is about CPU and not about what can happen, so it is the benchmarks'.
+// in 6 and 15, are in merge_test.go. 26 is about CPU and not about what can happen, so it is the benchmarks'.
 
 import (
 	"slices"

@@ -97,7 +97,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a lock misses a collected deletion", "ALockNotices", "replica/serve.go", "if row == nil && answer != locks.Blocked", "if false && answer != locks.Blocked"},
 	{"a decline outlives a failed check of the key", "ADeclineIsNotKept", "txn/lock.go", "answered[op], declined = true, append(declined, e)", "e.decline(p)\nanswered[op], declined = true, append(declined, e)"},
 	{"a late append binds to the next run", "ALateAppend", "replica/election.go", "peer.GivenTo == run", "true"},
-	{"a snapshot stops short of the log", "ASnapshotReaches", "replica/message.go", "hard.Commit = m.Index", ""},
+	{"a snapshot stops short of the log", "ASnapshotReaches", "replica/message.go", "hard.Commit = entry.index", ""},
 	{"an ended range keeps its successor out", "AnEndedRange", "replica/message.go", "held[0].Start == start && held[0].by != m.Range", "false"},
 	{"an abandoned snapshot keeps its keys", "AnAbandonedSnapshot", "replica/snapshot.go", " || s.unwanted(in)", ""},
 	{"a restart brings the old voters back", "ARestartDoesNot", "replica/apply.go", "hard.Commit = r.Applied", ""},
