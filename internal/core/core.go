@@ -134,7 +134,8 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.router = route.New(route.Config{Host: cfg.Host, Network: c.detours, Directory: &c.directory.Map, Running: c.running, Nearby: c.nearby, Unanswered: c.liveness.Doubt})
 	c.txns = txn.New(c.life, txn.Config{
-		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Gate: &c.gate, OrphanedAfter: cmp.Or(cfg.OrphanedAfter, time.Minute),
+		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Gate: &c.gate, Memory: cfg.Memory / 4,
+		OrphanedAfter: cmp.Or(cfg.OrphanedAfter, time.Minute),
 	})
 
 	var err error

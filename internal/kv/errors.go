@@ -13,6 +13,7 @@ var (
 	ErrUnavailable   = errors.New("the cluster cannot serve this request now")                   // 57P03
 	ErrOverloaded    = errors.New("the node is overloaded")                                      // 53000
 	ErrDiskFull      = errors.New("the disk is full")                                            // 53100
+	ErrOutOfMemory   = errors.New("out of memory")                                               // 53200
 	ErrTooLarge      = errors.New("the transaction is too large")                                // 54000
 	ErrTooOld        = errors.New("snapshot too old")                                            // 72000
 	ErrUnknownRegion = errors.New("no node is in that region")                                   // 22023

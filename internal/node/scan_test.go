@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // The ranges here are of many slices and several pages. A subquery with OFFSET 0 keeps the work at the gateway.
@@ -35,4 +37,22 @@ func TestRangesFilterAndCountAsTheGatewayDoes(t *testing.T) {
 	}
 	n.expect("EXPLAIN SELECT "+tallies+" FROM t WHERE n >= 100 AND NOT f", "Aggregate at the ranges")
 	n.expect("EXPLAIN SELECT b, f, "+tallies+" FROM t GROUP BY b, f", "Aggregate at the ranges")
+}
+
+// These look-ups are more than a transaction remembers one by one.
+func TestAReadThatWasCondensedStillConflicts(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "").start().awaitReady()
+	n.expect("CREATE TABLE t (id int PRIMARY KEY, s text); CREATE TABLE sums (n bigint); INSERT INTO t SELECT i, repeat('x', 4000) FROM generate_series(1, 14000) i", "")
+	conn, err := pgx.Connect(t.Context(), "postgres://admin@"+n.SQL+"/regionfast")
+	ok(t, err)
+	defer conn.Close(t.Context())
+	for write, conflicts := range map[string]bool{"INSERT INTO sums VALUES (0)": false, "UPDATE t SET s = '' WHERE id = 2": true, "UPDATE t SET s = '' WHERE id = 3": true} {
+		_, err := conn.Exec(t.Context(), "BEGIN; INSERT INTO sums SELECT sum(length(s)) FROM generate_series(1, 14000) i JOIN t ON id = i + (i = 3)::int")
+		ok(t, err)
+		n.expect(write, "")
+		if _, err := conn.Exec(t.Context(), "COMMIT"); (err != nil) != conflicts { // the last only because of the condensing
+			t.Errorf("after %s: %v", write, err)
+		}
+	}
 }

@@ -34,6 +34,7 @@ type Config struct {
 	Clock   base.Clock
 	Router  *route.Router
 	Gate    *admission.Gate
+	Memory  int64 // for all open transactions together, in bytes
 	// OrphanedAfter is the age from which an outcome may be dropped without its gateway's word. All nodes must agree on it.
 	OrphanedAfter time.Duration
 }
@@ -50,6 +51,7 @@ type Coordinator struct {
 	recovering map[base.TxnID]bool
 
 	orphaned, swept atomic.Int64 // see Sweeps
+	memory          atomic.Int64 // that transactions have reserved
 
 	commits, retries, wrongGuesses, ambiguous, deadlocks, recoveries, overloaded atomic.Int64
 }

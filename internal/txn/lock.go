@@ -15,6 +15,9 @@ import (
 
 // Do runs operations. Nearly always that takes one trip, or none.
 func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
+	if err := t.account(); err != nil {
+		return err
+	}
 	if t.behind() { // an earlier statement failed, and was undone, with such a row in hand
 		if err := t.advance(ctx); err != nil {
 			return err
@@ -242,7 +245,8 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 			case !e.agrees(got.Row):
 				return t.disagreement()
 			default:
-				e.lockedAt, e.stored, e.written = max(now.Latest, got.Written), got.Row, got.Written
+				e.lockedAt = max(now.Latest, got.Written)
+				t.setStored(e, got.Row, got.Written)
 				e.settleChange()
 				t.newest = max(t.newest, got.Written)
 			}

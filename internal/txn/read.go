@@ -104,8 +104,9 @@ func (t *Txn) get(ctx context.Context, entries []*entry) error {
 			if e := t.entry(share.Items[i].Key); !e.agrees(got.Row) {
 				return t.disagreement()
 			} else if !e.read {
-				e.read, e.stored, e.written = true, got.Row, got.Written
-				t.reads = append(t.reads, read{entry: e})
+				t.setStored(e, got.Row, got.Written)
+				e.read, t.reads = true, append(t.reads, read{entry: e})
+				t.freshReadBytes += len(e.key) + len(got.Row) + entryBytes
 			}
 		}
 		return nil

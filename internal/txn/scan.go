@@ -26,8 +26,8 @@ func (t *Txn) Scan(ctx context.Context, span base.Span, limit int, reverse bool)
 
 // Read reads a page of some spans.
 func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
-	if len(q.Spans) == 0 {
-		return page, nil
+	if err := t.account(); err != nil || len(q.Spans) == 0 {
+		return page, err
 	}
 	var changed []*entry
 	for _, span := range q.Spans {
@@ -70,6 +70,7 @@ func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 func (t *Txn) noteRead(spans []base.Span) {
 	for _, span := range spans {
 		t.reads = append(t.reads, read{span: span})
+		t.freshReadBytes += len(span.Start) + len(span.End) + 64
 	}
 }
 

@@ -44,8 +44,11 @@ type Txn struct {
 	undo    []undo
 	fences  []base.Span
 	owed    []owedRow
-	bytes   int
+	bytes   int    // of keys, and of rows to be written
 	key     *entry // the idempotency key
+
+	storedBytes, freshReadBytes int   // of the rows in entries; of reads since they were condensed
+	reserved                    int64 // of the node's memory
 
 	// statement is where the running one began in reads, if there is one.
 	statement   int
@@ -202,6 +205,8 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	}
 	if err == nil && t.bytes > maxBytes {
 		err = kv.ErrTooLarge
+	} else if err == nil {
+		err = t.account()
 	}
 	if err != nil {
 		t.RollbackTo(start)
@@ -351,6 +356,9 @@ func (t *Txn) Rollback() { t.end(func(e *entry) bool { return e.asked }) }
 func (t *Txn) end(release func(*entry) bool) {
 	if t.ended {
 		return
+	}
+	if t.reserved != 0 {
+		t.c.memory.Add(-t.reserved)
 	}
 	if t.ended = true; !t.askedLocks {
 		return

@@ -1,0 +1,71 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+const (
+	// entryBytes is about what a key costs a transaction, apart from its bytes and its rows'.
+	entryBytes = 256
+	// leastMemory lets any node take a million rows with two indexes.
+	leastMemory = 1 << 30
+	// freeBytes is not counted, so that small transactions never fail and never touch the shared counter.
+	freeBytes = 256 << 10
+	// maxReadBytes is how much a transaction remembers of its reads one by one: about 100,000 rows.
+	maxReadBytes = 32 << 20
+)
+
+// account takes the transaction's memory from what the node has for all of them. No operation may be under way.
+func (t *Txn) account() error {
+	if t.freshReadBytes > maxReadBytes {
+		t.condense()
+	}
+	size := int64(t.bytes + t.storedBytes + entryBytes*t.entries.Len())
+	if size <= t.reserved+freeBytes {
+		return nil
+	} else if t.c.memory.Add(size-t.reserved) > max(t.c.cfg.Memory, leastMemory) {
+		t.c.memory.Add(t.reserved - size)
+		return kv.ErrOutOfMemory
+	}
+	t.reserved = size
+	return nil
+}
+
+// setStored notes the row that a key was found to have.
+func (t *Txn) setStored(e *entry, row []byte, written base.Timestamp) {
+	t.storedBytes += len(row) - len(e.stored)
+	e.stored, e.written = row, written
+}
+
+// condense replaces what has only been read by one span for each index, so that a query of any length can stream. A
+// write by another anywhere in such a span is then a conflict, which matters only if this transaction writes too.
+func (t *Txn) condense() {
+	var kept []read
+	var spans []base.Span
+	for _, r := range t.reads {
+		if e := r.entry; e == nil {
+			spans = append(spans, r.span)
+		} else if e.put || e.change != nil || e.asked || e.absent || e.exists {
+			kept = append(kept, r)
+		} else {
+			spans = append(spans, base.Point(e.key))
+			t.entries.Delete(e.key)
+			t.bytes, t.storedBytes = t.bytes-len(e.key), t.storedBytes-len(e.stored)
+		}
+	}
+	slices.SortFunc(spans, func(a, b base.Span) int { return cmp.Compare(a.Start, b.Start) })
+	index := func(key base.Key) base.Key { return key[:min(len(key), 2)] } // or several, in a large catalog
+	for i, span := range spans {
+		if last := len(kept) - 1; i > 0 && index(span.Start) == index(kept[last].span.Start) {
+			kept[last].span.End = max(kept[last].span.End, span.End)
+		} else {
+			kept = append(kept, read{span: span})
+		}
+	}
+	t.reads, t.freshReadBytes = kept, 0
+	t.statement = len(kept) // a statement that starts again can no longer take its reads back
+}

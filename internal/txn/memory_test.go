@@ -1,0 +1,36 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+func TestTransactionsShareANodesMemory(t *testing.T) {
+	c, row := New(t.Context(), Config{}), make([]byte, 1<<20)
+	fill := func() (kv.Txn, error) {
+		txn := c.Begin(kv.Options{})
+		return txn, txn.Statement(t.Context(), func() error {
+			for i := range 150 {
+				txn.Put(base.Key(fmt.Sprint(i)), row)
+			}
+			return nil
+		})
+	}
+	first, err := fill()
+	for open := 1; err == nil; open++ {
+		if _, err = fill(); open > leastMemory/(150<<20) {
+			t.Fatalf("%d large transactions are open", open)
+		}
+	}
+	if !errors.Is(err, kv.ErrOutOfMemory) {
+		t.Fatal(err)
+	}
+	first.Rollback()
+	if _, err := fill(); err != nil {
+		t.Errorf("memory was not given back: %v", err)
+	}
+}
