@@ -47,7 +47,7 @@ func (r *ledgerRun) checkRestored(ctx context.Context) error {
 		return err
 	}
 	old := r.target.keeper.(localKeeper)
-	cluster.Kill(old.Nodes...) // its cores and memory are needed
+	old.Vacate()
 	return WithCluster(ctx, old.Successor(), func(ctx context.Context, c *cluster.Cluster) error {
 		out, err := c.Operate(ctx, "restore", filepath.Join(old.Dir, "backups"), r.directFlag())
 		if err != nil {

@@ -178,6 +178,16 @@ func (c *Cluster) Successor() Config {
 	return config
 }
 
+// Vacate makes room for a successor: it kills the nodes, and removes their data unless that was to be kept.
+func (c *Cluster) Vacate() {
+	Kill(c.Nodes...)
+	for _, n := range c.Nodes {
+		if c.config.Dir == "" {
+			_ = n.Wipe() // Close tries again
+		}
+	}
+}
+
 // In returns the nodes of a region.
 func (c *Cluster) In(region wan.Region) []*Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Region != region })
