@@ -217,3 +217,13 @@ operand if the tree differs, and refuses if it still does. Definitions stored be
 
 **Symptom.** With `CREATE UNIQUE INDEX ... WHERE at >= '2021-01-01'`, a session in Tokyo indexed other rows than one in UTC, so the index stopped matching its table. CHECKs, defaults and views shifted
 too. **Cause.** The literal was stored as written. **Fix.** `plan.Respelling` writes it with its offset when the definition is made. **Test.** The same script.
+
+## A region's return was reported as an outage
+
+**Symptom.** At 60,000 ranges the console said "No. 68 ranges are unavailable" for all 20 s that leases were going home; a little longer would have raised a page. **Cause.** At any moment
+some leases are between two nodes. **Fix.** A report looks twice, half a second apart, and counts a range only if it had no leaseholder both times. **Test.** `TestALeaseOnItsWayIsNoOutage`.
+
+## A direct backup quietly ran on one node
+
+**Symptom.** 1.4 GiB took 155 s, and one node grew to 2.7 GiB. **Cause.** The command could reach only `--host`, which then stood in for all five, with all their workers. **Fix.** That node
+passes work on; it logs when it must stand in, and takes one set of workers for that. **Test.** `TestBackupsAmidTransfersKeepTheTotal`.

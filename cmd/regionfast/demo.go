@@ -23,7 +23,8 @@ func demoCommand() *cobra.Command {
 sends transfers from every region. Kill a region, cut it off, revive it, and watch the waits.
 
 q checks every answer and quits. Ctrl-C quits at once. Nothing is left behind.`,
-		Args: cobra.NoArgs,
+		Example: "  regionfast demo\n  regionfast demo --rate 500 --nodes-per-region 3",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !(o.Rate > 0) {
 				return errors.New("--rate must be above zero")

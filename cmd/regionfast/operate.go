@@ -89,9 +89,10 @@ func initCommand() *cobra.Command {
 
 func loginCommand() *cobra.Command {
 	return operatorCommand(&cobra.Command{
-		Use:   "login",
-		Short: "Print a link that logs a browser in to a node's console",
-		Long:  "Print a link that logs a browser in to a node's console. In a secure cluster it works once, within five minutes.",
+		Use:     "login",
+		Short:   "Print a link that logs a browser in to a node's console",
+		Long:    "Print a link that logs a browser in to a node's console. In a secure cluster it works once, within five minutes.",
+		Example: "  regionfast login --host east1.example.com:7400 --certs admin",
 	}, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
 		url, err := c.Login(ctx)
 		if err == nil {
@@ -222,9 +223,10 @@ Use it only when the missing nodes are gone for good, and never start them again
 func recoverCommand() *cobra.Command {
 	var accepted bool
 	cmd := operatorCommand(&cobra.Command{
-		Use:   "recover",
-		Short: "Make the cluster stop waiting for nodes that are gone for good (can lose commits)",
-		Long:  recoveryWarning,
+		Use:     "recover",
+		Short:   "Make the cluster stop waiting for nodes that are gone for good (can lose commits)",
+		Long:    recoveryWarning,
+		Example: "  regionfast recover --host east1.example.com:7400 --accept-data-loss",
 	}, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
 		fmt.Fprint(out, recoveryWarning, "\n\n")
 		if !accepted {

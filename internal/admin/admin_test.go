@@ -127,3 +127,16 @@ func TestRetirement(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaseOnItsWayIsNoOutage(t *testing.T) {
+	without := func(i int) Picture {
+		p := scene{ranges: spread}.picture()
+		p.ranges[i].Leaseholder = 0
+		return p
+	}
+	for later, want := range []string{"No. 1 of 2 ranges are unavailable", "Yes."} {
+		if got := without(0).Steadied(func() Picture { return without(later) }).Report().Verdict; !strings.HasPrefix(got, want) {
+			t.Errorf("range 1 and then range %d had no leaseholder: %s", later+1, got)
+		}
+	}
+}

@@ -136,6 +136,7 @@ type Picture struct {
 	nodes  map[base.NodeID]kv.NodeStatus
 	ranges []kv.RangeStatus
 	clock  clock.Status
+	moving map[base.RangeID]bool // without a leaseholder, but only just now
 }
 
 // NewPicture puts the hearsay together.
@@ -144,6 +145,28 @@ func NewPicture(view *roster.View, nodes []kv.NodeStatus, ranges []kv.RangeStatu
 	for _, n := range nodes {
 		if m, _ := view.Member(n.ID); m.Standing != roster.Removed {
 			p.nodes[n.ID] = n
+		}
+	}
+	return p
+}
+
+// Steadied looks again if some range has no leaseholder. While leases go home a few are always between two nodes,
+// and that is no outage. later must wait for as long as a handover takes.
+func (p Picture) Steadied(later func() Picture) Picture {
+	leaseless := map[base.RangeID]bool{}
+	for _, r := range p.ranges {
+		if r.Leaseholder == 0 {
+			leaseless[r.ID] = true
+		}
+	}
+	if len(leaseless) == 0 {
+		return p
+	}
+	p = later()
+	p.moving = map[base.RangeID]bool{}
+	for _, r := range p.ranges {
+		if r.Leaseholder == 0 && !leaseless[r.ID] {
+			p.moving[r.ID] = true
 		}
 	}
 	return p
@@ -249,6 +272,8 @@ func (p Picture) diagnose(r kv.RangeStatus) (why string, unavailable bool) {
 		return "this node has heard nothing of it", true
 	case !isMajority(live, len(r.Replicas)):
 		return "it has no majority, and waits for " + p.down(r), true
+	case p.moving[r.ID]:
+		return "its lease is moving", false
 	case r.Leaseholder == 0:
 		return "it has no leaseholder", true
 	case live < len(r.Replicas):

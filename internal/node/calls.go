@@ -96,12 +96,20 @@ func (m *member) picture() admin.Picture {
 	return admin.NewPicture(m.core.Roster().View(), m.core.Cluster().Nodes(), m.core.Cluster().Ranges(), m.core.Clock().Status())
 }
 
+func (m *member) report() admin.Report {
+	const handover = 500 * time.Millisecond // three of the longest round trips
+	return m.picture().Steadied(func() admin.Picture {
+		time.Sleep(handover)
+		return m.picture()
+	}).Report()
+}
+
 func (n *node) report(ctx context.Context, request admin.StatusRequest) (admin.Report, error) {
 	m := n.member.Load()
 	if m == nil {
 		return admin.Report{}, n.notYet()
 	}
-	report := m.picture().Report()
+	report := m.report()
 	report.Cluster, report.From, report.State = *n.cluster.Load(), m.self.Node, string(n.state())
 	if !request.Vitals {
 		return report, nil

@@ -75,7 +75,7 @@ func (s scrape) add(name, help string, value float64, labels ...string) {
 }
 
 func (s scrape) cluster(m *member) {
-	report := m.picture().Report()
+	report := m.report()
 	s.add("node_info", "Always 1.", 1, "node_id", strconv.Itoa(int(m.self.Node)))
 	for state, count := range map[string]int{"healthy": report.Ranges.Healthy, "degraded": report.Ranges.Degraded, "unavailable": report.Ranges.Unavailable} {
 		s.add("cluster_ranges", "The whole cluster's ranges, as this node sees them.", float64(count), "state", state)

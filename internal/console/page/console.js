@@ -82,7 +82,7 @@ function show(report) {
     ["Wait, 99th percentile", millis(latest?.p99)],
     ["Failures a second", latest ? count(latest.failures) : "–"],
     ["Live nodes", `${live} of ${nodes.length}`, live < nodes.length && "bad"],
-    ["Healthy ranges", `${count(ranges.healthy)} of ${count(ranges.total)}`, ranges.unavailable ? "bad" : ranges.degraded && "warn"],
+    ["Ranges", count(ranges.total), ranges.unavailable ? "bad" : ranges.degraded && "warn"],
     ["Rows", size(ranges.bytes)],
   ].map(([name, value, tint]) => html("div", {}, html("h2", {}, name), html("b", {class: tint || ""}, value))));
 
@@ -97,7 +97,8 @@ function show(report) {
   Object.assign($("progress"), {max: ranges.total || 1, value: ranges.healthy});
   const {bytes_left: left, seconds_left: seconds} = report.catch_up;
   $("recovery").textContent = `${count(ranges.unavailable)} unavailable, ${count(ranges.degraded)} degraded` +
-    (left ? `; ${size(left)} to catch up on` : "") + (seconds ? `, about ${count(seconds)} s at ${size(latest?.catchUp ?? 0)}/s` : "");
+    (left ? `; ${size(left)} to catch up on` : "") + (seconds ? `, in about ${count(seconds)} s` : "") +
+    (left && latest?.catchUp ? `, at ${size(latest.catchUp)}/s` : "");
   drawTable($("ranges"), [
     ["Range", t => t.range], ["Why", t => tinted(t.unavailable ? "bad" : "warn", t.why)], ["On nodes", t => (t.replicas ?? []).join(", ")],
   ], report.troubled_ranges ?? []);
