@@ -8,6 +8,8 @@ One file for each key decision: the problem and how we knew, the options with th
 - [A commit in one round, and forgetting it afterwards](commit.md)
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)
 - [A replica whose disk may be old](old-disks.md)
+- [Any two disks, with no operator](two-lost-disks.md)
+- [Going round a broken link](detours.md)
 - [A directory that is stored nowhere](directory.md)
 - [Seats and lots](placement.md)
 - [Merging ranges in one entry](merges.md)

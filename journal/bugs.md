@@ -80,14 +80,14 @@ up and campaigned because its own log was better. The winner handed the lease ho
 *Test:* `TestAHeldRequestDoesNotUpsetAHandover`.
 
 **The only replica that could win never campaigned again.** *Cause:* its turn came while its disk was stalled, and the stall ended before anything that
-wakes replicas had noticed it. *Fix:* a stalled replica looks again. *Test:* none of its own yet; seed 228 at commit e235c02 fails without the fix and passes with it.
+wakes replicas had noticed it. *Fix:* a stalled replica looks again. *Test:* `TestAReplicaWhoseTurnComesInAStallLooksAgain` in `internal/replica`.
 
 ### Stalls that took tens of thousands of seeds
 
 Each showed between once and four times in some 250,000 seeds. The tests are in `internal/sim/stalls_test.go` unless it says otherwise.
 
 **With three regions, the loss of one while a slot of time was on the move stopped the cluster.** *Cause:* the region held two slots, and the moving
-one could vouch for its history only once it had heard three others run. *Fix:* it takes the history from its last holder ([time](time.md)).
+one could vouch for its history only once it had heard three others run. *Fix:* its last holder answers for that ([time](two-lost-disks.md)).
 *Test:* `TestTwoSlotsAreLostWhileAThirdMoves` in `internal/clock`.
 
 **Time waited for a node that was decommissioned.** *Cause:* a cold start may need every member, and the removal had been reported before any node
@@ -142,12 +142,36 @@ The simulator had missed these, so each became a new kind of statement or a new 
 ## A new cluster called itself settled before it could lose its founder
 
 **Symptom.** Killing the first node a few seconds after `init` stopped the cluster until that node came back, although every range was healthy.
-**Cause.** Ranges reach five replicas in a second, but the five time slots take up to nine to leave the founder. **Fix.** The window stays, but the
-first range is not reported healthy until the slots have spread. **Test.** Every simulator run waits for that before it loses a region; none aims at the window itself.
+**Cause.** Ranges reach five replicas in a second, but the five time slots take up to nine to leave the founder. **Fix.** No SQL is served, and `init` does not
+return, until they have ([why](two-lost-disks.md)). **Test.** `TestReleases` kills the founder as soon as `init` returns, and as soon as a write is acknowledged.
+
+## Two lost disks that needed an operator
+
+The simulator had been taught to force recovery in the first two. [The reasoning](two-lost-disks.md) has an entry of its own.
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| Time stopped after two wipes | a third slot was on the move, and a restart undid its bequest | `TestTwoHoldersAreLostWhileAThirdSlotMoves` in `internal/clock` |
+| A range had no majority after two wipes | a new replica was in doubt for a reboot before its birth | `TestAReplicaBornAfterARebootIsNotInDoubt` |
+| Time stopped after two wipes in two regions | the smaller region's one node kept two slots | `TestFiveNodesInTwoRegionsKeepASlotEach` in `internal/clock` |
+| A range that had just moved elected nobody after two wipes (1 seed in 10,000 of wipes) | the old voters knew that they were learners and had the longer logs; the new ones did not, and asked for their votes. A learner now tells a candidate what has committed | `TestALearnerTellsACandidateWhatHasCommitted` in `internal/replica` |
+| None yet; by reading | a node could be given a slot while it alone had another's past | `TestANodeGetsNoSlotWhileItsLastIsOnItsWay` in `internal/clock` |
+
+## A damaged block of megabytes hung the node for minutes
+
+**Cause.** Before Pebble reports a bad checksum it looks for the flipped bit, with up to 330,000 checksums of the whole block, and it has no switch for that. A large row, or the
+state of a range with a large transaction, is one block. The test had been changed to avoid such blocks. **Fix.** The store checks blocks from 16 KiB up as they are read, before Pebble does.
+Cutting values into pieces would have touched every reader, and a watchdog cannot tell the search from a slow disk.
+**Tests.** `TestADamagedBlockOfMegabytesIsReportedWithoutASearch` in `internal/storage`, and `TestReleases` on a real process.
+
+## A bridge partition blocked hot rows, and a dead gateway's outcomes stayed for good
+
+See [detours](detours.md) and [commit](commit.md). **Tests.** `TestABridgeHoldsUpNoGateway`; and every run of the simulator now ends by demanding that no outcome is left, with `sweep_test.go` for dropping one too soon.
 
 ## Found by reading
 
-Two reviews of the range layer, by people who had not written it, found these. None had shown in a run. Where no test is named there is none but the random seeds.
+Two reviews of the range layer, by people who had not written it, found these. None had shown in a run. The tests of those that are not named above
+are in `internal/replica/regression_test.go`, which puts a shard in the state by hand, and `planted_test.go` beside it puts each bug back.
 
 | Fault | Fix |
 | --- | --- |
@@ -185,11 +209,12 @@ fence, and rewrites and drops are one transaction. **Test.** `TestAnIndexHasOneE
 
 **Symptom.** An outside check saw the rows' folder still growing in a straight line 12 minutes into steady updates, with a retention of 5. **Cause.** A range asked for its
 next collection only when the last was done, and each waits a whole retention; so the first found almost nothing old enough. **Fix.** It asks five times in a retention.
+**Test.** `TestOldVersionsGoSoonAfterTheirRetention`.
 
 ## A moving time slot trusted silent witnesses
 
 Found by reading, never seen. A silent keeper could vouch for a new tenure, then restart from an older disk into a cold start and forget it, which could leave two
-clocks running. Only speaking keepers are witnesses now. **Test.** `TestASlotIsInheritedOnlyIfNobodyElseCanHaveKeptIt`.
+clocks running. There are no such witnesses now: all who answer for a slot store the new era first. **Test.** `TestAMovingSlotCountsOnlyWithAllWhoMayHaveKeptIt`.
 
 ## A unique index was built, and reported as failed
 
@@ -200,7 +225,7 @@ taken the build over and finished it; to the first, the finished index's entries
 ## A follower stayed bound to a leader that had long been replaced
 
 **Symptom.** One seed in 100,000 (4,002,059 at 2381fed): after two wipes a range never elected anyone. **Cause.** A follower had missed a handover and the move that followed. The old leader was gone
-from the range, so released nobody, and the new one was wiped before the follower's directory had heard of it. **Fix.** An entry of a later term in a candidate's log proves as much as the directory does. **Test.** That seed passed with the fix; there is no story.
+from the range, so released nobody, and the new one was wiped before the follower's directory had heard of it. **Fix.** An entry of a later term in a candidate's log proves as much as the directory does. **Test.** `TestALaterLeaderReleasesAFollower` in `internal/replica`.
 
 ## A role with TRUNCATE could hold up every schema change
 

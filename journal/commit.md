@@ -35,8 +35,14 @@ A participant must remember a commit while another may still ask, or the other t
 Replicas drop outcomes each in their own time, and each keeps its own floor. That needs no replication, because only a leader
 judges prepares, and its floor is right for the outcomes that it has.
 
-The price: one unavailable range holds its gateways' numbers back, and outcomes pile up until it returns. And a gateway that is
-killed never reports its last second or so, whose outcomes (some 30 bytes each) stay for good.
+The price: one unavailable range holds its gateways' numbers back, and outcomes pile up until it returns.
+
+**A gateway that dies** never reports its last second or so. Those outcomes used to stay for good. Keeping the list of participants with every outcome would have
+let a range finish the job, at a price paid by every transaction. Instead, once some replica has kept an outcome for a minute, one node *sweeps*: it has every range confirm that it has no
+record at or below a timestamp a minute old, and will take none. That is a request for each range, and happens only after a crash (`txn/sweep.go`).
+
+Nobody knows that the gateway is dead, though. One that was only cut off may send its prepare again, be refused by the floor, and tell its client that a commit had
+failed. So a gateway believes no refusal of an attempt that is a minute old, and says `40003`.
 
 **A hole that the design's wording left.** "Forgotten means abort, to a participant that is still prepared" is wrong for a *deposed*
 leader. It can still have the record of a transaction that its successor committed and everyone has forgotten; told "abort", it would

@@ -13,7 +13,7 @@ Both give it a term in which it will not vote, and a floor below which it elects
 replica wait until it *held* the new entry, but a floor is as safe, and lets it count for a majority one trip after the leader hears of it.
 
 Doubt is one number in the node's log, and each replica notes the number under which it was cleared. So it covers replicas that are not on the disk at all, and a
-second reboot in the middle needs no special case. The halves of a split inherit doubt if the split is at or below the floor.
+second reboot in the middle needs no special case. A replica that was [born after the reboot](two-lost-disks.md) is not in doubt.
 
 ## A follower that has lost what it acknowledged
 

@@ -35,9 +35,8 @@ These rest on argument, and then on the simulation; the alternatives were not bu
 - **A dead region's slot leaves after 30 s,** only to a node without one, and never as a region's third. Moved, time survives
   two more dead nodes, where it would have survived one. The cost: if the region returns and two others are lost in
   the 4 s before the slot is back, time can stop though a majority is up. A dead node's slot never doubles up on another holder.
-- **A moving slot takes its history from its last holder.** With three regions one holds two slots, and losing it during a move left a cold start only two
-  that could vouch for the past (4 of 78,000 runs of the whole simulator). The last holder's record is all that the slot stored, unless a rival was appointed in
-  between. So records keep the two highest tenures, and two other slots must show no rival. Making fewer moves would only have made it rarer.
+- **A moving slot counts in a cold start if all who may have kept it answer.** With three regions one holds two slots, and losing it during a move left a cold start only two
+  that could vouch for the past (4 of 78,000 runs of the whole simulator). Making fewer moves would only have made it rarer. See [two lost disks](two-lost-disks.md).
 - **The founder's old disk.** A copy from the first seconds says that it holds all five slots, so "all five agree" is one old
   disk agreeing with itself. While any node holds several slots, a cold start from doubtful disks needs every known member.
 
@@ -73,7 +72,7 @@ At 1,000 nodes a keeper gets 2,022 polls and 73 KB a second.
 | `Force` | 4.6 s | 4.7 s |
 
 20,000 random runs of 36 faults each broke no promise. In 5,335 of their 60,000 rounds a wiped holder and doubtful disks
-together left time waiting for `Force`, as it must. All 24 planted bugs are caught:
+together left time waiting for `Force`, as it must. All 26 planted bugs are caught:
 `go test -tags planted -run TestPlantedBugs ./internal/clock`.
 
 ## What failed, and wrong guesses
@@ -93,9 +92,9 @@ together left time waiting for `Force`, as it must. All 24 planted bugs are caug
 - A clock that stops unnoticed (some virtual machine pauses) or errs by more than 200 ppm voids the promise. Bounds that
   contradict each other are logged.
 - A cold start from five doubtful disks assumes that at most two slots have lost what they stored. A slot in the middle of a
-  move counts as one. (Its old holder's record is merged in if it is up, but is not waited for.)
+  move counts as one.
 - A node on an old disk that names only itself, cut off from all others, cannot be told from a one-node database.
-- A slot in the middle of a move (under 3 s) is sure of nothing until its last holder has answered. If that one is dead, and two more holders die just
+- A slot in the middle of a move (under 3 s) needs its last holder as well as its new one. If one of them is dead, and two more holders die just
   then, time waits for one of them.
 - Time outlasts three disks that cannot be written by 20 to 30 s.
 - A keeper that takes over may start up to one interval's width behind its predecessor. Bounded staleness must allow for that and for `Drift`.

@@ -1,0 +1,56 @@
+# Any two disks, with no operator
+
+**Problem.** Promise 1 lets any two replicas go. Yet in three cases the cluster then waited for `regionfast recover`, and the tests stepped round each:
+the simulator played the operator, and the lab waited for a new cluster to settle before it broke anything. A review called that unsound, and it was.
+
+## A slot of time on the move
+
+A cold start needs three slots that know all that they ever stored. A slot's new holder knows nothing until three others run, so two wiped holders and one
+move left only two. The first cure had the heir copy the past from the last holder, while two other keepers were speaking. A restart of any of those four undid it.
+
+| Option (by argument; only the last was built) | Trouble |
+| --- | --- |
+| Move a slot only with its old holder's consent | the usual reason for a move is that the holder is silent |
+| Start cold once all members but two answer | nobody can list the members without time, and a node that has left may hold the highest ceiling |
+| Keep the copy, and make its conditions durable | a silent witness can come back from an older disk and forget the tenure |
+| **Leave the past where it is, and ask all who may have it** | a record keeps four tenures for each slot, not two |
+
+So a slot counts if every node that it has been given to answers, back to the last that inherited it (`clock.accounted`). That took code away.
+Each of them must be sure of its own disk for that tenure, and a disk becomes sure of all *later* tenures once its node has heard three keepers.
+There can be no keeper that the list lacks: the first such would have needed three other slots to store its tenure, and so one of the three that count.
+
+**What the simulator found next.** With the operator gone, one seed in 10,000 of wipes alone failed. It had four nodes in one region and one in
+another, and slots were balanced by region first: three and two. Two disks then held three slots. That buys nothing, as neither of two regions can outlive the
+other, so nodes now come first unless that gives a region a majority which it need not have. For the same reason a node is given no slot while
+another that it had is still on its way. The simulator used to skip a wipe that would have taken a third slot; it no longer does.
+
+**Left.** A slot that moves four times with no heir taking it counts for nothing. Each move needs the last heir to fail within two seconds.
+
+## A new replica on a machine that had ever rebooted
+
+Doubt covers replicas that are not on the disk, since an old copy may have lost one whole. So every replica that came by snapshot started in doubt, for the rest of the disk's life, and
+with two others gone there was nobody to clear it.
+
+| Option | Trouble |
+| --- | --- |
+| Promote a learner only once it is cleared | a voter that missed a split is no learner |
+| End a disk's doubt once all its ranges are cleared | it cannot know which ranges it has forgotten |
+| **Compare the replica's birth with the reboot** | some 30 bytes in a range's state |
+
+The entry that names a replica carries the leader's `Earliest`. A node in doubt notes its `Latest` once it has time. If the first is higher, the replica was named after
+the node started, and no older disk can have had it (`diskDoubt.spares`). This replaced the rule by which a split's halves inherited their parent's standing.
+
+## The founder's first ten seconds
+
+A cluster begins as one node, and time takes about eight seconds to spread. Founding it on five nodes at once would need an agreement before there is anything to agree
+with. Instead it promises nothing meanwhile: if `init` finds nodes in three regions or more, no node serves SQL and `init` does not return until a region could be lost.
+That fact is a row, and not each node's own view: a node that first looked after the founder had died would wait for ever.
+
+## What cannot be narrowed
+
+Three of five replicas are each gone or just rebooted, and one at least is gone. Take one that is gone and two more of the three. A commit may have been acknowledged by exactly
+these. If those of them that rebooted were put back to older copies, which is at most two disks, and the gone ones are only cut off, every assumption holds. And
+the nodes that can be heard have, bit for bit, what they would have if there had been no such commit. Whoever serves in the one world serves in the other, and loses it.
+
+The only way out is to know that a gone disk is *lost*, so that it uses up the allowance of two and the rebooted one must be sound. But an empty node at an old address may
+be a disk that was not mounted, and being wrong would lose commits in silence, just when faults are piling up. That judgement is what `recover` asks of a person.
