@@ -141,7 +141,7 @@ func (f *Flow) Allow(now time.Duration, urgent bool) (bytes int, again time.Dura
 	if f.turnAt = 0; l.booked == f.turnEnd {
 		l.booked = 0 // nobody is behind it, so what it leaves unused is not lost
 	}
-	if FixedRate == 0 && l.unanswered(now) >= l.window(now) {
+	if l.unanswered(now) >= l.window(now) {
 		return 0, now + 2*turn
 	}
 	return int(piece), 0
@@ -240,9 +240,6 @@ func (l *Lane) adjust(now time.Duration) {
 func (l *Lane) urgent(now time.Duration) bool { return l.urgentAt != 0 && now-l.urgentAt < time.Second }
 
 func (l *Lane) pace(now time.Duration) float64 {
-	if FixedRate > 0 {
-		return FixedRate
-	}
 	if l.share > 0 && !l.urgent(now) {
 		return min(l.rate, l.share)
 	}

@@ -248,7 +248,7 @@ func (l *leader) keepFor(f *follower, live bool) uint64 {
 	switch {
 	case f.snapshot != nil:
 		return f.snapshot.index
-	case f.missing, !live && catchup.SnapshotsOnly:
+	case f.missing:
 		return l.Applied
 	case !live && l.measured != 0 && l.splitAt <= f.match && l.logBytesAfter(cmp.Or(f.match, f.met)) > max(minKeptLog, l.snapshotBytes()):
 		return l.Applied

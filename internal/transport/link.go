@@ -192,8 +192,7 @@ func (l *link) write(ctx context.Context, out *outbound) error {
 	)
 	for l.await(ctx) {
 		if l.class == host.Live {
-			now := time.Since(epoch)
-			if pause := max(l.net.pacer.pause(now, lastWrite), out.pause(now, lastWrite)); pause > 0 && l.queue.size() < frameSize {
+			if pause := l.net.pacer.pause(time.Since(epoch), lastWrite); pause > 0 && l.queue.size() < frameSize {
 				time.Sleep(pause)
 			}
 		}

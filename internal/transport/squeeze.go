@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,9 +17,6 @@ const (
 	squeezeFor = 3 * time.Second
 	// A receiver that sees frames fall behind says so at once, but no more often than this.
 	warnEvery = 100 * time.Millisecond
-
-	// Behind a queue this long nobody notices a frame that gathers for a while, and a large frame shrinks more.
-	jammedAbove, jammedGap = 200 * time.Millisecond, 20 * time.Millisecond
 
 	minSqueezed = 256
 	// restFor is how long a link stops trying after a full frame that shrank by less than a third.
@@ -42,7 +38,6 @@ var (
 // squeezer decides which of a connection's frames are compressed.
 type squeezer struct {
 	fullUntil atomic.Int64
-	jammed    atomic.Bool
 	quickest  time.Duration // belongs to the reader of acknowledgements
 	restUntil time.Duration // belongs to the writer
 }
@@ -55,21 +50,12 @@ func (s *squeezer) acknowledged(now, roundTrip time.Duration) {
 	if s.quickest = min(roundTrip, s.quickest+100*time.Microsecond); roundTrip > s.quickest+fullAbove {
 		s.fullUntil.Store(int64(now + squeezeFor))
 	}
-	s.jammed.Store(roundTrip > s.quickest+jammedAbove)
-}
-
-// pause is like the pacer's.
-func (s *squeezer) pause(now, lastWrite time.Duration) time.Duration {
-	if !s.jammed.Load() || !gather {
-		return 0
-	}
-	return lastWrite + jammedGap - now
 }
 
 // squeeze compresses a frame in place, if that is called for. burst says that more than one frame's worth was waiting.
 func (s *squeezer) squeeze(now time.Duration, frame []byte, burst bool) (_ []byte, squeezed bool) {
 	body := frame[headerSize:]
-	if never || !burst && now >= time.Duration(s.fullUntil.Load()) || now < s.restUntil || len(body) < minSqueezed || len(body) > hugeMessage {
+	if !burst && now >= time.Duration(s.fullUntil.Load()) || now < s.restUntil || len(body) < minSqueezed || len(body) > hugeMessage {
 		return frame, false
 	}
 	scratch := buffers.Get().(*[frameSize]byte)
@@ -83,7 +69,3 @@ func (s *squeezer) squeeze(now time.Duration, frame []byte, burst bool) (_ []byt
 	}
 	return append(frame[:headerSize], small...), true
 }
-
-var gather = os.Getenv("REGIONFAST_TRIAL_GATHER") != ""
-
-var never = os.Getenv("REGIONFAST_TRIAL_NO_SQUEEZE") != ""
