@@ -28,3 +28,16 @@ Many spans are read in one call, and filters and aggregates run at the ranges: s
 **SKIP LOCKED.** Six workers in three regions each take the first free job and delete it. With the scan inside the transaction, 23 of 48 failed with `40001`: each had read the jobs that
 the others then deleted. The scan now reads outside, and the transaction answers only for the rows that it locks: 2 of 192 failed, for a reason that we have not found. The first try
 at this changed nothing, because of a second fault: `WHERE id = (SELECT ... FOR UPDATE)` counted as volatile, and so was a full scan.
+
+## Look-ups that follow from other look-ups
+
+**Problem, and how we knew.** On five regions, `SELECT sum((SELECT max(amt) FROM ent WHERE acc = a.id)) FROM acc a` took 12 s for 5,000 accounts. Of 38 ordinary reports over 500 accounts, 15 made
+505 to 4,002 trips. A `Prefetch` stood only under a select list or a WHERE, and could work out only the first look-up of a subquery, not a join or a subquery inside it.
+
+| Option | |
+| --- | --- |
+| Turn subqueries into joins | Not built. Each shape (aggregates, LIMIT, LATERAL, errors in a branch that is not taken) needs its own rule and its own proof. |
+| Run many rows' subqueries as coroutines | Not built. All operators share one array of slots. |
+| **Rehearse:** run the subquery for a batch of rows as far as its first read that is not at hand, read all those together, and go round again | 14 of the 15 now make 2 to 25 trips. Any shape that only reads is covered, and the answer still comes from an ordinary run. It costs the subquery's CPU once more for each round. |
+
+The one that is left has its subquery in ON CONFLICT DO UPDATE. A rehearsal ends by an error, so nothing may keep what it had half made: a CTE, and a scan that remembers its last run, both would have.

@@ -98,3 +98,29 @@ func TestPlacement(t *testing.T) {
 		c.expect("SELECT regionfast.set_home("+arguments+")", "ERROR "+code)
 	}
 }
+
+func TestNoSubqueryCostsATripForEachRow(t *testing.T) {
+	c, db := open(t, `CREATE TABLE acc (id int PRIMARY KEY, bal numeric, g int); CREATE TABLE tx (id bigint PRIMARY KEY, ref text);
+		CREATE TABLE ent (id bigint PRIMARY KEY, acc int, tx bigint, amt numeric, at date); CREATE INDEX ON ent (acc, at);
+		INSERT INTO acc SELECT g, 0, g % 5 FROM generate_series(1, 500) g; INSERT INTO tx SELECT g, g FROM generate_series(1, 1000) g;
+		INSERT INTO ent SELECT g, 1 + g % 500, 1 + g / 2 % 1000, g, date '2020-01-01' + g % 9 FROM generate_series(1, 2000) g`)
+	for sql := range strings.Lines(`SELECT sum((SELECT max(amt) FROM ent WHERE acc=a.id)) FROM acc a
+		SELECT count(*) FILTER (WHERE EXISTS (SELECT FROM ent WHERE acc=a.id)) FROM acc a
+		SELECT (SELECT ref FROM tx WHERE id=e.tx), count(*) FROM ent e GROUP BY 1
+		SELECT sum(amt * (SELECT g FROM acc WHERE id=e.acc)) OVER (ORDER BY id) FROM ent e
+		SELECT * FROM acc a WHERE EXISTS (SELECT FROM ent e JOIN tx t ON t.id=e.tx WHERE e.acc=a.id AND t.ref='5')
+		SELECT (SELECT count(*) FROM ent e JOIN tx t ON t.id=e.tx WHERE e.acc=a.id AND t.ref<>'5') FROM acc a
+		SELECT (SELECT json_agg(json_build_object('r',(SELECT ref FROM tx WHERE id=e.tx))) FROM ent e WHERE e.acc=a.id) FROM acc a
+		SELECT * FROM acc a JOIN ent e ON e.acc=a.id AND e.at=(SELECT max(at) FROM ent WHERE acc=a.id)
+		SELECT * FROM acc a LEFT JOIN ent e ON e.acc=a.id AND e.at=(SELECT max(at) FROM ent WHERE acc=a.id)
+		SELECT * FROM acc a LEFT JOIN LATERAL (SELECT t.* FROM ent e JOIN tx t ON t.id=e.tx WHERE acc=a.id ORDER BY at DESC LIMIT 1) l ON true
+		UPDATE acc a SET bal=(SELECT sum(amt) FROM ent WHERE acc=a.id) WHERE id = ANY(ARRAY(SELECT generate_series(1,300)))
+		MERGE INTO acc a USING generate_series(1,300) n ON a.id=n WHEN MATCHED THEN UPDATE SET bal=(SELECT sum(amt) FROM ent WHERE acc=n)
+		SELECT id, unnest(ARRAY(SELECT amt FROM ent WHERE acc=a.id)) FROM acc a
+		SELECT (SELECT ref FROM tx WHERE id=(SELECT max(tx) FROM ent WHERE acc=a.id)) FROM acc a`) {
+		var answer string
+		if got := cost(db, func() { answer = c.send(Request{Kind: Query, SQL: sql}) }); got.Trips > 100 || strings.Contains(answer, "ERROR") {
+			t.Errorf("%s cost %+v: %.100s", sql, got, answer)
+		}
+	}
+}

@@ -144,15 +144,16 @@ type Context struct {
 	// Late is set while a row is emitted whose Plan.Late columns are still to come.
 	Late LateRow
 
-	slots    []types.Value
-	caches   []any         // of subqueries, CTEs and virtual tables
-	stack    []types.Value // arguments of the calls in progress
-	scratch  []byte
-	writes   writeSet
-	aside    kv.Txn // of the running LockRows
-	ticks    uint
-	used     int64
-	reserved int64
+	slots     []types.Value
+	caches    []any         // of subqueries, CTEs and virtual tables
+	stack     []types.Value // arguments of the calls in progress
+	scratch   []byte
+	writes    writeSet
+	aside     kv.Txn // of the running LockRows
+	ticks     uint
+	used      int64
+	reserved  int64
+	rehearsal *rehearsal
 	nesting
 }
 

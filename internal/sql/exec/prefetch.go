@@ -13,7 +13,8 @@ import (
 // run their scans once for each row, and find the rows at hand.
 type Prefetch struct {
 	Input  Node
-	Scans  []*Scan // each with a Cache
+	Scans  []*Scan       // each with a Cache
+	Deep   []Rehearsable // that read more than Scans: see rehearse.go
 	Carry  []Slot
 	Wanted *Expr // as in Scan
 }
@@ -31,7 +32,7 @@ const (
 // Run implements Node.
 func (p *Prefetch) Run(c *Context, emit func() error) error {
 	most := batchRows
-	if slices.ContainsFunc(p.Scans, func(s *Scan) bool { return !s.Point }) {
+	if p.Deep != nil || slices.ContainsFunc(p.Scans, func(s *Scan) bool { return !s.Point }) {
 		most = spanBatch
 	}
 	size := most
@@ -54,6 +55,13 @@ func (p *Prefetch) Run(c *Context, emit func() error) error {
 				}
 			}
 			c.caches[scan.Cache], wanted[i] = f, nil
+		}
+		if p.Deep != nil && rows.rows > 1 {
+			end, err := c.rehearse(p.Deep, &rows, p.Carry)
+			defer end()
+			if err != nil {
+				return err
+			}
 		}
 		return rows.replay(c, p.Carry, emit)
 	}
@@ -118,7 +126,7 @@ type lastRun struct {
 func (s *Scan) atHand(c *Context, spans []base.Span) (*fetched, error) {
 	if f, ok := c.caches[s.Cache].(*fetched); ok && f.coversAll(spans) {
 		return f, nil
-	} else if s.Point || s.Stored != 0 || s.Last == 0 {
+	} else if s.Point || s.Stored != 0 || s.Last == 0 || c.rehearsing() != nil {
 		return nil, nil
 	}
 	last, ok := c.caches[s.Last].(*lastRun)

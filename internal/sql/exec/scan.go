@@ -227,6 +227,11 @@ type visitor func(entry base.Key, r kv.Pair) error
 
 // read visits the rows in a query's spans.
 func (s *Scan) read(c *Context, q kv.Query, merge func([]row.Total) error, visit visitor) error {
+	if f, err := c.rehearsed(s, q.Spans); err != nil {
+		return err
+	} else if f != nil {
+		return f.visit(q.Spans, s.Reverse, visit)
+	}
 	if len(q.Spans) == 0 {
 		return nil
 	}

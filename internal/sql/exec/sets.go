@@ -96,7 +96,12 @@ func (t *CTE) rows(c *Context) (*buffer, error) {
 	}
 	rows := new(buffer)
 	c.caches[t.Cache] = rows
-	return rows, t.Node.Run(c, func() error { return rows.add(c, t.Slots) })
+	err := t.Node.Run(c, func() error { return rows.add(c, t.Slots) })
+	if err != nil { // as in a rehearsal, after which it runs again
+		rows.free(c)
+		c.caches[t.Cache] = nil
+	}
+	return rows, err
 }
 
 // With gives CTEs to a query. Those that modify a table run even if nothing reads them.

@@ -17,6 +17,7 @@ type cte struct {
 	silent  bool
 	readers int
 	kept    bool // it must run exactly as written, and not as a part of its one reader
+	effects bool // it writes, locks or calls what is volatile
 	tooSoon bool // it is recursive, and its first term is being bound
 }
 
@@ -93,7 +94,8 @@ func (b *builder) with(clause *pg.WithClause, outer *scope, body func(*scope) *q
 			q = b.statement(def.Ctequery, in.inner())
 		}
 		c.Side, c.columns, c.silent = q.side(), b.cteColumns(def, q), q.silent
-		c.kept = b.effects != effects || def.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways
+		c.effects = b.effects != effects
+		c.kept = c.effects || def.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways
 		if !free(q.root).empty() {
 			c.Marker = b.newSlot()
 		}

@@ -148,13 +148,14 @@ func (s *selection) group(list []*pg.Node, distinct bool, having *expr, input no
 	for _, expand := range s.level.expansions {
 		after = append(after, expand.Parts().Exprs...)
 	}
+	root := node(g)
 	if s.checkGrouped(after, g.Keys); len(sets) > 1 || s.level.groupings != nil {
-		s.bySets(g, sets, after)
+		root = s.bySets(g, sets, after)
 	}
 	if having == nil {
-		return g
+		return root
 	}
-	return &exec.Filter{Input: g, Condition: having}
+	return &exec.Filter{Input: root, Condition: having}
 }
 
 // expandFirst puts the set-returning calls below the grouping, if a key reads one of them.

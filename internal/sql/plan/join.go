@@ -77,7 +77,9 @@ type step struct {
 
 func (b *builder) optimizeInner(j *exec.Join, d demand) (node, bool) {
 	leaves, conditions := flatten(j, nil, nil)
-	last, conditions := divide(append(conditions, d.filters...), volatile)
+	last, conditions := divide(append(conditions, d.filters...), func(e *expr) bool {
+		return volatile(e) || correlated(j, e) != nil && !equatesLeaves(e, leaves) // above the join, its look-ups can share trips
+	})
 	var best []step
 	lowest := math.Inf(1)
 	for i, first := range leaves {
@@ -99,7 +101,17 @@ func (b *builder) optimizeInner(j *exec.Join, d demand) (node, bool) {
 	for i, s := range best[1:] {
 		root = b.joinTo(exec.Inner, root, s.leaf, s.conditions, needs[i+1], d.wantedIf(ordered))
 	}
-	return filtered(root, last), ordered
+	return filtered(b.forSubqueries(root, last, needs[len(needs)-1], d.wantedIf(ordered)), last), ordered
+}
+
+// equatesLeaves reports whether a condition is an equality whose sides read different leaves, and so one to join by.
+func equatesLeaves(e *expr, leaves []*leaf) bool {
+	l, r, ok := equality(e)
+	left, right := reads(l), reads(r)
+	reading := func(side slotSet) bool {
+		return slices.ContainsFunc(leaves, func(x *leaf) bool { return side.meets(x.makes) })
+	}
+	return ok && reading(left) && reading(right) && !slices.ContainsFunc(leaves, func(x *leaf) bool { return left.meets(x.makes) && right.meets(x.makes) })
 }
 
 // joinOrder starts with one leaf, and takes the cheapest next each time. It returns nil if that leaf is
@@ -236,54 +248,9 @@ func (b *builder) joinTo(kind exec.JoinKind, left node, right *leaf, on []*expr,
 	j.LeftCarry, j.RightCarry = leftSlots.within(need).list(), makes(j.Right).within(need).list()
 	if j.Again {
 		left = b.readFirst(left, func() bool { return treeMayWrite(j.Right) })
-		j.Left = b.prefetched(left, []node{j.Right}, need.union(right.free), wanted)
+		j.Left = b.prefetched(left, []exec.Rehearsable{rehearsable(j.Right, kind >= exec.Semi)}, need.union(right.free), wanted)
+	} else {
+		j.Left, j.Right = b.forSubqueries(left, j.LeftKeys, need, wanted), b.forSubqueries(j.Right, j.RightKeys, need, nil)
 	}
 	return j
-}
-
-// prefetched puts a Prefetch above an input, for the scans in some trees whose keys come from its rows.
-func (b *builder) prefetched(input node, trees []node, need slotSet, wanted *expr) node {
-	p, given := &exec.Prefetch{Input: input, Wanted: wanted}, makes(input)
-	for _, tree := range trees {
-		inside := makes(tree)
-		walkTree(tree, func(n node) {
-			if scan, ok := n.(*exec.Scan); ok && scan.Cache == 0 && scan.Stored == 0 {
-				keys := scan.Parts().Exprs[1:]
-				if read := reads(keys...); read.meets(given) && !read.meets(inside) && !slices.ContainsFunc(keys, volatile) && !scan.Lock {
-					scan.Cache, p.Scans = b.newCache(), append(p.Scans, scan)
-				}
-			}
-		})
-	}
-	if p.Scans == nil {
-		return input
-	}
-	p.Carry = given.within(need).list()
-	return p
-}
-
-// correlated returns the subqueries in some expressions that read a tree's rows.
-func correlated(input node, exprs ...*expr) (subs []*exec.Subquery) {
-	for _, e := range exprs {
-		e.Walk(func(e *expr) bool {
-			if e.Op == exec.Query && e.Sub.Free != nil && setOf(e.Sub.Free...).meets(makes(input)) {
-				subs = append(subs, e.Sub)
-			}
-			return true
-		})
-	}
-	return subs
-}
-
-// forSubqueries is prefetched for the subqueries of expressions that are evaluated on an input's rows.
-func (b *builder) forSubqueries(input node, exprs []*expr, need slotSet, wanted *expr) node {
-	var trees []node
-	for _, sub := range correlated(input, exprs...) {
-		b.optimizeSubquery(sub)
-		trees = append(trees, sub.Plan)
-	}
-	if trees == nil {
-		return input
-	}
-	return b.prefetched(input, trees, need, wanted)
 }

@@ -108,7 +108,8 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 		b.optimizeSource(&n.Source, d.need.union(ownReads(n.Parts())))
 		n.Input = b.writeLast(n, n.Input, n.Target)
 	case *exec.Merge:
-		n.Input = b.writeLast(n, b.optimized(n.Input, ownReads(n.Parts())), n.Target)
+		need := ownReads(n.Parts())
+		n.Input = b.writeLast(n, b.forSubqueries(b.optimized(n.Input, need), n.Parts().Exprs, need, nil), n.Target)
 	case *exec.Insert:
 		if n.Input = b.writeLast(n, b.optimized(n.Input, ownReads(n.Parts())), n.Target); n.Conflict != nil && n.Conflict.Update != nil {
 			commuteUpsert(n, d.need)
@@ -140,10 +141,13 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 		below, above := d.pass(n, only(n, makes(n.Input)))
 		n.Input, _ = b.optimize(n.Input, below.anyOrder())
 		n.Input = b.readFirst(n.Input, func() bool { return mayWrite(n.Parts().Exprs...) })
+		n.Input = b.forSubqueries(n.Input, n.Parts().Exprs, below.need, nil)
 		return filtered(n, above), false
 	case *exec.Window:
+		b.computeBelow(n)
 		below, above := d.pass(n, only(n, plainSlots(n.Parts().Exprs[:len(n.Partition)])))
 		n.Input, _ = b.optimize(n.Input, below.anyOrder())
+		n.Input = b.forSubqueries(n.Input, n.Parts().Exprs, below.need, nil)
 		n.Carry = makes(n.Input).within(below.need).list()
 		return filtered(n, above), false
 	}
@@ -316,7 +320,7 @@ func (b *builder) optimizeAggregate(a *exec.Aggregate, d demand) node {
 		below.order, below.wanted = []exec.SortKey{{Expr: arg, Order: types.Order{Descending: descending}}}, oneRow
 	}
 	input, ordered := b.optimize(a.Input, below)
-	if a.Input = input; ordered {
+	if a.Input = b.forSubqueries(input, a.Parts().Exprs, below.need, nil); ordered {
 		a.Input = &exec.Limit{Input: input, Count: below.wanted}
 	}
 	a.Carry, a.Counting = makes(input).within(d.need.union(reads(above...))).list(), counting(a)
@@ -364,6 +368,9 @@ func (b *builder) optimizeUpdate(u *exec.Update, above slotSet) {
 		path.apply(u.Scan, demand{filters: own, need: need})
 		u.Commute, u.WhyNot = commute(u, above)
 		direct = u.Commute != nil && u.Commute.Adds != nil
+	}
+	if direct && path.index.Def == u.Scan.Table.Primary && (path.rows > 1 || others != node(exec.OneEmptyRow)) && correlated(u.Scan, u.Set...) != nil {
+		direct, u.WhyNot = false, "a subquery in SET reads the row"
 	}
 	if !direct {
 		u.Commute, u.WhyNot = nil, cmp.Or(u.WhyNot, "it adds nothing")

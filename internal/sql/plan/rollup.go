@@ -77,7 +77,7 @@ func (s site) grouping(n *pg.GroupingFunc) *expr {
 }
 
 // bySets makes an Aggregate group by each of the sets, and the expressions above it read its keys.
-func (s *selection) bySets(g *exec.Aggregate, sets [][]*target, above []*expr) {
+func (s *selection) bySets(g *exec.Aggregate, sets [][]*target, above []*expr) node {
 	g.Set = s.newSlot()
 	current := slotExpr(g.Set, types.Int4)
 	has := func(set []*target, key *expr) bool {
@@ -127,8 +127,16 @@ func (s *selection) bySets(g *exec.Aggregate, sets [][]*target, above []*expr) {
 			return i < 0
 		})
 	}
-	s.refuse(reads(above...).meets(s.level.own), "reading a column other than as a whole key, with grouping sets")
+	// A subquery reads a key from the column's own slot, so the key is put back there.
+	back, read := &exec.Project{Input: g}, reads(above...).within(s.level.own)
+	for i, key := range originals {
+		if key = bare(key); key.Op == exec.Column && read.has(key.Slot) {
+			back.Exprs, back.Slots = append(back.Exprs, g.Keys[i]), append(back.Slots, key.Slot)
+		}
+	}
+	s.refuse(!read.minus(setOf(back.Slots...)).empty(), "reading a column other than as a whole key, with grouping sets")
 	g.Input, g.Keys = p, append(g.Keys, current)
+	return back
 }
 
 // distinctSets drops the sets that have the same keys as an earlier one.

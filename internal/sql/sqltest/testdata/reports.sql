@@ -1103,3 +1103,55 @@ SELECT * FROM (SELECT 1) x, generate_series(1,2) FOR UPDATE
 	1 | 1
 	1 | 2
 	SELECT 2
+
+# Subqueries that take several steps, and one that names a rolled-up group.
+CREATE TABLE legs (id int PRIMARY KEY, acct int, cur char(3), amt int); CREATE INDEX ON legs (acct); INSERT INTO legs SELECT g, g % 5, (ARRAY['USD', 'JPY', 'X'])[1 + g % 3], g FROM generate_series(1, 20) g
+	CREATE TABLE
+	CREATE INDEX
+	INSERT 0 20
+SELECT (SELECT digits FROM cur WHERE code = cur), sum(amt) FROM legs GROUP BY ROLLUP (cur) HAVING NOT EXISTS (SELECT FROM cur WHERE code = cur AND code = 'X')
+	digits:int2 | sum:int8
+	-1 | 70
+	1 | 63
+	NULL | 210
+	SELECT 3
+SELECT g, (SELECT sum(amt * (SELECT digits FROM cur WHERE code = l.cur)) FROM legs l WHERE acct = g), (SELECT max(digits / (g - 3)) FROM legs l JOIN cur c ON c.code = l.cur WHERE acct = g AND g <> 3) FROM generate_series(0, 6) g
+	g:int4 | sum:int8 | max:int4
+	0 | 80 | 0
+	1 | 22 | 0
+	2 | 62 | 1
+	3 | 32 | NULL
+	4 | 28 | 3
+	5 | NULL | NULL
+	6 | NULL | NULL
+	SELECT 7
+SELECT g, CASE WHEN g <> 3 THEN (SELECT max(digits / (g - 3)) FROM legs l JOIN cur c ON c.code = l.cur WHERE acct = g) END FROM generate_series(0, 6) g
+	g:int4 | case:int4
+	0 | 0
+	1 | 0
+	2 | 1
+	3 | NULL
+	4 | 3
+	5 | NULL
+	6 | NULL
+	SELECT 7
+SELECT g, (WITH mine AS MATERIALIZED (SELECT c.digits FROM legs l JOIN cur c ON c.code = l.cur WHERE acct = g) SELECT sum(a.digits + b.digits) FROM mine a, mine b) FROM generate_series(0, 6) g
+	g:int4 | sum:int8
+	0 | 48
+	1 | 16
+	2 | 48
+	3 | 32
+	4 | 16
+	5 | NULL
+	6 | NULL
+	SELECT 7
+WITH totals AS MATERIALIZED (SELECT cur, sum(amt) FROM legs GROUP BY 1) SELECT g, (SELECT sum((SELECT sum FROM totals WHERE cur = l.cur)) FROM legs l WHERE acct = g) FROM generate_series(0, 6) g
+	g:int4 | sum:numeric
+	0 | 287
+	1 | 280
+	2 | 287
+	3 | 273
+	4 | 280
+	5 | NULL
+	6 | NULL
+	SELECT 7
