@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/codec"
 	"regionfast/internal/kv"
+	"regionfast/internal/pace"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/transport"
 )
@@ -38,7 +39,7 @@ type Server struct {
 	ClusterID string
 	Log       *slog.Logger
 
-	pace pacer
+	pace pace.Pacer
 }
 
 // Answer is a transport.Answerer, for an operator only.
@@ -199,14 +200,27 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 }
 
 func (s *Server) read(ctx context.Context, txn kv.Txn, q, reply *message) error {
-	queueing := max(coreWait(), s.Queueing())
+	queueing := max(pace.CoreWait(), s.Queueing())
 	rows, rest, err := txn.Scan(ctx, q.spans[0], pageRows, false)
 	reply.rows, reply.spans = make(pairs, len(rows)), []base.Span{rest}
 	for i, r := range rows {
 		reply.rows[i] = pair{r.Key, r.Row}
 	}
-	reply.pause = s.pace.pause(time.Now(), reply.rows, queueing, q.bytes)
+	reply.pause = s.pause(reply.rows, queueing, q.bytes)
 	return err
+}
+
+// pause returns how long to rest after a page. limit is in bytes a second, or zero.
+func (s *Server) pause(page pairs, queueing time.Duration, limit int64) time.Duration {
+	const tripWeight = 8 << 10
+	bytes, weight, atLeast := 0, tripWeight, time.Duration(0)
+	for _, row := range page {
+		bytes, weight = bytes+row.size(), weight+row.weight()
+	}
+	if limit > 0 {
+		atLeast = time.Duration(float64(bytes) / float64(limit) * float64(time.Second))
+	}
+	return s.pace.Pause(time.Now(), weight, queueing, atLeast)
 }
 
 // confirm is called after the last read. Rows are discarded only after their table's drop has committed, so

@@ -23,7 +23,7 @@ var floors = []string{
 	"route roster placement detour",
 	"rpc kv",
 	"directory liveness clock row storage raftlog witness catchup admission crew certs lobby planted",
-	"host codec",
+	"host codec pace",
 	"base assert prefetch",
 }
 

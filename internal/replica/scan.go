@@ -18,8 +18,8 @@ const (
 	// and as many again for new ones. Each of those gets firstRows, so that a short one waits for no long one.
 	sliceEvery           = time.Millisecond
 	sliceRows, firstRows = 1500, 128
-	// A shard that has prepared within busyFor reads only so many for its queue, and leaves most of a core to the others.
-	busyRows, busyFor = 300, time.Second
+	// A shard that has prepared within busyFor reads only so many a sliceEvery for its queue, and leaves most of a core to the others.
+	busyRows, busyFor = 400, time.Second
 	// seekRows is how many rows could be read in the time that it takes to begin on a span.
 	seekRows = 24
 	// A reply holds this much. One with totals holds less, since thousands of ranges are asked at once.
@@ -45,9 +45,10 @@ type gathered struct {
 
 func (c *scans) renew(now time.Duration) {
 	if now >= c.next {
-		if c.next, c.queued, c.new = now+sliceEvery, sliceRows, sliceRows; now < c.busyUntil {
-			c.queued = busyRows
+		if c.queued = sliceRows; now < c.busyUntil { // turns come later than they are asked for
+			c.queued = int(busyRows * min(now-c.next+sliceEvery, 5*sliceEvery/2) / sliceEvery)
 		}
+		c.next, c.new = now+sliceEvery, sliceRows
 	}
 }
 

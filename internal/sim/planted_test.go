@@ -75,6 +75,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a catalog is retired with writes under way", "RetiringACatalog", "replica/serve.go", "&& l.table.Readable(q.Part, q.admitted)", ""},
 	{"a retired catalog is served", "RetiringACatalog", "replica/serve.go", "if l.Fence >= q.Time && q.admitted == 0 {", "if q.admitted == 0 {"},
 	{"a change's result skips unfolded changes", "AChangeLearns", "replica/locks/read.go", "row = c.result\n\t\t\tcase c.Mode == rpc.Change:\n\t\t\t\trow = c.Change.Apply(row)", "row = c.result\n\t\t\tcase c.Mode == rpc.Change:"},
+	{"a deletion counts as unwritten", "AKeyWhoseNothing", "txn/lock.go", "e.read, ok = true, true", "e.absent, ok = true, true"},
 	{"locks go in order of arrival", "ALockQueue", "replica/serve.go", "\torderQueues(parked)\n", ""},
 
 	{"a blind write drops conditions", "ABlindWrite", "txn/commit.go", "e.exists && !e.known() {\n\t\t\t\tit.Change", "false {\n\t\t\t\tit.Change"},

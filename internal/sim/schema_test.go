@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 
 	"regionfast/internal/base"
@@ -56,5 +57,28 @@ func TestAChangeLearnsWhatItMadeOfAHotRow(t *testing.T) {
 		peace(c)
 		c.kill(c.cast()[0])
 		peace(c)
+	})
+}
+
+// This is what stops an index build from making the entry of a row that has since moved.
+func TestAKeyWhoseNothingWasDeletedIsNotUnwritten(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		n, done := c.nodes[0], false
+		n.process.Go(func() {
+			reader := n.DB().Begin(kv.Options{})
+			at, _ := reader.Snapshot(t.Context(), 0)
+			_ = reader.Do(t.Context(), []kv.Op{{Key: "a0"}}) // the row, as a build reads it
+			s := &session{c: c, ctx: t.Context(), process: n.process, db: n.DB()}
+			err := s.run(&order{statements: []statement{func(s *session) error { s.put("x", nil); return nil }}}, false)
+			txn := n.DB().Begin(kv.Options{At: at, Guess: true})
+			if err == nil {
+				err = txn.Do(t.Context(), []kv.Op{{Kind: kv.Unwritten, Key: "x"}})
+			}
+			if txn.Put("x", c.newRow(1)); err != nil || !errors.Is(txn.Commit(t.Context()), kv.ErrConflict) {
+				c.fail("the deletion was missed: %v", err)
+			}
+			done = true
+		})
+		c.within(recovery, "all have ended", func() bool { return done })
 	})
 }

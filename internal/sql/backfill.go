@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/pace"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
@@ -25,12 +26,14 @@ import (
 const (
 	// backfillRows is how many rows a transaction indexes, which holds a shard for a millisecond or two.
 	backfillRows, backfillPage = 256, 4096
-	// A chunk takes about 0.3 s across regions, nearly all of it waiting, so these give a node 20,000 rows a second.
-	writersPerNode, maxWriters, writersPerReader = 24, 512, 8
+	// A chunk takes about 0.3 s across regions, nearly all of it waiting, so these allow a node 30,000 rows a second.
+	writersPerNode, maxWriters, writersPerReader = 36, 512, 12
+	// entryWeight has a build begin at 33,000 rows a second, and never fall below 8,000: see package pace.
+	entryWeight = 256
 	// An index starts in a range for each bytesPerPiece of its table, or one shard would do all the work.
 	bytesPerPiece, maxPieces = 1 << 20, 32
 	// backfillGuesses is how often a chunk tries without locking its entries, for which their writers would wait.
-	backfillGuesses = 2
+	backfillGuesses = 3
 )
 
 // build is one run over a table. It implements kv.Catalog.
@@ -43,6 +46,10 @@ type build struct {
 	unread chan base.Span // closed once all is read
 	parts  atomic.Int64   // that are not
 	chunks chan chunk
+
+	turn      sync.Mutex
+	pace      pace.Pacer
+	overslept time.Duration // at the last turn, for want of a core
 }
 
 // chunk is some rows, as they were at a timestamp.
@@ -222,11 +229,24 @@ func (w *backfiller) read(span base.Span) error {
 
 func (w *backfiller) writeAll() error {
 	for c := range w.chunks {
-		if err := w.insist(c.rows, c.at); err != nil {
+		if err := w.awaitTurn(len(c.rows)); err != nil {
+			return err
+		} else if err := w.insist(c.rows, c.at); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// awaitTurn spaces the chunks out. Left to themselves they travel in a convoy, which a shard takes in one long turn.
+func (w *backfiller) awaitTurn(rows int) error {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	now := time.Now()
+	pause := w.pace.Pause(now, rows*entryWeight, max(w.overslept, w.engine.config.Queueing()), 0)
+	err := sleep(w.ctx, pause)
+	w.overslept = time.Since(now) - pause
+	return err
 }
 
 // insist tries until the rows have their entries.
@@ -287,11 +307,13 @@ func (w *backfiller) write(entries []owedEntry, at base.Timestamp, lock bool) (l
 		}
 		entries = locked
 	}
+	kind := kv.Unwritten // as it nearly always is, the first time
 	if at == 0 {
 		entries, err = w.stillOwed(txn, entries)
+		kind = kv.Get
 	}
 	if err == nil {
-		err = w.put(txn, entries)
+		err = w.put(txn, kind, entries)
 	}
 	if err != nil {
 		return append(left, entries...), err
@@ -309,8 +331,8 @@ func entryOps(kind kv.OpKind, entries []owedEntry) []kv.Op {
 	return ops
 }
 
-func (w *backfiller) put(txn kv.Txn, entries []owedEntry) error {
-	ops, made := entryOps(kv.Get, entries), make(map[base.Key]bool, len(entries))
+func (w *backfiller) put(txn kv.Txn, kind kv.OpKind, entries []owedEntry) error {
+	ops, made := entryOps(kind, entries), make(map[base.Key]bool, len(entries))
 	if err := txn.Do(w.ctx, ops); err != nil {
 		return err
 	}

@@ -32,7 +32,8 @@ import (
 type Config struct {
 	DB        kv.DB
 	Cluster   kv.Cluster
-	Peers     Peers // nil if there are none
+	Peers     Peers                // nil if there are none
+	Queueing  func() time.Duration // how long work now waits on this node; may be nil
 	WallClock func() time.Time
 	Node      base.NodeID
 	Memory    int64        // the node's budget in bytes, of which statements may hold half
@@ -58,6 +59,9 @@ type Engine struct {
 func NewEngine(config Config) *Engine {
 	if config.WallClock == nil {
 		config.WallClock = time.Now
+	}
+	if config.Queueing == nil {
+		config.Queueing = func() time.Duration { return 0 }
 	}
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)

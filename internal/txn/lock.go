@@ -55,6 +55,8 @@ func (t *Txn) local(op *kv.Op) bool {
 		fallthrough
 	case kv.Lock:
 		ok = mine || op.Kind == kv.Absent && ok && t.options.Guess
+	case kv.Unwritten:
+		e.read, ok = true, true
 	case kv.Queue:
 		ok, e.lockedAt = mine, 0
 	case kv.Change:

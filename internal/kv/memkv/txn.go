@@ -203,6 +203,8 @@ func (t *txn) answerLocally(op *kv.Op) bool {
 		t.answer(op, value)
 	case t.options.Guess && op.Kind == kv.Change:
 		t.record(write{key: op.Key, change: op.Change, after: op.After})
+	case op.Kind == kv.Unwritten:
+		t.absent, t.reads = append(t.absent, op.Key), append(t.reads, base.Point(op.Key))
 	case t.options.Guess && op.Kind == kv.Absent && !changed:
 		t.absent = append(t.absent, op.Key)
 	default:

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
@@ -16,6 +17,14 @@ import (
 
 	"regionfast/internal/lab/cluster"
 )
+
+func build(t *testing.T) string {
+	binary := filepath.Join(t.TempDir(), "regionfast")
+	if out, err := exec.Command("go", "build", "-o", binary, "regionfast/cmd/regionfast").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return binary
+}
 
 // ask runs SQL on a new connection, and returns the first column of its last result.
 func ask(ctx context.Context, n *cluster.Node, sql string) (string, error) {
@@ -47,11 +56,7 @@ func TestAnIndexBuiltUnderFaultsMatchesItsTable(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	binary := filepath.Join(t.TempDir(), "regionfast")
-	if out, err := exec.Command("go", "build", "-o", binary, "regionfast/cmd/regionfast").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	c, err := cluster.Start(ctx, cluster.Config{Binary: binary})
+	c, err := cluster.Start(ctx, cluster.Config{Binary: build(t)})
 	check(err)
 	defer c.Close()
 	builder, second, witness := c.Nodes[0], c.Nodes[1], c.Nodes[2]
@@ -113,5 +118,71 @@ func TestAnIndexBuiltUnderFaultsMatchesItsTable(t *testing.T) {
 	}
 	for _, n := range c.Nodes[2:] {
 		check(n.Crashed())
+	}
+}
+
+// A migration's node is killed when it has built an index and closed the table. Another runs it again, and loses a
+// region meanwhile. All the while clients write, and the index must match its table in the end.
+func TestAMigrationUnderFaultsHappensEntirelyOrNotAtAll(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	must := func(answer string, err error) string {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer
+	}
+	c, err := cluster.Start(ctx, cluster.Config{Binary: build(t)})
+	must("", err)
+	defer c.Close()
+	first, lost, second := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	must(ask(ctx, first, "CREATE TABLE t (id int PRIMARY KEY, v int NOT NULL); INSERT INTO t SELECT i, i FROM generate_series(1, 5000) i"))
+	must(ask(ctx, first, fmt.Sprintf("SELECT regionfast.set_home('t', 0, 2000, '%v')", lost.Region)))
+
+	writing, stop := context.WithCancel(ctx)
+	var writers sync.WaitGroup
+	var next atomic.Int64
+	defer func() { stop(); writers.Wait() }()
+	for i := range 12 {
+		random := rand.New(rand.NewPCG(2, uint64(i)))
+		writers.Go(func() {
+			for writing.Err() == nil { // whichever of these commit, the index must follow
+				_, _ = ask(ctx, c.Nodes[2+i%3], fmt.Sprintf([]string{"UPDATE t SET v = -%[2]d WHERE id = %[1]d", "DELETE FROM t WHERE id = %[1]d AND %[2]d > 0",
+					"INSERT INTO t VALUES (%[1]d, -%[2]d) ON CONFLICT (id) DO NOTHING"}[random.IntN(3)], random.IntN([]int{20, 5000}[random.IntN(2)]), next.Add(1)))
+			}
+		})
+	}
+	const migration = "BEGIN; ALTER TABLE t ADD kind int DEFAULT 1 CHECK (kind + v <> 0.5); CREATE UNIQUE INDEX by_v ON t (kind, v);"
+	conn, err := pgconn.Connect(ctx, first.DSN())
+	must("", err)
+	defer conn.Close(ctx)
+	_, err = conn.Exec(ctx, migration+"UPDATE t SET kind = 2 WHERE id % 100 = 0").ReadAll()
+	must("", err)
+	first.Kill()
+	began := time.Now()
+	for _, err := ask(ctx, second, "INSERT INTO t VALUES (-1, 9999)"); err != nil && ctx.Err() == nil; {
+		_, err = ask(ctx, second, "INSERT INTO t VALUES (-1, 9999) ON CONFLICT DO NOTHING")
+	}
+	t.Logf("the table was open again after %v", time.Since(began))
+	if got := must(ask(ctx, second, "SELECT count(*) FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0")); got != "2" {
+		t.Fatalf("the table has %s columns", got)
+	}
+
+	time.AfterFunc(3*time.Second, lost.Kill)
+	for _, err := ask(ctx, second, migration+"COMMIT"); err != nil; _, err = ask(ctx, second, migration+"COMMIT") {
+		if e, ok := errors.AsType[*pgconn.PgError](err); !ok || e.Code != "40001" && e.Code != "57P03" {
+			t.Fatal(err)
+		}
+	}
+	const list = "SELECT md5(string_agg(v || ':' || id, ',')) FROM (SELECT * FROM t %s) s"
+	byIndex := fmt.Sprintf(list, "WHERE kind = 1 ORDER BY v")
+	if plan := must(ask(ctx, second, "EXPLAIN "+byIndex)); !strings.Contains(plan, "by_v") {
+		t.Fatalf("the index is not read: %s", plan)
+	} else if must(ask(ctx, second, "SELECT ("+byIndex+") = ("+fmt.Sprintf(list, "ORDER BY v + 0")+")")) != "t" {
+		t.Error("the index and the table differ")
+	}
+	for _, n := range c.Nodes[2:] {
+		must("", n.Crashed())
 	}
 }

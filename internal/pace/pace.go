@@ -1,28 +1,29 @@
-package backup
+// Package pace keeps bulk work, such as a backup or an index build, behind a node's live traffic: the work speeds up
+// while requests hardly queue, and slows down when they do, as a lane of package catchup does.
+package pace
 
 import (
 	"sync"
 	"time"
 )
 
-// journal/backups.md has the measurements behind these. Rates are of weight (see pair.weight) a second.
+// journal/backups.md has the measurements behind these. Rates are of weight a second, a unit being about what it costs to read a byte.
 const (
 	// queueingTarget is how long work may wait in one of a node's queues. A commit passes through about ten,
 	// and has 30 ms to spare.
 	queueingTarget = 2 * time.Millisecond
-	// A backup never stops altogether, since every node keeps old versions until it is done.
+	// The work never stops altogether: while a backup runs, every node keeps old versions.
 	slowestRate, firstRate = 2 << 20, 8 << 20
 	roundLength            = 250 * time.Millisecond
 	// forgetAfter is how long a rate that is not used stays good.
 	forgetAfter = 10 * time.Second
 )
 
-// pacer keeps all of a node's reading for backups behind live traffic, as a lane of package catchup does: it
-// speeds up while work hardly queues, slows down when it does, and obeys a cap. It is safe for concurrent use.
-type pacer struct {
+// Pacer is the rate of one kind of work. It is safe for concurrent use.
+type Pacer struct {
 	mu    sync.Mutex
 	rate  float64
-	paid  time.Time // when all that has been read is covered by the rate
+	paid  time.Time // when all that has been done is covered by the rate
 	round round
 }
 
@@ -33,13 +34,8 @@ type round struct {
 	queueing      time.Duration // the sum
 }
 
-// pause returns how long to rest after a page. limit is in bytes a second, or zero.
-func (p *pacer) pause(now time.Time, page pairs, queueing time.Duration, limit int64) time.Duration {
-	const tripWeight = 8 << 10
-	bytes, weight := 0, tripWeight
-	for _, row := range page {
-		bytes, weight = bytes+row.size(), weight+row.weight()
-	}
+// Pause returns how long to rest after a page of work, which is to take at least so long.
+func (p *Pacer) Pause(now time.Time, weight int, queueing, atLeast time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if now.Sub(p.paid) > forgetAfter {
@@ -55,19 +51,15 @@ func (p *pacer) pause(now time.Time, page pairs, queueing time.Duration, limit i
 		}
 		p.round = round{began: now}
 	}
-	seconds := float64(weight) / p.rate
-	if limit > 0 {
-		seconds = max(seconds, float64(bytes)/float64(limit))
-	}
 	if p.paid.Before(now) {
 		p.paid = now
 	}
-	p.paid = p.paid.Add(time.Duration(seconds * float64(time.Second)))
+	p.paid = p.paid.Add(max(time.Duration(float64(weight)/p.rate*float64(time.Second)), atLeast))
 	return p.paid.Sub(now)
 }
 
-// coreWait measures how long a goroutine that wakes has to wait for a core.
-func coreWait() time.Duration {
+// CoreWait measures how long a goroutine that wakes has to wait for a core.
+func CoreWait() time.Duration {
 	const nap = time.Millisecond
 	start := time.Now()
 	time.Sleep(nap)

@@ -1,4 +1,4 @@
-package backup
+package pace
 
 import (
 	"testing"
@@ -7,15 +7,18 @@ import (
 
 // read runs a pacer for a minute on a node whose queues grow once it reads more than spare bytes a second, and
 // returns the speed of the second half.
-func read(p *pacer, now *time.Time, spare float64, limit int64) float64 {
-	page := pairs{{value: make([]byte, 100_000)}}
+func read(p *Pacer, now *time.Time, spare float64, limit int64) float64 {
+	var atLeast time.Duration
+	if limit > 0 {
+		atLeast = 100_000 * time.Second / time.Duration(limit)
+	}
 	bytes, rest := 0, time.Second
 	for start := *now; now.Sub(start) < time.Minute; *now = now.Add(rest) {
 		var queueing time.Duration
 		if 100_000/rest.Seconds() > spare {
 			queueing = 20 * time.Millisecond
 		}
-		if rest = p.pause(*now, page, queueing, limit); now.Sub(start) > 30*time.Second {
+		if rest = p.Pause(*now, 108_000, queueing, atLeast); now.Sub(start) > 30*time.Second {
 			bytes += 100_000
 		}
 	}
@@ -23,7 +26,7 @@ func read(p *pacer, now *time.Time, spare float64, limit int64) float64 {
 }
 
 func TestPacerTakesWhatIsSpare(t *testing.T) {
-	var p pacer
+	var p Pacer
 	now := time.Unix(0, 0)
 	for _, c := range []struct {
 		when        string
