@@ -1,17 +1,20 @@
-// Package admission keeps an overloaded node useful, by turning new transactions away.
+// Package admission keeps an overloaded node useful, by spacing new transactions out and turning some away.
 //
 // A node that takes all comers gets slower until its clients time out and send everything again, and from
-// then on finishes only work that nobody is waiting for. So the number of transactions that may be under way
-// shrinks while the node's queues stay long, and grows again when they are short:
+// then on finishes only work that nobody is waiting for. So the rate at which transactions start follows the
+// node's queues:
 //
-//	queues short:                 the limit rises, and is soon out of sight
-//	queues long, for a moment:    nothing; a collection or a failover is not overload
-//	queues long, for a while:     the limit falls below what is under way, and newcomers get 53000
+//	queues short:                 the rate rises, and is soon no limit at all
+//	queues long, for a moment:    nothing; a collection or a checkpoint is not overload
+//	queues long, for a while:     the rate falls until they are short; newcomers wait a little, or get 53000
 //
-// Nothing is tuned to the machine: the queues say what it can take.
+// It is a rate, and not a count of those under way, because after a failure most of those only wait for an election,
+// and cost nothing. Nothing is tuned to the machine: the queues say what it can take.
 package admission
 
 import (
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -19,49 +22,85 @@ import (
 const (
 	// Every is how often Observe is to be called.
 	Every = 20 * time.Millisecond
-	// A newcomer asks Tries times, Pause apart, before it is refused. Refusing at once only brings it back at
-	// once, and each return costs a tenth of a whole transfer.
-	Tries, Pause = 4, 100 * time.Millisecond
-	// long is a wait in one queue that a healthy node does not have. A commit passes through about ten.
-	long = 20 * time.Millisecond
+	// A newcomer asks Tries times, Pause apart, which leaves it time to finish within the second that clients give a
+	// node. Refusing at once only brings it back at once, and each return costs a tenth of a whole transfer.
+	Tries, Pause = 4, 120 * time.Millisecond
+
+	// target is the wait in one queue that a full node is held at. A commit passes through about ten.
+	target = 15 * time.Millisecond
 	// tolerance is how much more time with long queues than with short makes an overload.
-	tolerance = 400 * time.Millisecond
-	// So few cannot be what overloads a node, and so many would take too much of its memory.
-	fewest, most = 200, 50_000
+	tolerance = 300 * time.Millisecond
+	// trip is about how long a change of the rate takes to show in the queues. The gains follow from it, as in PIE
+	// (RFC 8033): the rate moves against the queue's excess, and against its growth.
+	trip = 150 * time.Millisecond
+	// lowestRate, a second, cannot be what overloads a node.
+	lowestRate = 200
 )
 
-// Gate counts the transactions under way. Observe is for one task; the rest is safe for concurrent use.
+// Gate says when a transaction may start. The zero Gate is open. Observe is for one task; the rest is safe for
+// concurrent use.
 type Gate struct {
-	underWay atomic.Int64
-	spare    atomic.Int64 // how far the limit is below the most, so that the zero Gate is open
-	strain   time.Duration
-	at       time.Duration
+	started atomic.Int64 // since the last observation
+	spacing atomic.Int64 // between starts, or zero while the gate is open
+
+	mu   sync.Mutex
+	next time.Duration // the earliest start
+
+	at, strain time.Duration
+	queue      float64 // seconds, smoothed
+	starting   float64 // a second, smoothed
+	rate       float64
 }
 
-// Admit reports whether a new transaction may start.
-func (g *Gate) Admit() bool { return g.underWay.Load() < g.Limit() }
+// Admit reports whether a transaction may start now. It gives out no later turns, which would delay the effect of
+// a change of the rate by as long as the line.
+func (g *Gate) Admit(now time.Duration) bool {
+	if spacing := time.Duration(g.spacing.Load()); spacing != 0 {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if now < g.next {
+			return false
+		}
+		// Room that was not used a moment ago still can be, or chance would turn many away.
+		g.next = max(g.next, now-Every) + spacing
+	}
+	g.started.Add(1)
+	return true
+}
 
-// Enter and Leave bracket each wait of a transaction for the ranges. One that is idle costs nothing.
-func (g *Gate) Enter() { g.underWay.Add(1) }
-
-// Leave ends what Enter began.
-func (g *Gate) Leave() { g.underWay.Add(-1) }
-
-// Limit returns how many may be under way.
-func (g *Gate) Limit() int64 { return most - g.spare.Load() }
-
-// Quiet reports whether so little is under way that Observe can wait.
-func (g *Gate) Quiet() bool { return g.underWay.Load() < fewest/2 && g.Limit() == most }
+// Quiet reports whether so little starts that Observe can wait.
+func (g *Gate) Quiet() bool { return g.starting < lowestRate && g.rate == 0 }
 
 // Observe takes how long work is now waiting in the node's queues.
 func (g *Gate) Observe(now, wait time.Duration) {
-	limit, elapsed := g.Limit(), min(now-g.at, 5*Every)
-	if g.at = now; wait < long {
+	elapsed, before := max(now-g.at, time.Millisecond), g.queue
+	g.at = now
+	weight := 1 - math.Exp(-elapsed.Seconds()/trip.Seconds())
+	g.queue += weight * (min(wait, 2*trip).Seconds() - g.queue)
+	g.starting += weight * (float64(g.started.Swap(0))/elapsed.Seconds() - g.starting)
+
+	if elapsed = min(elapsed, trip); wait > target {
+		g.strain = min(g.strain+elapsed, 2*tolerance)
+	} else {
 		g.strain = max(g.strain-elapsed/4, 0)
-		limit += limit/100 + 1
-	} else if g.strain = min(g.strain+elapsed, 2*tolerance); g.strain > tolerance {
-		// The effect of a cut shows only a round trip later, so each is small.
-		limit = min(limit, g.underWay.Load()) * (100 - min(int64(wait/long), 5)) / 100
 	}
-	g.spare.Store(most - min(max(limit, fewest), most))
+	switch {
+	case g.rate == 0 && g.strain <= tolerance:
+		return
+	case g.rate == 0:
+		g.rate = g.starting * 3 / 4
+	case g.queue > target.Seconds():
+		g.rate = min(g.rate, g.starting*5/4) // a cut of what is not used would do nothing
+	}
+	excess, trips := (g.queue-target.Seconds())/trip.Seconds(), elapsed.Seconds()/trip.Seconds()
+	change := -0.15*excess*trips - 0.4*(g.queue-before)/trip.Seconds()
+	if g.queue < target.Seconds()/2 { // an empty queue does not say how much room there is
+		change += 0.15 * trips
+	}
+	if g.rate = max(g.rate*math.Exp(change), lowestRate); g.rate > 4*g.starting && g.strain == 0 {
+		g.rate = 0
+		g.spacing.Store(0)
+		return
+	}
+	g.spacing.Store(int64(float64(time.Second)/g.rate) + 1)
 }

@@ -13,13 +13,8 @@ import (
 	"regionfast/internal/host"
 )
 
-const (
-	// A job runs at most once in a beat. Asked more often than that, it waits for the next, when all such jobs
-	// run together; so a busy node works in fewer and fuller turns, and a quiet one never waits.
-	beat = time.Millisecond
-	// patience is how long a ready job waits for a busy worker before another is woken.
-	patience = beat / 2
-)
+// patience is how long a ready job waits for a busy worker before another is woken.
+const patience = 500 * time.Microsecond
 
 // Crew is jobs and their workers. It is safe for concurrent use.
 type Crew struct {
@@ -38,7 +33,7 @@ type Job struct {
 	crew *Crew
 	run  func() (due time.Duration)
 
-	nextBeat, due, readyAt time.Duration
+	due, readyAt           time.Duration
 	queued, running, again bool
 }
 
@@ -99,8 +94,6 @@ func (j *Job) Wake() {
 func (c *Crew) enqueue(j *Job, now time.Duration) {
 	if j.running {
 		j.again = true
-	} else if now < j.nextBeat {
-		c.setDue(j, min(j.due, j.nextBeat))
 	} else if !j.queued {
 		j.queued, j.readyAt, c.ready = true, now, append(c.ready, j)
 	}
@@ -148,7 +141,7 @@ func (c *Crew) next(w *worker) (*Job, time.Duration) {
 	}
 	j := c.ready[0]
 	c.ready = c.ready[:copy(c.ready, c.ready[1:])]
-	j.queued, j.running, j.nextBeat = false, true, now.Truncate(beat)+beat
+	j.queued, j.running = false, true
 	c.callForHelp(now)
 	return j, 0
 }
@@ -157,7 +150,7 @@ func (c *Crew) finish(j *Job, due time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	j.running = false
-	if c.setDue(j, max(due, j.nextBeat)); j.again {
+	if c.setDue(j, due); j.again {
 		j.again = false
 		c.enqueue(j, c.host.Now())
 	}

@@ -25,7 +25,7 @@ func TestASlowJobHoldsUpNoOtherAndNoWakeIsLost(t *testing.T) {
 		quick := c.Add(func() time.Duration { ran <- "quick"; return h.Now() + time.Minute })
 		expect := func(want ...string) {
 			t.Helper()
-			time.Sleep(beat)
+			time.Sleep(2 * patience)
 			if synctest.Wait(); len(ran) != len(want) {
 				t.Fatalf("%d jobs ran, not %v", len(ran), want)
 			}

@@ -202,7 +202,7 @@ func (t *Txn) attempt(ctx context.Context) error {
 		return nil
 	}
 
-	err = t.do(c.life, call)
+	err = c.cfg.Router.Do(c.life, call)
 	failed := refused || err != nil && call.Undelivered()
 	if refused {
 		if forgotten := c.checkRemembered(a.id); forgotten != nil {

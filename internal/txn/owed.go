@@ -39,7 +39,7 @@ func (t *Txn) readOwed(ctx context.Context, committed base.Version) error {
 		}
 		return nil
 	}
-	if err := t.do(ctx, call); err != nil {
+	if err := t.c.cfg.Router.Do(ctx, call); err != nil {
 		return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 	}
 	for _, o := range t.owed {

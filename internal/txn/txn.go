@@ -281,7 +281,7 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Part, *r
 		if err := t.admit(ctx); err != nil {
 			return err
 		}
-		err := t.do(ctx, call)
+		err := t.c.cfg.Router.Do(ctx, call)
 		fence, ok := errors.AsType[fenced](err)
 		if !ok {
 			return err
@@ -295,25 +295,20 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Part, *r
 // admit may refuse a transaction's first trip. After that, refusing it would waste what it has cost so far.
 func (t *Txn) admit(ctx context.Context) error {
 	// Those with no catalog are the cluster's own, and few.
-	if t.admitted || t.options.Catalog == nil {
+	if t.admitted || t.options.Catalog == nil || t.options.Retry.Time != 0 {
 		return nil
 	}
-	for tries := 1; !t.c.cfg.Gate.Admit(); tries++ {
+	h := t.c.cfg.Host
+	for tries := 1; !t.c.cfg.Gate.Admit(h.Now()); tries++ {
 		if tries == admission.Tries {
 			t.c.overloaded.Add(1)
 			return kv.ErrOverloaded
-		} else if err := host.Sleep(ctx, t.c.cfg.Host, admission.Pause); err != nil {
+		} else if err := host.Sleep(ctx, h, admission.Pause); err != nil {
 			return err
 		}
 	}
 	t.admitted = true
 	return nil
-}
-
-func (t *Txn) do(ctx context.Context, call *route.Call) error {
-	t.c.cfg.Gate.Enter()
-	defer t.c.cfg.Gate.Leave()
-	return t.c.cfg.Router.Do(ctx, call)
 }
 
 func (t *Txn) taskSignal() host.Signal {
