@@ -27,9 +27,9 @@ const (
 	Tries, Pause = 4, 120 * time.Millisecond
 
 	// target is the wait in one queue that a full node is held at. A commit passes through about ten.
-	target = 15 * time.Millisecond
+	target = 20 * time.Millisecond
 	// tolerance is how much more time with long queues than with short makes an overload.
-	tolerance = 300 * time.Millisecond
+	tolerance = 400 * time.Millisecond
 	// trip is about how long a change of the rate takes to show in the queues. The gains follow from it, as in PIE
 	// (RFC 8033): the rate moves against the queue's excess, and against its growth.
 	trip = 150 * time.Millisecond
@@ -50,6 +50,7 @@ type Gate struct {
 	queue      float64 // seconds, smoothed
 	starting   float64 // a second, smoothed
 	rate       float64
+	calm       float64 // trips since the queue was last half the target
 }
 
 // Admit reports whether a transaction may start now. It gives out no later turns, which would delay the effect of
@@ -82,21 +83,23 @@ func (g *Gate) Observe(now, wait time.Duration) {
 	if elapsed = min(elapsed, trip); wait > target {
 		g.strain = min(g.strain+elapsed, 2*tolerance)
 	} else {
-		g.strain = max(g.strain-elapsed/4, 0)
+		g.strain = max(g.strain-elapsed/2, 0)
 	}
 	switch {
 	case g.rate == 0 && g.strain <= tolerance:
 		return
 	case g.rate == 0:
-		g.rate = g.starting * 3 / 4
+		g.rate = g.starting
 	case g.queue > target.Seconds():
 		g.rate = min(g.rate, g.starting*5/4) // a cut of what is not used would do nothing
 	}
 	excess, trips := (g.queue-target.Seconds())/trip.Seconds(), elapsed.Seconds()/trip.Seconds()
-	change := -0.15*excess*trips - 0.4*(g.queue-before)/trip.Seconds()
-	if g.queue < target.Seconds()/2 { // an empty queue does not say how much room there is
-		change += 0.15 * trips
+	change := -0.1*excess*trips - 0.5*(g.queue-before)/trip.Seconds()
+	// An empty queue does not say how much room there is, so the longer it stays empty, the bolder the steps.
+	if g.calm += trips; g.queue > target.Seconds()/2 {
+		g.calm = 0
 	}
+	change += min(g.calm*0.02, 0.3) * trips
 	if g.rate = max(g.rate*math.Exp(change), lowestRate); g.rate > 4*g.starting && g.strain == 0 {
 		g.rate = 0
 		g.spacing.Store(0)

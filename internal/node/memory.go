@@ -14,9 +14,8 @@ import (
 	"regionfast/internal/core"
 )
 
-// gcPercent lets the heap grow to five times what is live, while --memory allows: a node has little
-// live data and much garbage.
-const gcPercent = 400
+// roomyPercent lets the heap grow to five times what is live: a node has little live data and much garbage.
+const roomyPercent, tightPercent = 400, 50
 
 // DefaultMemory is a quarter of what the machine, or the process's container, has.
 func DefaultMemory() int64 {
@@ -44,32 +43,35 @@ func TuneRuntime(ctx context.Context, memory int64) {
 		go useHugePages(ctx, min(heapLimit(memory, 0), 4<<30))
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-		go packNewReplicas(ctx)
+		debug.SetGCPercent(roomyPercent)
+		go paceCollector(ctx, memory)
 	}
 	go returnMemory(ctx)
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for ok := true; ok; ok = sleep(ctx, 500*time.Millisecond) {
-		metrics.Read(live)
-		debug.SetMemoryLimit(heapLimit(memory, int64(live[0].Value.Uint64()+live[1].Value.Uint64())))
+		debug.SetMemoryLimit(heapLimit(memory, liveBytes()))
 	}
 }
 
 // building is set when a node of this process gains or loses replicas in bulk, and has little else to do.
 var building atomic.Bool
 
-// packNewReplicas keeps the heap small while replicas are being made. Go never moves an object, so those born
-// in a roomy heap pin its pages for good, and an idle replica then costs twice as much.
-func packNewReplicas(ctx context.Context) {
-	const tightPercent, linger = 50, 5 * time.Second
-	for builtAt, percent := (time.Time{}), gcPercent; sleep(ctx, watchEvery); {
+// paceCollector sets how much garbage may gather.
+//
+// It is at most a quarter of memory. When a region fails, thousands of waiting connections double what is live, and
+// to take four times that again from the system, just then, cost a seventh of a node's CPU in page faults.
+//
+// It is little while replicas are being made. Go never moves an object, so those born in a roomy heap pin its pages
+// for good, and an idle replica then costs twice as much.
+func paceCollector(ctx context.Context, memory int64) {
+	const linger = 5 * time.Second
+	for builtAt, percent := (time.Time{}), roomyPercent; sleep(ctx, watchEvery); {
 		if building.Swap(false) {
 			builtAt = time.Now()
 		}
-		wanted := gcPercent
+		wanted := int(min(max(memory/4*100/max(liveBytes(), 1), 100), roomyPercent)) / 10 * 10
 		if time.Since(builtAt) < linger {
 			wanted = tightPercent
 		}
@@ -78,6 +80,12 @@ func packNewReplicas(ctx context.Context) {
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+func liveBytes() int64 {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(live)
+	return int64(live[0].Value.Uint64() + live[1].Value.Uint64())
 }
 
 // noteBuilding takes a node's counts, watchEvery apart. Under load the collector's CPU matters more than memory.
