@@ -211,6 +211,11 @@ fence, and rewrites and drops are one transaction. **Test.** `TestAnIndexHasOneE
 next collection only when the last was done, and each waits a whole retention; so the first found almost nothing old enough. **Fix.** It asks five times in a retention.
 **Test.** `TestOldVersionsGoSoonAfterTheirRetention`.
 
+## Memory swung by hundreds of megabytes under steady updates
+
+**Cause.** Compactions held 64 times the size of the old versions that they wrote. **Fix.** Old versions stay [beside the new](storage-tuning.md#old-versions-beside-the-new).
+**Test.** `TestWritingOldVersionsTakesLittleMemory` in `internal/storage`.
+
 ## A moving time slot trusted silent witnesses
 
 Found by reading, never seen. A silent keeper could vouch for a new tenure, then restart from an older disk into a cold start and forget it, which could leave two

@@ -40,6 +40,18 @@ the time from which it holds *garbage*: a deletion, or a version stored next to 
 - An iterator that skips blocks also skips tombstones, and so shows deleted keys. It only suggests rows; a plain one decides.
 - What is collected then depends on background compactions. A store under 1 MiB is searched in full, so that simulations replay.
 
+## Old versions beside the new
+
+Under steady updates a node with `--memory 256MiB` and 8 MB of live heap swung up to 346 MB. 95% of all that it allocated was in compactions: Pebble sets a key's older values
+aside in blocks of their own, and until the file is done it holds a buffer of 256 KiB for each block, which here has 4. The first guess, the block cache filling, was wrong.
+
+| `BenchmarkNewestOfManyVersions`, 2,000 rows of 30 versions; a busy machine, two runs | Allocated to write 14 MiB | Get, 40 and 600 bytes | Scan, 40 and 600 bytes |
+| --- | --- | --- | --- |
+| Set aside, as Pebble does | 221 MiB | 1.6 and 3.3 µs | 1.1 and 2.2 ms |
+| **In place** | 7 MiB | 1.5 and 3.4 µs | 1.4 and 4.3 ms |
+
+A scan of rows that are all rewritten often is slower. Memory that can be planned for is worth more.
+
 ## Two ways to bring a deleted row back
 
 Both were foreseen, and `TestASnapshotMergesIntoAStaleReplica` fails if either guard is removed.

@@ -115,6 +115,10 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
 	o.Experimental.ReadSamplingMultiplier = -1 // reads start no compactions
+	// Pebble would set old versions aside in blocks of their own, and hold 256 KiB for each 4 until the file is done.
+	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
 	o.Experimental.FileCacheShards = 4
 	return o
 }
