@@ -22,7 +22,7 @@ const (
 	opBegin   op = iota // returns at, ranges, and the cluster's id as text
 	opHold              // at
 	opRelease           // at
-	opRead              // at, a span, the cap in bytes: returns rows, pause, and the rest of the span
+	opRead              // at, a span, limit, the cap in bytes: returns rows, pause, and the rest of the span
 	opConfirm           // at: fails unless what was read can be trusted
 	opCheck             // text names the backup: fails unless opClaim would succeed; returns nodes
 	opClaim             // text
@@ -46,6 +46,7 @@ type message struct {
 	at     base.Timestamp
 	pause  time.Duration
 	bytes  int64
+	limit  int
 	spans  []base.Span
 	text   string
 	rows   pairs
@@ -72,6 +73,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.at)
 	codec.Uint(c, &m.pause)
 	codec.Uint(c, &m.bytes)
+	codec.Uint(c, &m.limit)
 	c.Spans(&m.spans)
 	codec.String(c, &m.text)
 	m.rows.Code(c)

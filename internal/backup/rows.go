@@ -2,11 +2,16 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"iter"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -61,9 +66,50 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-func (a *Archive) putRows(ctx context.Context, name string, rows pairs) (File, error) {
-	data := compressor.EncodeAll(codec.Append(nil, &rows), nil)
-	return File{name, []byte(rows[0].key), []byte(rows[len(rows)-1].key), len(rows), int64(len(data)), checksum(data)}, a.put(ctx, name, data)
+// blockBytes is the weight of the rows that are compressed at a time. A file is a series of such blocks, so
+// that making it is spread out at the pace of reading. Whole files at once took every core for a tenth of a second.
+const blockBytes = 128 << 10
+
+// fileWriter puts blocks of rows into files.
+type fileWriter struct {
+	archive *Archive
+	folder  string
+	files   []File // that are done
+
+	file   File
+	weight int
+	block  codec.Coder
+	data   []byte
+	sum    hash.Hash
+}
+
+func (w *fileWriter) add(ctx context.Context, rows pairs) error {
+	if w.file.Rows == 0 {
+		// Neither two commands nor two tries of one request may share a name.
+		w.file, w.sum = File{Name: w.folder + strings.ToLower(rand.Text()[:16]) + ".rows", First: []byte(rows[0].key)}, sha256.New()
+	}
+	w.file.Last, w.file.Rows = []byte(rows[len(rows)-1].key), w.file.Rows+len(rows)
+	for _, row := range rows {
+		w.weight += row.weight()
+	}
+	w.block.Reset()
+	rows.Code(&w.block)
+	before := len(w.data)
+	w.data = compressor.EncodeAll(w.block.Written(), w.data)
+	if w.sum.Write(w.data[before:]); w.weight < fileBytes {
+		return nil
+	}
+	return w.flush(ctx)
+}
+
+func (w *fileWriter) flush(ctx context.Context) error {
+	if w.file.Rows == 0 {
+		return nil
+	}
+	w.file.Bytes, w.file.SHA256 = int64(len(w.data)), hex.EncodeToString(w.sum.Sum(nil))
+	err := w.archive.put(ctx, w.file.Name, w.data)
+	w.files, w.file, w.weight, w.data = append(w.files, w.file), File{}, 0, w.data[:0]
+	return err
 }
 
 // shared makes sure that a file which a node has written is in this archive, and not in a namesake of the node's own.
@@ -83,8 +129,11 @@ func (a *Archive) getRows(ctx context.Context, f File) (rows pairs, _ error) {
 	} else if checksum(data) != f.SHA256 {
 		return nil, fmt.Errorf("%s is corrupt: its checksum is wrong", f.Name)
 	}
-	if data, err = decompressor.DecodeAll(data, nil); err == nil {
-		err = codec.Decode(data, &rows)
+	data, err = decompressor.DecodeAll(data, make([]byte, 0, 2*len(data)))
+	for c := codec.Reader(data); err == nil && c.More(); err = c.Err() {
+		var block pairs
+		block.Code(c)
+		rows = append(slices.Grow(rows, max(f.Rows-len(rows), 0)), block...)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is corrupt: %w", f.Name, err)
@@ -194,7 +243,7 @@ func merge(streams []*stream) iter.Seq2[merged, error] {
 // batcher hands rows on in batches of about a weight.
 type batcher struct {
 	limit  int
-	send   func(pairs) error
+	send   func(pairs) error // which must not keep the slice
 	rows   pairs
 	weight int
 }
@@ -208,7 +257,7 @@ func (b *batcher) add(p pair) error {
 
 func (b *batcher) flush() error {
 	rows := b.rows
-	if b.rows, b.weight = nil, 0; len(rows) == 0 {
+	if b.rows, b.weight = rows[:0], 0; len(rows) == 0 {
 		return nil
 	}
 	return b.send(rows)

@@ -19,8 +19,6 @@ import (
 
 const (
 	requestTimeout = 30 * time.Second
-	// pageRows keeps a range's shard from other work for well under a millisecond.
-	pageRows = 1000
 	// holdLife is how long a hold outlives a command that has died.
 	holdLife = 5 * time.Minute
 	// A hold is a row without a value, whose key ends with the timestamp. It is renewed by writing it again.
@@ -201,7 +199,7 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 
 func (s *Server) read(ctx context.Context, txn kv.Txn, q, reply *message) error {
 	queueing := max(pace.CoreWait(), s.Queueing())
-	rows, rest, err := txn.Scan(ctx, q.spans[0], pageRows, false)
+	rows, rest, err := txn.Scan(ctx, q.spans[0], q.limit, false)
 	reply.rows, reply.spans = make(pairs, len(rows)), []base.Span{rest}
 	for i, r := range rows {
 		reply.rows[i] = pair{r.Key, r.Row}

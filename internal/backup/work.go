@@ -3,10 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"regionfast/internal/base"
@@ -15,6 +12,9 @@ import (
 // A request for work ends early after so much, and says what is left. So it is cheap to repeat, it ends well
 // within requestTimeout, and progress shows.
 const workTime, workBytes = 10 * time.Second, 4 * fileBytes
+
+// Pages of this size keep a shard from other work for well under a millisecond, and make no large garbage.
+const firstPageRows, pageRows, pageBytes = 64, 1000, 128 << 10
 
 // worker moves rows between a node and an archive. It runs in the command, or with Options.Direct in the node.
 type worker struct {
@@ -40,24 +40,23 @@ func (w worker) do(ctx context.Context, q message) (reply message, err error) {
 
 // copy stores the rows of neighbouring spans, where they differ from those of the earlier backups.
 func (w worker) copy(ctx context.Context, q message) (reply message, _ error) {
-	var files []File
-	out := batcher{limit: fileBytes, send: func(rows pairs) error {
-		// Neither two commands nor two tries of one request may share a file.
-		f, err := w.archive.putRows(ctx, fmt.Sprintf("%s%s.rows", q.text, strings.ToLower(rand.Text()[:16])), rows)
-		files = append(files, f)
-		return err
-	}}
+	files, limit := fileWriter{archive: w.archive, folder: q.text}, firstPageRows
+	out := batcher{limit: blockBytes, send: func(rows pairs) error { return files.add(ctx, rows) }}
 	start, rest, covered := time.Now(), slices.Clone(q.spans), bounds(q.spans)
 	live := &stream{more: func() (pairs, bool, error) {
-		page, err := w.ask(ctx, message{op: opRead, at: q.at, spans: rest[:1], bytes: q.bytes})
+		page, err := w.ask(ctx, message{op: opRead, at: q.at, spans: rest[:1], limit: limit, bytes: q.bytes})
 		if err != nil {
 			return nil, false, err
 		}
 		if rest[0] = page.spans[0]; rest[0].Empty() {
 			rest = rest[1:]
 		}
+		size := 0
 		for _, row := range page.rows {
-			reply.bytes += int64(row.size())
+			size += row.size()
+		}
+		if reply.bytes += int64(size); size > 0 {
+			limit = min(1+pageBytes*len(page.rows)/size, pageRows)
 		}
 		if len(rest) > 0 && reply.bytes < workBytes && time.Since(start)+page.pause < w.stint {
 			return page.rows, false, sleep(ctx, page.pause)
@@ -79,7 +78,10 @@ func (w worker) copy(ctx context.Context, q message) (reply message, _ error) {
 		}
 	}
 	err := out.flush()
-	reply.files = [][]File{files}
+	if err == nil {
+		err = files.flush(ctx)
+	}
+	reply.files = [][]File{files.files}
 	return reply, err
 }
 

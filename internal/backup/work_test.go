@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -84,8 +85,9 @@ func TestWorkThatEndsEarlyIsTakenUpWhereItStopped(t *testing.T) {
 func TestFileThatOnlyTheNodeSeesIsNoticed(t *testing.T) {
 	nodes, _ := Open(t.Context(), t.TempDir(), true)
 	commands, _ := Open(t.Context(), t.TempDir(), true)
-	f, err := nodes.putRows(t.Context(), "000001/a.rows", pairs{{"k", nil}})
-	if err != nil || nodes.shared(t.Context(), f) != nil || commands.shared(t.Context(), f) == nil {
+	w := fileWriter{archive: nodes, folder: folderOf(1)}
+	err := errors.Join(w.add(t.Context(), pairs{{"k", nil}}), w.flush(t.Context()))
+	if f := w.files[0]; err != nil || nodes.shared(t.Context(), f) != nil || commands.shared(t.Context(), f) == nil {
 		t.Fatal(err, nodes.shared(t.Context(), f), commands.shared(t.Context(), f))
 	}
 }
