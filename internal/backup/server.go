@@ -31,8 +31,7 @@ const (
 type Server struct {
 	DB        kv.DB
 	Cluster   kv.Cluster
-	Unpin     func(context.Context, []base.Key) error // takes back a Split
-	Queueing  func() time.Duration                    // how long work now waits in the node's shards and links
+	Queueing  func() time.Duration // how long work now waits in the node's shards and links
 	Dialer    transport.Dialer
 	ClusterID string
 	Log       *slog.Logger
@@ -129,7 +128,7 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 	case opSplit:
 		return s.Cluster.Split(ctx, starts(q.spans))
 	case opUnpin:
-		return s.Unpin(ctx, starts(q.spans))
+		return s.Cluster.Unpin(ctx, starts(q.spans))
 	case opHome:
 		if err = s.Cluster.SetHome(ctx, q.spans[0], q.text); errors.Is(err, kv.ErrUnknownRegion) {
 			reply.text, err = q.text, nil

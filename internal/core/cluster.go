@@ -29,9 +29,8 @@ func (c cluster) Split(ctx context.Context, keys []base.Key) error {
 	return c.atKeys(ctx, rpc.Split, keys)
 }
 
-// Unpin takes back a Split: the ranges that start at the keys may be merged away again.
-func (c *Core) Unpin(ctx context.Context, keys []base.Key) error {
-	return cluster{c}.atKeys(ctx, rpc.Unpin, keys)
+func (c cluster) Unpin(ctx context.Context, keys []base.Key) error {
+	return c.atKeys(ctx, rpc.Unpin, keys)
 }
 
 func (c cluster) atKeys(ctx context.Context, kind rpc.Kind, keys []base.Key) error {

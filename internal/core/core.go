@@ -246,13 +246,13 @@ func (c *Core) Drain(ctx context.Context) error {
 // Tuning is what can be changed while a node runs. It replaces Config.Limits.Retention, if it is longer, and
 // Config's other fields of these names.
 type Tuning struct {
-	Retention, DeadAfter time.Duration
-	CatchUpRate          int64
+	Retention, DeadAfter, MergeAfter time.Duration
+	CatchUpRate                      int64
 }
 
 // Tune takes effect at once.
 func (c *Core) Tune(t Tuning) {
-	c.replicas.Tune(t.Retention, t.CatchUpRate)
+	c.replicas.Tune(t.Retention, t.MergeAfter, t.CatchUpRate)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cfg.DeadAfter = t.DeadAfter

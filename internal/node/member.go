@@ -230,7 +230,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	m.tasks.Go(func() { m.expireKeys(ctx) })
 	m.tasks.Go(func() { m.sample(ctx) })
 	n.gate.open()
-	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.core.Cluster(), Unpin: m.core.Unpin, Queueing: m.core.Queueing,
+	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.core.Cluster(), Queueing: m.core.Queueing,
 		Dialer: n.dialer, ClusterID: *n.cluster.Load(), Log: m.log}
 	m.serving.Store(true)
 	m.log.Info("ready", "took", time.Since(n.began).Round(time.Millisecond), "sql", n.sqlURL(), "console", n.consoleURL())

@@ -32,13 +32,13 @@ func (n *node) followSettings(ctx context.Context, m *member) {
 		}
 		if old := m.settings.Swap(&now); old == nil || *old != now {
 			m.log.Info("the cluster's settings", "version_retention", now.VersionRetention, "key_retention", now.KeyRetention,
-				"dead_node_delay", now.DeadNodeDelay, "catch_up_rate", now.CatchUpRate)
+				"dead_node_delay", now.DeadNodeDelay, "merge_delay", now.MergeDelay, "catch_up_rate", now.CatchUpRate)
 		}
 		if holding != (held > 0) {
 			holding = !holding
 			m.log.Info("a backup has begun or ended", "old_versions_held", holding)
 		}
-		tuning := core.Tuning{Retention: now.VersionRetention, DeadAfter: now.DeadNodeDelay, CatchUpRate: now.CatchUpRate}
+		tuning := core.Tuning{Retention: now.VersionRetention, DeadAfter: now.DeadNodeDelay, MergeAfter: now.MergeDelay, CatchUpRate: now.CatchUpRate}
 		if held > 0 {
 			tuning.Retention = max(tuning.Retention, held+holdMargin)
 		}

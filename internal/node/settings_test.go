@@ -37,7 +37,7 @@ func TestSettingsAndHoldsReachEveryNode(t *testing.T) {
 	nodes[1].run("ALTER SYSTEM SET regionfast.version_retention = '2h'", "ALTER SYSTEM SET regionfast.catch_up_rate TO '1MB'",
 		"ALTER SYSTEM SET regionfast.dead_node_delay = '30s'", "ALTER SYSTEM SET regionfast.key_retention = '1d'")
 	for _, n := range nodes {
-		n.awaitLog("version_retention=2h0m0s key_retention=24h0m0s dead_node_delay=30s catch_up_rate=1048576")
+		n.awaitLog("version_retention=2h0m0s key_retention=24h0m0s dead_node_delay=30s merge_delay=2m0s catch_up_rate=1048576")
 	}
 	_, err := backup.Take(t.Context(), nodes[0].backups(), openArchive(t, t.TempDir()), nil, meanwhile("backing up", func() {
 		for _, n := range nodes {
@@ -87,4 +87,17 @@ func TestTheDelayDecidesWhenADeadNodeIsRebuiltAndTheRateHowFast(t *testing.T) {
 	if began < 12*time.Second || ended < (14+megabytes)*time.Second {
 		t.Errorf("the first megabyte was rebuilt after %v, and %d after %v", began, megabytes, ended)
 	}
+}
+
+func TestASplitThatIsTakenBackMergesAfterTheDelay(t *testing.T) {
+	t.Parallel()
+	n := threeRegions(t)[0]
+	n.run("CREATE TABLE t (id int PRIMARY KEY)", "SELECT regionfast.split_at('t', k) FROM generate_series(1, 3) k",
+		"SELECT regionfast.unsplit_at('t', k) FROM generate_series(1, 2) k", "ALTER SYSTEM SET regionfast.merge_delay = '1s'")
+	eventually(t, func() error {
+		if starts, err := n.query("SELECT string_agg(start_key, ' ') FROM regionfast.ranges WHERE table_name = 't'"); err != nil || starts != "3" {
+			return fmt.Errorf("ranges start at %q (%v)", starts, err)
+		}
+		return nil
+	})
 }

@@ -50,7 +50,13 @@ type merging struct {
 }
 
 // sweepEvery is how often a shard looks for ranges to merge.
-func (l Limits) sweepEvery() time.Duration { return l.MergeAfter / 8 }
+func (st *Store) sweepEvery() time.Duration { return time.Duration(st.mergeAfter.Load()) / 8 }
+
+func (st *Store) lookForMerges(ctx context.Context) {
+	for ; ctx.Err() == nil; st.retuned.Wait(ctx, st.sweepEvery()) {
+		st.everyShard((*shard).sweep)
+	}
+}
 
 func (s *shard) sweep() {
 	var cold []*leader
@@ -63,14 +69,14 @@ func (s *shard) sweep() {
 	for _, l := range cold {
 		if left := s.cfg.Directory.Before(l.Descriptor.Span.Start); left != nil && mergeable(left.Descriptor, l.Descriptor) {
 			// In a row of such ranges, each would otherwise agree to its right just as it is agreed to.
-			l.courtAt = s.now + 1 + s.jitter(s.cfg.Limits.sweepEvery())
+			l.courtAt = s.now + 1 + s.jitter(s.store.sweepEvery())
 			l.visitIn(l.courtAt - s.now)
 		}
 	}
 }
 
 func (l *leader) atRest() bool {
-	return l.open() && l.changing == 0 && !l.moving && !l.Descriptor.Joint() && l.unleasedAt == 0 && l.shard.now-l.warmAt > l.shard.cfg.Limits.MergeAfter
+	return l.open() && l.changing == 0 && !l.moving && !l.Descriptor.Joint() && l.unleasedAt == 0 && l.shard.now-l.warmAt > time.Duration(l.shard.store.mergeAfter.Load())
 }
 
 func (l *leader) mayEnd() bool {

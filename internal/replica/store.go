@@ -106,13 +106,17 @@ type Store struct {
 	// horizon is the timestamp below which versions may have been collected.
 	horizon atomic.Int64
 	// retention may lengthen Limits.Retention, but never shorten it: a restart goes by that to find the horizon.
-	retention atomic.Int64
+	retention  atomic.Int64
+	mergeAfter atomic.Int64
+	retuned    host.Signal // that has changed
 }
 
 // Open loads the replicas that the disk has.
 func Open(cfg Config) (*Store, error) {
 	st := &Store{cfg: cfg, crew: crew.New(cfg.Host)}
 	st.disk.init(cfg.Host)
+	st.retuned = cfg.Host.NewSignal()
+	st.mergeAfter.Store(int64(cfg.Limits.MergeAfter))
 	st.lanes.gate.Cap, st.lanes.byNode = cfg.CatchUpRate, map[base.NodeID]*lane{}
 	for i := range st.shards {
 		st.shards[i] = newShard(st, i)
@@ -170,8 +174,8 @@ func (st *Store) Start(ctx context.Context) {
 	st.cfg.Host.Go(func() { st.checkpoints(ctx) })
 	st.cfg.Host.Go(func() { st.explainWaits(ctx) })
 	st.cfg.Host.Go(func() { st.auditInTurn(ctx) })
-	if every := st.cfg.Limits.sweepEvery(); every > 0 {
-		host.Every(ctx, st.cfg.Host, every, func() { st.everyShard((*shard).sweep) })
+	if st.cfg.Limits.MergeAfter > 0 {
+		st.cfg.Host.Go(func() { st.lookForMerges(ctx) })
 	}
 	host.Every(ctx, st.cfg.Host, 500*time.Millisecond, func() {
 		if err := st.cfg.Log.Collect(); err != nil {
@@ -233,8 +237,11 @@ func (st *Store) Learned(e *directory.Entry) {
 	}
 }
 
-// Tune keeps old versions for at least so long, and replaces Config.CatchUpRate.
-func (st *Store) Tune(retention time.Duration, catchUpRate int64) {
+// Tune keeps old versions for at least so long, and replaces Limits.MergeAfter and Config.CatchUpRate.
+func (st *Store) Tune(retention, mergeAfter time.Duration, catchUpRate int64) {
+	if st.mergeAfter.Swap(int64(mergeAfter)) != int64(mergeAfter) {
+		st.retuned.Notify()
+	}
 	st.retention.Store(int64(retention))
 	st.lanes.gate.SetCap(catchUpRate)
 }

@@ -47,7 +47,7 @@ func TestMergesKeepPinsAndHomes(t *testing.T) {
 		c.must(func(ctx context.Context, _ []base.Key) error {
 			return n.Cluster().SetHome(ctx, base.Span{Start: "e", End: base.MaxKey}, world.EUWest.String())
 		})
-		c.must(n.Unpin, "b", "d", "e", "f")
+		c.must(n.Cluster().Unpin, "b", "d", "e", "f")
 		c.mustStartAt("", "c", "e")
 		c.pass(5 * second)
 		c.mustStartAt("", "c", "e")
@@ -68,7 +68,7 @@ func TestMergesLeaveWarmRangesAlone(t *testing.T) {
 		p.limits.MergeAfter, p.limits.RangeRate, p.splits = 4*second, 20, 0
 	}, func(c *cluster) {
 		c.must(c.nodes[0].Cluster().Split, "d")
-		c.must(c.nodes[0].Unpin, "d")
+		c.must(c.nodes[0].Cluster().Unpin, "d")
 		c.pass(15 * second)
 		if len(c.nodes[0].Cluster().Ranges()) < 2 {
 			c.fail("two busy ranges merged")
@@ -93,7 +93,7 @@ func TestMergesUnderTraffic(t *testing.T) {
 // strikeWhileFrozen splits a range, and strikes as soon as the right half is frozen.
 func (c *cluster) strikeWhileFrozen(strike func(left, right *node)) {
 	c.must(c.nodes[0].Cluster().Split, "d")
-	c.nodes[0].process.Go(func() { _ = c.nodes[0].Unpin(context.Background(), []base.Key{"d"}) })
+	c.nodes[0].process.Go(func() { _ = c.nodes[0].Cluster().Unpin(context.Background(), []base.Key{"d"}) })
 	var right *node
 	for end := c.Now() + patience; right == nil; c.pass(5 * ms) {
 		for _, r := range c.inspect() {
@@ -141,7 +141,7 @@ func TestMergesSurviveRestartsOfEverything(t *testing.T) {
 		n := c.nodes[0]
 		c.must(n.Cluster().Split, "b")
 		c.must(n.Cluster().Split, "d")
-		c.must(n.Unpin, "b")
+		c.must(n.Cluster().Unpin, "b")
 		for end := c.Now() + patience; c.reshapedSoFar().Merges == 0; c.pass(10 * ms) {
 			if c.Now() > end {
 				c.fail("no ranges merged")
@@ -166,7 +166,7 @@ func TestMergesOutliveAnOldCopyOfTheRightRange(t *testing.T) {
 		c.backUp(founder)
 		c.filters = nil
 		c.settle()
-		c.must(founder.Unpin, "d")
+		c.must(founder.Cluster().Unpin, "d")
 		c.mustStartAt("")
 		c.pass(2 * second)
 		c.sever(func(m world.Message) bool { return m.Port == host.DirectoryPort }, founder)
@@ -186,7 +186,7 @@ func TestMergesKeepTheMark(t *testing.T) {
 	}, func(c *cluster) {
 		c.must(c.nodes[0].Cluster().Split, "b")
 		c.pass(second)
-		c.nodes[0].process.Go(func() { _ = c.nodes[0].Unpin(context.Background(), []base.Key{"b"}) })
+		c.nodes[0].process.Go(func() { _ = c.nodes[0].Cluster().Unpin(context.Background(), []base.Key{"b"}) })
 		var served base.Timestamp
 		for end := c.Now() + second; c.Now() < end; c.pass(ms / 2) {
 			for _, n := range c.nodes {
@@ -225,7 +225,7 @@ func TestMergesTakeAwayARangeThatDeletesHaveEmptied(t *testing.T) {
 		}
 		c.must(n.Cluster().Split, "t")
 		writeAll(4 << 10)
-		c.must(n.Unpin, "t")
+		c.must(n.Cluster().Unpin, "t")
 		c.pass(4 * second)
 		c.mustStartAt("", "t")
 		writeAll(0)

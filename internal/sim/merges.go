@@ -30,7 +30,7 @@ func (c *cluster) churn(until time.Duration) {
 	c.tell("a range at %q may be merged away; split first: %t", key, splits)
 	n.process.Go(func() {
 		if ctx, keys := context.Background(), []base.Key{key}; !splits || n.Cluster().Split(ctx, keys) == nil {
-			_ = n.Unpin(ctx, keys)
+			_ = n.Cluster().Unpin(ctx, keys)
 		}
 	})
 }

@@ -70,7 +70,7 @@ func TestAnEndedRangeMakesWayForOneWithTheSameStart(t *testing.T) {
 		c.settle()
 		c.pass(2 * second)
 		lift := c.sever(allButTime, late)
-		c.must(leader.Unpin, "d")
+		c.must(leader.Cluster().Unpin, "d")
 		c.mustStartAt("")
 		c.must(leader.Cluster().Split, "d")
 		for range 100 { // fills the log's segments, so that it is cut

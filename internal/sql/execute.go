@@ -191,7 +191,7 @@ func (s *Session) runOnce() error {
 		e.rows, t.deferred, s.attempt.late = 0, t.deferred[:e.deferred], s.attempt.late[:e.late]
 		t.key = e.key // if this statement set it, that write has been undone
 	}
-	s.splits = nil
+	s.splits = splits{}
 	return s.run.Run(e.plan, e.input, s.bound.emit)
 }
 

@@ -21,6 +21,7 @@ import (
 func init() {
 	builtin.Register(
 		placementFunction("regionfast.split_at", of(types.Text, types.Any), (*Session).splitAt),
+		placementFunction("regionfast.unsplit_at", of(types.Text, types.Any), (*Session).unsplitAt),
 		placementFunction("regionfast.set_home", of(types.Text, types.Any, types.Any, types.Text), (*Session).setHome),
 	)
 	catalog.RegisterVirtual(catalog.RegionfastSchema, catalog.RegionfastSchema+4, "nodes", []types.Field{
@@ -104,24 +105,38 @@ func firstKey(env *types.Env, index *catalog.Index, column *catalog.Column, t *t
 // maxSplits bounds the keys of one statement: a few times the ranges of the largest cluster.
 const maxSplits = 1 << 18
 
+// splits is the keys that a statement has named, each of which would cost trips if it went alone.
+type splits struct{ made, undone []base.Key }
+
 func (s *Session) splitAt(_ *catalog.Index, keys []base.Key, _ []types.Value) error {
-	if keys[0] == "" {
+	return addSplit(&s.splits.made, keys[0])
+}
+
+func (s *Session) unsplitAt(_ *catalog.Index, keys []base.Key, _ []types.Value) error {
+	return addSplit(&s.splits.undone, keys[0])
+}
+
+func addSplit(keys *[]base.Key, key base.Key) error {
+	if key == "" {
 		return sqlerr.New(sqlerr.NullValueNotAllowed, "the key to split at must not be null")
-	} else if len(s.splits) == maxSplits {
+	} else if len(*keys) == maxSplits {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement may split at no more than %d keys", maxSplits)
 	}
-	s.splits = append(s.splits, keys[0])
+	*keys = append(*keys, key)
 	return nil
 }
 
-// applySplits makes, in one call, the splits that a statement has asked for.
-func (s *Session) applySplits() error {
-	keys := s.splits
-	if s.splits = nil; keys == nil {
-		return nil
+// applySplits does what a statement has asked for, in one call of each kind.
+func (s *Session) applySplits() (err error) {
+	asked, cluster := s.splits, s.engine.config.Cluster
+	if s.splits = (splits{}); asked.made != nil {
+		slices.Sort(asked.made)
+		err = cluster.Split(s.env.Context, slices.Compact(asked.made))
 	}
-	slices.Sort(keys)
-	return s.engine.config.Cluster.Split(s.env.Context, slices.Compact(keys))
+	if asked.undone != nil && err == nil {
+		err = cluster.Unpin(s.env.Context, asked.undone)
+	}
+	return err
 }
 
 // setHome takes a NULL bound for the end of the table on that side.

@@ -52,7 +52,7 @@ type Session struct {
 	lost      error // why the client cannot be reached
 
 	steps        []step
-	splits       []base.Key // that the running statement has asked for
+	splits       splits // that the running statement has asked for
 	triggerDepth int
 	freshForRun  bool // the running statement has made sure of its catalog
 

@@ -118,6 +118,9 @@ func (db *DB) Split(_ context.Context, keys []base.Key) error {
 	return nil
 }
 
+// Unpin implements kv.Cluster. Nothing merges here.
+func (db *DB) Unpin(context.Context, []base.Key) error { return nil }
+
 func (db *DB) split(key base.Key) {
 	var home string
 	db.homes.Descend(key, func(_ base.Key, h string) bool { home = h; return false })

@@ -99,10 +99,10 @@ func inPosition(function string, args []*pg.Node) []*pg.Node {
 	return placed
 }
 
-// typeKeys gives the parameters of split_at and set_home the type of the named table's first key column,
+// typeKeys gives the parameters of the placement functions the type of the named table's first key column,
 // so that a driver can send them.
 func (s site) typeKeys(function string, args []*expr) {
-	keys := map[string]int{"regionfast.split_at": 1, "regionfast.set_home": 2}[function]
+	keys := map[string]int{"regionfast.split_at": 1, "regionfast.unsplit_at": 1, "regionfast.set_home": 2}[function]
 	if keys == 0 || len(args) <= keys || args[0].Op != exec.Const {
 		return
 	}

@@ -17,6 +17,7 @@ type Cluster struct {
 	VersionRetention time.Duration
 	KeyRetention     time.Duration // zero: for ever
 	DeadNodeDelay    time.Duration
+	MergeDelay       time.Duration
 	CatchUpRate      int64 // zero: no cap
 }
 
@@ -42,6 +43,8 @@ var ClusterSettings = []ClusterSetting{
 		timeUnits, "15s", "30d", func(c *Cluster) *int64 { return (*int64)(&c.DeadNodeDelay) }},
 	{"regionfast.key_retention", "0", "How long idempotency keys are kept; 0 is for ever. A retry after that commits again.",
 		timeUnits, "1h", "36500d", func(c *Cluster) *int64 { return (*int64)(&c.KeyRetention) }},
+	{"regionfast.merge_delay", "2min", "How long small neighbouring ranges are cold before they merge.",
+		timeUnits, "1s", "365d", func(c *Cluster) *int64 { return (*int64)(&c.MergeDelay) }},
 	{"regionfast.version_retention", "5min", "How long old versions of rows are kept, and so how long a transaction may read.",
 		timeUnits, "5min", "7d", func(c *Cluster) *int64 { return (*int64)(&c.VersionRetention) }},
 }
