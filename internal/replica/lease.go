@@ -72,6 +72,9 @@ func newLeader(r *replica) *leader {
 	l := &leader{replica: r, unleasedAt: r.shard.now, merging: merging{warmAt: r.shard.now}}
 	l.first, l.last = r.log.LastIndex()+1, r.log.LastIndex()
 	l.matchFollowers(false)
+	if r.Applied == l.last && r.Into == nil {
+		l.publish(true) // requests then travel while its first entry does, and wait here
+	}
 	l.proposeEntry(raftpb.Entry{})
 	r.shard.count.elections.Add(1)
 	r.shard.count.leases.Add(1)

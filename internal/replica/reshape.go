@@ -19,8 +19,8 @@ const (
 	// maxMoving bounds a shard's ranges that are changing replicas at once. A move takes a second or two, nearly
 	// all of it waiting. With many more, a busy cluster's queues outgrow its time-outs: see journal/placement.md.
 	maxMoving = 32
-	// maxYielding is the same, if only the lease moves.
-	maxYielding = 256
+	// maxYielding is the same, if only the lease moves. A transaction that meets two waves of a drain waits twice.
+	maxYielding = 512
 	// maxSplits bounds the ranges that one entry starts.
 	maxSplits = 1000
 	// measureEvery is how many bytes are written between looks at a range's size, which take 100 µs each.

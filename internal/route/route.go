@@ -236,7 +236,7 @@ func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left
 	for _, l := range c.legs {
 		if !l.done {
 			if c.legs[left], left = l, left+1; l.id == 0 {
-				next = min(next, now+min(l.pause, lastLook))
+				next = min(next, now+max(l.pause/4, 4*firstLook))
 			}
 		}
 	}

@@ -85,7 +85,8 @@ func TestALogThatOutgrowsItsRangeGivesWayToASnapshot(t *testing.T) {
 }
 
 func TestTheCapHoldsUntilAMajorityNeedsTheNode(t *testing.T) {
-	tell(t, func(p *plan) { p.clients, p.catchUpRate = 0, 4<<10 }, func(c *cluster) {
+	// After a checkpoint the leader would see that a snapshot is smaller than the log, and have little to send.
+	tell(t, func(p *plan) { p.clients, p.catchUpRate, p.limits.Checkpoints = 0, 4<<10, 20*second }, func(c *cluster) {
 		back, others := c.away(func(others []*node) { c.rewriteWideRows(others[0], 8) })
 		c.pass(15 * second)
 		if left := total(others, bytesLeft); left < 400e3 || back.Stats().ReplicasInDoubt > 0 {
