@@ -74,7 +74,10 @@ func TestAKeyWhoseNothingWasDeletedIsNotUnwritten(t *testing.T) {
 			if err == nil {
 				err = txn.Do(t.Context(), []kv.Op{{Kind: kv.Unwritten, Key: "x"}})
 			}
-			if txn.Put("x", c.newRow(1)); err != nil || !errors.Is(txn.Commit(t.Context()), kv.ErrConflict) {
+			if txn.Put("x", c.newRow(1)); err == nil {
+				err = txn.Commit(t.Context())
+			}
+			if !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrWrongGuess) { // either way it has not committed
 				c.fail("the deletion was missed: %v", err)
 			}
 			done = true
