@@ -90,6 +90,8 @@ type Core struct {
 func New(cfg Config) (*Core, error) {
 	if cfg.Limits == (replica.Limits{}) {
 		cfg.Limits = replica.DefaultLimits
+		// Nodes that were started together must not all be busy with their checkpoints at once.
+		cfg.Limits.Checkpoints += time.Duration(cfg.Host.Random() % uint64(cfg.Limits.Checkpoints/4))
 	}
 	if cfg.DeadAfter == 0 {
 		cfg.DeadAfter = 5 * time.Minute

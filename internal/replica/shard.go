@@ -59,6 +59,7 @@ type shard struct {
 	unsaved  []*replica // applied since the last checkpoint
 	unsynced []unsynced
 	chores   []*chore
+	choresAt time.Duration
 	scans    scans
 
 	peers     map[base.NodeID]*peer
@@ -138,7 +139,10 @@ func (s *shard) run() time.Duration {
 	if len(s.timers) > 0 {
 		next = min(next, s.timers[0].at)
 	}
-	if len(s.chores)+len(s.scans.queue) > 0 {
+	if len(s.chores) > 0 {
+		next = min(next, s.choresAt)
+	}
+	if len(s.scans.queue) > 0 {
 		next = 0
 	}
 	return max(next, s.now+time.Millisecond)
@@ -205,12 +209,16 @@ type chore struct {
 }
 
 // When a node comes or goes, every replica is due a visit. In one turn that would hold up the answers to the first.
-const choresPerTurn, visitsPerTurn = 24, 256
+const visitsPerTurn = 256
+
+// A shard does 7,500 chores in a little over a second, with a twentieth of a core.
+const choresPerTurn, choresEvery = 24, 4 * time.Millisecond
 
 func (s *shard) doChores() {
-	if len(s.chores) == 0 {
+	if len(s.chores) == 0 || s.now < s.choresAt {
 		return
 	}
+	s.choresAt = s.now + choresEvery
 	c := s.chores[0]
 	n := min(choresPerTurn, len(c.replicas))
 	warm(c.replicas[:n])
