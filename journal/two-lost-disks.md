@@ -23,6 +23,7 @@ There can be no keeper that the list lacks: the first such would have needed thr
 another, and slots were balanced by region first: three and two. Two disks then held three slots. That buys nothing, as neither of two regions can outlive the
 other, so nodes now come first unless that gives a region a majority which it need not have. For the same reason a node is given no slot while
 another that it had is still on its way. The simulator used to skip a wipe that would have taken a third slot; it no longer does.
+Its idea of "spread" had to follow: it took five nodes in four regions for settled while one of them still had two slots, and a move was about to mend that.
 
 **Left.** A slot that moves four times with no heir taking it counts for nothing. Each move needs the last heir to fail within two seconds.
 

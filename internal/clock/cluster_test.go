@@ -324,7 +324,7 @@ func (c *cluster) calm() bool {
 		for _, n := range up {
 			// With fewer than three regions, nodes come first.
 			lopsided := inRegion[h.region] > inRegion[n.region]+1 && (len(regions) >= majority || onNode[h] > onNode[n])
-			if !n.removed && (lopsided || (h.region == n.region || len(regions) < majority) && onNode[h] > onNode[n]+1) {
+			if !n.removed && (lopsided || (h.region == n.region || len(regions) < majority || inRegion[n.region] < 2) && onNode[h] > onNode[n]+1) {
 				return false
 			}
 		}

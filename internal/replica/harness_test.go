@@ -36,9 +36,12 @@ const (
 	stillTime = base.Timestamp(10 * time.Hour)
 )
 
-type stillClock struct{}
+type stillClock struct{ stopped bool }
 
-func (stillClock) Now() (base.Interval, bool) {
+func (c stillClock) Now() (base.Interval, bool) {
+	if c.stopped {
+		return base.Interval{}, false
+	}
 	return base.Interval{Earliest: stillTime, Latest: stillTime + 1}, true
 }
 

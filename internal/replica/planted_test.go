@@ -21,6 +21,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ASnapshotFromANode", "snapshot.go", "horizon = now.Latest.Add(-s.cfg.Limits.Retention)", "_ = now"},
 	{"AnOverrideStopsBefore", "override.go", "return entries[i].Index - 1", "continue"},
 	{"ALearnerTells", "election.go", "r.tellCommitted(directory.ReplicaID(m.From), m.Index)", ""},
+	{"ARangeThatSplitsWhile", "reshape.go", "max(now.Earliest, l.shard.closing.floor)", "now.Earliest"},
 	{"AnOverdueScan", "scan.go", " || s.now-c.queue[0].arrived > scanFor", ""},
 }
 

@@ -162,3 +162,15 @@ func TestALearnerTellsACandidateWhatHasCommitted(t *testing.T) {
 		t.Error("the candidate has not applied the entry")
 	}
 }
+
+func TestARangeThatSplitsWhileTimeHasStoppedHasABirth(t *testing.T) {
+	w := newStill(t)
+	r := w.follower()
+	w.elect(r)
+	w.announce()
+	w.cfg.Clock = stillClock{stopped: true}
+	r.lead.split([]base.Key{"m"}, false)
+	if past := commandOf(&r.lead.proposals[len(r.lead.proposals)-1]).Past; past == 0 || past > stillTime {
+		t.Errorf("it is born at %d", past)
+	}
+}

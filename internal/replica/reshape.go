@@ -161,7 +161,8 @@ func (l *leader) readyToLead(id directory.ReplicaID) bool {
 // change proposes a new descriptor.
 func (l *leader) change(kind state.Kind, descriptors ...*directory.Descriptor) {
 	now, _ := l.shard.cfg.Clock.Now()
-	entry := raftpb.Entry{Data: codec.Append(nil, &state.Command{Kind: kind, Time: l.mark, Past: now.Earliest, Descriptors: descriptors})}
+	past := max(now.Earliest, l.shard.closing.floor) // a range may split just after time has stopped
+	entry := raftpb.Entry{Data: codec.Append(nil, &state.Command{Kind: kind, Time: l.mark, Past: past, Descriptors: descriptors})}
 	if steps := confChanges(l.Descriptor, descriptors[0]); len(steps) > 0 {
 		steps[0].Context = entry.Data // Raft looks only at the kind of change; describe works the steps out again
 		data, err := steps[0].Marshal()

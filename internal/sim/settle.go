@@ -77,7 +77,7 @@ func (c *cluster) spread(slots [clock.Slots]clock.SlotStatus) bool {
 		return slices.ContainsFunc(c.nodes, func(n *node) bool {
 			nodesFirst := c.regions() < 3
 			return inRegion[h.Region] > inRegion[n.Region]+1 && (!nodesFirst || onNode[h] > onNode[n]) ||
-				(h.region == n.region || nodesFirst) && onNode[h] > onNode[n]+1
+				(h.region == n.region || nodesFirst || inRegion[n.Region] < 2) && onNode[h] > onNode[n]+1
 		})
 	})
 }
