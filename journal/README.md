@@ -40,6 +40,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Running real protocol code from a seed](simulated-world.md)
 - [Checking hot balances from outside](outside-check.md)
 - [A load generator that can be believed](load-generator.md)
+- [Load from several machines](several-load-machines.md)
 - [Five regions on one machine](the-relay-between-regions.md)
 
 ## The rest

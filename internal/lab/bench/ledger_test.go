@@ -2,14 +2,17 @@ package bench
 
 import (
 	"context"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"regionfast/internal/lab/client"
 	"regionfast/internal/lab/cluster"
 	"regionfast/internal/lab/ledger"
+	"regionfast/internal/lab/team"
 	"regionfast/internal/lab/wan"
 )
 
@@ -33,6 +36,15 @@ func TestTransfersCommitInFiveRegions(t *testing.T) {
 			t.Errorf("some requests got no proper answer:\n%s", &table)
 		}
 
+		later, err := rideOutAsATeam(ctx, t, c, workload)
+		if err != nil {
+			return err
+		}
+		if s := later.Steps[0]; s.Outage.Lost != "us-east-1" || s.Outage.Failure != "" || s.Outage.ItsWritten == 0 || s.Committed+s.Declined != s.Due || later.Check.Accounts != workload.Accounts {
+			later.WriteTable(&table)
+			t.Errorf("the team did not ride out the loss:\n%s", &table)
+		}
+
 		// The check does read the database: it objects to rows that its own client never sent.
 		stranger, err := ledger.Open(ledger.Config{Workload: workload, Endpoints: Local(c).Endpoints()})
 		if err != nil {
@@ -43,7 +55,7 @@ func TestTransfersCommitInFiveRegions(t *testing.T) {
 			return err
 		}
 		verdict, err := stranger.Check(ctx, quiet)
-		if want := int(report.Check.Transfers+report.Check.Entries) + 2; err == nil && verdict.Faults != want {
+		if want := int(report.Check.Transfers+later.Check.Transfers+later.Check.Entries) + 2; err == nil && verdict.Faults != want {
 			t.Errorf("expected %d faults (each row, the balance and the total), got: %v", want, verdict.Err())
 		}
 		return err
@@ -51,4 +63,40 @@ func TestTransfersCommitInFiveRegions(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// rideOutAsATeam is a second run on the ledger, by two load machines. It takes us-east away and brings it back when they say so.
+func rideOutAsATeam(ctx context.Context, t *testing.T, c *cluster.Cluster, workload ledger.Workload) (*LedgerReport, error) {
+	var listeners [2]net.Listener
+	var addresses []string
+	for i := range listeners {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		listeners[i], addresses = l, append(addresses, l.Addr().String())
+	}
+	east := c.In(wan.USEast)[0]
+	observer := Observer{Progress: func(string, int64, int64) {}, Note: func(format string, _ ...any) {
+		if strings.HasPrefix(format, "ready to lose") {
+			cluster.Kill(east)
+		} else if strings.HasPrefix(format, "lost") {
+			if err := east.Start(); err != nil {
+				t.Error(err)
+			}
+		}
+	}}
+	var reports [2]*LedgerReport
+	err := client.InParallel(ctx, 2, 2, func(ctx context.Context, part int) error {
+		members, err := team.Join(ctx, addresses, part, listeners[part])
+		if err != nil {
+			return err
+		}
+		defer members.Close()
+		options := LedgerOptions{Config: ledger.Config{Workload: workload, Team: members, Run: 1},
+			Rates: []float64{40}, Drain: time.Minute, Await: []wan.Region{wan.USEast}, AwaitFor: 2 * time.Minute}
+		reports[part], err = Ledger(ctx, Local(c), options, observer)
+		return err
+	})
+	return reports[1], err
 }
