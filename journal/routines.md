@@ -23,6 +23,10 @@ refused at the write, which would have turned away the subquery above.
   and a handler's rollback drops guesses that the commit should have checked. Both run the transaction again without guesses.
 - A node may have an old body in its cache, and no range knows that the body matters. What a body uses is not known until it runs, so replacing one fences every table of the database.
 
+**Checked at random.** 34 shapes of statement, 14 function bodies and up to two triggers were combined at random and run beside PostgreSQL, comparing the answer and then every table. The 150 steps written by hand had passed, but
+this found four faults: a filter outside a subquery was applied after its function had been called for every row; EXISTS called the functions in its select list; RETURNING was computed after all the rows were written; and a statement saw
+what its own BEFORE STATEMENT trigger wrote. Since then 6,000 combinations differ only in the two ways that docs/sql.md names, and about a tenth are refused, mostly for writing the table that the caller is updating.
+
 **Other choices.** The parser of PL/pgSQL is our own, of about 700 lines over PostgreSQL's scanner: the library's gives JSON with expressions as text and no scopes. A domain or a composite type is
 a `catalog.Table` without rows, so its checks are made, renamed and shown by the code for tables, and a domain's `VALUE >= 0` is a bound under which additions commute.
 

@@ -93,7 +93,7 @@ func (h host) Statement(p *exec.Plan, run func() error) error {
 	return err
 }
 
-func (h host) Utility(c *exec.Context, n *pg.Node) (err error) {
+func (h host) Utility(c *exec.Context, n *pg.Node, o plan.Options) (err error) {
 	inBlock := &step{kind: stepSimple}
 	switch set := n.GetVariableSetStmt(); {
 	case set != nil:
@@ -124,9 +124,19 @@ func (h host) Utility(c *exec.Context, n *pg.Node) (err error) {
 		return err
 	}
 	return h.asSchemaChange(plan.Describe(n), func() error {
-		_, err := ddl.Run(changer{h.Session}, n)
+		_, err := ddl.Run(innerChanger{changer{h.Session}, c}, n, o)
 		return err
 	})
+}
+
+// innerChanger runs the queries of a schema change in the Context of the routine that makes it.
+type innerChanger struct {
+	changer
+	context *exec.Context
+}
+
+func (c innerChanger) Run(p *exec.Plan, emit func([]types.Value) error) error {
+	return runRows(c.context, p, emit)
 }
 
 func (h host) UnlessStale(err error) error {

@@ -20,7 +20,10 @@ func (c changer) Env() *types.Env               { return &c.env }
 func (c changer) Change(next *catalog.Snapshot) { c.pin.Change(next) }
 
 func (c changer) Run(p *exec.Plan, emit func([]types.Value) error) error {
-	run := c.newContext()
+	return runRows(c.newContext(), p, emit)
+}
+
+func runRows(run *exec.Context, p *exec.Plan, emit func([]types.Value) error) error {
 	return run.Run(p, nil, func() error {
 		row := make([]types.Value, len(p.Columns))
 		for i, column := range p.Columns {
@@ -45,7 +48,7 @@ func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 		return tag, s.changeOnline(n, tag)
 	}
 	err = s.asSchemaChange(plan.Describe(n), func() (err error) {
-		tag, err = ddl.Run(changer{s}, n)
+		tag, err = ddl.Run(changer{s}, n, plan.Options{})
 		return err
 	})
 	return tag, err

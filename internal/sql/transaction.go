@@ -158,6 +158,9 @@ func (s *Session) setConstraints(n *pg.ConstraintsSetStmt) error {
 			for _, key := range table.ForeignKeys {
 				constraints = append(constraints, exec.Timing{Name: key.Name, Deferrable: key.Deferrable})
 			}
+			for _, index := range table.AllIndexes() {
+				constraints = append(constraints, exec.Timing{Name: index.Name, Deferrable: index.Deferrable})
+			}
 			for _, trigger := range table.Triggers {
 				constraints = append(constraints, exec.Timing{Name: trigger.Name, Deferrable: trigger.Deferrable})
 			}

@@ -40,6 +40,24 @@ func init() {
 		}
 		return s[:i] + string([]byte{byte(b)}) + s[i+1:], nil
 	})
+	try2("get_bit", bytea, int8, int4, func(s string, i int64) (int64, error) {
+		if err := checkIndex(s, i>>3); err != nil {
+			return 0, err
+		}
+		return int64(s[i>>3] >> (i & 7) & 1), nil
+	})
+	try3("set_bit", bytea, int8, int4, bytea, func(s string, i, bit int64) (string, error) {
+		if err := checkIndex(s, i>>3); err != nil {
+			return "", err
+		} else if bit != 0 && bit != 1 {
+			return "", invalid("new bit must be 0 or 1")
+		}
+		return s[:i>>3] + string([]byte{s[i>>3]&^(1<<(i&7)) | byte(bit)<<(i&7)}) + s[i>>3+1:], nil
+	})
+	// People make time-ordered UUIDs out of these.
+	for name, t := range map[string]*types.Type{"uuid_send": types.UUID, "int4send": types.Int4, "int8send": types.Int8} {
+		pure1(name, raw(t), bytea, func(v value) string { return string(t.AppendBinary(nil, v)) })
+	}
 	encoding := stringType(types.Name, types.NewString)
 	try2("convert_from", bytea, encoding, text, convert).stable()
 	try2("convert_to", text, encoding, bytea, convert).stable()

@@ -49,6 +49,8 @@ func init() {
 // asText returns what a cast to text gives, which for a few types is not how they print.
 func asText(env *env, t *types.Type, v value) string {
 	switch t.Base() {
+	case types.Inet:
+		return v.Inet().String()
 	case types.Bool:
 		return strconv.FormatBool(v.Bool())
 	case types.Bpchar:

@@ -30,6 +30,7 @@ var samples = map[string][]string{
 	"char":    words("|a|r|Z"),
 	"bytea":   words(`|a|abc|\x00ff10|\x00|a\\b\001|\xc3a9`),
 	"uuid":    words("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|{A0EEBC999C0B4EF8BB6D6BB9BD380A12}|00000000-0000-0000-0000-000000000000"),
+	"inet":    words("10.0.0.1|10.0.0.1/8|10.1/16|10.1.2.3/32|0.0.0.0/0|192.168.1.5/24|::1|2001:db8::/32|2001:DB8:0:0:1::5/64|::ffff:1.2.3.4"),
 	"date":    words("2024-01-31|2024-02-29|2023-12-31|2000-01-01|1999-01-08|2021-01-03|2024-03-10|1969-07-20|0001-01-01|0044-03-15 BC|January 8, 1999|1/8/99|20240708|08-Jan-1999|12345-06-07|infinity|-infinity"),
 	"time":    words("00:00|04:05:06|12:00:00.5|23:59:59.999999|24:00|4:05 PM|040506|04:05:06-08"),
 	"timestamp": words("2024-01-31 10:20:30|2024-02-29T23:59:59.999999|2024-03-10 02:30|2024-11-03 01:30|2000-01-01|1999-12-31 12:00:00.25|2021-01-03 00:00:01|" +
@@ -89,7 +90,10 @@ var departures = regexp.MustCompile(strings.Join([]string{
 	// We refuse to compare arrays of json when planning, and PostgreSQL when it meets two elements.
 	`^(array_(position|re)|m(in|ax)\(|[^a-z"]|NULL).*::json\b.*::json\b`, `json\[\] [<=>@&]|[<=>@&] \S*'?.*json\[\]`, `^array_(position|re).*json\b`,
 	// It depends on types or overloads that we lack.
+	`::inet [-+&|~] |[-+&|~] \S*::inet`,
 	`^(trunc|"overlaps"|unnest)\(.*NULL[,)]`, `^timezone.*::time\)`, `^regexp_replace.*::int[24]\)`,
+	// We refuse an anchor after a start position, and take no notice of an overflow in a sum that the answer does not need.
+	`^regexp_(count|substr|instr|replace).*::int4`, `^(regr_|covar_|corr).*e308`, `^width_bucket.*e308`,
 	// We take an unknown argument for text, and the test has no catalog.
 	`^pg_typeof\((NULL\)|.*mood)`,
 	// A power with thousands of digits is an overflow.
@@ -98,8 +102,8 @@ var departures = regexp.MustCompile(strings.Join([]string{
 	`^to_char\('(-?Infinity|NaN|1234567?|123456789012345|1e15|3e38)'::float`, `^width_bucket.*(e-1\d|e-20|e-308|98765432109876543210|e25)`, `日本語.*upper`,
 }, "|"))
 
-// unrepeatable functions have no one right answer.
-var unrepeatable = words("now|transaction_timestamp|statement_timestamp|clock_timestamp|random|gen_random_uuid|uuid_generate_v4")
+// unrepeatable functions have no one right answer, or are not among PostgreSQL's own.
+var unrepeatable = words("now|transaction_timestamp|statement_timestamp|clock_timestamp|random|gen_random_uuid|uuid_generate_v4|gen_random_bytes|digest|hmac|jsonb_set_member")
 
 var (
 	scalarNames = slices.Sorted(maps.Keys(samples))
@@ -215,7 +219,7 @@ func callText(name string, args []string) string {
 // call returns a call of an overload, or "" if there is no telling its answer. With astray, one argument
 // is unknown or of another type, which puts overload resolution to the test.
 func (g generator) call(f *Func, astray bool) string {
-	if f.Window != nil || slices.Contains(unrepeatable, f.Name) || f.Name == "age" && len(f.Args) == 1 || len(f.Args) == 0 && f.Aggregate != nil {
+	if f.Window != nil || slices.Contains(unrepeatable, f.Name) || strings.Contains(f.Name, "_populate_") || f.Name == "age" && len(f.Args) == 1 || len(f.Args) == 0 && f.Aggregate != nil {
 		return ""
 	}
 	elem, args := g.pick(scalarNames), make([]string, len(f.Args))
@@ -242,11 +246,14 @@ func (g generator) call(f *Func, astray bool) string {
 	}
 	if t := f.Args[0]; t == types.AnyEnum {
 		elem = "mood"
-	} else if t.Kind != types.KindNull && !astray {
+	} else if t.Kind != types.KindNull && !astray && !f.WithinGroup {
 		elem = t.Name
 	}
 	if f.WithinGroup {
 		fraction := []string{g.pick(words("0|0.25|0.5|0.9|1|NULL::float8"))}[:len(args)-1]
+		if f.Args[0].Elem != nil {
+			fraction[0] = typedLiteral(g.pick(words("{}|{0.5}|{1,NULL,0.3}")), "float8[]")
+		}
 		if t := f.param(len(args)); t.Kind != types.KindNull {
 			elem = t.Name
 		} else if elem == "json" {

@@ -48,6 +48,8 @@ func Operator(name string, left, right *types.Type) (*Func, error) {
 	}
 	if left == types.JSONB && (name == "@?" || name == "@@") {
 		return nil, sqlerr.Unsupported("a JSON path")
+	} else if len(best) == 0 && slices.Contains(args, types.Inet) && strings.Contains("+-&|~", name) {
+		return nil, sqlerr.Unsupported("arithmetic on addresses")
 	} else if len(best) == 0 {
 		return nil, sqlerr.New(sqlerr.UndefinedFunction, "operator does not exist: %s", call).
 			WithHint("No operator matches the given name and argument types. " + hintCasts)

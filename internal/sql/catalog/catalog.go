@@ -137,17 +137,19 @@ func (c *Column) SetType(t *types.Type) { c.Type, c.TypeOID, c.TypeMod = t, t.OI
 
 // Index is a primary key, a UNIQUE constraint or a plain index.
 type Index struct {
-	ID               ID
-	ConstraintID     ID `json:",omitempty"` // if it was made as a constraint
-	Name             string
-	Comment          string `json:",omitempty"`
-	Number           uint32 // in keys
-	Keys             []IndexKey
-	Include          []row.Column `json:",omitempty"`
-	Unique           bool         `json:",omitempty"`
-	NullsNotDistinct bool         `json:",omitempty"`
-	Where            string       `json:",omitempty"`
-	Uses             []row.Column // every column that Keys, Include and Where name
+	ID           ID
+	ConstraintID ID `json:",omitempty"` // if it was made as a constraint
+	Name         string
+	Comment      string `json:",omitempty"`
+	Number       uint32 // in keys
+	Keys         []IndexKey
+	Include      []row.Column `json:",omitempty"`
+	Unique       bool         `json:",omitempty"`
+	// A Deferrable index is not Unique: it is stored and read as a plain one, and its constraint is checked later.
+	Deferrable, Deferred bool         `json:",omitempty"`
+	NullsNotDistinct     bool         `json:",omitempty"`
+	Where                string       `json:",omitempty"`
+	Uses                 []row.Column // every column that Keys, Include and Where name
 	// Building says that writers keep the index up, but that it is not yet complete enough to read.
 	Building bool `json:",omitempty"`
 	// Clearing is the first part of Building: writers remove entries and make none, since some writers do not yet know

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"regionfast/internal/row"
+	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
@@ -109,6 +111,32 @@ func (s Scope) FindRoutines(schemaName, name string) (found []*Routine) {
 		}
 	}
 	return found
+}
+
+// routineBySignature looks up "name(type, ...)".
+func (s Scope) routineBySignature(text string) (types.OID, error) {
+	qualified, list, _ := strings.Cut(text, "(")
+	names, ok := SplitNames(qualified, '.')
+	list, closed := strings.CutSuffix(strings.TrimSpace(list), ")")
+	if !ok || !closed || len(names) == 0 {
+		return 0, sqlerr.New(sqlerr.InvalidTextRepresentation, "expected a name, and types in brackets")
+	}
+	var signature []types.OID
+	for name := range strings.SplitSeq(list, ",") {
+		if name = strings.TrimSpace(name); name != "" {
+			oid, err := types.RegType.Parse(&types.Env{Names: s}, name)
+			if signature = append(signature, types.OID(oid.Int())); err != nil {
+				return 0, err
+			}
+		}
+	}
+	names = append([]string{""}, names...)
+	for _, r := range s.FindRoutines(names[len(names)-2], names[len(names)-1]) {
+		if slices.Equal(r.Signature(), signature) {
+			return r.ID, nil
+		}
+	}
+	return 0, sqlerr.New(sqlerr.UndefinedFunction, "function %q does not exist", text)
 }
 
 // Event is a set of the commands that fire a trigger, as bits of pg_trigger.tgtype.

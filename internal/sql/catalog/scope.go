@@ -149,6 +149,9 @@ var Procedures = map[string]ID{"array_in": 750, "array_out": 751, "array_recv": 
 
 // OIDOf implements types.Names.
 func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
+	if kind.Base() == types.RegProcedure {
+		return s.routineBySignature(text)
+	}
 	names, ok := SplitNames(text, '.')
 	if !ok || len(names) == 0 || len(names) > 3 {
 		return 0, sqlerr.New(sqlerr.InvalidName, "invalid name syntax")
@@ -216,6 +219,15 @@ func (s Scope) NameOf(kind *types.Type, oid types.OID) (string, bool) {
 		} else if s.Type(oid) != nil {
 			name, _ := s.NameOf(kind, oid-1)
 			return name + "[]", true
+		}
+	case types.RegProcedure:
+		if r := Get[*Routine](s.Snapshot, oid); r != nil {
+			name, _ := s.NameOf(types.RegProc, oid)
+			var args []string
+			for _, t := range r.Signature() {
+				args = append(args, types.RegType.Format(&types.Env{Names: s}, types.NewInt(int64(t))))
+			}
+			return name + "(" + strings.Join(args, ",") + ")", true
 		}
 	case types.RegProc:
 		if r := Get[*Routine](s.Snapshot, oid); r != nil {

@@ -109,7 +109,11 @@ func (d *change) addForeignKey(table catalog.ID, c *pg.Constraint, notValid bool
 	index := first(parent.AllIndexes(), func(x *catalog.Index) bool {
 		return x.Unique && !x.Building && x.Where == "" && slices.Equal(sorted(keyColumns(x)), sorted(key.ParentColumns))
 	})
-	if index == nil {
+	if index == nil && slices.ContainsFunc(parent.Indexes, func(x *catalog.Index) bool {
+		return x.Deferrable && slices.Equal(sorted(keyColumns(x)), sorted(key.ParentColumns))
+	}) {
+		fail(sqlerr.ObjectNotInPrerequisiteState, "cannot use a deferrable unique constraint for referenced table %q", parent.Name)
+	} else if index == nil {
 		fail(sqlerr.InvalidForeignKey, "there is no unique constraint matching given keys for referenced table %q", parent.Name)
 	} else if len(key.Columns) != len(key.ParentColumns) {
 		fail(sqlerr.InvalidForeignKey, "number of referencing and referenced columns for foreign key disagree")

@@ -190,11 +190,11 @@ func Standalone(n *pg.Node) string {
 	return ""
 }
 
-// Run runs a statement, and returns its command tag.
-func Run(s Session, n *pg.Node) (tag string, err error) {
+// Run runs a statement, and returns its command tag. The options give the parameters that CREATE TABLE AS may name.
+func Run(s Session, n *pg.Node, o plan.Options) (tag string, err error) {
 	run, tag := handler(n)
 	if run == nil {
-		run = func(d *change) { tag = d.createTableAs(tableAs(n)) }
+		run = func(d *change) { tag = d.createTableAs(tableAs(n), o) }
 	}
 	err = do(s, run)
 	return tag, err

@@ -100,7 +100,7 @@ func (d *change) createIndex(s *pg.IndexStmt, later bool) catalog.ID {
 }
 
 func sameIndex(a, b *catalog.Index) bool {
-	return slices.Equal(a.Keys, b.Keys) && a.Unique == b.Unique && a.NullsNotDistinct == b.NullsNotDistinct && a.Where == b.Where
+	return slices.Equal(a.Keys, b.Keys) && a.Unique == b.Unique && a.Deferrable == b.Deferrable && a.NullsNotDistinct == b.NullsNotDistinct && a.Where == b.Where
 }
 
 func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
@@ -130,13 +130,19 @@ func WhileIndexing(err error) error {
 
 // addKey adds PRIMARY KEY or UNIQUE. Rows are stored by their primary key, so adding one rewrites the table.
 func (d *change) addKey(table catalog.ID, c *pg.Constraint, fresh bool) {
-	refuse(c.Deferrable, "a deferrable unique constraint")
 	old, primary := d.table(table), c.Contype == pg.ConstrType_CONSTR_PRIMARY
 	if primary && old.HasPrimaryKey() {
 		fail(sqlerr.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", old.Name)
 	}
 	index := d.keyIndex(old, c, primary)
 	index.ConstraintID = d.newID()
+	if c.Deferrable {
+		refuse(primary || c.Indexname != "", "DEFERRABLE with PRIMARY KEY or USING INDEX")
+		index.Unique, index.Deferrable, index.Deferred = false, true, c.Initdeferred
+		d.close(old) // its other writers could not be relied on to check
+		d.addIndex(table, index, !fresh)
+		return
+	}
 	if !primary && c.Indexname != "" {
 		d.edit(table, func(t *catalog.Table) { *t.Index(index.ID) = *index })
 		return

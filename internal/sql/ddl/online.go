@@ -44,7 +44,8 @@ func Online(n *pg.Node) (tag string, ok bool) {
 	}
 	switch command := commands[0].GetAlterTableCmd(); command.Subtype {
 	case pg.AlterTableType_AT_AddConstraint:
-		return tag, command.Def.GetConstraint().Contype != pg.ConstrType_CONSTR_PRIMARY
+		c := command.Def.GetConstraint()
+		return tag, c.Contype != pg.ConstrType_CONSTR_PRIMARY && (c.Contype != pg.ConstrType_CONSTR_UNIQUE || !c.Deferrable)
 	case pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_SetNotNull:
 		return tag, true
 	}

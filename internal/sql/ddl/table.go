@@ -261,11 +261,12 @@ func tableAs(n *pg.Node) *pg.CreateTableAsStmt {
 	return &pg.CreateTableAsStmt{Query: query, Into: n.GetSelectStmt().IntoClause, Objtype: pg.ObjectType_OBJECT_TABLE}
 }
 
-func (d *change) createTableAs(s *pg.CreateTableAsStmt) (tag string) {
+func (d *change) createTableAs(s *pg.CreateTableAsStmt, o plan.Options) (tag string) {
 	refuse(s.Objtype != pg.ObjectType_OBJECT_TABLE, "a materialized view")
 	storageOptions(s.Into.Options)
 	storagePlace(s.Into.TableSpaceName, s.Into.AccessMethod)
-	query := must(plan.Statement(plan.Options{Scope: d.Scope()}, s.Query))
+	o.Scope = d.Scope()
+	query := must(plan.Statement(o, s.Query))
 	meta, ok := d.newRelation(s.Into.Rel, s.IfNotExists)
 	if !ok {
 		return "CREATE TABLE AS"
@@ -288,7 +289,8 @@ func (d *change) createTableAs(s *pg.CreateTableAsStmt) (tag string) {
 	}
 	insert, rows := parseOne("INSERT INTO "+d.Scope().FullName(t)+" DEFAULT VALUES"), 0
 	insert.GetInsertStmt().SelectStmt = s.Query
-	check(d.Run(must(plan.Statement(plan.Options{Scope: d.Scope()}, insert)), func([]types.Value) error { rows++; return nil }))
+	o.Scope = d.Scope()
+	check(d.Run(must(plan.Statement(o, insert)), func([]types.Value) error { rows++; return nil }))
 	return fmt.Sprint("SELECT ", rows)
 }
 

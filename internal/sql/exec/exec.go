@@ -182,10 +182,10 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 		c.caches[0] = &buffer{values: input}
 	}
 	err := c.admit(p)
-	if err == nil {
+	if c.plan = p; err == nil {
 		err = c.statementTriggers(p, true)
 	}
-	if c.plan = p; err == nil {
+	if err == nil {
 		err = p.Root.Run(c, emit)
 	}
 	if c.plan, c.dirty = nil, nil; err != nil {

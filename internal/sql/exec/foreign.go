@@ -36,12 +36,14 @@ type Child struct {
 	OnDelete, OnUpdate func() (*Plan, error)
 }
 
-// Obligation is a foreign key's or a trigger's work that waits for the end of the statement, or of the transaction.
+// Obligation is a constraint's or a trigger's work that waits for the end of the statement, or of the transaction.
 type Obligation struct {
-	trigger *Trigger // it must fire, for the two rows in values; or else
-	parent  *Parent  // the child row at key needs its parent; or else
-	child   *Child   // key, in the parent's index, has gone, and its children must be seen to
+	trigger *Trigger       // it must fire, for the two rows in values; or else
+	index   *catalog.Index // key must be unique in this index of table; or else
+	parent  *Parent        // the child row at key needs its parent; or else
+	child   *Child         // key, in the parent's index, has gone, and its children must be seen to
 	key     base.Key
+	table   *catalog.Table
 	update  bool
 	values  []types.Value // old, then new
 }
@@ -57,6 +59,8 @@ func (o Obligation) Timing() Timing {
 	switch {
 	case o.trigger != nil:
 		return Timing{o.trigger.Def.Name, o.trigger.Def.Deferrable, o.trigger.Def.Deferred}
+	case o.index != nil:
+		return Timing{o.index.Name, true, o.index.Deferred}
 	case o.parent != nil:
 		return Timing{o.parent.Key.Name, o.parent.Key.Deferrable, o.parent.Key.Deferred}
 	}
@@ -157,6 +161,7 @@ func (c *Context) settle(final bool) error {
 	type kind struct {
 		parent *Parent
 		child  *Child
+		index  *catalog.Index
 		update bool
 	}
 	for len(c.writes.obligations) > 0 {
@@ -170,7 +175,7 @@ func (c *Context) settle(final bool) error {
 				triggers = append(triggers, o)
 				continue
 			}
-			k := kind{o.parent, o.child, o.update}
+			k := kind{o.parent, o.child, o.index, o.update}
 			if groups[k] == nil {
 				kinds = append(kinds, k)
 			}
@@ -181,6 +186,8 @@ func (c *Context) settle(final bool) error {
 			var err error
 			if k.parent != nil {
 				err = k.parent.recheck(c, groups[k])
+			} else if k.index != nil {
+				err = c.checkUnique(k.index, groups[k])
 			} else {
 				err = k.child.act(c, groups[k])
 			}

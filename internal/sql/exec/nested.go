@@ -15,7 +15,7 @@ import (
 //   - The outer statement's staged writes are handed to the transaction early, if an inner one uses their table.
 //   - The planner has the outer statement read its rows before it calls anything that may write.
 //   - Where that is not enough, because it has yet to read a table that has been written meanwhile, or is itself
-//     updating that table, the statement fails with 0A000. It never gives another answer than PostgreSQL's.
+//     updating that table, the statement fails with 0A000.
 
 // maxNesting bounds the calls within calls.
 const maxNesting = 200

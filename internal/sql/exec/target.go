@@ -131,6 +131,7 @@ type entry struct {
 	key    base.Key
 	value  []byte
 	unique bool
+	later  int // for a deferrable constraint that applies to it, how much of key must be unique
 }
 
 // entry computes the entry of the row in t.Row.
@@ -143,7 +144,7 @@ func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (_ entry, err 
 	if ok, err := index.Where.Holds(c); !ok || err != nil {
 		return entry{}, err
 	}
-	e := entry{unique: index.Def.Unique}
+	e := entry{unique: index.Def.Unique || index.Def.Deferrable}
 	c.scratch = append(c.scratch[:0], index.Def.Prefix()...)
 	for i, expr := range index.Keys {
 		v, err := expr.Eval(c)
@@ -152,6 +153,9 @@ func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (_ entry, err 
 		}
 		c.scratch = expr.Type.AppendKey(c.scratch, v, index.Def.Keys[i].Order)
 		e.unique = e.unique && (!v.IsNull() || index.Def.NullsNotDistinct)
+	}
+	if e.unique && index.Def.Deferrable {
+		e.unique, e.later = false, len(c.scratch)
 	}
 	e.key, e.value = t.Table.Entry(c.scratch, e.unique, rowKey)
 	return e, checkKeySize(e.key, index)
@@ -274,6 +278,8 @@ func (t *Target) moveEntry(c *Context, index *Index, was entry, rowKey base.Key,
 	}
 	if now.unique {
 		return t.claim(c, index, now.key, now.value, rowKey, stored)
+	} else if now.later > 0 {
+		c.writes.obligations = append(c.writes.obligations, Obligation{table: t.Table, index: index.Def, key: now.key[:now.later]})
 	}
 	return c.stage(now.key, now.value, put)
 }

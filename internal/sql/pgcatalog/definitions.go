@@ -122,7 +122,7 @@ func (s scope) indexDefinition(t *catalog.Table, x *catalog.Index, pretty bool) 
 		}
 		keys = append(keys, text)
 	}
-	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING btree (%s)", choose(x.Unique, "UNIQUE ", ""), quote(x.Name),
+	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING btree (%s)", choose(x.Unique || x.Deferrable, "UNIQUE ", ""), quote(x.Name),
 		choose(pretty, s.shortName(t), s.fullName(t)), strings.Join(keys, ", "))
 	text += includeClause(t, x) + choose(x.NullsNotDistinct, " NULLS NOT DISTINCT", "")
 	if where := s.spelled(t, x.Where); where != "" {
@@ -139,7 +139,7 @@ func (s scope) constraintDefinition(c constraint, pretty bool) string {
 	switch {
 	case c.index != nil:
 		return choose(c.kind == "p", "PRIMARY KEY ", "UNIQUE ") + choose(c.index.NullsNotDistinct, "NULLS NOT DISTINCT ", "") +
-			columnList(c.table, c.columns) + includeClause(c.table, c.index)
+			columnList(c.table, c.columns) + includeClause(c.table, c.index) + choose(c.index.Deferrable, " DEFERRABLE", "") + choose(c.index.Deferred, " INITIALLY DEFERRED", "")
 	case c.check != nil:
 		text := s.spelled(c.table, c.check.Expr)
 		if c.table.Kind == catalog.Domain {

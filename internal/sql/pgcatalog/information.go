@@ -128,7 +128,7 @@ func (s scope) constraintsOfTables() []constraint {
 func tableConstraints(s scope, add func(fields)) {
 	for _, c := range s.constraintsOfTables() {
 		add(s.ofConstraint(c, s.ofTable(c.table, fields{"constraint_type": constraintTypes[c.kind], "enforced": "YES",
-			"is_deferrable": yesNo(c.foreign != nil && c.foreign.Deferrable), "initially_deferred": yesNo(c.foreign != nil && c.foreign.Deferred),
+			"is_deferrable": yesNo(c.foreign != nil && c.foreign.Deferrable || c.index != nil && c.index.Deferrable), "initially_deferred": yesNo(c.foreign != nil && c.foreign.Deferred || c.index != nil && c.index.Deferred),
 			"nulls_distinct": when(c.kind == "u", yesNo(c.index != nil && !c.index.NullsNotDistinct))})))
 	}
 }

@@ -161,8 +161,8 @@ func pgIndex(s scope, add func(fields)) {
 				}
 			}
 			add(fields{"indexrelid": x.ID, "indrelid": t.ID, "indnatts": len(indexColumns(x)), "indnkeyatts": len(x.Keys),
-				"indisunique": x.Unique, "indnullsnotdistinct": x.NullsNotDistinct, "indisprimary": x == t.Primary,
-				"indimmediate": true, "indisvalid": !x.Building, "indisready": true, "indislive": true,
+				"indisunique": x.Unique || x.Deferrable, "indnullsnotdistinct": x.NullsNotDistinct, "indisprimary": x == t.Primary,
+				"indimmediate": !x.Deferrable, "indisvalid": !x.Building, "indisready": true, "indislive": true,
 				"indkey": indexColumns(x), "indoption": options, "indcollation": collations, "indclass": slices.Repeat([]int{defaultOpclass}, len(x.Keys)),
 				"indexprs": orNull(strings.Join(expressions, ", ")), "indpred": when(x.Where != "", "("+x.Where+")")})
 		}
@@ -206,7 +206,7 @@ func pgConstraint(s scope, add func(fields)) {
 			"confupdtype": " ", "confdeltype": " ", "confmatchtype": " "}
 		switch k := c.foreign; {
 		case c.index != nil:
-			f["conindid"] = c.index.ID
+			f["conindid"], f["condeferrable"], f["condeferred"] = c.index.ID, c.index.Deferrable, c.index.Deferred
 		case c.check != nil:
 			f["conbin"], f["convalidated"] = "("+c.check.Expr+")", !c.check.NotValid
 		default:

@@ -143,9 +143,7 @@ func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
 
 func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 	s := b.site(lateral, "functions in FROM")
-	if f.Coldeflist != nil || strings.Contains(ColumnName(f.Functions[0].GetList().Items[0]), "_populate_record") {
-		return s.jsonRecords(f)
-	}
+	b.refuse(f.Coldeflist != nil && len(f.Functions) > 1, "a column definition list")
 	expand := &exec.Expand{Input: exec.OneEmptyRow}
 	r, spread := new(relation), &exec.Project{Input: expand} // which takes records apart
 	for _, function := range f.Functions {
@@ -153,7 +151,12 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 		b.refuse(parts[1].GetList() != nil, "a column definition list")
 		name, _ := columnName(parts[0])
 		r.name = cmp.Or(r.name, name)
-		calls := s.setCalls(parts[0])
+		var calls []*expr
+		if f.Coldeflist == nil {
+			calls = s.setCalls(parts[0])
+		} else {
+			calls = append(calls, s.definedCall(parts[0], f.Coldeflist))
+		}
 		for _, call := range calls {
 			fields := []types.Field{{Name: name, Type: call.Type}}
 			if call.Op == exec.Call && len(call.Func.Columns) > 0 {
@@ -187,47 +190,17 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 	return itemOf(expand, b.alias(r, f.Alias))
 }
 
-// jsonRecords binds jsonb_to_recordset and its kin, the only functions whose columns the caller defines: by a
-// list, or for jsonb_populate_recordset(NULL::t, ...) by a table.
-func (s site) jsonRecords(f *pg.RangeFunction) item {
-	function := f.Functions[0].GetList().Items[0]
-	name, args := ColumnName(function), function.GetFuncCall().GetArgs()
-	format, shape, _ := strings.Cut(strings.Replace(name, "_populate_", "_to_", 1), "_to_")
+// definedCall binds jsonb_to_recordset and its kin, the only functions whose columns the caller defines.
+func (s site) definedCall(n *pg.Node, columns []*pg.Node) *expr {
+	name, args := ColumnName(n), n.GetFuncCall().GetArgs()
+	s.refuse(!strings.HasPrefix(name, "json") || !strings.Contains(name, "_to_record") || len(args) != 1, "a column definition list for "+name)
 	var fields []types.Field
-	for _, n := range f.Coldeflist {
-		fields = append(fields, types.Field{Name: n.GetColumnDef().Colname, Type: s.typeName(n.GetColumnDef().TypeName)})
+	for _, c := range columns {
+		t, oid := s.namedType(c.GetColumnDef().TypeName)
+		s.refuse(s.Scope.Domain(oid) != nil, "a domain in a column definition list")
+		fields = append(fields, types.Field{Name: c.GetColumnDef().Colname, Type: t})
 	}
-	if f.Coldeflist == nil {
-		s.refuse(len(args) != 2 || !args[0].GetTypeCast().GetArg().GetAConst().GetIsnull(), name+" with anything but NULL::table")
-		table, err := s.Scope.FindTable(s.split(Strings(args[0].GetTypeCast().TypeName.Names), nowhere))
-		s.check(nowhere, err)
-		s.use(table)
-		for _, c := range table.Columns {
-			fields = append(fields, types.Field{Name: c.Name, Type: c.Type})
-		}
-		args = args[1:]
-	}
-	s.refuse(format != "json" && format != "jsonb" || shape != "record" && shape != "recordset" || len(args) != 1 || len(f.Functions) > 1 || f.Ordinality,
-		"a column definition list for "+name)
-	document := s.argument(s.expr(args[0]), types.ByName(format), name)
-	if shape == "recordset" {
-		document = s.builtinCall(format+"_array_elements", document)
-	}
-	object := slotExpr(s.newSlot(), types.ByName(format))
-	p := &exec.Project{Input: &exec.Expand{Input: exec.OneEmptyRow, Calls: []exec.SetCall{{Call: document, Slots: []slot{object.Slot}}}}}
-	r := &relation{name: name}
-	for _, field := range fields {
-		t, key := field.Type, constant(types.Text, types.NewString(field.Name))
-		s.refuse(t.Elem != nil, "an array column from "+name)
-		value := s.operator("->>", object, key, nowhere)
-		if t.Is(types.JSON) || t.Is(types.JSONB) {
-			nested := s.operator("->", object, key, nowhere)
-			value = &expr{Op: exec.Case, Type: nested.Type, Args: []*expr{boolean(exec.IsNull, value), constant(nested.Type, types.Null), nested}}
-		}
-		c := s.projected(p, s.assign(s.explicit(value, t.Base(), nowhere), t, field.Name, nowhere))
-		c.name, r.columns = field.Name, append(r.columns, c)
-	}
-	return itemOf(p, s.alias(r, f.Alias))
+	return s.builtinCall(strings.Replace(name, "_to_", "_populate_", 1), constant(types.NewRecord(fields), types.Null), s.expr(args[0]))
 }
 
 // setCalls binds a function in FROM. There, unnest(a, b) stands for unnest(a) beside unnest(b).

@@ -32,6 +32,9 @@ func (b *builder) optimizeSubquery(sub *exec.Subquery) {
 	}
 	d := demand{need: setOf(sub.Outputs...)}
 	if b.finished[sub] = true; sub.Kind == exec.Exists {
+		if p, ok := sub.Plan.(*exec.Project); ok { // whose calls are not to be made
+			sub.Plan = p.Input
+		}
 		d.wanted = oneRow
 	}
 	sub.Plan, _ = b.optimize(sub.Plan, d)
@@ -103,15 +106,15 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 		return b.optimizeSetOp(n, d), false
 	case *exec.Update:
 		b.optimizeUpdate(n, d.need)
-		n.Input = b.writeLast(n, n.Input, n.Target)
+		n.Input = b.writeLast(n.Input, n.Target)
 	case *exec.Delete:
 		b.optimizeSource(&n.Source, d.need.union(ownReads(n.Parts())))
-		n.Input = b.writeLast(n, n.Input, n.Target)
+		n.Input = b.writeLast(n.Input, n.Target)
 	case *exec.Merge:
 		need := ownReads(n.Parts())
-		n.Input = b.writeLast(n, b.forSubqueries(b.optimized(n.Input, need), n.Parts().Exprs, need, nil), n.Target)
+		n.Input = b.writeLast(b.forSubqueries(b.optimized(n.Input, need), n.Parts().Exprs, need, nil), n.Target)
 	case *exec.Insert:
-		if n.Input = b.writeLast(n, b.optimized(n.Input, ownReads(n.Parts())), n.Target); n.Conflict != nil && n.Conflict.Update != nil {
+		if n.Input = b.writeLast(b.optimized(n.Input, ownReads(n.Parts())), n.Target); n.Conflict != nil && n.Conflict.Update != nil {
 			commuteUpsert(n, d.need)
 		}
 	case *exec.Recursive:
@@ -218,7 +221,7 @@ func (b *builder) optimizeProject(p *exec.Project, d demand) (node, bool) {
 	}
 	below := d
 	var above []*expr
-	below.filters, above = divide(d.filters, func(e *expr) bool { return movable(e) && !slices.ContainsFunc(p.Exprs, volatile) })
+	below.filters, above = divide(d.filters, movable)
 	for i, e := range below.filters {
 		if !hasSubquery(e) {
 			below.filters[i] = substitute(e, slots, exprs)

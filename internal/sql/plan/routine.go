@@ -190,23 +190,25 @@ func (b *builder) readFirst(input node, writes func() bool) node {
 	if !b.plan.Calls || input == node(exec.OneEmptyRow) || !writes() || treeMayWrite(input) {
 		return input
 	}
-	stored := false
+	var stored, written bool
 	walkParts(input, func(p exec.Parts) { stored = stored || slices.ContainsFunc(p.Exprs, hasSubquery) })
 	walkTree(input, func(n node) {
 		switch n.(type) {
 		case *exec.Scan, *exec.CTEScan:
 			stored = true
+		case *exec.Insert, *exec.Update, *exec.Delete: // RETURNING is computed for each row as it is written
+			written = true
 		}
 	})
-	if !stored {
+	if !stored || written {
 		return input
 	}
 	return &exec.Sort{Input: input, Carry: makes(input).list()}
 }
 
 // writeLast is readFirst for the input of an operator that writes a target.
-func (b *builder) writeLast(n, input node, t *exec.Target) node {
+func (b *builder) writeLast(input node, t *exec.Target) node {
 	return b.readFirst(input, func() bool {
-		return mayWrite(n.Parts().Exprs...) || slices.ContainsFunc(t.Triggers, func(t *exec.Trigger) bool { return t.Def.Before })
+		return b.callsRoutine || slices.ContainsFunc(t.Triggers, func(t *exec.Trigger) bool { return t.Def.Before })
 	})
 }

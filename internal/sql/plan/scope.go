@@ -105,6 +105,11 @@ func (s *scope) relation(schema, name string) *relation {
 func (s site) qualifier(names []string, location int32) *relation {
 	schema, name := s.split(names, location)
 	r := s.scope.relation(schema, name)
+	for v := s.Variables; r == nil && v != nil; v = v.Earlier {
+		if v.Name == name && s.Params[v.Index] == types.Record {
+			s.fail(location, sqlerr.ObjectNotInPrerequisiteState, "record %q is not assigned yet", name)
+		}
+	}
 	if r == nil {
 		s.fail(location, sqlerr.UndefinedTable, "missing FROM-clause entry for table %q", name)
 	}
@@ -167,6 +172,20 @@ func (s site) star(ref *pg.ColumnRef) []*column {
 		s.fail(ref.Location, sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
 	return s.scope.columns
+}
+
+// spelledOut returns a list of values with the columns of each t.* in its place.
+func (s site) spelledOut(list []*pg.Node) []*pg.Node {
+	for i, n := range slices.Backward(list) {
+		if ref := n.GetColumnRef(); isStar(ref) && len(ref.Fields) > 1 {
+			var columns []*pg.Node
+			for _, c := range s.star(ref) {
+				columns = append(columns, pg.MakeColumnRefNode(append(slices.Clip(ref.Fields[:len(ref.Fields)-1]), pg.MakeStrNode(c.name)), ref.Location))
+			}
+			list = slices.Concat(list[:i], columns, list[i+1:])
+		}
+	}
+	return list
 }
 
 // findColumn returns the column that a reference names, or nil if it may name a whole row.

@@ -47,9 +47,9 @@ func (b *builder) typed(q *query) *query {
 
 func (b *builder) values(lists []*pg.Node, outer *scope) *query {
 	s := b.site(outer.inner(), "VALUES")
-	values := &exec.Values{Slots: b.newSlots(len(lists[0].GetList().Items))}
+	values := &exec.Values{Slots: b.newSlots(len(s.spelledOut(lists[0].GetList().Items)))}
 	for _, list := range lists {
-		values.Rows = append(values.Rows, s.exprs(list.GetList().Items))
+		values.Rows = append(values.Rows, s.exprs(s.spelledOut(list.GetList().Items)))
 		if len(values.Rows[len(values.Rows)-1]) != len(values.Slots) {
 			b.fail(nowhere, sqlerr.SyntaxError, "VALUES lists must all be the same length")
 		}

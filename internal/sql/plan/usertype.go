@@ -69,6 +69,7 @@ func (b *builder) asType(e *expr, to *types.Type, context types.Coercion, locati
 			return &expr{Op: exec.Case, Type: to, Args: []*expr{boolean(exec.IsNull, record), constant(to, types.Null), row}}
 		})
 	default:
+		b.refuse(e.Type.Category == types.CategoryString, "reading a row from text")
 		b.fail(location, sqlerr.CannotCoerce, "cannot cast type %s to a row of %d columns", e.Type.Plain(), len(to.Fields))
 	}
 	converted := b.convert(e, to, context, location)

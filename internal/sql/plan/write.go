@@ -136,7 +136,7 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 	switch source := s.SelectStmt.GetSelectStmt(); {
 	case source == nil:
 	case source.ValuesLists != nil && source.SortClause == nil && source.LimitCount == nil && source.LimitOffset == nil && source.WithClause == nil && source.LockingClause == nil:
-		count(len(source.ValuesLists[0].GetList().Items))
+		count(len(b.site(outer, "VALUES").spelledOut(source.ValuesLists[0].GetList().Items)))
 		b.insertValues(n, source.ValuesLists, ordinals, s.Override, outer)
 	default:
 		q := b.query(source, outer.inner())
@@ -185,7 +185,7 @@ func (b *builder) insertValues(n *exec.Insert, lists []*pg.Node, ordinals []int,
 	}
 	values := &exec.Values{Rows: make([][]*expr, len(lists))}
 	for i, list := range lists {
-		items := list.GetList().Items
+		items := s.spelledOut(list.GetList().Items)
 		if len(items) != len(ordinals) {
 			b.fail(nowhere, sqlerr.SyntaxError, "VALUES lists must all be the same length")
 		}
@@ -211,6 +211,11 @@ func (b *builder) insertValues(n *exec.Insert, lists []*pg.Node, ordinals []int,
 
 func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *pg.RangeVar, outer *scope) *exec.OnConflict {
 	on := &exec.OnConflict{Arbiters: b.arbiters(clause.Infer, t, name)}
+	if i := slices.IndexFunc(on.Arbiters, func(x *exec.Index) bool { return x.Def.Deferrable }); i >= 0 {
+		err := sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "ON CONFLICT does not support deferrable unique constraints as arbiters")
+		err.Constraint = on.Arbiters[i].Def.Name
+		b.check(nowhere, err)
+	}
 	if b.plan.Changes = append(b.plan.Changes, t.Table); clause.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
 		return on
 	} else if clause.Infer == nil {
@@ -231,7 +236,7 @@ func (b *builder) onConflict(clause *pg.OnConflictClause, t *exec.Target, name *
 
 // arbiters returns the unique indexes that ON CONFLICT watches.
 func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, name *pg.RangeVar) []*exec.Index {
-	all := slices.DeleteFunc(append([]*exec.Index{t.Primary}, t.Indexes...), func(x *exec.Index) bool { return !x.Def.Unique || x.Def.Building })
+	all := slices.DeleteFunc(append([]*exec.Index{t.Primary}, t.Indexes...), func(x *exec.Index) bool { return !x.Def.Unique && !x.Def.Deferrable || x.Def.Building })
 	if infer == nil {
 		return all
 	}
@@ -303,10 +308,8 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*
 		switch {
 		case multi == nil:
 			set[i] = s.value(res.Val, table, c, 0)
-		case row != nil && len(row.Args) == int(multi.Ncolumns):
-			set[i] = s.value(row.Args[multi.Colno-1], table, c, 0)
-		case row != nil && len(row.Args) == 1 && isStar(row.Args[0].GetColumnRef()) && len(s.star(row.Args[0].GetColumnRef())) == int(multi.Ncolumns):
-			set[i] = s.assigned(s.star(row.Args[0].GetColumnRef())[multi.Colno-1].ref(), c, 0, res.Location)
+		case row != nil && len(s.spelledOut(row.Args)) == int(multi.Ncolumns):
+			set[i] = s.value(s.spelledOut(row.Args)[multi.Colno-1], table, c, 0)
 		case sub != nil && len(record.Type.Fields) == int(multi.Ncolumns):
 			set[i] = s.assigned(fieldOf(record, int(multi.Colno-1)), c, 0, res.Location)
 		default:

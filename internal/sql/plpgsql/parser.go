@@ -361,7 +361,7 @@ func (p *parser) sqlStatement() *Run {
 
 var (
 	currentItems = []string{"row_count"}
-	stackedItems = []string{"returned_sqlstate", "message_text", "pg_exception_detail", "pg_exception_hint", "constraint_name", "table_name", "column_name", "schema_name"}
+	stackedItems = []string{"returned_sqlstate", "message_text", "pg_exception_detail", "pg_exception_hint", "constraint_name", "table_name", "column_name", "schema_name", "pg_exception_context"}
 )
 
 func (p *parser) diagnostics() (list []Statement) {

@@ -38,6 +38,10 @@ func sameType(a, b *types.Type) bool {
 		slices.EqualFunc(a.Fields, b.Fields, func(x, y types.Field) bool { return x.Name == y.Name && sameType(x.Type, y.Type) })
 }
 
+func (f *frame) options(in catalog.Scope, q *plpgsql.Query) plan.Options {
+	return plan.Options{Scope: in, Params: f.types, Variables: q.Sees, Conflict: f.Conflict}
+}
+
 func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query) (*exec.Plan, error) {
 	var known []*planned
 	if list := f.plans[q.Index].Load(); list != nil && (*list)[0].scope.Snapshot == in.Snapshot {
@@ -52,7 +56,7 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query) (*exec.Plan, error) {
 			return p.Plan, nil
 		}
 	}
-	p, err := plan.Statement(plan.Options{Scope: in, Params: f.types, Variables: q.Sees, Conflict: f.Conflict}, q.Node)
+	p, err := plan.Statement(f.options(in, q), q.Node)
 	if err == nil {
 		f.plans[q.Index].Store(new(append(slices.Clip(known[max(0, len(known)-maxPlans+1):]), &planned{p, in, slices.Clone(f.types)})))
 	}
@@ -100,7 +104,7 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep int) (found rows, e
 // rowsOf runs any statement.
 func (f *frame) rowsOf(s plpgsql.Source, keep int) (found rows, err error) {
 	if s.Query != nil {
-		found, err = f.statement(s.Query.Node, f.values, keep, func(in catalog.Scope) (*exec.Plan, error) { return f.planIn(in, s.Query) })
+		found, err = f.written(s.Query, keep)
 	} else {
 		found, err = f.execute(s, keep)
 	}
@@ -112,18 +116,24 @@ func (f *frame) rowsOf(s plpgsql.Source, keep int) (found rows, err error) {
 	return found, err
 }
 
-func (f *frame) statement(n *pg.Node, params []types.Value, keep int, planner func(catalog.Scope) (*exec.Plan, error)) (rows, error) {
-	if !isQuery(n) {
-		if err := f.inner.MayWrite(plan.Describe(n)); err != nil {
-			return rows{}, err
-		}
-		return rows{}, f.session.Utility(f.inner, n)
+// written runs a statement that the body spells out.
+func (f *frame) written(q *plpgsql.Query, keep int) (rows, error) {
+	if !isQuery(q.Node) {
+		return rows{}, f.utility(q.Node, f.options(f.session.Scope(), q), f.values)
 	}
-	p, err := planner(f.session.Scope())
+	p, err := f.planIn(f.session.Scope(), q)
 	if err != nil {
 		return rows{}, f.session.UnlessStale(err)
 	}
-	return f.run(p, params, keep)
+	return f.run(p, f.values, keep)
+}
+
+func (f *frame) utility(n *pg.Node, o plan.Options, params []types.Value) error {
+	if err := f.inner.MayWrite(plan.Describe(n)); err != nil {
+		return err
+	}
+	f.inner.Params = params
+	return f.session.Utility(f.inner, n, o)
 }
 
 // execute runs the statements of a text that is computed, and returns the rows of the last.
@@ -142,15 +152,20 @@ func (f *frame) execute(s plpgsql.Source, keep int) (found rows, err error) {
 	}
 	statements, err := parse.Statements(text.Str())
 	for i := 0; i < len(statements) && err == nil; i++ {
-		found, err = f.statement(statements[i].Node, params, keep, func(in catalog.Scope) (*exec.Plan, error) {
-			return plan.Statement(plan.Options{Scope: in, Params: paramTypes}, statements[i].Node)
-		})
+		n, o := statements[i].Node, plan.Options{Scope: f.session.Scope(), Params: paramTypes}
+		if !isQuery(n) {
+			found, err = rows{}, f.utility(n, o, params)
+		} else if p, failed := plan.Statement(o, n); failed != nil {
+			err = f.session.UnlessStale(failed)
+		} else {
+			found, err = f.run(p, params, keep)
+		}
 	}
 	return found, err
 }
 
 func (f *frame) evaluate(q *plpgsql.Query) (types.Value, *types.Type, error) {
-	found, err := f.statement(q.Node, f.values, 1, func(in catalog.Scope) (*exec.Plan, error) { return f.planIn(in, q) })
+	found, err := f.written(q, 1)
 	switch {
 	case err != nil:
 	case found.plan == nil || len(found.plan.Columns) != 1:

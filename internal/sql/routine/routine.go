@@ -20,6 +20,7 @@ import (
 
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -33,8 +34,8 @@ type Session interface {
 	Enter(*catalog.Routine) (leave func(), _ error)
 	// Statement checks that a plan may run, and calls run as kv.Txn.Statement does.
 	Statement(p *exec.Plan, run func() error) error
-	// Utility runs a statement that is not a query.
-	Utility(c *exec.Context, n *pg.Node) error
+	// Utility runs a statement that is not a query. One inside it is planned with the options, and run with c.Params.
+	Utility(c *exec.Context, n *pg.Node, o plan.Options) error
 	// UnlessStale returns an error of planning, or catalog.ErrReplan if there is a newer catalog to blame.
 	UnlessStale(error) error
 	// Mark returns a function that rolls the transaction back to this moment.

@@ -15,6 +15,9 @@ var wire = binary.BigEndian
 
 // AppendBinary appends the binary form of v, which is not NULL.
 func (t *Type) AppendBinary(buf []byte, v Value) []byte {
+	if t == Inet {
+		return appendBinaryInet(buf, v.Inet())
+	}
 	switch v.kind {
 	case KindInt:
 		switch {
@@ -108,6 +111,10 @@ func (t *Type) Receive(env *Env, data []byte) (Value, error) {
 	switch {
 	case t == JSONB && len(data) > 0 && data[0] == jsonbVersion:
 		return t.Parse(env, string(data[1:]))
+	case t == Inet:
+		if p, ok := receiveInet(data); ok {
+			return NewInet(p), nil
+		}
 	case t == Bytea, t == UUID && len(data) == 16:
 		return NewString(string(data)), nil
 	case t == QChar && len(data) == 1:

@@ -31,6 +31,9 @@ func init() {
 	declareStringCasts()
 	declareTimeCasts()
 	declareJSONCasts()
+	for _, to := range []*Type{Text, Varchar, Bpchar} { // unlike its output, these always show the mask
+		declare(Inet, to, Assignment, func(env *Env, v Value) (Value, error) { return to.Parse(env, v.Inet().String()) })
+	}
 }
 
 // ladder has the number types in the order in which they convert implicitly.
@@ -127,7 +130,7 @@ func numberConverter(from, to *Type) converter {
 
 func declareOIDCasts() {
 	unsigned := func(_ *Env, v Value) (Value, error) { return NewInt(int64(uint32(v.n))), nil }
-	for _, t := range []*Type{Oid, RegClass, RegType, RegProc, RegNamespace, RegRole} {
+	for _, t := range []*Type{Oid, RegClass, RegType, RegProc, RegProcedure, RegNamespace, RegRole} {
 		declare(Int2, t, Implicit, unsigned)
 		declare(Int4, t, Implicit, unsigned)
 		declare(Int8, t, Implicit, func(_ *Env, v Value) (Value, error) {

@@ -20,7 +20,7 @@ type Env struct {
 }
 
 // Names translates between the OIDs and the names of the catalog's objects. The kind is RegClass,
-// RegType, RegNamespace, RegRole or RegProc. Built-in types are never asked about.
+// RegType, RegNamespace, RegRole, RegProc or RegProcedure. Built-in types are never asked about.
 type Names interface {
 	// OIDOf looks up a name as the user wrote it, perhaps quoted and qualified.
 	OIDOf(kind *Type, name string) (OID, error)

@@ -9,7 +9,7 @@ import (
 
 // isReg reports whether t is an OID that reads and prints as a name.
 func (t *Type) isReg() bool {
-	return t == RegClass || t == RegType || t == RegProc || t == RegNamespace || t == RegRole
+	return t == RegClass || t == RegType || t == RegProc || t == RegProcedure || t == RegNamespace || t == RegRole
 }
 
 func (t *Type) parseReg(env *Env, text string) (Value, error) {

@@ -25,6 +25,7 @@ const (
 	CategoryBool     Category = 'B'
 	CategoryDateTime Category = 'D'
 	CategoryEnum     Category = 'E'
+	CategoryNetwork  Category = 'I'
 	CategoryNumeric  Category = 'N'
 	CategoryPseudo   Category = 'P'
 	CategoryString   Category = 'S'
@@ -96,10 +97,12 @@ var (
 	Void        = define(2278, 0, "void", "void", 4, CategoryPseudo, KindString)       // its one value is the empty string
 	Trigger     = define(2279, 0, "trigger", "trigger", 4, CategoryPseudo, KindString) // what a trigger's function is declared to return
 	UUID        = define(2950, 2951, "uuid", "uuid", 16, CategoryOther, KindString)
+	Inet        = preferred(define(869, 1041, "inet", "inet", -1, CategoryNetwork, KindString))
 	JSONB       = define(3802, 3807, "jsonb", "jsonb", -1, CategoryOther, KindJSONB)
 
 	// These are OIDs that read and print as names: see Names.
 	RegProc      = define(24, 1008, "regproc", "regproc", 4, CategoryNumeric, KindInt)
+	RegProcedure = define(2202, 2207, "regprocedure", "regprocedure", 4, CategoryNumeric, KindInt)
 	RegClass     = define(2205, 2210, "regclass", "regclass", 4, CategoryNumeric, KindInt)
 	RegType      = define(2206, 2211, "regtype", "regtype", 4, CategoryNumeric, KindInt)
 	RegNamespace = define(4089, 4090, "regnamespace", "regnamespace", 4, CategoryNumeric, KindInt)

@@ -660,3 +660,24 @@ SELECT credit(5)
 	credit:numeric
 	8.00
 	SELECT 1
+
+# A function is called for just the rows that PostgreSQL calls it for, and RETURNING sees each as it is written.
+CREATE TABLE calls (n int); CREATE FUNCTION called(int) RETURNS bigint LANGUAGE sql AS 'INSERT INTO calls VALUES ($1); SELECT count(*) FROM k'
+	CREATE TABLE
+	CREATE FUNCTION
+SELECT * FROM (SELECT id, called(id) FROM k) x WHERE id = 50; SELECT EXISTS (SELECT called(id) FROM k); SELECT * FROM calls
+	id:int4 | called:int8
+	50 | 50
+	SELECT 1
+	exists:bool
+	t
+	SELECT 1
+	n:int4
+	50
+	SELECT 1
+DELETE FROM k WHERE id IN (10, 11, 12) RETURNING called(0)
+	called:int8
+	47
+	48
+	49
+	DELETE 3

@@ -1,0 +1,86 @@
+package builtin
+
+import (
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+	"regionfast/internal/sql/types/jsontext"
+)
+
+// This file makes rows of JSON objects. The first argument gives the rows their type, and the fields that an object lacks.
+
+func init() {
+	for _, j := range []jsonType{json, jsonb} {
+		declare(j.Name+"_populate_record", Func{Args: of(types.Record, j.Type), Result: types.Record, Bind: func(f *Func) error {
+			f.Eval = func(env *env, a []value) (value, error) {
+				if a[1].IsNull() {
+					return a[0], nil
+				}
+				return populate(env, f.Result, a[0], a[1].Str())
+			}
+			return takeRowType(f)
+		}}).onNull().stable()
+		declare(j.Name+"_populate_recordset", Func{Args: of(types.Record, j.Type), Result: types.Record, Bind: func(f *Func) error {
+			f.Rows = func(env *env, a []value) (Next, error) {
+				if a[1].IsNull() {
+					return each(nil, 1), nil
+				}
+				var rows []value
+				for _, object := range jsontext.Elements(a[1].Str()) {
+					row, err := populate(env, f.Result, a[0], object)
+					if rows = append(rows, row); err != nil {
+						return nil, err
+					}
+				}
+				return each(rows, 1), needKind(a[1].Str(), jsontext.Array, "make rows of")
+			}
+			return takeRowType(f)
+		}}).onNull().stable()
+	}
+}
+
+func takeRowType(f *Func) error {
+	if f.Result = f.Args[0]; f.Result.Fields == nil {
+		return sqlerr.Unsupported("%s for a record whose fields are not known", f.Name)
+	}
+	return nil
+}
+
+func populate(env *env, t *types.Type, base value, object string) (_ value, err error) {
+	fields := make([]value, len(t.Fields))
+	copy(fields, base.List())
+	for i, field := range t.Fields {
+		if member, ok := jsontext.Lookup(object, field.Name); ok {
+			if fields[i], err = fromJSON(env, field.Type, member); err != nil {
+				return null, err
+			}
+		}
+	}
+	return types.NewList(fields), needKind(object, jsontext.Object, "make a row of")
+}
+
+func fromJSON(env *env, t *types.Type, s string) (value, error) {
+	switch kind := jsontext.KindOf(s); {
+	case kind == jsontext.Null:
+		return null, nil
+	case t == types.JSON || t == types.JSONB:
+	case kind == jsontext.String:
+		s = jsontext.Unquote(s)
+	case t.Fields != nil:
+		return populate(env, t, null, s)
+	case t.Elem != nil && kind != jsontext.Array:
+		return null, sqlerr.New(sqlerr.InvalidTextRepresentation, "expected JSON array")
+	case t.Elem != nil:
+		var elements []value
+		for _, element := range jsontext.Elements(s) {
+			if jsontext.KindOf(element) == jsontext.Array {
+				return null, types.ErrDimensions()
+			}
+			v, err := fromJSON(env, t.Elem, element)
+			if elements = append(elements, v); err != nil {
+				return null, err
+			}
+		}
+		return types.NewList(elements), nil
+	}
+	return t.Parse(env, s)
+}

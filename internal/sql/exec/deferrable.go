@@ -1,0 +1,60 @@
+package exec
+
+import (
+	"cmp"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
+)
+
+// Rows may be duplicates for a while under a deferrable UNIQUE, so its index is a plain one. Whoever writes an entry
+// later reads all those of the same values, and must find at most one. Of two transactions that do so at once,
+// the commit lets only one through, as for any reads.
+
+// checkUnique meets the obligations of one such index, whose keys are values without a row's key.
+func (c *Context) checkUnique(index *catalog.Index, obligations []Obligation) error {
+	table := obligations[0].table
+	for chunk := range slices.Chunk(obligations, batchRows) {
+		spans := make([]base.Span, len(chunk))
+		for i, o := range chunk {
+			spans[i] = base.Prefix(o.key)
+		}
+		slices.SortFunc(spans, func(a, b base.Span) int { return cmp.Compare(a.Start, b.Start) })
+		spans = slices.Compact(spans)
+		var end base.Key // of the last entry's span
+		err := (&Scan{Table: table, Index: index}).read(c, kv.Query{Spans: slices.Clone(spans)}, nil, func(entry base.Key, r kv.Pair) error {
+			if entry < end {
+				return notUnique(c, table, index, r)
+			}
+			for spans[0].End <= entry {
+				spans = spans[1:]
+			}
+			end = spans[0].End
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func notUnique(c *Context, table *catalog.Table, index *catalog.Index, r kv.Pair) error {
+	all, err := table.Values(r.Key, r.Row)
+	if err != nil {
+		return err
+	}
+	var columns []row.Column
+	var values []types.Value
+	for _, key := range index.Keys {
+		columns, values = append(columns, key.Column), append(values, all[table.Ordinal(key.Column)])
+	}
+	e := sqlerr.New(sqlerr.UniqueViolation, "duplicate key value violates unique constraint %q", index.Name)
+	e.Table, e.Constraint, e.Reveals = table.Name, index.Name, table.ID
+	return e.WithDetail("Key %s already exists.", DescribeKey(c.Env, table, columns, values))
+}

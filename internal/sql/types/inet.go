@@ -1,0 +1,66 @@
+package types
+
+import (
+	"net/netip"
+	"strings"
+)
+
+// An inet is held as bytes that sort as PostgreSQL sorts it: the address's length, the network, the length of the
+// mask, and the whole address.
+
+// NewInet returns the inet of an address with a mask.
+func NewInet(p netip.Prefix) Value {
+	address := p.Addr().AsSlice()
+	held := append([]byte{byte(len(address))}, p.Masked().Addr().AsSlice()...)
+	return NewString(string(append(append(held, byte(p.Bits())), address...)))
+}
+
+// Inet returns the content of an inet.
+func (v Value) Inet() netip.Prefix {
+	s := v.Str()
+	if len(s) < 2 {
+		return netip.Prefix{}
+	}
+	address, _ := netip.AddrFromSlice([]byte(s[len(s)/2+1:]))
+	return netip.PrefixFrom(address, int(s[len(s)/2]))
+}
+
+func parseInet(text string) (Value, error) {
+	if address, err := netip.ParseAddr(text); err == nil && address.Zone() == "" {
+		return NewInet(netip.PrefixFrom(address, address.BitLen())), nil
+	}
+	// The bytes of an IPv4 address that its mask does not reach may be left out.
+	host, bits, _ := strings.Cut(text, "/")
+	given := 16
+	if !strings.Contains(host, ":") {
+		given = strings.Count(host, ".") + 1
+		host += strings.Repeat(".0", max(4-given, 0))
+	}
+	p, err := netip.ParsePrefix(host + "/" + bits)
+	if err != nil || p.Bits()/8 > given {
+		return Null, Inet.errSyntax(text)
+	}
+	return NewInet(p), nil
+}
+
+func appendInet(buf []byte, p netip.Prefix) []byte {
+	if p.IsSingleIP() {
+		return p.Addr().AppendTo(buf)
+	}
+	return p.AppendTo(buf)
+}
+
+// PostgreSQL's numbers for the families on the wire are 2 and 3.
+func appendBinaryInet(buf []byte, p netip.Prefix) []byte {
+	address := p.Addr().AsSlice()
+	return append(append(buf, byte(2+len(address)/16), byte(p.Bits()), 0, byte(len(address))), address...)
+}
+
+func receiveInet(data []byte) (netip.Prefix, bool) {
+	if len(data) < 4 || int(data[3]) != len(data)-4 || data[0] != 2+data[3]/16 {
+		return netip.Prefix{}, false
+	}
+	address, _ := netip.AddrFromSlice(data[4:])
+	p := netip.PrefixFrom(address, int(data[1]))
+	return p, p.IsValid()
+}
