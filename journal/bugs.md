@@ -258,3 +258,9 @@ some leases are between two nodes. **Fix.** A report looks twice, half a second 
 
 **Symptom.** 1.4 GiB took 155 s, and one node grew to 2.7 GiB. **Cause.** The command could reach only `--host`, which then stood in for all five, with all their workers. **Fix.** That node
 passes work on; it logs when it must stand in, and takes one set of workers for that. **Test.** `TestBackupsAmidTransfersKeepTheTotal`.
+
+## A function with effects was called for the wrong rows
+
+**Symptom.** Found by running random nestings of functions and triggers against PostgreSQL. `SELECT * FROM (SELECT id, f(id) FROM k) x WHERE id = 50` called `f` for every row, EXISTS called
+what was in its select list, `RETURNING f()` saw all of the statement's rows already written, and a statement read what its BEFORE STATEMENT trigger had written. **Cause.** The planner and the
+executor were written when no expression could write. **Fix.** The first three follow PostgreSQL's order; the last is refused with 0A000. **Test.** The end of `sqltest/testdata/routines.sql`.

@@ -28,3 +28,7 @@ so `count(t.*)` and `json_agg(t)` over a LEFT JOIN were wrong. The generator nev
 
 On a real node, the generated queries found what the store in memory had hidden: a correlated subquery that no index serves scanned its table again for every outer row, and one query (seed 6580)
 took over a minute. Across regions each of those scans would have been a WAN trip. A scan that comes to the same spans twice in a statement now keeps their rows.
+
+**A third pass, by someone who had not written the engine.** A separate generator (not kept) asked about 82,000 queries over unsplit tables in memory, and got no wrong answer. About 520 statements
+written by hand, as migrations and reports, found two ([bugs](bugs.md)), both in definitions that the catalog keeps as text, which neither generator had made. So the query engine was sound, and
+the bugs were where a statement outlives its session. Comparing answers also says nothing of cost: counting trips showed that 15 of 38 ordinary reports made one for each row.

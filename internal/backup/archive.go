@@ -25,7 +25,7 @@ import (
 )
 
 // format is the version of manifests and of files of rows, and so of the rows and the catalog in them.
-const format = 5
+const format = 6
 
 // Archive is a place that holds backups, numbered from 1.
 type Archive struct {

@@ -124,7 +124,7 @@ func (h host) Utility(c *exec.Context, n *pg.Node, o plan.Options) (err error) {
 		return err
 	}
 	return h.asSchemaChange(plan.Describe(n), func() error {
-		_, err := ddl.Run(innerChanger{changer{h.Session}, c}, n, o)
+		_, err := ddl.Run(innerChanger{changer(h), c}, n, o)
 		return err
 	})
 }

@@ -681,3 +681,10 @@ DELETE FROM k WHERE id IN (10, 11, 12) RETURNING called(0)
 	48
 	49
 	DELETE 3
+
+# PostgreSQL hides from a statement what its own BEFORE STATEMENT trigger wrote. We cannot, so we refuse.
+CREATE FUNCTION adds() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO calls VALUES (-1); RETURN NULL; END'; CREATE TRIGGER adds BEFORE UPDATE ON calls EXECUTE FUNCTION adds()
+	CREATE FUNCTION
+	CREATE TRIGGER
+differs: UPDATE calls SET n = n + 1
+	ERROR 0A000
