@@ -38,33 +38,59 @@ One run of each. A shard's beat, the pause between syncs and the pause between f
 | 2 ms | 6 | 85, 166, 2.35 | 1.86 |
 | 4 ms | 6 | 95, 173, 2.07 | 1.82 |
 
-Longer pauses buy a tenth at the peak for 4 to 15 ms on every transfer, and the wait is what the customer counts, so 1 ms stays. Fewer processors cost nothing, so a node now
-fits GOMAXPROCS to its load. The pauses are constants (`crew.beat`, `replica.syncEvery`, `transport.frameGap`); there was no other code to keep for the losers.
+Longer pauses buy a tenth at the peak for 4 to 15 ms on every transfer, and the wait is what the customer counts, so 1 ms stayed. Fewer processors cost nothing, so a node now
+fits GOMAXPROCS to its load.
+
+## The second round
+
+That left 2.2 ms, with nothing over a fifth of it, and we took "flat" to mean that little could be done. **Wrong guess 3.** Sorted by what was touched and not by
+who touched it, a third was still waiting for memory that could be done without, or asked for early. One run of each, 20 s, on 22 cores:
+
+| Step | Commit | Offered/s | Shards' CPU, of all nodes' | ms a transfer | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 21099ce | 7,000 | 181 s of 300 | 2.33, 2.28 | 203, 185 |
+| A leader replicates by itself; attempts in sorted lists | e72436b | 7,000 | 131 s of 266 | 2.09 | 160 |
+| The same | | 9,500 | 158 s of 297 | 1.69 | 171 |
+| A batch is warmed; records borrow their keys | 80ed57b | 9,500 | 129 s of 279 | 1.61 | 161 |
+| The same, with the cores full | | 13,000 | | 1.34 | 539 |
+
+- **The leader.** Four acknowledgements went through the library one at a time, each over its maps of progress, and each Ready copied its messages twice. We weighed
+  counting acknowledgements outside and showing the library only the one that makes a majority, which saves a quarter of that; and letting a leader rest as a follower does, which
+  needs a sham election to wake it. Both leave two ways to do one thing. But catching up already fed followers by hand, and fought the library to do so. So the library now
+  elects, and mends a follower's log, and the 190 lines of `replica/replicate.go` are the only way in which a leader sends. That removed more code than it added.
+- **Lists for maps.** A range has one or two records, or thousands that come and go in order. Go's map took four cache lines to find one, and the end of a list takes one.
+- **Warming.** A turn's messages are read first, and their replicas' memory is asked for in four passes (`replica/warm.go`). The passes cost 9 s of the 129 and saved 37, part of that
+  by the fewer allocations of the same commit.
+
+**The beat had stopped paying.** The median local transfer was 9.5 to 10.4 ms over its trip at 7,000/s, where 10 is allowed. Taking each pause away in turn:
+
+| | As it was | No gap between frames | No pause between syncs | Help called sooner | Beat of 0.1 ms | Disks in memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| ms over the trip, in us-east | 9.5 | 9.5 | 10.3 | 9.1 | **7.6** | 8.9 (against 10.3) |
+| ms of CPU | 1.81 | 1.92 | 1.84 | 1.88 | 1.90 | 1.90 |
+
+At 11,000/s a beat of 1 ms gave +12.2 and +13.3 ms for 1.42 and 1.49 ms of CPU, and none gave +9.8 and +8.7 for 1.47 and 1.46. Frames already arrive a millisecond's worth at a time,
+so the beat only added its wait, four times over. It was removed in 9fcbda7, whose parent has it.
+
+**Considered, and not built.** Keeping an account's rows in one range would halve the participants, but the benchmark and `split_at` give each table ranges of its own. Having followers apply
+only at a checkpoint, in order of key, would make their writes to the memtable sequential; we reckon that at 4% of all CPU, for ten seconds of log to apply in every failover.
 
 ## What is left
 
-Five separate 4-core machines at 6,000/s, 1.86 ms for each transfer, before the last step:
+At 9,500/s (80ed57b):
 
 | Share of CPU | |
 | --- | --- |
-| 15% | Pebble: the memtable 6, compactions 5, reads 4 |
-| 12% | pgwire, SQL and the gateway's side of the commit |
-| 11% | Raft on the leaders, mostly taking four acknowledgements one at a time |
-| 11% | applying: decoding records, and the maps of records and outcomes |
-| 10% | allocating and collecting, counted in the other rows too |
-| 8% | system calls, likewise |
+| 23% | Pebble: the memtable 9, flushes and compactions 9, reads 5 |
+| 17% | system calls and Go's scheduler, which shrink as the rate rises |
+| 14% | pgwire, SQL and the gateway's side of the commit, their system calls included |
+| 8% | applying entries, half of it decoding |
+| 8% | locks and the rest of serving requests |
+| 6% | reading messages |
 | 4% | adding to the log |
+| 3% | warming |
 
-Nothing is over a fifth, so the required 15,000/s needs several of these at once, or fewer touches. The next things to try, in order of promise: keep an
-account's rows in one range, which takes six participants to three; touch a turn's replicas in one pass first, so that their misses overlap; and count
-acknowledgements outside Raft until they make a majority.
-
-## Overload
-
-Offered more than it could take, the first version collapsed: clients timed out after a second and sent everything again, and 12,000/s offered gave 2,700 to 7,700.
-`admission` now limits the transactions under way by how long the node's queues are. **Refusing at once was a mistake:** clients came back within 100 ms, 130,000 to
-320,000 times in ten seconds, and 13,000/s offered gave 7,400 to 9,400. A newcomer now waits up to 300 ms for room first. With that, one run at 18,000/s committed 10,600/s; another,
-at 12,000/s, only 7,300, with many clients timing out and connecting again. So the collapse is softened, not gone.
+Overload has [its own page](overload.md).
 
 ## Near zero
 

@@ -144,7 +144,7 @@ func (l *leader) admit(q *request, record *state.Record) rpc.Status {
 		return rpc.Fenced
 	case st.diskFull.Load() && slices.ContainsFunc(q.Items, fills):
 		return rpc.DiskFull
-	case st.cfg.Log.Buffered() > maxUnsynced:
+	case st.cfg.Log.Buffered() > maxUnsynced || l.shard.flood.refusing && q.Catalog != 0 && q.Flags&rpc.Resent == 0:
 		return rpc.Overloaded
 	case !l.covers(record.Time):
 		return rpc.Waiting

@@ -112,15 +112,16 @@ func (m *message) Code(c *codec.Coder) {
 // arrival is a request, or else a message from another replica.
 type arrival struct {
 	from    base.Process
+	at      time.Duration
 	request *request
 	message
 }
 
 // receive reads a row of requests and messages. They are acted on in batches, so as to be warmed together.
-func (s *shard) receive(from base.Process, data []byte) {
-	c := &s.messages
-	for c.Borrow(data); c.More(); {
-		s.batch = append(s.batch, arrival{from: from})
+func (s *shard) receive(e *event) {
+	c, from := &s.messages, e.from
+	for c.Borrow(e.message); c.More(); {
+		s.batch = append(s.batch, arrival{from: from, at: e.at})
 		a := &s.batch[len(s.batch)-1]
 		if codec.Uint(c, &a.Kind); a.Kind == rpc.RequestTag {
 			a.request = &request{from: from, arrived: s.now}
@@ -140,7 +141,7 @@ func (s *shard) receive(from base.Process, data []byte) {
 
 func (s *shard) takeArrived() {
 	eachWarm(s.batch, func(a *arrival) *replica { return s.replicas[a.Range] }, func(a *arrival) {
-		if a.request != nil {
+		if s.arrived = a.at; a.request != nil {
 			s.request(a.request)
 		} else {
 			s.dispatch(a.from, &a.message)

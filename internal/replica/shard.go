@@ -67,6 +67,7 @@ type shard struct {
 	unsent    []*peer
 	regrouped bool // a replica has come or gone since the partners were counted
 
+	flood     flood
 	closing   closing
 	snapshots snapshots
 	early     early
@@ -128,6 +129,7 @@ func (s *shard) run() time.Duration {
 	s.mu.Unlock()
 	s.now = s.cfg.Host.Now()
 	s.busySince.Store(int64(s.now))
+	s.flood.note(s.now, events)
 	s.turn(events)
 	s.spare = emptied(events)
 	took := s.cfg.Host.Now() - s.now
@@ -162,8 +164,7 @@ func (s *shard) turn(events []event) {
 			s.takeArrived()
 			e.do()
 		} else {
-			s.arrived = e.at
-			s.receive(e.from, e.message)
+			s.receive(e)
 		}
 	}
 	s.takeArrived()

@@ -114,7 +114,9 @@ type Step struct {
 type Cost struct {
 	NodeCores         float64 `json:"node_cores"`
 	MillisPerTransfer float64 `json:"node_cpu_ms_per_transfer"`
-	NodeMemory        int64   `json:"node_memory_bytes"` // resident, at the end
+	NodeMemory        int64   `json:"node_memory_bytes"`      // resident, at the end
+	MostMemory        int64   `json:"most_node_memory_bytes"` // resident in any one node, at any second
+	Elections         int64   `json:"elections"`              // handovers and splits too
 	Busiest           string  `json:"busiest_node,omitempty"`
 	BusiestCores      float64 `json:"busiest_node_cores,omitempty"`
 	NetworkBytes      int64   `json:"network_bytes"`
@@ -306,6 +308,7 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 	if err := sleep(ctx, r.WarmUp); err != nil {
 		return 0, 0, err
 	}
+	electedBefore, mostMemory := r.target.elections(ctx), int64(0)
 	from = r.bank.Now()
 	stopMeter := r.meter(ctx)
 	var side sync.WaitGroup
@@ -343,7 +346,7 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 		r.Progress(stage, int64((to - from).Seconds()), int64(length.Seconds()))
 		to = min(to+time.Second, from+length)
 		_ = sleep(ctx, to-r.bank.Now()) // the loop's condition sees to it
-		if !r.FindPeak || r.Lose != "" {
+		if mostMemory = max(mostMemory, r.target.mostMemory()); !r.FindPeak || r.Lose != "" {
 			continue
 		}
 		if behind, err := team.Gather(ctx, r.Team, flow.Behind()); err != nil || slices.Max(behind) > hopeless { // finish reports an error
@@ -352,6 +355,9 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 		}
 	}
 	step.Cost = stopMeter()
+	if step.Cost.MostMemory = mostMemory; step.Outage == nil {
+		step.Cost.Elections = r.target.elections(ctx) - electedBefore
+	}
 	side.Wait()
 	return from, to, errors.Join(context.Cause(ctx), lossErr, backupErr, sqlErr)
 }

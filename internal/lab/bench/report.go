@@ -137,6 +137,11 @@ func (s Step) writeTable(w io.Writer) {
 	if c.NodeCores > 0 {
 		fmt.Fprintf(w, "  Nodes: %.2f cores, %.2f ms a transfer, %d MiB.\n", c.NodeCores, c.MillisPerTransfer, c.NodeMemory>>20)
 	}
+	if c.MostMemory > 0 && s.Outage == nil {
+		fmt.Fprintf(w, "  Most memory in a node: %d MiB. Elections: %d.\n", c.MostMemory>>20, c.Elections)
+	} else if c.MostMemory > 0 {
+		fmt.Fprintf(w, "  Most memory in a node: %d MiB.\n", c.MostMemory>>20)
+	}
 	if c.Busiest != "" {
 		fmt.Fprintf(w, "  The busiest node, %s: %.2f cores.\n", c.Busiest, c.BusiestCores)
 	}

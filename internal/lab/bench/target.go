@@ -16,6 +16,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"regionfast/internal/lab/client"
@@ -117,6 +119,31 @@ func Local(c *cluster.Cluster) *Target {
 		t.Nodes = append(t.Nodes, Node{client.Endpoint{Name: n.Name, Region: n.Region, DSN: n.DSN()}, n.HTTP.String(), n.Advertise.String()})
 	}
 	return t
+}
+
+// mostMemory returns what the largest node has resident, if the nodes are this process's own.
+func (t *Target) mostMemory() (most int64) {
+	if c, local := t.keeper.(localKeeper); local {
+		for _, n := range c.Nodes {
+			most = max(most, n.Usage().RSS)
+		}
+	}
+	return most
+}
+
+// elections returns how many this process's own nodes have won.
+func (t *Target) elections(ctx context.Context) (won int64) {
+	if _, local := t.keeper.(localKeeper); !local {
+		return 0
+	}
+	for _, n := range t.Nodes {
+		page, _ := call(ctx, "http://"+n.HTTP+"/metrics", nil) // one that fails makes the count wrong beyond doubt
+		_, rest, _ := strings.Cut(string(page), "\nregionfast_elections_total ")
+		line, _, _ := strings.Cut(rest, "\n")
+		count, _ := strconv.ParseFloat(line, 64)
+		won += int64(count)
+	}
+	return won
 }
 
 type localKeeper struct{ *cluster.Cluster }

@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyAShardThatStaysBehindRefuses(t *testing.T) {
+	var f flood
+	var now time.Duration
+	turns := func(n int, each time.Duration) (refused int) {
+		for range n {
+			now += each
+			if f.note(now, []event{{at: now - each}}); f.refusing {
+				refused++
+			}
+		}
+		return refused
+	}
+	if turns(3, time.Minute)+turns(8, 300*time.Millisecond)+turns(20_000, time.Millisecond) > 0 {
+		t.Error("it refused after a pause, or a busy moment")
+	}
+	if refused := turns(30, 300*time.Millisecond); refused < 15 {
+		t.Errorf("it refused in only %d of 30 long turns", refused)
+	}
+	if turns(1, time.Millisecond) > 0 {
+		t.Error("it refused after it had caught up")
+	}
+}
