@@ -46,6 +46,7 @@ One file for each key decision: the problem and how we knew, the options with th
 
 ## The rest
 - [Backups from a store that forgets after five minutes](backups.md)
+- [Making sure that a version is raised](versions.md)
 - [Indexing rows that never stand still](busy-backfill.md)
 - [Counting at the ranges, a millisecond at a time](counting-at-the-ranges.md)
 - [Telling a dead connection from an idle one, and an old process from a new](dead-connections-and-old-runs.md)

@@ -17,7 +17,8 @@ import (
 )
 
 // This file makes sure that no encoding changes unless somebody has decided what that means for the versions.
-// testdata/layouts.txt has a digest of the source that lays bytes out. It cannot see a change of meaning alone.
+// testdata/layouts.txt has a digest of the source that lays bytes out. It cannot see a change of meaning alone, nor one
+// in how whole messages are strung together.
 
 var layoutsFlag = flag.String("layouts", "", "record changed layouts as 'incompatible', which raises the versions, or as 'compatible'")
 
@@ -41,7 +42,7 @@ var versions = []struct{ name, file, constants string }{
 const (
 	backedUp = "codec/ row/row.go sql/catalog/ sql/types/ backup/rows.go backup/archive.go"
 	stored   = "raftlog/ storage/ datadir/ replica/state/ replica/store.go replica/replica.go clock/record.go roster/member.go directory/descriptor.go row/change.go rpc/part.go"
-	byHand   = "codec/ row/row.go storage/key.go sql/types/key.go sql/types/field.go" // every function counts
+	byHand   = "codec/ row/row.go storage/key.go sql/types/key.go sql/types/field.go backup/rows.go" // every function counts
 	asJSON   = "sql/catalog/catalog.go sql/catalog/role.go datadir/datadir.go backup/archive.go transport/handshake.go roster/admit.go node/join.go"
 	notOurs  = "lab/ sim/ pgwire/ node/gate.go sql/builtin/ sql/copyio/ sql/engine.go sql/types/binary.go"
 )

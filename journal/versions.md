@@ -1,0 +1,24 @@
+# Making sure that a version is raised
+
+**Problem, and how we knew.** Nodes refuse a protocol or a folder that they do not know, but only if somebody has raised the number. The wire changed several
+times under version 1. Two such builds would have agreed, and then misread each other.
+
+| Option | Sees | Misses | Cost |
+| --- | --- | --- | --- |
+| Golden bytes of sample messages | real changes only | a new field that is zero in the sample, or a new message: the usual cases | a sample of each of some sixty types, most of them private |
+| Run the last release against this build | changes of meaning too | what its load does not send | an old binary in every test run; and there is no release yet |
+| The version is a hash of the source | everything | nothing | no two builds could ever be upgraded in place |
+| A recorded digest of the source that lays bytes out | any such edit, in files old or new | a change of meaning alone | false alarms on renames |
+
+These were reasoned, not measured.
+
+**The choice.** The last: `internal/house/layouts_test.go`. It digests every function that takes a `codec.Coder`, every call that encodes a field, the
+enumerations beside them, the structs that travel as JSON, and the hand-written key encodings. When one changes, it gives two commands. One raises the protocol,
+and the disk and backup formats if the file reaches that far. The other records that old and new can still talk. It cannot tell which is true, but
+somebody has to say. In its first ten minutes it caught a new message and two changed ones that had gone in without a version.
+
+**What it missed.** Files of a backup became a series of blocks with no change to any `Code` method. Every function in that file counts now, but the same could happen
+elsewhere. After the first release, add the second option.
+
+**No build yet speaks two versions.** `TestReleases` upgrades a cluster under load between builds whose numbers differ and whose bytes do not. The first
+change after a release must keep the older encoding, and choose by the version that the handshake agreed on.
