@@ -264,3 +264,14 @@ passes work on; it logs when it must stand in, and takes one set of workers for 
 **Symptom.** Found by running random nestings of functions and triggers against PostgreSQL. `SELECT * FROM (SELECT id, f(id) FROM k) x WHERE id = 50` called `f` for every row, EXISTS called
 what was in its select list, `RETURNING f()` saw all of the statement's rows already written, and a statement read what its BEFORE STATEMENT trigger had written. **Cause.** The planner and the
 executor were written when no expression could write. **Fix.** The first three follow PostgreSQL's order; the last is refused with 0A000. **Test.** The end of `sqltest/testdata/routines.sql`.
+
+## A follower with a different log was never caught up
+
+**Symptom.** Found by a new story, of figure 8 in Raft's paper: a former leader stayed behind for good, and was sent the same 300 KB every second. **Cause.** A follower that is behind is fed several appends
+in a turn. All were rejected, the first with the right hint and the later ones with a higher one, and the last rejection won. **Fix.** A rejection never moves the place to feed from forwards.
+**Test.** `TestALaterRejectionDoesNotUndoAnEarlierOne` in `internal/replica`, and seed 10 of `TestAnEarlierTermsEntryIsNotCommittedByCounting`.
+
+## A learner's late word stopped a follower from applying
+
+Found by reading. What a learner tells a candidate of the commit index starts a new Raft node, which knows of no leader. If one had been elected meanwhile, the follower ignored its announcements until the
+range's next write. **Fix.** The new node is told of the leader that the replica is bound to. **Test.** `TestALearnersLateWordDoesNotDeafenAFollower` in `internal/replica`.

@@ -16,17 +16,27 @@ import (
 // Binary is the path of a package's tests, built with a bug.
 type Binary string
 
-// Build builds the tests of the present folder, with one piece of text in a file replaced by another.
-func Build(t *testing.T, file, right, wrong string) Binary {
+// Source returns a file's text, and fails t unless that holds a piece exactly once.
+func Source(t *testing.T, file, right string) string {
 	t.Helper()
 	source, err := os.ReadFile(file)
 	if err != nil || strings.Count(string(source), right) != 1 {
-		t.Fatalf("%s must hold %q exactly once (%v)", file, right, err)
+		t.Errorf("%s must hold %q exactly once (%v)", file, right, err)
+	}
+	return string(source)
+}
+
+// Build builds the tests of the present folder, with one piece of text in a file replaced by another.
+func Build(t *testing.T, file, right, wrong string) Binary {
+	t.Helper()
+	source := Source(t, file, right)
+	if t.Failed() {
+		t.FailNow()
 	}
 	dir := t.TempDir()
 	changed, overlay, binary := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted.test")
 	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{file: changed}})
-	for path, data := range map[string][]byte{changed: []byte(strings.Replace(string(source), right, wrong, 1)), overlay: replace} {
+	for path, data := range map[string][]byte{changed: []byte(strings.Replace(source, right, wrong, 1)), overlay: replace} {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -12,17 +12,17 @@ import (
 	"regionfast/internal/directory"
 )
 
-// Raft sends a follower all that it lacks at once, which for a node that is back is every range's log. So a
-// follower that is behind is taken from Raft: its answers are kept from it, and Raft's appends to it are
-// dropped. The leader feeds it by hand, in turns that lanes.go gives out, and hands it back near the end.
+// replicate.go sends a follower all that it lacks at once, which for a node that is back is every range's log. So a
+// follower that is behind is held: it gets no live appends, and its answers are not counted. The leader feeds it
+// in turns that lanes.go gives out, and hands it back near the end.
 //
-//	away --> greeted: where does your log end? --> log, or a snapshot and then log --> Raft --> lease goes home
+//	away --> greeted: where does your log end? --> log, or a snapshot and then log --> live --> lease goes home
 //
-// What it is sent are ordinary appends, and Raft merely thinks it further behind than it is, which is safe.
+// What it is sent are ordinary appends, and its match merely says less than it has, which is safe.
 const (
-	// direct is the most log that is left to Raft, for a follower that was current or that is needed.
+	// direct is the most log that is sent live, to a follower that was current or that is needed.
 	direct = 32 << 10
-	// tail is the most that is left to Raft at the end of catching up.
+	// tail is the most that is sent live at the end of catching up.
 	tail = 1 << 10
 	// greetingBytes is what a turn is charged for a greeting, and for the messages that it sets off.
 	greetingBytes = 128
@@ -34,7 +34,7 @@ const (
 	wireBytesPerStored, minKeptLog = 2, 1 << 20
 )
 
-// lag is what a leader knows of a follower that is behind. It is zero while Raft has the follower.
+// lag is what a leader knows of a follower that is behind. It is zero unless that is held.
 type lag struct {
 	held     bool
 	from     uint64        // the next entry to send, or zero until it has been greeted
@@ -47,7 +47,7 @@ type lag struct {
 	rewoundAt time.Duration
 }
 
-// hold takes a follower from Raft.
+// hold stops a follower's live appends.
 func (l *leader) hold(f *follower) {
 	if f.current = false; !f.held {
 		f.lag = lag{held: true}
@@ -63,7 +63,7 @@ func (l *leader) handBack(f *follower) {
 	l.owe(f, false)
 }
 
-// answeredBehind takes an answer, unless it is for Raft, and reports whether it did.
+// answeredBehind takes an answer, unless it is for advance, and reports whether it did.
 func (l *leader) answeredBehind(f *follower, m *message) (taken bool) {
 	if !f.held && !m.Reject {
 		return false
@@ -76,7 +76,7 @@ func (l *leader) answeredBehind(f *follower, m *message) (taken bool) {
 		has = max(l.agreesUpTo(position{m.LogTerm, m.Index}), f.match)
 	}
 	acknowledged, lacks := m.Type == raftpb.MsgAppResp && !m.Reject, l.logBytesAfter(has)
-	kept := has+1 >= l.log.FirstIndex() && (acknowledged || f.next >= l.log.FirstIndex()) // the log from where Raft would go on
+	kept := has+1 >= l.log.FirstIndex() && (acknowledged || f.next >= l.log.FirstIndex()) // the log from where live appends would go on
 	done := f.match == l.last || acknowledged && (lacks <= tail || f.end != 0 && has >= f.end)
 	if kept && (done || lacks <= direct && (f.current || l.needs(f))) {
 		l.handBack(f)
@@ -85,7 +85,8 @@ func (l *leader) answeredBehind(f *follower, m *message) (taken bool) {
 	l.hold(f)
 	switch now := l.shard.now; {
 	case m.Reject && (has != f.rewoundTo || now-f.rewoundAt > nudgeAfter):
-		f.lag = lag{held: true, from: has + 1, rewoundTo: has, rewoundAt: now}
+		// Never forwards: where the logs differ, each append that followed is rejected with a hint of its own.
+		f.lag = lag{held: true, from: min(has+1, cmp.Or(f.from, has+1)), rewoundTo: has, rewoundAt: now}
 	case f.from == 0 || acknowledged && has >= f.from:
 		f.lag = lag{held: true, from: has + 1}
 	case acknowledged && f.end != 0:

@@ -122,7 +122,7 @@ func (l *leader) onTrouble(from base.Process, m *message) {
 	l.visitIn(0)
 }
 
-// tendFollowers does what Raft would do on a tick, for the followers that need it, and reports whether
+// tendFollowers does what other Rafts do on a tick, for the followers that need it, and reports whether
 // any does. One that is not live is left until it is.
 func (l *leader) tendFollowers() (unfinished bool) {
 	s := l.shard

@@ -278,7 +278,9 @@ func (r *replica) takeCommit(entry position) {
 	if term, err := r.log.Term(entry.index); err == nil && term == entry.term && entry.index > max(r.Applied, hard.Commit) {
 		hard.Commit = entry.index
 		if r.log.SetState(hard); r.raft != nil {
-			r.startRaft()
+			if r.startRaft(); r.bound() && r.promise.term == r.term { // a leader has come since, which the new node must know
+				r.step(r.commitNotice(entry.index))
+			}
 			r.ready()
 		}
 	}

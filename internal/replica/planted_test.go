@@ -15,13 +15,32 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ALaterLeader", "election.go", "r.released = max(r.released, max(m.LogTerm, 1)-1)", ""},
 	{"ALaterLeader", "election.go", "r.released = max(r.released, e.Term-1)", ""},
 	{"AnOldLeaderGoesOn", "election.go", "r.heldVote, r.campaignAt, r.campaigns = nil, 0, 0", "r.heldVote, r.campaignAt, r.campaigns, r.releasing = nil, 0, 0, nil"},
-	{"AnOldLeaderGoesOn", "shard.go", " || r.releasing != nil", ""},
+	{"AnOldLeaderGoesOn", "news.go", "r.lead != nil || r.releasing != nil ||", "r.lead != nil ||"},
 	{"ALearnerWhoseSnapshot", "message.go", "in.holds && in.done == nil", "false"},
 	{"ANewHalfYields", "apply.go", "in != nil && in.done != nil", "in != nil && false"},
 	{"ASnapshotFromANode", "snapshot.go", "horizon = now.Latest.Add(-s.cfg.Limits.Retention)", "_ = now"},
 	{"AnOverrideStopsBefore", "override.go", "return entries[i].Index - 1", "continue"},
 	{"ALearnerTells", "election.go", "r.tellCommitted(directory.ReplicaID(m.From), m.Index)", ""},
 	{"ARangeThatSplitsWhile", "reshape.go", "max(now.Earliest, l.shard.closing.floor)", "now.Earliest"},
+	{"ALearnersLateWord", "message.go", "r.step(r.commitNotice(entry.index))", ""},
+	{"ALaterRejection", "behind.go", "min(has+1, cmp.Or(f.from, has+1))", "has + 1"},
+	{"ACandidateAsks", "raft.go", "requests = append(requests, *m)", "r.sendRaft(m)"},
+	{"ARestingFollowerVotes", "resting.go", "r.afterSync(unsynced{responses: []raftpb.Message{answer}})", "r.sendRaft(&answer)"},
+	{"ARestingFollowerVotes", "resting.go", "hard.Term, hard.Vote = m.Term, m.From", "hard.Term = m.Term"},
+	{"ARestingFollowerVotes", "resting.go", "m.Term <= r.term ||", "m.Term < r.term ||"},
+	{"ARestingFollowerTakes", "resting.go", "r.lastEntry() != (position{m.LogTerm, m.Index})", "r.log.LastIndex() != m.Index"},
+	{"ARestingFollowerApplies", "resting.go", "min(m.Commit, m.Index+uint64(len(m.Entries)))", "m.Commit"},
+	{"ALostAppend", "replicate.go", " && (!f.probing || m.Index == f.next-1)", ""},
+	{"ALostAppend", "replicate.go", "for !f.probing && ", "for "},
+	{"ALostAppend", "replicate.go", "if f.probing {\n\t\t\tl.sendAppend(f)", "if f.probing {"},
+	{"ALostAppend", "replicate.go", "l.sendRest(f)\n\t\tl.urgeHeir(f)", "l.urgeHeir(f)"},
+	{"ALostAppend", "replicate.go", "case m.Index > f.match || m.Index == f.match && f.probing:", "default:"},
+	{"ASilentFollower", "replicate.go", "return l.log.Bytes() > maxInflightBytes &&", "return false &&"},
+	{"OnlyALaterTerm", "replicate.go", "return m.Term > l.term", "return false"},
+	{"OnlyALaterTerm", "replicate.go", "m.Type == raftpb.MsgPreVoteResp && !m.Reject || ", ""},
+	{"OnlyALaterTerm", "replicate.go", "if m.Term < l.term {", "if false {"},
+	{"AnHeirCampaigns", "replicate.go", " || f.match < l.last {", " {"},
+	{"AnHeirCampaigns", "replicate.go", "\t\tl.urgeHeir(f)\n", ""},
 	{"AnOverdueScan", "scan.go", " || s.now-c.queue[0].arrived > scanFor", ""},
 }
 
@@ -34,5 +53,12 @@ func TestPlantedBugs(t *testing.T) {
 			t.Parallel()
 			planted.Build(t, bug.file, bug.right, bug.wrong).MustFail(t, "-test.run", "^Test"+bug.test)
 		})
+	}
+}
+
+// TestPlantedBugsStillFit is quick, and says which entries a change to the code has left behind.
+func TestPlantedBugsStillFit(t *testing.T) {
+	for _, bug := range plantedBugs {
+		planted.Source(t, bug.file, bug.right)
 	}
 }

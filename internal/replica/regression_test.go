@@ -174,3 +174,31 @@ func TestARangeThatSplitsWhileTimeHasStoppedHasABirth(t *testing.T) {
 		t.Errorf("it is born at %d", past)
 	}
 }
+
+func TestALearnersLateWordDoesNotDeafenAFollower(t *testing.T) {
+	w := newStill(t)
+	r := w.follower(anyCommand, anyCommand)
+	w.sync()
+	last := r.log.LastIndex()
+	w.hear(3, message{Kind: committed, Message: raftpb.Message{LogTerm: 2, Index: last - 1}})
+	w.hear(1, message{Kind: announcement, Announcement: &announced{Number: 1, Names: []name{{Range: 1, Term: 2, Commit: last, Last: last}}}})
+	w.takeAnnouncements()
+	if w.sync(); r.Applied != last {
+		t.Error("it stays behind until the range is next written")
+	}
+}
+
+// Where two logs differ, the rejection of a later append may hint at a later place than that of the first.
+func TestALaterRejectionDoesNotUndoAnEarlierOne(t *testing.T) {
+	w := newStill(t)
+	r := w.follower(anyCommand, anyCommand)
+	w.elect(r)
+	l, f := r.lead, r.lead.follower(w.member(1))
+	l.proposeEntry(raftpb.Entry{Data: make([]byte, 8*direct)})
+	w.settle()
+	w.hearRaft(1, raftpb.Message{Type: raftpb.MsgAppResp, Term: l.term, Reject: true, Index: 2, RejectHint: 1, LogTerm: 1})
+	w.hearRaft(1, raftpb.Message{Type: raftpb.MsgAppResp, Term: l.term, Reject: true, Index: 4, RejectHint: 4, LogTerm: 2})
+	if !f.held || f.from != 2 {
+		t.Errorf("it would be fed from %d, and reject that for ever", f.from)
+	}
+}

@@ -4,14 +4,15 @@
 // Ranges have no goroutines and no heartbeats. They are divided among a few shards, each of which
 // owns its replicas outright, so nothing here takes a lock to do its work:
 //
-//	network --> shard: step Raft, serve requests --> log buffer --> one fsync for all --> acknowledgements
+//	network --> shard: replicate, serve requests --> log buffer --> one fsync for all --> acknowledgements
 //	                        \--> apply --> rows (no WAL; made durable by a checkpoint every few seconds)
 //
 // A replica is visited when a message names it, when a timer that it set for unfinished work is due, or
 // when a node comes or goes. An idle one costs only memory.
 //
-// To read the package, follow a range's life: raft.go drives the group; election.go says when it may
-// vote; lease.go what a leader may serve; serve.go and commit.go serve it; apply.go applies the log;
+// To read the package, follow a range's life: raft.go drives the library, and resting.go spares it;
+// election.go says when a replica may vote; replicate.go is a leader's side of the log, and unsynced.go what waits
+// for the disk; lease.go says what a leader may serve; serve.go and commit.go serve it; apply.go applies the log;
 // followers.go and reshape.go keep the replicas in step and in place. closed.go lets followers answer,
 // snapshot.go starts new ones, behind.go and lanes.go catch them up, doubt.go deals with old disks, and
 // disk.go with checkpoints.

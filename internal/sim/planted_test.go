@@ -3,9 +3,7 @@
 package sim
 
 import (
-	"os"
 	"regexp"
-	"strings"
 	"testing"
 
 	"regionfast/internal/planted"
@@ -28,6 +26,13 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"fences are ignored", "", "replica/serve.go", "return q.Catalog != 0 && q.Catalog < r.Fence", "return false"},
 	{"reads below the horizon", "", "replica/serve.go", "if r.shard.store.collected(q.Time, q.Part) {", "if false {"},
 	{"a snapshot drops the promise", "ASnapshotKeeps", "replica/snapshot.go", "promised = r.election", "_ = r.election"},
+
+	{"an earlier term's entry commits by counting", "AnEarlierTermsEntry", "replica/replicate.go", "commit < l.first || ", ""},
+	{"a leader counts its unsynced log", "ALeadersOwnLog", "replica/replicate.go", "l.store(entries, l.raft.commit, l.id)", "l.store(entries, l.raft.commit, 0)\nl.synced = l.last"},
+	{"the outgoing voters are not counted", "AJointConfiguration", "replica/replicate.go", "l.Descriptor.Majority(l.matchOf)", "l.Descriptor.Majority(func(id directory.ReplicaID) int64 {\nif m, _ := l.Descriptor.On(id.Node()); m.Role == directory.Outgoing {\nreturn int64(l.last)\n}\nreturn l.matchOf(id)\n})"},
+	{"a rejection counts as an acknowledgement", "", "replica/replicate.go", "case m.Reject:", "case false:"},
+	{"what is sent counts as stored", "", "replica/replicate.go", "int64(l.follower(id).match)", "int64(l.follower(id).next - 1)"},
+	{"a lost last append is not sent again", "", "replica/replicate.go", "f.next += l.sendAppend(f)", ""},
 
 	{"no doubt", "Finding01", "replica/doubt.go", "if cfg.InDoubt {", "if false {"},
 	{"nobody vouches for a rolled-back follower", "Finding02", "replica/behind.go", "l.vouchFor(f)", ""},
@@ -139,8 +144,6 @@ func TestPlantedBugs(t *testing.T) {
 // TestPlantedBugsStillFit is quick, and says which entries a change to the code has left behind.
 func TestPlantedBugsStillFit(t *testing.T) {
 	for _, bug := range plantedBugs {
-		if source, err := os.ReadFile("../" + bug.file); err != nil || strings.Count(string(source), bug.right) != 1 {
-			t.Errorf("%s: %s must hold %q exactly once", bug.name, bug.file, bug.right)
-		}
+		planted.Source(t, "../"+bug.file, bug.right)
 	}
 }
