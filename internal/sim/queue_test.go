@@ -20,7 +20,8 @@ func TestALockQueueKeepsMovingWhenARegionIsLost(t *testing.T) {
 		}
 		lost := c.in(world.USWest)[0]
 		var waits []time.Duration
-		deadlocks := 0
+		deadlocks, longestGap := 0, time.Duration(0)
+		written := slices.Repeat([]time.Duration{c.Now()}, len(rows))
 		end, busy := c.Now()+40*second, 0
 		for i := range 20 {
 			n := without(c.nodes, lost)[i%4]
@@ -37,6 +38,9 @@ func TestALockQueueKeepsMovingWhenARegionIsLost(t *testing.T) {
 					}
 					s.retry = base.TxnID{}
 					waits = append(waits, c.Now()-began)
+					for _, i := range pick[:2] {
+						longestGap, written[i] = max(longestGap, c.Now()-written[i]), c.Now()
+					}
 				}
 				busy--
 			})
@@ -45,10 +49,10 @@ func TestALockQueueKeepsMovingWhenARegionIsLost(t *testing.T) {
 		c.kill(lost)
 		c.within(5*time.Minute, "the clients finish", func() bool { return busy == 0 })
 		slices.Sort(waits)
-		t.Logf("%d commits, %d deadlocks, median %v, worst %v", len(waits), deadlocks, waits[len(waits)/2], slices.Max(waits))
-		// The queue alone is 5 s long. In order of arrival there were about 40 commits, and some waited a minute.
-		if len(waits) < 140 || slices.Max(waits) > 5*second+recovery {
-			c.fail("%d commits, and a wait of %v", len(waits), slices.Max(waits))
+		t.Logf("%d commits, %d deadlocks, median %v, worst %v, a row idle for %v", len(waits), deadlocks, waits[len(waits)/2], slices.Max(waits), longestGap)
+		// The queue alone is 5 s long. In order of arrival there were about 40 commits, and half of them waited over 20 s.
+		if slow := waits[len(waits)*98/100]; len(waits) < 140 || longestGap > recovery || slow > 5*second+recovery {
+			c.fail("%d commits, a row that took no write for %v, and waits of %v", len(waits), longestGap, slow)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -70,6 +71,7 @@ func TestAKeyWhoseNothingWasDeletedIsNotUnwritten(t *testing.T) {
 			_ = reader.Do(t.Context(), []kv.Op{{Key: "a0"}}) // the row, as a build reads it
 			s := &session{c: c, ctx: t.Context(), process: n.process, db: n.DB()}
 			err := s.run(&order{statements: []statement{func(s *session) error { s.put("x", nil); return nil }}}, false)
+			_ = host.Sleep(t.Context(), n.process, second) // or its record would be in the way
 			txn := n.DB().Begin(kv.Options{At: at, Guess: true})
 			if err == nil {
 				err = txn.Do(t.Context(), []kv.Op{{Kind: kv.Unwritten, Key: "x"}})
