@@ -16,6 +16,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Carrying on without a majority](override.md)
 - [Catching up in the bandwidth that live traffic leaves](catching-up.md)
 - [The catalog is cached with no lease](schema-fences.md)
+- [Who gets a lock next](lock-queues.md)
 
 ## Speed
 - [Go, and which libraries](libraries.md)
@@ -33,6 +34,8 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
 - [PostgreSQL as the oracle for whole statements](sql-oracle.md)
 - [Functions and triggers, over a transaction that has one version of each row](routines.md)
+- [Changing the schema of a busy table, in a transaction too](online-changes.md)
+- [`RETURNING balance` without a lock](late-answers.md)
 - [Revoking a privilege from a cache that has no lease](privileges.md)
 
 ## Testing and measuring

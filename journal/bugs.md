@@ -275,3 +275,23 @@ in a turn. All were rejected, the first with the right hint and the later ones w
 
 Found by reading. What a learner tells a candidate of the commit index starts a new Raft node, which knows of no leader. If one had been elected meanwhile, the follower ignored its announcements until the
 range's next write. **Fix.** The new node is told of the leader that the replica is bound to. **Test.** `TestALearnersLateWordDoesNotDeafenAFollower` in `internal/replica`.
+
+## A cancelled CREATE INDEX reported an error and left the index
+
+Found by reading. If another node had taken the build over and finished it, the statement's clean-up rightly left it alone, and the client still got `57014`. Likewise for SET NOT NULL. And when the clean-up itself failed, the error said
+"not committed" of a change that another node would finish. **Fix.** A finished job is a success, and one that could not be undone is `40003`. **Tests.** `TestAnOnlineChangeReportsAnErrorExactlyIfItLeavesNothing`, which cancels at every step,
+and `TestAnOnlineChangeThatCannotBeUndoneSaysSo`.
+
+## A foreign key that was still being added could cascade
+
+Found by reading. While `ADD FOREIGN KEY ... ON DELETE CASCADE` checked the old rows, deleting a parent deleted its children, although the statement might then fail. **Fix.** An unfinished key has no actions, and a write that it would stop is a conflict.
+**Test.** `TestAnUnfinishedForeignKeyDeletesNothing`.
+
+## A hot row took no write for 18 s after a failover
+
+**Cause.** Locks granted in order of arrival made deadlock after deadlock: see [who gets a lock next](lock-queues.md). **Test.** `TestALockQueueKeepsMovingWhenARegionIsLost`.
+
+## A transaction's memory had no bound
+
+Found by reading. Only the bytes of keys and rows were counted, for each transaction alone, and every row found through an index or a join was kept until the end, even by a SELECT. **Fix.** Open transactions share a budget, and a long read is condensed into spans.
+**Tests.** `TestTransactionsShareANodesMemory` and `TestAReadThatWasCondensedStillConflicts`.

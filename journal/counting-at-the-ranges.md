@@ -15,11 +15,20 @@ sieve can only shorten it.
 | Scan on another goroutine | The rows that storage lacks are in the lock table, which is the shard's alone; and the simulator could not replay it. |
 | **The request stays at the range, and reads a slice in each millisecond** | One trip. Each slice goes through the lease, fence and split checks again, so no new state has to be kept right. |
 
-The figures are in [docs/benchmarks.md](../docs/benchmarks.md): about 1 s, and a p99 that was 5%, 7% and 28% higher in three tries, on a machine with seven times more runnable threads than cores.
+**How much of a core.** At 1,500 rows a millisecond a scanning shard never rests, and the few workers that run a node's shards were all taken. 2 million rows summed again and again, beside 300 transfers a second on 8 cores (p99 156 to 165 ms without):
 
-**The cost.** A shard reads at most 1.5 million rows a second for long scans, so a table in a single range is no faster for it: 600,000 rows took 0.56 s counted at the range, and 0.73 s at the gateway.
+| A shard that has prepared in the last second reads | The sum, s | p99, ms |
+| --- | --- | --- |
+| 1,500 rows a turn | 0.26 to 0.42 | 198 and 168 (two runs) |
+| 300 rows a turn | 1.2 to 1.6 | 164 |
+| **400 rows for each millisecond since its last turn** | 0.48 to 0.52 | 157 |
 
-**Left out.** GROUP BY, conditions on the columns of the key, and sending only the columns that are needed.
+We had taken a turn to come every millisecond, as it is asked to; it comes later. A table in a single range is no faster for any of this. [docs/benchmarks.md](../docs/benchmarks.md) has the figures for 10 million.
+
+**GROUP BY.** A range groups by stored bytes, which never puts unequal values together, and SQL groups the groups again. For a column of the key it is told only how to find where that column ends. The first trip asks thousands of ranges for 16 KB
+each; if one has more groups than that, later trips ask 64 for a megabyte.
+
+**Left out.** Grouping by an expression, conditions on the columns of the key, and sending only the columns that are needed.
 
 **A wrong guess.** Transfers once waited 6 s while a column was renamed, and we looked for a lost message. That test renamed it eight times with no pause, half a second each. A transfer across regions that has
 to be run again takes about as long, so it seems to have met a new definition each time. With 2 s between the renames none waited over 1.6 s. An earlier single RENAME that took 6.7 s has not come back, and is unexplained.

@@ -20,4 +20,4 @@
 **The cost.** A wrong memory wastes a round and a trip. A row that has not been seen is taken to be like the usual one while that is right about four times in five, and is otherwise
 locked once. A column that keeps changing (`CHECK (debits <= credits)` with both busy) is noticed, and its row is locked as before.
 
-**Still locked:** `RETURNING balance`, `ON CONFLICT DO UPDATE`, and an index on the balance.
+**Still locked:** a row with an index on its balance. `RETURNING balance` and upserts [no longer are](late-answers.md).

@@ -12,4 +12,4 @@
 request says when its gateway read the catalog, and one that is older than the fence is turned away; the gateway reads the catalog again, and goes on if nothing
 that it used has changed. So a migration in a transaction is atomic, and a gateway that was paused for an hour cannot get it wrong.
 
-**The price.** A change to a table of 15,000 ranges is a commit with 15,000 participants. It needs all of them available, and the table waits for it for about two trips.
+**The price.** A change to a table of 15,000 ranges is a commit with 15,000 participants. It needs all of them available, and the table waits for it for about two trips. Indexes and constraints [avoid that](online-changes.md).

@@ -19,13 +19,14 @@ const (
 	sliceEvery           = time.Millisecond
 	sliceRows, firstRows = 1500, 128
 	// A shard that has prepared within busyFor reads only so many a sliceEvery for its queue, and leaves most of a core to the others.
-	busyRows, busyFor = 400, time.Second
+	busyRows, busyFor = 300, time.Second
 	// seekRows is how many rows could be read in the time that it takes to begin on a span.
 	seekRows = 24
 	// A reply holds this much. One with totals holds less, since thousands of ranges are asked at once.
 	pageRows, pageBytes, totalsPageBytes = 8000, 1 << 20, 16 << 10
-	// scanFor is when a scan answers with what it has, well before its gateway would ask again.
-	scanFor = 700 * time.Millisecond
+	// scanFor is when a scan answers with what it has, well before its gateway would ask again. One that counts has nothing
+	// to show until it is done, and each range that is not leaves its gateway a span to ask for.
+	scanFor, countFor = 700 * time.Millisecond, 2 * time.Second
 )
 
 // scans is a shard's unfinished scans.
@@ -52,11 +53,15 @@ func (c *scans) renew(now time.Duration) {
 	}
 }
 
+func (q *request) overdue(now time.Duration) bool {
+	return now-q.arrived > countFor || now-q.arrived > scanFor && !q.Sieve.Counts()
+}
+
 // goOnScanning gives the scans in the queue their slices, in turn.
 func (s *shard) goOnScanning() {
 	c := &s.scans
 	// One that is overdue goes on whatever the allowance, or its gateway would ask again and lengthen the queue.
-	for c.renew(s.now); len(c.queue) > 0 && (c.queued > 0 || s.now-c.queue[0].arrived > scanFor); {
+	for c.renew(s.now); len(c.queue) > 0 && (c.queued > 0 || c.queue[0].overdue(s.now)); {
 		q := c.queue[0]
 		c.queue[0], c.queue = nil, c.queue[1:]
 		s.request(q)
@@ -71,7 +76,7 @@ func (s *shard) scan(q *request, table *locks.Table) *rpc.Reply {
 	if q.gathered == nil {
 		allowance, most, q.gathered = &c.new, firstRows, new(gathered)
 	}
-	allowed, overdue := max(min(*allowance, most), 0), s.now-q.arrived > scanFor
+	allowed, overdue := max(min(*allowance, most), 0), q.overdue(s.now)
 	if overdue {
 		allowed = max(allowed, firstRows)
 	}

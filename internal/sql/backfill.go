@@ -28,8 +28,8 @@ const (
 	backfillRows, backfillPage = 256, 4096
 	// A chunk takes about 0.3 s across regions, nearly all of it waiting, so these allow a node 30,000 rows a second.
 	writersPerNode, maxWriters, writersPerReader = 36, 512, 12
-	// entryWeight has a build begin at 33,000 rows a second, and never fall below 8,000: see package pace.
-	entryWeight = 256
+	// entryWeight has a build begin at 65,000 rows a second, and never fall below 16,000: see package pace.
+	entryWeight = 128
 	// An index starts in a range for each bytesPerPiece of its table, or one shard would do all the work.
 	bytesPerPiece, maxPieces = 1 << 20, 32
 	// backfillGuesses is how often a chunk tries without locking its entries, for which their writers would wait.

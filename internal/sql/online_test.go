@@ -213,3 +213,19 @@ func TestAnOnlineChangeFencesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnfinishedForeignKeyDeletesNothing(t *testing.T) {
+	other, db := open(t, threeRows, "CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1), (2)")
+	adder, hook := meddled(t, db)
+	answer := ""
+	hook.meddle = func() {
+		if answer == "" && committed(t, db, "t").ForeignKeys != nil {
+			other.engine.reloadCatalog()
+			answer = other.ask("DELETE FROM p WHERE id = 1")
+		}
+	}
+	adder.expect("ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES p ON DELETE CASCADE", "ERROR 23503 t_v_fkey")
+	if other.expect("SELECT count(*) FROM t", "3; SELECT 1"); answer != "ERROR 40001" {
+		t.Errorf("the deletion got %s", answer)
+	}
+}

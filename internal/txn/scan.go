@@ -14,7 +14,7 @@ import (
 
 const (
 	// A scan asks at most maxFan ranges at once, each for up to a megabyte. Totals are small, so for them it asks more.
-	firstFan, maxFan, totalsFan = 64, 512, 4096
+	firstFan, maxFan, totalsFan = 64, 512, 16384
 	// spansPerFan turns that into a number of spans, most of which are short.
 	spansPerFan, fewestSpans = 4, 16
 )
@@ -157,9 +157,11 @@ func (t *Txn) readTotals(ctx context.Context, q kv.Query) (page kv.Page, err err
 	}
 	var pieces []piece
 	q.Limit, q.Reverse = 0, false
-	asked := t.reach(q, totalsFan, maxFan)
-	if t.manyGroups && q.Sieve.Group.Any() { // so whole pages, from as many ranges as for rows
+	asked := t.reach(q, totalsFan, maxFan*spansPerFan)
+	if grouped := q.Sieve.Group.Any(); grouped && t.manyGroups { // so whole pages, from as many ranges as for rows
 		q.Limit, asked = math.MaxInt32, t.reach(q, firstFan, firstFan)
+	} else if grouped {
+		asked = t.reach(q, totalsFan/4, maxFan)
 	}
 	err = t.ask(ctx, q, asked, func(share rpc.Part, reply *rpc.Reply) {
 		if pieces = append(pieces, piece{share.Bounds(), reply}); !reply.Rest.Empty() {

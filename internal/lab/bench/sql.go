@@ -2,8 +2,11 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"regionfast/internal/lab/wan"
 )
@@ -12,8 +15,12 @@ import (
 func (r *ledgerRun) keepAsking(ctx context.Context, until time.Duration, step *Step) error {
 	for {
 		began := r.bank.Now()
-		if err := r.bank.Clients.Exec(ctx, wan.USWest, step.SQL); err != nil {
+		err := r.bank.Clients.Admin(ctx, wan.USWest, func(_ context.Context, conn *pgx.Conn) error {
+			_, err := conn.Exec(ctx, step.SQL) // for however long it takes
 			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", step.SQL, err)
 		}
 		step.SQLSeconds = append(step.SQLSeconds, (r.bank.Now() - began).Seconds())
 		if r.bank.Now() >= until || !strings.HasPrefix(strings.ToUpper(step.SQL), "SELECT") {

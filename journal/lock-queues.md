@@ -1,0 +1,27 @@
+# Who gets a lock next
+
+**Problem, and how we knew.** An outside check saw a hot row take no write for 16 and 18 s after a region failed, while an index on its balance was being built. We blamed the failover
+and the build. The clients' record showed that waits were 6 s long *before* the fault, with about one commit a second: the index had turned additions into locks, and transfers took two of four rows
+in either order. Locks went in order of arrival. So a transfer that held A waited behind everyone who wanted B, each of whom then wanted A, deadlocked, was found at the leader's next visit
+400 ms later, and went to the back of the queue. The build, which locked rows too, was only one more in it.
+
+The simulator shows it with no SQL: twenty clients, four rows in four regions, 40 s, and one region killed (`TestALockQueueKeepsMovingWhenARegionIsLost`). Each line adds to the one before; four seeds.
+
+| | Commits | Deadlocks | Longest wait, s |
+| --- | --- | --- | --- |
+| In order of arrival | 36 to 43 | 73 to 89 | 49 to 61 |
+| The oldest transaction first | 101 to 105 | 35 to 44 | 20 to 30 |
+| A transaction that is run again keeps its age | 101 to 122 | 38 to 43 | 12 to 16 |
+| A waiter that holds locks is told at once who is in its way | 118 to 137 | 45 to 50 | 10 to 13 |
+| An older waiter has the younger holder look for a circle | 120 to 163 | 49 to 55 | 10 to 13 |
+| Those that hold locks always go first | 175 to 186 | 21 to 26 | 9 to 11 |
+| **... only as if they were 5 s older** | 176 to 183 | 22 to 28 | 9 to 11 |
+
+**The choice.** The last. "Always" would starve a payout, which locks the merchant first, for as long as payments that lock it second keep coming. Aborting a younger holder outright (wound-wait) was not built: it fails transactions
+that PostgreSQL would not.
+
+With the outside checker on five real nodes (8 cores; kills, cuts and silent losses, with schema changes), the time until hot rows took a write was over 10 s in 6 of 65 faults before, and 18.1 s at worst.
+With this and the [new build](busy-backfill.md) it was at most 7.6 s in 70.
+
+**What is left.** A queue is as long as its clients make it: a row that is locked across regions changes two to five times a second. Over 100 seeds the unluckiest single transaction waited 16 s, which the story's first
+version counted as a failure. It now bounds what promise 3 does, the time for which a row takes no write (6.4 s at worst in 200 seeds), and the 98th percentile of waits.
