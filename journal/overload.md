@@ -22,7 +22,7 @@ made queues, and then took three seconds to grow back. So those that could have 
 **The gains** are those of PIE (RFC 8033) for a delay of 150 ms, chosen in the model at 1.2, 2 and 4 times capacity, with and without pauses for collection.
 A fixed step upwards while the queue is empty either swung (queues of 142 ms) or took over ten seconds to recover (82% of capacity); a step that grows the longer the queue stays empty gives 100% and 21 ms.
 
-**Wrong guess: to cut at once by a quarter.** Near the peak a collection of 250 ms was enough to start the gate, and the cut then made 41,182 refusals in 40 s where there had been 2,078.
+**Wrong guess: to cut at once by a quarter.** Near the peak a collection of 250 ms was enough to start the gate, and the cut then made 41,182 refusals in 40 s at 12,500/s, where the count had made 2,078 at 13,000/s.
 It now starts at the rate that it finds, after 400 ms.
 
 ## What else fed the collapse
