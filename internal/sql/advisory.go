@@ -163,7 +163,11 @@ func (t impatient) Do(ctx context.Context, ops []kv.Op) error {
 	defer cancel()
 	err := t.Txn.Do(limited, ops)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return sqlerr.New(sqlerr.LockNotAvailable, "canceling statement due to lock timeout")
+		return errLockTimeout()
 	}
 	return err
+}
+
+func errLockTimeout() error {
+	return sqlerr.New(sqlerr.LockNotAvailable, "canceling statement due to lock timeout")
 }

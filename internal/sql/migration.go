@@ -104,7 +104,10 @@ func (s *Session) mayAwaitMigration() bool {
 
 // awaitMigration waits until the node has a newer catalog than one in which a table is closed.
 func (s *Session) awaitMigration(ctx context.Context, closed *catalog.Snapshot) (err error) {
-	for s.engine.catalog.Current().Snapshot == closed && err == nil {
+	for began := time.Now(); s.engine.catalog.Current().Snapshot == closed && err == nil; {
+		if timeout := s.settings.current.LockTimeout; timeout > 0 && time.Since(began) > timeout {
+			return errLockTimeout()
+		}
 		err = sleep(ctx, 20*time.Millisecond)
 	}
 	return err

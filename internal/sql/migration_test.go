@@ -122,4 +122,6 @@ func TestAWriterThatHoldsALockDoesNotWaitForAMigration(t *testing.T) {
 	migrator := connect(t, writer.engine)
 	migrator.must("BEGIN", "ALTER TABLE t ALTER v TYPE text")
 	writer.expect("UPDATE t SET n = n + 1 WHERE id = 1", "ERROR 40001")
+	writer.must("ROLLBACK", "SET lock_timeout = 1")
+	writer.expect("UPDATE t SET n = n + 1 WHERE id = 1", "ERROR 55P03")
 }
