@@ -162,7 +162,7 @@ func (r *replica) tendElection() {
 		return // a visit comes when either changes
 	}
 	if !s.past(r.served) || !s.store.mayVote.Load() {
-		r.visitIn(20 * time.Millisecond)
+		r.awaitTime()
 		return
 	}
 	if m := r.heldVote; m != nil {
@@ -185,16 +185,41 @@ func (r *replica) tendElection() {
 		if r.campaigns >= 3 && r.doubtAgain() {
 			return
 		}
-		// One that keeps losing is probably cut off from a leader that the others still have.
-		wait := campaignAgain<<min(r.campaigns/3, 2) + 2*s.slowest
+		r.awaitVotes()
 		r.campaigns++
-		r.campaignAt = s.now + wait + s.jitter(wait)
 		if r.meetsFloor(r.lastEntry()) {
 			_ = r.raft.Campaign()
 			r.observe()
 		}
 	}
 	r.visitIn(r.campaignAt - s.now)
+}
+
+// awaitVotes gives a round of a campaign its time. One that keeps losing is probably cut off from a leader that
+// the others still have.
+func (r *replica) awaitVotes() {
+	s := r.shard
+	wait := campaignAgain<<min(r.campaigns/3, 2) + 2*s.slowest
+	r.campaignAt = s.now + wait + s.jitter(wait)
+}
+
+// onPreVoteAnswer starts the wait again if the real vote begins. On a busy node the two rounds together outlast it,
+// and a second campaign would throw the first away.
+func (r *replica) onPreVoteAnswer(m *message) {
+	term := r.term
+	if r.step(m.Message); r.term > term && !m.Reject {
+		r.awaitVotes()
+	}
+}
+
+// awaitTime asks for a visit when a timestamp may be past. On a node that is cut off none will be for long, and
+// thousands of replicas are waiting.
+func (r *replica) awaitTime() {
+	if _, ok := r.shard.cfg.Clock.Now(); ok {
+		r.visitIn(20 * time.Millisecond)
+	} else {
+		r.visitIn(leisure)
+	}
 }
 
 func (r *replica) canWin() bool {
@@ -238,7 +263,7 @@ func (r *replica) tendRelease() {
 	if rel == nil {
 		return
 	} else if !r.shard.past(r.served) {
-		r.visitIn(20 * time.Millisecond)
+		r.awaitTime()
 		return
 	}
 	if r.shard.now >= rel.sendAt {

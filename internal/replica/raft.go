@@ -51,6 +51,8 @@ func (r *replica) onRaft(from base.Process, m *message) {
 		}
 	case m.Type == raftpb.MsgVote || m.Type == raftpb.MsgPreVote:
 		r.onVoteRequest(m.Message)
+	case m.Type == raftpb.MsgPreVoteResp:
+		r.onPreVoteAnswer(m)
 	case m.Type == raftpb.MsgTimeoutNow:
 		r.onHandover(m)
 	case r.raft.takeAppend(m):

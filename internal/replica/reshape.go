@@ -19,8 +19,11 @@ const (
 	// maxMoving bounds a shard's ranges that are changing replicas at once. A move takes a second or two, nearly
 	// all of it waiting. With many more, a busy cluster's queues outgrow its time-outs: see journal/placement.md.
 	maxMoving = 32
-	// maxYielding is the same, if only the lease moves. A transaction that meets two waves of a drain waits twice.
-	maxYielding = 512
+	// maxYielding is the same, if only the lease moves.
+	maxYielding = 256
+	// leaveEvery spaces the leases that a shard of a draining node gives up, unless all would then take longer than
+	// leaveWithin. Thousands at once each take twice as long, and it is that which a client waits for.
+	leaveEvery, leaveWithin = 8 * time.Millisecond, 8 * time.Second
 	// maxSplits bounds the ranges that one entry starts.
 	maxSplits = 1000
 	// measureEvery is how many bytes are written between looks at a range's size, which take 100 µs each.
@@ -34,6 +37,7 @@ type shape struct {
 	changing  uint64 // index of a proposed change of the descriptor; there is one at a time
 	splitting bool   // it is a split or part of a merge, and nothing is served or proposed until it is applied
 	moving    bool
+	leaveAt   time.Duration // its turn in a drain, or zero
 
 	// targets are placement's, for this descriptor and cluster.
 	targets    []base.NodeID
@@ -114,7 +118,7 @@ func (l *leader) tendShape() (unfinished bool) {
 	heir, handOver := s.cluster.Heir(d, l.id.Node(), &l.traffic, l.readyToLead)
 	// A leader that stays finishes its moves first; one that is on its way out must leave before they end.
 	handOver = handOver && (next == nil || self.Role == directory.Outgoing || !s.cluster.Node(l.id.Node()).Fit)
-	if handOver && self.Role != directory.Outgoing && s.cluster.Node(l.id.Node()).Fit && !l.mayTakeOver(heir) {
+	if handOver && self.Role != directory.Outgoing && !l.mayYield(heir) {
 		l.stopMoving()
 		return false
 	}
@@ -148,6 +152,23 @@ func (l *leader) tendShape() (unfinished bool) {
 		return f.current && s.cluster.Node(f.id.Node()).Region == d.Home
 	})
 	return l.moving || awaited || !s.cluster.Node(l.id.Node()).Fit && len(l.followers) > 0
+}
+
+// mayYield reports whether a handover's turn has come. If not, it has asked for a visit.
+func (l *leader) mayYield(heir directory.ReplicaID) bool {
+	s := l.shard
+	if s.cluster.Node(l.id.Node()).Fit {
+		l.leaveAt = 0
+		return l.mayTakeOver(heir)
+	}
+	if l.leaveAt == 0 {
+		s.leaveAt = max(s.leaveAt+min(leaveEvery, leaveWithin/time.Duration(s.count.leases.Load())), s.now)
+		l.leaveAt = s.leaveAt
+	}
+	if s.now < l.leaveAt {
+		l.visitIn(l.leaveAt - s.now)
+	}
+	return s.now >= l.leaveAt
 }
 
 // readyToLead reports whether a follower could take the lease over, and keep it.

@@ -2,9 +2,11 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"regionfast/internal/lab/cluster"
@@ -75,14 +77,19 @@ func (e *experiment) loseRegion(ctx context.Context, region wan.Region, o Failov
 	if o.ProfileDir != "" {
 		go e.profileWithout(ctx, region, filepath.Join(o.ProfileDir, name))
 	}
+	var leased time.Duration
+	var watchErr error
+	var watching sync.WaitGroup
+	watching.Go(func() { leased, watchErr = e.bank.AwaitLeasesOutside(ctx, region, sweepPatience) })
 	its, all, err := e.sweep(ctx, region, 0, sweepSpread)
-	if err != nil {
-		return 0, err
+	if watching.Wait(); err != nil || watchErr != nil {
+		return 0, errors.Join(err, watchErr)
 	}
+	e.add((leased - lost).Seconds(), "s", "%s lost: until every range had a leaseholder", name)
 	e.add((its - lost).Seconds(), "s", "%s lost: until each of its ranges had taken a write", name)
 	e.add((all - lost).Seconds(), "s", "%s lost: until every range had", name)
 	e.add((e.cluster.Usage().CPU - used).Seconds(), "s", "%s lost: the nodes' CPU meanwhile, load included", name)
-	e.Note("%s lost: its ranges had taken a write after %.2f s, and every range after %.2f s", name, (its - lost).Seconds(), (all - lost).Seconds())
+	e.Note("%s lost: every range had a leaseholder after %.2f s, and had taken a write after %.2f s", name, (leased - lost).Seconds(), (all - lost).Seconds())
 	// Clients that were on their way to the lost region need a last timeout to be answered.
 	if err := e.wait(ctx, "the backlog drains", 2*time.Second); err != nil {
 		return 0, err

@@ -56,6 +56,24 @@ func (b *Bank) Settle(ctx context.Context, progress Progress) error {
 	return nil
 }
 
+// AwaitLeasesOutside returns when a node far from a lost region first sees every range leased elsewhere. It asks
+// regionfast.nodes, which at 60,000 ranges costs a tenth of what regionfast.ranges does.
+func (b *Bank) AwaitLeasesOutside(ctx context.Context, lost wan.Region, patience time.Duration) (at time.Duration, err error) {
+	const pause = 100 * time.Millisecond
+	const query = "SELECT sum(leases) FILTER (WHERE region <> $1) * $2 >= sum(replicas) FROM regionfast.nodes"
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err = b.Clients.Admin(ctx, lost.Nearest()[wan.Regions-1], func(ctx context.Context, conn *pgx.Conn) error {
+		for done := false; ; time.Sleep(pause) {
+			if err := conn.QueryRow(ctx, query, lost.String(), wan.Regions).Scan(&done); err != nil || done {
+				at = b.Now()
+				return err
+			}
+		}
+	})
+	return at, err
+}
+
 // MerchantLeaseholder returns the advertised address of the node that holds the merchant's lease.
 func (b *Bank) MerchantLeaseholder(ctx context.Context) (address string, err error) {
 	err = b.Clients.Admin(ctx, wan.USEast, func(ctx context.Context, conn *pgx.Conn) error {
