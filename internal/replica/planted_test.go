@@ -41,7 +41,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"OnlyALaterTerm", "replicate.go", "if m.Term < l.term {", "if false {"},
 	{"AnHeirCampaigns", "replicate.go", " || f.match < l.last {", " {"},
 	{"AnHeirCampaigns", "replicate.go", "\t\tl.urgeHeir(f)\n", ""},
-	{"AnOverdueScan", "scan.go", " || s.now-c.queue[0].arrived > scanFor", ""},
+	{"AnOverdueScan", "scan.go", " || c.queue[0].overdue(s.now)", ""},
 }
 
 // TestPlantedBugs builds the package with each bug in turn.
