@@ -119,6 +119,10 @@ they needed the founder's vote again, and it was gone. *Fix:* that commit is sto
 node of one region in place of a dead one, and then cut the lopsided list back to three. *Fix:* no region is offered more than two, so the dead replica stays.
 *Test:* `TestDeadNodesNeverLowerTheNumberOfTargets` in `internal/placement`.
 
+**Two replicas in doubt waited for a leader that waited for them.** *Cause:* each call of the leader put their poll off, but it could not commit the entry that would
+vouch for them: its third replica needed a snapshot from after a split that the leader had yet to apply. *Fix:* a poll is put off for five seconds at most. Were those two down instead, the range would
+wait for one of them. *Test:* `TestALeaderThatCannotVouchDoesNotPutThePollOffForEver` in `internal/replica`.
+
 **Not a bug: "counts on a node that is free to vote".** In an outage, one node had time for less than the 50 ms between two of the simulator's looks, and
 rightly let its promise lapse. The check now knows every timestamp that any node has seen as past.
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -18,6 +19,8 @@ import (
 const (
 	// pollAfter is how long a replica in doubt gives a leader to vouch for it, and then a poll to finish.
 	pollAfter = time.Second
+	// vouchWithin is how long a leader that keeps calling can put a poll off. It may be unable to commit without this replica.
+	vouchWithin = 5 * time.Second
 	// maxOldDisks is how many of a range's replicas may have lost state at once.
 	maxOldDisks = placement.Copies / 2
 )
@@ -68,6 +71,7 @@ func (d *diskDoubt) spares(r *replica) bool {
 // Either gives it a term, in which it will not vote, and a floor: it will elect no log that ends below that.
 type doubt struct {
 	confessAt, pollAt time.Duration
+	pollBy            time.Duration // once it has confessed
 
 	own *directory.Descriptor // see newestMembers
 	// The voters of the newest descriptors that it has heard of.
@@ -85,7 +89,8 @@ type doubt struct {
 // confess answers a leader.
 func (r *replica) confess(m *message) {
 	if d, now := r.doubt, r.shard.now; now >= d.confessAt {
-		d.confessAt, d.pollAt = now+200*time.Millisecond, now+2*pollAfter
+		d.pollBy = cmp.Or(d.pollBy, now+vouchWithin)
+		d.confessAt, d.pollAt = now+200*time.Millisecond, min(now+2*pollAfter, d.pollBy)
 		r.send(m.answer(doubting))
 	}
 }

@@ -41,6 +41,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"OnlyALaterTerm", "replicate.go", "if m.Term < l.term {", "if false {"},
 	{"AnHeirCampaigns", "replicate.go", " || f.match < l.last {", " {"},
 	{"AnHeirCampaigns", "replicate.go", "\t\tl.urgeHeir(f)\n", ""},
+	{"ALeaderThatCannotVouch", "doubt.go", "min(now+2*pollAfter, d.pollBy)", "now+2*pollAfter"},
 	{"AnOverdueScan", "scan.go", " || c.queue[0].overdue(s.now)", ""},
 }
 

@@ -202,3 +202,16 @@ func TestALaterRejectionDoesNotUndoAnEarlierOne(t *testing.T) {
 		t.Errorf("it would be fed from %d, and reject that for ever", f.from)
 	}
 }
+
+func TestALeaderThatCannotVouchDoesNotPutThePollOffForEver(t *testing.T) {
+	w := newStill(t)
+	w.store.doubt.id = 1
+	r := w.start()
+	for end := w.now + 2*vouchWithin; !w.said(poll); w.now += nudgeAfter {
+		if w.now > end {
+			t.Fatal("it only confesses")
+		}
+		w.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2})
+		r.visit()
+	}
+}
