@@ -92,6 +92,7 @@ check_pg_dump() {
   pg_dump >"$work/dump.sql"
   load_into_postgres "$work/dump.sql"
   both_describe_alike
+  sql -c "CREATE DATABASE again_$PGDATABASE" -c "\\c again_$PGDATABASE" -f "$work/dump.sql"
 }
 
 check_pgbench() {

@@ -299,3 +299,36 @@ Found by reading. While `ADD FOREIGN KEY ... ON DELETE CASCADE` checked the old 
 
 Found by reading. Only the bytes of keys and rows were counted, for each transaction alone, and every row found through an index or a join was kept until the end, even by a SELECT. **Fix.** Open transactions share a budget, and a long read is condensed into spans.
 **Tests.** `TestTransactionsShareANodesMemory` and `TestAReadThatWasCondensedStillConflicts`.
+
+## Found by a hostile review of routines
+
+By reading, and by comparing some 300 awkward statements with PostgreSQL 15. What held: eight sessions on a real node, mixing seven forms of `RETURNING balance`, upserts, deferrable keys, and handlers for
+`OTHERS` around conflicts and used keys, gave only serial answers; rehearsed subqueries gave PostgreSQL's; routines, triggers and domains came through a backup and through `pg_dump` both ways.
+
+**A statement that was planned again lost its idempotency key.** In an open transaction, `SELECT pay(key) FROM requests` set the key and then met a table that had been altered. Its writes were undone, the key's with them, but the session
+still had the key, so the second run did not write it and the payment committed without one. Its deferred triggers fired twice too. *Fix:* every statement that ends in a conflict returns to a savepoint, which writes the key again.
+*Test:* `TestAStatementThatIsPlannedAgainKeepsItsKeyAndFiresItsTriggersOnce`.
+
+**A statement that started over found the session as its first run had left it.** Settings kept their new values, a session's advisory lock was taken twice, and setting the key again failed with `25001`. The test store hid this,
+because it restarted a function's statement where the real one restarts the caller. *Fix:* `rerun.go`; after what cannot be undone it is `40001`. *Test:* `TestAStatementThatStartsOverFindsTheSessionAsItWas`.
+
+**A wrong guess left traces.** `currval` gave a value drawn later in the abandoned attempt, so a child row could name the wrong parent. `pg_advisory_unlock_all` and the placement functions acted in a branch that was not to be taken. A FOR loop
+to a huge bound that waited for NOT FOUND never found it. *Test:* `TestAWrongGuessLeavesNoTrace`.
+
+**A new overload changed what an index meant.** Definitions are text. After `CREATE FUNCTION lower(varchar)`, a unique index on `lower(email)` let in duplicates; dropping one overload moved an index to another. *Fix:* a statement
+that adds or removes a name binds the definitions that mention it before and after, and is refused if they differ. *Test:* `TestADefinitionNeverComesToMeanSomethingElse`.
+
+**A cursor called a function for rows that were never fetched.** `DECLARE ... SELECT pay(id) FROM due; FETCH 1; COMMIT` paid them all. *Fix:* `0A000`. *Test:* `TestAFunctionDoesNotWriteForRowsThatAreNotFetched`.
+
+**A migration validated a CHECK against rows that it had changed,** if a function read them, since the check ran in another transaction. And others kept up its index with a function that it had dropped. *Fix:* both close the table.
+*Test:* `TestAMigrationChecksAndBuildsWithItsOwnFunctionsAndRows`.
+
+**`f(n int DEFAULT f())` killed the node** with a stack overflow in the planner. And any role could hold a parse tree of 470 MB at each of 200 levels of EXECUTE, uncounted. *Test:* `TestARoutineThatNeverEndsOrHoardsFailsAlone`.
+
+**A SECURITY DEFINER function that was given to a weak role ran as a superuser,** with only a notice. *Fix:* `0A000`. *Test:* `TestARoutineHasItsCallersPrivilegesUnlessItIsTheDefiners`.
+
+**A role that may truncate could keep the catalog locked** with `DO $$ BEGIN TRUNCATE ...; PERFORM pg_sleep(...)`, which counted as one statement. *Test:* `TestARoleThatMayTruncateCannotKeepTheCatalogLocked`.
+
+**`covar_pop` and its kin answered `-Infinity` or `NaN` after an overflow,** and the comparison with PostgreSQL had been told to leave those out. *Test:* `builtin/testdata/written.txt`.
+
+**Our own `pg_dump` did not load into us,** because it revoked USAGE on `public`, whose `nspacl` was NULL. *Test:* `check_pg_dump` in `clients/run.sh`.

@@ -49,8 +49,11 @@ func init() {
 		}
 	}
 	builtin.Register(function("pg_advisory_unlock_all", builtin.Volatile, types.Void, nil, func(s *Session, _ []types.Value) (types.Value, error) {
-		s.unlockAll()
-		return void, nil
+		err := s.cannotRepeat()
+		if err == nil {
+			s.unlockAll()
+		}
+		return void, err
 	}))
 }
 
@@ -59,15 +62,6 @@ func (s *Session) advisoryKey(args []types.Value) base.Key {
 		return catalog.AdvisoryKey(s.database, args[0].Int())
 	}
 	return catalog.AdvisoryKey(s.database, args[0].Int(), args[1].Int())
-}
-
-// cannotRepeat is called before something that running the transaction again would do twice.
-func (s *Session) cannotRepeat() error {
-	if s.attempt.provisional() {
-		return kv.ErrWrongGuess
-	}
-	s.attempt.final = true
-	return nil
 }
 
 func (s *Session) lockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {

@@ -34,7 +34,7 @@ func (s *Session) execute(p *portal, at *step) error {
 		return s.utility(p, at)
 	}
 	if limit > 0 && p.returnsRows {
-		if err := s.openCursor(p); err != nil {
+		if err := s.openCursor(p, limit); err != nil {
 			return err
 		}
 		return s.resume(p, limit)
@@ -62,7 +62,7 @@ func (s *Session) query(p *portal) error {
 
 // replanning runs a statement, and again if it turns out to have been planned with a stale catalog.
 func (s *Session) replanning(run func() error) error {
-	mark, flushes := s.client.Buffered(), s.out.flushes
+	from := s.outset()
 	for tries := 1; ; tries++ {
 		err := run()
 		if errors.Is(err, catalog.ErrClosed) && !s.attempt.whole && s.mayAwaitMigration() {
@@ -72,10 +72,10 @@ func (s *Session) replanning(run func() error) error {
 			tries, err = 0, cmp.Or(err, catalog.ErrReplan)
 		}
 		// A whole transaction starts over instead, which renews the descriptions that the client gets too.
-		if err == nil || !errors.Is(err, catalog.ErrReplan) || tries == maxAttempts || s.out.flushes != flushes || s.attempt.whole {
+		if err == nil || !errors.Is(err, catalog.ErrReplan) || tries == maxAttempts || !s.canStartOver(&from) || s.attempt.whole {
 			return err
 		}
-		s.client.Truncate(mark)
+		s.client.Truncate(from.mark)
 	}
 }
 
@@ -124,9 +124,7 @@ type execution struct {
 	to    sink
 	rows  int64
 	runs  int
-	// The state to start over from.
-	mark, flushes, deferred, late int
-	key                           string
+	outset
 }
 
 // runPlan runs a plan as a statement, and returns its count of rows. The sink may be nil.
@@ -136,17 +134,16 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	}
 	t := &s.txn
 	s.run.Params = params
-	s.execution = execution{plan: plan, input: input, to: to, mark: s.client.Buffered(), flushes: s.out.flushes, deferred: len(t.deferred), late: len(s.attempt.late), key: t.key}
+	s.execution = execution{plan: plan, input: input, to: to, outset: s.outset()}
 	defer func() { s.execution = execution{} }()
+	point := s.savepoint("")
 	if plan.Stored() {
 		err = s.Txn().Statement(s.env.Context, s.bound.runOnce)
-	} else if plan.Calls { // each statement inside is one of the transaction's
-		point := s.savepoint("")
-		if err = s.runOnce(); errors.Is(err, kv.ErrConflict) { // it may be run again
-			s.returnTo(point)
-		}
-	} else {
+	} else { // each statement of a routine that it calls is one of the transaction's
 		err = s.runOnce()
+	}
+	if errors.Is(err, kv.ErrConflict) { // it may be planned and run again
+		s.returnTo(point)
 	}
 	if err != nil {
 		if plan.Writes != "" {
@@ -182,14 +179,12 @@ func (s *Session) beginWrite(plan *exec.Plan) error {
 
 // runOnce runs the plan, which package kv may have it do more than once.
 func (s *Session) runOnce() error {
-	e, t := &s.execution, &s.txn
-	if s.out.flushes != e.flushes {
-		return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to concurrent update")
-	}
+	e := &s.execution
 	if e.runs++; e.runs > 1 {
-		s.client.Truncate(e.mark)
-		e.rows, t.deferred, s.attempt.late = 0, t.deferred[:e.deferred], s.attempt.late[:e.late]
-		t.key = e.key // if this statement set it, that write has been undone
+		if err := s.startOver(&e.outset); err != nil {
+			return err
+		}
+		e.rows = 0
 	}
 	s.splits = splits{}
 	return s.run.Run(e.plan, e.input, s.bound.emit)

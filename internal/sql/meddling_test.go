@@ -79,7 +79,7 @@ func checkIndexes(c conn, db kv.DB, name string) {
 		if err != nil || index.Building {
 			c.t.Fatalf("%s is not built: %v", index.Name, err)
 		}
-		got, want, indexer := map[base.Key]string{}, map[base.Key]string{}, exec.NewIndexer(p, exec.Context{Env: &c.env})
+		got, want, indexer := map[base.Key]string{}, map[base.Key]string{}, exec.NewIndexer(p, exec.Context{Env: &c.env, Session: c.Session})
 		for _, entry := range scanAll(db, index.Span()) {
 			got[entry.Key] = string(entry.Row)
 		}

@@ -125,3 +125,16 @@ func TestAWriterThatHoldsALockDoesNotWaitForAMigration(t *testing.T) {
 	writer.must("ROLLBACK", "SET lock_timeout = 1")
 	writer.expect("UPDATE t SET n = n + 1 WHERE id = 1", "ERROR 55P03")
 }
+
+func TestAMigrationChecksAndBuildsWithItsOwnFunctionsAndRows(t *testing.T) {
+	c, db := open(t, "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (7); CREATE TABLE most (n int); INSERT INTO most VALUES (10)",
+		"CREATE FUNCTION allowed(int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT $1 < n FROM most'",
+		"CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION f(bigint) RETURNS int IMMUTABLE RETURN 2")
+	c.expect("UPDATE most SET n = 5; ALTER TABLE t ADD CHECK (allowed(n))", "UPDATE 1; ERROR 23514 t_n_check")
+	c.must("BEGIN", "DROP FUNCTION f(int)", "CREATE INDEX ON t (f(n))")
+	if !committed(t, db, "t").Closed() {
+		t.Error("other writers would index their rows with the function that was dropped")
+	}
+	c.must("COMMIT")
+	checkIndexes(c, db, "t")
+}

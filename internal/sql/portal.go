@@ -137,8 +137,8 @@ func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
 	return c.rows[n-c.dropped-1], true, nil
 }
 
-// openCursor starts a portal's query.
-func (s *Session) openCursor(p *portal) error {
+// openCursor starts a portal's query, of which so many rows are sure to be fetched.
+func (s *Session) openCursor(p *portal, asked int) error {
 	return s.replanning(func() error {
 		plan, err := s.currentPlan(p)
 		if err == nil {
@@ -149,9 +149,13 @@ func (s *Session) openCursor(p *portal) error {
 		}
 		p.columns, p.returnsRows = plan.Columns, true
 		if plan.Writes != "" || plan.Volatile || plan.Calls {
+			before := s.savepoint("").writes
 			rows, err := s.collect(plan, p.values)
 			if err != nil {
 				return err
+			} else if plan.Calls && !p.statement.mayWrite && len(rows) > asked && s.savepoint("").writes != before {
+				// PostgreSQL would call it only for the rows that are fetched, and we have called it for all.
+				return sqlerr.Unsupported("fetching a part at a time from a query that calls a function which writes")
 			}
 			return s.cursorOver(p, plan.Command, rows)
 		}
@@ -282,7 +286,7 @@ func (s *Session) declare(n *pg.DeclareCursorStmt, from *portal, at *step) error
 	if p.prepared, p.values, p.hold = from.prepared, slices.Clone(from.values), n.Options&cursorHold != 0; n.Options&cursorBinary != 0 {
 		p.formats = []int16{binaryFormat}
 	}
-	if err := s.openCursor(p); err != nil {
+	if err := s.openCursor(p, 0); err != nil {
 		s.closePortal(n.Portalname)
 		return err
 	}
@@ -297,7 +301,7 @@ func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 		if from.statement.class != classQuery || from.done {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", n.Portalname)
 		}
-		err = s.openCursor(from)
+		err = s.openCursor(from, 0)
 	}
 	if err != nil {
 		return err

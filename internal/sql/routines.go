@@ -84,9 +84,13 @@ func (h host) Statement(p *exec.Plan, run func() error) error {
 	} else if !p.Stored() {
 		return run()
 	}
-	deferred, key := len(t.deferred), t.key
+	from, runs := h.outset(), 0
 	err = h.Txn().Statement(h.env.Context, func() error {
-		t.deferred, t.key = t.deferred[:deferred], key
+		if runs++; runs > 1 {
+			if err := h.startOver(&from); err != nil {
+				return err
+			}
+		}
 		return run()
 	})
 	t.wrote = t.wrote || err == nil && p.Writes != "" && p.Writes != exec.ForUpdate
@@ -121,6 +125,8 @@ func (h host) Utility(c *exec.Context, n *pg.Node, o plan.Options) (err error) {
 		return h.outsideBlock(inBlock, ddl.Standalone(n))
 	}
 	if err := h.permitSchemaChange(n); err != nil {
+		return err
+	} else if err := access.CheckSuperuser(h.role(), "truncate a table from a routine"); err != nil { // see permitCatalogLock
 		return err
 	}
 	return h.asSchemaChange(plan.Describe(n), func() error {

@@ -77,3 +77,27 @@ func TestSequencesAreUniqueAcrossNodesAndSeldomMakeATrip(t *testing.T) {
 		t.Errorf("20,000 values cost %+v", got)
 	}
 }
+
+func TestADefinitionNeverComesToMeanSomethingElse(t *testing.T) {
+	c, _ := open(t, "CREATE SCHEMA app; CREATE SEQUENCE s; CREATE DOMAIN d int",
+		"CREATE FUNCTION f(bigint) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION other(int) RETURNS int IMMUTABLE RETURN 2",
+		"CREATE FUNCTION g(int) RETURNS int IMMUTABLE RETURN 3; CREATE FUNCTION g(bigint) RETURNS int IMMUTABLE RETURN 4",
+		"CREATE FUNCTION h(bigint) RETURNS int IMMUTABLE RETURN 5; CREATE VIEW v AS SELECT h(1)",
+		"CREATE TABLE app.t (n int DEFAULT nextval('s') * 2 CHECK (g(n::d) > 0), email varchar); CREATE INDEX ON app.t (f(n), lower(email))")
+	for statement, want := range map[string]string{
+		"CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN 0":           "ERROR 0A000",
+		"CREATE FUNCTION app.f(bigint) RETURNS int IMMUTABLE RETURN 0":    "ERROR 0A000",
+		"CREATE FUNCTION h(int) RETURNS int RETURN 0":                     "ERROR 0A000",
+		"CREATE FUNCTION lower(varchar) RETURNS text IMMUTABLE RETURN ''": "ERROR 0A000",
+		"CREATE SEQUENCE app.s":                                           "ERROR 0A000",
+		"CREATE DOMAIN app.d int":                                         "ERROR 0A000",
+		"ALTER FUNCTION other RENAME TO f":                                "ERROR 0A000",
+		"DROP FUNCTION g(int)":                                            "ERROR 2BP01",
+		"CREATE FUNCTION f(text) RETURNS int RETURN 0":                    "CREATE FUNCTION",
+		"DROP FUNCTION g(bigint)":                                         "DROP FUNCTION",
+	} {
+		c.must("BEGIN")
+		c.expect(statement, want)
+		c.must("ROLLBACK")
+	}
+}

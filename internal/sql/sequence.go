@@ -247,6 +247,18 @@ func (d *drawnValues) note(key base.Key, values ...int64) {
 	d.attempt[key] = append(d.attempt[key], values...)
 }
 
+// restorer returns a function that makes currval and lastval say again what they do now.
+func (d *drawnValues) restorer(id catalog.ID) func() {
+	n, defined := d.current[id]
+	latest := d.latest
+	return func() {
+		d.setCurrent(id, n)
+		if d.latest = latest; !defined {
+			delete(d.current, id)
+		}
+	}
+}
+
 func (d *drawnValues) setCurrent(id catalog.ID, n int64) {
 	if d.current == nil {
 		d.current = map[catalog.ID]int64{}
@@ -291,6 +303,9 @@ func (s *Session) nextval(table *catalog.Table, _ []types.Value) (n int64, err e
 		return 0, err
 	}
 	if s.attempt.whole {
+		if d.attempt[key] == nil {
+			s.onRetry(d.restorer(table.ID))
+		}
 		d.note(key, n)
 	}
 	d.setCurrent(table.ID, n)

@@ -51,10 +51,11 @@ type Session struct {
 	out       output
 	lost      error // why the client cannot be reached
 
-	steps        []step
-	splits       splits // that the running statement has asked for
-	triggerDepth int
-	freshForRun  bool // the running statement has made sure of its catalog
+	steps         []step
+	splits        splits // that the running statement has asked for
+	triggerDepth  int
+	unrepeatables int  // counts the calls of cannotRepeat
+	freshForRun   bool // the running statement has made sure of its catalog
 
 	mu       sync.Mutex // guards what Cancel uses
 	running  bool

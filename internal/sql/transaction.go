@@ -406,8 +406,8 @@ func (s *Session) returnTo(point savepoint) error {
 		t.kv.RollbackTo(point.writes)
 	}
 	s.pin.RollbackTo(point.catalog, point.catalogLocked)
-	s.settings, t.deferred, t.timing, t.readOnly = point.settings, point.deferred, point.timing, point.readOnly
-	s.env.Zone, s.env.ISOIntervals = s.settings.current.Zone, s.settings.current.ISOIntervals
+	t.deferred, t.timing, t.readOnly = point.deferred, point.timing, point.readOnly
+	s.restoreSettings(point.settings)
 	// The key is not rolled back: a transaction that has named one never commits without it.
 	if t.key != "" && t.doomed == nil && point.writes <= t.keyAt {
 		return s.writeKey()

@@ -93,6 +93,9 @@ func (t *txn) RollbackTo(s kv.Savepoint) {
 }
 
 func (t *txn) Statement(_ context.Context, run func() error) error {
+	if t.inStatement { // a routine's statement is part of the one that called it
+		return run()
+	}
 	start := t.Savepoint()
 	t.statementReads, t.inStatement = len(t.reads), true
 	defer func() { t.inStatement = false }()

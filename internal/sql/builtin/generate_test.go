@@ -92,8 +92,10 @@ var departures = regexp.MustCompile(strings.Join([]string{
 	// It depends on types or overloads that we lack.
 	`::inet [-+&|~] |[-+&|~] \S*::inet`,
 	`^(trunc|"overlaps"|unnest)\(.*NULL[,)]`, `^timezone.*::time\)`, `^regexp_replace.*::int[24]\)`,
-	// We refuse an anchor after a start position, and take no notice of an overflow in a sum that the answer does not need.
-	`^regexp_(count|substr|instr|replace).*::int4`, `^(regr_|covar_|corr).*e308`, `^width_bucket.*e308`,
+	// We refuse an anchor after a start position, and some flags.
+	`^regexp_(count|substr|instr|replace).*(\^|\\[my]).*::int4`, `^regexp_(count|substr|instr|replace).*::int4.*::text`,
+	// PostgreSQL 15 overflows silently, and we give the right bucket.
+	`^width_bucket.*e308`,
 	// We take an unknown argument for text, and the test has no catalog.
 	`^pg_typeof\((NULL\)|.*mood)`,
 	// A power with thousands of digits is an overflow.

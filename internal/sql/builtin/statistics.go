@@ -3,6 +3,7 @@ package builtin
 import (
 	"math"
 
+	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
@@ -20,7 +21,7 @@ func init() {
 		})
 	}
 	aggregate("regr_count", of(types.Float8, types.Float8), types.Int8, func() Accumulator {
-		return &pairSums{finish: func(s *pairSums) value { return types.NewInt(int64(s.n)) }}
+		return &pairSums{counts: true, finish: func(s *pairSums) value { return types.NewInt(int64(s.n)) }}
 	})
 	pairs("regr_sxx", func(s *pairSums) (float64, bool) { return s.xx, true })
 	pairs("regr_syy", func(s *pairSums) (float64, bool) { return s.yy, true })
@@ -44,16 +45,22 @@ func init() {
 type pairSums struct {
 	n, x, y, xx, yy, xy float64
 	finish              func(*pairSums) value
+	counts              bool // only n is wanted, so the others may overflow
 }
 
 func (s *pairSums) Add(_ *env, a []value) error {
 	y, x := a[0].Float(), a[1].Float()
+	inf := func(f float64) bool { return math.IsInf(f, 0) }
+	xInf, yInf := inf(s.x) || inf(x), inf(s.y) || inf(y)
 	s.n, s.x, s.y = s.n+1, s.x+x, s.y+y
 	dx, dy, scale := float64(x*s.n)-s.x, float64(y*s.n)-s.y, 0.0 // for the first pair each is 0, or NaN if it is not finite
 	if s.n > 1 {
 		scale = 1 / (s.n * (s.n - 1))
 	}
 	s.xx, s.yy, s.xy = s.xx+float64(dx*dx*scale), s.yy+float64(dy*dy*scale), s.xy+float64(dx*dy*scale)
+	if s.n > 1 && !s.counts && (!xInf && (inf(s.x) || inf(s.xx)) || !yInf && (inf(s.y) || inf(s.yy)) || !xInf && !yInf && inf(s.xy)) {
+		return sqlerr.New(sqlerr.NumericValueOutOfRange, "value out of range: overflow")
+	}
 	return nil
 }
 

@@ -139,7 +139,7 @@ func handler(n *pg.Node) (run func(*change), tag string) {
 	case *pg.Node_AlterEnumStmt:
 		return func(d *change) { d.alterEnum(n.AlterEnumStmt) }, "ALTER TYPE"
 	case *pg.Node_AlterOwnerStmt:
-		return (*change).keepOwner, "ALTER " + kindName(n.AlterOwnerStmt.ObjectType)
+		return func(d *change) { d.alterOwner(n.AlterOwnerStmt) }, "ALTER " + kindName(n.AlterOwnerStmt.ObjectType)
 	case *pg.Node_AlterObjectSchemaStmt:
 		return func(d *change) { d.setSchema(n.AlterObjectSchemaStmt) }, "ALTER " + kindName(n.AlterObjectSchemaStmt.ObjectType)
 	case *pg.Node_RenameStmt:
@@ -196,7 +196,12 @@ func Run(s Session, n *pg.Node, o plan.Options) (tag string, err error) {
 	if run == nil {
 		run = func(d *change) { tag = d.createTableAs(tableAs(n), o) }
 	}
-	err = do(s, run)
+	err = do(s, func(d *change) {
+		before := d.Scope()
+		if run(d); n.GetAlterTableStmt() == nil { // which replaces definitions on purpose
+			d.keepMeanings(before, n)
+		}
+	})
 	return tag, err
 }
 

@@ -226,6 +226,17 @@ func (d *change) alterRoutine(s *pg.AlterFunctionStmt) {
 	d.touchAll()
 }
 
+// alterOwner refuses to pretend that a routine will run with fewer privileges than a superuser's.
+func (d *change) alterOwner(s *pg.AlterOwnerStmt) {
+	if o := s.Object.GetObjectWithArgs(); o != nil && s.Newowner.Rolename != "" && d.findRoutine(o, false).Definer {
+		if owner := d.Scope().Role(s.Newowner.Rolename); owner == nil || !owner.Superuser {
+			check(sqlerr.Unsupported("a SECURITY DEFINER routine whose owner is not a superuser").
+				WithHint("It runs as admin. If that will do, leave out OWNER TO, as pg_dump --no-owner does."))
+		}
+	}
+	d.keepOwner()
+}
+
 func (d *change) dropRoutine(r *catalog.Routine) {
 	for _, t := range d.tables() {
 		for _, trigger := range t.Triggers {

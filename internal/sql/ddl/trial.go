@@ -80,7 +80,7 @@ func (d *change) try(t *catalog.Table, trial catalog.Trial, uses []row.Column) b
 	return possible
 }
 
-// sameRoutines reports whether a trial's expressions would call the same routines for others as for the migration.
+// sameRoutines reports whether a trial's expressions would call routines that do the same for others as for the migration.
 func (d *change) sameRoutines(trial catalog.Trial) bool {
 	text := cmp.Or(trial.Check, new(catalog.Check)).Expr
 	if index := trial.Index; index != nil {
@@ -90,8 +90,10 @@ func (d *change) sameRoutines(trial catalog.Trial) bool {
 		}
 	}
 	all := catalog.All[*catalog.Routine](d.Scope().Snapshot)
-	return !slices.ContainsFunc(all, func(r *catalog.Routine) bool { return strings.Contains(text, r.Name) }) ||
-		!slices.ContainsFunc(all, func(r *catalog.Routine) bool { return !d.Committed().Has(r) })
+	theirs := catalog.All[*catalog.Routine](d.Committed())
+	named := slices.DeleteFunc(slices.Concat(all, theirs), func(r *catalog.Routine) bool { return !strings.Contains(text, r.Name) })
+	mayRead := slices.ContainsFunc(named, func(r *catalog.Routine) bool { return r.Volatility != catalog.Immutable }) // what the migration has written
+	return len(named) == 0 || !mayRead && slices.Equal(all, theirs)
 }
 
 // tryIndex is try for a new index, which it then fills.

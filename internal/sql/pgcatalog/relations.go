@@ -21,7 +21,9 @@ const (
 
 func pgNamespace(s scope, add func(fields)) {
 	for _, schema := range s.schemas() {
-		add(fields{"oid": schema.ID, "nspname": schema.Name, "nspowner": catalog.OwnerRole})
+		// pg_dump takes a public schema without this for one whose USAGE was revoked.
+		acl := when(schema.Name == "public", []string{owner + "=UC/" + owner, "=U/" + owner})
+		add(fields{"oid": schema.ID, "nspname": schema.Name, "nspowner": catalog.OwnerRole, "nspacl": acl})
 	}
 }
 

@@ -64,6 +64,8 @@ type builder struct {
 	viewDepth int
 	sources   []catalog.ViewSource // the relations that the statement itself names
 	speller   *speller
+
+	definitionDepth int // see inDefinition
 }
 
 type failure struct{ err error }

@@ -21,6 +21,8 @@ import (
 type Respelling struct {
 	From, To catalog.Scope
 	Env      *types.Env // for the time and the zone; may be nil
+
+	found *[]catalog.ID // collects Bindings, if not nil
 }
 
 // speller changes a syntax tree once the whole of it has been bound.
@@ -83,6 +85,8 @@ func (b *builder) spellLiteral(e *expr, t *types.Type, v types.Value) {
 	}
 	if element.Category == types.CategoryEnum {
 		t = to.Type(t.OID)
+	} else if t == types.RegClass || t == types.RegType {
+		b.speller.note(catalog.ID(v.Int()))
 	} else if element.Category != types.CategoryDateTime && element != types.RegClass && element != types.RegType {
 		return
 	}
@@ -95,6 +99,7 @@ func (b *builder) spellName(name *[]*pg.Node, id catalog.ID, finds func(in catal
 	if !b.respelling() {
 		return
 	}
+	b.speller.note(id)
 	to := b.speller.To
 	object := catalog.Get[catalog.Object](to.Snapshot, id).Header()
 	spelled := []*pg.Node{pg.MakeStrNode(object.Name)}

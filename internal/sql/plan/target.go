@@ -11,6 +11,7 @@ import (
 
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
@@ -38,10 +39,14 @@ func (b *builder) definedExpr(table *catalog.Table, slots []slot, n *pg.Node, cl
 
 // inDefinition has names looked up as a table's definition does, until leave is called.
 func (b *builder) inDefinition(table *catalog.Table) (leave func()) {
+	const maxDepth = 32 // a parameter's default may call its own function, and a domain's check cast to that domain
+	if b.definitionDepth++; b.definitionDepth > maxDepth {
+		b.fail(nowhere, sqlerr.StatementTooComplex, "defaults or constraints refer to each other more than %d deep", maxDepth)
+	}
 	outer, text := b.Scope, b.Text
 	b.Scope, b.Text = TableScope(outer, table), ""
 	b.env.Names = b.Scope
-	return func() { b.Scope, b.Text, b.env.Names = outer, text, outer }
+	return func() { b.Scope, b.Text, b.env.Names, b.definitionDepth = outer, text, outer, b.definitionDepth-1 }
 }
 
 // index compiles an index over a row in the given slots.

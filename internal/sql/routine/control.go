@@ -102,6 +102,9 @@ func (f *frame) choose(s *plpgsql.Case) error {
 // finds no row would never end on the guess that it does.
 const maxGuessedLaps = 100
 
+// endlessLaps are more than a transaction could write in, so a FOR loop that has them is waiting for an EXIT too.
+const endlessLaps = 1_000_000
+
 // advancer readies a loop's next lap, or returns false.
 type advancer func() (bool, error)
 
@@ -161,7 +164,9 @@ func (f *frame) overIntegers(s *plpgsql.Loop) (advancer, error) {
 	return func() (bool, error) {
 		f.types[s.Targets[0].Index], f.values[s.Targets[0].Index] = types.Int4, types.NewInt(at)
 		more := sign*at <= sign*last
-		at += sign * by
+		if at += sign * by; sign*(at-numbers[0])/by > maxGuessedLaps && sign*(last-at)/by > endlessLaps && f.session.Guessing() {
+			return false, ErrNoGuessing
+		}
 		return more, nil
 	}, nil
 }

@@ -150,6 +150,11 @@ func (f *frame) execute(s plpgsql.Source, keep int) (found rows, err error) {
 			return found, err
 		}
 	}
+	tree := parse.Footprint(text.Str()) // which may be held at every depth of calls
+	defer f.caller.Grow(-tree)
+	if err := f.caller.Grow(tree); err != nil {
+		return found, err
+	}
 	statements, err := parse.Statements(text.Str())
 	for i := 0; i < len(statements) && err == nil; i++ {
 		n, o := statements[i].Node, plan.Options{Scope: f.session.Scope(), Params: paramTypes}

@@ -70,6 +70,7 @@ func TestARoleThatMayTruncateCannotKeepTheCatalogLocked(t *testing.T) {
 	expect(t, connect(t, server, "loader"), `
 		TRUNCATE staging => TRUNCATE TABLE
 		TRUNCATE staging; SELECT pg_sleep(1) => ERROR 25001
+		DO $$ BEGIN TRUNCATE staging; PERFORM pg_sleep(1); END $$ => ERROR 42501
 		BEGIN; TRUNCATE staging => ERROR 25001`)
 	expect(t, admin, "BEGIN; TRUNCATE staging; REVOKE TRUNCATE ON staging FROM loader; COMMIT")
 }

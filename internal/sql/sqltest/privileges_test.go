@@ -126,6 +126,8 @@ func TestARoutineHasItsCallersPrivilegesUnlessItIsTheDefiners(t *testing.T) {
 	expect(t, admin, `
 		CREATE FUNCTION peek() RETURNS text LANGUAGE sql AS 'SELECT text FROM secrets'
 		CREATE FUNCTION tell(n int) RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT length(peek()) / n'
+		ALTER FUNCTION tell(int) OWNER TO teller => ERROR 0A000
+		ALTER FUNCTION tell(int) OWNER TO admin; ALTER FUNCTION peek() OWNER TO teller
 		CREATE TABLE locked (id int PRIMARY KEY CHECK (id > 0), pin text DEFAULT 'hidden'); GRANT INSERT ON locked TO teller`)
 	expect(t, teller, `
 		SELECT peek() => ERROR 42501
@@ -152,5 +154,9 @@ func TestANodeNeverWritesWithARoutineThatHasBeenReplaced(t *testing.T) {
 func TestARoutineThatNeverEndsOrHoardsFailsAlone(t *testing.T) {
 	expect(t, connect(t, serve(t, memkv.New()), "admin"), `
 		DO $$ DECLARE a text[]; s text := repeat('x', 1 << 25); BEGIN FOR i IN 1..100 LOOP a[i] := s; END LOOP; END $$ => ERROR 53200
+		CREATE FUNCTION f(n int DEFAULT 1) RETURNS int RETURN n; CREATE OR REPLACE FUNCTION f(n int DEFAULT f()) RETURNS int RETURN n
+		SELECT f() => ERROR 54001
+		SELECT set_config('app.q', 'DO $$ BEGIN EXECUTE current_setting(''app.q''); END $$; --' || repeat(' 1', 20000), false)
+		DO $$ BEGIN EXECUTE current_setting('app.q'); END $$ => ERROR 53200
 		SET statement_timeout = 20; DO $$ BEGIN LOOP BEGIN LOOP END LOOP; EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$ => ERROR 57014`)
 }

@@ -1,0 +1,73 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// A definition is kept as text, so an object that comes or goes could change what it means: after CREATE FUNCTION
+// f(int), an index on f(id) would no longer call f(bigint), whose results it holds. Such a statement is refused.
+
+// keepMeanings fails if a name in some definition no longer stands for what it did.
+func (d *change) keepMeanings(before catalog.Scope, n *pg.Node) {
+	now := d.Scope()
+	names := slices.Concat(namesOnlyIn(before.Snapshot, now.Snapshot), namesOnlyIn(now.Snapshot, before.Snapshot))
+	if names == nil {
+		return
+	}
+	suspect := func(text string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(text), name) })
+	}
+	for _, t := range d.tables() {
+		if old := catalog.Get[*catalog.Table](before.Snapshot, t.ID); old == nil || sameMeaning(before, now, old, t, suspect) {
+			continue
+		} else if n.GetDropStmt() != nil {
+			fail(sqlerr.DependentObjectsStillExist, "cannot drop this because the definition of %q depends on it", t.Name)
+		}
+		check(sqlerr.Unsupported("giving another meaning to a name in the definition of %q", t.Name).
+			WithHint("Choose another name, or drop that definition first and make it again afterwards."))
+	}
+}
+
+// namesOnlyIn returns the names that one catalog has and another does not, in lower case as far as their first quote.
+func namesOnlyIn(one, other *catalog.Snapshot) (names []string) {
+	for _, o := range catalog.All[catalog.Object](one) {
+		meta := o.Header()
+		if twin := catalog.Get[catalog.Object](other, meta.ID); twin == nil || twin.Header().Name != meta.Name || twin.Header().Parent != meta.Parent {
+			name, _, _ := strings.Cut(strings.ToLower(meta.Name), `"`)
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func sameMeaning(before, now catalog.Scope, old, t *catalog.Table, suspect func(string) bool) bool {
+	if t.View != nil && suspect(t.View.Query) {
+		was, failed := plan.ViewBindings(before, old.View, parseOne(old.View.Query))
+		is, err := plan.ViewBindings(now, t.View, parseOne(t.View.Query))
+		if failed == nil && (err != nil || !slices.Equal(was, is)) {
+			return false
+		}
+	}
+	olds, news := expressions(old), expressions(t)
+	for i, e := range news {
+		if len(olds) != len(news) { // some were added or dropped, so none was respelled
+			i = slices.IndexFunc(olds, func(o expression) bool { return *o.text == *e.text })
+		}
+		if i < 0 || !suspect(*e.text) {
+			continue
+		}
+		was, failed := plan.Bindings(before, old, parseExpr(*olds[i].text), olds[i].as)
+		is, err := plan.Bindings(now, t, parseExpr(*e.text), e.as)
+		if failed == nil && (err != nil || !slices.Equal(was, is)) {
+			return false
+		}
+	}
+	return true
+}
