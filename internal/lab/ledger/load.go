@@ -171,16 +171,18 @@ func (b *Bank) Load(ctx context.Context, progress Progress) error {
 func (b *Bank) loadBallast(ctx context.Context, progress Progress) error {
 	type batch struct {
 		region         wan.Region
-		accounts       int64 // the region's first so many, over which all its batches are spread
+		first, end     int64 // the accounts over which all its copies are spread
 		number, copies int
 	}
 	var batches []batch
 	copies := int(b.Ballast/(memoBytes*memosPerCopy)+wan.Regions-1) / wan.Regions
 	for i := range copies * wan.Regions {
-		batches = append(batches, batch{wan.Region(i % wan.Regions), b.perRegion(), i / wan.Regions, copies})
+		r := wan.Region(i % wan.Regions)
+		batches = append(batches, batch{r, b.firstAccount(r), b.firstAccount(r + 1), i / wan.Regions, copies})
 	}
 	for i := range copiesPerLargeRange * b.LargeRanges {
-		batches = append(batches, batch{wan.Regions - 1 - wan.Region(i%b.LargeRanges), b.sliceStart(0, 1), i / b.LargeRanges, copiesPerLargeRange})
+		r, slice := wan.Regions-1-wan.Region(i%b.LargeRanges), b.slices()/3 // inside the region, so that the check reads it from there
+		batches = append(batches, batch{r, b.sliceStart(r, slice), b.sliceStart(r, slice+1), i / b.LargeRanges, copiesPerLargeRange})
 	}
 	return runAll(ctx, progress, "loading ballast", 2*wan.Regions, len(batches), func(ctx context.Context, i int) error {
 		c := batches[i]
@@ -190,7 +192,7 @@ func (b *Bank) loadBallast(ctx context.Context, progress Progress) error {
 		var rows []byte
 		for j := range memosPerCopy {
 			n := int64(c.number*memosPerCopy + j)
-			payer := b.firstAccount(c.region) + n*c.accounts/int64(c.copies*memosPerCopy)
+			payer := c.first + n*(c.end-c.first)/int64(c.copies*memosPerCopy)
 			_, _ = random.Read(memo) // never fails
 			rows = fmt.Appendf(rows, "%d\t%v\t0\t1\t", payer, newID(random.Uint64(), 0, ballastPart, uint32(n)))
 			rows = append(base64.StdEncoding.AppendEncode(rows, memo), '\n')
