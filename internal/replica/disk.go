@@ -20,6 +20,8 @@ const (
 	syncEvery = time.Millisecond
 	// flushEvery paces the flushes that snapshots wait for.
 	flushEvery = 100 * time.Millisecond
+	// Every fourth flush starts a compaction, so one that many waited for is followed by a longer pause.
+	pausePerWaiter, maxFlushPause = 4 * time.Millisecond, 500 * time.Millisecond
 	// stalledAfter is how long a sync may take before the node gives up its leases.
 	stalledAfter = 2 * time.Second
 	// keepOutcomes is how long even a finished attempt's outcome stays. Dropping it raises the floor, and a
@@ -151,7 +153,7 @@ func (s *shard) afterFlush(do func()) {
 
 // checkpoints makes the rows durable, with the states that go with them, so that the log can be cut.
 func (st *Store) checkpoints(ctx context.Context) {
-	d, h := &st.disk, st.cfg.Host
+	d, h, pause := &st.disk, st.cfg.Host, flushEvery
 	for next := h.Now() + st.cfg.Limits.Checkpoints; ctx.Err() == nil; d.unflushed.Wait(ctx, next-h.Now()) {
 		if h.Now() >= next {
 			next = h.Now() + st.cfg.Limits.Checkpoints
@@ -159,7 +161,7 @@ func (st *Store) checkpoints(ctx context.Context) {
 			st.everyShard((*shard).part)
 			st.trimLog()
 		}
-		host.Sleep(ctx, h, flushEvery) // lets the other shards join in
+		host.Sleep(ctx, h, pause) // lets the other shards join in
 		for waited := 0; waited < 20 && d.saving.Load() > 0; waited++ {
 			host.Sleep(ctx, h, flushEvery)
 		}
@@ -167,6 +169,7 @@ func (st *Store) checkpoints(ctx context.Context) {
 		waiting := d.flushed
 		d.flushed = nil
 		d.mu.Unlock()
+		pause = min(max(time.Duration(len(waiting))*pausePerWaiter, flushEvery), maxFlushPause)
 		if len(waiting) > 0 && ctx.Err() == nil {
 			assert.NoError(st.cfg.Rows.Flush(), "flushing rows")
 			for _, done := range waiting {
