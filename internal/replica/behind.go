@@ -20,7 +20,8 @@ import (
 //
 // What it is sent are ordinary appends, and its match merely says less than it has, which is safe.
 const (
-	// direct is the most log that is sent live, to a follower that was current or that is needed.
+	// direct is the most log that is sent live, to a follower that was current or that nobody could stand in for.
+	// That the others are slow is not enough: they are slow in a storm, which every range's backlog would then feed.
 	direct = 32 << 10
 	// tail is the most that is sent live at the end of catching up.
 	tail = 1 << 10
@@ -78,7 +79,7 @@ func (l *leader) answeredBehind(f *follower, m *message) (taken bool) {
 	acknowledged, lacks := m.Type == raftpb.MsgAppResp && !m.Reject, l.logBytesAfter(has)
 	kept := has+1 >= l.log.FirstIndex() && (acknowledged || f.next >= l.log.FirstIndex()) // the log from where live appends would go on
 	done := f.match == l.last || acknowledged && (lacks <= tail || f.end != 0 && has >= f.end)
-	if kept && (done || lacks <= direct && (f.current || l.needs(f))) {
+	if kept && (done || lacks <= direct && (f.current || l.lacksMajorityWithout(f, l.takesPart))) {
 		l.handBack(f)
 		return false
 	}
@@ -112,15 +113,22 @@ func (l *leader) logBytesAfter(index uint64) int64 {
 	return int64(float64(l.log.Bytes()) * float64(last-max(index, first-1)) / float64(last-first+1))
 }
 
+func (l *leader) takesPart(id directory.ReplicaID) bool {
+	f := l.follower(id)
+	return f == nil || !f.held && l.shard.live(id.Node())
+}
+
 func (l *leader) keepsUp(id directory.ReplicaID) bool {
 	f := l.follower(id)
-	return f == nil || !f.held && l.shard.live(id.Node()) && (f.current || l.shard.now-f.goalAt <= behindAfter)
+	return f == nil || l.takesPart(id) && (f.current || l.shard.now-f.goalAt <= behindAfter)
 }
 
 // needs reports whether the range may be unable to commit until a follower has caught up.
-func (l *leader) needs(f *follower) bool {
+func (l *leader) needs(f *follower) bool { return l.lacksMajorityWithout(f, l.keepsUp) }
+
+func (l *leader) lacksMajorityWithout(f *follower, counts func(directory.ReplicaID) bool) bool {
 	member, _ := l.Descriptor.On(f.id.Node())
-	return member.Role != directory.Learner && !l.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return id != f.id && l.keepsUp(id) })
+	return member.Role != directory.Learner && !l.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return id != f.id && counts(id) })
 }
 
 // feedsMajority reports whether the range only waits for a follower that is catching up. Another leader

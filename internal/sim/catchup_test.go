@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -107,5 +108,27 @@ func TestCommitsDoNotWaitForTheBulkClass(t *testing.T) {
 		c.kill(others[0])
 		c.kill(others[1])
 		c.mustRecover(append(others[2:], back))
+	})
+}
+
+// In a storm every follower is slow, and every range's backlog on the Live class would keep the storm going.
+func TestSlowFollowersDoNotUnpaceOneThatIsBehind(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		wide := overwriting(base.Key("z" + strings.Repeat("-", 10_000)))
+		back, others := c.away(func(others []*node) {
+			c.pass(6 * second)
+			k := c.send(others[0], &order{statements: []statement{wide}})
+			c.within(patience, "the row is written", k.ended)
+		})
+		c.sever(bulk, back)
+		c.within(10*second, "its replicas are vouched for", func() bool { return back.Ready() && back.Stats().ReplicasInDoubt == 0 })
+		logEnd := func(n *node) uint64 { return n.Inspector().Reports(nil)[0].Last }
+		leader, before := others[slices.IndexFunc(others, func(n *node) bool { return n.Stats().Leases > 0 })], logEnd(back)
+		c.sever(replication, without(others, leader)[:2]...)
+		c.send(leader, &order{statements: []statement{overwriting("z")}})
+		c.pass(8 * second)
+		if logEnd(back) != before {
+			c.fail("it has been sent its backlog past its lane")
+		}
 	})
 }

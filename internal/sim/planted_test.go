@@ -121,6 +121,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a sweep passes records", "ASweepWaits", "replica/commit.go", "a.prepared != nil && a.prepared.Time <= q.Time", "a == nil"},
 	{"an old refusal is believed", "ASweptCommitIsNotRep", "txn/sweep.go", "return errForgotten", "return nil"},
 	{"a swept commit is announced for ever", "ASweptCommitIsNotAnn", "txn/commit.go", "*outcome <= c.Sweeps().Swept", "false"},
+	{"slow followers unpace one that is behind", "SlowFollowers", "replica/behind.go", "l.lacksMajorityWithout(f, l.takesPart)", "l.needs(f)"},
 	{"a removal is reported before it is stored", "ARemoval", "core/peers.go", "!slices.Contains(c.members(), c.cfg.Self.Node)", "true"},
 }
 
