@@ -233,7 +233,11 @@ func (l *link) write(ctx context.Context, out *outbound) error {
 }
 
 // An acknowledgement is the count of bytes read (8), and the latest frame's stamp plus the time since it came (4).
-const ackSize = 12
+// The count's top bit says that the link is full.
+const (
+	ackSize = 12
+	fullBit = 1 << 63
+)
 
 // outbound is one connection of a link.
 type outbound struct {
@@ -256,10 +260,12 @@ func (o *outbound) readAcks() {
 			o.fail(fmt.Errorf("the connection ended: %w", err))
 			return
 		}
-		o.acked.Store(binary.BigEndian.Uint64(ack[:]))
-		trip := between(binary.BigEndian.Uint32(ack[8:]), stamp())
-		o.roundTrip.Store(int64(trip))
-		o.acknowledged(time.Since(epoch), trip)
+		read := binary.BigEndian.Uint64(ack[:])
+		o.acked.Store(read &^ fullBit)
+		o.roundTrip.Store(int64(between(binary.BigEndian.Uint32(ack[8:]), stamp())))
+		if read&fullBit != 0 {
+			o.toldFull(time.Since(epoch))
+		}
 	}
 }
 

@@ -104,7 +104,7 @@ func (p *peer) watch(removed bool) {
 	p.mu.RUnlock()
 	for class, in := range inbounds {
 		out := p.links[class].out.Load()
-		if in != nil && (removed || in.acknowledge() != nil) {
+		if in != nil && (removed || in.acknowledge(false) != nil) {
 			abort(in.conn)
 		}
 		if out != nil && removed {
@@ -121,14 +121,14 @@ type inbound struct {
 	from     base.Process
 	class    host.Class
 	number   uint64
+	gauge    gauge // belongs to the reader
 	counters *counters
 
 	read   atomic.Uint64 // counted as bytes arrive, so that a long frame is acknowledged bit by bit
 	offset atomic.Uint32 // the latest frame's stamp, less ours when it came
 
-	mu                   sync.Mutex
-	acked                uint64
-	ackedAt, ackedOffset atomic.Uint32
+	mu    sync.Mutex
+	acked uint64
 }
 
 func (in *inbound) Read(p []byte) (int, error) {
@@ -138,16 +138,17 @@ func (in *inbound) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (in *inbound) acknowledge() error {
+func (in *inbound) acknowledge(full bool) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	read := in.read.Load()
-	if read == in.acked {
+	if read == in.acked && !full {
 		return nil
 	}
 	in.acked = read
-	in.ackedAt.Store(stamp())
-	in.ackedOffset.Store(in.offset.Load())
+	if full {
+		read |= fullBit
+	}
 	var ack [ackSize]byte
 	binary.BigEndian.PutUint64(ack[:], read)
 	binary.BigEndian.PutUint32(ack[8:], stamp()+in.offset.Load())
@@ -156,12 +157,12 @@ func (in *inbound) acknowledge() error {
 	return err
 }
 
-// noteFrame takes a frame's stamp. If frames have begun to queue, the sender should not wait a second to hear of it.
+// noteFrame takes a frame's stamp.
 func (in *inbound) noteFrame(sent uint32) {
-	now := stamp()
-	in.offset.Store(sent - now)
-	if in.class == host.Live && between(sent-now, in.ackedOffset.Load()) > fullAbove && between(in.ackedAt.Load(), now) > warnEvery {
-		_ = in.acknowledge() // a broken connection shows at the next read
+	now := time.Since(epoch)
+	in.offset.Store(sent - uint32(now.Microseconds()))
+	if in.class == host.Live && in.gauge.full(now, sent) {
+		_ = in.acknowledge(true) // a broken connection shows at the next read
 	}
 }
 

@@ -11,12 +11,10 @@ import (
 // Compression costs more CPU than the rest of a frame's journey, so it is kept for when bytes are dearer: a
 // link that has a queue, and a burst that is about to make one. journal/full-links.md has the measurements.
 const (
-	// A link is full if an acknowledgement takes this much longer than the quickest. Catching up stays well below it.
-	fullAbove = 40 * time.Millisecond
-	// squeezeFor outlasts two acknowledgements, which come once a second.
-	squeezeFor = 3 * time.Second
-	// A receiver that sees frames fall behind says so at once, but no more often than this.
-	warnEvery = 100 * time.Millisecond
+	// A link is full if every frame for a while takes this much longer than the quickest did. Catching up stays well
+	// below that, and a collection or a busy core lets some frames through on time.
+	fullAbove, fullAfter = 40 * time.Millisecond, 200 * time.Millisecond
+	squeezeFor           = 2 * time.Second // after the receiver last said so
 
 	minSqueezed = 256
 	// restFor is how long a link stops trying after a full frame that shrank by less than a third.
@@ -35,22 +33,42 @@ var (
 	})
 )
 
+// gauge is how the receiver tells that a link is full, from the stamps of its frames.
+type gauge struct {
+	sent      uint32        // the last frame's stamp
+	arrived   time.Duration // and when it came
+	queue     time.Duration // that it met
+	lateSince time.Duration
+}
+
+// full takes a frame, and reports whether to tell the sender now.
+func (g *gauge) full(now time.Duration, sent uint32) bool {
+	// The queue is forgotten at a millisecond a second, which covers drifting clocks and a path that has become longer.
+	if gap := now - g.arrived; g.arrived != 0 && gap < time.Minute {
+		g.queue = max(0, g.queue+gap-between(g.sent, sent)-gap/1000)
+	} else {
+		g.queue = 0
+	}
+	g.sent, g.arrived = sent, now
+	switch {
+	case g.queue < fullAbove:
+		g.lateSince = 0
+	case g.lateSince == 0:
+		g.lateSince = now
+	case now-g.lateSince >= fullAfter:
+		g.lateSince = now
+		return true
+	}
+	return false
+}
+
 // squeezer decides which of a connection's frames are compressed.
 type squeezer struct {
 	fullUntil atomic.Int64
-	quickest  time.Duration // belongs to the reader of acknowledgements
 	restUntil time.Duration // belongs to the writer
 }
 
-func (s *squeezer) acknowledged(now, roundTrip time.Duration) {
-	if s.quickest == 0 {
-		s.quickest = roundTrip
-	}
-	// A path that has become longer for good is believed in the end.
-	if s.quickest = min(roundTrip, s.quickest+100*time.Microsecond); roundTrip > s.quickest+fullAbove {
-		s.fullUntil.Store(int64(now + squeezeFor))
-	}
-}
+func (s *squeezer) toldFull(now time.Duration) { s.fullUntil.Store(int64(now + squeezeFor)) }
 
 // squeeze compresses a frame in place, if that is called for. burst says that more than one frame's worth was waiting.
 func (s *squeezer) squeeze(now time.Duration, frame []byte, burst bool) (_ []byte, squeezed bool) {
