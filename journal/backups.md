@@ -15,8 +15,7 @@ These were reasoned, not measured.
 
 A running backup holds its timestamp by a row that it renews and that every node polls. Nothing rests on that: a range refuses a read
 below what it may have collected. A restarted node does not know how far it had collected and assumes the worst, so it can fail a
-long backup; keeping that timestamp on disk would cure it. Rows pass through the command, so that a folder need not be shared and nodes
-need no credentials. That bounds a backup by one machine's link, far short of what 30 TB needs.
+long backup; keeping that timestamp on disk would cure it.
 
 **Wrong guesses.** A read at a timestamp is not enough: DROP discards a span with all its versions, and an older read then finds nothing
 and no error. So a backup ends by comparing the catalog with that of its own moment. And a restore that writes the catalog last is not
@@ -27,3 +26,30 @@ enough: a table made in the meantime would get a restored table's keys, so schem
 
 **The hold, tried.** On one node whose rows were all overwritten five times, a backup slowed to 6 min 35 s restored to the rows of its
 first moment. Beside it, a node without a backup refused a transaction of 6 min 10 s as too old, and one with `version_retention = '1h'` did not.
+
+## In parallel, and behind live traffic
+
+**Problem.** At first all rows passed through one node and the command, which needs no shared folder and no credentials on nodes, but is far short of what 30 TB needs.
+Its pace was a fixed rest after each page. It had been tried on 13 MiB.
+
+**The choice.** One worker, which runs either in the command or (`--direct`) in every node. A request for work ends after ten seconds and says what is left, so nodes keep no state and
+any node can repeat it. The node at `--host` passes requests on, since an operator may reach only that one. A restore first cuts ranges where the old cluster had them.
+Each node paces its own reading (package `pace`) by how long work waits for a core, in its shards and on its links: 30% slower when the mean is over 2 ms, else 15% faster, four times a second.
+Catch-up's lanes were not reused: they put up with 10 ms at the least of their probes, which suits one link, and a commit meets about ten of a node's queues.
+
+Five nodes on one machine of 8 cores, with TLS; [docs/benchmarks.md](../docs/benchmarks.md#tls-backups-and-the-console) has the command.
+
+| Design | Data, and transfers/s | A backup took | p99 without, and with, ms |
+| --- | --- | --- | --- |
+| One node, fixed rests (21099ce); one run | 5 million small rows, 1,000 | 8 to 11 s | 159, 159 |
+| | the same, 2,000 | 16 and 21 s | 167, 187 |
+| Every node, paced by queues, whole files at once (df602ff); one run | the same, 1,000 | 5 to 9 s | 158, 159 |
+| | the same, 2,000 | 8 and 12 s | 160, 163 |
+| The same (7cf4a06); nine steps in three runs | 1.4 to 1.9 GiB, 1,000 | 28 to 43 s | 159 when calm; 170, 171, 208, 217, 240, 260, 302, 330, 334 |
+| Compressed in blocks of 128 KiB, from pages of that size (05d69d8), on a quiet host | 1.9 GiB, 1,000 | 18 s | 157, 160 |
+| The same, while the host took up to half of the cores; five steps | | 39 to 173 s | 159 to 371; 170, 171, 184, 206, 285 |
+
+**What failed.** Small rows hid the trouble. With large ones the median hardly moved, while local reads stalled for 100 to 500 ms at a time. Only reading was paced: a node's eight workers, fed in turn,
+filled their files together, and then encoded, compressed and summed 8 MiB each on four processors, leaving some 400 MB of garbage a second. **Wrong guess:** that the files' syncs held up the logs,
+which shared their disk. Writing them to memory instead was no better (260, 334, 217 and 302 ms above). The host was busy in some of those steps, so not all of the gain need be the blocks'.
+An incremental backup still reads its parents a whole file at a time, and has not been measured under load.
