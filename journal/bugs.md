@@ -318,6 +318,9 @@ to a huge bound that waited for NOT FOUND never found it. *Test:* `TestAWrongGue
 **A new overload changed what an index meant.** Definitions are text. After `CREATE FUNCTION lower(varchar)`, a unique index on `lower(email)` let in duplicates; dropping one overload moved an index to another. *Fix:* a statement
 that adds or removes a name binds the definitions that mention it before and after, and is refused if they differ. *Test:* `TestADefinitionNeverComesToMeanSomethingElse`.
 
+**A function that had been replaced could still write,** for up to a second, if it first read `pg_catalog`: that brought in the new tables, whose fences were what should have stopped it.
+*Fix:* each of its statements looks whether it is still in the catalog. *Test:* `TestARoutineDoesNotGoOnOnceItsNodeKnowsThatItWasReplaced`.
+
 **A cursor called a function for rows that were never fetched.** `DECLARE ... SELECT pay(id) FROM due; FETCH 1; COMMIT` paid them all. *Fix:* `0A000`. *Test:* `TestAFunctionDoesNotWriteForRowsThatAreNotFetched`.
 
 **A migration validated a CHECK against rows that it had changed,** if a function read them, since the check ran in another transaction. And others kept up its index with a function that it had dropped. *Fix:* both close the table.

@@ -101,3 +101,13 @@ func TestAFunctionDoesNotWriteForRowsThatAreNotFetched(t *testing.T) {
 	}
 	c.expect("SELECT sum(100 - balance) FROM accounts", "1; SELECT 1")
 }
+
+func TestARoutineDoesNotGoOnOnceItsNodeKnowsThatItWasReplaced(t *testing.T) {
+	define := func(n string) string {
+		return "CREATE OR REPLACE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN PERFORM FROM pg_class; INSERT INTO notes VALUES (" + n + "); END'"
+	}
+	other, db := open(t, "CREATE TABLE notes (n int)", define("1"))
+	stale := connect(t, newEngine(t, db, db))
+	other.must(define("2"))
+	stale.expect("CALL p(); SELECT n FROM notes", "CALL; 2; SELECT 1")
+}

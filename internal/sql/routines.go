@@ -154,6 +154,10 @@ func (h host) UnlessStale(err error) error {
 	return err
 }
 
+func (h host) Replaced(r *catalog.Routine) bool {
+	return r.ID != 0 && !h.pin.Snapshot().Has(r) && !h.pin.Committed().Has(r) // a DO block has no ID
+}
+
 func (h host) Mark() (undo func() error) {
 	point := h.savepoint("")
 	return func() error { return h.returnTo(point) }

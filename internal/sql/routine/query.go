@@ -84,6 +84,9 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep int) (found rows, e
 	// The rows count as memory while they are gathered. A caller that holds them for long counts them again.
 	defer func() { f.caller.Grow(-found.bytes) }()
 	err = f.session.Statement(p, func() error {
+		if f.session.Replaced(f.routine) { // no range would refuse it, since its tables are planned afresh
+			return catalog.ErrReplan
+		}
 		f.caller.Grow(-found.bytes)
 		found, f.inner.Params = rows{plan: p}, params
 		return f.inner.Run(p, nil, func() error {

@@ -38,6 +38,8 @@ type Session interface {
 	Utility(c *exec.Context, n *pg.Node, o plan.Options) error
 	// UnlessStale returns an error of planning, or catalog.ErrReplan if there is a newer catalog to blame.
 	UnlessStale(error) error
+	// Replaced reports whether the transaction has since moved to a catalog in which another has changed the routine.
+	Replaced(*catalog.Routine) bool
 	// Mark returns a function that rolls the transaction back to this moment.
 	Mark() (undo func() error)
 	// Censored leaves out of an error what the role may not read.
