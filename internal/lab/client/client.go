@@ -14,6 +14,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,10 @@ const (
 
 	probeInterval = 250 * time.Millisecond
 	maxPause      = 200 * time.Millisecond // between tries
+
+	// dialsPerCore bounds the connections being opened to one node. After a long outage, more would cost this
+	// process so much that all of them timed out, for ever.
+	dialsPerCore = 100
 )
 
 // Endpoint is a node as a client knows it.
@@ -75,7 +80,8 @@ func New(config Config) (*Fleet, error) {
 			return nil, fmt.Errorf("node %s: %w", e.Name, err)
 		}
 		share := max(1, config.Connections/len(config.Endpoints))
-		n := &node{Endpoint: e, index: i, fleet: f, config: parsed, busy: make(chan struct{}, share)}
+		n := &node{Endpoint: e, index: i, fleet: f, config: parsed, busy: make(chan struct{}, share),
+			dials: make(chan struct{}, dialsPerCore*runtime.GOMAXPROCS(0))}
 		f.nodes = append(f.nodes, n)
 		f.inRegion[e.Region] = append(f.inRegion[e.Region], n)
 	}

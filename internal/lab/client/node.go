@@ -16,6 +16,7 @@ type node struct {
 	fleet  *Fleet
 	config *pgconn.Config
 	busy   chan struct{} // a token for each connection that is lent out
+	dials  chan struct{} // a token for each that is being opened
 
 	shunned  atomic.Bool
 	answered atomic.Int64 // when an attempt last succeeded, since Fleet.started
@@ -43,32 +44,56 @@ func (n *node) try(distance time.Duration, attempt func(*Conn) error) error {
 }
 
 func (n *node) borrow() (*Conn, error) {
-	select {
-	case n.busy <- struct{}{}:
-	default:
-		n.fleet.poolWaits.Add(1)
-		select {
-		case n.busy <- struct{}{}:
-		case <-time.After(Silence):
-			return nil, errNoConnection
-		}
+	if !n.await(n.busy) {
+		return nil, errNoConnection
 	}
-	n.mu.Lock()
-	if last := len(n.idle) - 1; last >= 0 {
-		c := n.idle[last]
-		n.idle = n.idle[:last]
-		n.mu.Unlock()
-		return c, nil
-	}
-	n.mu.Unlock()
-	n.fleet.coldDials.Add(1)
-	ctx, cancel := context.WithTimeout(context.Background(), Silence)
-	defer cancel()
-	c, err := dial(ctx, n.config, n.fleet.config.Statements)
+	c, err := n.idleOrNew()
 	if err != nil {
 		<-n.busy
 	}
 	return c, err
+}
+
+// await puts a token in, unless there is no room for as long as Silence.
+func (n *node) await(tokens chan struct{}) bool {
+	select {
+	case tokens <- struct{}{}:
+		return true
+	default:
+	}
+	n.fleet.poolWaits.Add(1)
+	select {
+	case tokens <- struct{}{}:
+		return true
+	case <-time.After(Silence):
+		return false
+	}
+}
+
+func (n *node) idleOrNew() (*Conn, error) {
+	if c := n.takeIdle(); c != nil {
+		return c, nil
+	}
+	if !n.await(n.dials) {
+		return nil, errNoConnection
+	}
+	defer func() { <-n.dials }()
+	if c := n.takeIdle(); c != nil { // it came back meanwhile
+		return c, nil
+	}
+	n.fleet.coldDials.Add(1)
+	ctx, cancel := context.WithTimeout(context.Background(), Silence)
+	defer cancel()
+	return dial(ctx, n.config, n.fleet.config.Statements)
+}
+
+func (n *node) takeIdle() (c *Conn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if last := len(n.idle) - 1; last >= 0 {
+		c, n.idle = n.idle[last], n.idle[:last]
+	}
+	return c
 }
 
 func (n *node) giveBack(c *Conn) {
