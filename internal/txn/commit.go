@@ -213,9 +213,9 @@ func (t *Txn) attempt(ctx context.Context) error {
 		a.finished.Store(true)
 		// Sent before the next attempt's prepares, which would otherwise run into this one's records.
 		abort := rpc.Request{Kind: rpc.Resolve, Txn: a.id, Part: whole}
-		if c.cfg.Router.Post(abort); !refused || len(t.fences) > 0 { // otherwise a lost one can be left to recovery
-			c.cfg.Host.Go(func() { _ = c.send(abort, nil) })
-		}
+		c.cfg.Router.Post(abort)
+		// And until it arrives: a lease that is moving turns it away, and recovery would leave the rows waiting for seconds.
+		c.cfg.Host.Go(func() { _ = c.send(abort, nil) })
 		return err
 	}
 	if err == nil {

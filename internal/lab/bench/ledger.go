@@ -372,7 +372,7 @@ func (r *ledgerRun) meter(ctx context.Context) (stop func() Cost) {
 	return func() Cost {
 		elapsed := time.Since(start).Seconds()
 		cost := Cost{GeneratorCores: (proc.OwnCPU() - own).Seconds() / elapsed}
-		if after, err := keeper.usage(ctx); err == nil && errBefore == nil {
+		if after, err := keeper.usage(ctx); err == nil && errBefore == nil && after.follows(before) {
 			relay := after.relay.Since(before.relay)
 			cost.NodeCores, cost.NodeMemory = (after.nodes.CPU-before.nodes.CPU).Seconds()/elapsed, after.nodes.RSS
 			for name, cpu := range after.byNode {

@@ -55,6 +55,16 @@ type usage struct {
 	byNode map[string]time.Duration // CPU, where nodes have machines of their own
 }
 
+// follows reports whether no node has plainly restarted since before, and so begun to count again.
+func (u usage) follows(before usage) bool {
+	for name, cpu := range u.byNode {
+		if cpu < before.byNode[name] {
+			return false
+		}
+	}
+	return true
+}
+
 // Loss is a way to lose servers.
 type Loss string
 
