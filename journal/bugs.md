@@ -335,3 +335,8 @@ that adds or removes a name binds the definitions that mention it before and aft
 **`covar_pop` and its kin answered `-Infinity` or `NaN` after an overflow,** and the comparison with PostgreSQL had been told to leave those out. *Test:* `builtin/testdata/written.txt`.
 
 **Our own `pg_dump` did not load into us,** because it revoked USAGE on `public`, whose `nspacl` was NULL. *Test:* `check_pg_dump` in `clients/run.sh`.
+
+## A declined transfer held its rows for four seconds
+On five separate machines, each of three returns of a region had a few requests that waited 4.4 s, while its leases went home. The abort of a refused commit was sent only once, since "a lost one can be
+left to recovery". But a lease that is moving turns requests away, so losing one was not rare, and recovery begins after 4 s. Until then reads of the payee waited, and so did a retry under the same key.
+*Fix:* it is sent until it arrives. *Test:* `TestARefusedCommitDoesNotLeaveItsRowsToRecovery`.

@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/host"
+	"regionfast/internal/kv"
 	"regionfast/internal/replica"
 	"regionfast/internal/roster"
 	"regionfast/internal/sim/world"
@@ -169,5 +170,22 @@ func TestARemovalOutlivesABlackout(t *testing.T) {
 			done = true
 		})
 		c.within(patience, "it is removed", func() bool { return done })
+	})
+}
+
+func TestARefusedCommitDoesNotLeaveItsRowsToRecovery(t *testing.T) {
+	tell(t, idle, func(c *cluster) {
+		c.splitAt(c.nodes[0], "f")
+		c.pass(2 * second)
+		holder, gateway := c.pin(world.EUCentral), c.in(world.USWest)[0]
+		overdraft := c.send(gateway, &order{whole: true, statements: []statement{changing(true, "a0", c.add(1)), changing(true, "f2", c.add(-1000))}})
+		c.pass(100 * ms) // the prepares have arrived, and the refusal has not
+		lift := c.sever(isRequest, gateway)
+		c.pass(200 * ms)
+		lift()
+		reader := c.send(holder, &order{statements: []statement{doing(kv.Op{Key: "a0"})}})
+		if c.pass(3 * second); !reader.done {
+			c.fail("a read still waits for %v", overdraft.record)
+		}
 	})
 }
