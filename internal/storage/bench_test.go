@@ -33,7 +33,7 @@ func cpuTime() time.Duration {
 // BenchmarkLedger writes b.N rows as transfers do, from 8 shards, with a Flush for each 500,000. Then
 // it times reads and a pass of Collect. The figures are CPU time, background work included.
 func BenchmarkLedger(b *testing.B) {
-	const shards, perBatch, perFlush = 8, 24, 500_000
+	const shards, perBatch, perFlush = 8, 24, 200_000
 	s, err := Open(Options{Dir: b.TempDir(), Memory: *benchMemory})
 	must(b, err)
 	defer s.Close()
@@ -49,6 +49,8 @@ func BenchmarkLedger(b *testing.B) {
 			var writers sync.WaitGroup
 			for shard := range shards {
 				writers.Go(func() {
+					reader := s.NewReader()
+					defer reader.Close()
 					rng, batch, row := rand.New(rand.NewPCG(uint64(done), uint64(shard))), s.NewBatch(), make([]byte, 24)
 					for i := range min(perFlush, b.N-done) / shards {
 						now := base.Timestamp(done+i*shards+1) * 10_000
@@ -56,10 +58,15 @@ func BenchmarkLedger(b *testing.B) {
 						if i%6 >= 2 {
 							key = ledgerKey(byte(i%6), rng.Uint64N(benchAccounts), rng.Uint64())
 						}
+						if i%5 == 0 { // a node leads a fifth of its ranges, and there it reads before it writes
+							_, _, err := reader.Get(key, base.MaxTimestamp)
+							must(b, err)
+						}
 						binary.BigEndian.PutUint64(row, rng.Uint64())
 						batch.Put(key, base.Version{Time: now, Txn: base.TxnID{Time: now - 777, Gateway: base.Process{Node: 3, Run: 0xabcdef}}}, row)
 						if i%perBatch == 0 {
 							must(b, batch.Commit())
+							reader.Refresh()
 						}
 					}
 					must(b, batch.Commit())
@@ -67,9 +74,10 @@ func BenchmarkLedger(b *testing.B) {
 			}
 			writers.Wait()
 			must(b, s.Flush())
-		}
-		for s.db.Metrics().Compact.NumInProgress > 0 {
-			time.Sleep(50 * time.Millisecond)
+			// A node's compactions keep up. Ones that fell behind would take more at once, and look cheaper.
+			for s.db.Metrics().Compact.NumInProgress > 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
 		}
 	})
 	b.StopTimer()
