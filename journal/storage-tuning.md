@@ -27,6 +27,27 @@ To save more, write fewer rows. A larger store will have more levels, and cost m
 A new iterator costs 0.2 to 1.8 µs more than a reused one, so readers may be refreshed freely. An idle store that has flushed 50
 times holds 5 to 6 MB, whatever `Memory` is.
 
+## A larger store
+
+**Wrong guess: that a minute shows the cost.** After twelve minutes at 8,000 transfers/s, compactions had grown from 9% of the nodes' CPU to 29%, and a store of 1.5 GB had written 27.
+The benchmark above had hidden it twice over. It wrote faster than compactions could run, so that they took many flushes at once; and Pebble's threshold of 4 means two flushes, not four.
+It now waits for compactions after each flush, and reads one row in five before writing it, as a node does. 30 million rows, one run of each, all at once:
+
+| Level 0's threshold | Base level, MiB | Ratio of levels | µs a write, with its share of reads | Bytes written a row | Miss, µs | Sorted runs at the end |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 (before) | 128 | 10 | 17.6 | 530 | 4.3 | 4 |
+| 8 | 256 | 5 | 16.3 | 445 | 4.2 | 4 |
+| **16** | **128** | **10** | **13.5** | 288 | 7.5 | 10 |
+| 16 | 512 | 10 | 14.7 | 325 | 7.3 | 8 |
+| 16 | 512 | 5 | 14.5 | 324 | 7.4 | 9 |
+| The same, with 16 KiB blocks | | | 13.4 | 308 | 8.6 | 9 |
+| The same, with row blocks | | | 12.7 | 291 | 5.0 | 7 |
+| 24 | 256 | 4 | 13.8 | 228 | 7.0 | 11 |
+| 32 | 512 | 5 | 15.2 | 219 | 8.5 | 9 |
+| 48 | 1,024 | 8 | 16.8 | 163 | 8.4 | 15 |
+
+Beyond 16, reads take back what writes save. Row blocks gain a little more, but that older format has no checksum on a file's footer.
+
 ## Collecting old versions
 
 Two thirds of these rows are written once and never have anything to collect. A plain pass over them costs 0.8 to 1.5 µs for each

@@ -26,7 +26,7 @@ func withHistory(t testing.TB, rows, versions, size int) *Store {
 			t.Fatal(err)
 		}
 	}
-	for range l0Files {
+	for range repeatableRuns {
 		if err := s.Flush(); err != nil {
 			t.Fatal(err)
 		}

@@ -78,8 +78,8 @@ func Open(opts Options) (*Store, error) {
 	return s, nil
 }
 
-// l0Files is how many flushes are compacted together.
-const l0Files = 4
+// repeatableRuns is how many flushes a Repeatable store compacts together.
+const repeatableRuns = 4
 
 // pebbleOptions holds the tuning. The measurements are in journal/storage-tuning.md.
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
@@ -98,8 +98,9 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 4,
 
-		// Every flush spans all keys, so each compaction out of level 0 rewrites the level below.
-		L0CompactionThreshold: l0Files,
+		// Every flush spans all keys, so each compaction out of level 0 rewrites the level below. Five replicas pay for
+		// that, and one for a read of each flush that waits. Pebble counts a flush twice, so this is eight.
+		L0CompactionThreshold: 16,
 		// A write that stalls holds up every range of a shard. Slower reads are the lesser evil.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              max(4*memTable, 64<<20),
@@ -133,7 +134,7 @@ func (s *Store) Flush() error {
 		return err
 	}
 	defer s.changes.Add(1)
-	if err := s.db.Flush(); err != nil || !s.repeatable || s.flushes.Add(1)%l0Files != 0 {
+	if err := s.db.Flush(); err != nil || !s.repeatable || s.flushes.Add(1)%repeatableRuns != 0 {
 		return err
 	}
 	lower, upper := bounds(base.Span{End: base.MaxKey + base.MaxKey}) // the metadata too
