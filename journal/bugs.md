@@ -340,3 +340,12 @@ that adds or removes a name binds the definitions that mention it before and aft
 On five separate machines, each of three returns of a region had a few requests that waited 4.4 s, while its leases went home. The abort of a refused commit was sent only once, since "a lost one can be
 left to recovery". But a lease that is moving turns requests away, so losing one was not rare, and recovery begins after 4 s. Until then reads of the payee waited, and so did a retry under the same key.
 *Fix:* it is sent until it arrives. *Test:* `TestARefusedCommitDoesNotLeaveItsRowsToRecovery`.
+
+## A leader raised the replicated fence before its entry was applied
+
+Found by review. To open a range sooner after a schema change, the leader set the state's fence when it heard the outcome. Had it then lost the lease, and the range split, its copy would have been ahead of the others', and
+it could have answered a later retirement without logging it. **Fix.** That knowledge is the leader's own, for its term, and a retirement looks only at the applied fence. **Test.** None reaches that sequence; a planted bug checks the leader's own fence.
+
+## `RETURNING balance` could be made up from no row
+
+Found by review. If the table was discarded between the commit and the read that follows it, the change was applied to nothing. **Fix.** That is `40003`. **Test.** `TestAResultFromADiscardedTableIsNotMadeUp`.

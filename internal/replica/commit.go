@@ -119,7 +119,7 @@ func (l *leader) prepare(q *request) {
 		return
 	default:
 		s.count.refusals.Add(1)
-		s.answer(q, rpc.Reply{Status: status, Time: l.Fence})
+		s.answer(q, rpc.Reply{Status: status, Time: l.fence()})
 		return
 	}
 
@@ -211,8 +211,8 @@ func (l *leader) decide(a *attempt, at base.Timestamp) {
 			l.proposeDeferred()
 		}
 	}
-	if a.prepared.Fences() { // what applying it will do; until then a later leader has the record, which stops everything
-		l.Fence = max(l.Fence, at)
+	if a.prepared.Fences() { // until it is applied a later leader has the record, which stops everything
+		l.fenced = max(l.fenced, at)
 	}
 	l.table.Decide(a.prepared, at, l.proposeFolded)
 	if len(l.parked) > 0 {

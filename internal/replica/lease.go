@@ -45,7 +45,8 @@ type leader struct {
 	attempts state.ByTxn[*attempt]
 	parked   []*request
 	stirred  bool
-	askAt    time.Duration // when to ask after the holders of locks
+	fenced   base.Timestamp // when the last schema change that it has heard of committed, which may not be applied yet
+	askAt    time.Duration  // when to ask after the holders of locks
 
 	deferred   []raftpb.Entry
 	deferredAt time.Duration

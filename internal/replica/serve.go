@@ -88,7 +88,7 @@ func (l *leader) serve(q *request) {
 	case l.table.Fenced() || !l.covers(q.Time):
 		l.park(q)
 	case l.outdated(q):
-		l.shard.answer(q, rpc.Reply{Status: rpc.Fenced, Time: l.Fence})
+		l.shard.answer(q, rpc.Reply{Status: rpc.Fenced, Time: l.fence()})
 	default:
 		// The mark rises before any wait, so that what is waited for is only what was there first.
 		if l.mark = max(l.mark, q.Time); q.Kind == rpc.Lock {
@@ -102,7 +102,15 @@ func (l *leader) serve(q *request) {
 }
 
 // outdated reports whether the request was planned before the last schema change here.
-func (r *replica) outdated(q *request) bool { return q.Catalog != 0 && q.Catalog < r.Fence }
+func (r *replica) outdated(q *request) bool { return q.Catalog != 0 && q.Catalog < r.fence() }
+
+// fence may be ahead of the replicated one, which alone says what a later leader will turn away.
+func (r *replica) fence() base.Timestamp {
+	if r.lead != nil {
+		return max(r.Fence, r.lead.fenced)
+	}
+	return r.Fence
+}
 
 // await does the waiting that a prepare may not: the schema change may be waiting for its record in another range.
 func (l *leader) await(q *request) {
@@ -110,7 +118,7 @@ func (l *leader) await(q *request) {
 	case l.table.Changing():
 		l.park(q)
 	case l.outdated(q):
-		l.shard.answer(q, rpc.Reply{Status: rpc.Fenced, Time: l.Fence})
+		l.shard.answer(q, rpc.Reply{Status: rpc.Fenced, Time: l.fence()})
 	default:
 		l.shard.answer(q, rpc.Reply{})
 	}

@@ -23,7 +23,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"reads do not raise the mark", "", "replica/serve.go", "if l.mark = max(l.mark, q.Time); q.Kind", "if q.Kind"},
 	{"reads pass prepared writes", "", "replica/serve.go", "l.table.Readable(q.Part, q.Time)", "true"},
 	{"scans are not rechecked", "", "replica/locks/admit.go", "if t.changed(stretch) {", "if false {"},
-	{"fences are ignored", "", "replica/serve.go", "return q.Catalog != 0 && q.Catalog < r.Fence", "return false"},
+	{"fences are ignored", "", "replica/serve.go", "return q.Catalog != 0 && q.Catalog < r.fence()", "return false"},
 	{"reads below the horizon", "", "replica/serve.go", "if r.shard.store.collected(q.Time, q.Part) {", "if false {"},
 	{"a snapshot drops the promise", "ASnapshotKeeps", "replica/snapshot.go", "promised = r.election", "_ = r.election"},
 
@@ -81,6 +81,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a retired catalog is served", "RetiringACatalog", "replica/serve.go", "if l.Fence >= q.Time && q.admitted == 0 {", "if q.admitted == 0 {"},
 	{"a change's result skips unfolded changes", "AChangeLearns", "replica/locks/read.go", "row = c.result\n\t\t\tcase c.Mode == rpc.Change:\n\t\t\t\trow = c.Change.Apply(row)", "row = c.result\n\t\t\tcase c.Mode == rpc.Change:"},
 	{"a deletion counts as unwritten", "AKeyWhoseNothing", "txn/lock.go", "e.read, ok = true, true", "e.absent, ok = true, true"},
+	{"a fence opens before it is known", "", "replica/commit.go", "l.fenced = max(l.fenced, at)", ""},
+	{"a discarded row is a result", "AResultFromADiscarded", "txn/owed.go", "if got.Row == nil {", "if false {"},
 	{"locks go in order of arrival", "ALockQueue", "replica/serve.go", "\torderQueues(parked)\n", ""},
 
 	{"a blind write drops conditions", "ABlindWrite", "txn/commit.go", "e.exists && !e.known() {\n\t\t\t\tit.Change", "false {\n\t\t\t\tit.Change"},

@@ -2,11 +2,15 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/codec"
 	"regionfast/internal/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/row"
+	"regionfast/internal/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -85,5 +89,25 @@ func TestAKeyWhoseNothingWasDeletedIsNotUnwritten(t *testing.T) {
 			done = true
 		})
 		c.within(recovery, "all have ended", func() bool { return done })
+	})
+}
+
+func TestAResultFromADiscardedTableIsNotMadeUp(t *testing.T) {
+	tell(t, func(p *plan) { idle(p); p.lossy = true }, func(c *cluster) {
+		c.pin(world.USWest)
+		gateway := c.in(world.USEast)[0]
+		lift := c.sever(func(m world.Message) bool {
+			var q rpc.Request
+			m = unwrap(m)
+			return isRequest(m) && codec.Decode(slices.Clone(m.Data[1:]), &q) == nil && q.Kind == rpc.Get && q.Txn.Time != 0
+		}, gateway)
+		k := c.send(gateway, &order{statements: []statement{func(s *session) error {
+			_, err := s.do(kv.Op{Kind: kv.Change, Key: "a0", Change: &row.Change{Adds: []row.Add{integer(balance, 1)}}, After: new([]byte)})
+			return err
+		}}})
+		c.pass(2 * second)
+		c.discard(accounts)
+		lift()
+		c.within(recovery, "the commit says that it cannot tell", func() bool { return k.done && errors.Is(k.err, kv.ErrAmbiguous) })
 	})
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"regionfast/internal/base"
@@ -35,6 +36,9 @@ func (t *Txn) readOwed(ctx context.Context, committed base.Version) error {
 			return refusal(reply)
 		}
 		for i, got := range reply.Rows {
+			if got.Row == nil {
+				return errors.New("their table has since been dropped or emptied")
+			}
 			found[share.Items[i].Key] = got.Row
 		}
 		return nil
