@@ -8,15 +8,21 @@ import (
 func TestOnlyAShardThatStaysBehindRefuses(t *testing.T) {
 	var f flood
 	var now time.Duration
+	events := make([]event, 50)
 	turns := func(n int, each time.Duration) (refused int) {
 		for range n {
 			now += each
-			if f.note(now, []event{{at: now - each}}); f.refusing {
+			events[0].at = now - each
+			if f.note(now, events); f.refusing {
 				refused++
 			}
 		}
 		return refused
 	}
+	if turns(100, time.Second) > 0 {
+		t.Error("it refused a bulk load")
+	}
+	events = make([]event, floodOf)
 	if turns(3, time.Minute)+turns(8, 300*time.Millisecond)+turns(20_000, time.Millisecond) > 0 {
 		t.Error("it refused after a pause, or a busy moment")
 	}
