@@ -49,6 +49,9 @@ Five nodes on one machine of 8 cores, with TLS; [docs/benchmarks.md](../docs/ben
 | Compressed in blocks of 128 KiB, from pages of that size (05d69d8), on a quiet host | 1.9 GiB, 1,000 | 18 s | 157, 160 |
 | The same, while the host took up to half of the cores; five steps | | 39 to 173 s | 159 to 371; 170, 171, 184, 206, 285 |
 
+**Does the pace matter?** One cluster at 2,000/s with 2 million accounts (6867fc4), in steps of 12 s, taking turns with the rests switched off. Paced, p99 went from 160 to 158 ms
+and from 172 to 165; the second of those backups met a busy host and took 41 s instead of 6. Unpaced, it went from 160 to 168 and from 157 to 192, with backups of 4 to 6 s.
+
 **What failed.** Small rows hid the trouble. With large ones the median hardly moved, while local reads stalled for 100 to 500 ms at a time. Only reading was paced: a node's eight workers, fed in turn,
 filled their files together, and then encoded, compressed and summed 8 MiB each on four processors, leaving some 400 MB of garbage a second. **Wrong guess:** that the files' syncs held up the logs,
 which shared their disk. Writing them to memory instead was no better (260, 334, 217 and 302 ms above). The host was busy in some of those steps, so not all of the gain need be the blocks'.

@@ -256,7 +256,7 @@ too. **Cause.** The literal was stored as written. **Fix.** `plan.Respelling` wr
 ## A region's return was reported as an outage
 
 **Symptom.** At 60,000 ranges the console said "No. 68 ranges are unavailable" for all 20 s that leases were going home; a little longer would have raised a page. **Cause.** At any moment
-some leases are between two nodes. **Fix.** A report looks twice, half a second apart, and counts a range only if it had no leaseholder both times. **Test.** `TestALeaseOnItsWayIsNoOutage`.
+some leases are between two nodes. **Fix.** A report looks twice, half a second apart, and counts a range only if it had no leaseholder both times. The same return then showed none. **Test.** `TestALeaseOnItsWayIsNoOutage`.
 
 ## A direct backup quietly ran on one node
 
