@@ -27,10 +27,12 @@ const (
 	// The receiver may queue for this many times as long. No majority has to wait for it, and on a busy machine
 	// it takes over 10 ms to get a shard, a sync and the shard again, whatever is sent.
 	receiverSlack = 4
-	// urgentTarget holds while some range cannot commit until the receiver has caught up. It is far below
-	// what would make a node seem dead.
-	urgentTarget = 150 * time.Millisecond
-	maxAmbient   = 200 * time.Millisecond
+	// urgentTarget holds while some range cannot commit until the receiver has caught up. More would bring no
+	// more bandwidth, and the receiver would take it for an overload and turn its clients away.
+	urgentTarget = 30 * time.Millisecond
+	// slack is how late answers may be before a lane stops, and how far off an urgent turn may be.
+	slack      = 150 * time.Millisecond
+	maxAmbient = 200 * time.Millisecond
 
 	minRate, maxRate           = 48 << 10, 1 << 30
 	firstRate, firstUrgentRate = 128 << 10, 512 << 10
@@ -124,7 +126,7 @@ func (f *Flow) Allow(now time.Duration, urgent bool) (bytes int, again time.Dura
 			l.paid, l.booked = min(l.paid, now), 0
 			l.rate, l.ceiling = max(l.rate, firstUrgentRate), 0
 		}
-		if l.urgentAt = now; f.turnAt > now+urgentTarget {
+		if l.urgentAt = now; f.turnAt > now+slack {
 			f.turnAt, l.booked = 0, 0
 		}
 	}
@@ -196,7 +198,7 @@ func (l *Lane) adjust(now time.Duration) {
 		limit += min(max(l.crawled-crawlPatience, 0)/100, maxAllowance)
 	}
 	if l.urgent(now) {
-		limit = urgentTarget
+		limit = max(limit, urgentTarget)
 	}
 	length := now - r.began
 	used := float64(r.bytes) / length.Seconds()
@@ -254,7 +256,7 @@ func (l *Lane) cost(now time.Duration, bytes float64) time.Duration {
 
 // window is what stops a lane at once if the receiver stalls, when no answer comes to slow it.
 func (l *Lane) window(now time.Duration) int64 {
-	return max(minWindow, int64(l.pace(now)*(l.roundTrip+l.ambient+urgentTarget).Seconds()))
+	return max(minWindow, int64(l.pace(now)*(l.roundTrip+l.ambient+slack).Seconds()))
 }
 
 func (l *Lane) unanswered(now time.Duration) (bytes int64) {
