@@ -25,6 +25,9 @@ A fixed step upwards while the queue is empty either swung (queues of 142 ms) or
 **Wrong guess: to cut at once by a quarter.** Near the peak a collection of 250 ms was enough to start the gate, and the cut then made 41,182 refusals in 40 s at 12,500/s, where the count had made 2,078 at 13,000/s.
 It now starts at the rate that it finds, after 400 ms.
 
+**Elections are not overload.** At 25 nodes their queues cut the heirs' rate to the floor, below what those had been taking with ease, and every range had taken a write after 3.9 to 5.3 s, against 2.8 s with
+no gate at all. So the rate stays above the last one that made no queue, which is believed less each second that the queue lasts.
+
 ## What else fed the collapse
 
 - **Page faults.** Waiting connections double the live heap, and the collector then wanted four times that again. In the seconds after a failure the kernel spent a seventh of the nodes'

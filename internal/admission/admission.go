@@ -35,6 +35,9 @@ const (
 	trip = 150 * time.Millisecond
 	// lowestRate, a second, cannot be what overloads a node.
 	lowestRate = 200
+	// usualOver is how long a rate that made no queue is believed. Queues that come while it holds have another
+	// cause, most often elections, and end no sooner for turning transactions away.
+	usualOver = 5 * time.Second
 )
 
 // Gate says when a transaction may start. The zero Gate is open. Observe is for one task; the rest is safe for
@@ -49,6 +52,7 @@ type Gate struct {
 	at, strain time.Duration
 	queue      float64 // seconds, smoothed
 	starting   float64 // a second, smoothed
+	usual      float64 // the same, while queues were short
 	rate       float64
 	calm       float64 // trips since the queue was last half the target
 }
@@ -80,6 +84,12 @@ func (g *Gate) Observe(now, wait time.Duration) {
 	g.queue += weight * (min(wait, 2*trip).Seconds() - g.queue)
 	g.starting += weight * (float64(g.started.Swap(0))/elapsed.Seconds() - g.starting)
 
+	if g.queue > target.Seconds() {
+		g.usual *= math.Exp(-elapsed.Seconds() / usualOver.Seconds())
+	} else {
+		g.usual += min(elapsed.Seconds()/usualOver.Seconds(), 1) * (g.starting - g.usual)
+	}
+
 	if elapsed = min(elapsed, trip); wait > target {
 		g.strain = min(g.strain+elapsed, 2*tolerance)
 	} else {
@@ -99,8 +109,11 @@ func (g *Gate) Observe(now, wait time.Duration) {
 	if g.calm += trips; g.queue > target.Seconds()/2 {
 		g.calm = 0
 	}
+	if g.queue < target.Seconds()/8 {
+		g.calm += 4 * trips
+	}
 	change += min(g.calm*0.02, 0.3) * trips
-	if g.rate = max(g.rate*math.Exp(change), lowestRate); g.rate > 4*g.starting && g.strain == 0 {
+	if g.rate = max(g.rate*math.Exp(change), g.usual, lowestRate); g.rate > 4*g.starting && g.strain == 0 {
 		g.rate = 0
 		g.spacing.Store(0)
 		return
