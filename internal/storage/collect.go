@@ -112,10 +112,12 @@ func (s *Store) collect(span base.Span, horizon base.Timestamp, maxKeys int, ski
 	return rest, nil
 }
 
-// collectRow deletes all of a row's garbage, so that a deletion never goes before what it hides.
+// collectRow deletes all of a row's garbage, so that a deletion never goes before what it hides. Rows must come in order.
 func (b *Batch) collectRow(it *pebble.Iterator, prefix []byte, horizon base.Timestamp) (steps int) {
 	b.key = appendSeek(append(b.key[:0], prefix...), horizon)
-	if !it.SeekGE(b.key) || !bytes.Equal(prefixOf(it.Key()), prefix) {
+	// Most suspects only share a block with garbage, and the step past the one before has led here. A seek costs ten steps.
+	there := it.Valid() && compare(it.Key(), b.key) >= 0
+	if !there && !it.SeekGE(b.key) || !bytes.Equal(prefixOf(it.Key()), prefix) {
 		return 0
 	}
 	// A deletion exactly at the horizon stays, so that Import's rule (Time < horizon) removes from
