@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"syscall"
@@ -125,4 +126,23 @@ func BenchmarkLedger(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkCollectAmongQuietRows has garbage in every block, as scattered updates leave it, but in few rows.
+func BenchmarkCollectAmongQuietRows(b *testing.B) {
+	const rows, oneIn = 200_000, 20
+	s := withHistory(b, rows, 1, 16)
+	for time := 2; b.Loop(); time++ {
+		b.StopTimer()
+		batch := s.NewBatch()
+		for i := time % oneIn; i < rows; i += oneIn {
+			batch.Put(base.Key(fmt.Sprintf("k%06d", i)), at(time), []byte("new"))
+		}
+		must(b, batch.Commit())
+		must(b, s.Flush())
+		b.StartTimer()
+		_, err := s.collect(base.Everything, base.Timestamp(time), 10*rows, false)
+		must(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
 }

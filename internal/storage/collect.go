@@ -115,7 +115,7 @@ func (s *Store) collect(span base.Span, horizon base.Timestamp, maxKeys int, ski
 // collectRow deletes all of a row's garbage, so that a deletion never goes before what it hides. Rows must come in order.
 func (b *Batch) collectRow(it *pebble.Iterator, prefix []byte, horizon base.Timestamp) (steps int) {
 	b.key = appendSeek(append(b.key[:0], prefix...), horizon)
-	// Most suspects only share a block with garbage, and the step past the one before has led here. A seek costs ten steps.
+	// Most suspects only share a block with garbage, and the step past the one before has led here. A seek costs several steps.
 	there := it.Valid() && compare(it.Key(), b.key) >= 0
 	if !there && !it.SeekGE(b.key) || !bytes.Equal(prefixOf(it.Key()), prefix) {
 		return 0
