@@ -349,3 +349,9 @@ it could have answered a later retirement without logging it. **Fix.** That know
 ## `RETURNING balance` could be made up from no row
 
 Found by review. If the table was discarded between the commit and the read that follows it, the change was applied to nothing. **Fix.** That is `40003`. **Test.** `TestAResultFromADiscardedTableIsNotMadeUp`.
+
+## `status` said "No" straight after `init`
+
+Found by following operations.md by hand. Any node may declare the cluster formed, and the first to see it is the one that has just taken a slot of time. The founder
+heard that keeper 0.2 s later, so `init && status` said that losing a region would stop time, which was no longer true. **Fix.** `init` also waits for its own node's view.
+**Test.** None, as a busy machine may rightly say "No" at any moment. By hand it was "No" three times of three before, and "Yes" three of three after.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,7 +46,9 @@ func Open(ctx context.Context, place string, create bool) (a *Archive, err error
 		a.place = a.folder
 		a.bucket, err = fileblob.OpenBucket(place, &fileblob.Options{CreateDir: create, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no folder %s; a full backup makes one", a.place)
+	} else if err != nil {
 		return nil, fmt.Errorf("cannot open %s: %w", place, err)
 	}
 	return a, nil

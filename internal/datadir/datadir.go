@@ -110,7 +110,7 @@ func (d *Dir) readIdentity() error {
 	case err == nil && version.Format > NewestFormat:
 		return fmt.Errorf("the data folder %s has format %d, and this binary reads only up to %d; use a newer one", d.Path, version.Format, NewestFormat)
 	case err == nil && version.Format < OldestFormat:
-		return fmt.Errorf("the data folder %s has format %d, and this binary reads only from %d; upgrade one release at a time", d.Path, version.Format, OldestFormat)
+		return fmt.Errorf("the data folder %s has format %d, and this binary reads only from %d; upgrade one release at a time, and as nothing converts a folder, empty it to join as a new node", d.Path, version.Format, OldestFormat)
 	case err != nil || json.Unmarshal(data, id) != nil || id.Cluster == "" || id.Node == 0 || id.Checksum == "":
 		return damaged
 	}

@@ -22,6 +22,7 @@ const (
 	fewestRegions = 3
 	formingLook   = 100 * time.Millisecond
 	initPatience  = 45 * time.Second // below the command's own limit
+	viewPatience  = 5 * time.Second
 )
 
 type forming struct{ regions int }
@@ -88,6 +89,12 @@ func (n *node) awaitServing(ctx context.Context) error {
 	for end := time.Now().Add(initPatience); n.state() != Ready; {
 		if time.Now().After(end) || !sleep(ctx, 10*time.Millisecond) {
 			return fmt.Errorf("cluster %s is founded and needs no other init, but %s", *n.cluster.Load(), n.whyNotReady())
+		}
+	}
+	// Another node may have seen the cluster formed first, and the operator's next command asks this one.
+	for end := time.Now().Add(viewPatience); time.Now().Before(end); {
+		if report := n.member.Load().picture().Report(); report.Survives || len(report.Regions) < fewestRegions || !sleep(ctx, formingLook) {
+			break
 		}
 	}
 	return nil

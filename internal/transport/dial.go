@@ -75,7 +75,7 @@ func (d Dialer) exchange(conn net.Conn, h hello) (_ net.Conn, w welcome, err err
 	var remote *net.OpError
 	switch {
 	case errors.As(err, new(tls.RecordHeaderError)):
-		err = Refuse(Denied, "what answers there does not use TLS; is the node running with --insecure?")
+		err = Refuse(Denied, "what answers there is not a secure node: either that is not its --listen address, or it runs with --insecure")
 	case errors.As(err, new(*tls.CertificateVerificationError)):
 		err = Refuse(Denied, "its certificate is not that of a node of this cluster (%v)", errors.Unwrap(err))
 	case errors.As(err, &remote) && remote.Op == "remote error":
