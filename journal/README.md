@@ -12,6 +12,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Going round a broken link](detours.md)
 - [A directory that is stored nowhere](directory.md)
 - [Seats and lots](placement.md)
+- [Knowing who is alive without pinging everyone](strangers.md)
 - [Merging ranges in one entry](merges.md)
 - [Carrying on without a majority](override.md)
 - [Catching up in the bandwidth that live traffic leaves](catching-up.md)
@@ -21,6 +22,7 @@ One file for each key decision: the problem and how we knew, the options with th
 ## Speed
 - [Go, and which libraries](libraries.md)
 - [Where a transfer's CPU goes](speed.md)
+- [Where a failover's seconds go](failover.md)
 - [Overload: a rate at the gateway, steered by the queues](overload.md)
 - [How long should a busy node wait to fill a frame?](filling-frames.md)
 - [A shared Raft log that may grow for an hour](raft-log.md)

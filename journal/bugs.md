@@ -355,3 +355,11 @@ Found by review. If the table was discarded between the commit and the read that
 Found by following operations.md by hand. Any node may declare the cluster formed, and the first to see it is the one that has just taken a slot of time. The founder
 heard that keeper 0.2 s later, so `init && status` said that losing a region would stop time, which was no longer true. **Fix.** `init` also waits for its own node's view.
 **Test.** None, as a busy machine may rightly say "No" at any moment. By hand it was "No" three times of three before, and "Yes" three of three after.
+
+## Large rows were never collected, and an emptied range never merged
+A range was collected only if it had an old version for each KiB of its files. With rows of more than that it never had, however many were deleted or overwritten. And after a collection
+its files stayed as large as before until some compaction came by, so it looked too large to merge. *Fix:* each time that a range is passed over, its garbage counts double; and one that a collection
+has emptied is compacted. *Test:* `TestMergesTakeAwayARangeThatDeletesHaveEmptied`.
+
+## A slow campaign was begun again as it was about to win
+One wait covered both the pre-vote and the vote, and on a busy successor they outlasted it. *Fix:* it starts again with the vote. Found by logging campaigns at 60,000 ranges ([failover](failover.md)); it has no test of its own.

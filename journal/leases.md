@@ -46,8 +46,16 @@ Simulated: 200 seeds, with 28 lost regions.
 | Period (silence) | Real, until every range had taken a write | Simulated: median, worst | Simulated commits, among all faults |
 | --- | --- | --- | --- |
 | 1 s (0.55 s) | 2.09 to 2.12 s, of which the measurement takes 2 | 1.5, 2.9 s | 21,681 |
-| **2 s (1.3 s)** | 2.32 to 2.42 s | 2.5, 2.8 s | 20,470 |
+| 2 s (1.3 s) | 2.32 to 2.42 s | 2.5, 2.8 s | 20,470 |
 | 4 s (2.8 s) | 4.32 to 4.50 s | 4.5, 5.6 s | 18,742 |
 
-A failover takes the period and half a second. 4 s misses the target with nothing else wrong. 1 s lost nothing in these runs, so keeping 2 s is a judgement: after a ping
-interval, the clock's uncertainty and a trip, 1 s rides out only about half a second of pause or of lost packets, and a false lapse moves thousands of leases. We did not run 1 s at 60,000 ranges.
+A failover takes the period and half a second, so 4 s misses the target with nothing else wrong. At 60,000 ranges on 25 nodes and 32 cores, one build, us-east killed, one run each:
+
+| Period (silence) | First campaigns | 99% of the 12,000 elections won | Every range had taken a write |
+| --- | --- | --- | --- |
+| 2 s (1.3 s) | 2.0 s | 2.75 s | 4.0 s |
+| 1.5 s (1 s) | 1.5 s | 2.0 s | 4.8 s, waiting for a few ranges that campaigned again and again: see [failover](failover.md) |
+
+**We chose 1.5 s, and kept the silence of 1.3 s.** A peer already stopped counting as live 1.5 s after its last answered ping, so the last half second was spent waiting for a node that nobody
+would talk to. After a ping interval, the clock's uncertainty and a trip, a lease rides out about 1.1 s of pause or lost packets. With 1 s that would be half a second, and a false lapse
+moves thousands of leases. We did not run 1 s at 60,000 ranges.

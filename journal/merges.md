@@ -12,6 +12,9 @@ either may fail over, move or restart half way.
 **The choice** (`replica/merge.go`). Raft makes the rows durable, every left replica can apply the entry whatever its node had, and the two ranges need share no
 node. The price is that a table which was split for load at 100 MB stays split. Revisit that if such ranges come to outnumber the rest.
 
+We looked again, for a table that deletes have shrunk. A range that stays above 1 MiB costs 8 kB a replica, under 1% of its rows, and no CPU; and the table never has more ranges than at its
+largest. That is not worth a second way to merge. But a range that deletes had *emptied* did not merge either, which was [a bug](bugs.md#large-rows-were-never-collected-and-an-emptied-range-never-merged).
+
 - *One decision.* The right freezes for one generation of the left. The left's next descriptor is either the merge or proof that there will be none.
 - *Proof must survive a later split at the same key,* after which the spans look just as they did before. So a descriptor names its right neighbour, by an id that is never reused.
 - *No transaction straddles a merge.* The right has no records, and the left declines while it has a record of an attempt whose outcome the right holds. An attempt

@@ -33,7 +33,7 @@ no gate at all. So the rate stays above the last one that made no queue, which i
 - **Page faults.** Waiting connections double the live heap, and the collector then wanted four times that again. In the seconds after a failure the kernel spent a seventh of the nodes'
   CPU clearing huge pages. Garbage is now limited to a quarter of `--memory`.
 - **A second admission.** A transaction that guessed wrong was admitted again, so it could wait twice and be refused with its work half done.
-- **The elections themselves,** which now wake only the successor: see [leases](leases.md).
+- **The elections themselves,** which now wake only the successor: see [failover](failover.md).
 
 ## One node that is flooded
 
