@@ -41,7 +41,7 @@ func (c *Core) SetStanding(ctx context.Context, standing roster.Standing, ids ..
 	const patience = 3 * time.Second
 	for end := c.cfg.Host.Now() + patience; !c.rosterHasSpread(); {
 		if c.cfg.Host.Now() >= end {
-			return errors.New("too few nodes have heard of it")
+			return errors.New("it is made, but too few nodes have heard of it; start or remove the others that are down, and repeat the command")
 		} else if err := host.Sleep(ctx, c.cfg.Host, 50*time.Millisecond); err != nil {
 			return err
 		}

@@ -196,7 +196,7 @@ func (m *member) retire(ctx context.Context, request admin.RetireRequest) (admin
 			continue
 		}
 		if err := m.core.SetStanding(ctx, change.to, change.ids...); err != nil {
-			return admin.Progress{}, transport.Refuse(transport.NotYet, "could not record the change: %v", err)
+			return admin.Progress{}, transport.Refuse(transport.NotYet, "could not confirm the change: %v", err)
 		}
 		m.log.Info("an operator has changed the standing of nodes", "nodes", change.ids, "to", change.to.String())
 	}
