@@ -363,3 +363,7 @@ has emptied is compacted. *Test:* `TestMergesTakeAwayARangeThatDeletesHaveEmptie
 
 ## A slow campaign was begun again as it was about to win
 One wait covered both the pre-vote and the vote, and on a busy successor they outlasted it. *Fix:* it starts again with the vote. Found by logging campaigns at 60,000 ranges ([failover](failover.md)); it has no test of its own.
+
+## A gateway without time kept its locks
+Found from outside. A region that reached only one other could not commit, yet still answered by way of that one, so its locks stayed until its statements timed out, and a hot row took no write for 16 s.
+*Fix:* a leaseholder takes a gateway that says it is unfit for gone. *Test:* `TestAGatewayWithoutTimeLosesItsLocks`.

@@ -144,7 +144,7 @@ func New(cfg Config) (*Core, error) {
 	c.replicas, err = replica.Open(replica.Config{
 		Self: cfg.Self, Founder: cfg.Founder, InDoubt: cfg.InDoubt, Limits: cfg.Limits, CatchUpRate: cfg.CatchUpRate,
 		Host: cfg.Host, Network: c.detours.ToGateways(), Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
-		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.running,
+		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.working,
 		Abandoned: func(r *state.Record) { c.txns.Recover(r.Txn, r.Anchor, r.Part) },
 	})
 	if err != nil {

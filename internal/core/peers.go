@@ -73,6 +73,16 @@ func (c *Core) running(p base.Process) bool {
 	return peer.Live && peer.Run == p.Run || c.detours.Reaches(p)
 }
 
+// working reports whether a gateway can go on with its transactions. One that has no time may well answer pings.
+func (c *Core) working(p base.Process) bool {
+	if p.Node == c.cfg.Self.Node {
+		return p == c.cfg.Self
+	} else if peer := c.liveness.View().Peers[p.Node]; peer.Live {
+		return peer.Run == p.Run && peer.Gossip.Fit
+	}
+	return c.detours.Reaches(p) && c.detours.Fit(p.Node)
+}
+
 func (c *Core) keepers() (members []clock.Member) {
 	for _, m := range c.roster.View().Members {
 		members = append(members, clock.Member{ID: m.ID, Region: m.Region, Live: c.live(m.ID) && m.Standing == roster.Active, Removed: m.Standing == roster.Removed})

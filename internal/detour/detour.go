@@ -53,6 +53,7 @@ type Network struct {
 type way struct {
 	via   base.NodeID
 	run   uint32
+	fit   bool
 	until time.Duration
 }
 
@@ -89,6 +90,9 @@ func (n *Network) Reaches(p base.Process) bool {
 	w, ok := (*n.ways.Load())[p.Node]
 	return ok && w.run == p.Run
 }
+
+// Fit reports whether a node at the end of a detour last said that it was.
+func (n *Network) Fit(node base.NodeID) bool { return (*n.ways.Load())[node].fit }
 
 // Send implements host.Network.
 func (n *Network) Send(to base.NodeID, class host.Class, port host.Port, message []byte) {
@@ -128,7 +132,7 @@ func (n *Network) Receive(from base.Process, message []byte) {
 		n.cfg.Deliver(e.From, e.Port, e.Body)
 	case codec.Decode(e.Body, &gossip) == nil:
 		n.update(func(ways map[base.NodeID]way) {
-			ways[e.From.Node] = way{from.Node, e.From.Run, n.cfg.Host.Now() + silence}
+			ways[e.From.Node] = way{from.Node, e.From.Run, gossip.Fit, n.cfg.Host.Now() + silence}
 		})
 		n.cfg.Heard(e.From, gossip)
 	}

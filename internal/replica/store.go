@@ -64,7 +64,7 @@ type Config struct {
 	Synced func()
 	// Finished reports whether nobody needs an attempt's outcome any more.
 	Finished func(id base.TxnID, outcome base.Timestamp) bool
-	// Running reports whether a gateway is still there.
+	// Running reports whether a gateway is still there, and able to finish what it began.
 	Running func(base.Process) bool
 	// Abandoned is called, again and again, for a record whose gateway seems to be gone. It must not wait.
 	Abandoned func(*state.Record)

@@ -50,3 +50,20 @@ func TestAGatewayWithoutReplicasTakesADetour(t *testing.T) {
 		c.mustAllCommit(gateway, adding("a0"))
 	})
 }
+
+// It still answers by way of one other region, but has no time, so its clients can neither go on nor be told so for ten seconds.
+func TestAGatewayWithoutTimeLosesItsLocks(t *testing.T) {
+	for _, lease := range []world.Region{world.USEast, world.EUWest} {
+		tell(t, idle, func(c *cluster) {
+			c.pin(lease)
+			lonely, locked := c.in(world.USCentral)[0], false
+			txn := lonely.DB().Begin(kv.Options{})
+			lonely.process.Go(func() { locked = txn.Do(t.Context(), []kv.Op{{Kind: kv.Lock, Key: "a0"}}) == nil })
+			c.within(recovery, "the row is locked", func() bool { return locked })
+			c.Partition(ids([]*node{lonely}), ids(without(without(c.nodes, lonely), c.in(world.EUWest)[0])), world.Drop)
+			c.mustAllCommit(c.in(world.USEast), doing(kv.Op{Kind: kv.Lock, Key: "a0"}))
+			c.Heal()
+			txn.Rollback()
+		})
+	}
+}
