@@ -47,6 +47,7 @@ func TuneRuntime(ctx context.Context, memory int64) {
 		go paceCollector(ctx, memory)
 	}
 	go returnMemory(ctx)
+	go trimCHeap(ctx, memory)
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
