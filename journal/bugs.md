@@ -159,7 +159,7 @@ The simulator had been taught to force recovery in the first two. [The reasoning
 | A range had no majority after two wipes | a new replica was in doubt for a reboot before its birth | `TestAReplicaBornAfterARebootIsNotInDoubt` |
 | Time stopped after two wipes in two regions | the smaller region's one node kept two slots | `TestFiveNodesInTwoRegionsKeepASlotEach` in `internal/clock` |
 | A range that had just moved elected nobody after two wipes (1 seed in 10,000 of wipes) | the old voters knew that they were learners and had the longer logs; the new ones did not, and asked for their votes. A learner now tells a candidate what has committed | `TestALearnerTellsACandidateWhatHasCommitted` in `internal/replica` |
-| The cure for the second left a new half in doubt (2 seeds in 5,000) | it split while time had stopped, and so had no date of birth. It now takes the last time that its shard saw | `TestARangeThatSplitsWhileTimeHasStoppedHasABirth` in `internal/replica` |
+| The cure for the second left a new half in doubt (4 seeds in 11,000) | it split while time had stopped, and so had no date of birth. It now takes the last time that its shard saw | `TestARangeThatSplitsWhileTimeHasStoppedHasABirth` in `internal/replica` |
 | None yet; by reading | a node could be given a slot while it alone had another's past | `TestANodeGetsNoSlotWhileItsLastIsOnItsWay` in `internal/clock` |
 
 ## A damaged block of megabytes hung the node for minutes
