@@ -30,6 +30,9 @@ const (
 	firstLook, lastLook = 5 * time.Millisecond, 100 * time.Millisecond
 	// An outcome is acknowledged late, as it waits for an entry to share.
 	resolveLook = 400 * time.Millisecond
+	// A call that outlasts an ordinary failover is stalled, and each of those puts off every call's next look by a
+	// little. So all together look 5,000 times a second at most, and leave the cores to the elections that they wait for.
+	stalledAfter, perStalled, slowestLook = 3 * time.Second, 200 * time.Microsecond, 3 * time.Second
 	// fewLegs is as many as most calls have.
 	fewLegs = 8
 )
@@ -48,6 +51,7 @@ type Config struct {
 type Router struct {
 	cfg     Config
 	lastID  atomic.Uint64
+	stalled atomic.Int64 // calls
 	pending [64]struct {
 		sync.Mutex
 		legs map[uint64]*leg
@@ -137,13 +141,23 @@ func (r *Router) Do(ctx context.Context, c *Call) error {
 	}
 	patience := Patience + time.Duration(len(c.Items))*resendPerItem
 	giveUp, look := now+patience, now+c.firstLook()
+	stallAt, stalled := now+stalledAfter, false
+	defer func() {
+		if stalled {
+			r.stalled.Add(-1)
+		}
+	}()
 	for left := len(c.legs); ; {
 		if now >= look {
 			if look, left = r.lookAgain(c, now); left == 0 {
 				return nil
 			}
 		}
-		c.Signal.Wait(ctx, look-now)
+		if !stalled && now > stallAt {
+			stalled = true
+			r.stalled.Add(1)
+		}
+		c.Signal.Wait(ctx, max(look-now, min(time.Duration(r.stalled.Load())*perStalled, slowestLook)))
 		now = r.cfg.Host.Now()
 		c.mu.Lock()
 		answered := c.answered
