@@ -367,3 +367,8 @@ One wait covered both the pre-vote and the vote, and on a busy successor they ou
 ## A gateway without time kept its locks
 Found from outside. A region that reached only one other could not commit, yet still answered by way of that one, so its locks stayed until its statements timed out, and a hot row took no write for 16 s.
 *Fix:* a leaseholder takes a gateway that says it is unfit for gone. *Test:* `TestAGatewayWithoutTimeLosesItsLocks`.
+
+## Waiting for ranges kept them from coming back
+Five machines all lost power at 70% of their peak. Half the ranges still had no lease 100 s later, and it was getting worse; it mended only when the load stopped. Each node had up to 20,000 calls that waited for a range,
+most of them finishing transactions whose clients had gone, and each looked at the directory ten times a second. That was 42 to 59% of the CPU, and the shards got so little that they synced twice a second.
+*Fix:* the more calls have outlasted a failover, the less often all look. *Test:* none, since the simulator has no cost of computing; [the runs](separate-machines.md#everything-loses-power) are the evidence, and they are few.

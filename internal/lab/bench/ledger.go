@@ -173,7 +173,9 @@ func Ledger(ctx context.Context, target *Target, options LedgerOptions, observer
 }
 
 func (r *ledgerRun) prepare(ctx context.Context) error {
-	if r.Run > 0 {
+	if r.Run > 0 && r.Team.Part == 0 {
+		return r.bank.ClaimRun(ctx)
+	} else if r.Run > 0 {
 		return nil
 	}
 	start := r.bank.Now()
@@ -372,7 +374,7 @@ func (r *ledgerRun) meter(ctx context.Context) (stop func() Cost) {
 	return func() Cost {
 		elapsed := time.Since(start).Seconds()
 		cost := Cost{GeneratorCores: (proc.OwnCPU() - own).Seconds() / elapsed}
-		if after, err := keeper.usage(ctx); err == nil && errBefore == nil && after.follows(before) {
+		if after, err := keeper.usage(ctx); err == nil && errBefore == nil && after.starts == before.starts {
 			relay := after.relay.Since(before.relay)
 			cost.NodeCores, cost.NodeMemory = (after.nodes.CPU-before.nodes.CPU).Seconds()/elapsed, after.nodes.RSS
 			for name, cpu := range after.byNode {

@@ -45,6 +45,12 @@ func TestTransfersCommitInFiveRegions(t *testing.T) {
 			t.Errorf("the team did not ride out the loss:\n%s", &table)
 		}
 
+		again := options
+		again.Run = 1
+		if _, err := Ledger(ctx, Local(c), again, Observer{Progress: quiet, Note: t.Logf}); err == nil || !strings.Contains(err.Error(), "begun before") {
+			t.Errorf("a second run 1 gave %v", err)
+		}
+
 		// The check does read the database: it objects to rows that its own client never sent.
 		stranger, err := ledger.Open(ledger.Config{Workload: workload, Endpoints: Local(c).Endpoints()})
 		if err != nil {

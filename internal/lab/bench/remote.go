@@ -79,6 +79,8 @@ func (k nobody) usage(ctx context.Context) (sum usage, err error) {
 			case "process_cpu_seconds_total":
 				sum.nodes.CPU += duration(value)
 				sum.byNode[k.nodes[i].Name] = duration(value)
+			case "process_start_time_seconds":
+				sum.starts += int64(value)
 			case "process_resident_memory_bytes":
 				sum.nodes.RSS += int64(value)
 			}

@@ -53,16 +53,7 @@ type usage struct {
 	nodes  proc.Usage
 	relay  wan.Stats
 	byNode map[string]time.Duration // CPU, where nodes have machines of their own
-}
-
-// follows reports whether no node has plainly restarted since before, and so begun to count again.
-func (u usage) follows(before usage) bool {
-	for name, cpu := range u.byNode {
-		if cpu < before.byNode[name] {
-			return false
-		}
-	}
-	return true
+	starts int64                    // likewise: the sum of when they started, which changes if one begins to count again
 }
 
 // Loss is a way to lose servers.
