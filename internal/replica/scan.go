@@ -19,14 +19,14 @@ const (
 	sliceEvery           = time.Millisecond
 	sliceRows, firstRows = 1500, 128
 	// A shard that has prepared within busyFor reads only so many a sliceEvery for its queue, and leaves most of a core to the others.
-	busyRows, busyFor = 300, time.Second
+	busyRows, busyFor = 160, time.Second
 	// seekRows is how many rows could be read in the time that it takes to begin on a span.
 	seekRows = 24
 	// A reply holds this much. One with totals holds less, since thousands of ranges are asked at once.
 	pageRows, pageBytes, totalsPageBytes = 8000, 1 << 20, 16 << 10
 	// scanFor is when a scan answers with what it has, well before its gateway would ask again. One that counts has nothing
 	// to show until it is done, and each range that is not leaves its gateway a span to ask for.
-	scanFor, countFor = 700 * time.Millisecond, 2 * time.Second
+	scanFor, countFor = 700 * time.Millisecond, 3 * time.Second
 )
 
 // scans is a shard's unfinished scans.
