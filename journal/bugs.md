@@ -120,8 +120,13 @@ node of one region in place of a dead one, and then cut the lopsided list back t
 *Test:* `TestDeadNodesNeverLowerTheNumberOfTargets` in `internal/placement`.
 
 **Two replicas in doubt waited for a leader that waited for them.** *Cause:* each call of the leader put their poll off, but it could not commit the entry that would
-vouch for them: its third replica needed a snapshot from after a split that the leader had yet to apply. *Fix:* a poll is put off for five seconds at most. Were those two down instead, the range would
-wait for one of them. *Test:* `TestALeaderThatCannotVouchDoesNotPutThePollOffForEver` in `internal/replica`.
+vouch for them: its third replica needed a snapshot from after a split that the leader had yet to apply. *Fix:* a poll is put off for five seconds at most.
+*Test:* `TestALeaderThatCannotVouchDoesNotPutThePollOffForEver` in `internal/replica`.
+
+**A majority was up, and waited for a split that it could not know had committed.** The same with those two down, or in three regions with one lost, which broke promise 3.
+*Cause:* only the dead leader knew of the commit. One survivor had the split in its log; the other had only the right half, and so refused every snapshot of the whole.
+*Fix:* a refusal names the range that is in the way. Each proposal draws new ids, so an entry that starts that range is committed. A leader needs no rule of its own:
+one was built, and no story missed it, as the leader steps down. *Tests:* `TestARefusedSnapshotProvesASplit`, `TestARefusedSnapshotDoesNotStallALeader`.
 
 **Not a bug: "counts on a node that is free to vote".** In an outage, one node had time for less than the 50 ms between two of the simulator's looks, and
 rightly let its promise lapse. The check now knows every timestamp that any node has seen as past.

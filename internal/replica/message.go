@@ -26,7 +26,7 @@ const (
 	polled                   // ... to Term, with the log ending at (LogTerm, Index)
 	chunk                    // number Index of snapshot Nonce
 	installed                // ... is durable, and the replica has applied Index
-	chunkRefused             // ... is not wanted now
+	chunkRefused             // ... is not wanted now; if LogTerm is set, the range of that id has some of its keys
 	announcement             // for the whole shard: see closed.go
 	announceAll              // an announcement was lost
 	overridden               // for the whole node: see override.go

@@ -129,6 +129,31 @@ func (s *shard) onChunkAnswer(m *message) {
 		f.queued = 0
 		l.onAnswer(&message{Message: raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(f.id), To: uint64(l.id), Term: l.term, Index: min(m.Index, l.Applied)}})
 	}
+	if m.Kind == chunkRefused && m.LogTerm != 0 {
+		o.from.commitSplit(base.RangeID(m.LogTerm))
+	}
+}
+
+// commitSplit takes word that a range exists. Each proposal of a split draws new ids, so an entry here that starts
+// that range is committed. Nobody else may be left to say so, and the node that has the range takes no earlier snapshot.
+// A leader need not listen: one that lacks a majority without that node soon steps down.
+func (r *replica) commitSplit(half base.RangeID) {
+	if r.gone || r.lead != nil || r.stall != nil {
+		return
+	}
+	starts := func(e raftpb.Entry) bool {
+		command := commandOf(&e)
+		return command.Kind == state.Split && slices.ContainsFunc(command.Descriptors[1:], func(d *directory.Descriptor) bool { return d.ID == half })
+	}
+	for from := r.Applied + 1; from <= r.log.LastIndex(); {
+		entries, err := r.log.View(from, r.log.LastIndex()+1, maxAppendBytes)
+		assert.NoError(err, "reading the log")
+		if i := slices.IndexFunc(entries, starts); i >= 0 {
+			r.takeCommit(position{entries[i].Term, entries[i].Index})
+			return
+		}
+		from += uint64(len(entries))
+	}
 }
 
 func (s *shard) endSnapshot(o *outgoing) {
@@ -184,6 +209,11 @@ func (s *shard) onChunk(r *replica, m *message) {
 		return
 	}
 	if !s.store.hold(in.state.Descriptor) {
+		for _, h := range s.store.spans.within(span) {
+			if h.by != m.Range {
+				answer.LogTerm = uint64(h.by)
+			}
+		}
 		return
 	}
 	in.holds = true

@@ -44,6 +44,9 @@ func TestFinding02ARolledBackFollowerIsRepaired(t *testing.T) {
 		c.backUp(follower)
 		c.pass(2 * second)
 		c.restore(follower)
+		c.start(follower)
+		// A poll would clear it too, but only after five seconds.
+		c.within(4*second, "the leader vouches for it", func() bool { return follower.Ready() && follower.Stats().ReplicasInDoubt == 0 })
 	})
 }
 

@@ -108,6 +108,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a snapshot stops short of the log", "ASnapshotReaches", "replica/message.go", "hard.Commit = entry.index", ""},
 	{"an ended range keeps its successor out", "AnEndedRange", "replica/message.go", "held[0].Start == start && held[0].by != m.Range", "false"},
 	{"an abandoned snapshot keeps its keys", "AnAbandonedSnapshot", "replica/snapshot.go", " || s.unwanted(in)", ""},
+	{"a refused snapshot proves nothing", "ARefusedSnapshot", "replica/snapshot.go", "r.takeCommit(position{entries[i].Term, entries[i].Index})", ""},
 	{"a restart brings the old voters back", "ARestartDoesNot", "replica/apply.go", "hard.Commit = r.Applied", ""},
 	{"a repeated application needs time", "AnApplicant", "roster/admit.go", "len(admitted) == len(applicants)", "false"},
 	{"a replica's birth counts for nothing", "AReplicaBorn", "replica/doubt.go", "r.BirthOf(r.id) > since", "false"},

@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/replica"
 	"regionfast/internal/roster"
+	"regionfast/internal/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -188,4 +189,68 @@ func TestARefusedCommitDoesNotLeaveItsRowsToRecovery(t *testing.T) {
 			c.fail("a read still waits for %v", overdraft.record)
 		}
 	})
+}
+
+func TestARefusedSnapshotProvesASplit(t *testing.T) {
+	tell(t, func(p *plan) { threeIdle(p); shortLogs(p) }, func(c *cluster) {
+		c.hideASplit()
+		c.filters = nil
+		c.mustRecover(c.running())
+	})
+}
+
+// The new leader loses a voter before it can commit, and then needs the replica that refuses its snapshot.
+func TestARefusedSnapshotDoesNotStallALeader(t *testing.T) {
+	tell(t, func(p *plan) { idle(p); shortLogs(p) }, func(c *cluster) {
+		unaware, heir := c.hideASplit(), -1
+		c.watch("one of them is elected", func() bool {
+			heir = slices.IndexFunc(unaware, func(n *node) bool { return reportAt(n, "d").Leads })
+			return heir >= 0
+		})
+		c.kill(unaware[(heir+1)%len(unaware)])
+		c.filters = nil
+		c.mustRecover(c.running())
+	})
+}
+
+func shortLogs(p *plan) { p.limits.LogBytes, p.limits.Checkpoints = 0, 700*ms }
+
+func reportAt(n *node, start base.Key) replica.Report {
+	reports := n.Inspector().Reports(nil)
+	return reports[slices.IndexFunc(reports, func(r replica.Report) bool { return r.Span.Start == start })]
+}
+
+// watch is within, for a moment that is soon over.
+func (c *cluster) watch(what string, holds func() bool) {
+	for end := c.Now() + recovery; !holds(); c.pass(ms) {
+		if c.Now() > end {
+			c.fail("not within %v: %s\n%s", recovery, what, c.describe())
+		}
+	}
+}
+
+// hideASplit kills the only node that knows a split of the range at "d" to be committed, and returns those that have
+// it in their logs. One more has only the right half, so it will refuse any snapshot of the whole, once the filters go.
+func (c *cluster) hideASplit() (unaware []*node) {
+	leader, late := c.pin(world.USEast), c.nodes[2]
+	lift := c.sever(allButTime, late)
+	c.splitAt(leader, "d")
+	for range 100 { // fills the log's segments, so that it is cut
+		c.send(leader, &order{statements: []statement{overwriting("a0")}})
+		c.pass(100 * ms)
+	}
+	c.pass(4 * second)
+	before := reportAt(leader, "d")
+	c.sever(func(m world.Message) bool { return m.Port == rpc.Port(before.ID) }, late)
+	lift()
+	c.pass(3 * second)
+	c.splitAt(leader, "f")
+	c.watch("the split is sent", func() bool { return reportAt(leader, "d").Last > before.Last })
+	lift = c.decide(func(m world.Message) (world.Fate, bool) {
+		return world.Fate{Drop: true}, replication(m) && m.To != leader.ID && m.To != late.ID
+	})
+	c.pass(8 * second)
+	c.kill(leader)
+	lift()
+	return without(c.running(), late)
 }

@@ -63,7 +63,7 @@ func TestCommutingUpdatesAgreeWithPlainOnes(t *testing.T) {
 			t.Fatalf("%s\nwhole: %s\nsteps: %s\nplain: %s", sql, whole.ask("TABLE t"), stepwise.ask("TABLE t"), rows)
 		}
 	}
-	if withoutLock < 120 {
+	if withoutLock < 145 {
 		t.Errorf("only %d updates commuted", withoutLock)
 	}
 }
