@@ -47,6 +47,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Checking hot balances from outside](outside-check.md)
 - [A load generator that can be believed](load-generator.md)
 - [Load from several machines](several-load-machines.md)
+- [What five separate machines showed](separate-machines.md)
 - [Five regions on one machine](the-relay-between-regions.md)
 
 ## The rest
