@@ -21,9 +21,10 @@ sieve can only shorten it.
 | --- | --- | --- |
 | 1,500 rows a turn | 0.26 to 0.42 | 198 and 168 (two runs) |
 | 300 rows a turn | 1.2 to 1.6 | 164 |
-| **400 rows for each millisecond since its last turn** | 0.48 to 0.52 | 157 |
+| 400 rows for each millisecond since its last turn | 0.48 to 0.52 | 157 |
 
-We had taken a turn to come every millisecond, as it is asked to; it comes later. A table in a single range is no faster for any of this. [docs/benchmarks.md](../docs/benchmarks.md) has the figures for 10 million.
+We had taken a turn to come every millisecond, as it is asked to; it comes later. The small table flattered all of these, since the scan rests during each trip. On 10 million rows, 300 a millisecond took 1.6 to 2.1 s and raised p99 by 7, 22 and 57%.
+**160 a millisecond** takes 2.7 to 3.3 s and raises it by 2 to 7%, so that is the choice. The price is that a busy shard counts only 160,000 rows a second: a table in few ranges, or on one node, is slow to sum while it is being written.
 
 **GROUP BY.** A range groups by stored bytes, which never puts unequal values together, and SQL groups the groups again. For a column of the key it is told only how to find where that column ends. The first trip asks thousands of ranges for 16 KB
 each; if one has more groups than that, later trips ask 64 for a megabyte.

@@ -31,4 +31,4 @@ that the catalog is still the one that it last announced. So a lost lock costs a
 
 ADD COLUMN and RENAME could be gentle too, if every writer kept the fields that it does not know. We left them: a later transaction could then see an earlier schema, and DDL would no longer be strictly serializable.
 Three things shortened the stall instead. A commit that met the fence used to count as a wrong guess, and ran again statement by statement; now it waits and keeps its guesses. A range opens when it hears the outcome, not when that is
-applied. And a node reads the new catalog in one trip, not two. At 300 transfers a second the longest wait beside an ADD COLUMN fell from 869 and 912 ms (two runs) to 500 ms (one).
+applied. And a node reads the new catalog in one trip, not two. At 300 transfers a second the longest wait beside an ADD COLUMN fell from 869 and 912 ms (two runs) to 500 and 555 ms.
