@@ -377,3 +377,14 @@ Found from outside. A region that reached only one other could not commit, yet s
 Five machines all lost power at 70% of their peak. Half the ranges still had no lease 100 s later, and it was getting worse; it mended only when the load stopped. Each node had up to 20,000 calls that waited for a range,
 most of them finishing transactions whose clients had gone, and each looked at the directory ten times a second. That was 42 to 59% of the CPU, and the shards got so little that they synced twice a second.
 *Fix:* the more calls have outlasted a failover, the less often all look. *Test:* none, since the simulator has no cost of computing; [the runs](separate-machines.md#everything-loses-power) are the evidence, and they are few.
+
+## Two lost disks during a decommission stopped time for good
+Found by an independent check on real processes. A keeper's slot was given to its heir, and 1.9 s later two other keepers were wiped, just before the heir would have inherited. Time ran on for two seconds on the last replies, which was
+enough to remove the leaver: `NextStep` asked only whether it still *held* a slot. No node talks to a removed one, so although it ran for three seconds more, the cold start could not ask it for the slot's past, and had two slots of the three
+that it needs. The simulator had missed it twice over: it removed a leaver by a more careful rule of its own, and never while disks were being wiped.
+*Fix:* a live node stays until the heirs of its slots have stored their inheritance ([two lost disks](two-lost-disks.md)). The simulator now asks `admin.NextStep` as the command does, and half of its wipes that can spare a node begin with a decommission.
+*Test:* `TestALeavingKeeperStaysUntilItsHeirHasInherited`.
+
+## Removing the third of three regions cut every range to three copies on the way
+Found by the wipes above (one seed of 2,000). A region that was leaving still counted as one, so the other two might have only two replicas each, and four were lopsided and became three. They grew back to five
+only once the region had gone, and two lost disks meanwhile took a range's majority. *Fix:* placement counts the regions that stay. *Test:* `TestARegionOnItsWayOutCostsNoCopies`.

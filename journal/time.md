@@ -95,6 +95,6 @@ together left time waiting for `Force`, as it must. All 26 planted bugs are caug
   move counts as one.
 - A node on an old disk that names only itself, cut off from all others, cannot be told from a one-node database.
 - A slot in the middle of a move (under 3 s) needs its last holder as well as its new one. If one of them is dead, and two more holders die just
-  then, time waits for one of them.
+  then, time waits for one of them. So a decommission waits for the move to end.
 - Time outlasts three disks that cannot be written by 20 to 30 s.
 - A keeper that takes over may start up to one interval's width behind its predecessor. Bounded staleness must allow for that and for `Drift`.

@@ -25,6 +25,10 @@ other, so nodes now come first unless that gives a region a majority which it ne
 another that it had is still on its way. The simulator used to skip a wipe that would have taken a third slot; it no longer does.
 Its idea of "spread" had to follow: it took five nodes in four regions for settled while one of them still had two slots, and a move was about to mend that.
 
+**What real processes found.** The past stays with the last holder, so that holder must stay too. A decommission removed it as soon as its slot had been *given* away, two seconds before
+the heir inherits, and two lost disks in those seconds stopped time for good. Now a live node is not removed while it is a former holder of a slot whose heir has not stored its inheritance (`Status.HandingOver`).
+To let a removed node go on answering would not do: it has been told that its disk may be emptied. A *dead* node is still removed at once, and counts as one of the two disks until its slot speaks elsewhere.
+
 **Left.** A slot that moves four times with no heir taking it counts for nothing. Each move needs the last heir to fail within two seconds.
 
 ## A new replica on a machine that had ever rebooted

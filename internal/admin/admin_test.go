@@ -18,7 +18,7 @@ type ids = []base.NodeID
 type scene struct {
 	ranges                 []ids
 	down, leaving, removed ids
-	keepers                ids
+	keepers, handingOver   ids
 }
 
 var spread = []ids{{1, 2, 3, 4, 5}, {6, 2, 3, 4, 5}}
@@ -28,7 +28,7 @@ func (s scene) picture() Picture {
 		members []roster.Member
 		nodes   []kv.NodeStatus
 		ranges  []kv.RangeStatus
-		time    = clock.Status{HasTime: true}
+		time    = clock.Status{HasTime: true, HandingOver: s.handingOver}
 	)
 	for i, region := range "abcdea" {
 		m := roster.Member{ID: base.NodeID(i + 1), Region: string(region)}
@@ -105,6 +105,7 @@ func TestRetirement(t *testing.T) {
 		"even if it seems empty":        {scene{ranges: moved}, node(1), "leave [1] remove [] done false"},
 		"it waits for its replicas":     {scene{ranges: spread, leaving: ids{6}}, node(6), "leave [] remove [] done false"},
 		"and for its slot":              {scene{ranges: moved, leaving: ids{1}}, node(1), "leave [] remove [] done false"},
+		"and for the slot's heir":       {scene{ranges: moved, leaving: ids{1}, keepers: ids{6, 2, 3, 4, 5}, handingOver: ids{1}}, node(1), "leave [] remove [] done false"},
 		"and then goes":                 {scene{ranges: moved, leaving: ids{1}, keepers: ids{6, 2, 3, 4, 5}}, node(1), "leave [] remove [1] done true"},
 		"a dead node goes at once":      {scene{ranges: spread, down: ids{1}}, node(1), "leave [] remove [1] done false"},
 		"and is done when rebuilt":      {scene{ranges: moved, removed: ids{1}}, node(1), "leave [] remove [] done true"},

@@ -41,7 +41,7 @@ type Step struct {
 // NextStep plans a retirement, or refuses it.
 //
 // A live node is first marked Leaving, which makes leaseholders move its replicas, and is Removed by a
-// later step that finds it empty and keeping no time. A dead node is Removed at once, and its replicas are rebuilt from the others.
+// later step that finds it empty, with its slots of time in their heirs' hands. A dead node is Removed at once, and its replicas are rebuilt from the others.
 func (p Picture) NextStep(request RetireRequest) (Step, error) {
 	targets, err := p.targets(request)
 	if err != nil {
@@ -63,7 +63,7 @@ func (p Picture) NextStep(request RetireRequest) (Step, error) {
 		step.Progress.Replicas += held[m.ID]
 		switch live := p.nodes[m.ID].Live; {
 		case m.Standing == roster.Removed:
-		case !live, m.Standing == roster.Leaving && held[m.ID]+p.slots(m.ID) == 0:
+		case !live, m.Standing == roster.Leaving && held[m.ID]+p.slots(m.ID) == 0 && !slices.Contains(p.clock.HandingOver, m.ID):
 			step.Remove = append(step.Remove, m.ID)
 		case m.Standing == roster.Active:
 			step.Leave = append(step.Leave, m.ID)

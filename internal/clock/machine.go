@@ -36,12 +36,11 @@ type machine struct {
 	steadyUntil time.Duration // an exact reading may be in use, so the counter must not slew
 	cold        coldStart
 
-	health          [Slots]health
-	wish            moves
-	wishAfter       time.Duration
-	candidates      []candidate // reused
-	leaving         bool
-	heldWhenLeaving slotSet
+	health     [Slots]health
+	wish       moves
+	wishAfter  time.Duration
+	candidates []candidate // reused
+	leaving    bool
 
 	out effects
 }

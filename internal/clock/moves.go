@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"regionfast/internal/base"
@@ -128,10 +129,25 @@ func (m *machine) appoint(now time.Duration, i int, t tenure) {
 	m.wish, m.cold.openAt, m.out.pollNow = moves{}, 0, true
 }
 
-// retired reports whether the slots that this node gave up all speak elsewhere.
-func (m *machine) retired(now time.Duration) bool {
-	speaking := m.views.speaking(now)
-	return m.heldBy(m.self.Node) == 0 && m.heldWhenLeaving&^speaking == 0
+// handingOver returns the former holders of the slots whose heirs are not known to have inherited. Until an heir
+// has stored that, the slot's past is on their disks alone, and a cold start has to ask them (see accounted).
+func (m *machine) handingOver() (nodes []base.NodeID) {
+	for i, heir := range m.holders {
+		if m.views[i].reply.memory.inherited[i] == heir.generation {
+			continue
+		}
+		for _, t := range m.former[i] {
+			if t.node != 0 && !slices.Contains(nodes, t.node) {
+				nodes = append(nodes, t.node)
+			}
+		}
+	}
+	return nodes
+}
+
+// retired reports whether time can do without this node.
+func (m *machine) retired() bool {
+	return m.heldBy(m.self.Node) == 0 && !slices.Contains(m.handingOver(), m.self.Node)
 }
 
 // hasHeir reports whether any other node could ever take this one's slots.

@@ -225,16 +225,15 @@ func (s *Service) Force() (err error) {
 	return err
 }
 
-// Retire gives up this node's slots for good, and returns once their new keepers speak, which takes
+// Retire gives up this node's slots for good, and returns once their heirs have inherited, which takes
 // some seconds. The node must keep running until then. A node that will be back need not retire.
 func (s *Service) Retire(ctx context.Context) error {
 	if !hasHeir(s.cfg.Self.Node, s.cfg.Members()) {
 		return ErrLastNode
 	}
-	return s.await(ctx, func(now time.Duration) bool {
+	return s.await(ctx, func(time.Duration) bool {
 		s.m.leaving = true
-		s.m.heldWhenLeaving |= s.m.heldBy(s.cfg.Self.Node)
-		return s.m.retired(now)
+		return s.m.retired()
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 type Status struct {
 	Slots [Slots]SlotStatus
 	Era   uint32 // rises with each cold start
+	// HandingOver lists the nodes that have given up a slot which is still on its way. To remove one is to lose a keeper's disk.
+	HandingOver []base.NodeID
 	// HasTime is whether Now answers. If not, Problem says why, in a sentence for an operator.
 	HasTime bool
 	Problem string
@@ -27,7 +29,7 @@ type SlotStatus struct {
 }
 
 func (m *machine) status(now time.Duration, members []Member) Status {
-	s := Status{Era: m.era.round}
+	s := Status{Era: m.era.round, HandingOver: m.handingOver()}
 	for i, t := range m.holders {
 		s.Slots[i] = SlotStatus{t.node, t.generation, m.views[i].speaks(now)}
 	}

@@ -161,7 +161,7 @@ func (c *Core) survey() {
 			n.RoundTrip = peer.RoundTrip.Round(16 * time.Millisecond) // coarse, so that it seldom changes
 		}
 		if m.Standing == roster.Leaving {
-			n.Unwanted, n.Fit = true, false
+			n.Leaving, n.Unwanted, n.Fit = true, true, false
 		}
 		nodes = append(nodes, n)
 	}

@@ -31,7 +31,8 @@ type Node struct {
 	Region    string
 	Seat      int
 	Live      bool
-	Unwanted  bool // it is being decommissioned, or has been dead for long, so its replicas should leave
+	Unwanted  bool // it is leaving, or has been dead for long, so its replicas should leave
+	Leaving   bool // it is being decommissioned
 	Fit       bool // it can hold leases, and wants to
 	RoundTrip time.Duration
 }
@@ -40,6 +41,7 @@ type Node struct {
 type Cluster struct {
 	nodes   map[base.NodeID]*Node
 	regions [][]*Node // by name, each by seat
+	staying int       // the regions that have a node which is not leaving
 }
 
 // NewCluster arranges the nodes.
@@ -54,6 +56,11 @@ func NewCluster(nodes []Node) *Cluster {
 			c.regions = append(c.regions, nil)
 		}
 		c.regions[len(c.regions)-1] = append(c.regions[len(c.regions)-1], n)
+	}
+	for _, region := range c.regions {
+		if slices.ContainsFunc(region, func(n *Node) bool { return !n.Leaving }) {
+			c.staying++
+		}
 	}
 	return c
 }
@@ -74,7 +81,7 @@ func (c *Cluster) IDs() []base.NodeID { return slices.Sorted(maps.Keys(c.nodes))
 func (c *Cluster) SameSeats(other *Cluster) bool {
 	return c == other || slices.EqualFunc(c.regions, other.regions, func(a, b []*Node) bool {
 		return slices.EqualFunc(a, b, func(a, b *Node) bool {
-			return a.ID == b.ID && a.Region == b.Region && a.Seat == b.Seat && a.Unwanted == b.Unwanted
+			return a.ID == b.ID && a.Region == b.Region && a.Seat == b.Seat && a.Unwanted == b.Unwanted && a.Leaving == b.Leaving
 		})
 	})
 }
@@ -88,7 +95,7 @@ func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
 		first = home
 	}
 	share := Copies // the most that one region may have
-	if len(c.regions) >= 3 {
+	if c.staying >= 3 {
 		share = Copies / 2
 	}
 	for round := range share {
@@ -112,7 +119,7 @@ func (c *Cluster) Targets(d *directory.Descriptor) []base.NodeID {
 		}
 	}
 	// A further replica is no gain if it lets one region's loss take the majority with it.
-	for len(c.regions) >= 3 && len(targets) > 3 && c.lopsided(targets) {
+	for c.staying >= 3 && len(targets) > 3 && c.lopsided(targets) {
 		targets = targets[:len(targets)-1]
 	}
 	return targets

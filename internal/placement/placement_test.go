@@ -160,3 +160,13 @@ func TestLeaseFollowsOnlyAClearMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionOnItsWayOutCostsNoCopies(t *testing.T) {
+	nodes := []Node{{ID: 6, Region: "c", Live: true, Leaving: true, Unwanted: true}}
+	for i, region := range "ababa" {
+		nodes = append(nodes, Node{ID: base.NodeID(i + 1), Region: string(region), Seat: i / 2, Live: true})
+	}
+	if targets := NewCluster(nodes).Targets(&directory.Descriptor{}); len(targets) != Copies || slices.Contains(targets, 6) {
+		t.Errorf("the range belongs on %v", targets)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/admin"
 	"regionfast/internal/assert"
 	"regionfast/internal/base"
 	"regionfast/internal/clock"
@@ -268,7 +269,13 @@ func (c *cluster) retireIfLeaving(n *node) {
 	p, ctx := n.process, context.Background()
 	n.Roster().Announce(n.Member) // the operator asks again, in case the first announcement was lost with a disk
 	p.Go(func() {
-		for n.Clock().Retire(ctx) != nil || c.holdsReplicas(n) {
+		for n.Clock().Retire(ctx) != nil {
+			_ = host.Sleep(ctx, p, 200*ms)
+		}
+	})
+	p.Go(func() {
+		_ = host.Sleep(ctx, p, 2*second) // as the command does, for a replica that was on its way to be seen
+		for !n.mayGo() {
 			_ = host.Sleep(ctx, p, 200*ms)
 		}
 		c.setStanding(n, roster.Removed, func() {
@@ -281,13 +288,11 @@ func (c *cluster) retireIfLeaving(n *node) {
 	})
 }
 
-func (c *cluster) holdsReplicas(n *node) bool {
-	for _, r := range n.Cluster().Ranges() {
-		if !r.Healthy || slices.Contains(r.Replicas, n.ID) {
-			return true
-		}
-	}
-	return false
+// mayGo asks the rule that 'regionfast node decommission' follows.
+func (n *node) mayGo() bool {
+	picture := admin.NewPicture(n.Roster().View(), n.Cluster().Nodes(), n.Cluster().Ranges(), n.Clock().Status())
+	step, err := picture.NextStep(admin.RetireRequest{Nodes: []base.NodeID{n.ID}})
+	return err == nil && step.Progress.Done
 }
 
 func (c *cluster) setStanding(of *node, standing roster.Standing, then func()) {

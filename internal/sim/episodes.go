@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/directory"
 	"regionfast/internal/kv"
 	"regionfast/internal/placement"
 	"regionfast/internal/sim/world"
@@ -67,22 +68,38 @@ func oldDisks(c *cluster) {
 	c.strike(append(slices.Repeat([]fault{restore, restore, backUp}, 1+len(c.faults)/4), c.faults...))
 }
 
-// wipes is a storm in which some nodes lose their folders, and come back as new ones.
+// wipes is a storm in which some nodes lose their folders, and come back as new ones. Another may be leaving meanwhile.
 func wipes(c *cluster) {
 	losers := c.losers()
+	if leaver := c.victim(); len(c.nodes) > placement.Copies && !slices.Contains(losers, leaver) && c.oneIn(2) && c.canSpare(leaver) {
+		c.decommission(leaver)
+		c.pass(c.upTo(3 * second))
+	}
 	c.wiping = true
 	wipe := func(c *cluster) {
 		if len(losers) > 0 {
-			n := losers[0]
+			c.wipe(losers[0])
 			losers = losers[1:]
-			c.tell("%v is wiped", n)
-			c.remove(n)
-			c.later(func() { c.join([]world.Region{n.region}, n.Address) })
 		}
 	}
 	c.strike(append(slices.Repeat([]fault{wipe}, 1+len(c.faults)/2), c.faults...))
 	c.settle()
 	c.wiping = false
+}
+
+// canSpare reports whether the other nodes have room for every copy. Three regions of which two have one node each do not.
+func (c *cluster) canSpare(leaver *node) bool {
+	var others []placement.Node
+	for _, n := range without(c.nodes, leaver) {
+		others = append(others, placement.Node{ID: n.ID, Region: n.Region, Seat: n.Seat, Live: true})
+	}
+	return len(placement.NewCluster(others).Targets(&directory.Descriptor{})) == placement.Copies
+}
+
+func (c *cluster) wipe(n *node) {
+	c.tell("%v is wiped", n)
+	c.remove(n)
+	c.later(func() { c.join([]world.Region{n.region}, n.Address) })
 }
 
 // recovery is the promise: after the loss of a region, every range takes writes again within this.

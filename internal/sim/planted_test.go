@@ -125,6 +125,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"an old refusal is believed", "ASweptCommitIsNotRep", "txn/sweep.go", "return errForgotten", "return nil"},
 	{"a swept commit is announced for ever", "ASweptCommitIsNotAnn", "txn/commit.go", "*outcome <= c.Sweeps().Swept", "false"},
 	{"slow followers unpace one that is behind", "SlowFollowers", "replica/behind.go", "l.lacksMajorityWithout(f, l.takesPart)", "l.needs(f)"},
+	{"a keeper leaves before its heir has inherited", "ALeavingKeeper", "admin/retire.go", " && !slices.Contains(p.clock.HandingOver, m.ID)", ""},
 	{"a removal is reported before it is stored", "ARemoval", "core/peers.go", "!slices.Contains(c.members(), c.cfg.Self.Node)", "true"},
 }
 
