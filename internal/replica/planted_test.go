@@ -20,6 +20,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ANewHalfYields", "apply.go", "in != nil && in.done != nil", "in != nil && false"},
 	{"ASnapshotFromANode", "snapshot.go", "horizon = now.Latest.Add(-s.cfg.Limits.Retention)", "_ = now"},
 	{"AnOverrideStopsBefore", "override.go", "return entries[i].Index - 1", "continue"},
+	{"ALostCommit", "commit.go", "a == nil && l.recovered()", "false"},
 	{"ALearnerTells", "election.go", "r.tellCommitted(directory.ReplicaID(m.From), m.Index)", ""},
 	{"ARangeThatSplitsWhile", "reshape.go", "max(now.Earliest, l.shard.closing.floor)", "now.Earliest"},
 	{"ALearnersLateWord", "message.go", "r.step(r.commitNotice(entry.index))", ""},

@@ -215,3 +215,18 @@ func TestALeaderThatCannotVouchDoesNotPutThePollOffForEver(t *testing.T) {
 		r.visit()
 	}
 }
+
+// Its gateway would otherwise announce it until a sweep, and every range keep that gateway's outcomes meanwhile.
+func TestALostCommitIsTakenOnlyAfterAnOverride(t *testing.T) {
+	for _, overridden := range []bool{false, true} {
+		w := newStill(t)
+		if overridden {
+			w.descriptor.Generation = leap
+		}
+		l := w.leading()
+		l.resolve(&request{Request: rpc.Request{Kind: rpc.Resolve, Txn: base.TxnID{Time: stillTime}, Time: stillTime}})
+		if taken := len(l.proposals) > 0; taken != overridden {
+			t.Errorf("overridden: %t, but taken: %t", overridden, taken)
+		}
+	}
+}

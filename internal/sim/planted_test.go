@@ -75,7 +75,6 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"the worse log is recovered", "AnOverrideKeeps", "replica/override.go", "order > 0 ||", "order < 0 ||"},
 	{"a stale parent takes all its old keys", "AnOverrideStops", "replica/override.go", "if newer.by != 0 &&", "if false &&"},
 	{"the directory evicts before the merge", "AnOverrideAmid", "replica/retire.go", "return member &&", "return false && member &&"},
-	{"a lost commit is turned away for ever", "AnOverrideSettles", "replica/commit.go", "a == nil && l.recovered()", "false"},
 
 	{"a catalog is retired with writes under way", "RetiringACatalog", "replica/serve.go", "&& l.table.Readable(q.Part, q.admitted)", ""},
 	{"a retired catalog is served", "RetiringACatalog", "replica/serve.go", "if l.Fence >= q.Time && q.admitted == 0 {", "if q.admitted == 0 {"},
