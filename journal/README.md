@@ -16,6 +16,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Merging ranges in one entry](merges.md)
 - [Carrying on without a majority](override.md)
 - [Catching up in the bandwidth that live traffic leaves](catching-up.md)
+- [A link that live traffic fills](full-links.md)
 - [The catalog is cached with no lease](schema-fences.md)
 - [Who gets a lock next](lock-queues.md)
 

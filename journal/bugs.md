@@ -388,3 +388,14 @@ that it needs. The simulator had missed it twice over: it removed a leaver by a 
 ## Removing the third of three regions cut every range to three copies on the way
 Found by the wipes above (one seed of 2,000). A region that was leaving still counted as one, so the other two might have only two replicas each, and four were lopsided and became three. They grew back to five
 only once the region had gone, and two lost disks meanwhile took a range's majority. *Fix:* placement counts the regions that stay. *Test:* `TestARegionOnItsWayOutCostsNoCopies`.
+
+## A returning node was sent the directory several times over
+
+**Symptom.** For 5 s after a region's return its link was full, and catching up then crawled for 15 s. **Cause.** A node asked again after a second, and an answer of 2.6 MB took
+longer. **Fix.** It asks again only if a sounding that followed the question still shows a gap. **Tests.** `TestANodeThatIsBackIsSentTheDirectoryOnceHoweverSlowTheLink`, and
+`TestALaneStartsAgainOnceABurstHasPassed` for the crawl.
+
+## A storm made catching up unpaced
+
+**Symptom.** After a second loss, what the returning region lacked fell by megabytes while its lane was idle. **Cause.** A follower that a majority needs is sent a small backlog at once, and
+"needs" included the others being 2 s late, which on full links they are for every range. **Fix.** Only their being gone counts. **Test.** `TestSlowFollowersDoNotUnpaceOneThatIsBehind`.

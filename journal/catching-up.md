@@ -4,26 +4,25 @@
 its ranges at once, and after a reboot it also polls four others about each. With 6,000 ranges, 45 s away and links capped at twice
 their live traffic, the region had not caught up five minutes later, and the others had lost leases (commit `66abaf9`).
 
-All runs here are `regionfast bench return --ranges 6000 --rate 500 --accounts 200000 --ballast-gb 0.1 --outage 45s`, where each
-link gets about 0.8 MB/s and the region lacks 36 MB. They are single runs on a 32-core machine that other work kept at a load
-average of 60 to 190, so a difference of ten points in p99 means nothing. The losers are in commit `c5f868d`, chosen by
+The comparisons are `regionfast bench return --ranges 6000 --rate 500 --accounts 200000 --ballast-gb 0.1 --outage 45s`, where each link gets 0.7 MB/s and the
+region lacks 36 MB. They are single runs on eight virtual CPUs, of which the host took back the share given. The losers are in commit `4c1bbdb`, chosen by
 `--node-env REGIONFAST_TRIAL_FIXED_RATE=BYTES` and `REGIONFAST_TRIAL_SNAPSHOTS_ONLY=1`.
 
 ## How fast
 
-| Option | Healthy after | p99 of transfers, before and during | Of reads | Spare used, fullest link |
-| --- | --- | --- | --- | --- |
-| Unpaced, on the Live class | not in 300 s | stopped before it gave figures | | |
-| Fixed, 1 MB/s on each lane | not in 90 s | 183 → 398 ms | 175 → 604 ms | 99% |
-| Fixed, 0.25 MB/s | 103 s | 215 → 202 ms | 180 → 181 ms | 41% |
-| **By the queueing that it causes** | 65 s | 203 → 213 ms | 182 → 192 ms | 57% |
-| The same, with the changes below | 42 s | 199 → 176 ms | 185 → 191 ms | 71% |
+| Option | Healthy after | p99 of transfers, before and during | Sent | Spare used, fullest link | Host took |
+| --- | --- | --- | --- | --- | --- |
+| Unpaced | not in 240 s | 172 → 380 ms | 205 MB by then | 100% | 13% |
+| Fixed, 1 MB/s on each lane | not in 240 s | 180 → 386 ms | 193 MB by then | 100% | 10% |
+| Fixed, 0.25 MB/s | 87 s | 217 → 166 ms | 43 MB | 45% | 14% |
+ADAPT
+| The same on a starved machine | 64 s | 185 → 287 ms | 48 MB | 58% | 30% |
 
-A fixed rate is fine if someone knows the spare bandwidth, of each link, at each hour. One that is too high is not even faster: it
-sent 88 MB where 45 do, as appends that had queued too long were sent again.
+A fixed rate is fine if someone knows the spare bandwidth, of each link, at each hour. One that is too high is not even faster, as appends that have queued
+too long are sent again. An earlier round (`c5f868d`, on a busier machine) put them in the same order: 103 s at 0.25 MB/s, 65 s adaptive, and no end at 1 MB/s.
 
 **The choice** is package `catchup`. A probe follows each few milliseconds' worth of bytes, and is answered once the receiver has
-synced them, so one number covers the link, both shards and the disk. Liveness pings were the plan. They come five times a second and
+synced them, so it covers the link, the receiver's shard and its disk. Liveness pings were the plan. They come five times a second and
 pass no disk; we did not try them. The receiver admits by answering, and shares out `--catch-up-rate` if that is set.
 
 The controller was shaped on a model of one link, half full (`go test ./internal/catchup -v`):
@@ -34,28 +33,46 @@ The controller was shaped on a model of one link, half full (`go test ./internal
 | Hold while the queue drains; creep near the rate that last made one | 90 to 95% | 18 to 41 ms |
 | ... but with answers 40 ms late a fifth of the time | 45% | 29 ms |
 | ... cutting only after two bad rounds | 83% | 45 ms, and up to 84 ms without any lateness |
-| **... cutting at once, and undoing it if the queue vanishes sooner than the cut can explain** | 76% | 27 ms |
+| ... cutting at once, and undoing it if the queue vanishes sooner than the cut can explain | 76% | 27 ms |
+| ... but with answers late by 6 ms on average, and now and then by far more, as on a busy machine | 8% | 1 ms |
+| ... with a target of 12 or 15 ms, not 10 | 60 or 81% | up to 34 or 51 ms |
+| **... with 10 ms, and a cut that stands only if the next round is over the target too** | 82% | up to 28 ms |
+
+## Why it used half of the spare bandwidth, and now nine tenths
+
+At 60,000 ranges the lanes used 43 to 58%, and on eight cores 34%. We blamed the controller's steady state. A trace of each round showed that to be 70%, and three other causes:
+
+- **The directory came two or three times.** The returning node asked again every second while the answer, 2.6 MB from one node, was still crossing the link. That filled it for 5 s.
+  Now it asks again only when a sounding shows the answer lost, and the answer is [compressed](full-links.md). It stays unpaced, as the node cannot serve without it.
+- **That burst left the lane a ceiling of 48 KB/s,** from which it crept up for 15 s. A queue that stays at the floor is not the lane's, so it now starts afresh.
+- **Ten waits for a core counted as the link's queue.** A probe's time at the receiver is now told apart, by when it came off the link, and may be four times as long.
+
+With 1,000 transfers/s on eight cores, the first 20 s had carried next to nothing; now the link is full within 5 s, and the whole uses 88%. Announcements also named every range
+to every follower whenever a node came or went, 0.5 MB on each link each time. They now name only the leases that change, and a replica that is behind once it has caught up.
+
+**The benchmark was part of the load.** Counting unhealthy ranges twice a second took a fifth of the busiest node's CPU, and held the directory's lock for 15 ms each time. It asks once
+now, and a listing works on a copy.
 
 ## Log or snapshot
 
 | | Sent | Healthy after |
 | --- | --- | --- |
-| **Log** | 45 MB | 65 s |
-| Snapshots only | 142 MB | 141 s |
+LOGROW
+| Snapshots only | 140 MB | 117 s |
 
 That is with only 100 MB of old rows; the gap grows with the data. The log loses for a small range that is rewritten all the time,
 so a leader stops keeping it for an absent replica once it is over 1 MiB and twice the range's files. It keeps it all the same after a
 split, since a snapshot of the left half would mean one of every other part too. The factor is a guess at compression, and is too low
 for rows that compress very well. All of it is within a tenth of the disk.
 
-## Taking a follower from Raft
+## Holding a follower
 
-The library cannot be told to send a follower so many bytes. So the leader keeps that follower's answers from it, drops its appends, and
-builds appends by hand (`replica/behind.go`). Raft then holds nothing in flight for it, which is also why memory is flat.
+A leader sends a follower all that it lacks. So one that is behind is held: it gets no live appends, its answers are not counted, and it is fed in turns (`replica/behind.go`).
+Nothing is kept in flight for it, which is also why memory is flat.
 
 - **Greetings come first.** Telling each range's replica that it may vote again costs about 128 bytes. Had that waited for the range's
   turn, the region would count for no majority until it had caught up. While greetings are on their way it neither polls nor campaigns.
-- **A follower that a majority needs** goes straight to Raft if it lacks under 32 KiB, and otherwise to the front, past the cap.
+- **A follower that a majority needs** goes to the front, past the cap. It is sent up to 32 KiB unpaced only if the others are gone, and not if they are merely slow.
 - **Leases go home at 500 a second** from each node, as their ranges are done.
 
 ## What failed, and wrong guesses
@@ -70,8 +87,9 @@ builds appends by hand (`replica/behind.go`). Raft then holds nothing in flight 
 - *Polls waited until the node could vote,* which takes time, which a cluster that has lost power may never have.
 
 **Left open.** An entry is never cut, so one of a megabyte holds a slow link up for its whole length. Only leaseholders send, so the
-region that took over sends twice as much as the others, whose links then idle. The directory and the first announcement reach a
-returning node unpaced.
+region that took over sends twice as much as the others, whose links then idle. A shard sends one range at a time, so an eighth of a node's small ranges may wait behind a large one.
+Each lease that goes home stops its range for about 200 ms, and greetings make the first 5 s busy; when catching up takes under a minute, that is over 1% of transfers and shows in p99.
+Rebuilding tens of thousands of tiny ranges is bound by CPU, for four changes of members each and the compactions behind their flushes.
 
 ## A busy machine held lanes at their floor
 
