@@ -391,7 +391,7 @@ only once the region had gone, and two lost disks meanwhile took a range's major
 
 ## A returning node was sent the directory several times over
 
-**Symptom.** For 5 s after a region's return its link was full, and catching up then crawled for 15 s. **Cause.** A node asked again after a second, and an answer of 2.6 MB took
+**Symptom.** For 5 s after a region's return its link was full, and catching up then crawled for 15 s. **Cause.** A node asked again after a second, and an answer of megabytes took
 longer. **Fix.** It asks again only if a sounding that followed the question still shows a gap. **Tests.** `TestANodeThatIsBackIsSentTheDirectoryOnceHoweverSlowTheLink`, and
 `TestALaneStartsAgainOnceABurstHasPassed` for the crawl.
 

@@ -15,7 +15,7 @@ region lacks 36 MB. They are single runs on eight virtual CPUs, of which the hos
 | Unpaced | not in 240 s | 172 → 380 ms | 205 MB by then | 100% | 13% |
 | Fixed, 1 MB/s on each lane | not in 240 s | 180 → 386 ms | 193 MB by then | 100% | 10% |
 | Fixed, 0.25 MB/s | 87 s | 217 → 166 ms | 43 MB | 45% | 14% |
-ADAPT
+| **By the queueing that it causes** (`b3ecef6`) | 36 s | 178 → 168 ms | 35 MB | 85% | 10% |
 | The same on a starved machine | 64 s | 185 → 287 ms | 48 MB | 58% | 30% |
 
 A fixed rate is fine if someone knows the spare bandwidth, of each link, at each hour. One that is too high is not even faster, as appends that have queued
@@ -40,15 +40,15 @@ The controller was shaped on a model of one link, half full (`go test ./internal
 
 ## Why it used half of the spare bandwidth, and now nine tenths
 
-At 60,000 ranges the lanes used 43 to 58%, and on eight cores 34%. We blamed the controller's steady state. A trace of each round showed that to be 70%, and three other causes:
+At 60,000 ranges the lanes used 43 to 58%, and on eight cores 34%. We blamed the controller's steady state. A trace of each round showed that to be about 70%, and three other causes:
 
-- **The directory came two or three times.** The returning node asked again every second while the answer, 2.6 MB from one node, was still crossing the link. That filled it for 5 s.
+- **The directory came more than once.** The returning node asked again every second while the answer, some 2.5 MB from one node, was still crossing the link. That filled it for 5 s.
   Now it asks again only when a sounding shows the answer lost, and the answer is [compressed](full-links.md). It stays unpaced, as the node cannot serve without it.
 - **That burst left the lane a ceiling of 48 KB/s,** from which it crept up for 15 s. A queue that stays at the floor is not the lane's, so it now starts afresh.
 - **Ten waits for a core counted as the link's queue.** A probe's time at the receiver is now told apart, by when it came off the link, and may be four times as long.
 
 With 1,000 transfers/s on eight cores, the first 20 s had carried next to nothing; now the link is full within 5 s, and the whole uses 88%. Announcements also named every range
-to every follower whenever a node came or went, 0.5 MB on each link each time. They now name only the leases that change, and a replica that is behind once it has caught up.
+to every follower whenever a node came or went, about 0.5 MB on each link each time. They now name only the leases that change, and a replica that is behind once it has caught up.
 
 **The benchmark was part of the load.** Counting unhealthy ranges twice a second took a fifth of the busiest node's CPU, and held the directory's lock for 15 ms each time. It asks once
 now, and a listing works on a copy.
@@ -57,7 +57,7 @@ now, and a listing works on a copy.
 
 | | Sent | Healthy after |
 | --- | --- | --- |
-LOGROW
+| **Log** | 35 MB | 36 s |
 | Snapshots only | 140 MB | 117 s |
 
 That is with only 100 MB of old rows; the gap grows with the data. The log loses for a small range that is rewritten all the time,
@@ -88,8 +88,10 @@ Nothing is kept in flight for it, which is also why memory is flat.
 
 **Left open.** An entry is never cut, so one of a megabyte holds a slow link up for its whole length. Only leaseholders send, so the
 region that took over sends twice as much as the others, whose links then idle. A shard sends one range at a time, so an eighth of a node's small ranges may wait behind a large one.
+The log is read on the range's shard, so a cold disk would hold its transactions up.
 Each lease that goes home stops its range for about 200 ms, and greetings make the first 5 s busy; when catching up takes under a minute, that is over 1% of transfers and shows in p99.
-Rebuilding tens of thousands of tiny ranges is bound by CPU, for four changes of members each and the compactions behind their flushes.
+Rebuilding tens of thousands of tiny ranges is bound by CPU, for four changes of members each. Compactions behind ten flushes a second took 38% of the receiver's, so flushes
+now come up to 500 ms apart; with that and the other changes, p99 in a rebuild went from 410 to 178 ms, but on a quieter host.
 
 ## A busy machine held lanes at their floor
 

@@ -2,15 +2,15 @@
 
 **Problem, and how we knew.** Catching up can make way, but live traffic cannot. When a second region is lost while one is catching up, one node leads three
 regions' ranges, and its links, which were half full, must carry half as much again, thousands of elections, and everything that waited. With links capped at twice
-the live traffic, it took 21 and 22 s until every range had taken a write. A longer look showed a collapse: behind a queue of over a second clients send each
+the live traffic, it took 21 and 22 s until every range had taken a write. Behind a queue of over a second clients send each
 transfer again, and every copy is prepared and aborted.
 
-The runs are `bench return --outage 45s --second-loss REGION` on eight cores, with ranges and rate cut in the same proportion, so that the test's own write to every
-range weighs as much against the cap as it does at full size. [The benchmarks](../docs/benchmarks.md#a-region-returns) have the full size. Each figure is one run.
+The runs are `bench return --second-loss REGION`, after 30 or 45 s away, on eight cores, with ranges and rate cut in the same proportion, so that the test's own write to every
+range weighs as much against the cap as it does at full size. [The benchmarks](../docs/benchmarks.md#a-region-returns) have later runs. Each figure is one run.
 
 | us-west is lost: 30,000 ranges, 1,000/s | Every range written after |
 | --- | --- |
-| Before (at 500/s and 6,000 ranges) | 21 and 22 s |
+| Before | 21 and 22 s with 6,000 ranges at 500/s; not within 64 s with 60,000 at 1,000/s |
 | **Frames are compressed while the link is full** | 6.4, 5.1 s; 10.5 at 15,000 ranges and 500/s |
 | ... and gather for 20 ms behind a long queue, so as to shrink more | 12.3 s |
 
@@ -34,6 +34,6 @@ between regions, for about 6% more CPU; CPU is what this database is short of.
 **What failed.** The first trigger was one acknowledgement 40 ms late. A collection is enough for that, so on a busy machine with open links compression was always on, and took CPU
 just when there was none. Now every frame for 200 ms must be late, which the receiver works out from their stamps.
 
-**Left open.** The second case still misses 10 s. A gateway learns of a full link from pings, which see a router's quarter of a second and not the seconds that wait in
+**Left open.** The second case still misses 10 s, and where the CPU fills up as well, any second loss can collapse. A gateway learns of a full link from pings, which see a router's quarter of a second and not the seconds that wait in
 sockets, and it cannot tell that a transfer is the copy of one that is still on its way. Compression under TLS tells someone who can both send transactions and watch a
 link how well their bytes compress beside other people's; it happens only in those moments, in frames that mix many clients.
