@@ -35,6 +35,9 @@ no gate at all. So the rate stays above the last one that made no queue, which i
 - **A second admission.** A transaction that guessed wrong was admitted again, so it could wait twice and be refused with its work half done.
 - **The elections themselves,** which now wake only the successor: see [failover](failover.md).
 
+**Left as it is: gates are not fair to each other.** A node whose shards the others keep busy holds back only its own clients. After every one of five small machines had lost power at 70% of their peak,
+the merchant's node let about ten commits a second through, and one of its clients waited 161 s. Sharing the signal by gossip would also let one sick node slow all the rest.
+
 ## One node that is flooded
 
 A gateway sees only its own queues. Where every node holds every range that is enough, but among 150 one leaseholder can drown alone. So a shard whose

@@ -51,7 +51,7 @@ func TestALockQueueKeepsMovingWhenARegionIsLost(t *testing.T) {
 		slices.Sort(waits)
 		t.Logf("%d commits, %d deadlocks, median %v, worst %v, a row idle for %v", len(waits), deadlocks, waits[len(waits)/2], slices.Max(waits), longestGap)
 		// The queue alone is 5 s long. In order of arrival there were about 40 commits, and half of them waited over 20 s.
-		if slow := waits[len(waits)*98/100]; len(waits) < 140 || longestGap > recovery || slow > 5*second+recovery {
+		if slow := slices.Max(waits); len(waits) < 140 || longestGap > recovery || slow > 5*second+recovery {
 			c.fail("%d commits, a row that took no write for %v, and waits of %v", len(waits), longestGap, slow)
 		}
 	})
