@@ -26,3 +26,15 @@ Go runtime sleeps in whole milliseconds.
 **The choice.** 1 ms: a third of the CPU at 40,000 a second, for 0.7 ms more each way on a commit that takes 40 ms or more.
 A quiet node and the Control class never wait. 2 ms saves more, but a read through another node of the region would pay it twice.
 Revisit with whole-system figures, and if nodes come to have many more than eight busy peers.
+
+## With many peers
+
+At 25 nodes a transfer costs 9 ms of CPU, where it costs under 2 at five, so we tried a gap that grows with the number of busy links, up to 4 ms between regions (61574d2, since removed).
+`bench ledger --nodes-per-region 5 --ranges 6000 --rate 2000 --uniform --one-by-one` on 32 cores, one run of 8 s each:
+
+| Longest gap, and pause between syncs | 1 and 1 ms | 4 and 1 | 4 and 2 | 4 and 3 |
+| --- | --- | --- | --- | --- |
+| CPU a transfer, ms | 8.93 | 8.41 | 8.71 | 8.34 |
+| Median wait, ms | 83.3 | 86.8 | 86.9 | 85.8 |
+
+A failover of 60,000 ranges took 2.44 s at the median with it and without. Six per cent of CPU is not worth 3 ms, so 1 ms stays.

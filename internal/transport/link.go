@@ -192,12 +192,11 @@ func (l *link) write(ctx context.Context, out *outbound) error {
 	)
 	for l.await(ctx) {
 		if l.class == host.Live {
-			if pause := l.net.pacer.pause(time.Since(epoch), lastWrite, time.Duration(out.roundTrip.Load())); pause > 0 && l.queue.size() < frameSize {
+			if pause := l.net.pacer.pause(time.Since(epoch), lastWrite); pause > 0 && l.queue.size() < frameSize {
 				time.Sleep(pause)
 			}
 		}
 		l.queue.take(&b)
-		before := lastWrite
 		lastWrite = time.Since(epoch)
 		size := 0
 		for i, f := range b.frames {
@@ -214,7 +213,7 @@ func (l *link) write(ctx context.Context, out *outbound) error {
 		counters.sentFrames.Add(uint64(len(b.frames)))
 		counters.sentMessages.Add(uint64(b.messages))
 		if l.class == host.Live {
-			l.net.pacer.note(lastWrite, before, b.messages)
+			l.net.pacer.note(lastWrite, b.messages)
 		}
 		var err error
 		if len(b.frames) == 1 {

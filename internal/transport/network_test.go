@@ -219,9 +219,9 @@ func TestOnlyABusyNodePauses(t *testing.T) {
 	send := func(messages int, every time.Duration) time.Duration {
 		for range messages {
 			now += every
-			p.note(now, now-every, 1)
+			p.note(now, 1)
 		}
-		return p.pause(now, now, time.Second)
+		return p.pause(now, now)
 	}
 	if send(2000, time.Millisecond) != 0 {
 		t.Error("paused at 1,000 messages a second")
@@ -229,22 +229,10 @@ func TestOnlyABusyNodePauses(t *testing.T) {
 	if send(2000, 100*time.Microsecond) != frameGap {
 		t.Error("did not pause at 10,000 messages a second")
 	}
-	if p.pause(now, now-frameGap, time.Second) != 0 {
+	if p.pause(now, now-frameGap) != 0 {
 		t.Error("paused on a link that had been quiet")
 	}
 	if send(500, time.Millisecond) != 0 {
 		t.Error("still pauses after the load has gone")
-	}
-}
-
-func TestManyLinksWaitLongerButNotInsideARegion(t *testing.T) {
-	p, now := pacer{gap: frameGap}, time.Second
-	const links, every = 12, 100 * time.Microsecond
-	for range 2000 {
-		now += every
-		p.note(now, now-links*every, 1)
-	}
-	if far, near := p.pause(now, now, 65*time.Millisecond), p.pause(now, now, time.Millisecond); far != 3*frameGap || near != frameGap {
-		t.Errorf("the gaps are %v and %v", far, near)
 	}
 }
