@@ -399,3 +399,7 @@ longer. **Fix.** It asks again only if a sounding that followed the question sti
 
 **Symptom.** After a second loss, what the returning region lacked fell by megabytes while its lane was idle. **Cause.** A follower that a majority needs is sent a small backlog at once, and
 "needs" included the others being 2 s late, which on full links they are for every range. **Fix.** Only their being gone counts. **Test.** `TestSlowFollowersDoNotUnpaceOneThatIsBehind`.
+
+## A replica that was stalled at a merge threw away the snapshot that would mend it
+One seed in 100,000 (7413496 at 6d1b5e7). Each try at the merge, every 300 ms, first gave up any snapshot that reached past the replica's end. So one that took longer never ended, as that of any large range would, and the
+range stayed at four sound copies. *Fix:* the snapshot gives way only if the merge can be applied. *Test:* `TestAStalledMergeLeavesItsSnapshotAlone`.

@@ -232,8 +232,15 @@ func (r *replica) canApply(e *raftpb.Entry) bool {
 	} else if e.Type != raftpb.EntryNormal || len(e.Data) == 0 || state.Kind(e.Data[0]) != state.Merge {
 		return true
 	}
-	r.shedSnapshot()
-	return r.shard.store.hold(commandOf(e).Descriptors[0])
+	// A snapshot that has some of those keys gives way only if the merge can be applied. Otherwise it is the cure.
+	st, merged := r.shard.store, commandOf(e).Descriptors[0]
+	if st.spans.owner(r.Descriptor.Span.End) == r.of {
+		if !st.hold(merged) {
+			return false
+		}
+		r.shedSnapshot()
+	}
+	return st.hold(merged)
 }
 
 func (r *replica) applyMerge(command *state.Command) {

@@ -230,3 +230,22 @@ func TestALostCommitIsTakenOnlyAfterAnOverride(t *testing.T) {
 		}
 	}
 }
+
+func TestAStalledMergeLeavesItsSnapshotAlone(t *testing.T) {
+	w := newStill(t)
+	w.descriptor.Span.End = "m"
+	merged, right := w.descriptor.Next(), state.New(&directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}})
+	merged.Span = base.Everything
+	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, Bequest: &state.Bequest{State: right}})
+	w.store.spans.set(&directory.Descriptor{ID: 3, Generation: 9, Span: base.Span{Start: "p", End: base.MaxKey}}) // it has split off since
+	later := state.New(merged.Next())
+	later.Descriptor.Span.End, later.Applied, later.AppliedTerm = "p", 9, 2
+	w.chunk(later, snapshotChunk{})
+	r.learnCommit(r.term, r.log.LastIndex())
+	if r.ready(); r.stall == nil {
+		t.Fatal("the merge did not stall")
+	}
+	if r.visit(); w.snapshots.incoming[1] == nil {
+		t.Error("a snapshot that takes longer than one try at the merge would never end")
+	}
+}
