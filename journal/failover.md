@@ -32,6 +32,14 @@ failover has a herd too, and added the time until every range has a leaseholder.
 **Not tried.** Skipping the pre-vote would save one round in three, but a follower that alone has lost its leader would then depose it. Electing first the ranges that have
 requests waiting gains nothing here, where all have, and all elections together take 0.6 s.
 
+## A cut has a tail
+
+**Not mended.** When a region is cut off rather than killed, three of the five losses take 4.6 to 5.6 s, the same three in both runs. Counting each node's elections twice a second showed that the successor has
+won all but some 200 to 400 ranges within a second of the lapse. The rest go to all four surviving regions, half of what is left in each half second, which is how split votes with random retries would look.
+
+That is about as many ranges as have an entry on its way, which a cut drops and a kill does not; so the successor may lack it, and the others then campaign only 150 ms apart. But the three slow losses are also just those
+whose successor had come back a few seconds before. We have not told the two apart: losing each region on a fresh cluster would.
+
 ## A drain is quicker for being slower
 
 A rolling restart may make no other client wait a second, and the farthest transfer takes 0.46 s with nothing wrong. A handover should add about 0.25 s.
