@@ -21,6 +21,8 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ASnapshotFromANode", "snapshot.go", "horizon = now.Latest.Add(-s.cfg.Limits.Retention)", "_ = now"},
 	{"AnOverrideStopsBefore", "override.go", "return entries[i].Index - 1", "continue"},
 	{"ALostCommit", "commit.go", "a == nil && l.recovered()", "false"},
+	{"ANewLeaderIsMorePatient", "lease.go", "patience + 2*s.slowest", "patience"},
+	{"AFenceThatIsOnlyDecided", "commit.go", "l.fenced = max(l.fenced, at)", "l.Fence = max(l.Fence, at)"},
 	{"AStalledMerge", "merge.go", "if !st.hold(merged) {", "if false {"},
 	{"ALearnerTells", "election.go", "r.tellCommitted(directory.ReplicaID(m.From), m.Index)", ""},
 	{"ARangeThatSplitsWhile", "reshape.go", "max(now.Earliest, l.shard.closing.floor)", "now.Earliest"},

@@ -4,7 +4,9 @@ package replica
 
 import (
 	"testing"
+	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base"
@@ -247,5 +249,42 @@ func TestAStalledMergeLeavesItsSnapshotAlone(t *testing.T) {
 	}
 	if r.visit(); w.snapshots.incoming[1] == nil {
 		t.Error("a snapshot that takes longer than one try at the merge would never end")
+	}
+}
+
+func TestACampaignsWaitStartsAgainWithTheVote(t *testing.T) {
+	w := newStill(t)
+	w.store.mayVote.Store(true)
+	r := w.start()
+	r.campaignAt = w.now
+	r.visit()
+	w.settle()
+	w.sync()
+	w.now = r.campaignAt - 1 // the pre-vote has taken nearly all of the wait
+	w.hearRaft(3, raftpb.Message{Type: raftpb.MsgPreVoteResp, Term: r.term + 1})
+	if r.raft.BasicStatus().RaftState != raft.StateCandidate || r.campaignAt < w.now+campaignAgain {
+		t.Errorf("it is a %v, and begins again in %v", r.raft.BasicStatus().RaftState, r.campaignAt-w.now)
+	}
+}
+
+func TestANewLeaderIsMorePatientWhereTurnsAreLong(t *testing.T) {
+	for _, slowest := range []time.Duration{0, time.Second} {
+		w := newStill(t)
+		r := w.follower()
+		w.elect(r)
+		w.slowest, w.now = slowest, w.now+patience+time.Second
+		if stays := r.lead.tendLease(); stays != (slowest > 0) {
+			t.Errorf("with turns of %v it stays: %t", slowest, stays)
+		}
+	}
+}
+
+func TestAFenceThatIsOnlyDecidedIsNotInTheState(t *testing.T) {
+	w := newStill(t)
+	l := w.leading()
+	record := &state.Record{Time: stillTime, Part: rpc.Part{Stretches: []rpc.Stretch{{Span: base.Everything, Fence: true}}}}
+	l.decide(l.addAttempt(record.Txn, &attempt{prepared: l.table.Add(record), applied: true}), stillTime)
+	if l.Fence != 0 || !l.outdated(&request{Request: rpc.Request{Catalog: stillTime - 1}}) {
+		t.Errorf("the state's fence is %v, or an old catalog is still served", l.Fence)
 	}
 }
