@@ -201,7 +201,7 @@ are in `internal/replica/regression_test.go`, which puts a shard in the state by
 **Symptom.** With five nodes and 60,000 ranges held to two shared cores, a node that had won a dead region's leases lost them all again. Three earlier runs on
 starved machines never finished, probably for the same reason. **Likely cause.** Long turns made the node call itself stalled, and made new leaders give up before their followers'
 answers had been looked at; each step down was another election. **Change.** A turn makes at most 256 visits, patience grows with the length of turns, and a leader that a
-majority has acknowledged waits three times as long. **Result.** It is not cured. With five nodes, the relay and the load on four cores, the build
+majority has acknowledged waits three times as long. **Test.** `TestANewLeaderIsMorePatientWhereTurnsAreLong`. **Result.** That alone did not cure it: see [overload](overload.md) and [failover](failover.md). With five nodes, the relay and the load on four cores, the build
 before had not recovered after a minute; this one did, with waits of up to 41 s. On two and on three cores neither had. Taking over 12,000 leases costs each node some seconds of CPU.
 
 ## An index built online kept entries for balances that were gone
@@ -349,7 +349,7 @@ left to recovery". But a lease that is moving turns requests away, so losing one
 ## A leader raised the replicated fence before its entry was applied
 
 Found by review. To open a range sooner after a schema change, the leader set the state's fence when it heard the outcome. Had it then lost the lease, and the range split, its copy would have been ahead of the others', and
-it could have answered a later retirement without logging it. **Fix.** That knowledge is the leader's own, for its term, and a retirement looks only at the applied fence. **Test.** None reaches that sequence; a planted bug checks the leader's own fence.
+it could have answered a later retirement without logging it. **Fix.** That knowledge is the leader's own, for its term, and a retirement looks only at the applied fence. **Test.** `TestAFenceThatIsOnlyDecidedIsNotInTheState`; none plays the whole sequence.
 
 ## `RETURNING balance` could be made up from no row
 
@@ -367,7 +367,7 @@ its files stayed as large as before until some compaction came by, so it looked 
 has emptied is compacted. *Test:* `TestMergesTakeAwayARangeThatDeletesHaveEmptied`.
 
 ## A slow campaign was begun again as it was about to win
-One wait covered both the pre-vote and the vote, and on a busy successor they outlasted it. *Fix:* it starts again with the vote. Found by logging campaigns at 60,000 ranges ([failover](failover.md)); it has no test of its own.
+One wait covered both the pre-vote and the vote, and on a busy successor they outlasted it. *Fix:* it starts again with the vote. Found by logging campaigns at 60,000 ranges ([failover](failover.md)). *Test:* `TestACampaignsWaitStartsAgainWithTheVote`.
 
 ## A gateway without time kept its locks
 Found from outside. A region that reached only one other could not commit, yet still answered by way of that one, so its locks stayed until its statements timed out, and a hot row took no write for 16 s.
@@ -376,7 +376,7 @@ Found from outside. A region that reached only one other could not commit, yet s
 ## Waiting for ranges kept them from coming back
 Five machines all lost power at 70% of their peak. Half the ranges still had no lease 100 s later, and it was getting worse; it mended only when the load stopped. Each node had up to 20,000 calls that waited for a range,
 most of them finishing transactions whose clients had gone, and each looked at the directory ten times a second. That was 42 to 59% of the CPU, and the shards got so little that they synced twice a second.
-*Fix:* the more calls have outlasted a failover, the less often all look. *Test:* none, since the simulator has no cost of computing; [the runs](separate-machines.md#everything-loses-power) are the evidence, and they are few.
+*Fix:* the more calls have outlasted a failover, the less often all look. *Test:* `TestManyStalledCallsLeaveTheCoresAlone` counts the looks. That this ends the collapse rests on [few runs](separate-machines.md#everything-loses-power).
 
 ## Two lost disks during a decommission stopped time for good
 Found by an independent check on real processes. A keeper's slot was given to its heir, and 1.9 s later two other keepers were wiped, just before the heir would have inherited. Time ran on for two seconds on the last replies, which was
