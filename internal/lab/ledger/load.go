@@ -99,9 +99,9 @@ func (b *Bank) Create(ctx context.Context, progress Progress) error {
 // ClaimRun fails if a run of this number has begun on this ledger before. It would draw the same transfers under
 // the same keys, and the check would blame the database for those that were there already.
 func (b *Bank) ClaimRun(ctx context.Context) error {
-	err := b.Clients.Exec(ctx, wan.USCentral, "CREATE TABLE IF NOT EXISTS bench_runs (run text PRIMARY KEY)")
+	err := b.Clients.Exec(ctx, wan.USCentral, "CREATE TABLE IF NOT EXISTS ledger_runs (run text PRIMARY KEY)")
 	if err == nil {
-		err = b.Clients.Exec(ctx, wan.USCentral, fmt.Sprintf("INSERT INTO bench_runs VALUES ('%d/%d')", b.Seed, b.Run))
+		err = b.Clients.Exec(ctx, wan.USCentral, fmt.Sprintf("INSERT INTO ledger_runs VALUES ('%d/%d')", b.Seed, b.Run))
 	}
 	if client.Code(err) == uniqueViolation {
 		return fmt.Errorf("run %d has been begun before; give a higher number", b.Run)
