@@ -59,3 +59,9 @@ the nodes that can be heard have, bit for bit, what they would have if there had
 
 The only way out is to know that a gone disk is *lost*, so that it uses up the allowance of two and the rebooted one must be sound. But an empty node at an old address may
 be a disk that was not mounted, and being wrong would lose commits in silence, just when faults are piling up. That judgement is what `recover` asks of a person.
+
+## A decommission that the wipes leave out
+
+After seed 1410 failed, the episode of wipes stopped decommissioning a node if the rest have no room for five copies (`canSpare`). That seed's own layout is still played, and passes. But a review
+judged the exclusion unsound as the whole answer: the real command accepts such a decommission, and with three regions of which two have one node each, ranges drop to three copies. The runbook now says
+so and a test of `placement` pins it. **Not mended:** the command should refuse, or warn.

@@ -170,3 +170,14 @@ func TestARegionOnItsWayOutCostsNoCopies(t *testing.T) {
 		t.Errorf("the range belongs on %v", targets)
 	}
 }
+
+// A fourth or fifth copy would let one region's loss take the majority, so these survive one lost disk, not two.
+func TestALeaverFindsNoHeirWhereTwoRegionsOfThreeHaveOneNode(t *testing.T) {
+	nodes := []Node{{ID: 6, Region: "c", Seat: 1, Live: true, Leaving: true, Unwanted: true}}
+	for i, region := range "abcaa" {
+		nodes = append(nodes, Node{ID: base.NodeID(i + 1), Region: string(region), Seat: max(i-2, 0), Live: true})
+	}
+	if targets := NewCluster(nodes).Targets(&directory.Descriptor{}); len(targets) != 3 || slices.Contains(targets, 6) {
+		t.Errorf("the range belongs on %v", targets)
+	}
+}
