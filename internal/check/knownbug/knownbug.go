@@ -1,0 +1,41 @@
+// Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
+//
+// Such a test really runs. Its set-up uses the test's own T, so a broken set-up fails as usual. Only the verdict goes
+// through this package:
+//
+//	_, err := client.Play("SELECT ...")
+//	knownbug.Expect(t, "Q7", err) // nil means that the bug did not show
+//
+// Each bug is described under "Known issues" in the README, and in journal/bugs. With REGIONFAST_KNOWN_BUGS=fail in the
+// environment a bug that shows fails its test, which is how to work on it.
+package knownbug
+
+import (
+	"os"
+	"testing"
+)
+
+// Expect takes the symptom of a bug that shows in every run. It fails the test if there is none, so that whoever mends
+// the bug turns the test into an ordinary one.
+func Expect(t testing.TB, bug string, symptom error) {
+	t.Helper()
+	if symptom == nil && !strict() {
+		t.Errorf("known bug %s did not show; if it is mended, make this an ordinary test, and update the README", bug)
+	}
+	Allow(t, bug, symptom)
+}
+
+// Allow takes the symptom of a bug that depends on timing or on a seed. The test passes whether or not there is one.
+func Allow(t testing.TB, bug string, symptom error) {
+	t.Helper()
+	switch {
+	case symptom == nil:
+		t.Logf("known bug %s did not show in this run", bug)
+	case strict():
+		t.Errorf("known bug %s: %v", bug, symptom)
+	default:
+		t.Logf("expected failure, known bug %s: %v", bug, symptom)
+	}
+}
+
+func strict() bool { return os.Getenv("REGIONFAST_KNOWN_BUGS") == "fail" }
