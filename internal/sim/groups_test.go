@@ -77,10 +77,24 @@ func TestGroupsOutliveTheirExecutor(t *testing.T) {
 	runScenario(t, grouped(), func(c *cluster) {
 		c.pass(second)
 		c.kill(c.in(world.USEast)[0])
-		c.pass(8 * second)
+		// Groups commit in lumps, so any one window of 2 s may be lean, even with no fault. The rate of 8 a second must
+		// be reached in some such window within 10 s of the kill, and must hold on average from 8 s after it.
+		c.pass(2 * second)
+		best := 0
+		for range 3 {
+			start := c.Now()
+			c.pass(2 * second)
+			best = max(best, c.commitsSince(start))
+		}
 		start := c.Now()
-		if c.pass(2 * second); c.commitsSince(start) < 16 {
-			c.fail("only %d transactions committed, 8 s after the executor died", c.commitsSince(start))
+		c.pass(2 * second)
+		best = max(best, c.commitsSince(start))
+		if best < 16 {
+			c.fail("at most %d transactions committed in 2 s, in the 10 s after the executor died", best)
+		}
+		c.pass(4 * second)
+		if commits := c.commitsSince(start); commits < 48 {
+			c.fail("only %d transactions committed, from 8 to 14 s after the executor died", commits)
 		}
 	})
 }

@@ -13,10 +13,11 @@ import (
 var everyRegion = []world.Region{world.USEast, world.USCentral, world.USWest, world.EUWest, world.EUCentral}
 
 // manyRangesInUse gives us-east the leases of some hundreds of ranges, and has clients use a few others.
+// There are enough clients to keep a node well above the rate from which it counts as serving.
 func manyRangesInUse(t *testing.T, script func(c *cluster, home *node)) {
 	const ranges = 400
 	runScenario(t, func(p *plan) {
-		p.programs, p.clients, p.think, p.limits.Audits, p.limits.Checkpoints = []program{read}, 10, 20*ms, 0, 10*second
+		p.programs, p.clients, p.think, p.limits.Audits, p.limits.Checkpoints = []program{read}, 30, 20*ms, 0, 10*second
 	}, func(c *cluster) {
 		home := c.pin(world.USEast)
 		var keys []base.Key

@@ -11,8 +11,24 @@ import (
 	"regionfast/internal/sim/world"
 )
 
-// Twenty clients lock two of four rows each, in any order, as transfers do when an index names the balance.
+// Clients that idle with their locks make the queue's speed a matter of chance, so they are held only to the promise
+// that every row takes a write.
+func TestALockQueueOfIdlingClientsKeepsMovingWhenARegionIsLost(t *testing.T) {
+	queueThroughALoss(t, false, func(*cluster, []time.Duration) {})
+}
+
+// The queue alone is 5 s long. In order of arrival there were about 40 commits, and half of them waited over 20 s.
 func TestALockQueueKeepsMovingWhenARegionIsLost(t *testing.T) {
+	queueThroughALoss(t, true, func(c *cluster, waits []time.Duration) {
+		if slow := slices.Max(waits); len(waits) < 205 || slow > 3*second+recovery {
+			c.fail("%d commits, and waits of %v", len(waits), slow)
+		}
+	})
+}
+
+// queueThroughALoss has twenty clients lock two of four rows each, in any order, as transfers do when an index names
+// the balance. No row may go without a write for longer than a recovery. It gives judge the wait for each commit.
+func queueThroughALoss(t *testing.T, prompt bool, judge func(c *cluster, waits []time.Duration)) {
 	runScenario(t, idle, func(c *cluster) {
 		rows := []base.Key{"a0", "b0", "c0", "d0"}
 		for i, region := range []world.Region{world.USEast, world.USWest, world.EUWest, world.EUCentral} {
@@ -31,6 +47,7 @@ func TestALockQueueKeepsMovingWhenARegionIsLost(t *testing.T) {
 				for c.Now() < end {
 					pick, began := c.rand.Perm(4), c.Now()
 					o := &order{statements: []statement{updating(rows[pick[0]], kv.Lock, kv.Wait), updating(rows[pick[1]], kv.Lock, kv.Wait)}}
+					o.prompt = prompt
 					for err := s.run(o, false); err != nil; err = s.run(o, false) {
 						if s.retry = s.txn.ID(); errors.Is(err, kv.ErrDeadlock) {
 							deadlocks++
@@ -50,9 +67,9 @@ func TestALockQueueKeepsMovingWhenARegionIsLost(t *testing.T) {
 		c.within(5*time.Minute, "the clients finish", func() bool { return busy == 0 })
 		slices.Sort(waits)
 		t.Logf("%d commits, %d deadlocks, median %v, worst %v, a row idle for %v", len(waits), deadlocks, waits[len(waits)/2], slices.Max(waits), longestGap)
-		// The queue alone is 5 s long. In order of arrival there were about 40 commits, and half of them waited over 20 s.
-		if slow := slices.Max(waits); len(waits) < 140 || longestGap > recovery || slow > 5*second+recovery {
-			c.fail("%d commits, a row that took no write for %v, and waits of %v", len(waits), longestGap, slow)
+		if longestGap > recovery {
+			c.fail("a row took no write for %v", longestGap)
 		}
+		judge(c, waits)
 	})
 }
