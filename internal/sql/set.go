@@ -1,8 +1,6 @@
 package sql
 
 import (
-	"strings"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/access"
@@ -16,7 +14,7 @@ type sessionSettings struct{ current, session settings.Values }
 
 // Setting implements catalog.Viewer.
 func (s *Session) Setting(name string) (string, bool) {
-	switch strings.ToLower(name) {
+	switch settings.Fold(name) {
 	case settings.IdempotencyKey:
 		return s.txn.key, true
 	case settings.ReadOnly:
@@ -39,7 +37,7 @@ func (s *Session) AsReplica() bool { return s.settings.current.AsReplica }
 
 // permitSetting lets only a superuser turn off triggers and foreign keys.
 func (s *Session) permitSetting(name, value string) error {
-	if !strings.EqualFold(name, settings.ReplicationRole) || !strings.EqualFold(value, "replica") {
+	if settings.Fold(name) != settings.ReplicationRole || settings.Fold(value) != "replica" {
 		return nil
 	}
 	return s.permit(func() error { return access.CheckSuperuser(s.role(), "set "+settings.ReplicationRole) })
@@ -60,7 +58,7 @@ func (s *Session) set(name, value string, local bool) error {
 
 // setUncounted is set for a value that the session had before, which must not fail for want of memory.
 func (s *Session) setUncounted(name, value string, local bool) (err error) {
-	switch strings.ToLower(name) {
+	switch settings.Fold(name) {
 	case settings.AsOf:
 		if value, err = s.setAsOf(value); err != nil {
 			return err

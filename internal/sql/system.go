@@ -2,7 +2,6 @@ package sql
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -111,7 +110,7 @@ func (s *Session) resetCatalogSettings(n *pg.VariableSetStmt) (err error) {
 }
 
 func (s *Session) setSwitch(n *pg.VariableSetStmt) error {
-	name := strings.ToLower(n.Name)
+	name := settings.Fold(n.Name)
 	on := false
 	if n.Kind == pg.VariableSetKind_VAR_SET_VALUE {
 		text, err := settings.Text(name, n.Args)

@@ -2,7 +2,6 @@ package access
 
 import (
 	"slices"
-	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -74,7 +73,7 @@ func (c *change) alterSettings(spec *pg_query.RoleSpec, databaseName string, set
 }
 
 func checkSetting(setting catalog.Setting) error {
-	name := strings.ToLower(setting.Name)
+	name := settings.Fold(setting.Name)
 	if settings.IsClusterWide(name) {
 		return sqlerr.New("55P02", "parameter %q is for the whole cluster", name).WithHint("Use ALTER SYSTEM.")
 	}

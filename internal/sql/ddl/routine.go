@@ -202,7 +202,7 @@ func (d *change) routineOptions(r *catalog.Routine, options []*pg.Node) {
 }
 
 func (d *change) routineSetting(r *catalog.Routine, s *pg.VariableSetStmt) {
-	name := strings.ToLower(s.Name)
+	name := settings.Fold(s.Name)
 	r.Settings = slices.DeleteFunc(slices.Clone(r.Settings), func(o [2]string) bool { return o[0] == name || s.Kind == pg.VariableSetKind_VAR_RESET_ALL })
 	value, _ := catalog.ViewerOf(d.Env()).Setting(name)
 	if s.Kind == pg.VariableSetKind_VAR_SET_VALUE {

@@ -71,7 +71,7 @@ var Switches = []Switch{
 
 // IsSwitch reports whether a name is one of Switches.
 func IsSwitch(name string) bool {
-	return slices.ContainsFunc(Switches, func(s Switch) bool { return strings.EqualFold(s.Name, name) })
+	return slices.ContainsFunc(Switches, func(s Switch) bool { return s.Name == Fold(name) })
 }
 
 // IsClusterWide reports whether only ALTER SYSTEM can set a parameter.
@@ -80,7 +80,7 @@ func IsClusterWide(name string) bool { return FindCluster(name) != nil || IsSwit
 // FindCluster returns the cluster setting with a name, or nil.
 func FindCluster(name string) *ClusterSetting {
 	for i := range ClusterSettings {
-		if strings.EqualFold(name, ClusterSettings[i].Name) {
+		if Fold(name) == ClusterSettings[i].Name {
 			return &ClusterSettings[i]
 		}
 	}

@@ -43,7 +43,7 @@ func asOf(v *Values, _, text string) (string, error) {
 const ReplicationRole = "session_replication_role"
 
 func replicationRole(v *Values, name, text string) (string, error) {
-	text = strings.ToLower(text)
+	text = Fold(text)
 	if text != "origin" && text != "local" && text != "replica" {
 		return "", invalid(name, text)
 	}
@@ -184,7 +184,7 @@ func invalid(name, text string) error {
 func anything(_ *Values, _, text string) (string, error) { return text, nil }
 
 func intervalStyle(v *Values, name, text string) (string, error) {
-	v.IntervalStyle = strings.ToLower(text)
+	v.IntervalStyle = Fold(text)
 	if !slices.Contains([]string{"postgres", "postgres_verbose", "iso_8601"}, v.IntervalStyle) {
 		return "", sqlerr.Unsupported("setting %s to %q", name, text)
 	}
@@ -198,7 +198,7 @@ var dateOrders = map[string]datetime.DateOrder{
 
 // dateStyle accepts any order of a date's parts in input. Output is always ISO.
 func dateStyle(v *Values, name, text string) (string, error) {
-	for word := range strings.SplitSeq(strings.ToLower(text), ",") {
+	for word := range strings.SplitSeq(Fold(text), ",") {
 		word = strings.TrimSpace(word)
 		if order, ok := dateOrders[word]; ok {
 			v.DateOrder = order
@@ -212,7 +212,7 @@ func dateStyle(v *Values, name, text string) (string, error) {
 // only accepts one value, under several spellings.
 func only(spellings ...string) func(*Values, string, string) (string, error) {
 	return func(_ *Values, name, text string) (string, error) {
-		if !slices.ContainsFunc(spellings, func(s string) bool { return strings.EqualFold(s, text) }) {
+		if !slices.ContainsFunc(spellings, func(s string) bool { return Fold(s) == Fold(text) }) {
 			return "", sqlerr.Unsupported("setting %s to %q", name, text).WithHint("It is always %q.", spellings[0])
 		}
 		return spellings[0], nil
@@ -247,7 +247,7 @@ func defaultReadOnly(v *Values, name, text string) (_ string, err error) {
 }
 
 func isolation(_ *Values, name, text string) (string, error) {
-	if !slices.Contains([]string{"serializable", "repeatable read", "read committed", "read uncommitted"}, strings.ToLower(text)) {
+	if !slices.Contains([]string{"serializable", "repeatable read", "read committed", "read uncommitted"}, Fold(text)) {
 		return "", invalid(name, text)
 	}
 	return "serializable", nil
@@ -262,7 +262,7 @@ func floatDigits(v *Values, name, text string) (string, error) {
 }
 
 func minMessages(v *Values, name, text string) (string, error) {
-	text = strings.ToLower(text)
+	text = Fold(text)
 	level := slices.Index([]string{"error", "warning", "notice", "log", "debug", "debug1", "debug2", "debug3", "debug4", "debug5"}, text)
 	if level < 0 {
 		return "", invalid(name, text)

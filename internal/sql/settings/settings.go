@@ -51,10 +51,25 @@ type parameter struct {
 	apply func(v *Values, name, text string) (string, error)
 }
 
+// Fold returns a name or a keyword in lower case. As in PostgreSQL, only the letters of ASCII have two cases. Whoever
+// checks a setting must fold it with this, or a spelling could pass the check as one thing and be applied as another.
+func Fold(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return 'A' <= r && r <= 'Z' }) {
+		return text
+	}
+	folded := []byte(text)
+	for i, c := range folded {
+		if 'A' <= c && c <= 'Z' {
+			folded[i] = c - 'A' + 'a'
+		}
+	}
+	return string(folded)
+}
+
 var byName = func() map[string]*parameter {
 	m := map[string]*parameter{}
 	for i, p := range parameters {
-		m[strings.ToLower(p.name)] = &parameters[i]
+		m[Fold(p.name)] = &parameters[i]
 	}
 	return m
 }()
@@ -74,10 +89,10 @@ func Names() (names []string) {
 
 // Spelling returns a parameter's name as SHOW gives it.
 func Spelling(name string) string {
-	if p := byName[strings.ToLower(name)]; p != nil {
+	if p := byName[Fold(name)]; p != nil {
 		return p.name
 	}
-	return strings.ToLower(name)
+	return Fold(name)
 }
 
 //go:embed postgres_parameters.txt
@@ -85,7 +100,7 @@ var postgresParameters string
 
 // Unknown returns the error for a name that is no parameter's.
 func Unknown(name string) error {
-	if !strings.Contains(name, "\n") && strings.Contains(postgresParameters, "\n"+strings.ToLower(name)+"\n") {
+	if !strings.Contains(name, "\n") && strings.Contains(postgresParameters, "\n"+Fold(name)+"\n") {
 		return sqlerr.Unsupported("the parameter %s", name)
 	}
 	return sqlerr.New(sqlerr.UndefinedObject, "unrecognized configuration parameter %q", name)
@@ -93,7 +108,7 @@ func Unknown(name string) error {
 
 // Get returns a parameter as SHOW gives it.
 func (v *Values) Get(name string) (string, bool) {
-	name = strings.ToLower(name)
+	name = Fold(name)
 	if text, ok := (*v.changed)[name]; ok {
 		return text, true
 	} else if p := byName[name]; p != nil {
@@ -110,7 +125,7 @@ const maxBuiltin = 16 << 10
 
 // Set changes a parameter. If it fails, nothing has changed.
 func (v *Values) Set(name, text string) (err error) {
-	key := strings.ToLower(name)
+	key := Fold(name)
 	next := *v
 	switch p := byName[key]; {
 	case p == nil && (!strings.Contains(key, ".") || strings.HasPrefix(key, "regionfast.")),
@@ -140,7 +155,7 @@ const entryBytes = 64
 func (v *Values) Force(name, text string) {
 	changed := map[string]string{}
 	maps.Copy(changed, *v.changed)
-	key := strings.ToLower(name)
+	key := Fold(name)
 	if old, ok := changed[key]; ok {
 		v.bytes -= entryBytes + len(key) + len(old)
 	}

@@ -13,8 +13,8 @@ import (
 
 // Text returns the value that SET gives a parameter.
 func Text(name string, args []*pg.Node) (string, error) {
-	isPath := strings.EqualFold(name, "search_path")
-	if len(args) > 1 && !isPath && !strings.EqualFold(name, "datestyle") {
+	isPath := Fold(name) == "search_path"
+	if len(args) > 1 && !isPath && Fold(name) != "datestyle" {
 		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", name)
 	}
 	var parts []string
