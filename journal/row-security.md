@@ -14,6 +14,10 @@ and pay one comparison.
 row. An update behind a barrier does not commute, because its amounts would be computed before its conditions. That makes
 policies the wrong tool for the role that posts transfers to hot accounts, and docs/clients.md says so.
 
+**One rule, checked on every plan.** At first a write's policies and its own conditions were joined in a CASE, which the
+optimizer does not take apart. But it put a read-ahead below that CASE, and locked rows as it read them. Now reads and writes
+alike have a Barrier node, and `checkBarriers` refuses a finished plan in which anything that could leak has moved below one.
+
 **SET ROLE is only a setting.** The role is looked up, and the membership checked, each time that it is needed. So there is
 no second copy to keep right through ROLLBACK, savepoints, reruns and shipping to a group's executor, and a revoked
 membership ends at once. PostgreSQL lets such a session go on.

@@ -1,7 +1,13 @@
 package exec
 
-// Barrier passes on the rows of a security_barrier view. It is in the plan only to keep the optimizer from moving a
-// reader's conditions into the view.
+import (
+	"slices"
+
+	"regionfast/internal/sql/catalog"
+)
+
+// Barrier passes on the rows of a security_barrier view, or those that policies allow. It is in the plan only to keep
+// the optimizer from moving a reader's conditions below it.
 type Barrier struct {
 	Input Node
 	Err   error // if not nil, the input may not be read
@@ -16,4 +22,9 @@ func (b *Barrier) Run(c *Context, emit func() error) error {
 		return b.Err
 	}
 	return c.metered(b.Input).Run(c, emit)
+}
+
+// CallsForPolicy reports whether a routine is one that a policy of the running plan calls.
+func (c *Context) CallsForPolicy(r *catalog.Routine) bool {
+	return c.plan != nil && slices.Contains(c.plan.PolicyCalls, r)
 }

@@ -70,6 +70,12 @@ type Plan struct {
 
 	ForRole    catalog.ID     // if not zero, row security makes it right for this user only
 	Restricted *catalog.Table // one of those whose policies it applies, or nil
+	Hides      bool           // it has a Barrier, and so reads rows that its user must learn nothing of
+
+	// These say which of its reads may decide what its user can see. The user must not choose the time of those.
+	PolicyReads *catalog.Table     // one that a policy's subquery reads, or nil
+	PolicyCalls []*catalog.Routine // that policies call
+	Borrowed    []*catalog.Table   // that a view reads as its owner, and combines with other rows or a routine's result
 
 	// Outdated, if not nil, reports whether the statistics have changed so that another plan may be better.
 	Outdated func() bool

@@ -40,16 +40,18 @@ const (
 
 // Expr is a typed expression, in which every name and overload has been resolved.
 type Expr struct {
-	Op      Op
-	Slot    Slot
-	Type    *types.Type
-	Args    []*Expr
-	Value   types.Value
-	Func    *builtin.Func
-	Routine *catalog.Routine // that a Call runs, if Func only describes it
-	Cast    types.Cast
-	Sub     *Subquery
-	Name    string // of a Column, for messages
+	Op Op
+	// Clearance is one more than the number of Barriers that it was written behind, or 0 if the planner has not noted it.
+	Clearance uint8
+	Slot      Slot
+	Type      *types.Type
+	Args      []*Expr
+	Value     types.Value
+	Func      *builtin.Func
+	Routine   *catalog.Routine // that a Call runs, if Func only describes it
+	Cast      types.Cast
+	Sub       *Subquery
+	Name      string // of a Column, for messages
 }
 
 // Holds reports whether a condition is true. A nil one is.

@@ -26,6 +26,7 @@ type Scan struct {
 	Key      Slot      // for the row's key, if not 0
 	OID      Slot      // for the ID of the row's table, if not 0
 	Only     bool      // it leaves out the table's partitions
+	Barriers uint8     // how many it was written behind: see Barrier
 	Prunings []Pruning // of a partition, one for each of its ancestors whose key has conditions
 
 	Index   *catalog.Index

@@ -336,7 +336,7 @@ func (b *builder) withdrawCommutes() {
 		}
 		if u.Commute != nil && slices.Contains(b.barred, u.Scan) { // its amounts are computed before its conditions
 			u.Commute = nil
-			u.WhyNot = "it writes through a security_barrier view"
+			u.WhyNot = "it writes through a view that leaves rows out"
 			if u.Target.Policies != nil {
 				u.WhyNot = "row security policies apply to it"
 			} else if u.Target.CheckOptions != nil {

@@ -143,6 +143,9 @@ func (b *builder) newScan(table *catalog.Table, alias string) *exec.Scan {
 	scan := &exec.Scan{Table: table, Alias: alias, Index: table.Primary, Slots: b.newSlots(len(table.Columns)), Key: b.newSlot(), Last: b.newCache()}
 	scan.Habit = new(kv.Habit)
 	b.scans = append(b.scans, scan)
+	if len(b.inPolicies) > 0 {
+		b.plan.PolicyReads = table
+	}
 	return scan
 }
 
@@ -165,7 +168,15 @@ func (b *builder) viewQuery(view *catalog.Table) (q *query) {
 }
 
 func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
+	scans, routines := len(b.scans), b.routines
 	q := b.viewQuery(view)
+	if own := b.scans[scans:]; ownerActingFor(view) != 0 && (len(own) > 1 || b.routines > routines) {
+		for _, scan := range own {
+			if !slices.Contains(b.plan.Borrowed, scan.Table) {
+				b.plan.Borrowed = append(b.plan.Borrowed, scan.Table)
+			}
+		}
+	}
 	r := &relation{name: view.Name, schema: catalog.Get[*catalog.Schema](b.Scope.Snapshot, view.Parent).Name, scans: q.scans, noLocks: q.noLocks}
 	for i, output := range q.outputs {
 		c := &column{name: output.name, typ: output.typ, slot: output.slot, table: view.ID, id: 1}
@@ -178,7 +189,7 @@ func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
 		r.columns = append(r.columns, c)
 	}
 	if view.View.Barrier {
-		return &exec.Barrier{Input: q.root}, r
+		return b.barrier(q.root), r
 	}
 	return q.root, r
 }

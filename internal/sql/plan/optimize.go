@@ -412,14 +412,24 @@ func (b *builder) optimizeSetOp(op *exec.SetOp, d demand) node {
 	return filtered(op, above)
 }
 
-// optimizeSource has an UPDATE or a DELETE lock rows as it reads them, if it finds them by key.
+// optimizeSource has an UPDATE or a DELETE lock rows as it reads them, if it finds them by key. Behind a barrier it
+// locks them afterwards, or a role could hold up the owner of a row that is hidden from it.
 func (b *builder) optimizeSource(s *exec.Source, need slotSet) {
 	s.Input = b.optimized(s.Input, need)
-	s.Scan.Lock = s.Scan.Point
+	s.Scan.Lock = s.Scan.Point && s.Scan.Barriers == 0
 }
 
 func (b *builder) optimizeUpdate(u *exec.Update, above slotSet) {
 	need := above.union(ownReads(u.Parts()))
+	if u.Scan.Barriers > 0 {
+		u.WhyNot = "it writes through a security_barrier view"
+		if u.Target.Policies != nil {
+			u.WhyNot = "row security policies apply to it"
+		}
+		b.optimizeSource(&u.Source, need)
+		u.Input = b.forSubqueries(u.Input, u.Set, need, nil)
+		return
+	}
 	var conditions []*expr
 	from := u.Input
 	others := node(exec.OneEmptyRow)

@@ -57,6 +57,7 @@ type builder struct {
 
 	effects      int  // counts what must not be repeated or skipped: volatile calls, locks and writes
 	callsRoutine bool // one that may read tables
+	routines     int  // counts the calls of any routine
 	subqueries   []*exec.Subquery
 	finished     map[*exec.Subquery]bool // optimized, or absorbed by a join
 	ctes         map[*exec.CTE]*cte
@@ -66,7 +67,7 @@ type builder struct {
 	watched      []*watched
 	locked       slotSet                      // the keys of the scans that some FOR UPDATE or FOR SHARE names
 	lockNeeds    map[*exec.Scan][]access.Need // see needToLock
-	barred       []*exec.Scan                 // of tables that are written through a security_barrier view
+	barred       []*exec.Scan                 // of updates that must see their rows, for a policy or a view
 
 	guarded    []guardedScan
 	inPolicies []*catalog.Table // whose conditions are being bound
@@ -266,12 +267,18 @@ func (b *builder) finish(q *query) *exec.Plan {
 			p.LockedKeys = append(p.LockedKeys, scan.Key)
 		}
 	}
+	if p.Hides {
+		markBarriers(q.root)
+	}
 	p.Root = b.optimized(q.root, setOf(append(q.slots(), p.LockedKeys...)...))
 	// Outer ones come later in the list, and may absorb inner ones.
 	for _, sub := range slices.Backward(b.subqueries) {
 		b.optimizeSubquery(sub)
 	}
 	b.withdrawCommutes()
+	if p.Hides {
+		b.check(nowhere, checkBarriers(p.Root))
+	}
 	p.Outdated = b.outdated()
 	for _, scan := range b.scans {
 		p.ReadsInSteps = p.ReadsInSteps || len(b.scans) > 1 || scan.Index != scan.Table.Primary || scan.Search != nil

@@ -145,21 +145,34 @@ func (g *guard) checkNew(t *exec.Target, event catalog.Event, read bool) {
 	}
 }
 
-// checkInsert applies the policies to an INSERT. DO UPDATE does not skip a row that it may not change: it fails.
-func (g *guard) checkInsert(n *exec.Insert, read bool) {
-	g.checkNew(n.Target, catalog.OnInsert, read)
-	on := n.Conflict
-	if on == nil || on.Update == nil {
+// guardConflict keeps DO UPDATE from a row that is hidden from it, by a policy or by a view that it goes through. It
+// does not skip such a row: it fails, before any expression of the statement's has seen it. A row that the policies let
+// it read and not change fails it only if its WHERE holds. g may be nil.
+func (b *builder) guardConflict(on *exec.OnConflict, l lens, g *guard) {
+	var steps []*expr // each is evaluated only if those before it hold
+	if g != nil {
+		steps = append(steps, g.insistOn(g.allows(on.Existing, false, catalog.ForSelect, false)))
+	}
+	_, conditions := b.through(l, on.Existing, true)
+	for _, c := range conditions {
+		steps = append(steps, insist(c.expr, sqlerr.ObjectNotInPrerequisiteState,
+			"ON CONFLICT DO UPDATE has met a row that is not in view %q", c.view.Name))
+	}
+	if steps == nil {
 		return
 	}
-	g.checkNew(n.Target, catalog.OnUpdate, read)
-	check := g.insistOn(g.allows(on.Existing, false, catalog.ForUpdate, read))
 	if on.Where != nil {
-		check = boolean(exec.Case, on.Where, check, constant(types.Bool, types.NewBool(false)))
+		steps = append(steps, on.Where)
 	}
-	on.Where = check
-	on.Update.Scan.Filter = check
-	g.barred = append(g.barred, on.Update.Scan)
+	if g != nil {
+		steps = append(steps, g.insistOn(g.allows(on.Existing, false, catalog.ForUpdate, false)))
+	}
+	on.Where = steps[len(steps)-1]
+	for _, step := range slices.Backward(steps[:len(steps)-1]) {
+		on.Where = boolean(exec.Case, step, on.Where, constant(types.Bool, types.NewBool(false)))
+	}
+	on.Update.Scan.Filter = on.Where
+	b.barred = append(b.barred, on.Update.Scan)
 }
 
 // visibleRows returns the rows of a scan that the policies let the reader see.
@@ -170,7 +183,7 @@ func (b *builder) visibleRows(scan *exec.Scan, rows node) node {
 	}
 	filter := &exec.Filter{Input: rows, Condition: g.allows(scan.Slots, false, catalog.ForSelect, false)}
 	b.guarded = append(b.guarded, guardedScan{g, scan, filter})
-	return &exec.Barrier{Input: filter}
+	return b.barrier(filter)
 }
 
 // guardLocks adds the policies for UPDATE to the reads that lock. Binding those may add more reads to the list.
@@ -189,9 +202,7 @@ func (b *builder) restrict(s *exec.Source, l lens, where []viewCondition, c cata
 	if g != nil {
 		where = slices.Insert(where, 0, viewCondition{expr: g.allows(s.Scan.Slots, false, c, read), barrier: true})
 	}
-	if where != nil {
-		s.Input = &exec.Filter{Input: s.Input, Condition: b.inOrder(where, s.Scan)}
-	}
+	s.Input = b.restricted(s, where)
 	return g
 }
 

@@ -176,6 +176,10 @@ func (b *builder) invoke(r *catalog.Routine, args []*expr) *expr {
 	if outputs := r.Outputs(); len(outputs) == 1 && outputs[0].Name != "" && f.Result.Fields == nil {
 		f.Columns = []types.Field{{Name: outputs[0].Name, Type: f.Result}}
 	}
+	b.routines++
+	if len(b.inPolicies) > 0 {
+		b.plan.PolicyCalls = append(b.plan.PolicyCalls, r)
+	}
 	if r.Volatility != catalog.Immutable {
 		b.plan.Calls = true
 		b.callsRoutine = true

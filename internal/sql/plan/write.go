@@ -193,12 +193,19 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 		returned.xmax = &column{name: "xmax", typ: types.Oid, slot: n.Conflict.Updated}
 	}
 	q := b.returning("INSERT", n, s.ReturningList, b.scopeOf(outer, returned))
-	if g := b.guardOfWritten(l); g != nil {
-		g.checkInsert(n, isRead())
+	g := b.guardOfWritten(l)
+	if g != nil {
+		g.checkNew(n.Target, catalog.OnInsert, isRead())
 	}
 	b.checkOptions(l, n.Target, catalog.OnInsert)
-	if on := n.Conflict; on != nil && on.Update != nil && b.checkOptions(l, n.Target, catalog.OnUpdate) {
-		b.barred = append(b.barred, on.Update.Scan)
+	if on := n.Conflict; on != nil && on.Update != nil {
+		if g != nil {
+			g.checkNew(n.Target, catalog.OnUpdate, isRead())
+		}
+		b.guardConflict(on, l, g)
+		if b.checkOptions(l, n.Target, catalog.OnUpdate) {
+			b.barred = append(b.barred, on.Update.Scan)
+		}
 	}
 	return q
 }

@@ -480,8 +480,9 @@ UPDATE sv SET id = 15 WHERE id = 1
 	UPDATE 1
 INSERT INTO sv VALUES (2, 'hu', 9) ON CONFLICT (id) DO UPDATE SET x = 9
 	ERROR 42501
-INSERT INTO sv VALUES (2, 'hu', 9) ON CONFLICT (id) DO UPDATE SET x = 9 WHERE sv.x = 1
-	INSERT 0 0
+# PostgreSQL 15.18 lets this WHERE see the hidden row. 15.20 fails as we do.
+differs: INSERT INTO sv VALUES (2, 'hu', 9) ON CONFLICT (id) DO UPDATE SET x = 9 WHERE sv.x = 1
+	ERROR 42501
 INSERT INTO sec VALUES (2, 'hu', 9) ON CONFLICT DO NOTHING
 	INSERT 0 0
 SELECT * FROM sec1
