@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,8 +10,10 @@ import (
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/walltime"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/feed"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
@@ -34,8 +37,9 @@ type pastTxn struct {
 
 func (t pastTxn) Snapshot(context.Context, base.Timestamp) (base.Timestamp, error) { return t.at, nil }
 
-// Observed hides the snapshot, so that the catalog is confirmed as of the present.
-func (t pastTxn) Observed() (snapshot, latest base.Timestamp) { return 0, 0 }
+// Observed hides the snapshot, so that the catalog is confirmed as of the present. That is the time of the
+// transaction's first statement, and the rows may be from later still, so the catalog must hold at their time too.
+func (t pastTxn) Observed() (snapshot, latest base.Timestamp) { return 0, t.at }
 
 // asOf returns the past timestamp that the transaction reads at, or will if it starts now. It is zero for the present.
 func (s *Session) asOf() base.Timestamp {
@@ -57,6 +61,36 @@ func (s *Session) checkUnchangedSince(at base.Timestamp, tables []*catalog.Table
 			return sqlerr.New(sqlerr.SnapshotTooOld,
 				"table %q has been created or altered since the time that is being read", t.Name).
 				WithHint("Read as of a later time, or bring the table back with 'regionfast restore --table'.")
+		}
+	}
+	return nil
+}
+
+// permitPast refuses to read the past of rows that may decide what the role can see, such as a table of members or
+// of tokens. Otherwise the role could choose a time before it was deleted from that.
+func (s *Session) permitPast(p *exec.Plan) error {
+	in := s.pin.Snapshot()
+	caller := catalog.Get[*catalog.Role](in, s.callerID())
+	if caller != nil && caller.Superuser {
+		return nil
+	}
+	refuse := func(t *catalog.Table, why string) error {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to read the past of table %q %s", t.Name, why)
+	}
+	if p.PolicyReads != nil {
+		return refuse(p.PolicyReads, "for a policy")
+	}
+	readable := func(t *catalog.Table) bool {
+		return access.Held(in, caller, t)&access.Select != 0 && !access.Restricted(in, caller, t)
+	}
+	for _, t := range p.Uses {
+		borrowed := s.definer != 0 || slices.Contains(p.Borrowed, t)
+		switch {
+		case t.Kind != catalog.Stored:
+		case s.policyCalls > 0:
+			return refuse(t, "for a policy")
+		case borrowed && !slices.ContainsFunc(append(in.Ancestors(t), t), readable):
+			return refuse(t, "with the rights of another role")
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -101,10 +102,43 @@ type cursor struct {
 	account *budget.Account
 	share   budget.Share // covers bytes
 	bytes   int          // of rows
+
+	// The session as it was when the client last read from the query: see asReader.
+	reader      catalog.ID
+	settings    settings.Values
+	keptSetting budget.Share // covers settings
+}
+
+// noteReader is called when the client itself reads from a cursor.
+func (s *Session) noteReader(c *cursor) error {
+	if c.next == nil {
+		return nil
+	}
+	c.reader = s.roleID()
+	c.settings = s.settings.current
+	return c.keptSetting.Cover(c.account, c.settings.Bytes())
+}
+
+// asReader runs a cursor's query for somebody other than its client: a write that needs it to end, or a routine. The
+// query is the client's, so it gets neither the rights nor the settings of a routine, nor those of another role.
+func (s *Session) asReader(c *cursor, run func() error) error {
+	if c == nil || c.next == nil || s.disguises == 0 && s.roleID() == c.reader {
+		return run()
+	}
+	definer, values := s.definer, s.settings.current
+	zone, styles := s.env.Zone, s.env.Styles
+	defer func() {
+		s.definer, s.settings.current = definer, values
+		s.env.Zone, s.env.Styles = zone, styles
+	}()
+	s.definer, s.settings.current = 0, c.settings
+	s.env.Zone, s.env.Styles = c.settings.Zone, c.settings.Styles
+	return run()
 }
 
 func (s *Session) newCursor(p *portal, command string) *cursor {
-	return &cursor{command: command, account: &s.account, share: budget.Share{Small: p.hold}}
+	return &cursor{command: command, account: &s.account, share: budget.Share{Small: p.hold},
+		keptSetting: budget.Share{Small: true}}
 }
 
 func (c *cursor) close() {
@@ -112,6 +146,7 @@ func (c *cursor) close() {
 		c.stop()
 	}
 	c.share.Release(c.account)
+	c.keptSetting.Release(c.account)
 }
 
 func (c *cursor) keep(row []types.Value) error {
@@ -188,8 +223,15 @@ func (s *Session) openCursor(p *portal, asked int) error {
 			p.cursor.watchLockedRows(s, plan)
 			return nil
 		}
+		if plan.Stored() {
+			s.Txn() // which settles the time that it reads, though it may come to its tables only later
+		}
 		c := s.newCursor(p, plan.Command)
 		c.next, c.stop = iter.Pull2(s.lazily(plan, p.values))
+		if err := s.noteReader(c); err != nil {
+			c.close()
+			return err
+		}
 		// A stale catalog shows at the first row. Any other error belongs to the first fetch.
 		_, err = c.reach(1)
 		if confirmed := s.confirmed(err); confirmed != err || errors.Is(err, catalog.ErrReplan) {
@@ -245,17 +287,17 @@ func (p *portal) drain() (err error) {
 
 func (s *Session) drainPortals() error {
 	for _, p := range s.txn.portals {
-		if err := p.drain(); err != nil {
+		if err := s.asReader(p.cursor, p.drain); err != nil {
 			return err
 		}
 	}
-	return s.portal.drain()
+	return s.asReader(s.portal.cursor, s.portal.drain)
 }
 
 func (s *Session) drainHeldPortals() error {
 	for _, p := range s.txn.portals {
 		if p.hold {
-			if err := p.drain(); err != nil {
+			if err := s.asReader(p.cursor, p.drain); err != nil {
 				return err
 			}
 		}
@@ -278,6 +320,9 @@ func (s *Session) keepHeldPortals() {
 // resume sends a portal's next rows: at most limit, unless that is 0.
 func (s *Session) resume(p *portal, limit int) error {
 	c := p.cursor
+	if err := s.noteReader(c); err != nil {
+		return err
+	}
 	sent := int64(0)
 	for ; limit == 0 || sent < int64(limit); sent++ {
 		row, ok, err := c.moveTo(c.position + 1)
@@ -362,6 +407,9 @@ func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", n.Portalname)
 		}
 		err = s.openCursor(from, 0)
+	}
+	if err == nil {
+		err = s.noteReader(from.cursor)
 	}
 	if err != nil {
 		return err

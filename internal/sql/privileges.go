@@ -65,7 +65,13 @@ const noRole = ^catalog.ID(0)
 func (s *Session) roleID() catalog.ID {
 	if s.definer != 0 {
 		return s.definer
-	} else if s.settings.current.Role == "" {
+	}
+	return s.callerID()
+}
+
+// callerID is roleID outside any SECURITY DEFINER routine.
+func (s *Session) callerID() catalog.ID {
+	if s.settings.current.Role == "" {
 		return s.sessionRole()
 	}
 	role, err := access.Assume(s.pin.Snapshot(), s.sessionRole(), s.settings.current.Role)
@@ -266,7 +272,7 @@ func (s *Session) permitCatalogLock(to string) error {
 // changeAccess runs a statement about roles or privileges.
 func (s *Session) changeAccess(n *pg.Node) error {
 	// Refuse before taking the catalog's lock, which an open transaction would keep from everybody else.
-	if err := s.permit(func() error { return access.Permit(s.role(), s.actsForOwner(), n) }); err != nil {
+	if err := s.permit(func() error { return access.Permit(s.Scope(), s.role(), s.actsForOwner(), n) }); err != nil {
 		return err
 	}
 	if err := s.permitCatalogLock("change its own password"); err != nil {

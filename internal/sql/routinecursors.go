@@ -49,9 +49,12 @@ func (h host) MoveCursor(
 	if p.cursor == nil {
 		return 0, nil, nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", name)
 	}
-	moved, err = p.cursor.move(direction, count, func(row []types.Value) error {
-		last = row
-		return nil
+	err = h.asReader(p.cursor, func() (err error) {
+		moved, err = p.cursor.move(direction, count, func(row []types.Value) error {
+			last = row
+			return nil
+		})
+		return err
 	})
 	return moved, last, p.columns, err
 }

@@ -20,6 +20,10 @@ import (
 
 // Call implements exec.Session.
 func (s *Session) Call(c *exec.Context, r *catalog.Routine, args []types.Value) ([]types.Value, error) {
+	if c.CallsForPolicy(r) {
+		s.policyCalls++
+		defer func() { s.policyCalls-- }()
+	}
 	return routine.Call(host{s}, c, r, args)
 }
 
@@ -63,6 +67,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 	}
 	definer := h.definer
 	h.enclosures++
+	h.disguises++
 	before := make([]string, len(r.Settings))
 	if r.Definer {
 		h.definer = r.OwnerID()
@@ -77,6 +82,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 		}
 		h.definer = definer
 		h.enclosures--
+		h.disguises--
 	}
 	if err != nil {
 		leave()

@@ -76,6 +76,8 @@ type Session struct {
 	enclosures     int     // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
 	unnamedCursors int     // that routines have opened
 	triggerDepth   int
+	policyCalls    int // running routines that a policy has called
+	disguises      int // running routines with SET or SECURITY DEFINER
 	unrepeatables  int // counts the calls of cannotRepeat
 
 	tracker     tracker
@@ -186,7 +188,7 @@ func (s *Session) start(startup map[string]string) (err error) {
 
 // setInitial sets a parameter that the session starts with.
 func (s *Session) setInitial(name, value string) (err error) {
-	if strings.EqualFold(name, settings.AsOf) {
+	if settings.Fold(name) == settings.AsOf {
 		if value, err = s.resolveAsOf(value); err != nil {
 			return err
 		}
@@ -465,7 +467,8 @@ func (s *Session) Scope() catalog.Scope {
 		path[i] = user
 	}
 	return catalog.Scope{
-		Snapshot: s.pin.Snapshot(), DatabaseID: s.database, Path: path, Temp: s.tempSchema, UserID: role, Env: &s.env,
+		Snapshot: s.pin.Snapshot(), DatabaseID: s.database, Path: path, Temp: s.tempSchema, UserID: role,
+		SessionID: s.sessionRole(), Env: &s.env,
 	}
 }
 

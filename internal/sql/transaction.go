@@ -135,7 +135,7 @@ func (s *Session) Aside() kv.Txn {
 func (s *Session) Use(p *exec.Plan) error {
 	err := s.pin.Use(p.CatalogReads, p.Uses)
 	if at := s.asOf(); at != 0 && err == nil {
-		err = s.checkUnchangedSince(at, p.Uses)
+		err = cmp.Or(s.checkUnchangedSince(at, p.Uses), s.permitPast(p))
 	}
 	return err
 }

@@ -43,13 +43,15 @@ func grantOrRevoke(isGrant bool) string {
 
 // Permit returns an error unless the user is a superuser, or only sets their own password. A superuser who acts for an
 // owner may also grant what that role owns.
-func Permit(user *catalog.Role, forOwner bool, statement *pg_query.Node) error {
+func Permit(scope catalog.Scope, user *catalog.Role, forOwner bool, statement *pg_query.Node) error {
 	if forOwner && statement.GetGrantStmt() != nil {
 		return nil
 	}
-	if s := statement.GetAlterRoleStmt(); user != nil && len(s.GetOptions()) == 1 && s.Options[0].GetDefElem().Defname == "password" &&
-		(s.Role.Rolename == user.Name || s.Role.Roletype != pg_query.RoleSpecType_ROLESPEC_CSTRING) {
-		return nil
+	s := statement.GetAlterRoleStmt()
+	if user != nil && len(s.GetOptions()) == 1 && s.Options[0].GetDefElem().Defname == "password" {
+		if role, err := FindRole(scope, user, s.Role); err == nil && role.ID == user.ID {
+			return nil
+		}
 	}
 	return CheckSuperuser(user, "change roles or privileges")
 }
@@ -61,7 +63,7 @@ type RoutineFinder func(catalog.Scope, *pg_query.ObjectWithArgs) (*catalog.Routi
 func Apply(
 	scope catalog.Scope, user *catalog.Role, forOwner bool, statement *pg_query.Node, findRoutine RoutineFinder,
 ) (after *catalog.Snapshot, summary string, err error) {
-	if err := Permit(user, forOwner, statement); err != nil {
+	if err := Permit(scope, user, forOwner, statement); err != nil {
 		return nil, "", err
 	}
 	c := change{Scope: scope, user: user, findRoutine: findRoutine}
@@ -121,6 +123,10 @@ func (c *change) find(spec *pg_query.RoleSpec) (*catalog.Role, error) {
 	case pg_query.RoleSpecType_ROLESPEC_PUBLIC:
 		name = "public"
 	case pg_query.RoleSpecType_ROLESPEC_CSTRING:
+	case pg_query.RoleSpecType_ROLESPEC_SESSION_USER:
+		if role := c.role(c.SessionID); role != nil { // unless it has been dropped
+			name = role.Name
+		}
 	default:
 		name = c.user.Name
 	}
@@ -231,6 +237,8 @@ func (c *change) dropRoles(s *pg_query.DropRoleStmt) error {
 			return err
 		case role.ID == c.user.ID:
 			return sqlerr.New(sqlerr.ObjectInUse, "current user cannot be dropped")
+		case role.ID == c.SessionID:
+			return sqlerr.New(sqlerr.ObjectInUse, "session user cannot be dropped")
 		case role.ID == catalog.OwnerRole || isNeeded(c.Snapshot, role):
 			return sqlerr.New(sqlerr.DependentObjectsStillExist, "role %q cannot be dropped because some objects depend on it", role.Name).
 				WithHint("Revoke its privileges first, and give what it owns to another role with REASSIGN OWNED.")

@@ -17,6 +17,7 @@ type Scope struct {
 	Path       []string // search_path, with "$user" replaced
 	Temp       string   // the schema of the session's temporary tables, if it has had any
 	UserID     ID       // whose row security policies apply; zero for the work of the system itself
+	SessionID  ID       // the role that SESSION_USER names
 	// Env, if not nil, is the session's, so that planning in this scope counts its memory and can be cancelled.
 	// A Scope that outlives its statement must not keep it.
 	Env *types.Env
