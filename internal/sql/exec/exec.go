@@ -274,11 +274,14 @@ func (c *Context) doIn(txn kv.Txn, ops []kv.Op) error { return txn.Do(c.ctx(), o
 // errEnough stops an operator's input early.
 var errEnough = errors.New("no more rows are needed")
 
-// runUntil runs a node until visit says that it has had enough.
+// runUntil runs a node until visit says that it has had enough. If visit returns errEnough, that is from a reader
+// further up, and is passed on even if this one has had enough too.
 func runUntil(c *Context, n Node, visit func() (enough bool, err error)) error {
 	stopped := false
-	err := c.metered(n).Run(c, func() (err error) {
-		if stopped, err = visit(); stopped && err == nil {
+	err := c.metered(n).Run(c, func() error {
+		enough, err := visit()
+		if enough && err == nil {
+			stopped = true
 			return errEnough
 		}
 		return err
