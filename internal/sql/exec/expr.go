@@ -35,7 +35,7 @@ const (
 	Slice              // Args[0][Args[1]:Args[2]]
 	Replace            // Args[0] with Args[2] at subscript Args[1]
 	Once               // Args[0], which is the same throughout the statement; Slot is a cache
-	Query              // Sub; Args[0] is the test of an AnyRow
+	Query              // Sub; Args[0] is the test of an AnyRow, which without one gives its values as an array
 )
 
 // Expr is a typed expression, in which every name and overload has been resolved.
@@ -328,6 +328,7 @@ type Subquery struct {
 	Volatile bool
 	// Probe and Build, if set, say that an AnyRow's test is Probe = Build, of which only Build reads Outputs.
 	Probe, Build *Expr
+	KeepsValues  bool // some expression may ask such an AnyRow for its values
 }
 
 // rowSet is the rows of an uncorrelated AnyRow.
@@ -339,6 +340,9 @@ type rowSet struct {
 
 func (s *Subquery) eval(c *Context, args []*Expr) (types.Value, error) {
 	switch {
+	case s.Kind == AnyRow && len(args) == 0:
+		set, err := s.rowSet(c)
+		return types.NewList(set.values), err
 	case s.Kind == AnyRow:
 		return s.anyRow(c, args[0])
 	case len(s.Free) > 0:
@@ -426,10 +430,13 @@ func (s *Subquery) rowSet(c *Context) (*rowSet, error) {
 		}
 		isNull, err := set.keys.encode(c, []*Expr{s.Build})
 		set.hasNull = set.hasNull || isNull
-		if err == nil {
-			_, _, err = set.keys.add(c)
+		if err != nil {
+			return err
 		}
-		return err
+		if _, added, err := set.keys.add(c); !added || !s.KeepsValues || err != nil {
+			return err
+		}
+		return set.add(c, s.Outputs)
 	})
 	if err == nil {
 		c.caches[s.Cache] = set

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/types"
 )
 
 // path is a way to read a table through one index.
@@ -41,11 +42,6 @@ func (p path) apply(scan *exec.Scan, d demand) {
 	scan.Point = p.point
 	scan.Reverse = p.reverse
 	scan.Filter = cheapFirst(slices.DeleteFunc(slices.Clone(d.filters), func(e *expr) bool { return slices.Contains(p.used, e) }))
-	for _, e := range p.used {
-		if e.Op == exec.Query {
-			e.Sub.Kind = exec.AllRows // its term reads it as an array
-		}
-	}
 	if p.ordered || d.order == nil {
 		scan.Wanted = d.wanted
 	}
@@ -264,7 +260,10 @@ func keyTerm(key *expr, own slotSet, e *expr) (term exec.KeyTerm, isBound, ok bo
 	case e.Op == exec.Query:
 		sub := e.Sub
 		ok = sub.Kind == exec.AnyRow && sub.Probe != nil && len(sub.Free) == 0 && isKey(sub.Probe) && sub.Build.Op == exec.Column
-		return exec.KeyTerm{Value: &expr{Op: exec.Query, Sub: sub, Type: key.Type}, Many: true}, false, ok
+		if !ok {
+			return term, false, false
+		}
+		return exec.KeyTerm{Value: valuesOf(sub, key.Type), Many: true}, false, true
 	}
 	name, l, r, ok := comparison(e)
 	if ok && !isKey(l) {
@@ -274,6 +273,13 @@ func keyTerm(key *expr, own slotSet, e *expr) (term exec.KeyTerm, isBound, ok bo
 		return term, false, false
 	}
 	return exec.KeyTerm{Value: r, Lower: name[0] == '>', Inclusive: len(name) == 2}, name != "=", true
+}
+
+// valuesOf returns the array of the values that "IN (subquery)" compares with. The condition itself keeps its meaning,
+// so the planner is free to try the array and then do without it.
+func valuesOf(sub *exec.Subquery, t *types.Type) *expr {
+	sub.KeepsValues = true
+	return &expr{Op: exec.Query, Sub: sub, Type: t}
 }
 
 func atMostOne(scan *exec.Scan) bool {

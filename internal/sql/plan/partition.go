@@ -65,17 +65,16 @@ func (b *builder) optimizePartitions(whole *exec.Scan, d demand) (_ node, ordere
 	return filtered(p, above), false
 }
 
-// sharable rewrites "key IN (SELECT ...)", if an index serves it, as "key = ANY (ARRAY(SELECT ...))". A subquery has one
-// form, and this one suits both the partitions that find their rows by it and those that test each row.
+// sharable rewrites "key IN (SELECT ...)", if an index serves it, as "key = ANY (ARRAY(SELECT ...))". That form
+// suits both the partitions that find their rows by it and those that test each row.
 func (b *builder) sharable(whole *exec.Scan, filters []*expr) []*expr {
 	used := b.bestPath(whole, demand{filters: filters}).used
 	filters = slices.Clone(filters)
 	for i, e := range filters {
 		if e.Op == exec.Query && slices.Contains(used, e) {
 			sub := e.Sub
-			sub.Kind = exec.AllRows
 			element := slotExpr(b.newSlot(), sub.Build.Type)
-			array := &expr{Op: exec.Query, Sub: sub, Type: sub.Build.Type.Array()}
+			array := valuesOf(sub, sub.Build.Type.Array())
 			test := b.operator("=", sub.Probe, element, nowhere)
 			filters[i] = &expr{Op: exec.Any, Type: types.Bool, Slot: element.Slot, Args: []*expr{array, test}}
 		}

@@ -25,7 +25,9 @@ type column struct {
 	id        row.Column
 	used      *bool  // set when it is referred to, if not nil
 	untyped   **expr // where its expression is, while that is a literal or parameter of unknown type
-	computed  *expr  // what it stands for, if it has no slot
+	// computed, if it has no slot, returns what it stands for. The planner changes expressions and subqueries in
+	// place, so each call returns one that nothing else shares.
+	computed func() *expr
 }
 
 func (c *column) ref() *expr {
@@ -33,7 +35,7 @@ func (c *column) ref() *expr {
 		*c.used = true
 	}
 	if c.computed != nil {
-		return c.computed
+		return c.computed()
 	}
 	return &expr{Op: exec.Column, Slot: c.slot, Type: c.typ, Name: catalog.Qualified(c.qualifier, c.name)}
 }
@@ -233,8 +235,21 @@ func (r *relation) systemColumn(name string) *column {
 		return nil
 	}
 	missing := boolean(exec.IsNull, r.columns[0].ref()) // as an outer join makes it
-	return &column{name: name, typ: types.Oid, computed: &expr{Op: exec.Case, Type: types.Oid,
-		Args: []*expr{missing, constant(types.Oid, types.Null), constant(types.Oid, types.NewInt(int64(r.table.ID)))}}}
+	id := constant(types.Oid, types.NewInt(int64(r.table.ID)))
+	oid := &expr{Op: exec.Case, Type: types.Oid, Args: []*expr{missing, constant(types.Oid, types.Null), id}}
+	return &column{name: name, typ: types.Oid, computed: copiesOf(oid)}
+}
+
+// copiesOf returns column.computed for an expression that has no subquery.
+func copiesOf(e *expr) func() *expr {
+	return func() *expr {
+		copied := *e
+		copied.Args = nil
+		for _, arg := range e.Args {
+			copied.Args = append(copied.Args, copiesOf(arg)())
+		}
+		return &copied
+	}
 }
 
 func (b *builder) refuseSystemColumn(name string, r *relation) {

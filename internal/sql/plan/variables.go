@@ -21,14 +21,15 @@ func (b *builder) outermost() *scope {
 
 // addVariable gives a value a name, unless an earlier call has.
 func (b *builder) addVariable(s *scope, label, name string, value *expr) {
-	c := &column{name: name, typ: value.Type, computed: value}
+	c := &column{name: name, typ: value.Type, computed: copiesOf(value)}
 	if b.named(s.columns, name, nowhere) == nil {
 		s.columns = append(s.columns, c)
 	}
 	if value.Type.Fields != nil {
-		r := &relation{name: name, schema: label, present: func() *expr { return value }}
+		r := &relation{name: name, schema: label, present: copiesOf(value)}
 		for i, field := range value.Type.Fields {
-			r.columns = append(r.columns, &column{name: field.Name, typ: field.Type, computed: fieldOf(value, i)})
+			part := copiesOf(fieldOf(value, i))
+			r.columns = append(r.columns, &column{name: field.Name, typ: field.Type, computed: part})
 		}
 		s.relations = append(s.relations, r)
 	}

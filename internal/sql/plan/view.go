@@ -103,12 +103,32 @@ func (b *builder) through(l lens, slots []slot, withConditions bool) (r *relatio
 					c.slot = e.Slot
 				} else {
 					c.slot = b.newSlot()
-					c.computed = e
+					c.computed = b.rebinder(layer, sel, i)
 				}
 			}
 		})
 	}
 	return r, conditions
+}
+
+// rebinder returns column.computed for one target of a view's select list, which it binds anew for each use.
+func (b *builder) rebinder(layer viewLayer, sel *selection, position int) func() *expr {
+	return func() (e *expr) {
+		b.inView(layer.view, func() {
+			switch t := sel.targets[position]; {
+			case t.syntax != nil:
+				e = sel.expr(t.syntax)
+			case t.source != nil:
+				e = t.source.ref()
+			default: // it is a part of (record).*
+				again := &selection{site: sel.site}
+				again.targetList(layer.query.TargetList)
+				e = again.targets[position].expr
+			}
+			e = b.known(e)
+		})
+		return e
+	}
 }
 
 // inTableTerms returns a list of columns to be assigned, each under the name that it has in the table. No list
