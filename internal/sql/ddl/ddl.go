@@ -56,6 +56,7 @@ type Session interface {
 // change is one statement in progress.
 type change struct {
 	Session
+	before    catalog.Scope // as the statement began, when no name could find what it makes
 	cascade   bool
 	borrowing bool                // see usedTable
 	doomed    map[catalog.ID]bool // what the statement drops, so that nothing is kept for its sake
@@ -75,7 +76,7 @@ func do(s Session, work func(*change)) (err error) {
 			err = f.err
 		}
 	}()
-	work(&change{Session: s, doomed: map[catalog.ID]bool{}})
+	work(&change{Session: s, before: s.Scope(), doomed: map[catalog.ID]bool{}})
 	return nil
 }
 

@@ -22,9 +22,9 @@ const (
 
 // model returns a copy of the table that LIKE names, with its expressions spelled as the new table must have them.
 func (d *change) model(table catalog.ID, like *pg.TableLikeClause) *catalog.Table {
-	named, _ := d.Scope().FindType(d.split(namesOf(like.Relation))).(*catalog.Table)
+	named, _ := d.before.FindType(d.split(namesOf(like.Relation))).(*catalog.Table)
 	refuse(named != nil && named.Kind == catalog.Composite, "LIKE with a composite type")
-	original := must(d.Scope().FindTable(d.split(namesOf(like.Relation))))
+	original := must(d.before.FindTable(d.split(namesOf(like.Relation))))
 	model := original.Clone()
 	for _, e := range expressions(model) {
 		*e.text = exprText(d.borrowed(original, *e.text, d.table(table)), "", "")

@@ -73,8 +73,7 @@ func mustBePartitioned(t *catalog.Table) *catalog.Table {
 }
 
 // createPartition is CREATE TABLE ... PARTITION OF, for a table that has been made with no columns.
-func (d *change) createPartition(id catalog.ID, s *pg.CreateStmt) {
-	parent := mustBePartitioned(d.find(namesOf(s.InhRelations[0].GetRangeVar()), catalog.Stored, false))
+func (d *change) createPartition(id catalog.ID, parent *catalog.Table, s *pg.CreateStmt) {
 	for _, c := range parent.Columns {
 		d.inheritColumn(id, parent, c)
 	}

@@ -40,14 +40,19 @@ func (d *change) createTable(s *pg.CreateStmt) {
 	refuse(s.OfTypename != nil, "a typed table")
 	checkTableParameters(s.Options)
 	storagePlace(s.Tablespacename, s.AccessMethod)
+	d.before = d.Scope() // in CREATE SCHEMA, it is one statement of several
 	meta, ok := d.newRelation(s.Relation, s.IfNotExists)
 	if !ok {
 		return
 	}
+	var parent *catalog.Table
+	if s.Partbound != nil {
+		parent = mustBePartitioned(d.find(namesOf(s.InhRelations[0].GetRangeVar()), catalog.Stored, false))
+	}
 	d.newTable(meta, s.Oncommit)
 	d.setAudit(meta.ID, s.Options, false)
-	if s.Partbound != nil {
-		d.createPartition(meta.ID, s)
+	if parent != nil {
+		d.createPartition(meta.ID, parent, s)
 		return
 	}
 	for _, element := range s.TableElts {
@@ -92,7 +97,7 @@ func serialType(name *pg.TypeName) *types.Type {
 func (d *change) columnType(def *pg.ColumnDef) *types.Type {
 	refuse(def.Compression != "" || def.StorageName != "" || def.Fdwoptions != nil, "a column's storage options")
 	check(plan.CheckCollation(def.CollClause.GetCollname()))
-	return storable(must(plan.Type(plan.Options{Scope: d.Scope()}, def.TypeName)), def.Colname)
+	return storable(must(plan.Type(plan.Options{Scope: d.before}, def.TypeName)), def.Colname)
 }
 
 func storable(t *types.Type, column string) *types.Type {
@@ -120,7 +125,7 @@ func (d *change) newColumn(table catalog.ID, def *pg.ColumnDef) {
 
 // domainOf returns 0 unless a column's type is a domain.
 func (d *change) domainOf(def *pg.ColumnDef) catalog.ID {
-	if _, oid, _ := plan.TypeAndOID(plan.Options{Scope: d.Scope()}, def.TypeName); d.Scope().Domain(oid) != nil {
+	if _, oid, _ := plan.TypeAndOID(plan.Options{Scope: d.before}, def.TypeName); d.Scope().Domain(oid) != nil {
 		return oid
 	}
 	return 0
@@ -290,6 +295,7 @@ func (d *change) createTableAs(s *pg.CreateTableAsStmt, o plan.Options) (tag str
 	if len(names) > len(query.Columns) {
 		fail(sqlerr.SyntaxError, "too many column names were specified")
 	}
+	o.Scope = d.userScope() // which has the new table's schema, but not yet the table
 	d.newTable(meta, s.Into.OnCommit)
 	d.setAudit(meta.ID, s.Into.Options, false)
 	t := d.edit(meta.ID, func(t *catalog.Table) {
@@ -303,11 +309,8 @@ func (d *change) createTableAs(s *pg.CreateTableAsStmt, o plan.Options) (tag str
 	if s.Into.SkipData {
 		return "CREATE TABLE AS"
 	}
-	insert := parseOne("INSERT INTO " + d.Scope().FullName(t) + " DEFAULT VALUES")
 	rows := 0
-	insert.GetInsertStmt().SelectStmt = s.Query
-	o.Scope = d.userScope()
-	check(d.Run(must(plan.Statement(o, insert)), func([]types.Value) error { rows++; return nil }))
+	check(d.Run(must(plan.Fill(o, t, s.Query)), func([]types.Value) error { rows++; return nil }))
 	return fmt.Sprint("SELECT ", rows)
 }
 

@@ -95,6 +95,21 @@ func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 	})
 }
 
+// Fill plans the storing of a query's rows in a new table that has the same columns. The scope need not have the table.
+func Fill(o Options, table *catalog.Table, source *pg.Node) (*exec.Plan, error) {
+	return build(o, func(b *builder) *exec.Plan {
+		q := b.statement(source, b.outermost())
+		n := &exec.Insert{Input: q.root, Target: b.unlinkedTarget(table, b.newSlots(len(table.Columns)))}
+		for _, output := range q.outputs {
+			n.Columns = append(n.Columns, output.ref())
+		}
+		b.plan.Writes = "INSERT"
+		b.use(table)
+		b.writes(n.Target, catalog.OnInsert, nil)
+		return b.finish(&query{root: n, command: "INSERT", silent: true})
+	})
+}
+
 // Backfill plans the making of entries in an index: see exec.Backfill.
 func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index, rows []kv.Pair) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
