@@ -67,6 +67,8 @@ type Plan struct {
 	Targets, Changes []*catalog.Table
 	Triggers         []*Trigger // FOR EACH STATEMENT
 	Audited          []AuditedWrite
+	// Cascades are the tables in which it may give up a key, to which a foreign key would respond by changing children.
+	Cascades []catalog.ID
 
 	ForRole    catalog.ID     // if not zero, row security makes it right for this user only
 	Restricted *catalog.Table // one of those whose policies it applies, or nil
@@ -152,19 +154,19 @@ type Context struct {
 	// Meters, if not nil, count what each operator does.
 	Meters *Meters
 
-	slots       []types.Value
-	caches      []any         // of subqueries, CTEs and virtual tables
-	stack       []types.Value // arguments of the calls in progress
-	scratch     []byte
-	writes      writeSet
-	aside       kv.Txn // of the running LockRows
-	ticks       uint
-	used        int64         // bytes that the statement holds
-	planBytes   int           // the part of used that is for the plan itself
-	share       budget.Share  // covers used
-	large       map[*Expr]int // the bytes of each expression's latest value, if that is large: see memory.go
-	rehearsal   *rehearsal
-	transitions map[*Trigger]transition
+	slots     []types.Value
+	caches    []any         // of subqueries, CTEs and virtual tables
+	stack     []types.Value // arguments of the calls in progress
+	scratch   []byte
+	writes    writeSet
+	aside     kv.Txn // of the running LockRows
+	ticks     uint
+	used      int64         // bytes that the statement holds
+	planBytes int           // the part of used that is for the plan itself
+	share     budget.Share  // covers used
+	large     map[*Expr]int // the bytes of each expression's latest value, if that is large: see memory.go
+	rehearsal *rehearsal
+	triggers  map[triggerEvent]*statementTrigger
 	nesting
 }
 
@@ -191,7 +193,6 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 		return err
 	}
 	c.prepare(p.Slots, p.Caches)
-	c.transitions = nil // an earlier plan may have failed
 	if input != nil {
 		c.caches[0] = &buffer{values: input}
 	}
@@ -233,6 +234,7 @@ func (c *Context) finish() {
 	c.used = 0
 	c.planBytes = 0
 	c.large = nil
+	c.triggers = nil
 	if cap(c.scratch) > 64<<10 {
 		c.scratch = nil
 	}

@@ -54,6 +54,8 @@ type DeferredCheck struct {
 	key     base.Key
 	table   *catalog.Table
 	update  bool
+	moved   bool          // the child row has only moved to another key, and refers to what it did before
+	turn    int           // of a trigger for each statement: see statementTrigger.queued
 	values  []types.Value // old, then new
 }
 
@@ -168,8 +170,8 @@ func (p *Parent) violation(detail string, args ...any) error {
 	return err.WithDetail(detail, args...)
 }
 
-// require asks that the parent of a row exist.
-func (p *Parent) require(c *Context, values []types.Value, rowKey base.Key) error {
+// require asks that the parent of a row exist. For moved, see DeferredCheck.
+func (p *Parent) require(c *Context, values []types.Value, rowKey base.Key, moved bool) error {
 	if c.Session.AsReplica() {
 		return nil
 	}
@@ -177,12 +179,13 @@ func (p *Parent) require(c *Context, values []types.Value, rowKey base.Key) erro
 	if key == "" {
 		return err
 	}
-	if p.Table == p.Child || p.Own || c.writes.find(key) != nil {
-		// Asking now would assume that a row exists which this statement assumes does not.
-		c.writes.deferredChecks = append(c.writes.deferredChecks, DeferredCheck{parent: p, key: rowKey})
+	if p.Table == p.Child || p.Own || c.writes.find(key) != nil || slices.Contains(c.plan.Cascades, p.Key.Parent) {
+		// Asking now would assume that a row exists which this statement has removed, or may yet remove.
+		c.writes.deferredChecks = append(c.writes.deferredChecks, DeferredCheck{parent: p, key: rowKey, moved: moved})
 		return c.Grow(96)
 	}
-	c.ask(kv.Op{Kind: kv.Delta, Key: key, Delta: exists}, question{parent: p, rowKey: rowKey})
+	q := question{parent: p, rowKey: rowKey, moved: moved, place: len(c.writes.deferredChecks)}
+	c.ask(kv.Op{Kind: kv.Delta, Key: key, Delta: exists}, q)
 	return nil
 }
 
@@ -241,50 +244,97 @@ func (c *Context) Settle(obligations []DeferredCheck) error {
 	return c.settle(true)
 }
 
-// settle meets the statement's obligations, and those that they give rise to, breadth first. Those
-// of one constraint go together, so that a cascade costs a few trips for each level and not for each row.
+// settle meets the statement's obligations in the order in which they arose, and then those that they have given rise
+// to, as PostgreSQL does.
 func (c *Context) settle(final bool) error {
+	for len(c.writes.deferredChecks) > 0 {
+		var due, moved []DeferredCheck
+		for _, o := range c.writes.deferredChecks {
+			switch {
+			case !final && o.action() == catalog.NoAction && c.Session.Defer(o):
+			case o.moved: // its parent may have moved too, and a later row's cascade will then mend it
+				moved = append(moved, o)
+			default:
+				due = append(due, o)
+			}
+		}
+		c.writes.deferredChecks = nil
+		for due = append(due, moved...); len(due) > 0; {
+			n := unordered(due)
+			if err := c.meet(due[:n]); err != nil {
+				return err
+			}
+			due = due[n:]
+		}
+	}
+	return nil
+}
+
+// unordered returns how many of the first obligations may be met in any order. A trigger may look at anything, and a
+// cascade may delete or change a child row before that has been checked.
+func unordered(due []DeferredCheck) int {
+	if due[0].trigger != nil {
+		return 1
+	}
+	var checked, cascaded []catalog.ID // parent tables
+	for i, o := range due {
+		switch {
+		case o.trigger != nil:
+			return i
+		case o.parent != nil:
+			if slices.Contains(cascaded, o.parent.Key.Parent) {
+				return i
+			}
+			checked = appendNew(checked, o.parent.Key.Parent)
+		case o.action() != catalog.NoAction && o.action() != catalog.Restrict:
+			if slices.Contains(checked, o.child.Key.Parent) {
+				return i
+			}
+			cascaded = appendNew(cascaded, o.child.Key.Parent)
+		}
+	}
+	return len(due)
+}
+
+func appendNew[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
+}
+
+// meet fires one trigger, or meets some obligations of constraints. Those of one constraint go together, so that a
+// cascade costs a few trips for each level and not for each row.
+func (c *Context) meet(obligations []DeferredCheck) error {
+	if obligations[0].trigger != nil {
+		return c.fireQueued(obligations[0])
+	}
 	type kind struct {
 		parent *Parent
 		child  *Child
 		index  *catalog.Index
 		update bool
 	}
-	for len(c.writes.deferredChecks) > 0 {
-		var kinds []kind
-		var triggers []DeferredCheck
-		groups := map[kind][]DeferredCheck{}
-		for _, o := range c.writes.deferredChecks {
-			if !final && o.action() == catalog.NoAction && c.Session.Defer(o) {
-				continue
-			} else if o.trigger != nil {
-				triggers = append(triggers, o)
-				continue
-			}
-			k := kind{o.parent, o.child, o.index, o.update}
-			if groups[k] == nil {
-				kinds = append(kinds, k)
-			}
-			groups[k] = append(groups[k], o)
+	var kinds []kind
+	groups := map[kind][]DeferredCheck{}
+	for _, o := range obligations {
+		k := kind{o.parent, o.child, o.index, o.update}
+		if groups[k] == nil {
+			kinds = append(kinds, k)
 		}
-		c.writes.deferredChecks = nil
-		for _, k := range kinds {
-			var err error
-			if k.parent != nil {
-				err = k.parent.recheck(c, groups[k])
-			} else if k.index != nil {
-				err = c.checkUnique(k.index, groups[k])
-			} else {
-				err = k.child.act(c, groups[k])
-			}
-			if err != nil {
-				return err
-			}
+		groups[k] = append(groups[k], o)
+	}
+	for _, k := range kinds {
+		var err error
+		if k.parent != nil {
+			err = k.parent.recheck(c, groups[k])
+		} else if k.index != nil {
+			err = c.checkUnique(k.index, groups[k])
+		} else {
+			err = k.child.act(c, groups[k])
 		}
-		for _, o := range triggers {
-			if _, err := o.trigger.fire(c, o.values[0], o.values[1]); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -258,23 +258,32 @@ func (t *Target) write(c *Context, old oldRow) error {
 	if err != nil {
 		return err
 	}
-	if old.key != "" {
+	if old.key == "" {
+		return t.after(c, catalog.OnInsert, old, key)
+	}
+	return t.after(c, catalog.OnUpdate, old, key)
+}
+
+// noteForeignKeys records what the foreign keys must do for a row that has been staged under a key, or deleted.
+func (t *Target) noteForeignKeys(c *Context, event catalog.Event, old oldRow, key base.Key) error {
+	if event == catalog.OnDelete {
+		return t.noteOrphans(c, old.values, nil)
+	}
+	if event == catalog.OnUpdate {
 		if err := t.noteOrphans(c, old.values, t.values(c)); err != nil {
 			return err
 		}
 	}
 	for _, parent := range t.Parents {
-		if key == old.key && sameIn(parent.Columns, old.values, t.values(c)) {
+		same := event == catalog.OnUpdate && sameIn(parent.Columns, old.values, t.values(c))
+		if same && key == old.key {
 			continue
 		}
-		if err := parent.require(c, t.values(c), key); err != nil {
+		if err := parent.require(c, t.values(c), key, same); err != nil {
 			return err
 		}
 	}
-	if old.key == "" {
-		return t.after(c, catalog.OnInsert, old)
-	}
-	return t.after(c, catalog.OnUpdate, old)
+	return nil
 }
 
 // entriesOf appends an old row's entry in each index, leaving t.Row as it was.
@@ -348,15 +357,12 @@ func (t *Target) remove(c *Context, old oldRow) error {
 		err = t.removeEntry(c, t.Indexes[i], entries[i])
 	}
 	if err == nil {
-		err = t.noteOrphans(c, old.values, nil)
-	}
-	if err == nil {
 		err = c.stage(old.key, nil, put)
 	}
 	if err != nil {
 		return err
 	}
-	return t.after(c, catalog.OnDelete, old)
+	return t.after(c, catalog.OnDelete, old, "")
 }
 
 func sameIn(columns []int, a, b []types.Value) bool {

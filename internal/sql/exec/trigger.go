@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"regionfast/internal/base"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -22,15 +23,33 @@ type Trigger struct {
 	CollectsFor *Trigger
 }
 
-// transition is the rows that a statement has written so far, for one trigger.
-type transition struct{ old, now []types.Value }
+// statementTrigger is the state of a trigger FOR EACH STATEMENT. A statement shares that with its cascades, so that the
+// trigger fires once for them all.
+type statementTrigger struct {
+	old, now []types.Value // the rows that have been written since it last fired
+	queued   int           // how often it has come due; only its latest place in the queue counts
+}
+
+type triggerEvent struct {
+	trigger catalog.ID
+	event   catalog.Event
+}
+
+func (c *Context) stateOf(t *Trigger) *statementTrigger {
+	key := triggerEvent{t.Def.ID, t.Event}
+	if c.triggers == nil {
+		c.triggers = map[triggerEvent]*statementTrigger{}
+	}
+	if c.triggers[key] == nil {
+		c.triggers[key] = new(statementTrigger)
+	}
+	return c.triggers[key]
+}
 
 func (c *Context) collect(t *Trigger, old, now types.Value) error {
-	if c.transitions == nil {
-		c.transitions = map[*Trigger]transition{}
-	}
-	rows := c.transitions[t]
-	c.transitions[t] = transition{append(rows.old, old), append(rows.now, now)}
+	state := c.stateOf(t)
+	state.old = append(state.old, old)
+	state.now = append(state.now, now)
 	return c.Grow(old.Size() + now.Size())
 }
 
@@ -47,8 +66,8 @@ func (t *Trigger) fire(c *Context, old, now types.Value) (types.Value, error) {
 	c.firing = true
 	defer func() { c.firing = false }()
 	if env := c.Env; t.Def.HasTransitions() {
-		outer := transition{env.OldRows, env.NewRows}
-		defer func() { env.OldRows, env.NewRows = outer.old, outer.now }()
+		outerOld, outerNew := env.OldRows, env.NewRows
+		defer func() { env.OldRows, env.NewRows = outerOld, outerNew }()
 		env.OldRows, env.NewRows = old.List(), now.List()
 		old, now = types.Null, types.Null
 	}
@@ -64,8 +83,30 @@ func (t *Trigger) queue(c *Context, old, now types.Value) error {
 		return err
 	}
 	o := DeferredCheck{trigger: t, values: []types.Value{old, now}}
+	if !t.Def.Row {
+		state := c.stateOf(t)
+		state.queued++
+		o.turn = state.queued
+	}
 	c.writes.deferredChecks = append(c.writes.deferredChecks, o)
 	return c.Grow(96 + SizeOf(o.values))
+}
+
+// fireQueued fires an AFTER trigger whose time has come.
+func (c *Context) fireQueued(o DeferredCheck) error {
+	old, now := o.values[0], o.values[1]
+	if !o.trigger.Def.Row {
+		state := c.stateOf(o.trigger)
+		if o.turn != state.queued {
+			return nil
+		}
+		if state.old != nil {
+			old, now = types.NewList(state.old), types.NewList(state.now)
+			state.old, state.now = nil, nil
+		}
+	}
+	_, err := o.trigger.fire(c, old, now)
+	return err
 }
 
 // statementTriggers fires the plan's triggers FOR EACH STATEMENT that come before it, or queues the others.
@@ -73,13 +114,9 @@ func (c *Context) statementTriggers(p *Plan, before bool) (err error) {
 	for _, t := range p.Triggers {
 		var ok bool
 		if !before && !t.Def.Before {
-			old, now := types.Null, types.Null
-			if rows, ok := c.transitions[t]; ok {
-				old, now = types.NewList(rows.old), types.NewList(rows.now)
-				delete(c.transitions, t)
-			}
-			err = t.queue(c, old, now)
-		} else if before && t.Def.Before {
+			err = t.queue(c, types.Null, types.Null)
+		} else if before && t.Def.Before && c.stateOf(t).queued == 0 {
+			c.stateOf(t).queued++
 			if ok, err = t.applies(c, types.Null, types.Null); ok {
 				_, err = t.fire(c, types.Null, types.Null)
 			}
@@ -136,9 +173,29 @@ func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
 	return nil
 }
 
-// after queues the AFTER triggers for a row that has been staged.
-func (t *Target) after(c *Context, event catalog.Event, was oldRow) error {
-	for _, trigger := range t.Triggers {
+// foreignKeyTriggers is how the names begin of the triggers by which PostgreSQL enforces foreign keys.
+const foreignKeyTriggers = "RI_ConstraintTrigger"
+
+// after queues the AFTER triggers and the foreign keys' work for a row that has been staged, in order of name.
+func (t *Target) after(c *Context, event catalog.Event, was oldRow, key base.Key) error {
+	early := 0
+	for early < len(t.Triggers) && t.Triggers[early].Def.Name <= foreignKeyTriggers {
+		early++
+	}
+	if err := t.queueTriggers(c, t.Triggers[:early], event, was); err != nil {
+		return err
+	}
+	if err := t.noteForeignKeys(c, event, was, key); err != nil {
+		return err
+	}
+	if err := t.queueTriggers(c, t.Triggers[early:], event, was); err != nil {
+		return err
+	}
+	return c.rowDone()
+}
+
+func (t *Target) queueTriggers(c *Context, triggers []*Trigger, event catalog.Event, was oldRow) error {
+	for _, trigger := range triggers {
 		if trigger.Event == event && !trigger.Def.Before {
 			old, now := t.rows(c, event, was)
 			if err := trigger.queue(c, old, now); err != nil {
@@ -146,7 +203,7 @@ func (t *Target) after(c *Context, event catalog.Event, was oldRow) error {
 			}
 		}
 	}
-	return c.rowDone()
+	return nil
 }
 
 // Instead fires a view's INSTEAD OF triggers for each row of its input, and emits those that no trigger skips.

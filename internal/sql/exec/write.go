@@ -42,6 +42,8 @@ type question struct {
 	entry  []byte  // what the unique key will hold
 	rowKey base.Key
 	row    []byte
+	moved  bool // as in DeferredCheck
+	place  int  // among the deferredChecks, at which a missing parent is to be looked for again
 }
 
 type writeSet struct {
@@ -135,14 +137,21 @@ func (c *Context) answer() error {
 	if err := c.do(ops); err != nil {
 		return err
 	}
+	var merged []DeferredCheck
+	placed := 0
 	for i, q := range questions {
 		switch op := &ops[i]; {
 		case q.parent != nil && !op.Done:
 			// The statement may yet write the parent, so this is looked at again at its end.
-			w.deferredChecks = append(w.deferredChecks, DeferredCheck{parent: q.parent, key: q.rowKey})
+			merged = append(merged, w.deferredChecks[placed:q.place]...)
+			merged = append(merged, DeferredCheck{parent: q.parent, key: q.rowKey, moved: q.moved})
+			placed = q.place
 		case q.unique != nil && op.Row != nil && !(q.unique.Def.Building && bytes.Equal(op.Row, q.entry)):
 			return q.target.duplicate(c, q.unique, q.rowKey, q.row)
 		}
+	}
+	if merged != nil {
+		w.deferredChecks = append(merged, w.deferredChecks[placed:]...)
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ func (b *builder) writes(t *exec.Target, event catalog.Event, set []*expr) {
 				b.addTriggers(&leaf.Triggers, leaf, owner, true, event, set)
 			}
 		}
+		b.noteCascades(leaf, event, set)
 		for _, whole := range b.plan.Triggers {
 			collects := func(o *exec.Trigger) bool { return o.CollectsFor == whole }
 			if whole.Table == t.Table && whole.Event == event && whole.Def.HasTransitions() &&
@@ -41,6 +42,19 @@ func (b *builder) writes(t *exec.Target, event catalog.Event, set []*expr) {
 			}
 		}
 		slices.SortStableFunc(leaf.Triggers, func(a, b *exec.Trigger) int { return strings.Compare(a.Def.Name, b.Def.Name) })
+	}
+}
+
+// noteCascades adds to the plan's Cascades.
+func (b *builder) noteCascades(t *exec.Target, event catalog.Event, set []*expr) {
+	acts := func(action catalog.Action) bool { return action != catalog.NoAction && action != catalog.Restrict }
+	hasBefore := slices.ContainsFunc(t.Triggers, func(t *exec.Trigger) bool { return t.Def.Before })
+	mayChange := func(i int) bool { return hasBefore || set[i] != nil || t.Table.Columns[i].Generated != "" }
+	for _, child := range t.Children {
+		if event == catalog.OnDelete && acts(child.Key.OnDelete) ||
+			event == catalog.OnUpdate && acts(child.Key.OnUpdate) && slices.ContainsFunc(child.Columns, mayChange) {
+			b.plan.Cascades = append(b.plan.Cascades, child.Key.Parent)
+		}
 	}
 }
 
