@@ -72,6 +72,7 @@ const (
 	ByProxy                       // this Prepare or Resolve may travel by way of a proxy: see package route
 	Unpinned                      // the ranges that this Split starts may be merged away again
 	ShowFailed                    // if this Prepare is Unmet, the reply shows the rows that fail its changes' tests
+	OutcomeOnly                   // the reply to this QueryTxn need not list the participants
 )
 
 // Request is one range's share of a call.

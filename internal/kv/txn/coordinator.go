@@ -57,7 +57,7 @@ type Coordinator struct {
 	attempts   attempts
 	locking    map[base.TxnID]*Txn
 	probes     uint64 // counts the searches for a deadlock that have begun here
-	recovering map[base.TxnID]bool
+	recovering map[base.TxnID]*recovery
 	overtaking int // how many of those have a gateway that still answers
 
 	executor *executor
@@ -90,7 +90,7 @@ type Stats struct {
 
 // New returns a coordinator. Its background work ends with life.
 func New(life context.Context, cfg Config) *Coordinator {
-	c := &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, recovering: map[base.TxnID]bool{}}
+	c := &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, recovering: map[base.TxnID]*recovery{}}
 	c.executor = newExecutor(c)
 	return c
 }

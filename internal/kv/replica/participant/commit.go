@@ -66,7 +66,7 @@ func (p *Participant) known(q *Request) bool {
 			return false
 		}
 		p.abortDurably(q)
-	case q.Kind == rpc.QueryTxn:
+	case q.Kind == rpc.QueryTxn && q.Flags&rpc.OutcomeOnly == 0:
 		p.answer(q, rpc.Reply{Time: a.prepared.Time, AllKeys: a.prepared.AllKeys})
 	default:
 		p.answer(q, rpc.Reply{Time: a.prepared.Time})
