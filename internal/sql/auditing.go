@@ -73,7 +73,7 @@ func (s *Session) auditDenial(refusal *sqlerr.Error, at *step) {
 
 // auditChange logs a change of the catalog in its own transaction. That includes the one which switches the log off.
 func (s *Session) auditChange(before *catalog.Snapshot, kind audit.Kind, command, detail string) {
-	if s.client == nil || !before.Switched(catalog.AuditSwitch) && !s.pin.Snapshot().Switched(catalog.AuditSwitch) {
+	if s.internal || !before.Switched(catalog.AuditSwitch) && !s.pin.Snapshot().Switched(catalog.AuditSwitch) {
 		return
 	}
 	entry := s.auditEntry(kind, command, detail)
@@ -86,7 +86,7 @@ func (s *Session) auditChange(before *catalog.Snapshot, kind audit.Kind, command
 
 // AuditWrites implements exec.Session.
 func (s *Session) AuditWrites(p *exec.Plan) {
-	if s.client == nil { // a helper, whose work is part of a schema change
+	if s.internal { // a helper, whose work is part of a schema change
 		return
 	}
 	for _, w := range p.Audited {

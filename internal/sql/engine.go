@@ -129,7 +129,7 @@ func (e *Engine) Start(ctx context.Context) error {
 			groups.Serve(e.runShipped)
 		}
 		if e.config.AutoAnalyze {
-			go e.statistics.Run(ctx)
+			go e.sampleTables(ctx)
 		}
 		go e.followCatalog(ctx)
 		go e.dropLeftoverTempSchemas()
@@ -139,6 +139,13 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.auditQueue.Run(ctx, e.stamp)
 	}
 	return err
+}
+
+// sampleTables keeps the statistics fresh. Every node samples the same tables, so no panic here may stop one.
+func (e *Engine) sampleTables(ctx context.Context) {
+	for ctx.Err() == nil {
+		e.contained("sampling a table", func() { e.statistics.Run(ctx) })
+	}
 }
 
 func (e *Engine) followCatalog(ctx context.Context) {

@@ -71,12 +71,8 @@ func (s *Session) runCatalogQuery(plan *exec.Plan, params []types.Value, to sink
 	want := result.hash.Sum64()
 	s.pin.ReplaceReads(before, plan.CatalogReads, func(other *catalog.Snapshot) bool {
 		twin := s.twin(s.env.Context)
-		defer twin.account.Close()
-		defer twin.rollback()
-		twin.user = s.user
+		defer twin.closeInternal()
 		twin.definer = role
-		twin.loginRole = s.loginRole
-		twin.origin = s.origin
 		twin.restoreSettings(settings)
 		twin.pin.Suppose(other)
 		again := newResultHash(plan, nil)

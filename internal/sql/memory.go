@@ -37,9 +37,7 @@ const (
 func (s *Session) recount(more int) error {
 	h := &s.holds
 	total := more + h.input + h.batch + h.row + s.portal.bytes + stepBytes*len(s.steps)
-	if s.client != nil {
-		total += s.client.Buffered()
-	}
+	total += s.client.Buffered()
 	return h.passing.Resize(&s.account, total)
 }
 

@@ -68,14 +68,19 @@ func (c changer) Backfill(t *catalog.Table, index *catalog.Index) error {
 
 func (c changer) Apart(work func(ddl.Session) error) error {
 	s := c.twin(c.env.Context)
-	defer s.rollback()
+	defer s.closeInternal()
 	return work(changer{s})
 }
 
-// twin returns a session with the same catalog and settings, in a transaction that only reads, to be rolled back.
+// twin returns an internal session with the same catalog, role and settings, in a transaction that only reads.
 func (s *Session) twin(ctx context.Context) *Session {
 	t := s.engine.internalSession(ctx, s.database)
 	t.settings = s.settings
+	t.initial = s.initial
+	t.user = s.user
+	t.loginRole = s.loginRole
+	t.definer = s.definer
+	t.origin = s.origin
 	t.tempSchema = s.tempSchema
 	t.env.Zone = s.env.Zone
 	t.env.StatementTime = s.env.StatementTime
@@ -89,6 +94,7 @@ func (s *Session) twin(ctx context.Context) *Session {
 func (e *Engine) endPendingElements() {
 	_ = e.persist(1, func(ctx context.Context) error { // each node tries again for as long as there are any
 		s := e.internalSession(ctx, 0)
+		defer s.closeInternal()
 		return s.ownTransaction(func() error { return s.pin.Lock(ctx, s.Txn(), kv.NoWait) })
 	})
 }
@@ -96,7 +102,7 @@ func (e *Engine) endPendingElements() {
 func (e *Engine) watchPendingElements(ctx context.Context) {
 	for sleep.For(ctx, catalogPoll) == nil {
 		if len(e.catalog.Current().Tried()) > 0 {
-			e.endPendingElements()
+			e.contained("cleaning up after a migration", e.endPendingElements)
 		}
 	}
 }

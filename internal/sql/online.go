@@ -92,12 +92,15 @@ func (s *Session) carryOut(job ddl.Job) error {
 	case job.Index:
 		err = ddl.ErrGone
 		if table, index := obeyed.Index(job.ID); index != nil {
+			s.pin.Reset(s.engine.catalog) // or the table would turn away a function of the index that reads it
 			scope := s.Scope()
 			scope.Snapshot = obeyed
 			err = s.backfill(scope, table, index)
 		}
 	default:
-		err = retry.ThroughFailover(ctx, func() error { return s.ownTransaction(func() error { return ddl.Check(changer{s}, job) }) })
+		err = retry.ThroughFailover(ctx, func() error {
+			return s.ownTransaction(func() error { return s.checkRows(job) })
+		})
 	}
 	if err == nil {
 		err = step(ddl.Finish)
@@ -106,6 +109,15 @@ func (s *Session) carryOut(job ddl.Job) error {
 		s.engine.notifyPeers(ctx, CatalogNews{Version: s.engine.catalog.Current().Version()})
 	}
 	return err
+}
+
+// checkRows checks the old rows against a job's constraint.
+func (s *Session) checkRows(job ddl.Job) error {
+	if table := catalog.Get[*catalog.Table](s.pin.Snapshot(), job.Table); table != nil && s.internal {
+		s.definer = table.OwnerID() // nobody knows who began the job
+		defer func() { s.definer = 0 }()
+	}
+	return ddl.Check(changer{s}, job)
 }
 
 // abandon removes what a job has made, unless it turns out to be finished. If it fails, the job is left to be taken over.
@@ -130,7 +142,7 @@ func (e *Engine) watchForOrphans(ctx context.Context) {
 		for _, job := range ddl.Unfinished(e.catalog.Current().Snapshot) {
 			now[job] = true
 			if before[job] {
-				e.adopt(ctx, job)
+				e.contained("taking over a schema change", func() { e.adopt(ctx, job) })
 			}
 		}
 		before = now
@@ -149,22 +161,18 @@ func (e *Engine) adopt(ctx context.Context, job ddl.Job) {
 		return
 	}
 	table := catalog.Get[*catalog.Table](current.Snapshot, job.Table)
-	s := e.internalSession(ctx, catalog.Get[*catalog.Schema](current.Snapshot, table.Parent).Parent)
-	if err = s.carryOut(job); err != nil && !retry.IsTransient(err) && ctx.Err() == nil {
+	database := catalog.Get[*catalog.Schema](current.Snapshot, table.Parent).Parent
+	err = e.contain("finishing a schema change", func() error {
+		s := e.internalSession(ctx, database)
+		defer s.closeInternal()
+		return s.carryOut(job)
+	})
+	if err != nil && !retry.IsTransient(err) && ctx.Err() == nil {
+		s := e.internalSession(ctx, database) // a panic may have left the first in any state
+		defer s.closeInternal()
 		_, _ = s.abandon(job) // if it cannot, it will be back
 	}
 	e.config.Log.Info("took over a schema change that its node left unfinished", "table", table.Name, "error", err)
-}
-
-// internalSession returns a session with no client.
-func (e *Engine) internalSession(ctx context.Context, database catalog.ID) *Session {
-	s := e.newSession(nil)
-	s.initial.HideNotices = true
-	s.loginRole = catalog.OwnerRole
-	s.database = database
-	s.settings = sessionSettings{s.initial, s.initial}
-	s.env.Context = ctx
-	return s
 }
 
 // backfill gives a table's old rows their entries in an index.
@@ -179,10 +187,8 @@ func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *cat
 		DB: e.config.DB, Cluster: e.config.Cluster, Catalog: e.catalog, Queueing: e.config.Queueing,
 		NewIndexer: func(ctx context.Context) (*exec.Indexer, func()) {
 			twin := s.twin(ctx) // for the functions that the index calls
-			return exec.NewIndexer(p, *twin.newContext()), func() {
-				twin.rollback()
-				twin.account.Close()
-			}
+			twin.definer = table.OwnerID()
+			return exec.NewIndexer(p, *twin.newContext()), twin.closeInternal
 		},
 	})
 }

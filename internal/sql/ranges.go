@@ -132,7 +132,7 @@ func rangeRows(env *types.Env, emit func([]types.Value) error) error {
 
 // DescribeKey returns the name of the table that a key is in, or "", and the values in the key.
 func (e *Engine) DescribeKey(key base.Key) (table, values string) {
-	s := e.newSession(nil)
+	s := e.newSession(noClient{})
 	s.env.Zone = time.UTC
 	if t := tableOfKey(s.pin.Snapshot(), key); t != nil {
 		return t.Name, showKey(&s.env, t, key)

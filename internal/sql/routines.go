@@ -196,7 +196,7 @@ const maxHeldNotices = 64 << 20
 func (h host) Report(severity string, notice *sqlerr.Error) error {
 	v := h.settings.current
 	switch {
-	case h.client == nil, severity == "DEBUG", severity == "LOG", severity == "NOTICE" && v.HideNotices, severity == "WARNING" && v.HideWarnings:
+	case severity == "DEBUG", severity == "LOG", severity == "NOTICE" && v.HideNotices, severity == "WARNING" && v.HideWarnings:
 	case h.client.Buffered() > maxHeldNotices:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement may raise at most %d MiB of notices", maxHeldNotices>>20)
 	default:

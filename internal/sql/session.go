@@ -27,6 +27,7 @@ import (
 type Session struct {
 	engine     *Engine
 	client     Client
+	internal   bool // no client has opened it
 	id         uint32
 	user       string
 	definer    catalog.ID // inside a SECURITY DEFINER routine, its owner

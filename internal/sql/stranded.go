@@ -24,9 +24,11 @@ func (c changer) Strand(t *catalog.Table) {
 // deleteStranded works on the note at a key until it is gone, or anything fails.
 func (e *Engine) deleteStranded(key base.Key) {
 	for done := false; !done; {
-		err := e.persist(1, func(ctx context.Context) (err error) {
-			done, err = catalog.DeleteStranded(ctx, e.config.DB, key)
-			return err
+		err := e.persist(1, func(ctx context.Context) error {
+			return e.contain("deleting the rows of a dropped table", func() (err error) {
+				done, err = catalog.DeleteStranded(ctx, e.config.DB, key)
+				return err
+			})
 		})
 		if err != nil {
 			return

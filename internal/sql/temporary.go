@@ -36,8 +36,11 @@ func (s *Session) dropTemporaries(schema string) error {
 // dropTempSchema drops a temporary schema that has no session any more.
 func (e *Engine) dropTempSchema(database catalog.ID, schema string) {
 	e.persist(100, func(ctx context.Context) error {
-		s := e.internalSession(ctx, database)
-		return s.ownTransaction(func() error { return s.dropTemporaries(schema) })
+		return e.contain("dropping temporary tables", func() error {
+			s := e.internalSession(ctx, database)
+			defer s.closeInternal()
+			return s.ownTransaction(func() error { return s.dropTemporaries(schema) })
+		})
 	})
 }
 

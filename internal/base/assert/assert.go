@@ -3,7 +3,8 @@ package assert
 
 import "fmt"
 
-// Failure is what a failed assertion panics with. Whoever recovers from panics must pass this one on.
+// Failure is what a failed assertion panics with. Whoever recovers from panics must pass this one on, except
+// around a job that other nodes would take over, and fail at in turn.
 type Failure struct{ error }
 
 // That panics unless ok. A node that has lost an invariant must not go on answering.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
@@ -98,7 +99,9 @@ func (d *change) sameRoutines(trial catalog.PendingElement) bool {
 	all := catalog.All[*catalog.Routine](d.Scope().Snapshot)
 	theirs := catalog.All[*catalog.Routine](d.Committed())
 	named := slices.DeleteFunc(slices.Concat(all, theirs), func(r *catalog.Routine) bool { return !strings.Contains(text, r.Name) })
-	mayRead := slices.ContainsFunc(named, func(r *catalog.Routine) bool { return r.Volatility != catalog.Immutable }) // what the migration has written
+	// A routine may read what the migration has written. Even one that claims to be immutable can.
+	mayRead := slices.ContainsFunc(named, func(r *catalog.Routine) bool { return r.Volatility != catalog.Immutable }) ||
+		d.Txn().Holds(base.Span{Start: catalog.IdempotencyKeys.Span().End, End: base.MaxKey})
 	return len(named) == 0 || !mayRead && slices.Equal(all, theirs)
 }
 
