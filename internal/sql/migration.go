@@ -75,14 +75,14 @@ func (c changer) Apart(work func(ddl.Session) error) error {
 // twin returns an internal session with the same catalog, role and settings, in a transaction that only reads.
 func (s *Session) twin(ctx context.Context) *Session {
 	t := s.engine.internalSession(ctx, s.database)
-	t.settings = s.settings
+	t.restoreSettings(s.settings)
+	t.settings.current.MaxStaleness = 0 // whatever it checks, it checks against the present rows
 	t.initial = s.initial
 	t.user = s.user
 	t.loginRole = s.loginRole
 	t.definer = s.definer
 	t.origin = s.origin
 	t.tempSchema = s.tempSchema
-	t.env.Zone = s.env.Zone
 	t.env.StatementTime = s.env.StatementTime
 	t.open()
 	t.pin.Follow(&s.pin)

@@ -72,7 +72,16 @@ func (e *Engine) claim(ctx context.Context, job ddl.Job) (_ kv.Txn, got bool) {
 
 // carryOut takes a job that has begun to its end.
 func (s *Session) carryOut(job ddl.Job) error {
+	for tries := 1; ; tries++ {
+		if err := s.carryOutOnce(job); !errors.Is(err, ddl.ErrRewritten) || tries == maxAttempts {
+			return err
+		}
+	}
+}
+
+func (s *Session) carryOutOnce(job ddl.Job) error {
 	ctx := s.env.Context
+	var checked ddl.Checked
 	step := func(change func(ddl.Session, ddl.Job) error) error {
 		return retry.ThroughFailover(ctx, func() error {
 			return s.alter(stepTag, func() error {
@@ -99,11 +108,14 @@ func (s *Session) carryOut(job ddl.Job) error {
 		}
 	default:
 		err = retry.ThroughFailover(ctx, func() error {
-			return s.ownTransaction(func() error { return s.checkRows(job) })
+			return s.ownTransaction(func() (err error) {
+				checked, err = s.checkRows(job)
+				return err
+			})
 		})
 	}
 	if err == nil {
-		err = step(ddl.Finish)
+		err = step(func(d ddl.Session, job ddl.Job) error { return ddl.Finish(d, job, checked) })
 	}
 	if err == nil {
 		s.engine.notifyPeers(ctx, CatalogNews{Version: s.engine.catalog.Current().Version()})
@@ -112,7 +124,7 @@ func (s *Session) carryOut(job ddl.Job) error {
 }
 
 // checkRows checks the old rows against a job's constraint.
-func (s *Session) checkRows(job ddl.Job) error {
+func (s *Session) checkRows(job ddl.Job) (ddl.Checked, error) {
 	if table := catalog.Get[*catalog.Table](s.pin.Snapshot(), job.Table); table != nil && s.internal {
 		s.definer = table.OwnerID() // nobody knows who began the job
 		defer func() { s.definer = 0 }()

@@ -139,23 +139,46 @@ func (d *change) subject(job Job) (t *catalog.Table, name string) {
 	panic(failure{ErrGone})
 }
 
+// Checked is the rows that Check has seen: each table's ID, and its primary index's number, which a rewrite changes.
+type Checked []uint32
+
+// ErrRewritten means that a table was rewritten after Check. A rewrite does not obey a constraint that is not yet
+// valid, so the new rows must be checked.
+var ErrRewritten = sqlerr.New(sqlerr.SerializationFailure, "other statements kept rewriting the table being checked")
+
+// rowsOf returns the rows on which a job's constraint depends.
+func (d *change) rowsOf(job Job) (rows Checked) {
+	for _, id := range []catalog.ID{job.Table, job.Parent} {
+		if t := d.table(id); t != nil {
+			for _, part := range d.Scope().Tree(t) {
+				rows = append(rows, uint32(part.ID), part.Primary.Number)
+			}
+		}
+	}
+	return rows
+}
+
 // Check is the second step for a constraint. It only reads.
-func Check(s Session, job Job) error {
-	return do(s, func(d *change) {
+func Check(s Session, job Job) (checked Checked, err error) {
+	err = do(s, func(d *change) {
+		checked = d.rowsOf(job)
 		if t, _ := d.subject(job); job.NotNull != 0 {
 			d.checkNotNull(t, t.Column(job.NotNull).Name)
 		} else {
 			d.checkRows(job.Table, job.ID)
 		}
 	})
+	return checked, err
 }
 
 // Finish is the third step.
-func Finish(s Session, job Job) error {
+func Finish(s Session, job Job, checked Checked) error {
 	return do(s, func(d *change) {
 		switch t, name := d.subject(job); {
 		case job.Index:
 			d.edit(t.ID, func(t *catalog.Table) { t.Index(job.ID).Building = false })
+		case !slices.Equal(checked, d.rowsOf(job)):
+			check(ErrRewritten)
 		case job.NotNull != 0:
 			d.edit(t.ID, func(t *catalog.Table) { t.Column(job.NotNull).NotNull = true })
 			d.dropConstraint(t, name, false)
