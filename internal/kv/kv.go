@@ -97,6 +97,10 @@ type Txn interface {
 	// transaction has committed under this one's key, the error is ErrKeyUsed instead.
 	Statement(ctx context.Context, run func() error) error
 
+	// KeepReads says that what has been read so far is used beyond the running statement, by a cursor or by the
+	// client. If the statement starts again, those reads are not undone, and must still hold.
+	KeepReads()
+
 	// Validate makes sure that everything the transaction has been told so far held at one timestamp: its snapshot
 	// reads, the rows that it has locked, whether its changes were made, and that its idempotency key is unused.
 	// Otherwise it fails with ErrConflict or ErrKeyUsed. The caller must validate before it shows a client a result or

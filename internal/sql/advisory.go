@@ -97,6 +97,8 @@ func (s *Session) lockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 		if err := txn.Do(s.env.Context, ops); err != nil {
 			if lock.holder != nil {
 				lock.holder.Rollback()
+			} else if !errors.Is(err, kv.ErrLocked) { // it may have the lock, and be told to start again
+				t.asideLocks = append(t.asideLocks, key)
 			}
 			if errors.Is(err, kv.ErrLocked) {
 				return false, nil
@@ -148,6 +150,32 @@ func (s *Session) keepAdvisory(count int) {
 		}
 		s.endAdvisory(key)
 	}
+}
+
+// setAdvisoryAside is keepAdvisory for a statement that starts again. The locks stay until it ends, since the next run
+// most likely asks for them too, and would start again for as long as others took them in between.
+func (s *Session) setAdvisoryAside(count int) {
+	t := &s.txn
+	count = min(count, len(t.advisory))
+	t.asideLocks = append(t.asideLocks, t.advisory[count:]...)
+	t.advisory = t.advisory[:count]
+}
+
+// releaseAdvisoryAside releases the locks that only discarded runs have asked for.
+func (s *Session) releaseAdvisoryAside() {
+	t := &s.txn
+	for _, key := range t.asideLocks {
+		if slices.Contains(t.advisory, key) {
+			continue
+		}
+		if t.kv != nil {
+			t.kv.Unlock(key)
+		}
+		if s.advisory[key] != nil {
+			s.endAdvisory(key)
+		}
+	}
+	t.asideLocks = nil
 }
 
 func (s *Session) unlockAdvisory(args []types.Value) (types.Value, error) {

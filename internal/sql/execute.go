@@ -91,6 +91,7 @@ func (s *Session) replanning(run func() error) error {
 			return err
 		}
 		s.takeBackStep()
+		s.restoreLasting(&from.lasting)
 		s.pin.Restart()
 	}
 }

@@ -178,6 +178,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 	}
 	txn := s.txn
 	settings := s.settings
+	lasting := s.lastingState()
 	unnamed := s.unnamed
 	var catalogReads catalog.StatementStart
 	if s.txn.open {
@@ -235,6 +236,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 		s.takeBackAnswers()
 		s.txn = txn
 		s.settings = settings
+		s.restoreLasting(&lasting)
 		s.unnamed = unnamed
 		if !s.pin.StartOver(catalogReads) && again {
 			return catalog.ErrOutdated

@@ -264,12 +264,17 @@ func (s *Session) lazily(plan *exec.Plan, params []types.Value) iter.Seq2[[]type
 			for i, c := range plan.Columns {
 				row[i] = run.Value(c.Slot)
 			}
+			s.keepReads()
 			if !yield(row, nil) {
 				return errCursorClosed
 			}
 			return nil
 		})
-		if err != nil && err != errCursorClosed {
+		if err == errCursorClosed {
+			return
+		}
+		s.keepReads() // they show that there are no more rows
+		if err != nil {
 			yield(nil, err)
 		}
 	}

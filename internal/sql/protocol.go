@@ -413,6 +413,7 @@ func (s *Session) stream() error {
 		return err
 	}
 	s.pin.Keep() // the client has these rows even if the statement fails, and the transaction returns to a savepoint
+	s.keepReads()
 	s.attempt.final = true
 	s.out.lastComplete = -1
 	s.out.unsentFrom = 0

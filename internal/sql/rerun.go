@@ -4,6 +4,10 @@ import (
 	"fmt"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/notify"
+	"regionfast/internal/sql/sequence"
+	"regionfast/internal/sql/settings"
 )
 
 // A statement may be run again: by package kv if what it read is out of date, or by the session if its plan is.
@@ -11,19 +15,60 @@ import (
 
 // statementStart is the session as a statement found it.
 type statementStart struct {
-	mark, flushes, deferredRows, deferred, unrepeatables, notified int
+	mark, flushes, deferredRows, unrepeatables, notified, advisory int
 
-	key      string
-	wrote    bool
-	settings sessionSettings
-	timing   []timing
+	key             string
+	wrote, readOnly bool
+	settings        sessionSettings
+	timing          []timing
+	deferred        []exec.DeferredCheck
+	listens         []notify.Change
+	lasting         lastingState
 }
 
 func (s *Session) statementStart() statementStart {
 	t := &s.txn
 	return statementStart{
-		s.client.Buffered(), s.out.flushes, len(s.attempt.deferredRows), len(t.deferred), s.unrepeatables,
-		t.outbox.Len(), t.key, t.wrote, s.settings, t.timing,
+		mark: s.client.Buffered(), flushes: s.out.flushes, deferredRows: len(s.attempt.deferredRows),
+		unrepeatables: s.unrepeatables, notified: t.outbox.Len(), advisory: len(t.advisory),
+		key: t.key, wrote: t.wrote, readOnly: t.readOnly, settings: s.settings, timing: t.timing,
+		deferred: t.deferred, listens: t.listens, lasting: s.lastingState(),
+	}
+}
+
+// lastingState is what outlasts a rollback, as in PostgreSQL, but must not outlast a run that is discarded: which
+// custom settings exist, and what currval and lastval say.
+type lastingState struct {
+	initial settings.Values
+	drawn   sequence.Mark
+}
+
+func (s *Session) lastingState() lastingState { return lastingState{s.initial, s.drawn.Mark()} }
+
+func (s *Session) restoreLasting(to *lastingState) {
+	s.initial = to.initial
+	s.drawn.ReturnTo(to.drawn)
+}
+
+// asStatement runs work as one statement of the transaction. Each run finds the session as the first did.
+func (s *Session) asStatement(run func() error) error {
+	from := s.statementStart()
+	runs := 0
+	return s.Txn().Statement(s.env.Context, func() error {
+		runs++
+		if runs > 1 {
+			if err := s.startOver(&from); err != nil {
+				return err
+			}
+		}
+		return run()
+	})
+}
+
+// keepReads is called when what has been read is used in a way that starting the statement again would not undo.
+func (s *Session) keepReads() {
+	if s.txn.kv != nil {
+		s.txn.kv.KeepReads()
 	}
 }
 
@@ -41,12 +86,16 @@ func (s *Session) startOver(from *statementStart) error {
 	t := &s.txn
 	s.client.Truncate(from.mark)
 	s.attempt.deferredRows = s.attempt.deferredRows[:from.deferredRows]
-	t.deferred = t.deferred[:from.deferred]
+	t.deferred = from.deferred
+	t.listens = from.listens
+	t.readOnly = from.readOnly
 	t.key = from.key // if the statement set it, that write has been undone with the others
 	t.wrote = from.wrote
 	t.outbox.Truncate(from.notified)
 	t.timing = from.timing
 	s.restoreSettings(from.settings)
+	s.restoreLasting(&from.lasting)
+	s.setAdvisoryAside(from.advisory)
 	return nil
 }
 
@@ -64,6 +113,7 @@ func (s *Session) cannotRepeat() error {
 	if err := s.validate(); err != nil {
 		return err
 	}
+	s.keepReads()
 	s.attempt.final = true
 	s.unrepeatables++
 	return nil

@@ -104,17 +104,7 @@ func (h host) Statement(p *exec.Plan, run func() error) error {
 	} else if !p.Stored() {
 		return run()
 	}
-	from := h.statementStart()
-	runs := 0
-	err = h.Txn().Statement(h.env.Context, func() error {
-		runs++
-		if runs > 1 {
-			if err := h.startOver(&from); err != nil {
-				return err
-			}
-		}
-		return run()
-	})
+	err = h.asStatement(run)
 	t.wrote = t.wrote || err == nil && p.Writes != "" && p.Writes != exec.ForUpdate
 	return err
 }

@@ -92,7 +92,7 @@ func (s *Session) changeCatalog(command string, change func() error) error {
 	s.txn.queried = true
 	s.txn.wrote = true
 	before := s.pin.Snapshot()
-	return s.Txn().Statement(s.env.Context, func() error {
+	return s.asStatement(func() error {
 		s.pin.Change(before)
 		return change()
 	})
@@ -100,7 +100,9 @@ func (s *Session) changeCatalog(command string, change func() error) error {
 
 // ownTransaction runs work as a transaction in the middle of a statement, retrying conflicts.
 func (s *Session) ownTransaction(work func() error) (err error) {
+	mark := s.client.Buffered()
 	for tries := 1; tries <= maxAttempts; tries++ {
+		s.client.Truncate(mark) // the notices of the last try
 		s.open()
 		s.pin.NextStep(nil)
 		if err = work(); err == nil {

@@ -76,9 +76,6 @@ func (s *Session) nextval(table *catalog.Table, _ []types.Value) (n int64, err e
 		}
 	}
 	if s.attempt.oneShot {
-		if !d.HasKept(key) {
-			s.onRetry(d.Restorer(table.ID))
-		}
 		d.Keep(key, n)
 	}
 	d.SetCurrent(table.ID, n)

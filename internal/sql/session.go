@@ -377,6 +377,7 @@ func (s *Session) runStep(st *step) error {
 		}()
 	}
 	defer s.account.ReleaseScratch()
+	defer s.releaseAdvisoryAside()
 	return s.confirmStep(st)
 }
 

@@ -43,6 +43,7 @@ type transaction struct {
 	deferred   []exec.DeferredCheck
 	timing     []timing   // from SET CONSTRAINTS, the latest last
 	advisory   []base.Key // locks that it holds
+	asideLocks []base.Key // advisory locks that a discarded run of the running statement has asked for
 
 	outbox  *notify.Outbox // nil until its first NOTIFY
 	listens []notify.Change
@@ -176,7 +177,7 @@ func (s *Session) settle(all bool) error {
 		if due == nil {
 			return nil
 		}
-		if err := s.Txn().Statement(s.env.Context, func() error {
+		if err := s.asStatement(func() error {
 			s.txn.deferred = slices.Clip(later)
 			return s.newContext().Settle(due)
 		}); err != nil {
@@ -385,6 +386,7 @@ func (s *Session) release() {
 	for _, p := range t.portals {
 		p.close()
 	}
+	s.releaseAdvisoryAside()
 	if t.kv != nil {
 		t.kv.Rollback()
 		s.lastEnded = t.kv.ID()

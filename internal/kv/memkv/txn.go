@@ -138,6 +138,8 @@ func (t *txn) Statement(_ context.Context, run func() error) error {
 	}
 }
 
+func (t *txn) KeepReads() { t.statementReads = len(t.reads) }
+
 func (t *txn) Validated() bool { return !t.ahead && !t.speculating }
 
 func (t *txn) Validate(context.Context) error {

@@ -236,6 +236,9 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	return nil
 }
 
+// KeepReads keeps a statement that starts again from undoing the reads so far.
+func (t *Txn) KeepReads() { t.statement = len(t.reads) }
+
 // UseKey puts the transaction under an idempotency key.
 func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
 	if t.member != nil {

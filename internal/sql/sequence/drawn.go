@@ -14,6 +14,7 @@ import (
 type Drawn struct {
 	Current map[catalog.ID]int64 // what currval returns, for each sequence
 	Latest  catalog.ID           // the sequence that lastval reads
+	marked  bool                 // a Mark shares Current, which must be copied before it changes
 
 	attempt map[base.Key][]int64 // the values that this run of the transaction has drawn
 	spare   map[base.Key][]int64 // the values of earlier runs, which this one has not drawn yet
@@ -33,9 +34,6 @@ func (d *Drawn) Redraw(key base.Key) (n int64, ok bool) {
 	d.spare[key] = spare[1:]
 	return spare[0], true
 }
-
-// HasKept reports whether this run of the transaction has kept a value of a sequence.
-func (d *Drawn) HasKept(key base.Key) bool { return d.attempt[key] != nil }
 
 // Keep notes values for the next run of the transaction.
 func (d *Drawn) Keep(key base.Key, values ...int64) {
@@ -60,21 +58,31 @@ func (d *Drawn) ForgetKept() {
 	d.spare = nil
 }
 
-// Restorer returns a function that makes currval and lastval say again what they do now.
-func (d *Drawn) Restorer(id catalog.ID) func() {
-	n, defined := d.Current[id]
-	latest := d.Latest
-	return func() {
-		d.SetCurrent(id, n)
-		d.Latest = latest
-		if !defined {
-			delete(d.Current, id)
-		}
-	}
+// Mark is what currval and lastval showed at one moment.
+type Mark struct {
+	current map[catalog.ID]int64
+	latest  catalog.ID
+}
+
+// Mark returns what currval and lastval show now.
+func (d *Drawn) Mark() Mark {
+	d.marked = true
+	return Mark{d.Current, d.Latest}
+}
+
+// ReturnTo makes currval and lastval show what they did at a mark.
+func (d *Drawn) ReturnTo(m Mark) {
+	d.Current = m.current
+	d.Latest = m.latest
+	d.marked = true
 }
 
 // SetCurrent sets what currval returns for a sequence.
 func (d *Drawn) SetCurrent(id catalog.ID, n int64) {
+	if d.marked {
+		d.Current = maps.Clone(d.Current)
+		d.marked = false
+	}
 	if d.Current == nil {
 		d.Current = map[catalog.ID]int64{}
 	}
