@@ -53,7 +53,7 @@ func (c *Chain) RestoreTable(
 	// Making it under its real name shows at once whether that is free, and names its primary key.
 	create := fmt.Sprintf("DROP TABLE IF EXISTS %s; CREATE TABLE %s (%s);", partial, whole, definitionOf(table)) +
 		rename(whole, partial[strings.LastIndex(partial, `."`)+1:])
-	if err := conn.Exec(ctx, create).Close(); err != nil {
+	if err := createPrivately(ctx, conn, create, partial); err != nil {
 		return 0, err
 	}
 
