@@ -65,6 +65,8 @@ type Engine struct {
 	background  context.Context // ends when the engine stops
 	started     time.Time
 
+	maxBorrowedTurn time.Duration // the constant, but in tests
+
 	notifications *notify.Hub
 	auditQueue    *audit.Queue
 	usage         usage.Table // for pg_stat_statements
@@ -92,7 +94,7 @@ func NewEngine(config Config) *Engine {
 	if config.Memory == 0 {
 		config.Memory = 512 << 20
 	}
-	e := &Engine{config: config, background: context.Background(), instance: rand.Uint64()}
+	e := &Engine{config: config, maxBorrowedTurn: maxBorrowedTurn, background: context.Background(), instance: rand.Uint64()}
 	e.started = config.WallClock()
 	e.lease = config.Cluster.CatalogLease()
 	e.catalog = catalog.NewStore(config.DB, e.lease)

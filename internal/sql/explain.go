@@ -13,6 +13,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
@@ -103,7 +104,7 @@ func (s *Session) explainAsJSON(p *exec.Plan, params []types.Value, analyze bool
 	}
 	var meters *exec.Meters
 	if analyze {
-		meters = &exec.Meters{Plan: p, Counts: map[exec.Node]*exec.Count{}}
+		meters = &exec.Meters{Plan: p, Counts: map[exec.Node]*exec.Count{}, BehindBarriers: s.isSuperuser()}
 		s.run.Meters = meters
 		defer func() { s.run.Meters = nil }()
 		if document.analysis, err = s.analyze(p, params); err != nil {
@@ -124,13 +125,18 @@ func (s *Session) explainAsJSON(p *exec.Plan, params []types.Value, analyze bool
 // analysis is what EXPLAIN ANALYZE learns of a statement as a whole.
 type analysis struct {
 	Rows         int64
-	Ranges       int
-	Regions      []string `json:"Leaseholder Regions"`
-	Trips        int      `json:"Trips Before Commit"`
-	RemoteTrips  int      `json:"Trips To Other Regions"`
-	ScannedRows  int      `json:"Rows Sent By Scans"`
-	HotRows      int      `json:"Hot Rows"`
-	Milliseconds float64  `json:"Execution Time"`
+	*traffic             // nil if it would tell of rows that are hidden from the user
+	Milliseconds float64 `json:"Execution Time"`
+}
+
+// traffic is what a statement has asked of the ranges.
+type traffic struct {
+	Ranges      int
+	Regions     []string `json:"Leaseholder Regions"`
+	Trips       int      `json:"Trips Before Commit"`
+	RemoteTrips int      `json:"Trips To Other Regions"`
+	ScannedRows int      `json:"Rows Sent By Scans"`
+	HotRows     int      `json:"Hot Rows"`
 }
 
 // analyze runs a plan, and drops its result.
@@ -149,24 +155,39 @@ func (s *Session) analyze(p *exec.Plan, params []types.Value) (*analysis, error)
 	s.txn.traced = trace
 	rows, err := s.runPlan(p, params, nil, nil)
 	s.txn.traced = nil
-	return &analysis{
-		Rows: rows, Ranges: len(trace.touched), Regions: trace.regions(), Trips: trace.trips, RemoteTrips: trace.remote,
-		ScannedRows: trace.rows, HotRows: len(trace.hot), Milliseconds: float64(time.Since(start).Microseconds()) / 1000,
-	}, err
+	a := &analysis{Rows: rows, Milliseconds: float64(time.Since(start).Microseconds()) / 1000}
+	if !trace.sawHidden || s.isSuperuser() {
+		a.traffic = &traffic{
+			Ranges: len(trace.touched), Regions: trace.regions(), Trips: trace.trips, RemoteTrips: trace.remote,
+			ScannedRows: trace.rows, HotRows: len(trace.hot),
+		}
+	}
+	return a, err
+}
+
+func (s *Session) isSuperuser() bool {
+	return s.isAdmin() || access.CheckSuperuser(s.role(), "") == nil
 }
 
 func (a *analysis) lines() []string {
-	lines := []string{
-		fmt.Sprint("Rows: ", a.Rows),
-		fmt.Sprint("Ranges: ", a.Ranges),
-		"Leaseholder Regions: " + cmp.Or(strings.Join(a.Regions, ", "), "none"),
-		fmt.Sprintf("Trips Before Commit: %d, of which %d to other regions", a.Trips, a.RemoteTrips),
-		fmt.Sprint("Rows Sent By Scans: ", a.ScannedRows),
-	}
-	if a.HotRows > 0 {
-		lines = append(lines, fmt.Sprintf("Hot Rows: %d; one-shot transactions on them commit in groups", a.HotRows))
+	lines := []string{fmt.Sprint("Rows: ", a.Rows)}
+	if a.traffic != nil {
+		lines = append(lines, a.traffic.lines()...)
 	}
 	return append(lines, fmt.Sprintf("Execution Time: %.3f ms", a.Milliseconds))
+}
+
+func (t *traffic) lines() []string {
+	lines := []string{
+		fmt.Sprint("Ranges: ", t.Ranges),
+		"Leaseholder Regions: " + cmp.Or(strings.Join(t.Regions, ", "), "none"),
+		fmt.Sprintf("Trips Before Commit: %d, of which %d to other regions", t.Trips, t.RemoteTrips),
+		fmt.Sprint("Rows Sent By Scans: ", t.ScannedRows),
+	}
+	if t.HotRows > 0 {
+		lines = append(lines, fmt.Sprintf("Hot Rows: %d; one-shot transactions on them commit in groups", t.HotRows))
+	}
+	return lines
 }
 
 // tracer notes where a statement's requests go.
@@ -179,7 +200,8 @@ type tracer struct {
 
 	touched       map[int]bool // positions in ranges
 	trips, remote int
-	rows          int // that scans have sent here
+	rows          int  // that scans have sent here
+	sawHidden     bool // it has read behind a barrier, or as a SECURITY DEFINER routine
 }
 
 // touch notes the ranges of a span, and reports whether one has its lease in another region.

@@ -204,7 +204,7 @@ func (s *Session) waitRows(pid uint32, w kv.LockWait) (rows []lockRow) {
 	if t := tableOfKey(snapshot, key); t != nil {
 		row := lockRow{kind: "tuple", mode: "ExclusiveLock", relation: t.ID, pid: pid, granted: true}
 		row.database = catalog.Get[*catalog.Schema](snapshot, t.Parent).Parent
-		if access.Held(snapshot, s.role(), t)&access.Select != 0 {
+		if access.ReadsAll(snapshot, s.role(), t) {
 			row.rowKey = showKey(&s.env, t, key)
 		}
 		rows = append(rows, row)

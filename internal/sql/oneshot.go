@@ -28,6 +28,7 @@ type shape struct {
 	statements int // that are executed, BEGIN and COMMIT included
 	work       int // those of them that are not SET or SHOW
 	implicit   bool
+	lingers    bool // a message that may take long to answer follows an executed statement
 }
 
 // attempt is one run of a whole transaction. The zero attempt stands for a transaction that is not whole.
@@ -94,6 +95,8 @@ func (s *Session) survey(steps []step) shape {
 		st, executes := s.foresee(step)
 		ended = step.kind == stepFinish && found.implicit
 		if !executes {
+			plans := slices.Contains([]RequestKind{Parse, Bind, DescribeStatement, DescribePortal}, step.request.Kind)
+			found.lingers = found.lingers || plans && found.statements > 0
 			continue
 		}
 		found.statements++

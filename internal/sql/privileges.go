@@ -157,31 +157,63 @@ func (s *Session) role() *catalog.Role {
 
 // permit returns the error of a check, unless a newer catalog lets it pass.
 func (s *Session) permit(check func() error) error {
-	if s.settings.current.Role == "" && s.sessionUser() == s.user && s.roleID() == catalog.OwnerRole { // always a superuser
+	if s.isAdmin() {
 		return nil
 	}
-	return s.permitEvenAdmin(check)
+	return s.permitEvenAdmin(nil, check)
 }
 
-func (s *Session) permitEvenAdmin(check func() error) error {
-	// A transaction that stays at an old timestamp must not keep its rights for as long as it likes.
-	newest := s.engine.catalog.Current()
-	if !newest.Same(s.pin.Committed()) && !s.pin.Locked() && s.rolesDifferIn(newest.Snapshot) {
-		if err := s.pin.ConfirmNow(s.env.Context); err != nil {
+// isAdmin reports whether the session acts as admin, which is always a superuser.
+func (s *Session) isAdmin() bool {
+	return s.settings.current.Role == "" && s.sessionUser() == s.user && s.roleID() == catalog.OwnerRole
+}
+
+func (s *Session) permitEvenAdmin(plan *exec.Plan, check func() error) error {
+	_, refusal := resolved(s, func() (struct{}, error) { return struct{}{}, check() })
+	if needsNoCheck(refusal) {
+		return refusal
+	}
+	return cmp.Or(s.confirmRights(plan), refusal)
+}
+
+// confirmRights fails if what a check has just read of roles and policies is no longer so. A transaction that stays at
+// an old timestamp must not keep its rights. plan is nil unless the check was for one.
+func (s *Session) confirmRights(plan *exec.Plan) error {
+	if s.pin.Locked() {
+		return nil
+	}
+	present := s.engine.catalog.Current().Snapshot
+	if plan == nil || len(plan.Needs) > 0 { // most expressions of a routine need nothing
+		var err error
+		if present, err = s.pin.Present(s.env.Context); err != nil {
 			return err
 		}
 	}
-	_, err := resolved(s, func() (struct{}, error) { return struct{}{}, check() })
-	return err
+	if present.Same(s.pin.Committed()) || !s.rightsDifferIn(present, plan) {
+		return nil
+	}
+	return s.pin.ConfirmNow(s.env.Context)
 }
 
-// rolesDifferIn reports whether the session's role, or one that it is a member of, is not the same in another catalog.
-func (s *Session) rolesDifferIn(other *catalog.Snapshot) bool {
-	for _, role := range []*catalog.Role{s.role(), catalog.Get[*catalog.Role](s.pin.Snapshot(), s.loginRole)} {
+// rightsDifferIn reports whether another catalog differs in the session's roles, in the owners of a plan's views, in
+// any role that those are members of, or in the row security of the plan's tables.
+func (s *Session) rightsDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool {
+	in := s.pin.Snapshot()
+	roles := []catalog.ID{s.roleID(), s.loginRole}
+	if plan != nil {
+		for _, need := range plan.Needs {
+			roles = append(roles, need.ViewOwner)
+		}
+		if slices.ContainsFunc(plan.Uses, func(t *catalog.Table) bool { return access.GuardDiffers(in, other, t) }) {
+			return true
+		}
+	}
+	for _, id := range roles {
+		role := catalog.Get[*catalog.Role](in, id)
 		if role == nil {
 			continue
 		}
-		for member := range access.Memberships(s.pin.Snapshot(), role) {
+		for member := range access.Memberships(in, role) {
 			if !other.Has(member) {
 				return true
 			}
@@ -201,10 +233,11 @@ func (s *Session) permitPlan(plan *exec.Plan) error {
 		}
 	}
 	check := func() error { return access.Check(s.pin.Snapshot(), s.role(), plan.Needs...) }
-	if slices.ContainsFunc(plan.Needs, func(need access.Need) bool { return need.ViewOwner != 0 }) {
-		return s.permitEvenAdmin(check) // a view can do no more than its owner may, whoever reads it
+	// A view can do no more than its owner may, whoever reads it.
+	if s.isAdmin() && !slices.ContainsFunc(plan.Needs, func(need access.Need) bool { return need.ViewOwner != 0 }) {
+		return nil
 	}
-	return s.permit(check)
+	return s.permitEvenAdmin(plan, check)
 }
 
 // censored leaves the values of a row out of an error, unless the role may read them.
@@ -214,9 +247,7 @@ func (s *Session) censored(e *sqlerr.Error) *sqlerr.Error {
 	}
 	in := s.pin.Snapshot()
 	table := catalog.Get[*catalog.Table](in, e.Reveals)
-	restricts := func(t *catalog.Table) bool { return access.Restricted(in, s.role(), t) }
-	if table != nil && access.Held(in, s.role(), table)&access.Select != 0 &&
-		!slices.ContainsFunc(append(in.Ancestors(table), table), restricts) {
+	if table != nil && access.ReadsAll(in, s.role(), table) {
 		return e
 	}
 	plain := *e
@@ -257,16 +288,6 @@ func (s *Session) permitSchemaChange(n *pg.Node) error {
 		return nil
 	}
 	return access.CheckSuperuser(s.role(), "change the schema")
-}
-
-// permitCatalogLock lets only a superuser keep the catalog's lock beyond one statement. Anybody else could leave
-// the transaction open, and so hold up every change of the schema, and the REVOKE that is meant for them.
-func (s *Session) permitCatalogLock(to string) error {
-	if alone := s.attempt.oneShot && s.attempt.implicit && s.attempt.statements == 1; !alone &&
-		!s.actsForOwner() && access.CheckSuperuser(s.role(), "") != nil {
-		return sqlerr.New(sqlerr.ActiveSQLTransaction, "a role that is not a superuser can %s only in a transaction of that one statement", to)
-	}
-	return nil
 }
 
 // changeAccess runs a statement about roles or privileges.

@@ -41,7 +41,7 @@ type extent struct {
 	span  base.Span
 	table *catalog.Table
 	name  string
-	// showKeys says that the user may read every table whose rows a range here could begin with.
+	// showKeys says that the user may read all of every table whose rows a range here could begin with.
 	showKeys bool
 }
 
@@ -50,7 +50,7 @@ func (s *Session) extents(snapshot *catalog.Snapshot) (all []extent) {
 	tables := storedTables(snapshot)
 	secret := map[catalog.Area]bool{}
 	for _, t := range tables {
-		if access.Held(snapshot, s.role(), t)&access.Select == 0 {
+		if !access.ReadsAll(snapshot, s.role(), t) {
 			secret[t.Area()] = true
 		}
 	}

@@ -83,6 +83,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 		h.definer = definer
 		h.enclosures--
 		h.disguises--
+		h.watchTurn()
 	}
 	if err != nil {
 		leave()

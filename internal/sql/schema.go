@@ -29,6 +29,12 @@ func (c changer) Scope() catalog.Scope {
 
 func (c changer) ActsForOwner() bool { return c.actsForOwner() }
 
+func (c changer) As(role catalog.ID, work func() error) error {
+	defer func(definer catalog.ID) { c.definer = definer }(c.definer)
+	c.definer = role
+	return work()
+}
+
 func (c changer) Permit(p *exec.Plan) error { return c.permitPlan(p) }
 
 func (c changer) Role() *catalog.Role { return c.role() }
@@ -79,6 +85,9 @@ func (s *Session) asSchemaChange(command string, change func() error) error {
 // changeCatalog runs change as a statement that has the catalog to itself.
 func (s *Session) changeCatalog(command string, change func() error) error {
 	err := s.mayWrite(command)
+	if err == nil && s.definer != 0 {
+		err = s.permitCatalogLock("call a routine that changes the schema or roles")
+	}
 	if err == nil {
 		err = s.settle(true) // they were planned for the definitions as they are now
 	}
@@ -88,6 +97,8 @@ func (s *Session) changeCatalog(command string, change func() error) error {
 	if err != nil {
 		return err
 	}
+	s.txn.borrowedTurn = s.txn.borrowedTurn || s.borrowsTurn()
+	s.watchTurn()
 	s.publish(nil) // it is not among those that a gentle change waits for
 	s.txn.queried = true
 	s.txn.wrote = true

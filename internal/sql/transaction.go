@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -44,6 +45,9 @@ type transaction struct {
 	timing     []timing   // from SET CONSTRAINTS, the latest last
 	advisory   []base.Key // locks that it holds
 	asideLocks []base.Key // advisory locks that a discarded run of the running statement has asked for
+
+	borrowedTurn bool // it has the catalog's lock, and its client is no superuser: see turn.go
+	turnTimer    *time.Timer
 
 	outbox  *notify.Outbox // nil until its first NOTIFY
 	listens []notify.Change
@@ -118,7 +122,11 @@ func (s *Session) Txn() kv.Txn {
 	if t.traced != nil {
 		txn = t.traced
 	}
-	if timeout := s.settings.current.LockTimeout; timeout > 0 {
+	timeout := s.settings.current.LockTimeout
+	if most := s.engine.maxBorrowedTurn; t.borrowedTurn {
+		timeout = min(cmp.Or(timeout, most), most)
+	}
+	if timeout > 0 {
 		return impatient{txn, timeout}
 	}
 	return txn
@@ -134,6 +142,9 @@ func (s *Session) Aside() kv.Txn {
 
 // Use implements exec.Session.
 func (s *Session) Use(p *exec.Plan) error {
+	if trace, ok := s.txn.traced.(*tracer); ok && (p.Hides || s.definer != 0 && p.Stored()) {
+		trace.sawHidden = true
+	}
 	err := s.pin.Use(p.CatalogReads, p.Uses)
 	if at := s.asOf(); at != 0 && err == nil {
 		err = cmp.Or(s.checkUnchangedSince(at, p.Uses), s.permitPast(p))
@@ -382,6 +393,7 @@ func (s *Session) end() {
 // release lets go of all that the transaction holds.
 func (s *Session) release() {
 	t := &s.txn
+	t.returnTurn()
 	s.portal.close()
 	for _, p := range t.portals {
 		p.close()

@@ -251,6 +251,25 @@ func Restricted(s *catalog.Snapshot, role *catalog.Role, table *catalog.Table) b
 	return table.ForceRowSecurity || !isMember(s, role, table.OwnerID())
 }
 
+// ReadsAll reports whether a role may read every row of a table, and so may be shown any of its keys or values.
+func ReadsAll(s *catalog.Snapshot, role *catalog.Role, table *catalog.Table) bool {
+	restricts := func(t *catalog.Table) bool { return Restricted(s, role, t) }
+	return Held(s, role, table)&Select != 0 && !slices.ContainsFunc(append(s.Ancestors(table), table), restricts)
+}
+
+// GuardDiffers reports whether a table has another owner, or other row security, in a later catalog.
+func GuardDiffers(s, later *catalog.Snapshot, table *catalog.Table) bool {
+	now := catalog.Get[*catalog.Table](later, table.ID)
+	if now == nil {
+		return false
+	}
+	if now.OwnerID() != table.OwnerID() || now.RowSecurity != table.RowSecurity {
+		return true
+	}
+	return table.RowSecurity && (now.ForceRowSecurity != table.ForceRowSecurity ||
+		!slices.Equal(s.Policies(table.ID), later.Policies(table.ID)))
+}
+
 // PoliciesFor returns those of a table's policies that are for a role and a command.
 func PoliciesFor(s *catalog.Snapshot, role *catalog.Role, table catalog.ID, c catalog.PolicyCommand) []*catalog.Table {
 	return slices.DeleteFunc(s.Policies(table), func(t *catalog.Table) bool {

@@ -367,6 +367,12 @@ func (p *Pin) ConfirmNow(ctx context.Context) error {
 	return err
 }
 
+// Present returns a catalog that is the present one in all that the transaction has read. The pin stays where it is.
+func (p *Pin) Present(ctx context.Context) (*Snapshot, error) {
+	current, err := p.store.confirmed(ctx, p.watched())
+	return current.Snapshot, err
+}
+
 // ConfirmSequence is ConfirmNow for a statement that only reads a sequence's position. The transaction stays at its
 // timestamp unless that very sequence has changed, so that a dump outlasts other schema changes.
 func (p *Pin) ConfirmSequence(ctx context.Context, sequence *Table) error {

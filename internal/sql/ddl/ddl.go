@@ -38,6 +38,8 @@ type Session interface {
 	Role() *catalog.Role
 	// ActsForOwner reports whether the session is a superuser's, whatever role that has taken on.
 	ActsForOwner() bool
+	// As does some work with the rights of a role, as a SECURITY DEFINER routine of that role's would.
+	As(role catalog.ID, work func() error) error
 	// Permit returns an error unless the user may run a query. Run does not ask.
 	Permit(*exec.Plan) error
 	Txn() kv.Txn

@@ -65,13 +65,14 @@ func (d *change) refresh(s *pg.RefreshMatViewStmt) {
 	}
 }
 
-// fillView runs a materialized view's query into it, and returns the number of rows. Where it can, it reads in a
-// transaction of its own: one that both read a busy table and wrote would seldom commit.
+// fillView runs a materialized view's query into it, as its owner, and returns the number of rows.
+// Where it can, it reads in a transaction of its own: one that both read a busy table and wrote would seldom commit.
 func (d *change) fillView(t *catalog.Table) (rows int) {
-	query := must(plan.ViewQuery(d.userScope(), t))
-	if !d.user().Superuser {
-		check(d.Permit(query))
-	}
+	owner := t.OwnerID()
+	scope := d.Scope()
+	scope.UserID = owner
+	query := must(plan.ViewQuery(scope, t))
+	check(d.As(owner, func() error { return d.Permit(query) }))
 	var batch [][]types.Value
 	flush := func() error {
 		insert, err := plan.InsertRows(d.Scope(), t, batch)
@@ -82,14 +83,15 @@ func (d *change) fillView(t *catalog.Table) (rows int) {
 		batch = nil
 		return d.Run(insert, ignoreRow)
 	}
+	keep := func(row []types.Value) error {
+		batch = append(batch, slices.Clone(row))
+		if len(batch) < fillBatch {
+			return nil
+		}
+		return flush()
+	}
 	read := func(s Session) error {
-		return s.Run(query, func(row []types.Value) error {
-			batch = append(batch, slices.Clone(row))
-			if len(batch) < fillBatch {
-				return nil
-			}
-			return flush()
-		})
+		return s.As(owner, func() error { return s.Run(query, keep) })
 	}
 	if d.Alone() && d.user().Superuser && !(query.Calls && query.Volatile) { // a volatile routine may write
 		check(d.Apart(read))

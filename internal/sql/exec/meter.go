@@ -4,6 +4,8 @@ package exec
 type Meters struct {
 	Plan   *Plan
 	Counts map[Node]*Count
+	// BehindBarriers says that the user may see the counts of operators that handle hidden rows.
+	BehindBarriers bool
 }
 
 // Count is what one operator has done. A rehearsal (see dryrun.go) counts as a run.

@@ -34,6 +34,10 @@ type Explained struct {
 // ExplainTree returns a plan's operators, with what they have done if meters is not nil.
 func ExplainTree(env *types.Env, p *exec.Plan, meters *exec.Meters) (*Explained, error) {
 	x := explainer{env: env, meters: meters}
+	if meters != nil && p.Hides && !meters.BehindBarriers {
+		x.hidden = map[node]bool{}
+		walkBehind(p.Root, func(n node, barriers uint8) { x.hidden[n] = x.hidden[n] || barriers > 0 })
+	}
 	root := x.operator(p.Root, 0)
 	return root, x.err
 }
@@ -41,6 +45,7 @@ func ExplainTree(env *types.Env, p *exec.Plan, meters *exec.Meters) (*Explained,
 type explainer struct {
 	env    *types.Env
 	meters *exec.Meters
+	hidden map[node]bool // whose counts are not shown
 	err    error
 }
 
@@ -95,7 +100,7 @@ func (x *explainer) withInputs(n node, depth int) *Explained {
 		bytes += 2 * len(line)
 	}
 	x.err = cmp.Or(x.env.Interrupted(), x.env.Reserve(bytes))
-	if x.meters != nil {
+	if x.meters != nil && !x.hidden[n] {
 		count := cmp.Or(x.meters.Counts[n], new(exec.Count))
 		out.ActualLoops = new(count.Runs)
 		out.ActualRows = new(int64(math.Round(float64(count.Rows) / float64(max(count.Runs, 1)))))

@@ -1,0 +1,32 @@
+package sql
+
+import (
+	"testing"
+	"time"
+)
+
+func connectAs(t *testing.T, e *Engine, user string) conn {
+	c := conn{t: t, out: new(recorder)}
+	var err error
+	startup := map[string]string{"user": user, "database": "regionfast"}
+	if c.Session, err = e.NewSession(t.Context(), startup, c.out); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestARoleThatSleepsOrWaitsWithTheCatalogsLockLosesIt(t *testing.T) {
+	admin, _ := open(t, "CREATE USER app; CREATE TABLE staging (id int PRIMARY KEY); GRANT ALL ON staging TO app",
+		"CREATE FUNCTION clear() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN TRUNCATE staging; END'",
+		`CREATE TABLE runs (id int PRIMARY KEY); INSERT INTO runs VALUES (1); GRANT ALL ON runs TO app;
+		CREATE FUNCTION run() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS
+		'BEGIN TRUNCATE staging; PERFORM FROM runs FOR UPDATE; END'`)
+	admin.engine.maxBorrowedTurn = 50 * time.Millisecond
+	app, accomplice := connectAs(t, admin.engine, "app"), connectAs(t, admin.engine, "app")
+	app.expect("DO $$ BEGIN PERFORM clear(); PERFORM pg_sleep(20); END $$", "ERROR 57014")
+	accomplice.must("BEGIN", "SELECT FROM runs FOR UPDATE")
+	app.must("SET statement_timeout = '20s'")
+	app.expect("SELECT run()", "ERROR 55P03")
+	admin.must("REVOKE ALL ON staging FROM app")
+}
