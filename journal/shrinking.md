@@ -22,8 +22,8 @@ These are choices of interface, so there is nothing to measure.
 the leaseholders then do. Nodes that are leaving count as gone, so the flag is needed once, and not to resume a removal.
 Dead nodes count as present: to remove one is to give up the copy that it would bring back.
 
-The check is made on one node's view, and not in the membership table's transaction. Two removals that are begun within a round trip
-of each other can each pass alone. `status` then shows the reduced safety.
+The check is made again inside the membership table's transaction, or two removals that are begun within a round trip
+of each other could [each pass alone](bugs/k16-two-removals-at-once.md).
 
 ## A new region's name
 

@@ -53,6 +53,8 @@ type NodeStatus struct {
 	ID                          base.NodeID
 	Region, Address, SQLAddress string
 	Live                        bool
+	Stopping                    bool // it has been drained, and may be stopped at any moment
+	InDoubt                     bool // some of its replicas may not vote, as its disk may be an older copy
 	Replicas, Leases            int
 	Health                      health.Report // as it last published; zero unless it is live
 }
@@ -69,6 +71,10 @@ type RangeStatus struct {
 	ReplicaRegions    []string
 	Bytes             int64
 	Healthy           bool
+	// Voters is the nodes of which a decision needs a majority: one set, or two while they change. Learners are in none.
+	Voters [][]base.NodeID
+	// Behind is the nodes whose replicas do not keep up, by the leaseholder's last word.
+	Behind []base.NodeID
 	// AwaitsTime says that the range is not Healthy only because the cluster's time would not outlive the losses that
 	// its replicas would. Only the first range says so.
 	AwaitsTime bool

@@ -54,6 +54,7 @@ type node struct {
 	backup, earlier folder // the last two copies
 	syncStamp       *syncstamp.Page
 
+	unmounted     bool // its machine runs without its disk, so it cannot be started
 	stalledUntil  time.Duration
 	slowSyncs     time.Duration // added to each sync
 	supportPeriod time.Duration // of its next run; zero: a server's
@@ -105,7 +106,7 @@ func (c *cluster) addNode(m membership.Member, region world.Region, all []member
 // start runs a node from its folder, as package node does.
 func (c *cluster) start(n *node) {
 	fresh := n.process == nil
-	if !fresh && n.up() || !slices.Contains(c.nodes, n) {
+	if !fresh && n.up() || n.unmounted || !slices.Contains(c.nodes, n) {
 		return
 	}
 	p := c.Start(n.ID, n.region)
@@ -259,11 +260,10 @@ func (c *cluster) admit(regions []world.Region, applicants []membership.Applican
 	c.joining++
 	var admitted, all []membership.Member
 	c.command(func(ctx context.Context, n *node) error {
-		these, table, err := membership.Admit(ctx, n.DB(), n.Membership().View(), applicants...)
+		these, table, err := n.steward().Admit(ctx, applicants...)
 		if err == nil {
 			admitted = these
 			all = table
-			n.Membership().Announce(all...)
 		}
 		return err
 	}, func() {
@@ -311,9 +311,9 @@ func (c *cluster) retireIfLeaving(n *node) {
 	})
 }
 
-func (n *node) picture() admin.Picture {
-	return admin.NewPicture(n.Membership().View(), n.Cluster().Nodes(), n.Cluster().Ranges(), n.Clock().Status())
-}
+func (n *node) steward() admin.Steward { return admin.Steward{Self: n.ID, Core: n.Core} }
+
+func (n *node) picture() admin.Picture { return n.steward().Picture() }
 
 // mayGo asks the rule that 'regionfast node decommission' follows.
 func (n *node) mayGo() bool {

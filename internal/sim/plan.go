@@ -92,7 +92,7 @@ func newPlan(seed uint64) *plan {
 		p.nodes = append(p.nodes, p.nodes[len(p.nodes)%len(regions)])
 	}
 	for range 1 + r.IntN(2) {
-		p.episodes = append(p.episodes, oneOf(r, storm, storm, storm, oldDisks, oldDisks, wipes, regionLoss))
+		p.episodes = append(p.episodes, oneOf(r, storm, storm, storm, oldDisks, oldDisks, wipes, regionLoss, unmountedDisks))
 	}
 	p.limits.MergeAfter, p.limits.Audits = oneOf(r, 0, 0, 200*ms, 800*ms), oneOf(r, 100*ms, second)
 	p.orphanedAfter = oneOf(r, second, 3*second, 8*second)

@@ -17,7 +17,7 @@ var (
 	seeds   = flag.Uint64("seeds", 30, "how many seeds TestSeeds runs")
 	first   = flag.Uint64("first", 1, "its first seed")
 	hotRows = flag.Bool("hot-rows", false, "have most transactions of every seed speculate, or commit in groups")
-	only    = flag.String("episode", "", "make every episode of TestSeeds this one: storm, old-disks, wipes or region-loss")
+	only    = flag.String("episode", "", "make every episode of TestSeeds this one: storm, old-disks, wipes, unmounted or region-loss")
 )
 
 // hang is far longer than any seed takes. A loop that never waits stops made-up time, so only a real timer sees it.
@@ -57,7 +57,7 @@ func runAimed(seed uint64) Result {
 	}
 	if *only != "" {
 		for i := range p.episodes {
-			p.episodes[i] = map[string]episode{"storm": storm, "old-disks": oldDisks, "wipes": wipes, "region-loss": regionLoss}[*only]
+			p.episodes[i] = map[string]episode{"storm": storm, "old-disks": oldDisks, "wipes": wipes, "unmounted": unmountedDisks, "region-loss": regionLoss}[*only]
 		}
 	}
 	return run(seed, p)

@@ -143,7 +143,7 @@ func TestARestartDoesNotBringTheOldVotersBack(t *testing.T) {
 func (c *cluster) ghost() (a membership.Applicant, id base.NodeID) {
 	a, n := membership.Applicant{Token: 7, Member: membership.Member{Region: world.EUWest.String(), Address: "ghost"}}, c.nodes[0]
 	c.must(func(ctx context.Context, _ []base.Key) error {
-		admitted, all, err := membership.Admit(ctx, n.DB(), n.Membership().View(), a)
+		admitted, all, err := membership.Admit(ctx, n.DB(), n.Membership().View(), nil, a)
 		if err == nil {
 			id = admitted[0].ID
 			n.Membership().Announce(all...)

@@ -112,6 +112,23 @@ func (d *Descriptor) HasMajority(ok func(ReplicaID) bool) bool {
 	}) == 1
 }
 
+// Voters returns the nodes of which a decision needs a majority: one set, or two in a joint configuration.
+func (d *Descriptor) Voters() [][]base.NodeID {
+	half := func(without Role) []base.NodeID {
+		nodes := make([]base.NodeID, 0, len(d.Replicas))
+		for _, r := range d.Replicas {
+			if r.Role != Learner && r.Role != without {
+				nodes = append(nodes, r.ID.Node())
+			}
+		}
+		return nodes
+	}
+	if d.Joint() {
+		return [][]base.NodeID{half(Incoming), half(Outgoing)}
+	}
+	return [][]base.NodeID{half(Outgoing)}
+}
+
 // Code is the descriptor's binary form.
 func (d *Descriptor) Code(c *codec.Coder) {
 	codec.Uint(c, &d.ID)

@@ -30,6 +30,8 @@ type Entry struct {
 	Leased          bool   // false once the publisher has given the lease up
 	FullyReplicated bool   // every replica is where it belongs, votes, and has caught up
 	Bytes           int64
+	// Behind is the nodes whose replicas do not keep up, and so add nothing to a majority for now.
+	Behind []base.NodeID
 }
 
 // Code is the entry's binary form.
@@ -44,6 +46,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	c.Bool(&e.Leased)
 	c.Bool(&e.FullyReplicated)
 	codec.Uint(c, &e.Bytes)
+	codec.Uints(c, &e.Behind)
 }
 
 func (e *Entry) newerThan(old *Entry) bool {

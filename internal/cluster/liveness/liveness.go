@@ -56,6 +56,7 @@ type Peer struct {
 	GivenTo     uint32        // the run that holds that promise
 	Received    Support
 	Gossip      Gossip
+	Caveats     Caveats
 }
 
 // View is every peer at one moment. It is never modified.
@@ -74,6 +75,7 @@ type Config struct {
 	Period  func() time.Duration       // how far ahead support may be given now
 	Nodes   func() []base.NodeID       // every node that is not removed
 	Gossip  func() Gossip              // this node's; Links is filled in here
+	Caveats func() Caveats             // this node's, or nil for none; it must take no lock
 	Heard   func(base.Process, Gossip) // called on each ping
 	Changed func()                     // called after View.Changes has risen
 }
@@ -119,6 +121,31 @@ func (t *Tracker) Start(ctx context.Context) { host.Every(ctx, t.cfg.Host, tickE
 // View returns the peers as they were at most a tick ago. An old view errs on the safe side: it shows
 // a promise that has lapsed, or less support than there is.
 func (t *Tracker) View() *View { return t.view.Load() }
+
+// Canvass pings every live peer, and returns once each has answered or no longer counts as live. The view then shows
+// how they were after the call began. That takes a round trip, or a little over a second if one has just died.
+func (t *Tracker) Canvass(ctx context.Context) error {
+	t.mu.Lock()
+	began := t.cfg.Host.Now()
+	for _, p := range t.members {
+		p.atOnce = p.atOnce || p.Live
+	}
+	t.mu.Unlock()
+	unheard := func(p *peer) bool { return p.Live && p.answered < began }
+	for done := false; !done; {
+		if err := host.Sleep(ctx, t.cfg.Host, tickEvery); err != nil {
+			return err
+		}
+		t.mu.Lock()
+		done = !slices.ContainsFunc(t.members, unheard)
+		changed := t.publish()
+		t.mu.Unlock()
+		if changed {
+			t.cfg.Changed()
+		}
+	}
+	return ctx.Err()
+}
 
 // AddActivePeer notes that this node shares ranges with another, and so must keep its support fresh.
 func (t *Tracker) AddActivePeer(node base.NodeID) {
@@ -274,6 +301,9 @@ func (t *Tracker) onPing(from base.Process, p *peer, m *message, now time.Durati
 	if p.Given != 0 && p.GivenTo == from.Incarnation {
 		pong.Support = Support{p.Given, p.givenUntil}
 	}
+	if t.cfg.Caveats != nil {
+		pong.Caveats = t.cfg.Caveats()
+	}
 	t.send(from.Node, pong)
 }
 
@@ -291,6 +321,7 @@ func (t *Tracker) onPong(p *peer, m *message, now time.Duration) {
 	p.answered = m.Echo
 	p.echo = m.Sent
 	p.Received = m.Support
+	p.Caveats = m.Caveats
 	p.onAnswer()
 
 	// The lowest round trip is the link's own. It is renewed every few minutes, as routes change.

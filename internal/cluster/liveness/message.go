@@ -29,6 +29,13 @@ type Gossip struct {
 	Links           []Link         // its active peers that answer
 }
 
+// Caveats are why a node that answers may not be counted on for a majority. They come with its pongs, so that a node
+// which must know how things are now can ask: see Tracker.Canvass.
+type Caveats struct {
+	Stopping bool // it has been drained, or is finding out whether it may be
+	InDoubt  bool // some of its replicas may not vote, as its disk may be an older copy
+}
+
 // Load is how busy a node has been in the last few seconds.
 type Load struct {
 	CPUPerMille uint16 // the CPU time that it used, of a thousand that it could have had; zero if that is not known
@@ -83,6 +90,7 @@ type message struct {
 	Sent, Echo time.Duration
 	EchoRun    uint32
 	Support    Support // in a pong
+	Caveats    Caveats // in a pong
 
 	// In a ping.
 	Gossip   Gossip
@@ -97,6 +105,8 @@ func (m *message) Code(c *codec.Coder) {
 	if c.Bool(&m.Pong) {
 		codec.Uint(c, &m.Support.Epoch)
 		codec.Uint(c, &m.Support.Until)
+		c.Bool(&m.Caveats.Stopping)
+		c.Bool(&m.Caveats.InDoubt)
 		return
 	}
 	c.Bool(&m.Watching)

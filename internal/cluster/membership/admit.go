@@ -34,12 +34,19 @@ type register struct{ members memberList }
 
 func (g *register) Code(c *codec.Coder) { g.members.Code(c) }
 
+// A Check says why a change must not be made, or nil. It is called inside the transaction, with the table before and
+// after the change, so that two changes cannot each pass alone. A nil Check allows all.
+type Check func(before, after *View) error
+
 // Admit gives each applicant an id and a bucket, all in one transaction, and returns them in order with
-// the whole table, for the caller to Announce. An applicant at the address of a member replaces it.
+// the whole table, for the caller to Announce. An applicant at the address of a member replaces it,
+// if check allows that; if not, nobody is admitted.
 //
 // known is the caller's view. It supplies what only gossip knows: the founder, and changed addresses.
 // After any error, kv.ErrAmbiguous included, it is safe to call Admit again, on any node.
-func Admit(ctx context.Context, db kv.DB, known *View, applicants ...Applicant) (admitted, all []Member, err error) {
+func Admit(ctx context.Context, db kv.DB, known *View, check Check, applicants ...Applicant) (
+	admitted, all []Member, err error,
+) {
 	// A repeat takes no transaction, as the cluster may be unable to start until these very members answer.
 	for _, a := range applicants {
 		if m, ok := known.Admitted(a); ok {
@@ -49,7 +56,7 @@ func Admit(ctx context.Context, db kv.DB, known *View, applicants ...Applicant) 
 	if len(admitted) == len(applicants) {
 		return admitted, known.Members, nil
 	}
-	all, err = change(ctx, db, known, func(g *register) error {
+	all, err = change(ctx, db, known, check, func(g *register) error {
 		admitted = admitted[:0]
 		ids := make([]base.NodeID, len(applicants))
 		for i, a := range applicants {
@@ -114,7 +121,7 @@ func (g *register) needsAcceptance(region string) bool {
 // AcceptRegion lets a region's members store data, in one transaction, and returns the whole table for the caller to
 // Announce. It is as safe to repeat as Admit.
 func AcceptRegion(ctx context.Context, db kv.DB, known *View, region string) (all []Member, err error) {
-	return change(ctx, db, known, func(g *register) error {
+	return change(ctx, db, known, nil, func(g *register) error {
 		found := false
 		for i := range g.members {
 			if m := &g.members[i]; m.Region == region && m.Status == Active {
@@ -131,8 +138,10 @@ func AcceptRegion(ctx context.Context, db kv.DB, known *View, region string) (al
 
 // SetStatus raises the standing of members, in one transaction, and returns the whole table for the
 // caller to Announce. It is as safe to repeat as Admit.
-func SetStatus(ctx context.Context, db kv.DB, known *View, standing Status, ids ...base.NodeID) (all []Member, err error) {
-	return change(ctx, db, known, func(g *register) error {
+func SetStatus(ctx context.Context, db kv.DB, known *View, check Check, standing Status, ids ...base.NodeID) (
+	all []Member, err error,
+) {
+	return change(ctx, db, known, check, func(g *register) error {
 		for _, id := range ids {
 			i, ok := g.members.find(id)
 			if !ok {
@@ -144,10 +153,17 @@ func SetStatus(ctx context.Context, db kv.DB, known *View, standing Status, ids 
 	})
 }
 
+// Consult changes nothing, but runs a check in its turn among the changes. It returns the whole table.
+func Consult(ctx context.Context, db kv.DB, known *View, check Check) (all []Member, err error) {
+	return change(ctx, db, known, check, func(*register) error { return nil })
+}
+
 // change applies edit, which must be idempotent, to the register.
-func change(ctx context.Context, db kv.DB, known *View, edit func(*register) error) (all []Member, err error) {
+func change(ctx context.Context, db kv.DB, known *View, check Check, edit func(*register) error) (
+	all []Member, err error,
+) {
 	for range maxAttempts {
-		all, err = changeOnce(ctx, db, known, edit)
+		all, err = changeOnce(ctx, db, known, check, edit)
 		if !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrDeadlock) && !errors.Is(err, kv.ErrAmbiguous) {
 			break
 		}
@@ -155,7 +171,7 @@ func change(ctx context.Context, db kv.DB, known *View, edit func(*register) err
 	return all, err
 }
 
-func changeOnce(ctx context.Context, db kv.DB, known *View, edit func(*register) error) ([]Member, error) {
+func changeOnce(ctx context.Context, db kv.DB, known *View, check Check, edit func(*register) error) ([]Member, error) {
 	txn := db.Begin(kv.Options{})
 	defer txn.Rollback()
 	var g register
@@ -171,8 +187,14 @@ func changeOnce(ctx context.Context, db kv.DB, known *View, edit func(*register)
 			}
 		}
 		g.members, _ = g.members.merge(known.Members...)
+		before := slices.Clone(g.members)
 		if err := edit(&g); err != nil {
 			return err
+		}
+		if check != nil {
+			if err := check(before.view(), g.members.view()); err != nil {
+				return err
+			}
 		}
 		txn.Put(registerKey, codec.Append(nil, &g))
 		return nil

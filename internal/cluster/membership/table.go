@@ -71,6 +71,11 @@ func (v *View) Replaced(m Member) bool {
 	return slices.ContainsFunc(v.Members, func(other Member) bool { return other.ID > m.ID && other.Address == m.Address })
 }
 
+// Occupied reports whether a member that has not been removed has an address.
+func (v *View) Occupied(address string) bool {
+	return slices.ContainsFunc(v.Members, func(m Member) bool { return m.Status != Removed && m.Address == address })
+}
+
 // Config is what a Membership table needs.
 type Config struct {
 	Self    base.NodeID

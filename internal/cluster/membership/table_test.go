@@ -103,7 +103,7 @@ func TestSeatsAndReplacement(t *testing.T) {
 	ctx, db, known := context.Background(), memkv.New(), NewView(founder)
 	admit := func(a Applicant, id base.NodeID, seat int) *View {
 		t.Helper()
-		admitted, all, err := Admit(ctx, db, known, a)
+		admitted, all, err := Admit(ctx, db, known, nil, a)
 		if err != nil || admitted[0].ID != id || admitted[0].Bucket != seat {
 			t.Fatalf("got %+v, %v; want node %d in seat %d", admitted, err, id, seat)
 		}
@@ -114,7 +114,7 @@ func TestSeatsAndReplacement(t *testing.T) {
 	admit(apply(3, "east", "d"), 4, 2)
 	admit(apply(1, "east", "b"), 2, 1) // a retry
 
-	if _, err := SetStatus(ctx, db, known, Removed, 1); err != nil {
+	if _, err := SetStatus(ctx, db, known, nil, Removed, 1); err != nil {
 		t.Fatal(err)
 	}
 	view := admit(apply(4, "east", "d"), 5, 2) // its predecessor's bucket, though a lower one is free
@@ -127,7 +127,7 @@ func TestSeatsAndReplacement(t *testing.T) {
 	if m, _ := admit(apply(6, "west", "c"), 7, 1).Member(3); m.Status != Active {
 		t.Fatal("a node was removed for an address that it had left")
 	}
-	if _, err := SetStatus(ctx, db, known, Leaving, 99); !errors.Is(err, ErrNoSuchMember) {
+	if _, err := SetStatus(ctx, db, known, nil, Leaving, 99); !errors.Is(err, ErrNoSuchMember) {
 		t.Fatal(err)
 	}
 }
@@ -156,7 +156,7 @@ func (t doubtfulTxn) Commit(ctx context.Context) error {
 func TestAmbiguousCommitAdmitsOnce(t *testing.T) {
 	db := memkv.New()
 	db.FailCommits(kv.ErrAmbiguous, kv.ErrConflict)
-	admitted, all, err := Admit(context.Background(), &doubtfulDB{db, 4}, NewView(founder), apply(1, "east", "b"))
+	admitted, all, err := Admit(context.Background(), &doubtfulDB{db, 4}, NewView(founder), nil, apply(1, "east", "b"))
 	if err != nil || len(all) != 2 || admitted[0].ID != 2 || admitted[0].Status != Active {
 		t.Fatalf("got %+v of %+v, %v", admitted, all, err)
 	}
@@ -176,7 +176,7 @@ func TestThousandApplicantsThroughFiveSeeds(t *testing.T) {
 					n := seed*200 + batch*50 + i
 					applicants = append(applicants, apply(uint64(n), fmt.Sprint("region", n%5), fmt.Sprint("host", n)))
 				}
-				members, _, err := Admit(context.Background(), db, NewView(founder), applicants...)
+				members, _, err := Admit(context.Background(), db, NewView(founder), nil, applicants...)
 				if err != nil {
 					t.Error(err)
 				}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -247,11 +248,14 @@ func (l *leader) publish(leased bool) {
 	e := directory.Entry{
 		Descriptor: l.state.Descriptor, Term: l.r.term(), Leased: leased, FullyReplicated: leased && l.fullyReplicated(), Bytes: l.shape.bytes,
 	}
+	e.Behind = l.behind()
+	sameHealth := l.published != nil && l.published.FullyReplicated == e.FullyReplicated &&
+		slices.Equal(l.published.Behind, e.Behind)
 	switch p := l.published; {
 	case p == nil || p.Descriptor != e.Descriptor || p.Leased != e.Leased:
 		l.published = l.shard.cfg.Directory.Publish(e)
-	case p.FullyReplicated == e.FullyReplicated && p.Bytes == e.Bytes || !l.mayReport():
-	case p.FullyReplicated != e.FullyReplicated:
+	case sameHealth && p.Bytes == e.Bytes || !l.mayReport():
+	case !sameHealth:
 		l.published = l.shard.cfg.Directory.Publish(e)
 	default:
 		l.published = l.shard.cfg.Directory.PublishMinor(e)

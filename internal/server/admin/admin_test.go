@@ -44,7 +44,8 @@ func (s scene) picture() Picture {
 		time.Seats[i] = clock.SeatStatus{Holder: holder, Speaking: !slices.Contains(s.down, holder)}
 	}
 	for i, replicas := range s.ranges {
-		ranges = append(ranges, kv.RangeStatus{ID: base.RangeID(i + 1), Replicas: replicas, Leaseholder: replicas[0], Healthy: true})
+		ranges = append(ranges, kv.RangeStatus{ID: base.RangeID(i + 1), Replicas: replicas, Leaseholder: replicas[0], Healthy: true,
+			Voters: []ids{replicas}})
 	}
 	return NewPicture(membership.NewView(members...), nodes, ranges, time)
 }

@@ -2,8 +2,8 @@
 // reasoning behind the answers, such as what the cluster would survive and whether a node can be spared.
 //
 // Any node answers for the whole cluster from what it has heard by gossip, with no transaction, so the
-// commands still work when ranges do not. The reasoning is pure functions of that hearsay; package
-// node gathers it and carries out the decisions.
+// commands still work when ranges do not. The reasoning is pure functions of that hearsay. What takes
+// a voter away does need a transaction, and a Steward carries it out.
 package admin
 
 import (

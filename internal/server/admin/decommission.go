@@ -6,29 +6,66 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
-	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 )
+
+const (
+	awaitOthers       = "bring back the nodes that are down or drained, and let them catch up"
+	tooFewTimeServers = "too few of the five nodes that order transactions would be up"
+)
+
+var errUnheard = errors.New("the node that was asked has not heard of every range, so it cannot tell whether that is " +
+	"safe; try again, or ask another")
 
 // CheckStop returns why a node should not be stopped now, or nil.
 func (p Picture) CheckStop(id base.NodeID) error {
 	if m, ok := p.view.Member(id); !ok || m.Status == membership.Removed {
 		return fmt.Errorf("the cluster has no node %d", id)
 	}
-	lost := 0
-	for _, r := range p.ranges {
-		others := p.live(r, func(n kv.NodeStatus) bool { return n.ID == id })
-		if slices.Contains(r.Replicas, id) && !isMajority(others, len(r.Replicas)) {
-			lost++
-		}
+	if !p.knowsEveryRange() {
+		return errUnheard
 	}
+	others := test(dependable).except(id)
+	lost := p.rangesShort([]base.NodeID{id}, func(r kv.RangeStatus) bool {
+		return p.hasCurrentMajority(r, others) && p.keepsMajority(r, others)
+	})
 	if lost > 0 {
-		return fmt.Errorf("without node %d, %d of %d ranges would have no live majority; bring other nodes back first, or use --force", id, lost, len(p.ranges))
+		return fmt.Errorf("without node %d, %d of %d ranges would have no live majority; %s, or use --force",
+			id, lost, len(p.ranges), awaitOthers)
 	}
-	if !isMajority(p.timeServers(func(n kv.NodeStatus) bool { return n.ID == id }), clock.Seats) {
-		return fmt.Errorf("without node %d, too few of the five nodes that order transactions would be up; "+
-			"wait for others to start, or use --force", id)
+	if !p.timeHasMajority(test(stays).except(id)) {
+		return fmt.Errorf("without node %d, %s; wait for others to start, or use --force", id, tooFewTimeServers)
+	}
+	return nil
+}
+
+// CheckReplacement returns why an empty node must not take a member's place now, or nil. after is the table as it would
+// be. The member's disk may only be unmounted, and once it has been replaced it is refused for ever.
+func (p Picture) CheckReplacement(old membership.Member, after *membership.View) error {
+	sameRegion := func(m membership.Member) bool { return m.Region == old.Region && m.StoresData() }
+	later := Picture{view: after}
+	if old.StoresData() && (!slices.ContainsFunc(after.Members, sameRegion) || later.SafetyWithout().below(p.SafetyWithout())) {
+		return fmt.Errorf("%s cannot spare it, and this node is in another region; check --region, "+
+			"or first remove node %d with 'regionfast node decommission' or 'regionfast region remove'", old.Region, old.ID)
+	}
+	if !p.knowsEveryRange() {
+		return errUnheard
+	}
+	remains := func(n kv.NodeStatus) bool {
+		m, _ := after.Member(n.ID)
+		return m.Status != membership.Removed
+	}
+	lost := p.rangesShort([]base.NodeID{old.ID}, func(r kv.RangeStatus) bool {
+		return p.hasCurrentMajority(r, func(n kv.NodeStatus) bool { return votes(n) && remains(n) })
+	})
+	const remedy = "If its disk is only not mounted, mount it and start this node again. Otherwise " + awaitOthers +
+		"; if they are gone for good, see 'regionfast recover --help'"
+	if lost > 0 {
+		return fmt.Errorf("without it %d of %d ranges would have no live majority. %s", lost, len(p.ranges), remedy)
+	}
+	if !p.timeHasMajority(func(n kv.NodeStatus) bool { return stays(n) && remains(n) }) {
+		return fmt.Errorf("without it %s. %s", tooFewTimeServers, remedy)
 	}
 	return nil
 }
@@ -55,9 +92,7 @@ func (p Picture) NextStep(request DecommissionRequest) (Step, error) {
 	}
 	step.Progress.Safety = p.SafetyWithout(step.Progress.Nodes...)
 	held := map[base.NodeID]int{}
-	unheard := len(p.ranges) == 0
 	for _, r := range p.ranges {
-		unheard = unheard || r.ID == 0
 		for _, id := range r.Replicas {
 			held[id]++
 		}
@@ -80,10 +115,7 @@ func (p Picture) NextStep(request DecommissionRequest) (Step, error) {
 	if len(step.Leave)+len(step.Remove) == 0 {
 		return step, nil
 	}
-	if unheard {
-		return Step{}, errors.New("this node has not heard of every range, so it cannot tell whether that is safe; try again, or ask another")
-	}
-	return step, p.checkRetirement(request, targets, step.Progress.Nodes)
+	return step, p.checkStep(request, step)
 }
 
 func (p Picture) targets(request DecommissionRequest) (targets []membership.Member, err error) {
@@ -103,7 +135,12 @@ func (p Picture) targets(request DecommissionRequest) (targets []membership.Memb
 	return targets, nil
 }
 
-func (p Picture) checkRetirement(request DecommissionRequest, targets []membership.Member, ids []base.NodeID) error {
+// checkStep returns why a step of a retirement must not be taken now, or nil.
+func (p Picture) checkStep(request DecommissionRequest, step Step) error {
+	if !p.knowsEveryRange() {
+		return errUnheard
+	}
+	ids := step.Progress.Nodes
 	staying := map[string]bool{}
 	anyLive := false
 	for _, m := range p.view.Members {
@@ -115,27 +152,23 @@ func (p Picture) checkRetirement(request DecommissionRequest, targets []membersh
 	if !anyLive {
 		return errors.New("that would leave the cluster without a live node")
 	}
-	for _, m := range targets {
-		if m.StoresData() && !staying[m.Region] && request.Region == "" {
+	for _, id := range ids {
+		if m, _ := p.view.Member(id); m.StoresData() && !staying[m.Region] && request.Region == "" {
 			return fmt.Errorf("that would leave %s without a node; start another there first, or use 'regionfast region remove %[1]s'", m.Region)
 		}
 	}
 	// A range needs a majority now, to change its members, and one among those that stay, in case no others replace them.
-	lost := 0
-	for _, r := range p.ranges {
-		stay := len(r.Replicas)
-		for _, id := range r.Replicas {
-			if slices.Contains(ids, id) {
-				stay--
-			}
-		}
-		liveStay := p.live(r, func(n kv.NodeStatus) bool { return slices.Contains(ids, n.ID) })
-		if stay < len(r.Replicas) && (!isMajority(p.live(r, nil), len(r.Replicas)) || stay > 0 && !isMajority(liveStay, stay)) {
-			lost++
-		}
-	}
+	// A full disk is no obstacle: it has the rows, and to move them may be the cure.
+	remaining := test(votes).except(step.Remove...)
+	lost := p.rangesShort(ids, func(r kv.RangeStatus) bool {
+		return p.hasCurrentMajority(r, remaining) && p.keepsMajority(r, remaining, ids...)
+	})
 	if lost > 0 {
-		return fmt.Errorf("that would leave %d of %d ranges without a live majority; bring the nodes that are down back first", lost, len(p.ranges))
+		return fmt.Errorf("that would leave %d of %d ranges without a live majority; first %s", lost, len(p.ranges), awaitOthers)
+	}
+	holdsSeat := func(id base.NodeID) bool { return p.clockSeats(id) > 0 }
+	if slices.ContainsFunc(step.Remove, holdsSeat) && !p.timeHasMajority(test(stays).except(step.Remove...)) {
+		return fmt.Errorf("after that %s; first %s", tooFewTimeServers, awaitOthers)
 	}
 	return p.checkSafety(request, ids)
 }

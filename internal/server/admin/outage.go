@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"regionfast/internal/base"
-	"regionfast/internal/cluster/clock"
 	"regionfast/internal/kv"
 )
 
@@ -82,9 +81,9 @@ func (p Picture) outage(counts RangeCounts) string {
 		loss = "No data is lost, and all nodes answer."
 		remedy = "If this lasts for more than some seconds, look in their logs."
 	}
-	nobody := func(kv.NodeStatus) bool { return false }
+	anybody := func(kv.NodeStatus) bool { return true }
 	why := p.clock.Problem
-	if down != "" && !isMajority(p.timeServers(nobody), clock.Seats) { // the problem would only say that again
+	if down != "" && !p.timeHasMajority(anybody) { // the problem would only say that again
 		why = remedy
 	}
 	sentences := []string{"No. The database is unavailable.", down, loss, why}

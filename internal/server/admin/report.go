@@ -132,7 +132,7 @@ type Region struct {
 	Live     int    `json:"live"`
 	Replicas int    `json:"replicas"`
 	Leases   int    `json:"leases"`
-	// Critical counts the ranges that would have no live majority without this region.
+	// Critical counts the ranges that would have no majority without this region: see votes.go.
 	Critical int `json:"critical_ranges"`
 	// CriticalForTime says that the cluster's time would have no majority of time servers without it.
 	CriticalForTime bool `json:"critical_for_time"`
@@ -200,30 +200,6 @@ func (p Picture) Steadied(later func() Picture) Picture {
 	return p
 }
 
-// replicates reports whether a node's replicas can be part of a quorum.
-func replicates(n kv.NodeStatus) bool { return n.Live && !n.Health.Has(health.CannotReplicate) }
-
-// live counts a range's replicas that are up, leaving out those that skip names.
-func (p Picture) live(r kv.RangeStatus, skip func(kv.NodeStatus) bool) (count int) {
-	for _, id := range r.Replicas {
-		if n := p.nodes[id]; replicates(n) && (skip == nil || !skip(n)) {
-			count++
-		}
-	}
-	return count
-}
-
-// timeServers counts the seats of the cluster's time that have a time server running, leaving out the nodes that skip
-// names.
-func (p Picture) timeServers(skip func(kv.NodeStatus) bool) (count int) {
-	for _, slot := range p.clock.Seats {
-		if n := p.nodes[slot.Holder]; slot.Speaking && !skip(n) {
-			count++
-		}
-	}
-	return count
-}
-
 // clockSeats counts the seats of the cluster's time that a node holds.
 func (p Picture) clockSeats(id base.NodeID) (count int) {
 	for _, slot := range p.clock.Seats {
@@ -263,10 +239,10 @@ func (p Picture) Report() Report {
 	}
 	for _, name := range slices.Sorted(maps.Keys(regions)) {
 		region := regions[name]
-		inside := func(n kv.NodeStatus) bool { return n.Region == name }
-		region.CriticalForTime = !isMajority(p.timeServers(inside), clock.Seats)
+		outside := func(n kv.NodeStatus) bool { return n.Region != name && dependable(n) }
+		region.CriticalForTime = !p.timeHasMajority(func(n kv.NodeStatus) bool { return n.Region != name && stays(n) })
 		for _, r := range p.ranges {
-			if !isMajority(p.live(r, inside), len(r.Replicas)) {
+			if !p.hasCurrentMajority(r, outside) {
 				region.Critical++
 			}
 		}
@@ -304,17 +280,21 @@ func (p Picture) sortRanges() (counts RangeCounts, troubled []Trouble) {
 }
 
 func (p Picture) diagnose(r kv.RangeStatus) (why string, unavailable bool) {
-	switch live := p.live(r, nil); {
+	switch {
 	case r.ID == 0:
 		return "this node has heard nothing of it", true
-	case !isMajority(live, len(r.Replicas)):
+	case !p.hasMajority(r, replicates):
 		return "it has no majority, and waits for " + p.down(r), true
 	case p.moving[r.ID]:
 		return "its lease is moving", false
 	case r.Leaseholder == 0:
 		return "it has no leaseholder", true
-	case live < len(r.Replicas):
+	case !p.all(r.Replicas, replicates):
 		return "a replica is down", false
+	case !p.all(r.Replicas, stays):
+		return "a replica is on a node that has been drained", false
+	case !p.all(r.Replicas, votes):
+		return "a replica's node has yet to show that its disk is current", false
 	case r.Healthy:
 		return "", false
 	case r.AwaitsTime:
@@ -325,10 +305,10 @@ func (p Picture) diagnose(r kv.RangeStatus) (why string, unavailable bool) {
 	return "a replica is catching up or moving", false
 }
 
-// down names a range's nodes that are not up.
+// down names a range's voters that are not up.
 func (p Picture) down(r kv.RangeStatus) string {
 	var nodes []string
-	for _, id := range slices.Sorted(slices.Values(r.Replicas)) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Voters...)))) {
 		if !replicates(p.nodes[id]) {
 			nodes = append(nodes, strings.TrimSuffix(fmt.Sprint("node ", id, " in ", p.nodes[id].Region), " in "))
 		}

@@ -104,7 +104,9 @@ func (c cluster) Nodes() (nodes []kv.NodeStatus) {
 	}
 	for _, m := range c.membership.View().Members {
 		if m.Status != membership.Removed {
+			caveats := c.caveatsOf(m.ID)
 			nodes = append(nodes, kv.NodeStatus{
+				Stopping: caveats.Stopping, InDoubt: caveats.InDoubt,
 				ID: m.ID, Region: m.Region, Address: m.Address, SQLAddress: m.SQLAddress,
 				Live: c.live(m.ID), Replicas: replicas[m.ID], Leases: leases[m.ID], Health: c.healthOf(m.ID),
 			})
@@ -116,6 +118,10 @@ func (c cluster) Nodes() (nodes []kv.NodeStatus) {
 func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 	members := c.membership.View()
 	nodes := c.Core.cluster.Load()
+	inDoubt := map[base.NodeID]bool{}
+	for _, m := range members.Members {
+		inDoubt[m.ID] = c.caveatsOf(m.ID).InDoubt
+	}
 	var end base.Key
 	gapTo := func(start base.Key) {
 		if end < start {
@@ -129,6 +135,8 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 		end = e.Span.End
 		status := kv.RangeStatus{ID: e.ID, Span: e.Span, Home: e.Home, Pinned: e.Pinned, Bytes: e.Bytes}
 		status.Replicas, status.ReplicaRegions = make([]base.NodeID, 0, len(e.Replicas)), make([]string, 0, len(e.Replicas))
+		status.Voters = e.Voters()
+		status.Behind = e.Behind
 		// The leaseholder's word may be older than what this node knows of the others.
 		status.Healthy = e.FullyReplicated && c.leased(e) && placement.Settled(e.Descriptor, nodes.Targets(e.Descriptor))
 		homeUp := false
@@ -136,7 +144,7 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 			m, _ := members.Member(r.ID.Node())
 			status.Replicas = append(status.Replicas, r.ID.Node())
 			status.ReplicaRegions = append(status.ReplicaRegions, m.Region)
-			status.Healthy = status.Healthy && c.bothReach(e.Publisher.Node, r.ID.Node())
+			status.Healthy = status.Healthy && c.bothReach(e.Publisher.Node, r.ID.Node()) && !inDoubt[r.ID.Node()]
 			homeUp = homeUp || m.Region == e.Home
 		}
 		if c.leased(e) {

@@ -105,6 +105,7 @@ type Core struct {
 	reach        reach
 
 	draining atomic.Bool
+	stopping atomic.Int32 // how many commands are finding out whether the node may stop, or have said that it may
 	ready    atomic.Bool
 	cluster  atomic.Pointer[placement.Cluster]
 
@@ -151,7 +152,7 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.liveness = liveness.New(liveness.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Clock: c.clock, Nodes: c.members,
-		Gossip: c.gossip, Heard: c.heard, Changed: c.survey,
+		Gossip: c.gossip, Caveats: c.caveats, Heard: c.heard, Changed: c.survey,
 		Period: func() time.Duration { return c.replicas.SupportPeriod() },
 	})
 	c.detours = detour.New(detour.Config{

@@ -31,11 +31,11 @@ func (c *Core) members() []base.NodeID {
 // SetStatus raises the standing of members, and returns once enough nodes have heard that neither a loss of power
 // nor an old disk can undo it. A cold start may need every member, and cannot read the register to see who is one.
 func (c *Core) SetStatus(ctx context.Context, standing membership.Status, ids ...base.NodeID) error {
-	all, err := membership.SetStatus(ctx, c.DB(), c.membership.View(), standing, ids...)
+	all, err := membership.SetStatus(ctx, c.DB(), c.membership.View(), nil, standing, ids...)
 	if err != nil {
 		return err
 	}
-	return c.announce(ctx, all)
+	return c.Announce(ctx, all)
 }
 
 // AcceptRegion lets a new region store data, and returns as SetStatus does.
@@ -44,11 +44,11 @@ func (c *Core) AcceptRegion(ctx context.Context, region string) error {
 	if err != nil {
 		return err
 	}
-	return c.announce(ctx, all)
+	return c.Announce(ctx, all)
 }
 
-// announce tells every member of a change of the membership table, and waits until enough of them have it.
-func (c *Core) announce(ctx context.Context, all []membership.Member) error {
+// Announce tells every member of a change of the membership table, and waits until enough of them have it.
+func (c *Core) Announce(ctx context.Context, all []membership.Member) error {
 	c.membership.Announce(all...)
 	if !slices.Contains(c.members(), c.cfg.Self.Node) {
 		return nil // nobody talks to this node any more
@@ -76,6 +76,26 @@ func (c *Core) membershipHasSpread() bool {
 		}
 	}
 	return have > min(len(members), placement.Copies)/2
+}
+
+// Canvass brings what this node knows of the others up to the present: see liveness.Tracker.Canvass.
+func (c *Core) Canvass(ctx context.Context) error { return c.liveness.Canvass(ctx) }
+
+// IntendToStop has the node tell all who ask that they should not count on it, until it restarts or withdraws that.
+func (c *Core) IntendToStop() (withdraw func()) {
+	c.stopping.Add(1)
+	return func() { c.stopping.Add(-1) }
+}
+
+func (c *Core) caveats() liveness.Caveats {
+	return liveness.Caveats{Stopping: c.draining.Load() || c.stopping.Load() > 0, InDoubt: c.replicas.InDoubt()}
+}
+
+func (c *Core) caveatsOf(node base.NodeID) liveness.Caveats {
+	if node == c.cfg.Self.Node {
+		return c.caveats()
+	}
+	return c.liveness.View().Peers[node].Caveats
 }
 
 func (c *Core) live(node base.NodeID) bool {

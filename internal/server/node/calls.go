@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
@@ -21,6 +20,9 @@ import (
 
 // vitalsTimeout is how long a report waits for the other nodes: three round trips, and some to spare.
 const vitalsTimeout = time.Second
+
+// spareTimeout bounds the check before a drain. It outlasts a failover, and leaves the drain its time within the call's.
+const spareTimeout = 15 * time.Second
 
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
@@ -105,9 +107,9 @@ func decoded[Request, Reply any](ctx context.Context, body json.RawMessage, do f
 
 func (n *node) notYet() error { return transport.Refuse(transport.NotYet, "%s", n.whyNotReady()) }
 
-func (m *member) picture() admin.Picture {
-	return admin.NewPicture(m.core.Membership().View(), m.core.Cluster().Nodes(), m.core.Cluster().Ranges(), m.core.Clock().Status())
-}
+func (m *member) steward() admin.Steward { return admin.Steward{Self: m.self.Node, Core: m.core} }
+
+func (m *member) picture() admin.Picture { return m.steward().Picture() }
 
 func (m *member) report() admin.Report {
 	const handover = 500 * time.Millisecond // three of the longest round trips
@@ -121,6 +123,10 @@ func (n *node) report(ctx context.Context, request admin.StatusRequest) (admin.R
 	m := n.member.Load()
 	if m == nil {
 		return admin.Report{}, n.notYet()
+	}
+	// A script may ask right after it has stopped a node.
+	if err := m.core.Canvass(ctx); err != nil {
+		return admin.Report{}, err
 	}
 	report := m.report()
 	report.Cluster, report.From, report.State = *n.cluster.Load(), m.self.Node, string(n.state())
@@ -189,7 +195,9 @@ func (n *node) drainNode(ctx context.Context, request admin.DrainRequest) (any, 
 		return nil, admin.Client{Dialer: n.dialer, Address: target.Address}.Drain(ctx, request)
 	}
 	if !request.Force && !m.draining.Load() {
-		if err := m.picture().CheckStop(m.self.Node); err != nil {
+		ctx, cancel := context.WithTimeout(ctx, spareTimeout)
+		defer cancel()
+		if err := m.steward().Spare(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -200,21 +208,12 @@ func (n *node) drainNode(ctx context.Context, request admin.DrainRequest) (any, 
 }
 
 func (m *member) decommission(ctx context.Context, request admin.DecommissionRequest) (admin.Progress, error) {
-	step, err := m.picture().NextStep(request)
+	step, err := m.steward().Retire(ctx, request)
 	if err != nil {
 		return admin.Progress{}, err
 	}
-	for _, change := range []struct {
-		to  membership.Status
-		ids []base.NodeID
-	}{{membership.Leaving, step.Leave}, {membership.Removed, step.Remove}} {
-		if len(change.ids) == 0 {
-			continue
-		}
-		if err := m.core.SetStatus(ctx, change.to, change.ids...); err != nil {
-			return admin.Progress{}, transport.Refuse(transport.NotYet, "could not confirm the change: %v", err)
-		}
-		m.log.Info("an operator has changed the standing of nodes", "nodes", change.ids, "to", change.to.String())
+	if len(step.Leave)+len(step.Remove) > 0 {
+		m.log.Info("an operator has changed the standing of nodes", "leaving", step.Leave, "removed", step.Remove)
 	}
 	return step.Progress, nil
 }

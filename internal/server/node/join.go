@@ -400,25 +400,44 @@ func (m *member) admitInBatches(ctx context.Context) {
 		for range len(m.applications) {
 			batch = append(batch, <-m.applications)
 		}
-		batch = slices.DeleteFunc(batch, func(a application) bool { return a.ctx.Err() != nil })
-		if len(batch) == 0 {
+		// One that would replace a member may have to wait, and must not keep the others waiting.
+		var newcomers, successors []application
+		for _, a := range batch {
+			if m.core.Membership().View().Occupied(a.Member.Address) {
+				successors = append(successors, a)
+			} else {
+				newcomers = append(newcomers, a)
+			}
+		}
+		m.admitTogether(ctx, newcomers...)
+		for _, a := range successors {
+			m.admitTogether(ctx, a)
+		}
+	}
+}
+
+// admitTogether answers some applications with one transaction.
+func (m *member) admitTogether(ctx context.Context, batch ...application) {
+	batch = slices.DeleteFunc(batch, func(a application) bool { return a.ctx.Err() != nil })
+	if len(batch) == 0 {
+		return
+	}
+	applicants := make([]membership.Applicant, len(batch))
+	for i, a := range batch {
+		applicants[i] = a.Applicant
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	if len(batch) == 1 { // it may hang up to start from its own disk after all
+		defer context.AfterFunc(batch[0].ctx, cancel)()
+	}
+	admitted, all, err := m.steward().Admit(ctx, applicants...)
+	for i, a := range batch {
+		if err != nil {
+			a.outcome <- applicationOutcome{err: transport.Refuse(transport.NotYet, "%v", err)}
 			continue
 		}
-		applicants := make([]membership.Applicant, len(batch))
-		for i, a := range batch {
-			applicants[i] = a.Applicant
-		}
-		txnCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-		admitted, all, err := membership.Admit(txnCtx, m.core.DB(), m.core.Membership().View(), applicants...)
-		cancel()
-		m.core.Membership().Announce(all...)
-		for i, a := range batch {
-			if err != nil {
-				a.outcome <- applicationOutcome{err: transport.Refuse(transport.NotYet, "%v", err)}
-				continue
-			}
-			m.log.Info("admitted a node", "id", admitted[i].ID, "region", admitted[i].Region, "address", admitted[i].Address)
-			a.outcome <- applicationOutcome{self: admitted[i], all: all}
-		}
+		m.log.Info("admitted a node", "id", admitted[i].ID, "region", admitted[i].Region, "address", admitted[i].Address)
+		a.outcome <- applicationOutcome{self: admitted[i], all: all}
 	}
 }

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/cluster/directory"
+)
+
+// This file tells the operator's commands which replicas are up and yet add nothing to a majority.
+
+// behind returns the nodes of the followers that do not keep up. One that the directory has as behind stays so until
+// it is current, as a new leader would otherwise begin by thinking well of all.
+func (l *leader) behind() (nodes []base.NodeID) {
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.current }) {
+		return nil
+	}
+	last := l.lastPublished()
+	for _, f := range l.followers {
+		wasBehind := last != nil && slices.Contains(last.Behind, f.id.Node())
+		if !l.keepsUp(f.id) || wasBehind && !f.current {
+			nodes = append(nodes, f.id.Node())
+		}
+	}
+	return nodes
+}
+
+// lastPublished returns the last word on the range's keys, by this leader or an earlier one, or nil.
+func (l *leader) lastPublished() *directory.Entry {
+	if l.published != nil {
+		return l.published
+	}
+	e, _ := l.shard.cfg.Directory.Find(l.state.Descriptor.Span.Start)
+	return e
+}
+
+// InDoubt reports whether some of the node's replicas may not vote, as its disk may be an older copy.
+func (st *Store) InDoubt() bool {
+	if st.cfg.Recovering && !st.mayVote.Load() {
+		return true // its replicas may not all have been opened and counted yet
+	}
+	for _, s := range st.shards {
+		if s.count.recovering.Load() > 0 {
+			return true
+		}
+	}
+	return false
+}
