@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/catalog"
@@ -138,21 +139,23 @@ func (s *Session) setSwitch(n *pg.VariableSetStmt) error {
 // expiryRows is how many keys one transaction looks at.
 const expiryRows = 4096
 
-// ExpireKeys deletes the idempotency keys of a span that are older than the retention. It takes their age from the
-// cluster's own time and not from committed_at, since a wall clock that is wrong must not make a retry commit twice.
-func (e *Engine) ExpireKeys(ctx context.Context, span base.Span, retention time.Duration) error {
+// ExpireKeys deletes the idempotency keys of a span that are older than keepFor. It takes their age from a
+// retention.Stopwatch: neither a wrong wall clock nor a jump of the cluster's time may make a retry commit twice.
+func (e *Engine) ExpireKeys(ctx context.Context, span base.Span, keepFor time.Duration) error {
+	limit, err := kv.View(e.config.DB, func(txn kv.Txn) (base.Timestamp, error) {
+		return retention.OlderThan(ctx, txn, keepFor)
+	})
+	if err != nil || limit == 0 {
+		return err
+	}
 	for rest := span.Intersect(catalog.IdempotencyKeys.Span()); !rest.Empty(); {
 		start := time.Now()
 		// The scan is apart from the deleting, or every new key among the old would be a conflict.
 		scan := e.config.DB.Begin(kv.Options{})
 		rows, after, err := scan.Scan(ctx, rest, expiryRows, false)
-		var now base.Timestamp
-		if err == nil {
-			now, err = scan.Snapshot(ctx, 0)
-		}
 		scan.Rollback()
 		if err == nil {
-			err = e.deleteOlder(ctx, rows, now.Add(-retention))
+			err = e.deleteOlder(ctx, rows, limit)
 		}
 		if err == nil {
 			err = sleep.For(ctx, min(time.Since(start), 100*time.Millisecond))

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 )
 
 func TestOnlyKeysOlderThanTheRetentionExpire(t *testing.T) {
@@ -13,16 +13,22 @@ func TestOnlyKeysOlderThanTheRetentionExpire(t *testing.T) {
 	use := func(key string) string {
 		return c.ask("BEGIN; SET LOCAL regionfast.idempotency_key = '%s'; COMMIT", key)
 	}
-	now := func() base.Timestamp {
-		at, _ := db.Begin(kv.Options{}).Snapshot(t.Context(), 0)
-		return at
+	var monotonic time.Duration
+	stopwatch := retention.Stopwatch{Monotonic: func() time.Duration { return monotonic }}
+	lapAt := func(at time.Duration) {
+		monotonic = at
+		if err := stopwatch.Lap(t.Context(), db); err != nil {
+			t.Fatal(err)
+		}
 	}
 	use("old")
 	c.must("INSERT INTO t VALUES (2)")
-	limit := now()
+	lapAt(0)
 	c.engine.config.WallClock = func() time.Time { return time.Unix(0, 0) } // must not make a key old
 	use("young")
-	if err := c.engine.ExpireKeys(t.Context(), base.Everything, now().Sub(limit)); err != nil {
+	lapAt(2 * time.Minute)
+	lapAt(61 * time.Minute)
+	if err := c.engine.ExpireKeys(t.Context(), base.Everything, time.Hour); err != nil {
 		t.Fatal(err)
 	}
 	if got := c.ask("SELECT key FROM regionfast.idempotency_keys; SELECT count(*) FROM t"); got != "young; SELECT 1; 2; SELECT 1" {

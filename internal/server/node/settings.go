@@ -69,10 +69,14 @@ func (m *member) keepHouse(ctx context.Context) {
 }
 
 // expireKeys deletes old idempotency keys from the ranges that this node leads. A pass reads them all, so it
-// comes ten times in a retention.
+// comes ten times in a retention. Their ages are measured even while they are kept for ever, as that may change.
 func (m *member) expireKeys(ctx context.Context) {
 	var last time.Time
+	stopwatch := retention.Stopwatch{Monotonic: clock.Monotonic}
 	for sleep(ctx, time.Minute) {
+		if m.core.LeadsFirstRange() {
+			_ = stopwatch.Lap(ctx, m.core.DB()) // a failure only makes keys last longer
+		}
 		if s := m.settings.Load(); s == nil || s.KeyRetention == 0 || time.Since(last) < s.KeyRetention/10 {
 			continue
 		}
