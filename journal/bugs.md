@@ -23,8 +23,8 @@ that its test notices.
 
 **A copy of the founder's folder started a second history.** Rows vanished; a leader with 18 entries led followers with 89.
 *Cause:* the copy was from when the range had one voter. In recovery, it polled all the other voters, which was none, trusted itself and won alone.
-*Fix:* a replica that knows of two voters or fewer polls every node. A copy that knows of no other node, and hears from none within a second,
-still cannot be told from a cluster of one. *Test:* `TestACopyFromWhenTheFounderWasAloneDoesNotLead`.
+*Fix:* a replica that knows of two voters or fewer polls every node. A copy that knows of no other node
+[waits for its `--join`](bugs/r3-early-copies-serve-alone.md). *Test:* `TestACopyFromWhenTheFounderWasAloneDoesNotLead`.
 
 **A blind write dropped the conditions of an earlier change.** A transaction was told that it had debited a row which did not exist.
 *Cause:* after a change and then a `Put` of one key, the prepare carried only the write. *Fix:* a write carries the tests too.

@@ -27,8 +27,8 @@ into memory, so noting a sync is two stores and no system call.
 - *Two copies running at once* are kept apart by a lock on the file.
 - *Files of deleted nodes* are removed by the next node to start, once their data folder is gone. A mistake costs only recovery.
 
-**Limits.** A stamp page knows one machine. If a folder is run elsewhere and an older copy comes back before the first machine
-reboots, it is fooled. A snapshot of a whole virtual machine, memory included, fools it too.
+**Limits.** A stamp page knows one machine. That the node has run elsewhere since is
+[for its peers to say](bugs/r1-old-folder-votes.md). A snapshot of a whole virtual machine, memory included, fools it.
 
 It also covers only the log. Rows that are older than the log beside them need a check of their own: a count of flushes, written to
 the store before each flush and to the log's notes after it, which at start must not be higher in the log than in the store.

@@ -53,6 +53,7 @@ type node struct {
 	disk            folder
 	backup, earlier folder // the last two copies
 	syncStamp       *syncstamp.Page
+	left            []machine
 
 	unmounted     bool // its machine runs without its disk, so it cannot be started
 	stalledUntil  time.Duration
@@ -135,8 +136,9 @@ func (c *cluster) start(n *node) {
 	n.rows = rows
 	n.catalog = &catalog{}
 	opened = true
+	seeds := c.seedsOf(n)
 	n.Core, err = core.New(core.Config{
-		Self: p.ID(), Founder: fresh && n.ID == membership.FounderID, Members: n.joined, Recovering: inDoubt,
+		Self: p.ID(), Founder: fresh && n.ID == membership.FounderID, Members: n.joined, Recovering: inDoubt, Seeds: seeds,
 		Host: p, Network: p, Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
 		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter, OrphanedAfter: c.orphanedAfter,
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
@@ -158,6 +160,7 @@ func (c *cluster) start(n *node) {
 		}
 	})
 	n.Start(ctx)
+	c.askSeeds(n, n.Core, seeds)
 	c.retireIfLeaving(n)
 }
 

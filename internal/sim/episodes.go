@@ -44,7 +44,8 @@ func (c *cluster) losers() (losers []*node) {
 	return losers
 }
 
-// oldDisks is a storm in which some nodes go back to earlier copies of their folders, again and again.
+// oldDisks is a storm in which some nodes go back to earlier copies of their folders, again and again, or to the
+// folders that they left on their former machines.
 func oldDisks(c *cluster) {
 	losers := c.losers()
 	if len(losers) == 0 {
@@ -64,10 +65,30 @@ func oldDisks(c *cluster) {
 			c.start(n)
 		}
 	}
+	move := func(c *cluster) {
+		n := oneOf(c.rand, losers...)
+		if len(n.left) == 0 || c.oneIn(3) {
+			c.restart(c.move, []*node{n})
+		} else {
+			c.restart(c.moveBack, []*node{n})
+		}
+		if c.oneIn(2) {
+			c.start(n)
+		}
+	}
 	if c.oneIn(2) {
 		backUp(c)
 	}
-	c.strike(append(slices.Repeat([]fault{restore, restore, backUp}, 1+len(c.faults)/4), c.faults...))
+	goBack := []fault{restore, restore, backUp}
+	if c.oneIn(3) {
+		for _, n := range losers {
+			c.move(n)
+			c.start(n)
+			c.pass(c.upTo(4 * second))
+		}
+		goBack = []fault{move, move, oneOf(c.rand, move, restore, backUp)}
+	}
+	c.strike(append(slices.Repeat(goBack, 1+len(c.faults)/4), c.faults...))
 }
 
 // wipes is a storm in which some nodes lose their folders, and come back as new ones. Another may be leaving meanwhile.

@@ -91,6 +91,11 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 
 	{"no doubt", "Finding01", "kv/replica/recovery.go", "if cfg.Recovering {", "if false {"},
 	{"nobody vouches for a rolled-back follower", "Finding02", "kv/replica/lagging.go", "l.proveRecovery(f)", ""},
+	{"a former machine vouches for its folder", "AFolderOnItsFormerMachineElects", "server/core/core.go", "c.replicas.Doubt()", ""},
+	{"a higher boot is ignored", "AFolderOnItsFormerMachineStarts", "cluster/clock/boots.go", "!m.confirmed && m.boots.of(m.self.Node).after(m.boot)", "false"},
+	{"seeds are not waited for", "ACopyOfTheLoneFounder", "server/core/seeds.go", "len(c.cfg.Seeds) == 0 ||", "true ||"},
+	{"two old disks vouch for each other", "CopiesOfTheFirstTwo", "server/core/seeds.go", "> placement.Copies/2", ">= placement.Copies/2"},
+	{"three seats on one disk are a quorum", "TheFoundersFormerMachine", "cluster/clock/cold.go", "!m.confirmed && m.heldBy(m.self.Node).size() >= majority", "false"},
 	{"doubt is not stored", "Finding03", "kv/replica/recovery.go", "note != nil {", "note != nil && cfg.Recovering {"},
 	{"forgetting raises no floor", "Finding04", "kv/replica/state/state.go", "s.OutcomeGCThreshold = max(s.OutcomeGCThreshold, id.Time)", ""},
 	{"an outcome does not raise the mark", "Finding05", "kv/replica/participant/commit.go", "p.lease.ServeWrite(at)", ""},

@@ -96,13 +96,15 @@ func (c *cluster) found() {
 	}
 	c.mustCommit(overwriting(all...))
 	c.command(func(ctx context.Context, n *node) error { return n.Cluster().Split(ctx, splits) }, func() {})
+	alone := c.nodes[0].disk.synced()
 	c.join(regions[1:], "")
 	c.within(patience, "the nodes join", func() bool { return c.joining == 0 })
-	// A copy that knows of no other node is a sound cluster of one, so the first is taken after a sync of the
-	// membership table.
 	c.pass(1200*ms + c.upTo(2*second))
 	for _, n := range c.nodes {
 		n.backup = n.disk.synced()
+		if n.ID == membership.FounderID && c.dice.IntN(2) == 0 {
+			n.backup = alone
+		}
 		n.earlier = n.backup
 	}
 }

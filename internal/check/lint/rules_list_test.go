@@ -702,7 +702,8 @@ var rules = []rule{
 	},
 	{
 		"A keeper stores what it inherits before it speaks", "cluster/clock.AKeeperSpeaksOnlyOnceItHasStoredWhatItInherits",
-		"cluster/clock/server.go", " && m.stored.covers(&s.legacy) && m.stored.intact(m.self.Node, i)", "",
+		"cluster/clock/server.go",
+		" && m.stored.covers(&s.legacy) && m.stored.boots.covers(s.boots) && m.stored.intact(m.self.Node, i)", "",
 	},
 	{
 		"A keeper slews within the allowed drift", "cluster/clock.",
@@ -727,11 +728,12 @@ var rules = []rule{
 	},
 	{
 		"A cold start waits until its era is stored", "cluster/clock.AColdStartWaitsUntilItsEraIsStored",
-		"cluster/clock/cold.go", "return r.epoch == m.epoch && r.holders == m.holders", "return r.holders == m.holders",
+		"cluster/clock/cold.go", "return r.servers.epoch == m.epoch && ", "return ",
 	},
 	{
 		"An invitation is for one run", "cluster/clock.",
-		"cluster/clock/cold.go", "m.cold.invited[i] == (invitation{t, poller.Incarnation})", "m.cold.invited[i].tenure == t",
+		"cluster/clock/cold.go", "m.cold.invited[i] == (invitation{t, poller.Incarnation, m.stored.boots.of(t.node)})",
+		"m.cold.invited[i].tenure == t",
 	},
 	{
 		"An invitation is taken once in an era", "cluster/clock.",

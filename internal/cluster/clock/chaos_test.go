@@ -17,7 +17,7 @@ var shapes = [][]int{{1}, {1, 1}, {3}, {1, 1, 1}, {2, 2}, {5}, {8}, {9}, five, {
 // two disks, holding at most two seats, go back in time before the cluster has recovered.
 type chaos struct {
 	*cluster
-	copies map[*node][][]byte
+	copies map[*node][]Record
 	lost   []*node // whose disks went back, or were wiped, in this round
 }
 
@@ -39,7 +39,7 @@ func TestChaosReplays(t *testing.T) {
 }
 
 func runChaos(t *testing.T, seed uint64) uint64 {
-	c := &chaos{cluster: newCluster(t, seed), copies: map[*node][][]byte{}}
+	c := &chaos{cluster: newCluster(t, seed), copies: map[*node][]Record{}}
 	c.Run(10 * ms)
 	c.copyDisks()
 	c.Every(3*second, c.copyDisks)

@@ -44,7 +44,7 @@ type node struct {
 	ppm     int
 	removed bool
 
-	disk       []byte
+	disk       Record
 	diskFails  bool
 	recovering bool // the stamp page: recovery lasts until the service has stored it
 	members    []Member
@@ -130,7 +130,7 @@ func (c *cluster) start(n *node) {
 		Self: p.ID(), Host: p, Network: p, Monotonic: p.Now, Saved: n.disk, Recovering: n.recovering, Founder: founder,
 		Members: func() []Member { return n.members },
 		Log:     slog.New(slog.NewTextHandler(c, nil)).With("node", n.id),
-		Save: func(data []byte) error {
+		Save: func(data Record) error {
 			if n.diskFails {
 				return errors.New("the disk is full")
 			}

@@ -10,8 +10,9 @@ import (
 // A time server needs three running seats to start, so with fewer than three a holder starts cold:
 //
 //  1. It proposes a new clock epoch. A node that learns of one stops its time servers and forgets its bounds.
-//  2. It waits until a cold quorum has stored that clock epoch, and the same holders as itself. No older clock epoch
-//     can have three time servers again, and the quorum's server tables hold the highest ceiling ever used.
+//  2. It waits until a cold quorum has stored that clock epoch, and the same holders and boots of theirs as
+//     itself. No older clock epoch can have three time servers again, and the quorum's server tables hold the highest
+//     ceiling ever used.
 //  3. It waits out the expiry, so that no node still has the older clock epoch's time.
 //  4. It starts its counter above the ceiling, and invites the holders that it hears to copy it.
 //     Each is its seat's first time server in this clock epoch, so it has no predecessor to wait for.
@@ -30,6 +31,7 @@ type coldStart struct {
 type invitation struct {
 	tenure tenure
 	run    uint32
+	boot   boot // which the cold quorum has stored
 }
 
 const (
@@ -54,7 +56,7 @@ func (m *machine) found(now time.Duration) {
 }
 
 // anyServerTable lets every reply count for a cold quorum.
-func anyServerTable(*serverTable) bool { return true }
+func anyServerTable(*message) bool { return true }
 
 // accounted reports whether all that seat i has ever stored is with nodes that answer, and whose server tables count.
 //
@@ -63,16 +65,17 @@ func anyServerTable(*serverTable) bool { return true }
 //
 // Three such seats can have had no time server but those. The first that was unknown would have needed three other
 // seats to store its tenure, and so one of these.
-func (m *machine) accounted(now time.Duration, i int, counts func(*serverTable) bool) bool {
+func (m *machine) accounted(now time.Duration, i int, counts func(*message) bool) bool {
 	for _, t := range m.tenures(i) {
-		stored := m.stored
-		if c := m.contacts[t.node]; c.answers(now) {
-			stored = durable{c.reply.servers, c.reply.memory}
-		} else if t.node != m.self.Node {
+		reply := m.contacts[t.node].reply
+		if t.node == m.self.Node {
+			own := m.answer(now, m.self, m.self.Incarnation, now)
+			reply = &own
+		} else if !m.contacts[t.node].answers(now) {
 			return false
 		}
-		switch {
-		case !counts(&stored.serverTable):
+		switch stored := m.memoryOf(t.node, reply); {
+		case !counts(reply):
 			return false
 		case stored.inherited[i] == t.generation:
 			return true
@@ -99,7 +102,10 @@ func (m *machine) formerServers(now time.Duration) (nodes []base.NodeID) {
 
 // coldQuorum reports whether the nodes whose server tables count know, between them, all that any three seats ever
 // stored.
-func (m *machine) coldQuorum(now time.Duration, counts func(*serverTable) bool, members []Member) bool {
+func (m *machine) coldQuorum(now time.Duration, counts func(*message) bool, members []Member) bool {
+	if !m.cold.forced && m.mayHaveBeenLeftBehind(now, members) {
+		return false
+	}
 	var accounted seatSet
 	for i := range Seats {
 		if m.accounted(now, i, counts) {
@@ -109,13 +115,38 @@ func (m *machine) coldQuorum(now time.Duration, counts func(*serverTable) bool, 
 	if accounted.size() >= majority {
 		return true
 	}
-	slots := m.views.where(now, func(v *view) bool { return counts(&v.reply.servers) })
+	slots := m.views.where(now, func(v *view) bool { return counts(&v.reply) })
 	// Any disk may be an older copy, but at most two are, so one of any three has kept its word.
-	if slots.size() < Seats {
+	// The disk of a holder that has been removed is one of those two, so it is not waited for.
+	lost := m.heldByRemoved(members) &^ slots
+	if slots.size() < majority || (slots|lost).size() < Seats {
 		return false
 	}
-	// That fails if two disks can claim three seats, as a copy from the cluster's first seconds does.
-	return m.cold.forced || !m.crowded() || len(m.unheard(now, members)) == 0
+	// That fails if two disks can claim three seats, as a copy from the cluster's first seconds does. And a removed
+	// holder may have given its seat away, to a node that the copies do not name.
+	return m.cold.forced || !m.crowded() && lost == 0 || len(m.unheard(now, members)) == 0
+}
+
+// mayHaveBeenLeftBehind reports whether the cluster may have grown and gone on, with nobody that this node has heard
+// to say so. A node that holds a majority of the seats would otherwise be its own cold quorum.
+func (m *machine) mayHaveBeenLeftBehind(now time.Duration, members []Member) bool {
+	if m.views.where(now, func(v *view) bool { return v.reply.waiting }) != 0 {
+		return true
+	}
+	return !m.confirmed && m.heldBy(m.self.Node).size() >= majority && len(m.unheard(now, members)) > 0
+}
+
+// waiting reports whether this node holds up a cold start, until it has asked the addresses that it was given.
+func (m *machine) waiting() bool { return !m.confirmed && len(m.unreached) > 0 }
+
+// heldByRemoved returns the seats whose holders will never be back.
+func (m *machine) heldByRemoved(members []Member) (seats seatSet) {
+	for _, member := range members {
+		if member.Removed {
+			seats |= m.heldBy(member.ID)
+		}
+	}
+	return seats
 }
 
 // crowded reports whether some node holds several seats.
@@ -145,7 +176,10 @@ func (m *machine) startCold(now time.Duration, members []Member) {
 		m.considerProposing(now, members)
 		return
 	}
-	agreed := func(r *serverTable) bool { return r.epoch == m.epoch && r.holders == m.holders }
+	boots := m.holderBoots()
+	agreed := func(r *message) bool {
+		return r.servers.epoch == m.epoch && r.servers.holders == m.holders && r.holderBoots == boots
+	}
 	quorum := m.coldQuorum(now, agreed, members) && m.heldBy(m.self.Node) != 0
 	switch {
 	case !quorum && now >= c.giveUpAt:
@@ -204,7 +238,7 @@ func (m *machine) open(now time.Duration, start base.Timestamp) {
 		if t.node == m.self.Node {
 			m.inherit(i, now, start)
 		} else if m.views[i].heard(now) {
-			m.cold.invited[i] = invitation{t, m.views[i].run}
+			m.cold.invited[i] = invitation{t, m.views[i].run, m.boots.of(t.node)}
 		}
 	}
 }
@@ -212,7 +246,7 @@ func (m *machine) open(now time.Duration, start base.Timestamp) {
 // invitations returns the seats that the poller may start by copying this node's counter.
 func (m *machine) invitations(poller base.Process) (s seatSet) {
 	for i, t := range m.stored.holders {
-		if t.node == poller.Node && m.cold.invited[i] == (invitation{t, poller.Incarnation}) {
+		if t.node == poller.Node && m.cold.invited[i] == (invitation{t, poller.Incarnation, m.stored.boots.of(t.node)}) {
 			s.add(i)
 		}
 	}
@@ -221,7 +255,7 @@ func (m *machine) invitations(poller base.Process) (s seatSet) {
 
 // accept takes up the invitations in a reply, at most once in a clock epoch.
 func (m *machine) accept(now time.Duration, reply *message) {
-	if reply.servers.epoch != m.epoch || m.seatedIn == m.epoch {
+	if reply.servers.epoch != m.epoch || m.seatedIn == m.epoch || !m.mayRelyOn(reply) {
 		return
 	}
 	for i, t := range m.holders {

@@ -24,6 +24,7 @@
 //   - server.go starts a time server, after a restart or a move, above all that its predecessor made past.
 //   - moves.go and plan.go move seats: away from dead nodes, and apart into regions.
 //   - cold.go opens a new clock epoch, above the ceiling, when fewer than three time servers are left running.
+//   - boots.go has the seats store when each node last started in recovery, so that an older folder is found out.
 //   - machine.go ties those into a state machine with no I/O, which service.go drives.
 //
 // Nothing here depends on a range, as ranges need time to elect a leader. The wall clock (wall.go)

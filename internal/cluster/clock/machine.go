@@ -31,6 +31,9 @@ type machine struct {
 	reading  reading
 	scouted  int
 
+	confirmed bool     // see boots.go
+	unreached []string // see Config.Unreached
+
 	seats       [Seats]seat
 	counter     counter
 	seatedIn    clockEpoch    // the last in which this process inherited a seat
@@ -50,6 +53,7 @@ type effects struct {
 	sends      []envelope
 	notes      []string // for the log
 	newReading bool
+	outdated   bool // the disk has been found to be an older copy
 	pollNow    bool // call tick without waiting for the period to end
 }
 
@@ -108,7 +112,8 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 }
 
 func (m *machine) poll(now time.Duration, members []Member, running bool) {
-	poll := message{run: m.self.Incarnation, asked: now, servers: m.stored.serverTable, fit: m.fit(now)}
+	poll := message{run: m.self.Incarnation, asked: now, servers: m.stored.serverTable, fit: m.fit(now),
+		boot: m.stored.boot, bootsDigest: m.stored.boots.digest()}
 	ask := func(node base.NodeID) {
 		if node != 0 && node != m.self.Node {
 			m.out.sends = append(m.out.sends, envelope{node, poll})
@@ -126,7 +131,7 @@ func (m *machine) poll(now time.Duration, members []Member, running bool) {
 		ask(node)
 	}
 	n := min(scouts, len(members))
-	if m.cold.forced || m.crowded() && m.heldBy(m.self.Node) != 0 {
+	if m.cold.forced || m.heldBy(m.self.Node) != 0 && (m.crowded() || m.heldByRemoved(members) != 0) {
 		n = len(members) // see coldQuorum
 	}
 	for range n {
@@ -144,12 +149,17 @@ func (m *machine) fit(now time.Duration) bool {
 
 // receive takes a poll or a reply, which it may keep.
 func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
+	m.learnBoots(from.Node, msg)
 	changed := m.learn(now, &msg.servers)
 	c := m.contacts[from.Node]
 	switch {
 	case !msg.isReply:
 		c.noteFit(now, msg.fit)
-		m.out.sends = append(m.out.sends, envelope{from.Node, m.answer(now, from, msg.run, msg.asked)})
+		reply := m.answer(now, from, msg.run, msg.asked)
+		if msg.bootsDigest != m.stored.boots.digest() {
+			reply.boots = m.stored.boots
+		}
+		m.out.sends = append(m.out.sends, envelope{from.Node, reply})
 	case msg.run == m.self.Incarnation && msg.asked <= now && now < msg.asked+expiry:
 		if c.reply == nil || msg.asked >= c.reply.asked {
 			c.reply = msg
@@ -168,6 +178,12 @@ func (m *machine) receive(now time.Duration, from base.Process, msg *message) {
 func (m *machine) saved(now time.Duration, d durable) {
 	if d.heldBy(m.self.Node) != 0 && (d.epoch != m.stored.epoch || d.holders != m.stored.holders) {
 		m.out.pollNow = true // polls spread the news
+	}
+	if d.boot != m.stored.boot {
+		m.out.pollNow = true
+	}
+	if d.boot != m.boot {
+		d.memory = memory{} // the disk was found to be old while this was being stored
 	}
 	m.stored = d
 	m.advance(now)
@@ -205,6 +221,8 @@ func (m *machine) answer(now time.Duration, poller base.Process, run uint32, ask
 	reply := message{
 		run: run, asked: asked, servers: m.stored.serverTable, memory: m.stored.memory, isReply: true,
 		speaking: m.speaking(), running: m.running(now), leaving: m.leaving,
+		boot: m.stored.boot, pollerBoot: m.stored.boots.of(poller.Node), holderBoots: m.stored.holderBoots(),
+		confirmed: m.confirmed, waiting: m.waiting(),
 	}
 	if reply.speaking != 0 {
 		reply.counter, reply.invited = m.counter.at(now), m.invitations(poller)
@@ -224,7 +242,7 @@ func (m *machine) observe(now time.Duration, from base.Process, reply *message) 
 		}
 		next := view{reply: *reply, run: from.Incarnation}
 		m.health[i].answered = now
-		if reply.servers.holders[i] == t && reply.speaking.has(i) && reply.servers.epoch == m.epoch {
+		if reply.servers.holders[i] == t && reply.speaking.has(i) && reply.servers.epoch == m.epoch && m.mayRelyOn(reply) {
 			var consistent bool
 			next.bounds, consistent = v.tighten(boundsOf(reply.counter, reply.asked, now))
 			if !consistent {
@@ -241,6 +259,7 @@ func (m *machine) observe(now time.Duration, from base.Process, reply *message) 
 
 // advance does whatever the latest input has made possible, and renews the reading.
 func (m *machine) advance(now time.Duration) {
+	m.confirmed = m.confirmed || m.running(now)
 	if own := m.heldBy(m.self.Node); own != 0 {
 		m.observeSelf(now)
 		m.grantWish(now)

@@ -15,6 +15,9 @@ type message struct {
 
 	servers serverTable // as the sender has stored it
 	fit     bool        // the sender has time and a working disk, and would take a seat
+	boot    boot        // the sender's, as it has stored it
+
+	bootsDigest uint64 // in a poll: of the boots that the sender has stored
 
 	isReply  bool
 	speaking seatSet        // the seats that counter stands for
@@ -24,6 +27,13 @@ type message struct {
 	running  bool           // the sender hears three time servers
 	leaving  bool           // the sender wants to lose its seats
 	wish     moves          // what the sender would change in record.holders
+
+	// The boots that the sender has stored: the poller's, the holders', and all of them unless the poller has the same.
+	pollerBoot  boot
+	holderBoots [Seats]boot
+	boots       *bootTable
+	confirmed   bool // the sender has been shown current
+	waiting     bool // the sender may be from before the cluster grew: see Config.Unreached
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -31,7 +41,9 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.asked)
 	m.servers.Code(c)
 	c.Bool(&m.fit)
+	m.boot.Code(c)
 	if !c.Bool(&m.isReply) {
+		codec.Uint(c, &m.bootsDigest)
 		return
 	}
 	codec.Uint(c, &m.speaking)
@@ -42,5 +54,10 @@ func (m *message) Code(c *codec.Coder) {
 	c.Bool(&m.leaving)
 	for i := range m.wish {
 		codec.Uint(c, &m.wish[i])
+		m.holderBoots[i].Code(c)
 	}
+	m.pollerBoot.Code(c)
+	codec.Optional(c, &m.boots, (*bootTable).Code)
+	c.Bool(&m.confirmed)
+	c.Bool(&m.waiting)
 }

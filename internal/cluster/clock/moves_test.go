@@ -26,7 +26,7 @@ func TestAMovingSlotCountsOnlyWithAllWhoMayHaveKeptIt(t *testing.T) {
 			reply.run, reply.asked, reply.isReply = 1, second, true
 			m.receive(second, base.Process{Node: node}, reply)
 		}
-		return m.accounted(second, 0, func(r *serverTable) bool { return r.epoch == moved.epoch })
+		return m.accounted(second, 0, func(r *message) bool { return r.servers.epoch == moved.epoch })
 	}
 	withRival := func(r map[base.NodeID]*message) { r[last].servers.former[0] = lineage{{2, rival}, {1, last}} }
 	for name, change := range map[string]func(map[base.NodeID]*message){

@@ -44,6 +44,7 @@ type seat struct {
 	quietUntil time.Duration  // from step 1
 	lowerBound base.Timestamp // from step 3
 	legacy     serverTable    // from step 3
+	boots      *bootTable     // from step 3
 	speaking   bool
 }
 
@@ -71,7 +72,7 @@ func (m *machine) takeSeat(now time.Duration, i int) {
 		if anew.size() >= majority {
 			m.inherit(i, now, m.views.span(now, anew).high)
 		}
-	case now >= s.quietUntil && m.stored.covers(&s.legacy) && m.stored.intact(m.self.Node, i):
+	case now >= s.quietUntil && m.stored.covers(&s.legacy) && m.stored.boots.covers(s.boots) && m.stored.intact(m.self.Node, i):
 		if median, ok := m.views.median(now); ok && !m.counter.running() && median >= s.lowerBound {
 			m.counter = counter{since: now, value: median}
 		}
@@ -81,7 +82,8 @@ func (m *machine) takeSeat(now time.Duration, i int) {
 
 // inherit brings seat i to step 4. The server table in memory must hold all that the seat ever stored.
 func (m *machine) inherit(i int, quietUntil time.Duration, floor base.Timestamp) {
-	m.seats[i] = seat{quietUntil: quietUntil, lowerBound: floor, legacy: m.serverTable}
+	m.seats[i] = seat{quietUntil: quietUntil, lowerBound: floor, legacy: m.serverTable, boots: m.boots}
+	m.confirmed = true
 	m.inherited[i] = m.holders[i].generation
 	m.seatedIn = m.epoch
 }

@@ -136,10 +136,11 @@ func (m *memory) Code(c *codec.Coder) {
 	}
 }
 
-// durable is all that a node stores.
+// durable is all that a node stores. Code leaves out the bootRecord, which is stored beside it.
 type durable struct {
 	serverTable
 	memory
+	bootRecord
 }
 
 // intact reports whether this disk can answer for the whole history of seat i.

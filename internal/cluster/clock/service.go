@@ -32,19 +32,29 @@ type Config struct {
 	// Members lists the nodes by id. It must be cheap, and may be stale. It must not need time, and is
 	// called with no lock held.
 	Members func() []Member
-	// Saved is what Save was last given, or nil on a new node.
-	Saved []byte
+	// Unreached, if it is set, returns the addresses that may hold nodes of which Members knows nothing, and have
+	// not answered yet. Time does not start cold while there are any. It is called like Members.
+	Unreached func() []string
+	// Saved is what Save was last given, or zero on a new node.
+	Saved Record
 	// Save replaces Saved, atomically, and returns once that is durable. It is called from a task of
 	// its own, about every ten seconds, with some 100 bytes.
-	Save func([]byte) error
+	Save func(Record) error
 	// Recovering says that Saved may be an older copy. The first Save stores that the node is recovering; until then
 	// (see WaitSaved) a restart must be in recovery too.
 	Recovering bool
+	// Outdated, if it is set, is called on finding that the node has run from another copy of its disk since this one
+	// was written. That is before Now first answers, and the next Save must make its effects durable too. It must not
+	// wait, or call the service.
+	Outdated func()
 	// Founder makes this node the holder of all five seats of a new cluster. It is ignored once
 	// something has been saved.
 	Founder bool
 	Log     *slog.Logger
 }
+
+// Record is what a Service stores. Boots is nil if a version without boots has stored it.
+type Record struct{ Servers, Boots []byte }
 
 // Service keeps and tells the time on one node. It is safe for concurrent use.
 type Service struct {
@@ -70,16 +80,19 @@ func New(cfg Config) *Service {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	var stored durable
-	if len(cfg.Saved) > 0 {
-		assert.NoError(codec.Decode(cfg.Saved, &stored), "reading the time keeper's record")
+	if len(cfg.Saved.Servers) > 0 {
+		assert.NoError(codec.Decode(cfg.Saved.Servers, &stored), "reading the time keeper's record")
+	}
+	if len(cfg.Saved.Boots) > 0 {
+		assert.NoError(codec.Decode(cfg.Saved.Boots, &stored.bootRecord), "reading the nodes' boots")
 	}
 	s := &Service{cfg: cfg, pollNow: cfg.Host.NewSignal(), saveNow: cfg.Host.NewSignal()}
-	if cfg.Recovering {
-		s.recoveringUnsaved = stored.memory != memory{}
-		stored.memory = memory{}
-	}
 	s.m = newMachine(cfg.Self, stored)
-	if cfg.Founder && len(cfg.Saved) == 0 {
+	if cfg.Recovering {
+		s.recoveringUnsaved = true
+		s.m.doubtDisk()
+	}
+	if cfg.Founder && len(cfg.Saved.Servers) == 0 {
 		s.m.found(cfg.Monotonic())
 	}
 	s.reading.Store(&reading{})
@@ -92,7 +105,11 @@ func (s *Service) Start(ctx context.Context) {
 		for ctx.Err() == nil {
 			var period time.Duration
 			members := s.cfg.Members()
-			s.step(func(now time.Duration) { period = s.m.tick(now, members) })
+			unreached := s.unreached()
+			s.step(func(now time.Duration) {
+				s.m.unreached = unreached
+				period = s.m.tick(now, members)
+			})
 			s.pollNow.Wait(ctx, period)
 		}
 	})
@@ -108,6 +125,13 @@ func (s *Service) Start(ctx context.Context) {
 	})
 }
 
+func (s *Service) unreached() []string {
+	if s.cfg.Unreached == nil {
+		return nil
+	}
+	return s.cfg.Unreached()
+}
+
 func (s *Service) save() error {
 	s.mu.Lock()
 	d, needed := s.m.durable, s.m.durable != s.m.stored || s.recoveringUnsaved
@@ -115,7 +139,7 @@ func (s *Service) save() error {
 	if !needed {
 		return nil
 	}
-	if err := s.cfg.Save(codec.Append(nil, &d)); err != nil {
+	if err := s.cfg.Save(Record{codec.Append(nil, &d), codec.Append(nil, &d.bootRecord)}); err != nil {
 		return err
 	}
 	s.step(func(now time.Duration) {
@@ -130,6 +154,9 @@ func (s *Service) step(input func(now time.Duration)) {
 	s.mu.Lock()
 	input(s.cfg.Monotonic())
 	out := s.m.out
+	if out.outdated && s.cfg.Outdated != nil {
+		s.cfg.Outdated()
+	}
 	if out.newReading {
 		r := s.m.reading
 		s.reading.Store(&r)

@@ -18,7 +18,7 @@ func onMachine(t testing.TB) *Service {
 	s := New(Config{
 		Self: base.Process{Node: 1, Incarnation: 1}, Host: host.Machine{}, Monotonic: Monotonic, Founder: true,
 		Members: func() []Member { return []Member{{ID: 1, Live: true}} },
-		Save:    func([]byte) error { return nil },
+		Save:    func(Record) error { return nil },
 	})
 	s.Start(t.Context())
 	for !s.Status().Ready {

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"regionfast/internal/base"
@@ -57,16 +58,22 @@ func (m *machine) problem(now time.Duration, members []Member) string {
 		return "This node has not yet heard of " + servers + "."
 	case m.running(now):
 		return "Fewer than three of " + servers + " can write to their disks."
+	case m.waiting():
+		return fmt.Sprintf("This node's folder knows of fewer than three nodes, and may be a copy from before the cluster "+
+			"grew. So every address in --join is needed: %s do not answer. "+
+			"If they were never in this cluster, start the node without them.", strings.Join(m.unreached, ", "))
 	case heard.size() < majority:
 		return fmt.Sprintf("This node reaches only %d of %s, and needs three: nodes %v do not answer. %s",
 			heard.size(), servers, missing, remedy)
 	case m.views.where(now, func(v *view) bool { return v.reply.running }) != 0:
 		return "Other nodes are serving, but this one does not yet hear three of " + servers + "."
-	case heard.size() < Seats && !m.coldQuorum(now, anyServerTable, members):
+	case m.views.where(now, func(v *view) bool { return v.reply.waiting }) != 0:
+		return "Another node waits for the addresses in its --join to answer. Its log names them."
+	case (heard|m.heldByRemoved(members)).size() < Seats && !m.coldQuorum(now, anyServerTable, members):
 		return fmt.Sprintf("After a reboot, fewer than three of %s can prove that their disks are current. "+
 			"So all five are needed: nodes %v do not answer. %s", servers, missing, remedy)
 	case m.heldBy(m.self.Node) != 0 && !m.coldQuorum(now, anyServerTable, members):
-		return fmt.Sprintf("After a reboot, the disks of %s may be older copies. "+
+		return fmt.Sprintf("After a reboot or a move, the disks of %s may be older copies. "+
 			"So every node is needed: nodes %v do not answer. %s", servers, m.unheard(now, members), remedy)
 	}
 	return "The nodes that order transactions are starting again, which takes a few seconds."

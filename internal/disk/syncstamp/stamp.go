@@ -18,8 +18,8 @@
 //	log.SetRun(w.Run())
 //	log.Sync(); w.Note(log.Stamp())    // and so after every Sync
 //
-// A stamp page knows only its own machine. It is fooled if a folder is run on another machine and an
-// older copy then comes back to this one before it reboots.
+// A stamp page knows only its own machine. Whether the node has run on another since is for its
+// peers to say: see boots.go in package clock.
 package syncstamp
 
 import (

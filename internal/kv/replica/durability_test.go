@@ -137,7 +137,7 @@ func TestRowsThatAreOlderThanTheLogAreDropped(t *testing.T) {
 
 // doubter returns a replica in recovery that has begun to poll.
 func (w *still) doubter() *replica {
-	w.store.recovery.id = 1
+	w.store.recovery.id.Store(1)
 	w.store.mayVote.Store(true)
 	r := w.start()
 	r.tick()

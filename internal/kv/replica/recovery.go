@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/raftlog"
@@ -30,7 +32,7 @@ const (
 
 // diskRecovery is a disk's last start in recovery, kept as a note in its log.
 type diskRecovery struct {
-	id uint64 // zero if there has been none
+	id atomic.Uint64 // zero if there has been none
 	// since is the node's Latest at some moment after that start, or zero until it has had time.
 	since atomic.Int64
 }
@@ -39,20 +41,56 @@ const recoveryNote = "doubt"
 
 func (d *diskRecovery) load(cfg *Config) {
 	if cfg.Recovering {
-		d.id = cfg.Host.Random() | 1
-		d.save(cfg.Log)
+		d.begin(cfg)
 	} else if note := cfg.Log.Note(recoveryNote); note != nil {
-		d.id = binary.BigEndian.Uint64(note)
+		d.id.Store(binary.BigEndian.Uint64(note))
 		d.since.Store(int64(binary.BigEndian.Uint64(note[8:])))
 	}
 }
 
+func (d *diskRecovery) begin(cfg *Config) {
+	d.since.Store(0)
+	d.id.Store(cfg.Host.Random() | 1)
+	d.save(cfg.Log)
+}
+
+// Doubt puts the disk in recovery, as Config.Recovering would have. It may be called only before the node has first
+// had time, up to which no replica has taken part in anything.
+func (st *Store) Doubt() {
+	st.recovery.begin(&st.cfg)
+	st.mayVote.Store(false)
+	st.everyShard(func(s *shard) {
+		for _, r := range s.sorted() {
+			if r.recovery == nil {
+				r.raft.Stop()
+				r.recovery = &recovery{}
+				s.count.recovering.Add(1)
+			}
+		}
+	})
+}
+
+// awaitConfirmation waits until the node has time, which the time servers give only to a process whose disk is either
+// current or in recovery: see boots.go in package clock. Until then the replicas take no part.
+func (st *Store) awaitConfirmation(ctx context.Context) {
+	for ctx.Err() == nil {
+		if _, ok := st.cfg.Clock.Now(); ok {
+			break
+		}
+		_ = host.Sleep(ctx, st.cfg.Host, 5*time.Millisecond)
+	}
+	st.everyShard(func(s *shard) { // after whatever Doubt has posted
+		s.unconfirmed = false
+		s.tickEach(func(r *replica) bool { return r.recovery != nil })
+	})
+}
+
 func (d *diskRecovery) save(log *raftlog.Log) {
-	log.SetNote(recoveryNote, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.id), uint64(d.since.Load())))
+	log.SetNote(recoveryNote, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.id.Load()), uint64(d.since.Load())))
 }
 
 func (st *Store) dateRecovery(latest base.Timestamp) {
-	if d := &st.recovery; d.id != 0 && d.since.CompareAndSwap(0, int64(latest)) {
+	if d := &st.recovery; d.id.Load() != 0 && d.since.CompareAndSwap(0, int64(latest)) {
 		d.save(st.cfg.Log)
 		st.SyncSoon()
 	}
@@ -61,7 +99,7 @@ func (st *Store) dateRecovery(latest base.Timestamp) {
 // spares reports whether a replica may take part: it has been cleared since that start, or was born after it.
 func (d *diskRecovery) spares(r *replica) bool {
 	since := base.Timestamp(d.since.Load())
-	return r.log.State().Trusted == d.id || since != 0 && r.state.JoinedAt(r.id) > since
+	return r.log.State().Trusted == d.id.Load() || since != 0 && r.state.JoinedAt(r.id) > since
 }
 
 // recovery is the state of a replica whose disk may be an older copy. It may have forgotten a vote or an
@@ -112,7 +150,7 @@ func (r *replica) finishRecovery(term uint64, floor raftlog.Position) {
 	}
 	hard.MinElectableTerm = floor.Term
 	hard.MinElectableIndex = floor.Index
-	hard.Trusted = r.shard.store.recovery.id
+	hard.Trusted = r.shard.store.recovery.id.Load()
 	r.log.SetState(hard)
 	r.recovery = nil
 	r.shard.count.recovering.Add(-1)
@@ -144,6 +182,9 @@ func (r *replica) tickRecovery() {
 	s := r.shard
 	if d.pollAt == 0 {
 		d.pollAt = s.now + pollAfter
+	}
+	if s.unconfirmed {
+		return
 	}
 	if s.now >= d.pollAt && (r.hushed() || r.hasJustLostAVoter()) {
 		d.pollAt = s.now + pollAfter/2 + s.jitter(pollAfter/2)

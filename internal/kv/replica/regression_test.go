@@ -237,7 +237,7 @@ func TestALaterRejectionDoesNotUndoAnEarlierOne(t *testing.T) {
 
 func TestALeaderThatCannotVouchDoesNotPutThePollOffForEver(t *testing.T) {
 	w := newStill(t)
-	w.store.recovery.id = 1
+	w.store.recovery.id.Store(1)
 	r := w.start()
 	for end := w.now + 2*recoveryProofTimeout; !w.said(poll); w.now += nudgeAfter {
 		if w.now > end {

@@ -53,6 +53,8 @@ type shard struct {
 
 	work Work // of this turn
 
+	unconfirmed bool // see Store.awaitConfirmation
+
 	messages, commands codec.Coder // readers, kept to spare their allocation
 	encoder            codec.Coder // a writer, likewise
 	batch              []arrival

@@ -175,7 +175,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, malformed
 	}
 	empty := len(states) == 0 && len(cfg.Log.Groups()) == 0
-	st.mayVote.Store(empty && st.recovery.id == 0)
+	st.mayVote.Store(empty && st.recovery.id.Load() == 0)
 	if empty && cfg.Founder {
 		first := &directory.Descriptor{ID: 1, Span: base.Everything, Pinned: true}
 		first.Add(cfg.Self.Node, directory.Voter)
@@ -201,6 +201,9 @@ func Open(cfg Config) (*Store, error) {
 
 // Start runs the store until ctx is done.
 func (st *Store) Start(ctx context.Context) {
+	for _, s := range st.shards {
+		s.unconfirmed = true
+	}
 	st.workers.Start(ctx, func() {
 		for _, s := range st.shards {
 			s.close()
@@ -218,7 +221,11 @@ func (st *Store) Start(ctx context.Context) {
 			st.cfg.Logger.Warn("cannot delete old log", "error", err)
 		}
 	})
-	st.cfg.Host.Go(func() { st.waitOutPromises(ctx); st.collectGarbage(ctx) })
+	st.cfg.Host.Go(func() {
+		st.awaitConfirmation(ctx)
+		st.waitOutPromises(ctx)
+		st.collectGarbage(ctx)
+	})
 }
 
 func (st *Store) shard(id base.RangeID) *shard { return st.shards[id%rpc.Shards] }

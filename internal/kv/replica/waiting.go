@@ -112,8 +112,17 @@ func (r *replica) whyWaiting() string {
 		}
 		return "no majority; waiting for " + list("node", down(voters), 2*maxNamed)
 	}
-	if r.recovery != nil && len(down(r.recovery.waiting)) > 0 {
-		return "this replica is in doubt, as its disk may be an old copy after a reboot; waiting for " + list("node", down(r.recovery.waiting), 2*maxNamed)
+	if r.recovery == nil {
+		return ""
 	}
-	return ""
+	asked := r.recovery.waiting
+	if s.unconfirmed { // it has yet to poll
+		var first recovery
+		first.widen(r.newestMembers())
+		asked = first.voters
+	}
+	if len(down(asked)) == 0 {
+		return ""
+	}
+	return "this replica is in doubt, as its disk may be an old copy after a reboot; waiting for " + list("node", down(asked), 2*maxNamed)
 }

@@ -3,6 +3,7 @@
 package core
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -39,6 +40,7 @@ type Config struct {
 	Founder    bool                // start a new cluster, unless the disk shows that this has been done
 	Members    []membership.Member // known at the start, this node included
 	Recovering bool                // the disk may be an older copy
+	Seeds      []string            // addresses at which other members may be; see SeedAnswered
 
 	Host      host.Host
 	Network   host.Network
@@ -73,6 +75,7 @@ const (
 	membershipNote    = "roster"
 	clockNote         = "clock"
 	clockRecoveryNote = "clock doubt"
+	bootsNote         = "boots"
 )
 
 // Core is a node's protocol. It is safe for concurrent use.
@@ -103,6 +106,7 @@ type Core struct {
 	balancing    balancing
 	balancingOff atomic.Bool // an operator has stopped the shedding of ranges
 	reach        reach
+	seeds        seeds
 
 	draining atomic.Bool
 	stopping atomic.Int32 // how many commands are finding out whether the node may stop, or have said that it may
@@ -143,10 +147,11 @@ func New(cfg Config) (*Core, error) {
 	}
 	c.clock = clock.New(clock.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: cfg.Network, Monotonic: cfg.Monotonic, Members: c.timeServers, Log: cfg.Logger,
-		Saved: cfg.Log.Note(clockNote), Recovering: len(cfg.Log.Note(clockRecoveryNote)) > 0, Founder: cfg.Founder && cfg.Log.Note(clockNote) == nil,
-		Save: func(saved []byte) error {
-			cfg.Log.SetNote(clockNote, saved)
-			cfg.Log.SetNote(clockRecoveryNote, nil) // the clock keeps its recovery itself from here on
+		Unreached: c.unreachedSeeds, Outdated: c.outdated,
+		Saved:      clock.Record{Servers: cfg.Log.Note(clockNote), Boots: cfg.Log.Note(bootsNote)},
+		Recovering: len(cfg.Log.Note(clockRecoveryNote)) > 0, Founder: cfg.Founder && cfg.Log.Note(clockNote) == nil,
+		Save: func(saved clock.Record) error {
+			c.saveClock(saved)
 			return c.replicas.Sync(c.life)
 		},
 	})
@@ -213,6 +218,25 @@ func New(cfg Config) (*Core, error) {
 	c.membership.Merge(cfg.Members...)
 	c.survey()
 	return c, nil
+}
+
+// saveClock gives the log the clock's record. A kill may leave only the first of these notes, and then the next start
+// is in recovery, as a seat's record must never stand beside the boots of another.
+func (c *Core) saveClock(saved clock.Record) {
+	log := c.cfg.Log
+	if !bytes.Equal(saved.Boots, log.Note(bootsNote)) {
+		log.SetNote(clockRecoveryNote, []byte{1})
+		log.SetNote(bootsNote, saved.Boots)
+	}
+	log.SetNote(clockNote, saved.Servers)
+	log.SetNote(clockRecoveryNote, nil) // the clock keeps its recovery itself from here on
+}
+
+// outdated puts the disk in recovery after all, on the peers' word.
+func (c *Core) outdated() {
+	c.cfg.Logger.Warn("this node has run from another copy of its data folder since this one was written; " +
+		"its replicas will not vote until their peers have shown them current")
+	c.replicas.Doubt()
 }
 
 // Start runs the node until ctx is done.

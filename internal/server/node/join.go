@@ -38,6 +38,9 @@ type probeRequest struct {
 	Claim *claim
 	// Region is the caller's, if it waits to join.
 	Region string
+	// Cluster is the caller's, if it wants to know the members, and Digest that of those it knows.
+	Cluster string
+	Digest  uint64
 }
 
 type probeReply struct {
@@ -46,6 +49,10 @@ type probeReply struct {
 	Region    string
 	Admitting bool
 	Rival     string // the address of another node whose claim it has granted
+
+	// HasMembers says that the caller was told the members. They are left out if it knows the same.
+	HasMembers bool
+	Members    []membership.Member
 }
 
 type claim struct {
@@ -132,6 +139,7 @@ func (n *node) probed(ctx context.Context, r probeRequest) (probeReply, error) {
 	reply.Admitting = n.admits()
 	if id := n.cluster.Load(); id != nil {
 		reply.Cluster = *id
+		n.tellMembers(r, &reply)
 	}
 	return reply, nil
 }

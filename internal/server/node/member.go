@@ -99,6 +99,9 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	n.member.Store(m)
 	n.server.Attach(m.network)
 	m.tasks.Go(func() { n.watch(life, m, guard) })
+	for _, seed := range n.otherSeeds() {
+		m.tasks.Go(func() { n.askSeed(life, m, seed) })
+	}
 	m.tasks.Go(func() { m.admitInBatches(life) })
 	m.tasks.Go(func() {
 		if err := n.becomeReady(life, m); err != nil && life.Err() == nil {
@@ -182,7 +185,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		limits.LogBytes = space.Total / 10
 	}
 	m.core, err = core.New(core.Config{
-		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt,
+		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Seeds: n.otherSeeds(),
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		Memory: n.cfg.Memory, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,

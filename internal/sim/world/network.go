@@ -154,6 +154,9 @@ func (w *World) Partition(a, b []base.NodeID, cut Cut) {
 	w.CutOneWay(b, a, cut)
 }
 
+// IsOpen reports whether messages from one node reach another.
+func (w *World) IsOpen(from, to base.NodeID) bool { return w.node(from).linkTo(w.node(to)).cut == Open }
+
 // Heal opens every link.
 func (w *World) Heal() {
 	byIndex := make([]*node, len(w.nodes))
