@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -144,18 +143,15 @@ func (a *Archive) put(ctx context.Context, name string, data []byte) (err error)
 	return a.putAsIs(ctx, name, data)
 }
 
-func (a *Archive) putAsIs(ctx context.Context, name string, data []byte) error {
-	err := a.bucket.WriteAll(ctx, name, data, &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: true})
-	if a.folder != "" { // the library does not sync
-		file := filepath.Join(a.folder, name)
-		for _, path := range []string{file, filepath.Dir(file), filepath.Dir(filepath.Dir(file)), a.folder} {
-			var f *os.File
-			if err == nil {
-				f, err = os.Open(path)
-			}
-			if err == nil {
-				err = errors.Join(f.Sync(), f.Close())
-			}
+// putAsIs writes a new file, which is then either whole or absent. If the name is taken, the error is an fs.ErrExist.
+func (a *Archive) putAsIs(ctx context.Context, name string, data []byte) (err error) {
+	if a.folder != "" {
+		err = a.createFile(ctx, name, data)
+	} else {
+		options := &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: true}
+		err = a.bucket.WriteAll(ctx, name, data, options)
+		if gcerrors.Code(err) == gcerrors.FailedPrecondition {
+			err = fs.ErrExist
 		}
 	}
 	if err != nil {
@@ -292,7 +288,7 @@ type Chain struct {
 	Manifests []*Manifest
 	Skipped   []int // later backups that did not finish
 
-	// A chain from ChainTo goes on from its backup through these segments, up to a timestamp.
+	// A chain from ChainTo goes on from its backup through these segments, which may overlap, up to a timestamp.
 	segments []segmentName
 	until    base.Timestamp
 	Moment   time.Time // that timestamp by the wall clock

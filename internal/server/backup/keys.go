@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -60,7 +61,11 @@ func (a *Archive) encryptIfEmpty(ctx context.Context, keys *encryption.KeyFile, 
 	if err != nil {
 		return err
 	}
-	return a.putRing(ctx, keys, ring, 1)
+	err = a.putRing(ctx, keys, ring, 1)
+	if errors.Is(err, fs.ErrExist) { // another command was first, and its ring counts
+		return a.Unlock(ctx, keys, false)
+	}
+	return err
 }
 
 func (a *Archive) putRing(ctx context.Context, keys *encryption.KeyFile, ring *encryption.Ring, number int) error {

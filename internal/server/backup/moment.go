@@ -81,13 +81,12 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 	}
 	for _, m := range slices.Backward(manifests) {
 		run := unbroken(names, m.At)
-		last := slices.IndexFunc(run, func(n segmentName) bool { return n.through >= at })
-		if at == 0 || m.At > at || last < 0 {
+		if at == 0 || m.At > at || len(run) == 0 || run[len(run)-1].through < at {
 			continue
 		}
 		c, err := a.Chain(ctx, m.Number)
 		if err == nil {
-			c.segments = run[:last+1]
+			c.segments = slices.DeleteFunc(names, func(n segmentName) bool { return n.through <= m.At || n.after >= at })
 			c.until = at
 			c.Moment = wall
 		}
@@ -120,7 +119,7 @@ func (a *Archive) locate(ctx context.Context, names []segmentName, moment Moment
 		if !has {
 			continue
 		}
-		s, err := a.getSegment(ctx, n)
+		s, err := a.getAnySegment(ctx, n)
 		if err != nil {
 			return 0, time.Time{}, err
 		}
@@ -139,14 +138,15 @@ func (a *Archive) locate(ctx context.Context, names []segmentName, moment Moment
 // eachChange visits the changes from the backup's moment to the chain's, in commit order.
 func (c *Chain) eachChange(ctx context.Context, stage string, o Options, visit func(*kv.Change) error) error {
 	m := c.Manifests[0]
-	position := m.At
-	for i, name := range c.segments {
-		o.report(stage, i, len(c.segments))
-		s, err := c.archive.getSegment(ctx, name)
+	names := c.segments
+	for position := m.At; position < c.until; {
+		for len(names) > 0 && names[0].through <= position {
+			names = names[1:]
+		}
+		o.report(stage, len(c.segments)-len(names), len(c.segments))
+		s, err := c.archive.segmentAfter(ctx, names, position, m.Cluster)
 		if err != nil {
 			return err
-		} else if s.cluster != m.Cluster {
-			return fmt.Errorf("%v is of cluster %s, and the backup of cluster %s", name, s.cluster, m.Cluster)
 		}
 		for i := range s.changes {
 			if at := s.changes[i].Version.Time; position < at && at <= c.until {

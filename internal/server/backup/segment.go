@@ -19,6 +19,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/walltime"
+	"regionfast/internal/sql/types"
 )
 
 // The continuous archive is a series of segments beside the backups. Each has every change of some seconds:
@@ -78,21 +79,75 @@ func (n segmentName) String() string {
 func (n segmentName) end() time.Time { return time.UnixMilli(n.endMillis).UTC() }
 
 // putSegment stores a segment, compressed and followed by its checksum.
+//
+// The same changes give the same name. So that may be taken: by an earlier run that had yet to move its hold, by a
+// second archiver, or by a write whose reply was lost. Such a file is kept if it is whole, and replaced if not.
 func (a *Archive) putSegment(ctx context.Context, s *segment) (segmentName, error) {
 	name := segmentName{s.after, s.through, s.timeline.Wall(s.through).UnixMilli()}
 	data := compressor.EncodeAll(codec.Append(nil, s), nil)
 	sum := sha256.Sum256(data)
-	return name, a.put(ctx, name.String(), append(data, sum[:]...))
+	data = append(data, sum[:]...)
+	if err := a.put(ctx, name.String(), data); !errors.Is(err, fs.ErrExist) {
+		return name, err
+	}
+	_, err := a.getSegment(ctx, name, s.cluster)
+	if err == nil {
+		return name, a.sync(name.String())
+	} else if !errors.Is(err, errCorrupt) {
+		return name, err
+	}
+	if err := a.bucket.Delete(ctx, name.String()); err != nil {
+		return name, fmt.Errorf("cannot replace %v, which is corrupt: %w", name, err)
+	}
+	return name, a.put(ctx, name.String(), data)
 }
 
-func (a *Archive) getSegment(ctx context.Context, name segmentName) (*segment, error) {
+var errOtherCluster = errors.New("is of cluster")
+
+// unusable reports whether an error says that a segment is of no use, and not that the place is out of reach.
+func unusable(err error) bool {
+	return errors.Is(err, errCorrupt) || errors.Is(err, errMissing) || errors.Is(err, errOtherCluster)
+}
+
+// getSegment reads a segment, which must be of a given cluster.
+func (a *Archive) getSegment(ctx context.Context, name segmentName, cluster string) (*segment, error) {
+	s, err := a.getAnySegment(ctx, name)
+	if err == nil && s.cluster != cluster {
+		return nil, fmt.Errorf("%v %w %s, and the backup of cluster %s", name, errOtherCluster, s.cluster, cluster)
+	}
+	return s, err
+}
+
+// segmentAfter returns a segment that has the changes which follow a timestamp. It passes over an unusable one if
+// another will do. The names are in order of their beginning.
+func (a *Archive) segmentAfter(
+	ctx context.Context, names []segmentName, at base.Timestamp, cluster string,
+) (*segment, error) {
+	err := fmt.Errorf("the segment that follows %s %w", formatLSN(at), errMissing)
+	for _, name := range names {
+		if name.after > at {
+			break
+		} else if name.through <= at {
+			continue
+		}
+		var s *segment
+		if s, err = a.getSegment(ctx, name, cluster); !unusable(err) {
+			return s, err
+		}
+	}
+	return nil, err
+}
+
+func formatLSN(at base.Timestamp) string { return types.LSN.Format(nil, types.NewInt(int64(at))) }
+
+func (a *Archive) getAnySegment(ctx context.Context, name segmentName) (*segment, error) {
 	data, err := a.get(ctx, name.String())
 	if err != nil {
 		return nil, err
 	}
 	body := data[:max(len(data)-sha256.Size, 0)]
 	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], data[len(body):]) {
-		return nil, fmt.Errorf("%v is corrupt: its checksum is wrong", name)
+		return nil, fmt.Errorf("%v %w: its checksum is wrong", name, errCorrupt)
 	}
 	s := new(segment)
 	if data, err = decompressor.DecodeAll(body, nil); err == nil {
@@ -101,7 +156,7 @@ func (a *Archive) getSegment(ctx context.Context, name segmentName) (*segment, e
 	if s.format > segmentFormat {
 		return nil, fmt.Errorf("%v has format %d, and this binary reads only %d", name, s.format, segmentFormat)
 	} else if err != nil || s.after != name.after || s.through != name.through || len(s.timeline) == 0 {
-		return nil, fmt.Errorf("%v is corrupt", name)
+		return nil, fmt.Errorf("%v %w", name, errCorrupt)
 	}
 	return s, nil
 }
