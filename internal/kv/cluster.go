@@ -26,6 +26,11 @@ type Cluster interface {
 	// Changes reads what has been committed between two timestamps, the later of which some transaction has had for
 	// its snapshot. It is cheapest when that is ClosedAfter old. It fails with ErrTooOld if the history is gone.
 	Changes(ctx context.Context, query ChangeQuery) (ChangePage, error)
+	// AwaitPast returns once every transaction that begins afterwards, on any node, is sure to be above a timestamp.
+	AwaitPast(ctx context.Context, t base.Timestamp) error
+	// ClockEpoch rises with each cold start of the cluster's time. Within an epoch that time runs as real time does.
+	// Between two it jumps, by an amount that says nothing of how long it has stood still.
+	ClockEpoch() uint32
 	// CatalogLease returns this node's lease on its cached catalog.
 	CatalogLease() CatalogLease
 	// Nodes and Ranges make no trip. Ranges are in order of key.

@@ -16,10 +16,15 @@ import (
 
 func lsnValue(t base.Timestamp) types.Value { return types.NewInt(int64(t)) }
 
-// currentLSN is above that of every transaction whose commit has been acknowledged.
+// currentLSN is above that of every transaction whose commit has been acknowledged, and below that of any that begins
+// afterwards. Like a commit, it waits until the latter is sure.
 func (s *Session) currentLSN([]types.Value) (types.Value, error) {
 	now, err := kv.Now(s.env.Context, s.engine.config.DB)
-	return lsnValue(kv.CeilTick(now)), err
+	if err != nil {
+		return types.Null, err
+	}
+	lsn := kv.CeilTick(now)
+	return lsnValue(lsn), s.engine.config.Cluster.AwaitPast(s.env.Context, lsn)
 }
 
 // slotFunction returns a function that acts on a slot, and returns its name and a position.
@@ -63,8 +68,8 @@ func init() {
 	}
 	// A transaction has no number here. Debezium asks for one, to label its snapshot.
 	transactionID := func(s *Session, _ []types.Value) (types.Value, error) {
-		now, err := s.currentLSN(nil)
-		return types.NewInt(now.Int() / int64(kv.ChangeTick)), err
+		now, err := kv.Now(s.env.Context, s.engine.config.DB)
+		return types.NewInt(int64(kv.CeilTick(now) / kv.ChangeTick)), err
 	}
 	builtin.Register(
 		slotFunction("pg_create_logical_replication_slot", "lsn", of(types.Name, types.Name), create),

@@ -170,6 +170,12 @@ func (db *DB) Discard(_ context.Context, span base.Span, _ base.Timestamp) error
 	return nil
 }
 
+// AwaitPast implements kv.Cluster.
+func (db *DB) AwaitPast(context.Context, base.Timestamp) error { return nil }
+
+// ClockEpoch implements kv.Cluster.
+func (db *DB) ClockEpoch() uint32 { return 1 }
+
 // RaiseBarrier implements kv.Cluster.
 func (db *DB) RaiseBarrier(_ context.Context, span base.Span, before base.Timestamp) error {
 	db.mu.Lock()

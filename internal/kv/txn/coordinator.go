@@ -138,6 +138,11 @@ func (c *Coordinator) now(ctx context.Context) (base.Interval, error) {
 		kv.ErrUnavailable)
 }
 
+// AwaitPast implements kv.Cluster.
+func (c *Coordinator) AwaitPast(ctx context.Context, t base.Timestamp) error {
+	return c.waitPast(ctx, c.cfg.Host.NewSignal(), t)
+}
+
 // waitPast returns once every node's Latest is above a timestamp. For a commit that is nearly always so
 // already: the clock's uncertainty is a trip to a majority, which the prepares have just made.
 func (c *Coordinator) waitPast(ctx context.Context, signal host.Signal, t base.Timestamp) error {

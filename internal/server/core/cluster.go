@@ -69,6 +69,12 @@ func (c cluster) Changes(ctx context.Context, query kv.ChangeQuery) (kv.ChangePa
 	return c.changes.Read(ctx, query)
 }
 
+func (c cluster) AwaitPast(ctx context.Context, t base.Timestamp) error {
+	return c.txns.AwaitPast(ctx, t)
+}
+
+func (c cluster) ClockEpoch() uint32 { return c.Clock().Status().Epoch }
+
 func (c cluster) CatalogLease() kv.CatalogLease { return c.catalogLease }
 
 func (c cluster) overSpan(ctx context.Context, request rpc.Request, span base.Span) error {
