@@ -122,6 +122,8 @@ func listBackupsCommand() *cobra.Command {
 			for _, n := range numbers {
 				if m, err := archive.Manifest(cmd.Context(), n); err != nil {
 					fmt.Fprintln(cmd.OutOrStdout(), err)
+				} else if _, err := archive.Chain(cmd.Context(), n); err != nil {
+					fmt.Fprintf(cmd.OutOrStdout(), "backup %d cannot be restored: %v\n", n, err)
 				} else {
 					fmt.Fprintln(cmd.OutOrStdout(), describeBackup(m))
 				}

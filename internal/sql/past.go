@@ -126,32 +126,39 @@ const maxAsOfAhead = time.Second
 // timestampOf reads a time by the wall clock, or a negative interval from now.
 func (s *Session) timestampOf(text string) (base.Timestamp, error) {
 	ctx := s.env.Context
-	db := s.engine.config.DB
+	config := &s.engine.config
+	timeline, err := walltime.Read(ctx, config.DB, config.Cluster, 0, config.WallClock)
+	if err != nil {
+		return 0, err
+	}
 	if strings.HasPrefix(text, "-") {
 		interval, err := types.Interval.Parse(&s.env, text)
 		if err != nil {
 			return 0, err
 		}
-		now, err := kv.Now(ctx, db)
+		now, err := kv.Now(ctx, config.DB)
 		if err != nil {
 			return 0, err
 		}
 		micros, err := interval.Interval().AddTo(0, time.UTC)
-		return now.Add(time.Duration(max(micros, -int64(now)/1000)) * time.Microsecond), err
+		return timeline.Ago(now, -time.Duration(min(max(micros, -maxMicros), maxMicros))*time.Microsecond), err
 	}
 	moment, err := types.Timestamptz.Parse(&s.env, text)
 	if err != nil {
 		return 0, sqlerr.New(sqlerr.InvalidParameterValue, "invalid value for parameter %q: %q", settings.AsOf, text).
 			WithHint("Give a time such as '2027-01-31 14:05:00+00', an interval such as '-2min', or an LSN.")
 	}
-	timeline, err := walltime.Read(ctx, db, 0, s.engine.config.WallClock)
-	if err != nil {
-		return 0, err
+	micros := min(max(moment.Int(), -maxMicros), maxMicros)
+	at, ok := timeline.Timestamp(postgresEpoch.Add(time.Duration(micros) * time.Microsecond))
+	if !ok {
+		return 0, sqlerr.New(sqlerr.InvalidParameterValue, "the cluster's wall clock was set forward past %q", text).
+			WithHint("Give an interval such as '-2min', or an LSN.")
 	}
-	const limit = 1 << 53 // of microseconds, so that infinity does not overflow
-	micros := min(max(moment.Int(), -limit), limit)
-	return timeline.Timestamp(postgresEpoch.Add(time.Duration(micros) * time.Microsecond)), nil
+	return at, nil
 }
+
+// maxMicros is 142 years, so that infinity does not overflow.
+const maxMicros = 1 << 52
 
 var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 

@@ -1,17 +1,19 @@
 // Package walltime translates between the wall clock and the cluster's own time, so that a user can name a past moment.
 //
-// The two run at nearly the same speed, but the cluster's time stands still during an outage. So one node compares
-// them every few seconds, and stores a mark whenever they have drifted Tolerance apart:
+// The two run at nearly the same speed, but the wall clock may be set. And the cluster's time stands still during an
+// outage, and then jumps by 10 to 40 s into a new clock epoch. So one node compares them every few seconds, and stores
+// a mark whenever they have drifted Tolerance apart:
 //
 //	wall clock   12:00:00 ------------ 12:10:00  (outage)  12:30:00 ------->
-//	timestamp         100 ----------------- 700                 710 ------->
-//	marks               ^                                         ^
+//	timestamp         100 ----------------- 700                 735 ------->
+//	marks               ^ epoch 1                                 ^ epoch 2
 //
 // A time between two marks is counted from the earlier one. So a translation is as good as that node's wall clock was,
 // to within Tolerance and the uncertainty of the cluster's time. No transaction's correctness depends on any of this.
 package walltime
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -27,14 +29,33 @@ const Tolerance = 50 * time.Millisecond
 // Marks are kept for longer than any history is. A clock that drifts by 1,000 ppm makes 14,000 in that time.
 const keepFor = 8 * 24 * time.Hour
 
-// A mark's key ends with its timestamp, and its row is the wall clock's reading in Unix nanoseconds.
+// maxDrift is the most by which two marks may disagree without the wall clock having been set.
+const maxDrift = time.Second
+
+// leastJump is clock.ColdJump: so much of the time before an epoch's start belongs to no epoch.
+const leastJump = 10 * time.Second
+
+// A mark's key ends with its timestamp. Its row is the wall clock's reading in Unix nanoseconds, and then the epoch.
 const markPrefix base.Key = "\x02wall"
 
 // Mark is one moment on both clocks.
 type Mark struct {
 	At   base.Timestamp
 	Wall time.Time
+	// Epoch is kv.Cluster.ClockEpoch. It is zero in the marks of earlier versions, each of which may begin an epoch.
+	Epoch uint32
 }
+
+// timestamp returns the timestamp at a reading, if both clocks ran evenly between this mark and then.
+func (m Mark) timestamp(wall time.Time) base.Timestamp {
+	const century = 100 * 365 * 24 * time.Hour // so that the sum cannot overflow
+	return m.At.Add(min(max(wall.Sub(m.Wall), -century), century))
+}
+
+// gain returns how much further the wall clock has moved than the cluster's time, by a later mark.
+func (m Mark) gain(later Mark) time.Duration { return later.Wall.Sub(m.Wall.Add(later.At.Sub(m.At))) }
+
+func (m Mark) sameEpoch(other Mark) bool { return m.Epoch != 0 && m.Epoch == other.Epoch }
 
 // Timeline is marks in order of timestamp. Its methods need at least one.
 type Timeline []Mark
@@ -48,17 +69,73 @@ func (t Timeline) Wall(at base.Timestamp) time.Time {
 	return t[i].Wall.Add(at.Sub(t[i].At))
 }
 
-// Timestamp returns the timestamp at a reading of the wall clock. If the clock was set back, and so had that reading
-// twice, it is the later one.
-func (t Timeline) Timestamp(wall time.Time) base.Timestamp {
-	i := len(t) - 1
-	for i > 0 && t[i].Wall.After(wall) {
-		i--
+// Timestamp returns the timestamp at a reading of the wall clock. A reading that is still to come gives a timestamp
+// that is, and one of an outage gives the state in which the cluster stopped.
+//
+// If the clock was set back, and so had the reading twice, it is the later time, unless the clock has since been set
+// forward again. If the clock was set forward past the reading, and has stayed so, there is no telling: ok is false.
+func (t Timeline) Timestamp(wall time.Time) (_ base.Timestamp, ok bool) {
+	// These stand in, in this order, if no mark that can be trusted has the reading in its own stretch of time.
+	var whileBehind, whileWrong, whileDown []base.Timestamp
+	var setBy time.Duration // how far the clock has been set since the mark, within its epoch
+	rightAgain := base.MaxTimestamp
+	for i, m := range slices.Backward(t) {
+		at := m.timestamp(wall)
+		within := true
+		if i < len(t)-1 {
+			next := t[i+1]
+			gain := m.gain(next)
+			within = at < next.At || gain <= maxDrift && wall.Before(next.Wall)
+			if !m.sameEpoch(next) {
+				setBy = 0
+				rightAgain = next.At
+				at = min(at, next.before(wall))
+				if !wall.Before(m.Wall) && wall.Before(next.Wall) {
+					whileDown = append(whileDown, at)
+				}
+			} else if gain.Abs() > maxDrift {
+				setBy += gain
+			}
+			if within {
+				at = min(at, next.At)
+			}
+		}
+		isRight := setBy.Abs() <= maxDrift
+		switch begun := !wall.Before(m.Wall); {
+		case begun && within && (isRight || !wall.Before(m.Wall.Add(setBy))):
+			return at, true
+		case begun && within:
+			whileBehind = append(whileBehind, at)
+		case begun && isRight && at < rightAgain, !begun && i == 0 && (isRight || wall.Before(m.Wall.Add(setBy))):
+			whileWrong = append(whileWrong, at)
+		}
+		if isRight {
+			rightAgain = m.At
+		}
 	}
-	const century = 100 * 365 * 24 * time.Hour // so that the sum cannot overflow
-	at := t[i].At.Add(min(max(wall.Sub(t[i].Wall), -century), century))
-	if i+1 < len(t) {
-		return min(at, t[i+1].At) // the reading may be of an outage
+	if others := slices.Concat(whileBehind, whileWrong, whileDown); len(others) > 0 {
+		return others[0], true
+	}
+	return 0, false
+}
+
+// before returns the highest timestamp that a reading can have, if it is from before the first mark of an epoch.
+func (m Mark) before(wall time.Time) base.Timestamp {
+	if m.Epoch == 0 {
+		return m.At
+	}
+	return min(max(m.timestamp(wall), m.At.Add(-leastJump)), m.At)
+}
+
+// Ago returns the timestamp of some real time before another. Only the length of an outage is taken from the wall
+// clock, so it does no harm if that is wrong, or is set while the cluster runs.
+func (t Timeline) Ago(from base.Timestamp, age time.Duration) base.Timestamp {
+	at := from.Add(-age)
+	for i := len(t) - 1; i > 0 && at < t[i].At; i-- {
+		if last, first := t[i-1], t[i]; first.At <= from && !last.sameEpoch(first) {
+			wall := first.Wall.Add(at.Sub(first.At))
+			at = min(last.timestamp(wall), first.before(wall))
+		}
 	}
 	return at
 }
@@ -71,23 +148,36 @@ func (t Timeline) Since(at base.Timestamp) Timeline {
 	return t
 }
 
+// With returns the marks of two timelines together.
+func (t Timeline) With(other Timeline) Timeline {
+	all := slices.Concat(t, other)
+	slices.SortFunc(all, func(a, b Mark) int { return cmp.Compare(a.At, b.At) })
+	return slices.CompactFunc(all, func(a, b Mark) bool { return a.At == b.At })
+}
+
 func markKey(at base.Timestamp) base.Key {
 	return base.Key(binary.BigEndian.AppendUint64([]byte(markPrefix), uint64(at)))
 }
 
 func decode(row kv.Pair) Mark {
-	return Mark{
+	m := Mark{
 		At:   base.Timestamp(binary.BigEndian.Uint64([]byte(row.Key[len(markPrefix):]))),
 		Wall: time.Unix(0, int64(binary.BigEndian.Uint64(row.Row))).UTC(),
 	}
+	if epoch := row.Row[8:]; len(epoch) >= 4 {
+		m.Epoch = binary.BigEndian.Uint32(epoch)
+	}
+	return m
 }
 
-// Read returns the marks that timestamps from one on need. In a cluster's first seconds there may be none yet, and
-// the caller's own clock stands in.
-func Read(ctx context.Context, db kv.DB, from base.Timestamp, clock func() time.Time) (Timeline, error) {
+// Read returns the marks that timestamps from one on need. In an epoch's first seconds there may be none of it yet,
+// and the caller's own clock stands in.
+func Read(
+	ctx context.Context, db kv.DB, cluster kv.Cluster, from base.Timestamp, clock func() time.Time,
+) (Timeline, error) {
 	return kv.View(db, func(txn kv.Txn) (timeline Timeline, _ error) {
-		wall := clock()
 		now, err := txn.Snapshot(ctx, 0)
+		own := Mark{now, clock().UTC(), cluster.ClockEpoch()}
 		for rest := base.Prefix(markPrefix); err == nil && !rest.Empty(); {
 			var rows []kv.Pair
 			rows, rest, err = txn.Scan(ctx, rest, 64, true)
@@ -98,8 +188,8 @@ func Read(ctx context.Context, db kv.DB, from base.Timestamp, clock func() time.
 				break
 			}
 		}
-		if len(timeline) == 0 {
-			return Timeline{{now, wall.UTC()}}, err
+		if len(timeline) == 0 || timeline[0].Epoch != own.Epoch {
+			timeline = slices.Insert(timeline, 0, own)
 		}
 		slices.Reverse(timeline)
 		return timeline.Since(from), err
@@ -113,10 +203,13 @@ func Record(ctx context.Context, db kv.DB, now Mark) error {
 		if err != nil {
 			return err
 		}
-		if len(last) > 0 && (Timeline{decode(last[0])}).Wall(now.At).Sub(now.Wall).Abs() <= Tolerance {
-			return nil
+		if len(last) > 0 {
+			if m := decode(last[0]); m.sameEpoch(now) && m.gain(now).Abs() <= Tolerance {
+				return nil
+			}
 		}
-		txn.Put(markKey(now.At), binary.BigEndian.AppendUint64(nil, uint64(now.Wall.UnixNano())))
+		row := binary.BigEndian.AppendUint64(nil, uint64(now.Wall.UnixNano()))
+		txn.Put(markKey(now.At), binary.BigEndian.AppendUint32(row, now.Epoch))
 		old, err := kv.ScanAll(ctx, txn, base.Span{Start: markPrefix, End: markKey(max(now.At.Add(-keepFor), 0))})
 		for _, row := range old[:max(len(old)-1, 0)] { // the last of them still counts for the time after it
 			txn.Put(row.Key, nil)

@@ -110,7 +110,7 @@ func (s *Server) nextSegment(ctx context.Context, q, reply *message) error {
 	next := segment{
 		format: segmentFormat, cluster: s.ClusterID, after: query.After, through: page.Through, changes: page.Changes,
 	}
-	next.timeline, err = walltime.Read(ctx, s.DB, next.after, s.WallClock)
+	next.timeline, err = walltime.Read(ctx, s.DB, s.Cluster, next.after, s.WallClock)
 	reply.data = codec.Append(nil, &next)
 	reply.bytes = page.Density(next.after)
 	reply.nodes = s.liveNodes()

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/walltime"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -29,7 +31,8 @@ func (p Period) String() string {
 	return p.From.Format(layout) + " to " + p.To.Format(layout)
 }
 
-// startingPoints returns the finished backups that know their timestamp, in order, and the segments from the first on.
+// startingPoints returns the backups that know their timestamp and have all their parents, in order, and the segments
+// from the first on.
 func (a *Archive) startingPoints(ctx context.Context) (manifests []*Manifest, _ []segmentName, _ error) {
 	if err := a.checkUnmixed(ctx); err != nil {
 		return nil, nil, err
@@ -38,16 +41,21 @@ func (a *Archive) startingPoints(ctx context.Context) (manifests []*Manifest, _ 
 	if err != nil {
 		return nil, nil, err
 	}
+	whole := map[int]string{} // the checksums of the backups that have all their parents
 	for _, number := range numbers {
-		// an earlier backup may stand in for a damaged one
-		if m, err := a.Manifest(ctx, number); err == nil && m.At != 0 {
+		m, err := a.Manifest(ctx, number)
+		if err != nil || m.ParentSum != whole[m.Parent] {
+			continue // an earlier backup may stand in for it
+		}
+		whole[number] = m.sum
+		if m.At != 0 {
 			manifests = append(manifests, m)
 		}
 	}
 	if len(manifests) == 0 {
 		return nil, nil, nil
 	}
-	slices.SortFunc(manifests, func(a, b *Manifest) int { return int(a.At - b.At) })
+	slices.SortFunc(manifests, func(a, b *Manifest) int { return cmp.Compare(a.At, b.At) })
 	names, err := a.segments(ctx, manifests[0].At)
 	return manifests, names, err
 }
@@ -55,18 +63,33 @@ func (a *Archive) startingPoints(ctx context.Context) (manifests []*Manifest, _ 
 // Periods returns the times that can be restored.
 func (a *Archive) Periods(ctx context.Context) ([]Period, error) {
 	manifests, names, err := a.startingPoints(ctx)
-	return periodsOf(manifests, names), err
+	if err != nil {
+		return nil, err
+	}
+	return a.periodsOf(ctx, manifests, names)
 }
 
-func periodsOf(manifests []*Manifest, names []segmentName) (periods []Period) {
+// periodsOf reads only the last segment of each period, which earlier versions could leave cut short.
+func (a *Archive) periodsOf(ctx context.Context, manifests []*Manifest, names []segmentName) ([]Period, error) {
+	var periods []Period
 	var covered base.Timestamp
 	for _, m := range manifests {
-		if run := unbroken(names, m.At); m.At > covered && len(run) > 0 {
-			covered = run[len(run)-1].through
-			periods = append(periods, Period{m.Taken, run[len(run)-1].end()})
+		if m.At <= covered {
+			continue
+		}
+		for _, last := range slices.Backward(unbroken(names, m.At)) {
+			_, err := a.getSegment(ctx, last, m.Cluster)
+			if unusable(err) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			covered = last.through
+			periods = append(periods, Period{m.Taken, last.end()})
+			break
 		}
 	}
-	return periods
+	return periods, nil
 }
 
 // ChainTo returns the last backup before a moment, with the segments that lead from it to that moment.
@@ -75,64 +98,132 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	at, wall, err := a.locate(ctx, names, moment)
-	if err != nil {
-		return nil, err
+	var at base.Timestamp
+	var wall time.Time
+	if len(names) > 0 {
+		if at, wall, err = a.locate(ctx, names, manifests[0].Cluster, moment); err != nil {
+			return nil, err
+		}
 	}
 	for _, m := range slices.Backward(manifests) {
-		run := unbroken(names, m.At)
-		if at == 0 || m.At > at || len(run) == 0 || run[len(run)-1].through < at {
+		if m.At > at || !leadsTo(names, m.At, at) {
 			continue
 		}
 		c, err := a.Chain(ctx, m.Number)
 		if err == nil {
-			c.segments = slices.DeleteFunc(names, func(n segmentName) bool { return n.through <= m.At || n.after >= at })
+			c.segments = between(names, m.At, at)
 			c.until = at
 			c.Moment = wall
 		}
 		return c, err
 	}
-	var periods []string
-	for _, p := range periodsOf(manifests, names) {
-		periods = append(periods, p.String())
-	}
-	if periods == nil {
-		return nil, errors.New("that place has no archive that follows on from a backup; " +
+	periods, err := a.periodsOf(ctx, manifests, names)
+	if err != nil {
+		return nil, err
+	} else if periods == nil {
+		return nil, errors.New("that place has no archive that follows on from a whole backup; " +
 			"'regionfast archive' writes one")
 	}
-	return nil, fmt.Errorf("the archive does not have that moment; it has %s", strings.Join(periods, ", and "))
+	var texts []string
+	for _, p := range periods {
+		texts = append(texts, p.String())
+	}
+	return nil, fmt.Errorf("the archive does not have that moment; it has %s", strings.Join(texts, ", and "))
+}
+
+// leadsTo reports whether segments follow on from one timestamp up to another without a gap.
+func leadsTo(names []segmentName, from, to base.Timestamp) bool {
+	run := unbroken(names, from)
+	return len(run) > 0 && run[len(run)-1].through >= to
+}
+
+// between returns the segments that have some of the time after one timestamp, and up to another.
+func between(names []segmentName, after, through base.Timestamp) []segmentName {
+	outside := func(n segmentName) bool { return n.through <= after || n.after >= through }
+	return slices.DeleteFunc(slices.Clone(names), outside)
 }
 
 // locate returns a moment on both clocks, or zeros if no segment has it.
-func (a *Archive) locate(ctx context.Context, names []segmentName, moment Moment) (base.Timestamp, time.Time, error) {
+func (a *Archive) locate(
+	ctx context.Context, names []segmentName, cluster string, moment Moment,
+) (at base.Timestamp, _ time.Time, err error) {
+	at = moment.LSN
+	var timeline walltime.Timeline
 	if moment == (Moment{}) {
 		for _, n := range names {
-			moment.LSN = max(moment.LSN, n.through)
+			at = max(at, n.through)
 		}
-	}
-	// If the wall clock was set back, a reading may be in several segments. The last counts, as for regionfast.as_of.
-	for i, n := range slices.Backward(names) {
-		has := n.after < moment.LSN && moment.LSN <= n.through
-		if moment.LSN == 0 {
-			has = !n.end().Before(moment.Wall) && (i == 0 || names[i-1].end().Before(moment.Wall))
-		}
-		if !has {
-			continue
-		}
-		s, err := a.getAnySegment(ctx, n)
-		if err != nil {
+	} else if at == 0 {
+		if timeline, err = a.roughTimeline(ctx, names, cluster); err != nil {
 			return 0, time.Time{}, err
 		}
-		at := moment.LSN
-		if at == 0 {
-			at = min(s.timeline.Timestamp(moment.Wall), s.through)
+		if at, err = timestampOf(timeline, moment.Wall); err != nil {
+			return 0, time.Time{}, err
 		}
-		if at < n.after && i > 0 && names[i-1].through < n.after {
-			break // the reading is in a gap, across which this segment's timeline may not hold
-		}
-		return at, s.timeline.Wall(at), nil
 	}
-	return 0, time.Time{}, nil
+	// The segments around it have the marks that make it exact.
+	margin := time.Duration(0)
+	if timeline != nil {
+		margin = 2 * roughness
+	}
+	near := between(names, at.Add(-margin)-1, at.Add(margin))
+	var problem error
+	read := 0
+	for _, name := range near {
+		s, err := a.getSegment(ctx, name, cluster)
+		if unusable(err) {
+			problem = err
+			continue
+		} else if err != nil {
+			return 0, time.Time{}, err
+		}
+		timeline = timeline.With(s.timeline)
+		read++
+	}
+	if read == 0 {
+		return 0, time.Time{}, problem
+	}
+	if margin > 0 {
+		at, err = timestampOf(timeline, moment.Wall)
+	}
+	return at, timeline.Wall(at), err
+}
+
+func timestampOf(timeline walltime.Timeline, wall time.Time) (base.Timestamp, error) {
+	at, ok := timeline.Timestamp(wall)
+	if !ok {
+		return 0, errors.New("the archive does not have that time, as the cluster's wall clock was set forward " +
+			"past it; give a time from before or after that, or an LSN")
+	}
+	return at, nil
+}
+
+// roughness is by how much a rough timeline may be off.
+const roughness = 400 * time.Millisecond
+
+// roughTimeline returns the marks of the whole archive, but for those of small drifts. No one segment can tell which
+// moment a reading names, since the wall clock may have had it twice. But their names show where the clocks have
+// parted, so only those segments need to be read.
+func (a *Archive) roughTimeline(ctx context.Context, names []segmentName, cluster string) (walltime.Timeline, error) {
+	var timeline walltime.Timeline
+	var problem error
+	for i, name := range names {
+		if timeline != nil && i < len(names)-1 && timeline.Wall(name.through).Sub(name.end()).Abs() <= roughness {
+			continue
+		}
+		s, err := a.getSegment(ctx, name, cluster)
+		if unusable(err) {
+			problem = err
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		timeline = timeline.With(s.timeline)
+	}
+	if timeline == nil {
+		return nil, problem
+	}
+	return timeline, nil
 }
 
 // eachChange visits the changes from the backup's moment to the chain's, in commit order.

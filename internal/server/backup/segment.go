@@ -31,7 +31,7 @@ import (
 const (
 	segmentsFolder = "changes/"
 	folderBits     = 42
-	segmentFormat  = 1
+	segmentFormat  = 2 // in format 1, marks have no epoch
 )
 
 // segment is the changes with after < timestamp <= through, in commit order.
@@ -45,7 +45,7 @@ type segment struct {
 
 func (s *segment) Code(c *codec.Coder) {
 	codec.Uint(c, &s.format)
-	if s.format != segmentFormat {
+	if s.format < 1 || s.format > segmentFormat {
 		c.Fail()
 	}
 	codec.String(c, &s.cluster)
@@ -56,6 +56,9 @@ func (s *segment) Code(c *codec.Coder) {
 		codec.Uint(c, &mark.At)
 		codec.Uint(c, &nanoseconds)
 		mark.Wall = time.Unix(0, nanoseconds).UTC()
+		if s.format > 1 {
+			codec.Uint(c, &mark.Epoch)
+		}
 	})
 	codec.Slice(c, &s.changes, func(change *kv.Change, c *codec.Coder) {
 		codec.String(c, &change.Key)
@@ -154,7 +157,7 @@ func (a *Archive) getAnySegment(ctx context.Context, name segmentName) (*segment
 		err = codec.Decode(data, s)
 	}
 	if s.format > segmentFormat {
-		return nil, fmt.Errorf("%v has format %d, and this binary reads only %d", name, s.format, segmentFormat)
+		return nil, fmt.Errorf("%v has format %d, and this binary reads only 1 to %d", name, s.format, segmentFormat)
 	} else if err != nil || s.after != name.after || s.through != name.through || len(s.timeline) == 0 {
 		return nil, fmt.Errorf("%v %w", name, errCorrupt)
 	}

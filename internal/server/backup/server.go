@@ -224,7 +224,7 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 	if reply.at, err = txn.Snapshot(ctx, 0); err != nil {
 		return err
 	}
-	timeline, err := walltime.Read(ctx, s.DB, reply.at, s.WallClock)
+	timeline, err := walltime.Read(ctx, s.DB, s.Cluster, reply.at, s.WallClock)
 	if err != nil {
 		return err
 	}

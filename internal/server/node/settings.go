@@ -55,13 +55,18 @@ func (n *node) followSettings(ctx context.Context, m *member) {
 // keepHouse does the chores that one node does for all: it ties the cluster's time to the wall clock, and discards the
 // dropped tables that holds have kept. A failure is made good by the next round.
 func (m *member) keepHouse(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, settingsEvery) {
+	pause := settingsEvery
+	for ok := true; ok; ok = sleep(ctx, pause) {
+		epoch := m.core.Cluster().ClockEpoch()
 		now, hasTime := m.core.Clock().Now()
-		if !hasTime || !m.core.LeadsFirstRange() {
+		// A commit's timestamp is about its gateway's Latest at the time.
+		mark := walltime.Mark{At: now.Latest, Wall: clock.Wall(), Epoch: epoch}
+		if !hasTime || !m.core.LeadsFirstRange() || epoch != m.core.Cluster().ClockEpoch() {
+			pause = settingsEvery / 20 // so that the first mark after an outage comes soon
 			continue
 		}
-		// A commit's timestamp is about its gateway's Latest at the time.
-		_ = walltime.Record(ctx, m.core.DB(), walltime.Mark{At: now.Latest, Wall: clock.Wall()})
+		pause = settingsEvery
+		_ = walltime.Record(ctx, m.core.DB(), mark)
 		if s := m.settings.Load(); s != nil {
 			_ = retention.DiscardDue(ctx, m.core.DB(), m.core.Cluster(), s.ChangeRetention)
 		}

@@ -220,10 +220,10 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 }
 
 func (st *stream) refreshTimeline(ctx context.Context) error {
-	if time.Since(st.timelineAt) < timelineEvery {
+	if time.Since(st.timelineAt) < timelineEvery && st.timeline[len(st.timeline)-1].Epoch == st.Cluster.ClockEpoch() {
 		return nil
 	}
-	timeline, err := walltime.Read(ctx, st.DB, st.decoder.position, st.WallClock)
+	timeline, err := walltime.Read(ctx, st.DB, st.Cluster, st.decoder.position, st.WallClock)
 	if err == nil {
 		st.timeline = timeline
 		st.timelineAt = time.Now()
