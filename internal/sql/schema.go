@@ -105,7 +105,11 @@ func (s *Session) changeCatalog(command string, change func() error) error {
 	before := s.pin.Snapshot()
 	return s.asStatement(func() error {
 		s.pin.Change(before)
-		return change()
+		if err := change(); err != nil {
+			return err
+		}
+		catalog.NoteDepartures(s.Txn(), s.pin.Committed(), before, s.pin.Snapshot())
+		return nil
 	})
 }
 

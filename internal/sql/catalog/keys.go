@@ -15,7 +15,8 @@ import (
 // The layout of keys. Spaces and index numbers below 224 take one byte.
 //
 //	space 0     'a' advisory locks | 'c' the cluster's settings | 'g' stranded rows | 'l' objects' locks |
-//	            'o' objects | 's' sequences | 't' the turn to change the catalog | 'v' the catalog's version
+//	            'o' objects | 's' sequences | 't' the turn to change the catalog | 'v' the catalog's version |
+//	            'd' departures from publications
 //	a row       space, index number, primary key                 ->  the other columns
 //	... guest   its Area, first column, tag, rest of the key     ->  the other columns (see group.go)
 //	an entry    space, index number, indexed values, primary key ->  how long that primary key is

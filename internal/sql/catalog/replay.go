@@ -66,6 +66,9 @@ func (r *Replayed) Apply(changes []kv.Change) (_ *Replayed, err error) {
 	return next, err
 }
 
+// Precedes reports whether a committed catalog is older than another.
+func (s *Snapshot) Precedes(other *Snapshot) bool { return s.counters.Changes < other.counters.Changes }
+
 // Garbage returns the spans of all the tables and indexes that have been dropped, in order.
 func (r *Replayed) Garbage() []base.Span {
 	_, garbage := Difference(initial(), r.Snapshot)

@@ -14,22 +14,39 @@ import (
 
 // transaction is what committed in one tick. Nearly always that is one transaction, or one commit group.
 type transaction struct {
-	end     base.Timestamp // of the tick
-	catalog *catalog.Snapshot
-	events  []event
+	end    base.Timestamp // of the tick
+	events []event
 }
 
 // event is one change of a table.
 type event struct {
 	operation catalog.Operations
 	table     *catalog.Table
-	old, new  []types.Value // in the order of the table's Columns; nil where the operation has none
+	catalog   *catalog.Snapshot // that has the table
+	old, new  []types.Value     // in the order of the table's Columns; nil where the operation has none
 }
 
 // published is a table of which the feed sends some operations.
 type published struct {
 	*catalog.Table
 	operations catalog.Operations
+	catalog    *catalog.Snapshot // that has the table
+	// publications are those that the feed follows. It is nil in a feed of all tables.
+	publications []*catalog.Publication
+	// missing names a publication that does not exist. Whether it is to have the table is not known, so the feed must
+	// not move past a change of it.
+	missing string
+}
+
+// leaves reports whether a departure is the table's, from this feed.
+func (t published) leaves(departure catalog.Departure) bool {
+	isLeft := func(p *catalog.Publication) bool { return p.ID == departure.From }
+	isOurs := t.publications == nil && departure.From == 0 || slices.ContainsFunc(t.publications, isLeft)
+	return t.ID == departure.Table && isOurs
+}
+
+func (t published) event(operation catalog.Operations, old, new []types.Value) event {
+	return event{operation: operation, table: t.Table, catalog: t.catalog, old: old, new: new}
 }
 
 // selection says which operations of which tables a feed sends, under some catalog.
@@ -64,8 +81,11 @@ func (s Source) newDecoder(ctx context.Context, from base.Timestamp, selects sel
 
 func (d *decoder) adopt(next *catalog.Replayed) {
 	d.catalog = next
+	d.follow(d.selects(next.Snapshot))
+}
+
+func (d *decoder) follow(tables []published) {
 	d.tables = map[base.Key][]published{}
-	tables := d.selects(next.Snapshot)
 	for _, t := range tables {
 		d.tables[t.Primary.Span().Start] = append(d.tables[t.Primary.Span().Start], t)
 	}
@@ -103,7 +123,7 @@ func (d *decoder) tableOf(key base.Key) published {
 // query asks for the next page of changes, which is to have about so many bytes.
 func (d *decoder) query(through base.Timestamp, bytes int) kv.ChangeQuery {
 	query := kv.ChangeQuery{
-		Spans: union(catalog.ReplaySpans, d.areas, d.upcoming),
+		Spans: union(catalog.ReplaySpans, []base.Span{catalog.DepartureSpan}, d.areas, d.upcoming),
 		After: d.position, Through: through, Mode: kv.EveryChangeWithPrevious, MaxBytes: bytes,
 	}
 	query.Narrow(d.density)
@@ -145,17 +165,48 @@ func prefix(changes []kv.Change, passes func(*kv.Change) bool) []kv.Change {
 	return changes[:n]
 }
 
-// missingSpans returns the spans of the tables that are published after a tick, unless they have all been read.
+// missingSpans returns the spans of the tables that are published during a tick, unless they have all been read.
 func (d *decoder) missingSpans(tick []kv.Change, read []base.Span) ([]base.Span, error) {
 	next, err := d.catalog.Apply(tick)
 	if err != nil || next == d.catalog {
 		return nil, err
 	}
-	needed := areasOf(d.selects(next.Snapshot))
+	needed := areasOf(d.selectDuring(tick, next))
 	if len(union(read, needed)) == len(read) {
 		return nil, nil
 	}
 	return needed, nil
+}
+
+// selectDuring returns the tables whose changes are sent for a commit that changes the catalog. Those are the ones
+// that are published after it, and the ones that it wrote while they still were.
+func (d *decoder) selectDuring(commit []kv.Change, next *catalog.Replayed) []published {
+	tables := d.selects(next.Snapshot)
+	var formerly []published
+	for i := range commit {
+		if !catalog.DepartureSpan.Contains(commit[i].Key) {
+			continue
+		} else if formerly == nil {
+			formerly = d.selects(d.catalog.Snapshot)
+		}
+		departure := catalog.ParseDeparture(commit[i].Key)
+		before := slices.IndexFunc(formerly, func(t published) bool { return t.leaves(departure) })
+		after := slices.IndexFunc(tables, func(t published) bool { return t.ID == departure.Table })
+		if before < 0 {
+			continue
+		}
+		t := formerly[before]
+		now := catalog.Get[*catalog.Table](next.Snapshot, t.ID)
+		if after >= 0 {
+			tables[after].operations |= t.operations
+			continue
+		} else if now != nil && now.Truncations == departure.Truncations {
+			t.Table = now
+			t.catalog = next.Snapshot
+		}
+		tables = append(tables, t)
+	}
+	return tables
 }
 
 // decodeTick leaves the decoder as it was if it fails, so that it can be tried again.
@@ -173,7 +224,6 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 		}
 		t.events = append(t.events, events...)
 	}
-	t.catalog = d.catalog.Snapshot
 	return t, nil
 }
 
@@ -185,42 +235,50 @@ func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) (events 
 	if err != nil {
 		return nil, err
 	}
+	var tables []published
 	if next != before {
-		d.adopt(next)
+		tables = d.selectDuring(commit, next)
+		d.follow(tables)
+		defer d.adopt(next)
 	}
 	for i := range commit {
 		if t := d.tableOf(commit[i].Key); t.Table != nil {
 			was := catalog.Get[*catalog.Table](before.Snapshot, t.ID)
-			e, err := decodeChange(&commit[i], was, t.Table)
+			e, err := decodeChange(&commit[i], was, t)
 			if err != nil {
 				return nil, err
 			}
 			events = append(events, e)
 		}
 	}
-	if next != before {
-		events, err = d.explainSchemaChange(ctx, events, before.Snapshot, commit[0].Version.Time)
+	if events, err = d.explainSchemaChange(ctx, events, tables, commit[0].Version.Time); err != nil {
+		return nil, err
 	}
-	events = slices.DeleteFunc(events, func(e event) bool { return e.operation&d.operationsOf(e.table) == 0 })
+	events = slices.DeleteFunc(events, func(e event) bool { return e.operation&d.published(e.table).operations == 0 })
+	for _, e := range events {
+		if name := d.published(e.table).missing; name != "" {
+			return nil, errNoPublication(name)
+		}
+	}
 	rank := func(e event) int {
 		return slices.Index(operationOrder, e.operation)
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return rank(a) - rank(b) })
-	return events, err
+	return events, nil
 }
 
-func (d *decoder) operationsOf(table *catalog.Table) catalog.Operations {
+func (d *decoder) published(table *catalog.Table) published {
 	for _, t := range d.tables[table.Primary.Span().Start] {
 		if t.Table == table {
-			return t.operations
+			return t
 		}
 	}
-	return 0
+	return published{}
 }
 
 // decodeChange returns an event with no operation for a change that leaves a missing row missing.
-func decodeChange(change *kv.Change, was, table *catalog.Table) (e event, err error) {
-	e.table = table
+func decodeChange(change *kv.Change, was *catalog.Table, table published) (e event, err error) {
+	e = table.event(0, nil, nil)
 	if change.Row != nil {
 		e.operation = catalog.Insert
 		if e.new, err = table.Values(change.Key, change.Row); err != nil {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -76,27 +77,65 @@ func (p *pgoutput) start(request *Request) (_ selection, err error) {
 	}
 	for _, name := range names {
 		if request.Catalog.Publication(request.Database, name) == nil {
-			return nil, sqlerr.New(sqlerr.UndefinedObject, "publication %q does not exist", name)
+			return nil, errNoPublication(name)
 		}
 	}
-	return func(s *catalog.Snapshot) []published {
-		return selectTables(s, request.Database, func(t *catalog.Table) (operations catalog.Operations) {
-			for _, name := range names {
-				if publication := s.Publication(request.Database, name); publication != nil && publication.Covers(s, t) {
-					operations |= publication.Operations
-				}
-			}
-			return operations
-		})
-	}, nil
+	return func(s *catalog.Snapshot) []published { return selectPublished(s, request, names) }, nil
 }
+
+// selectPublished returns the tables of some publications. While one of them is missing, any table may be meant.
+func selectPublished(s *catalog.Snapshot, request *Request, names []string) []published {
+	var publications []*catalog.Publication
+	for _, name := range names {
+		publication := publicationAt(s, request, name)
+		if publication == nil {
+			tables := selectTables(s, request.Database, everyOperation)
+			for i := range tables {
+				tables[i].missing = name
+			}
+			return tables
+		}
+		publications = append(publications, publication)
+	}
+	tables := selectTables(s, request.Database, func(t *catalog.Table) (operations catalog.Operations) {
+		for _, publication := range publications {
+			if publication.Covers(s, t) {
+				operations |= publication.Operations
+			}
+		}
+		return operations
+	})
+	for i := range tables {
+		tables[i].publications = publications
+	}
+	return tables
+}
+
+// publicationAt returns the publication that a name stands for under some catalog, or nil.
+//
+// A stream that has failed for want of a publication can begin again once there is one. It then goes through a time
+// when no publication had the name. For that time the name stands for the present one: as it was under its former
+// name, or else as it is now.
+func publicationAt(s *catalog.Snapshot, request *Request, name string) *catalog.Publication {
+	if p := s.Publication(request.Database, name); p != nil || !s.Precedes(request.Catalog) {
+		return p
+	}
+	present := request.Catalog.Publication(request.Database, name)
+	return cmp.Or(s.PublicationWithID(request.Database, present.ID), present)
+}
+
+func errNoPublication(name string) error {
+	return sqlerr.New(sqlerr.UndefinedObject, "publication %q does not exist", name)
+}
+
+func everyOperation(*catalog.Table) catalog.Operations { return catalog.AllOperations }
 
 func selectTables(
 	s *catalog.Snapshot, database catalog.ID, of func(*catalog.Table) catalog.Operations,
 ) (tables []published) {
 	for _, t := range s.Publishable(database) {
 		if operations := of(t); operations != 0 {
-			tables = append(tables, published{t, operations})
+			tables = append(tables, published{Table: t, operations: operations, catalog: s})
 		}
 	}
 	return tables
@@ -123,7 +162,7 @@ func (p *pgoutput) encode(t *transaction, committed time.Time, send func(base.Ti
 			i++
 		}
 		for _, e := range together {
-			p.describe(t.catalog, e.table, send)
+			p.describe(e.catalog, e.table, send)
 		}
 		if e.operation == catalog.Truncate {
 			p.truncation(together)

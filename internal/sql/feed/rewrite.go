@@ -15,17 +15,18 @@ import (
 // TRUNCATE, and an ALTER TABLE that rewrites a table, give it new keys. Its old rows then vanish with no deletion, and
 // the rows that it keeps look like insertions. This file turns that into what has really happened.
 
-// explainSchemaChange corrects the events of a commit that has changed the catalog.
+// explainSchemaChange corrects the events of a commit that changes the catalog, which the decoder has yet
+// to adopt.
 func (d *decoder) explainSchemaChange(
-	ctx context.Context, events []event, before *catalog.Snapshot, at base.Timestamp,
+	ctx context.Context, events []event, tables []published, at base.Timestamp,
 ) (_ []event, err error) {
-	for _, t := range d.selects(d.catalog.Snapshot) {
-		switch was := catalog.Get[*catalog.Table](before, t.ID); {
+	for _, t := range tables {
+		switch was := catalog.Get[*catalog.Table](d.catalog.Snapshot, t.ID); {
 		case was == nil:
 		case was.Truncations != t.Truncations:
-			events = append(events, event{operation: catalog.Truncate, table: t.Table})
+			events = append(events, t.event(catalog.Truncate, nil, nil))
 		case was.Primary.Prefix() != t.Primary.Prefix() || was.Primary.Member() != t.Primary.Member():
-			if events, err = d.compareWithOldRows(ctx, events, was, t.Table, at); err != nil {
+			if events, err = d.compareWithOldRows(ctx, events, was, t, at); err != nil {
 				return nil, err
 			}
 		}
@@ -36,8 +37,9 @@ func (d *decoder) explainSchemaChange(
 // compareWithOldRows replaces the insertions into a rewritten table by how its rows differ from those that it had.
 // PostgreSQL sends nothing for a rewrite. But the same transaction may have changed rows too, and those must be sent.
 func (d *decoder) compareWithOldRows(
-	ctx context.Context, events []event, was, table *catalog.Table, at base.Timestamp,
+	ctx context.Context, events []event, was *catalog.Table, t published, at base.Timestamp,
 ) ([]event, error) {
+	table := t.Table
 	var common []row.Column
 	for _, c := range table.Columns {
 		if was.Column(c.ID) != nil {
@@ -61,7 +63,7 @@ func (d *decoder) compareWithOldRows(
 	err := d.eachRow(ctx, was, at-1, func(old []types.Value) {
 		name := textOf(was, old, identity)
 		if len(inserted[name]) == 0 {
-			deletions = append(deletions, event{operation: catalog.Delete, table: table, old: recast(was, table, old)})
+			deletions = append(deletions, t.event(catalog.Delete, recast(was, table, old), nil))
 			return
 		}
 		e := inserted[name][0]

@@ -36,10 +36,7 @@ func (o *textOutput) start(request *Request) (_ selection, err error) {
 			return nil, err
 		}
 	}
-	return func(s *catalog.Snapshot) []published {
-		return selectTables(s, request.Database,
-			func(*catalog.Table) catalog.Operations { return catalog.AllOperations })
-	}, nil
+	return func(s *catalog.Snapshot) []published { return selectTables(s, request.Database, everyOperation) }, nil
 }
 
 var operationNames = map[catalog.Operations]string{
@@ -53,7 +50,7 @@ func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.
 	}
 	send(t.lsnOf(0), []byte("BEGIN"+suffix))
 	for i, e := range t.events {
-		schema := catalog.Get[*catalog.Schema](t.catalog, e.table.Parent)
+		schema := catalog.Get[*catalog.Schema](e.catalog, e.table.Parent)
 		line := fmt.Appendf(nil, "table %s.%s: %s:",
 			catalog.Quote(schema.Name), catalog.Quote(e.table.Name), operationNames[e.operation])
 		switch {
