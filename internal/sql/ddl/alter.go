@@ -21,9 +21,10 @@ func (d *change) alterTable(s *pg.AlterTableStmt) {
 	if t == nil {
 		return
 	}
-	checkUsingClauses(s.Cmds)
-	for _, n := range s.Cmds {
-		command := n.GetAlterTableCmd()
+	for _, command := range inPasses(s.Cmds) {
+		if command.Subtype != pg.AlterTableType_AT_AlterColumnType {
+			d.finishRetyping()
+		}
 		if command.Subtype == pg.AlterTableType_AT_ChangeOwner {
 			d.setRelationOwner(d.table(t.ID), index, command.Newowner)
 			continue
@@ -69,25 +70,66 @@ func (d *change) alterTable(s *pg.AlterTableStmt) {
 			d.keepViews(before, false)
 		}
 	}
+	d.finishRetyping()
 }
 
-// checkUsingClauses refuses a USING that names a column which an earlier part of the statement has converted. PostgreSQL
-// gives it the old value, and we run the parts one after another.
-func checkUsingClauses(commands []*pg.Node) {
-	var converted []string
-	for _, n := range commands {
+// The passes in which PostgreSQL runs the parts of one ALTER TABLE.
+const (
+	dropPass = iota
+	typePass
+	lateDropPass // for a column that a USING reads
+	columnPass
+	notNullPass
+	keyPass
+	constraintPass
+	lastPass
+)
+
+// inPasses returns the parts of an ALTER TABLE in the order in which they are to run.
+func inPasses(list []*pg.Node) (commands []*pg.AlterTableCmd) {
+	var read []string
+	for _, n := range list {
 		command := n.GetAlterTableCmd()
-		if command.Subtype != pg.AlterTableType_AT_AlterColumnType {
-			continue
+		commands = append(commands, command)
+		if using := command.Def.GetColumnDef().GetRawDefault(); using != nil {
+			parse.Each(using, func(ref *pg.ColumnRef) { read = append(read, plan.Strings(ref.Fields)...) })
 		}
-		if using := command.Def.GetColumnDef().RawDefault; using != nil {
-			parse.Each(using, func(ref *pg.ColumnRef) {
-				name := ref.Fields[len(ref.Fields)-1].GetString_().GetSval()
-				refuse(slices.Contains(converted, name), "USING with a column whose type the same statement has changed")
-			})
-		}
-		converted = append(converted, command.Name)
 	}
+	slices.SortStableFunc(commands, func(a, b *pg.AlterTableCmd) int { return passOf(a, read) - passOf(b, read) })
+	return commands
+}
+
+func passOf(command *pg.AlterTableCmd, readByUsing []string) int {
+	switch command.Subtype {
+	case pg.AlterTableType_AT_DropColumn:
+		if slices.Contains(readByUsing, command.Name) {
+			return lateDropPass
+		}
+		return dropPass
+	case pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_DropIdentity,
+		pg.AlterTableType_AT_DropExpression:
+		return dropPass
+	case pg.AlterTableType_AT_ColumnDefault:
+		if command.Def == nil {
+			return dropPass
+		}
+		return constraintPass
+	case pg.AlterTableType_AT_AlterColumnType:
+		return typePass
+	case pg.AlterTableType_AT_AddColumn:
+		return columnPass
+	case pg.AlterTableType_AT_SetNotNull:
+		return notNullPass
+	case pg.AlterTableType_AT_AddConstraint:
+		kind := command.Def.GetConstraint().Contype
+		if kind == pg.ConstrType_CONSTR_PRIMARY || kind == pg.ConstrType_CONSTR_UNIQUE {
+			return keyPass
+		}
+		return constraintPass
+	case pg.AlterTableType_AT_AddIdentity:
+		return constraintPass
+	}
+	return lastPass
 }
 
 func (d *change) alter(t *catalog.Table, command *pg.AlterTableCmd) {
@@ -317,7 +359,28 @@ func widens(from, to *types.Type) bool {
 	return from.Is(to) && (to.Mod == -1 || to.Mod == from.Mod)
 }
 
-func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.ColumnDef) {
+// retyping is the changes of type that one statement makes in one table. Its rows are converted once, for them all.
+type retyping struct {
+	old     *catalog.Table // before the first
+	columns []row.Column
+	using   map[row.Column]*pg.Node // for each that cannot stay as it is stored; nil for a plain cast
+}
+
+func (d *change) retypingOf(t *catalog.Table) *retyping {
+	r := first(d.retypings, func(r *retyping) bool { return r.old.ID == t.ID })
+	if r == nil {
+		r = &retyping{old: t, using: map[row.Column]*pg.Node{}}
+		d.retypings = append(d.retypings, r)
+	}
+	return r
+}
+
+// alterType changes a column's definition, and leaves the rows to finishRetyping.
+func (d *change) alterType(t *catalog.Table, c *catalog.Column, def *pg.ColumnDef) {
+	r := d.retypingOf(t)
+	old := r.old
+	refuse(slices.Contains(r.columns, c.ID), "altering the type of a column twice in one statement")
+	r.columns = append(r.columns, c.ID)
 	to := d.columnType(def)
 	refuse(len(d.viewsUsing(old.ID, c.ID)) > 0, "altering the type of a column that a view uses")
 	refuse(len(triggersUsing(old, c)) > 0, "altering the type of a column that a trigger uses")
@@ -333,38 +396,66 @@ func (d *change) alterType(old *catalog.Table, c *catalog.Column, def *pg.Column
 	if c.Identity != 0 {
 		d.setSequence(c.Sequence, nil, identityType(to))
 	}
-	t := d.edit(old.ID, func(t *catalog.Table) { // a literal beside the column may now be of another type
-		for _, e := range expressions(t) {
-			*e.text = exprText(d.resettled(d.table(t.ID), e), "", "")
-		}
-	})
-	if _, err := plan.Default(d.Scope(), t, t.Column(c.ID)); err != nil {
-		fail(sqlerr.DatatypeMismatch, "default for column %q cannot be cast automatically to type %s", c.Name, to.Plain())
-	}
 	using := def.RawDefault
 	if cast := using.GetTypeCast(); cast.GetArg().GetColumnRef() != nil && plan.ColumnName(cast.Arg) == c.Name &&
 		widens(c.Type, must(plan.Type(plan.Options{Scope: d.Scope()}, cast.TypeName))) {
 		using = cast.Arg // as migration tools write it
 	}
-	inPlace := widens(c.Type, to) && (using == nil || using.GetColumnRef() != nil && plan.ColumnName(using) == c.Name) &&
-		!slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return slices.Contains(x.Uses, c.ID) && slices.Contains(keyColumns(x), 0) })
-	if !inPlace {
-		using = def.RawDefault
-		if using != nil {
-			using = d.settled(old, using, to)
-		}
-		d.rewrite(old, map[row.Column]*pg.Node{c.ID: using})
-	} else {
-		d.checkDomain(t, t.Column(c.ID))
+	inExpression := func(x *catalog.Index) bool {
+		return slices.Contains(x.Uses, c.ID) && slices.Contains(keyColumns(x), 0)
 	}
-	for _, ref := range d.linksOf(d.table(old.ID), c.ID) {
-		child := d.table(ref.Child.ID)
-		parent := d.table(ref.Key.Parent)
-		checkKeyTypes(child, parent, ref.Key)
-		if !inPlace && !ref.Key.NotValid {
-			d.close(append(d.Scope().Tree(parent), child)...)
-			d.checkParents(child, ref.Key)
+	unchanged := using == nil || using.GetColumnRef() != nil && plan.ColumnName(using) == c.Name
+	if widens(c.Type, to) && unchanged && !slices.ContainsFunc(old.Indexes, inExpression) {
+		return
+	}
+	r.using[c.ID] = nil
+	if def.RawDefault != nil {
+		r.using[c.ID] = d.settled(old, def.RawDefault, to)
+	}
+}
+
+// finishRetyping converts the rows of every table whose types have been changed, and only then checks the foreign keys,
+// which may have both their ends there, or a partitioned table at either.
+func (d *change) finishRetyping() {
+	retypings := d.retypings
+	d.retypings = nil
+	for _, r := range retypings {
+		d.convertRows(r)
+	}
+	for _, r := range retypings {
+		for _, column := range r.columns {
+			_, converted := r.using[column]
+			for _, ref := range d.linksOf(d.table(r.old.ID), column) {
+				child := d.table(ref.Child.ID)
+				parent := d.table(ref.Key.Parent)
+				checkKeyTypes(child, parent, ref.Key)
+				if converted && !ref.Key.NotValid {
+					d.close(append(d.Scope().Tree(parent), child)...)
+					d.checkParents(child, ref.Key)
+				}
+			}
 		}
+	}
+}
+
+func (d *change) convertRows(r *retyping) {
+	t := d.edit(r.old.ID, func(t *catalog.Table) { // a literal beside a column may now be of another type
+		for _, e := range expressions(t) {
+			*e.text = exprText(d.resettled(d.table(t.ID), e), "", "")
+		}
+	})
+	for _, id := range r.columns {
+		c := t.Column(id)
+		if _, err := plan.Default(d.Scope(), t, c); err != nil {
+			fail(sqlerr.DatatypeMismatch, "default for column %q cannot be cast automatically to type %s",
+				c.Name, c.Type.Plain())
+		}
+		if len(r.using) == 0 {
+			d.checkDomain(t, c)
+		}
+	}
+	if len(r.using) > 0 {
+		d.rewrite(r.old, r.using)
 	}
 }
 

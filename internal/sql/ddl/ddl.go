@@ -62,6 +62,7 @@ type change struct {
 	cascade   bool
 	borrowing bool                // see usedTable
 	doomed    map[catalog.ID]bool // what the statement drops, so that nothing is kept for its sake
+	retypings []*retyping         // whose rows are still to be converted
 	// later, if not nil, collects the constraints that are to be validated by later transactions.
 	later *[]catalog.ID
 }

@@ -81,6 +81,11 @@ func (d *change) inherit(table, since catalog.ID) {
 			d.inheritIndex(d.table(table), parent, model)
 		}
 	}
+	for _, model := range parent.Columns {
+		if t := d.table(table); model.NotNull { // a UNIQUE of its own may have become the copy of a new primary key
+			d.setNotNull(t, columnOf(t, model.Name))
+		}
+	}
 	for _, model := range parent.ForeignKeys {
 		if model.ID >= since {
 			d.inheritForeignKey(d.table(table), parent, model)
