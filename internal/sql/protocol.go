@@ -309,6 +309,9 @@ func (s *Session) bindValues(p *portal, r *Request) error {
 		}
 	}
 	reserved := s.account.ReleaseScratch()
+	if err := s.checkDomains(p.declared, p.values); err != nil {
+		return err
+	}
 	if r.Portal != "" {
 		return s.keepPortal(r.Portal, p)
 	} else if reserved < streamBytes {

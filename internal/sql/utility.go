@@ -134,6 +134,10 @@ func (s *Session) prepareStatement(n *pg.PrepareStmt, from *statement) error {
 		if err != nil {
 			return err
 		}
+		if _, oid, _ := plan.TypeAndOID(plan.Options{Scope: s.Scope()}, name.GetTypeName()); s.Scope().HasDomain(oid) {
+			declared = append(declared, oid)
+			continue
+		}
 		declared = append(declared, t.OID)
 	}
 	st := newStatement(source, parse.Statement{Text: source, Node: n.Query})
@@ -163,6 +167,9 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 	if err != nil {
 		return err
 	}
+	if err := s.checkDomains(target.declared, rows[0]); err != nil {
+		return err
+	}
 	if p.simple && target.returnsRows {
 		s.sendColumns(target.columns, nil)
 	}
@@ -170,6 +177,23 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 	p.values = rows[0]
 	p.done = false
 	return s.execute(p, at)
+}
+
+// checkDomains fails if a parameter is outside a domain of the type that it was declared with.
+func (s *Session) checkDomains(declared []types.OID, values []types.Value) error {
+	for i, oid := range declared[:min(len(declared), len(values))] {
+		if oid < catalog.FirstUserID || !s.Scope().HasDomain(oid) {
+			continue
+		}
+		check, err := plan.InDomain(s.Scope(), oid, values[i])
+		if err != nil {
+			return err
+		}
+		if err := runRows(s.newContext(), check, func([]types.Value) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Session) deallocate(n *pg.DeallocateStmt) (string, error) {

@@ -304,6 +304,7 @@ func (d *change) createTableAs(s *pg.CreateTableAsStmt, o plan.Options) (tag str
 				c.Name = names[i]
 			}
 			appendColumn(t, c.Name, storable(c.Type, c.Name))
+			t.Columns[i].Domain = c.Domain
 		}
 	})
 	if s.Into.SkipData {

@@ -115,6 +115,7 @@ type Output struct {
 	Slot   Slot
 	Table  catalog.ID // with Column: where it comes from, if it is a plain column
 	Column row.Column
+	Domain catalog.ID // as in Expr
 }
 
 // Session is what a running plan needs of its session.

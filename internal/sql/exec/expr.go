@@ -51,7 +51,8 @@ type Expr struct {
 	Routine   *catalog.Routine // that a Call runs, if Func only describes it
 	Cast      types.Cast
 	Sub       *Subquery
-	Name      string // of a Column, for messages
+	Name      string     // of a Column, for messages
+	Domain    catalog.ID // that PostgreSQL would give as its type, if any; Type is then that domain's base
 }
 
 // Holds reports whether a condition is true. A nil one is.

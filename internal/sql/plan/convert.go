@@ -22,6 +22,7 @@ func relabel(e *expr, t *types.Type) *expr {
 	case e.Op == exec.Column || e.Op == exec.Param || e.Op == exec.Const:
 		copied := *e
 		copied.Type = t
+		copied.Domain = 0
 		return &copied
 	}
 	return &expr{Op: exec.Convert, Type: t, Args: []*expr{e}}
@@ -181,7 +182,7 @@ func typesOf(exprs []*expr) []*types.Type {
 
 func (s site) typeCast(n *pg.TypeCast) *expr {
 	t, oid := s.namedType(n.TypeName)
-	return s.constrained(s.castTo(n.Arg, t, n.Location), oid)
+	return s.declaredAs(s.constrained(s.castTo(n.Arg, t, n.Location), oid), oid)
 }
 
 // TypeAndOID is Type, with the OID of what is named. For a domain or a table, that is not the OID of its values' type.

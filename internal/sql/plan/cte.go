@@ -203,6 +203,7 @@ func (b *builder) alignSides(name string, left, right *query) *query {
 	q := &query{command: "SELECT", noLocks: "UNION/INTERSECT/EXCEPT"}
 	for i, c := range left.outputs {
 		q.outputs = append(q.outputs, &column{name: c.name, typ: b.common(name, c.typ, right.outputs[i].typ), slot: b.newSlot()})
+		q.outputs[i].domain = commonDomain(c.ref(), right.outputs[i].ref())
 	}
 	for _, side := range []*query{left, right} {
 		project := &exec.Project{Input: side.root}

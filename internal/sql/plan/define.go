@@ -100,6 +100,8 @@ func Fill(o Options, table *catalog.Table, source *pg.Node) (*exec.Plan, error) 
 	return build(o, func(b *builder) *exec.Plan {
 		q := b.statement(source, b.outermost())
 		n := &exec.Insert{Input: q.root, Target: b.unlinkedTarget(table, b.newSlots(len(table.Columns)))}
+		// As in PostgreSQL, a value that is of a domain already is not checked again: an outer join may make it NULL.
+		n.Target.Checks = nil
 		for _, output := range q.outputs {
 			n.Columns = append(n.Columns, output.ref())
 		}

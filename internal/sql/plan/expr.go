@@ -91,7 +91,7 @@ func (s site) exprByKind(n *pg.Node) *expr {
 		return s.record(s.rowItems(n.RowExpr))
 	case *pg.Node_CoalesceExpr:
 		args, t := s.unify("COALESCE", s.within("COALESCE", allowAggregates|allowWindows).exprs(n.CoalesceExpr.Args)...)
-		return &expr{Op: exec.Coalesce, Type: t, Args: args}
+		return &expr{Op: exec.Coalesce, Type: t, Domain: commonDomain(args...), Args: args}
 	case *pg.Node_MinMaxExpr:
 		op := exec.Greatest
 		name := "GREATEST"
@@ -100,7 +100,7 @@ func (s site) exprByKind(n *pg.Node) *expr {
 			name = "LEAST"
 		}
 		args, t := s.unify(name, s.exprs(n.MinMaxExpr.Args)...)
-		return s.comparable(&expr{Op: op, Type: t, Args: args}, "ordering")
+		return s.comparable(&expr{Op: op, Type: t, Domain: commonDomain(args...), Args: args}, "ordering")
 	case *pg.Node_GroupingFunc:
 		return s.grouping(n.GroupingFunc)
 	case *pg.Node_CollateClause:
@@ -187,7 +187,7 @@ func (b *builder) reuse(e *expr, body func(*expr) *expr) *expr {
 	}
 	held := slotExpr(b.newSlot(), e.Type)
 	result := body(held)
-	return &expr{Op: exec.Let, Slot: held.Slot, Type: result.Type, Args: []*expr{e, result}}
+	return &expr{Op: exec.Let, Slot: held.Slot, Type: result.Type, Domain: result.Domain, Args: []*expr{e, result}}
 }
 
 // reuseAll is reuse for a list, of which done have been seen to.
@@ -216,7 +216,7 @@ func (s site) caseExpr(n *pg.CaseExpr) *expr {
 			results[0] = s.expr(n.Defresult)
 		}
 		results, t := s.unify("CASE", results...)
-		e := &expr{Op: exec.Case, Type: t}
+		e := &expr{Op: exec.Case, Type: t, Domain: commonDomain(results...)}
 		for i, condition := range conditions {
 			e.Args = append(e.Args, condition, results[i+1])
 		}

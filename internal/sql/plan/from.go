@@ -179,7 +179,7 @@ func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
 	}
 	r := &relation{name: view.Name, schema: catalog.Get[*catalog.Schema](b.Scope.Snapshot, view.Parent).Name, scans: q.scans, noLocks: q.noLocks}
 	for i, output := range q.outputs {
-		c := &column{name: output.name, typ: output.typ, slot: output.slot, table: view.ID, id: 1}
+		c := &column{name: output.name, typ: output.typ, domain: output.domain, slot: output.slot, table: view.ID, id: 1}
 		if i > 0 {
 			c.id = r.columns[i-1].id + 1
 		}
@@ -234,6 +234,9 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 			expand.Calls = append(expand.Calls, exec.SetCall{Call: call, Slots: slots})
 			for i, field := range fields {
 				r.columns = append(r.columns, &column{name: field.Name, typ: field.Type, slot: slots[i]})
+			}
+			if len(fields) == 1 {
+				r.columns[len(r.columns)-1].domain = call.Domain
 			}
 		}
 	}
@@ -419,6 +422,7 @@ func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, resul
 			result.root = project
 		}
 		c.name = name
+		c.domain = commonDomain(l.ref(), r.ref())
 		merged = append(merged, c)
 		result.columns = slices.DeleteFunc(slices.Clone(result.columns), func(c *column) bool { return c == l || c == r })
 	}
@@ -430,7 +434,7 @@ func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, resul
 
 // projected adds an expression to a projection, and returns its column.
 func (b *builder) projected(p *exec.Project, e *expr) *column {
-	c := &column{typ: e.Type, slot: b.newSlot()}
+	c := &column{typ: e.Type, domain: e.Domain, slot: b.newSlot()}
 	p.Exprs = append(p.Exprs, e)
 	p.Slots = append(p.Slots, c.slot)
 	return c

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -73,9 +74,11 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		return s.aggregate(n, f, nil, s.arguments(f, args, n.Location))
 	}
 	call := s.call(f, args, n.Location)
-	if strings.Contains(name, "_populate_record") && s.Scope.HasDomain(call.Type.Composite) {
-		s.refuse(call.ReturnsSet(), name+" for a type that has a domain")
-		call = s.constrained(call, call.Type.Composite)
+	if strings.Contains(name, "_populate_record") {
+		if declared := cmp.Or(args[0].Domain, call.Type.Composite); s.Scope.HasDomain(declared) {
+			s.refuse(call.ReturnsSet(), name+" for a type that has a domain")
+			call = s.constrained(call, declared)
+		}
 	}
 	return s.plainCall(n, call, inFrom)
 }
@@ -104,7 +107,7 @@ func (s site) userCastCall(n *pg.FuncCall, routines []*catalog.Routine, args []*
 		return nil
 	}
 	s.spellName(&n.Funcname, oid, typeNamed(oid))
-	return s.constrained(s.explicit(args[0], to, n.Location), oid)
+	return s.declaredAs(s.constrained(s.explicit(args[0], to, n.Location), oid), oid)
 }
 
 func (s site) plainCall(n *pg.FuncCall, call *expr, inFrom bool) *expr {

@@ -279,9 +279,10 @@ func (s site) subLink(n *pg.SubLink) *expr {
 	if len(q.outputs) != 1 {
 		s.fail(n.Location, sqlerr.SyntaxError, "subquery must return only one column")
 	}
-	e := &expr{Op: exec.Query, Sub: sub, Type: q.outputs[0].typ}
+	e := &expr{Op: exec.Query, Sub: sub, Type: q.outputs[0].typ, Domain: q.outputs[0].domain}
 	if n.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
 		sub.Kind, e.Type = exec.AllRows, s.arrayOf(e.Type)
+		e.Domain = 0
 	}
 	return e
 }

@@ -251,7 +251,8 @@ func (b *builder) finish(q *query) *exec.Plan {
 	p.ReturnsRows = !q.silent
 	p.Params = b.Params
 	for _, c := range q.outputs {
-		p.Columns = append(p.Columns, exec.Output{Name: c.name, Type: c.typ, Slot: c.slot, Table: c.table, Column: c.id})
+		output := exec.Output{Name: c.name, Type: c.typ, Slot: c.slot, Table: c.table, Column: c.id, Domain: c.domain}
+		p.Columns = append(p.Columns, output)
 	}
 	for i, t := range p.Params {
 		if t == nil {

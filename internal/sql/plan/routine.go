@@ -184,7 +184,8 @@ func (b *builder) invoke(r *catalog.Routine, args []*expr) *expr {
 		b.plan.Calls = true
 		b.callsRoutine = true
 	}
-	return &expr{Op: exec.Call, Func: f, Routine: r, Type: f.Result, Args: b.arguments(f, args, nowhere)}
+	call := &expr{Op: exec.Call, Func: f, Routine: r, Type: f.Result, Args: b.arguments(f, args, nowhere)}
+	return b.declaredAs(call, r.Result)
 }
 
 func unnamed(args []*pg.Node) []*pg.Node {

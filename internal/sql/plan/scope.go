@@ -20,6 +20,7 @@ type column struct {
 	name      string
 	qualifier string // for messages
 	typ       *types.Type
+	domain    catalog.ID // as in exec.Expr
 	slot      slot
 	table     catalog.ID // with id: the stored column that it shows, if any
 	id        row.Column
@@ -37,7 +38,8 @@ func (c *column) ref() *expr {
 	if c.computed != nil {
 		return c.computed()
 	}
-	return &expr{Op: exec.Column, Slot: c.slot, Type: c.typ, Name: catalog.Qualified(c.qualifier, c.name)}
+	name := catalog.Qualified(c.qualifier, c.name)
+	return &expr{Op: exec.Column, Slot: c.slot, Type: c.typ, Domain: c.domain, Name: name}
 }
 
 // relation is an item of a FROM clause that has a name.
@@ -343,6 +345,7 @@ func (b *builder) tableRelation(table *catalog.Table, slots []slot) *relation {
 	}
 	for i, c := range table.Columns {
 		r.columns = append(r.columns, &column{name: c.Name, qualifier: r.name, typ: c.Type, slot: slots[i], table: table.ID, id: c.ID})
+		r.columns[i].domain = c.Domain
 	}
 	return r
 }

@@ -62,11 +62,12 @@ func (b *builder) values(lists []*pg.Node, outer *scope) *query {
 		for j, exprs := range values.Rows {
 			down[j] = exprs[i]
 		}
+		domain := commonDomain(down...)
 		down, t := b.unify("VALUES", down...)
 		for j, exprs := range values.Rows {
 			exprs[i] = down[j]
 		}
-		q.outputs = append(q.outputs, &column{name: "column" + itoa(i+1), typ: t, slot: at})
+		q.outputs = append(q.outputs, &column{name: "column" + itoa(i+1), typ: t, domain: domain, slot: at})
 	}
 	return q
 }
@@ -255,7 +256,7 @@ func (s *selection) project(input node, targets []*target) node {
 		case t.column != nil:
 			continue
 		case t.expr.Op == exec.Column && made.has(t.expr.Slot):
-			t.column = &column{typ: t.expr.Type, slot: t.expr.Slot}
+			t.column = &column{typ: t.expr.Type, domain: t.expr.Domain, slot: t.expr.Slot}
 		default:
 			t.column = s.projected(p, t.expr)
 			if t.expr.Type == types.Unknown {

@@ -79,6 +79,27 @@ func (b *builder) constrained(e *expr, oid types.OID) *expr {
 	return &expr{Op: exec.Let, Slot: value.Slot, Type: e.Type, Args: []*expr{e, choice}}
 }
 
+// declaredAs returns e as a value of the type that a cast or a routine names, which may be a domain.
+func (b *builder) declaredAs(e *expr, oid types.OID) *expr {
+	if oid < catalog.FirstUserID || b.Scope.Domain(oid) == nil {
+		oid = 0
+	}
+	if e.Domain == oid {
+		return e
+	}
+	declared := *e
+	declared.Domain = oid
+	return &declared
+}
+
+// commonDomain returns the domain that all of a construct's branches are of, or 0.
+func commonDomain(branches ...*expr) catalog.ID {
+	if slices.ContainsFunc(branches, func(e *expr) bool { return e.Domain != branches[0].Domain }) {
+		return 0
+	}
+	return branches[0].Domain
+}
+
 // InDomain plans a query that fails if a value is outside a domain of a type.
 func InDomain(in catalog.Scope, oid types.OID, v types.Value) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {

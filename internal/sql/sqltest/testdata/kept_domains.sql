@@ -1,0 +1,72 @@
+# A domain's constraints go with its values into CREATE TABLE AS, and hold for parameters.
+CREATE DOMAIN amount AS int CHECK (VALUE > 0)
+	CREATE DOMAIN
+CREATE TABLE accounts (id int, balance amount)
+	CREATE TABLE
+INSERT INTO accounts VALUES (1, 5)
+	INSERT 0 1
+CREATE VIEW shown AS SELECT * FROM accounts
+	CREATE VIEW
+CREATE FUNCTION fee() RETURNS amount LANGUAGE sql AS 'SELECT 1::amount'
+	CREATE FUNCTION
+CREATE TABLE copied AS WITH w AS (TABLE shown) SELECT balance AS plain, 2::amount AS made, fee(), (SELECT balance FROM accounts) AS sub, \
+  coalesce(balance, fee()) AS either, CASE WHEN id = 1 THEN balance ELSE fee() END AS chosen, \
+  balance::int AS base, fee()::int AS base_fee, balance + 0 AS sum, coalesce(balance, 0) AS mixed, CASE WHEN id = 1 THEN balance END AS open FROM w
+	SELECT 1
+SELECT attname, atttypid::regtype FROM pg_attribute WHERE attrelid = 'copied'::regclass AND attnum > 0
+	attname:name | atttypid:2206
+	base | integer
+	base_fee | integer
+	chosen | amount
+	either | amount
+	fee | amount
+	made | amount
+	mixed | integer
+	open | integer
+	plain | amount
+	sub | amount
+	sum | integer
+	SELECT 11
+INSERT INTO copied (plain) VALUES (-5)
+	ERROR 23514 amount_check
+INSERT INTO copied (base) VALUES (-5)
+	INSERT 0 1
+CREATE TABLE united AS SELECT balance AS a, balance AS b FROM accounts UNION ALL SELECT balance, -1 FROM accounts
+	SELECT 2
+INSERT INTO united VALUES (-1, 1)
+	ERROR 23514 amount_check
+CREATE TABLE joined AS SELECT balance FROM accounts a JOIN accounts b USING (balance)
+	SELECT 1
+INSERT INTO joined VALUES (-1)
+	ERROR 23514 amount_check
+CREATE DOMAIN required AS int NOT NULL
+	CREATE DOMAIN
+CREATE TABLE needs (n required)
+	CREATE TABLE
+CREATE TABLE outer_side AS SELECT n FROM accounts LEFT JOIN needs ON true
+	SELECT 1
+TABLE outer_side
+	n:int4
+	NULL
+	SELECT 1
+
+PREPARE debit (amount) AS UPDATE accounts SET id = id - $1
+	PREPARE
+EXECUTE debit (-5)
+	ERROR 23514 amount_check
+EXECUTE debit (1)
+	UPDATE 1
+wire: Bind "" "debit" -5 | Execute "" 0 | Sync
+	ERROR 23514 amount_check
+	ready I
+
+CREATE TYPE fields AS (sum int)
+	CREATE TYPE
+CREATE DOMAIN payment AS fields CHECK ((VALUE).sum > 0)
+	CREATE DOMAIN
+SELECT json_populate_record(NULL::payment, '{"sum": -5}')::text
+	ERROR 23514 payment_check
+SELECT jsonb_populate_record(NULL::payment, '{"sum": 5}')::text
+	jsonb_populate_record:text
+	(5)
+	SELECT 1
