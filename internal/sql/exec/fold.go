@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
 )
 
@@ -14,6 +15,15 @@ type Fold struct {
 	Initial, Step, Final *Expr
 	// Strict says that rows with a NULL are skipped, and that without an initial value the first row is the state.
 	Strict bool
+	ID     catalog.ID // of the aggregate
+}
+
+// Aggregate returns the ID of the aggregate, or 0 for the nil Fold of a built-in one.
+func (f *Fold) Aggregate() catalog.ID {
+	if f == nil {
+		return 0
+	}
+	return f.ID
 }
 
 // folding is a Fold's builtin.Accumulator for one group.

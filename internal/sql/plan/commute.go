@@ -27,6 +27,10 @@ func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
 	if u.Target.Triggers != nil {
 		return nil, fmt.Sprintf("trigger %q needs the row", u.Target.Triggers[0].Def.Name)
 	}
+	// A Change is built before the row is seen, and everything is evaluated again if the row declines it.
+	if slices.ContainsFunc(u.Set, hasEffect) || hasEffect(u.Scan.Filter) || volatile(u.Scan.Filter) {
+		return nil, "it calls a function that must run only once, and only if there is a row"
+	}
 	if m, _ := commuteAtOnce(u, above); m != nil {
 		return m, ""
 	}

@@ -45,11 +45,14 @@ func sameKeys(a, b []exec.SortKey) bool {
 	return slices.EqualFunc(a, b, func(x, y exec.SortKey) bool { return x.Order == y.Order && equal(x.Expr, y.Expr) })
 }
 
-// result adds a call to a list that does not have it yet, and returns its result.
+// result adds a call to a list that has none which must give the same, and returns its result.
 func (b *builder) result(list *[]*exec.AggregateCall, call *exec.AggregateCall) *expr {
+	same := func(x, y *expr) bool { return sameArgument(x, y, nil) }
+	varies := slices.ContainsFunc(call.Exprs(), volatile)
 	i := slices.IndexFunc(*list, func(o *exec.AggregateCall) bool {
-		return o.Func.Name == call.Func.Name && o.Distinct == call.Distinct && equal(o.Filter, call.Filter) &&
-			slices.EqualFunc(o.Args, call.Args, equal) && sameKeys(o.Order, call.Order) && o.Func.Result.Is(call.Func.Result)
+		return !varies && o.Func.Name == call.Func.Name && o.Fold.Aggregate() == call.Fold.Aggregate() &&
+			o.Distinct == call.Distinct && equal(o.Filter, call.Filter) && slices.EqualFunc(o.Args, call.Args, same) &&
+			sameKeys(o.Order, call.Order) && o.Func.Result.Is(call.Func.Result)
 	})
 	if i < 0 {
 		call.Slot, i = b.newSlot(), len(*list)

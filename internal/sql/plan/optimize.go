@@ -41,7 +41,7 @@ func (b *builder) optimizeSubquery(sub *exec.Subquery) {
 	sub.Plan, _ = b.optimize(sub.Plan, d)
 }
 
-// filtered applies conditions above a node, those with subqueries last.
+// filtered applies conditions above a node, those with subqueries late, and the volatile ones last.
 func filtered(n node, filters []*expr) node {
 	if len(filters) == 0 {
 		return n
@@ -50,8 +50,9 @@ func filtered(n node, filters []*expr) node {
 }
 
 func cheapFirst(filters []*expr) *expr {
+	last, filters := divide(filters, volatile)
 	costly, cheap := divide(filters, hasSubquery)
-	return connect(exec.And, append(cheap, costly...)...)
+	return connect(exec.And, slices.Concat(cheap, costly, last)...)
 }
 
 // pass splits a demand on a node into what its input can take over and the filters that must stay above.
@@ -440,7 +441,9 @@ func (b *builder) optimizeUpdate(u *exec.Update, above slotSet) {
 		others = join.Right
 	}
 	target := makes(u.Scan)
-	own, rest := divide(conditions, func(e *expr) bool { return reads(e).meets(target) })
+	own, rest := divide(conditions, func(e *expr) bool {
+		return reads(e).meets(target) || volatile(e) && !reads(e).meets(makes(others))
+	})
 	path := b.bestPath(u.Scan, demand{filters: own})
 	if u.Target.Router != nil {
 		u.WhyNot = "the table is partitioned"

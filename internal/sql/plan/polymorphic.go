@@ -46,6 +46,7 @@ func (s site) instantiate(m match, declared *builtin.Func, args []*expr, locatio
 func (s site) userAggregate(n *pg.FuncCall, r *catalog.Routine, state *types.Type, args []*expr) *expr {
 	def := r.Aggregate
 	fold := &exec.Fold{State: s.newSlot(), Args: s.newSlots(len(args)), Initial: constant(state, types.Null)}
+	fold.ID = r.ID
 	if def.Initial != nil {
 		fold.Initial = s.assign(constant(types.Unknown, types.NewString(*def.Initial)), state, "initcond", nowhere)
 	}

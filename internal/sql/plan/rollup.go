@@ -136,9 +136,16 @@ func (s *selection) bySets(g *exec.Aggregate, sets [][]*target, above []*expr) n
 		originals = append(originals, new(*key)) // a copy, since the key is also above
 		g.Keys[i] = s.projected(p, &expr{Op: exec.Case, Type: key.Type, Args: []*expr{kept, originals[i], constant(key.Type, types.Null)}}).ref()
 	}
+	keyTargets := map[*expr]bool{}
+	for _, t := range slices.Concat(sets...) {
+		keyTargets[t.expr] = true
+	}
 	for _, e := range above {
 		e.Walk(func(e *expr) bool {
 			s.checkRoom(0)
+			if op := bare(e).Op; !keyTargets[e] && (op == exec.Const || op == exec.Param || op == exec.Once) {
+				return false // a value is not a key just because it is equal to one
+			}
 			i := slices.IndexFunc(originals, func(key *expr) bool { return equal(key, e) })
 			if i >= 0 {
 				*e = *relabel(g.Keys[i], e.Type)

@@ -120,6 +120,7 @@ type target struct {
 	expr   *expr
 	syntax *pg.Node
 	source *column // if it is a plain column
+	varies bool    // it calls something volatile, if only inside an aggregate
 	hidden bool    // it is only for sorting or grouping
 	column *column // once it has a slot
 }
@@ -201,6 +202,9 @@ func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
 		root = level.expand(root)
 	}
 	root = b.lock(s.LockingClause, root, in, q)
+	if s.LimitOffset != nil { // PostgreSQL computes the rows that it skips too
+		root = sel.project(root, slices.DeleteFunc(slices.Clone(sel.targets), func(t *target) bool { return !t.varies }))
+	}
 	q.root = sel.project(b.limit(s, root, sortBy, outer), sel.targets[:sel.shown])
 	for _, t := range sel.targets[:sel.shown] {
 		q.outputs = append(q.outputs, t.column)
@@ -234,7 +238,9 @@ func (s *selection) targetList(list []*pg.Node) {
 			}
 		default:
 			name, _ := columnName(res.Val)
+			effects := s.effects
 			t := &target{name: cmp.Or(res.Name, name), expr: s.expr(res.Val), syntax: res.Val}
+			t.varies = s.effects != effects
 			if ref != nil {
 				t.source = s.findColumn(ref)
 			}
@@ -305,6 +311,9 @@ func (s *selection) find(n *pg.Node, in site, operator string) (found *target) {
 			s.fail(c.Location, sqlerr.InvalidColumnReference, "%s position %d is not in select list", in.clause, i)
 		}
 		return s.targets[c.GetIval().Ival-1]
+	}
+	if i := slices.IndexFunc(s.targets, func(t *target) bool { return t.varies && parse.Same(t.syntax, n) }); i >= 0 {
+		return s.targets[i] // binding it again would add its aggregates again
 	}
 	e := in.expr(n)
 	if i := slices.IndexFunc(s.targets, func(t *target) bool {

@@ -139,6 +139,22 @@ func volatile(e *expr) bool {
 	})
 }
 
+// withoutEffect are the volatile functions of which a call that is thrown away leaves no trace.
+var withoutEffect = []string{
+	"random", "gen_random_uuid", "uuid_generate_v4", "gen_random_bytes", "clock_timestamp", "timeofday",
+	"txid_current", "pg_current_xact_id",
+}
+
+// hasEffect reports whether it may matter how often an expression is evaluated.
+func hasEffect(e *expr) bool {
+	return e.Contains(func(e *expr) bool {
+		if e.Op == exec.Call && e.Func.Volatility == builtin.Volatile {
+			return e.Routine != nil || !slices.Contains(withoutEffect, e.Func.Name)
+		}
+		return e.Op == exec.Query && e.Sub.Volatile
+	})
+}
+
 func hasSubquery(e *expr) bool { return e.Contains(func(e *expr) bool { return e.Op == exec.Query }) }
 
 // bare returns an expression without the casts that change nothing.
@@ -181,7 +197,12 @@ func equalUnder(a, b *expr, bound [][2]slot) bool {
 		}
 	}
 	return a.Type.Is(b.Type) && a.Type.Mod == b.Type.Mod &&
-		slices.EqualFunc(a.Args, b.Args, func(x, y *expr) bool { return equalUnder(x, y, bound) })
+		slices.EqualFunc(a.Args, b.Args, func(x, y *expr) bool { return sameArgument(x, y, bound) })
+}
+
+// sameArgument is equalUnder for what a function is given. To one that takes any type, ok is not ok::int.
+func sameArgument(a, b *expr, bound [][2]slot) bool {
+	return equalUnder(a, b, bound) && (a.Type.Is(b.Type) || alike(a.Type, b.Type))
 }
 
 // sameEverywhere reports whether two literals of dates or times are equal whenever and wherever they are read.

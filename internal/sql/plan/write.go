@@ -398,6 +398,8 @@ func includes(list, some []*expr) bool {
 func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*expr {
 	set := make([]*expr, len(table.Columns))
 	var record *expr // of the subquery that several columns are being set from
+	var fields []int // the positions of those columns, so far
+	var held *expr   // what stands for record in their values
 	for _, n := range list {
 		res := n.GetResTarget()
 		i := s.ordinal(table, res)
@@ -415,6 +417,11 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*
 		sub := multi.GetSource().GetSubLink()
 		if sub != nil && multi.Colno == 1 {
 			record = s.rowSubquery(sub)
+			held = record
+			fields = nil
+			if volatile(record) {
+				held = slotExpr(s.newSlot(), record.Type)
+			}
 		}
 		switch {
 		case multi == nil:
@@ -422,7 +429,12 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*
 		case row != nil && len(s.spelledOut(row.Args)) == int(multi.Ncolumns):
 			set[i] = s.value(s.spelledOut(row.Args)[multi.Colno-1], table, c, 0)
 		case sub != nil && len(record.Type.Fields) == int(multi.Ncolumns):
-			set[i] = s.assigned(fieldOf(record, int(multi.Colno-1)), c, 0, res.Location)
+			set[i] = s.assigned(fieldOf(held, int(multi.Colno-1)), c, 0, res.Location)
+			fields = append(fields, i)
+			if held != record && multi.Colno == multi.Ncolumns { // the column that is evaluated first runs it for all
+				at := slices.Min(fields)
+				set[at] = &expr{Op: exec.Let, Slot: held.Slot, Type: set[at].Type, Args: []*expr{record, set[at]}}
+			}
 		default:
 			s.refuse(row == nil && sub == nil, "a multiple-column UPDATE from anything but a sub-SELECT or ROW()")
 			s.fail(res.Location, sqlerr.SyntaxError, "number of columns does not match number of values")
@@ -434,6 +446,8 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*
 // setPart binds SET column[i].field = value, as the whole of a value with one part replaced.
 func (s site) setPart(whole *expr, path []*pg.Node, value *pg.Node, column string) *expr {
 	switch {
+	case len(path) > 0 && volatile(whole): // it has the earlier assignments, and may be mentioned several times
+		return s.reuse(whole, func(whole *expr) *expr { return s.setPart(whole, path, value, column) })
 	case len(path) == 0:
 		s.refuse(value.GetSetToDefault() != nil, "setting a part of a column to DEFAULT")
 		return s.assign(s.expr(value), whole.Type, column, nowhere)
