@@ -80,7 +80,7 @@ func (s *Session) fillTemplate(p *portal, literals []parse.Literal) bool {
 		}
 	}
 	plan, err := s.planAsCached(p.statement, p.declared, false)
-	if err != nil || slices.ContainsFunc(plan.Uses, indexesLiterals) {
+	if err != nil || plan.ReusesParam || slices.ContainsFunc(plan.Uses, indexesLiterals) {
 		return false
 	}
 	for i, literal := range literals {

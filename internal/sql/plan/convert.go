@@ -32,10 +32,11 @@ func relabel(e *expr, t *types.Type) *expr {
 // parameters get their types.
 func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, location int32) *expr {
 	if e.Op == exec.Param && e.Type == types.Unknown {
-		if b.Params[e.Slot] == types.Unknown {
+		e = b.latest(e)
+		if e.Type == types.Unknown {
 			b.Params[e.Slot] = to.Base()
+			e = relabel(e, to.Base())
 		}
-		e = relabel(e, b.Params[e.Slot])
 	}
 	if e.Type == to || to.Base() == types.Record && e.Type.Is(to) {
 		return e
@@ -106,7 +107,7 @@ func (b *builder) known(e *expr) *expr {
 	if e.Type != types.Unknown {
 		return e
 	} else if e.Op == exec.Param && b.Params[e.Slot] != types.Unknown {
-		return relabel(e, b.Params[e.Slot])
+		return b.latest(e)
 	}
 	return b.implicit(e, types.Text, "")
 }

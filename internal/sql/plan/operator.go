@@ -29,7 +29,8 @@ func (b *builder) operator(name string, left, right *expr, location int32) *expr
 
 // latest gives a parameter the type that has been inferred for it since it was bound.
 func (b *builder) latest(e *expr) *expr {
-	if e.Op == exec.Param && e.Type == types.Unknown {
+	if e.Op == exec.Param && e.Type == types.Unknown && b.Params[e.Slot] != types.Unknown {
+		b.plan.ReusesParam = true
 		return relabel(e, b.Params[e.Slot])
 	}
 	return e
