@@ -45,10 +45,19 @@ func issueCommand(cmd *cobra.Command, days uint16, issue func(authority, dir str
 			return errors.New("--days must be at least 1")
 		}
 		name, err := issue(cmp.Or(authority, dir), dir, args, time.Duration(days)*24*time.Hour)
-		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s.crt and %[1]s.key in %s, good for %d days.\n", name, dir, days)
+		if err != nil {
+			return err
 		}
-		return err
+		end, err := certs.EndOf(dir, name)
+		if err != nil {
+			return err
+		}
+		left := int(time.Until(end).Round(time.Hour) / (24 * time.Hour))
+		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s.crt and %[1]s.key in %s, good for %d days.\n", name, dir, left)
+		if left < int(days) {
+			fmt.Fprintln(cmd.OutOrStdout(), "That is when its authority runs out. Replace the authority before then.")
+		}
+		return nil
 	}
 	return cmd
 }

@@ -17,6 +17,7 @@ package certs
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -61,14 +62,30 @@ func Identify(state tls.ConnectionState) Identity {
 	if isNode(leaf) {
 		return Identity{Node: true}
 	}
-	if mayServe(leaf) {
+	// A certificate that names no use allows every use.
+	forClients := slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
+	if !forClients || mayServe(leaf) || slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageAny) {
 		return Identity{}
 	}
-	return Identity{User: leaf.Subject.CommonName}
+	return Identity{User: commonName(leaf)}
+}
+
+// commonName returns "" if the subject has several, since programs differ in which they take.
+func commonName(c *x509.Certificate) string {
+	count := 0
+	for _, attribute := range c.Subject.Names {
+		if attribute.Type.Equal(asn1.ObjectIdentifier{2, 5, 4, 3}) {
+			count++
+		}
+	}
+	if count > 1 {
+		return ""
+	}
+	return c.Subject.CommonName
 }
 
 func isNode(c *x509.Certificate) bool {
-	saysSo := c.Subject.CommonName == nodeSubject || slices.Contains(c.Subject.OrganizationalUnit, nodeSubject)
+	saysSo := commonName(c) == nodeSubject || slices.Contains(c.Subject.OrganizationalUnit, nodeSubject)
 	return saysSo && mayServe(c)
 }
 
@@ -91,6 +108,7 @@ type Keyring struct {
 type material struct {
 	own       tls.Certificate
 	authority *x509.CertPool
+	expiry    time.Time // of own, or of an authority above it if that is earlier
 }
 
 // LoadNode loads a node's keyring.
@@ -139,7 +157,7 @@ func read(dir, name string) (*material, error) {
 		}
 		chain = append(chain, c)
 	}
-	if err := m.verify(chain, x509.ExtKeyUsageClientAuth); err != nil {
+	if m.expiry, err = m.verify(chain, x509.ExtKeyUsageClientAuth); err != nil {
 		return nil, fmt.Errorf("%s.crt: %w", name, err)
 	}
 	if name == nodeName && !mayServe(chain[0]) {
@@ -151,13 +169,20 @@ func read(dir, name string) (*material, error) {
 	return m, nil
 }
 
-func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+// verify returns for how long a certificate will still be accepted.
+func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (until time.Time, _ error) {
 	options := x509.VerifyOptions{Roots: m.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, c := range chain[1:] {
 		options.Intermediates.AddCert(c)
 	}
-	_, err := chain[0].Verify(options)
-	return err
+	paths, err := chain[0].Verify(options)
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(until) {
+			until = first.NotAfter
+		}
+	}
+	return until, err
 }
 
 // current returns the newest files that made sense. Half-replaced ones do not, and must not stop the node.
@@ -177,8 +202,8 @@ func (k *Keyring) current() *material {
 	return k.loaded
 }
 
-// Expiry returns when the keyring's own certificate runs out.
-func (k *Keyring) Expiry() time.Time { return k.current().own.Leaf.NotAfter }
+// Expiry returns when the keyring's own certificate runs out, or its authority's if that is earlier.
+func (k *Keyring) Expiry() time.Time { return k.current().expiry }
 
 // Server returns the settings for a listener. A client that shows a certificate must show a good one;
 // required says whether it may show none.
@@ -208,7 +233,7 @@ func (k *Keyring) Client() *tls.Config {
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &k.current().own, nil },
 		InsecureSkipVerify:   true, // only of the host name: VerifyConnection does the rest
 		VerifyConnection: func(state tls.ConnectionState) error {
-			err := k.current().verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+			_, err := k.current().verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
 			if err == nil && !isNode(state.PeerCertificates[0]) {
 				err = fmt.Errorf("its subject is %s", state.PeerCertificates[0].Subject)
 			}

@@ -97,6 +97,9 @@ func issue(authority *tls.Certificate, dir, name string, lifetime time.Duration,
 	}
 	template.NotBefore = time.Now().Add(-backdating)
 	template.NotAfter = time.Now().Add(lifetime)
+	if template.NotAfter.After(authority.Leaf.NotAfter) { // it would be refused from then on anyway
+		template.NotAfter = authority.Leaf.NotAfter
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
 	if err != nil {
 		return err
@@ -120,4 +123,13 @@ func replace(path string, data []byte, mode os.FileMode) error {
 		return err
 	}
 	return os.Rename(path+".new", path)
+}
+
+// EndOf returns when the certificate of some name in a folder runs out.
+func EndOf(dir, name string) (time.Time, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, name+".crt"), filepath.Join(dir, name+".key"))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return pair.Leaf.NotAfter, nil
 }

@@ -55,7 +55,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.add("build_info", "Always 1.", 1, "version", Version(), "region", n.self.Region)
 	s.add("ready", "Whether the node serves SQL.", one(n.state() == Ready))
 	if n.keyring != nil {
-		s.add("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(n.keyring.Expiry().Unix()))
+		s.add("certificate_expiry_timestamp_seconds", "When the node's certificate, or its authority's, runs out.", float64(n.keyring.Expiry().Unix()))
 	}
 	m := n.member.Load()
 	if m == nil {
