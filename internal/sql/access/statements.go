@@ -88,6 +88,7 @@ func Apply(
 	if err != nil {
 		return nil, "", err
 	}
+	c.ensureDecoySecret()
 	return c.Snapshot, strings.Join(c.notes, "; "), nil
 }
 

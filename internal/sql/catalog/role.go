@@ -30,6 +30,8 @@ type Role struct {
 	ValidUntil      *int64    `json:",omitempty"` // when its password expires, as a timestamptz; nil for never
 	Settings        []Setting `json:",omitempty"` // that its sessions start with; Everybody's are for all roles
 	Switches        []string  `json:",omitempty"` // only Everybody has these: see Switched
+	// DecoySecret makes the salts of roles that do not exist, alike on every node. Only OwnerRole has it.
+	DecoySecret string `json:",omitempty"`
 }
 
 // Setting is the value that a parameter starts with.
