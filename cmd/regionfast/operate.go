@@ -46,7 +46,10 @@ func operatorCommand(cmd *cobra.Command, run func(ctx context.Context, c admin.C
 		case !insecure && host != "localhost" && !net.ParseIP(host).IsLoopback():
 			return fmt.Errorf("%s is another machine; give --certs DIR, or --insecure if the node runs that way", host)
 		}
-		return run(cmd.Context(), c, cmd.OutOrStdout(), args)
+		finish := announce(cmd, c, args)
+		err := run(cmd.Context(), c, cmd.OutOrStdout(), args)
+		finish(err)
+		return err
 	}
 	return cmd
 }

@@ -1,8 +1,11 @@
 package sql
 
 import (
+	"fmt"
 	"strings"
 
+	"regionfast/internal/base"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -24,28 +27,83 @@ func (e *Engine) stamp(entry audit.Entry) audit.Entry {
 	return entry
 }
 
+// audited is what the audit log needs to know of the statement that the client has sent.
+type audited struct {
+	keys           []base.Key // of its entries so far
+	parameterBytes int        // in those
+	triedPassword  bool       // it has come to a statement that sets a password, perhaps in a routine
+	setPassword    bool       // and that has succeeded, so none of its entries may have its text
+}
+
+// An entry has all the parameters of its statement, up to maxParameterBytes. But a trigger may make an entry for each
+// row of a batch, so once a statement's entries have that much together, those of its routines get fewParameterBytes.
+const maxParameterBytes, fewParameterBytes = 8 << 20, 1 << 10
+
+// maxRedacted bounds audited.keys, to under 1 MiB.
+const maxRedacted = 16384
+
 // auditEntry describes the statement that the client has sent.
 func (s *Session) auditEntry(kind audit.Kind, command, detail string) audit.Entry {
 	entry := audit.Entry{Kind: kind, Role: s.user, Client: s.origin.client, PID: s.id, Command: command, Detail: detail}
 	if database := catalog.Get[*catalog.Database](s.pin.Snapshot().Unnoted(), s.database); database != nil {
 		entry.Database = database.Name
 	}
-	p := s.current
-	if p == nil || p.statement == nil || p.statement.secret {
-		return s.engine.stamp(entry)
-	}
-	entry.Statement = strings.TrimSpace(p.statement.text)
-	if kind == audit.Denied { // the values may not have been filled in
-		return s.engine.stamp(entry)
-	}
-	for i, value := range p.values[:min(len(p.values), len(p.params))] {
-		var text *string
-		if !value.IsNull() {
-			text = new(p.params[i].Format(&s.env, value))
-		}
-		entry.Parameters = append(entry.Parameters, text)
+	if p := s.current; p != nil && p.statement != nil && !s.audited.setPassword {
+		entry.Statement = strings.TrimSpace(p.statement.text)
 	}
 	return s.engine.stamp(entry)
+}
+
+// auditParameters returns about so many bytes of the parameters, and then says how many are left out.
+func (s *Session) auditParameters(room int) (list []*string) {
+	const bytesOfEach = 8 // beside its text
+	p := s.current
+	values := p.values[:min(len(p.values), len(p.params))]
+	for i, value := range values {
+		if room < 0 {
+			return append(list, new(fmt.Sprintf("<%d more parameters are left out>", len(values)-i)))
+		}
+		var text *string
+		bytes := bytesOfEach
+		if !value.IsNull() {
+			text = new(audit.Printable(p.params[i].Format(&s.env, value)))
+			bytes += len(*text)
+		}
+		list = append(list, text)
+		room -= bytes
+		s.audited.parameterBytes += bytes
+	}
+	return list
+}
+
+// auditInTransaction writes an entry that commits with what it describes. own says that the client's statement itself
+// has done that, and not a routine that it calls.
+func (s *Session) auditInTransaction(kind audit.Kind, command, detail string, own bool) {
+	entry := s.auditEntry(kind, command, detail)
+	if entry.Statement == "" {
+		audit.Put(s.Txn(), entry)
+		return
+	}
+	room := maxParameterBytes
+	if !own {
+		room = max(room-s.audited.parameterBytes, fewParameterBytes)
+	}
+	entry.Parameters = s.auditParameters(room)
+	key := audit.Put(s.Txn(), entry)
+	if len(s.audited.keys) <= maxRedacted {
+		s.audited.keys = append(s.audited.keys, key)
+	}
+}
+
+// auditPassword follows the setting of a password. That may be in the text of the client's statement, or among its
+// parameters, so those are left out of all its entries, the earlier ones too.
+func (s *Session) auditPassword() error {
+	if len(s.audited.keys) > maxRedacted {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded,
+			"a statement cannot set a password once it has made %d entries in the audit log", maxRedacted)
+	}
+	s.audited.setPassword = true
+	return audit.Redact(s.env.Context, s.Txn(), s.audited.keys)
 }
 
 // auditAside logs what a statement has done, or tried, whether or not its transaction commits.
@@ -56,19 +114,39 @@ func (s *Session) auditAside(kind audit.Kind, command, detail string) {
 }
 
 // auditDenial logs that a step was refused for want of a privilege, perhaps before its statement began to run.
-func (s *Session) auditDenial(refusal *sqlerr.Error, at *step) {
+func (s *Session) auditDenial(refusal *sqlerr.Error) {
 	if !s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
 		return
 	}
 	entry := s.auditEntry(audit.Denied, "", refusal.Message)
-	refused := at.statement
-	if prepared := s.preparedNamed(at.request.Statement); at.request.Kind == Bind && prepared != nil {
-		refused = prepared.statement
-	}
-	if entry.Statement == "" && refused != nil && !refused.secret {
+	entry.Statement = ""
+	refused := s.refusedStatement()
+	if refused != nil && !access.SetsPassword(refused.node) && !s.audited.triedPassword {
 		entry.Statement = strings.TrimSpace(refused.text)
 	}
 	s.engine.auditQueue.Add(entry)
+}
+
+// refusedStatement returns the statement of the step that has failed, or nil. For a commit, that is the last before it.
+func (s *Session) refusedStatement() (refused *statement) {
+	if s.current != nil && s.current.statement != nil {
+		return s.current.statement
+	}
+	s.attempt.names = s.attempt.names[:0]
+	for i := range s.steps {
+		st := &s.steps[i]
+		executed, executes := s.foresee(st)
+		switch {
+		case executes:
+			refused = executed
+		case st.request.Kind == Parse, st.request.Kind == Bind:
+			refused = s.attempt.names[len(s.attempt.names)-1].statement
+		}
+		if st == s.failedStep {
+			return refused
+		}
+	}
+	return nil
 }
 
 // auditChange logs a change of the catalog in its own transaction. That includes the one which switches the log off.
@@ -76,12 +154,7 @@ func (s *Session) auditChange(before *catalog.Snapshot, kind audit.Kind, command
 	if s.internal || !before.Switched(catalog.AuditSwitch) && !s.pin.Snapshot().Switched(catalog.AuditSwitch) {
 		return
 	}
-	entry := s.auditEntry(kind, command, detail)
-	if kind == audit.Privileges && strings.Contains(detail, "password") { // it may be an argument of a function
-		entry.Statement = ""
-		entry.Parameters = nil
-	}
-	audit.Put(s.Txn(), entry)
+	s.auditInTransaction(kind, command, detail, false)
 }
 
 // AuditWrites implements exec.Session.
@@ -90,6 +163,6 @@ func (s *Session) AuditWrites(p *exec.Plan) {
 		return
 	}
 	for _, w := range p.Audited {
-		audit.Put(s.Txn(), s.auditEntry(audit.Write, w.Command, w.Table))
+		s.auditInTransaction(audit.Write, w.Command, w.Table, p == s.execution.plan)
 	}
 }

@@ -301,6 +301,9 @@ func (s *Session) changeAccess(n *pg.Node) error {
 	}
 	return s.changeCatalog(access.Tag(n), func() error {
 		after, summary, err := access.Apply(s.Scope(), s.role(), s.actsForOwner(), n, ddl.FindRoutine)
+		if err == nil && access.SetsPassword(n) {
+			err = s.auditPassword()
+		}
 		if err == nil {
 			s.pin.Change(after)
 			s.auditChange(after, audit.Privileges, access.Tag(n), summary)

@@ -132,6 +132,7 @@ func (h host) Utility(c *exec.Context, n *pg.Node, o plan.Options) (err error) {
 	case n.GetConstraintsSetStmt() != nil:
 		return h.setConstraints(n.GetConstraintsSetStmt())
 	case access.Tag(n) != "":
+		h.audited.triedPassword = h.audited.triedPassword || access.SetsPassword(n)
 		if err := h.permit(func() error { return access.CheckSuperuser(h.role(), "change roles from a routine") }); err != nil {
 			return err
 		}

@@ -73,6 +73,8 @@ type Session struct {
 	steps          []step
 	queryText      string  // what the client sent for the running statement
 	current        *portal // of the running statement, or of one that has just failed
+	failedStep     *step   // the last of steps that has failed
+	audited        audited
 	placing        placing // that the running statement has asked for
 	enclosures     int     // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
 	unnamedCursors int     // that routines have opened
@@ -266,6 +268,8 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.publish(nil)
 	s.queryText = ""
 	s.current = nil
+	s.failedStep = nil
+	s.audited = audited{}
 	s.lockPicture = nil
 	s.reportTracked()
 	clear(s.steps)
@@ -320,9 +324,10 @@ func (s *Session) fail(err error, at *step) {
 		e = sqlerr.From(cmp.Or(s.Evicted(), err))
 	}
 	if e.Code == sqlerr.InsufficientPrivilege {
-		s.auditDenial(e, at)
+		s.auditDenial(e)
 	}
 	s.current = nil
+	s.audited = audited{}
 	if s.lost == nil {
 		s.client.Error(s.censored(s.explainOutage(e)))
 	}
@@ -340,6 +345,7 @@ func (s *Session) fail(err error, at *step) {
 func (s *Session) runSteps(steps []step) error {
 	for i := range steps {
 		if err := s.runStep(&steps[i]); err != nil {
+			s.failedStep = &steps[i]
 			return err
 		}
 	}

@@ -288,6 +288,8 @@ func (s *Session) unpack(got *receipt, steps []step, parsed map[int]prepared) er
 	if got.err == nil {
 		return nil
 	}
+	s.current = nil
+	s.failedStep = &steps[min(got.steps, len(steps)-1)]
 	if got.inBlock { // the error then leaves it open, and failed
 		s.open()
 		s.txn.explicit = true

@@ -45,6 +45,7 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 		s.queryText = at.request.SQL
 	}
 	s.current = p
+	s.audited = audited{}
 	s.lockPicture = nil
 	err := s.executeAndTrack(p, at)
 	if err == nil {

@@ -23,13 +23,14 @@ const DefaultAddress = "127.0.0.1:7400"
 
 // The methods, each with its request and reply.
 const (
-	InitMethod         = "init"    // nothing: Initialised
-	StatusMethod       = "status"  // StatusRequest: Report
-	DrainMethod        = "drain"   // DrainRequest: nothing
-	DecommissionMethod = "retire"  // DecommissionRequest: Progress
-	AcceptMethod       = "accept"  // a region's name: nothing
-	RecoverMethod      = "recover" // nothing: nothing
-	LoginMethod        = "login"   // nothing: the URL that logs a browser in
+	InitMethod         = "init"     // nothing: Initialised
+	StatusMethod       = "status"   // StatusRequest: Report
+	DrainMethod        = "drain"    // DrainRequest: nothing
+	DecommissionMethod = "retire"   // DecommissionRequest: Progress
+	AcceptMethod       = "accept"   // a region's name: nothing
+	RecoverMethod      = "recover"  // nothing: nothing
+	LoginMethod        = "login"    // nothing: the URL that logs a browser in
+	AnnounceMethod     = "announce" // Announcement: nothing
 )
 
 // Initialised describes a new cluster.
@@ -121,6 +122,15 @@ func (c Client) AcceptRegion(ctx context.Context, region string) error {
 // Recover tells the live nodes to stop waiting for the others. That can lose commits.
 func (c Client) Recover(ctx context.Context) error {
 	_, err := call[any](ctx, c, RecoverMethod, nil)
+	return err
+}
+
+// Announcement is for the audit log. It describes a command that a node would know only by its many small requests.
+type Announcement struct{ Command, Detail string }
+
+// Announce tells the node that a command has begun, or has failed.
+func (c Client) Announce(ctx context.Context, a Announcement) error {
+	_, err := call[any](ctx, c, AnnounceMethod, a)
 	return err
 }
 

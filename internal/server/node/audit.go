@@ -24,6 +24,12 @@ var commandNames = map[string]string{
 func (n *node) obeyAudited(
 	ctx context.Context, caller transport.Caller, method string, request json.RawMessage,
 ) (any, error) {
+	if method == admin.AnnounceMethod {
+		return decoded(ctx, request, func(ctx context.Context, a admin.Announcement) (any, error) {
+			n.auditAnnouncement(ctx, caller, a)
+			return nil, nil
+		})
+	}
 	reply, err := n.obey(ctx, method, request)
 	if answer, ok := reply.(transport.Answerer); ok {
 		return transport.Answerer(func(during context.Context, request []byte) []byte {
@@ -44,11 +50,24 @@ func (n *node) obeyAudited(
 	return reply, err
 }
 
-func (n *node) auditCommand(ctx context.Context, caller transport.Caller, kind audit.Kind, command, detail string) {
-	m := n.member.Load()
-	if m == nil {
-		return
+// auditAnnouncement always makes an entry. The requests that follow it at once are then taken for its own.
+func (n *node) auditAnnouncement(ctx context.Context, caller transport.Caller, a admin.Announcement) {
+	if m := n.member.Load(); m != nil {
+		entry := commandEntry(ctx, caller, audit.Operator, a.Command, "")
+		n.commands.isRepeat(callOf(entry))
+		entry.Detail = a.Detail
+		m.engine.Audit(entry)
 	}
+}
+
+func (n *node) auditCommand(ctx context.Context, caller transport.Caller, kind audit.Kind, command, detail string) {
+	entry := commandEntry(ctx, caller, kind, command, detail)
+	if m := n.member.Load(); m != nil && !n.commands.isRepeat(callOf(entry)) {
+		m.engine.Audit(entry)
+	}
+}
+
+func commandEntry(ctx context.Context, caller transport.Caller, kind audit.Kind, command, detail string) audit.Entry {
 	if name, ok := commandNames[command]; ok {
 		command = name
 	}
@@ -57,10 +76,12 @@ func (n *node) auditCommand(ctx context.Context, caller transport.Caller, kind a
 	if caller.Node && caller.User == "" {
 		entry.Role = "a node's certificate"
 	}
+	return entry
+}
+
+func callOf(entry audit.Entry) [4]string {
 	machine, _, _ := net.SplitHostPort(entry.Client)
-	if !n.commands.isRepeat([4]string{machine, entry.Role, command, detail}) {
-		m.engine.Audit(entry)
-	}
+	return [4]string{machine, entry.Role, entry.Command, entry.Detail}
 }
 
 // repeatsWithin is the longest pause between the calls of one command, such as a backup or a decommission.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,7 @@ const (
 	Setting      Kind = "setting"
 	Write        Kind = "write"
 	Operator     Kind = "operator"
-	Lost         Kind = "lost" // stands for entries that the queue had no room for
+	Lost         Kind = "lost" // stands for entries that the queue had no room for, or that came too fast
 )
 
 // Entry is a row of the log. A field that is empty becomes NULL.
@@ -53,18 +54,15 @@ type Entry struct {
 	Parameters []*string // of the statement; nil stands for NULL
 }
 
-// maxChars bounds each text of an entry, and maxParameters their number.
-const (
-	maxChars      = 8192
-	maxParameters = 100
-)
+// maxChars bounds each text of an entry.
+const maxChars = 8192
 
 // text makes a value of anything that a stranger may have sent, such as the name of a role.
 func text(s string) types.Value {
 	if s == "" {
 		return types.Null
 	}
-	return types.NewString(printable(s))
+	return types.NewString(Printable(s))
 }
 
 func (e *Entry) row() kv.Pair {
@@ -74,11 +72,11 @@ func (e *Entry) row() kv.Pair {
 	}
 	parameters := types.Null
 	if len(e.Parameters) > 0 {
-		list := make([]types.Value, min(len(e.Parameters), maxParameters))
+		list := make([]types.Value, len(e.Parameters))
 		for i := range list {
 			list[i] = types.Null
 			if p := e.Parameters[i]; p != nil {
-				list[i] = types.NewString(printable(*p))
+				list[i] = types.NewString(Printable(*p))
 			}
 		}
 		parameters = types.NewList(list)
@@ -92,15 +90,44 @@ func (e *Entry) row() kv.Pair {
 	return kv.Pair{Key: base.Key(table.AppendRowKey(nil, values)), Row: table.AppendRow(nil, values)}
 }
 
-func printable(s string) string {
+// Printable returns a text as an entry stores it.
+func Printable(s string) string {
 	s = strings.ToValidUTF8(s[:min(len(s), 4*maxChars)], "\uFFFD")
 	return types.FirstChars(strings.ReplaceAll(s, "\x00", "\uFFFD"), maxChars)
 }
 
-// Put writes an entry as a part of a transaction.
-func Put(txn kv.Txn, e Entry) {
+// Put writes an entry as a part of a transaction, and returns its key.
+func Put(txn kv.Txn, e Entry) base.Key {
 	row := e.row()
 	txn.Put(row.Key, row.Row)
+	return row.Key
+}
+
+// Redact takes the statement and the parameters out of some entries. It passes over those that have been rolled back.
+func Redact(ctx context.Context, txn kv.Txn, keys []base.Key) error {
+	table := catalog.AuditLog
+	for some := range slices.Chunk(keys, maxBatch) {
+		ops := make([]kv.Op, len(some))
+		for i, key := range some {
+			ops[i] = kv.Op{Kind: kv.Get, Key: key}
+		}
+		if err := txn.Do(ctx, ops); err != nil {
+			return err
+		}
+		for _, op := range ops {
+			if op.Row == nil {
+				continue
+			}
+			values, err := table.Values(op.Key, op.Row)
+			if err != nil {
+				return err
+			}
+			values[table.Named("statement")] = types.Null
+			values[table.Named("parameters")] = types.Null
+			txn.Put(op.Key, table.AppendRow(nil, values))
+		}
+	}
+	return nil
 }
 
 // The queue holds at most maxQueued entries, and one transaction writes at most maxBatch.
@@ -115,6 +142,8 @@ type Queue struct {
 	log     *slog.Logger
 	rows    chan kv.Pair
 	dropped atomic.Int64 // since the last entry of the kind Lost
+
+	refusals refusals
 }
 
 // NewQueue returns a queue, which holds its entries until Run is called.
@@ -126,9 +155,18 @@ func NewQueue(db kv.DB, log *slog.Logger) *Queue {
 func (q *Queue) Add(e Entry) {
 	const maxQueuedChars = 1024 // anybody can make these entries, and they wait in memory
 	for _, field := range []*string{&e.Role, &e.Database, &e.Detail, &e.Statement} {
-		*field = types.FirstChars(printable(*field), maxQueuedChars)
+		*field = types.FirstChars(Printable(*field), maxQueuedChars)
+	}
+	if e.Kind == LoginRefused {
+		e.Role = firstBytes(e.Role, maxNameBytes)
+		e.Database = firstBytes(e.Database, maxNameBytes)
+		e.Detail = firstBytes(e.Detail, maxReasonBytes)
 	}
 	q.log.Info("audit", "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
+	if e.Kind == LoginRefused && !q.refusals.admit(&e) {
+		q.dropped.Add(1)
+		return
+	}
 	e.Parameters = nil
 	select {
 	case q.rows <- e.row():
@@ -139,6 +177,9 @@ func (q *Queue) Add(e Entry) {
 
 // Run writes the entries until ctx ends. stamp completes an entry with the node and its time.
 func (q *Queue) Run(ctx context.Context, stamp func(Entry) Entry) {
+	const countEvery = 2 * time.Second
+	count := time.NewTicker(countEvery)
+	defer count.Stop()
 	for {
 		var batch []kv.Pair
 		select {
@@ -146,13 +187,16 @@ func (q *Queue) Run(ctx context.Context, stamp func(Entry) Entry) {
 			return
 		case first := <-q.rows:
 			batch = append(batch, first)
+		case <-count.C:
+			n := q.dropped.Swap(0)
+			if n == 0 {
+				continue
+			}
+			lost := stamp(Entry{Kind: Lost, Detail: fmt.Sprintf("%d entries are only in this node's own log", n)})
+			batch = append(batch, lost.row())
 		}
 		for len(q.rows) > 0 && len(batch) < maxBatch {
 			batch = append(batch, <-q.rows)
-		}
-		if n := q.dropped.Swap(0); n > 0 {
-			lost := stamp(Entry{Kind: Lost, Detail: fmt.Sprintf("%d entries are only in this node's own log", n)})
-			batch = append(batch, lost.row())
 		}
 		q.write(ctx, batch)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -162,7 +163,20 @@ func (c *conn) startTLS() (err error) {
 	if err != nil && c.ctx.Err() == nil && !errors.Is(err, errClientLeft) {
 		c.server.log.Info("SQL login refused", "client", c.socket.RemoteAddr().String(), "reason", err)
 	}
+	if refusal, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		c.auditCertificate(refusal)
+	}
 	return err
+}
+
+// auditCertificate logs a certificate that has expired, or is another authority's. Its name is only a claim.
+func (c *conn) auditCertificate(refusal *tls.CertificateVerificationError) {
+	entry := audit.Entry{Kind: audit.LoginRefused, Client: c.socket.RemoteAddr().String(), Detail: refusal.Err.Error()}
+	if shown := refusal.UnverifiedCertificates; len(shown) > 0 {
+		entry.Role = shown[0].Subject.CommonName
+		entry.Detail = fmt.Sprintf("certificate %.40s was refused: %v", shown[0].SerialNumber.Text(16), refusal.Err)
+	}
+	c.server.engine.Audit(entry)
 }
 
 // readParameters reads a startup message, and talks a newer client down to version 3.0.

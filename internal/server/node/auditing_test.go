@@ -1,0 +1,79 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"regionfast/internal/server/admin"
+)
+
+func auditedNode(t *testing.T) *testNode {
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("ALTER SYSTEM SET regionfast.audit_log = on",
+		"CREATE TABLE accounts (id int PRIMARY KEY, note text) WITH (audit); CREATE TABLE salaries (id int)",
+		"CREATE USER clerk; GRANT ALL ON accounts TO clerk")
+	return n
+}
+
+func TestNoEntryOfAStatementThatSetsAPasswordHasItsText(t *testing.T) {
+	t.Parallel()
+	n := auditedNode(t)
+	n.run(`CREATE PROCEDURE hire(name text, secret text) LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO accounts VALUES (length(name));
+			BEGIN DELETE FROM accounts; RAISE 'undone'; EXCEPTION WHEN raise_exception THEN END;
+			EXECUTE format('CREATE USER %I PASSWORD %L', name, secret);
+			EXECUTE format('GRANT SELECT ON accounts TO %I', name);
+		END $$`,
+		"CALL hire('bob', 'hush')", "CREATE USER eve PASSWORD 'hush'; INSERT INTO accounts VALUES (9)")
+	_, err := n.connect("admin").Exec(t.Context(), "CALL hire($1, $2)", "carol", "hush")
+	ok(t, err)
+	n.expect("SELECT count(*) FROM regionfast.audit_log l WHERE l::text LIKE '%hush%'", "0")
+	n.expect(auditQuery("command, role_name, statement IS NULL", "kind = 'write'"),
+		"INSERT|admin|t\nINSERT|admin|f\nINSERT|admin|t")
+}
+
+func TestARoleCannotKeepItsStatementOutOfTheAuditLog(t *testing.T) {
+	t.Parallel()
+	n := auditedNode(t)
+	clerk := n.connect("clerk").PgConn()
+	for _, statement := range []string{
+		"DELETE FROM accounts; DO $$ BEGIN /* password */ END $$",
+		"DO $$ BEGIN DELETE FROM accounts; ALTER ROLE clerk PASSWORD ''; EXCEPTION WHEN OTHERS THEN DELETE FROM accounts; END $$",
+	} {
+		ok(t, clerk.Exec(t.Context(), statement).Close())
+	}
+	n.expect("SELECT count(*) FROM regionfast.audit_log WHERE kind = 'write' AND statement LIKE '%DELETE%'", "2")
+
+	for _, statement := range []string{
+		"TABLE accounts; DELETE FROM salaries", "BEGIN; DELETE FROM accounts; DELETE FROM salaries; COMMIT",
+	} {
+		fails(t, clerk.Exec(t.Context(), statement).Close(), "42501")
+		ok(t, clerk.Exec(t.Context(), "ROLLBACK").Close())
+	}
+	fails(t, clerk.Exec(t.Context(), "DO $$ BEGIN ALTER ROLE admin PASSWORD 'hush'; END $$").Close(), "42501")
+	n.awaitValue(auditQuery("statement", "kind = 'denied'"), "DELETE FROM salaries\nDELETE FROM salaries\n")
+}
+
+func TestAnEntryHasAllTheParametersOfItsStatement(t *testing.T) {
+	t.Parallel()
+	n := auditedNode(t)
+	var rows []string
+	var values []any
+	for i := 1; i <= 300; i++ {
+		rows = append(rows, fmt.Sprintf("($%d)", i))
+		values = append(values, i)
+	}
+	_, err := n.connect("clerk").Exec(t.Context(), "INSERT INTO accounts VALUES "+strings.Join(rows, ","), values...)
+	ok(t, err)
+	n.expect(auditQuery("cardinality(parameters), parameters[300]", "kind = 'write'"), "300|300")
+}
+
+func TestEachAnnouncedCommandHasOneEntry(t *testing.T) {
+	t.Parallel()
+	n := auditedNode(t)
+	for range 2 {
+		ok(t, n.admin().Announce(t.Context(), admin.Announcement{Command: "backup", Detail: "/backups"}))
+	}
+	n.awaitValue(auditQuery("command, detail", "kind = 'operator'"), "backup|/backups\nbackup|/backups")
+}
