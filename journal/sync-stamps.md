@@ -30,5 +30,5 @@ into memory, so noting a sync is two stores and no system call.
 **Limits.** A stamp page knows one machine. That the node has run elsewhere since is
 [for its peers to say](bugs/r1-old-folder-votes.md). A snapshot of a whole virtual machine, memory included, fools it.
 
-It also covers only the log. Rows that are older than the log beside them need a check of their own: a count of flushes, written to
-the store before each flush and to the log's notes after it, which at start must not be higher in the log than in the store.
+It also covers only the log. Rows that are older than the log beside them need a check of their own: the log notes how far the store was
+flushed, and a store that has got less far is [refused or rebuilt](bugs/r11-damaged-manifest.md).

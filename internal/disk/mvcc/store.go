@@ -54,6 +54,7 @@ type Store struct {
 
 	repeatable bool
 	flushes    atomic.Uint64
+	flushedTo  atomic.Uint64 // see Flushed
 
 	cacheBytes   int64
 	flushedBytes atomic.Int64 // the size of the files, as of the last Flush
@@ -80,6 +81,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the rows in %s: %w", opts.Dir, err)
 	}
 	s.db = db
+	s.flushedTo.Store(s.position())
 	s.measureFiles()
 	return s, nil
 }
@@ -198,7 +200,10 @@ func (s *Store) iterate(span base.Span) (*pebble.Iterator, error) {
 func (s *Store) compacted(pebble.CompactionInfo) { s.changes.noteRewrite() }
 
 // flushed does the same for a memtable.
-func (s *Store) flushed(pebble.FlushInfo) { s.changes.noteRewrite() }
+func (s *Store) flushed(info pebble.FlushInfo) {
+	s.noteFlush(info)
+	s.changes.noteRewrite()
+}
 
 // foundCorruption makes every later Commit and Flush fail, so that the node stops even if only a
 // compaction met the damage.

@@ -237,6 +237,7 @@ func (st *Store) checkpoints(ctx context.Context) {
 		pause = min(max(time.Duration(len(waiting))*pausePerWaiter, flushEvery), maxFlushPause)
 		if len(waiting) > 0 && ctx.Err() == nil {
 			assert.NoError(st.cfg.Rows.Flush(), "flushing rows")
+			st.noteFlushed()
 			for _, done := range waiting {
 				done()
 			}

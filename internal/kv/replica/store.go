@@ -188,6 +188,7 @@ func Open(cfg Config) (*Store, error) {
 			return nil, err
 		}
 	}
+	st.noteFlushed()
 	for _, s := range states {
 		st.spans.set(s.Descriptor)
 		shard := st.shard(s.Descriptor.ID)

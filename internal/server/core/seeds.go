@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/disk/raftlog"
 )
 
 // A folder from when the cluster had one or two nodes knows nobody who could contradict it, as that many disks may be
@@ -47,4 +48,16 @@ func (c *Core) wasVacated(address string) bool {
 	return !c.cfg.Recovering && slices.ContainsFunc(c.membership.View().Members, func(m membership.Member) bool {
 		return m.Address == address && m.Status == membership.Removed
 	})
+}
+
+// CountMembers returns how many members a folder knows of, given its log and those that it knew at the start.
+func CountMembers(log *raftlog.Log, atStart []membership.Member) (count int) {
+	table := membership.New(membership.Config{Saved: log.Note(membershipNote)})
+	table.Merge(atStart...)
+	for _, m := range table.View().Members {
+		if m.Status != membership.Removed {
+			count++
+		}
+	}
+	return count
 }

@@ -149,8 +149,11 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if m.raftLog, err = raftlog.Open(raftlog.Options{FS: n.files, Dir: n.dir.LogDir(), Log: m.log}); err != nil {
 		return nil, err
 	}
-	if m.store, err = mvcc.Open(mvcc.Options{FS: n.files, Dir: n.dir.RowsDir(), Memory: n.cfg.Memory, Log: m.log,
-		Corrupt: n.corrupt}); err != nil {
+	rows := mvcc.Options{FS: n.files, Dir: n.dir.RowsDir(), Memory: n.cfg.Memory, Log: m.log, Corrupt: n.corrupt}
+	if err := n.checkRows(m.raftLog, rows); err != nil {
+		return nil, err
+	}
+	if m.store, err = mvcc.Open(rows); err != nil {
 		return nil, err
 	}
 	cluster, err := strconv.ParseUint(id.Cluster, 16, 64)
@@ -207,7 +210,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 // corrupt does not wait for a clean exit: the task that met the damage cannot go on, and others may depend on it.
 func (n *node) corrupt(damage error) {
 	if n.cfg.Abort != nil {
-		n.cfg.Abort(fmt.Errorf("%w; empty %s and start this node again to rebuild it from the others, or if there are none, restore a backup", damage, n.cfg.Data))
+		n.cfg.Abort(fmt.Errorf("%w; %s", damage, n.remedyForDamage()))
 	}
 }
 

@@ -1,0 +1,98 @@
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Condition is what a store's files hold, found without changing them.
+//
+// Pebble takes a damaged record for the end of its MANIFEST, as a crash may have torn the last one. It then opens
+// as an older store, and deletes the files that it no longer knows. Only a record that is kept elsewhere can tell.
+type Condition struct {
+	// Position is at least every value that Flushed has returned, unless the store has lost something.
+	Position uint64
+	// Strays counts the files of rows that are newer than any in the MANIFEST. Open would delete them.
+	Strays int
+	// Manifest is the path of the MANIFEST, or of the folder if nothing names one.
+	Manifest string
+	Meta     map[string][]byte
+}
+
+// Flushed returns how far the writes are durable. It never falls, in this run or a later one.
+func (s *Store) Flushed() uint64 { return s.flushedTo.Load() }
+
+// position returns the number of the next write. No export may be open.
+func (s *Store) position() uint64 {
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	return uint64(s.db.Metrics().Snapshots.EarliestSeqNum)
+}
+
+// noteFlush is for one flush at a time.
+func (s *Store) noteFlush(info pebble.FlushInfo) {
+	for i := 0; info.Err == nil && i < len(info.Output); i++ {
+		s.flushedTo.Store(max(s.flushedTo.Load(), uint64(info.Output[i].LargestSeqNum)+1))
+	}
+}
+
+// Inspect looks at a store that is not open. A folder without one is in the zero position.
+func Inspect(opts Options) (Condition, error) {
+	c, err := inspect(opts)
+	if err != nil {
+		return c, fmt.Errorf("reading the rows in %s: %w", opts.Dir, err)
+	}
+	return c, nil
+}
+
+func inspect(opts Options) (Condition, error) {
+	c := Condition{Manifest: opts.Dir, Meta: map[string][]byte{}}
+	fs := cmp.Or(opts.FS, vfs.Default)
+	names, err := fs.List(opts.Dir)
+	if err != nil {
+		return c, err
+	}
+	s := &Store{log: slog.New(slog.DiscardHandler)}
+	options := s.pebbleOptions(opts)
+	options.ReadOnly = true
+	var newest uint64
+	if s.db, err = pebble.Open(opts.Dir, options); err == nil {
+		defer s.Close()
+		newest, err = s.describe(&c)
+	}
+	if err != nil && !errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return c, err
+	}
+	if found, err := pebble.Peek(opts.Dir, fs); err == nil && found.Exists {
+		c.Manifest = found.ManifestFilename
+	}
+	for _, name := range names {
+		digits, isTable := strings.CutSuffix(name, ".sst")
+		if number, _ := strconv.ParseUint(digits, 10, 64); isTable && number > newest {
+			c.Strays++
+		}
+	}
+	return c, nil
+}
+
+// describe fills in what the MANIFEST leads to, and returns the number of its newest file of rows.
+func (s *Store) describe(c *Condition) (newest uint64, err error) {
+	c.Position = s.position()
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return 0, err
+	}
+	for _, tables := range levels {
+		for _, table := range tables {
+			newest = max(newest, uint64(table.FileNum))
+		}
+	}
+	return newest, s.Meta(func(name string, value []byte) { c.Meta[name] = value })
+}
