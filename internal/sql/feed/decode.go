@@ -62,7 +62,8 @@ type decoder struct {
 
 	catalog *catalog.Replayed
 	tables  map[base.Key][]published // by the start of the span that holds their rows, which a group shares
-	areas   []base.Span              // those spans, in order
+	byID    map[catalog.ID]published
+	areas   []base.Span // those spans, in order
 	// upcoming are more spans to read, because the next tick changes the catalog and may write to new tables.
 	upcoming []base.Span
 }
@@ -86,7 +87,9 @@ func (d *decoder) adopt(next *catalog.Replayed) {
 
 func (d *decoder) follow(tables []published) {
 	d.tables = map[base.Key][]published{}
+	d.byID = map[catalog.ID]published{}
 	for _, t := range tables {
+		d.byID[t.ID] = t
 		d.tables[t.Primary.Span().Start] = append(d.tables[t.Primary.Span().Start], t)
 	}
 	d.areas = union(areasOf(tables))
@@ -254,9 +257,9 @@ func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) (events 
 	if events, err = d.explainSchemaChange(ctx, events, tables, commit[0].Version.Time); err != nil {
 		return nil, err
 	}
-	events = slices.DeleteFunc(events, func(e event) bool { return e.operation&d.published(e.table).operations == 0 })
+	events = slices.DeleteFunc(events, func(e event) bool { return e.operation&d.byID[e.table.ID].operations == 0 })
 	for _, e := range events {
-		if name := d.published(e.table).missing; name != "" {
+		if name := d.byID[e.table.ID].missing; name != "" {
 			return nil, errNoPublication(name)
 		}
 	}
@@ -265,15 +268,6 @@ func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) (events 
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return rank(a) - rank(b) })
 	return events, nil
-}
-
-func (d *decoder) published(table *catalog.Table) published {
-	for _, t := range d.tables[table.Primary.Span().Start] {
-		if t.Table == table {
-			return t
-		}
-	}
-	return published{}
 }
 
 // decodeChange returns an event with no operation for a change that leaves a missing row missing.

@@ -29,9 +29,62 @@ func (d *decoder) explainSchemaChange(
 			if events, err = d.compareWithOldRows(ctx, events, was, t, at); err != nil {
 				return nil, err
 			}
+		case !sameIdentity(was, t.Table):
+			events = d.nameByOldIdentity(events, was, t)
 		}
 	}
 	return events, nil
+}
+
+// keyOf returns the index by which a consumer finds a table's rows, or nil if it goes by all their columns.
+func keyOf(t *catalog.Table) *catalog.Index {
+	if index := t.IdentifyingIndex(); index != nil || !t.HasPrimaryKey() {
+		return index
+	}
+	return t.Primary
+}
+
+// identityOf returns the columns by which a consumer finds a table's rows.
+func identityOf(t *catalog.Table) (columns []row.Column) {
+	key := keyOf(t)
+	for _, c := range t.Columns {
+		if key == nil || slices.Contains(key.Uses, c.ID) {
+			columns = append(columns, c.ID)
+		}
+	}
+	return columns
+}
+
+func sameIdentity(was, table *catalog.Table) bool {
+	return slices.Equal(identityOf(was), identityOf(table))
+}
+
+// nameByOldIdentity is for a table that keeps its rows and gets another key for its replica identity. The rows that the
+// commit has removed or changed need not have been unique by that key, so they are deleted by the one that they had.
+func (d *decoder) nameByOldIdentity(events []event, was *catalog.Table, t published) []event {
+	const replace = catalog.Delete | catalog.Insert
+	if keyOf(t.Table) == nil || t.operations&replace != replace {
+		return events
+	}
+	var deletions []event
+	for i := range events {
+		e := &events[i]
+		if e.table != t.Table || e.old == nil || e.operation&t.operations == 0 {
+			continue
+		}
+		deletions = append(deletions, d.oldDeletion(was, recast(t.Table, was, e.old)))
+		e.old = nil
+		e.operation = 0
+		if e.new != nil {
+			e.operation = catalog.Insert
+		}
+	}
+	return append(events, deletions...)
+}
+
+// oldDeletion deletes a row by the definition that its table had before the commit.
+func (d *decoder) oldDeletion(was *catalog.Table, old []types.Value) event {
+	return published{Table: was, catalog: d.catalog.Snapshot}.event(catalog.Delete, old, nil)
 }
 
 // compareWithOldRows replaces the insertions into a rewritten table by how its rows differ from those that it had.
@@ -59,26 +112,64 @@ func (d *decoder) compareWithOldRows(
 		}
 	}
 
+	// The consumer knows the old rows by their old identity, which the new definition may be unable to express.
+	known := identityOf(was)
+	hasKey := sameIdentity(was, table) && keyOf(table) != nil
+	sameNames := sameIdentity(was, table) && !slices.ContainsFunc(known,
+		func(c row.Column) bool { return was.Column(c).TypeOID != table.Column(c).TypeOID })
+	misnamed := false
 	var deletions []event
-	err := d.eachRow(ctx, was, at-1, func(old []types.Value) {
+	err := d.eachRow(ctx, was, at-1, func(old []types.Value) error {
 		name := textOf(was, old, identity)
 		if len(inserted[name]) == 0 {
 			deletions = append(deletions, t.event(catalog.Delete, recast(was, table, old), nil))
-			return
+			misnamed = misnamed || !sameNames
+			return nil
 		}
 		e := inserted[name][0]
 		inserted[name] = inserted[name][1:]
 		e.operation = 0
-		if len(common) < len(table.Columns) || textOf(was, old, common) != textOf(table, e.new, common) {
+		changed := textOf(was, old, common) != textOf(table, e.new, common)
+		if changed || len(common) < len(table.Columns) {
 			e.operation = catalog.Update
 			e.old = recast(was, table, old)
+			keepsName := hasKey && textOf(was, old, known) == textOf(table, e.new, known)
+			misnamed = misnamed || !sameNames && !keepsName
 		}
+		return nil
 	})
+	const replace = catalog.Delete | catalog.Insert
+	if err == nil && misnamed && t.operations&replace == replace {
+		return d.replaceAllRows(ctx, events, was, t, at)
+	}
 	return append(events, deletions...), err
 }
 
+// replaceAllRows sends a rewritten table anew. A truncation suits a consumer whether or not it has made the same change
+// of schema. If the feed is to have none, each old row is deleted as it was.
+func (d *decoder) replaceAllRows(
+	ctx context.Context, events []event, was *catalog.Table, t published, at base.Timestamp,
+) ([]event, error) {
+	for i := range events {
+		if e := &events[i]; e.table == t.Table && e.new != nil {
+			e.operation = catalog.Insert
+			e.old = nil
+		}
+	}
+	if t.operations&catalog.Truncate != 0 {
+		return append(events, t.event(catalog.Truncate, nil, nil)), nil
+	}
+	err := d.eachRow(ctx, was, at-1, func(old []types.Value) error {
+		events = append(events, d.oldDeletion(was, old))
+		return nil
+	})
+	return events, err
+}
+
 // eachRow visits a table's rows as of a timestamp. The slot's hold keeps them from being discarded.
-func (d *decoder) eachRow(ctx context.Context, t *catalog.Table, at base.Timestamp, visit func([]types.Value)) error {
+func (d *decoder) eachRow(
+	ctx context.Context, t *catalog.Table, at base.Timestamp, visit func([]types.Value) error,
+) error {
 	txn := d.source.DB.Begin(kv.Options{At: at})
 	defer txn.Rollback()
 	for span := t.Primary.Span(); !span.Empty(); {
@@ -88,10 +179,12 @@ func (d *decoder) eachRow(ctx context.Context, t *catalog.Table, at base.Timesta
 		}
 		for _, r := range rows {
 			values, err := t.Values(r.Key, r.Row)
+			if err == nil {
+				err = visit(values)
+			}
 			if err != nil {
 				return err
 			}
-			visit(values)
 		}
 		span = rest
 	}
