@@ -23,6 +23,7 @@ type event struct {
 	operation catalog.Operations
 	table     *catalog.Table
 	catalog   *catalog.Snapshot // that has the table
+	key       base.Key          // of the row that has been written, if there is one
 	old, new  []types.Value     // in the order of the table's Columns; nil where the operation has none
 }
 
@@ -63,7 +64,8 @@ type decoder struct {
 	catalog *catalog.Replayed
 	tables  map[base.Key][]published // by the start of the span that holds their rows, which a group shares
 	byID    map[catalog.ID]published
-	areas   []base.Span // those spans, in order
+	areas   []base.Span   // those spans, in order
+	unique  []uniqueIndex // of those tables: see order.go
 	// upcoming are more spans to read, because the next tick changes the catalog and may write to new tables.
 	upcoming []base.Span
 }
@@ -93,6 +95,7 @@ func (d *decoder) follow(tables []published) {
 		d.tables[t.Primary.Span().Start] = append(d.tables[t.Primary.Span().Start], t)
 	}
 	d.areas = union(areasOf(tables))
+	d.unique = uniqueIndexesOf(tables)
 }
 
 func areasOf(tables []published) (areas []base.Span) {
@@ -126,7 +129,7 @@ func (d *decoder) tableOf(key base.Key) published {
 // query asks for the next page of changes, which is to have about so many bytes.
 func (d *decoder) query(through base.Timestamp, bytes int) kv.ChangeQuery {
 	query := kv.ChangeQuery{
-		Spans: union(catalog.ReplaySpans, []base.Span{catalog.DepartureSpan}, d.areas, d.upcoming),
+		Spans: union(catalog.ReplaySpans, []base.Span{catalog.DepartureSpan}, d.areas, spansOf(d.unique), d.upcoming),
 		After: d.position, Through: through, Mode: kv.EveryChangeWithPrevious, MaxBytes: bytes,
 	}
 	query.Narrow(d.density)
@@ -174,7 +177,8 @@ func (d *decoder) missingSpans(tick []kv.Change, read []base.Span) ([]base.Span,
 	if err != nil || next == d.catalog {
 		return nil, err
 	}
-	needed := areasOf(d.selectDuring(tick, next))
+	tables := d.selectDuring(tick, next)
+	needed := union(areasOf(tables), spansOf(uniqueIndexesOf(tables)))
 	if len(union(read, needed)) == len(read) {
 		return nil, nil
 	}
@@ -230,8 +234,7 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 	return t, nil
 }
 
-// decodeCommit returns the events of one commit. The order of its statements is not known, so truncations come first,
-// then deletions, updates and insertions. That order frees a unique value before it is taken again.
+// decodeCommit returns the events of one commit.
 func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) (events []event, _ error) {
 	before := d.catalog
 	next, err := before.Apply(commit)
@@ -263,16 +266,13 @@ func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) (events 
 			return nil, errNoPublication(name)
 		}
 	}
-	rank := func(e event) int {
-		return slices.Index(operationOrder, e.operation)
-	}
-	slices.SortStableFunc(events, func(a, b event) int { return rank(a) - rank(b) })
-	return events, nil
+	return d.inOrder(events, commit), nil
 }
 
 // decodeChange returns an event with no operation for a change that leaves a missing row missing.
 func decodeChange(change *kv.Change, was *catalog.Table, table published) (e event, err error) {
 	e = table.event(0, nil, nil)
+	e.key = change.Key
 	if change.Row != nil {
 		e.operation = catalog.Insert
 		if e.new, err = table.Values(change.Key, change.Row); err != nil {
@@ -289,5 +289,3 @@ func decodeChange(change *kv.Change, was *catalog.Table, table published) (e eve
 	e.old, err = table.Values(change.Key, change.Previous)
 	return e, err
 }
-
-var operationOrder = []catalog.Operations{catalog.Truncate, catalog.Delete, catalog.Update, catalog.Insert}
