@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"regionfast/internal/base"
@@ -50,6 +51,8 @@ type Change struct {
 	Version  base.Version
 	Row      []byte // nil for a deletion
 	Previous []byte // nil if the key had no row, or if the mode does not ask for it
+	// PreviousOmitted says that both rows together did not fit in a message. Read the key just below the version.
+	PreviousOmitted bool
 }
 
 // Size is about the memory that the change takes.
@@ -68,6 +71,22 @@ type ChangePage struct {
 	Through base.Timestamp
 	// Rest is the spans that are still to be read, with NewestChange.
 	Rest []base.Span
+}
+
+// WholeChanges is Cluster.Changes with no Previous omitted.
+func WholeChanges(ctx context.Context, db DB, cluster Cluster, query ChangeQuery) (ChangePage, error) {
+	page, err := cluster.Changes(ctx, query)
+	for i := 0; i < len(page.Changes) && err == nil; i++ {
+		if change := &page.Changes[i]; change.PreviousOmitted {
+			txn := db.Begin(Options{At: change.Version.Time - 1})
+			ops := []Op{{Kind: Get, Key: change.Key}}
+			err = txn.Do(ctx, ops)
+			txn.Rollback()
+			change.Previous = ops[0].Row
+			change.PreviousOmitted = false
+		}
+	}
+	return page, err
 }
 
 // Density returns the bytes of changes for each second of a page that began after some timestamp.

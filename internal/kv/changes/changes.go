@@ -114,6 +114,7 @@ func (m *message) Code(c *codec.Coder) {
 		c.Txn(&change.Version.Txn)
 		c.Bytes(&change.Row)
 		c.Bytes(&change.Previous)
+		c.Bool(&change.PreviousOmitted)
 	})
 	c.Bool(&m.more)
 	c.Spans(&m.collected)
@@ -144,11 +145,25 @@ func (s *Service) Receive(from base.Process, data []byte) {
 func (s *Service) send(to base.NodeID, m *message) {
 	data := codec.Append(nil, m)
 	if m.isReply && len(data) > s.cfg.Sizes.Batch() {
+		m.omitPrevious(s.cfg.Sizes.Page())
+		data = codec.Append(data[:0], m)
+	}
+	if m.isReply && len(data) > s.cfg.Sizes.Batch() {
 		m = emptyReply(m)
 		m.tooLarge = true
 		data = codec.Append(nil, m)
 	}
 	s.cfg.Network.Send(to, host.Bulk, host.ChangesPort, data)
+}
+
+// omitPrevious leaves out the replaced rows of over some size. One row always fits in a message, but two may not.
+func (m *message) omitPrevious(size int) {
+	for i := range m.changes {
+		if change := &m.changes[i]; len(change.Previous) > size {
+			change.Previous = nil
+			change.PreviousOmitted = true
+		}
+	}
 }
 
 func emptyReply(request *message) *message {

@@ -237,7 +237,7 @@ func (st *stream) read(ctx context.Context, query kv.ChangeQuery) (page kv.Chang
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		page, err = st.Cluster.Changes(ctx, query)
+		page, err = kv.WholeChanges(ctx, st.DB, st.Cluster, query)
 	}()
 	for {
 		select {
