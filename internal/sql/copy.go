@@ -191,11 +191,15 @@ func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) 
 		send(line)
 		line = line[:0]
 	}
-	rows, err := s.runPlan(p, nil, nil, sinkFunc(func(row []types.Value) int {
-		line = writer.AppendRow(line, s.encode(p.Columns, formats, row))
+	rows, err := s.runPlan(p, nil, nil, sinkFunc(func(row []types.Value) (int, error) {
+		values, err := s.encode(p.Columns, formats, row)
+		if err != nil {
+			return 0, err
+		}
+		line = writer.AppendRow(line, values)
 		send(line)
 		line = line[:0]
-		return 0
+		return 0, nil
 	}))
 	if err == nil {
 		send(writer.AppendTrailer(line))

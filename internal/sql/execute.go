@@ -117,20 +117,19 @@ func (s *Session) currentPlan(p *portal) (*exec.Plan, error) {
 
 // sink is where a result's rows go: to the client's buffer, or else it says how many bytes it has kept.
 type sink interface {
-	take(s *Session, row []types.Value) (kept int)
+	take(s *Session, row []types.Value) (kept int, _ error)
 }
 
 // dataRows sends rows as a portal describes them.
 type dataRows portal
 
-func (p *dataRows) take(s *Session, row []types.Value) int {
-	s.client.DataRow(s.encode(p.columns, p.formats, row))
-	return 0
+func (p *dataRows) take(s *Session, row []types.Value) (int, error) {
+	return 0, s.sendDataRow(p.columns, p.formats, row)
 }
 
-type sinkFunc func(row []types.Value) (kept int)
+type sinkFunc func(row []types.Value) (kept int, _ error)
 
-func (f sinkFunc) take(_ *Session, row []types.Value) int { return f(row) }
+func (f sinkFunc) take(_ *Session, row []types.Value) (int, error) { return f(row) }
 
 // execution is the plan that a session is running. It lives in the session, so that running one allocates nothing.
 type execution struct {
@@ -231,7 +230,11 @@ func (s *Session) emit() error {
 		return err
 	}
 	before := s.client.Buffered()
-	if kept := e.to.take(s, s.out.row); kept > 0 || e.plan.Writes != "" || e.plan.Calls && e.plan.Volatile { // it may yet start over, so nothing can be sent
+	kept, err := e.to.take(s, s.out.row)
+	if err != nil {
+		return err
+	}
+	if kept > 0 || e.plan.Writes != "" || e.plan.Calls && e.plan.Volatile { // it may yet start over, so nothing can be sent
 		return s.run.Grow(kept + s.client.Buffered() - before)
 	}
 	return s.stream()
@@ -253,9 +256,9 @@ func (s *Session) unlessFinished(err error) error {
 
 // collect runs a plan as a statement, and returns its rows.
 func (s *Session) collect(plan *exec.Plan, params []types.Value) (rows [][]types.Value, err error) {
-	count, err := s.runPlan(plan, params, nil, sinkFunc(func(row []types.Value) int {
+	count, err := s.runPlan(plan, params, nil, sinkFunc(func(row []types.Value) (int, error) {
 		rows = append(rows, slices.Clone(row))
-		return exec.SizeOf(row)
+		return exec.SizeOf(row), nil
 	}))
 	return rows[max(0, len(rows)-int(count)):], err // a statement that started over has sent some twice
 }

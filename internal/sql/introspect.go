@@ -29,7 +29,7 @@ func newResultHash(plan *exec.Plan, next sink) *resultHash {
 	return h
 }
 
-func (h *resultHash) take(s *Session, row []types.Value) (kept int) {
+func (h *resultHash) take(s *Session, row []types.Value) (kept int, _ error) {
 	for i, value := range row {
 		length := -1
 		text := ""
@@ -42,7 +42,7 @@ func (h *resultHash) take(s *Session, row []types.Value) (kept int) {
 	}
 	maphash.WriteComparable(&h.hash, len(row)) // for rows with no columns
 	if h.next == nil {
-		return 0
+		return 0, nil
 	}
 	return h.next.take(s, row)
 }
@@ -79,8 +79,8 @@ func (s *Session) runCatalogQuery(plan *exec.Plan, params []types.Value, to sink
 		run := twin.newContext()
 		run.Params = params
 		err := runRows(run, plan, func(row []types.Value) error {
-			again.take(twin, row)
-			return nil
+			_, err := again.take(twin, row)
+			return err
 		})
 		return err == nil && again.hash.Sum64() == want
 	})

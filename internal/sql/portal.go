@@ -355,7 +355,9 @@ func (s *Session) sendRow(p *portal, row []types.Value) error {
 	if err := s.makeRoomForRow(row); err != nil {
 		return err
 	}
-	s.client.DataRow(s.encode(p.columns, p.formats, row))
+	if err := s.sendDataRow(p.columns, p.formats, row); err != nil {
+		return err
+	}
 	return s.stream()
 }
 

@@ -369,7 +369,7 @@ func (s *Session) sendColumns(columns []exec.Output, formats []int16) {
 }
 
 // encode returns a row's values as the client gets them, valid until the next call.
-func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Value) [][]byte {
+func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Value) (_ [][]byte, err error) {
 	o := &s.out
 	if o.scratch == nil || cap(o.scratch) > 64<<10 {
 		o.scratch = make([]byte, 0, 256)
@@ -383,7 +383,13 @@ func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Val
 		case formatAt(formats, i) == binaryFormat:
 			o.scratch = columns[i].Type.AppendBinary(o.scratch, v)
 		default:
-			o.scratch = columns[i].Type.AppendText(&s.env, o.scratch, v)
+			o.scratch, err = columns[i].Type.AppendText(&s.env, o.scratch, v)
+		}
+		if v.Kind() == types.KindList {
+			s.account.ReleaseScratch()
+		}
+		if err != nil {
+			return nil, err
 		}
 		o.ends = append(o.ends, len(o.scratch))
 	}
@@ -395,7 +401,16 @@ func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Val
 		}
 		start = end
 	}
-	return o.values
+	return o.values, nil
+}
+
+// sendDataRow puts a row in the client's buffer.
+func (s *Session) sendDataRow(columns []exec.Output, formats []int16, row []types.Value) error {
+	values, err := s.encode(columns, formats, row)
+	if err == nil {
+		s.client.DataRow(values)
+	}
+	return err
 }
 
 const (

@@ -90,7 +90,7 @@ func (s *Session) permitSlots() error {
 
 func (s *Session) sendOneRow(columns []exec.Output, values ...types.Value) {
 	s.sendColumns(columns, nil)
-	s.client.DataRow(s.encode(columns, nil, values))
+	_ = s.sendDataRow(columns, nil, values) // only a row or an array can fail to be printed
 }
 
 func (s *Session) identifySystem() error {

@@ -50,7 +50,11 @@ func (s *Session) fillGaps() error {
 			return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 		}
 		s.env = r.env
-		s.client.InsertDataRow(r.at+s.client.Buffered()-before, s.encode(r.plan.Columns, r.formats, r.values))
+		values, err := s.encode(r.plan.Columns, r.formats, r.values)
+		if err != nil {
+			return fmt.Errorf("%w: its results could not be printed: %v", kv.ErrAmbiguous, err)
+		}
+		s.client.InsertDataRow(r.at+s.client.Buffered()-before, values)
 	}
 	s.attempt.deferredRows = nil
 	return nil

@@ -185,7 +185,7 @@ func (l *tableLoader) add(ctx context.Context, row pair) error {
 	fields := make([][]byte, len(values))
 	for i, v := range values {
 		if !v.IsNull() {
-			fields[i] = l.table.Columns[i].Type.AppendText(new(types.Env), []byte{}, v)
+			fields[i] = l.table.Columns[i].Type.AppendStored(new(types.Env), []byte{}, v)
 		}
 	}
 	l.text = copyText.AppendRow(l.text, fields)

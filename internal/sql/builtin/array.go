@@ -197,7 +197,8 @@ func defineArrayText() {
 			if out.err != nil {
 				break
 			} else if !e.IsNull() {
-				out.add(before, t[0].Elem.Format(env, e))
+				out.add(before)
+				out.addValue(t[0].Elem, e)
 			} else if len(a) > 2 && !a[2].IsNull() {
 				out.add(before, a[2].Str())
 			} else {

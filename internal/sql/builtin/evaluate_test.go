@@ -245,7 +245,7 @@ func ourAnswer(env *env, question string) string {
 		case strings.HasPrefix(question, inBinary):
 			rows[i] = t.AppendBinary([]byte{}, v)
 		default:
-			rows[i] = t.AppendText(env, []byte{}, v)
+			rows[i] = t.AppendStored(env, []byte{}, v)
 		}
 	}
 	return describe(t.OID, rows)

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"math"
 	"regexp"
 	"strconv"
@@ -17,7 +18,9 @@ import (
 
 func init() {
 	concatenate := func(env *env, t []*types.Type, a []value) (value, error) {
-		return text.put(asText(env, t[0], a[0]) + asText(env, t[1], a[1]))
+		left, leftErr := asText(env, t[0], a[0])
+		right, rightErr := asText(env, t[1], a[1])
+		return text.result(left+right, cmp.Or(leftErr, rightErr))
 	}
 	typed("||", of(types.AnyNonArray, types.Text), types.Text, concatenate).stable()
 	typed("||", of(types.Text, types.AnyNonArray), types.Text, concatenate).stable()
@@ -37,7 +40,8 @@ func init() {
 		if a[0].IsNull() {
 			return text.put("NULL")
 		}
-		return text.put(QuoteLiteral(asText(env, t[0], a[0])))
+		s, err := asText(env, t[0], a[0])
+		return text.result(QuoteLiteral(s), err)
 	}
 	for _, t := range of(types.Text, types.AnyElement) {
 		typed("quote_literal", of(t), types.Text, quote).stable()
@@ -47,16 +51,16 @@ func init() {
 }
 
 // asText returns what a cast to text gives, which for a few types is not how they print.
-func asText(env *env, t *types.Type, v value) string {
+func asText(env *env, t *types.Type, v value) (string, error) {
 	switch t.Base() {
 	case types.Inet:
-		return types.NetworkText(v.Inet())
+		return types.NetworkText(v.Inet()), nil
 	case types.Bool:
-		return strconv.FormatBool(v.Bool())
+		return strconv.FormatBool(v.Bool()), nil
 	case types.Bpchar:
-		return strings.TrimRight(v.Str(), " ")
+		return strings.TrimRight(v.Str(), " "), nil
 	}
-	return t.Format(env, v)
+	return t.Text(env, v)
 }
 
 func join(env *env, separator string, t []*types.Type, values []value) (string, error) {
@@ -64,7 +68,8 @@ func join(env *env, separator string, t []*types.Type, values []value) (string, 
 	before := ""
 	for i, v := range values {
 		if !v.IsNull() && out.err == nil {
-			out.add(before, t[i].Format(env, v))
+			out.add(before)
+			out.addValue(t[i], v)
 			before = separator
 		}
 	}
@@ -116,7 +121,8 @@ func (f *formatter) take(position string) (s string, isNull bool, err error) {
 	if f.args[f.last].IsNull() {
 		return "", true, nil
 	}
-	return f.types[f.last].Format(f.env, f.args[f.last]), false, nil
+	s, err = f.types[f.last].Text(f.env, f.args[f.last])
+	return s, false, err
 }
 
 func (f *formatter) convert(spec []string) (string, error) {

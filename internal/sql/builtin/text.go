@@ -30,6 +30,16 @@ func (b *builder) add(pieces ...string) {
 	}
 }
 
+// addValue adds the text form of a value that is not NULL.
+func (b *builder) addValue(t *types.Type, v value) {
+	if b.err != nil {
+		return
+	}
+	var s string
+	s, b.err = t.Text(b.env, v)
+	b.add(s)
+}
+
 func (b *builder) finish() (string, error) { return b.text.String(), b.err }
 
 // unitOfText is what positions count: characters in text, and bytes in bytea.

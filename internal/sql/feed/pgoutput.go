@@ -291,7 +291,7 @@ func (p *pgoutput) tuple(kind byte, t *catalog.Table, values []types.Value) {
 		if p.binary {
 			p.buf = c.Type.AppendBinary(append(p.buf, 'b', 0, 0, 0, 0), values[i])
 		} else {
-			p.buf = c.Type.AppendText(p.env, append(p.buf, 't', 0, 0, 0, 0), values[i])
+			p.buf = c.Type.AppendStored(p.env, append(p.buf, 't', 0, 0, 0, 0), values[i])
 		}
 		wire.PutUint32(p.buf[start-4:], uint32(len(p.buf)-start))
 	}

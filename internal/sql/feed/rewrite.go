@@ -196,7 +196,7 @@ func textOf(t *catalog.Table, values []types.Value, columns []row.Column) string
 	var text []byte
 	for _, id := range columns {
 		if i := t.Ordinal(id); !values[i].IsNull() {
-			text = strconv.AppendQuote(text, t.Columns[i].Type.Format(new(types.Env), values[i]))
+			text = strconv.AppendQuote(text, string(t.Columns[i].Type.AppendStored(new(types.Env), nil, values[i])))
 		}
 		text = append(text, ',')
 	}
@@ -210,7 +210,7 @@ func recast(was, table *catalog.Table, old []types.Value) []types.Value {
 	for i, c := range table.Columns {
 		values[i] = types.Null
 		if j := was.Ordinal(c.ID); j >= 0 && !old[j].IsNull() {
-			if v, err := c.Type.Parse(env, was.Columns[j].Type.Format(env, old[j])); err == nil {
+			if v, err := c.Type.Parse(env, string(was.Columns[j].Type.AppendStored(env, nil, old[j]))); err == nil {
 				values[i] = v
 			}
 		}

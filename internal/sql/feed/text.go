@@ -77,7 +77,10 @@ func (o *textOutput) appendRow(line []byte, t *catalog.Table, values []types.Val
 		if onlyIdentity && (!t.Identifies(c) || values[i].IsNull()) {
 			continue
 		}
-		text := c.Type.Format(o.env, values[i])
+		text := "null"
+		if !values[i].IsNull() {
+			text = string(c.Type.AppendStored(o.env, nil, values[i]))
+		}
 		switch {
 		case values[i].IsNull() || c.Type.Category == types.CategoryNumeric:
 		case c.Type == types.Bool:

@@ -238,7 +238,11 @@ func (f *frame) convert(v types.Value, from, to *types.Type) (_ types.Value, err
 	if cast, ok := types.FindCast(from, to, types.Assignment); ok {
 		return cast.Apply(f.inner.Env, v)
 	}
-	return to.Parse(f.inner.Env, from.Format(f.inner.Env, v))
+	text, err := from.Text(f.inner.Env, v)
+	if err != nil {
+		return v, err
+	}
+	return to.Parse(f.inner.Env, text)
 }
 
 func (f *frame) inDomain(v types.Value, oid types.OID) error {

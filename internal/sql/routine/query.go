@@ -292,5 +292,9 @@ func (f *frame) holds(q *plpgsql.Query) (bool, error) {
 // text returns an expression's value as it is printed, and false for NULL.
 func (f *frame) text(q *plpgsql.Query) (string, bool, error) {
 	v, t, err := f.evaluate(q)
-	return t.Format(f.inner.Env, v), !v.IsNull(), err
+	if err != nil || v.IsNull() {
+		return "null", false, err
+	}
+	text, err := t.Text(f.inner.Env, v)
+	return text, true, err
 }

@@ -81,7 +81,11 @@ func FindCast(from, to *Type, context Coercion) (Cast, bool) {
 			if from == Bool && to != Name {
 				return to.parse(env, strconv.FormatBool(v.Bool()), explicit)
 			}
-			return to.parse(env, from.Format(env, v), explicit)
+			text, err := from.Text(env, v)
+			if err != nil {
+				return Null, err
+			}
+			return to.parse(env, text, explicit)
 		}}, true
 	default:
 		return Cast{}, false

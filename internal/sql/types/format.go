@@ -13,7 +13,31 @@ import (
 	"regionfast/internal/sql/types/decimal"
 )
 
-// Format returns the text form, or "null" as messages have it.
+// printer bounds the text of nested values. Each level of ROW(ROW(...)) doubles its quotes, so forty levels would
+// otherwise print a terabyte.
+type printer struct {
+	env     *Env
+	limit   int  // on the text of a row or an array that holds others
+	counted bool // the memory for escaping is reserved
+	err     error
+}
+
+// mayEscape reports whether printing may go on to escape a nested value of so many bytes, with which its parent's text
+// has reached the total.
+func (p *printer) mayEscape(bytes, total int) bool {
+	const copies, large = 4, 64 << 10 // one to escape, and two that may each be twice as long
+	switch {
+	case p.err != nil:
+	case total > p.limit:
+		p.err = ErrTooLarge()
+	case p.counted && bytes >= large:
+		p.err = p.env.Reserve(copies * bytes)
+	}
+	return p.err == nil
+}
+
+// Format returns the text form for a message, where NULL is "null" and a huge row or array is "...". Use Text for data
+// that may be a row or an array.
 func (t *Type) Format(env *Env, v Value) string {
 	switch {
 	case v.IsNull():
@@ -21,11 +45,41 @@ func (t *Type) Format(env *Env, v Value) string {
 	case t.Category == CategoryString:
 		return v.Str()
 	}
-	return string(t.AppendText(env, nil, v))
+	p := printer{env: env, limit: MaxValueBytes / 4}
+	text := t.appendText(&p, nil, v)
+	if p.err != nil {
+		return "..."
+	}
+	return string(text)
 }
 
-// AppendText appends the text form of v, which is not NULL.
-func (t *Type) AppendText(env *Env, buf []byte, v Value) []byte {
+// Text returns the whole text form of v, which is not NULL, or else an error.
+func (t *Type) Text(env *Env, v Value) (string, error) {
+	if t.Category == CategoryString {
+		return v.Str(), nil
+	}
+	text, err := t.AppendText(env, nil, v)
+	if err != nil {
+		return "", err
+	}
+	return string(text), nil
+}
+
+// AppendText is Text for a buffer. It may reserve scratch memory, which the caller gives back.
+func (t *Type) AppendText(env *Env, buf []byte, v Value) ([]byte, error) {
+	p := printer{env: env, limit: MaxValueBytes, counted: true}
+	buf = t.appendText(&p, buf, v)
+	return buf, p.err
+}
+
+// AppendStored is AppendText for the value of a table's column. It cannot fail, since the column's type bounds how
+// deeply the value is nested.
+func (t *Type) AppendStored(env *Env, buf []byte, v Value) []byte {
+	return t.appendText(&printer{env: env, limit: math.MaxInt}, buf, v)
+}
+
+func (t *Type) appendText(p *printer, buf []byte, v Value) []byte {
+	env := p.env
 	switch v.kind {
 	case KindInt:
 		return t.appendInt(env, buf, v.n)
@@ -42,9 +96,9 @@ func (t *Type) AppendText(env *Env, buf []byte, v Value) []byte {
 		return v.Interval().Append(buf)
 	case KindList:
 		if t.Elem != nil {
-			return t.appendArray(env, buf, v)
+			return t.appendArray(p, buf, v)
 		}
-		return t.appendRecord(env, buf, v)
+		return t.appendRecord(p, buf, v)
 	}
 	switch s := v.Str(); {
 	case t == Bytea:

@@ -29,7 +29,8 @@ func (t *Type) FieldType(i int, v Value) *Type {
 	}[v.kind]
 }
 
-func (t *Type) appendArray(env *Env, buf []byte, v Value) []byte {
+func (t *Type) appendArray(p *printer, buf []byte, v Value) []byte {
+	origin := len(buf)
 	open := "{"
 	separator := byte(',')
 	closing := "}"
@@ -50,7 +51,10 @@ func (t *Type) appendArray(env *Env, buf []byte, v Value) []byte {
 			continue
 		}
 		start := len(buf)
-		buf = t.Elem.AppendText(env, buf, e)
+		buf = t.Elem.appendText(p, buf, e)
+		if e.kind == KindList && !p.mayEscape(len(buf)-start, len(buf)-origin) {
+			return buf
+		}
 		if text := buf[start:]; len(text) == 0 || bytes.ContainsAny(text, `{},"\`+spaces) || bytes.EqualFold(text, []byte("null")) {
 			buf = append(buf[:start], `"`+elementEscaper.Replace(string(text))+`"`...)
 		}
@@ -64,11 +68,8 @@ var (
 	arrayBounds    = regexp.MustCompile(`^\[(?:([+-]?\d+):)?([+-]?\d+)\]\s*=\s*`)
 )
 
-// maxEscaped bounds a field that has to be escaped. Each level of ROW(ROW(...)) doubles its quotes, so
-// forty levels would otherwise print a terabyte.
-const maxEscaped = 16 << 20
-
-func (t *Type) appendRecord(env *Env, buf []byte, v Value) []byte {
+func (t *Type) appendRecord(p *printer, buf []byte, v Value) []byte {
+	origin := len(buf)
 	buf = append(buf, '(')
 	for i, field := range v.List() {
 		if i > 0 {
@@ -78,10 +79,11 @@ func (t *Type) appendRecord(env *Env, buf []byte, v Value) []byte {
 			continue
 		}
 		start := len(buf)
-		buf = t.FieldType(i, field).AppendText(env, buf, field)
-		if text := buf[start:]; field.kind == KindList && len(text) > maxEscaped {
-			buf = append(buf[:start], "..."...)
-		} else if len(text) == 0 || bytes.ContainsAny(text, `(),"\`+spaces) {
+		buf = t.FieldType(i, field).appendText(p, buf, field)
+		if field.kind == KindList && !p.mayEscape(len(buf)-start, len(buf)-origin) {
+			return buf
+		}
+		if text := buf[start:]; len(text) == 0 || bytes.ContainsAny(text, `(),"\`+spaces) {
 			buf = append(buf[:start], `"`+fieldEscaper.Replace(string(text))+`"`...)
 		}
 	}

@@ -240,7 +240,7 @@ func readable(read func(*Type, []byte) (Value, error)) func(*testing.T, *Type, [
 }
 
 func FuzzText(f *testing.F) {
-	fuzzed(f, func(t *Type, v Value) []byte { return t.AppendText(nil, nil, v) },
+	fuzzed(f, func(t *Type, v Value) []byte { return t.AppendStored(nil, nil, v) },
 		readable(func(t *Type, data []byte) (Value, error) { return t.Parse(nil, string(data)) }))
 }
 
