@@ -169,26 +169,3 @@ func (l *layout) format(number string) string {
 	}
 	return out.String()
 }
-
-// ParseNumber reads a number. It takes as many digits as the picture has places for, and a sign from anywhere.
-func ParseNumber(picture, text string) (*decimal.Number, error) {
-	l, err := newLayout(picture)
-	if err != nil {
-		return nil, err
-	}
-	digits := func(s string, limit int) string {
-		s = strings.Map(func(r rune) rune {
-			if r < '0' || r > '9' {
-				return -1
-			}
-			return r
-		}, s)
-		return s[:min(len(s), limit)]
-	}
-	whole, fraction, _ := strings.Cut(text, ".")
-	number := digits(whole, l.whole) + "." + digits(fraction, l.fraction)
-	if strings.Contains(text, "-") || l.has["PR"] && strings.Contains(text, "<") {
-		number = "-" + number
-	}
-	return decimal.Parse(number)
-}
