@@ -3,6 +3,7 @@ package copyio
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -28,6 +29,7 @@ type Reader struct {
 	columns []string
 	from    *bufio.Reader
 	started bool
+	ending  string // of the first line, which the others must have too
 	line    []byte
 	decoded []byte // what fields point into; never nil, so that an empty field is not NULL
 	fields  [][]byte
@@ -105,45 +107,88 @@ func (r *Reader) readText() error {
 // readLine reads one row's text, without its line ending. It may hold newlines, quoted or escaped.
 func (r *Reader) readLine() error {
 	r.line = r.line[:0]
-	var quoted, escaped bool
+	var within literalState
 	for {
-		part, err := r.from.ReadSlice('\n')
-		r.line = append(r.line, part...)
+		_, err := r.from.Peek(1)
+		switch {
+		case err == nil:
+		case err != io.EOF || len(r.line) == 0:
+			return err
+		case within.quoted:
+			return badFormat("unterminated CSV quoted field")
+		default:
+			return r.unlessEndMarker()
+		}
+		buffered, _ := r.from.Peek(r.from.Buffered())
+		n := r.untilLineEnding(buffered, &within)
+		r.line = append(r.line, buffered[:n]...)
 		if len(r.line) > maxRow {
 			return rowTooLong()
 		}
-		literal := false // the last byte was escaped
-		for _, b := range part {
-			literal = escaped
-			switch {
-			case escaped:
-				escaped = false
-			case !r.csv:
-				escaped = b == '\\'
-			case b == r.quote:
-				quoted = !quoted
-			default:
-				escaped = quoted && b == r.escape
-			}
-		}
-		switch {
-		case err == bufio.ErrBufferFull || err == nil && (quoted || literal):
-			continue
-		case err == nil:
-			r.line = bytes.TrimSuffix(r.line[:len(r.line)-1], []byte{'\r'})
-		case err != io.EOF || len(r.line) == 0:
-			return err
-		case quoted:
-			return badFormat("unterminated CSV quoted field")
-		}
-		if string(r.line) == endMarker {
-			if _, err := io.Copy(io.Discard, r.from); err != nil {
+		r.from.Discard(n)
+		if n < len(buffered) {
+			if err := r.readLineEnding(); err != nil {
 				return err
 			}
-			return io.EOF
+			return r.unlessEndMarker()
 		}
+	}
+}
+
+// literalState says whether the next byte stands for itself, even if it is a newline.
+type literalState struct{ quoted, escaped bool }
+
+// untilLineEnding returns how many bytes of the data belong to the present line.
+func (r *Reader) untilLineEnding(data []byte, within *literalState) int {
+	for i, b := range data {
+		switch {
+		case within.escaped:
+			within.escaped = false
+		case (b == '\n' || b == '\r') && !within.quoted:
+			return i
+		case !r.csv:
+			within.escaped = b == '\\'
+		case b == r.quote:
+			within.quoted = !within.quoted
+		default:
+			within.escaped = within.quoted && b == r.escape
+		}
+	}
+	return len(data)
+}
+
+// readLineEnding reads a newline, a carriage return or both, whichever ended the first line.
+func (r *Reader) readLineEnding() error {
+	ending := "\n"
+	if first, _ := r.from.ReadByte(); first == '\r' {
+		ending = "\r"
+	}
+	if ending == "\r" && r.ending != "\r" {
+		next, err := r.from.Peek(1)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		if string(next) == "\n" {
+			ending = "\r\n"
+			r.from.Discard(1)
+		}
+	}
+	r.ending = cmp.Or(r.ending, ending)
+	if ending != r.ending {
+		return badFormat("found %q in data whose lines end in %q; it must be quoted or escaped", ending, r.ending)
+	}
+	return nil
+}
+
+// unlessEndMarker returns io.EOF if the line marks the end of the data, and the rest of the stream ends well.
+func (r *Reader) unlessEndMarker() error {
+	if string(r.line) != endMarker {
 		return nil
 	}
+	if _, err := io.Copy(io.Discard, r.from); err != nil {
+		return err
+	}
+	return io.EOF
 }
 
 // textField decodes the first field of line, and returns what follows, from its delimiter on.

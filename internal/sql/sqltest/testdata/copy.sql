@@ -1,7 +1,6 @@
 CREATE TABLE t (id int PRIMARY KEY, v text DEFAULT 'none')
 	CREATE TABLE
-# PostgreSQL refuses a file whose lines end in different ways.
-differs: wire: Query "COPY t FROM STDIN" | CopyData "1\ta\n2\t\\N\n3" | CopyData "\t\n4\t\\t\\x41\\101\\\\\\q\r\n" | CopyFail
+wire: Query "COPY t FROM STDIN" | CopyData "1\ta\n2\t\\N\n3" | CopyData "\t\n4\t\\t\\x41\\101\\\\\\q\n" | CopyFail
 	CopyInResponse
 	ERROR 57014
 	ready I
