@@ -84,6 +84,9 @@ func (s *Session) fillTemplate(p *portal, literals []parse.Literal) bool {
 		return false
 	}
 	for i, literal := range literals {
+		if literal.Quoted && plan.Params[i].Base() == types.Interval {
+			return false // what a bare number means depends on the column's unit, which a parameter lacks
+		}
 		if literal.Quoted {
 			if p.values[i], err = plan.Params[i].Parse(&s.env, literal.Text); err != nil {
 				return false
