@@ -14,32 +14,33 @@ import (
 // This file is domains and composite types. Each is kept as a table without rows, so that its default and its
 // constraints are made, renamed and dropped as a table's are.
 
-func (d *change) newType(names []string, kind catalog.Kind) catalog.ID {
+// newType adds a type with its columns. Their types are looked up first, so that no name finds the new type.
+func (d *change) newType(names []string, kind catalog.Kind, columns ...*pg.ColumnDef) catalog.ID {
 	schema, name := d.home(names)
 	d.vacantType(schema, name)
 	t := &catalog.Table{Meta: catalog.Meta{ID: d.newID(), Parent: schema, Name: name}, Kind: kind}
 	d.newID() // for its arrays
+	for _, def := range columns {
+		appendColumn(t, def.Colname, d.columnType(def))
+		columnOf(t, def.Colname).Domain = d.domainOf(def)
+	}
 	d.put(t)
 	return t.ID
 }
 
 func (d *change) createComposite(s *pg.CompositeTypeStmt) {
-	id := d.newType(namesOf(s.Typevar), catalog.Composite)
 	refuse(s.Coldeflist == nil, "a composite type with no fields")
+	var fields []*pg.ColumnDef
 	for _, n := range s.Coldeflist {
-		d.newColumn(id, n.GetColumnDef())
-		if c := columnOf(d.table(id), n.GetColumnDef().Colname); c.TypeOID == id || c.TypeOID == id+1 {
-			fail(sqlerr.UndefinedObject, "type %q does not exist", s.Typevar.Relname)
-		}
+		fields = append(fields, n.GetColumnDef())
 	}
+	d.newType(namesOf(s.Typevar), catalog.Composite, fields...)
 }
 
 func (d *change) createDomain(s *pg.CreateDomainStmt) {
 	def := &pg.ColumnDef{Colname: "value", TypeName: s.TypeName, CollClause: s.CollClause, Constraints: s.Constraints}
-	d.columnType(def) // which a serial is not
-	id := d.newType(plan.Strings(s.Domainname), catalog.Domain)
-	d.newColumn(id, def)
-	if base := d.table(d.domainOf(def)); base != nil && base.Columns[0].Default != "" {
+	id := d.newType(plan.Strings(s.Domainname), catalog.Domain, def)
+	if base := d.table(d.table(id).Columns[0].Domain); base != nil && base.Columns[0].Default != "" {
 		d.setDefault(id, "value", d.asWritten(base, base.Columns[0].Default))
 	}
 	for _, n := range s.Constraints {
