@@ -167,7 +167,7 @@ func binaryInterval(data []byte) Value {
 
 func (t *Type) receiveInt(n int64) (int64, error) {
 	switch t.Base() {
-	case Int2, Int4, Int8:
+	case Int2, Int4, Int8, LSN:
 		return n, nil
 	case Bool:
 		return NewBool(n != 0).n, nil
