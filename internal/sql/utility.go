@@ -130,15 +130,14 @@ func (s *Session) prepareStatement(n *pg.PrepareStmt, from *statement) error {
 	source := from.source
 	var declared []types.OID
 	for _, name := range n.Argtypes {
-		t, err := resolved(s, func() (*types.Type, error) { return plan.Type(plan.Options{Scope: s.Scope()}, name.GetTypeName()) })
+		oid, err := resolved(s, func() (types.OID, error) {
+			_, oid, err := plan.TypeAndOID(plan.Options{Scope: s.Scope()}, name.GetTypeName())
+			return oid, err
+		})
 		if err != nil {
 			return err
 		}
-		if _, oid, _ := plan.TypeAndOID(plan.Options{Scope: s.Scope()}, name.GetTypeName()); s.Scope().HasDomain(oid) {
-			declared = append(declared, oid)
-			continue
-		}
-		declared = append(declared, t.OID)
+		declared = append(declared, oid)
 	}
 	st := newStatement(source, parse.Statement{Text: source, Node: n.Query})
 	st.textBytes = from.textBytes
