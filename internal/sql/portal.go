@@ -421,7 +421,10 @@ func (s *Session) fetch(n *pg.FetchStmt, into *portal, at *step) error {
 	if err != nil {
 		return err
 	}
-	into.columns = from.columns
+	into.columns = slices.Clone(from.columns)
+	for i, c := range into.columns {
+		into.columns[i].Type = s.pin.Snapshot().WithPresentLabels(c.Type)
+	}
 	if into.simple && !n.Ismove {
 		into.formats = append(into.formats, from.formats...)
 		s.sendColumns(into.columns, into.formats)

@@ -158,7 +158,14 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 	} else if target.statement.node.GetExecuteStmt() != nil {
 		return sqlerr.Unsupported("EXECUTE of an EXECUTE")
 	}
-	arguments, err := plan.Values(plan.Options{Scope: s.Scope(), Text: p.statement.source, Params: p.params}, n.Params, target.params)
+	arguments, err := resolved(s, func() (*exec.Plan, error) {
+		options := plan.Options{Scope: s.Scope(), Text: p.statement.source, Params: p.params}
+		params := slices.Clone(target.params)
+		for i, t := range params {
+			params[i] = options.Scope.WithPresentLabels(t)
+		}
+		return plan.Values(options, n.Params, params)
+	})
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ type frame struct {
 	values   []types.Value
 	types    []*types.Type
 	declared []declared
+	typesOf  *catalog.Snapshot // the catalog whose labels the enums among those types have
 	sizes    []int
 	found    int           // the variable FOUND
 	trigger  *exec.Trigger // that has called it, or nil
@@ -53,6 +54,20 @@ func newFrame(in catalog.Scope, r *catalog.Routine, body *compiled) *frame {
 		f.setFound(false)
 	}
 	return f
+}
+
+// renewLabels gives the variables' enums the labels that they have in a catalog.
+func (f *frame) renewLabels(in *catalog.Snapshot) {
+	if f.typesOf != nil && f.typesOf.Same(in) {
+		return
+	}
+	f.typesOf = in
+	for i, t := range f.types {
+		f.types[i] = in.WithPresentLabels(t)
+	}
+	if f.result != nil {
+		f.result = in.WithPresentLabels(f.result)
+	}
 }
 
 // variableBytes is what a frame takes for each variable, whatever its value.

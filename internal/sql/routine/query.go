@@ -57,6 +57,7 @@ func (f *frame) transitions() plan.Transitions {
 }
 
 func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query) (*exec.Plan, error) {
+	f.renewLabels(in.Snapshot)
 	var known []*planned
 	if list := f.plans[q.Index].Load(); list != nil && (*list)[0].scope.Same(in.Snapshot) {
 		known = *list
