@@ -102,7 +102,8 @@ func (s site) operation(n *pg.A_Expr) *expr {
 			right := s.expr(n.Rexpr)
 			f, err := builtin.Operator("=", value.Type, right.Type)
 			s.check(n.Location, err)
-			if !value.Type.Is(f.Args[0]) {
+			// PostgreSQL has an operator for each pair of dates and times, and so does not convert the result.
+			if !value.Type.Is(f.Args[0]) && value.Type.Category != types.CategoryDateTime {
 				value = s.implicit(value, f.Args[0], "NULLIF")
 			}
 			same := s.call(f, []*expr{value, right}, n.Location)
