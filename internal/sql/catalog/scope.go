@@ -47,6 +47,13 @@ func (s Scope) Schemas(implicit bool) (schemas []*Schema) {
 	return schemas
 }
 
+// PrecedesBuiltIns reports whether the search path names a schema before it names pg_catalog. Only then does an object
+// of that schema hide a built-in one.
+func (s Scope) PrecedesBuiltIns(schema ID) bool {
+	before := s.Path[:max(0, slices.Index(s.Path, "pg_catalog"))]
+	return len(before) > 0 && slices.Contains(before, Get[*Schema](s.Snapshot, schema).Name)
+}
+
 // Searched returns the one schema that is named, or else the search path.
 func (s Scope) Searched(schemaName string) []*Schema {
 	if schemaName == "" {

@@ -90,6 +90,8 @@ func areTwins(a, b *builtin.Func, matches map[*builtin.Func]match) bool {
 	return a != b && first != nil && second != nil && first.Parent == second.Parent && slices.Equal(a.Args, b.Args)
 }
 
+func takeSameTypes(a, b *builtin.Func) bool { return slices.Equal(a.Args, b.Args) }
+
 // preferringUnpacked drops each variadic candidate that has a twin which is not variadic.
 func preferringUnpacked(candidates []*builtin.Func, matches map[*builtin.Func]match) []*builtin.Func {
 	return slices.DeleteFunc(slices.Clone(candidates), func(f *builtin.Func) bool {
@@ -108,6 +110,11 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 			f := new(builtin.Func)
 			for i := range args {
 				f.Args = append(f.Args, m.argumentType(s.Scope, i))
+			}
+			if s.Scope.PrecedesBuiltIns(r.Parent) {
+				rivals = slices.DeleteFunc(slices.Clone(rivals), func(rival *builtin.Func) bool {
+					return matches[rival].routine == nil && takeSameTypes(rival, f)
+				})
 			}
 			if slices.EqualFunc(f.Args, typesOf(args), mayBeSameComposite) {
 				matches[f], rivals = m, append(slices.Clip(rivals), f)
@@ -132,6 +139,10 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 		s.fail(n.Location, sqlerr.FeatureNotSupported, "trigger functions can only be called as triggers")
 	}
 	s.spellName(&n.Funcname, m.routine.ID, func(in catalog.Scope, name string) bool {
+		ties := func(f *builtin.Func) bool { return takeSameTypes(f, best[0]) }
+		if slices.ContainsFunc(builtin.Overloads(name), ties) && !in.PrecedesBuiltIns(m.routine.Parent) {
+			return false
+		}
 		return slices.ContainsFunc(in.FindRoutines("", name), func(r *catalog.Routine) bool { return r.ID == m.routine.ID })
 	})
 	declared := best[0]
