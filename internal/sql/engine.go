@@ -74,10 +74,11 @@ type Engine struct {
 	statistics    *statistics.Collector
 	outage        outageNote
 
-	groupCommitOff atomic.Bool
-	sessions       atomic.Uint32
-	lastRowID      atomic.Int64
-	instance       uint64 // random, to keep row ids apart
+	groupCommitOff   atomic.Bool
+	sessions         atomic.Uint32
+	lastRowID        atomic.Int64
+	lastNumberedTick atomic.Int64 // see transactionNumber
+	instance         uint64       // random, to keep row ids apart
 }
 
 // NewEngine returns an engine, which must be started.

@@ -66,11 +66,6 @@ func init() {
 	difference := func(_ *Session, args []types.Value) (types.Value, error) {
 		return types.NewNumeric(decimal.FromInt(args[0].Int() - args[1].Int())), nil
 	}
-	// A transaction has no number here. Debezium asks for one, to label its snapshot.
-	transactionID := func(s *Session, _ []types.Value) (types.Value, error) {
-		now, err := kv.Now(s.env.Context, s.engine.config.DB)
-		return types.NewInt(int64(kv.CeilTick(now) / kv.ChangeTick)), err
-	}
 	builtin.Register(
 		slotFunction("pg_create_logical_replication_slot", "lsn", of(types.Name, types.Name), create),
 		slotFunction("pg_create_logical_replication_slot", "lsn", of(types.Name, types.Name, types.Bool), create),
@@ -78,7 +73,7 @@ func init() {
 		function("pg_drop_replication_slot", builtin.Volatile, types.Void, of(types.Name), drop),
 		function("pg_wal_lsn_diff", builtin.Stable, types.Numeric, of(types.LSN, types.LSN), difference),
 		function("-", builtin.Stable, types.Numeric, of(types.LSN, types.LSN), difference),
-		function("txid_current", builtin.Volatile, types.Int8, nil, transactionID),
+		function("txid_current", builtin.Volatile, types.Int8, nil, (*Session).transactionNumber),
 	)
 	for _, name := range []string{"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn",
 		"pg_last_wal_receive_lsn"} {

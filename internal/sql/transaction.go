@@ -28,6 +28,7 @@ type transaction struct {
 	queried    bool // so it is too late to stop being read-only
 	statements int  // that the client has run in it
 	wrote      bool
+	number     int64      // for txid_current, or zero until that is called
 	tried      bool       // it may have announced pending elements
 	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
 	stale      bool       // it reads with bounded staleness, or will if it starts now

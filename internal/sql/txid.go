@@ -1,0 +1,28 @@
+package sql
+
+import (
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/types"
+)
+
+// A transaction's number is drawn when txid_current first asks for it. It is the cluster's time, in ticks of 16 µs,
+// followed by the id of the node. So numbers rise, and no two transactions share one, even across a restart.
+const (
+	tickBits = 14
+	nodeBits = 16
+)
+
+func (s *Session) transactionNumber([]types.Value) (types.Value, error) {
+	for s.txn.number == 0 {
+		now, err := kv.Now(s.env.Context, s.engine.config.DB)
+		if err != nil {
+			return types.Null, err
+		}
+		last := s.engine.lastNumberedTick.Load()
+		tick := max(int64(now)>>tickBits, last+1)
+		if s.engine.lastNumberedTick.CompareAndSwap(last, tick) {
+			s.txn.number = tick<<nodeBits | int64(s.engine.config.Node)%(1<<nodeBits)
+		}
+	}
+	return types.NewInt(s.txn.number), nil
+}
