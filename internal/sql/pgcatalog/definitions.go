@@ -62,9 +62,13 @@ func expression(text string) *pg_query.Node {
 }
 
 // spelled returns an expression of a table's definition as it must be written under this search path.
-func (s scope) spelled(t *catalog.Table, text string) string {
+func (s scope) spelled(t *catalog.Table, text string) string { return s.spelledAs(t, text, nil) }
+
+// spelledAs is spelled for an expression that is assigned to a type, which says what a bare literal names.
+func (s scope) spelledAs(t *catalog.Table, text string, as *types.Type) string {
 	n := expression(text)
-	if n == nil || (plan.Respelling{From: plan.TableScope(s.Scope, t), To: s.Scope}).Expr(t, n, nil) != nil || parse.Same(n, expression(text)) {
+	respelling := plan.Respelling{From: plan.TableScope(s.Scope, t), To: s.Scope}
+	if n == nil || respelling.Expr(t, n, as) != nil || parse.Same(n, expression(text)) {
 		return text
 	}
 	respelled, _ := parse.ExprText(n)
@@ -75,13 +79,16 @@ func (s scope) defaultExpression(t *catalog.Table, c *catalog.Column) string {
 	if c.Sequence != 0 {
 		return "nextval(" + quoteLiteral(s.shortName(s.table(c.Sequence))) + "::regclass)"
 	}
-	text := s.spelled(t, cmp.Or(c.Generated, c.Default))
+	text := s.spelledAs(t, cmp.Or(c.Generated, c.Default), c.Type)
 	e := expression(text)
 	literal := e.GetAConst()
 	if cast := e.GetTypeCast(); cast != nil && c.Type.Category == types.CategoryEnum {
 		literal = cast.Arg.GetAConst() // the type's name must be qualified anew
 	}
 	switch {
+	case literal.GetSval() != nil && c.Type.Base() == types.Interval: // the column's unit says what a bare number means
+		v, _ := c.Type.Parse(nil, literal.GetSval().Sval)
+		return quoteLiteral(c.Type.Format(nil, v)) + "::" + c.Type.String()
 	case literal.GetSval() != nil && !c.Type.IsInteger():
 		return quoteLiteral(literal.GetSval().Sval) + "::" + s.typeName(c.TypeOID, -1, true)
 	case literal.GetSval() != nil:

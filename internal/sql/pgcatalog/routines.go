@@ -135,7 +135,8 @@ func (s scope) parameters(r *catalog.Routine, withDefaults bool) string {
 	var list []string
 	for _, p := range r.Params {
 		if word, ok := words[p.Mode]; ok && withDefaults && p.Default != "" {
-			list = append(list, word+s.parameter(p)+" DEFAULT "+s.spelled(&catalog.Table{Meta: r.Meta}, p.Default))
+			value := s.spelledAs(&catalog.Table{Meta: r.Meta}, p.Default, s.concreteType(p))
+			list = append(list, word+s.parameter(p)+" DEFAULT "+value)
 		} else if ok {
 			list = append(list, word+s.parameter(p))
 		}
@@ -241,4 +242,12 @@ func (s scope) triggerDefinition(t *catalog.Table, x *catalog.Trigger, pretty bo
 		text += "WHEN (" + choose(pretty, "", "(") + s.spelled(t, x.When) + choose(pretty, "", ")") + ") "
 	}
 	return text + s.triggerAction(x)
+}
+
+// concreteType returns a parameter's type, or nil if that is polymorphic.
+func (s scope) concreteType(p catalog.Param) *types.Type {
+	if t := s.TypeOf(p); !t.IsPolymorphic() {
+		return t
+	}
+	return nil
 }

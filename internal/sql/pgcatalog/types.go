@@ -132,6 +132,8 @@ func (s scope) typeName(oid types.OID, modifier int32, modifierKnown bool) strin
 		return "bpchar"
 	case t == types.Bit && modifierKnown && modifier < 0: // without quotes it would mean bit(1)
 		return `"bit"`
+	case t != nil && (t == types.Bpchar.Array() || t == types.Bit.Array()):
+		return s.typeName(t.Elem.OID, modifier, modifierKnown) + "[]"
 	case t != nil:
 		return t.WithMod(modifier).String()
 	}
