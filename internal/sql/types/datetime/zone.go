@@ -41,6 +41,9 @@ func FromLocal(local int64, zone *time.Location) (int64, error) {
 	if Offset(local-offset*Second, zone) != offset {
 		offset = Offset(local-Day, zone)
 	}
+	if zone.String() == "MSK" { // an abbreviation has the offset that it had at that instant, even for a time in a gap
+		offset = Offset(local-offset*Second, zone)
+	}
 	return Shift(local, -offset*Second)
 }
 
