@@ -48,7 +48,9 @@ ALTER TABLE hoop ALTER n SET DEFAULT first_of(), ADD CONSTRAINT round CHECK (n >
 INSERT INTO hoop VALUES (1);
 CREATE DOMAIN ring AS int;
 CREATE TABLE ringed (n ring);
-CREATE FUNCTION in_ring(n int, other ringed DEFAULT NULL) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT n <> 3';
+-- The function names the table, and not its row type: PostgreSQL 15.20 would refuse to alter the domain.
+CREATE FUNCTION in_ring(n int, other regclass DEFAULT 'public.ringed') RETURNS bool LANGUAGE sql IMMUTABLE
+  AS 'SELECT n <> 3';
 ALTER DOMAIN ring ADD CHECK (in_ring(VALUE));
 
 -- Views: on a primary key, on functions and types, on each other, and in a function's signature.
