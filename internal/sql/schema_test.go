@@ -89,7 +89,7 @@ func TestADefinitionNeverComesToMeanSomethingElse(t *testing.T) {
 		"CREATE FUNCTION app.f(bigint) RETURNS int IMMUTABLE RETURN 0":    "ERROR 0A000",
 		"CREATE FUNCTION h(int) RETURNS int RETURN 0":                     "ERROR 0A000",
 		"CREATE FUNCTION lower(varchar) RETURNS text IMMUTABLE RETURN ''": "ERROR 0A000",
-		"CREATE SEQUENCE app.s":                                           "ERROR 0A000",
+		"CREATE SEQUENCE app.s":                                           "CREATE SEQUENCE", // a literal is kept with its schema
 		"CREATE DOMAIN app.d int":                                         "ERROR 0A000",
 		"ALTER FUNCTION other RENAME TO f":                                "ERROR 0A000",
 		"DROP FUNCTION g(int)":                                            "ERROR 2BP01",

@@ -67,7 +67,7 @@ func (s scope) spelled(t *catalog.Table, text string) string { return s.spelledA
 // spelledAs is spelled for an expression that is assigned to a type, which says what a bare literal names.
 func (s scope) spelledAs(t *catalog.Table, text string, as *types.Type) string {
 	n := expression(text)
-	respelling := plan.Respelling{From: plan.TableScope(s.Scope, t), To: s.Scope}
+	respelling := plan.Respelling{From: plan.TableScope(s.Scope, t), To: s.Scope, ToShow: true}
 	if n == nil || respelling.Expr(t, n, as) != nil || parse.Same(n, expression(text)) {
 		return text
 	}

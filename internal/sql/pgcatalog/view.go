@@ -20,7 +20,7 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 		return view.View.Query + ";"
 	}
 	query := statements[0].Node
-	r := plan.Respelling{From: s.Scope, To: s.Scope, ExpandStars: true}
+	r := plan.Respelling{From: s.Scope, To: s.Scope, ToShow: true, ExpandStars: true}
 	r.From.Path = view.View.Path
 	r.View(view.View, query)
 	parse.Each(query, func(mention *pg.RangeVar) {

@@ -23,6 +23,9 @@ type Respelling struct {
 	From, To catalog.Scope
 	Env      *types.Env // for the time and the zone; may be nil
 
+	// ToShow leaves the schema out of a literal that names an object, if To finds the object without it. A definition
+	// that is kept needs the schema, since such a literal is read when a statement runs, with that session's path.
+	ToShow bool
 	// ExpandStars has each * of a select list replaced by the columns that it stands for.
 	ExpandStars bool
 
@@ -141,6 +144,9 @@ func (b *builder) spellLiteral(e *expr, t *types.Type, v types.Value) {
 		}
 		for _, oid := range oids {
 			b.noteBinding(kind, catalog.ID(oid.Int()))
+		}
+		if !b.speller.ToShow {
+			to.Path = nil
 		}
 	} else if element.Category != types.CategoryDateTime {
 		return
