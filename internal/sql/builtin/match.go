@@ -61,7 +61,10 @@ func defineRegexpFunctions() {
 			return null, err
 		}
 		match, err := re.First(a[0].Str(), env.Interrupted)
-		return groups(a[0].Str(), match), err
+		if err != nil {
+			return null, err
+		}
+		return groups(a[0].Str(), match), nil
 	}).withDefaults(noFlags)
 	set("regexp_matches", three, textArray.Type, func(env *env, a []value) (Next, error) {
 		matches, err := findAll(env, a[0].Str(), a[1].Str(), a[2].Str())

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxPattern and maxProgram bound a compiled expression to about a megabyte, and so the cache to 128.
+	// maxPattern and maxProgram bound a compiled expression to a few megabytes. The cache keeps 128.
 	maxPattern = 32 << 10
 	maxProgram = 20000
 	maxCached  = 128
@@ -34,8 +34,8 @@ type Regexp struct {
 	// expression, as its first group, so that a search can resume in the middle of a text.
 	afterOne *regexp.Regexp
 	cost     int // about how many instructions the program has
-	// inexact says that whether it matches is as in PostgreSQL, but where the match and its groups end may not be.
-	inexact bool
+	// parts is set if Go finds where a match starts, but perhaps not where PostgreSQL ends it and its groups.
+	parts func() (*part, error)
 	// hasBoundary says that it looks for the edge of a word. For Go, only ASCII makes words.
 	hasBoundary bool
 }
@@ -47,9 +47,8 @@ func errInvalid(why string) error {
 // Compile compiles one of PostgreSQL's regular expressions. It ignores the flag g. The result is for use on the text s.
 func Compile(s, pattern, flags string) (*Regexp, error) {
 	re, err := compileFor(s, pattern, flags)
-	if err == nil && re.inexact {
-		return nil, sqlerr.Unsupported("this mix of greedy and non-greedy parts in a regular expression").
-			WithHint("Make all its quantifiers greedy or all non-greedy, or end it with $.")
+	if err == nil && re.parts != nil {
+		_, err = re.parts()
 	}
 	return re, err
 }
@@ -149,8 +148,9 @@ func compile(pattern, flags string) (*Regexp, error) {
 	if re.cost > maxProgram || re.cost*tree.MaxCap() > maxPositions {
 		return nil, errInvalid("regular expression is too complex")
 	}
-	longest, exact := adoptPreferences(tree)
-	re.inexact = !exact
+	if !goDividesAlike(tree, source) {
+		re.parts = sync.OnceValues(func() (*part, error) { return partsOf(source) })
+	}
 	re.hasBoundary = has(tree, syntax.OpWordBoundary) || has(tree, syntax.OpNoWordBoundary)
 	re.program, err = regexp.Compile(tree.String())
 	if err == nil && looksBack(tree) {
@@ -160,7 +160,7 @@ func compile(pattern, flags string) (*Regexp, error) {
 		return nil, errInvalid(err.Error())
 	}
 	for _, program := range []*regexp.Regexp{re.program, re.afterOne} {
-		if program != nil && longest {
+		if program != nil && re.parts == nil {
 			program.Longest() // of a|ab, PostgreSQL takes ab
 		}
 	}

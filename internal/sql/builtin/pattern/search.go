@@ -41,7 +41,19 @@ func (re *Regexp) Groups() int { return re.program.NumSubexp() }
 // First returns the positions of the first match and of its groups, or nil.
 func (re *Regexp) First(s string, interrupted func() error) ([]int, error) {
 	match := re.search(re.program, s, interrupted)
-	return match, interrupted()
+	return match, re.correct(s, match, interrupted)
+}
+
+// correct makes the match that Go has found, which may be nil, the one that PostgreSQL would.
+func (re *Regexp) correct(s string, match []int, interrupted func() error) error {
+	if err := interrupted(); err != nil || match == nil || re.parts == nil {
+		return err
+	}
+	whole, err := re.parts()
+	if err != nil {
+		return err
+	}
+	return whole.divide(s, match, interrupted)
 }
 
 func (re *Regexp) search(program *regexp.Regexp, s string, interrupted func() error) []int {
@@ -77,7 +89,7 @@ func (re *Regexp) next(s string, from int, interrupted func() error) []int {
 func (re *Regexp) Each(s string, interrupted func() error, visit func(match []int) error) error {
 	for from := 0; from <= len(s); {
 		match := re.next(s, from, interrupted)
-		if err := interrupted(); err != nil || match == nil {
+		if err := re.correct(s, match, interrupted); err != nil || match == nil {
 			return err
 		}
 		if err := visit(match); err != nil {

@@ -88,8 +88,6 @@ SELECT regexp_match('abcbc', 'a*.*?c'), regexp_match('x12;3;', '(.*?)(\d+);'), r
 	regexp_match:_text | regexp_match:_text | regexp_match:_text | regexp_match:_text | ?column?:bool | ?column?:bool
 	{abcbc} | {x,12} | {abc,012,xyz} | {a} | t | t
 	SELECT 1
-differs: SELECT regexp_match('abc01234xyz', '(.*?)(\d+)(.*)')
-	ERROR 0A000
 # Numbers at the edge.
 SELECT round(((1 - 2e-1000) ^ 1.1e1003) * 1e960), round((1 + 1e-400) ^ 1e400, 20)
 	round:numeric | round:numeric
