@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -71,5 +72,27 @@ func queueThroughALoss(t *testing.T, prompt bool, judge func(c *cluster, waits [
 			c.fail("a row took no write for %v", longestGap)
 		}
 		judge(c, waits)
+	})
+}
+
+func TestARetryKeepsItsPlaceInALockQueue(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.nodes[0]
+		lock := updating("a0", kv.Lock, kv.Wait)
+		hold := func(s *session) error { return host.Sleep(s.ctx, s.process, 3*second) }
+		c.send(n, &order{prompt: true, statements: []statement{lock, hold}})
+		failed := c.send(n, &order{abandon: true, statements: []statement{updating("b0", kv.Lock, kv.Wait)}})
+		c.within(second, "the first attempt ends", func() bool { return failed.done })
+		newcomer := c.send(n, &order{statements: []statement{lock}})
+		c.pass(second)
+
+		retry := &session{c: c, ctx: t.Context(), process: n.process, db: n.DB(), retry: failed.txn.ID()}
+		committed := false
+		n.process.Go(func() { committed = retry.run(&order{statements: []statement{lock}}, false) == nil })
+		c.within(patience, "one of the two commits", func() bool { return committed || newcomer.done })
+		if newcomer.done {
+			c.fail("a transaction went ahead of the retry of an older one")
+		}
+		c.within(patience, "the other commits", func() bool { return newcomer.done })
 	})
 }

@@ -19,5 +19,7 @@ each row. Its other limits moved to clients that do not idle, and are tighter th
 guards, so a new test reads the option from the socket.
 
 **Test.** The replacements passed 600 seeds each (the first, 120 and seed 906), which include the seeds that failed.
+A review found that only the old limits of the third had noticed a retry that loses its age, so
+`TestARetryKeepsItsPlaceInALockQueue` now shows that directly.
 
 **Cost.** None.
