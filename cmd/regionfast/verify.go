@@ -27,10 +27,14 @@ and checks the record against each of the five promises. It leaves the record, a
 the nodes' logs in a folder, and fails if a promise was broken. Ctrl-C checks what there is so far.
 
 Scenarios:
-` + scenarioList(),
+` + scenarioList() + `
+
+Further workloads, for --with:
+` + extraList(),
 		Example: `  regionfast verify
   regionfast verify --duration 1h --nodes-per-region 2
   regionfast verify --scenario kill-three,restart-all --restart reboot --duration 0
+  regionfast verify --scenario rare,mixed --with all --duration 15m
   regionfast verify --cluster cluster.json --duration 10m
   regionfast verify --check FOLDER`,
 		Args: cobra.NoArgs,
@@ -55,6 +59,7 @@ Scenarios:
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&o.Faults.Scenarios, "scenario", []string{faults.Mixed}, "the `names` of scenarios, each played at least once")
+	flags.StringSliceVar(&o.Extras, "with", nil, "the `names` of further workloads")
 	flags.DurationVar(&o.Faults.Duration, "duration", 3*time.Minute, "repeat them for this long")
 	flags.Uint64Var(&o.Faults.Seed, "seed", 0, "of the faults and the load (default: a new one)")
 	flags.StringVar(&o.Faults.Restart, "restart", "both", "restart nodes as a process, as after a reboot, or both in turn")
@@ -89,7 +94,7 @@ func completeVerify(cmd *cobra.Command, o *verify.Options, clusterFile string) (
 	if !(o.Rate > 0) || o.IdleRanges < 0 || o.Faults.Patience <= 0 {
 		return errors.New("--rate and --patience must be above zero, and --ranges not below")
 	}
-	if err := o.Faults.Validate(); err != nil {
+	if err := errors.Join(o.Faults.Validate(), load.ValidateExtras(o.Extras)); err != nil {
 		return err
 	}
 	if o.Faults.Seed == 0 {
@@ -109,6 +114,18 @@ func scenarioList() string {
 	text := fmt.Sprintf("  %-16s all of these, shuffled, until the time is up", faults.Mixed)
 	for _, s := range faults.Scenarios {
 		text += fmt.Sprintf("\n  %-16s %s", s.Name, s.About)
+	}
+	text += fmt.Sprintf("\n\n  %-16s each of these, which take longer and are not in %s", faults.Rare, faults.Mixed)
+	for _, s := range faults.RareScenarios {
+		text += fmt.Sprintf("\n  %-16s %s", s.Name, s.About)
+	}
+	return text
+}
+
+func extraList() string {
+	text := fmt.Sprintf("  %-16s all of these", load.AllExtras)
+	for _, e := range load.Extras {
+		text += fmt.Sprintf("\n  %-16s %s", e.Name, e.About)
 	}
 	return text
 }

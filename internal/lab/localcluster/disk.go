@@ -41,6 +41,17 @@ func (n *Node) Wipe() error {
 	return os.RemoveAll(n.DataDir())
 }
 
+// Unmount takes the stopped node's data folder away until Mount, so that it starts with an empty one.
+func (n *Node) Unmount() error { return os.Rename(n.DataDir(), n.cluster.path(n, ".unmounted")) }
+
+// Mount puts the folder that Unmount took in place of whatever the node has made since.
+func (n *Node) Mount() error {
+	if err := n.Wipe(); err != nil {
+		return err
+	}
+	return os.Rename(n.cluster.path(n, ".unmounted"), n.DataDir())
+}
+
 // DiskBytes is the space that the node's data folder takes, more or less if the node is running.
 func (n *Node) DiskBytes() (sum int64) {
 	_ = filepath.Walk(n.DataDir(), func(_ string, info fs.FileInfo, err error) error {

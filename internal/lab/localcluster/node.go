@@ -34,6 +34,7 @@ type Node struct {
 	mayExit  bool
 	pastCPU  time.Duration // of earlier processes
 	crash    error
+	flags    []string // added to the command line
 }
 
 // DSN is the node's connection string.
@@ -56,6 +57,28 @@ func (n *Node) Start() error { return n.start(true) }
 
 // StartAfterReboot is Start with the stamp page off, so the node cannot tell that its disk is current.
 func (n *Node) StartAfterReboot() error { return n.start(false) }
+
+// MoveAway makes the stopped node's later starts those on another machine. This one keeps its stamp page.
+func (n *Node) MoveAway() error {
+	witness := filepath.Join(n.cluster.witness, n.Name)
+	return os.Rename(witness, witness+".former")
+}
+
+// MoveBack undoes MoveAway.
+func (n *Node) MoveBack() error {
+	witness := filepath.Join(n.cluster.witness, n.Name)
+	if err := os.RemoveAll(witness); err != nil {
+		return err
+	}
+	return os.Rename(witness+".former", witness)
+}
+
+// SetFlags adds flags to the command line of the node's later starts, in place of any added before.
+func (n *Node) SetFlags(flags ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.flags = flags
+}
 
 func (n *Node) start(witnessed bool) error {
 	n.mu.Lock()
@@ -89,6 +112,7 @@ func (n *Node) start(witnessed bool) error {
 	if c.config.Memory != "" {
 		cmd.Args = append(cmd.Args, "--memory", c.config.Memory)
 	}
+	cmd.Args = append(cmd.Args, n.flags...)
 	cmd.Env = append(os.Environ(), "REGIONFAST_WITNESS_DIR="+witness, "REGIONFAST_WALL_CLOCK_OFFSET_FILE="+c.path(n, ".clock"))
 	cmd.Env = append(cmd.Env, c.config.Env...)
 	cmd.Stdout = log

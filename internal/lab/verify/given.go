@@ -19,7 +19,8 @@ func watchGiven(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
-	clients := load.New(load.Config{Nodes: o.Given, Rate: o.Rate, IdleRanges: o.IdleRanges, Seed: o.Faults.Seed}, recorder)
+	config := load.Config{Nodes: o.Given, Rate: o.Rate, IdleRanges: o.IdleRanges, Seed: o.Faults.Seed, Extras: o.Extras}
+	clients := load.New(config, recorder)
 	defer clients.Close()
 	starting, cancel := context.WithTimeout(ctx, 3*o.Faults.Patience)
 	defer cancel()

@@ -40,7 +40,8 @@ type Options struct {
 	Faults     faults.Config
 	Rate       float64
 	IdleRanges int
-	Untimed    bool // for a machine too slow to be held to the promised times
+	Extras     []string // further workloads, from load.Extras
+	Untimed    bool     // for a machine too slow to be held to the promised times
 }
 
 // Run makes a history and checks it. If ctx ends first, it stops the faults and checks what there is.
@@ -98,7 +99,7 @@ func makeHistory(ctx context.Context, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
 
-	config := load.Config{Rate: o.Rate, IdleRanges: o.IdleRanges, Seed: o.Faults.Seed}
+	config := load.Config{Rate: o.Rate, IdleRanges: o.IdleRanges, Seed: o.Faults.Seed, Extras: o.Extras}
 	for _, n := range c.Nodes {
 		config.Nodes = append(config.Nodes, load.Node{Name: n.Name, Region: n.Region, DSN: n.DSN()})
 	}

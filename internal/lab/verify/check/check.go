@@ -9,6 +9,7 @@
 //	balances.go    each account by itself: some order explains every balance, debit and decline
 //	schema.go      each use of a view, a function or a privilege, and each permanent error, against the schema's changes
 //	chain.go       the running balance of one hot account, against every answer and decline
+//	extras.go      counters that span many rows, advisory locks and sequences
 //	feed.go        a copy built from the change feed, against the database
 //	faults.go      nothing commits without a majority, and every range comes back in time
 //
@@ -96,6 +97,9 @@ func Check(h *record.History) *Report {
 	c.checkBalances()
 	c.checkSchema()
 	c.checkChain()
+	c.checkCounts()
+	c.checkHolds()
+	c.checkDraws()
 	c.checkFeed()
 	c.checkMinorities()
 	c.checkSweeps()

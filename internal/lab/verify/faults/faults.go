@@ -24,8 +24,19 @@ import (
 	"regionfast/internal/lab/wan"
 )
 
-// Mixed stands for all scenarios, shuffled.
-const Mixed = "mixed"
+// Mixed stands for all of Scenarios, shuffled, and Rare for all of RareScenarios.
+const Mixed, Rare = "mixed", "rare"
+
+// named returns the scenarios that a name stands for.
+func named(name string) []Scenario {
+	switch name {
+	case Mixed:
+		return slices.Clone(Scenarios)
+	case Rare:
+		return slices.Clone(RareScenarios)
+	}
+	return slices.DeleteFunc(slices.Concat(Scenarios, RareScenarios), func(s Scenario) bool { return s.Name != name })
+}
 
 // Config says what to play.
 type Config struct {
@@ -46,7 +57,7 @@ func (c Config) Validate() error {
 		return errors.New("there is no scenario to play")
 	}
 	for _, name := range c.Scenarios {
-		if name != Mixed && !slices.ContainsFunc(Scenarios, func(s Scenario) bool { return s.Name == name }) {
+		if len(named(name)) == 0 {
 			return fmt.Errorf("there is no scenario %q; --help lists them", name)
 		}
 	}
@@ -74,7 +85,7 @@ func Play(ctx context.Context, config Config, c *localcluster.Cluster, l *load.L
 	end := time.Now().Add(config.Duration)
 	for pass := 0; ; pass++ {
 		for _, name := range config.Scenarios {
-			deck := slices.DeleteFunc(slices.Clone(Scenarios), func(s Scenario) bool { return name != Mixed && s.Name != name })
+			deck := named(name)
 			rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 			for _, s := range deck {
 				if ctx.Err() != nil || time.Now().After(end) && (pass > 0 || name == Mixed) {

@@ -35,6 +35,7 @@ type Config struct {
 	Rate       float64 // requests a second, through all nodes together
 	IdleRanges int     // ranges that only Sweep writes
 	Seed       uint64
+	Extras     []string // the names of further workloads, or AllExtras
 }
 
 // Load is all the clients. It is safe for concurrent use.
@@ -51,6 +52,8 @@ type Load struct {
 	appends  [lanes]atomic.Int64 // begun in each lane, which decides the lists in use
 	book     atomic.Int64        // the newest that is open
 	payments atomic.Int64        // begun in all books
+
+	counters sync.Map // the names of those that have their rows
 
 	mu      sync.Mutex
 	targets []target           // the first key of every range
@@ -91,6 +94,7 @@ func (l *Load) Run(ctx context.Context) {
 	all.Go(func() { l.runSchemaClients(ctx) })
 	all.Go(func() { l.runPosters(ctx) })
 	all.Go(func() { l.followFeed(ctx) })
+	all.Go(func() { l.runExtras(ctx) })
 	for i, g := range l.gateways {
 		for j, kind := range kinds {
 			all.Go(func() {

@@ -147,6 +147,9 @@ func (l *Load) SetUp(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("splitting: %w", err)
 	}
+	if err := l.setUpExtras(ctx); err != nil {
+		return err
+	}
 	return l.openBook(ctx, 0)
 }
 
@@ -211,6 +214,8 @@ func (t target) write(id record.ID) []statement {
 		return []statement{sql("SELECT set_config('regionfast.idempotency_key', $1, true)", fmt.Sprintf("%d/sweep/%d", t.key, id))}
 	case lists:
 		return []statement{upsert("items", strconv.FormatInt(int64(id), 10))}
+	case wide, large:
+		return []statement{upsert("swept", int64(id))}
 	case accounts:
 		return []statement{upsert("balance", int64(id))}
 	case transfers:

@@ -52,6 +52,12 @@ func (l *Load) ReadEverything(ctx context.Context) error {
 		err = l.readChain(ctx)
 	}
 	if err == nil {
+		err = l.readCounters(ctx)
+	}
+	if err == nil {
+		err = l.awaitFailedBuilds(ctx)
+	}
+	if err == nil {
 		err = l.finishFeed(ctx)
 	}
 	sleep(ctx, localBound-time.Since(ended)) // so that nothing may be missing

@@ -26,6 +26,10 @@ type Event struct {
 	Posting      *Posting      `json:",omitempty"`
 	Feed         *FeedTxn      `json:",omitempty"`
 	Chain        *Chain        `json:",omitempty"`
+
+	Count *Count `json:",omitempty"`
+	Hold  *Hold  `json:",omitempty"`
+	Draw  *Draw  `json:",omitempty"`
 }
 
 // Recorder owns the run's clock and writes its file. It is safe for concurrent use.
@@ -116,6 +120,12 @@ func Read(path string) (*History, error) {
 			h.Feed = append(h.Feed, e.Feed)
 		case e.Chain != nil:
 			h.Chain = e.Chain
+		case e.Count != nil:
+			h.Counts = append(h.Counts, *e.Count)
+		case e.Hold != nil:
+			h.Holds = append(h.Holds, *e.Hold)
+		case e.Draw != nil:
+			h.Draws = append(h.Draws, *e.Draw)
 		case e.Trouble != nil:
 			h.Troubles = append(h.Troubles, *e.Trouble)
 		}

@@ -39,6 +39,10 @@ type History struct {
 	Postings      []Posting
 	Feed          []*FeedTxn // as they arrived
 	Chain         *Chain     // nil if it was not read
+
+	Counts []Count
+	Holds  []Hold
+	Draws  []Draw
 }
 
 // Run says how the record was made.
