@@ -1,7 +1,8 @@
 # A lease makes the catalog part of the snapshot
 
 **Status.** In use since dfcf2c9. The comment of package `kv/cataloglease` explains the protocol, and
-`sql/catalog/pin.go` a transaction's side of it.
+`sql/catalog/pin.go` a transaction's side of it. The wait for a lost node, under "The price", has since fallen to 4 s:
+see [the guarantors](bugs/a7-schema-changes-wait.md).
 
 ## The problem, and how we knew
 

@@ -75,8 +75,13 @@ type CatalogLease interface {
 	// the returned timestamp, it precedes every change to reads that the cache has not loaded. The caller must
 	// not modify reads until it has called Release.
 	Hold(ctx context.Context, reads *Footprint) (before base.Timestamp, _ error)
+	// Extend returns a timestamp that may stand in for the one that Hold returned, and is no lower.
+	Extend(reads *Footprint) (before base.Timestamp)
 	// Release ends a Hold. If the attempt is not decided, changes to reads wait until it can no longer commit.
 	Release(reads *Footprint, decided bool)
+	// OutwaitLost waits as a change would for the leases of nodes that are known to be lost. A changer may call it
+	// before it takes locks that others need. It promises nothing.
+	OutwaitLost(ctx context.Context) error
 	// Change returns the Guard for one transaction that writes some entries of the catalog.
 	Change(writes *Footprint) Guard
 }
@@ -110,4 +115,12 @@ type Window struct {
 	UnchangedSince base.Timestamp
 	// Rewritten says that the guard has changed the transaction's writes, to make them suit the window.
 	Rewritten bool
+	// Extender, which may be nil, moves Before while the attempt waits, as it does in a failover.
+	Extender Extender
+}
+
+// Extender is the source of a Window's end. Any task may use it until the guard's EndAttempt.
+type Extender interface {
+	// Extend returns a timestamp that may stand in for Before, and is no lower.
+	Extend() (before base.Timestamp)
 }

@@ -118,8 +118,10 @@ func (p *viewPin) BeginAttempt(ctx context.Context) (kv.Window, error) {
 		p.cache.lease.Release(p.reads, true)
 		return kv.Window{}, err
 	}
-	return kv.Window{Before: before}, nil
+	return kv.Window{Before: before, Extender: p}, nil
 }
+
+func (p *viewPin) Extend() base.Timestamp { return p.cache.lease.Extend(p.reads) }
 
 func (p *viewPin) EndAttempt(_ base.Timestamp, decided bool) { p.cache.lease.Release(p.reads, decided) }
 

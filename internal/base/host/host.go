@@ -92,6 +92,7 @@ const (
 	ChangesPort     // reads of what has changed, and their replies
 	DetourPort      // any of those, by way of a third node
 	HealthPort      // probes of the connections that replication uses
+	GuarantorPort   // grants of leases on the catalog
 	ShardPort       // shard i of a node's replicas has ShardPort + i; keep it last
 )
 

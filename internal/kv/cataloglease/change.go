@@ -62,20 +62,27 @@ func (c *change) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	giveUp := l.cfg.Host.Now() + changeTimeout
 	roundTime := firstRound
 	var silent []holder
+	markedGone := false
 	for l.cfg.Host.Now() < giveUp {
 		holders, readAt, err := l.holdersForChange(ctx)
 		if err != nil {
 			return kv.Window{}, err
 		}
+		if gone := l.unmarkedAndGone(holders); len(gone) > 0 && !markedGone { // a probe would only put their end off
+			markedGone = true
+			_ = l.revoke(ctx, gone) // a holder that stays unmarked is silent below
+			continue
+		}
+		l.stopGrants(ctx, holders, readAt)
 		now, err := l.Now(ctx)
 		if err != nil {
 			return kv.Window{}, err
 		}
 		// The change commits above readAt, and so above the end of these leases.
-		holders = slices.DeleteFunc(holders, func(h holder) bool { return h.leaseEnd() <= readAt })
+		holders = slices.DeleteFunc(holders, func(h holder) bool { return l.leaseEnd(h) <= readAt })
 
 		if len(silent) > 0 || slices.ContainsFunc(holders, func(h holder) bool { return !l.cfg.Running(h.process) }) {
-			probe := l.ask(ctx, holders, message{Kind: probeKind, Writes: c.writes}, roundTime)
+			probe := l.ask(ctx, holders, message{Kind: probeKind, Writes: c.writes}, l.probeTime(holders, now, roundTime))
 			silent = probe.silent
 		}
 		if len(silent) == 0 {
@@ -106,6 +113,43 @@ func (c *change) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	}
 	return kv.Window{}, fmt.Errorf("%w: node %d has a lease on the schema, and for %v has not acknowledged the change",
 		kv.ErrUnavailable, silent[0].process.Node, changeTimeout)
+}
+
+// OutwaitLost implements kv.CatalogLease.
+func (l *Lease) OutwaitLost(ctx context.Context) error {
+	for giveUp := l.cfg.Host.Now() + Term; l.cfg.Host.Now() < giveUp; {
+		holders, readAt, err := l.holdersForChange(ctx)
+		if err != nil {
+			return err
+		}
+		lost := slices.DeleteFunc(slices.Clone(holders), func(h holder) bool {
+			return l.cfg.Running(h.process) || l.leaseEnd(h) <= readAt
+		})
+		if len(lost) == 0 {
+			l.rememberHolders(holders, readAt) // which saves the change that trip
+			return nil
+		}
+		_ = l.revoke(ctx, lost) // the next reading shows whether they are marked
+		l.stopGrants(ctx, lost, readAt)
+		if err := host.Sleep(ctx, l.cfg.Host, 2*retryEvery); err != nil {
+			return err
+		}
+	}
+	return nil // the change itself waits for the rest, or says why it cannot
+}
+
+func (l *Lease) unmarkedAndGone(holders []holder) []holder {
+	return slices.DeleteFunc(slices.Clone(holders), func(h holder) bool { return h.marked || l.cfg.Running(h.process) })
+}
+
+// probeTime returns how long to wait for the acks to a probe: a round, or until the next lease ends.
+func (l *Lease) probeTime(holders []holder, now base.Timestamp, roundTime time.Duration) time.Duration {
+	for _, h := range holders {
+		if end := l.leaseEnd(h); end < now.Add(roundTime) {
+			roundTime = max(end.Sub(now), resendEvery)
+		}
+	}
+	return roundTime
 }
 
 // nextDeadline returns the end of the window for a notice that is sent now.

@@ -3,17 +3,20 @@ package cataloglease
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 )
 
 // Each process that may hold a lease has a row. Renewing only reads it, so an idle cluster writes nothing. To end
 // the lease of a process that does not answer, any node marks its row. A renewal that reads the mark extends
-// nothing, so that lease ends at most Term after the mark. If the process is alive after all, it takes the mark
+// nothing, so that lease ends at most Term after the mark, or sooner by guarantors.go.
+// If the process is alive after all, it takes the mark
 // off at its next renewal, long before its lease has run out.
 
 const holderPrefix base.Key = "\x02catalog lease "
@@ -54,21 +57,41 @@ func holderOf(pair kv.Pair) holder {
 	return holder{process, pair.Written, string(pair.Row) == markedRow}
 }
 
-func (l *Lease) readOwnRow(ctx context.Context) (readAt base.Timestamp, active bool, err error) {
-	txn := l.cfg.DB.Begin(kv.Options{})
-	defer txn.Rollback()
-	if readAt, err = txn.Snapshot(ctx, 0); err != nil {
-		return 0, false, err
-	}
-	ops := []kv.Op{{Kind: kv.Get, Key: holderKey(l.cfg.Self)}}
-	err = txn.Do(ctx, ops)
-	return readAt, string(ops[0].Row) == activeRow, err
+// ownRows is this process's two rows at one timestamp.
+type ownRows struct {
+	readAt         base.Timestamp
+	exists, active bool
+	panels         panels
 }
 
-func (l *Lease) register(ctx context.Context) error {
+func (l *Lease) readOwnRows(ctx context.Context) (ownRows, error) {
 	txn := l.cfg.DB.Begin(kv.Options{})
+	defer txn.Rollback()
+	readAt, err := txn.Snapshot(ctx, 0)
+	if err != nil {
+		return ownRows{}, err
+	}
+	ops := []kv.Op{{Kind: kv.Get, Key: holderKey(l.cfg.Self)}, {Kind: kv.Get, Key: panelsKey(l.cfg.Self)}}
+	err = txn.Do(ctx, ops)
+	return ownRows{readAt, ops[0].Row != nil, string(ops[0].Row) == activeRow, decodePanels(ops[1].Row)}, err
+}
+
+// register makes this process's row active. If there is none, it also gives the process its first panel.
+func (l *Lease) register(ctx context.Context, found ownRows) error {
+	txn := l.cfg.DB.Begin(kv.Options{})
+	defer txn.Rollback()
+	if !found.exists {
+		ops := []kv.Op{{Kind: kv.Get, Key: holderKey(l.cfg.Self)}}
+		if err := txn.Do(ctx, ops); err != nil || ops[0].Row != nil {
+			return err
+		}
+		txn.Put(panelsKey(l.cfg.Self), codec.Append(nil, &panels{l.wantedPanel()}))
+	}
 	txn.Put(holderKey(l.cfg.Self), []byte(activeRow))
-	return txn.Commit(ctx)
+	if err := txn.Commit(ctx); !errors.Is(err, kv.ErrConflict) {
+		return err
+	}
+	return nil // another task may have registered it, which the next reading shows
 }
 
 // unregister deletes this process's row, once a timestamp is past.
@@ -87,6 +110,7 @@ func (l *Lease) unregister(ctx context.Context, after base.Timestamp) error {
 	}
 	txn := l.cfg.DB.Begin(kv.Options{})
 	txn.Put(holderKey(l.cfg.Self), nil)
+	txn.Put(panelsKey(l.cfg.Self), nil)
 	return txn.Commit(ctx)
 }
 
@@ -148,8 +172,12 @@ func (l *Lease) rewrite(ctx context.Context, holders []holder, value []byte) err
 		return err
 	}
 	for i, h := range holders {
-		if ops[i].Row != nil && ops[i].Written == h.written {
-			txn.Put(ops[i].Key, value)
+		if ops[i].Row == nil || ops[i].Written != h.written {
+			continue
+		}
+		txn.Put(ops[i].Key, value)
+		if value == nil {
+			txn.Put(panelsKey(h.process), nil)
 		}
 	}
 	return txn.Commit(ctx)

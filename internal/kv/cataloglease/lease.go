@@ -2,9 +2,9 @@
 // own timestamp, with no trip.
 //
 // A node registers as a holder by writing a row (holders.go). From then on, each time that it reads its row, its lease
-// runs until Term after that read. To begin a lease, or after one has run out, it must read the catalog too. A schema
-// change may commit only once every holder has acknowledged a notice of it, or has a lease that is certain to have
-// ended (change.go):
+// may run until Term after that read, for as long as a majority of its guarantors go on granting it (guarantors.go). To
+// begin a lease, or after one has run out, it must read the catalog too. A schema change may commit only once every
+// holder has acknowledged a notice of it, or has a lease that is certain to have ended (change.go):
 //
 //	changer                              holder
 //	reads the holders' rows
@@ -36,9 +36,8 @@ import (
 )
 
 const (
-	// Term is the length of a lease. It outlasts the loss of the catalog's leaseholder: 1 s since the last renewal,
-	// 10 s for the slowest failover that is promised, and 3 s for a renewal on a loaded cluster. It is also how long
-	// a schema change waits for a node that has stopped answering.
+	// Term is how long a reading of its row lasts a holder. It outlasts the loss of the catalog's leaseholder: 1 s since
+	// the last reading, 10 s for the slowest failover that is promised, and 3 s for a reading on a loaded cluster.
 	Term = 14 * time.Second
 	// renewEvery is also the longest that a node goes without loading a change that none of its transactions needs.
 	renewEvery = time.Second
@@ -59,6 +58,8 @@ type Config struct {
 	Running func(base.Process) bool
 	// Tidies reports whether this is the one node that looks after the rows of holders that are gone.
 	Tidies func() bool
+	// Guarantors, which may be nil, returns a few nodes of which this one should reach a majority through any one failure.
+	Guarantors func() []base.NodeID
 }
 
 // Lease is one process's side of the protocol, as a holder and as a changer. It implements kv.CatalogLease.
@@ -78,7 +79,7 @@ type Lease struct {
 	unsure  *kv.Footprint // the union of the notices' writes, or nil; replaced, never modified
 	owed    []owedAck
 
-	holds map[*kv.Footprint]base.Timestamp // the reads of each attempt under way, and the end of its window
+	holds map[*kv.Footprint]hold // by the reads of each attempt under way
 	// Attempts with these reads were released undecided, and may commit below undecidedUntil.
 	undecided      kv.Footprint
 	undecidedUntil base.Timestamp
@@ -88,12 +89,27 @@ type Lease struct {
 
 	lastRound uint64
 	rounds    map[uint64]*round // that this node has under way as a changer
+
+	standing   standing
+	guarantor  guarantor
+	stopRounds map[uint64]*stopRound
+	stopped    map[holder]base.Timestamp // where the leases of marked holders end, by their guarantors
+}
+
+// hold is the window of an attempt under way.
+type hold struct {
+	before base.Timestamp
+	// final says that a change to its reads is waiting, or may have committed, so that before must not move.
+	final bool
 }
 
 // New returns a lease that has not been taken. Its background work ends with life.
 func New(life context.Context, cfg Config) *Lease {
 	return &Lease{
-		cfg: cfg, life: life, holds: map[*kv.Footprint]base.Timestamp{}, rounds: map[uint64]*round{},
+		cfg: cfg, life: life, holds: map[*kv.Footprint]hold{}, rounds: map[uint64]*round{},
+		stopRounds: map[uint64]*stopRound{}, stopped: map[holder]base.Timestamp{},
+		standing:  standing{grants: map[base.NodeID]base.Timestamp{}},
+		guarantor: guarantor{holders: map[base.Process]testimony{}},
 		lastRound: cfg.Host.Random() >> 16, // so that no ack to an earlier run is taken for ours
 	}
 }
@@ -110,6 +126,15 @@ func (l *Lease) Start(ctx context.Context) {
 	host.Every(ctx, l.cfg.Host, 2*retryEvery, func() {
 		if l.dueForRenewal() {
 			_ = l.prolong(ctx) // it is still due, and so is tried again
+		}
+	})
+	host.Every(ctx, l.cfg.Host, 2*retryEvery, func() {
+		l.forgetEndedLeases()
+		l.askForGrants(askEvery)
+	})
+	host.Every(ctx, l.cfg.Host, renewEvery/2, func() {
+		if l.inUse() {
+			_ = l.tendPanels(ctx) // it is tried again
 		}
 	})
 	host.Every(ctx, l.cfg.Host, renewEvery, func() {
@@ -137,21 +162,20 @@ func (l *Lease) dueForRenewal() bool {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.end.Sub(now.Latest) <= Term-renewEvery
+	return now.Latest >= l.standing.rowReadAt.Add(renewEvery)
 }
 
 // prolong renews a lease that has not run out, without reading the catalog. The node has had a notice of every change
 // that its cache lacks. The read would wait for as long as any change is undecided, and all transactions with it.
 func (l *Lease) prolong(ctx context.Context) error {
-	rowReadAt, active, err := l.readOwnRow(ctx)
+	rows, err := l.readOwnRows(ctx)
 	if err != nil {
 		return err
 	}
 	l.mu.Lock()
-	unbroken := active && rowReadAt < l.end && !l.resigned
+	unbroken := rows.active && rows.readAt < l.end && !l.resigned
 	if unbroken {
-		l.end = max(l.end, rowReadAt.Add(Term))
-		l.wakeWaiters()
+		l.standOn(rows)
 	}
 	l.mu.Unlock()
 	if unbroken {
@@ -173,10 +197,10 @@ func (l *Lease) load(ctx context.Context) error {
 
 // Renew implements kv.CatalogLease.
 func (l *Lease) Renew(ctx context.Context) error {
-	rowReadAt, active, err := l.readOwnRow(ctx)
-	if err == nil && !active && !l.hasResigned() {
-		if err = l.register(ctx); err == nil {
-			rowReadAt, active, err = l.readOwnRow(ctx)
+	rows, err := l.readOwnRows(ctx)
+	if err == nil && !rows.active && !l.hasResigned() {
+		if err = l.register(ctx, rows); err == nil {
+			rows, err = l.readOwnRows(ctx)
 		}
 	}
 	if err != nil {
@@ -187,16 +211,25 @@ func (l *Lease) Renew(ctx context.Context) error {
 	}
 
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	readAt := l.cache.ReadAt()
 	if readAt >= l.end { // with no lease in between, it may have missed notices
-		l.cache.Invalidate(&kv.Footprint{All: true})
+		everything := &kv.Footprint{All: true}
+		l.cache.Invalidate(everything)
+		l.endHolds(everything)
 	}
+	// The cache has the changes up to readAt, and this node is told of those after it has read its row.
+	holds := rows.active && readAt >= rows.readAt && !l.resigned
+	if holds {
+		l.standOn(rows)
+	}
+	l.mu.Unlock()
+	if holds {
+		l.awaitGrants(ctx, readAt.Add(renewEvery))
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.end = max(l.end, readAt+1)
-	// The cache has the changes up to readAt, and this node is told of those after rowReadAt.
-	if active && readAt >= rowReadAt && !l.resigned {
-		l.end = max(l.end, rowReadAt.Add(Term))
-	}
 	l.dropLoadedNotices()
 	l.wakeWaiters()
 	return nil
@@ -218,8 +251,8 @@ func (l *Lease) Resign(ctx context.Context) error {
 	l.resigned = true
 	l.end = 1
 	reliedOn := max(l.vouched, l.undecidedUntil)
-	for _, before := range l.holds {
-		reliedOn = max(reliedOn, before)
+	for _, h := range l.holds {
+		reliedOn = max(reliedOn, h.before)
 	}
 	l.mu.Unlock()
 
@@ -277,8 +310,29 @@ func (l *Lease) Hold(ctx context.Context, reads *kv.Footprint) (base.Timestamp, 
 	if l.resigned {
 		return 0, fmt.Errorf("%w: this node is stopping", kv.ErrUnavailable)
 	}
-	l.holds[reads] = l.end
+	l.holds[reads] = hold{before: l.end}
 	return l.end, nil
+}
+
+// Extend implements kv.CatalogLease. While the lease is unbroken, no change to the reads commits without an ack.
+func (l *Lease) Extend(reads *kv.Footprint) base.Timestamp {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h, held := l.holds[reads]
+	if held && !h.final {
+		h.before = max(h.before, l.end)
+		l.holds[reads] = h
+	}
+	return h.before
+}
+
+// endHolds keeps the windows of the attempts that have read any of some entries from moving. The caller holds l.mu.
+func (l *Lease) endHolds(writes *kv.Footprint) {
+	for reads, h := range l.holds {
+		if reads.Overlaps(writes) {
+			l.holds[reads] = hold{before: h.before, final: true}
+		}
+	}
 }
 
 // Release implements kv.CatalogLease.
@@ -286,7 +340,7 @@ func (l *Lease) Release(reads *kv.Footprint, decided bool) {
 	l.mu.Lock()
 	if !decided {
 		l.undecided.Merge(reads)
-		l.undecidedUntil = max(l.undecidedUntil, l.holds[reads])
+		l.undecidedUntil = max(l.undecidedUntil, l.holds[reads].before)
 	}
 	delete(l.holds, reads)
 	acks := l.acksFreedBy(reads)

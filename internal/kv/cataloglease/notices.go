@@ -176,20 +176,27 @@ func (l *Lease) hasEndedNotice(reads *kv.Footprint) bool {
 
 // oweAck returns the ack for a notice or a probe if no attempt under way is in its way, and otherwise keeps it.
 func (l *Lease) oweAck(id roundID, writes *kv.Footprint) []outgoing {
-	if slices.ContainsFunc(l.owed, func(o owedAck) bool { return o.id == id }) {
-		return nil
-	}
-	owed := owedAck{id, writes, map[*kv.Footprint]bool{}}
-	for reads := range l.holds {
-		if reads.Overlaps(writes) {
-			owed.waitsFor[reads] = true
+	i := slices.IndexFunc(l.owed, func(o owedAck) bool { return o.id == id })
+	if i < 0 {
+		i = len(l.owed)
+		l.owed = append(l.owed, owedAck{id, writes, map[*kv.Footprint]bool{}})
+		l.endHolds(writes)
+		for reads := range l.holds {
+			if reads.Overlaps(writes) {
+				l.owed[i].waitsFor[reads] = true
+			}
 		}
 	}
-	if len(owed.waitsFor) == 0 {
-		return l.ack(owed)
+	owed := l.owed[i]
+	// An attempt whose window is past can commit only below the change.
+	if now, ok := l.cfg.Clock.Now(); ok {
+		maps.DeleteFunc(owed.waitsFor, func(reads *kv.Footprint, _ bool) bool { return l.holds[reads].before < now.Earliest })
 	}
-	l.owed = append(l.owed, owed)
-	return nil
+	if len(owed.waitsFor) > 0 {
+		return nil
+	}
+	l.owed = slices.Delete(l.owed, i, i+1)
+	return l.ack(owed)
 }
 
 // acksFreedBy returns the acks that waited for nothing but one attempt, which has ended.

@@ -214,7 +214,11 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		return nil
 	}
 	var cancelledAt time.Duration
+	sentAt := c.cfg.Host.Now()
 	call.Check = func() error {
+		if call.Before != 0 && c.cfg.Host.Now()-sentAt > extendAfter {
+			call.Before = t.extendWindow() // for the copies that are yet to be sent
+		}
 		if errors.Is(context.Cause(ctx), kv.ErrClientGone) {
 			// Nobody waits for an early answer. Giving up would mean asking every range for the outcome, and perhaps
 			// aborting what the client is about to send again.

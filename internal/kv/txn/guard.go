@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -15,6 +16,10 @@ const (
 	maxChangedTries = 3
 	// maxLateTries bounds those that miss the end of their windows. A guard gives each more time than the last.
 	maxLateTries = 6
+	// An attempt that has taken extendAfter is waiting for a failover or the like, and has its window extended. One
+	// beyond these sizes may only be slow. It keeps its window, so that its guard can tell that it needs a longer one.
+	extendAfter                       = 300 * time.Millisecond
+	maxExtendedKeys, maxExtendedBytes = 4096, 1 << 20
 )
 
 // guardedAttempt is attempt, within the window that the transaction's kv.Guard gives it.
@@ -46,6 +51,23 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// extendWindow returns the timestamp below which the running attempt may commit by now.
+func (t *Txn) extendWindow() base.Timestamp {
+	if t.group != nil {
+		before := base.MaxTimestamp
+		for _, run := range t.group.runs {
+			if run.window.Before != 0 {
+				before = min(before, run.extendWindow())
+			}
+		}
+		return before
+	}
+	if t.window.Extender == nil || t.entries.Len() > maxExtendedKeys || t.bytes > maxExtendedBytes {
+		return t.window.Before
+	}
+	return t.window.Extender.Extend()
 }
 
 // attemptTime returns the lowest timestamp at which the next attempt may commit.

@@ -193,7 +193,7 @@ func (m *Member) joinAndAwait(ctx context.Context) (g *group, err error) {
 		}
 		defer func() { guard.EndAttempt(t.committedAt, !errors.Is(err, kv.ErrAmbiguous)) }()
 	}
-	if t.window != (kv.Window{Before: t.window.Before, Rewritten: t.window.Rewritten}) {
+	if t.window.After != 0 || !t.window.Unchanged.Empty() {
 		return nil, &kv.LostSpeculation{}
 	} else if err := ctx.Err(); err != nil {
 		return nil, err

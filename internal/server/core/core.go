@@ -191,7 +191,7 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.catalogLease = cataloglease.New(c.life, cataloglease.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, DB: c.txns,
-		Running: c.running, Tidies: c.LeadsFirstRange,
+		Running: c.running, Tidies: c.LeadsFirstRange, Guarantors: c.seatHolders,
 	})
 
 	var err error
@@ -291,6 +291,8 @@ func (c *Core) Receive(from base.Process, port host.Port, message []byte) {
 		c.changes.Receive(from, message)
 	case host.CatalogPort:
 		c.catalogLease.Receive(from, message)
+	case host.GuarantorPort:
+		c.catalogLease.ReceiveAsGuarantor(from, message)
 	default:
 		c.replicas.Receive(from, port, message)
 	}

@@ -137,6 +137,17 @@ func (c *Core) timeServers() (members []clock.Member) {
 	return members
 }
 
+// seatHolders returns the node of each clock seat, or nil until all are known. Whoever has time reaches a majority.
+func (c *Core) seatHolders() (nodes []base.NodeID) {
+	for _, seat := range c.clock.Status().Seats {
+		if seat.Holder == 0 {
+			return nil
+		}
+		nodes = append(nodes, seat.Holder)
+	}
+	return nodes
+}
+
 func (c *Core) nearby(d *directory.Descriptor) (nearest base.NodeID) {
 	cluster := c.cluster.Load()
 	self := cluster.Node(c.cfg.Self.Node)

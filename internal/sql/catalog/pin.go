@@ -454,7 +454,13 @@ func (p *Pin) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	}
 	p.holding = true
 	p.heldUntil = before
-	return kv.Window{Before: before}, nil
+	return kv.Window{Before: before, Extender: p}, nil
+}
+
+// Extend implements kv.Extender.
+func (p *Pin) Extend() base.Timestamp {
+	p.heldUntil = p.store.lease.Extend(p.watched())
+	return p.heldUntil
 }
 
 // windowWithoutLease is for a transaction so large that an attempt has outlasted the lease, as the next one would.

@@ -125,8 +125,20 @@ func (o *Outbox) Narrow(ctx context.Context, window *kv.Window) error {
 	if window.Before == 0 || o.deadline < window.Before {
 		window.Before = o.deadline
 	}
+	if window.Extender != nil {
+		window.Extender = untilDeadline{window.Extender, o.deadline}
+	}
 	return nil
 }
+
+// untilDeadline extends a window no further than a deadline.
+type untilDeadline struct {
+	extender kv.Extender
+	deadline base.Timestamp
+}
+
+// Extend implements kv.Extender.
+func (u untilDeadline) Extend() base.Timestamp { return min(u.extender.Extend(), u.deadline) }
 
 // Committed has this node's listeners told without delay.
 func (o *Outbox) Committed() { o.hub.pollSoon() }

@@ -187,6 +187,9 @@ func (q *Allocators) Next(ctx context.Context, pin *catalog.Pin, table *catalog.
 func (q *Allocators) Set(
 	ctx context.Context, pin *catalog.Pin, table *catalog.Table, to Position, proceed func() error,
 ) error {
+	if err := q.lease.OutwaitLost(ctx); err != nil { // first, as every nextval waits for what is taken below
+		return err
+	}
 	a, err := q.takeConfirmed(ctx, pin, table)
 	if err != nil {
 		return err

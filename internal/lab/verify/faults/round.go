@@ -146,7 +146,11 @@ func (r *round) sweep(s record.Sweep, lost ...*localcluster.Node) {
 	defer cancel()
 	s.After = r.last.What
 	s.From = r.last.From
-	r.load.Sweep(ctx, &s, names(r.cluster.Except(lost...)))
+	sweep := r.load.Sweep
+	if s.Failover {
+		sweep = r.load.SweepWithCatalog
+	}
+	sweep(ctx, &s, names(r.cluster.Except(lost...)))
 	if r.ctx.Err() == nil {
 		r.record.Add(record.Event{Sweep: &s})
 	}

@@ -61,6 +61,7 @@ var schema = []string{
 		RETURN longer;
 	END $$`,
 	"CREATE TABLE IF NOT EXISTS verify_idle (id bigint PRIMARY KEY, n bigint NOT NULL)",
+	"CREATE SEQUENCE IF NOT EXISTS verify_swept_sequence",
 	fmt.Sprintf("INSERT INTO verify_accounts (id, balance) VALUES (%d, 0) ON CONFLICT (id) DO NOTHING", sweepAccount),
 }
 
@@ -71,7 +72,17 @@ type target struct {
 	key   int64
 }
 
-func (t target) String() string { return fmt.Sprintf("%s from %d", t.table, t.key) }
+// These stand for the writes that wait for a lost node's lease on the catalog.
+var schemaChange, setval = target{table: "a schema change"}, target{table: "setval"}
+
+func (t target) changesCatalog() bool { return t == schemaChange || t == setval }
+
+func (t target) String() string {
+	if t.changesCatalog() {
+		return t.table
+	}
+	return fmt.Sprintf("%s from %d", t.table, t.key)
+}
 
 func laneStart(table string, lane int) int64 {
 	switch table {
@@ -210,6 +221,10 @@ func (t target) write(id record.ID) []statement {
 		return sql(fmt.Sprintf("INSERT INTO %s (id, %s) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET %[2]s = excluded.%[2]s", t.table, column), t.key, value)
 	}
 	switch t.table {
+	case schemaChange.table:
+		return []statement{sql(fmt.Sprintf("CREATE OR REPLACE VIEW verify_swept AS SELECT %d::bigint AS n", id))}
+	case setval.table:
+		return []statement{sql("SELECT setval('verify_swept_sequence', $1)", int64(id))}
 	case keys:
 		return []statement{sql("SELECT set_config('regionfast.idempotency_key', $1, true)", fmt.Sprintf("%d/sweep/%d", t.key, id))}
 	case lists:
@@ -228,12 +243,22 @@ func (t target) write(id record.ID) []statement {
 // Sweep writes to every range through the given nodes, until each has accepted or ctx ends, and
 // fills in the result. Each time is that of an acknowledgement, so it errs on the late side.
 func (l *Load) Sweep(ctx context.Context, s *record.Sweep, through []string) {
+	l.sweep(ctx, s, through)
+}
+
+// SweepWithCatalog is Sweep, and also times a schema change and a setval.
+func (l *Load) SweepWithCatalog(ctx context.Context, s *record.Sweep, through []string) {
+	l.sweep(ctx, s, through, []target{schemaChange}, []target{setval})
+}
+
+func (l *Load) sweep(ctx context.Context, s *record.Sweep, through []string, more ...[]target) {
 	const writers = 100 // beyond so many ranges, a writer takes several in one transaction
 	targets := l.ranges()
 	shares := make([][]target, min(writers, len(targets)))
 	for i, t := range targets {
 		shares[i%len(shares)] = append(shares[i%len(shares)], t) // the five of keys fall to different writers
 	}
+	shares = append(shares, more...)
 	s.Accepted = map[string]record.Time{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
@@ -262,6 +287,9 @@ func (l *Load) writeAll(ctx context.Context, share []target, through []string, f
 		// An attempt may be stuck on a dead node, so start afresh soon; but let a slow machine finish in the end.
 		t := l.newTxn(g)
 		p := plan{style: script, patience: max(2*time.Second, time.Since(began)/4)}
+		if share[0].changesCatalog() { // starting afresh would lose its place behind other changes
+			p.patience = changePatience
+		}
 		for _, target := range share {
 			p.statements = append(p.statements, target.write(t.ID)...)
 		}
