@@ -83,16 +83,23 @@ func TestARetryKeepsItsPlaceInALockQueue(t *testing.T) {
 		c.send(n, &order{prompt: true, statements: []statement{lock, hold}})
 		failed := c.send(n, &order{abandon: true, statements: []statement{updating("b0", kv.Lock, kv.Wait)}})
 		c.within(second, "the first attempt ends", func() bool { return failed.done })
-		newcomer := c.send(n, &order{statements: []statement{lock}})
+		var granted []string
+		taking := func(name string) *order {
+			note := func(*session) error {
+				granted = append(granted, name)
+				return nil
+			}
+			return &order{prompt: true, statements: []statement{lock, note}}
+		}
+		newcomer := c.send(n, taking("newcomer"))
 		c.pass(second)
 
 		retry := &session{c: c, ctx: t.Context(), process: n.process, db: n.DB(), retry: failed.txn.ID()}
 		committed := false
-		n.process.Go(func() { committed = retry.run(&order{statements: []statement{lock}}, false) == nil })
-		c.within(patience, "one of the two commits", func() bool { return committed || newcomer.done })
-		if newcomer.done {
-			c.fail("a transaction went ahead of the retry of an older one")
+		n.process.Go(func() { committed = retry.run(taking("retry"), false) == nil })
+		c.within(patience, "both commit", func() bool { return committed && newcomer.done })
+		if granted[0] != "retry" {
+			c.fail("the lock went to %v in turn", granted)
 		}
-		c.within(patience, "the other commits", func() bool { return newcomer.done })
 	})
 }
