@@ -13,6 +13,7 @@ filter, and a look-up by key locked as it read.
 written behind, or in which a write locks before its barrier.
 
 **Test.** `hidden_rows.sql` and `TestAWriteDoesNotLockARowThatIsHiddenFromIt` in `sql/sqltest`.
+`TestHiddenRowsMakeNoDifference` there runs random statements with and without hidden rows; `-hidden-seeds` runs more.
 
 **Cost.** An UPDATE or a DELETE by key, under policies or through a barrier view, makes two trips before its commit
 where it made one.

@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -27,4 +28,84 @@ func (b *Barrier) Run(c *Context, emit func() error) error {
 // CallsForPolicy reports whether a routine is one that a policy of the running plan calls.
 func (c *Context) CallsForPolicy(r *catalog.Routine) bool {
 	return c.plan != nil && slices.Contains(c.plan.PolicyCalls, r)
+}
+
+// A new row may have the key of one that a policy hides. To lock that key would hold up the hidden row's owner until
+// the transaction ends, even after an error, since a savepoint keeps locks. So under policies a key is read first.
+
+// claimKeys is do for ops that lock the keys of new rows. Of those that are guarded, it only reads any that has a row.
+// An optimistic run takes no lock before its commit, and so needs no care.
+func (c *Context) claimKeys(ops []kv.Op, guarded func(i int) bool) error {
+	var reads []kv.Op
+	for i, op := range ops {
+		if guarded(i) && !c.Session.Optimistic() {
+			reads = append(reads, kv.Op{Kind: kv.Get, Key: op.Key})
+		}
+	}
+	if reads == nil {
+		return c.do(ops)
+	} else if err := c.do(reads); err != nil {
+		return err
+	}
+	var rest []kv.Op
+	var positions []int
+	for i, op := range ops {
+		if guarded(i) {
+			ops[i] = reads[0]
+			reads = reads[1:]
+		}
+		if !guarded(i) || ops[i].Row == nil {
+			rest = append(rest, op)
+			positions = append(positions, i)
+		}
+	}
+	err := c.do(rest)
+	for j, op := range rest {
+		ops[positions[j]] = op
+	}
+	return err
+}
+
+// refuseHidden fails DO UPDATE, before it has locked anything, if a proposed row meets one that is hidden.
+func (n *Insert) refuseHidden(c *Context, p *proposals) error {
+	on := n.Conflict
+	if on.Visible == nil || len(p.ops) == 0 || c.Session.Optimistic() {
+		return nil
+	}
+	found := make([]kv.Op, len(p.ops))
+	for i, op := range p.ops {
+		found[i] = kv.Op{Kind: kv.Get, Key: op.Key}
+	}
+	if err := c.do(found); err != nil {
+		return err
+	}
+	var rows []kv.Op
+	var tables []*catalog.Table
+	proposal := 0
+	for i, op := range found {
+		for i >= p.ends[proposal] {
+			proposal++
+		}
+		if op.Row == nil || c.writes.touched(op.Key) {
+			continue
+		}
+		if table := p.indirect[i]; table != nil {
+			op.Key = table.RowKeyOf(op.Key, op.Row)
+		}
+		rows = append(rows, kv.Op{Kind: kv.Get, Key: op.Key})
+		tables = append(tables, p.targets[proposal].Table)
+	}
+	if err := c.do(rows); err != nil {
+		return err
+	}
+	for i, op := range rows {
+		if op.Row == nil {
+			continue
+		} else if err := tables[i].Decode(op.Key, op.Row, on.Existing, c.slots); err != nil {
+			return err
+		} else if _, err := on.Visible.Holds(c); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -24,7 +24,8 @@ type OnConflict struct {
 	Existing, Excluded []Slot  // each consecutive
 	Set                []*Expr // for each column; nil leaves it alone
 	Where              *Expr
-	Updated            Slot // is 0 for a row that was inserted, and 1 for one that was updated
+	Visible            *Expr // under policies, the start of Where: it fails if Existing is hidden from the user
+	Updated            Slot  // is 0 for a row that was inserted, and 1 for one that was updated
 
 	// Update is DO UPDATE as an update of its own. If it has a Commute, the only arbiter is the primary key.
 	Update *Update
@@ -160,7 +161,11 @@ func (n *Insert) commute(c *Context, p *proposals) error {
 
 // decide finds the conflicts of the proposed rows, and then inserts, updates or skips each.
 func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
-	if err := c.do(p.ops); err != nil {
+	if err := n.refuseHidden(c, p); err != nil {
+		return err
+	}
+	guarded := n.Conflict.Set == nil && p.rows > 0 && p.targets[0].Policies != nil
+	if err := c.claimKeys(p.ops, func(int) bool { return guarded }); err != nil {
 		return err
 	}
 	holders, err := n.lockHolders(c, p)

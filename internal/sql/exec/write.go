@@ -134,7 +134,11 @@ func (c *Context) answer() error {
 	questions := w.questions
 	w.ops = ops[:0]
 	w.questions = questions[:0]
-	if err := c.do(ops); err != nil {
+	guarded := func(i int) bool {
+		q := &questions[i]
+		return q.unique != nil && !q.unique.Def.Building && q.target.Policies != nil
+	}
+	if err := c.claimKeys(ops, guarded); err != nil {
 		return err
 	}
 	var merged []DeferredCheck

@@ -151,7 +151,8 @@ func (g *guard) checkNew(t *exec.Target, event catalog.Event, read bool) {
 func (b *builder) guardConflict(on *exec.OnConflict, l lens, g *guard) {
 	var steps []*expr // each is evaluated only if those before it hold
 	if g != nil {
-		steps = append(steps, g.insistOn(g.allows(on.Existing, false, catalog.ForSelect, false)))
+		on.Visible = g.insistOn(g.allows(on.Existing, false, catalog.ForSelect, false))
+		steps = append(steps, on.Visible)
 	}
 	_, conditions := b.through(l, on.Existing, true)
 	for _, c := range conditions {

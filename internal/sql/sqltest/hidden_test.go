@@ -46,3 +46,20 @@ func TestNoSpellingOfAStartupOptionSkipsItsCheck(t *testing.T) {
 		c.Close()
 	}
 }
+
+func TestAnInsertDoesNotLockAHiddenRowThatHasItsKey(t *testing.T) {
+	admin, ann, bob := tenants(t)
+	expect(t, admin, "CREATE UNIQUE INDEX ON cards (pin)")
+	for _, statement := range []string{
+		"INSERT INTO cards VALUES (2, 'ann', 0) ON CONFLICT DO NOTHING => INSERT 0 0",
+		"INSERT INTO cards VALUES (3, 'ann', 0), (2, 'ann', 1) ON CONFLICT DO NOTHING => INSERT 0 1",
+		"INSERT INTO cards VALUES (2, 'ann', 0) ON CONFLICT (id) DO UPDATE SET pin = 1 => ERROR 42501",
+		"INSERT INTO cards VALUES (3, 'ann', 7394) ON CONFLICT (pin) DO UPDATE SET pin = 1 => ERROR 42501",
+		"INSERT INTO cards VALUES (2, 'ann', 0) => ERROR 23505",
+		"UPDATE cards SET id = 2 => ERROR 23505",
+	} {
+		expect(t, ann, "BEGIN\nSAVEPOINT keeps_locks\n"+statement)
+		expect(t, bob, "SELECT FROM cards WHERE id = 2 FOR UPDATE NOWAIT => SELECT 1")
+		expect(t, ann, "ROLLBACK")
+	}
+}
