@@ -29,10 +29,11 @@ func (e *Engine) stamp(entry audit.Entry) audit.Entry {
 
 // audited is what the audit log needs to know of the statement that the client has sent.
 type audited struct {
-	keys           []base.Key // of its entries so far
-	parameterBytes int        // in those
-	triedPassword  bool       // it has come to a statement that sets a password, perhaps in a routine
-	setPassword    bool       // and that has succeeded, so none of its entries may have its text
+	keys           []base.Key    // of its entries so far
+	parameterBytes int           // in those
+	caught         *sqlerr.Error // the first refusal that a routine has caught
+	triedPassword  bool          // it has come to a statement that sets a password, perhaps in a routine
+	setPassword    bool          // and that has succeeded, so none of its entries may have its text
 }
 
 // An entry has all the parameters of its statement, up to maxParameterBytes. But a trigger may make an entry for each

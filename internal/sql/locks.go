@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
@@ -75,24 +76,40 @@ func (e *Engine) advisoryHolds() (holds []AdvisoryHold) {
 type lockPicture struct {
 	lockers  []kv.Locker
 	advisory []AdvisoryHold
+	share    budget.Share
+}
+
+func (s *Session) forgetLocks() {
+	if s.lockPicture != nil {
+		s.lockPicture.share.Release(&s.account)
+	}
+	s.lockPicture = nil
 }
 
 // locks asks the nodes once for each statement, however many rows that calls pg_blocking_pids for.
-func (s *Session) locks() *lockPicture {
+func (s *Session) locks() (*lockPicture, error) {
 	if s.lockPicture == nil {
 		picture := new(lockPicture)
 		for _, report := range s.surveyCluster(TopicLocks) {
 			picture.lockers = append(picture.lockers, report.Lockers...)
 			picture.advisory = append(picture.advisory, report.Advisory...)
 		}
+		const bytesOfEach = 128 // with its key, or its usual one wait
+		if err := picture.share.Cover(&s.account, bytesOfEach*(len(picture.lockers)+len(picture.advisory))); err != nil {
+			return nil, err
+		}
 		s.lockPicture = picture
 	}
-	return s.lockPicture
+	return s.lockPicture, nil
 }
 
 func blockingPIDs(s *Session, args []types.Value) (types.Value, error) {
+	picture, err := s.locks()
+	if err != nil {
+		return types.Null, err
+	}
 	var holders []base.TxnID
-	lockers := s.locks().lockers
+	lockers := picture.lockers
 	for _, l := range lockers {
 		if int64(l.Session) == args[0].Int() {
 			for _, w := range l.Waits {
@@ -149,7 +166,10 @@ func advisoryRow(key base.Key, pid uint32, granted bool) (_ lockRow, ok bool) {
 
 func lockRows(env *types.Env, emit func([]types.Value) error) error {
 	s := env.Session.(*Session)
-	picture := s.locks()
+	picture, err := s.locks()
+	if err != nil {
+		return err
+	}
 	var rows []lockRow
 	for _, hold := range picture.advisory {
 		if row, ok := advisoryRow(base.Key(hold.Key), hold.PID, true); ok {

@@ -96,6 +96,12 @@ func (s *Session) sessionRole() catalog.ID {
 	return role.ID
 }
 
+// BeganAsSuperuser reports whether the session's role was a superuser when it logged in.
+func (s *Session) BeganAsSuperuser() bool {
+	was, _ := s.initial.Get("is_superuser")
+	return was == settings.OnOff(true)
+}
+
 func (s *Session) loggedInAsSuperuser() bool {
 	return access.CheckSuperuser(catalog.Get[*catalog.Role](s.pin.Snapshot(), s.loginRole), "") == nil
 }

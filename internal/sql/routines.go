@@ -49,7 +49,13 @@ func callsUserFunction(s *pg.SelectStmt) bool {
 // host is the session as package routine sees it.
 type host struct{ *Session }
 
-func (h host) Censored(e *sqlerr.Error) *sqlerr.Error { return h.censored(e) }
+// Censored is called with each error that a handler catches.
+func (h host) Censored(e *sqlerr.Error) *sqlerr.Error {
+	if e.Code == sqlerr.InsufficientPrivilege && !e.Raised && h.audited.caught == nil {
+		h.audited.caught = e
+	}
+	return h.censored(e)
+}
 
 // Optimistic is false for a member of a group. It reads every row that it relies on, and its time is bounded.
 func (h host) Optimistic() bool { return h.Session.Optimistic() && h.member == nil }

@@ -270,7 +270,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.current = nil
 	s.failedStep = nil
 	s.audited = audited{}
-	s.lockPicture = nil
+	s.forgetLocks()
 	s.reportTracked()
 	clear(s.steps)
 	s.steps = s.steps[:0]

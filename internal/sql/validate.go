@@ -46,8 +46,11 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 	}
 	s.current = p
 	s.audited = audited{}
-	s.lockPicture = nil
+	s.forgetLocks()
 	err := s.executeAndTrack(p, at)
+	if s.audited.caught != nil { // only now is it known whether the statement sets a password
+		s.auditDenial(s.audited.caught)
+	}
 	if err == nil {
 		s.current = nil
 	}

@@ -77,3 +77,11 @@ func TestEachAnnouncedCommandHasOneEntry(t *testing.T) {
 	}
 	n.awaitValue(auditQuery("command, detail", "kind = 'operator'"), "backup|/backups\nbackup|/backups")
 }
+
+func TestARefusalThatARoutineCatchesIsInTheAuditLog(t *testing.T) {
+	t.Parallel()
+	n := auditedNode(t)
+	const probe = "DO $$ BEGIN DELETE FROM salaries; EXCEPTION WHEN OTHERS THEN END $$"
+	ok(t, n.connect("clerk").PgConn().Exec(t.Context(), probe).Close())
+	n.awaitValue(auditQuery("statement", "kind = 'denied'"), probe)
+}

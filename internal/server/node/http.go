@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"sync"
 	"time"
 
@@ -42,8 +43,10 @@ func (n *node) serveHTTP(l net.Listener) *http.Server {
 	mux.HandleFunc("GET /health/live", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, n.state()) })
 	mux.HandleFunc("GET /health/ready", n.answerReadiness)
 	mux.Handle("GET /metrics", n.metricsHandler())
-	if n.keyring == nil {
+	if n.keyring == nil && n.cfg.Insecure {
 		mux.Handle("/", private)
+	} else if n.keyring == nil {
+		mux.Handle("/", n.requireOwnName(private))
 	} else {
 		mux.Handle("/", n.requireLogin(private))
 	}
@@ -91,6 +94,20 @@ func (n *node) loginURL() string {
 		return n.consoleURL()
 	}
 	return n.consoleURL() + "?login=" + n.logins.issue(loginCode, loginCodeLife)
+}
+
+// requireOwnName guards a node that trusts whoever reaches loopback. A page in a browser on this machine could, by
+// having its own site's name resolve to loopback, but its requests then carry that name.
+func (n *node) requireOwnName(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := (&url.URL{Host: r.Host}).Hostname()
+		own := (&url.URL{Host: n.self.HTTPAddress}).Hostname()
+		if name != "localhost" && name != own && net.ParseIP(name) == nil {
+			http.Error(w, "Use "+n.consoleURL(), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // requireLogin admits the administrator's certificate, or a browser that has followed a link from "regionfast login".

@@ -136,6 +136,9 @@ func (c *change) targets(s *pg_query.GrantStmt) (objects []catalog.Object, _ err
 		if err != nil {
 			return nil, err
 		}
+		if schema.ID == catalog.PgCatalog && kindsNamed[s.Objtype] == kindRoutine && !s.IsGrant {
+			return nil, sqlerr.Unsupported("revoking the privileges of built-in functions")
+		}
 		for _, object := range catalog.All[catalog.Object](c.Snapshot) {
 			if object.Header().Parent == schema.ID && isA(object, s.Objtype) {
 				objects = append(objects, object)

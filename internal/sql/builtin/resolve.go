@@ -340,7 +340,9 @@ func inPostgres(name string, args []*types.Type) bool {
 	return false
 }
 
-func isWord(name string) bool { return name[0] == '_' || name[0] >= 'a' && name[0] <= 'z' }
+func isWord(name string) bool {
+	return name != "" && (name[0] == '_' || name[0] >= 'a' && name[0] <= 'z')
+}
 
 // fitsSignature reports whether arguments fit the types with some names, of which we may lack some.
 func fitsSignature(names []string, args []*types.Type) bool {

@@ -38,3 +38,16 @@ func TestAnotherAuthoritysCertificateIsInTheAuditLog(t *testing.T) {
 	}
 	t.Error("there is no entry")
 }
+
+func TestASuperuserCanConnectWhenAnotherRoleHasAllTheSessions(t *testing.T) {
+	f := serve(t)
+	f.exec(f.connect(), "CREATE USER hog")
+	f.server.mu.Lock()
+	f.server.maxSessions = 1
+	f.server.mu.Unlock()
+	config := f.config()
+	config.User = "hog"
+	_, err := pgx.ConnectConfig(t.Context(), config)
+	f.expectError(err, "FATAL 53300")
+	f.connect()
+}

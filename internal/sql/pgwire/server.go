@@ -31,6 +31,8 @@ import (
 const (
 	// An idle connection holds some 50 KiB. One too many is refused with 53300.
 	maxSessions = 20_000
+	// reservedSessions more are for superusers, so that a role which has all the others can be dealt with.
+	reservedSessions = 16
 	// shutdownGrace is ample for a transaction of a few statements across regions.
 	shutdownGrace = 2 * time.Second
 	// farewellTimeout is how long a connection that is ending waits to send its last message.
@@ -60,25 +62,27 @@ type Server struct {
 	logins            loginPacer
 	warnedOfCrowd     atomic.Int64 // when, in Unix nanoseconds
 
-	mu        sync.Mutex
-	listeners []net.Listener
-	conns     map[*conn]struct{}
-	sessions  map[uint32]*conn // by the process id of cancel requests
+	maxSessions int // the constant, but in tests
+	mu          sync.Mutex
+	listeners   []net.Listener
+	conns       map[*conn]struct{}
+	sessions    map[uint32]*conn // by the process id of cancel requests
 }
 
 // NewServer returns a server, which does nothing until Serve.
 func NewServer(engine *sql.Engine, config Config) *Server {
 	s := &Server{
-		engine:     engine,
-		tls:        config.TLS.Clone(),
-		log:        config.Log,
-		arriving:   preauth.Set{Size: maxStrangers},
-		proving:    preauth.Set{Size: maxStrangers},
-		turns:      turns{limit: keyExchanges(), freshFor: freshKeyExchange},
-		plainTurns: turns{limit: plainLogins(), freshFor: freshLogin},
-		logins:     loginPacer{addresses: map[netip.Addr]*clientAddress{}},
-		conns:      map[*conn]struct{}{},
-		sessions:   map[uint32]*conn{},
+		engine:      engine,
+		maxSessions: maxSessions,
+		tls:         config.TLS.Clone(),
+		log:         config.Log,
+		arriving:    preauth.Set{Size: maxStrangers},
+		proving:     preauth.Set{Size: maxStrangers},
+		turns:       turns{limit: keyExchanges(), freshFor: freshKeyExchange},
+		plainTurns:  turns{limit: plainLogins(), freshFor: freshLogin},
+		logins:      loginPacer{addresses: map[netip.Addr]*clientAddress{}},
+		conns:       map[*conn]struct{}{},
+		sessions:    map[uint32]*conn{},
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -181,7 +185,11 @@ func (s *Server) connections() []*conn {
 func (s *Server) register(c *conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.sessions) >= maxSessions {
+	most := s.maxSessions
+	if c.session.BeganAsSuperuser() {
+		most += reservedSessions
+	}
+	if len(s.sessions) >= most {
 		return false
 	}
 	s.sessions[c.session.ID()] = c

@@ -43,6 +43,9 @@ func plainLogins() int { return 5 * keyExchanges() }
 // stranger is a connection as a waiting set sees it.
 type stranger struct{ *conn }
 
+// RemoteAddr lets a crowd from one address push out only its own.
+func (s stranger) RemoteAddr() net.Addr { return s.socket.RemoteAddr() }
+
 // Close pushes the connection out.
 func (s stranger) Close() error {
 	s.cancel(nil)

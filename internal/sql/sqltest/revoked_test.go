@@ -88,3 +88,10 @@ func TestOnlyASuperuserHoldsTheCatalogsLockBeyondAStatement(t *testing.T) {
 		t.Errorf("the statement alone: got %q", got)
 	}
 }
+
+func TestStatementsThatCannotBeObeyedAreRefused(t *testing.T) {
+	admin, _, _ := tenants(t)
+	expect(t, admin, `
+		REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA pg_catalog FROM PUBLIC => ERROR 0A000
+		CREATE AGGREGATE a(int) (sfunc = *, stype = int) => ERROR 42883`)
+}
