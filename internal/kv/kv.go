@@ -145,6 +145,11 @@ type Txn interface {
 	// Savepoint marks the present state of the writes, and RollbackTo returns to it. Locks stay.
 	Savepoint() Savepoint
 	RollbackTo(Savepoint)
+	// WrittenSince reports whether a key has a write that RollbackTo would undo.
+	WrittenSince(Savepoint, base.Key) bool
+	// Hide has reads see the writes as they were at a savepoint, until show is called. Meanwhile the caller must only
+	// read. If show fails, which it does with ErrConflict, so must the statement.
+	Hide(since Savepoint) (show func() error)
 
 	// Commit ends the transaction. Every error but ErrAmbiguous means that it did not commit. That
 	// holds for ctx's error too: a cancelled Commit finds out what happened, or says ErrAmbiguous.

@@ -112,6 +112,27 @@ func (t *txn) RollbackTo(s kv.Savepoint) {
 	t.log = t.log[:s]
 }
 
+func (t *txn) WrittenSince(since kv.Savepoint, key base.Key) bool {
+	positions, _ := t.byKey.Get(key)
+	return slices.ContainsFunc(positions, func(i int) bool {
+		return i >= int(since) && (t.log[i].delta == nil || t.log[i].delta.Writes())
+	})
+}
+
+func (t *txn) Hide(since kv.Savepoint) (show func() error) {
+	since = min(since, t.Savepoint())
+	hidden := slices.Clone(t.log[since:])
+	undid := t.undidAssumption
+	t.RollbackTo(since)
+	t.undidAssumption = undid
+	return func() error {
+		for _, w := range hidden {
+			t.record(w)
+		}
+		return nil
+	}
+}
+
 func (t *txn) Statement(_ context.Context, run func() error) error {
 	if t.inStatement { // a routine's statement is part of the one that called it
 		return run()

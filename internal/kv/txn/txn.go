@@ -106,7 +106,8 @@ type entry struct {
 type write struct {
 	put   bool
 	row   []byte
-	delta *row.Delta // without its tests
+	delta *row.Delta   // without its tests
+	after kv.Savepoint // the first that includes it
 }
 
 type undo struct {
@@ -161,6 +162,7 @@ func (t *Txn) setWrite(e *entry, w write) {
 	}
 	t.undo = append(t.undo, undo{e, e.write})
 	t.bytes += len(w.row) + w.delta.Size()
+	w.after = t.Savepoint()
 	e.write = w
 }
 
@@ -196,7 +198,7 @@ func (t *Txn) RollbackTo(to kv.Savepoint) {
 // materializeDelta turns a change into a plain write, once the row that it changes is known.
 func (e *entry) materializeDelta() {
 	if e.delta != nil && e.known() {
-		e.write = write{put: true, row: e.delta.Apply(e.stored)}
+		e.write = write{put: true, row: e.delta.Apply(e.stored), after: e.after}
 	}
 }
 
