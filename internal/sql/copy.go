@@ -78,9 +78,8 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	}
 	at.copied.next = 0
 	reader := copyio.NewReader(at.copied, options, names)
-	table := p.Uses[0]
 	// A row may refer to one of the same table that comes much later, and triggers must see one statement.
-	together := p.Calls || slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent == table.ID })
+	together := p.Calls || refersToItself(s.Scope(), p.Targets)
 	start := s.Txn().Savepoint()
 	for more := true; more; {
 		var values []types.Value
@@ -97,6 +96,20 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		rows += count
 	}
 	return rows, nil
+}
+
+// refersToItself reports whether one of some tables has a foreign key to another of them, or to a partitioned table
+// above them.
+func refersToItself(in catalog.Scope, tables []*catalog.Table) bool {
+	written := map[catalog.ID]bool{}
+	for _, t := range tables {
+		for _, owner := range append(in.Ancestors(t), t) {
+			written[owner.ID] = true
+		}
+	}
+	return slices.ContainsFunc(tables, func(t *catalog.Table) bool {
+		return slices.ContainsFunc(t.ForeignKeys, func(key *catalog.ForeignKey) bool { return written[key.Parent] })
+	})
 }
 
 func (s *Session) parseRow(reader *copyio.Reader, fields []types.Field, values []types.Value) (_ []types.Value, more bool, _ error) {
