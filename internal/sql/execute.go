@@ -33,6 +33,14 @@ func (s *Session) execute(p *portal, at *step) error {
 	}
 	p.done = true
 	s.txn.statements++
+	if err := s.mayStart(p); err != nil {
+		return err
+	}
+	if p.statement.node.GetTransactionStmt() == nil {
+		if err := s.startBoundPortals(); err != nil {
+			return err
+		}
+	}
 	if p.statement.class != classQuery {
 		return s.utility(p, at)
 	}

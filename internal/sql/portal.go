@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"math"
@@ -8,9 +9,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	planner "regionfast/internal/sql/plan"
+	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -24,7 +28,12 @@ type portal struct {
 	done    bool
 	cursor  *cursor // once it is being read a part at a time
 	depth   int     // how many savepoints there were when it was made
+	number  int     // in the order in which the session has made them
 	hold    bool
+	// overtaken says that it could not be started when another statement ran before it, and writes where the
+	// transaction's writes stood then.
+	overtaken bool
+	writes    kv.Savepoint
 
 	template   *step             // if values are the literals of a Query: see literals.go
 	filledFrom *catalog.Snapshot // the catalog with which those were read
@@ -55,7 +64,8 @@ func (s *Session) newPortal(name string) (*portal, error) {
 	if s.txn.portals == nil {
 		s.txn.portals = map[string]*portal{}
 	}
-	s.txn.portals[name] = &portal{depth: len(s.txn.savepoints)}
+	s.portalsMade++
+	s.txn.portals[name] = &portal{depth: len(s.txn.savepoints), number: s.portalsMade}
 	return s.txn.portals[name], nil
 }
 
@@ -97,6 +107,8 @@ type cursor struct {
 	position int64       // of the current row, from 1
 	scroll   bool        // no row is dropped
 	forward  bool        // NO SCROLL
+	staged   bool        // it has read all its tables, and next only computes what has an effect
+	overran  bool        // see routine.ErrOverran; false once its last row has been fetched
 	locked   *lockedRows // if its query has FOR UPDATE or FOR SHARE
 
 	account *budget.Account
@@ -179,17 +191,16 @@ func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
 			WithHint("Declare it with SCROLL option to enable backward scan.")
 	}
 	const remembered = 256 << 10
-	if !c.scroll && c.bytes > remembered && c.next != nil && c.position == c.dropped+int64(len(c.rows)) && n > c.position {
+	if !c.scroll && !c.staged && c.bytes > remembered && c.next != nil && c.position == c.dropped+int64(len(c.rows)) && n > c.position {
 		c.share.Release(c.account)
 		c.rows = nil
 		c.dropped = c.position
 		c.bytes = 0
 	}
-	if err := c.skipChanged(n); err != nil {
-		return nil, false, err
-	}
+	c.skipChanged(n)
 	count, err := c.reach(n)
 	c.position = min(max(n, 0), count+1)
+	c.overran = c.overran && c.position < count
 	if err != nil || c.position == 0 || c.position > count {
 		return nil, false, err
 	}
@@ -208,6 +219,9 @@ func (s *Session) openCursor(p *portal, asked int) error {
 		}
 		p.columns = plan.Columns
 		p.returnsRows = true
+		if first, finish := stagesOfCursor(plan); finish != nil {
+			return s.openInStages(p, first, finish)
+		}
 		if plan.Writes != "" || plan.Volatile || plan.Calls {
 			before := s.savepoint("").writes
 			rows, err := s.collect(withLockedKeys(plan), p.values)
@@ -241,6 +255,94 @@ func (s *Session) openCursor(p *portal, asked int) error {
 		p.cursor = c
 		return nil
 	})
+}
+
+// stagesOfCursor is plan.InStages for a query that a cursor can finish a row at a time, as it is fetched. One that
+// locks or calls a routine needs more of the session than a fetch has.
+func stagesOfCursor(plan *exec.Plan) (first, finish *exec.Plan) {
+	if plan.Writes != "" || plan.Calls {
+		return plan, nil
+	}
+	return planner.InStages(plan)
+}
+
+func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
+	rows, err := s.collect(first, p.values)
+	if err != nil {
+		return err
+	}
+	c := s.newCursor(p, finish.Command)
+	p.cursor = c
+	c.staged = true
+	for _, row := range rows {
+		c.bytes += exec.SizeOf(row)
+	}
+	run := s.newContext()
+	run.Params = slices.Clone(p.values)
+	c.next = func() (row []types.Value, _ error, ok bool) {
+		if len(rows) == 0 {
+			return nil, nil, false
+		}
+		input := rows[0]
+		rows = rows[1:]
+		err := run.Run(finish, input, func() error {
+			for _, column := range finish.Columns {
+				row = append(row, run.Value(column.Slot))
+			}
+			return nil
+		})
+		return row, err, true
+	}
+	return cmp.Or(c.share.Cover(c.account, c.bytes), s.noteReader(c))
+}
+
+// startBoundPortals starts the queries that have been bound and not yet executed, since another statement is about to
+// run. A portal shows the rows as they were when it was bound.
+func (s *Session) startBoundPortals() error {
+	for _, p := range s.txn.portals {
+		if err := s.startBound(p); err != nil {
+			return err
+		}
+	}
+	return s.startBound(&s.portal)
+}
+
+func (s *Session) startBound(p *portal) error {
+	if p.done || p.overtaken || p.cursor != nil || p.statement == nil || p.statement.class != classQuery {
+		return nil
+	}
+	plan, err := s.planFor(&p.prepared)
+	if err != nil || plan.Command != "SELECT" || plan.Targets != nil || !plan.Stored() && !plan.Calls {
+		return nil // its own Execute will report the error; and one that writes begins only then
+	}
+	if _, finish := stagesOfCursor(plan); plan.Writes != "" || plan.Effects && finish == nil {
+		p.overtaken = plan.Stored()
+		p.writes = s.savepoint("").writes
+		return nil
+	}
+	p.done = true
+	err = s.openCursor(p, 0)
+	if e, ok := err.(*sqlerr.Error); ok && e.Unwrap() == nil && p.cursor == nil { // it belongs to the first fetch
+		p.cursor = s.newCursor(p, plan.Command)
+		p.cursor.err = err
+		return nil
+	}
+	return err
+}
+
+// mayStart fails if a portal would see what has been written since it was bound.
+func (s *Session) mayStart(p *portal) error {
+	if p.overtaken && p.writes != s.savepoint("").writes {
+		return sqlerr.Unsupported("a write between the Bind and the Execute of a query that locks or has effects")
+	}
+	return nil
+}
+
+func (p *portal) mayClose() error {
+	if p.cursor != nil && p.cursor.overran {
+		return routine.ErrOverran()
+	}
+	return nil
 }
 
 func (s *Session) cursorOver(p *portal, command string, rows [][]types.Value) error {
@@ -280,12 +382,17 @@ func (s *Session) lazily(plan *exec.Plan, params []types.Value) iter.Seq2[[]type
 	}
 }
 
-func (p *portal) drain() (err error) {
+// drain has a portal read all that it needs of the tables.
+func (p *portal) drain() error {
+	if p.cursor == nil || p.cursor.staged {
+		return nil
+	}
+	return p.runToEnd()
+}
+
+func (p *portal) runToEnd() (err error) {
 	if p.cursor != nil && p.cursor.next != nil {
 		_, err = p.cursor.reach(math.MaxInt64)
-	}
-	if err == nil && p.cursor != nil {
-		err = p.cursor.rememberLockedRows()
 	}
 	return err
 }
@@ -301,8 +408,11 @@ func (s *Session) drainPortals() error {
 
 func (s *Session) drainHeldPortals() error {
 	for _, p := range s.txn.portals {
+		if err := p.mayClose(); err != nil {
+			return err
+		}
 		if p.hold {
-			if err := s.asReader(p.cursor, p.drain); err != nil {
+			if err := s.asReader(p.cursor, p.runToEnd); err != nil {
 				return err
 			}
 		}

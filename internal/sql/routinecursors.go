@@ -18,7 +18,9 @@ import (
 // openedByRoutine stands for the statement of a cursor that a routine has opened.
 var openedByRoutine = &statement{class: classQuery}
 
-func (h host) OpenCursor(name string, columns []exec.Output, rows [][]types.Value, forwardOnly bool) (string, error) {
+func (h host) OpenCursor(
+	name string, columns []exec.Output, rows [][]types.Value, forwardOnly, overran bool,
+) (string, error) {
 	if err := h.cannotRepeat(); err != nil {
 		return name, err
 	}
@@ -33,6 +35,7 @@ func (h host) OpenCursor(name string, columns []exec.Output, rows [][]types.Valu
 	p.prepared = prepared{statement: openedByRoutine, columns: columns, returnsRows: true}
 	err = h.cursorOver(p, "SELECT", rows)
 	p.cursor.forward = forwardOnly
+	p.cursor.overran = overran
 	return name, err
 }
 
@@ -63,8 +66,12 @@ func (h host) CloseCursor(name string) error {
 	if err := h.cannotRepeat(); err != nil {
 		return err
 	}
-	if p, err := h.portalNamed(name); err != nil || p.cursor == nil {
+	p, err := h.portalNamed(name)
+	if err != nil || p.cursor == nil {
 		return cmp.Or[error](err, sqlerr.New(sqlerr.InvalidCursorState, "cannot drop active portal %q", name))
+	}
+	if err := p.mayClose(); err != nil {
+		return err
 	}
 	h.closePortal(name)
 	return nil

@@ -3,10 +3,12 @@ package sql
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
@@ -82,8 +84,13 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 		before[i], _ = h.Setting(setting[0])
 		err = cmp.Or(err, h.set(setting[0], setting[1], true))
 	}
+	lasting := h.settings.session
 	leave = func() {
 		for i, setting := range slices.Backward(r.Settings) {
+			was, _ := lasting.Get(setting[0])
+			if now, _ := h.settings.session.Get(setting[0]); now != was { // a plain SET outlasts the routine
+				before[i] = now
+			}
 			h.setUncounted(setting[0], before[i], true)
 		}
 		h.definer = definer
@@ -116,7 +123,19 @@ func (h host) Statement(p *exec.Plan, run func() error) error {
 	return err
 }
 
-func (h host) Utility(c *exec.Context, n *pg.Node, o plan.Options) (err error) {
+func (h host) Writes() kv.Savepoint { return h.savepoint("").writes }
+
+func (h host) Utility(c *exec.Context, n *pg.Node, o plan.Options) (rows int64, _ error) {
+	var tag string
+	err := h.runUtility(c, n, o, &tag)
+	if count, ok := strings.CutPrefix(tag, "SELECT "); ok && err == nil {
+		return strconv.ParseInt(count, 10, 64)
+	}
+	return 0, err
+}
+
+// runUtility sets the tag if the statement is a schema change.
+func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *string) (err error) {
 	inBlock := &step{kind: stepSimple}
 	switch set := n.GetVariableSetStmt(); {
 	case set != nil:
@@ -153,8 +172,8 @@ func (h host) Utility(c *exec.Context, n *pg.Node, o plan.Options) (err error) {
 	} else if err := access.CheckSuperuser(h.role(), "truncate a table from a routine"); err != nil { // see permitCatalogLock
 		return err
 	}
-	return h.asSchemaChange(ddl.Command(n), func() error {
-		_, err := ddl.Run(innerChanger{changer(h), c}, n, o)
+	return h.asSchemaChange(ddl.Command(n), func() (err error) {
+		*tag, err = ddl.Run(innerChanger{changer(h), c}, n, o)
 		return err
 	})
 }
@@ -183,9 +202,19 @@ func (h host) Replaced(r *catalog.Routine) bool {
 // Enclose implements routine.Session.
 func (h host) Enclose(by int) { h.enclosures += by }
 
-func (h host) Mark() (undo func() error, bytes int) {
+func (h host) Mark() (undo func() error, release func(), bytes int) {
 	point := h.savepoint("")
-	return func() error { return h.returnTo(point) }, point.settings.current.Bytes()
+	portals := h.portalsMade
+	undo = func() error {
+		for name, p := range h.txn.portals {
+			if p.number > portals {
+				h.closePortal(name)
+			}
+		}
+		return h.returnTo(point)
+	}
+	release = func() { h.txn.readOnly = point.readOnly } // unlike other settings, it ends with its savepoint
+	return undo, release, point.settings.current.Bytes()
 }
 
 // maxHeldNotices bounds what a routine may say, since none of it is sent before the statement ends.

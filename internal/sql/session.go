@@ -77,6 +77,7 @@ type Session struct {
 	audited        audited
 	placing        placing // that the running statement has asked for
 	enclosures     int     // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
+	portalsMade    int     // numbers the named portals
 	unnamedCursors int     // that routines have opened
 	triggerDepth   int
 	policyCalls    int // running routines that a policy has called

@@ -135,7 +135,11 @@ func (s *Session) Txn() kv.Txn {
 
 // Aside implements exec.Session.
 func (s *Session) Aside() kv.Txn {
-	if s.txn.wrote {
+	unwritten := kv.Savepoint(0)
+	if s.txn.key != "" { // whose row is in no table that could be read aside
+		unwritten = 1
+	}
+	if s.txn.wrote || s.savepoint("").writes > unwritten { // a statement that is still running may have written
 		return nil
 	}
 	return s.engine.config.DB.Begin(kv.Options{Catalog: &s.pin})

@@ -217,12 +217,17 @@ func (s *Session) deallocate(n *pg.DeallocateStmt) (string, error) {
 
 func (s *Session) closeCursor(name string) (string, error) {
 	if name != "" {
-		_, err := s.portalNamed(name)
+		p, err := s.portalNamed(name)
+		if err == nil {
+			err = p.mayClose()
+		}
 		s.closePortal(name)
 		return "CLOSE CURSOR", err
 	}
 	for name, p := range s.txn.portals {
-		if p.cursor != nil {
+		if err := p.mayClose(); err != nil {
+			return "", err
+		} else if p.cursor != nil {
 			s.closePortal(name)
 		}
 	}

@@ -18,6 +18,7 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -88,6 +89,7 @@ type Plan struct {
 	Calls        bool           // it calls a routine that may read or write tables, or fires a trigger
 	ReadsInSteps bool           // it has several scans, or one through a secondary index
 	Volatile     bool           // it calls a volatile function
+	Effects      bool           // and one of those does more than give another value each time
 	CatalogReads *catalog.Reads // what the planner read of the catalog
 	ReadsCatalog bool           // it shows the catalog, and so needs a fresh one
 }
@@ -204,7 +206,7 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 		err = c.statementTriggers(p, true)
 	}
 	if err == nil {
-		err = c.metered(p.Root).Run(c, emit)
+		err = c.runRoot(p, emit)
 	}
 	c.plan = nil
 	c.dirty = nil
@@ -217,6 +219,19 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 		c.Session.AuditWrites(p)
 	}
 	return c.statementTriggers(p, false)
+}
+
+// runRoot runs a plan's operators, and leaves no coroutine behind.
+func (c *Context) runRoot(p *Plan, emit func() error) (err error) {
+	if show := c.hideLaterWrites(p); show != nil {
+		defer func() { err = cmp.Or(show(), err) }()
+	}
+	defer func() {
+		for cache := range c.caches {
+			c.dropLazy(cache)
+		}
+	}()
+	return c.metered(p.Root).Run(c, emit)
 }
 
 func (c *Context) prepare(slots, caches int) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -14,6 +15,7 @@ import (
 //
 //   - The outer statement's staged writes are handed to the transaction early, if an inner one uses their table.
 //   - The planner has the outer statement read its rows before it calls anything that may write.
+//   - A routine that is not volatile reads with all that the outer statement has caused to be written out of sight.
 //   - Where that is not enough, because it has yet to read a table that has been written meanwhile, or is itself
 //     updating that table, the statement fails with 0A000.
 
@@ -32,6 +34,8 @@ type nesting struct {
 	height   int              // of the running plan and those around it: see MaxHeight
 	volatile bool             // its routine may write, and sees what the outer statement has written
 	dirty    []*catalog.Table // what has been written behind the plan's back
+	clean    kv.Savepoint     // the transaction's writes before the first of those
+	hiding   bool             // the writes since then are out of sight
 }
 
 // Inner returns a Context for the statements of a routine that this one calls.
@@ -87,7 +91,29 @@ func (c *Context) admit(p *Plan) error {
 	return nil
 }
 
+// hideLaterWrites lets a plan of a routine that is not volatile see the tables as its calling statement does, until
+// show is called. It returns nil if there is nothing to hide.
+func (c *Context) hideLaterWrites(p *Plan) (show func() error) {
+	o := c
+	for o.outer != nil && !o.volatile {
+		o = o.outer
+	}
+	used := func(t *catalog.Table) bool { return slices.Contains(p.Uses, t) }
+	if o == c || o.hiding || !slices.ContainsFunc(o.dirty, used) {
+		return nil
+	}
+	o.hiding = true
+	showWrites := c.Session.Txn().Hide(o.clean)
+	return func() error {
+		o.hiding = false
+		return showWrites()
+	}
+}
+
 func (c *Context) soil(tables []*catalog.Table) {
+	if c.dirty == nil && tables != nil {
+		c.clean = c.Session.Txn().Savepoint()
+	}
 	for _, t := range tables {
 		if !slices.Contains(c.dirty, t) {
 			c.dirty = append(c.dirty, t)

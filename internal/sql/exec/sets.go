@@ -93,6 +93,7 @@ type CTE struct {
 	// time to the next, so that a subquery which reads them is not taken for a constant.
 	Marker   Slot
 	Modifies bool
+	Lazy     bool // it is run only as far as it is read: see lazy.go
 }
 
 func (t *CTE) rows(c *Context) (*buffer, error) {
@@ -134,6 +135,13 @@ func (w *With) Run(c *Context, emit func() error) error {
 			c.caches[cte.Cache] = nil
 		}
 	}
+	defer func() {
+		for _, cte := range w.CTEs {
+			if cte.Lazy && cte.Marker != 0 {
+				c.dropLazy(cte.Cache)
+			}
+		}
+	}()
 	if err := c.metered(w.Body).Run(c, emit); err != nil {
 		return err
 	}
@@ -158,6 +166,9 @@ func (s *CTEScan) Parts() Parts { return Parts{Reads: []Slot{s.CTE.Marker}, Make
 
 // Run implements Node.
 func (s *CTEScan) Run(c *Context, emit func() error) error {
+	if s.CTE.Lazy {
+		return s.runLazily(c, emit)
+	}
 	rows, err := s.CTE.rows(c)
 	if err != nil || rows == nil {
 		return err

@@ -105,6 +105,7 @@ func (b *builder) with(clause *pg.WithClause, outer *scope, body func(*scope) *q
 		c.Side, c.columns, c.silent = q.side(), b.cteColumns(def, q), q.silent
 		c.effects = b.effects != effects
 		c.kept = c.effects || def.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways
+		c.Lazy = !c.Modifies && needsToBeLazy(q.root)
 		if !free(q.root).empty() {
 			c.Marker = b.newSlot()
 		}
@@ -115,6 +116,16 @@ func (b *builder) with(clause *pg.WithClause, outer *scope, body func(*scope) *q
 	with.Body = q.root
 	q.root = with
 	return q
+}
+
+// needsToBeLazy reports whether it would show if a query were run further than it is read.
+func needsToBeLazy(root node) (lazy bool) {
+	walkTree(root, func(n node) {
+		_, recursive := n.(*exec.Recursive)
+		scan, _ := n.(*exec.CTEScan)
+		lazy = lazy || recursive || scan != nil && scan.CTE.Lazy || slices.ContainsFunc(n.Parts().Exprs, hasEffect)
+	})
+	return lazy
 }
 
 // laterCTEs returns stand-ins for queries that are not bound yet, so that their names do not find tables instead.

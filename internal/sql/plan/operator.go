@@ -47,6 +47,7 @@ func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*ex
 	if f.Volatility == builtin.Volatile {
 		b.effects++
 		b.plan.Volatile = true
+		b.plan.Effects = b.plan.Effects || f.Eval == nil || !slices.Contains(withoutEffect, f.Name)
 	}
 	return converted
 }

@@ -47,6 +47,8 @@ type Options struct {
 	Conflict  plpgsql.Conflict
 	// Transitions, in a trigger's function, are the tables that its REFERENCING clause names.
 	Transitions Transitions
+	// MaxRows, if not 0, is how many rows of a SELECT its reader takes. The plan stops after those.
+	MaxRows int64
 }
 
 // builder builds one plan.
@@ -184,7 +186,27 @@ func (b *builder) parse(sql string) *pg.Node {
 
 // Statement plans a SELECT, INSERT, UPDATE, DELETE, MERGE, CALL, DO or NOTIFY.
 func Statement(o Options, statement *pg.Node) (*exec.Plan, error) {
-	return build(o, func(b *builder) *exec.Plan { return b.finish(b.statement(statement, b.outermost())) })
+	return build(o, func(b *builder) *exec.Plan {
+		q := b.statement(statement, b.outermost())
+		if o.MaxRows > 0 && q.command == "SELECT" {
+			q.root = firstRows(q.root, o.MaxRows)
+		}
+		return b.finish(q)
+	})
+}
+
+// firstRows returns a tree that stops after so many rows. A WITH query that writes still runs to its end.
+func firstRows(root node, count int64) node {
+	switch n := root.(type) {
+	case *exec.With:
+		n.Body = firstRows(n.Body, count)
+		return n
+	case *exec.Project:
+		if n.Input == node(exec.OneEmptyRow) {
+			return n
+		}
+	}
+	return &exec.Limit{Input: root, Count: constant(types.Int8, types.NewInt(count))}
 }
 
 // query is a bound statement or subquery.

@@ -3,6 +3,7 @@ package routine
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
@@ -141,9 +142,15 @@ func (f *frame) loop(s *plpgsql.Loop) (err error) {
 		err = cmp.Or(err, f.caller.Grow(bytes))
 	case s.Rows != nil:
 		var found rows
-		found, err = f.rowsOf(*s.Rows, all)
+		found, err = f.rowsOf(*s.Rows, allInStages)
 		defer f.caller.Grow(-found.bytes)
-		next = f.overRows(s, found)
+		next = f.overRows(s, &found)
+		defer func() {
+			_, jumped := err.(jump)
+			if found.overran && len(found.kept) > 0 && (err == nil || err == errReturn || jumped) {
+				err = ErrOverran()
+			}
+		}()
 		err = cmp.Or(err, f.caller.Grow(found.bytes))
 	}
 	ran := false
@@ -223,16 +230,44 @@ func (f *frame) overElements(s *plpgsql.Loop) (advancer, int, error) {
 	}, array.Size(), nil
 }
 
-func (f *frame) overRows(s *plpgsql.Loop, found rows) advancer {
-	rest := found.kept
+// ErrOverran returns the error for a reader that leaves a query early, if that has run to its end and written as it
+// went. PostgreSQL would have written only for the rows that were read.
+func ErrOverran() error {
+	return sqlerr.Unsupported("leaving unread some rows of a query that calls a function which writes").
+		WithHint("Call the function in the body of a loop, or give the query a LIMIT.")
+}
+
+// PostgreSQL's FOR loop reads so many rows at first, and then so many at a time. In a procedure it reads one at a time.
+const firstBatch, laterBatches = 10, 50
+
+// overRows takes rows from found.kept as PostgreSQL would read them, and only then computes what has an effect.
+func (f *frame) overRows(s *plpgsql.Loop, found *rows) advancer {
+	size, later := firstBatch, laterBatches
+	if f.routine.Procedure && f.inner.OnlyInProcedures() {
+		size, later = 1, 1
+	}
+	var batch [][]types.Value
 	return func() (bool, error) {
 		if found.count == 0 {
 			return false, f.assignRow(s.Targets, nil, found.typ)
-		} else if len(rest) == 0 {
-			return false, nil
 		}
-		row := rest[0]
-		rest = rest[1:]
+		if len(batch) == 0 {
+			batch = found.kept[:min(size, len(found.kept))]
+			found.kept = found.kept[len(batch):]
+			size = later
+			if len(batch) == 0 {
+				return false, nil
+			}
+			if found.finish != nil {
+				finished, err := f.runOn(found.finish, found.params, slices.Concat(batch...), all)
+				if err != nil {
+					return false, err
+				}
+				batch = finished.kept
+			}
+		}
+		row := batch[0]
+		batch = batch[1:]
 		return true, f.assignRow(s.Targets, row, found.typ)
 	}
 }
@@ -262,14 +297,20 @@ func (f *frame) returnStatement(s *plpgsql.Return) (err error) {
 }
 
 func (f *frame) runStatement(s *plpgsql.Run) error {
-	found, err := f.rowsOf(s.Source, min(len(s.Into), 1))
+	keep := noRows
+	if s.Strict {
+		keep = onlyRow
+	} else if s.Into != nil {
+		keep = firstRow
+	}
+	found, err := f.rowsOf(s.Source, keep)
 	if err != nil {
 		return err
 	}
 	p := found.plan
 	countsRows := p != nil && p.Command != "CALL" && p.Command != "DO"
 	f.rowCount = 0
-	if countsRows {
+	if countsRows || p == nil {
 		f.rowCount = found.count
 	}
 	if countsRows && s.Text == nil {

@@ -12,7 +12,8 @@ import (
 // Cursors is the session's cursors, as a routine uses them. The client can fetch from those that a routine has opened.
 type Cursors interface {
 	// OpenCursor makes a cursor over some rows, and returns its name, which it chooses if none is given.
-	OpenCursor(name string, columns []exec.Output, rows [][]types.Value, forwardOnly bool) (string, error)
+	// If its query has overrun, it may not be closed before its last row: see ErrOverran.
+	OpenCursor(name string, columns []exec.Output, rows [][]types.Value, forwardOnly, overran bool) (string, error)
 	// MoveCursor is FETCH or MOVE. It returns how many rows it has passed, and the last of them.
 	MoveCursor(name string, direction pg.FetchDirection, count int64) (moved int64, last []types.Value, _ []exec.Output, _ error)
 	CloseCursor(name string) error
@@ -35,7 +36,8 @@ func (f *frame) open(s *plpgsql.Open) error {
 	if found.plan == nil || !found.plan.ReturnsRows {
 		return sqlerr.New(sqlerr.InvalidCursorDefinition, "cannot open a statement that returns no rows as a cursor")
 	}
-	name, err := f.session.OpenCursor(f.values[s.Cursor.Index].Str(), found.plan.Columns, found.kept, s.Scroll == plpgsql.NoScroll)
+	name := f.values[s.Cursor.Index].Str()
+	name, err = f.session.OpenCursor(name, found.plan.Columns, found.kept, s.Scroll == plpgsql.NoScroll, found.overran)
 	f.values[s.Cursor.Index] = types.NewString(name)
 	return err
 }

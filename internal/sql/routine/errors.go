@@ -32,7 +32,7 @@ func catches(h plpgsql.Handler, code sqlerr.Code) bool {
 
 // try runs a block that has handlers.
 func (f *frame) try(b *plpgsql.Block) error {
-	rollBack, bytes := f.session.Mark()
+	rollBack, release, bytes := f.session.Mark()
 	defer f.caller.Grow(-bytes)
 	if err := f.caller.Grow(bytes); err != nil {
 		return err
@@ -41,6 +41,7 @@ func (f *frame) try(b *plpgsql.Block) error {
 	f.session.Enclose(1)
 	err := f.statements(b.Body)
 	f.session.Enclose(-1)
+	release()
 	e := catchable(err)
 	i := slices.IndexFunc(b.Handlers, func(h plpgsql.Handler) bool { return e != nil && catches(h, e.Code) })
 	if i < 0 {

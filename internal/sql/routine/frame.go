@@ -266,7 +266,7 @@ func (f *frame) inDomain(v types.Value, oid types.OID) error {
 	}
 	p, err := plan.InDomain(f.session.Scope(), oid, v)
 	if err == nil {
-		_, err = f.run(p, nil, 0)
+		_, err = f.run(p, nil, noRows)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package routine
 
 import (
-	"math"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -21,6 +20,7 @@ type planned struct {
 	scope       catalog.Scope
 	types       []*types.Type // of the variables
 	transitions plan.Transitions
+	maxRows     int64
 }
 
 // maxPlans bounds the plans of one query. A trigger's function has one for each of its tables.
@@ -56,14 +56,14 @@ func (f *frame) transitions() plan.Transitions {
 	return plan.Transitions{}
 }
 
-func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query) (*exec.Plan, error) {
+func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec.Plan, error) {
 	f.renewLabels(in.Snapshot)
 	var known []*planned
 	if list := f.plans[q.Index].Load(); list != nil && (*list)[0].scope.Same(in.Snapshot) {
 		known = *list
 	}
 	for _, p := range known {
-		fits := findsSameNames(p.scope, in) && p.transitions == f.transitions()
+		fits := findsSameNames(p.scope, in) && p.transitions == f.transitions() && p.maxRows == maxRows
 		for v := q.Sees; v != nil && fits; v = v.Earlier {
 			fits = sameType(p.types[v.Index], f.types[v.Index])
 		}
@@ -72,14 +72,16 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query) (*exec.Plan, error) {
 			return p.Plan, nil
 		}
 	}
-	p, err := plan.Statement(f.options(in, q), q.Node)
+	o := f.options(in, q)
+	o.MaxRows = maxRows
+	p, err := plan.Statement(o, q.Node)
 	if err == nil && f.caller != nil && known == nil { // a later plan takes the place of an earlier
 		err = f.hold(p.Bytes)
 	}
 	if err == nil {
 		in.Env = nil
 		known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return !p.Current() })
-		latest := &planned{p, in, slices.Clone(f.types), f.transitions()}
+		latest := &planned{p, in, slices.Clone(f.types), f.transitions(), maxRows}
 		f.plans[q.Index].Store(new(append(slices.Clip(known[max(0, len(known)-maxPlans+1):]), latest)))
 	}
 	return p, err
@@ -93,24 +95,68 @@ type rows struct {
 	value types.Value // in place of kept, if only the first value was asked for
 	count int64
 	bytes int
+
+	// With allInStages, if finish is not nil, kept is its input and params are its parameters: see plan.InStages.
+	finish *exec.Plan
+	params []types.Value
+	// overran says that a function has written for rows that a reader may never come to.
+	overran bool
 }
 
-// A statement keeps a number of its first rows, or else all of them, or only the first value of the first.
-const all, firstValue = math.MaxInt, -1
+// wanted is what is to be kept of a statement's rows.
+type wanted uint8
+
+const (
+	noRows     wanted = iota
+	firstRow          // a SELECT in the body stops there
+	onlyRow           // the first, but such a SELECT goes on to a second, to tell that there is one
+	firstValue        // of the first row
+	all
+	allInStages // see rows.finish
+)
+
+// maxRows returns plan.Options.MaxRows.
+func (w wanted) maxRows() int64 {
+	switch w {
+	case firstRow:
+		return 1
+	case onlyRow:
+		return 2
+	}
+	return 0
+}
 
 // runner runs a frame's statements, one at a time. Most are small expressions, for which making closures and rows anew
 // would cost more than the expression does.
 type runner struct {
 	frame  *frame
 	params []types.Value
-	keep   int
+	input  []types.Value
+	keep   wanted
 	found  rows
 
 	attempt, emit func() error // its methods runPlan and takeRow, bound once
 }
 
-// run runs a plan, and keeps the first so many of its rows.
-func (f *frame) run(p *exec.Plan, params []types.Value, keep int) (rows, error) {
+// run runs a plan, and keeps what is wanted of its rows.
+func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, error) {
+	if keep < all || !p.Effects {
+		return f.runOn(p, params, nil, keep)
+	}
+	first, finish := p, (*exec.Plan)(nil)
+	if keep == allInStages {
+		first, finish = plan.InStages(p)
+	}
+	before := f.session.Writes()
+	found, err := f.runOn(first, params, nil, all)
+	found.overran = f.session.Writes() != before && plan.WritesForEachRow(first)
+	found.plan = p
+	found.finish = finish
+	found.params = slices.Clone(params)
+	return found, err
+}
+
+func (f *frame) runOn(p *exec.Plan, params, input []types.Value, keep wanted) (rows, error) {
 	if p.Writes != "" {
 		if err := f.inner.MayWrite(p.Writes); err != nil {
 			return rows{}, err
@@ -121,6 +167,7 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep int) (rows, error) 
 		*r = runner{frame: f, attempt: r.runPlan, emit: r.takeRow}
 	}
 	r.params = params
+	r.input = input
 	r.keep = keep
 	r.found = rows{plan: p}
 	defer r.forgetRows()
@@ -142,7 +189,7 @@ func (r *runner) runPlan() error {
 	}
 	r.forgetRows()
 	f.inner.Params = r.params
-	return f.inner.Run(r.found.plan, nil, r.emit)
+	return f.inner.Run(r.found.plan, r.input, r.emit)
 }
 
 func (r *runner) takeRow() error {
@@ -151,10 +198,10 @@ func (r *runner) takeRow() error {
 	columns := found.plan.Columns
 	found.count++
 	switch {
-	case !found.plan.ReturnsRows || len(found.kept) == r.keep:
+	case !found.plan.ReturnsRows || r.keep == noRows || r.keep < all && found.count > 1:
 		return nil
 	case r.keep == firstValue:
-		if found.count > 1 || len(columns) == 0 {
+		if len(columns) == 0 {
 			return nil
 		}
 		found.value = f.inner.Value(columns[0].Slot)
@@ -171,13 +218,13 @@ func (r *runner) takeRow() error {
 }
 
 // rowsOf runs any statement.
-func (f *frame) rowsOf(s plpgsql.Source, keep int) (found rows, err error) {
+func (f *frame) rowsOf(s plpgsql.Source, keep wanted) (found rows, err error) {
 	if s.Query != nil {
 		found, err = f.written(s.Query, keep)
 	} else {
 		found, err = f.execute(s, keep)
 	}
-	if keep == 0 { // nobody will ask for the type
+	if keep == noRows { // nobody will ask for the type
 		return found, err
 	}
 	var columns []exec.Output
@@ -197,27 +244,28 @@ func recordOf(columns []exec.Output) *types.Type {
 }
 
 // written runs a statement that the body spells out.
-func (f *frame) written(q *plpgsql.Query, keep int) (rows, error) {
+func (f *frame) written(q *plpgsql.Query, keep wanted) (rows, error) {
 	if !isQuery(q.Node) {
-		return rows{}, f.utility(q.Node, f.options(f.session.Scope(), q), f.values)
+		return f.utility(q.Node, f.options(f.session.Scope(), q), f.values)
 	}
-	p, err := f.planIn(f.session.Scope(), q)
+	p, err := f.planIn(f.session.Scope(), q, keep.maxRows())
 	if err != nil {
 		return rows{}, f.session.UnlessStale(err)
 	}
 	return f.run(p, f.values, keep)
 }
 
-func (f *frame) utility(n *pg.Node, o plan.Options, params []types.Value) error {
+func (f *frame) utility(n *pg.Node, o plan.Options, params []types.Value) (found rows, err error) {
 	if err := f.inner.MayWrite(plan.Describe(n)); err != nil {
-		return err
+		return found, err
 	}
 	f.inner.Params = params
-	return f.session.Utility(f.inner, n, o)
+	found.count, err = f.session.Utility(f.inner, n, o)
+	return found, err
 }
 
 // execute runs the statements of a text that is computed, and returns the rows of the last.
-func (f *frame) execute(s plpgsql.Source, keep int) (found rows, err error) {
+func (f *frame) execute(s plpgsql.Source, keep wanted) (found rows, err error) {
 	text, err := f.evaluateAs(s.Text, types.Text)
 	if err != nil {
 		return found, err
@@ -246,10 +294,11 @@ func (f *frame) execute(s plpgsql.Source, keep int) (found rows, err error) {
 		n := statements[i].Node
 		o := plan.Options{Scope: f.session.Scope(), Params: paramTypes, Transitions: f.transitions()}
 		if !isQuery(n) {
-			found = rows{}
-			err = f.utility(n, o, params)
+			found, err = f.utility(n, o, params)
 		} else if p, failed := plan.Statement(o, n); failed != nil {
 			err = f.session.UnlessStale(failed)
+		} else if i < len(statements)-1 {
+			found, err = f.run(p, params, noRows)
 		} else {
 			found, err = f.run(p, params, keep)
 		}

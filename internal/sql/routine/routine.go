@@ -18,6 +18,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -43,13 +44,16 @@ type Session interface {
 	// Statement checks that a plan may run, and calls run as kv.Txn.Statement does.
 	Statement(p *exec.Plan, run func() error) error
 	// Utility runs a statement that is not a query. One inside it is planned with the options, and run with c.Params.
-	Utility(c *exec.Context, n *pg.Node, o plan.Options) error
+	// It returns the number of rows that the statement has made, if its tag has one.
+	Utility(c *exec.Context, n *pg.Node, o plan.Options) (rows int64, _ error)
+	// Writes returns a mark that moves with every write of the transaction.
+	Writes() kv.Savepoint
 	// UnlessStale returns an error of planning, or catalog.ErrReplan if there is a newer catalog to blame.
 	UnlessStale(error) error
 	// Replaced reports whether the transaction has since moved to a catalog in which another has changed the routine.
 	Replaced(*catalog.Routine) bool
-	// Mark returns a function that rolls the transaction back to this moment, and the memory that that keeps.
-	Mark() (undo func() error, bytes int)
+	// Mark begins a block. It returns functions that roll the block back or else end it, and the memory that they keep.
+	Mark() (undo func() error, release func(), bytes int)
 	// Censored leaves out of an error what the role may not read.
 	Censored(*sqlerr.Error) *sqlerr.Error
 	Report(severity string, notice *sqlerr.Error) error
@@ -118,7 +122,7 @@ func Check(in catalog.Scope, r *catalog.Routine) error {
 	for _, st := range body.Body.Body {
 		last = nil
 		if isQuery(st.(*plpgsql.Run).Query.Node) {
-			if last, err = f.planIn(in, st.(*plpgsql.Run).Query); err != nil {
+			if last, err = f.planIn(in, st.(*plpgsql.Run).Query, 0); err != nil {
 				return err
 			}
 		}
@@ -231,12 +235,12 @@ func (f *frame) runSQL() error {
 	for i, st := range statements {
 		q := st.(*plpgsql.Run).Query
 		if i < len(statements)-1 || f.result == types.Void {
-			if _, err := f.rowsOf(plpgsql.Source{Query: q}, 0); err != nil {
+			if _, err := f.rowsOf(plpgsql.Source{Query: q}, noRows); err != nil {
 				return err
 			}
 			continue
 		}
-		keep := 1
+		keep := firstRow
 		if f.routine.Set {
 			keep = all
 		}

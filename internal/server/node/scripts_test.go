@@ -1,0 +1,27 @@
+package node
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"regionfast/internal/sql/sqltest"
+)
+
+// Package sqltest plays its scripts over a store in memory. This one rests on how the real store keeps its writes.
+func TestScriptsOfOwnWritesOnANode(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile("../../sql/sqltest/testdata/own_writes.sql")
+	ok(t, err)
+	n := newTestNode(t, "east").start().awaitReady()
+	client, err := sqltest.Connect(t.Context(), "postgres://admin@"+n.SQL+"/regionfast?sslmode=disable")
+	ok(t, err)
+	defer client.Close()
+	for _, step := range sqltest.ParseScript(string(text)) {
+		got, err := client.Play(step.Input)
+		ok(t, err)
+		if !slices.Equal(got, step.Output) {
+			t.Errorf("line %d: %s\n got: %q %s\nwant: %q", step.Line, step.Input, got, client.Message, step.Output)
+		}
+	}
+}
