@@ -29,7 +29,7 @@ generation, holds its first key. That covers ranges that split off in the lost h
 **What the simulator found.** Survivors heard of a merge from the directory and dropped the right range, while their logs of the left never got the entry: a gap. A node
 that has the left now keeps the right until it applies the merge itself (`TestAnOverrideAmidMerges`).
 
-**What it cannot do.** Each range loses its own tail, so transactions can be torn. Keys of which no survivor has a replica stay a gap, and nothing yet starts an empty range there.
+**What it cannot do.** Each range loses its own tail, so transactions can be torn. Keys of which no survivor has a replica are lost, and [start again empty](bugs/k37-keys-with-no-survivor.md).
 That includes what a stale parent held beyond the first newer range, and a range whose merge into one on other nodes was lost. Lost nodes that run where the survivors cannot hear them are a second cluster.
 
 **Evidence.** `internal/sim/unsaferecovery_test.go`. When one survivor has every commit and the other lags, the full check of the history holds. When commits

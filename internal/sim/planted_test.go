@@ -78,6 +78,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a canvass does not wait", "ANodeThatHasJustDied", "cluster/liveness/liveness.go", "p.answered < began", "began < 0"},
 	{"a removal is judged outside its transaction", "TwoRemovalsAtOnce", "server/admin/steward.go",
 		"{ return p.checkStep(request, step) }", "{ return nil }"},
+	{"keys with no survivor stay a gap", "AnOverrideStartsEmpty", "kv/replica/gaps.go", "s.fill(gap, in.order)", "_ = gap"},
 	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
 
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},

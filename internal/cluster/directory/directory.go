@@ -64,6 +64,8 @@ type Map struct {
 	mu    sync.RWMutex
 	byEnd btree.Map[base.Key, *slot]
 	news  atomic.Uint64
+
+	highest atomic.Uint64 // generation
 }
 
 // slot holds the latest entry of one range, for as long as that range keeps its bounds.
@@ -71,6 +73,9 @@ type slot = atomic.Pointer[Entry]
 
 // News rises whenever some keys get a new leaseholder or a new range.
 func (m *Map) News() uint64 { return m.news.Load() }
+
+// HighestGeneration returns the highest generation of any range that the map has been told of.
+func (m *Map) HighestGeneration() uint64 { return m.highest.Load() }
 
 // Len returns the number of entries.
 func (m *Map) Len() int {
@@ -140,6 +145,9 @@ func (m *Map) within(span base.Span) (entries []*Entry) {
 
 // Learn takes the entry in if it is newer than all that it overlaps.
 func (m *Map) Learn(e *Entry) bool {
+	for was := m.highest.Load(); was < e.Generation; was = m.highest.Load() {
+		m.highest.CompareAndSwap(was, e.Generation)
+	}
 	if learned, sameBounds := m.replace(e); sameBounds {
 		return learned
 	}

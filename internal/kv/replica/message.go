@@ -50,6 +50,9 @@ const (
 	preVoteRefused
 	withdrawn // ... Nonce is the nominee
 	heldLocks // to the replica that is to have the lease: see locktransfer.go
+
+	inventoryRequest // for the whole node: which keys do you hold? See gaps.go
+	inventoried      // ... these
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -208,6 +211,10 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		s.onPoll(r, m)
 	case overridden:
 		s.onOverridden(m)
+	case inventoryRequest:
+		s.onInventoryRequest(from.Node, m)
+	case inventoried:
+		s.onInventoried(from.Node, m)
 	case claiming:
 		s.onClaiming(r, m)
 	case release:

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv/replica/consensus"
@@ -254,8 +255,7 @@ func (l *leader) split(keys []base.Key, pinned bool) {
 	halves := []*directory.Descriptor{l.state.Descriptor.Next()}
 	for _, key := range keys {
 		right := l.state.Descriptor.Next()
-		// Random ids need no range to hand them out. Among a million, two are alike once in ten million clusters.
-		right.ID, right.PlacementKey = base.RangeID(s.cfg.Host.Random()>>2|1<<8), uint32(s.cfg.Host.Random())
+		right.ID, right.PlacementKey = newRangeID(s.cfg.Host), uint32(s.cfg.Host.Random())
 		right.Span.Start = key
 		right.Pinned = pinned
 		halves[len(halves)-1].Span.End = key
@@ -268,6 +268,10 @@ func (l *leader) split(keys []base.Key, pinned bool) {
 	l.shape.traffic = placement.Traffic{}
 	l.shape.bytes /= int64(len(halves))
 }
+
+// newRangeID draws an id, which needs no range to hand it out. Among a million, two are alike once in ten million
+// clusters.
+func newRangeID(h host.Host) base.RangeID { return base.RangeID(h.Random()>>2 | 1<<8) }
 
 // splitsAtOnce returns how many ranges one entry may start. Each gets a copy of the outcomes, and all are saved in
 // one batch.

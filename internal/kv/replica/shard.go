@@ -82,6 +82,7 @@ type shard struct {
 	early     early
 	auditor   auditor
 	claims    map[base.RangeID]*recoveryBid
+	inventory inventory
 
 	transferredLocks map[base.RangeID]transferredLocks
 	moving           int           // leaders that are moving replicas or handing over

@@ -114,6 +114,7 @@ var DefaultLimits = Limits{
 // Store is a node's replicas. It is safe for concurrent use.
 type Store struct {
 	cfg     Config
+	life    context.Context // of Start
 	shards  [rpc.Shards]*shard
 	workers *workerpool.Pool
 	spans   spans
@@ -205,6 +206,7 @@ func (st *Store) Start(ctx context.Context) {
 	for _, s := range st.shards {
 		s.unconfirmed = true
 	}
+	st.life = ctx
 	st.workers.Start(ctx, func() {
 		for _, s := range st.shards {
 			s.close()

@@ -34,12 +34,14 @@ const (
 // unsafeRecovery is an operator's command. It is never modified.
 type unsafeRecovery struct {
 	id        uint64
+	number    uint64 // above any earlier one's. The generations that it makes are at least so many leaps
 	survivors []base.NodeID
 	until     time.Duration
 }
 
 func (o *unsafeRecovery) Code(c *codec.Coder) {
 	codec.Uint(c, &o.id)
+	codec.Uint(c, &o.number)
 	codec.Uints(c, &o.survivors)
 }
 
@@ -58,6 +60,10 @@ func (st *Store) Force(ctx context.Context) {
 	o := &unsafeRecovery{id: h.Random(), survivors: slices.DeleteFunc(st.cfg.Cluster().IDs(), func(node base.NodeID) bool {
 		return node != st.cfg.Self.Node && !peers[node].Live
 	})}
+	o.number = st.UnsafeRecoveries() + 1
+	for _, held := range st.spans.within(base.Everything) { // after a restart, the directory may be empty
+		o.number = max(o.number, held.generation/leap+1)
+	}
 	h.Go(func() {
 		for i, s := 0, st.shards[0]; i < 10 && ctx.Err() == nil; i++ { // a message may be lost
 			s.post(func() {
@@ -70,6 +76,9 @@ func (st *Store) Force(ctx context.Context) {
 	})
 }
 
+// UnsafeRecoveries returns the number of the last unsafe recovery that some range is known to have been through.
+func (st *Store) UnsafeRecoveries() uint64 { return st.cfg.Directory.HighestGeneration() / leap }
+
 func (s *shard) onOverridden(m *message) {
 	o := &unsafeRecovery{until: s.now + unsafeRecoveryTTL}
 	if old := s.store.unsafeRecovery.Load(); codec.Decode(m.Body, o) == nil && (old == nil || old.id != o.id) {
@@ -79,6 +88,9 @@ func (s *shard) onOverridden(m *message) {
 			s.claims = nil
 			s.tickAll()
 		})
+		if len(o.survivors) > 0 && o.survivors[0] == s.cfg.Self.Node {
+			s.lookForGaps(o)
+		}
 	}
 }
 
@@ -179,6 +191,9 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 
 	old, next := r.state.Descriptor, r.state.Descriptor.Next()
 	next.Generation = next.Generation + leap
+	if o := s.store.unsafeRecovery.Load(); o != nil {
+		next.Generation = max(next.Generation, o.number*leap+next.Generation%leap)
+	}
 	next.Serial = next.Serial + serialLeap
 	next.Replicas = []directory.Replica{{ID: r.id}}
 	halves := []*directory.Descriptor{next}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
+	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/state"
+)
+
+// An unsafe recovery may leave keys of which no survivor has a replica. Their rows are lost, but the keys must serve
+// again, or their table could be neither read nor refilled. So once the bids are over, the first survivor asks all
+// which keys they hold, and starts an empty range wherever nobody holds any.
+//
+// The answers are not of one moment, and keys may pass between nodes meanwhile. So a gap counts only if two rounds in
+// a row show it, and no running node says that it has a lease there. A node answers only under the order that it obeys,
+// so the first survivors of two orders cannot both fill one gap.
+const (
+	// inventoryAfter leaves the bids time for several tries.
+	inventoryAfter = 5 * recoveryBidInterval
+	inventoryEvery = 3 * time.Second
+)
+
+// holdings are runs of keys, in order. Each is named for the range that it starts with.
+type holdings []heldSpan
+
+func (h *holdings) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]heldSpan)(h), func(run *heldSpan, c *codec.Coder) {
+		c.Span(&run.Span)
+		codec.Uint(c, &run.by)
+	})
+}
+
+// joined returns the same keys in as few runs as can be.
+func (h holdings) joined() (runs holdings) {
+	slices.SortStableFunc(h, func(a, b heldSpan) int { return cmp.Compare(a.Start, b.Start) })
+	for _, next := range h {
+		if n := len(runs); n > 0 && next.Start <= runs[n-1].End {
+			runs[n-1].End = max(runs[n-1].End, next.End)
+		} else {
+			runs = append(runs, next)
+		}
+	}
+	return runs
+}
+
+// gaps returns the keys that are in no run. Each gap is named for the range that follows it.
+func (h holdings) gaps() (gaps holdings) {
+	var end base.Key
+	for _, run := range append(h.joined(), heldSpan{Span: base.Span{Start: base.MaxKey}}) {
+		if end < run.Start {
+			gaps = append(gaps, heldSpan{Span: base.Span{Start: end, End: run.Start}, by: run.by})
+		}
+		end = run.End
+	}
+	return gaps
+}
+
+// inventory is the first survivor's search for gaps. Only its first shard has one.
+type inventory struct {
+	order   *unsafeRecovery
+	nonce   uint64
+	waiting []base.NodeID
+	held    holdings
+	gaps    holdings // that the last round found
+}
+
+// lookForGaps takes inventories for as long as an order holds.
+func (s *shard) lookForGaps(o *unsafeRecovery) {
+	h := s.cfg.Host
+	life := s.store.life
+	h.Go(func() {
+		for wait := inventoryAfter; host.Sleep(life, h, wait) == nil && h.Now() < o.until; wait = inventoryEvery {
+			s.post(func() { s.takeInventory(o) })
+		}
+	})
+}
+
+// takeInventory begins a round.
+func (s *shard) takeInventory(o *unsafeRecovery) {
+	if s.store.unsafeRecovery.Load() != o {
+		return
+	}
+	in := &s.inventory
+	if in.order != o {
+		*in = inventory{order: o}
+	}
+	in.nonce = s.cfg.Host.Random()
+	in.waiting = slices.Clone(o.survivors)
+	in.held = nil
+	for _, node := range o.survivors {
+		s.send(node, &message{Kind: inventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, o)})
+	}
+}
+
+func (s *shard) onInventoryRequest(from base.NodeID, m *message) {
+	var asked unsafeRecovery
+	if o := s.store.unsafeRecovery.Load(); o != nil && codec.Decode(m.Body, &asked) == nil && asked.id == o.id {
+		held := holdings(s.store.spans.within(base.Everything)).joined()
+		s.send(from, &message{Kind: inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &held)})
+	}
+}
+
+func (s *shard) onInventoried(from base.NodeID, m *message) {
+	in := &s.inventory
+	var held holdings
+	if m.Nonce != in.nonce || !slices.Contains(in.waiting, from) || codec.Decode(m.Body, &held) != nil {
+		return
+	}
+	in.held = append(in.held, held...)
+	in.waiting = slices.DeleteFunc(in.waiting, func(node base.NodeID) bool { return node == from })
+	if len(in.waiting) > 0 || s.store.unsafeRecovery.Load() != in.order {
+		return
+	}
+	earlier := in.gaps
+	in.gaps = in.held.gaps()
+	for _, gap := range in.gaps {
+		if slices.Contains(earlier, gap) && s.abandoned(gap.Span, in.order) {
+			s.fill(gap, in.order)
+		}
+	}
+}
+
+// abandoned reports whether nothing suggests that some keys are still to be had: no node that an order has written
+// off is back, and none that runs has a lease on them.
+func (s *shard) abandoned(span base.Span, o *unsafeRecovery) bool {
+	back := func(node base.NodeID) bool { return s.live(node) && !slices.Contains(o.survivors, node) }
+	leased := func(e *directory.Entry) bool { return e.Leased && s.cfg.Running(e.Publisher) }
+	return !slices.ContainsFunc(s.cluster.IDs(), back) && !slices.ContainsFunc(s.cfg.Directory.Within(span), leased)
+}
+
+// fill starts an empty range on this node.
+func (s *shard) fill(gap heldSpan, o *unsafeRecovery) {
+	now, hasTime := s.cfg.Clock.Now()
+	d := &directory.Descriptor{
+		ID: newRangeID(s.cfg.Host), PlacementKey: uint32(s.cfg.Host.Random()),
+		Generation: o.number * leap, Span: gap.Span, Pinned: true, Neighbour: gap.by,
+	}
+	d.Add(s.cfg.Self.Node, directory.Voter)
+	if !hasTime || !s.store.spans.take(d) {
+		return
+	}
+	s.cfg.Logger.Warn("no survivor has a replica of some keys; their rows are lost, and they start again empty",
+		"range", d.ID, "keys", d.Span)
+	empty := state.New(d)
+	empty.Born = now.Earliest
+	// No change feed or incremental backup may take this for no change.
+	empty.LastWrite = now.Earliest
+	empty.NoteDiscard(now.Earliest)
+	home := s.store.shard(d.ID)
+	home.post(func() {
+		home.count.overrides.Add(1)
+		self := uint64(d.Replicas[0].ID)
+		m := &message{Range: d.ID}
+		m.From = self
+		m.To = self
+		home.install(nil, &incoming{state: empty}, m)
+	})
+}
