@@ -33,6 +33,9 @@ type Cluster interface {
 	ClockEpoch() uint32
 	// CatalogLease returns this node's lease on its cached catalog.
 	CatalogLease() CatalogLease
+	// UnsafeRecoveries returns a number that rises whenever an operator has had ranges carry on without their
+	// majorities, each from a moment of its own. It makes no trip.
+	UnsafeRecoveries() uint64
 	// Nodes and Ranges make no trip. Ranges are in order of key.
 	Nodes() []NodeStatus
 	Ranges() []RangeStatus

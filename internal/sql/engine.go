@@ -99,6 +99,7 @@ func NewEngine(config Config) *Engine {
 	e.started = config.WallClock()
 	e.lease = config.Cluster.CatalogLease()
 	e.catalog = catalog.NewStore(config.DB, e.lease)
+	e.catalog.WatchRecoveries(config.Cluster.UnsafeRecoveries)
 	e.lease.Attach(catalogCache{e})
 	life := func() context.Context { return e.background }
 	e.sequences = sequence.NewAllocators(life, config.DB, e.lease)
@@ -139,6 +140,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.watchForOrphans(ctx)
 		go e.watchPendingElements(ctx)
 		go e.watchStranded(ctx)
+		go e.watchStaleIndexes(ctx)
 		go e.auditQueue.Run(ctx, e.stamp)
 	}
 	return err

@@ -36,7 +36,8 @@ type DB struct {
 	leases   []*cataloglease.Lease // node i has leases[i-1]
 	clock    atomic.Int64          // now, for the leases, which must not take mu
 
-	lagging []laggingSpan // see FreezeReplica
+	lagging    []laggingSpan // see FreezeReplica
+	recoveries atomic.Uint64 // see LoseCommits
 }
 
 // Stats counts what would cost time on a cluster.

@@ -77,6 +77,8 @@ func (c cluster) ClockEpoch() uint32 { return c.Clock().Status().Epoch }
 
 func (c cluster) CatalogLease() kv.CatalogLease { return c.catalogLease }
 
+func (c cluster) UnsafeRecoveries() uint64 { return c.replicas.UnsafeRecoveries() }
+
 func (c cluster) overSpan(ctx context.Context, request rpc.Request, span base.Span) error {
 	if span.Empty() {
 		return nil

@@ -85,6 +85,8 @@ type Table struct {
 	Kind       Kind
 	Columns    []*Column  // in order of ID; dropped ones are gone
 	LastColumn row.Column // the highest ID ever used
+	// StrayFields says that rows may have fields above LastColumn, of columns that an unsafe recovery has lost.
+	StrayFields bool `json:",omitempty"`
 
 	Space           uint32            `json:",omitempty"` // numbers the table's part of the key space
 	LastIndex       uint32            `json:",omitempty"` // the highest Index.Number ever used
@@ -230,6 +232,8 @@ type Index struct {
 	// Clearing is the first part of Building: writers remove entries and make none, since some writers do not yet know
 	// of the index, and would leave those entries behind.
 	Clearing bool `json:",omitempty"`
+	// Stale says that after an unsafe recovery its entries may not match the rows. No query reads it until it is rebuilt.
+	Stale bool `json:",omitempty"`
 	// In is set for a primary key whose rows are not in the area of its own Number, but among other tables' rows.
 	In *Area `json:",omitempty"`
 	// Inferred says that nobody asked for In: it comes from a foreign key.

@@ -296,8 +296,16 @@ func Difference(before, after *Snapshot) (bounds []base.Key, garbage []base.Span
 			garbage = append(garbage, was.Span())
 			continue
 		}
-		for number := range t.LastIndex + 1 {
-			if !t.Stores(number) && (number > was.LastIndex || was.Stores(number)) {
+		var numbers []uint32
+		for _, index := range was.storedIndexes() {
+			numbers = append(numbers, index.Number)
+		}
+		for number := was.LastIndex + 1; number <= t.LastIndex; number++ {
+			numbers = append(numbers, number)
+		}
+		slices.Sort(numbers)
+		for _, number := range slices.Compact(numbers) {
+			if !t.Stores(number) {
 				garbage = append(garbage, Area{space, number}.Span())
 			}
 		}

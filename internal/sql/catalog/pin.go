@@ -349,6 +349,9 @@ func (p *Pin) adopt(next *Cached) error {
 }
 
 func (p *Pin) moveToPresent(ctx context.Context) error {
+	if err := p.store.Mend(ctx); err != nil {
+		return err
+	}
 	now, err := p.store.lease.Now(ctx)
 	if err == nil && now > p.at {
 		p.at = now

@@ -27,6 +27,11 @@ type Store struct {
 
 	// catchingUp admits one CatchUp at a time, since a schema barrier sends every session there at once.
 	catchingUp chan struct{}
+
+	// These are for mend.go.
+	recoveries func() uint64 // or nil
+	mended     atomic.Uint64 // the last of those for which the catalog is known to have been mended
+	mending    chan struct{} // admits one Mend at a time
 }
 
 // Cached is a snapshot, and a time at which it was the catalog.
@@ -37,7 +42,7 @@ type Cached struct {
 
 // NewStore returns a cache that holds the initial catalog until it is reloaded. Only a Pin needs the lease.
 func NewStore(db kv.DB, lease kv.CatalogLease) *Store {
-	s := &Store{db: db, lease: lease, catchingUp: make(chan struct{}, 1)}
+	s := &Store{db: db, lease: lease, catchingUp: make(chan struct{}, 1), mending: make(chan struct{}, 1)}
 	s.current.Store(&Cached{Snapshot: initial()})
 	return s
 }
@@ -271,6 +276,9 @@ func (s *Store) lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) (*Cach
 	} else if len(ops) == 2 && ops[0].Row != nil {
 		return nil, errRestoring
 	}
+	if err := s.Mend(ctx); err != nil {
+		return nil, err
+	}
 	current, err := s.Reload(ctx)
 	if err == nil { // a definition that is being changed no longer says when it was Written
 		_, err = txn.Snapshot(ctx, current.version)
@@ -291,6 +299,7 @@ func write(ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func
 	} else if found := ops[0].Row != nil; found == before.Untouched() || found && (decode(ops[0].Row, &stands) != nil || stands != before.counters) {
 		return ErrOvertaken
 	}
+	changes := max(before.counters.Changes, after.counters.Changes) + 1
 	for id, object := range after.objects {
 		if IsSystem(object) || before.Has(object) && !before.Untouched() {
 			continue
@@ -305,7 +314,7 @@ func write(ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func
 		if was := Get[*Table](before, id); was != nil && gently(was, o.Table) {
 			o.Revision = was.revision
 		} else if o.Table != nil {
-			o.Revision = before.counters.Changes + 1
+			o.Revision = changes
 		}
 		txn.Put(objectKey(id), encode(o))
 	}
@@ -320,7 +329,7 @@ func write(ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func
 		}
 	}
 	next := after.counters
-	next.Changes = before.counters.Changes + 1
+	next.Changes = changes
 	txn.Put(versionKey, encode(next))
 	return nil
 }

@@ -259,7 +259,7 @@ func (d *change) fillColumn(old *catalog.Table, name string) (allNull bool) {
 	t := d.table(old.ID)
 	c := columnOf(t, name)
 	byDefault := must(plan.Default(d.Scope(), t, c))
-	if c.Generated != "" || byDefault.Volatile {
+	if c.Generated != "" || byDefault.Volatile || d.hasStrayFields(old) {
 		d.rewrite(old, nil)
 		return false
 	}
@@ -274,6 +274,30 @@ func (d *change) fillColumn(old *catalog.Table, name string) (allNull bool) {
 		d.checkDomain(d.table(t.ID), c) // which passes if there are no rows
 	}
 	return value.IsNull()
+}
+
+// hasStrayFields reports whether some row has a field of a column that an unsafe recovery has lost, which a new
+// column would take for its own. Only a table's first new column after such a recovery has the rows read for that.
+func (d *change) hasStrayFields(old *catalog.Table) (found bool) {
+	if !d.table(old.ID).StrayFields {
+		return false
+	}
+	d.edit(old.ID, func(t *catalog.Table) { t.StrayFields = false })
+	for rest := old.Primary.Span(); !rest.Empty() && !found; {
+		// Nobody writes such fields any more, so the pages need not be of one moment.
+		check(d.Apart(func(s Session) error {
+			rows, after, err := old.Primary.Scan(s.Env().Context, s.Txn(), rest, 0)
+			rest = after
+			for _, r := range rows {
+				for f := range row.Fields(r.Row) {
+					id := (f.Column-1)%catalog.MaxColumns + 1 // see Column.NullMarker
+					found = found || f.Column > 0 && id > old.LastColumn
+				}
+			}
+			return err
+		}))
+	}
+	return found
 }
 
 // viewsUsing returns the views that name a relation and, unless it is 0, use that column of it.

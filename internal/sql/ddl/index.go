@@ -143,6 +143,7 @@ func sameIndex(a, b *catalog.Index) bool {
 
 func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
 	index.ID = d.newID()
+	index.Stale = false // it may be a copy of one that is
 	t := d.edit(table, func(t *catalog.Table) {
 		t.LastIndex++
 		index.Number = t.LastIndex

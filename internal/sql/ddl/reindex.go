@@ -10,8 +10,8 @@ import (
 	"regionfast/internal/sql/sqlerr"
 )
 
-// reindex rebuilds the indexes that have an expression or a predicate, whose entries are out of date once a function
-// that they call has been replaced. An index of plain columns would come out the same, and it does not bloat.
+// reindex rebuilds secondary indexes. One is out of date once a function that it calls has been replaced, or after an
+// unsafe recovery. A primary key holds the rows themselves, and is left alone.
 func (d *change) reindex(s *pg.ReindexStmt) {
 	checkReindexOptions(s.Params)
 	switch s.Kind {
@@ -74,12 +74,17 @@ func (d *change) rebuildIndexes(t *catalog.Table) {
 	}
 }
 
-// rebuildIndex is DROP INDEX and CREATE INDEX in one transaction. No constraint can rest on an index that it rebuilds.
+// Reindex is REINDEX INDEX.
+func Reindex(s Session, table catalog.ID, index *catalog.Index) error {
+	return do(s, func(d *change) { d.rebuildIndex(table, index) })
+}
+
+// rebuildIndex builds a copy of an index, and then gives the index the copy's entries. It keeps its ID, on which
+// constraints may rest.
 func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 	if index.Building {
 		fail(sqlerr.ObjectInUse, "index %q is still being built", index.Name)
 	}
-	hasExpression := slices.ContainsFunc(index.Keys, func(key catalog.IndexKey) bool { return key.Expr != "" })
 	if t := d.table(table); t.Partitioning != nil {
 		for _, part := range d.Scope().Partitions(t) {
 			if own := part.CopyOf(index.ID); own != nil {
@@ -88,10 +93,14 @@ func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 		}
 		return
 	}
-	if !hasExpression && index.Where == "" {
+	if d.table(table).Primary.ID == index.ID {
 		return
 	}
 	rebuilt := d.table(table).Clone().Index(index.ID)
-	d.dropIndex(table, index, "index "+index.Name)
 	d.addIndex(table, rebuilt, true)
+	d.edit(table, func(t *catalog.Table) {
+		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == rebuilt.ID })
+		t.Index(index.ID).Number = rebuilt.Number
+		t.Index(index.ID).Stale = false
+	})
 }

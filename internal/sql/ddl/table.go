@@ -322,7 +322,9 @@ func (d *change) renumber(id catalog.ID, in *catalog.Area) *catalog.Table {
 		for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
 			t.LastIndex++
 			index.Number = t.LastIndex
+			index.Stale = false
 		}
+		t.StrayFields = false
 		t.Primary.In = in
 		t.Primary.Inferred = t.Primary.Inferred && in != nil
 		for _, c := range t.Columns {

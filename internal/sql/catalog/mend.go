@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// After an unsafe recovery each range carries on from a moment of its own. The catalog may then have forgotten tables,
+// indexes and columns whose keys and fields are still there, and an index may disagree with its table. So before any
+// new transaction goes by the catalog, one transaction mends it:
+//
+//   - Every counter leaps past all that may have been given out and forgotten.
+//   - Every table is marked as one whose rows may have fields of forgotten columns.
+//   - Every secondary index is marked Stale, so that no query reads it until it has been rebuilt.
+//
+// Its commit also replaces the forgotten catalog in the nodes that still have that cached.
+
+// mendedKey holds the last unsafe recovery that the catalog has been mended for. It is among the cluster's own keys, so
+// a backup does not bring it to another cluster.
+const mendedKey base.Key = "\x02mended"
+
+// counterLeap is far more schema changes than a surviving replica can have missed.
+const counterLeap = 1 << 20
+
+// WatchRecoveries has the store mend the catalog whenever a count rises: see kv.Cluster.UnsafeRecoveries.
+func (s *Store) WatchRecoveries(count func() uint64) { s.recoveries = count }
+
+// Mend makes sure that the catalog has been mended for every unsafe recovery that the node has heard of. Nearly always
+// that takes no trip.
+func (s *Store) Mend(ctx context.Context) error {
+	if s.recoveries == nil || s.recoveries() <= s.mended.Load() {
+		return nil
+	}
+	select {
+	case s.mending <- struct{}{}:
+		defer func() { <-s.mending }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	recoveries := s.recoveries()
+	if recoveries <= s.mended.Load() {
+		return nil
+	}
+	if err := s.mend(ctx, recoveries); err != nil {
+		return err
+	}
+	if _, err := s.Reload(ctx); err != nil {
+		return err
+	}
+	s.mended.Store(recoveries)
+	return nil
+}
+
+func (s *Store) mend(ctx context.Context, recoveries uint64) error {
+	txn := s.db.Begin(kv.Options{Guard: s.lease.Change(&kv.Footprint{All: true})})
+	defer txn.Rollback()
+	var done uint64
+	err := txn.Statement(ctx, func() error {
+		ops := []kv.Op{{Kind: kv.Lock, Key: mendedKey}}
+		if err := txn.Do(ctx, ops); err != nil || ops[0].Row == nil {
+			return err
+		}
+		return decode(ops[0].Row, &done)
+	})
+	if err != nil || done >= recoveries {
+		return err
+	}
+	before := initial() // and not the cache, which may be of the lost history
+	version, pairs, err := read(ctx, txn, true)
+	if err == nil && version.Row != nil {
+		before, err = build(before, version, pairs)
+	}
+	if err != nil {
+		return err
+	}
+	// An earlier mending may have been lost too.
+	after := before.mended(counterLeap * uint32(recoveries-done))
+	if err := write(ctx, txn, before, after, func(_, _ *Table) bool { return false }); err != nil {
+		return err
+	}
+	txn.Put(mendedKey, encode(recoveries))
+	err = txn.Commit(ctx)
+	if errors.Is(err, kv.ErrAmbiguous) { // of the caller's own transaction, nothing is in doubt
+		return fmt.Errorf("%w: the catalog has yet to be mended after an unsafe recovery", kv.ErrUnavailable)
+	}
+	return err
+}
+
+func (s *Snapshot) mended(leap uint32) *Snapshot {
+	next := s.copy()
+	next.counters.NextID += leap
+	next.counters.NextSpace += leap
+	next.counters.Changes += uint64(leap)
+	for _, t := range All[*Table](s) {
+		if t.Kind != Stored || IsSystem(t) {
+			continue
+		}
+		t = t.Clone()
+		t.LastIndex += leap
+		t.StrayFields = true
+		for _, index := range t.Indexes {
+			index.Stale = t.Partitioning == nil // or else it has no entries of its own
+		}
+		next.add(t)
+	}
+	return next
+}

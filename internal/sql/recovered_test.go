@@ -1,0 +1,75 @@
+package sql
+
+import (
+	"strings"
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/memkv"
+	"regionfast/internal/sql/catalog"
+)
+
+var catalogKeys = base.Prefix(kv.FirstSQLKey)
+
+// lose runs some statements, and then has an unsafe recovery take back what they wrote in a span.
+func (c conn) lose(db *memkv.DB, span base.Span, statements ...string) {
+	before, err := kv.Now(c.t.Context(), db)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.must(statements...)
+	db.LoseCommits(span, before)
+}
+
+func TestWhatALostSchemaChangeWroteNeverShows(t *testing.T) {
+	for name, test := range map[string]struct{ lost, after, want string }{
+		"a table": {
+			"CREATE TABLE salaries (id int PRIMARY KEY, v text); INSERT INTO salaries VALUES (1, 'secret')",
+			"CREATE TABLE notes (id int PRIMARY KEY, body text); SELECT * FROM notes", "CREATE TABLE; SELECT 0"},
+		"a table in a group": {
+			"CREATE TABLE a (t int REFERENCES t, n int, PRIMARY KEY (t, n)); INSERT INTO a VALUES (1, 1)",
+			"CREATE TABLE b (t int REFERENCES t, n int, PRIMARY KEY (t, n)); SELECT * FROM b", "CREATE TABLE; SELECT 0"},
+		"an index": {
+			"CREATE INDEX ON t ((v + 1))",
+			"BEGIN; CREATE INDEX ON t (v); COMMIT; SELECT id FROM t WHERE v = 8", "BEGIN; CREATE INDEX; COMMIT; SELECT 0"},
+		"a column": {
+			"ALTER TABLE t ADD secret text; UPDATE t SET secret = 'secret'",
+			"ALTER TABLE t ADD note text; SELECT note IS NULL FROM t", "ALTER TABLE; t; SELECT 1"},
+		"the cached catalog": {"CREATE TABLE gone ()", "SELECT * FROM gone", "ERROR 42P01"},
+	} {
+		for _, restarted := range []bool{false, true} {
+			c, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 7)")
+			c.lose(db, catalogKeys, test.lost)
+			if restarted {
+				c = connect(t, newEngine(t, db, db))
+			}
+			if got := c.ask(test.after); got != test.want {
+				t.Errorf("%s (restarted: %t): got %s, want %s", name, restarted, got, test.want)
+			}
+		}
+	}
+}
+
+func TestAnIndexIsNotReadAfterAnUnsafeRecoveryUntilItIsRebuilt(t *testing.T) {
+	for _, byHand := range []bool{true, false} {
+		c, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int CONSTRAINT t_v UNIQUE)",
+			"CREATE TABLE child (v int REFERENCES t (v))", "INSERT INTO t VALUES (1, 1), (2, 2)")
+		table, _ := c.engine.catalog.Current().Relation(catalog.PublicSchema, "t")
+		c.lose(db, table.Indexes[0].Span(), "UPDATE t SET v = 5 WHERE id = 1")
+		c.expect("SELECT id FROM t WHERE v = 5", "1; SELECT 1")
+		if byHand {
+			c.must("REINDEX TABLE t")
+		} else if err := c.engine.rebuildStale(t.Context(), table, table.Indexes[0].ID); err != nil {
+			t.Fatal(err)
+		}
+		if plan := c.ask("EXPLAIN SELECT id FROM t WHERE v = 5"); !strings.Contains(plan, "t_v") {
+			t.Errorf("the index is not used: %s", plan)
+		}
+		c.expect("SELECT id FROM t WHERE v = 5", "1; SELECT 1")
+		c.expect("INSERT INTO t VALUES (3, 1)", "INSERT 0 1")
+		c.expect("INSERT INTO t VALUES (4, 5)", "ERROR 23505 t_v")
+		c.expect("INSERT INTO child VALUES (5)", "INSERT 0 1")
+		c.expect("INSERT INTO child VALUES (6)", "ERROR 23503 child_v_fkey")
+	}
+}

@@ -1,0 +1,20 @@
+# O25. After `recover`, a new table had the rows of a lost one
+
+Status: fixed.
+
+**How it showed.** The surviving catalog had missed a `CREATE TABLE`, whose rows survived. The next table got its keys.
+A new index or column likewise took over a lost one's entries or values, and a node that had the lost catalog cached
+went on using it.
+
+**Cause.** The catalog's counters went back with its range, and nothing told SQL of a recovery.
+
+**Fix.** Each unsafe recovery has a number, which shows in the generations of the ranges that it rescues. Before a new
+transaction goes by the catalog, one transaction mends it for that number (`sql/catalog/mend.go`). It moves the counters
+of ids, spaces and index numbers on by a million. To check that a new table's keys are empty would not do, as a lost
+member of a table group has its rows among another table's. A table's first `ADD COLUMN` afterwards reads its rows, and
+rewrites them if any has a field of a lost column.
+
+**Test.** `TestWhatALostSchemaChangeWroteNeverShows` in `sql`.
+
+**Cost.** After a recovery, the keys of new tables and indexes are four bytes longer, and a lost table's rows go on
+taking space. The catalog has two new optional fields, which an older binary ignores. Protocol: the order has a number.
