@@ -79,8 +79,8 @@ the three regions, within about 4.5 s.
 
 Promises are not stored, so a restart waits them out. It used its own binary's period, which a rolling upgrade to a
 shorter period would have broken. The log now has a note of the period (`kv/replica/support.go`). A longer period is used
-only once the note is durable, and a shorter one is noted only once the old promises have lapsed. One gap remains: a
-folder restored from a copy has the copy's note, so the restart then waits for the longer of that and its own period.
+only once the note is durable, and a shorter one is noted only once the old promises have lapsed. A folder that
+may be a copy has the copy's note, so it waits for the longest period that any release has had.
 
 ## Support lasts 1.2 s
 

@@ -61,6 +61,7 @@ the nodes that can be heard have, bit for bit, what they would have if there had
 
 The only way out is to know that a gone disk is *lost*, so that it uses up the allowance of two and the rebooted one must be sound. But an empty node at an old address may
 be a disk that was not mounted, and being wrong would lose commits in silence, just when faults are piling up. That judgement is what `recover` asks of a person.
+A node that the cluster has removed is another matter: its disk is refused for ever, so it [is not waited for](bugs/r8-replaced-disk-and-two-reboots.md).
 
 ## Just after a cluster has grown
 

@@ -92,6 +92,7 @@ func oldDisks(c *cluster) {
 }
 
 // wipes is a storm in which some nodes lose their folders, and come back as new ones. Another may be leaving meanwhile.
+// Once they have been replaced, any number of machines may lose power.
 func wipes(c *cluster) {
 	var losers []*node
 	if len(c.nodes) < placement.Copies && c.oneIn(2) {
@@ -110,6 +111,7 @@ func wipes(c *cluster) {
 		c.pass(c.upTo(3 * second))
 	}
 	c.wiping = true
+	c.powerStaysOn = true
 	wipe := func(c *cluster) {
 		if len(losers) > 0 {
 			c.wipe(losers[0])
@@ -117,6 +119,12 @@ func wipes(c *cluster) {
 		}
 	}
 	c.strike(append(slices.Repeat([]fault{wipe}, 1+len(c.faults)/2), c.faults...))
+	c.within(patience, "the wiped nodes are replaced", func() bool { return c.joining == 0 })
+	c.powerStaysOn = false
+	if c.oneIn(2) {
+		oneOf(c.rand, rebootSome, blackout)(c) // at once, while the successors are being filled
+		c.strike(append([]fault{rebootSome, blackout}, c.faults...))
+	}
 	c.settle()
 	c.wiping = false
 }

@@ -19,9 +19,11 @@ type weather struct {
 	filters         []*filter
 	undo            []*func()
 	recoveries      []time.Duration // from the loss of a region
-	// While a node is being replaced, no other may lose power: the range would rightly wait for an operator.
-	wiping  bool
-	aimedAt *node // the next fault's victim
+	wiping          bool            // disks are being lost and rebuilt
+	// Until the cluster has removed a wiped node, it cannot tell that from one that is cut off. Were others to lose
+	// power meanwhile, a range would rightly wait for an operator.
+	powerStaysOn bool
+	aimedAt      *node // the next fault's victim
 }
 
 // A fault does one thing to the cluster, and sees to its end.
@@ -112,13 +114,13 @@ func killSome(c *cluster) { c.restart(c.kill, c.victims()) }
 func killAll(c *cluster)  { c.restart(c.kill, c.nodes) }
 
 func rebootSome(c *cluster) {
-	if !c.wiping {
+	if !c.powerStaysOn {
 		c.restart(c.cutPower, c.victims())
 	}
 }
 
 func blackout(c *cluster) {
-	if !c.wiping {
+	if !c.powerStaysOn {
 		c.restart(c.cutPower, c.nodes)
 	}
 }

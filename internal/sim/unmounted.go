@@ -18,6 +18,7 @@ func unmountedDisks(c *cluster) {
 		return
 	}
 	c.wiping = true
+	c.powerStaysOn = true
 	left := placement.Copies - 1
 	var booted []*node
 	boot := func(c *cluster) {
@@ -30,6 +31,7 @@ func unmountedDisks(c *cluster) {
 	c.strike(append(slices.Repeat([]fault{boot}, 1+len(c.faults)/2), c.faults...))
 	c.settle()
 	c.wiping = false
+	c.powerStaysOn = false
 }
 
 // bootUnmounted restarts a node on an empty folder, so that it applies as a new one. It returns what restarts it on its

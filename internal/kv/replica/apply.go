@@ -106,6 +106,7 @@ func (r *replica) applySplit(command *state.Command) {
 	r.shedSnapshot()
 	born := r.state.Split(command)
 	r.stored.splitAt = r.state.Applied
+	r.storeCommit() // so that a restart finds the halves without a leader's help
 	// The halves go to the disk in one batch, so a restart finds either the split to be applied, or all of them.
 	save(s.rows.batch, r.state)
 	for _, half := range born {
@@ -153,6 +154,15 @@ func (s *shard) openHalf(half *state.State, campaign bool) {
 	}
 }
 
+// storeCommit has the log say that all which has been applied is committed.
+func (r *replica) storeCommit() {
+	if hard := r.log.State(); hard.Commit < r.state.Applied {
+		hard.Commit = r.state.Applied
+		r.log.SetState(hard)
+		r.shard.store.SyncSoon()
+	}
+}
+
 // describe makes a descriptor the range's own, and tells Raft how the members have changed.
 func (r *replica) describe(next *directory.Descriptor) {
 	old := r.state.Descriptor
@@ -161,10 +171,8 @@ func (r *replica) describe(next *directory.Descriptor) {
 		return
 	}
 	// A restart must not bring the old voters back, who may be gone by then. No later append need tell of this commit.
-	if hard := r.log.State(); old.Joint() && !next.Joint() && hard.Commit < r.state.Applied {
-		hard.Commit = r.state.Applied
-		r.log.SetState(hard)
-		r.shard.store.SyncSoon()
+	if old.Joint() && !next.Joint() {
+		r.storeCommit()
 	}
 	r.state.Descriptor = next
 	r.shard.meet(next)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,10 +103,22 @@ func (s *shard) enqueue(node base.NodeID, p catchup.Priority, w waiter) {
 	}
 }
 
+// pacesGreetings reports whether a node's replicas can wait for their greetings. One that is in recovery cannot vote
+// before its greeting. So while another node cannot vote either, one more loss would stop the range for good.
+func (s *shard) pacesGreetings(node base.NodeID) bool {
+	if !s.view.Peers[node].Caveats.InDoubt {
+		return true
+	}
+	return !slices.ContainsFunc(s.peerList, func(p *peer) bool {
+		other := s.view.Peers[p.node]
+		return p.active && p.node != node && (!other.Live || other.Caveats.InDoubt)
+	})
+}
+
 // first returns whose turn is next. While greetings wait for their pace, the rest goes ahead.
-func (ln *shardQueue) first(now time.Duration) (waiter, catchup.Priority) {
+func (ln *shardQueue) first(now time.Duration, paced bool) (waiter, catchup.Priority) {
 	var skipped catchup.Priority
-	if !ln.nodeFlow.greetings.ready(now) {
+	if paced && !ln.nodeFlow.greetings.ready(now) {
 		skipped = catchup.Greeting
 	}
 	for {
@@ -138,7 +151,8 @@ func (s *shard) catchUp() {
 // useTurn sends what the flow allows, and returns when to come back, or zero if nothing waits.
 func (s *shard) useTurn(line *shardQueue) (again time.Duration) {
 	now := s.cfg.Host.Now()
-	w, p := line.first(now)
+	paced := s.pacesGreetings(line.node)
+	w, p := line.first(now, paced)
 	if p == 0 {
 		if _, waiting := line.queue.First(); waiting != 0 {
 			return now + turnsEvery
@@ -155,8 +169,8 @@ func (s *shard) useTurn(line *shardQueue) (again time.Duration) {
 	line.sentAt = now
 	sent := 0
 	greeting := p == catchup.Greeting
-	for ; p != 0 && sent < allowed; w, p = line.first(now) {
-		if p == catchup.Greeting {
+	for ; p != 0 && sent < allowed; w, p = line.first(now, paced) {
+		if p == catchup.Greeting && paced {
 			line.nodeFlow.greetings.take(now, 1)
 		}
 		var spent int

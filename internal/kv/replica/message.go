@@ -188,6 +188,9 @@ func (s *shard) dispatch(from base.Process, m *message) {
 	if s.unconfirmed && m.Kind != overridden && m.Kind != poll { // a poll allows for old disks
 		return
 	}
+	if s.removed(from.Node) && from.Node != s.cfg.Self.Node { // see ignoresSkipped
+		return
+	}
 	r := s.replicas[m.Range]
 	if r != nil && r.id < m.to() { // the range has removed this replica, and added the node again
 		r.destroy()

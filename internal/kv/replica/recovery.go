@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
@@ -58,6 +59,7 @@ func (d *diskRecovery) begin(cfg *Config) {
 // had time, up to which no replica has taken part in anything.
 func (st *Store) Doubt() {
 	st.recovery.begin(&st.cfg)
+	st.support.doubt(st.cfg.Log)
 	st.mayVote.Store(false)
 	st.everyShard(func(s *shard) {
 		for _, r := range s.sorted() {
@@ -114,6 +116,7 @@ func (d *diskRecovery) spares(r *replica) bool {
 type recovery struct {
 	reportAt, pollAt time.Duration
 	pollBy           time.Duration // once it has confessed
+	replayed         bool          // see replayCommitted
 
 	own *directory.Descriptor // see newestMembers
 	// The voters of the newest descriptors that it has heard of.
@@ -183,7 +186,10 @@ func (r *replica) tickRecovery() {
 	if d.pollAt == 0 {
 		d.pollAt = s.now + pollAfter
 	}
-	if s.unconfirmed {
+	if !d.replayed {
+		r.replayCommitted()
+	}
+	if r.gone || s.unconfirmed {
 		return
 	}
 	if s.now >= d.pollAt && (r.hushed() || r.hasJustLostAVoter()) {
@@ -193,11 +199,23 @@ func (r *replica) tickRecovery() {
 		if len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, func(id directory.ReplicaID) bool { return !s.awaited(id.Node()) }) {
 			return // no poll can finish until a node comes back
 		}
-		*d = recovery{pollAt: s.now + 2*pollAfter, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.log.Last()}
+		*d = recovery{pollAt: s.now + 2*pollAfter, replayed: true, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.log.Last()}
 		d.widen(r.newestMembers())
 		r.startPoll(1)
 	}
 	r.tickIn(d.pollAt - s.now)
+}
+
+// replayCommitted applies what the log knows to be committed, which is as true on an old disk as on any. The halves of
+// its splits can then be cleared beside it, and not one generation after another.
+func (r *replica) replayCommitted() {
+	r.recovery.replayed = true
+	if r.stall != nil || r.log.State().Commit <= r.state.Applied {
+		return
+	}
+	r.raft.Start()
+	r.raft.Process()
+	r.raft.Stop()
 }
 
 // hasJustLostAVoter reports whether a poll had better wait. It could hardly finish without that voter, and thousands
@@ -210,7 +228,27 @@ func (r *replica) hasJustLostAVoter() bool {
 }
 
 // awaited reports whether a node is down, and may yet be back.
-func (s *shard) awaited(node base.NodeID) bool { return !s.live(node) && !s.writtenOff(node) }
+func (s *shard) awaited(node base.NodeID) bool {
+	return !s.live(node) && !s.writtenOff(node) && !s.removed(node)
+}
+
+// removed reports whether a node has been taken out of the cluster. Its disk can never be used again.
+func (s *shard) removed(node base.NodeID) bool { return s.cfg.Removed != nil && s.cfg.Removed(node) }
+
+// nodeList is the body of a poll: the voters that are not asked, as their nodes have been removed.
+type nodeList []base.NodeID
+
+func (l *nodeList) Code(c *codec.Coder) { codec.Uints(c, (*[]base.NodeID)(l)) }
+
+// ignoresSkipped reports whether this node knows of the removals that a poll relies on. A removed node may still
+// run, and could otherwise commit an entry with this one and with an acknowledgement that the poller has forgotten.
+func (s *shard) ignoresSkipped(poll *message) bool {
+	var skipped nodeList
+	if len(poll.Body) > 0 && codec.Decode(poll.Body, &skipped) != nil {
+		return false
+	}
+	return !slices.ContainsFunc(skipped, func(node base.NodeID) bool { return !s.removed(node) })
+}
 
 // newestMembers is worked out only once while the replica is in recovery, as its log then stands still.
 func (r *replica) newestMembers() *directory.Descriptor {
@@ -266,9 +304,19 @@ func (d *recovery) widen(by *directory.Descriptor) (changed bool) {
 func (r *replica) startPoll(round int) {
 	d := r.recovery
 	s := r.shard
-	asked := slices.Clone(d.voters)
-	// A copy from when the range had one or two voters may have nobody left to contradict it but passive peers.
-	if len(d.voters) <= maxOldDisks {
+	// A removed voter's disk is one of the two that may be lost, so each commit is on a sound disk among the rest.
+	var asked []directory.ReplicaID
+	var skipped nodeList
+	for _, id := range d.voters {
+		if s.removed(id.Node()) && !s.writtenOff(id.Node()) {
+			skipped = append(skipped, id.Node())
+		} else {
+			asked = append(asked, id)
+		}
+	}
+	// A copy from when the range had one or two voters may have nobody left to contradict it but passive peers. So may
+	// one that names a removed voter, which may have left in good order, with its disk sound.
+	if len(d.voters) <= maxOldDisks || len(skipped) > 0 {
 		for _, node := range s.cluster.IDs() {
 			if !slices.ContainsFunc(d.voters, func(id directory.ReplicaID) bool { return id.Node() == node }) {
 				asked = append(asked, anyReplica(node))
@@ -283,6 +331,9 @@ func (r *replica) startPoll(round int) {
 			m := r.message(poll, id)
 			m.Nonce = d.nonce
 			m.Descriptor = r.state.Descriptor
+			if len(skipped) > 0 {
+				m.Body = codec.Append(nil, &skipped)
+			}
 			d.waiting = append(d.waiting, id)
 			r.send(m)
 		}
@@ -297,6 +348,9 @@ func anyReplica(node base.NodeID) directory.ReplicaID { return directory.Replica
 
 // onPoll answers for a replica, which need not have been started: its log may still hold votes and entries.
 func (s *shard) onPoll(r *replica, m *message) {
+	if !s.ignoresSkipped(m) {
+		return
+	}
 	log := s.cfg.Log.Group(m.Range)
 	hard := log.State()
 	answer := m.answer(polled)

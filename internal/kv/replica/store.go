@@ -67,6 +67,8 @@ type Config struct {
 
 	// Cluster returns the same value until something changes. The caller then calls Wake.
 	Cluster func() *placement.Cluster
+	// Removed, if set, reports whether a node has been taken out of the cluster for good. It must be cheap.
+	Removed func(base.NodeID) bool
 	// TimeTolerance returns the losses that the cluster's time would survive now.
 	TimeTolerance func() placement.Tolerance
 	// CoreWait, if set, returns how long the node's work has lately waited for a core.
@@ -157,6 +159,9 @@ func Open(cfg Config) (*Store, error) {
 	}
 	st.recovery.load(&cfg)
 	st.support.load(cfg.Log)
+	if cfg.Recovering {
+		st.support.doubt(cfg.Log)
+	}
 	var states []*state.State
 	var malformed error
 	err := cfg.Rows.Meta(func(name string, value []byte) {

@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/disk/raftlog"
 )
 
@@ -15,6 +16,8 @@ const (
 	supportNote = "support period"
 	// unnotedSupportPeriod is what a node has promised if its log has no note: the period before there were notes.
 	unnotedSupportPeriod = 1500 * time.Millisecond
+	// longestSupportPeriod is the longest that any release has had.
+	longestSupportPeriod = max(unnotedSupportPeriod, liveness.Period)
 )
 
 // supportPeriod is how far ahead this node may have promised support. Promises are not stored, so a restart waits them
@@ -30,6 +33,14 @@ func (p *supportPeriod) load(log *raftlog.Log) {
 	}
 }
 
+// doubt is for a disk that may be an older copy, whose note is not that of the last run.
+func (p *supportPeriod) doubt(log *raftlog.Log) {
+	if p.stored.Load() < int64(longestSupportPeriod) {
+		p.stored.Store(int64(longestSupportPeriod))
+		log.SetNote(supportNote, binary.BigEndian.AppendUint64(nil, uint64(longestSupportPeriod)))
+	}
+}
+
 // SupportPeriod returns how far ahead the node may give support now. A period that is longer than the last run's takes
 // effect once it is on the disk.
 func (st *Store) SupportPeriod() time.Duration {
@@ -38,7 +49,6 @@ func (st *Store) SupportPeriod() time.Duration {
 
 // waitOutPromises waits until whatever support an earlier run gave has lapsed, and then stores this run's period.
 func (st *Store) waitOutPromises(ctx context.Context) {
-	// The disk may be an older copy, whose note is not the last run's. That run most likely had this one's period.
 	earlierPeriod := max(time.Duration(st.support.stored.Load()), st.cfg.SupportPeriod)
 	var lapse base.Timestamp
 	for ; ctx.Err() == nil && !st.mayVote.Load(); host.Sleep(ctx, st.cfg.Host, 20*time.Millisecond) {

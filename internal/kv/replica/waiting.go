@@ -119,7 +119,7 @@ func (r *replica) whyWaiting() string {
 	if s.unconfirmed { // it has yet to poll
 		var first recovery
 		first.widen(r.newestMembers())
-		asked = first.voters
+		asked = slices.DeleteFunc(first.voters, func(id directory.ReplicaID) bool { return s.removed(id.Node()) })
 	}
 	if len(down(asked)) == 0 {
 		return ""

@@ -98,6 +98,11 @@ func (c *Core) caveatsOf(node base.NodeID) liveness.Caveats {
 	return c.liveness.View().Peers[node].Caveats
 }
 
+func (c *Core) isRemoved(node base.NodeID) bool {
+	m, _ := c.membership.View().Member(node)
+	return m.Status == membership.Removed
+}
+
 func (c *Core) live(node base.NodeID) bool {
 	return node == c.cfg.Self.Node || c.liveness.View().Peers[node].Live
 }

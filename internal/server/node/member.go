@@ -61,6 +61,7 @@ type member struct {
 	applications chan application
 	unformed     atomic.Pointer[error] // why it last waited for a new cluster to form
 	serving      atomic.Bool
+	clearing     clearing
 	draining     atomic.Bool
 	drain        func() error // runs once
 	diskFull     atomic.Bool
@@ -280,6 +281,9 @@ func (n *node) watch(ctx context.Context, m *member, guard *datadir.Guard) {
 		before := stats
 		stats = m.core.Stats()
 		noteBuilding(before, stats)
+		if m.serving.Load() {
+			m.clearing.observe(time.Now(), stats.ReplicasInDoubt)
+		}
 		if space, err := n.dir.Space(); err == nil {
 			m.space.Store(&space)
 			if full := guard.Check(space); full != m.diskFull.Swap(full) {
