@@ -213,6 +213,9 @@ func (s *Session) rightsDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool 
 		if slices.ContainsFunc(plan.Uses, func(t *catalog.Table) bool { return access.GuardDiffers(in, other, t) }) {
 			return true
 		}
+		if s.clientIsOrdinary() && s.lendersDifferIn(other, plan) {
+			return true
+		}
 	}
 	for _, id := range roles {
 		role := catalog.Get[*catalog.Role](in, id)
@@ -226,6 +229,19 @@ func (s *Session) rightsDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool 
 		}
 	}
 	return false
+}
+
+// lendersDifferIn reports whether another catalog has changed or dropped something through which a plan has its
+// rights: a view that the transaction has yet to use, a SECURITY DEFINER routine, or a routine that a policy calls.
+func (s *Session) lendersDifferIn(other *catalog.Snapshot, plan *exec.Plan) bool {
+	return slices.ContainsFunc(plan.Uses, func(t *catalog.Table) bool {
+		return t.Kind == catalog.View && !s.pin.HasUsed(t) && !other.Has(t)
+	}) || slices.ContainsFunc(plan.Needs, func(need access.Need) bool {
+		r, ok := need.Object.(*catalog.Routine)
+		return ok && r.Definer && !other.Has(r)
+	}) || slices.ContainsFunc(plan.PolicyCalls, func(r *catalog.Routine) bool {
+		return !other.Has(cmp.Or(r.Generic, r))
+	})
 }
 
 func (s *Session) permitPlan(plan *exec.Plan) error {

@@ -92,12 +92,12 @@ func (s *Session) changeCatalog(command string, change func() error) error {
 		err = s.settle(true) // they were planned for the definitions as they are now
 	}
 	if err == nil {
-		err = s.pin.Lock(s.env.Context, s.Txn(), kv.Wait)
+		err = s.takeTurn()
 	}
 	if err != nil {
 		return err
 	}
-	s.txn.borrowedTurn = s.txn.borrowedTurn || s.borrowsTurn()
+	s.txn.borrowedTurn = s.txn.borrowedTurn || s.clientIsOrdinary()
 	s.watchTurn()
 	s.publish(nil) // it is not among those that a gentle change waits for
 	s.txn.queried = true

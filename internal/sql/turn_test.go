@@ -40,3 +40,12 @@ func TestAStatementsPictureOfTheLocksIsCounted(t *testing.T) {
 	holder.engine.budget.Force(holder.engine.budget.Limit)
 	watcher.expect("SELECT pg_blocking_pids(1)", "ERROR 53200")
 }
+
+// Otherwise a thousand sessions could each have their 15 s before a REVOKE had its turn.
+func TestARoleThatIsNoSuperuserDoesNotQueueForTheCatalogsLock(t *testing.T) {
+	admin, _ := open(t, "CREATE USER app", "BEGIN", "CREATE TABLE t ()")
+	admin.engine.maxBorrowedTurn = 10 * time.Millisecond
+	app := connectAs(t, admin.engine, "app")
+	app.must("SET statement_timeout = '20s'")
+	app.expect("ALTER ROLE app PASSWORD 'new'", "ERROR 55P03")
+}

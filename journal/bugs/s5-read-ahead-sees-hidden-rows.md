@@ -16,4 +16,6 @@ written behind, or in which a write locks before its barrier.
 `TestHiddenRowsMakeNoDifference` there runs random statements with and without hidden rows; `-hidden-seeds` runs more.
 
 **Cost.** An UPDATE or a DELETE by key, under policies or through a barrier view, makes two trips before its commit
-where it made one.
+where it made one. On three nodes 20 ms apart, with nine clients and one run of 5 s each, single updates sent whole kept
+their rate (1,740 before, 1,896 after). Interactive transactions of one update went from 1,186 to 1,017, and of two, one
+on a hot row, from 136 to 103.

@@ -8,8 +8,9 @@ and on a node that was cut off.
 **Cause.** Roles were compared with the node's cached catalog, which may lag, and the owners of views were left out.
 
 **Fix.** After each check of privileges `confirmRights` has the lease vouch for the present, and compares the session's
-roles, the owners of the plan's views, and the owners and row security of its tables. If they differ, the transaction
-moves to the present catalog or fails with `40001`.
+roles, the owners of the plan's views, and the owners and row security of its tables. For an ordinary role it also
+compares definer routines, policies' routines, and views that the transaction has not used yet. If they differ, the
+transaction moves to the present catalog or fails with `40001`.
 
 **Test.** `TestAnOpenTransactionDoesNotBeginToReadAfterARevocation` in `sql/sqltest`.
 

@@ -222,6 +222,9 @@ func (p *Pin) Use(reads *Reads, tables []*Table) error {
 	return nil
 }
 
+// HasUsed reports whether a plan that uses a table or a view has run in the transaction.
+func (p *Pin) HasUsed(table *Table) bool { return slices.Contains(p.used, table) }
+
 func (p *Pin) forgetStatement() {
 	p.reads.rewind(p.earlier)
 	p.used = p.used[:p.usedEarlier]

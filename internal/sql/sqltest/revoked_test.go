@@ -7,17 +7,22 @@ import (
 
 func TestAnOpenTransactionDoesNotBeginToReadAfterARevocation(t *testing.T) {
 	for revocation, statement := range map[string]string{
-		"REVOKE SELECT ON secrets FROM teller":          "TABLE secrets",
-		"REVOKE SELECT ON secrets FROM lender":          "TABLE lent",
-		"REVOKE EXECUTE ON FUNCTION one FROM PUBLIC":    "SELECT one()",
-		"ALTER TABLE secrets ENABLE ROW LEVEL SECURITY": "TABLE secrets",
-		"DROP POLICY everything ON guarded":             "TABLE guarded",
+		"REVOKE SELECT ON secrets FROM teller":                           "TABLE secrets",
+		"REVOKE SELECT ON secrets FROM lender":                           "TABLE lent",
+		"REVOKE EXECUTE ON FUNCTION one FROM PUBLIC":                     "SELECT one()",
+		"ALTER TABLE secrets ENABLE ROW LEVEL SECURITY":                  "TABLE secrets",
+		"DROP POLICY everything ON guarded":                              "TABLE guarded",
+		"DROP VIEW lent":                                                 "TABLE lent",
+		"DROP FUNCTION peek":                                             "SELECT peek()",
+		"CREATE OR REPLACE FUNCTION allowed() RETURNS bool RETURN false": "TABLE guarded",
 	} {
 		admin, teller := twoNodes(t)
 		expect(t, admin, `
 			CREATE ROLE lender; GRANT SELECT ON secrets TO teller, lender; CREATE FUNCTION one() RETURNS int RETURN 1
+			CREATE FUNCTION peek() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT id FROM secrets'
+			CREATE FUNCTION allowed() RETURNS bool RETURN true
 			CREATE VIEW lent AS TABLE secrets; ALTER VIEW lent OWNER TO lender; CREATE TABLE guarded (id int)
-			ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY everything ON guarded USING (true)
+			ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY everything ON guarded USING (allowed())
 			GRANT SELECT ON notes, lent, guarded TO teller`)
 		expect(t, teller, statement+"\nBEGIN READ ONLY\nTABLE notes")
 		expect(t, admin, "INSERT INTO notes VALUES (1)\n"+revocation) // so that the transaction stays at its timestamp
