@@ -259,14 +259,24 @@ func (a *Archive) clusters(ctx context.Context) ([]string, error) {
 	return clusters, nil
 }
 
-// checkBelongsTo fails if the archive holds a backup of any other cluster.
+var errTaken = errors.New("give each cluster a folder or a path of its own")
+
+// checkBelongsTo fails if the place holds a backup, or the changes, of any other cluster.
 func (a *Archive) checkBelongsTo(ctx context.Context, cluster string) error {
 	clusters, err := a.clusters(ctx)
+	if err != nil {
+		return err
+	}
 	for _, other := range clusters {
 		if other != cluster {
-			return fmt.Errorf("that place holds backups of cluster %s, and this is cluster %s; "+
-				"give each cluster a folder or a path of its own", other, cluster)
+			return fmt.Errorf("that place holds backups of cluster %s, and this is cluster %s; %w",
+				other, cluster, errTaken)
 		}
+	}
+	other, err := a.archivedCluster(ctx)
+	if other != "" && other != cluster {
+		return fmt.Errorf("%s in that place holds the archive of cluster %s, and this is cluster %s; %w",
+			segmentsFolder, other, cluster, errTaken)
 	}
 	return err
 }

@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -33,6 +35,8 @@ const (
 	segmentTimeout = 4 * time.Minute
 	// warnEvery keeps an outage from filling the log.
 	warnEvery = 5 * time.Second
+	// A backup that has failed is taken again after a pause that doubles up to the last, since each try leaves files.
+	firstBackupPause, lastBackupPause = time.Second, 30 * time.Minute
 
 	// idFile tells a place from any other, so that two archives of one cluster have a hold each.
 	idFile = segmentsFolder + "id"
@@ -68,7 +72,7 @@ func (r *Archiver) Run(ctx context.Context) error {
 	r.durable.Store(int64(began.at))
 	r.Log.Info("archiving")
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.ensureBackup(ctx, began.since) })
+	group.Go(func() error { return r.ensureBackup(ctx, began) })
 	group.Go(func() error { return r.keepCopying(ctx) })
 	group.Go(func() error { return r.keepMovingHold(ctx) })
 	return group.Wait()
@@ -82,12 +86,19 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err := r.Archive.checkBelongsTo(ctx, cluster.text); err != nil {
 		return began, err
 	}
-	r.hold, err = r.Archive.holdName(ctx)
+	// Another archiver may be starting too. The first to write each file has its way.
+	_, err = r.Archive.holdName(ctx)
 	isNew := errors.Is(err, errMissing)
-	if isNew {
-		if err = r.Archive.put(ctx, idFile, []byte(rand.Text())); err == nil {
-			r.hold, err = r.Archive.holdName(ctx)
+	for _, file := range [][2]string{{idFile, rand.Text()}, {clusterFile, cluster.text}} {
+		if _, err := r.Archive.get(ctx, file[0]); !errors.Is(err, errMissing) {
+			continue
 		}
+		if err := r.Archive.put(ctx, file[0], []byte(file[1])); err != nil && !errors.Is(err, fs.ErrExist) {
+			return began, err
+		}
+	}
+	if err = r.Archive.checkBelongsTo(ctx, cluster.text); err == nil {
+		r.hold, err = r.Archive.holdName(ctx)
 	}
 	if err == nil {
 		began, err = r.Node.ask(ctx, message{op: opBeginArchive, text: r.hold})
@@ -100,16 +111,43 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	return began, err
 }
 
-// ensureBackup takes a backup, unless the last one is from after the archive began.
-func (r *Archiver) ensureBackup(ctx context.Context, since base.Timestamp) error {
+// ensureBackup keeps trying, through any node, until a backup leads into what this run copies.
+func (r *Archiver) ensureBackup(ctx context.Context, began message) error {
+	nodes := newRotation(r.Node, r.Fallbacks, r.nodes)
+	defer nodes.close()
+	for pause := firstBackupPause; ; pause = min(2*pause, lastBackupPause) {
+		// The files of the last backup may be what an incremental one has failed on.
+		err := r.backUpIfNeeded(ctx, nodes, began, pause == firstBackupPause)
+		if err == nil || errors.Is(err, errTaken) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		r.Log.Warn("the backup that the archive begins with has failed, and will be taken again",
+			"after", pause, "why", err)
+		if err := sleep.For(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+// backUpIfNeeded takes a backup, unless the place has every change from the last one up to where this run began.
+func (r *Archiver) backUpIfNeeded(ctx context.Context, nodes *rotation, began message, incremental bool) error {
 	parent, err := r.Archive.Chain(ctx, 0)
-	if err != nil {
+	if err == nil && parent.Manifests[0].At >= began.since {
+		from := parent.Manifests[0].At
+		names, err := r.Archive.segments(ctx, from)
+		if err != nil || from >= began.at || leadsTo(names, from, began.at) {
+			return err
+		}
+		r.Log.Warn("some segments since the last backup are missing, and that time cannot be restored")
+	}
+	if err != nil || !incremental {
 		parent = nil
-	} else if parent.Manifests[0].At >= since {
-		return nil
+	}
+	if _, err := nodes.ask(ctx, message{op: opDescribe}, func(error) {}); err != nil {
+		return err
 	}
 	r.Log.Info("taking the backup that the archive begins with")
-	m, err := Take(ctx, r.Node, r.Archive, parent, r.Backup)
+	m, err := Take(ctx, nodes.preferred(), r.Archive, parent, r.Backup)
 	if err == nil {
 		r.Log.Info("the backup has finished, and any moment from then on can be restored",
 			"number", m.Number, "taken", m.Taken)

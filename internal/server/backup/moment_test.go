@@ -65,3 +65,13 @@ func TestOnlyMomentsThatCanBeRestoredAreOffered(t *testing.T) {
 		t.Errorf("it replays %d changes: %v", n, err)
 	}
 }
+
+func TestASegmentIsNotBelievedUnderAnotherTime(t *testing.T) {
+	a := newPlace(t)
+	backedUp(t, a, 1, 0, 10)
+	file := stored(t, a, 10, 12)
+	ok(t, os.Rename(file, strings.Replace(file, "000.changes", "999.changes", 1)))
+	if _, err := countChanges(t, a, Moment{}); err == nil {
+		t.Error("the segment was read")
+	}
+}

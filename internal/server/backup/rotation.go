@@ -62,6 +62,9 @@ func (r *rotation) client(address string) *Client {
 	return r.clients[address]
 }
 
+// preferred returns the node that has answered last.
+func (r *rotation) preferred() *Client { return r.client(r.addresses[0]) }
+
 // ask tries one node after another until a reply has no problem, or one that will not pass. It tells failed of the
 // others. A slow node may only have much to send, so its reply is still taken while the next node is asked.
 func (r *rotation) ask(ctx context.Context, request message, failed func(error)) (message, error) {

@@ -75,6 +75,10 @@ type segmentName struct {
 
 const segmentPattern = "%05x/%016x-%016x-%d.changes"
 
+func (s *segment) name() segmentName {
+	return segmentName{s.after, s.through, s.timeline.Wall(s.through).UnixMilli()}
+}
+
 func (n segmentName) String() string {
 	return segmentsFolder + fmt.Sprintf(segmentPattern, n.through>>folderBits, n.after, n.through, n.endMillis)
 }
@@ -86,7 +90,7 @@ func (n segmentName) end() time.Time { return time.UnixMilli(n.endMillis).UTC() 
 // The same changes give the same name. So that may be taken: by an earlier run that had yet to move its hold, by a
 // second archiver, or by a write whose reply was lost. Such a file is kept if it is whole, and replaced if not.
 func (a *Archive) putSegment(ctx context.Context, s *segment) (segmentName, error) {
-	name := segmentName{s.after, s.through, s.timeline.Wall(s.through).UnixMilli()}
+	name := s.name()
 	data := compressor.EncodeAll(codec.Append(nil, s), nil)
 	sum := sha256.Sum256(data)
 	data = append(data, sum[:]...)
@@ -158,7 +162,7 @@ func (a *Archive) getAnySegment(ctx context.Context, name segmentName) (*segment
 	}
 	if s.format > segmentFormat {
 		return nil, fmt.Errorf("%v has format %d, and this binary reads only 1 to %d", name, s.format, segmentFormat)
-	} else if err != nil || s.after != name.after || s.through != name.through || len(s.timeline) == 0 {
+	} else if err != nil || len(s.timeline) == 0 || s.name() != name {
 		return nil, fmt.Errorf("%v %w", name, errCorrupt)
 	}
 	return s, nil
@@ -218,6 +222,39 @@ func (a *Archive) segments(ctx context.Context, after base.Timestamp) (names []s
 	}
 	slices.SortFunc(names, func(a, b segmentName) int { return cmp.Compare(a.after, b.after) })
 	return names, nil
+}
+
+// clusterFile names the cluster whose changes the archive has. All clusters' times begin alike, so the names of their
+// segments would mix.
+const clusterFile = segmentsFolder + "cluster"
+
+// archivedCluster returns the cluster whose changes the place has, or "". Earlier versions wrote no clusterFile, and
+// then the last segment tells.
+func (a *Archive) archivedCluster(ctx context.Context) (string, error) {
+	if cluster, err := a.get(ctx, clusterFile); !unusable(err) {
+		return string(cluster), err
+	}
+	folders, err := a.list(ctx, segmentsFolder)
+	if err != nil {
+		return "", err
+	}
+	var last base.Timestamp
+	for _, folder := range folders {
+		var number base.Timestamp
+		if _, err := fmt.Sscanf(folder, segmentsFolder+"%05x/", &number); err == nil {
+			last = max(last, number)
+		}
+	}
+	names, err := a.segments(ctx, max(last-1, 0)<<folderBits) // the last folder may have only an unfinished file
+	for _, name := range slices.Backward(names) {
+		s, err := a.getAnySegment(ctx, name)
+		if err == nil {
+			return s.cluster, nil
+		} else if !unusable(err) {
+			return "", err
+		}
+	}
+	return "", err
 }
 
 // unbroken returns the segments that follow on from a timestamp without a gap, and that each add something.

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"regionfast/internal/server/backup"
+)
+
+func TestTheArchiverTakesItsFirstBackupAgain(t *testing.T) {
+	t.Parallel()
+	n, a := ledgerNode(t), openArchive(t, t.TempDir())
+	archiver := backup.Archiver{Node: n.backups(), Archive: a, Every: 200 * time.Millisecond, Log: n.Log}
+	archiver.Backup = meanwhile("backing up", sync.OnceFunc(func() { n.run("DROP TABLE bare") }))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func() {
+		defer stop()
+		eventually(t, func() error {
+			if periods, _ := a.Periods(ctx); len(periods) == 0 && ctx.Err() == nil {
+				return errors.New("no moment can be restored")
+			}
+			return nil
+		})
+	}()
+	if err := archiver.Run(ctx); !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
+}
+
+func TestTheArchiverRefusesAnotherClustersChanges(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	old, other, a := newTestNode(t, "east").start(), newTestNode(t, "east").start(), openArchive(t, folder)
+	stop := old.awaitReady().archiveTo(a)
+	old.awaitLog("the backup has finished")
+	awaitChain(t, a, old.moment())
+	stop()
+	ok(t, os.RemoveAll(filepath.Join(folder, "000001")))
+	archiver := backup.Archiver{Node: other.awaitReady().backups(), Archive: a, Every: time.Second, Log: other.Log}
+	for range 2 { // the second time the place is as earlier versions left it
+		ctx, cancel := context.WithCancel(t.Context())
+		archiver.Backup = meanwhile("backing up", cancel)
+		fails(t, archiver.Run(ctx), "holds the archive of cluster")
+		cancel()
+		ok(t, os.RemoveAll(filepath.Join(folder, "changes", "cluster")))
+	}
+}
+
+func TestTheArchiverTakesABackupIfSegmentsHaveBeenLost(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	n, a := newTestNode(t, "east").start().awaitReady(), openArchive(t, folder)
+	stop := n.archiveTo(a)
+	n.awaitLog("the backup has finished")
+	lsn := n.value("SELECT pg_current_wal_lsn()")
+	eventually(t, func() error {
+		if n.value("SELECT lsn > '"+lsn+"' FROM regionfast.history_holds WHERE name LIKE 'archive%'") != "t" {
+			return errors.New("the hold has not moved")
+		}
+		return nil
+	})
+	stop()
+	segments, _ := filepath.Glob(filepath.Join(folder, "changes", "*", "*.changes"))
+	for _, file := range segments {
+		ok(t, os.Remove(file))
+	}
+	n.archiveTo(a)
+	awaitChain(t, a, backup.Moment{})
+}
