@@ -11,7 +11,10 @@ import (
 
 const (
 	maxStreamMessage = 256 << 20 // above the largest transaction
-	streamIdle       = 5 * time.Minute
+	// maxStreamReply is more, since a segment of the archive is a page of up to 224 MiB and then the whole of the
+	// transactions that end it. The caller has chosen whom it asks.
+	maxStreamReply = 1<<31 - 1
+	streamIdle     = 5 * time.Minute
 )
 
 // Answerer is the reply with which a Handler accepts a stream. It is given each request in turn.
@@ -35,7 +38,7 @@ func (l *Stream) Ask(ctx context.Context, request []byte) ([]byte, error) {
 	if err := writeMessage(l.conn, request); err != nil {
 		return nil, err
 	}
-	return readMessage(l.conn, maxStreamMessage)
+	return readMessage(l.conn, maxStreamReply)
 }
 
 // Close hangs up.
