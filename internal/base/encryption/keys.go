@@ -15,9 +15,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"filippo.io/age"
@@ -91,6 +93,12 @@ func (f *KeyFile) RetireOldKeys() error {
 	if len(f.keys) == 1 {
 		return fmt.Errorf("%s has only one key; 'regionfast key rotate' adds another", f.Path)
 	}
+	if info, err := os.Lstat(f.Path); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+		// The link may be on the disk that the keys protect.
+		if f.Path, err = filepath.EvalSymlinks(f.Path); err != nil {
+			return err
+		}
+	}
 	retired, err := LoadKeyFile(f.Path + RetiredSuffix)
 	if errors.Is(err, os.ErrNotExist) {
 		retired = &KeyFile{Path: f.Path + RetiredSuffix}
@@ -111,14 +119,25 @@ func (f *KeyFile) save() error {
 	return ReplaceFile(f.Path, append([]byte(comment), formatKeys(f.keys)...))
 }
 
-// ReplaceFile writes a file that only its owner can read, durably and all at once.
+// ReplaceFile writes a file durably and all at once. It follows a link, and keeps the owner and the mode. A new file can
+// be read only by its owner.
 func ReplaceFile(path string, data []byte) error {
+	old, err := os.Stat(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(data)
+	if err == nil && old != nil {
+		err = copyAccess(file, old)
+	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -130,6 +149,18 @@ func ReplaceFile(path string, data []byte) error {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// copyAccess gives a new file the owner, the group and the mode of an old one.
+func copyAccess(file *os.File, old fs.FileInfo) error {
+	if owner, ok := old.Sys().(*syscall.Stat_t); ok {
+		err := file.Chown(int(owner.Uid), int(owner.Gid))
+		// An owner cannot give a file to a group that it is not in. That is no loss if the group had no rights.
+		if err != nil && (int(owner.Uid) != os.Geteuid() || old.Mode().Perm()&0o070 != 0) {
+			return err
+		}
+	}
+	return file.Chmod(old.Mode().Perm())
 }
 
 // Ring is the data keys of one data folder, or of one place of backups. It is immutable.
