@@ -343,3 +343,6 @@ func (a *Archive) Chain(ctx context.Context, number int) (*Chain, error) {
 
 // everything is the keys that a backup holds. Those below are the cluster's own: its nodes, for one.
 var everything = base.Span{Start: kv.FirstSQLKey, End: base.MaxKey}
+
+// tableKeys is the keys of tables and indexes. The transient rows above them, such as notifications, are not restored.
+var tableKeys = base.Span{Start: kv.FirstTableKey, End: kv.FirstTransientKey}

@@ -15,7 +15,7 @@ import (
 )
 
 // Method is the call that opens a line to a node's Server. It ends with the version of the messages.
-const Method = "backup.4"
+const Method = "backup.5"
 
 type op uint8
 
@@ -41,6 +41,8 @@ const (
 	opArchive
 	opMoveArchive // text, at: returns nodes
 	opStopArchive // text
+	opClaimed     // returns the claim of an unfinished restore as text
+	opDiscard     // text, a span
 
 	// These are a worker's. They take the files of a chain, and a node needs the place too, with its keys as data.
 	// They return the spans that are left.
@@ -64,7 +66,7 @@ func (o op) timeout() time.Duration {
 }
 
 func (o op) takesSpans() bool {
-	return o == opRead || o == opChanges || o == opHome || o == opCopy || o == opLoad
+	return o == opRead || o == opChanges || o == opHome || o == opDiscard || o == opCopy || o == opLoad
 }
 
 // message is a request or a reply.

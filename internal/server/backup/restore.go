@@ -6,6 +6,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
+	"strings"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -50,8 +51,12 @@ func deal(tasks []*task, nodes []string) []*task {
 // out, as the cluster has no node there.
 //
 // The catalog goes last, in one transaction, so no table shows until all are whole. If a restore is interrupted it
-// can be run again, with the same backup.
+// can be run again, with the same backup, and for the same moment or a later one.
 func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless []string, err error) {
+	c, earlier, err := c.afterEarlierRun(ctx, node)
+	if err != nil {
+		return nil, fmt.Errorf("%w; nothing was changed", err)
+	}
 	r := restoration{Chain: c, job: newJob(o, node, c.archive), run: rand.Text()}
 	checked, err := node.ask(ctx, message{op: opCheck, text: r.claimName()}) // so as not to verify for hours in vain
 	if !o.Direct {
@@ -72,7 +77,12 @@ func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless 
 	}
 
 	r.garbage = r.catalog.Garbage()
-	homeless, err = r.place(ctx, node)
+	if earlier != nil {
+		err = r.discardDroppedSince(ctx, earlier)
+	}
+	if err == nil {
+		homeless, err = r.place(ctx, node)
+	}
 	if err == nil {
 		err = r.job.run(ctx, "restoring", deal(r.tasks(), checked.nodes))
 	}
@@ -91,6 +101,64 @@ func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless 
 	return homeless, nil
 }
 
+// afterEarlierRun returns the chain to restore into a cluster, which may hold a part of an earlier moment, as when
+// "latest" has moved on. The chain must then begin with the same backup, so that it writes every key that the earlier
+// run has. That run's chain is returned too.
+func (c *Chain) afterEarlierRun(ctx context.Context, node *Client) (chain, earlier *Chain, _ error) {
+	reply, err := node.ask(ctx, message{op: opClaimed})
+	held := parseClaim(reply.text)
+	if err != nil || reply.text == "" || held.until == c.until && held.sum == c.Manifests[0].sum {
+		return c, nil, err
+	}
+	numbers, err := c.archive.Numbers(ctx)
+	for _, number := range numbers {
+		if m, err := c.archive.Manifest(ctx, number); err != nil || m.sum != held.sum {
+			continue
+		}
+		if earlier, err = c.archive.Chain(ctx, number); err != nil {
+			return nil, nil, err
+		}
+		from := earlier.Manifests[0].At
+		names, err := c.archive.segments(ctx, from)
+		if err != nil {
+			return nil, nil, err
+		}
+		if from == 0 || c.until < max(from, held.until) || !leadsTo(names, from, c.until) {
+			how := fmt.Sprint("--backup ", number)
+			if held.until != 0 {
+				how = "--at " + formatLSN(held.until)
+			}
+			return nil, nil, fmt.Errorf("the cluster holds part of another backup or moment; "+
+				"finish restoring that with %s, or start a new cluster", how)
+		}
+		earlier.segments = between(names, from, c.until)
+		later := *earlier
+		later.until = c.until
+		earlier.until = held.until
+		return &later, earlier, nil
+	}
+	return c, nil, err // the node refuses it
+}
+
+// discardDroppedSince removes what a run for an earlier moment may have written of the tables that are gone by now.
+func (r *restoration) discardDroppedSince(ctx context.Context, earlier *Chain) error {
+	then, _, err := earlier.readCatalog(ctx, r.job.Options)
+	if err != nil {
+		return err
+	}
+	known := then.Garbage()
+	for _, span := range r.garbage {
+		if slices.Contains(known, span) {
+			continue
+		}
+		request := message{op: opDiscard, text: r.claimName(), spans: []base.Span{span}}
+		if _, err := r.job.node.ask(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // restoration is one run of Restore.
 type restoration struct {
 	*Chain
@@ -105,9 +173,25 @@ type restoration struct {
 }
 
 // claimName names what is being restored, the run, and its step. A cluster takes only the writes of the step that has
-// claimed it last. So a request that has been held up cannot undo what a later step has written.
+// claimed it last. So a request that has been held up cannot undo what a later step has written. A run can take the
+// cluster from another only with its first step, since the other may have undone any of the rest.
 func (r *restoration) claimName() string {
 	return fmt.Sprintf("%s@%d %s %09d", r.Manifests[0].sum, r.until, r.run, r.step)
+}
+
+// claimParts is what a claimName says.
+type claimParts struct {
+	sum   string
+	until base.Timestamp
+	run   string
+	step  int
+}
+
+func parseClaim(name string) (c claimParts) {
+	sum, rest, _ := strings.Cut(name, "@")
+	c.sum = sum
+	_, _ = fmt.Sscanf(rest, "%d %s %d", &c.until, &c.run, &c.step) // the oldest versions had only the sum
+	return c
 }
 
 func (r *restoration) isGarbage(key base.Key) bool { return len(base.Point(key).Clip(r.garbage)) > 0 }
@@ -133,7 +217,7 @@ func (r *restoration) replay(ctx context.Context) error {
 		return r.job.run(ctx, "", tasks)
 	}
 	err := r.eachChange(ctx, "replaying the archive", r.job.Options, func(change *kv.Change) error {
-		if change.Key >= kv.FirstTableKey && !r.isGarbage(change.Key) {
+		if tableKeys.Contains(change.Key) && !r.isGarbage(change.Key) {
 			changed.put(change.Key, change.Row)
 		}
 		if changed.weight < r.job.replayBytes() {
@@ -197,7 +281,7 @@ func (r *restoration) place(ctx context.Context, node *Client) (homeless []strin
 
 // tasks cuts the tables' keys where the files of the chain's largest backup begin, and leaves the garbage out.
 func (r *restoration) tasks() (tasks []*task) {
-	rest := base.Span{Start: kv.FirstTableKey, End: base.MaxKey}
+	rest := tableKeys
 	add := func(end, next base.Key) {
 		if span := (base.Span{Start: rest.Start, End: end}); !span.Empty() {
 			request := message{op: opLoad, text: r.claimName(), spans: []base.Span{span}, files: r.files(span)}
@@ -213,7 +297,7 @@ func (r *restoration) tasks() (tasks []*task) {
 	}
 	for _, f := range slices.MaxFunc(r.Manifests,
 		func(a, b *Manifest) int { return len(a.Files) - len(b.Files) }).Files {
-		cutAt(base.Key(f.First))
+		cutAt(min(base.Key(f.First), rest.End))
 	}
 	cutAt(rest.End)
 	// Neighbouring tasks write to the same range, and would take turns at it.

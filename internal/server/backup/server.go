@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"regionfast/internal/base"
@@ -160,6 +159,11 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 	case opClaim:
 		s.Log.Info("an operator is restoring a backup")
 		err = claim(ctx, txn, q.text)
+	case opClaimed:
+		reply.text, err = claimed(ctx, txn)
+		return err
+	case opDiscard:
+		return s.discard(ctx, txn, q)
 	case opSplit:
 		return s.Cluster.Split(ctx, starts(q.spans))
 	case opUnpin:
@@ -260,7 +264,9 @@ func (s *Server) readChanges(ctx context.Context, q, reply *message) error {
 		return nil
 	}
 	for _, change := range page.Changes {
-		reply.rows = append(reply.rows, pair{change.Key, change.Row})
+		if change.Key < kv.FirstTransientKey {
+			reply.rows = append(reply.rows, pair{change.Key, change.Row})
+		}
 	}
 	reply.spans = page.Rest
 	reply.pause = s.pause(reply.rows, queueing, q.bytes)
@@ -309,6 +315,27 @@ func (p past) Begin(kv.Options) kv.Txn { return p.DB.Begin(kv.Options{At: p.at})
 
 var errNotNew = errors.New("the cluster is not new: a backup can be restored only where no table or role has been made, and no idempotency key used")
 
+var errOvertaken = errors.New("the cluster is not restoring this backup; another run may have taken over")
+
+// claimed returns the claim of an unfinished restore, or "".
+func claimed(ctx context.Context, txn kv.Txn) (string, error) {
+	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}}
+	err := txn.Do(ctx, ops)
+	return string(ops[0].Row), err
+}
+
+// discard drops rows that an earlier run has restored, of a table that was dropped before this run's moment.
+func (s *Server) discard(ctx context.Context, txn kv.Txn, q *message) error {
+	held, err := claimed(ctx, txn)
+	if err != nil {
+		return err
+	} else if held != q.text {
+		return errOvertaken
+	}
+	now, _ := txn.Observed()
+	return s.Cluster.Discard(ctx, q.spans[0].Intersect(tableKeys), now)
+}
+
 // claim reserves a new cluster for restoring a backup.
 func claim(ctx context.Context, txn kv.Txn, backup string) error {
 	if unclaimed, err := catalog.Unclaimed(ctx, txn); err != nil {
@@ -316,21 +343,27 @@ func claim(ctx context.Context, txn kv.Txn, backup string) error {
 	} else if !unclaimed {
 		return errNotNew
 	}
-	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}}
-	if err := txn.Do(ctx, ops); err != nil {
+	text, err := claimed(ctx, txn)
+	if err != nil {
 		return err
 	}
-	if held, wanted := strings.Fields(string(ops[0].Row)), strings.Fields(backup); len(held) > 0 &&
-		held[0] == wanted[0] {
-		// A step never takes the place of a later one of its own run: see claimName.
-		if len(held) < 3 || len(wanted) < 3 || held[1] != wanted[1] || held[2] < wanted[2] {
-			txn.Put(catalog.RestoreKey, []byte(backup))
-		}
-		return nil
-	} else if ops[0].Row != nil {
+	held, wanted := parseClaim(text), parseClaim(backup)
+	switch {
+	case held.run == wanted.run && held.step >= wanted.step && text != "":
+		return nil // the request has been repeated, or held up
+	case wanted.step > 0 && (held.run != wanted.run || held.step != wanted.step-1):
+		return errOvertaken // which may have written older rows over those of this run's earlier steps
+	case text == "":
+	case held.sum != wanted.sum:
 		return errors.New("the cluster holds part of another backup; finish restoring that, or start a new cluster")
+	case held.until > wanted.until:
+		return fmt.Errorf("the cluster holds part of a later moment; finish restoring that with --at %s, "+
+			"or start a new cluster", formatLSN(held.until))
+	default:
+		txn.Put(catalog.RestoreKey, []byte(backup))
+		return nil
 	}
-	for rest := (base.Span{Start: kv.FirstTableKey, End: kv.FirstTransientKey}); !rest.Empty(); {
+	for rest := tableKeys; !rest.Empty(); {
 		rows, after, err := txn.Scan(ctx, rest, 1, false)
 		if err != nil {
 			return err
@@ -351,7 +384,7 @@ func write(ctx context.Context, txn kv.Txn, q *message) error {
 	if err := txn.Do(ctx, ops); err != nil || string(ops[1].Row) == q.text {
 		return err
 	} else if string(ops[0].Row) != q.text {
-		return errors.New("the cluster is not restoring this backup")
+		return errOvertaken
 	}
 	for _, p := range q.rows {
 		if !everything.Contains(p.key) {
