@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -12,6 +14,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/copyio"
+	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
@@ -20,6 +23,9 @@ import (
 
 // copyBytes is how much text one COPY has.
 const copyBytes = 4 << 20
+
+// largeRowBytes is the text of the largest row that is sent among others. COPY takes up to 64 MiB.
+const largeRowBytes = 60 << 20
 
 // TableOptions says which table is restored, and as what.
 type TableOptions struct {
@@ -45,14 +51,18 @@ func (c *Chain) RestoreTable(
 	if err != nil {
 		return 0, err
 	}
-	// The name is the same each time, so that a second try clears away what a first has left.
-	partial := catalog.QuoteAlways(newSchema) + "." +
-		catalog.QuoteAlways("regionfast_restoring_"+checksum([]byte(newName))[:16])
+	// Each run fills a table of its own, and drops those of earlier runs. One of them that is still alive then fails.
+	family := catalog.RestoringPrefix + checksum([]byte(newName))[:16]
+	hidden := catalog.QuoteAlways(family + "_" + strings.ToLower(rand.Text()[:16]))
+	partial := catalog.QuoteAlways(newSchema) + "." + hidden
+	create, err := dropAll(ctx, conn, newSchema, family)
+	if err != nil {
+		return 0, err
+	}
 	rename := func(from, to string) string { return fmt.Sprintf("ALTER TABLE %s RENAME TO %s;", from, to) }
 	whole := catalog.QuoteAlways(newSchema) + "." + catalog.QuoteAlways(newName)
 	// Making it under its real name shows at once whether that is free, and names its primary key.
-	create := fmt.Sprintf("DROP TABLE IF EXISTS %s; CREATE TABLE %s (%s);", partial, whole, definitionOf(table)) +
-		rename(whole, partial[strings.LastIndex(partial, `."`)+1:])
+	create += fmt.Sprintf("CREATE TABLE %s (%s);", whole, definitionOf(table)) + rename(whole, hidden)
 	if err := createPrivately(ctx, conn, create, partial); err != nil {
 		return 0, err
 	}
@@ -71,10 +81,23 @@ func (c *Chain) RestoreTable(
 	if err == nil {
 		err = conn.Exec(ctx, rename(partial, catalog.QuoteAlways(newName))).Close()
 	}
-	if err != nil {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == sqlerr.UndefinedTable {
+		return 0, fmt.Errorf("another run of the command may have taken over: %w", err)
+	} else if err != nil {
 		return 0, fmt.Errorf("the restore did not finish, and can be run again: %w", err)
 	}
 	return loader.rows, nil
+}
+
+// dropAll returns statements that drop the tables of a schema whose names have a prefix.
+func dropAll(ctx context.Context, conn *pgconn.PgConn, schema, prefix string) (statements string, _ error) {
+	const query = "SELECT tablename FROM pg_tables WHERE schemaname = $1 AND starts_with(tablename, $2)"
+	found := conn.ExecParams(ctx, query, [][]byte{[]byte(schema), []byte(prefix)}, nil, nil, nil).Read()
+	for _, row := range found.Rows {
+		statements += fmt.Sprintf("DROP TABLE IF EXISTS %s.%s;",
+			catalog.QuoteAlways(schema), catalog.QuoteAlways(string(row[0])))
+	}
+	return statements, found.Err
 }
 
 func splitName(text string) (schema, name string, _ error) {
@@ -101,15 +124,28 @@ func findTable(s *catalog.Snapshot, t TableOptions) (*catalog.Table, error) {
 	return nil, fmt.Errorf("at that moment the database %q had no table %s.%s", t.Database, schema, name)
 }
 
-// definitionOf returns a table's columns and primary key. A type that a user defined may be gone, so it becomes text.
+// typeOf returns the type of a column's copy. A type that a user defined may be gone, so it becomes text.
+func typeOf(c *catalog.Column) string {
+	element, brackets := c.Type, ""
+	if c.Type.Elem != nil {
+		element, brackets = c.Type.Elem, "[]"
+	}
+	switch {
+	case c.TypeOID >= catalog.FirstUserID:
+		return "text"
+	case element == types.Bpchar: // with no length, "character" and "bit" would mean one of 1
+		return "bpchar" + brackets
+	case element == types.Bit:
+		return `"bit"` + brackets
+	}
+	return c.Type.String()
+}
+
+// definitionOf returns a table's columns and primary key.
 func definitionOf(t *catalog.Table) string {
 	var parts, key []string
 	for _, c := range t.Columns {
-		name := c.Type.String()
-		if c.TypeOID >= catalog.FirstUserID {
-			name = "text"
-		}
-		parts = append(parts, catalog.QuoteAlways(c.Name)+" "+name)
+		parts = append(parts, catalog.QuoteAlways(c.Name)+" "+typeOf(c))
 	}
 	for _, part := range t.Primary.Keys {
 		key = append(key, catalog.QuoteAlways(t.Column(part.Column).Name))
@@ -188,16 +224,64 @@ func (l *tableLoader) add(ctx context.Context, row pair) error {
 			fields[i] = l.table.Columns[i].Type.AppendStored(new(types.Env), []byte{}, v)
 		}
 	}
-	l.text = copyText.AppendRow(l.text, fields)
 	l.rows++
+	before := len(l.text)
+	l.text = copyText.AppendRow(l.text, fields)
+	if len(l.text)-before > largeRowBytes {
+		l.text = l.text[:before]
+		return l.insertLarge(ctx, values, fields)
+	}
 	if len(l.text) < copyBytes {
 		return nil
 	}
 	return l.flush(ctx)
 }
 
+// target names the new table, with its columns in the order of the rows. A partition's may differ from its parent's.
+func (l *tableLoader) target() string {
+	var names []string
+	for _, c := range l.table.Columns {
+		names = append(names, catalog.QuoteAlways(c.Name))
+	}
+	if names == nil {
+		return l.into
+	}
+	return l.into + " (" + strings.Join(names, ", ") + ")"
+}
+
 func (l *tableLoader) flush(ctx context.Context) error {
-	_, err := l.conn.CopyFrom(ctx, bytes.NewReader(l.text), "COPY "+l.into+" FROM STDIN")
+	_, err := l.conn.CopyFrom(ctx, bytes.NewReader(l.text), "COPY "+l.target()+" FROM STDIN")
 	l.text = l.text[:0]
+	return err
+}
+
+// insertLarge sends a row a value at a time, and in binary. COPY takes no row that is larger than one value may be,
+// and the text of a value can be several times its size.
+func (l *tableLoader) insertLarge(ctx context.Context, values []types.Value, texts [][]byte) error {
+	const stage = "pg_temp.regionfast_large_row"
+	var columns, selections []string
+	for i, c := range l.table.Columns {
+		columns = append(columns, fmt.Sprintf("c%d %s", i, typeOf(c)))
+		selections = append(selections, fmt.Sprintf("(SELECT c%d FROM %s WHERE c%[1]d IS NOT NULL)", i, stage))
+	}
+	err := l.conn.Exec(ctx, fmt.Sprintf("CREATE TEMPORARY TABLE %s (%s)", stage, strings.Join(columns, ", "))).Close()
+	writer := copyio.NewWriter(copyio.Options{Binary: true}, nil)
+	for i, c := range l.table.Columns {
+		if err != nil || values[i].IsNull() {
+			continue
+		}
+		field := texts[i]
+		if c.TypeOID < catalog.FirstUserID {
+			field = c.Type.AppendBinary([]byte{}, values[i])
+		}
+		data := writer.AppendTrailer(writer.AppendRow(writer.AppendHeader(nil), [][]byte{field}))
+		_, err = l.conn.CopyFrom(ctx, bytes.NewReader(data), fmt.Sprintf("COPY %s (c%d) FROM STDIN BINARY", stage, i))
+	}
+	if err == nil {
+		err = l.conn.Exec(ctx, fmt.Sprintf("INSERT INTO %s SELECT %s", l.target(), strings.Join(selections, ", "))).Close()
+	}
+	if err == nil {
+		err = l.conn.Exec(ctx, "DROP TABLE "+stage).Close()
+	}
 	return err
 }

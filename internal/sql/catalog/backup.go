@@ -23,6 +23,15 @@ func Unclaimed(ctx context.Context, txn kv.Txn) (bool, error) {
 // the keys of one that is being restored, and so its rows.
 const RestoreKey base.Key = "\x02restore"
 
+// RestoringPrefix begins the name under which a table is filled from a backup.
+const RestoringPrefix = "regionfast_restoring_"
+
+// IsRestoring reports whether a table is being filled from a backup. No change feed has it until it gets its name. The
+// command logs in as admin, so no other role can hide a table in this way.
+func (t *Table) IsRestoring() bool {
+	return strings.HasPrefix(t.Name, RestoringPrefix) && t.OwnerID() == OwnerRole
+}
+
 var errRestoring = sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "a restore into this cluster has not finished").
 	WithHint("Let 'regionfast restore' finish, or run it again.")
 

@@ -76,7 +76,8 @@ func (s *Snapshot) CanPublish(t *Table) bool {
 // Publishable returns the tables of a database that a publication can have.
 func (s *Snapshot) Publishable(database ID) []*Table {
 	return slices.DeleteFunc(All[*Table](s), func(t *Table) bool {
-		return !s.CanPublish(t) || t.Partitioning != nil || Get[*Schema](s, t.Parent).Parent != database
+		return !s.CanPublish(t) || t.Partitioning != nil || t.IsRestoring() ||
+			Get[*Schema](s, t.Parent).Parent != database
 	})
 }
 

@@ -16,6 +16,11 @@ import (
 type transaction struct {
 	end    base.Timestamp // of the tick
 	events []event
+	// restored are the tables that get their names, after they have been filled from a backup: see restored.go.
+	restored []published
+	// Such a transaction is sent in parts. Only the first has a beginning, and only the last a commit.
+	begun bool
+	later int // at least as many as the events of the later parts; zero in the last
 }
 
 // event is one change of a table.
@@ -150,8 +155,13 @@ func (d *decoder) decode(
 			return err // the next page begins with this tick again
 		}
 		t, err := d.decodeTick(ctx, tick)
-		if err == nil && len(t.events) > 0 {
-			t.end = end
+		if err != nil {
+			return err
+		}
+		t.end = end
+		if len(t.restored) > 0 {
+			err = d.emitRestored(ctx, t, emit)
+		} else if len(t.events) > 0 {
 			err = emit(t)
 		}
 		if err != nil {
@@ -230,6 +240,15 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 			return nil, err
 		}
 		t.events = append(t.events, events...)
+	}
+	if d.catalog != start {
+		t.restored = d.restoredSince(start.Snapshot)
+	}
+	for _, table := range t.restored {
+		if table.missing != "" {
+			d.adopt(start)
+			return nil, errNoPublication(table.missing)
+		}
 	}
 	return t, nil
 }

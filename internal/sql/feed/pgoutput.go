@@ -33,7 +33,7 @@ var plugins = map[string]func() plugin{
 // its LSN. Only a transaction of over a thousand changes reaches back before its own tick.
 func (t *transaction) commitLSN() base.Timestamp { return t.end - 1 }
 func (t *transaction) lsnOf(event int) base.Timestamp {
-	return t.commitLSN() - base.Timestamp(len(t.events)-event)
+	return t.commitLSN() - base.Timestamp(t.later+len(t.events)-event)
 }
 
 // xid returns a transaction id, which comes round again every 73 minutes. The three lowest are PostgreSQL's own.
@@ -147,11 +147,13 @@ func (p *pgoutput) int64(n int64)   { p.buf = wire.AppendUint64(p.buf, uint64(n)
 func (p *pgoutput) name(s string)   { p.buf = append(append(p.buf, s...), 0) }
 
 func (p *pgoutput) encode(t *transaction, committed time.Time, send func(base.Timestamp, []byte)) {
-	p.begin('B')
-	p.int64(int64(t.commitLSN()))
-	p.int64(types.NewTimestamptz(committed).Int())
-	p.int32(t.xid())
-	send(t.lsnOf(0), p.buf)
+	if !t.begun {
+		p.begin('B')
+		p.int64(int64(t.commitLSN()))
+		p.int64(types.NewTimestamptz(committed).Int())
+		p.int32(t.xid())
+		send(t.lsnOf(0), p.buf)
+	}
 
 	for i := 0; i < len(t.events); i++ {
 		e := &t.events[i]
@@ -170,6 +172,9 @@ func (p *pgoutput) encode(t *transaction, committed time.Time, send func(base.Ti
 			p.change(e)
 		}
 		send(t.lsnOf(i), p.buf)
+	}
+	if t.later > 0 {
+		return
 	}
 
 	p.begin('C')

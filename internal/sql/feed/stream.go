@@ -209,7 +209,9 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 	}
 	err = st.decoder.decode(ctx, query, page, func(t *transaction) error {
 		st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData)
-		st.sent.Store(int64(t.end))
+		if t.later == 0 {
+			st.sent.Store(int64(t.end))
+		}
 		if st.conn.Buffered() < flushBytes {
 			return nil
 		}

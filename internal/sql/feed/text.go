@@ -48,7 +48,9 @@ func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.
 	if o.xids {
 		suffix = fmt.Sprint(" ", t.xid())
 	}
-	send(t.lsnOf(0), []byte("BEGIN"+suffix))
+	if !t.begun {
+		send(t.lsnOf(0), []byte("BEGIN"+suffix))
+	}
 	for i, e := range t.events {
 		schema := catalog.Get[*catalog.Schema](e.catalog, e.table.Parent)
 		line := fmt.Appendf(nil, "table %s.%s: %s:",
@@ -65,6 +67,9 @@ func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.
 			line = o.appendRow(line, e.table, e.new, false)
 		}
 		send(t.lsnOf(i), line)
+	}
+	if t.later > 0 {
+		return
 	}
 	if o.timestamps {
 		suffix += " (at " + types.Timestamptz.Format(o.env, types.NewTimestamptz(committed)) + ")"

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"regionfast/internal/server/backup"
+)
+
+func (n *testNode) backedUp() *backup.Chain {
+	place := openArchive(n.t, n.t.TempDir())
+	_, err := backup.Take(n.t.Context(), n.backups(), place, nil, backup.Options{})
+	ok(n.t, err)
+	return chainOf(n.t, place, 0)
+}
+
+func (n *testNode) restoreTable(ctx context.Context, chain *backup.Chain, name string, o backup.Options) error {
+	wanted := backup.TableOptions{Database: "regionfast", Table: name, As: name + "_before"}
+	_, err := chain.RestoreTable(ctx, n.connect("admin").PgConn(), wanted, o)
+	return err
+}
+
+// The first run stalls between two partitions, and the second gets as far as making its table.
+func TestTwoRestoresOfATableNeverShareOne(t *testing.T) {
+	t.Parallel()
+	n, a := newTestNode(t, "east").start().awaitReady(), openArchive(t, t.TempDir())
+	n.run(`CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1);
+		CREATE TABLE t2 PARTITION OF t DEFAULT; INSERT INTO t VALUES (1), (2)`)
+	n.archiveTo(a)
+	n.awaitLog("the backup has finished")
+	chain := awaitChain(t, a, n.moment())
+	partitions := 0
+	err := n.restoreTable(t.Context(), chain, "t", backup.Options{Progress: func(stage string, done, _ int64) {
+		if stage != "reading the archive" || done > 0 {
+			return
+		}
+		partitions++
+		if partitions == 2 {
+			ctx, interrupt := context.WithCancel(t.Context())
+			fails(t, n.restoreTable(ctx, chain, "t", during("reading the archive", 0, interrupt)), "run again")
+		}
+	}})
+	if err != nil {
+		ok(t, n.restoreTable(t.Context(), chain, "t", backup.Options{}))
+	}
+	n.expect("SELECT count(*) FROM t_before", "2")
+	n.expect("SELECT count(*) FROM pg_tables WHERE tablename LIKE 'regionfast_restoring%'", "0")
+}
+
+func TestAnyTableComesBackAsItWas(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east")
+	n.Memory = 1 << 30
+	n.start().awaitReady()
+	n.run(`CREATE TABLE codes (a bpchar, b bpchar[], c "bit", d char(2), e char(2)[], f bit(2), g "char", h regclass);
+		INSERT INTO codes VALUES ('EUR', '{USD}', '101', 'ab', '{cd}', '10', 'x', 'codes');
+		CREATE TYPE mood AS ENUM ('calm');
+		CREATE TABLE files (id int PRIMARY KEY, body bytea, m mood, nothing text)`,
+		"INSERT INTO files VALUES (1, repeat('x', 34000000)::bytea, 'calm'), (2, 'small', NULL)")
+	chain := n.backedUp()
+	for table, columns := range map[string]string{"codes": "*", "files": "id, length(body), m, nothing"} {
+		ok(t, n.restoreTable(t.Context(), chain, table, backup.Options{}))
+		query := "SELECT string_agg(r::text, ' ' ORDER BY r::text) FROM (SELECT %s FROM %s) r"
+		n.expect(fmt.Sprintf(query, columns, table+"_before"), n.value(fmt.Sprintf(query, columns, table)))
+	}
+}
+
+func TestARestoredTableIsFedUnderItsOwnName(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE PUBLICATION p FOR ALL TABLES",
+		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+	ok(t, n.restoreTable(t.Context(), n.backedUp(), "t", backup.Options{}))
+	n.run("DELETE FROM t_before WHERE id = 1")
+	got, _, err := n.readFeed("admin", "s", 0)
+	if text := strings.Join(got, "; "); text != "I t_before[1], I t_before[2]; D t_before[1]" || err != nil {
+		t.Errorf("the feed is %q: %v", text, err)
+	}
+}
