@@ -107,7 +107,7 @@ func (s *Session) replanning(run func() error) error {
 // currentPlan is planFor for a statement that is about to run.
 func (s *Session) currentPlan(p *portal) (*exec.Plan, error) {
 	plan, err := s.planFor(&p.prepared)
-	if err != nil || !plan.ReadsCatalog {
+	if err != nil || !plan.ReadsCatalog || s.pin.Excused() {
 		return plan, err
 	}
 	if err := s.freshCatalog(); err != nil {

@@ -51,7 +51,7 @@ func (h *resultHash) take(s *Session, row []types.Value) (kept int, _ error) {
 // transaction that cannot write just stays at its timestamp.
 func (s *Session) onlyShowsCatalog(plan *exec.Plan) bool {
 	return plan.ReadsCatalog && !plan.Stored() && plan.Writes == "" && !plan.Volatile && !plan.Calls &&
-		!s.txn.readOnly && !s.pin.Locked()
+		!s.txn.readOnly && !s.pin.Locked() && !s.pin.Excused()
 }
 
 // runCatalogQuery is runPlan for a plan that onlyShowsCatalog.

@@ -138,7 +138,19 @@ const maxPlans = 8
 
 // plan returns a plan for the statement's query, made from the catalog as of the transaction's timestamp.
 func (s *Session) plan(st *statement, declared []types.OID, moreParams bool) (*exec.Plan, error) {
-	return resolved(s, func() (*exec.Plan, error) { return s.planAsCached(st, declared, moreParams) })
+	return resolved(s, func() (*exec.Plan, error) {
+		plan, err := s.planAsCached(st, declared, moreParams)
+		if err == nil && st.class == classQuery && s.diagnoses(plan) {
+			s.pin.Excuse()
+		}
+		return plan, err
+	})
+}
+
+// diagnoses reports whether a plan is one by which an operator finds or ends what is stuck. It must answer when the
+// catalog's lease does not. Nothing can take admin's right to run it away.
+func (s *Session) diagnoses(plan *exec.Plan) bool {
+	return plan.Diagnoses && plan.OnlyDiagnoses() && s.isAdmin() && !s.pin.Running() && !s.pin.Locked()
 }
 
 // planAsCached is plan for the catalog that the session has now.

@@ -35,6 +35,7 @@ type Pin struct {
 	usedEarlier int       // the same for used
 	running     bool      // a plan of the running statement has begun to run
 	mustReplan  bool      // it has been told ErrReplan, which a function that it calls may have swallowed
+	excused     bool      // what it reads need not be current
 	userSchema  uint64    // the entry for search_path's "$user", or zero
 
 	lastQuestion schemaQuestion // of HasUserSchema
@@ -168,6 +169,7 @@ type schemaQuestion struct {
 // NextStep is called before each message of the client. It moves the pin to the node's newest catalog if that
 // costs nothing. txn is nil if the transaction has not begun one.
 func (p *Pin) NextStep(txn kv.Txn) {
+	p.excused = false
 	current := p.store.Current()
 	if current == p.cached || p.private != nil {
 		return
@@ -185,7 +187,14 @@ func (p *Pin) NextStep(txn kv.Txn) {
 func (p *Pin) Restart() {
 	p.running = false
 	p.mustReplan = false
+	p.excused = false
 }
+
+// Excuse lets the running statement, until the client's next message, rely on the cached catalog unconfirmed.
+func (p *Pin) Excuse() { p.excused = true }
+
+// Excused reports whether Excuse applies.
+func (p *Pin) Excused() bool { return p.excused }
 
 // EndStatement is called when a statement has run. Its reads can then no longer be taken back.
 func (p *Pin) EndStatement() {
@@ -265,6 +274,9 @@ func (p *Pin) watched() *kv.Footprint {
 func (p *Pin) Confirm(ctx context.Context, txn kv.Txn) error {
 	if p.mustReplan {
 		return ErrReplan
+	}
+	if p.excused {
+		p.reads.rewind(p.earlier)
 	}
 	reads := p.watched()
 	if reads.Empty() {

@@ -92,6 +92,8 @@ type Plan struct {
 	Effects      bool           // and one of those does more than give another value each time
 	CatalogReads *catalog.Reads // what the planner read of the catalog
 	ReadsCatalog bool           // it shows the catalog, and so needs a fresh one
+	Diagnoses    bool           // it lists or stops sessions or locks
+	UsesRoutine  bool           // it names a routine that a user has defined
 }
 
 // AuditedWrite is something that a plan may do to a table whose writes go into the audit log.
@@ -100,6 +102,16 @@ type AuditedWrite struct{ Command, Table string }
 // Stored reports whether the plan uses a table that has rows of its own.
 func (p *Plan) Stored() bool {
 	return slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return t.Kind == catalog.Stored })
+}
+
+// OnlyDiagnoses reports whether the plan lists or stops sessions or locks, and uses no other relation, nor a routine.
+func (p *Plan) OnlyDiagnoses() bool {
+	return p.Diagnoses && !p.UsesRoutine && !slices.ContainsFunc(p.Uses, func(t *catalog.Table) bool { return !IsDiagnostic(t) })
+}
+
+// IsDiagnostic reports whether a relation is one of the views of sessions and locks.
+func IsDiagnostic(t *catalog.Table) bool {
+	return t.Parent == catalog.PgCatalog && (t.Name == "pg_stat_activity" || t.Name == "pg_locks")
 }
 
 // Suits reports whether a user may run the plan, as far as row security goes.

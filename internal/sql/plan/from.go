@@ -108,6 +108,7 @@ func (b *builder) namedItem(name *pg.RangeVar, outer *scope) item {
 		root = scan
 		r = b.tableRelation(table, scan.Slots)
 		r.noLocks = "a system view or a sequence"
+		b.plan.Diagnoses = b.plan.Diagnoses || exec.IsDiagnostic(table)
 		b.plan.ReadsCatalog = b.plan.ReadsCatalog || table.Kind == catalog.Virtual && table.Parent != catalog.RegionfastSchema
 	}
 	b.needToLock(table, r.scans)

@@ -36,6 +36,8 @@ func (b *builder) latest(e *expr) *expr {
 	return e
 }
 
+var diagnosticFunctions = []string{"pg_blocking_pids", "pg_cancel_backend", "pg_terminate_backend"}
+
 func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*expr {
 	converted := make([]*expr, len(args))
 	for i, arg := range args {
@@ -48,6 +50,7 @@ func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*ex
 		b.effects++
 		b.plan.Volatile = true
 		b.plan.Effects = b.plan.Effects || f.Eval == nil || !slices.Contains(withoutEffect, f.Name)
+		b.plan.Diagnoses = b.plan.Diagnoses || slices.Contains(diagnosticFunctions, f.Name)
 	}
 	return converted
 }

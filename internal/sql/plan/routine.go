@@ -176,6 +176,7 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 		}
 	}
 	s.needToCall(m.routine)
+	s.plan.UsesRoutine = true
 	if def := m.routine.Aggregate; def != nil {
 		return s.userAggregate(n, m.routine, concrete(def.State), inputs)
 	}
