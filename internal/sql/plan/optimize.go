@@ -333,7 +333,8 @@ func (b *builder) optimizeLimit(l *exec.Limit, d demand) node {
 	return filtered(l, above)
 }
 
-// optimizeLock has a look-up by key lock its rows as it reads them, which saves a trip.
+// optimizeLock has a look-up by key lock its rows as it reads them, which saves a trip. With NOWAIT it does not,
+// as it would fail for a key whose row it does not select.
 func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 	below, above := d.pass(l, func(*expr) bool { return true })
 	below.exact = false
@@ -347,7 +348,7 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 		source = sort.Input
 	}
 	scan, ok := source.(*exec.Scan)
-	if ok && scan.Point && (d.wanted == nil || atMostOne(scan)) {
+	if ok && scan.Point && l.Wait != kv.NoWait && (d.wanted == nil || atMostOne(scan)) {
 		scan.Lock = true
 		scan.Wait = l.Wait
 		return filtered(l.Input, above)
