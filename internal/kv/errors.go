@@ -9,6 +9,7 @@ var (
 	ErrKeyUsed       = errors.New("an earlier transaction committed under this idempotency key") // 23505
 	ErrConflict      = errors.New("could not serialize access due to concurrent update")         // 40001
 	ErrDeadlock      = errors.New("deadlock detected")                                           // 40P01
+	ErrLockTimeout   = errors.New("canceling statement due to lock timeout")                     // 55P03
 	ErrLocked        = errors.New("could not obtain lock on row")                                // 55P03
 	ErrUnavailable   = errors.New("the cluster cannot serve this request now")                   // 57P03
 	ErrOverloaded    = errors.New("the node is overloaded")                                      // 53000

@@ -69,8 +69,19 @@ type Options struct {
 	Catalog Catalog
 	// Guard, if not nil, sets conditions on the commit.
 	Guard Guard
+	// Locking, if not nil, limits the transaction's waits for locks.
+	Locking LockPolicy
 	// NotBefore is a timestamp that is past. A stale snapshot is no older than that, whatever MaxStaleness allows.
 	NotBefore base.Timestamp
+}
+
+// LockPolicy is asked now and then while its transaction waits for another's lock, whichever operation that is in.
+type LockPolicy interface {
+	// LockTimeout returns how long one wait may take before it fails with ErrLockTimeout, or zero for no limit.
+	LockTimeout() time.Duration
+	// Preempts returns the spans in which a holder loses its locks to this transaction after a second or two. The holder
+	// fails with ErrConflict if the row is then written, as when a lock is lost with its leaseholder.
+	Preempts() []base.Span
 }
 
 // Catalog is the cached schema that a transaction's statements were planned with.

@@ -49,6 +49,7 @@ type transaction struct {
 
 	borrowedTurn bool // it has the catalog's lock, and its client is no superuser: see turn.go
 	turnTimer    *time.Timer
+	truncated    []catalog.ID // see lockPolicy.Preempts
 
 	outbox  *notify.Outbox // nil until its first NOTIFY
 	listens []notify.Change
@@ -102,7 +103,7 @@ func (s *Session) Txn() kv.Txn {
 	if t.kv == nil {
 		options := kv.Options{
 			Optimistic: s.attempt.optimistic, Retry: s.attempt.retry, Ticket: s.ticket, Catalog: &s.pin,
-			Guard: commitGuard{s}, Session: s.id,
+			Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id,
 		}
 		t.stale = (t.stale || t.readOnly) && s.settings.current.MaxStaleness > 0
 		if t.stale {
@@ -123,11 +124,7 @@ func (s *Session) Txn() kv.Txn {
 	if t.traced != nil {
 		txn = t.traced
 	}
-	timeout := s.settings.current.LockTimeout
-	if most := s.engine.maxBorrowedTurn; t.borrowedTurn {
-		timeout = min(cmp.Or(timeout, most), most)
-	}
-	if timeout > 0 {
+	if timeout := (lockPolicy{s}).LockTimeout(); timeout > 0 {
 		return impatient{txn, timeout}
 	}
 	return txn

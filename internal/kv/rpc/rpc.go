@@ -49,7 +49,7 @@ const (
 	Unpin                       // the range that starts at each Item's key, so that it may be merged away
 	RaiseBarrier                // the catalogs that were read before Time, in the Stretch; answered once no write under one is undecided
 	Await                       // the end of any schema change that is committing
-	Unlock                      // Owner's locks on the Items, and its waiting Lock; has no reply
+	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; has no reply
 	Overtake                    // for Owner's waiting Lock, take away the shared locks that are in its way; has no reply
 
 	kinds // how many there are
@@ -61,7 +61,7 @@ type Flags uint16
 // The flags.
 const (
 	Resent      Flags = 1 << iota // another copy of this Prepare may get through, so a refusal must be replicated
-	Urgent                        // this Prepare is of a schema change, which counts as older than all others
+	Urgent                        // this Prepare is of a schema change, which counts as older than all others; this Overtake takes all locks on its Items
 	Recovered                     // this Resolve is not the gateway's own word
 	Stale                         // any replica that is sure of the answer may give it
 	Reverse                       // Scan from the end

@@ -115,6 +115,7 @@ func (t *Txn) readInTurn(ctx context.Context, entries []*entry) error {
 		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: request.Footprint})
 		return nil
 	} else if err != nil {
+		t.withdraw(request.Footprint)
 		return err
 	}
 

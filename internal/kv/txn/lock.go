@@ -352,7 +352,8 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 	firstRangeEnd := func(part rpc.Footprint) base.Key { return t.c.cfg.Router.LimitSpan(part.Bounds(), 1, false).End }
 
 	canReorder := len(fresh.Items) > 0 && firstRangeEnd(request.Footprint) < request.Bounds().End
-	err := t.waitForLocks(ctx, request, waiter{canWithdraw: canReorder || t.relocks(request.Footprint)}, keep)
+	check := t.policyCheck(request.Footprint)
+	err := t.waitForLocks(ctx, request, waiter{canReorder || t.relocks(request.Footprint), check}, keep)
 	if err == errWithdrawn && canReorder {
 		_, outOfOrder := fresh.Cut(firstRangeEnd(request.Footprint))
 		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: outOfOrder})
@@ -360,8 +361,11 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 		for rest := request.Footprint; !rest.Empty() && err == nil; {
 			next := request
 			next.Footprint, rest = rest.Cut(firstRangeEnd(rest))
-			err = t.waitForLocks(ctx, next, waiter{canWithdraw: t.relocks(next.Footprint)}, keep)
+			err = t.waitForLocks(ctx, next, waiter{t.relocks(next.Footprint), check}, keep)
 		}
+	}
+	if err != nil {
+		t.withdraw(request.Footprint)
 	}
 	if err == errWithdrawn {
 		return nil, errLockLost

@@ -40,6 +40,8 @@ const (
 	bytesPerPiece, maxPieces = 1 << 20, 32
 	// optimisticTries is how often a chunk tries without locking its entries, for which their writers would wait.
 	optimisticTries = 3
+	// After politeTries, which take most of a second, it no longer passes over entries that are locked, but takes them.
+	politeTries = 6
 )
 
 // Job says which index to fill, and what on.
@@ -76,6 +78,12 @@ type chunk struct {
 }
 
 func (b *build) ReadAt() base.Timestamp { return base.Timestamp(b.readAt.Load()) }
+
+// LockTimeout implements kv.LockPolicy.
+func (b *build) LockTimeout() time.Duration { return 0 }
+
+// Preempts implements kv.LockPolicy. A writer that is idle with the lock of an entry must not hold the build up.
+func (b *build) Preempts() []base.Span { return []base.Span{b.job.Index.Span()} }
 
 // Refresh lets the build go on through any schema change that leaves the rows and the entries where they are.
 func (b *build) Refresh(ctx context.Context, barrier base.Timestamp) error {
@@ -271,7 +279,7 @@ func (w *backfiller) awaitTurn(rows int) error {
 func (w *backfiller) writeChunk(rows []kv.Pair, at base.Timestamp) error {
 	entries, err := w.entries(rows)
 	for tries, end := 0, time.Now().Add(chunkTimeout); err == nil && len(entries) > 0; tries++ {
-		entries, err = w.write(entries, at, tries >= optimisticTries)
+		entries, err = w.write(entries, at, tries)
 		mayPass := retry.IsTransient(err) || errors.Is(err, kv.ErrWrongAssumption)
 		if mayPass && time.Now().Before(end) {
 			err = sleep.For(w.ctx, time.Duration(min(tries, 10))*50*time.Millisecond)
@@ -284,7 +292,7 @@ func (w *backfiller) writeChunk(rows []kv.Pair, at base.Timestamp) error {
 	return err
 }
 
-// chunkTimeout outlasts a failover. It also ends the wait for a writer that is itself waiting for the migration.
+// chunkTimeout outlasts a failover.
 const chunkTimeout = time.Minute
 
 var errEntriesBusy = fmt.Errorf("%w: other transactions kept entries of the index locked", kv.ErrConflict)
@@ -311,11 +319,14 @@ func (w *backfiller) entries(rows []kv.Pair) (entries []requiredEntry, _ error) 
 
 // write makes entries in one transaction, and returns those that are still owed, with an error that says why. At is
 // when their rows were read, or zero to read them again.
-func (w *backfiller) write(entries []requiredEntry, at base.Timestamp, lock bool) (left []requiredEntry, err error) {
-	txn := w.begin(kv.Options{At: at, Optimistic: true}) // so that its commit waits for no lock
+func (w *backfiller) write(entries []requiredEntry, at base.Timestamp, tries int) (left []requiredEntry, err error) {
+	txn := w.begin(kv.Options{At: at, Optimistic: true, Locking: w.build}) // so that its commit waits for no lock
 	defer txn.Rollback()
-	if lock {
+	if tries >= optimisticTries {
 		ops := entryOps(kv.Lock, entries)
+		for i := 0; i < len(ops) && tries >= politeTries; i++ {
+			ops[i].Wait = kv.Wait
+		}
 		if err := txn.Do(w.ctx, ops); err != nil {
 			return entries, err
 		}

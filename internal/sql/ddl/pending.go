@@ -25,6 +25,8 @@ type Migration interface {
 	Empty(*catalog.Table) (bool, error)
 	// Backfill gives the committed rows their entries in an index that every writer keeps up.
 	Backfill(*catalog.Table, *catalog.Index) error
+	// Truncating says that the transaction is about to delete all rows of a table, whoever has locked them.
+	Truncating(*catalog.Table)
 	// Apart runs work that only reads in another transaction, with the same catalog.
 	Apart(work func(Session) error) error
 }

@@ -423,6 +423,7 @@ func (d *change) deleteAll(t *catalog.Table, maxKeys int) bool {
 			rest = after
 		}
 	}
+	d.Truncating(t)
 	for _, key := range keys {
 		d.Txn().Put(key, nil)
 	}

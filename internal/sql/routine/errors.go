@@ -16,7 +16,7 @@ import (
 // statement or the transaction must run again, or has been cancelled. And PostgreSQL would not have met what
 // we do not support, so going on from that would give another answer than its own.
 func catchable(err error) *sqlerr.Error {
-	if errors.Is(err, kv.ErrLocked) {
+	if errors.Is(err, kv.ErrLocked) || errors.Is(err, kv.ErrLockTimeout) {
 		return sqlerr.From(err)
 	} else if e, ok := err.(*sqlerr.Error); ok && e.Unwrap() == nil && (e.Code != sqlerr.FeatureNotSupported || e.Raised) {
 		return e

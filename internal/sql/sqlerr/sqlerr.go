@@ -87,6 +87,7 @@ var translations = []struct {
 	{kv.ErrConflict, SerializationFailure, "", notCommitted + "Retry it."},
 	{kv.ErrDeadlock, DeadlockDetected, "", notCommitted + "Retry it."},
 	{kv.ErrLocked, LockNotAvailable, "", ""},
+	{kv.ErrLockTimeout, LockNotAvailable, "", ""},
 	{kv.ErrUnavailable, CannotConnectNow, "", notCommitted + "Retry it, through another node if this one is cut off."},
 	{kv.ErrOverloaded, InsufficientResources, "", retryLater},
 	{kv.ErrBacklogged, InsufficientResources, "", retryLater},

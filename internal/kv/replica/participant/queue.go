@@ -120,14 +120,18 @@ func (p *Participant) unlock(q *Request) {
 		return
 	}
 	for i := range q.Items {
-		p.table.Unlock(q.Owner, q.Items[i].Key)
+		if q.Items[i].Mode != rpc.Exists {
+			p.table.Unlock(q.Owner, q.Items[i].Key)
+		}
 	}
 	p.Wake()
 }
 
 // overtake ends a deadlock in which a transaction waits here for shared locks. Its request is served ahead of the
-// queue, because a sharer's own waiting request may name the same key, and would take its lock back.
-func (p *Participant) overtake(owner base.TxnID) {
+// queue, because a sharer's own waiting request may name the same key, and would take its lock back. An urgent one
+// is of a schema change, and takes exclusive locks too.
+func (p *Participant) overtake(request *Request) {
+	owner := request.Owner
 	var waiting []*Request
 	for _, q := range p.parked {
 		if q.Owner == owner && q.blockedOn != nil {
@@ -139,8 +143,16 @@ func (p *Participant) overtake(owner base.TxnID) {
 	}
 	p.dropParkedLocks(owner)
 	p.table.Requeue()
+	urgent := request.Flags&rpc.Urgent != 0
+	if urgent {
+		for i := range request.Items {
+			p.table.Revoke(request.Items[i].Key, owner)
+		}
+	}
 	for _, q := range waiting {
-		p.table.RevokeShared(q.blockedOn.Key, owner)
+		if !urgent {
+			p.table.RevokeShared(q.blockedOn.Key, owner)
+		}
 		q.blockedOn = nil
 		p.Serve(q)
 	}

@@ -42,7 +42,7 @@ func (p *Participant) Serve(q *Request) {
 	case rpc.Unlock:
 		p.unlock(q)
 	case rpc.Overtake:
-		p.overtake(q.Owner)
+		p.overtake(q)
 	case rpc.Prepare:
 		p.prepare(q)
 	case rpc.Resolve:

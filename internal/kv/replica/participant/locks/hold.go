@@ -214,6 +214,20 @@ func (t *Table) Unlock(owner base.TxnID, key base.Key) {
 	t.tidy(s)
 }
 
+// Revoke drops all the locks that others hold on a key. Their prepares check the row again, as after a failover.
+func (t *Table) Revoke(key base.Key, except base.TxnID) {
+	s, ok := t.keyStates.Get(key)
+	if !ok {
+		return
+	}
+	for _, c := range slices.Clone(s.held) {
+		if c.owner != except {
+			t.drop(c)
+		}
+	}
+	t.tidy(s)
+}
+
 // RevokeShared drops the shared locks that others hold on a key. Their owners have not seen the row, so they lose
 // nothing but their room in the escrow, and queue again when they commit.
 func (t *Table) RevokeShared(key base.Key, except base.TxnID) {

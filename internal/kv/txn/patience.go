@@ -1,0 +1,63 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
+)
+
+// This file is how a wait for locks ends other than with their holder: see kv.LockPolicy.
+
+// preemptAfter is how long a holder is given to finish: the statements and the commit of a distant client.
+const preemptAfter = 1500 * time.Millisecond
+
+// policyCheck returns the waiter's check that applies the transaction's policy to a request for some keys, or nil.
+func (t *Txn) policyCheck(keys rpc.Footprint) func(holder base.TxnID) error {
+	policy := t.options.Locking
+	if policy == nil {
+		return nil
+	}
+	began := t.c.cfg.Host.Now()
+	preemptAt := began + preemptAfter
+	return func(holder base.TxnID) error {
+		if holder.Time == 0 {
+			return nil
+		}
+		now := t.c.cfg.Host.Now()
+		if timeout := policy.LockTimeout(); timeout > 0 && now-began > timeout {
+			return kv.ErrLockTimeout
+		}
+		if now > preemptAt {
+			preemptAt = now + preemptAfter // the message may be lost
+			t.preempt(keys, policy.Preempts())
+		}
+		return nil
+	}
+}
+
+// preempt takes the locks of those keys that lie in some spans from their holders.
+func (t *Txn) preempt(keys rpc.Footprint, spans []base.Span) {
+	request := rpc.Request{Kind: rpc.Overtake, Flags: rpc.Urgent, Owner: t.owner}
+	for i := range keys.Items {
+		key := keys.Items[i].Key
+		if slices.ContainsFunc(spans, func(span base.Span) bool { return span.Contains(key) }) {
+			request.Items = append(request.Items, rpc.Item{Key: key})
+		}
+	}
+	t.c.cfg.Router.Post(request)
+}
+
+// withdraw follows a request for locks that has failed. A leaseholder would keep it, and the transaction, which may go
+// on from a savepoint, would hold locks that it does not know of. It keeps the locks that it had before.
+func (t *Txn) withdraw(keys rpc.Footprint) {
+	request := rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: keys.Outline()}
+	for i := range request.Items {
+		if e := t.entry(request.Items[i].Key); e.lockedAt != 0 || e.put || e.delta != nil || len(e.tests) > 0 {
+			request.Items[i].Mode = rpc.Exists
+		}
+	}
+	t.c.cfg.Router.Post(request)
+}

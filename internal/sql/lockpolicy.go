@@ -1,0 +1,38 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/sql/catalog"
+)
+
+// lockPolicy is the kv.LockPolicy of a session's transaction.
+type lockPolicy struct{ s *Session }
+
+func (p lockPolicy) LockTimeout() time.Duration {
+	timeout := p.s.settings.current.LockTimeout
+	if most := p.s.engine.maxBorrowedTurn; p.s.txn.borrowedTurn {
+		return min(cmp.Or(timeout, most), most)
+	}
+	return timeout
+}
+
+// Preempts returns the keys of the tables that the transaction has altered or truncated. All other schema changes wait
+// for it meanwhile, so it must not wait for a client that is idle.
+func (p lockPolicy) Preempts() (spans []base.Span) {
+	pin := &p.s.pin
+	if !pin.Locked() {
+		return nil
+	}
+	for _, table := range catalog.All[*catalog.Table](pin.Committed()) {
+		if table.Kind == catalog.Stored && (!pin.Snapshot().Has(table) || slices.Contains(p.s.txn.truncated, table.ID)) {
+			spans = append(spans, table.Spans()...)
+		}
+	}
+	return spans
+}
+
+func (c changer) Truncating(t *catalog.Table) { c.txn.truncated = append(c.txn.truncated, t.ID) }
