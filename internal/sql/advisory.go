@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,11 +17,12 @@ import (
 
 // advisoryLock is a session's hold on an advisory lock, which is the row lock of a key that no row has.
 //
-// One for a transaction is taken by that transaction, so that deadlocks are found. One for the session, or for a
-// read-only transaction, is taken by a transaction of its own.
+// One for a transaction is taken by that transaction. One for the session, or for a transaction that cannot write or
+// whose snapshot must not move, is taken by a transaction of its own. See tokens.go for a lock that is lost.
 type advisoryLock struct {
 	holder kv.Txn // nil if it is the session's transaction
 	count  int    // of session-level acquisitions; zero if it is held for the transaction
+	token  []byte // nil unless it is held for the session
 	// table and modes, if LOCK TABLE took it, are what that named. They too change only with the session's mu held.
 	table catalog.ID
 	modes []int32
@@ -54,7 +56,7 @@ func init() {
 	builtin.Register(function("pg_advisory_unlock_all", builtin.Volatile, types.Void, nil, func(s *Session, _ []types.Value) (types.Value, error) {
 		err := s.cannotRepeat()
 		if err == nil {
-			s.unlockAll()
+			err = s.unlockAll()
 		}
 		return void, err
 	}))
@@ -83,18 +85,26 @@ func (s *Session) lockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 			return false, err
 		}
 		lock = new(advisoryLock)
+		op := kv.Op{Kind: kv.Lock, Key: key, Wait: kv.NoWait}
+		if wait {
+			op.Wait = kv.Wait
+		}
 		var txn kv.Txn
-		if forTxn && !t.readOnly {
+		if forTxn && !t.readOnly && !t.stale && !t.exported && s.asOf() == 0 {
 			txn = s.Txn()
 		} else {
 			lock.holder = s.engine.config.DB.Begin(kv.Options{Session: s.id})
 			txn = impatient{lock.holder, s.settings.current.LockTimeout}
 		}
-		ops := []kv.Op{{Kind: kv.Lock, Key: key, Wait: kv.NoWait}}
-		if wait {
-			ops[0].Wait = kv.Wait
+		var err error
+		if _, numbers := catalog.ParseAdvisoryKey(key); numbers == nil { // no session can hold a LOCK TABLE
+			err = txn.Do(s.env.Context, []kv.Op{op})
+		} else if forTxn {
+			err = s.lockForTransaction(txn, op)
+		} else {
+			lock.token, err = s.lockForSession(txn, op)
 		}
-		if err := txn.Do(s.env.Context, ops); err != nil {
+		if err != nil {
 			if lock.holder != nil {
 				lock.holder.Rollback()
 			} else if !errors.Is(err, kv.ErrLocked) { // it may have the lock, and be told to start again
@@ -189,16 +199,34 @@ func (s *Session) unlockAdvisory(args []types.Value) (types.Value, error) {
 		return types.NewBool(false), nil
 	}
 	lock.count--
-	s.endAdvisory(key)
-	return types.NewBool(true), nil
+	return types.NewBool(true), s.unlockIfUnused(key)
 }
 
-func (s *Session) unlockAll() {
+func (s *Session) unlockAll() (err error) {
 	for key, lock := range s.advisory {
 		if lock.count > 0 {
 			lock.count = 0
-			s.endAdvisory(key)
+			err = cmp.Or(err, s.unlockIfUnused(key))
 		}
+	}
+	return err
+}
+
+// unlockIfUnused releases a session's lock once it has been unlocked as often as it was locked.
+func (s *Session) unlockIfUnused(key base.Key) error {
+	lock := s.advisory[key]
+	if lock.count > 0 {
+		return nil
+	}
+	defer s.endAdvisory(key)
+	return s.releaseToken(key, lock)
+}
+
+// dropAdvisory releases the session's locks without waiting, when it ends.
+func (s *Session) dropAdvisory() {
+	for key, lock := range s.advisory {
+		lock.count = 0
+		s.endAdvisory(key)
 	}
 }
 
@@ -210,6 +238,9 @@ func (s *Session) endAdvisory(key base.Key) {
 		s.mu.Unlock()
 		if lock.holder != nil {
 			lock.holder.Rollback()
+		}
+		if lock.token != nil {
+			go s.engine.deleteToken(key, lock.token)
 		}
 	}
 }

@@ -16,6 +16,12 @@ import (
 // execute runs a portal, or goes on with one that was suspended.
 func (s *Session) execute(p *portal, at *step) error {
 	s.publish(p.statement)
+	// A rollback does not wait for the check, so that it works while the cluster is unavailable.
+	if p.statement.class != classRollback {
+		if err := s.checkTokens(); err != nil {
+			return err
+		}
+	}
 	limit := at.request.MaxRows
 	switch {
 	case p.statement.class == classEmpty:

@@ -52,6 +52,9 @@ type Session struct {
 	listener    *notify.Listener // nil until its first LISTEN
 	onListen    func(*notify.Listener)
 
+	tokensChecked bool // since the running batch arrived
+	lockTaken     bool // another session has taken one of its advisory locks, so it must end
+
 	txn     transaction
 	pin     catalog.Pin
 	attempt attempt
@@ -244,6 +247,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	defer s.setRunning(ctx, false)
 	s.env.StatementTime = s.engine.config.WallClock()
 	s.out.lastComplete = -1
+	s.tokensChecked = false
 	s.tracker.on = s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
 	steps := s.divide(requests)
 	for len(steps) > 0 && s.lost == nil {
@@ -323,6 +327,9 @@ func (s *Session) fail(err error, at *step) {
 	}
 	if errors.Is(err, context.Canceled) && e.Code == sqlerr.QueryCanceled {
 		e = sqlerr.From(cmp.Or(s.Evicted(), err))
+	}
+	if s.lockTaken && e.Code != sqlerr.OutcomeUnknown {
+		s.lost = errLockTaken
 	}
 	if e.Code == sqlerr.InsufficientPrivilege {
 		s.auditDenial(e)
@@ -448,7 +455,7 @@ func (s *Session) closeUnlisted() {
 	if s.listener != nil {
 		s.listener.Keep(nil)
 	}
-	s.unlockAll()
+	s.dropAdvisory()
 	s.closeHeldCursors()
 	s.forgetAll()
 	s.account.Close()

@@ -31,6 +31,7 @@ type transaction struct {
 	number     int64      // for txid_current, or zero until that is called
 	tried      bool       // it may have announced pending elements
 	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
+	exported   bool       // others may read at its snapshot, which therefore stays
 	stale      bool       // it reads with bounded staleness, or will if it starts now
 
 	kv     kv.Txn // begun when first needed, by when its options are known
@@ -346,6 +347,9 @@ func (s *Session) commit() error {
 	}
 	if err == nil && t.kv != nil {
 		err = s.pin.Prepare(s.env.Context, t.kv)
+	}
+	if err == nil {
+		err = s.guardTokens()
 	}
 	if err == nil {
 		err = s.prepareNotifications()

@@ -250,7 +250,9 @@ func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
 	}
 	s.forgetAll()
 	s.closeHeldCursors()
-	s.unlockAll()
+	if err := s.unlockAll(); err != nil {
+		return "", err
+	}
 	if err := s.listen("", false); err != nil {
 		return "", err
 	}

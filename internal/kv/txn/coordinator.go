@@ -56,7 +56,8 @@ type Coordinator struct {
 	lastID     base.Timestamp
 	attempts   attempts
 	locking    map[base.TxnID]*Txn
-	probes     uint64 // counts the searches for a deadlock that have begun here
+	waiting    map[uint32]*Txn // by kv.Options.Session, those that have a wait
+	probes     uint64          // counts the searches for a deadlock that have begun here
 	recovering map[base.TxnID]*recovery
 	overtaking int // how many of those have a gateway that still answers
 
@@ -90,7 +91,7 @@ type Stats struct {
 
 // New returns a coordinator. Its background work ends with life.
 func New(life context.Context, cfg Config) *Coordinator {
-	c := &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, recovering: map[base.TxnID]*recovery{}}
+	c := &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, waiting: map[uint32]*Txn{}, recovering: map[base.TxnID]*recovery{}}
 	c.executor = newExecutor(c)
 	return c
 }

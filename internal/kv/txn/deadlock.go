@@ -22,6 +22,9 @@ import (
 // its ranges at once, and some reads wait for a turn. Those are ended with no error. On its way the probe notes the
 // waiter with the best rpc.Remedy, and the initiator fails only if there is none.
 
+// A session may have several transactions, such as those that hold its advisory locks. While it waits through one of
+// them, the others wait for that one. They have no wait of their own, so its wait stands in for theirs.
+
 // afterWithdrawing is how long a transaction that has withdrawn a request stays out of the search. Until others have
 // been given its locks, they still think that they wait for it. That takes a trip each way.
 const afterWithdrawing = 500 * time.Millisecond
@@ -104,6 +107,9 @@ func (t *Txn) waitForLocks(
 	if waited {
 		c.mu.Lock()
 		t.wait = nil
+		if c.waiting[t.options.Session] == t {
+			delete(c.waiting, t.options.Session)
+		}
 		c.mu.Unlock()
 	}
 	if err == errWithdrawn {
@@ -142,6 +148,9 @@ func (t *Txn) setEdges(share blockedShare) {
 	c.mu.Lock()
 	if t.wait == nil {
 		t.wait = &wait{passed: map[base.TxnID]uint64{}, firstRound: c.probes + 1}
+		if t.options.Session != 0 {
+			c.waiting[t.options.Session] = t
+		}
 	}
 	t.wait.shares = slices.DeleteFunc(t.wait.shares, func(old blockedShare) bool {
 		return old.Bounds().Overlaps(share.Bounds())
@@ -207,7 +216,9 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	c.mu.Lock()
 	t := c.locking[q.About]
 	switch {
-	case t == nil || t.wait == nil:
+	case t == nil:
+	case t.wait == nil:
+		questions = t.passToSibling(q)
 	case q.Kind == rpc.StartProbe:
 		questions = t.startProbe()
 	case q.Kind == rpc.BreakCycle:
@@ -215,11 +226,8 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	case q.Kind != rpc.Probe:
 	case q.Initiator != t.owner:
 		questions = t.passOn(q)
-	case q.Round < t.wait.firstRound: // it is of an earlier wait
-	case q.Remedy != rpc.Abort:
-		questions = []rpc.Question{{About: q.Breaker, Kind: rpc.BreakCycle}}
 	default:
-		t.endWait(kv.ErrDeadlock)
+		questions = t.closeCycle(q)
 	}
 	c.mu.Unlock()
 
@@ -231,6 +239,36 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 		release := &rpc.Request{Kind: rpc.Release, Range: q.Range, Owner: q.About}
 		c.cfg.Network.Send(from.Node, host.Live, rpc.Port(q.Range), codec.Append([]byte{rpc.RequestTag}, release))
 	}
+}
+
+// passToSibling answers a question about a transaction that does not wait itself, although its session may. The caller
+// holds c.mu.
+func (t *Txn) passToSibling(q rpc.Question) []rpc.Question {
+	sibling := t.c.waiting[t.options.Session]
+	switch {
+	case sibling == nil:
+	case q.Kind == rpc.StartProbe && sibling.owner.Compare(t.owner) < 0:
+		t.c.probes++
+		return sibling.passOn(rpc.Question{Kind: rpc.Probe, Initiator: t.owner, Round: t.c.probes})
+	case q.Kind != rpc.Probe:
+	case q.Initiator == sibling.owner, q.Initiator == t.owner:
+		return sibling.closeCycle(q)
+	case sibling.owner.Compare(q.Initiator) < 0:
+		return sibling.passOn(q)
+	}
+	return nil
+}
+
+// closeCycle acts on a probe that has come back to its initiator's session. The caller holds c.mu.
+func (t *Txn) closeCycle(probe rpc.Question) []rpc.Question {
+	switch {
+	case probe.Round < t.wait.firstRound: // it is of an earlier wait
+	case probe.Remedy != rpc.Abort:
+		return []rpc.Question{{About: probe.Breaker, Kind: rpc.BreakCycle}}
+	default:
+		t.endWait(kv.ErrDeadlock)
+	}
+	return nil
 }
 
 // breakCycle uses the transaction's remedies, and returns the requests that they need. The caller holds c.mu.

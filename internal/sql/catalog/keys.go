@@ -14,8 +14,9 @@ import (
 
 // The layout of keys. Spaces and index numbers below 224 take one byte.
 //
-//	space 0     'a' advisory locks | 'c' the cluster's settings | 'g' stranded rows | 'l' objects' locks |
-//	            'o' objects | 's' sequences | 't' the turn to change the catalog | 'v' the catalog's version |
+//	space 0     'a' advisory locks | 'c' the cluster's settings | 'g' stranded rows | 'h' locks' tokens |
+//	            'l' objects' locks | 'o' objects | 's' sequences | 't' the turn to change the catalog |
+//	            'v' the catalog's version |
 //	            'd' departures from publications
 //	a row       space, index number, primary key                 ->  the other columns
 //	... guest   its Area, first column, tag, rest of the key     ->  the other columns (see group.go)
@@ -23,6 +24,7 @@ import (
 //	... unique  space, index number, indexed values              ->  the primary key
 const (
 	advisoryPrefix = kv.FirstSQLKey + "a"
+	tokenPrefix    = kv.FirstSQLKey + "h"
 	lockPrefix     = kv.FirstSQLKey + "l"
 	objectPrefix   = kv.FirstSQLKey + "o"
 	sequencePrefix = kv.FirstSQLKey + "s"
@@ -61,6 +63,9 @@ func AdvisoryKey(database ID, numbers ...int64) base.Key {
 	}
 	return base.Key(key)
 }
+
+// TokenKey is where the session that holds an advisory lock keeps its fencing token.
+func TokenKey(lock base.Key) base.Key { return tokenPrefix + lock[len(kv.FirstSQLKey):] }
 
 // ParseAdvisoryKey undoes AdvisoryKey. It returns no numbers for any other key.
 func ParseAdvisoryKey(key base.Key) (database ID, numbers []int64) {
