@@ -86,10 +86,9 @@ func (t *Txn) condense() {
 		}
 	}
 	slices.SortFunc(scans, compareScans)
-	index := func(key base.Key) base.Key { return key[:min(len(key), 2)] } // or several, in a large catalog
 	for i, r := range scans {
 		last := len(kept) - 1
-		if i > 0 && r.only == kept[last].only && index(r.span.Start) == index(kept[last].span.Start) {
+		if i > 0 && r.only == kept[last].only && indexOf(r.span.Start) == indexOf(kept[last].span.Start) {
 			kept[last].span.End = max(kept[last].span.End, r.span.End)
 		} else {
 			kept = append(kept, r)
@@ -98,4 +97,21 @@ func (t *Txn) condense() {
 	t.reads = kept
 	t.freshReadBytes = 0
 	t.statement = len(kept) // a statement that starts again can no longer take its reads back
+}
+
+// indexOf returns what a key has in common with all of its index: the numbers of its space and of the index. The first
+// byte of each tells its length, as package sql/catalog lays them out.
+func indexOf(key base.Key) base.Key {
+	end := 0
+	for numbers := 0; numbers < 2 && end < len(key); numbers++ {
+		switch key[end] {
+		case 0xf0:
+			end += 3
+		case 0xf1:
+			end += 5
+		default:
+			end++
+		}
+	}
+	return key[:min(end, len(key))]
 }
