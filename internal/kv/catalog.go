@@ -106,6 +106,13 @@ type Guard interface {
 	EndAttempt(committed base.Timestamp, decided bool)
 }
 
+// OrderedGuard is a Guard whose transaction must show its place among those that commit in one group, at one timestamp.
+type OrderedGuard interface {
+	// TakePlace is called after BeginAttempt, for one member at a time and in their serial order. It may change the
+	// transaction's blind writes, and must not wait.
+	TakePlace()
+}
+
 // Window is the conditions under which an attempt may commit. The zero Window has none.
 type Window struct {
 	// The commit's timestamp is above After and, unless that is zero, below Before.

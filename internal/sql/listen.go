@@ -121,6 +121,13 @@ func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	return window, err
 }
 
+// TakePlace implements kv.OrderedGuard.
+func (g commitGuard) TakePlace() {
+	if outbox := g.s.txn.outbox; outbox.Len() > 0 {
+		outbox.TakePlace()
+	}
+}
+
 func (g commitGuard) EndAttempt(committed base.Timestamp, decided bool) {
 	g.s.pin.EndAttempt(committed, decided)
 }

@@ -353,6 +353,9 @@ func (x *executor) join(m *Member) error {
 		m.stopReturning()
 		return kv.ErrRunAgain
 	}
+	if guard, ok := m.run.options.Guard.(kv.OrderedGuard); ok {
+		guard.TakePlace()
+	}
 	x.open.add(m.run)
 	m.group = nil
 	m.isRetry = m.returnsFrom != nil

@@ -98,9 +98,18 @@ func (o *Outbox) Write(ctx context.Context, hub *Hub, txn kv.Txn) error {
 func (o *Outbox) put(now base.Timestamp) {
 	o.deadline = now.Add(o.allowance)
 	o.hub.noteWrite()
+	o.putRows()
+}
+
+// TakePlace orders the notifications after those of all transactions that have called it earlier on this node.
+func (o *Outbox) TakePlace() {
+	o.txn.RollbackTo(o.beforeRows)
+	o.putRows()
+}
+
+func (o *Outbox) putRows() {
 	prefix := binary.BigEndian.AppendUint64([]byte(keyAt(o.hub.shard, o.deadline)), o.hub.process)
-	// The members of a group commit share a timestamp. One that has seen another's writes comes here after it, and so
-	// gets a higher count.
+	// The members of a group commit share a timestamp. Their counts give their order: see TakePlace.
 	prefix = binary.BigEndian.AppendUint64(prefix, o.hub.count.Add(1))
 	for i := 0; i < len(o.list); i += batchSize {
 		key := binary.BigEndian.AppendUint32(slices.Clip(prefix), uint32(i))
