@@ -141,6 +141,10 @@ type Txn interface {
 	// passes the version of a table's definition, so that it never reads a table as it was before that.
 	Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error)
 
+	// FixSnapshot keeps the snapshot, which must have been taken, where it is. Whatever would move it up fails with
+	// ErrConflict instead.
+	FixSnapshot()
+
 	// Observed returns the snapshot, and the timestamp of the newest thing that the transaction has learned from a
 	// range, under locks too, if that is later. Each is zero if there is none yet. It makes no trip.
 	Observed() (snapshot, latest base.Timestamp)

@@ -46,7 +46,7 @@ var notifyingPlan = &exec.Plan{Writes: "NOTIFY"}
 
 func (s *Session) notify(channel, payload string) error {
 	t := &s.txn
-	if t.stale || t.readOnly && s.settings.current.MaxStaleness > 0 { // as on a standby of PostgreSQL's
+	if t.stale || t.readOnly && s.settings.current.MaxStaleness > 0 || s.asOf() != 0 { // as on PostgreSQL's standby
 		return s.mayWrite("NOTIFY")
 	}
 	if err := s.expectWrites(notifyingPlan); err != nil {

@@ -180,8 +180,20 @@ func (s *Session) exportSnapshot([]types.Value) (types.Value, error) {
 	if err := s.forgoSpeculation(); err != nil {
 		return types.Null, err
 	}
+	// From here on neither the snapshot nor the catalog may move, so both are brought up to date first.
+	if err := s.pin.Freshen(s.env.Context); err != nil {
+		return types.Null, err
+	}
 	at, err := s.Txn().Snapshot(s.env.Context, s.pin.MinReadTime())
-	return types.NewString(snapshotName(at)), err
+	if err != nil {
+		return types.Null, err
+	}
+	if s.asOf() == 0 {
+		s.txn.exported = true
+		s.txn.kv.FixSnapshot()
+		s.pin.Fix()
+	}
+	return types.NewString(snapshotName(at)), nil
 }
 
 // importSnapshot is SET TRANSACTION SNAPSHOT. Unlike in PostgreSQL, the transaction can then only read.

@@ -18,7 +18,7 @@ func init() {
 				return types.Null, err
 			} else if s.txn.readOnly && name != "currval" && s.allTemporary(table) {
 				return types.Null, sqlerr.Unsupported("%s() of a temporary sequence in a read-only transaction", name)
-			} else if s.txn.readOnly && name != "currval" {
+			} else if (s.txn.readOnly || s.asOf() != 0) && name != "currval" {
 				return types.Null, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute %s() in a read-only transaction", name)
 			} else if err := s.permitSequence(name, table); err != nil {
 				return types.Null, err

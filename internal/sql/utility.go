@@ -169,6 +169,7 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 	if err != nil {
 		return err
 	}
+	arguments.Volatile = true // so that it is the statement which decides whether the transaction is stale
 	rows, err := s.collect(arguments, p.values)
 	if err != nil {
 		return err

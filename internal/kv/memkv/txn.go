@@ -32,6 +32,7 @@ type txn struct {
 	reads          []read
 	statementReads int // reads from here on are the running statement's
 	inStatement    bool
+	fixed          bool // the snapshot must not move
 
 	log      []write
 	byKey    btree.Map[base.Key, []int] // positions in log
@@ -161,6 +162,8 @@ func (t *txn) Statement(_ context.Context, run func() error) error {
 
 func (t *txn) KeepReads() { t.statementReads = len(t.reads) }
 
+func (t *txn) FixSnapshot() { t.fixed = true }
+
 func (t *txn) Validated() bool { return !t.ahead && !t.speculating }
 
 func (t *txn) Validate(context.Context) error {
@@ -180,7 +183,7 @@ func (t *txn) validate() error {
 	if t.keyUsed() && !t.options.Optimistic {
 		return kv.ErrKeyUsed
 	}
-	if t.db.changedSince(t.reads, t.snapshot) {
+	if t.fixed || t.db.changedSince(t.reads, t.snapshot) {
 		return kv.ErrConflict
 	}
 	t.snapshot = t.db.now
@@ -199,7 +202,7 @@ func (t *txn) moveUp() error {
 	if t.keyUsed() && !t.options.Optimistic {
 		return kv.ErrKeyUsed
 	}
-	if t.db.changedSince(t.reads[:earlier], t.snapshot) {
+	if t.fixed || t.db.changedSince(t.reads[:earlier], t.snapshot) {
 		return kv.ErrConflict
 	}
 	restart := t.db.changedSince(t.reads[earlier:], t.snapshot)

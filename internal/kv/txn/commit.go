@@ -156,6 +156,7 @@ func (t *Txn) lockAgain(ctx context.Context, tries int) error {
 	if t.snapshot == 0 {
 		return nil
 	}
+	t.fixed = false // it has read all that it will
 	return t.advance(ctx)
 }
 

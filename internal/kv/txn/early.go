@@ -32,7 +32,7 @@ type earlyRecheck struct {
 // recheckEarly starts to check that the transaction's reads and locked rows hold at a timestamp, or at the present.
 func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 	now, ok := t.c.cfg.Clock.Now()
-	if !ok || t.entries.Len()+len(t.reads) > maxEarlyItems {
+	if !ok || t.fixed || t.entries.Len()+len(t.reads) > maxEarlyItems {
 		return
 	}
 	early := &earlyRecheck{at: max(atLeast, now.Latest), done: t.c.cfg.Host.NewSignal()}

@@ -119,7 +119,9 @@ func (t *Txn) readInTurn(ctx context.Context, entries []*entry) error {
 		return err
 	}
 
-	if all.from > t.snapshot {
+	if all.from > t.snapshot && t.fixed {
+		return nil
+	} else if all.from > t.snapshot {
 		err := t.recheck(ctx, all.from, t.readsToRecheck(), nil)
 		if err == kv.ErrConflict {
 			return nil // the snapshot stays, which is right if the transaction turns out not to write

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,8 +43,16 @@ func (t *Txn) Observed() (snapshot, latest base.Timestamp) {
 	return t.snapshot, max(t.snapshot, t.newest, t.seen.from)
 }
 
+// FixSnapshot keeps the snapshot where it is.
+func (t *Txn) FixSnapshot() { t.fixed = true }
+
+var errSnapshotFixed = fmt.Errorf("%w: a row has changed since the snapshot that was exported", kv.ErrConflict)
+
 // advance moves the snapshot up to the present, if all that has been read still holds there.
 func (t *Txn) advance(ctx context.Context) error {
+	if t.fixed {
+		return errSnapshotFixed
+	}
 	now, err := t.c.now(ctx)
 	if err != nil {
 		return err

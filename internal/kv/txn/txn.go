@@ -36,6 +36,7 @@ type Txn struct {
 	newest     base.Timestamp // of the rows read under locks
 	seen       validity       // of all that it has been told: see validate.go
 	stale      bool           // the snapshot is old enough for a follower to answer
+	fixed      bool           // the snapshot must not move
 	reads      []read         // at the snapshot
 	fan        int            // how many ranges the next Scan asks at once
 	manyGroups bool           // a range has had more than fit in a small reply

@@ -93,7 +93,9 @@ func (t *Txn) Validate(ctx context.Context) error {
 	}
 	at := t.seen.from
 	var reads rpc.Footprint
-	if t.snapshot < at {
+	if t.snapshot < at && t.fixed {
+		return errSnapshotFixed
+	} else if t.snapshot < at {
 		reads = t.readsToRecheck()
 	}
 	var expired []*entry

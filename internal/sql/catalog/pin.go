@@ -208,6 +208,12 @@ func (p *Pin) Keep() {
 	p.usedEarlier = len(p.used)
 }
 
+// Fix keeps the pin on its catalog until the transaction ends, as if that had read all of it.
+func (p *Pin) Fix() {
+	p.reads.noteAll()
+	p.Keep()
+}
+
 // Use notes that a plan is about to run, with what it has read of the catalog and the tables whose rows it uses.
 // It fails with ErrReplan if the pin has already moved past that plan.
 func (p *Pin) Use(reads *Reads, tables []*Table) error {
