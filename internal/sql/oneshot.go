@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // A transaction is whole when all its statements, and its end, are in hand before any has run. Until its
@@ -22,6 +23,7 @@ type shape struct {
 	steps      int // up to its end, or as far as there are any
 	oneShot    bool
 	mayAssume  bool // it may write, and all its statements can run on assumptions
+	mayWrite   bool
 	repeatable bool // it has only statements that can run provisionally, and does not roll back
 	queries    int  // statements of classQuery
 	lastQuery  *statement
@@ -107,7 +109,7 @@ func (s *Session) survey(steps []step) shape {
 		if st.class != classSetting {
 			found.work++
 		}
-		found.mayAssume = found.mayAssume || st.mayWrite
+		found.mayWrite = found.mayWrite || st.mayWrite
 		switch st.class {
 		case classQuery:
 			found.queries++
@@ -130,7 +132,7 @@ func (s *Session) survey(steps []step) shape {
 		}
 	}
 	found.oneShot = found.oneShot && ended && found.statements > 0
-	found.mayAssume = found.mayAssume && canAssume
+	found.mayAssume = found.mayWrite && canAssume
 	found.repeatable = canAssume
 	return found
 }
@@ -230,7 +232,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 		planned := s.pin.Snapshot()
 		again := !settled(err) && (a.provisional() || closed || conflict && tries < maxAttempts) ||
 			a.speculation.running() && mayBeMisled(err) || errors.Is(err, errWritesAfterAll)
-		if !again && !a.provisional() && !a.unvalidated {
+		if !again && !a.provisional() && !a.unvalidated && !(a.mayWrite && standsForAll(err)) {
 			return err
 		}
 
@@ -304,6 +306,15 @@ func settled(err error) bool {
 		if errors.Is(err, cause) {
 			return true
 		}
+	}
+	return false
+}
+
+// standsForAll reports whether an error comes in place of all the answers of a whole transaction that writes.
+func standsForAll(err error) bool {
+	switch sqlerr.From(err).Code {
+	case sqlerr.OutcomeUnknown, sqlerr.CannotConnectNow, sqlerr.InsufficientResources, sqlerr.QueryCanceled:
+		return settled(err)
 	}
 	return false
 }

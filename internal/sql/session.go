@@ -74,9 +74,9 @@ type Session struct {
 	lost      error // why the client cannot be reached
 
 	steps          []step
+	failedStep     *step   // where the latest error came; the first of its transaction if it came before any
 	queryText      string  // what the client sent for the running statement
 	current        *portal // of the running statement, or of one that has just failed
-	failedStep     *step   // the last of steps that has failed
 	audited        audited
 	placing        placing // that the running statement has asked for
 	enclosures     int     // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
@@ -257,10 +257,11 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 		} else if s.skip == skipNothing {
 			var err error
 			began := s.tracker.begin()
+			s.failedStep = st
 			n, err = s.runSome(steps)
 			s.tracker.end(began, st, err)
 			if err != nil {
-				s.fail(err, st)
+				s.fail(err, s.failedStep)
 			}
 		}
 		steps = steps[n:]
@@ -271,6 +272,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 		}
 	}
 	s.publish(nil)
+	s.deadline = time.Time{} // a Sync that comes later has no part in that statement's time
 	s.queryText = ""
 	s.current = nil
 	s.failedStep = nil

@@ -499,6 +499,9 @@ func (s *Session) savepointStatement(n *pg.TransactionStmt) (string, error) {
 	if n.Kind == pg.TransactionStmtKind_TRANS_STMT_RELEASE {
 		t.readOnly = t.savepoints[i].readOnly // unlike other settings, it ends with its savepoint
 		t.savepoints = t.savepoints[:i]
+		if i == 0 {
+			t.savepoints = nil // which says that an error ends the transaction
+		}
 		for _, p := range t.portals {
 			p.depth = min(p.depth, i)
 		}
