@@ -155,8 +155,8 @@ func (s *Session) keepAdvisory(count int) {
 	for len(t.advisory) > count {
 		key := t.advisory[len(t.advisory)-1]
 		t.advisory = t.advisory[:len(t.advisory)-1]
-		if s.advisory[key].holder == nil && t.kv != nil {
-			t.kv.Unlock(key)
+		if s.advisory[key].holder == nil {
+			s.unlockForTransaction(key)
 		}
 		s.endAdvisory(key)
 	}
@@ -178,9 +178,7 @@ func (s *Session) releaseAdvisoryAside() {
 		if slices.Contains(t.advisory, key) {
 			continue
 		}
-		if t.kv != nil {
-			t.kv.Unlock(key)
-		}
+		s.unlockForTransaction(key)
 		if s.advisory[key] != nil {
 			s.endAdvisory(key)
 		}

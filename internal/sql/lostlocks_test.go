@@ -54,12 +54,12 @@ func TestNothingCommitsOnceItsSessionsAdvisoryLockWasTaken(t *testing.T) {
 					if hook.calls == step {
 						db.LoseLocks()
 						rival.must(taking...)
+						rival.must("ROLLBACK") // or the holder would wait for it
 					}
 				}
 				err := holder.Run(t.Context(), []Request{{Kind: Query, SQL: write}})
 				reached = hook.calls >= step
 				hook.meddle = nil
-				rival.must("ROLLBACK")
 				if got := rival.ask("SELECT v FROM t WHERE id = 1"); reached && (got != "1; SELECT 1" || err == nil) {
 					t.Fatalf("%s, with %s at step %d, left %s and gave %v", write, taking, step, got, err)
 				}

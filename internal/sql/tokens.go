@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -28,9 +27,6 @@ import (
 var errLockTaken = sqlerr.New(sqlerr.AdminShutdown,
 	"terminating connection because another session has taken an advisory lock that it held").
 	WithHint("A node failed or stalled, and the lock was released. Connect again, and take the lock again.")
-
-// releaseTimeout outlasts a failover.
-const releaseTimeout = 10 * time.Second
 
 // tokenTries bounds the attempts to write a token whose outcome is unknown or is a conflict.
 const tokenTries = 3
@@ -61,21 +57,31 @@ func (s *Session) lockForSession(holder kv.Txn, lock kv.Op) ([]byte, error) {
 // lockForTransaction takes a lock until a transaction ends.
 func (s *Session) lockForTransaction(txn kv.Txn, lock kv.Op) error {
 	ctx := s.env.Context
-	tokenKey := catalog.TokenKey(lock.Key)
-	return txn.Statement(ctx, func() error {
-		ops := []kv.Op{lock, {Kind: kv.Get, Key: tokenKey}}
-		if err := txn.Do(ctx, ops); err != nil || ops[1].Row == nil {
-			return err
-		}
-		// A run that speculates has no real lock, and so the session that has this token may well hold it.
-		if err := s.forgoSpeculation(); err != nil {
-			return err
-		} else if err := s.putToken(lock.Key, nil); err != nil {
-			return err
-		}
-		defer txn.Unlock(tokenKey)
-		return txn.Do(ctx, []kv.Op{{Kind: kv.Lock, Key: tokenKey}}) // which shows the deletion, and starts this again
-	})
+	if err := txn.Do(ctx, []kv.Op{lock}); err != nil {
+		return err
+	}
+	// The token's row is locked only now, since a waiter must not keep it from the session that holds the lock.
+	token := []kv.Op{{Kind: kv.Lock, Key: catalog.TokenKey(lock.Key)}}
+	if err := txn.Do(ctx, token); err != nil || token[0].Row == nil {
+		return err
+	}
+	// A run that speculates has no real lock, and so the session that has this token may well hold it.
+	if err := s.forgoSpeculation(); err != nil {
+		return err
+	}
+	txn.Unlock(token[0].Key)
+	if err := s.putToken(lock.Key, nil); err != nil {
+		return err
+	}
+	return txn.Do(ctx, token)
+}
+
+// unlockForTransaction gives up a lock that the session's transaction has taken itself.
+func (s *Session) unlockForTransaction(key base.Key) {
+	if txn := s.txn.kv; txn != nil {
+		txn.Unlock(key)
+		txn.Unlock(catalog.TokenKey(key))
+	}
 }
 
 // holdsTokens reports whether a transaction finds the tokens of all the session's locks. kind is Get or Lock.
@@ -156,11 +162,7 @@ func (s *Session) releaseToken(key base.Key, lock *advisoryLock) error {
 		return s.noteLockTaken()
 	}
 	lock.holder.Put(ops[0].Key, nil)
-	lock.holder.Put(key, nil) // which moves the next holder's snapshot past the deletion
-	// If another has just got the lock, the commit would wait for as long as that one keeps it. The lock ends anyway.
-	ctx, cancel := context.WithTimeout(s.env.Context, releaseTimeout)
-	defer cancel()
-	if lock.holder.Commit(ctx) == nil {
+	if lock.holder.Commit(s.env.Context) == nil { // the lock ends either way
 		lock.token = nil
 	}
 	return nil

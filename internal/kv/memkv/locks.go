@@ -78,6 +78,11 @@ func (t *txn) Unlock(key base.Key) {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
 	delete(t.db.locks[key], t)
+	for i, r := range t.reads {
+		if r.span == base.Point(key) {
+			t.reads[i] = read{}
+		}
+	}
 	close(t.db.released)
 	t.db.released = make(chan struct{})
 }
