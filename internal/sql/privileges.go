@@ -321,7 +321,7 @@ func (s *Session) changeAccess(n *pg.Node) error {
 	if err := s.permitCatalogLock("change its own password"); err != nil {
 		return err
 	}
-	return s.changeCatalog(access.Tag(n), func() error {
+	return s.changeCatalogBy(n, access.Tag(n), func() error {
 		after, summary, err := access.Apply(s.Scope(), s.role(), s.actsForOwner(), n, ddl.FindRoutine)
 		if err == nil && access.SetsPassword(n) {
 			err = s.auditPassword()

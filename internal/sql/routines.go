@@ -33,6 +33,10 @@ func (s *Session) Call(c *exec.Context, r *catalog.Routine, args []types.Value) 
 func (s *Session) Fire(c *exec.Context, t *exec.Trigger, old, now types.Value) (types.Value, error) {
 	s.triggerDepth++
 	defer func() { s.triggerDepth-- }()
+	if s.pin.Locked() { // the transaction may have replaced the routine since it deferred the trigger
+		t = new(*t)
+		t.Routine = cmp.Or(catalog.Get[*catalog.Routine](s.pin.Snapshot(), t.Routine.ID), t.Routine)
+	}
 	return routine.Fire(host{s}, c, t, old, now)
 }
 
@@ -172,7 +176,7 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 	} else if err := access.CheckSuperuser(h.role(), "truncate a table from a routine"); err != nil { // see permitCatalogLock
 		return err
 	}
-	return h.asSchemaChange(ddl.Command(n), func() (err error) {
+	return h.asSchemaStatement(n, func() (err error) {
 		*tag, err = ddl.Run(innerChanger{changer(h), c}, n, o)
 		return err
 	})

@@ -67,7 +67,7 @@ func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 	if tag, ok := ddl.Online(n); ok && s.attempt.oneShot && s.attempt.implicit && s.attempt.statements == 1 {
 		return tag, s.changeOnline(n, tag)
 	}
-	err = s.asSchemaChange(ddl.Command(n), func() (err error) {
+	err = s.asSchemaStatement(n, func() (err error) {
 		tag, err = ddl.Run(changer{s}, n, plan.Options{})
 		return err
 	})
@@ -76,20 +76,34 @@ func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 
 // asSchemaChange is changeCatalog for a change that the audit log shows.
 func (s *Session) asSchemaChange(command string, change func() error) error {
-	return s.changeCatalog(command, func() error {
+	return s.changeCatalog(command, s.withAuditEntry(command, change))
+}
+
+// asSchemaStatement is asSchemaChange for a statement of package ddl.
+func (s *Session) asSchemaStatement(n *pg.Node, change func() error) error {
+	return s.changeCatalogBy(n, ddl.Command(n), s.withAuditEntry(ddl.Command(n), change))
+}
+
+func (s *Session) withAuditEntry(command string, change func() error) func() error {
+	return func() error {
 		s.auditChange(s.pin.Snapshot(), audit.Schema, command, "") // if the change fails, this is undone with it
 		return change()
-	})
+	}
 }
 
 // changeCatalog runs change as a statement that has the catalog to itself.
 func (s *Session) changeCatalog(command string, change func() error) error {
+	return s.changeCatalogBy(new(pg.Node), command, change)
+}
+
+// changeCatalogBy is changeCatalog for a statement whose syntax may show that deferred checks can wait.
+func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() error) error {
 	err := s.mayWrite(command)
 	if err == nil && s.definer != 0 {
 		err = s.permitCatalogLock("call a routine that changes the schema or roles")
 	}
-	if err == nil {
-		err = s.settle(true) // they were planned for the definitions as they are now
+	if err == nil && len(s.txn.deferred) > 0 {
+		err = s.settleWhere(ddl.Upsets(s.Scope(), n))
 	}
 	if err == nil {
 		err = s.takeTurn()

@@ -178,11 +178,15 @@ func (t *transaction) defers(key exec.Timing) bool {
 
 // settle makes the deferred checks: all, or those that are no longer to be deferred.
 func (s *Session) settle(all bool) error {
+	return s.settleWhere(func(o exec.DeferredCheck) bool { return all || !s.txn.defers(o.Timing()) })
+}
+
+func (s *Session) settleWhere(isDue func(exec.DeferredCheck) bool) error {
 	const maxRounds = 1000 // of triggers that each defer another
 	for range maxRounds {
 		var due, later []exec.DeferredCheck
 		for _, o := range s.txn.deferred {
-			if all || !s.txn.defers(o.Timing()) {
+			if isDue(o) {
 				due = append(due, o)
 			} else {
 				later = append(later, o)

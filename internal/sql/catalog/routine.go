@@ -18,6 +18,7 @@ type Routine struct {
 	Procedure  bool `json:",omitempty"`
 	Language   string
 	Body       string
+	Atomic     bool `json:",omitempty"` // Body was BEGIN ATOMIC or RETURN, and so must keep to the objects that it named
 	Params     []Param
 	Result     types.OID // a record, if it has several outputs
 	Set        bool      `json:",omitempty"`

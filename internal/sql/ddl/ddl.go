@@ -251,6 +251,7 @@ func Run(s Session, n *pg.Node, o plan.Options) (tag string, err error) {
 		run(d)
 		if n.GetAlterTableStmt() == nil { // which replaces definitions on purpose
 			d.keepMeanings(before, n)
+			d.keepAtomicBodies(before, n)
 		}
 		// Some checks take a failure to plan for an answer. One for these reasons says nothing.
 		check(d.Env().Interrupted())

@@ -54,6 +54,7 @@ func (d *change) createRoutine(s *pg.CreateFunctionStmt) {
 	d.routineOptions(r, s.Options)
 	if s.SqlBody != nil {
 		r.Language, r.Body = cmp.Or(r.Language, "sql"), standardBody(d.qualified(s.SqlBody))
+		r.Atomic = true
 	}
 	switch {
 	case r.Language == "":

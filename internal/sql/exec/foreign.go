@@ -79,6 +79,19 @@ func (o DeferredCheck) Timing() Timing {
 	return Timing{o.child.Child.Parent, o.child.Key.Name, o.child.Key.Deferrable, o.child.Key.Deferred}
 }
 
+// Tables returns those whose keys or definitions the obligation holds.
+func (o DeferredCheck) Tables() []catalog.ID {
+	switch {
+	case o.trigger != nil:
+		return []catalog.ID{o.trigger.Table.ID}
+	case o.index != nil:
+		return []catalog.ID{o.table.ID}
+	case o.parent != nil:
+		return []catalog.ID{o.parent.Child.ID, o.parent.Table.ID}
+	}
+	return []catalog.ID{o.child.Child.ID, o.child.Parent.ID}
+}
+
 // TimingsNamed returns those of a table's constraints with a name. The tree is the table and then its partitions, whose
 // copies of those constraints are included under their own names.
 func TimingsNamed(tree []*catalog.Table, name string) (found []Timing) {

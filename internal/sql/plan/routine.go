@@ -58,6 +58,12 @@ func matchCall(r *catalog.Routine, n *pg.FuncCall) (m match, _ bool) {
 	return m, true
 }
 
+// MayCall reports whether a call has the number and the names of arguments that a routine takes.
+func MayCall(n *pg.FuncCall, r *catalog.Routine) bool {
+	_, ok := matchCall(r, n)
+	return ok
+}
+
 func (m match) argumentType(in catalog.Scope, i int) *types.Type {
 	t := in.TypeOf(m.params[m.places[i]]).Base()
 	if m.packs && m.places[i] == len(m.params)-1 {

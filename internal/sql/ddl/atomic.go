@@ -1,0 +1,119 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
+)
+
+// PostgreSQL binds a body with BEGIN ATOMIC or RETURN when it is made. Here it is text, in which the user's objects have
+// their schemas: see qualified. This file has that text follow them when they are renamed or moved.
+
+// keepAtomicBodies follows any statement but ALTER TABLE.
+func (d *change) keepAtomicBodies(before catalog.Scope, n *pg.Node) {
+	if n.GetRenameStmt() == nil && n.GetAlterObjectSchemaStmt() == nil && n.GetDropStmt() == nil {
+		return
+	}
+	for again := true; again; {
+		again = false
+		for _, r := range catalog.All[*catalog.Routine](d.Scope().Snapshot) {
+			if !r.Atomic || r.Body == "" || !d.isHere(r) {
+				continue
+			}
+			body, missing := d.followedBody(before, r, n.GetRenameStmt())
+			if missing != "" {
+				d.dependent(missing, r, "function "+r.Name)
+				d.dropRoutine(r)
+				again = true // another body may call it
+				break
+			} else if body != r.Body {
+				followed := *r
+				followed.Body = body
+				d.Change(d.Scope().With(&followed))
+			}
+		}
+	}
+}
+
+// followedBody returns a body with the names that its objects have now, or else the name of one that has gone.
+func (d *change) followedBody(before catalog.Scope, r *catalog.Routine, rename *pg.RenameStmt) (body, missing string) {
+	now := d.Scope().Snapshot
+	changed := false
+	follow := func(was catalog.Object, schema, name *string) {
+		is := catalog.Get[catalog.Object](now, was.Header().ID)
+		if is == nil {
+			missing = *name
+			return
+		}
+		home := catalog.Get[*catalog.Schema](now, is.Header().Parent).Name
+		changed = changed || home != *schema || is.Header().Name != *name
+		*schema, *name = home, is.Header().Name
+	}
+	var texts []string
+	statements := must(parse.Statements(r.Body))
+	for _, st := range statements {
+		parse.Each(st.Node, func(name *pg.RangeVar) {
+			t, _ := before.FindRelation(name.Schemaname, name.Relname)
+			if t == nil || name.Schemaname == "" || catalog.IsSystem(t) {
+				return
+			}
+			refuse(d.renamesColumnOf(rename, t, st.Node), "renaming a column that the body of "+r.Name+" names")
+			follow(t, &name.Schemaname, &name.Relname)
+			if name.Alias == nil && name.Relname != t.Name {
+				name.Alias = &pg.Alias{Aliasname: t.Name}
+			}
+		})
+		parse.Each(st.Node, func(call *pg.FuncCall) {
+			if len(call.Funcname) != 2 {
+				return
+			}
+			schema, name := &call.Funcname[0].GetString_().Sval, &call.Funcname[1].GetString_().Sval
+			overloads := slices.DeleteFunc(before.FindRoutines(*schema, *name), func(o *catalog.Routine) bool {
+				return !plan.MayCall(call, o)
+			})
+			if len(overloads) == 1 {
+				follow(overloads[0], schema, name)
+				return
+			}
+			for _, o := range overloads {
+				is := catalog.Get[*catalog.Routine](now, o.ID)
+				moved := is != nil && (is.Name != o.Name || is.Parent != o.Parent)
+				refuse(moved, "renaming one of several functions that the body of "+r.Name+" might call")
+			}
+		})
+		parse.Each(st.Node, func(t *pg.TypeName) {
+			if len(t.Names) != 2 || t.PctType {
+				return
+			}
+			schema, name := &t.Names[0].GetString_().Sval, &t.Names[1].GetString_().Sval
+			if was := before.FindType(*schema, *name); was != nil && !catalog.IsSystem(was) {
+				follow(was, schema, name)
+			}
+		})
+	}
+	if !changed || missing != "" {
+		return r.Body, missing
+	}
+	for _, st := range statements {
+		texts = append(texts, statementText(st.Node))
+	}
+	return strings.Join(texts, "; "), ""
+}
+
+// renamesColumnOf reports whether a table has lost the name of a column that a statement mentions.
+func (d *change) renamesColumnOf(rename *pg.RenameStmt, was *catalog.Table, statement *pg.Node) (mentioned bool) {
+	name := rename.GetSubname()
+	if is := d.table(was.ID); name == "" || is == nil || was.Named(name) < 0 || is.Named(name) >= 0 {
+		return false
+	}
+	parse.Each(statement, func(ref *pg.ColumnRef) {
+		mentioned = mentioned || slices.Contains(plan.Strings(ref.Fields), name)
+	})
+	parse.Each(statement, func(target *pg.ResTarget) { mentioned = mentioned || target.Name == name })
+	return mentioned
+}

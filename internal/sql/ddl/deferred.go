@@ -1,0 +1,78 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/plan"
+)
+
+// A deferred check holds the keys of rows, and the definitions of its tables. So it must be made before a statement
+// that may move those rows or change those definitions. Any other statement leaves it for the commit.
+
+// Upsets returns a test for the deferred checks that must be made before a statement.
+func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
+	names, known := altered(n)
+	if !known {
+		return func(exec.DeferredCheck) bool { return true }
+	}
+	var tables []catalog.ID
+	for _, name := range names {
+		schema, name, _ := plan.SplitName(in, name) // the statement itself will report a bad one
+		if t, _ := in.FindRelation(schema, name); t != nil {
+			for _, relative := range slices.Concat(in.Ancestors(t), in.Tree(t)) {
+				tables = append(tables, relative.ID)
+			}
+		}
+	}
+	return func(check exec.DeferredCheck) bool {
+		return slices.ContainsFunc(check.Tables(), func(id catalog.ID) bool { return slices.Contains(tables, id) })
+	}
+}
+
+// altered returns the names of the relations that a statement changes in such a way, or false if it may change any.
+func altered(n *pg.Node) (names [][]string, known bool) {
+	add := func(r *pg.RangeVar) { names = append(names, []string{r.Catalogname, r.Schemaname, r.Relname}) }
+	switch s := n.Node.(type) {
+	case *pg.Node_SelectStmt, *pg.Node_CreateTableAsStmt, *pg.Node_ViewStmt, *pg.Node_RefreshMatViewStmt,
+		*pg.Node_IndexStmt, *pg.Node_CreateSeqStmt, *pg.Node_AlterSeqStmt, *pg.Node_CreateEnumStmt,
+		*pg.Node_CompositeTypeStmt, *pg.Node_CreateDomainStmt, *pg.Node_CreateFunctionStmt, *pg.Node_AlterFunctionStmt,
+		*pg.Node_DefineStmt, *pg.Node_CreateExtensionStmt, *pg.Node_CommentStmt, *pg.Node_CreatePolicyStmt,
+		*pg.Node_AlterPolicyStmt, *pg.Node_GrantStmt, *pg.Node_GrantRoleStmt, *pg.Node_CreateRoleStmt,
+		*pg.Node_AlterRoleStmt, *pg.Node_AlterDefaultPrivilegesStmt:
+		return nil, true
+	case *pg.Node_CreateSchemaStmt:
+		return nil, s.CreateSchemaStmt.SchemaElts == nil
+	case *pg.Node_CreateTrigStmt:
+		return nil, !s.CreateTrigStmt.Replace
+	case *pg.Node_CreateStmt:
+		for _, parent := range s.CreateStmt.InhRelations {
+			add(parent.GetRangeVar())
+		}
+		return names, true
+	case *pg.Node_AlterTableStmt:
+		add(s.AlterTableStmt.Relation)
+		parse.Each(n, func(command *pg.PartitionCmd) { add(command.Name) })
+		return names, true
+	case *pg.Node_RenameStmt:
+		parse.Each(n, add)
+		return names, names != nil
+	case *pg.Node_TruncateStmt:
+		parse.Each(n, add)
+		return names, s.TruncateStmt.Behavior != pg.DropBehavior_DROP_CASCADE
+	case *pg.Node_DropStmt:
+		switch s.DropStmt.RemoveType {
+		case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_VIEW,
+			pg.ObjectType_OBJECT_MATVIEW, pg.ObjectType_OBJECT_SEQUENCE:
+			for _, object := range s.DropStmt.Objects {
+				names = append(names, plan.Strings(object.GetList().Items))
+			}
+			return names, s.DropStmt.Behavior != pg.DropBehavior_DROP_CASCADE
+		}
+	}
+	return nil, false
+}
