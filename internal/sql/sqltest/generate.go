@@ -11,6 +11,10 @@ import (
 type Generator struct {
 	random  *rand.Rand
 	aliases int
+	views   int // how many of the views have been defined, and so may be read
+	// While parameters is true, some literals become parameters. These are their types and values so far.
+	parameters              bool
+	paramTypes, paramValues []string
 }
 
 // NewGenerator returns a generator. The same seed gives the same statements.
@@ -39,11 +43,11 @@ func (g *Generator) anyKind() kind                 { return "iiinnssbd"[g.random
 
 // Setup returns statements that make the tables anew, with random keys, indexes and rows.
 func (g *Generator) Setup() []string {
+	g.views = 0
 	var statements []string
 	for _, t := range Tables {
-		key := g.pick(", PRIMARY KEY (id)", ", PRIMARY KEY (id)", ", PRIMARY KEY (id, b)", ", PRIMARY KEY (b, id)", ", UNIQUE (id)", "")
-		statements = append(statements, "DROP TABLE IF EXISTS "+t,
-			fmt.Sprintf("CREATE TABLE %s (id int NOT NULL, a bigint, b smallint NOT NULL, n numeric(8,2), s text, f boolean, d date%s)", t, key))
+		statements = append(statements, "DROP TABLE IF EXISTS "+t+" CASCADE")
+		statements = append(statements, g.createTable(t)...)
 		var rows []string
 		for _, id := range g.random.Perm(20)[:3+g.random.IntN(14)] {
 			rows = append(rows, fmt.Sprintf("(%d, %s, %d, %s, %s, %s, %s)", id-3, g.nullable('i'), g.random.IntN(4),
@@ -51,16 +55,22 @@ func (g *Generator) Setup() []string {
 		}
 		statements = append(statements, "INSERT INTO "+t+" VALUES "+strings.Join(rows, ", "))
 		for range g.random.IntN(4) {
-			statements = append(statements, "CREATE INDEX ON "+t+" "+g.pick("(a)", "(a DESC)", "(b, a)", "(b DESC, s)", "(s)",
-				"(n)", "(n DESC, id)", "(d, f)", "(a NULLS FIRST)", "(a) WHERE f", "(s) WHERE a IS NOT NULL", "(b) WHERE a > 2"))
+			statements = append(statements, g.createIndex(t))
 		}
 	}
-	return statements
+	return append(statements, g.viewsAndRoutines()...)
 }
 
 var typeNames = map[kind]string{'i': "int", 'n': "numeric", 's': "text", 'b': "boolean", 'd': "date"}
 
 func (g *Generator) nullable(k kind) string {
+	if g.parameters && g.oneIn(2) {
+		g.parameters = false
+		g.paramValues = append(g.paramValues, g.nullable(k))
+		g.parameters = true
+		g.paramTypes = append(g.paramTypes, typeNames[k])
+		return fmt.Sprint("$", len(g.paramValues))
+	}
 	if g.oneIn(8) {
 		return "NULL::" + typeNames[k]
 	}
@@ -151,7 +161,11 @@ func (g *Generator) expr(k kind, in scope, depth int) string {
 // condition favours the shapes that a planner turns into spans of an index, and into join keys.
 func (g *Generator) condition(in scope, depth int) string {
 	condition := g.expr('b', in, depth)
-	if !g.oneIn(3) {
+	if depth > 0 && g.oneIn(5) {
+		condition = g.inSubquery(in)
+	} else if g.oneIn(8) {
+		condition = g.pick("", "NOT ") + g.leaf('b', in)
+	} else if !g.oneIn(3) {
 		condition = g.expand(g.pick("{c} {cmp} {l}", "{c} {cmp} {l}", "{l} {cmp} {c}", "{c} = {c}", "{c} IN ({l}, {l}, {l})",
 			"{c} BETWEEN {l} AND {l}", "{c} IS NULL", "{c} = ANY (ARRAY[{l}, {l}])", "({c}, {c}) {cmp} ({l}, {l})"), g.anyKind(), in, 0)
 	}
@@ -165,7 +179,9 @@ func (g *Generator) subquery(k kind, outer scope, depth int) string {
 	from, own := g.table()
 	both := append(own[:len(own):len(own)], outer...)
 	tail := " FROM " + from + " WHERE " + g.condition(both, depth)
-	if k != 'b' {
+	if g.oneIn(6) {
+		return g.limitedSubquery(k, outer, depth)
+	} else if k != 'b' {
 		return "(SELECT " + g.pick("min(", "max(") + g.leaf(k, own) + ")" + tail + ")"
 	}
 	if g.oneIn(2) {

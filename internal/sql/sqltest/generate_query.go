@@ -5,17 +5,30 @@ import (
 	"strings"
 )
 
-// Statement returns a query or, now and then, a write that returns the rows that it wrote.
+// Statement returns a query or, now and then, a write that returns the rows that it wrote, or a schema change. It may
+// be prepared, or be the body of a function, and then has parameters.
 func (g *Generator) Statement() string {
 	g.aliases = 0
-	if g.oneIn(12) {
-		return g.write()
+	if g.oneIn(40) {
+		return g.schemaChange()
+	}
+	g.parameters = g.oneIn(3)
+	g.paramTypes, g.paramValues = nil, nil
+	defer func() { g.parameters = false }()
+	if g.oneIn(4) {
+		return g.prepared(g.write())
 	}
 	kinds := g.kinds()
-	if g.oneIn(10) {
-		inner := g.kinds()
-		body := g.query(inner, 1)
-		return "WITH w AS (" + body + ") SELECT " + g.targets(kinds, outputs("w", inner), 1) + " FROM w"
+	query := g.wholeQuery(kinds)
+	if g.parameters && g.oneIn(2) {
+		return g.inFunction(query, kinds)
+	}
+	return g.prepared(query)
+}
+
+func (g *Generator) wholeQuery(kinds []kind) string {
+	if g.oneIn(8) {
+		return g.with(kinds)
 	}
 	query := g.query(kinds, 2)
 	if g.oneIn(3) {
@@ -56,7 +69,11 @@ func outputs(alias string, kinds []kind) scope {
 
 func (g *Generator) table() (string, scope) {
 	alias := g.alias()
-	return g.pick(Tables...) + " " + alias, qualified(alias, tableColumns)
+	name := g.pick(Tables...)
+	if g.views > 0 && g.oneIn(4) {
+		name = fmt.Sprint("v", g.random.IntN(g.views))
+	}
+	return name + " " + alias, qualified(alias, tableColumns)
 }
 
 func (g *Generator) source(depth int) (string, scope) {
@@ -64,6 +81,9 @@ func (g *Generator) source(depth int) (string, scope) {
 		return g.table()
 	}
 	alias := g.alias()
+	if g.views == len(Tables) && g.oneIn(6) {
+		return "rows_of(" + g.nullable('i') + ") " + alias, qualified(alias, tableColumns)
+	}
 	kinds := g.kinds()
 	query := g.query(kinds, depth-1)
 	if g.oneIn(3) {
@@ -75,6 +95,12 @@ func (g *Generator) source(depth int) (string, scope) {
 func (g *Generator) from(depth int) (string, scope) {
 	text, in := g.source(depth)
 	for joins := 0; joins < 2 && g.oneIn(2); joins++ {
+		if g.oneIn(4) {
+			right, own := g.lateral(in)
+			text += right
+			in = append(in, own...)
+			continue
+		}
 		right, own := g.source(depth)
 		k := g.anyKind()
 		join := g.pick(" JOIN ", " JOIN ", " LEFT JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN ", " CROSS JOIN ")
@@ -120,7 +146,8 @@ var windowFunctions = []string{"rank()", "dense_rank()", "count(*)", "sum({i}::i
 func (g *Generator) query(kinds []kind, depth int) string {
 	if depth > 0 && g.oneIn(8) {
 		operator := g.pick("UNION", "UNION ALL", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL")
-		return "(" + g.query(kinds, depth-1) + ") " + operator + " (" + g.query(kinds, depth-1) + ")"
+		side := func() string { return "(" + g.query(kinds, depth-1) + g.pick("", g.orderAndLimit(len(kinds))) + ")" }
+		return side() + " " + operator + " " + side()
 	}
 	from, in := g.from(depth)
 	switch {
@@ -162,21 +189,7 @@ func (g *Generator) orderAndLimit(columns int) string {
 	for _, i := range g.random.Perm(columns) {
 		keys = append(keys, fmt.Sprint(i+1, g.pick("", "", " DESC", " NULLS FIRST", " DESC NULLS LAST")))
 	}
-	return " ORDER BY " + strings.Join(keys, ", ") + g.pick("", " LIMIT 1", " LIMIT 3", " LIMIT 4 OFFSET 2")
-}
-
-func (g *Generator) write() string {
-	table, in := g.table()
-	where := " WHERE " + g.condition(in, 1)
-	switch g.random.IntN(4) {
-	case 0:
-		return "DELETE FROM " + table + where + " AND id % 3 = 0 RETURNING *"
-	case 1: // the new id is above all others, so no key is ever used twice
-		name, _, _ := strings.Cut(table, " ")
-		return "INSERT INTO " + name + g.expand(" SELECT coalesce(max(id), 0) + 1, {i}, 1, {n}, {s}, {b}, {d} FROM ", 0, nil, 0) + name + " RETURNING *"
-	}
-	set := g.pick("a = {i} % 10", "a = a + 1", "n = n + 0.25, f = {b}", "s = left({s}, 3)", "b = (b + 1) % 4", "d = {d}, a = NULL")
-	return "UPDATE " + table + " SET " + g.expand(set, 0, in, 1) + where + " RETURNING *"
+	return " ORDER BY " + strings.Join(keys, ", ") + g.pick("", " LIMIT 1", " LIMIT 1", " LIMIT 2", " LIMIT 3", " LIMIT 4 OFFSET 2")
 }
 
 // Splits returns statements that put some tables in a group, if their keys allow it, and cut the tables into ranges.

@@ -146,7 +146,16 @@ func compare(pg *sqltest.Client) error {
 	return nil
 }
 
+var writes = regexp.MustCompile(`INSERT|UPDATE|DELETE`)
+
 var modifier = regexp.MustCompile(`\(\d+\)`)
+
+func withoutModifiers(lines []string) []string {
+	for i, line := range lines {
+		lines[i] = modifier.ReplaceAllString(line, "")
+	}
+	return lines
+}
 
 type comparison struct {
 	pg, ours                *sqltest.Client
@@ -182,14 +191,14 @@ func (c *comparison) round(seed uint64) error {
 			return fmt.Errorf("%s: %w", statement, err)
 		}
 		// PostgreSQL reports a column's modifier after simplifying the query, so that depends on its planner.
-		got[0], want[0] = modifier.ReplaceAllString(got[0], ""), modifier.ReplaceAllString(want[0], "")
+		got, want = withoutModifiers(got), withoutModifiers(want)
 		if slices.Equal(got, want) {
 			c.passed++
 			continue
 		}
 		c.failed++
 		fmt.Printf("seed %d: %s\n got: %s %s\nwant: %s\n", seed, statement, strings.Join(got, " ¶ "), c.ours.Message, strings.Join(want, " ¶ "))
-		if !strings.Contains(want[len(want)-1], "SELECT") {
+		if writes.MatchString(statement) {
 			break // after a wrong write, the tables differ
 		}
 	}
