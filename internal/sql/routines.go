@@ -191,7 +191,14 @@ type innerChanger struct {
 func (innerChanger) Alone() bool { return false }
 
 func (c innerChanger) Run(p *exec.Plan, emit func([]types.Value) error) error {
-	return runRows(c.context, p, emit)
+	if !c.context.Running() {
+		return runRows(c.context, p, emit)
+	}
+	inner, err := c.context.Inner(true) // as when the rows of one plan are written by another
+	if err != nil {
+		return err
+	}
+	return runRows(inner, p, emit)
 }
 
 func (h host) UnlessStale(err error) error {

@@ -48,6 +48,9 @@ func (c *Context) Inner(volatile bool) (*Context, error) {
 	return inner, nil
 }
 
+// Running reports whether the Context is in the middle of a plan.
+func (c *Context) Running() bool { return c.plan != nil }
+
 // OnlyInProcedures reports whether every statement around the Context is a CALL or a DO, which reads no table.
 func (c *Context) OnlyInProcedures() bool {
 	for c = c.outer; c != nil; c = c.outer {
