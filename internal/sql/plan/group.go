@@ -41,6 +41,12 @@ func (l *level) expandsInto(targets []*target) bool {
 	})
 }
 
+func (l *level) expandsWithEffect() bool {
+	return slices.ContainsFunc(l.expansions, func(expand *exec.Expand) bool {
+		return slices.ContainsFunc(expand.Parts().Exprs, hasEffect)
+	})
+}
+
 func sameKeys(a, b []exec.SortKey) bool {
 	return slices.EqualFunc(a, b, func(x, y exec.SortKey) bool { return x.Order == y.Order && equal(x.Expr, y.Expr) })
 }
@@ -116,7 +122,24 @@ func (s site) aggregate(n *pg.FuncCall, f *builtin.Func, fold *exec.Fold, args [
 			}
 		}
 	}
+	s.sortByArguments(call)
 	return s.result(&owner.aggregates, call)
+}
+
+// sortByArguments has a call's sort keys read the values of its volatile arguments, and not compute them again.
+func (b *builder) sortByArguments(call *exec.AggregateCall) {
+	for i, arg := range call.Args {
+		for j, key := range call.Order {
+			if !volatile(arg) || !equal(arg, key.Expr) {
+				continue
+			}
+			if call.Args[i] == arg {
+				held := slotExpr(b.newSlot(), arg.Type)
+				call.Args[i] = &expr{Op: exec.Let, Slot: held.Slot, Type: arg.Type, Args: []*expr{arg, held}}
+			}
+			call.Order[j].Expr = slotExpr(call.Args[i].Slot, arg.Type)
+		}
+	}
 }
 
 // levelOf returns the SELECT that an aggregate belongs to: the innermost of those whose columns it reads.

@@ -269,7 +269,7 @@ func (b *builder) optimizeProject(p *exec.Project, d demand) (node, bool) {
 	below.order = nil
 	below.exact = d.exact && above == nil
 	for _, key := range d.order {
-		if !movable(key.Expr) {
+		if !movable(key.Expr) || slices.ContainsFunc(p.Exprs, hasEffect) { // a sort above takes all the rows
 			below.order = nil
 			below.wanted = nil
 			break

@@ -13,6 +13,9 @@ const rowsWorthTrying = 1024
 
 // prefetched puts a Prefetch above an input, for the scans in some trees whose keys come from its rows.
 func (b *builder) prefetched(input node, trees []exec.Rehearsable, need slotSet, wanted *expr) node {
+	if wanted != nil && b.plan.Effects && goesOnWithEffects(input) { // for rows that might never be wanted
+		return input
+	}
 	p := &exec.Prefetch{Input: input, Wanted: wanted}
 	given := makes(input)
 	for _, tree := range trees {
@@ -41,6 +44,18 @@ func (b *builder) prefetched(input node, trees []exec.Rehearsable, need slotSet,
 	}
 	p.Carry = given.within(need).list()
 	return p
+}
+
+// goesOnWithEffects reports whether asking a tree for another row may have an effect.
+func goesOnWithEffects(tree node) bool {
+	switch n := tree.(type) {
+	case *exec.Sort, *exec.Aggregate, *exec.Window:
+		return false
+	case *exec.CTEScan:
+		return n.CTE.Lazy && goesOnWithEffects(n.CTE.Node)
+	}
+	parts := tree.Parts()
+	return slices.ContainsFunc(parts.Exprs, hasEffect) || slices.ContainsFunc(parts.Inputs, goesOnWithEffects)
 }
 
 // harmless reports whether running a tree once more does nothing but read.

@@ -173,7 +173,7 @@ func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
 		early = append(early, key.target)
 	}
 	// With ORDER BY that goes for set-returning functions too, as in PostgreSQL, so DISTINCT ON keeps all their rows.
-	expandLast := keys != nil && distinct != nil && !level.expandsInto(early)
+	expandLast := keys != nil && (distinct != nil || level.expandsWithEffect()) && !level.expandsInto(early)
 	if !expandLast {
 		root = level.expand(root)
 	}

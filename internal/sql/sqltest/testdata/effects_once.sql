@@ -125,3 +125,53 @@ SELECT * FROM report('USD')
 	USD | 1 | 8
 	USD | NULL | 8
 	SELECT 3
+
+# An aggregate sorts by the very values that it takes.
+SELECT setval('s', 1, false)
+	setval:int8
+	1
+	SELECT 1
+SELECT array_agg(DISTINCT -nextval('s') % 3), array_agg(-nextval('s') % 5 ORDER BY -nextval('s') % 5) FROM generate_series(1, 4)
+	array_agg:_int8 | array_agg:_int8
+	{-2,-1,0} | {-4,-3,-2,-1}
+	SELECT 1
+SELECT nextval('s')
+	nextval:int8
+	9
+	SELECT 1
+
+# A subquery is computed for all its rows before they are sorted, and a set-returning function after.
+SELECT setval('s', 1, false)
+	setval:int8
+	1
+	SELECT 1
+SELECT * FROM (SELECT id, nextval('s') FROM entries) e ORDER BY id DESC LIMIT 1
+	id:int4 | nextval:int8
+	2 | 2
+	SELECT 1
+SELECT min(id) FROM (SELECT id, nextval('s') FROM entries) e
+	min:int4
+	1
+	SELECT 1
+SELECT generate_series(nextval('s'), 99) FROM entries ORDER BY id LIMIT 1
+	generate_series:int8
+	5
+	SELECT 1
+SELECT nextval('s')
+	nextval:int8
+	6
+	SELECT 1
+
+# Look-ups are not batched if that would compute rows that a LIMIT does not need.
+SELECT setval('s', 1, false)
+	setval:int8
+	1
+	SELECT 1
+SELECT n FROM (SELECT nextval('s') - 1 AS n FROM generate_series(1, 20)) x, LATERAL (SELECT FROM entries WHERE id = n OFFSET 0) e LIMIT 1
+	n:int8
+	1
+	SELECT 1
+SELECT nextval('s')
+	nextval:int8
+	3
+	SELECT 1
