@@ -11,7 +11,8 @@ import (
 type Generator struct {
 	random  *rand.Rand
 	aliases int
-	views   int // how many of the views have been defined, and so may be read
+	wide    bool // see NewWideGenerator
+	views   int  // how many of the views have been defined, and so may be read
 	// While parameters is true, some literals become parameters. These are their types and values so far.
 	parameters              bool
 	paramTypes, paramValues []string
@@ -19,6 +20,14 @@ type Generator struct {
 
 // NewGenerator returns a generator. The same seed gives the same statements.
 func NewGenerator(seed uint64) *Generator { return &Generator{random: rand.New(rand.NewPCG(seed, 0))} }
+
+// NewWideGenerator returns one that also makes partitions, views, routines, parameters, limits within limits, more kinds
+// of write, and schema changes.
+func NewWideGenerator(seed uint64) *Generator {
+	g := NewGenerator(seed)
+	g.wide = true
+	return g
+}
 
 // A kind is a family of types that compare with one another. Its letter stands for an expression of that
 // kind in the templates below: {i} integer, {n} numeric, {s} text, {b} boolean, {d} date.
@@ -39,6 +48,7 @@ var Tables = []string{"t0", "t1", "t2"}
 
 func (g *Generator) pick(choices ...string) string { return choices[g.random.IntN(len(choices))] }
 func (g *Generator) oneIn(n int) bool              { return g.random.IntN(n) == 0 }
+func (g *Generator) widely(n int) bool             { return g.wide && g.oneIn(n) }
 func (g *Generator) anyKind() kind                 { return "iiinnssbd"[g.random.IntN(9)] }
 
 // Setup returns statements that make the tables anew, with random keys, indexes and rows.
@@ -58,7 +68,10 @@ func (g *Generator) Setup() []string {
 			statements = append(statements, g.createIndex(t))
 		}
 	}
-	return append(statements, g.viewsAndRoutines()...)
+	if g.wide {
+		statements = append(statements, g.viewsAndRoutines()...)
+	}
+	return statements
 }
 
 var typeNames = map[kind]string{'i': "int", 'n': "numeric", 's': "text", 'b': "boolean", 'd': "date"}
@@ -161,9 +174,9 @@ func (g *Generator) expr(k kind, in scope, depth int) string {
 // condition favours the shapes that a planner turns into spans of an index, and into join keys.
 func (g *Generator) condition(in scope, depth int) string {
 	condition := g.expr('b', in, depth)
-	if depth > 0 && g.oneIn(5) {
+	if depth > 0 && g.widely(5) {
 		condition = g.inSubquery(in)
-	} else if g.oneIn(8) {
+	} else if g.widely(8) {
 		condition = g.pick("", "NOT ") + g.leaf('b', in)
 	} else if !g.oneIn(3) {
 		condition = g.expand(g.pick("{c} {cmp} {l}", "{c} {cmp} {l}", "{l} {cmp} {c}", "{c} = {c}", "{c} IN ({l}, {l}, {l})",
@@ -179,7 +192,7 @@ func (g *Generator) subquery(k kind, outer scope, depth int) string {
 	from, own := g.table()
 	both := append(own[:len(own):len(own)], outer...)
 	tail := " FROM " + from + " WHERE " + g.condition(both, depth)
-	if g.oneIn(6) {
+	if g.widely(6) {
 		return g.limitedSubquery(k, outer, depth)
 	} else if k != 'b' {
 		return "(SELECT " + g.pick("min(", "max(") + g.leaf(k, own) + ")" + tail + ")"

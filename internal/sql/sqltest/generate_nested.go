@@ -74,7 +74,7 @@ func (g *Generator) with(kinds []kind) string {
 	return head + " SELECT " + g.targets(kinds, in, 1) + " FROM " + from + where + g.pick("", g.orderAndLimit(len(kinds)))
 }
 
-func (g *Generator) write() string {
+func (g *Generator) wideWrite() string {
 	table, in := g.table()
 	name, alias, _ := strings.Cut(table, " ")
 	where := " WHERE " + g.condition(in, 1)

@@ -5,10 +5,19 @@ import (
 	"strings"
 )
 
-// Statement returns a query or, now and then, a write that returns the rows that it wrote, or a schema change. It may
-// be prepared, or be the body of a function, and then has parameters.
+// Statement returns a query or, now and then, a write that returns the rows that it wrote.
 func (g *Generator) Statement() string {
 	g.aliases = 0
+	if g.wide {
+		return g.wideStatement()
+	} else if g.oneIn(12) {
+		return g.write()
+	}
+	return g.wholeQuery(g.kinds())
+}
+
+// wideStatement may also be a schema change. Or it is prepared, or the body of a function, and then has parameters.
+func (g *Generator) wideStatement() string {
 	if g.oneIn(40) {
 		return g.schemaChange()
 	}
@@ -16,7 +25,7 @@ func (g *Generator) Statement() string {
 	g.paramTypes, g.paramValues = nil, nil
 	defer func() { g.parameters = false }()
 	if g.oneIn(4) {
-		return g.prepared(g.write())
+		return g.prepared(g.wideWrite())
 	}
 	kinds := g.kinds()
 	query := g.wholeQuery(kinds)
@@ -27,8 +36,12 @@ func (g *Generator) Statement() string {
 }
 
 func (g *Generator) wholeQuery(kinds []kind) string {
-	if g.oneIn(8) {
+	if g.widely(8) {
 		return g.with(kinds)
+	} else if g.oneIn(10) {
+		inner := g.kinds()
+		body := g.query(inner, 1)
+		return "WITH w AS (" + body + ") SELECT " + g.targets(kinds, outputs("w", inner), 1) + " FROM w"
 	}
 	query := g.query(kinds, 2)
 	if g.oneIn(3) {
@@ -95,7 +108,7 @@ func (g *Generator) source(depth int) (string, scope) {
 func (g *Generator) from(depth int) (string, scope) {
 	text, in := g.source(depth)
 	for joins := 0; joins < 2 && g.oneIn(2); joins++ {
-		if g.oneIn(4) {
+		if g.widely(4) {
 			right, own := g.lateral(in)
 			text += right
 			in = append(in, own...)
@@ -146,7 +159,13 @@ var windowFunctions = []string{"rank()", "dense_rank()", "count(*)", "sum({i}::i
 func (g *Generator) query(kinds []kind, depth int) string {
 	if depth > 0 && g.oneIn(8) {
 		operator := g.pick("UNION", "UNION ALL", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL")
-		side := func() string { return "(" + g.query(kinds, depth-1) + g.pick("", g.orderAndLimit(len(kinds))) + ")" }
+		side := func() string {
+			query := g.query(kinds, depth-1)
+			if g.widely(2) {
+				query += g.orderAndLimit(len(kinds))
+			}
+			return "(" + query + ")"
+		}
 		return side() + " " + operator + " " + side()
 	}
 	from, in := g.from(depth)
@@ -189,7 +208,21 @@ func (g *Generator) orderAndLimit(columns int) string {
 	for _, i := range g.random.Perm(columns) {
 		keys = append(keys, fmt.Sprint(i+1, g.pick("", "", " DESC", " NULLS FIRST", " DESC NULLS LAST")))
 	}
-	return " ORDER BY " + strings.Join(keys, ", ") + g.pick("", " LIMIT 1", " LIMIT 1", " LIMIT 2", " LIMIT 3", " LIMIT 4 OFFSET 2")
+	return " ORDER BY " + strings.Join(keys, ", ") + g.pick("", " LIMIT 1", " LIMIT 3", " LIMIT 4 OFFSET 2")
+}
+
+func (g *Generator) write() string {
+	table, in := g.table()
+	where := " WHERE " + g.condition(in, 1)
+	switch g.random.IntN(4) {
+	case 0:
+		return "DELETE FROM " + table + where + " AND id % 3 = 0 RETURNING *"
+	case 1: // the new id is above all others, so no key is ever used twice
+		name, _, _ := strings.Cut(table, " ")
+		return "INSERT INTO " + name + g.expand(" SELECT coalesce(max(id), 0) + 1, {i}, 1, {n}, {s}, {b}, {d} FROM ", 0, nil, 0) + name + " RETURNING *"
+	}
+	set := g.pick("a = {i} % 10", "a = a + 1", "n = n + 0.25, f = {b}", "s = left({s}, 3)", "b = (b + 1) % 4", "d = {d}, a = NULL")
+	return "UPDATE " + table + " SET " + g.expand(set, 0, in, 1) + where + " RETURNING *"
 }
 
 // Splits returns statements that put some tables in a group, if their keys allow it, and cut the tables into ranges.

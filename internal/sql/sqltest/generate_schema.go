@@ -9,7 +9,10 @@ import (
 
 func (g *Generator) createTable(t string) []string {
 	key := g.pick(", PRIMARY KEY (id)", ", PRIMARY KEY (id)", ", PRIMARY KEY (id, b)", ", PRIMARY KEY (b, id)",
-		", UNIQUE (id)", ", PRIMARY KEY (b, id), UNIQUE (id)", "")
+		", UNIQUE (id)", "")
+	if g.widely(6) {
+		key = ", PRIMARY KEY (b, id), UNIQUE (id)"
+	}
 	const columns = "id int NOT NULL, a bigint, b smallint NOT NULL, n numeric(8,2), s text, f boolean, d date"
 	create := fmt.Sprintf("CREATE TABLE %s (%s%s)", t, columns, key)
 	partitioned := func(strategy string, bounds ...string) []string {
@@ -19,18 +22,21 @@ func (g *Generator) createTable(t string) []string {
 		}
 		return statements
 	}
-	switch g.random.IntN(8) {
-	case 0:
+	switch {
+	case g.widely(8):
 		return partitioned("HASH", "FOR VALUES WITH (MODULUS 2, REMAINDER 0)", "FOR VALUES WITH (MODULUS 2, REMAINDER 1)")
-	case 1:
+	case g.widely(8):
 		return partitioned("RANGE", "FOR VALUES FROM (0) TO (4)", "FOR VALUES FROM (4) TO (9)", "DEFAULT")
 	}
 	return []string{create}
 }
 
 func (g *Generator) createIndex(t string) string {
+	if g.widely(6) {
+		return "CREATE INDEX ON " + t + " " + g.pick("(lower(s))", "(abs(a))")
+	}
 	return "CREATE INDEX ON " + t + " " + g.pick("(a)", "(a DESC)", "(b, a)", "(b DESC, s)", "(s)", "(n)", "(n DESC, id)",
-		"(d, f)", "(a NULLS FIRST)", "(a) WHERE f", "(s) WHERE a IS NOT NULL", "(b) WHERE a > 2", "(lower(s))", "(abs(a))")
+		"(d, f)", "(a NULLS FIRST)", "(a) WHERE f", "(s) WHERE a IS NOT NULL", "(b) WHERE a > 2")
 }
 
 // viewsAndRoutines makes a view for each table, which can be written but computes f and d. It may rest on an earlier one.

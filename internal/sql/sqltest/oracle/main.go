@@ -30,6 +30,7 @@ var (
 	regionfast = flag.String("regionfast", "", "URL of Regionfast (default: an engine in this process, over memory)")
 	seed       = flag.Uint64("seed", 1, "seed of the first set of tables; each later set takes the next")
 	inStep     = flag.Bool("in-step", false, "for suite: keep from PostgreSQL what we refuse, so that no difference is due to that")
+	wide       = flag.Bool("wide", true, "generate views, routines, partitions, parameters and schema changes too")
 	count      = flag.Int("n", 10000, "number of statements")
 )
 
@@ -50,7 +51,7 @@ func main() {
 		err = runSuite(flag.Arg(1), flag.Args()[min(2, flag.NArg()):])
 	case "generate":
 		for i := range uint64(*count / statementsPerSetup) {
-			g := sqltest.NewGenerator(*seed + i)
+			g := newGenerator(*seed + i)
 			fmt.Println(strings.Join(append(g.Setup(), statements(g)...), "\n"))
 		}
 	default:
@@ -59,6 +60,13 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+}
+
+func newGenerator(seed uint64) *sqltest.Generator {
+	if *wide {
+		return sqltest.NewWideGenerator(seed)
+	}
+	return sqltest.NewGenerator(seed)
 }
 
 func statements(g *sqltest.Generator) []string {
@@ -164,7 +172,7 @@ type comparison struct {
 
 // round compares the answers over one set of tables.
 func (c *comparison) round(seed uint64) error {
-	g := sqltest.NewGenerator(seed)
+	g := newGenerator(seed)
 	setup := strings.Join(g.Setup(), ";")
 	for _, client := range []*sqltest.Client{c.pg, c.ours} {
 		if _, err := client.Play(setup); err != nil || client.Message != "" {

@@ -1,4 +1,4 @@
-# Made by "oracle -n 200 generate", less the FULL JOINs that PostgreSQL cannot plan.
+# Made by "oracle -wide=false -n 200 generate", less the FULL JOINs that PostgreSQL cannot plan.
 DROP TABLE IF EXISTS t0
 	DROP TABLE
 CREATE TABLE t0 (id int NOT NULL, a bigint, b smallint NOT NULL, n numeric(8,2), s text, f boolean, d date, PRIMARY KEY (b, id))
