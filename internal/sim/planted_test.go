@@ -79,6 +79,11 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a removal is judged outside its transaction", "TwoRemovalsAtOnce", "server/admin/steward.go",
 		"{ return p.checkStep(request, step) }", "{ return nil }"},
 	{"keys with no survivor stay a gap", "AnOverrideStartsEmpty", "kv/replica/gaps.go", "s.fill(gap, in.order)", "_ = gap"},
+	{"only the leaseholder's disk counts", "WritesAreRefusedWhenMost", "kv/replica/room.go",
+		"return d.HasMajority(up) && ", "return false && "},
+	{"a full follower is sent rows", "AFullFollowerIsSentNoRows", "kv/replica/serve.go", "(*leader)(o).spareFullDisks()", ""},
+	{"a full follower keeps deleted rows", "AFullFollowerGetsRoom", "kv/replica/snapshot.go",
+		" || r.outweighs(in, m.Chunk.RangeBytes)", ""},
 	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
 
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},

@@ -159,8 +159,17 @@ func (l *Log) Collect() error {
 	unused := l.before(l.extent.keepFrom)
 	l.segments = slices.Clone(l.segments[len(unused):])
 	room := maxSpares - len(l.spares)
+	var unwanted []string
+	if l.shortOfRoom.Load() {
+		room = 0
+		unwanted = l.spares
+		l.spares = nil
+	}
 	l.mu.Unlock()
 	err := l.dropSegments(unused, room)
+	for _, spare := range unwanted {
+		err = errors.Join(err, l.opts.FS.Remove(spare))
+	}
 
 	c := &l.checkpoints
 	c.mu.Lock()
@@ -171,6 +180,9 @@ func (l *Log) Collect() error {
 	l.continueCheckpoint(summariesPerCollect)
 	return err
 }
+
+// SetShortOfRoom has Collect delete the spare files and keep no more, or ends that.
+func (l *Log) SetShortOfRoom(short bool) { l.shortOfRoom.Store(short) }
 
 // unpinnedBytes returns what a checkpoint would free.
 func (l *Log) unpinnedBytes() int64 {

@@ -57,6 +57,7 @@ type Log struct {
 	written, durable atomic.Uint64 // bytes of records since Open
 
 	checkpoints checkpointer
+	shortOfRoom atomic.Bool // see SetShortOfRoom
 
 	groupsMu sync.RWMutex
 	groups   map[base.RangeID]*Group

@@ -39,6 +39,7 @@ type follower struct {
 	missing    bool // it has no state
 	snapshot   *outgoing
 	snapshotAt time.Duration // no new one before this
+	offerAt    time.Duration // the same, while its disk is full: see room.go
 
 	// A run that is in recovery, and the entry whose commit will vouch for it.
 	doubter    uint32

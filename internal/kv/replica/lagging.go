@@ -193,6 +193,10 @@ func (l *leader) tickLagging(f *follower, bound bool) (unfinished bool) {
 		l.probeLog(f)
 	case needed:
 		l.enqueue(f, catchup.Needed)
+	case (f.from != 0 || f.missing) && f.snapshot == nil && s.now < f.offerAt && l.spared(f):
+		f.queued = 0
+		l.r.tickIn(f.offerAt - s.now)
+		return unbound
 	case !supports && f.from == 0:
 		return false // a tick comes with its support
 	case f.from == 0 && !f.missing && f.silences == 0:
@@ -213,6 +217,12 @@ func (l *leader) probeLog(f *follower) {
 // feed uses a follower's turn. It returns the bytes that it cost, and whether the follower stays in line.
 func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 	s := l.shard
+	if (f.from != 0 || f.missing) && f.snapshot == nil && l.spared(f) {
+		f.snapshot = l.offer(f)
+		if f.snapshot == nil {
+			return 0, false
+		}
+	}
 	switch {
 	case f.snapshot != nil || l.lacksLog(f):
 		if f.snapshot == nil {

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/cluster/health"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
 )
@@ -21,6 +22,7 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 	if view.Changes == oldView.Changes && cluster == oldCluster {
 		return
 	}
+	s.noteFullDisks()
 	if self := s.cfg.Self.Node; oldCluster == nil || cluster.Node(self) != oldCluster.Node(self) {
 		s.tickAll()
 		return
@@ -34,7 +36,7 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 		was := oldView.Peers[p.node]
 		is := view.Peers[p.node]
 		changed := was.Live != is.Live || was.Incarnation != is.Incarnation || was.Received.Epoch != is.Received.Epoch || oldCluster.Node(p.node) != cluster.Node(p.node)
-		if changed {
+		if changed || was.Gossip.Health.Has(health.DiskFull) && !is.Gossip.Health.Has(health.DiskFull) {
 			forLeaders = append(forLeaders, p.node)
 		}
 		if changed || was.Given != is.Given {

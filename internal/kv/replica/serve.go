@@ -61,7 +61,14 @@ func (o *participantRange) Covers(t base.Timestamp) bool { return (*leader)(o).c
 
 func (o *participantRange) NextClosed() base.Timestamp { return o.shard.closing.nextClosed }
 
-func (o *participantRange) Propose(command state.Command) { (*leader)(o).propose(&command) }
+func (o *participantRange) Propose(command state.Command) {
+	if o.shard.somePeerIsFull && command.Kind == state.Prepare && participant.Fills(command.Prepared.Items) {
+		(*leader)(o).spareFullDisks()
+	}
+	(*leader)(o).propose(&command)
+}
+
+func (o *participantRange) DiskFull() bool { return (*leader)(o).outOfRoom() }
 
 func (o *participantRange) ProposeSoon(command state.Command) { (*leader)(o).proposeSoon(&command) }
 
@@ -114,8 +121,6 @@ func (o *participantNode) Sizes() rpc.SizeLimits { return o.cfg.Limits.Sizes }
 func (o *participantNode) GCThreshold() base.Timestamp {
 	return base.Timestamp(o.store.gcThreshold.Load())
 }
-
-func (o *participantNode) DiskFull() bool { return o.store.diskFull.Load() && !o.store.sick.Load() }
 
 func (o *participantNode) Unsynced() int64 { return int64(o.cfg.Log.Buffered()) }
 

@@ -90,7 +90,8 @@ type shard struct {
 
 	moveQueue, transferQueue throttleQueue
 
-	catchingUp catchingUp
+	catchingUp     catchingUp
+	somePeerIsFull bool // by the view: see room.go
 }
 
 // event is a message, or else something to do.

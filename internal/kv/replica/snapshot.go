@@ -37,6 +37,7 @@ type snapshotChunk struct {
 	GCThreshold base.Timestamp
 	Rows        []byte // nil if more of the state follows
 	Last        bool
+	RangeBytes  int64 // at the sender, if the receiver's disk is full, or else zero
 }
 
 func (s *snapshotChunk) Code(c *codec.Coder) {
@@ -44,6 +45,7 @@ func (s *snapshotChunk) Code(c *codec.Coder) {
 	codec.Uint(c, &s.GCThreshold)
 	c.Bytes(&s.Rows)
 	c.Bool(&s.Last)
+	codec.Uint(c, &s.RangeBytes)
 }
 
 type snapshots struct {
@@ -67,6 +69,7 @@ type outgoing struct {
 	nonce       uint64
 	state       []byte // what is left to send of it
 	gcThreshold base.Timestamp
+	rangeBytes  int64        // see snapshotChunk
 	export      *mvcc.Export // nil once all is sent
 	index       uint64       // applied
 	sent        uint64       // chunks
@@ -111,7 +114,7 @@ func (s *shard) sendChunk(o *outgoing, bytes int) (spent int, more bool) {
 		return 0, false
 	}
 	piece := min(len(o.state), s.cfg.Limits.ChunkBytes)
-	c := snapshotChunk{State: o.state[:piece], GCThreshold: o.gcThreshold}
+	c := snapshotChunk{State: o.state[:piece], GCThreshold: o.gcThreshold, RangeBytes: o.rangeBytes}
 	o.state = o.state[piece:]
 	if len(o.state) == 0 {
 		o.state = nil
@@ -302,7 +305,8 @@ func (s *shard) admitSnapshot(r *replica, m *message, encoded []byte) *incoming 
 		hard.Replica > m.To || hard.Replica == m.To && (hard.Destroyed || r == nil && log.FirstIndex() > in.state.Applied+1) {
 		return nil
 	}
-	if r != nil && r.lead == nil && !r.wiped() && in.state.Discarded > r.state.Descriptor.Generation {
+	if r != nil && r.lead == nil && !r.wiped() &&
+		(in.state.Discarded > r.state.Descriptor.Generation || r.outweighs(in, m.Chunk.RangeBytes)) {
 		r.wipe()
 	}
 	if old := s.snapshots.incoming[m.Range]; old != nil {

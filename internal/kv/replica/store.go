@@ -285,11 +285,14 @@ func (st *Store) Tune(retention, mergeAfter time.Duration, catchUpRate int64) {
 // KeepHistoryFrom stops the collection of the versions that a read at or above a timestamp would need.
 func (st *Store) KeepHistoryFrom(t base.Timestamp) { st.keepFrom.Store(int64(max(t, 1))) }
 
-// SetDiskFull makes leaseholders refuse new writes, or take them again.
-func (st *Store) SetDiskFull(full bool) { st.diskFull.Store(full) }
+// SetDiskFull makes leaseholders refuse new writes and the log give up its spare files, or ends that.
+func (st *Store) SetDiskFull(full bool) {
+	st.diskFull.Store(full)
+	st.cfg.Log.SetShortOfRoom(full)
+}
 
-// SetSick says whether the node is giving up its leases. If so, it takes new writes even on a full disk: a refusal
-// would save no space, since the node is about to store the same writes as a follower.
+// SetSick says whether the node is giving up its leases. If so, it takes new writes even on a full disk, as long as
+// most of a range's replicas have room: clients do not retry a refusal, and the lease is about to move.
 func (st *Store) SetSick(sick bool) { st.sick.Store(sick) }
 
 // Stats are counts over a node's replicas.

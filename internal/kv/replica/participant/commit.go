@@ -177,7 +177,7 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 		return rpc.SchemaChanged
 	case q.Before != 0 && record.Time >= q.Before:
 		return rpc.Late
-	case node.DiskFull() && slices.ContainsFunc(q.Items, fills):
+	case p.leader.DiskFull() && Fills(q.Items):
 		return rpc.DiskFull
 	case node.Unsynced() > maxUnsynced:
 		return rpc.Overloaded
@@ -217,10 +217,12 @@ func (p *Participant) lowestTimestamp(record *state.PreparedTxn) base.Timestamp 
 	return max(record.Txn.Time, bound+1)
 }
 
-// fills reports whether an item adds to a table. A full disk still takes deletions and changes of the catalog and
+// Fills reports whether some item adds to a table. A full disk still takes deletions and changes of the catalog and
 // of the membership, as those are how room is made.
-func fills(it rpc.Item) bool {
-	return it.Writes() && (it.Mode != rpc.Write || it.Row != nil) && it.Key >= kv.FirstTableKey
+func Fills(items []rpc.Item) bool {
+	return slices.ContainsFunc(items, func(it rpc.Item) bool {
+		return it.Writes() && (it.Mode != rpc.Write || it.Row != nil) && it.Key >= kv.FirstTableKey
+	})
 }
 
 // resolve takes an outcome. A commit is acknowledged only once it is applied, because on that word the

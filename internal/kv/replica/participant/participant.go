@@ -60,6 +60,8 @@ type Log interface {
 	AcksDirectly(gateway base.NodeID) bool
 	// Replicated is told, for a sample of the prepares, when one that has just been applied was proposed.
 	Replicated(proposedAt time.Duration)
+	// DiskFull reports whether the range's disks have too little room for new rows.
+	DiskFull() bool
 	// Recovered reports whether an operator has forced the range to go on without its quorum, which may lose entries.
 	Recovered() bool
 }

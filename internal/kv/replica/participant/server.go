@@ -75,8 +75,6 @@ type Storage interface {
 	Sizes() rpc.SizeLimits
 	// GCThreshold returns the timestamp below which versions may have been collected.
 	GCThreshold() base.Timestamp
-	// DiskFull reports whether the disk has too little room for new rows.
-	DiskFull() bool
 	// Unsynced returns how many bytes of log wait for the disk.
 	Unsynced() int64
 	// HurrySync has the log synced without waiting for more entries.

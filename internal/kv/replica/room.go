@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/cluster/health"
+)
+
+// A node whose disk is full must keep what room it has left, or it could not even store the DROP that would cure it.
+//
+//   - A range takes new rows only while a majority of its voters are up and have room.
+//   - It holds back a follower that has none from the first such row on, as if that were away.
+//   - Now and then it offers that follower a snapshot, which is refused. But the offer says how large the range is, and
+//     a follower whose own copy is far larger drops that. So a DROP or a DELETE gives it room too.
+//
+// A follower that the range cannot commit without is still sent what it lacks.
+
+// offerEvery spaces the offers. Each costs about 0.2 ms, so 60,000 held ranges take half a core between their leaders.
+const offerEvery = 20 * time.Second
+
+// diskFull reports whether a node says that its disk is full.
+func (s *shard) diskFull(node base.NodeID) bool {
+	if node == s.cfg.Self.Node {
+		return s.store.diskFull.Load()
+	}
+	return s.somePeerIsFull && s.view.Peers[node].Gossip.Health.Has(health.DiskFull)
+}
+
+func (s *shard) noteFullDisks() {
+	s.somePeerIsFull = false
+	for _, peer := range s.view.Peers {
+		s.somePeerIsFull = s.somePeerIsFull || peer.Live && peer.Gossip.Health.Has(health.DiskFull)
+	}
+}
+
+// outOfRoom reports whether the range must refuse new rows.
+func (l *leader) outOfRoom() bool {
+	s := l.shard
+	ownIsFull := s.store.diskFull.Load()
+	if !ownIsFull && !s.somePeerIsFull {
+		return false
+	}
+	if ownIsFull && !s.store.sick.Load() {
+		return true
+	}
+	d := l.state.Descriptor
+	up := func(id directory.ReplicaID) bool { return s.live(id.Node()) }
+	return d.HasMajority(up) && !d.HasMajority(func(id directory.ReplicaID) bool { return up(id) && !s.diskFull(id.Node()) })
+}
+
+// spared reports whether a follower is sent no rows, for lack of room.
+func (l *leader) spared(f *follower) bool { return l.shard.diskFull(f.id.Node()) && !l.needs(f) }
+
+// spareFullDisks is called before new rows are proposed.
+func (l *leader) spareFullDisks() {
+	for _, f := range l.followers {
+		if !f.lagging && l.spared(f) {
+			l.hold(f)
+			f.offerAt = l.shard.now + l.shard.jitter(offerEvery)
+			l.r.tickIn(0)
+		}
+	}
+}
+
+// offer begins a snapshot for a follower that is spared, if it is time for one.
+func (l *leader) offer(f *follower) *outgoing {
+	s := l.shard
+	if s.now < f.offerAt {
+		return nil
+	}
+	f.offerAt = s.now + offerEvery
+	o := l.r.startSnapshot(f.id, f)
+	if o != nil {
+		o.rangeBytes = l.r.storedBytes() + 1
+	}
+	return o
+}
+
+// outweighs reports whether the node is out of room, and this replica is far larger than a later state of its range.
+func (r *replica) outweighs(in *incoming, rangeBytes int64) bool {
+	s := r.shard
+	if rangeBytes == 0 || !s.store.diskFull.Load() || in.state.Applied <= r.state.Applied {
+		return false
+	}
+	return r.storedBytes() > 2*rangeBytes+int64(s.cfg.Limits.ChunkBytes)
+}
+
+func (r *replica) storedBytes() int64 {
+	bytes, err := r.shard.cfg.Rows.Size(r.state.Descriptor.Span)
+	assert.NoError(err, "measuring a range")
+	return bytes
+}

@@ -1,0 +1,20 @@
+# R6, K40. Followers filled their disks to the last byte, and then not even DROP worked
+
+Status: fixed.
+
+**How it showed.** With the lease on a larger disk, inserts went on until three smaller ones had nothing free. Clients
+got `40003` and not `53100`, and `DROP TABLE` failed.
+
+**Cause.** Only the leaseholder's own disk was looked at. The log also kept 512 MiB of spare files on a full disk.
+
+**Fix.** A range takes new rows only while a majority of its voters are up and have room, and holds back a follower
+that has none (`kv/replica/room.go`). Such a follower would never hear of the DROP or DELETE that could cure it. So it is
+offered a snapshot every 20 s, and drops its own copy if the range has been discarded or has shrunk to under half. A full
+node deletes its spare log files.
+
+**Test.** `TestWritesAreRefusedWhenMostFollowersDisksAreFull`, `TestAFullFollowerIsSentNoRows` and
+`TestAFullFollowerGetsRoomFromADropOrADelete` in `sim`; `TestALogThatIsShortOfRoomKeepsNoSpares` in `disk/raftlog`.
+
+**Cost.** Availability: with two full disks, the loss of a third replica now gives `53100`, where inserts used to go on
+until the reserve was gone. A follower that is then needed is still sent what it missed, room or not. Protocol: a
+snapshot's chunk has one more field.
