@@ -47,6 +47,8 @@ const (
 	sampling, minSamples = 50 * time.Millisecond, 4
 	// lostAfter is when unanswered bytes are given up for lost.
 	lostAfter = 2 * time.Second
+	// largeRate is the least at which a value that cannot be cut is charged until it is answered. The answer may be lost.
+	largeRate = 1 << 20
 	// forgetAfter is how long a rate that is not used stays good.
 	forgetAfter = 10 * time.Second
 )
@@ -144,7 +146,7 @@ func (f *Stream) Allow(now time.Duration, urgent bool) (bytes int, again time.Du
 		l.booked = f.turnEnd
 	}
 	if now < f.turnAt {
-		return 0, f.turnAt
+		return 0, min(f.turnAt, now+slack) // another shard may get the answer that ends an overdraft
 	}
 	f.turnAt = 0
 	if l.booked == f.turnEnd {
@@ -165,11 +167,15 @@ func (f *Stream) Sent(now time.Duration, bytes int) Probe {
 		f.heardAt = now
 	}
 	cost := l.cost(now, float64(bytes))
+	own := max(0, cost-l.cost(now, 2*l.piece(now)))
+	if own > slack {
+		cost = min(cost, max(slack, duration(bytes, largeRate), l.costUnderShare(now, bytes)))
+	}
 	l.paid = max(l.paid, now-turn) + cost // a turn that is taken a little late is made up for
 	f.sent = f.sent + int64(bytes)
 	l.round.bytes = l.round.bytes + bytes
 	l.guaranteed.bytes += bytes
-	return Probe{At: now, Total: f.sent, Bytes: bytes, Own: max(0, cost-l.cost(now, 2*l.piece(now)))}
+	return Probe{At: now, Total: f.sent, Bytes: bytes, Own: own}
 }
 
 // Answered takes an answer, which came off the link at arrived. roundTrip is the link's own, without queues.
@@ -184,6 +190,9 @@ func (f *Stream) Answered(now, arrived, roundTrip time.Duration, a Answer) {
 	f.heardAt = now
 	l.share = float64(a.Share)
 	l.roundTrip = roundTrip
+	if a.Own > slack {
+		l.settleOverdraft(now, a)
+	}
 	onLink := max(0, arrived-a.At-roundTrip-a.Own-a.Held)
 	atReceiver := a.Held - a.Excused
 	l.guaranteed.observe(now, a.At, max(onLink, atReceiver/receiverSlack)-l.ambient)
@@ -201,6 +210,25 @@ func (f *Stream) Answered(now, arrived, roundTrip time.Duration, a Answer) {
 	if a.At >= r.began+sampling && r.samples >= minSamples {
 		l.adjust(now)
 	}
+}
+
+// settleOverdraft follows the answer to a turn that was far larger than the rate allowed, as a value cannot be cut.
+// Those bytes have left the link, so to go on paying for them would only leave it idle, perhaps for minutes. The flow
+// rests for as long as they took, which leaves live traffic half of the time, and keeps to the receiver's limit.
+func (l *Flow) settleOverdraft(now time.Duration, a Answer) {
+	took := max(0, now-a.At-l.roundTrip)
+	l.paid = max(min(l.paid, now+took), a.At+l.costUnderShare(now, a.Bytes))
+	l.booked = 0
+	for _, f := range l.flows {
+		f.turnAt = 0
+	}
+}
+
+// Overdrawn reports whether the flow is silent because it is paying for a large turn.
+func (l *Flow) Overdrawn(now time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.paid > now+slack
 }
 
 // adjust ends a round.
@@ -272,6 +300,18 @@ func (l *Flow) piece(now time.Duration) float64 { return max(minPiece, l.pace(no
 
 func (l *Flow) cost(now time.Duration, bytes float64) time.Duration {
 	return time.Duration(bytes / l.pace(now) * float64(time.Second))
+}
+
+// costUnderShare returns how long some bytes take at the receiver's limit, or zero if none applies.
+func (l *Flow) costUnderShare(now time.Duration, bytes int) time.Duration {
+	if l.share == 0 || l.urgent(now) {
+		return 0
+	}
+	return duration(bytes, l.share)
+}
+
+func duration(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
 // window is what stops a flow at once if the receiver stalls, when no answer comes to slow it.

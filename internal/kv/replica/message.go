@@ -53,6 +53,8 @@ const (
 
 	inventoryRequest // for the whole node: which keys do you hold? See gaps.go
 	inventoried      // ... these
+
+	chunkDelayed // the rest of snapshot Nonce waits for its turn
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -206,6 +208,8 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		s.nameAll(s.peer(from.Node))
 	case chunk:
 		s.onChunk(r, m)
+	case chunkDelayed:
+		s.onChunkDelayed(m)
 	case probe, probeGreeted, probed:
 		s.onProbe(from.Node, m)
 	case chunkRefused, installed:

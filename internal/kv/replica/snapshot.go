@@ -273,6 +273,12 @@ func (s *shard) onChunk(r *replica, m *message) {
 	}
 }
 
+func (s *shard) onChunkDelayed(m *message) {
+	if in := s.snapshots.incoming[m.Range]; in != nil && in.nonce == m.Nonce {
+		in.heardAt = s.now
+	}
+}
+
 // joinState takes a piece of a snapshot's state, and returns the whole if this piece is the last. inOrder is false
 // if an earlier piece is missing.
 func (s *shard) joinState(m *message) (whole []byte, inOrder bool) {
@@ -361,6 +367,13 @@ func (s *shard) onlyMoves(d *directory.Descriptor) bool {
 
 func (s *shard) expireSnapshots() {
 	for _, o := range slices.Clone(s.snapshots.outgoing) {
+		if s.now-o.sentAt > snapshotSilence && o.export != nil && s.flowTo(o.to.Node()).nodeFlow.Overdrawn(s.now) {
+			// Under a low cap, one large value is followed by minutes of silence. To begin again would never end.
+			o.sentAt = s.now
+			m := o.from.message(chunkDelayed, o.to)
+			m.Nonce = o.nonce
+			o.from.send(m)
+		}
 		if s.now-o.sentAt > snapshotSilence && o.export == nil || s.now-o.sentAt > 6*snapshotSilence {
 			s.endSnapshot(o)
 		}
