@@ -38,12 +38,13 @@ func noise(bytes int, keys ...base.Key) statement {
 	}
 }
 
-func (c *cluster) storedBytes(n *node, span base.Span) int64 {
-	bytes, err := n.rows.Size(span)
-	if err != nil {
-		c.fail("%w", err)
+func erasing(keys ...base.Key) statement {
+	return func(s *session) error {
+		for _, key := range keys {
+			s.put(key, nil)
+		}
+		return nil
 	}
-	return bytes
 }
 
 // versionsIn reports whether a node stores any version of a row in a span.
@@ -106,12 +107,7 @@ func TestAFullFollowerGetsRoomFromADropOrADelete(t *testing.T) {
 			if drop {
 				c.mustRun(func(ctx context.Context, n *node) error { return n.Cluster().Discard(ctx, span, base.MaxTimestamp) })
 			} else {
-				c.mustCommit(onEach(kv.Op{Kind: kv.Lock}, keys), func(s *session) error {
-					for _, key := range keys {
-						s.put(key, nil)
-					}
-					return nil
-				})
+				c.mustCommit(erasing(keys...))
 			}
 			c.within(patience, "the full node drops the rows", func() bool { return !versionsIn(full[0], span) })
 			makeRoom()

@@ -82,6 +82,7 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 	}
 	r.tickIn(0)
 	r.noteApplied()
+	r.noteGarbage() // an earlier run's notes are lost, and an idle range has no checkpoint to bring another
 	for _, e := range s.early.take(d.ID) {
 		s.dispatch(e.from, &e.message)
 	}
