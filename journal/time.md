@@ -34,9 +34,9 @@ These rest on argument, and then on the simulation; the alternatives were not bu
   single point of failure for seconds, just when nodes are failing.
 - **Three seats must wish a move.** If any time server could move a seat that it does not hear, the two ends of a bridge
   partition would replace each other's time servers. Planting that rule fails `TestABridgePartitionMovesNothing`.
-- **A dead region's seat leaves after 30 s,** only to a node without one, and never as a region's third. Moved, time survives
-  two more dead nodes, where it would have survived one. The cost: if the region returns and two others are lost in
-  the 4 s before the seat is back, time can stop though a majority is up. A dead node's seat never doubles up on another holder.
+- **A dead region's seat stays there** until an operator removes the region, as its replicas do. It used to leave after
+  30 s, so that time survived two more dead nodes. But if two other regions were lost just as it returned,
+  [time stopped with three regions up](bugs/k18-time-stops-with-three-regions-up.md). A dead node's seat never doubles up on another holder.
 - **A moving seat counts in a cold start if all who may have kept it answer.** With three regions one holds two seats, and losing it during a move left a cold start only two
   that could vouch for the past (4 of 78,000 runs of the whole simulator). Making fewer moves would only have made it rarer. See [two lost disks](two-lost-disks.md).
 - **The founder's old disk.** A copy from the first seconds says that it holds all five seats, so "all five agree" is one old

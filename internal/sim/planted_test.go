@@ -84,6 +84,13 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a full follower is sent rows", "AFullFollowerIsSentNoRows", "kv/replica/serve.go", "(*leader)(o).spareFullDisks()", ""},
 	{"a full follower keeps deleted rows", "AFullFollowerGetsRoom", "kv/replica/snapshot.go",
 		" || r.outweighs(in, m.Chunk.RangeBytes)", ""},
+	{"a large value is paid for at the first rate", "LargeValuesDoNotStall", "kv/catchup/flow.go",
+		"l.settleOverdraft(now, a)", ""},
+	{"a snapshot expires while it waits for its turn", "ALargeValueUnderALowCap", "kv/catchup/flow.go",
+		"return l.paid > now+slack", "return false"},
+	{"a restart forgets garbage", "ARestartedFollowerCollects", "kv/replica/replica.go", "r.noteGarbage()", ""},
+	{"a lost region's seat doubles up in another", "AnyThreeRegionsKeepTime", "cluster/clock/plan.go",
+		"cost > present {", "cost > present && !h.abandoned {"},
 	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
 
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},

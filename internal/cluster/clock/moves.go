@@ -14,7 +14,7 @@ import (
 const (
 	silentLimit  = 3 * time.Second  // a holder that has not answered for this long has failed
 	uselessLimit = 8 * time.Second  // so has one that answers, but neither speaks nor stores
-	regionLimit  = 30 * time.Second // shorter outages of a whole region move nothing
+	abandonLimit = 30 * time.Second // see holding.abandoned
 
 	contactGap = 1200 * time.Millisecond // two of the slowest polls
 	newsTime   = 700 * time.Millisecond  // the slowest poll, and its round trip
@@ -92,7 +92,7 @@ func (m *machine) reconsider(now time.Duration, members []Member) {
 			h.member = now
 		}
 		l[i].failed = now-h.answered > silentLimit || now-h.worked > uselessLimit
-		l[i].abandoned = now-h.worked > regionLimit
+		l[i].abandoned = now-h.worked > abandonLimit
 		l[i].speaking = !l[i].failed && h.steady(now, removed.has(i))
 		l[i].leaving = v.reply.leaving || removed.has(i)
 	}

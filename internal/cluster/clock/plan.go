@@ -23,7 +23,7 @@ type holding struct {
 	speaking  bool
 	leaving   bool // the holder is removed, or has asked to lose its seats
 	failed    bool // silent for longer than a restart takes
-	abandoned bool // silent for so long that even another region will do
+	abandoned bool // silent for so long that a node with another seat's past will do
 }
 
 // A candidate is a node that could take a seat.
@@ -110,8 +110,9 @@ func (l *layout) best(i int, candidates []candidate) (best *candidate, crowding 
 		}
 		if h.failed && !h.leaving {
 			// The holder may return. A seat that doubles up meanwhile makes some other loss count twice.
-			onNode, inRegion := after.count(c.place)
-			if onNode > 1 || !h.abandoned && l.needsElsewhere(c.node, i) || cost > present && (!h.abandoned || inRegion >= majority) {
+			// So does a region's second, and three regions of five might then be unable to keep time.
+			onNode, _ := after.count(c.place)
+			if onNode > 1 || !h.abandoned && l.needsElsewhere(c.node, i) || cost > present {
 				continue
 			}
 		}

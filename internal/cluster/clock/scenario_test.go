@@ -126,17 +126,15 @@ func TestARestartedHolderKeepsItsSlot(t *testing.T) {
 	})
 }
 
-func TestALostRegionsSlotLeavesLateAndComesBack(t *testing.T) {
+// In another region the slot would be a second, and any three regions could no longer keep time.
+func TestALostRegionsSlotStays(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) time.Duration {
 		c := settled(t, seed, fifteen...)
 		lost, holders := c.in(world.Region(seed%world.Regions)), c.holders()
 		c.mustRun = without(c.nodes, lost...)
 		c.isolate(world.Drop, lost...)
-		if c.Run(25 * second); !slices.Equal(holders, c.holders()) {
-			c.fail("a short outage moved a slot")
-		}
-		if c.Run(10 * second); slices.ContainsFunc(c.holders(), func(n *node) bool { return slices.Contains(lost, n) }) {
-			c.fail("the slot stayed in the lost region")
+		if c.Run(45 * second); !slices.Equal(holders, c.holders()) {
+			c.fail("the outage moved a slot")
 		}
 		c.Heal()
 		return c.within(6*second, "one slot in each region", c.calm)
