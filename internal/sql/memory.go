@@ -46,7 +46,7 @@ func (s *Session) recountLasting(more int) error {
 	h := &s.holds
 	total := more + h.named + advisoryLockBytes*len(s.advisory) + listenBytes*len(s.listener.Channels())
 	total += max(s.unnamed.statement.bytes()-commonBytes, 0)
-	total += s.settings.current.Bytes() + s.settings.session.Bytes()
+	total += s.settings.current.Bytes() + s.settings.session.Bytes() + s.initial.Bytes()
 	if t := &s.txn; t.open {
 		total += t.settings.session.Bytes() + deferredCheckBytes*len(t.deferred)
 		total += t.outbox.Bytes() + listenBytes*len(t.listens)

@@ -48,7 +48,7 @@ func (s *Session) set(name, value string, local bool) error {
 		return err
 	}
 	if old, known := s.settings.current.Get(name); !known || len(value) > len(old) {
-		const copies = 3 // it adds up the current values, the session's, and those at the transaction's start
+		const copies = 4 // the current values, the session's, the initial ones, and those at the transaction's start
 		if err := s.recountLasting(copies * (len(name) + len(value) - len(old))); err != nil {
 			return err
 		}
