@@ -66,6 +66,12 @@ type compiled struct {
 	namedTypes []atomic.Pointer[namedType]  // for each variable
 }
 
+func (c *compiled) forgetPlans() {
+	for i := range c.plans {
+		c.plans[i].Store(nil)
+	}
+}
+
 var triggerVariables = strings.Fields("new old tg_name tg_when tg_level tg_op tg_relid tg_relname tg_table_name tg_table_schema tg_nargs tg_argv")
 
 // params returns those of a routine's parameters that are its first variables.
@@ -204,6 +210,9 @@ func start(s Session, caller *exec.Context, r *catalog.Routine, fill func(*frame
 	body, err := compile(caller.Env, r)
 	if err != nil {
 		return nil, err
+	}
+	if r.ID == 0 { // a DO block stays in the statement cache, which counts its text and not these plans
+		defer body.forgetPlans()
 	}
 	f := newFrame(s.Scope(), r, body)
 	if f.inner, err = caller.Inner(r.Volatility == catalog.Volatile); err != nil {
