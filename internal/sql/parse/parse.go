@@ -42,6 +42,9 @@ func Statements(sql string) ([]Statement, error) {
 	if err := checkDepth(sql); err != nil {
 		return nil, err
 	}
+	if err := checkRepeated(sql); err != nil {
+		return nil, err
+	}
 	tree, err := pg_query.Parse(sql)
 	if err != nil {
 		return nil, syntaxError(err)

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"unicode/utf8"
@@ -19,23 +20,38 @@ const (
 )
 
 // Footprint estimates the memory that parsing a text takes. Its tree takes less afterwards.
-func Footprint(sql string) int { return copies*len(sql) + countTokens(sql)*bytesPerToken }
+func Footprint(sql string) int {
+	const maxScanned = 16 << 20 // the scan of a larger text takes memory that must itself be counted, as For does
+	bytes := textFootprint(sql)
+	if bytes <= maxScanned {
+		bytes += repeatedBytes(sql)
+	}
+	return bytes
+}
+
+func textFootprint(sql string) int { return copies*len(sql) + countTokens(sql)*bytesPerToken }
 
 // For is Statements on behalf of a session, whose Env may be nil. A long text must fit in the node's memory for
 // statements while it is parsed. If the statement is cancelled meanwhile, For returns at once, and the memory stays
 // counted until the parser has ended. The caller counts the trees, if it keeps them.
 func For(env *types.Env, sql string) ([]Statement, error) {
-	footprint := int64(Footprint(sql))
-	if footprint <= budget.Allowance || env.Account() == nil {
+	footprint := int64(textFootprint(sql))
+	if env.Account() == nil || footprint <= budget.Allowance && Footprint(sql) <= budget.Allowance {
 		return Statements(sql)
 	}
-	if err := checkSize(sql); err != nil {
+	if err := cmp.Or(checkSize(sql), checkOperators(sql)); err != nil {
 		return nil, err
 	}
 	pool := env.Memory.Pool
 	if err := pool.Take(footprint); err != nil {
 		return nil, err
 	}
+	repeated := int64(repeatedBytes(sql))
+	if err := pool.Take(repeated); err != nil {
+		pool.Release(footprint)
+		return nil, err
+	}
+	footprint += repeated
 	var statements []Statement
 	parsed := make(chan error, 1)
 	go func() {
