@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,9 +36,11 @@ type Hub struct {
 	startSweeping sync.Once
 	hurry         chan struct{} // ends the pause before the next poll
 
-	mu        sync.Mutex
-	listeners map[Channel]map[*Listener]bool
-	next      *poll // the next poll to begin; nil while the node does not poll
+	mu          sync.Mutex
+	listeners   map[Channel]map[*Listener]bool
+	queued      map[*Notification]int // the number of queues that each is in
+	queuedBytes int                   // of those, and of the queues
+	next        *poll                 // the next poll to begin; nil while the node does not poll
 }
 
 // poll is one read of the new rows.
@@ -55,7 +58,7 @@ func newPoll() *poll {
 func NewHub(life func() context.Context, db kv.DB, cluster kv.Cluster, node base.NodeID) *Hub {
 	return &Hub{
 		life: life, db: db, cluster: cluster, shard: int(node % shards), process: rand.Uint64(),
-		hurry: make(chan struct{}, 1), listeners: map[Channel]map[*Listener]bool{},
+		hurry: make(chan struct{}, 1), listeners: map[Channel]map[*Listener]bool{}, queued: map[*Notification]int{},
 	}
 }
 
@@ -263,11 +266,41 @@ func (h *Hub) deliver(found []committed) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, c := range found {
-		for i := range c.batch {
-			for l := range h.listeners[c.batch[i].Channel] {
-				l.enqueue(&c.batch[i], c.at)
+		for _, n := range c.batch {
+			n.Payload = strings.Clone(n.Payload) // so that a queue keeps nothing else of the batch in memory
+			for l := range h.listeners[n.Channel] {
+				l.enqueue(&n, c.at)
+			}
+			for h.queuedBytes > maxQueuedBytes {
+				h.longestQueue().drop("Too many were waiting for this node's listeners, and this one had the most.")
 			}
 		}
+	}
+}
+
+// longestQueue is called with mu held, while something is waiting.
+func (h *Hub) longestQueue() (longest *Listener) {
+	for _, listeners := range h.listeners {
+		for l := range listeners {
+			if longest == nil || l.bytes > longest.bytes {
+				longest = l
+			}
+		}
+	}
+	return longest
+}
+
+// countQueued notes that a notification has joined a queue, or with a change of -1 left one. The caller holds mu.
+func (h *Hub) countQueued(n *Notification, change int) {
+	const pointerBytes = 16 // in a slice that grows
+	before := h.queued[n]
+	h.queued[n] += change
+	h.queuedBytes += change * pointerBytes
+	if before == 0 {
+		h.queuedBytes += n.bytes()
+	} else if before+change == 0 {
+		h.queuedBytes -= n.bytes()
+		delete(h.queued, n)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// maxQueueBytes bounds what waits for one listener. Listeners share the notifications themselves.
 	maxQueueBytes = 32 << 20
+	// maxQueuedBytes bounds what waits for all the listeners of a node.
+	maxQueuedBytes = 4 * maxQueueBytes
 	// maxPollBytes bounds what one poll collects for all listeners.
 	maxPollBytes = 2 * maxQueueBytes
 	// maxChannels bounds the channels of one listener.
@@ -123,6 +125,9 @@ func (l *Listener) Keep(channels []Channel) {
 			delete(h.listeners, channel)
 		}
 	}
+	if len(l.since) == 0 {
+		l.emptyQueue()
+	}
 }
 
 // AwaitOwn waits until the listener has what its own session has just committed, since PostgreSQL sends a session its
@@ -152,14 +157,26 @@ func (l *Listener) enqueue(n *Notification, committedAt base.Timestamp) {
 		return
 	}
 	l.queue = append(l.queue, n)
+	l.hub.countQueued(n, 1)
 	signal(l.ready)
 }
 
 // drop is called with hub.mu held.
 func (l *Listener) drop(why string) {
-	l.queue = nil
+	l.emptyQueue()
 	l.lose(sqlerr.New(sqlerr.InsufficientResources, "terminating connection because it has missed notifications").
 		WithDetail("%s", why).WithHint("Connect and LISTEN again, and then look for what has changed."))
+}
+
+// emptyQueue returns what was in the queue. The caller holds hub.mu.
+func (l *Listener) emptyQueue() []*Notification {
+	queue := l.queue
+	for _, n := range queue {
+		l.hub.countQueued(n, -1)
+	}
+	l.queue = nil
+	l.bytes = 0
+	return queue
 }
 
 // OnLoss has a function called, in a goroutine of its own, if the listener misses a notification.
@@ -183,11 +200,8 @@ func (l *Listener) Wake() { signal(l.ready) }
 func (l *Listener) Take() []*Notification {
 	l.hub.mu.Lock()
 	defer l.hub.mu.Unlock()
-	taken := slices.DeleteFunc(l.queue, func(n *Notification) bool {
+	return slices.DeleteFunc(l.emptyQueue(), func(n *Notification) bool {
 		_, listening := l.since[n.Channel]
 		return !listening
 	})
-	l.queue = nil
-	l.bytes = 0
-	return taken
 }
