@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
@@ -117,6 +118,8 @@ func (o *participantNode) AskAfter(owner base.TxnID, in base.RangeID) {
 func (o *participantNode) Abandoned(record *state.PreparedTxn) { o.cfg.Abandoned(record) }
 
 func (o *participantNode) Sizes() rpc.SizeLimits { return o.cfg.Limits.Sizes }
+
+func (o *participantNode) LockMemory() *locks.Memory { return &o.store.lockMemory }
 
 func (o *participantNode) GCThreshold() base.Timestamp {
 	return base.Timestamp(o.store.gcThreshold.Load())

@@ -40,6 +40,7 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
@@ -104,6 +105,7 @@ type Limits struct {
 	Checkpoints time.Duration // between them, and so how much log a restart applies again
 	MergeAfter  time.Duration // how long small neighbours are cold before they merge; zero: never
 	Audits      time.Duration // between the consistency checks that a node starts, at least; zero: none
+	LockBytes   int64         // of the locks in all the ranges that the node leads; zero: no limit
 	Sizes       rpc.SizeLimits
 }
 
@@ -124,6 +126,8 @@ type Store struct {
 	waits   waits
 	flows   nodeFlows
 	audits  audits
+
+	lockMemory locks.Memory
 
 	moves, transfers, reports throttle
 	leasesWon                 atomic.Uint64 // numbers them, so that their successors can be dealt out evenly
@@ -153,6 +157,7 @@ func Open(cfg Config) (*Store, error) {
 	st.disk.init(cfg.Host)
 	st.retuned = cfg.Host.NewSignal()
 	st.mergeAfter.Store(int64(cfg.Limits.MergeAfter))
+	st.lockMemory.Limit = cfg.Limits.LockBytes
 	st.flows.receiver.Cap, st.flows.byNode = cfg.CatchUpRate, map[base.NodeID]*nodeFlow{}
 	for i := range st.shards {
 		st.shards[i] = newShard(st, i)

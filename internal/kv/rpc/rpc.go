@@ -159,9 +159,10 @@ const (
 	TooOld        // versions of that age have been collected
 	Overloaded    // too much is queued
 	DiskFull
-	TooLarge   // the rows that would result from this Prepare do not fit in a log entry
-	Backlogged // too much in this range waits for other transactions' outcomes
-	Late       // the record's timestamp would not be below the request's Before
+	TooLarge    // the rows that would result from this Prepare do not fit in a log entry
+	Backlogged  // too much in this range waits for other transactions' outcomes
+	Late        // the record's timestamp would not be below the request's Before
+	OutOfMemory // the leaseholder's node has no room for more locks of so large a transaction
 )
 
 // Reply answers a request.

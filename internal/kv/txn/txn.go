@@ -383,6 +383,8 @@ func refusal(reply *rpc.Reply) error {
 		return kv.ErrDiskFull
 	case rpc.TooLarge:
 		return fmt.Errorf("%w: an update writes each row whole, and these do not fit in a log entry", kv.ErrTooLarge)
+	case rpc.OutOfMemory:
+		return fmt.Errorf("%w: the node that leads its rows has no room for more locks", kv.ErrOutOfMemory)
 	case rpc.Backlogged:
 		return kv.ErrBacklogged
 	}

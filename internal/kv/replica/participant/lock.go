@@ -24,6 +24,10 @@ func (p *Participant) lock(q *Request) {
 			rows = rows[:i]
 			break
 		}
+		if p.table.HasNoRoomFor(q.Owner) {
+			p.answer(q, rpc.Reply{Status: rpc.OutOfMemory})
+			return
+		}
 		it := &q.Items[i]
 		answer, row, written := p.table.Hold(q.Owner, it, q.Time, wait)
 		if answer == locks.Declined && q.Time < p.lease.MaxServed() && p.server.collected(q.Time, rpc.Footprint{}) {

@@ -98,7 +98,11 @@ func (p *Participant) Start(held []locks.Held) {
 	for _, q := range p.takeWaiting() {
 		p.Park(q)
 	}
+	if p.Started() {
+		p.table.StopCounting()
+	}
 	p.table = locks.NewTable(p.server.rows)
+	p.table.CountIn(p.server.node.LockMemory())
 	p.attempts = state.ByTxn[*attempt]{}
 	for _, record := range p.state.SortedRecords() {
 		p.lease.Serve(record.Time)
@@ -120,6 +124,9 @@ func (p *Participant) Stop() {
 	}
 	p.parked = nil
 	p.stopped = true
+	if p.Started() {
+		p.table.StopCounting()
+	}
 }
 
 // Started reports whether Start has been called.

@@ -209,6 +209,7 @@ func (*script) Recovered() bool               { return false }
 func (*script) Reshape(*Request)              {}
 func (*script) TickIn(time.Duration)          {}
 func (*script) Earliest() base.Timestamp      { return 0 }
+func (*script) LockMemory() *locks.Memory     { return nil }
 func (*script) Sizes() rpc.SizeLimits         { return 0 }
 func (*script) GCThreshold() base.Timestamp   { return 0 }
 func (*script) DiskFull() bool                { return false }

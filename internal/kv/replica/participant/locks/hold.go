@@ -91,8 +91,8 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 // maxKeptBytes is about how much of one transaction's locked rows stays in the table, to spare its prepare the seeks.
 const maxKeptBytes = 8 << 20
 
-// unloadIfLarge forgets a row that has just been locked, if its owner has locked much. Nothing counts the table's
-// memory, and the gateway has a copy of each row. A row that any record needs is kept, as storage may not have it yet.
+// unloadIfLarge forgets a row that has just been locked, if its owner has locked much. Nothing counts the memory of
+// rows here, and the gateway has a copy of each row. A row that any record needs is kept, as storage may not have it yet.
 func (t *Table) unloadIfLarge(s *keyState, owner base.TxnID) {
 	onlyLocked := len(s.undecided)+len(s.decided)+s.pins == 0
 	if onlyLocked && len(s.row)*len(t.owners[owner]) > maxKeptBytes {
@@ -165,6 +165,7 @@ func (t *Table) hold(s *keyState, own *claim, owner base.TxnID, it *rpc.Item) {
 		t.owners = map[base.TxnID][]*claim{}
 	}
 	t.owners[owner] = append(t.owners[owner], c)
+	t.count(owner, it)
 }
 
 // drop takes a held claim off its key state. Its owner's list keeps it until Release.
@@ -188,6 +189,7 @@ func (t *Table) Release(owner base.TxnID) {
 		}
 	}
 	delete(t.owners, owner)
+	t.uncount(owner)
 	delete(t.heldBytes, owner)
 }
 

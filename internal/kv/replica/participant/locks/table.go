@@ -55,6 +55,10 @@ type Table struct {
 	preparedBytes int                // of the records that are not yet removed
 	reservedBytes int                // for the rows that will result from the changes that are not yet folded
 
+	// See memory.go.
+	memory      *Memory // may be nil
+	lockedBytes map[base.TxnID]int64
+
 	// Requests that wait leave a trace here, so that later ones line up behind them.
 	queued        map[base.Key]queue
 	barrierQueued bool
