@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"regionfast/internal/base"
@@ -11,8 +12,8 @@ import (
 const (
 	// entryBytes is about what a key costs a transaction, apart from its bytes and its rows'.
 	entryBytes = 256
-	// LeastMemory lets any node take a million rows with two indexes.
-	LeastMemory = 1 << 30
+	// UsualMemory lets a node take a million rows with two indexes. It is the limit if Config.Memory is zero.
+	UsualMemory = 1 << 30
 	// freeBytes is not counted, so that small transactions never fail and never touch the shared counter.
 	freeBytes = 256 << 10
 	// maxReadBytes is how much a transaction remembers of its reads one by one: about 100,000 rows.
@@ -40,7 +41,7 @@ func (t *Txn) reserve(arriving int) error {
 	return nil
 }
 
-func (c *Coordinator) memoryLimit() int64 { return max(c.cfg.Memory, LeastMemory) }
+func (c *Coordinator) memoryLimit() int64 { return cmp.Or(c.cfg.Memory, UsualMemory) }
 
 // arrivals is the rows that one call has brought so far.
 type arrivals struct {

@@ -22,7 +22,7 @@ func TestTransactionsShareANodesMemory(t *testing.T) {
 	}
 	first, err := fill()
 	for open := 1; err == nil; open++ {
-		if _, err = fill(); open > LeastMemory/(150<<20) {
+		if _, err = fill(); open > UsualMemory/(150<<20) {
 			t.Fatalf("%d large transactions are open", open)
 		}
 	}
@@ -32,5 +32,19 @@ func TestTransactionsShareANodesMemory(t *testing.T) {
 	first.Rollback()
 	if _, err := fill(); err != nil {
 		t.Errorf("memory was not given back: %v", err)
+	}
+}
+
+func TestASmallNodeHasLessForItsTransactions(t *testing.T) {
+	txn := New(t.Context(), Config{Memory: 100 << 20}).Begin(kv.Options{})
+	row := make([]byte, 1<<20)
+	err := txn.Statement(t.Context(), func() error {
+		for i := range 150 {
+			txn.Put(base.Key(fmt.Sprint(i)), row)
+		}
+		return nil
+	})
+	if !errors.Is(err, kv.ErrOutOfMemory) {
+		t.Errorf("150 MiB of rows got %v, where there is room for 100", err)
 	}
 }

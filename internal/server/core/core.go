@@ -57,7 +57,7 @@ type Config struct {
 	// takes no part in evening out the load.
 	CPUSupply func() (used, offered time.Duration)
 
-	Memory            int64
+	TxnMemory         int64          // for all the open transactions of this gateway; zero: txn.UsualMemory
 	CatchUpRate       int64          // see replica.Config
 	Limits            replica.Limits // zero: replica.DefaultLimits
 	DeadAfter         time.Duration  // before a dead node's replicas are rebuilt; zero: five minutes
@@ -182,7 +182,7 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.txns = txn.New(c.life, txn.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Limiter: c.limiter, Working: c.working,
-		Memory: cfg.Memory / 4, Sizes: cfg.Limits.Sizes, OrphanedAfter: cmp.Or(cfg.OrphanedAfter, time.Minute),
+		Memory: cfg.TxnMemory, Sizes: cfg.Limits.Sizes, OrphanedAfter: cmp.Or(cfg.OrphanedAfter, time.Minute),
 		Announce: c.announceHotKeys, Sealed: cfg.Sealed,
 	})
 	c.shipping = ship.New(c.life, ship.Config{

@@ -184,7 +184,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Reentrant: core.Reentrant,
 		Removed:   func(replaced bool) { n.removed(m, replaced) }})
 	// An hour's log at full load is some 10 GB. If the disk fills all the same, the log goes first.
+	room := divideMemory(n.cfg.Memory, systemMemory())
 	limits := replica.DefaultLimits
+	limits.LockBytes = room.transactions
 	if space, err := n.dir.Space(); err == nil {
 		limits.LogBytes = space.Total / 10
 	}
@@ -192,7 +194,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Self: m.self, Founder: founder, Members: members, Recovering: inDoubt, Seeds: n.otherSeeds(),
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
-		Memory: n.cfg.Memory, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
+		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
 		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read,
 	})
 	if err != nil {
@@ -204,7 +206,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.core.Cluster(), Groups: m.core.Groups(),
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log})
-	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log})
+	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log, MaxSessions: room.sessions})
 	return m, nil
 }
 

@@ -13,6 +13,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"crypto/tls"
@@ -29,8 +30,8 @@ import (
 )
 
 const (
-	// An idle connection holds some 50 KiB. One too many is refused with 53300.
-	maxSessions = 20_000
+	// MaxSessions is the most that any node takes. An idle connection usually holds some 50 KiB.
+	MaxSessions = 20_000
 	// reservedSessions more are for superusers, so that a role which has all the others can be dealt with.
 	reservedSessions = 16
 	// shutdownGrace is ample for a transaction of a few statements across regions.
@@ -45,6 +46,8 @@ type Config struct {
 	// Their certificates are verified against its ClientCAs.
 	TLS *tls.Config
 	Log *slog.Logger
+	// MaxSessions, unless zero, replaces the constant. One too many is refused with 53300.
+	MaxSessions int
 }
 
 // Server serves one engine's SQL. It is safe for concurrent use.
@@ -73,7 +76,7 @@ type Server struct {
 func NewServer(engine *sql.Engine, config Config) *Server {
 	s := &Server{
 		engine:      engine,
-		maxSessions: maxSessions,
+		maxSessions: cmp.Or(config.MaxSessions, MaxSessions),
 		tls:         config.TLS.Clone(),
 		log:         config.Log,
 		arriving:    preauth.Set{Size: maxStrangers},

@@ -1,0 +1,18 @@
+# S9, K14. A few bulk INSERTs killed a node
+
+Status: fixed.
+
+**How it showed.** Four INSERTs of 400,000 small rows ended in `out of memory`, on a node that was sized as the manual
+says.
+
+**Cause.** Open transactions could hold 1 GiB whatever the node had, and a commit takes up to six times what its
+transaction has counted.
+
+**Fix.** The limit is now at most a seventh of what the system allows the process, less the store's part of `--memory`.
+What does not fit gets `53200`. A node with a small `--memory` on a large machine keeps its 1 GiB, so that a million
+rows still commit there.
+
+**Test.** `TestLimitsFitWhatTheSystemAllows` in `server/node`, and `TestASmallNodeHasLessForItsTransactions` in
+`kv/txn`.
+
+**Cost.** A node with less than about 7.5 GiB refuses some large transactions that it used to try.
