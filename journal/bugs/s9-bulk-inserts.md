@@ -11,8 +11,10 @@ transaction has counted.
 **Fix.** The limit is now at most a seventh of what the system allows the process, less the store's part of `--memory`.
 What does not fit gets `53200`. A node with a small `--memory` on a large machine keeps its 1 GiB, so that a million
 rows still commit there.
+Wide rows then still killed a node of 2 GiB, with 128 MB in one INSERT, so a written byte counts three times.
 
 **Test.** `TestLimitsFitWhatTheSystemAllows` in `server/node`, and `TestASmallNodeHasLessForItsTransactions` in
 `kv/txn`.
 
 **Cost.** A node with less than about 7.5 GiB refuses some large transactions that it used to try.
+Open transactions together may write a third as many bytes as before.

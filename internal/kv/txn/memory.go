@@ -12,6 +12,8 @@ import (
 const (
 	// entryBytes is about what a key costs a transaction, apart from its bytes and its rows'.
 	entryBytes = 256
+	// writtenWeight is how much more a byte of a written row counts. Its commit copies it more often than an entry.
+	writtenWeight = 3
 	// UsualMemory lets a node take a million rows with two indexes. It is the limit if Config.Memory is zero.
 	UsualMemory = 1 << 30
 	// freeBytes is not counted, so that small transactions never fail and never touch the shared counter.
@@ -30,7 +32,7 @@ func (t *Txn) account() error {
 
 // reserve takes the memory of the transaction's entries, and of so many bytes of rows that are not yet in them.
 func (t *Txn) reserve(arriving int) error {
-	size := int64(t.bytes + t.storedBytes + entryBytes*t.entries.Len() + arriving)
+	size := int64(writtenWeight*t.bytes + t.storedBytes + entryBytes*t.entries.Len() + arriving)
 	if size <= t.reserved+freeBytes {
 		return nil
 	} else if t.c.memory.Add(size-t.reserved) > t.c.memoryLimit() {

@@ -36,7 +36,7 @@ func TestTransactionsShareANodesMemory(t *testing.T) {
 }
 
 func TestASmallNodeHasLessForItsTransactions(t *testing.T) {
-	txn := New(t.Context(), Config{Memory: 100 << 20}).Begin(kv.Options{})
+	txn := New(t.Context(), Config{Memory: 300 << 20}).Begin(kv.Options{})
 	row := make([]byte, 1<<20)
 	err := txn.Statement(t.Context(), func() error {
 		for i := range 150 {
@@ -45,6 +45,6 @@ func TestASmallNodeHasLessForItsTransactions(t *testing.T) {
 		return nil
 	})
 	if !errors.Is(err, kv.ErrOutOfMemory) {
-		t.Errorf("150 MiB of rows got %v, where there is room for 100", err)
+		t.Errorf("150 MiB of rows got %v, where a commit has room for 100", err)
 	}
 }
