@@ -7,7 +7,9 @@ that relied on its reader's LIMIT never ended.
 
 **Cause.** The first reader filled the whole buffer.
 
-**Fix.** A WITH query that has an effect or is recursive runs as a coroutine, as far as its furthest reader has come.
+**Fix.** A WITH query runs as a coroutine, as far as its furthest reader has come. One that has no effect and is not
+recursive still runs at once if it locks, is correlated, or is in a statement that calls routines. `row_number() OVER
+()` no longer waits for the end of its input.
 
 **Test.** `sqltest/testdata/enough_rows.sql`.
 

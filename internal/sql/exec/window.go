@@ -87,6 +87,9 @@ func (w *Window) Run(c *Context, emit func() error) error {
 			return err
 		}
 	}
+	if w.onlyNumbers() {
+		return w.number(c, emit)
+	}
 	rows := &sorter{keys: slices.Concat(w.Partition, w.Order)}
 	defer rows.free(c)
 	if err := c.metered(w.Input).Run(c, func() error { return rows.add(c, w.Carry, nil) }); err != nil {
@@ -110,6 +113,21 @@ func (w *Window) Run(c *Context, emit func() error) error {
 		first += p.size
 	}
 	return nil
+}
+
+// onlyNumbers reports whether the window is just row_number() OVER (), which need not wait for the end of its input.
+func (w *Window) onlyNumbers() bool {
+	return w.Partition == nil && w.Order == nil && len(w.Calls) == 1 &&
+		w.Calls[0].Fold == nil && w.Calls[0].Func.Name == "row_number"
+}
+
+func (w *Window) number(c *Context, emit func() error) error {
+	var n int64
+	return c.metered(w.Input).Run(c, func() error {
+		n++
+		c.slots[w.Calls[0].Slot] = types.NewInt(n)
+		return emit()
+	})
 }
 
 func (b FrameBound) check(c *Context) error {

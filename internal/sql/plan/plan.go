@@ -299,6 +299,9 @@ func (b *builder) finish(q *query) *exec.Plan {
 		b.optimizeSubquery(sub)
 	}
 	b.withdrawCommutes()
+	for _, c := range b.ctes { // any other may be lazy too, which shows only in errors, if that can do no harm
+		c.Lazy = c.Lazy || c.Node != nil && !c.effects && c.Marker == 0 && !p.Calls
+	}
 	if p.Hides {
 		b.check(nowhere, checkBarriers(p.Root))
 	}

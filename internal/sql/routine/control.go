@@ -144,6 +144,9 @@ func (f *frame) loop(s *plpgsql.Loop) (err error) {
 		var found rows
 		found, err = f.rowsOf(*s.Rows, allInStages)
 		defer f.caller.Grow(-found.bytes)
+		if found.stop != nil {
+			defer found.stop()
+		}
 		next = f.overRows(s, &found)
 		defer func() {
 			_, jumped := err.(jump)
@@ -248,16 +251,16 @@ func (f *frame) overRows(s *plpgsql.Loop, found *rows) advancer {
 	}
 	var batch [][]types.Value
 	return func() (bool, error) {
-		if found.count == 0 {
-			return false, f.assignRow(s.Targets, nil, found.typ)
-		}
 		if len(batch) == 0 {
-			batch = found.kept[:min(size, len(found.kept))]
-			found.kept = found.kept[len(batch):]
-			size = later
-			if len(batch) == 0 {
+			var err error
+			if batch, err = found.take(size); err != nil {
+				return false, err
+			} else if found.count == 0 {
+				return false, f.assignRow(s.Targets, nil, found.typ)
+			} else if len(batch) == 0 {
 				return false, nil
 			}
+			size = later
 			if found.finish != nil {
 				finished, err := f.runOn(found.finish, found.params, slices.Concat(batch...), all)
 				if err != nil {

@@ -1,6 +1,8 @@
 package routine
 
 import (
+	"errors"
+	"iter"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -101,6 +103,11 @@ type rows struct {
 	params []types.Value
 	// overran says that a function has written for rows that a reader may never come to.
 	overran bool
+	// With allInStages, failure is an error that came after kept. Or else more and stop, if not nil, are the query
+	// itself, which has not begun.
+	failure error
+	more    func() ([]types.Value, error, bool)
+	stop    func()
 }
 
 // wanted is what is to be kept of a statement's rows.
@@ -140,6 +147,9 @@ type runner struct {
 
 // run runs a plan, and keeps what is wanted of its rows.
 func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, error) {
+	if keep == allInStages && p.Uses == nil && p.Writes == "" && !p.Calls && p.ReturnsRows {
+		return f.suspended(p, params)
+	}
 	if keep < all || !p.Effects {
 		return f.runOn(p, params, nil, keep)
 	}
@@ -154,6 +164,61 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, erro
 	found.finish = finish
 	found.params = slices.Clone(params)
 	return found, err
+}
+
+// suspended readies a query that reads no table to run a row at a time, as a coroutine. It may have no end.
+func (f *frame) suspended(p *exec.Plan, params []types.Value) (rows, error) {
+	found := rows{plan: p}
+	if err := f.session.Statement(p, func() error { return nil }); err != nil { // which checks that it may run
+		return found, err
+	}
+	own, err := f.caller.Inner(f.routine.Volatility == catalog.Volatile)
+	if err != nil {
+		return found, err
+	}
+	own.Params = slices.Clone(params)
+	found.more, found.stop = iter.Pull2(func(yield func([]types.Value, error) bool) {
+		err := own.Run(p, nil, func() error {
+			if !yield(resultOf(own, p), nil) {
+				return errLeft
+			}
+			return nil
+		})
+		if err != nil && err != errLeft {
+			yield(nil, err)
+		}
+	})
+	return found, nil
+}
+
+var errLeft = errors.New("the loop has left its query")
+
+func resultOf(c *exec.Context, p *exec.Plan) []types.Value {
+	row := make([]types.Value, len(p.Columns))
+	for i, column := range p.Columns {
+		row[i] = c.Value(column.Slot)
+	}
+	return row
+}
+
+// take returns the next so many rows, or fewer at the end.
+func (r *rows) take(count int) (batch [][]types.Value, _ error) {
+	for r.more != nil && len(r.kept) < count && r.failure == nil {
+		row, err, ok := r.more()
+		if !ok {
+			break
+		} else if err == nil {
+			r.kept = append(r.kept, row)
+			r.count++
+		}
+		r.failure = err
+	}
+	if len(r.kept) < count && r.failure != nil {
+		return nil, r.failure
+	}
+	batch = r.kept[:min(count, len(r.kept))]
+	r.kept = r.kept[len(batch):]
+	return batch, nil
 }
 
 func (f *frame) runOn(p *exec.Plan, params, input []types.Value, keep wanted) (rows, error) {
@@ -189,7 +254,12 @@ func (r *runner) runPlan() error {
 	}
 	r.forgetRows()
 	f.inner.Params = r.params
-	return f.inner.Run(r.found.plan, r.input, r.emit)
+	err := f.inner.Run(r.found.plan, r.input, r.emit)
+	if r.keep == allInStages && r.found.plan.Writes == "" && catchable(err) != nil { // the loop may leave before it
+		r.found.failure = err
+		return nil
+	}
+	return err
 }
 
 func (r *runner) takeRow() error {
@@ -208,10 +278,7 @@ func (r *runner) takeRow() error {
 		found.bytes = found.value.Size()
 		return f.caller.Grow(found.bytes)
 	}
-	row := make([]types.Value, len(columns))
-	for i, c := range columns {
-		row[i] = f.inner.Value(c.Slot)
-	}
+	row := resultOf(f.inner, found.plan)
 	found.kept = append(found.kept, row)
 	found.bytes += exec.SizeOf(row)
 	return f.caller.Grow(exec.SizeOf(row))

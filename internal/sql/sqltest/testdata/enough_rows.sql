@@ -189,3 +189,30 @@ SELECT copied()
 	copied:text
 	3 100 0 f
 	SELECT 1
+
+# Neither an error nor the lack of an end shows in rows that nobody reads.
+DO $$DECLARE x record; BEGIN FOR x IN WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c) TABLE c LOOP EXIT WHEN x.n = 3; END LOOP; END$$
+	DO
+DO $$DECLARE x record; BEGIN FOR x IN SELECT 10 / (90 - g) FROM generate_series(1, 99) g LOOP EXIT; END LOOP; END$$
+	DO
+DO $$DECLARE x record; BEGIN FOR x IN SELECT 10 / (90 - g) FROM generate_series(1, 99) g LOOP END LOOP; END$$
+	ERROR 22012
+DO $$DECLARE x record; BEGIN FOR x IN SELECT 10 / (90 - id) FROM due ORDER BY id LOOP EXIT; END LOOP; END$$
+	DO
+DO $$DECLARE x record; BEGIN FOR x IN SELECT 10 / (90 - id) FROM due ORDER BY id LOOP END LOOP; END$$
+	ERROR 22012
+DO $$DECLARE x record; BEGIN FOR x IN SELECT 10 / (1 - id) FROM due WHERE id = 1 LOOP END LOOP; END$$
+	ERROR 22012
+DO $$DECLARE x int := 5; BEGIN FOR x IN SELECT generate_series(1, 0) LOOP END LOOP; ASSERT x IS NULL AND NOT found; END$$
+	DO
+WITH c AS MATERIALIZED (SELECT 10 / (5 - g) AS x FROM generate_series(1, 9) g) SELECT * FROM c LIMIT 2
+	x:int4
+	2
+	3
+	SELECT 2
+WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c WHERE 1 / (9 - n) >= 0) SELECT n, row_number() OVER () FROM c LIMIT 3
+	n:int4 | row_number:int8
+	1 | 1
+	2 | 2
+	3 | 3
+	SELECT 3
