@@ -676,7 +676,7 @@ given up after 10 s. *Fix:* each megabyte adds 2 s to both limits, and again if 
 
 More seeds then showed a second cause. The entry held up the health probes for over 2 s, so its leaseholder was taken
 for sick and lost its leases. The request followed the lease and did the same there. *Fix:* a large message excuses a
-second of silence for each megabyte. The price is that a link which breaks just then is found that much later.
+second of silence for each megabyte. A link that broke just then was found that much later, [until K39](bugs/k39-large-message-hides-a-break.md).
 ## pgledger did not load
 It builds its UUIDs with `int2send`, which we lacked. *Test:* `extras.sql`.
 

@@ -35,3 +35,12 @@ func TestALargeValueUnderALowCapDoesNotRestartItsSnapshot(t *testing.T) {
 		c.within(3*patience, "the range is rebuilt", c.looksHealthy)
 	})
 }
+
+func TestALinkThatBreaksBehindALargeMessageIsFoundAsSoon(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.limits.Audits, p.lossy = 0, true }, func(c *cluster) {
+		patient := c.pin(world.USEast)
+		c.sever(live, patient)
+		c.send(patient, &order{whole: true, statements: []statement{filling(12<<20, "z")}})
+		c.within(recovery, "the others have its leases", func() bool { return c.othersHaveAllLeases(patient) })
+	})
+}

@@ -91,6 +91,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a restart forgets garbage", "ARestartedFollowerCollects", "kv/replica/replica.go", "r.noteGarbage()", ""},
 	{"a lost region's seat doubles up in another", "AnyThreeRegionsKeepTime", "cluster/clock/plan.go",
 		"cost > present {", "cost > present && !h.abandoned {"},
+	{"a large message excuses a broken link", "ALinkThatBreaksBehind", "cluster/health/probes.go",
+		"m.breaks(peer.ID) != l.breaks", "false"},
 	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
 
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},

@@ -108,6 +108,12 @@ type Network interface {
 	Send(to base.NodeID, class Class, port Port, message []byte)
 }
 
+// Breakable is a Network that can tell a slow link from a broken one.
+type Breakable interface {
+	// Breaks rises whenever the messages that were on their way to a node, in a class, have been given up.
+	Breaks(to base.NodeID, class Class) uint64
+}
+
 // Receiver takes a message, which is its own to keep. It may be called from many goroutines at
 // once, and must not wait. It may call Send.
 type Receiver func(from base.Process, port Port, message []byte)

@@ -53,6 +53,7 @@ type link struct {
 
 	excused   time.Duration // how long a large message may hold the probes up, or zero
 	excusedAt time.Duration // when that message was sent
+	breaks    uint64        // of the connection, at that time
 }
 
 // silence returns for how long the link has not answered, beyond what a large message excuses. It is counted in rounds
@@ -65,7 +66,7 @@ func (l *link) delay(bare time.Duration) time.Duration {
 }
 
 // NoteSent takes the size of a message on the probes' connection. Without it one large entry would make its leaseholder
-// sick, and then each next one that the entry is sent to. Excuses do not add up, so a broken link is still found.
+// sick, and then each next one that the entry is sent to. An excuse ends with the connection that carries the message.
 func (m *Monitor) NoteSent(to base.NodeID, bytes int) {
 	if bytes < largeMessage {
 		return
@@ -73,9 +74,20 @@ func (m *Monitor) NoteSent(to base.NodeID, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l := m.links[to]; l != nil {
+		first := l.excused == 0
 		l.excused = max(l.excused, time.Duration(bytes)*timePerByte)
 		l.excusedAt = m.cfg.Host.Now()
+		if first {
+			l.breaks = m.breaks(to)
+		}
 	}
+}
+
+func (m *Monitor) breaks(to base.NodeID) uint64 {
+	if network, ok := m.cfg.Network.(host.Breakable); ok {
+		return network.Breaks(to, host.Live)
+	}
+	return 0
 }
 
 // Receive takes a message for host.HealthPort.
@@ -114,6 +126,9 @@ func (m *Monitor) probeLinks(live []Peer) time.Duration {
 		l := m.links[peer.ID]
 		if l == nil {
 			l = &link{}
+		}
+		if l.excused > 0 && m.breaks(peer.ID) != l.breaks {
+			l.excused = 0
 		}
 		delays = append(delays, l.delay(peer.RoundTrip))
 		if l.silence() >= brokenAfter {

@@ -41,7 +41,8 @@ type link struct {
 
 	// connections is indexed by side. There are two only if both nodes have dialled at once.
 	connections [2]atomic.Pointer[connection]
-	lastWrite   atomic.Int64 // since epoch
+	lastWrite   atomic.Int64  // since epoch
+	breaks      atomic.Uint64 // see Network.Breaks
 
 	// These belong to the goroutine.
 	batch   batch
@@ -171,7 +172,11 @@ func (l *link) run() {
 		}
 	}
 	for l.await(ctx) {
-		if c := l.connection(); c != nil {
+		c := l.connection()
+		if current != nil && current.err() != nil {
+			l.breaks.Add(1)
+		}
+		if c != nil {
 			if c != current {
 				if complained {
 					l.log("reached a node again", nil)
@@ -207,6 +212,7 @@ func (l *link) run() {
 		case notified(l.back) || err == errOvertaken:
 			// The attempt is older than the peer's return, and the queue may hold replies to it.
 		default:
+			l.breaks.Add(1)
 			l.countDropped(l.queue.setDown(true))
 			complain(err)
 			dialAt = began.Add(delay)

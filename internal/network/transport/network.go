@@ -151,6 +151,11 @@ func (n *Network) Queued(to base.NodeID, class host.Class) int {
 	return n.peer(to).links[class].queue.size()
 }
 
+// Breaks implements host.Breakable.
+func (n *Network) Breaks(to base.NodeID, class host.Class) uint64 {
+	return n.peer(to).links[class].breaks.Load()
+}
+
 func (n *Network) peer(id base.NodeID) *peer {
 	if p := (*n.peers.Load())[id]; p != nil {
 		return p

@@ -162,6 +162,9 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 			return r.connections() > before
 		})
 		sendUntilHeard(t, a, b, "after")
+		if a.Breaks(2, host.Live) == 0 {
+			t.Error("the break is not counted")
+		}
 	}
 }
 

@@ -93,6 +93,7 @@ type link struct {
 	releases    int       // how often those have been sent
 	lastArrival [host.Classes]time.Duration
 	sentBy      [host.Classes]time.Duration // when the last byte that is queued will have left
+	breaks      [host.Classes]uint64        // messages that have been dropped
 }
 
 // transmit queues a message, and returns when its last byte leaves. It returns false if the message is dropped.
@@ -203,6 +204,11 @@ func (p *Process) Send(to base.NodeID, class host.Class, port host.Port, data []
 	p.transmit(l, m)
 }
 
+// Breaks implements host.Breakable. A real network loses a message only with its connection.
+func (p *Process) Breaks(to base.NodeID, class host.Class) uint64 {
+	return p.node.linkTo(p.w.node(to)).breaks[class]
+}
+
 // hold keeps a message until the next Live one on its link, or for host.MaxHold.
 func (p *Process) hold(l *link, m Message) {
 	if len(l.unhurried) > 0 && l.unhurried[0].From != p.id {
@@ -249,6 +255,7 @@ func (p *Process) transmit(l *link, m Message) {
 		fate.Drop = fate.Drop || w.chance(c.Loss) || !fits
 	}
 	if fate.Drop || l.cut == Drop {
+		l.breaks[m.Class]++
 		return
 	}
 	at = max(at, l.lastArrival[m.Class])
