@@ -149,12 +149,16 @@ func (s *Session) timestampOf(text string) (base.Timestamp, error) {
 			WithHint("Give a time such as '2027-01-31 14:05:00+00', an interval such as '-2min', or an LSN.")
 	}
 	micros := min(max(moment.Int(), -maxMicros), maxMicros)
-	at, ok := timeline.Timestamp(postgresEpoch.Add(time.Duration(micros) * time.Microsecond))
-	if !ok {
+	found := timeline.Timestamps(postgresEpoch.Add(time.Duration(micros) * time.Microsecond))
+	if len(found) == 0 {
 		return 0, sqlerr.New(sqlerr.InvalidParameterValue, "the cluster's wall clock was set forward past %q", text).
 			WithHint("Give an interval such as '-2min', or an LSN.")
+	} else if len(found) > 1 {
+		return 0, sqlerr.New(sqlerr.InvalidParameterValue, "the cluster's wall clock was set back over %q", text).
+			WithHint("Give an LSN: it first read that at %s, and last at %s.",
+				feed.FormatLSN(found[len(found)-1]), feed.FormatLSN(found[0]))
 	}
-	return at, nil
+	return found[0], nil
 }
 
 // maxMicros is 142 years, so that infinity does not overflow.

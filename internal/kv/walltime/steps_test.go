@@ -34,21 +34,27 @@ func TestAReadingNamesItsOwnMomentWhateverTheClockDidLater(t *testing.T) {
 			map[int64]int64{92: 92, 98: 98, 103: 103}},
 		"an hour ahead for 6 s": {marks(mark{0, 0, 1}, mark{100, 3700, 1}, mark{106, 106, 1}),
 			map[int64]int64{50: 50, 103: 103, 200: 200, 3703: 3703}},
-		"a minute ahead until it is corrected": {marks(mark{0, 60, 1}, mark{100, 100, 1}),
-			map[int64]int64{70: 10, 110: 110}},
+		"set back by a minute for good": {marks(mark{0, 60, 1}, mark{100, 100, 1}),
+			map[int64]int64{70: 10, 110: unknown, 170: 170}},
+		"10 s behind over a restart": {marks(mark{0, 0, 1}, mark{100, 90, 1}, mark{141, 101, 2}, mark{150, 120, 2}),
+			map[int64]int64{80: 80, 95: unknown, 125: 155}},
+		"20 s behind between two restarts": {marks(mark{0, 0, 1}, mark{135, 85, 2}, mark{180, 120, 3}),
+			map[int64]int64{80: 80, 90: unknown, 98: unknown, 125: 185}},
 		"set forward for good": {marks(mark{0, 0, 1}, mark{100, 3700, 1}),
 			map[int64]int64{50: 50, 200: unknown, 3710: 110}},
 		"a restart of 5 s, and then an outage": {marks(mark{0, 0, 1}, mark{135, 105, 2}, mark{335, 330, 3}),
 			map[int64]int64{99: 99, 110: 140, 200: 230, 340: 345}},
+		"a restart, and later a step forward": {marks(mark{0, 0, 1}, mark{135, 105, 2}, mark{500, 473, 2}),
+			map[int64]int64{99: 99, 110: 140, 130: 160}},
 		"a long outage": {marks(mark{0, 0, 1}, mark{135, 1000, 2}),
 			map[int64]int64{99: 99, 134: 125, 500: 125, 999: 134, 1001: 136}},
 		"an hour behind just after a restart": {marks(mark{0, 0, 1}, mark{5035, 1405, 2}, mark{5041, 5011, 2}),
 			map[int64]int64{1407: 1407, 4990: 4990, 5020: 5050}},
 	} {
 		for reading, want := range c.want {
-			got, ok := c.timeline.Timestamp(wallAt(reading))
-			if ok != (want != unknown) || ok && got != stamp(want) {
-				t.Errorf("%s: %d is at %v (%v), and not %d s", name, reading, time.Duration(got), ok, want)
+			got := c.timeline.Timestamps(wallAt(reading))
+			if ok := len(got) == 1; ok != (want != unknown) || ok && got[0] != stamp(want) {
+				t.Errorf("%s: %d is at %v, and not %d s", name, reading, got, want)
 			}
 		}
 	}

@@ -32,8 +32,9 @@ const keepFor = 8 * 24 * time.Hour
 // maxDrift is the most by which two marks may disagree without the wall clock having been set.
 const maxDrift = time.Second
 
-// leastJump is clock.ColdJump: so much of the time before an epoch's start belongs to no epoch.
-const leastJump = 10 * time.Second
+// A cold start moves the cluster's time on by clock.ColdJump at least. Unless disks have stalled, it adds the 20 to
+// 30 s by which the ceiling was ahead. So much of the time before an epoch's start belongs to no epoch.
+const leastJump, leastUsualJump, greatestJump = 10 * time.Second, 30 * time.Second, 40 * time.Second
 
 // A mark's key ends with its timestamp. Its row is the wall clock's reading in Unix nanoseconds, and then the epoch.
 const markPrefix base.Key = "\x02wall"
@@ -69,54 +70,102 @@ func (t Timeline) Wall(at base.Timestamp) time.Time {
 	return t[i].Wall.Add(at.Sub(t[i].At))
 }
 
-// Timestamp returns the timestamp at a reading of the wall clock. A reading that is still to come gives a timestamp
-// that is, and one of an outage gives the state in which the cluster stopped.
+// Timestamps returns the timestamps that a reading of the wall clock may stand for, the latest first. A reading that is
+// still to come gives a timestamp that is, and one of an outage gives the state in which the cluster stopped.
 //
-// If the clock was set back, and so had the reading twice, it is the later time, unless the clock has since been set
-// forward again. If the clock was set forward past the reading, and has stayed so, there is no telling: ok is false.
-func (t Timeline) Timestamp(wall time.Time) (_ base.Timestamp, ok bool) {
-	// These stand in, in this order, if no mark that can be trusted has the reading in its own stretch of time.
-	var whileBehind, whileWrong, whileDown []base.Timestamp
-	var setBy time.Duration // how far the clock has been set since the mark, within its epoch
+// There is exactly one unless the clock has been set. It may then have skipped the reading, or have had it twice. Time
+// that it spent being wrong counts only if no other has the reading, where that is known: see wasWrong.
+func (t Timeline) Timestamps(wall time.Time) []base.Timestamp {
+	// These count in this order.
+	var found, whileWrong, skipped, whileDown []base.Timestamp
+	setBy := t.settings()
 	rightAgain := base.MaxTimestamp
 	for i, m := range slices.Backward(t) {
 		at := m.timestamp(wall)
+		begun := !wall.Before(m.Wall)
 		within := true
 		if i < len(t)-1 {
 			next := t[i+1]
-			gain := m.gain(next)
-			within = at < next.At || gain <= maxDrift && wall.Before(next.Wall)
+			within = at < next.At || m.gain(next) <= maxDrift && wall.Before(next.Wall)
 			if !m.sameEpoch(next) {
-				setBy = 0
 				rightAgain = next.At
+				// The end of the stretch is what the cluster's time jumped over, and gives way to the next epoch.
+				inNext := found != nil || whileWrong != nil &&
+					(at >= next.At.Add(-leastUsualJump) || !wall.Before(next.Wall.Add(setBy[i+1])))
+				if inNext && at >= m.lastMoment(next, setBy[i+1]) {
+					rightAgain = m.At
+					continue
+				}
 				at = min(at, next.before(wall))
-				if !wall.Before(m.Wall) && wall.Before(next.Wall) {
+				if begun && wall.Before(next.Wall) {
 					whileDown = append(whileDown, at)
 				}
-			} else if gain.Abs() > maxDrift {
-				setBy += gain
-			}
-			if within {
+			} else if within {
 				at = min(at, next.At)
 			}
 		}
-		isRight := setBy.Abs() <= maxDrift
-		switch begun := !wall.Before(m.Wall); {
-		case begun && within && (isRight || !wall.Before(m.Wall.Add(setBy))):
-			return at, true
-		case begun && within:
-			whileBehind = append(whileBehind, at)
-		case begun && isRight && at < rightAgain, !begun && i == 0 && (isRight || wall.Before(m.Wall.Add(setBy))):
+		isRight := setBy[i].Abs() <= maxDrift
+		switch {
+		case begun && within && t.wasWrong(i, setBy):
 			whileWrong = append(whileWrong, at)
+		case begun && within:
+			if found == nil || found[len(found)-1].Sub(at) > maxDrift {
+				found = append(found, at)
+			}
+		case begun && isRight && at < rightAgain, !begun && i == 0 && (isRight || wall.Before(m.Wall.Add(setBy[i]))):
+			skipped = append(skipped, at)
 		}
 		if isRight {
 			rightAgain = m.At
 		}
 	}
-	if others := slices.Concat(whileBehind, whileWrong, whileDown); len(others) > 0 {
-		return others[0], true
+	if found != nil {
+		return found
 	}
-	return 0, false
+	others := slices.Concat(skipped, whileWrong, whileDown)
+	return others[:min(len(others), 1)]
+}
+
+// settings returns, for each mark, how far the wall clock has since been set within its epoch.
+func (t Timeline) settings() []time.Duration {
+	setBy := make([]time.Duration, len(t))
+	for i := len(t) - 2; i >= 0; i-- {
+		if !t[i].sameEpoch(t[i+1]) {
+			continue
+		}
+		setBy[i] = setBy[i+1]
+		if gain := t[i].gain(t[i+1]); gain.Abs() > maxDrift {
+			setBy[i] += gain
+		}
+	}
+	return setBy
+}
+
+// wasWrong reports whether the clock is known to have been wrong at a mark: it has since been set to agree with what it
+// read earlier in the epoch, or it began the epoch behind.
+func (t Timeline) wasWrong(i int, setBy []time.Duration) bool {
+	if setBy[i].Abs() <= maxDrift {
+		return false
+	}
+	for j := i - 1; j >= 0 && t[j].sameEpoch(t[i]); j-- {
+		if setBy[j].Abs() <= maxDrift {
+			return true
+		}
+	}
+	return setBy[i] > 0
+}
+
+// lastMoment returns about where an epoch ended, given its last mark and the next epoch's first. That is only known to
+// within some seconds, which count as the epoch's if the clock has been set back by more than any jump explains.
+func (m Mark) lastMoment(next Mark, setBy time.Duration) base.Timestamp {
+	jumps := time.Duration(1)
+	if m.Epoch != 0 && next.Epoch > m.Epoch {
+		jumps = time.Duration(next.Epoch - m.Epoch)
+	}
+	if m.gain(next)+max(setBy, 0) < -jumps*greatestJump-maxDrift {
+		return next.At.Add(-leastUsualJump)
+	}
+	return next.At.Add(-jumps*greatestJump - maxDrift)
 }
 
 // before returns the highest timestamp that a reading can have, if it is from before the first mark of an epoch.

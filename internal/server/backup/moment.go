@@ -190,12 +190,16 @@ func (a *Archive) locate(
 }
 
 func timestampOf(timeline walltime.Timeline, wall time.Time) (base.Timestamp, error) {
-	at, ok := timeline.Timestamp(wall)
-	if !ok {
+	found := timeline.Timestamps(wall)
+	if len(found) == 0 {
 		return 0, errors.New("the archive does not have that time, as the cluster's wall clock was set forward " +
 			"past it; give a time from before or after that, or an LSN")
+	} else if len(found) > 1 {
+		return 0, fmt.Errorf("the archive does not have just one moment for that time, as the cluster's wall clock "+
+			"was set back over it; give --at %s for the first, or --at %s for the last",
+			formatLSN(found[len(found)-1]), formatLSN(found[0]))
 	}
-	return at, nil
+	return found[0], nil
 }
 
 // roughness is by how much a rough timeline may be off.
