@@ -7,6 +7,7 @@ package kv
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"regionfast/internal/base"
@@ -162,6 +163,8 @@ type Txn interface {
 	RollbackTo(Savepoint)
 	// WrittenSince reports whether a key has a write that RollbackTo would undo.
 	WrittenSince(Savepoint, base.Key) bool
+	// Writes yields the key of each write that RollbackTo(0) would undo, in order, with the savepoint just before it.
+	Writes() iter.Seq2[Savepoint, base.Key]
 	// Hide has reads see the writes as they were at a savepoint, until show is called. Meanwhile the caller must only
 	// read. If show fails, which it does with ErrConflict, so must the statement.
 	Hide(since Savepoint) (show func() error)

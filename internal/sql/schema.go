@@ -122,7 +122,7 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 		if err := change(); err != nil {
 			return err
 		}
-		catalog.NoteDepartures(s.Txn(), s.pin.Committed(), before, s.pin.Snapshot())
+		s.pin.NoteTurn(s.Txn(), before)
 		return nil
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -118,6 +119,16 @@ func (t *txn) WrittenSince(since kv.Savepoint, key base.Key) bool {
 	return slices.ContainsFunc(positions, func(i int) bool {
 		return i >= int(since) && (t.log[i].delta == nil || t.log[i].delta.Writes())
 	})
+}
+
+func (t *txn) Writes() iter.Seq2[kv.Savepoint, base.Key] {
+	return func(yield func(kv.Savepoint, base.Key) bool) {
+		for i, w := range t.log {
+			if (w.delta == nil || w.delta.Writes()) && !yield(kv.Savepoint(i), w.key) {
+				return
+			}
+		}
+	}
 }
 
 func (t *txn) Hide(since kv.Savepoint) (show func() error) {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"iter"
 	"slices"
 
 	"regionfast/internal/base"
@@ -11,6 +12,17 @@ import (
 func (t *Txn) WrittenSince(since kv.Savepoint, key base.Key) bool {
 	e, ok := t.entries.Get(key)
 	return ok && e.after > since
+}
+
+// Writes yields the keys of the writes so far, in order.
+func (t *Txn) Writes() iter.Seq2[kv.Savepoint, base.Key] {
+	return func(yield func(kv.Savepoint, base.Key) bool) {
+		for i, u := range t.undo {
+			if !yield(kv.Savepoint(i), u.entry.key) {
+				return
+			}
+		}
+	}
 }
 
 // Hide takes the writes since a savepoint out of sight. It is RollbackTo, except that each write takes the place in the

@@ -54,6 +54,33 @@ func TestRowsAreSentIfTheyWereWrittenBeforeTheirTableLeftThePublication(t *testi
 	)
 }
 
+func TestOnlyWhatWasWrittenWhileATableWasPublishedIsSent(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run(`CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2);
+		CREATE PUBLICATION p FOR TABLE t`)
+	const leave, join = "ALTER PUBLICATION p DROP TABLE t;", "ALTER PUBLICATION p ADD TABLE t;"
+	const refill = "DELETE FROM t; INSERT INTO t VALUES (1, 1), (2, 2);" + join
+	n.expectFeed(
+		[2]string{"SELECT * FROM t FOR UPDATE;" + leave + "DELETE FROM t", ""},
+		[2]string{refill, ""},
+		[2]string{"BEGIN; SAVEPOINT a; DELETE FROM t; ROLLBACK TO a;" + leave + "DELETE FROM t; COMMIT", ""},
+		[2]string{refill, ""},
+		[2]string{"UPDATE t SET v = v + 5 WHERE id = 1; INSERT INTO t VALUES (3);" + leave + "DELETE FROM t",
+			"U t[1 6], I t[3 ]"},
+		[2]string{refill, ""},
+		[2]string{leave + "DELETE FROM t WHERE id = 1;" + join, ""},
+		[2]string{leave, ""},
+		[2]string{join + "INSERT INTO t VALUES (4);" + leave, "I t[4 ]"},
+		[2]string{join, ""},
+		[2]string{"INSERT INTO t VALUES (5); ALTER TABLE t RENAME TO u", "I t[5 ]"},
+		[2]string{"ALTER TABLE u ADD w int; INSERT INTO u VALUES (6, 6, 6); DROP TABLE u", "I u[6 6 6]"},
+	)
+	n.run("CREATE TABLE t (id int PRIMARY KEY);" + join)
+	_, err := n.query("INSERT INTO t VALUES (1);" + leave + "DELETE FROM t;" + join + "INSERT INTO t VALUES (2)")
+	fails(t, err, "0A000")
+}
+
 func TestNoChangeIsSkippedWhileAPublicationIsMissing(t *testing.T) {
 	t.Parallel()
 	n := newTestNode(t, "east").start().awaitReady()

@@ -55,6 +55,8 @@ type Pin struct {
 	online  bool
 	change  kv.Guard  // once Prepare has put changes of the catalog into the transaction
 	asFound *Snapshot // private as Lock made it, before any statement changed it
+	// turns are the statements that have changed how written tables are published, by their place among the writes.
+	turns map[kv.Savepoint]turn
 
 	holding   bool           // an attempt to commit is under a Hold of the lease
 	heldUntil base.Timestamp // where the latest Hold ended
@@ -562,6 +564,9 @@ func (p *Pin) Prepare(ctx context.Context, txn kv.Txn) (err error) {
 	p.Keep()
 	if p.private == nil || p.private.Same(p.cached.Snapshot) {
 		return nil
+	}
+	if err := p.writeFeedNote(ctx, txn); err != nil {
+		return err
 	}
 	gently := func(was, _ *Table) bool { return p.online && was.PendingElements == nil }
 	for _, table := range All[*Table](p.cached.Snapshot) {

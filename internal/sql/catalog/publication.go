@@ -1,12 +1,9 @@
 package catalog
 
 import (
-	"encoding/binary"
 	"slices"
 	"strings"
 
-	"regionfast/internal/base"
-	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 )
 
@@ -79,68 +76,6 @@ func (s *Snapshot) Publishable(database ID) []*Table {
 		return !s.CanPublish(t) || t.Partitioning != nil || t.IsRestoring() ||
 			Get[*Schema](s, t.Parent).Parent != database
 	})
-}
-
-// The order of a transaction's statements is not stored. So one that writes to a table, and then drops it or takes it
-// out of a publication, leaves a note for change feeds, which would otherwise take the writes for unpublished ones.
-// The note is the deletion of a key that never has a row, so it goes when the history does.
-const departurePrefix = kv.FirstSQLKey + "d"
-
-// DepartureSpan holds those notes.
-var DepartureSpan = base.Prefix(departurePrefix)
-
-// Departure is a note that a table was written while it was still published.
-type Departure struct {
-	Table       ID
-	Truncations uint32 // the table's, when it left
-	From        ID     // the publication; or zero for the feeds of all tables, which a table leaves by being dropped
-}
-
-func (d Departure) key() base.Key {
-	key := []byte(departurePrefix)
-	for _, n := range []uint32{d.Table, d.Truncations, d.From} {
-		key = binary.BigEndian.AppendUint32(key, n)
-	}
-	return base.Key(key)
-}
-
-// ParseDeparture reads a key of DepartureSpan.
-func ParseDeparture(key base.Key) Departure {
-	number := func(i int) uint32 { return binary.BigEndian.Uint32([]byte(key[len(departurePrefix)+4*i:])) }
-	return Departure{number(0), number(1), number(2)}
-}
-
-// NoteDepartures is called after each statement that changes the catalog, with the catalogs before and after it.
-func NoteDepartures(txn kv.Txn, committed, before, after *Snapshot) {
-	committed, before, after = committed.Unnoted(), before.Unnoted(), after.Unnoted()
-	for _, t := range All[*Table](before) {
-		was := Get[*Table](committed, t.ID)
-		if was == nil || !before.CanPublish(t) || t.Partitioning != nil {
-			continue
-		}
-		for _, from := range feedsLeft(t, before, after) {
-			if txn.Holds(t.Primary.Span()) || was.Truncations != t.Truncations {
-				txn.Put(Departure{t.ID, t.Truncations, from}.key(), nil)
-			}
-		}
-	}
-}
-
-// feedsLeft returns those that send less of a table under one catalog than they did under another: see Departure.From.
-func feedsLeft(t *Table, before, after *Snapshot) (left []ID) {
-	now := Get[*Table](after, t.ID)
-	if now == nil {
-		left = append(left, 0)
-	}
-	database := Get[*Schema](before, t.Parent).Parent
-	for _, p := range before.Publications(database) {
-		next := after.PublicationWithID(database, p.ID)
-		stays := now != nil && next != nil && next.Covers(after, now) && p.Operations&^next.Operations == 0
-		if !stays && p.Covers(before, t) {
-			left = append(left, p.ID)
-		}
-	}
-	return left
 }
 
 // The kinds of replica identity, as in pg_class.relreplident.

@@ -200,6 +200,16 @@ type stored struct {
 	Routine  *Routine  `json:",omitempty"`
 }
 
+func storedOf(object Object) (o stored) {
+	o.Database, _ = object.(*Database)
+	o.Schema, _ = object.(*Schema)
+	o.Enum, _ = object.(*Enum)
+	o.Table, _ = object.(*Table)
+	o.Role, _ = object.(*Role)
+	o.Routine, _ = object.(*Routine)
+	return o
+}
+
 // build makes a snapshot from rows, sharing with an older one the objects that have not changed.
 func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 	s := system.copy()
@@ -304,13 +314,7 @@ func write(ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func
 		if IsSystem(object) || before.Has(object) && !before.Untouched() {
 			continue
 		}
-		var o stored
-		o.Database, _ = object.(*Database)
-		o.Schema, _ = object.(*Schema)
-		o.Enum, _ = object.(*Enum)
-		o.Table, _ = object.(*Table)
-		o.Role, _ = object.(*Role)
-		o.Routine, _ = object.(*Routine)
+		o := storedOf(object)
 		if was := Get[*Table](before, id); was != nil && gently(was, o.Table) {
 			o.Revision = was.revision
 		} else if o.Table != nil {

@@ -37,18 +37,9 @@ type published struct {
 	*catalog.Table
 	operations catalog.Operations
 	catalog    *catalog.Snapshot // that has the table
-	// publications are those that the feed follows. It is nil in a feed of all tables.
-	publications []*catalog.Publication
 	// missing names a publication that does not exist. Whether it is to have the table is not known, so the feed must
 	// not move past a change of it.
 	missing string
-}
-
-// leaves reports whether a departure is the table's, from this feed.
-func (t published) leaves(departure catalog.Departure) bool {
-	isLeft := func(p *catalog.Publication) bool { return p.ID == departure.From }
-	isOurs := t.publications == nil && departure.From == 0 || slices.ContainsFunc(t.publications, isLeft)
-	return t.ID == departure.Table && isOurs
 }
 
 func (t published) event(operation catalog.Operations, old, new []types.Value) event {
@@ -61,10 +52,11 @@ type selection func(*catalog.Snapshot) []published
 // decoder turns the changes of keys into those of tables. It follows the catalog through the same changes, so each row
 // is read by the definition that its table had when the row was committed.
 type decoder struct {
-	source   Source
-	selects  selection
-	position base.Timestamp // everything up to here has been decoded
-	density  int64          // of the last page: see kv.ChangePage.Density
+	source    Source
+	selects   selection
+	allTables bool           // it follows no publications
+	position  base.Timestamp // everything up to here has been decoded
+	density   int64          // of the last page: see kv.ChangePage.Density
 
 	catalog *catalog.Replayed
 	tables  map[base.Key][]published // by the start of the span that holds their rows, which a group shares
@@ -134,7 +126,7 @@ func (d *decoder) tableOf(key base.Key) published {
 // query asks for the next page of changes, which is to have about so many bytes.
 func (d *decoder) query(through base.Timestamp, bytes int) kv.ChangeQuery {
 	query := kv.ChangeQuery{
-		Spans: union(catalog.ReplaySpans, []base.Span{catalog.DepartureSpan}, d.areas, spansOf(d.unique), d.upcoming),
+		Spans: union(catalog.ReplaySpans, []base.Span{base.Point(catalog.FeedNoteKey)}, d.areas, spansOf(d.unique), d.upcoming),
 		After: d.position, Through: through, Mode: kv.EveryChangeWithPrevious, MaxBytes: bytes,
 	}
 	query.Narrow(d.density)
@@ -187,43 +179,15 @@ func (d *decoder) missingSpans(tick []kv.Change, read []base.Span) ([]base.Span,
 	if err != nil || next == d.catalog {
 		return nil, err
 	}
-	tables := d.selectDuring(tick, next)
+	tables, _, err := d.applyNote(tick, next)
+	if err != nil {
+		return nil, err
+	}
 	needed := union(areasOf(tables), spansOf(uniqueIndexesOf(tables)))
 	if len(union(read, needed)) == len(read) {
 		return nil, nil
 	}
 	return needed, nil
-}
-
-// selectDuring returns the tables whose changes are sent for a commit that changes the catalog. Those are the ones
-// that are published after it, and the ones that it wrote while they still were.
-func (d *decoder) selectDuring(commit []kv.Change, next *catalog.Replayed) []published {
-	tables := d.selects(next.Snapshot)
-	var formerly []published
-	for i := range commit {
-		if !catalog.DepartureSpan.Contains(commit[i].Key) {
-			continue
-		} else if formerly == nil {
-			formerly = d.selects(d.catalog.Snapshot)
-		}
-		departure := catalog.ParseDeparture(commit[i].Key)
-		before := slices.IndexFunc(formerly, func(t published) bool { return t.leaves(departure) })
-		after := slices.IndexFunc(tables, func(t published) bool { return t.ID == departure.Table })
-		if before < 0 {
-			continue
-		}
-		t := formerly[before]
-		now := catalog.Get[*catalog.Table](next.Snapshot, t.ID)
-		if after >= 0 {
-			tables[after].operations |= t.operations
-			continue
-		} else if now != nil && now.Truncations == departure.Truncations {
-			t.Table = now
-			t.catalog = next.Snapshot
-		}
-		tables = append(tables, t)
-	}
-	return tables
 }
 
 // decodeTick leaves the decoder as it was if it fails, so that it can be tried again.
@@ -262,7 +226,9 @@ func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) (events 
 	}
 	var tables []published
 	if next != before {
-		tables = d.selectDuring(commit, next)
+		if tables, commit, err = d.applyNote(commit, next); err != nil {
+			return nil, err
+		}
 		d.follow(tables)
 		defer d.adopt(next)
 	}

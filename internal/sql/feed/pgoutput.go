@@ -97,7 +97,7 @@ func selectPublished(s *catalog.Snapshot, request *Request, names []string) []pu
 		}
 		publications = append(publications, publication)
 	}
-	tables := selectTables(s, request.Database, func(t *catalog.Table) (operations catalog.Operations) {
+	return selectTables(s, request.Database, func(t *catalog.Table) (operations catalog.Operations) {
 		for _, publication := range publications {
 			if publication.Covers(s, t) {
 				operations |= publication.Operations
@@ -105,10 +105,6 @@ func selectPublished(s *catalog.Snapshot, request *Request, names []string) []pu
 		}
 		return operations
 	})
-	for i := range tables {
-		tables[i].publications = publications
-	}
-	return tables
 }
 
 // publicationAt returns the publication that a name stands for under some catalog, or nil.
