@@ -26,6 +26,9 @@ const (
 	lazyFlushAfter, lazyFlushWaiters = 4 * time.Second, 32
 	// stalledAfter is how long a sync may take before the node gives up its leases.
 	stalledAfter = 2 * time.Second
+	// maxStalledBytes is how much may wait for a disk that has stalled, in the log and in each shard's inbox. Leaders
+	// bound only what is on its way for one range. The rest is dropped, and caught up with afterwards.
+	maxStalledBytes = 16 << 20
 	// keepOutcomes is how long even a finished attempt's outcome stays. Dropping it raises the floor, and a
 	// prepare that is slower than this then has to be tried again.
 	keepOutcomes = 3 * time.Second
@@ -78,6 +81,11 @@ func (st *Store) Stalled() bool {
 		}
 	}
 	return st.surrendering.Load() || stalled(&st.disk.syncingSince, stalledAfter)
+}
+
+// logIsBlocked reports whether more entries would only pile up in memory.
+func (st *Store) logIsBlocked() bool {
+	return st.cfg.Log.Buffered() > maxStalledBytes && st.age(&st.disk.syncingSince) > stalledAfter
 }
 
 // SyncWait returns the present sync's age, scaled to count as much as a wait in a shard. A long sync holds more.

@@ -25,6 +25,7 @@ func (r *replica) onRaft(from base.Process, m *message) {
 		if r.recovery != nil && fromLeader {
 			r.reportRecovering(m)
 		}
+	case len(m.Entries) > 0 && r.shard.store.logIsBlocked():
 	case fromLeader:
 		r.raft.Step(&m.Message)
 		if m.Term == r.term() {

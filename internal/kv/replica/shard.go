@@ -33,8 +33,9 @@ type shard struct {
 	job   *workerpool.Job
 	count counters
 
-	mu    sync.Mutex
-	inbox []event
+	mu         sync.Mutex
+	inbox      []event
+	inboxBytes int
 
 	busySince   atomic.Int64 // on the host's clock; zero between turns
 	queuedSince atomic.Int64 // of the oldest in the inbox, or zero
@@ -136,7 +137,9 @@ func (s *shard) deliver(e event) {
 	if len(s.inbox) == 0 {
 		s.queuedSince.Store(int64(e.at))
 	}
-	if len(s.inbox) < maxInbox || e.do != nil {
+	blocked := s.inboxBytes > maxStalledBytes && s.store.age(&s.busySince) > stalledAfter
+	if len(s.inbox) < maxInbox && !blocked || e.do != nil {
+		s.inboxBytes += len(e.message)
 		s.inbox = append(s.inbox, e)
 	}
 	s.mu.Unlock()
@@ -148,6 +151,7 @@ func (s *shard) run() time.Duration {
 	s.mu.Lock()
 	events := s.inbox
 	s.inbox = s.spare
+	s.inboxBytes = 0
 	s.queuedSince.Store(0)
 	s.mu.Unlock()
 	s.now = s.cfg.Host.Now()
