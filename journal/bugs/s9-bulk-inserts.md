@@ -12,6 +12,7 @@ transaction has counted.
 What does not fit gets `53200`. A node with a small `--memory` on a large machine keeps its 1 GiB, so that a million
 rows still commit there.
 Wide rows then still killed a node of 2 GiB, with 128 MB in one INSERT, so a written byte counts three times.
+Under `ulimit`, which counts addresses and not pages, the threads' stacks are left out of what is allowed.
 
 **Test.** `TestLimitsFitWhatTheSystemAllows` in `server/node`, and `TestASmallNodeHasLessForItsTransactions` in
 `kv/txn`.

@@ -184,7 +184,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Reentrant: core.Reentrant,
 		Removed:   func(replaced bool) { n.removed(m, replaced) }})
 	// An hour's log at full load is some 10 GB. If the disk fills all the same, the log goes first.
-	room := divideMemory(n.cfg.Memory, systemMemory())
+	room := divideMemory(n.cfg.Memory, usableMemory())
 	limits := replica.DefaultLimits
 	limits.LockBytes = room.transactions
 	if space, err := n.dir.Space(); err == nil {

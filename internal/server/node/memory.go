@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"strconv"
@@ -36,13 +38,25 @@ func systemMemory() int64 {
 			total = min(total, limit)
 		}
 	}
+	return min(total, addressLimit())
+}
+
+// addressLimit is what ulimit allows the process.
+func addressLimit() int64 {
+	least := int64(math.MaxInt64)
 	for _, resource := range []int{syscall.RLIMIT_DATA, syscall.RLIMIT_AS} {
 		var limit syscall.Rlimit
-		if syscall.Getrlimit(resource, &limit) == nil && limit.Cur < uint64(total) {
-			total = int64(limit.Cur)
+		if syscall.Getrlimit(resource, &limit) == nil && limit.Cur < uint64(least) {
+			least = int64(limit.Cur)
 		}
 	}
-	return total
+	return least
+}
+
+// usableMemory is systemMemory less the threads' stacks, which a limit of ulimit counts even if they are never touched.
+func usableMemory() int64 {
+	const bytesPerThread, otherThreads = 10 << 20, 24
+	return min(systemMemory(), addressLimit()-bytesPerThread*int64(runtime.NumCPU()+otherThreads))
 }
 
 // TuneRuntime fits Go's runtime to --memory and to the load until ctx ends, unless GOGC or GOMEMLIMIT say
