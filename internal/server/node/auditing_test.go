@@ -52,7 +52,8 @@ func TestARoleCannotKeepItsStatementOutOfTheAuditLog(t *testing.T) {
 		ok(t, clerk.Exec(t.Context(), "ROLLBACK").Close())
 	}
 	fails(t, clerk.Exec(t.Context(), "DO $$ BEGIN ALTER ROLE admin PASSWORD 'hush'; END $$").Close(), "42501")
-	n.awaitValue(auditQuery("statement", "kind = 'denied'"), "DELETE FROM salaries\nDELETE FROM salaries\n")
+	// The first and the last tried to set a password, and the first caught its refusal.
+	n.awaitValue(auditQuery("statement", "kind = 'denied'"), "\nDELETE FROM salaries\nDELETE FROM salaries\n")
 }
 
 func TestAnEntryHasAllTheParametersOfItsStatement(t *testing.T) {
