@@ -57,9 +57,8 @@ nothing notices the contention.
 
 ## What is left
 
-- **The latest entry by `serial` id is not the latest.** Each node has its own block of a sequence. A ledger that reads
-  its balance with `ORDER BY id DESC LIMIT 1` is right on PostgreSQL and wrong here, as [sql.md](../docs/sql.md) warns.
-  Values that rise across nodes would cost a trip for each.
+- The latest entry by `serial` id was not the latest, as each node had its own block of a sequence. That has since been
+  [mended](bugs/k6-sequence-goes-backwards.md), for two trips in each statement that draws.
 - Two repeats that end at a unique key, on one account within 4 s, make the gateway suspect that account of contention.
   With a tenth of all calls repeats on ten accounts, every call was shipped: 210 ms from eu-central, and not 100.
 - A large transaction, or one that sleeps, holds up a hot row while it runs with locks: 1.4 s for 30,000 inserts. Endless

@@ -150,6 +150,10 @@ type Txn interface {
 	// range, under locks too, if that is later. Each is zero if there is none yet. It makes no trip.
 	Observed() (snapshot, latest base.Timestamp)
 
+	// Newest returns a timestamp at or above the commit of every row that the transaction has been shown, even by a
+	// nearby replica. For a member of a group, that leaves out the rows which other members have written.
+	Newest(ctx context.Context) (base.Timestamp, error)
+
 	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
 	Holds(span base.Span) bool
 	// ID is zero until the transaction has asked for a lock, or tried to commit.

@@ -72,6 +72,7 @@ func (s *Session) advisoryKey(args []types.Value) base.Key {
 func (s *Session) lockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 	t := &s.txn
 	lock := s.advisory[key]
+	s.endDrawing()
 	if !forTxn {
 		if err := s.cannotRepeat(); err != nil {
 			return false, err

@@ -47,6 +47,10 @@ func (s *Session) execute(p *portal, at *step) error {
 			return err
 		}
 	}
+	if p.statement.node.GetInsertStmt() == nil {
+		s.endDrawing()
+		defer s.endDrawing()
+	}
 	if p.statement.class != classQuery {
 		return s.utility(p, at)
 	}

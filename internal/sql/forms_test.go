@@ -97,7 +97,8 @@ func TestOtherPeoplesTransfersCommitInOneRoundWithNoLock(t *testing.T) {
 		"the credit side of totals": `UPDATE totals SET credits = credits + 5 WHERE id = 2`,
 	} {
 		for way, requests := range map[string]func(string) []Request{"literals": asLiterals, "parameters": asParameters} {
-			c, db := open(t, otherLedger)
+			c, db := open(t, otherLedger, "ALTER SEQUENCE transfers_id_seq CACHE 100; ALTER SEQUENCE postings_id_seq CACHE 100",
+				"ALTER TABLE entries ALTER id SET CACHE 100")
 			run := func(key string) string { return c.send(requests(strings.ReplaceAll(form, "@key", "'"+key+"'"))...) }
 			run("the first two fetch blocks of the sequences,")
 			run("and show the columns that are pinned")

@@ -108,6 +108,7 @@ func (s *Session) sleepSeconds(seconds float64) error {
 	if err := s.forgoSpeculation(); err != nil {
 		return err
 	}
+	s.endDrawing()
 	return sleep.For(s.env.Context, length)
 }
 

@@ -65,6 +65,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 		s.member = &membership{Member: member, patience: maxSpeculationTime}
 		s.setRunning(ctx, true)
 		defer s.closeUnlisted()
+		defer s.drawing.End()
 		if steps, ok := s.resumeFrom(&packed); ok {
 			s.tracker.on = e.catalog.Current().Switched(catalog.StatementsSwitch)
 			began := s.tracker.begin()

@@ -250,6 +250,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 			return err
 		}
 		s.drawn.Rewind()
+		s.endDrawing()
 		a.retry = s.lastEnded
 		if closed {
 			if err := s.awaitReopening(planned); err != nil {

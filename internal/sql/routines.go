@@ -123,6 +123,9 @@ func (h host) Statement(p *exec.Plan, run func() error) error {
 		return run()
 	}
 	err = h.asStatement(run)
+	if p.Writes == exec.ForUpdate {
+		h.endDrawing()
+	}
 	t.wrote = t.wrote || err == nil && p.Writes != "" && p.Writes != exec.ForUpdate
 	return err
 }

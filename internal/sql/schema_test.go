@@ -65,7 +65,7 @@ func TestASequenceThatWasRolledBackLeavesNoPosition(t *testing.T) {
 }
 
 func TestSequencesAreUniqueAcrossNodesAndSeldomMakeATrip(t *testing.T) {
-	a, db := open(t, "CREATE TABLE t (id bigserial PRIMARY KEY)")
+	a, db := open(t, "CREATE TABLE t (id bigserial PRIMARY KEY); ALTER SEQUENCE t_id_seq CACHE 100")
 	b := connect(t, newEngine(t, db, db))
 	got := cost(db, func() {
 		for range 10 {

@@ -1,6 +1,9 @@
 package sql
 
 import (
+	"maps"
+
+	"regionfast/internal/base"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sequence"
@@ -67,28 +70,127 @@ func (s *Session) lastValue(args []types.Value) (types.Value, error) {
 }
 
 func (s *Session) nextval(table *catalog.Table, _ []types.Value) (n int64, err error) {
-	d := &s.drawn
-	key := table.SequenceKey()
-	n, drawnBefore := d.Redraw(key)
-	if !drawnBefore {
-		if n, err = s.drawNext(table); err != nil {
-			return 0, err
-		}
+	if committed := s.alteredSequence(table); committed != nil {
+		n, err = s.drawAltered(table, committed)
+	} else {
+		n, err = s.drawNext(table)
 	}
-	if s.attempt.oneShot {
-		d.Keep(key, n)
+	if err != nil {
+		return 0, err
 	}
-	d.SetCurrent(table.ID, n)
-	d.Latest = table.ID
+	s.drawn.SetCurrent(table.ID, n)
+	s.drawn.Latest = table.ID
 	return n, nil
 }
 
 // drawNext takes a sequence's next value. The wait for a block does not count against a speculative run's time.
-func (s *Session) drawNext(table *catalog.Table) (int64, error) {
+func (s *Session) drawNext(table *catalog.Table) (n int64, err error) {
 	if pausedAt, paused := s.attempt.speculation.pauseClock(); paused {
 		defer s.attempt.speculation.resumeClock(pausedAt)
 	}
-	return s.engine.sequences.Next(s.env.Context, &s.pin, table)
+	key := table.SequenceKey()
+	if table.Sequence.Cache <= 1 && !s.allTemporary(table) { // no other session draws from a temporary one
+		n, err = s.drawInOrder(table)
+	} else if earlier, ok := s.drawn.Redraw(key); ok {
+		n = earlier
+	} else {
+		var last sequence.Position
+		last.Last, last.Called = s.drawn.Current[table.ID]
+		n, err = s.engine.sequences.Next(s.env.Context, &s.pin, table, last)
+	}
+	if err == nil && s.attempt.oneShot {
+		s.drawn.Keep(key, n)
+	}
+	return n, err
+}
+
+// drawInOrder is drawNext under CACHE 1. A run cannot simply have the values of an earlier one, which may have lost to
+// a transaction with higher ones.
+func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
+	if spare := s.drawn.TakeSpare(table.SequenceKey()); len(spare) > 0 {
+		s.engine.sequences.GiveBack(table, spare)
+	}
+	var seen base.Timestamp
+	if s.txn.kv != nil {
+		if seen, err = s.txn.kv.Newest(s.env.Context); err != nil {
+			return 0, err
+		}
+	}
+	s.drawing.Repeats = s.member != nil
+	return s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, seen)
+}
+
+// endDrawing comes before anything that may wait for another transaction, or that the client can tell the time of. So
+// only a run of INSERTs that the client has sent together shares its trips from one statement to the next. A member of
+// a group waits for nobody whose rows it does not see.
+func (s *Session) endDrawing() {
+	if s.member == nil {
+		s.drawing.End()
+	}
+}
+
+// ownPosition is where a sequence is for a transaction that has altered it, and then drawn values that go back.
+// Others must not go on from there unless it commits, or they would repeat values.
+type ownPosition struct {
+	sequence.Position
+	table *catalog.Table
+}
+
+// alteredSequence returns the committed definition of a sequence, if the transaction has changed it but not its key.
+func (s *Session) alteredSequence(table *catalog.Table) *catalog.SequenceDef {
+	if table == nil || !s.pin.Locked() {
+		return nil
+	}
+	theirs := catalog.Get[*catalog.Table](s.pin.Committed(), table.ID)
+	if theirs == nil || s.pin.Committed().Has(table) || theirs.SequenceKey() != table.SequenceKey() {
+		return nil
+	}
+	return theirs.Sequence
+}
+
+// drawAltered is drawNext for a sequence that alteredSequence has found.
+func (s *Session) drawAltered(table *catalog.Table, committed *catalog.SequenceDef) (int64, error) {
+	_, isOwn := s.txn.positions[table.SequenceKey()]
+	if !isOwn && (table.Sequence.Increment > 0) == (committed.Increment > 0) {
+		forward := table
+		if table.Sequence.Cycle {
+			forward = table.Clone()
+			forward.Sequence.Cycle = false
+		}
+		n, err := s.drawNext(forward)
+		if err == nil || forward == table || sqlerr.From(err).Code != sqlerr.SequenceGeneratorLimitExceeded {
+			return n, err
+		}
+	}
+	last, called, err := s.SequenceState(table)
+	if err != nil {
+		return 0, err
+	}
+	next, err := sequence.Position{Last: last, Called: called}.Next(table)
+	if err != nil {
+		return 0, err
+	}
+	if s.txn.positions == nil {
+		s.txn.positions = map[base.Key]ownPosition{}
+	}
+	s.txn.positions[table.SequenceKey()] = ownPosition{next, table}
+	return next.Last, nil
+}
+
+// dropOwnPositions forgets the positions of the sequences whose changes have been undone, or overtaken.
+func (s *Session) dropOwnPositions() {
+	maps.DeleteFunc(s.txn.positions, func(key base.Key, own ownPosition) bool {
+		table := catalog.Get[*catalog.Table](s.pin.Snapshot(), own.table.ID)
+		return s.alteredSequence(table) == nil || table.SequenceKey() != key
+	})
+}
+
+// writeOwnPositions comes just before the commit.
+func (s *Session) writeOwnPositions() {
+	s.dropOwnPositions()
+	for key, own := range s.txn.positions {
+		s.Txn().Put(key, own.Row())
+	}
 }
 
 func (s *Session) currval(table *catalog.Table, _ []types.Value) (int64, error) {
@@ -105,6 +207,13 @@ func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error
 		return 0, sqlerr.New(sqlerr.NumericValueOutOfRange,
 			"setval: value %d is out of bounds for sequence %q (%d..%d)", to.Last, table.Name, def.Min, def.Max)
 	}
+	if _, isOwn := s.txn.positions[table.SequenceKey()]; isOwn {
+		s.txn.positions[table.SequenceKey()] = ownPosition{to, table}
+		if to.Called {
+			s.drawn.SetCurrent(table.ID, to.Last)
+		}
+		return to.Last, nil
+	}
 	return to.Last, s.engine.sequences.Set(s.env.Context, &s.pin, table, to, func() error {
 		if err := s.cannotRepeat(); err != nil {
 			return err
@@ -119,6 +228,9 @@ func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error
 
 // SequenceState implements exec.Session.
 func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, err error) {
+	if own, ok := s.txn.positions[table.SequenceKey()]; ok {
+		return own.Last, own.Called, nil
+	}
 	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table)
 	return at.Last, at.Called, err
 }

@@ -49,6 +49,7 @@ type Session struct {
 	heldCursors map[string]*portal         // WITH HOLD, whose transactions have committed
 	advisory    map[base.Key]*advisoryLock // changed only with mu held, so that pg_locks can list it
 	drawn       sequence.Drawn
+	drawing     sequence.Drawing
 	listener    *notify.Listener // nil until its first LISTEN
 	onListen    func(*notify.Listener)
 
@@ -248,6 +249,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.env.StatementTime = s.engine.config.WallClock()
 	s.out.lastComplete = -1
 	s.tokensChecked = false
+	defer s.endDrawing()
 	s.tracker.on = s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
 	steps := s.divide(requests)
 	for len(steps) > 0 && s.lost == nil {

@@ -52,6 +52,8 @@ type transaction struct {
 	turnTimer    *time.Timer
 	truncated    []catalog.ID // see lockPolicy.Preempts
 
+	positions map[base.Key]ownPosition // by the keys of their sequences
+
 	outbox  *notify.Outbox // nil until its first NOTIFY
 	listens []notify.Change
 }
@@ -347,6 +349,7 @@ func (s *Session) commit() error {
 		err = s.stopClock()
 	}
 	if err == nil {
+		s.writeOwnPositions()
 		err = s.guardAdvisory()
 	}
 	if err == nil && t.kv != nil {
@@ -539,6 +542,7 @@ func (s *Session) returnTo(point savepoint) error {
 	}
 	s.keepAdvisory(point.advisory)
 	s.pin.RollbackTo(point.catalog, point.catalogLocked)
+	s.dropOwnPositions()
 	t.deferred = point.deferred
 	t.timing = point.timing
 	t.outbox.Truncate(point.notified)

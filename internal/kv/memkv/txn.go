@@ -504,6 +504,10 @@ func (t *txn) UseKey(_ context.Context, key base.Key, value []byte) error {
 	return nil
 }
 
+func (t *txn) Newest(context.Context) (base.Timestamp, error) {
+	return max(t.snapshot, t.lockedUntil), nil
+}
+
 func (t *txn) Observed() (snapshot, latest base.Timestamp) {
 	return t.snapshot, max(t.snapshot, t.lockedUntil)
 }

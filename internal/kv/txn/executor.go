@@ -60,6 +60,7 @@ type executor struct {
 	turnedAway      int // newcomers to crowded rows, in the period that ends at the next time
 	turnedAwayUntil time.Duration
 
+	outside outsideRows
 	recent  recentRows
 	hot     btree.Map[base.Key, time.Duration] // when each key was last contended: see hot.go
 	tending bool                               // a task is announcing and forgetting keys

@@ -83,6 +83,7 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 	x.retries = append(x.retries, g)
 	x.lastRefused = g.txn.owner
 
+	x.outside.noteUndated()
 	before := x.recent.newSet(now + keepUnapplied) // the replicas may show the group's writes for a while yet
 	g.txn.entries.Scan(func(key base.Key, e *entry) bool {
 		if e.put && e.peeked {
@@ -195,6 +196,7 @@ func (x *executor) grant(r *recall, locker *Txn) {
 	if r.refused == nil || !r.refused.isGathering(now) {
 		r.gatherUntil = now + min(time.Duration(2+len(r.ended.waiters))*gatherPerMember, maxGather)
 	}
+	x.outside.noteUndated()
 	locked := x.recent.newSet(now + keepUnapplied)
 	locker.entries.Scan(func(key base.Key, e *entry) bool {
 		if !x.isUncommitted(key) {

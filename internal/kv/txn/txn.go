@@ -32,14 +32,15 @@ type Txn struct {
 	ticket  *admission.Ticket // nil until its first trip
 	ended   bool
 
-	snapshot   base.Timestamp
-	newest     base.Timestamp // of the rows read under locks
-	seen       validity       // of all that it has been told: see validate.go
-	stale      bool           // the snapshot is old enough for a follower to answer
-	fixed      bool           // the snapshot must not move
-	reads      []read         // at the snapshot
-	fan        int            // how many ranges the next Scan asks at once
-	manyGroups bool           // a range has had more than fit in a small reply
+	snapshot     base.Timestamp
+	newest       base.Timestamp // of the rows read under locks
+	newestPeeked base.Timestamp // of the rows that replicas have shown it
+	seen         validity       // of all that it has been told: see validate.go
+	stale        bool           // the snapshot is old enough for a follower to answer
+	fixed        bool           // the snapshot must not move
+	reads        []read         // at the snapshot
+	fan          int            // how many ranges the next Scan asks at once
+	manyGroups   bool           // a range has had more than fit in a small reply
 
 	entries      btree.Map[base.Key, *entry]
 	undo         []undo
@@ -321,6 +322,9 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 		call.Each = func(share rpc.Footprint, reply *rpc.Reply) error {
 			if reply.Status >= rpc.Busy {
 				return refusal(reply)
+			}
+			if call.Flags&rpc.Peek != 0 {
+				t.notePeekedVersions(reply.Rows)
 			}
 			if counts {
 				if err := t.countPage(reply.Rows); err != nil {

@@ -1,8 +1,9 @@
 // Package sequence hands out the values of SQL sequences.
 //
-// A sequence's position is a row, which moves outside any user's transaction. Moving it takes two trips,
-// so a node reserves a block of values at a time, and larger ones the faster they go. A busy sequence's
-// next block is reserved in the background. Values are unique, but only on one node do they rise.
+// A sequence's position is a row, which moves outside any user's transaction. Moving it takes two trips. Under CACHE 1
+// every statement waits for those, so that values rise across the cluster: see ordered.go. With a larger CACHE, a node
+// reserves a block of values at a time, and larger ones the faster they go. A busy sequence's next block is reserved
+// in the background. Those values are unique, but rise only on one node and in one session.
 //
 // A block is cached state, like the catalog. So the catalog's lease covers it: setval and RESTART commit as schema
 // changes do, and every use of a block first confirms that lease.
@@ -50,24 +51,53 @@ type allocator struct {
 	waiting atomic.Int64  // for the turn
 	invalid atomic.Bool   // a setval may have overtaken its blocks
 
-	def      catalog.SequenceDef
-	current  block
-	ahead    chan block // the next block, if it is being reserved; an empty one if that failed
-	size     int64      // of the last block
-	handed   Position   // the last value handed out
-	reserved Position   // the position at the end of current
-	usedAt   time.Time
+	def     catalog.SequenceDef
+	current block
+	ahead   chan block // the next block, if it is being reserved; an empty one if that failed
+	size    int64      // of the last block
+	usedAt  time.Time
+	leftover
+
+	ordered ordered // which needs no turn
 }
 
-// take returns a sequence's allocator, for the caller alone until it calls release.
-func (q *Allocators) take(ctx context.Context, table *catalog.Table) (*allocator, error) {
+// leftover is the part of a node's latest block that it has not handed out.
+type leftover struct {
+	handed      Position // where the sequence would be without it
+	reserved    Position // at the end of the block
+	mayGiveBack bool
+}
+
+// actual returns where the sequence really is. If the stored position is still the end of our block, nobody
+// has reserved any since, and the rest of that block can be given back.
+func (l leftover) actual(stored Position) Position {
+	if l.mayGiveBack && stored == l.reserved {
+		return l.handed
+	}
+	return stored
+}
+
+// giveBack is actual for a reservation. Whatever becomes of that, the block no longer ends where it did.
+func (l *leftover) giveBack(stored Position) Position {
+	at := l.actual(stored)
+	*l = leftover{}
+	return at
+}
+
+func (q *Allocators) allocatorOf(table *catalog.Table) *allocator {
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	a := q.blocks[table.ID]
 	if a == nil {
 		a = &allocator{turn: make(chan struct{}, 1)}
 		q.blocks[table.ID] = a
 	}
-	q.mu.Unlock()
+	return a
+}
+
+// take returns a sequence's allocator, for the caller alone until it calls release.
+func (q *Allocators) take(ctx context.Context, table *catalog.Table) (*allocator, error) {
+	a := q.allocatorOf(table)
 	a.waiting.Add(1)
 	defer a.waiting.Add(-1)
 	select {
@@ -76,7 +106,7 @@ func (q *Allocators) take(ctx context.Context, table *catalog.Table) (*allocator
 		return nil, ctx.Err()
 	}
 	if a.def.Generation != table.Sequence.Generation {
-		a.handed = Position{}
+		a.leftover = leftover{}
 	}
 	if a.def != *table.Sequence || time.Since(a.usedAt) > blockLife {
 		a.def = *table.Sequence
@@ -106,6 +136,7 @@ func (q *Allocators) Invalidate(writes *kv.Footprint) {
 	for id, a := range q.blocks {
 		if writes.Overlaps(catalog.Position(id)) {
 			a.invalid.Store(true)
+			a.ordered.invalidate()
 		}
 	}
 }
@@ -116,35 +147,35 @@ func (a *allocator) dropBlocks() {
 	a.current = block{}
 	a.ahead = nil
 	a.size = 0
-	a.handed = Position{}
+	a.leftover = leftover{}
 }
 
-// takeConfirmed is take for a caller that moves the sequence. The blocks are as of the present, as a sequence moves
-// outside any transaction.
-func (q *Allocators) takeConfirmed(ctx context.Context, pin *catalog.Pin, table *catalog.Table) (*allocator, error) {
+// confirmPosition comes before a sequence moves. Blocks are as of the present, as it moves outside any transaction.
+func confirmPosition(ctx context.Context, pin *catalog.Pin, table *catalog.Table) error {
 	pin.UsePosition(table.ID)
-	if err := pin.ConfirmNow(ctx); err != nil {
+	return pin.ConfirmNow(ctx)
+}
+
+// takeConfirmed is take for a caller that moves the sequence.
+func (q *Allocators) takeConfirmed(ctx context.Context, pin *catalog.Pin, table *catalog.Table) (*allocator, error) {
+	if err := confirmPosition(ctx, pin, table); err != nil {
 		return nil, err
 	}
 	return q.take(ctx, table)
 }
 
-// actual returns where the sequence really is. If the stored position is still the end of our block, nobody
-// has reserved any since, and the rest of that block can be given back.
-func (a *allocator) actual(stored Position) Position {
-	if stored == a.reserved && a.handed.Called {
-		return a.handed
-	}
-	return stored
-}
-
-// Next returns a sequence's next value. The pin is the catalog of the transaction that asks.
-func (q *Allocators) Next(ctx context.Context, pin *catalog.Pin, table *catalog.Table) (int64, error) {
+// Next returns a value from the node's blocks. The pin is the catalog of the transaction that asks, and last is what
+// its session has last drawn, perhaps at another node.
+func (q *Allocators) Next(ctx context.Context, pin *catalog.Pin, table *catalog.Table, last Position) (int64, error) {
 	a, err := q.takeConfirmed(ctx, pin, table)
 	if err != nil {
 		return 0, err
 	}
 	defer a.release()
+	if a.current.isBehind(last, &a.def) {
+		a.current = block{}
+		a.size = 0
+	}
 	grown := min(max(a.size*4, min(a.size, 1)*secondBlock, a.waiting.Load()*64, a.def.Cache, 1), maxBlock)
 	if a.current.count == 0 {
 		if a.ahead != nil {
@@ -155,13 +186,13 @@ func (q *Allocators) Next(ctx context.Context, pin *catalog.Pin, table *catalog.
 				return 0, ctx.Err()
 			}
 		}
-		if a.current.count == 0 {
-			if a.current, err = q.reserve(ctx, table, grown, a.actual); err != nil {
+		if a.current.count == 0 || a.current.isBehind(last, &a.def) {
+			if a.current, err = q.reserve(ctx, table, grown, a.giveBack); err != nil {
 				return 0, err
 			}
 		}
 		a.size = grown
-		a.reserved = a.current.end(&a.def)
+		a.leftover = leftover{reserved: a.current.end(&a.def)}
 		// A RESTART deletes the old position, so a block that was reserved after one repeats the first values.
 		if err := pin.ConfirmNow(ctx); err != nil {
 			a.dropBlocks()
@@ -177,6 +208,7 @@ func (q *Allocators) Next(ctx context.Context, pin *catalog.Pin, table *catalog.
 		})
 	}
 	a.handed = Position{a.current.next, true}
+	a.mayGiveBack = true
 	a.usedAt = time.Now()
 	a.current = block{a.current.next + a.def.Increment, a.current.count - 1}
 	return a.handed.Last, nil
@@ -202,6 +234,7 @@ func (q *Allocators) Set(
 		<-a.ahead // or that reservation might move the position after this call has
 	}
 	a.dropBlocks()
+	a.ordered.invalidate()
 	// The move commits as a schema change does, so that no node goes on with a block from before.
 	guard := q.lease.Change(catalog.Position(table.ID))
 	return q.move(ctx, table, guard, func(Position) (Position, error) { return to, nil })
@@ -225,5 +258,11 @@ func (q *Allocators) Read(ctx context.Context, pin *catalog.Pin, table *catalog.
 	if err == nil {
 		err = pin.ConfirmSequence(ctx, table)
 	}
-	return a.actual(decodePosition(table.Sequence, ops[0].Row)), err
+	at := a.actual(decodePosition(table.Sequence, ops[0].Row))
+	a.ordered.mu.Lock()
+	defer a.ordered.mu.Unlock()
+	if a.ordered.def.Generation == table.Sequence.Generation {
+		at = a.ordered.actual(at)
+	}
+	return at, err
 }

@@ -35,6 +35,13 @@ func (d *Drawn) Redraw(key base.Key) (n int64, ok bool) {
 	return spare[0], true
 }
 
+// TakeSpare returns all the values that Redraw would.
+func (d *Drawn) TakeSpare(key base.Key) []int64 {
+	spare := d.spare[key]
+	delete(d.spare, key)
+	return spare
+}
+
 // Keep notes values for the next run of the transaction.
 func (d *Drawn) Keep(key base.Key, values ...int64) {
 	if d.attempt == nil {

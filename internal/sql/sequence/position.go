@@ -20,6 +20,26 @@ type Position struct {
 // block is values that are reserved: count of them, from next on.
 type block struct{ next, count int64 }
 
+// isBehind reports whether a block's next value would be a step back from a position.
+func (b block) isBehind(at Position, def *catalog.SequenceDef) bool {
+	return b.count > 0 && at.Called && !def.Cycle && b.next != at.Last && (b.next < at.Last) == (def.Increment > 0)
+}
+
+// Row returns the stored form of a position.
+func (p Position) Row() []byte {
+	value := row.Append(nil, row.Field{Column: 1, Kind: row.Integer, Int: p.Last})
+	if p.Called {
+		value = row.Append(value, row.Field{Column: 2, Kind: row.Integer, Int: 1})
+	}
+	return value
+}
+
+// Next returns the position after one more value of a sequence.
+func (p Position) Next(table *catalog.Table) (Position, error) {
+	b, err := blockAfter(table, p, 1, 1)
+	return Position{b.next, true}, err
+}
+
 func decodePosition(def *catalog.SequenceDef, stored []byte) Position {
 	if stored == nil {
 		return Position{Last: def.First}
@@ -42,11 +62,7 @@ func (q *Allocators) move(
 		if err != nil {
 			return err
 		}
-		value := row.Append(nil, row.Field{Column: 1, Kind: row.Integer, Int: next.Last})
-		if next.Called {
-			value = row.Append(value, row.Field{Column: 2, Kind: row.Integer, Int: 1})
-		}
-		txn.Put(ops[0].Key, value)
+		txn.Put(ops[0].Key, next.Row())
 		return txn.Commit(ctx)
 	}
 	for tries := 1; ; tries++ {
@@ -65,8 +81,8 @@ func (q *Allocators) move(
 	}
 }
 
-// blockAfter returns up to size values that follow a position.
-func blockAfter(table *catalog.Table, at Position, size int64) (block, error) {
+// blockAfter returns up to size values that follow a position, of which so many are sure to be used.
+func blockAfter(table *catalog.Table, at Position, needed, size int64) (block, error) {
 	def := table.Sequence
 	first := at.Last
 	limit := def.Max
@@ -92,7 +108,7 @@ func blockAfter(table *catalog.Table, at Position, size int64) (block, error) {
 			"nextval: reached %s value of sequence %q (%d)", side, table.Name, limit)
 	}
 	// No node takes much of what is left, since a block that it does not use is lost.
-	return block{first, int64(min(uint64(size-1), room()/1024)) + 1}, nil
+	return block{first, int64(min(uint64(size-1), max(room()/1024, uint64(needed-1)), room())) + 1}, nil
 }
 
 func (b block) end(def *catalog.SequenceDef) Position {
@@ -104,7 +120,7 @@ func (q *Allocators) reserve(
 	ctx context.Context, table *catalog.Table, size int64, actual func(Position) Position,
 ) (b block, err error) {
 	err = q.move(ctx, table, nil, func(at Position) (_ Position, err error) {
-		b, err = blockAfter(table, actual(at), size)
+		b, err = blockAfter(table, actual(at), 1, size)
 		return b.end(table.Sequence), err
 	})
 	if err != nil {
