@@ -47,7 +47,7 @@ func TestNothingCommitsOnceItsSessionsAdvisoryLockWasTaken(t *testing.T) {
 	for _, taking := range takeLock {
 		for _, write := range []string{"UPDATE t SET v = v + 1 WHERE id = 1", "BEGIN; UPDATE t SET v = v * 2 WHERE id = 1; SELECT pg_sleep(0); COMMIT"} {
 			for step, reached := 1, true; reached; step++ {
-				rival, db := open(t, threeRows, "SET lock_timeout = 1")
+				rival, db := open(t, threeRows)
 				holder, hook := meddled(t, db)
 				holder.must("SELECT pg_advisory_lock(1)")
 				hook.meddle = func() {
