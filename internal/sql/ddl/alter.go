@@ -223,7 +223,7 @@ func (d *change) alterConstraint(t *catalog.Table, name string, def *pg.Constrai
 }
 
 func (d *change) setNotNull(t *catalog.Table, c *catalog.Column) {
-	switch condition := catalog.QuoteAlways(c.Name) + " IS NOT NULL"; {
+	switch condition := hasValue(c); {
 	case c.NotNull:
 	case d.later != nil:
 		name := d.constraintName(t, "", []string{c.Name}, "not_null")

@@ -153,11 +153,18 @@ func keyColumns(index *catalog.Index) (ids []row.Column) {
 	return ids
 }
 
+// compareDirectly reports whether PostgreSQL compares two types without converting either. A key here must be converted.
+func compareDirectly(a, b *types.Type) bool {
+	hasDate := func(t *types.Type) bool { return t.Is(types.Date) || t.Is(types.Timestamp) || t.Is(types.Timestamptz) }
+	return hasDate(a) && hasDate(b) || a.Kind == types.KindFloat && b.Kind == types.KindFloat
+}
+
 func checkKeyTypes(child, parent *catalog.Table, key *catalog.ForeignKey) {
 	for i, id := range key.Columns {
 		from := child.Column(id)
 		to := parent.Column(key.ParentColumns[i])
 		if _, ok := plan.KeyCast(from.Type, to.Type); !ok {
+			refuse(compareDirectly(from.Type, to.Type), "a foreign key from "+from.Type.Plain()+" to "+to.Type.Plain())
 			check(sqlerr.New(sqlerr.DatatypeMismatch, "foreign key constraint %q cannot be implemented", key.Name).
 				WithDetail("Key columns %q and %q are of incompatible types: %s and %s.", from.Name, to.Name, from.Type.Plain(), to.Type.Plain()))
 		}
@@ -219,8 +226,16 @@ func containsNulls(t *catalog.Table, column string) error {
 	return err
 }
 
+// hasValue returns the condition that NOT NULL asks for. IS NOT NULL would look at a composite's fields.
+func hasValue(c *catalog.Column) string {
+	if c.Type.Fields != nil {
+		return "pg_catalog.num_nulls(" + catalog.QuoteAlways(c.Name) + ") = 0"
+	}
+	return catalog.QuoteAlways(c.Name) + " IS NOT NULL"
+}
+
 func (d *change) checkNotNull(t *catalog.Table, column string) {
-	if d.first(t, "SELECT 1 FROM ONLY %s WHERE %s IS NULL", d.Scope().FullName(t), catalog.QuoteAlways(column)) != nil {
+	if d.first(t, "SELECT 1 FROM ONLY %s WHERE NOT (%s)", d.Scope().FullName(t), hasValue(columnOf(t, column))) != nil {
 		check(containsNulls(t, column))
 	}
 }

@@ -189,10 +189,11 @@ func (p *Parent) require(c *Context, values []types.Value, rowKey base.Key, move
 		return nil
 	}
 	key, err := p.keyFor(c, values)
-	if key == "" {
+	halfNull := err != nil && sqlerr.From(err).Code == sqlerr.ForeignKeyViolation // the row may yet change
+	if key == "" && !halfNull {
 		return err
 	}
-	if p.Table == p.Child || p.Own || c.writes.find(key) != nil || slices.Contains(c.plan.Cascades, p.Key.Parent) {
+	if halfNull || p.Table == p.Child || p.Own || c.writes.find(key) != nil || slices.Contains(c.plan.Cascades, p.Key.Parent) {
 		// Asking now would assume that a row exists which this statement has removed, or may yet remove.
 		c.writes.deferredChecks = append(c.writes.deferredChecks, DeferredCheck{parent: p, key: rowKey, moved: moved})
 		return c.Grow(96)

@@ -61,7 +61,7 @@ func (n *Insert) Run(c *Context, emit func() error) error {
 		if err != nil {
 			return unlessSkipped(err)
 		}
-		if err := t.write(c, oldRow{}); err != nil {
+		if err := t.insert(c); err != nil {
 			return err
 		}
 		return emit()
@@ -207,7 +207,7 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 		switch {
 		case err != nil:
 		case written:
-			err = t.write(c, oldRow{})
+			err = t.insert(c)
 		case n.Conflict.Set != nil:
 			written, err = n.update(c, t, p.ops[conflict].Key, holders[conflict])
 		}

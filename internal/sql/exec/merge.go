@@ -59,7 +59,7 @@ func (m *Merge) write(c *Context, clause MergeClause) error {
 		if err != nil {
 			return err
 		}
-		return t.write(c, oldRow{})
+		return t.insert(c)
 	}
 	old := m.old(c)
 	if c.writes.touched(old.key) {

@@ -108,10 +108,26 @@ func (t *Target) complete(c *Context, event catalog.Event) (err error) {
 			return t.withRow(c, t.errorAt(sqlerr.CheckViolation, check.Def.Name, "new row for relation %q violates check constraint %q", t.Table.Name, check.Def.Name))
 		}
 	}
+	if event == catalog.OnInsert { // an upsert may not store the row that it proposes
+		return nil
+	}
+	return t.checkOptions(c, event)
+}
+
+// checkOptions fails unless the row in t.Row is in the views that it is written through, where they ask for that.
+func (t *Target) checkOptions(c *Context, event catalog.Event) (err error) {
 	if t.CheckOptions != nil {
 		_, err = t.CheckOptions[event].Holds(c)
 	}
 	return err
+}
+
+// insert writes the row that has been proposed.
+func (t *Target) insert(c *Context) error {
+	if err := t.checkOptions(c, catalog.OnInsert); err != nil {
+		return err
+	}
+	return t.write(c, oldRow{})
 }
 
 func (t *Target) withRow(c *Context, err *sqlerr.Error) error {

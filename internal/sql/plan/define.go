@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/kv"
@@ -77,6 +79,9 @@ func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 		scan := b.newScan(old, "")
 		scan.Only = true
 		n := &exec.Insert{Input: scan, Target: b.unlinkedTarget(now, b.newSlots(len(now.Columns)))}
+		n.Target.Checks = slices.DeleteFunc(n.Target.Checks, func(c exec.Check) bool { // old rows may break these
+			return c.Def.NotValid && !c.Def.Adding
+		})
 		for _, c := range now.Columns {
 			e := b.defaultOf(now, c)
 			if using[c.ID] != nil {

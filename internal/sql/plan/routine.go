@@ -107,6 +107,26 @@ func preferringUnpacked(candidates []*builtin.Func, matches map[*builtin.Func]ma
 	})
 }
 
+// preferringDomains tells apart candidates that differ only in domains, which overload resolution sees as their base
+// types. An argument fits its own domain best, and then the base type.
+func (s site) preferringDomains(candidates []*builtin.Func, matches map[*builtin.Func]match, args []*expr) []*builtin.Func {
+	fit := func(f *builtin.Func) (score int) {
+		m := matches[f]
+		for i, place := range m.places {
+			if declared := m.params[place].TypeOID; declared == args[i].Domain {
+				score++
+			} else if s.Scope.Domain(declared) != nil {
+				score--
+			}
+		}
+		return score
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(f *builtin.Func) bool {
+		fitsBetter := func(other *builtin.Func) bool { return takeSameTypes(f, other) && fit(other) > fit(f) }
+		return slices.ContainsFunc(candidates, fitsBetter)
+	})
+}
+
 // routineCall returns the call of the routine that fits the bound arguments best, or nil if none does, or if
 // a built-in function fits better.
 func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []*builtin.Func, args []*expr, procedure bool) *expr {
@@ -130,7 +150,7 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 	if len(matches) == 0 {
 		return nil
 	}
-	rivals = preferringUnpacked(rivals, matches)
+	rivals = s.preferringDomains(preferringUnpacked(rivals, matches), matches, args)
 	best := builtin.Choose(rivals, typesOf(args))
 	if len(best) == 0 || matches[best[0]].routine == nil {
 		return nil
