@@ -261,19 +261,23 @@ func (c *Context) Settle(obligations []DeferredCheck) error {
 // settle meets the statement's obligations in the order in which they arose, and then those that they have given rise
 // to, as PostgreSQL does.
 func (c *Context) settle(final bool) error {
-	for len(c.writes.deferredChecks) > 0 {
-		var due, moved []DeferredCheck
+	var moved []DeferredCheck // their parents may have moved or gone too, so they wait for every cascade
+	for len(c.writes.deferredChecks) > 0 || moved != nil {
+		var due []DeferredCheck
 		for _, o := range c.writes.deferredChecks {
 			switch {
 			case !final && o.action() == catalog.NoAction && c.Session.Defer(o):
-			case o.moved: // its parent may have moved too, and a later row's cascade will then mend it
+			case o.moved:
 				moved = append(moved, o)
 			default:
 				due = append(due, o)
 			}
 		}
 		c.writes.deferredChecks = nil
-		for due = append(due, moved...); len(due) > 0; {
+		if due == nil {
+			due, moved = moved, nil
+		}
+		for len(due) > 0 {
 			n := unordered(due)
 			if err := c.meet(due[:n]); err != nil {
 				return err

@@ -130,3 +130,19 @@ SELECT said FROM log ORDER BY n
 	AFTER ROW UPDATE 7
 	AFTER ROW UPDATE 106
 	SELECT 3
+
+# Nor if that cascade is several levels away.
+CREATE TABLE chain (id int PRIMARY KEY, parent int REFERENCES chain ON DELETE CASCADE)
+	CREATE TABLE
+CREATE TABLE tags (id int PRIMARY KEY, link int REFERENCES chain ON DELETE SET NULL)
+	CREATE TABLE
+INSERT INTO chain VALUES (1, NULL), (2, 1)
+	INSERT 0 2
+INSERT INTO tags VALUES (1, 2)
+	INSERT 0 1
+WITH gone AS (DELETE FROM chain WHERE id = 1) UPDATE tags SET id = 11
+	UPDATE 1
+TABLE tags
+	id:int4 | link:int4
+	11 | NULL
+	SELECT 1
