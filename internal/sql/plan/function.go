@@ -76,8 +76,8 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	call := s.call(f, args, n.Location)
 	if strings.Contains(name, "_populate_record") {
 		if declared := cmp.Or(args[0].Domain, call.Type.Composite); s.Scope.HasDomain(declared) {
-			s.refuse(call.ReturnsSet(), name+" for a type that has a domain")
-			call = s.constrained(call, declared)
+			s.refuse(call.ReturnsSet() && inFrom, name+" in FROM, for a type that has a domain,")
+			return s.constrained(s.plainCall(n, call, inFrom), declared)
 		}
 	}
 	return s.plainCall(n, call, inFrom)

@@ -70,3 +70,9 @@ SELECT jsonb_populate_record(NULL::payment, '{"sum": 5}')::text
 	jsonb_populate_record:text
 	(5)
 	SELECT 1
+SELECT json_populate_recordset(NULL::payment, '[{"sum": 5}]')::text
+	json_populate_recordset:text
+	(5)
+	SELECT 1
+SELECT json_populate_recordset(NULL::payment, '[{"sum": 5}, {"sum": -5}]')::text
+	ERROR 23514 payment_check
