@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,8 +46,12 @@ func (s *Store) noteFlush(info pebble.FlushInfo) {
 
 // Inspect looks at a store that is not open. A folder without one is in the zero position.
 func Inspect(opts Options) (Condition, error) {
+	var damage atomic.Pointer[error]
+	opts.Corrupt = func(err error) { damage.Store(&err) }
 	c, err := inspect(opts)
-	if err != nil {
+	if named := damage.Load(); named != nil {
+		return c, *named
+	} else if err != nil {
 		return c, fmt.Errorf("reading the rows in %s: %w", opts.Dir, err)
 	}
 	return c, nil
@@ -59,7 +64,7 @@ func inspect(opts Options) (Condition, error) {
 	if err != nil {
 		return c, err
 	}
-	s := &Store{log: slog.New(slog.DiscardHandler)}
+	s := &Store{log: slog.New(slog.DiscardHandler), onCorruption: opts.Corrupt}
 	options := s.pebbleOptions(opts)
 	options.ReadOnly = true
 	var newest uint64
