@@ -44,7 +44,7 @@ var sources = map[string]source{
 	"pg_seclabel": pgSeclabel, "pg_seclabels": pgSeclabels,
 	"pg_default_acl": pgDefaultACL, "pg_inherits": pgInherits, "pg_aggregate": pgAggregate,
 	"pg_partitioned_table": pgPartitionedTable,
-	"pg_tables":            pgTables, "pg_views": pgViews, "pg_indexes": pgIndexes, "pg_sequences": pgSequences,
+	"pg_tables":            pgTables, "pg_views": pgViews, "pg_indexes": pgIndexes,
 	"pg_matviews": pgMatviews, "pg_policy": pgPolicy, "pg_policies": pgPolicies,
 	"pg_statio_all_tables": tableStatistics, "pg_stat_all_tables": tableStatistics, "pg_stat_user_tables": tableStatistics,
 	"pg_statio_user_tables": tableStatistics,

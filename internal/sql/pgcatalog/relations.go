@@ -359,10 +359,16 @@ func pgIndexes(s scope, add func(fields)) {
 	}
 }
 
-func pgSequences(s scope, add func(fields)) {
-	for _, t := range s.relations(catalog.Sequence) {
-		q := t.Sequence
-		add(fields{"schemaname": s.schemaName(t.Parent), "sequencename": t.Name, "sequenceowner": s.ownerName(t), "data_type": q.TypeOID, "start_value": q.Start,
-			"min_value": q.Min, "max_value": q.Max, "increment_by": q.Increment, "cycle": q.Cycle, "cache_size": q.Cache})
-	}
+// pg_sequences is a view, since a sequence's position is not in the catalog.
+func init() {
+	catalog.RegisterView(catalog.PgCatalog, 11563, "pg_sequences", `
+		SELECT n.nspname AS schemaname, c.relname AS sequencename,
+			pg_catalog.pg_get_userbyid(c.relowner) AS sequenceowner, s.seqtypid::regtype AS data_type,
+			s.seqstart AS start_value, s.seqmin AS min_value, s.seqmax AS max_value, s.seqincrement AS increment_by,
+			s.seqcycle AS cycle, s.seqcache AS cache_size,
+			CASE WHEN pg_catalog.has_sequence_privilege(c.oid, 'SELECT,USAGE')
+				THEN pg_catalog.pg_sequence_last_value(c.oid) END AS last_value
+		FROM pg_catalog.pg_sequence s
+			JOIN pg_catalog.pg_class c ON c.oid = s.seqrelid
+			JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace`)
 }
