@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/kv"
@@ -61,10 +62,10 @@ func TestAJobWhoseFunctionReadsATableIsTakenOver(t *testing.T) {
 }
 
 // leaveUnfinished has a node die as soon as its change is in the catalog.
-func leaveUnfinished(t *testing.T, db *memkv.DB, change string) {
+func leaveUnfinished(t *testing.T, db *memkv.DB, name, change string) {
 	doomed, hook := meddled(t, db)
 	hook.meddle = func() {
-		if table := committed(t, db, "t"); table.Indexes != nil || table.Checks != nil {
+		if table := committed(t, db, name); table.Indexes != nil || table.Checks != nil {
 			panic("the node dies")
 		}
 	}
@@ -100,7 +101,7 @@ func TestAJobThatPanicsIsRemovedAndEndsNoNode(t *testing.T) {
 	for _, change := range []string{"CREATE INDEX ON t (scale_of(code))", "ALTER TABLE t ADD CHECK (known(code))"} {
 		for _, bug := range []func(){func() { panic("a bug") }, func() { assert.That(false, "a bug") }} {
 			c, db := open(t, currencies...)
-			leaveUnfinished(t, db, change)
+			leaveUnfinished(t, db, "t", change)
 			broken := &buggy{db, committed(t, db, "currencies"), bug}
 			newEngine(t, broken, broken).adopt(t.Context(), unfinished(c)[0])
 			if got := madeOf(c); got != nothingMade || unfinished(c) != nil {
@@ -115,7 +116,7 @@ func TestAJobRunsFunctionsWithTheRightsOfTheTablesOwner(t *testing.T) {
 	for _, change := range []string{"CREATE INDEX ON t (scale_of(code))", "ALTER TABLE t ADD CHECK (known(code))"} {
 		c, db := open(t, currencies...)
 		c.must("CREATE USER clerk", "ALTER TABLE t OWNER TO clerk")
-		leaveUnfinished(t, db, change)
+		leaveUnfinished(t, db, "t", change)
 		c.engine.adopt(t.Context(), unfinished(c)[0])
 		c.must("SET ROLE clerk")
 		c.expect(change, "ERROR 42501")
@@ -123,4 +124,19 @@ func TestAJobRunsFunctionsWithTheRightsOfTheTablesOwner(t *testing.T) {
 			t.Errorf("%s left %s", change, got)
 		}
 	}
+}
+
+func TestAJobThatNeverEndsHoldsUpNoOtherAndStopsWhenItIsDropped(t *testing.T) {
+	c, db := open(t, threeRows, "CREATE TABLE u (id int PRIMARY KEY, v int); INSERT INTO u VALUES (1, 1)",
+		"CREATE FUNCTION spin(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM pg_sleep(3600); RETURN 0; END'")
+	leaveUnfinished(t, db, "t", "CREATE INDEX endless ON t (spin(v))")
+	leaveUnfinished(t, db, "u", "CREATE INDEX ON u (v)")
+	adopter := orphans{engine: c.engine}
+	for len(unfinished(c)) > 1 {
+		adopter.look(t.Context())
+		time.Sleep(time.Millisecond)
+	}
+	c.must("DROP INDEX endless")
+	adopter.look(t.Context())
+	adopter.tasks.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -149,16 +150,47 @@ func (s *Session) abandon(job ddl.Job) (finished bool, err error) {
 const orphanPoll = 3 * time.Second
 
 func (e *Engine) watchForOrphans(ctx context.Context) {
-	for before := map[ddl.Job]bool{}; sleep.For(ctx, orphanPoll) == nil; {
-		now := map[ddl.Job]bool{}
-		for _, job := range ddl.Unfinished(e.catalog.Current().Snapshot) {
-			now[job] = true
-			if before[job] {
-				e.contained("taking over a schema change", func() { e.adopt(ctx, job) })
-			}
-		}
-		before = now
+	o := orphans{engine: e}
+	defer o.tasks.Wait()
+	for sleep.For(ctx, orphanPoll) == nil {
+		o.look(ctx)
 	}
+}
+
+// orphans is the unfinished jobs as one node sees them. It works on them side by side, and stops at one that has been
+// dropped, since a function that a job calls may never return.
+type orphans struct {
+	engine *Engine
+	seen   map[ddl.Job]*adoption // nil for one that it has not tried yet
+	tasks  sync.WaitGroup
+}
+
+// adoption is one try at taking a job over.
+type adoption struct {
+	ctx  context.Context // ends with the try
+	stop context.CancelFunc
+}
+
+func (o *orphans) look(ctx context.Context) {
+	now := map[ddl.Job]*adoption{}
+	for _, job := range ddl.Unfinished(o.engine.catalog.Current().Snapshot) {
+		try, seenBefore := o.seen[job]
+		if seenBefore && (try == nil || try.ctx.Err() != nil) {
+			try = new(adoption)
+			try.ctx, try.stop = context.WithCancel(ctx)
+			o.tasks.Go(func() {
+				defer try.stop()
+				o.engine.contained("taking over a schema change", func() { o.engine.adopt(try.ctx, job) })
+			})
+		}
+		now[job] = try
+	}
+	for job, try := range o.seen {
+		if _, unfinished := now[job]; !unfinished && try != nil {
+			try.stop()
+		}
+	}
+	o.seen = now
 }
 
 // adopt finishes a job, or removes it if the rows do not allow it, unless someone else is at it.
