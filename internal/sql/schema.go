@@ -122,6 +122,13 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 		if err := change(); err != nil {
 			return err
 		}
+		if len(s.txn.deferred) > 0 {
+			deferred, err := plan.Recompiled(changer{s}.Scope(), s.txn.deferred)
+			if err != nil {
+				return err
+			}
+			s.txn.deferred = deferred
+		}
 		s.pin.NoteTurn(s.Txn(), before)
 		return nil
 	})

@@ -9,8 +9,8 @@ deferred constraints come due, so a valid transaction failed with `23503`. (The 
 their tables, so all were made before any schema change.
 
 **Fix.** The text follows its tables, functions and types through renames, and they cannot be dropped without CASCADE.
-Renaming a column that it names is refused with `0A000`. Deferred checks wait unless the statement may change one of
-their own tables.
+Renaming a column that it names is refused with `0A000`. Deferred checks wait unless the statement may change the table
+written.
 
 **Test.** `atomic_bodies.sql` and `deferred_past_changes.sql` in `sqltest/testdata`.
 

@@ -11,8 +11,8 @@ import (
 	"regionfast/internal/sql/plan"
 )
 
-// A deferred check holds the keys of rows, and the definitions of its tables. So it must be made before a statement
-// that may move those rows or change those definitions. Any other statement leaves it for the commit.
+// A deferred check holds keys and values of the table that was written. So it must be made before a statement that may
+// change that table, where PostgreSQL would mostly fail. Any other leaves it for the commit: see plan.Recompiled.
 
 // Upsets returns a test for the deferred checks that must be made before a statement.
 func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
@@ -29,9 +29,7 @@ func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
 			}
 		}
 	}
-	return func(check exec.DeferredCheck) bool {
-		return slices.ContainsFunc(check.Tables(), func(id catalog.ID) bool { return slices.Contains(tables, id) })
-	}
+	return func(check exec.DeferredCheck) bool { return slices.Contains(tables, check.Table()) }
 }
 
 // altered returns the names of the relations that a statement changes in such a way, or false if it may change any.
@@ -56,8 +54,9 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		return names, true
 	case *pg.Node_AlterTableStmt:
 		add(s.AlterTableStmt.Relation)
-		parse.Each(n, func(command *pg.PartitionCmd) { add(command.Name) })
-		return names, true
+		known = true
+		parse.Each(n, func(*pg.PartitionCmd) { known = false }) // it changes which rows a foreign key is about
+		return names, known
 	case *pg.Node_RenameStmt:
 		parse.Each(n, add)
 		return names, names != nil

@@ -79,17 +79,30 @@ func (o DeferredCheck) Timing() Timing {
 	return Timing{o.child.Child.Parent, o.child.Key.Name, o.child.Key.Deferrable, o.child.Key.Deferred}
 }
 
-// Tables returns those whose keys or definitions the obligation holds.
-func (o DeferredCheck) Tables() []catalog.ID {
+// Table returns the one whose write has given rise to the obligation.
+func (o DeferredCheck) Table() catalog.ID {
 	switch {
 	case o.trigger != nil:
-		return []catalog.ID{o.trigger.Table.ID}
+		return o.trigger.Table.ID
 	case o.index != nil:
-		return []catalog.ID{o.table.ID}
+		return o.table.ID
 	case o.parent != nil:
-		return []catalog.ID{o.parent.Child.ID, o.parent.Table.ID}
+		return o.parent.Child.ID
 	}
-	return []catalog.ID{o.child.Child.ID, o.child.Parent.ID}
+	return o.child.Parent.ID
+}
+
+// Recompiled returns the obligation with its foreign key, if it has one, compiled anew. It returns false if a function
+// returns nil, to say that the key has gone.
+func (o DeferredCheck) Recompiled(parent func(*Parent) *Parent, child func(*Child) *Child) (DeferredCheck, bool) {
+	if o.parent != nil {
+		o.parent = parent(o.parent)
+		return o, o.parent != nil
+	} else if o.child != nil {
+		o.child = child(o.child)
+		return o, o.child != nil
+	}
+	return o, true
 }
 
 // TimingsNamed returns those of a table's constraints with a name. The tree is the table and then its partitions, whose

@@ -120,6 +120,55 @@ func (b *builder) child(parent *catalog.Table, ref catalog.Reference) *exec.Chil
 	return child
 }
 
+// Recompiled returns deferred checks as they are after a schema change that has left their own tables alone. It may
+// have changed the tables at the other ends of their foreign keys.
+func Recompiled(in catalog.Scope, checks []exec.DeferredCheck) ([]exec.DeferredCheck, error) {
+	return build(Options{Scope: in}, func(b *builder) (kept []exec.DeferredCheck) {
+		parent := memoized(func(p *exec.Parent) *exec.Parent {
+			if ref := b.referenceNow(p.Child, p.Key); ref.Key != nil {
+				return b.parent(ref.Child, ref.Key)
+			}
+			return nil
+		})
+		child := memoized(func(c *exec.Child) *exec.Child {
+			if ref := b.referenceNow(c.Child, c.Key); ref.Key != nil {
+				return b.child(tableByID(b.Scope, c.Parent.ID), ref)
+			}
+			return nil
+		})
+		for _, check := range checks {
+			if check, ok := check.Recompiled(parent, child); ok {
+				kept = append(kept, check)
+			}
+		}
+		return kept
+	})
+}
+
+// referenceNow returns a foreign key as the catalog has it now, which may be not at all.
+func (b *builder) referenceNow(child *catalog.Table, key *catalog.ForeignKey) (ref catalog.Reference) {
+	ref.Child = tableByID(b.Scope, child.ID)
+	if ref.Child == nil {
+		return ref
+	}
+	for _, now := range ref.Child.ForeignKeys {
+		if now.ID == key.ID {
+			ref.Key = now
+		}
+	}
+	return ref
+}
+
+func memoized[T comparable](f func(T) T) func(T) T {
+	known := map[T]T{}
+	return func(arg T) T {
+		if _, ok := known[arg]; !ok {
+			known[arg] = f(arg)
+		}
+		return known[arg]
+	}
+}
+
 // actionPlanner returns a function that plans a referential action on first use. All sessions share it, so it keeps
 // neither a session's Env nor an error, which may be only that session's cancellation or lack of memory.
 func actionPlanner(scope catalog.Scope, child *exec.Child, action catalog.Action, update bool) exec.Planner {

@@ -72,3 +72,56 @@ TABLE parent
 	id:int4
 	1
 	SELECT 1
+
+# The table at the other end of a foreign key may be changed in any way.
+BEGIN
+	BEGIN
+INSERT INTO child VALUES (3)
+	INSERT 0 1
+ALTER TABLE parent ADD noise float DEFAULT random()
+	ALTER TABLE
+INSERT INTO parent VALUES (3)
+	INSERT 0 1
+COMMIT
+	COMMIT
+BEGIN
+	BEGIN
+DELETE FROM parent WHERE id = 3
+	DELETE 1
+ALTER TABLE child ADD noise float DEFAULT random()
+	ALTER TABLE
+DELETE FROM child WHERE id = 3
+	DELETE 1
+COMMIT
+	COMMIT
+BEGIN
+	BEGIN
+DELETE FROM parent
+	DELETE 1
+SAVEPOINT s
+	SAVEPOINT
+ALTER TABLE child ADD more float DEFAULT random()
+	ALTER TABLE
+ROLLBACK TO s
+	ROLLBACK
+COMMIT
+	ERROR 23503 child_id_fkey
+BEGIN
+	BEGIN
+DELETE FROM parent
+	DELETE 1
+ALTER TABLE child ADD more float DEFAULT random()
+	ALTER TABLE
+COMMIT
+	ERROR 23503 child_id_fkey
+
+# A partition does not take its orphans away with it.
+CREATE TABLE parts (id int REFERENCES parent DEFERRABLE INITIALLY DEFERRED) PARTITION BY LIST (id)
+	CREATE TABLE
+CREATE TABLE part PARTITION OF parts DEFAULT
+	CREATE TABLE
+INSERT INTO parent VALUES (9); INSERT INTO parts VALUES (9)
+	INSERT 0 1
+	INSERT 0 1
+differs: DO $$BEGIN DELETE FROM parent WHERE id = 9; ALTER TABLE parts DETACH PARTITION part; END$$
+	ERROR 23503 parts_id_fkey
