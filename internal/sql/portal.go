@@ -14,7 +14,6 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	planner "regionfast/internal/sql/plan"
-	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -108,7 +107,7 @@ type cursor struct {
 	scroll   bool        // no row is dropped
 	forward  bool        // NO SCROLL
 	staged   bool        // it has read all its tables, and next only computes what has an effect
-	overran  bool        // see routine.ErrOverran; false once its last row has been fetched
+	overran  bool        // see exec.ErrOverran; false once its last row has been fetched
 	locked   *lockedRows // if its query has FOR UPDATE or FOR SHARE
 
 	account *budget.Account
@@ -340,7 +339,7 @@ func (s *Session) mayStart(p *portal) error {
 
 func (p *portal) mayClose() error {
 	if p.cursor != nil && p.cursor.overran {
-		return routine.ErrOverran()
+		return exec.ErrOverran()
 	}
 	return nil
 }

@@ -240,6 +240,7 @@ func (d *change) addColumn(old *catalog.Table, def *pg.ColumnDef, ifNotExists bo
 		d.tolerate(ifNotExists, sqlerr.DuplicateColumn, "column %q of relation %q already exists", def.Colname, old.Name)
 		return
 	}
+	refuse(hasIndexOnWholeRow(old), "adding a column to a table whose whole row an index uses")
 	d.newColumn(old.ID, def)
 	constraints := d.columnClauses(old.ID, def)
 	d.checkGenerated(old.ID)
@@ -366,6 +367,21 @@ func usedOnlyInWholeRow(t *catalog.Table, c *catalog.Column) bool {
 		inKey := slices.ContainsFunc(x.Keys, func(k catalog.IndexKey) bool { return k.Column == c.ID || names(k.Expr) })
 		return slices.Contains(x.Uses, c.ID) && !inKey && !slices.Contains(x.Include, c.ID) && !names(x.Where)
 	})
+}
+
+func hasIndexOnWholeRow(t *catalog.Table) (found bool) {
+	for _, index := range t.Indexes {
+		texts := []string{index.Where}
+		for _, key := range index.Keys {
+			texts = append(texts, key.Expr)
+		}
+		for _, text := range slices.DeleteFunc(texts, func(text string) bool { return text == "" }) {
+			parse.Each(parseExpr(text), func(ref *pg.ColumnRef) {
+				found = found || t.Named(plan.Strings(ref.Fields)[len(ref.Fields)-1]) < 0
+			})
+		}
+	}
+	return found
 }
 
 // widens reports whether every stored value of one type is, as it stands, the same value of another.

@@ -74,12 +74,14 @@ func (d *change) createTable(s *pg.CreateStmt) {
 	if s.Partspec != nil {
 		d.partitionBy(meta.ID, s.Partspec)
 	}
-	d.addConstraints(meta.ID, constraints, true)
+	isForeign := func(c *pg.Constraint) bool { return c.Contype == pg.ConstrType_CONSTR_FOREIGN }
+	d.addConstraints(meta.ID, slices.DeleteFunc(slices.Clone(constraints), isForeign), true)
 	for _, element := range s.TableElts {
 		if like := element.GetTableLikeClause(); like != nil {
 			d.likeConstraints(meta.ID, like)
 		}
 	}
+	d.addConstraints(meta.ID, slices.DeleteFunc(constraints, func(c *pg.Constraint) bool { return !isForeign(c) }), true)
 	d.inferGroup(meta.ID)
 }
 

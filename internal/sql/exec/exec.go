@@ -176,6 +176,7 @@ type Context struct {
 	scratch   []byte
 	writes    writeSet
 	aside     kv.Txn // of the running LockRows
+	overran   bool   // see NoteOverrun
 	ticks     uint
 	used      int64         // bytes that the statement holds
 	planBytes int           // the part of used that is for the plan itself

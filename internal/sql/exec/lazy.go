@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // A WITH query that has effects, or may have no end, must run only as far as it is read. Its readers may take turns, so
@@ -78,3 +79,13 @@ func (c *Context) dropLazy(cache int) {
 		l.free(c)
 	}
 }
+
+// ErrOverran returns the error for a reader that leaves a query early, if that has run to its end and written as it
+// went. PostgreSQL would have written only for the rows that were read.
+func ErrOverran() error {
+	return sqlerr.Unsupported("leaving unread some rows of a query that calls a function which writes").
+		WithHint("Call the function in the body of a loop, or give the query a LIMIT.")
+}
+
+// NoteOverrun is called by a routine whose results are the rows of such a query, as it returns.
+func (c *Context) NoteOverrun() { c.overran = true }

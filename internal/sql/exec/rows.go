@@ -321,6 +321,7 @@ type Expand struct {
 	Input      Node
 	Calls      []SetCall
 	Ordinality Slot
+	InList     bool // its calls are in a select list, and not in FROM
 }
 
 // SetCall is a call of a set-returning function, or any other expression as a set of one.
@@ -410,11 +411,13 @@ func (e *Expr) ReturnsSet() bool {
 func (e *Expand) Run(c *Context, emit func() error) error {
 	sets := make([]builtin.Next, len(e.Calls))
 	return c.metered(e.Input).Run(c, func() (err error) {
+		c.overran = false
 		for i, call := range e.Calls {
 			if sets[i], err = call.open(c); err != nil {
 				return err
 			}
 		}
+		overran := c.overran && e.InList
 		for n := int64(1); ; n++ {
 			if more, err := e.advance(c, sets); !more {
 				return err
@@ -423,6 +426,11 @@ func (e *Expand) Run(c *Context, emit func() error) error {
 				c.slots[e.Ordinality] = types.NewInt(n)
 			}
 			if err := emit(); err != nil {
+				if err == errEnough && overran {
+					if more, _ := e.advance(c, sets); more {
+						return ErrOverran()
+					}
+				}
 				return err
 			}
 		}

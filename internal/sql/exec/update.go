@@ -97,6 +97,9 @@ func (t *Target) assign(c *Context, old oldRow, set []*Expr) (err error) {
 	values := t.values(c)
 	for i, e := range set {
 		values[i] = old.values[i]
+		if i < len(t.Generated) && t.Generated[i] != nil {
+			values[i] = types.Null // until it is computed, after the triggers
+		}
 		if e != nil {
 			if values[i], err = e.Eval(c); err != nil {
 				return err

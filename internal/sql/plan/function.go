@@ -73,6 +73,10 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	if f.Aggregate != nil || f.Window != nil {
 		return s.aggregate(n, f, nil, s.arguments(f, args, n.Location))
 	}
+	if name == "pg_typeof" && args[0].Domain != 0 {
+		oid := constant(f.Result, types.NewInt(int64(args[0].Domain)))
+		return s.plainCall(n, &expr{Op: exec.Let, Slot: s.newSlot(), Type: f.Result, Args: []*expr{args[0], oid}}, inFrom)
+	}
 	call := s.call(f, args, n.Location)
 	if strings.Contains(name, "_populate_record") {
 		if declared := cmp.Or(args[0].Domain, call.Type.Composite); s.Scope.HasDomain(declared) {

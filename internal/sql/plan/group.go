@@ -442,7 +442,7 @@ func (s site) expansion(call *expr, location int32) *expr {
 		}
 	}
 	if depth == len(s.level.expansions) {
-		s.level.expansions = append(s.level.expansions, &exec.Expand{Input: exec.OneEmptyRow})
+		s.level.expansions = append(s.level.expansions, &exec.Expand{Input: exec.OneEmptyRow, InList: true})
 	}
 	expand := s.level.expansions[depth]
 	slots := s.newSlots(1)

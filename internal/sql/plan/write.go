@@ -364,9 +364,10 @@ func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, l lens, name *
 	if infer.WhereClause != nil {
 		where = conjuncts(timeless(s.condition(infer.WhereClause, "WHERE")))
 	}
-	all = slices.DeleteFunc(all, func(x *exec.Index) bool {
-		return !includes(keys, x.Keys) || !includes(x.Keys, keys) || !includes(where, conjuncts(timeless(x.Where)))
-	})
+	all = slices.DeleteFunc(all, func(x *exec.Index) bool { return !includes(keys, x.Keys) || !includes(x.Keys, keys) })
+	mayFollow := slices.ContainsFunc(all, func(x *exec.Index) bool { return reads(x.Where).meets(reads(where...)) })
+	all = slices.DeleteFunc(all, func(x *exec.Index) bool { return !implied(conjuncts(timeless(x.Where)), where) })
+	b.refuse(len(all) == 0 && mayFollow, "ON CONFLICT ... WHERE with a condition that does not repeat its index's")
 	if len(all) == 0 {
 		b.fail(nowhere, sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -151,7 +152,7 @@ func (f *frame) loop(s *plpgsql.Loop) (err error) {
 		defer func() {
 			_, jumped := err.(jump)
 			if found.overran && len(found.kept) > 0 && (err == nil || err == errReturn || jumped) {
-				err = ErrOverran()
+				err = exec.ErrOverran()
 			}
 		}()
 		err = cmp.Or(err, f.caller.Grow(found.bytes))
@@ -231,13 +232,6 @@ func (f *frame) overElements(s *plpgsql.Loop) (advancer, int, error) {
 		}
 		return true, f.assign(s.Targets[0], element, t.Elem)
 	}, array.Size(), nil
-}
-
-// ErrOverran returns the error for a reader that leaves a query early, if that has run to its end and written as it
-// went. PostgreSQL would have written only for the rows that were read.
-func ErrOverran() error {
-	return sqlerr.Unsupported("leaving unread some rows of a query that calls a function which writes").
-		WithHint("Call the function in the body of a loop, or give the query a LIMIT.")
 }
 
 // PostgreSQL's FOR loop reads so many rows at first, and then so many at a time. In a procedure it reads one at a time.

@@ -12,7 +12,7 @@ import (
 // Cursors is the session's cursors, as a routine uses them. The client can fetch from those that a routine has opened.
 type Cursors interface {
 	// OpenCursor makes a cursor over some rows, and returns its name, which it chooses if none is given.
-	// If its query has overrun, it may not be closed before its last row: see ErrOverran.
+	// If its query has overrun, it may not be closed before its last row: see exec.ErrOverran.
 	OpenCursor(name string, columns []exec.Output, rows [][]types.Value, forwardOnly, overran bool) (string, error)
 	// MoveCursor is FETCH or MOVE. It returns how many rows it has passed, and the last of them.
 	MoveCursor(name string, direction pg.FetchDirection, count int64) (moved int64, last []types.Value, _ []exec.Output, _ error)

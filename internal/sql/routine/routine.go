@@ -260,6 +260,9 @@ func (f *frame) runSQL() error {
 		if err != nil {
 			return err
 		}
+		if found.overran {
+			f.caller.NoteOverrun()
+		}
 		return f.yieldRows(found)
 	}
 	return nil
