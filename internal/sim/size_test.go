@@ -316,7 +316,7 @@ func TestAReadOfLargeRowsStopsOnceMemoryRunsOut(t *testing.T) {
 
 // takeAllMemory opens transactions until the node refuses one. They all write the same slice, so little is allocated.
 func takeAllMemory(ctx context.Context, db kv.DB) (release func()) {
-	value := make([]byte, 512<<10)
+	value := make([]byte, 512<<10/3) // which counts three times, so that less than 512 KiB is left
 	var open []kv.Txn
 	for err := error(nil); err == nil; {
 		hoarder := db.Begin(kv.Options{})
