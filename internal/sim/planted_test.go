@@ -93,6 +93,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 		"cost > present {", "cost > present && !h.abandoned {"},
 	{"a large message excuses a broken link", "ALinkThatBreaksBehind", "cluster/health/probes.go",
 		"m.breaks(peer.ID) != l.breaks", "false"},
+	{"a hidden stand-in is waited for", "ThreeMachinesReboot", "server/admin/decommission.go", "return stuck && ", "return !stuck && "},
 	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
 
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},

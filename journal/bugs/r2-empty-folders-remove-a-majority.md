@@ -12,7 +12,13 @@ is. The applicant waits, and is told why, unless time and each of its predecesso
 without it (see R4). It also waits if it names another region and the old one cannot spare a node: a forgotten
 `--region` removed a region without `--accept-reduced-safety`.
 
-**Test.** `TestAThirdUnmountedDiskIsNotReplaced`, `TestThreeUnmountedDisksAtOnceAreNotAllReplaced` and
+That was not enough if the machines also rebooted. Mounting the disks hid the folders of the two stand-ins that had been
+admitted. The third machine was in doubt and waited for them, and they could not be replaced without it. Now a disk that
+comes back to its stand-in's address has that removed with no transaction (`Steward.Displace`), if a range is stuck and
+all keep a majority of live voters. It takes a node that still knows every range, so not all may have restarted.
+
+**Test.** `TestThreeMachinesRebootWithoutTheirDisksAndThenWithThem`,
+`TestAThirdUnmountedDiskIsNotReplaced`, `TestThreeUnmountedDisksAtOnceAreNotAllReplaced` and
 `TestANodeOfAnotherRegionDoesNotReplaceARegionsLast` in `sim`. Random runs have the episode `unmounted`.
 
 **Cost.** A replacement takes a round trip more, or 1.3 s if its predecessor has just died, and has a transaction to

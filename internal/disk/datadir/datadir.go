@@ -225,6 +225,15 @@ func (d *Dir) SetAside() error {
 	return syncPaths(old, d.Path)
 }
 
+// HasSetAside reports whether the folder holds the data of a node that has been replaced.
+func (d *Dir) HasSetAside() bool {
+	entries, _ := os.ReadDir(d.Path)
+	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		_, err := os.Stat(filepath.Join(d.Path, e.Name(), retiredName))
+		return err == nil
+	})
+}
+
 func syncPaths(paths ...string) error {
 	for _, path := range paths {
 		f, err := os.Open(path)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 )
@@ -68,6 +69,38 @@ func (p Picture) CheckReplacement(old membership.Member, after *membership.View)
 		return fmt.Errorf("without it %s. %s", tooFewTimeServers, remedy)
 	}
 	return nil
+}
+
+// standIn returns the member at an applicant's address, if that has itself replaced one, and some node is in doubt.
+func (p Picture) standIn(a membership.Applicant) (_ membership.Member, ok bool) {
+	here := slices.DeleteFunc(slices.Clone(p.view.Members), func(m membership.Member) bool {
+		return m.Address != a.Member.Address
+	})
+	if len(here) < 2 {
+		return membership.Member{}, false
+	}
+	doubt := slices.ContainsFunc(p.view.Members, func(m membership.Member) bool {
+		return p.nodes[m.ID].Live && p.nodes[m.ID].InDoubt
+	})
+	last := here[len(here)-1]
+	return last, doubt && last.Status != membership.Removed && last.Token != a.Token && last.Region == a.Member.Region
+}
+
+// mustDisplace reports whether some range has a majority without a dead node only by replicas that are in doubt, and
+// whether time and every range have one if those are counted.
+func (p Picture) mustDisplace(id base.NodeID) bool {
+	if p.nodes[id].Live || !p.knowsEveryRange() {
+		return false
+	}
+	seats := 0
+	for _, seat := range p.clock.Seats {
+		if replicates(p.nodes[seat.Holder]) {
+			seats++
+		}
+	}
+	lost := p.rangesShort([]base.NodeID{id}, func(r kv.RangeStatus) bool { return p.hasMajority(r, replicates) })
+	stuck := slices.ContainsFunc(p.ranges, func(r kv.RangeStatus) bool { return !p.hasMajority(r, votes) })
+	return stuck && lost == 0 && isMajority(seats, clock.Seats)
 }
 
 // Step is what a retirement does next.

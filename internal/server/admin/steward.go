@@ -74,6 +74,26 @@ func (s Steward) Admit(ctx context.Context, applicants ...membership.Applicant) 
 	return admitted, all, err
 }
 
+// Displace is for an applicant whose folder is that of a node that has been replaced. Its machine once started without
+// its disk, and the stand-in that joined then now has its folder hidden under that disk. So the stand-in is gone.
+//
+// An admission would remove it. But with machines that reboot one after another, the register may have no majority until
+// a replica in doubt is cleared, which waits for the stand-in. Then, and only then, it is removed with no transaction.
+// Taking turns is not needed, since only live nodes are counted, and no live node is removed.
+func (s Steward) Displace(ctx context.Context, a membership.Applicant) (removed bool) {
+	if _, ok := s.Picture().standIn(a); !ok || s.Core.Canvass(ctx) != nil {
+		return false
+	}
+	p := s.Picture()
+	standIn, ok := p.standIn(a)
+	if !ok || !p.mustDisplace(standIn.ID) {
+		return false
+	}
+	standIn.Status = membership.Removed
+	s.Core.Membership().Announce(standIn)
+	return true
+}
+
 // removed returns the members that a change removes, as they were.
 func removed(before, after *membership.View) (members []membership.Member) {
 	for _, old := range before.Members {

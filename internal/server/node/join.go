@@ -19,6 +19,7 @@ import (
 const (
 	probeMethod  = "probe"  // probeRequest: probeReply
 	joinMethod   = "join"   // membership.Applicant: admission
+	returnMethod = "return" // membership.Applicant: nothing
 	vitalsMethod = "vitals" // nothing: admin.Vitals
 )
 
@@ -207,6 +208,9 @@ func (n *node) becomeMember(ctx context.Context) error {
 	for _, seed := range seeds {
 		go n.watchSeed(ctx, seed, open)
 	}
+	if n.dir.HasSetAside() {
+		go n.announceReturn(ctx, slices.Clone(seeds))
+	}
 	var complaint complaint
 	for {
 		select {
@@ -266,6 +270,31 @@ func (n *node) watchSeed(ctx context.Context, seed string, open chan<- string) {
 		}
 		sleep(ctx, delay-time.Since(began))
 	}
+}
+
+// announceReturn tells the seeds, which may be unable to admit anyone, that the disk of a replaced node is back at this
+// address: see admin.Steward.Displace.
+func (n *node) announceReturn(ctx context.Context, seeds []string) {
+	for sleep(ctx, time.Second) {
+		for _, seed := range seeds {
+			callCtx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
+			_ = n.dialer.Call(callCtx, seed, returnMethod, membership.Applicant{Token: n.token, Member: n.self}, new(any))
+			cancel()
+		}
+	}
+}
+
+// returned takes that word.
+func (n *node) returned(ctx context.Context, a membership.Applicant) (any, error) {
+	m := n.member.Load()
+	if err := n.checkAddress(ctx, a); err != nil {
+		return nil, err
+	}
+	if m.steward().Displace(ctx, a) {
+		m.log.Warn("removed a node whose machine is back on its earlier disk, as ranges were waiting for it",
+			"address", a.Member.Address)
+	}
+	return nil, nil
 }
 
 // complaint keeps a retry loop from filling the log.
@@ -358,12 +387,8 @@ func (n *node) admit(ctx context.Context, a membership.Applicant) (admission, er
 	if !n.admits() {
 		return admission{}, n.notYet()
 	}
-	// Admission removes whoever has that address, so first see that it is the applicant who answers there.
-	switch reply, err := n.probe(ctx, a.Member.Address, probeRequest{}); {
-	case err != nil:
-		return admission{}, transport.Refuse(transport.NotYet, "the cluster cannot reach this node at %s; check --advertise (%v)", a.Member.Address, err)
-	case reply.Token != a.Token:
-		return admission{}, transport.Refuse(transport.NotYet, "another node answers at %s; check --advertise", a.Member.Address)
+	if err := n.checkAddress(ctx, a); err != nil {
+		return admission{}, err
 	}
 	app := application{Applicant: a, ctx: ctx, outcome: make(chan applicationOutcome, 1)}
 	select {
@@ -377,6 +402,18 @@ func (n *node) admit(ctx context.Context, a membership.Applicant) (admission, er
 	case <-ctx.Done():
 		return admission{}, ctx.Err()
 	}
+}
+
+// checkAddress sees that it is the applicant who answers at its address, since whoever else has that is to be removed.
+func (n *node) checkAddress(ctx context.Context, a membership.Applicant) error {
+	switch reply, err := n.probe(ctx, a.Member.Address, probeRequest{}); {
+	case err != nil:
+		return transport.Refuse(transport.NotYet, "the cluster cannot reach this node at %s; check --advertise (%v)",
+			a.Member.Address, err)
+	case reply.Token != a.Token:
+		return transport.Refuse(transport.NotYet, "another node answers at %s; check --advertise", a.Member.Address)
+	}
+	return nil
 }
 
 // maxApplicants is how many are admitted by one transaction. More wait for the next.
