@@ -10,10 +10,13 @@ got `40003` and not `53100`, and `DROP TABLE` failed.
 **Fix.** A range takes new rows only while a majority of its voters are up and have room, and holds back a follower
 that has none (`kv/replica/room.go`). Such a follower would never hear of the DROP or DELETE that could cure it. So it is
 offered a snapshot every 20 s, and drops its own copy if the range has been discarded or has shrunk to under half. A full
-node deletes its spare log files.
+node deletes its spare log files. It counts as full until it has had room for five seconds: a compaction that did not
+fit made it swing several times a second, and each swing let more rows in. Catching up slows down as the room runs
+out, and a disk of under 1.3 GB keeps a larger share free, so that the rows in memory can still be flushed.
 
 **Test.** `TestWritesAreRefusedWhenMostFollowersDisksAreFull`, `TestAFullFollowerIsSentNoRows` and
-`TestAFullFollowerGetsRoomFromADropOrADelete` in `sim`; `TestALogThatIsShortOfRoomKeepsNoSpares` in `disk/raftlog`.
+`TestAFullFollowerGetsRoomFromADropOrADelete` in `sim`; `TestALogThatIsShortOfRoomKeepsNoSpares` in `disk/raftlog`;
+`TestRoomThatComesAndGoesIsNoRoom` in `disk/datadir`; `TestCatchingUpSlowsAsTheRoomRunsOut` in `kv/catchup`.
 
 **Cost.** Availability: with two full disks, the loss of a third replica now gives `53100`, where inserts used to go on
 until the reserve was gone. A follower that is then needed is still sent what it missed, room or not. Protocol: a

@@ -99,7 +99,10 @@ func TestDiskFillsAndEmpties(t *testing.T) {
 		free          int64
 		full, ballast bool
 	}{{5000, false, true}, {1500, false, true}, {900, true, true}, {100, true, false}, {1500, true, false}, {2500, false, true}} {
-		full := g.Check(Space{Free: step.free, Total: 1 << 30})
+		var full bool
+		for range roomyChecks {
+			full = g.Check(Space{Free: step.free, Total: 1 << 30})
+		}
 		if _, err := os.Stat(d.Path + "/ballast"); full != step.full || (err == nil) != step.ballast {
 			t.Errorf("%+v: full is %v, and the ballast: %v", step, full, err)
 		}

@@ -34,23 +34,41 @@ type Guard struct {
 	ballast string
 	most    int64
 	full    bool
+	roomy   int // how many checks in a row have found room
 }
+
+// roomyChecks end a shortage, which is five seconds of a node's. A compaction that does not fit takes all the space and
+// gives it back, over and over, and the node must not be sent more rows each time.
+const roomyChecks = 20
 
 // Guard returns a guard for a node with that much memory, which is what sets the size of its flushes and compactions.
 func (d *Dir) Guard(memory int64) *Guard {
 	return &Guard{ballast: filepath.Join(d.Path, "ballast"), most: min(memory/4, maxReserve)}
 }
 
+// leastReserve is about what the rows in memory and one segment of the log take, which must still fit once the disk
+// counts as full.
+const leastReserve = 64 << 20
+
+// Reserve returns how much must stay free.
+func (g *Guard) Reserve(s Space) int64 {
+	return min(g.most, max(s.Total/20, min(leastReserve, s.Total/5)))
+}
+
 // Check reports whether the node should refuse writes, and keeps or gives back the ballast.
 func (g *Guard) Check(s Space) (full bool) {
-	reserve := min(g.most, s.Total/20)
+	reserve := g.Reserve(s)
+	g.roomy++
+	if s.Free <= 2*reserve {
+		g.roomy = 0
+	}
 	switch {
 	case s.Free < reserve/4:
 		g.full = true
 		os.Remove(g.ballast)
 	case s.Free < reserve:
 		g.full = true
-	case s.Free > 2*reserve:
+	case s.Free > 2*reserve && (!g.full || g.roomy >= roomyChecks):
 		g.full = false
 		g.keepBallast(min(reserve/4, maxBallast))
 	}

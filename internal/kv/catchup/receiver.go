@@ -46,6 +46,7 @@ type Receiver struct {
 	syncedAt time.Duration
 	intake   intake
 	wait     time.Duration // of clients' requests at this node
+	roomCap  int64         // like Cap, from SetRoom
 }
 
 // SetCap changes Cap while the receiver is in use.
@@ -54,6 +55,17 @@ func (g *Receiver) SetCap(bytesPerSecond int64) {
 	defer g.mu.Unlock()
 	g.Cap = bytesPerSecond
 }
+
+// SetRoom tells the receiver how much more its disk may take.
+func (g *Receiver) SetRoom(bytes int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.roomCap = max(bytes/fillsIn, minRate)
+}
+
+// fillsIn is the fewest seconds in which catching up may use what room there is. Each byte is stored twice, in the log
+// and as a row, and it takes most of a second for the senders to hear that the disk is full.
+const fillsIn = 8
 
 // SetClientWait tells the receiver how long its clients' requests now wait in its queues.
 func (g *Receiver) SetClientWait(wait time.Duration) {
@@ -84,6 +96,9 @@ func (g *Receiver) Answer(now time.Duration, from base.NodeID, p Probe, held tim
 	limit := int64(g.intake.take(now, p.Bytes, g.wait))
 	if g.Cap > 0 {
 		limit = min(limit, g.Cap)
+	}
+	if g.roomCap > 0 {
+		limit = min(limit, g.roomCap)
 	}
 	if g.senders != nil {
 		g.senders[from] = now

@@ -21,6 +21,9 @@ import (
 // offerEvery spaces the offers. Each costs about 0.2 ms, so 60,000 held ranges take half a core between their leaders.
 const offerEvery = 20 * time.Second
 
+// SetRoom says how much more the disk may take before it is full, so that catching up does not overshoot that.
+func (st *Store) SetRoom(bytes int64) { st.flows.receiver.SetRoom(bytes) }
+
 // diskFull reports whether a node says that its disk is full.
 func (s *shard) diskFull(node base.NodeID) bool {
 	if node == s.cfg.Self.Node {
