@@ -237,6 +237,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"all rows share one turn", "GroupsOnOtherRows", "kv/txn/executor.go", "slices.Sort(keys)", `keys = []base.Key{""}`},
 	{"a refused group locks only the rows in use", "GroupsCommitThoughOthers", "kv/txn/recall.go",
 		"if e.peeked && e.stored != nil && (e.put || e.forUpdate) {", "if false {"},
+	{"NOWAIT believes a lock whose holder has ended", "NoWaitGetsALock", "kv/txn/nowait.go",
+		"if !named || t.endedHolders == maxEndedHolders {", "if !named || true {"},
 	{"a member waits for a NOWAIT lock", "GroupsRunNoWait", "kv/txn/executor.go", "m.lockedOut = o.locksOut", ""},
 	{"a group never queues for a lock", "GroupsWaitForALock", "kv/txn/recall.go",
 		"if len(inUse) == 0 && !(isRetry && len(g.conflicts) > 0) {", "if isRetry || true {"},

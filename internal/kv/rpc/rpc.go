@@ -182,7 +182,7 @@ type Reply struct {
 	Rest      base.Span    // Scan: the bounds of what is still to be read
 	Committed bool         // Prepare, QueryTxn: the outcome is known already
 	AllKeys   Packed       // Inquire, from the anchor
-	Holders   []base.TxnID // Waiting
+	Holders   []base.TxnID // Waiting; and for a Lock with NoWait, one for each exclusive lock that was refused
 	Shared    bool         // Waiting: the Holders only change the row, and have not seen it
 	Credits   int          // Grant
 	Conflicts []Conflict   // Busy, Changed, Unmet: the digests that did not hold, or the rows for ShowFailed
@@ -228,8 +228,11 @@ func (r *Reply) Code(c *codec.Coder) {
 		})
 		codec.Slice(c, &r.Groups, (*row.Group).Code)
 		c.Span(&r.Rest)
-		c.Bool(&r.Committed)
+		refused := r.codeFlags(c)
 		r.AllKeys.Code(c)
+		if refused {
+			codec.Slice(c, &r.Holders, func(id *base.TxnID, c *codec.Coder) { c.Txn(id) })
+		}
 	case Stored:
 		codec.Uint(c, &r.Replica)
 		codec.Uint(c, &r.Term)
@@ -243,6 +246,23 @@ func (r *Reply) Code(c *codec.Coder) {
 		codec.Slice(c, &r.Holders, func(id *base.TxnID, c *codec.Coder) { c.Txn(id) })
 		c.Bool(&r.Shared)
 	}
+}
+
+// codeFlags codes Committed, and whether Holders follow, in one byte. Few replies have either.
+func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
+	const committed, holders = 1, 2
+	var flags uint8
+	if r.Committed {
+		flags |= committed
+	}
+	if len(r.Holders) > 0 {
+		flags |= holders
+	}
+	codec.Uint(c, &flags)
+	if c.Reading() {
+		r.Committed = flags&committed != 0
+	}
+	return flags&holders != 0
 }
 
 // Question goes to the gateway of a transaction, on host.CoordinatorPort.
@@ -268,6 +288,9 @@ const (
 	StartProbe                      // an older transaction has begun to wait for it, which may have closed a cycle
 	Probe                           // Initiator waits for it, perhaps through others
 	BreakCycle                      // it is in a deadlock, and is to use its Remedy
+	HasEnded                        // it holds a lock for which Initiator will not wait, and which it may have released already
+	HolderRuns                      // the answer, to the transaction that asked: Initiator is the holder
+	HolderEnded                     // the other answer
 )
 
 // Remedy is how a waiting transaction can end a deadlock. A higher one is preferred.
@@ -291,5 +314,7 @@ func (q *Question) Code(c *codec.Coder) {
 		codec.Uint(c, &q.Round)
 		c.Txn(&q.Breaker)
 		codec.Uint(c, &q.Remedy)
+	} else if q.Kind >= HasEnded {
+		c.Txn(&q.Initiator)
 	}
 }

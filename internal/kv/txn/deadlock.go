@@ -216,7 +216,11 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	c.mu.Lock()
 	t := c.locking[q.About]
 	switch {
+	case q.Kind == rpc.HasEnded:
+		questions = answerHasEnded(t, q)
 	case t == nil:
+	case q.Kind == rpc.HolderRuns || q.Kind == rpc.HolderEnded:
+		t.noteAnswer(q)
 	case t.wait == nil:
 		questions = t.passToSibling(q)
 	case q.Kind == rpc.StartProbe:

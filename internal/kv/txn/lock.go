@@ -30,6 +30,8 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 		return err
 	}
 	t.noteHabits(ops)
+	t.refusedBy = nil
+	t.endedHolders = 0
 	var left []*kv.Op
 	for i := range ops {
 		if !t.local(&ops[i]) {
@@ -182,7 +184,9 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		e := t.entry(op.Key)
 		switch p := changes[e]; {
 		case skipped[e] && op.Wait == kv.NoWait:
-			return nil, kv.ErrLocked
+			if !t.holderHasEnded(ctx, e) {
+				return nil, kv.ErrLocked
+			}
 		case skipped[e] && op.Wait == kv.SkipLocked:
 			op.Row = nil
 			op.Done = false
@@ -348,7 +352,10 @@ func (t *Txn) noteLocked(e *entry, stored []byte, holds validity) error {
 // deadlock. One of them then gives up the fresh locks that it got out of order, and asks range by range.
 func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Footprint) ([]rpc.Row, error) {
 	answers := make([]rpc.Row, len(request.Items))
-	keep := func(share rpc.Footprint, reply *rpc.Reply) { copy(answers[request.From(share.First()):], reply.Rows) }
+	keep := func(share rpc.Footprint, reply *rpc.Reply) {
+		copy(answers[request.From(share.First()):], reply.Rows)
+		t.noteRefusals(share, reply)
+	}
 	firstRangeEnd := func(part rpc.Footprint) base.Key { return t.c.cfg.Router.LimitSpan(part.Bounds(), 1, false).End }
 
 	canReorder := len(fresh.Items) > 0 && firstRangeEnd(request.Footprint) < request.Bounds().End

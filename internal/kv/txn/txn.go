@@ -66,6 +66,10 @@ type Txn struct {
 	group       *group       // nil unless it is the one transaction by which a group commits
 	cameToJoin  bool         // such a run has come to its end, and so has fetched all its rows
 
+	refusedBy    map[base.Key]base.TxnID // the holders of the locks that the running Do has not waited for
+	endedHolders int                     // that it has found to have ended
+	inquiry      *inquiry                // the latest: see nowait.go
+
 	askedLocks   bool
 	hasExclusive bool          // it has been granted an exclusive lock
 	justWaited   bool          // its latest request for locks had to wait

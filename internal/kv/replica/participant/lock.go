@@ -9,6 +9,7 @@ import (
 // lock takes a Lock's items in order, and answers with their rows. If it must wait, it keeps those that it has.
 func (p *Participant) lock(q *Request) {
 	rows := make([]rpc.Row, len(q.Items))
+	var refusedBy []base.TxnID
 	wait := q.Flags&rpc.NoWait == 0
 	if p.askAt == 0 {
 		p.askAt = p.server.node.Now() + askAfter
@@ -60,10 +61,14 @@ func (p *Participant) lock(q *Request) {
 			// Its deletion may have been collected, and an older snapshot must not pass for current.
 			written = max(written, min(p.server.node.GCThreshold(), p.lease.MaxServed()))
 		}
+		if answer != locks.Granted && it.Mode == rpc.Write {
+			holders, _ := p.table.Holders(it, q.Owner)
+			refusedBy = append(refusedBy, holders[:min(len(holders), 1)]...)
+		}
 		rows[i] = rpc.Row{Row: row, Written: written, Granted: answer == locks.Granted}
 		room -= len(row)
 	}
-	p.answer(q, rpc.Reply{Rows: rows})
+	p.answer(q, rpc.Reply{Rows: rows, Holders: refusedBy})
 }
 
 // release drops all the locks of a transaction, and its request for more.
