@@ -103,7 +103,7 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 		err = s.permitCatalogLock("call a routine that changes the schema or roles")
 	}
 	if err == nil && len(s.txn.deferred) > 0 {
-		err = s.settleWhere(ddl.Upsets(s.Scope(), n))
+		err = s.settleEarly(ddl.Upsets(s.Scope(), n))
 	}
 	if err == nil {
 		err = s.takeTurn()
@@ -132,6 +132,13 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 		s.pin.NoteTurn(s.Txn(), before)
 		return nil
 	})
+}
+
+// settleEarly makes some deferred checks as the commit would have: with the client's rights, and not a definer's.
+func (s *Session) settleEarly(isDue func(exec.DeferredCheck) bool) error {
+	defer func(definer catalog.ID) { s.definer = definer }(s.definer)
+	s.definer = 0
+	return s.settleWhere(isDue)
 }
 
 // ownTransaction runs work as a transaction in the middle of a statement, retrying conflicts.

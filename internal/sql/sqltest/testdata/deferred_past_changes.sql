@@ -125,3 +125,31 @@ INSERT INTO parent VALUES (9); INSERT INTO parts VALUES (9)
 	INSERT 0 1
 differs: DO $$BEGIN DELETE FROM parent WHERE id = 9; ALTER TABLE parts DETACH PARTITION part; END$$
 	ERROR 23503 parts_id_fkey
+
+# A trigger that comes due early does not run with the rights of the routine that changes the schema.
+CREATE ROLE deferring
+	CREATE ROLE
+GRANT ALL ON parent, child, log TO deferring
+	GRANT
+CREATE OR REPLACE FUNCTION say() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO log VALUES (current_user); RETURN NULL; END$$
+	CREATE FUNCTION
+CREATE FUNCTION tidy() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$BEGIN DROP TYPE IF EXISTS nothing; END$$
+	CREATE FUNCTION
+DELETE FROM log
+	DELETE 2
+SET ROLE deferring
+	SET
+	is_superuser = off
+DO $$BEGIN INSERT INTO child (id) VALUES (9); PERFORM tidy(); END$$
+	DO
+RESET ROLE
+	RESET
+	is_superuser = on
+TABLE log
+	said:text
+	deferring
+	SELECT 1
+REVOKE ALL ON parent, child, log FROM deferring
+	REVOKE
+DROP ROLE deferring
+	DROP ROLE
