@@ -74,7 +74,7 @@ func (d *change) likeConstraints(table catalog.ID, like *pg.TableLikeClause) {
 	}
 	for _, index := range model.AllIndexes() {
 		if like.Options&likeIndexes != 0 && !index.Building {
-			d.copyIndex(d.table(table), model, index)
+			d.copyIndex(d.table(table), model, index, like.Options&likeComments != 0)
 		}
 	}
 }
@@ -103,8 +103,12 @@ func translateIndex(t, model *catalog.Table, index *catalog.Index) (words []stri
 }
 
 // copyIndex takes over an index of a copy of another table.
-func (d *change) copyIndex(t, model *catalog.Table, index *catalog.Index) {
+func (d *change) copyIndex(t, model *catalog.Table, index *catalog.Index, withComment bool) {
+	comment := index.Comment
 	words := translateIndex(t, model, index)
+	if withComment {
+		index.Comment = comment
+	}
 	checkCoversPartitionKey(t, index)
 	label := "idx"
 	if index.ConstraintID != 0 {

@@ -84,7 +84,7 @@ type Plan struct {
 	Outdated func() bool
 
 	Writes       string         // the command, if it writes or locks rows: "INSERT", ForUpdate, ...
-	ReusesParam  bool           // a parameter has kept the type of its first use in another, as a literal would not
+	ReusesParam  bool           // a parameter has a type where a literal would not, such as that of its first use
 	Closed       bool           // it writes a table that a migration has closed
 	Calls        bool           // it calls a routine that may read or write tables, or fires a trigger
 	ReadsInSteps bool           // it has several scans, or one through a secondary index

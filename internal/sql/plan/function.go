@@ -73,7 +73,11 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	if f.Aggregate != nil || f.Window != nil {
 		return s.aggregate(n, f, nil, s.arguments(f, args, n.Location))
 	}
-	if name == "pg_typeof" && args[0].Domain != 0 {
+	if name == "pg_typeof" && args[0].Type == types.Unknown && args[0].Op == exec.Param {
+		s.plan.ReusesParam = true
+	} else if name == "pg_typeof" && args[0].Type == types.Unknown && args[0].Op == exec.Const {
+		return s.plainCall(n, constant(f.Result, types.NewInt(int64(types.Unknown.OID))), inFrom)
+	} else if name == "pg_typeof" && args[0].Domain != 0 {
 		oid := constant(f.Result, types.NewInt(int64(args[0].Domain)))
 		return s.plainCall(n, &expr{Op: exec.Let, Slot: s.newSlot(), Type: f.Result, Args: []*expr{args[0], oid}}, inFrom)
 	}

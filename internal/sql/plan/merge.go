@@ -29,6 +29,7 @@ func (b *builder) merge(s *pg.MergeStmt, outer *scope) *query {
 	b.add(both, source.relations, source.columns)
 	m.Input, join.On = join, b.site(both, "JOIN conditions").condition(s.JoinCondition, "JOIN/ON")
 
+	earlier := len(b.plan.Triggers)
 	exhausted := map[bool]bool{}
 	for _, n := range s.MergeWhenClauses {
 		when := n.GetMergeWhenClause()
@@ -62,5 +63,6 @@ func (b *builder) merge(s *pg.MergeStmt, outer *scope) *query {
 		b.writes(m.Target, mergeEvents[clause.Command], clause.Values)
 		m.Clauses = append(m.Clauses, clause)
 	}
+	inFiringOrder(b.plan.Triggers[earlier:])
 	return &query{root: m, command: "MERGE", silent: true}
 }

@@ -45,6 +45,18 @@ func (b *builder) writes(t *exec.Target, event catalog.Event, set []*expr) {
 	}
 }
 
+// inFiringOrder sorts the triggers for each statement of a MERGE or an upsert, as PostgreSQL fires them.
+func inFiringOrder(triggers []*exec.Trigger) {
+	rank := func(t *exec.Trigger) int {
+		n := 1 + slices.Index([]catalog.Event{catalog.OnInsert, catalog.OnUpdate, catalog.OnDelete}, t.Event)
+		if t.Def.Before {
+			return n
+		}
+		return -n
+	}
+	slices.SortStableFunc(triggers, func(a, b *exec.Trigger) int { return rank(a) - rank(b) })
+}
+
 // noteCascades adds to the plan's Cascades.
 func (b *builder) noteCascades(t *exec.Target, event catalog.Event, set []*expr) {
 	acts := func(action catalog.Action) bool { return action != catalog.NoAction && action != catalog.Restrict }

@@ -184,11 +184,13 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 	isRead := b.watchReads()
 	n := &exec.Insert{Target: b.target(l.table)}
 	b.insertSource(n, s, l, outer)
+	earlier := len(b.plan.Triggers)
 	b.writes(n.Target, catalog.OnInsert, nil)
 	returned := b.shown(l, n.Target.Row, s.Relation)
 	returned.tableOID = b.oidOfTarget(n.Target)
 	if s.OnConflictClause != nil {
 		n.Conflict = b.onConflict(s.OnConflictClause, n.Target, l, s.Relation, outer)
+		inFiringOrder(b.plan.Triggers[earlier:])
 		n.Conflict.Updated = b.newSlot()
 		returned.xmax = &column{name: "xmax", typ: types.Oid, slot: n.Conflict.Updated}
 	}

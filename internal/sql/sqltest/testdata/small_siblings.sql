@@ -79,3 +79,19 @@ SELECT count(*) FROM paid
 	count:int8
 	9
 	SELECT 1
+
+# pg_typeof says that a literal has no type, and LIKE copies the comments on indexes.
+SELECT pg_typeof('x'), pg_typeof(NULL)
+	pg_typeof:2206 | pg_typeof:2206
+	unknown | unknown
+	SELECT 1
+CREATE INDEX model_boss ON model (boss)
+	CREATE INDEX
+COMMENT ON INDEX model_boss IS 'for reports'
+	COMMENT
+CREATE TABLE twin (LIKE model INCLUDING ALL)
+	CREATE TABLE
+SELECT obj_description('twin_boss_idx'::regclass)
+	obj_description:text
+	for reports
+	SELECT 1

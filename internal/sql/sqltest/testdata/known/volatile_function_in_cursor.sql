@@ -1,0 +1,15 @@
+# A volatile function of the user's in a cursor runs when the cursor is declared, and not when its row is fetched.
+CREATE TABLE entries (id int)
+	CREATE TABLE
+CREATE FUNCTION entries() RETURNS bigint VOLATILE LANGUAGE sql AS 'SELECT count(*) FROM entries'
+	CREATE FUNCTION
+BEGIN
+	BEGIN
+DECLARE k CURSOR FOR SELECT entries()
+	DECLARE CURSOR
+INSERT INTO entries VALUES (1)
+	INSERT 0 1
+FETCH k
+	entries:int8
+	1
+	FETCH 1
