@@ -8,9 +8,9 @@ UPDATE of the key that failed inside a savepoint.
 
 **Cause.** A new row's keys are locked to see whether they are free, and a savepoint keeps its locks.
 
-**Fix.** Under policies a key is read first, and locked only if it has no row. An upsert first checks that the row which
-it meets is visible. A row that is committed between the read and the lock is still locked, and a foreign key's check
-takes a shared lock on a hidden parent, as in PostgreSQL.
+**Fix.** Under policies, and through a `security_barrier` view, a key is read first, and locked only if it has no row.
+An upsert first checks that the row which it meets is visible. A row that is committed between the read and the lock is
+still locked, and a foreign key's check takes a shared lock on a hidden parent, as in PostgreSQL.
 
 **Test.** `TestAnInsertDoesNotLockAHiddenRowThatHasItsKey` in `sql/sqltest`.
 

@@ -30,8 +30,8 @@ func (c *Context) CallsForPolicy(r *catalog.Routine) bool {
 	return c.plan != nil && slices.Contains(c.plan.PolicyCalls, r)
 }
 
-// A new row may have the key of one that a policy hides. To lock that key would hold up the hidden row's owner until
-// the transaction ends, even after an error, since a savepoint keeps locks. So under policies a key is read first.
+// A new row may have the key of one that is hidden. To lock that key would hold up the hidden row's owner until
+// the transaction ends, even after an error, since a savepoint keeps locks. So there a key is read first.
 
 // claimKeys is do for ops that lock the keys of new rows. Of those that are guarded, it only reads any that has a row.
 // An optimistic run takes no lock before its commit, and so needs no care.

@@ -164,7 +164,7 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 	if err := n.refuseHidden(c, p); err != nil {
 		return err
 	}
-	guarded := n.Conflict.Set == nil && p.rows > 0 && p.targets[0].Policies != nil
+	guarded := n.Conflict.Set == nil && p.rows > 0 && p.targets[0].HidesRows
 	if err := c.claimKeys(p.ops, func(int) bool { return guarded }); err != nil {
 		return err
 	}

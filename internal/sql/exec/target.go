@@ -23,14 +23,16 @@ type Target struct {
 	Policies map[catalog.Event]*Expr
 	// CheckOptions is like Policies, for the conditions of the views that the row is written through.
 	CheckOptions map[catalog.Event]*Expr
-	Primary      *Index
-	Indexes      []*Index
-	Parents      []*Parent
-	Children     []*Child
-	Triggers     []*Trigger // FOR EACH ROW
-	Arbiters     []*Index   // the unique indexes that ON CONFLICT watches
-	Router       *Router    // of a partitioned table, which writes through the targets of its partitions
-	OID          Slot       // for the ID of the table that a row is written to, if not 0
+	// HidesRows says that a policy or a barrier view hides some of the table's rows from the writer: see claimKeys.
+	HidesRows bool
+	Primary   *Index
+	Indexes   []*Index
+	Parents   []*Parent
+	Children  []*Child
+	Triggers  []*Trigger // FOR EACH ROW
+	Arbiters  []*Index   // the unique indexes that ON CONFLICT watches
+	Router    *Router    // of a partitioned table, which writes through the targets of its partitions
+	OID       Slot       // for the ID of the table that a row is written to, if not 0
 }
 
 // Check is a compiled CHECK constraint. One with no name and no domain says that a row is within a partition's bounds.

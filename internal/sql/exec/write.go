@@ -136,7 +136,7 @@ func (c *Context) answer() error {
 	w.questions = questions[:0]
 	guarded := func(i int) bool {
 		q := &questions[i]
-		return q.unique != nil && !q.unique.Def.Building && q.target.Policies != nil
+		return q.unique != nil && !q.unique.Def.Building && q.target.HidesRows
 	}
 	if err := c.claimKeys(ops, guarded); err != nil {
 		return err

@@ -142,6 +142,7 @@ func (g *guard) checkNew(t *exec.Target, event catalog.Event, read bool) {
 			leaf.Policies = map[catalog.Event]*expr{}
 		}
 		leaf.Policies[event] = check
+		leaf.HidesRows = true
 	}
 }
 

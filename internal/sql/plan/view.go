@@ -158,6 +158,15 @@ func (b *builder) inTableTerms(l lens, list []*pg.Node, count int) (renamed []*p
 	return renamed
 }
 
+// noteBarriers tells a target if it is written through a security_barrier view.
+func (l lens) noteBarriers(t *exec.Target) {
+	if slices.ContainsFunc(l.views, func(v viewLayer) bool { return v.view.View.Barrier }) {
+		for _, leaf := range t.Leaves() {
+			leaf.HidesRows = true
+		}
+	}
+}
+
 // checkOptions has a target check its rows against the views that ask for that, and reports whether any does.
 func (b *builder) checkOptions(l lens, t *exec.Target, event catalog.Event) bool {
 	var checked []*catalog.Table

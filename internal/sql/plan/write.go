@@ -199,6 +199,7 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 	if g != nil {
 		g.checkNew(n.Target, catalog.OnInsert, isRead())
 	}
+	l.noteBarriers(n.Target)
 	b.checkOptions(l, n.Target, catalog.OnInsert)
 	if on := n.Conflict; on != nil && on.Update != nil {
 		if g != nil {
@@ -541,6 +542,7 @@ func (b *builder) update(s *pg.UpdateStmt, outer *scope) *query {
 	if g := b.restrict(&u.Source, l, conditions, catalog.ForUpdate, isRead()); g != nil {
 		g.checkNew(u.Target, catalog.OnUpdate, isRead())
 	}
+	l.noteBarriers(u.Target)
 	if b.checkOptions(l, u.Target, catalog.OnUpdate) {
 		b.barred = append(b.barred, u.Scan)
 	}

@@ -63,3 +63,17 @@ func TestAnInsertDoesNotLockAHiddenRowThatHasItsKey(t *testing.T) {
 		expect(t, ann, "ROLLBACK")
 	}
 }
+
+func TestAWriteThroughABarrierDoesNotLockAHiddenRowThatHasItsKey(t *testing.T) {
+	admin, ann, bob := tenants(t)
+	expect(t, admin, "ALTER TABLE cards DISABLE ROW LEVEL SECURITY")
+	for _, statement := range []string{
+		"INSERT INTO barred VALUES (2, 'ann', 0) ON CONFLICT DO NOTHING => INSERT 0 0",
+		"INSERT INTO barred VALUES (2, 'ann', 0) => ERROR 23505",
+		"UPDATE barred SET id = 2 => ERROR 23505",
+	} {
+		expect(t, ann, "BEGIN\nSAVEPOINT keeps_locks\n"+statement)
+		expect(t, bob, "SELECT FROM cards WHERE id = 2 FOR UPDATE NOWAIT => SELECT 1")
+		expect(t, ann, "ROLLBACK")
+	}
+}
