@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -29,6 +30,8 @@ func (e *Engine) stamp(entry audit.Entry) audit.Entry {
 
 // audited is what the audit log needs to know of the statement that the client has sent.
 type audited struct {
+	masked         *statement // see auditedText
+	maskedText     string
 	keys           []base.Key    // of its entries so far
 	parameterBytes int           // in those
 	caught         *sqlerr.Error // the first refusal that a routine has caught
@@ -50,9 +53,21 @@ func (s *Session) auditEntry(kind audit.Kind, command, detail string) audit.Entr
 		entry.Database = database.Name
 	}
 	if p := s.current; p != nil && p.statement != nil && !s.audited.setPassword {
-		entry.Statement = strings.TrimSpace(p.statement.text)
+		entry.Statement = s.auditedText(p.statement)
 	}
 	return s.engine.stamp(entry)
+}
+
+// auditedText returns a statement as its entries show it. A body may spell out a password that it does not come to set.
+func (s *Session) auditedText(st *statement) string {
+	if st.node.GetDoStmt() == nil && st.node.GetCreateFunctionStmt() == nil {
+		return strings.TrimSpace(st.text)
+	}
+	if s.audited.masked != st { // a loop may make many entries
+		s.audited.masked = st
+		s.audited.maskedText = strings.TrimSpace(parse.MaskPasswords(st.text))
+	}
+	return s.audited.maskedText
 }
 
 // auditParameters returns about so many bytes of the parameters, and then says how many are left out.
@@ -123,7 +138,7 @@ func (s *Session) auditDenial(refusal *sqlerr.Error) {
 	entry.Statement = ""
 	refused := s.refusedStatement()
 	if refused != nil && !access.SetsPassword(refused.node) && !s.audited.triedPassword {
-		entry.Statement = strings.TrimSpace(refused.text)
+		entry.Statement = s.auditedText(refused)
 	}
 	s.engine.auditQueue.Add(entry)
 }

@@ -86,3 +86,16 @@ func TestARefusalThatARoutineCatchesIsInTheAuditLog(t *testing.T) {
 	ok(t, n.connect("clerk").PgConn().Exec(t.Context(), probe).Close())
 	n.awaitValue(auditQuery("statement", "kind = 'denied'"), probe)
 }
+
+func TestAPasswordThatWasSpelledOutAndNotSetIsMasked(t *testing.T) {
+	t.Parallel()
+	n := auditedNode(t)
+	n.run("DO $$ BEGIN CREATE TABLE a (); IF false THEN CREATE USER u PASSWORD 'hush'; END IF; END $$",
+		"CREATE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN EXECUTE $x$ALTER USER u password E''hush''$x$; END'",
+		"DO $$ BEGIN /* password ' */ DELETE FROM accounts; /* ' */ END $$")
+	const refused = "DO $$ BEGIN TRUNCATE salaries; ALTER USER clerk PASSWORD 'hush'; END $$"
+	fails(t, n.connect("clerk").PgConn().Exec(t.Context(), refused).Close(), "42501")
+	n.awaitValue(auditQuery("statement", "kind = 'denied'"), strings.Replace(refused, "hush", "***", 1))
+	n.expect("SELECT count(*) FROM regionfast.audit_log l WHERE l::text LIKE '%hush%'", "0")
+	n.expect("SELECT count(*) FROM regionfast.audit_log WHERE statement LIKE '%*/ DELETE FROM accounts%'", "1")
+}

@@ -1,0 +1,57 @@
+package parse
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// MaskPasswords returns the text of a routine's definition, or of a DO block, with '***' for each literal that follows
+// the keyword PASSWORD. It looks inside other literals too, as those hold the body and what that executes. It goes by
+// tokens, so nothing but such a literal can be made to disappear.
+func MaskPasswords(text string) string {
+	const levels = 3 // the statement, its body, and an EXECUTE
+	return maskPasswords(text, levels)
+}
+
+func maskPasswords(text string, levels int) string {
+	if levels == 0 || !strings.Contains(strings.ToLower(text), "password") {
+		return text
+	}
+	scanned, err := pg.Scan(text)
+	if err != nil { // it is a literal that is not SQL
+		return text
+	}
+	var masked strings.Builder
+	done, afterKeyword := 0, false
+	for _, token := range scanned.Tokens {
+		if token.Token == pg.Token_SQL_COMMENT || token.Token == pg.Token_C_COMMENT {
+			continue
+		}
+		if token.Token == pg.Token_SCONST {
+			literal := "'***'"
+			if !afterKeyword {
+				literal = maskInside(text[token.Start:token.End], levels-1)
+			}
+			masked.WriteString(text[done:token.Start])
+			masked.WriteString(literal)
+			done = int(token.End)
+		}
+		afterKeyword = token.Token == pg.Token_PASSWORD
+	}
+	return masked.String() + text[done:]
+}
+
+// maskInside is maskPasswords for what a literal holds.
+func maskInside(literal string, levels int) string {
+	if literal[0] == '$' {
+		quote := literal[:strings.IndexByte(literal[1:], '$')+2]
+		return quote + maskPasswords(literal[len(quote):len(literal)-len(quote)], levels) + quote
+	}
+	start := strings.IndexByte(literal, '\'') + 1
+	inside := strings.ReplaceAll(literal[start:len(literal)-1], "''", "'")
+	if masked := maskPasswords(inside, levels); masked != inside {
+		return literal[:start] + strings.ReplaceAll(masked, "'", "''") + "'"
+	}
+	return literal
+}
