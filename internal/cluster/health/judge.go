@@ -35,6 +35,9 @@ type judge struct {
 	starvedCPU time.Duration
 	triedAt    time.Duration // when the CPU was last tried, or found short
 
+	// peersStrainedUntil is when the peers may next be taken to have room for this node's work: see lookAtPeers.
+	peersStrainedUntil time.Duration
+
 	findings [kinds]finding
 }
 
@@ -137,12 +140,34 @@ func (j *judge) compareLinks(now, peers time.Duration) {
 	}
 }
 
+// lookAtPeers notes whether the peers have any room. They have none if half of them are queueing or overloaded, or if
+// a region's share of them is lost, and the rest have its work.
+func (j *judge) lookAtPeers(now time.Duration, peers []Peer) {
+	var lost, full int
+	for _, peer := range peers {
+		if !peer.Live {
+			lost++
+		} else if peer.Report.Has(Overloaded) || peer.Report.Measures.Queueing > 2*toleratedQueueing {
+			full++
+		}
+	}
+	if len(peers) > 0 && (6*lost >= len(peers) || 2*full >= len(peers)-lost) {
+		j.peersStrainedUntil = now + window*round
+	}
+}
+
 // starved tells a node that gets too little CPU from one that is given too much work. Both queue, but the second
 // uses more CPU than its peers, and than it did before. Its leases would overload whoever took them.
-func (j *judge) starved(peers Measures) bool {
+func (j *judge) starved(now time.Duration, peers Measures) bool {
 	used := j.cpuUsed()
 	if used == 0 || !j.queueing.slow(peers.Queueing) {
 		return false
+	}
+	// Among nodes that are starved alike, one queues first. Moving its leases would be a second failover, onto nodes that
+	// cannot take them. So then it must get far less than they do, or be all but stopped while they are not.
+	if now < j.peersStrainedUntil && !j.findings[ShortOfCPU].present() {
+		stopped := j.queueing.persistent() > hopelessQueueing/2 && peers.Queueing < toleratedQueueing
+		return used < peers.CPU/2 || stopped && used < peers.CPU
 	}
 	getsLess := used < max(peers.CPU, j.unqueuedCPU)*3/4
 	// A node that is kept off its cores for a part of the time may still get all its work done, only late. That takes
@@ -154,7 +179,7 @@ func (j *judge) starved(peers Measures) bool {
 func (j *judge) compareCPU(now time.Duration, peers Measures, canGet func(cpu time.Duration) bool) {
 	f := &j.findings[ShortOfCPU]
 	used := j.cpuUsed()
-	if j.starved(peers) {
+	if j.starved(now, peers) {
 		if !f.present() {
 			j.starvedCPU = used
 			j.triedAt = now

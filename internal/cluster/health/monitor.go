@@ -125,6 +125,7 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 	if len(live) > 0 {
 		reference = typical(live)
 	}
+	m.judge.lookAtPeers(m.cfg.Host.Now(), peers)
 	m.judge.compare(m.cfg.Host.Now(), reference, m.tryCPU)
 
 	m.mu.Lock()
