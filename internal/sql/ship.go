@@ -139,6 +139,9 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 	}
 	s.publish(a.lastQuery)
 	got, err := s.sendShipment(ctx, request)
+	if err == nil && got.fate == withdrawn && ctx.Err() == nil { // its executor has lost touch, so there is another by now
+		got, err = s.sendShipment(ctx, request)
+	}
 	if errors.Is(err, kv.ErrOverloaded) {
 		a.lastQuery.contention.note(true)
 	}

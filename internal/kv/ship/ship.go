@@ -44,6 +44,8 @@ type Config struct {
 	Executor func() (base.Process, bool)
 	// Running reports whether a process answers.
 	Running func(base.Process) bool
+	// Working reports whether a process can finish transactions. One that has lost its majority may still answer.
+	Working func(base.Process) bool
 	// Hear takes the keys that an executor has announced as hot.
 	Hear func([]base.Key)
 }
@@ -165,7 +167,7 @@ func (s *Service) await(ctx context.Context, id uint64, sent *shipment) *message
 		case gaveUp || now-heardAt > maxSilence || !s.cfg.Running(sent.executor):
 			s.send(sent.executor, &message{Kind: cancel, ID: id})
 			return &message{Kind: unknown}
-		case cancelledAt == 0 && ctx.Err() != nil:
+		case cancelledAt == 0 && (ctx.Err() != nil || !s.cfg.Working(sent.executor)):
 			cancelledAt = now
 			ctx = s.life
 			s.send(sent.executor, &message{Kind: cancel, ID: id})
