@@ -69,7 +69,7 @@ type blockedShare struct {
 func (t *Txn) waitForLocks(
 	ctx context.Context, request rpc.Request, w waiter, granted func(rpc.Footprint, *rpc.Reply),
 ) error {
-	if t.askedLocks || len(request.Items) > 1 {
+	if t.askedLocks || len(request.Items) > 1 || t.givesWay { // a recall keeps its members from their other rows
 		request.Flags |= rpc.Holding
 	}
 	t.register(request.Time)

@@ -51,6 +51,8 @@ type executor struct {
 	pauseUntil time.Duration // no batch is sealed before this time
 	usualRound time.Duration // a moving average of how long a group takes to commit
 
+	lackRoom btree.Map[base.Timestamp, *Member] // members that have found the open batch full, by age
+
 	retries     []*group                     // refused groups whose members are running again
 	reserved    btree.Map[base.Key, *group]  // the rows that those groups wrote, which no other member may use
 	recalls     btree.Map[base.Key, *recall] // keys whose locks the executor is waiting for
@@ -107,13 +109,15 @@ func (x *executor) enter() error {
 func (x *executor) leave(m *Member) {
 	x.turns.release(m)
 	x.mu.RLock()
-	returning := m.returnsFrom != nil
+	_, lacksRoom := x.lackRoom.Get(m.firstID.Time)
+	awaited := lacksRoom || m.returnsFrom != nil
 	x.mu.RUnlock()
-	if !returning {
+	if !awaited {
 		return
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	x.lackRoom.Delete(m.firstID.Time)
 	m.stopReturning()
 }
 
@@ -173,6 +177,7 @@ func (m *Member) noteObstacle(o obstacle) error {
 	m.awaited = o.ends
 	m.lockedOut = o.locksOut
 	m.contended = true
+	m.x.lackRoom.Delete(m.firstID.Time)
 	if o.keptFor != m.returnsFrom {
 		m.stopReturning()
 	}
@@ -349,7 +354,7 @@ func (x *executor) join(m *Member) error {
 		return err
 	} else if err := x.checkSpans(m); err != nil {
 		return err
-	} else if !x.open.hasRoomFor(m.run, x.maxBatchBytes()) {
+	} else if !x.makeRoomFor(m) {
 		m.awaited = x.emptied
 		m.stopReturning()
 		return kv.ErrRunAgain
@@ -363,6 +368,20 @@ func (x *executor) join(m *Member) error {
 	m.stopReturning()
 	x.startSealing()
 	return nil
+}
+
+// makeRoomFor reports whether a member may join the open batch, as far as their sizes go. Small members would always fill
+// a batch before a large one has run again. So each batch takes one more than fits: the eldest of those that did not.
+func (x *executor) makeRoomFor(m *Member) bool {
+	if !x.open.hasRoomFor(m.run, x.maxBatchBytes()) {
+		x.lackRoom.Set(m.firstID.Time, m)
+		_, eldest, _ := x.lackRoom.Min()
+		if eldest != m || !x.open.isWithin(x.maxBatchBytes()) {
+			return false
+		}
+	}
+	x.lackRoom.Delete(m.firstID.Time)
+	return true
 }
 
 func (x *executor) checkRows(m *Member) (err error) {

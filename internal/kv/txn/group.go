@@ -133,11 +133,17 @@ func (g *group) relyOn(span base.Span, read peekedSpan) {
 
 // hasRoomFor reports whether a run can join without making the group too large for its leaseholders.
 func (g *group) hasRoomFor(run *Txn, maxBytes int) bool {
-	scanned := g.txn.speculation.rows
+	scanned := 0
 	for _, span := range run.speculation.spans {
-		scanned += len(span.rows)
+		scanned += 1 + len(span.rows)
 	}
-	return len(g.runs) == 0 || g.txn.bytes+run.bytes <= maxBytes && scanned <= maxPeekedRows
+	rowsFit := scanned == 0 || g.txn.speculation.rows+scanned <= maxPeekedRows
+	return len(g.runs) == 0 || g.txn.bytes+run.bytes <= maxBytes && rowsFit
+}
+
+// isWithin reports whether the group has taken no member for which it had no room.
+func (g *group) isWithin(maxBytes int) bool {
+	return g.txn.bytes <= maxBytes && g.txn.speculation.rows <= maxPeekedRows
 }
 
 // commit makes the group's one attempt. Its timestamp is taken now, after its last member has begun.

@@ -349,7 +349,8 @@ func (t *Txn) noteLocked(e *entry, stored []byte, holds validity) error {
 
 // askForLocks returns an answer for each item of a request. It asks all ranges at once. So two transactions that
 // lock the same rows can each get some, although in PostgreSQL they would lock them in one order and never
-// deadlock. One of them then gives up the fresh locks that it got out of order, and asks range by range.
+// deadlock. One of them then gives up the fresh locks that it got out of order, and asks for its first range
+// alone. Once it has that, the other has nearly always ended, so it asks for more and more ranges at a time.
 func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Footprint) ([]rpc.Row, error) {
 	answers := make([]rpc.Row, len(request.Items))
 	keep := func(share rpc.Footprint, reply *rpc.Reply) {
@@ -360,15 +361,28 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 
 	canReorder := len(fresh.Items) > 0 && firstRangeEnd(request.Footprint) < request.Bounds().End
 	check := t.policyCheck(request.Footprint)
-	err := t.waitForLocks(ctx, request, waiter{canReorder || t.relocks(request.Footprint), check}, keep)
-	if err == errWithdrawn && canReorder {
-		_, outOfOrder := fresh.Cut(firstRangeEnd(request.Footprint))
-		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: outOfOrder})
+	err := t.waitForLocks(ctx, request, waiter{t.givesWay || canReorder || t.relocks(request.Footprint), check}, keep)
+	if err == errWithdrawn && canReorder && !t.givesWay {
+		giveBack := func(part rpc.Footprint) {
+			_, outOfOrder := fresh.Cut(firstRangeEnd(part))
+			outOfOrder, _ = outOfOrder.Cut(part.Bounds().End)
+			t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: outOfOrder})
+		}
+		giveBack(request.Footprint)
 		err = nil
-		for rest := request.Footprint; !rest.Empty() && err == nil; {
+		for rest, ranges := request.Footprint, 1; !rest.Empty() && err == nil; {
 			next := request
-			next.Footprint, rest = rest.Cut(firstRangeEnd(rest))
-			err = t.waitForLocks(ctx, next, waiter{t.relocks(next.Footprint), check}, keep)
+			var after rpc.Footprint
+			next.Footprint, after = rest.Cut(t.c.cfg.Router.LimitSpan(rest.Bounds(), ranges, false).End)
+			err = t.waitForLocks(ctx, next, waiter{ranges > 1 || t.relocks(next.Footprint), check}, keep)
+			if err == errWithdrawn && ranges > 1 {
+				giveBack(next.Footprint)
+				ranges = 1
+				err = nil
+			} else {
+				rest = after
+				ranges = min(ranges*batchGrowth, maxBatchRanges)
+			}
 		}
 	}
 	if err != nil {
@@ -379,6 +393,9 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 	}
 	return answers, err
 }
+
+// So 60,000 ranges take seven trips.
+const batchGrowth, maxBatchRanges = 8, 1 << 20
 
 // errLockLost ends a deadlock that a failover has made. The transaction that lost its lock gives way, as its row is
 // about to change, and not the one that took its locks in the right order.

@@ -30,14 +30,17 @@ const (
 	maxRefusals = 32
 	// maxFetchedAge is how long a member trusts the rows that it has fetched.
 	maxFetchedAge = time.Second
+	// idsPerMember is how many recalls can have one member's age. Each takes a nanosecond of its gateway's ids.
+	idsPerMember = 256
 )
 
 // Member is a kv.Member.
 type Member struct {
 	x       *executor
 	signal  host.Signal
-	run     *Txn   // the latest
-	session uint32 // see kv.Options.Session
+	run     *Txn       // the latest
+	session uint32     // see kv.Options.Session
+	firstID base.TxnID // of those that are set aside for its recalls, and so its age
 
 	fetched    map[base.Key][]byte // the rows that replicas have shown to its runs
 	fetchedAt  time.Duration       // when the first of those was
@@ -58,17 +61,37 @@ type Member struct {
 	awaited    *event // what must happen before its next run, or nil
 
 	// executor.mu guards the rest.
-	returnsFrom *group // its refused group, until it has joined the open batch again or must wait
-	isRetry     bool   // its latest run has joined as part of the retry of a refused group
-	group       *group // once that run's outcome is known, the group that has it
+	returnsFrom *group     // its refused group, until it has joined the open batch again or must wait
+	isRetry     bool       // its latest run has joined as part of the retry of a refused group
+	group       *group     // once that run's outcome is known, the group that has it
+	claimedKeys []base.Key // of its latest run in a refused group, which a recall locks for it
+	misses      int        // how often a recall has had some of those, and has waited in vain for the rest
+	idsUsed     int
 }
 
-// NewMember admits a shipped transaction, or fails with kv.ErrOverloaded. The caller calls End.
+// NewMember admits a shipped transaction, or fails with kv.ErrOverloaded or kv.ErrNoExecutor. The caller calls End.
 func (c *Coordinator) NewMember() (*Member, error) {
 	if err := c.executor.enter(); err != nil {
 		return nil, err
 	}
-	return &Member{x: c.executor, signal: c.cfg.Host.NewSignal(), fetched: map[base.Key][]byte{}}, nil
+	now, ok := c.cfg.Clock.Now()
+	if !ok {
+		return nil, kv.ErrNoExecutor
+	}
+	c.mu.Lock()
+	id := c.newID(now.Latest)
+	c.lastID += idsPerMember
+	c.mu.Unlock()
+	return &Member{x: c.executor, signal: c.cfg.Host.NewSignal(), firstID: id, fetched: map[base.Key][]byte{}}, nil
+}
+
+// takeID returns an unused id with the member's age, or zero if none is left. The caller holds executor.mu.
+func (m *Member) takeID() base.TxnID {
+	if m.idsUsed == idsPerMember {
+		return base.TxnID{}
+	}
+	m.idsUsed++
+	return base.TxnID{Time: m.firstID.Time + base.Timestamp(m.idsUsed), Gateway: m.firstID.Gateway}
 }
 
 // End follows the member's last run.

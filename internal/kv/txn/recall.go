@@ -26,11 +26,18 @@ import (
 //
 // A recall locks all the group's other rows too, and a second refusal always leads to one. Otherwise the backlog of one
 // refusal makes the next group larger, and so likelier to be refused for some cold row that another has written.
+//
+// The members whose rows it gets at once go on, and each of the other rows is recalled alone. Whichever of those
+// recalls is granted keeps its lock, and goes on to its members' other rows. It waits for those only so long, since an
+// idle holder of one would stop the first row too, but four times longer whenever the same member has missed them before.
+// A recall is as old as its eldest member, so that member gets through in the end.
 
 const (
 	// maxJointWait is how long several keys are waited for together: a trip, and a holder's commit. After that each
 	// of those that were in use is waited for alone.
 	maxJointWait = 350 * time.Millisecond
+	// After maxMisses the wait for a member's other rows grows no further. It is 22 s by then.
+	maxMisses = 3
 	// recallPause comes before the members of a recall that has failed run again.
 	recallPause = 50 * time.Millisecond
 	// After a refusal or a recall, members are given time to run again: so long for each, and so long at most.
@@ -44,7 +51,10 @@ type recall struct {
 	keys    []base.Key
 	inUse   []base.Key // those of them for which a group was refused
 	refused *group     // that group, if its retry is to wait for the locks
+	eldest  *Member    // whose age it has
 	ended   event
+	// superseded says that another recall has locked one of its keys, and has ended it.
+	superseded bool
 
 	asker       *Txn          // that waits for the locks
 	locker      *Txn          // once it has the locks
@@ -77,6 +87,7 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 	}
 	for _, run := range g.runs {
 		run.member.returnsFrom = g
+		run.member.claimedKeys = run.claimedKeys()
 	}
 	g.returning = len(g.runs)
 	g.retryBy = now + maxGather
@@ -144,14 +155,8 @@ func (x *executor) resolveConflicts(g *group, corrections *rowSet) {
 	if len(inUse) == 0 && !(isRetry && len(g.conflicts) > 0) {
 		return
 	}
-	keys := slices.Clone(inUse)
-	g.txn.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.peeked && e.stored != nil && (e.put || e.forUpdate) {
-			keys = append(keys, key)
-		}
-		return true
-	})
-	if x.startRecall(&recall{inUse: inUse, refused: g}, keys) {
+	eldest := slices.MinFunc(g.runs, func(a, b *Txn) int { return a.member.firstID.Compare(b.member.firstID) }).member
+	if x.startRecall(&recall{inUse: inUse, refused: g, eldest: eldest}, slices.Concat(inUse, g.txn.claimedKeys())) {
 		g.retryBy += maxJointWait
 	}
 }
@@ -184,7 +189,9 @@ func (x *executor) startRecall(r *recall, keys []base.Key) bool {
 
 func (x *executor) endRecall(r *recall) {
 	for _, key := range r.keys {
-		x.recalls.Delete(key)
+		if holder, _ := x.recalls.Get(key); holder == r {
+			x.recalls.Delete(key)
+		}
 	}
 	r.ended.happen()
 }
@@ -193,61 +200,225 @@ func (x *executor) endRecall(r *recall) {
 func (x *executor) grant(r *recall, locker *Txn) {
 	now := x.c.cfg.Host.Now()
 	r.locker = locker
-	if r.refused == nil || !r.refused.isGathering(now) {
-		r.gatherUntil = now + min(time.Duration(2+len(r.ended.waiters))*gatherPerMember, maxGather)
-	}
 	x.outside.noteUndated()
 	locked := x.recent.newSet(now + keepUnapplied)
 	locker.entries.Scan(func(key base.Key, e *entry) bool {
+		if e.lockedAt == 0 {
+			return true
+		}
 		if !x.isUncommitted(key) {
 			x.recent.put(locked, key, e.stored)
 		}
+		if other, _ := x.recalls.Get(key); other != nil && other != r { // which would wait for these very locks
+			other.superseded = true
+			x.endRecall(other)
+		}
 		return true
 	})
+	if r.refused == nil || !r.refused.isGathering(now) {
+		r.gatherUntil = now + min(time.Duration(2+len(r.ended.waiters))*gatherPerMember, maxGather)
+		x.reserveForWaiters(r, now)
+	}
 	x.granted = append(x.granted, r)
 	x.endRecall(r)
 	x.startSealing()
 	x.startTending()
 }
 
+// reserveForWaiters keeps a recall's rows for those of its waiters that have been refused before, and all of whose rows
+// it has locked. They then run again as the retry of a refused group does, which no newcomer can spoil.
+func (x *executor) reserveForWaiters(r *recall, now time.Duration) {
+	retry := &group{txn: r.locker, retryBy: now + maxGather}
+	for _, m := range r.ended.waiters {
+		if len(m.claimedKeys) > 0 && r.locker.hasLocked(m.claimedKeys) {
+			m.stopReturning()
+			m.returnsFrom = retry
+			retry.returning++
+		}
+	}
+	if retry.returning == 0 {
+		return
+	}
+	r.locker.entries.Scan(func(key base.Key, e *entry) bool {
+		if e.lockedAt != 0 {
+			x.reserved.Set(key, retry)
+		}
+		return true
+	})
+	r.refused = retry
+	x.retries = append(x.retries, retry)
+}
+
+func (t *Txn) hasLocked(keys []base.Key) bool {
+	return !slices.ContainsFunc(keys, func(key base.Key) bool {
+		e, known := t.entries.Get(key)
+		return !known || e.lockedAt == 0
+	})
+}
+
 // lock is the task of a recall. It waits for as long as the row's holder takes, but only while members do too.
 func (x *executor) lock(r *recall) {
-	locker := &Txn{c: x.c}
+	lock := x.lockOneRow
+	if len(r.keys) > 1 {
+		lock = x.lockJointly
+	}
+	x.newAsker(r)
+	missed, err := lock(r)
+	locker := r.asker
+	if err != nil {
+		locker.Rollback()
+		if !errors.Is(err, context.Canceled) {
+			_ = host.Sleep(x.c.life, x.c.cfg.Host, recallPause)
+		}
+	}
+
 	x.mu.Lock()
-	r.asker = locker
-	x.mu.Unlock()
-	ops := make([]kv.Op, len(r.keys))
-	for i, key := range r.keys {
-		ops[i] = kv.Op{Kind: kv.Lock, Key: key}
+	defer x.mu.Unlock()
+	switch {
+	case r.superseded:
+		locker.Rollback()
+		return
+	case err == nil:
+		x.grant(r, locker)
+	default:
+		x.endRecall(r)
+	}
+	for i := 0; i < len(missed) && x.c.life.Err() == nil; i++ {
+		x.startRecall(&recall{eldest: r.eldest}, missed[i:i+1])
+	}
+}
+
+// lockJointly takes those of a recall's keys that are free or soon become so, and returns the others.
+func (x *executor) lockJointly(r *recall) (missed []base.Key, _ error) {
+	if err := x.askForLocks(r, r.keys, kv.SkipLocked, maxJointWait); err != nil {
+		return r.inUse, err
+	}
+	missed = slices.DeleteFunc(slices.Clone(r.keys), func(key base.Key) bool { return r.asker.entry(key).lockedAt != 0 })
+	if len(missed) == 0 || x.askForLocks(r, missed, kv.Wait, maxJointWait) == nil {
+		return nil, nil
+	}
+	return x.lockFreeOnes(r, missed), nil
+}
+
+// lockFreeOnes follows a wait for some keys that has failed, and returns those that are still in use.
+func (x *executor) lockFreeOnes(r *recall, keys []base.Key) (missed []base.Key) {
+	if len(keys) > 1 {
+		_ = x.askForLocks(r, keys, kv.SkipLocked, maxJointWait) // if it fails, all are missed
+	}
+	return slices.DeleteFunc(keys, func(key base.Key) bool { return r.asker.entry(key).lockedAt != 0 })
+}
+
+// lockOneRow waits for a recall's one key, and returns those of its members' other rows that it has then missed.
+func (x *executor) lockOneRow(r *recall) (missed []base.Key, _ error) {
+	err := x.askForLocks(r, r.keys, kv.Wait, 0)
+	for err != nil && x.hasOlderWaiter(r) && x.c.life.Err() == nil {
+		r.asker.Rollback()
+		x.newAsker(r)
+		err = x.askForLocks(r, r.keys, kv.Wait, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return x.lockOtherRows(r), nil
+}
+
+// newAsker gives a recall a transaction that is as old as the eldest of its members.
+func (x *executor) newAsker(r *recall) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, m := range r.ended.waiters {
+		if m.firstID.Time < r.eldest.firstID.Time {
+			r.eldest = m
+		}
+	}
+	r.asker = &Txn{c: x.c, owner: r.eldest.takeID(), givesWay: true}
+}
+
+// hasOlderWaiter reports whether a member has come to a recall that would be far ahead of it in the row's queue.
+func (x *executor) hasOlderWaiter(r *recall) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	older := func(m *Member) bool { return r.eldest.firstID.Time.Sub(m.firstID.Time) > time.Second }
+	return slices.ContainsFunc(r.ended.waiters, older)
+}
+
+// askForLocks gives up after patience, or if that is zero when the recall should be older. It also gives up when no
+// member waits for the recall any more.
+func (x *executor) askForLocks(r *recall, keys []base.Key, policy kv.WaitPolicy, patience time.Duration) error {
+	ops := make([]kv.Op, len(keys))
+	for i, key := range keys {
+		ops[i] = kv.Op{Kind: kv.Lock, Key: key, Wait: policy}
 	}
 	ctx, stop := context.WithCancel(x.c.life)
 	defer stop()
+	began := x.c.cfg.Host.Now()
 	x.c.cfg.Host.Go(func() {
 		for host.Sleep(ctx, x.c.cfg.Host, maxJointWait) == nil {
 			x.mu.Lock()
 			unwanted := len(r.ended.waiters) == 0
 			x.mu.Unlock()
-			if unwanted || len(r.keys) > 1 {
+			if unwanted || patience == 0 && x.hasOlderWaiter(r) || patience != 0 && x.c.cfg.Host.Now()-began >= patience {
 				stop()
 			}
 		}
 	})
-	err := locker.Do(ctx, ops)
-	if err != nil {
-		locker.Rollback()
-		_ = host.Sleep(ctx, x.c.cfg.Host, recallPause)
-	}
+	return r.asker.Do(ctx, ops)
+}
 
+// lockOtherRows follows the grant of a recall's one key. It keeps that, and goes on to the other rows of the members that
+// wait for it. It returns those that it has not got in time.
+func (x *executor) lockOtherRows(r *recall) (missed []base.Key) {
+	wanted, _ := x.lackingKeys(r, nil)
+	if len(wanted) == 0 || x.askForLocks(r, wanted, kv.SkipLocked, maxJointWait) != nil {
+		return nil
+	}
+	inUse, members := x.lackingKeys(r, wanted)
+	misses := 0
+	x.mu.Lock()
+	for _, m := range members {
+		misses = max(misses, m.misses)
+	}
+	x.mu.Unlock()
+	if len(inUse) == 0 || x.askForLocks(r, inUse, kv.Wait, maxJointWait<<(2*min(misses, maxMisses))) == nil {
+		return nil
+	}
+	missed, members = x.lackingKeys(r, x.lockFreeOnes(r, inUse))
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if err == nil {
-		x.grant(r, locker)
-		return
+	for _, m := range members {
+		m.misses++
 	}
-	x.endRecall(r)
-	if len(r.keys) > 1 && x.c.life.Err() == nil {
-		for _, key := range r.inUse {
-			x.startRecall(&recall{}, []base.Key{key})
+	return missed
+}
+
+// lackingKeys returns the rows of a recall's waiters that it has not locked, in order, and whose they are. If among is
+// not nil, it looks only at those.
+func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, members []*Member) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, m := range r.ended.waiters {
+		before := len(keys)
+		for i, key := range m.claimedKeys {
+			_, found := slices.BinarySearch(among, key)
+			if (found || among == nil) && !r.asker.hasLocked(m.claimedKeys[i:i+1]) {
+				keys = append(keys, key)
+			}
+		}
+		if len(keys) > before {
+			members = append(members, m)
 		}
 	}
+	slices.Sort(keys)
+	return slices.Compact(keys), members
+}
+
+// claimedKeys returns the existing rows that a run has read, and has then written or asked to lock.
+func (t *Txn) claimedKeys() (keys []base.Key) {
+	t.entries.Scan(func(key base.Key, e *entry) bool {
+		if e.peeked && e.stored != nil && (e.put || e.forUpdate) {
+			keys = append(keys, key)
+		}
+		return true
+	})
+	return keys
 }

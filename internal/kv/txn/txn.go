@@ -70,6 +70,7 @@ type Txn struct {
 	endedHolders int                     // that it has found to have ended
 	inquiry      *inquiry                // the latest: see nowait.go
 
+	givesWay     bool // it is a recall, which ends any deadlock that it is in by failing
 	askedLocks   bool
 	hasExclusive bool          // it has been granted an exclusive lock
 	justWaited   bool          // its latest request for locks had to wait

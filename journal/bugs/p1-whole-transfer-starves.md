@@ -1,0 +1,22 @@
+# P1. A transfer that was sent whole starved behind interactive transactions
+
+Status: fixed.
+
+**How it showed.** While clients kept locking each of two rows for a second, one call that uses both got no answer for as
+long as they went on.
+
+**Cause.** A recall of several rows gave up after 350 ms. Each row was then recalled alone, by a transaction with no age,
+and let go again before the other was had.
+
+**Fix.** A recall is as old as the eldest member that waits for it. Once it has one row it keeps that, and asks for its
+members' other rows: for 350 ms, and four times longer each time that the same member has missed them. The rows are then
+reserved for those members. A recall gives way in any deadlock, so that no client gets `40P01` for its order of locking.
+
+A queue that is in order can still be long. With 150 clients that mostly lock one row, which then changes four times a
+second, it is 25 to 39 s deep. Beside faults of 10 to 17 s, 21 and 26 of some 3,800 payments had no answer after 45 s
+in two runs, where 58 had none before.
+
+**Test.** `TestGroupsGetTwoRowsThatOthersKeepLocking` and the other scenarios in `sim/starvation_test.go`.
+
+**Cost.** While a recall waits for a member's second row, the first stands still, as it would in PostgreSQL. That is
+350 ms at first, and 22 s at most, for a member that has missed its rows three times.
