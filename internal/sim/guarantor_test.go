@@ -3,11 +3,13 @@ package sim
 // Scenarios for the guarantors of the catalog's lease. As in catalog_test.go, each ends with the check of the history.
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
 	"regionfast/internal/base/host"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/cataloglease"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
@@ -161,4 +163,33 @@ func TestAViewsUserDoesNotHaveItsWindowExtendedPastAChange(t *testing.T) {
 			c.within(2*recovery, "the user's commit ends", k.ended)
 		})
 	}
+}
+
+// The change's prepares are slow, so its windows grow. Its node dies early in one of 14 s or more.
+func TestAViewIsUsedSoonAfterItsChangerHasDiedWithALongWindow(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.orphanedAfter = 25 * second }, func(c *cluster) {
+		east, west, far := c.leaseEverywhere()
+		attempts := map[any]time.Duration{} // when each one's prepares arrive
+		c.decide(func(m world.Message) (world.Fate, bool) {
+			fate := c.intercept(m)
+			if q, ok := requestIn(m); ok && q.Kind == rpc.Prepare && m.From.Node == far.ID && q.Before != 0 {
+				attempts[q.Txn] = cmp.Or(attempts[q.Txn], c.Now()+8500*ms)
+				fate.Delay = max(attempts[q.Txn]-c.Now(), 0)
+			}
+			return fate, true
+		})
+		c.send(far, replacing("v0"))
+		c.within(3*recovery, "there is a third attempt", func() bool {
+			c.send(east, &order{statements: []statement{doing(kv.Op{Key: "v1"})}})
+			c.pass(100 * ms)
+			return len(attempts) > 2
+		})
+		c.kill(far)
+		c.mustEnd(6*second, "the view is read", west, using("v0"))
+		for range 30 {
+			c.send(west, using("v0"))
+			c.pass(200 * ms)
+		}
+		c.Intercept = c.intercept
+	})
 }

@@ -19,7 +19,7 @@ const (
 	// resendEvery covers a lost message.
 	resendEvery = 400 * time.Millisecond
 	// A change has this long to prepare, and twice as long after each attempt that has run out of time. If its node
-	// dies, the transactions that it holds up wait for the rest of that time.
+	// dies, the transactions that it holds up wait until its row has been marked.
 	firstWindow, longestWindow = 3 * time.Second, 48 * time.Second
 	// changeTimeout bounds a change's wait for the holders. It allows for one node after another to fail.
 	changeTimeout = 3 * Term
@@ -87,7 +87,8 @@ func (c *change) BeginAttempt(ctx context.Context) (kv.Window, error) {
 		}
 		if len(silent) == 0 {
 			before := c.nextDeadline(now, roundTime)
-			c.round = l.ask(ctx, holders, message{Kind: noticeKind, Time: before, Writes: c.writes}, roundTime)
+			notice := message{Kind: noticeKind, Time: before, Writes: c.writes, Since: readAt}
+			c.round = l.ask(ctx, holders, notice, roundTime)
 			silent = c.round.silent
 			if len(silent) == 0 {
 				c.before = before

@@ -139,7 +139,8 @@ func (l *Lease) Start(ctx context.Context) {
 	})
 	host.Every(ctx, l.cfg.Host, renewEvery, func() {
 		if l.inUse() {
-			_ = l.load(ctx) // a transaction that needs a change loads it itself
+			_ = l.endOrphanedNotices(ctx) // each ends by itself, later
+			_ = l.load(ctx)               // a transaction that needs a change loads it itself
 		}
 	})
 	host.Every(ctx, l.cfg.Host, renewEvery, func() {

@@ -1,6 +1,7 @@
 package cataloglease
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -30,6 +31,7 @@ type message struct {
 	Round  uint64
 	Time   base.Timestamp
 	Writes kv.Footprint
+	Since  base.Timestamp // of a notice: the change commits only if no holder's row is written after this
 }
 
 // Code is the message's binary form.
@@ -37,6 +39,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Kind)
 	codec.Uint(c, &m.Round)
 	codec.Uint(c, &m.Time)
+	codec.Uint(c, &m.Since)
 	c.Bool(&m.Writes.All)
 	entries := slices.Sorted(maps.Keys(m.Writes.Entries))
 	codec.Uints(c, &entries)
@@ -58,6 +61,7 @@ type notice struct {
 	id     roundID
 	writes *kv.Footprint
 	until  base.Timestamp // a cache that has been loaded at this timestamp has the change, if it ever commits
+	since  base.Timestamp // as in its message
 }
 
 // owedAck is an ack that waits for attempts which were under way when it was asked for.
@@ -94,7 +98,7 @@ func (l *Lease) Receive(from base.Process, data []byte) {
 	l.mu.Lock()
 	switch m.Kind {
 	case noticeKind:
-		l.addNotice(notice{id, &m.Writes, m.Time})
+		l.addNotice(notice{id, &m.Writes, m.Time, m.Since})
 		acks = l.oweAck(id, &m.Writes)
 	case probeKind:
 		acks = l.oweAck(id, &m.Writes)
@@ -134,6 +138,32 @@ func (l *Lease) endNotice(id roundID, committed base.Timestamp) {
 	// migration would have every node read all of it.
 	l.notices[i].until = committed
 	l.wakeWaiters()
+}
+
+// endOrphanedNotices brings forward the end of the notices whose changers are gone, which may be most of a minute away.
+// Such a changer's row is soon marked, and its change cannot commit above that write.
+func (l *Lease) endOrphanedNotices(ctx context.Context) error {
+	l.mu.Lock()
+	notices := slices.Clone(l.notices)
+	l.mu.Unlock()
+	if !slices.ContainsFunc(notices, func(n notice) bool { return !l.cfg.Running(n.id.changer) }) {
+		return nil
+	}
+	holders, _, err := l.readHolders(ctx)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.notices {
+		for _, h := range holders {
+			if n := &l.notices[i]; h.written > n.since {
+				n.until = min(n.until, h.written)
+			}
+		}
+	}
+	l.wakeWaiters()
+	return nil
 }
 
 // dropLoadedNotices drops the notices of changes that are in the cache by now, or will never commit.
