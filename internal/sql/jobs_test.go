@@ -140,3 +140,17 @@ func TestAJobThatNeverEndsHoldsUpNoOtherAndStopsWhenItIsDropped(t *testing.T) {
 	adopter.look(t.Context())
 	adopter.tasks.Wait()
 }
+
+func TestAChangeThatAnotherNodeTookOverAndRemovedIsToBeRetried(t *testing.T) {
+	for _, change := range []string{"CREATE UNIQUE INDEX ON t (w)", "ALTER TABLE t ADD CHECK (v > 1)"} {
+		other, db := open(t, threeRows)
+		stalled, hook := meddled(t, db)
+		hook.meddle = func() {
+			for _, job := range unfinished(other) {
+				db.LoseLocks()
+				other.engine.adopt(t.Context(), job)
+			}
+		}
+		stalled.expect(change, "ERROR 40001")
+	}
+}

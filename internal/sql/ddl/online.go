@@ -32,8 +32,10 @@ type Job struct {
 	Keep    bool       // the constraint was there before, and stays even if rows violate it
 }
 
-// ErrGone means that another schema change has interfered with a Job.
-var ErrGone = sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "another statement dropped or rewrote what was being built")
+// ErrGone means that another schema change has interfered with a Job. That may be a node which took the job over while
+// its own was stalled, and found a row at fault. Running the statement again then gives that error.
+var ErrGone = sqlerr.New(sqlerr.SerializationFailure, "what was being built has been dropped or rewritten").
+	WithHint("Another statement did that, or a node that took the change over. The change was not made. Retry it.")
 
 // Online reports whether Begin takes a statement, and returns its tag.
 func Online(n *pg.Node) (tag string, ok bool) {
