@@ -61,8 +61,10 @@ type NodeStatus struct {
 	ID                          base.NodeID
 	Region, Address, SQLAddress string
 	Live                        bool
-	Stopping                    bool // it has been drained, and may be stopped at any moment
-	InDoubt                     bool // some of its replicas may not vote, as its disk may be an older copy
+	Stopping                    bool          // it has been drained, and may be stopped at any moment
+	InDoubt                     bool          // some of its replicas may not vote, as its disk may be an older copy
+	Unfit                       bool          // it has no time, or its disk is stalled
+	Unreached                   []base.NodeID // that share ranges with it, and to which its link is broken
 	Replicas, Leases            int
 	Health                      health.Report // as it last published; zero unless it is live
 }

@@ -94,6 +94,11 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a large message excuses a broken link", "ALinkThatBreaksBehind", "cluster/health/probes.go",
 		"m.breaks(peer.ID) != l.breaks", "false"},
 	{"a hidden stand-in is waited for", "ThreeMachinesReboot", "server/admin/decommission.go", "return stuck && ", "return !stuck && "},
+	{"stalled nodes count as votes", "NodesThatCannotTakePart", "server/admin/votes.go", " && !n.Unfit", ""},
+	{"broken links do not count", "NodesThatCannotTakePart", "cluster/liveness/liveness.go",
+		"caveats.Unreached = t.unreached", ""},
+	{"news of a follower that is behind waits", "AFollowerThatFallsBehind", "kv/replica/lease.go",
+		"case l.warnsAtOnce(p, &e):", "case false:"},
 	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
 
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},

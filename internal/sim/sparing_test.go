@@ -222,3 +222,33 @@ func TestThreeMachinesRebootWithoutTheirDisksAndThenWithThem(t *testing.T) {
 		c.settle()
 	})
 }
+
+// In an idle cluster, no leaseholder sees any of these as a follower that is behind.
+func TestNodesThatCannotTakePartAreNoVotes(t *testing.T) {
+	for _, strike := range []func(*cluster){
+		func(c *cluster) { c.nodes[3].stalledUntil = c.Now() + 12*second },
+		func(c *cluster) { c.sever(onlyTime, c.nodes[3]) },
+		func(c *cluster) { c.Partition(ids(c.nodes[1:2]), ids(c.nodes[3:4]), world.Drop) },
+	} {
+		runScenario(t, idle, func(c *cluster) {
+			c.pin(world.USEast)
+			c.kill(c.nodes[4])
+			strike(c)
+			c.pass(6 * second)
+			c.mustNotSpare(c.nodes[2])
+		})
+	}
+}
+
+func TestAFollowerThatFallsBehindJustAfterADeathIsNoVote(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		leader := c.pin(world.USEast)
+		others := without(c.nodes, leader)
+		c.kill(others[0])
+		c.sever(replication, others[1])
+		c.pass(4500 * ms)
+		if report := leader.picture().Report(); report.Survives {
+			c.fail("status says: %s", report.Verdict)
+		}
+	})
+}

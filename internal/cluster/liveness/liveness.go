@@ -89,8 +89,9 @@ type Tracker struct {
 	peers     map[base.NodeID]*peer
 	known     []*peer // in order of id
 	lastEpoch uint64
-	stale     []*peer // the view lacks something of these
-	changed   bool    // ... that is worth a rise of Changes
+	unreached []base.NodeID // see Caveats
+	stale     []*peer       // the view lacks something of these
+	changed   bool          // ... that is worth a rise of Changes
 	schedule
 }
 
@@ -147,6 +148,22 @@ func (t *Tracker) Canvass(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// Caveats returns what this node's pongs say of it.
+func (t *Tracker) Caveats() Caveats {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.caveats()
+}
+
+func (t *Tracker) caveats() (caveats Caveats) {
+	if t.cfg.Caveats != nil {
+		caveats = t.cfg.Caveats()
+	}
+	caveats.Unfit = !t.said.Fit
+	caveats.Unreached = t.unreached
+	return caveats
+}
+
 // AddActivePeer notes that this node shares ranges with another, and so must keep its support fresh.
 func (t *Tracker) AddActivePeer(node base.NodeID) {
 	t.mu.Lock()
@@ -190,6 +207,7 @@ func (t *Tracker) tick() {
 	now := t.cfg.Host.Now()
 	t.meet(nodes)
 	t.endLapsedPromises()
+	t.unreached = nil
 	for _, p := range t.known {
 		if p.Live && p.askedAt != 0 && now > p.askedAt+silence {
 			p.Live = false
@@ -202,6 +220,8 @@ func (t *Tracker) tick() {
 		}
 		if p.Live && p.sharing > 0 {
 			gossip.Links = append(gossip.Links, Link{p.node, p.RoundTrip, p.Received.Epoch != 0})
+		} else if p.sharing > 0 {
+			t.unreached = append(t.unreached, p.node)
 		}
 	}
 	t.pingAll(gossip, now)
@@ -301,9 +321,7 @@ func (t *Tracker) onPing(from base.Process, p *peer, m *message, now time.Durati
 	if p.Given != 0 && p.GivenTo == from.Incarnation {
 		pong.Support = Support{p.Given, p.givenUntil}
 	}
-	if t.cfg.Caveats != nil {
-		pong.Caveats = t.cfg.Caveats()
-	}
+	pong.Caveats = t.caveats()
 	t.send(from.Node, pong)
 }
 

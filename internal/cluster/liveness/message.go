@@ -34,6 +34,9 @@ type Gossip struct {
 type Caveats struct {
 	Stopping bool // it has been drained, or is finding out whether it may be
 	InDoubt  bool // some of its replicas may not vote, as its disk may be an older copy
+	Unfit    bool // it has no time, or its disk is stalled
+	// Unreached is its active peers that do not answer it. The Tracker fills that in. It is never modified.
+	Unreached []base.NodeID
 }
 
 // Load is how busy a node has been in the last few seconds.
@@ -107,6 +110,8 @@ func (m *message) Code(c *codec.Coder) {
 		codec.Uint(c, &m.Support.Until)
 		c.Bool(&m.Caveats.Stopping)
 		c.Bool(&m.Caveats.InDoubt)
+		c.Bool(&m.Caveats.Unfit)
+		codec.Uints(c, &m.Caveats.Unreached)
 		return
 	}
 	c.Bool(&m.Watching)

@@ -254,6 +254,8 @@ func (l *leader) publish(leased bool) {
 	switch p := l.published; {
 	case p == nil || p.Descriptor != e.Descriptor || p.Leased != e.Leased:
 		l.published = l.shard.cfg.Directory.Publish(e)
+	case l.warnsAtOnce(p, &e):
+		l.published = l.shard.cfg.Directory.Publish(e)
 	case sameHealth && p.Bytes == e.Bytes || !l.mayReport():
 	case !sameHealth:
 		l.published = l.shard.cfg.Directory.Publish(e)

@@ -87,6 +87,7 @@ type shard struct {
 
 	transferredLocks map[base.RangeID]transferredLocks
 	moving           int           // leaders that are moving replicas or handing over
+	warnAt           time.Duration // see warnsAtOnce
 	leaveAt          time.Duration // the last turn that a drain has given out
 
 	moveQueue, transferQueue throttleQueue

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
@@ -23,6 +24,21 @@ func (l *leader) behind() (nodes []base.NodeID) {
 		}
 	}
 	return nodes
+}
+
+// warnEvery spaces a shard's warnings, which are too few to compete with a failover.
+const warnEvery = 50 * time.Millisecond
+
+// warnsAtOnce reports whether an entry is published ahead of other news of health, which waits for some seconds after
+// a node has died. It is, if it tells of a follower that has fallen behind although it is up, as nothing else shows that.
+func (l *leader) warnsAtOnce(last, next *directory.Entry) bool {
+	s := l.shard
+	isNews := func(node base.NodeID) bool { return s.live(node) && !slices.Contains(last.Behind, node) }
+	if s.now < s.warnAt || !slices.ContainsFunc(next.Behind, isNews) {
+		return false
+	}
+	s.warnAt = s.now + warnEvery
+	return true
 }
 
 // lastPublished returns the last word on the range's keys, by this leader or an earlier one, or nil.

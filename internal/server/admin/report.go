@@ -293,6 +293,8 @@ func (p Picture) diagnose(r kv.RangeStatus) (why string, unavailable bool) {
 		return "a replica is down", false
 	case !p.all(r.Replicas, stays):
 		return "a replica is on a node that has been drained", false
+	case !p.all(r.Replicas, func(n kv.NodeStatus) bool { return !n.Unfit }):
+		return "a replica's node has no time, or its disk is stalled", false
 	case !p.all(r.Replicas, votes):
 		return "a replica's node has yet to show that its disk is current", false
 	case r.Healthy:

@@ -11,7 +11,8 @@ import (
 )
 
 // This file counts who can really vote now. That a range lists a replica on a live node is not enough. The replica
-// may be a learner, or far behind. Its node may be in doubt about its disk, or out of space, or about to be stopped.
+// may be a learner, or far behind. Its node may be in doubt about its disk, or out of space, or about to be stopped, or
+// cut off from another that the majority would need.
 
 // A test says whether a node counts. Each of these four is stricter than the one before.
 type test func(kv.NodeStatus) bool
@@ -22,8 +23,8 @@ func replicates(n kv.NodeStatus) bool { return n.Live && !n.Health.Has(health.Ca
 // stays reports whether, besides, nobody has been told that the node may be stopped.
 func stays(n kv.NodeStatus) bool { return replicates(n) && !n.Stopping }
 
-// votes reports whether, besides, its disk is known to be current.
-func votes(n kv.NodeStatus) bool { return stays(n) && !n.InDoubt }
+// votes reports whether, besides, it has time, and a disk that works and is known to be current.
+func votes(n kv.NodeStatus) bool { return stays(n) && !n.InDoubt && !n.Unfit }
 
 // dependable reports whether, besides, it has room for new rows.
 func dependable(n kv.NodeStatus) bool { return votes(n) && !n.Health.Has(health.DiskFull) }
@@ -53,9 +54,35 @@ func (p Picture) hasMajority(r kv.RangeStatus, counts test) bool {
 	return len(r.Voters) > 0
 }
 
-// hasCurrentMajority is hasMajority, of the replicas that keep up.
+// hasCurrentMajority is hasMajority, of replicas that keep up and all reach each other.
 func (p Picture) hasCurrentMajority(r kv.RangeStatus, counts test) bool {
-	return p.hasMajority(r, counts.except(r.Behind...))
+	counts = counts.except(r.Behind...)
+	for _, voters := range r.Voters {
+		if !isMajority(p.mostLinked(voters, counts), len(voters)) {
+			return false
+		}
+	}
+	return len(r.Voters) > 0
+}
+
+// mostLinked returns the size of the largest set of some nodes that count, and have no broken link between them.
+func (p Picture) mostLinked(ids []base.NodeID, counts test) int {
+	if len(ids) == 0 {
+		return 0
+	}
+	first := p.nodes[ids[0]]
+	rest := ids[1:]
+	if !counts(first) {
+		return p.mostLinked(rest, counts)
+	}
+	cutOff := func(id base.NodeID) bool {
+		other := p.nodes[id]
+		return (slices.Contains(first.Unreached, id) || slices.Contains(other.Unreached, first.ID)) && counts(other)
+	}
+	if !slices.ContainsFunc(rest, cutOff) {
+		return 1 + p.mostLinked(rest, counts)
+	}
+	return max(p.mostLinked(rest, counts), 1+p.mostLinked(slices.DeleteFunc(slices.Clone(rest), cutOff), counts))
 }
 
 // keepsMajority reports whether a range would have a current majority among the voters that remain, once some nodes

@@ -27,6 +27,8 @@ func TestOnlyRealVotesCount(t *testing.T) {
 		"new voters": func(p *Picture) { p.ranges[0].Voters = []ids{{1, 2, 3, 4, 5}, {1, 2, 3, 7, 8}} },
 		"drained":    both(func(n *kv.NodeStatus) { n.Stopping = true }),
 		"in doubt":   both(func(n *kv.NodeStatus) { n.InDoubt = true }),
+		"unfit":      both(func(n *kv.NodeStatus) { n.Unfit = true }),
+		"cut off":    both(func(n *kv.NodeStatus) { n.Unreached = ids{2, 3} }),
 		"full disks": both(func(n *kv.NodeStatus) { n.Health = full }),
 	} {
 		p := scene{ranges: spread[:1]}.picture()

@@ -114,8 +114,9 @@ func (c cluster) Nodes() (nodes []kv.NodeStatus) {
 		if m.Status != membership.Removed {
 			caveats := c.caveatsOf(m.ID)
 			nodes = append(nodes, kv.NodeStatus{
-				Stopping: caveats.Stopping, InDoubt: caveats.InDoubt,
-				ID: m.ID, Region: m.Region, Address: m.Address, SQLAddress: m.SQLAddress,
+				Stopping: caveats.Stopping, InDoubt: caveats.InDoubt, Unfit: caveats.Unfit,
+				Unreached: slices.Concat(caveats.Unreached, c.healthOf(m.ID).BrokenLinks),
+				ID:        m.ID, Region: m.Region, Address: m.Address, SQLAddress: m.SQLAddress,
 				Live: c.live(m.ID), Replicas: replicas[m.ID], Leases: leases[m.ID], Health: c.healthOf(m.ID),
 			})
 		}

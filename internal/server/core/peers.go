@@ -93,7 +93,7 @@ func (c *Core) caveats() liveness.Caveats {
 
 func (c *Core) caveatsOf(node base.NodeID) liveness.Caveats {
 	if node == c.cfg.Self.Node {
-		return c.caveats()
+		return c.liveness.Caveats()
 	}
 	return c.liveness.View().Peers[node].Caveats
 }
