@@ -18,6 +18,7 @@ func TestAnOverrideStartsEmptyRangesWhereNoneSurvives(t *testing.T) {
 		kept := slices.DeleteFunc(survivor.Cluster().Ranges(), func(r kv.RangeStatus) bool {
 			return !slices.Contains(r.Replicas, survivor.ID)
 		})
+		all := len(survivor.Cluster().Ranges())
 		lost := without(c.nodes, survivor)
 		for _, n := range lost {
 			c.kill(n)
@@ -36,6 +37,14 @@ func TestAnOverrideStartsEmptyRangesWhereNoneSurvives(t *testing.T) {
 		if n := survivor.Cluster().UnsafeRecoveries(); n != 1 {
 			c.fail("%d unsafe recoveries are known of", n)
 		}
+		// The region's other node has the only copies of the rest, and must keep them if it is started.
+		other := without(c.in(world.USEast), survivor)[0]
+		c.start(other)
+		c.pass(10 * second)
+		if left := other.Stats().Replicas; left < int64(all-len(kept)) {
+			c.fail("%v has %d of the %d replicas that the survivor lacked", other, left, all-len(kept))
+		}
+		c.kill(other)
 		c.bringBack(lost)
 	})
 }

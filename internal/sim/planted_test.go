@@ -99,6 +99,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 		"caveats.Unreached = t.unreached", ""},
 	{"news of a follower that is behind waits", "AFollowerThatFallsBehind", "kv/replica/lease.go",
 		"case l.warnsAtOnce(p, &e):", "case false:"},
+	{"a node with the only copy may return and drop it", "AnOverrideStartsEmpty", "kv/replica/gaps.go",
+		"case in.unaware:", "case false:"},
 	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
 
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},

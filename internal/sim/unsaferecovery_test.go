@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/sim/world"
@@ -62,9 +63,12 @@ func TestAnOverrideKeepsTheBestLog(t *testing.T) {
 }
 
 // bringBack starts lost nodes against the manual's advice. They are a majority of every old range, and must
-// yet fall in line.
+// yet fall in line. If keys had no survivor, the recovery has removed them, and they do not start.
 func (c *cluster) bringBack(lost []*node) {
 	for _, n := range lost {
+		if m, _ := c.running()[0].Membership().View().Member(n.ID); m.Status == membership.Removed {
+			c.remove(n)
+		}
 		c.start(n)
 	}
 }

@@ -12,5 +12,5 @@ transfers can be torn is unavoidable, as the commits are gone.
 
 **Test.** `TestAnOverrideStartsEmptyRangesWhereNoneSurvives` in `sim`.
 
-**Cost.** Protocol: two messages. A missing node that comes back after all discards its replicas of those keys, as it
-does those of any recovered range.
+**Cost.** Protocol: two messages. If there is a gap, all missing nodes are removed first. One that came back would
+otherwise drop what may be the only copy of those keys; now it is refused, and its folder is left as it is.

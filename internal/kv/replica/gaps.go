@@ -19,6 +19,10 @@ import (
 // The answers are not of one moment, and keys may pass between nodes meanwhile. So a gap counts only if two rounds in
 // a row show it, and no running node says that it has a lease there. A node answers only under the order that it obeys,
 // so the first survivors of two orders cannot both fill one gap.
+//
+// A missing node may have the only copy of such keys, and would drop that on hearing of the new range. So the missing
+// nodes are first removed from the cluster, and every survivor must know it. None of them can then start again, and
+// their folders stay as they are.
 const (
 	// inventoryAfter leaves the bids time for several tries.
 	inventoryAfter = 5 * recoveryBidInterval
@@ -67,6 +71,7 @@ type inventory struct {
 	waiting []base.NodeID
 	held    holdings
 	gaps    holdings // that the last round found
+	unaware bool     // in this round, some survivor still takes a missing node for a member
 }
 
 // lookForGaps takes inventories for as long as an order holds.
@@ -92,6 +97,7 @@ func (s *shard) takeInventory(o *unsafeRecovery) {
 	in.nonce = s.cfg.Host.Random()
 	in.waiting = slices.Clone(o.survivors)
 	in.held = nil
+	in.unaware = false
 	for _, node := range o.survivors {
 		s.send(node, &message{Kind: inventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, o)})
 	}
@@ -101,7 +107,9 @@ func (s *shard) onInventoryRequest(from base.NodeID, m *message) {
 	var asked unsafeRecovery
 	if o := s.store.unsafeRecovery.Load(); o != nil && codec.Decode(m.Body, &asked) == nil && asked.id == o.id {
 		held := holdings(s.store.spans.within(base.Everything)).joined()
-		s.send(from, &message{Kind: inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &held)})
+		answer := &message{Kind: inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &held)}
+		answer.Index = uint64(len(s.missingMembers(o)))
+		s.send(from, answer)
 	}
 }
 
@@ -112,6 +120,7 @@ func (s *shard) onInventoried(from base.NodeID, m *message) {
 		return
 	}
 	in.held = append(in.held, held...)
+	in.unaware = in.unaware || m.Index > 0
 	in.waiting = slices.DeleteFunc(in.waiting, func(node base.NodeID) bool { return node == from })
 	if len(in.waiting) > 0 || s.store.unsafeRecovery.Load() != in.order {
 		return
@@ -119,18 +128,27 @@ func (s *shard) onInventoried(from base.NodeID, m *message) {
 	earlier := in.gaps
 	in.gaps = in.held.gaps()
 	for _, gap := range in.gaps {
-		if slices.Contains(earlier, gap) && s.abandoned(gap.Span, in.order) {
+		switch {
+		case !slices.Contains(earlier, gap) || !s.abandoned(gap.Span, in.order):
+		case in.unaware:
+			s.cfg.Remove(s.missingMembers(in.order))
+			return
+		default:
 			s.fill(gap, in.order)
 		}
 	}
 }
 
+// missingMembers returns the members that are not among an order's survivors.
+func (s *shard) missingMembers(o *unsafeRecovery) []base.NodeID {
+	return slices.DeleteFunc(s.cluster.IDs(), func(node base.NodeID) bool { return slices.Contains(o.survivors, node) })
+}
+
 // abandoned reports whether nothing suggests that some keys are still to be had: no node that an order has written
 // off is back, and none that runs has a lease on them.
 func (s *shard) abandoned(span base.Span, o *unsafeRecovery) bool {
-	back := func(node base.NodeID) bool { return s.live(node) && !slices.Contains(o.survivors, node) }
 	leased := func(e *directory.Entry) bool { return e.Leased && s.cfg.Running(e.Publisher) }
-	return !slices.ContainsFunc(s.cluster.IDs(), back) && !slices.ContainsFunc(s.cfg.Directory.Within(span), leased)
+	return !slices.ContainsFunc(s.missingMembers(o), s.live) && !slices.ContainsFunc(s.cfg.Directory.Within(span), leased)
 }
 
 // fill starts an empty range on this node.

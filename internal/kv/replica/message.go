@@ -52,7 +52,7 @@ const (
 	heldLocks // to the replica that is to have the lease: see locktransfer.go
 
 	inventoryRequest // for the whole node: which keys do you hold? See gaps.go
-	inventoried      // ... these
+	inventoried      // ... these; Index counts the missing nodes that it takes for members
 
 	chunkDelayed // the rest of snapshot Nonce waits for its turn
 )

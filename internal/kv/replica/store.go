@@ -70,6 +70,8 @@ type Config struct {
 	Cluster func() *placement.Cluster
 	// Removed, if set, reports whether a node has been taken out of the cluster for good. It must be cheap.
 	Removed func(base.NodeID) bool
+	// Remove takes nodes out of the cluster, with no transaction. Only an unsafe recovery does that.
+	Remove func([]base.NodeID)
 	// TimeTolerance returns the losses that the cluster's time would survive now.
 	TimeTolerance func() placement.Tolerance
 	// CoreWait, if set, returns how long the node's work has lately waited for a core.

@@ -201,6 +201,7 @@ func New(cfg Config) (*Core, error) {
 		Host: cfg.Host, Network: c.detours.ToGateways(), Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
 		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.working,
 		Grantor:       &c.grantor,
+		Remove:        c.removeMissing,
 		Removed:       c.isRemoved,
 		TimeTolerance: c.timeTolerance,
 		CoreWait:      func() time.Duration { return c.health.Report().Measures.Queueing },

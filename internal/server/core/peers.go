@@ -98,6 +98,20 @@ func (c *Core) caveatsOf(node base.NodeID) liveness.Caveats {
 	return c.liveness.View().Peers[node].Caveats
 }
 
+func (c *Core) removeMissing(nodes []base.NodeID) {
+	var members []membership.Member
+	for _, id := range nodes {
+		m, _ := c.membership.View().Member(id)
+		m.Status = membership.Removed
+		members = append(members, m)
+	}
+	if len(members) > 0 {
+		c.cfg.Logger.Warn("some keys have no surviving replica, so the missing nodes are removed; "+
+			"keep their folders, which may have the only copies", "nodes", nodes)
+		c.membership.Announce(members...)
+	}
+}
+
 func (c *Core) isRemoved(node base.NodeID) bool {
 	m, _ := c.membership.View().Member(node)
 	return m.Status == membership.Removed
