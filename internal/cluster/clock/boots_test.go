@@ -2,10 +2,12 @@ package clock
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/sim/world"
 )
 
 // leftBehind is a folder on a machine that a node has left, and that still vouches for it.
@@ -124,4 +126,31 @@ func TestAColdStartWaitsUntilTheHoldersBootsAreStored(t *testing.T) {
 			t.Errorf("the others have stored its boot: %t, and it goes on: %t", stored, goesOn)
 		}
 	}
+}
+
+// All five seats answer, but four of them from two old disks, and the fifth has heard nothing since.
+func TestTwoOldDisksThatHoldFourSeatsWaitForEveryMember(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) time.Duration {
+		c := settled(t, seed, 1, 1, 1)
+		three := slices.Clone(c.nodes)
+		slices.SortFunc(three, func(a, b *node) int { return a.m.heldBy(a.id).size() - b.m.heldBy(b.id).size() })
+		absent, old := three[0], three[1:]
+		copies := []Record{old[0].disk, old[1].disk}
+		c.kill(absent)
+		c.join(world.EUWest)
+		c.join(world.EUCentral)
+		c.Run(60 * second)
+		c.isolate(world.Drop, three...)
+		c.kill(old...)
+		c.Run(second) // until their last messages, which name the later holders, are lost
+		old[0].disk, old[1].disk = copies[0], copies[1]
+		c.restart(true, old...)
+		c.restart(false, absent)
+		c.Run(15 * second)
+		if slices.ContainsFunc(three, (*node).hasTime) {
+			c.fail("two old disks have started time")
+		}
+		c.Heal()
+		return c.within(20*second, "time starts with all members", c.allHaveTime)
+	})
 }

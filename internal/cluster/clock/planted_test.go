@@ -28,7 +28,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"a doubted disk did not speak", "cold.go", "!stored.sure() || t.generation < stored.sureFrom[i]", "false"},
 	{"a former keeper need not agree", "cold.go", "case !counts(reply):", "case t == m.holders[i] && !counts(reply):"},
 	{"doubt is ignored", "service.go", "if cfg.Recovering {", "if false {"},
-	{"doubt is not stored", "service.go", " || s.recoveringUnsaved", " && !s.recoveringUnsaved || func() bool { s.recoveringUnsaved = false; return false }()"},
+	{"doubt is not stored", "service.go", "if !needed {", "if !needed || s.recoveringUnsaved && func() bool { s.step(func(now time.Duration) { s.recoveringUnsaved = false; s.m.saved(now, d) }); return true }() {"},
 	{"cold start from two", "cold.go", "accounted.size() >= majority", "accounted.size() >= majority-1"},
 	{"cold start from any three", "cold.go", " || (slots|lost).size() < Seats", ""},
 	{"cold start from one old disk", "cold.go", "m.cold.forced || !m.crowded() && lost == 0", "true"},

@@ -134,7 +134,7 @@ func (s *Service) unreached() []string {
 
 func (s *Service) save() error {
 	s.mu.Lock()
-	d, needed := s.m.durable, s.m.durable != s.m.stored || s.recoveringUnsaved
+	d, needed := s.m.durable, s.m.durable != s.m.stored
 	s.mu.Unlock()
 	if !needed {
 		return nil
