@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -25,12 +26,13 @@ const maxRounds, maxRehearsalDepth = 8, 3
 
 // rehearsal is what has been read for one batch.
 type rehearsal struct {
-	outer   *rehearsal
-	depth   int
-	active  bool
-	missed  []miss
-	fetched map[int][]*fetched // by Scan.Last, which each scan has its own of
-	bytes   int
+	outer       *rehearsal
+	depth       int
+	active      bool
+	missed      []miss
+	fetched     map[int][]*fetched // by Scan.Last, which each scan has its own of
+	bytes       int
+	missedBytes int // of the spans that this round has missed
 }
 
 type miss struct {
@@ -51,6 +53,7 @@ func (c *Context) dryRun(trees []Rehearsable, rows *buffer, carry []Slot) (end f
 	for round := 0; round < maxRounds && r.depth < maxRehearsalDepth; round++ {
 		r.active = true
 		r.missed = nil
+		r.missedBytes = 0
 		err := rows.replay(c, carry, func() error { return c.try(trees) })
 		r.active = false
 		if err != nil || r.missed == nil {
@@ -106,11 +109,14 @@ func (c *Context) rehearsed(s *Scan, spans []base.Span) (*fetched, error) {
 		i = len(r.missed)
 		r.missed = append(r.missed, miss{scan: s})
 	}
-	r.missed[i].spans = append(r.missed[i].spans, spans...)
-	if len(r.missed[i].spans) > maxSpans {
-		r.missed[i].spans = r.missed[i].spans[:maxSpans]
+	bytes := spanBytes(spans...)
+	if r.missedBytes+bytes > maxBatchKeyBytes { // these are left for a later round, or for the run in earnest
+		return nil, errMissed
 	}
-	return nil, errMissed
+	r.missed[i].spans = append(r.missed[i].spans, spans...)
+	r.missedBytes += bytes
+	r.bytes += bytes
+	return nil, cmp.Or(c.Grow(bytes), errMissed)
 }
 
 // rehearsing returns the innermost rehearsal that is under way, or nil.

@@ -41,10 +41,11 @@ func (p *Prefetch) Run(c *Context, emit func() error) error {
 			size = int(min(v.Int(), int64(most)))
 		}
 	}
-	var rows buffer
+	var rows, keys buffer
 	wanted := make([][]base.Span, len(p.Scans))
 	flush := func() error {
 		defer rows.free(c)
+		defer keys.free(c)
 		for i, scan := range p.Scans {
 			f := new(fetched)
 			defer func() { c.caches[scan.Cache], c.used = nil, c.used-int64(f.bytes) }()
@@ -69,13 +70,17 @@ func (p *Prefetch) Run(c *Context, emit func() error) error {
 	err := c.metered(p.Input).Run(c, func() error {
 		for i, scan := range p.Scans {
 			// An error is the scan's to report, if it comes to run for this row.
-			if more, err := scan.spans(c, wanted[i]); err == nil {
-				wanted[i] = more
-			} else if !ownFault(err) {
+			more, err := scan.spans(c, wanted[i])
+			if ownFault(err) {
+				continue
+			} else if err != nil {
+				return err
+			} else if err := keys.charge(c, spanBytes(more[len(wanted[i]):]...)); err != nil {
 				return err
 			}
+			wanted[i] = more
 		}
-		if err := rows.add(c, p.Carry); err != nil || rows.rows < size {
+		if err := rows.add(c, p.Carry); err != nil || rows.rows < size && keys.bytes < maxBatchKeyBytes {
 			return err
 		}
 		size = min(size*4, most)

@@ -92,8 +92,11 @@ func (s *Scan) spans(c *Context, spans []base.Span) (_ []base.Span, err error) {
 	}
 	first := len(spans)
 	var room [64]byte
+	var building buffer // which only counts them; a caller that keeps them counts them again
+	defer building.free(c)
 	for i := range s.Ranges {
-		if spans, err = s.expand(c, &s.Ranges[i], 0, append(room[:0], s.Index.Prefix()...), spans); err != nil {
+		prefix := append(room[:0], s.Index.Prefix()...)
+		if spans, err = s.expand(c, &building, &s.Ranges[i], 0, prefix, spans); err != nil {
 			return nil, err
 		}
 	}
@@ -118,7 +121,9 @@ func union(spans []base.Span) []base.Span {
 }
 
 // expand appends the spans that begin with prefix, which covers the first done of r.Equal.
-func (s *Scan) expand(c *Context, r *KeyRange, done int, prefix []byte, spans []base.Span) (_ []base.Span, err error) {
+func (s *Scan) expand(
+	c *Context, building *buffer, r *KeyRange, done int, prefix []byte, spans []base.Span,
+) (_ []base.Span, err error) {
 	for ; done < len(r.Equal); done++ {
 		term := &r.Equal[done]
 		v := types.Null
@@ -135,7 +140,8 @@ func (s *Scan) expand(c *Context, r *KeyRange, done int, prefix []byte, spans []
 			if element.IsNull() {
 				continue
 			}
-			if spans, err = s.expand(c, r, done+1, s.Index.AppendColumn(prefix, done, term.Type, element), spans); err != nil {
+			longer := s.Index.AppendColumn(prefix, done, term.Type, element)
+			if spans, err = s.expand(c, building, r, done+1, longer, spans); err != nil {
 				return nil, err
 			}
 		}
@@ -146,7 +152,8 @@ func (s *Scan) expand(c *Context, r *KeyRange, done int, prefix []byte, spans []
 	}
 	start := base.Key(prefix)
 	if s.Point {
-		return append(spans, base.Span{Start: start}), nil
+		point := base.Span{Start: start}
+		return append(spans, point), building.charge(c, spanBytes(point))
 	}
 	span := base.Prefix(start)
 	if len(r.Bounds) > 0 {
@@ -171,8 +178,20 @@ func (s *Scan) expand(c *Context, r *KeyRange, done int, prefix []byte, spans []
 	if span.Empty() {
 		return spans, nil
 	}
-	return append(spans, span), nil
+	return append(spans, span), building.charge(c, spanBytes(span))
 }
+
+// spanBytes is the memory of some spans, and of their copies in a request. A list of short values after a long one
+// makes that far more than the values themselves take.
+func spanBytes(spans ...base.Span) (bytes int) {
+	for _, span := range spans {
+		bytes += 32 + 2*(len(span.Start)+len(span.End))
+	}
+	return bytes
+}
+
+// maxBatchKeyBytes ends a batch of look-ups early if its keys are long.
+const maxBatchKeyBytes = 2 << 20
 
 // Run implements Node.
 func (s *Scan) Run(c *Context, emit func() error) error { return s.run(c, nil, nil, emit) }
@@ -188,6 +207,11 @@ func (s *Scan) run(c *Context, counting *row.Pushdown, merge func([]row.Total) e
 	}
 	spans, err := s.spans(c, nil)
 	if err != nil || len(spans) == 0 {
+		return err
+	}
+	var keys buffer
+	defer keys.free(c)
+	if err := keys.charge(c, spanBytes(spans...)); err != nil {
 		return err
 	}
 	visit := func(_ base.Key, r kv.Pair) error {

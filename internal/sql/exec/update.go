@@ -161,6 +161,9 @@ func (u *Update) aim(c *Context, b *directBatch) error {
 	if err == nil && u.Scan.Index != u.Scan.Table.Primary {
 		spans, err = u.Scan.rowKeys(c, spans)
 	}
+	if err == nil {
+		err = b.charge(c, spanBytes(spans...))
+	}
 	if err != nil {
 		return err
 	}
