@@ -6,11 +6,12 @@ Status: open.
 statement and the cascade from one of its WITH queries wrote the same table, and its AFTER STATEMENT trigger fired once.
 The tables ended the same.
 
-**Cause.** Not established.
+**Cause.** It seems that PostgreSQL has fired the trigger before it comes to the cascade, and that we run the cascade
+first, so that one firing serves both.
 
 **Fix.** None yet.
 
-**Test.** None.
+**Test.** `testdata/known/statement_trigger_and_cascade.sql`.
 
 **Cost.** None.
 
