@@ -13,4 +13,5 @@ simpler, but would have broken `SELECT pay(id_of(name)) FROM ...`, which works.
 
 **Test.** `sqltest/testdata/own_writes.sql`. `TestScriptsOfOwnWritesOnANode` runs it on the real store.
 
-**Cost.** Each such read takes time in proportion to what the statement has written so far.
+**Cost.** Each such read takes time in proportion to what the statement has written so far. On a lone node, 20,000 rows of
+`SELECT writer(id), stable_reader(id)` over one table took 5.6 s, and 1.1 s before (one run each).

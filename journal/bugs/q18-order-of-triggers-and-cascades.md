@@ -16,3 +16,5 @@ trigger's last place in the queue counts.
 **Cost.** Work that has a row trigger between its rows cannot share trips. So deleting or rekeying many parents in a
 table that has an AFTER row trigger takes a few trips for each row, where it took a few in all. Without such a trigger
 nothing changes.
+On a lone node, a DELETE that cascades to 20,000 rows, with AFTER row triggers on both tables, took 1.8 s, and 0.5 s
+before (one run each).
