@@ -75,3 +75,21 @@ func TestATimeoutComesInPlaceOfAWholeTransactionsFirstAnswer(t *testing.T) {
 		UPDATE t SET v = v * 2 WHERE id = 2; COMMIT`, "ERROR 57014")
 	c.expect("SELECT 1", "1; SELECT 1")
 }
+
+func TestATimeoutReplacesTheAnswersOfATransactionThatCannotRunAgain(t *testing.T) {
+	holder, _ := open(t, threeRows, "CREATE SEQUENCE s",
+		"CREATE PROCEDURE peek() LANGUAGE plpgsql AS 'DECLARE k CURSOR FOR SELECT FROM t; BEGIN OPEN k; CLOSE k; END'",
+		"BEGIN", "SELECT FROM t WHERE id = 2 FOR UPDATE")
+	for _, first := range []string{"CALL peek()", "SELECT setval('s', 5)"} {
+		c := connect(t, holder.engine)
+		c.must("SET statement_timeout = 200")
+		c.expect("BEGIN; "+first+"; UPDATE t SET v = v * 2 WHERE id = 2; COMMIT", "ERROR 57014")
+	}
+}
+
+func TestAnErrorReleasesTheAdvisoryLocksOfItsSavepoint(t *testing.T) {
+	c, _ := open(t, "BEGIN", "SELECT pg_advisory_xact_lock(1)", "SAVEPOINT s", "SELECT pg_advisory_xact_lock(2)")
+	c.expect("SELECT 1 / 0", "ERROR 22012")
+	connect(t, c.engine).expect("SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock(2)", "f|t; SELECT 1")
+	c.expect("ROLLBACK TO s; COMMIT", "ROLLBACK; COMMIT")
+}

@@ -44,6 +44,7 @@ type attempt struct {
 	lockingSince time.Time // when its latest run began, if it has misguessed
 	mark         int       // of the client's buffer, where the answers begin
 	final        bool      // something has been sent or done that cannot be taken back
+	answersStand bool      // and so no error replaces the answers so far
 	deadline     time.Time // of a lone statement, whose timeout covers all attempts
 	undo         []func()
 	deferredRows []deferredRow
@@ -218,7 +219,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 				a.lastQuery.slowness.noteTimely()
 			}
 		}
-		if err == nil || a.final || s.lost != nil {
+		if err == nil || s.lost != nil || a.final && (a.answersStand || !a.mayWrite || !standsForAll(err)) {
 			return err
 		}
 		var genuine bool

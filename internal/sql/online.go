@@ -29,6 +29,7 @@ import (
 // changeOnline makes a schema change while others go on writing.
 func (s *Session) changeOnline(n *pg.Node, tag string) error {
 	s.attempt.final = true
+	s.attempt.answersStand = true
 	var job ddl.Job
 	err := s.alter(tag, func() (err error) {
 		s.auditChange(s.pin.Snapshot(), audit.Schema, tag, "")

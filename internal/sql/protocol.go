@@ -433,6 +433,7 @@ func (s *Session) stream() error {
 	s.pin.Keep() // the client has these rows even if the statement fails, and the transaction returns to a savepoint
 	s.keepReads()
 	s.attempt.final = true
+	s.attempt.answersStand = true
 	s.out.lastComplete = -1
 	s.out.unsentFrom = 0
 	s.out.flushes++

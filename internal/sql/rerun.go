@@ -106,7 +106,15 @@ func (s *Session) restoreSettings(to sessionSettings) {
 }
 
 // cannotRepeat is called before something that running the statement or the transaction again would do twice.
+// The client must be told that it was done, even if the transaction then fails.
 func (s *Session) cannotRepeat() error {
+	err := s.cannotRunAgain()
+	s.attempt.answersStand = s.attempt.answersStand || err == nil
+	return err
+}
+
+// cannotRunAgain is cannotRepeat for something whose answer an error may replace.
+func (s *Session) cannotRunAgain() error {
 	if s.attempt.provisional() {
 		return kv.ErrWrongAssumption
 	}

@@ -21,7 +21,7 @@ var openedByRoutine = &statement{class: classQuery}
 func (h host) OpenCursor(
 	name string, columns []exec.Output, rows [][]types.Value, forwardOnly, overran bool,
 ) (string, error) {
-	if err := h.cannotRepeat(); err != nil {
+	if err := h.cannotRunAgain(); err != nil {
 		return name, err
 	}
 	if name == "" {
@@ -42,7 +42,7 @@ func (h host) OpenCursor(
 func (h host) MoveCursor(
 	name string, direction pg.FetchDirection, count int64,
 ) (moved int64, last []types.Value, _ []exec.Output, _ error) {
-	if err := h.cannotRepeat(); err != nil {
+	if err := h.cannotRunAgain(); err != nil {
 		return 0, nil, nil, err
 	}
 	p, err := h.portalNamed(name)
@@ -63,7 +63,7 @@ func (h host) MoveCursor(
 }
 
 func (h host) CloseCursor(name string) error {
-	if err := h.cannotRepeat(); err != nil {
+	if err := h.cannotRunAgain(); err != nil {
 		return err
 	}
 	p, err := h.portalNamed(name)

@@ -215,7 +215,7 @@ func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error
 		return to.Last, nil
 	}
 	return to.Last, s.engine.sequences.Set(s.env.Context, &s.pin, table, to, func() error {
-		if err := s.cannotRepeat(); err != nil {
+		if err := s.cannotRunAgain(); err != nil {
 			return err
 		}
 		if to.Called {

@@ -437,6 +437,8 @@ func (s *Session) spoil() {
 		s.txn.failed = true
 		if s.txn.savepoints == nil {
 			s.release() // so that others do not wait for the client's ROLLBACK
+		} else {
+			s.keepAdvisory(s.txn.savepoints[len(s.txn.savepoints)-1].advisory)
 		}
 	}
 }

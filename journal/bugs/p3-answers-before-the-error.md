@@ -7,8 +7,11 @@ error, which the guide says comes first.
 
 **Cause.** Answers were taken back only if they rested on assumptions.
 
-**Fix.** They are taken back for those four errors whenever the transaction is whole and may write.
+**Fix.** They are taken back for those four errors whenever the transaction is whole and may write. Two cases remain,
+and the guide names them. Answers that have been streamed cannot be taken back. And a client must learn of a session's
+advisory lock or a procedure's commit, which outlast the failure.
 
-**Test.** `TestATimeoutComesInPlaceOfAWholeTransactionsFirstAnswer` in `sql`.
+**Test.** `TestATimeoutComesInPlaceOfAWholeTransactionsFirstAnswer` and
+`TestATimeoutReplacesTheAnswersOfATransactionThatCannotRunAgain` in `sql`.
 
 **Cost.** None.

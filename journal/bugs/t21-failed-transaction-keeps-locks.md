@@ -7,8 +7,10 @@ rolled back.
 
 **Cause.** RELEASE left an empty list of savepoints, where only a nil one counted as none.
 
-**Fix.** Releasing the last savepoint leaves nil.
+**Fix.** Releasing the last savepoint leaves nil. An error inside a savepoint also releases the advisory locks that were
+taken since, as in PostgreSQL.
 
-**Test.** `TestAFailedTransactionWhoseSavepointsAreReleasedHoldsNoLock` in `sql`.
+**Test.** `TestAFailedTransactionWhoseSavepointsAreReleasedHoldsNoLock` and
+`TestAnErrorReleasesTheAdvisoryLocksOfItsSavepoint` in `sql`.
 
 **Cost.** None.
