@@ -32,7 +32,7 @@ func (t *Txn) account() error {
 
 // reserve takes the memory of the transaction's entries, and of so many bytes of rows that are not yet in them.
 func (t *Txn) reserve(arriving int) error {
-	size := int64(writtenWeight*t.bytes + t.storedBytes + entryBytes*t.entries.Len() + arriving)
+	size := int64(writtenWeight*t.bytes + t.storedBytes + t.spanBytes + entryBytes*t.entries.Len() + arriving)
 	if size <= t.reserved+freeBytes {
 		return nil
 	} else if t.c.memory.Add(size-t.reserved) > t.c.memoryLimit() {
@@ -99,8 +99,17 @@ func (t *Txn) condense() {
 	}
 	t.reads = kept
 	t.freshReadBytes = 0
+	t.spanBytes = 0
+	for _, r := range kept {
+		if r.entry == nil {
+			t.spanBytes += bytesOfSpan(r.span)
+		}
+	}
 	t.statement = len(kept) // a statement that starts again can no longer take its reads back
 }
+
+// bytesOfSpan is what it costs to remember that a span was read.
+func bytesOfSpan(span base.Span) int { return len(span.Start) + len(span.End) + 64 }
 
 // indexOf returns what a key has in common with all of its index: the numbers of its space and of the index. The first
 // byte of each tells its length, as package sql/catalog lays them out.

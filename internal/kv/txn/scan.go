@@ -89,7 +89,8 @@ func (t *Txn) noteRead(spans []base.Span, only row.Member) {
 	t.seen.from = max(t.seen.from, t.snapshot) // a scan does not say when the rows that it lacks were deleted
 	for _, span := range spans {
 		t.reads = append(t.reads, read{span: span, only: only})
-		t.freshReadBytes += len(span.Start) + len(span.End) + 64
+		t.freshReadBytes += bytesOfSpan(span)
+		t.spanBytes += bytesOfSpan(span)
 	}
 }
 

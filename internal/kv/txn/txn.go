@@ -50,6 +50,7 @@ type Txn struct {
 	key          *entry // the idempotency key
 
 	storedBytes, freshReadBytes int      // of the rows in entries; of reads since they were condensed
+	spanBytes                   int      // of the spans in reads
 	reserved                    int64    // of the node's memory
 	arrived                     arrivals // the rows of the Get or Lock that is under way
 

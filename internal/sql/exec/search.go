@@ -82,6 +82,10 @@ func (s *Search) choices(c *Context) (all [][]base.Span, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		const growth = 16 // as for the entries of a document
+		if err := c.checkRoom(growth * operand.Size()); err != nil {
+			return nil, err
+		}
 		for _, choice := range inverted.Choices(condition.Operator, operand) {
 			var spans []base.Span
 			for _, term := range choice {
