@@ -44,3 +44,15 @@ func TestAnLSNIsBeforeTheSessionsNextCommit(t *testing.T) {
 		t.Errorf("the LSN is %d, and the next commit has %+v", lsn, rows)
 	}
 }
+
+func TestTheMomentOfAsOfIsBeforeLaterCommits(t *testing.T) {
+	db := uncertain{memkv.New()}
+	engine := newEngine(t, db, db)
+	reader, writer := connect(t, engine), connect(t, engine)
+	writer.must("CREATE TABLE t (id int PRIMARY KEY)")
+	reader.must("SET regionfast.as_of = '0/40'")
+	writer.must("INSERT INTO t VALUES (1)")
+	if got := reader.ask("SELECT count(*) FROM t"); got != "0; SELECT 1" {
+		t.Errorf("it reads %s", got)
+	}
+}

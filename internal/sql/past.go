@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/walltime"
 	"regionfast/internal/sql/access"
@@ -116,8 +115,8 @@ func (s *Session) resolveAsOf(text string) (string, error) {
 	if at > now.Add(maxAsOfAhead) {
 		return "", sqlerr.New(sqlerr.InvalidParameterValue, "%s cannot be in the future: %q", settings.AsOf, text)
 	}
-	// A read ahead of the cluster's time would make every writer wait for it.
-	return feed.FormatLSN(max(at, 1)), sleep.For(ctx, at.Sub(now)*101/100)
+	// Until the moment is past, a later commit could still fall before it, or would have to wait for it.
+	return feed.FormatLSN(max(at, 1)), s.engine.config.Cluster.AwaitPast(ctx, at)
 }
 
 // maxAsOfAhead allows for the nodes' wall clocks, and their readings of the cluster's time, being a little apart.

@@ -7,7 +7,8 @@ Status: fixed.
 **Cause.** The function returned the clock's upper bound, which can be over a second ahead, and did not wait until that
 was past.
 
-**Fix.** It waits, as a commit does. The other readers of the present either read at that timestamp, which keeps later
+**Fix.** It waits, as a commit does. So does `SET regionfast.as_of`, whose moment could take in a later commit.
+The other readers of the present either read at that timestamp, which keeps later
 writes above it, or need only an upper bound.
 
 **Test.** `TestAnLSNIsBeforeTheSessionsNextCommit` in `sql`.
