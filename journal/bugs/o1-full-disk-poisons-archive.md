@@ -13,6 +13,8 @@ took the first of overlapping segments, and never another.
 makes sure that only one of two commands creates a manifest or a key ring. A restore passes over a damaged segment that
 others cover, which mends the archives that earlier versions have left.
 
+It also passes over the empty manifests and key rings that they have left.
+
 **Test.** `TestAFailedWriteLeavesNoFile` and `TestADamagedSegmentThatOthersCoverIsPassedOver` in `server/backup`.
 
 **Cost.** None.

@@ -164,9 +164,14 @@ var errMissing = errors.New("is missing")
 
 var errCorrupt = errors.New("is corrupt")
 
+// errEmpty is for a file with nothing in it, which earlier versions left if the disk was full.
+var errEmpty = fmt.Errorf("%w: it is empty", errCorrupt)
+
 func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
 	data, err := a.getAsIs(ctx, name)
-	if err != nil || a.ring == nil {
+	if err == nil && len(data) == 0 {
+		return nil, fmt.Errorf("%s %w", name, errEmpty)
+	} else if err != nil || a.ring == nil {
 		return data, err
 	}
 	if data, err = a.ring.Decrypt(data); err != nil {
@@ -204,7 +209,7 @@ var ErrUnfinished = errors.New("did not finish")
 func (a *Archive) Manifest(ctx context.Context, number int) (*Manifest, error) {
 	name := manifestName(number)
 	data, err := a.get(ctx, name)
-	if errors.Is(err, errMissing) {
+	if errors.Is(err, errMissing) || errors.Is(err, errEmpty) {
 		return nil, fmt.Errorf("backup %d %w, or is gone: %w", number, ErrUnfinished, err)
 	} else if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/encryption"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/walltime"
 )
@@ -117,5 +118,24 @@ func TestADamagedSegmentThatOthersCoverIsPassedOver(t *testing.T) {
 	ok(t, os.Truncate(cover, 20))
 	if _, err := countChanges(t, a, Moment{}); err == nil || !strings.Contains(err.Error(), "is corrupt") {
 		t.Errorf("with no whole segment for some seconds, it returned %v", err)
+	}
+}
+
+// Earlier versions left these when the disk was full.
+func TestAnEmptyManifestOrKeyRingWasNeverWritten(t *testing.T) {
+	a := newPlace(t)
+	path := filepath.Join(t.TempDir(), "key")
+	ok(t, encryption.CreateKeyFile(path))
+	keys, err := encryption.LoadKeyFile(path)
+	ok(t, err)
+	ok(t, a.Unlock(t.Context(), keys, true))
+	backedUp(t, a, 1, 0, 10)
+	ok(t, a.putAsIs(t.Context(), ringName(2), nil))
+	ok(t, a.putAsIs(t.Context(), manifestName(2), nil))
+	ok(t, a.Unlock(t.Context(), keys, false))
+	chain, err := a.Chain(t.Context(), 0)
+	ok(t, err)
+	if chain.Manifests[0].Number != 1 || len(chain.Skipped) != 1 {
+		t.Errorf("it has chosen backup %d, and passed over %v", chain.Manifests[0].Number, chain.Skipped)
 	}
 }

@@ -38,6 +38,9 @@ func (a *Archive) Unlock(ctx context.Context, keys *encryption.KeyFile, create b
 		return a.encryptIfEmpty(ctx, keys, create)
 	}
 	sealed, err := a.getAsIs(ctx, rings[len(rings)-1])
+	for i := len(rings) - 2; i >= 0 && err == nil && len(sealed) == 0; i-- { // see errEmpty
+		sealed, err = a.getAsIs(ctx, rings[i])
+	}
 	if err == nil {
 		a.ring, _, err = keys.Open(sealed)
 	}
