@@ -33,13 +33,13 @@ hour or two behind would never catch up, though its slot promises twelve.
 | --- | --- | --- |
 | Pages of 32 MiB, each asking for all that is left | 10.9 s | 169 s |
 | **Pages of a sixteenth of the memory, each asking for the time that should fill it** | 5.8 s | 52 s |
-| One pass, sorted by time on the disk | not built | |
+| Sorted by time on the disk | built later: see [K30](bugs/k30-backlog-in-its-square.md) | |
 
 Half of the old cost was not the pass at all. Replicas find changes by key, so a page filled with late changes of low
 keys, which were dropped as earlier ones turned up. Asking only for as much time as the last page's density allows
 removed that. The larger pages only move the cliff, by 8 times here and 48 with 24 GiB. Sorting on the disk would
 remove it. It needs temporary files that are encrypted and bounded, and state at a node that the archiver does not have.
-Build it if a user's backlog is more than some tens of pages.
+It has since been built.
 
 Measuring also showed that a feed was silent while it read a page. A subscriber would have timed out after a minute and
 asked for the same page again, for ever. It now sends keepalives meanwhile.

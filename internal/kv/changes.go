@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 )
 
 // ClosedAfter is the age from which nearly every replica can say what has changed up to a timestamp, with no trip to
@@ -53,6 +54,16 @@ type Change struct {
 	Previous []byte // nil if the key had no row, or if the mode does not ask for it
 	// PreviousOmitted says that both rows together did not fit in a message. Read the key just below the version.
 	PreviousOmitted bool
+}
+
+// Code is the change's form between nodes.
+func (c *Change) Code(coder *codec.Coder) {
+	codec.String(coder, &c.Key)
+	codec.Uint(coder, &c.Version.Time)
+	coder.Txn(&c.Version.Txn)
+	coder.Bytes(&c.Row)
+	coder.Bytes(&c.Previous)
+	coder.Bool(&c.PreviousOmitted)
 }
 
 // Size is about the memory that the change takes.

@@ -108,14 +108,7 @@ func (m *message) Code(c *codec.Coder) {
 	if !c.Bool(&m.isReply) {
 		return
 	}
-	codec.Slice(c, &m.changes, func(change *kv.Change, c *codec.Coder) {
-		codec.String(c, &change.Key)
-		codec.Uint(c, &change.Version.Time)
-		c.Txn(&change.Version.Txn)
-		c.Bytes(&change.Row)
-		c.Bytes(&change.Previous)
-		c.Bool(&change.PreviousOmitted)
-	})
+	codec.Slice(c, &m.changes, (*kv.Change).Code)
 	c.Bool(&m.more)
 	c.Spans(&m.collected)
 	c.Bool(&m.tooLarge)

@@ -23,6 +23,7 @@ import (
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/server/admin"
+	"regionfast/internal/server/backlog"
 	"regionfast/internal/server/backup"
 	"regionfast/internal/server/core"
 	"regionfast/internal/sql"
@@ -52,6 +53,7 @@ type member struct {
 	db        *meteredDB
 	engine    *sql.Engine
 	backups   *backup.Server
+	backlogs  *backlog.Cluster
 	clients   *pgwire.Server
 	tasks     taskHost
 
@@ -203,11 +205,23 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	}
 	m.core.KeepHistoryFrom(0) // until the holds have been read
 	m.db = &meteredDB{DB: m.core.DB()}
-	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.core.Cluster(), Groups: m.core.Groups(),
+	m.backlogs = backlog.New(backlog.Config{DB: m.core.DB(), Cluster: m.core.Cluster(), Folder: n.dir.NodeDir(),
+		Room: n.roomForBacklogs, Go: m.tasks.Go, Log: m.log})
+	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.backlogs, Groups: m.core.Groups(),
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log})
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log, MaxSessions: room.sessions})
 	return m, nil
+}
+
+// roomForBacklogs offers half of the disk's free space beyond a tenth. A backlog also takes about an 800th of its size
+// in memory, which bounds it too.
+func (n *node) roomForBacklogs() int64 {
+	space, err := n.dir.Space()
+	if err != nil {
+		return 0
+	}
+	return min((space.Free-space.Total/10)/2, 16*n.cfg.Memory)
 }
 
 // corrupt does not wait for a clean exit: the task that met the damage cannot go on, and others may depend on it.
@@ -246,10 +260,11 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	}
 	m.tasks.Go(func() { n.followSettings(ctx, m) })
 	m.tasks.Go(func() { m.keepHouse(ctx) })
+	m.backlogs.Start(ctx)
 	m.tasks.Go(func() { m.expireKeys(ctx) })
 	m.tasks.Go(func() { m.sample(ctx) })
 	n.sqlListener.open()
-	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.core.Cluster(), Queueing: m.core.Queueing,
+	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.backlogs, Queueing: m.core.Queueing,
 		WallClock: clock.Wall, Dialer: n.dialer, ClusterID: *n.cluster.Load(), Memory: n.cfg.Memory, Log: m.log}
 	m.serving.Store(true)
 	m.log.Info("ready", "took", time.Since(n.began).Round(time.Millisecond), "sql", n.sqlURL(), "console", n.consoleURL())
