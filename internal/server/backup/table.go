@@ -243,14 +243,16 @@ func (l *tableLoader) target() string {
 	for _, c := range l.table.Columns {
 		names = append(names, catalog.QuoteAlways(c.Name))
 	}
-	if names == nil {
-		return l.into
-	}
 	return l.into + " (" + strings.Join(names, ", ") + ")"
 }
 
-func (l *tableLoader) flush(ctx context.Context) error {
-	_, err := l.conn.CopyFrom(ctx, bytes.NewReader(l.text), "COPY "+l.target()+" FROM STDIN")
+func (l *tableLoader) flush(ctx context.Context) (err error) {
+	if len(l.table.Columns) > 0 {
+		_, err = l.conn.CopyFrom(ctx, bytes.NewReader(l.text), "COPY "+l.target()+" FROM STDIN")
+	} else { // COPY needs a column; each row is an empty line
+		insert := fmt.Sprintf("INSERT INTO %s SELECT FROM generate_series(1, %d)", l.into, len(l.text))
+		err = l.conn.Exec(ctx, insert).Close()
+	}
 	l.text = l.text[:0]
 	return err
 }

@@ -56,11 +56,12 @@ func TestAnyTableComesBackAsItWas(t *testing.T) {
 	n.start().awaitReady()
 	n.run(`CREATE TABLE codes (a bpchar, b bpchar[], c "bit", d char(2), e char(2)[], f bit(2), g "char", h regclass);
 		INSERT INTO codes VALUES ('EUR', '{USD}', '101', 'ab', '{cd}', '10', 'x', 'codes');
+		CREATE TABLE bare (); INSERT INTO bare SELECT FROM generate_series(1, 2);
 		CREATE TYPE mood AS ENUM ('calm');
 		CREATE TABLE files (id int PRIMARY KEY, body bytea, m mood, nothing text)`,
 		"INSERT INTO files VALUES (1, repeat('x', 34000000)::bytea, 'calm'), (2, 'small', NULL)")
 	chain := n.backedUp()
-	for table, columns := range map[string]string{"codes": "*", "files": "id, length(body), m, nothing"} {
+	for table, columns := range map[string]string{"codes": "*", "bare": "1", "files": "id, length(body), m, nothing"} {
 		ok(t, n.restoreTable(t.Context(), chain, table, backup.Options{}))
 		query := "SELECT string_agg(r::text, ' ' ORDER BY r::text) FROM (SELECT %s FROM %s) r"
 		n.expect(fmt.Sprintf(query, columns, table+"_before"), n.value(fmt.Sprintf(query, columns, table)))
