@@ -11,6 +11,8 @@ row with a lower key. The subscriber failed on its unique index at every retry.
 update must come first, whatever the index's expression or predicate. Of rows that swap values, one is sent as a
 deletion and an insertion.
 
+The entries say nothing if the commit also rewrites the table. Updates of unique values are then all sent in that way.
+
 **Test.** `TestTheFeedFreesAUniqueValueBeforeItIsTaken` in `server/node`.
 
 **Cost.** A feed reads one more change for each unique index that a write touches. Not measured.

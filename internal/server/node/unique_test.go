@@ -16,5 +16,8 @@ func TestTheFeedFreesAUniqueValueBeforeItIsTaken(t *testing.T) {
 			"U cards[2 A f], U cards[1 a t]"},
 		[2]string{set("1", "0") + set("2", "2") + set("3", "3") + set("1", "4"),
 			"D seats[1 ], U seats[2 2], U seats[3 3], I seats[1 4]"},
+		[2]string{set("1", "9") + set("3", "4") + "ALTER TABLE seats ALTER n TYPE text",
+			"D seats[1 ], D seats[3 ], I seats[1 9], I seats[3 4]"},
+		[2]string{"ALTER TABLE seats ALTER n TYPE int USING n::int", ""},
 	)
 }

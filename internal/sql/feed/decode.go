@@ -29,6 +29,7 @@ type event struct {
 	table     *catalog.Table
 	catalog   *catalog.Snapshot // that has the table
 	key       base.Key          // of the row that has been written, if there is one
+	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
 	old, new  []types.Value     // in the order of the table's Columns; nil where the operation has none
 }
 
@@ -37,13 +38,14 @@ type published struct {
 	*catalog.Table
 	operations catalog.Operations
 	catalog    *catalog.Snapshot // that has the table
+	untraced   bool              // see event
 	// missing names a publication that does not exist. Whether it is to have the table is not known, so the feed must
 	// not move past a change of it.
 	missing string
 }
 
 func (t published) event(operation catalog.Operations, old, new []types.Value) event {
-	return event{operation: operation, table: t.Table, catalog: t.catalog, old: old, new: new}
+	return event{operation: operation, table: t.Table, catalog: t.catalog, untraced: t.untraced, old: old, new: new}
 }
 
 // selection says which operations of which tables a feed sends, under some catalog.

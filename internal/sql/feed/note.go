@@ -39,6 +39,7 @@ func (d *decoder) applyNote(commit []kv.Change, next *catalog.Replayed) ([]publi
 		tables = slices.DeleteFunc(tables, isIt)
 		if i := slices.IndexFunc(byStretch[noted.Stretch], isIt); i >= 0 {
 			t := byStretch[noted.Stretch][i]
+			t.untraced = noted.OnlyRows
 			tables = append(tables, t)
 			if noted.OnlyRows {
 				commit = withOnlyRows(commit, t.Table, noted.Rows)

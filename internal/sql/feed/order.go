@@ -66,11 +66,39 @@ func (d *decoder) handovers(commit []kv.Change) (from map[base.Key][]base.Key) {
 
 // inOrder sorts the events of a commit.
 func (d *decoder) inOrder(events []event, commit []kv.Change) []event {
+	events = d.splitUntraced(events)
 	if from := d.handovers(commit); from != nil {
 		events = d.giversFirst(events, from)
 	}
 	rank := func(e event) int { return slices.Index(operationOrder, e.operation) }
 	slices.SortStableFunc(events, func(a, b event) int { return rank(a) - rank(b) })
+	return events
+}
+
+// splitUntraced is for the tables whose indexes do not show the handovers. If several of their updates change unique
+// values, each of those becomes a deletion and an insertion.
+func (d *decoder) splitUntraced(events []event) []event {
+	const replace = catalog.Delete | catalog.Insert
+	var places []int
+	for i, e := range events {
+		if !e.untraced || e.operation != catalog.Update || d.byID[e.table.ID].operations&replace != replace {
+			continue
+		}
+		changes := func(x *catalog.Index) bool {
+			return x.Unique && textOf(e.table, e.old, x.Uses) != textOf(e.table, e.new, x.Uses)
+		}
+		if slices.ContainsFunc(e.table.Indexes, changes) {
+			places = append(places, i)
+		}
+	}
+	if len(places) < 2 {
+		return events
+	}
+	for _, i := range places {
+		t, update := d.byID[events[i].table.ID], events[i]
+		events[i] = t.event(catalog.Delete, update.old, nil)
+		events = append(events, t.event(catalog.Insert, nil, update.new))
+	}
 	return events
 }
 

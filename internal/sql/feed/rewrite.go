@@ -133,6 +133,7 @@ func (d *decoder) compareWithOldRows(
 		if changed || len(common) < len(table.Columns) {
 			e.operation = catalog.Update
 			e.old = recast(was, table, old)
+			e.untraced = true
 			keepsName := hasKey && textOf(was, old, known) == textOf(table, e.new, known)
 			misnamed = misnamed || !sameNames && !keepsName
 		}
