@@ -18,4 +18,4 @@ even after a mere `FOR UPDATE`.
 
 **Cost.** A schema change looks at each table once more. The note is one more row in the catalog's space, which earlier
 binaries ignore. Two rare forms now fail at `COMMIT` with `0A000`: writing a table on both sides of a change that leaves
-it partly published, or that is taken back; and writing over 8 MiB to it, unpublishing it, and writing it again.
+it partly published, or that publishes it again; and writing over 8 MiB to it, unpublishing it, and writing it again.

@@ -70,6 +70,7 @@ func TestOnlyWhatWasWrittenWhileATableWasPublishedIsSent(t *testing.T) {
 			"U t[1 6], I t[3 ]"},
 		[2]string{refill, ""},
 		[2]string{leave + "DELETE FROM t WHERE id = 1;" + join, ""},
+		[2]string{"INSERT INTO t VALUES (7);" + leave + "DELETE FROM t WHERE id = 7;" + join, "I t[7 ]"},
 		[2]string{leave, ""},
 		[2]string{join + "INSERT INTO t VALUES (4);" + leave, "I t[4 ]"},
 		[2]string{join, ""},

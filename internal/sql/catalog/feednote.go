@@ -62,6 +62,7 @@ func (n FeedNote) Catalog(stretch int, before *Replayed, commit base.Version) (*
 
 // exposure is how feeds show a table. It is zero if the table is not there.
 type exposure struct {
+	database     ID
 	schema, name string
 	publications []*Publication // that have it
 }
@@ -77,7 +78,7 @@ func exposureOf(s *Snapshot, id ID) (e exposure) {
 			e.publications = append(e.publications, p)
 		}
 	}
-	return exposure{schema.Name, t.Name, e.publications}
+	return exposure{schema.Parent, schema.Name, t.Name, e.publications}
 }
 
 // within reports whether all that is published under one exposure is under another, by publications of the same names.
@@ -256,7 +257,11 @@ func (w *noteWriter) add(id ID) error {
 		}
 	}
 	if noted.Stretch < last {
-		if atEnd.publications != nil {
+		// A feed must not pass over what is written while its publication is missing.
+		wasMissing := func(p *Publication) bool {
+			return w.stretches[last].catalog.Publication(atEnd.database, p.Name) == nil
+		}
+		if slices.ContainsFunc(atEnd.publications, wasMissing) {
 			return errMixedWrites(sent.name)
 		}
 		noted.OnlyRows = true
