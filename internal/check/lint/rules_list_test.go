@@ -731,7 +731,7 @@ var rules = []rule{
 		"cluster/clock/cold.go", "return r.servers.epoch == m.epoch && ", "return ",
 	},
 	{
-		"An invitation is for one run", "cluster/clock.",
+		"An invitation is for one run", "cluster/clock.AnInvitationIsForOneRun",
 		"cluster/clock/cold.go", "m.cold.invited[i] == (invitation{t, poller.Incarnation, m.stored.boots.of(t.node)})",
 		"m.cold.invited[i].tenure == t",
 	},

@@ -154,3 +154,22 @@ func TestTwoOldDisksThatHoldFourSeatsWaitForEveryMember(t *testing.T) {
 		return c.within(20*second, "time starts with all members", c.allHaveTime)
 	})
 }
+
+// A later run may have a predecessor in this clock epoch, and a later boot has not been stored by the cold quorum.
+func TestAnInvitationIsForOneRunAndOneBoot(t *testing.T) {
+	m := newMachine(base.Process{Node: 1, Incarnation: 1}, durable{serverTable: spreadSeats()})
+	invited := base.Process{Node: 2, Incarnation: 7}
+	m.receive(second, invited, intactReply(1))
+	m.open(second, firstTimestamp)
+	if !m.invitations(invited).has(1) {
+		t.Fatal("a holder that was heard is not invited")
+	}
+	if m.invitations(base.Process{Node: 2, Incarnation: 8}) != 0 {
+		t.Error("its next run is invited")
+	}
+	m.receive(second, invited, &message{boot: boot{1, 7}})
+	m.saved(second, m.durable)
+	if m.invitations(invited) != 0 {
+		t.Error("it is still invited after its disk was found to be old")
+	}
+}

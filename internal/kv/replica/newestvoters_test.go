@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/base/codec"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/state"
+)
+
+// hearChange appends a change of members to a follower's log, and does not say that it has committed.
+func (w *still) hearChange(r *replica, next *directory.Descriptor) {
+	command := &state.Command{Kind: state.Describe, Descriptors: []*directory.Descriptor{next}}
+	last := r.log.Last()
+	entry := consensus.EntryFor(codec.Append(nil, command), r.state.Descriptor, next)
+	entry.Term = 2
+	entry.Index = last.Index + 1
+	w.hearRaft(1, raftpb.Message{
+		Type: raftpb.MsgApp, Term: 2, Index: last.Index, LogTerm: last.Term, Entries: []raftpb.Entry{entry},
+	})
+}
+
+func TestAPollAsksTheVotersOfAChangeThatMayHaveCommitted(t *testing.T) {
+	w := newStill(t)
+	r := w.follower()
+	joint := w.descriptor.Next()
+	joint.Add(4, directory.Incoming)
+	w.hearChange(r, joint)
+	r.raft.Stop()
+	r.recovery = &recovery{pollAt: w.now}
+	r.tick()
+	if incoming, _ := joint.On(4); !slices.Contains(r.recovery.waiting, incoming.ID) {
+		t.Errorf("it asks only %v", r.recovery.waiting)
+	}
+}
+
+func TestTheEndOfAJointConfigurationIsStoredAsCommitted(t *testing.T) {
+	w := newStill(t)
+	w.descriptor.Add(4, directory.Incoming)
+	r := w.follower()
+	plain := w.descriptor.Next()
+	plain.Replicas[3].Role = directory.Voter
+	w.hearChange(r, plain)
+	r.raft.LearnCommit(2, r.log.LastIndex())
+	w.settle()
+	if r.state.Descriptor.Joint() || r.log.State().Commit != r.log.LastIndex() {
+		t.Errorf("it has applied %d, and a restart would go back to %d", r.state.Applied, r.log.State().Commit)
+	}
+}
