@@ -8,6 +8,7 @@ Status: fixed.
 number was read as seconds, and then cut to days.
 
 **Fix.** A statement in which a quoted literal turns out to be an interval runs as it was written.
+`INSERT ... SELECT '30'` lost the unit in the same way, and now keeps it.
 
 **Test.** `interval_literals.sql` in `sql/sqltest`.
 

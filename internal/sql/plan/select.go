@@ -33,8 +33,11 @@ func (b *builder) query(s *pg.SelectStmt, outer *scope) *query {
 // resolve gives a type to a column that has none.
 func (b *builder) resolve(c *column, t *types.Type) {
 	if c.untyped != nil {
-		*c.untyped = b.implicit(*c.untyped, t.Base(), "")
 		c.typ = t.Base()
+		if c.typ == types.Interval && (*c.untyped).Op == exec.Const { // whose modifier says what a bare number means
+			c.typ = t
+		}
+		*c.untyped = b.implicit(*c.untyped, c.typ, "")
 		c.untyped = nil
 	}
 }

@@ -19,3 +19,7 @@ SELECT * FROM terms
 	2 | 61 days | 6 years | 00:01:31 | 8 days
 	3 | 32 days | 7 years | 00:01:32 | 9 days
 	SELECT 3
+INSERT INTO terms (id, grace, cutoff, d) SELECT 4, '30', '1:30', '7' RETURNING grace, cutoff, d
+	grace:interval(589823) | cutoff:interval(402718719) | d:interval(589823)
+	30 days | 00:01:30 | 7 days
+	INSERT 0 1
