@@ -107,7 +107,7 @@ func (s site) operation(n *pg.A_Expr) *expr {
 			f, err := builtin.Operator("=", value.Type, right.Type)
 			s.check(n.Location, err)
 			// PostgreSQL has an operator for each pair of dates and times, and so does not convert the result.
-			if !value.Type.Is(f.Args[0]) && value.Type.Category != types.CategoryDateTime {
+			if !value.Type.Is(f.Args[0]) && (value.Type.Category != types.CategoryDateTime || value.Type.Is(types.Time)) {
 				value = s.implicit(value, f.Args[0], "NULLIF")
 			}
 			same := s.call(f, []*expr{value, right}, n.Location)

@@ -19,3 +19,7 @@ SELECT nullif('a'::text, 'b'::name), nullif('a'::varchar, 'b'), nullif(1::float4
 	nullif:text | nullif:text | nullif:float4 | nullif:float8 | nullif:text
 	a | a | 1 | 1 | a
 	SELECT 1
+SELECT nullif(time '1:00', interval '2h')
+	nullif:interval
+	01:00:00
+	SELECT 1
