@@ -80,6 +80,9 @@ func (r *Reader) readText() error {
 	if err := r.readLine(); err != nil {
 		return err
 	}
+	if !r.csv && holdsEndMarker(r.line) {
+		return badFormat("end-of-copy marker corrupt")
+	}
 	r.fields = r.fields[:0]
 	r.decoded = r.decoded[:0]
 	if len(r.columns) == 0 && len(r.line) == 0 {
@@ -189,6 +192,19 @@ func (r *Reader) unlessEndMarker() error {
 		return err
 	}
 	return io.EOF
+}
+
+// holdsEndMarker reports whether a line of the text format has a backslash, itself not escaped, before a full stop.
+func holdsEndMarker(line []byte) bool {
+	for {
+		i := bytes.IndexByte(line, '\\')
+		if i < 0 || i == len(line)-1 {
+			return false
+		} else if line[i+1] == '.' {
+			return true
+		}
+		line = line[i+2:]
+	}
 }
 
 // textField decodes the first field of line, and returns what follows, from its delimiter on.

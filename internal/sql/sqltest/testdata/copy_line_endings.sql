@@ -63,3 +63,15 @@ SELECT id, to_json(v) FROM t ORDER BY id
 	14 | "a"
 	15 | "b"
 	SELECT 11
+wire: Query "COPY t FROM STDIN" | CopyData "20\ta\r21\t\\.x\r" | CopyDone
+	CopyInResponse
+	ERROR 22P04
+	ready I
+wire: Query "COPY t FROM STDIN" | CopyData "20\ta\\.b\n" | CopyDone
+	CopyInResponse
+	ERROR 22P04
+	ready I
+wire: Query "COPY t FROM STDIN" | CopyData "20\ta\\\\.b\n" | CopyDone
+	CopyInResponse
+	COPY 1
+	ready I
