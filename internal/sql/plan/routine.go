@@ -108,22 +108,29 @@ func preferringUnpacked(candidates []*builtin.Func, matches map[*builtin.Func]ma
 }
 
 // preferringDomains tells apart candidates that differ only in domains, which overload resolution sees as their base
-// types. An argument fits its own domain best, and then the base type.
+// types. An argument of that base type fits its own domain best, and then the base type itself.
 func (s site) preferringDomains(candidates []*builtin.Func, matches map[*builtin.Func]match, args []*expr) []*builtin.Func {
 	fit := func(f *builtin.Func) (score int) {
 		m := matches[f]
 		for i, place := range m.places {
-			if declared := m.params[place].TypeOID; declared == args[i].Domain {
+			declared := m.params[place].TypeOID
+			if s.Scope.Domain(declared) == nil || !args[i].Type.Is(f.Args[i]) {
+				continue
+			}
+			s.refuse(s.Variables != nil && args[i].Op == exec.Param && args[i].Domain == 0,
+				"passing a variable to a function that is overloaded on a domain")
+			if declared == args[i].Domain {
 				score++
-			} else if s.Scope.Domain(declared) != nil {
+			} else {
 				score--
 			}
 		}
 		return score
 	}
 	return slices.DeleteFunc(slices.Clone(candidates), func(f *builtin.Func) bool {
-		fitsBetter := func(other *builtin.Func) bool { return takeSameTypes(f, other) && fit(other) > fit(f) }
-		return slices.ContainsFunc(candidates, fitsBetter)
+		return slices.ContainsFunc(candidates, func(other *builtin.Func) bool {
+			return other != f && takeSameTypes(f, other) && fit(other) > fit(f)
+		})
 	})
 }
 

@@ -112,3 +112,20 @@ CREATE TABLE wrong (n int REFERENCES days)
 	ERROR 42804
 differs: CREATE TABLE closings (at timestamp REFERENCES days)
 	ERROR 0A000
+CREATE DOMAIN count AS int
+	CREATE DOMAIN
+CREATE FUNCTION kind(int) RETURNS text LANGUAGE sql AS $$SELECT 'int'$$
+	CREATE FUNCTION
+CREATE FUNCTION kind(count) RETURNS text LANGUAGE sql AS $$SELECT 'count'$$
+	CREATE FUNCTION
+SELECT kind(1), kind(1::count)
+	kind:text | kind:text
+	int | count
+	SELECT 1
+SELECT kind('1')
+	ERROR 42725
+SELECT kind(1::int2)
+	ERROR 42725
+# A variable does not say whether it is of a domain.
+differs: DO $$DECLARE n count := 1; BEGIN PERFORM kind(n); END$$
+	ERROR 0A000
