@@ -67,7 +67,7 @@ func (c *Chain) RestoreTable(
 		return 0, err
 	}
 
-	loader := tableLoader{conn: conn, into: partial}
+	loader := tableLoader{conn: conn, into: partial, largeRow: min(largeRowBytes, o.replayBytes()/4)}
 	for _, part := range schema.Tree(table) { // a partitioned table's rows are in its partitions
 		if err != nil || part.Partitioning != nil {
 			continue
@@ -206,6 +206,8 @@ type tableLoader struct {
 	into  string
 	rows  int64
 	text  []byte
+
+	largeRow int // largeRowBytes, but for tests
 }
 
 var copyText = func() *copyio.Writer {
@@ -227,7 +229,7 @@ func (l *tableLoader) add(ctx context.Context, row pair) error {
 	l.rows++
 	before := len(l.text)
 	l.text = copyText.AppendRow(l.text, fields)
-	if len(l.text)-before > largeRowBytes {
+	if len(l.text)-before > l.largeRow {
 		l.text = l.text[:before]
 		return l.insertLarge(ctx, values, fields)
 	}

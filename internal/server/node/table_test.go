@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,15 +56,19 @@ func TestAnyTableComesBackAsItWas(t *testing.T) {
 	n := newTestNode(t, "east")
 	n.Memory = 1 << 30
 	n.start().awaitReady()
+	size, o := 34_000_000, backup.Options{}
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		size, o.ReplayBytes = 34_000, 60_000 // a row of the real size would take the detector a minute
+	}
 	n.run(`CREATE TABLE codes (a bpchar, b bpchar[], c "bit", d char(2), e char(2)[], f bit(2), g "char", h regclass);
 		INSERT INTO codes VALUES ('EUR', '{USD}', '101', 'ab', '{cd}', '10', 'x', 'codes');
 		CREATE TABLE bare (); INSERT INTO bare SELECT FROM generate_series(1, 2);
 		CREATE TYPE mood AS ENUM ('calm');
 		CREATE TABLE files (id int PRIMARY KEY, body bytea, m mood, nothing text)`,
-		"INSERT INTO files VALUES (1, repeat('x', 34000000)::bytea, 'calm'), (2, 'small', NULL)")
+		fmt.Sprintf("INSERT INTO files VALUES (1, repeat('x', %d)::bytea, 'calm'), (2, 'small', NULL)", size))
 	chain := n.backedUp()
 	for table, columns := range map[string]string{"codes": "*", "bare": "1", "files": "id, length(body), m, nothing"} {
-		ok(t, n.restoreTable(t.Context(), chain, table, backup.Options{}))
+		ok(t, n.restoreTable(t.Context(), chain, table, o))
 		query := "SELECT string_agg(r::text, ' ' ORDER BY r::text) FROM (SELECT %s FROM %s) r"
 		n.expect(fmt.Sprintf(query, columns, table+"_before"), n.value(fmt.Sprintf(query, columns, table)))
 	}
