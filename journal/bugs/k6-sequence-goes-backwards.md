@@ -25,3 +25,5 @@ five regions on one machine, one run each, `CACHE 1` against `CACHE 100`: a lone
 68; 50 clients in all regions made 73 inserts a second against 588, and 176 postings to one hot account against 258;
 50,000 rows took 1.4 s against 0.8. Those postings used about six values each, against four. An INSERT now also needs
 the range that holds the sequence. `ALTER SEQUENCE ... CACHE 100` gets the speed back.
+A transaction that draws under a row's lock holds it for those trips too. So when a hot row's clients fall back to locks,
+the row changes only about 3 times a second, and their queue drains slowly.

@@ -33,6 +33,8 @@ const (
 	grace = time.Second
 	// maxRunning bounds the transactions at the executor: a second's worth at its highest rate. More get 53000.
 	maxRunning = 4096
+	// A node that is not ready is passed over for unreadyFor. A transaction tries at most maxExecutors nodes.
+	unreadyFor, maxExecutors = time.Second, 3
 )
 
 // Config is what a Service needs.
@@ -40,8 +42,8 @@ type Config struct {
 	Self    base.Process
 	Host    host.Host
 	Network host.Network
-	// Executor returns the node to ship to, if there is one. Nodes may disagree, which costs only time.
-	Executor func() (base.Process, bool)
+	// Executor returns the best node to ship to, apart from some. Nodes may disagree, which costs only time.
+	Executor func(passOver func(base.Process) bool) (base.Process, bool)
 	// Running reports whether a process answers.
 	Running func(base.Process) bool
 	// Working reports whether a process can finish transactions. One that has lost its majority may still answer.
@@ -61,9 +63,10 @@ type Service struct {
 	mu      sync.Mutex
 	handler Handler // nil until the node can run transactions
 	lastID  uint64
-	waiting map[uint64]*shipment // of this gateway, by id
-	running map[origin]*run      // at this executor
-	watched []origin             // the keys of running, in order, and some that have ended
+	waiting map[uint64]*shipment          // of this gateway, by id
+	running map[origin]*run               // at this executor
+	watched []origin                      // the keys of running, in order, and some that have ended
+	unready map[base.NodeID]time.Duration // until when each is passed over
 	stats   Stats
 }
 
@@ -95,7 +98,10 @@ type Stats struct {
 
 // New returns a service. The transactions that it runs are cancelled when life ends.
 func New(life context.Context, cfg Config) *Service {
-	return &Service{cfg: cfg, life: life, waiting: map[uint64]*shipment{}, running: map[origin]*run{}}
+	return &Service{
+		cfg: cfg, life: life, waiting: map[uint64]*shipment{}, running: map[origin]*run{},
+		unready: map[base.NodeID]time.Duration{},
+	}
 }
 
 // Stats returns the counts.
@@ -114,12 +120,29 @@ func (s *Service) Serve(handler Handler) {
 
 var errLost = fmt.Errorf("%w: the node that ran it, beside others on a hot row, did not answer", kv.ErrAmbiguous)
 
-// Ship is as in kv.Groups.
+// Ship is as in kv.Groups. A node that has restarted is the best executor before it can run transactions. If they all
+// took locks meanwhile, a hot row's queue would outlast that by far. So they go to the next best.
 func (s *Service) Ship(ctx context.Context, body []byte) ([]byte, error) {
-	executor, ok := s.cfg.Executor()
-	if !ok {
-		return nil, kv.ErrNoExecutor
-	} else if err := ctx.Err(); err != nil {
+	for range maxExecutors {
+		executor, ok := s.cfg.Executor(s.isUnready)
+		if !ok {
+			break
+		}
+		if reply, err := s.shipTo(ctx, executor, body); !errors.Is(err, kv.ErrNoExecutor) {
+			return reply, err
+		}
+	}
+	return nil, kv.ErrNoExecutor
+}
+
+func (s *Service) isUnready(p base.Process) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cfg.Host.Now() < s.unready[p.Node]
+}
+
+func (s *Service) shipTo(ctx context.Context, executor base.Process, body []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	sent := &shipment{executor: executor, signal: s.cfg.Host.NewSignal(), heardAt: s.cfg.Host.Now()}
@@ -140,6 +163,7 @@ func (s *Service) Ship(ctx context.Context, body []byte) ([]byte, error) {
 	case reply:
 		return answer.Body, nil
 	case unready:
+		s.unready[executor.Node] = s.cfg.Host.Now() + unreadyFor
 		return nil, kv.ErrNoExecutor
 	case overloaded:
 		return nil, kv.ErrCrowded

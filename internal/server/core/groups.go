@@ -52,7 +52,7 @@ func (r *reach) update(nodes []placement.Node, roundTrip func(base.NodeID) time.
 
 // executor returns the node that runs contended transactions. Of those that could hold a lease, it is the one with the
 // shortest trip to the farthest node, since a member makes that trip once to be shipped and twice to commit.
-func (c *Core) executor() (best base.Process, found bool) {
+func (c *Core) executor(passOver func(base.Process) bool) (best base.Process, found bool) {
 	cluster := c.cluster.Load()
 	peers := c.liveness.View().Peers
 	var shortest time.Duration
@@ -63,7 +63,7 @@ func (c *Core) executor() (best base.Process, found bool) {
 			candidate = c.cfg.Self
 			trip = c.reach.get()
 		}
-		if n := cluster.Node(id); n.Live && n.Fit && (!found || trip < shortest) {
+		if n := cluster.Node(id); n.Live && n.Fit && (!found || trip < shortest) && !passOver(candidate) {
 			best = candidate
 			shortest = trip
 			found = true
