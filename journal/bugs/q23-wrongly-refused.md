@@ -13,7 +13,8 @@ overload resolution saw only base types.
 **Fix.** The first five do what PostgreSQL does. A user's function on a domain now also wins over a built-in one on its
 base type, which was silently called. A foreign key between different kinds of date, or from a double to a real, is
 refused with `0A000`: it is rare, and a child's value must here be converted to its parent's key.
-So is passing a routine's variable to a function that is overloaded on its domain, as a variable's domain is not known there.
+So is passing a variable, a parameter or a field to a function that is overloaded on a domain, as their domains are not
+known there.
 
 **Test.** `wrongly_refused.sql` in `sql/sqltest`.
 

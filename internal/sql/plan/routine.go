@@ -117,8 +117,9 @@ func (s site) preferringDomains(candidates []*builtin.Func, matches map[*builtin
 			if s.Scope.Domain(declared) == nil || !args[i].Type.Is(f.Args[i]) {
 				continue
 			}
-			s.refuse(s.Variables != nil && args[i].Op == exec.Param && args[i].Domain == 0,
-				"passing a variable to a function that is overloaded on a domain")
+			unsure := args[i].Domain == 0 && (args[i].Op == exec.Param || args[i].Op == exec.Element)
+			s.refuse(unsure && (s.Variables != nil || len(matches) > 1),
+				"passing a variable, a parameter or a field to a function that is overloaded on a domain")
 			if declared == args[i].Domain {
 				score++
 			} else {
