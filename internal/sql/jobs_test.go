@@ -154,3 +154,16 @@ func TestAChangeThatAnotherNodeTookOverAndRemovedIsToBeRetried(t *testing.T) {
 		stalled.expect(change, "ERROR 40001")
 	}
 }
+
+func TestAPanicInTheRebuildOfAStaleIndexEndsNoNode(t *testing.T) {
+	c, db := open(t, currencies...)
+	c.must("CREATE INDEX ON t (scale_of(code))")
+	table := committed(t, db, "t")
+	c.lose(db, table.Indexes[0].Span())
+	c.must("SELECT FROM t") // which marks the index
+	broken := &buggy{db, committed(t, db, "currencies"), func() { panic("a bug") }}
+	if err := newEngine(t, broken, broken).rebuildStale(t.Context(), table, table.Indexes[0].ID); err == nil {
+		t.Error("it has not failed")
+	}
+	c.must("REINDEX TABLE t")
+}

@@ -56,7 +56,14 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 	if schema == nil {
 		return nil
 	}
-	s := e.internalSession(ctx, schema.Parent)
+	return e.contain("rebuilding an index", func() error {
+		s := e.internalSession(ctx, schema.Parent)
+		defer s.closeInternal()
+		return s.reindexIfStale(table, index)
+	})
+}
+
+func (s *Session) reindexIfStale(table *catalog.Table, index catalog.ID) error {
 	return s.alter("REINDEX", func() error {
 		now := catalog.Get[*catalog.Table](s.pin.Snapshot(), table.ID)
 		isIt := func(x *catalog.Index) bool { return x.ID == index && needsRebuilding(x) }
