@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,15 +37,19 @@ func TestWhatALostSchemaChangeWroteNeverShows(t *testing.T) {
 		"a column": {
 			"ALTER TABLE t ADD secret text; UPDATE t SET secret = 'secret'",
 			"ALTER TABLE t ADD note text; SELECT note IS NULL FROM t", "ALTER TABLE; t; SELECT 1"},
+		"an enum's label": {
+			"ALTER TYPE e ADD VALUE 'lost'; COMMIT; UPDATE t SET e = 'lost'",
+			"ALTER TYPE e ADD VALUE 'new'; COMMIT; SELECT e::text = 'new' FROM t", "f; SELECT 1"},
 		"the cached catalog": {"CREATE TABLE gone ()", "SELECT * FROM gone", "ERROR 42P01"},
 	} {
 		for _, restarted := range []bool{false, true} {
-			c, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 7)")
+			c, db := open(t, "CREATE TYPE e AS ENUM ('a')", "CREATE TABLE t (id int PRIMARY KEY, v int, e e)",
+				"INSERT INTO t VALUES (1, 7)")
 			c.lose(db, catalogKeys, test.lost)
 			if restarted {
 				c = connect(t, newEngine(t, db, db))
 			}
-			if got := c.ask(test.after); got != test.want {
+			if got := c.ask(test.after); !strings.HasSuffix(got, test.want) {
 				t.Errorf("%s (restarted: %t): got %s, want %s", name, restarted, got, test.want)
 			}
 		}
@@ -71,5 +76,27 @@ func TestAnIndexIsNotReadAfterAnUnsafeRecoveryUntilItIsRebuilt(t *testing.T) {
 		c.expect("INSERT INTO t VALUES (4, 5)", "ERROR 23505 t_v")
 		c.expect("INSERT INTO child VALUES (5)", "INSERT 0 1")
 		c.expect("INSERT INTO child VALUES (6)", "ERROR 23503 child_v_fkey")
+	}
+}
+
+// A restore asks for all the garbage that there has ever been.
+func TestWhatAMendingSkipsIsAFewSpans(t *testing.T) {
+	c, db := open(t)
+	empty := c.engine.catalog.Current().Snapshot
+	c.must("CREATE TABLE t (id int PRIMARY KEY, v int UNIQUE)")
+	c.lose(db, catalogKeys)
+	c.must("REINDEX TABLE t", "CREATE TABLE later (id int PRIMARY KEY)")
+	now := c.engine.catalog.Current().Snapshot
+	bounds, garbage := catalog.Difference(empty, now)
+	if len(bounds) != 4 || len(garbage) != 2 {
+		t.Fatalf("%d bounds and %d spans of garbage", len(bounds), len(garbage))
+	}
+	for _, name := range []string{"t", "later"} {
+		table, _ := now.Relation(catalog.PublicSchema, name)
+		for _, index := range table.AllIndexes() {
+			if slices.ContainsFunc(garbage, index.Span().Overlaps) {
+				t.Errorf("%s is taken for garbage", index.Name)
+			}
+		}
 	}
 }

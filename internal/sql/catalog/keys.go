@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"encoding/binary"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -289,11 +291,14 @@ func Difference(before, after *Snapshot) (bounds []base.Key, garbage []base.Span
 	}
 	old := bySpace(before)
 	now := bySpace(after)
-	for space := before.counters.NextSpace; space < after.counters.NextSpace; space++ {
-		old[space] = &Table{Space: space, Primary: new(Index)}
-		if t := now[space]; t != nil {
-			bounds = append(bounds, t.Span().Start, t.Span().End)
+	for _, space := range slices.Sorted(maps.Keys(now)) {
+		if space >= before.counters.NextSpace && space < after.counters.NextSpace {
+			old[space] = &Table{Space: space, Primary: new(Index)}
+			bounds = append(bounds, now[space].Span().Start, now[space].Span().End)
 		}
+	}
+	for first, last := range unused(before.counters.NextSpace, after.counters.NextSpace, slices.Collect(maps.Keys(now))) {
+		garbage = append(garbage, base.Span{Start: (&Table{Space: first}).Span().Start, End: (&Table{Space: last}).Span().End})
 	}
 	for space, was := range old {
 		t := now[space]
@@ -301,18 +306,13 @@ func Difference(before, after *Snapshot) (bounds []base.Key, garbage []base.Span
 			garbage = append(garbage, was.Span())
 			continue
 		}
-		var numbers []uint32
-		for _, index := range was.storedIndexes() {
-			numbers = append(numbers, index.Number)
-		}
-		for number := was.LastIndex + 1; number <= t.LastIndex; number++ {
-			numbers = append(numbers, number)
-		}
-		slices.Sort(numbers)
-		for _, number := range slices.Compact(numbers) {
+		for _, number := range was.storedNumbers() {
 			if !t.Stores(number) {
 				garbage = append(garbage, Area{space, number}.Span())
 			}
+		}
+		for first, last := range unused(was.LastIndex+1, t.LastIndex+1, t.storedNumbers()) {
+			garbage = append(garbage, base.Span{Start: Area{space, first}.Span().Start, End: Area{space, last}.Span().End})
 		}
 	}
 	// A group's area may have outlived the index that it was made for.
@@ -325,6 +325,29 @@ func Difference(before, after *Snapshot) (bounds []base.Key, garbage []base.Span
 	}
 	slices.Sort(bounds)
 	return slices.Compact(bounds), withoutAreas(garbage, inUse)
+}
+
+// unused returns the first and last of each run of numbers from one on, and below another, that are not in use. After
+// an unsafe recovery a run is a million long: see mend.go.
+func unused(from, below uint32, used []uint32) iter.Seq2[uint32, uint32] {
+	return func(yield func(uint32, uint32) bool) {
+		for _, next := range append(slices.Sorted(slices.Values(used)), below) {
+			next = min(next, below)
+			if from < next && !yield(from, next-1) {
+				return
+			}
+			from = max(from, next+1)
+		}
+	}
+}
+
+// storedNumbers returns the numbers of storedIndexes, in order.
+func (t *Table) storedNumbers() (numbers []uint32) {
+	for _, index := range t.storedIndexes() {
+		numbers = append(numbers, index.Number)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
 // storedIndexes returns all that have keys: the rows, the indexes, and those that are pending.

@@ -109,3 +109,6 @@ func (s *Snapshot) mended(leap uint32) *Snapshot {
 	}
 	return next
 }
+
+// Leaps returns a number that rises with every mending, for whatever is not drawn from a counter.
+func (s *Snapshot) Leaps() int64 { return int64(s.counters.Changes / counterLeap) }

@@ -200,18 +200,21 @@ func (d *change) alterEnum(s *pg.AlterEnumStmt) {
 			at++
 		}
 	}
-	rank := int64(rankGap)
+	// Rows may have the rank of a label that an unsafe recovery has lost, which was chosen in this same way.
+	skew := d.Scope().Leaps()
+	rank := rankGap + skew
 	switch labels := enum.Labels; {
 	case len(labels) == 0:
 	case at == 0:
-		rank = labels[0].Rank - rankGap
+		rank = labels[0].Rank - rankGap - skew
 	case at == len(labels):
-		rank = labels[at-1].Rank + rankGap
+		rank = labels[at-1].Rank + rankGap + skew
 	default:
 		rank = labels[at-1].Rank + (labels[at].Rank-labels[at-1].Rank)/2
 		if rank == labels[at-1].Rank {
 			fail(sqlerr.ProgramLimitExceeded, "there is no room left between enum labels %q and %q", labels[at-1].Name, labels[at].Name)
 		}
+		rank = min(rank+skew, labels[at].Rank-1)
 	}
 	d.editEnum(enum, func(e *catalog.Enum) { e.Labels = slices.Insert(e.Labels, at, types.Label{Name: s.NewVal, Rank: rank}) })
 }
