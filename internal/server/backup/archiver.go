@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"sync/atomic"
@@ -189,7 +190,7 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 		return false, err
 	}
 	for s.through > s.after {
-		if _, err = r.Archive.putSegment(ctx, &s); err == nil {
+		if err = r.store(ctx, &s); err == nil {
 			break
 		}
 		if ctx.Err() != nil {
@@ -201,6 +202,30 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 	r.durable.Store(int64(s.through))
 	r.density = reply.bytes
 	return s.through >= reply.at, nil
+}
+
+// store writes a segment, and makes sure that it has gone where the others are. A folder whose disk has been unmounted
+// still takes files.
+func (r *Archiver) store(ctx context.Context, s *segment) error {
+	err := r.checkPlace(ctx)
+	if err == nil {
+		_, err = r.Archive.putSegment(ctx, s)
+	}
+	if err != nil {
+		return err
+	}
+	return r.checkPlace(ctx)
+}
+
+func (r *Archiver) checkPlace(ctx context.Context) error {
+	if r.Archive.folder == "" {
+		return nil
+	}
+	hold, err := r.Archive.holdName(ctx)
+	if errors.Is(err, errMissing) || err == nil && hold != r.hold {
+		return fmt.Errorf("%s no longer has this archive's %s, so its disk may not be mounted", r.Archive.folder, idFile)
+	}
+	return err
 }
 
 func (r *Archiver) keepMovingHold(ctx context.Context) error {

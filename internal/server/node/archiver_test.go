@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -72,4 +73,24 @@ func TestTheArchiverTakesABackupIfSegmentsHaveBeenLost(t *testing.T) {
 	}
 	n.archiveTo(a)
 	awaitChain(t, a, backup.Moment{})
+}
+
+// A folder that is renamed stands in for a disk that is unmounted.
+func TestTheArchiverWaitsWhileItsPlaceIsAway(t *testing.T) {
+	t.Parallel()
+	folder := filepath.Join(t.TempDir(), "place")
+	n, a := newTestNode(t, "east").start().awaitReady(), openArchive(t, folder)
+	n.archiveTo(a)
+	n.awaitLog("the backup has finished")
+	ok(t, os.Rename(folder, folder+".away"))
+	eventually(t, func() error {
+		if strays, _ := filepath.Glob(filepath.Join(folder, "changes", "*", "*.changes")); len(strays) > 1 {
+			t.Fatal("the archive goes on in an empty folder")
+		} else if !strings.Contains(n.logged.text(), "no longer has this archive") {
+			return errors.New("the archiver has not noticed")
+		}
+		return nil
+	})
+	ok(t, errors.Join(os.RemoveAll(folder), os.Rename(folder+".away", folder)))
+	ok(t, awaitChain(t, a, n.moment()).Verify(t.Context(), backup.Options{}))
 }
