@@ -8,6 +8,8 @@ Status: fixed.
 
 **Fix.** It names `pg_lsn`. The other types that it leaves out are OIDs.
 
+One of 2^63 or more is refused, as it is in text: it would compare as a negative number.
+
 **Test.** `binary_lsn.sql` in `sql/sqltest`.
 
 **Cost.** None.

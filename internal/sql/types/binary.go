@@ -167,7 +167,12 @@ func binaryInterval(data []byte) Value {
 
 func (t *Type) receiveInt(n int64) (int64, error) {
 	switch t.Base() {
-	case Int2, Int4, Int8, LSN:
+	case Int2, Int4, Int8:
+		return n, nil
+	case LSN:
+		if n < 0 {
+			return 0, LSN.errSyntax(string(appendLSN(nil, n)))
+		}
 		return n, nil
 	case Bool:
 		return NewBool(n != 0).n, nil
