@@ -146,3 +146,38 @@ func TestTheFoundersFormerMachineIsNotItsOwnQuorum(t *testing.T) {
 		c.mustHaveNoTime(founder)
 	})
 }
+
+// Neither folder has heard of the other's move. Only their seeds show that this is no restart of a cluster of three.
+func TestTwoFormerMachinesOfASmallClusterWaitForTheirSeeds(t *testing.T) {
+	runScenario(t, func(p *plan) { p.nodes = p.nodes[:3] }, func(c *cluster) {
+		early := c.byTimeSeats()[:2]
+		c.pass(2 * second)
+		for _, n := range early {
+			c.move(n)
+		}
+		c.startAll()
+		c.settle()
+		c.grow(world.EUWest, world.EUCentral)
+		c.settle()
+		c.Partition(ids(early), ids(without(c.nodes, early...)), world.Drop)
+		for _, n := range early {
+			c.moveBack(n)
+		}
+		c.pass(second) // until what they last said to each other is lost
+		c.startAll()
+		c.mustHaveNoTime(early...)
+	})
+}
+
+func TestTwoNodesOfThreeServeAfterAMereRestart(t *testing.T) {
+	runScenario(t, func(p *plan) { p.nodes = p.nodes[:3] }, func(c *cluster) {
+		n := c.cast()
+		for _, stops := range n {
+			c.kill(stops)
+		}
+		c.start(n[1])
+		c.start(n[2])
+		c.within(10*second, "they are ready", func() bool { return n[1].Ready() && n[2].Ready() })
+		c.mustRecover(n[1:])
+	})
+}

@@ -136,6 +136,21 @@ func (m *machine) mayHaveBeenLeftBehind(now time.Duration, members []Member) boo
 	return !m.confirmed && m.heldBy(m.self.Node).size() >= majority && len(m.unheard(now, members)) > 0
 }
 
+// noteUnreached keeps the silent addresses that a cold start has to wait for, as the cluster may have grown there.
+//
+// One or two members may all be old disks, so they wait for every address. Of more, one at least is sound, and is the
+// only witness that they need. While some do not answer, as many addresses are taken to be theirs.
+func (m *machine) noteUnreached(now time.Duration, members []Member, addresses []string) {
+	m.unreached = addresses
+	if len(addresses) == 0 {
+		return
+	}
+	present := slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return member.Removed })
+	if unheard := len(m.unheard(now, members)); len(present) >= majority && (unheard == 0 || unheard >= len(addresses)) {
+		m.unreached = nil
+	}
+}
+
 // waiting reports whether this node holds up a cold start, until it has asked the addresses that it was given.
 func (m *machine) waiting() bool { return !m.confirmed && len(m.unreached) > 0 }
 

@@ -32,7 +32,7 @@ type machine struct {
 	scouted  int
 
 	confirmed bool     // see boots.go
-	unreached []string // see Config.Unreached
+	unreached []string // see noteUnreached
 
 	seats       [Seats]seat
 	counter     counter

@@ -33,7 +33,7 @@ type Config struct {
 	// called with no lock held.
 	Members func() []Member
 	// Unreached, if it is set, returns the addresses that may hold nodes of which Members knows nothing, and have
-	// not answered yet. Time does not start cold while there are any. It is called like Members.
+	// not answered yet. They can hold up a cold start: see noteUnreached. It is called like Members.
 	Unreached func() []string
 	// Saved is what Save was last given, or zero on a new node.
 	Saved Record
@@ -107,7 +107,7 @@ func (s *Service) Start(ctx context.Context) {
 			members := s.cfg.Members()
 			unreached := s.unreached()
 			s.step(func(now time.Duration) {
-				s.m.unreached = unreached
+				s.m.noteUnreached(now, members, unreached)
 				period = s.m.tick(now, members)
 			})
 			s.pollNow.Wait(ctx, period)

@@ -11,7 +11,8 @@ import (
 
 // A folder from when the cluster had one or two nodes knows nobody who could contradict it, as that many disks may be
 // older copies at once. All that such a node knows of a larger cluster is its seeds: the addresses in --join. So it
-// starts no time until each has answered, or it has learned of a third member, whose word it then needs in any case.
+// starts no time until each has answered, or it has learned of more members. Two of three or four nodes are in the same
+// position while the others are silent. Package clock has the rule.
 type seeds struct {
 	mu       sync.Mutex
 	answered map[string]bool
@@ -32,7 +33,7 @@ func (c *Core) SeedAnswered(address string, members []membership.Member) {
 func (c *Core) unreachedSeeds() (addresses []string) {
 	c.seeds.mu.Lock()
 	defer c.seeds.mu.Unlock()
-	if len(c.cfg.Seeds) == 0 || len(c.members()) > placement.Copies/2 {
+	if len(c.cfg.Seeds) == 0 || len(c.members()) >= placement.Copies {
 		return nil
 	}
 	for _, address := range c.cfg.Seeds {
