@@ -76,13 +76,19 @@ type Options struct {
 	NotBefore base.Timestamp
 }
 
+// KeySet is the keys of a span that belong to one member of a table group, or all of them if Only is zero.
+type KeySet struct {
+	Span base.Span
+	Only row.Member
+}
+
 // LockPolicy is asked now and then while its transaction waits for another's lock, whichever operation that is in.
 type LockPolicy interface {
 	// LockTimeout returns how long one wait may take before it fails with ErrLockTimeout, or zero for no limit.
 	LockTimeout() time.Duration
-	// Preempts returns the spans in which a holder loses its locks to this transaction after a second or two. The holder
+	// Preempts returns the keys whose holders lose their locks to this transaction after a second or two. Such a holder
 	// fails with ErrConflict if the row is then written, as when a lock is lost with its leaseholder.
-	Preempts() []base.Span
+	Preempts() []KeySet
 }
 
 // Catalog is the cached schema that a transaction's statements were planned with.

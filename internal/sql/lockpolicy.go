@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -22,17 +22,19 @@ func (p lockPolicy) LockTimeout() time.Duration {
 
 // Preempts returns the keys of the tables that the transaction has altered or truncated. All other schema changes wait
 // for it meanwhile, so it must not wait for a client that is idle.
-func (p lockPolicy) Preempts() (spans []base.Span) {
+func (p lockPolicy) Preempts() (sets []kv.KeySet) {
 	pin := &p.s.pin
 	if !pin.Locked() {
 		return nil
 	}
 	for _, table := range catalog.All[*catalog.Table](pin.Committed()) {
 		if table.Kind == catalog.Stored && (!pin.Snapshot().Has(table) || slices.Contains(p.s.txn.truncated, table.ID)) {
-			spans = append(spans, table.Spans()...)
+			for _, index := range append([]*catalog.Index{table.Primary}, table.Indexes...) {
+				sets = append(sets, kv.KeySet{Span: index.Span(), Only: index.Member()})
+			}
 		}
 	}
-	return spans
+	return sets
 }
 
 func (c changer) Truncating(t *catalog.Table) { c.txn.truncated = append(c.txn.truncated, t.ID) }

@@ -38,12 +38,12 @@ func (t *Txn) policyCheck(keys rpc.Footprint) func(holder base.TxnID) error {
 	}
 }
 
-// preempt takes the locks of those keys that lie in some spans from their holders.
-func (t *Txn) preempt(keys rpc.Footprint, spans []base.Span) {
+// preempt takes the locks of those keys that are in some sets from their holders.
+func (t *Txn) preempt(keys rpc.Footprint, sets []kv.KeySet) {
 	request := rpc.Request{Kind: rpc.Overtake, Flags: rpc.Urgent, Owner: t.owner}
 	for i := range keys.Items {
 		key := keys.Items[i].Key
-		if slices.ContainsFunc(spans, func(span base.Span) bool { return span.Contains(key) }) {
+		if slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Contains(key) && set.Only.Holds(key) }) {
 			request.Items = append(request.Items, rpc.Item{Key: key})
 		}
 	}

@@ -119,3 +119,11 @@ func TestAUniqueIndexIsBuiltPastAnIdleWriter(t *testing.T) {
 		n.run("DROP INDEX rows_v")
 	}
 }
+
+func TestASchemaChangeTakesNoLockOfAnotherTableInItsGroup(t *testing.T) {
+	n := nodeWithRows(t)
+	n.run("CREATE TABLE parts (whole int REFERENCES rows, n int, PRIMARY KEY (whole, n))")
+	n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
+	migration := n.openSession("BEGIN", "ALTER TABLE parts ADD COLUMN w int", "SET LOCAL lock_timeout = '2500ms'")
+	migration.ends("UPDATE rows SET v = v * 2 WHERE id = 1", "55P03")
+}

@@ -83,7 +83,9 @@ func (b *build) ReadAt() base.Timestamp { return base.Timestamp(b.readAt.Load())
 func (b *build) LockTimeout() time.Duration { return 0 }
 
 // Preempts implements kv.LockPolicy. A writer that is idle with the lock of an entry must not hold the build up.
-func (b *build) Preempts() []base.Span { return []base.Span{b.job.Index.Span()} }
+func (b *build) Preempts() []kv.KeySet {
+	return []kv.KeySet{{Span: b.job.Index.Span(), Only: b.job.Index.Member()}}
+}
 
 // Refresh lets the build go on through any schema change that leaves the rows and the entries where they are.
 func (b *build) Refresh(ctx context.Context, barrier base.Timestamp) error {
