@@ -179,3 +179,33 @@ func TestGroupsKeepTheirEldestMembersPlaceInAQueue(t *testing.T) {
 		c.within(6*second, "the eldest commits", allCommitted(eldest))
 	})
 }
+
+// Each transaction locks up to three rows in any order, half of them among three hot ones. A quarter are interactive.
+func TestGroupsServeACrowdOnSeveralHotRowsInTurn(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		makeUp := func() *order {
+			var statements []statement
+			for range 1 + c.rand.IntN(3) {
+				key := account(oneOf(c.rand, c.rand.IntN(groups*perGroup), c.rand.IntN(3)*perGroup))
+				statements = append(statements, updating(key, kv.Lock, kv.Wait))
+			}
+			if c.oneIn(4) {
+				return &order{prompt: true, statements: statements}
+			}
+			return shipped(statements...)
+		}
+		var calls [150]*call
+		var sentAt [len(calls)]time.Duration
+		for end := c.Now() + 45*second; c.Now() < end; c.pass(20 * ms) {
+			for i, k := range calls {
+				if k == nil || k.done {
+					calls[i] = c.send(c.nodes[i%len(c.nodes)], makeUp())
+					sentAt[i] = c.Now()
+				} else if c.Now()-sentAt[i] > 30*second {
+					c.fail("a transaction has waited for 30 s")
+					return
+				}
+			}
+		}
+	})
+}

@@ -10,7 +10,14 @@ and let go again before the other was had.
 
 **Fix.** A recall is as old as the eldest member that waits for it. Once it has one row it keeps that, and asks for its
 members' other rows: for 350 ms, and four times longer each time that the same member has missed them. The rows are then
-reserved for those members. A recall gives way in any deadlock, so that no client gets `40P01` for its order of locking.
+reserved for those members. A recall gives way in a deadlock, so that no client fails for its order of locking.
+
+That was not enough for 150 clients on three hot rows, a quarter of them interactive: in the simulator whole transactions
+still waited 41 to 64 s, and interactive ones 25 s. Recalls were in each other's way, a member that had met a recall in
+the middle of its run was locked for by nobody, and recalls gave way for ever. Now one recall locks for all members whose
+rows are connected, a member first runs to its end, and after three misses a recall no longer gives way. The longest wait
+is then about 16 s, with half as many commits again. Sending starving members back to take locks was tried on real
+processes, and only lowered the rate.
 
 A queue that is in order can still be long. With 150 clients that mostly lock one row, which then changes four times a
 second, it is 25 to 39 s deep. Beside faults of 10 to 17 s, 21 and 26 of some 3,800 payments had no answer after 45 s
@@ -19,4 +26,5 @@ in two runs, where 58 had none before.
 **Test.** `TestGroupsGetTwoRowsThatOthersKeepLocking` and the other scenarios in `sim/starvation_test.go`.
 
 **Cost.** While a recall waits for a member's second row, the first stands still, as it would in PostgreSQL. That is
-350 ms at first, and 22 s at most, for a member that has missed its rows three times.
+350 ms at first, and for a member that has missed its rows three times 22 s at most, or 2.8 s if several others wait. A younger transaction in a deadlock
+with such a recall gets `40001`.

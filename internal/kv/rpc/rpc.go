@@ -299,6 +299,7 @@ type Remedy uint8
 // The remedies.
 const (
 	Abort           Remedy = iota // it fails
+	Prevail                       // it fails, with a conflict, since a recall is in the cycle
 	OvertakeSharers               // it takes away the shared locks that it waits for
 	OvertakeFirst                 // the same, by one that has exclusive locks, which the sharers might go on to want
 	Withdraw                      // it gives up its request, and gets the same rows another way if it can

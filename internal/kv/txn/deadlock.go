@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -39,6 +40,9 @@ const (
 
 // errWithdrawn ends a wait whose transaction has chosen rpc.Withdraw.
 var errWithdrawn = errors.New("the request for locks was withdrawn")
+
+// errPrevailedOver is not kv.ErrDeadlock, since the cycle may exist only because a recall locks for many at once.
+var errPrevailedOver = fmt.Errorf("%w: it held a row for which older transactions had long waited", kv.ErrConflict)
 
 // waiter says how a request for locks may stop waiting.
 type waiter struct {
@@ -123,7 +127,9 @@ func (t *Txn) waitForLocks(
 // remedy returns what the transaction could do about a deadlock through the holders that a reply names.
 func (t *Txn) remedy(w waiter, reply *rpc.Reply) rpc.Remedy {
 	switch {
-	case w.canWithdraw:
+	case t.insists && !reply.Shared:
+		return rpc.Prevail
+	case w.canWithdraw && !t.insists:
 		return rpc.Withdraw
 	case reply.Shared && t.hasExclusive:
 		return rpc.OvertakeFirst
@@ -267,6 +273,8 @@ func (t *Txn) passToSibling(q rpc.Question) []rpc.Question {
 func (t *Txn) closeCycle(probe rpc.Question) []rpc.Question {
 	switch {
 	case probe.Round < t.wait.firstRound: // it is of an earlier wait
+	case probe.Remedy == rpc.Prevail:
+		t.endWait(errPrevailedOver)
 	case probe.Remedy != rpc.Abort:
 		return []rpc.Question{{About: probe.Breaker, Kind: rpc.BreakCycle}}
 	default:

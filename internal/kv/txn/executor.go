@@ -56,6 +56,7 @@ type executor struct {
 	retries     []*group                     // refused groups whose members are running again
 	reserved    btree.Map[base.Key, *group]  // the rows that those groups wrote, which no other member may use
 	recalls     btree.Map[base.Key, *recall] // keys whose locks the executor is waiting for
+	widening    []*recall                    // recalls that are locking the other rows of their cohorts
 	granted     []*recall                    // recalls that have their locks, until a group uses them
 	lastRefused base.TxnID                   // the owner of the latest refused group, which peeks overlook
 
@@ -136,6 +137,7 @@ func (x *executor) mayRun(m *Member) bool {
 	for i := 0; i < len(m.contestedKeys) && found.ends == nil; i++ {
 		found = x.obstacleTo(m, m.contestedKeys[i])
 	}
+	found = m.stoppedBy(found)
 	x.mu.RUnlock()
 	return x.waitBehind(m, found) == nil
 }
@@ -144,6 +146,7 @@ func (x *executor) mayRun(m *Member) bool {
 type obstacle struct {
 	ends     *event
 	keptFor  *group // the refused group whose retry is waiting for the same event, or nil
+	recalled bool   // it is a recall
 	locksOut bool   // the member must not wait for it
 }
 
@@ -151,7 +154,7 @@ type obstacle struct {
 // members after it on its other rows need not wait too. The caller holds x.mu.
 func (x *executor) obstacleTo(m *Member, key base.Key) obstacle {
 	if r, recalled := x.recalls.Get(key); recalled {
-		return obstacle{&r.ended, r.refused, m.noWaitKeys[key] && r.awaitsHolderOf(key)}
+		return obstacle{&r.ended, r.refused, true, m.noWaitKeys[key] && r.awaitsHolderOf(key)}
 	}
 	if g, reserved := x.reserved.Get(key); reserved && g != m.returnsFrom {
 		return obstacle{ends: &g.retryEnded}
@@ -160,6 +163,15 @@ func (x *executor) obstacleTo(m *Member, key base.Key) obstacle {
 		return obstacle{ends: &g.decided}
 	}
 	return obstacle{}
+}
+
+// stoppedBy returns an obstacle if it keeps the member from running, and not only from joining. A recall does not until
+// the member has once run to its end, since it must know which other rows to lock for it. The caller holds x.mu.
+func (m *Member) stoppedBy(o obstacle) obstacle {
+	if o.recalled && !o.locksOut && m.claimedKeys == nil {
+		return obstacle{}
+	}
+	return o
 }
 
 // waitBehind ends a member's run if there is an obstacle, and has its next run wait for that.
@@ -257,6 +269,7 @@ func (x *executor) lookUp(m *Member, key base.Key) (_ []byte, known bool, _ erro
 	}
 	x.mu.RLock()
 	found := x.obstacleTo(m, key)
+	found = m.stoppedBy(found)
 	stored, known := x.row(key)
 	x.mu.RUnlock()
 	return stored, known, x.waitBehind(m, found)
@@ -390,6 +403,9 @@ func (x *executor) checkRows(m *Member) (err error) {
 			return true
 		}
 		if found := x.obstacleTo(m, key); found.ends != nil {
+			if found.recalled {
+				m.claimedKeys = x.claimedKeys(m.run)
+			}
 			err = m.noteObstacle(found)
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
@@ -38,6 +39,7 @@ const (
 type Member struct {
 	x       *executor
 	signal  host.Signal
+	ended   atomic.Bool
 	run     *Txn       // the latest
 	session uint32     // see kv.Options.Session
 	firstID base.TxnID // of those that are set aside for its recalls, and so its age
@@ -64,7 +66,7 @@ type Member struct {
 	returnsFrom *group     // its refused group, until it has joined the open batch again or must wait
 	isRetry     bool       // its latest run has joined as part of the retry of a refused group
 	group       *group     // once that run's outcome is known, the group that has it
-	claimedKeys []base.Key // of its latest run in a refused group, which a recall locks for it
+	claimedKeys []base.Key // which a recall locks for it: of its latest run that was refused, or met a recall
 	misses      int        // how often a recall has had some of those, and has waited in vain for the rest
 	idsUsed     int
 }
@@ -95,7 +97,10 @@ func (m *Member) takeID() base.TxnID {
 }
 
 // End follows the member's last run.
-func (m *Member) End() { m.x.leave(m) }
+func (m *Member) End() {
+	m.x.leave(m)
+	m.ended.Store(true)
+}
 
 // Contended is as in kv.Member.
 func (m *Member) Contended() bool { return m.contended }

@@ -30,14 +30,20 @@ import (
 // The members whose rows it gets at once go on, and each of the other rows is recalled alone. Whichever of those
 // recalls is granted keeps its lock, and goes on to its members' other rows. It waits for those only so long, since an
 // idle holder of one would stop the first row too, but four times longer whenever the same member has missed them before.
+// It takes along the members of the recalls for those rows, since several recalls would only be in each other's way.
 // A recall is as old as its eldest member, so that member gets through in the end.
 
 const (
 	// maxJointWait is how long several keys are waited for together: a trip, and a holder's commit. After that each
 	// of those that were in use is waited for alone.
 	maxJointWait = 350 * time.Millisecond
-	// After maxMisses the wait for a member's other rows grows no further. It is 22 s by then.
+	// After maxMisses the wait for a member's other rows grows no further, at 22 s. The recall then stops giving
+	// way in deadlocks too, or transactions that hold one row and wait for another would keep it out for ever.
 	maxMisses = 3
+	// If more than fewHeldUp members have all their rows already, they wait no longer than maxHoldUp for the others'.
+	fewHeldUp, maxHoldUp = 4, 2800 * time.Millisecond
+	// yieldPoll is how often a recall that has yielded to another looks whether that is done.
+	yieldPoll = 20 * time.Millisecond
 	// recallPause comes before the members of a recall that has failed run again.
 	recallPause = 50 * time.Millisecond
 	// After a refusal or a recall, members are given time to run again: so long for each, and so long at most.
@@ -55,6 +61,11 @@ type recall struct {
 	ended   event
 	// superseded says that another recall has locked one of its keys, and has ended it.
 	superseded bool
+
+	// Once a recall of one key has that, it widens: it goes on to lock the wanted rows, for a cohort of members.
+	cohort   []*Member
+	wanted   map[base.Key]bool
+	yieldsTo *recall // that was widening to some of the same rows
 
 	asker       *Txn          // that waits for the locks
 	locker      *Txn          // once it has the locks
@@ -87,7 +98,6 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 	}
 	for _, run := range g.runs {
 		run.member.returnsFrom = g
-		run.member.claimedKeys = run.claimedKeys()
 	}
 	g.returning = len(g.runs)
 	g.retryBy = now + maxGather
@@ -151,12 +161,15 @@ func (x *executor) resolveConflicts(g *group, corrections *rowSet) {
 			inUse = append(inUse, conflict.Key)
 		}
 	}
+	for _, run := range g.runs {
+		run.member.claimedKeys = x.claimedKeys(run)
+	}
 	isRetry := slices.ContainsFunc(g.runs, func(run *Txn) bool { return run.member.isRetry })
 	if len(inUse) == 0 && !(isRetry && len(g.conflicts) > 0) {
 		return
 	}
 	eldest := slices.MinFunc(g.runs, func(a, b *Txn) int { return a.member.firstID.Compare(b.member.firstID) }).member
-	if x.startRecall(&recall{inUse: inUse, refused: g, eldest: eldest}, slices.Concat(inUse, g.txn.claimedKeys())) {
+	if x.startRecall(&recall{inUse: inUse, refused: g, eldest: eldest}, slices.Concat(inUse, x.claimedKeys(g.txn))) {
 		g.retryBy += maxJointWait
 	}
 }
@@ -200,6 +213,8 @@ func (x *executor) endRecall(r *recall) {
 func (x *executor) grant(r *recall, locker *Txn) {
 	now := x.c.cfg.Host.Now()
 	r.locker = locker
+	x.dropDependents(&group{txn: locker}) // they would commit with its members, and have not had their rows locked
+	waiters := slices.Clone(r.ended.waiters)
 	x.outside.noteUndated()
 	locked := x.recent.newSet(now + keepUnapplied)
 	locker.entries.Scan(func(key base.Key, e *entry) bool {
@@ -211,13 +226,14 @@ func (x *executor) grant(r *recall, locker *Txn) {
 		}
 		if other, _ := x.recalls.Get(key); other != nil && other != r { // which would wait for these very locks
 			other.superseded = true
+			waiters = append(waiters, other.ended.waiters...)
 			x.endRecall(other)
 		}
 		return true
 	})
 	if r.refused == nil || !r.refused.isGathering(now) {
 		r.gatherUntil = now + min(time.Duration(2+len(r.ended.waiters))*gatherPerMember, maxGather)
-		x.reserveForWaiters(r, now)
+		x.reserveForWaiters(r, waiters, now)
 	}
 	x.granted = append(x.granted, r)
 	x.endRecall(r)
@@ -225,11 +241,11 @@ func (x *executor) grant(r *recall, locker *Txn) {
 	x.startTending()
 }
 
-// reserveForWaiters keeps a recall's rows for those of its waiters that have been refused before, and all of whose rows
-// it has locked. They then run again as the retry of a refused group does, which no newcomer can spoil.
-func (x *executor) reserveForWaiters(r *recall, now time.Duration) {
+// reserveForWaiters keeps a recall's rows for those of some waiters whose rows are known, and all of which it has
+// locked. They then run again as the retry of a refused group does, which no newcomer can spoil.
+func (x *executor) reserveForWaiters(r *recall, waiters []*Member, now time.Duration) {
 	retry := &group{txn: r.locker, retryBy: now + maxGather}
-	for _, m := range r.ended.waiters {
+	for _, m := range waiters {
 		if len(m.claimedKeys) > 0 && r.locker.hasLocked(m.claimedKeys) {
 			m.stopReturning()
 			m.returnsFrom = retry
@@ -310,16 +326,61 @@ func (x *executor) lockFreeOnes(r *recall, keys []base.Key) (missed []base.Key) 
 
 // lockOneRow waits for a recall's one key, and returns those of its members' other rows that it has then missed.
 func (x *executor) lockOneRow(r *recall) (missed []base.Key, _ error) {
-	err := x.askForLocks(r, r.keys, kv.Wait, 0)
-	for err != nil && x.hasOlderWaiter(r) && x.c.life.Err() == nil {
+	for {
+		err := x.askForLocks(r, r.keys, kv.Wait, 0)
+		if err != nil && (!x.hasOlderWaiter(r) || x.c.life.Err() != nil) {
+			return nil, err
+		} else if err == nil && x.beginWidening(r) {
+			defer x.endWidening(r)
+			return x.lockOtherRows(r), nil
+		}
 		r.asker.Rollback()
+		for x.yields(r) && host.Sleep(x.c.life, x.c.cfg.Host, yieldPoll) == nil {
+		}
 		x.newAsker(r)
-		err = x.askForLocks(r, r.keys, kv.Wait, 0)
 	}
-	if err != nil {
-		return nil, err
+}
+
+// beginWidening works out whose rows a recall is to lock: its own members', and those of the recalls for any of these
+// rows, and so on. It reports false if another recall is locking some of the same, as they would be in each other's way.
+func (x *executor) beginWidening(r *recall) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	r.cohort = nil
+	r.wanted = map[base.Key]bool{r.keys[0]: true}
+	for reached := []*recall{r}; len(reached) > 0; reached = reached[1:] {
+		for _, m := range reached[0].ended.waiters {
+			r.cohort = append(r.cohort, m)
+			for _, key := range m.claimedKeys {
+				if other, _ := x.recalls.Get(key); !r.wanted[key] && other != nil && len(other.keys) == 1 {
+					reached = append(reached, other)
+				}
+				r.wanted[key] = true
+			}
+		}
 	}
-	return x.lockOtherRows(r), nil
+	for _, other := range x.widening {
+		for key := range r.wanted {
+			if other.wanted[key] {
+				r.yieldsTo = other
+				return false
+			}
+		}
+	}
+	x.widening = append(x.widening, r)
+	return true
+}
+
+func (x *executor) endWidening(r *recall) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.widening = slices.DeleteFunc(x.widening, func(other *recall) bool { return other == r })
+}
+
+func (x *executor) yields(r *recall) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return slices.Contains(x.widening, r.yieldsTo)
 }
 
 // newAsker gives a recall a transaction that is as old as the eldest of its members.
@@ -365,8 +426,8 @@ func (x *executor) askForLocks(r *recall, keys []base.Key, policy kv.WaitPolicy,
 	return r.asker.Do(ctx, ops)
 }
 
-// lockOtherRows follows the grant of a recall's one key. It keeps that, and goes on to the other rows of the members that
-// wait for it. It returns those that it has not got in time.
+// lockOtherRows follows the grant of a recall's one key. It keeps that, and goes on to the other rows of its cohort. It
+// returns those that it has not got in time.
 func (x *executor) lockOtherRows(r *recall) (missed []base.Key) {
 	wanted, _ := x.lackingKeys(r, nil)
 	if len(wanted) == 0 || x.askForLocks(r, wanted, kv.SkipLocked, maxJointWait) != nil {
@@ -379,7 +440,12 @@ func (x *executor) lockOtherRows(r *recall) (missed []base.Key) {
 		misses = max(misses, m.misses)
 	}
 	x.mu.Unlock()
-	if len(inUse) == 0 || x.askForLocks(r, inUse, kv.Wait, maxJointWait<<(2*min(misses, maxMisses))) == nil {
+	r.asker.insists = misses >= maxMisses
+	patience := maxJointWait << (2 * min(misses, maxMisses))
+	if len(r.cohort)-len(members) > fewHeldUp {
+		patience = min(patience, maxHoldUp)
+	}
+	if len(inUse) == 0 || x.askForLocks(r, inUse, kv.Wait, patience) == nil {
 		return nil
 	}
 	missed, members = x.lackingKeys(r, x.lockFreeOnes(r, inUse))
@@ -391,12 +457,15 @@ func (x *executor) lockOtherRows(r *recall) (missed []base.Key) {
 	return missed
 }
 
-// lackingKeys returns the rows of a recall's waiters that it has not locked, in order, and whose they are. If among is
+// lackingKeys returns the rows of a recall's cohort that it has not locked, in order, and whose they are. If among is
 // not nil, it looks only at those.
 func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, members []*Member) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, m := range r.ended.waiters {
+	for _, m := range r.cohort {
+		if m.ended.Load() {
+			continue
+		}
 		before := len(keys)
 		for i, key := range m.claimedKeys {
 			_, found := slices.BinarySearch(among, key)
@@ -412,10 +481,12 @@ func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, me
 	return slices.Compact(keys), members
 }
 
-// claimedKeys returns the existing rows that a run has read, and has then written or asked to lock.
-func (t *Txn) claimedKeys() (keys []base.Key) {
-	t.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.peeked && e.stored != nil && (e.put || e.forUpdate) {
+// claimedKeys returns the existing rows that a run has read and then written, those that it has asked to lock, and
+// any other that it has read and that is contended. The caller holds x.mu.
+func (x *executor) claimedKeys(run *Txn) (keys []base.Key) {
+	run.entries.Scan(func(key base.Key, e *entry) bool {
+		_, hot := x.hot.Get(key)
+		if e.peeked && (e.stored != nil && e.put || e.forUpdate || hot) {
 			keys = append(keys, key)
 		}
 		return true

@@ -72,6 +72,7 @@ type Txn struct {
 	inquiry      *inquiry                // the latest: see nowait.go
 
 	givesWay     bool // it is a recall, which ends any deadlock that it is in by failing
+	insists      bool // it is a recall whose members starve, and so leaves that to the youngest in the deadlock
 	askedLocks   bool
 	hasExclusive bool          // it has been granted an exclusive lock
 	justWaited   bool          // its latest request for locks had to wait
