@@ -1,19 +1,15 @@
-# A statement trigger fires once where PostgreSQL fires it twice
+# A statement trigger came due too late in a statement with WITH
 
-Status: open.
+Status: fixed.
 
-**How it showed.** In a comparison of 2,500 random statements over foreign keys and triggers, two differed so: a
-statement and the cascade from one of its WITH queries wrote the same table, and its AFTER STATEMENT trigger fired once.
-The tables ended the same.
+**How it showed.** If a statement and the cascade from one of its WITH queries wrote the same table, its AFTER STATEMENT
+trigger fired once, and twice in PostgreSQL. A comparison of random statements over foreign keys and triggers found it.
 
-**Cause.** It seems that PostgreSQL has fired the trigger before it comes to the cascade, and that we run the cascade
-first, so that one firing serves both.
+**Cause.** All triggers for each statement were queued at the end of the plan, after the row triggers and cascades of
+every write in it.
 
-**Fix.** None yet.
+**Fix.** Each write's are queued when that write ends.
 
-**Test.** `testdata/known/statement_trigger_and_cascade.sql`.
+**Test.** `sqltest/testdata/statement_trigger_and_cascade.sql`.
 
 **Cost.** None.
-
-**Known issue.** An AFTER STATEMENT trigger can fire once, not twice, if a statement and a cascade from its WITH write
-the same table.

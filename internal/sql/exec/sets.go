@@ -93,7 +93,8 @@ type CTE struct {
 	// time to the next, so that a subquery which reads them is not taken for a constant.
 	Marker   Slot
 	Modifies bool
-	Lazy     bool // it is run only as far as it is read: see lazy.go
+	Triggers []*Trigger // see Trigger.InWith
+	Lazy     bool       // it is run only as far as it is read: see lazy.go
 }
 
 func (t *CTE) rows(c *Context) (*buffer, error) {
@@ -103,6 +104,9 @@ func (t *CTE) rows(c *Context) (*buffer, error) {
 	rows := new(buffer)
 	c.caches[t.Cache] = rows
 	err := c.metered(t.Node).Run(c, func() error { return rows.add(c, t.Slots) })
+	if err == nil {
+		err = c.queueAll(t.Triggers)
+	}
 	if err != nil { // as in a rehearsal, after which it runs again
 		rows.free(c)
 		c.caches[t.Cache] = nil
@@ -112,8 +116,9 @@ func (t *CTE) rows(c *Context) (*buffer, error) {
 
 // With gives CTEs to a query. Those that modify a table run even if nothing reads them.
 type With struct {
-	CTEs []*CTE
-	Body Node
+	CTEs     []*CTE
+	Body     Node
+	Triggers []*Trigger // of Body: see Trigger.InWith
 }
 
 // Parts implements Node.
@@ -143,6 +148,9 @@ func (w *With) Run(c *Context, emit func() error) error {
 		}
 	}()
 	if err := c.metered(w.Body).Run(c, emit); err != nil {
+		return err
+	}
+	if err := c.queueAll(w.Triggers); err != nil {
 		return err
 	}
 	for _, cte := range slices.Backward(w.CTEs) {

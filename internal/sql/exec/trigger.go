@@ -21,6 +21,8 @@ type Trigger struct {
 	// CollectsFor, if not nil, is a trigger for each statement that has transition tables. This one is then never
 	// fired. It only keeps each row for that one.
 	CollectsFor *Trigger
+	// InWith says that this is an AFTER trigger for each statement, and that With queues it as soon as its write ends.
+	InWith bool
 }
 
 // statementTrigger is the state of a trigger FOR EACH STATEMENT. A statement shares that with its cascades, so that the
@@ -113,7 +115,7 @@ func (c *Context) fireQueued(o DeferredCheck) error {
 func (c *Context) statementTriggers(p *Plan, before bool) (err error) {
 	for _, t := range p.Triggers {
 		var ok bool
-		if !before && !t.Def.Before {
+		if !before && !t.Def.Before && !t.InWith {
 			err = t.queue(c, types.Null, types.Null)
 		} else if before && t.Def.Before && c.stateOf(t).queued == 0 {
 			c.stateOf(t).queued++
@@ -122,6 +124,15 @@ func (c *Context) statementTriggers(p *Plan, before bool) (err error) {
 			}
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Context) queueAll(statementTriggers []*Trigger) error {
+	for _, t := range statementTriggers {
+		if err := t.queue(c, types.Null, types.Null); err != nil {
 			return err
 		}
 	}

@@ -97,6 +97,7 @@ func (b *builder) with(clause *pg.WithClause, outer *scope, body func(*scope) *q
 				b.fail(def.Location, sqlerr.FeatureNotSupported, "WITH clause containing a data-modifying statement must be at the top level")
 			}
 			q = b.statement(def.Ctequery, inner)
+			c.Triggers = b.takeTriggers()
 		} else if clause.Recursive {
 			q = b.recursive(def, sel, inner)
 		} else {
@@ -114,6 +115,9 @@ func (b *builder) with(clause *pg.WithClause, outer *scope, body func(*scope) *q
 	}
 	q := body(in)
 	with.Body = q.root
+	if slices.ContainsFunc(with.CTEs, func(c *exec.CTE) bool { return c.Modifies }) {
+		with.Triggers = b.takeTriggers()
+	}
 	q.root = with
 	return q
 }

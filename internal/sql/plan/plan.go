@@ -60,7 +60,9 @@ type builder struct {
 	effects      int  // counts what must not be repeated or skipped: volatile calls, locks and writes
 	callsRoutine bool // one that may read tables
 	routines     int  // counts the calls of any routine
+	foldsNames   bool // the plan runs once, and a literal such as a regclass means what it names now
 	subqueries   []*exec.Subquery
+	afterWrite   []*exec.Trigger         // the AFTER triggers for each statement of the write that is being bound
 	finished     map[*exec.Subquery]bool // optimized, or absorbed by a join
 	ctes         map[*exec.CTE]*cte
 	scans        []*exec.Scan

@@ -95,18 +95,35 @@ func (b *builder) addTriggers(
 ) {
 	for _, def := range owner.Triggers {
 		if def.Row != forRows || def.Disabled || def.Events&event == 0 ||
-			event == catalog.OnUpdate && !setsAny(t, owner, set, def.Columns) ||
-			slices.ContainsFunc(*list, func(o *exec.Trigger) bool { return o.Def == def && o.Event == event }) {
+			event == catalog.OnUpdate && !setsAny(t, owner, set, def.Columns) {
 			continue
 		}
-		trigger := &exec.Trigger{Def: def, Table: t.Table, Event: event, Old: b.newSlot(), New: b.newSlot()}
-		trigger.Routine = catalog.Get[*catalog.Routine](b.Scope.Snapshot, def.Routine)
-		if def.When != "" {
-			trigger.When = b.when(owner, trigger, b.parseExpr(def.When))
+		at := slices.IndexFunc(*list, func(o *exec.Trigger) bool { return o.Def == def && o.Event == event })
+		if at < 0 {
+			trigger := &exec.Trigger{Def: def, Table: t.Table, Event: event, Old: b.newSlot(), New: b.newSlot()}
+			trigger.Routine = catalog.Get[*catalog.Routine](b.Scope.Snapshot, def.Routine)
+			if def.When != "" {
+				trigger.When = b.when(owner, trigger, b.parseExpr(def.When))
+			}
+			at = len(*list)
+			*list = append(*list, trigger)
+			b.plan.Calls = true
 		}
-		*list = append(*list, trigger)
-		b.plan.Calls = true
+		if !forRows && !def.Before {
+			b.afterWrite = append(b.afterWrite, (*list)[at])
+		}
 	}
+}
+
+// takeTriggers returns the AFTER triggers for each statement of the write that has just been bound in or after a WITH.
+func (b *builder) takeTriggers() []*exec.Trigger {
+	triggers := b.afterWrite
+	b.afterWrite = nil
+	for _, t := range triggers {
+		t.InWith = true
+	}
+	inFiringOrder(triggers)
+	return triggers
 }
 
 // Transitions names the rows of a table that a statement has written, as they were and as they are.
