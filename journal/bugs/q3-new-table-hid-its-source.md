@@ -11,6 +11,8 @@ path.
 **Fix.** The query, the table of LIKE, the parent of a partition and the types of columns are resolved in the catalog as
 it was before.
 
+A literal such as `'accounts'::regclass` in the query is resolved then too.
+
 **Test.** `sqltest/testdata/new_table_names.sql`.
 
 **Cost.** None.

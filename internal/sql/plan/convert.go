@@ -64,7 +64,9 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 		b.check(location, err)
 		b.spellLiteral(e, checked, v)
 	}
-	if cast.Stable && !e.Value.IsNull() {
+	if _, names := namingTypes[to]; names && b.foldsNames && !e.Value.IsNull() {
+		return constant(to, v)
+	} else if cast.Stable && !e.Value.IsNull() {
 		return &expr{Op: exec.Once, Slot: slot(b.newCache()), Type: to, Args: []*expr{converted}}
 	}
 	return b.fold(converted)
@@ -183,7 +185,7 @@ func typesOf(exprs []*expr) []*types.Type {
 
 func (s site) typeCast(n *pg.TypeCast) *expr {
 	t, oid := s.namedType(n.TypeName)
-	return s.declaredAs(s.constrained(s.castTo(n.Arg, t, n.Location), oid), oid)
+	return s.declaredAs(s.newRowOf(s.castTo(n.Arg, t, n.Location), oid), oid)
 }
 
 // TypeAndOID is Type, with the OID of what is named. For a domain or a table, that is not the OID of its values' type.

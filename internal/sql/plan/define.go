@@ -103,6 +103,7 @@ func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 // Fill plans the storing of a query's rows in a new table that has the same columns. The scope need not have the table.
 func Fill(o Options, table *catalog.Table, source *pg.Node) (*exec.Plan, error) {
 	return build(o, func(b *builder) *exec.Plan {
+		b.foldsNames = true // by the time it runs, the new table may hide another
 		q := b.statement(source, b.outermost())
 		n := &exec.Insert{Input: q.root, Target: b.unlinkedTarget(table, b.newSlots(len(table.Columns)))}
 		// As in PostgreSQL, a value that is of a domain already is not checked again: an outer join may make it NULL.

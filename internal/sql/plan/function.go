@@ -71,7 +71,12 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		s.fail(n.Location, sqlerr.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", name)
 	}
 	if f.Aggregate != nil || f.Window != nil {
-		return s.aggregate(n, f, nil, s.arguments(f, args, n.Location))
+		result := s.aggregate(n, f, nil, s.arguments(f, args, n.Location))
+		picksRow := slices.Contains([]string{"lag", "lead", "first_value", "last_value", "nth_value"}, name)
+		if picksRow && (len(args) < 3 || args[2].Domain == args[0].Domain) {
+			return s.declaredAs(result, args[0].Domain)
+		}
+		return result
 	}
 	if name == "pg_typeof" && args[0].Type == types.Unknown && args[0].Op == exec.Param {
 		s.plan.ReusesParam = true
@@ -86,6 +91,9 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		if declared := cmp.Or(args[0].Domain, call.Type.Composite); s.Scope.HasDomain(declared) {
 			s.refuse(call.ReturnsSet() && inFrom, name+" in FROM, for a type that has a domain,")
 			return s.constrained(s.plainCall(n, call, inFrom), declared)
+		} else if cast := n.Args[0].GetTypeCast(); cast != nil && !(call.ReturnsSet() && inFrom) {
+			_, table := s.namedType(cast.TypeName)
+			return s.newRowOf(s.plainCall(n, call, inFrom), table)
 		}
 	}
 	return s.plainCall(n, call, inFrom)

@@ -49,7 +49,12 @@ func (b *builder) partChecks(whole *expr) (checks []exec.Check) {
 		}
 		return checks
 	}
-	for i, c := range b.Scope.Composite(whole.Type.Composite).Columns {
+	return b.fieldChecks(whole, b.Scope.Composite(whole.Type.Composite))
+}
+
+// fieldChecks is domainChecks for the fields of a row of a composite type or a table.
+func (b *builder) fieldChecks(whole *expr, of *catalog.Table) (checks []exec.Check) {
+	for i, c := range of.Columns {
 		field := b.newSlot()
 		for _, check := range b.domainChecks(c.DeclaredType(), field) {
 			holds := &expr{Op: exec.Let, Slot: field, Type: types.Bool, Args: []*expr{fieldOf(whole, i), check.Expr}}
@@ -66,8 +71,27 @@ func (b *builder) constrained(e *expr, oid types.OID) *expr {
 		return e
 	}
 	value := slotExpr(b.newSlot(), e.Type)
+	return checkedAs(e, value, b.domainChecks(oid, value.Slot))
+}
+
+// newRowOf is constrained for a value that a cast or a function has just made. Its type may be a table's too.
+func (b *builder) newRowOf(e *expr, oid types.OID) *expr {
+	if oid < catalog.FirstUserID {
+		return e
+	}
+	table := catalog.Get[*catalog.Table](b.Scope.Snapshot, oid)
+	hasDomain := func(c *catalog.Column) bool { return b.Scope.HasDomain(c.DeclaredType()) }
+	if table == nil || table.IsType() || !slices.ContainsFunc(table.Columns, hasDomain) {
+		return b.constrained(e, oid)
+	}
+	value := slotExpr(b.newSlot(), e.Type)
+	return checkedAs(e, value, b.fieldChecks(value, table))
+}
+
+// checkedAs returns e, or fails unless some checks hold. Those find e in the slot of value.
+func checkedAs(e, value *expr, checks []exec.Check) *expr {
 	choice := &expr{Op: exec.Case, Type: e.Type}
-	for _, check := range b.domainChecks(oid, value.Slot) {
+	for _, check := range checks {
 		f := &builtin.Func{Name: check.Domain.Name, Result: e.Type}
 		f.Eval = func(*types.Env, []types.Value) (types.Value, error) { return types.Null, check.OutsideDomain() }
 		choice.Args = append(choice.Args, not(check.Expr), &expr{Op: exec.Call, Func: f, Type: e.Type})

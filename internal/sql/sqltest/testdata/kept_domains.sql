@@ -76,3 +76,39 @@ SELECT json_populate_recordset(NULL::payment, '[{"sum": 5}]')::text
 	SELECT 1
 SELECT json_populate_recordset(NULL::payment, '[{"sum": 5}, {"sum": -5}]')::text
 	ERROR 23514 payment_check
+
+# The row type of a table has its columns' domains, and a window function that picks a row's value keeps that.
+CREATE DOMAIN above AS int CHECK (VALUE > 0); CREATE DOMAIN given AS int NOT NULL
+	CREATE DOMAIN
+	CREATE DOMAIN
+CREATE TABLE gauges (p above, g given); INSERT INTO gauges VALUES (1, 1)
+	CREATE TABLE
+	INSERT 0 1
+SELECT '(-1,1)'::gauges
+	ERROR 23514 above_check
+SELECT row(-1, 1)::gauges
+	ERROR 23514 above_check
+SELECT row(1, 1)::gauges, NULL::gauges, (g::gauges).p FROM gauges g
+	ERROR 42846
+SELECT json_populate_record(NULL::gauges, '{"p": -1, "g": 1}')
+	ERROR 23514 above_check
+SELECT * FROM json_populate_record(NULL::gauges, '{"p": -1, "g": 1}')
+	ERROR 23514 above_check
+SELECT * FROM json_populate_record(NULL::gauges, '{"p": 2, "g": 1}')
+	p:int4 | g:int4
+	2 | 1
+	SELECT 1
+SELECT (jsonb_populate_recordset(NULL::gauges, '[{"p": -1, "g": 1}]')).p
+	ERROR 23514 above_check
+SELECT * FROM jsonb_populate_recordset(NULL::gauges, '[{"p": 2, "g": 1}]')
+	p:int4 | g:int4
+	2 | 1
+	SELECT 1
+INSERT INTO gauges SELECT * FROM jsonb_populate_recordset(NULL::gauges, '[{"p": -1, "g": 1}]')
+	ERROR 23514 above_check
+CREATE TABLE lagged AS SELECT lag(p) OVER () AS l, lead(p, 1, 0) OVER () AS m FROM gauges
+	SELECT 1
+INSERT INTO lagged VALUES (1, -1)
+	INSERT 0 1
+INSERT INTO lagged VALUES (-1, 1)
+	ERROR 23514 above_check

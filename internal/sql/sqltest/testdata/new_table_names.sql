@@ -89,3 +89,13 @@ TABLE accounts
 	id:int4 | balance:int4
 	2 | 20
 	SELECT 1
+
+# A literal names what it named before the new table was there.
+CREATE TABLE named (id int)
+	CREATE TABLE
+CREATE TEMP TABLE named AS SELECT 'named'::regclass = 'public.named'::regclass AS same
+	SELECT 1
+TABLE named
+	same:bool
+	t
+	SELECT 1
