@@ -42,10 +42,8 @@ func (s *Session) execute(p *portal, at *step) error {
 	if err := s.mayStart(p); err != nil {
 		return err
 	}
-	if p.statement.node.GetTransactionStmt() == nil {
-		if err := s.startBoundPortals(); err != nil {
-			return err
-		}
+	if err := s.startBoundPortals(p); err != nil {
+		return err
 	}
 	if p.statement.node.GetInsertStmt() == nil {
 		s.endDrawing()

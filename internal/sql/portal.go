@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -107,6 +108,8 @@ type cursor struct {
 	scroll   bool        // no row is dropped
 	forward  bool        // NO SCROLL
 	staged   bool        // it has read all its tables, and next only computes what has an effect
+	calls    bool        // and that is to call routines, which only the client's own FETCH may do
+	running  bool        // a routine that it calls may neither fetch from it nor close it
 	overran  bool        // see exec.ErrOverran; false once its last row has been fetched
 	locked   *lockedRows // if its query has FOR UPDATE or FOR SHARE
 
@@ -180,7 +183,17 @@ func (c *cursor) reach(n int64) (int64, error) {
 			}
 		}
 	}
-	return c.dropped + int64(len(c.rows)), c.err
+	count := c.dropped + int64(len(c.rows))
+	if count >= n && isDataError(c.err) { // it lies further on
+		return count, nil
+	}
+	return count, c.err
+}
+
+// isDataError reports whether an error comes of the values in a row, and so matters only to whoever fetches that row.
+func isDataError(err error) bool {
+	e, ok := err.(*sqlerr.Error)
+	return ok && e.Unwrap() == nil && (strings.HasPrefix(string(e.Code), "22") || e.Code == sqlerr.CardinalityViolation)
 }
 
 // moveTo makes row n the current one and returns it. If there is none, it stops just outside the rows.
@@ -218,7 +231,7 @@ func (s *Session) openCursor(p *portal, asked int) error {
 		}
 		p.columns = plan.Columns
 		p.returnsRows = true
-		if first, finish := stagesOfCursor(plan); finish != nil {
+		if first, finish := p.stages(plan); finish != nil {
 			return s.openInStages(p, first, finish)
 		}
 		if plan.Writes != "" || plan.Volatile || plan.Calls {
@@ -227,8 +240,7 @@ func (s *Session) openCursor(p *portal, asked int) error {
 			if err != nil {
 				return err
 			} else if plan.Calls && !p.statement.mayWrite && len(rows) > asked && s.savepoint("").writes != before {
-				// PostgreSQL would call it only for the rows that are fetched, and we have called it for all.
-				return sqlerr.Unsupported("fetching a part at a time from a query that calls a function which writes")
+				return errWroteAhead()
 			}
 			if err := s.cursorOver(p, plan.Command, rows); err != nil {
 				return err
@@ -256,23 +268,32 @@ func (s *Session) openCursor(p *portal, asked int) error {
 	})
 }
 
-// stagesOfCursor is plan.InStages for a query that a cursor can finish a row at a time, as it is fetched. One that
-// locks or calls a routine needs more of the session than a fetch has.
-func stagesOfCursor(plan *exec.Plan) (first, finish *exec.Plan) {
-	if plan.Writes != "" || plan.Calls {
+// stages is plan.InStages for a query that a cursor can finish a row at a time, as it is fetched. One that locks cannot
+// be finished so, nor can one that calls a routine, unless each fetch is a statement of its own.
+func (p *portal) stages(plan *exec.Plan) (first, finish *exec.Plan) {
+	if plan.Writes != "" || plan.Calls && (p.statement.node.GetDeclareCursorStmt() == nil || p.hold) {
 		return plan, nil
 	}
 	return planner.InStages(plan)
 }
 
+// errWroteAhead says that we have called a function for all rows, which PostgreSQL calls only for those fetched.
+func errWroteAhead() error {
+	return sqlerr.Unsupported("fetching a part at a time from a query that calls a function which writes")
+}
+
 func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
+	before := s.savepoint("").writes
 	rows, err := s.collect(first, p.values)
 	if err != nil {
 		return err
+	} else if first.Calls && len(rows) > 0 && s.savepoint("").writes != before {
+		return errWroteAhead()
 	}
 	c := s.newCursor(p, finish.Command)
 	p.cursor = c
 	c.staged = true
+	c.calls = finish.Calls
 	for _, row := range rows {
 		c.bytes += exec.SizeOf(row)
 	}
@@ -284,12 +305,17 @@ func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
 		}
 		input := rows[0]
 		rows = rows[1:]
+		c.running = true
+		defer func() { c.running = false }()
 		err := run.Run(finish, input, func() error {
 			for _, column := range finish.Columns {
 				row = append(row, run.Value(column.Slot))
 			}
 			return nil
 		})
+		if err == nil && c.calls {
+			err = s.applyPlacing()
+		}
 		return row, err, true
 	}
 	return cmp.Or(c.share.Cover(c.account, c.bytes), s.noteReader(c))
@@ -297,24 +323,39 @@ func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
 
 // startBoundPortals starts the queries that have been bound and not yet executed, since another statement is about to
 // run. A portal shows the rows as they were when it was bound.
-func (s *Session) startBoundPortals() error {
+func (s *Session) startBoundPortals(before *portal) error {
 	for _, p := range s.txn.portals {
-		if err := s.startBound(p); err != nil {
+		if err := s.startBound(p, before); err != nil {
 			return err
 		}
 	}
-	return s.startBound(&s.portal)
+	return s.startBound(&s.portal, before)
 }
 
-func (s *Session) startBound(p *portal) error {
-	if p.done || p.overtaken || p.cursor != nil || p.statement == nil || p.statement.class != classQuery {
+// mayOvertake reports whether a statement may change the rows that a bound query reads, or what its names mean.
+func (s *Session) mayOvertake(p *portal) bool {
+	node := p.statement.node
+	if set := node.GetVariableSetStmt(); set != nil {
+		resolvesNames := []string{"", "search_path", "role", "session_authorization"} // the first is RESET ALL
+		name := strings.ToLower(set.Name)
+		return slices.Contains(resolvesNames, name) || strings.HasPrefix(name, "regionfast.")
+	} else if p.statement.class == classQuery {
+		plan, err := s.planFor(&p.prepared)
+		return err != nil || plan.Writes != "" || plan.Calls
+	}
+	return node.GetTransactionStmt() == nil && node.GetVariableShowStmt() == nil
+}
+
+func (s *Session) startBound(p, before *portal) error {
+	if p.done || p.overtaken || p.cursor != nil || p.statement == nil || p.statement.class != classQuery ||
+		!s.mayOvertake(before) {
 		return nil
 	}
 	plan, err := s.planFor(&p.prepared)
 	if err != nil || plan.Command != "SELECT" || plan.Targets != nil || !plan.Stored() && !plan.Calls {
 		return nil // its own Execute will report the error; and one that writes begins only then
 	}
-	if _, finish := stagesOfCursor(plan); plan.Writes != "" || plan.Effects && finish == nil {
+	if _, finish := p.stages(plan); plan.Writes != "" || plan.Effects && finish == nil {
 		p.overtaken = plan.Stored()
 		p.writes = s.savepoint("").writes
 		return nil
@@ -386,7 +427,10 @@ func (p *portal) drain() error {
 	if p.cursor == nil || p.cursor.staged {
 		return nil
 	}
-	return p.runToEnd()
+	if err := p.runToEnd(); p.hold || !isDataError(err) {
+		return err
+	}
+	return nil
 }
 
 func (p *portal) runToEnd() (err error) {

@@ -49,8 +49,10 @@ func (h host) MoveCursor(
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	if p.cursor == nil {
+	if p.cursor == nil || p.cursor.running {
 		return 0, nil, nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", name)
+	} else if p.cursor.calls && p.cursor.next != nil {
+		return 0, nil, nil, sqlerr.Unsupported("fetching in a routine from a declared cursor that calls a volatile function")
 	}
 	err = h.asReader(p.cursor, func() (err error) {
 		moved, err = p.cursor.move(direction, count, func(row []types.Value) error {
@@ -67,7 +69,7 @@ func (h host) CloseCursor(name string) error {
 		return err
 	}
 	p, err := h.portalNamed(name)
-	if err != nil || p.cursor == nil {
+	if err != nil || p.cursor == nil || p.cursor.running {
 		return cmp.Or[error](err, sqlerr.New(sqlerr.InvalidCursorState, "cannot drop active portal %q", name))
 	}
 	if err := p.mayClose(); err != nil {

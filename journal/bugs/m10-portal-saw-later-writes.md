@@ -10,6 +10,9 @@ Status: fixed.
 volatile routine, cannot be started early; if it reads a table and there has been a write, its Execute fails with
 `0A000`.
 
+The first fix had two faults, which `waiting_portals.sql` shows. An error in a row that nobody fetched failed the write,
+and now waits for the fetch. And a SET started the query, which then missed the new value.
+
 **Test.** `sqltest/testdata/own_writes.sql`.
 
 **Cost.** None.

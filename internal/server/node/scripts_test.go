@@ -8,10 +8,17 @@ import (
 	"regionfast/internal/sql/sqltest"
 )
 
-// Package sqltest plays its scripts over a store in memory. This one rests on how the real store keeps its writes.
+// Package sqltest plays its scripts over a store in memory. These rest on how the real store keeps its writes.
 func TestScriptsOfOwnWritesOnANode(t *testing.T) {
 	t.Parallel()
-	text, err := os.ReadFile("../../sql/sqltest/testdata/own_writes.sql")
+	for _, name := range []string{"own_writes.sql", "volatile_function_in_cursor.sql"} {
+		t.Run(name, func(t *testing.T) { playOnANode(t, name) })
+	}
+}
+
+func playOnANode(t *testing.T, script string) {
+	t.Parallel()
+	text, err := os.ReadFile("../../sql/sqltest/testdata/" + script)
 	ok(t, err)
 	n := newTestNode(t, "east").start().awaitReady()
 	client, err := sqltest.Connect(t.Context(), "postgres://admin@"+n.SQL+"/regionfast?sslmode=disable")

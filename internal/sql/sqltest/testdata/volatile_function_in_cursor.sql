@@ -1,0 +1,119 @@
+# A volatile function in a cursor's select list runs when its row is fetched, and only then.
+CREATE TABLE entries (id int)
+	CREATE TABLE
+CREATE FUNCTION entries() RETURNS bigint VOLATILE LANGUAGE sql AS 'SELECT count(*) FROM entries'
+	CREATE FUNCTION
+BEGIN
+	BEGIN
+DECLARE k CURSOR FOR SELECT entries()
+	DECLARE CURSOR
+INSERT INTO entries VALUES (1)
+	INSERT 0 1
+FETCH k
+	entries:int8
+	1
+	FETCH 1
+ROLLBACK
+	ROLLBACK
+
+CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2), (3), (4)
+	CREATE TABLE
+	INSERT 0 4
+CREATE FUNCTION take(n int) RETURNS int LANGUAGE plpgsql AS $$BEGIN INSERT INTO entries VALUES (n); DELETE FROM jobs WHERE id = n + 1; RETURN 6 / (4 - n); END$$
+	CREATE FUNCTION
+BEGIN
+	BEGIN
+DECLARE k SCROLL CURSOR FOR SELECT id, take(id) FROM jobs ORDER BY id
+	DECLARE CURSOR
+DECLARE plain CURSOR FOR SELECT id FROM jobs ORDER BY id
+	DECLARE CURSOR
+SELECT entries()
+	entries:int8
+	0
+	SELECT 1
+FETCH k
+	id:int4 | take:int4
+	1 | 2
+	FETCH 1
+SAVEPOINT s
+	SAVEPOINT
+FETCH k
+	id:int4 | take:int4
+	2 | 3
+	FETCH 1
+ROLLBACK TO s
+	ROLLBACK
+FETCH k
+	id:int4 | take:int4
+	3 | 6
+	FETCH 1
+FETCH ALL plain
+	id:int4
+	1
+	2
+	3
+	4
+	FETCH 4
+COMMIT
+	COMMIT
+SELECT * FROM entries ORDER BY id
+	id:int4
+	1
+	3
+	SELECT 2
+SELECT * FROM jobs ORDER BY id
+	id:int4
+	1
+	3
+	SELECT 2
+BEGIN
+	BEGIN
+DECLARE k CURSOR FOR SELECT take(n) FROM generate_series(3, 5) n
+	DECLARE CURSOR
+FETCH k
+	take:int4
+	6
+	FETCH 1
+FETCH k
+	ERROR 22012
+ROLLBACK
+	ROLLBACK
+BEGIN READ ONLY
+	BEGIN
+DECLARE k CURSOR FOR SELECT take(1)
+	DECLARE CURSOR
+FETCH k
+	ERROR 25006
+ROLLBACK
+	ROLLBACK
+DECLARE k CURSOR FOR SELECT take(n) FROM generate_series(1, 3) n; FETCH 2 k
+	DECLARE CURSOR
+	take:int4
+	2
+	3
+	FETCH 2
+SELECT * FROM entries ORDER BY id
+	id:int4
+	1
+	1
+	2
+	3
+	SELECT 4
+
+# It may neither close the cursor that calls it, nor fetch from that.
+CREATE FUNCTION closes() RETURNS int LANGUAGE plpgsql AS $$DECLARE c refcursor := 'k'; BEGIN CLOSE c; RETURN 1; END$$
+	CREATE FUNCTION
+CREATE FUNCTION moves() RETURNS int LANGUAGE plpgsql AS $$DECLARE c refcursor := 'k'; BEGIN MOVE c; RETURN 1; END$$
+	CREATE FUNCTION
+BEGIN; DECLARE k CURSOR FOR SELECT closes(); FETCH k
+	BEGIN
+	DECLARE CURSOR
+	ERROR 24000
+ROLLBACK
+	ROLLBACK
+BEGIN; DECLARE k CURSOR FOR SELECT moves(); FETCH k
+	BEGIN
+	DECLARE CURSOR
+	ERROR 55000
+ROLLBACK
+	ROLLBACK
