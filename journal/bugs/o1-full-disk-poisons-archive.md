@@ -17,4 +17,6 @@ It also passes over the empty manifests and key rings that they have left.
 
 **Test.** `TestAFailedWriteLeavesNoFile` and `TestADamagedSegmentThatOthersCoverIsPassedOver` in `server/backup`.
 
+`TestTwoCommandsThatEncryptOnePlaceShareARing` and `TestAnEmptyManifestOrKeyRingWasNeverWritten` are there too.
+
 **Cost.** None.

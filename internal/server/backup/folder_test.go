@@ -139,3 +139,20 @@ func TestAnEmptyManifestOrKeyRingWasNeverWritten(t *testing.T) {
 		t.Errorf("it has chosen backup %d, and passed over %v", chain.Manifests[0].Number, chain.Skipped)
 	}
 }
+
+// Each command has seen the place empty. With two rings, one command's files could never be read.
+func TestTwoCommandsThatEncryptOnePlaceShareARing(t *testing.T) {
+	first := newPlace(t)
+	second, err := Open(t.Context(), first.folder, false)
+	ok(t, err)
+	defer second.Close()
+	path := filepath.Join(t.TempDir(), "key")
+	ok(t, encryption.CreateKeyFile(path))
+	keys, err := encryption.LoadKeyFile(path)
+	ok(t, err)
+	ok(t, first.encryptIfEmpty(t.Context(), keys, true))
+	ok(t, second.encryptIfEmpty(t.Context(), keys, true))
+	ok(t, second.put(t.Context(), "file", []byte("rows")))
+	_, err = first.get(t.Context(), "file")
+	ok(t, err)
+}

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/server/backup"
 )
 
@@ -69,5 +71,22 @@ func TestAnInterruptedRestoreGoesOnToALaterMoment(t *testing.T) {
 	ok(t, err)
 	if rows, _ := m.Size(); rows > 7000 {
 		t.Errorf("the restored cluster has %d rows, so the dropped table's are still there", rows)
+	}
+}
+
+func TestNotificationsAreInNoBackup(t *testing.T) {
+	t.Parallel()
+	n, a := newTestNode(t, "east").start().awaitReady(), openArchive(t, t.TempDir())
+	_, err := n.connect("admin").Exec(t.Context(), "LISTEN paid")
+	ok(t, err)
+	_, err = backup.Take(t.Context(), n.backups(), a, nil, backup.Options{})
+	ok(t, err)
+	n.run("NOTIFY paid")
+	m, err := backup.Take(t.Context(), n.backups(), a, chainOf(t, a, 0), backup.Options{})
+	ok(t, err)
+	for _, f := range m.Files {
+		if base.Key(f.Last) >= kv.FirstTransientKey {
+			t.Errorf("the incremental backup has the key %q", f.Last)
+		}
 	}
 }
