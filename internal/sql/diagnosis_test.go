@@ -48,3 +48,14 @@ func TestTheViewsOfSessionsAndLocksAnswerAdminInAnOutage(t *testing.T) {
 	admin.expect("SELECT relname FROM pg_locks, pg_class", "ERROR 57P03")
 	admin.expect("SELECT FROM pg_locks; SELECT FROM t", "SELECT 0; ERROR 57P03")
 }
+
+func TestAQueryOfSessionsSeesTheLatestSchemaWhileTheLeaseHolds(t *testing.T) {
+	const query = "SELECT to_regclass('t') IS NULL FROM pg_stat_activity LIMIT 1"
+	here, db := open(t, "CREATE TABLE t (id int PRIMARY KEY)")
+	there := connect(t, newEngine(t, db, db))
+	before := there.ask(query)
+	here.must("DROP TABLE t")
+	if after := there.ask(query); after == before {
+		t.Errorf("another node still answers %s", after)
+	}
+}

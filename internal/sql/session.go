@@ -33,7 +33,8 @@ type Session struct {
 	definer    catalog.ID // inside a SECURITY DEFINER routine, its owner
 	loginRole  catalog.ID // it never changes, so other goroutines may read it
 	database   catalog.ID
-	tempSchema string // once it has made a temporary table
+	tempSchema string    // once it has made a temporary table
+	excusedAt  time.Time // see excuseIfLeaseIsSilent
 
 	origin     origin
 	replicates bool // it takes the commands of the replication protocol too

@@ -1,9 +1,11 @@
 package sql
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -141,10 +143,24 @@ func (s *Session) plan(st *statement, declared []types.OID, moreParams bool) (*e
 	return resolved(s, func() (*exec.Plan, error) {
 		plan, err := s.planAsCached(st, declared, moreParams)
 		if err == nil && st.class == classQuery && s.diagnoses(plan) {
-			s.pin.Excuse()
+			s.excuseIfLeaseIsSilent()
 		}
 		return plan, err
 	})
+}
+
+// excuseIfLeaseIsSilent lets the running statement use the cached catalog unconfirmed, but only if the lease does not
+// vouch for it within a second. The steps that follow such a wait do not wait again.
+func (s *Session) excuseIfLeaseIsSilent() {
+	patience := time.Second
+	if time.Since(s.excusedAt) < patience {
+		patience = 0
+	}
+	ctx, cancel := context.WithTimeout(s.env.Context, patience)
+	defer cancel()
+	if s.pin.ExcuseUnlessCurrent(ctx) {
+		s.excusedAt = time.Now()
+	}
 }
 
 // diagnoses reports whether a plan is one by which an operator finds or ends what is stuck. It must answer when the

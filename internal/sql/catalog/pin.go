@@ -192,10 +192,17 @@ func (p *Pin) Restart() {
 	p.excused = false
 }
 
-// Excuse lets the running statement, until the client's next message, rely on the cached catalog unconfirmed.
-func (p *Pin) Excuse() { p.excused = true }
+// ExcuseUnlessCurrent lets the running statement, until the client's next message, rely on the cached catalog
+// unconfirmed, unless the lease vouches for that before ctx ends. It returns Excused.
+func (p *Pin) ExcuseUnlessCurrent(ctx context.Context) bool {
+	if !p.excused {
+		_, err := p.store.confirmed(ctx, &kv.Footprint{All: true})
+		p.excused = err != nil
+	}
+	return p.excused
+}
 
-// Excused reports whether Excuse applies.
+// Excused reports whether the running statement may rely on an unconfirmed catalog.
 func (p *Pin) Excused() bool { return p.excused }
 
 // EndStatement is called when a statement has run. Its reads can then no longer be taken back.
