@@ -110,7 +110,7 @@ func (e *Engine) watchPendingElements(ctx context.Context) {
 // mayAwaitMigration reports whether the transaction has no lock that a migration could be waiting for.
 func (s *Session) mayAwaitMigration() bool {
 	tables := base.Span{Start: catalog.IdempotencyKeys.Span().End, End: base.MaxKey}
-	return s.txn.advisory == nil && (s.txn.kv == nil || !s.txn.kv.Holds(tables))
+	return s.txn.advisory == nil && !s.pin.Locked() && (s.txn.kv == nil || !s.txn.kv.Holds(tables))
 }
 
 // awaitMigration waits until the node has a newer catalog than one in which a table is closed.

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
 )
 
 var catalogKeys = base.Prefix(kv.FirstSQLKey)
@@ -99,4 +100,42 @@ func TestWhatAMendingSkipsIsAFewSpans(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAWriteDoesNotGoByAStaleUniqueIndex(t *testing.T) {
+	c, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int CONSTRAINT t_v UNIQUE, n int)",
+		"CREATE TABLE child (v int REFERENCES t (v))", "INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)")
+	table, _ := c.engine.catalog.Current().Relation(catalog.PublicSchema, "t")
+	rebuild := func() error { return c.engine.rebuildStale(t.Context(), table, table.Indexes[0].ID) }
+	writes := []string{
+		"INSERT INTO t VALUES (3, 1, 0) ON CONFLICT (v) DO UPDATE SET n = 99",
+		"INSERT INTO t VALUES (3, 5, 0)", "INSERT INTO child VALUES (1)", "INSERT INTO child VALUES (5)",
+	}
+	c.lose(db, table.Indexes[0].Span(), "UPDATE t SET v = 5 WHERE id = 1")
+	c.must("SET lock_timeout = 1")
+	for _, write := range writes {
+		c.expect(write, "ERROR 55P03")
+	}
+	c.expect("UPDATE t SET n = 1 WHERE id = 1", "UPDATE 1")
+
+	waiter := connect(t, c.engine)
+	answer := make(chan string)
+	go func() { answer <- waiter.ask("INSERT INTO child VALUES (5)") }()
+	if err := rebuild(); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-answer; got != "INSERT 0 1" {
+		t.Errorf("the write that waited got %s", got)
+	}
+
+	// Half of a transaction is lost, which leaves two rows with one value.
+	one := table.AppendRowKey(nil, []types.Value{types.NewInt(2)})
+	c.lose(db, base.Point(base.Key(one)), "UPDATE t SET v = 3 WHERE id = 2; INSERT INTO t VALUES (4, 2, 0)")
+	if rebuild() == nil {
+		t.Fatal("the index was rebuilt over duplicates")
+	}
+	for _, write := range writes {
+		c.expect(write, "ERROR 55000")
+	}
+	c.must("RESET lock_timeout", "DELETE FROM t WHERE id = 4", "REINDEX INDEX t_v", "INSERT INTO t VALUES (3, 3, 0)")
 }

@@ -9,8 +9,11 @@ Status: fixed.
 **Fix.** The mending of the catalog (see O25) marks every secondary index stale. No query reads such an index, and the
 nodes rebuild them in the background, one at a time. REINDEX rebuilds every secondary index, and keeps its OID.
 
-**Test.** `TestAnIndexIsNotReadAfterAnUnsafeRecoveryUntilItIsRebuilt` in `sql`.
+A write that needs a stale unique index, to find a duplicate, a conflict or a parent, waits for its rebuilding as it
+would for a migration. Those indexes go first. If the rows have duplicates it fails with `55000`, until they are deleted.
+The first version let such writes go by the old entries, and an upsert changed the wrong row.
 
-**Cost.** After a recovery, queries scan their tables until the indexes are rebuilt, and other schema changes wait for
-each rebuild. A rebuilt index loses its splits and homes. Until a unique index is rebuilt it is enforced by its old
-entries; if the rows then have duplicates, the log says so, and it stays unused until they are mended.
+**Test.** `TestAnIndexIsNotReadAfterAnUnsafeRecoveryUntilItIsRebuilt` and `TestAWriteDoesNotGoByAStaleUniqueIndex` in `sql`.
+
+**Cost.** After a recovery, queries scan their tables until the indexes are rebuilt, inserts under a unique index wait
+for that, and other schema changes wait for each rebuild. A rebuilt index loses its splits and homes.

@@ -234,6 +234,8 @@ type Index struct {
 	Clearing bool `json:",omitempty"`
 	// Stale says that after an unsafe recovery its entries may not match the rows. No query reads it until it is rebuilt.
 	Stale bool `json:",omitempty"`
+	// Unmendable says that it is Stale, and that its rows have kept it from being rebuilt.
+	Unmendable bool `json:",omitempty"`
 	// In is set for a primary key whose rows are not in the area of its own Number, but among other tables' rows.
 	In *Area `json:",omitempty"`
 	// Inferred says that nobody asked for In: it comes from a foreign key.

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // After an unsafe recovery each range carries on from a moment of its own. The catalog may then have forgotten tables,
@@ -15,7 +16,8 @@ import (
 //
 //   - Every counter leaps past all that may have been given out and forgotten.
 //   - Every table is marked as one whose rows may have fields of forgotten columns.
-//   - Every secondary index is marked Stale, so that no query reads it until it has been rebuilt.
+//   - Every secondary index is marked Stale, so that no query reads it, and no write relies on it, until it has been
+//     rebuilt.
 //
 // Its commit also replaces the forgotten catalog in the nodes that still have that cached.
 
@@ -104,6 +106,7 @@ func (s *Snapshot) mended(leap uint32) *Snapshot {
 		t.StrayFields = true
 		for _, index := range t.Indexes {
 			index.Stale = t.Partitioning == nil // or else it has no entries of its own
+			index.Unmendable = false
 		}
 		next.add(t)
 	}
@@ -112,3 +115,17 @@ func (s *Snapshot) mended(leap uint32) *Snapshot {
 
 // Leaps returns a number that rises with every mending, for whatever is not drawn from a counter.
 func (s *Snapshot) Leaps() int64 { return int64(s.counters.Changes / counterLeap) }
+
+// Enforceable returns why a write cannot go by the index's entries to find a duplicate or a parent, or nil. ErrClosed
+// has the write wait for the rebuilding.
+func (x *Index) Enforceable() error {
+	switch {
+	case !x.Stale || x.Building:
+		return nil
+	case x.Unmendable:
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
+			"index %q could not be rebuilt after an unsafe recovery, and this write needs it", x.Name).
+			WithHint("Run REINDEX INDEX, and delete the rows that it complains of.")
+	}
+	return ErrClosed
+}

@@ -164,6 +164,9 @@ func (p *Parent) keyFor(c *Context, values []types.Value) (base.Key, error) {
 		c.scratch = p.Index.AppendColumn(c.scratch, i, p.Types[i], v)
 	}
 	if nulls == 0 {
+		if err := p.Index.Enforceable(); err != nil {
+			return "", err
+		}
 		return base.Key(c.scratch), nil
 	} else if p.Key.MatchFull && nulls < len(p.Columns) {
 		return "", p.violation("MATCH FULL does not allow mixing of null and nonnull key values.")

@@ -107,6 +107,9 @@ func (n *Insert) upsert(c *Context, emit func() error) error {
 		}
 		p.targets = append(p.targets, t)
 		for _, index := range t.Arbiters {
+			if err := index.Def.Enforceable(); err != nil {
+				return err
+			}
 			var key base.Key
 			indirect := t.Table
 			if index == t.Primary {

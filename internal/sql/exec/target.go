@@ -338,6 +338,9 @@ func (t *Target) moveEntry(c *Context, index *Index, was entry, rowKey base.Key,
 	if err := t.removeEntry(c, index, was); err != nil || now.key == "" || index.Def.Clearing {
 		return err
 	}
+	if err := index.Def.Enforceable(); err != nil && (now.unique || now.later > 0) {
+		return err
+	}
 	if now.unique {
 		return t.claim(c, index, now.key, now.value, rowKey, stored)
 	} else if now.later > 0 {
