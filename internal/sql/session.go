@@ -513,6 +513,8 @@ func (n names) OIDOf(kind *types.Type, name string) (types.OID, error) {
 	return resolved(n.s, func() (types.OID, error) { return n.s.Scope().OIDOf(kind, name) })
 }
 
+func (n names) HidesBuiltInType(name string) bool { return n.s.Scope().HidesBuiltInType(name) }
+
 func (n names) NameOf(kind *types.Type, oid types.OID) (string, bool) {
 	return n.s.Scope().NameOf(kind, oid)
 }

@@ -104,6 +104,15 @@ func (s Scope) FindType(schemaName, name string) Object {
 	return nil
 }
 
+// HidesBuiltInType reports whether the search path finds a user's type of this name before pg_catalog.
+func (s Scope) HidesBuiltInType(name string) bool {
+	if slices.Index(s.Path, "pg_catalog") <= 0 {
+		return false
+	}
+	object := s.FindType("", name)
+	return object != nil && s.PrecedesBuiltIns(object.Header().Parent)
+}
+
 // Qualified joins two names for a message.
 func Qualified(schemaName, name string) string {
 	if schemaName == "" {

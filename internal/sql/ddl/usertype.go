@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -38,6 +40,7 @@ func (d *change) createComposite(s *pg.CompositeTypeStmt) {
 }
 
 func (d *change) createDomain(s *pg.CreateDomainStmt) {
+	s = d.withHiddenTypeQualified(s)
 	def := &pg.ColumnDef{Colname: "value", TypeName: s.TypeName, CollClause: s.CollClause, Constraints: s.Constraints}
 	id := d.newType(plan.Strings(s.Domainname), catalog.Domain, def)
 	if base := d.table(d.table(id).Columns[0].Domain); base != nil && base.Columns[0].Default != "" {
@@ -49,6 +52,28 @@ func (d *change) createDomain(s *pg.CreateDomainStmt) {
 	for _, c := range d.columnClauses(id, def) {
 		d.addDomainCheck(d.table(id), c)
 	}
+}
+
+// withHiddenTypeQualified makes a new domain's own name, in its constraints, go on meaning the type that it means now.
+func (d *change) withHiddenTypeQualified(s *pg.CreateDomainStmt) *pg.CreateDomainStmt {
+	_, name := d.split(plan.Strings(s.Domainname))
+	schema := "pg_catalog"
+	if scope := d.Scope(); types.ByName(name) == nil || scope.HidesBuiltInType(name) {
+		hidden := scope.FindType("", name)
+		if hidden == nil {
+			return s
+		}
+		schema = catalog.Get[*catalog.Schema](scope.Snapshot, hidden.Header().Parent).Name
+	}
+	s = proto.CloneOf(s)
+	for _, c := range s.Constraints {
+		parse.Each(c, func(n *pg.TypeName) {
+			if slices.Equal(plan.Strings(n.Names), []string{name}) {
+				n.Names = slices.Insert(n.Names, 0, pg.MakeStrNode(schema))
+			}
+		})
+	}
+	return s
 }
 
 func checkDomainClause(c *pg.Constraint) {

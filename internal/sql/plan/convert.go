@@ -211,15 +211,6 @@ func (b *builder) typeName(n *pg.TypeName) *types.Type {
 	return t
 }
 
-// hidesBuiltInType reports whether the search path finds a user's type of this name before pg_catalog.
-func (b *builder) hidesBuiltInType(name string) bool {
-	if slices.Index(b.Scope.Path, "pg_catalog") <= 0 {
-		return false
-	}
-	object := b.Scope.FindType("", name)
-	return object != nil && b.Scope.PrecedesBuiltIns(object.Header().Parent)
-}
-
 func (b *builder) namedType(n *pg.TypeName) (t *types.Type, oid types.OID) {
 	names := Strings(n.Names)
 	if last := len(names) - 1; n.PctType && last > 0 {
@@ -229,7 +220,7 @@ func (b *builder) namedType(n *pg.TypeName) (t *types.Type, oid types.OID) {
 		return c.Type, c.DeclaredType()
 	}
 	schema, name := b.split(names, n.Location)
-	if schema == "pg_catalog" || schema == "" && !b.hidesBuiltInType(name) {
+	if schema == "pg_catalog" || schema == "" && !b.Scope.HidesBuiltInType(name) {
 		t = types.ByName(name)
 	}
 	if t != nil {

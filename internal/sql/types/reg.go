@@ -1,6 +1,7 @@
 package types
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,7 +18,7 @@ func (t *Type) parseReg(env *Env, text string) (Value, error) {
 		return NewInt(int64(oid)), nil
 	}
 	if t == RegType {
-		if named := builtinNamed(text); named != nil {
+		if named := builtinNamed(text); named != nil && !isHidden(env, text) {
 			return NewInt(int64(named.OID)), nil
 		}
 	}
@@ -26,6 +27,18 @@ func (t *Type) parseReg(env *Env, text string) (Value, error) {
 	}
 	oid, err := env.Names.OIDOf(t, text)
 	return NewInt(int64(oid)), err
+}
+
+// isHidden reports whether the name of a built-in type finds one of the user's instead. A keyword never does.
+func isHidden(env *Env, text string) bool {
+	if env == nil {
+		return false
+	}
+	path, ok := env.Names.(interface{ HidesBuiltInType(name string) bool })
+	name := strings.TrimSuffix(strings.ToLower(strings.Trim(text, spaces)), "[]")
+	keywords := []string{"bigint", "bit", "boolean", "char", "character", "decimal", "float", "int", "integer",
+		"interval", "numeric", "real", "smallint", "time", "timestamp", "varchar"}
+	return ok && !slices.Contains(keywords, name) && path.HidesBuiltInType(strings.Trim(name, `"`))
 }
 
 // builtinNamed finds a built-in type by a name that SQL has for it, and ignores its modifier.

@@ -1,4 +1,4 @@
-# In the CHECK of a new domain, its own name should still find the type that it hides.
+# In the CHECK of a new domain, its own name still finds the type that it hides.
 CREATE DOMAIN amount AS numeric
 	CREATE DOMAIN
 CREATE SCHEMA app
@@ -11,3 +11,5 @@ SELECT 5::amount
 	amount:numeric
 	5
 	SELECT 1
+SELECT 50::amount
+	ERROR 23514 amount_check
