@@ -106,3 +106,20 @@ func TestNoNodeGoesOnWithABlockOfASequenceThatWasMoved(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesThatShareASequenceDoNotQueueForIt(t *testing.T) {
+	for _, options := range []string{"", "INCREMENT -3", "MINVALUE -9223372036854775808 START 1", "MAXVALUE 12"} {
+		a, db := open(t, "CREATE SEQUENCE s "+options, "CREATE SEQUENCE alone "+options)
+		nodes := []conn{a, connect(t, newEngine(t, db, db))}
+		draw := func(times int) {
+			for i := range times {
+				nodes[i%2].expect("SELECT nextval('s')", a.ask("SELECT nextval('alone')"))
+			}
+		}
+		draw(4)
+		const ofAlone = 10
+		if locks := cost(db, func() { draw(ofAlone) }).Locks; locks > ofAlone && options != "MAXVALUE 12" {
+			t.Errorf("with %q, the shared sequence was locked %d times", options, locks-ofAlone)
+		}
+	}
+}

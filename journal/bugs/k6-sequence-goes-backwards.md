@@ -16,14 +16,20 @@ has the turn for a hot row. With a larger `CACHE` a node keeps its blocks, but d
 last value. A reservation whose outcome is unknown now also ends the right to give the last block back, which was
 suspected of repeating values.
 
-**Test.** `TestASequenceRisesThroughEveryNode`, `TestATransactionThatRunsAgainDrawsAboveWhatItHasSeen`,
-`TestTheRowsOfABulkLoadShareTheirTrips` and `TestASessionsValuesRiseWhereverItsTransactionsRun` in `sql`. Two tests that
-count trips now give their sequences `CACHE 100`.
+At first every reservation locked the position, so five nodes took turns, and an INSERT took 676 ms. Now a node that
+finds others drawing too only adds to the position, which commutes (`shared.go`).
 
-**Cost.** Two trips in each statement that draws, for which the nodes take turns, and existing sequences pay it too. In
-five regions on one machine, one run each, `CACHE 1` against `CACHE 100`: a lone INSERT in us-east took 138 ms against
-68; 50 clients in all regions made 73 inserts a second against 588, and 176 postings to one hot account against 258;
-50,000 rows took 1.4 s against 0.8. Those postings used about six values each, against four. An INSERT now also needs
-the range that holds the sequence. `ALTER SEQUENCE ... CACHE 100` gets the speed back.
-A transaction that draws under a row's lock holds it for those trips too. So when a hot row's clients fall back to locks,
-the row changes only about 3 times a second, and their queue drains slowly.
+**Test.** `TestASequenceRisesThroughEveryNode`, `TestATransactionThatRunsAgainDrawsAboveWhatItHasSeen`,
+`TestTheRowsOfABulkLoadShareTheirTrips`, `TestNodesThatShareASequenceDoNotQueueForIt` and
+`TestASessionsValuesRiseWhereverItsTransactionsRun` in `sql`. Two tests that count trips now give their sequences `CACHE
+100`.
+
+**Cost.** Two trips in each statement that draws, and existing sequences pay it too. In five regions on one machine, one
+run each, `CACHE 1` against `CACHE 100`: a lone INSERT in us-east took 134 ms against 68; 50 clients in all regions made
+166 inserts a second against 588, and 174 postings to one hot account against 258; 50,000 rows took 1.7 s against 0.8.
+Those postings used about seven values each, against four. An INSERT now also needs the range that holds the sequence. A
+transaction that draws under a row's lock holds it for those trips, so queues for hot rows drain more slowly. With 150
+clients that mostly lock a few rows and all draw, a minute gave 1,172 payments and 54 with no answer after 45 s, against
+1,447 and 26 with blocks, on the same three cores. In 80 s of that load, the first version of this fix made 1,510
+payments with 56 such waits, where the release before it made 2,883 with 35. A value cannot be drawn before the lock and
+still be in order, so at least one of those trips is unavoidable. `ALTER SEQUENCE ... CACHE 100` gets the speed back.

@@ -15,9 +15,9 @@ import (
 
 // This file is CACHE 1, under which a value is above all that were drawn before its statement began, through any node.
 //
-// Reservations take turns at the position's row. So a block is above every value that was drawn before it had that
-// lock, and above those of every transaction that committed before it did. A call may use the node's latest block if
-// both were late enough for it, and otherwise waits for the next reservation, which serves all that wait by then.
+// A block is above every value that was drawn before its reservation began to commit, and above those of every
+// transaction that committed before it did. A call may use the node's latest block if both were late enough for it, and
+// otherwise waits for the next reservation, which serves all that wait by then.
 
 const (
 	// growth is how many times more values a statement asks for than it has drawn since its last trip. A million rows
@@ -60,9 +60,12 @@ type ordered struct {
 
 	def         catalog.SequenceDef
 	rest        block     // of the latest block
-	lockedAt    time.Time // when that block's reservation had the lock
+	beganAt     time.Time // before that block's reservation began to commit
 	committedAt base.Timestamp
 	leftover
+
+	end    Position // of the latest block; zero if a setval may have come since
+	shared bool     // another node had reserved between that block and the one before
 }
 
 // waiter is a call that waits for a reservation.
@@ -80,6 +83,8 @@ func (o *ordered) invalidate() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.epoch++
+	o.end = Position{}
+	o.shared = false
 	o.rest = block{}
 	o.leftover = leftover{}
 }
@@ -126,7 +131,7 @@ func (q *Allocators) takeOrWait(o *ordered, table *catalog.Table, d *Drawing, se
 	if d.Repeats {
 		o.repeaters++
 	}
-	lateEnough := o.lockedAt.After(d.since) && o.committedAt >= seen && time.Since(o.lockedAt) < restLife
+	lateEnough := o.beganAt.After(d.since) && o.committedAt >= seen && time.Since(o.beganAt) < restLife
 	if lateEnough && o.rest.count > 0 && o.def == *table.Sequence {
 		return o.take(), nil
 	}
@@ -156,8 +161,16 @@ func (q *Allocators) serve(o *ordered) {
 			return
 		}
 		r := &reservation{ordered: o, table: o.waiters[0].table}
+		shared := o.shared && o.def == *r.table.Sequence
 		o.mu.Unlock()
-		r.finish(q.move(q.life(), r.table, r, r.advance))
+		err := errNeedsLock
+		if shared {
+			err = q.reserveByAdding(r)
+		}
+		if errors.Is(err, errNeedsLock) {
+			err = q.move(q.life(), r.table, r, r.advance)
+		}
+		r.finish(err)
 	}
 }
 
@@ -167,9 +180,10 @@ type reservation struct {
 	table   *catalog.Table
 
 	served      []*waiter
+	found       Position // before it
 	block       block
 	epoch       int
-	lockedAt    time.Time
+	beganAt     time.Time
 	committedAt base.Timestamp
 }
 
@@ -196,23 +210,29 @@ func (r *reservation) advance(at Position) (_ Position, err error) {
 		return at, errNobodyWaits
 	}
 	r.epoch = o.epoch
-	r.lockedAt = time.Now()
+	r.beganAt = time.Now()
 
-	// Members of groups draw while they have their turns, and must not wait there. So while there are any, the rest of
-	// the latest block stays in use during this trip, and the next has room for them.
-	size := 2 * o.repeaters
+	r.found = at
+	size := r.size()
 	if o.repeaters == 0 && o.def.Generation == r.table.Sequence.Generation {
 		at = o.actual(at)
 		o.rest = block{}
 	}
 	o.leftover = leftover{}
 	o.repeaters = 0
+	r.block, err = blockAfter(r.table, at, int64(len(r.served)), size)
+	return r.block.end(r.table.Sequence), err
+}
+
+// size returns how many values to reserve. Members of groups draw while they have their turns, and must not wait there.
+// So while there are any, the rest of the latest block is not given back, and the next has room for them. The caller
+// holds the mutex.
+func (r *reservation) size() int64 {
+	size := 2 * r.ordered.repeaters
 	for _, w := range r.served {
 		size += w.want
 	}
-	needed := int64(len(r.served))
-	r.block, err = blockAfter(r.table, at, needed, max(min(size, maxBlock), needed))
-	return r.block.end(r.table.Sequence), err
+	return max(min(size, maxBlock), int64(len(r.served)))
 }
 
 // finish gives the waiters their values, or the error.
@@ -230,11 +250,13 @@ func (r *reservation) finish(err error) {
 		}
 		return
 	}
+	o.shared = o.end.Called && o.def == *r.table.Sequence && r.found != o.end
 	o.def = *r.table.Sequence
+	o.end = r.block.end(&o.def)
 	o.rest = r.block
-	o.lockedAt = r.lockedAt
+	o.beganAt = r.beganAt
 	o.committedAt = r.committedAt
-	o.leftover = leftover{reserved: r.block.end(&o.def), mayGiveBack: true}
+	o.leftover = leftover{reserved: o.end, mayGiveBack: true}
 	enough := min(int64(len(r.served)), r.block.count) // fewer at the end of the sequence
 	for _, w := range r.served[:enough] {
 		w.value = o.take()
@@ -242,6 +264,8 @@ func (r *reservation) finish(err error) {
 	}
 	o.waiters = slices.Concat(r.served[enough:], o.waiters)
 	if r.epoch != o.epoch {
+		o.end = Position{}
+		o.shared = false
 		o.rest = block{}
 		o.leftover = leftover{}
 	}

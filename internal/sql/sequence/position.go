@@ -17,6 +17,9 @@ type Position struct {
 	Called bool // Last has been handed out, as with PostgreSQL's is_called
 }
 
+// The columns of a position's row.
+const lastColumn, calledColumn = 1, 2
+
 // block is values that are reserved: count of them, from next on.
 type block struct{ next, count int64 }
 
@@ -27,9 +30,9 @@ func (b block) isBehind(at Position, def *catalog.SequenceDef) bool {
 
 // Row returns the stored form of a position.
 func (p Position) Row() []byte {
-	value := row.Append(nil, row.Field{Column: 1, Kind: row.Integer, Int: p.Last})
+	value := row.Append(nil, row.Field{Column: lastColumn, Kind: row.Integer, Int: p.Last})
 	if p.Called {
-		value = row.Append(value, row.Field{Column: 2, Kind: row.Integer, Int: 1})
+		value = row.Append(value, row.Field{Column: calledColumn, Kind: row.Integer, Int: 1})
 	}
 	return value
 }
@@ -44,7 +47,7 @@ func decodePosition(def *catalog.SequenceDef, stored []byte) Position {
 	if stored == nil {
 		return Position{Last: def.First}
 	}
-	return Position{row.Find(stored, 1).Int, row.Find(stored, 2).Int != 0}
+	return Position{row.Find(stored, lastColumn).Int, row.Find(stored, calledColumn).Int != 0}
 }
 
 // move changes a sequence's position, in a transaction of its own. The guard may be nil.
