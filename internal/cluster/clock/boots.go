@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/fnv"
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
@@ -146,12 +147,30 @@ func (m *machine) doubtDisk() {
 // learnBoots takes the boots in a message.
 //
 // A higher boot than a confirmed process's own is of a run that was never confirmed, and so promised nothing. The
-// process must not outbid it: the new boot would not be stored by three seats, and yet its disk would answer for it.
+// process must not outbid it at once, as its disk would answer for a boot that three seats have not stored: see outbid.
 func (m *machine) learnBoots(from base.NodeID, msg *message) {
 	m.boots = m.boots.with(msg.boots.all()...).with(nodeBoot{from, msg.boot})
 	if !m.confirmed && m.boots.of(m.self.Node).after(m.boot) {
 		m.doubtDisk()
 		m.out.outdated = true
+	}
+}
+
+// outbid gets a confirmed process above a boot of a run that was never confirmed, or its next mere restart would count
+// as a reboot. It makes a higher one known, and takes that as its own only once three other seats have stored it.
+func (m *machine) outbid(now time.Duration) {
+	highest := m.boots.of(m.self.Node)
+	if !m.confirmed || !highest.after(m.boot) {
+		return
+	}
+	if highest != m.bid {
+		m.bid = boot{highest.count + 1, m.self.Incarnation}
+		m.boots = m.boots.with(nodeBoot{m.self.Node, m.bid})
+		return
+	}
+	stored := m.views.where(now, func(v *view) bool { return v.speaking && v.reply.pollerBoot == m.bid })
+	if (stored &^ m.heldBy(m.self.Node)).size() >= majority {
+		m.boot = m.bid
 	}
 }
 

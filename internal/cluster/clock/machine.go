@@ -32,6 +32,7 @@ type machine struct {
 	scouted  int
 
 	confirmed bool     // see boots.go
+	bid       boot     // see outbid
 	unreached []string // see noteUnreached
 
 	seats       [Seats]seat
@@ -80,6 +81,7 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 	if running {
 		m.cold.proposeAt = 0
 		m.cold.forced = false
+		m.outbid(now)
 		if !m.sure() {
 			for i, t := range m.holders {
 				m.sureFrom[i] = t.generation + 1
@@ -114,6 +116,9 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 func (m *machine) poll(now time.Duration, members []Member, running bool) {
 	poll := message{run: m.self.Incarnation, asked: now, servers: m.stored.serverTable, fit: m.fit(now),
 		boot: m.stored.boot, bootsDigest: m.stored.boots.digest()}
+	if m.bid.after(poll.boot) {
+		poll.boot = m.bid
+	}
 	ask := func(node base.NodeID) {
 		if node != 0 && node != m.self.Node {
 			m.out.sends = append(m.out.sends, envelope{node, poll})

@@ -36,6 +36,8 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{"cold start does not jump", "cold.go", "m.ceiling.Add(ColdJump)", "m.ceiling"},
 	{"old era goes on", "machine.go", "reply.speaking.has(i) && reply.servers.epoch == m.epoch", "reply.speaking.has(i)"},
 	{"an outdated witness counts", "boots.go", "!reply.confirmed && m.boots.of(node).after(reply.boot)", "false"},
+	{"a stray boot stays the highest", "machine.go", "m.outbid(now)", ""},
+	{"a bid is taken before it is stored", "boots.go", "v.reply.pollerBoot == m.bid", "true"},
 	{"time before the boot is stored", "boots.go", "m.confirmed || reply.pollerBoot == m.boot", "true"},
 	{"cold start before the boots are stored", "cold.go", "r.holderBoots == boots", "(r.holderBoots == boots || true)"},
 	{"latest may fall", "service.go", "raise(&s.latest, max(t.Latest, t.Earliest))", "max(t.Latest, t.Earliest)"},
