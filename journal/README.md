@@ -80,7 +80,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A look-up relies only on the columns that it reads](column-reads.md)
 
 ## Testing and measuring
-- [Bugs](bugs.md)
+- [Bugs, one file each](bugs/README.md), and [those before a1363c0](bugs.md)
 - [The simulator: what to check, and how to know that it can fail](simulator.md)
 - [Testing each safety rule by itself](safety-rules.md)
 - [Trying to break the protocol's latest changes](reviewing-the-protocol.md)

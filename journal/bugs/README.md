@@ -1,0 +1,213 @@
+# The bugs of a1363c0, and those found while mending them
+
+One file for each bug: how it showed, its cause, the fix, the test that shows it, and what the fix cost. A letter and a
+number are a bug's ID in the review of that commit, and a bug that was found twice has two. [Earlier bugs](../bugs.md)
+share one page. [The cost of all the fixes together](../../docs/results/2027-01-02-fixes.md) is measured apart.
+
+## Open
+
+Each has a test that is expected to fail, and a line in [the README](../../README.md#known-issues).
+
+- [K29. One session can hold all the memory for statements, and the catalog is not counted](k29-one-session-holds-the-pool.md) (open)
+- [K44. Deferred constraints came due at any schema change, and some forms have the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
+- [What the catalog and pg_typeof say of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (open)
+- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (open)
+- [A volatile function in a cursor ran when the cursor was declared](new-volatile-function-in-cursor.md) (partly fixed)
+
+## Disks, old copies and membership
+
+- [R1, K1. An old folder voted at once on its former machine](r1-old-folder-votes.md)
+- [R2. Three nodes that started without their disks were removed for good](r2-empty-folders-remove-a-majority.md)
+- [R3, K2. Copies from before a cluster grew served alone](r3-early-copies-serve-alone.md)
+- [R4, O11. `status`, `node drain` and `node decommission` counted replicas that could not vote](r4-learners-count-as-votes.md)
+- [R5. A few large values kept a replica from catching up](r5-large-values-stop-catching-up.md)
+- [R6, K40. Followers filled their disks to the last byte, and then not even DROP worked](r6-followers-fill-their-disks.md)
+- [R8. One replaced disk and two reboots stopped a range for ever](r8-replaced-disk-and-two-reboots.md)
+- [R9. A cluster whose nodes all got new addresses never started](r9-all-addresses-change.md)
+- [R11. A flipped bit in the MANIFEST made a lone node delete its rows](r11-damaged-manifest.md)
+- [R12. A node that restarted soon after a DELETE never got that space back](r12-restart-forgets-garbage.md)
+
+## Transactions
+
+- [T2. A cursor's rows escaped validation when a statement started again](t2-cursor-rows-not-validated.md)
+- [T3, T15. A discarded run left its notifications and settings behind](t3-discarded-run-leaves-traces.md)
+- [T5. A lock moved a transaction from the past to the present](t5-lock-moves-past-snapshot.md)
+- [T9. A wait that had timed out got its lock afterwards](t9-timed-out-wait-gets-the-lock.md)
+- [T10. TRUNCATE and CREATE UNIQUE INDEX waited for an idle transaction](t10-schema-changes-wait-for-an-idle-transaction.md)
+- [T11. A rolled-back ALTER SEQUENCE made the sequence repeat values](t11-sequence-repeats-after-rollback.md)
+- [T13. EXECUTE was stale for a SELECT that is volatile or locks](t13-execute-is-stale.md)
+- [T14. A scan ignored lock_timeout](t14-scan-ignores-lock-timeout.md)
+- [T17. A foreign key became valid although a migration had made orphans](t17-valid-key-with-orphans.md)
+- [T18. A materialized view was filled without the session's DateStyle](t18-refresh-ignores-datestyle.md)
+- [T19. A transaction left the snapshot that it had exported](t19-exporter-leaves-its-snapshot.md)
+- [T20. statement_timeout fired at a Sync that came later](t20-sync-times-out.md)
+- [T21. A failed transaction kept its locks if it had ever had a savepoint](t21-failed-transaction-keeps-locks.md)
+- [T22. FOR UPDATE NOWAIT failed for a row that it did not select](t22-nowait-fails-for-rows-not-selected.md)
+- [T23. A migration checked its new constraint against stale rows](t23-check-on-stale-rows.md)
+- [T24, R10. Idempotency keys expired when the cluster's time jumped](t24-keys-expire-early.md)
+- [T25, O20. A session that read the past could write sequences](t25-sequences-written-from-the-past.md)
+
+## Availability
+
+- [A1. A commit across many ranges left them blocked when its region was lost](a1-wide-commit-blocks-ranges.md)
+- [A2. After a failover, the limit on shipped transactions swung between too narrow and none](a2-lane-collapses.md)
+- [A3, R7. Rebooted nodes said that they were ready long before they could vote](a3-rebooted-nodes-stay-in-recovery.md)
+- [A6. Clients waited 12 to 24 s for an executor that had lost its majority](a6-half-cut-executor.md)
+- [A7, K5, A4, A5, T7. Schema changes and setval waited 16 s for a lost node](a7-schema-changes-wait.md)
+
+## Recorded histories
+
+- [P1. A transfer that was sent whole starved behind interactive transactions](p1-whole-transfer-starves.md)
+- [P2. pg_stat_activity and pg_locks did not answer when ranges did not](p2-diagnosis-fails-in-an-outage.md)
+- [P3. A whole transaction's answers came before its 57014 or 57P03](p3-answers-before-the-error.md)
+- [P4. Notifications came out of the order of their commits](p4-notifications-out-of-order.md)
+- [P5. A transaction that scanned many rows starved while any row was hot](p5-wide-reader-starves.md)
+- [P6. An audit entry silently left out all parameters after the hundredth](p6-audit-entry-drops-parameters.md)
+- [P7. After a short loss of the network, an LSN named a moment after the session's next commit](p7-lsn-after-next-commit.md)
+
+## SQL
+
+- [M1, Q12. An upsert read and changed rows that a policy or a view hides](m1-upsert-reads-hidden-row.md)
+- [M3. SET (a, b) = (subquery) ran the subquery once for each column](m3-subquery-ran-for-each-column.md)
+- [M4. A literal that was compared with two columns kept the first one's type](m4-literal-had-one-type.md)
+- [M5. An UPDATE by key evaluated a volatile condition once for all its rows](m5-volatile-condition-ran-once.md)
+- [M6. A FOR loop ran its query to the end before its first lap](m6-for-loop-ran-query-to-its-end.md)
+- [M7. EXECUTE, variables and held cursors kept an enum's old labels](m7-old-enum-labels.md)
+- [M8. A Query that failed right after extended messages hung the connection](m8-failed-query-never-finished.md)
+- [M9. A cursor outlived the EXCEPTION block that opened it](m9-cursor-outlived-its-block.md)
+- [M10. A portal saw what its transaction wrote between Bind and Execute](m10-portal-saw-later-writes.md)
+- [M11. ROW_COUNT was 0 after CREATE TABLE AS](m11-row-count-after-create-table-as.md)
+- [M12. A `pg_lsn` in binary form lost its upper 32 bits](m12-binary-lsn-cut.md)
+- [M13. A large COPY into a partition reported a foreign key's parent missing too early](m13-copy-checked-keys-too-early.md)
+- [M14. PREPARE with a parameter of a composite type failed](m14-prepare-with-a-composite.md)
+- [M15. A large transaction got 40001 for a write to a table that it never used](m15-large-read-conflicts-with-another-table.md)
+- [Q1. A LIMIT above another LIMIT let too many rows through](q1-limit-above-limit.md)
+- [Q2. UPDATE ... WHERE a unique column IN (subquery) changed no row](q2-subquery-changed-in-place.md)
+- [Q3. CREATE TABLE AS copied no row if the new table had its source's name](q3-new-table-hid-its-source.md)
+- [Q4, T4. SKIP LOCKED in a trigger or a function missed its statement's writes](q4-skip-locked-missed-own-writes.md)
+- [Q5. ALTER COLUMN TYPE on a partitioned parent left foreign keys dangling](q5-alter-type-left-orphans.md)
+- [Q6. A partitioned table's primary key admitted NULL](q6-null-in-primary-key.md)
+- [Q7. SELECT INTO and one-value SQL functions ran their query for every row](q7-select-into-ran-for-all-rows.md)
+- [Q8. A WITH query that was not inlined ran to its end](q8-with-query-ran-to-its-end.md)
+- [Q9. `to_number` dropped digits from an amount](q9-to-number-drops-digits.md)
+- [Q10. COPY loaded nothing from a file whose lines end in a carriage return](q10-copy-carriage-returns.md)
+- [Q11. '30' written to an `interval day` column was stored as zero](q11-interval-literal-stored-as-zero.md)
+- [Q13. CREATE DOMAIN and CREATE TYPE panicked on a name that found the new type](q13-type-finds-itself.md)
+- [Q14. ROLLUP over a routine's parameter or a constant gave wrong totals](q14-rollup-of-a-constant.md)
+- [Q15. The parts of one ALTER TABLE ran in the order written](q15-parts-of-alter-table.md)
+- [Q16. `pg_dump` turned arrays of `char` and `bit` into arrays of one character](q16-dumped-arrays-of-char.md)
+- [Q17. `pg_dump` changed the meaning of `interval` and `regclass` defaults](q17-dumped-defaults.md)
+- [Q18. Triggers and cascades ran in another order than PostgreSQL's](q18-order-of-triggers-and-cascades.md)
+- [Q19, T16. A commuting UPDATE evaluated SET for rows that it did not change](q19-set-ran-for-unmatched-rows.md)
+- [Q20. Two different aggregates were taken for one](q20-aggregates-were-merged.md)
+- [Q21. A schema before `pg_catalog` in the search path did not come first](q21-path-before-catalog.md)
+- [Q22. NULLIF of a date and a timestamp returned a timestamp](q22-nullif-changes-type.md)
+- [Q23. Statements that PostgreSQL accepts failed with codes other than `0A000`](q23-wrongly-refused.md)
+- [Q24. Documented differences that changed the result of ordinary SQL](q24-documented-differences.md)
+
+## Security and memory
+
+- [S1, T1. A function that read a table, in an index or a CHECK, crashed node after node](s1-job-crashes-every-node.md)
+- [S2, S15. A letter outside ASCII got a setting past its check](s2-setting-name-skips-check.md)
+- [S3. A statement of 680 bytes killed a node](s3-set-of-several-columns.md)
+- [S4. A caller's cursor ran with the rights of a SECURITY DEFINER function](s4-cursor-runs-as-definer.md)
+- [S5, M2, S13. UPDATE and DELETE evaluated subqueries on hidden rows, and locked them](s5-read-ahead-sees-hidden-rows.md)
+- [S6. SESSION_USER in a statement about roles meant the current user](s6-session-user-is-current-user.md)
+- [S7. A large array or row inside a row was printed as `...`](s7-large-value-printed-as-dots.md)
+- [S8. Cached DO blocks kept their plans uncounted](s8-cached-do-blocks.md)
+- [S9, K14. A few bulk INSERTs killed a node](s9-bulk-inserts.md)
+- [S10, K19. Other nodes' locks killed a leaseholder](s10-locks-from-other-nodes.md)
+- [S11, K20. Any role could hold the catalog's lock, and so block its own REVOKE](s11-role-holds-catalog-lock.md)
+- [S12. A stranger could fill the cluster's disks through the audit log](s12-strangers-fill-audit-log.md)
+- [S14, O16, S21, O15. The audit log kept passwords, and a comment kept a statement out of it](s14-password-in-audit-log.md)
+- [S16. Listeners' queues were bounded one by one, but not for the node](s16-listeners-queues.md)
+- [S17. The names of custom settings stayed in a session uncounted](s17-names-of-settings.md)
+- [S18. A role could store a huge salt, with which strangers killed any node](s18-long-verifier-amplifies-strangers.md)
+- [S19. A superuser's REFRESH ignored the rights of the view's owner](s19-refresh-ignores-owner.md)
+- [S20. `regionfast.ranges` and `pg_locks` showed the keys of hidden rows](s20-keys-of-hidden-rows-shown.md)
+- [S22. EXPLAIN ANALYZE counted the hidden rows that match a condition](s22-explain-counts-hidden-rows.md)
+- [X1. An idle transaction read new rows with rights that had been taken away](x1-old-rights-read-new-rows.md)
+- [X2. Any role could turn back the checks of SECURITY DEFINER routines and policies](x2-past-revives-revoked-token.md)
+- [X3. An open transaction began to read a table after the REVOKE had committed](x3-open-transaction-outlives-revoke.md)
+- [X4. Some certificates that the manual says are refused logged in as admin](x4-server-certificate-is-admin.md)
+- [X5. The empty password logged in, and some accepted passwords did not](x5-empty-password-logs-in.md)
+- [X6. The audit log named the wrong statement for a refusal](x6-denial-logs-another-statement.md)
+- [X7. Logins with an expired or a foreign certificate were not in the audit log](x7-bad-certificates-not-audited.md)
+- [X8. A stranger could tell which roles exist](x8-salts-show-which-roles-exist.md)
+- [X9. The alert for certificates ignored the authority's expiry](x9-expiry-ignores-authority.md)
+- [X10. `restore --table` showed every tenant's rows to the application's role](x10-restored-table-is-readable.md)
+
+## Backups, the archive and the change feed
+
+- [O1. A few seconds of a full disk stopped the archive, and made later moments unrestorable](o1-full-disk-poisons-archive.md)
+- [O2. After the wall clock had been behind for a moment, all earlier times named the wrong moment](o2-clock-behind-moves-earlier-times.md)
+- [O3. An archiver that was restarted in a backlog hung for good](o3-archiver-restart-stuck.md)
+- [O4. A time that the archive had not reached silently restored a much older moment](o4-fresh-time-restores-old-moment.md)
+- [O5. While a publication was missing, the feed skipped its changes and confirmed them](o5-missing-publication-loses-changes.md)
+- [O6. Rows were not sent if their transaction later detached, unpublished or dropped the table](o6-writes-before-ddl-are-not-sent.md)
+- [O7. A rewrite sent deletions that named the wrong row, or no row](o7-rewrite-sends-wrong-deletes.md)
+- [O8. Two runs of `restore --table` shared one table, and one reported a part of it as whole](o8-table-restore-twice.md)
+- [O9. Two runs of `restore --at` could leave old rows, and report success](o9-two-restores-undo-replay.md)
+- [O10. A large transaction in a backlog stopped the archive for good](o10-large-transaction-stops-archive.md)
+- [O12. The archiver exited if its first backup failed](o12-first-backup-ends-archiver.md)
+- [O13. An interrupted `restore --at latest` could not be run again](o13-restore-latest-cannot-be-rerun.md)
+- [O14. After pruning, `backup list` offered moments that could not be restored](o14-list-offers-pruned-moments.md)
+- [O17. Some operator commands left no entry in the audit log](o17-audit-misses-operator-commands.md)
+- [O18. `restore --table` could not bring back some tables](o18-table-restore-cannot-load.md)
+- [O19. An update of a very large row ended a slot for good](o19-large-row-ends-feed.md)
+- [O21. After a restart, `regionfast.as_of = '-20s'` was not 20 s ago](o21-as-of-interval-after-restart.md)
+- [O22, K10. Moving a unique value from one row to another stopped a PostgreSQL subscriber for good](o22-moved-unique-value-stops-subscriber.md)
+- [O23. The archiver accepted a place with another cluster's segments](o23-place-with-other-clusters-archive.md)
+- [O24. `key rotate` changed the key file's owner, and replaced a link](o24-key-rotate-replaces-file.md)
+- [O25. After `recover`, a new table had the rows of a lost one](o25-new-table-has-lost-rows.md)
+- [O26. After `recover`, indexes gave wrong answers, and REINDEX left them so](o26-indexes-wrong-after-recover.md)
+- [O27. `restore --table` stopped a subscriber of `FOR ALL TABLES`](o27-table-restore-stops-subscriber.md)
+
+## Admitted earlier, as limits or differences
+
+- [K3, T6. Two sessions held one advisory lock](k3-two-holders-of-an-advisory-lock.md)
+- [K4, T8. A deadlock through advisory locks was never found](k4-advisory-deadlock-hangs.md)
+- [K6, T12. A sequence went backwards between nodes, and within one session](k6-sequence-goes-backwards.md)
+- [K7. An acknowledged INSERT left no row](k7-insert-cascaded-away.md)
+- [K8. `txid_current()` differed within one transaction](k8-txid-current.md)
+- [K9. A domain's CHECK was silently dropped](k9-domain-check-dropped.md)
+- [K11. A regular expression's groups took other text than PostgreSQL's](k11-regexp-groups.md)
+- [K12. A STABLE function saw its own statement's writes](k12-stable-function-saw-writes.md)
+- [K13. Small silent differences in cursors and routines](k13-small-silent-differences.md)
+- [K15. CI failed wherever PostgreSQL was 15.20](k15-ci-red-on-postgresql-15-20.md)
+- [K16. Two decommissions at once removed a region with no warning](k16-two-removals-at-once.md)
+- [K17. Idle connections killed a node](k17-idle-connections.md)
+- [K18. Time stopped although three regions of five were up](k18-time-stops-with-three-regions-up.md)
+- [K23. Catching up after a wipe did not finish on a cluster that was short of CPU](k23-rebuild-on-a-starved-cluster.md)
+- [K30. A feed or an archive that was far behind took time in the square of its backlog](k30-backlog-in-its-square.md)
+- [K37. After `recover`, keys with no surviving replica stayed unavailable for ever](k37-keys-with-no-survivor.md)
+- [K39. A link that broke behind a large message was found minutes later](k39-large-message-hides-a-break.md)
+- [K49. A restored folder had its copy's note of the support period](k49-copy-has-old-support-period.md)
+
+## Found on the way
+
+- [Four tests failed by chance](flaky-tests.md)
+- [An online change that another node had removed ended with 55000](new-abandoned-change-says-55000.md)
+- [The archiver went on in an empty folder when its disk was unmounted](new-archive-into-an-unmounted-folder.md)
+- [An archive that had lost segments never became restorable again](new-archive-with-lost-segments.md)
+- [A schema change whose node died could hold its table's users for most of a minute](new-dead-changer-holds-readers.md)
+- [A caller's deferred trigger ran with the rights of a SECURITY DEFINER routine](new-deferred-trigger-ran-as-definer.md)
+- [A job whose function never returned kept its node from taking over any other](new-endless-job-blocks-takeovers.md)
+- [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)
+- [The generator of queries never met Q1 or Q2](new-hunt-for-relatives-of-q1-and-q2.md)
+- [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md)
+- [The keys that a statement looks up were not counted, so one SELECT could kill a node](new-keys-of-look-ups-not-counted.md)
+- [Incremental backups and the archive brought notifications into a restored cluster](new-notifications-in-backups.md)
+- [NOWAIT and pg_try_advisory_lock failed for a lock that had been released](new-nowait-fails-after-release.md)
+- [pg_sequences.last_value was always NULL](new-pg-sequences-last-value.md)
+- [A routine that filled a large materialized view panicked](new-refresh-in-a-routine-panicked.md)
+- [A `regclass` literal in a default or a view followed the search path of whoever used it](new-regclass-default-follows-the-path.md)
+- [A hot row stalled for half a minute when its executor came back](new-restarted-executor-sends-all-to-locks.md)
+- [A restarted node was suspected of collecting versions that a backup or a slot still held](new-restarted-node-keeps-held-history.md)
+- [Seven small holes in the defences](new-small-holes-in-defences.md)
+- [Four small silent differences that had been seen and not counted](new-small-siblings.md)
+- [One of several equally starved survivors was judged sick](new-starved-survivor-judged-sick.md)
+- [A statement trigger came due too late in a statement with WITH](new-statement-trigger-fires-once.md)
+- [Two forms found the wrong type when one type hides another](new-types-that-hide-others.md)
+- [Volatile calls ran too often or too seldom around sorts and look-ups](new-volatile-calls-around-sorts.md)
+- [Two transactions that locked the same many ranges took a round trip for each](new-wide-lockers-take-a-trip-for-each-range.md)
