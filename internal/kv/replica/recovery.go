@@ -210,11 +210,15 @@ func (r *replica) tickRecovery() {
 // its splits can then be cleared beside it, and not one generation after another.
 func (r *replica) replayCommitted() {
 	r.recovery.replayed = true
-	if r.stall != nil || r.log.State().Commit <= r.state.Applied {
+	if r.wiped() || r.log.State().Commit <= r.state.Applied {
 		return
 	}
 	r.raft.Start()
 	r.raft.Process()
+	// A merge waits a moment for its keys. A snapshot in its place could skip a split whose half has no other voter.
+	if !r.gone && r.stall != nil {
+		r.applyPending()
+	}
 	r.raft.Stop()
 }
 

@@ -42,6 +42,8 @@ func (r *replica) applyPending() {
 func (r *replica) tickStall() {
 	if !r.wiped() && r.raft.Running() {
 		r.applyPending()
+	} else if !r.wiped() && r.recovery != nil {
+		r.replayCommitted()
 	}
 	r.destroyIfRemoved()
 	if r.stall == nil || r.gone {
