@@ -10,8 +10,7 @@ debit(amount)`, and in `json_populate_record`.
 **Fix.** The planner carries the domain of a column, a cast or a routine's result through subqueries, views, unions,
 CASE and COALESCE, and CREATE TABLE AS keeps it. EXECUTE and Bind check the parameters that were declared with one.
 
-A cast to a table's row type checks its domains too. `json_populate_recordset` in FROM does not for a table's type, but
-the INSERT that stores its rows does.
+A cast to a table's row type checks its domains too, and so does `json_populate_recordset` in FROM.
 
 **Test.** `sqltest/testdata/kept_domains.sql`.
 

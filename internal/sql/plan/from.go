@@ -211,6 +211,8 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 		} else {
 			calls = append(calls, s.definedCall(parts[0], defined))
 		}
+		declared := b.uncheckedRows
+		b.uncheckedRows = 0
 		for _, call := range calls {
 			fields := []types.Field{{Name: name, Type: call.Type}}
 			if call.Op == exec.Call && len(call.Func.Columns) > 0 {
@@ -218,6 +220,11 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 			} else if call.Type.Fields != nil {
 				record := slotExpr(b.newSlot(), call.Type)
 				expand.Calls = append(expand.Calls, exec.SetCall{Call: call, Slots: []slot{record.Slot}})
+				if checked := b.newRowOf(record, declared); checked != record {
+					passes := boolean(exec.Let, checked, constant(types.Bool, types.NewBool(true)))
+					passes.Slot = b.newSlot()
+					spread.Input = &exec.Filter{Input: spread.Input, Condition: passes}
+				}
 				for i, field := range call.Type.Fields {
 					c := b.projected(spread, fieldOf(record, i))
 					c.name = field.Name

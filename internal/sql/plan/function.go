@@ -88,13 +88,14 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	}
 	call := s.call(f, args, n.Location)
 	if strings.Contains(name, "_populate_record") {
-		if declared := cmp.Or(args[0].Domain, call.Type.Composite); s.Scope.HasDomain(declared) {
-			s.refuse(call.ReturnsSet() && inFrom, name+" in FROM, for a type that has a domain,")
-			return s.constrained(s.plainCall(n, call, inFrom), declared)
-		} else if cast := n.Args[0].GetTypeCast(); cast != nil && !(call.ReturnsSet() && inFrom) {
-			_, table := s.namedType(cast.TypeName)
-			return s.newRowOf(s.plainCall(n, call, inFrom), table)
+		declared := cmp.Or(args[0].Domain, call.Type.Composite)
+		if cast := n.Args[0].GetTypeCast(); declared == 0 && cast != nil {
+			_, declared = s.namedType(cast.TypeName)
 		}
+		if !call.ReturnsSet() || !inFrom {
+			return s.newRowOf(s.plainCall(n, call, inFrom), declared)
+		}
+		s.uncheckedRows = declared
 	}
 	return s.plainCall(n, call, inFrom)
 }

@@ -57,21 +57,22 @@ type builder struct {
 	plan *exec.Plan
 	env  *types.Env // for constants; it has no session's settings, since plans are shared
 
-	effects      int  // counts what must not be repeated or skipped: volatile calls, locks and writes
-	callsRoutine bool // one that may read tables
-	routines     int  // counts the calls of any routine
-	foldsNames   bool // the plan runs once, and a literal such as a regclass means what it names now
-	subqueries   []*exec.Subquery
-	afterWrite   []*exec.Trigger         // the AFTER triggers for each statement of the write that is being bound
-	finished     map[*exec.Subquery]bool // optimized, or absorbed by a join
-	ctes         map[*exec.CTE]*cte
-	scans        []*exec.Scan
-	indexes      map[*exec.Scan][]*exec.Index
-	updates      []*exec.Update
-	watched      []*watched
-	locked       slotSet                      // the keys of the scans that some FOR UPDATE or FOR SHARE names
-	lockNeeds    map[*exec.Scan][]access.Need // see needToLock
-	barred       []*exec.Scan                 // of updates that must see their rows, for a policy or a view
+	effects       int       // counts what must not be repeated or skipped: volatile calls, locks and writes
+	callsRoutine  bool      // one that may read tables
+	routines      int       // counts the calls of any routine
+	foldsNames    bool      // the plan runs once, and a literal such as a regclass means what it names now
+	uncheckedRows types.OID // the type whose domains the rows of the function just bound in FROM must yet satisfy
+	subqueries    []*exec.Subquery
+	afterWrite    []*exec.Trigger         // the AFTER triggers for each statement of the write that is being bound
+	finished      map[*exec.Subquery]bool // optimized, or absorbed by a join
+	ctes          map[*exec.CTE]*cte
+	scans         []*exec.Scan
+	indexes       map[*exec.Scan][]*exec.Index
+	updates       []*exec.Update
+	watched       []*watched
+	locked        slotSet                      // the keys of the scans that some FOR UPDATE or FOR SHARE names
+	lockNeeds     map[*exec.Scan][]access.Need // see needToLock
+	barred        []*exec.Scan                 // of updates that must see their rows, for a policy or a view
 
 	guarded    []guardedScan
 	inPolicies []*catalog.Table // whose conditions are being bound

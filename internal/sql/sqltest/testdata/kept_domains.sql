@@ -112,3 +112,23 @@ INSERT INTO lagged VALUES (1, -1)
 	INSERT 0 1
 INSERT INTO lagged VALUES (-1, 1)
 	ERROR 23514 above_check
+SELECT * FROM jsonb_populate_recordset(NULL::gauges, '[{"p": 1, "g": 1}, {"p": -1, "g": 1}]')
+	ERROR 23514 above_check
+SELECT count(*) FROM jsonb_populate_recordset(NULL::gauges, '[{"p": 1}]')
+	ERROR 23502
+SELECT * FROM json_populate_recordset(NULL::payment, '[{"sum": 5}]') WITH ORDINALITY
+	sum:int4 | ordinality:int8
+	5 | 1
+	SELECT 1
+SELECT * FROM json_populate_recordset(NULL::payment, '[{"sum": -5}]')
+	ERROR 23514 payment_check
+SELECT n, r.p FROM generate_series(1, 2) n LEFT JOIN jsonb_populate_recordset(NULL::gauges, format('[{"p": %s, "g": 1}]', n)::jsonb) r ON r.p > 1 ORDER BY n
+	n:int4 | p:int4
+	1 | NULL
+	2 | 2
+	SELECT 2
+SELECT * FROM ROWS FROM (jsonb_populate_recordset(NULL::gauges, '[{"p": 1, "g": 1}]'), generate_series(1, 2))
+	p:int4 | g:int4 | generate_series:int4
+	1 | 1 | 1
+	NULL | NULL | 2
+	SELECT 2
