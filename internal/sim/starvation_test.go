@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -180,32 +182,76 @@ func TestGroupsKeepTheirEldestMembersPlaceInAQueue(t *testing.T) {
 	})
 }
 
-// Each transaction locks up to three rows in any order, half of them among three hot ones. A quarter are interactive.
+// crowdWaits reports whether any of 150 clients waits for longer than a limit. Each transaction locks up to three rows
+// in any order, half of them among three hot ones. A quarter are interactive, and pause after each row.
+func (c *cluster) crowdWaits(limit, pause time.Duration) bool {
+	makeUp := func() *order {
+		var keys []base.Key
+		var statements []statement
+		for range 1 + c.rand.IntN(3) {
+			key := account(oneOf(c.rand, c.rand.IntN(groups*perGroup), c.rand.IntN(3)*perGroup))
+			keys = append(keys, key)
+			statements = append(statements, updating(key, kv.Lock, kv.Wait))
+		}
+		if c.oneIn(4) {
+			return teller(pause, keys...)
+		}
+		return shipped(statements...)
+	}
+	var calls [150]*call
+	var sentAt [len(calls)]time.Duration
+	defer c.within(10*patience, "the queues drain", func() bool {
+		return !slices.ContainsFunc(calls[:], func(k *call) bool { return !k.done })
+	})
+	for end := c.Now() + limit + 15*second; c.Now() < end; c.pass(20 * ms) {
+		for i, k := range calls {
+			if k == nil || k.done {
+				calls[i] = c.send(c.nodes[i%len(c.nodes)], makeUp())
+				sentAt[i] = c.Now()
+			} else if c.Now()-sentAt[i] > limit {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func TestGroupsServeACrowdOnSeveralHotRowsInTurn(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
-		makeUp := func() *order {
-			var statements []statement
-			for range 1 + c.rand.IntN(3) {
-				key := account(oneOf(c.rand, c.rand.IntN(groups*perGroup), c.rand.IntN(3)*perGroup))
-				statements = append(statements, updating(key, kv.Lock, kv.Wait))
-			}
-			if c.oneIn(4) {
-				return &order{prompt: true, statements: statements}
-			}
-			return shipped(statements...)
+		if c.crowdWaits(30*second, 0) {
+			c.fail("a transaction has waited for 30 s")
 		}
-		var calls [150]*call
-		var sentAt [len(calls)]time.Duration
-		for end := c.Now() + 45*second; c.Now() < end; c.pass(20 * ms) {
-			for i, k := range calls {
-				if k == nil || k.done {
-					calls[i] = c.send(c.nodes[i%len(c.nodes)], makeUp())
-					sentAt[i] = c.Now()
-				} else if c.Now()-sentAt[i] > 30*second {
-					c.fail("a transaction has waited for 30 s")
-					return
-				}
+	})
+}
+
+// The member loses its turn in each second run, as by a trip for a sequence's values. It is refused again and again for
+// a row that others lock. If it were sent back for that, it would be at the end of that row's queue, and so would many.
+func TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		executor := c.in(world.USEast)[0]
+		runs := 0
+		stumble := func(s *session) error {
+			if runs++; runs%2 == 0 {
+				return host.Sleep(s.ctx, s.process, 30*ms)
 			}
+			return nil
+		}
+		lift := c.drop(func(m world.Message) bool { // its groups are refused as if for a lock
+			q, ok := requestIn(m)
+			refuse := ok && q.Kind == rpc.Prepare && q.First() == "a0" && runs < 28
+			if refuse {
+				reply := codec.Append(nil, &rpc.Reply{ID: q.ID, Status: rpc.Busy})
+				c.node(m.To).process.Send(m.From.Node, host.Live, host.ReplyPort, reply)
+			}
+			return refuse
+		})
+		defer lift()
+		c.pin(world.USCentral)
+		slow := c.send(executor, shipped(updating("a0", kv.Lock, kv.Wait), stumble))
+		other := c.send(executor, shipped(updating("a0", kv.Lock, kv.Wait)))
+		c.within(recovery, "both commit", allCommitted(slow, other))
+		if members := executor.Stats().GroupMembers; members != 2 {
+			c.fail("%d of the two have committed in groups, after %d runs", members, runs)
 		}
 	})
 }

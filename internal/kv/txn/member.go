@@ -24,9 +24,9 @@ import (
 const (
 	// A transaction with more keys or bytes than this is not a member, so that many always fit in a group.
 	maxMemberKeys, maxMemberBytes = 512, 128 << 10
-	// maxOverruns is how often a member may lose the turn by being slow, and maxBlames how often a span that it has
-	// read may get its group refused. After that it is sent back to its gateway, to take locks.
-	maxOverruns, maxBlames = 4, 3
+	// maxOverruns is how often in a row a member may lose the turn by being slow, and maxBlames how often a span that it
+	// has read may get its group refused. After that it is sent back to its gateway, to take locks.
+	maxOverruns, maxBlames = 12, 3
 	// maxRefusals is how many of a member's groups may be refused before its client gets 40001.
 	maxRefusals = 32
 	// maxFetchedAge is how long a member trusts the rows that it has fetched.
@@ -191,6 +191,9 @@ func (m *Member) commit(ctx context.Context) error {
 		return err
 	}
 	g, err := m.joinAndAwait(ctx)
+	if g != nil || m.awaited != nil { // it has not lost for being slow
+		m.overruns = 0
+	}
 	if g == nil || err == nil {
 		return err
 	}
