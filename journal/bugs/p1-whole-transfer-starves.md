@@ -21,7 +21,7 @@ processes, and only lowered the rate.
 
 A queue that is in order can still be long. With 150 clients that mostly lock one row, which then changes four times a
 second, it is 25 to 39 s deep. Beside faults of 10 to 17 s, 21 and 26 of some 3,800 payments had no answer after 45 s
-in two runs, where 58 had none before.
+in two runs, where 58 had none before. [That is still open](new-crowded-rows.md), and has the figures for a mixed load.
 
 **Test.** `TestGroupsGetTwoRowsThatOthersKeepLocking` and the other scenarios in `sim/starvation_test.go`.
 

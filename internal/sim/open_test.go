@@ -1,0 +1,77 @@
+package sim
+
+// These show waits that are still open, and are expected to fail. journal/bugs describes each.
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"regionfast/internal/check/knownbug"
+	"regionfast/internal/sim/world"
+)
+
+// symptomOf is runScenario for a script that returns what it has seen go wrong, in any seed.
+func symptomOf(t *testing.T, change func(*plan), script func(*cluster) error) (symptom error) {
+	var mu sync.Mutex
+	runScenario(t, change, func(c *cluster) {
+		if seen := script(c); seen != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			symptom = seen
+		}
+	})
+	return symptom
+}
+
+// The interactive ones hold each row for a further second, as a distant client does that sends ten statements.
+func TestNobodyWaits45sInACrowdOnSeveralHotRows(t *testing.T) {
+	knownbug.Allow(t, "crowded-rows", symptomOf(t, idle, func(c *cluster) error {
+		if !c.crowdWaits(45*second, second) {
+			return nil
+		}
+		return errors.New("a transaction has had no answer, and no refusal, for 45 s")
+	}))
+}
+
+func TestANodeWhoseBulkConnectionsAreBrokenSaysSo(t *testing.T) {
+	knownbug.Expect(t, "K38", symptomOf(t, idle, func(c *cluster) error {
+		n := c.in(world.EUWest)[0]
+		c.sever(bulk, n)
+		c.pass(2 * recovery)
+		if report := n.Health().Report(); len(report.Conditions) == 0 && len(report.BrokenLinks) == 0 {
+			return errors.New("it can send and receive no snapshot, and reports nothing")
+		}
+		return nil
+	}))
+}
+
+// The nodes are slow and at their peak. They lose two thirds of their CPU, as to their host, when a region is lost.
+func TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare(t *testing.T) {
+	var symptom error
+	underLoadWithPeak(t, 1, 1, *peak/20, ledgerLayout{rangesPerRegion: 20}, func(l *loadTest, _ uint64) {
+		slowDown := func(factor float64) {
+			for _, n := range l.running() {
+				n.process.SlowDown(factor)
+			}
+		}
+		slowDown(20)
+		l.warmUp(*peak / 20)
+		slowDown(60)
+		l.kill(l.in(world.USEast)[0])
+		probes := l.sweep()
+		l.pass(recovery)
+		for _, p := range probes {
+			if p.answered == 0 {
+				symptom = fmt.Errorf("a range has taken no write %v after the loss", recovery)
+			}
+		}
+		slowDown(1)
+		relieved := l.Now()
+		l.passUntilNormal(time.Minute)
+		l.requireNormal(relieved, time.Minute)
+	})
+	knownbug.Expect(t, "K21", symptom)
+}
