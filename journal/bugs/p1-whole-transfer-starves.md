@@ -20,8 +20,9 @@ is then about 16 s, with half as many commits again. Sending starving members ba
 processes, and only lowered the rate.
 
 A queue that is in order can still be long. With 150 clients that mostly lock one row, which then changes four times a
-second, it is 25 to 39 s deep. Beside faults of 10 to 17 s, 21 and 26 of some 3,800 payments had no answer after 45 s
-in two runs, where 58 had none before. [That is still open](new-crowded-rows.md), and has the figures for a mixed load.
+second, it is 25 to 39 s deep. Beside faults of 10 to 17 s, 21, 26 and 51 of some 3,500 payments had no answer after
+45 s in three runs on a busy machine, the last with the final code. It was 58 before.
+[That is still open](new-crowded-rows.md), and has the figures for a mixed load.
 
 **Test.** `TestGroupsGetTwoRowsThatOthersKeepLocking` and the other scenarios in `sim/starvation_test.go`.
 
