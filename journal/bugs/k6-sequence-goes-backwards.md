@@ -28,8 +28,9 @@ finds others drawing too only adds to the position, which commutes (`shared.go`)
 run each, `CACHE 1` against `CACHE 100`: a lone INSERT in us-east took 134 ms against 68; 50 clients in all regions made
 166 inserts a second against 588, and 174 postings to one hot account against 258; 50,000 rows took 1.7 s against 0.8.
 Those postings used about seven values each, against four. An INSERT now also needs the range that holds the sequence. A
-transaction that draws under a row's lock holds it for those trips, so queues for hot rows drain more slowly. With 150
-clients that mostly lock a few rows and all draw, a minute gave 1,172 payments and 54 with no answer after 45 s, against
-1,447 and 26 with blocks, on the same three cores. In 80 s of that load, the first version of this fix made 1,510
-payments with 56 such waits, where the release before it made 2,883 with 35. A value cannot be drawn before the lock and
+transaction that draws under a row's lock holds it for those trips, so queues for hot rows drain more slowly. This fix
+at first also caused a regression. With 150 clients that mostly lock a few rows and all draw, 80 s gave 1,510 payments
+and 56 with no answer after 45 s, where the release before it gave 2,883 and 35. Members of groups lost their turns
+while they waited for a value, and were sent back to take locks. Since that was mended, a minute has given 2,830
+payments and no such wait. See also [crowded rows](new-crowded-rows.md). A value cannot be drawn before the lock and
 still be in order, so at least one of those trips is unavoidable. `ALTER SEQUENCE ... CACHE 100` gets the speed back.
