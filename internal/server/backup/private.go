@@ -27,7 +27,8 @@ func createPrivately(ctx context.Context, conn *pgconn.PgConn, statements, table
 	if found.Err != nil {
 		return found.Err
 	}
-	revocations := ""
+	// The view shows everybody and a role called "PUBLIC" alike.
+	revocations := fmt.Sprintf("REVOKE ALL ON %s FROM PUBLIC; ", table)
 	for _, row := range found.Rows {
 		revocations += fmt.Sprintf("REVOKE ALL ON %s FROM %s; ", table, row[0])
 	}
