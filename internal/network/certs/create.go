@@ -75,6 +75,9 @@ func sign(authorityDir, dir, name string, lifetime time.Duration, template *x509
 	} else if err != nil {
 		return fmt.Errorf("cannot use the authority in %s: %w", authorityDir, err)
 	}
+	if end := authority.Leaf.NotAfter; end.Before(time.Now()) {
+		return fmt.Errorf("the authority in %s ran out on %s; make a new one", authorityDir, end.Format(time.DateOnly))
+	}
 	trusted, err := os.ReadFile(certificate)
 	if err != nil {
 		return err
