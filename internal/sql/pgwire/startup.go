@@ -57,7 +57,8 @@ func (c *conn) logLogin(user string, err error) {
 	case err == nil:
 		c.server.log.Info("SQL login", "user", user, "client", client)
 	default:
-		c.server.log.Info("SQL login refused", "user", user, "client", client, "reason", err)
+		user = fmt.Sprintf("%.63s", user) // a stranger chooses it, and the reason may repeat it
+		c.server.log.Info("SQL login refused", "user", user, "client", client, "reason", fmt.Sprintf("%.256v", err))
 	}
 }
 
