@@ -140,7 +140,7 @@ func statementRows(env *types.Env, emit func([]types.Value) error) error {
 func resetStatements(s *Session, _ []types.Value) (types.Value, error) {
 	err := s.permit(func() error { return access.CheckSuperuser(s.role(), "reset pg_stat_statements") })
 	if err == nil {
-		err = s.cannotRepeat()
+		err = s.cannotRunAgain()
 	}
 	if err == nil {
 		s.surveyCluster(TopicResetStatements)
