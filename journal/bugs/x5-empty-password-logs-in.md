@@ -8,8 +8,9 @@ U+200B and three other characters libpq could not log in.
 **Cause.** A verifier was stored unchecked, and the library's SASLprep is not libpq's.
 
 **Fix.** A verifier of the empty string is no password. `access/saslprep.go` prepares passwords as libpq does. A
-password that was stored earlier stays as it is until it is set again.
+password that was stored earlier stays as it is until it is set again, but if it is the empty one the login is refused.
 
-**Test.** `TestAPasswordIsPreparedAsLibpqPreparesIt` and `TestAVerifierOfTheEmptyPasswordIsNoPassword` in `sql/access`.
+**Test.** `TestAPasswordIsPreparedAsLibpqPreparesIt` and `TestAVerifierOfTheEmptyPasswordIsNoPassword` in `sql/access`,
+and `TestAStoredVerifierOfTheEmptyPasswordDoesNotLogIn` in `sql/pgwire`.
 
-**Cost.** None.
+**Cost.** A node hashes one password at a role's first successful login with each new verifier.

@@ -52,8 +52,7 @@ func verifier(password string) (string, error) {
 		if given.Iters < 1 || given.Iters > maxIterations {
 			return "", sqlerr.New(sqlerr.ProgramLimitExceeded, "a hashed password needs 1 to %d iterations", maxIterations)
 		}
-		empty, err := hash("", given.KeyFactors)
-		if err != nil || hmac.Equal(empty.StoredKey, given.StoredKey) {
+		if empty, err := AdmitsEmptyPassword(given); empty || err != nil {
 			return "", err
 		}
 		return password, nil
@@ -63,6 +62,12 @@ func verifier(password string) (string, error) {
 	keys, err := hash(prepared(password), scram.KeyFactors{Salt: string(salt), Iters: iterations})
 	encode := base64.StdEncoding.EncodeToString
 	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", iterations, encode(salt), encode(keys.StoredKey), encode(keys.ServerKey)), err
+}
+
+// AdmitsEmptyPassword reports whether a verifier is of the empty password. That takes as long as hashing one.
+func AdmitsEmptyPassword(given scram.StoredCredentials) (bool, error) {
+	empty, err := hash("", given.KeyFactors)
+	return hmac.Equal(empty.StoredKey, given.StoredKey), err
 }
 
 func hash(password string, factors scram.KeyFactors) (scram.StoredCredentials, error) {

@@ -5,6 +5,7 @@ import (
 	"github.com/xdg-go/scram"
 
 	"regionfast/internal/network/certs"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -60,11 +61,25 @@ func (c *conn) checkPassword(user string) error {
 		return err
 	}
 	proof, err := exchange.Step(string(answer))
-	if err != nil || !exchange.Valid() {
+	if err != nil || !exchange.Valid() || c.server.isEmptyPassword(user, credentials) {
 		return refused
 	}
 	c.keep((&pgproto3.AuthenticationSASLFinal{Data: []byte(proof)}).Encode(c.buf))
 	return nil
+}
+
+// isEmptyPassword finds the verifiers of the empty password that earlier releases stored. It is asked only after a
+// client has proved the password, so that no stranger can make a node hash.
+func (s *Server) isEmptyPassword(user string, credentials scram.StoredCredentials) bool {
+	key := string(credentials.StoredKey)
+	if checked, _ := s.notEmpty.Load(user); checked == key {
+		return false
+	}
+	if empty, err := access.AdmitsEmptyPassword(credentials); empty || err != nil {
+		return true
+	}
+	s.notEmpty.Store(user, key)
+	return false
 }
 
 // ask sends a message of authentication, and returns the body of the answer.

@@ -57,6 +57,7 @@ type Server struct {
 	log        *slog.Logger
 	draining   atomic.Bool
 	dismissing atomic.Bool // see SetDismissing
+	notEmpty   sync.Map    // by user, the last stored key that isEmptyPassword has passed
 
 	// See strangers.go.
 	arriving, proving preauth.Set
