@@ -61,6 +61,9 @@ type Archiver struct {
 	nodes   []string     // the addresses of the nodes that were live at the start
 	durable atomic.Int64 // the timestamp up to which the place has every change
 	density int64        // of the last segment: see kv.ChangePage.Density
+
+	skipped   chan struct{} // the copying has had to skip some changes
+	skippedTo atomic.Int64  // the timestamp at which it last went on
 }
 
 // Run archives until ctx ends, through any node that answers. If no backup in the place leads into the archive, it
@@ -72,8 +75,9 @@ func (r *Archiver) Run(ctx context.Context) error {
 	}
 	r.durable.Store(int64(began.at))
 	r.Log.Info("archiving")
+	r.skipped = make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.ensureBackup(ctx, began) })
+	group.Go(func() error { return r.keepBackedUp(ctx, began) })
 	group.Go(func() error { return r.keepCopying(ctx) })
 	group.Go(func() error { return r.keepMovingHold(ctx) })
 	return group.Wait()
@@ -110,6 +114,22 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	}
 	r.nodes = cluster.nodes
 	return began, err
+}
+
+// keepBackedUp ensures a backup at the start, and again whenever another archiver has moved the hold past changes that
+// this one had yet to copy. That one may write to a copy of the place, which leaves a gap here.
+func (r *Archiver) keepBackedUp(ctx context.Context, began message) error {
+	for {
+		if err := r.ensureBackup(ctx, began); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.skipped:
+			began.at = base.Timestamp(r.skippedTo.Load())
+		}
+	}
 }
 
 // ensureBackup keeps trying, through any node, until a backup leads into what this run copies.
@@ -198,6 +218,13 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 		}
 		warn(err)
 		_ = sleep.For(ctx, time.Second) // the next try notices
+	}
+	if s.after > request.at {
+		r.skippedTo.Store(int64(s.after))
+		select {
+		case r.skipped <- struct{}{}:
+		default:
+		}
 	}
 	r.durable.Store(int64(s.through))
 	r.density = reply.bytes
