@@ -10,6 +10,8 @@ went on from its next step, and printed "Restored".
 **Fix.** Only the first step can. A later one must find the claim of the step before it, or the run fails and can be
 started again.
 
-**Test.** `TestARestoreFailsIfAnotherHasLoadedTheBackupMeanwhile` in `server/node`.
+**Test.** `TestARestoreFailsIfAnotherHasLoadedTheBackupMeanwhile` in `server/node`. At first it cancelled the second
+run, whose last claim could still arrive and fail the first run, so without the fix it failed in only 1 run of 8. Now
+the second run dies without sending anything, and without the fix the test failed in 9 runs of 9.
 
 **Cost.** None.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -12,10 +13,10 @@ import (
 
 // during returns options under which work is called once, when a stage has begun and has done some of its parts.
 func during(stage string, parts int64, work func()) backup.Options {
-	once := sync.OnceFunc(work)
+	var once sync.Once
 	return backup.Options{Workers: 1, ReplayBytes: 1000, Progress: func(at string, done, _ int64) {
 		if at == stage && done >= parts {
-			once()
+			once.Do(work)
 		}
 	}}
 }
@@ -33,14 +34,20 @@ func TestARestoreFailsIfAnotherHasLoadedTheBackupMeanwhile(t *testing.T) {
 	chain := awaitChain(t, a, source.moment())
 
 	o := during("replaying the archive", segments, func() {
-		ctx, interrupt := context.WithCancel(t.Context())
-		_, err := chain.Restore(ctx, target.backups(), during("replaying the archive", 0, interrupt))
-		fails(t, err, "can be run again")
+		// The second run dies once it has loaded the backup. If it were cancelled it might still send a claim, which
+		// would fail the first run by chance.
+		var second sync.WaitGroup
+		client := target.backups()
+		second.Go(func() {
+			_, err := chain.Restore(t.Context(), client, during("replaying the archive", 0, runtime.Goexit))
+			t.Errorf("the second run has returned: %v", err)
+		})
+		second.Wait()
 	})
-	if _, err := chain.Restore(t.Context(), target.backups(), o); err != nil {
-		_, err = chain.Restore(t.Context(), target.backups(), backup.Options{})
-		ok(t, err)
-	}
+	_, err := chain.Restore(t.Context(), target.backups(), o)
+	fails(t, err, "can be run again")
+	_, err = chain.Restore(t.Context(), target.backups(), backup.Options{})
+	ok(t, err)
 	target.expect(digest, source.value(digest))
 }
 
