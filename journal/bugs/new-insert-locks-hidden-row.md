@@ -1,6 +1,6 @@
 # An insert locked the hidden row that had its key
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** Found beside S13. Under policies, `BEGIN; INSERT ... ON CONFLICT DO NOTHING` with another tenant's
 key held up that tenant's writes for as long as the transaction stayed open. So did a plain INSERT, an upsert or an
@@ -13,6 +13,11 @@ An upsert first checks that the row which it meets is visible. A row that is com
 still locked, and a foreign key's check takes a shared lock on a hidden parent, as in PostgreSQL.
 
 **Test.** `TestAnInsertDoesNotLockAHiddenRowThatHasItsKey` in `sql/sqltest`.
+`TestAnInsertDoesNotLockAHiddenRowThatIsCommittedMeanwhile` in `sql` is expected to fail. Left to try: giving the lock
+back when it finds a row.
+
+**Known issue.** Under row security, if another role commits a hidden row just as an insert checks the same key, the
+insert locks that row. Writers of the row then wait until the inserting transaction ends.
 
 **Cost.** Under policies, in a transaction that takes locks as it goes, an insert makes one more trip and an upsert up
 to two.
