@@ -163,6 +163,8 @@ func (d *change) columnClauses(table catalog.ID, def *pg.ColumnDef) (constraints
 	name := def.Colname
 	valued := false
 	nullable := false
+	notNull := false
+	inherited := def.TypeName == nil && columnOf(d.table(table), name).NotNull // a partition's NULL does not undo it
 	giveValue := func() {
 		if valued {
 			fail(sqlerr.SyntaxError, "multiple default values specified for column %q of table %q", name, d.table(table).Name)
@@ -178,6 +180,7 @@ func (d *change) columnClauses(table catalog.ID, def *pg.ColumnDef) (constraints
 		case pg.ConstrType_CONSTR_NULL:
 			nullable = true
 		case pg.ConstrType_CONSTR_NOTNULL:
+			notNull = true
 			d.editColumn(table, name, func(c *catalog.Column) { c.NotNull = true })
 		case pg.ConstrType_CONSTR_DEFAULT:
 			giveValue()
@@ -204,7 +207,7 @@ func (d *change) columnClauses(table catalog.ID, def *pg.ColumnDef) (constraints
 			constraints = append(constraints, c)
 		}
 	}
-	if nullable && columnOf(d.table(table), name).NotNull {
+	if nullable && (notNull || !inherited && columnOf(d.table(table), name).NotNull) {
 		fail(sqlerr.SyntaxError, "conflicting NULL/NOT NULL declarations for column %q of table %q", name, d.table(table).Name)
 	}
 	return constraints

@@ -65,6 +65,7 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	if passesArray(n) {
 		resolve = builtin.Spread
 	}
+	s.refuse(name == "timezone" && len(args) == 2 && args[1].Type.Is(types.Time), "time with time zone")
 	f, err := resolve(name, typesOf(args))
 	s.check(n.Location, err)
 	if f.WithinGroup && !n.AggWithinGroup {
