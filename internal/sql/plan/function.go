@@ -92,6 +92,9 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		declared := cmp.Or(args[0].Domain, call.Type.Composite)
 		if cast := n.Args[0].GetTypeCast(); declared == 0 && cast != nil {
 			_, declared = s.namedType(cast.TypeName)
+		} else if r := s.namedRelation(n.Args[0]); declared == 0 && r != nil && r.table != nil &&
+			len(r.table.Columns) == len(call.Type.Fields) {
+			declared = r.table.ID
 		}
 		if !call.ReturnsSet() || !inFrom {
 			return s.newRowOf(s.plainCall(n, call, inFrom), declared)
