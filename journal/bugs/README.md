@@ -6,13 +6,25 @@ share one page. [The cost of all the fixes together](../../docs/results/2027-01-
 
 ## Open
 
-Each has a test that is expected to fail, and a line in [the README](../../README.md#known-issues).
+Each has a line in [the README](../../README.md#known-issues).
 
+- [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
+- [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
 - [K29. One session can hold all the memory for statements, and the catalog is not counted](k29-one-session-holds-the-pool.md) (open)
+- [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (open)
 - [K44. Deferred constraints came due at any schema change, and some forms have the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
+- [Transactions wait over 45 s on rows that many interactive transactions lock](new-crowded-rows.md) (partly fixed)
+- [A whole transaction with a cursor or a COPY still answers before its 57014](new-cursor-answers-before-the-error.md) (open)
+- [A sequence with CYCLE can repeat a few values before it has gone round](new-cycle-repeats-early.md) (open)
 - [What the catalog and pg_typeof say of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (open)
+- [Some rows, and polymorphic parameters, lose their domains](new-domains-of-rows-and-parameters.md) (open)
+- [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (open)
+- [A large transaction gets 40001 for a write to another table of a group](new-large-read-conflicts-within-a-group.md) (open)
+- [A look-up by key waits for a row that it does not select](new-look-up-waits-for-rows-not-selected.md) (open)
+- [After `recover`, foreign keys, sequences and enums do not show what was lost](new-recover-leaves-doubt.md) (open)
 - [A volatile function in a cursor ran when the cursor was declared](new-volatile-function-in-cursor.md) (partly fixed)
+- [R5. A few large values kept a replica from catching up](r5-large-values-stop-catching-up.md) (partly fixed)
 
 ## Disks, old copies and membership
 
@@ -20,7 +32,6 @@ Each has a test that is expected to fail, and a line in [the README](../../READM
 - [R2. Three nodes that started without their disks were removed for good](r2-empty-folders-remove-a-majority.md)
 - [R3, K2. Copies from before a cluster grew served alone](r3-early-copies-serve-alone.md)
 - [R4, O11. `status`, `node drain` and `node decommission` counted replicas that could not vote](r4-learners-count-as-votes.md)
-- [R5. A few large values kept a replica from catching up](r5-large-values-stop-catching-up.md)
 - [R6, K40. Followers filled their disks to the last byte, and then not even DROP worked](r6-followers-fill-their-disks.md)
 - [R8. One replaced disk and two reboots stopped a range for ever](r8-replaced-disk-and-two-reboots.md)
 - [R9. A cluster whose nodes all got new addresses never started](r9-all-addresses-change.md)
@@ -190,24 +201,28 @@ Each has a test that is expected to fail, and a line in [the README](../../READM
 - [An online change that another node had removed ended with 55000](new-abandoned-change-says-55000.md)
 - [The archiver went on in an empty folder when its disk was unmounted](new-archive-into-an-unmounted-folder.md)
 - [An archive that had lost segments never became restorable again](new-archive-with-lost-segments.md)
+- [Two copies of an archive's place could leave a gap with no new backup](new-copies-of-an-archive-share-a-hold.md)
 - [A schema change whose node died could hold its table's users for most of a minute](new-dead-changer-holds-readers.md)
 - [A caller's deferred trigger ran with the rights of a SECURITY DEFINER routine](new-deferred-trigger-ran-as-definer.md)
 - [A job whose function never returned kept its node from taking over any other](new-endless-job-blocks-takeovers.md)
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)
+- [Four small gaps in the fixes of X9, X10, S12 and P3](new-gaps-in-x9-x10-s12-p3.md)
 - [The generator of queries never met Q1 or Q2](new-hunt-for-relatives-of-q1-and-q2.md)
-- [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md)
 - [The keys that a statement looks up were not counted, so one SELECT could kill a node](new-keys-of-look-ups-not-counted.md)
 - [Incremental backups and the archive brought notifications into a restored cluster](new-notifications-in-backups.md)
 - [NOWAIT and pg_try_advisory_lock failed for a lock that had been released](new-nowait-fails-after-release.md)
 - [pg_sequences.last_value was always NULL](new-pg-sequences-last-value.md)
 - [A routine that filled a large materialized view panicked](new-refresh-in-a-routine-panicked.md)
 - [A `regclass` literal in a default or a view followed the search path of whoever used it](new-regclass-default-follows-the-path.md)
+- [A replica in recovery that replayed a merge took a snapshot, and lost a split](new-replay-stalls-at-a-merge.md)
 - [A hot row stalled for half a minute when its executor came back](new-restarted-executor-sends-all-to-locks.md)
 - [A restarted node was suspected of collecting versions that a backup or a slot still held](new-restarted-node-keeps-held-history.md)
 - [Seven small holes in the defences](new-small-holes-in-defences.md)
 - [Four small silent differences that had been seen and not counted](new-small-siblings.md)
 - [One of several equally starved survivors was judged sick](new-starved-survivor-judged-sick.md)
 - [A statement trigger came due too late in a statement with WITH](new-statement-trigger-fires-once.md)
+- [A stray boot made a node's next restart count as a reboot](new-stray-boot-makes-a-restart-a-reboot.md)
+- [NULL on a partition's column was refused, and a time's AT TIME ZONE had the wrong code](new-two-wrong-error-codes.md)
 - [Two forms found the wrong type when one type hides another](new-types-that-hide-others.md)
 - [Volatile calls ran too often or too seldom around sorts and look-ups](new-volatile-calls-around-sorts.md)
 - [Two transactions that locked the same many ranges took a round trip for each](new-wide-lockers-take-a-trip-for-each-range.md)

@@ -11,5 +11,7 @@ its UPDATE. It gave three answers and then the error, which the guide says comes
 
 **Test.** `TestATimeoutReplacesTheAnswersOfACursorOrACopy` in `sql`, expected to fail.
 
+**Cost.** None.
+
 **Known issue.** A transaction that is sent whole and has a cursor's statement or a COPY in it gets the answers of its
 earlier statements before an error such as `57014`, as in PostgreSQL, and not the error in their place.

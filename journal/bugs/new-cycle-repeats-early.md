@@ -13,5 +13,7 @@ would cost two trips a row. Left to try: count the rounds in the position's row,
 
 **Test.** `TestASequenceThatHasCycledGoesOnFromItsLastValue` in `sql`, expected to fail.
 
+**Cost.** None.
+
 **Known issue.** A sequence with `CYCLE` can repeat its latest few values, if other nodes draw exactly a whole round
 between two draws of one node.

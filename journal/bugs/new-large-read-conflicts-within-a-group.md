@@ -13,5 +13,7 @@ covers the rows of all its tables.
 
 **Test.** `TestManyLookUpsDoNotConflictWithAnotherTableOfTheGroup` in `server/node`, expected to fail.
 
+**Cost.** None.
+
 **Known issue.** A transaction that looks up over about 100,000 rows of a table in a group, and also writes, can get
 `40001` for a write to another table of that group.

@@ -12,5 +12,7 @@ only once the lock has been found to be taken.
 
 **Test.** `TestALookUpWaitsOnlyForARowThatItSelects` in `server/node`, expected to fail.
 
+**Cost.** None.
+
 **Known issue.** Without `NOWAIT`, a locking look-up by key also waits for a locked row that fails its other conditions,
 and for another transaction's look-up of a missing row. Under `lock_timeout` it then fails with `55P03`.
