@@ -22,6 +22,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (open)
 - [A large transaction gets 40001 for a write to another table of a group](new-large-read-conflicts-within-a-group.md) (open)
 - [A look-up by key waits for a row that it does not select](new-look-up-waits-for-rows-not-selected.md) (open)
+- [In an overload, more payments wait 45 s than before these fixes](new-overload-makes-payments-wait.md) (open)
 - [After `recover`, foreign keys, sequences and enums do not show what was lost](new-recover-leaves-doubt.md) (open)
 - [A volatile function in a cursor ran when the cursor was declared](new-volatile-function-in-cursor.md) (partly fixed)
 - [R5. A few large values kept a replica from catching up](r5-large-values-stop-catching-up.md) (partly fixed)

@@ -22,4 +22,7 @@ guards, so a new test reads the option from the socket.
 A review found that only the old limits of the third had noticed a retry that loses its age, so
 `TestARetryKeepsItsPlaceInALockQueue` now shows that directly.
 
+`TestGroupsDoNotWaitForASlowMember` has since been seen to fail in 2 of 400 seeds (28 and 127, at 0b8d010), for a reason that
+is not known. Its usual four seeds pass.
+
 **Cost.** None.
