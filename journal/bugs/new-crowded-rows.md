@@ -20,6 +20,7 @@ expected to fail.
 
 **Cost.** A transaction that is always too slow for its hot row runs 13 times before it takes locks, and not five.
 
-**Known issue.** If a hundred or more clients queue for rows that interactive transactions lock, some can wait 45 s or
+**Known issue.** A whole transaction over many busy rows can wait 45 s with no fault: one in 3,500 did.
+If a hundred or more clients queue for rows that interactive transactions lock, some can wait 45 s or
 more, above all beside a fault. Send those transactions whole, and set `lock_timeout`. A serial that is drawn under such
 a lock makes it worse, unless its sequence has a `CACHE` above 1.
