@@ -34,7 +34,7 @@ account that is being paid 3 and 4.
 
 ## A second check: the schema, errors, running balances and sick nodes
 
-**Problem.** The checks above, and the black-box checker of `.ci/outside`, use plain rows. The catalog's lease,
+**Problem.** The checks above, and the black-box checker of `checks/promises`, use plain rows. The catalog's lease,
 speculation, group commit, proxies, sick nodes, the change feed and NOTIFY all came later. So a new checker was written
 from the documents alone, and it talks to the nodes only as a client or an operator does. It is not in this repository.
 
