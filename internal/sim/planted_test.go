@@ -30,6 +30,12 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"scans are not rechecked", "", "kv/replica/participant/locks/admit.go", "if t.changed(r.SpanItems) {", "if false {"},
 	{"fences are ignored", "", "kv/replica/participant/server.go", "return q.Catalog != 0 && q.Catalog < barrier", "return false"},
 	{"reads below the horizon", "", "kv/replica/participant/server.go", "if s.collected(q.Time, q.Footprint) {", "if false {"},
+	{"a snapshot skips a split", "ASnapshotFromPastASplit", "kv/replica/snapshot.go",
+		"r != nil && !r.startYoung(in.state.Young)", "false"},
+	{"a restart forgets young ranges", "ASplitOutlives", "kv/replica/store.go",
+		"s.Young = young[youngName(s.Descriptor.ID)]", ""},
+	{"a range with a young half removes replicas", "ARangeKeepsItsReplicas", "kv/replica/reshape.go",
+		"len(l.state.Young) > 0 &&", "false &&"},
 	{"a snapshot drops the promise", "ASnapshotKeeps", "kv/replica/snapshot.go", "promised = r.voter", "_ = r.voter"},
 
 	{"an earlier term's entry commits by counting", "AnEarlierTermsEntry", "kv/replica/consensus/leader.go", "commit < lead.first || ", ""},

@@ -105,6 +105,7 @@ func (r *replica) applySplit(command *state.Command) {
 	s := r.shard
 	r.shedSnapshot()
 	born := r.state.Split(command)
+	r.tickIn(youngEvery)
 	r.stored.splitAt = r.state.Applied
 	r.storeCommit() // so that a restart finds the halves without a leader's help
 	// The halves go to the disk in one batch, so a restart finds either the split to be applied, or all of them.

@@ -88,7 +88,7 @@ func (l *leader) atRest() bool {
 }
 
 func (l *leader) mayEnd() bool {
-	return !l.state.Descriptor.Pinned && l.atRest() && l.shard.now >= l.merging.hostUntil
+	return !l.state.Descriptor.Pinned && l.atRest() && l.shard.now >= l.merging.hostUntil && len(l.state.Young) == 0
 }
 
 func mergeable(left, right *directory.Descriptor) bool {
@@ -257,7 +257,7 @@ func (l *leader) inherit(b *state.MergePayload) {
 func (r *replica) canApply(e *raftpb.Entry) bool {
 	if r.stall != nil {
 		return false
-	} else if e.Type != raftpb.EntryNormal || len(e.Data) == 0 || state.Kind(e.Data[0]) != state.Merge {
+	} else if !isKind(e, state.Merge) {
 		return true
 	}
 	// A snapshot that has some of those keys gives way only if the merge can be applied. Otherwise it is the cure.

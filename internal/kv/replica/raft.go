@@ -27,7 +27,7 @@ func (r *replica) onRaft(from base.Process, m *message) {
 		}
 	case len(m.Entries) > 0 && r.shard.store.logIsBlocked():
 	case fromLeader:
-		r.raft.Step(&m.Message)
+		r.stepAppend(&m.Message)
 		if m.Term == r.term() {
 			r.follow(m.from(), from.Incarnation)
 		}

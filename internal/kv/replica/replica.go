@@ -134,6 +134,9 @@ func (r *replica) tickIn(d time.Duration) {
 
 // tick does whatever is unfinished. Each part that leaves something unfinished asks for another tick.
 func (r *replica) tick() {
+	if len(r.state.Young) > 0 {
+		r.tickYoung()
+	}
 	if r.stall != nil {
 		r.tickStall()
 	}
@@ -164,6 +167,7 @@ func (r *replica) forget() {
 	r.stop()
 	delete(s.snapshots.incoming, d.ID)
 	s.rows.batch.DeleteMeta(stateName(d.ID))
+	s.rows.batch.DeleteMeta(youngName(d.ID))
 	s.clearFrom(d.ID, d.Span.Start)
 }
 
@@ -194,4 +198,7 @@ func stateName(id base.RangeID) string { return string(binary.BigEndian.AppendUi
 func save(batch *mvcc.Batch, s *state.State) {
 	const usualBytes = 256 // without the outcomes
 	batch.SetMeta(stateName(s.Descriptor.ID), codec.Append(make([]byte, 0, usualBytes+s.OutcomeBytes()), s))
+	if len(s.Young) > 0 {
+		batch.SetMeta(youngName(s.Descriptor.ID), codec.Append(nil, &s.Young))
+	}
 }

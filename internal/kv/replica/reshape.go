@@ -114,6 +114,10 @@ func (l *leader) tickPlacement() (unfinished bool) {
 	if !placement.Settled(d, l.currentTargets()) {
 		next = s.cluster.Step(d, l.shape.targets, l.caughtUp)
 	}
+	dropped := func(r directory.Replica) bool { return !next.Has(r.ID) }
+	if next != nil && len(l.state.Young) > 0 && slices.ContainsFunc(d.Replicas, dropped) {
+		next = nil // tickYoung asks for the next tick
+	}
 	drawn := s.cluster.Draws(d, l.r.id.Node(), &l.shape.traffic, s.nodes())
 	transferee, handOver := s.cluster.Transferee(d, l.r.id.Node(), drawn, l.readyToLead)
 	node := s.cluster.Node(l.r.id.Node())

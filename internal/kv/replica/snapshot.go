@@ -102,7 +102,7 @@ func (r *replica) startSnapshot(to directory.ReplicaID, f *follower) *outgoing {
 	}
 	s.rows.commit()
 	o := &outgoing{from: r, to: to, follower: f, nonce: s.cfg.Host.Random(), export: s.cfg.Rows.Export(r.state.Descriptor.Span), index: r.state.Applied, sentAt: s.now}
-	o.state = codec.Append(nil, r.state)
+	o.state = codec.Append(nil, (*sentState)(r.state))
 	o.gcThreshold = base.Timestamp(s.store.gcThreshold.Load())
 	s.snapshots.outgoing = append(s.snapshots.outgoing, o)
 	return o
@@ -177,23 +177,31 @@ func (r *replica) commitSplit(half base.RangeID) {
 	if r.gone || r.stall != nil {
 		return
 	}
-	starts := func(e raftpb.Entry) bool {
-		command := commandOf(&e)
-		return command.Kind == state.Split && slices.ContainsFunc(command.Descriptors[1:], func(d *directory.Descriptor) bool { return d.ID == half })
+	split, found := r.lastSplit(func(id base.RangeID) bool { return id == half })
+	if !found {
+		return
 	}
+	if r.lead != nil {
+		r.raft.StepDown()
+	}
+	r.takeCommit(split)
+}
+
+// lastSplit returns the last entry that has yet to be applied, and starts one of some ranges.
+func (r *replica) lastSplit(wanted func(base.RangeID) bool) (split raftlog.Position, found bool) {
+	starts := func(d *directory.Descriptor) bool { return wanted(d.ID) }
 	for from := r.state.Applied + 1; from <= r.log.LastIndex(); {
 		entries, err := r.log.View(from, r.log.LastIndex()+1, consensus.MaxAppendBytes)
 		assert.NoError(err, "reading the log")
-		if i := slices.IndexFunc(entries, starts); i >= 0 {
-			split := raftlog.Position{Term: entries[i].Term, Index: entries[i].Index}
-			if r.lead != nil {
-				r.raft.StepDown()
+		for i := range entries {
+			if e := &entries[i]; isKind(e, state.Split) && slices.ContainsFunc(commandOf(e).Descriptors[1:], starts) {
+				split = raftlog.Position{Term: e.Term, Index: e.Index}
+				found = true
 			}
-			r.takeCommit(split)
-			return
 		}
 		from += uint64(len(entries))
 	}
+	return split, found
 }
 
 func (s *shard) endSnapshot(o *outgoing) {
@@ -307,8 +315,11 @@ func (s *shard) admitSnapshot(r *replica, m *message, encoded []byte) *incoming 
 	in := &incoming{nonce: m.Nonce, state: new(state.State), next: m.Index, heardAt: s.now}
 	log := s.cfg.Log.Group(m.Range)
 	hard := log.State()
-	if codec.Decode(encoded, in.state) != nil || !in.state.Descriptor.Has(m.to()) ||
+	if codec.Decode(encoded, (*sentState)(in.state)) != nil || !in.state.Descriptor.Has(m.to()) ||
 		hard.Replica > m.To || hard.Replica == m.To && (hard.Destroyed || r == nil && log.FirstIndex() > in.state.Applied+1) {
+		return nil
+	}
+	if r != nil && !r.startYoung(in.state.Young) {
 		return nil
 	}
 	if r != nil && r.lead == nil && !r.wiped() &&
@@ -331,6 +342,7 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 	mending := false
 	if r != nil {
 		r.stop()
+		s.rows.batch.DeleteMeta(youngName(r.of))
 		promised = r.voter // its leader still counts on it
 		mending = r.mending
 	}

@@ -108,6 +108,7 @@ func (r *replica) wipe() {
 	delete(s.snapshots.incoming, d.ID)
 	s.rows.commit()
 	s.rows.batch.DeleteMeta(stateName(d.ID))
+	s.rows.batch.DeleteMeta(youngName(d.ID))
 	s.rows.batch.Clear(d.Span)
 	s.afterFlush(func() {})
 	r.stall, r.stored.saved = &stall{wiped: true}, r.state.Applied // no checkpoint saves it again

@@ -171,9 +171,18 @@ func Open(cfg Config) (*Store, error) {
 	}
 	var states []*state.State
 	var malformed error
+	young := map[string]state.YoungRanges{}
 	err := cfg.Rows.Meta(func(name string, value []byte) {
 		if name == gcThresholdName {
 			st.gcThreshold.Store(int64(binary.BigEndian.Uint64(value)))
+			return
+		}
+		if isYoungName(name) {
+			var ranges state.YoungRanges
+			if err := codec.Decode(value, &ranges); err != nil {
+				malformed = fmt.Errorf("the record %q: %w", name, err)
+			}
+			young[name] = ranges
 			return
 		}
 		s := new(state.State)
@@ -203,6 +212,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	st.noteFlushed()
 	for _, s := range states {
+		s.Young = young[youngName(s.Descriptor.ID)]
 		st.spans.set(s.Descriptor)
 		shard := st.shard(s.Descriptor.ID)
 		shard.post(func() { shard.open(s, lease.Voter{}) })

@@ -50,6 +50,9 @@ type State struct {
 	Born   base.Timestamp
 	Joined []JoinTime
 
+	// Young is not part of the binary form, as it is nearly always empty. Each replica shortens it in its own time.
+	Young YoungRanges
+
 	Written     int64 // bytes of rows, ever
 	Overwritten int64 // versions that may have made an older one garbage, ever
 	Writes
@@ -113,6 +116,7 @@ func (s *State) Split(m *Command) (born []*State) {
 		right.InheritedMaxServed, right.Overwritten = m.Time, s.Overwritten/int64(len(m.Descriptors))
 		right.Writes = s.Writes.within(d.Span)
 		born = append(born, right)
+		s.Young = append(s.Young, YoungRange{ID: d.ID, Start: d.Span.Start, Generation: d.Generation})
 	}
 	s.Writes = s.Writes.within(s.Descriptor.Span)
 	for _, r := range records {
