@@ -14,10 +14,15 @@ node deletes its spare log files. It counts as full until it has had room for fi
 fit made it swing several times a second, and each swing let more rows in. Catching up slows down as the room runs
 out, and a disk of under 1.3 GB keeps a larger share free, so that the rows in memory can still be flushed.
 
-**Test.** `TestWritesAreRefusedWhenMostFollowersDisksAreFull`, `TestAFullFollowerIsSentNoRows` and
+That first fix stopped a range for good if two followers had been held back past the start of the log, and a third
+replica then died: a full disk refused every snapshot. It now takes one that the range is waiting for, as long as half
+of its reserve is left.
+
+**Test.** `TestARangeThatNeedsAFullFollowerSendsItASnapshot`, `TestFullFollowersThatMissedASplitHelpToElect`,
+`TestWritesAreRefusedWhenMostFollowersDisksAreFull`, `TestAFullFollowerIsSentNoRows` and
 `TestAFullFollowerGetsRoomFromADropOrADelete` in `sim`; `TestALogThatIsShortOfRoomKeepsNoSpares` in `disk/raftlog`;
 `TestRoomThatComesAndGoesIsNoRoom` in `disk/datadir`; `TestCatchingUpSlowsAsTheRoomRunsOut` in `kv/catchup`.
 
 **Cost.** Availability: with two full disks, the loss of a third replica now gives `53100`, where inserts used to go on
 until the reserve was gone. A follower that is then needed is still sent what it missed, room or not. Protocol: a
-snapshot's chunk has one more field.
+snapshot's chunk has two more fields.

@@ -41,6 +41,8 @@ type follower struct {
 	snapshotAt time.Duration // no new one before this
 	offerAt    time.Duration // the same, while its disk is full: see room.go
 
+	hasAtMost uint64 // while it is silent: where the log ended at a roll call, or zero
+
 	// A run that is in recovery, and the entry whose commit will vouch for it.
 	doubter    uint32
 	barrier    uint64
@@ -166,6 +168,7 @@ func (l *leader) tickFollowers() (unfinished bool) {
 		if !peer.Live {
 			continue
 		}
+		f.hasAtMost = 0
 		bound := f.epoch != 0 && f.epoch == peer.Received.Epoch
 		if f.lagging {
 			f.goal = l.r.raft.LastProposed()

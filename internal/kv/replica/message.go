@@ -55,6 +55,9 @@ const (
 	inventoried      // ... these; Index counts the missing nodes that it takes for members
 
 	chunkDelayed // the rest of snapshot Nonce waits for its turn
+
+	rollCall   // for the whole shard: which of your ranges do not rely on these nodes? See rollcall.go
+	rollCalled // ... those with these keys
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -222,6 +225,10 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		s.onInventoryRequest(from.Node, m)
 	case inventoried:
 		s.onInventoried(from.Node, m)
+	case rollCall:
+		s.onRollCall(from.Node, m)
+	case rollCalled:
+		s.store.rollCalls.onAnswer(m)
 	case claiming:
 		s.onClaiming(r, m)
 	case release:

@@ -16,13 +16,30 @@ import (
 //   - Now and then it offers that follower a snapshot, which is refused. But the offer says how large the range is, and
 //     a follower whose own copy is far larger drops that. So a DROP or a DELETE gives it room too.
 //
-// A follower that the range cannot commit without is still sent what it lacks.
+// A follower that the range cannot commit without is still sent what it lacks, from its reserve.
 
 // offerEvery spaces the offers. Each costs about 0.2 ms, so 60,000 held ranges take half a core between their leaders.
 const offerEvery = 20 * time.Second
 
-// SetRoom says how much more the disk may take before it is full, so that catching up does not overshoot that.
-func (st *Store) SetRoom(bytes int64) { st.flows.receiver.SetRoom(bytes) }
+// SetRoom says how much of the disk is free, and how much should stay so. Catching up must not overshoot that.
+func (st *Store) SetRoom(free, reserve int64) {
+	st.flows.receiver.SetRoom(free - reserve)
+	st.reserveSpent.Store(free < reserve/2)
+}
+
+// hasRoomFor reports whether a chunk may be stored. Half of the reserve is kept for the log, and for deleting.
+func (st *Store) hasRoomFor(c *snapshotChunk) bool {
+	return !st.diskFull.Load() || c.Needed && !st.reserveSpent.Load()
+}
+
+// waitsFor reports whether the range may be unable to commit, or to elect a leader, until a member has caught up.
+func (r *replica) waitsFor(id directory.ReplicaID) bool {
+	if r.lead == nil {
+		return !r.bound()
+	}
+	f := r.lead.follower(id)
+	return f != nil && r.lead.needs(f)
+}
 
 // diskFull reports whether a node says that its disk is full.
 func (s *shard) diskFull(node base.NodeID) bool {

@@ -38,6 +38,7 @@ type snapshotChunk struct {
 	Rows        []byte // nil if more of the state follows
 	Last        bool
 	RangeBytes  int64 // at the sender, if the receiver's disk is full, or else zero
+	Needed      bool  // the range may be unable to go on without it, so even a full disk takes it
 }
 
 func (s *snapshotChunk) Code(c *codec.Coder) {
@@ -46,6 +47,7 @@ func (s *snapshotChunk) Code(c *codec.Coder) {
 	c.Bytes(&s.Rows)
 	c.Bool(&s.Last)
 	codec.Uint(c, &s.RangeBytes)
+	c.Bool(&s.Needed)
 }
 
 type snapshots struct {
@@ -115,6 +117,7 @@ func (s *shard) sendChunk(o *outgoing, bytes int) (spent int, more bool) {
 	}
 	piece := min(len(o.state), s.cfg.Limits.ChunkBytes)
 	c := snapshotChunk{State: o.state[:piece], GCThreshold: o.gcThreshold, RangeBytes: o.rangeBytes}
+	c.Needed = s.diskFull(o.to.Node()) && o.from.waitsFor(o.to)
 	o.state = o.state[piece:]
 	if len(o.state) == 0 {
 		o.state = nil
@@ -246,7 +249,7 @@ func (s *shard) onChunk(r *replica, m *message) {
 			s.send(m.from().Node(), answer)
 		}
 	}()
-	if m.Chunk == nil || in == nil || in.nonce != m.Nonce || in.next != m.Index || s.store.diskFull.Load() {
+	if m.Chunk == nil || in == nil || in.nonce != m.Nonce || in.next != m.Index || !s.store.hasRoomFor(m.Chunk) {
 		return
 	}
 	span := in.state.Descriptor.Span

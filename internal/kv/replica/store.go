@@ -129,6 +129,8 @@ type Store struct {
 	flows   nodeFlows
 	audits  audits
 
+	rollCalls rollCalls
+
 	lockMemory locks.Memory
 
 	moves, transfers, reports throttle
@@ -140,6 +142,7 @@ type Store struct {
 	mayVote        atomic.Bool
 	unsafeRecovery atomic.Pointer[unsafeRecovery] // the last
 	diskFull       atomic.Bool
+	reserveSpent   atomic.Bool // see SetRoom
 	sick           atomic.Bool // see SetSick
 	surrendering   atomic.Bool // see SetSurrendering
 	// gcThreshold is the timestamp below which versions may have been collected.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/clock"
@@ -19,6 +20,7 @@ type Core interface {
 	Membership() *membership.Table
 	Announce(context.Context, []membership.Member) error
 	Canvass(context.Context) error
+	RollCall(ctx context.Context, without []base.NodeID, spans []base.Span) (reliant int)
 	IntendToStop() (withdraw func())
 }
 
@@ -55,10 +57,15 @@ func (s Steward) Admit(ctx context.Context, applicants ...membership.Applicant) 
 	admitted, all []membership.Member, err error,
 ) {
 	checkReplacements := s.judge(ctx, new(error), func(p Picture, after *membership.View) error {
+		var ids []base.NodeID
 		for _, old := range removed(p.view, after) {
+			ids = append(ids, old.ID)
 			if err := p.CheckReplacement(old, after); err != nil {
 				return fmt.Errorf("this node's folder is empty, so it would replace node %d for good, but %w", old.ID, err)
 			}
+		}
+		if err := s.checkCommits(ctx, p, ids); err != nil {
+			return fmt.Errorf("this node's folder is empty, so it would replace node %d for good, but %w", ids[0], err)
 		}
 		return nil
 	})
@@ -92,6 +99,22 @@ func (s Steward) Displace(ctx context.Context, a membership.Applicant) (removed 
 	standIn.Status = membership.Removed
 	s.Core.Membership().Announce(standIn)
 	return true
+}
+
+// checkCommits returns an error unless every commit is on a majority without some nodes. Nobody waits for a node once it
+// has been removed, so two old disks could otherwise leave a range to go on without one.
+func (s Steward) checkCommits(ctx context.Context, p Picture, ids []base.NodeID) error {
+	var spans []base.Span
+	for _, r := range p.ranges {
+		if slices.ContainsFunc(r.Replicas, func(id base.NodeID) bool { return slices.Contains(ids, id) }) {
+			spans = append(spans, r.Span)
+		}
+	}
+	if reliant := s.Core.RollCall(ctx, ids, spans); reliant > 0 {
+		return fmt.Errorf("in %d of %d ranges the other replicas have yet to show that a majority of them has every commit",
+			reliant, len(p.ranges))
+	}
+	return nil
 }
 
 // removed returns the members that a change removes, as they were.
@@ -156,7 +179,15 @@ func (s Steward) raise(
 		return nil
 	}
 	var refusal error
-	check := s.judge(ctx, &refusal, func(p Picture, _ *membership.View) error { return p.checkStep(request, step) })
+	check := s.judge(ctx, &refusal, func(p Picture, _ *membership.View) error {
+		if err := p.checkStep(request, step); err != nil || standing != membership.Removed {
+			return err
+		}
+		if err := s.checkCommits(ctx, p, ids); err != nil {
+			return transport.Refuse(transport.NotYet, "%v", err)
+		}
+		return nil
+	})
 	all, err := membership.SetStatus(ctx, s.Core.DB(), s.Core.Membership().View(), check, standing, ids...)
 	if err == nil {
 		err = s.Core.Announce(ctx, all)

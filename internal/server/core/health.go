@@ -57,8 +57,8 @@ func (c *Core) SetDiskFull(full bool) {
 	}
 }
 
-// SetRoom says how much more the disk may take before it is full.
-func (c *Core) SetRoom(bytes int64) { c.replicas.SetRoom(bytes) }
+// SetRoom says how much of the disk is free, and how much should stay so.
+func (c *Core) SetRoom(free, reserve int64) { c.replicas.SetRoom(free, reserve) }
 
 // ClientsShouldLeave reports whether this node is too sick to be a gateway, and another in its region is well. Its
 // disk does not matter, as no commit waits for the gateway's.

@@ -81,6 +81,11 @@ func (c *Core) membershipHasSpread() bool {
 // Canvass brings what this node knows of the others up to the present: see liveness.Tracker.Canvass.
 func (c *Core) Canvass(ctx context.Context) error { return c.liveness.Canvass(ctx) }
 
+// RollCall asks the leaseholders whether they rely on some nodes: see replica.Store.RollCall.
+func (c *Core) RollCall(ctx context.Context, without []base.NodeID, spans []base.Span) (reliant int) {
+	return c.replicas.RollCall(ctx, without, spans)
+}
+
 // IntendToStop has the node tell all who ask that they should not count on it, until it restarts or withdraws that.
 func (c *Core) IntendToStop() (withdraw func()) {
 	c.stopping.Add(1)

@@ -303,7 +303,7 @@ func (n *node) watch(ctx context.Context, m *member, guard *datadir.Guard) {
 		}
 		if space, err := n.dir.Space(); err == nil {
 			m.space.Store(&space)
-			m.core.SetRoom(space.Free - guard.Reserve(space))
+			m.core.SetRoom(space.Free, guard.Reserve(space))
 			if full := guard.Check(space); full != m.diskFull.Swap(full) {
 				m.core.SetDiskFull(full)
 				if full {

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
+	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/directory"
+)
+
+// A poll does not wait for a node that has been removed. That is safe, even with two old disks beside it, if every
+// commit is on a majority without that node. So before a removal, a roll call asks the leaseholders to show it:
+//
+//	"do your ranges rely on node 5?"  -->  node 5 is silent, so it has at most the log as it is now
+//	                                  <--  the keys of those in which a majority without it has all that
+//
+// The directory's word on who keeps up will not do, as it is seconds old, and a commit takes less.
+const (
+	// A range that is busy answers the second round, since its last entries were still on their way in the first.
+	rollCallRounds, rollCallRound = 6, 400 * time.Millisecond
+	rollCallLook                  = 50 * time.Millisecond
+	// runsPerAnswer keeps a message small, as each run has two keys.
+	runsPerAnswer = 16
+)
+
+// rollCalls has the answers to this node's roll calls that are under way, by nonce.
+type rollCalls struct {
+	mu      sync.Mutex
+	answers map[uint64]holdings
+}
+
+// RollCall returns how many of some spans may have a commit that only a minority would hold without some nodes.
+// It takes two or three seconds, unless that is none.
+func (st *Store) RollCall(ctx context.Context, without []base.NodeID, spans []base.Span) (reliant int) {
+	h := st.cfg.Host
+	nonce := h.Random()
+	calls := &st.rollCalls
+	calls.begin(nonce)
+	defer calls.end(nonce)
+	body := codec.Append(nil, (*nodeList)(&without))
+	spans = slices.Clone(spans)
+	var confirmed holdings
+	for round := 0; round < rollCallRounds && len(spans) > 0; round++ {
+		st.everyShard(func(s *shard) {
+			for _, node := range s.cluster.IDs() {
+				if s.live(node) {
+					s.send(node, &message{Kind: rollCall, Nonce: nonce, Body: body})
+				}
+			}
+		})
+		for end := h.Now() + rollCallRound; h.Now() < end && len(spans) > 0; {
+			if host.Sleep(ctx, h, rollCallLook) != nil {
+				return len(spans)
+			}
+			if news := calls.take(nonce); len(news) > 0 {
+				confirmed = append(confirmed, news...).joined()
+				spans = slices.DeleteFunc(spans, confirmed.cover)
+			}
+		}
+	}
+	return len(spans)
+}
+
+func (c *rollCalls) begin(nonce uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.answers == nil {
+		c.answers = map[uint64]holdings{}
+	}
+	c.answers[nonce] = nil
+}
+
+func (c *rollCalls) end(nonce uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.answers, nonce)
+}
+
+func (c *rollCalls) take(nonce uint64) holdings {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	news := c.answers[nonce]
+	c.answers[nonce] = nil
+	return news
+}
+
+func (c *rollCalls) onAnswer(m *message) {
+	var runs holdings
+	if codec.Decode(m.Body, &runs) != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if earlier, underWay := c.answers[m.Nonce]; underWay {
+		c.answers[m.Nonce] = append(earlier, runs...)
+	}
+}
+
+// cover reports whether joined runs have all of a span.
+func (h holdings) cover(span base.Span) bool {
+	i := sort.Search(len(h), func(i int) bool { return h[i].End >= span.End })
+	return i < len(h) && h[i].Start <= span.Start
+}
+
+func (s *shard) onRollCall(from base.NodeID, m *message) {
+	var without nodeList
+	now, hasTime := s.cfg.Clock.Now()
+	if codec.Decode(m.Body, &without) != nil || !hasTime {
+		return
+	}
+	var confirmed holdings
+	for _, r := range s.inOrder(func(r *replica) bool { return r.lead != nil }) {
+		// Without the lease there may be a later leader, with commits that this one has not heard of.
+		if l := r.lead; l.txns.Started() && l.covers(now.Latest) && !l.reliesOn(without) {
+			confirmed = append(confirmed, heldSpan{Span: l.state.Descriptor.Span})
+		}
+	}
+	for runs := range slices.Chunk(confirmed.joined(), runsPerAnswer) {
+		s.send(from, &message{Kind: rollCalled, Nonce: m.Nonce, Body: codec.Append(nil, &runs)})
+	}
+}
+
+// reliesOn reports whether some nodes may have helped to commit an entry that a majority without them lacks.
+func (l *leader) reliesOn(nodes []base.NodeID) bool {
+	var most uint64 // that any of them may have
+	for _, member := range l.state.Descriptor.Replicas {
+		if member.Role == directory.Learner || !slices.Contains(nodes, member.ID.Node()) {
+			continue
+		}
+		if l.shard.live(member.ID.Node()) {
+			return true
+		}
+		f := l.follower(member.ID)
+		if f.hasAtMost == 0 {
+			f.hasAtMost = l.r.raft.LastProposed()
+		}
+		most = max(most, f.hasAtMost)
+	}
+	return most != 0 && !l.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool {
+		if id == l.r.id {
+			return l.r.raft.Commit() >= most // its own log is durable up to there
+		}
+		return !slices.Contains(nodes, id.Node()) && l.follower(id).Match() >= most
+	})
+}
