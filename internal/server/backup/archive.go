@@ -266,6 +266,17 @@ func (a *Archive) clusters(ctx context.Context) ([]string, error) {
 
 var errTaken = errors.New("give each cluster a folder or a path of its own")
 
+// errBetween returns errTaken for two names of clusters, with the reason if both are of one: see historyName.
+func errBetween(a, b string) error {
+	a, _, _ = strings.Cut(a, recoveredMark)
+	b, _, _ = strings.Cut(b, recoveredMark)
+	if a != b {
+		return errTaken
+	}
+	return fmt.Errorf("after 'regionfast recover' a cluster counts as a new one, since it may have lost commits; "+
+		"keep that place, end its archive with --stop, and %w", errTaken)
+}
+
 // checkBelongsTo fails if the place holds a backup, or the changes, of any other cluster.
 func (a *Archive) checkBelongsTo(ctx context.Context, cluster string) error {
 	clusters, err := a.clusters(ctx)
@@ -275,13 +286,13 @@ func (a *Archive) checkBelongsTo(ctx context.Context, cluster string) error {
 	for _, other := range clusters {
 		if other != cluster {
 			return fmt.Errorf("that place holds backups of cluster %s, and this is cluster %s; %w",
-				other, cluster, errTaken)
+				other, cluster, errBetween(other, cluster))
 		}
 	}
 	other, err := a.archivedCluster(ctx)
 	if other != "" && other != cluster {
 		return fmt.Errorf("%s in that place holds the archive of cluster %s, and this is cluster %s; %w",
-			segmentsFolder, other, cluster, errTaken)
+			segmentsFolder, other, cluster, errBetween(other, cluster))
 	}
 	return err
 }

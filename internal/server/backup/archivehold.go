@@ -107,8 +107,9 @@ func (s *Server) nextSegment(ctx context.Context, q, reply *message) error {
 	} else if err != nil {
 		return err
 	}
-	next := segment{
-		format: segmentFormat, cluster: s.ClusterID, after: query.After, through: page.Through, changes: page.Changes,
+	next := segment{format: segmentFormat, after: query.After, through: page.Through, changes: page.Changes}
+	if next.cluster, err = s.history(ctx); err != nil { // afterwards, so that it covers the whole page
+		return err
 	}
 	next.timeline, err = walltime.Read(ctx, s.DB, s.Cluster, next.after, s.WallClock)
 	reply.data = codec.Append(nil, &next)

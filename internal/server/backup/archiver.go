@@ -58,6 +58,7 @@ type Archiver struct {
 	Log       *slog.Logger
 
 	hold    string
+	cluster string       // see historyName
 	nodes   []string     // the addresses of the nodes that were live at the start
 	durable atomic.Int64 // the timestamp up to which the place has every change
 	density int64        // of the last segment: see kv.ChangePage.Density
@@ -113,6 +114,7 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 			"it begins anew, and the time in between cannot be restored")
 	}
 	r.nodes = cluster.nodes
+	r.cluster = cluster.text
 	return began, err
 }
 
@@ -208,6 +210,10 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 	var s segment
 	if err := codec.Decode(reply.data, &s); err != nil {
 		return false, err
+	}
+	if s.cluster != r.cluster {
+		return false, fmt.Errorf("this is the archive of cluster %s, and the node is now of cluster %s; %w",
+			r.cluster, s.cluster, errBetween(r.cluster, s.cluster))
 	}
 	for s.through > s.after {
 		if err = r.store(ctx, &s); err == nil {

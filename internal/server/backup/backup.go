@@ -63,8 +63,12 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 			q.since = parent.Manifests[0].At
 		}
 	}
+	var confirmed message
 	if err = newJob(o, node, a).run(ctx, "backing up", tasks); err == nil {
-		_, err = node.ask(ctx, message{op: opConfirm, at: began.at})
+		confirmed, err = node.ask(ctx, message{op: opConfirm, at: began.at})
+	}
+	if err == nil && confirmed.text != m.Cluster {
+		err = fmt.Errorf("it began in cluster %s, and ended in %s; take it again", m.Cluster, confirmed.text)
 	}
 	if err == nil { // another cluster may have finished its first backup here meanwhile
 		err = a.checkBelongsTo(ctx, m.Cluster)

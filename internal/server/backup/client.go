@@ -15,7 +15,7 @@ import (
 )
 
 // Method is the call that opens a line to a node's Server. It ends with the version of the messages.
-const Method = "backup.5"
+const Method = "backup.6"
 
 type op uint8
 
@@ -25,7 +25,7 @@ const (
 	opHold              // at
 	opRelease           // at
 	opRead              // at, a span, limit, the cap in bytes: returns rows, pause, and the rest of the span
-	opConfirm           // at: fails unless what was read can be trusted
+	opConfirm           // at: fails unless what was read can be trusted; returns the cluster's id as text
 	opCheck             // text names the backup: fails unless opClaim would succeed; returns nodes
 	opClaim             // text
 	opSplit             // at the starts of spans

@@ -140,7 +140,8 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		return s.readChanges(ctx, q, reply)
 	case opDescribe:
 		reply.nodes = s.liveNodes()
-		reply.text = s.ClusterID
+		reply.text, err = s.history(ctx)
+		return err
 	case opBeginArchive:
 		return s.beginArchive(ctx, q.text, reply)
 	case opArchive:
@@ -152,7 +153,11 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 	case opStopArchive:
 		retention.Release(txn, q.text)
 	case opConfirm:
-		return s.confirm(ctx, q.at)
+		if err := s.confirm(ctx, q.at); err != nil {
+			return err
+		}
+		reply.text, err = s.history(ctx)
+		return err
 	case opCheck:
 		reply.nodes = s.liveNodes()
 		return claim(ctx, txn, q.text)
@@ -175,7 +180,7 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		}
 		return err
 	case opWrite, opFinish:
-		err = write(ctx, txn, q)
+		err = s.write(ctx, txn, q)
 	default:
 		err = codec.ErrMalformed
 	}
@@ -183,6 +188,26 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		return err
 	}
 	return txn.Commit(ctx)
+}
+
+// recoveredMark is in the name of a cluster that has been through an unsafe recovery, before the number of that.
+const recoveredMark = "-recovered-"
+
+// historyName is what backups and segments call their cluster. After an unsafe recovery it counts as another, since
+// those from before may have commits that it has lost: changes on top of them would give a state that it never had.
+func historyName(cluster string, recoveries uint64) string {
+	if recoveries == 0 {
+		return cluster
+	}
+	return fmt.Sprint(cluster, recoveredMark, recoveries)
+}
+
+// history returns the present historyName.
+func (s *Server) history(ctx context.Context) (string, error) {
+	return kv.View(s.DB, func(txn kv.Txn) (string, error) {
+		recoveries, err := retention.Recoveries(ctx, txn, s.Cluster)
+		return historyName(s.ClusterID, recoveries), err
+	})
 }
 
 func (s *Server) liveNodes() (addresses []string) {
@@ -224,7 +249,11 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 	} else if restoring[0].Row != nil {
 		return errors.New("a restore into this cluster has not finished")
 	}
-	reply.text = s.ClusterID
+	recoveries, err := retention.Recoveries(ctx, txn, s.Cluster)
+	if err != nil {
+		return err
+	}
+	reply.text = historyName(s.ClusterID, recoveries)
 	if reply.at, err = txn.Snapshot(ctx, 0); err != nil {
 		return err
 	}
@@ -379,12 +408,15 @@ func claim(ctx context.Context, txn kv.Txn, backup string) error {
 }
 
 // write reads the claim, so that a request which was held up cannot write over a cluster that has come into use.
-func write(ctx context.Context, txn kv.Txn, q *message) error {
+func (s *Server) write(ctx context.Context, txn kv.Txn, q *message) error {
 	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}, {Kind: kv.Get, Key: restoredKey}}
 	if err := txn.Do(ctx, ops); err != nil || string(ops[1].Row) == q.text {
 		return err
 	} else if string(ops[0].Row) != q.text {
 		return errOvertaken
+	}
+	if s.Cluster.UnsafeRecoveries() > 0 {
+		return errors.New("an unsafe recovery may have lost rows that had been restored; start a new cluster")
 	}
 	for _, p := range q.rows {
 		if !everything.Contains(p.key) {

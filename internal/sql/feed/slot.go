@@ -33,13 +33,16 @@ const (
 type Slot struct {
 	Name      string         `json:"-"`
 	Confirmed base.Timestamp `json:"-"` // the consumer has everything up to here
-	Lost      bool           `json:"-"` // it has fallen behind by more than regionfast.change_retention
+	Lost      bool           `json:"-"` // it has fallen behind by more than regionfast.change_retention, or is Broken
+	Broken    bool           `json:"-"` // there has been an unsafe recovery since it was made
 
 	Database catalog.ID
 	Plugin   string
 	Created  base.Timestamp // tells it from another slot that has had its name
 	Owner    uint32         // the process id of the session whose temporary slot it is, or zero
 	Reader   uint32         // the process id of the session that streams from it, or zero
+	// Recoveries is the number of the last unsafe recovery before it was made.
+	Recoveries uint64 `json:",omitempty"`
 }
 
 func (s *Slot) put(txn kv.Txn) {
@@ -53,7 +56,7 @@ func (s *Slot) put(txn kv.Txn) {
 }
 
 // slotOf returns the slot that a hold stands for, or nil if there is none or it was temporary and has ended.
-func slotOf(ctx context.Context, txn kv.Txn, hold *retention.Hold) (*Slot, error) {
+func (s Source) slotOf(ctx context.Context, txn kv.Txn, hold *retention.Hold) (*Slot, error) {
 	if hold == nil {
 		return nil, nil
 	}
@@ -76,8 +79,10 @@ func slotOf(ctx context.Context, txn kv.Txn, hold *retention.Hold) (*Slot, error
 	if silent > claimLife {
 		slot.Reader = 0
 	}
-	slot.Lost = hold.Lapsed(now, cluster.ChangeRetention)
-	return slot, nil
+	recoveries, err := retention.Recoveries(ctx, txn, s.Cluster)
+	slot.Broken = slot.Recoveries < recoveries
+	slot.Lost = slot.Broken || hold.Lapsed(now, cluster.ChangeRetention)
+	return slot, err
 }
 
 // Slots returns all the cluster's slots, in order of name.
@@ -88,7 +93,7 @@ func (s Source) Slots(ctx context.Context) ([]*Slot, error) {
 			return nil, err
 		}
 		for _, hold := range holds {
-			slot, err := slotOf(ctx, txn, hold)
+			slot, err := s.slotOf(ctx, txn, hold)
 			if err != nil {
 				return nil, err
 			} else if slot != nil {
@@ -99,18 +104,18 @@ func (s Source) Slots(ctx context.Context) ([]*Slot, error) {
 	})
 }
 
-func lockSlot(ctx context.Context, txn kv.Txn, name string) (*Slot, error) {
+func (s Source) lockSlot(ctx context.Context, txn kv.Txn, name string) (*Slot, error) {
 	hold, err := retention.Lock(ctx, txn, slotPrefix+name)
 	if err != nil {
 		return nil, err
 	}
-	return slotOf(ctx, txn, hold)
+	return s.slotOf(ctx, txn, hold)
 }
 
 // edit changes a slot that must exist, and returns it.
 func (s Source) edit(ctx context.Context, name string, change func(kv.Txn, *Slot) error) (slot *Slot, _ error) {
 	err := kv.Update(ctx, s.DB, func(txn kv.Txn) (err error) {
-		slot, err = lockSlot(ctx, txn, name)
+		slot, err = s.lockSlot(ctx, txn, name)
 		if err != nil {
 			return err
 		} else if slot == nil {
@@ -142,7 +147,7 @@ func (s Source) CreateSlot(ctx context.Context, slot Slot) (*Slot, error) {
 			MaxSlots)
 	}
 	err = kv.Update(ctx, s.DB, func(txn kv.Txn) error {
-		if existing, err := lockSlot(ctx, txn, slot.Name); err != nil {
+		if existing, err := s.lockSlot(ctx, txn, slot.Name); err != nil {
 			return err
 		} else if existing != nil {
 			return sqlerr.New(sqlerr.DuplicateObject, "replication slot %q already exists", slot.Name)
@@ -157,7 +162,12 @@ func (s Source) CreateSlot(ctx context.Context, slot Slot) (*Slot, error) {
 }
 
 func (s Source) startNow(ctx context.Context, txn kv.Txn, slot *Slot) error {
+	recoveries, err := retention.Recoveries(ctx, txn, s.Cluster)
+	if err != nil {
+		return err
+	}
 	now, err := txn.Snapshot(ctx, 0)
+	slot.Recoveries = recoveries
 	slot.Confirmed = kv.CeilTick(now)
 	slot.Created = slot.Confirmed
 	slot.put(txn)
@@ -177,7 +187,7 @@ func (s Source) DropSlot(ctx context.Context, name string, session uint32, wait 
 func (s Source) AdvanceSlot(ctx context.Context, name string, session uint32, to base.Timestamp) (*Slot, error) {
 	return s.editWhenFree(ctx, name, session, false, func(txn kv.Txn, slot *Slot) error {
 		if slot.Lost {
-			return errLost(name)
+			return slot.errLost()
 		}
 		now, err := txn.Snapshot(ctx, 0)
 		slot.Confirmed = max(slot.Confirmed, kv.FloorTick(min(to, now)))
@@ -231,9 +241,12 @@ func (s Source) KeepTemporary(ctx context.Context, own *Slot) {
 	ifOwn(context.WithoutCancel(ctx), func(txn kv.Txn, _ *Slot) { retention.Release(txn, slotPrefix+own.Name) })
 }
 
-func errLost(name string) error {
-	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "can no longer get changes from replication slot %q", name).
-		WithDetail("It fell behind by more than regionfast.change_retention, so the history " +
-			"that it needs is no longer kept.").
+func (s *Slot) errLost() error {
+	why := "It fell behind by more than regionfast.change_retention, so the history that it needs is no longer kept."
+	if s.Broken {
+		why = "There has been an unsafe recovery, so the consumer may have transactions that the database has lost."
+	}
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "can no longer get changes from replication slot %q", s.Name).
+		WithDetail("%s", why).
 		WithHint("Drop the slot, and start the consumer again from a new snapshot.")
 }

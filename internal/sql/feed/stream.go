@@ -125,7 +125,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 				"replication slot %q was not created in this database", slot.Name)
 		}
 		if slot.Lost {
-			return errLost(slot.Name)
+			return slot.errLost()
 		}
 		st.plugin = plugins[slot.Plugin]()
 		selects, err = st.plugin.start(request)
@@ -138,7 +138,7 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 
 func (st *stream) explain(err error) error {
 	if errors.Is(err, kv.ErrTooOld) {
-		return errLost(st.slot.Name)
+		return st.slot.errLost()
 	}
 	return err
 }
@@ -207,6 +207,9 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 	page, err := st.read(ctx, query)
 	if err != nil {
 		return false, err
+	}
+	if st.Cluster.UnsafeRecoveries() > st.slot.Recoveries { // the page may have parts of transactions
+		return false, (&Slot{Name: st.slot.Name, Broken: true}).errLost()
 	}
 	err = st.decoder.decode(ctx, query, page, func(t *transaction) error {
 		st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData)
@@ -330,7 +333,7 @@ func (st *stream) store(ctx context.Context, reader uint32) error {
 			return sqlerr.New(sqlerr.ObjectInUse, "replication slot %q has been taken over by another session",
 				slot.Name)
 		} else if slot.Lost {
-			return errLost(slot.Name)
+			return slot.errLost()
 		}
 		slot.Reader = reader
 		slot.Confirmed = max(slot.Confirmed, base.Timestamp(st.confirmed.Load()))
