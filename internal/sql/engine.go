@@ -140,7 +140,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.watchForOrphans(ctx)
 		go e.watchPendingElements(ctx)
 		go e.watchStranded(ctx)
-		go e.watchStaleIndexes(ctx)
+		go e.watchRecoveries(ctx)
 		go e.auditQueue.Run(ctx, e.stamp)
 	}
 	return err
@@ -180,6 +180,7 @@ func (e *Engine) persist(tries int, work func(context.Context) error) error {
 // schemaChanged does what follows the commit of a schema change. Nothing here is needed for
 // correctness, and nothing may make the client think that the change failed.
 func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
+	recoveries := e.config.Cluster.UnsafeRecoveries()
 	e.reloadCatalog()
 	if len(before.Tried()) > 0 { // writers may be waiting
 		go e.notifyPeers(e.background, CatalogNews{Version: e.catalog.Current().Version()})
@@ -192,6 +193,9 @@ func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
 		go func() {
 			for _, span := range garbage {
 				e.persist(100, func(ctx context.Context) error {
+					if e.config.Cluster.UnsafeRecoveries() > recoveries { // which may have lost the change
+						return nil
+					}
 					return retention.Discard(ctx, e.config.DB, e.config.Cluster, span)
 				})
 			}

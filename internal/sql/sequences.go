@@ -70,6 +70,9 @@ func (s *Session) lastValue(args []types.Value) (types.Value, error) {
 }
 
 func (s *Session) nextval(table *catalog.Table, _ []types.Value) (n int64, err error) {
+	if table.Sequence.Doubted {
+		return 0, catalog.ErrClosed
+	}
 	if committed := s.alteredSequence(table); committed != nil {
 		n, err = s.drawAltered(table, committed)
 	} else {
@@ -230,6 +233,9 @@ func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error
 func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, err error) {
 	if own, ok := s.txn.positions[table.SequenceKey()]; ok {
 		return own.Last, own.Called, nil
+	}
+	if table.Sequence.Doubted {
+		return 0, false, catalog.ErrClosed
 	}
 	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table)
 	return at.Last, at.Called, err

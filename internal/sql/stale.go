@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,32 +13,72 @@ import (
 	"regionfast/internal/sql/ddl"
 )
 
-// staleRetry is how long a node leaves an index alone that it could not rebuild, for a fault of the rows.
+// staleRetry is how long a node leaves some work alone that it could not finish, for a fault of the rows.
 const staleRetry = 10 * time.Minute
 
-// watchStaleIndexes has the catalog mended after an unsafe recovery, and rebuilds the indexes that this marks.
-func (e *Engine) watchStaleIndexes(ctx context.Context) {
-	failedAt := map[catalog.ID]time.Time{}
+// watchRecoveries has the catalog mended after an unsafe recovery, and does the work that this leaves.
+func (e *Engine) watchRecoveries(ctx context.Context) {
+	failedAt := map[workID]time.Time{}
 	var clean *catalog.Snapshot // the last that had none
 	for sleep.For(ctx, catalogPoll) == nil {
 		if e.catalog.Mend(ctx) != nil || e.catalog.Current().Snapshot == clean {
 			continue
 		}
-		current := e.catalog.Current().Snapshot
-		clean = current
-		for _, stale := range staleIndexes(current) {
-			clean = nil
-			if time.Since(failedAt[stale.index.ID]) < staleRetry {
-				continue
-			}
-			err := e.rebuildStale(ctx, stale.table, stale.index.ID)
-			if err != nil && !retry.IsTransient(err) && ctx.Err() == nil {
-				failedAt[stale.index.ID] = time.Now()
-				e.config.Log.Error("cannot rebuild an index after an unsafe recovery; mend the rows, and run REINDEX",
-					"table", stale.table.Name, "index", stale.index.Name, "error", err)
-			}
+		if current := e.catalog.Current().Snapshot; !e.doWork(ctx, current, failedAt) {
+			clean = current
 		}
 	}
+}
+
+// workID names the work on one sequence, index or table, after one mending.
+type workID struct {
+	object catalog.ID
+	leaps  int64
+}
+
+// doWork does the most urgent kind of work that a mended catalog asks for, and reports whether it asks for any.
+// Writes wait for sequences and unique indexes. The checks of foreign keys are quicker with the indexes.
+func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt map[workID]time.Time) (found bool) {
+	tried := false
+	try := func(object catalog.ID, work func() error, failure string, details ...any) {
+		found = true
+		id := workID{object, current.Leaps()}
+		if time.Since(failedAt[id]) < staleRetry {
+			return
+		}
+		tried = true
+		err := work()
+		passing := retry.IsTransient(err) || errors.Is(err, ddl.ErrGone) || errors.Is(err, ddl.ErrRewritten)
+		if err != nil && !passing && ctx.Err() == nil {
+			failedAt[id] = time.Now()
+			e.config.Log.Error(failure, append(details, "error", err)...)
+		}
+	}
+	tables := catalog.All[*catalog.Table](current)
+	for _, t := range tables {
+		if t.Kind == catalog.Sequence && t.HasDoubts() {
+			try(t.ID, func() error { return e.advance(ctx, t.ID) },
+				"cannot move a sequence on after an unsafe recovery; run ALTER SEQUENCE ... RESTART", "sequence", t.Name)
+		}
+	}
+	if tried {
+		return true
+	}
+	for _, stale := range staleIndexes(current) {
+		try(stale.index.ID, func() error { return e.rebuildStale(ctx, stale.table, stale.index.ID) },
+			"cannot rebuild an index after an unsafe recovery; mend the rows, and run REINDEX",
+			"table", stale.table.Name, "index", stale.index.Name)
+	}
+	if tried {
+		return true
+	}
+	for _, t := range slices.Backward(tables) { // a partition is usually newer than its parent, which waits for it
+		if t.Kind == catalog.Stored && t.HasDoubts() {
+			try(t.ID, func() error { return e.recheck(ctx, t.ID) },
+				"a table stays in doubt after an unsafe recovery, and will be checked again", "table", t.Name)
+		}
+	}
+	return found
 }
 
 type staleIndex struct {

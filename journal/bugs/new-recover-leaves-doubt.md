@@ -1,20 +1,27 @@
-# After `recover`, foreign keys, sequences and enums do not show what was lost
+# After `recover`, constraints, sequences and enums did not show what was lost
 
-Status: open.
+Status: fixed.
 
-**How it showed.** A foreign key stays valid over a child whose parent was lost. A sequence whose range went back
-repeats values that rows have. A row whose enum label was lost shows a number.
+**How it showed.** A foreign key stayed valid over a child whose parent was lost. A sequence whose range went back
+repeated values that rows have. A row whose enum label was lost showed a number. Likewise a CHECK or NOT NULL stood over
+rows that break it, `count(column)` counted their NULLs, and pruning missed a row that was outside its partition's bounds.
 
 **Cause.** An unsafe recovery takes ranges back to different moments. [The mending of the
-catalog](o25-new-table-has-lost-rows.md) covers keys, columns and indexes, but not these.
+catalog](o25-new-table-has-lost-rows.md) covered keys, columns and indexes, but not what the catalog says of the rows.
 
-**Fix.** None has been tried. The mending could mark every foreign key NOT VALID and move each sequence on, and printing
-a value with no label could fail.
+**Fix.** The mending marks every table, constraint and sequence as doubted. A doubted constraint is NOT VALID, a doubted
+table is not pruned and its NOT NULL is not relied on, and `nextval` waits for a doubted sequence. The nodes then work
+through them (`sql/doubted.go`). A sequence goes past its columns' values, and leaps over some more, which may be in
+lost rows, in text or outside the database. A constraint that holds becomes valid again. A NOT NULL that does not
+becomes a CHECK that is NOT VALID, and a lost label gets a name of its own, which can be changed. To fail on such a
+label would have kept the operator from reading, dumping and mending the rows.
 
-**Test.** `TestARowWithALostEnumLabelShowsNoNumber` and `TestAForeignKeyIsNotValidOverOrphansAfterAnUnsafeRecovery` in
-`sql` are expected to fail. The sequence has no test.
+What nothing that survives can tell stays the operator's, and [the manual](../../docs/operations.md) lists it: a lost
+REVOKE, an idempotency key without its rows, and a sequence that lost more than its leap and fills no column.
 
-**Cost.** None.
+**Test.** Those of `sql/doubted_test.go`, such as `TestAForeignKeyIsNotValidOverOrphansAfterAnUnsafeRecovery`,
+`TestASequenceRepeatsNoValueAfterAnUnsafeRecovery` and `TestARowWithALostEnumLabelShowsNoNumber`. Each was seen to fail
+with its part of the fix undone. The last used to expect an error, and now expects the name and mends the row.
 
-**Known issue.** After `regionfast recover` has lost commits, a foreign key may be marked valid over orphans, a sequence
-may repeat values, and a row with a lost enum label shows a number.
+**Cost.** After a recovery each table is read a few times, draws wait for a scan of their column, and sequences skip up
+to 16 million values. The catalog has four new optional fields, which an older binary ignores.

@@ -13,12 +13,15 @@ transaction goes by the catalog, one transaction mends it for that number (`sql/
 of ids, spaces and index numbers on by a million. To check that a new table's keys are empty would not do, as a lost
 member of a table group has its rows among another table's. A table's first `ADD COLUMN` afterwards reads its rows, and
 rewrites them if any has a field of a lost column. A new label of an enum gets a rank that no lost one had; a row with a
-lost label shows a number, until it is updated.
+lost label [shows a name that says so](new-recover-leaves-doubt.md).
 
 The first version made a restore of such a cluster list each of the skipped numbers as garbage, which took 40 s for ten
 tables. They are now taken as runs.
 
-**Test.** `TestWhatALostSchemaChangeWroteNeverShows` and `TestWhatAMendingSkipsIsAFewSpans` in `sql`.
+**Test.** `TestWhatALostSchemaChangeWroteNeverShows` and `TestWhatAMendingSkipsIsAFewSpans` in `sql`. The first was
+seen to fail with each of five parts undone in turn: the leaps of spaces and of index numbers, the stray fields, the
+ranks, and the mending before a transaction. The second fails without the runs, and `TestALostRoleLeavesNothingToANewOne`
+without the leap of ids, which had no test.
 
 **Cost.** After a recovery, the keys of new tables and indexes are four bytes longer, and a lost table's rows go on
 taking space. The catalog has two new optional fields, which an older binary ignores. Protocol: the order has a number.

@@ -14,6 +14,8 @@ would for a migration. Those indexes go first. If the rows have duplicates it fa
 The first version let such writes go by the old entries, and an upsert changed the wrong row.
 
 **Test.** `TestAnIndexIsNotReadAfterAnUnsafeRecoveryUntilItIsRebuilt` and `TestAWriteDoesNotGoByAStaleUniqueIndex` in `sql`.
+The first was seen to fail when queries may read a stale index, and the second when writes may go by one. When REINDEX
+skips plain indexes, the run fails too, as a write waits for ever.
 
 **Cost.** After a recovery, queries scan their tables until the indexes are rebuilt, inserts under a unique index wait
 for that, and other schema changes wait for each rebuild. A rebuilt index loses its splits and homes.

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"regionfast/internal/base"
@@ -41,17 +42,37 @@ func DiscardDue(ctx context.Context, db kv.DB, cluster kv.Cluster, limit time.Du
 	if err != nil || len(notes) == 0 {
 		return err
 	}
+	// After an unsafe recovery some of the spans may be in use again: see Spare.
+	recoveries, err := Recoveries(ctx, txn, cluster)
+	if err != nil {
+		return err
+	}
 	oldest, _, err := Oldest(ctx, txn, limit)
 	for _, note := range notes {
-		if err != nil || note.Written > oldest {
+		if err != nil || note.Written > oldest || cluster.UnsafeRecoveries() > recoveries {
 			continue
 		}
-		span := base.Span{Start: note.Key[len(notePrefix) : len(note.Key)-len(note.Row)-1], End: base.Key(note.Row)}
-		if err = cluster.Discard(ctx, span, note.Written); err == nil {
+		if err = cluster.Discard(ctx, spanOf(note), note.Written); err == nil {
 			err = kv.Update(ctx, db, func(txn kv.Txn) error {
 				txn.Put(note.Key, nil)
 				return nil
 			})
+		}
+	}
+	return err
+}
+
+func spanOf(note kv.Pair) base.Span {
+	return base.Span{Start: note.Key[len(notePrefix) : len(note.Key)-len(note.Row)-1], End: base.Key(note.Row)}
+}
+
+// Spare removes the notes of the spans that overlap some others. An unsafe recovery can lose the dropping of a table,
+// and keep its note.
+func Spare(ctx context.Context, txn kv.Txn, used []base.Span) error {
+	notes, err := kv.ScanAll(ctx, txn, base.Prefix(notePrefix))
+	for _, note := range notes {
+		if slices.ContainsFunc(used, spanOf(note).Overlaps) {
+			txn.Put(note.Key, nil)
 		}
 	}
 	return err

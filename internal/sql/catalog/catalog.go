@@ -87,6 +87,8 @@ type Table struct {
 	LastColumn row.Column // the highest ID ever used
 	// StrayFields says that rows may have fields above LastColumn, of columns that an unsafe recovery has lost.
 	StrayFields bool `json:",omitempty"`
+	// Doubted says that after an unsafe recovery rows may break NOT NULL, their types or the bounds of their partition.
+	Doubted bool `json:",omitempty"`
 
 	Space           uint32            `json:",omitempty"` // numbers the table's part of the key space
 	LastIndex       uint32            `json:",omitempty"` // the highest Index.Number ever used
@@ -271,6 +273,8 @@ type Check struct {
 	NotValid bool `json:",omitempty"`
 	// Adding says that the statement which made it is still checking the old rows. ForNotNull says that that is a SET NOT NULL.
 	Adding, ForNotNull bool `json:",omitempty"`
+	// Doubted says that it is NotValid only because of an unsafe recovery, and that the nodes will check the rows again.
+	Doubted bool `json:",omitempty"`
 }
 
 // Action is what a foreign key does when its parent goes. It is pg_constraint.confdeltype.
@@ -298,6 +302,7 @@ type ForeignKey struct {
 	MatchFull            bool         `json:",omitempty"`
 	Deferrable, Deferred bool         `json:",omitempty"`
 	NotValid, Adding     bool         `json:",omitempty"` // as in Check
+	Doubted              bool         `json:",omitempty"` // as in Check
 	Model                ID           `json:",omitempty"` // as in Index
 }
 
@@ -356,6 +361,8 @@ type SequenceDef struct {
 	First       int64
 	OwnerTable  ID         `json:",omitempty"`
 	OwnerColumn row.Column `json:",omitempty"`
+	// Doubted says that an unsafe recovery may have taken its position back. Nobody draws until it has been moved on.
+	Doubted bool `json:",omitempty"`
 }
 
 // Ordinal returns the position of a column in Columns, or -1.

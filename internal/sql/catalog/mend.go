@@ -3,10 +3,12 @@ package catalog
 import (
 	"context"
 	"errors"
-	"fmt"
+	"iter"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -18,12 +20,10 @@ import (
 //   - Every table is marked as one whose rows may have fields of forgotten columns.
 //   - Every secondary index is marked Stale, so that no query reads it, and no write relies on it, until it has been
 //     rebuilt.
+//   - Every table, constraint and sequence is marked Doubted, until it has been compared with the rows.
+//   - No note is left that would have the keys of a table deleted, whose dropping the catalog has forgotten.
 //
 // Its commit also replaces the forgotten catalog in the nodes that still have that cached.
-
-// mendedKey holds the last unsafe recovery that the catalog has been mended for. It is among the cluster's own keys, so
-// a backup does not bring it to another cluster.
-const mendedKey base.Key = "\x02mended"
 
 // counterLeap is far more schema changes than a surviving replica can have missed.
 const counterLeap = 1 << 20
@@ -62,7 +62,7 @@ func (s *Store) mend(ctx context.Context, recoveries uint64) error {
 	defer txn.Rollback()
 	var done uint64
 	err := txn.Statement(ctx, func() error {
-		ops := []kv.Op{{Kind: kv.Lock, Key: mendedKey}}
+		ops := []kv.Op{{Kind: kv.Lock, Key: retention.RecoveryKey}}
 		if err := txn.Do(ctx, ops); err != nil || ops[0].Row == nil {
 			return err
 		}
@@ -84,10 +84,13 @@ func (s *Store) mend(ctx context.Context, recoveries uint64) error {
 	if err := write(ctx, txn, before, after, func(_, _ *Table) bool { return false }); err != nil {
 		return err
 	}
-	txn.Put(mendedKey, encode(recoveries))
+	if err := spareKeys(ctx, txn, after); err != nil {
+		return err
+	}
+	txn.Put(retention.RecoveryKey, encode(recoveries))
 	err = txn.Commit(ctx)
 	if errors.Is(err, kv.ErrAmbiguous) { // of the caller's own transaction, nothing is in doubt
-		return fmt.Errorf("%w: the catalog has yet to be mended after an unsafe recovery", kv.ErrUnavailable)
+		return retention.ErrUnmended
 	}
 	return err
 }
@@ -98,6 +101,11 @@ func (s *Snapshot) mended(leap uint32) *Snapshot {
 	next.counters.NextSpace += leap
 	next.counters.Changes += uint64(leap)
 	for _, t := range All[*Table](s) {
+		if t.Kind == Sequence && !t.Sequence.Cycle { // or else it repeats its values anyway
+			t = t.Clone()
+			t.Sequence.Doubted = true
+			next.add(t)
+		}
 		if t.Kind != Stored || IsSystem(t) {
 			continue
 		}
@@ -108,9 +116,78 @@ func (s *Snapshot) mended(leap uint32) *Snapshot {
 			index.Stale = t.Partitioning == nil // or else it has no entries of its own
 			index.Unmendable = false
 		}
+		t.doubt()
 		next.add(t)
 	}
 	return next
+}
+
+func (t *Table) doubt() {
+	t.Doubted = true
+	for _, c := range t.Checks {
+		c.Doubted = c.Doubted || !c.NotValid
+		c.NotValid = true
+	}
+	for _, key := range t.ForeignKeys {
+		key.Doubted = key.Doubted || !key.NotValid
+		key.NotValid = true
+	}
+}
+
+// spareKeys removes the notes that would have keys deleted which a catalog uses.
+func spareKeys(ctx context.Context, txn kv.Txn, s *Snapshot) error {
+	var used []base.Span
+	strandings := map[base.Key]bool{}
+	for _, t := range All[*Table](s) {
+		if t.Kind != Stored {
+			continue
+		}
+		for _, index := range t.storedIndexes() {
+			used = append(used, index.Span())
+		}
+		strandings[strandedKey(t)] = true
+	}
+	notes, err := kv.ScanAll(ctx, txn, StrandedSpan)
+	if err != nil {
+		return err
+	}
+	for _, note := range notes {
+		if strandings[note.Key] {
+			txn.Put(note.Key, nil)
+		}
+	}
+	return retention.Spare(ctx, txn, used)
+}
+
+// HasDoubts reports whether a table or a sequence has yet to be compared with the rows after an unsafe recovery.
+func (t *Table) HasDoubts() bool {
+	return t.Doubted || t.Sequence != nil && t.Sequence.Doubted ||
+		slices.ContainsFunc(t.Checks, func(c *Check) bool { return c.Doubted }) ||
+		slices.ContainsFunc(t.ForeignKeys, func(key *ForeignKey) bool { return key.Doubted })
+}
+
+// DoubtLock returns the ID whose LockKey stands for the ending of a table's doubts. The table's own is LOCK TABLE's.
+func DoubtLock(table ID) ID { return table | 1<<31 }
+
+// NeverNull reports whether a query may rely on there being no NULL in a column, given by its position.
+func (t *Table) NeverNull(i int) bool {
+	return t.Columns[i].NotNull && (!t.Doubted || slices.Contains(t.Primary.Uses, t.Columns[i].ID))
+}
+
+// FilledBy returns the stored columns that a sequence belongs to, or whose default is its next value.
+func (s *Snapshot) FilledBy(sequence *Table) iter.Seq2[*Table, *Column] {
+	def := sequence.Sequence
+	return func(yield func(*Table, *Column) bool) {
+		for _, t := range All[*Table](s) {
+			for _, c := range t.Columns {
+				filled := c.Sequence == sequence.ID || def.OwnerTable == t.ID && def.OwnerColumn == c.ID ||
+					c.Domain != 0 && s.Domain(c.Domain).Columns[0].Sequence == sequence.ID
+				if filled && t.Kind == Stored && !t.IsMaterialized() && !yield(t, c) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Leaps returns a number that rises with every mending, for whatever is not drawn from a counter.

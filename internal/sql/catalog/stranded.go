@@ -26,9 +26,13 @@ var StrandedSpan = base.Prefix(strandedPrefix)
 func Strand(txn kv.Txn, t *Table) base.Key {
 	member := t.Primary.member
 	assert.That(member != row.Member{}, "the rows of %q cannot be told from its group's", t.Name)
-	key := strandedPrefix + t.Area().prefix() + base.Key(member.Tag)
+	key := strandedKey(t)
 	txn.Put(key, encode(stranded{Area: t.Area(), Shape: member.Shape, Tag: []byte(member.Tag)}))
 	return key
+}
+
+func strandedKey(t *Table) base.Key {
+	return strandedPrefix + t.Area().prefix() + base.Key(t.Primary.member.Tag)
 }
 
 // strandedAtOnce is how many rows one transaction deletes.

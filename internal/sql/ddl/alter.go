@@ -219,6 +219,9 @@ func (d *change) alterConstraint(t *catalog.Table, name string, def *pg.Constrai
 		d.validate(t.ID, c.ID)
 	case key != nil && key.NotValid:
 		d.validate(t.ID, key.ID)
+		for _, part := range d.Scope().Partitions(t) {
+			d.alterConstraint(part, copyOfKey(part, key.ID).Name, nil)
+		}
 	}
 }
 

@@ -191,9 +191,11 @@ func (d *change) markValid(table, id catalog.ID) {
 		if c, key := constraintByID(t, id); c != nil {
 			c.NotValid = false
 			c.Adding = false
+			c.Doubted = false
 		} else {
 			key.NotValid = false
 			key.Adding = false
+			key.Doubted = false
 		}
 	})
 }

@@ -200,6 +200,15 @@ func copyOfKey(t *catalog.Table, model catalog.ID) *catalog.ForeignKey {
 	return first(t.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Model == model })
 }
 
+// copyOfConstraint returns a partition's copy of a CHECK or a foreign key of its parent.
+func copyOfConstraint(parent, t *catalog.Table, model catalog.ID) (*catalog.Check, *catalog.ForeignKey) {
+	if c, _ := constraintByID(parent, model); c != nil {
+		own, _, _ := constraintNamed(t, c.Name)
+		return own, nil
+	}
+	return nil, copyOfKey(t, model)
+}
+
 func (d *change) inheritForeignKey(t, parent *catalog.Table, model *catalog.ForeignKey) {
 	if copyOfKey(t, model.ID) != nil {
 		return

@@ -141,7 +141,8 @@ func (d *change) subject(job Job) (t *catalog.Table, name string) {
 	panic(failure{ErrGone})
 }
 
-// Checked is the rows that Check has seen: each table's ID, and its primary index's number, which a rewrite changes.
+// Checked is the rows that Check has seen: each table's ID, and its primary index's number, which a rewrite changes. It
+// begins with the catalog's Leaps, since an unsafe recovery changes the rows too.
 type Checked []uint32
 
 // ErrRewritten means that a table was rewritten after Check. A rewrite does not obey a constraint that is not yet
@@ -150,6 +151,7 @@ var ErrRewritten = sqlerr.New(sqlerr.SerializationFailure, "other statements kep
 
 // rowsOf returns the rows on which a job's constraint depends.
 func (d *change) rowsOf(job Job) (rows Checked) {
+	rows = append(rows, uint32(d.Scope().Leaps()))
 	for _, id := range []catalog.ID{job.Table, job.Parent} {
 		if t := d.table(id); t != nil {
 			for _, part := range d.Scope().Tree(t) {

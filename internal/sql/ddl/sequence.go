@@ -83,7 +83,11 @@ func (d *change) alterIdentity(t *catalog.Table, c *catalog.Column, command *pg.
 }
 
 // restart takes a random generation, since one that was rolled back has left its position behind.
-func restart(def *catalog.SequenceDef, at int64) { def.Generation, def.First = rand.Uint32(), at }
+func restart(def *catalog.SequenceDef, at int64) {
+	def.Generation = rand.Uint32()
+	def.First = at
+	def.Doubted = false
+}
 
 // setSequence applies options and, unless it is nil or they name another, a type.
 func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {

@@ -318,7 +318,7 @@ func (p *path) findOrder(scan *exec.Scan, order []exec.SortKey) {
 		}
 		backwards := have[0].Order.Descending != want.Order.Descending
 		at := slices.Index(scan.Slots, have[0].Expr.Slot)
-		neverNull := have[0].Expr.Op == exec.Column && table.Columns[at].NotNull
+		neverNull := have[0].Expr.Op == exec.Column && table.NeverNull(at)
 		if decided && backwards != reverse || !neverNull && (have[0].Order.NullsFirst != want.Order.NullsFirst) != backwards {
 			return
 		}

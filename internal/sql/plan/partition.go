@@ -41,7 +41,9 @@ func (b *builder) optimizePartitions(whole *exec.Scan, d demand) (_ node, ordere
 			scan := *whole
 			scan.Table = table
 			scan.Last = b.newCache()
-			scan.Prunings = prunings
+			if !table.Doubted { // or else it may have rows outside its bounds
+				scan.Prunings = prunings
+			}
 			b.spend(len(whole.Slots) * slotBytes)
 			b.scans = append(b.scans, &scan)
 			allOrdered = b.access(&scan, d) && allOrdered

@@ -182,5 +182,5 @@ func tallies(a *exec.Aggregate, scan *exec.Scan) (all []row.PartialAggregate) {
 
 func neverNull(scan *exec.Scan, e *expr) bool {
 	i := slices.Index(scan.Slots, e.Slot)
-	return e.Op == exec.Const && !e.Value.IsNull() || e.Op == exec.Column && i >= 0 && scan.Table.Columns[i].NotNull
+	return e.Op == exec.Const && !e.Value.IsNull() || e.Op == exec.Column && i >= 0 && scan.Table.NeverNull(i)
 }

@@ -145,7 +145,15 @@ func (t *Type) appendInt(env *Env, buf []byte, n int64) []byte {
 			return append(buf, label.Name...)
 		}
 	}
+	if t.Category == CategoryEnum {
+		return append(buf, LostLabel(n).Name...)
+	}
 	return strconv.AppendInt(buf, n, 10)
+}
+
+// LostLabel returns what stands for a label that rows have, and that an unsafe recovery has taken from their enum.
+func LostLabel(rank int64) Label {
+	return Label{Name: "lost_label_" + strconv.FormatInt(rank, 10), Rank: rank}
 }
 
 // isTie reports whether digits lie halfway between f and the next float, or beyond. Go lets a tie stand
