@@ -32,8 +32,15 @@ func (s *Session) admit(st *statement) error {
 	return nil
 }
 
+// dropUnnamedFor ends the unnamed statement if a step replaces it. That comes first, so that a Bind never finds the
+// old statement after the new one has failed.
+func (s *Session) dropUnnamedFor(st *step) {
+	if st.kind == stepSimple || st.request.Kind == Parse && st.request.Statement == "" {
+		s.unnamed = prepared{}
+	}
+}
+
 func (s *Session) simple(st *step) error {
-	s.unnamed = prepared{}
 	s.portal.close()
 	if err := s.admit(st.statement); err != nil {
 		return err
@@ -51,9 +58,6 @@ func (s *Session) simple(st *step) error {
 func (s *Session) extended(st *step) error {
 	switch r := st.request; r.Kind {
 	case Parse:
-		if r.Statement == "" {
-			s.unnamed = prepared{}
-		}
 		p, err := s.prepare(st.statement, r.ParamOIDs)
 		if err == nil {
 			err = s.name(r.Statement, p)

@@ -261,6 +261,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 			var err error
 			began := s.tracker.begin()
 			s.failedStep = st
+			s.dropUnnamedFor(st) // also if an error takes the place of all the transaction's answers
 			n, err = s.runSome(steps)
 			s.tracker.end(began, st, err)
 			if err != nil {
@@ -366,6 +367,7 @@ func (s *Session) runSteps(steps []step) error {
 }
 
 func (s *Session) runStep(st *step) error {
+	s.dropUnnamedFor(st)
 	if st.err != nil {
 		return st.err
 	}
