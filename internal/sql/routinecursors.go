@@ -82,8 +82,8 @@ func (h host) CloseCursor(name string) error {
 // EndTransaction implements routine.Session.
 func (h host) EndTransaction(commit, chain bool) (err error) {
 	s := h.Session
-	alone := s.txn.statements == 1 && s.attempt.statements <= 1
-	if s.txn.explicit || !alone || s.enclosures > 0 {
+	splitsKeyed := s.txn.key != "" && s.txn.statements > 1 // the rest would commit without the caller's key
+	if s.txn.explicit || s.inQueryBlock || splitsKeyed || s.enclosures > 0 {
 		return routine.ErrCannotEndTransaction
 	}
 	if err := s.cannotRepeat(); err != nil {

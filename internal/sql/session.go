@@ -77,6 +77,7 @@ type Session struct {
 
 	steps          []step
 	failedStep     *step   // where the latest error came; the first of its transaction if it came before any
+	inQueryBlock   bool    // the running statement is one of several in a Query
 	queryText      string  // what the client sent for the running statement
 	current        *portal // of the running statement, or of one that has just failed
 	audited        audited
@@ -384,6 +385,7 @@ func (s *Session) runStep(st *step) error {
 		}
 	}
 	s.open()
+	s.inQueryBlock = st.kind == stepSimple && !st.alone
 	s.deadline = time.Time{}
 	s.env.Context = s.ctx
 	s.env.Zone = s.settings.current.Zone
