@@ -137,6 +137,8 @@ func (o *Options) check() error {
 		return sqlerr.New(sqlerr.InvalidParameterValue, "COPY delimiter and quote must be different")
 	case strings.IndexByte(o.null, o.delimiter) >= 0:
 		return sqlerr.New(sqlerr.FeatureNotSupported, "COPY delimiter must not appear in the NULL specification")
+	case o.csv && strings.IndexByte(o.null, o.quote) >= 0:
+		return sqlerr.New(sqlerr.FeatureNotSupported, "CSV quote character must not appear in the NULL specification")
 	}
 	return nil
 }

@@ -119,8 +119,11 @@ func (r *Reader) readLine() error {
 			return err
 		case within.quoted:
 			return badFormat("unterminated CSV quoted field")
-		default:
-			return r.unlessEndMarker()
+		case within.escaped: // a last backslash escapes nothing
+			r.line = r.line[:len(r.line)-1]
+			return nil
+		default: // with no newline after it, the end marker is not one
+			return nil
 		}
 		buffered, _ := r.from.Peek(r.from.Buffered())
 		n := r.untilLineEnding(buffered, &within)
