@@ -72,6 +72,8 @@ func FindCast(from, to *Type, context Coercion) (Cast, bool) {
 		if context < known.context {
 			return Cast{}, false
 		}
+	case from != Unknown && from.Category == CategoryString && explicit && to.Is(Interval) && to.Mod >= 0:
+		cast, _ = FindCast(from, Interval, context) // only in a literal do the fields say what a bare number means
 	case from == Unknown || from.Category == CategoryString && explicit:
 		return Cast{Stable: to.textIsStable(), Convert: func(env *Env, v Value) (Value, error) {
 			return to.parse(env, v.Str(), explicit)

@@ -54,10 +54,13 @@ func (f *fields) format(picture string) (string, error) {
 	items, err := scan(picture, timeKeywords)
 	var out strings.Builder
 	for i, it := range items {
+		if it.keyword == "Q" && f.month == 0 { // an interval that has no months
+			continue
+		}
 		if n, width, ok := f.number(it.keyword); ok {
 			if it.compact && fractionDigits(it.keyword) == 0 {
 				width = 0
-			} else if n < 0 && it.keyword != "DD" && it.keyword != "DDD" {
+			} else if n < 0 && it.keyword != "DD" && it.keyword != "DDD" && fractionDigits(it.keyword) == 0 {
 				width++
 			}
 			digits := fmt.Sprintf("%0*d", width, n)
@@ -68,7 +71,7 @@ func (f *fields) format(picture string) (string, error) {
 		if !ok {
 			return "", sqlerr.New(sqlerr.InvalidDatetimeFormat, "invalid format specification for an interval value")
 		}
-		if it.compact || i > 0 && items[i-1].keyword == "TM" {
+		if it.compact || i > 0 && items[i-1].keyword == "TM" && it.keyword != "RM" {
 			width = 0
 		}
 		fmt.Fprintf(&out, "%-*s", width, word)
@@ -224,6 +227,9 @@ func (f *fields) word(it item) (word string, width int, ok bool) {
 		word = fmt.Sprintf("%02d", max(f.offset, -f.offset)/60%60)
 	case "OF":
 		word = string(datetime.AppendOffset(nil, f.offset/60*60, false))
+		if it.compact {
+			word = word[:1] + strings.TrimPrefix(word[1:], "0")
+		}
 	}
 	return word, width, !f.isInterval
 }

@@ -9,7 +9,7 @@ import (
 	"regionfast/internal/sql/types/decimal"
 )
 
-var numberKeywords = strings.Fields("FM TH EEEE RN MI PL PR SG 9 0 . , D G L S V")
+var numberKeywords = strings.Fields("FM TH EEEE RN MI PL PR SG 9 0 . , B C D G L S V")
 
 // layout is a picture of a number. It has places for digits, which count from the left.
 type layout struct {

@@ -1,6 +1,7 @@
 package template
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -26,6 +27,9 @@ var numberFields = map[string]struct {
 	"FF1": {"micros", 1}, "FF2": {"micros", 2}, "FF3": {"micros", 3}, "FF4": {"micros", 4}, "FF5": {"micros", 5}, "FF6": {"micros", 6},
 	"TZH": {"zone hour", 2}, "TZM": {"zone minute", 2},
 }
+
+// unreadNumbers are the keywords that read digits in PostgreSQL, and not here. The field before one would take its digits.
+var unreadNumbers = strings.Fields("CC I IY IYY IDDD W WW Y,YYY")
 
 // reader takes fields off the front of a text.
 type reader struct {
@@ -85,6 +89,11 @@ func read(picture, text string) (r *reader, date, micros int64, err error) {
 	r = &reader{text: text, rest: text, found: map[string]int{}}
 	items, err := scan(picture, timeKeywords)
 	items = slices.DeleteFunc(items, func(it item) bool { return it.keyword == "FM" || it.keyword == "TM" })
+	for _, it := range items {
+		if slices.Contains(unreadNumbers, it.keyword) {
+			return r, 0, 0, sqlerr.Unsupported(`reading the formatting field "%s"`, it.text)
+		}
+	}
 	for i := 0; i < len(items) && r.rest != "" && err == nil; i++ {
 		it := items[i]
 		if it.keyword == "FX" {
@@ -240,7 +249,7 @@ func (r *reader) word(it item) error {
 
 func (r *reader) clock() (int64, error) {
 	get := func(field string) int64 { return int64(r.found[field]) }
-	hour := get("hour") + get("seconds")/3600
+	hour := cmp.Or(get("hour"), get("seconds")/3600)
 	if _, stated := r.found["hour"]; r.twelveHour && stated {
 		if hour < 1 || hour > 12 {
 			return 0, sqlerr.New(sqlerr.InvalidDatetimeFormat, `hour "%d" is invalid for the 12-hour clock`, hour)
@@ -249,8 +258,8 @@ func (r *reader) clock() (int64, error) {
 	}
 	var micros int64
 	for _, part := range [][3]int64{
-		{hour, 24, datetime.Hour}, {get("minute") + get("seconds")/60%60, 60, datetime.Minute},
-		{get("second") + get("seconds")%60, 60, datetime.Second}, {get("micros"), datetime.Second, 1},
+		{hour, 24, datetime.Hour}, {cmp.Or(get("minute"), get("seconds")/60%60), 60, datetime.Minute},
+		{cmp.Or(get("second"), get("seconds")%60), 60, datetime.Second}, {get("micros"), datetime.Second, 1},
 	} {
 		if part[0] < 0 || part[0] >= part[1] {
 			return 0, r.errRange()
