@@ -226,7 +226,7 @@ func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error
 		}
 		s.drawn.ForgetKept()
 		return nil
-	})
+	}, s.relyOnTokens)
 }
 
 // SequenceState implements exec.Session.

@@ -148,6 +148,15 @@ func (s *Session) guardTokens() error {
 	return s.noteLockTaken()
 }
 
+// relyOnTokens is guardTokens for a write that the session makes in a transaction apart from its own. It only reads
+// the tokens, since a transaction that has taken the lock holds their rows, and may be waiting for this write.
+func (s *Session) relyOnTokens(txn kv.Txn) error {
+	if held, err := s.holdsTokens(txn, kv.Get); err != nil || held {
+		return err
+	}
+	return s.noteLockTaken()
+}
+
 func (s *Session) noteLockTaken() error {
 	s.lockTaken = true
 	return errLockTaken

@@ -215,9 +215,10 @@ func (q *Allocators) Next(ctx context.Context, pin *catalog.Pin, table *catalog.
 }
 
 // Set moves a sequence to a position, as setval does. It calls proceed before it changes anything, and stops if that
-// fails.
+// fails. The fence may add conditions to the transaction that makes the move.
 func (q *Allocators) Set(
-	ctx context.Context, pin *catalog.Pin, table *catalog.Table, to Position, proceed func() error,
+	ctx context.Context, pin *catalog.Pin, table *catalog.Table, to Position,
+	proceed func() error, fence func(kv.Txn) error,
 ) error {
 	if err := q.lease.OutwaitLost(ctx); err != nil { // first, as every nextval waits for what is taken below
 		return err
@@ -235,9 +236,7 @@ func (q *Allocators) Set(
 	}
 	a.dropBlocks()
 	a.ordered.invalidate()
-	// The move commits as a schema change does, so that no node goes on with a block from before.
-	guard := q.lease.Change(catalog.Position(table.ID))
-	return q.move(ctx, table, guard, func(Position) (Position, error) { return to, nil })
+	return q.set(ctx, table, to, fence)
 }
 
 // Read returns a sequence's position, not counting values that this node has reserved and could still give back.

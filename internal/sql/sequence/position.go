@@ -50,38 +50,58 @@ func decodePosition(def *catalog.SequenceDef, stored []byte) Position {
 	return Position{row.Find(stored, lastColumn).Int, row.Find(stored, calledColumn).Int != 0}
 }
 
-// move changes a sequence's position, in a transaction of its own. The guard may be nil.
+// moveTries bounds the attempts to move a position.
+const moveTries = 3
+
+// move advances a sequence's position, in a transaction of its own. The guard may be nil.
 func (q *Allocators) move(
 	ctx context.Context, table *catalog.Table, guard kv.Guard, change func(Position) (Position, error),
 ) error {
-	try := func() error {
-		txn := q.db.Begin(kv.Options{Guard: guard})
-		defer txn.Rollback()
-		ops := []kv.Op{{Kind: kv.Lock, Key: table.SequenceKey()}}
-		if err := txn.Do(ctx, ops); err != nil {
-			return err
-		}
-		next, err := change(decodePosition(table.Sequence, ops[0].Row))
-		if err != nil {
-			return err
-		}
-		txn.Put(ops[0].Key, next.Row())
-		return txn.Commit(ctx)
-	}
 	for tries := 1; ; tries++ {
-		err := try()
+		err := moveIn(ctx, q.db.Begin(kv.Options{Guard: guard}), table, change)
 		// If it is unknown whether this moved, at worst some values are skipped. The user's own
 		// transaction is not in doubt, and must not be told that it is.
 		ambiguous := errors.Is(err, kv.ErrAmbiguous)
 		switch {
 		case !ambiguous && !errors.Is(err, kv.ErrConflict):
 			return err
-		case tries == 3 && ambiguous:
+		case tries == moveTries && ambiguous:
 			return fmt.Errorf("%w: sequence %q could not be advanced", kv.ErrUnavailable, table.Name)
-		case tries == 3:
+		case tries == moveTries:
 			return err
 		}
 	}
+}
+
+// set is move for a setval, which commits only if the fence holds in its transaction. One whose outcome is unknown is
+// not made again, since the values that others have drawn after it would then come twice.
+func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position, fence func(kv.Txn) error) error {
+	// The move commits as a schema change does, so that no node goes on with a block from before.
+	guard := q.lease.Change(catalog.Position(table.ID))
+	for tries := 1; ; tries++ {
+		txn := q.db.Begin(kv.Options{Guard: guard})
+		err := moveIn(ctx, txn, table, func(Position) (Position, error) { return to, fence(txn) })
+		if errors.Is(err, kv.ErrAmbiguous) {
+			return fmt.Errorf("%w: sequence %q may or may not have been set", kv.ErrUnavailable, table.Name)
+		} else if !errors.Is(err, kv.ErrConflict) || tries == moveTries {
+			return err
+		}
+	}
+}
+
+// moveIn changes a sequence's position in a new transaction, and ends that.
+func moveIn(ctx context.Context, txn kv.Txn, table *catalog.Table, change func(Position) (Position, error)) error {
+	defer txn.Rollback()
+	ops := []kv.Op{{Kind: kv.Lock, Key: table.SequenceKey()}}
+	if err := txn.Do(ctx, ops); err != nil {
+		return err
+	}
+	next, err := change(decodePosition(table.Sequence, ops[0].Row))
+	if err != nil {
+		return err
+	}
+	txn.Put(ops[0].Key, next.Row())
+	return txn.Commit(ctx)
 }
 
 // blockAfter returns up to size values that follow a position, of which so many are sure to be used.
