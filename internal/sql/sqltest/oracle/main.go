@@ -1,6 +1,7 @@
 // Command oracle asks a running PostgreSQL 15 for the right answers. It makes a scratch database there.
 //
 //	oracle -postgres URL record FILE...             write PostgreSQL's answers into scripts
+//	oracle -postgres URL diff FILE...               play scripts on both systems, and print the steps that differ
 //	oracle -postgres URL [-seed 1] [-n 10000] compare   run generated statements on both systems
 //	oracle [-seed 1] [-n 10000] generate            print them as a script, to be recorded
 //	oracle -postgres URL suite FOLDER [NAME...]     run its regression suite (src/test/regress) on both systems
@@ -45,8 +46,12 @@ func main() {
 		for _, path := range flag.Args()[1:] {
 			err = errors.Join(err, withPostgres(func(pg *sqltest.Client) error { return record(pg, path) }))
 		}
+	case "diff":
+		for _, path := range flag.Args()[1:] {
+			err = errors.Join(err, withBoth(func(pg, ours *sqltest.Client) error { return diff(pg, ours, path) }))
+		}
 	case "compare":
-		err = withPostgres(compare)
+		err = withBoth(compare)
 	case "suite":
 		err = runSuite(flag.Arg(1), flag.Args()[min(2, flag.NArg()):])
 	case "generate":
@@ -55,7 +60,7 @@ func main() {
 			fmt.Println(strings.Join(append(g.Setup(), statements(g)...), "\n"))
 		}
 	default:
-		err = errors.New("usage: oracle [flags] record FILE... | compare | generate")
+		err = errors.New("usage: oracle [flags] record FILE... | diff FILE... | compare | generate")
 	}
 	if err != nil {
 		log.Fatal(err)
@@ -127,20 +132,45 @@ func record(pg *sqltest.Client, path string) error {
 	return os.WriteFile(path, []byte(sqltest.FormatScript(steps)), 0o644)
 }
 
-func compare(pg *sqltest.Client) error {
-	if *regionfast == "" {
+// withBoth is withPostgres for a function that takes a client of ours too.
+func withBoth(f func(pg, ours *sqltest.Client) error) error {
+	address := *regionfast
+	if address == "" {
 		server, err := sqltest.StartServer(memkv.New())
 		if err != nil {
 			return err
 		}
 		defer server.Stop()
-		*regionfast = server.URL("admin")
+		address = server.URL("admin")
 	}
-	ours, err := sqltest.Connect(context.Background(), *regionfast)
+	ours, err := sqltest.Connect(context.Background(), address)
 	if err != nil {
 		return err
 	}
 	defer ours.Close()
+	return withPostgres(func(pg *sqltest.Client) error { return f(pg, ours) })
+}
+
+func diff(pg, ours *sqltest.Client, path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	for _, step := range sqltest.ParseScript(string(text)) {
+		want, theirErr := pg.Play(step.Input)
+		got, err := ours.Play(step.Input)
+		if err := errors.Join(theirErr, err); err != nil {
+			return fmt.Errorf("%s:%d: %w", path, step.Line, err)
+		}
+		if !slices.Equal(got, want) {
+			fmt.Printf("%d: %.400s\n   got: %s %s\n  want: %s %s\n", step.Line, step.Input,
+				strings.Join(got, " ¶ "), ours.Message, strings.Join(want, " ¶ "), pg.Message)
+		}
+	}
+	return nil
+}
+
+func compare(pg, ours *sqltest.Client) error {
 	c := comparison{pg: pg, ours: ours}
 	for i := range uint64(*count / statementsPerSetup) {
 		if err := c.round(*seed + i); err != nil {

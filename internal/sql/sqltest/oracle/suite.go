@@ -101,6 +101,8 @@ func runFile(url, folder, name string, count *tally) error {
 		case strings.HasPrefix(strings.ToLower(shown), "explain"):
 		case theirErr != nil && err == nil:
 			fmt.Printf("%s: ACCEPTED %.300s\n\t%v\n", name, shown, theirErr)
+		case theirErr != nil && codeOf(err) != codeOf(theirErr) && !isRefusal(err):
+			fmt.Printf("%s: MISCODED %.300s\n\t got: %v\n\twant: %v\n", name, shown, err, theirErr)
 		case theirErr != nil:
 		case err != nil:
 			if isRefusal(err) {
@@ -115,6 +117,9 @@ func runFile(url, folder, name string, count *tally) error {
 		case !slices.Equal(got, want) && endsInOrderBy.MatchString(st.sql):
 			count.same++ // rows that tie may come in any order, so a person must judge
 			show("REORDERED", got, want)
+		case ours.heading != theirs.heading:
+			count.same++
+			show("RETITLED", []string{ours.heading}, []string{theirs.heading})
 		default:
 			count.same++
 		}
@@ -122,9 +127,13 @@ func runFile(url, folder, name string, count *tally) error {
 	return nil
 }
 
-func isRefusal(err error) bool {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && failure.Code == "0A000"
+func isRefusal(err error) bool { return codeOf(err) == "0A000" }
+
+func codeOf(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return failure.Code
+	}
+	return ""
 }
 
 // withheld reports whether -in-step keeps a statement from PostgreSQL, given our error. It still gets a GRANT on a
@@ -144,6 +153,8 @@ func clipped(rows []string) []string { return rows[:min(len(rows), 8)] }
 type suiteClient struct {
 	url  string
 	conn *pgconn.PgConn
+	// heading is the last statement's tag, the names of its columns, and the notices that its routines raised.
+	heading string
 }
 
 func (c *suiteClient) close() {
@@ -152,11 +163,29 @@ func (c *suiteClient) close() {
 	}
 }
 
+func (c *suiteClient) connect(ctx context.Context) error {
+	config, err := pgconn.ParseConfig(c.url)
+	if err != nil {
+		return err
+	}
+	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) {
+		if n.Severity == "NOTICE" && !systemNotice.MatchString(n.Message) {
+			c.heading += n.Message + "; "
+		}
+	}
+	c.conn, err = pgconn.ConnectConfig(ctx, config)
+	return err
+}
+
+// systemNotice matches the notices that no routine has raised.
+var systemNotice = regexp.MustCompile(`skipping|cascades to|^merging|temporary view|converted to|will rename`)
+
 // run returns a statement's rows.
 func (c *suiteClient) run(st psqlStatement) (rows []string, err error) {
 	ctx := context.Background()
+	c.heading = ""
 	if c.conn == nil || c.conn.IsClosed() {
-		if c.conn, err = pgconn.Connect(ctx, c.url); err != nil {
+		if err := c.connect(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -171,6 +200,10 @@ func (c *suiteClient) run(st psqlStatement) (rows []string, err error) {
 	}
 	results, err := c.conn.Exec(ctx, st.sql).ReadAll()
 	for _, result := range results {
+		c.heading += result.CommandTag.String()
+		for _, field := range result.FieldDescriptions {
+			c.heading += "|" + field.Name
+		}
 		for _, values := range result.Rows {
 			var line strings.Builder
 			for _, value := range values {
