@@ -192,7 +192,7 @@ func (s *Session) checkDomains(declared []types.OID, values []types.Value) error
 		if oid < catalog.FirstUserID || !s.Scope().HasDomain(oid) {
 			continue
 		}
-		check, err := plan.InDomain(s.Scope(), oid, values[i])
+		check, err := plan.InDomain(s.Scope(), oid, s.Scope().Type(oid), values[i])
 		if err != nil {
 			return err
 		}

@@ -244,9 +244,9 @@ func (t *Table) link(s *Snapshot) {
 	}
 	fields := make([]types.Field, len(t.Columns))
 	for i, c := range t.Columns {
-		fields[i] = types.Field{Name: c.Name, Type: c.Type}
+		fields[i] = types.Field{Name: c.Name, Type: c.Type, Domain: c.Domain}
 	}
-	t.rowType = types.NewRecord(fields)
+	t.rowType = types.NewRow(t.ID, fields)
 	if t.Kind == Composite {
 		t.rowType = types.NewComposite(t.ID, t.Name, fields)
 	}

@@ -30,6 +30,7 @@ type Routine struct {
 	// The planner makes a copy of a polymorphic routine for each call, with that call's types. Generic is the original.
 	Generic        *Routine    `json:"-"`
 	ConcreteResult *types.Type `json:"-"`
+	ResultDomain   ID          `json:"-"` // whose base type ConcreteResult is
 	// Compiled is where package routine keeps what it has made of Body.
 	Compiled *atomic.Value `json:"-"`
 }
@@ -87,7 +88,14 @@ type Param struct {
 	TypeOID  types.OID
 	Default  string      `json:",omitempty"`
 	Concrete *types.Type `json:"-"` // see Routine.Generic
+	Domain   ID          `json:"-"` // whose base type Concrete is
 }
+
+// DeclaredType returns the OID of the parameter's type, or of the domain that a call has made of a polymorphic one.
+func (p Param) DeclaredType() types.OID { return cmp.Or(p.Domain, p.TypeOID) }
+
+// DeclaredResult is Param.DeclaredType for the result.
+func (r *Routine) DeclaredResult() types.OID { return cmp.Or(r.ResultDomain, r.Result) }
 
 // IsInput reports whether the caller gives the parameter its value.
 func (p Param) IsInput() bool { return p.Mode != Out && p.Mode != TableColumn }
@@ -120,7 +128,8 @@ func (s *Snapshot) ResultOf(r *Routine) *types.Type {
 	}
 	var fields []types.Field
 	for i, p := range r.Outputs() {
-		fields = append(fields, types.Field{Name: cmp.Or(p.Name, "column"+strconv.Itoa(i+1)), Type: s.TypeOf(p)})
+		name := cmp.Or(p.Name, "column"+strconv.Itoa(i+1))
+		fields = append(fields, types.Field{Name: name, Type: s.TypeOf(p), Domain: s.IfDomain(p.DeclaredType())})
 	}
 	return types.NewRecord(fields)
 }

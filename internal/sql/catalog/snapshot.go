@@ -229,7 +229,7 @@ func (s *Snapshot) WithPresentLabels(t *types.Type) *types.Type {
 	for i := range fields {
 		fields[i].Type = s.WithPresentLabels(fields[i].Type)
 	}
-	return types.NewRecord(fields)
+	return types.NewRow(t.RowOf, fields)
 }
 
 func hasEnum(t *types.Type) bool {
@@ -309,6 +309,14 @@ func SortForLinking(tables []*Table) {
 		return math.MaxUint32
 	}
 	slices.SortStableFunc(tables, func(a, b *Table) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// IfDomain returns an OID if it is a domain's, and otherwise 0.
+func (s *Snapshot) IfDomain(oid types.OID) ID {
+	if oid < FirstUserID || s.Domain(oid) == nil {
+		return 0
+	}
+	return oid
 }
 
 // Composite returns the composite type that an OID names, or whose arrays it names, or else nil.

@@ -36,6 +36,7 @@ func (d *change) defineView(query *pg.Node, names []string) *catalog.Table {
 			c.Name = names[i]
 		}
 		appendColumn(view, c.Name, storable(c.Type, c.Name))
+		view.Columns[i].Domain = c.Domain
 	}
 	return view
 }

@@ -169,7 +169,7 @@ func (d *change) checkDomain(t *catalog.Table, c *catalog.Column) {
 
 // inDomain reports whether a value is one that a column's domain allows, if it has one.
 func (d *change) inDomain(c *catalog.Column, v types.Value) bool {
-	return c.Domain == 0 || d.Run(must(plan.InDomain(d.Scope(), c.Domain, v)), ignoreRow) == nil
+	return c.Domain == 0 || d.Run(must(plan.InDomain(d.Scope(), c.Domain, c.Type, v)), ignoreRow) == nil
 }
 
 // dropType drops a type, and the columns, domains and routines that are of it.

@@ -159,7 +159,15 @@ func (s site) param(p *pg.ParamRef) *expr {
 	if s.Params[n-1] == nil {
 		s.Params[n-1] = types.Unknown
 	}
-	return &expr{Op: exec.Param, Slot: slot(n - 1), Type: s.Params[n-1]}
+	return s.paramAt(n - 1)
+}
+
+func (b *builder) paramAt(i int) *expr {
+	e := &expr{Op: exec.Param, Slot: slot(i), Type: b.Params[i]}
+	if i < len(b.Domains) {
+		e.Domain = b.Domains[i]
+	}
+	return e
 }
 
 func (s site) logical(n *pg.BoolExpr) *expr {
@@ -315,16 +323,18 @@ func (b *builder) record(items []*expr) *expr {
 	fields := make([]types.Field, len(items))
 	for i := range items {
 		items[i] = b.known(items[i])
-		fields[i] = types.Field{Name: "f" + itoa(i+1), Type: items[i].Type}
+		fields[i] = types.Field{Name: "f" + itoa(i+1), Type: items[i].Type, Domain: items[i].Domain}
 	}
 	return &expr{Op: exec.List, Type: types.NewRecord(fields), Args: items}
 }
 
 func fieldOf(record *expr, i int) *expr {
+	field := record.Type.Fields[i]
 	if record.Op == exec.List {
-		return record.Args[i]
+		return inDomain(record.Args[i], field.Domain)
 	}
-	return &expr{Op: exec.Element, Type: record.Type.Fields[i].Type, Args: []*expr{record, constant(types.Int4, types.NewInt(int64(i+1)))}}
+	position := constant(types.Int4, types.NewInt(int64(i+1)))
+	return &expr{Op: exec.Element, Type: field.Type, Domain: field.Domain, Args: []*expr{record, position}}
 }
 
 // indirection binds subscripts and field names.

@@ -179,6 +179,7 @@ func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
 		}
 	}
 	r := &relation{name: view.Name, schema: catalog.Get[*catalog.Schema](b.Scope.Snapshot, view.Parent).Name, scans: q.scans, noLocks: q.noLocks}
+	r.rowOf = view.ID
 	for i, output := range q.outputs {
 		c := &column{name: output.name, typ: output.typ, domain: output.domain, slot: output.slot, table: view.ID, id: 1}
 		if i > 0 {
@@ -211,8 +212,6 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 		} else {
 			calls = append(calls, s.definedCall(parts[0], defined))
 		}
-		declared := b.uncheckedRows
-		b.uncheckedRows = 0
 		for _, call := range calls {
 			fields := []types.Field{{Name: name, Type: call.Type}}
 			if call.Op == exec.Call && len(call.Func.Columns) > 0 {
@@ -220,7 +219,7 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 			} else if call.Type.Fields != nil {
 				record := slotExpr(b.newSlot(), call.Type)
 				expand.Calls = append(expand.Calls, exec.SetCall{Call: call, Slots: []slot{record.Slot}})
-				if checked := b.newRowOf(record, declared); checked != record {
+				if checked := b.checkedIfNew(record, call); checked != record {
 					passes := boolean(exec.Let, checked, constant(types.Bool, types.NewBool(true)))
 					passes.Slot = b.newSlot()
 					spread.Input = &exec.Filter{Input: spread.Input, Condition: passes}
@@ -257,6 +256,14 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 		return itemOf(spread, b.alias(r, f.Alias))
 	}
 	return itemOf(expand, b.alias(r, f.Alias))
+}
+
+// checkedIfNew returns a row of a function in FROM, which fails if the function has made it outside its domains.
+func (b *builder) checkedIfNew(row, call *expr) *expr {
+	if call != b.uncheckedRows {
+		return row
+	}
+	return b.newRowOf(row, call.Args[0].Domain)
 }
 
 // rowsReturned returns the table or composite type whose rows a call returns, or nil.

@@ -83,26 +83,22 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		s.plan.ReusesParam = true
 	} else if name == "pg_typeof" && args[0].Type == types.Unknown && args[0].Op == exec.Const {
 		return s.plainCall(n, constant(f.Result, types.NewInt(int64(types.Unknown.OID))), inFrom)
-	} else if name == "pg_typeof" && args[0].Domain != 0 {
-		oid := constant(f.Result, types.NewInt(int64(args[0].Domain)))
+	} else if name == "pg_typeof" && namedType(args[0]) != 0 {
+		oid := constant(f.Result, types.NewInt(int64(namedType(args[0]))))
 		return s.plainCall(n, &expr{Op: exec.Let, Slot: s.newSlot(), Type: f.Result, Args: []*expr{args[0], oid}}, inFrom)
 	}
 	call := s.call(f, args, n.Location)
 	if strings.Contains(name, "_populate_record") {
-		declared := cmp.Or(args[0].Domain, call.Type.Composite)
-		if cast := n.Args[0].GetTypeCast(); declared == 0 && cast != nil {
-			_, declared = s.namedType(cast.TypeName)
-		} else if r := s.namedRelation(n.Args[0]); declared == 0 && r != nil && r.table != nil &&
-			len(r.table.Columns) == len(call.Type.Fields) {
-			declared = r.table.ID
-		}
 		if !call.ReturnsSet() || !inFrom {
-			return s.newRowOf(s.plainCall(n, call, inFrom), declared)
+			return s.newRowOf(s.plainCall(n, call, inFrom), args[0].Domain)
 		}
-		s.uncheckedRows = declared
+		s.uncheckedRows = call
 	}
 	return s.plainCall(n, call, inFrom)
 }
+
+// namedType returns the domain or the table that PostgreSQL would give as an expression's type, or 0.
+func namedType(e *expr) types.OID { return cmp.Or(e.Domain, e.Type.RowOf) }
 
 // userCastCall binds the name of a domain or an enum that is used as a function, or returns nil. As in PostgreSQL, the
 // argument must be a literal, or have the type's representation already, or be converted by way of text, and only

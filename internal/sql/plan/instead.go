@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -45,6 +44,9 @@ func (b *builder) insertInstead(n *exec.Instead, s *pg.InsertStmt, outer *scope)
 	b.insertSource(rows, s, lens{table: n.View}, outer)
 	n.Input = rows.Input
 	n.New = &expr{Op: exec.List, Type: n.View.RowType(), Args: rows.Columns}
+	for i, c := range n.View.Columns {
+		n.New.Args[i] = b.constrained(rows.Columns[i], c.DeclaredType())
+	}
 	return b.finishInstead(n, catalog.OnInsert, nil, s.Relation, s.ReturningList, outer, new(scope))
 }
 
@@ -76,7 +78,10 @@ func (b *builder) updateInstead(n *exec.Instead, s *pg.UpdateStmt, outer *scope)
 	set := b.site(in, "UPDATE").assignments(s.TargetList, n.View, old)
 	n.New = &expr{Op: exec.List, Type: n.View.RowType(), Args: slices.Clone(set)}
 	for i, was := range n.Old.Args {
-		n.New.Args[i] = cmp.Or(set[i], was)
+		n.New.Args[i] = was
+		if set[i] != nil {
+			n.New.Args[i] = b.constrained(set[i], n.View.Columns[i].DeclaredType())
+		}
 	}
 	return b.finishInstead(n, catalog.OnUpdate, set, s.Relation, s.ReturningList, outer, others)
 }

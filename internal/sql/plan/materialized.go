@@ -17,6 +17,7 @@ func InsertRows(in catalog.Scope, table *catalog.Table, rows [][]types.Value) (*
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
 		input := &exec.Values{Slots: b.newSlots(len(table.Columns)), Rows: make([][]*expr, len(rows))}
 		n := &exec.Insert{Input: input, Target: b.unlinkedTarget(table, b.newSlots(len(table.Columns)))}
+		n.Target.Checks = nil // as in Fill
 		for i, c := range table.Columns {
 			n.Columns = append(n.Columns, slotExpr(input.Slots[i], c.Type))
 			for j, row := range rows {

@@ -42,6 +42,8 @@ type Options struct {
 	// MoreParams is set, a statement may mention no others.
 	Params     []*types.Type
 	MoreParams bool
+	// Domains, in a routine, has for each parameter the domain that it is of, or 0.
+	Domains []catalog.ID
 	// Variables, in a routine, are names for the parameters.
 	Variables *plpgsql.Variable
 	Conflict  plpgsql.Conflict
@@ -57,11 +59,11 @@ type builder struct {
 	plan *exec.Plan
 	env  *types.Env // for constants; it has no session's settings, since plans are shared
 
-	effects       int       // counts what must not be repeated or skipped: volatile calls, locks and writes
-	callsRoutine  bool      // one that may read tables
-	routines      int       // counts the calls of any routine
-	foldsNames    bool      // the plan runs once, and a literal such as a regclass means what it names now
-	uncheckedRows types.OID // the type whose domains the rows of the function just bound in FROM must yet satisfy
+	effects       int   // counts what must not be repeated or skipped: volatile calls, locks and writes
+	callsRoutine  bool  // one that may read tables
+	routines      int   // counts the calls of any routine
+	foldsNames    bool  // the plan runs once, and a literal such as a regclass means what it names now
+	uncheckedRows *expr // the function just bound in FROM, if its rows must yet satisfy their domains
 	subqueries    []*exec.Subquery
 	afterWrite    []*exec.Trigger         // the AFTER triggers for each statement of the write that is being bound
 	finished      map[*exec.Subquery]bool // optimized, or absorbed by a join

@@ -30,9 +30,11 @@ func (s site) instantiate(m match, declared *builtin.Func, args []*expr, locatio
 	instance.Params = slices.Clone(instance.Params)
 	for i, p := range instance.Params {
 		instance.Params[i].Concrete = concrete(p.TypeOID)
+		instance.Params[i].Domain = domainFor(p.TypeOID, declared, args)
 	}
 	if instance.Result != types.Record.OID {
 		instance.ConcreteResult = concrete(instance.Result)
+		instance.ResultDomain = domainFor(instance.Result, declared, args)
 	}
 	m.routine = &instance
 	m.params = instance.Params
@@ -40,6 +42,24 @@ func (s site) instantiate(m match, declared *builtin.Func, args []*expr, locatio
 		m.params = instance.Inputs()
 	}
 	return m, concrete
+}
+
+// domainFor returns the domain that a polymorphic type stands for in a call, or 0.
+func domainFor(oid types.OID, declared *builtin.Func, args []*expr) catalog.ID {
+	kin := []*types.Type{types.AnyElement, types.AnyNonArray}
+	if oid == types.AnyCompatible.OID {
+		kin = []*types.Type{types.AnyCompatible}
+	}
+	var deciding []*expr
+	for i, arg := range args {
+		if slices.Contains(kin, declared.Args[i]) && arg.Type != types.Unknown {
+			deciding = append(deciding, arg)
+		}
+	}
+	if deciding == nil || !slices.Contains(kin, types.ByOID(oid)) {
+		return 0
+	}
+	return commonDomain(deciding...)
 }
 
 // userAggregate binds a call of an aggregate that CREATE AGGREGATE has made.

@@ -84,8 +84,15 @@ func ElementOf(t *types.Type) *types.Type {
 }
 
 // mayBeSameComposite tells apart what overload resolution does not, since to that all are records.
-func mayBeSameComposite(a, b *types.Type) bool {
-	return a.Composite == 0 || b.Composite == 0 || a.Composite == b.Composite
+// A partition's row is also one of its parent's.
+func (b *builder) mayBeSameComposite(param, arg *types.Type) bool {
+	wanted := cmp.Or(param.Composite, param.RowOf)
+	given := cmp.Or(arg.Composite, arg.RowOf)
+	if wanted == 0 || given == 0 || wanted == given {
+		return true
+	}
+	table := tableByID(b.Scope, arg.RowOf)
+	return table != nil && slices.Contains(b.Scope.Ancestors(table), tableByID(b.Scope, wanted))
 }
 
 // areTwins reports whether two routines of one schema take a call's arguments as the same types. Their declarations
@@ -117,9 +124,8 @@ func (s site) preferringDomains(candidates []*builtin.Func, matches map[*builtin
 			if s.Scope.Domain(declared) == nil || !args[i].Type.Is(f.Args[i]) {
 				continue
 			}
-			unsure := args[i].Domain == 0 && (args[i].Op == exec.Param || args[i].Op == exec.Element)
-			s.refuse(unsure && (s.Variables != nil || len(matches) > 1),
-				"passing a variable, a parameter or a field to a function that is overloaded on a domain")
+			s.refuse(args[i].Op == exec.Param && s.Domains == nil,
+				"passing a parameter to a function that is overloaded on a domain")
 			if declared == args[i].Domain {
 				score++
 			} else {
@@ -150,7 +156,7 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 					return matches[rival].routine == nil && takeSameTypes(rival, f)
 				})
 			}
-			if slices.EqualFunc(f.Args, typesOf(args), mayBeSameComposite) {
+			if slices.EqualFunc(f.Args, typesOf(args), s.mayBeSameComposite) {
 				matches[f], rivals = m, append(slices.Clip(rivals), f)
 			}
 		}
@@ -194,9 +200,11 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 	var inputs []*expr
 	for i, p := range m.params {
 		var given []*expr
+		isOfType := false
 		for j, arg := range args {
 			if m.places[j] == i {
 				given = append(given, s.asType(arg, m.argumentType(s.Scope, j), types.Implicit, n.Location))
+				isOfType = namedType(arg) == p.DeclaredType()
 			}
 		}
 		t := s.Scope.TypeOf(p)
@@ -205,9 +213,14 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 		} else if m.packs && i == len(m.params)-1 {
 			given = []*expr{{Op: exec.List, Type: t, Args: given}}
 		}
-		if p.IsInput() {
-			inputs = append(inputs, s.constrained(s.asType(given[0], t, types.Assignment, n.Location), p.TypeOID))
+		if !p.IsInput() {
+			continue
 		}
+		input := s.asType(given[0], t, types.Assignment, n.Location)
+		if !isOfType && p.DeclaredType() >= catalog.FirstUserID { // or else it may be the NULL of an outer join
+			input = s.newRowOf(input, p.DeclaredType())
+		}
+		inputs = append(inputs, input)
 	}
 	s.needToCall(m.routine)
 	s.plan.UsesRoutine = true
@@ -231,7 +244,7 @@ func (b *builder) invoke(r *catalog.Routine, args []*expr) *expr {
 		b.callsRoutine = true
 	}
 	call := &expr{Op: exec.Call, Func: f, Routine: r, Type: f.Result, Args: b.arguments(f, args, nowhere)}
-	return b.declaredAs(call, r.Result)
+	return b.declaredAs(call, r.DeclaredResult())
 }
 
 func unnamed(args []*pg.Node) []*pg.Node {

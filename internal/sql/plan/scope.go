@@ -57,6 +57,7 @@ type relation struct {
 	// fields, if its rows have a named type, are the columns as that type has them now. Aliases do not rename them,
 	// and a view sees those that were added after it was made.
 	fields []*column
+	rowOf  catalog.ID // see types.Type.RowOf
 }
 
 // scope is the names that one level of a statement can see.
@@ -293,6 +294,7 @@ func (r *relation) row() *expr {
 		columns = r.fields
 	}
 	e := wholeRow(columns)
+	e.Type = types.NewRow(r.rowOf, e.Type.Fields)
 	if r.present == nil {
 		return e
 	}
@@ -331,7 +333,7 @@ func wholeRow(columns []*column) *expr {
 	var fields []types.Field
 	for _, c := range columns {
 		e.Args = append(e.Args, c.ref())
-		fields = append(fields, types.Field{Name: c.name, Type: c.typ})
+		fields = append(fields, types.Field{Name: c.name, Type: c.typ, Domain: c.domain})
 	}
 	e.Type = types.NewRecord(fields)
 	return e
@@ -339,7 +341,7 @@ func wholeRow(columns []*column) *expr {
 
 // tableRelation returns a relation that shows a table's columns in the given slots.
 func (b *builder) tableRelation(table *catalog.Table, slots []slot) *relation {
-	r := &relation{name: table.Name, table: table}
+	r := &relation{name: table.Name, table: table, rowOf: table.ID}
 	if schema := catalog.Get[*catalog.Schema](b.Scope.Snapshot, table.Parent); schema != nil {
 		r.schema = schema.Name
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/types"
 )
@@ -192,12 +193,20 @@ func equalUnder(a, b *expr, bound [][2]slot) bool {
 	case exec.Let, exec.Any:
 		bound = append(slices.Clip(bound), [2]slot{a.Slot, b.Slot})
 	case exec.Call:
-		if a.Func.Name != b.Func.Name || a.Routine != b.Routine {
+		if a.Func.Name != b.Func.Name || generic(a.Routine) != generic(b.Routine) {
 			return false
 		}
 	}
 	return a.Type.Is(b.Type) && a.Type.Mod == b.Type.Mod &&
 		slices.EqualFunc(a.Args, b.Args, func(x, y *expr) bool { return sameArgument(x, y, bound) })
+}
+
+// generic returns the routine of which one call's is a copy, or else that routine itself.
+func generic(r *catalog.Routine) *catalog.Routine {
+	if r == nil || r.Generic == nil {
+		return r
+	}
+	return r.Generic
 }
 
 // sameArgument is equalUnder for what a function is given. To one that takes any type, ok is not ok::int.

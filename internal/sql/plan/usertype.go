@@ -49,14 +49,18 @@ func (b *builder) partChecks(whole *expr) (checks []exec.Check) {
 		}
 		return checks
 	}
-	return b.fieldChecks(whole, b.Scope.Composite(whole.Type.Composite))
+	return b.fieldChecks(whole)
 }
 
-// fieldChecks is domainChecks for the fields of a row of a composite type or a table.
-func (b *builder) fieldChecks(whole *expr, of *catalog.Table) (checks []exec.Check) {
-	for i, c := range of.Columns {
+// fieldChecks is domainChecks for the fields of any row.
+func (b *builder) fieldChecks(whole *expr) (checks []exec.Check) {
+	for i, f := range whole.Type.Fields {
 		field := b.newSlot()
-		for _, check := range b.domainChecks(c.DeclaredType(), field) {
+		own := b.domainChecks(cmp.Or(f.Domain, f.Type.Declared()), field)
+		if f.Domain == 0 && f.Type.Composite == 0 {
+			own = b.fieldChecks(slotExpr(field, f.Type))
+		}
+		for _, check := range own {
 			holds := &expr{Op: exec.Let, Slot: field, Type: types.Bool, Args: []*expr{fieldOf(whole, i), check.Expr}}
 			check.Expr = boolean(exec.Case, not(boolean(exec.IsNull, whole)), holds, constant(types.Bool, types.Null))
 			checks = append(checks, check)
@@ -74,18 +78,20 @@ func (b *builder) constrained(e *expr, oid types.OID) *expr {
 	return checkedAs(e, value, b.domainChecks(oid, value.Slot))
 }
 
-// newRowOf is constrained for a value that a cast or a function has just made. Its type may be a table's too.
+// newRowOf is constrained for a value that a cast or a function has just made. It may be a row of any kind, and the
+// OID may be 0.
 func (b *builder) newRowOf(e *expr, oid types.OID) *expr {
-	if oid < catalog.FirstUserID {
-		return e
-	}
-	table := catalog.Get[*catalog.Table](b.Scope.Snapshot, oid)
-	hasDomain := func(c *catalog.Column) bool { return b.Scope.HasDomain(c.DeclaredType()) }
-	if table == nil || table.IsType() || !slices.ContainsFunc(table.Columns, hasDomain) {
+	if b.Scope.HasDomain(oid) || !HasDomain(b.Scope, e.Type) {
 		return b.constrained(e, oid)
 	}
 	value := slotExpr(b.newSlot(), e.Type)
-	return checkedAs(e, value, b.fieldChecks(value, table))
+	return checkedAs(e, value, b.partChecks(value))
+}
+
+// HasDomain reports whether a type has a field that is of a domain, at any depth.
+func HasDomain(in catalog.Scope, t *types.Type) bool {
+	return in.HasDomain(t.Composite) ||
+		slices.ContainsFunc(t.Fields, func(f types.Field) bool { return f.Domain != 0 || HasDomain(in, f.Type) })
 }
 
 // checkedAs returns e, or fails unless some checks hold. Those find e in the slot of value.
@@ -105,14 +111,16 @@ func checkedAs(e, value *expr, checks []exec.Check) *expr {
 
 // declaredAs returns e as a value of the type that a cast or a routine names, which may be a domain.
 func (b *builder) declaredAs(e *expr, oid types.OID) *expr {
-	if oid < catalog.FirstUserID || b.Scope.Domain(oid) == nil {
-		oid = 0
-	}
-	if e.Domain == oid {
+	return inDomain(e, b.Scope.IfDomain(oid))
+}
+
+// inDomain returns e as a value of a domain, or of none. It checks nothing.
+func inDomain(e *expr, domain catalog.ID) *expr {
+	if e.Domain == domain {
 		return e
 	}
 	declared := *e
-	declared.Domain = oid
+	declared.Domain = domain
 	return &declared
 }
 
@@ -124,11 +132,11 @@ func commonDomain(branches ...*expr) catalog.ID {
 	return branches[0].Domain
 }
 
-// InDomain plans a query that fails if a value is outside a domain of a type.
-func InDomain(in catalog.Scope, oid types.OID, v types.Value) (*exec.Plan, error) {
+// InDomain plans a query that fails if a value is outside a domain: the one with an OID, or that of a field.
+func InDomain(in catalog.Scope, oid types.OID, t *types.Type, v types.Value) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
 		p := &exec.Project{Input: exec.OneEmptyRow}
-		checked := b.projected(p, b.constrained(constant(in.Type(oid), v), oid))
+		checked := b.projected(p, b.newRowOf(constant(t, v), oid))
 		return b.finish(&query{root: p, outputs: []*column{checked}})
 	})
 }

@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -14,22 +13,22 @@ import (
 func (b *builder) outermost() *scope {
 	s := &scope{variables: true}
 	for v := b.Variables; v != nil; v = v.Earlier {
-		b.addVariable(s, v.Label, v.Name, &expr{Op: exec.Param, Slot: slot(v.Index), Type: b.Params[v.Index]})
+		b.addVariable(s, v.Label, v.Name, b.paramAt(v.Index))
 	}
 	return s
 }
 
 // addVariable gives a value a name, unless an earlier call has.
 func (b *builder) addVariable(s *scope, label, name string, value *expr) {
-	c := &column{name: name, typ: value.Type, computed: copiesOf(value)}
+	c := &column{name: name, typ: value.Type, domain: value.Domain, computed: copiesOf(value)}
 	if b.named(s.columns, name, nowhere) == nil {
 		s.columns = append(s.columns, c)
 	}
 	if value.Type.Fields != nil {
-		r := &relation{name: name, schema: label, present: copiesOf(value)}
+		r := &relation{name: name, schema: label, present: copiesOf(value), rowOf: value.Type.RowOf}
 		for i, field := range value.Type.Fields {
 			part := copiesOf(fieldOf(value, i))
-			r.columns = append(r.columns, &column{name: field.Name, typ: field.Type, computed: part})
+			r.columns = append(r.columns, &column{name: field.Name, typ: field.Type, domain: field.Domain, computed: part})
 		}
 		s.relations = append(s.relations, r)
 	}

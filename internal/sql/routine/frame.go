@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"cmp"
 	"slices"
 
 	"regionfast/internal/sql/catalog"
@@ -47,7 +48,7 @@ func newFrame(in catalog.Scope, r *catalog.Routine, body *compiled) *frame {
 	f := &frame{compiled: body, routine: r, result: in.ResultOf(r), found: len(params(r)), declared: make([]declared, body.Variables),
 		sizes: make([]int, body.Variables), values: make([]types.Value, body.Variables), types: slices.Repeat([]*types.Type{types.Text}, body.Variables)}
 	for i, p := range params(r) {
-		f.types[i], f.declared[i].typeOID = in.TypeOf(p), p.TypeOID
+		f.types[i], f.declared[i].typeOID = in.TypeOf(p), p.DeclaredType()
 	}
 	if r.Language != "sql" {
 		f.types[f.found] = types.Bool
@@ -113,8 +114,12 @@ func (f *frame) declare(d plpgsql.Declaration) (err error) {
 	in := f.session.Scope()
 	f.values[i] = types.Null
 	if d.Like != nil {
+		var field int
 		f.declared[i] = f.declared[d.Like.Index]
-		f.types[i], _, err = f.place(*d.Like)
+		f.types[i], field, err = f.place(*d.Like)
+		if err == nil && field >= 0 {
+			f.declared[i] = declared{typeOID: f.types[d.Like.Index].Fields[field].Domain}
+		}
 	} else {
 		var oid types.OID
 		f.types[i], oid, err = f.typeNamedBy(in, d)
@@ -170,10 +175,7 @@ func (f *frame) assign(t plpgsql.Target, v types.Value, from *types.Type) error 
 	switch {
 	case err != nil:
 	case field >= 0:
-		fields := make([]types.Value, len(f.types[t.Index].Fields))
-		copy(fields, whole.List())
-		fields[field], v = v, types.NewList(fields)
-		err = f.inDomain(v, f.declared[t.Index].typeOID)
+		v, err = f.withField(t.Index, field, v)
 	case v.IsNull() && t.NotNull:
 		err = sqlerr.New(sqlerr.NullValueNotAllowed, "null value cannot be assigned to variable %q declared NOT NULL", t.Name)
 	default:
@@ -187,6 +189,19 @@ func (f *frame) assign(t plpgsql.Target, v types.Value, from *types.Type) error 
 	f.sizes[t.Index] = f.sizes[t.Index] + more
 	f.bytes = f.bytes + more
 	return f.caller.Grow(more)
+}
+
+// withField returns a variable's row with one field replaced.
+func (f *frame) withField(variable, field int, v types.Value) (types.Value, error) {
+	t := f.types[variable]
+	fields := make([]types.Value, len(t.Fields))
+	copy(fields, f.values[variable].List())
+	fields[field] = v
+	row := types.NewList(fields)
+	if err := f.inDomain(v, t.Fields[field].Domain); err != nil {
+		return row, err
+	}
+	return row, f.inDomain(row, f.declared[variable].typeOID)
 }
 
 func (f *frame) withElement(array types.Value, t *types.Type, subscript *plpgsql.Query, v types.Value, from *types.Type) (types.Value, error) {
@@ -231,8 +246,11 @@ func (f *frame) convert(v types.Value, from, to *types.Type) (_ types.Value, err
 	switch {
 	case v.IsNull() || from == to:
 		return v, nil
-	case to.Fields != nil && (from == types.Unknown || from.Category == types.CategoryString):
-		return to.Parse(f.inner.Env, v.Str())
+	case cmp.Or(to.Elem, to).Fields != nil && (from == types.Unknown || from.Category == types.CategoryString):
+		if v, err = to.Parse(f.inner.Env, v.Str()); err != nil || !plan.HasDomain(f.session.Scope(), to) {
+			return v, err
+		}
+		return v, f.checkDomains(v, 0, to)
 	case to.Is(types.Record) && !from.Is(types.Record):
 		return v, sqlerr.New(sqlerr.DatatypeMismatch, "cannot use a value of type %s as a row", from.Plain())
 	case to.Fields != nil:
@@ -242,7 +260,12 @@ func (f *frame) convert(v types.Value, from, to *types.Type) (_ types.Value, err
 				return v, err
 			}
 		}
-		return types.NewList(fields), nil
+		for i := 0; i < len(fields) && err == nil; i++ {
+			if i >= len(from.Fields) || from.Fields[i].Domain != to.Fields[i].Domain {
+				err = f.inDomain(fields[i], to.Fields[i].Domain)
+			}
+		}
+		return types.NewList(fields), err
 	case to.Elem != nil && to.Elem.Fields != nil && from.Elem != nil:
 		elements := slices.Clone(v.List())
 		for i := 0; i < len(elements) && err == nil; i++ {
@@ -260,11 +283,16 @@ func (f *frame) convert(v types.Value, from, to *types.Type) (_ types.Value, err
 	return to.Parse(f.inner.Env, text)
 }
 
+// inDomain fails if a type is a domain, and a value is outside it. The fields of a row are for convert to check.
 func (f *frame) inDomain(v types.Value, oid types.OID) error {
-	if oid < catalog.FirstUserID || !f.session.Scope().HasDomain(oid) {
+	if oid < catalog.FirstUserID || f.session.Scope().Domain(oid) == nil {
 		return nil
 	}
-	p, err := plan.InDomain(f.session.Scope(), oid, v)
+	return f.checkDomains(v, oid, f.session.Scope().Type(oid))
+}
+
+func (f *frame) checkDomains(v types.Value, oid types.OID, t *types.Type) error {
+	p, err := plan.InDomain(f.session.Scope(), oid, t, v)
 	if err == nil {
 		_, err = f.run(p, nil, noRows)
 	}
@@ -277,7 +305,7 @@ func (f *frame) yield(v types.Value, from *types.Type) (err error) {
 		return sqlerr.New(sqlerr.DatatypeMismatch, "the returned row has %d columns, and %s must return %d", len(v.List()), f.routine.Name, len(f.result.Fields))
 	}
 	if v, err = f.convert(v, from, f.result); err == nil {
-		err = f.inDomain(v, f.routine.Result)
+		err = f.inDomain(v, f.routine.DeclaredResult())
 	}
 	if err != nil {
 		return err

@@ -21,6 +21,7 @@ type planned struct {
 	*exec.Plan
 	scope       catalog.Scope
 	types       []*types.Type // of the variables
+	declared    []declared
 	transitions plan.Transitions
 	maxRows     int64
 }
@@ -38,8 +39,12 @@ func isQuery(n *pg.Node) bool {
 }
 
 func sameType(a, b *types.Type) bool {
-	return a == b || a.Declared() == b.Declared() && a.Mod == b.Mod && (a.Elem == nil || sameType(a.Elem, b.Elem)) &&
-		slices.EqualFunc(a.Fields, b.Fields, func(x, y types.Field) bool { return x.Name == y.Name && sameType(x.Type, y.Type) })
+	return a == b || a.Declared() == b.Declared() && a.Mod == b.Mod && a.RowOf == b.RowOf &&
+		(a.Elem == nil || sameType(a.Elem, b.Elem)) && slices.EqualFunc(a.Fields, b.Fields, sameField)
+}
+
+func sameField(a, b types.Field) bool {
+	return a.Name == b.Name && a.Domain == b.Domain && sameType(a.Type, b.Type)
 }
 
 // findsSameNames reports whether two scopes of one catalog resolve every name alike.
@@ -48,7 +53,12 @@ func findsSameNames(a, b catalog.Scope) bool {
 }
 
 func (f *frame) options(in catalog.Scope, q *plpgsql.Query) plan.Options {
-	return plan.Options{Scope: in, Params: f.types, Variables: q.Sees, Conflict: f.Conflict, Transitions: f.transitions()}
+	o := plan.Options{Scope: in, Params: f.types, Variables: q.Sees, Conflict: f.Conflict, Transitions: f.transitions()}
+	o.Domains = make([]catalog.ID, len(f.declared))
+	for i, d := range f.declared {
+		o.Domains[i] = in.IfDomain(d.typeOID)
+	}
+	return o
 }
 
 func (f *frame) transitions() plan.Transitions {
@@ -67,7 +77,7 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 	for _, p := range known {
 		fits := findsSameNames(p.scope, in) && p.transitions == f.transitions() && p.maxRows == maxRows
 		for v := q.Sees; v != nil && fits; v = v.Earlier {
-			fits = sameType(p.types[v.Index], f.types[v.Index])
+			fits = sameType(p.types[v.Index], f.types[v.Index]) && p.declared[v.Index] == f.declared[v.Index]
 		}
 		if fits && p.Suits(in.UserID) && p.Current() {
 			in.Reuse(p.CatalogReads)
@@ -83,7 +93,7 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 	if err == nil {
 		in.Env = nil
 		known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return !p.Current() })
-		latest := &planned{p, in, slices.Clone(f.types), f.transitions(), maxRows}
+		latest := &planned{p, in, slices.Clone(f.types), slices.Clone(f.declared), f.transitions(), maxRows}
 		f.plans[q.Index].Store(new(append(slices.Clip(known[max(0, len(known)-maxPlans+1):]), latest)))
 	}
 	return p, err
@@ -305,7 +315,7 @@ func (f *frame) rowsOf(s plpgsql.Source, keep wanted) (found rows, err error) {
 func recordOf(columns []exec.Output) *types.Type {
 	fields := make([]types.Field, len(columns))
 	for i, c := range columns {
-		fields[i] = types.Field{Name: c.Name, Type: c.Type}
+		fields[i] = types.Field{Name: c.Name, Type: c.Type, Domain: c.Domain}
 	}
 	return types.NewRecord(fields)
 }

@@ -53,6 +53,7 @@ type Type struct {
 	Labels    []Label // of an enum, in order
 	Fields    []Field // of a record, if they are known
 	Composite OID     // of the composite type that a record is, or of the array of those; otherwise zero
+	RowOf     OID     // the table or view of which a record is a whole row, or zero
 
 	display string // as in messages: "bigint"
 	base    *Type
@@ -68,8 +69,9 @@ type Label struct {
 
 // Field is a field of a record.
 type Field struct {
-	Name string
-	Type *Type
+	Name   string
+	Type   *Type
+	Domain OID // whose base type Type is, or zero
 }
 
 // The built-in types.
@@ -181,9 +183,16 @@ func NewEnum(oid, arrayOID OID, name string, labels []Label) *Type {
 	return t
 }
 
-// NewRecord returns the type of a ROW(...) or of a whole row of a table.
+// NewRecord returns the type of a ROW(...).
 func NewRecord(fields []Field) *Type {
 	return Record.variant(func(t *Type) { t.Fields = fields })
+}
+
+// NewRow returns the type of a whole row of a table or a view.
+func NewRow(relation OID, fields []Field) *Type {
+	t := NewRecord(fields)
+	t.RowOf = relation
+	return t
 }
 
 // NewComposite returns a composite type. Its values are records, and its arrays have the next OID.
