@@ -16,6 +16,10 @@ type Generator struct {
 	// While parameters is true, some literals become parameters. These are their types and values so far.
 	parameters              bool
 	paramTypes, paramValues []string
+
+	history   bool     // see NewHistoryGenerator
+	pending   []string // its next statements
+	parameter string   // the name of an integer that they may use, if any
 }
 
 // NewGenerator returns a generator. The same seed gives the same statements.
@@ -53,6 +57,9 @@ func (g *Generator) anyKind() kind                 { return "iiinnssbd"[g.random
 
 // Setup returns statements that make the tables anew, with random keys, indexes and rows.
 func (g *Generator) Setup() []string {
+	if g.history {
+		return g.historySetup()
+	}
 	g.views = 0
 	var statements []string
 	for _, t := range Tables {

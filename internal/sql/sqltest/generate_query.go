@@ -8,7 +8,9 @@ import (
 // Statement returns a query or, now and then, a write that returns the rows that it wrote.
 func (g *Generator) Statement() string {
 	g.aliases = 0
-	if g.wide {
+	if g.history {
+		return g.historyStatement()
+	} else if g.wide {
 		return g.wideStatement()
 	} else if g.oneIn(12) {
 		return g.write()
@@ -167,6 +169,9 @@ func (g *Generator) query(kinds []kind, depth int) string {
 			return "(" + query + ")"
 		}
 		return side() + " " + operator + " " + side()
+	}
+	if depth > 0 && g.widely(4) {
+		return g.analytic(kinds, depth-1)
 	}
 	from, in := g.from(depth)
 	switch {

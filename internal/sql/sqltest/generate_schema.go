@@ -13,6 +13,11 @@ func (g *Generator) createTable(t string) []string {
 	if g.widely(6) {
 		key = ", PRIMARY KEY (b, id), UNIQUE (id)"
 	}
+	if g.history && !g.oneIn(4) { // so that most foreign keys and upserts find their index
+		key = ", PRIMARY KEY (id)"
+	} else if g.history {
+		key = g.pick(", UNIQUE (id)", ", PRIMARY KEY (b, id), UNIQUE (id)")
+	}
 	const columns = "id int NOT NULL, a bigint, b smallint NOT NULL, n numeric(8,2), s text, f boolean, d date"
 	create := fmt.Sprintf("CREATE TABLE %s (%s%s)", t, columns, key)
 	partitioned := func(strategy string, bounds ...string) []string {

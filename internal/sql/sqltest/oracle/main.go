@@ -32,6 +32,7 @@ var (
 	seed       = flag.Uint64("seed", 1, "seed of the first set of tables; each later set takes the next")
 	inStep     = flag.Bool("in-step", false, "for suite: keep from PostgreSQL what we refuse, so that no difference is due to that")
 	wide       = flag.Bool("wide", true, "generate views, routines, partitions, parameters and schema changes too")
+	histories  = flag.Bool("histories", false, "generate transactions that may fail, over constraints and triggers")
 	count      = flag.Int("n", 10000, "number of statements")
 )
 
@@ -68,7 +69,9 @@ func main() {
 }
 
 func newGenerator(seed uint64) *sqltest.Generator {
-	if *wide {
+	if *histories {
+		return sqltest.NewHistoryGenerator(seed)
+	} else if *wide {
 		return sqltest.NewWideGenerator(seed)
 	}
 	return sqltest.NewGenerator(seed)
@@ -177,7 +180,8 @@ func compare(pg, ours *sqltest.Client) error {
 			return fmt.Errorf("seed %d: %w", *seed+i, err)
 		}
 	}
-	fmt.Printf("PostgreSQL refused %d statements, which are not counted\n%d passed, %d failed\n", c.refused, c.passed, c.failed)
+	fmt.Printf("PostgreSQL refused %d statements, and we %d, which are not counted\n", c.refused, c.unsupported)
+	fmt.Printf("%d passed, %d failed\n", c.passed, c.failed)
 	if c.failed > 0 {
 		return errors.New("the answers differ")
 	}
@@ -196,8 +200,8 @@ func withoutModifiers(lines []string) []string {
 }
 
 type comparison struct {
-	pg, ours                *sqltest.Client
-	passed, failed, refused int
+	pg, ours                             *sqltest.Client
+	passed, failed, refused, unsupported int
 }
 
 // round compares the answers over one set of tables.
@@ -214,6 +218,9 @@ func (c *comparison) round(seed uint64) error {
 		if _, err := c.ours.Play(split); err != nil {
 			return err
 		}
+	}
+	if *histories {
+		return c.history(seed, all)
 	}
 	for _, statement := range all {
 		want, err := c.pg.Play(statement)
