@@ -108,27 +108,31 @@ type cursor struct {
 	scroll   bool        // no row is dropped
 	forward  bool        // NO SCROLL
 	staged   bool        // it has read all its tables, and next only computes what has an effect
-	calls    bool        // and that is to call routines, which only the client's own FETCH may do
 	running  bool        // a routine that it calls may neither fetch from it nor close it
 	overran  bool        // see exec.ErrOverran; false once its last row has been fetched
 	locked   *lockedRows // if its query has FOR UPDATE or FOR SHARE
+
+	readAhead *exec.ReadAhead // until its first fetch, if it has called routines already
+	fetcher   *exec.Context   // of the routine that is fetching from it, or nil
 
 	account *budget.Account
 	share   budget.Share // covers bytes
 	bytes   int          // of rows
 
-	// The session as it was when the client last read from the query: see asReader.
+	// The session as it was when the client last read from the query, or a routine opened it: see asReader.
 	reader      catalog.ID
+	definer     catalog.ID
 	settings    settings.Values
 	keptSetting budget.Share // covers settings
 }
 
-// noteReader is called when the client itself reads from a cursor.
+// noteReader is called when a cursor is opened, and when the client itself reads from it.
 func (s *Session) noteReader(c *cursor) error {
 	if c.next == nil {
 		return nil
 	}
 	c.reader = s.roleID()
+	c.definer = s.definer
 	c.settings = s.settings.current
 	return c.keptSetting.Cover(c.account, c.settings.Bytes())
 }
@@ -145,7 +149,7 @@ func (s *Session) asReader(c *cursor, run func() error) error {
 		s.definer, s.settings.current = definer, values
 		s.env.Zone, s.env.Styles = zone, styles
 	}()
-	s.definer, s.settings.current = 0, c.settings
+	s.definer, s.settings.current = c.definer, c.settings
 	s.env.Zone, s.env.Styles = c.settings.Zone, c.settings.Styles
 	return run()
 }
@@ -202,6 +206,10 @@ func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
 		return nil, false, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "cursor can only scan forward").
 			WithHint("Declare it with SCROLL option to enable backward scan.")
 	}
+	if err := c.readAhead.Err(); err != nil {
+		return nil, false, err
+	}
+	c.readAhead = nil
 	const remembered = 256 << 10
 	if !c.scroll && !c.staged && c.bytes > remembered && c.next != nil && c.position == c.dropped+int64(len(c.rows)) && n > c.position {
 		c.share.Release(c.account)
@@ -236,7 +244,7 @@ func (s *Session) openCursor(p *portal, asked int) error {
 		}
 		if plan.Writes != "" || plan.Volatile || plan.Calls {
 			before := s.savepoint("").writes
-			rows, err := s.collect(withLockedKeys(plan), p.values)
+			rows, readAhead, err := s.collectAhead(withLockedKeys(plan), p.values)
 			if err != nil {
 				return err
 			} else if plan.Calls && !p.statement.mayWrite && len(rows) > asked && s.savepoint("").writes != before {
@@ -245,6 +253,7 @@ func (s *Session) openCursor(p *portal, asked int) error {
 			if err := s.cursorOver(p, plan.Command, rows); err != nil {
 				return err
 			}
+			p.cursor.readAhead = readAhead
 			p.cursor.watchLockedRows(s, plan)
 			return nil
 		}
@@ -271,7 +280,7 @@ func (s *Session) openCursor(p *portal, asked int) error {
 // stages is plan.InStages for a query that a cursor can finish a row at a time, as it is fetched. One that locks cannot
 // be finished so, nor can one that calls a routine, unless each fetch is a statement of its own.
 func (p *portal) stages(plan *exec.Plan) (first, finish *exec.Plan) {
-	if plan.Writes != "" || plan.Calls && (p.statement.node.GetDeclareCursorStmt() == nil || p.hold) {
+	if plan.Writes != "" || plan.Calls && p.statement.node.GetDeclareCursorStmt() == nil {
 		return plan, nil
 	}
 	return planner.InStages(plan)
@@ -284,41 +293,79 @@ func errWroteAhead() error {
 
 func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
 	before := s.savepoint("").writes
-	rows, err := s.collect(first, p.values)
+	rows, readAhead, err := s.collectAhead(first, p.values)
 	if err != nil {
 		return err
 	} else if first.Calls && len(rows) > 0 && s.savepoint("").writes != before {
 		return errWroteAhead()
 	}
+	err = s.cursorInStages(p, rows, finish, slices.Clone(p.values))
+	p.cursor.readAhead = readAhead
+	return err
+}
+
+// collectAhead is collect for a cursor.
+func (s *Session) collectAhead(plan *exec.Plan, params []types.Value) ([][]types.Value, *exec.ReadAhead, error) {
+	readAhead := new(exec.ReadAhead)
+	s.run.ReadAhead = readAhead
+	defer func() { s.run.ReadAhead = nil }()
+	rows, err := s.collect(plan, params)
+	return rows, readAhead, err
+}
+
+// outdateCursors tells the cursors that have not yet been fetched from of a plan that writes.
+func (s *Session) outdateCursors(plan *exec.Plan) {
+	for _, p := range s.txn.portals {
+		if p.cursor != nil && p.cursor.readAhead != nil {
+			p.cursor.readAhead.NoteWrites(plan)
+		}
+	}
+}
+
+// cursorInStages gives a portal a cursor that finishes each of some rows when it is fetched.
+func (s *Session) cursorInStages(p *portal, rows [][]types.Value, finish *exec.Plan, params []types.Value) error {
 	c := s.newCursor(p, finish.Command)
 	p.cursor = c
 	c.staged = true
-	c.calls = finish.Calls
+	c.bytes = exec.SizeOf(params)
 	for _, row := range rows {
 		c.bytes += exec.SizeOf(row)
 	}
-	run := s.newContext()
-	run.Params = slices.Clone(p.values)
-	c.next = func() (row []types.Value, _ error, ok bool) {
-		if len(rows) == 0 {
-			return nil, nil, false
+	c.next = func() (row []types.Value, err error, ok bool) {
+		for len(rows) > 0 && !ok && err == nil {
+			input := rows[0]
+			rows = rows[1:]
+			row, ok, err = s.finishRow(c, finish, params, input)
 		}
-		input := rows[0]
-		rows = rows[1:]
-		c.running = true
-		defer func() { c.running = false }()
-		err := run.Run(finish, input, func() error {
-			for _, column := range finish.Columns {
-				row = append(row, run.Value(column.Slot))
-			}
-			return nil
-		})
-		if err == nil && c.calls {
-			err = s.applyPlacing()
-		}
-		return row, err, true
+		return row, err, ok || err != nil
 	}
 	return cmp.Or(c.share.Cover(c.account, c.bytes), s.noteReader(c))
+}
+
+// finishRow runs the second stage of a cursor's query for one row, which its condition may reject.
+func (s *Session) finishRow(
+	c *cursor, finish *exec.Plan, params, input []types.Value,
+) (row []types.Value, ok bool, err error) {
+	run := s.newContext()
+	if c.fetcher != nil {
+		if run, err = c.fetcher.Inner(true); err != nil {
+			return nil, false, err
+		}
+	}
+	run.Params = params
+	c.running = true
+	defer func() { c.running = false }()
+	err = run.Run(finish, input, func() error {
+		ok = true
+		for _, column := range finish.Columns {
+			row = append(row, run.Value(column.Slot))
+		}
+		return nil
+	})
+	if err == nil && finish.Calls && c.fetcher == nil {
+		err = s.applyPlacing()
+	}
+	return row, ok, err
 }
 
 // startBoundPortals starts the queries that have been bound and not yet executed, since another statement is about to

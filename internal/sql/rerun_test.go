@@ -95,7 +95,7 @@ func TestAFunctionDoesNotWriteForRowsThatAreNotFetched(t *testing.T) {
 	c.expect("BEGIN; DECLARE k CURSOR FOR SELECT charge(id) FROM accounts; FETCH 1 FROM k",
 		"BEGIN; DECLARE CURSOR; 1; FETCH 1")
 	c.expect("SELECT sum(100 - balance) FROM accounts", "1; SELECT 1")
-	c.expect("DECLARE l CURSOR FOR SELECT random() FROM accounts WHERE charge(id) = 1", "ERROR 0A000")
+	c.expect("DECLARE l CURSOR FOR SELECT random() FROM accounts WHERE charge(id) = 1 LIMIT 2", "ERROR 0A000")
 	c.must("ROLLBACK")
 	for query, want := range map[string]string{"SELECT charge(id) FROM accounts": "ERROR 0A000", "SELECT charge(id) FROM accounts WHERE id = 1": "1; suspended"} {
 		if got := c.send(Request{Kind: Parse, SQL: query}, Request{Kind: Bind}, Request{Kind: Execute, MaxRows: 1}, Request{Kind: Sync}); got != want {

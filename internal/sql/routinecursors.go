@@ -18,9 +18,7 @@ import (
 // openedByRoutine stands for the statement of a cursor that a routine has opened.
 var openedByRoutine = &statement{class: classQuery}
 
-func (h host) OpenCursor(
-	name string, columns []exec.Output, rows [][]types.Value, forwardOnly, overran bool,
-) (string, error) {
+func (h host) OpenCursor(name string, q routine.CursorQuery) (string, error) {
 	if err := h.cannotRunAgain(); err != nil {
 		return name, err
 	}
@@ -32,15 +30,20 @@ func (h host) OpenCursor(
 	if err != nil {
 		return name, err
 	}
-	p.prepared = prepared{statement: openedByRoutine, columns: columns, returnsRows: true}
-	err = h.cursorOver(p, "SELECT", rows)
-	p.cursor.forward = forwardOnly
-	p.cursor.overran = overran
+	p.prepared = prepared{statement: openedByRoutine, columns: q.Columns, returnsRows: true}
+	if q.Finish != nil {
+		err = h.cursorInStages(p, q.Rows, q.Finish, q.Params)
+	} else {
+		err = h.cursorOver(p, "SELECT", q.Rows)
+	}
+	p.cursor.forward = q.ForwardOnly
+	p.cursor.overran = q.Overran
+	p.cursor.readAhead = q.ReadAhead
 	return name, err
 }
 
 func (h host) MoveCursor(
-	name string, direction pg.FetchDirection, count int64,
+	c *exec.Context, name string, direction pg.FetchDirection, count int64,
 ) (moved int64, last []types.Value, _ []exec.Output, _ error) {
 	if err := h.cannotRunAgain(); err != nil {
 		return 0, nil, nil, err
@@ -51,9 +54,10 @@ func (h host) MoveCursor(
 	}
 	if p.cursor == nil || p.cursor.running {
 		return 0, nil, nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q cannot be run", name)
-	} else if p.cursor.calls && p.cursor.next != nil {
-		return 0, nil, nil, sqlerr.Unsupported("fetching in a routine from a declared cursor that calls a volatile function")
 	}
+	cursor := p.cursor
+	cursor.fetcher = c
+	defer func() { cursor.fetcher = nil }()
 	err = h.asReader(p.cursor, func() (err error) {
 		moved, err = p.cursor.move(direction, count, func(row []types.Value) error {
 			last = row

@@ -150,6 +150,9 @@ func (s *Session) Use(p *exec.Plan) error {
 	if trace, ok := s.txn.traced.(*tracer); ok && (p.Hides || s.definer != 0 && p.Stored()) {
 		trace.sawHidden = true
 	}
+	if p.Targets != nil {
+		s.outdateCursors(p)
+	}
 	err := s.pin.Use(p.CatalogReads, p.Uses)
 	if at := s.asOf(); at != 0 && err == nil {
 		err = cmp.Or(s.checkUnchangedSince(at, p.Uses), s.permitPast(p))
@@ -333,6 +336,9 @@ func (s *Session) commit() error {
 	}
 	if err == nil {
 		err = s.drainHeldPortals()
+	}
+	if err == nil && len(t.deferred) > 0 { // a held cursor's function has written
+		err = s.settle(true)
 	}
 	if err == nil && s.tempSchema != "" && s.pin.Locked() {
 		err = ddl.DropOnCommitTables(changer{s})

@@ -169,6 +169,8 @@ type Context struct {
 	DeferredRow DeferredRow
 	// Meters, if not nil, count what each operator does.
 	Meters *Meters
+	// ReadAhead, if not nil, collects what the volatile routines that the statement calls have read.
+	ReadAhead *ReadAhead
 
 	slots     []types.Value
 	caches    []any         // of subqueries, CTEs and virtual tables

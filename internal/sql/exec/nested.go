@@ -78,6 +78,9 @@ func (c *Context) admit(p *Plan) error {
 		if o.plan == nil || !c.volatile {
 			continue
 		}
+		if o.ReadAhead != nil {
+			o.ReadAhead.noteReads(p)
+		}
 		for _, table := range p.Targets {
 			if slices.Contains(o.plan.Changes, table) {
 				return sqlerr.Unsupported("writing %q from a function, while the statement that called it is changing rows of that table,", table.Name).

@@ -131,10 +131,11 @@ func (f *frame) loop(s *plpgsql.Loop) (err error) {
 	case s.From != nil:
 		next, err = f.overIntegers(s)
 	case s.Cursor != nil:
+		named := !f.values[s.Cursor.Cursor.Index].IsNull()
 		if next, err = f.overCursor(s); err == nil {
 			f.cursorLoops++
 			defer func() { f.cursorLoops-- }()
-			defer f.close(s.Cursor.Cursor)
+			defer f.closeAfterLoop(s.Cursor.Cursor, named)
 		}
 	case s.Array != nil:
 		var bytes int
@@ -244,29 +245,42 @@ func (f *frame) overRows(s *plpgsql.Loop, found *rows) advancer {
 		size, later = 1, 1
 	}
 	var batch [][]types.Value
+	begun := false
 	return func() (bool, error) {
 		if len(batch) == 0 {
 			var err error
-			if batch, err = found.take(size); err != nil {
+			if batch, err = f.takeFinished(found, size); err != nil {
 				return false, err
-			} else if found.count == 0 {
+			} else if len(batch) == 0 && !begun {
 				return false, f.assignRow(s.Targets, nil, found.typ)
 			} else if len(batch) == 0 {
 				return false, nil
 			}
 			size = later
-			if found.finish != nil {
-				finished, err := f.runOn(found.finish, found.params, slices.Concat(batch...), all)
-				if err != nil {
-					return false, err
-				}
-				batch = finished.kept
-			}
+			begun = true
 		}
 		row := batch[0]
 		batch = batch[1:]
 		return true, f.assignRow(s.Targets, row, found.typ)
 	}
+}
+
+// takeFinished is rows.take, for rows that have been through their second stage.
+func (f *frame) takeFinished(found *rows, count int) (batch [][]types.Value, _ error) {
+	for len(batch) < count {
+		inputs, err := found.take(count - len(batch))
+		if err != nil || found.finish == nil {
+			return inputs, err
+		} else if len(inputs) == 0 {
+			break
+		}
+		finished, err := f.runOn(found.finish, found.params, slices.Concat(inputs...), all)
+		if err != nil {
+			return nil, err
+		}
+		batch = append(batch, finished.kept...)
+	}
+	return batch, nil
 }
 
 func (f *frame) returnStatement(s *plpgsql.Return) (err error) {

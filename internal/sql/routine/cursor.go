@@ -12,14 +12,28 @@ import (
 // Cursors is the session's cursors, as a routine uses them. The client can fetch from those that a routine has opened.
 type Cursors interface {
 	// OpenCursor makes a cursor over some rows, and returns its name, which it chooses if none is given.
-	// If its query has overrun, it may not be closed before its last row: see exec.ErrOverran.
-	OpenCursor(name string, columns []exec.Output, rows [][]types.Value, forwardOnly, overran bool) (string, error)
+	OpenCursor(name string, q CursorQuery) (string, error)
 	// MoveCursor is FETCH or MOVE. It returns how many rows it has passed, and the last of them.
-	MoveCursor(name string, direction pg.FetchDirection, count int64) (moved int64, last []types.Value, _ []exec.Output, _ error)
+	MoveCursor(
+		c *exec.Context, name string, direction pg.FetchDirection, count int64,
+	) (moved int64, last []types.Value, _ []exec.Output, _ error)
 	CloseCursor(name string) error
 }
 
-// open runs a cursor's query to its end.
+// CursorQuery is the query of a cursor that a routine opens, once it has read all its tables.
+type CursorQuery struct {
+	Columns []exec.Output
+	Rows    [][]types.Value
+	// Finish, if not nil, makes each of Rows into one of the cursor's, with Params: see plan.InStages.
+	Finish      *exec.Plan
+	Params      []types.Value
+	ForwardOnly bool
+	// Overran says that the cursor may not be closed before its last row: see exec.ErrOverran.
+	Overran   bool
+	ReadAhead *exec.ReadAhead
+}
+
+// open has a cursor's query read all its tables.
 func (f *frame) open(s *plpgsql.Open) error {
 	if err := f.checkIsCursor(s.Cursor); err != nil {
 		return err
@@ -29,7 +43,10 @@ func (f *frame) open(s *plpgsql.Open) error {
 			return err
 		}
 	}
-	found, err := f.rowsOf(s.Rows, all)
+	readAhead := new(exec.ReadAhead)
+	f.inner.ReadAhead = readAhead
+	found, err := f.rowsOf(s.Rows, forCursor)
+	f.inner.ReadAhead = nil
 	if err != nil {
 		return err
 	}
@@ -37,7 +54,10 @@ func (f *frame) open(s *plpgsql.Open) error {
 		return sqlerr.New(sqlerr.InvalidCursorDefinition, "cannot open a statement that returns no rows as a cursor")
 	}
 	name := f.values[s.Cursor.Index].Str()
-	name, err = f.session.OpenCursor(name, found.plan.Columns, found.kept, s.Scroll == plpgsql.NoScroll, found.overran)
+	name, err = f.session.OpenCursor(name, CursorQuery{
+		Columns: found.plan.Columns, Rows: found.kept, Finish: found.finish, Params: found.params,
+		ForwardOnly: s.Scroll == plpgsql.NoScroll, Overran: found.overran, ReadAhead: readAhead,
+	})
 	f.values[s.Cursor.Index] = types.NewString(name)
 	return err
 }
@@ -68,7 +88,7 @@ func (f *frame) fetch(s *plpgsql.Fetch) error {
 	if count.IsNull() {
 		return sqlerr.New(sqlerr.NullValueNotAllowed, "relative or absolute cursor position is null")
 	}
-	moved, row, columns, err := f.session.MoveCursor(name, s.Direction, count.Int())
+	moved, row, columns, err := f.session.MoveCursor(f.inner, name, s.Direction, count.Int())
 	if err != nil {
 		return err
 	}
@@ -86,6 +106,14 @@ func (f *frame) close(cursor *plpgsql.Variable) error {
 		return err
 	}
 	return f.session.CloseCursor(name)
+}
+
+// closeAfterLoop closes the cursor of a FOR loop, and forgets its name unless the routine had given it one.
+func (f *frame) closeAfterLoop(cursor *plpgsql.Variable, named bool) {
+	f.close(cursor)
+	if !named {
+		f.values[cursor.Index] = types.Null
+	}
 }
 
 // overCursor runs a FOR loop over a bound cursor, which the loop's body may move too.

@@ -130,6 +130,7 @@ const (
 	firstValue        // of the first row
 	all
 	allInStages // see rows.finish
+	forCursor   // all, with rows.finish but neither rows.failure nor rows.more
 )
 
 // maxRows returns plan.Options.MaxRows.
@@ -164,7 +165,7 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, erro
 		return f.runOn(p, params, nil, keep)
 	}
 	first, finish := p, (*exec.Plan)(nil)
-	if keep == allInStages {
+	if keep == allInStages || keep == forCursor && f.canStage(p) {
 		first, finish = plan.InStages(p)
 	}
 	before := f.session.Writes()
@@ -174,6 +175,12 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, erro
 	found.finish = finish
 	found.params = slices.Clone(params)
 	return found, err
+}
+
+// canStage reports whether a cursor's query can be finished as its rows are fetched, by whoever does that. What a
+// routine that is not volatile calls must see the tables as that routine does.
+func (f *frame) canStage(p *exec.Plan) bool {
+	return p.Writes == "" && f.routine.Volatility == catalog.Volatile
 }
 
 // suspended readies a query that reads no table to run a row at a time, as a coroutine. It may have no end.

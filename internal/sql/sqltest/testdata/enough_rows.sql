@@ -136,12 +136,12 @@ SELECT payments()
 DO $$DECLARE r record; BEGIN FOR r IN SELECT * FROM due, LATERAL pay(id) WHERE id < 0 LOOP EXIT; END LOOP; ASSERT NOT found; END$$
 	DO
 
-# If more than its select list writes, the query runs at once, and its reader must then take all its rows.
-differs: DO $$DECLARE r record; BEGIN FOR r IN SELECT id FROM due WHERE pay(id) > 0 LOOP EXIT; END LOOP; END$$
+# If more than its select list and its WHERE write, the query runs at once, and its reader must then take all its rows.
+differs: DO $$DECLARE r record; BEGIN FOR r IN SELECT id FROM due WHERE pay(id) > 0 LIMIT 50 LOOP EXIT; END LOOP; END$$
 	ERROR 0A000
-differs: DO $$DECLARE c refcursor; n int; BEGIN OPEN c FOR SELECT pay(id) FROM due; FETCH c INTO n; CLOSE c; END$$
+differs: DO $$DECLARE c refcursor; n int; BEGIN OPEN c FOR SELECT id FROM due WHERE pay(id) > 0 LIMIT 50; FETCH c INTO n; CLOSE c; END$$
 	ERROR 0A000
-differs: DO $$DECLARE c refcursor; n int; BEGIN OPEN c FOR SELECT pay(id) FROM due; FETCH c INTO n; END$$
+differs: DO $$DECLARE c refcursor; n int; BEGIN OPEN c FOR SELECT id FROM due WHERE pay(id) > 0 LIMIT 50; FETCH c INTO n; END$$
 	ERROR 0A000
 DO $$DECLARE r record; c CURSOR FOR SELECT pay(id) FROM due; BEGIN FOR r IN SELECT id FROM due WHERE pay(id) > 0 LOOP END LOOP; FOR r IN c LOOP END LOOP; END$$
 	DO

@@ -126,12 +126,14 @@ SELECT kind('1')
 	ERROR 42725
 SELECT kind(1::int2)
 	ERROR 42725
-# A variable does not say whether it is of a domain.
-differs: DO $$DECLARE n count := 1; BEGIN PERFORM kind(n); END$$
-	ERROR 0A000
+DO $$DECLARE n count := 1; BEGIN PERFORM kind(n); END$$
+	DO
+# A parameter does not say whether it is of a domain.
 differs: PREPARE counted(count) AS SELECT kind($1)
 	ERROR 0A000
 CREATE TYPE counts AS (n count)
 	CREATE TYPE
-differs: SELECT kind((c).n) FROM (SELECT '(1)'::counts c) t
-	ERROR 0A000
+SELECT kind((c).n) FROM (SELECT '(1)'::counts c) t
+	kind:text
+	count
+	SELECT 1

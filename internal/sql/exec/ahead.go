@@ -1,0 +1,37 @@
+package exec
+
+import (
+	"slices"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// ReadAhead is what volatile routines have read for a cursor while it was being opened. PostgreSQL would call them no
+// sooner than the first fetch, so their results are wrong if the transaction writes one of those tables before that.
+type ReadAhead struct {
+	tables   []catalog.ID
+	outdated bool
+}
+
+func (r *ReadAhead) noteReads(p *Plan) {
+	for _, t := range p.Uses {
+		r.tables = appendNew(r.tables, t.ID)
+	}
+}
+
+// NoteWrites is called for each plan that writes before the cursor's first fetch.
+func (r *ReadAhead) NoteWrites(p *Plan) {
+	wasRead := func(t *catalog.Table) bool { return slices.Contains(r.tables, t.ID) }
+	r.outdated = r.outdated || slices.ContainsFunc(p.Targets, wasRead)
+}
+
+// Err returns an error if something that was read has been written since.
+func (r *ReadAhead) Err() error {
+	if r == nil || !r.outdated {
+		return nil
+	}
+	return sqlerr.Unsupported("writing a table between the opening and the first fetch of this cursor, " +
+		"whose volatile function reads that table,").
+		WithHint("Declare the function STABLE, or call it in the select list or the WHERE of a simple query.")
+}
