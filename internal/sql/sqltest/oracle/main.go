@@ -166,6 +166,9 @@ func diff(pg, ours *sqltest.Client, path string) error {
 			return fmt.Errorf("%s:%d: %w", path, step.Line, err)
 		}
 		if !slices.Equal(got, want) {
+			if len(got) > 8 {
+				got, want = missing(got, want), missing(want, got)
+			}
 			fmt.Printf("%d: %.400s\n   got: %s %s\n  want: %s %s\n", step.Line, step.Input,
 				strings.Join(got, " ¶ "), ours.Message, strings.Join(want, " ¶ "), pg.Message)
 		}
