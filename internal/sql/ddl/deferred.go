@@ -41,12 +41,16 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		*pg.Node_CompositeTypeStmt, *pg.Node_CreateDomainStmt, *pg.Node_CreateFunctionStmt, *pg.Node_AlterFunctionStmt,
 		*pg.Node_DefineStmt, *pg.Node_CreateExtensionStmt, *pg.Node_CommentStmt, *pg.Node_CreatePolicyStmt,
 		*pg.Node_AlterPolicyStmt, *pg.Node_GrantStmt, *pg.Node_GrantRoleStmt, *pg.Node_CreateRoleStmt,
-		*pg.Node_AlterRoleStmt, *pg.Node_AlterDefaultPrivilegesStmt:
+		*pg.Node_AlterRoleStmt, *pg.Node_AlterDefaultPrivilegesStmt, *pg.Node_AlterEnumStmt, *pg.Node_AlterDomainStmt,
+		*pg.Node_AlterOwnerStmt, *pg.Node_DropRoleStmt:
 		return nil, true
 	case *pg.Node_CreateSchemaStmt:
 		return nil, s.CreateSchemaStmt.SchemaElts == nil
 	case *pg.Node_CreateTrigStmt:
-		return nil, !s.CreateTrigStmt.Replace
+		if s.CreateTrigStmt.Replace {
+			add(s.CreateTrigStmt.Relation)
+		}
+		return names, true
 	case *pg.Node_CreateStmt:
 		for _, parent := range s.CreateStmt.InhRelations {
 			add(parent.GetRangeVar())
@@ -57,9 +61,9 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		known = true
 		parse.Each(n, func(*pg.PartitionCmd) { known = false }) // it changes which rows a foreign key is about
 		return names, known
-	case *pg.Node_RenameStmt:
+	case *pg.Node_RenameStmt, *pg.Node_AlterObjectSchemaStmt:
 		parse.Each(n, add)
-		return names, names != nil
+		return names, n.GetRenameStmt().GetRenameType() != pg.ObjectType_OBJECT_SCHEMA
 	case *pg.Node_TruncateStmt:
 		parse.Each(n, add)
 		return names, s.TruncateStmt.Behavior != pg.DropBehavior_DROP_CASCADE
@@ -70,8 +74,9 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 			for _, object := range s.DropStmt.Objects {
 				names = append(names, plan.Strings(object.GetList().Items))
 			}
-			return names, s.DropStmt.Behavior != pg.DropBehavior_DROP_CASCADE
+			return names, true // what goes with them is views, routines and foreign keys, and no other table's rows
 		}
+		return nil, s.DropStmt.Behavior != pg.DropBehavior_DROP_CASCADE
 	}
 	return nil, false
 }

@@ -92,6 +92,9 @@ func (o DeferredCheck) Table() catalog.ID {
 	return o.child.Parent.ID
 }
 
+// Trigger returns the trigger that is to fire, or nil if the obligation is a constraint's.
+func (o DeferredCheck) Trigger() *Trigger { return o.trigger }
+
 // Recompiled returns the obligation with its foreign key, if it has one, compiled anew. It returns false if a function
 // returns nil, to say that the key has gone.
 func (o DeferredCheck) Recompiled(parent func(*Parent) *Parent, child func(*Child) *Child) (DeferredCheck, bool) {

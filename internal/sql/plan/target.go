@@ -137,11 +137,22 @@ func Recompiled(in catalog.Scope, checks []exec.DeferredCheck) ([]exec.DeferredC
 			return nil
 		})
 		for _, check := range checks {
-			if check, ok := check.Recompiled(parent, child); ok {
+			if check, ok := check.Recompiled(parent, child); ok && !b.isDropped(check.Trigger()) {
 				kept = append(kept, check)
 			}
 		}
 		return kept
+	})
+}
+
+// isDropped reports whether the catalog has lost a trigger, which may be nil.
+func (b *builder) isDropped(t *exec.Trigger) bool {
+	if t == nil {
+		return false
+	}
+	table := tableByID(b.Scope, t.Table.ID)
+	return table == nil || !slices.ContainsFunc(append(b.Scope.Ancestors(table), table), func(owner *catalog.Table) bool {
+		return slices.ContainsFunc(owner.Triggers, func(def *catalog.Trigger) bool { return def.ID == t.Def.ID })
 	})
 }
 
