@@ -115,6 +115,8 @@ func (d *change) dropper(kind pg.ObjectType, object *pg.Node, missingOK bool) fu
 		name := names[len(names)-1]
 		if t != nil && triggerNamed(t, name) != nil {
 			return func() { d.dropTrigger(t.ID, triggerNamed(t, name).ID) }
+		} else if t != nil && d.inheritedTrigger(t, name) != nil {
+			fail(sqlerr.DependentObjectsStillExist, "cannot drop trigger %s because its partitioned table requires it", name)
 		} else if t != nil {
 			d.tolerate(missingOK, sqlerr.UndefinedObject, "trigger %q for table %q does not exist", name, t.Name)
 		}

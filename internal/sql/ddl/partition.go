@@ -119,6 +119,7 @@ func (d *change) attachPartition(parent *catalog.Table, command *pg.PartitionCmd
 	}
 	d.checkLikeParent(t, parent)
 	d.attach(parent, t, command.Bound)
+	d.checkTriggerNames(t.ID)
 	d.checkPlaced(t.ID, "partition constraint of relation %q is violated by some row")
 	d.inherit(t.ID, 0)
 	d.needBarrier(t.ID)

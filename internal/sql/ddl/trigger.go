@@ -48,7 +48,36 @@ func (d *change) createTrigger(s *pg.CreateTrigStmt) {
 	} else if old != nil {
 		d.dropTrigger(t.ID, old.ID)
 	}
+	if s.Replace && s.Row {
+		for _, part := range d.Scope().Tree(t)[1:] {
+			if own := triggerNamed(part, s.Trigname); own != nil {
+				d.dropTrigger(part.ID, own.ID)
+			}
+		}
+	}
 	d.editTriggers(t.ID, func(t *catalog.Table) { t.Triggers = append(t.Triggers, trigger) })
+	d.checkTriggerNames(t.ID)
+}
+
+// inheritedTrigger returns the trigger of a name that a partition has from one of the tables above it, or nil.
+func (d *change) inheritedTrigger(t *catalog.Table, name string) *catalog.Trigger {
+	for _, ancestor := range d.Scope().Ancestors(t) {
+		if trigger := triggerNamed(ancestor, name); trigger != nil && trigger.Row {
+			return trigger
+		}
+	}
+	return nil
+}
+
+// checkTriggerNames fails if a table, or one of its partitions, has a trigger of its own and inherits one of that name.
+func (d *change) checkTriggerNames(table catalog.ID) {
+	for _, part := range d.Scope().Tree(d.table(table)) {
+		for _, own := range part.Triggers {
+			if d.inheritedTrigger(part, own.Name) != nil {
+				fail(sqlerr.DuplicateObject, "trigger %q for relation %q already exists", own.Name, part.Name)
+			}
+		}
+	}
 }
 
 // findTriggered is find for what can have triggers: a table or a view.
@@ -87,8 +116,15 @@ func (d *change) setWhen(t *catalog.Table, trigger *catalog.Trigger, n *pg.Node)
 		fail(sqlerr.InvalidObjectDefinition, "the trigger's WHEN condition refers to a row that one of its events does not have")
 	}
 	parse.Each(n, func(ref *pg.ColumnRef) {
-		if i := t.Named(plan.Strings(ref.Fields)[len(ref.Fields)-1]); i >= 0 {
+		names := plan.Strings(ref.Fields)
+		read := t.Columns
+		if i := t.Named(names[len(names)-1]); i >= 0 {
 			trigger.Uses = append(trigger.Uses, t.Columns[i].ID)
+			read = read[i : i+1]
+		}
+		isGenerated := func(c *catalog.Column) bool { return c.Generated != "" }
+		if trigger.Before && names[0] == "new" && slices.ContainsFunc(read, isGenerated) {
+			fail(sqlerr.InvalidObjectDefinition, "BEFORE trigger's WHEN condition cannot reference NEW generated columns")
 		}
 	})
 	trigger.When = exprText(n, "", "")

@@ -142,6 +142,10 @@ func (d *change) alterDomain(s *pg.AlterDomainStmt) {
 		checkDomainClause(c)
 		refuse(c.Contype != pg.ConstrType_CONSTR_CHECK, "ALTER DOMAIN ... ADD NOT NULL")
 		d.addDomainCheck(domain, c)
+	case "V":
+		if !hasConstraint(domain, s.Name) {
+			fail(sqlerr.UndefinedObject, "constraint %q of domain %q does not exist", s.Name, domain.Name)
+		}
 	case "X":
 		d.dropConstraint(domain, s.Name, s.MissingOk)
 	}
@@ -184,7 +188,7 @@ func (d *change) dropType(object catalog.Object) {
 				continue
 			}
 			d.dependent(what, t, "column "+c.Name+" of "+kindWords[t.Kind]+" "+t.Name)
-			if t.View != nil {
+			if t.View != nil || t.Partitioning != nil && slices.Contains(t.Partitioning.Uses, c.ID) {
 				d.dropRelation(t.ID)
 			} else if t.IsType() {
 				refuse(t.Kind == catalog.Composite && !d.doomed[t.ID], "dropping a field of a composite type")
