@@ -239,6 +239,8 @@ func (s *Session) tableQuery(n *pg.CopyStmt) (*pg.Node, error) {
 	for i, name := range names {
 		if table.Named(name) < 0 {
 			return nil, sqlerr.New(sqlerr.UndefinedColumn, "column %q of relation %q does not exist", name, table.Name)
+		} else if table.Columns[table.Named(name)].Generated != "" {
+			return nil, sqlerr.New(sqlerr.InvalidColumnReference, "column %q is a generated column", name)
 		}
 		names[i] = catalog.QuoteAlways(name)
 	}

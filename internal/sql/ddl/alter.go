@@ -160,6 +160,8 @@ func (d *change) alter(t *catalog.Table, command *pg.AlterTableCmd) {
 	case pg.AlterTableType_AT_DropNotNull:
 		if c := columnOf(t, name); slices.Contains(t.Primary.Uses, c.ID) {
 			fail(sqlerr.InvalidTableDefinition, "column %q is in a primary key", name)
+		} else if x := t.Index(t.IdentityIndex); t.IdentityIndex != 0 && x != nil && slices.Contains(keyColumns(x), c.ID) {
+			fail(sqlerr.InvalidTableDefinition, "column %q is in index used as replica identity", name)
 		} else if c.Identity != 0 {
 			fail(sqlerr.SyntaxError, "column %q of relation %q is an identity column", name, t.Name)
 		}

@@ -22,9 +22,7 @@ func (d *change) addConstraints(table catalog.ID, list []*pg.Constraint, fresh b
 	slices.SortStableFunc(list, func(a, b *pg.Constraint) int { return slices.Index(order, a.Contype) - slices.Index(order, b.Contype) })
 	for _, c := range list {
 		refuse(!slices.Contains(order, c.Contype), "an exclusion constraint")
-		if t := d.table(table); c.Conname != "" && hasConstraint(t, c.Conname) {
-			fail(sqlerr.DuplicateObject, "constraint %q for relation %q already exists", c.Conname, t.Name)
-		}
+		d.checkNewConstraint(d.table(table), c)
 		var id catalog.ID
 		switch c.Contype {
 		case pg.ConstrType_CONSTR_CHECK:
@@ -37,6 +35,21 @@ func (d *change) addConstraints(table catalog.ID, list []*pg.Constraint, fresh b
 		if id != 0 && !fresh && !c.SkipValidation {
 			d.validate(table, id)
 		}
+	}
+}
+
+// checkNewConstraint fails if a table has the constraint already. Migrations that may run twice catch these codes.
+func (d *change) checkNewConstraint(t *catalog.Table, c *pg.Constraint) {
+	primary := c.Contype == pg.ConstrType_CONSTR_PRIMARY
+	makesIndex := c.Indexname == "" && (primary || c.Contype == pg.ConstrType_CONSTR_UNIQUE)
+	switch {
+	case primary && t.HasPrimaryKey():
+		fail(sqlerr.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", t.Name)
+	case c.Conname == "":
+	case makesIndex && d.taken(t.Parent, c.Conname):
+		fail(sqlerr.DuplicateTable, "relation %q already exists", c.Conname)
+	case hasConstraint(t, c.Conname):
+		fail(sqlerr.DuplicateObject, "constraint %q for relation %q already exists", c.Conname, t.Name)
 	}
 }
 
@@ -101,8 +114,10 @@ func (d *change) addForeignKey(table catalog.ID, c *pg.Constraint, notValid bool
 		OnDelete: catalog.Action(c.FkDelAction[0]), OnUpdate: catalog.Action(c.FkUpdAction[0]),
 		MatchFull: c.FkMatchtype == "f", Deferrable: c.Deferrable, Deferred: c.Initdeferred, NotValid: notValid,
 	}
-	key.DeleteSets = columnIDs(t, plan.Strings(c.FkDelSetCols), missing)
-	for _, id := range key.DeleteSets {
+	for _, id := range columnIDs(t, plan.Strings(c.FkDelSetCols), missing) {
+		if !slices.Contains(key.DeleteSets, id) {
+			key.DeleteSets = append(key.DeleteSets, id)
+		}
 		if !slices.Contains(key.Columns, id) {
 			fail(sqlerr.InvalidColumnReference, "column %q referenced in ON DELETE SET action must be part of foreign key", t.Column(id).Name)
 		}

@@ -173,9 +173,6 @@ func WhileIndexing(err error) error {
 func (d *change) addKey(table catalog.ID, c *pg.Constraint, fresh bool) {
 	old := d.table(table)
 	primary := c.Contype == pg.ConstrType_CONSTR_PRIMARY
-	if primary && old.HasPrimaryKey() {
-		fail(sqlerr.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", old.Name)
-	}
 	index := d.keyIndex(old, c, primary)
 	index.ConstraintID = d.newID()
 	if c.Deferrable {

@@ -37,6 +37,7 @@ func (d *change) rename(s *pg.RenameStmt) {
 			fail(sqlerr.DuplicateObject, "trigger %q for relation %q already exists", s.Newname, t.Name)
 		}
 		d.editTriggers(t.ID, func(t *catalog.Table) { triggerOf(t, s.Subname).Name = s.Newname })
+		d.checkTriggerNames(t.ID)
 		return
 	case pg.ObjectType_OBJECT_POLICY:
 		d.renamePolicy(s)
@@ -69,6 +70,7 @@ func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameSt
 		} else if t.Named(s.Newname) >= 0 {
 			fail(sqlerr.DuplicateColumn, "column %q of relation %q already exists", s.Newname, t.Name)
 		}
+		checkColumnName(t, s.Newname)
 		columnOf(t, s.Subname).Name = s.Newname
 		for _, e := range expressions(t) {
 			*e.text = exprText(parseExpr(*e.text), s.Subname, s.Newname)

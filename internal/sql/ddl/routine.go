@@ -52,7 +52,9 @@ func (d *change) createRoutine(s *pg.CreateFunctionStmt) {
 		fail(sqlerr.InvalidFunctionDefinition, "function result type must be specified")
 	}
 	d.routineOptions(r, s.Options)
-	if s.SqlBody != nil {
+	if s.SqlBody != nil && r.Body != "" {
+		fail(sqlerr.InvalidFunctionDefinition, "duplicate function body specified")
+	} else if s.SqlBody != nil {
 		r.Language, r.Body = cmp.Or(r.Language, "sql"), standardBody(d.qualified(s.SqlBody))
 		r.Atomic = true
 	}
@@ -311,6 +313,8 @@ func (d *change) alterRoutine(s *pg.AlterFunctionStmt) {
 	d.editRoutine(s.Func, func(r *catalog.Routine) {
 		if r.Aggregate != nil {
 			fail(sqlerr.WrongObjectType, "%q is an aggregate function", r.Name)
+		} else if s.Objtype != pg.ObjectType_OBJECT_ROUTINE && r.Procedure != (s.Objtype == pg.ObjectType_OBJECT_PROCEDURE) {
+			fail(sqlerr.WrongObjectType, "%s is not a %s", r.Name, strings.ToLower(kindName(s.Objtype)))
 		}
 		d.routineOptions(r, s.Actions)
 	})

@@ -139,10 +139,18 @@ func appendColumn(table *catalog.Table, name string, t *types.Type) {
 	} else if table.LastColumn == catalog.MaxColumns {
 		fail(sqlerr.TooManyColumns, "tables can have at most %d columns", catalog.MaxColumns)
 	}
+	checkColumnName(table, name)
 	table.LastColumn++
 	c := &catalog.Column{ID: table.LastColumn, Name: name}
 	c.SetType(t)
 	table.Columns = append(table.Columns, c)
+}
+
+// checkColumnName fails if a table could not be restored in PostgreSQL with a column of this name.
+func checkColumnName(t *catalog.Table, name string) {
+	if t.Kind == catalog.Stored && slices.Contains(plan.SystemColumns, name) {
+		fail(sqlerr.DuplicateColumn, "column name %q conflicts with a system column name", name)
+	}
 }
 
 func columnOf(t *catalog.Table, name string) *catalog.Column {
@@ -262,8 +270,9 @@ func (d *change) sequenceIn(n *pg.Node) catalog.ID {
 	if call == nil || len(call.Args) != 1 || plan.ColumnName(n) != "nextval" {
 		return 0
 	}
-	name := cmp.Or(call.Args[0].GetTypeCast().GetArg(), call.Args[0]).GetAConst().GetSval()
-	if name == nil {
+	cast := call.Args[0].GetTypeCast()
+	name := cmp.Or(cast.GetArg(), call.Args[0]).GetAConst().GetSval()
+	if name == nil || cast != nil && plan.ColumnName(call.Args[0]) != "regclass" { // text is looked up at each call
 		return 0
 	}
 	id := must(d.Scope().OIDOf(types.RegClass, name.Sval))

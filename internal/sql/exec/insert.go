@@ -210,7 +210,7 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 		switch {
 		case err != nil:
 		case written:
-			err = t.insert(c)
+			err = t.insertUnopposed(c)
 		case n.Conflict.Set != nil:
 			written, err = n.update(c, t, p.ops[conflict].Key, holders[conflict])
 		}
@@ -229,6 +229,17 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 	p.returns = nil
 	p.named = nil
 	return nil
+}
+
+// insertUnopposed inserts a row for which no arbiter has found a conflict. One that is deferrable cannot tell.
+func (t *Target) insertUnopposed(c *Context) error {
+	for _, index := range t.Arbiters {
+		if index.Def.Deferrable {
+			return t.errorAt(sqlerr.ObjectNotInPrerequisiteState, index.Def.Name,
+				"ON CONFLICT does not support deferrable unique constraints as arbiters")
+		}
+	}
+	return t.insert(c)
 }
 
 // lockHolders returns, for DO UPDATE, the locked row that holds each arbiter's key.

@@ -168,6 +168,9 @@ func (b *builder) recursive(def *pg.CommonTableExpr, s *pg.SelectStmt, in *scope
 		}
 		if work.readers > 1 {
 			b.fail(def.Location, sqlerr.InvalidRecursion, "recursive reference to query %q must not appear more than once", def.Ctename)
+		} else if !b.isLinear(step.root, work.CTE) {
+			b.fail(def.Location, sqlerr.InvalidRecursion,
+				"recursive reference to query %q must not appear within a subquery, an outer join or EXCEPT", def.Ctename)
 		} else if step.noLocks == "aggregate functions" {
 			b.fail(def.Location, sqlerr.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
 		}
@@ -181,6 +184,30 @@ func (b *builder) recursive(def *pg.CommonTableExpr, s *pg.SelectStmt, in *scope
 		q.root = &exec.Recursive{Seed: seed.side(), Step: step.side(), Work: work.CTE, All: s.All, Slots: q.slots()}
 		return q
 	})
+}
+
+// isLinear reports whether a recursive term reads its own query in a place where more rows can only give more rows.
+// Anywhere else, the result would depend on how many of them each step happens to see.
+func (b *builder) isLinear(n node, work *exec.CTE) bool {
+	b.checkRoom(0)
+	inputs := n.Parts().Inputs
+	switch n := n.(type) {
+	case *exec.CTEScan:
+		return n.CTE == work || n.CTE.Node != nil && n.CTE.Marker != 0 && b.isLinear(n.CTE.Node, work)
+	case *exec.Join:
+		if n.Kind == exec.FullOuter {
+			return false
+		} else if n.Kind == exec.LeftOuter {
+			inputs = []node{n.Left}
+		}
+	case *exec.SetOp:
+		if _, distinct := n.Left.Node.(*exec.Distinct); n.Kind != exec.Union && !distinct {
+			return false
+		} else if n.Kind == exec.Except {
+			inputs = []node{n.Left.Node}
+		}
+	}
+	return slices.ContainsFunc(inputs, func(input node) bool { return b.isLinear(input, work) })
 }
 
 // combine binds UNION, INTERSECT or EXCEPT.

@@ -43,7 +43,7 @@ func Define(in catalog.Scope, table *catalog.Table, n *pg.Node, clause string, a
 			}
 		}
 		e.Walk(func(e *expr) bool {
-			if e.Op == exec.Call {
+			if e.Op == exec.Call && !joinsFixedText(e) {
 				d.Volatility = max(d.Volatility, e.Func.Volatility)
 			} else if e.Cast.Stable {
 				d.Volatility = max(d.Volatility, builtin.Stable)
@@ -51,6 +51,14 @@ func Define(in catalog.Scope, table *catalog.Table, n *pg.Node, clause string, a
 			return e.Op != exec.Once // a literal
 		})
 		return d
+	})
+}
+
+// joinsFixedText reports whether a call is a || of text with a value whose text no setting can change.
+func joinsFixedText(call *expr) bool {
+	return call.Func.Name == "||" && call.Type == types.Text && !slices.ContainsFunc(call.Args, func(arg *expr) bool {
+		cast, _ := types.FindCast(arg.Type, types.Text, types.Explicit)
+		return cast.Stable
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 // function binds a call. One in a FROM clause may itself return a set.
 func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	schema, name := s.split(Strings(n.Funcname), n.Location)
+	s.checkArgumentNames(n)
 	routines := s.Scope.FindRoutines(schema, name)
 	if schema != "" && schema != "pg_catalog" && (schema != "public" || routines != nil) {
 		name = schema + "." + name
@@ -95,6 +96,21 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		s.uncheckedRows = call
 	}
 	return s.plainCall(n, call, inFrom)
+}
+
+func (b *builder) checkArgumentNames(n *pg.FuncCall) {
+	var names []string
+	for _, arg := range n.Args {
+		switch named := arg.GetNamedArgExpr(); {
+		case named == nil && names != nil:
+			b.fail(n.Location, sqlerr.SyntaxError, "positional argument cannot follow named argument")
+		case named == nil:
+		case slices.Contains(names, named.Name):
+			b.fail(named.Location, sqlerr.SyntaxError, "argument name %q used more than once", named.Name)
+		default:
+			names = append(names, named.Name)
+		}
+	}
 }
 
 // namedType returns the domain or the table that PostgreSQL would give as an expression's type, or 0.

@@ -108,6 +108,10 @@ func (s site) aggregate(n *pg.FuncCall, f *builtin.Func, fold *exec.Fold, args [
 	if owner == nil || owner.closed {
 		s.fail(n.Location, sqlerr.GroupingError, "aggregate functions are not allowed in %s", s.clause)
 	}
+	read := reads(call.Exprs()...)
+	if slices.ContainsFunc(owner.aggregates, func(o *exec.AggregateCall) bool { return read.has(o.Slot) }) {
+		s.fail(n.Location, sqlerr.GroupingError, "aggregate function calls cannot be nested")
+	}
 	if call.Distinct {
 		for _, key := range call.Order {
 			if !slices.ContainsFunc(args, func(arg *expr) bool { return equal(arg, key.Expr) }) {
@@ -303,6 +307,17 @@ const (
 
 	frameExcludeShift = 15
 )
+
+func (b *builder) checkWindowNames(defs []*pg.Node) {
+	seen := map[string]bool{}
+	for _, n := range defs {
+		def := n.GetWindowDef()
+		if seen[def.Name] {
+			b.fail(def.Location, sqlerr.WindowingError, "window %q is already defined", def.Name)
+		}
+		seen[def.Name] = true
+	}
+}
 
 // namedWindow returns a window with what it inherits, of which there are at most so many to come.
 func (s site) namedWindow(def *pg.WindowDef, defs []*pg.Node) *pg.WindowDef {

@@ -55,8 +55,9 @@ func (b *builder) merge(s *pg.MergeStmt, outer *scope) *query {
 			clause.Values = b.site(in, "UPDATE").assignments(when.TargetList, table, m.Scan.Slots)
 		case "INSERT":
 			clause.Values = make([]*expr, len(table.Columns))
-			for i, at := range b.givenColumns(b.insertColumns(table, when.TargetList), len(when.Values), when.TargetList != nil) {
-				clause.Values[at] = b.site(in, "VALUES").value(when.Values[i], table, table.Columns[at], when.Override)
+			values := b.site(in, "VALUES").spelledOut(when.Values)
+			for i, at := range b.givenColumns(b.insertColumns(table, when.TargetList), len(values), when.TargetList != nil) {
+				clause.Values[at] = b.site(in, "VALUES").value(values[i], table, table.Columns[at], when.Override)
 			}
 			b.fillDefaults(table, clause.Values, when.Override)
 		}

@@ -24,7 +24,17 @@ func (b *builder) operator(name string, left, right *expr, location int32) *expr
 	}
 	f, err := builtin.Operator(name, leftType, args[len(args)-1].Type)
 	b.check(location, err)
+	if leftType != nil && flipped[name] != "" && !areComparable(leftType, args[1].Type) {
+		b.fail(location, sqlerr.DatatypeMismatch, "cannot compare records whose columns differ in number or in type")
+	}
 	return b.call(f, args, location)
+}
+
+// areComparable is false for two records whose fields, pair by pair, are not held in the same way.
+func areComparable(a, b *types.Type) bool {
+	return a.Fields == nil || b.Fields == nil || slices.EqualFunc(a.Fields, b.Fields, func(x, y types.Field) bool {
+		return (x.Type.Is(y.Type) || alike(x.Type, y.Type)) && areComparable(x.Type, y.Type)
+	})
 }
 
 // latest gives a parameter the type that has been inferred for it since it was bound.

@@ -259,6 +259,7 @@ func unnamed(args []*pg.Node) []*pg.Node {
 func (b *builder) callStatement(n *pg.FuncCall, outer *scope) *query {
 	s := b.site(outer.inner(), "CALL arguments")
 	schema, name := b.split(Strings(n.Funcname), n.Location)
+	b.checkArgumentNames(n)
 	call := s.routineCall(n, b.Scope.FindRoutines(schema, name), nil, s.exprs(unnamed(n.Args)), true)
 	if call == nil {
 		b.fail(n.Location, sqlerr.UndefinedFunction, "procedure %s does not exist, or not for such arguments", name)

@@ -255,10 +255,12 @@ func copiesOf(e *expr) func() *expr {
 	}
 }
 
+// SystemColumns are those that every table has in PostgreSQL.
+var SystemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}
+
 func (b *builder) refuseSystemColumn(name string, r *relation) {
-	system := []string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}
 	isRow := r.table != nil || r.name == "new" || r.name == "old" // as in a trigger's WHEN
-	b.refuse(isRow && slices.Contains(system, name), "the system column "+name)
+	b.refuse(isRow && slices.Contains(SystemColumns, name), "the system column "+name)
 }
 
 func (s site) columnRef(ref *pg.ColumnRef) *expr {

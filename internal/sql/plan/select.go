@@ -146,6 +146,7 @@ func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
 	level := &level{own: makes(root), windowDefs: s.WindowClause}
 	sel := &selection{site: site{builder: b, scope: in, level: level, allow: allowAggregates | allowWindows | allowSets}}
 	in.level = level
+	b.checkWindowNames(s.WindowClause)
 	sel.targetList(s.TargetList)
 	if s.WhereClause != nil {
 		level.closed = true

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -17,6 +18,7 @@ import (
 // written resolves the table that a command writes.
 func (b *builder) written(name *pg.RangeVar, command string) lens {
 	named, _ := b.table(name)
+	b.refuse(named.Kind == catalog.View && (command == "MERGE" || command == "COPY FROM"), command+" through a view")
 	l := lens{table: named}
 	if !catalog.IsSystem(named) {
 		l = b.lensOf(named, false)
@@ -36,7 +38,6 @@ func (b *builder) written(name *pg.RangeVar, command string) lens {
 			b.refuse(name == command && layer.view.HasInsteadOf(event), "writing through a view to one that has triggers")
 		}
 	}
-	b.refuse(l.views != nil && (command == "MERGE" || command == "COPY FROM"), command+" through a view")
 	if command == "MERGE" || command == "COPY FROM" {
 		b.refuse(b.guardOfWritten(l) != nil, command+" with row-level security")
 	}
@@ -312,11 +313,6 @@ func (b *builder) onConflict(
 	t.Arbiters = b.arbiters(clause.Infer, t, l, name)
 	b.passArbiters(t, clause.Infer == nil)
 	for _, leaf := range t.Leaves() {
-		if i := slices.IndexFunc(leaf.Arbiters, func(x *exec.Index) bool { return x.Def.Deferrable }); i >= 0 {
-			err := sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "ON CONFLICT does not support deferrable unique constraints as arbiters")
-			err.Constraint = leaf.Arbiters[i].Def.Name
-			b.check(nowhere, err)
-		}
 		b.plan.Changes = append(b.plan.Changes, leaf.Table)
 	}
 	if clause.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
@@ -326,6 +322,7 @@ func (b *builder) onConflict(
 	}
 	b.refuse(slices.ContainsFunc(l.views, func(v viewLayer) bool { return v.view.View.Barrier }),
 		"ON CONFLICT DO UPDATE through a security_barrier view")
+	b.refuse(cmp.Or(name.Alias.GetAliasname(), name.Relname) == "excluded", "an upsert into a table called excluded")
 	b.needThrough(l, access.Update)
 	on.Existing, on.Excluded = b.newSlots(len(t.Row)), b.newSlots(len(t.Row))
 	excluded, _ := b.through(l, on.Excluded, false)
@@ -440,11 +437,18 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*
 				set[at] = &expr{Op: exec.Let, Slot: held.Slot, Type: set[at].Type, Args: []*expr{record, set[at]}}
 			}
 		default:
+			s.refuse(slices.ContainsFunc(row.GetArgs(), expandsRecord), "row expansion via \"*\" here")
 			s.refuse(row == nil && sub == nil, "a multiple-column UPDATE from anything but a sub-SELECT or ROW()")
 			s.fail(res.Location, sqlerr.SyntaxError, "number of columns does not match number of values")
 		}
 	}
 	return set
+}
+
+// expandsRecord reports whether an expression is (record).*.
+func expandsRecord(n *pg.Node) bool {
+	parts := n.GetAIndirection().GetIndirection()
+	return len(parts) > 0 && parts[len(parts)-1].GetAStar() != nil
 }
 
 // setPart binds SET column[i].field = value, as the whole of a value with one part replaced.
@@ -581,6 +585,11 @@ func CopyFrom(o Options, s *pg.CopyStmt) (p *exec.Plan, fields []types.Field, er
 		if s.WhereClause != nil {
 			in := b.site(b.scopeOf(new(scope), input.relations...), "COPY FROM WHERE conditions")
 			in.allow = noSubqueries
+			parse.Each(s.WhereClause, func(ref *pg.ColumnRef) {
+				name := Strings(ref.Fields)[len(ref.Fields)-1]
+				b.refuse(table.Named(name) >= 0 && b.named(input.columns, name, nowhere) == nil,
+					"a WHERE of COPY on a column that is not copied")
+			})
 			n.Input = &exec.Filter{Input: n.Input, Condition: in.condition(s.WhereClause, "WHERE")}
 		}
 		for i, c := range table.Columns {

@@ -131,7 +131,13 @@ func (p *parser) declaration(b *Block, first int) {
 	}
 	if p.accept("alias") {
 		p.expect("for")
-		alias := *p.target().Variable
+		names := p.dottedName()
+		refuse(names[0] == "$0", "ALIAS FOR $0")
+		original := p.resolve(names)
+		if original == nil {
+			fail(sqlerr.UndefinedObject, "variable %q does not exist", names[0])
+		}
+		alias := *original.Variable
 		alias.Name = name
 		alias.Label = p.label
 		alias.Earlier = p.sees

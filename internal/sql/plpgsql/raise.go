@@ -67,7 +67,7 @@ func (p *parser) raise() *Raise {
 	for more := p.accept("using"); more; more = p.accept(",") {
 		option := p.expect("errcode", "message", "detail", "hint", "column", "constraint", "datatype", "table", "schema")
 		if s.Options[option] != nil || option == "message" && s.Format != nil || option == "errcode" && s.Code != "" {
-			fail(sqlerr.SyntaxError, "RAISE option already specified: %s", strings.ToUpper(option))
+			s.Repeated = strings.ToUpper(option)
 		}
 		p.expect("=", ":=")
 		s.Options[option] = p.expression(",")

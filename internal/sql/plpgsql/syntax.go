@@ -153,6 +153,8 @@ type Raise struct {
 	Args    []*Query
 	Options map[string]*Query
 	Unless  *Query
+	// Repeated is an option that it gives twice. As in PostgreSQL, that is an error only when it runs.
+	Repeated string
 }
 
 // Diagnose is one item of GET DIAGNOSTICS.

@@ -292,10 +292,16 @@ func (f *frame) returnStatement(s *plpgsql.Return) (err error) {
 		}
 		f.rowCount = found.count
 		f.setFound(found.count > 0)
+		if err := f.checkReturned(found.typ); err != nil {
+			return err
+		}
 		return f.yieldRows(found)
 	case s.Value != nil:
 		v, t, failed := f.evaluate(s.Value)
-		if err = failed; err == nil {
+		if err = failed; err == nil && !v.IsNull() && f.result.Fields != nil {
+			err = f.checkReturned(t)
+		}
+		if err == nil {
 			err = f.yield(v, t)
 		}
 	case s.More:
@@ -305,6 +311,27 @@ func (f *frame) returnStatement(s *plpgsql.Return) (err error) {
 		return errReturn
 	}
 	return err
+}
+
+// checkReturned fails if the fields of a returned row would have to be converted, and perhaps rounded. PostgreSQL
+// demands the very types. Here one integer may stand for another, and text, which may be a literal, for anything.
+func (f *frame) checkReturned(row *types.Type) error {
+	wanted := f.result.Fields
+	if wanted == nil {
+		wanted = []types.Field{{Type: f.result}}
+	}
+	if len(row.Fields) != len(wanted) {
+		return nil // yield sees to that
+	}
+	for i, field := range row.Fields {
+		from := field.Type
+		to := wanted[i].Type
+		if from.Category != types.CategoryString && !from.Is(to) && !(from.IsInteger() && to.IsInteger()) {
+			return sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does not match function result type").
+				WithDetail("Returned type %s does not match expected type %s in column %d.", from, to, i+1)
+		}
+	}
+	return nil
 }
 
 func (f *frame) runStatement(s *plpgsql.Run) error {

@@ -54,6 +54,9 @@ func (f *frame) open(s *plpgsql.Open) error {
 		return sqlerr.New(sqlerr.InvalidCursorDefinition, "cannot open a statement that returns no rows as a cursor")
 	}
 	name := f.values[s.Cursor.Index].Str()
+	if name == "" && s.Cursor.Constant {
+		return sqlerr.New(sqlerr.ErrorInAssignment, "variable %q is declared CONSTANT", s.Cursor.Name)
+	}
 	name, err = f.session.OpenCursor(name, CursorQuery{
 		Columns: found.plan.Columns, Rows: found.kept, Finish: found.finish, Params: found.params,
 		ForwardOnly: s.Scroll == plpgsql.NoScroll, Overran: found.overran, ReadAhead: readAhead,

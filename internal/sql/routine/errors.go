@@ -70,6 +70,8 @@ var errNoHandler = sqlerr.New(sqlerr.NoActiveHandler, "RAISE without parameters,
 func (f *frame) raise(s *plpgsql.Raise) error {
 	if s.Level == "" {
 		return cmp.Or(f.handling, errNoHandler)
+	} else if s.Repeated != "" {
+		return sqlerr.New(sqlerr.SyntaxError, "RAISE option already specified: %s", s.Repeated)
 	}
 	if s.Unless != nil {
 		if ok, err := f.holds(s.Unless); ok || err != nil {
