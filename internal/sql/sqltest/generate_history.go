@@ -232,6 +232,9 @@ func (g *Generator) change() string {
 	case 2, 3:
 		action := g.pick(" DO NOTHING", " (id) DO NOTHING", " (id) DO UPDATE"+set+g.pick("", where),
 			" (id) DO UPDATE SET n = m.n + excluded.n", " (d) DO UPDATE SET a = excluded.a")
+		if g.parameter == "$1" { // PostgreSQL looks for the index only at EXECUTE
+			action = strings.Replace(action, "(d)", "(id)", 1)
+		}
 		return "INSERT INTO " + table + " AS m" + columns + g.newRows() + " ON CONFLICT" + action
 	case 4, 5:
 		return "DELETE FROM " + target + where

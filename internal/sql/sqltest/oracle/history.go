@@ -45,6 +45,7 @@ func (c *comparison) history(seed uint64, statements []string) error {
 				return err
 			}
 		case slices.Equal(withoutModifiers(got), withoutModifiers(want)),
+			strings.Contains(statement, "; ") && len(got) == len(want) && missing(got, want) == nil, // one may be unsorted
 			rowError.MatchString(last(got)) && rowError.MatchString(last(want)),
 			c.ours.Message != "" && nameTaken.MatchString(last(want)):
 			c.passed++
