@@ -27,6 +27,17 @@ func Register(funcs ...Func) {
 // Overloads returns the declarations of one name, as for asking whether it is an aggregate.
 func Overloads(name string) []*Func { return declared[name] }
 
+// FunctionNames returns, in order, the names of pg_catalog's functions. Operators are not among them.
+func FunctionNames() (names []string) {
+	for name := range declared {
+		if name[0] >= 'a' && name[0] <= 'z' && !strings.Contains(name, ".") {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Operator resolves an operator, by the parser's name for it ("<>", "~~"). Left is nil for a prefix one.
 func Operator(name string, left, right *types.Type) (*Func, error) {
 	args := []*types.Type{left, right}

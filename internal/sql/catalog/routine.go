@@ -181,13 +181,14 @@ func (s Scope) routineBySignature(text string) (types.OID, error) {
 	names = append([]string{""}, names...)
 	schemaName := names[len(names)-2]
 	name := names[len(names)-1]
-	builtIn, ok := Procedures[name]
-	if ok && (schemaName == "" || schemaName == "pg_catalog") && builtIn.Arguments == strings.Join(typeNames, ",") {
-		return builtIn.ID, nil
-	}
 	for _, r := range s.FindRoutines(schemaName, name) {
 		if slices.Equal(r.Signature(), signature) {
 			return r.ID, nil
+		}
+	}
+	for _, builtIn := range builtInsNamed(schemaName, name) {
+		if builtIn.Arguments == strings.Join(typeNames, ",") {
+			return builtIn.ID, nil
 		}
 	}
 	return 0, sqlerr.New(sqlerr.UndefinedFunction, "function %q does not exist", text)

@@ -180,22 +180,6 @@ func (s *Snapshot) FullName(t *Table) string {
 	return QuoteAlways(Get[*Schema](s, t.Parent).Name) + "." + QuoteAlways(t.Name)
 }
 
-// Procedures are the functions that have OIDs, which are PostgreSQL's. Drivers tell arrays from other
-// types by them.
-var Procedures = map[string]Procedure{
-	"array_in":                {750, "cstring,oid,integer"},
-	"array_out":               {751, "anyarray"},
-	"array_recv":              {2400, "internal,oid,integer"},
-	"array_send":              {2401, "anyarray"},
-	"array_subscript_handler": {6179, "internal"},
-}
-
-// Procedure is a built-in function that the catalog names.
-type Procedure struct {
-	ID        ID
-	Arguments string // their types, as regprocedure prints them
-}
-
 // arrayOID returns the OID of the arrays of a user's type.
 func (s Scope) arrayOID(element string) (types.OID, error) {
 	oid, err := s.OIDOf(types.RegType, strings.TrimRight(element, "[]"))
@@ -230,6 +214,8 @@ func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
 			return index.ID, nil
 		} else if table != nil {
 			return table.ID, nil
+		} else if t, ok := s.FindType(schemaName, name).(*Table); ok && t.Kind == Composite {
+			return t.ID, nil
 		}
 		return 0, sqlerr.New(sqlerr.UndefinedTable, "relation %q does not exist", Qualified(schemaName, name))
 	case types.RegNamespace:
@@ -243,10 +229,14 @@ func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
 		}
 		return 0, sqlerr.New(sqlerr.UndefinedObject, "type %q does not exist", Qualified(schemaName, name))
 	case types.RegProc:
-		if builtIn, ok := Procedures[name]; ok {
-			return builtIn.ID, nil
-		} else if found := s.FindRoutines(schemaName, name); len(found) == 1 {
+		builtIn := builtInsNamed(schemaName, name)
+		switch found := s.FindRoutines(schemaName, name); {
+		case len(found) == 1:
 			return found[0].ID, nil
+		case len(found)+len(builtIn) > 1:
+			return 0, sqlerr.New(sqlerr.AmbiguousFunction, "more than one function named %q", text)
+		case len(builtIn) == 1:
+			return builtIn[0].ID, nil
 		}
 	case types.RegRole:
 		if role := s.Role(name); role != nil {
@@ -273,7 +263,7 @@ func (s Scope) NameOf(kind *types.Type, oid types.OID) (string, bool) {
 		}
 		if table := Get[*Table](s.Snapshot, oid); table != nil {
 			found, _ := s.FindRelation("", table.Name)
-			return qualified(table.Parent, table.Name, found == table), true
+			return qualified(table.Parent, table.Name, found == table || found == nil && s.FindType("", table.Name) == table), true
 		}
 	case types.RegNamespace:
 		if schema := Get[*Schema](s.Snapshot, oid); schema != nil {
@@ -295,17 +285,15 @@ func (s Scope) NameOf(kind *types.Type, oid types.OID) (string, bool) {
 			}
 			return name + "(" + strings.Join(args, ",") + ")", true
 		}
-		if name, ok := s.NameOf(types.RegProc, oid); ok {
-			return name + "(" + Procedures[name].Arguments + ")", true
+		if builtIn, ok := BuiltInWithID(oid); ok {
+			return builtIn.Name + "(" + builtIn.Arguments + ")", true
 		}
 	case types.RegProc:
 		if r := Get[*Routine](s.Snapshot, oid); r != nil {
 			return qualified(r.Parent, r.Name, slices.Contains(s.FindRoutines("", r.Name), r)), true
 		}
-		for name, builtIn := range Procedures {
-			if builtIn.ID == oid {
-				return name, true
-			}
+		if builtIn, ok := BuiltInWithID(oid); ok {
+			return builtIn.Name, true
 		}
 	case types.RegRole:
 		if role := Get[*Role](s.Snapshot, oid); role != nil {

@@ -179,6 +179,9 @@ func getConstraintDef(s scope, a args) any {
 			return s.constraintDefinition(c, a.at(1).Bool())
 		}
 	}
+	if _, x := s.trigger(a.oid(0)); x != nil && x.Constraint {
+		return "TRIGGER" + choose(x.Deferrable, " DEFERRABLE", "") + choose(x.Deferred, " INITIALLY DEFERRED", "")
+	}
 	return nil
 }
 
@@ -237,7 +240,7 @@ func (s scope) comment(id catalog.ID, column row.Column) any {
 	if object := catalog.Get[catalog.Object](s.Snapshot, id); object != nil && column == 0 {
 		return orNull(object.Header().Comment)
 	}
-	for _, t := range s.relations(catalog.Stored) {
+	for _, t := range s.relations(catalog.Stored, catalog.View) {
 		if i := slices.IndexFunc(t.Triggers, func(x *catalog.Trigger) bool { return x.ID == id }); i >= 0 {
 			return orNull(t.Triggers[i].Comment)
 		} else if comment, ok := t.ConstraintComments[id]; ok {

@@ -66,7 +66,7 @@ func columns(s scope, add func(fields)) {
 	for _, t := range s.unmaterialized(catalog.Stored, catalog.View, catalog.Virtual) {
 		writable := s.writable(t)
 		for i, c := range t.Columns {
-			f := s.ofTable(t, fields{"column_name": c.Name, "ordinal_position": c.ID, "dtd_identifier": itoa(c.ID), "is_nullable": yesNo(!c.NotNull),
+			f := s.ofTable(t, fields{"column_name": c.Name, "ordinal_position": c.ID, "dtd_identifier": itoa(c.ID), "is_nullable": yesNo(s.isNullable(c)),
 				"is_self_referencing": "NO", "is_identity": yesNo(c.Identity != 0), "identity_cycle": "NO",
 				"is_generated": choose(c.Generated != "", "ALWAYS", "NEVER"), "is_updatable": yesNo(writable[i])})
 			if hasDefault(c) {
@@ -88,11 +88,16 @@ func columns(s scope, add func(fields)) {
 	}
 }
 
+func (s scope) isNullable(c *catalog.Column) bool {
+	return !c.NotNull && (c.Domain == 0 || !s.table(c.Domain).Columns[0].NotNull)
+}
+
 func domains(s scope, add func(fields)) {
 	for _, t := range s.relations(catalog.Domain) {
 		c := t.Columns[0]
 		f := s.named(fields{"domain_default": when(hasDefault(c), s.defaultExpression(t, c))}, "domain", t.Parent, t.Name)
 		describeType(f, c.Type)
+		f["dtd_identifier"] = "1"
 		add(s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name))
 	}
 }
@@ -125,6 +130,11 @@ func describeType(f fields, t *types.Type) {
 		f["character_maximum_length"], f["character_octet_length"] = when(t.Mod >= 0, t.Mod-4), choose(t.Mod >= 0, 4*(t.Mod-4), 1<<30)
 	case t.Category == types.CategoryDateTime || base == types.Interval:
 		f["datetime_precision"] = choose(base == types.Date, 0, min(t.Mod&0xffff, 6))
+		if units, ok := strings.CutPrefix(t.String(), "interval "); ok {
+			f["interval_type"] = strings.ToUpper(units)
+		}
+	case t.Category == types.CategoryBits:
+		f["character_maximum_length"] = when(t.Mod >= 0, t.Mod)
 	}
 }
 
@@ -146,7 +156,22 @@ func (s scope) constraintsOfTables() []constraint {
 	return slices.DeleteFunc(s.constraints(), func(c constraint) bool { return c.table.IsType() })
 }
 
+// eachNotNull visits the CHECK constraints that the standard makes of NOT NULL.
+func (s scope) eachNotNull(visit func(constraint, *catalog.Column)) {
+	for _, t := range s.unmaterialized(catalog.Stored) {
+		for _, c := range t.Columns {
+			if c.NotNull {
+				visit(constraint{name: itoa(t.Parent) + "_" + itoa(t.ID) + "_" + itoa(c.ID) + "_not_null", table: t}, c)
+			}
+		}
+	}
+}
+
 func tableConstraints(s scope, add func(fields)) {
+	s.eachNotNull(func(c constraint, _ *catalog.Column) {
+		f := fields{"constraint_type": "CHECK", "enforced": "YES", "is_deferrable": "NO", "initially_deferred": "NO"}
+		add(s.ofConstraint(c, s.ofTable(c.table, f)))
+	})
 	for _, c := range s.constraintsOfTables() {
 		add(s.ofConstraint(c, s.ofTable(c.table, fields{"constraint_type": constraintTypes[c.kind], "enforced": "YES",
 			"is_deferrable": yesNo(c.foreign != nil && c.foreign.Deferrable || c.index != nil && c.index.Deferrable), "initially_deferred": yesNo(c.foreign != nil && c.foreign.Deferred || c.index != nil && c.index.Deferred),
@@ -155,6 +180,9 @@ func tableConstraints(s scope, add func(fields)) {
 }
 
 func checkConstraints(s scope, add func(fields)) {
+	s.eachNotNull(func(c constraint, column *catalog.Column) {
+		add(s.ofConstraint(c, fields{"check_clause": column.Name + " IS NOT NULL"}))
+	})
 	for _, c := range s.constraints() {
 		if c.check != nil {
 			add(s.ofConstraint(c, fields{"check_clause": strings.TrimPrefix(s.constraintDefinition(c, false), "CHECK ")}))

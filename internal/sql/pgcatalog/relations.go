@@ -1,11 +1,14 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/types"
 )
 
 // PostgreSQL's own OIDs.
@@ -85,7 +88,7 @@ func pgClass(s scope, add func(fields)) {
 			"relam":        choose(kind == "r" || kind == "m", heapMethod, 0),
 			"relreplident": choose(strings.Contains("rpm", kind), replicaIdentityKind(t), "n"),
 			"reltuples":    -1.0, "relpersistence": persistence, "relispopulated": t.View == nil || !t.View.Unpopulated,
-			"relnatts": len(t.Columns), "relchecks": len(t.Checks),
+			"relnatts": max(len(t.Columns), int(t.LastColumn)), "relchecks": len(t.Checks),
 			"relhasindex": len(t.AllIndexes()) > 0, "relhasrules": kind == "v" || kind == "m", "relacl": s.acl(t),
 			"relhastriggers": s.hasTriggers(t), "reloptions": relationOptions(t),
 			"relispartition": t.PartitionOf != 0, "relpartbound": orNull(s.partitionBound(t)),
@@ -94,15 +97,16 @@ func pgClass(s scope, add func(fields)) {
 		for _, x := range t.AllIndexes() {
 			add(fields{"oid": x.ID, "relname": x.Name, "relnamespace": t.Parent, "relowner": t.OwnerID(),
 				"relkind": choose(kind == "p", "I", "i"), "relispartition": x.Model != 0,
-				"relam":        choose(x.Inverted, ginMethod, btreeMethod),
-				"relreplident": "n", "relpersistence": persistence, "relispopulated": true, "relnatts": len(indexColumns(x))})
+				"relhassubclass": slices.ContainsFunc(s.Partitions(t), func(p *catalog.Table) bool { return p.CopyOf(x.ID) != nil }),
+				"relam":          choose(x.Inverted, ginMethod, btreeMethod),
+				"relreplident":   "n", "relpersistence": persistence, "relispopulated": true, "relnatts": len(indexColumns(x))})
 		}
 	}
 }
 
 // hasTriggers counts foreign keys, which in PostgreSQL are triggers: psql looks for them only if there are any.
 func (s scope) hasTriggers(t *catalog.Table) bool {
-	return len(t.Triggers)+len(t.ForeignKeys)+len(s.References(t.ID)) > 0
+	return len(s.triggersOf(t))+len(t.ForeignKeys)+len(s.References(t.ID)) > 0
 }
 
 // indexColumns returns an index's keys, with 0 for an expression, and then what it includes.
@@ -141,15 +145,34 @@ func pgAttribute(s scope, add func(fields)) {
 			}
 		}
 		for _, x := range t.AllIndexes() {
-			for i, id := range indexColumns(x) {
-				c := t.Column(id)
-				if c == nil {
-					c = &expressionColumn
-				}
-				add(attribute(x.ID, i+1, c))
+			for i, c := range s.columnsOfIndex(t, x) {
+				add(attribute(x.ID, i+1, &c))
 			}
 		}
 	}
+}
+
+// columnsOfIndex gives each of an index's columns and expressions a type, and a name of its own.
+func (s scope) columnsOfIndex(t *catalog.Table, x *catalog.Index) (columns []catalog.Column) {
+	taken := map[string]bool{}
+	for i, id := range indexColumns(x) {
+		c := catalog.Column{Name: "expr"}
+		if id != 0 {
+			c = *t.Column(id)
+		} else if n := expression(x.Keys[i].Expr); n != nil {
+			defined, _ := plan.Define(s.Scope, t, n, "index expression", nil)
+			c.SetType(cmp.Or(defined.Type, types.Text))
+			c.Name = strings.Replace(plan.ColumnName(n), "?column?", c.Name, 1)
+		} else {
+			c.SetType(types.Text)
+		}
+		for name, n := c.Name, 1; taken[c.Name]; n++ {
+			c.Name = name + itoa(n)
+		}
+		taken[c.Name] = true
+		columns = append(columns, c)
+	}
+	return columns
 }
 
 // derivedOID numbers what has no ID of its own: a column's default, a view's rule, an enum's label.
@@ -237,6 +260,7 @@ func pgConstraint(s scope, add func(fields)) {
 			f["confrelid"] = k.Parent
 			f["conindid"] = k.ParentIndex
 			f["confkey"] = k.ParentColumns
+			f["confdelsetcols"] = when(k.DeleteSets != nil, k.DeleteSets)
 			f["confupdtype"], f["confdeltype"], f["confmatchtype"] = string(rune(k.OnUpdate)), string(rune(k.OnDelete)), choose(k.MatchFull, "f", "s")
 			f["condeferrable"] = k.Deferrable
 			f["condeferred"] = k.Deferred
@@ -253,6 +277,15 @@ func pgConstraint(s scope, add func(fields)) {
 			f["contypid"] = c.table.ID
 		}
 		add(f)
+	}
+	for _, t := range s.relations(catalog.Stored) {
+		for _, x := range s.triggersOf(t) {
+			if x.Constraint {
+				add(fields{"oid": x.ID, "conname": x.Name, "connamespace": t.Parent, "contype": "t", "conrelid": t.ID,
+					"condeferrable": x.Deferrable, "condeferred": x.Deferred, "convalidated": true, "conislocal": true,
+					"connoinherit": true, "confupdtype": " ", "confdeltype": " ", "confmatchtype": " "})
+			}
+		}
 	}
 }
 

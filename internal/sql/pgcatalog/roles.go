@@ -166,7 +166,7 @@ func pgDefaultACL(s scope, add func(fields)) {
 }
 
 func tablePrivileges(s scope, add func(fields)) {
-	for _, t := range s.relations(catalog.Stored, catalog.View) {
+	for _, t := range s.unmaterialized(catalog.Stored, catalog.View) {
 		for _, r := range catalog.All[*catalog.Role](s.Snapshot) {
 			for _, p := range privilegesIn(access.Direct(r, t)) {
 				grantee := choose(r.ID == catalog.Everybody, "PUBLIC", r.Name)

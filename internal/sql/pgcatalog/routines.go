@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/types"
 )
 
@@ -25,9 +27,38 @@ func (s scope) routines() []*catalog.Routine {
 	return slices.DeleteFunc(catalog.All[*catalog.Routine](s.Snapshot), func(r *catalog.Routine) bool { return !s.holds(r.Parent) })
 }
 
+var volatilities = map[builtin.Volatility]string{builtin.Immutable: "i", builtin.Stable: "s", builtin.Volatile: "v"}
+
+func builtInRow(p catalog.Procedure) fields {
+	row := fields{"oid": p.ID, "proname": p.Name, "pronamespace": catalog.PgCatalog, "proowner": catalog.OwnerRole,
+		"prokind": "f", "prolang": languages["internal"]}
+	f := p.Func
+	if f == nil {
+		return row
+	}
+	var arguments []types.OID
+	for _, t := range f.Args {
+		arguments = append(arguments, t.OID)
+	}
+	maps.Copy(row, fields{"prokind": choose(f.Aggregate != nil, "a", choose(f.Window != nil, "w", "f")),
+		"proargtypes": arguments, "pronargs": len(arguments), "prorettype": f.Result.OID, "proretset": f.Rows != nil,
+		"provolatile": volatilities[f.Volatility], "proisstrict": !f.CalledOnNull, "proparallel": "u", "prosrc": p.Name})
+	return row
+}
+
+// variadicType returns the type of each of the arguments that a routine takes any number of, or 0.
+func (s scope) variadicType(r *catalog.Routine) types.OID {
+	for _, p := range r.Params {
+		if p.Mode == catalog.Variadic {
+			return plan.ElementOf(s.TypeOf(p)).Declared()
+		}
+	}
+	return 0
+}
+
 func pgProc(s scope, add func(fields)) {
-	for _, name := range slices.Sorted(maps.Keys(catalog.Procedures)) {
-		add(fields{"oid": catalog.Procedures[name].ID, "proname": name, "pronamespace": catalog.PgCatalog, "proowner": catalog.OwnerRole, "prokind": "f", "prolang": languages["internal"]})
+	for _, p := range catalog.BuiltIns() {
+		add(builtInRow(p))
 	}
 	for _, r := range s.routines() {
 		var all []types.OID
@@ -48,7 +79,8 @@ func pgProc(s scope, add func(fields)) {
 			"prosecdef": r.Definer, "proisstrict": r.Strict, "proretset": r.Set, "provolatile": string(rune(r.Volatility)),
 			"pronargs": len(r.Inputs()), "pronargdefaults": defaults, "prorettype": r.Result, "proargtypes": r.Signature(),
 			"proallargtypes": when(mixed, all), "proargmodes": when(mixed, modes), "proargnames": when(strings.Join(names, "") != "", names),
-			"prosrc": r.Body, "proconfig": when(config != nil, config), "proacl": s.acl(r)})
+			"prosrc": r.Body, "proconfig": when(config != nil, config), "proacl": s.acl(r),
+			"provariadic": s.variadicType(r)})
 	}
 }
 
@@ -75,28 +107,37 @@ func pgAggregate(s scope, add func(fields)) {
 func informationParameters(s scope, add func(fields)) {
 	for _, r := range s.routines() {
 		for i, p := range r.Params {
-			t := s.Type(p.TypeOID)
-			described := fields{}
-			describeType(described, t)
+			dataType, udt := s.namesOfType(p.TypeOID)
 			f := fields{"ordinal_position": i + 1, "dtd_identifier": itoa(i + 1), "parameter_name": orNull(p.Name),
 				"parameter_mode": choose(p.IsInput(), "IN", "") + choose(p.IsOutput(), "OUT", ""),
 				"is_result":      "NO", "as_locator": "NO", "parameter_default": orNull(p.Default),
-				"data_type": described["data_type"]}
-			udt := t.Name
-			if table := s.table(p.TypeOID); table != nil {
-				udt = table.Name
-				f["data_type"] = "USER-DEFINED"
-			}
+				"data_type": dataType}
 			add(s.named(s.named(f, "udt", s.schemaOfType(p.TypeOID), udt), "specific", r.Parent, r.Name+"_"+itoa(r.ID)))
 		}
 	}
 }
 
+// namesOfType returns the standard's name for the type of a parameter or a result, and its own.
+func (s scope) namesOfType(oid types.OID) (dataType any, udt string) {
+	if table := s.table(oid); table != nil {
+		return "USER-DEFINED", table.Name
+	}
+	described := fields{}
+	describeType(described, s.Type(oid))
+	return described["data_type"], s.Type(oid).Name
+}
+
 func informationRoutines(s scope, add func(fields)) {
 	for _, r := range s.routines() {
-		f := fields{"routine_type": choose(r.Procedure, "PROCEDURE", "FUNCTION"), "data_type": when(!r.Procedure, s.typeName(r.Result, -1, false)),
+		f := fields{"routine_type": choose(r.Procedure, "PROCEDURE", "FUNCTION"), "parameter_style": "GENERAL",
+			"sql_data_access": "MODIFIES", "schema_level_routine": "YES", "max_dynamic_result_sets": 0,
+			"as_locator": "NO", "is_udt_dependent": "NO",
 			"routine_body": choose(r.Language == "sql", "SQL", "EXTERNAL"), "routine_definition": r.Body, "external_language": strings.ToUpper(r.Language),
 			"is_deterministic": yesNo(r.Volatility == catalog.Immutable), "security_type": choose(r.Definer, "DEFINER", "INVOKER")}
+		if dataType, udt := s.namesOfType(r.Result); !r.Procedure {
+			maps.Copy(f, fields{"data_type": dataType, "is_null_call": yesNo(r.Strict), "dtd_identifier": "0"})
+			s.named(f, "type_udt", s.schemaOfType(r.Result), udt)
+		}
 		add(s.named(s.named(f, "routine", r.Parent, r.Name), "specific", r.Parent, r.Name+"_"+itoa(r.ID)))
 	}
 }
@@ -182,11 +223,35 @@ func literals(texts []string) string {
 	return strings.Join(quoted, ", ")
 }
 
+// listedTrigger is a table's own trigger, or a partition's copy of one that it inherits.
+type listedTrigger struct {
+	*catalog.Trigger
+	model catalog.ID // the parent's trigger or copy, or 0
+}
+
+// triggersOf returns a table's triggers in the order in which they fire.
+func (s scope) triggersOf(t *catalog.Table) (all []listedTrigger) {
+	if t.PartitionOf != 0 {
+		for _, model := range s.triggersOf(s.table(t.PartitionOf)) {
+			if model.Row {
+				own := *model.Trigger
+				own.ID = derivedOID(t.ID, len(all))
+				all = append(all, listedTrigger{&own, model.ID})
+			}
+		}
+	}
+	for _, x := range t.Triggers {
+		all = append(all, listedTrigger{Trigger: x})
+	}
+	slices.SortStableFunc(all, func(a, b listedTrigger) int { return strings.Compare(a.Name, b.Name) })
+	return all
+}
+
 func (s scope) trigger(id catalog.ID) (*catalog.Table, *catalog.Trigger) {
 	for _, t := range s.relations(catalog.Stored, catalog.View) {
-		for _, x := range t.Triggers {
+		for _, x := range s.triggersOf(t) {
 			if x.ID == id {
-				return t, x
+				return t, x.Trigger
 			}
 		}
 	}
@@ -195,10 +260,10 @@ func (s scope) trigger(id catalog.ID) (*catalog.Table, *catalog.Trigger) {
 
 func pgTrigger(s scope, add func(fields)) {
 	for _, t := range s.relations(catalog.Stored, catalog.View) {
-		for _, x := range t.Triggers {
+		for _, x := range s.triggersOf(t) {
 			kind := int(x.Events) | choose(x.Row, 1, 0) | choose(x.Instead, 64, choose(x.Before, 2, 0))
 			add(fields{"oid": x.ID, "tgrelid": t.ID, "tgname": x.Name, "tgfoid": x.Routine, "tgtype": kind,
-				"tgoldtable": orNull(x.OldTable), "tgnewtable": orNull(x.NewTable),
+				"tgparentid": x.model, "tgoldtable": orNull(x.OldTable), "tgnewtable": orNull(x.NewTable),
 				"tgenabled": choose(x.Disabled, "D", "O"), "tgconstraint": choose(x.Constraint, x.ID, 0), "tgdeferrable": x.Deferrable, "tginitdeferred": x.Deferred,
 				"tgnargs": len(x.Args), "tgattr": x.Columns, "tgargs": strings.Join(append(slices.Clip(x.Args), ""), "\x00"), "tgqual": orNull(x.When)})
 		}
@@ -207,11 +272,16 @@ func pgTrigger(s scope, add func(fields)) {
 
 func informationTriggers(s scope, add func(fields)) {
 	for _, t := range s.relations(catalog.Stored, catalog.View) {
-		for _, x := range t.Triggers {
+		orders := map[string]int{}
+		for _, x := range s.triggersOf(t) {
 			for _, command := range (x.Events &^ catalog.OnTruncate).Commands() {
+				group := fmt.Sprint(command, x.Row, x.Timing())
+				orders[group]++
 				add(s.named(fields{"event_manipulation": command, "event_object_catalog": s.databaseName(), "event_object_schema": s.schemaName(t.Parent),
-					"event_object_table": t.Name, "action_condition": orNull(x.When), "action_statement": s.triggerAction(x),
-					"action_orientation": choose(x.Row, "ROW", "STATEMENT"), "action_timing": choose(x.Before, "BEFORE", "AFTER")}, "trigger", t.Parent, x.Name))
+					"event_object_table": t.Name, "action_statement": s.triggerAction(x.Trigger),
+					"action_condition": when(x.When != "", withBrackets(s.spelled(t, x.When))), "action_order": orders[group],
+					"action_reference_old_table": orNull(x.OldTable), "action_reference_new_table": orNull(x.NewTable),
+					"action_orientation": choose(x.Row, "ROW", "STATEMENT"), "action_timing": x.Timing()}, "trigger", t.Parent, x.Name))
 			}
 		}
 	}

@@ -13,9 +13,6 @@ const (
 	cCollation       = 950
 )
 
-// expressionColumn stands for an index's expression, whose type the catalog does not keep.
-var expressionColumn = catalog.Column{Name: "expr", Type: types.Text, TypeOID: types.Text.OID, TypeMod: -1}
-
 func byValue(t *types.Type) bool { return t.Size > 0 && t.Size <= 8 }
 
 func alignment(t *types.Type) string {
