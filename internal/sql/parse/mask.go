@@ -37,7 +37,7 @@ func maskPasswords(text string, levels int) string {
 			masked.WriteString(literal)
 			done = int(token.End)
 		}
-		afterKeyword = token.Token == pg.Token_PASSWORD
+		afterKeyword = token.Token == pg.Token_PASSWORD || afterKeyword && token.Token == pg.Token_SCONST // it may go on
 	}
 	return masked.String() + text[done:]
 }

@@ -45,7 +45,7 @@ func Statements(sql string) ([]Statement, error) {
 	if err := checkRepeated(sql); err != nil {
 		return nil, err
 	}
-	tree, err := pg_query.Parse(sql)
+	tree, err := parseAs15(sql)
 	if err != nil {
 		return nil, syntaxError(err)
 	}

@@ -1,0 +1,121 @@
+package parse
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/pganalyze/pg_query_go/v6/parser"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// The library's grammar is that of PostgreSQL 17, with a scanner that reports comments. This file makes up for where it
+// reads a statement of PostgreSQL 15 otherwise. It edits the text without moving any token, so locations stay true.
+
+// laterKeywords are plain names in PostgreSQL 15.
+var laterKeywords = strings.Fields(`json_array json_arrayagg json_exists json_objectagg json_query json_scalar
+	json_serialize json_table json_value merge_action system_user`)
+
+// parseAs15 is the library's Parse for the language of PostgreSQL 15.
+func parseAs15(sql string) (*pg.ParseResult, error) {
+	lower := strings.ToLower(sql)
+	has := func(word string) bool { return strings.Contains(lower, word) }
+	if !has(`\v`) && !slices.ContainsFunc(laterKeywords, has) {
+		// A comment breaks pairs of tokens such as NOT IN, NULLS FIRST and the halves of a string, but only loudly.
+		if tree, err := pg.Parse(sql); err == nil || !has("--") && !has("/*") {
+			return tree, err
+		}
+	}
+	scanned, err := pg.Scan(sql)
+	if err != nil {
+		return pg.Parse(sql)
+	}
+	text := []byte(sql)
+	disguised := map[string]string{}
+	for _, t := range scanned.Tokens {
+		if t.End <= t.Start { // the scanner gives no end for some strings
+			continue
+		}
+		token := text[t.Start:t.End]
+		switch {
+		case t.Token == pg.Token_SQL_COMMENT || t.Token == pg.Token_C_COMMENT:
+			blank(token)
+		case t.Token == pg.Token_SCONST && (token[0] == 'e' || token[0] == 'E'):
+			unescapeV(token)
+		case t.KeywordKind != pg.KeywordKind_NO_KEYWORD:
+			word := strings.ToLower(string(token))
+			name := strings.Replace(word, "_", "$", 1)
+			if slices.Contains(laterKeywords, word) && !has(name) {
+				copy(token, name)
+				disguised[name] = word
+			}
+		}
+	}
+	tree, err := pg.Parse(string(text))
+	if err != nil {
+		return nil, inTermsOf(sql, string(text), disguised, err)
+	}
+	if len(disguised) > 0 {
+		Each(tree, func(m proto.Message) { rename(m.ProtoReflect(), disguised) })
+	}
+	return tree, nil
+}
+
+// blank turns a comment into spaces.
+func blank(comment []byte) {
+	for i, b := range comment {
+		if b != '\n' {
+			comment[i] = ' '
+		}
+	}
+}
+
+// unescapeV turns each \v of an E'...' string into v. It is a vertical tab only since PostgreSQL 16.
+func unescapeV(literal []byte) {
+	var plain []byte
+	for i := 0; i < len(literal); i++ {
+		if literal[i] == '\\' {
+			i++
+			if literal[i] != 'v' {
+				plain = append(plain, '\\')
+			}
+		}
+		plain = append(plain, literal[i])
+	}
+	copy(literal, append(plain, bytes.Repeat([]byte{' '}, len(literal)-len(plain))...))
+}
+
+// rename replaces the names in one node of a tree.
+func rename(m protoreflect.Message, names map[string]string) {
+	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
+		if field.Kind() == protoreflect.StringKind && !field.IsList() && names[v.String()] != "" {
+			m.Set(field, protoreflect.ValueOfString(names[v.String()]))
+		}
+		return true
+	})
+}
+
+// inTermsOf makes an error in the edited text speak of the original.
+func inTermsOf(original, edited string, names map[string]string, err error) error {
+	var refused *parser.Error
+	if !errors.As(err, &refused) {
+		return err
+	}
+	for name, word := range names {
+		refused.Message = strings.ReplaceAll(refused.Message, name, word)
+	}
+	position := 0 // in characters, from 1
+	for offset := range edited {
+		position++
+		if position == refused.Cursorpos {
+			refused.Cursorpos = utf8.RuneCountInString(original[:offset]) + 1
+			return err
+		}
+	}
+	refused.Cursorpos = min(refused.Cursorpos, utf8.RuneCountInString(original)+1)
+	return err
+}
