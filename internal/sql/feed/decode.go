@@ -18,6 +18,8 @@ type transaction struct {
 	events []event
 	// restored are the tables that get their names, after they have been filled from a backup: see restored.go.
 	restored []published
+	// refilled are truncated together, and then sent as those are: see withReferrers.
+	refilled []published
 	// Such a transaction is sent in parts. Only the first has a beginning, and only the last a commit.
 	begun bool
 	later int // at least as many as the events of the later parts; zero in the last
@@ -30,6 +32,7 @@ type event struct {
 	catalog   *catalog.Snapshot // that has the table
 	key       base.Key          // of the row that has been written, if there is one
 	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
+	replaces  bool              // it is a truncation that stands for a rewrite: see replaceAllRows
 	old, new  []types.Value     // in the order of the table's Columns; nil where the operation has none
 }
 
@@ -153,7 +156,7 @@ func (d *decoder) decode(
 			return err
 		}
 		t.end = end
-		if len(t.restored) > 0 {
+		if len(t.restored) > 0 || len(t.refilled) > 0 {
 			err = d.emitRestored(ctx, t, emit)
 		} else if len(t.events) > 0 {
 			err = emit(t)
@@ -209,8 +212,9 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 	}
 	if d.catalog != start {
 		t.restored = d.restoredSince(start.Snapshot)
+		t.refilled = d.withReferrers(t.events)
 	}
-	for _, table := range t.restored {
+	for _, table := range slices.Concat(t.restored, t.refilled) {
 		if table.missing != "" {
 			d.adopt(start)
 			return nil, errNoPublication(table.missing)

@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
@@ -272,9 +273,9 @@ func (e *event) sendsOldKey() bool {
 	if e.new == nil || kind == catalog.IdentityFull {
 		return true
 	}
-	// A new primary key makes a new row here, so an update never changes that.
-	return !slices.Equal(columns, e.table.Primary.Uses) &&
-		textOf(e.table, e.old, columns) != textOf(e.table, e.new, columns)
+	// A column that is read from the row's key cannot change. Others of the primary key can, as from 1.0 to 1.00.
+	mayChange := func(id row.Column) bool { return !e.table.Column(id).InKey() }
+	return slices.ContainsFunc(columns, mayChange) && textOf(e.table, e.old, columns) != textOf(e.table, e.new, columns)
 }
 
 // tuple appends a row. One of the kind 'K' has only the columns of the replica identity.

@@ -27,10 +27,23 @@ func (d *decoder) restoredSince(before *catalog.Snapshot) (tables []published) {
 	return tables
 }
 
-// emitRestored emits a transaction, after the rows that its restored tables have at its end.
+// emitRestored emits a transaction, after the rows that its restored and refilled tables have at its end.
 func (d *decoder) emitRestored(ctx context.Context, t *transaction, emit func(*transaction) error) error {
 	part := transaction{end: t.end, later: restoredRows}
-	for _, table := range t.restored {
+	tables := slices.Clone(t.restored)
+	for _, table := range t.refilled {
+		part.events = append(part.events, table.event(catalog.Truncate, nil, nil))
+		if !slices.ContainsFunc(tables, func(other published) bool { return other.ID == table.ID }) {
+			tables = append(tables, table)
+		}
+	}
+	if part.events != nil {
+		if err := emit(&part); err != nil {
+			return fmt.Errorf("cannot send a truncation: %v", err) // not wrapped, as below
+		}
+		part.begun = true
+	}
+	for _, table := range tables {
 		t.events = slices.DeleteFunc(t.events, func(e event) bool { return e.table.ID == table.ID })
 		err := d.eachRow(ctx, table.Table, t.end, func(values []types.Value) error {
 			part.events = append(part.events[:0], table.event(catalog.Insert, nil, values))
@@ -41,7 +54,7 @@ func (d *decoder) emitRestored(ctx context.Context, t *transaction, emit func(*t
 		})
 		if err != nil {
 			// The error is not wrapped, so that it is not taken for one that passes: only a new stream can begin again.
-			return fmt.Errorf("cannot send the restored table %q: %v", table.Name, err)
+			return fmt.Errorf("cannot send the rows of table %q: %v", table.Name, err)
 		}
 	}
 	t.begun = part.begun

@@ -115,14 +115,24 @@ func (d *decoder) compareWithOldRows(
 	// The consumer knows the old rows by their old identity, which the new definition may be unable to express.
 	known := identityOf(was)
 	hasKey := sameIdentity(was, table) && keyOf(table) != nil
-	sameNames := sameIdentity(was, table) && !slices.ContainsFunc(known,
-		func(c row.Column) bool { return was.Column(c).TypeOID != table.Column(c).TypeOID })
+	retyped := func(c row.Column) bool {
+		return was.Column(c).TypeOID != table.Column(c).TypeOID || was.Column(c).TypeMod != table.Column(c).TypeMod
+	}
+	sameNames := sameIdentity(was, table) && !slices.ContainsFunc(known, retyped)
 	misnamed := false
+	kind, _ := table.ReplicaIdentity()
+	oldImage := func(old []types.Value) []types.Value {
+		image := recast(was, table, old)
+		if kind == catalog.IdentityFull && textOf(was, old, common) != textOf(table, image, common) {
+			misnamed = true // all of it is sent, and it would be a row that the table never had
+		}
+		return image
+	}
 	var deletions []event
 	err := d.eachRow(ctx, was, at-1, func(old []types.Value) error {
 		name := textOf(was, old, identity)
 		if len(inserted[name]) == 0 {
-			deletions = append(deletions, t.event(catalog.Delete, recast(was, table, old), nil))
+			deletions = append(deletions, t.event(catalog.Delete, oldImage(old), nil))
 			misnamed = misnamed || !sameNames
 			return nil
 		}
@@ -132,7 +142,7 @@ func (d *decoder) compareWithOldRows(
 		changed := textOf(was, old, common) != textOf(table, e.new, common)
 		if changed || len(common) < len(table.Columns) {
 			e.operation = catalog.Update
-			e.old = recast(was, table, old)
+			e.old = oldImage(old)
 			e.untraced = true
 			keepsName := hasKey && textOf(was, old, known) == textOf(table, e.new, known)
 			misnamed = misnamed || !sameNames && !keepsName
@@ -158,13 +168,42 @@ func (d *decoder) replaceAllRows(
 		}
 	}
 	if t.operations&catalog.Truncate != 0 {
-		return append(events, t.event(catalog.Truncate, nil, nil)), nil
+		truncation := t.event(catalog.Truncate, nil, nil)
+		truncation.replaces = true
+		return append(events, truncation), nil
 	}
 	err := d.eachRow(ctx, was, at-1, func(old []types.Value) error {
 		events = append(events, d.oldDeletion(was, old))
 		return nil
 	})
 	return events, err
+}
+
+// withReferrers returns the tables that are sent anew by a transaction's events, and all that refer to them, if there
+// are any of the latter. PostgreSQL's subscriber truncates no table without those.
+func (d *decoder) withReferrers(events []event) (tables []published) {
+	add := func(id catalog.ID) {
+		const needed = catalog.Truncate | catalog.Insert
+		known := slices.ContainsFunc(tables, func(t published) bool { return t.ID == id })
+		if t := d.byID[id]; !known && t.operations&needed == needed {
+			tables = append(tables, t)
+		}
+	}
+	for _, e := range events {
+		if e.replaces {
+			add(e.table.ID)
+		}
+	}
+	replaced := len(tables)
+	for i := 0; i < len(tables); i++ {
+		for _, ref := range d.catalog.ReferencesToRows(tables[i].Table) {
+			add(ref.Child.ID)
+		}
+	}
+	if len(tables) == replaced {
+		return nil
+	}
+	return tables
 }
 
 // eachRow visits a table's rows as of a timestamp. The slot's hold keeps them from being discarded.
