@@ -156,6 +156,9 @@ func (e *Engine) sampleTables(ctx context.Context) {
 func (e *Engine) followCatalog(ctx context.Context) {
 	for last := e.catalog.Current().Snapshot; sleep.For(ctx, catalogPoll) == nil; {
 		if now := e.catalog.Current().Snapshot; now != last {
+			if last.Untouched() { // as before a restore
+				go e.dropLeftoverTempSchemas()
+			}
 			last = now
 			e.statements.forgetPlans(now)
 			e.sequences.ForgetDropped(now)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 )
@@ -44,13 +45,27 @@ func (e *Engine) dropTempSchema(database catalog.ID, schema string) {
 	})
 }
 
-// dropLeftoverTempSchemas sweeps what an earlier process of this node left.
+// dropLeftoverTempSchemas sweeps what an earlier process of this node left, and what has come with a backup.
 func (e *Engine) dropLeftoverTempSchemas() {
 	for _, schema := range catalog.All[*catalog.Schema](e.catalog.Current().Snapshot) {
-		if strings.HasPrefix(schema.Name, e.tempPrefix()) && !strings.HasPrefix(schema.Name, e.tempRun()) {
+		if !strings.HasPrefix(schema.Name, catalog.TempPrefix) || strings.HasPrefix(schema.Name, e.tempRun()) {
+			continue
+		}
+		if strings.HasPrefix(schema.Name, e.tempPrefix()) || e.cameWithBackup(schema) {
 			e.dropTempSchema(schema.Parent, schema.Name)
 		}
 	}
+}
+
+// cameWithBackup reports whether a restore has written a schema.
+func (e *Engine) cameWithBackup(schema *catalog.Schema) bool {
+	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoredKey}}
+	err := e.persist(100, func(ctx context.Context) error {
+		txn := e.config.DB.Begin(kv.Options{})
+		defer txn.Rollback()
+		return txn.Do(ctx, ops)
+	})
+	return err == nil && ops[0].Row != nil && schema.Written <= ops[0].Written
 }
 
 // allTemporary reports whether there are some tables, and all of them are the session's own temporary ones.

@@ -24,8 +24,6 @@ const (
 	requestTimeout = 30 * time.Second
 	// holdLife is how long a hold outlives a command that has died.
 	holdLife = 5 * time.Minute
-	// restoredKey names the backup that the cluster was restored from.
-	restoredKey = catalog.RestoreKey + "d"
 )
 
 // Server is a node's side of backups. It keeps nothing between requests but its pace.
@@ -403,13 +401,13 @@ func claim(ctx context.Context, txn kv.Txn, backup string) error {
 		}
 	}
 	txn.Put(catalog.RestoreKey, []byte(backup))
-	txn.Put(restoredKey, nil) // an empty backup leaves the cluster new
+	txn.Put(catalog.RestoredKey, nil) // an empty backup leaves the cluster new
 	return nil
 }
 
 // write reads the claim, so that a request which was held up cannot write over a cluster that has come into use.
 func (s *Server) write(ctx context.Context, txn kv.Txn, q *message) error {
-	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}, {Kind: kv.Get, Key: restoredKey}}
+	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoreKey}, {Kind: kv.Get, Key: catalog.RestoredKey}}
 	if err := txn.Do(ctx, ops); err != nil || string(ops[1].Row) == q.text {
 		return err
 	} else if string(ops[0].Row) != q.text {
@@ -426,7 +424,7 @@ func (s *Server) write(ctx context.Context, txn kv.Txn, q *message) error {
 	}
 	if q.op == opFinish {
 		txn.Put(catalog.RestoreKey, nil)
-		txn.Put(restoredKey, []byte(q.text))
+		txn.Put(catalog.RestoredKey, []byte(q.text))
 	}
 	return nil
 }

@@ -23,6 +23,9 @@ func Unclaimed(ctx context.Context, txn kv.Txn) (bool, error) {
 // the keys of one that is being restored, and so its rows.
 const RestoreKey base.Key = "\x02restore"
 
+// RestoredKey names the backup that the cluster was restored from. It is written with that backup's catalog.
+const RestoredKey = RestoreKey + "d"
+
 // RestoringPrefix begins the name under which a table is filled from a backup.
 const RestoringPrefix = "regionfast_restoring_"
 
