@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +22,8 @@ type statementCache struct {
 	mu                 sync.RWMutex
 	young, old, pinned map[string][]*statement
 	bytes              int // of the young generation
+	// byRole divides the memory of the pinned statements among the roles that were the first to prepare them.
+	byRole map[catalog.ID]int64
 }
 
 const (
@@ -113,6 +116,7 @@ func (c *statementCache) setPlans(st *statement, plans []*planned) error {
 		} else if err := c.pool.Take(more); err != nil {
 			return err
 		}
+		c.byRole[st.pinnedBy] += more
 	}
 	st.planBytes.Store(int64(bytes))
 	st.plans.Store(&plans)
@@ -126,7 +130,7 @@ func (c *statementCache) setPlans(st *statement, plans []*planned) error {
 }
 
 // pin counts a statement's memory until as many calls of unpin. The first pin takes that from the pool.
-func (c *statementCache) pin(st *statement, take func(bytes int64) error) error {
+func (c *statementCache) pin(st *statement, role catalog.ID, take func(bytes int64) error) error {
 	if st.class == classEmpty {
 		return nil
 	}
@@ -136,6 +140,8 @@ func (c *statementCache) pin(st *statement, take func(bytes int64) error) error 
 		if err := take(int64(st.bytes())); err != nil {
 			return err
 		}
+		st.pinnedBy = role
+		c.byRole[role] += int64(st.bytes())
 		if st.alone && len(st.source) <= maxCachedText {
 			c.pinned[st.source] = []*statement{st}
 		}
@@ -155,9 +161,17 @@ func (c *statementCache) unpin(st *statement) {
 		return
 	}
 	c.pool.Release(int64(st.bytes()))
+	c.byRole[st.pinnedBy] -= int64(st.bytes())
 	if found := c.pinned[st.source]; found != nil && found[0] == st {
 		delete(c.pinned, st.source)
 	}
+}
+
+// pinnedByRole returns a copy of byRole.
+func (c *statementCache) pinnedByRole() map[catalog.ID]int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return maps.Clone(c.byRole)
 }
 
 // forgetPlans drops the plans for other catalogs than this, each of which keeps its own alive.

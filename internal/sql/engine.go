@@ -111,6 +111,7 @@ func NewEngine(config Config) *Engine {
 	e.largePage.Bytes = int(config.Memory / 16)
 	e.statements.pool = &e.budget
 	e.statements.pinned = map[string][]*statement{}
+	e.statements.byRole = map[catalog.ID]int64{}
 	return e
 }
 

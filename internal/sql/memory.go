@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"sync/atomic"
 
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/exec"
@@ -20,7 +21,7 @@ type holdings struct {
 	batch   int          // the trees and plans that have been made for the running batch
 	row     int          // the row that is being sent
 	named   int          // named statements and portals, without the trees and plans that sessions share
-	pinned  int          // those trees and plans, which the statement cache counts once for the node
+	pinned  atomic.Int64 // those trees and plans, which the statement cache counts once for the node
 }
 
 const (
@@ -120,31 +121,35 @@ func (s *Session) keep(st *statement, bytes int) error {
 	}
 	// A session's first few statements come from the reserve, so that no large session can stop its payments.
 	take := s.engine.budget.Take
-	if s.holds.pinned+st.bytes() <= budget.Allowance {
+	if int(s.holds.pinned.Load())+st.bytes() <= budget.Allowance {
 		take = s.engine.budget.TakeReserved
 	}
-	if err := s.engine.statements.pin(st, take); err != nil {
+	err := s.engine.statements.pin(st, s.loginRole, take)
+	if err != nil && s.reclaim(int64(st.bytes())) {
+		err = s.engine.statements.pin(st, s.loginRole, take)
+	}
+	if err != nil {
 		return err
 	}
 	s.holds.named += bytes
-	s.holds.pinned += st.textBytes
+	s.holds.pinned.Add(int64(st.textBytes))
 	return nil
 }
 
 // keepAgain undoes drop, and cannot fail.
 func (s *Session) keepAgain(st *statement, bytes int) {
-	s.engine.statements.pin(st, func(bytes int64) error {
+	s.engine.statements.pin(st, s.loginRole, func(bytes int64) error {
 		s.engine.budget.Force(bytes)
 		return nil
 	})
 	s.holds.named += bytes
-	s.holds.pinned += st.textBytes
+	s.holds.pinned.Add(int64(st.textBytes))
 }
 
 func (s *Session) drop(st *statement, bytes int) {
 	s.engine.statements.unpin(st)
 	s.holds.named -= bytes
-	s.holds.pinned -= st.textBytes
+	s.holds.pinned.Add(-int64(st.textBytes))
 }
 
 // keepPortal counts a named portal, once it has its statement and its values, until it is closed.

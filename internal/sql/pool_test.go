@@ -3,26 +3,76 @@ package sql
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
-func TestOneRoleCannotTakeAllTheMemoryForStatements(t *testing.T) {
-	admin, _ := open(t, "CREATE USER hog")
-	const large = "SELECT length(repeat('x', 4000000))"
-	admin.must(large)
-	hog := connectAs(t, admin.engine, "hog")
-	hog.must("BEGIN")
-	for i := range 200 {
-		declare := fmt.Sprintf("SAVEPOINT s; DECLARE c%d CURSOR FOR SELECT repeat('x', 1000000), pg_sleep(0)", i)
-		if strings.Contains(hog.ask("%s; MOVE c%d", declare, i), "ERROR") {
+// hoarder is a session that can be ended, as one with a connection can.
+type hoarder struct {
+	conn
+	ended atomic.Bool
+}
+
+// hoard has a session run a statement, in which # is a number, so many times or until that fails.
+func hoard(t *testing.T, e *Engine, user string, times int, statement string) *hoarder {
+	h := &hoarder{conn: connectAs(t, e, user)}
+	h.must("BEGIN")
+	for i := range times {
+		if strings.Contains(h.ask("%s", strings.ReplaceAll(statement, "#", fmt.Sprint(i))), "ERROR") {
 			break
 		}
 	}
-	var symptom error
-	if got := admin.ask(large); strings.Contains(got, "ERROR") {
-		symptom = fmt.Errorf("beside one idle session of another role, a statement of 4 MB got %s", got)
+	h.OnTerminate(sync.OnceFunc(func() {
+		h.ended.Store(true)
+		h.Close()
+	}))
+	return h
+}
+
+const (
+	hoardInCursor  = "SAVEPOINT s; DECLARE c# CURSOR FOR SELECT repeat('x', 1000000), pg_sleep(0); MOVE c#"
+	largeStatement = "SELECT length(repeat('x', 4000000))"
+)
+
+func TestOneSessionCannotTakeAllTheMemoryForStatements(t *testing.T) {
+	prepare := "PREPARE p# AS SELECT #, greatest(" + listOf(1000, "1", ",") + ")"
+	for _, statement := range []string{hoardInCursor, prepare} {
+		for _, user := range []string{"admin", "app", "hog"} {
+			admin, _ := open(t, "CREATE USER hog; CREATE USER app")
+			hog := hoard(t, admin.engine, "hog", 200, statement)
+			connectAs(t, admin.engine, user).must(largeStatement)
+			if !hog.ended.Load() || hog.Evicted() == nil {
+				t.Errorf("%.20s: the session that held the memory was not ended for %s", statement, user)
+			}
+		}
 	}
-	knownbug.Expect(t, "K29", symptom)
+}
+
+func TestOneRoleCannotTakeAllTheMemoryForStatements(t *testing.T) {
+	admin, _ := open(t, "CREATE USER hog; CREATE USER app")
+	var hogs []*hoarder
+	for range 40 {
+		hogs = append(hogs, hoard(t, admin.engine, "hog", 1, hoardInCursor))
+	}
+	connectAs(t, admin.engine, "hog").expect(largeStatement, "ERROR 53200") // its sessions are all alike
+	connectAs(t, admin.engine, "app").must(largeStatement)
+	ended := 0
+	for _, hog := range hogs {
+		if hog.ended.Load() {
+			ended++
+		}
+	}
+	if ended == 0 || ended > 10 {
+		t.Errorf("%d sessions were ended to make room for 4 MB", ended)
+	}
+}
+
+func TestAnOrdinaryRoleCannotStopASuperuserForItsMemory(t *testing.T) {
+	admin, _ := open(t, "CREATE USER app")
+	superuser := hoard(t, admin.engine, "admin", 200, hoardInCursor)
+	connectAs(t, admin.engine, "app").expect(largeStatement, "ERROR 53200")
+	if superuser.ended.Load() {
+		t.Error("the superuser's session was ended")
+	}
 }

@@ -37,18 +37,19 @@ func (e *Engine) Relieve(excess int64) (stopped int) {
 		s := suspects[stopped]
 		e.config.Log.Warn("stopping a session, as the node is short of memory", "pid", s.id, "user", s.user,
 			"held_mib", s.held>>20, "handled_mib", s.work>>20)
-		s.evict()
+		s.evict(false)
 		left -= likely(s)
 	}
 	return stopped
 }
 
-func (s *Session) evict() {
+// evict cancels the session's statement. If it has none, or if firmly is set, it ends the connection.
+func (s *Session) evict(firmly bool) {
 	const patience = 5 // calls, for a statement to notice that it has been cancelled
 	s.mu.Lock()
 	s.evictions++
 	terminate := s.activity.terminate
-	if s.running && s.evictions <= patience {
+	if s.running && s.evictions <= patience && !firmly {
 		s.cancel()
 		terminate = nil
 	}
@@ -58,7 +59,7 @@ func (s *Session) evict() {
 	}
 }
 
-// Evicted returns an error if Relieve has stopped the session since its last batch began.
+// Evicted returns an error if Relieve or reclaim has stopped the session since its last batch began.
 func (s *Session) Evicted() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

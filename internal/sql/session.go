@@ -32,6 +32,7 @@ type Session struct {
 	user       string
 	definer    catalog.ID // inside a SECURITY DEFINER routine, its owner
 	loginRole  catalog.ID // it never changes, so other goroutines may read it
+	superuser  bool       // when it logged in; other goroutines may read this too
 	database   catalog.ID
 	tempSchema string    // once it has made a temporary table
 	excusedAt  time.Time // see excuseIfLeaseIsSilent
@@ -118,10 +119,12 @@ type boundMethods struct {
 func (e *Engine) NewSession(ctx context.Context, startup map[string]string, client Client) (*Session, error) {
 	s := e.newSession(client)
 	s.user = startup["user"]
+	s.account.Reclaim = s.reclaim
 	s.env.Context = ctx
 	if err := s.start(startup); err != nil {
 		return nil, sqlerr.From(err)
 	}
+	s.superuser = s.BeganAsSuperuser()
 	s.settings = sessionSettings{s.initial, s.initial}
 	s.reported = s.initial
 	s.activity.opened = e.config.WallClock()

@@ -54,6 +54,7 @@ type statement struct {
 	textBytes int          // of memory, for its source and its tree
 	planBytes atomic.Int64 // and for its plans; statementCache.mu guards changes
 	pins      int          // how many named statements and portals hold it; statementCache.mu guards it
+	pinnedBy  catalog.ID   // the role that made the first of those
 }
 
 // bytes estimates the memory of a statement, which may be nil, with its plans.
@@ -199,7 +200,11 @@ func (s *Session) planAsCached(st *statement, declared []types.OID, moreParams b
 	scope.Env = nil
 	known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return !p.scope.Same(scope.Snapshot) || !p.Current() })
 	known = append(known[max(0, len(known)-maxPlans+1):], &planned{built, scope, slices.Clone(declared), moreParams})
-	return built, s.engine.statements.setPlans(st, known)
+	err = s.engine.statements.setPlans(st, known)
+	if err != nil && s.reclaim(int64(built.Bytes)) {
+		err = s.engine.statements.setPlans(st, known)
+	}
+	return built, err
 }
 
 func typesOf(scope catalog.Scope, oids []types.OID) ([]*types.Type, error) {

@@ -64,6 +64,8 @@ func Exhausted() *sqlerr.Error {
 // Account is one session's part of a Pool. A nil Account counts nothing, and refuses nothing.
 type Account struct {
 	Pool *Pool
+	// Reclaim, if not nil, is called when the Pool lacks so many bytes. It reports whether to ask the Pool once more.
+	Reclaim func(bytes int64) bool
 
 	held atomic.Int64 // taken from the Pool
 	work atomic.Int64 // see Work
@@ -150,7 +152,11 @@ func (s *Share) grow(a *Account, bytes int) error {
 		return nil
 	}
 	more := int64(bytes - s.taken)
-	if err := a.Pool.Take(more); err != nil {
+	err := a.Pool.Take(more)
+	if err != nil && a.Reclaim != nil && a.Reclaim(more) {
+		err = a.Pool.Take(more)
+	}
+	if err != nil {
 		a.refusals++
 		return err
 	}
