@@ -62,8 +62,8 @@ and 150 to 159 after, which is within that machine's noise.
 
 ## What is left
 
-- There are no quotas for roles. One session can hold the whole pool, and others' large statements then fail.
+- There are no quotas for roles. Whoever holds most of the pool [gives way](bugs/k29-one-session-holds-the-pool.md).
 - Each connection may keep 100 to 200 KiB uncounted, so [their number is bounded](bugs/k17-idle-connections.md).
 - The parser is C, and cannot be stopped. A cancelled statement returns at once, while the parser runs on for some seconds.
 - One call of a built-in function on a value of tens of megabytes may take a second or two before it notices cancellation.
-- The last line of defence does not help if `--memory` is more than the system really allows, and the catalog is not counted.
+- The last line of defence does not help if `--memory` is more than the system really allows.

@@ -105,7 +105,7 @@ func (c *statementCache) fill(bytes int) {
 func (c *statementCache) setPlans(st *statement, plans []*planned) error {
 	bytes := 0
 	for _, p := range plans {
-		bytes += p.Bytes
+		bytes += p.Bytes + p.scope.PathBytes()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -31,6 +31,7 @@ import (
 	"regionfast/internal/sql/feed"
 	"regionfast/internal/sql/notify"
 	_ "regionfast/internal/sql/pgcatalog" // registers its tables and functions
+	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/sequence"
 	"regionfast/internal/sql/statistics"
 	"regionfast/internal/sql/usage"
@@ -58,6 +59,7 @@ type Engine struct {
 	catalog     *catalog.Store
 	lease       kv.CatalogLease
 	statements  statementCache
+	routines    routine.Cache
 	sequences   *sequence.Allocators
 	sessionList sessionList
 	budget      budget.Pool
@@ -66,6 +68,7 @@ type Engine struct {
 	started     time.Time
 
 	maxBorrowedTurn time.Duration // the constant, but in tests
+	maxCatalogBytes int64         // as it is stored: see checkCatalogSize
 
 	notifications *notify.Hub
 	auditQueue    *audit.Queue
@@ -109,6 +112,8 @@ func NewEngine(config Config) *Engine {
 	e.statistics = statistics.NewCollector(config.DB, config.Cluster)
 	e.budget.Limit = config.Memory / 2
 	e.largePage.Bytes = int(config.Memory / 16)
+	e.maxCatalogBytes = max(config.Memory/32, 16<<20)
+	e.routines.Limit = int(max(config.Memory/32, 32<<20))
 	e.statements.pool = &e.budget
 	e.statements.pinned = map[string][]*statement{}
 	e.statements.byRole = map[catalog.ID]int64{}

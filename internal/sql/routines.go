@@ -63,6 +63,9 @@ func (h host) Censored(e *sqlerr.Error) *sqlerr.Error {
 	return h.censored(e)
 }
 
+// Cache implements routine.Session.
+func (h host) Cache() *routine.Cache { return &h.engine.routines }
+
 // Optimistic is false for a member of a group. It reads every row that it relies on, and its time is bounded.
 func (h host) Optimistic() bool { return h.Session.Optimistic() && h.member == nil }
 

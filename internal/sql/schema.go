@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/audit"
+	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
@@ -122,6 +123,9 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 		if err := change(); err != nil {
 			return err
 		}
+		if err := s.checkCatalogSize(n, before); err != nil {
+			return err
+		}
 		if len(s.txn.deferred) > 0 {
 			deferred, err := plan.Recompiled(changer{s}.Scope(), s.txn.deferred)
 			if err != nil {
@@ -132,6 +136,20 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 		s.pin.NoteTurn(s.Txn(), before)
 		return nil
 	})
+}
+
+// checkCatalogSize refuses a statement that has made the catalog too large. Every node holds all of it, from the moment
+// that it starts, so one that did not fit would stop the whole cluster for good.
+func (s *Session) checkCatalogSize(n *pg.Node, before *catalog.Snapshot) error {
+	bytes, growth := s.pin.Snapshot().Measure(before)
+	grant := n.GetGrantStmt()
+	// These add a few bytes at most, and an operator may need them at any time.
+	exempt := n.Node == nil || n.GetAlterRoleStmt() != nil || grant != nil && !grant.IsGrant
+	if most := s.engine.maxCatalogBytes; bytes > most && growth > 0 && !exempt {
+		return budget.Exhausted().WithDetail("The definitions of all objects and roles may take %d MiB.", most>>20).
+			WithHint("Drop some, or give every node more with --memory.")
+	}
+	return nil
 }
 
 // settleEarly makes some deferred checks as the commit would have: with the client's rights, and not a definer's.

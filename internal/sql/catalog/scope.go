@@ -302,3 +302,12 @@ func (s Scope) NameOf(kind *types.Type, oid types.OID) (string, bool) {
 	}
 	return "", false
 }
+
+// PathBytes returns the memory of the search path, which a client chooses and each cached plan keeps.
+func (s Scope) PathBytes() (bytes int) {
+	const bytesOfEach = 32 // a string's header, and the slice's spare room
+	for _, name := range s.Path {
+		bytes += bytesOfEach + len(name)
+	}
+	return bytes
+}

@@ -22,6 +22,7 @@ type contents struct {
 	counters counters
 	version  base.Timestamp // when the stored catalog that it comes from was written; 0 if it never was
 	objects  map[ID]Object
+	bytes    int64 // of the objects as they are stored, but for changes that have not been measured: see Measure
 
 	once     sync.Once // what follows is derived on first use, since DDL makes many snapshots that nobody asks
 	sorted   []Object
@@ -248,7 +249,25 @@ func (s *Snapshot) copy() *Snapshot { return s.withObjects(maps.Clone(s.objects)
 // withObjects returns a snapshot that takes no notes, so whoever makes one depends on all of this one.
 func (s *Snapshot) withObjects(objects map[ID]Object) *Snapshot {
 	s.reads.noteAll()
-	return &Snapshot{contents: &contents{counters: s.counters, version: s.version, objects: objects}}
+	return &Snapshot{contents: &contents{counters: s.counters, version: s.version, objects: objects, bytes: s.bytes}}
+}
+
+// Measure returns the stored size of a transaction's own snapshot, and how much that has grown since an earlier one.
+func (s *Snapshot) Measure(earlier *Snapshot) (bytes, growth int64) {
+	if s.contents == earlier.contents {
+		return s.bytes, 0
+	}
+	sizeOfOwn := func(of, other *Snapshot) (sum int64) {
+		for id, object := range of.objects {
+			if other.objects[id] != object {
+				sum += int64(len(encode(storedOf(object))))
+			}
+		}
+		return sum
+	}
+	growth = sizeOfOwn(s, earlier) - sizeOfOwn(earlier, s)
+	s.bytes = earlier.bytes + growth
+	return s.bytes, growth
 }
 
 // With returns a snapshot in which the object is added or replaced. It takes the object over.

@@ -223,6 +223,7 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 	}
 	var tables []*Table // linked last, when their enums are there
 	for _, pair := range pairs {
+		s.bytes += int64(len(pair.Row))
 		if object := oldByKey[pair.Key]; object != nil && object.Header().Written == pair.Written {
 			s.objects[object.Header().ID] = object
 			continue

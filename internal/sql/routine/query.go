@@ -96,6 +96,9 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 		latest := &planned{p, in, slices.Clone(f.types), slices.Clone(f.declared), f.transitions(), maxRows}
 		f.plans[q.Index].Store(new(append(slices.Clip(known[max(0, len(known)-maxPlans+1):]), latest)))
 	}
+	if err == nil && f.session != nil {
+		f.session.Cache().add(f.routine, p.Bytes+in.PathBytes()+8*len(f.types))
+	}
 	return p, err
 }
 

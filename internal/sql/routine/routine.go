@@ -36,6 +36,7 @@ type Session interface {
 	EndTransaction(commit, chain bool) error
 	Enclose(by int)
 	Scope() catalog.Scope
+	Cache() *Cache
 	Optimistic() bool
 	// Enter applies a routine's settings and privileges, until leave is called.
 	Enter(*catalog.Routine) (leave func(), _ error)
@@ -82,13 +83,14 @@ func params(r *catalog.Routine) []catalog.Param {
 	return r.Params
 }
 
-func compile(env *types.Env, r *catalog.Routine) (*compiled, error) {
-	if known, ok := r.Compiled.Load().(*compiled); ok {
+func compile(env *types.Env, r *catalog.Routine, cache *Cache) (*compiled, error) {
+	if known, _ := r.Compiled.Load().(*compiled); known != nil {
 		return known, nil
 	}
 	var share budget.Share
 	defer share.Release(env.Account())
-	if err := share.Cover(env.Account(), parse.Footprint(r.Body)); err != nil {
+	footprint := parse.Footprint(r.Body)
+	if err := share.Cover(env.Account(), footprint); err != nil {
 		return nil, err
 	}
 	given := plpgsql.Given{Label: r.Name, Arguments: len(params(r)), Env: env}
@@ -109,13 +111,14 @@ func compile(env *types.Env, r *catalog.Routine) (*compiled, error) {
 	}
 	c := &compiled{Program: program, plans: make([]atomic.Pointer[[]*planned], program.Queries)}
 	c.namedTypes = make([]atomic.Pointer[namedType], program.Variables)
+	cache.add(r, footprint)
 	r.Compiled.Store(c)
 	return c, nil
 }
 
 // Check parses a routine's body and, if it is plain SQL, plans it too.
 func Check(in catalog.Scope, r *catalog.Routine) error {
-	body, err := compile(in.Env, r)
+	body, err := compile(in.Env, r, nil)
 	if err != nil {
 		return err
 	} else if r.Language != "sql" {
@@ -207,7 +210,7 @@ func Fire(s Session, caller *exec.Context, t *exec.Trigger, old, now types.Value
 }
 
 func start(s Session, caller *exec.Context, r *catalog.Routine, fill func(*frame)) ([]types.Value, error) {
-	body, err := compile(caller.Env, r)
+	body, err := compile(caller.Env, r, s.Cache())
 	if err != nil {
 		return nil, err
 	}
