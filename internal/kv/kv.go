@@ -240,6 +240,9 @@ type Op struct {
 	Delta *row.Delta
 	// OrLock makes a Change that finds no row lock its key, so that the caller can insert one.
 	OrLock bool
+	// OnlyVacant is for a Lock or an Absent of a key that a Get has just found to have no row. If one has been committed
+	// meanwhile, its lock is given back, and the statement starts again or fails with ErrConflict.
+	OnlyVacant bool
 	// After, if not nil, is given the row as a Change that writes, and is Done, leaves it, by the time that Commit succeeds. That
 	// takes no lock, but a trip after the commit; if that trip fails, Commit returns ErrAmbiguous.
 	After *[]byte

@@ -310,6 +310,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a split drops the left's locks", "ALockOutlives", "kv/replica/locktransfer.go", "held := l.txns.HeldLocks()", "var held []locks.Held"},
 	{"a merge drops locks", "ALockOutlives", "kv/replica/merge.go", "l.sendLocksLeft(left)", ""},
 	{"locks go in order of arrival", "ALockQueue", "kv/replica/participant/serve.go", "\torderQueues(parked)\n", ""},
+	{"a hidden row stays locked", "ALockForAVacantKey", "kv/txn/lock.go", "if vacant != nil {", "if false {"},
+	{"reads are served far ahead", "ALoneVoterServesNoRead", "kv/replica/lease.go", "t <= now.Latest.Add(maxReadAhead)", "now.Latest != 0"},
 	{"locks are not counted", "ALeaseholderBoundsTheLocks", "kv/replica/participant/locks/hold.go", "t.count(owner, it)", ""},
 	{"a retry loses its age", "ARetryKeepsItsPlace", "kv/txn/coordinator.go", "owner: options.Retry, ", ""},
 

@@ -2,13 +2,10 @@ package sql
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 )
 
@@ -38,20 +35,22 @@ func (t beforeLockTxn) Do(ctx context.Context, ops []kv.Op) error {
 }
 
 func TestAnInsertDoesNotLockAHiddenRowThatIsCommittedMeanwhile(t *testing.T) {
-	admin, db := open(t, "CREATE USER ann", "CREATE TABLE cards (id int PRIMARY KEY, holder text)",
-		"ALTER TABLE cards ENABLE ROW LEVEL SECURITY", "CREATE POLICY own ON cards USING (holder = current_user)",
-		"GRANT ALL ON cards TO ann")
-	watched := &beforeLock{DB: db}
-	ann := connect(t, newEngine(t, watched, db))
-	ann.must("SET ROLE ann", "BEGIN")
-	watched.call.Store(new(func() { admin.must("INSERT INTO cards VALUES (2, 'bob')") }))
-	ann.must("INSERT INTO cards VALUES (2, 'ann') ON CONFLICT DO NOTHING")
-	if watched.call.Load() != nil {
-		t.Fatal("the insert took no lock")
+	for clause, want := range map[string]string{
+		"":                       "ERROR 23505 cards_pkey",
+		"ON CONFLICT DO NOTHING": "INSERT 0 0",
+		"ON CONFLICT (id) DO UPDATE SET holder = 'ann'": "ERROR 42501",
+	} {
+		admin, db := open(t, "CREATE USER ann", "CREATE TABLE cards (id int PRIMARY KEY, holder text)",
+			"ALTER TABLE cards ENABLE ROW LEVEL SECURITY", "CREATE POLICY own ON cards USING (holder = current_user)",
+			"GRANT ALL ON cards TO ann")
+		watched := &beforeLock{DB: db}
+		ann := connect(t, newEngine(t, watched, db))
+		ann.must("SET ROLE ann", "BEGIN", "SAVEPOINT s")
+		watched.call.Store(new(func() { admin.must("INSERT INTO cards VALUES (2, 'bob')") }))
+		ann.expect("INSERT INTO cards VALUES (2, 'ann') "+clause, want)
+		if watched.call.Load() != nil {
+			t.Fatal("the insert took no lock")
+		}
+		admin.must("SELECT FROM cards WHERE id = 2 FOR UPDATE NOWAIT")
 	}
-	var symptom error
-	if got := admin.ask("SELECT FROM cards WHERE id = 2 FOR UPDATE NOWAIT"); strings.Contains(got, "55P03") {
-		symptom = errors.New("the hidden row is locked")
-	}
-	knownbug.Expect(t, "new-insert-locks-hidden-row", symptom)
 }

@@ -9,9 +9,11 @@ node's writes to a table.
 **Cause.** The checks compared with `strings.EqualFold` and the setter with `strings.ToLower`, and only the second turns
 U+0130 into `i`.
 
-**Fix.** All of them use `settings.Fold`, which knows only the letters of ASCII, as PostgreSQL does. A range still
-trusts its gateways not to read far ahead; every way to name a time goes through `resolveAsOf`.
+**Fix.** All of them use `settings.Fold`, which knows only the letters of ASCII, as PostgreSQL does. A range
+no longer trusts its gateways either. One with a single voter, whose lease has no end, lets a request wait until it is
+within a second of its own clock. Any other range's lease ends within seconds.
 
 **Test.** `definers.sql` and `TestNoSpellingOfAStartupOptionSkipsItsCheck` in `sql/sqltest`.
+`TestALoneVoterServesNoReadFarInTheFuture` in `sim`, with a planted bug.
 
 **Cost.** None.

@@ -77,12 +77,16 @@ func (t *txn) lock(ctx context.Context, key base.Key, mode lockMode, wait bool) 
 func (t *txn) Unlock(key base.Key) {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
-	delete(t.db.locks[key], t)
 	for i, r := range t.reads {
 		if r.span == base.Point(key) {
 			t.reads[i] = read{}
 		}
 	}
+	t.giveBack(key)
+}
+
+func (t *txn) giveBack(key base.Key) {
+	delete(t.db.locks[key], t)
 	close(t.db.released)
 	t.db.released = make(chan struct{})
 }

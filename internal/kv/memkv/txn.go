@@ -353,6 +353,9 @@ func (t *txn) answerAtRange(ctx context.Context, op *kv.Op) error {
 			return err
 		}
 		t.lockedUntil = t.db.now
+		if op.OnlyVacant && t.db.read(op.Key, t.db.now).row != nil {
+			t.giveBack(op.Key)
+		}
 	}
 	if err := t.checkBarriers(ctx, base.Point(op.Key)); err != nil {
 		return err

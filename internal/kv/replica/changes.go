@@ -126,7 +126,7 @@ func (r *replica) hasAllWritesThrough(t base.Timestamp) bool {
 
 // resolveThrough keeps new writes above t, and reports whether all those at or below it have been applied.
 func (l *leader) resolveThrough(t base.Timestamp) bool {
-	if !l.open() || !l.covers(t) {
+	if !l.open() || !l.mayServe(t) {
 		return false
 	}
 	l.lease.Serve(t)

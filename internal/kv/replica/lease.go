@@ -71,6 +71,21 @@ func newLeader(r *replica) *leader {
 // covers reports whether a timestamp is below the end of the lease.
 func (l *leader) covers(t base.Timestamp) bool { return l.lease.Covers(t, l.supported) }
 
+// maxReadAhead is how far beyond its own clock a range's only voter serves, as other leases reach a few seconds at most.
+const maxReadAhead = time.Second
+
+// mayServe is covers for a timestamp that a request has brought. No write can commit below a read, so one that is far in
+// the future would stop the range's writes until then. A lease that needs no other voter's support has no end to say so.
+func (l *leader) mayServe(t base.Timestamp) bool {
+	if !l.covers(t) {
+		return false
+	} else if l.lease.End() != base.MaxTimestamp || t <= l.lease.MaxServed() {
+		return true
+	}
+	now, ok := l.shard.cfg.Clock.Now()
+	return !ok || t <= now.Latest.Add(maxReadAhead)
+}
+
 // supported returns the highest timestamp that a majority's support reaches now.
 func (l *leader) supported() base.Timestamp {
 	return base.Timestamp(l.state.Descriptor.Majority(func(id directory.ReplicaID) int64 { return int64(l.support(id)) }))

@@ -58,7 +58,7 @@ type participantRange leader
 
 func (o *participantRange) Paused() bool { return (*leader)(o).paused() }
 
-func (o *participantRange) Covers(t base.Timestamp) bool { return (*leader)(o).covers(t) }
+func (o *participantRange) Covers(t base.Timestamp) bool { return (*leader)(o).mayServe(t) }
 
 func (o *participantRange) NextClosed() base.Timestamp { return o.shard.closing.nextClosed }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -174,7 +175,16 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 			delete(changes, t.entry(op.Key))
 		}
 	}
+	var vacant []vacancy
+	for _, op := range ops {
+		if e := t.entry(op.Key); op.OnlyVacant && e.lockedAt == 0 {
+			vacant = append(vacant, vacancy{e, e.written})
+		}
+	}
 	skipped, err := t.hold(ctx, locks, changes, policy)
+	if vacant != nil {
+		err = t.unlockTaken(vacant, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -213,6 +223,35 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		return nil, err
 	}
 	return answered, t.get(ctx, slices.DeleteFunc(gets, (*entry).needsNoGet))
+}
+
+// vacancy is a key that has been read, and has had no row since some timestamp.
+type vacancy struct {
+	entry *entry
+	since base.Timestamp
+}
+
+// unlockTaken gives back the locks that were asked for with kv.Op.OnlyVacant, unless they have shown that there is no
+// row. It takes the error of the request for them, and returns the error to go on with.
+func (t *Txn) unlockTaken(vacant []vacancy, err error) error {
+	var part rpc.Footprint
+	for _, v := range vacant {
+		e := v.entry
+		if e.lockedAt != 0 && e.stored == nil || e.lockedAt == 0 && err == nil { // vacant, or skipped
+			continue
+		}
+		// A request that has failed may have got some of its locks all the same.
+		e.lockedAt = 0
+		t.setStored(e, nil, v.since)
+		part.Items = append(part.Items, rpc.Item{Key: e.key})
+	}
+	if part.Items == nil {
+		return err
+	}
+	slices.SortFunc(part.Items, func(a, b rpc.Item) int { return cmp.Compare(a.Key, b.Key) })
+	part.Items = slices.CompactFunc(part.Items, func(a, b rpc.Item) bool { return a.Key == b.Key })
+	t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: part})
+	return cmp.Or(err, kv.ErrConflict)
 }
 
 // needsNoGet reports whether a row is known, or has just been changed. That one must be locked to be read, which the

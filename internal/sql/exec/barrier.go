@@ -55,6 +55,7 @@ func (c *Context) claimKeys(ops []kv.Op, guarded func(i int) bool) error {
 			reads = reads[1:]
 		}
 		if !guarded(i) || ops[i].Row == nil {
+			op.OnlyVacant = guarded(i)
 			rest = append(rest, op)
 			positions = append(positions, i)
 		}
@@ -86,6 +87,7 @@ func (n *Insert) refuseHidden(c *Context, p *proposals) error {
 		for i >= p.ends[proposal] {
 			proposal++
 		}
+		p.ops[i].OnlyVacant = op.Row == nil
 		if op.Row == nil || c.writes.touched(op.Key) {
 			continue
 		}
