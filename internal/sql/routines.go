@@ -29,6 +29,13 @@ func (s *Session) Call(c *exec.Context, r *catalog.Routine, args []types.Value) 
 	return routine.Call(host{s}, c, r, args)
 }
 
+// As implements exec.Session and ddl.Session.
+func (s *Session) As(role catalog.ID, work func() error) error {
+	defer func(definer catalog.ID) { s.definer = definer }(s.definer)
+	s.definer = role
+	return work()
+}
+
 // Fire implements exec.Session.
 func (s *Session) Fire(c *exec.Context, t *exec.Trigger, old, now types.Value) (types.Value, error) {
 	s.triggerDepth++

@@ -30,12 +30,6 @@ func (c changer) Scope() catalog.Scope {
 
 func (c changer) ActsForOwner() bool { return c.actsForOwner() }
 
-func (c changer) As(role catalog.ID, work func() error) error {
-	defer func(definer catalog.ID) { c.definer = definer }(c.definer)
-	c.definer = role
-	return work()
-}
-
 func (c changer) Permit(p *exec.Plan) error { return c.permitPlan(p) }
 
 func (c changer) Role() *catalog.Role { return c.role() }

@@ -441,7 +441,13 @@ func (ch *Child) act(c *Context, obligations []DeferredCheck) error {
 	if obligations[0].update {
 		planner = ch.OnUpdate
 	}
-	if err := ch.runAction(c, action, planner, obligations); err != nil {
+	run := func() error { return ch.runAction(c, action, planner, obligations) }
+	if action == catalog.NoAction || action == catalog.Restrict {
+		return run()
+	}
+	// As in PostgreSQL, the child's BEFORE triggers, defaults and checks run as its owner. Its AFTER triggers are only
+	// queued here, and so run as whoever has made the statement.
+	if err := c.Session.As(ch.Child.OwnerID(), run); err != nil {
 		return err
 	}
 	// A default may be the very key that has gone, and a new key may be rounded to it. Such children have not changed,
