@@ -143,7 +143,7 @@ type Queue struct {
 	rows    chan kv.Pair
 	dropped atomic.Int64 // since the last entry of the kind Lost
 
-	refusals refusals
+	refusals Refusals
 }
 
 // NewQueue returns a queue, which holds its entries until Run is called.
@@ -162,11 +162,11 @@ func (q *Queue) Add(e Entry) {
 		e.Database = firstBytes(e.Database, maxNameBytes)
 		e.Detail = firstBytes(e.Detail, maxReasonBytes)
 	}
-	q.log.Info("audit", "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
-	if e.Kind == LoginRefused && !q.refusals.admit(&e) {
+	if e.Kind == LoginRefused && !q.refusals.Admit(e.Client, e.At) {
 		q.dropped.Add(1)
 		return
 	}
+	q.log.Info("audit", "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
 	e.Parameters = nil
 	select {
 	case q.rows <- e.row():
@@ -192,7 +192,7 @@ func (q *Queue) Run(ctx context.Context, stamp func(Entry) Entry) {
 			if n == 0 {
 				continue
 			}
-			lost := stamp(Entry{Kind: Lost, Detail: fmt.Sprintf("%d entries are only in this node's own log", n)})
+			lost := stamp(Entry{Kind: Lost, Detail: fmt.Sprintf("%d entries are not in this table", n)})
 			batch = append(batch, lost.row())
 		}
 		for len(q.rows) > 0 && len(batch) < maxBatch {

@@ -7,6 +7,10 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"regionfast/internal/sql/audit"
 )
 
 func TestARefusedLoginAddsLittleToTheLog(t *testing.T) {
@@ -19,4 +23,27 @@ func TestARefusedLoginAddsLittleToTheLog(t *testing.T) {
 	if logged.Len() == 0 || logged.Len() > 2000 {
 		t.Errorf("the line has %d bytes", logged.Len())
 	}
+}
+
+func TestAFloodOfRefusedLoginsAddsLittleToTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var logged strings.Builder
+		log := slog.New(slog.NewTextHandler(&logged, nil))
+		socket, _ := net.Pipe()
+		defer socket.Close()
+		c := &conn{socket: socket, server: &Server{tls: new(tls.Config), log: log}}
+		queue := audit.NewQueue(nil, log)
+		for range 1000 {
+			c.logLogin("eve", errors.New("wrong password"))
+			queue.Add(audit.Entry{Kind: audit.LoginRefused, At: time.Now(), Role: "eve"})
+		}
+		if lines := strings.Count(logged.String(), "\n"); lines != 2*60 {
+			t.Errorf("a thousand refusals made %d lines", lines)
+		}
+		time.Sleep(time.Minute)
+		c.logLogin("eve", errors.New("wrong password"))
+		if !strings.Contains(logged.String(), "earlier_ones_not_logged=940") {
+			t.Error("the log does not say how many it lacks")
+		}
+	})
 }

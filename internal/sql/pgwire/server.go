@@ -27,6 +27,7 @@ import (
 
 	"regionfast/internal/network/preauth"
 	"regionfast/internal/sql"
+	"regionfast/internal/sql/audit"
 )
 
 const (
@@ -65,6 +66,8 @@ type Server struct {
 	plainTurns        turns // of logins without TLS
 	logins            loginPacer
 	warnedOfCrowd     atomic.Int64 // when, in Unix nanoseconds
+	refusals          audit.Refusals
+	unloggedRefusals  atomic.Int64 // since the last that was logged
 
 	maxSessions int // the constant, but in tests
 	mu          sync.Mutex

@@ -58,8 +58,21 @@ func (c *conn) logLogin(user string, err error) {
 		c.server.log.Info("SQL login", "user", user, "client", client)
 	default:
 		user = fmt.Sprintf("%.63s", user) // a stranger chooses it, and the reason may repeat it
-		c.server.log.Info("SQL login refused", "user", user, "client", client, "reason", fmt.Sprintf("%.256v", err))
+		c.logRefusal(err, "user", user)
 	}
+}
+
+// logRefusal keeps to the bounds of the audit log, so that no stranger can fill the disk that has the node's own.
+func (c *conn) logRefusal(reason error, more ...any) {
+	s, client := c.server, c.socket.RemoteAddr().String()
+	if !s.refusals.Admit(client, time.Now()) {
+		s.unloggedRefusals.Add(1)
+		return
+	}
+	if count := s.unloggedRefusals.Swap(0); count > 0 {
+		more = append(more, "earlier_ones_not_logged", count)
+	}
+	s.log.Info("SQL login refused", append(more, "client", client, "reason", fmt.Sprintf("%.256v", reason))...)
 }
 
 func (c *conn) auditLogin(params map[string]string, err error) {
@@ -162,7 +175,7 @@ func (c *conn) startTLS() (err error) {
 	err = stream.Handshake()
 	socket.endTurn()
 	if err != nil && c.ctx.Err() == nil && !errors.Is(err, errClientLeft) {
-		c.server.log.Info("SQL login refused", "client", c.socket.RemoteAddr().String(), "reason", err)
+		c.logRefusal(err)
 	}
 	if refusal, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		c.auditCertificate(refusal)
