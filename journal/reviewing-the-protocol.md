@@ -55,5 +55,4 @@ The simulator ran 11,000 more seeds on four commits, half of them with `-hot-row
 
 - Every node with a listener reads the last two seconds of all notifications at each poll. A flood slows those polls for everybody.
 - An endless loop on a hot row no longer holds the row. It does take a core of the executor until it is cancelled.
-- A client that raises `53000` in a shipped transaction narrows its statement's lane, which one statement in 61 shares.
 - `TestNoRangeIsShedWhileARegionIsDown` passes without the rule that it is named for. A test in `cluster/placement` does not.

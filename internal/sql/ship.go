@@ -176,7 +176,9 @@ func (s *Session) sendShipment(ctx context.Context, request []byte) (got receipt
 		}
 	}
 	// The executor refuses a transaction either before it runs, or when it comes to a crowded row.
-	refused := errors.Is(err, kv.ErrOverloaded) || got.err != nil && got.err.Code == sqlerr.InsufficientResources
+	// A routine can raise the same code, but must not narrow a lane that others share.
+	crowded := got.err != nil && got.err.Code == sqlerr.InsufficientResources && !got.err.Raised
+	refused := errors.Is(err, kv.ErrOverloaded) || crowded
 	s.ticket.LeaveLane(ctx, refused)
 	return got, err
 }

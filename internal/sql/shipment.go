@@ -175,4 +175,5 @@ func codeError(e *sqlerr.Error, c *codec.Coder) {
 		codec.String(c, text)
 	}
 	codec.Uint(c, &e.Position)
+	c.Bool(&e.Raised)
 }
