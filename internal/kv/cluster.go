@@ -39,6 +39,8 @@ type Cluster interface {
 	// Nodes and Ranges make no trip. Ranges are in order of key.
 	Nodes() []NodeStatus
 	Ranges() []RangeStatus
+	// Removed reports whether a node has left the cluster for good. It makes no trip.
+	Removed(base.NodeID) bool
 	// Lockers returns the transactions of this node that have asked for locks. It makes no trip.
 	Lockers() []Locker
 }

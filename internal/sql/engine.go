@@ -143,6 +143,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		}
 		go e.followCatalog(ctx)
 		go e.dropLeftoverTempSchemas()
+		go e.watchRemovedNodes(ctx)
 		go e.watchForOrphans(ctx)
 		go e.watchPendingElements(ctx)
 		go e.watchStranded(ctx)

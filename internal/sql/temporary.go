@@ -5,14 +5,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"regionfast/internal/base"
+	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 )
 
 // A session's temporary tables are ordinary ones, in a schema of its own that it searches first. The
-// schema is dropped when the session ends or, if its node dies first, when that node next starts.
+// schema is dropped when the session ends or, if its node dies first, when that node next starts or has been removed.
 
 // tempPrefix begins the names of this node's temporary schemas, and tempRun those of this process.
 func (e *Engine) tempPrefix() string { return fmt.Sprintf("%s%d_", catalog.TempPrefix, e.config.Node) }
@@ -66,6 +69,21 @@ func (e *Engine) cameWithBackup(schema *catalog.Schema) bool {
 		return txn.Do(ctx, ops)
 	})
 	return err == nil && ops[0].Row != nil && schema.Written <= ops[0].Written
+}
+
+// watchRemovedNodes drops the temporary schemas of nodes that will never start again. Every node does, and the catalog's
+// lock leaves the work to the first.
+func (e *Engine) watchRemovedNodes(ctx context.Context) {
+	const every = 10 * time.Second
+	for sleep.For(ctx, every) == nil {
+		for _, schema := range catalog.All[*catalog.Schema](e.catalog.Current().Snapshot) {
+			var node base.NodeID
+			_, err := fmt.Sscanf(schema.Name, catalog.TempPrefix+"%d", &node)
+			if err == nil && e.config.Cluster.Removed(node) {
+				e.dropTempSchema(schema.Parent, schema.Name)
+			}
+		}
+	}
 }
 
 // allTemporary reports whether there are some tables, and all of them are the session's own temporary ones.

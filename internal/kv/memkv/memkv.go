@@ -185,6 +185,9 @@ func (db *DB) RaiseBarrier(_ context.Context, span base.Span, before base.Timest
 	return nil
 }
 
+// Removed implements kv.Cluster.
+func (db *DB) Removed(base.NodeID) bool { return false }
+
 // Nodes implements kv.Cluster.
 func (db *DB) Nodes() []kv.NodeStatus {
 	nodes := make([]kv.NodeStatus, len(Regions))

@@ -124,6 +124,11 @@ func (c cluster) Nodes() (nodes []kv.NodeStatus) {
 	return nodes
 }
 
+func (c cluster) Removed(id base.NodeID) bool {
+	m, known := c.membership.View().Member(id)
+	return known && m.Status == membership.Removed
+}
+
 func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 	members := c.membership.View()
 	nodes := c.Core.cluster.Load()
