@@ -14,6 +14,6 @@ look-ups ends at 2 MiB of keys. The spans that a transaction has scanned count a
 search of an inverted index with more terms than fit reads the table instead.
 
 **Test.** `TestTheKeysThatAStatementNamesAreCounted` in `sql`, and `TestTheSpansThatATransactionHasReadAreCounted` in
-`kv/txn`.
+`kv/txn`. `TestASearchWithMoreTermsThanFitReadsTheTable` in `sql`.
 
 **Cost.** A list of a million integer keys now counts about 55 MB against the sessions' memory.
