@@ -284,7 +284,14 @@ func (s *Session) permitSequence(function string, sequence *catalog.Table) error
 		if owner := catalog.Get[*catalog.Table](s.pin.Snapshot(), sequence.Sequence.OwnerTable); owner != nil && access.Held(s.pin.Snapshot(), s.role(), owner)&access.Insert != 0 {
 			held |= access.Usage
 		}
-		if held&access.Update != 0 || held&access.Usage != 0 && function != "setval" || held != 0 && function == "currval" {
+		enough := access.Update | access.Usage
+		switch function {
+		case "setval":
+			enough = access.Update
+		case "currval":
+			enough = access.Select | access.Usage
+		}
+		if held&enough != 0 {
 			return nil
 		}
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for sequence %s", sequence.Name)

@@ -40,6 +40,11 @@ func init() {
 			if s.drawn.Latest == 0 {
 				return types.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
 			}
+			if sequence := catalog.Get[*catalog.Table](s.pin.Snapshot(), s.drawn.Latest); sequence != nil {
+				if err := s.permitSequence("currval", sequence); err != nil {
+					return types.Null, err
+				}
+			}
 			return types.NewInt(s.drawn.Current[s.drawn.Latest]), nil
 		}),
 	)

@@ -71,6 +71,7 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 		tag, err = s.vacuum(n.VacuumStmt, at)
 	case *pg.Node_CheckPointStmt: // every commit is durable already
 		tag = "CHECKPOINT"
+		err = s.permit(func() error { return access.CheckSuperuser(s.role(), "do CHECKPOINT") })
 	case *pg.Node_ListenStmt:
 		tag = "LISTEN"
 		err = s.listen(n.ListenStmt.Conditionname, true)
@@ -309,7 +310,7 @@ func (s *Session) tablesToVacuum(n *pg.VacuumStmt) (tables []*catalog.Table, _ e
 // a table does here. Those who ask for a stronger one take turns with each other. Nobody else is kept out, but
 // nobody else can upset what the transaction has read and still let it commit.
 func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
-	const rowExclusive = 3
+	const accessShare, rowExclusive = 1, 3
 	if !s.inBlock(at) {
 		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
 	}
@@ -318,11 +319,24 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 		table, err := resolved(s, func() (*catalog.Table, error) { return s.Scope().FindTable(name.Schemaname, name.Relname) })
 		if err != nil {
 			return err
+		}
+		enough := access.Update | access.Delete | access.Truncate
+		switch n.Mode {
+		case accessShare:
+			enough = access.Select
+		case rowExclusive:
+			enough |= access.Insert
+		}
+		err = s.permit(func() error {
+			if access.Held(s.pin.Snapshot(), s.role(), table)&enough != 0 {
+				return nil
+			}
+			return access.Check(s.pin.Snapshot(), s.role(), access.Need{Object: table, Privileges: enough})
+		})
+		if err != nil {
+			return err
 		} else if n.Mode <= rowExclusive {
 			continue
-		}
-		if err := s.permitPlan(&exec.Plan{Needs: []access.Need{{Object: table, Privileges: access.Update}}}); err != nil {
-			return err
 		}
 		if got, err := s.lockAdvisory(catalog.LockKey(table.ID), true, !n.Nowait); err != nil {
 			return err

@@ -5,12 +5,45 @@ import (
 	"slices"
 	"strings"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/types"
 )
 
-// This file is information_schema, the standard's view of the same things.
+// This file is information_schema, the standard's view of the same things. Unlike pg_catalog, it shows a role only the
+// objects that it owns or has some privilege on.
+
+// The privileges that show an object, its columns, and its constraints and triggers.
+const (
+	anyPrivilege      = ^catalog.Privileges(0)
+	columnPrivileges  = access.Select | access.Insert | access.Update | access.References
+	writersPrivileges = anyPrivilege &^ access.Select
+)
+
+// user returns the role that is looking. A schema change has none, and sees all that admin does.
+func (s scope) user() *catalog.Role {
+	return catalog.Get[*catalog.Role](s.Snapshot, cmp.Or(s.UserID, catalog.OwnerRole))
+}
+
+func (s scope) owns(object catalog.Object) bool {
+	return access.CheckOwner(s.Snapshot, s.user(), object) == nil
+}
+
+// shows reports whether the role owns an object, or has one of some privileges on it.
+func (s scope) shows(object catalog.Object, privileges catalog.Privileges) bool {
+	return s.owns(object) || access.Held(s.Snapshot, s.user(), object)&privileges != 0
+}
+
+// shown returns those of some objects that the role is shown.
+func shown[T catalog.Object](s scope, privileges catalog.Privileges, all []T) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(object T) bool { return !s.shows(object, privileges) })
+}
+
+// shownConstraints is shown for constraints, which go by their tables.
+func (s scope) shownConstraints(privileges catalog.Privileges, all []constraint) []constraint {
+	return slices.DeleteFunc(all, func(c constraint) bool { return !s.shows(c.table, privileges) })
+}
 
 func yesNo(b bool) string { return choose(b, "YES", "NO") }
 
@@ -35,16 +68,16 @@ func schemata(s scope, add func(fields)) {
 }
 
 func tables(s scope, add func(fields)) {
-	for _, t := range s.unmaterialized(catalog.Stored, catalog.View, catalog.Virtual) {
+	for _, t := range shown(s, anyPrivilege, s.unmaterialized(catalog.Stored, catalog.View, catalog.Virtual)) {
 		add(s.ofTable(t, fields{"table_type": choose(relationKind(t) == "v", "VIEW", choose(s.temporary(t.Parent), "LOCAL TEMPORARY", "BASE TABLE")),
 			"is_insertable_into": yesNo(slices.Contains(s.writable(t), true)), "is_typed": "NO"}))
 	}
 }
 
 func views(s scope, add func(fields)) {
-	for _, t := range s.relations(catalog.View) {
+	for _, t := range shown(s, anyPrivilege, s.relations(catalog.View)) {
 		writable := yesNo(slices.Contains(s.writable(t), true))
-		add(s.ofTable(t, fields{"view_definition": s.viewDefinition(t), "is_updatable": writable,
+		add(s.ofTable(t, fields{"view_definition": when(s.owns(t), s.viewDefinition(t)), "is_updatable": writable,
 			"check_option": strings.ToUpper(cmp.Or(t.View.CheckOption, "none")), "is_insertable_into": writable,
 			"is_trigger_updatable":       yesNo(t.HasInsteadOf(catalog.OnUpdate)),
 			"is_trigger_deletable":       yesNo(t.HasInsteadOf(catalog.OnDelete)),
@@ -63,7 +96,7 @@ func (s scope) writable(t *catalog.Table) []bool {
 }
 
 func columns(s scope, add func(fields)) {
-	for _, t := range s.unmaterialized(catalog.Stored, catalog.View, catalog.Virtual) {
+	for _, t := range shown(s, columnPrivileges, s.unmaterialized(catalog.Stored, catalog.View, catalog.Virtual)) {
 		writable := s.writable(t)
 		for i, c := range t.Columns {
 			f := s.ofTable(t, fields{"column_name": c.Name, "ordinal_position": c.ID, "dtd_identifier": itoa(c.ID), "is_nullable": yesNo(s.isNullable(c)),
@@ -139,7 +172,7 @@ func describeType(f fields, t *types.Type) {
 }
 
 func sequences(s scope, add func(fields)) {
-	for _, t := range s.relations(catalog.Sequence) {
+	for _, t := range shown(s, anyPrivilege, s.relations(catalog.Sequence)) {
 		q := t.Sequence
 		if q.OwnerTable != 0 && s.table(q.OwnerTable).Column(q.OwnerColumn).Identity != 0 {
 			continue
@@ -157,8 +190,8 @@ func (s scope) constraintsOfTables() []constraint {
 }
 
 // eachNotNull visits the CHECK constraints that the standard makes of NOT NULL.
-func (s scope) eachNotNull(visit func(constraint, *catalog.Column)) {
-	for _, t := range s.unmaterialized(catalog.Stored) {
+func (s scope) eachNotNull(privileges catalog.Privileges, visit func(constraint, *catalog.Column)) {
+	for _, t := range shown(s, privileges, s.unmaterialized(catalog.Stored)) {
 		for _, c := range t.Columns {
 			if c.NotNull {
 				visit(constraint{name: itoa(t.Parent) + "_" + itoa(t.ID) + "_" + itoa(c.ID) + "_not_null", table: t}, c)
@@ -168,11 +201,11 @@ func (s scope) eachNotNull(visit func(constraint, *catalog.Column)) {
 }
 
 func tableConstraints(s scope, add func(fields)) {
-	s.eachNotNull(func(c constraint, _ *catalog.Column) {
+	s.eachNotNull(writersPrivileges, func(c constraint, _ *catalog.Column) {
 		f := fields{"constraint_type": "CHECK", "enforced": "YES", "is_deferrable": "NO", "initially_deferred": "NO"}
 		add(s.ofConstraint(c, s.ofTable(c.table, f)))
 	})
-	for _, c := range s.constraintsOfTables() {
+	for _, c := range s.shownConstraints(writersPrivileges, s.constraintsOfTables()) {
 		add(s.ofConstraint(c, s.ofTable(c.table, fields{"constraint_type": constraintTypes[c.kind], "enforced": "YES",
 			"is_deferrable": yesNo(c.foreign != nil && c.foreign.Deferrable || c.index != nil && c.index.Deferrable), "initially_deferred": yesNo(c.foreign != nil && c.foreign.Deferred || c.index != nil && c.index.Deferred),
 			"nulls_distinct": when(c.kind == "u", yesNo(c.index != nil && !c.index.NullsNotDistinct))})))
@@ -180,10 +213,10 @@ func tableConstraints(s scope, add func(fields)) {
 }
 
 func checkConstraints(s scope, add func(fields)) {
-	s.eachNotNull(func(c constraint, column *catalog.Column) {
+	s.eachNotNull(0, func(c constraint, column *catalog.Column) {
 		add(s.ofConstraint(c, fields{"check_clause": column.Name + " IS NOT NULL"}))
 	})
-	for _, c := range s.constraints() {
+	for _, c := range s.shownConstraints(0, s.constraints()) {
 		if c.check != nil {
 			add(s.ofConstraint(c, fields{"check_clause": strings.TrimPrefix(s.constraintDefinition(c, false), "CHECK ")}))
 		}
@@ -191,7 +224,7 @@ func checkConstraints(s scope, add func(fields)) {
 }
 
 func keyColumnUsage(s scope, add func(fields)) {
-	for _, c := range s.constraints() {
+	for _, c := range s.shownConstraints(columnPrivileges, s.constraints()) {
 		for i, id := range choose(c.check == nil, c.columns, nil) {
 			f := s.ofConstraint(c, s.ofTable(c.table, fields{"column_name": c.table.Column(id).Name, "ordinal_position": i + 1}))
 			if k := c.foreign; k != nil {
@@ -210,14 +243,14 @@ func constraintColumnUsage(s scope, add func(fields)) {
 			t = s.table(c.foreign.Parent)
 			used = c.foreign.ParentColumns
 		}
-		for _, id := range used {
+		for _, id := range choose(s.owns(t), used, nil) {
 			add(s.ofConstraint(c, s.ofTable(t, fields{"column_name": t.Column(id).Name})))
 		}
 	}
 }
 
 func referentialConstraints(s scope, add func(fields)) {
-	for _, c := range s.constraints() {
+	for _, c := range s.shownConstraints(writersPrivileges, s.constraints()) {
 		if k := c.foreign; k != nil {
 			f := s.ofConstraint(c, fields{"match_option": choose(k.MatchFull, "FULL", "NONE"), "update_rule": actionNames[k.OnUpdate], "delete_rule": actionNames[k.OnDelete]})
 			parent := s.table(k.Parent)

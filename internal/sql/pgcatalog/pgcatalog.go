@@ -54,7 +54,7 @@ var sources = map[string]source{
 	"schemata": schemata, "tables": tables, "columns": columns, "views": views, "sequences": sequences,
 	"table_constraints": tableConstraints, "key_column_usage": keyColumnUsage, "check_constraints": checkConstraints,
 	"constraint_column_usage": constraintColumnUsage, "referential_constraints": referentialConstraints,
-	"table_privileges": tablePrivileges, "role_table_grants": tablePrivileges,
+	"table_privileges": tablePrivileges, "role_table_grants": roleTableGrants,
 }
 
 // The OIDs of catalog tables that other rows refer to.
@@ -85,6 +85,7 @@ func init() {
 		assert.That(!taken[id], "%s has the OID of another table", words[1])
 		taken[id] = true
 		t := newTable(words[3:], sources[words[1]])
+		t.byRole = schema == catalog.InformationSchema
 		rows := t.cachedRows
 		switch words[1] {
 		case "pg_settings":
@@ -101,6 +102,7 @@ type table struct {
 	ordinal map[string]int
 	blank   []types.Value
 	source  source
+	byRole  bool // its rows depend on who is looking
 	// Clients' queries read one table many times over, in a subquery for each row of another.
 	last atomic.Pointer[computed]
 }
@@ -138,8 +140,10 @@ func (t *table) cachedRows(env *types.Env, emit func([]types.Value) error) error
 	s := scopeOf(env)
 	c := t.last.Load()
 	s.ReadAll()
-	if c == nil || !c.scope.Same(s.Snapshot) || c.scope.DatabaseID != s.DatabaseID || c.scope.Temp != s.Temp || !slices.Equal(c.scope.Path, s.Path) {
+	if c == nil || !c.scope.Same(s.Snapshot) || c.scope.DatabaseID != s.DatabaseID || c.scope.Temp != s.Temp ||
+		!slices.Equal(c.scope.Path, s.Path) || t.byRole && c.scope.UserID != s.UserID {
 		c = &computed{scope: s.Scope}
+		c.scope.Env = nil // or this would keep the session
 		t.source(s, func(f fields) { c.rows = append(c.rows, t.row(f)) })
 		t.last.Store(c)
 	}

@@ -165,9 +165,22 @@ func pgDefaultACL(s scope, add func(fields)) {
 	}
 }
 
-func tablePrivileges(s scope, add func(fields)) {
+func tablePrivileges(s scope, add func(fields)) { tableGrants(s, true, add) }
+
+func roleTableGrants(s scope, add func(fields)) { tableGrants(s, false, add) }
+
+// tableGrants lists what the role's memberships have granted or been granted, and perhaps what PUBLIC has.
+func tableGrants(s scope, withPublic bool, add func(fields)) {
+	var own []*catalog.Role
+	if user := s.user(); user != nil {
+		own = slices.Collect(access.Memberships(s.Snapshot, user))
+	}
 	for _, t := range s.unmaterialized(catalog.Stored, catalog.View) {
+		owns := s.owns(t)
 		for _, r := range catalog.All[*catalog.Role](s.Snapshot) {
+			if !owns && !choose(r.ID == catalog.Everybody, withPublic, slices.Contains(own, r)) {
+				continue
+			}
 			for _, p := range privilegesIn(access.Direct(r, t)) {
 				grantee := choose(r.ID == catalog.Everybody, "PUBLIC", r.Name)
 				add(s.ofTable(t, fields{"grantor": s.ownerName(t), "grantee": grantee,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
@@ -105,12 +106,12 @@ func pgAggregate(s scope, add func(fields)) {
 }
 
 func informationParameters(s scope, add func(fields)) {
-	for _, r := range s.routines() {
+	for _, r := range shown(s, access.Execute, s.routines()) {
 		for i, p := range r.Params {
 			dataType, udt := s.namesOfType(p.TypeOID)
 			f := fields{"ordinal_position": i + 1, "dtd_identifier": itoa(i + 1), "parameter_name": orNull(p.Name),
 				"parameter_mode": choose(p.IsInput(), "IN", "") + choose(p.IsOutput(), "OUT", ""),
-				"is_result":      "NO", "as_locator": "NO", "parameter_default": orNull(p.Default),
+				"is_result":      "NO", "as_locator": "NO", "parameter_default": when(s.owns(r), orNull(p.Default)),
 				"data_type": dataType}
 			add(s.named(s.named(f, "udt", s.schemaOfType(p.TypeOID), udt), "specific", r.Parent, r.Name+"_"+itoa(r.ID)))
 		}
@@ -128,11 +129,11 @@ func (s scope) namesOfType(oid types.OID) (dataType any, udt string) {
 }
 
 func informationRoutines(s scope, add func(fields)) {
-	for _, r := range s.routines() {
+	for _, r := range shown(s, access.Execute, s.routines()) {
 		f := fields{"routine_type": choose(r.Procedure, "PROCEDURE", "FUNCTION"), "parameter_style": "GENERAL",
 			"sql_data_access": "MODIFIES", "schema_level_routine": "YES", "max_dynamic_result_sets": 0,
 			"as_locator": "NO", "is_udt_dependent": "NO",
-			"routine_body": choose(r.Language == "sql", "SQL", "EXTERNAL"), "routine_definition": r.Body, "external_language": strings.ToUpper(r.Language),
+			"routine_body": choose(r.Language == "sql", "SQL", "EXTERNAL"), "routine_definition": when(s.owns(r), r.Body), "external_language": strings.ToUpper(r.Language),
 			"is_deterministic": yesNo(r.Volatility == catalog.Immutable), "security_type": choose(r.Definer, "DEFINER", "INVOKER")}
 		if dataType, udt := s.namesOfType(r.Result); !r.Procedure {
 			maps.Copy(f, fields{"data_type": dataType, "is_null_call": yesNo(r.Strict), "dtd_identifier": "0"})
@@ -271,7 +272,7 @@ func pgTrigger(s scope, add func(fields)) {
 }
 
 func informationTriggers(s scope, add func(fields)) {
-	for _, t := range s.relations(catalog.Stored, catalog.View) {
+	for _, t := range shown(s, writersPrivileges, s.relations(catalog.Stored, catalog.View)) {
 		orders := map[string]int{}
 		for _, x := range s.triggersOf(t) {
 			for _, command := range (x.Events &^ catalog.OnTruncate).Commands() {
@@ -279,7 +280,8 @@ func informationTriggers(s scope, add func(fields)) {
 				orders[group]++
 				add(s.named(fields{"event_manipulation": command, "event_object_catalog": s.databaseName(), "event_object_schema": s.schemaName(t.Parent),
 					"event_object_table": t.Name, "action_statement": s.triggerAction(x.Trigger),
-					"action_condition": when(x.When != "", withBrackets(s.spelled(t, x.When))), "action_order": orders[group],
+					"action_condition":           when(x.When != "" && s.owns(t), withBrackets(s.spelled(t, x.When))),
+					"action_order":               orders[group],
 					"action_reference_old_table": orNull(x.OldTable), "action_reference_new_table": orNull(x.NewTable),
 					"action_orientation": choose(x.Row, "ROW", "STATEMENT"), "action_timing": x.Timing()}, "trigger", t.Parent, x.Name))
 			}
