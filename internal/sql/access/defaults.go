@@ -78,6 +78,9 @@ func (c *change) defaultsConcern(options []*pg_query.Node) (creators []*catalog.
 		for _, item := range option.GetDefElem().Arg.GetList().Items {
 			if spec := item.GetRoleSpec(); spec != nil {
 				role, err := c.find(spec)
+				if err == nil && !isMember(c.Snapshot, c.user, role.ID) {
+					err = CheckSuperuser(c.user, "change the default privileges of another role")
+				}
 				if err != nil {
 					return nil, nil, err
 				}

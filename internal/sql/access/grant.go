@@ -24,6 +24,13 @@ func (c *change) grant(s *pg_query.GrantStmt) error {
 	if err != nil {
 		return err
 	}
+	if s.Grantor != nil {
+		if grantor, err := c.find(s.Grantor); err != nil {
+			return err
+		} else if grantor.ID != c.user.ID {
+			return sqlerr.New(sqlerr.FeatureNotSupported, "grantor must be current user")
+		}
+	}
 	if kindsNamed[s.Objtype] == 0 {
 		return checkAlreadySo(s)
 	}

@@ -42,9 +42,9 @@ func grantOrRevoke(isGrant bool) string {
 }
 
 // Permit returns an error unless the user is a superuser, or only sets their own password. A superuser who acts for an
-// owner may also grant what that role owns.
+// owner may also grant what that role owns, or will.
 func Permit(scope catalog.Scope, user *catalog.Role, forOwner bool, statement *pg_query.Node) error {
-	if forOwner && statement.GetGrantStmt() != nil {
+	if forOwner && (statement.GetGrantStmt() != nil || statement.GetAlterDefaultPrivilegesStmt() != nil) {
 		return nil
 	}
 	s := statement.GetAlterRoleStmt()

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -25,6 +26,7 @@ func (d *change) model(table catalog.ID, like *pg.TableLikeClause) *catalog.Tabl
 	named, _ := d.before.FindType(d.split(namesOf(like.Relation))).(*catalog.Table)
 	refuse(named != nil && named.Kind == catalog.Composite, "LIKE with a composite type")
 	original := must(d.before.FindTable(d.split(namesOf(like.Relation))))
+	check(access.Check(d.before.Snapshot, d.Role(), access.Need{Object: original, Privileges: access.Select}))
 	model := original.Clone()
 	for _, e := range expressions(model) {
 		*e.text = exprText(d.borrowed(original, *e.text, d.table(table)), "", "")

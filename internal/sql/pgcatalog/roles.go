@@ -4,11 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
-	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
-	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
@@ -208,90 +205,4 @@ func aclDefault(s scope, a args) any {
 
 func init() {
 	lookup("acldefault", types.ACLItem.Array(), aclDefault, "char oid")
-
-	mayCall := func(s scope, role *catalog.Role, id catalog.ID, privilege string) bool {
-		r := catalog.Get[*catalog.Routine](s.Snapshot, id)
-		return r != nil && access.Held(s.Snapshot, role, r)&access.Named(privilege) != 0
-	}
-	inquiry("has_function_privilege", types.RegProcedure, mayCall)
-	for _, kind := range []string{"table", "sequence", "any_column"} {
-		inquiry("has_"+kind+"_privilege", types.RegClass, func(s scope, role *catalog.Role, id catalog.ID, privilege string) bool {
-			return s.table(id) != nil && access.Held(s.Snapshot, role, s.table(id))&access.Named(privilege) != 0
-		})
-	}
-	registerColumnInquiries()
-	mayUse := func(_ scope, role *catalog.Role, _ catalog.ID, privilege string) bool {
-		return role.Superuser || privilege == "usage" || privilege == "connect"
-	}
-	inquiry("has_schema_privilege", types.RegNamespace, mayUse)
-	inquiry("has_type_privilege", types.RegType, mayUse)
-	inquiry("has_database_privilege", nil, mayUse)
-	inquiry("pg_has_role", types.RegRole, func(s scope, role *catalog.Role, id catalog.ID, _ string) bool {
-		return role.Superuser || slices.ContainsFunc(slices.Collect(access.Memberships(s.Snapshot, role)), func(r *catalog.Role) bool { return r.ID == id })
-	})
-}
-
-// inquiry registers name([role,] object, privileges), where the role and the object are names or OIDs.
-// An object's name is looked up as a kind, unless that is nil.
-func inquiry(name string, kind *types.Type, holds func(scope, *catalog.Role, catalog.ID, string) bool) {
-	eval := func(env *types.Env, a []types.Value) (_ types.Value, err error) {
-		s := scopeOf(env)
-		who := types.NewString(catalog.ViewerOf(env).User())
-		if len(a) == 3 {
-			who = a[0]
-			a = a[1:]
-		}
-		role := choose(who.Kind() == types.KindInt, catalog.Get[*catalog.Role](s.Snapshot, catalog.ID(who.Int())), s.Role(who.Str()))
-		if role == nil {
-			return types.Null, sqlerr.New(sqlerr.UndefinedObject, "role %q does not exist", who.Str())
-		}
-		id := catalog.ID(a[0].Int())
-		if a[0].Kind() != types.KindInt && kind != nil {
-			id, err = s.OIDOf(kind, a[0].Str())
-		}
-		return types.NewBool(slices.ContainsFunc(strings.Split(strings.ToLower(a[1].Str()), ","), func(privilege string) bool {
-			return holds(s, role, id, strings.TrimSpace(privilege))
-		})), err
-	}
-	for _, who := range [][]*types.Type{nil, {types.Name}, {types.Oid}} {
-		for _, object := range []*types.Type{types.Text, types.Oid} {
-			builtin.Register(builtin.Func{Name: name, Args: append(slices.Clone(who), object, types.Text), Result: types.Bool, Volatility: builtin.Stable, Eval: eval})
-		}
-	}
-}
-
-// registerColumnInquiries makes has_column_privilege out of each has_table_privilege, since privileges are granted
-// only on whole tables. The column, a name or a number, comes before the last argument.
-func registerColumnInquiries() {
-	for _, onTable := range builtin.Overloads("has_table_privilege") {
-		at := len(onTable.Args) - 1
-		eval := func(env *types.Env, a []types.Value) (types.Value, error) {
-			exists, err := scopeOf(env).hasColumn(a[at-1], a[at])
-			if !exists {
-				return types.Null, err
-			}
-			return onTable.Eval(env, slices.Concat(a[:at], a[at+1:]))
-		}
-		for _, column := range []*types.Type{types.Text, types.Int2} {
-			builtin.Register(builtin.Func{Name: "has_column_privilege", Result: types.Bool, Volatility: builtin.Stable,
-				Args: slices.Insert(slices.Clone(onTable.Args), at, column), Eval: eval})
-		}
-	}
-}
-
-// hasColumn takes a name or a number for each. Only a name that is unknown is an error.
-func (s scope) hasColumn(table, column types.Value) (_ bool, err error) {
-	id := catalog.ID(table.Int())
-	if table.Kind() != types.KindInt {
-		id, err = s.OIDOf(types.RegClass, table.Str())
-	}
-	switch t := s.table(id); {
-	case err != nil || t == nil:
-		return false, err
-	case column.Kind() == types.KindInt:
-		return column.Int() > 0 && t.Column(row.Column(column.Int())) != nil, nil
-	case t.Named(column.Str()) < 0:
-		return false, sqlerr.New(sqlerr.UndefinedColumn, "column %q of relation %q does not exist", column.Str(), t.Name)
-	}
-	return true, nil
 }

@@ -1,0 +1,104 @@
+package sql
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// Two of the modes of LOCK TABLE, as PostgreSQL numbers them.
+const accessShareMode, rowExclusiveMode = 1, 3
+
+// lockTables does nothing for the modes that only keep a definition from changing, as any statement's use of
+// a table does here. Those who ask for a stronger one take turns with each other. Nobody else is kept out, but
+// nobody else can upset what the transaction has read and still let it commit.
+func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
+	if !s.inBlock(at) {
+		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
+	}
+	for _, rel := range n.Relations {
+		needs, err := resolved(s, func() ([]access.Need, error) { return s.lockedWith(rel.GetRangeVar()) })
+		if err == nil {
+			err = s.permit(func() error { return s.mayLock(needs, n.Mode) })
+		}
+		if err != nil {
+			return err
+		} else if n.Mode <= rowExclusiveMode {
+			continue
+		}
+		for _, need := range needs {
+			tables := []*catalog.Table{need.Object.(*catalog.Table)}
+			if rel.GetRangeVar().Inh {
+				tables = s.pin.Snapshot().Tree(tables[0])
+			}
+			for _, table := range tables {
+				if got, err := s.lockAdvisory(catalog.LockKey(table.ID), true, !n.Nowait); err != nil {
+					return err
+				} else if !got {
+					return sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on relation %q", table.Name)
+				}
+				s.noteTableLock(table, n.Mode)
+			}
+		}
+	}
+	return nil
+}
+
+// lockedWith returns the relation with a name, and what it reads if it is a view, each with whose rights count for it.
+func (s *Session) lockedWith(name *pg.RangeVar) ([]access.Need, error) {
+	table, err := s.Scope().FindTable(name.Schemaname, name.Relname)
+	switch {
+	case err != nil:
+		return nil, err
+	case !isLockable(table):
+		return nil, sqlerr.New(sqlerr.WrongObjectType, "cannot lock relation %q", table.Name)
+	case table.Kind != catalog.View:
+		return []access.Need{{Object: table}}, nil
+	}
+	scope := s.Scope()
+	scope.UserID = 0 // what a policy reads is not locked
+	from := []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: name}}}
+	query := &pg.SelectStmt{FromClause: from, Op: pg.SetOperation_SETOP_NONE}
+	p, err := plan.Statement(plan.Options{Scope: scope}, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range p.Uses { // a plan lists no need for what admin's views read
+		p.Needs = append(p.Needs, access.Need{Object: t, ViewOwner: catalog.OwnerRole})
+	}
+	return slices.DeleteFunc(p.Needs, func(need access.Need) bool {
+		t, _ := need.Object.(*catalog.Table)
+		return t == nil || t != table && (!isLockable(t) || catalog.IsSystem(t))
+	}), nil
+}
+
+func isLockable(t *catalog.Table) bool {
+	return t.Kind == catalog.View || t.Kind == catalog.Virtual || t.Kind == catalog.Stored && !t.IsMaterialized()
+}
+
+// mayLock returns an error unless there is, for each relation, one of the privileges that allow a mode.
+func (s *Session) mayLock(needs []access.Need, mode int32) error {
+	enough := access.Update | access.Delete | access.Truncate
+	switch mode {
+	case accessShareMode:
+		enough = access.Select
+	case rowExclusiveMode:
+		enough |= access.Insert
+	}
+	in := s.pin.Snapshot()
+	for _, need := range needs {
+		role := s.role()
+		if need.ViewOwner != 0 {
+			role = catalog.Get[*catalog.Role](in, need.ViewOwner)
+		}
+		if access.Held(in, role, need.Object)&enough == 0 {
+			return access.Check(in, role, access.Need{Object: need.Object, Privileges: enough})
+		}
+	}
+	return nil
+}
