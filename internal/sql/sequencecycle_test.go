@@ -1,10 +1,10 @@
 package sql
 
 import (
+	"bytes"
 	"fmt"
+	"runtime/debug"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 func TestASequenceThatHasCycledGoesOnFromItsLastValue(t *testing.T) {
@@ -20,9 +20,31 @@ func TestASequenceThatHasCycledGoesOnFromItsLastValue(t *testing.T) {
 	if last != reserved {
 		t.Fatalf("a whole round from %d ended at %d", reserved, last)
 	}
-	var symptom error
 	if next := quiet.number("SELECT nextval('s')"); next != last+1 {
-		symptom = fmt.Errorf("%d came after %d", next, last)
+		t.Errorf("%d came after %d", next, last)
 	}
-	knownbug.Expect(t, "new-cycle-repeats-early", symptom)
 }
+
+// Another node sets the sequence to the value that it shows there, which is the end of this node's block.
+func TestAReservationDoesNotGiveBackValuesBelowASetval(t *testing.T) {
+	for _, cache := range []int{1, 100} {
+		other, db := open(t, fmt.Sprintf("CREATE SEQUENCE s CACHE %d", cache))
+		c, hook := meddled(t, db)
+		c.must("SELECT nextval('s'), nextval('s')")
+		c.must("ALTER SEQUENCE s MAXVALUE 1000000") // so that the node's next call reserves, whatever it has in hand
+		c.must("SELECT FROM s")
+		set := other.number("SELECT last_value FROM s")
+		hook.meddle = func() {
+			if !reserving() {
+				return
+			}
+			hook.meddle = nil
+			other.must(fmt.Sprintf("SELECT setval('s', %d)", set))
+		}
+		if next := c.number("SELECT nextval('s')"); next <= set || hook.meddle != nil {
+			t.Errorf("with CACHE %d, %d came after a setval of %d", cache, next, set)
+		}
+	}
+}
+
+func reserving() bool { return bytes.Contains(debug.Stack(), []byte("/sequence.(*Allocators).move(")) }

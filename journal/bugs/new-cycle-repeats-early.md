@@ -1,19 +1,17 @@
-# A sequence with CYCLE can repeat a few values before it has gone round
+# A sequence could repeat values after a whole cycle, or go back behind a setval
 
-Status: open.
+Status: fixed.
 
 **How it showed.** With `MAXVALUE 3000 CYCLE`, one node drew 1 and 2 in a statement. Another then drew 5 to 3000, and 1
-to 4. The first node's next value was 3, where 5 was due.
+to 4. The first node's next value was 3, where 5 was due. Likewise, if a `setval` to the `last_value` that another node
+shows committed during a node's reservation, that node went on below the value that had been set, under any `CACHE`.
 
-**Cause.** A node gives back the rest of its block if the stored position is still that block's end (`leftover.actual`
-in `sql/sequence`). It takes that to mean that nobody has drawn since, which is false after exactly a whole round.
+**Cause.** A node gave back the rest of its block if the stored position was still that block's end. It took that to
+mean that nobody had moved the sequence since.
 
-**Fix.** None yet. Never to give back under `CYCLE` would leave gaps even on one node, and to reserve nothing ahead
-would cost two trips a row. Left to try: count the rounds in the position's row, and compare that too.
+**Fix.** It also compares the timestamp of the position's row with that of its own reservation.
 
-**Test.** `TestASequenceThatHasCycledGoesOnFromItsLastValue` in `sql`, expected to fail.
+**Test.** `TestASequenceThatHasCycledGoesOnFromItsLastValue` and `TestAReservationDoesNotGiveBackValuesBelowASetval` in
+`sql`.
 
 **Cost.** None.
-
-**Known issue.** A sequence with `CYCLE` can repeat its latest few values, if other nodes draw exactly a whole round
-between two draws of one node.

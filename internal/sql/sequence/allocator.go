@@ -53,8 +53,8 @@ type allocator struct {
 
 	def     catalog.SequenceDef
 	current block
-	ahead   chan block // the next block, if it is being reserved; an empty one if that failed
-	size    int64      // of the last block
+	ahead   chan reserved // the next block, if it is being reserved; an empty one if that failed
+	size    int64         // of the last block
 	usedAt  time.Time
 	leftover
 
@@ -64,21 +64,22 @@ type allocator struct {
 // leftover is the part of a node's latest block that it has not handed out.
 type leftover struct {
 	handed      Position // where the sequence would be without it
-	reserved    Position // at the end of the block
+	reserved    version  // that the block's reservation wrote
 	mayGiveBack bool
 }
 
-// actual returns where the sequence really is. If the stored position is still the end of our block, nobody
-// has reserved any since, and the rest of that block can be given back.
-func (l leftover) actual(stored Position) Position {
+// actual returns where the sequence really is. If the stored position is still the one that we wrote, nobody
+// has moved it since, and the rest of our block can be given back. An equal position would not do, as a whole cycle or a
+// setval can bring that about.
+func (l leftover) actual(stored version) Position {
 	if l.mayGiveBack && stored == l.reserved {
 		return l.handed
 	}
-	return stored
+	return stored.Position
 }
 
 // giveBack is actual for a reservation. Whatever becomes of that, the block no longer ends where it did.
-func (l *leftover) giveBack(stored Position) Position {
+func (l *leftover) giveBack(stored version) Position {
 	at := l.actual(stored)
 	*l = leftover{}
 	return at
@@ -178,31 +179,33 @@ func (q *Allocators) Next(ctx context.Context, pin *catalog.Pin, table *catalog.
 	}
 	grown := min(max(a.size*4, min(a.size, 1)*secondBlock, a.waiting.Load()*64, a.def.Cache, 1), maxBlock)
 	if a.current.count == 0 {
+		var next reserved
 		if a.ahead != nil {
 			select {
-			case a.current = <-a.ahead:
+			case next = <-a.ahead:
 				a.ahead = nil
 			case <-ctx.Done():
 				return 0, ctx.Err()
 			}
 		}
-		if a.current.count == 0 || a.current.isBehind(last, &a.def) {
-			if a.current, err = q.reserve(ctx, table, grown, a.giveBack); err != nil {
+		if next.count == 0 || next.isBehind(last, &a.def) {
+			if next, err = q.reserve(ctx, table, grown, a.giveBack); err != nil {
 				return 0, err
 			}
 		}
 		a.size = grown
-		a.leftover = leftover{reserved: a.current.end(&a.def)}
+		a.current = next.block
+		a.leftover = leftover{reserved: version{next.end(&a.def), next.committedAt}}
 		// A RESTART deletes the old position, so a block that was reserved after one repeats the first values.
 		if err := pin.ConfirmNow(ctx); err != nil {
 			a.dropBlocks()
 			return 0, err
 		}
 	} else if a.ahead == nil && a.size >= 256 && a.current.count <= a.size/2 {
-		ahead := make(chan block, 1)
+		ahead := make(chan reserved, 1)
 		a.ahead = ahead
 		go retry.UpTo(q.life(), 1, func(ctx context.Context) error {
-			b, err := q.reserve(ctx, table, grown, func(at Position) Position { return at })
+			b, err := q.reserve(ctx, table, grown, func(at version) Position { return at.Position })
 			ahead <- b
 			return err
 		})
@@ -257,11 +260,12 @@ func (q *Allocators) Read(ctx context.Context, pin *catalog.Pin, table *catalog.
 	if err == nil {
 		err = pin.ConfirmSequence(ctx, table)
 	}
-	at := a.actual(decodePosition(table.Sequence, ops[0].Row))
+	stored := versionOf(table.Sequence, &ops[0])
+	at := a.actual(stored)
 	a.ordered.mu.Lock()
 	defer a.ordered.mu.Unlock()
-	if a.ordered.def.Generation == table.Sequence.Generation {
-		at = a.ordered.actual(at)
+	if a.ordered.def.Generation == table.Sequence.Generation && at == stored.Position {
+		at = a.ordered.actual(stored)
 	}
 	return at, err
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -179,12 +178,11 @@ type reservation struct {
 	ordered *ordered
 	table   *catalog.Table
 
-	served      []*waiter
-	found       Position // before it
-	block       block
-	epoch       int
-	beganAt     time.Time
-	committedAt base.Timestamp
+	served  []*waiter
+	found   Position // before it
+	epoch   int
+	beganAt time.Time
+	reserved
 }
 
 var errNobodyWaits = errors.New("the calls that waited for the sequence have been cancelled")
@@ -201,8 +199,9 @@ func (r *reservation) gather() {
 }
 
 // advance chooses the block, under the lock of the position's row.
-func (r *reservation) advance(at Position) (_ Position, err error) {
+func (r *reservation) advance(stored version) (_ Position, err error) {
 	o := r.ordered
+	at := stored.Position
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r.gather()
@@ -215,7 +214,7 @@ func (r *reservation) advance(at Position) (_ Position, err error) {
 	r.found = at
 	size := r.size()
 	if o.repeaters == 0 && o.def.Generation == r.table.Sequence.Generation {
-		at = o.actual(at)
+		at = o.actual(stored)
 		o.rest = block{}
 	}
 	o.leftover = leftover{}
@@ -256,7 +255,7 @@ func (r *reservation) finish(err error) {
 	o.rest = r.block
 	o.beganAt = r.beganAt
 	o.committedAt = r.committedAt
-	o.leftover = leftover{reserved: o.end, mayGiveBack: true}
+	o.leftover = leftover{reserved: version{o.end, r.committedAt}, mayGiveBack: true}
 	enough := min(int64(len(r.served)), r.block.count) // fewer at the end of the sequence
 	for _, w := range r.served[:enough] {
 		w.value = o.take()
@@ -270,12 +269,6 @@ func (r *reservation) finish(err error) {
 		o.leftover = leftover{}
 	}
 }
-
-// BeginAttempt implements kv.Guard, which a reservation is only so as to learn its timestamp.
-func (r *reservation) BeginAttempt(context.Context) (kv.Window, error) { return kv.Window{}, nil }
-
-// EndAttempt implements kv.Guard.
-func (r *reservation) EndAttempt(committed base.Timestamp, _ bool) { r.committedAt = committed }
 
 // GiveBack takes back the values that a discarded run has drawn under CACHE 1, as far as they are the node's latest.
 // The next reservation hands them out again, unless another node has drawn since.

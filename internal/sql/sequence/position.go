@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
@@ -15,6 +16,16 @@ import (
 type Position struct {
 	Last   int64
 	Called bool // Last has been handed out, as with PostgreSQL's is_called
+}
+
+// version is a position as one transaction has written it.
+type version struct {
+	Position
+	written base.Timestamp
+}
+
+func versionOf(def *catalog.SequenceDef, read *kv.Op) version {
+	return version{decodePosition(def, read.Row), read.Written}
 }
 
 // The columns of a position's row.
@@ -55,7 +66,7 @@ const moveTries = 3
 
 // move advances a sequence's position, in a transaction of its own. The guard may be nil.
 func (q *Allocators) move(
-	ctx context.Context, table *catalog.Table, guard kv.Guard, change func(Position) (Position, error),
+	ctx context.Context, table *catalog.Table, guard kv.Guard, change func(version) (Position, error),
 ) error {
 	for tries := 1; ; tries++ {
 		err := moveIn(ctx, q.db.Begin(kv.Options{Guard: guard}), table, change)
@@ -80,7 +91,7 @@ func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position,
 	guard := q.lease.Change(catalog.Position(table.ID))
 	for tries := 1; ; tries++ {
 		txn := q.db.Begin(kv.Options{Guard: guard})
-		err := moveIn(ctx, txn, table, func(Position) (Position, error) { return to, fence(txn) })
+		err := moveIn(ctx, txn, table, func(version) (Position, error) { return to, fence(txn) })
 		if errors.Is(err, kv.ErrAmbiguous) {
 			return fmt.Errorf("%w: sequence %q may or may not have been set", kv.ErrUnavailable, table.Name)
 		} else if !errors.Is(err, kv.ErrConflict) || tries == moveTries {
@@ -90,13 +101,13 @@ func (q *Allocators) set(ctx context.Context, table *catalog.Table, to Position,
 }
 
 // moveIn changes a sequence's position in a new transaction, and ends that.
-func moveIn(ctx context.Context, txn kv.Txn, table *catalog.Table, change func(Position) (Position, error)) error {
+func moveIn(ctx context.Context, txn kv.Txn, table *catalog.Table, change func(version) (Position, error)) error {
 	defer txn.Rollback()
 	ops := []kv.Op{{Kind: kv.Lock, Key: table.SequenceKey()}}
 	if err := txn.Do(ctx, ops); err != nil {
 		return err
 	}
-	next, err := change(decodePosition(table.Sequence, ops[0].Row))
+	next, err := change(versionOf(table.Sequence, &ops[0]))
 	if err != nil {
 		return err
 	}
@@ -138,16 +149,28 @@ func (b block) end(def *catalog.SequenceDef) Position {
 	return Position{b.next + (b.count-1)*def.Increment, true}
 }
 
+// reserved is a block, and the timestamp of its reservation. It is that transaction's kv.Guard, only so as to learn this.
+type reserved struct {
+	block
+	committedAt base.Timestamp
+}
+
+// BeginAttempt implements kv.Guard.
+func (r *reserved) BeginAttempt(context.Context) (kv.Window, error) { return kv.Window{}, nil }
+
+// EndAttempt implements kv.Guard.
+func (r *reserved) EndAttempt(committed base.Timestamp, _ bool) { r.committedAt = committed }
+
 // reserve moves a sequence past a block of up to size values. Actual corrects the stored position first.
 func (q *Allocators) reserve(
-	ctx context.Context, table *catalog.Table, size int64, actual func(Position) Position,
-) (b block, err error) {
-	err = q.move(ctx, table, nil, func(at Position) (_ Position, err error) {
-		b, err = blockAfter(table, actual(at), 1, size)
-		return b.end(table.Sequence), err
+	ctx context.Context, table *catalog.Table, size int64, actual func(version) Position,
+) (r reserved, err error) {
+	err = q.move(ctx, table, &r, func(at version) (_ Position, err error) {
+		r.block, err = blockAfter(table, actual(at), 1, size)
+		return r.end(table.Sequence), err
 	})
 	if err != nil {
-		return block{}, err
+		return reserved{}, err
 	}
-	return b, nil
+	return r, nil
 }
