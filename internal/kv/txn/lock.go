@@ -64,6 +64,7 @@ func (t *Txn) local(op *kv.Op) bool {
 	}
 	switch op.Kind {
 	case kv.Get:
+		e.only = op.Only
 		// That a change found no row says nothing of the snapshot. (Validate would notice too, but only afterwards.)
 		ok = ok && (e.put || e.known() || t.options.Optimistic)
 	case kv.Absent:

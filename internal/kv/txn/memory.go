@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -82,7 +83,7 @@ func (t *Txn) condense() {
 		} else if e.put || e.delta != nil || e.asked || e.absent || e.exists {
 			kept = append(kept, r)
 		} else {
-			scans = append(scans, read{span: base.Point(e.key)})
+			scans = append(scans, read{span: base.Point(e.key), only: *cmp.Or(e.only, new(row.Member))})
 			t.entries.Delete(e.key)
 			t.bytes = t.bytes - len(e.key)
 			t.storedBytes = t.storedBytes - len(e.stored)

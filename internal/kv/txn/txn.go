@@ -90,7 +90,8 @@ type read struct {
 
 // entry is all that the transaction knows, relies on and will do about one key.
 type entry struct {
-	key base.Key
+	key  base.Key
+	only *row.Member // see kv.Op.Only
 
 	// The stored row, if it has been read at the snapshot, under a lock, or by a peek.
 	read     bool

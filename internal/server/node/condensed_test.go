@@ -1,13 +1,6 @@
 package node
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"regionfast/internal/check/knownbug"
-)
+import "testing"
 
 func TestManyLookUpsDoNotConflictWithAnotherTableOfTheGroup(t *testing.T) {
 	t.Parallel()
@@ -21,8 +14,5 @@ func TestManyLookUpsDoNotConflictWithAnotherTableOfTheGroup(t *testing.T) {
 	ok(t, err)
 	n.run("INSERT INTO entries VALUES (77, 1)")
 	_, err = report.Exec(t.Context(), "INSERT INTO totals VALUES (1); COMMIT")
-	if failure, is := errors.AsType[*pgconn.PgError](err); !is || failure.Code != "40001" {
-		ok(t, err)
-	}
-	knownbug.Expect(t, "new-large-read-conflicts-within-a-group", err)
+	ok(t, err)
 }

@@ -92,6 +92,9 @@ func (t *Table) linkPrimary() {
 // Member returns which keys of its Span are the index's. Whoever scans the index must ask for only those.
 func (x *Index) Member() row.Member { return x.member }
 
+// Get returns the operation that reads one of the index's keys.
+func (x *Index) Get(key base.Key) kv.Op { return kv.Op{Kind: kv.Get, Key: key, Only: &x.member} }
+
 // AppendColumn appends the value of a column, by its position in Keys, to a key that has all the columns before it.
 func (x *Index) AppendColumn(key []byte, position int, t *types.Type, v types.Value) []byte {
 	key = t.AppendKey(key, v, x.Keys[position].Order)

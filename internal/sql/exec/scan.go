@@ -343,7 +343,7 @@ func (s *Scan) rowOp(c *Context, key base.Key) kv.Op {
 	if s.Lock {
 		return kv.Op{Kind: kv.Lock, Wait: s.Wait, Key: key}
 	}
-	op := kv.Op{Kind: kv.Get, Key: key}
+	op := s.Table.Primary.Get(key)
 	if c.plan != nil && c.plan.Writes == "" { // one that locks the row itself just starts again if it has changed
 		op.Habit = s.Habit
 		if s.Habit != nil && s.Key == 0 && s.Stored == 0 {
@@ -357,7 +357,7 @@ func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
 	for len(spans) > 0 {
 		ops := make([]kv.Op, min(len(spans), BatchRows))
 		for i := range ops {
-			ops[i].Key = spans[i].Start
+			ops[i] = s.Index.Get(spans[i].Start)
 			if s.Index == s.Table.Primary {
 				ops[i] = s.rowOp(c, spans[i].Start)
 			}
