@@ -22,6 +22,7 @@ import (
 type shape struct {
 	steps      int // up to its end, or as far as there are any
 	oneShot    bool
+	onlyOnce   bool // it would be one-shot, but for a statement that cannot run again
 	mayAssume  bool // it may write, and all its statements can run on assumptions
 	mayWrite   bool
 	repeatable bool // it has only statements that can run provisionally, and does not roll back
@@ -74,7 +75,11 @@ var errTooMuchToHold = errors.New("the answers are too large to hold back")
 func (s *Session) runSome(steps []step) (int, error) {
 	found := s.survey(steps)
 	if !found.oneShot {
-		err := s.runSteps(steps[:found.steps])
+		run := s.runSteps
+		if found.onlyOnce && found.mayWrite && len(s.heldCursors) == 0 { // the rows of a held cursor would be lost
+			run = s.runOnlyOnce
+		}
+		err := run(steps[:found.steps])
 		if err != nil && s.txn.savepoints == nil || !s.txn.open {
 			s.ticket.End(err)
 		}
@@ -125,14 +130,16 @@ func (s *Session) survey(steps []step) shape {
 		case classCopyFrom:
 			found.oneShot = found.oneShot && found.steps == 1 // asking for its data sends what is held
 		case classOnlyOnce:
-			found.oneShot = false
+			found.onlyOnce = true
 		case classUtility:
 			canAssume = canAssume && st.node.GetTransactionStmt() != nil // SAVEPOINT and RELEASE do no harm
 		case classRollbackTo:
 			canAssume = false
 		}
 	}
-	found.oneShot = found.oneShot && ended && found.statements > 0
+	whole := found.oneShot && ended && found.statements > 0
+	found.onlyOnce = found.onlyOnce && whole
+	found.oneShot = whole && !found.onlyOnce
 	found.mayAssume = found.mayWrite && canAssume
 	found.repeatable = canAssume
 	return found
@@ -275,6 +282,28 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 	}
 }
 
+// runOnlyOnce runs a whole transaction that writes, and that has a cursor's statement or a COPY. It is never run again,
+// but an error that stands for all of it still comes in place of its answers.
+func (s *Session) runOnlyOnce(steps []step) error {
+	a := &s.attempt
+	*a = attempt{shape: shape{onlyOnce: true}, mark: s.client.Buffered(), undo: a.undo[:0], names: a.names}
+	defer func() {
+		clear(a.undo)
+		*a = attempt{undo: a.undo[:0], names: a.names}
+	}()
+	txn := s.txn
+	settings := s.settings
+	unnamed := s.unnamed
+	err := s.runSteps(steps)
+	if err != nil && s.lost == nil && !a.answersStand && standsForAll(err) {
+		s.takeBackAnswers()
+		s.txn = txn
+		s.settings = settings
+		s.unnamed = unnamed
+	}
+	return err
+}
+
 // takeBackAnswers ends a run of a whole transaction, and undoes what it has done to the client's buffer and its names.
 func (s *Session) takeBackAnswers() {
 	a := &s.attempt
@@ -323,7 +352,7 @@ func standsForAll(err error) bool {
 
 // onRetry has something undone if the transaction is run again.
 func (s *Session) onRetry(undo func()) {
-	if s.attempt.oneShot {
+	if s.attempt.oneShot || s.attempt.onlyOnce {
 		s.attempt.undo = append(s.attempt.undo, undo)
 	}
 }

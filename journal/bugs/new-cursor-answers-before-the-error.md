@@ -1,17 +1,15 @@
-# A whole transaction with a cursor or a COPY still answers before its 57014
+# A whole transaction with a cursor or a COPY answered before its 57014
 
-Status: open.
+Status: fixed.
 
 **How it showed.** `BEGIN; DECLARE k CURSOR FOR SELECT 1; FETCH k; UPDATE ...; COMMIT`, sent as one string, timed out in
 its UPDATE. It gave three answers and then the error, which the guide says comes first. So did one with `COPY ... TO`.
 
-**Cause.** `survey` in `sql/oneshot.go` does not take such a transaction for whole, so the fix of P3 passes it by.
+**Cause.** Such a transaction cannot run again, so it did not count as whole, and the fix of P3 passed it by.
 
-**Fix.** None tried. It would have to hold the answers back as for a whole transaction, and yet never run it again.
+**Fix.** It still runs only once, but its answers are taken back for those errors. They stand if the session has a held
+cursor, whose rows could not be fetched again.
 
-**Test.** `TestATimeoutReplacesTheAnswersOfACursorOrACopy` in `sql`, expected to fail.
+**Test.** `TestATimeoutReplacesTheAnswersOfACursorOrACopy` and `TestATimeoutDoesNotTakeBackTheRowsOfAHeldCursor` in `sql`.
 
 **Cost.** None.
-
-**Known issue.** A transaction that is sent whole and has a cursor's statement or a COPY in it gets the answers of its
-earlier statements before an error such as `57014`, as in PostgreSQL, and not the error in their place.
