@@ -38,6 +38,8 @@ type Member interface {
 	// to its end, where Commit or Confirm fails with a *LostSpeculation. So a transaction that never ends is never sent
 	// back to lock a hot row. A run that grows too large becomes a rehearsal by itself.
 	Rehearse()
+	// Stall says that the present run waits for a trip, as for a sequence's values, until it calls resume.
+	Stall() (resume func())
 	// Contended reports whether the transaction has met others, so that it did well to be shipped.
 	Contended() bool
 }
@@ -49,5 +51,5 @@ var (
 	ErrNoExecutor = errors.New("no node can run contended transactions now")
 )
 
-// ErrCrowded is the executor's refusal of a transaction that it has no room for.
+// ErrCrowded refuses a transaction that the executor has no room for, or whose turn for a row would come too late.
 var ErrCrowded = fmt.Errorf("%w: too many transactions wait for hot rows", ErrOverloaded)

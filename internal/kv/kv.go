@@ -72,6 +72,8 @@ type Options struct {
 	Guard Guard
 	// Locking, if not nil, limits the transaction's waits for locks.
 	Locking LockPolicy
+	// Queueing, if not nil, keeps the transaction out of queues for locks that are too long.
+	Queueing *Queueing
 	// NotBefore is a timestamp that is past. A stale snapshot is no older than that, whatever MaxStaleness allows.
 	NotBefore base.Timestamp
 }

@@ -43,6 +43,7 @@ type order struct {
 	abandon     bool // roll back at the end
 	habitual    bool // its operations teach, and follow, the cluster's habits
 	prompt      bool // never idle between statements
+	limited     bool // it leaves a queue for a lock that is too long, as SQL's transactions do
 	large       bool // it may be refused for its size
 
 	usesView, replacesView base.Key // see catalog.go
@@ -91,6 +92,7 @@ func (c *cluster) nextOrder() *order {
 	o := &order{whole: c.oneIn(2), planned: c.oneIn(4), persists: c.oneIn(3), abandon: c.oneIn(20)}
 	o.speculative = o.whole && !c.oneIn(3)
 	o.ships = o.speculative && c.ships
+	o.limited = true
 	o.shipsFirst = o.ships && c.oneIn(2)
 	if c.oneIn(8) {
 		o.timeout = c.upTo(oneOf(c.rand, 200*ms, 2*second))
@@ -130,6 +132,9 @@ func (s *session) runUntilSettled(o *order) error {
 	}
 	mayShip := o.ships && guess && s.offer != nil
 	contended := o.shipsFirst
+	if o.limited {
+		s.queueing = &kv.Queueing{CanShip: func() bool { return mayShip }}
+	}
 	for {
 		if mayShip && contended {
 			mayShip = false
@@ -139,6 +144,11 @@ func (s *session) runUntilSettled(o *order) error {
 		}
 		provisional := guess || s.offer != nil
 		err := s.run(o, guess)
+		if errors.Is(err, kv.ErrLongQueue) {
+			s.retry = s.txn.ID()
+			contended = true
+			continue
+		}
 		if err == nil || !provisional || !s.record.Guessed || errors.Is(err, kv.ErrAmbiguous) {
 			return err
 		}
@@ -182,6 +192,7 @@ type session struct {
 	views   *viewCache
 
 	ticket     kv.Ticket       // or nil
+	queueing   *kv.Queueing    // or nil
 	offer      *kv.Speculation // for the next run, or nil
 	speculated bool            // the present run has taken up the offer
 	txn        kv.Txn
@@ -215,6 +226,7 @@ func (s *session) run(o *order, guess bool) error {
 	c.txns = append(c.txns, t)
 	options := kv.Options{Optimistic: guess, MaxStaleness: o.staleness, Retry: s.retry, Ticket: s.ticket}
 	options.Speculation = s.offer
+	options.Queueing = s.queueing
 	s.speculated = false
 	options.MayWrite = o.habitual
 	s.habitual = o.habitual
@@ -253,7 +265,8 @@ func (s *session) run(o *order, guess bool) error {
 	allowed := func(e error) bool { return errors.Is(err, e) }
 	tooLarge := o.large && errors.Is(err, kv.ErrTooLarge)
 	overloaded := c.cores > 0 && errors.Is(err, kv.ErrOverloaded) // where work costs nothing, there is always room
-	unexpected := err != nil && !tooLarge && !overloaded && !slices.ContainsFunc(expected, allowed)
+	crowdedOut := s.queueing != nil && errors.Is(err, kv.ErrCrowded)
+	unexpected := err != nil && !tooLarge && !overloaded && !crowdedOut && !slices.ContainsFunc(expected, allowed)
 	if unexpected || errors.Is(err, kv.ErrWrongAssumption) && !t.Guessed {
 		c.fail("an unexpected error: %v", t)
 	}

@@ -26,16 +26,6 @@ func symptomOf(t *testing.T, change func(*plan), script func(*cluster) error) (s
 	return symptom
 }
 
-// The interactive ones hold each row for a further second, as a distant client does that sends ten statements.
-func TestNobodyWaits45sInACrowdOnSeveralHotRows(t *testing.T) {
-	knownbug.Allow(t, "crowded-rows", symptomOf(t, idle, func(c *cluster) error {
-		if !c.crowdWaits(45*second, second) {
-			return nil
-		}
-		return errors.New("a transaction has had no answer, and no refusal, for 45 s")
-	}))
-}
-
 func TestANodeWhoseBulkConnectionsAreBrokenSaysSo(t *testing.T) {
 	knownbug.Expect(t, "K38", symptomOf(t, idle, func(c *cluster) error {
 		n := c.in(world.EUWest)[0]

@@ -184,7 +184,7 @@ func TestGroupsKeepTheirEldestMembersPlaceInAQueue(t *testing.T) {
 
 // crowdWaits reports whether any of 150 clients waits for longer than a limit. Each transaction locks up to three rows
 // in any order, half of them among three hot ones. A quarter are interactive, and pause after each row.
-func (c *cluster) crowdWaits(limit, pause time.Duration) bool {
+func (c *cluster) crowdWaits(limit, pause time.Duration, adjust func(*order) *order) bool {
 	makeUp := func() *order {
 		var keys []base.Key
 		var statements []statement
@@ -206,7 +206,7 @@ func (c *cluster) crowdWaits(limit, pause time.Duration) bool {
 	for end := c.Now() + limit + 15*second; c.Now() < end; c.pass(20 * ms) {
 		for i, k := range calls {
 			if k == nil || k.done {
-				calls[i] = c.send(c.nodes[i%len(c.nodes)], makeUp())
+				calls[i] = c.send(c.nodes[i%len(c.nodes)], adjust(makeUp()))
 				sentAt[i] = c.Now()
 			} else if c.Now()-sentAt[i] > limit {
 				return true
@@ -218,7 +218,7 @@ func (c *cluster) crowdWaits(limit, pause time.Duration) bool {
 
 func TestGroupsServeACrowdOnSeveralHotRowsInTurn(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
-		if c.crowdWaits(30*second, 0) {
+		if c.crowdWaits(30*second, 0, func(o *order) *order { return o }) {
 			c.fail("a transaction has waited for 30 s")
 		}
 	})

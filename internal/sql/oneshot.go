@@ -40,6 +40,8 @@ type attempt struct {
 	optimistic   bool // this run makes assumptions; only a first or second run does
 	speculation  speculation
 	shipped      bool      // it has been offered to the executor of hot rows, which happens at most once
+	portable     bool      // its session could be shipped when it began
+	leftQueue    bool      // it is shipped only because of a queue for locks
 	keyed        bool      // it has an idempotency key
 	misguessed   bool      // an assumption of its first run was wrong
 	lockingSince time.Time // when its latest run began, if it has misguessed
@@ -83,10 +85,14 @@ func (s *Session) runSome(steps []step) (int, error) {
 		if err != nil && s.txn.savepoints == nil || !s.txn.open {
 			s.ticket.End(err)
 		}
+		if err != nil || !s.txn.open {
+			s.queueing.Spent = 0
+		}
 		return found.steps, err
 	}
 	err := s.runOneShot(steps[:found.steps], found)
 	s.ticket.End(err)
+	s.queueing.Spent = 0
 	return found.steps, err
 }
 
@@ -186,6 +192,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 	a := &s.attempt
 	*a = attempt{shape: found, optimistic: found.mayAssume, mark: s.client.Buffered(), undo: a.undo[:0], names: a.names}
 	a.speculation.allowed = found.maySpeculate()
+	a.portable = s.isPortable()
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
 		a.deadline = time.Now().Add(timeout)
 	}
@@ -212,6 +219,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 	for tries := 1; ; tries++ {
 		if s.shouldShip(err) {
 			hasLost := err != nil && !errors.Is(err, errWritesAfterAll) && !a.misguessed
+			a.leftQueue = errors.Is(err, kv.ErrLongQueue)
 			if done, err := s.ship(steps, hasLost); done {
 				return err
 			}

@@ -124,7 +124,10 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 			return 0, err
 		}
 	}
-	s.drawing.Repeats = s.member != nil
+	if s.member != nil {
+		s.drawing.Repeats = true
+		s.drawing.Stall = s.member.Stall
+	}
 	return s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, seen)
 }
 

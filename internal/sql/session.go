@@ -68,6 +68,7 @@ type Session struct {
 	// It is the loser if its client was told to retry. The next transaction then takes its place in the queues for
 	// locks, so that no client loses for ever.
 	lastEnded, loser base.TxnID
+	queueing         kv.Queueing // of the client's transaction, through all its runs
 
 	env       types.Env
 	run       exec.Context
@@ -149,6 +150,7 @@ func (e *Engine) newSession(client Client) *Session {
 	s.holds.lasting.Small = true
 	s.run = exec.Context{Env: &s.env, Session: s}
 	s.bound = boundMethods{runOnce: s.runOnce, emit: s.emit, startSpeculating: s.startSpeculating}
+	s.queueing.CanShip = s.canShip
 	s.ticket = e.config.DB.NewTicket(s.fingerprint)
 	s.pin.Reset(e.catalog)
 	return s
@@ -354,7 +356,7 @@ func (s *Session) fail(err error, at *step) {
 		s.skip = skipQuery
 	}
 	s.spoil()
-	if e.Code == sqlerr.SerializationFailure || e.Code == sqlerr.DeadlockDetected {
+	if e.Code == sqlerr.SerializationFailure || e.Code == sqlerr.DeadlockDetected || errors.Is(err, kv.ErrCrowded) {
 		s.loser = s.lastEnded
 	}
 }

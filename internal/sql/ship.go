@@ -78,9 +78,10 @@ func (e *Engine) SetGroupCommit(on bool) { e.groupCommitOff.Store(!on) }
 // shouldShip reports whether a one-shot transaction is contended. lost is why its last run failed, or nil before any.
 func (s *Session) shouldShip(lost error) bool {
 	a := &s.attempt
-	e := s.engine
-	if !a.mayAssume || !a.repeatable || a.lastQuery == nil || a.shipped || e.config.Groups == nil {
+	if !s.mayShip() {
 		return false
+	} else if errors.Is(lost, kv.ErrLongQueue) {
+		return true
 	}
 	share := &a.lastQuery.contention
 	// A statement that one slow run has barred from speculating would not notice a hot row, and would lock it.
@@ -94,7 +95,26 @@ func (s *Session) shouldShip(lost error) bool {
 	} else if a.misguessed {
 		contended = share.isRecent()
 	}
-	return contended && !e.groupCommitOff.Load()
+	return contended
+}
+
+// mayShip reports whether the running transaction is of a kind that is shipped, and has not been yet.
+func (s *Session) mayShip() bool {
+	a := &s.attempt
+	e := s.engine
+	suitable := a.mayAssume && a.repeatable && a.lastQuery != nil && !a.shipped
+	return suitable && e.config.Groups != nil && !e.groupCommitOff.Load()
+}
+
+// canShip is kv.Queueing.CanShip.
+func (s *Session) canShip() bool { return s.attempt.portable && !s.attempt.final && s.mayShip() }
+
+// noteContention tells the transaction's statement how its shipment went. One that has only left a queue says nothing,
+// or a statement that only adds to a hot row would be shipped for ever after.
+func (a *attempt) noteContention(contended bool) {
+	if !a.leftQueue {
+		a.lastQuery.contention.note(contended)
+	}
 }
 
 // noteMisguess follows a run that has failed. Some ledgers assume wrongly in every run, as when they insert an account
@@ -121,7 +141,7 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 	a.shipped = true
 	packed, parsed, ok := s.pack(steps)
 	if !ok {
-		a.lastQuery.contention.note(false)
+		a.noteContention(false)
 		return false, nil
 	}
 	request := codec.Append(nil, packed)
@@ -135,26 +155,28 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 		defer cancel()
 	}
 	if hasLost { // at once, since no reply comes while unshipped runs have every group refused
-		a.lastQuery.contention.note(true)
+		a.noteContention(true)
 	}
 	s.publish(a.lastQuery)
+	sentAt := time.Now()
 	got, err := s.sendShipment(ctx, request)
 	if err == nil && got.fate == withdrawn && ctx.Err() == nil { // its executor has lost touch, so there is another by now
 		got, err = s.sendShipment(ctx, request)
 	}
 	if errors.Is(err, kv.ErrOverloaded) {
-		a.lastQuery.contention.note(true)
+		a.noteContention(true)
 	}
 	if err != nil {
 		return !errors.Is(err, kv.ErrNoExecutor), err
 	}
 	if got.fate == sentBack {
-		a.lastQuery.contention.note(false)
+		a.noteContention(false)
 	} else if committed := got.fate == ended && got.err == nil; !hasLost && (got.contended || committed) {
-		a.lastQuery.contention.note(got.contended)
+		a.noteContention(got.contended)
 	}
 	switch got.fate {
 	case sentBack:
+		s.queueing.Spent += min(time.Since(sentAt), kv.MaxQueueing/2)
 		return false, nil
 	case withdrawn:
 		return true, cmp.Or(ctx.Err(), errWithdrawn)

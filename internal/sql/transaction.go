@@ -106,7 +106,7 @@ func (s *Session) Txn() kv.Txn {
 	if t.kv == nil {
 		options := kv.Options{
 			Optimistic: s.attempt.optimistic, Retry: s.attempt.retry, Ticket: s.ticket, Catalog: &s.pin,
-			Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id,
+			Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id, Queueing: &s.queueing,
 		}
 		t.stale = (t.stale || t.readOnly) && s.settings.current.MaxStaleness > 0
 		if t.stale {

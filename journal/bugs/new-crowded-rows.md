@@ -1,26 +1,48 @@
-# Transactions wait over 45 s on rows that many interactive transactions lock
+# Transactions waited over 45 s on rows that many interactive transactions lock
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** 150 clients of a ledger with five hot accounts, some of them interactive, with no fault: in 80 s,
-2,883 payments committed and 35 had no answer after 45 s. Once [sequences kept their order](k6-sequence-goes-backwards.md), that was 1,510 and
-56, and with the first fix of [P1](p1-whole-transfer-starves.md) 1,187 and 87.
+2,883 payments committed and 35 had no answer after 45 s. Once [sequences kept their order](k6-sequence-goes-backwards.md),
+that was 1,510 and 56. After [P1](p1-whole-transfer-starves.md) was mended, a payment over many accounts still starved.
 
-**Cause.** Besides P1, a member that had lost its turn five times in all was sent back to take locks, at the end of a long
-queue. A trip for a sequence's values, or a busy core, is enough to lose a turn, and a member that waits for recalls runs
-dozens of times. What is left is the queue itself. A row that interactive transactions lock changes a few times a second,
-and nothing limits how many wait for it.
+**Cause.** There were three.
 
-**Fix.** A member is sent back only after losing its turn 13 times in a row. Two runs then had 3,219 and 3,321 commits,
-and no such wait. (With five times in a row they had 1,953 and 2,399, and 32 and one.) All of these are single runs on a
-busy machine. Left to try: refusing a newcomer to a row's queue that is too long, as the executor does.
+- A member that had lost its turn five times in all was sent back to take locks, at the end of a long queue.
+- A row that interactive transactions lock changes a few times a second, and nothing limited how many waited for it.
+- The oldest transaction is first in each queue. But the holder of its row may be young, and at the end of another
+  queue. A transaction with twenty rows met such a holder again and again.
 
-**Test.** `TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen` in `sim`. `TestNobodyWaits45sInACrowdOnSeveralHotRows` is
-expected to fail.
+**Fix.**
 
-**Cost.** A transaction that is always too slow for its hot row runs 13 times before it takes locks, and not five.
+- A member is sent back only after losing its turn 13 times in a row.
+- A leaseholder measures how fast each lock changes hands, and tells each waiter how long it has yet to wait. If that and
+  its earlier waits come to over 25 s, it gets `53000` at once. Its retry keeps its age. A member gets `53000` after 30 s.
+- Neither happens behind an idle holder, where PostgreSQL would wait too. Time counts only while the lock changes hands,
+  or while its holder says that it waits in a queue that moves, and no holder counts for over 2.5 s.
+- A transaction that has waited for 2 s lends its age to the holders, and so on down the chain.
 
-**Known issue.** A whole transaction over many busy rows can wait 45 s with no fault: one in 3,500 did.
-If a hundred or more clients queue for rows that interactive transactions lock, some can wait 45 s or
-more, above all beside a fault. Send those transactions whole, and set `lock_timeout`. A serial that is drawn under such
-a lock makes it worse, unless its sequence has a `CACHE` above 1.
+To let a recall stop yielding to others after two tries changed nothing in the simulator, and was dropped.
+
+**Test.** `TestNobodyWaits45sInACrowdOnSeveralHotRows` and the other scenarios in `sim/queueing_test.go`,
+`TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen` in `sim`, and `TestAQueueThatWouldTakeAMinuteRefusesItsLastClients` in
+`server/node`.
+
+**Cost.** Availability: a transaction that would have waited for over 25 s now fails with `53000`, with no fault. Protocol:
+the request `Hasten`, and two questions between gateways.
+
+## Runs
+
+These are all the runs of the outside ledger checker that were made for this bug and for
+[the overload](new-overload-makes-payments-wait.md). "Hung" is the transactions with no answer after 45 s.
+
+| Build | Load, seed | Committed | Hung | Longest, s | Machine |
+| --- | --- | --- | --- | --- | --- |
+| 858e19d | additions and floods, 7614 | 3,975 | 2,186 | 45 | shared |
+| 858e19d | the same for 40 s, with no fault | 768 | 0 | 40 | shared |
+| 858e19d, `CACHE 100` | the same | 1,110 | 0 | 30 | shared |
+| long queues are left | the same | 1,092 | 0 | 32 | starved |
+| and members wait less for values | the same | 1,733 | 0 | 15 | starved |
+| and queues are judged by length | the same, with one flood | 3,061 | 0 | 41 | starved |
+| and short queues are left too | the same | 3,182 | 4 | 45 | shared |
+| and holders say that they move | additions and floods, 7614 | 12,092 | 0 | 37 | 5 cores |

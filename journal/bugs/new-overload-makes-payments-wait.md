@@ -1,25 +1,32 @@
-# In an overload, more payments wait 45 s than before these fixes
+# In an overload, more payments waited 45 s than before the first fixes
 
-Status: open.
+Status: fixed.
 
 **How it showed.** An outside checker ran a ledger with hot rows through faults and two floods of 2,500 clients. At
 a1363c0, 9,527 payments committed and 96 had no answer after 45 s. At 575699f, side by side and with the same seed,
-those were 3,618 and 2,411. An earlier pair of runs gave 11,688 and 100, against 5,217 and 2,400. The machine was busy.
-No answer was wrong, and an uncontended row took a write soon after each flood. Its other loads with faults also
-committed a little over half as much as before.
+those were 3,618 and 2,411. No answer was wrong.
 
-**Cause.** Not shown. The likely one is that [sequences now keep their order](k6-sequence-goes-backwards.md), which adds
-trips while a row is locked. That halved the rate of another of its loads.
+**Cause.** A queue for locks that fed itself. While anyone waits for a row's lock, additions to the row are refused, and
+run again with locks. A payment with an idempotency key was never shipped for that. So stacks of the nodes showed 426
+sessions waiting for locks, and 239 members waiting for recalls behind them. With no fault, half of all payments took
+locks, and a group had under two members. Admission saw nothing, as a wait for a lock costs no CPU.
 
-**Fix.** None yet. The fix of sequences stays, as a wrong balance is worse than a wait. To try: repeat the run with
-`CACHE 100`, to confirm the cause; then refuse a newcomer with `53000` where the queue for a row or a sequence is too
-long.
+[Ordered sequences](k6-sequence-goes-backwards.md) made that worse, but were not the root: each holder kept its lock for
+two more trips. In 40 s with no flood, 768 payments committed and 99 took over 20 s. With `CACHE 100` those were still
+1,110 and 58. Members also waited for values more often than they had to, and a recall gave its locks up unused if its
+members did so for over 250 ms.
 
-**Test.** None shows the overload. `TestNobodyWaits45sInACrowdOnSeveralHotRows` in `sim`, which is expected to fail,
-shows [the same waits](new-crowded-rows.md) in a smaller crowd.
+**Fix.**
 
-**Cost.** None.
+- A leaseholder tells each waiter its place. A one-shot transaction that still has three turns ahead of it after 750 ms
+  is shipped. For 5 s, and for as long as the executor then announces the row, its gateway ships all that come to it.
+  Rows that members only add to are no longer announced, so that those go back to escrow.
+- The rest are [refused if their turn would come too late](new-crowded-rows.md).
+- A member needs a new block only for the rows that it, or a member that has joined a group, has seen. It gives up its
+  turn while it waits for one, and a retry waits up to 700 ms longer for it.
 
-**Known issue.** When thousands of clients flood a ledger with hot rows, many wait 45 s or more where they should be
-refused with `53000`, and fewer than half as many commit as at a1363c0. Ordered sequences are the likely cause, so try
-`ALTER SEQUENCE ... CACHE 100`.
+**Test.** `TestWholeTransactionsLeaveALongQueueForTheGroups` in `sim`, and `TestPaymentsThatAreSentWholeLeaveALongQueue`
+in `server/node`. [The runs](new-crowded-rows.md#runs) are all listed.
+
+**Cost.** Protocol: the answer to a waiting lock has three more fields. More transactions are shipped, so more get `40003`
+when the executor's node is lost.

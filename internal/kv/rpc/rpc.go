@@ -12,6 +12,8 @@
 package rpc
 
 import (
+	"time"
+
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
@@ -51,6 +53,7 @@ const (
 	Await                       // the end of any schema change that is committing
 	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; has no reply
 	Overtake                    // for Owner's waiting Lock, take away the shared locks that are in its way; has no reply
+	Hasten                      // Owner's waiting Lock, which is to count as of a transaction that began at Time; has no reply
 
 	kinds // how many there are
 )
@@ -124,7 +127,7 @@ func (r *Request) Code(c *codec.Coder) {
 	case Scan:
 		codec.Uint(c, &r.Limit)
 		codec.Optional(c, &r.Pushdown, (*row.Pushdown).Code)
-	case Lock, Release, Unlock, Overtake:
+	case Lock, Release, Unlock, Overtake, Hasten:
 		c.Txn(&r.Owner)
 	case Prepare:
 		codec.String(c, &r.Anchor)
@@ -165,6 +168,10 @@ const (
 	OutOfMemory // the leaseholder's node has no room for more locks of so large a transaction
 )
 
+// LongestHandover is the most that one holder of a lock counts for, in the time that a queue has taken or will take.
+// So a queue is never too long because of a few slow holders.
+const LongestHandover = 2500 * time.Millisecond
+
 // Reply answers a request.
 type Reply struct {
 	ID     uint64
@@ -186,6 +193,11 @@ type Reply struct {
 	Shared    bool         // Waiting: the Holders only change the row, and have not seen it
 	Credits   int          // Grant
 	Conflicts []Conflict   // Busy, Changed, Unmet: the digests that did not hold, or the rows for ShowFailed
+
+	// Waiting: how many turns at the lock of Key come first, and how long those will take. Each is zero if not known.
+	Ahead    int
+	Foreseen time.Duration
+	Key      base.Key
 
 	// Stored: who synced which entry. The leader's also has Time, and the Voters that count.
 	Replica     directory.ReplicaID
@@ -245,6 +257,9 @@ func (r *Reply) Code(c *codec.Coder) {
 	case Waiting:
 		codec.Slice(c, &r.Holders, func(id *base.TxnID, c *codec.Coder) { c.Txn(id) })
 		c.Bool(&r.Shared)
+		codec.Uint(c, &r.Ahead)
+		codec.Uint(c, &r.Foreseen)
+		codec.String(c, &r.Key)
 	}
 }
 
@@ -277,6 +292,8 @@ type Question struct {
 	// Probe: of the waiters that it has passed, the one that could end a deadlock most gently, and how.
 	Breaker base.TxnID
 	Remedy  Remedy
+
+	Age base.Timestamp // Hurry: when the oldest transaction began that waits for About, perhaps through others
 }
 
 // QuestionKind says what a Question asks of a transaction.
@@ -291,6 +308,8 @@ const (
 	HasEnded                        // it holds a lock for which Initiator will not wait, and which it may have released already
 	HolderRuns                      // the answer, to the transaction that asked: Initiator is the holder
 	HolderEnded                     // the other answer
+	Hurry                           // Initiator has long waited for it, and lends it an Age
+	HolderMoves                     // the answer, if any: the holder waits too, in a queue that moves
 )
 
 // Remedy is how a waiting transaction can end a deadlock. A higher one is preferred.
@@ -317,5 +336,8 @@ func (q *Question) Code(c *codec.Coder) {
 		codec.Uint(c, &q.Remedy)
 	} else if q.Kind >= HasEnded {
 		c.Txn(&q.Initiator)
+	}
+	if q.Kind == Hurry {
+		codec.Uint(c, &q.Age)
 	}
 }

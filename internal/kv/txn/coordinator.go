@@ -65,6 +65,7 @@ type Coordinator struct {
 	repeats  repeatShare
 	// The keys on which speculation has lately lost: in prepares, and in transactions that only read.
 	contention, readContention contention
+	longQueues                 longQueues
 
 	orphaned, swept atomic.Int64 // see Sweeps
 	memory          atomic.Int64 // that transactions have reserved

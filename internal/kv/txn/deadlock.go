@@ -60,6 +60,12 @@ type wait struct {
 
 	overtakes  int
 	overtookAt time.Duration
+
+	// See queueing.go.
+	movedAt     time.Duration  // when it began, or last came nearer to its turn
+	holderMoved bool           // one that it waits for has said so of itself
+	borrowed    base.Timestamp // the age of an older transaction that waits for it, or zero
+	hastenedAt  time.Duration  // when its leaseholders were last told of that
 }
 
 // blockedShare is one range's share of the request, while it waits for other transactions.
@@ -81,6 +87,8 @@ func (t *Txn) waitForLocks(
 	c := t.c
 	var holder base.TxnID
 	waited := false // so c.mu is not taken for a lock that is free
+	sentAt := c.cfg.Host.Now()
+	queue := queueWatch{t: t, sentAt: sentAt, movedAt: sentAt}
 	call := &route.Call{Request: request, Check: func() error {
 		if waited {
 			if err := t.verdict(); err != nil {
@@ -98,6 +106,9 @@ func (t *Txn) waitForLocks(
 		} else {
 			waited = true
 			holder = reply.Holders[0]
+			if err := queue.note(share, reply); err != nil {
+				return err
+			}
 			if reply.Time != 0 {
 				t.recheckEarly(reply.Time)
 			}
@@ -153,7 +164,7 @@ func (t *Txn) setEdges(share blockedShare) {
 	c := t.c
 	c.mu.Lock()
 	if t.wait == nil {
-		t.wait = &wait{passed: map[base.TxnID]uint64{}, firstRound: c.probes + 1}
+		t.wait = &wait{passed: map[base.TxnID]uint64{}, firstRound: c.probes + 1, movedAt: c.cfg.Host.Now()}
 		if t.options.Session != 0 {
 			c.waiting[t.options.Session] = t
 		}
@@ -218,7 +229,7 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 		return
 	}
 	var questions []rpc.Question
-	var overtakes []rpc.Request
+	var requests []rpc.Request
 	c.mu.Lock()
 	t := c.locking[q.About]
 	switch {
@@ -232,7 +243,11 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	case q.Kind == rpc.StartProbe:
 		questions = t.startProbe()
 	case q.Kind == rpc.BreakCycle:
-		overtakes = t.breakCycle()
+		requests = t.breakCycle()
+	case q.Kind == rpc.Hurry:
+		questions, requests = t.answerHurry(q)
+	case q.Kind == rpc.HolderMoves:
+		t.wait.holderMoved = true
 	case q.Kind != rpc.Probe:
 	case q.Initiator != t.owner:
 		questions = t.passOn(q)
@@ -242,7 +257,7 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	c.mu.Unlock()
 
 	c.ask(questions)
-	for _, request := range overtakes {
+	for _, request := range requests {
 		c.cfg.Router.Post(request)
 	}
 	if t == nil && q.Kind == rpc.StillWanted {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -30,6 +31,9 @@ const (
 	maxBatchBytes = 2 << 20
 	// maxWaitingForEvent bounds the members that wait for one lock, so that there is room left for other rows.
 	maxWaitingForEvent = 2048
+	// A member that still waits after maxMemberWait is refused, once fewMoves of its waits have ended or moved on. So
+	// it waits for ever behind an idle holder, as in PostgreSQL, but not in a crowd.
+	maxMemberWait, fewMoves = kv.MaxQueueing + 5*time.Second, 8
 	// A newcomer finds out that its row is crowded only by running, for about 0.1 ms. After maxTurnedAway of those in
 	// one turnAwayPeriod, which is a fifth of a core, all newcomers are turned away before they run.
 	maxTurnedAway, turnAwayPeriod = 20, 10 * time.Millisecond
@@ -65,8 +69,8 @@ type executor struct {
 
 	outside outsideRows
 	recent  recentRows
-	hot     btree.Map[base.Key, time.Duration] // when each key was last contended: see hot.go
-	tending bool                               // a task is announcing and forgetting keys
+	hot     btree.Map[base.Key, heat] // see hot.go
+	tending bool                      // a task is announcing and forgetting keys
 	stats   GroupStats
 }
 
@@ -200,6 +204,7 @@ func (m *Member) noteObstacle(o obstacle) error {
 type event struct {
 	happened bool
 	waiters  []*Member
+	moves    int // how often its recall has come nearer to its turn
 }
 
 func (e *event) happen() {
@@ -242,14 +247,22 @@ func (x *executor) awaitEvent(ctx context.Context, m *Member) error {
 		return kv.ErrCrowded
 	}
 	awaited.waiters = append(awaited.waiters, m)
-	for !awaited.happened && ctx.Err() == nil {
+	var err error
+	m.moves -= awaited.moves
+	for !awaited.happened && err == nil {
+		if x.c.cfg.Host.Now()-m.admittedAt > maxMemberWait && m.moves+awaited.moves >= fewMoves {
+			err = kv.ErrCrowded
+			break
+		}
 		x.mu.Unlock()
-		m.signal.Wait(ctx, time.Minute)
+		m.signal.Wait(ctx, time.Second)
 		x.mu.Lock()
+		err = ctx.Err()
 	}
+	m.moves += awaited.moves + 1
 	awaited.waiters = slices.DeleteFunc(awaited.waiters, func(waiter *Member) bool { return waiter == m })
 	x.mu.Unlock()
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
 
 // peekOwner returns the transaction whose records a member's peeks are to overlook.
@@ -375,6 +388,7 @@ func (x *executor) join(m *Member) error {
 	if guard, ok := m.run.options.Guard.(kv.OrderedGuard); ok {
 		guard.TakePlace()
 	}
+	x.outside.note(m.newest, 0)
 	x.open.add(m.run)
 	m.group = nil
 	m.isRetry = m.returnsFrom != nil
@@ -412,7 +426,7 @@ func (x *executor) checkRows(m *Member) (err error) {
 		if !e.peeked {
 			return true
 		}
-		x.noteUse(m, key)
+		x.noteUse(m, e)
 		if current, known := x.row(key); known && !sameRow(current, e.stored) {
 			err = kv.ErrRunAgain
 		}
@@ -429,7 +443,7 @@ func (x *executor) checkSpans(m *Member) error {
 				seen = span.rows[i].Row
 			}
 			if x.isUncommitted(current.Key) {
-				x.heat(span.name)
+				x.heat(span.name, true)
 				m.contended = true
 			}
 			if !sameRow(seen, current.Row) {

@@ -34,6 +34,8 @@ type group struct {
 	// The rest is for a group that has been refused: see recall.go.
 	returning  int           // how many of its members are running again
 	retryBy    time.Duration // after which those that are back wait no longer for the others
+	stalled    int           // how many of them wait for a trip: see Member.Stall
+	resumedAt  time.Duration // when the last such wait ended
 	retryEnded event         // its rows are no longer reserved
 }
 
@@ -82,6 +84,7 @@ func (g *group) add(run *Txn) {
 			joint.stored = e.stored
 		}
 		joint.forUpdate = joint.forUpdate || e.forUpdate
+		joint.viewed = joint.viewed || e.viewed
 		if e.put {
 			joint.write = e.write
 			whole.bytes += len(e.row)

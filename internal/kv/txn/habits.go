@@ -44,7 +44,10 @@ func (t *Txn) noteHabits(ops []kv.Op) {
 	}
 }
 
-func (e *entry) noteRead() { e.readBack = e.readBack || e.put || e.delta != nil }
+func (e *entry) noteRead() {
+	e.viewed = true
+	e.readBack = e.readBack || e.put || e.delta != nil
+}
 
 // noteLostRace is for a row that was read, and had changed by the time that it was locked.
 func (t *Txn) noteLostRace(e *entry) {

@@ -28,19 +28,33 @@ const (
 	maxHotKeys = 2048
 )
 
-// heat notes that a key is contended. The caller holds x.mu.
-func (x *executor) heat(key base.Key) {
+// heat is when a key was last contended.
+type heat struct {
+	contendedAt time.Duration
+	// The key is announced only while its members read it. Mere additions do better without groups, once no queue is left.
+	announceUntil time.Duration
+}
+
+// heat notes that a key is contended, and whether by one that has asked to see its row. The caller holds x.mu.
+func (x *executor) heat(key base.Key, viewed bool) {
 	key = shortened(key)
-	if _, known := x.hot.Get(key); known || x.hot.Len() < maxHotKeys {
-		x.hot.Set(key, x.c.cfg.Host.Now())
-		x.startTending()
+	h, known := x.hot.Get(key)
+	if !known && x.hot.Len() >= maxHotKeys {
+		return
 	}
+	h.contendedAt = x.c.cfg.Host.Now()
+	if viewed {
+		h.announceUntil = h.contendedAt + hotFor
+	}
+	x.hot.Set(key, h)
+	x.startTending()
 }
 
 // noteUse notes that a member has read a key.
-func (x *executor) noteUse(m *Member, key base.Key) {
+func (x *executor) noteUse(m *Member, e *entry) {
+	key := e.key
 	if x.isUncommitted(key) {
-		x.heat(key)
+		x.heat(key, e.viewed)
 		m.contended = true
 	} else if _, hot := x.hot.Get(shortened(key)); hot {
 		m.contended = true
@@ -81,19 +95,20 @@ func (x *executor) forgetOld() (hot []base.Key, more bool) {
 	x.recent.expire(now, x.turns.anyWaiting())
 	for _, key := range x.hot.Keys() {
 		_, recalled := x.recalls.Get(key)
-		if contendedAt, _ := x.hot.Get(key); now-contendedAt > hotFor && !recalled {
+		if h, _ := x.hot.Get(key); now-h.contendedAt > hotFor && !recalled {
 			x.hot.Delete(key)
-		} else {
+		} else if now <= h.announceUntil || recalled && h.announceUntil >= h.contendedAt {
 			hot = append(hot, key)
 		}
 	}
-	x.tending = len(hot) > 0 || len(x.recent.sets) > 0
+	x.tending = x.hot.Len() > 0 || len(x.recent.sets) > 0
 	return hot, x.tending
 }
 
 // HearOfHotKeys takes an executor's announcement.
 func (c *Coordinator) HearOfHotKeys(keys []base.Key) {
 	c.contention.extend(keys, c.cfg.Host.Now()+announcedFor)
+	c.longQueues.extend(keys, c.cfg.Host.Now())
 }
 
 // Hot is as in kv.Groups.

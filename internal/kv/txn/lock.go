@@ -27,6 +27,9 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 			return err
 		}
 	}
+	if err := t.avoidLongQueues(ops); err != nil {
+		return err
+	}
 	if err := t.speculateOnCorrections(ctx, ops); err != nil {
 		return err
 	}
@@ -82,6 +85,7 @@ func (t *Txn) local(op *kv.Op) bool {
 	case kv.Queue:
 		ok = mine
 		e.lockedAt = 0
+		t.takesTurns = true
 	case kv.Delta:
 		return t.localDelta(op, e, mine)
 	}

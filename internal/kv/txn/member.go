@@ -46,6 +46,7 @@ type Member struct {
 
 	fetched    map[base.Key][]byte // the rows that replicas have shown to its runs
 	fetchedAt  time.Duration       // when the first of those was
+	newest     base.Timestamp      // at or above the commits of all rows that replicas have shown it
 	serial     bool                // the latest run began with the turn
 	rehearsing bool                // the latest run will not commit: see Rehearse
 
@@ -55,6 +56,9 @@ type Member struct {
 	place         place             // in the queues for turns; turns.mu guards it
 
 	overruns, blames, refusals int // see the constants above
+
+	admittedAt time.Duration
+	moves      int // see fewMoves
 
 	// Only the member's own task changes the next four, so it may read them without executor.mu.
 	contended  bool   // see kv.Member
@@ -84,7 +88,10 @@ func (c *Coordinator) NewMember() (*Member, error) {
 	id := c.newID(now.Latest)
 	c.lastID += idsPerMember
 	c.mu.Unlock()
-	return &Member{x: c.executor, signal: c.cfg.Host.NewSignal(), firstID: id, fetched: map[base.Key][]byte{}}, nil
+	return &Member{
+		x: c.executor, signal: c.cfg.Host.NewSignal(), firstID: id, fetched: map[base.Key][]byte{},
+		admittedAt: c.cfg.Host.Now(),
+	}, nil
 }
 
 // takeID returns an unused id with the member's age, or zero if none is left. The caller holds executor.mu.
@@ -109,6 +116,26 @@ func (m *Member) Contended() bool { return m.contended }
 func (m *Member) Rehearse() {
 	m.rehearsing = true
 	m.x.leave(m) // nobody is to wait for it
+}
+
+// Stall is as in kv.Member. The member gives up its turn, so that those behind it can share the trip. But a retry waits
+// for it, or the locks for which a recall has long queued would be given up unused.
+func (m *Member) Stall() (resume func()) {
+	x := m.x
+	x.turns.release(m)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	retry := m.returnsFrom
+	if retry == nil {
+		return func() {}
+	}
+	retry.stalled++
+	return func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		retry.stalled--
+		retry.resumedAt = x.c.cfg.Host.Now()
+	}
 }
 
 // noteNoWait notes a lock for which the member must not wait. It may wait for other members, since each holds the lock

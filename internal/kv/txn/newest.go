@@ -13,9 +13,10 @@ func (t *Txn) Newest(ctx context.Context) (base.Timestamp, error) {
 	if t.member == nil {
 		return max(t.newest, t.seen.from, t.newestPeeked), nil
 	}
-	// A member sees rows through the writes of other members, and so may have seen whatever any of them has.
+	// A member sees rows through the writes of those that have joined a group, and so may have seen whatever they have.
 	outside := &t.c.executor.outside
 	newest, undated := outside.read()
+	newest = max(newest, t.member.newest)
 	if undated == 0 {
 		return newest, nil
 	}
@@ -28,20 +29,19 @@ func (t *Txn) Newest(ctx context.Context) (base.Timestamp, error) {
 }
 
 func (t *Txn) notePeekedVersions(rows []rpc.Row) {
-	before := t.newestPeeked
 	for i := range rows {
 		t.newestPeeked = max(t.newestPeeked, rows[i].Written)
 	}
-	if t.member != nil && t.newestPeeked > before {
-		t.c.executor.outside.note(t.newestPeeked, 0)
+	if t.member != nil {
+		t.member.newest = max(t.member.newest, t.newestPeeked)
 	}
 }
 
-// outsideRows is how new the rows are that an executor has been shown by replicas and leaseholders.
+// outsideRows is how new the rows are that an executor shows its members, and that others have written.
 type outsideRows struct {
 	mu     sync.Mutex
 	newest base.Timestamp
-	// A refusal or a recall brings rows without their timestamps. The first so many of those are covered by newest.
+	// A refusal brings rows without their timestamps. The first so many of those are covered by newest.
 	undated, covered uint64
 }
 

@@ -48,6 +48,8 @@ const (
 	recallPause = 50 * time.Millisecond
 	// After a refusal or a recall, members are given time to run again: so long for each, and so long at most.
 	gatherPerMember, maxGather = 500 * time.Microsecond, 250 * time.Millisecond
+	// maxStall is how much longer they are given if they wait for a sequence: two reservations, of two trips each.
+	maxStall = 700 * time.Millisecond
 	// changePause follows a group that has met a schema change.
 	changePause = 50 * time.Millisecond
 )
@@ -65,7 +67,8 @@ type recall struct {
 	// Once a recall of one key has that, it widens: it goes on to lock the wanted rows, for a cohort of members.
 	cohort   []*Member
 	wanted   map[base.Key]bool
-	yieldsTo *recall // that was widening to some of the same rows
+	yielders []*recall // that have yielded to it
+	yieldsTo *recall   // that was widening to some of the same rows
 
 	asker       *Txn          // that waits for the locks
 	locker      *Txn          // once it has the locks
@@ -78,7 +81,10 @@ func (r *recall) awaitsHolderOf(key base.Key) bool {
 }
 
 // isGathering reports whether the retry of a refused group is still waiting for some of its members.
-func (g *group) isGathering(now time.Duration) bool { return g.returning > 0 && now < g.retryBy }
+func (g *group) isGathering(now time.Duration) bool {
+	delayed := g.stalled > 0 || g.resumedAt != 0 && now < g.resumedAt+maxGather
+	return g.returning > 0 && (now < g.retryBy || delayed && now < g.retryBy+maxStall)
+}
 
 // isGathering reports whether the members that have waited for a recall's locks are still running again.
 func (r *recall) isGathering(now time.Duration) bool {
@@ -104,7 +110,6 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 	x.retries = append(x.retries, g)
 	x.lastRefused = g.txn.owner
 
-	x.outside.noteUndated()
 	before := x.recent.newSet(now + keepUnapplied) // the replicas may show the group's writes for a while yet
 	g.txn.entries.Scan(func(key base.Key, e *entry) bool {
 		if e.put && e.peeked {
@@ -152,10 +157,12 @@ func (x *executor) resolveConflicts(g *group, corrections *rowSet) {
 	var inUse []base.Key
 	for _, conflict := range g.conflicts {
 		_, contendedBefore := x.hot.Get(conflict.Key)
-		x.heat(conflict.Key)
+		e, used := g.txn.entries.Get(conflict.Key)
+		x.heat(conflict.Key, !used || e.viewed)
 		if _, isRow := g.row(conflict.Key); !isRow {
 			x.forgetSpan(g, conflict.Key)
 		} else if conflict.Outdated && !contendedBefore {
+			x.outside.noteUndated()
 			x.recent.put(corrections, conflict.Key, conflict.Row)
 		} else {
 			inUse = append(inUse, conflict.Key)
@@ -215,7 +222,7 @@ func (x *executor) grant(r *recall, locker *Txn) {
 	r.locker = locker
 	x.dropDependents(&group{txn: locker}) // they would commit with its members, and have not had their rows locked
 	waiters := slices.Clone(r.ended.waiters)
-	x.outside.noteUndated()
+	x.outside.note(locker.newest, 0)
 	locked := x.recent.newSet(now + keepUnapplied)
 	locker.entries.Scan(func(key base.Key, e *entry) bool {
 		if e.lockedAt == 0 {
@@ -335,6 +342,7 @@ func (x *executor) lockOneRow(r *recall) (missed []base.Key, _ error) {
 			return x.lockOtherRows(r), nil
 		}
 		r.asker.Rollback()
+		x.noteMove(r)
 		for x.yields(r) && host.Sleep(x.c.life, x.c.cfg.Host, yieldPoll) == nil {
 		}
 		x.newAsker(r)
@@ -363,6 +371,7 @@ func (x *executor) beginWidening(r *recall) bool {
 		for key := range r.wanted {
 			if other.wanted[key] {
 				r.yieldsTo = other
+				other.yielders = append(other.yielders, r)
 				return false
 			}
 		}
@@ -393,6 +402,17 @@ func (x *executor) newAsker(r *recall) {
 		}
 	}
 	r.asker = &Txn{c: x.c, owner: r.eldest.takeID(), givesWay: true}
+	r.asker.onQueueMoved = func() { x.noteMove(r) }
+}
+
+// noteMove follows a sign that a recall waits for a crowd, and not for an idle holder. So then do those that yield to it.
+func (x *executor) noteMove(r *recall) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	r.ended.moves++
+	for _, other := range r.yielders {
+		other.ended.moves++
+	}
 }
 
 // hasOlderWaiter reports whether a member has come to a recall that would be far ahead of it in the row's queue.

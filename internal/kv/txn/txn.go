@@ -73,12 +73,14 @@ type Txn struct {
 
 	givesWay     bool // it is a recall, which ends any deadlock that it is in by failing
 	insists      bool // it is a recall whose members starve, and so leaves that to the youngest in the deadlock
+	takesTurns   bool // it has used kv.Queue, as a schema change does
 	askedLocks   bool
 	hasExclusive bool          // it has been granted an exclusive lock
 	justWaited   bool          // its latest request for locks had to wait
 	wait         *wait         // for locks, if it does; guarded by c.mu
 	early        *earlyRecheck // begun during the latest request for locks, if one was
 	quietUntil   time.Duration // before which it takes no part in the search for deadlocks
+	onQueueMoved func()        // if not nil, is told whenever a request for locks comes nearer to its turn
 }
 
 // read is a row, or else a span.
@@ -108,6 +110,7 @@ type entry struct {
 
 	asked     bool // for a lock or a turn, which may have been granted
 	readBack  bool // the transaction has read the row after writing it
+	viewed    bool // it has asked for the row, and not only for a change of it
 	inserting bool // it is expected to have no row
 	forUpdate bool // it would have been locked, had the transaction not speculated
 	write

@@ -30,6 +30,8 @@ const (
 type Drawing struct {
 	// Repeats says that the work is likely to run again and draw again, as a member of a group does.
 	Repeats bool
+	// Stall, if not nil, is called before each wait for a reservation, and its result afterwards.
+	Stall func() (resume func())
 
 	since time.Time // its first call
 	drawn map[*ordered]tally
@@ -108,6 +110,9 @@ func (q *Allocators) NextInOrder(
 		return value, nil
 	}
 	d.drawn[o] = tally{d.drawn[o].all + 1, 1}
+	if d.Stall != nil {
+		defer d.Stall()()
+	}
 	select {
 	case <-w.done:
 	case <-ctx.Done():

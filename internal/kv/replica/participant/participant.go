@@ -79,6 +79,8 @@ type Participant struct {
 	woken    bool                  // the parked requests will be served again before the turn ends
 	stopped  bool                  // the term has ended
 
+	paces map[base.Key]pace // of the keys whose locks have queues
+
 	// committedBarrier is the commit timestamp of the last schema change whose outcome is known here. The replicated
 	// state has it only once that outcome is applied.
 	committedBarrier base.Timestamp

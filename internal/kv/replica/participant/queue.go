@@ -17,10 +17,20 @@ import (
 const headStart = 5 * time.Second
 
 func (q *Request) seniority() base.Timestamp {
+	began := min(q.Owner.Time, cmp.Or(q.borrowed, q.Owner.Time))
 	if q.Flags&rpc.Holding != 0 {
-		return q.Owner.Time.Add(-headStart)
+		return began.Add(-headStart)
 	}
-	return q.Owner.Time
+	return began
+}
+
+// hasten gives a transaction's waiting requests the age of an older one that waits for it.
+func (p *Participant) hasten(request *Request) {
+	for _, q := range p.parked {
+		if q.Kind == rpc.Lock && q.Owner == request.Owner {
+			q.borrowed = request.Time
+		}
+	}
 }
 
 // orderQueues sorts the waits for locks, and leaves other requests in their places.
@@ -45,6 +55,11 @@ func (p *Participant) whoBlocks(q *Request) rpc.Reply {
 	reply := rpc.Reply{Status: rpc.Waiting}
 	if q.blockedOn != nil {
 		reply.Holders, reply.Shared = p.table.Holders(q.blockedOn, q.Owner)
+	}
+	if q.blockedOn != nil && q.ahead > 0 {
+		reply.Key = q.blockedOn.Key
+		reply.Ahead = q.ahead
+		reply.Foreseen = p.paces[reply.Key].timeFor(q.ahead)
 	}
 	return reply
 }

@@ -24,7 +24,7 @@ const (
 // Serve answers a request, or has it wait.
 func (p *Participant) Serve(q *Request) {
 	assert.That(!p.stopped, "a request is served after the leader's term")
-	if !releasesLocks(q.Kind) {
+	if !releasesLocks(q.Kind) && q.Kind != rpc.Hasten {
 		if q.Empty() || !q.Within(p.state.Descriptor.Span) {
 			p.server.TurnAway(q)
 			return
@@ -43,6 +43,8 @@ func (p *Participant) Serve(q *Request) {
 		p.unlock(q)
 	case rpc.Overtake:
 		p.overtake(q)
+	case rpc.Hasten:
+		p.hasten(q)
 	case rpc.Prepare:
 		p.prepare(q)
 	case rpc.Resolve:
@@ -150,8 +152,17 @@ func (p *Participant) resume() {
 	}
 	orderQueues(parked)
 	for _, q := range parked {
+		awaited := q.blockedOn
 		q.blockedOn = nil
+		q.ahead = 0
+		waiting := len(p.parked)
 		p.Serve(q)
+		if awaited == nil || awaited.Mode == rpc.Read {
+			continue
+		}
+		if answered := len(p.parked) == waiting; answered || q.blockedOn != nil && q.blockedOn.Key > awaited.Key {
+			p.noteHandover(awaited.Key)
+		}
 	}
 }
 
@@ -172,6 +183,7 @@ func (p *Participant) Tick() {
 			node.AskAfter(owner, p.state.Descriptor.ID)
 		}
 	}
+	p.countPlaces()
 	p.parked = slices.DeleteFunc(p.parked, func(q *Request) bool {
 		if waiting := p.whoBlocks(q); len(waiting.Holders) > 0 && node.Running(q.From) {
 			q.Arrived = now

@@ -24,6 +24,9 @@ type Request struct {
 	hasTurns  bool       // it asked for turns and has them all, so only the read is left
 	undecided int        // the number of times that a delta has had to take a later timestamp
 
+	ahead    int            // how many turns at blockedOn come before its own, as of this Tick
+	borrowed base.Timestamp // the age of an older transaction that waits for its owner, or zero
+
 	// Of the requests that are served in slices.
 	queued         bool           // it has asked for a slice before
 	gathered       *gathered      // the rows that a Scan has read so far

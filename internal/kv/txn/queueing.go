@@ -1,0 +1,228 @@
+package txn
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
+)
+
+// This file bounds the time that a transaction spends in the queues for locks: see kv.Queueing.
+//
+// A lock that is held across the WAN changes hands once or twice a second. While anyone waits for it, the additions to
+// its row are refused and queue for it too, so such a queue feeds itself. Transactions that can be shipped therefore
+// leave a long queue for the executor, which locks the row once for all of them. The others are refused if their turn
+// would come too late.
+
+const (
+	// A queue is long if after longWait a request still has longQueue turns ahead of it. A shipment is then quicker.
+	longWait, longQueue = 750 * time.Millisecond, 3
+	// avoidFor is how long a gateway ships the transactions that come to a key, after it has seen a long queue there.
+	avoidFor = 5 * time.Second
+	// maxLongQueues bounds the keys that a gateway avoids. Transactions find any further queue by entering it.
+	maxLongQueues = 2 * maxHotKeys
+	// A request that has waited for hurryAfter turns to the holders of its locks, and then again after each hurryEvery.
+	hurryAfter, hurryEvery = 2 * time.Second, time.Second
+)
+
+// queueWatch follows one request for locks through the answers that say that it waits.
+type queueWatch struct {
+	t       *Txn
+	shares  map[base.Key]*watchedShare // by their first keys
+	sentAt  time.Duration
+	movedAt time.Duration // when the request last came nearer to its turn, or else when it was sent
+}
+
+// watchedShare is what is known of one range's share of such a request.
+type watchedShare struct {
+	holder    base.TxnID // the latest that has been named
+	hurriedAt time.Duration
+}
+
+// hasMoved takes an answer that names holders. It reports whether those have changed, or have themselves moved up in a
+// queue.
+func (w *queueWatch) hasMoved(share rpc.Footprint, holders []base.TxnID, now time.Duration) bool {
+	if w.shares == nil {
+		w.shares = map[base.Key]*watchedShare{}
+	}
+	known := w.shares[share.First()]
+	if known == nil {
+		known = &watchedShare{holder: holders[0]}
+		w.shares[share.First()] = known
+	}
+	moved := !slices.Contains(holders, known.holder)
+	if moved {
+		known.holder = holders[0]
+	}
+	if now-w.sentAt > hurryAfter && now-known.hurriedAt >= hurryEvery {
+		known.hurriedAt = now
+		w.t.hurry(holders)
+	}
+
+	w.t.c.mu.Lock()
+	defer w.t.c.mu.Unlock()
+	wait := w.t.wait
+	if wait == nil {
+		return moved
+	}
+	moved = moved || wait.holderMoved
+	wait.holderMoved = false
+	if moved {
+		wait.movedAt = now
+	}
+	return moved
+}
+
+// note takes an answer that names holders. It returns an error if the transaction is to leave the queue.
+func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
+	t := w.t
+	now := t.c.cfg.Host.Now()
+	if reply.Ahead >= longQueue && now-w.sentAt > longWait {
+		t.c.longQueues.add(reply.Key, now)
+	}
+	moved := w.hasMoved(share, reply.Holders, now)
+	if moved && t.onQueueMoved != nil {
+		t.onQueueMoved()
+	}
+	queueing := t.options.Queueing
+	if queueing == nil {
+		return nil
+	}
+	if moved {
+		queueing.Spent += min(now-w.movedAt, rpc.LongestHandover)
+		w.movedAt = now
+	}
+	switch {
+	case t.takesTurns, t.entries.Len() > maxMemberKeys: // a migration or a batch has too much to lose
+		return nil
+	case t.c.longQueues.isRecent(now) && t.canShip():
+		// Its own queue may be short. But in a crowd its holder waits too, and it would keep the groups from its rows.
+		return kv.ErrLongQueue
+	case (moved || reply.Foreseen > 0) && queueing.Spent+reply.Foreseen > kv.MaxQueueing:
+		t.c.overloaded.Add(1)
+		return kv.ErrCrowded
+	}
+	return nil
+}
+
+func (t *Txn) canShip() bool {
+	queueing := t.options.Queueing
+	return queueing != nil && queueing.CanShip != nil && queueing.CanShip()
+}
+
+// avoidLongQueues fails if the transaction can be shipped, and is about to use a row whose lock has a long queue.
+func (t *Txn) avoidLongQueues(ops []kv.Op) error {
+	if !t.c.longQueues.any.Load() {
+		return nil
+	}
+	now := t.c.cfg.Host.Now()
+	wouldQueue := func(op kv.Op) bool {
+		needsLock := op.Kind == kv.Lock || op.Kind == kv.Delta && !onlyExists(op.Delta)
+		return needsLock && op.Wait == kv.Wait && t.c.longQueues.has(op.Key, now)
+	}
+	if len(ops) <= maxMemberKeys && slices.ContainsFunc(ops, wouldQueue) && t.canShip() {
+		return kv.ErrLongQueue
+	}
+	return nil
+}
+
+// longQueues is the keys whose locks have lately had long queues.
+type longQueues struct {
+	any atomic.Bool // so that the common case takes no mutex
+
+	mu    sync.Mutex
+	until map[base.Key]time.Duration
+	last  time.Duration // the highest of those
+}
+
+func (l *longQueues) add(key base.Key, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.set(key, now)
+}
+
+func (l *longQueues) set(key base.Key, now time.Duration) {
+	if l.until == nil || len(l.until) >= maxLongQueues {
+		l.until = map[base.Key]time.Duration{}
+	}
+	l.last = now + avoidFor
+	l.until[base.Key([]byte(shortened(key)))] = l.last // a copy, which pins no long key
+	l.any.Store(true)
+}
+
+// isRecent reports whether any key has lately had a long queue.
+func (l *longQueues) isRecent(now time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return now < l.last
+}
+
+func (l *longQueues) has(key base.Key, now time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now >= l.last {
+		l.until = nil
+		l.any.Store(false)
+	}
+	return now < l.until[shortened(key)]
+}
+
+// extend takes an executor's announcement. If it has one of the keys, the queue would form again without the groups.
+// The other keys are then avoided too, since whoever locks one of them holds up the groups that have it.
+func (l *longQueues) extend(hot []base.Key, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.ContainsFunc(hot, func(key base.Key) bool { return now < l.until[key] }) {
+		for _, key := range hot {
+			l.set(key, now)
+		}
+	}
+}
+
+// An old transaction is first in every queue, but the holder of its row may be young, and at the end of another queue.
+// One with many rows would meet such a holder at each. So it lends them its age: that is priority inheritance. They
+// answer if their own queues move, which tells a crowd from an idle holder.
+
+// hurry sends rpc.Hurry to some holders that the transaction waits for.
+func (t *Txn) hurry(holders []base.TxnID) {
+	t.c.mu.Lock()
+	age := t.age()
+	t.c.mu.Unlock()
+	questions := make([]rpc.Question, len(holders))
+	for i, holder := range holders {
+		questions[i] = rpc.Question{About: holder, Kind: rpc.Hurry, Initiator: t.owner, Age: age}
+	}
+	t.c.ask(questions)
+}
+
+// age returns when the transaction began, or the oldest one that has lent it its age. The caller holds c.mu.
+func (t *Txn) age() base.Timestamp {
+	if t.wait == nil || t.wait.borrowed == 0 {
+		return t.owner.Time
+	}
+	return t.wait.borrowed
+}
+
+// answerHurry returns what a transaction that waits sends for an rpc.Hurry. The caller holds c.mu.
+func (t *Txn) answerHurry(q rpc.Question) (answers []rpc.Question, requests []rpc.Request) {
+	w := t.wait
+	now := t.c.cfg.Host.Now()
+	if now-w.movedAt < hurryEvery*3/2 {
+		answers = []rpc.Question{{About: q.Initiator, Kind: rpc.HolderMoves}}
+	}
+	if q.Age < t.age() {
+		w.borrowed = q.Age
+	} else if w.borrowed == 0 || now-w.hastenedAt < hurryEvery {
+		return answers, nil
+	}
+	w.hastenedAt = now
+	for _, share := range w.shares {
+		hasten := rpc.Request{Kind: rpc.Hasten, Owner: t.owner, Time: w.borrowed, Footprint: share.Outline()}
+		requests = append(requests, hasten)
+	}
+	return answers, requests
+}

@@ -1,0 +1,128 @@
+package sim
+
+// Scenarios in which more transactions want a row than its lock can serve.
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
+)
+
+func limited(o *order) *order {
+	o.limited = true
+	return o
+}
+
+func allDone(calls []*call) func() bool {
+	return func() bool { return !slices.ContainsFunc(calls, func(k *call) bool { return !k.done }) }
+}
+
+// sendMany sends an order so many times, through all nodes.
+func (c *cluster) sendMany(count int, makeUp func() *order) (calls []*call) {
+	for i := range count {
+		calls = append(calls, c.send(c.nodes[i%len(c.nodes)], makeUp()))
+	}
+	return calls
+}
+
+// The interactive ones hold each row for a further second, as a distant client does that sends ten statements.
+func TestNobodyWaits45sInACrowdOnSeveralHotRows(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		if c.crowdWaits(45*second, second, limited) {
+			c.fail("a transaction has had no answer, and no refusal, for 45 s")
+		}
+	})
+}
+
+func TestAQueueThatIsTooLongRefusesItsYoungestEarly(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		pay := func() *order { return limited(teller(400*ms, "a0")) }
+		elders := c.sendMany(20, pay)
+		c.pass(second)
+		flood := c.sendMany(300, pay)
+		c.pass(5 * second)
+		waiting := slices.DeleteFunc(slices.Clone(flood), func(k *call) bool { return errors.Is(k.err, kv.ErrCrowded) })
+		if len(waiting) > 60 || len(waiting) < 5 {
+			c.fail("%d of the flood have not been refused, and the row has time for about 25", len(waiting))
+		}
+		c.within(kv.MaxQueueing, "all have an answer", allDone(flood))
+		c.within(0, "the elders commit", allCommitted(elders...))
+	})
+}
+
+func TestNobodyIsRefusedForAFewSlowHolders(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.send(c.nodes[0], teller(40*second, "a0"))
+		c.sendMany(8, func() *order { return teller(5*second, "b0") })
+		c.pass(second)
+		calls := c.sendMany(20, func() *order { return limited(teller(0, "a0")) })
+		calls = append(calls, c.send(c.nodes[1], lockingBoth("a0", "a1")), c.send(c.nodes[2], limited(teller(0, "b0"))))
+		c.within(60*second, "all commit", allCommitted(calls...))
+	})
+}
+
+// Each adds to the row, and then reads it and takes a while, as a payment does that draws a serial. It finds the row
+// locked, and would queue for it.
+func TestWholeTransactionsLeaveALongQueueForTheGroups(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		addition := &row.Delta{Adds: []row.Add{integer(balance, 1)}}
+		lockAndLinger := func(s *session) error {
+			if s.record.Guessed {
+				return nil
+			}
+			if err := updating("a0", kv.Lock, kv.Wait)(s); err != nil {
+				return err
+			}
+			return host.Sleep(s.ctx, s.process, 400*ms)
+		}
+		pay := func() *order {
+			o := limited(shipped(lockAndLinger, changing(false, "a0", addition)))
+			o.shipsFirst = false
+			return o
+		}
+		c.send(c.nodes[0], teller(second, "a0"))
+		c.pass(300 * ms)
+		c.within(8*second, "all commit", allCommitted(c.sendMany(100, pay)...))
+
+		members := func() (all int64) {
+			for _, n := range c.nodes {
+				all += n.Stats().GroupMembers
+			}
+			return all
+		}
+		var before int64
+		for lap := range 60 {
+			if lap == 50 {
+				before = members()
+			}
+			c.within(recovery, "all commit", allCommitted(c.sendMany(5, pay)...))
+			c.pass(100 * ms)
+		}
+		if members() != before {
+			c.fail("additions are still shipped, long after the queue has gone")
+		}
+	})
+}
+
+// A young transaction holds the row of an old one, and waits for the hot row behind transactions of an age in between.
+func TestAnOldTransactionLendsItsAgeToThoseThatItWaitsFor(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		pause := func(length time.Duration) statement {
+			return func(s *session) error { return host.Sleep(s.ctx, s.process, length) }
+		}
+		lock := func(key base.Key) statement { return updating(key, kv.Lock, kv.Wait) }
+		old := c.send(c.nodes[0], &order{prompt: true, statements: []statement{lock("c0"), pause(8 * second), lock("b0")}})
+		c.pass(500 * ms)
+		crowd := c.sendMany(40, func() *order { return teller(500*ms, "a0") })
+		c.pass(7 * second)
+		crowd = append(crowd, c.send(c.nodes[1], teller(0, "b0", "a0")))
+		c.within(7*second, "the old one commits", allCommitted(old))
+		c.within(40*second, "the others commit", allCommitted(crowd...))
+	})
+}
