@@ -136,6 +136,9 @@ func (p *Participant) prepare(q *Request) {
 		} else if status == rpc.Busy || status == rpc.Changed || status == rpc.Unmet {
 			refusal.Conflicts = p.table.Conflicts(q.Owner, q.Footprint)
 		}
+		if status == rpc.Busy && q.Flags&rpc.Speculative != 0 && refusal.Conflicts == nil {
+			refusal.Conflicts = p.table.BlindWritesInUse(q.Owner, q.Footprint)
+		}
 		p.answer(q, refusal)
 		return
 	}

@@ -93,6 +93,18 @@ func (t *Table) Conflicts(owner base.TxnID, part rpc.Footprint) (conflicts []rpc
 	return conflicts
 }
 
+// BlindWritesInUse returns the rows that a refused prepare writes without having read them, and that others are using. A
+// group that is told of none does not queue for their locks, and is refused again in each round.
+func (t *Table) BlindWritesInUse(owner base.TxnID, part rpc.Footprint) (conflicts []rpc.Conflict) {
+	for i := range part.Items {
+		it := &part.Items[i]
+		if it.Digest == "" && it.Mode == rpc.Write && len(conflicts) < maxConflicts && t.inUse(owner, it) {
+			conflicts = append(conflicts, rpc.Conflict{Key: it.Key})
+		}
+	}
+	return conflicts
+}
+
 // FailedTests returns the rows that fail the tests of a refused prepare's changes. Like Conflicts, it is only a hint.
 func (t *Table) FailedTests(part rpc.Footprint) (conflicts []rpc.Conflict) {
 	for i := range part.Items {
