@@ -61,6 +61,7 @@ type Flow struct {
 	setting
 	uncut     *setting // as it was, if the last round ended in a cut
 	share     float64  // of the receiver's limit, or zero
+	capped    float64  // see Answer.Capped
 	roundTrip time.Duration
 	// ambient is queueing that stays when the flow is at its slowest, and so is not its doing.
 	ambient    time.Duration
@@ -169,7 +170,7 @@ func (f *Stream) Sent(now time.Duration, bytes int) Probe {
 	cost := l.cost(now, float64(bytes))
 	own := max(0, cost-l.cost(now, 2*l.piece(now)))
 	if own > slack {
-		cost = min(cost, max(slack, duration(bytes, largeRate), l.costUnderShare(now, bytes)))
+		cost = min(cost, max(slack, duration(bytes, largeRate), l.costUnderCap(now, bytes)))
 	}
 	l.paid = max(l.paid, now-turn) + cost // a turn that is taken a little late is made up for
 	f.sent = f.sent + int64(bytes)
@@ -189,6 +190,7 @@ func (f *Stream) Answered(now, arrived, roundTrip time.Duration, a Answer) {
 	f.taken = a.Total
 	f.heardAt = now
 	l.share = float64(a.Share)
+	l.capped = float64(a.Capped)
 	l.roundTrip = roundTrip
 	if a.Own > slack {
 		l.settleOverdraft(now, a)
@@ -214,10 +216,10 @@ func (f *Stream) Answered(now, arrived, roundTrip time.Duration, a Answer) {
 
 // settleOverdraft follows the answer to a turn that was far larger than the rate allowed, as a value cannot be cut.
 // Those bytes have left the link, so to go on paying for them would only leave it idle, perhaps for minutes. The flow
-// rests for as long as they took, which leaves live traffic half of the time, and keeps to the receiver's limit.
+// rests for as long as they took, which leaves live traffic half of the time, and keeps to the receiver's cap.
 func (l *Flow) settleOverdraft(now time.Duration, a Answer) {
 	took := max(0, now-a.At-l.roundTrip)
-	l.paid = max(min(l.paid, now+took), a.At+l.costUnderShare(now, a.Bytes))
+	l.paid = max(min(l.paid, now+took), a.At+l.costUnderCap(now, a.Bytes))
 	l.booked = 0
 	for _, f := range l.flows {
 		f.turnAt = 0
@@ -302,12 +304,12 @@ func (l *Flow) cost(now time.Duration, bytes float64) time.Duration {
 	return time.Duration(bytes / l.pace(now) * float64(time.Second))
 }
 
-// costUnderShare returns how long some bytes take at the receiver's limit, or zero if none applies.
-func (l *Flow) costUnderShare(now time.Duration, bytes int) time.Duration {
-	if l.share == 0 || l.urgent(now) {
+// costUnderCap returns how long some bytes take under the receiver's cap, or zero if none applies.
+func (l *Flow) costUnderCap(now time.Duration, bytes int) time.Duration {
+	if l.capped == 0 || l.urgent(now) {
 		return 0
 	}
-	return duration(bytes, l.share)
+	return duration(bytes, l.capped)
 }
 
 func duration(bytes int, rate float64) time.Duration {

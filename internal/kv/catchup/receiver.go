@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ type Answer struct {
 	Held    time.Duration // its time at the receiver
 	Excused time.Duration // of that, what an idle disk would have taken too
 	Share   int64         // the most bytes a second that the sender may send, or zero
+	// Capped is the same without the limit for the receiver's cores, of which one large value takes little for its size.
+	Capped int64
 }
 
 // Code is the binary form of an answer, and of a probe, which is an answer with nothing filled in.
@@ -34,6 +37,7 @@ func (a *Answer) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Held)
 	codec.Uint(c, &a.Excused)
 	codec.Uint(c, &a.Share)
+	codec.Uint(c, &a.Capped)
 }
 
 // Receiver is a node's side of all the flows to it. It is safe for concurrent use.
@@ -94,16 +98,17 @@ func (g *Receiver) Answer(now time.Duration, from base.NodeID, p Probe, held tim
 	// It waits for the sync that was under way, for a pause, and for its own.
 	a := Answer{Probe: p, Held: held, Excused: min(held, 2*g.quickest+2*time.Millisecond)}
 	limit := int64(g.intake.take(now, p.Bytes, g.wait))
-	if g.Cap > 0 {
-		limit = min(limit, g.Cap)
-	}
-	if g.roomCap > 0 {
-		limit = min(limit, g.roomCap)
+	capped := min(cmp.Or(g.Cap, g.roomCap), cmp.Or(g.roomCap, g.Cap))
+	if capped > 0 {
+		limit = min(limit, capped)
 	}
 	if g.senders != nil {
 		g.senders[from] = now
 		maps.DeleteFunc(g.senders, func(_ base.NodeID, at time.Duration) bool { return now-at > lostAfter })
 		a.Share = max(1, limit/int64(len(g.senders)))
+		if capped > 0 {
+			a.Capped = max(1, capped/int64(len(g.senders)))
+		}
 	}
 	return a
 }
