@@ -67,6 +67,16 @@ const smallRange = 6 << 10
 func randomPlan(seed uint64) *plan {
 	p := newPlan(seed)
 	p.followsChanges = seed%3 == 0
+	last := &p.episodes[len(p.episodes)-1]
+	switch seed % 32 {
+	case 5, 13, 21:
+		*last = laggards
+	case 9:
+		*last = standIns
+	case 17, 29:
+		*last = disaster
+		p.followsChanges = false
+	}
 	return p
 }
 

@@ -17,7 +17,7 @@ var (
 	seeds   = flag.Uint64("seeds", 30, "how many seeds TestSeeds runs")
 	first   = flag.Uint64("first", 1, "its first seed")
 	hotRows = flag.Bool("hot-rows", false, "have most transactions of every seed speculate, or commit in groups")
-	only    = flag.String("episode", "", "make every episode of TestSeeds this one: storm, old-disks, wipes, unmounted or region-loss")
+	only    = flag.String("episode", "", "make every episode of TestSeeds this one, by its name in episodesByName")
 )
 
 // hang is far longer than any seed takes. A loop that never waits stops made-up time, so only a real timer sees it.
@@ -46,6 +46,11 @@ func eachSeed(from, count uint64, run func(uint64) Result, done func(uint64, Res
 	workers.Wait()
 }
 
+var episodesByName = map[string]episode{
+	"storm": storm, "old-disks": oldDisks, "wipes": wipes, "unmounted": unmountedDisks, "region-loss": regionLoss,
+	"laggards": laggards, "stand-ins": standIns, "disaster": disaster,
+}
+
 // runAimed runs a seed, with the episodes that -episode asks for.
 func runAimed(seed uint64) Result {
 	p := randomPlan(seed)
@@ -57,8 +62,12 @@ func runAimed(seed uint64) Result {
 	}
 	if *only != "" {
 		for i := range p.episodes {
-			p.episodes[i] = map[string]episode{"storm": storm, "old-disks": oldDisks, "wipes": wipes, "unmounted": unmountedDisks, "region-loss": regionLoss}[*only]
+			p.episodes[i] = episodesByName[*only]
 		}
+	}
+	if *only == "disaster" {
+		p.episodes = p.episodes[:1]
+		p.followsChanges = false
 	}
 	return run(seed, p)
 }

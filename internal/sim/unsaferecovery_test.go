@@ -12,26 +12,10 @@ import (
 	"regionfast/internal/sim/world"
 )
 
-// force is the operator's command.
-func (c *cluster) force(n *node) {
-	c.logEvent("an operator forces recovery on %v", n)
-	n.ForceRecovery()
-	_ = n.Clock().Force() // time may be running
-}
-
 func (c *cluster) mustSay(n *node, words string) {
 	c.within(20*second, n.String()+" says: "+words, func() bool {
 		return slices.ContainsFunc(n.Waiting(), func(sentence string) bool { return strings.Contains(sentence, words) })
 	})
-}
-
-func (c *cluster) mustServeAfterOverride(survivors []*node) {
-	c.within(40*second, "every range has a leaseholder", func() bool {
-		return !slices.ContainsFunc(survivors, func(n *node) bool {
-			return !n.Ready() || slices.ContainsFunc(n.Cluster().Ranges(), func(r kv.RangeStatus) bool { return r.Leaseholder == 0 })
-		})
-	})
-	c.mustRecover(survivors)
 }
 
 // One survivor has every commit and the other lags, so the better log must win for the history to hold. The

@@ -9,9 +9,9 @@ import (
 	"regionfast/internal/sim/world"
 )
 
-// splitUnheard has the range split at "d", by the votes of two followers that die before they hear of the commit. The
+// splitOnOneNode has the range split at "d", by the votes of two followers that die before they hear of the commit. The
 // other two then get the left half by snapshot, and nothing of the right, so only the leader has started that.
-func (c *cluster) splitUnheard() (leader *node, unaware []*node) {
+func (c *cluster) splitOnOneNode() (leader *node, unaware []*node) {
 	leader = c.pin(world.USEast)
 	others := without(c.nodes, leader)
 	unaware, late := others[:2], others[2:]
@@ -49,7 +49,7 @@ func (c *cluster) fillLog(n *node, key base.Key) {
 
 func TestASnapshotFromPastASplitKeepsTheOtherHalf(t *testing.T) {
 	runScenario(t, func(p *plan) { idle(p); shortLogs(p) }, func(c *cluster) {
-		leader, _ := c.splitUnheard()
+		leader, _ := c.splitOnOneNode()
 		if leader == nil {
 			return
 		}
@@ -65,7 +65,7 @@ func TestASnapshotFromPastASplitKeepsTheOtherHalf(t *testing.T) {
 // The leader's disk is lost first, and all others restart. Those that have only the left half must still tell of the split.
 func TestASplitOutlivesTheOnlyNodeThatAppliedIt(t *testing.T) {
 	runScenario(t, func(p *plan) { idle(p); shortLogs(p) }, func(c *cluster) {
-		leader, _ := c.splitUnheard()
+		leader, _ := c.splitOnOneNode()
 		if leader == nil {
 			return
 		}
@@ -86,7 +86,7 @@ func TestARangeKeepsItsReplicasUntilItsOtherHalfHasStarted(t *testing.T) {
 		shortLogs(p)
 		p.deadAfter = 25 * second
 	}, func(c *cluster) {
-		leader, unaware := c.splitUnheard()
+		leader, unaware := c.splitOnOneNode()
 		if leader == nil {
 			return
 		}

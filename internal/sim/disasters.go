@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/membership"
+	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
+	"regionfast/internal/sim/world"
+)
+
+// These episodes take longer than the others, so few seeds have one. It is then their last.
+
+// laggards lets followers fall far behind, in turns, while ranges split and merge. Then it takes two disks, without
+// asking whether the cluster is healthy.
+func laggards(c *cluster) {
+	c.settle()
+	if len(c.nodes) < placement.Copies || c.regions() < placement.Copies {
+		storm(c)
+		return
+	}
+	c.wiping = true
+	c.powerStaysOn = true
+	for _, n := range c.nodes {
+		n.backup = n.disk.synced()
+	}
+	for range 1 + c.rand.IntN(3) {
+		kind := oneOf(c.rand, replication, replication, bulk, someShards(c.rand.Uint64()))
+		lift := c.sever(kind, c.victim(), oneOf(c.rand, c.nodes...))
+		c.strike([]fault{split, splitUnheard, splitUnheard, dropTable, moveHome, oneOf(c.rand, c.faults...)})
+		c.undo = append(c.undo, &lift)
+		if c.oneIn(2) {
+			once(&lift)
+			c.pass(c.upTo(2 * second))
+		}
+	}
+	lose := oneOf(c.rand, c.wipe, func(n *node) {
+		c.restore(n)
+		c.start(n)
+	})
+	first := c.victim()
+	other := oneOf(c.rand, without(c.nodes, first)...)
+	lose(first)
+	lose(other)
+	c.heal()
+	c.settle()
+	c.wiping = false
+	c.powerStaysOn = false
+}
+
+// someShards is the replication of about half of the ranges.
+func someShards(mask uint64) func(world.Message) bool {
+	return func(m world.Message) bool { return replication(m) && mask>>((m.Port-host.ShardPort)%rpc.Shards)&1 != 0 }
+}
+
+// splitUnheard stops some nodes about when they have acknowledged a split.
+func splitUnheard(c *cluster) {
+	if c.crowded() {
+		return
+	}
+	key := c.key()
+	n := c.leaseholder(key)
+	c.logEvent("a split at %q, which some will not hear the end of", key)
+	n.process.Go(func() { _ = n.Cluster().Split(context.Background(), []base.Key{key}) })
+	c.pass(c.upTo(120 * ms))
+	if others := without(c.nodes, n); len(others) > 0 {
+		c.restart(c.kill, []*node{oneOf(c.rand, others...), oneOf(c.rand, others...)})
+	}
+}
+
+// disaster loses most nodes for good in a storm, and has an operator force the rest on. Commits may be lost, so it must
+// be a run's last episode.
+func disaster(c *cluster) {
+	c.settle()
+	c.lossy = true
+	c.faults = []fault{split, split, moveHome, killSome, pauseSome, cutTraffic, badNetwork}
+	if c.oneIn(2) {
+		storm(c)
+	}
+	nodes := slices.Clone(c.nodes)
+	c.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	survivors := nodes[:1+c.rand.IntN((len(nodes)+1)/2)]
+	lost := nodes[len(survivors):]
+	lift := c.sever(replication, survivors[:c.rand.IntN(len(survivors)+1)]...)
+	split(c)
+	c.pass(c.upTo(1500 * ms))
+	c.heal()
+	for _, n := range lost {
+		c.remove(n)
+	}
+	lift()
+	for _, n := range survivors {
+		oneOf(c.rand, func(*node) {}, c.kill, c.cutPower)(n)
+		c.start(n)
+	}
+	c.pass(8 * second)
+	c.force(oneOf(c.rand, survivors...))
+	c.mustServeAfterOverride(c.nodes)
+	for _, n := range lost {
+		c.joining++
+		c.setStanding(n, membership.Removed, func() { c.joining-- })
+	}
+	c.settle()
+}
+
+// force is the operator's command.
+func (c *cluster) force(n *node) {
+	c.logEvent("an operator forces recovery on %v", n)
+	n.ForceRecovery()
+	_ = n.Clock().Force() // time may be running
+}
+
+func (c *cluster) mustServeAfterOverride(survivors []*node) {
+	c.within(40*second, "every range has a leaseholder", func() bool {
+		return !slices.ContainsFunc(survivors, func(n *node) bool {
+			return !n.Ready() || slices.ContainsFunc(n.Cluster().Ranges(), func(r kv.RangeStatus) bool { return r.Leaseholder == 0 })
+		})
+	})
+	c.mustRecover(survivors)
+}
+
+// standIns has two machines start without their disks and be replaced. Their disks are then mounted over the folders of
+// their stand-ins, just as a third machine reboots.
+func standIns(c *cluster) {
+	c.settle()
+	if len(c.nodes) != placement.Copies || c.regions() < placement.Copies {
+		storm(c)
+		return
+	}
+	nodes := slices.Clone(c.nodes)
+	c.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for _, n := range nodes[:2] {
+		c.bootUnmounted(n)
+		c.settle()
+	}
+	c.faults = []fault{split, moveHome, badNetwork, strayRequests, pauseSome} // some node must still know every range
+	storm(c)
+	c.settle()
+	c.restart(c.cutPower, nodes[2:3])
+	for _, n := range without(c.nodes, nodes...) {
+		c.hide(n)
+	}
+	c.pass(c.upTo(10 * second))
+	c.heal()
+	c.pass(10 * second)
+	// A range that had only just split off has had no leader. Nobody can say that it could spare them, but an operator.
+	unheardOf := func(r kv.RangeStatus) bool { return r.ID == 0 }
+	if c.joining > 0 && slices.ContainsFunc(nodes[3].Cluster().Ranges(), unheardOf) {
+		c.force(nodes[3])
+	}
+	c.settle()
+}
+
+// hide ends a stand-in, and has its machine apply as one does that has found its own folder replaced.
+func (c *cluster) hide(standIn *node) {
+	c.logEvent("%v's folder is hidden by the disk that it stood in for", standIn)
+	c.remove(standIn)
+	a := membership.Applicant{
+		Token: c.rand.Uint64(), Member: membership.Member{Region: standIn.Region, Address: standIn.Address},
+	}
+	c.admit([]world.Region{standIn.region}, []membership.Applicant{a})
+	c.command(func(ctx context.Context, via *node) error {
+		if m, _ := via.Membership().View().Member(standIn.ID); m.Status == membership.Removed || via.steward().Displace(ctx, a) {
+			return nil
+		}
+		return errors.New("not yet")
+	}, func() {})
+}
