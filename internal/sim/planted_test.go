@@ -240,6 +240,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a group outlives a member's catalog lease", "GroupsCommitWithin", "kv/txn/group.go", "before != 0 {", "false {"},
 	{"a lost shipment is called not committed", "GroupsWhoseReplies", "kv/ship/ship.go",
 		"return nil, errLost", "return nil, kv.ErrNoExecutor"},
+	{"a group does not queue for a row that it only writes", "AGroupWaitsForTheLock",
+		"kv/replica/participant/commit.go", "&& refusal.Conflicts == nil {", "&& false {"},
 	{"a slow member keeps the turn", "GroupsDoNotWait", "kv/txn/turn.go",
 		"maxTurn = 20 * time.Millisecond", "maxTurn = time.Hour"},
 	{"a group hears only the first refusal", "GroupsLearnOfAll", "kv/txn/commit.go", "if t.group == nil {",
@@ -283,7 +285,6 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a replica that differs is kept", "AReplicaThatDiffers", "kv/replica/consistency.go", "\tr.wipe()\n", ""},
 	{"the worse log is recovered", "AnOverrideKeeps", "kv/replica/unsaferecovery.go", "order > 0 ||", "order < 0 ||"},
 	{"a stale parent takes all its old keys", "AnOverrideStops", "kv/replica/unsaferecovery.go", "if newer.by != 0 &&", "if false &&"},
-	{"the directory evicts before the merge", "AnOverrideAmid", "kv/replica/destroy.go", "return member &&", "return false && member &&"},
 
 	{"a catalog is retired with writes under way", "RetiringACatalog", "kv/replica/participant/serve.go", "&& p.table.Readable(q.Footprint, q.admitted)", ""},
 	{"a retired catalog is served", "RetiringACatalog", "kv/replica/participant/serve.go", "if p.state.SchemaBarrier >= q.Time && q.admitted == 0 {", "if q.admitted == 0 {"},
@@ -323,7 +324,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"an age is not lent", "AnOldTransactionLends", "kv/replica/participant/queue.go", "q.borrowed = request.Time", ""},
 	{"a retry loses its age", "ARetryKeepsItsPlace", "kv/txn/coordinator.go", "owner: options.Retry, ", ""},
 
-	{"changed rows are not counted", "AnUpdateOfLargeRows", "kv/replica/participant/commit.go", "p.table.CheckSize(record, node.Sizes())", "rpc.OK"},
+	{"changed rows are not counted", "AnUpdateThatWidensRows", "kv/replica/participant/commit.go", "p.table.CheckSize(record, node.Sizes())", "rpc.OK"},
 	{"rows grow after they were counted", "RowsDoNotOutgrow", "kv/replica/participant/locks/size.go", "reserved > limits.ChangedRows() &&", "false &&"},
 	{"a large commit gets no more time", "ALargeCommitOnASlow", "kv/route/route.go",
 		"time.Duration(bytes)*timePerByte", "0"},
@@ -398,7 +399,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"an old refusal is believed", "ASweptCommitIsNotRep", "kv/txn/outcomes.go", "return errForgotten", "return nil"},
 	{"a swept commit is announced for ever", "ASweptCommitIsNotAnn", "kv/txn/commit.go", "outcome <= c.Sweeps().Swept", "false"},
 	{
-		"a follower that is behind counts as near", "NotTakenForAQueue", "kv/replica/credits.go",
+		"a follower that is behind counts as near", "AFollowerThatIsBehindIsNotTakenForAQueue", "kv/replica/credits.go",
 		"!l.takesPart(id)", "!s.live(id.Node())",
 	},
 	{

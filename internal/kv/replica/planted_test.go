@@ -26,6 +26,8 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"AReplicaThatCannotApplyASplit", "young.go", "r.gone || r.stall != nil {", "r.gone {"},
 	{"ASnapshotOfADiscardedHalf", "young.go", "r.replayCommitted()", ""},
 	{"ARangeWithAYoungHalf", "merge.go", " && len(l.state.Young) == 0", ""},
+	{"NewsOfAMergeEvictsNothing", "destroy.go", "return member &&", "return false && member &&"},
+	{"AFollowerThatIsBehindDoesNot", "credits.go", "!l.takesPart(id)", "!s.live(id.Node())"},
 	{"AStalledMerge", "merge.go", "if !st.hold(merged) {", "if false {"},
 	{"ALearnerTells", "election.go", "r.tellCommitted(in.From, in.Log.Index)", ""},
 	{"ACandidateTells", "election.go", "r.tellCommitted(in.From, r.state.Applied)", ""},
