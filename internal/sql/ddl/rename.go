@@ -48,6 +48,10 @@ func (d *change) rename(s *pg.RenameStmt) {
 		if t == nil {
 			return
 		}
+		if kind := s.RenameType; kind == pg.ObjectType_OBJECT_VIEW || kind == pg.ObjectType_OBJECT_SEQUENCE ||
+			kind == pg.ObjectType_OBJECT_MATVIEW {
+			d.findAs(namesOf(s.Relation), kind)
+		}
 		for _, t := range append([]*catalog.Table{t}, d.renamedWith(t, s)...) {
 			d.keepPolicies(t, s)
 			d.edit(t.ID, func(t *catalog.Table) { d.renameIn(t, index, s) })

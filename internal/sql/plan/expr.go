@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -393,9 +394,12 @@ func (b *builder) member(document, subscript *expr) *expr {
 	return b.builtinCall("jsonb_extract_path", document, b.explicit(subscript, types.Text, nowhere))
 }
 
+// subqueryNames has the name of the column of each scalar subquery that has been bound. Its syntax may only say *.
+type subqueryNames map[*pg.SubLink]string
+
 // columnName returns the name that PostgreSQL gives to an expression in a target list, and how strong a
 // claim that has against the name of a type that it is cast to.
-func columnName(n *pg.Node) (name string, strength int) {
+func (known subqueryNames) columnName(n *pg.Node) (name string, strength int) {
 	last := func(nodes []*pg.Node) string {
 		for _, n := range slices.Backward(nodes) {
 			if s := n.GetString_(); s != nil {
@@ -405,7 +409,7 @@ func columnName(n *pg.Node) (name string, strength int) {
 		return ""
 	}
 	orElse := func(inner *pg.Node, fallback string) (string, int) {
-		if name, strength := columnName(inner); strength > 1 {
+		if name, strength := known.columnName(inner); strength > 1 {
 			return name, strength
 		}
 		return fallback, 1
@@ -416,7 +420,7 @@ func columnName(n *pg.Node) (name string, strength int) {
 	case *pg.Node_AIndirection:
 		name = last(n.AIndirection.Indirection)
 		if name == "" {
-			return columnName(n.AIndirection.Arg)
+			return known.columnName(n.AIndirection.Arg)
 		}
 	case *pg.Node_FuncCall:
 		name = last(n.FuncCall.Funcname)
@@ -425,13 +429,13 @@ func columnName(n *pg.Node) (name string, strength int) {
 	case *pg.Node_CaseExpr:
 		return orElse(n.CaseExpr.Defresult, "case")
 	case *pg.Node_CollateClause:
-		return columnName(n.CollateClause.Arg)
+		return known.columnName(n.CollateClause.Arg)
 	case *pg.Node_AExpr:
 		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
 			name = "nullif"
 		}
 	case *pg.Node_SubLink:
-		name = subLinkName(n.SubLink)
+		name = cmp.Or(known[n.SubLink], subLinkName(n.SubLink))
 	case *pg.Node_AArrayExpr:
 		name = "array"
 	case *pg.Node_GroupingFunc:
@@ -456,6 +460,6 @@ func columnName(n *pg.Node) (name string, strength int) {
 
 // ColumnName returns the name that an expression has in a target list, or "?column?".
 func ColumnName(n *pg.Node) string {
-	name, _ := columnName(n)
+	name, _ := subqueryNames(nil).columnName(n)
 	return name
 }

@@ -204,7 +204,7 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 	for _, function := range f.Functions {
 		parts := function.GetList().Items
 		defined := slices.Concat(f.Coldeflist, parts[1].GetList().GetItems())
-		name, _ := columnName(parts[0])
+		name := ColumnName(parts[0])
 		r.name = cmp.Or(r.name, name)
 		var calls []*expr
 		if defined == nil {

@@ -25,16 +25,39 @@ func (b *builder) operator(name string, left, right *expr, location int32) *expr
 	f, err := builtin.Operator(name, leftType, args[len(args)-1].Type)
 	b.check(location, err)
 	if leftType != nil && flipped[name] != "" && !areComparable(leftType, args[1].Type) {
-		b.fail(location, sqlerr.DatatypeMismatch, "cannot compare records whose columns differ in number or in type")
+		f = byFirstFields(f, leftType.Fields, args[1].Type.Fields)
 	}
 	return b.call(f, args, location)
 }
 
+// byFirstFields returns a comparison of dissimilar records. It fails unless the fields that come first decide it.
+func byFirstFields(compare *builtin.Func, left, right []types.Field) *builtin.Func {
+	n := 0
+	for n < min(len(left), len(right)) && areComparableFields(left[n], right[n]) {
+		n++
+	}
+	f := *compare
+	f.Name = "record " + f.Name // so that nothing takes it for a plain comparison
+	f.Eval = func(env *types.Env, records []types.Value) (types.Value, error) {
+		var firsts []types.Value
+		for _, record := range records {
+			firsts = append(firsts, types.NewList(record.List()[:min(n, len(record.List()))]))
+		}
+		if types.Compare(firsts[0], firsts[1]) == 0 {
+			return types.Null, sqlerr.New(sqlerr.DatatypeMismatch, "cannot compare records of dissimilar columns")
+		}
+		return compare.Eval(env, firsts)
+	}
+	return &f
+}
+
 // areComparable is false for two records whose fields, pair by pair, are not held in the same way.
 func areComparable(a, b *types.Type) bool {
-	return a.Fields == nil || b.Fields == nil || slices.EqualFunc(a.Fields, b.Fields, func(x, y types.Field) bool {
-		return (x.Type.Is(y.Type) || alike(x.Type, y.Type)) && areComparable(x.Type, y.Type)
-	})
+	return a.Fields == nil || b.Fields == nil || slices.EqualFunc(a.Fields, b.Fields, areComparableFields)
+}
+
+func areComparableFields(a, b types.Field) bool {
+	return (a.Type.Is(b.Type) || alike(a.Type, b.Type)) && areComparable(a.Type, b.Type)
 }
 
 // latest gives a parameter the type that has been inferred for it since it was bound.
@@ -299,6 +322,8 @@ func (s site) subLink(n *pg.SubLink) *expr {
 	if n.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
 		sub.Kind, e.Type = exec.AllRows, s.arrayOf(e.Type)
 		e.Domain = 0
+	} else {
+		s.subqueryNames[n] = q.outputs[0].name
 	}
 	return e
 }

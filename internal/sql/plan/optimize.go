@@ -176,7 +176,8 @@ func (b *builder) optimize(n node, d demand) (_ node, ordered bool) {
 func (b *builder) optimizeFilter(f *exec.Filter, d demand) (node, bool) {
 	var stay []*expr
 	input := f.Input
-	d.filters = slices.Clone(d.filters)
+	above := d.filters // which come after its own, since those may guard what they compute
+	d.filters = nil
 	for conditions := conjuncts(f.Condition); len(conditions) > 0; {
 		b.checkRoom(0)
 		e := conditions[0]
@@ -190,10 +191,26 @@ func (b *builder) optimizeFilter(f *exec.Filter, d demand) (node, bool) {
 			d.filters = append(d.filters, e)
 		}
 	}
+	if stay != nil || input != f.Input || slices.ContainsFunc(d.filters, hasSubquery) { // those are tested late
+		var risky []*expr
+		risky, above = divide(above, mayFail)
+		stay = append(stay, risky...)
+	}
+	d.filters = append(d.filters, above...)
 	d.need = d.need.union(reads(stay...))
 	d.exact = false
 	input, ordered := b.optimize(input, d)
 	return filtered(b.forSubqueries(input, stay, d.need, d.wantedIf(ordered)), stay), ordered
+}
+
+// mayFail reports whether a condition computes with a column in a way that some values do not allow.
+func mayFail(e *expr) bool {
+	return !hasSubquery(e) && e.Contains(func(e *expr) bool {
+		divides := e.Op == exec.Call && (e.Func.Name == "/" || e.Func.Name == "%") && e.Args[1].Op != exec.Const
+		parses := e.Op == exec.Convert && e.Cast.Convert != nil && e.Args[0].Type.Category == types.CategoryString &&
+			e.Type.Category != types.CategoryString
+		return (divides || parses) && !reads(e).empty()
+	})
 }
 
 // semiJoin turns [NOT] EXISTS over one table into a join, so that it costs no trip for each row. Those within an

@@ -65,6 +65,7 @@ type builder struct {
 	foldsNames    bool  // the plan runs once, and a literal such as a regclass means what it names now
 	uncheckedRows *expr // the function just bound in FROM, if its rows must yet satisfy their domains
 	subqueries    []*exec.Subquery
+	subqueryNames subqueryNames
 	afterWrite    []*exec.Trigger         // the AFTER triggers for each statement of the write that is being bound
 	finished      map[*exec.Subquery]bool // optimized, or absorbed by a join
 	ctes          map[*exec.CTE]*cte
@@ -116,6 +117,7 @@ func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
 	defer outer.Finish(reads)
 	// Slot 0 stands for none, and cache 0 is the plan's input.
 	b := &builder{Options: o, plan: &exec.Plan{Slots: 1, Caches: 1, CatalogReads: reads}, finished: map[*exec.Subquery]bool{}}
+	b.subqueryNames = subqueryNames{}
 	b.env = &types.Env{Names: o.Scope}
 	if session := o.Scope.Env; session != nil {
 		b.env.Context = session.Context

@@ -92,6 +92,7 @@ func (s site) grouping(n *pg.GroupingFunc) *expr {
 // bySets makes an Aggregate group by each of the sets, and the expressions above it read its keys.
 func (s *selection) bySets(g *exec.Aggregate, sets [][]*target, above []*expr) node {
 	s.refuseTwinKeys(sets)
+	s.computeOnce(g)
 	g.Set = s.newSlot()
 	current := slotExpr(g.Set, types.Int4)
 	has := func(set []*target, key *expr) bool {
@@ -167,6 +168,40 @@ func (s *selection) bySets(g *exec.Aggregate, sets [][]*target, above []*expr) n
 	g.Input = p
 	g.Keys = append(g.Keys, current)
 	return back
+}
+
+// computeOnce has what is volatile in the aggregates' arguments computed before the rows are repeated.
+func (s *selection) computeOnce(g *exec.Aggregate) {
+	below := func(e *expr) *expr {
+		p := &exec.Project{Input: g.Input}
+		g.Input = p
+		return s.projected(p, e).ref()
+	}
+	for _, call := range g.Calls {
+		if !slices.ContainsFunc(call.Exprs(), volatile) {
+			continue
+		}
+		if call.Filter != nil {
+			call.Filter = below(call.Filter)
+		}
+		ifPassed := func(e *expr) *expr {
+			if call.Filter != nil {
+				e = &expr{Op: exec.Case, Type: e.Type, Args: []*expr{call.Filter, e, constant(e.Type, types.Null)}}
+			}
+			return below(e)
+		}
+		for i, arg := range call.Args {
+			call.Args[i] = ifPassed(arg)
+			for j, key := range call.Order {
+				if arg.Op == exec.Let && key.Expr.Op == exec.Column && key.Expr.Slot == arg.Slot { // see sortByArguments
+					call.Order[j].Expr = call.Args[i]
+				}
+			}
+		}
+		for j, key := range call.Order {
+			call.Order[j].Expr = ifPassed(key.Expr)
+		}
+	}
 }
 
 // refuseTwinKeys refuses two columns of the select list that are the same expression, if grouping sets name both.

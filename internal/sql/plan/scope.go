@@ -99,21 +99,27 @@ func (b *builder) named(columns []*column, name string, location int32) (found *
 	return found
 }
 
-func (s *scope) relation(schema, name string) *relation {
-	for ; s != nil; s = s.outer {
-		for _, r := range s.relations {
-			if r.name == name && (schema == "" || schema == r.schema) {
+// relation returns the innermost relation of a name, or nil.
+func (s site) relation(schema, name string) (found *relation) {
+	for in := s.scope; in != nil && found == nil; in = in.outer {
+		for _, r := range in.relations {
+			if r.name != name || schema != "" && schema != r.schema {
+				continue
+			} else if in.variables { // where one hides another
 				return r
+			} else if found != nil {
+				s.fail(nowhere, sqlerr.AmbiguousAlias, "table reference %q is ambiguous", name)
 			}
+			found = r
 		}
 	}
-	return nil
+	return found
 }
 
 // qualifier returns the relation that the first parts of a column reference name.
 func (s site) qualifier(names []string, location int32) *relation {
 	schema, name := s.split(names, location)
-	r := s.scope.relation(schema, name)
+	r := s.relation(schema, name)
 	for v := s.Variables; r == nil && v != nil; v = v.Earlier {
 		if v.Name == name && s.Params[v.Index] == types.Record {
 			s.fail(location, sqlerr.ObjectNotInPrerequisiteState, "record %q is not assigned yet", name)
@@ -276,7 +282,7 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 		return wholeRow(s.star(ref))
 	}
 	name := Strings(ref.Fields)[0]
-	r := s.scope.relation("", name)
+	r := s.relation("", name)
 	if r == nil {
 		for _, r := range s.scope.relations {
 			s.refuseSystemColumn(name, r)
@@ -319,7 +325,7 @@ func (s site) namedRelation(n *pg.Node) *relation {
 	case ref == nil || isStar(ref) || len(ref.Fields) > 1 || s.findColumn(ref) != nil:
 		return nil
 	}
-	return s.scope.relation("", Strings(ref.Fields)[0])
+	return s.relation("", Strings(ref.Fields)[0])
 }
 
 // recordToTakeApart binds an expression whose fields are about to be named. A relation's are its columns.

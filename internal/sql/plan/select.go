@@ -133,6 +133,7 @@ type selection struct {
 	site
 	targets []*target
 	shown   int
+	given   slotSet // the input's slots that targets have taken
 }
 
 type sortKey struct {
@@ -241,9 +242,10 @@ func (s *selection) targetList(list []*pg.Node) {
 				s.targets = append(s.targets, &target{name: field.Name, expr: fieldOf(record, i)})
 			}
 		default:
-			name, _ := columnName(res.Val)
 			effects := s.effects
-			t := &target{name: cmp.Or(res.Name, name), expr: s.expr(res.Val), syntax: res.Val}
+			t := &target{expr: s.expr(res.Val), syntax: res.Val}
+			name, _ := s.subqueryNames.columnName(res.Val)
+			t.name = cmp.Or(res.Name, name)
 			t.varies = s.effects != effects
 			if ref != nil {
 				t.source = s.findColumn(ref)
@@ -257,7 +259,8 @@ func (s *selection) targetList(list []*pg.Node) {
 	}
 }
 
-// project gives slots to the targets that have none yet. A column of the input keeps its own.
+// project gives slots to the targets that have none yet. A column of the input keeps its own, but only once:
+// grouping sets tell their keys apart by slot.
 func (s *selection) project(input node, targets []*target) node {
 	made := makes(input)
 	p := &exec.Project{Input: input, Exprs: make([]*expr, 0, len(targets))}
@@ -265,7 +268,8 @@ func (s *selection) project(input node, targets []*target) node {
 		switch {
 		case t.column != nil:
 			continue
-		case t.expr.Op == exec.Column && made.has(t.expr.Slot):
+		case t.expr.Op == exec.Column && made.has(t.expr.Slot) && !s.given.has(t.expr.Slot):
+			s.given.add(t.expr.Slot)
 			t.column = &column{typ: t.expr.Type, domain: t.expr.Domain, slot: t.expr.Slot}
 		default:
 			t.column = s.projected(p, t.expr)
