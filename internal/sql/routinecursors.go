@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -83,6 +84,12 @@ func (h host) CloseCursor(name string) error {
 	return nil
 }
 
+// BeforeEnd implements routine.Session.
+func (h host) BeforeEnd(finish func() error) (forget func()) {
+	h.loops = append(h.loops, finish)
+	return func() { h.loops = slices.Delete(h.loops, len(h.loops)-1, len(h.loops)) }
+}
+
 // EndTransaction implements routine.Session.
 func (h host) EndTransaction(commit, chain bool) (err error) {
 	s := h.Session
@@ -92,6 +99,11 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	}
 	if err := s.cannotRepeat(); err != nil {
 		return err
+	}
+	for _, finish := range s.loops {
+		if err := finish(); err != nil {
+			return err
+		}
 	}
 	// The portal that is running the procedure outlives the transaction.
 	unnamed := s.portal
@@ -105,8 +117,8 @@ func (h host) EndTransaction(commit, chain bool) (err error) {
 	} else {
 		s.rollback()
 	}
-	s.env.StatementTime = s.engine.config.WallClock()
 	s.open()
+	s.env.TxnTime = s.engine.config.WallClock()
 	s.portal = unnamed
 	s.txn.portals = running
 	s.txn.queried = true

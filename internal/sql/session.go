@@ -83,10 +83,11 @@ type Session struct {
 	queryText      string  // what the client sent for the running statement
 	current        *portal // of the running statement, or of one that has just failed
 	audited        audited
-	placing        placing // that the running statement has asked for
-	enclosures     int     // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
-	portalsMade    int     // numbers the named portals
-	unnamedCursors int     // that routines have opened
+	placing        placing        // that the running statement has asked for
+	enclosures     int            // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
+	loops          []func() error // see host.BeforeEnd
+	portalsMade    int            // numbers the named portals
+	unnamedCursors int            // that routines have opened
 	triggerDepth   int
 	policyCalls    int // running routines that a policy has called
 	disguises      int // running routines with SET or SECURITY DEFINER

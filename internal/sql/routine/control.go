@@ -150,6 +150,9 @@ func (f *frame) loop(s *plpgsql.Loop) (err error) {
 			defer found.stop()
 		}
 		next = f.overRows(s, &found)
+		if f.routine.Procedure && err == nil {
+			defer f.session.BeforeEnd(func() error { return f.finishQuery(&found) })()
+		}
 		defer func() {
 			_, jumped := err.(jump)
 			if found.overran && len(found.kept) > 0 && (err == nil || err == errReturn || jumped) {
@@ -265,6 +268,43 @@ func (f *frame) overRows(s *plpgsql.Loop, found *rows) advancer {
 	}
 }
 
+// finishQuery computes all the rows that are left of a loop's query, since its transaction is about to end.
+func (f *frame) finishQuery(found *rows) error {
+	if found.plan != nil && found.plan.Command != "SELECT" {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
+			"cannot perform transaction commands inside a cursor loop that is not read-only")
+	} else if found.finish == nil && found.more == nil {
+		return found.failure
+	}
+	apart := *f // which may be in the middle of the CALL that commits
+	apart.runner = runner{}
+	var err error
+	if apart.inner, err = f.caller.Inner(true); err != nil {
+		return err
+	}
+	const batchRows = 1024
+	var rest [][]types.Value
+	for {
+		batch, err := apart.takeFinished(found, batchRows)
+		if err != nil {
+			return err
+		}
+		for _, row := range batch {
+			if err := f.hold(exec.SizeOf(row)); err != nil {
+				return err
+			}
+		}
+		rest = append(rest, batch...)
+		if len(batch) < batchRows {
+			break
+		}
+	}
+	found.kept = rest
+	found.finish = nil
+	found.more = nil
+	return nil
+}
+
 // takeFinished is rows.take, for rows that have been through their second stage.
 func (f *frame) takeFinished(found *rows, count int) (batch [][]types.Value, _ error) {
 	for len(batch) < count {
@@ -300,6 +340,9 @@ func (f *frame) returnStatement(s *plpgsql.Return) (err error) {
 		v, t, failed := f.evaluate(s.Value)
 		if err = failed; err == nil && !v.IsNull() && f.result.Fields != nil {
 			err = f.checkReturned(t)
+		}
+		if v.IsNull() && s.More && f.result.Fields != nil {
+			v, t = types.NewList(make([]types.Value, len(f.result.Fields))), f.result
 		}
 		if err == nil {
 			err = f.yield(v, t)

@@ -35,6 +35,8 @@ type Session interface {
 	// EndTransaction commits or rolls back, and begins another. It fails while Enclose has counted up more than down.
 	EndTransaction(commit, chain bool) error
 	Enclose(by int)
+	// BeforeEnd has EndTransaction call finish first, until forget is called. Those calls nest.
+	BeforeEnd(finish func() error) (forget func())
 	Scope() catalog.Scope
 	Cache() *Cache
 	Optimistic() bool
