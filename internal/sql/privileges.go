@@ -264,6 +264,7 @@ func (s *Session) permitPlan(plan *exec.Plan) error {
 
 // censored leaves the values of a row out of an error, unless the role may read them.
 func (s *Session) censored(e *sqlerr.Error) *sqlerr.Error {
+	e = s.withSchema(e)
 	if e.Reveals == 0 || access.CheckSuperuser(s.role(), "") == nil {
 		return e
 	}
@@ -275,6 +276,26 @@ func (s *Session) censored(e *sqlerr.Error) *sqlerr.Error {
 	plain := *e
 	plain.Detail = ""
 	return &plain
+}
+
+// withSchema gives a constraint's error the schema of its table, of which the executor knows only the ID.
+func (s *Session) withSchema(e *sqlerr.Error) *sqlerr.Error {
+	if e.Reveals == 0 || e.Table == "" {
+		return e
+	}
+	in := s.pin.Snapshot().Unnoted()
+	table := catalog.Get[*catalog.Table](in, e.Reveals)
+	if table == nil {
+		return e
+	}
+	for _, ref := range in.ReferencesToRows(table) {
+		if ref.Key.Name == e.Constraint && ref.Child.Name == e.Table {
+			table = ref.Child
+		}
+	}
+	named := *e
+	named.Schema = catalog.Get[*catalog.Schema](in, table.Parent).Name
+	return &named
 }
 
 // permitSequence lets whoever may insert into a table draw from the sequences that it owns.

@@ -19,6 +19,7 @@ type Target struct {
 	Row       []Slot  // for each column; consecutive
 	Generated []*Expr // for each column, or nil
 	Checks    []Check // in order of name, as PostgreSQL tries them
+	Given     []Check // those of them, of domains, that a row must pass before a trigger sees it
 	// Policies, if there are any, has for an insert and for an update what fails unless row security admits the row.
 	Policies map[catalog.Event]*Expr
 	// CheckOptions is like Policies, for the conditions of the views that the row is written through.

@@ -166,6 +166,9 @@ func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
 		if trigger.Event != event || !trigger.Def.Before {
 			continue
 		}
+		if err := t.checkGiven(c, event); err != nil {
+			return err
+		}
 		old, now := t.rows(c, event, was)
 		if ok, err := trigger.applies(c, old, now); err != nil {
 			return err
@@ -179,6 +182,17 @@ func (t *Target) before(c *Context, event catalog.Event, was oldRow) error {
 			return errSkipped
 		} else if event != catalog.OnDelete {
 			copy(t.values(c), result.List())
+		}
+	}
+	return nil
+}
+
+func (t *Target) checkGiven(c *Context, event catalog.Event) error {
+	for i := 0; i < len(t.Given) && event != catalog.OnDelete; i++ {
+		if v, err := t.Given[i].Expr.Eval(c); err != nil {
+			return err
+		} else if !v.IsNull() && !v.Bool() {
+			return t.Given[i].OutsideDomain()
 		}
 	}
 	return nil

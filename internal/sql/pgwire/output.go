@@ -129,6 +129,7 @@ func errorResponse(severity string, err *sqlerr.Error) *pgproto3.ErrorResponse {
 		Severity: severity, SeverityUnlocalized: severity, Code: string(err.Code),
 		Message: printable(err.Message), Detail: printable(err.Detail), Hint: printable(err.Hint),
 		Position: int32(err.Position), ConstraintName: err.Constraint, TableName: err.Table, ColumnName: err.Column,
+		SchemaName: err.Schema,
 	}
 }
 

@@ -160,6 +160,9 @@ func fieldsOf(record *expr) []*expr {
 
 func (s site) between(n *pg.A_Expr) *expr {
 	ends := n.Rexpr.GetList().Items
+	if n.Lexpr.GetRowExpr() != nil && ends[0].GetRowExpr() != nil && ends[1].GetRowExpr() != nil {
+		return s.rowBetween(n, ends)
+	}
 	e := s.reuse(s.expr(n.Lexpr), func(value *expr) *expr {
 		within := func(low, high *expr) *expr {
 			return boolean(exec.And, s.operator(">=", value, low, n.Location), s.operator("<=", value, high, n.Location))
@@ -173,6 +176,23 @@ func (s site) between(n *pg.A_Expr) *expr {
 			return s.reuse(high, func(high *expr) *expr { return boolean(exec.Or, within(low, high), within(high, low)) })
 		})
 	})
+	if n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
+		return not(e)
+	}
+	return e
+}
+
+// rowBetween is between for rows that are spelled out. Unlike records, they do not take NULL for a value.
+func (s site) rowBetween(n *pg.A_Expr, ends []*pg.Node) *expr {
+	items := func(row *pg.Node) []*expr { return s.rowItems(row.GetRowExpr()) }
+	within := func(low, high *pg.Node) *expr {
+		above := s.compareRows(">=", items(n.Lexpr), items(low), n.Location)
+		return boolean(exec.And, above, s.compareRows("<=", items(n.Lexpr), items(high), n.Location))
+	}
+	e := within(ends[0], ends[1])
+	if n.Kind == pg.A_Expr_Kind_AEXPR_BETWEEN_SYM || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
+		e = boolean(exec.Or, e, within(ends[1], ends[0]))
+	}
 	if n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
 		return not(e)
 	}

@@ -325,6 +325,9 @@ func (s *selection) find(n *pg.Node, in site, operator string) (found *target) {
 	}
 	e := in.expr(n)
 	if i := slices.IndexFunc(s.targets, func(t *target) bool {
+		if in.clause == "GROUP BY" && !t.expr.Type.Is(e.Type) { // see refuseTwinKeys
+			return false
+		}
 		return equal(t.expr, e) || t.syntax != nil && hasSubquery(e) && hasSubquery(t.expr) && parse.Same(t.syntax, n)
 	}); i >= 0 {
 		return s.targets[i]

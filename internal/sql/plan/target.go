@@ -218,7 +218,11 @@ func (b *builder) unlinkedTarget(table *catalog.Table, slots []slot) *exec.Targe
 	}
 	slices.SortFunc(t.Checks, func(a, b exec.Check) int { return cmp.Compare(a.Def.Name, b.Def.Name) })
 	for i, c := range slices.Backward(table.Columns) {
-		t.Checks = append(b.domainChecks(c.DeclaredType(), t.Row[i]), t.Checks...)
+		checks := b.domainChecks(c.DeclaredType(), t.Row[i])
+		t.Checks = slices.Concat(checks, t.Checks)
+		if c.Generated == "" {
+			t.Given = slices.Concat(checks, t.Given)
+		}
 	}
 	return t
 }
