@@ -437,7 +437,13 @@ func (d *change) alterType(t *catalog.Table, c *catalog.Column, def *pg.ColumnDe
 			checkKeyType(index, to)
 		}
 	}
-	d.editColumn(old.ID, c.Name, func(c *catalog.Column) { c.SetType(to); c.Domain = d.domainOf(def) })
+	d.editColumn(old.ID, c.Name, func(c *catalog.Column) {
+		if !c.Type.Is(to) && c.Default != "" {
+			c.Default = d.typedLiteral(old, c.Default, c.Type)
+		}
+		c.SetType(to)
+		c.Domain = d.domainOf(def)
+	})
 	if c.Identity != 0 {
 		d.setSequence(c.Sequence, nil, identityType(to))
 	}

@@ -3,16 +3,28 @@ package ddl
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/routine"
 )
 
 // PostgreSQL binds a body with BEGIN ATOMIC or RETURN when it is made. Here it is text, in which the user's objects have
 // their schemas: see qualified. This file has that text follow them when they are renamed or moved.
+
+// settleBody has the literals of a new routine's body keep the values that they have now, in this session's zone. A body
+// that cannot be bound is left as it is, for routine.Check to report.
+func (d *change) settleBody(r *catalog.Routine) {
+	trial := *r
+	trial.Compiled = new(atomic.Value)
+	if statements, err := routine.Respelled(d.Scope(), d.Env(), &trial); err == nil {
+		r.Body = standardBody(pg.MakeListNode(statements))
+	}
+}
 
 // keepAtomicBodies follows any statement but ALTER TABLE.
 func (d *change) keepAtomicBodies(before catalog.Scope, n *pg.Node) {

@@ -1,11 +1,11 @@
 package ddl
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
@@ -20,6 +20,9 @@ import (
 func (d *change) addConstraints(table catalog.ID, list []*pg.Constraint, fresh bool) {
 	order := []pg.ConstrType{pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_FOREIGN}
 	slices.SortStableFunc(list, func(a, b *pg.Constraint) int { return slices.Index(order, a.Contype) - slices.Index(order, b.Contype) })
+	if fresh {
+		list = withoutRepeatedKeys(list)
+	}
 	for _, c := range list {
 		refuse(!slices.Contains(order, c.Contype), "an exclusion constraint")
 		d.checkNewConstraint(d.table(table), c)
@@ -36,6 +39,29 @@ func (d *change) addConstraints(table catalog.ID, list []*pg.Constraint, fresh b
 			d.validate(table, id)
 		}
 	}
+}
+
+// withoutRepeatedKeys leaves out each UNIQUE that repeats an earlier key. That takes its name, if it has none.
+func withoutRepeatedKeys(list []*pg.Constraint) (kept []*pg.Constraint) {
+	for _, c := range list {
+		i := slices.IndexFunc(kept, func(k *pg.Constraint) bool { return repeatsKey(c, k) })
+		if i < 0 {
+			kept = append(kept, c)
+		} else if kept[i].Conname == "" {
+			kept[i] = proto.CloneOf(kept[i])
+			kept[i].Conname = c.Conname
+		}
+	}
+	return kept
+}
+
+func repeatsKey(c, key *pg.Constraint) bool {
+	isKey := key.Contype == pg.ConstrType_CONSTR_PRIMARY || key.Contype == pg.ConstrType_CONSTR_UNIQUE
+	return isKey && c.Contype == pg.ConstrType_CONSTR_UNIQUE && c.Keys != nil &&
+		slices.Equal(plan.Strings(c.Keys), plan.Strings(key.Keys)) &&
+		slices.Equal(plan.Strings(c.Including), plan.Strings(key.Including)) &&
+		c.NullsNotDistinct == key.NullsNotDistinct && c.Deferrable == key.Deferrable &&
+		c.Initdeferred == key.Initdeferred
 }
 
 // checkNewConstraint fails if a table has the constraint already. Migrations that may run twice catch these codes.
@@ -72,8 +98,17 @@ func first[T any](list []*T, match func(*T) bool) *T {
 	return nil
 }
 
+// constraintName returns the given name, or else makes one that no constraint in the table's schema has.
 func (d *change) constraintName(t *catalog.Table, given string, columns []string, label string) string {
-	return cmp.Or(given, chooseName(t.Name, columns, label, func(name string) bool { return hasConstraint(t, name) }))
+	if given != "" {
+		return given
+	}
+	tables := d.tables()
+	return chooseName(t.Name, columns, label, func(name string) bool {
+		return hasConstraint(t, name) || slices.ContainsFunc(tables, func(other *catalog.Table) bool {
+			return other.Parent == t.Parent && hasConstraint(other, name)
+		})
+	})
 }
 
 func (d *change) addCheck(table catalog.ID, c *pg.Constraint, notValid bool) catalog.ID {

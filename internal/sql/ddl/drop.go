@@ -56,6 +56,9 @@ func (d *change) drop(s *pg.DropStmt) {
 	}
 	d.dropByDefaults(before)
 	for t, err := d.broken(); t != nil; t, err = d.broken() {
+		if t.View == nil && d.cascade && d.dropBrokenPart(t) {
+			continue
+		}
 		if t.View == nil || !d.cascade {
 			check(sqlerr.New(sqlerr.DependentObjectsStillExist, "cannot drop this because the definition of %q depends on it", t.Name).
 				WithDetail("It would fail with: %s", sqlerr.From(err).Message))
@@ -63,6 +66,51 @@ func (d *change) drop(s *pg.DropStmt) {
 		d.dependent("", t, describe(t))
 		d.dropRelation(t.ID)
 	}
+}
+
+// dropBrokenPart drops one default, CHECK, index or trigger that needs what has been dropped, and reports
+// whether it found any.
+func (d *change) dropBrokenPart(t *catalog.Table) bool {
+	fails := func(text string) bool {
+		if text == "" {
+			return false
+		}
+		_, err := plan.Define(d.Scope(), t, parseExpr(text), "a definition", nil)
+		return err != nil
+	}
+	keyFails := func(key catalog.IndexKey) bool { return fails(key.Expr) }
+	refuse(t.Partitioning != nil && slices.ContainsFunc(t.Partitioning.Keys, keyFails),
+		"dropping what a partition key uses")
+	of := " of " + describe(t)
+	if c := first(t.Columns, func(c *catalog.Column) bool { return fails(c.Default) }); c != nil {
+		refuse(t.Kind == catalog.Domain, "dropping what a domain's default uses")
+		d.dependent("", t, "default value for column "+c.Name+of)
+		d.editColumn(t.ID, c.Name, func(c *catalog.Column) { c.Default = "" })
+	} else if c := first(t.Checks, func(c *catalog.Check) bool { return fails(c.Expr) }); c != nil {
+		d.dependent("", t, "constraint "+c.Name+of)
+		d.edit(t.ID, func(t *catalog.Table) {
+			t.Checks = slices.DeleteFunc(t.Checks, func(o *catalog.Check) bool { return o.ID == c.ID })
+		})
+	} else if x := first(t.Indexes, func(x *catalog.Index) bool {
+		return fails(x.Where) || slices.ContainsFunc(x.Keys, keyFails)
+	}); x != nil {
+		d.dependent("", t, "index "+x.Name)
+		d.dropIndex(t.ID, x, "index "+x.Name)
+	} else if trigger := first(t.Triggers, func(x *catalog.Trigger) bool {
+		if x.When == "" {
+			return false
+		}
+		_, _, err := plan.DefineWhen(d.Scope(), t, parseExpr(x.When))
+		return err != nil
+	}); trigger != nil {
+		d.dependent("", t, "trigger "+trigger.Name+of)
+		d.dropTrigger(t.ID, trigger.ID)
+	} else {
+		refuse(slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool { return fails(c.Generated) }),
+			"dropping what a generated column uses")
+		return false
+	}
+	return true
 }
 
 // dropper finds an object, dooms it, and returns the function that drops it; or nil if it is missing.

@@ -72,6 +72,9 @@ func (d *change) createRoutine(s *pg.CreateFunctionStmt) {
 	if s.SqlBody != nil && r.IsPolymorphic() {
 		fail(sqlerr.InvalidFunctionDefinition, "SQL function with unquoted function body cannot have polymorphic arguments")
 	}
+	if r.Atomic && r.Language == "sql" {
+		d.settleBody(r)
+	}
 	d.putRoutine(r, s.Replace)
 	if checks, _ := catalog.ViewerOf(d.Env()).Setting("check_function_bodies"); checks == "on" {
 		check(routine.Check(d.routineScope(r), r))

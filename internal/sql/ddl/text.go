@@ -57,6 +57,18 @@ func (d *change) resettled(t *catalog.Table, e expression) *pg.Node {
 	return n
 }
 
+// typedLiteral returns an expression that keeps its type wherever it is read: '007' would take that of its column.
+func (d *change) typedLiteral(t *catalog.Table, text string, as *types.Type) string {
+	if parseExpr(text).GetAConst().GetSval() == nil {
+		return text
+	}
+	name := "pg_catalog." + catalog.QuoteAlways(as.Name)
+	if types.ByOID(as.Declared()) == nil {
+		name, _ = plan.TableScope(d.Scope(), t).NameOf(types.RegType, as.Declared())
+	}
+	return exprText(parseExpr(text+"::"+name), "", "")
+}
+
 // borrowed returns an expression of one table's definition, spelled for the definition of another.
 func (d *change) borrowed(from *catalog.Table, text string, to *catalog.Table) *pg.Node {
 	n := parseExpr(text)

@@ -66,6 +66,15 @@ func (r Respelling) View(def *catalog.ViewDef, query *pg.Node) error {
 	})
 }
 
+// Statement respells in place a statement of a routine, whose variables are in o.
+func (r Respelling) Statement(o Options, n *pg.Node) error {
+	return r.respell(0, func(b *builder) {
+		o.Scope = b.Scope
+		b.Options = o
+		b.statement(n, b.outermost())
+	})
+}
+
 func (r Respelling) respell(depth int, bind func(*builder)) error {
 	s := &speller{Respelling: r, depth: depth, literals: map[*expr]*pg.String{}, stars: map[*pg.Node][]*pg.Node{}}
 	_, err := build(Options{Scope: r.From}, func(b *builder) bool {

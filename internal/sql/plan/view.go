@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -153,9 +154,29 @@ func (b *builder) inTableTerms(l lens, list []*pg.Node, count int) (renamed []*p
 		i := slices.Index(slots, c.slot)
 		b.refuse(i < 0, "writing a column that a view computes")
 		res = &pg.ResTarget{Name: l.table.Columns[i].Name, Indirection: res.Indirection, Val: res.Val, Location: res.Location}
+		if res.Indirection == nil {
+			res.Val = b.withViewDefault(res.Val, l.table.Columns[i])
+		}
 		renamed = append(renamed, &pg.Node{Node: &pg.Node_ResTarget{ResTarget: res}})
 	}
 	return renamed
+}
+
+// withViewDefault returns what SET assigns to a view's column. DEFAULT is the view's default there, and not the table's:
+// that of the column's domain, or else NULL. A generated column stays generated.
+func (b *builder) withViewDefault(value *pg.Node, c *catalog.Column) *pg.Node {
+	if multi := value.GetMultiAssignRef(); multi.GetSource().GetRowExpr() != nil {
+		value = proto.CloneOf(value)
+		if items := value.GetMultiAssignRef().Source.GetRowExpr().Args; len(items) == int(multi.Ncolumns) {
+			items[multi.Colno-1] = b.withViewDefault(items[multi.Colno-1], c)
+		}
+		return value
+	}
+	if value.GetSetToDefault() == nil || c.Generated != "" || c.Default == "" && c.Sequence == 0 {
+		return value
+	}
+	b.refuse(c.Domain != 0, "SET DEFAULT through a view, for a column that has both a default and a domain,")
+	return &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true, Location: nowhere}}}
 }
 
 // noteBarriers tells a target if it is written through a security_barrier view.

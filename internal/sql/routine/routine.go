@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/budget"
@@ -139,6 +140,28 @@ func Check(in catalog.Scope, r *catalog.Routine) error {
 		}
 	}
 	return f.checkResult(last)
+}
+
+// Respelled returns the statements of a body in SQL, spelled to mean the same in any zone and at any time.
+func Respelled(in catalog.Scope, env *types.Env, r *catalog.Routine) (statements []*pg.Node, _ error) {
+	body, err := compile(in.Env, r, nil)
+	if err != nil {
+		return nil, err
+	}
+	f := newFrame(in, r, body)
+	respelling := plan.Respelling{From: in, To: in, Env: env}
+	respelling.To.Path = nil
+	for _, st := range body.Body.Body {
+		query := st.(*plpgsql.Run).Query
+		n := proto.CloneOf(query.Node)
+		if isQuery(n) {
+			if err := respelling.Statement(f.options(in, query), n); err != nil {
+				return nil, err
+			}
+		}
+		statements = append(statements, n)
+	}
+	return statements, nil
 }
 
 func checkReturns(r *catalog.Routine, returns []*plpgsql.Return) error {
