@@ -122,7 +122,7 @@ func listBackupsCommand() *cobra.Command {
 			for _, n := range numbers {
 				if m, err := archive.Manifest(cmd.Context(), n); err != nil {
 					fmt.Fprintln(cmd.OutOrStdout(), err)
-				} else if _, err := archive.Chain(cmd.Context(), n); err != nil {
+				} else if err := checkPresent(cmd.Context(), archive, n); err != nil {
 					fmt.Fprintf(cmd.OutOrStdout(), "backup %d cannot be restored: %v\n", n, err)
 				} else {
 					fmt.Fprintln(cmd.OutOrStdout(), describeBackup(m))
@@ -138,6 +138,15 @@ func listBackupsCommand() *cobra.Command {
 			return nil
 		},
 	})
+}
+
+// checkPresent fails if a backup, or one that it builds on, lacks a file.
+func checkPresent(ctx context.Context, archive *backup.Archive, number int) error {
+	chain, err := archive.Chain(ctx, number)
+	if err != nil {
+		return err
+	}
+	return chain.CheckPresent(ctx)
 }
 
 func verifyBackupCommand() *cobra.Command {

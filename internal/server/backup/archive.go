@@ -38,6 +38,8 @@ type Archive struct {
 	place  string           // as another process would open it
 	folder string           // if it is one
 	ring   *encryption.Ring // nil unless the place is encrypted: see Unlock
+
+	ringsFound []string // the names of the rings when it was unlocked
 }
 
 // Open opens a folder, or a URL such as s3://bucket/ledger?region=us-east-1.
@@ -279,6 +281,9 @@ func errBetween(a, b string) error {
 
 // checkBelongsTo fails if the place holds a backup, or the changes, of any other cluster.
 func (a *Archive) checkBelongsTo(ctx context.Context, cluster string) error {
+	if err := a.checkStillPlain(ctx); err != nil {
+		return err
+	}
 	clusters, err := a.clusters(ctx)
 	if err != nil {
 		return err
@@ -355,6 +360,30 @@ func (a *Archive) Chain(ctx context.Context, number int) (*Chain, error) {
 		}
 	}
 	return nil, err
+}
+
+// CheckPresent fails if a file of the chain's backups is gone, as when their deletion was interrupted. It reads none.
+func (c *Chain) CheckPresent(ctx context.Context) error {
+	for _, m := range c.Manifests {
+		if err := c.archive.checkPresent(ctx, m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) checkPresent(ctx context.Context, m *Manifest) error {
+	names, err := a.list(ctx, folderOf(m.Number))
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, f := range m.Files {
+		if _, found := slices.BinarySearch(names, f.Name); !found {
+			return fmt.Errorf("%s %w", f.Name, errMissing)
+		}
+	}
+	return nil
 }
 
 // everything is the keys that a backup holds. Those below are the cluster's own: its nodes, for one.

@@ -155,6 +155,9 @@ func (r *Archiver) ensureBackup(ctx context.Context, began message) error {
 // backUpIfNeeded takes a backup, unless the place has every change from the last one up to where this run began.
 func (r *Archiver) backUpIfNeeded(ctx context.Context, nodes *rotation, began message, incremental bool) error {
 	parent, err := r.Archive.Chain(ctx, 0)
+	if err == nil {
+		err = parent.CheckPresent(ctx)
+	}
 	if err == nil && parent.Manifests[0].At >= began.since {
 		from := parent.Manifests[0].At
 		names, err := r.Archive.segments(ctx, from)

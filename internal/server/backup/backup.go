@@ -39,6 +39,11 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 	if err != nil {
 		return nil, err
 	}
+	if parent != nil {
+		if err := parent.CheckPresent(ctx); err != nil {
+			return nil, fmt.Errorf("%w; take a full backup", err)
+		}
+	}
 	began, err := node.ask(ctx, message{op: opBegin})
 	if err != nil {
 		return nil, err

@@ -25,15 +25,30 @@ func (a *Archive) rings(ctx context.Context) ([]string, error) {
 	return names, err
 }
 
+var errLocked = errors.New("that place is encrypted; give its key with --encryption-key")
+
+// checkStillPlain fails if another command has encrypted the place since this one found it empty.
+func (a *Archive) checkStillPlain(ctx context.Context) error {
+	if a.ring != nil {
+		return nil
+	}
+	rings, err := a.rings(ctx)
+	if len(rings) > 0 {
+		return errLocked
+	}
+	return err
+}
+
 // Unlock must be called before anything else is done with a place. keys is nil if the operator has given none. With
 // keys and create, a place that is still empty becomes an encrypted one. If Unlock fails, it has changed nothing.
 func (a *Archive) Unlock(ctx context.Context, keys *encryption.KeyFile, create bool) error {
 	rings, err := a.rings(ctx)
+	a.ringsFound = rings
 	switch {
 	case err != nil || len(rings) == 0 && keys == nil:
 		return err
 	case keys == nil:
-		return errors.New("that place is encrypted; give its key with --encryption-key")
+		return errLocked
 	case len(rings) == 0:
 		return a.encryptIfEmpty(ctx, keys, create)
 	}
@@ -78,16 +93,16 @@ func (a *Archive) putRing(ctx context.Context, keys *encryption.KeyFile, ring *e
 	}
 	if err == nil {
 		a.ring = ring
+		a.ringsFound = []string{ringName(number)}
 	}
 	return err
 }
 
 // Rotate has an unlocked place open only with the current master key, and gives it a new data key for later files.
+// It replaces only the rings that Unlock found, since a later one has a data key that this command lacks.
 func (a *Archive) Rotate(ctx context.Context, keys *encryption.KeyFile) error {
-	rings, err := a.rings(ctx)
-	if err != nil {
-		return err
-	} else if a.ring == nil {
+	rings := a.ringsFound
+	if a.ring == nil {
 		return errors.New("that place is not encrypted")
 	}
 	var last int
@@ -97,6 +112,13 @@ func (a *Archive) Rotate(ctx context.Context, keys *encryption.KeyFile) error {
 	ring, err := a.ring.Rotated()
 	if err == nil {
 		err = a.putRing(ctx, keys, ring, last+1)
+	}
+	var now []string
+	if err == nil {
+		now, err = a.rings(ctx)
+	}
+	if errors.Is(err, fs.ErrExist) || len(now) > 0 && now[len(now)-1] != ringName(last+1) {
+		return errors.New("another command has rotated that place meanwhile; run this one again")
 	}
 	for i := 0; i < len(rings) && err == nil; i++ {
 		err = a.bucket.Delete(ctx, rings[i])

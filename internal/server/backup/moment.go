@@ -17,7 +17,7 @@ import (
 
 // This file finds a moment in the archive, and reads the changes that lead from a backup up to it.
 
-// Moment is a time to restore. The zero Moment is the last that the archive has.
+// Moment is a time to restore. The zero Moment is the last that the place has.
 type Moment struct {
 	Wall time.Time
 	LSN  base.Timestamp // if it is not zero, Wall is not used
@@ -31,8 +31,8 @@ func (p Period) String() string {
 	return p.From.Format(layout) + " to " + p.To.Format(layout)
 }
 
-// startingPoints returns the backups that know their timestamp and have all their parents, in order, and the segments
-// from the first on.
+// startingPoints returns the backups that know their timestamp and have all their files and parents, in order, and the
+// segments from the first on.
 func (a *Archive) startingPoints(ctx context.Context) (manifests []*Manifest, _ []segmentName, _ error) {
 	if err := a.checkUnmixed(ctx); err != nil {
 		return nil, nil, err
@@ -46,6 +46,11 @@ func (a *Archive) startingPoints(ctx context.Context) (manifests []*Manifest, _ 
 		m, err := a.Manifest(ctx, number)
 		if err != nil || m.ParentSum != whole[m.Parent] {
 			continue // an earlier backup may stand in for it
+		}
+		if err := a.checkPresent(ctx, m); errors.Is(err, errMissing) {
+			continue
+		} else if err != nil {
+			return nil, nil, err
 		}
 		whole[number] = m.sum
 		if m.At != 0 {
@@ -104,6 +109,13 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 		if at, wall, err = a.locate(ctx, names, manifests[0].Cluster, moment); err != nil {
 			return nil, err
 		}
+	}
+	if last := len(manifests) - 1; moment == (Moment{}) && len(names) > 0 && manifests[last].At > at {
+		c, err := a.Chain(ctx, manifests[last].Number) // the archive has stopped, and the backups have gone on
+		if err == nil {
+			c.Moment = manifests[last].Taken
+		}
+		return c, err
 	}
 	for _, m := range slices.Backward(manifests) {
 		if m.At > at || !leadsTo(names, m.At, at) {

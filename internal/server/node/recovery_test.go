@@ -128,7 +128,7 @@ func TestAnIncrementalBackupReadsOnlyWhatChanged(t *testing.T) {
 	ok(t, err)
 	files, _ := filepath.Glob(filepath.Join(folder, "000001", "*.rows"))
 	for _, file := range files {
-		ok(t, os.Remove(file))
+		ok(t, os.Truncate(file, 1)) // so that any reading of it fails
 	}
 	source.run("UPDATE accounts SET balance = 1 WHERE id = 5; DELETE FROM bare WHERE id = 1")
 	m, err := backup.Take(t.Context(), source.backups(), a, chainOf(t, a, 0), backup.Options{})
