@@ -28,6 +28,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ARangeWithAYoungHalf", "merge.go", " && len(l.state.Young) == 0", ""},
 	{"NewsOfAMergeEvictsNothing", "destroy.go", "return member &&", "return false && member &&"},
 	{"AFollowerThatIsBehindDoesNot", "credits.go", "!l.takesPart(id)", "!s.live(id.Node())"},
+	{"ASurvivorAnswersThePoll", "recovery.go", "lastResort := s.lost(m.Descriptor)", "lastResort := false"},
 	{"AStalledMerge", "merge.go", "if !st.hold(merged) {", "if false {"},
 	{"ALearnerTells", "election.go", "r.tellCommitted(in.From, in.Log.Index)", ""},
 	{"ACandidateTells", "election.go", "r.tellCommitted(in.From, r.state.Applied)", ""},

@@ -358,9 +358,11 @@ func (s *shard) onPoll(r *replica, m *message) {
 	log := s.cfg.Log.Group(m.Range)
 	hard := log.State()
 	answer := m.answer(polled)
+	// Once an operator has written its majority off, the poller can only bid, and may be all that is left of its keys.
+	lastResort := s.lost(m.Descriptor)
 	if r != nil {
 		answer.Descriptor = r.newestMembers()
-	} else if s.hasEnded(m.Descriptor) {
+	} else if s.hasEnded(m.Descriptor) && !lastResort {
 		return // no newer voters can be named, and "I have nothing" would let a lone old voter bring the range back
 	} else {
 		answer.Descriptor = newestMembers(log, nil, 0, log.LastIndex())
@@ -375,7 +377,7 @@ func (s *shard) onPoll(r *replica, m *message) {
 	}
 	// One that has been removed cannot say what it had. It can only point to the voters that came after it.
 	removed := hard.Replica > m.To || hard.Replica == m.To && hard.Destroyed
-	if removed && m.to() != anyReplica(s.cfg.Self.Node) && answer.Descriptor == nil {
+	if removed && m.to() != anyReplica(s.cfg.Self.Node) && answer.Descriptor == nil && !lastResort {
 		return
 	}
 	// Its own minimum electable log is left out, or one that no log reaches would be passed round for ever. Whatever

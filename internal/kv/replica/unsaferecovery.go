@@ -100,9 +100,12 @@ func (s *shard) writtenOff(node base.NodeID) bool {
 	return o != nil && s.now < o.until && !slices.Contains(o.survivors, node) && !s.live(node)
 }
 
-func (r *replica) lost() bool {
-	return !r.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return !r.shard.writtenOff(id.Node()) })
+// lost reports whether a range's majority has been written off.
+func (s *shard) lost(d *directory.Descriptor) bool {
+	return !d.HasMajority(func(id directory.ReplicaID) bool { return !s.writtenOff(id.Node()) })
 }
+
+func (r *replica) lost() bool { return r.shard.lost(r.state.Descriptor) }
 
 func (r *replica) tickRecoveryBid() {
 	s := r.shard
