@@ -58,8 +58,10 @@ func defineArrayShape() {
 	pure1("cardinality", listType(types.AnyArray), int4, func(list []value) int64 { return int64(len(list)) })
 }
 
-func sameAs(v value) func(value) bool {
-	return func(e value) bool { return types.Compare(e, v) == 0 }
+// sameAs returns a test for a value. One comparison may take long, so once the statement has been interrupted it says no
+// at once, and the caller must then fail.
+func sameAs(env *env, v value) func(value) bool {
+	return func(e value) bool { return env.Interrupted() == nil && types.Compare(e, v) == 0 }
 }
 
 func defineArrayEdits() {
@@ -77,19 +79,25 @@ func defineArrayEdits() {
 		}
 		return like(a[0], slices.Concat(a[0].List(), a[1].List()))
 	}).onNull()
-	define("array_remove", of(array, element), array, func(_ *env, a []value) (value, error) {
+	define("array_remove", of(array, element), array, func(env *env, a []value) (value, error) {
 		if a[0].IsNull() {
 			return null, nil
 		}
-		return like(a[0], slices.DeleteFunc(slices.Clone(a[0].List()), sameAs(a[1])))
+		kept := slices.DeleteFunc(slices.Clone(a[0].List()), sameAs(env, a[1]))
+		if err := env.Interrupted(); err != nil {
+			return null, err
+		}
+		return like(a[0], kept)
 	}).onNull().comparing()
-	define("array_replace", of(array, element, element), array, func(_ *env, a []value) (value, error) {
+	define("array_replace", of(array, element, element), array, func(env *env, a []value) (value, error) {
 		if a[0].IsNull() {
 			return null, nil
 		}
 		elements := slices.Clone(a[0].List())
 		for i, e := range elements {
-			if types.Compare(e, a[1]) == 0 {
+			if err := env.Interrupted(); err != nil {
+				return null, err
+			} else if types.Compare(e, a[1]) == 0 {
 				elements[i] = a[2]
 			}
 		}
@@ -125,20 +133,25 @@ func defineArraySearches() {
 			bucket := sort.Search(len(bounds), func(i int) bool { return types.Compare(a[0], bounds[i]) < 0 })
 			return types.NewInt(int64(bucket)), nil
 		}).comparing()
-	positions := func(array, sought value) (found []value) {
+	positions := func(env *env, array, sought value) (found []value, _ error) {
+		matches := sameAs(env, sought)
 		for i, e := range array.List() {
-			if types.Compare(e, sought) == 0 {
+			if matches(e) {
 				found = append(found, types.NewInt(array.LowerBound()+int64(i)))
 			}
 		}
-		return found
+		return found, env.Interrupted()
 	}
 	args := of(types.AnyCompatibleArray, types.AnyCompatible, types.Int4)
-	position := func(_ *env, a []value) (value, error) {
+	position := func(env *env, a []value) (value, error) {
 		if len(a) > 2 && a[2].IsNull() && len(a[0].List()) > 0 {
 			return null, sqlerr.New(sqlerr.NullValueNotAllowed, "initial position must not be null")
 		}
-		for _, at := range positions(a[0], a[1]) {
+		found, err := positions(env, a[0], a[1])
+		if err != nil {
+			return null, err
+		}
+		for _, at := range found {
 			if len(a) == 2 || at.Int() >= a[2].Int() {
 				return at, nil
 			}
@@ -147,11 +160,12 @@ func defineArraySearches() {
 	}
 	define("array_position", args[:2], types.Int4, position).onNull().comparing()
 	define("array_position", args, types.Int4, position).onNull().comparing()
-	define("array_positions", args[:2], types.Int4.Array(), func(_ *env, a []value) (value, error) {
+	define("array_positions", args[:2], types.Int4.Array(), func(env *env, a []value) (value, error) {
 		if a[0].IsNull() {
 			return null, nil
 		}
-		return types.NewList(positions(a[0], a[1])), nil
+		found, err := positions(env, a[0], a[1])
+		return types.NewList(found), err
 	}).onNull().comparing()
 
 	list := listType(types.AnyArray)

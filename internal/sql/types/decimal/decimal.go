@@ -211,7 +211,16 @@ func Compare(a, b *Number) int {
 	if IsNaN(a) || IsNaN(b) {
 		return cmp.Compare(a.Form, b.Form) // apd numbers its forms from finite to NaN
 	}
-	return a.Cmp(b)
+	const longBits = 1024
+	if !IsFinite(a) || !IsFinite(b) || max(a.Coeff.BitLen(), b.Coeff.BitLen()) < longBits || a.Sign() != b.Sign() {
+		return a.Cmp(b)
+	}
+	// apd would first count the digits, which takes milliseconds for the longest numbers.
+	scale := max(Scale(a), Scale(b))
+	var x, y apd.BigInt
+	x.Mul(&a.Coeff, pow10(scale-Scale(a)))
+	y.Mul(&b.Coeff, pow10(scale-Scale(b)))
+	return a.Sign() * x.Cmp(&y)
 }
 
 // Neg returns -d.
