@@ -12,6 +12,8 @@ package encryption
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -173,6 +175,15 @@ func NewRing() (*Ring, error) { return new(Ring).Rotated() }
 func (r *Ring) Rotated() (*Ring, error) {
 	key, err := age.GenerateX25519Identity()
 	return &Ring{append(slices.Clone(r.keys), key)}, err
+}
+
+// Names returns a name for each data key, oldest first, which gives nothing of it away.
+func (r *Ring) Names() (names []string) {
+	for _, key := range r.keys {
+		sum := sha256.Sum256([]byte(key.String()))
+		names = append(names, hex.EncodeToString(sum[:8]))
+	}
+	return names
 }
 
 // Secret returns the ring in the clear, to hand to another process. A nil ring has none.

@@ -48,6 +48,8 @@ type Identity struct {
 	Regions int `json:",omitempty"`
 	// Encrypted tells a folder that has lost its keys from one that never had any.
 	Encrypted bool `json:",omitempty"`
+	// DataKey names the newest key that the folder's files may need. Older releases did not record it.
+	DataKey string `json:",omitempty"`
 	// Served is set once the node has first been ready. From then on, missing data is lost data.
 	Served bool
 	// Members is the membership table at admission, this node included. The log has a later one, if the node got that
@@ -60,6 +62,8 @@ type Dir struct {
 	Path string
 	// Identity is nil while the folder is empty.
 	Identity *Identity
+
+	dataKey string // for Identity.DataKey, once Unlock has been called
 
 	lock *os.File
 }
@@ -185,6 +189,7 @@ func (d *Dir) Save(id Identity) error {
 	}
 	_, err := os.Stat(filepath.Join(d.Path, ringFile))
 	id.Encrypted = err == nil
+	id.DataKey = d.dataKey
 	id.Format = NewestFormat
 	id.Checksum = noChecksum
 	data, err := json.MarshalIndent(id, "", "\t")

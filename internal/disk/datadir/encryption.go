@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"regionfast/internal/base/encryption"
 )
@@ -32,11 +33,17 @@ func (d *Dir) Unlock(keys *encryption.KeyFile) (ring *encryption.Ring, rotated b
 	case keys == nil:
 		return nil, false, fmt.Errorf("the data folder %s is encrypted; give its key with --encryption-key", d.Path)
 	default:
-		if ring, rotated, err = keys.Open(sealed); err == nil && !rotated {
-			return ring, false, nil
-		} else if err == nil {
-			ring, err = ring.Rotated()
+		ring, rotated, err = keys.Open(sealed)
+		if err != nil {
+			break
 		}
+		// With the wrong keys every file would look damaged, and the cure for that is to empty the folder.
+		if id := d.Identity; id != nil && id.DataKey != "" && !slices.Contains(ring.Names(), id.DataKey) {
+			return nil, false, fmt.Errorf("%s is not this folder's, or is from before a rotation; put the right one back", path)
+		} else if !rotated {
+			return ring, false, d.noteKeys(ring)
+		}
+		ring, err = ring.Rotated()
 	}
 	if err == nil {
 		sealed, err = keys.Seal(ring)
@@ -47,5 +54,20 @@ func (d *Dir) Unlock(keys *encryption.KeyFile) (ring *encryption.Ring, rotated b
 	if err != nil {
 		return nil, false, fmt.Errorf("cannot unlock the data folder %s with the keys given: %w", d.Path, err)
 	}
-	return ring, rotated, nil
+	return ring, rotated, d.noteKeys(ring)
+}
+
+// noteKeys records the ring's newest key in the identity. A folder of an older release goes on without, since nothing
+// has shown yet that this ring is the right one.
+func (d *Dir) noteKeys(ring *encryption.Ring) error {
+	id := d.Identity
+	if id != nil && id.DataKey == "" {
+		return nil
+	}
+	names := ring.Names()
+	d.dataKey = names[len(names)-1]
+	if id == nil || id.DataKey == d.dataKey {
+		return nil
+	}
+	return d.Save(*id)
 }
