@@ -20,6 +20,10 @@ const FirstSQLKey base.Key = "\x10"
 // FirstTableKey is where the rows of tables begin. The few keys from FirstSQLKey up to it describe them.
 const FirstTableKey base.Key = "\x11"
 
+// Definitions holds the catalog's objects, which refer to each other. No range splits within it, so that an unsafe
+// recovery takes them all back to one moment.
+var Definitions = base.Prefix(FirstSQLKey + "o")
+
 // FirstTransientKey is above all tables. The rows from here on live for about a minute, and no backup has them.
 const FirstTransientKey base.Key = "\xf8"
 

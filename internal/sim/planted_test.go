@@ -283,6 +283,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a lone old voter revives a merged range", "MergesOutlive", "kv/replica/recovery.go", "s.hasEnded(m.Descriptor)", "false"},
 	{"a snapshot keeps discarded rows", "AReplicaThatMissedADiscard", "kv/replica/snapshot.go", "in.state.Discarded > r.state.Descriptor.Generation", "false"},
 	{"a replica that differs is kept", "AReplicaThatDiffers", "kv/replica/consistency.go", "\tr.wipe()\n", ""},
+	{"a range splits among the definitions", "TheCatalogsDefinitions", "kv/replica/reshape.go",
+		"case !kv.Definitions.Contains(key):", "case true:"},
 	{"the worse log is recovered", "AnOverrideKeeps", "kv/replica/unsaferecovery.go", "order > 0 ||", "order < 0 ||"},
 	{"a stale parent takes all its old keys", "AnOverrideStops", "kv/replica/unsaferecovery.go", "if newer.by != 0 &&", "if false &&"},
 

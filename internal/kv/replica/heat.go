@@ -79,6 +79,10 @@ func (l *leader) splitForLoad() {
 	s := l.shard
 	d := l.state.Descriptor
 	keys := l.shape.heat.SplitKeys(s.now, s.cfg.Limits.RangeRate, d.Home != "")
+	for i, key := range keys {
+		keys[i] = besideDefinitions(key, d.Span)
+	}
+	keys = slices.Compact(keys)
 	// A gateway that has not heard of an earlier split sends keys that are no longer the range's.
 	keys = slices.DeleteFunc(keys, func(key base.Key) bool { return key <= d.Span.Start || key >= d.Span.End })
 	if len(keys) > 0 && !d.Joint() {

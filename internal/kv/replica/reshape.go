@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/state"
@@ -353,8 +354,21 @@ func (l *leader) measure() {
 	if bytes > s.cfg.Limits.RangeBytes && l.shape.changing == 0 && !l.state.Descriptor.Joint() {
 		middle, ok, err := s.cfg.Rows.Middle(span)
 		assert.NoError(err, "measuring a range")
-		if ok && middle > span.Start {
+		middle = besideDefinitions(middle, span)
+		if ok && middle > span.Start && middle < span.End {
 			l.split([]base.Key{middle}, false)
 		}
 	}
+}
+
+// besideDefinitions returns where to split a span in place of a key, which must not divide kv.Definitions. That may be
+// outside the span.
+func besideDefinitions(key base.Key, span base.Span) base.Key {
+	switch {
+	case !kv.Definitions.Contains(key):
+		return key
+	case kv.Definitions.Start > span.Start:
+		return kv.Definitions.Start
+	}
+	return kv.Definitions.End
 }

@@ -28,7 +28,7 @@ const (
 	advisoryPrefix = kv.FirstSQLKey + "a"
 	tokenPrefix    = kv.FirstSQLKey + "h"
 	lockPrefix     = kv.FirstSQLKey + "l"
-	objectPrefix   = kv.FirstSQLKey + "o"
+	objectPrefix   = kv.FirstSQLKey + "o" // see kv.Definitions
 	sequencePrefix = kv.FirstSQLKey + "s"
 	strandedPrefix = kv.FirstSQLKey + "g"
 	turnKey        = kv.FirstSQLKey + "t"
