@@ -368,7 +368,7 @@ func claim(ctx context.Context, txn kv.Txn, backup string) error {
 	if unclaimed, err := catalog.Unclaimed(ctx, txn); err != nil {
 		return err
 	} else if !unclaimed {
-		return errNotNew
+		return whyNotNew(ctx, txn, backup)
 	}
 	text, err := claimed(ctx, txn)
 	if err != nil {
@@ -403,6 +403,24 @@ func claim(ctx context.Context, txn kv.Txn, backup string) error {
 	txn.Put(catalog.RestoreKey, []byte(backup))
 	txn.Put(catalog.RestoredKey, nil) // an empty backup leaves the cluster new
 	return nil
+}
+
+// whyNotNew tells the operator of a run that was killed after its last step that there is nothing left to do. It is
+// still an error, since the cluster may have been used since.
+func whyNotNew(ctx context.Context, txn kv.Txn, backup string) error {
+	ops := []kv.Op{{Kind: kv.Get, Key: catalog.RestoredKey}}
+	if err := txn.Do(ctx, ops); err != nil {
+		return err
+	}
+	done := parseClaim(string(ops[0].Row))
+	if done.sum != parseClaim(backup).sum {
+		return errNotNew
+	}
+	moment := ""
+	if done.until != 0 {
+		moment = ", up to " + formatLSN(done.until)
+	}
+	return fmt.Errorf("the cluster is not new: an earlier run has finished restoring this backup into it%s", moment)
 }
 
 // write reads the claim, so that a request which was held up cannot write over a cluster that has come into use.
