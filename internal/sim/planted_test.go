@@ -100,7 +100,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a restart forgets garbage", "ARestartedFollowerCollects", "kv/replica/replica.go", "r.noteGarbage()", ""},
 	{"a lost region's seat doubles up in another", "AnyThreeRegionsKeepTime", "cluster/clock/plan.go",
 		"cost > present {", "cost > present && !h.abandoned {"},
-	{"a large message excuses a broken link", "ALinkThatBreaksBehind", "cluster/health/probes.go",
+	{"a large message excuses a broken link", "ALinkThatBreaksBehindALive", "cluster/health/probes.go",
 		"m.breaks(peer.ID) != l.breaks", "false"},
 	{"a hidden stand-in is waited for", "ThreeMachinesReboot", "server/admin/decommission.go", "return stuck && ", "return !stuck && "},
 	{"stalled nodes count as votes", "NodesThatCannotTakePart", "server/admin/votes.go", " && !n.Unfit", ""},
@@ -328,6 +328,9 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 
 	{"changed rows are not counted", "AnUpdateThatWidensRows", "kv/replica/participant/commit.go", "p.table.CheckSize(record, node.Sizes())", "rpc.OK"},
 	{"rows grow after they were counted", "RowsDoNotOutgrow", "kv/replica/participant/locks/size.go", "reserved > limits.ChangedRows() &&", "false &&"},
+	{"a large entry is live traffic", "ALargeCommitOnASlowLinkHolds", "kv/replica/largeentries.go",
+		"if f.largeEntry == 0 {", "if true {"},
+	{"a large request is live traffic", "ALargeCommitOnASlowLinkHolds", "kv/route/route.go", "class = host.Bulk", ""},
 	{"a large commit gets no more time", "ALargeCommitOnASlow", "kv/route/route.go",
 		"time.Duration(bytes)*timePerByte", "0"},
 	{"a large entry makes its node sick", "ALargeCommitOnASlow", "cluster/health/probes.go", "bytes < largeMessage", "true"},

@@ -9,7 +9,7 @@ import (
 	"regionfast/internal/sim/world"
 )
 
-// The large commit needs each link for 15 s. The small ones are in another range, and need almost none of it.
+// The large commit needs each link for 15 s. The small one needs almost none of it, but is in the same range.
 func TestALargeCommitOnASlowLinkFailsNoOther(t *testing.T) {
 	var mu sync.Mutex
 	var symptom error

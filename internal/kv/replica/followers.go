@@ -41,7 +41,8 @@ type follower struct {
 	snapshotAt time.Duration // no new one before this
 	offerAt    time.Duration // the same, while its disk is full: see room.go
 
-	hasAtMost uint64 // while it is silent: where the log ended at a roll call, or zero
+	hasAtMost  uint64 // while it is silent: where the log ended at a roll call, or zero
+	largeEntry uint64 // the index of one that is on its way, or zero: see largeentries.go
 
 	// A run that is in recovery, and the entry whose commit will vouch for it.
 	doubter    uint32
@@ -111,6 +112,7 @@ func (l *leader) onAnswer(m *message) {
 		had := f.Match()
 		l.r.raft.OnAnswer(&f.Progress, &m.Message)
 		if f.Match() > had {
+			l.noteMatch(f)
 			l.sendTimeoutNow(f)
 		}
 	}
@@ -155,6 +157,7 @@ func (l *leader) tickFollowers() (unfinished bool) {
 			l.hold(f)
 			f.lag = lag{lagging: true}
 			f.queued = 0
+			f.largeEntry = 0
 			f.run = peer.Incarnation
 			f.nudgeAt = 0
 			f.goal = l.r.raft.LastProposed()

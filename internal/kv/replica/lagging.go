@@ -238,6 +238,7 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 		return greetingBytes, false
 	}
 	m := &message{Kind: raftMessage, Range: l.r.of, Message: l.r.raft.CatchUp(f.id, f.from, bytes)}
+	l.noteEntries(f, m.Entries)
 	f.from += uint64(len(m.Entries))
 	if f.from > l.r.log.LastIndex() {
 		f.end = l.r.log.LastIndex()

@@ -78,7 +78,9 @@ func (o *raftOwner) Send(m raftpb.Message) {
 			out.Epoch = promise.Epoch
 		}
 	}
-	(*replica)(o).send(&out)
+	if o.lead == nil || !consensus.FromLeader(&m) || !o.lead.sendBehindLargeEntry(&out) {
+		(*replica)(o).send(&out)
+	}
 }
 
 // Stored has each prepare acknowledged to its gateway, once it is durable.

@@ -88,10 +88,10 @@ func (r *Router) avoidProxiesTo(leaseholder base.NodeID, now time.Duration) {
 }
 
 // MayOvertake reports, after Do has failed, whether a copy of the call may still be with a proxy that the next request
-// for the same keys would not pass through.
+// for the same keys would not pass through, or on another connection.
 func (r *Router) MayOvertake(c *Call) bool {
 	bypassed := func(l *subRequest) bool { return !l.done && l.via != 0 && r.proxyFor(l.entry) != l.via }
-	return c.leftProxy || slices.ContainsFunc(c.subRequests, bypassed)
+	return c.leftProxy || c.wentAsBulk || slices.ContainsFunc(c.subRequests, bypassed)
 }
 
 // proxyFailed reports whether a request is in flight by way of a node that has stopped answering.

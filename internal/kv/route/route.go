@@ -124,6 +124,7 @@ type Call struct {
 	news        uint64 // the directory's, when it was last looked at
 	moves       int    // how often an unanswered request has been sent on to a new leaseholder
 	leftProxy   bool   // a request has been sent again while a copy of it was with a proxy
+	wentAsBulk  bool   // a request was too large for the Live connection
 
 	mu       sync.Mutex
 	inFlight int
@@ -472,6 +473,10 @@ func (r *Router) send(l *subRequest, to base.NodeID) {
 	class := host.Live
 	if c.Unhurried {
 		class = host.Unhurried
+	}
+	if c.Kind == rpc.Prepare && len(coder.Written()) > r.cfg.Sizes.Live() {
+		class = host.Bulk
+		c.wentAsBulk = true
 	}
 	if l.via != 0 {
 		r.cfg.SendVia(l.via, to, class, rpc.Port(q.Range), coder.Written())

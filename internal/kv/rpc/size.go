@@ -42,6 +42,9 @@ func (l SizeLimits) Outcomes() int { return l.share(1, 2) }
 // row may add up to ChangedRows.
 func (l SizeLimits) Page() int { return l.share(1, 32) }
 
+// Live bounds the entries and prepares that travel with other live traffic: 8 MiB. Larger ones travel as bulk.
+func (l SizeLimits) Live() int { return l.share(1, 32) }
+
 // PartItems is about the most keys that one transaction has in one range: 32,768. Its gateway splits a range that
 // would get more. A leaseholder takes about 1 µs a key for the longest step of a commit.
 func (l SizeLimits) PartItems() int { return max(l.share(1, 8192), 64) }
