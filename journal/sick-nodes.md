@@ -77,5 +77,5 @@ The two rows differ in load too, so only their shapes compare.
 
 **Left open.** A CPU that is clocked down uses more CPU time for the same work, so it passes for busy. Only active peers are
 probed, so a gateway that shares no range with a leaseholder does not go round a link that passes only pings. If the Bulk
-connection alone is broken, replicas do not catch up, and no condition says so. A node with a full disk went on storing its
+connection alone is broken, replicas do not catch up, which [a condition now says](bugs/k38-some-sick-nodes-are-missed.md). A node with a full disk went on storing its
 replicas' writes, [until R6](bugs/r6-followers-fill-their-disks.md).

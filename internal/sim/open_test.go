@@ -3,7 +3,6 @@ package sim
 // These show waits that are still open, and are expected to fail. journal/bugs describes each.
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -26,15 +25,19 @@ func symptomOf(t *testing.T, change func(*plan), script func(*cluster) error) (s
 	return symptom
 }
 
-func TestANodeWhoseBulkConnectionsAreBrokenSaysSo(t *testing.T) {
-	knownbug.Expect(t, "K38", symptomOf(t, idle, func(c *cluster) error {
-		n := c.in(world.EUWest)[0]
-		c.sever(bulk, n)
-		c.pass(2 * recovery)
-		if report := n.Health().Report(); len(report.Conditions) == 0 && len(report.BrokenLinks) == 0 {
-			return errors.New("it can send and receive no snapshot, and reports nothing")
+// The gateway stores no data, so it has no probes. All but its pings and time are lost on the way to one leaseholder.
+func TestAGatewayWithoutRangesGoesRoundALinkThatPassesOnlyPings(t *testing.T) {
+	twoInEurope := func(p *plan) { idle(p); p.nodes = append(p.nodes, world.EUWest) }
+	knownbug.Expect(t, "K38", symptomOf(t, twoInEurope, func(c *cluster) error {
+		holder := c.pin(world.USEast)
+		c.pass(5 * second)
+		gateway := c.in(world.EUWest)[0]
+		if gateway.Stats().Replicas > 0 {
+			gateway = c.in(world.EUWest)[1]
 		}
-		return nil
+		c.sever(func(m world.Message) bool { return live(m) && (m.To == holder.ID || m.From.Node == holder.ID) }, gateway)
+		c.pass(recovery)
+		return c.outcome(gateway, &order{whole: true, statements: []statement{overwriting("a0")}})
 	}))
 }
 

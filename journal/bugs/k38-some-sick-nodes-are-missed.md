@@ -1,19 +1,21 @@
 # K38. Some sick nodes are not found
 
-Status: open.
+Status: partly fixed.
 
-**How it showed.** By reading. A node is not found sick if only its Bulk connections are broken, or if its CPU is clocked
+**How it showed.** By reading. A node was not reported if only its Bulk connections are broken, or if its CPU is clocked
 down. A gateway that shares no range with a leaseholder does not go round a link that passes only pings.
 
-**Cause.** Probes travel only on the Live connection, and only between nodes that share ranges. A slower CPU uses more
-time for the same work, and so passes for a busy one.
+**Cause.** Probes travelled only on the Live connection, and travel only between nodes that share ranges. A slower CPU
+uses more time for the same work, and so passes for a busy one.
 
-**Fix.** None has been tried. A probe on the Bulk connection must not take a long snapshot for a break. A gateway could
-probe a leaseholder that has left a request unanswered, and a node could time a fixed piece of work.
+**Fix.** Every 4 s a probe takes the Bulk connection. After 12 s without an answer, and a second for each megabyte of
+large messages, the node has the condition `cannot catch up`. The other two have not been tried. A gateway could probe a
+leaseholder that has left a request unanswered, and a node could time a fixed piece of work.
 
-**Test.** `TestANodeWhoseBulkConnectionsAreBrokenSaysSo` in `sim` is expected to fail. It shows the first of the three.
+**Test.** `TestANodeWhoseBulkConnectionsAreBrokenSaysSo` in `sim`.
+`TestAGatewayWithoutRangesGoesRoundALinkThatPassesOnlyPings` is expected to fail.
 
-**Cost.** None.
+**Cost.** 400 bytes a second to each peer, and a Bulk connection to each at all times. Protocol: a probe has one more flag.
 
-**Known issue.** A node is not reported as sick if only its connections for catching up are broken, or if its CPU has
-been clocked down. A node that stores no data does not go round a link that passes only pings.
+**Known issue.** A node is not reported as sick if its CPU has been clocked down. A node that shares no range with a
+leaseholder does not go round a link to it that passes only pings, and its statements there fail.

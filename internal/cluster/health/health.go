@@ -40,12 +40,14 @@ const (
 	ShortOfCPU
 	// Overloaded: it has more work than it can do. That is no sickness, as the work would overload another node too.
 	Overloaded
+	// CannotCatchUp: it cannot bring some peer up to date. That is no sickness either, as it commits as fast as ever.
+	CannotCatchUp
 
 	kinds = iota
 )
 
 var kindNames = [kinds]string{
-	"cannot replicate", "disk full", "slow disk", "slow network", "short of CPU", "overloaded",
+	"cannot replicate", "disk full", "slow disk", "slow network", "short of CPU", "overloaded", "cannot catch up",
 }
 
 func (k Kind) String() string {

@@ -54,6 +54,8 @@ type Monitor struct {
 
 	mu        sync.Mutex
 	links     map[base.NodeID]*link
+	bulkLinks map[base.NodeID]*link
+	rounds    int
 	broken    []base.NodeID // see Report.BrokenLinks
 	details   [kinds]string // of the conditions that the node has, and otherwise empty
 	measures  Measures
@@ -128,8 +130,11 @@ func (m *Monitor) finishRound(queueing time.Duration) {
 	m.judge.lookAtPeers(m.cfg.Host.Now(), peers)
 	m.judge.compare(m.cfg.Host.Now(), reference, m.tryCPU)
 
+	bulkDetail := m.probeBulkLinks(live)
+
 	m.mu.Lock()
 	m.measures = measures
+	m.details[CannotCatchUp] = bulkDetail
 	for _, kind := range measured {
 		m.details[kind] = m.judge.findings[kind].detail
 	}

@@ -34,6 +34,7 @@ var padding = func() []byte {
 // probe is a probe or its answer.
 type probe struct {
 	Answer      bool
+	Bulk        bool          // the probe took that connection: see bulk.go
 	Incarnation uint32        // of the node that sent the probe
 	Sent        time.Duration // on that run's clock
 	Padding     []byte
@@ -41,6 +42,7 @@ type probe struct {
 
 func (p *probe) Code(c *codec.Coder) {
 	c.Bool(&p.Answer)
+	c.Bool(&p.Bulk)
 	codec.Uint(c, &p.Incarnation)
 	codec.Uint(c, &p.Sent)
 	c.Bytes(&p.Padding)
@@ -98,13 +100,20 @@ func (m *Monitor) Receive(from base.Process, message []byte) {
 	}
 	if !p.Answer {
 		p.Answer = true
+		if p.Bulk {
+			p.Padding = nil
+		}
 		m.cfg.Network.Send(from.Node, host.Live, host.HealthPort, codec.Append(nil, &p))
 		return
 	}
 	took := m.cfg.Host.Now() - p.Sent
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if l := m.links[from.Node]; l != nil && p.Incarnation == m.cfg.Self.Incarnation && took <= brokenAfter {
+	l := m.links[from.Node]
+	if p.Bulk {
+		l = m.bulkLinks[from.Node]
+	}
+	if l != nil && p.Incarnation == m.cfg.Self.Incarnation && (p.Bulk || took <= brokenAfter) {
 		l.roundTrip = took
 		l.unanswered = 0
 		if p.Sent > l.excusedAt {

@@ -38,6 +38,8 @@ type monitoredNetwork struct{ c *Core }
 func (n monitoredNetwork) Send(to base.NodeID, class host.Class, port host.Port, message []byte) {
 	if class.Carrier() == host.Live {
 		n.c.health.NoteSent(to, len(message))
+	} else if class == host.Bulk {
+		n.c.health.NoteSentAsBulk(to, len(message))
 	}
 	n.c.cfg.Network.Send(to, class, port, message)
 }
