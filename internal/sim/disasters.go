@@ -74,7 +74,7 @@ func splitUnheard(c *cluster) {
 }
 
 // disaster loses most nodes for good in a storm, and has an operator force the rest on. Commits may be lost, so it must
-// be a run's last episode.
+// have a run of its own.
 func disaster(c *cluster) {
 	c.settle()
 	c.lossy = true

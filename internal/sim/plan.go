@@ -73,9 +73,6 @@ func randomPlan(seed uint64) *plan {
 		*last = laggards
 	case 9:
 		*last = standIns
-	case 17, 29:
-		*last = disaster
-		p.followsChanges = false
 	}
 	return p
 }

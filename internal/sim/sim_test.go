@@ -17,7 +17,7 @@ var (
 	seeds   = flag.Uint64("seeds", 30, "how many seeds TestSeeds runs")
 	first   = flag.Uint64("first", 1, "its first seed")
 	hotRows = flag.Bool("hot-rows", false, "have most transactions of every seed speculate, or commit in groups")
-	only    = flag.String("episode", "", "make every episode of TestSeeds this one, by its name in episodesByName")
+	only    = flag.String("episode", "", "make every episode of TestSeeds this one, by its name in episodesByName, or disaster")
 )
 
 // hang is far longer than any seed takes. A loop that never waits stops made-up time, so only a real timer sees it.
@@ -48,7 +48,7 @@ func eachSeed(from, count uint64, run func(uint64) Result, done func(uint64, Res
 
 var episodesByName = map[string]episode{
 	"storm": storm, "old-disks": oldDisks, "wipes": wipes, "unmounted": unmountedDisks, "region-loss": regionLoss,
-	"laggards": laggards, "stand-ins": standIns, "disaster": disaster,
+	"laggards": laggards, "stand-ins": standIns,
 }
 
 // runAimed runs a seed, with the episodes that -episode asks for.
@@ -66,9 +66,20 @@ func runAimed(seed uint64) Result {
 		}
 	}
 	if *only == "disaster" {
-		p.episodes = p.episodes[:1]
-		p.followsChanges = false
+		return runDisaster(seed)
 	}
+	result := run(seed, p)
+	if *only == "" && result.Err == nil && seed%16 == 1 { // as well, since a disaster's history cannot be checked
+		if extra := runDisaster(seed); extra.Err != nil {
+			return extra
+		}
+	}
+	return result
+}
+
+func runDisaster(seed uint64) Result {
+	p := newPlan(seed)
+	p.episodes = []episode{disaster}
 	return run(seed, p)
 }
 
