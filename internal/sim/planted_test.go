@@ -75,6 +75,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a removal takes the directory's word", "TwoOldDisksBesideAWiped", "server/admin/steward.go",
 		"reliant > 0 {", "reliant > len(spans) {"},
 	{"a full disk takes no snapshot", "ARangeThatNeedsAFull", "kv/replica/room.go", "c.Needed &&", "false &&"},
+	{"a stand-in is displaced beside laggards", "StandInsAreNotDisplaced", "server/admin/decommission.go",
+		"!slices.Contains(r.Behind, voter) && ", ""},
 	{"an admission removes a region", "ANodeOfAnotherRegion", "server/admin/decommission.go",
 		"if old.StoresData() && ", "if false && "},
 	{"learners count as votes", "LearnersAreNoVotes", "server/core/cluster.go",

@@ -98,7 +98,14 @@ func (p Picture) mustDisplace(id base.NodeID) bool {
 			seats++
 		}
 	}
-	lost := p.rangesShort([]base.NodeID{id}, func(r kv.RangeStatus) bool { return p.hasMajority(r, replicates) })
+	lost := p.rangesShort([]base.NodeID{id}, func(r kv.RangeStatus) bool {
+		// If all that are sure of their disks were behind, the last commits may be only on disks that are old or hidden.
+		keptUp := func(voter base.NodeID) bool {
+			n := p.nodes[voter]
+			return !slices.Contains(r.Behind, voter) && n.Live && !n.InDoubt
+		}
+		return p.hasMajority(r, replicates) && slices.ContainsFunc(slices.Concat(r.Voters...), keptUp)
+	})
 	stuck := slices.ContainsFunc(p.ranges, func(r kv.RangeStatus) bool { return !p.hasMajority(r, votes) })
 	return stuck && lost == 0 && isMajority(seats, clock.Seats)
 }
