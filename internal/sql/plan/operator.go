@@ -163,23 +163,41 @@ func (s site) between(n *pg.A_Expr) *expr {
 	if n.Lexpr.GetRowExpr() != nil && ends[0].GetRowExpr() != nil && ends[1].GetRowExpr() != nil {
 		return s.rowBetween(n, ends)
 	}
-	e := s.reuse(s.expr(n.Lexpr), func(value *expr) *expr {
+	e := s.repeated(n.Lexpr, s.expr(n.Lexpr), func(value func() *expr) *expr {
 		within := func(low, high *expr) *expr {
-			return boolean(exec.And, s.operator(">=", value, low, n.Location), s.operator("<=", value, high, n.Location))
+			above := s.operator(">=", value(), low, n.Location)
+			return boolean(exec.And, above, s.operator("<=", value(), high, n.Location))
 		}
 		low := s.expr(ends[0])
 		high := s.expr(ends[1])
 		if n.Kind == pg.A_Expr_Kind_AEXPR_BETWEEN || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN {
 			return within(low, high)
 		}
-		return s.reuse(low, func(low *expr) *expr {
-			return s.reuse(high, func(high *expr) *expr { return boolean(exec.Or, within(low, high), within(high, low)) })
+		return s.repeated(ends[0], low, func(low func() *expr) *expr {
+			return s.repeated(ends[1], high, func(high func() *expr) *expr {
+				return boolean(exec.Or, within(low(), high()), within(high(), low()))
+			})
 		})
 	})
 	if n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
 		return not(e)
 	}
 	return e
+}
+
+// repeated is reuse for an operand that PostgreSQL writes out for each comparison: if it is volatile, each has its own.
+func (s site) repeated(n *pg.Node, bound *expr, use func(next func() *expr) *expr) *expr {
+	if !volatile(bound) {
+		return s.reuse(bound, func(e *expr) *expr { return use(func() *expr { return e }) })
+	}
+	return use(func() *expr {
+		e := bound
+		bound = nil
+		if e == nil {
+			e = s.expr(n)
+		}
+		return e
+	})
 }
 
 // rowBetween is between for rows that are spelled out. Unlike records, they do not take NULL for a value.
@@ -272,9 +290,9 @@ func (s site) in(n *pg.A_Expr) *expr {
 		}
 		return s.anyElement("=", left[0], s.fold(&expr{Op: exec.List, Type: t.Base().Array(), Args: items}), false, n.Location)
 	}
-	return s.reuse(left[0], func(value *expr) *expr {
+	return s.repeated(n.Lexpr, left[0], func(value func() *expr) *expr {
 		for _, item := range items {
-			choices = append(choices, s.operator("=", value, item, n.Location))
+			choices = append(choices, s.operator("=", value(), item, n.Location))
 		}
 		return connect(exec.Or, choices...)
 	})
