@@ -54,6 +54,7 @@ type DeferredCheck struct {
 	key     base.Key
 	table   *catalog.Table
 	update  bool
+	atOnce  bool          // it is for the end of the statement, whatever its constraint says
 	moved   bool          // the child row has only moved to another key, and refers to what it did before
 	turn    int           // of a trigger for each statement: see statementTrigger.queued
 	values  []types.Value // old, then new
@@ -285,7 +286,7 @@ func (c *Context) settle(final bool) error {
 		var due []DeferredCheck
 		for _, o := range c.writes.deferredChecks {
 			switch {
-			case !final && o.action() == catalog.NoAction && c.Session.Defer(o):
+			case !final && !o.atOnce && o.action() == catalog.NoAction && c.Session.Defer(o):
 			case o.moved:
 				moved = append(moved, o)
 			default:

@@ -26,14 +26,16 @@ type Target struct {
 	CheckOptions map[catalog.Event]*Expr
 	// HidesRows says that a policy or a barrier view hides some of the table's rows from the writer: see claimKeys.
 	HidesRows bool
-	Primary   *Index
-	Indexes   []*Index
-	Parents   []*Parent
-	Children  []*Child
-	Triggers  []*Trigger // FOR EACH ROW
-	Arbiters  []*Index   // the unique indexes that ON CONFLICT watches
-	Router    *Router    // of a partitioned table, which writes through the targets of its partitions
-	OID       Slot       // for the ID of the table that a row is written to, if not 0
+	// Builds says that the rows are old ones, written for a change of the schema. None of their checks may be put off.
+	Builds   bool
+	Primary  *Index
+	Indexes  []*Index
+	Parents  []*Parent
+	Children []*Child
+	Triggers []*Trigger // FOR EACH ROW
+	Arbiters []*Index   // the unique indexes that ON CONFLICT watches
+	Router   *Router    // of a partitioned table, which writes through the targets of its partitions
+	OID      Slot       // for the ID of the table that a row is written to, if not 0
 }
 
 // Check is a compiled CHECK constraint. One with no name and no domain says that a row is within a partition's bounds.
@@ -345,7 +347,8 @@ func (t *Target) moveEntry(c *Context, index *Index, was entry, rowKey base.Key,
 	if now.unique {
 		return t.claim(c, index, now.key, now.value, rowKey, stored)
 	} else if now.later > 0 {
-		c.writes.deferredChecks = append(c.writes.deferredChecks, DeferredCheck{table: t.Table, index: index.Def, key: now.key[:now.later]})
+		check := DeferredCheck{table: t.Table, index: index.Def, key: now.key[:now.later], atOnce: t.Builds}
+		c.writes.deferredChecks = append(c.writes.deferredChecks, check)
 	}
 	return c.stage(now.key, now.value, put)
 }

@@ -87,6 +87,7 @@ func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 		scan := b.newScan(old, "")
 		scan.Only = true
 		n := &exec.Insert{Input: scan, Target: b.unlinkedTarget(now, b.newSlots(len(now.Columns)))}
+		n.Target.Builds = true
 		n.Target.Checks = slices.DeleteFunc(n.Target.Checks, func(c exec.Check) bool { // old rows may break these
 			return c.Def.NotValid && !c.Def.Adding
 		})
@@ -129,7 +130,7 @@ func Fill(o Options, table *catalog.Table, source *pg.Node) (*exec.Plan, error) 
 // Backfill plans the making of entries in an index: see exec.Backfill.
 func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index, rows []kv.Pair) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
-		t := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns))}
+		t := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns)), Builds: true}
 		finished := *index
 		finished.Building, finished.Clearing = false, false // the old rows' faults are the build's own
 		b.plan.Root = &exec.Backfill{Target: t, Index: b.index(table, t.Row, &finished), Rows: rows}
