@@ -29,7 +29,11 @@ func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
 			}
 		}
 	}
-	return func(check exec.DeferredCheck) bool { return slices.Contains(tables, check.Table()) }
+	renamed := n.GetRenameStmt().GetRenameType()
+	onlyTriggers := renamed == pg.ObjectType_OBJECT_TABLE || renamed == pg.ObjectType_OBJECT_COLUMN // keys need no names
+	return func(check exec.DeferredCheck) bool {
+		return slices.Contains(tables, check.Table()) && (check.Trigger() != nil || !onlyTriggers)
+	}
 }
 
 // altered returns the names of the relations that a statement changes in such a way, or false if it may change any.

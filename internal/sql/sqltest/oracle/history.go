@@ -37,6 +37,9 @@ func (c *comparison) history(seed uint64, statements []string) error {
 		case err != nil:
 			return err
 		case last(got) == "ERROR 0A000":
+			if slices.Contains(got, "PREPARE") { // which outlasts the error
+				return nil
+			}
 		case theirLimit.MatchString(last(want)):
 			c.refused++
 			if !inBlock {
