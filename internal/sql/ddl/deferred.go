@@ -21,12 +21,25 @@ func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
 		return func(exec.DeferredCheck) bool { return true }
 	}
 	var tables []catalog.ID
+	cascades := n.GetTruncateStmt().GetBehavior() == pg.DropBehavior_DROP_CASCADE
+	var add func(t *catalog.Table)
+	add = func(t *catalog.Table) {
+		for _, relative := range slices.Concat(in.Ancestors(t), in.Tree(t)) {
+			if slices.Contains(tables, relative.ID) {
+				continue
+			}
+			tables = append(tables, relative.ID)
+			if cascades {
+				for _, ref := range in.References(relative.ID) {
+					add(ref.Child)
+				}
+			}
+		}
+	}
 	for _, name := range names {
 		schema, name, _ := plan.SplitName(in, name) // the statement itself will report a bad one
 		if t, _ := in.FindRelation(schema, name); t != nil {
-			for _, relative := range slices.Concat(in.Ancestors(t), in.Tree(t)) {
-				tables = append(tables, relative.ID)
-			}
+			add(t)
 		}
 	}
 	renamed := n.GetRenameStmt().GetRenameType()
@@ -70,7 +83,7 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		return names, n.GetRenameStmt().GetRenameType() != pg.ObjectType_OBJECT_SCHEMA
 	case *pg.Node_TruncateStmt:
 		parse.Each(n, add)
-		return names, s.TruncateStmt.Behavior != pg.DropBehavior_DROP_CASCADE
+		return names, true
 	case *pg.Node_DropStmt:
 		switch s.DropStmt.RemoveType {
 		case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_VIEW,
