@@ -1,23 +1,24 @@
-# K44. Deferred constraints came due at any schema change, and some forms have the wrong code
+# K44. Deferred constraints came due at any schema change, and some forms had the wrong code
 
 Status: partly fixed.
 
 **How it showed.** A transaction that PostgreSQL commits failed with `23503` after `CREATE TEMP TABLE`. Ten other forms
 failed with another code than `0A000`, and 98 statements of PostgreSQL's regression suite that it refuses were accepted.
+A few of those gave a meaningless answer: a recursive reference under an outer join, a RETURN QUERY that rounded, a
+comparison of unlike records.
 
 **Cause.** Deferred checks held compiled definitions, so all were made before any change. The other forms each have a
 cause of their own.
 
 **Fix.** A deferred check waits unless the statement may change the table that was written, where PostgreSQL mostly
-fails with `55006`. Its foreign key is compiled again after each change. A foreign key to a primary key from LIKE works,
-and ON CONFLICT finds an index with `IS NOT NULL` from a comparison, or else fails with `0A000`. The other eight forms,
-and the statements that are accepted, were not tried for lack of value: each is rare, and either fails loudly or is no
-valid SQL.
+fails with `55006`. Its foreign key is compiled again after each change, and it goes with a dropped trigger. Some thirty
+forms now are accepted or refused as in PostgreSQL, or fail with `0A000`. The statements that are still accepted were
+all read, and none gives a wrong answer. Left to try: compiling a pending trigger again after its table is renamed.
 
-**Test.** `deferred_past_changes.sql` and `small_siblings.sql` in `sqltest/testdata`; `known/k44_other_codes.sql` shows
-what is left.
+**Test.** `deferred_past_changes.sql`, `postponed_checks.sql`, `deferred_past_renames.sql`, `small_siblings.sql`,
+`accepted_alike.sql` and `refused_alike.sql` in `sqltest/testdata`; `known/k44_early_trigger.sql` shows what is left.
 
 **Cost.** None.
 
-**Known issue.** Eight rare forms that PostgreSQL accepts fail with another code than `0A000`, and some that it refuses
-are accepted. docs/sql.md lists them.
+**Known issue.** A deferred trigger fires early if its transaction renames its table. A few rare forms fail with another
+code than `0A000`, and some statements that PostgreSQL refuses are accepted. docs/sql.md lists them.

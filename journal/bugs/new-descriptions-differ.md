@@ -1,21 +1,23 @@
-# What the catalog and pg_typeof say of a definition may differ from PostgreSQL's
+# What the catalog says of a definition may differ from PostgreSQL's
 
-Status: open.
+Status: partly fixed.
 
-**How it showed.** Each line of "Where we differ" in docs/sql.md was read against PostgreSQL's manual. What stays is
-left open by it (the order of rows and of evaluation, gaps in sequences, two writes of one row in one WITH), or fails
-loudly, or only makes somebody wait, but for these: the text of definitions, the parts of the catalog that are listed as
-lacking, the type of a whole row or of a variable with a domain, and a variance's last digit.
+**How it showed.** Each line of "Where we differ" in docs/sql.md was read against PostgreSQL's manual, and the catalog's
+views were compared with PostgreSQL's. Tools were told that an INSTEAD OF trigger is a BEFORE one, that a column of a
+NOT NULL domain may be NULL, that a partition has no triggers, and that there is no function `gen_random_uuid`. An error
+did not name its table's schema.
 
-**Cause.** Definitions are kept as they were written, and a table's row is a record.
+**Cause.** Definitions are kept as they were written, and the catalog's views are made from our own structures.
 
-**Fix.** Mended on the way: the order of the triggers for each statement of a MERGE or an upsert, `pg_typeof` of a
-literal, and comments on indexes under LIKE. The rest would need PostgreSQL's own printing of every expression, and was
-not tried: no stored row depends on it.
+**Fix.** All of those are mended, with `pg_typeof` of rows and domains, `action_order`, the NOT NULL rows of
+`information_schema`, and the order of a MERGE's triggers. What is left describes PostgreSQL's own storage and planner,
+or is the spelling of a definition, which its manual calls "a decompiled reconstruction, not the original text". Ours
+means the same, and restores the same. To match the spelling would need PostgreSQL's printing of every expression, and
+was not tried.
 
-**Test.** `sqltest/testdata/known/descriptions.sql`.
+**Test.** `described_to_tools.sql` in `sqltest/testdata`; `known/descriptions.sql` shows what is left.
 
 **Cost.** None.
 
-**Known issue.** The catalog spells definitions as they were written, lacks some of PostgreSQL's internals, and calls a
-whole row's type `record`. docs/sql.md lists the differences.
+**Known issue.** The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's
+internals, such as the sizes of relations. docs/sql.md lists the differences.
