@@ -474,7 +474,7 @@ func (p *portal) drain() error {
 	if p.cursor == nil || p.cursor.staged {
 		return nil
 	}
-	if err := p.runToEnd(); p.hold || !isDataError(err) {
+	if err := p.runToEnd(); !isDataError(err) {
 		return err
 	}
 	return nil

@@ -425,6 +425,9 @@ func (d *change) alterType(t *catalog.Table, c *catalog.Column, def *pg.ColumnDe
 	r := d.retypingOf(t)
 	old := r.old
 	refuse(slices.Contains(r.columns, c.ID), "altering the type of a column twice in one statement")
+	if c.Generated != "" && def.RawDefault != nil {
+		fail(sqlerr.InvalidColumnDefinition, "cannot specify USING when altering type of generated column")
+	}
 	r.columns = append(r.columns, c.ID)
 	to := d.columnType(def)
 	refuse(len(d.viewsUsing(old.ID, c.ID)) > 0, "altering the type of a column that a view uses")

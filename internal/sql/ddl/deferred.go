@@ -42,6 +42,16 @@ func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
 			add(t)
 		}
 	}
+	parse.Each(n, func(*pg.PartitionCmd) { // it changes which rows a foreign key is about, for the other end too
+		for _, id := range slices.Clone(tables) {
+			for _, ref := range in.References(id) {
+				add(ref.Child)
+			}
+			for _, key := range catalog.Get[*catalog.Table](in.Snapshot, id).ForeignKeys {
+				add(catalog.Get[*catalog.Table](in.Snapshot, key.Parent))
+			}
+		}
+	})
 	renamed := n.GetRenameStmt().GetRenameType()
 	onlyTriggers := renamed == pg.ObjectType_OBJECT_TABLE || renamed == pg.ObjectType_OBJECT_COLUMN // keys need no names
 	return func(check exec.DeferredCheck) bool {
@@ -75,9 +85,8 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		return names, true
 	case *pg.Node_AlterTableStmt:
 		add(s.AlterTableStmt.Relation)
-		known = true
-		parse.Each(n, func(*pg.PartitionCmd) { known = false }) // it changes which rows a foreign key is about
-		return names, known
+		parse.Each(n, func(partition *pg.PartitionCmd) { add(partition.Name) })
+		return names, true
 	case *pg.Node_RenameStmt, *pg.Node_AlterObjectSchemaStmt:
 		parse.Each(n, add)
 		return names, n.GetRenameStmt().GetRenameType() != pg.ObjectType_OBJECT_SCHEMA
