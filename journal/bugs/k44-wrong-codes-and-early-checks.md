@@ -15,7 +15,8 @@ fails with `55006`. Its foreign key is compiled again after each change, and it 
 forms now are accepted or refused as in PostgreSQL, or fail with `0A000`. The statements that are still accepted were
 all read, and none gives a wrong answer. Left to try: compiling a pending trigger again after its table is renamed.
 
-**Test.** `deferred_past_changes.sql`, `postponed_checks.sql`, `deferred_past_renames.sql`, `small_siblings.sql`,
+**Test.** `deferred_past_changes.sql`, `postponed_checks.sql`, `deferred_past_renames.sql`, `late_errors.sql`,
+`small_siblings.sql`,
 `accepted_alike.sql` and `refused_alike.sql` in `sqltest/testdata`; `known/k44_early_trigger.sql` shows what is left.
 
 **Cost.** None.
