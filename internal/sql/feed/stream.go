@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -86,6 +87,7 @@ type stream struct {
 	sent      atomic.Int64 // every transaction up to this timestamp has been sent
 	confirmed atomic.Int64 // the consumer has stored them up to this one
 	heardAt   atomic.Int64 // in Unix nanoseconds
+	claimedAt atomic.Int64 // a timestamp from before the last renewal of the claim
 }
 
 // Stream sends a slot's changes until the consumer ends the stream, and then returns nil.
@@ -119,6 +121,7 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 // claim makes this session the slot's reader, and starts the slot's plugin.
 func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 	request := st.request
+	var at base.Timestamp
 	st.slot, err = st.editWhenFree(ctx, request.Slot, request.Session, false, func(txn kv.Txn, slot *Slot) (err error) {
 		if slot.Database != request.Database {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
@@ -127,12 +130,16 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 		if slot.Lost {
 			return slot.errLost()
 		}
+		if at, err = txn.Snapshot(ctx, 0); err != nil {
+			return err
+		}
 		st.plugin = plugins[slot.Plugin]()
 		selects, err = st.plugin.start(request)
 		slot.Reader = request.Session
 		slot.put(txn)
 		return err
 	})
+	st.claimedAt.Store(int64(at))
 	return selects, err
 }
 
@@ -193,6 +200,9 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 	now, err := kv.Now(ctx, st.DB)
 	if err != nil {
 		return false, err
+	}
+	if now.Sub(base.Timestamp(st.claimedAt.Load())) > claimLife { // another stream may have the slot by now
+		return false, fmt.Errorf("%w: the claim on the slot has not been renewed", kv.ErrUnavailable)
 	}
 	through := kv.FloorTick(now.Add(-kv.ClosedAfter))
 	if err := st.refreshTimeline(ctx); err != nil {
@@ -328,7 +338,8 @@ func (st *stream) release(ctx context.Context) {
 }
 
 func (st *stream) store(ctx context.Context, reader uint32) error {
-	_, err := st.edit(ctx, st.slot.Name, func(txn kv.Txn, slot *Slot) error {
+	var at base.Timestamp
+	_, err := st.edit(ctx, st.slot.Name, func(txn kv.Txn, slot *Slot) (err error) {
 		if slot.Created != st.slot.Created || slot.Reader != 0 && slot.Reader != st.request.Session {
 			return sqlerr.New(sqlerr.ObjectInUse, "replication slot %q has been taken over by another session",
 				slot.Name)
@@ -338,7 +349,11 @@ func (st *stream) store(ctx context.Context, reader uint32) error {
 		slot.Reader = reader
 		slot.Confirmed = max(slot.Confirmed, base.Timestamp(st.confirmed.Load()))
 		slot.put(txn)
-		return nil
+		at, err = txn.Snapshot(ctx, 0)
+		return err
 	})
+	if err == nil {
+		st.claimedAt.Store(int64(at))
+	}
 	return err
 }
