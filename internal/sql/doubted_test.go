@@ -198,7 +198,7 @@ func TestATableThatComesBackIsNotDiscardedLater(t *testing.T) {
 	c.lose(db, catalogKeys)
 	c.must("INSERT INTO t VALUES (1)")
 	edit(func(txn kv.Txn) { retention.Release(txn, "a slot") })
-	if err := retention.DiscardDue(ctx, db, db, time.Hour); err != nil {
+	if err := retention.DiscardDue(ctx, db, db); err != nil {
 		t.Fatal(err)
 	}
 	c.expect("SELECT count(*) FROM t", "1; SELECT 1")

@@ -7,7 +7,6 @@ import (
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/feed"
-	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/types"
 	"regionfast/internal/sql/types/decimal"
 )
@@ -98,16 +97,12 @@ func init() {
 func holdRows(env *types.Env, emit func([]types.Value) error) error {
 	txn := env.Session.(*Session).engine.config.DB.Begin(kv.Options{})
 	defer txn.Rollback()
-	cluster, _, err := settings.ReadCluster(env.Context, txn)
-	if err != nil {
-		return err
-	}
 	holds, err := retention.List(env.Context, txn, "")
 	now, _ := txn.Observed()
 	for i := 0; i < len(holds) && err == nil; i++ {
 		h := holds[i]
 		err = emit([]types.Value{types.NewString(h.Name), lsnValue(h.At), types.NewFloat(now.Sub(h.At).Seconds()),
-			types.NewBool(h.Lapsed(now, cluster.ChangeRetention))})
+			types.NewBool(h.Lapsed(now))})
 	}
 	return err
 }

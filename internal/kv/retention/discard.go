@@ -3,7 +3,6 @@ package retention
 import (
 	"context"
 	"slices"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -35,7 +34,7 @@ func Discard(ctx context.Context, db kv.DB, cluster kv.Cluster, span base.Span) 
 
 // DiscardDue discards the spans that no hold keeps any more.
 // One node calls it now and then, and it does no harm if several do.
-func DiscardDue(ctx context.Context, db kv.DB, cluster kv.Cluster, limit time.Duration) error {
+func DiscardDue(ctx context.Context, db kv.DB, cluster kv.Cluster) error {
 	txn := db.Begin(kv.Options{})
 	defer txn.Rollback()
 	notes, err := kv.ScanAll(ctx, txn, base.Prefix(notePrefix))
@@ -47,7 +46,7 @@ func DiscardDue(ctx context.Context, db kv.DB, cluster kv.Cluster, limit time.Du
 	if err != nil {
 		return err
 	}
-	oldest, _, err := Oldest(ctx, txn, limit)
+	oldest, _, err := Oldest(ctx, txn)
 	for _, note := range notes {
 		if err != nil || note.Written > oldest || cluster.UnsafeRecoveries() > recoveries {
 			continue

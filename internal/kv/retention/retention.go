@@ -4,7 +4,8 @@
 // read at the oldest of them would need. The rows of a dropped table are kept in the same way (discard.go).
 //
 // Every hold is bounded. It lapses if it is not renewed within its Life, or if its timestamp falls further behind than
-// the cluster allows. Nothing rests on a hold for correctness: a range refuses a read that it can no longer answer.
+// the cluster allows. That is written down, so that a higher limit does not bring back a hold whose history has gone.
+// Nothing rests on a hold for correctness: a range refuses a read that it can no longer answer.
 package retention
 
 import (
@@ -24,14 +25,17 @@ const holdPrefix base.Key = "\x02hold"
 type Hold struct {
 	Name string
 	At   base.Timestamp
-	// Life, unless it is zero, is how long the hold lasts after it was last written.
+	// Life, unless it is zero, is how long the hold lasts after it was last written, or Ended.
 	Life time.Duration
-	// Limited says that the hold lapses once At is older than the cluster's limit. One with no Life must be Limited.
+	// Limited says that the hold is Ended once At is older than the cluster's limit. One with no Life must be Limited.
 	Limited bool
 	Data    []byte // its owner's
 
 	Written base.Timestamp // when it was last written; zero until it has been read back
 }
+
+// Ended is the Life of a hold that has lapsed for good.
+const Ended time.Duration = -1
 
 // Code is the hold's stored form. Its name is in its key.
 func (h *Hold) Code(c *codec.Coder) {
@@ -42,8 +46,36 @@ func (h *Hold) Code(c *codec.Coder) {
 }
 
 // Lapsed reports whether the hold no longer keeps any history.
-func (h *Hold) Lapsed(now base.Timestamp, limit time.Duration) bool {
-	return h.Life > 0 && now.Sub(h.Written) > h.Life || h.Limited && now.Sub(h.At) > limit
+func (h *Hold) Lapsed(now base.Timestamp) bool {
+	return h.Life == Ended || h.Life > 0 && now.Sub(h.Written) > h.Life
+}
+
+// EndOverdue ends the Limited holds that have fallen behind by more than a limit.
+// One node calls it now and then, and it does no harm if several do.
+func EndOverdue(ctx context.Context, db kv.DB, limit time.Duration) error {
+	// The scan is apart, since the renewals of the other holds would conflict with it.
+	scan := db.Begin(kv.Options{})
+	defer scan.Rollback()
+	holds, err := List(ctx, scan, "")
+	if err != nil {
+		return err
+	}
+	now, err := scan.Snapshot(ctx, 0)
+	overdue := func(h *Hold) bool { return h != nil && h.Limited && now.Sub(h.At) > limit && !h.Lapsed(now) }
+	for _, listed := range holds {
+		if err != nil || !overdue(listed) {
+			continue
+		}
+		err = kv.Update(ctx, db, func(txn kv.Txn) error {
+			h, err := Lock(ctx, txn, listed.Name)
+			if overdue(h) {
+				h.Life = Ended
+				Put(txn, *h)
+			}
+			return err
+		})
+	}
+	return err
 }
 
 // Put takes a hold, or moves or renews the one of that name.
@@ -93,7 +125,7 @@ func decode(row kv.Pair) (*Hold, error) {
 
 // Oldest returns the lowest timestamp that any hold keeps. If there is none, it returns the transaction's snapshot, and
 // held is false.
-func Oldest(ctx context.Context, txn kv.Txn, limit time.Duration) (oldest base.Timestamp, held bool, _ error) {
+func Oldest(ctx context.Context, txn kv.Txn) (oldest base.Timestamp, held bool, _ error) {
 	holds, err := List(ctx, txn, "")
 	if err != nil {
 		return 0, false, err
@@ -101,7 +133,7 @@ func Oldest(ctx context.Context, txn kv.Txn, limit time.Duration) (oldest base.T
 	now, err := txn.Snapshot(ctx, 0)
 	oldest = now
 	for _, h := range holds {
-		if !h.Lapsed(now, limit) {
+		if !h.Lapsed(now) {
 			oldest = min(oldest, h.At)
 			held = true
 		}

@@ -9,7 +9,6 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
 	"regionfast/internal/kv/walltime"
-	"regionfast/internal/sql/settings"
 )
 
 // This file is a node's side of the continuous archive: see archiver.go.
@@ -20,11 +19,8 @@ func lockArchive(ctx context.Context, txn kv.Txn, name string) (_ *retention.Hol
 	if err != nil {
 		return nil, 0, err
 	}
-	cluster, _, err := settings.ReadCluster(ctx, txn)
-	if err == nil {
-		now, err = txn.Snapshot(ctx, 0)
-	}
-	if hold != nil && hold.Lapsed(now, cluster.ChangeRetention) {
+	now, err = txn.Snapshot(ctx, 0)
+	if hold != nil && hold.Lapsed(now) {
 		hold = nil
 	}
 	return hold, now, err

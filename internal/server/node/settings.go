@@ -26,7 +26,7 @@ func (n *node) followSettings(ctx context.Context, m *member) {
 		var keepFrom base.Timestamp
 		var held bool
 		if err == nil {
-			keepFrom, held, err = retention.Oldest(ctx, txn, now.ChangeRetention)
+			keepFrom, held, err = retention.Oldest(ctx, txn)
 		}
 		txn.Rollback()
 		if err != nil {
@@ -52,8 +52,8 @@ func (n *node) followSettings(ctx context.Context, m *member) {
 	}
 }
 
-// keepHouse does the chores that one node does for all: it ties the cluster's time to the wall clock, and discards the
-// dropped tables that holds have kept. A failure is made good by the next round.
+// keepHouse does the chores that one node does for all: it ties the cluster's time to the wall clock, ends the holds
+// that are too far behind, and discards the dropped tables that holds have kept. The next round makes up for a failure.
 func (m *member) keepHouse(ctx context.Context) {
 	pause := settingsEvery
 	for ok := true; ok; ok = sleep(ctx, pause) {
@@ -68,8 +68,9 @@ func (m *member) keepHouse(ctx context.Context) {
 		pause = settingsEvery
 		_ = walltime.Record(ctx, m.core.DB(), mark)
 		if s := m.settings.Load(); s != nil {
-			_ = retention.DiscardDue(ctx, m.core.DB(), m.core.Cluster(), s.ChangeRetention)
+			_ = retention.EndOverdue(ctx, m.core.DB(), s.ChangeRetention)
 		}
+		_ = retention.DiscardDue(ctx, m.core.DB(), m.core.Cluster())
 	}
 }
 

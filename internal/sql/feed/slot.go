@@ -13,7 +13,6 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
 	"regionfast/internal/sql/catalog"
-	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -49,7 +48,9 @@ func (s *Slot) put(txn kv.Txn) {
 	data, err := json.Marshal(s)
 	assert.NoError(err, "encoding a slot")
 	hold := retention.Hold{Name: slotPrefix + s.Name, At: s.Confirmed, Limited: true, Data: data}
-	if s.Owner != 0 {
+	if s.Lost {
+		hold.Life = retention.Ended
+	} else if s.Owner != 0 {
 		hold.Life = temporaryLife
 	}
 	retention.Put(txn, hold)
@@ -59,10 +60,6 @@ func (s *Slot) put(txn kv.Txn) {
 func (s Source) slotOf(ctx context.Context, txn kv.Txn, hold *retention.Hold) (*Slot, error) {
 	if hold == nil {
 		return nil, nil
-	}
-	cluster, _, err := settings.ReadCluster(ctx, txn)
-	if err != nil {
-		return nil, err
 	}
 	now, err := txn.Snapshot(ctx, 0)
 	if err != nil {
@@ -81,7 +78,7 @@ func (s Source) slotOf(ctx context.Context, txn kv.Txn, hold *retention.Hold) (*
 	}
 	recoveries, err := retention.Recoveries(ctx, txn, s.Cluster)
 	slot.Broken = slot.Recoveries < recoveries
-	slot.Lost = slot.Broken || hold.Lapsed(now, cluster.ChangeRetention)
+	slot.Lost = slot.Broken || hold.Lapsed(now)
 	return slot, err
 }
 
