@@ -110,9 +110,11 @@ func (s *Session) carryOutOnce(job ddl.Job) error {
 		}
 	default:
 		err = retry.ThroughFailover(ctx, func() error {
-			return s.ownTransaction(func() (err error) {
-				checked, err = s.checkRows(job)
-				return err
+			return s.engine.holdingHistory(ctx, job, func() error {
+				return s.ownTransaction(func() (err error) {
+					checked, err = s.checkRows(job)
+					return err
+				})
 			})
 		})
 	}
