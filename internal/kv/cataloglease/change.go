@@ -68,7 +68,7 @@ func (c *change) BeginAttempt(ctx context.Context) (kv.Window, error) {
 		if err != nil {
 			return kv.Window{}, err
 		}
-		if gone := l.unmarkedAndGone(holders); len(gone) > 0 && !markedGone { // a probe would only put their end off
+		if gone := l.unmarkedAndGone(holders, silent); len(gone) > 0 && !markedGone { // a probe would put their end off
 			markedGone = true
 			_ = l.revoke(ctx, gone) // a holder that stays unmarked is silent below
 			continue
@@ -139,14 +139,22 @@ func (l *Lease) OutwaitLost(ctx context.Context) error {
 	return nil // the change itself waits for the rest, or says why it cannot
 }
 
-func (l *Lease) unmarkedAndGone(holders []holder) []holder {
-	return slices.DeleteFunc(slices.Clone(holders), func(h holder) bool { return h.marked || l.cfg.Running(h.process) })
+// unmarkedAndGone returns the holders with no mark that do not run, or that have taken it off and stayed silent.
+func (l *Lease) unmarkedAndGone(holders, silent []holder) []holder {
+	return slices.DeleteFunc(slices.Clone(holders), func(h holder) bool {
+		wasSilent := slices.ContainsFunc(silent, func(s holder) bool { return s.process == h.process && s.marked })
+		return h.marked || l.cfg.Running(h.process) && !wasSilent
+	})
 }
 
-// probeTime returns how long to wait for the acks to a probe: a round, or until the next lease ends.
+// probeTime returns how long to wait for the acks to a probe: a round, or until the next lease ends or can be stopped.
 func (l *Lease) probeTime(holders []holder, now base.Timestamp, roundTime time.Duration) time.Duration {
 	for _, h := range holders {
-		if end := l.leaseEnd(h); end < now.Add(roundTime) {
+		end := l.leaseEnd(h)
+		if stale := h.written.Add(staleMark); h.marked && stale > now {
+			end = min(end, stale)
+		}
+		if end < now.Add(roundTime) {
 			roundTime = max(end.Sub(now), resendEvery)
 		}
 	}
