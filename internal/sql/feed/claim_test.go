@@ -1,14 +1,34 @@
 package feed
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/sql/catalog"
 )
+
+// paused is a database whose time has gone on by a pause.
+type paused struct {
+	kv.DB
+	pause time.Duration
+}
+
+func (db *paused) Begin(options kv.Options) kv.Txn { return pausedTxn{db.DB.Begin(options), db.pause} }
+
+type pausedTxn struct {
+	kv.Txn
+	pause time.Duration
+}
+
+func (t pausedTxn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
+	at, err := t.Txn.Snapshot(ctx, atLeast)
+	return at.Add(t.pause), err
+}
 
 // A node that was paused goes on where it was, and has yet to hear that another has taken the slot over.
 func TestAStreamSendsNothingOnceItsClaimMayHaveLapsed(t *testing.T) {
@@ -19,7 +39,8 @@ func TestAStreamSendsNothingOnceItsClaimMayHaveLapsed(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	source := Source{DB: db, Cluster: db, WallClock: time.Now, LargePage: new(LargePage)}
+	clock := &paused{DB: db}
+	source := Source{DB: clock, Cluster: db, WallClock: time.Now, LargePage: new(LargePage)}
 	_, err := source.CreateSlot(ctx, Slot{Name: "s", Database: catalog.DefaultDatabase, Plugin: "test_decoding"})
 	must(err)
 	st := &stream{Source: source, request: &Request{Slot: "s", Session: 1, Database: catalog.DefaultDatabase}}
@@ -28,11 +49,7 @@ func TestAStreamSendsNothingOnceItsClaimMayHaveLapsed(t *testing.T) {
 	st.decoder, err = source.newDecoder(ctx, st.slot.Confirmed, selects)
 	must(err)
 
-	must(kv.Update(ctx, db, func(txn kv.Txn) error {
-		_, err := txn.Snapshot(ctx, st.slot.Confirmed.Add(2*claimLife))
-		txn.Put(kv.FirstTableKey, []byte{})
-		return err
-	}))
+	clock.pause = 2 * claimLife
 	if _, err := st.sendPage(ctx); !errors.Is(err, kv.ErrUnavailable) {
 		t.Errorf("after the pause, the stream got %v", err)
 	}
