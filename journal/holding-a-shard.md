@@ -100,4 +100,4 @@ collector. We have not found out which.
 The limit counts keys, and not bytes: [an entry of 160 MB](size-limits.md) is still slow to replicate. The spans that a
 transaction has read are not divided either. Also unbounded by us: one step of Pebble's iterator passes any number of
 its own tombstones until a compaction removes them, and importing a chunk of a snapshot visits all the local versions
-that the chunk replaces.
+that the chunk replaces ([since bounded](bugs/k41-import-holds-a-shard.md)).

@@ -121,6 +121,11 @@ func (e *Export) Close() {
 // maxImportBatch bounds memory when a small chunk stands for a great many deleted rows.
 const maxImportBatch = 4 << 20
 
+// maxImportRemovals bounds the time that such a chunk takes, at about 0.6 µs for each. Beyond it, what is left of a
+// longRun of versions that the chunk lacks goes with one range tombstone. If one of those is not below the threshold, it
+// came with a snapshot that was further ahead and broke off. The replica has yet to apply it, and will write it again.
+const maxImportRemovals, longRun = 20_000, 64
+
 // Import merges a chunk into the store, as ordinary writes. It adds the chunk's versions, and
 // removes the others in its stretch with Time < threshold, since the sender has collected those.
 //
@@ -155,12 +160,21 @@ func (s *Store) importWith(commit func(*Batch) error, data []byte, within base.S
 	b := s.NewBatch()
 	incoming := k.versions
 	var lastRemoved []byte // its prefix
+	removals, run := 0, 0
 	for ok := it.First(); ok && b.err == nil; ok = it.Next() {
+		if removals > maxImportRemovals && run >= longRun {
+			run = 0
+			if !b.deleteRowsBefore(it, incoming, k.to) {
+				break
+			}
+		}
 		for ; len(incoming) > 0 && compare(incoming[0].key, it.Key()) < 0; incoming = incoming[1:] {
 			b.set(incoming[0].key, incoming[0].row)
+			run = 0
 		}
 		switch {
 		case len(incoming) > 0 && bytes.Equal(incoming[0].key, it.Key()):
+			run = 0
 			if row, _ := it.ValueAndErr(); bytes.Equal(row, incoming[0].row) {
 				incoming = incoming[1:] // already here
 			}
@@ -171,6 +185,8 @@ func (s *Store) importWith(commit func(*Batch) error, data []byte, within base.S
 			}
 			b.delete(it.Key())
 			lastRemoved = append(lastRemoved[:0], prefixOf(it.Key())...)
+			removals++
+			run++
 		}
 	}
 	for _, v := range incoming {
@@ -178,4 +194,18 @@ func (s *Store) importWith(commit func(*Batch) error, data []byte, within base.S
 	}
 	b.note(it.Close())
 	return commit(b)
+}
+
+// deleteRowsBefore deletes from an iterator's position up to the row of the next incoming version, or else to that of a
+// chunk's end. It moves the iterator there, and reports whether that is still valid.
+func (b *Batch) deleteRowsBefore(it *pebble.Iterator, incoming []storedVersion, end []byte) bool {
+	if len(incoming) > 0 {
+		end = incoming[0].key
+	}
+	end = prefixOf(end)
+	if compare(it.Key(), end) >= 0 {
+		return true
+	}
+	b.deleteRange(it.Key(), end)
+	return it.SeekGE(end)
 }
