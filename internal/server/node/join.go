@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"regionfast/internal/cluster/membership"
@@ -155,30 +158,38 @@ func (n *node) probe(ctx context.Context, address string, r probeRequest) (reply
 	return reply, n.dialer.Call(ctx, address, probeMethod, r, &reply)
 }
 
-// probeSeeds asks every --join address at once. It leaves out those that do not answer.
-func (n *node) probeSeeds(ctx context.Context, r probeRequest) map[string]probeReply {
+// probeSeeds asks every --join address at once. It leaves out those that do not answer. cutOff says that the
+// network has lost the probe of some other node, which is not so of one that has simply not been started.
+func (n *node) probeSeeds(ctx context.Context, r probeRequest) (replies map[string]probeReply, cutOff bool) {
 	var (
-		mu      sync.Mutex
-		wg      sync.WaitGroup
-		replies = map[string]probeReply{}
+		mu sync.Mutex
+		wg sync.WaitGroup
 	)
+	replies = map[string]probeReply{}
 	for _, seed := range n.cfg.Join {
 		wg.Go(func() {
-			if reply, err := n.probe(ctx, seed, r); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			reply, err := n.probe(ctx, seed, r)
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err == nil:
 				replies[seed] = reply
+			case seed == n.self.Address:
+			case errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded),
+				errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.ENETUNREACH):
+				cutOff = true
 			}
 		})
 	}
 	wg.Wait()
-	return replies
+	return replies, cutOff
 }
 
 // checkSeeds stops a node whose folder is of one cluster while its --join addresses are of another.
 func (n *node) checkSeeds(ctx context.Context, cluster string) {
 	var foreign error
-	for seed, reply := range n.probeSeeds(ctx, probeRequest{}) {
+	replies, _ := n.probeSeeds(ctx, probeRequest{})
+	for seed, reply := range replies {
 		switch {
 		case reply.Token == n.token || reply.Cluster == "":
 		case reply.Cluster == cluster:
@@ -341,7 +352,7 @@ func (n *node) clearToFound(ctx context.Context) (unreached []string, err error)
 	if rival != "" {
 		request.Claim = nil
 	}
-	replies := n.probeSeeds(ctx, request)
+	replies, cutOff := n.probeSeeds(ctx, request)
 	n.candidate.noteRegion(n.self.Region)
 	for _, seed := range n.cfg.Join {
 		n.candidate.noteRegion(replies[seed].Region)
@@ -356,6 +367,10 @@ func (n *node) clearToFound(ctx context.Context) (unreached []string, err error)
 	}
 	if rival != "" {
 		return nil, fmt.Errorf("the cluster is already being initialised at %s; nothing was changed", rival)
+	}
+	if cutOff && 2*len(unreached) >= len(n.cfg.Join) {
+		return nil, fmt.Errorf("this node cannot reach %s in --join, which may be in a cluster already; "+
+			"start them or mend the network, and try again; nothing was changed", strings.Join(unreached, ", "))
 	}
 	return unreached, ctx.Err()
 }
