@@ -16,7 +16,7 @@ func TestALongCheckOfAConstraintHoldsItsSnapshot(t *testing.T) {
 		held := func() bool {
 			txn := db.Begin(kv.Options{})
 			defer txn.Rollback()
-			_, held, _ := retention.Oldest(t.Context(), txn, time.Hour)
+			_, held, _ := retention.Oldest(t.Context(), txn)
 			return held
 		}
 		answer := make(chan string)
