@@ -12,10 +12,18 @@ type Queueing struct {
 	// CanShip, if not nil, reports whether the caller would ship the transaction to the executor of hot rows. If so, a
 	// long queue ends the run with ErrLongQueue.
 	CanShip func() bool
-	// Spent is the time that the runs so far have spent in queues that moved. If that and the wait which is still
-	// foreseen come to over MaxQueueing, the run ends with ErrCrowded.
+	// OneShot says that the transaction never waits for its client. While it takes locks, it is no idle holder.
+	OneShot bool
+	// Spent is the time that has gone into queues that moved, and into runs that were lost. If that and the wait which is
+	// still foreseen come to over MaxQueueing, the run ends with ErrCrowded.
 	Spent time.Duration
+	// Unbounded is set once a run has turned out to be a schema change, or to use hundreds of rows. Such a transaction
+	// may well take long, and has too much to lose to be refused.
+	Unbounded bool
 }
+
+// Reset readies it for the client's next transaction.
+func (q *Queueing) Reset() { *q = Queueing{CanShip: q.CanShip} }
 
 // MaxQueueing leaves a client that waits for 45 s time for a failover, and for the rest of its transaction.
 const MaxQueueing = 25 * time.Second

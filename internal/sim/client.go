@@ -133,7 +133,7 @@ func (s *session) runUntilSettled(o *order) error {
 	mayShip := o.ships && guess && s.offer != nil
 	contended := o.shipsFirst
 	if o.limited {
-		s.queueing = &kv.Queueing{CanShip: func() bool { return mayShip }}
+		s.queueing = &kv.Queueing{CanShip: func() bool { return mayShip }, OneShot: o.whole}
 	}
 	for {
 		if mayShip && contended {

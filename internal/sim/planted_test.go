@@ -321,10 +321,11 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a long queue refuses nobody", "AQueueThatIsTooLong", "kv/txn/queueing.go", "> kv.MaxQueueing:", "> time.Hour:"},
 	{"an idle holder makes a long queue", "NobodyIsRefused", "kv/txn/queueing.go",
 		"min(now-w.movedAt, rpc.LongestHandover)", "now - w.movedAt"},
-	{"a member waits for ever in a crowd", "NobodyWaits45s", "kv/txn/executor.go", "> maxMemberWait &&", "> time.Hour &&"},
+	{"a member waits for ever in a crowd", "NobodyWaits45sIn", "kv/txn/executor.go", "> maxMemberWait &&", "> time.Hour &&"},
 	{"whole transactions stay in a long queue", "WholeTransactionsLeave", "kv/txn/queueing.go",
 		"reply.Ahead >= longQueue &&", "false &&"},
 	{"additions stay in groups", "WholeTransactionsLeave", "kv/txn/hot.go", "if viewed {", "if true {"},
+	{"a holder at work counts as idle", "NobodyWaits45sBehind", "kv/txn/queueing.go", "t.workedAt.Store(int64(now))", ""},
 	{"an age is not lent", "AnOldTransactionLends", "kv/replica/participant/queue.go", "q.borrowed = request.Time", ""},
 	{"a retry loses its age", "ARetryKeepsItsPlace", "kv/txn/coordinator.go", "owner: options.Retry, ", ""},
 

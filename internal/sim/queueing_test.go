@@ -67,6 +67,23 @@ func TestNobodyIsRefusedForAFewSlowHolders(t *testing.T) {
 	})
 }
 
+// None of the holders waits for anyone, and the lock changes hands only a few times.
+func TestNobodyWaits45sBehindTransactionsThatLockManyRowsOneByOne(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.sendMany(4, func() *order {
+			keys := []base.Key{"a0"}
+			for i := range 24 {
+				keys = append(keys, account(1+i%(groups*perGroup-1)))
+			}
+			o := limited(teller(600*ms, keys...))
+			o.whole = true
+			return o
+		})
+		c.pass(second)
+		c.within(35*second, "it has an answer", allDone([]*call{c.send(c.nodes[0], limited(teller(0, "a0")))}))
+	})
+}
+
 // Each adds to the row, and then reads it and takes a while, as a payment does that draws a serial. It finds the row
 // locked, and would queue for it.
 func TestWholeTransactionsLeaveALongQueueForTheGroups(t *testing.T) {

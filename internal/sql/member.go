@@ -82,6 +82,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 // resumeFrom makes the session like the gateway's, and returns the transaction's steps.
 func (s *Session) resumeFrom(packed *shipment) (_ []step, ok bool) {
 	s.id = packed.session
+	s.queueing.Spent = packed.spent
 	s.user = packed.user
 	s.origin = packed.origin
 	s.loginRole = packed.role

@@ -70,6 +70,13 @@ type binding struct {
 // maxAttempts bounds the retries of one transaction. After that the client gets the 40001.
 const maxAttempts = 16
 
+const (
+	// After minAttempts, no run begins that is likely to end after maxRetryTime. The client is told before it gives up.
+	minAttempts, maxRetryTime = 2, kv.MaxQueueing + 5*time.Second
+	// longestLostRun is the most that one run or shipment counts for in that, since it may have met an idle holder.
+	longestLostRun = kv.MaxQueueing / 2
+)
+
 // errTooMuchToHold ends an optimistic attempt whose answers should be streamed.
 var errTooMuchToHold = errors.New("the answers are too large to hold back")
 
@@ -86,13 +93,13 @@ func (s *Session) runSome(steps []step) (int, error) {
 			s.ticket.End(err)
 		}
 		if err != nil || !s.txn.open {
-			s.queueing.Spent = 0
+			s.queueing.Reset()
 		}
 		return found.steps, err
 	}
 	err := s.runOneShot(steps[:found.steps], found)
 	s.ticket.End(err)
-	s.queueing.Spent = 0
+	s.queueing.Reset()
 	return found.steps, err
 }
 
@@ -193,6 +200,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 	*a = attempt{shape: found, optimistic: found.mayAssume, mark: s.client.Buffered(), undo: a.undo[:0], names: a.names}
 	a.speculation.allowed = found.maySpeculate()
 	a.portable = s.isPortable()
+	s.queueing.OneShot = true
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
 		a.deadline = time.Now().Add(timeout)
 	}
@@ -227,6 +235,8 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 		if a.misguessed {
 			a.lockingSince = time.Now()
 		}
+		began := time.Now()
+		spent := s.queueing.Spent
 		err = s.runSteps(steps)
 		if err == nil {
 			a.noteUnshipped()
@@ -246,7 +256,10 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 		conflict := errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrDeadlock)
 		closed := errors.Is(err, catalog.ErrClosed)
 		planned := s.pin.Snapshot()
-		again := !settled(err) && (a.provisional() || closed || conflict && tries < maxAttempts) ||
+		took := min(time.Since(began), longestLostRun)
+		s.queueing.Spent = max(s.queueing.Spent, spent+took)
+		hasTime := tries < minAttempts || s.queueing.Unbounded || s.queueing.Spent+took <= maxRetryTime
+		again := !settled(err) && (a.provisional() || closed || conflict && tries < maxAttempts && hasTime) ||
 			a.speculation.running() && mayBeMisled(err) || errors.Is(err, errWritesAfterAll)
 		if !again && !a.provisional() && !a.unvalidated && !(a.mayWrite && standsForAll(err)) {
 			return err

@@ -176,7 +176,7 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 	}
 	switch got.fate {
 	case sentBack:
-		s.queueing.Spent += min(time.Since(sentAt), kv.MaxQueueing/2)
+		s.queueing.Spent += min(time.Since(sentAt), longestLostRun)
 		return false, nil
 	case withdrawn:
 		return true, cmp.Or(ctx.Err(), errWithdrawn)
@@ -215,6 +215,7 @@ func (s *Session) pack(steps []step) (_ *shipment, parsed map[int]prepared, ok b
 	packed := &shipment{
 		session: s.id, user: s.user, role: s.loginRole, database: s.database, origin: s.origin,
 		began: s.env.StatementTime.UnixNano(), state: s.exportState(), steps: len(steps),
+		spent: s.queueing.Spent,
 	}
 	var names []string // of the statements that the executor will have
 	for i := range steps {

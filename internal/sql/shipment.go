@@ -25,7 +25,8 @@ type shipment struct {
 	state          sessionState
 	statements     []shippedStatement // that its requests bind, and do not parse themselves
 	requests       []Request
-	steps          int // how many of the requests' steps it is
+	steps          int           // how many of the requests' steps it is
+	spent          time.Duration // see kv.Queueing
 }
 
 // shippedStatement is a prepared statement.
@@ -104,6 +105,7 @@ func (m *shipment) Code(c *codec.Coder) {
 	})
 	codec.Slice(c, &m.requests, (*Request).code)
 	codec.Uint(c, &m.steps)
+	codec.Uint(c, &m.spent)
 }
 
 func (m *shipment) beganAt() time.Time { return time.Unix(0, m.began) }

@@ -6,12 +6,13 @@ Status: fixed.
 2,883 payments committed and 35 had no answer after 45 s. Once [sequences kept their order](k6-sequence-goes-backwards.md),
 that was 1,510 and 56. After [P1](p1-whole-transfer-starves.md) was mended, a payment over many accounts still starved.
 
-**Cause.** There were three.
+**Cause.** There were four.
 
 - A member that had lost its turn five times in all was sent back to take locks, at the end of a long queue.
 - A row that interactive transactions lock changes a few times a second, and nothing limited how many waited for it.
 - The oldest transaction is first in each queue. But the holder of its row may be young, and at the end of another
   queue. A transaction with twenty rows met such a holder again and again.
+- A function that locks twenty rows one by one takes a hundred trips, and could be run again 16 times.
 
 **Fix.**
 
@@ -19,14 +20,16 @@ that was 1,510 and 56. After [P1](p1-whole-transfer-starves.md) was mended, a pa
 - A leaseholder measures how fast each lock changes hands, and tells each waiter how long it has yet to wait. If that and
   its earlier waits come to over 25 s, it gets `53000` at once. Its retry keeps its age. A member gets `53000` after 30 s.
 - Neither happens behind an idle holder, where PostgreSQL would wait too. Time counts only while the lock changes hands,
-  or while its holder says that it waits in a queue that moves, and no holder counts for over 2.5 s.
+  or while its holder says that it waits in a queue that moves, or is one-shot and taking locks. No other holder counts
+  for over 2.5 s.
 - A transaction that has waited for 2 s lends its age to the holders, and so on down the chain.
+- Lost runs count too, and no run begins that is likely to end after 30 s. The client gets the `40001` instead.
 
 To let a recall stop yielding to others after two tries changed nothing in the simulator, and was dropped.
 
 **Test.** `TestNobodyWaits45sInACrowdOnSeveralHotRows` and the other scenarios in `sim/queueing_test.go`,
-`TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen` in `sim`, and `TestAQueueThatWouldTakeAMinuteRefusesItsLastClients` in
-`server/node`.
+`TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen` in `sim`, `TestAQueueThatWouldTakeAMinuteRefusesItsLastClients` in
+`server/node`, and `TestAWholeTransactionIsNotRunAgainForMinutes` in `sql`.
 
 **Cost.** Availability: a transaction that would have waited for over 25 s now fails with `53000`, with no fault. Protocol:
 the request `Hasten`, and two questions between gateways.

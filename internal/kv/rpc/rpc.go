@@ -309,7 +309,7 @@ const (
 	HolderRuns                      // the answer, to the transaction that asked: Initiator is the holder
 	HolderEnded                     // the other answer
 	Hurry                           // Initiator has long waited for it, and lends it an Age
-	HolderMoves                     // the answer, if any: the holder waits too, in a queue that moves
+	HolderMoves                     // the answer, if any: the holder is at work, or waits in a queue that moves
 )
 
 // Remedy is how a waiting transaction can end a deadlock. A higher one is preferred.

@@ -118,6 +118,7 @@ func (t *Txn) waitForLocks(
 		}
 		return nil
 	})
+	queue.end()
 	t.justWaited = waited
 	if waited {
 		c.mu.Lock()
@@ -238,14 +239,14 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	case t == nil:
 	case q.Kind == rpc.HolderRuns || q.Kind == rpc.HolderEnded:
 		t.noteAnswer(q)
+	case q.Kind == rpc.Hurry:
+		questions, requests = t.answerHurry(q)
 	case t.wait == nil:
 		questions = t.passToSibling(q)
 	case q.Kind == rpc.StartProbe:
 		questions = t.startProbe()
 	case q.Kind == rpc.BreakCycle:
 		requests = t.breakCycle()
-	case q.Kind == rpc.Hurry:
-		questions, requests = t.answerHurry(q)
 	case q.Kind == rpc.HolderMoves:
 		t.wait.holderMoved = true
 	case q.Kind != rpc.Probe:

@@ -250,7 +250,7 @@ func (x *executor) awaitEvent(ctx context.Context, m *Member) error {
 	var err error
 	m.moves -= awaited.moves
 	for !awaited.happened && err == nil {
-		if x.c.cfg.Host.Now()-m.admittedAt > maxMemberWait && m.moves+awaited.moves >= fewMoves {
+		if m.spentBefore+x.c.cfg.Host.Now()-m.admittedAt > maxMemberWait && m.moves+awaited.moves >= fewMoves {
 			err = kv.ErrCrowded
 			break
 		}

@@ -27,6 +27,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 			return err
 		}
 	}
+	t.noteKind(ops)
 	if err := t.avoidLongQueues(ops); err != nil {
 		return err
 	}
@@ -85,7 +86,6 @@ func (t *Txn) local(op *kv.Op) bool {
 	case kv.Queue:
 		ok = mine
 		e.lockedAt = 0
-		t.takesTurns = true
 	case kv.Delta:
 		return t.localDelta(op, e, mine)
 	}

@@ -57,8 +57,9 @@ type Member struct {
 
 	overruns, blames, refusals int // see the constants above
 
-	admittedAt time.Duration
-	moves      int // see fewMoves
+	admittedAt  time.Duration
+	spentBefore time.Duration // at its gateway: see kv.Queueing
+	moves       int           // see fewMoves
 
 	// Only the member's own task changes the next four, so it may read them without executor.mu.
 	contended  bool   // see kv.Member

@@ -93,25 +93,53 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 		return nil
 	}
 	if moved {
-		queueing.Spent += min(now-w.movedAt, rpc.LongestHandover)
-		w.movedAt = now
+		w.spend(now)
 	}
 	switch {
-	case t.takesTurns, t.entries.Len() > maxMemberKeys: // a migration or a batch has too much to lose
+	case queueing.Unbounded:
 		return nil
 	case t.c.longQueues.isRecent(now) && t.canShip():
 		// Its own queue may be short. But in a crowd its holder waits too, and it would keep the groups from its rows.
 		return kv.ErrLongQueue
-	case (moved || reply.Foreseen > 0) && queueing.Spent+reply.Foreseen > kv.MaxQueueing:
+	case queueing.Spent+reply.Foreseen > kv.MaxQueueing:
 		t.c.overloaded.Add(1)
 		return kv.ErrCrowded
 	}
 	return nil
 }
 
+func (w *queueWatch) spend(now time.Duration) {
+	w.t.options.Queueing.Spent += min(now-w.movedAt, rpc.LongestHandover)
+	w.movedAt = now
+}
+
+// end follows the request's last answer.
+func (w *queueWatch) end() {
+	t := w.t
+	if t.options.Queueing == nil {
+		return
+	}
+	now := t.c.cfg.Host.Now()
+	if w.shares != nil && now-w.sentAt > longWait {
+		w.spend(now)
+	}
+	if t.options.Queueing.OneShot && !t.options.Queueing.Unbounded {
+		t.workedAt.Store(int64(now))
+	}
+}
+
+// noteKind finds out whether the transaction is kv.Queueing.Unbounded, before it runs some operations.
+func (t *Txn) noteKind(ops []kv.Op) {
+	takesTurns := func(op kv.Op) bool { return op.Kind == kv.Queue }
+	isLarge := t.entries.Len()+len(ops) > maxMemberKeys
+	if t.options.Queueing != nil && (isLarge || slices.ContainsFunc(ops, takesTurns)) {
+		t.options.Queueing.Unbounded = true
+	}
+}
+
 func (t *Txn) canShip() bool {
 	queueing := t.options.Queueing
-	return queueing != nil && queueing.CanShip != nil && queueing.CanShip()
+	return queueing != nil && !queueing.Unbounded && queueing.CanShip != nil && queueing.CanShip()
 }
 
 // avoidLongQueues fails if the transaction can be shipped, and is about to use a row whose lock has a long queue.
@@ -124,7 +152,7 @@ func (t *Txn) avoidLongQueues(ops []kv.Op) error {
 		needsLock := op.Kind == kv.Lock || op.Kind == kv.Delta && !onlyExists(op.Delta)
 		return needsLock && op.Wait == kv.Wait && t.c.longQueues.has(op.Key, now)
 	}
-	if len(ops) <= maxMemberKeys && slices.ContainsFunc(ops, wouldQueue) && t.canShip() {
+	if slices.ContainsFunc(ops, wouldQueue) && t.canShip() {
 		return kv.ErrLongQueue
 	}
 	return nil
@@ -185,7 +213,7 @@ func (l *longQueues) extend(hot []base.Key, now time.Duration) {
 
 // An old transaction is first in every queue, but the holder of its row may be young, and at the end of another queue.
 // One with many rows would meet such a holder at each. So it lends them its age: that is priority inheritance. They
-// answer if their own queues move, which tells a crowd from an idle holder.
+// answer if their own queues move, or they are at work, which tells a crowd from an idle holder.
 
 // hurry sends rpc.Hurry to some holders that the transaction waits for.
 func (t *Txn) hurry(holders []base.TxnID) {
@@ -207,12 +235,19 @@ func (t *Txn) age() base.Timestamp {
 	return t.wait.borrowed
 }
 
-// answerHurry returns what a transaction that waits sends for an rpc.Hurry. The caller holds c.mu.
+// answerHurry returns what a transaction sends for an rpc.Hurry. The caller holds c.mu.
 func (t *Txn) answerHurry(q rpc.Question) (answers []rpc.Question, requests []rpc.Request) {
 	w := t.wait
 	now := t.c.cfg.Host.Now()
-	if now-w.movedAt < hurryEvery*3/2 {
+	movedAt := time.Duration(t.workedAt.Load())
+	if w != nil {
+		movedAt = w.movedAt
+	}
+	if movedAt != 0 && now-movedAt < hurryEvery*3/2 {
 		answers = []rpc.Question{{About: q.Initiator, Kind: rpc.HolderMoves}}
+	}
+	if w == nil {
+		return answers, nil
 	}
 	if q.Age < t.age() {
 		w.borrowed = q.Age

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -73,13 +74,13 @@ type Txn struct {
 
 	givesWay     bool // it is a recall, which ends any deadlock that it is in by failing
 	insists      bool // it is a recall whose members starve, and so leaves that to the youngest in the deadlock
-	takesTurns   bool // it has used kv.Queue, as a schema change does
 	askedLocks   bool
 	hasExclusive bool          // it has been granted an exclusive lock
 	justWaited   bool          // its latest request for locks had to wait
 	wait         *wait         // for locks, if it does; guarded by c.mu
 	early        *earlyRecheck // begun during the latest request for locks, if one was
 	quietUntil   time.Duration // before which it takes no part in the search for deadlocks
+	workedAt     atomic.Int64  // if it is one-shot, when its latest request for locks ended, on the host's clock
 	onQueueMoved func()        // if not nil, is told whenever a request for locks comes nearer to its turn
 }
 
