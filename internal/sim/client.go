@@ -44,6 +44,7 @@ type order struct {
 	habitual    bool // its operations teach, and follow, the cluster's habits
 	prompt      bool // never idle between statements
 	limited     bool // it leaves a queue for a lock that is too long, as SQL's transactions do
+	inCrowd     bool // it may be refused for such a queue before it has waited long
 	large       bool // it may be refused for its size
 
 	usesView, replacesView base.Key // see catalog.go
@@ -265,7 +266,7 @@ func (s *session) run(o *order, guess bool) error {
 	allowed := func(e error) bool { return errors.Is(err, e) }
 	tooLarge := o.large && errors.Is(err, kv.ErrTooLarge)
 	overloaded := c.cores > 0 && errors.Is(err, kv.ErrOverloaded) // where work costs nothing, there is always room
-	crowdedOut := s.queueing != nil && errors.Is(err, kv.ErrCrowded)
+	crowdedOut := errors.Is(err, kv.ErrCrowded) && s.queueing != nil && (o.inCrowd || s.queueing.Spent > kv.MaxQueueing/2)
 	unexpected := err != nil && !tooLarge && !overloaded && !crowdedOut && !slices.ContainsFunc(expected, allowed)
 	if unexpected || errors.Is(err, kv.ErrWrongAssumption) && !t.Guessed {
 		c.fail("an unexpected error: %v", t)

@@ -16,6 +16,7 @@ import (
 
 func limited(o *order) *order {
 	o.limited = true
+	o.inCrowd = true
 	return o
 }
 
@@ -64,6 +65,22 @@ func TestNobodyIsRefusedForAFewSlowHolders(t *testing.T) {
 		calls := c.sendMany(20, func() *order { return limited(teller(0, "a0")) })
 		calls = append(calls, c.send(c.nodes[1], lockingBoth("a0", "a1")), c.send(c.nodes[2], limited(teller(0, "b0"))))
 		c.within(60*second, "all commit", allCommitted(calls...))
+	})
+}
+
+// Each takes the lock again as soon as it has let go, and never waits long. That is no deadlock either.
+func TestAnInteractiveTransactionMayHaveManyBriefWaits(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		visit := func(s *session) error {
+			if err := s.txn.Do(s.ctx, []kv.Op{{Kind: kv.Lock, Key: "turn"}}); err != nil {
+				return err
+			}
+			defer s.txn.Unlock("turn")
+			return host.Sleep(s.ctx, s.process, second)
+		}
+		c.within(2*time.Minute, "all commit", allCommitted(c.sendMany(2, func() *order {
+			return limited(&order{prompt: true, statements: slices.Repeat([]statement{visit}, 40)})
+		})...))
 	})
 }
 

@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"bytes"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -23,4 +25,24 @@ func TestAWholeTransactionIsNotRunAgainForMinutes(t *testing.T) {
 			t.Errorf("the client was told after %v", took)
 		}
 	})
+}
+
+func TestEachTransactionOfAProcedureHasItsOwnTimeToQueue(t *testing.T) {
+	_, db := open(t, threeRows, `CREATE PROCEDURE batch() LANGUAGE plpgsql AS $$ BEGIN
+		UPDATE t SET v = v * 2 WHERE id = 1; COMMIT;
+		UPDATE t SET v = v * 2 WHERE id = 2; ROLLBACK;
+		UPDATE t SET v = v * 2 WHERE id = 3;
+	END $$`)
+	c, hook := meddled(t, db)
+	var spent []time.Duration
+	hook.meddle = func() {
+		if bytes.Contains(debug.Stack(), []byte("sql.(*Session).Txn(")) && c.attempt.final {
+			spent = append(spent, c.queueing.Spent)
+			c.queueing.Spent += time.Second
+		}
+	}
+	c.must("CALL batch()")
+	if len(spent) < 2 || slices.Max(spent) > 0 {
+		t.Errorf("its transactions began with %v spent", spent)
+	}
 }

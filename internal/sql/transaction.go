@@ -405,6 +405,9 @@ func (s *Session) end() {
 	if s.txn.listens != nil { // if the commit failed, it may have subscribed to more
 		s.listener.Keep(s.listener.Channels())
 	}
+	if !s.attempt.oneShot || s.attempt.final { // or else it may run again
+		s.queueing.Spent = 0
+	}
 	s.account.ResetWork()
 	s.txn = transaction{}
 }

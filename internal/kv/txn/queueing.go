@@ -21,6 +21,8 @@ import (
 const (
 	// A queue is long if after longWait a request still has longQueue turns ahead of it. A shipment is then quicker.
 	longWait, longQueue = 750 * time.Millisecond, 3
+	// briefWait does not count against an interactive transaction, which may go on for hours with many such waits.
+	briefWait = 3 * time.Second
 	// avoidFor is how long a gateway ships the transactions that come to a key, after it has seen a long queue there.
 	avoidFor = 5 * time.Second
 	// maxLongQueues bounds the keys that a gateway avoids. Transactions find any further queue by entering it.
@@ -35,6 +37,7 @@ type queueWatch struct {
 	shares  map[base.Key]*watchedShare // by their first keys
 	sentAt  time.Duration
 	movedAt time.Duration // when the request last came nearer to its turn, or else when it was sent
+	spent   time.Duration // that it has added to kv.Queueing.Spent
 }
 
 // watchedShare is what is known of one range's share of such a request.
@@ -109,7 +112,9 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 }
 
 func (w *queueWatch) spend(now time.Duration) {
-	w.t.options.Queueing.Spent += min(now-w.movedAt, rpc.LongestHandover)
+	spent := min(now-w.movedAt, rpc.LongestHandover)
+	w.spent += spent
+	w.t.options.Queueing.Spent += spent
 	w.movedAt = now
 }
 
@@ -120,7 +125,10 @@ func (w *queueWatch) end() {
 		return
 	}
 	now := t.c.cfg.Host.Now()
-	if w.shares != nil && now-w.sentAt > longWait {
+	switch took := now - w.sentAt; {
+	case !t.options.Queueing.OneShot && took < briefWait:
+		t.options.Queueing.Spent -= w.spent
+	case w.shares != nil && took > longWait:
 		w.spend(now)
 	}
 	if t.options.Queueing.OneShot && !t.options.Queueing.Unbounded {
