@@ -1,0 +1,21 @@
+# A transfer that draws a serial does not commit in one round
+
+Status: open.
+
+**How it showed.** A transfer whose entry has a `bigserial` took 137 to 285 ms over five regions. Every other form of it
+took 70 to 135 ms.
+
+**Cause.** This is the cost of [K6's fix](k6-sequence-goes-backwards.md). Under `CACHE 1` a value must be above all that
+any node has drawn before, and only the sequence's leaseholder knows those. The statement needs the value before it can
+make the rows that it commits.
+
+**Fix.** None. To hand out a node's own block without asking is the wrong answer that K6 was. Left to try: use such a
+value speculatively, and have the commit check that the position has not moved. That would help only while a single node
+draws.
+
+**Test.** The case "a serial" of the check that a transfer takes one round (D19), which is expected to fail.
+
+**Cost.** None.
+
+**Known issue.** A transaction that draws from a sequence with `CACHE 1`, as a `serial` column does, makes two trips
+before its commit. `ALTER SEQUENCE ... CACHE 100` or a `uuid` gets it back to one round.
