@@ -249,6 +249,10 @@ type Op struct {
 	// OnlyVacant is for a Lock or an Absent of a key that a Get has just found to have no row. If one has been committed
 	// meanwhile, its lock is given back, and the statement starts again or fails with ErrConflict.
 	OnlyVacant bool
+	// Selects, if not nil, says that a Lock or a Change is of no use unless the key has a row that passes these clauses.
+	// If it has none, the transaction may read that at its snapshot, and not wait for another's lock. Row is then nil,
+	// and Done false.
+	Selects *row.Pushdown
 	// After, if not nil, is given the row as a Change that writes, and is Done, leaves it, by the time that Commit succeeds. That
 	// takes no lock, but a trip after the commit; if that trip fails, Commit returns ErrAmbiguous.
 	After *[]byte
@@ -263,5 +267,5 @@ type Op struct {
 
 	Row     []byte         // result
 	Written base.Timestamp // result of Get: as in Pair
-	Done    bool           // result: false only for a skipped Lock, or a Change that was not made
+	Done    bool           // result: false only for a Lock that was skipped or of no use, or a Change that was not made
 }

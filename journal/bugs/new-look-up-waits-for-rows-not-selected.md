@@ -1,18 +1,25 @@
-# A look-up by key waits for a row that it does not select
+# A look-up by key waited for a row that it did not select
 
-Status: open.
+Status: partly fixed.
 
-**How it showed.** `SELECT ... FOR UPDATE` and `UPDATE` by key wait for a locked row that fails their other conditions.
-The first also waits for another transaction's look-up of a missing row. PostgreSQL answers at once.
+**How it showed.** `SELECT ... FOR UPDATE` and `UPDATE` by key waited for a locked row that failed their other conditions,
+and for another transaction's look-up or insert of a missing row. PostgreSQL answers at once.
 
 **Cause.** As in [T22](t22-nowait-fails-for-rows-not-selected.md): such a look-up locks before it filters.
 
-**Fix.** None yet. T22's fix, to read, filter and then lock, would add a trip to every such look-up. Left to try: do so
-only once the lock has been found to be taken.
+**Fix.** The leaseholder shows a waiting look-up the row. If that is missing, or fails the conditions that a range could
+apply, the look-up leaves the queue and reads the row at its snapshot. It does so after a second, since a holder that is
+at work would make that read fail, and at once under `lock_timeout`. A speculative run claims only the rows that it has
+selected. So a look-up that does select its row makes no further trip.
 
-**Test.** `TestALookUpWaitsOnlyForARowThatItSelects` in `server/node`, expected to fail.
+Other conditions can be evaluated only by the statement itself, which would have to leave the queue for that, and might
+call a function twice. That was not built.
 
-**Cost.** None.
+**Test.** `TestALookUpWaitsOnlyForARowThatItSelects` and `TestARowThatALookUpHasNotWaitedForMustStayAsItWas` in
+`server/node`. `TestALookUpDoesNotWaitForARowThatFailsAnExpression` is expected to fail.
 
-**Known issue.** Without `NOWAIT`, a locking look-up by key also waits for a locked row that fails its other conditions,
-and for another transaction's look-up of a missing row. Under `lock_timeout` it then fails with `55P03`.
+**Cost.** A transaction that has stopped waiting and also writes gets `40001` if the holder then changes the row, as
+under PostgreSQL's SERIALIZABLE. Protocol: the flag `ShowRow`.
+
+**Known issue.** Without `NOWAIT`, a locking look-up by key still waits for a locked row that fails only a condition
+such as `lower(name) = 'x'`, or that has over 4 KiB. Under `lock_timeout` it then fails with `55P03`.

@@ -76,6 +76,7 @@ const (
 	Unpinned                      // the ranges that this Split starts may be merged away again
 	ShowFailed                    // if this Prepare is Unmet, the reply shows the rows that fail its changes' tests
 	OutcomeOnly                   // the reply to this QueryTxn need not list the participants
+	ShowRow                       // if this Lock must wait, it is told so at once, and is shown the row that it waits for
 )
 
 // Request is one range's share of a call.
@@ -182,7 +183,7 @@ type Reply struct {
 	// as of then. For Waiting, if it is not zero, the holder has begun to commit at that timestamp or later.
 	Time base.Timestamp
 	// Rows has the rows of a Scan, or one for each Item of a Get or Lock. If those are large it has only the first
-	// few, and the router asks for the rest.
+	// few, and the router asks for the rest. In Waiting it may have the row for ShowRow, with its key.
 	Rows []Row
 
 	Groups    []row.Group  // Scan
@@ -260,6 +261,10 @@ func (r *Reply) Code(c *codec.Coder) {
 		codec.Uint(c, &r.Ahead)
 		codec.Uint(c, &r.Foreseen)
 		codec.String(c, &r.Key)
+		codec.Slice(c, &r.Rows, func(row *Row, c *codec.Coder) {
+			codec.String(c, &row.Key)
+			c.Bytes(&row.Row)
+		})
 	}
 }
 

@@ -26,8 +26,8 @@ import (
 // A session may have several transactions, such as those that hold its advisory locks. While it waits through one of
 // them, the others wait for that one. They have no wait of their own, so its wait stands in for theirs.
 
-// afterWithdrawing is how long a transaction that has withdrawn a request stays out of the search. Until others have
-// been given its locks, they still think that they wait for it. That takes a trip each way.
+// afterWithdrawing is how long a transaction that has given up a request or a lock stays out of the search. Until others
+// have been given its locks, they still think that they wait for it. That takes a trip each way.
 const afterWithdrawing = 500 * time.Millisecond
 
 // Two requests for several rows can take one shared lock from each other for ever, while a real deadlock lies behind
@@ -93,6 +93,8 @@ func (t *Txn) waitForLocks(
 		if waited {
 			if err := t.verdict(); err != nil {
 				return err
+			} else if err := t.checkUseOfWait(); err != nil {
+				return err
 			}
 		}
 		if w.check == nil {
@@ -101,11 +103,15 @@ func (t *Txn) waitForLocks(
 		return w.check(holder)
 	}}
 	err := t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
+		// This answer only shows a row. The holder may have got the lock from an earlier try that had the same id, and
+		// still think that it waits for that.
+		onlyShows := !waited && request.Flags&(rpc.ShowRow|rpc.Holding) == rpc.ShowRow
 		if reply.Status != rpc.Waiting {
 			granted(share, reply)
 		} else {
 			waited = true
 			holder = reply.Holders[0]
+			t.noteShownRow(reply)
 			if err := queue.note(share, reply); err != nil {
 				return err
 			}
@@ -113,7 +119,7 @@ func (t *Txn) waitForLocks(
 				t.recheckEarly(reply.Time)
 			}
 		}
-		if waited && c.cfg.Host.Now() >= t.quietUntil {
+		if waited && !onlyShows && c.cfg.Host.Now() >= t.quietUntil {
 			t.setEdges(blockedShare{share, reply.Holders, t.remedy(w, reply)})
 		}
 		return nil

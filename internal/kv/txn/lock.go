@@ -50,6 +50,9 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 		}
 		left = slices.DeleteFunc(left, func(op *kv.Op) bool { return answered[op] || t.local(op) })
 	}
+	if t.speculation != nil {
+		t.forgoUselessLocks(ops)
+	}
 	return nil
 }
 
@@ -186,11 +189,16 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 			vacant = append(vacant, vacancy{e, e.written})
 		}
 	}
+	lookUps := t.lookUpsAmong(ops)
+	t.lookUps = lookUps
 	skipped, err := t.hold(ctx, locks, changes, policy)
+	t.lookUps = nil
 	if vacant != nil {
 		err = t.unlockTaken(vacant, err)
 	}
-	if err != nil {
+	if err == errUselessWait {
+		return t.readInsteadOfLocking(ctx, lookUps)
+	} else if err != nil {
 		return nil, err
 	}
 	answered = map[*kv.Op]bool{}
@@ -307,6 +315,8 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 	if policy != kv.Wait {
 		request.Flags = rpc.NoWait
 		skipped = map[*entry]bool{}
+	} else if t.lookUps != nil {
+		request.Flags = rpc.ShowRow
 	}
 	consistentAt := t.consistentAt()
 	var fresh rpc.Footprint // the keys whose rows it has not seen under a lock, so that it can give those locks up
@@ -366,6 +376,7 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 func (t *Txn) Unlock(key base.Key) {
 	if e := t.entry(key); e.lockedAt != 0 && !e.put && e.delta == nil {
 		e.lockedAt = 0
+		t.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing
 		part := rpc.Footprint{Items: []rpc.Item{{Key: key}}}
 		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: part})
 	}

@@ -68,6 +68,8 @@ type Txn struct {
 	group       *group       // nil unless it is the one transaction by which a group commits
 	cameToJoin  bool         // such a run has come to its end, and so has fetched all its rows
 
+	lookUps *lookUps // of the request for locks that is under way, or nil
+
 	refusedBy    map[base.Key]base.TxnID // the holders of the locks that the running Do has not waited for
 	endedHolders int                     // that it has found to have ended
 	inquiry      *inquiry                // the latest: see nowait.go
@@ -113,6 +115,7 @@ type entry struct {
 	readBack  bool // the transaction has read the row after writing it
 	viewed    bool // it has asked for the row, and not only for a change of it
 	inserting bool // it is expected to have no row
+	selected  bool // a Lock has had a use for its row: see kv.Op.Selects
 	forUpdate bool // it would have been locked, had the transaction not speculated
 	write
 }

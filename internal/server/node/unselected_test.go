@@ -1,7 +1,7 @@
 package node
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 
 	"regionfast/internal/check/knownbug"
@@ -9,15 +9,43 @@ import (
 
 func TestALookUpWaitsOnlyForARowThatItSelects(t *testing.T) {
 	n := nodeWithRows(t)
-	n.openSession("BEGIN", "SELECT FROM rows WHERE id IN (1, 500) FOR UPDATE")
-	for _, statement := range []string{
-		"SELECT FROM rows WHERE id = 1 AND v = 7 FOR UPDATE",
-		"SELECT FROM rows WHERE id = 500 FOR UPDATE",
+	n.openSession("BEGIN", "SELECT FROM rows WHERE id IN (1, 500) FOR UPDATE", "INSERT INTO rows VALUES (600, 0)")
+	for statement, want := range map[string]string{
+		"SELECT FROM rows WHERE id = 1 AND v = 7 FOR UPDATE":               "SELECT 0",
+		"SELECT FROM rows WHERE id = 500 FOR UPDATE":                       "SELECT 0",
+		"SELECT FROM rows WHERE id IN (1, 2, 3, 600) AND v > 1 FOR UPDATE": "SELECT 2",
+		"UPDATE rows SET v = v * 2 WHERE id = 1 AND v = 7":                 "UPDATE 0",
+		"UPDATE rows SET v = v + 1 WHERE id IN (1, 2, 500) AND v >= 2":     "UPDATE 1",
+		"DELETE FROM rows WHERE id = 600":                                  "DELETE 0",
 	} {
-		var symptom error
-		if _, code := n.openSession("BEGIN", "SET LOCAL lock_timeout = '500ms'").try(statement); code != "" {
-			symptom = fmt.Errorf("%s ended with %s", statement, code)
+		s := n.openSession("BEGIN", "SET LOCAL lock_timeout = '20s'")
+		if tag, code := s.try(statement); tag != want {
+			t.Errorf("%s gave %q %s", statement, tag, code)
 		}
-		knownbug.Expect(t, "new-look-up-waits-for-rows-not-selected", symptom)
+		s.ends("ROLLBACK", "")
 	}
+	s := n.openSession()
+	s.ends("UPDATE rows SET v = v * 2 WHERE id = 1 AND v = 7", "") // whole, and with no timeout
+	s.ends("UPDATE rows SET v = v + 1 WHERE id = 500", "")
+	s.ends("BEGIN; SET LOCAL lock_timeout = '200ms'", "")
+	s.ends("SELECT FROM rows WHERE id = 1 AND v = 1 FOR UPDATE", "55P03")
+}
+
+func TestARowThatALookUpHasNotWaitedForMustStayAsItWas(t *testing.T) {
+	n := nodeWithRows(t)
+	holder := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 2", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
+	s := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 AND v = 7 FOR UPDATE")
+	holder.ends("UPDATE rows SET v = 7 WHERE id = 1; COMMIT", "")
+	s.ends("UPDATE rows SET v = 0 WHERE id = 2; COMMIT", "40001")
+}
+
+func TestALookUpDoesNotWaitForARowThatFailsAnExpression(t *testing.T) {
+	n := nodeWithRows(t)
+	n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
+	s := n.openSession("BEGIN", "SET LOCAL lock_timeout = '500ms'")
+	var symptom error
+	if _, code := s.try("SELECT FROM rows WHERE id = 1 AND abs(v) = 7 FOR UPDATE"); code != "" {
+		symptom = errors.New("it ended with " + code)
+	}
+	knownbug.Expect(t, "new-look-up-waits-for-rows-not-selected", symptom)
 }

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
@@ -21,9 +22,13 @@ const maxConditions = 32
 
 // pushdown returns what the ranges are to do, or nil. They can count only if they can apply every clause.
 func (s *Scan) pushdown(c *Context, counting *row.Pushdown) *row.Pushdown {
-	if s.Clauses == nil {
+	if s.Clauses == nil || s.Point {
 		return counting
 	}
+	return s.evalClauses(c, counting)
+}
+
+func (s *Scan) evalClauses(c *Context, counting *row.Pushdown) *row.Pushdown {
 	pushdown := new(row.Pushdown)
 	if counting != nil {
 		*pushdown = *counting
@@ -36,6 +41,20 @@ func (s *Scan) pushdown(c *Context, counting *row.Pushdown) *row.Pushdown {
 		}
 	}
 	return pushdown
+}
+
+// anyRow selects every key that has a row.
+var anyRow = new(row.Pushdown)
+
+// selects returns kv.Op.Selects for the locks of a scan. Whether one waits must tell nothing of a hidden row's columns.
+func (s *Scan) selects(c *Context) *row.Pushdown {
+	switch {
+	case !s.Point || s.Wait != kv.Wait:
+		return nil
+	case s.Clauses == nil || s.Barriers > 0 || s.Table.RowSecurity:
+		return anyRow
+	}
+	return s.evalClauses(c, nil)
 }
 
 // evalClause gives up at an error, which is the filter's to report if any row comes to it.

@@ -36,7 +36,7 @@ type Scan struct {
 	Filter  *Expr
 	// Search, if set, is tried first. Index is then the primary key, which is read whole if the search is for nothing.
 	Search *Search
-	// Clauses are those of Filter's conditions that the ranges can apply too.
+	// Clauses are those of Filter's conditions that the ranges can apply too. A Point scan has them only for its locks.
 	Clauses [][]Condition
 	// Wanted, if set, is how many rows will probably be enough.
 	Wanted *Expr
@@ -339,9 +339,9 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 	return nil
 }
 
-func (s *Scan) rowOp(c *Context, key base.Key) kv.Op {
+func (s *Scan) rowOp(c *Context, key base.Key, selects *row.Pushdown) kv.Op {
 	if s.Lock {
-		return kv.Op{Kind: kv.Lock, Wait: s.Wait, Key: key}
+		return kv.Op{Kind: kv.Lock, Wait: s.Wait, Key: key, Selects: selects}
 	}
 	op := s.Table.Primary.Get(key)
 	if c.plan != nil && c.plan.Writes == "" { // one that locks the row itself just starts again if it has changed
@@ -354,12 +354,16 @@ func (s *Scan) rowOp(c *Context, key base.Key) kv.Op {
 }
 
 func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
+	var selects *row.Pushdown
+	if s.Lock {
+		selects = s.selects(c)
+	}
 	for len(spans) > 0 {
 		ops := make([]kv.Op, min(len(spans), BatchRows))
 		for i := range ops {
 			ops[i] = s.Index.Get(spans[i].Start)
 			if s.Index == s.Table.Primary {
-				ops[i] = s.rowOp(c, spans[i].Start)
+				ops[i] = s.rowOp(c, spans[i].Start, selects)
 			}
 		}
 		if err := c.doIn(s.txn(c), ops); err != nil {
@@ -389,10 +393,14 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 		}
 		return nil
 	}
+	var selects *row.Pushdown
+	if s.Lock {
+		selects = s.selects(c)
+	}
 	for entries := range slices.Chunk(page, BatchRows) {
 		ops := make([]kv.Op, len(entries))
 		for i, entry := range entries {
-			ops[i] = s.rowOp(c, s.Table.RowKeyOf(entry.Key, entry.Row))
+			ops[i] = s.rowOp(c, s.Table.RowKeyOf(entry.Key, entry.Row), selects)
 		}
 		if err := c.doIn(s.txn(c), ops); err != nil {
 			return err

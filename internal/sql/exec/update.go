@@ -167,6 +167,7 @@ func (u *Update) aim(c *Context, b *directBatch) error {
 	if err != nil {
 		return err
 	}
+	selects := u.Scan.selects(c)
 	for _, span := range spans {
 		if c.writes.touched(span.Start) {
 			continue
@@ -176,6 +177,7 @@ func (u *Update) aim(c *Context, b *directBatch) error {
 		if m := u.Commute; m != nil && (len(m.Adds) > 0 || c.Session.Optimistic()) && !b.repeats(op.Key) {
 			op = m.op(c, u, op.Key, m.Pinned.recall(op.Key))
 		}
+		op.Selects = selects
 		if err := b.countChange(c, op.Delta.Size()); err != nil {
 			return err
 		}
@@ -286,7 +288,7 @@ func (s *Scan) rowKeys(c *Context, entries []base.Span) (rows []base.Span, _ err
 	}
 	ops := make([]kv.Op, len(entries))
 	for i, entry := range entries {
-		ops[i].Key = entry.Start
+		ops[i] = s.Index.Get(entry.Start)
 	}
 	err := c.do(ops)
 	for _, op := range ops {

@@ -63,7 +63,7 @@ func describe(n node) (title string, details []string) {
 	case *exec.Scan:
 		title = describeScan(n)
 		condition("Filter", n.Filter)
-		if n.Clauses != nil {
+		if n.Clauses != nil && !n.Point {
 			details = append(details, fmt.Sprintf("At the ranges: %d of %d conditions", len(n.Clauses), len(conjuncts(n.Filter))))
 		}
 		if n.Prunings != nil {

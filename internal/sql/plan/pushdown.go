@@ -41,12 +41,15 @@ func ordering(t *types.Type) (_ row.Ordering, ok bool) {
 
 // clauses returns the conditions of a scan's filter that the ranges can apply.
 func clauses(scan *exec.Scan) (all [][]exec.Condition) {
+	unusable := func(c exec.Condition) bool { // a look-up by key seldom needs its clauses, so they must cost little
+		return c.Column == nil || scan.Point && c.Operand.Contains(func(e *expr) bool { return e.Routine != nil })
+	}
 	for _, e := range conjuncts(scan.Filter) {
 		var clause []exec.Condition
 		for _, branch := range terms(exec.Or, e) {
 			clause = append(clause, condition(scan, branch))
 		}
-		if !scan.Point && !slices.ContainsFunc(clause, func(c exec.Condition) bool { return c.Column == nil }) {
+		if !slices.ContainsFunc(clause, unusable) {
 			all = append(all, clause)
 		}
 	}

@@ -50,11 +50,19 @@ func orderQueues(parked []*Request) {
 	}
 }
 
+// maxShownBytes bounds the row for rpc.ShowRow, which is sent again at each Tick.
+const maxShownBytes = 4 << 10
+
 // whoBlocks returns the reply that says whom a request waits for. It has no holders unless that is for a lock.
 func (p *Participant) whoBlocks(q *Request) rpc.Reply {
 	reply := rpc.Reply{Status: rpc.Waiting}
 	if q.blockedOn != nil {
 		reply.Holders, reply.Shared = p.table.Holders(q.blockedOn, q.Owner)
+	}
+	if q.Flags&rpc.ShowRow != 0 && len(reply.Holders) > 0 {
+		if row, _ := p.table.Get(q.blockedOn.Key, base.MaxTimestamp); len(row) <= maxShownBytes {
+			reply.Rows = []rpc.Row{{Key: q.blockedOn.Key, Row: row}}
+		}
 	}
 	if q.blockedOn != nil && q.ahead > 0 {
 		reply.Key = q.blockedOn.Key
@@ -74,7 +82,7 @@ func (p *Participant) lockedByOther(it *rpc.Item, owner base.TxnID) bool {
 func (p *Participant) block(q *Request, it *rpc.Item) {
 	q.blockedOn = it
 	p.Park(q)
-	if q.Flags&rpc.Holding == 0 {
+	if q.Flags&rpc.Holding == 0 && (q.Flags&rpc.ShowRow == 0 || q.blockedBy.Time != 0) {
 		return
 	}
 	// Many sharers come and go all the time, so those are named only once.

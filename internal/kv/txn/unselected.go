@@ -1,0 +1,118 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
+)
+
+// A look-up by key locks as it reads, which saves a trip. So it may come to wait for a row that it will not select, or
+// for a key that has no row, where PostgreSQL answers at once. The leaseholder therefore shows it the row while it
+// waits. If that is of no use, it reads the row at its snapshot instead: see kv.Op.Selects.
+
+// uselessWait is how long it waits all the same. A holder that is at work is about to change the row, and then a read
+// of the old one would make the transaction fail.
+const uselessWait = time.Second
+
+var errUselessWait = errors.New("the row whose lock it waits for would not be selected")
+
+// lookUps is the operations of one request for locks that have kv.Op.Selects.
+type lookUps struct {
+	ops     []*kv.Op
+	sentAt  time.Duration
+	useless base.Key // whose row has last been shown to be of no use, if any
+}
+
+// lookUpsAmong returns nil unless some operations may do without their locks.
+func (t *Txn) lookUpsAmong(ops []*kv.Op) *lookUps {
+	if !slices.ContainsFunc(ops, func(op *kv.Op) bool { return op.Selects != nil }) {
+		return nil
+	}
+	return &lookUps{ops: ops, sentAt: t.c.cfg.Host.Now()}
+}
+
+func selects(op *kv.Op, stored []byte) bool {
+	return op.Selects == nil || stored != nil && op.Selects.Sift(string(op.Key), stored, nil)
+}
+
+// needs reports whether any of the operations has a use for a row.
+func (l *lookUps) needs(key base.Key, stored []byte) bool {
+	return slices.ContainsFunc(l.ops, func(op *kv.Op) bool { return op.Key == key && selects(op, stored) })
+}
+
+// noteShownRow takes an answer that says that the request waits.
+func (t *Txn) noteShownRow(reply *rpc.Reply) {
+	if t.lookUps == nil || len(reply.Rows) == 0 {
+		return
+	}
+	shown := reply.Rows[0]
+	e := t.entry(shown.Key)
+	if untouched := e.lockedAt == 0 && !e.put && e.delta == nil; untouched && !t.lookUps.needs(shown.Key, shown.Row) {
+		t.lookUps.useless = shown.Key
+	} else if t.lookUps.useless == shown.Key {
+		t.lookUps.useless = ""
+	}
+}
+
+// checkUseOfWait fails once the request has waited long enough for a row that is of no use.
+func (t *Txn) checkUseOfWait() error {
+	l := t.lookUps
+	if l == nil || l.useless == "" {
+		return nil
+	}
+	if t.options.Locking != nil && t.options.Locking.LockTimeout() > 0 || t.c.cfg.Host.Now()-l.sentAt >= uselessWait {
+		return errUselessWait
+	}
+	return nil
+}
+
+// readInsteadOfLocking follows errUselessWait, and returns the operations that need no lock. The others are left to ask
+// again, and then wait for as long as it takes.
+func (t *Txn) readInsteadOfLocking(ctx context.Context, l *lookUps) (answered map[*kv.Op]bool, err error) {
+	var entries []*entry
+	for _, op := range l.ops {
+		if e := t.entry(op.Key); op.Key == l.useless && !e.known() {
+			entries = append(entries, e)
+		}
+	}
+	if t.snapshot != 0 { // a lock would have shown the newest row, and the table may not exist at an older snapshot
+		err = t.advance(ctx)
+	}
+	if err == nil {
+		err = t.get(ctx, entries)
+	}
+	if err != nil && !errors.Is(err, kv.ErrConflict) {
+		return nil, err
+	}
+	needed := err != nil || l.needs(l.useless, t.entry(l.useless).stored)
+	answered = map[*kv.Op]bool{}
+	for _, op := range l.ops {
+		switch {
+		case op.Key != l.useless:
+		case needed:
+			op.Selects = nil
+		default:
+			op.Row = nil
+			op.Done = false
+			answered[op] = true
+		}
+	}
+	return answered, nil
+}
+
+// forgoUselessLocks follows the operations of a transaction that speculates. Its commit claims only the rows that it has
+// selected, so that another's lock on one of the rest does not refuse it.
+func (t *Txn) forgoUselessLocks(ops []kv.Op) {
+	for i := range ops {
+		if op := &ops[i]; op.Kind == kv.Lock {
+			e := t.entry(op.Key)
+			e.selected = e.selected || selects(op, op.Row)
+			e.forUpdate = e.selected
+		}
+	}
+}
