@@ -12,7 +12,7 @@ spoils the look-ahead for pairs of keywords.
 **Fix.** `parse/grammar.go` edits the text without moving any token. It blanks comments after a syntax error, hides
 eleven later keywords from the grammar, and drops that backslash.
 
-**Test.** `grammar_of_15.sql`.
+**Test.** `grammar_of_15.sql`. The first fix left its disguise in `SET app.json_value`: `grammar_of_15_names.sql`.
 
 **Cost.** A statement that is not cached is searched for those words. One that has a comment and does not parse is
 parsed twice.

@@ -2,6 +2,7 @@ package parse
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
@@ -30,39 +31,55 @@ func parseAs15(sql string) (*pg.ParseResult, error) {
 			return tree, err
 		}
 	}
-	scanned, err := pg.Scan(sql)
-	if err != nil {
-		return pg.Parse(sql)
-	}
 	text := []byte(sql)
-	disguised := map[string]string{}
-	for _, t := range scanned.Tokens {
-		if t.End <= t.Start { // the scanner gives no end for some strings
-			continue
-		}
-		token := text[t.Start:t.End]
-		switch {
-		case t.Token == pg.Token_SQL_COMMENT || t.Token == pg.Token_C_COMMENT:
+	eachToken(text, func(t *pg.ScanToken, token []byte) {
+		if t.Token == pg.Token_SQL_COMMENT || t.Token == pg.Token_C_COMMENT {
 			blank(token)
-		case t.Token == pg.Token_SCONST && (token[0] == 'e' || token[0] == 'E'):
-			unescapeV(token)
-		case t.KeywordKind != pg.KeywordKind_NO_KEYWORD:
-			word := strings.ToLower(string(token))
-			name := strings.Replace(word, "_", "$", 1)
-			if slices.Contains(laterKeywords, word) && !has(name) {
-				copy(token, name)
-				disguised[name] = word
-			}
 		}
+	})
+	disguises := map[string]string{} // by keyword
+	eachToken(text, func(t *pg.ScanToken, token []byte) {
+		if t.Token == pg.Token_SCONST && (token[0] == 'e' || token[0] == 'E') {
+			unescapeV(token)
+		} else if t.KeywordKind != pg.KeywordKind_NO_KEYWORD {
+			disguise(token, disguises)
+		}
+	})
+	var pairs []string
+	for word, name := range disguises {
+		pairs = append(pairs, name, word)
 	}
+	reveal := strings.NewReplacer(pairs...)
 	tree, err := pg.Parse(string(text))
 	if err != nil {
-		return nil, inTermsOf(sql, string(text), disguised, err)
+		return nil, inTermsOf(sql, string(text), reveal, err)
 	}
-	if len(disguised) > 0 {
-		Each(tree, func(m proto.Message) { rename(m.ProtoReflect(), disguised) })
+	if len(disguises) > 0 {
+		Each(tree, func(m proto.Message) { rename(m.ProtoReflect(), reveal) })
 	}
 	return tree, nil
+}
+
+// eachToken visits the tokens of a text. It visits none if the text cannot be scanned, which parsing then reports.
+func eachToken(text []byte, visit func(*pg.ScanToken, []byte)) {
+	scanned, _ := pg.Scan(string(text))
+	for _, t := range scanned.GetTokens() {
+		if t.End > t.Start { // the scanner gives no end for some strings
+			visit(t, text[t.Start:t.End])
+		}
+	}
+}
+
+// disguise replaces a later keyword by a name. That is random, so that no other name or string can be taken for it.
+func disguise(keyword []byte, disguises map[string]string) {
+	word := strings.ToLower(string(keyword))
+	if !slices.Contains(laterKeywords, word) {
+		return
+	}
+	if disguises[word] == "" {
+		disguises[word] = "_" + strings.ToLower(rand.Text())[:len(word)-1]
+	}
+	copy(keyword, disguises[word])
 }
 
 // blank turns a comment into spaces.
@@ -90,24 +107,22 @@ func unescapeV(literal []byte) {
 }
 
 // rename replaces the names in one node of a tree.
-func rename(m protoreflect.Message, names map[string]string) {
+func rename(m protoreflect.Message, names *strings.Replacer) {
 	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
-		if field.Kind() == protoreflect.StringKind && !field.IsList() && names[v.String()] != "" {
-			m.Set(field, protoreflect.ValueOfString(names[v.String()]))
+		if field.Kind() == protoreflect.StringKind && !field.IsList() {
+			m.Set(field, protoreflect.ValueOfString(names.Replace(v.String())))
 		}
 		return true
 	})
 }
 
 // inTermsOf makes an error in the edited text speak of the original.
-func inTermsOf(original, edited string, names map[string]string, err error) error {
+func inTermsOf(original, edited string, names *strings.Replacer, err error) error {
 	var refused *parser.Error
 	if !errors.As(err, &refused) {
 		return err
 	}
-	for name, word := range names {
-		refused.Message = strings.ReplaceAll(refused.Message, name, word)
-	}
+	refused.Message = names.Replace(refused.Message)
 	position := 0 // in characters, from 1
 	for offset := range edited {
 		position++

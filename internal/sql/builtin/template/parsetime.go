@@ -250,7 +250,7 @@ func (r *reader) word(it item) error {
 func (r *reader) clock() (int64, error) {
 	get := func(field string) int64 { return int64(r.found[field]) }
 	hour := cmp.Or(get("hour"), get("seconds")/3600)
-	if _, stated := r.found["hour"]; r.twelveHour && stated {
+	if _, stated := r.found["hour"]; r.twelveHour && (stated || get("seconds") > 0) {
 		if hour < 1 || hour > 12 {
 			return 0, sqlerr.New(sqlerr.InvalidDatetimeFormat, `hour "%d" is invalid for the 12-hour clock`, hour)
 		}
