@@ -20,8 +20,8 @@ const (
 	// so unspent credit also doubles in each retention period.
 	creditPerOverwrite = 256
 	maxCredit          = 1 << 50
-	// leastOverwrites are worth a note to the collector.
-	leastOverwrites = 32
+	// A pass is for at least leastOverwrites, or else for a range of leastBytes, where a few rows may be most of it.
+	leastOverwrites, leastBytes = 32, 1 << 20
 )
 
 // gcNotes is what a replica has told the collector.
@@ -34,9 +34,10 @@ type gcNotes struct {
 
 // gcCredit is what a range has earned since it was last collected.
 type gcCredit struct {
-	bytes     int64
-	size      int64         // of the range when that was last too large, which spares measuring it again
-	doubledAt time.Duration // or when the credit began
+	bytes      int64
+	overwrites int64
+	size       int64         // of the range when that was last too large, which spares measuring it again
+	doubledAt  time.Duration // or when the credit began
 }
 
 // earn adds credit, and reports whether it may now be enough.
@@ -51,11 +52,11 @@ func (c *gcCredit) earn(bytes int64, now, retention time.Duration) bool {
 
 // garbage is a note that a range will have versions to collect, once they are old enough.
 type garbage struct {
-	span   base.Span
-	credit *gcCredit
-	earned int64 // since the last note
-	noted  time.Duration
-	done   func(collected bool)
+	span               base.Span
+	credit             *gcCredit
+	earned, overwrites int64 // since the last note
+	noted              time.Duration
+	done               func(collected bool)
 }
 
 // noteGarbage tells the collector of new overwrites. A steady writer has several notes on their way, so that garbage
@@ -63,7 +64,7 @@ type garbage struct {
 func (r *replica) noteGarbage() {
 	n := &r.stored.gc
 	recent := n.notedAt != 0 && r.shard.now-n.notedAt < r.shard.cfg.Limits.Retention/5
-	if r.state.Overwritten-n.overwritten >= leastOverwrites && !recent {
+	if r.state.Overwritten > n.overwritten && !recent {
 		r.sendGarbageNote()
 	}
 }
@@ -75,7 +76,8 @@ func (r *replica) sendGarbageNote() {
 		n.credit = new(gcCredit)
 	}
 	g := garbage{span: r.state.Descriptor.Span, credit: n.credit, noted: s.now}
-	g.earned = creditPerByte*(r.state.Written-n.written) + creditPerOverwrite*(r.state.Overwritten-n.overwritten)
+	g.overwrites = r.state.Overwritten - n.overwritten
+	g.earned = creditPerByte*(r.state.Written-n.written) + creditPerOverwrite*g.overwrites
 	g.done = func(collected bool) { s.post(func() { r.onGarbageNoteTaken(collected) }) }
 	n.overwritten = r.state.Overwritten
 	n.written = r.state.Written
@@ -137,16 +139,20 @@ func (st *Store) collectGarbage(ctx context.Context) {
 		d.garbage = d.garbage[1:]
 		d.mu.Unlock()
 
+		g.credit.overwrites += g.overwrites
 		collected := g.credit.earn(g.earned, h.Now(), retention) && st.collectIfPaid(ctx, g, now.Earliest.Add(-retention))
 		g.done(collected)
 	}
 }
 
-// collectIfPaid collects a range if its credit covers its size, and reports whether it did.
+// collectIfPaid collects a range if its credit covers its size. It reports whether it did, or found too little to collect.
 func (st *Store) collectIfPaid(ctx context.Context, g garbage, threshold base.Timestamp) bool {
 	h := st.cfg.Host
 	size, err := st.cfg.Rows.Size(g.span)
 	assert.NoError(err, "measuring a range")
+	if g.credit.overwrites < leastOverwrites && size < leastBytes {
+		return true
+	}
 	st.raiseGCThreshold(threshold)
 	if size >= g.credit.bytes {
 		g.credit.size = size
