@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
@@ -22,12 +23,14 @@ type Limiter struct {
 	self base.NodeID
 	host host.Host
 
+	tripToExecutor atomic.Int64 // see SetTripToExecutor
+
 	mu       sync.Mutex
 	own      account    // for all of this gateway's calls, wherever they go
 	ownPeak  int        // the most own credits in use since takeUse
 	admitted admissions // since takeUse
 	nodes    map[base.NodeID]*account
-	lanes    [lanes]account // for shipments
+	lanes    [lanes]lane // for shipments
 	refusals refusals
 	stats    Stats
 

@@ -20,7 +20,8 @@ type Ticket struct {
 	firstTry    time.Duration // when the transaction first waited, in this try or an earlier one; zero if it never has
 	fingerprint uint64        // identify's answer, once the transaction has waited
 	waited      time.Duration // for credits, in this try
-	shippedAt   time.Duration // when it last got a credit in a lane
+	lane        *lane         // in which it last got a credit
+	shippedAt   time.Duration // when that was
 	holding     bool          // the task's own record of holdsOwn || holdsNeeds
 
 	// These are guarded by the limiter's mutex.

@@ -187,7 +187,7 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.shipping = ship.New(c.life, ship.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours,
-		Executor: c.executor, Running: c.running, Working: c.working, Hear: c.txns.HearOfHotKeys,
+		Executor: c.chooseExecutor, Running: c.running, Working: c.working, Hear: c.txns.HearOfHotKeys,
 	})
 	c.catalogLease = cataloglease.New(c.life, cataloglease.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, DB: c.txns,

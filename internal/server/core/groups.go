@@ -72,6 +72,13 @@ func (c *Core) executor(passOver func(base.Process) bool) (best base.Process, fo
 	return best, found
 }
 
+// chooseExecutor is executor for a shipment that is about to be sent. It tells admission how far that has to go.
+func (c *Core) chooseExecutor(passOver func(base.Process) bool) (base.Process, bool) {
+	best, found := c.executor(passOver)
+	c.limiter.SetTripToExecutor(c.liveness.View().Peers[best.Node].RoundTrip)
+	return best, found
+}
+
 func (c *Core) announceHotKeys(keys []base.Key) {
 	var live []base.NodeID
 	for _, id := range c.members() {
