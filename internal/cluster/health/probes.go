@@ -22,6 +22,10 @@ const (
 	// Probes wait behind a message of at least largeMessage bytes, so it excuses a silence of timePerByte for each byte.
 	// That is a link of 1 MB/s.
 	largeMessage, timePerByte = 1 << 20, time.Microsecond
+	// A link may break again and again, and each time be back before the leases lapse. So one that has lost
+	// lossyAfter of its latest probes counts as broken. A single break that loses so many also ends the
+	// peer's liveness, and the link then starts afresh.
+	lossyAfter = window / 2
 )
 
 // padding is random, or the transport might compress it.
@@ -53,9 +57,37 @@ type link struct {
 	roundTrip  time.Duration // of the last probe that was answered
 	unanswered int           // probes sent since then
 
+	latest [window]sentProbe // the newest first
+	heard  time.Duration     // when the newest probe that has been answered was sent
+
 	excused   time.Duration // how long a large message may hold the probes up, or zero
 	excusedAt time.Duration // when that message was sent
 	breaks    uint64        // of the connection, at that time
+}
+
+// sentProbe is a probe, and whether it has come back.
+type sentProbe struct {
+	at       time.Duration
+	answered bool
+}
+
+// lost counts the latest probes that will never be answered, since a later one has been.
+func (l *link) lost() (count int) {
+	for _, p := range l.latest {
+		if p.at != 0 && p.at < l.heard && !p.answered {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *link) noteAnswer(sent time.Duration) {
+	l.heard = max(l.heard, sent)
+	for i := range l.latest {
+		if l.latest[i].at == sent {
+			l.latest[i].answered = true
+		}
+	}
 }
 
 // silence returns for how long the link has not answered, beyond what a large message excuses. It is counted in rounds
@@ -64,7 +96,11 @@ func (l *link) silence() time.Duration { return time.Duration(l.unanswered)*roun
 
 // delay returns how long traffic waits on the link, beyond its bare round trip.
 func (l *link) delay(bare time.Duration) time.Duration {
-	return max(l.roundTrip-bare, l.silence(), 0)
+	delay := max(l.roundTrip-bare, l.silence(), 0)
+	if l.lost() >= lossyAfter {
+		return max(delay, brokenAfter+round)
+	}
+	return delay
 }
 
 // NoteSent takes the size of a message on the probes' connection. Without it one large entry would make its leaseholder
@@ -113,7 +149,11 @@ func (m *Monitor) Receive(from base.Process, message []byte) {
 	if p.Bulk {
 		l = m.bulkLinks[from.Node]
 	}
-	if l != nil && p.Incarnation == m.cfg.Self.Incarnation && (p.Bulk || took <= brokenAfter) {
+	if l == nil || p.Incarnation != m.cfg.Self.Incarnation {
+		return
+	}
+	l.noteAnswer(p.Sent)
+	if p.Bulk || took <= brokenAfter {
 		l.roundTrip = took
 		l.unanswered = 0
 		if p.Sent > l.excusedAt {
@@ -125,7 +165,8 @@ func (m *Monitor) Receive(from base.Process, message []byte) {
 // probeLinks sends a round of probes. It returns the delay that the earlier ones have shown on the median link:
 // a quorum needs half of the peers, and a node is not to blame for the links to a sick minority.
 func (m *Monitor) probeLinks(live []Peer) time.Duration {
-	message := codec.Append(nil, &probe{Incarnation: m.cfg.Self.Incarnation, Sent: m.cfg.Host.Now(), Padding: padding})
+	now := m.cfg.Host.Now()
+	message := codec.Append(nil, &probe{Incarnation: m.cfg.Self.Incarnation, Sent: now, Padding: padding})
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	links := make(map[base.NodeID]*link, len(live)) // a peer that has been away starts afresh
@@ -144,6 +185,8 @@ func (m *Monitor) probeLinks(live []Peer) time.Duration {
 			broken = append(broken, peer.ID)
 		}
 		l.unanswered++
+		copy(l.latest[1:], l.latest[:])
+		l.latest[0] = sentProbe{at: now}
 		links[peer.ID] = l
 		m.cfg.Network.Send(peer.ID, host.Live, host.HealthPort, message)
 	}

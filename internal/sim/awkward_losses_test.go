@@ -1,0 +1,119 @@
+package sim
+
+// These lose a region at awkward moments, and demand promise 3 all the same.
+
+import (
+	"testing"
+	"time"
+
+	"regionfast/internal/sim/world"
+)
+
+// loseRegion kills a region's nodes or cuts them off, and returns the others.
+func (c *cluster) loseRegion(region world.Region) (survivors []*node) {
+	lost := c.in(region)
+	survivors = without(c.nodes, lost...)
+	if c.oneIn(2) {
+		c.Partition(ids(lost), ids(survivors), oneOf(c.rand, world.Drop, world.Hold))
+		return survivors
+	}
+	for _, n := range lost {
+		c.kill(n)
+	}
+	return survivors
+}
+
+// The region is the row's home, and its own clients take the lock too, each time that it is back. The promise is that the
+// row takes writes from elsewhere. One client's wait is that for each of those ahead of it in the queue.
+func TestAFlappingRegionStopsNoRowFor10s(t *testing.T) {
+	flaps := []struct{ away, back time.Duration }{
+		{2 * second, second}, {900 * ms, 400 * ms}, {1500 * ms, 200 * ms}, {3 * second, 3 * second},
+	}
+	runScenario(t, idle, func(c *cluster) {
+		flap := oneOf(c.rand, flaps...)
+		c.logEvent("us-east is away for %v, and back for %v", flap.away, flap.back)
+		flapping := c.pin(world.USEast)
+		others := without(c.nodes, flapping)
+		end := c.Now() + 24*second
+		locking := &order{prompt: true, statements: []statement{rewriting("a0")}}
+		c.keepSending(flapping, 2, end, locking)
+		var clients []*[]time.Duration
+		for _, n := range others {
+			clients = append(clients, c.keepSending(n, 1, end, locking))
+		}
+		commits, committedAt := 0, c.Now()
+		c.Every(100*ms, func() {
+			sum := 0
+			for _, waits := range clients {
+				sum += len(*waits)
+			}
+			if sum > commits {
+				commits, committedAt = sum, c.Now()
+			} else if c.Now() < end && c.Now()-committedAt > recovery {
+				c.fail("the row has taken no write from another region since %v\n%s", committedAt, c.describe())
+			}
+		})
+		for how := oneOf(c.rand, world.Drop, world.Hold); c.Now() < end; {
+			c.Partition(ids([]*node{flapping}), ids(others), how)
+			c.pass(flap.away)
+			c.Heal()
+			c.pass(flap.back)
+		}
+	})
+}
+
+func TestARegionIsLostWhileNodesJoin(t *testing.T) {
+	runScenario(t, manyRanges, func(c *cluster) {
+		c.splitInto("m", 40)
+		c.grow(everyRegion...)
+		c.pass(c.upTo(3 * second))
+		c.mustRecover(c.loseRegion(oneOf(c.rand, everyRegion...)))
+	})
+}
+
+func TestARegionIsLostWhileANodeLeaves(t *testing.T) {
+	runScenario(t, manyRanges, func(c *cluster) {
+		c.splitInto("m", 40)
+		c.grow(everyRegion...)
+		c.settle()
+		leaving := oneOf(c.rand, c.nodes...)
+		c.decommission(leaving)
+		c.pass(c.upTo(second))
+		c.mustRecover(without(c.loseRegion(oneOf(c.rand, everyRegion...)), leaving))
+	})
+}
+
+func TestARegionIsLostWhileMessagesAreLostToo(t *testing.T) {
+	runScenario(t, manyRanges, func(c *cluster) {
+		c.splitInto("m", 40)
+		c.settle()
+		c.drop(func(m world.Message) bool { return m.From.Node != m.To && c.oneIn(50) })
+		c.pass(c.upTo(second))
+		c.mustRecover(c.loseRegion(oneOf(c.rand, everyRegion...)))
+	})
+}
+
+// Each break is too short for a lease to lapse. A single one moves nothing.
+func TestANodeWhoseLinksKeepBreakingGivesUpItsLeases(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		flapping := c.pin(world.USEast)
+		flap := func() {
+			c.Partition(ids([]*node{flapping}), ids(without(c.nodes, flapping)), world.Drop)
+			c.pass(850 * ms)
+			c.Heal()
+			c.pass(350 * ms)
+		}
+		flap()
+		for end := c.Now() + 6*second; c.Now() < end; c.pass(100 * ms) {
+			if flapping.sick() {
+				c.fail("one break has made it sick")
+			}
+		}
+		for end := c.Now() + 7*second; c.Now() < end; {
+			flap()
+		}
+		if !c.othersHaveAllLeases(flapping) {
+			c.fail("it has kept its leases\n%s", c.describe())
+		}
+	})
+}
