@@ -14,6 +14,11 @@ import (
 
 // This file ends the doubts that an unsafe recovery casts on sequences and tables: see catalog/mend.go.
 
+// readAtLength runs a transaction that reads whole tables, for as long as that takes.
+func (s *Session) readAtLength(ctx context.Context, id catalog.ID, work func() error) error {
+	return s.engine.holdingHistory(ctx, ddl.Job{ID: catalog.DoubtLock(id)}, func() error { return s.ownTransaction(work) })
+}
+
 // whileDoubted does some work in an internal session, unless another node is at it or has done it.
 func (e *Engine) whileDoubted(ctx context.Context, id catalog.ID, work func(*Session, *catalog.Table) error) error {
 	claim, got := e.claim(ctx, ddl.Job{ID: catalog.DoubtLock(id)})
@@ -43,7 +48,7 @@ var errRowsAtFault = sqlerr.New(sqlerr.CheckViolation, "some rows do not fit the
 func (e *Engine) recheck(ctx context.Context, table catalog.ID) error {
 	return e.whileDoubted(ctx, table, func(s *Session, t *catalog.Table) error {
 		var found *ddl.Findings
-		err := s.ownTransaction(func() error {
+		err := s.readAtLength(ctx, table, func() error {
 			now := catalog.Get[*catalog.Table](s.pin.Snapshot(), table)
 			if now == nil {
 				return ddl.ErrGone
@@ -80,7 +85,7 @@ func (e *Engine) advance(ctx context.Context, id catalog.ID) error {
 	return e.whileDoubted(ctx, id, func(s *Session, was *catalog.Table) error {
 		var to sequence.Position
 		var leaps int64
-		err := s.ownTransaction(func() (err error) {
+		err := s.readAtLength(ctx, id, func() (err error) {
 			leaps = s.pin.Snapshot().Leaps()
 			to, err = s.positionPastRows(was)
 			return err

@@ -105,15 +105,50 @@ func TestAPartitionWithRowsOutsideItsBoundsIsNotPruned(t *testing.T) {
 	c.expect("SELECT tableoid::regclass FROM t WHERE k = 2", "t2; SELECT 1")
 }
 
+func TestARowOutsideItsBoundsIsWrittenInThePartitionThatHasIt(t *testing.T) {
+	c, db := open(t, "CREATE TABLE t (k int, v int) PARTITION BY LIST (k)", "CREATE INDEX ON t (v)",
+		"CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1)", "CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2)")
+	c.lose(db, catalogKeys, "ALTER TABLE t DETACH PARTITION t1", "INSERT INTO t1 VALUES (2, 7), (2, 8), (3, 9)")
+	c.settle()
+	c.expect("DELETE FROM t WHERE v = 7", "DELETE 1")
+	c.expect("SELECT * FROM t WHERE v = 7", "SELECT 0")
+	c.expect("DELETE FROM t WHERE v = 9", "DELETE 1")
+	c.expect("UPDATE t SET k = k", "UPDATE 1")
+	c.expect("SELECT tableoid::regclass FROM t WHERE v = 8", "t2; SELECT 1")
+}
+
+func TestAUniqueIndexOverDuplicatesIsNotValid(t *testing.T) {
+	c, db := open(t, "CREATE TABLE t (k int, v int, CONSTRAINT u UNIQUE (k, v)) PARTITION BY LIST (k)",
+		"CREATE TABLE t1 PARTITION OF t DEFAULT", "INSERT INTO t VALUES (1, 1)")
+	c.lose(db, catalogKeys, "ALTER TABLE t DROP CONSTRAINT u", "INSERT INTO t VALUES (1, 1)")
+	c.settle()
+	const query = "SELECT indrelid::regclass FROM pg_index WHERE NOT indisvalid ORDER BY 1"
+	c.expect(query, "t; t1; SELECT 2")
+	c.must("DELETE FROM t", "REINDEX INDEX u")
+	c.expect(query, "SELECT 0")
+}
+
+func TestADeferrableUniqueIndexIsNotRebuiltOverDuplicates(t *testing.T) {
+	c, db := open(t, "CREATE TABLE t (id int, v int CONSTRAINT u UNIQUE DEFERRABLE)",
+		"INSERT INTO t VALUES (1, 1), (2, NULL), (3, NULL)")
+	c.lose(db, catalogKeys, "ALTER TABLE t DROP CONSTRAINT u", "INSERT INTO t VALUES (4, 1)")
+	c.settle()
+	c.expect("SELECT indisvalid FROM pg_index WHERE indexrelid = 'u'::regclass", "f; SELECT 1")
+	c.expect("REINDEX INDEX u", "ERROR 23505 u")
+	c.must("DELETE FROM t WHERE id = 4", "REINDEX INDEX u", "INSERT INTO t VALUES (4, 4)")
+}
+
 func TestATableStaysInDoubtWhileAValueDoesNotFitItsType(t *testing.T) {
 	for _, test := range [][2]string{
 		{"ALTER TABLE t ALTER s TYPE text", "s = 'too long'"},
 		{"ALTER TABLE t ALTER i TYPE bigint", "i = 5000000000"},
 		{"ALTER TABLE t ALTER n TYPE numeric(9, 2)", "n = 1000"},
 		{"ALTER DOMAIN d DROP CONSTRAINT d_check", "d = -1"},
+		{"ALTER TABLE t DROP g", "i = 2"},
 	} {
 		c, db := open(t, "CREATE DOMAIN d AS int CHECK (VALUE > 0)",
-			"CREATE TABLE t (s varchar(3), i int, n numeric(4, 2), d d, c char(2), at timestamptz(3), b bit(2))",
+			"CREATE TABLE t (s varchar(3), i int, n numeric(4, 2), d d, c char(2), at timestamptz(3), b bit(2), "+
+				"g numeric(20, 1) GENERATED ALWAYS AS (i / 3.0) STORED)",
 			"INSERT INTO t VALUES ('abc', 1, 1, 1, 'a', now(), '10')")
 		c.lose(db, catalogKeys, test[0], "UPDATE t SET "+test[1])
 		c.settle()

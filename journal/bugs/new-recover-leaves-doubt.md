@@ -16,6 +16,11 @@ lost rows, in text or outside the database. A constraint that holds becomes vali
 becomes a CHECK that is NOT VALID, and a lost label gets a name of its own, which can be changed. To fail on such a
 label would have kept the operator from reading, dumping and mending the rows.
 
+A fuzzer then lost random stretches of random schema changes in 1,500 runs, and compared the catalog with the rows.
+It found four more. A unique index that could not be rebuilt still showed as valid, a deferrable one was rebuilt over
+duplicates, and nothing noticed a wrong generated value. And a write through a partitioned table took a row that was
+outside its bounds for another partition's, which damaged the indexes of both.
+
 What nothing that survives can tell stays the operator's, and [the manual](../../docs/operations.md) lists it: a lost
 REVOKE, an idempotency key without its rows, and a sequence that lost more than its leap and fills no column.
 

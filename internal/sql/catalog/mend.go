@@ -193,6 +193,16 @@ func (s *Snapshot) FilledBy(sequence *Table) iter.Seq2[*Table, *Column] {
 // Leaps returns a number that rises with every mending, for whatever is not drawn from a counter.
 func (s *Snapshot) Leaps() int64 { return int64(s.counters.Changes / counterLeap) }
 
+// Valid reports whether an index is Complete, and whether its rows have let it be rebuilt, in every partition too.
+func (s *Snapshot) Valid(t *Table, index *Index) bool {
+	for _, part := range s.Partitions(t) {
+		if own := part.CopyOf(index.ID); own == nil || !s.Valid(part, own) {
+			return false
+		}
+	}
+	return !index.Building && !index.Unmendable
+}
+
 // Enforceable returns why a write cannot go by the index's entries to find a duplicate or a parent, or nil. ErrClosed
 // has the write wait for the rebuilding.
 func (x *Index) Enforceable() error {

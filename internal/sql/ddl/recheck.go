@@ -119,7 +119,7 @@ func (d *change) recheckColumns(t *catalog.Table, f *Findings) {
 		nullable := *c
 		nullable.NotNull = false
 		lasting(func(d *change) { d.checkValues(t, []*catalog.Column{&nullable}) },
-			fmt.Sprintf("Column %q has a value that its type does not allow; mend the rows", c.Name))
+			fmt.Sprintf("Column %q has a value that its definition does not allow; mend the rows", c.Name))
 	}
 	if t.PartitionOf != 0 {
 		lasting(func(d *change) {
@@ -142,6 +142,9 @@ func (d *change) checkValues(t *catalog.Table, columns []*catalog.Column) {
 		if c.TypeOID < catalog.FirstUserID && (c.TypeMod != -1 || c.Type.IsInteger() && !c.Type.Is(types.Int8)) {
 			faults = append(faults, fmt.Sprintf("%s::text::%s::text <> %[1]s::text", name, c.Type))
 		}
+		if c.TypeOID < catalog.FirstUserID && c.Generated != "" {
+			faults = append(faults, fmt.Sprintf("%s::text IS DISTINCT FROM (%s)::%s::text", name, c.Generated, typeName(c)))
+		}
 		if c.Domain != 0 {
 			faults = append(faults, fmt.Sprintf("pg_catalog.num_nulls(%s::%s) < 0", name, d.Scope().FullName(d.table(c.Domain))))
 		}
@@ -149,6 +152,16 @@ func (d *change) checkValues(t *catalog.Table, columns []*catalog.Column) {
 	if faults != nil && d.first(t, "SELECT 1 FROM ONLY %s WHERE %s", d.Scope().FullName(t), strings.Join(faults, " OR ")) != nil {
 		fail(sqlerr.CheckViolation, "a row of relation %q does not fit its columns", t.Name)
 	}
+}
+
+// typeName spells a built-in type for a cast. With no length, "character" and "bit" would mean one of 1.
+func typeName(c *catalog.Column) string {
+	if c.TypeMod != -1 {
+		return c.Type.String()
+	} else if c.Type.Elem != nil {
+		return "pg_catalog." + catalog.QuoteAlways(c.Type.Elem.Name) + "[]"
+	}
+	return "pg_catalog." + catalog.QuoteAlways(c.Type.Name)
 }
 
 func hasEnum(t *types.Type) bool {

@@ -2,10 +2,12 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -104,4 +106,26 @@ func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 		t.Index(index.ID).Stale = false
 		t.Index(index.ID).Unmendable = false
 	})
+	if index.Deferrable && index.Stale { // its entries allow duplicates, and no writer adds one while it is Stale
+		d.vet(!d.holds(d.table(table)), func(d *change) { d.checkDistinct(d.table(table), index) })
+	}
+}
+
+// checkDistinct fails if two rows break a deferrable unique constraint.
+func (d *change) checkDistinct(t *catalog.Table, index *catalog.Index) {
+	var names []string
+	conditions := []string{"true"}
+	for _, id := range keyColumns(index) {
+		names = append(names, catalog.QuoteAlways(t.Column(id).Name))
+		if !index.NullsNotDistinct {
+			conditions = append(conditions, hasValue(t.Column(id)))
+		}
+	}
+	twice := d.first(t, "SELECT %s FROM ONLY %s WHERE %s GROUP BY %[1]s HAVING pg_catalog.count(*) > 1",
+		strings.Join(names, ", "), d.Scope().FullName(t), strings.Join(conditions, " AND "))
+	if twice != nil {
+		err := sqlerr.New(sqlerr.UniqueViolation, "could not create unique index %q", index.Name)
+		err.Constraint = index.Name
+		check(err.WithDetail("Key %s is duplicated.", exec.DescribeKey(d.Env(), t, keyColumns(index), twice)))
+	}
 }

@@ -114,7 +114,22 @@ func (t *Target) holderOf(c *Context, old oldRow) (*Target, error) {
 		return t, nil
 	}
 	copy(t.values(c), old.values)
-	return t.partFor(c)
+	holder, err := t.partFor(c)
+	if err == nil && holder.holds(old.key) {
+		return holder, nil
+	}
+	for _, leaf := range t.Leaves() { // after an unsafe recovery, a row may be outside its partition's bounds
+		if leaf.holds(old.key) {
+			return leaf, nil
+		}
+	}
+	return holder, err
+}
+
+// holds reports whether a key is that of a row of the target's table.
+func (t *Target) holds(key base.Key) bool {
+	primary := t.Table.Primary
+	return strings.HasPrefix(string(key), string(primary.Prefix())) && primary.Member().Holds(key)
 }
 
 // change updates a row, and leaves it as it now is in t.Row.

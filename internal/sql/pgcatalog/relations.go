@@ -206,7 +206,7 @@ func pgIndex(s scope, add func(fields)) {
 			add(fields{"indexrelid": x.ID, "indisreplident": t.IdentityIndex == x.ID,
 				"indrelid": t.ID, "indnatts": len(indexColumns(x)), "indnkeyatts": len(x.Keys),
 				"indisunique": x.Unique || x.Deferrable, "indnullsnotdistinct": x.NullsNotDistinct, "indisprimary": x == t.Primary,
-				"indimmediate": !x.Deferrable, "indisvalid": s.Complete(t, x), "indisready": true, "indislive": true,
+				"indimmediate": !x.Deferrable, "indisvalid": s.Valid(t, x), "indisready": true, "indislive": true,
 				"indkey": indexColumns(x), "indoption": options, "indcollation": collations, "indclass": slices.Repeat([]int{defaultOpclass}, len(x.Keys)),
 				"indexprs": orNull(strings.Join(expressions, ", ")), "indpred": when(x.Where != "", "("+x.Where+")")})
 		}
