@@ -9,7 +9,8 @@ down. A gateway that shares no range with a leaseholder does not go round a link
 uses more time for the same work, and so passes for a busy one.
 
 **Fix.** Every 4 s a probe takes the Bulk connection. After 12 s without an answer, and a second for each megabyte of
-large messages, the node has the condition `cannot catch up`. The other two have not been tried. A gateway could probe a
+large messages, the node has the condition `cannot catch up`, and sends that peer all on the Live connection.
+The other two have not been tried. A gateway could probe a
 leaseholder that has left a request unanswered, and a node could time a fixed piece of work.
 
 **Test.** `TestANodeWhoseBulkConnectionsAreBrokenSaysSo` in `sim`.

@@ -18,7 +18,9 @@ The entry was sent once to each follower both times, so the 2.9 GB are still not
 **Test.** `TestALargeCommitOnASlowLinkHoldsUpNoOtherRange` in `sim`, with planted bugs.
 `TestALargeCommitOnASlowLinkFailsNoOther` is expected to fail, and shows what is left.
 
-**Cost.** A large entry is no longer compressed on a full link, and its connection may have to gain speed first.
+**Cost.** If only the Bulk connections are broken, a large entry holds its range up until [that is
+found](k38-some-sick-nodes-are-missed.md) (`TestALargeEntryThatIsLostWithItsConnectionStopsNoRange`).
+A large entry is no longer compressed on a full link, and its connection may have to gain speed first.
 
 **Known issue.** A transaction whose rows take over ten seconds to cross a link between regions delays the other commits
 in its own ranges, and they may get `40003`. Load large amounts in transactions of a few megabytes.

@@ -13,11 +13,11 @@ import (
 // comes back on the Live one, so as not to wait behind what the peer is sending.
 const (
 	bulkProbeEvery = 8 // rounds
-	// bulkBrokenAfter is three probes. No commit waits for the verdict.
+	// bulkBrokenAfter is three probes.
 	bulkBrokenAfter = 3 * bulkProbeEvery * round
 )
 
-// NoteSentAsBulk is NoteSent for that connection. Its messages are many, so their excuses add up.
+// NoteSentAsBulk is NoteSent for that connection.
 func (m *Monitor) NoteSentAsBulk(to base.NodeID, bytes int) {
 	if bytes < largeMessage {
 		return
@@ -25,9 +25,17 @@ func (m *Monitor) NoteSentAsBulk(to base.NodeID, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l := m.bulkLinks[to]; l != nil {
-		l.excused += time.Duration(bytes) * timePerByte
+		l.excused = max(l.excused, time.Duration(bytes)*timePerByte)
 		l.excusedAt = m.cfg.Host.Now()
 	}
+}
+
+// BulkIsBroken reports whether nothing passes on that connection to a peer.
+func (m *Monitor) BulkIsBroken(to base.NodeID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.bulkLinks[to]
+	return l != nil && l.silence() > bulkBrokenAfter
 }
 
 // probeBulkLinks takes a round, and returns the detail of CannotCatchUp, or nothing.
@@ -56,5 +64,5 @@ func (m *Monitor) probeBulkLinks(live []Peer) (detail string) {
 	if len(broken) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("nothing passes on its connections for catching up to nodes %v", broken)
+	return fmt.Sprintf("nothing passes on its connections for catching up to nodes %v, so it uses others", broken)
 }

@@ -40,7 +40,7 @@ const (
 	ShortOfCPU
 	// Overloaded: it has more work than it can do. That is no sickness, as the work would overload another node too.
 	Overloaded
-	// CannotCatchUp: it cannot bring some peer up to date. That is no sickness either, as it commits as fast as ever.
+	// CannotCatchUp: its Bulk connection to some peer is broken. That is no sickness either, as the Live one stands in.
 	CannotCatchUp
 
 	kinds = iota

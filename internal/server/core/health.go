@@ -32,10 +32,14 @@ func (c *Core) newMonitor() *health.Monitor {
 	})
 }
 
-// monitoredNetwork tells the health monitor what its probes have to wait behind.
+// monitoredNetwork tells the health monitor what its probes have to wait behind, and avoids a Bulk connection that
+// they have found broken.
 type monitoredNetwork struct{ c *Core }
 
 func (n monitoredNetwork) Send(to base.NodeID, class host.Class, port host.Port, message []byte) {
+	if class == host.Bulk && n.c.health.BulkIsBroken(to) {
+		class = host.Live
+	}
 	if class.Carrier() == host.Live {
 		n.c.health.NoteSent(to, len(message))
 	} else if class == host.Bulk {
