@@ -64,7 +64,8 @@ func (c *Cluster) Relievers(d *directory.Descriptor, holder base.NodeID, m Measu
 		return nil
 	}
 	i := slices.IndexFunc(d.Replicas, func(r directory.Replica) bool { return c.Node(r.ID.Node()).Region == d.Home })
-	if i < 0 {
+	// A holder that has restarted since does not know who is nearest. Its guess could send the lease back and forth.
+	if i < 0 || m.RoundTrip(d.Replicas[i].ID.Node(), holder) == Unreachable {
 		return nil
 	}
 	line := c.lineOfSuccession(d, d.Replicas[i].ID.Node(), m)
