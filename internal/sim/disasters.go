@@ -101,11 +101,16 @@ func disaster(c *cluster) {
 	c.pass(8 * second)
 	c.force(oneOf(c.rand, survivors...))
 	c.mustServeAfterOverride(c.nodes)
-	for _, n := range lost {
+	c.removeForGood(lost)
+	c.settle()
+}
+
+// removeForGood takes dead nodes out of the register. The cluster is not whole until then.
+func (c *cluster) removeForGood(dead []*node) {
+	for _, n := range dead {
 		c.joining++
 		c.setStanding(n, membership.Removed, func() { c.joining-- })
 	}
-	c.settle()
 }
 
 // force is the operator's command.

@@ -1,4 +1,4 @@
-# After `recover`, a range whose last replica had rebooted could stay unavailable for ever
+# After `recover`, a range whose last replica was out of date could stay unavailable for ever
 
 Status: fixed.
 
@@ -11,7 +11,11 @@ lest old voters bring a range back that has ended. But the range that had taken 
 **Fix.** It answers once an operator has written off the poller's majority. The poller can then only bid, and no survivor
 consents that has a later range at its first key.
 
-**Test.** `TestASurvivorAnswersThePollOfARangeThatItThinksHasEnded` in `kv/replica`, with a planted bug. Those two seeds
-pass, and 1,198 more.
+Seed 130022173 at fb2870b had a sibling. The last replica had missed the range's move off two other survivors, and so by its
+own list had a majority, and never bid. Now any replica without a leader bids, and does not count survivors that answer
+that they have dropped theirs.
 
-**Cost.** None.
+**Test.** `TestAnOverrideDoesNotCountOnSurvivorsThatHaveLeftTheRange` in `sim`, and
+`TestASurvivorAnswersThePollOfARangeThatItThinksHasEnded` in `kv/replica`, with planted bugs. Those seeds pass.
+
+**Cost.** Protocol: a consent has one more flag.

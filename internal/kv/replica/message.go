@@ -33,7 +33,7 @@ const (
 	resendUpdates              // an announcement was lost
 	overridden                 // for the whole node: see unsaferecovery.go
 	claiming                   // may this replica, whose log ends at (LogTerm, Index), carry on alone?
-	consenting                 // ... yes, up to where Descriptor starts
+	consenting                 // ... yes, up to where Descriptor starts; Index is set if it has dropped its replica
 	probe                      // follows a turn of catching up: see flows.go
 	probeGreeted               // ... with more of those to come
 	probed                     // ... and all before it is on the disk

@@ -51,6 +51,8 @@ type recoveryBid struct {
 	nonce   uint64
 	waiting []base.NodeID
 	newer   heldSpan // the first range within its span that has split off without its knowing
+	// departed are survivors that it takes for members, and that have dropped their replicas.
+	departed []base.NodeID
 }
 
 // Force is the operator's word that the nodes which are not live now will not be back. For a minute, on all
@@ -105,12 +107,19 @@ func (s *shard) lost(d *directory.Descriptor) bool {
 	return !d.HasMajority(func(id directory.ReplicaID) bool { return !s.writtenOff(id.Node()) })
 }
 
-func (r *replica) lost() bool { return r.shard.lost(r.state.Descriptor) }
+// lostWithout reports whether the range's majority has been written off, or else is among some other nodes.
+func (r *replica) lostWithout(departed []base.NodeID) bool {
+	return !r.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool {
+		return !r.shard.writtenOff(id.Node()) && !slices.Contains(departed, id.Node())
+	})
+}
 
 func (r *replica) tickRecoveryBid() {
 	s := r.shard
 	id := r.state.Descriptor.ID
-	if s.store.unsafeRecovery.Load() == nil || !r.lost() || r.wiped() {
+	// Any replica without a leader bids, as only the answers can show that its list of members is out of date.
+	o := s.store.unsafeRecovery.Load()
+	if o == nil || s.now >= o.until || r.bound() && !r.lostWithout(nil) || r.wiped() {
 		delete(s.claims, id)
 		return
 	}
@@ -152,6 +161,11 @@ func (s *shard) onClaiming(r *replica, m *message) {
 		}
 	}
 	answer := m.answer(consenting)
+	answer.Index = 0
+	member, named := d.On(s.cfg.Self.Node)
+	if hard := s.cfg.Log.Group(m.Range).State(); named && r == nil && hard.Destroyed && hard.Replica >= uint64(member.ID) {
+		answer.Index = 1
+	}
 	for _, h := range s.store.spans.within(d.Span) {
 		if h.by != d.ID && h.generation > d.Generation {
 			if h.Start <= d.Span.Start {
@@ -172,8 +186,11 @@ func (r *replica) onConsenting(m *message) {
 	if d := m.Descriptor; d != nil && (c.newer.by == 0 || d.Span.Start < c.newer.Start) {
 		c.newer = heldSpan{Span: d.Span, by: d.ID}
 	}
+	if m.Index != 0 {
+		c.departed = append(c.departed, m.from().Node())
+	}
 	c.waiting = slices.DeleteFunc(c.waiting, func(node base.NodeID) bool { return node == m.from().Node() })
-	if len(c.waiting) == 0 && r.raft.Running() && r.lead == nil && r.lost() && !r.wiped() {
+	if len(c.waiting) == 0 && r.raft.Running() && r.lead == nil && r.lostWithout(c.departed) && !r.wiped() {
 		r.becomeSoleVoter(c.newer)
 	}
 }

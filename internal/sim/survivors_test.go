@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"regionfast/internal/check/knownbug"
+	"regionfast/internal/sim/world"
+)
+
+// The restarted node has never heard from the lost region, and so cannot know who is nearest to it.
+func TestALeaseRestsThoughASurvivorHasForgottenItsLostHome(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.splits = 6 }, func(c *cluster) {
+		c.kill(c.pin(world.EUWest))
+		c.pass(5 * second)
+		c.killAndStart(c.in(world.USEast)[0])
+		c.mustRecover(c.running())
+		c.kill(c.in(world.USCentral)[0])
+		c.pass(recovery)
+		elections := func() (sum int64) {
+			for _, n := range c.running() {
+				sum += n.Stats().Elections
+			}
+			return sum
+		}
+		before := elections()
+		c.pass(recovery)
+		if more := elections() - before; more > 0 {
+			c.fail("there were %d more elections", more)
+		}
+	})
+}
+
+// One survivor missed the range's move off two others, who have dropped their replicas. By its own list, it has a majority.
+func TestAnOverrideDoesNotCountOnSurvivorsThatHaveLeftTheRange(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.lossy, p.deadAfter = true, 2*second }, func(c *cluster) {
+		c.pin(world.USEast)
+		stale, leavers := c.nodes[2], slices.Clone(c.nodes[3:])
+		c.sever(replication, stale)
+		c.grow(leavers[0].region, leavers[1].region)
+		for _, n := range leavers {
+			c.kill(n)
+			c.pass(15 * second)
+		}
+		c.sever(replication, leavers...) // so that they are not given the range again
+		c.startAll()
+		c.pass(8 * second)
+		survivors := append(leavers, stale)
+		lost := without(c.nodes, survivors...)
+		for _, n := range lost {
+			c.remove(n)
+		}
+		c.filters = nil
+		c.pass(5 * second)
+		c.force(stale)
+		c.mustServeAfterOverride(survivors)
+		c.removeForGood(lost)
+	})
+}
+
+// The two have no replica of the right half, so no leader can clear one. Those that they are then sent start in doubt.
+func TestFullNodesThatRebootedLongAgoCountForARangeThatTheyMissed(t *testing.T) {
+	shortLog := func(p *plan) { idle(p); p.limits.LogBytes = 32 << 10 }
+	knownbug.Expect(t, "full-and-rebooted", symptomOf(t, shortLog, func(c *cluster) error {
+		leader := c.pin(world.USEast)
+		others := without(c.nodes, leader)
+		makeRoom := c.fillDisks(others[:2])
+		c.mustCommit(noise(5000, "z"))
+		c.must(leader.Cluster().Split, "y")
+		for _, key := range numbered("b", 20) {
+			c.mustCommit(noise(5000, key))
+		}
+		c.pass(5 * second)
+		makeRoom()
+		for _, n := range others[:2] {
+			c.cutPower(n)
+			c.start(n)
+			n.SetDiskFull(true)
+			defer n.SetDiskFull(false)
+		}
+		c.pass(40 * second)
+		c.kill(others[2])
+		c.pass(recovery)
+		return c.outcome(leader, &order{whole: true, statements: []statement{erasing("z")}})
+	}))
+}
