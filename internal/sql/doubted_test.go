@@ -144,11 +144,11 @@ func TestATableStaysInDoubtWhileAValueDoesNotFitItsType(t *testing.T) {
 		{"ALTER TABLE t ALTER i TYPE bigint", "i = 5000000000"},
 		{"ALTER TABLE t ALTER n TYPE numeric(9, 2)", "n = 1000"},
 		{"ALTER DOMAIN d DROP CONSTRAINT d_check", "d = -1"},
-		{"ALTER TABLE t DROP g", "i = 2"},
+		{"ALTER TABLE t DROP g", "k = 2"},
 	} {
 		c, db := open(t, "CREATE DOMAIN d AS int CHECK (VALUE > 0)",
 			"CREATE TABLE t (s varchar(3), i int, n numeric(4, 2), d d, c char(2), at timestamptz(3), b bit(2), "+
-				"g numeric(20, 1) GENERATED ALWAYS AS (i / 3.0) STORED)",
+				"g numeric(20, 1) GENERATED ALWAYS AS (k / 3.0) STORED, k int DEFAULT 1)",
 			"INSERT INTO t VALUES ('abc', 1, 1, 1, 'a', now(), '10')")
 		c.lose(db, catalogKeys, test[0], "UPDATE t SET "+test[1])
 		c.settle()
