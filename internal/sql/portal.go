@@ -112,7 +112,7 @@ type cursor struct {
 	overran  bool        // see exec.ErrOverran; false once its last row has been fetched
 	locked   *lockedRows // if its query has FOR UPDATE or FOR SHARE
 
-	readAhead *exec.ReadAhead // until its first fetch, if it has called routines already
+	readAhead *exec.ReadAhead // until PostgreSQL would have called the routines that it has
 	fetcher   *exec.Context   // of the routine that is fetching from it, or nil
 
 	account *budget.Account
@@ -200,16 +200,24 @@ func isDataError(err error) bool {
 	return ok && e.Unwrap() == nil && (strings.HasPrefix(string(e.Code), "22") || e.Code == sqlerr.CardinalityViolation)
 }
 
+// checkReadAhead fails if a move to row n would give what routines computed from tables that have changed since.
+func (c *cursor) checkReadAhead(n int64) error {
+	ahead := c.readAhead
+	if ahead != nil && (!ahead.EachRow || !c.staged && n >= c.dropped+int64(len(c.rows))) { // this is the last that counts
+		c.readAhead = nil
+	}
+	return ahead.Err()
+}
+
 // moveTo makes row n the current one and returns it. If there is none, it stops just outside the rows.
 func (c *cursor) moveTo(n int64) ([]types.Value, bool, error) {
 	if n <= c.position && c.forward || n <= c.dropped && c.dropped > 0 {
 		return nil, false, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "cursor can only scan forward").
 			WithHint("Declare it with SCROLL option to enable backward scan.")
 	}
-	if err := c.readAhead.Err(); err != nil {
+	if err := c.checkReadAhead(n); err != nil {
 		return nil, false, err
 	}
-	c.readAhead = nil
 	const remembered = 256 << 10
 	if !c.scroll && !c.staged && c.bytes > remembered && c.next != nil && c.position == c.dropped+int64(len(c.rows)) && n > c.position {
 		c.share.Release(c.account)
@@ -306,14 +314,14 @@ func (s *Session) openInStages(p *portal, first, finish *exec.Plan) error {
 
 // collectAhead is collect for a cursor.
 func (s *Session) collectAhead(plan *exec.Plan, params []types.Value) ([][]types.Value, *exec.ReadAhead, error) {
-	readAhead := new(exec.ReadAhead)
+	readAhead := &exec.ReadAhead{EachRow: planner.WritesForEachRow(plan)}
 	s.run.ReadAhead = readAhead
 	defer func() { s.run.ReadAhead = nil }()
 	rows, err := s.collect(plan, params)
 	return rows, readAhead, err
 }
 
-// outdateCursors tells the cursors that have not yet been fetched from of a plan that writes.
+// outdateCursors tells the cursors that have called routines early of a plan that writes.
 func (s *Session) outdateCursors(plan *exec.Plan) {
 	for _, p := range s.txn.portals {
 		if p.cursor != nil && p.cursor.readAhead != nil {

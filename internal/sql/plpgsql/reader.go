@@ -180,7 +180,9 @@ func (p *parser) sql(text string) *pg.Node {
 
 func (p *parser) query(n *pg.Node) *Query {
 	p.Queries++
-	return &Query{Node: n, Index: p.Queries - 1, Sees: p.sees}
+	q := &Query{Node: n, Index: p.Queries - 1, Sees: p.sees, Selects: n.GetSelectStmt().GetFromClause() != nil}
+	parse.Each(n, func(*pg.SubLink) { q.Selects = true })
+	return q
 }
 
 func (p *parser) expression(until ...string) *Query {

@@ -49,6 +49,8 @@ type Query struct {
 	Node  *pg.Node
 	Index int
 	Sees  *Variable // the latest
+	// Selects says that it has a subquery or a FROM. As an expression, it then counts as a statement for ROW_COUNT.
+	Selects bool
 }
 
 // Target is what is assigned to: a variable, or a field or an element of it.

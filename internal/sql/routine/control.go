@@ -173,7 +173,7 @@ func (f *frame) loop(s *plpgsql.Loop) (err error) {
 			err = nil
 		}
 	}
-	if s.Targets != nil {
+	if _, jumped := err.(jump); s.Targets != nil && (err == nil || jumped) {
 		f.setFound(ran)
 	}
 	return err
@@ -407,6 +407,9 @@ func (f *frame) runStatement(s *plpgsql.Run) error {
 	case !returns:
 		return sqlerr.New(sqlerr.SyntaxError, "INTO used with a command that cannot return data")
 	case found.count > 1 && (s.Strict || p.Command != "SELECT" && s.Text == nil):
+		if s.Text == nil {
+			f.rowCount = 2 // PostgreSQL counts no further
+		}
 		return sqlerr.New(sqlerr.TooManyRows, "query returned more than one row")
 	case found.count == 0 && s.Strict:
 		return sqlerr.New(sqlerr.NoDataFound, "query returned no rows")

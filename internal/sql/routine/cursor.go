@@ -53,6 +53,7 @@ func (f *frame) open(s *plpgsql.Open) error {
 	if found.plan == nil || !found.plan.ReturnsRows {
 		return sqlerr.New(sqlerr.InvalidCursorDefinition, "cannot open a statement that returns no rows as a cursor")
 	}
+	readAhead.EachRow = found.callsForEachRow
 	name := f.values[s.Cursor.Index].Str()
 	if name == "" && s.Cursor.Constant {
 		return sqlerr.New(sqlerr.ErrorInAssignment, "variable %q is declared CONSTANT", s.Cursor.Name)
@@ -62,6 +63,10 @@ func (f *frame) open(s *plpgsql.Open) error {
 		ForwardOnly: s.Scroll == plpgsql.NoScroll, Overran: found.overran, ReadAhead: readAhead,
 	})
 	f.values[s.Cursor.Index] = types.NewString(name)
+	if err == nil && len(s.Args) > 0 { // PostgreSQL assigns them with a SELECT INTO
+		f.rowCount = 1
+		f.setFound(true)
+	}
 	return err
 }
 
@@ -125,8 +130,11 @@ func (f *frame) overCursor(s *plpgsql.Loop) (advancer, error) {
 	f.types[s.Targets[0].Index] = types.Record
 	next := &plpgsql.Fetch{Cursor: s.Cursor.Cursor, Direction: pg.FetchDirection_FETCH_FORWARD, Fixed: 1, Into: s.Targets}
 	return func() (bool, error) {
+		count, found := f.rowCount, f.values[f.found] // the loop's body sees them as they were
 		err := f.fetch(next)
-		return f.rowCount > 0, err
+		more := f.rowCount > 0
+		f.rowCount, f.values[f.found] = count, found
+		return more, err
 	}, f.open(s.Cursor)
 }
 

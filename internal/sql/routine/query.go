@@ -114,6 +114,8 @@ type rows struct {
 	// With allInStages, if finish is not nil, kept is its input and params are its parameters: see plan.InStages.
 	finish *exec.Plan
 	params []types.Value
+	// callsForEachRow says that kept has the results of volatile routines which PostgreSQL calls a row at a time.
+	callsForEachRow bool
 	// overran says that a function has written for rows that a reader may never come to.
 	overran bool
 	// With allInStages, failure is an error that came after kept. Or else more and stop, if not nil, are the query
@@ -173,7 +175,8 @@ func (f *frame) run(p *exec.Plan, params []types.Value, keep wanted) (rows, erro
 	}
 	before := f.session.Writes()
 	found, err := f.runOn(first, params, nil, all)
-	found.overran = f.session.Writes() != before && plan.WritesForEachRow(first)
+	found.callsForEachRow = plan.WritesForEachRow(first)
+	found.overran = f.session.Writes() != before && found.callsForEachRow
 	found.plan = p
 	found.finish = finish
 	found.params = slices.Clone(params)
@@ -395,6 +398,9 @@ func (f *frame) execute(s plpgsql.Source, keep wanted) (found rows, err error) {
 
 func (f *frame) evaluate(q *plpgsql.Query) (types.Value, *types.Type, error) {
 	found, err := f.written(q, firstValue)
+	if err == nil && q.Selects {
+		f.rowCount = min(found.count, 2)
+	}
 	switch {
 	case err != nil:
 	case found.plan == nil || len(found.plan.Columns) != 1:
