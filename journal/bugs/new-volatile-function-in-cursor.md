@@ -9,9 +9,11 @@ in WHERE, a cursor WITH HOLD, and a routine's cursor or loop.
 **Cause.** A cursor that called a routine was run to its end at once.
 
 **Fix.** Opening reads the tables, and each fetch computes the volatile conditions and the select list of its rows. Any
-other call, as in ORDER BY, is one that PostgreSQL makes for all rows at the first fetch. Here it is made at the
-opening, and the first fetch fails with `0A000` if a table that it read has been written since.
+other call, as in ORDER BY or under a UNION, is made at the opening. A fetch fails with `0A000` if a table that it read
+has been written before PostgreSQL would have made it. A FOR loop has no such check, since PostgreSQL reads ahead there
+too.
 
-**Test.** `volatile_function_in_cursor.sql` and `volatile_calls_at_the_fetch.sql` in `sqltest/testdata`.
+**Test.** `volatile_function_in_cursor.sql`, `volatile_calls_at_the_fetch.sql` and `calls_after_the_first_fetch.sql` in
+`sqltest/testdata`.
 
 **Cost.** That rare `0A000`.

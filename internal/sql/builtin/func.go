@@ -55,6 +55,10 @@ type Func struct {
 
 	// Bind, in a declaration, completes a copy whose Args and Result have been made concrete.
 	Bind func(*Func) error
+
+	// Domains, for a user's routine, has for each of Args the domain that it is declared with, or 0. Such a parameter
+	// takes what its base type does, but is no argument's own type, and never a preferred one.
+	Domains []types.OID
 }
 
 // Scalar computes one value.

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	_ "embed"
 	"slices"
 	"strings"
@@ -123,6 +124,8 @@ func castCall(name string, args []*types.Type) *Func {
 // param returns the declared type of an argument.
 func (f *Func) param(i int) *types.Type { return f.Args[min(i, len(f.Args)-1)] }
 
+func (f *Func) takesDomain(i int) bool { return i < len(f.Domains) && f.Domains[i] != 0 }
+
 // Choose returns those of some declarations that fit a call best, as Function would choose among its own.
 func Choose(overloads []*Func, args []*types.Type) []*Func { return choose(overloads, args, args) }
 
@@ -130,7 +133,7 @@ func Choose(overloads []*Func, args []*types.Type) []*Func { return choose(overl
 func choose(overloads []*Func, args, exact []*types.Type) []*Func {
 	var candidates []*Func
 	for _, f := range overloads {
-		if !f.Variadic && slices.EqualFunc(f.Args, exact, (*types.Type).Is) {
+		if !f.Variadic && cmp.Or(f.Domains...) == 0 && slices.EqualFunc(f.Args, exact, (*types.Type).Is) {
 			return []*Func{f}
 		}
 		if f.accepts(args) {
@@ -156,7 +159,7 @@ func keepBest(candidates []*Func, args []*types.Type, matches func(param, arg *t
 	for _, f := range candidates {
 		score := 0
 		for i, arg := range args {
-			if matches(f.param(i), arg) {
+			if !f.takesDomain(i) && matches(f.param(i), arg) {
 				score++
 			}
 		}
@@ -188,8 +191,13 @@ func guessCategories(candidates []*Func, args []*types.Type) []*Func {
 		} else if some(func(t *types.Type) bool { return t.Category != category }) {
 			return candidates
 		}
-		preferred := some(func(t *types.Type) bool { return t.Category == category && t.Preferred })
-		kept = slices.DeleteFunc(kept, func(f *Func) bool { return f.param(i).Category != category || f.param(i).Preferred != preferred })
+		prefers := func(f *Func) bool {
+			return f.param(i).Category == category && f.param(i).Preferred && !f.takesDomain(i)
+		}
+		preferred := slices.ContainsFunc(candidates, prefers)
+		kept = slices.DeleteFunc(kept, func(f *Func) bool {
+			return f.param(i).Category != category || prefers(f) != preferred
+		})
 	}
 	if len(kept) == 0 {
 		return candidates

@@ -100,10 +100,13 @@ func (b *builder) mayBeSameComposite(param, arg *types.Type) bool {
 func areTwins(a, b *builtin.Func, matches map[*builtin.Func]match) bool {
 	first := matches[a].routine
 	second := matches[b].routine
-	return a != b && first != nil && second != nil && first.Parent == second.Parent && slices.Equal(a.Args, b.Args)
+	return a != b && first != nil && second != nil && first.Parent == second.Parent && takeSameTypes(a, b)
 }
 
-func takeSameTypes(a, b *builtin.Func) bool { return slices.Equal(a.Args, b.Args) }
+func takeSameTypes(a, b *builtin.Func) bool {
+	hasDomains := func(f *builtin.Func) bool { return cmp.Or(f.Domains...) != 0 }
+	return slices.Equal(a.Args, b.Args) && (slices.Equal(a.Domains, b.Domains) || !hasDomains(a) && !hasDomains(b))
+}
 
 // preferringUnpacked drops each variadic candidate that has a twin which is not variadic.
 func preferringUnpacked(candidates []*builtin.Func, matches map[*builtin.Func]match) []*builtin.Func {
@@ -114,31 +117,26 @@ func preferringUnpacked(candidates []*builtin.Func, matches map[*builtin.Func]ma
 	})
 }
 
-// preferringDomains tells apart candidates that differ only in domains, which overload resolution sees as their base
-// types. An argument of that base type fits its own domain best, and then the base type itself.
-func (s site) preferringDomains(candidates []*builtin.Func, matches map[*builtin.Func]match, args []*expr) []*builtin.Func {
-	fit := func(f *builtin.Func) (score int) {
-		m := matches[f]
-		for i, place := range m.places {
-			declared := m.params[place].TypeOID
-			if s.Scope.Domain(declared) == nil || !args[i].Type.Is(f.Args[i]) {
-				continue
-			}
-			s.refuse(args[i].Op == exec.Param && s.Domains == nil,
-				"passing a parameter to a function that is overloaded on a domain")
-			if declared == args[i].Domain {
-				score++
-			} else {
-				score--
-			}
+// exactFit returns a candidate that has domains among its parameters, and the very types of the arguments; or else nil.
+// Overload resolution sees only the arguments' base types.
+func (s site) exactFit(candidates []*builtin.Func, args []*expr) *builtin.Func {
+	for _, f := range candidates {
+		if cmp.Or(f.Domains...) == 0 {
+			continue
 		}
-		return score
+		fits := true
+		for i, arg := range args {
+			fits = fits && arg.Domain == f.Domains[i] && arg.Type.Is(f.Args[i])
+			mayBeOfDomain := arg.Op == exec.Param && s.Domains == nil && f.Domains[i] != 0 && arg.Type.Is(f.Args[i])
+			s.refuse(mayBeOfDomain && slices.ContainsFunc(candidates, func(other *builtin.Func) bool {
+				return other != f && slices.Equal(other.Args, f.Args)
+			}), "passing a parameter to a function that is overloaded on a domain")
+		}
+		if fits {
+			return f
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(candidates), func(f *builtin.Func) bool {
-		return slices.ContainsFunc(candidates, func(other *builtin.Func) bool {
-			return other != f && takeSameTypes(f, other) && fit(other) > fit(f)
-		})
-	})
+	return nil
 }
 
 // routineCall returns the call of the routine that fits the bound arguments best, or nil if none does, or if
@@ -150,6 +148,7 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 			f := new(builtin.Func)
 			for i := range args {
 				f.Args = append(f.Args, m.argumentType(s.Scope, i))
+				f.Domains = append(f.Domains, s.Scope.IfDomain(m.params[m.places[i]].TypeOID))
 			}
 			if s.Scope.PrecedesBuiltIns(r.Parent) {
 				rivals = slices.DeleteFunc(slices.Clone(rivals), func(rival *builtin.Func) bool {
@@ -164,8 +163,11 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 	if len(matches) == 0 {
 		return nil
 	}
-	rivals = s.preferringDomains(preferringUnpacked(rivals, matches), matches, args)
-	best := builtin.Choose(rivals, typesOf(args))
+	rivals = preferringUnpacked(rivals, matches)
+	best := []*builtin.Func{s.exactFit(rivals, args)}
+	if best[0] == nil {
+		best = builtin.Choose(rivals, typesOf(args))
+	}
 	if len(best) == 0 || matches[best[0]].routine == nil {
 		return nil
 	}

@@ -24,6 +24,7 @@ type column struct {
 	slot      slot
 	table     catalog.ID // with id: the stored column that it shows, if any
 	id        row.Column
+	yields    bool   // to an earlier column of the same name, as the fields of a routine's record do
 	used      *bool  // set when it is referred to, if not nil
 	untyped   **expr // where its expression is, while that is a literal or parameter of unknown type
 	// computed, if it has no slot, returns what it stands for. The planner changes expressions and subqueries in
@@ -89,7 +90,7 @@ func (b *builder) add(s *scope, relations []*relation, columns []*column) {
 // named returns the one column with a name, or nil.
 func (b *builder) named(columns []*column, name string, location int32) (found *column) {
 	for _, c := range columns {
-		if c.name == name {
+		if c.name == name && (found == nil || !c.yields) {
 			if found != nil {
 				b.fail(location, sqlerr.AmbiguousColumn, "column reference %q is ambiguous", name)
 			}

@@ -325,7 +325,8 @@ func (s *selection) find(n *pg.Node, in site, operator string) (found *target) {
 	}
 	e := in.expr(n)
 	if i := slices.IndexFunc(s.targets, func(t *target) bool {
-		if in.clause == "GROUP BY" && !t.expr.Type.Is(e.Type) { // see refuseTwinKeys
+		sameType := t.expr.Type.Is(e.Type) && t.expr.Type.Mod == e.Type.Mod
+		if in.clause == "GROUP BY" && !sameType { // see refuseTwinKeys
 			return false
 		}
 		return equal(t.expr, e) || t.syntax != nil && hasSubquery(e) && hasSubquery(t.expr) && parse.Same(t.syntax, n)

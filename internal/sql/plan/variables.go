@@ -28,7 +28,8 @@ func (b *builder) addVariable(s *scope, label, name string, value *expr) {
 		r := &relation{name: name, schema: label, present: copiesOf(value), rowOf: value.Type.RowOf}
 		for i, field := range value.Type.Fields {
 			part := copiesOf(fieldOf(value, i))
-			r.columns = append(r.columns, &column{name: field.Name, typ: field.Type, domain: field.Domain, computed: part})
+			c := &column{name: field.Name, typ: field.Type, domain: field.Domain, computed: part, yields: true}
+			r.columns = append(r.columns, c)
 		}
 		s.relations = append(s.relations, r)
 	}

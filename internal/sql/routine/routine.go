@@ -298,7 +298,10 @@ func (f *frame) runSQL() error {
 
 // checkResult fails unless the last statement of a body in plain SQL gives what the routine returns.
 func (f *frame) checkResult(p *exec.Plan) error {
-	fits := func(from, to *types.Type) bool { _, ok := types.FindCast(from, to, types.Assignment); return ok }
+	fits := func(from, to *types.Type) bool {
+		_, ok := types.FindCast(from, to, types.Assignment)
+		return ok && (from.Fields == nil || to.Fields == nil || len(from.Fields) == len(to.Fields))
+	}
 	switch {
 	case f.result == types.Void:
 		return nil
