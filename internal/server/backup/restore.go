@@ -216,8 +216,9 @@ func (r *restoration) replay(ctx context.Context) error {
 		}
 		return r.job.run(ctx, "", tasks)
 	}
+	unborn := r.catalog.UnbornKeys()
 	err := r.eachChange(ctx, "replaying the archive", r.job.Options, func(change *kv.Change) error {
-		if tableKeys.Contains(change.Key) && !r.isGarbage(change.Key) {
+		if tableKeys.Contains(change.Key) && !r.isGarbage(change.Key) && !unborn.Contains(change.Key) {
 			changed.put(change.Key, change.Row)
 		}
 		if changed.weight < r.job.replayBytes() {

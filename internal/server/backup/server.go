@@ -18,6 +18,7 @@ import (
 	"regionfast/internal/kv/walltime"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/feed"
 )
 
 const (
@@ -443,6 +444,7 @@ func (s *Server) write(ctx context.Context, txn kv.Txn, q *message) error {
 	if q.op == opFinish {
 		txn.Put(catalog.RestoreKey, nil)
 		txn.Put(catalog.RestoredKey, []byte(q.text))
+		return feed.LoseSlots(ctx, txn) // they would pass over the rows, which had no tables when they were written
 	}
 	return nil
 }

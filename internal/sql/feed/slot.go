@@ -101,6 +101,16 @@ func (s Source) Slots(ctx context.Context) ([]*Slot, error) {
 	})
 }
 
+// LoseSlots makes every slot lost, if a transaction commits.
+func LoseSlots(ctx context.Context, txn kv.Txn) error {
+	holds, err := retention.List(ctx, txn, slotPrefix)
+	for _, hold := range holds {
+		hold.Life = retention.Ended
+		retention.Put(txn, *hold)
+	}
+	return err
+}
+
 func (s Source) lockSlot(ctx context.Context, txn kv.Txn, name string) (*Slot, error) {
 	hold, err := retention.Lock(ctx, txn, slotPrefix+name)
 	if err != nil {
@@ -239,7 +249,8 @@ func (s Source) KeepTemporary(ctx context.Context, own *Slot) {
 }
 
 func (s *Slot) errLost() error {
-	why := "It fell behind by more than regionfast.change_retention, so the history that it needs is no longer kept."
+	why := "It fell behind by more than regionfast.change_retention, so the history that it needs is no longer kept; " +
+		"or it is older than a restore into this cluster."
 	if s.Broken {
 		why = "There has been an unsafe recovery, so the consumer may have transactions that the database has lost."
 	}
