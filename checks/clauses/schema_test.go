@@ -129,7 +129,7 @@ func TestD31ANodeWithoutTheCatalog(t *testing.T) {
 		expectCode(t, sql, err, "57P03")
 	}
 	expect(t, n.DSN(), "SELECT 1", "1")
-	expect(t, n.DSN(), "SELECT count(*) FROM regionfast.nodes", "5")
+	expect(t, n.DSN(), "SELECT node_id FROM regionfast.nodes ORDER BY 1", "1\n2\n3\n4\n5")
 	c.Heal()
 	awaitAnswer(t, n.DSN(), "SELECT count(*) FROM t", "0")
 }
