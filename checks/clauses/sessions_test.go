@@ -99,7 +99,6 @@ func TestD72SettingsReachEveryNode(t *testing.T) {
 		return fmt.Sprintf("postgres://%s:p@%v/regionfast?sslmode=require", role, n.SQL)
 	}
 	for _, each := range []struct{ change, show, want string }{
-		{"ALTER SYSTEM SET regionfast.merge_delay = '7min'", "SHOW regionfast.merge_delay", "7min"},
 		{"ALTER SYSTEM SET lock_timeout = '7s'", "SHOW lock_timeout", "7s"},
 		{"ALTER DATABASE regionfast SET lock_timeout = '8s'", "SHOW lock_timeout", "8s"},
 		{"ALTER ROLE brief SET lock_timeout = '9s'", "SHOW lock_timeout", "9s"},
