@@ -267,6 +267,19 @@ func TestASlotIsLostInAnUnsafeRecovery(t *testing.T) {
 	c.must("SELECT pg_drop_replication_slot('old')")
 }
 
+func TestARecoveryThatOnlyWaivesAVoterIsMendedOnce(t *testing.T) {
+	c, db := open(t, "CREATE TABLE parent (id int PRIMARY KEY)", "CREATE TABLE child (p int REFERENCES parent)",
+		"SELECT pg_create_logical_replication_slot('old', 'pgoutput')",
+		"INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1)")
+	db.ForgetCommits(c.rowsOf("parent"), 0)
+	c.expect(notValid, "child_p_fkey; SELECT 1")
+	c.must("SELECT pg_create_logical_replication_slot('new', 'pgoutput')")
+	const slots = "SELECT slot_name, wal_status = 'lost' FROM pg_replication_slots"
+	connect(t, newEngine(t, db, db)).expect(slots, "new|f; old|t; SELECT 2")
+	c.lose(db, c.rowsOf("parent"))
+	c.expect(slots, "new|t; old|t; SELECT 2")
+}
+
 func TestALostRoleLeavesNothingToANewOne(t *testing.T) {
 	c, db := open(t, "CREATE TABLE t (id int)")
 	before, err := kv.Now(t.Context(), db)

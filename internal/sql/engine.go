@@ -102,7 +102,7 @@ func NewEngine(config Config) *Engine {
 	e.started = config.WallClock()
 	e.lease = config.Cluster.CatalogLease()
 	e.catalog = catalog.NewStore(config.DB, e.lease)
-	e.catalog.WatchRecoveries(config.Cluster.UnsafeRecoveries)
+	e.catalog.WatchRecoveries(config.Cluster)
 	e.lease.Attach(catalogCache{e})
 	life := func() context.Context { return e.background }
 	e.sequences = sequence.NewAllocators(life, config.DB, e.lease)
@@ -190,7 +190,7 @@ func (e *Engine) persist(tries int, work func(context.Context) error) error {
 // schemaChanged does what follows the commit of a schema change. Nothing here is needed for
 // correctness, and nothing may make the client think that the change failed.
 func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
-	recoveries := e.config.Cluster.UnsafeRecoveries()
+	heard := retention.HeardOf(e.config.Cluster)
 	e.reloadCatalog()
 	if len(before.Tried()) > 0 { // writers may be waiting
 		go e.notifyPeers(e.background, CatalogNews{Version: e.catalog.Current().Version()})
@@ -203,7 +203,7 @@ func (e *Engine) schemaChanged(before, after *catalog.Snapshot) {
 		go func() {
 			for _, span := range garbage {
 				e.persist(100, func(ctx context.Context) error {
-					if e.config.Cluster.UnsafeRecoveries() > recoveries { // which may have lost the change
+					if retention.HeardOf(e.config.Cluster) != heard { // which may have lost the change
 						return nil
 					}
 					return retention.Discard(ctx, e.config.DB, e.config.Cluster, span)

@@ -13,7 +13,14 @@ number in their cluster's name, so the old place refuses new ones, the archiver 
 spans a recovery fails. So does a restore into a cluster that goes through one. To go on in the old place after a gap
 would have mixed two histories there, and the old one is the best record of what was lost.
 
-**Test.** `TestASlotIsLostInAnUnsafeRecovery` in `sql`, and those of `server/backup/recovered_test.go`.
+At first only a range without a majority counted. But a recovery can also let old disks vote again without the word of
+a missing node, which had the only copy of a commit. A poll that does so now tells every survivor, and the catalog is
+mended for that too. The news is in their memory until then, which is some seconds.
+
+**Test.** `TestARecoveryThatOnlyClearsDoubtIsCounted` in `sim`, with a planted bug.
+`TestARecoveryThatOnlyWaivesAVoterIsMendedOnce` and
+`TestASlotIsLostInAnUnsafeRecovery` in `sql`, and those of `server/backup/recovered_test.go`.
 
 **Cost.** After a recovery, backups and the archive need a new place. That holds once more, and slots are lost, when a
-cluster that was recovered under an older version is upgraded. The call is now `backup.6`.
+cluster that was recovered under an older version is upgraded. So it is after a blackout from which one
+region stays down, though usually nothing was lost. Protocol: the order has a flag, and the call is `backup.6`.

@@ -38,6 +38,7 @@ type DB struct {
 
 	lagging    []laggingSpan // see FreezeReplica
 	recoveries atomic.Uint64 // see LoseCommits
+	waiver     atomic.Uint64
 }
 
 // Stats counts what would cost time on a cluster.

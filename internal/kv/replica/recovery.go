@@ -317,6 +317,9 @@ func (r *replica) startPoll(round int) {
 		} else {
 			asked = append(asked, id)
 		}
+		if s.writtenOff(id.Node()) {
+			s.noteWaiver()
+		}
 	}
 	// A copy from when the range had one or two voters may have nobody left to contradict it but passive peers. So may
 	// one that names a removed voter, which may have left in good order, with its disk sound.

@@ -78,12 +78,13 @@ type shard struct {
 	later     laterReplies
 	regrouped bool // a replica has come or gone since the active peers were counted
 
-	closing   closing
-	snapshots snapshots
-	early     early
-	auditor   auditor
-	claims    map[base.RangeID]*recoveryBid
-	inventory inventory
+	closing      closing
+	snapshots    snapshots
+	early        early
+	auditor      auditor
+	claims       map[base.RangeID]*recoveryBid
+	waiverNewsAt time.Duration // see noteWaiver
+	inventory    inventory
 
 	transferredLocks map[base.RangeID]transferredLocks
 	moving           int           // leaders that are moving replicas or handing over

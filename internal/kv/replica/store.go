@@ -141,6 +141,7 @@ type Store struct {
 	// mayVote is set once any promise that an earlier run gave has lapsed.
 	mayVote        atomic.Bool
 	unsafeRecovery atomic.Pointer[unsafeRecovery] // the last
+	waiver         atomic.Uint64                  // see noteWaiver
 	diskFull       atomic.Bool
 	reserveSpent   atomic.Bool // see SetRoom
 	sick           atomic.Bool // see SetSick

@@ -37,12 +37,14 @@ type unsafeRecovery struct {
 	number    uint64 // above any earlier one's. The generations that it makes are at least so many leaps
 	survivors []base.NodeID
 	until     time.Duration
+	waived    bool // this is not the command, but news of it: see noteWaiver
 }
 
 func (o *unsafeRecovery) Code(c *codec.Coder) {
 	codec.Uint(c, &o.id)
 	codec.Uint(c, &o.number)
 	codec.Uints(c, &o.survivors)
+	c.Bool(&o.waived)
 }
 
 // recoveryBid is a replica's bid to be all that is left of its range.
@@ -81,9 +83,31 @@ func (st *Store) Force(ctx context.Context) {
 // UnsafeRecoveries returns the number of the last unsafe recovery that some range is known to have been through.
 func (st *Store) UnsafeRecoveries() uint64 { return st.cfg.Directory.HighestGeneration() / leap }
 
+// Waiver implements that of kv.Cluster.
+func (st *Store) Waiver() uint64 { return st.waiver.Load() }
+
+// noteWaiver tells every survivor that a poll does without a voter on the operator's word. That voter may have the only
+// copy of a commit which old disks have forgotten, and no generation will show it.
+func (s *shard) noteWaiver() {
+	o := s.store.unsafeRecovery.Load()
+	s.store.waiver.Store(o.id)
+	if s.now < s.waiverNewsAt {
+		return
+	}
+	s.waiverNewsAt = s.now + pollAfter/2 // thousands of ranges may poll at once
+	for _, node := range o.survivors {
+		s.send(node, &message{Kind: overridden, Body: codec.Append(nil, &unsafeRecovery{id: o.id, waived: true})})
+	}
+}
+
 func (s *shard) onOverridden(m *message) {
 	o := &unsafeRecovery{until: s.now + unsafeRecoveryTTL}
-	if old := s.store.unsafeRecovery.Load(); codec.Decode(m.Body, o) == nil && (old == nil || old.id != o.id) {
+	if codec.Decode(m.Body, o) != nil {
+		return
+	}
+	if o.waived {
+		s.store.waiver.Store(o.id)
+	} else if old := s.store.unsafeRecovery.Load(); old == nil || old.id != o.id {
 		s.cfg.Logger.Warn("on an operator's word, ranges stop waiting for all nodes but these", "survivors", o.survivors)
 		s.store.unsafeRecovery.Store(o)
 		s.store.everyShard(func(s *shard) {

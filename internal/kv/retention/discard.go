@@ -42,13 +42,13 @@ func DiscardDue(ctx context.Context, db kv.DB, cluster kv.Cluster) error {
 		return err
 	}
 	// After an unsafe recovery some of the spans may be in use again: see Spare.
-	recoveries, err := Recoveries(ctx, txn, cluster)
-	if err != nil {
+	heard := HeardOf(cluster)
+	if _, err := Recoveries(ctx, txn, cluster); err != nil {
 		return err
 	}
 	oldest, _, err := Oldest(ctx, txn)
 	for _, note := range notes {
-		if err != nil || note.Written > oldest || cluster.UnsafeRecoveries() > recoveries {
+		if err != nil || note.Written > oldest || HeardOf(cluster) != heard {
 			continue
 		}
 		if err = cluster.Discard(ctx, spanOf(note), note.Written); err == nil {

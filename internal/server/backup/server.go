@@ -432,7 +432,7 @@ func (s *Server) write(ctx context.Context, txn kv.Txn, q *message) error {
 	} else if string(ops[0].Row) != q.text {
 		return errOvertaken
 	}
-	if s.Cluster.UnsafeRecoveries() > 0 {
+	if retention.HeardOf(s.Cluster) != (retention.Heard{}) {
 		return errors.New("an unsafe recovery may have lost rows that had been restored; start a new cluster")
 	}
 	for _, p := range q.rows {

@@ -79,6 +79,8 @@ func (c cluster) CatalogLease() kv.CatalogLease { return c.catalogLease }
 
 func (c cluster) UnsafeRecoveries() uint64 { return c.replicas.UnsafeRecoveries() }
 
+func (c cluster) Waiver() uint64 { return c.replicas.Waiver() }
+
 func (c cluster) overSpan(ctx context.Context, request rpc.Request, span base.Span) error {
 	if span.Empty() {
 		return nil

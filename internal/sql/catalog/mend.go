@@ -28,13 +28,16 @@ import (
 // counterLeap is far more schema changes than a surviving replica can have missed.
 const counterLeap = 1 << 20
 
-// WatchRecoveries has the store mend the catalog whenever a count rises: see kv.Cluster.UnsafeRecoveries.
-func (s *Store) WatchRecoveries(count func() uint64) { s.recoveries = count }
+// WatchRecoveries has the store mend the catalog whenever the node hears of an unsafe recovery.
+func (s *Store) WatchRecoveries(cluster kv.Cluster) {
+	s.cluster = cluster
+	s.mended.Store(new(retention.Heard))
+}
 
 // Mend makes sure that the catalog has been mended for every unsafe recovery that the node has heard of. Nearly always
 // that takes no trip.
 func (s *Store) Mend(ctx context.Context) error {
-	if s.recoveries == nil || s.recoveries() <= s.mended.Load() {
+	if s.cluster == nil || retention.HeardOf(s.cluster) == *s.mended.Load() {
 		return nil
 	}
 	select {
@@ -43,32 +46,33 @@ func (s *Store) Mend(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	recoveries := s.recoveries()
-	if recoveries <= s.mended.Load() {
+	heard := retention.HeardOf(s.cluster)
+	if heard == *s.mended.Load() {
 		return nil
 	}
-	if err := s.mend(ctx, recoveries); err != nil {
+	if err := s.mend(ctx, heard); err != nil {
 		return err
 	}
 	if _, err := s.Reload(ctx); err != nil {
 		return err
 	}
-	s.mended.Store(recoveries)
+	s.mended.Store(new(heard))
 	return nil
 }
 
-func (s *Store) mend(ctx context.Context, recoveries uint64) error {
+func (s *Store) mend(ctx context.Context, heard retention.Heard) error {
 	txn := s.db.Begin(kv.Options{Guard: s.lease.Change(&kv.Footprint{All: true})})
 	defer txn.Rollback()
-	var done uint64
-	err := txn.Statement(ctx, func() error {
+	var done retention.Mended
+	err := txn.Statement(ctx, func() (err error) {
 		ops := []kv.Op{{Kind: kv.Lock, Key: retention.RecoveryKey}}
-		if err := txn.Do(ctx, ops); err != nil || ops[0].Row == nil {
-			return err
+		if err = txn.Do(ctx, ops); err == nil {
+			done, err = retention.ParseMended(ops[0].Row)
 		}
-		return decode(ops[0].Row, &done)
+		return err
 	})
-	if err != nil || done >= recoveries {
+	due := done.With(heard)
+	if err != nil || due.Count() == done.Count() {
 		return err
 	}
 	before := initial() // and not the cache, which may be of the lost history
@@ -80,14 +84,14 @@ func (s *Store) mend(ctx context.Context, recoveries uint64) error {
 		return err
 	}
 	// An earlier mending may have been lost too.
-	after := before.mended(counterLeap * uint32(recoveries-done))
+	after := before.mended(counterLeap * uint32(due.Count()-done.Count()))
 	if err := write(ctx, txn, before, after, func(_, _ *Table) bool { return false }); err != nil {
 		return err
 	}
 	if err := spareKeys(ctx, txn, after); err != nil {
 		return err
 	}
-	txn.Put(retention.RecoveryKey, encode(recoveries))
+	txn.Put(retention.RecoveryKey, due.Row())
 	err = txn.Commit(ctx)
 	if errors.Is(err, kv.ErrAmbiguous) { // of the caller's own transaction, nothing is in doubt
 		return retention.ErrUnmended

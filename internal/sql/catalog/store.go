@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/kv/row"
 )
 
@@ -29,9 +30,9 @@ type Store struct {
 	catchingUp chan struct{}
 
 	// These are for mend.go.
-	recoveries func() uint64 // or nil
-	mended     atomic.Uint64 // the last of those for which the catalog is known to have been mended
-	mending    chan struct{} // admits one Mend at a time
+	cluster kv.Cluster                      // or nil
+	mended  atomic.Pointer[retention.Heard] // what the catalog is known to have been mended for
+	mending chan struct{}                   // admits one Mend at a time
 }
 
 // Cached is a snapshot, and a time at which it was the catalog.

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retention"
 	"regionfast/internal/kv/walltime"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
@@ -78,6 +79,7 @@ type stream struct {
 	plugin  plugin
 	decoder *decoder
 
+	heard       retention.Heard // the unsafe recoveries that the slot is known to be later than
 	timeline    walltime.Timeline
 	timelineAt  time.Time
 	keepaliveAt time.Time
@@ -218,8 +220,11 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if st.Cluster.UnsafeRecoveries() > st.slot.Recoveries { // the page may have parts of transactions
-		return false, (&Slot{Name: st.slot.Name, Broken: true}).errLost()
+	if heard := retention.HeardOf(st.Cluster); heard != st.heard { // the page may have parts of transactions
+		if err := st.store(ctx, st.request.Session); err != nil { // which fails if the slot is lost
+			return false, err
+		}
+		st.heard = heard
 	}
 	err = st.decoder.decode(ctx, query, page, func(t *transaction) error {
 		st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData)
