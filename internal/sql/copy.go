@@ -42,8 +42,8 @@ func (s *Session) copy(n *pg.CopyStmt, source string, at *step) (string, error) 
 	return countedTag("COPY", rows), err
 }
 
-// copyRows is how many rows are parsed before they are written.
-const copyRows = 16384
+// copyRows is how many rows are parsed before they are written, unless their values come to copyBytes sooner.
+const copyRows, copyBytes = 16384, 8 << 20
 
 // copyFrom keeps the data that it reads, so that it can be run again, and so can assume that its keys are
 // free: a COPY of any size commits in one round.
@@ -81,10 +81,19 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	// A row may refer to one of the same table that comes much later, and triggers must see one statement.
 	together := p.Calls || refersToItself(s.Scope(), p.Targets)
 	start := s.Txn().Savepoint()
+	var share budget.Share // covers values, which may take far more than their text
+	defer share.Release(&s.account)
 	for more := true; more; {
 		var values []types.Value
-		for more && (together || len(values) < copyRows*len(fields)) {
-			if values, more, err = s.parseRow(reader, fields, values); err != nil {
+		for size := 0; more && (together || len(values) < copyRows*len(fields) && size < copyBytes); {
+			earlier := len(values)
+			values, more, err = s.parseRow(reader, fields, values)
+			if err != nil {
+				return 0, err
+			}
+			size += exec.SizeOf(values[earlier:])
+			s.account.ReleaseScratch()
+			if err := share.Cover(&s.account, size); err != nil {
 				return 0, err
 			}
 		}

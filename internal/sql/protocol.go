@@ -2,6 +2,7 @@ package sql
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"unicode/utf8"
@@ -337,8 +338,20 @@ func (s *Session) decodeParam(t *types.Type, data []byte, binary bool) (types.Va
 	})
 }
 
-// decode reads a value from the client.
+// decode reads a value from the client. It reserves the memory of one that is much larger than its bytes, as 1e100000 is.
 func (s *Session) decode(t *types.Type, data []byte, binary bool) (types.Value, error) {
+	const usualGrowth = 256
+	v, err := s.decodeUncounted(t, data, binary)
+	if err != nil || v.Kind() != types.KindNumeric && v.Kind() != types.KindJSONB && v.Kind() != types.KindList {
+		return v, err
+	}
+	if growth := v.Size() - len(data); growth > usualGrowth {
+		err = cmp.Or(s.env.Interrupted(), s.env.Reserve(growth))
+	}
+	return v, err
+}
+
+func (s *Session) decodeUncounted(t *types.Type, data []byte, binary bool) (types.Value, error) {
 	switch {
 	case data == nil:
 		return types.Null, nil

@@ -296,8 +296,15 @@ func (r *Reader) take(n int) ([]byte, error) {
 	} else if start+n > maxRow {
 		return nil, rowTooLong()
 	}
-	r.decoded = slices.Grow(r.decoded, n)[:start+n]
-	_, err := io.ReadFull(r.from, r.decoded[start:])
+	// The memory grows only with what has come, as a client may announce bytes that it never sends.
+	const firstPart = 16 << 10
+	var err error
+	for have := 0; have < n && err == nil; {
+		part := min(n-have, max(have, firstPart))
+		r.decoded = slices.Grow(r.decoded, part)[:start+have+part]
+		_, err = io.ReadFull(r.from, r.decoded[start+have:])
+		have += part
+	}
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
 		err = badFormat("unexpected EOF in COPY data")
 	}
