@@ -152,13 +152,21 @@ func (t *Txn) readRows(ctx context.Context, q kv.Query) (rows []kv.Pair, covered
 	}
 	asked := t.reach(q, fan, spans)
 	covered = asked
+	bytes := 0
+	room := t.c.cfg.Sizes.Page() / 2
 	err = t.ask(ctx, q, asked, func(_ rpc.Footprint, reply *rpc.Reply) {
 		rows = appendPairs(rows, reply.Rows)
+		for i := range reply.Rows {
+			bytes += len(reply.Rows[i].Key) + len(reply.Rows[i].Row)
+		}
 		if reply.Rest.Empty() {
 		} else if q.Reverse {
 			covered.Start = max(covered.Start, reply.Rest.End)
 		} else {
 			covered.End = min(covered.End, reply.Rest.Start)
+		}
+		if bytes > 2*room { // hundreds of ranges may each send a page
+			rows, covered, bytes = trimmed(within(rows, covered), covered, room, q.Reverse)
 		}
 	})
 	// What came from beyond a full page is wasted, so ask fewer ranges next time.
@@ -167,9 +175,33 @@ func (t *Txn) readRows(ctx context.Context, q kv.Query) (rows []kv.Pair, covered
 	} else if covered == asked && asked != q.Bounds() {
 		t.fan = min(fan*4, maxFan)
 	}
-	rows = slices.DeleteFunc(rows, func(p kv.Pair) bool { return !covered.Contains(p.Key) })
+	return within(rows, covered), covered, err
+}
+
+// within returns the rows that are in a span, in ascending order, and each once.
+func within(rows []kv.Pair, span base.Span) []kv.Pair {
+	rows = slices.DeleteFunc(rows, func(p kv.Pair) bool { return !span.Contains(p.Key) })
 	slices.SortFunc(rows, func(a, b kv.Pair) int { return cmp.Compare(a.Key, b.Key) })
-	return slices.CompactFunc(rows, func(a, b kv.Pair) bool { return a.Key == b.Key }), covered, err
+	return slices.CompactFunc(rows, func(a, b kv.Pair) bool { return a.Key == b.Key })
+}
+
+// trimmed ends a span where the rows that a scan comes to first fill some room. It keeps one at least.
+func trimmed(rows []kv.Pair, span base.Span, room int, reverse bool) (_ []kv.Pair, _ base.Span, bytes int) {
+	for kept := range rows {
+		next := kept
+		if reverse {
+			next = len(rows) - 1 - kept
+		}
+		if bytes >= room && reverse {
+			span.Start = rows[next].Key.Next()
+			return slices.Delete(rows, 0, next+1), span, bytes
+		} else if bytes >= room {
+			span.End = rows[next].Key
+			return slices.Delete(rows, next, len(rows)), span, bytes
+		}
+		bytes += len(rows[next].Key) + len(rows[next].Row)
+	}
+	return rows, span, bytes
 }
 
 // readTotals keeps every range's answer, whether or not the ranges before it have finished.

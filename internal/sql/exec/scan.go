@@ -358,8 +358,8 @@ func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
 	if s.Lock {
 		selects = s.selects(c)
 	}
-	for len(spans) > 0 {
-		ops := make([]kv.Op, min(len(spans), BatchRows))
+	for batch := firstLookUps; len(spans) > 0; {
+		ops := make([]kv.Op, min(len(spans), batch))
 		for i := range ops {
 			ops[i] = s.Index.Get(spans[i].Start)
 			if s.Index == s.Table.Primary {
@@ -372,19 +372,45 @@ func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
 		page := make([]kv.Pair, 0, len(ops))
 		for _, op := range ops {
 			if op.Row != nil && op.Done {
-				page = append(page, kv.Pair{Key: op.Key, Row: op.Row})
+				page = append(page, kv.Pair{Key: op.Key, Row: op.Row, Written: op.Written})
 			}
 		}
 		if err := s.resolve(c, page, visit); err != nil {
 			return err
 		}
 		spans = spans[len(ops):]
+		batch = nextLookUps(ops)
 	}
 	return nil
 }
 
-// resolve visits the rows of a page of the index, fetching them first if it is a secondary one.
+// Rows are looked up firstLookUps at a time, and then as many as should take lookUpBytes, going by the last ones.
+const firstLookUps, lookUpBytes = 1024, 8 << 20
+
+func nextLookUps(last []kv.Op) int {
+	return min(max(lookUpBytes*len(last)/(bytesOfRows(last)+1), 1), BatchRows)
+}
+
+func bytesOfRows(ops []kv.Op) (bytes int) {
+	for i := range ops {
+		bytes += len(ops[i].Row)
+	}
+	return bytes
+}
+
+// resolve visits the rows of a page of the index, fetching them first if it is a secondary one. They count as memory
+// meanwhile, which is for as long as a cursor, or a client that does not read, likes.
 func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
+	bytes := 0
+	for i := range page {
+		if page[i].Written != 0 { // the transaction counts its own
+			bytes += len(page[i].Key) + len(page[i].Row)
+		}
+	}
+	defer c.Grow(-bytes)
+	if err := c.Grow(bytes); err != nil {
+		return err
+	}
 	if s.Index == s.Table.Primary {
 		for _, pair := range page {
 			if err := visit(pair.Key, pair); err != nil {
@@ -397,24 +423,39 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 	if s.Lock {
 		selects = s.selects(c)
 	}
-	for entries := range slices.Chunk(page, BatchRows) {
-		ops := make([]kv.Op, len(entries))
-		for i, entry := range entries {
-			ops[i] = s.rowOp(c, s.Table.RowKeyOf(entry.Key, entry.Row), selects)
+	for batch := firstLookUps; len(page) > 0; {
+		ops := make([]kv.Op, min(len(page), batch))
+		for i := range ops {
+			ops[i] = s.rowOp(c, s.Table.RowKeyOf(page[i].Key, page[i].Row), selects)
 		}
 		if err := c.doIn(s.txn(c), ops); err != nil {
 			return err
 		}
-		for i, op := range ops {
-			if !op.Done {
-				continue
-			}
-			if op.Row == nil {
-				return sqlerr.New(sqlerr.DataCorrupted, "index %q has an entry for a row that table %q lacks", s.Index.Name, s.Table.Name)
-			}
-			if err := visit(entries[i].Key, kv.Pair{Key: op.Key, Row: op.Row}); err != nil {
-				return err
-			}
+		if err := s.visitFetched(c, page, ops, visit); err != nil {
+			return err
+		}
+		page = page[len(ops):]
+		batch = nextLookUps(ops)
+	}
+	return nil
+}
+
+// visitFetched visits the rows that the first of some entries of a secondary index have led to.
+func (s *Scan) visitFetched(c *Context, entries []kv.Pair, ops []kv.Op, visit visitor) error {
+	bytes := bytesOfRows(ops)
+	defer c.Grow(-bytes)
+	if err := c.Grow(bytes); err != nil {
+		return err
+	}
+	for i, op := range ops {
+		if !op.Done {
+			continue
+		}
+		if op.Row == nil {
+			return sqlerr.New(sqlerr.DataCorrupted, "index %q has an entry for a row that table %q lacks", s.Index.Name, s.Table.Name)
+		}
+		if err := visit(entries[i].Key, kv.Pair{Key: op.Key, Row: op.Row}); err != nil {
+			return err
 		}
 	}
 	return nil
