@@ -360,7 +360,11 @@ func (s *shard) reply(to base.NodeID, reply *rpc.Reply) {
 // sendIfFull empties a buffer whose last message has made it too long to send as one. The earlier messages take
 // so many bytes.
 func (s *shard) sendIfFull(to base.NodeID, class host.Class, port host.Port, buffer *codec.Coder, earlier int) {
-	if messages := buffer.Written(); earlier > 0 && len(messages) > s.cfg.Limits.Sizes.Batch() {
+	full := s.cfg.Limits.Sizes.Batch()
+	if port == host.ReplyPort { // any reader can make these large, and each message is in memory several times over
+		full = s.cfg.Limits.Sizes.Page()
+	}
+	if messages := buffer.Written(); earlier > 0 && len(messages) > full {
 		s.cfg.Network.Send(to, class, port, messages[:earlier])
 		s.cfg.Network.Send(to, class, port, messages[earlier:])
 		buffer.Reset()

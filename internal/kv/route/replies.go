@@ -9,6 +9,29 @@ import (
 	"regionfast/internal/kv/rpc"
 )
 
+// detachRows copies a reply's rows out of a message that is mostly other replies. A transaction counts only its own
+// rows, and would otherwise keep the whole message alive with them.
+func detachRows(reply *rpc.Reply, message []byte) {
+	const shortMessage = 1 << 10
+	if len(message) <= shortMessage {
+		return
+	}
+	own := 0
+	for i := range reply.Rows {
+		own += len(reply.Rows[i].Key) + len(reply.Rows[i].Row)
+	}
+	if own >= len(message)/2 {
+		return
+	}
+	copies := make([]byte, 0, own)
+	for i := range reply.Rows {
+		if row := &reply.Rows[i].Row; *row != nil {
+			copies = append(copies, *row...)
+			*row = slices.Clip(copies[len(copies)-len(*row):])
+		}
+	}
+}
+
 // Receive takes a message for host.ReplyPort.
 func (r *Router) Receive(from base.NodeID, message []byte) {
 	var reply rpc.Reply
@@ -37,6 +60,7 @@ func (r *Router) Receive(from base.NodeID, message []byte) {
 		call := l.call
 		a := answer{subRequest: l, id: reply.ID, status: reply.Status, time: reply.Time}
 		if call.Kind != rpc.Prepare && call.Kind != rpc.Resolve || reply.Committed || len(reply.Conflicts) > 0 {
+			detachRows(&reply, message)
 			a.fullReply = new(reply)
 		}
 		call.mu.Lock()
