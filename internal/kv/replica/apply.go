@@ -68,6 +68,7 @@ func (r *replica) apply(e *raftpb.Entry) {
 	switch command := decodeCommand(&r.shard.commands, e); command.Kind {
 	case state.Prepare:
 		r.state.Prepare(command.Prepared)
+		r.shard.countRecord(recordIn{r.state.Descriptor.ID, command.Prepared.Txn}, len(e.Data), 0)
 		if r.lead != nil {
 			r.lead.txns.OnPrepared(command.Prepared.Txn)
 		}

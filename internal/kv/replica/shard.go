@@ -93,6 +93,8 @@ type shard struct {
 
 	moveQueue, transferQueue throttleQueue
 
+	largeRecords map[recordIn]int64 // the bytes of each, as they are counted in Store.largeCommits
+
 	catchingUp     catchingUp
 	somePeerIsFull bool // by the view: see room.go
 }
@@ -220,6 +222,7 @@ func (s *shard) turn(events []event) {
 		s.cfg.Spend(s.work)
 	}
 	s.work = Work{}
+	s.uncountRecords()
 	s.flush()
 	if s.server.HasSlices() { // last, so that no other answer waits for it
 		s.server.ServeSlices()

@@ -107,7 +107,7 @@ type Limits struct {
 	Checkpoints time.Duration // between them, and so how much log a restart applies again
 	MergeAfter  time.Duration // how long small neighbours are cold before they merge; zero: never
 	Audits      time.Duration // between the consistency checks that a node starts, at least; zero: none
-	LockBytes   int64         // of the locks in all the ranges that the node leads; zero: no limit
+	LockBytes   int64         // of the locks in the ranges that the node leads, and of large commits; zero: no limit
 	Sizes       rpc.SizeLimits
 }
 
@@ -131,7 +131,8 @@ type Store struct {
 
 	rollCalls rollCalls
 
-	lockMemory locks.Memory
+	lockMemory   locks.Memory
+	largeCommits largeCommits
 
 	moves, transfers, reports throttle
 	leasesWon                 atomic.Uint64 // numbers them, so that their successors can be dealt out evenly

@@ -166,7 +166,7 @@ const (
 	TooLarge    // the rows that would result from this Prepare do not fit in a log entry
 	Backlogged  // too much in this range waits for other transactions' outcomes
 	Late        // the record's timestamp would not be below the request's Before
-	OutOfMemory // the leaseholder's node has no room for more locks of so large a transaction
+	OutOfMemory // the leaseholder's node has no room for the locks or the commit of so large a transaction
 )
 
 // LongestHandover is the most that one holder of a lock counts for, in the time that a queue has taken or will take.

@@ -165,6 +165,9 @@ func (p *Participant) prepare(q *Request) {
 	}
 }
 
+// Holds reports whether an attempt has been admitted, and has yet to be resolved.
+func (p *Participant) Holds(txn base.TxnID) bool { return p.attempts.Get(txn) != nil }
+
 // timesReplication reports whether a prepare is among those whose replication is timed: one in four of the small ones.
 func timesReplication(q *Request) bool {
 	return q.CreditsInUse != 0 && q.ID%4 == 0 && len(q.Items) <= 16
@@ -201,6 +204,9 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	status = p.table.CheckSize(record, node.Sizes())
 	if p.server.collected(record.Time, q.Footprint) {
 		status = rpc.TooOld
+	}
+	if status == rpc.OK && !p.leader.MakeRoom(q.Txn, p.table.Weight(record)) {
+		status = rpc.OutOfMemory
 	}
 	if status != rpc.OK {
 		p.table.Abandon(record)

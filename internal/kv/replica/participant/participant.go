@@ -62,6 +62,8 @@ type Log interface {
 	Replicated(proposedAt time.Duration)
 	// DiskFull reports whether the range's disks have too little room for new rows.
 	DiskFull() bool
+	// MakeRoom reports whether the node has the memory for an attempt's record, which it counts until that is resolved.
+	MakeRoom(txn base.TxnID, bytes int) bool
 	// Recovered reports whether an operator has forced the range to go on without its quorum, which may lose entries.
 	Recovered() bool
 }

@@ -212,6 +212,7 @@ func (*script) Earliest() base.Timestamp      { return 0 }
 func (*script) LockMemory() *locks.Memory     { return nil }
 func (*script) Sizes() rpc.SizeLimits         { return 0 }
 func (*script) GCThreshold() base.Timestamp   { return 0 }
+func (*script) MakeRoom(base.TxnID, int) bool { return true }
 func (*script) DiskFull() bool                { return false }
 func (*script) Unsynced() int64               { return 0 }
 func (*script) HurrySync()                    {}

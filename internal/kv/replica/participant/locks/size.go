@@ -147,6 +147,17 @@ func (t *Table) CheckSize(r *state.PreparedTxn, limits rpc.SizeLimits) rpc.Statu
 	return rpc.OK
 }
 
+// Weight returns about how many bytes a record that Admit has just let in will put in the log, with its outcome.
+func (t *Table) Weight(r *state.PreparedTxn) int {
+	bytes := r.Size()
+	for i := range r.Items {
+		if it := &r.Items[i]; changesRow(it) {
+			bytes += len(t.keyState(it.Key).row)
+		}
+	}
+	return bytes
+}
+
 // countHeld notes a row that stays in memory for as long as a transaction holds a delta on it.
 func (t *Table) countHeld(owner base.TxnID, stored []byte) {
 	if len(stored) <= smallRow {
