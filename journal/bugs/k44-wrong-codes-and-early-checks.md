@@ -11,15 +11,16 @@ comparison of unlike records.
 cause of their own.
 
 **Fix.** A deferred check waits unless the statement may change the table that was written, where PostgreSQL mostly
-fails with `55006`. Its foreign key is compiled again after each change, and it goes with a dropped trigger. Some thirty
-forms now are accepted or refused as in PostgreSQL, or fail with `0A000`. The statements that are still accepted were
-all read, and none gives a wrong answer. Left to try: compiling a pending trigger again after its table is renamed.
+fails with `55006`. Its foreign key or its trigger is looked up again after each change, and it goes if that has. Some
+thirty forms now are accepted or refused as in PostgreSQL, or fail with `0A000`. The statements that are still accepted
+were all read, and none gives a wrong answer. Most break a rule that only PostgreSQL's storage needs, or are the syntax
+of its later versions.
 
 **Test.** `deferred_past_changes.sql`, `postponed_checks.sql`, `deferred_past_renames.sql`, `late_errors.sql`,
-`small_siblings.sql`,
-`accepted_alike.sql` and `refused_alike.sql` in `sqltest/testdata`; `known/k44_early_trigger.sql` shows what is left.
+`small_siblings.sql`, `accepted_alike.sql` and `refused_alike.sql` in `sqltest/testdata`; `known/k44_accepted.sql` shows
+what is left.
 
 **Cost.** None.
 
-**Known issue.** A deferred trigger fires early if its transaction renames its table. A few rare forms fail with another
-code than `0A000`, and some statements that PostgreSQL refuses are accepted. docs/sql.md lists them.
+**Known issue.** A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are
+accepted. docs/sql.md lists them.

@@ -52,11 +52,7 @@ func Upsets(in catalog.Scope, n *pg.Node) func(exec.DeferredCheck) bool {
 			}
 		}
 	})
-	renamed := n.GetRenameStmt().GetRenameType()
-	onlyTriggers := renamed == pg.ObjectType_OBJECT_TABLE || renamed == pg.ObjectType_OBJECT_COLUMN // keys need no names
-	return func(check exec.DeferredCheck) bool {
-		return slices.Contains(tables, check.Table()) && (check.Trigger() != nil || !onlyTriggers)
-	}
+	return func(check exec.DeferredCheck) bool { return slices.Contains(tables, check.Table()) }
 }
 
 // altered returns the names of the relations that a statement changes in such a way, or false if it may change any.
@@ -88,8 +84,13 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		parse.Each(n, func(partition *pg.PartitionCmd) { add(partition.Name) })
 		return names, true
 	case *pg.Node_RenameStmt, *pg.Node_AlterObjectSchemaStmt:
-		parse.Each(n, add)
-		return names, n.GetRenameStmt().GetRenameType() != pg.ObjectType_OBJECT_SCHEMA
+		switch n.GetRenameStmt().GetRenameType() {
+		case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TRIGGER,
+			pg.ObjectType_OBJECT_SCHEMA:
+		default: // SET CONSTRAINTS finds a key by its name and its schema
+			parse.Each(n, add)
+		}
+		return names, true
 	case *pg.Node_TruncateStmt:
 		parse.Each(n, add)
 		return names, true

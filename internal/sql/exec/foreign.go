@@ -93,13 +93,15 @@ func (o DeferredCheck) Table() catalog.ID {
 	return o.child.Parent.ID
 }
 
-// Trigger returns the trigger that is to fire, or nil if the obligation is a constraint's.
-func (o DeferredCheck) Trigger() *Trigger { return o.trigger }
-
-// Recompiled returns the obligation with its foreign key, if it has one, compiled anew. It returns false if a function
-// returns nil, to say that the key has gone.
-func (o DeferredCheck) Recompiled(parent func(*Parent) *Parent, child func(*Child) *Child) (DeferredCheck, bool) {
-	if o.parent != nil {
+// Recompiled returns the obligation with its foreign key or its trigger compiled anew. It returns false if a function
+// returns nil, to say that this has gone.
+func (o DeferredCheck) Recompiled(
+	parent func(*Parent) *Parent, child func(*Child) *Child, trigger func(*Trigger) *Trigger,
+) (DeferredCheck, bool) {
+	if o.trigger != nil {
+		o.trigger = trigger(o.trigger)
+		return o, o.trigger != nil
+	} else if o.parent != nil {
 		o.parent = parent(o.parent)
 		return o, o.parent != nil
 	} else if o.child != nil {

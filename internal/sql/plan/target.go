@@ -136,8 +136,9 @@ func Recompiled(in catalog.Scope, checks []exec.DeferredCheck) ([]exec.DeferredC
 			}
 			return nil
 		})
+		trigger := memoized(b.triggerNow)
 		for _, check := range checks {
-			if check, ok := check.Recompiled(parent, child); ok && !b.isDropped(check.Trigger()) {
+			if check, ok := check.Recompiled(parent, child, trigger); ok {
 				kept = append(kept, check)
 			}
 		}
@@ -145,15 +146,21 @@ func Recompiled(in catalog.Scope, checks []exec.DeferredCheck) ([]exec.DeferredC
 	})
 }
 
-// isDropped reports whether the catalog has lost a trigger, which may be nil.
-func (b *builder) isDropped(t *exec.Trigger) bool {
-	if t == nil {
-		return false
-	}
+// triggerNow returns a trigger whose condition has been tested, as the catalog has it now, which may be not at all.
+func (b *builder) triggerNow(t *exec.Trigger) *exec.Trigger {
 	table := tableByID(b.Scope, t.Table.ID)
-	return table == nil || !slices.ContainsFunc(append(b.Scope.Ancestors(table), table), func(owner *catalog.Table) bool {
-		return slices.ContainsFunc(owner.Triggers, func(def *catalog.Trigger) bool { return def.ID == t.Def.ID })
-	})
+	if table == nil {
+		return nil
+	}
+	for _, owner := range append(b.Scope.Ancestors(table), table) {
+		for _, def := range owner.Triggers {
+			if def.ID == t.Def.ID {
+				routine := catalog.Get[*catalog.Routine](b.Scope.Snapshot, def.Routine)
+				return &exec.Trigger{Def: def, Table: table, Event: t.Event, Routine: routine}
+			}
+		}
+	}
+	return nil
 }
 
 // referenceNow returns a foreign key as the catalog has it now, which may be not at all.

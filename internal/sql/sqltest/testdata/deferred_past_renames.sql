@@ -47,3 +47,35 @@ BEGIN; INSERT INTO child VALUES (7, 7); TRUNCATE other CASCADE; INSERT INTO p VA
 	TRUNCATE TABLE
 	INSERT 0 1
 	COMMIT
+
+# So do deferred triggers, which then know the new names, and run their function as it is by then.
+CREATE SCHEMA books; CREATE TABLE books.lines (n int); CREATE TABLE seen (what text)
+	CREATE SCHEMA
+	CREATE TABLE
+	CREATE TABLE
+CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+	CREATE FUNCTION
+CREATE CONSTRAINT TRIGGER one AFTER INSERT ON books.lines INITIALLY DEFERRED FOR EACH ROW WHEN (new.n > 0) EXECUTE FUNCTION see()
+	CREATE TRIGGER
+BEGIN; INSERT INTO books.lines VALUES (0), (1); ALTER TRIGGER one ON books.lines RENAME TO two; ALTER TABLE books.lines RENAME n TO m
+	BEGIN
+	INSERT 0 2
+	ALTER TRIGGER
+	ALTER TABLE
+ALTER TABLE books.lines RENAME TO entries; ALTER SCHEMA books RENAME TO ledger
+	ALTER TABLE
+	ALTER SCHEMA
+CREATE OR REPLACE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS \
+$$BEGIN INSERT INTO seen VALUES (concat_ws(' ', tg_name, tg_table_schema, tg_table_name, to_json(new))); RETURN NULL; END$$
+	CREATE FUNCTION
+SAVEPOINT s; ALTER TABLE ledger.entries RENAME TO gone; ROLLBACK TO s; TABLE seen
+	SAVEPOINT
+	ALTER TABLE
+	ROLLBACK
+	what:text
+	SELECT 0
+COMMIT; TABLE seen
+	COMMIT
+	what:text
+	two ledger entries {"m":1}
+	SELECT 1
