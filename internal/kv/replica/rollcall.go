@@ -145,6 +145,6 @@ func (l *leader) reliesOn(nodes []base.NodeID) bool {
 		if id == l.r.id {
 			return l.r.raft.Commit() >= most // its own log is durable up to there
 		}
-		return !slices.Contains(nodes, id.Node()) && l.follower(id).Match() >= most
+		return !slices.Contains(nodes, id.Node()) && !l.shard.removed(id.Node()) && l.follower(id).Match() >= most
 	})
 }
