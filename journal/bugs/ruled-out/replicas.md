@@ -1,0 +1,25 @@
+# Replication, disks and membership: suspicions that were ruled out
+
+The runs by hand had real processes on one machine.
+
+- **`status` or a drain misjudges a node whose replication is cut while its probes pass.** It did in 2 of 600 simulated
+  cases, each with a filter that drops messages by their port. No network can: probes and replication share one TCP
+  connection, and a node whose shards have stopped is found stalled. With the Live or the Bulk connection cut instead, or
+  one direction of the Live one, none of the same 600 was misjudged. `TestNodesThatCannotTakePartAreNoVotes` in `sim`.
+- **R6's tests might pass without the fix.** Each of the six was seen to fail with its part undone. The larger reserve of a
+  small disk had no test, and now has `TestASmallDiskKeepsALargerShareFree` in `disk/datadir`. K40 is R6.
+- **Damage to an old part of the log that only a leader reads.** By hand, once: the leader exited and named the segment and
+  offset, and the follower got the right rows from its successor. `TestEveryDamagedByteIsNoticedOrHarmless` in `disk/raftlog`.
+- **Torn sectors.** `TestAgainstAPlainLogThroughCrashes` in `disk/raftlog` keeps each 32 unsynced bytes by chance.
+  A disk that lies about a sync is outside [the assumptions](../../../docs/guarantees.md).
+- **Drifting monotonic clocks.** Every run of the simulator gives each process an error of -200, 0 or 200 ppm.
+- **Power loss during a decommission.** The simulator's faults `shrink` and `blackout` meet in its random runs.
+- **Two disk formats in one cluster (K47).** By hand, once: five folders of format 11 were upgraded, one was emptied and
+  came back in format 12, ranges split, and all restarted with every row. That no node learns when all have upgraded
+  matters only to a release that speaks two protocols, and there is none.
+- **Followers far behind while ranges split, and then two lost disks.** This found nothing after
+  [the one bug](../new-snapshot-past-a-split-drops-a-half.md) was mended: 900 seeds of the episode `laggards`.
+
+Still not tried: a power cut under TLS, stores of over 500 MB, more than 20,000 ranges in a power cut, and the container,
+Kubernetes and systemd files. The read that took over 60 s after a power cut on xfs was not repeated. Seven more rounds on
+encrypted ext4 lost none of 62,261 transfers.
