@@ -166,6 +166,11 @@ type Txn interface {
 	// nearby replica. For a member of a group, that leaves out the rows which other members have written.
 	Newest(ctx context.Context) (base.Timestamp, error)
 
+	// Drew says that the transaction has taken a place in an order, such as a sequence's, behind all that have committed
+	// up to a past timestamp. It then commits only if no later one has written a row that it has been shown so far, even
+	// with the same contents. A group's earlier members count as behind it if it has seen their writes.
+	Drew(behind base.Timestamp)
+
 	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
 	Holds(span base.Span) bool
 	// ID is zero until the transaction has asked for a lock, or tried to commit.

@@ -128,7 +128,11 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 		s.drawing.Repeats = true
 		s.drawing.Stall = s.member.Stall
 	}
-	return s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, seen)
+	n, err := s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, seen)
+	if err == nil && s.txn.kv != nil {
+		s.txn.kv.Drew(s.drawing.Reserved)
+	}
+	return n, err
 }
 
 // endDrawing comes before anything that may wait for another transaction, or that the client can tell the time of. So

@@ -507,6 +507,9 @@ func (t *txn) UseKey(_ context.Context, key base.Key, value []byte) error {
 	return nil
 }
 
+// Drew does nothing: only tests of the real transactions put a row back as it was.
+func (t *txn) Drew(base.Timestamp) {}
+
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {
 	return max(t.snapshot, t.lockedUntil), nil
 }

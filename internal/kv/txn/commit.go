@@ -108,6 +108,9 @@ func (t *Txn) footprint() rpc.Footprint {
 		if e.peeked {
 			it.Digest = rpc.DigestRow(e.stored)
 		}
+		if e.ordersDraws() && e.drewBehind != 0 {
+			it.ReadAt = max(e.drewBehind, e.written)
+		}
 		it.ForUpdate = e.forUpdate && t.speculation != nil
 		switch {
 		case e.put:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -67,6 +68,7 @@ type executor struct {
 	turnedAway      int // newcomers to crowded rows, in the period that ends at the next time
 	turnedAwayUntil time.Duration
 
+	joins   atomic.Uint64 // how often a member has joined a group; it changes only under mu
 	outside outsideRows
 	recent  recentRows
 	hot     btree.Map[base.Key, heat] // see hot.go
@@ -389,6 +391,7 @@ func (x *executor) join(m *Member) error {
 		guard.TakePlace()
 	}
 	x.outside.note(m.newest, 0)
+	m.run.joins = x.joins.Add(1)
 	x.open.add(m.run)
 	m.group = nil
 	m.isRetry = m.returnsFrom != nil
@@ -428,6 +431,8 @@ func (x *executor) checkRows(m *Member) (err error) {
 		}
 		x.noteUse(m, e)
 		if current, known := x.row(key); known && !sameRow(current, e.stored) {
+			err = kv.ErrRunAgain
+		} else if x.overtaken(e) {
 			err = kv.ErrRunAgain
 		}
 		return err == nil

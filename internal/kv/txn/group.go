@@ -85,8 +85,10 @@ func (g *group) add(run *Txn) {
 		}
 		joint.forUpdate = joint.forUpdate || e.forUpdate
 		joint.viewed = joint.viewed || e.viewed
+		joint.drewBehind = earliest(joint.drewBehind, e.drewBehind)
 		if e.put {
 			joint.write = e.write
+			joint.joins = run.joins
 			whole.bytes += len(e.row)
 		}
 		return true

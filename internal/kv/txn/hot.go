@@ -147,6 +147,10 @@ type recentRows struct {
 type recentRow struct {
 	row []byte
 	set *rowSet
+
+	// These are for a row that a group has left, and are otherwise zero: see drew.go.
+	joins   uint64         // at least its writer's
+	written base.Timestamp // its commit, if that is not its set's
 }
 
 // rowSet is recent rows that are forgotten together.
@@ -154,6 +158,8 @@ type rowSet struct {
 	keys  []base.Key
 	until time.Duration
 	group *group // that wrote them, while it is being committed
+
+	committedAt base.Timestamp // of that group, once it has committed
 }
 
 func (r *recentRows) newSet(until time.Duration) *rowSet {
@@ -163,11 +169,17 @@ func (r *recentRows) newSet(until time.Duration) *rowSet {
 }
 
 func (r *recentRows) put(set *rowSet, key base.Key, row []byte) {
+	r.putOwn(set, key, recentRow{row: row})
+}
+
+// putOwn is put for a row that a group may have left.
+func (r *recentRows) putOwn(set *rowSet, key base.Key, row recentRow) {
+	row.set = set
 	set.keys = append(set.keys, key)
 	if r.rows == nil {
 		r.rows = map[base.Key]recentRow{}
 	}
-	r.rows[key] = recentRow{row, set}
+	r.rows[key] = row
 	if r.ordered != nil {
 		r.ordered.Insert(key)
 	}

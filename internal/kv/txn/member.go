@@ -317,6 +317,9 @@ func (m *Member) peek(ctx context.Context, entries []*entry) error {
 	}
 	var unknown []*entry
 	for _, e := range entries {
+		if !e.peeked {
+			e.joins = m.x.joins.Load()
+		}
 		stored, found, err := m.x.lookUp(m, e.key)
 		if err != nil {
 			return err

@@ -113,7 +113,7 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 	before := x.recent.newSet(now + keepUnapplied) // the replicas may show the group's writes for a while yet
 	g.txn.entries.Scan(func(key base.Key, e *entry) bool {
 		if e.put && e.peeked {
-			x.recent.put(before, key, e.stored)
+			x.recent.putOwn(before, key, recentRow{row: e.stored, joins: x.joins.Load(), written: e.written})
 			x.reserved.Set(key, g)
 		}
 		return true

@@ -136,8 +136,11 @@ func (x *executor) startCommit(g *group, now time.Duration) {
 	g.written = x.recent.newSet(never)
 	g.written.group = g
 	g.txn.entries.Scan(func(key base.Key, e *entry) bool {
+		if e.peeked {
+			e.written = x.recent.writtenAt(key)
+		}
 		if e.put {
-			x.recent.put(g.written, key, e.row)
+			x.recent.putOwn(g.written, key, recentRow{row: e.row, joins: e.joins})
 		}
 		return true
 	})
@@ -162,6 +165,7 @@ func (x *executor) decide(g *group, err error) {
 		took := min(now, x.stragglesAt(g)) - g.sealedAt
 		x.usualRound += (took - x.usualRound) / 8
 		g.written.until = now + keepCommitted(len(g.written.keys))
+		g.written.committedAt = g.txn.committedAt
 		x.stats.Groups++
 		x.stats.GroupMembers += int64(len(g.runs))
 		x.c.commits.Add(1)

@@ -35,6 +35,10 @@ type speculation struct {
 	notBefore   base.Timestamp // a replica must have every commit up to here
 	spans       []peekedSpan
 	rows, bytes int // that it has been shown
+
+	// Of the latest call of Drew that has changed anything: its timestamp, and rows at that time.
+	drewBehind base.Timestamp
+	drewAtRows int
 }
 
 // peekedSpan is the part of a span that a scan has read in one range.

@@ -66,6 +66,7 @@ type Txn struct {
 	speculation *speculation // nil unless it has begun to speculate
 	member      *Member      // nil unless it is a run of a shipped transaction
 	group       *group       // nil unless it is the one transaction by which a group commits
+	joins       uint64       // how many members had joined groups once such a run had
 	cameToJoin  bool         // such a run has come to its end, and so has fetched all its rows
 
 	lookUps *lookUps // of the request for locks that is under way, or nil
@@ -117,6 +118,11 @@ type entry struct {
 	inserting bool // it is expected to have no row
 	selected  bool // a Lock has had a use for its row: see kv.Op.Selects
 	forUpdate bool // it would have been locked, had the transaction not speculated
+
+	// See drew.go.
+	drewBehind base.Timestamp // if not zero, the peeked row may have no later version
+	joins      uint64         // how many members had joined when a member peeked, or when a group's last writer had
+
 	write
 }
 

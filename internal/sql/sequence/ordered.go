@@ -33,6 +33,9 @@ type Drawing struct {
 	// Stall, if not nil, is called before each wait for a reservation, and its result afterwards.
 	Stall func() (resume func())
 
+	// Reserved is when the latest value's block was. All that have committed up to then have drawn lower values.
+	Reserved base.Timestamp
+
 	since time.Time // its first call
 	drawn map[*ordered]tally
 }
@@ -77,6 +80,8 @@ type waiter struct {
 	done  chan struct{}
 	value int64
 	err   error
+
+	reserved base.Timestamp // see Drawing.Reserved
 }
 
 // invalidate forgets the latest block, and the one that is being reserved.
@@ -124,6 +129,7 @@ func (q *Allocators) NextInOrder(
 	if w.err != nil {
 		return 0, w.err
 	}
+	d.Reserved = w.reserved
 	// A RESTART deletes the old position, so a block that was reserved after one repeats the first values.
 	return w.value, pin.ConfirmNow(ctx)
 }
@@ -137,6 +143,7 @@ func (q *Allocators) takeOrWait(o *ordered, table *catalog.Table, d *Drawing, se
 	}
 	lateEnough := o.beganAt.After(d.since) && o.committedAt >= seen && time.Since(o.beganAt) < restLife
 	if lateEnough && o.rest.count > 0 && o.def == *table.Sequence {
+		d.Reserved = o.committedAt
 		return o.take(), nil
 	}
 	w := &waiter{table: table, want: max(growth*d.drawn[o].sinceTrip, o.usual.Load(), 1), done: make(chan struct{})}
@@ -264,6 +271,7 @@ func (r *reservation) finish(err error) {
 	enough := min(int64(len(r.served)), r.block.count) // fewer at the end of the sequence
 	for _, w := range r.served[:enough] {
 		w.value = o.take()
+		w.reserved = r.committedAt
 		close(w.done)
 	}
 	o.waiters = slices.Concat(r.served[enough:], o.waiters)

@@ -23,6 +23,15 @@ func (t *Table) rowMatches(it *rpc.Item, at base.Timestamp) bool {
 	return rpc.DigestRow(row) == it.Digest
 }
 
+// isRewritten reports whether an item that relies on its row's version too has a later one: see kv.Txn.Drew.
+func (t *Table) isRewritten(it *rpc.Item) bool {
+	if it.ReadAt == 0 {
+		return false
+	}
+	_, written := t.Get(it.Key, base.MaxTimestamp)
+	return written > it.ReadAt
+}
+
 // mismatchedSpan returns the first span that is not as its digest says, at a timestamp at which it is Readable.
 // A span counts as mismatched, too, if there are too many keys to look at.
 func (t *Table) mismatchedSpan(stretches []rpc.SpanItem, at base.Timestamp) (_ base.Span, found bool) {
@@ -77,7 +86,7 @@ func (t *Table) Conflicts(owner base.TxnID, part rpc.Footprint) (conflicts []rpc
 		}
 		if t.inUse(owner, it) {
 			conflicts = append(conflicts, rpc.Conflict{Key: it.Key})
-		} else if !t.rowMatches(it, base.MaxTimestamp) {
+		} else if !t.rowMatches(it, base.MaxTimestamp) || t.isRewritten(it) {
 			conflicts = append(conflicts, t.correction(it.Key))
 		}
 	}

@@ -1,0 +1,59 @@
+package txn
+
+import (
+	"cmp"
+
+	"regionfast/internal/base"
+)
+
+// A speculative run is validated by value. So it would outlast others that change a row and then put it back, as a
+// payment and its refund do, and would commit after them with a lower value of a sequence:
+//
+//	T  sees 100, draws 5 ...................................... commits 107
+//	A                      sees 100, draws 6, commits 110
+//	B                      sees 110, draws 7, commits 100       the entry with the highest id says 100
+//
+// A run that has drawn therefore relies on the versions of the rows that it had seen, too. Its leaseholders refuse a
+// version from after the reservation of its value. A member's row may rightly have a later one, by the executor's
+// previous group. So the executor itself makes sure that the member has seen the last member that wrote the row.
+
+// Drew is as in kv.Txn. A transaction that does not speculate relies on versions anyway.
+func (t *Txn) Drew(behind base.Timestamp) {
+	s := t.speculation
+	if s == nil || s.rows == s.drewAtRows && behind >= s.drewBehind || t.member != nil && t.member.rehearsing {
+		return
+	}
+	s.drewBehind = behind
+	s.drewAtRows = s.rows
+	t.entries.Scan(func(_ base.Key, e *entry) bool {
+		if e.ordersDraws() {
+			e.drewBehind = earliest(e.drewBehind, behind)
+		}
+		return true
+	})
+}
+
+// ordersDraws reports whether a run has seen a row, or would have locked a key that has none, as an advisory lock does.
+func (e *entry) ordersDraws() bool { return e.peeked && (e.stored != nil || e.forUpdate) }
+
+// earliest returns the lower of two timestamps, of which zero stands for none.
+func earliest(a, b base.Timestamp) base.Timestamp { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// overtaken reports whether a member that has drawn has missed another's write of a row. The caller holds x.mu.
+func (x *executor) overtaken(e *entry) bool {
+	if e.drewBehind == 0 {
+		return false
+	} else if joint, ok := x.open.txn.entries.Get(e.key); ok && joint.put {
+		return joint.joins > e.joins
+	}
+	return x.recent.rows[e.key].joins > e.joins
+}
+
+// writtenAt returns when a group has committed the row that the executor remembers, or zero if none has.
+func (r *recentRows) writtenAt(key base.Key) base.Timestamp {
+	recent, ok := r.rows[key]
+	if !ok {
+		return 0
+	}
+	return max(recent.written, recent.set.committedAt)
+}
