@@ -1,6 +1,9 @@
 package kv
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // The ways in which a transaction fails, each with its SQLSTATE. They may be wrapped, with detail for
 // the user. Only ErrAmbiguous leaves open whether it committed.
@@ -24,3 +27,7 @@ var (
 	// ErrWrongAssumption never reaches a client: see Options.Optimistic.
 	ErrWrongAssumption = errors.New("a guess was wrong")
 )
+
+// ErrLeaseholderFull is an ErrOutOfMemory that passes when other transactions end.
+var ErrLeaseholderFull = fmt.Errorf("%w: the node that leads its rows has no room for more locks or large commits",
+	ErrOutOfMemory)

@@ -21,7 +21,7 @@ const (
 
 var transient = []error{
 	kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrConflict, kv.ErrAmbiguous, kv.ErrTooOld, context.DeadlineExceeded,
-	kv.ErrOutOfMemory, // others' large transactions end
+	kv.ErrLeaseholderFull,
 }
 
 // IsTransient reports whether an error is one that time may cure.

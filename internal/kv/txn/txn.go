@@ -409,7 +409,7 @@ func refusal(reply *rpc.Reply) error {
 	case rpc.TooLarge:
 		return fmt.Errorf("%w: an update writes each row whole, and these do not fit in a log entry", kv.ErrTooLarge)
 	case rpc.OutOfMemory:
-		return fmt.Errorf("%w: the node that leads its rows has no room for more locks or large commits", kv.ErrOutOfMemory)
+		return kv.ErrLeaseholderFull
 	case rpc.Backlogged:
 		return kv.ErrBacklogged
 	}
