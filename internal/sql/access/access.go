@@ -130,6 +130,9 @@ func Memberships(s *catalog.Snapshot, role *catalog.Role) iter.Seq[*catalog.Role
 	}
 }
 
+// forSuperusers is the tables of pg_catalog that PostgreSQL keeps from other roles. They hold no secret here.
+var forSuperusers = []string{"pg_authid", "pg_largeobject", "pg_user_mapping"}
+
 // Held returns what a role may do to a relation or a routine. A nil role is one that has been dropped.
 func Held(s *catalog.Snapshot, role *catalog.Role, object catalog.Object) (held catalog.Privileges) {
 	t, _ := object.(*catalog.Table)
@@ -138,6 +141,8 @@ func Held(s *catalog.Snapshot, role *catalog.Role, object catalog.Object) (held 
 		return 0
 	case role.Superuser:
 		return allOn(kindOf(object))
+	case t != nil && t.Parent == catalog.PgCatalog && slices.Contains(forSuperusers, t.Name):
+		return 0
 	case t != nil && t.Kind != catalog.Stored && catalog.IsSystem(t):
 		return Select
 	}

@@ -29,7 +29,7 @@ func init() {
 	inquiry("has_any_column_privilege", types.RegClass, onColumns, scope.mayUseTable)
 	inquiry("has_sequence_privilege", types.RegClass, "select update usage", scope.mayUseSequence)
 	inquiry("has_function_privilege", types.RegProcedure, "execute", scope.mayCall)
-	inquiry("has_schema_privilege", types.RegNamespace, "usage create", scope.mayEnter)
+	inquiry("has_schema_privilege", types.RegNamespace, "usage create", scope.mayUseSchema)
 	inquiry("has_type_privilege", types.RegType, "usage", scope.mayEnter)
 	inquiry("has_database_privilege", nil, "connect create temporary temp", scope.mayEnter)
 	inquiry("pg_has_role", types.RegRole, "member usage", scope.isMember)
@@ -67,6 +67,13 @@ func (s scope) mayCall(q question) (types.Value, error) {
 		return types.NewBool(q.role.Superuser || !q.toGrant), nil
 	}
 	return types.Null, nil
+}
+
+func (s scope) mayUseSchema(q question) (types.Value, error) {
+	if catalog.Get[*catalog.Schema](s.Snapshot, q.object) == nil && !q.role.Superuser {
+		return types.Null, nil
+	}
+	return s.mayEnter(q)
 }
 
 // mayEnter answers for schemas, types and databases, which every role may use and only a superuser change.

@@ -58,6 +58,10 @@ SELECT has_function_privilege('asker', oid, 'execute') FROM pg_proc WHERE pronam
 	has_function_privilege:bool
 	t
 	SELECT 1
+SELECT has_schema_privilege('asker', 99999::oid, 'usage'), has_schema_privilege('asker', 'pg_catalog', 'usage'), has_table_privilege('asker', 'pg_authid', 'select')
+	has_schema_privilege:bool | has_schema_privilege:bool | has_table_privilege:bool
+	NULL | t | f
+	SELECT 1
 SET ROLE maker
 	SET
 	is_superuser = off
@@ -74,6 +78,8 @@ SELECT has_function_privilege('asker', 'closed()', 'execute'), has_function_priv
 	f | t
 	SELECT 1
 ALTER DEFAULT PRIVILEGES FOR ROLE asker GRANT SELECT ON TABLES TO maker
+	ERROR 42501
+SELECT FROM pg_authid
 	ERROR 42501
 CREATE TABLE copied (LIKE t)
 	ERROR 42501

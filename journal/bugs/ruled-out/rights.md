@@ -1,0 +1,16 @@
+# Ruled out: privileges, logins and memory
+
+| Suspicion | How it was settled | Test |
+| --- | --- | --- |
+| The salts of unknown roles, no connection for `admin`, and an uncounted picture of the locks | All three were real: [X8](../x8-salts-show-which-roles-exist.md) and [seven small holes](../new-small-holes-in-defences.md). Their tests, and those of O17 and of the timer on the catalog's lock, fail with the fixes taken out. | in those files |
+| A renamed segment of the archive moves `restore --at` | A segment holds what its name says, and one that differs is corrupt. | `TestASegmentIsNotBelievedUnderAnotherTime` |
+| A recycled segment of the log reuses its keystream | It gets a new salt when it is opened. | `TestARecycledFileGetsANewKey` |
+| Intermediate authorities | Five nodes and `admin` ran on certificates of one. A certificate that a client's had signed was refused. | by hand |
+| A node's certificate runs out while it runs | Open links and sessions went on committing. New clients refused the node, a restart said why, and new files were taken up without a restart. | by hand; `TestRenewedCertificateIsPickedUpAndABrokenOneIsNot` |
+| Damaged handshakes | 1,200 mutated TLS hellos and SCRAM messages, on all three ports, logged nobody in and caused no panic. | by hand |
+| The console in a browser | Chromium logged in by the link and drew the page. The page sets no HTML from data, and its policy allows only its own scripts. | by hand |
+| A revocation during faults, in five regions | After a REVOKE with one node paused or killed, 24 of 24 reads failed, on that node too when it came back. | by hand |
+| `as_of` shows a dropped column | The read fails with `72000`. | by hand |
+| Malformed frames from a node | Not tried. SECURITY.md says that nodes trust each other fully. | |
+| Privileges on rows differ from PostgreSQL 15's | 26,000 trials of 100 statements on 16 kinds of relation, under each set of grants, gave no role a row or a write that PostgreSQL refuses. We are stricter about a table or a function that the statement names but never comes to, and leave more out of an error's detail. The rest is [mended](../new-small-privileges-unchecked.md). | `shown_to_a_role.sql` |
+| Extreme arguments and deep nesting | 100,000 calls of built-in functions and 150 hostile statements caused no panic and overflowed no stack. [Four functions](../new-array-search-ignores-cancel.md) ignored a cancellation. A JSON path or a `parse_ident` of 20 MB now fails by its size. | by hand |
