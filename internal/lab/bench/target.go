@@ -165,7 +165,7 @@ func (t *Target) leaseMoves(ctx context.Context) (moved, placed int64, err error
 // count sums a metric over all nodes.
 func (t *Target) count(ctx context.Context, metric string) (sum int64, err error) {
 	for _, n := range t.Nodes {
-		page, err := call(ctx, "http://"+n.HTTP+"/metrics", nil)
+		page, err := call(ctx, "http://"+n.HTTP+"/metrics?scope=node", nil)
 		if err != nil {
 			return 0, err
 		}
