@@ -3,9 +3,12 @@ package sim
 // These lose a region at awkward moments, and demand promise 3 all the same.
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/sim/world"
 )
 
@@ -116,4 +119,46 @@ func TestANodeWhoseLinksKeepBreakingGivesUpItsLeases(t *testing.T) {
 			c.fail("it has kept its leases\n%s", c.describe())
 		}
 	})
+}
+
+// flapLinks loses what one node sends to some others, for a part of every period.
+func (c *cluster) flapLinks(from *node, to []*node, down, period time.Duration) {
+	c.drop(func(m world.Message) bool {
+		return m.From.Node == from.ID && slices.Contains(ids(to), m.To) && c.Now()%period < down
+	})
+}
+
+// The node keeps its majority, and so its leases. Each break is too short to end its liveness.
+func TestGatewaysGoRoundALinkThatKeepsBreaking(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		holder, gateway := c.pin(world.USEast), c.in(world.EUWest)[0]
+		c.flapLinks(holder, []*node{gateway}, 800*ms, 1200*ms)
+		c.pass(7 * second)
+		waits := c.keepSending(gateway, 1, c.Now()+10*second, &order{prompt: true, statements: []statement{rewriting("a0")}})
+		c.pass(10 * second)
+		if len(*waits) < 15 {
+			c.fail("the gateway's client has waited %v", *waits)
+		}
+		c.Intercept = c.intercept
+	})
+}
+
+// A third of what the catalog's leaseholder sends is lost, which is too little to make it sick.
+func TestASchemaChangesWithin10sBesideANodeThatLosesAThirdOfItsMessages(t *testing.T) {
+	knownbug.Allow(t, "lossy-links", symptomOf(t, idle, func(c *cluster) error {
+		east, west, _ := c.leaseEverywhere()
+		c.flapLinks(east, without(c.nodes, east), 280*ms, 780*ms)
+		end := c.Now() + 25*second
+		for _, n := range c.nodes {
+			c.keepSending(n, 1, end, using("v0", adding("b0")))
+		}
+		waits := c.keepSending(west, 1, end, replacing("v0"))
+		c.pass(end - c.Now())
+		c.Intercept = c.intercept
+		c.pass(recovery)
+		if len(*waits) == 0 || slices.Max(*waits) > recovery {
+			return fmt.Errorf("the changes took %v", *waits)
+		}
+		return nil
+	}))
 }

@@ -19,7 +19,7 @@ import (
 func (c *cluster) keepSending(n *node, clients int, until time.Duration, o *order) *[]time.Duration {
 	waits := new([]time.Duration)
 	for range clients {
-		s := &session{c: c, ctx: context.Background(), process: n.process, db: n.DB(), groups: n.Groups()}
+		s := &session{c: c, ctx: context.Background(), process: n.process, db: n.DB(), groups: n.Groups(), views: n.views}
 		n.process.Go(func() {
 			for began := c.Now(); began < until; began = c.Now() {
 				if err := s.runUntilSettled(o); err == nil {

@@ -10,9 +10,11 @@ two, so no link counted as broken. Handing a lock on takes several trips, and ne
 
 **Fix.** A link that has lost half of its last eight probes counts as broken. If most of a node's links do, it reports
 `cannot replicate` and lets its leases lapse. A probe is lost once a later one has been answered, so a slow link loses none.
+Gateways go round a single link that has lost three, until it loses no more.
 
 A wrong guess: to call such a node only slow. It then tried to transfer its leases, and lost those messages too.
 
-**Test.** `TestAFlappingRegionStopsNoRowFor10s` in `sim`, with seed 12, and `TestANodeWhoseLinksKeepBreakingGivesUpItsLeases`.
+**Test.** `TestAFlappingRegionStopsNoRowFor10s` in `sim`, with seed 12, `TestANodeWhoseLinksKeepBreakingGivesUpItsLeases`
+and `TestGatewaysGoRoundALinkThatKeepsBreaking`. [Milder flaps](new-lossy-links.md) are not mended.
 
 **Cost.** None.

@@ -59,6 +59,7 @@ type link struct {
 
 	latest [window]sentProbe // the newest first
 	heard  time.Duration     // when the newest probe that has been answered was sent
+	lossy  bool              // gateways go round it: it has lost several probes, and goes on losing some
 
 	excused   time.Duration // how long a large message may hold the probes up, or zero
 	excusedAt time.Duration // when that message was sent
@@ -181,7 +182,8 @@ func (m *Monitor) probeLinks(live []Peer) time.Duration {
 			l.excused = 0
 		}
 		delays = append(delays, l.delay(peer.RoundTrip))
-		if l.silence() >= brokenAfter {
+		l.lossy = l.lost() >= lossyAfter-1 || l.lossy && l.lost() > 0
+		if l.silence() >= brokenAfter || l.lossy {
 			broken = append(broken, peer.ID)
 		}
 		l.unanswered++
