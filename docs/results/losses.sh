@@ -25,9 +25,9 @@ mkdir -p "$LOGS"
 
 # bench NAME ARGUMENT... prints the verdicts of a run, which come only after its ledger has passed the check.
 bench() {
-	local name=$1
-	shift
-	if "$REGIONFAST" bench "$@" --ranges 60000 --cores-per-region "$CORES" --trace >"$LOGS/$name.txt" 2>&1; then
+	local name=$1 kind=$2
+	shift 2
+	if "$REGIONFAST" bench "$kind" --ranges 60000 --cores-per-region "$CORES" --trace "$@" >"$LOGS/$name.txt" 2>&1; then
 		grep -E '^(VERDICT|Peak:)' "$LOGS/$name.txt" | sed "s/\$/ ($name)/"
 	else
 		echo "FAILED: $(tail -n 1 "$LOGS/$name.txt") ($name)"
@@ -86,8 +86,8 @@ part_many() {
 part_function() {
 	local ways=(cut kill)
 	for run in ${RUNS:-$(seq 5)}; do
-		bench "function-$run" ledger --function --rate 1500 --duration 50s --lose-at 5s --memory 3GiB \
-			--lose us-east --lose-how "${ways[run % 2]}"
+		bench "function-$run" ledger --function --rate 1500 --ranges 6000 --memory 3GiB --duration 50s --drain 3s \
+			--lose us-east --lose-how "${ways[run % 2]}" --lose-at 5s --no-sweep
 	done
 }
 
