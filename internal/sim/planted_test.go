@@ -62,6 +62,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"leases that cannot be transferred stay", "ASickNodeWhoseTransfers", "cluster/health/surrender.go", "s.began = now", ""},
 	{"probes fit in one packet", "ASickNodeThatCannot", "cluster/health/probes.go", "probeBytes = 1536", "probeBytes = 16"},
 	{"lost probes are not counted", "ANodeWhoseLinksKeepBreaking", "cluster/health/probes.go", "l.lost() >= lossyAfter", "false"},
+	{"no detour round a lossy link", "GatewaysGoRoundALinkThatKeeps", "cluster/health/probes.go", " || l.lossy {", " {"},
 	{"a majority may be sick", "OnlyAMinority", "cluster/health/judge.go", "min(len(peers)/2, live)", "live"},
 	{"a delay is not compared with the peers'", "Hiccups", "cluster/health/gauge.go", "g.tolerated + slowerBy*peers", "g.tolerated"},
 

@@ -26,6 +26,8 @@ const (
 	// lossyAfter of its latest probes counts as broken. A single break that loses so many also ends the
 	// peer's liveness, and the link then starts afresh.
 	lossyAfter = window / 2
+	// detourAfter is lower, because a needless detour costs less than a needless failover.
+	detourAfter = lossyAfter - 1
 )
 
 // padding is random, or the transport might compress it.
@@ -182,7 +184,7 @@ func (m *Monitor) probeLinks(live []Peer) time.Duration {
 			l.excused = 0
 		}
 		delays = append(delays, l.delay(peer.RoundTrip))
-		l.lossy = l.lost() >= lossyAfter-1 || l.lossy && l.lost() > 0
+		l.lossy = l.lost() >= detourAfter || l.lossy && l.lost() > 0
 		if l.silence() >= brokenAfter || l.lossy {
 			broken = append(broken, peer.ID)
 		}
