@@ -24,6 +24,8 @@ const (
 	tryTimeout = 10 * time.Second
 )
 
+const unreadTooLong = "This node has been unable to read them for too long."
+
 // Hub is one node's part in notifications. It does nothing until it is used, and is safe for concurrent use.
 type Hub struct {
 	life    func() context.Context // ends when the node stops
@@ -107,13 +109,18 @@ func (h *Hub) awaitPoll(ctx context.Context, then func(snapshot base.Timestamp))
 
 func (h *Hub) pollWhileNeeded() {
 	var cursor base.Timestamp // all that was committed up to here has been handed to the listeners
+	readAt := time.Now()      // when the poll began that has set it
 	for p := h.beginPoll(); p != nil; p = h.beginPoll() {
 		began := time.Now()
 		var snapshot base.Timestamp
 		snapshot, p.err = h.poll(cursor)
 		if p.err == nil {
 			cursor = snapshot
+			readAt = began
 			h.tellWaiters(p, snapshot)
+		} else if time.Since(readAt) >= retention { // a node that stays cut off never learns the cluster's time
+			h.dropListeners(unreadTooLong)
+			cursor = 0
 		}
 		close(p.done)
 		// However many commits hurry it, the node rests for a part of the time that a poll takes.
@@ -166,7 +173,7 @@ func (h *Hub) poll(cursor base.Timestamp) (base.Timestamp, error) {
 		return 0, err
 	}
 	if cursor != 0 && snapshot.Sub(cursor) >= retention {
-		h.dropListeners("This node has been unable to read them for too long.")
+		h.dropListeners(unreadTooLong)
 		cursor = 0
 	}
 	// Even the first poll reads, since that makes later commits take timestamps above its snapshot.
