@@ -36,17 +36,7 @@ func init() {
 		onSequence("setval", of(types.RegClass, types.Int8), (*Session).setval),
 		onSequence("setval", of(types.RegClass, types.Int8, types.Bool), (*Session).setval),
 		function("pg_sequence_last_value", builtin.Volatile, types.Int8, of(types.RegClass), (*Session).lastValue),
-		function("lastval", builtin.Volatile, types.Int8, nil, func(s *Session, _ []types.Value) (types.Value, error) {
-			if s.drawn.Latest == 0 {
-				return types.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
-			}
-			if sequence := catalog.Get[*catalog.Table](s.pin.Snapshot(), s.drawn.Latest); sequence != nil {
-				if err := s.permitSequence("currval", sequence); err != nil {
-					return types.Null, err
-				}
-			}
-			return types.NewInt(s.drawn.Current[s.drawn.Latest]), nil
-		}),
+		function("lastval", builtin.Volatile, types.Int8, nil, (*Session).lastval),
 	)
 }
 
@@ -56,6 +46,14 @@ func (s *Session) sequenceByOID(oid types.Value) (*catalog.Table, error) {
 		return nil, sqlerr.New(sqlerr.WrongObjectType, "%q is not a sequence", types.RegClass.Format(&s.env, oid))
 	}
 	return table, nil
+}
+
+func (s *Session) lastval([]types.Value) (types.Value, error) {
+	table := catalog.Get[*catalog.Table](s.pin.Snapshot(), s.drawn.Latest)
+	if table == nil {
+		return types.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
+	}
+	return types.NewInt(s.drawn.Current[table.ID]), s.permitSequence("currval", table)
 }
 
 // lastValue is pg_sequence_last_value, which is NULL until a value has been drawn.
