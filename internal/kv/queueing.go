@@ -25,8 +25,8 @@ type Queueing struct {
 // Reset readies it for the client's next transaction.
 func (q *Queueing) Reset() { *q = Queueing{CanShip: q.CanShip} }
 
-// MaxQueueing leaves a client that waits for 45 s time for a failover, and for the rest of its transaction.
-const MaxQueueing = 25 * time.Second
+// MaxQueueing is under half of the 45 s that a patient client waits. The rest is left for an outage.
+const MaxQueueing = 20 * time.Second
 
 // ErrLongQueue ends a run that had better be shipped than queue for a lock. It never reaches a client.
 var ErrLongQueue = fmt.Errorf("%w: many transactions wait for one of its rows", ErrConflict)

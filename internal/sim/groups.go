@@ -75,6 +75,9 @@ func (c *cluster) serveShipments(n *node) {
 
 func (s *session) runAsMember(sent *shipment, member kv.Member) error {
 	s.offer = &kv.Speculation{Start: func() bool { return true }, Member: member}
+	if sent.order.limited {
+		s.queueing = new(kv.Queueing)
+	}
 	for {
 		sent.written = true
 		err := s.run(sent.order, true)

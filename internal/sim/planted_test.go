@@ -333,7 +333,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a long queue refuses nobody", "AQueueThatIsTooLong", "kv/txn/queueing.go", "> kv.MaxQueueing:", "> time.Hour:"},
 	{"an idle holder makes a long queue", "NobodyIsRefused", "kv/txn/queueing.go",
 		"min(now-w.movedAt, rpc.LongestHandover)", "now - w.movedAt"},
-	{"a member waits for ever in a crowd", "NobodyWaits45sIn", "kv/txn/executor.go", "> maxMemberWait &&", "> time.Hour &&"},
+	{"a member waits for ever in a crowd", "NobodyWaits45sIn", "kv/txn/queueing.go", "|| moves < fewMoves {", "|| true {"},
 	{"whole transactions stay in a long queue", "WholeTransactionsLeave", "kv/txn/queueing.go",
 		"reply.Ahead >= longQueue &&", "false &&"},
 	{"additions stay in groups", "WholeTransactionsLeave", "kv/txn/hot.go", "if viewed {", "if true {"},

@@ -50,7 +50,7 @@ func TestAQueueThatIsTooLongRefusesItsYoungestEarly(t *testing.T) {
 		c.pass(5 * second)
 		waiting := slices.DeleteFunc(slices.Clone(flood), func(k *call) bool { return errors.Is(k.err, kv.ErrCrowded) })
 		if len(waiting) > 60 || len(waiting) < 5 {
-			c.fail("%d of the flood have not been refused, and the row has time for about 25", len(waiting))
+			c.fail("%d of the flood have not been refused, and the row has time for about 30", len(waiting))
 		}
 		c.within(kv.MaxQueueing, "all have an answer", allDone(flood))
 		c.within(0, "the elders commit", allCommitted(elders...))
@@ -60,10 +60,11 @@ func TestAQueueThatIsTooLongRefusesItsYoungestEarly(t *testing.T) {
 func TestNobodyIsRefusedForAFewSlowHolders(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		c.send(c.nodes[0], teller(40*second, "a0"))
-		c.sendMany(8, func() *order { return teller(5*second, "b0") })
+		c.sendMany(7, func() *order { return teller(6*second, "b0") })
 		c.pass(second)
 		calls := c.sendMany(20, func() *order { return limited(teller(0, "a0")) })
-		calls = append(calls, c.send(c.nodes[1], lockingBoth("a0", "a1")), c.send(c.nodes[2], limited(teller(0, "b0"))))
+		calls = append(calls, c.send(c.nodes[1], limited(lockingBoth("a0", "a1"))))
+		calls = append(calls, c.send(c.nodes[2], limited(teller(0, "b0"))))
 		c.within(60*second, "all commit", allCommitted(calls...))
 	})
 }

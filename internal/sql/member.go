@@ -75,6 +75,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 		}
 		got.answers = client.answers
 		got.contended = member.Contended()
+		got.spent = s.queueing.Spent
 	}
 	return codec.Append(nil, &got)
 }

@@ -72,7 +72,7 @@ const maxAttempts = 16
 
 const (
 	// After minAttempts, no run begins that is likely to end after maxRetryTime. The client is told before it gives up.
-	minAttempts, maxRetryTime = 2, kv.MaxQueueing + 5*time.Second
+	minAttempts, maxRetryTime = 2, kv.MaxQueueing + 2*time.Second
 	// longestLostRun is the most that one run or shipment counts for in that, since it may have met an idle holder.
 	longestLostRun = kv.MaxQueueing / 2
 )

@@ -2,26 +2,28 @@ package sql
 
 import (
 	"bytes"
+	"context"
 	"runtime/debug"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"regionfast/internal/base/codec"
 	"regionfast/internal/kv"
 )
 
 func TestAWholeTransactionIsNotRunAgainForMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, db := open(t, threeRows)
-		const slow = "UPDATE t SET v = v * 2 WHERE id = 2 AND pg_sleep(6) IS NOT NULL"
+		const slow = "UPDATE t SET v = v * 2 WHERE id = 2 AND pg_sleep(5) IS NOT NULL"
 		db.FailCommits(kv.ErrConflict, kv.ErrConflict)
 		c.expect(slow, "UPDATE 1")
 
 		db.FailCommits(slices.Repeat([]error{kv.ErrConflict}, maxAttempts)...)
 		began := time.Now()
 		c.expect(slow, "ERROR 40001")
-		if took := time.Since(began); took > 35*time.Second {
+		if took := time.Since(began); took > 25*time.Second {
 			t.Errorf("the client was told after %v", took)
 		}
 	})
@@ -45,4 +47,20 @@ func TestEachTransactionOfAProcedureHasItsOwnTimeToQueue(t *testing.T) {
 	if len(spent) < 2 || slices.Max(spent) > 0 {
 		t.Errorf("its transactions began with %v spent", spent)
 	}
+}
+
+// crowdedExecutor is a kv.Groups that sends each transaction back, after it has long waited in a crowd.
+type crowdedExecutor struct{ absentExecutor }
+
+func (*crowdedExecutor) Ship(context.Context, []byte) ([]byte, error) {
+	return codec.Append(nil, &receipt{fate: sentBack, spent: maxRetryTime}), nil
+}
+
+func TestATransactionThatIsSentBackHasUsedUpItsTime(t *testing.T) {
+	c, db := open(t, threeRows)
+	const pay = "UPDATE t SET v = v * v"
+	c.shipAll(pay).shipments++
+	c.engine.config.Groups = new(crowdedExecutor)
+	db.FailCommits(kv.ErrConflict, kv.ErrConflict, kv.ErrConflict)
+	c.expect(pay, "ERROR 40001")
 }

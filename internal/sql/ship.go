@@ -176,7 +176,7 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 	}
 	switch got.fate {
 	case sentBack:
-		s.queueing.Spent += min(time.Since(sentAt), longestLostRun)
+		s.queueing.Spent = max(got.spent, s.queueing.Spent+min(time.Since(sentAt), longestLostRun))
 		return false, nil
 	case withdrawn:
 		return true, cmp.Or(ctx.Err(), errWithdrawn)

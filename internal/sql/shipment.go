@@ -52,6 +52,7 @@ type receipt struct {
 	answers   []answer
 	err       *sqlerr.Error // nil if it has committed
 	state     sessionState
+	spent     time.Duration // see kv.Queueing
 }
 
 type fate uint8
@@ -169,6 +170,7 @@ func (r *receipt) Code(c *codec.Coder) {
 	codec.Slice(c, &r.answers, (*answer).code)
 	codec.Optional(c, &r.err, codeError)
 	r.state.code(c)
+	codec.Uint(c, &r.spent)
 }
 
 func codeError(e *sqlerr.Error, c *codec.Coder) {

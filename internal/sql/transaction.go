@@ -405,7 +405,7 @@ func (s *Session) end() {
 	if s.txn.listens != nil { // if the commit failed, it may have subscribed to more
 		s.listener.Keep(s.listener.Channels())
 	}
-	if !s.attempt.oneShot || s.attempt.final { // or else it may run again
+	if s.member == nil && (!s.attempt.oneShot || s.attempt.final) { // or else it may run again
 		s.queueing.Spent = 0
 	}
 	s.account.ResetWork()

@@ -18,20 +18,21 @@ that was 1,510 and 56. After [P1](p1-whole-transfer-starves.md) was mended, a pa
 
 - A member is sent back only after losing its turn 13 times in a row.
 - A leaseholder measures how fast each lock changes hands, and tells each waiter how long it has yet to wait. If that and
-  its earlier waits come to over 25 s, it gets `53000` at once. Its retry keeps its age. A member gets `53000` after 30 s.
+  its earlier waits come to over 20 s, it gets `53000` at once. Its retry keeps its age. So does a member after 20 s.
 - Neither happens behind an idle holder, where PostgreSQL would wait too. Time counts only while the lock changes hands,
   or while its holder says that it waits in a queue that moves, or is one-shot and taking locks. No other holder counts
   for over 2.5 s.
 - A transaction that has waited for 2 s lends its age to the holders, and so on down the chain.
-- Lost runs count too, and no run begins that is likely to end after 30 s. The client gets the `40001` instead.
+- Lost runs count too, and no run begins that is likely to end after 22 s. The client gets the `40001` instead.
 
+The limit was 25 s at first, and 30 s for members. An outage of 17 s then still took a payment over 45 s.
 To let a recall stop yielding to others after two tries changed nothing in the simulator, and was dropped.
 
 **Test.** `TestNobodyWaits45sInACrowdOnSeveralHotRows` and the other scenarios in `sim/queueing_test.go`,
 `TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen` in `sim`, `TestAQueueThatWouldTakeAMinuteRefusesItsLastClients` in
 `server/node`, and `TestAWholeTransactionIsNotRunAgainForMinutes` in `sql`.
 
-**Cost.** Availability: a transaction that would have waited for over 25 s now fails with `53000`, with no fault. Protocol:
+**Cost.** Availability: a transaction that would have waited for over 20 s now fails with `53000`, with no fault. Protocol:
 the request `Hasten`, and two questions between gateways.
 
 ## Runs

@@ -123,9 +123,7 @@ func (c *Coordinator) Begin(options kv.Options) kv.Txn {
 		t.member = offer.Member.(*Member)
 		t.member.run = t
 		t.member.session = options.Session
-		if options.Queueing != nil {
-			t.member.spentBefore = options.Queueing.Spent
-		}
+		t.member.noteQueueing(options.Queueing)
 	}
 	return t
 }

@@ -32,9 +32,9 @@ const (
 	maxBatchBytes = 2 << 20
 	// maxWaitingForEvent bounds the members that wait for one lock, so that there is room left for other rows.
 	maxWaitingForEvent = 2048
-	// A member that still waits after maxMemberWait is refused, once fewMoves of its waits have ended or moved on. So
-	// it waits for ever behind an idle holder, as in PostgreSQL, but not in a crowd.
-	maxMemberWait, fewMoves = kv.MaxQueueing + 5*time.Second, 8
+	// A member's time counts towards kv.MaxQueueing once fewMoves of its waits have ended or moved on. So it waits for
+	// ever behind an idle holder, as in PostgreSQL, but not in a crowd.
+	fewMoves = 8
 	// A newcomer finds out that its row is crowded only by running, for about 0.1 ms. After maxTurnedAway of those in
 	// one turnAwayPeriod, which is a fifth of a core, all newcomers are turned away before they run.
 	maxTurnedAway, turnAwayPeriod = 20, 10 * time.Millisecond
@@ -252,7 +252,7 @@ func (x *executor) awaitEvent(ctx context.Context, m *Member) error {
 	var err error
 	m.moves -= awaited.moves
 	for !awaited.happened && err == nil {
-		if m.spentBefore+x.c.cfg.Host.Now()-m.admittedAt > maxMemberWait && m.moves+awaited.moves >= fewMoves {
+		if m.hasQueuedTooLong(m.moves + awaited.moves) {
 			err = kv.ErrCrowded
 			break
 		}
@@ -262,6 +262,7 @@ func (x *executor) awaitEvent(ctx context.Context, m *Member) error {
 		err = ctx.Err()
 	}
 	m.moves += awaited.moves + 1
+	m.hasQueuedTooLong(m.moves) // its gateway is told the time, if it is sent back
 	awaited.waiters = slices.DeleteFunc(awaited.waiters, func(waiter *Member) bool { return waiter == m })
 	x.mu.Unlock()
 	return cmp.Or(err, ctx.Err())

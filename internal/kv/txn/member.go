@@ -58,7 +58,8 @@ type Member struct {
 	overruns, blames, refusals int // see the constants above
 
 	admittedAt  time.Duration
-	spentBefore time.Duration // at its gateway: see kv.Queueing
+	queueing    *kv.Queueing  // or nil
+	spentBefore time.Duration // at its gateway
 	moves       int           // see fewMoves
 
 	// Only the member's own task changes the next four, so it may read them without executor.mu.

@@ -166,6 +166,23 @@ func (t *Txn) avoidLongQueues(ops []kv.Op) error {
 	return nil
 }
 
+// noteQueueing takes the kv.Queueing of one of a member's runs.
+func (m *Member) noteQueueing(queueing *kv.Queueing) {
+	if m.queueing == nil && queueing != nil {
+		m.queueing = queueing
+		m.spentBefore = queueing.Spent
+	}
+}
+
+// hasQueuedTooLong brings a member's kv.Queueing up to date, given how often its waits have moved on.
+func (m *Member) hasQueuedTooLong(moves int) bool {
+	if m.queueing == nil || m.queueing.Unbounded || moves < fewMoves {
+		return false
+	}
+	m.queueing.Spent = m.spentBefore + m.x.c.cfg.Host.Now() - m.admittedAt
+	return m.queueing.Spent > kv.MaxQueueing
+}
+
 // longQueues is the keys whose locks have lately had long queues.
 type longQueues struct {
 	any atomic.Bool // so that the common case takes no mutex
