@@ -145,6 +145,24 @@ func TestWholeTransactionsLeaveALongQueueForTheGroups(t *testing.T) {
 	})
 }
 
+// Their waits have no limit, like those of the standbys for a session's advisory lock, which may last for days.
+func TestAQueueOfStandbysGetsNoPaymentShipped(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.send(c.nodes[0], teller(8*second, "b0"))
+		c.pass(300 * ms)
+		c.sendMany(25, func() *order { return teller(0, "b0") })
+		c.pass(2 * second)
+		c.send(c.nodes[0], teller(2*second, "a0"))
+		c.pass(300 * ms)
+		pay := limited(shipped(changing(false, "a0", &row.Delta{Adds: []row.Add{integer(balance, 1)}})))
+		pay.shipsFirst = false
+		c.mustEnd(recovery, "a payment", c.nodes[1], pay)
+		if shipped := c.nodes[1].Stats().Shipped; shipped > 0 {
+			c.fail("it was shipped, and its own row has no queue")
+		}
+	})
+}
+
 // A young transaction holds the row of an old one, and waits for the hot row behind transactions of an age in between.
 func TestAnOldTransactionLendsItsAgeToThoseThatItWaitsFor(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {

@@ -10,7 +10,8 @@ tombstones, on a snapshot's chunk, or on a transaction's read spans.
 **Cause.** Not known. Admission has been replaced since the first.
 
 **Fix.** None, as none has been reproduced. `TestOverloadRestartOfEveryNode` in the simulator, which is K28's case, was
-normal again after 27 s in one run. The others were not looked for.
+normal again after 27 s in one run. The failures of SKIP LOCKED and of CREATE TABLE
+[did not come back](ruled-out/queues.md). The others were not looked for.
 
 **Test.** None fails.
 

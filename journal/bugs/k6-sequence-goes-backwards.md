@@ -32,5 +32,5 @@ transaction that draws under a row's lock holds it for those trips, so queues fo
 at first also caused a regression. With 150 clients that mostly lock a few rows and all draw, 80 s gave 1,510 payments
 and 56 with no answer after 45 s, where the release before it gave 2,883 and 35. Members of groups lost their turns
 while they waited for a value, and were sent back to take locks. Since that was mended, a minute has given 2,830
-payments and no such wait. See also [crowded rows](new-crowded-rows.md). A value cannot be drawn before the lock and
+payments and no such wait. See also [crowded rows](new-crowded-rows.md) and [the overload](new-overload-makes-payments-wait.md). A value cannot be drawn before the lock and
 still be in order, so at least one of those trips is unavoidable. `ALTER SEQUENCE ... CACHE 100` gets the speed back.

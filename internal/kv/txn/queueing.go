@@ -84,23 +84,21 @@ func (w *queueWatch) hasMoved(share rpc.Footprint, holders []base.TxnID, now tim
 func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 	t := w.t
 	now := t.c.cfg.Host.Now()
-	if reply.Ahead >= longQueue && now-w.sentAt > longWait {
-		t.c.longQueues.add(reply.Key, now)
-	}
 	moved := w.hasMoved(share, reply.Holders, now)
 	if moved && t.onQueueMoved != nil {
 		t.onQueueMoved()
 	}
 	queueing := t.options.Queueing
-	if queueing == nil {
+	if queueing == nil || queueing.Unbounded {
 		return nil
+	}
+	if reply.Ahead >= longQueue && now-w.sentAt > longWait {
+		t.c.longQueues.add(reply.Key, now)
 	}
 	if moved {
 		w.spend(now)
 	}
 	switch {
-	case queueing.Unbounded:
-		return nil
 	case t.c.longQueues.isRecent(now) && t.canShip():
 		// Its own queue may be short. But in a crowd its holder waits too, and it would keep the groups from its rows.
 		return kv.ErrLongQueue

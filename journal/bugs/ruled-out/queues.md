@@ -1,0 +1,16 @@
+# Ruled out among locks, queues and sequences
+
+- **K48: two of 192 workers with SKIP LOCKED failed.** It did not come back. Over five regions, six workers in three
+  regions took jobs for 30 s in each of six ways: in one statement, in a CTE or step by step; by DELETE, or by UPDATE with
+  and without an index. None of 3,108 transactions failed. The cause of the two is still not known.
+- **K48: a CREATE TABLE got `40003` with no fault.** It came while twelve clusters of 15 nodes shared one starved
+  machine. Thirty at once through five nodes, beside two other clusters under load, all succeeded. A
+  commit that takes over 10 s gets `40003` by design, so this belongs to [K21](../k21-promise-3-needs-cpu.md), if anywhere.
+- **A reservation whose outcome is unknown leaves a block that could be given back twice.**
+  [K6's fix](../k6-sequence-goes-backwards.md) ended that, and a block is now given back only if
+  [the row is the very version that its reservation wrote](../new-cycle-repeats-early.md).
+  `TestAReservationDoesNotGiveBackValuesBelowASetval` in `sql` tests the comparison.
+- **The guide said that `FOR NO KEY UPDATE` makes a foreign-key check wait.** It no longer says so. No row lock does, as
+  the commit checks that the parent exists.
+- **Ordered sequences caused the waits in an overload.** They lengthened them, and
+  [were not the root](../new-overload-makes-payments-wait.md).
