@@ -163,6 +163,7 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 	if err == nil && got.fate == withdrawn && ctx.Err() == nil { // its executor has lost touch, so there is another by now
 		got, err = s.sendShipment(ctx, request)
 	}
+	s.queueing.Spent = max(got.spent, s.queueing.Spent+min(time.Since(sentAt), longestLostRun))
 	if errors.Is(err, kv.ErrOverloaded) {
 		a.noteContention(true)
 	}
@@ -176,7 +177,6 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 	}
 	switch got.fate {
 	case sentBack:
-		s.queueing.Spent = max(got.spent, s.queueing.Spent+min(time.Since(sentAt), longestLostRun))
 		return false, nil
 	case withdrawn:
 		return true, cmp.Or(ctx.Err(), errWithdrawn)
