@@ -10,12 +10,13 @@ import (
 )
 
 // fuzzSchema has the tables that most of the scripts' statements name.
-const fuzzSchema = `SET statement_timeout = 200;
+const fuzzSchema = `
 	CREATE TABLE d (id int PRIMARY KEY, name varchar(10) NOT NULL, parent int REFERENCES d ON DELETE CASCADE);
 	CREATE TABLE e (id serial PRIMARY KEY, d int REFERENCES d, name text, pay numeric(8,2) CHECK (pay > 0), hired date);
 	CREATE TABLE t (id int PRIMARY KEY, u text UNIQUE, n int NOT NULL DEFAULT 7, c varchar(3), v text, a text);
 	CREATE INDEX ON e (d, pay DESC); CREATE VIEW v AS SELECT id, name FROM e;
-	INSERT INTO d VALUES (1, 'a', NULL), (2, 'b', 1); INSERT INTO e VALUES (1, 2, 'x', 1.5, NULL); INSERT INTO t VALUES (1, 'a'), (2, NULL)`
+	INSERT INTO d VALUES (1, 'a', NULL), (2, 'b', 1); INSERT INTO e VALUES (1, 2, 'x', 1.5, NULL); INSERT INTO t VALUES (1, 'a'), (2, NULL);
+	SET statement_timeout = 200`
 
 // FuzzStatements splices the words of the scripts' statements together, which parses far more often
 // than changed bytes do. No statement may end its connection, as a panic would, or be an internal error.
