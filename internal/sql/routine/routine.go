@@ -298,9 +298,10 @@ func (f *frame) runSQL() error {
 
 // checkResult fails unless the last statement of a body in plain SQL gives what the routine returns.
 func (f *frame) checkResult(p *exec.Plan) error {
-	fits := func(from, to *types.Type) bool {
-		_, ok := types.FindCast(from, to, types.Assignment)
-		return ok && (from.Fields == nil || to.Fields == nil || len(from.Fields) == len(to.Fields))
+	fits := func(from, to *types.Type) bool { _, ok := types.FindCast(from, to, types.Assignment); return ok }
+	fitsField := func(c exec.Output, field types.Field) bool { // a whole result's fields are counted when it is returned
+		given, wanted := len(c.Type.Fields), len(field.Type.Fields)
+		return fits(c.Type, field.Type) && (given == wanted || given == 0 || wanted == 0)
 	}
 	switch {
 	case f.result == types.Void:
@@ -310,7 +311,7 @@ func (f *frame) checkResult(p *exec.Plan) error {
 		return nil
 	case f.result.Is(types.Record) && f.result.Fields == nil: // each caller will say what the columns are
 		return nil
-	case f.result.Fields != nil && slices.EqualFunc(p.Columns, f.result.Fields, func(c exec.Output, field types.Field) bool { return fits(c.Type, field.Type) }):
+	case f.result.Fields != nil && slices.EqualFunc(p.Columns, f.result.Fields, fitsField):
 		return nil
 	}
 	return sqlerr.New(sqlerr.InvalidFunctionDefinition, "return type mismatch in function %s", f.routine.Name)
