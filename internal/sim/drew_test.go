@@ -37,16 +37,21 @@ func rewritingAsItIs(key base.Key) statement {
 }
 
 func TestARunThatHasDrawnDoesNotOutlastAWriteOfItsRow(t *testing.T) {
-	drawBeside(t, rewritingAsItIs("a0"))
+	drawBeside(t, rewritingAsItIs("a0"), rewritingAsItIs("a0"))
 }
 
 // Each holder of an advisory lock deletes a key that has no row.
 func TestARunThatHasDrawnDoesNotOutlastAnotherHolderOfItsAdvisoryLock(t *testing.T) {
-	drawBeside(t, rewritingAsItIs("missing"))
+	drawBeside(t, rewritingAsItIs("missing"), rewritingAsItIs("missing"))
 }
 
-// drawBeside has a run draw after a statement, and another transaction commit that statement before the run ends.
-func drawBeside(t *testing.T, lock statement) {
+// An UPDATE that finds its rows by a scan locks them only when its statement ends.
+func TestARunThatHasDrawnDoesNotOutlastAWriteOfARowThatItHasScanned(t *testing.T) {
+	drawBeside(t, scanning(base.Prefix("a"), 0, false), rewritingAsItIs("a0"))
+}
+
+// drawBeside has a run draw between two statements, and another transaction commit the second before the run comes to it.
+func drawBeside(t *testing.T, before, write statement) {
 	kinds := map[string]func(...statement) *order{"speculating": speculativeOrder, "shipped": shipped}
 	for drawer, drawerOrder := range kinds {
 		for writer, writerOrder := range kinds {
@@ -60,9 +65,9 @@ func drawBeside(t *testing.T, lock statement) {
 						}
 						return pausing(400 * ms)(s)
 					}
-					drawn := c.send(n, drawerOrder(lock, drawing(n, &runs), slowAtFirst))
+					drawn := c.send(n, drawerOrder(before, drawing(n, &runs), slowAtFirst, write))
 					c.pass(100 * ms)
-					written := c.send(n, writerOrder(lock))
+					written := c.send(n, writerOrder(write))
 					c.within(5*second, "both commit", allCommitted(written, drawn))
 					if runs == 1 {
 						c.fail("the run has committed behind a later write")

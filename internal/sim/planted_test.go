@@ -405,7 +405,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a repeated application needs time", "AnApplicant", "cluster/membership/admit.go", "len(admitted) == len(applicants)", "false"},
 	{"a replica's birth counts for nothing", "AReplicaBorn", "kv/replica/recovery.go", "r.state.JoinedAt(r.id) > since", "false"},
 	{"every replica is born after the reboot", "Finding03", "kv/replica/recovery.go", "r.state.JoinedAt(r.id) > since", "r.state.JoinedAt(r.id) > 0"},
-	{"a run that has drawn ignores versions", "ARunThatHasDrawn", "kv/txn/commit.go", "it.ReadAt = max(e.drewBehind, e.written)", ""},
+	{"a run that has drawn ignores versions", "ARunThatHasDrawn", "kv/txn/commit.go", "it.ReadAt = t.newestAllowed(e)", ""},
 	{"a member that has drawn ignores others", "ARunThatHasDrawn", "kv/txn/executor.go", "x.overtaken(e)", "false"},
 	{"a group does not know its predecessor's commit", "GroupsWhoseMembersDraw", "kv/txn/seal.go",
 		"e.written = x.recent.writtenAt(key)", ""},

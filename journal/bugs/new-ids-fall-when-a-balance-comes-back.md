@@ -11,7 +11,8 @@ that changed the balance and put it back, and then committed after them.
 
 **Fix.** A run that has drawn under `CACHE 1` relies on the versions of the rows that it had seen, too
 (`kv/txn/drew.go`). Its leaseholders refuse a version from after its value was reserved, unless the executor's previous
-group wrote that. The executor has a member run again if another has written its row meanwhile.
+group wrote that. The executor has a member run again if another has written its row meanwhile. That includes a row
+which a scan had shown before the draw, and which the run locks only afterwards. The first fix missed those.
 
 The same now holds for the key of `pg_advisory_xact_lock`. Under that lock, a reader that polled for higher ids had missed
 2 of 245 rows. [A lock that leaves no version](new-ids-under-a-lock-without-a-write.md) still orders nothing.

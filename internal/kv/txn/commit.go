@@ -109,7 +109,7 @@ func (t *Txn) footprint() rpc.Footprint {
 			it.Digest = rpc.DigestRow(e.stored)
 		}
 		if e.ordersDraws() && e.drewBehind != 0 {
-			it.ReadAt = max(e.drewBehind, e.written)
+			it.ReadAt = t.newestAllowed(e)
 		}
 		it.ForUpdate = e.forUpdate && t.speculation != nil
 		switch {

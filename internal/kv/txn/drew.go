@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 
 	"regionfast/internal/base"
 )
@@ -25,12 +26,34 @@ func (t *Txn) Drew(behind base.Timestamp) {
 	}
 	s.drewBehind = behind
 	s.drewAtRows = s.rows
+	for i := range s.spans {
+		s.spans[i].drewBehind = earliest(s.spans[i].drewBehind, behind)
+	}
 	t.entries.Scan(func(_ base.Key, e *entry) bool {
 		if e.ordersDraws() {
 			e.drewBehind = earliest(e.drewBehind, behind)
 		}
 		return true
 	})
+}
+
+// noteEarlierScan is for a key that is peeked at. A scan may have shown its row before the run drew.
+func (s *speculation) noteEarlierScan(e *entry) {
+	for i := 0; i < len(s.spans) && s.spans[i].drewBehind != 0; i++ {
+		if _, shown := slices.BinarySearchFunc(s.spans[i].rows, e.key, comparePairWithKey); shown {
+			e.drewBehind = s.spans[i].drewBehind
+			e.joins = s.spans[i].joins
+			return
+		}
+	}
+}
+
+// newestAllowed returns the timestamp after which a row that a run has seen before it drew may have no version.
+func (t *Txn) newestAllowed(e *entry) base.Timestamp {
+	if t.group == nil {
+		return e.drewBehind
+	}
+	return max(e.drewBehind, e.written) // by the executor's previous group
 }
 
 // ordersDraws reports whether a run has seen a row, or would have locked a key that has none, as an advisory lock does.

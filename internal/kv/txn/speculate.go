@@ -39,6 +39,7 @@ type speculation struct {
 	// Of the latest call of Drew that has changed anything: its timestamp, and rows at that time.
 	drewBehind base.Timestamp
 	drewAtRows int
+	joins      uint64 // as in entry, for the scan that is under way
 }
 
 // peekedSpan is the part of a span that a scan has read in one range.
@@ -46,6 +47,10 @@ type peekedSpan struct {
 	rpc.SpanItem
 	name base.Key  // the start of the span that was asked for, by which the next transaction will know it
 	rows []kv.Pair // that the digest is of
+
+	// These are as in entry, for the rows of the span that are peeked at later.
+	drewBehind base.Timestamp
+	joins      uint64
 }
 
 // speculates reports whether the next read is to be a peek. The first call decides that for the whole transaction.
@@ -164,6 +169,7 @@ func (t *Txn) notePeeked(e *entry, got rpc.Row) error {
 		return kv.ErrWrongAssumption
 	}
 	e.peeked = true
+	t.speculation.noteEarlierScan(e)
 	t.setStored(e, got.Row, got.Written)
 	e.materializeDelta()
 	return t.countPeeked(1, len(e.key)+len(got.Row))
@@ -214,6 +220,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*entry) (kv.Pa
 		return kv.Page{}, err
 	}
 	if t.member != nil {
+		t.speculation.joins = t.c.executor.joins.Load()
 		stored = t.c.executor.overlay(stored, covered.Clip(q.Spans), q.Only)
 	}
 	page, covered := t.makePage(q, slices.Clone(stored), covered) // which may reverse them
@@ -243,7 +250,8 @@ func (t *Txn) notePeekedSpan(name base.Key, span base.Span, only row.Member, sto
 			bytes += len(stored[next].Key) + len(stored[next].Row)
 		}
 		stretch := rpc.SpanItem{Span: piece, Only: only, Digest: digester.Sum()}
-		t.speculation.spans = append(t.speculation.spans, peekedSpan{stretch, name, stored[first:next]})
+		peeked := peekedSpan{SpanItem: stretch, name: name, rows: stored[first:next], joins: t.speculation.joins}
+		t.speculation.spans = append(t.speculation.spans, peeked)
 		if err := t.countPeeked(rows, bytes); err != nil {
 			return err
 		}
