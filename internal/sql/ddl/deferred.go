@@ -65,7 +65,7 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 		*pg.Node_DefineStmt, *pg.Node_CreateExtensionStmt, *pg.Node_CommentStmt, *pg.Node_CreatePolicyStmt,
 		*pg.Node_AlterPolicyStmt, *pg.Node_GrantStmt, *pg.Node_GrantRoleStmt, *pg.Node_CreateRoleStmt,
 		*pg.Node_AlterRoleStmt, *pg.Node_AlterDefaultPrivilegesStmt, *pg.Node_AlterEnumStmt, *pg.Node_AlterDomainStmt,
-		*pg.Node_AlterOwnerStmt, *pg.Node_DropRoleStmt:
+		*pg.Node_AlterOwnerStmt, *pg.Node_DropRoleStmt, *pg.Node_RenameStmt, *pg.Node_AlterObjectSchemaStmt:
 		return nil, true
 	case *pg.Node_CreateSchemaStmt:
 		return nil, s.CreateSchemaStmt.SchemaElts == nil
@@ -82,14 +82,6 @@ func altered(n *pg.Node) (names [][]string, known bool) {
 	case *pg.Node_AlterTableStmt:
 		add(s.AlterTableStmt.Relation)
 		parse.Each(n, func(partition *pg.PartitionCmd) { add(partition.Name) })
-		return names, true
-	case *pg.Node_RenameStmt, *pg.Node_AlterObjectSchemaStmt:
-		switch n.GetRenameStmt().GetRenameType() {
-		case pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TRIGGER,
-			pg.ObjectType_OBJECT_SCHEMA:
-		default: // SET CONSTRAINTS finds a key by its name and its schema
-			parse.Each(n, add)
-		}
 		return names, true
 	case *pg.Node_TruncateStmt:
 		parse.Each(n, add)

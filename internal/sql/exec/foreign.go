@@ -96,9 +96,14 @@ func (o DeferredCheck) Table() catalog.ID {
 // Recompiled returns the obligation with its foreign key or its trigger compiled anew. It returns false if a function
 // returns nil, to say that this has gone.
 func (o DeferredCheck) Recompiled(
-	parent func(*Parent) *Parent, child func(*Child) *Child, trigger func(*Trigger) *Trigger,
+	in *catalog.Snapshot, parent func(*Parent) *Parent, child func(*Child) *Child, trigger func(*Trigger) *Trigger,
 ) (DeferredCheck, bool) {
-	if o.trigger != nil {
+	if o.index != nil {
+		table := catalog.Get[*catalog.Table](in, o.table.ID)
+		if table != nil && table.Index(o.index.ID) != nil { // it may have another name
+			o.table, o.index = table, table.Index(o.index.ID)
+		}
+	} else if o.trigger != nil {
 		o.trigger = trigger(o.trigger)
 		return o, o.trigger != nil
 	} else if o.parent != nil {

@@ -138,7 +138,7 @@ func Recompiled(in catalog.Scope, checks []exec.DeferredCheck) ([]exec.DeferredC
 		})
 		trigger := memoized(b.triggerNow)
 		for _, check := range checks {
-			if check, ok := check.Recompiled(parent, child, trigger); ok {
+			if check, ok := check.Recompiled(b.Scope.Snapshot, parent, child, trigger); ok {
 				kept = append(kept, check)
 			}
 		}

@@ -79,3 +79,28 @@ COMMIT; TABLE seen
 	what:text
 	two ledger entries {"m":1}
 	SELECT 1
+
+# A key may be renamed or moved too.
+BEGIN; INSERT INTO child VALUES (8, 7); INSERT INTO ledger.entries VALUES (2); ALTER TABLE ledger.entries SET SCHEMA public
+	BEGIN
+	INSERT 0 1
+	INSERT 0 1
+	ALTER TABLE
+ALTER TABLE child RENAME CONSTRAINT c_p_fkey TO has_parent; ALTER INDEX c_n_key RENAME TO one_n; ALTER TABLE child SET SCHEMA ledger
+	ALTER TABLE
+	ALTER INDEX
+	ALTER TABLE
+SAVEPOINT s; SET CONSTRAINTS ledger.one_n IMMEDIATE
+	SAVEPOINT
+	ERROR 23505 one_n
+ROLLBACK TO s; SET CONSTRAINTS ledger.has_parent IMMEDIATE
+	ROLLBACK
+	ERROR 23503 has_parent
+ROLLBACK TO s; DELETE FROM ledger.child WHERE parent = 8; COMMIT; TABLE seen
+	ROLLBACK
+	DELETE 1
+	COMMIT
+	what:text
+	two ledger entries {"m":1}
+	two public entries {"m":2}
+	SELECT 2
