@@ -37,7 +37,7 @@ type Cluster interface {
 	// majorities, each from a moment of its own. It makes no trip.
 	UnsafeRecoveries() uint64
 	// Waiver identifies the last unsafe recovery in which a range kept its majority, but did without a voter that may
-	// have had commits which old disks had forgotten. It is zero if this process has heard of none, and makes no trip.
+	// have had commits which old disks had forgotten. It is zero if the node has heard of none, and makes no trip.
 	Waiver() uint64
 	// Nodes and Ranges make no trip. Ranges are in order of key.
 	Nodes() []NodeStatus

@@ -39,6 +39,13 @@ func TestARecoveryThatOnlyClearsDoubtIsCounted(t *testing.T) {
 				c.fail("a commit is lost, and some node knows of no unsafe recovery")
 			}
 		}
+		// It must outlive a restart, which may come before the catalog has been mended.
+		c.kill(leader)
+		c.start(leader)
+		c.within(patience, "it is ready", leader.Ready)
+		if ops[0].Row == nil && leader.Cluster().UnsafeRecoveries() == 0 && leader.Cluster().Waiver() == 0 {
+			c.fail("a restart has forgotten the unsafe recovery")
+		}
 		c.removeForGood(others[1:2])
 	})
 }

@@ -280,6 +280,27 @@ func TestARecoveryThatOnlyWaivesAVoterIsMendedOnce(t *testing.T) {
 	c.expect(slots, "new|t; old|t; SELECT 2")
 }
 
+func TestARecoveryThatLosesTheMendingOfAnotherIsNotTakenForIt(t *testing.T) {
+	c, db := open(t, "CREATE TABLE t ()")
+	before, err := kv.Now(t.Context(), db)
+	if err != nil {
+		t.Fatal(err)
+	}
+	db.ForgetCommits(c.rowsOf("t"), 0)
+	c.must("SELECT pg_create_logical_replication_slot('s', 'pgoutput')", "CREATE TABLE lost AS SELECT 1 AS id")
+	db.LoseCommits(base.Point(retention.RecoveryKey), before)
+	db.LoseCommits(catalogKeys, before)
+	c = connect(t, newEngine(t, db, newcomer{db}))
+	c.expect("SELECT wal_status FROM pg_replication_slots", "lost; SELECT 1")
+	c.expect("CREATE TABLE later (id int); SELECT * FROM later", "CREATE TABLE; SELECT 0")
+}
+
+// newcomer is a node that has heard of one unsafe recovery, and not of the waiver before it.
+type newcomer struct{ kv.Cluster }
+
+func (newcomer) UnsafeRecoveries() uint64 { return 1 }
+func (newcomer) Waiver() uint64           { return 0 }
+
 func TestALostRoleLeavesNothingToANewOne(t *testing.T) {
 	c, db := open(t, "CREATE TABLE t (id int)")
 	before, err := kv.Now(t.Context(), db)

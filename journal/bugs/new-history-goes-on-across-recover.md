@@ -15,10 +15,10 @@ would have mixed two histories there, and the old one is the best record of what
 
 At first only a range without a majority counted. But a recovery can also let old disks vote again without the word of
 a missing node, which had the only copy of a commit. A poll that does so now tells every survivor, and the catalog is
-mended for that too. The news is in their memory until then, which is some seconds.
+mended for that too. They keep the news in their logs, for a restart may come first.
 
 **Test.** `TestARecoveryThatOnlyClearsDoubtIsCounted` in `sim`, with a planted bug.
-`TestARecoveryThatOnlyWaivesAVoterIsMendedOnce` and
+`TestARecoveryThatOnlyWaivesAVoterIsMendedOnce`, `TestARecoveryThatLosesTheMendingOfAnotherIsNotTakenForIt` and
 `TestASlotIsLostInAnUnsafeRecovery` in `sql`, and those of `server/backup/recovered_test.go`.
 
 **Cost.** After a recovery, backups and the archive need a new place. That holds once more, and slots are lost, when a

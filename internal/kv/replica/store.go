@@ -170,6 +170,7 @@ func Open(cfg Config) (*Store, error) {
 		st.shards[i] = newShard(st, i)
 	}
 	st.recovery.load(&cfg)
+	st.loadWaiver()
 	st.support.load(cfg.Log)
 	if cfg.Recovering {
 		st.support.doubt(cfg.Log)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -86,11 +87,27 @@ func (st *Store) UnsafeRecoveries() uint64 { return st.cfg.Directory.HighestGene
 // Waiver implements that of kv.Cluster.
 func (st *Store) Waiver() uint64 { return st.waiver.Load() }
 
+// waiverNote is in the log, where it comes before whatever its poll leads to.
+const waiverNote = "waiver"
+
+func (st *Store) loadWaiver() {
+	if note := st.cfg.Log.Note(waiverNote); note != nil {
+		st.waiver.Store(binary.BigEndian.Uint64(note))
+	}
+}
+
+func (st *Store) setWaiver(id uint64) {
+	if st.waiver.Load() != id {
+		st.cfg.Log.SetNote(waiverNote, binary.BigEndian.AppendUint64(nil, id))
+		st.waiver.Store(id)
+	}
+}
+
 // noteWaiver tells every survivor that a poll does without a voter on the operator's word. That voter may have the only
 // copy of a commit which old disks have forgotten, and no generation will show it.
 func (s *shard) noteWaiver() {
 	o := s.store.unsafeRecovery.Load()
-	s.store.waiver.Store(o.id)
+	s.store.setWaiver(o.id)
 	if s.now < s.waiverNewsAt {
 		return
 	}
@@ -106,7 +123,7 @@ func (s *shard) onOverridden(m *message) {
 		return
 	}
 	if o.waived {
-		s.store.waiver.Store(o.id)
+		s.store.setWaiver(o.id)
 	} else if old := s.store.unsafeRecovery.Load(); old == nil || old.id != o.id {
 		s.cfg.Logger.Warn("on an operator's word, ranges stop waiting for all nodes but these", "survivors", o.survivors)
 		s.store.unsafeRecovery.Store(o)

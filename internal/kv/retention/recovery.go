@@ -55,6 +55,17 @@ func (m Mended) Row() []byte {
 // Count rises with every unsafe recovery, and is zero before the first.
 func (m Mended) Count() uint64 { return m.number + uint64(len(m.waivers)) }
 
+// History tells the time since the last unsafe recovery from every other, and is zero before the first. Count would not
+// do, since a recovery can lose the row with an earlier waiver.
+func (m Mended) History() uint64 {
+	const numbers, waivers = 1000, 999_999 // so that it stays short enough to read
+	history := m.number
+	for _, waiver := range m.waivers {
+		history += numbers * (1 + waiver%waivers)
+	}
+	return history
+}
+
 // With returns what is mended once all is that a node has heard of.
 func (m Mended) With(heard Heard) Mended {
 	m.number = max(m.number, heard.Number)
@@ -67,7 +78,7 @@ func (m Mended) With(heard Heard) Mended {
 // ErrUnmended is for the moments between an unsafe recovery and the mending of the catalog, which every node tries.
 var ErrUnmended = fmt.Errorf("%w: the catalog has yet to be mended after an unsafe recovery", kv.ErrUnavailable)
 
-// Recoveries returns the Count of unsafe recoveries as of a transaction's snapshot. It fails with ErrUnmended if the
+// Recoveries returns the History of unsafe recoveries as of a transaction's snapshot. It fails with ErrUnmended if the
 // node has heard of another.
 func Recoveries(ctx context.Context, txn kv.Txn, cluster kv.Cluster) (uint64, error) {
 	ops := []kv.Op{{Kind: kv.Get, Key: RecoveryKey}}
@@ -78,5 +89,5 @@ func Recoveries(ctx context.Context, txn kv.Txn, cluster kv.Cluster) (uint64, er
 	if err == nil && m.With(HeardOf(cluster)).Count() > m.Count() {
 		err = ErrUnmended
 	}
-	return m.Count(), err
+	return m.History(), err
 }

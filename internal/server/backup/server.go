@@ -189,7 +189,7 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 	return txn.Commit(ctx)
 }
 
-// recoveredMark is in the name of a cluster that has been through an unsafe recovery, before the number of that.
+// recoveredMark is in the name of a cluster that has been through an unsafe recovery, before a number for that.
 const recoveredMark = "-recovered-"
 
 // historyName is what backups and segments call their cluster. After an unsafe recovery it counts as another, since

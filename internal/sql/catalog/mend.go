@@ -84,7 +84,11 @@ func (s *Store) mend(ctx context.Context, heard retention.Heard) error {
 		return err
 	}
 	// An earlier mending may have been lost too.
-	after := before.mended(counterLeap * uint32(due.Count()-done.Count()))
+	leap := counterLeap * uint32(due.Count()-done.Count())
+	if heard.Waiver != 0 { // the next mending may not know of this one, and must not land on the same numbers
+		leap += counterLeap/4 + uint32(heard.Waiver%(counterLeap/4))
+	}
+	after := before.mended(leap)
 	if err := write(ctx, txn, before, after, func(_, _ *Table) bool { return false }); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ type Slot struct {
 	Created  base.Timestamp // tells it from another slot that has had its name
 	Owner    uint32         // the process id of the session whose temporary slot it is, or zero
 	Reader   uint32         // the process id of the session that streams from it, or zero
-	// Recoveries is the number of the last unsafe recovery before it was made.
+	// Recoveries is what retention.Recoveries said when it was made.
 	Recoveries uint64 `json:",omitempty"`
 }
 
@@ -77,7 +77,7 @@ func (s Source) slotOf(ctx context.Context, txn kv.Txn, hold *retention.Hold) (*
 		slot.Reader = 0
 	}
 	recoveries, err := retention.Recoveries(ctx, txn, s.Cluster)
-	slot.Broken = slot.Recoveries < recoveries
+	slot.Broken = slot.Recoveries != recoveries
 	slot.Lost = slot.Broken || hold.Lapsed(now)
 	return slot, err
 }

@@ -15,13 +15,17 @@ The runs by hand had real processes on one machine.
 - **The wall clock in a segment's name might be forged.** A segment is refused unless its name agrees with its contents,
   which the key authenticates, and the segments around a moment are always read. So a rename does no more than a deletion.
   `TestASegmentIsNotBelievedUnderAnotherTime` in `server/backup`.
-- **Schema changes, types, partitions and table groups.** A fuzzer ran twelve seeds of 300 to 900 random transactions,
+- **Schema changes, types, partitions and table groups.** A fuzzer ran fifteen seeds of 300 to 900 random transactions,
   with 35 kinds of schema change and 36 types. It compared the feed with the tables after each. At some 40 moments and
   backups it compared the dump of a restore, every table's own restore, and a dump that was loaded and dumped again. It
   found [one bug](../new-rewrite-misnames-rows.md). Dumps differed only in [the spelling of types](../new-descriptions-differ.md).
 - **A PostgreSQL subscriber** followed swapped keys, a deferrable unique index, an identity by index, moves between
-  partitions, a value of 40 MB and truncations in a group. Two cases fail at the subscriber, by PostgreSQL 15's own rules:
+  partitions, a value of 40 MB and truncations in a group. Two cases go wrong, and do so with PostgreSQL 15 as the publisher too:
   a generated column in a primary key, which is not sent, and rows with no key that differ only as `1.0` and `1.00` do.
+- **Damaged files.** In an encrypted place, 60 times a file was flipped, cut, emptied, deleted, swapped or overwritten. 37
+  restores were exact and 23 failed, as `backup verify` had said of each.
+- **Older places.** Encrypted archives and backups of a1363c0 and 858e19d went on after an upgrade, as did a slot. All 16
+  restores, from before and after it, were exact.
 - **An archive in S3,** with two archivers: `TestTwoArchiversShareAPlaceInS3` in `server/node`. The store is a fake.
 - **Pruning during a restore** fails it before any table shows: `TestARestoreFailsIfItsFilesArePrunedMeanwhile`.
 - **A read of the past after a dropped column** is refused: `TestThePastOfATableThatHasLostAColumnIsRefused`.
