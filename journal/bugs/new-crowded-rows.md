@@ -32,7 +32,10 @@ To let a recall stop yielding to others after two tries changed nothing in the s
 `TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen` in `sim`, `TestAQueueThatWouldTakeAMinuteRefusesItsLastClients` in
 `server/node`, and `TestAWholeTransactionIsNotRunAgainForMinutes` in `sql`.
 
-**Cost.** Availability: a transaction that would have waited for over 20 s now fails with `53000`, with no fault. Protocol:
+**Cost.** Availability: a transaction that would have waited for over 20 s now fails with `53000`, with no fault.
+With no fault, 50 clients got that up to five times in 4,400 payments. Runs with floods and faults had
+hundreds or thousands. It also hits a young transaction while two older ones keep taking one lock
+in turn, as in a loop of `ROLLBACK TO`. Protocol:
 the request `Hasten`, and two questions between gateways.
 
 ## Runs
@@ -50,3 +53,21 @@ These are all the runs of the outside ledger checker that were made for this bug
 | and queues are judged by length | the same, with one flood | 3,061 | 0 | 41 | starved |
 | and short queues are left too | the same | 3,182 | 4 | 45 | shared |
 | and holders say that they move | additions and floods, 7614 | 12,092 | 0 | 37 | 5 cores |
+| 25247dc5 | no fault, 7615 | 3,381 | 4 | 45 | 5 cores, two runs at once |
+| 25247dc5 | the same again, with tracing | 3,021 | 0 | 30 | three at once |
+| 25247dc5 | no fault, 7616 | 4,116 | 0 | 37 | two or three at once |
+| 25247dc5 | additions and faults, 7617 | 5,079 | 0 | 30 | three at once |
+| 25247dc5 | everything, 7618 | 16,739 | 5 | 45 | two or three at once |
+| and lost runs count | no fault, 7615 | 2,984 | 0 | 34 | two at once |
+| the same | groups, 7619 | 13,184 | 2 | 45 | alone |
+| 7503be95 | groups, 7619 | 10,629 | 5 | 45 | two at once |
+| 7503be95 | everything, 7618 | 14,247 | 1 | 45 | two or three at once |
+| 7503be95 | groups for 80 s with no fault, 7621 | 3,361 | 0 | 31 | three at once |
+| a1363c0 | the same, side by side | 2,560 | 38 | 45 | three at once |
+| and the limit is 20 s | everything, 7622 | 15,712 | 0 | 42 | three at once |
+| the same | moving replicas, 7620 | 10,459 | 1 | 45 | three at once |
+| the same | groups, 7619 | 11,379 | 0 | 31 | three at once |
+| the same | additions and floods, 7614 | 11,648 | 0 | 28 | two at once |
+| the same | additions and faults, 7617 | 5,599 | 0 | 28 | two to four at once |
+| the same | no fault, 7615 | 3,238 | 0 | 25 | two at once |
+| the same | no fault, 7616 | 3,669 | 0 | 22 | two to four at once |
