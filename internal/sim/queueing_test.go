@@ -60,7 +60,7 @@ func TestAQueueThatIsTooLongRefusesItsYoungestEarly(t *testing.T) {
 func TestNobodyIsRefusedForAFewSlowHolders(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		c.send(c.nodes[0], teller(40*second, "a0"))
-		c.sendMany(7, func() *order { return teller(6*second, "b0") })
+		c.sendMany(8, func() *order { return teller(5*second, "b0") })
 		c.pass(second)
 		calls := c.sendMany(20, func() *order { return limited(teller(0, "a0")) })
 		calls = append(calls, c.send(c.nodes[1], limited(lockingBoth("a0", "a1"))))
