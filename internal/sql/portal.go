@@ -667,6 +667,8 @@ func (c *cursor) move(direction pg.FetchDirection, count int64, visit func([]typ
 	stride := int64(1)
 	first := c.position + 1
 	switch {
+	case count == 0 && c.position == 0: // it stays before the first row, which is no move backwards
+		return 0, nil
 	case direction == pg.FetchDirection_FETCH_ABSOLUTE && count < 0:
 		rows, _ := c.reach(math.MaxInt64) // moveTo returns the error
 		first = rows + 1 + count

@@ -55,3 +55,17 @@ BEGIN; INSERT INTO lines VALUES (9); ALTER TABLE p DETACH PARTITION p0; ALTER TA
 # USING cannot give a generated column its values.
 ALTER TABLE t ALTER twice TYPE bigint USING 0
 	ERROR 42611
+
+# Staying before the first row is no move backwards.
+BEGIN; DECLARE k NO SCROLL CURSOR FOR SELECT 1; FETCH 0 FROM k; MOVE RELATIVE 0 IN k; FETCH ABSOLUTE 0 FROM k; FETCH k; COMMIT
+	BEGIN
+	DECLARE CURSOR
+	?column?:int4
+	FETCH 0
+	MOVE 0
+	?column?:int4
+	FETCH 0
+	?column?:int4
+	1
+	FETCH 1
+	COMMIT
