@@ -25,8 +25,9 @@ What nothing that survives can tell stays the operator's, and [the manual](../..
 REVOKE, an idempotency key without its rows, and a sequence that lost more than its leap and fills no column.
 
 **Test.** Those of `sql/doubted_test.go`, such as `TestAForeignKeyIsNotValidOverOrphansAfterAnUnsafeRecovery`,
-`TestASequenceRepeatsNoValueAfterAnUnsafeRecovery` and `TestARowWithALostEnumLabelShowsNoNumber`. Each was seen to fail
-with its part of the fix undone. The last used to expect an error, and now expects the name and mends the row.
+`TestASequenceRepeatsNoValueAfterAnUnsafeRecovery` and `TestARowWithALostEnumLabelShowsNoNumber`. Each part of the fix
+has one that was seen to fail without it, except that the checks hold their snapshot beyond `version_retention`. The
+last of the three used to expect an error, and now expects the name and mends the row.
 
 **Cost.** After a recovery each table is read a few times, draws wait for a scan of their column, and sequences skip up
 to 16 million values. The catalog has four new optional fields, which an older binary ignores.
