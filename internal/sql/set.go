@@ -139,14 +139,21 @@ func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) 
 	return "", sqlerr.Unsupported("this form of SET %s", n.Name)
 }
 
-// setModes applies READ ONLY or READ WRITE. The isolation level and DEFERRABLE ask for no more than
-// every transaction has.
+// setModes applies READ ONLY or READ WRITE. The isolation level and DEFERRABLE ask for no more than every transaction
+// has, and the latter is noted only for SHOW.
 func (s *Session) setModes(modes []*pg.Node, prefix string) error {
 	for _, mode := range modes {
-		if def := mode.GetDefElem(); def.Defname == settings.ReadOnly {
-			if err := s.set(prefix+"read_only", settings.OnOff(def.Arg.GetAConst().GetIval().GetIval() != 0), false); err != nil {
-				return err
-			}
+		def := mode.GetDefElem()
+		value := settings.OnOff(def.Arg.GetAConst().GetIval().GetIval() != 0)
+		var err error
+		switch def.Defname {
+		case settings.ReadOnly:
+			err = s.set(prefix+"read_only", value, false)
+		case "transaction_deferrable":
+			err = s.set(prefix+"deferrable", value, prefix == "transaction_")
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

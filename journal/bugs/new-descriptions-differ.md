@@ -10,12 +10,13 @@ did not name its table's schema.
 **Cause.** Definitions are kept as they were written, and the catalog's views are made from our own structures.
 
 **Fix.** All of those are mended, with `pg_typeof` of rows and domains, `action_order`, the NOT NULL rows of
-`information_schema`, and the order of a MERGE's triggers. What is left describes PostgreSQL's own storage and planner,
-or is the spelling of a definition, which its manual calls "a decompiled reconstruction, not the original text". Ours
-means the same, and restores the same. To match the spelling would need PostgreSQL's printing of every expression, and
-was not tried.
+`information_schema`, the order of a MERGE's triggers, `SHOW transaction_deferrable`, and `to_char` of an infinity. What
+is left describes PostgreSQL's own storage and planner, or is the spelling of a definition, which its manual calls "a
+decompiled reconstruction, not the original text". Ours means the same, and restores the same. To match the spelling
+would need PostgreSQL's printing of every expression, and was not tried.
 
-**Test.** `described_to_tools.sql` in `sqltest/testdata`; `known/descriptions.sql` shows what is left.
+**Test.** `described_to_tools.sql` and `shown_alike.sql` in `sqltest/testdata`; `known/descriptions.sql` shows what is
+left.
 
 **Cost.** None.
 

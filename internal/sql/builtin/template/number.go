@@ -78,7 +78,7 @@ func (l *layout) places(unsigned string) string {
 	if whole == "0" && l.fraction > 0 && l.whole > 0 {
 		whole = ""
 	}
-	if len(whole) > l.whole || whole == "Infinity" {
+	if len(whole) > l.whole {
 		return strings.Repeat("#", l.whole+l.fraction)
 	}
 	if l.has["FM"] {
