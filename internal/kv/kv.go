@@ -78,8 +78,18 @@ type Options struct {
 	Locking LockPolicy
 	// Queueing, if not nil, keeps the transaction out of queues for locks that are too long.
 	Queueing *Queueing
+	// Holder, if not nil, is told of the memory that the transaction takes, and may make room for more.
+	Holder Holder
 	// NotBefore is a timestamp that is past. A stale snapshot is no older than that, whatever MaxStaleness allows.
 	NotBefore base.Timestamp
+}
+
+// Holder is the client of some transactions, as far as the node's memory for all of them is concerned.
+type Holder interface {
+	// Took counts bytes that a transaction has taken, or given back if they are negative. Any goroutine may call it.
+	Took(bytes int64)
+	// Reclaim is called when there is no room for so many more bytes. It reports whether to try once more.
+	Reclaim(bytes, limit int64, used func() int64) bool
 }
 
 // KeySet is the keys of a span that belong to one member of a table group, or all of them if Only is zero.

@@ -22,6 +22,7 @@ type holdings struct {
 	row     int          // the row that is being sent
 	named   int          // named statements and portals, without the trees and plans that sessions share
 	pinned  atomic.Int64 // those trees and plans, which the statement cache counts once for the node
+	txns    atomic.Int64 // what its transactions have taken of the node's memory for those, which is counted apart
 }
 
 const (

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"regionfast/internal/kv"
 )
 
 // hoarder is a session that can be ended, as one with a connection can.
@@ -74,5 +76,37 @@ func TestAnOrdinaryRoleCannotStopASuperuserForItsMemory(t *testing.T) {
 	connectAs(t, admin.engine, "app").expect(largeStatement, "ERROR 53200")
 	if superuser.ended.Load() {
 		t.Error("the superuser's session was ended")
+	}
+}
+
+// holding is a database whose last transaction's Holder can be had.
+type holding struct {
+	kv.DB
+	last kv.Holder
+}
+
+func (db *holding) Begin(options kv.Options) kv.Txn {
+	if options.Holder != nil {
+		db.last = options.Holder
+	}
+	return db.DB.Begin(options)
+}
+
+func TestOneSessionCannotTakeAllTheMemoryForTransactions(t *testing.T) {
+	_, memory := open(t, "CREATE USER hog; CREATE USER app; CREATE TABLE t (); GRANT ALL ON t TO PUBLIC")
+	db := &holding{DB: memory}
+	e := newEngine(t, db, memory)
+	const limit = 100 << 20
+	hog := hoard(t, e, "hog", 1, "SELECT FROM t")
+	db.last.Took(limit)
+	connectAs(t, e, "app").must("SELECT FROM t")
+	used := func() int64 {
+		if hog.ended.Load() {
+			return 0
+		}
+		return limit
+	}
+	if db.last.Reclaim(limit/2, limit, used) || !db.last.Reclaim(limit/10, limit, used) {
+		t.Error("the session that held it all did not give way to one that needed a tenth, and only to that")
 	}
 }

@@ -100,11 +100,12 @@ func (s *Session) Txn() kv.Txn {
 	t := &s.txn
 	if at := s.settings.current.AsOf; at != 0 && t.kv == nil {
 		// With MaxStaleness a replica in this region may answer. The snapshot is At all the same.
-		t.kv = pastTxn{s.engine.config.DB.Begin(kv.Options{At: at, MaxStaleness: 1, Ticket: s.ticket, Catalog: &s.pin}),
-			at}
+		options := kv.Options{At: at, MaxStaleness: 1, Ticket: s.ticket, Catalog: &s.pin, Holder: txnHolder{s}}
+		t.kv = pastTxn{s.engine.config.DB.Begin(options), at}
 	}
 	if t.kv == nil {
 		options := kv.Options{
+			Holder:     txnHolder{s},
 			Optimistic: s.attempt.optimistic, Retry: s.attempt.retry, Ticket: s.ticket, Catalog: &s.pin,
 			Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id, Queueing: &s.queueing,
 		}

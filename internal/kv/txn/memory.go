@@ -36,12 +36,28 @@ func (t *Txn) reserve(arriving int) error {
 	size := int64(writtenWeight*t.bytes + t.storedBytes + t.spanBytes + entryBytes*t.entries.Len() + arriving)
 	if size <= t.reserved+freeBytes {
 		return nil
-	} else if t.c.memory.Add(size-t.reserved) > t.c.memoryLimit() {
-		t.c.memory.Add(t.reserved - size)
+	}
+	more, holder := size-t.reserved, t.options.Holder
+	taken := t.c.takeMemory(more)
+	if !taken && holder != nil && holder.Reclaim(more, t.c.memoryLimit(), t.c.memory.Load) {
+		taken = t.c.takeMemory(more)
+	}
+	if !taken {
 		return kv.ErrOutOfMemory
+	}
+	if holder != nil {
+		holder.Took(more)
 	}
 	t.reserved = size
 	return nil
+}
+
+func (c *Coordinator) takeMemory(bytes int64) bool {
+	if c.memory.Add(bytes) > c.memoryLimit() {
+		c.memory.Add(-bytes)
+		return false
+	}
+	return true
 }
 
 func (c *Coordinator) memoryLimit() int64 { return cmp.Or(c.cfg.Memory, UsualMemory) }

@@ -427,6 +427,9 @@ func (t *Txn) end(release func(*entry) bool) {
 	t.learnHabits()
 	if t.reserved != 0 {
 		t.c.memory.Add(-t.reserved)
+		if holder := t.options.Holder; holder != nil {
+			holder.Took(-t.reserved)
+		}
 	}
 	t.ended = true
 	if !t.askedLocks {
