@@ -328,7 +328,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"reads are served far ahead", "ALoneVoterServesNoRead", "kv/replica/lease.go", "t <= now.Latest.Add(maxReadAhead)", "now.Latest != 0"},
 	{"a page has no bound", "APageFromManyRanges", "kv/txn/scan.go", "if bytes > 2*room {", "if false {"},
 	{"replies are joined without end", "RepliesToManyReaders", "kv/replica/shard.go", "if port == host.ReplyPort {", "if false {"},
-	{"large commits are not counted", "BoundsTheLargeCommits", "kv/replica/largecommits.go", "if limit > 0 &&", "if false &&"},
+	{"large commits are not counted", "ALeaseholderBoundsTheLargeCommits", "kv/replica/largecommits.go", "if limit > 0 &&", "if false &&"},
 	{"locks are not counted", "ALeaseholderBoundsTheLocks", "kv/replica/participant/locks/hold.go", "t.count(owner, it)", ""},
 	{"a long queue refuses nobody", "AQueueThatIsTooLong", "kv/txn/queueing.go", "> kv.MaxQueueing:", "> time.Hour:"},
 	{"an idle holder makes a long queue", "NobodyIsRefused", "kv/txn/queueing.go",
