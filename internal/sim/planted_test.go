@@ -338,7 +338,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 		"reply.Ahead >= longQueue &&", "false &&"},
 	{"additions stay in groups", "WholeTransactionsLeave", "kv/txn/hot.go", "if viewed {", "if true {"},
 	{"a holder at work counts as idle", "NobodyWaits45sBehind", "kv/txn/queueing.go", "t.workedAt.Store(int64(now))", ""},
-	{"brief waits add up", "ManyBriefWaits", "kv/txn/queueing.go", "&& took < briefWait:", "&& false:"},
+	{"brief waits add up", "AnInteractiveTransactionMayHave", "kv/txn/queueing.go", "&& took < briefWait:", "&& false:"},
 	{"an age is not lent", "AnOldTransactionLends", "kv/replica/participant/queue.go", "q.borrowed = request.Time", ""},
 	{"a retry loses its age", "ARetryKeepsItsPlace", "kv/txn/coordinator.go", "owner: options.Retry, ", ""},
 
