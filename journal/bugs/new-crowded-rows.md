@@ -71,3 +71,10 @@ These are all the runs of the outside ledger checker that were made for this bug
 | the same | additions and faults, 7617 | 5,599 | 0 | 28 | two to four at once |
 | the same | no fault, 7615 | 3,238 | 0 | 25 | two at once |
 | the same | no fault, 7616 | 3,669 | 0 | 22 | two to four at once |
+| 290a277d | moving replicas, 7620 | 10,753 | 0 | 34 | two at once, and tests |
+| 290a277d | everything, 7618 | 13,279 | 0 | 42 | two at once, and tests |
+| 290a277d | additions and floods, 7614 | 11,339 | 0 | 25 | two at once |
+| 290a277d | no fault, 7615 | 2,961 | 0 | 24 | two at once, then alone |
+
+The last hung payment, at the limit of 20 s, crossed two outages. Its time in search of an executor had not been counted,
+and now is. No limit counts an outage in full, so a payment that meets a long queue and several faults could still wait 45 s.
