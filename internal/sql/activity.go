@@ -228,21 +228,20 @@ func activityRows(env *types.Env, emit func([]types.Value) error) error {
 		if d := catalog.Get[*catalog.Database](viewer.pin.Snapshot(), a.Database); d != nil {
 			database = text(d.Name)
 		}
+		state, kind := text(a.State), text("client backend")
+		waitType, wait := types.Null, types.Null
 		if !viewer.maySee(a.Role) {
-			a.Query = hiddenQuery
-			a.Client = ""
-		}
-		waitType := types.Null
-		wait := types.Null
-		if waiting[a.PID] {
-			waitType = text("Lock")
-			wait = text("transactionid")
+			a = Activity{Node: a.Node, PID: a.PID, Database: a.Database, Role: a.Role, User: a.User,
+				Application: a.Application, Query: hiddenQuery}
+			state, kind = types.Null, types.Null
+		} else if waiting[a.PID] {
+			waitType, wait = text("Lock"), text("transactionid")
 		}
 		err := emit([]types.Value{
 			types.NewInt(int64(a.Database)), database, types.NewInt(int64(a.PID)), types.NewInt(int64(a.Role)),
 			text(a.User), text(a.Application), inetOf(a.Client), types.Null, portOf(a.Client),
-			moment(a.Opened), moment(a.Began), moment(a.Queried), waitType, wait, text(a.State), text(a.Query),
-			text("client backend"), types.NewInt(int64(a.Node)),
+			moment(a.Opened), moment(a.Began), moment(a.Queried), waitType, wait, state, text(a.Query),
+			kind, types.NewInt(int64(a.Node)),
 		})
 		if err != nil {
 			return err

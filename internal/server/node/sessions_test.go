@@ -62,3 +62,18 @@ func TestTheHottestRowAndTheSlowestStatementShow(t *testing.T) {
 	})
 	n.run("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid()")
 }
+
+func TestARoleDoesNotSeeWhatAnotherRolesSessionIsDoing(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE USER teller")
+	_, err := n.connect("admin").Exec(t.Context(), "BEGIN")
+	ok(t, err)
+	const shown = "SELECT max(num_nonnulls(state, backend_start, xact_start, query_start, backend_type)) " +
+		"FROM pg_stat_activity WHERE usename = "
+	for role, want := range map[string]string{"'admin'": "0", "'teller'": "5"} {
+		if got, err := n.query(shown+role, "user=teller"); got != want {
+			t.Errorf("of the sessions of %s it sees %s columns, and not %s: %v", role, got, want, err)
+		}
+	}
+}
