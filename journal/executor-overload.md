@@ -1,6 +1,6 @@
 # An overload of the executor waits at the gateways
 
-**Status:** in use since e030209, and **not yet measured on a quiet machine.** `kv/admission/lanes.go` has the gateway's
+**Status:** in use since e030209, and [measured](../docs/results/2027-01-02-losses.md) after a loss. `kv/admission/lanes.go` has the gateway's
 side, and `kv/txn/turn.go` the executor's.
 
 ## The problem, and how we knew
@@ -29,8 +29,12 @@ each other, of which none looked crowded (b2f2c4b).
 The host of our machine then began to take up to 13 of its 32 cores, and no later run says anything about the design.
 It may have spoiled that second run too. [The results](../docs/results/2027-01-01-ledgers.md) list them all.
 
-**The risk that is left.** An answer counts as late after 600 ms, whatever held it up. If over a ninth of a statement's
-shipments take that long for another reason, such as a long network, each gateway narrows to 48 shipments at a time.
+**Late answers no longer count one by one.** They did at first, and [closed the lanes](bugs/new-lane-closed-by-late-group.md)
+after every failover.
+
+**Tried, and dropped: running at the gateway what the lane has no room for,** unless it is known to be contended. The cold
+transfers of a backlog were then through in ten seconds. But they kept changing the groups' warm rows, so the hot rows
+hardly committed, their lanes stayed full, and that state lasted.
 
 ## Raising the limit itself
 

@@ -30,6 +30,7 @@ bench() {
 	if "$REGIONFAST" bench "$kind" --ranges 60000 --cores-per-region "$CORES" --trace "$@" >"$LOGS/$name.txt" 2>&1; then
 		grep -E '^(VERDICT|Peak:)' "$LOGS/$name.txt" | sed "s/\$/ ($name)/"
 	else
+		grep '^VERDICT' "$LOGS/$name.txt" | sed "s/\$/ ($name)/"
 		echo "FAILED: $(tail -n 1 "$LOGS/$name.txt") ($name)"
 	fi
 }
@@ -106,7 +107,9 @@ own_cores() {
 	taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done
 }
 
-# The loops run for 60 s from the outage of us-east on, which takes in its return and the second loss.
+# The loops run for 60 s from the outage of us-east on, which takes in its return and the second loss. The nodes
+# then lack the CPU for the load, so the verdict is missed. No node may give up its leases, and no transfer may stay
+# unfinished.
 part_busy() {
 	local data
 	data=$(mktemp -d)
