@@ -37,21 +37,25 @@ func rewritingAsItIs(key base.Key) statement {
 }
 
 func TestARunThatHasDrawnDoesNotOutlastAWriteOfItsRow(t *testing.T) {
-	drawBeside(t, rewritingAsItIs("a0"), rewritingAsItIs("a0"))
+	write := rewritingAsItIs("a0")
+	drawBeside(t, write, write)
+	drawBeside(t, write, write, write)
 }
 
 // Each holder of an advisory lock deletes a key that has no row.
 func TestARunThatHasDrawnDoesNotOutlastAnotherHolderOfItsAdvisoryLock(t *testing.T) {
-	drawBeside(t, rewritingAsItIs("missing"), rewritingAsItIs("missing"))
+	write := rewritingAsItIs("missing")
+	drawBeside(t, write, write)
+	drawBeside(t, write, write, write)
 }
 
 // An UPDATE that finds its rows by a scan locks them only when its statement ends.
 func TestARunThatHasDrawnDoesNotOutlastAWriteOfARowThatItHasScanned(t *testing.T) {
-	drawBeside(t, scanning(base.Prefix("a"), 0, false), rewritingAsItIs("a0"))
+	drawBeside(t, scanning(base.Prefix("a"), 0, false), rewritingAsItIs("a0"), rewritingAsItIs("a0"))
 }
 
-// drawBeside has a run draw between two statements, and another transaction commit the second before the run comes to it.
-func drawBeside(t *testing.T, before, write statement) {
+// drawBeside has a run draw after one statement, and another transaction commit a write before the run goes on.
+func drawBeside(t *testing.T, before, write statement, after ...statement) {
 	kinds := map[string]func(...statement) *order{"speculating": speculativeOrder, "shipped": shipped}
 	for drawer, drawerOrder := range kinds {
 		for writer, writerOrder := range kinds {
@@ -65,7 +69,8 @@ func drawBeside(t *testing.T, before, write statement) {
 						}
 						return pausing(400 * ms)(s)
 					}
-					drawn := c.send(n, drawerOrder(before, drawing(n, &runs), slowAtFirst, write))
+					statements := append([]statement{before, drawing(n, &runs), slowAtFirst}, after...)
+					drawn := c.send(n, drawerOrder(statements...))
 					c.pass(100 * ms)
 					written := c.send(n, writerOrder(write))
 					c.within(5*second, "both commit", allCommitted(written, drawn))
