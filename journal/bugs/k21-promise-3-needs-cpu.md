@@ -13,7 +13,8 @@ lanes [collapsed](a2-lane-collapses.md) and [stayed closed](new-lane-closed-by-l
 [gateways waited for a useless executor](a6-half-cut-executor.md), and [recalls starved](p1-whole-transfer-starves.md).
 [On real processes](../../docs/results/2027-01-02-losses.md), five nodes met the 10 s at 70% of their peak, and floods ended by
 themselves (K24). With busy loops on their cores no survivor gave up its leases, commits went on, and the backlog drained.
-But waits were then over a minute. With two cores a region, second losses and losses on 25 nodes also missed the 10 s at times.
+But waits were then over a minute. With two cores a region, some second losses missed the 10 s too, and
+nearly all losses on 25 nodes.
 
 Tried on the test below, and no help: a sixteenth of the least credits, one login at a time, and a pause between logins. Its
 nodes spend all their CPU on accepting the clients' attempts. [Running the executor's excess at the gateways](../executor-overload.md)
