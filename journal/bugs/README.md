@@ -10,22 +10,19 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
-- [K29. One session can hold all the memory for statements, and the catalog is not counted](k29-one-session-holds-the-pool.md) (open)
-- [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (open)
-- [K44. Deferred constraints came due at any schema change, and some forms have the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
-- [Transactions wait over 45 s on rows that many interactive transactions lock](new-crowded-rows.md) (partly fixed)
-- [A whole transaction with a cursor or a COPY still answers before its 57014](new-cursor-answers-before-the-error.md) (open)
-- [A sequence with CYCLE can repeat a few values before it has gone round](new-cycle-repeats-early.md) (open)
-- [What the catalog and pg_typeof say of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (open)
-- [Some rows, and polymorphic parameters, lose their domains](new-domains-of-rows-and-parameters.md) (open)
-- [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md) (partly fixed)
-- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (open)
-- [A large transaction gets 40001 for a write to another table of a group](new-large-read-conflicts-within-a-group.md) (open)
-- [A look-up by key waits for a row that it does not select](new-look-up-waits-for-rows-not-selected.md) (open)
-- [In an overload, more payments wait 45 s than before these fixes](new-overload-makes-payments-wait.md) (open)
-- [After `recover`, foreign keys, sequences and enums do not show what was lost](new-recover-leaves-doubt.md) (open)
-- [A volatile function in a cursor ran when the cursor was declared](new-volatile-function-in-cursor.md) (partly fixed)
-- [R5. A few large values kept a replica from catching up](r5-large-values-stop-catching-up.md) (partly fixed)
+- [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
+- [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
+- [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
+- [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
+- [An old disk beside two hidden stand-ins can lose a commit](new-displaced-stand-ins.md) (partly fixed)
+- [Full nodes that have rebooted do not count for a range that split off while they were full](new-full-nodes-stay-in-doubt.md) (open)
+- [Ids do not commit in order under a row's lock, unless the row is both read and written](new-ids-under-a-lock-without-a-write.md) (open)
+- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
+- [One transaction can hold a leaseholder's memory for locks against the others](new-leaseholder-memory-is-not-shared.md) (open)
+- [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
+- [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (open)
+- [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
+- [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
 
 ## Disks, old copies and membership
 
@@ -33,6 +30,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [R2. Three nodes that started without their disks were removed for good](r2-empty-folders-remove-a-majority.md)
 - [R3, K2. Copies from before a cluster grew served alone](r3-early-copies-serve-alone.md)
 - [R4, O11. `status`, `node drain` and `node decommission` counted replicas that could not vote](r4-learners-count-as-votes.md)
+- [R5. A few large values kept a replica from catching up](r5-large-values-stop-catching-up.md)
 - [R6, K40. Followers filled their disks to the last byte, and then not even DROP worked](r6-followers-fill-their-disks.md)
 - [R8. One replaced disk and two reboots stopped a range for ever](r8-replaced-disk-and-two-reboots.md)
 - [R9. A cluster whose nodes all got new addresses never started](r9-all-addresses-change.md)
@@ -191,9 +189,14 @@ Each has a line in [the README](../../README.md#known-issues).
 - [K17. Idle connections killed a node](k17-idle-connections.md)
 - [K18. Time stopped although three regions of five were up](k18-time-stops-with-three-regions-up.md)
 - [K23. Catching up after a wipe did not finish on a cluster that was short of CPU](k23-rebuild-on-a-starved-cluster.md)
+- [K29. One session could hold all the memory for statements, and the catalog was not counted](k29-one-session-holds-the-pool.md)
 - [K30. A feed or an archive that was far behind took time in the square of its backlog](k30-backlog-in-its-square.md)
 - [K37. After `recover`, keys with no surviving replica stayed unavailable for ever](k37-keys-with-no-survivor.md)
 - [K39. A link that broke behind a large message was found minutes later](k39-large-message-hides-a-break.md)
+- [K41. One chunk of a snapshot could hold its shard for many seconds](k41-import-holds-a-shard.md)
+- [K42. A client that raised `53000` narrowed a lane that others share](k42-a-client-narrows-a-lane.md)
+- [K43. A foreign key's action ran as the user](k43-actions-ran-as-the-user.md)
+- [K46. The temporary tables of a node that never returned had to be dropped by hand](k46-temporary-tables-of-a-lost-node.md)
 - [K49. A restored folder had its copy's note of the support period](k49-copy-has-old-support-period.md)
 
 ## Found on the way
@@ -202,28 +205,99 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An online change that another node had removed ended with 55000](new-abandoned-change-says-55000.md)
 - [The archiver went on in an empty folder when its disk was unmounted](new-archive-into-an-unmounted-folder.md)
 - [An archive that had lost segments never became restorable again](new-archive-with-lost-segments.md)
+- [A search of an array could not be cancelled](new-array-search-ignores-cancel.md)
+- [A backup that had lost a file was offered, and built on](new-backup-without-files-is-offered.md)
+- [Any role could fill a node's memory with cached plans](new-cached-plans-not-counted.md)
+- [A transaction that only commented on a table took its rows' locks away](new-comment-takes-locks.md)
 - [Two copies of an archive's place could leave a gap with no new backup](new-copies-of-an-archive-share-a-hold.md)
+- [A role that may insert could kill a node with a few bytes of binary COPY](new-copy-announces-a-field.md)
+- [COPY misread a last line that had no newline](new-copy-last-line.md)
+- [Transactions waited over 45 s on rows that many interactive transactions lock](new-crowded-rows.md)
+- [A whole transaction with a cursor or a COPY answered before its 57014](new-cursor-answers-before-the-error.md)
+- [A listener on a node that was cut off waited in silence](new-cut-off-listener-waits.md)
+- [A sequence could repeat values after a whole cycle, or go back behind a setval](new-cycle-repeats-early.md)
 - [A schema change whose node died could hold its table's users for most of a minute](new-dead-changer-holds-readers.md)
+- [A transaction that let a lock go and asked for it again could get 40P01](new-deadlock-after-an-unlock.md)
+- [Defaults and atomic bodies could change their meaning](new-defaults-changed-their-meaning.md)
+- [A deferred unique constraint could be added over duplicates](new-deferred-key-over-duplicates.md)
 - [A caller's deferred trigger ran with the rights of a SECURITY DEFINER routine](new-deferred-trigger-ran-as-definer.md)
+- [Some rows, and polymorphic parameters, lost their domains](new-domains-of-rows-and-parameters.md)
+- [Dropping a partition key's type left a table that nobody could read](new-dropped-type-of-partition-key.md)
 - [A job whose function never returned kept its node from taking over any other](new-endless-job-blocks-takeovers.md)
+- [A Bind ran the previous statement after a Parse had failed](new-failed-parse-keeps-old-statement.md)
+- [The space of a few large rows never came back](new-few-large-rows-not-collected.md)
+- [A restore that was killed after its last step could not tell that it had finished](new-finished-restore-looks-failed.md)
+- [A node whose links kept breaking for a moment kept its leases](new-flapping-node-keeps-its-leases.md)
+- [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)
+- [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)
 - [Four small gaps in the fixes of X9, X10, S12 and P3](new-gaps-in-x9-x10-s12-p3.md)
+- [Some statements of PostgreSQL 15 did not parse, or were read as in 17](new-grammar-of-17.md)
+- [A group that wrote a locked row without reading it was refused in every round](new-group-spins-on-a-blind-write.md)
+- [A schema change could wait 14 s for a node that was left with one link](new-half-cut-holder-delays-changes.md)
+- [Slots, archives and incremental backups went on across `recover`, as if nothing had been lost](new-history-goes-on-across-recover.md)
 - [The generator of queries never met Q1 or Q2](new-hunt-for-relatives-of-q1-and-q2.md)
+- [An entry could have a lower id than earlier entries of its account](new-ids-fall-when-a-balance-comes-back.md)
+- [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md)
 - [The keys that a statement looks up were not counted, so one SELECT could kill a node](new-keys-of-look-ups-not-counted.md)
+- [One late group closed a lane, and near gateways starved far ones](new-lane-closed-by-late-group.md)
+- [Large commits from several nodes killed the replicas of their range](new-large-commits-from-many-nodes.md)
+- [A large transaction got 40001 for a write to another table of a group](new-large-read-conflicts-within-a-group.md)
+- [lastval answered for a dropped sequence, and without a privilege](new-lastval-checks-nothing.md)
+- [`restore --at latest` gave an older state than the last backup](new-latest-ignores-later-backups.md)
+- [A lease went back and forth while its home was down and a survivor had restarted](new-lease-bounces-while-its-home-is-down.md)
+- [A constraint whose check took over five minutes was never added](new-long-check-never-ends.md)
+- [A loop's query went on after the COMMIT in its body](new-loop-query-outlived-its-commit.md)
+- [A lost slot came back when `change_retention` was raised](new-lost-slot-comes-back.md)
 - [Incremental backups and the archive brought notifications into a restored cluster](new-notifications-in-backups.md)
 - [NOWAIT and pg_try_advisory_lock failed for a lock that had been released](new-nowait-fails-after-release.md)
+- [One open transaction could hold all of a node's memory for transactions](new-one-transaction-holds-the-memory.md)
+- [In an overload, more payments waited 45 s than before the first fixes](new-overload-makes-payments-wait.md)
+- [The wrong overload was called if one had a domain for a parameter](new-overloads-with-domains.md)
+- [The rows that a scan had read ahead were not counted](new-pages-of-scans-not-counted.md)
 - [pg_sequences.last_value was always NULL](new-pg-sequences-last-value.md)
+- [A procedure could not commit in a pipeline, and could among the statements of one Query](new-procedure-commits-in-pipeline.md)
+- [Rare patterns of to_char, to_number and to_date gave other results](new-rare-format-patterns.md)
+- [After `recover`, a range whose last replica was out of date could stay unavailable for ever](new-recover-leaves-a-replica-in-doubt.md)
+- [After `recover`, constraints, sequences and enums did not show what was lost](new-recover-leaves-doubt.md)
 - [A routine that filled a large materialized view panicked](new-refresh-in-a-routine-panicked.md)
 - [A `regclass` literal in a default or a view followed the search path of whoever used it](new-regclass-default-follows-the-path.md)
 - [A replica in recovery that replayed a merge took a snapshot, and lost a split](new-replay-stalls-at-a-merge.md)
+- [63 readers of wide rows killed a node](new-replies-joined-without-end.md)
 - [A hot row stalled for half a minute when its executor came back](new-restarted-executor-sends-all-to-locks.md)
 - [A restarted node was suspected of collecting versions that a backup or a slot still held](new-restarted-node-keeps-held-history.md)
+- [A restored cluster kept the old one's temporary tables](new-restored-temporary-tables.md)
+- [Changing the type of a key that others refer to stopped a PostgreSQL subscriber for good](new-retyped-parent-stops-subscriber.md)
+- [A feed named rows by a text that they never had](new-rewrite-misnames-rows.md)
+- [A setval could move its sequence back over values that others had drawn](new-setval-made-twice.md)
 - [Seven small holes in the defences](new-small-holes-in-defences.md)
+- [A role was shown, and allowed, a little more than in PostgreSQL](new-small-privileges-unchecked.md)
 - [Four small silent differences that had been seen and not counted](new-small-siblings.md)
+- [Snapshots from past a split left the other half on one disk](new-snapshot-past-a-split-drops-a-half.md)
 - [One of several equally starved survivors was judged sick](new-starved-survivor-judged-sick.md)
+- [Any role saw the state and the times of other roles' sessions](new-state-of-others-sessions.md)
 - [A statement trigger came due too late in a statement with WITH](new-statement-trigger-fires-once.md)
 - [A stray boot made a node's next restart count as a reboot](new-stray-boot-makes-a-restart-a-reboot.md)
+- [Wrong answers about subqueries, grouping sets and BETWEEN](new-subquery-columns-and-grouping-sets.md)
+- [A table that `recover` had brought back could be emptied hours later](new-table-discarded-after-recover.md)
+- [`recover` could leave half of one catalog and half of another](new-torn-catalog.md)
+- [Two commands at once could leave backups that no key opens](new-two-commands-and-one-key-ring.md)
+- [A node that had been paused went on streaming from a slot that another had taken over](new-two-streams-from-one-slot.md)
 - [NULL on a partition's column was refused, and a time's AT TIME ZONE had the wrong code](new-two-wrong-error-codes.md)
 - [Two forms found the wrong type when one type hides another](new-types-that-hide-others.md)
 - [Volatile calls ran too often or too seldom around sorts and look-ups](new-volatile-calls-around-sorts.md)
+- [A volatile function in a cursor ran when the cursor was declared](new-volatile-function-in-cursor.md)
 - [Two transactions that locked the same many ranges took a round trip for each](new-wide-lockers-take-a-trip-for-each-range.md)
+- [The wrong `keys.age` was reported as a corrupt Raft log](new-wrong-ring-looks-like-damage.md)
+
+## Suspected, and ruled out
+
+- [Ruled out by attacks on the fixes](ruled-out/attacks-on-fixes.md)
+- [Ruled out: losses and overloads](ruled-out/losses.md)
+- [Ruled out by the check from outside](ruled-out/outside-check.md)
+- [Ruled out among locks, queues and sequences](ruled-out/queues.md)
+- [Backups, the archive and the change feed: suspicions that were ruled out](ruled-out/recovery.md)
+- [Replication, disks and membership: suspicions that were ruled out](ruled-out/replicas.md)
+- [Ruled out: privileges, logins and memory](ruled-out/rights.md)
+- [Suspicions about SQL's answers](ruled-out/sql-answers.md)
+- [Values, the wire protocol and isolation: what was tried and held](ruled-out/values-and-sessions.md)
