@@ -21,6 +21,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [One transaction can hold a leaseholder's memory for locks against the others](new-leaseholder-memory-is-not-shared.md) (open)
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (open)
+- [A transaction can be refused for a crowd after a short wait](new-refused-after-a-short-wait.md) (open)
 - [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
 
