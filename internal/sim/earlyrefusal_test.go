@@ -1,19 +1,13 @@
 package sim
 
-import (
-	"strings"
-	"testing"
+import "testing"
 
-	"regionfast/internal/check/knownbug"
-	"regionfast/internal/kv"
-)
-
-// Any change to the protocol may alter what this seed does, so the bug is allowed and not required.
+// A fault slows a few handovers down in the same way. At their pace the last of the queue would wait for 30 s.
 func TestNoTransactionIsRefusedForACrowdAfterAShortWait(t *testing.T) {
-	const seed = 140002841
-	symptom := run(seed, randomPlan(seed)).Err
-	if symptom != nil && !strings.Contains(symptom.Error(), kv.ErrCrowded.Error()) {
-		t.Fatal(symptom)
-	}
-	knownbug.Allow(t, "new-refused-after-a-short-wait", symptom)
+	runScenario(t, idle, func(c *cluster) {
+		c.sendMany(5, func() *order { return teller(1300*ms, "a0") })
+		c.pass(4 * second)
+		calls := c.sendMany(20, func() *order { return limited(teller(0, "a0")) })
+		c.within(20*second, "all commit", allCommitted(calls...))
+	})
 }

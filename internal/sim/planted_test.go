@@ -331,6 +331,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"large commits are not counted", "ALeaseholderBoundsTheLargeCommits", "kv/replica/largecommits.go", "if limit > 0 &&", "if false &&"},
 	{"locks are not counted", "ALeaseholderBoundsTheLocks", "kv/replica/participant/locks/hold.go", "t.count(owner, it)", ""},
 	{"a long queue refuses nobody", "AQueueThatIsTooLong", "kv/txn/queueing.go", "> kv.MaxQueueing:", "> time.Hour:"},
+	{"a short queue's forecast is believed", "AfterAShortWait", "kv/txn/queueing.go", "crowd = 40", "crowd = 0"},
 	{"an idle holder makes a long queue", "NobodyIsRefused", "kv/txn/queueing.go",
 		"min(now-w.movedAt, rpc.LongestHandover)", "now - w.movedAt"},
 	{"a member waits for ever in a crowd", "NobodyWaits45sIn", "kv/txn/queueing.go", "|| moves < fewMoves {", "|| true {"},

@@ -1,20 +1,17 @@
-# A transaction can be refused for a crowd after a short wait
+# A transaction could be refused for a crowd after a short wait
 
-Status: open.
+Status: fixed.
 
 **How it showed.** Five of 10,000 simulator seeds failed at 9b74f952: 140000311, 140001385, 140002841, 140003689 and
 140009957. In each a transaction got `53000` after 3 to 9 s, where the simulator allows that only after 10 s in a queue.
-The runs stopped there, so their histories were not checked.
 
-**Cause.** Not shown. [The limit on lock queues](new-crowded-rows.md) goes by a forecast of the wait, which a fault may
-inflate.
+**Cause.** [The limit on lock queues](new-crowded-rows.md) goes by a forecast: the turns ahead, times the pace of the
+last few handovers. In all five there were only 10 to 26 turns ahead, but the last handovers had taken 0.9 to 1.7 s
+each. A few slow holders, or a passing fault, are enough for that.
 
-**Fix.** None has been tried. The limit stays, as the waits of 45 s that it ended were worse. To try: find which refusal
-it is, and trust no forecast before the transaction has waited for half of the limit.
+**Fix.** A forecast counts at once only if 40 turns are ahead, which is too many at any pace of a WAN. In a shorter
+queue it counts once the transaction has waited for 10 s.
 
-**Test.** `TestNoTransactionIsRefusedForACrowdAfterAShortWait` in `sim` is expected to fail.
+**Test.** `TestNoTransactionIsRefusedForACrowdAfterAShortWait` in `sim`, with a planted bug. The five seeds pass.
 
-**Cost.** None.
-
-**Known issue.** Rarely, a transaction that has waited only a few seconds for a busy row fails with `53000`. It has
-changed nothing, and can be retried.
+**Cost.** In a short queue that really is too slow, the refusal comes up to 10 s later.

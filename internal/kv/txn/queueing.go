@@ -21,6 +21,9 @@ import (
 const (
 	// A queue is long if after longWait a request still has longQueue turns ahead of it. A shipment is then quicker.
 	longWait, longQueue = 750 * time.Millisecond, 3
+	// crowd is so many turns that they take kv.MaxQueueing at the pace of a healthy WAN. A shorter queue may only look too
+	// long, because a fault has slowed its last few handovers, so nobody leaves it before half of that time has gone.
+	crowd = 40
 	// briefWait does not count against an interactive transaction, which may go on for hours with many such waits.
 	briefWait = 3 * time.Second
 	// avoidFor is how long a gateway ships the transactions that come to a key, after it has seen a long queue there.
@@ -98,11 +101,12 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 	if moved {
 		w.spend(now)
 	}
+	believesForecast := reply.Ahead >= crowd || queueing.Spent > kv.MaxQueueing/2
 	switch {
 	case t.c.longQueues.isRecent(now) && t.canShip():
 		// Its own queue may be short. But in a crowd its holder waits too, and it would keep the groups from its rows.
 		return kv.ErrLongQueue
-	case queueing.Spent+reply.Foreseen > kv.MaxQueueing:
+	case believesForecast && queueing.Spent+reply.Foreseen > kv.MaxQueueing:
 		t.c.overloaded.Add(1)
 		return kv.ErrCrowded
 	}
