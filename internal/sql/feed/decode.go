@@ -178,15 +178,28 @@ func prefix(changes []kv.Change, passes func(*kv.Change) bool) []kv.Change {
 	return changes[:n]
 }
 
-// missingSpans returns the spans of the tables that are published during a tick, unless they have all been read.
+// missingSpans returns the spans of the tables that are published during a tick or after it, unless they have all been
+// read. The rest of the page needs the latter, even if the tick's own changes of them are not sent.
 func (d *decoder) missingSpans(tick []kv.Change, read []base.Span) ([]base.Span, error) {
-	next, err := d.catalog.Apply(tick)
-	if err != nil || next == d.catalog {
-		return nil, err
+	var tables []published
+	for before := d.catalog; len(tick) > 0; {
+		commit := firstCommit(tick)
+		tick = tick[len(commit):]
+		next, err := before.Apply(commit)
+		if err != nil {
+			return nil, err
+		} else if next == before {
+			continue
+		}
+		sent, _, err := d.applyNote(commit, before, next)
+		if err != nil {
+			return nil, err
+		}
+		tables = slices.Concat(tables, sent, d.selects(next.Snapshot))
+		before = next
 	}
-	tables, _, err := d.applyNote(tick, next)
-	if err != nil {
-		return nil, err
+	if tables == nil {
+		return nil, nil
 	}
 	needed := union(areasOf(tables), spansOf(uniqueIndexesOf(tables)))
 	if len(union(read, needed)) == len(read) {
@@ -195,13 +208,16 @@ func (d *decoder) missingSpans(tick []kv.Change, read []base.Span) ([]base.Span,
 	return needed, nil
 }
 
+func firstCommit(changes []kv.Change) []kv.Change {
+	return prefix(changes, func(c *kv.Change) bool { return c.Version == changes[0].Version })
+}
+
 // decodeTick leaves the decoder as it was if it fails, so that it can be tried again.
 func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transaction, error) {
 	t := new(transaction)
 	start := d.catalog
 	for len(tick) > 0 {
-		version := tick[0].Version
-		commit := prefix(tick, func(c *kv.Change) bool { return c.Version == version })
+		commit := firstCommit(tick)
 		tick = tick[len(commit):]
 		events, err := d.decodeCommit(ctx, commit)
 		if err != nil {
@@ -232,7 +248,7 @@ func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) (events 
 	}
 	var tables []published
 	if next != before {
-		if tables, commit, err = d.applyNote(commit, next); err != nil {
+		if tables, commit, err = d.applyNote(commit, before, next); err != nil {
 			return nil, err
 		}
 		d.follow(tables)

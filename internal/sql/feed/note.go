@@ -11,7 +11,9 @@ import (
 
 // applyNote is for a commit that changes the catalog. It returns the tables whose changes are sent, and the changes.
 // Those are the tables of the next catalog and the commit itself, unless it has a catalog.FeedNote that says otherwise.
-func (d *decoder) applyNote(commit []kv.Change, next *catalog.Replayed) ([]published, []kv.Change, error) {
+func (d *decoder) applyNote(
+	commit []kv.Change, before, next *catalog.Replayed,
+) ([]published, []kv.Change, error) {
 	tables := d.selects(next.Snapshot)
 	i := slices.IndexFunc(commit, func(c kv.Change) bool { return c.Key == catalog.FeedNoteKey && c.Row != nil })
 	if i < 0 {
@@ -29,7 +31,7 @@ func (d *decoder) applyNote(commit []kv.Change, next *catalog.Replayed) ([]publi
 	byStretch := map[int][]published{}
 	for _, noted := range list {
 		if _, known := byStretch[noted.Stretch]; !known {
-			then, err := note.Catalog(noted.Stretch, d.catalog, version)
+			then, err := note.Catalog(noted.Stretch, before, version)
 			if err != nil {
 				return nil, nil, err
 			}
