@@ -85,7 +85,7 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	defer share.Release(&s.account)
 	for more := true; more; {
 		var values []types.Value
-		for size := 0; more && (together || len(values) < copyRows*len(fields) && size < copyBytes); {
+		for size := 0; more && (together || len(values) < copyRows*max(len(fields), 1) && size < copyBytes); {
 			earlier := len(values)
 			values, more, err = s.parseRow(reader, fields, values)
 			if err != nil {
@@ -134,6 +134,9 @@ func (s *Session) parseRow(reader *copyio.Reader, fields []types.Field, values [
 			return nil, false, err
 		}
 		values = append(values, v)
+	}
+	if len(fields) == 0 { // see plan.CopyFrom
+		values = append(values, types.Null)
 	}
 	return values, true, err
 }

@@ -579,8 +579,11 @@ func CopyFrom(o Options, s *pg.CopyStmt) (p *exec.Plan, fields []types.Field, er
 				b.fail(nowhere, sqlerr.InvalidColumnReference, "column %q is a generated column", c.Name)
 			}
 		}
-		b.refuse(fields == nil, "COPY of no columns")
-		input := b.cteItem(b.inputCTE(table.Name, fields), new(pg.RangeVar))
+		given := fields
+		if given == nil { // the input has a NULL for each row, so that they can be counted
+			given = []types.Field{{Type: types.Bool}}
+		}
+		input := b.cteItem(b.inputCTE(table.Name, given), new(pg.RangeVar))
 		n.Input = input.root
 		if s.WhereClause != nil {
 			in := b.site(b.scopeOf(new(scope), input.relations...), "COPY FROM WHERE conditions")
