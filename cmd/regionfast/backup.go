@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -24,7 +25,20 @@ side, and so needs its own AWS_* variables, or the same shared folder at the sam
 
 const directHelp = "have all the nodes reach PLACE themselves, in parallel"
 
-var onePlace = arguments(1, 1, "one folder or s3:// URL")
+// onePlace also refuses what an unset variable leaves in a script, where that would mean something else.
+func onePlace(cmd *cobra.Command, args []string) error {
+	if err := arguments(1, 1, "one folder or s3:// URL")(cmd, args); err != nil {
+		return err
+	} else if args[0] == "" {
+		return errors.New("the name of the place is empty")
+	}
+	for _, name := range []string{"at", "table", "encryption-key"} {
+		if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty; give it a value, or leave it out", name)
+		}
+	}
+	return nil
+}
 
 // backupOptions gives cmd the flags that all of these commands have.
 func backupOptions(cmd *cobra.Command, o *backup.Options) *cobra.Command {
@@ -122,7 +136,7 @@ func listBackupsCommand() *cobra.Command {
 			for _, n := range numbers {
 				if m, err := archive.Manifest(cmd.Context(), n); err != nil {
 					fmt.Fprintln(cmd.OutOrStdout(), err)
-				} else if err := checkPresent(cmd.Context(), archive, n); err != nil {
+				} else if err := archive.CheckPresent(cmd.Context(), n); err != nil {
 					fmt.Fprintf(cmd.OutOrStdout(), "backup %d cannot be restored: %v\n", n, err)
 				} else {
 					fmt.Fprintln(cmd.OutOrStdout(), describeBackup(m))
@@ -138,15 +152,6 @@ func listBackupsCommand() *cobra.Command {
 			return nil
 		},
 	})
-}
-
-// checkPresent fails if a backup, or one that it builds on, lacks a file.
-func checkPresent(ctx context.Context, archive *backup.Archive, number int) error {
-	chain, err := archive.Chain(ctx, number)
-	if err != nil {
-		return err
-	}
-	return chain.CheckPresent(ctx)
 }
 
 func verifyBackupCommand() *cobra.Command {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -91,8 +90,10 @@ func parseMoment(text string) (backup.Moment, error) {
 		return backup.Moment{LSN: lsn}, nil
 	}
 	for _, zone := range []string{"Z07:00", "Z0700", "Z07", " UTC"} {
-		if wall, err := time.Parse(time.DateTime+zone, strings.Replace(text, "T", " ", 1)); err == nil {
-			return backup.Moment{Wall: wall}, nil
+		for _, between := range []string{" ", "T"} {
+			if wall, err := time.Parse(time.DateOnly+between+time.TimeOnly+zone, text); err == nil && !wall.IsZero() {
+				return backup.Moment{Wall: wall}, nil
+			}
 		}
 	}
 	return backup.Moment{}, fmt.Errorf("--at %q must be a time with its zone, such as '2027-01-31 14:05:00Z' or "+

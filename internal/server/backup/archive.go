@@ -372,6 +372,15 @@ func (c *Chain) CheckPresent(ctx context.Context) error {
 	return nil
 }
 
+// CheckPresent fails if a backup, or one that it builds on, lacks a file.
+func (a *Archive) CheckPresent(ctx context.Context, number int) error {
+	chain, err := a.Chain(ctx, number)
+	if err != nil {
+		return err
+	}
+	return chain.CheckPresent(ctx)
+}
+
 func (a *Archive) checkPresent(ctx context.Context, m *Manifest) error {
 	names, err := a.list(ctx, folderOf(m.Number))
 	if err != nil {

@@ -110,6 +110,11 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 			return nil, err
 		}
 	}
+	if moment == (Moment{}) && len(names) > 0 {
+		if err := a.checkNoneLater(ctx, manifests, at); err != nil {
+			return nil, err
+		}
+	}
 	if last := len(manifests) - 1; moment == (Moment{}) && len(names) > 0 && manifests[last].At > at {
 		c, err := a.Chain(ctx, manifests[last].Number) // the archive has stopped, and the backups have gone on
 		if err == nil {
@@ -141,6 +146,29 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 		texts = append(texts, p.String())
 	}
 	return nil, fmt.Errorf("the archive does not have that moment; it has %s", strings.Join(texts, ", and "))
+}
+
+// checkNoneLater fails if a damaged backup may be later than both the whole ones and the end of the archive.
+func (a *Archive) checkNoneLater(ctx context.Context, whole []*Manifest, end base.Timestamp) error {
+	last := whole[len(whole)-1]
+	numbers, err := a.Numbers(ctx)
+	for _, number := range numbers {
+		if number <= last.Number {
+			continue
+		}
+		m, err := a.Manifest(ctx, number)
+		if errors.Is(err, ErrUnfinished) || err == nil && m.At <= max(end, last.At) {
+			continue
+		}
+		if err == nil {
+			err = a.CheckPresent(ctx, number) // which passes if it has only just finished
+		}
+		if err != nil {
+			return fmt.Errorf("backup %d may be the latest moment, and cannot be restored (%w); give --at %s for "+
+				"the end of the archive, or --backup %d", number, err, formatLSN(end), last.Number)
+		}
+	}
+	return err
 }
 
 // leadsTo reports whether segments follow on from one timestamp up to another without a gap.
