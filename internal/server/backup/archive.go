@@ -39,12 +39,13 @@ type Archive struct {
 	folder string           // if it is one
 	ring   *encryption.Ring // nil unless the place is encrypted: see Unlock
 
-	ringsFound []string // the names of the rings when it was unlocked
+	ringsFound []string      // the names of the rings when it was unlocked
+	patience   time.Duration // storePatience, but in tests
 }
 
 // Open opens a folder, or a URL such as s3://bucket/ledger?region=us-east-1.
 func Open(ctx context.Context, place string, create bool) (a *Archive, err error) {
-	a = &Archive{place: place}
+	a = &Archive{place: place, patience: storePatience}
 	if strings.HasPrefix(place, "s3://") {
 		a.place, err = withPathAsPrefix(place)
 		if err == nil {
@@ -83,6 +84,22 @@ func withPathAsPrefix(place string) (string, error) {
 		query.Set("prefix", folder+"/"+query.Get("prefix"))
 	}
 	return "s3://" + u.Host + "?" + query.Encode(), nil
+}
+
+// A store, or a proxy before it, may take a request and never answer. So one gets storePatience, and as much again for
+// each bytesPerPatience that it moves, which is 140 KB a second. A read gets enough for the largest file.
+const (
+	storePatience    = time.Minute
+	bytesPerPatience = 8 << 20
+	largestFile      = 256 << 20
+)
+
+// request returns the context for one request that moves up to so many bytes.
+func (a *Archive) request(ctx context.Context, bytes int) (context.Context, context.CancelFunc) {
+	if a.folder != "" {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, a.patience*time.Duration(1+bytes/bytesPerPatience))
 }
 
 // Close lets go of the archive.
@@ -147,6 +164,8 @@ func (a *Archive) put(ctx context.Context, name string, data []byte) (err error)
 
 // putAsIs writes a new file, which is then either whole or absent. If the name is taken, the error is an fs.ErrExist.
 func (a *Archive) putAsIs(ctx context.Context, name string, data []byte) (err error) {
+	ctx, cancel := a.request(ctx, len(data))
+	defer cancel()
 	if a.folder != "" {
 		err = a.createFile(ctx, name, data)
 	} else {
@@ -160,6 +179,12 @@ func (a *Archive) putAsIs(ctx context.Context, name string, data []byte) (err er
 		return fmt.Errorf("cannot write %s: %w", name, err)
 	}
 	return nil
+}
+
+func (a *Archive) remove(ctx context.Context, name string) error {
+	ctx, cancel := a.request(ctx, 0)
+	defer cancel()
+	return a.bucket.Delete(ctx, name)
 }
 
 var errMissing = errors.New("is missing")
@@ -183,6 +208,8 @@ func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (a *Archive) getAsIs(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := a.request(ctx, largestFile)
+	defer cancel()
 	data, err := a.bucket.ReadAll(ctx, name)
 	if gcerrors.Code(err) == gcerrors.NotFound {
 		return nil, fmt.Errorf("%s %w", name, errMissing)

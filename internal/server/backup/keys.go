@@ -121,7 +121,7 @@ func (a *Archive) Rotate(ctx context.Context, keys *encryption.KeyFile) error {
 		return errors.New("another command has rotated that place meanwhile; run this one again")
 	}
 	for i := 0; i < len(rings) && err == nil; i++ {
-		err = a.bucket.Delete(ctx, rings[i])
+		err = a.remove(ctx, rings[i])
 	}
 	return err
 }

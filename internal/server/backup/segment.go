@@ -103,7 +103,7 @@ func (a *Archive) putSegment(ctx context.Context, s *segment) (segmentName, erro
 	} else if !errors.Is(err, errCorrupt) {
 		return name, err
 	}
-	if err := a.bucket.Delete(ctx, name.String()); err != nil {
+	if err := a.remove(ctx, name.String()); err != nil {
 		return name, fmt.Errorf("cannot replace %v, which is corrupt: %w", name, err)
 	}
 	return name, a.put(ctx, name.String(), data)
@@ -185,7 +185,9 @@ func (a *Archive) list(ctx context.Context, folder string) ([]string, error) {
 
 func (a *Archive) listOnce(ctx context.Context, folder string) (names []string, _ error) {
 	for list := a.bucket.List(&blob.ListOptions{Prefix: folder, Delimiter: "/"}); ; {
-		object, err := list.Next(ctx)
+		page, cancel := a.request(ctx, 0)
+		object, err := list.Next(page)
+		cancel()
 		if err == io.EOF {
 			return names, nil
 		} else if err != nil && a.folder == "" && !strings.Contains(a.place, "region=") {
