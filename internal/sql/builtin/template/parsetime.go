@@ -292,8 +292,15 @@ func (r *reader) date() (int64, error) {
 		}
 		return monday + int64(7*(f["iso week"]-1)+day-1), nil
 	case f["day of year"] != 0:
-		if date := datetime.DateOf(year, 1, f["day of year"]); datetime.Midnight(date).Year() == year {
-			return date, nil
+		inYear, month, day := datetime.Midnight(datetime.DateOf(year, 1, f["day of year"])).Date()
+		if f["month"] > 1 { // as in PostgreSQL, the day of the year gives only what is missing
+			month = time.Month(f["month"])
+		}
+		if f["day"] > 1 {
+			day = f["day"]
+		}
+		if inYear == year && datetime.ValidDay(year, int(month), day) {
+			return datetime.DateOf(year, int(month), day), nil
 		}
 	case f["month"] >= 0 && f["day"] >= 0 && datetime.ValidDay(year, max(f["month"], 1), max(f["day"], 1)):
 		return datetime.DateOf(year, max(f["month"], 1), max(f["day"], 1)), nil
