@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -38,10 +39,14 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 			e = relabel(e, to.Base())
 		}
 	}
-	if e.Type == to || to.Base() == types.Record && e.Type.Is(to) {
+	if e.Type == to || (to == types.Record || to == types.Record.Array()) && e.Type.Is(to) {
 		return e
 	} else if to.Composite != 0 && e.Type.Is(to) && e.Type.Composite != to.Composite {
 		return b.asComposite(e, to, context, location)
+	} else if to.RowOf != 0 && e.Op == exec.List && e.Type.Is(to) && e.Type.RowOf == 0 {
+		return b.asRow(e.Args, to, max(context, types.Assignment), location)
+	} else if to.Composite == 0 && e.Type.Is(to) {
+		b.refuse(!canShow(to, e), "mixing records whose fields have unlike names or types")
 	}
 	cast, ok := types.FindCast(e.Type, to, context)
 	if !ok {
@@ -70,6 +75,20 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 		return &expr{Op: exec.Once, Slot: slot(b.newCache()), Type: to, Args: []*expr{converted}}
 	}
 	return b.fold(converted)
+}
+
+// canShow is types.Type.CanShow, for an expression. A NULL in a ROW(...) has the type text, and yet fits any field.
+func canShow(t *types.Type, e *expr) bool {
+	if e.Op != exec.List || len(e.Args) != len(e.Type.Fields) || !t.Is(types.Record) {
+		return t.CanShow(e.Type)
+	}
+	for i, field := range e.Args {
+		isNull := field.Op == exec.Const && field.Value.IsNull()
+		if !isNull && !t.CanShowField(i, e.Type.Fields[i]) {
+			return false
+		}
+	}
+	return true
 }
 
 // parseLiteral reads a literal while planning. Sessions with any DateStyle share a plan, and read its dates again when
@@ -155,12 +174,10 @@ func (b *builder) assign(e *expr, to *types.Type, columnName string, location in
 func (b *builder) common(construct string, branches ...*types.Type) *types.Type {
 	t, err := types.Common(construct, branches...)
 	b.check(nowhere, err)
-	if t.Composite != 0 {
+	if cmp.Or(t.Elem, t).Fields != nil {
 		return t
 	} else if !slices.ContainsFunc(branches, func(o *types.Type) bool { return !o.Is(t) || o.Mod != branches[0].Mod }) {
 		return branches[0]
-	} else if t.Fields != nil {
-		return t
 	}
 	return t.Base()
 }

@@ -294,7 +294,9 @@ func (s site) array(n *pg.A_ArrayExpr, t *types.Type) *expr {
 		for i, e := range elements {
 			elements[i] = s.explicit(e, t.Elem, n.Location)
 		}
-		return s.fold(&expr{Op: exec.List, Type: t, Args: elements})
+		if t.Elem != types.Record || len(elements) == 0 { // or else the elements say what their fields are
+			return s.fold(&expr{Op: exec.List, Type: t, Args: elements})
+		}
 	}
 	if len(elements) == 0 {
 		s.fail(n.Location, sqlerr.IndeterminateDatatype, "cannot determine type of empty array")

@@ -2,7 +2,6 @@ package types
 
 import (
 	"cmp"
-	"slices"
 	"strconv"
 
 	"regionfast/internal/sql/sqlerr"
@@ -119,10 +118,6 @@ func Converts(from, to *Type) bool {
 	return listed && known.context == Implicit
 }
 
-func sameFieldType(a, b Field) bool {
-	return a.Type.Is(b.Type) && slices.EqualFunc(a.Type.Fields, b.Type.Fields, sameFieldType)
-}
-
 // Common returns the type to which the branches of a CASE, UNION, VALUES and so on are converted.
 // The construct is for the error message.
 func Common(construct string, branches ...*Type) (*Type, error) {
@@ -138,10 +133,8 @@ func Common(construct string, branches ...*Type) (*Type, error) {
 			if best.Composite == 0 {
 				best = t
 			}
-		case t.Is(Record) && best.Is(Record):
-			if !slices.EqualFunc(t.Fields, best.Fields, sameFieldType) {
-				best = Record // whose fields are not known
-			}
+		case t.Is(best) && cmp.Or(t.Elem, t).Is(Record):
+			best = best.showingBoth(t)
 		case t.Category != best.Category:
 			return nil, sqlerr.New(sqlerr.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, best.display, t.display)
 		case !best.Preferred && Converts(best, t) && !Converts(t, best):
