@@ -90,6 +90,11 @@ type Holder interface {
 	Took(bytes int64)
 	// Reclaim is called when there is no room for so many more bytes. It reports whether to try once more.
 	Reclaim(bytes, limit int64, used func() int64) bool
+	// Party says for whom the transaction locks.
+	Party() base.Party
+	// GiveWay is called when a leaseholder needs the memory of the transaction's locks. The holder should end the
+	// transaction soon. Any goroutine may call it, and it must not wait.
+	GiveWay()
 }
 
 // KeySet is the keys of a span that belong to one member of a table group, or all of them if Only is zero.

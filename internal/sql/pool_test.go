@@ -110,3 +110,19 @@ func TestOneSessionCannotTakeAllTheMemoryForTransactions(t *testing.T) {
 		t.Error("the session that held it all did not give way to one that needed a tenth, and only to that")
 	}
 }
+
+func TestASessionGivesWayWhenALeaseholderAsks(t *testing.T) {
+	_, memory := open(t, "CREATE USER hog; CREATE TABLE t (); GRANT ALL ON t TO PUBLIC")
+	db := &holding{DB: memory}
+	e := newEngine(t, db, memory)
+	connectAs(t, e, "admin").must("SELECT FROM t")
+	admin := db.last.Party()
+	hog := hoard(t, e, "hog", 1, "SELECT FROM t")
+	if party := db.last.Party(); !admin.MayStop(party) || party.MayStop(admin) {
+		t.Errorf("admin locks as %v, and an ordinary role as %v", admin, party)
+	}
+	db.last.GiveWay()
+	if !hog.ended.Load() || hog.Evicted() == nil {
+		t.Error("the session goes on")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -52,6 +53,23 @@ func (h txnHolder) Reclaim(bytes, limit int64, used func() int64) bool {
 		limit: limit, used: used, held: held, weight: held,
 		shared: func() map[catalog.ID]int64 { return map[catalog.ID]int64{} },
 	})
+}
+
+func (h txnHolder) Party() base.Party {
+	if h.s.account.Reclaim == nil { // it has no client, so it is never idle
+		return base.Party{}
+	}
+	return base.Party{Role: h.s.loginRole, Superuser: h.s.superuser}
+}
+
+func (h txnHolder) GiveWay() {
+	s := h.s
+	if s.committing.Load() { // that ends it soon enough
+		return
+	}
+	s.engine.config.Log.Warn("stopping a session, as its locks keep others from a leaseholder's memory",
+		"pid", s.id, "user", s.user)
+	s.evict(true)
 }
 
 // makeRoom stops other sessions until so many bytes are free, and reports whether they now are.

@@ -1,20 +1,22 @@
-# One transaction can hold a leaseholder's memory for locks against the others
+# One transaction could hold a leaseholder's memory for locks against the others
 
-Status: open.
+Status: fixed.
 
-**How it showed.** An idle transaction that has locked very many rows keeps most of what a leaseholder allows for locks.
-A large transaction through another node then gets `53200`, although it is much smaller. Large commits share their limit
-in the same way. Small transactions are not refused.
+**How it showed.** An idle transaction that had locked very many rows kept most of what a leaseholder allows for locks.
+A large transaction through another node then got `53200`, although it was much smaller, for as long as the first stayed
+open. Small transactions were not refused.
 
-**Cause.** Those limits are first come, first served. [A node's own sessions give
-way](k29-one-session-holds-the-pool.md), but a leaseholder knows nothing of roles, and stops no other node's transaction
-for memory.
+**Cause.** That limit was first come, first served. [A node's own sessions give
+way](k29-one-session-holds-the-pool.md), but a leaseholder knew nothing of roles.
 
-**Fix.** None has been tried. The leaseholder could ask the largest holder's gateway to stop it.
+**Fix.** A request for locks names its role. A leaseholder that has no room applies the rule of K29, and asks the largest
+holder's gateway to end that session with `53200`. It asks again every 2 s. Meanwhile the smaller transaction may pass
+the limit by a quarter. No lock is taken from a transaction that goes on.
 
-**Test.** `TestAnIdleHolderOfALeaseholdersMemoryGivesWayToASmallerOne` in `sim` is expected to fail.
+The limit on [large commits](new-large-commits-from-many-nodes.md) stays first come, first served: nobody can sit idle
+on it, and a commit that is under way cannot be stopped.
 
-**Cost.** None.
+**Test.** `TestAnIdleHolderOfALeaseholdersMemoryGivesWayToASmallerOne` in `sim`, with three planted bugs, and
+`TestASessionGivesWayWhenALeaseholderAsks` in `sql`.
 
-**Known issue.** A role whose open transactions lock very many rows can make others' large transactions fail with
-`53200`, until it is ended with `pg_terminate_backend`. Payments are not refused.
+**Cost.** Protocol: two bytes or so in a request for locks, and one more kind of question.

@@ -33,6 +33,7 @@ type transferredLocks struct {
 func (t *transferredLocks) Code(c *codec.Coder) {
 	codec.Slice(c, &t.held, func(held *locks.Held, c *codec.Coder) {
 		c.Txn(&held.Owner)
+		rpc.CodeParty(&held.Party, c)
 		part := rpc.Footprint{Items: held.Items}
 		part.Code(c)
 		held.Items = part.Items

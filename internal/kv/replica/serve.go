@@ -115,6 +115,12 @@ func (o *participantNode) AskAfter(owner base.TxnID, in base.RangeID) {
 	o.cfg.Network.Send(owner.Gateway.Node, host.Live, host.CoordinatorPort, question)
 }
 
+func (o *participantNode) AskToGiveWay(owner base.TxnID, in base.RangeID) {
+	o.cfg.Liveness.Suspect(owner.Gateway.Node)
+	question := codec.Append(nil, &rpc.Question{About: owner, Kind: rpc.GiveWay, Range: in})
+	o.cfg.Network.Send(owner.Gateway.Node, host.Live, host.CoordinatorPort, question)
+}
+
 func (o *participantNode) Abandoned(record *state.PreparedTxn) { o.cfg.Abandoned(record) }
 
 func (o *participantNode) Sizes() rpc.SizeLimits { return o.cfg.Limits.Sizes }

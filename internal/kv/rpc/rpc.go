@@ -95,6 +95,7 @@ type Request struct {
 	// Via is the node in the gateway's region that has proxied the request, or zero. An OK goes back the same way.
 	Via base.NodeID
 
+	Party    base.Party     // Lock
 	Anchor   base.Key       // Prepare: a key of the range that gets Whole
 	Before   base.Timestamp // Prepare: unless it is zero, the record's timestamp must be below this
 	AllKeys  Packed         // Prepare, at the anchor: an outline of all parts
@@ -128,7 +129,10 @@ func (r *Request) Code(c *codec.Coder) {
 	case Scan:
 		codec.Uint(c, &r.Limit)
 		codec.Optional(c, &r.Pushdown, (*row.Pushdown).Code)
-	case Lock, Release, Unlock, Overtake, Hasten:
+	case Lock:
+		CodeParty(&r.Party, c)
+		fallthrough
+	case Release, Unlock, Overtake, Hasten:
 		c.Txn(&r.Owner)
 	case Prepare:
 		codec.String(c, &r.Anchor)
@@ -141,6 +145,12 @@ func (r *Request) Code(c *codec.Coder) {
 	case SetHome:
 		codec.String(c, &r.Home)
 	}
+}
+
+// CodeParty is a party's binary form.
+func CodeParty(p *base.Party, c *codec.Coder) {
+	codec.Uint(c, &p.Role)
+	c.Bool(&p.Superuser)
 }
 
 // Status says how a request went.
@@ -315,6 +325,7 @@ const (
 	HolderEnded                     // the other answer
 	Hurry                           // Initiator has long waited for it, and lends it an Age
 	HolderMoves                     // the answer, if any: the holder is at work, or waits in a queue that moves
+	GiveWay                         // as StillWanted, but the node of Range needs the memory of its locks for others
 )
 
 // Remedy is how a waiting transaction can end a deadlock. A higher one is preferred.

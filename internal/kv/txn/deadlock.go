@@ -237,12 +237,15 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	}
 	var questions []rpc.Question
 	var requests []rpc.Request
+	var hog kv.Holder
 	c.mu.Lock()
 	t := c.locking[q.About]
 	switch {
 	case q.Kind == rpc.HasEnded:
 		questions = answerHasEnded(t, q)
 	case t == nil:
+	case q.Kind == rpc.GiveWay:
+		hog = t.options.Holder
 	case q.Kind == rpc.HolderRuns || q.Kind == rpc.HolderEnded:
 		t.noteAnswer(q)
 	case q.Kind == rpc.Hurry:
@@ -267,7 +270,10 @@ func (c *Coordinator) Receive(from base.Process, message []byte) {
 	for _, request := range requests {
 		c.cfg.Router.Post(request)
 	}
-	if t == nil && q.Kind == rpc.StillWanted {
+	if hog != nil {
+		hog.GiveWay()
+	}
+	if t == nil && (q.Kind == rpc.StillWanted || q.Kind == rpc.GiveWay) {
 		release := &rpc.Request{Kind: rpc.Release, Range: q.Range, Owner: q.About}
 		c.cfg.Network.Send(from.Node, host.Live, rpc.Port(q.Range), codec.Append([]byte{rpc.RequestTag}, release))
 	}

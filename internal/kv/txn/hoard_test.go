@@ -3,6 +3,7 @@ package txn
 import (
 	"testing"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 )
 
@@ -13,6 +14,10 @@ type holder struct {
 }
 
 func (h *holder) Took(bytes int64) { h.held += bytes }
+
+func (h *holder) Party() base.Party { return base.Party{} }
+
+func (h *holder) GiveWay() {}
 
 func (h *holder) Reclaim(bytes, limit int64, used func() int64) bool {
 	h.victim.Rollback()

@@ -312,6 +312,9 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 		return nil, err
 	}
 	request := rpc.Request{Kind: rpc.Lock, Time: now.Latest}
+	if holder := t.options.Holder; holder != nil {
+		request.Party = holder.Party()
+	}
 	if policy != kv.Wait {
 		request.Flags = rpc.NoWait
 		skipped = map[*entry]bool{}

@@ -25,7 +25,11 @@ func (p *Participant) lock(q *Request) {
 			rows = rows[:i]
 			break
 		}
-		if p.table.HasNoRoomFor(q.Owner) {
+		fits, hogs := p.table.MakeRoomFor(q.Owner, q.Party)
+		for _, hog := range hogs {
+			p.server.node.AskToGiveWay(hog, p.state.Descriptor.ID)
+		}
+		if !fits {
 			p.answer(q, rpc.Reply{Status: rpc.OutOfMemory})
 			return
 		}

@@ -191,6 +191,10 @@ func (s *script) AskAfter(owner base.TxnID, _ base.RangeID) {
 	s.print("asks whether %s still wants its locks", txnName(owner))
 }
 
+func (s *script) AskToGiveWay(owner base.TxnID, _ base.RangeID) {
+	s.print("asks %s to give way", txnName(owner))
+}
+
 func (s *script) Abandoned(record *state.PreparedTxn) { s.print("recovers %s", txnName(record.Txn)) }
 func (s *script) AcknowledgeLater(q *Request)         { s.print("#%d ok", q.ID) }
 func (s *script) ProposeSoon(command state.Command)   { s.Propose(command) }

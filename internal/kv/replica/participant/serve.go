@@ -179,6 +179,8 @@ func (p *Participant) Tick() {
 	for _, owner := range owners {
 		if !node.Running(owner.Gateway) {
 			p.release(owner)
+		} else if now >= p.askAt && p.table.MustGiveWay(owner) {
+			node.AskToGiveWay(owner, p.state.Descriptor.ID)
 		} else if now >= p.askAt {
 			node.AskAfter(owner, p.state.Descriptor.ID)
 		}

@@ -70,6 +70,8 @@ type Gateways interface {
 	Running(gateway base.Process) bool
 	// AskAfter asks a transaction's gateway whether the transaction still wants its locks in a range.
 	AskAfter(owner base.TxnID, in base.RangeID)
+	// AskToGiveWay is AskAfter for a transaction that its gateway is to stop.
+	AskToGiveWay(owner base.TxnID, in base.RangeID)
 	// Abandoned has the outcome of a record found out without its gateway.
 	Abandoned(record *state.PreparedTxn)
 }

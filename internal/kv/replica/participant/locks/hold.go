@@ -267,7 +267,7 @@ func (t *Table) Holders(it *rpc.Item, waiter base.TxnID) (holders []base.TxnID, 
 // Held returns all the locks and turns that are held, by owner, oldest first.
 func (t *Table) Held() (held []Held) {
 	for _, owner := range t.Owners() {
-		of := Held{Owner: owner}
+		of := Held{Owner: owner, Party: t.partyOf(owner)}
 		for _, c := range t.owners[owner] {
 			if c.keyState != nil {
 				of.Items = append(of.Items, *c.Item)
@@ -281,6 +281,7 @@ func (t *Table) Held() (held []Held) {
 // Held is one transaction's locks and turns, in no order.
 type Held struct {
 	Owner base.TxnID
+	Party base.Party // zero if the locks are too few to be counted
 	Items []rpc.Item
 }
 
@@ -302,6 +303,7 @@ func (t *Table) Inherit(held []Held, span base.Span) {
 				t.hold(s, nil, of.Owner, it)
 			}
 		}
+		t.attribute(of.Owner, of.Party)
 	}
 }
 
