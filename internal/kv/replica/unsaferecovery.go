@@ -27,6 +27,8 @@ import (
 const (
 	unsafeRecoveryTTL   = time.Minute
 	recoveryBidInterval = 2 * time.Second
+	// snapshotOverdue is time enough for a stalled replica to have asked each member many times.
+	snapshotOverdue = 15 * time.Second
 	// leap puts a recovered range's generation and term above any that the lost nodes reached. Whoever has the old
 	// range then takes itself for removed. serialLeap does the same for the ids of new replicas.
 	leap, serialLeap = 1 << 24, 1 << 12
@@ -246,8 +248,11 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 	}
 	commit := r.lastHarmless(max(r.log.State().Commit, r.raft.Commit()))
 	r.raft.ForceCommit(commit)
-	if r.gone || r.state.Applied < commit {
+	if r.gone || r.state.Applied < commit && !r.mergeNeedsSnapshot() {
 		return
+	} else if r.state.Applied < commit {
+		s.cfg.Logger.Warn("a range cannot apply a merge without the lost nodes; its commits since that merge are lost",
+			"range", r.of, "entries", commit-r.state.Applied)
 	}
 
 	old, next := r.state.Descriptor, r.state.Descriptor.Next()
@@ -271,13 +276,31 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 	// It is a snapshot of itself, at an entry that no log has.
 	seized := *r.state
 	seized.Split(&state.Command{Descriptors: halves})
-	seized.Applied, seized.AppliedTerm = r.state.Applied+1, r.term()+leap
+	seized.Applied, seized.AppliedTerm = max(r.state.Applied, commit)+1, r.term()+leap
 	in := &incoming{state: &seized}
 	if s.snapshots.incoming == nil {
 		s.snapshots.incoming = map[base.RangeID]*incoming{}
 	}
 	s.snapshots.incoming[old.ID] = in
 	s.install(r, in, r.message(chunk, r.id))
+}
+
+// mergeNeedsSnapshot reports whether the next entry is a merge of keys that a newer range holds on this node: see
+// canApply. A survivor that has applied the merge would have sent the snapshot by now.
+func (r *replica) mergeNeedsSnapshot() bool {
+	s := r.shard
+	if r.stall == nil || s.now-r.stall.since < snapshotOverdue || s.snapshots.incoming[r.of] != nil {
+		return false
+	}
+	entries, err := r.log.Entries(r.state.Applied+1, r.state.Applied+2, consensus.MaxAppendBytes)
+	assert.NoError(err, "reading the log")
+	if !isKind(&entries[0], state.Merge) {
+		return false
+	}
+	merged := commandOf(&entries[0]).Descriptors[0]
+	return slices.ContainsFunc(s.store.spans.within(merged.Span), func(h heldSpan) bool {
+		return h.by != r.of && h.generation > merged.Generation
+	})
 }
 
 // recovered reports whether the range, or one that it came from, has been through an unsafe recovery.

@@ -1,0 +1,18 @@
+# `recover` never ended for a range whose best log was stalled at a merge
+
+Status: fixed.
+
+**How it showed.** In simulator seed 150002305, three nodes were lost for good. After `recover` the first range had no
+leaseholder, and never got one.
+
+**Cause.** The survivor with the best log had yet to apply a merge. Some of those keys had since split off again, and
+that newer range was already on its node. Such a replica needs a snapshot, and no other survivor had got that far. It
+won every bid, and could never apply its log.
+
+**Fix.** After 15 s with no snapshot, it carries on from just before the merge, and logs that. The range on its right
+thaws.
+
+**Test.** `TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot` in `kv/replica`. The seed passes.
+
+**Cost.** In this case `recover` also gives up that range's commits since the merge, although the survivor's log had
+them. To apply them would write old rows over the newer range.
