@@ -36,6 +36,7 @@ func BracketedText(n *pg.Node) (string, error) {
 	var operations []*pg.Node
 	Each(copied, func(n *pg.Node) {
 		isOperator := n.GetAExpr() != nil && n.GetAExpr().Kind != pg.A_Expr_Kind_AEXPR_NULLIF
+		isOperator = isOperator || isOperatorCall(n.GetFuncCall()) || n.GetCollateClause() != nil
 		if isOperator || n.GetBoolExpr() != nil || n.GetNullTest() != nil || n.GetBooleanTest() != nil {
 			operations = append(operations, n)
 		}
@@ -84,7 +85,7 @@ func bracketed(statement *pg.Node) *pg.Node {
 			return
 		case *pg.Node_AExpr, *pg.Node_BoolExpr, *pg.Node_NullTest, *pg.Node_BooleanTest, *pg.Node_CollateClause, *pg.Node_CaseExpr, *pg.Node_AIndirection:
 		default:
-			if n.GetSubLink().GetTestexpr() == nil && !isZoneOrOverlap(n.GetFuncCall()) {
+			if n.GetSubLink().GetTestexpr() == nil && !isOperatorCall(n.GetFuncCall()) {
 				return
 			}
 		}
@@ -100,13 +101,13 @@ func bracket(parts []*pg.Node) {
 	}
 }
 
-// isZoneOrOverlap reports whether a call is one of the two that are written between their arguments.
-func isZoneOrOverlap(call *pg.FuncCall) bool {
+// isOperatorCall reports whether a call is one of those that are written like an operator.
+func isOperatorCall(call *pg.FuncCall) bool {
 	if call.GetFuncformat() != pg.CoercionForm_COERCE_SQL_SYNTAX {
 		return false
 	}
 	name := call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
-	return name == "timezone" || name == "overlaps"
+	return name == "timezone" || name == "overlaps" || name == "is_normalized"
 }
 
 // Same reports whether two trees differ in nothing but where they stand in their texts.
