@@ -365,6 +365,16 @@ type SequenceDef struct {
 	Doubted bool `json:",omitempty"`
 }
 
+// IsOfIdentity reports whether a sequence is that of an identity column, which may own others as well.
+func (s *Snapshot) IsOfIdentity(sequence *Table) bool {
+	owner := Get[*Table](s, sequence.Sequence.OwnerTable)
+	if owner == nil {
+		return false
+	}
+	c := owner.Column(sequence.Sequence.OwnerColumn)
+	return c != nil && c.Identity != 0 && c.Sequence == sequence.ID
+}
+
 // Ordinal returns the position of a column in Columns, or -1.
 func (t *Table) Ordinal(id row.Column) int {
 	return slices.IndexFunc(t.Columns, func(c *Column) bool { return c.ID == id })

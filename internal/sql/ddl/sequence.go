@@ -108,7 +108,7 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 			table.Sequence.Cycle = cycle.Arg.GetBoolean().GetBoolval()
 		}
 		if owner := given["owned_by"]; owner != nil {
-			refuse(d.isOfIdentity(table), "changing the column that an identity sequence belongs to")
+			refuse(d.Scope().IsOfIdentity(table), "changing the column that an identity sequence belongs to")
 			table.Sequence.OwnerTable = 0
 			table.Sequence.OwnerColumn = 0
 			if names := plan.Strings(owner.Arg.GetList().Items); len(names) > 1 {
@@ -122,16 +122,6 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 			}
 		}
 	})
-}
-
-// isOfIdentity reports whether a sequence is that of an identity column.
-func (d *change) isOfIdentity(sequence *catalog.Table) bool {
-	owner := d.table(sequence.Sequence.OwnerTable)
-	if owner == nil {
-		return false
-	}
-	c := owner.Column(sequence.Sequence.OwnerColumn)
-	return c != nil && c.Identity != 0 && c.Sequence == sequence.ID
 }
 
 func setNumbers(def *catalog.SequenceDef, given map[string]*pg.DefElem, t *types.Type) {

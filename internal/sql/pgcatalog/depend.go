@@ -161,9 +161,7 @@ func (d dependencies) ofRelation(t *catalog.Table) {
 	case catalog.Sequence:
 		d.inSchema(relation, t.Parent)
 		if q := t.Sequence; q.OwnerTable != 0 {
-			table := d.table(q.OwnerTable)
-			identity := table.Column(q.OwnerColumn).Identity != 0
-			d.on(relation, columnAt(table, q.OwnerColumn), choose(identity, partOf, droppedWith))
+			d.on(relation, columnAt(d.table(q.OwnerTable), q.OwnerColumn), choose(d.IsOfIdentity(t), partOf, droppedWith))
 		}
 	default:
 		d.inSchema(relation, t.Parent)

@@ -174,7 +174,7 @@ func describeType(f fields, t *types.Type) {
 func sequences(s scope, add func(fields)) {
 	for _, t := range shown(s, anyPrivilege, s.relations(catalog.Sequence)) {
 		q := t.Sequence
-		if q.OwnerTable != 0 && s.table(q.OwnerTable).Column(q.OwnerColumn).Identity != 0 {
+		if s.IsOfIdentity(t) {
 			continue
 		}
 		f := fields{"start_value": itoa(q.Start), "minimum_value": itoa(q.Min), "maximum_value": itoa(q.Max), "increment": itoa(q.Increment), "cycle_option": yesNo(q.Cycle)}
