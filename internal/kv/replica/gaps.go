@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -110,6 +111,24 @@ func (s *shard) onInventoryRequest(from base.NodeID, m *message) {
 		answer := &message{Kind: inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &held)}
 		answer.Index = uint64(len(s.missingMembers(o)))
 		s.send(from, answer)
+		s.store.everyShard((*shard).dropHollow)
+	}
+}
+
+// dropHollow frees the keys that are held only for a snapshot which will not come, so that the next round shows their
+// gap. A restart would do the same, so a range that is alive after all can still send one.
+func (s *shard) dropHollow() {
+	for _, id := range slices.Sorted(maps.Keys(s.snapshots.incoming)) {
+		in := s.snapshots.incoming[id]
+		if in.done == nil && s.now-in.heardAt > snapshotSilence && s.writtenOff(in.sender) {
+			s.dropIncoming(id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
+		r := s.replicas[id]
+		if r.wiped() && s.snapshots.incoming[id] == nil && !r.bound() && s.lost(r.state.Descriptor) {
+			r.forget()
+		}
 	}
 }
 

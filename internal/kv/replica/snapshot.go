@@ -80,6 +80,7 @@ type outgoing struct {
 }
 
 type incoming struct {
+	sender  base.NodeID
 	nonce   uint64
 	state   *state.State
 	next    uint64
@@ -315,7 +316,7 @@ func (s *shard) joinState(m *message) (whole []byte, inOrder bool) {
 }
 
 func (s *shard) admitSnapshot(r *replica, m *message, encoded []byte) *incoming {
-	in := &incoming{nonce: m.Nonce, state: new(state.State), next: m.Index, heardAt: s.now}
+	in := &incoming{sender: m.from().Node(), nonce: m.Nonce, state: new(state.State), next: m.Index, heardAt: s.now}
 	log := s.cfg.Log.Group(m.Range)
 	hard := log.State()
 	if codec.Decode(encoded, (*sentState)(in.state)) != nil || !in.state.Descriptor.Has(m.to()) ||
@@ -401,11 +402,17 @@ func (s *shard) expireSnapshots() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.snapshots.incoming)) {
 		if in := s.snapshots.incoming[id]; in.done == nil && (s.now-in.heardAt > 6*snapshotSilence || s.unwanted(in)) {
-			delete(s.snapshots.incoming, id)
-			if s.replicas[id] == nil && in.holds {
-				s.clearFrom(id, in.state.Descriptor.Span.Start)
-			}
+			s.dropIncoming(id)
 		}
+	}
+}
+
+// dropIncoming gives up a snapshot that has arrived in part.
+func (s *shard) dropIncoming(id base.RangeID) {
+	in := s.snapshots.incoming[id]
+	delete(s.snapshots.incoming, id)
+	if s.replicas[id] == nil && in.holds {
+		s.clearFrom(id, in.state.Descriptor.Span.Start)
 	}
 }
 
