@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -26,8 +27,10 @@ func keyCommand() *cobra.Command {
 	editing := func(edit func(*encryption.KeyFile) error) func(string) error {
 		return func(path string) error {
 			keys, err := encryption.LoadKeyFile(path)
-			if err != nil || keys == nil {
+			if err != nil {
 				return fmt.Errorf("%q: %w", path, err)
+			} else if keys == nil {
+				return errors.New("the name of the key file is empty")
 			}
 			return edit(keys)
 		}

@@ -31,6 +31,7 @@ func TestAnEmptyArgumentIsRefused(t *testing.T) {
 		{"backup", "verify", ".", "--at", ""},
 		{"backup", ""},
 		{"archive", ""},
+		{"key", "rotate", ""},
 	} {
 		root := rootCommand()
 		root.SetArgs(args)

@@ -70,7 +70,7 @@ func formatKeys(keys []*age.X25519Identity) (text []byte) {
 
 // CreateKeyFile makes a file with one new master key. It never replaces a file.
 func CreateKeyFile(path string) error {
-	if _, err := os.Stat(path); err == nil {
+	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists, and whatever it encrypts would be lost with it", path)
 	}
 	return (&KeyFile{Path: path}).AddKey()

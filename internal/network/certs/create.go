@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"regionfast/internal/base/encryption"
 )
 
 // backdating lets a new certificate work on a machine whose wall clock is behind.
@@ -120,12 +122,13 @@ func issue(authority *tls.Certificate, dir, name string, lifetime time.Duration,
 	return replace(filepath.Join(dir, name+".crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)
 }
 
-// replace writes a file so that a running node never reads half of it.
+// replace writes a file so that a running node never reads half of it. The mode is for a new file.
 func replace(path string, data []byte, mode os.FileMode) error {
-	if err := os.WriteFile(path+".new", data, mode); err != nil {
+	_, absent := os.Stat(path)
+	if err := encryption.ReplaceFile(path, data); err != nil || absent == nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	return os.Chmod(path, mode)
 }
 
 // EndOf returns when the certificate of some name in a folder runs out.
