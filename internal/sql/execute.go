@@ -149,11 +149,12 @@ func (f sinkFunc) take(_ *Session, row []types.Value) (int, error) { return f(ro
 
 // execution is the plan that a session is running. It lives in the session, so that running one allocates nothing.
 type execution struct {
-	plan  *exec.Plan
-	input []types.Value
-	to    sink
-	rows  int64
-	runs  int
+	plan   *exec.Plan
+	input  []types.Value
+	to     sink
+	rows   int64
+	runs   int
+	defers bool // it has been told that it CanDeferReturning
 	statementStart
 }
 

@@ -260,7 +260,8 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 		s.queueing.Spent = max(s.queueing.Spent, spent+took)
 		hasTime := tries < minAttempts || s.queueing.Unbounded || s.queueing.Spent+took <= maxRetryTime
 		again := !settled(err) && (a.provisional() || closed || conflict && tries < maxAttempts && hasTime) ||
-			a.speculation.running() && mayBeMisled(err) || errors.Is(err, errWritesAfterAll)
+			a.speculation.running() && mayBeMisled(err) || errors.Is(err, errWritesAfterAll) ||
+			errors.Is(err, errNeedsRows)
 		if !again && !a.provisional() && !a.unvalidated && !(a.mayWrite && standsForAll(err)) {
 			return err
 		}

@@ -117,6 +117,8 @@ func (s *Session) cannotRepeat() error {
 func (s *Session) cannotRunAgain() error {
 	if s.attempt.provisional() {
 		return kv.ErrWrongAssumption
+	} else if s.execution.defers {
+		return errNeedsRows
 	}
 	if err := s.validate(); err != nil {
 		return err

@@ -26,8 +26,14 @@ type deferredRow struct {
 // CanDeferReturning implements exec.Session.
 func (s *Session) CanDeferReturning() bool {
 	_, toClient := s.execution.to.(*dataRows)
-	return toClient && s.member == nil && s.attempt.oneShot && s.attempt.mayAssume && !s.attempt.final && !s.attempt.impatient
+	a := &s.attempt
+	can := toClient && s.member == nil && a.oneShot && a.mayAssume && !a.final && !a.impatient
+	s.execution.defers = s.execution.defers || can
+	return can
 }
+
+// errNeedsRows ends a run whose statement would do something lasting between an addition and the gap for its row.
+var errNeedsRows = fmt.Errorf("%w: the statement cannot put off its results", kv.ErrWrongAssumption)
 
 // provisional reports whether the answers so far are wrong unless the transaction commits.
 func (a *attempt) provisional() bool {
