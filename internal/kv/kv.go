@@ -24,6 +24,9 @@ const FirstTableKey base.Key = "\x11"
 // recovery takes them all back to one moment.
 var Definitions = base.Prefix(FirstSQLKey + "o")
 
+// PlacePrefix begins the keys by which Txn.Drew keeps its order. They never have rows.
+const PlacePrefix = FirstSQLKey + "p"
+
 // FirstTransientKey is above all tables. The rows from here on live for about a minute, and no backup has them.
 const FirstTransientKey base.Key = "\xf8"
 
@@ -181,10 +184,16 @@ type Txn interface {
 	// nearby replica. For a member of a group, that leaves out the rows which other members have written.
 	Newest(ctx context.Context) (base.Timestamp, error)
 
-	// Drew says that the transaction has taken a place in an order, such as a sequence's, behind all that have committed
-	// up to a past timestamp. It then commits only if no later one has written a row that it has been shown so far, even
-	// with the same contents. A group's earlier members count as behind it if it has seen their writes.
-	Drew(behind base.Timestamp)
+	// HoldRows comes before Newest and a draw. The transaction's changes so far cease to commute, so that it takes turns
+	// with the others that draw under the same rows, and is not refused for them.
+	HoldRows(ctx context.Context) error
+	// Drew says that the transaction has taken a place in a sequence's order, behind all that have committed up to a past
+	// timestamp. It then commits only if no later one has written a row that it has been shown so far, even with the same
+	// contents, or has drawn from the sequence under a row that both had locked or changed by then. A group's earlier
+	// members count as behind it if it has seen their writes.
+	Drew(sequence base.Key, behind base.Timestamp)
+	// WillLock has a Lock that the statement puts off count for Drew from now on.
+	WillLock(key base.Key)
 
 	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
 	Holds(span base.Span) bool

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -20,7 +18,7 @@ func drawing(n *node, runs *int) statement {
 	return func(s *session) error {
 		*runs++
 		now, _ := n.Clock().Now()
-		s.txn.Drew(now.Earliest)
+		s.txn.Drew("ids", now.Earliest)
 		return nil
 	}
 }
@@ -91,15 +89,13 @@ func TestARunThatHasDrawnDoesNotOutlastAnotherLockerOfItsRow(t *testing.T) {
 		lock := doing(kv.Op{Kind: kv.Lock, Key: "a0"})
 		drawn := c.send(n, speculativeOrder(lock, drawing(n, &runs), pausing(400*ms), overwriting("y")))
 		c.pass(100 * ms)
-		later := c.send(n, speculativeOrder(lock, overwriting("z")))
+		later := c.send(n, speculativeOrder(lock, drawing(n, new(int)), overwriting("z")))
 		c.within(5*second, "the later one commits", allCommitted(later))
-		var symptom error
 		passed := !drawn.done
 		c.within(5*second, "the first one commits", allCommitted(drawn))
 		if passed && runs == 1 {
-			symptom = errors.New("it has committed with its first value, after a later holder of its lock")
+			c.fail("it has committed with its first value, after a later holder of its lock")
 		}
-		knownbug.Expect(t, "new-ids-under-a-lock-without-a-write", symptom)
 	})
 }
 
@@ -109,7 +105,7 @@ func TestGroupsWhoseMembersDrawFromOneBlockAreNotRefused(t *testing.T) {
 		n := c.pin(world.USEast)
 		reserved, _ := n.Clock().Now()
 		draw := func(s *session) error {
-			s.txn.Drew(reserved.Earliest)
+			s.txn.Drew("ids", reserved.Earliest)
 			return nil
 		}
 		waits := c.keepSending(n, 8, c.Now()+2*second, shipped(rewriting("a0"), draw))

@@ -118,7 +118,9 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 	}
 	var seen base.Timestamp
 	if s.txn.kv != nil {
-		if seen, err = s.txn.kv.Newest(s.env.Context); err != nil {
+		if err := s.txn.kv.HoldRows(s.env.Context); err != nil {
+			return 0, err
+		} else if seen, err = s.txn.kv.Newest(s.env.Context); err != nil {
 			return 0, err
 		}
 	}
@@ -128,7 +130,7 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 	}
 	n, err := s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, seen)
 	if err == nil && s.txn.kv != nil {
-		s.txn.kv.Drew(s.drawing.Reserved)
+		s.txn.kv.Drew(table.SequenceKey(), s.drawing.Reserved)
 	}
 	return n, err
 }

@@ -15,7 +15,7 @@ group wrote that. The executor has a member run again if another has written its
 which a scan had shown before the draw, and which the run locks only afterwards. The first fix missed those.
 
 The same now holds for the key of `pg_advisory_xact_lock`. Under that lock, a reader that polled for higher ids had missed
-2 of 245 rows. [A lock that leaves no version](new-ids-under-a-lock-without-a-write.md) still orders nothing.
+2 of 245 rows. [A lock that leaves no version](new-ids-under-a-lock-without-a-write.md) was mended later.
 
 **Test.** `TestEntriesRiseWithARunningBalanceThatComesBack` in `server/node`, and `sim/drew_test.go` with three planted bugs.
 

@@ -1,24 +1,40 @@
-# Ids do not commit in order under a row's lock, unless the row is both read and written
+# Ids did not commit in order under a row's lock, unless the row was both read and written
 
-Status: open.
+Status: fixed.
 
 **How it showed.** Whole transactions ran `SELECT ... FOR UPDATE` on one row, and then inserted an event with a serial id.
 In PostgreSQL the lock makes those ids commit in order. Here a reader that polled for higher ids missed 87 of 214 events.
 After `UPDATE ... SET v = v + 1` in place of the lock it missed 68 of 170. Every history was serializable.
 
 **Cause.** A speculative run takes no lock, and its commit checks only that nobody else has one at that moment. So two
-runs may draw in one order and commit in the other. An UPDATE that commutes takes no exclusive lock at all.
+runs may draw in one order and commit in the other. An UPDATE that commutes takes no exclusive lock at all, and a real
+lock can be lost with its leaseholder.
 
-**Fix.** [Relying on versions](new-ids-fall-when-a-balance-comes-back.md) mended this for a row that is read and then
-written, and for an advisory lock. A mere lock leaves no version to rely on. To write the row again as it is would send
-the change feed an update that nobody made, and to take real locks would slow a hot account to 25 postings a second.
-Neither was built. Left to try: have a run that draws also write a key that stands for each such lock, outside the table,
-as an advisory lock does. For an UPDATE that commutes there is no order to keep, unless it ceases to commute.
+**Fix.** [Relying on versions](new-ids-fall-when-a-balance-comes-back.md) had mended this for a row that is read and then
+written. A mere lock leaves no version. So a transaction that draws under `CACHE 1` now deletes a place key for each row
+that it had locked or changed by then, on condition that nobody has since its value was reserved (`kv/txn/places.go`).
+That holds in the same way for interactive, speculative and grouped transactions. So that they are not refused, its
+additions take their rows' locks before it draws, and a refusal for a place key counts as one for its row.
 
-**Test.** `TestARunThatHasDrawnDoesNotOutlastAnotherLockerOfItsRow` in `sim`, expected to fail.
+A transaction with over 4,096 such rows makes no place key for those that it writes under real locks. If it loses such a
+lock to a failover, another that only locks the row can pass it.
 
-**Cost.** None.
+Three other ways were not built. To write the row again as it is would send the change feed an update that nobody made.
+Real locks for all would slow a hot account to three postings a second. A mark in the leaseholder's memory would have to
+survive splits, merges and failovers.
 
-**Known issue.** If transactions that are sent whole only lock a row `FOR UPDATE`, or only add to it, the serial ids that
-they then draw may commit out of order, and a reader that polls for higher ids can miss rows. Take
-`pg_advisory_xact_lock` first, or use the change feed.
+**Test.** `sim/places_test.go` with six planted bugs, and `server/node/outbox_test.go`.
+
+**Cost.** Speed, only for transactions that lock or change a row and then draw under `CACHE 1`. Each such row adds a
+deletion of 12 bytes, in the range that holds the sequences, and counts twice towards a member's 512 keys. In five regions
+on one machine, one run of 10 s each, with an INSERT of a serial after the first statement:
+
+| First statement | Clients | Before, a second | After |
+| --- | --- | --- | --- |
+| an addition to any of 10,000 rows | 50, whole | 162 | 150 |
+| an addition to one row | 50, whole | 156 | 145 |
+| the same with `CACHE 100` | 50, whole | 548 | 566 |
+| `FOR UPDATE` of one row | 50, whole | 149 | 169 |
+| an UPDATE of one row that does not commute | 50, whole | 160 | 164 |
+| an addition to one row | 10, interactive | 28 | 3 |
+| an UPDATE of one row that does not commute | 10, interactive | 3 | 3 |

@@ -508,7 +508,11 @@ func (t *txn) UseKey(_ context.Context, key base.Key, value []byte) error {
 }
 
 // Drew does nothing: only tests of the real transactions put a row back as it was.
-func (t *txn) Drew(base.Timestamp) {}
+func (t *txn) Drew(base.Key, base.Timestamp) {}
+
+func (t *txn) HoldRows(context.Context) error { return nil }
+
+func (t *txn) WillLock(base.Key) {}
 
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {
 	return max(t.snapshot, t.lockedUntil), nil

@@ -31,6 +31,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return errors.New("the transaction has already ended")
 	} else if t.bytes > t.c.cfg.Sizes.Transaction() {
 		return kv.ErrTooLarge
+	} else if err := t.takePlaces(); err != nil {
+		return err
 	} else if t.member != nil {
 		return t.member.commit(ctx)
 	} else if t.needsNoPrepare() {
@@ -108,7 +110,7 @@ func (t *Txn) footprint() rpc.Footprint {
 		if e.peeked {
 			it.Digest = rpc.DigestRow(e.stored)
 		}
-		if e.ordersDraws() && e.drewBehind != 0 {
+		if (e.ordersDraws() || e.delta != nil) && e.drewBehind != 0 {
 			it.ReadAt = t.newestAllowed(e)
 		}
 		it.ForUpdate = e.forUpdate && t.speculation != nil

@@ -18,8 +18,9 @@ import (
 // version from after the reservation of its value. A member's row may rightly have a later one, by the executor's
 // previous group. So the executor itself makes sure that the member has seen the last member that wrote the row.
 
-// Drew is as in kv.Txn. A transaction that does not speculate relies on versions anyway.
-func (t *Txn) Drew(behind base.Timestamp) {
+// Drew is as in kv.Txn. A transaction that does not speculate relies on the versions of what it has seen anyway.
+func (t *Txn) Drew(sequence base.Key, behind base.Timestamp) {
+	t.claims.noteDraw(sequence, behind)
 	s := t.speculation
 	if s == nil || s.rows == s.drewAtRows && behind >= s.drewBehind || t.member != nil && t.member.rehearsing {
 		return
@@ -57,7 +58,10 @@ func (t *Txn) newestAllowed(e *entry) base.Timestamp {
 }
 
 // ordersDraws reports whether a run has seen a row, or would have locked a key that has none, as an advisory lock does.
-func (e *entry) ordersDraws() bool { return e.peeked && (e.stored != nil || e.forUpdate) }
+// It holds for a place key too.
+func (e *entry) ordersDraws() bool {
+	return e.peeked && (e.stored != nil || e.forUpdate || e.placeOf != nil)
+}
 
 // earliest returns the lower of two timestamps, of which zero stands for none.
 func earliest(a, b base.Timestamp) base.Timestamp { return min(cmp.Or(a, b), cmp.Or(b, a)) }

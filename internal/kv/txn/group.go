@@ -84,6 +84,7 @@ func (g *group) add(run *Txn) {
 			joint.stored = e.stored
 		}
 		joint.forUpdate = joint.forUpdate || e.forUpdate
+		joint.placeOf = e.placeOf
 		joint.viewed = joint.viewed || e.viewed
 		joint.drewBehind = earliest(joint.drewBehind, e.drewBehind)
 		if e.put {
@@ -167,7 +168,9 @@ func (g *group) commit() error {
 		t.c.cfg.Sealed(t.owner, members)
 	}
 	call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Prepare, Footprint: t.footprint()}}
-	return t.attempt(t.c.life, call)
+	err = t.attempt(t.c.life, call)
+	g.conflicts = t.blameRows(g.conflicts)
+	return err
 }
 
 // catalogAt is the kv.Catalog of a group: the oldest of its members'.

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -52,11 +53,11 @@ func (x *executor) heat(key base.Key, viewed bool) {
 
 // noteUse notes that a member has read a key.
 func (x *executor) noteUse(m *Member, e *entry) {
-	key := e.key
-	if x.isUncommitted(key) {
-		x.heat(key, e.viewed)
+	if x.isUncommitted(e.key) {
+		contended := cmp.Or(e.placeOf, e)
+		x.heat(contended.key, contended.viewed || e.placeOf != nil)
 		m.contended = true
-	} else if _, hot := x.hot.Get(shortened(key)); hot {
+	} else if _, hot := x.hot.Get(shortened(e.key)); hot {
 		m.contended = true
 	}
 }

@@ -43,6 +43,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 			left = append(left, &ops[i])
 		}
 	}
+	drewEarly := t.inStatement && t.speculation == nil && slices.ContainsFunc(left, t.drewBeforeLocking)
 	for len(left) > 0 {
 		answered, err := t.fetchOrPeek(ctx, left)
 		if err != nil {
@@ -52,6 +53,10 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 	}
 	if t.speculation != nil {
 		t.forgoUselessLocks(ops)
+	}
+	t.noteClaims(ops)
+	if drewEarly && t.justWaited { // the lock's last holder may have drawn since
+		return errRestart
 	}
 	return nil
 }
@@ -379,6 +384,7 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 func (t *Txn) Unlock(key base.Key) {
 	if e := t.entry(key); e.lockedAt != 0 && !e.put && e.delta == nil {
 		e.lockedAt = 0
+		t.claims.remove(e)
 		t.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing
 		part := rpc.Footprint{Items: []rpc.Item{{Key: key}}}
 		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: part})

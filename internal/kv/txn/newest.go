@@ -11,7 +11,7 @@ import (
 // Newest returns a timestamp at or above the commit of every row that the transaction has been shown.
 func (t *Txn) Newest(ctx context.Context) (base.Timestamp, error) {
 	if t.member == nil {
-		return max(t.newest, t.seen.from, t.newestPeeked), nil
+		return max(t.newest, t.seen.from, t.newestPeeked, t.claims.above), nil
 	}
 	// A member sees rows through the writes of those that have joined a group, and so may have seen whatever they have.
 	outside := &t.c.executor.outside

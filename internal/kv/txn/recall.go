@@ -222,7 +222,7 @@ func (x *executor) grant(r *recall, locker *Txn) {
 	r.locker = locker
 	x.dropDependents(&group{txn: locker}) // they would commit with its members, and have not had their rows locked
 	waiters := slices.Clone(r.ended.waiters)
-	x.outside.note(locker.newest, 0)
+	x.outside.noteUndated() // the rows' last holders may have drawn, even if they have written nothing
 	locked := x.recent.newSet(now + keepUnapplied)
 	locker.entries.Scan(func(key base.Key, e *entry) bool {
 		if e.lockedAt == 0 {

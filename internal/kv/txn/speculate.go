@@ -297,7 +297,7 @@ func (*refusedDigests) Error() string { return "a speculative read did not hold"
 // loseCommit returns the error for a speculative transaction whose prepare has failed with err.
 func (t *Txn) loseCommit(err error) error {
 	if refused, ok := errors.AsType[*refusedDigests](err); ok {
-		return t.lose(refused.conflicts, &t.c.contention)
+		return t.lose(t.blameRows(refused.conflicts), &t.c.contention)
 	}
 	if err != errBusy && err != errUnmet && err != kv.ErrConflict {
 		return err
@@ -307,7 +307,7 @@ func (t *Txn) loseCommit(err error) error {
 	now := t.c.cfg.Host.Now()
 	var contended []base.Key
 	t.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.peeked && (e.put || e.forUpdate) {
+		if e.peeked && (e.put || e.forUpdate) && e.placeOf == nil {
 			t.c.contention.note(key, false, now)
 			if t.c.contention.has(key, now) {
 				contended = append(contended, key)

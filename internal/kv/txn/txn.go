@@ -62,6 +62,7 @@ type Txn struct {
 	window      kv.Window      // of the latest attempt to commit
 	committedAt base.Timestamp // once that is known, and past
 
+	claims      claims
 	habits      []habitUse
 	speculation *speculation // nil unless it has begun to speculate
 	member      *Member      // nil unless it is a run of a shipped transaction
@@ -122,6 +123,10 @@ type entry struct {
 	// See drew.go.
 	drewBehind base.Timestamp // if not zero, the peeked row may have no later version
 	joins      uint64         // how many members had joined when a member peeked, or when a group's last writer had
+
+	// See places.go.
+	claim   int    // its position among the transaction's claims, from 1; zero if it is not among them
+	placeOf *entry // the row, if this is a place key
 
 	write
 }
@@ -236,9 +241,11 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	t.statement = len(t.reads)
 	defer func() { t.inStatement = false }()
 	start := t.Savepoint()
+	claimed := len(t.claims.rows)
 	err := run()
 	for restarts := 0; errors.Is(err, errRestart) && restarts < maxRestarts; restarts++ {
 		t.RollbackTo(start)
+		t.claims.keepFirst(claimed)
 		for _, r := range t.reads[t.statement:] {
 			if r.entry != nil {
 				r.entry.read = false
@@ -256,6 +263,7 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	}
 	if err != nil {
 		t.RollbackTo(start)
+		t.claims.keepFirst(claimed)
 		return t.explain(ctx, err)
 	}
 	return nil

@@ -18,7 +18,7 @@ import (
 //
 //	space 0     'a' advisory locks | 'c' the cluster's settings | 'g' stranded rows | 'h' locks' tokens |
 //	            'l' objects' locks | 'o' objects | 's' sequences | 't' the turn to change the catalog |
-//	            'v' the catalog's version |
+//	            'v' the catalog's version | 'p' kv.PlacePrefix |
 //	            'd' the last note for change feeds
 //	a row       space, index number, primary key                 ->  the other columns
 //	... guest   its Area, first column, tag, rest of the key     ->  the other columns (see group.go)

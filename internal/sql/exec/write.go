@@ -115,6 +115,9 @@ func (c *Context) stage(key base.Key, value []byte, state writeState) error {
 var exists = new(row.Delta)
 
 func (c *Context) ask(op kv.Op, q question) {
+	if op.Kind == kv.Lock {
+		c.Session.Txn().WillLock(op.Key)
+	}
 	c.writes.ops = append(c.writes.ops, op)
 	c.writes.questions = append(c.writes.questions, q)
 }

@@ -1,0 +1,206 @@
+package txn
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
+)
+
+// In PostgreSQL, the values that transactions draw under one row's lock commit in order. Here a speculative run takes no
+// lock, additions share theirs, and a real one can be lost. Nor does a row that is only locked get a version to rely on.
+//
+// So each pair of a sequence and a row has a place key, which never has a row. A transaction that has claimed the row and
+// then drawn from the sequence deletes that key, on condition that nobody has done so since its value was reserved:
+//
+//	T  locks the row, draws 5 ......................................... is refused, and runs again
+//	U                            locks the row, draws 6, deletes the key
+//
+// Of two such transactions, the second to commit has therefore drawn after the first committed. Within a group, and from
+// one group to the next, the executor keeps the order of a place key's writers as it does for a row: see drew.go.
+//
+// That is all that the order rests on. HoldRows and the rest only spare refusals: whoever is refused for a place key
+// contends for its row, so that nobody queues for the key itself.
+
+const (
+	// Up to fewClaims, a transaction makes trips so as not to be refused. A loop over many rows would take too long.
+	fewClaims = 16
+	// Above manyClaims, a row that is written under its real lock gets no place key, or a migration would double in size.
+	// The lock keeps others from committing before it, and the row's new version refuses them afterwards.
+	manyClaims = 4096
+)
+
+// claims is the rows that PostgreSQL would have locked for a transaction, and what it has drawn under them.
+type claims struct {
+	rows  []*entry // in the order of their claims; nil for one that has been unlocked
+	held  int      // how many of them HoldRows has seen
+	draws []draw
+	above base.Timestamp // the next value must be reserved after this
+}
+
+// draw is a value that was drawn under the first so many claims.
+type draw struct {
+	sequence base.Key
+	behind   base.Timestamp
+	claims   int
+}
+
+// WillLock is as in kv.Txn.
+func (t *Txn) WillLock(key base.Key) { t.claims.add(t.entry(key)) }
+
+func (c *claims) add(e *entry) {
+	if e.claim == 0 {
+		c.rows = append(c.rows, e)
+		e.claim = len(c.rows)
+	}
+}
+
+func (c *claims) remove(e *entry) {
+	if e != nil && e.claim != 0 {
+		c.rows[e.claim-1] = nil
+		e.claim = 0
+	}
+}
+
+// keepFirst forgets the claims of a statement that has been undone. Some of those may never have been locked.
+func (c *claims) keepFirst(count int) {
+	for _, e := range c.rows[count:] {
+		c.remove(e)
+	}
+	c.rows = c.rows[:count]
+	c.held = min(c.held, count)
+	for i := range c.draws {
+		c.draws[i].claims = min(c.draws[i].claims, count)
+	}
+}
+
+// drewBeforeLocking reports whether the transaction has drawn under a row whose lock it has yet to take.
+func (t *Txn) drewBeforeLocking(op *kv.Op) bool {
+	if op.Kind != kv.Lock || len(t.claims.draws) == 0 {
+		return false
+	}
+	e := t.entry(op.Key)
+	covers := func(d draw) bool { return e.claim <= d.claims }
+	return e.claim != 0 && e.lockedAt == 0 && slices.ContainsFunc(t.claims.draws, covers)
+}
+
+// noteClaims follows operations that have been run.
+func (t *Txn) noteClaims(ops []kv.Op) {
+	for i := range ops {
+		if op := &ops[i]; op.Done && (op.Kind == kv.Lock || op.Kind == kv.Delta && op.Delta.Writes()) {
+			t.WillLock(op.Key)
+		}
+	}
+}
+
+// HoldRows is as in kv.Txn.
+func (t *Txn) HoldRows(ctx context.Context) error {
+	c := &t.claims
+	fresh := c.rows[c.held:]
+	few := len(c.rows) <= fewClaims
+	var ops []kv.Op
+	for _, e := range fresh {
+		onlyAdded := e != nil && e.exists && !e.known() && !e.put
+		if onlyAdded && (few || !t.options.Optimistic || t.speculation != nil) {
+			ops = append(ops, kv.Op{Kind: kv.Lock, Key: e.key})
+		}
+	}
+	if ops != nil {
+		if err := t.Do(ctx, ops); err != nil {
+			return err
+		}
+	}
+	// The lock's last holder may have drawn since the node's latest block was reserved, and left no version of the row.
+	if (few || t.justWaited) && slices.ContainsFunc(fresh, func(e *entry) bool { return e != nil && e.lockedAt != 0 }) {
+		now, err := t.c.now(ctx)
+		if err != nil {
+			return err
+		}
+		c.above = now.Latest
+	}
+	c.held = len(c.rows)
+	return nil
+}
+
+func (c *claims) noteDraw(sequence base.Key, behind base.Timestamp) {
+	var last draw
+	for i, d := range slices.Backward(c.draws) {
+		if d.sequence == sequence && d.behind == behind {
+			c.draws[i].claims = len(c.rows)
+			return
+		} else if d.sequence == sequence {
+			last = d
+			break
+		}
+	}
+	if last.claims < len(c.rows) {
+		c.draws = append(c.draws, draw{sequence, behind, len(c.rows)})
+	}
+}
+
+// takePlaces comes before the commit, and deletes the place keys. Nobody can tell when one that writes nothing commits.
+func (t *Txn) takePlaces() error {
+	if len(t.claims.draws) == 0 || len(t.undo) == 0 {
+		return nil
+	}
+	placed := map[base.Key]int{} // for each sequence, how many of the claims an earlier value was drawn under
+	for _, d := range t.claims.draws {
+		for ; placed[d.sequence] < d.claims; placed[d.sequence]++ {
+			if row := t.claims.rows[placed[d.sequence]]; row != nil {
+				t.takePlace(row, d)
+			}
+		}
+		if t.bytes > t.c.cfg.Sizes.Transaction() {
+			return kv.ErrTooLarge
+		} else if err := t.account(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Txn) takePlace(row *entry, d draw) {
+	switch {
+	case row.delta != nil:
+		row.drewBehind = earliest(row.drewBehind, d.behind) // see manyClaims
+	case !row.claimsWrite(), row.put && row.lockedAt != 0 && len(t.claims.rows) > manyClaims:
+		return
+	}
+	e := t.entry(placeKey(d.sequence, row.key))
+	e.placeOf = row
+	if t.speculation == nil {
+		e.lockedAt = d.behind // as if a lock had shown then that it has no row
+	} else {
+		e.peeked = true
+		e.drewBehind = d.behind
+		e.joins = row.joins
+	}
+	t.Put(e.key, nil)
+}
+
+// placeKey is short whatever the row's key. If two pairs have the same one, a transaction may be refused for nothing.
+func placeKey(sequence, row base.Key) base.Key {
+	sum := sha256.Sum256([]byte(sequence + row))
+	return kv.PlacePrefix + base.Key(sum[:10])
+}
+
+// blameRows puts the row of each place key among some conflicts in place of that key, unless they name the row too.
+func (t *Txn) blameRows(conflicts []rpc.Conflict) (blamed []rpc.Conflict) {
+	var rows []base.Key
+	for _, conflict := range conflicts {
+		if e, ok := t.entries.Get(conflict.Key); ok && e.placeOf != nil {
+			rows = append(rows, e.placeOf.key)
+		} else {
+			blamed = append(blamed, conflict)
+		}
+	}
+	for _, key := range rows {
+		if !slices.ContainsFunc(blamed, func(c rpc.Conflict) bool { return c.Key == key }) {
+			blamed = append(blamed, rpc.Conflict{Key: key})
+		}
+	}
+	return blamed
+}

@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/world"
+)
+
+// outbox is a table of events, whose ids are drawn from a sequence under the lock of the row "a0".
+type outbox struct{ drawn int }
+
+// posting draws an id as package sql does, with a reservation of its own, and writes the event after a pause.
+func (o *outbox) posting(pause time.Duration) statement {
+	return func(s *session) error {
+		if err := s.txn.HoldRows(s.ctx); err != nil {
+			return err
+		}
+		reserved, err := kv.Now(s.ctx, s.db)
+		if err != nil {
+			return err
+		}
+		here := s.c.nodes[slices.IndexFunc(s.c.nodes, func(n *node) bool { return n.process == s.process })]
+		for now, ok := here.Clock().Now(); !ok || now.Earliest <= reserved; now, ok = here.Clock().Now() {
+			_ = host.Sleep(s.ctx, s.process, 10*ms)
+		}
+		o.drawn++
+		event := base.Key(fmt.Sprintf("y%06d", o.drawn))
+		s.txn.Drew("ids", reserved)
+		_ = host.Sleep(s.ctx, s.process, s.c.upTo(pause))
+		return overwriting(event)(s)
+	}
+}
+
+// mustHaveOrderedEvents fails unless there are so many events, and none has committed before one with a lower id.
+func (c *cluster) mustHaveOrderedEvents(atLeast int) {
+	var events []kv.Pair
+	done := false
+	c.command(func(ctx context.Context, n *node) (err error) {
+		events, err = kv.View(n.DB(), func(txn kv.Txn) ([]kv.Pair, error) { return kv.ScanAll(ctx, txn, base.Prefix("y0")) })
+		return err
+	}, func() { done = true })
+	c.within(patience, "the events are read", func() bool { return done })
+	if len(events) < atLeast {
+		c.fail("only %d events have committed", len(events))
+	}
+	for i := 1; i < len(events); i++ {
+		if events[i].Written < events[i-1].Written {
+			c.fail("%s has committed before %s", events[i].Key, events[i-1].Key)
+		}
+	}
+}
+
+var (
+	onlyLocking = doing(kv.Op{Kind: kv.Lock, Key: "a0"})
+	waysToLock  = []statement{onlyLocking, adding("a0"), rewriting("a0")}
+	waysToRun   = []func(...statement) *order{
+		speculativeOrder, shipped,
+		func(statements ...statement) *order { return &order{whole: true, statements: statements} },
+		func(statements ...statement) *order { return &order{prompt: true, statements: statements} },
+	}
+)
+
+// keepPosting has a client at each node run some of the kinds of transaction, and returns when they have stopped.
+func (c *cluster) keepPosting(length time.Duration, meanwhile episode) {
+	var events outbox
+	locks, runs := someOf(c.rand, waysToLock), someOf(c.rand, waysToRun)
+	end := c.Now() + length
+	for _, n := range slices.Clone(c.nodes) {
+		var k *call
+		var next func()
+		next = func() {
+			if c.Now() < end {
+				c.After(c.upTo(600*ms), next)
+			}
+			if n.up() && (k == nil || k.ended()) {
+				k = c.send(n, oneOf(c.rand, runs...)(oneOf(c.rand, locks...), events.posting(oneOf(c.rand, ms, 15*ms, 300*ms))))
+			}
+		}
+		next()
+	}
+	meanwhile(c)
+	c.pass(max(end-c.Now(), 0) + 3*second)
+}
+
+func TestIdsThatAreDrawnUnderALockCommitInOrder(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pinSpan(base.Prefix("a"), oneOf(c.rand, world.USEast, world.EUWest))
+		c.keepPosting(10*second, peace)
+		c.mustHaveOrderedEvents(10)
+	})
+}
+
+func TestIdsThatAreDrawnUnderALockCommitInOrderThroughFaults(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pinSpan(base.Prefix("a"), oneOf(c.rand, world.USEast, world.EUWest))
+		c.keepPosting(12*second, storm)
+		c.heal()
+		c.Heal()
+		c.startAll()
+		c.mustHaveOrderedEvents(0)
+	})
+}
+
+// Its lock is lost with the leaseholder, and the row has no new version to show that another has had it since.
+func TestIdsStayInOrderWhenALockIsLost(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		holder := c.pin(world.USWest)
+		gateway := c.in(world.USEast)[0]
+		var events outbox
+		first := c.send(gateway, &order{prompt: true, statements: []statement{onlyLocking, events.posting(ms), pausing(15 * second)}})
+		c.pass(second)
+		c.kill(holder)
+		later := c.send(gateway, &order{prompt: true, statements: []statement{onlyLocking, events.posting(ms)}})
+		c.within(12*second, "the later one commits", allCommitted(later))
+		c.mustEndWith(first, kv.ErrConflict)
+	})
+}
+
+// They take turns at the row, as in PostgreSQL, although their additions would commute.
+func TestInteractiveAdditionsThatDrawAreNotRefused(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USEast)
+		var events outbox
+		var calls []*call
+		for _, n := range c.nodes {
+			calls = append(calls, c.send(n, &order{prompt: true, statements: []statement{adding("a0"), events.posting(ms)}}))
+		}
+		c.within(patience, "all commit", allCommitted(calls...))
+		c.mustHaveOrderedEvents(len(calls))
+	})
+}
+
+// The place key is not queued for: the groups' recalls, and the gateways' shipments, are for the row.
+func TestWholeTransactionsThatOnlyLockAndDrawCommitInGroups(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		posting := &order{whole: true, speculative: true, ships: true, statements: []statement{onlyLocking, events.posting(ms)}}
+		for _, gateway := range c.nodes {
+			c.keepSending(gateway, 2, c.Now()+4*second, posting)
+		}
+		c.pass(4 * second)
+		if !n.Groups().Hot("a0") || n.Stats().Groups == 0 {
+			c.fail("the row is not hot")
+		}
+		c.pass(3 * second)
+		c.mustHaveOrderedEvents(10)
+	})
+}
+
+// A statement that scans puts its locks off, and may draw before it has them.
+func TestAStatementThatHasDrawnBeforeItsLockStartsAgainAfterAWait(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		holder := c.send(n, &order{prompt: true, statements: []statement{onlyLocking, pausing(second), events.posting(ms)}})
+		c.pass(100 * ms)
+		late := c.send(n, &order{prompt: true, statements: []statement{func(s *session) error {
+			s.txn.WillLock("a0")
+			return errors.Join(events.posting(ms)(s), onlyLocking(s))
+		}}})
+		c.within(patience, "both commit", allCommitted(holder, late))
+		c.mustHaveOrderedEvents(2)
+	})
+}
+
+func numberedKeys(count int) (keys []base.Key) {
+	for i := range count {
+		keys = append(keys, base.Key(fmt.Sprintf("m%05d", i)))
+	}
+	return keys
+}
+
+// A migration writes no place keys. Many additions take no locks, and must notice its writes all the same.
+func TestManyAdditionsThatHaveDrawnDoNotOutlastAMigration(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		keys := numberedKeys(4100)
+		c.mustRunTo(nil, n, overwriting(keys[:20]...))
+		var events outbox
+		runs := 0
+		slowAtFirst := func(s *session) error {
+			runs++
+			return pausing(time.Duration(max(2-runs, 0)) * 3 * second)(s)
+		}
+		additions := c.send(n, &order{whole: true, statements: []statement{addingToEach(keys[:20]), events.posting(ms), slowAtFirst}})
+		c.pass(500 * ms)
+		locking := onEach(kv.Op{Kind: kv.Lock}, keys)
+		migration := c.send(n, &order{prompt: true, statements: []statement{locking, overwriting(keys...), events.posting(ms)}})
+		c.within(patience, "both commit", allCommitted(additions, migration))
+		c.mustHaveOrderedEvents(2)
+		if writes := int(migration.txn.Savepoint()); writes != len(keys)+1 {
+			c.fail("the migration has made %d writes", writes)
+		}
+	})
+}
