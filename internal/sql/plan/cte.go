@@ -19,6 +19,7 @@ type cte struct {
 	kept    bool // it must run exactly as written, and not as a part of its one reader
 	effects bool // it writes, locks or calls what is volatile
 	tooSoon bool // it is recursive, and its first term is being bound
+	working bool // it is what a recursive term reads of its own query
 	later   bool // it comes after the query that is being bound, under WITH RECURSIVE
 }
 
@@ -64,7 +65,7 @@ func (b *builder) cteItem(c *cte, name *pg.RangeVar) item {
 	}
 	c.readers++
 	scan := &exec.CTEScan{CTE: c.CTE, Slots: b.newSlots(len(c.columns))}
-	r := b.alias(&relation{name: c.Name, columns: c.columns}, name.Alias)
+	r := b.alias(&relation{name: c.Name, columns: c.columns, working: c.working}, name.Alias)
 	for i, column := range r.columns {
 		column.slot = scan.Slots[i]
 	}
@@ -153,6 +154,7 @@ func (b *builder) recursive(def *pg.CommonTableExpr, s *pg.SelectStmt, in *scope
 	work := b.newCTE(def.Ctename)
 	work.Marker = b.newSlot()
 	work.kept = true
+	work.working = true
 	work.tooSoon = true
 	in.ctes = append(in.ctes, work)
 	if s.Op != pg.SetOperation_SETOP_UNION {
@@ -171,8 +173,6 @@ func (b *builder) recursive(def *pg.CommonTableExpr, s *pg.SelectStmt, in *scope
 		} else if !b.isLinear(step.root, work.CTE) {
 			b.fail(def.Location, sqlerr.InvalidRecursion,
 				"recursive reference to query %q must not appear within a subquery, an outer join or EXCEPT", def.Ctename)
-		} else if step.noLocks == "aggregate functions" {
-			b.fail(def.Location, sqlerr.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
 		}
 		b.refuse(s.SortClause != nil || s.LimitCount != nil || s.LimitOffset != nil || s.LockingClause != nil, "ORDER BY, LIMIT or FOR UPDATE in a recursive query")
 		q := b.alignSides("UNION", seed, step)

@@ -379,6 +379,7 @@ func (b *builder) join(j *pg.JoinExpr, outer, lateral *scope) item {
 	for _, inner := range result.relations {
 		r.scans = append(r.scans, inner.scans...)
 		r.noLocks = cmp.Or(r.noLocks, inner.noLocks)
+		r.working = r.working || inner.working
 	}
 	return itemOf(result.root, b.alias(r, j.Alias))
 }
@@ -426,7 +427,8 @@ func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, resul
 		both, t := b.unify("JOIN/USING", l.ref(), r.ref())
 		conditions = append(conditions, b.operator("=", l.ref(), r.ref(), nowhere))
 		value := both[0]
-		if j.Jointype == pg.JoinType_JOIN_RIGHT {
+		onlyRightFits := !hasType(l, t) && hasType(r, t) // an inner join then shows the one that needs no cast
+		if j.Jointype == pg.JoinType_JOIN_RIGHT || j.Jointype == pg.JoinType_JOIN_INNER && onlyRightFits {
 			value = both[1]
 		} else if j.Jointype == pg.JoinType_JOIN_FULL {
 			value = &expr{Op: exec.Coalesce, Type: t, Args: both}
@@ -446,6 +448,8 @@ func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, resul
 		result.relations = append(result.relations, b.alias(&relation{columns: merged}, j.JoinUsingAlias))
 	}
 }
+
+func hasType(c *column, t *types.Type) bool { return c.typ.Is(t) && c.typ.Mod == t.Mod }
 
 // projected adds an expression to a projection, and returns its column.
 func (b *builder) projected(p *exec.Project, e *expr) *column {

@@ -268,7 +268,8 @@ func (s site) notDistinct(n *pg.A_Expr) *expr {
 	return connect(exec.And, pairs...)
 }
 
-// in binds x IN (a, b, ...): as = ANY of an array if the list is fit for one, and otherwise as ORs.
+// in binds x IN (a, b, ...). As in PostgreSQL, the items that read no column of this query are made into an array of
+// their common type, if there are several. Each of the others is compared by itself.
 func (s site) in(n *pg.A_Expr) *expr {
 	list := n.Rexpr.GetList().Items
 	var choices []*expr
@@ -276,21 +277,33 @@ func (s site) in(n *pg.A_Expr) *expr {
 	if isRow {
 		return s.reuseAll(left, nil, func(left []*expr) *expr {
 			for _, item := range list {
-				right, _ := s.operand(item)
-				choices = append(choices, s.compareRows("=", left, right, n.Location))
+				if right, isRow := s.operand(item); isRow {
+					choices = append(choices, s.compareRows("=", left, right, n.Location))
+				} else {
+					choices = append(choices, s.operator("=", s.record(slices.Clone(left)), right[0], n.Location))
+				}
 			}
 			return connect(exec.Or, choices...)
 		})
 	}
 	items := s.exprs(list)
-	t, err := types.Common("IN", typesOf(slices.Concat(left, items))...)
-	if err == nil && len(items) > 1 && t.Array() != nil && t.Fields == nil && reads(items...).empty() {
-		for i, item := range items {
-			items[i] = s.implicit(item, t.Base(), "IN")
+	fixed, varying := divide(items, func(e *expr) bool { return s.scope.areOuter(reads(e)) })
+	var array *expr
+	t, err := types.Common("IN", typesOf(slices.Concat(left, fixed))...)
+	if err == nil && len(fixed) > 1 && t.Array() != nil && t.Fields == nil {
+		for i, item := range fixed {
+			fixed[i] = s.implicit(item, t.Base(), "IN")
 		}
-		return s.anyElement("=", left[0], s.fold(&expr{Op: exec.List, Type: t.Base().Array(), Args: items}), false, n.Location)
+		array = s.fold(&expr{Op: exec.List, Type: t.Base().Array(), Args: fixed})
+		items = varying
+	}
+	if items == nil {
+		return s.anyElement("=", left[0], array, false, n.Location)
 	}
 	return s.repeated(n.Lexpr, left[0], func(value func() *expr) *expr {
+		if array != nil {
+			choices = append(choices, s.anyElement("=", value(), array, false, n.Location))
+		}
 		for _, item := range items {
 			choices = append(choices, s.operator("=", value(), item, n.Location))
 		}

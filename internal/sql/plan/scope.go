@@ -50,6 +50,7 @@ type relation struct {
 	table        *catalog.Table // if it is one
 	scans        []*exec.Scan   // as in query
 	noLocks      string
+	working      bool        // as in cte
 	xmax         *column     // in the RETURNING of an upsert
 	tableOID     func() slot // of a stored table; it is called if the statement names that system column
 	// present, on the nullable side of an outer join, returns what is NULL where the join found no row.
@@ -73,6 +74,19 @@ type scope struct {
 }
 
 func (s *scope) inner() *scope { return &scope{outer: s, nested: true} }
+
+// areOuter reports whether all of some slots are columns of enclosing queries.
+func (s *scope) areOuter(slots slotSet) bool {
+	var outer slotSet
+	for in := s.outer; in != nil && !slots.empty(); in = in.outer {
+		for _, r := range in.relations {
+			for _, c := range r.columns {
+				outer.add(c.slot)
+			}
+		}
+	}
+	return slots.minus(outer).empty()
+}
 
 // add brings in the names of a FROM item.
 func (b *builder) add(s *scope, relations []*relation, columns []*column) {

@@ -161,6 +161,10 @@ func (b *builder) plainSelect(s *pg.SelectStmt, outer *scope) *query {
 	keys := sel.sortKeys(s.SortClause)
 	distinct := sel.distinct(s.DistinctClause, keys)
 
+	if level.aggregates != nil && slices.ContainsFunc(in.relations, func(r *relation) bool { return r.working }) {
+		b.fail(nowhere, sqlerr.InvalidRecursion,
+			"aggregate functions are not allowed in a recursive query's recursive term")
+	}
 	q := &query{command: "SELECT"}
 	if s.GroupClause != nil || having != nil || level.aggregates != nil || level.groupings != nil {
 		root = sel.group(s.GroupClause, s.GroupDistinct, having, root)
