@@ -3,7 +3,6 @@ package ddl
 import (
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -19,12 +18,86 @@ import (
 // settleBody has the literals of a new routine's body keep the values that they have now, in this session's zone. A body
 // that cannot be bound is left as it is, for routine.Check to report.
 func (d *change) settleBody(r *catalog.Routine) {
-	trial := *r
-	trial.Compiled = new(atomic.Value)
-	if statements, err := routine.Respelled(d.Scope(), d.Env(), &trial); err == nil {
-		r.Body = standardBody(pg.MakeListNode(statements))
+	r.Body = respelledBody(plan.Respelling{From: d.Scope(), To: d.Scope(), Env: d.Env()}, r)
+}
+
+func respelledBody(respelling plan.Respelling, r *catalog.Routine) string {
+	statements, err := routine.Respelled(respelling, r)
+	if err != nil {
+		return r.Body
+	}
+	return standardBody(pg.MakeListNode(statements))
+}
+
+// atomicRoutines returns those of the current database that have such a body.
+func (d *change) atomicRoutines() []*catalog.Routine {
+	return slices.DeleteFunc(catalog.All[*catalog.Routine](d.Scope().Snapshot), func(r *catalog.Routine) bool {
+		return !r.Atomic || r.Body == "" || !d.isHere(r)
+	})
+}
+
+func (d *change) setBody(r *catalog.Routine, body string) {
+	if body != r.Body {
+		d.Change(d.Scope().With(withBody(r, body)))
 	}
 }
+
+func withBody(r *catalog.Routine, body string) *catalog.Routine {
+	changed := *r
+	changed.Body = body
+	return &changed
+}
+
+// respellBodies has the labels, and the names of routines, types and sequences, follow a rename or a move.
+func (d *change) respellBodies(before catalog.Scope) {
+	for _, r := range d.atomicRoutines() {
+		old := catalog.Get[*catalog.Routine](before.Snapshot, r.ID)
+		body := respelledBody(plan.Respelling{From: before, To: d.Scope()}, old)
+		if body != respelledBody(plan.Respelling{From: before, To: before}, old) {
+			d.setBody(r, body)
+		}
+	}
+}
+
+func meaningOf(in catalog.Scope, r *catalog.Routine) (m plan.Meaning, err error) {
+	_, err = routine.Respelled(plan.Respelling{From: in, To: in, Meaning: &m}, r)
+	return m, err
+}
+
+// keepBodyMeanings fails if a name in some suspect body no longer stands for what it did, as when a new column has the
+// name of a parameter. A * is spelled out, if that is enough. A drop with CASCADE drops the routine instead.
+func (d *change) keepBodyMeanings(before catalog.Scope, dropping bool, suspect func(body string) bool) {
+	for _, r := range d.atomicRoutines() {
+		old := catalog.Get[*catalog.Routine](before.Snapshot, r.ID)
+		if old == nil || !suspect(old.Body) {
+			continue
+		}
+		was, err := meaningOf(before, old)
+		if err != nil {
+			continue
+		}
+		meansTheSame := func(r *catalog.Routine) bool {
+			is, err := meaningOf(d.Scope(), r)
+			return err == nil && is.Equal(was)
+		}
+		if meansTheSame(r) {
+			continue
+		}
+		spelledOut := respelledBody(plan.Respelling{From: before, To: before, ExpandStars: true}, old)
+		if meansTheSame(withBody(r, spelledOut)) {
+			d.setBody(r, spelledOut)
+			continue
+		}
+		refuse(!dropping, "giving another meaning to a name in the body of "+r.Name)
+		d.dependent("this", r, "function "+r.Name)
+		d.dropRoutine(r)
+		d.dropBroken(before)
+		d.keepBodyMeanings(before, true, anyBody) // another body may call it
+		return
+	}
+}
+
+func anyBody(string) bool { return true }
 
 // keepAtomicBodies follows any statement but ALTER TABLE.
 func (d *change) keepAtomicBodies(before catalog.Scope, n *pg.Node) {
@@ -33,21 +106,16 @@ func (d *change) keepAtomicBodies(before catalog.Scope, n *pg.Node) {
 	}
 	for again := true; again; {
 		again = false
-		for _, r := range catalog.All[*catalog.Routine](d.Scope().Snapshot) {
-			if !r.Atomic || r.Body == "" || !d.isHere(r) {
-				continue
-			}
+		for _, r := range d.atomicRoutines() {
 			body, missing := d.followedBody(before, r, n.GetRenameStmt())
 			if missing != "" {
 				d.dependent(missing, r, "function "+r.Name)
 				d.dropRoutine(r)
+				d.dropBroken(before)
 				again = true // another body may call it
 				break
-			} else if body != r.Body {
-				followed := *r
-				followed.Body = body
-				d.Change(d.Scope().With(&followed))
 			}
+			d.setBody(r, body)
 		}
 	}
 }

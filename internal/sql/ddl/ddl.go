@@ -250,8 +250,8 @@ func Run(s Session, n *pg.Node, o plan.Options) (tag string, err error) {
 		refusals := d.Env().Memory.Refusals()
 		run(d)
 		if n.GetAlterTableStmt() == nil { // which replaces definitions on purpose
-			d.keepMeanings(before, n)
 			d.keepAtomicBodies(before, n)
+			d.keepMeanings(before, n)
 		}
 		// Some checks take a failure to plan for an answer. One for these reasons says nothing.
 		check(d.Env().Interrupted())

@@ -54,6 +54,11 @@ func (d *change) drop(s *pg.DropStmt) {
 	if s.RemoveType == pg.ObjectType_OBJECT_INDEX || len(drops) == 0 {
 		return
 	}
+	d.dropBroken(before)
+}
+
+// dropBroken follows a drop. It drops the definitions whose text needs what has gone, if the statement cascades.
+func (d *change) dropBroken(before catalog.Scope) {
 	d.dropByDefaults(before)
 	for t, err := d.broken(); t != nil; t, err = d.broken() {
 		if t.View == nil && d.cascade && d.dropBrokenPart(t) {

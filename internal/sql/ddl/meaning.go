@@ -25,6 +25,7 @@ func (d *change) keepMeanings(before catalog.Scope, n *pg.Node) {
 	suspect := func(text string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(text), name) })
 	}
+	d.keepBodyMeanings(before, n.GetDropStmt() != nil, suspect)
 	for _, t := range d.tables() {
 		if old := catalog.Get[*catalog.Table](before.Snapshot, t.ID); old == nil || sameMeaning(before, now, old, t, suspect) {
 			continue
@@ -76,7 +77,8 @@ func sameMeaning(before, now catalog.Scope, old, t *catalog.Table, suspect func(
 
 // keepViews follows a change to a table's columns or constraints. A view can rest on those without naming the table:
 // it may group by a primary key, or take apart a value of the table's row type. If such a view no longer makes sense,
-// or has other columns than before, the change fails. A drop with CASCADE drops the view instead.
+// or has other columns than before, the change fails. A drop with CASCADE drops the view instead. The same goes
+// for a body with BEGIN ATOMIC or RETURN.
 func (d *change) keepViews(before catalog.Scope, dropping bool) {
 	for _, view := range d.tables() {
 		if view.View == nil || d.table(view.ID) == nil {
@@ -91,4 +93,5 @@ func (d *change) keepViews(before catalog.Scope, dropping bool) {
 		d.dependent("this part of the table", view, describe(view))
 		d.dropRelation(view.ID)
 	}
+	d.keepBodyMeanings(before, dropping, anyBody)
 }

@@ -74,6 +74,9 @@ func (d *change) createView(s *pg.ViewStmt) {
 	}
 	d.put(view)
 	d.checkCheckOption(view)
+	if catalog.Get[*catalog.Table](d.before.Snapshot, view.ID) != nil { // it may have more columns
+		d.keepBodyMeanings(d.before, false, anyBody)
+	}
 }
 
 var checkOptions = map[pg.ViewCheckOption]string{
@@ -243,7 +246,7 @@ func (d *change) createSchema(s *pg.CreateSchemaStmt) {
 	}
 	d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: d.Scope().DatabaseID, Name: name, Owner: owner.ID}})
 	refuse(s.SchemaElts != nil && owner.ID != d.user().ID, "CREATE SCHEMA with both contents and another owner")
-	inside := &change{Session: inSchema{d.Session, name}, doomed: d.doomed}
+	inside := &change{Session: inSchema{d.Session, name}, before: d.before, doomed: d.doomed}
 	for _, n := range slices.SortedStableFunc(slices.Values(s.SchemaElts), byCreationOrder) {
 		relation := cmp.Or(n.GetCreateSeqStmt().GetSequence(), n.GetCreateStmt().GetRelation(), n.GetViewStmt().GetView(),
 			n.GetIndexStmt().GetRelation(), n.GetCreateTrigStmt().GetRelation())

@@ -164,6 +164,7 @@ func (d *change) followRenames(before catalog.Scope) {
 		}
 	}
 	d.respellDefaults(before)
+	d.respellBodies(before)
 	if t, err := d.broken(); t != nil {
 		check(sqlerr.Unsupported("renaming what the definition of %q spells out", t.Name).WithDetail("It would fail with: %s", sqlerr.From(err).Message))
 	}

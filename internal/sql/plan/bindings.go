@@ -1,8 +1,11 @@
 package plan
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
 )
@@ -24,19 +27,43 @@ const (
 	BoundConstraint // a primary key, which lets a query group by it and show the table's other columns
 )
 
+// Meaning is what the names in a definition stand for, in the order in which they were bound.
+type Meaning struct {
+	Bindings []Binding
+	columns  []boundColumn
+}
+
+// boundColumn is a column or a variable that a name stands for. If it is not stored, its table is 0.
+type boundColumn struct {
+	qualifier string
+	computed  bool
+	table     catalog.ID
+	id        row.Column
+	typ       types.OID
+	modifier  int32
+	domain    catalog.ID
+}
+
+// Equal reports whether each name stands for the same in both.
+func (m Meaning) Equal(o Meaning) bool {
+	return slices.Equal(m.Bindings, o.Bindings) && slices.Equal(m.columns, o.columns)
+}
+
 // Bindings returns the routines, types and relations of the user's that the names in a table's expression stand for.
 // It respells the expression in passing.
-func Bindings(in catalog.Scope, table *catalog.Table, n *pg.Node, as *types.Type) (found []Binding, _ error) {
+func Bindings(in catalog.Scope, table *catalog.Table, n *pg.Node, as *types.Type) ([]Binding, error) {
+	var found Meaning
 	in = TableScope(in, table)
-	err := Respelling{From: in, To: in, found: &found}.Expr(table, n, as)
-	return found, err
+	err := Respelling{From: in, To: in, Meaning: &found}.Expr(table, n, as)
+	return found.Bindings, err
 }
 
 // ViewBindings is Bindings for a view's query, but for the relations that it reads.
-func ViewBindings(in catalog.Scope, def *catalog.ViewDef, query *pg.Node) (found []Binding, _ error) {
+func ViewBindings(in catalog.Scope, def *catalog.ViewDef, query *pg.Node) ([]Binding, error) {
+	var found Meaning
 	in.Path = def.Path
-	err := Respelling{From: in, To: in, found: &found}.View(def, query)
-	return found, err
+	err := Respelling{From: in, To: in, Meaning: &found}.View(def, query)
+	return found.Bindings, err
 }
 
 // ViewShape returns the names and types of the columns that a view's query has now.
@@ -51,7 +78,26 @@ func ViewShape(in catalog.Scope, view *catalog.Table) ([]string, error) {
 
 // noteBinding records what the definition that is being respelled needs.
 func (b *builder) noteBinding(kind BindingKind, id catalog.ID) {
-	if b.respelling() && b.speller.found != nil {
-		*b.speller.found = append(*b.speller.found, Binding{kind, id})
+	if b.respelling() && b.speller.Meaning != nil {
+		b.speller.Meaning.Bindings = append(b.speller.Meaning.Bindings, Binding{kind, id})
 	}
+}
+
+// noteColumns records that the definition that is being respelled reads some columns.
+func (b *builder) noteColumns(columns ...*column) {
+	if !b.respelling() || b.speller.Meaning == nil {
+		return
+	}
+	for _, c := range columns {
+		bound := boundColumn{"", c.computed != nil, c.table, c.id, c.typ.Declared(), c.typ.Mod, c.domain}
+		if c.table != 0 {
+			bound.qualifier = c.qualifier // a table may be there twice
+		}
+		b.speller.Meaning.columns = append(b.speller.Meaning.columns, bound)
+	}
+}
+
+// noteWritten is noteColumns for a column that it assigns to.
+func (b *builder) noteWritten(c *catalog.Column) {
+	b.noteColumns(&column{id: c.ID, typ: c.Type, domain: c.Domain})
 }

@@ -314,6 +314,7 @@ func (b *builder) arrayOf(t *types.Type) *types.Type {
 func (s site) rowItems(n *pg.RowExpr) (items []*expr) {
 	for _, arg := range n.Args {
 		if ref := arg.GetColumnRef(); isStar(ref) {
+			s.noteColumns(s.star(ref)...)
 			items = append(items, wholeRow(s.star(ref)).Args...)
 		} else {
 			items = append(items, s.expr(arg))

@@ -424,6 +424,7 @@ func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, resul
 		case r == nil:
 			b.fail(nowhere, sqlerr.UndefinedColumn, "column %q specified in USING clause does not exist in right table", name)
 		}
+		b.noteColumns(l, r)
 		both, t := b.unify("JOIN/USING", l.ref(), r.ref())
 		conditions = append(conditions, b.operator("=", l.ref(), r.ref(), nowhere))
 		value := both[0]

@@ -289,6 +289,7 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 		s.fail(ref.Location, sqlerr.FeatureNotSupported, "cannot use column reference in %s", s.clause)
 	}
 	if c := s.findColumn(ref); c != nil {
+		s.noteColumns(c)
 		return c.ref()
 	}
 	if isStar(ref) && len(ref.Fields) > 1 {

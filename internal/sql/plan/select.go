@@ -234,6 +234,7 @@ func (s *selection) targetList(list []*pg.Node) {
 		switch {
 		case isStar(ref):
 			s.spellStar(n, s.star(ref))
+			s.noteColumns(s.star(ref)...)
 			for _, c := range s.star(ref) {
 				if c.slot != 0 || c.computed != nil {
 					s.targets = append(s.targets, &target{name: c.name, expr: c.ref(), source: c})

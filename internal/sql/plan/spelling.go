@@ -29,7 +29,8 @@ type Respelling struct {
 	// ExpandStars has each * of a select list replaced by the columns that it stands for.
 	ExpandStars bool
 
-	found *[]Binding // collects Bindings, if not nil
+	// Meaning, if not nil, collects what the names stand for.
+	Meaning *Meaning
 }
 
 // speller changes a syntax tree once the whole of it has been bound.
@@ -72,6 +73,7 @@ func (r Respelling) Statement(o Options, n *pg.Node) error {
 		o.Scope = b.Scope
 		b.Options = o
 		b.statement(n, b.outermost())
+		b.speller.edits = append(b.speller.edits, func() { parse.Each(n, b.speller.replaceStars) })
 	})
 }
 

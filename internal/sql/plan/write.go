@@ -101,6 +101,7 @@ func (b *builder) assigned(e *expr, c *catalog.Column, override pg.OverridingKin
 	if c.Generated != "" || c.Identity == catalog.IdentityAlways && override < pg.OverridingKind_OVERRIDING_USER_VALUE {
 		b.fail(nowhere, sqlerr.GeneratedAlways, "cannot assign a non-DEFAULT value to column %q", c.Name)
 	}
+	b.noteWritten(c)
 	return b.assign(e, c.Type, c.Name, location)
 }
 

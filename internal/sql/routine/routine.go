@@ -142,14 +142,16 @@ func Check(in catalog.Scope, r *catalog.Routine) error {
 	return f.checkResult(last)
 }
 
-// Respelled returns the statements of a body in SQL, spelled to mean the same in any zone and at any time.
-func Respelled(in catalog.Scope, env *types.Env, r *catalog.Routine) (statements []*pg.Node, _ error) {
-	body, err := compile(in.Env, r, nil)
+// Respelled returns the statements of a body in SQL, spelled to mean the same in any zone, at any time and on any path.
+func Respelled(respelling plan.Respelling, r *catalog.Routine) (statements []*pg.Node, _ error) {
+	in := respelling.From
+	trial := *r
+	trial.Compiled = new(atomic.Value)
+	body, err := compile(in.Env, &trial, nil)
 	if err != nil {
 		return nil, err
 	}
-	f := newFrame(in, r, body)
-	respelling := plan.Respelling{From: in, To: in, Env: env}
+	f := newFrame(in, &trial, body)
 	respelling.To.Path = nil
 	for _, st := range body.Body.Body {
 		query := st.(*plpgsql.Run).Query

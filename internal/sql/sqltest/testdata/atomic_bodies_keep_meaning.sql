@@ -1,0 +1,124 @@
+# A body with BEGIN ATOMIC or RETURN goes on meaning what it did when it was made.
+CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 10, 1), (2, 20, 1)
+	CREATE TABLE
+	INSERT 0 2
+CREATE FUNCTION star() RETURNS text RETURN (SELECT s::text FROM (SELECT * FROM t WHERE id = 1) s)
+	CREATE FUNCTION
+CREATE FUNCTION whole() RETURNS text RETURN (SELECT t::text FROM t WHERE id = 1)
+	CREATE FUNCTION
+CREATE FUNCTION by_key(x int) RETURNS int RETURN (SELECT a FROM t WHERE id = x)
+	CREATE FUNCTION
+ALTER TABLE t ADD c int DEFAULT 5
+	ALTER TABLE
+SELECT star(), whole(), by_key(2)
+	star:text | whole:text | by_key:int4
+	(1,10,1) | (1,10,1,5) | 20
+	SELECT 1
+DROP FUNCTION star
+	DROP FUNCTION
+# A column that it reads or writes cannot be dropped or changed under it.
+CREATE FUNCTION hidden(b int) RETURNS int RETURN (SELECT b FROM t WHERE id = 1)
+	CREATE FUNCTION
+CREATE FUNCTION calls_hidden() RETURNS int RETURN hidden(7)
+	CREATE FUNCTION
+CREATE VIEW shows_hidden AS SELECT calls_hidden()
+	CREATE VIEW
+CREATE PROCEDURE adds() BEGIN ATOMIC INSERT INTO t (id, c) VALUES (3, 3); END
+	CREATE PROCEDURE
+ALTER TABLE t DROP b
+	ERROR 2BP01
+ALTER TABLE t DROP c
+	ERROR 2BP01
+ALTER TABLE t ALTER a TYPE numeric
+	ERROR 0A000
+SELECT hidden(7)
+	hidden:int4
+	1
+	SELECT 1
+ALTER TABLE t DROP b CASCADE, DROP c CASCADE
+	ALTER TABLE
+SELECT proname FROM pg_proc WHERE pronamespace = 'public'::regnamespace ORDER BY 1
+	proname:name
+	by_key
+	whole
+	SELECT 2
+TABLE shows_hidden
+	ERROR 42P01
+# What it does not name can be.
+ALTER TABLE t ADD d int; ALTER TABLE t ALTER d TYPE text; ALTER TABLE t RENAME d TO e; ALTER TABLE t DROP e
+	ALTER TABLE
+	ALTER TABLE
+	ALTER TABLE
+	ALTER TABLE
+# A view may gain columns.
+CREATE VIEW v AS SELECT 1 AS one
+	CREATE VIEW
+CREATE FUNCTION of_view() RETURNS text RETURN (SELECT s::text FROM (SELECT * FROM v) s)
+	CREATE FUNCTION
+CREATE OR REPLACE VIEW v AS SELECT 1 AS one, 2 AS two
+	CREATE VIEW
+SELECT of_view()
+	of_view:text
+	(1)
+	SELECT 1
+CREATE VIEW over_function AS SELECT of_view()
+	CREATE VIEW
+DROP VIEW v CASCADE
+	DROP VIEW
+TABLE over_function
+	ERROR 42P01
+# It follows labels and sequences.
+CREATE TYPE e AS ENUM ('a', 'b'); CREATE SEQUENCE s; CREATE SEQUENCE s2 START 100
+	CREATE TYPE
+	CREATE SEQUENCE
+	CREATE SEQUENCE
+CREATE FUNCTION label() RETURNS e RETURN 'a'::e
+	CREATE FUNCTION
+CREATE FUNCTION draw() RETURNS bigint RETURN nextval('s')
+	CREATE FUNCTION
+ALTER TYPE e RENAME VALUE 'a' TO 'c'; ALTER TYPE e RENAME VALUE 'b' TO 'a'
+	ALTER TYPE
+	ALTER TYPE
+ALTER SEQUENCE s RENAME TO s0; ALTER SEQUENCE s2 RENAME TO s
+	ALTER SEQUENCE
+	ALTER SEQUENCE
+SELECT label(), draw()
+	label:user-defined | draw:int8
+	c | 1
+	SELECT 1
+DROP SEQUENCE s0
+	ERROR 2BP01
+# It keeps to its overload.
+CREATE FUNCTION o(bigint) RETURNS text RETURN 'big'; CREATE FUNCTION o(numeric) RETURNS text RETURN 'numeric'
+	CREATE FUNCTION
+	CREATE FUNCTION
+CREATE FUNCTION calls_o() RETURNS text RETURN (SELECT x FROM o(1::bigint) x)
+	CREATE FUNCTION
+DROP FUNCTION o(bigint)
+	ERROR 2BP01
+ALTER FUNCTION o(bigint) RENAME TO p
+	ALTER FUNCTION
+SELECT calls_o()
+	calls_o:text
+	big
+	SELECT 1
+# Where the text cannot be kept true, the change is refused.
+CREATE FUNCTION calls_p() RETURNS text RETURN p(1)
+	CREATE FUNCTION
+differs: CREATE FUNCTION p(int) RETURNS text RETURN 'int'
+	ERROR 0A000
+differs: ALTER TABLE t ADD x int DEFAULT 1
+	ERROR 0A000
+CREATE FUNCTION joined() RETURNS bigint RETURN (SELECT count(*) FROM t NATURAL JOIN (SELECT 1 AS id, 5 AS y) z)
+	CREATE FUNCTION
+differs: ALTER TABLE t ADD y int
+	ERROR 0A000
+CREATE TABLE u (k int); CREATE FUNCTION as_row() RETURNS text RETURN (SELECT ROW(u.*)::text FROM u)
+	CREATE TABLE
+	CREATE FUNCTION
+differs: ALTER TABLE u ADD y int
+	ERROR 0A000
+SELECT calls_p(), by_key(2), joined()
+	calls_p:text | by_key:int4 | joined:int8
+	big | 20 | 1
+	SELECT 1
