@@ -440,6 +440,9 @@ func (d *change) alterType(t *catalog.Table, c *catalog.Column, def *pg.ColumnDe
 			checkKeyType(index, to)
 		}
 	}
+	if !widens(c.Type, to) && !c.Type.Is(to) {
+		d.showCasts(old, c)
+	}
 	d.editColumn(old.ID, c.Name, func(c *catalog.Column) {
 		if !c.Type.Is(to) && c.Default != "" {
 			c.Default = d.typedLiteral(old, c.Default, c.Type)
@@ -498,6 +501,7 @@ func (d *change) convertRows(r *retyping) {
 			*e.text = exprText(d.resettled(d.table(t.ID), e), "", "")
 		}
 	})
+	d.checkRetyped(r, t)
 	for _, id := range r.columns {
 		c := t.Column(id)
 		if _, err := plan.Default(d.Scope(), t, c); err != nil {
@@ -510,6 +514,59 @@ func (d *change) convertRows(r *retyping) {
 	}
 	if len(r.using) > 0 {
 		d.rewrite(r.old, r.using)
+	}
+}
+
+// textsOn returns the expressions of a table's CHECKs, and those of its indexes, that may use a column.
+func textsOn(t *catalog.Table, column row.Column) (checks, indexed []*string) {
+	for _, c := range t.Checks {
+		if slices.Contains(c.Uses, column) {
+			checks = append(checks, &c.Expr)
+		}
+	}
+	for _, index := range t.Indexes {
+		if !slices.Contains(index.Uses, column) {
+			continue
+		}
+		indexed = append(indexed, &index.Where)
+		for i := range index.Keys {
+			indexed = append(indexed, &index.Keys[i].Expr)
+		}
+	}
+	return checks, slices.DeleteFunc(indexed, func(text *string) bool { return *text == "" })
+}
+
+// showCasts has a column's CHECKs and indexes keep their implicit casts when it takes another type, as in PostgreSQL.
+// Otherwise n / 2 would become a division of integers, and '12:00' beside a timestamp would become a date.
+func (d *change) showCasts(old *catalog.Table, c *catalog.Column) {
+	in := plan.TableScope(d.Scope(), old)
+	d.edit(old.ID, func(t *catalog.Table) {
+		checks, indexed := textsOn(t, c.ID)
+		for _, text := range slices.Concat(checks, indexed) {
+			n := parseExpr(*text)
+			check(plan.Respelling{From: in, To: in, ShowCasts: true}.Expr(old, n, nil))
+			*text = exprText(n, "", "")
+		}
+	})
+}
+
+// checkRetyped fails unless the CHECKs and indexes make sense with the new types. If one may now give another result,
+// it has the rows converted, even though they would fit.
+func (d *change) checkRetyped(r *retyping, t *catalog.Table) {
+	for _, id := range r.columns {
+		checks, indexed := textsOn(t, id)
+		from := r.old.Column(id).Type
+		for _, text := range slices.Concat(checks, indexed) {
+			is := must(plan.Define(d.Scope(), t, parseExpr(*text), "a definition", nil))
+			if slices.Contains(indexed, text) {
+				immutable(is, "index expression")
+			}
+			was, _ := plan.Define(d.Scope(), r.old, parseExpr(*text), "a definition", nil)
+			wider := from.IsInteger() && !from.Is(t.Column(id).Type)
+			if _, converts := r.using[id]; !converts && (wider && is.OfWidth || !slices.Equal(was.Routines, is.Routines)) {
+				r.using[id] = nil
+			}
+		}
 	}
 }
 

@@ -51,7 +51,11 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 	cast, ok := types.FindCast(e.Type, to, context)
 	if !ok {
 		return nil
-	} else if cast.Convert == nil {
+	}
+	if context == types.Implicit {
+		b.spellCast(e, to)
+	}
+	if cast.Convert == nil {
 		return relabel(e, to)
 	}
 	converted := &expr{Op: exec.Convert, Type: to, Cast: cast, Args: []*expr{e}}

@@ -21,6 +21,9 @@ type Defined struct {
 	Type       *types.Type
 	Uses       []row.Column
 	Volatility builtin.Volatility
+	// OfWidth says that it may give another result if a column becomes a wider integer.
+	OfWidth  bool
+	Routines []catalog.ID // that it calls
 }
 
 // Define checks an expression for a clause of a table's definition, and that it can be assigned to a
@@ -42,7 +45,11 @@ func Define(in catalog.Scope, table *catalog.Table, n *pg.Node, clause string, a
 				d.Uses = append(d.Uses, table.Columns[i].ID)
 			}
 		}
+		d.OfWidth = e.Contains(dependsOnWidth)
 		e.Walk(func(e *expr) bool {
+			if e.Routine != nil {
+				d.Routines = append(d.Routines, e.Routine.ID)
+			}
 			if e.Op == exec.Call && !joinsFixedText(e) {
 				d.Volatility = max(d.Volatility, e.Func.Volatility)
 			} else if e.Cast.Stable {
@@ -52,6 +59,15 @@ func Define(in catalog.Scope, table *catalog.Table, n *pg.Node, clause string, a
 		})
 		return d
 	})
+}
+
+// dependsOnWidth reports whether one operation may give another result for a wider integer, as << and to_hex do.
+func dependsOnWidth(e *expr) bool {
+	if e.Op != exec.Call || flipped[e.Func.Name] != "" {
+		return false
+	}
+	return !slices.Contains([]string{"+", "-", "*", "/", "%", "abs", "num_nulls", "num_nonnulls"}, e.Func.Name) &&
+		slices.ContainsFunc(e.Args, func(arg *expr) bool { return arg.Type.IsInteger() && !reads(arg).empty() })
 }
 
 // joinsFixedText reports whether a call is a || of text with a value whose text no setting can change.

@@ -72,6 +72,7 @@ func (b *builder) tooComplex(detail string, args ...any) {
 func (s site) expr(n *pg.Node) *expr {
 	s.descend(exprBytes)
 	e := s.exprByKind(n)
+	s.noteSyntax(e, n)
 	s.ascend()
 	if e.Type != nil && countFields(e.Type, maxFields) > maxFields {
 		s.tooComplex("A row may have %d fields, with those of the rows inside it.", maxFields)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -29,6 +30,8 @@ type Respelling struct {
 	// ExpandStars has each * of a select list replaced by the columns that it stands for.
 	ExpandStars bool
 
+	// ShowCasts has implicit casts written out, so that they stay when a column is given another type.
+	ShowCasts bool
 	// Meaning, if not nil, collects what the names stand for.
 	Meaning *Meaning
 }
@@ -39,6 +42,7 @@ type speller struct {
 	depth    int // of views, at which the tree is bound
 	literals map[*expr]*pg.String
 	edits    []func()
+	uncast   map[*expr]*pg.Node      // for ShowCasts, the syntax of each expression that has not been given one
 	stars    map[*pg.Node][]*pg.Node // items of select lists, and what is to replace them
 }
 
@@ -79,6 +83,7 @@ func (r Respelling) Statement(o Options, n *pg.Node) error {
 
 func (r Respelling) respell(depth int, bind func(*builder)) error {
 	s := &speller{Respelling: r, depth: depth, literals: map[*expr]*pg.String{}, stars: map[*pg.Node][]*pg.Node{}}
+	s.uncast = map[*expr]*pg.Node{}
 	_, err := build(Options{Scope: r.From}, func(b *builder) bool {
 		b.speller = s
 		b.viewDepth = depth
@@ -165,6 +170,41 @@ func (b *builder) spellLiteral(e *expr, t *types.Type, v types.Value) {
 	text := t.Format(&types.Env{Names: to}, v)
 	literal := b.speller.literals[e]
 	b.speller.edits = append(b.speller.edits, func() { literal.Sval = text })
+}
+
+// noteSyntax remembers what an expression was bound from, for spellCast.
+func (b *builder) noteSyntax(e *expr, n *pg.Node) {
+	if b.respelling() && b.speller.ShowCasts && b.definitionDepth == 0 {
+		b.speller.uncast[e] = n
+	}
+}
+
+// spellCast notes that an expression has been cast implicitly. PostgreSQL needs no cast between two kinds of integer,
+// of float or of date, as it has operators for each pair.
+func (b *builder) spellCast(e *expr, to *types.Type) {
+	if b.speller == nil || b.speller.uncast[e] == nil {
+		return
+	}
+	from := e.Type
+	needless := from.Is(to) || from.IsInteger() && to.IsInteger() ||
+		from.Kind == types.KindFloat && to.Kind == types.KindFloat ||
+		from.Category == types.CategoryDateTime && to.Category == types.CategoryDateTime
+	if needless || types.ByOID(to.Declared()) == nil || cmp.Or(to.Elem, to).Category == types.CategoryPseudo {
+		return
+	}
+	n := b.speller.uncast[e]
+	delete(b.speller.uncast, e)
+	name := &pg.TypeName{Typemod: -1}
+	name.Names = []*pg.Node{pg.MakeStrNode("pg_catalog"), pg.MakeStrNode(cmp.Or(to.Elem, to).Name)}
+	if !b.speller.To.HidesBuiltInType(cmp.Or(to.Elem, to).Name) {
+		name.Names = name.Names[1:]
+	}
+	if to.Elem != nil {
+		name.ArrayBounds = []*pg.Node{pg.MakeIntNode(-1)}
+	}
+	b.speller.edits = append(b.speller.edits, func() {
+		n.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: n.Node}, TypeName: name}}
+	})
 }
 
 // spellName notes that a name stands for an object. Finds reports whether a bare name would do.
