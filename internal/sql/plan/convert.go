@@ -39,6 +39,9 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 			e = relabel(e, to.Base())
 		}
 	}
+	if context == types.Implicit {
+		b.spellCast(e, to)
+	}
 	if e.Type == to || (to == types.Record || to == types.Record.Array()) && e.Type.Is(to) {
 		return e
 	} else if to.Composite != 0 && e.Type.Is(to) && e.Type.Composite != to.Composite {
@@ -51,9 +54,6 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 	cast, ok := types.FindCast(e.Type, to, context)
 	if !ok {
 		return nil
-	}
-	if context == types.Implicit {
-		b.spellCast(e, to)
 	}
 	if cast.Convert == nil {
 		return relabel(e, to)

@@ -186,6 +186,9 @@ func (b *builder) spellCast(e *expr, to *types.Type) {
 		return
 	}
 	from := e.Type
+	if e.Domain != 0 {
+		from = types.Unknown
+	}
 	needless := from.Is(to) || from.IsInteger() && to.IsInteger() ||
 		from.Kind == types.KindFloat && to.Kind == types.KindFloat ||
 		from.Category == types.CategoryDateTime && to.Category == types.CategoryDateTime

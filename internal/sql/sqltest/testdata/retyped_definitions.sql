@@ -80,3 +80,10 @@ CREATE TABLE overloaded (a varchar(3) CHECK (ok(a))); INSERT INTO overloaded VAL
 	INSERT 0 1
 ALTER TABLE overloaded ALTER a TYPE text
 	ERROR 23514 overloaded_a_check
+CREATE DOMAIN amount AS numeric(5,1); CREATE TABLE of_domain (a amount CHECK (a < 5))
+	CREATE DOMAIN
+	CREATE TABLE
+ALTER TABLE of_domain ALTER a TYPE text
+	ALTER TABLE
+INSERT INTO of_domain VALUES ('10')
+	ERROR 23514 of_domain_a_check
