@@ -135,7 +135,7 @@ func (d *change) alterDomain(s *pg.AlterDomainStmt) {
 	}
 	switch c := s.Def.GetConstraint(); s.Subtype {
 	case "T":
-		d.setDefault(domain.ID, "value", s.Def)
+		d.setDomainDefault(domain, s.Def)
 	case "N", "O":
 		d.editColumn(domain.ID, "value", func(c *catalog.Column) { c.NotNull = s.Subtype == "O" })
 	case "C":
@@ -159,6 +159,38 @@ func (d *change) alterDomain(s *pg.AlterDomainStmt) {
 				d.checkDomain(t, c)
 			}
 		}
+	}
+}
+
+// setDomainDefault sets or drops a default. A domain that has none would take its base's. But PostgreSQL copies that
+// only when the domain is made, so one that is to have none from now on is given NULL.
+func (d *change) setDomainDefault(domain *catalog.Table, n *pg.Node) {
+	for _, t := range d.tables() {
+		if t.Kind == catalog.Domain && t.Columns[0].Domain == domain.ID && !hasDefault(t) {
+			d.copyDefault(t, domain)
+		}
+	}
+	if n == nil && domain.Columns[0].Domain != 0 {
+		n = parseExpr("NULL")
+	}
+	d.setDefault(domain.ID, "value", n)
+}
+
+func hasDefault(domain *catalog.Table) bool {
+	return domain.Columns[0].Default != "" || domain.Columns[0].Sequence != 0
+}
+
+// copyDefault gives a domain the default that it takes from its base.
+func (d *change) copyDefault(domain, base *catalog.Table) {
+	switch c := base.Columns[0]; {
+	case c.Sequence != 0:
+		d.editColumn(domain.ID, "value", func(own *catalog.Column) { own.Sequence = c.Sequence })
+	case c.Default != "":
+		d.setDefault(domain.ID, "value", d.asWritten(base, c.Default))
+	case c.Domain != 0:
+		d.copyDefault(domain, d.table(c.Domain))
+	default:
+		d.setDefault(domain.ID, "value", parseExpr("NULL"))
 	}
 }
 

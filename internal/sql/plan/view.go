@@ -179,6 +179,36 @@ func (b *builder) withViewDefault(value *pg.Node, c *catalog.Column) *pg.Node {
 	return &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true, Location: nowhere}}}
 }
 
+// withViewDefaults returns a table as an INSERT through a lens sees its defaults. A view's column has the default of
+// its domain, which comes before that of the table's column.
+func (b *builder) withViewDefaults(l lens) *catalog.Table {
+	if l.views == nil {
+		return l.table
+	}
+	slots := b.newSlots(len(l.table.Columns))
+	shown, _ := b.through(lens{l.table, l.views[:1]}, slots, false)
+	table := *l.table
+	table.Columns = slices.Clone(table.Columns)
+	for _, c := range shown.columns {
+		i := slices.Index(slots, c.slot)
+		if i >= 0 && b.hasDefault(table.Columns[i].Domain) {
+			table.Columns[i] = new(*table.Columns[i])
+			table.Columns[i].Default = ""
+			table.Columns[i].Sequence = 0
+		}
+	}
+	return &table
+}
+
+// hasDefault reports whether a domain, which may be 0, has a default.
+func (b *builder) hasDefault(domain catalog.ID) bool {
+	if domain == 0 {
+		return false
+	}
+	c := b.Scope.Domain(domain).Columns[0]
+	return c.Default != "NULL" && (c.Default != "" || c.Sequence != 0 || b.hasDefault(c.Domain))
+}
+
 // noteBarriers tells a target if it is written through a security_barrier view.
 func (l lens) noteBarriers(t *exec.Target) {
 	if slices.ContainsFunc(l.views, func(v viewLayer) bool { return v.view.View.Barrier }) {

@@ -150,7 +150,7 @@ func (b *builder) insertColumns(table *catalog.Table, list []*pg.Node) (ordinals
 // insertSource gives an INSERT its input, and the value of each column.
 func (b *builder) insertSource(n *exec.Insert, s *pg.InsertStmt, l lens, outer *scope) {
 	s = b.withWholeColumns(s, l)
-	table := l.table
+	table := b.withViewDefaults(l)
 	n.Input = exec.OneEmptyRow
 	n.Columns = make([]*expr, len(table.Columns))
 	ordinals := b.insertColumns(table, b.inTableTerms(l, s.Cols, 0))
@@ -164,7 +164,7 @@ func (b *builder) insertSource(n *exec.Insert, s *pg.InsertStmt, l lens, outer *
 	case source == nil:
 	case source.ValuesLists != nil && source.SortClause == nil && source.LimitCount == nil && source.LimitOffset == nil && source.WithClause == nil && source.LockingClause == nil:
 		count(len(b.site(outer, "VALUES").spelledOut(source.ValuesLists[0].GetList().Items)))
-		b.insertValues(n, source.ValuesLists, ordinals, s.Override, outer)
+		b.insertValues(n, table, source.ValuesLists, ordinals, s.Override, outer)
 	default:
 		q := b.query(source, outer.inner())
 		count(len(q.outputs))
@@ -274,8 +274,9 @@ func (b *builder) fillDefaults(table *catalog.Table, values []*expr, override pg
 	}
 }
 
-func (b *builder) insertValues(n *exec.Insert, lists []*pg.Node, ordinals []int, override pg.OverridingKind, outer *scope) {
-	table := n.Target.Table
+func (b *builder) insertValues(
+	n *exec.Insert, table *catalog.Table, lists []*pg.Node, ordinals []int, override pg.OverridingKind, outer *scope,
+) {
 	s := b.site(outer.inner(), "VALUES")
 	if len(lists) == 1 {
 		s.level = new(level)
