@@ -92,6 +92,9 @@ func translateIndex(t, model *catalog.Table, index *catalog.Index) (words []stri
 			translate(&index.Keys[i].Column)
 		}
 	}
+	for _, id := range index.Include {
+		words = appendWord(words, model.Column(id).Name)
+	}
 	for _, list := range [][]row.Column{index.Include, index.Uses} {
 		for i := range list {
 			translate(&list[i])

@@ -101,6 +101,9 @@ func (d *change) createPartition(id catalog.ID, parent *catalog.Table, s *pg.Cre
 	}
 	d.attach(parent, d.table(id), s.Partbound)
 	d.inherit(id, 0)
+	for _, c := range d.table(id).Checks { // it has no rows, so it obeys even those that are NOT VALID in its parent
+		d.markValid(id, c.ID)
+	}
 	d.addConstraints(id, slices.DeleteFunc(constraints, func(c *pg.Constraint) bool {
 		same, _, _ := constraintNamed(d.table(id), c.Conname) // PostgreSQL merges a CHECK with the parent's
 		return same != nil && c.RawExpr != nil && same.Expr == exprText(d.settled(d.table(id), c.RawExpr, nil), "", "")

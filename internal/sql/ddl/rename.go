@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -120,6 +121,8 @@ func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 		return
 	}
 	refuse(s.Newschema == "pg_catalog", "moving a relation into pg_catalog")
+	refuse(d.temporary(moved) || s.Newschema == "pg_temp" || strings.HasPrefix(s.Newschema, catalog.TempPrefix),
+		"moving a relation into or out of a temporary schema")
 	schema := d.schema(s.Newschema)
 	if moved.Parent == schema.ID {
 		return

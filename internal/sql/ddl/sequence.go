@@ -116,6 +116,9 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 				if owner.OwnerID() != table.OwnerID() {
 					fail(sqlerr.ObjectNotInPrerequisiteState, "sequence must have same owner as table it is linked to")
 				}
+				if owner.Parent != table.Parent {
+					fail(sqlerr.ObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to")
+				}
 				table.Sequence.OwnerTable, table.Sequence.OwnerColumn = owner.ID, columnOf(owner, names[len(names)-1]).ID
 			} else if names[0] != "none" {
 				fail(sqlerr.SyntaxError, "invalid OWNED BY option")
