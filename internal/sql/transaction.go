@@ -75,7 +75,7 @@ type savepoint struct {
 
 // timing is what SET CONSTRAINTS has said of some constraints, or with no names of all.
 type timing struct {
-	names    []constraintName
+	names    []constraintID
 	deferred bool
 }
 
@@ -175,7 +175,7 @@ func (s *Session) Defer(o exec.DeferredCheck) bool {
 
 func (t *transaction) defers(key exec.Timing) bool {
 	for _, said := range slices.Backward(t.timing) {
-		if key.Deferrable && (said.names == nil || slices.Contains(said.names, constraintName{key.Schema, key.Name})) {
+		if key.Deferrable && (said.names == nil || slices.Contains(said.names, constraintID{key.Table, key.ID})) {
 			return said.deferred
 		}
 	}
@@ -211,10 +211,8 @@ func (s *Session) settleWhere(isDue func(exec.DeferredCheck) bool) error {
 	return sqlerr.New(sqlerr.StatementTooComplex, "deferred triggers have fired each other %d times over", maxRounds)
 }
 
-type constraintName struct {
-	schema catalog.ID
-	name   string
-}
+// constraintID stays the same when a constraint is renamed or moved, and no later one of its name has it.
+type constraintID struct{ table, own catalog.ID }
 
 // constraintsNamed returns the constraints with a name in the first schema that has any, and their partitions' copies.
 func (s *Session) constraintsNamed(name *pg.RangeVar) (found []exec.Timing) {
@@ -241,9 +239,9 @@ func (s *Session) setConstraints(n *pg.ConstraintsSetStmt) error {
 		}
 		for _, key := range found {
 			if n.Deferred && !key.Deferrable {
-				return sqlerr.New(sqlerr.WrongObjectType, "constraint %q is not deferrable", key.Name)
+				return sqlerr.New(sqlerr.WrongObjectType, "constraint %q is not deferrable", name.GetRangeVar().Relname)
 			}
-			said.names = append(said.names, constraintName{key.Schema, key.Name})
+			said.names = append(said.names, constraintID{key.Table, key.ID})
 		}
 	}
 	// What it overrides is dropped, so that saying it again and again takes no memory.

@@ -62,8 +62,8 @@ type DeferredCheck struct {
 
 // Timing is what decides when a constraint is checked.
 type Timing struct {
-	Schema               catalog.ID
-	Name                 string
+	ID                   catalog.ID // of the foreign key, the index or the trigger
+	Table                catalog.ID // that it is on, since partitions share their parent's triggers
 	Deferrable, Deferred bool
 }
 
@@ -71,13 +71,13 @@ type Timing struct {
 func (o DeferredCheck) Timing() Timing {
 	switch {
 	case o.trigger != nil:
-		return Timing{o.trigger.Table.Parent, o.trigger.Def.Name, o.trigger.Def.Deferrable, o.trigger.Def.Deferred}
+		return Timing{o.trigger.Def.ID, o.trigger.Table.ID, o.trigger.Def.Deferrable, o.trigger.Def.Deferred}
 	case o.index != nil:
-		return Timing{o.table.Parent, o.index.Name, true, o.index.Deferred}
+		return Timing{o.index.ID, o.table.ID, true, o.index.Deferred}
 	case o.parent != nil:
-		return Timing{o.parent.Child.Parent, o.parent.Key.Name, o.parent.Key.Deferrable, o.parent.Key.Deferred}
+		return Timing{o.parent.Key.ID, o.parent.Child.ID, o.parent.Key.Deferrable, o.parent.Key.Deferred}
 	}
-	return Timing{o.child.Child.Parent, o.child.Key.Name, o.child.Key.Deferrable, o.child.Key.Deferred}
+	return Timing{o.child.Key.ID, o.child.Child.ID, o.child.Key.Deferrable, o.child.Key.Deferred}
 }
 
 // Table returns the one whose write has given rise to the obligation.
@@ -124,7 +124,7 @@ func TimingsNamed(tree []*catalog.Table, name string) (found []Timing) {
 		add := func(id, model catalog.ID, own string, deferrable bool) {
 			if i == 0 && own == name || slices.Contains(ids, model) {
 				ids = append(ids, id)
-				found = append(found, Timing{Schema: t.Parent, Name: own, Deferrable: deferrable})
+				found = append(found, Timing{ID: id, Table: t.ID, Deferrable: deferrable})
 			}
 		}
 		for _, key := range t.ForeignKeys {
