@@ -168,7 +168,11 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 		return err
 	}
 	guarded := n.Conflict.Set == nil && p.rows > 0 && p.targets[0].HidesRows
+	c.withdrawChanges(p.ops)
 	if err := c.claimKeys(p.ops, func(int) bool { return guarded }); err != nil {
+		return err
+	}
+	if err := c.stageChanges(p.ops); err != nil {
 		return err
 	}
 	holders, err := n.lockHolders(c, p)

@@ -63,12 +63,20 @@ func (m *Merge) write(c *Context, clause MergeClause) error {
 	}
 	old := m.old(c)
 	if c.writes.touched(old.key) {
-		return sqlerr.New(sqlerr.CardinalityViolation, "MERGE command cannot affect row a second time").
-			WithHint("Ensure that not more than one source row matches any one target row.")
+		return errMergedTwice()
 	}
 	c.ask(kv.Op{Kind: kv.Lock, Key: old.key}, question{})
 	if clause.Command == "DELETE" {
 		return m.Target.erase(c, old)
 	}
-	return m.Target.change(c, old, clause.Values)
+	err := m.Target.change(c, old, clause.Values)
+	if err == errOvertaken {
+		return errMergedTwice()
+	}
+	return err
+}
+
+func errMergedTwice() error {
+	return sqlerr.New(sqlerr.CardinalityViolation, "MERGE command cannot affect row a second time").
+		WithHint("Ensure that not more than one source row matches any one target row.")
 }

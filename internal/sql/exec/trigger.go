@@ -142,8 +142,12 @@ func (c *Context) queueAll(statementTriggers []*Trigger) error {
 // errSkipped says that a BEFORE trigger has returned NULL, so that the row is left alone and not counted.
 var errSkipped = errors.New("a trigger has skipped the row")
 
+// errOvertaken says that a subquery in SET has run a WITH query, which has written the row first. The row is then
+// skipped too, since its old values and index entries are no more.
+var errOvertaken = errors.New("the statement has written the row meanwhile")
+
 func unlessSkipped(err error) error {
-	if err == errSkipped {
+	if err == errSkipped || err == errOvertaken {
 		return nil
 	}
 	return err

@@ -106,6 +106,9 @@ func (t *Target) assign(c *Context, old oldRow, set []*Expr) (err error) {
 			}
 		}
 	}
+	if c.writes.touched(old.key) {
+		return errOvertaken
+	}
 	return t.before(c, catalog.OnUpdate, old)
 }
 
@@ -213,7 +216,11 @@ func (b *directBatch) repeats(key base.Key) bool {
 
 // fire makes the trip, and finishes each row.
 func (u *Update) fire(c *Context, b *directBatch, emit func() error) error {
+	c.withdrawChanges(b.ops)
 	if err := c.do(b.ops); err != nil {
+		return err
+	}
+	if err := c.stageChanges(b.ops); err != nil {
 		return err
 	}
 	for i := range b.ops {
@@ -242,6 +249,28 @@ func (u *Update) fire(c *Context, b *directBatch, emit func() error) error {
 	return nil
 }
 
+// withdrawChanges makes locks of the changes to rows that the statement has written since they were built. A subquery
+// may have run a WITH query meanwhile.
+func (c *Context) withdrawChanges(ops []kv.Op) {
+	for i, op := range ops {
+		if op.Kind == kv.Delta && c.writes.touched(op.Key) {
+			ops[i] = kv.Op{Kind: kv.Lock, Key: op.Key}
+		}
+	}
+}
+
+// stageChanges notes the changes that are done, before any row's RETURNING can run a WITH query.
+func (c *Context) stageChanges(ops []kv.Op) error {
+	for i := 1; i < len(ops); i++ { // the first is staged as it is emitted
+		if ops[i].Kind == kv.Delta && ops[i].Done {
+			if err := c.stage(ops[i].Key, nil, changed); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // finish updates a row in the ordinary way. For a Change that was declined, that gives PostgreSQL's
 // error or no row; if it comes to a write after all, the row must first be locked.
 func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
@@ -260,7 +289,7 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 		return u.update(c, u.old(c), emit)
 	}
 	if err := u.Target.compute(c, u.old(c), u.Set); err != nil {
-		return err
+		return unlessSkipped(err)
 	}
 	return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key}, emit)
 }
