@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"regionfast/internal/base"
@@ -143,36 +142,43 @@ func standIns(c *cluster) {
 		c.bootUnmounted(n)
 		c.settle()
 	}
-	c.faults = []fault{split, moveHome, badNetwork, strayRequests, pauseSome} // some node must still know every range
+	c.faults = []fault{split, moveHome, badNetwork, strayRequests, pauseSome}
 	storm(c)
 	c.settle()
 	c.restart(c.cutPower, nodes[2:3])
+	var hidden []hiddenFolder
 	for _, n := range without(c.nodes, nodes...) {
-		c.hide(n)
+		hidden = append(hidden, c.hide(n))
 	}
 	c.pass(c.upTo(10 * second))
 	c.heal()
 	c.pass(10 * second)
-	// A range that had only just split off has had no leader. Nobody can say that it could spare them, but an operator.
-	unheardOf := func(r kv.RangeStatus) bool { return r.ID == 0 }
-	if c.joining > 0 && slices.ContainsFunc(nodes[3].Cluster().Ranges(), unheardOf) {
-		c.force(nodes[3])
-	}
-	c.settle()
+	c.mendHidden(hidden)
 }
 
-// hide ends a stand-in, and has its machine apply as one does that has found its own folder replaced.
-func (c *cluster) hide(standIn *node) {
+// hiddenFolder is a stand-in that a disk has been mounted over.
+type hiddenFolder struct {
+	standIn *node
+	unmount func()
+}
+
+// hide ends a stand-in by a reboot, and has its machine apply as one does that has found its own folder replaced.
+func (c *cluster) hide(standIn *node) hiddenFolder {
+	c.cutPower(standIn)
 	c.logEvent("%v's folder is hidden by the disk that it stood in for", standIn)
-	c.remove(standIn)
-	a := membership.Applicant{
-		Token: c.rand.Uint64(), Member: membership.Member{Region: standIn.Region, Address: standIn.Address},
+	return hiddenFolder{standIn, c.bootUnmounted(standIn)}
+}
+
+// mendHidden does what 'regionfast status' advises: it brings the hidden folders back, and then hides one at a time.
+func (c *cluster) mendHidden(hidden []hiddenFolder) {
+	for _, h := range hidden {
+		h.unmount()
 	}
-	c.admit([]world.Region{standIn.region}, []membership.Applicant{a})
-	c.command(func(ctx context.Context, via *node) error {
-		if m, _ := via.Membership().View().Member(standIn.ID); m.Status == membership.Removed || via.steward().Displace(ctx, a) {
-			return nil
+	c.settle()
+	for _, h := range hidden {
+		if slices.Contains(c.nodes, h.standIn) {
+			c.hide(h.standIn)
+			c.settle()
 		}
-		return errors.New("not yet")
-	}, func() {})
+	}
 }

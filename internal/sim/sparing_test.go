@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
@@ -190,36 +189,6 @@ func TestANodeOfAnotherRegionDoesNotReplaceARegionsLast(t *testing.T) {
 		if len(admitted) > 0 {
 			c.fail("%v is gone", old.region)
 		}
-	})
-}
-
-// Two stand-ins join, and their folders are then hidden by the mounting of the disks, while a third machine reboots.
-func TestThreeMachinesRebootWithoutTheirDisksAndThenWithThem(t *testing.T) {
-	runScenario(t, idle, func(c *cluster) {
-		victims := slices.Clone(c.nodes[2:])
-		for _, n := range victims[:2] {
-			c.bootUnmounted(n)
-			c.awaitRebuiltRegister()
-		}
-		standIns := slices.Clone(c.nodes[3:])
-		c.cutPower(victims[2])
-		for _, n := range standIns {
-			c.remove(n)
-			a := membership.Applicant{Token: c.rand.Uint64(), Member: membership.Member{Region: n.Region, Address: n.Address}}
-			c.admit([]world.Region{n.region}, []membership.Applicant{a})
-			c.command(func(ctx context.Context, via *node) error {
-				if !via.steward().Displace(ctx, a) {
-					return errors.New("not yet")
-				}
-				return nil
-			}, func() {})
-		}
-		c.pass(c.upTo(10 * second))
-		if len(c.nodes[0].Cluster().Nodes()) < 5 {
-			c.fail("a node was removed, though no majority was left without it")
-		}
-		c.start(victims[2])
-		c.settle()
 	})
 }
 

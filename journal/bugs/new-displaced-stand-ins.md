@@ -1,26 +1,27 @@
-# An old disk beside two hidden stand-ins can lose a commit
+# An old disk beside two hidden stand-ins could lose a commit
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** In the simulator, on purpose. Two machines start without their disks, and are replaced by stand-ins. A
 commit reaches only those two and a third node. Then the two disks are mounted over the stand-ins' folders, and the third
-is put back to an older copy. The stand-ins are displaced, and the range goes on without the commit.
+is put back to an older copy. The stand-ins were displaced, and the range went on without the commit.
 
-**Cause.** [R2's fix](r2-empty-folders-remove-a-majority.md) removes a hidden stand-in if a range is stuck without that. It
-is the one removal that has no [roll call](r8-replaced-disk-and-two-reboots.md), since the range has no leaseholder to ask.
-It takes the hidden folders for the two lost disks, and so the rebooted one for sound.
+**Cause.** [R2's fix](r2-empty-folders-remove-a-majority.md) removed a hidden stand-in if a range was stuck without that. It
+was the one removal that had no [roll call](r8-replaced-disk-and-two-reboots.md), since the range had no leaseholder to ask.
+It took the hidden folders for the two lost disks, and so the rebooted one for sound.
 
-**Fix.** A stand-in now stays if the directory says that all the voters which are sure of their disks were behind. That
-leaves the last two or three seconds, and a cut that also keeps the directory's news from them. Nothing can close those:
-the three nodes that run have, bit for bit, what they would have after a plain reboot with no such commit. So the choice
-is to displace in both cases or in neither. In neither, three machines that reboot before their disks are mounted need
-`regionfast recover`, which takes the same risk. A stand-in also stays, and `recover` is needed, if some range had only
-just split off and has never had a leader.
+**Fix.** Nothing is displaced any more. The three nodes that run have, bit for bit, what they would have after a plain reboot
+with no such commit, so they wait in both cases, as in [K33](k33-three-replicas-gone-or-rebooted.md). `status` and the
+waiting node's log say what to do: unmount the disks, start the stand-ins again, and then mount one disk at a time.
 
-**Test.** `TestStandInsAreNotDisplacedWhileTheOthersAreKnownToBeBehind` in `sim`, with a planted bug.
-`TestAnOldDiskBesideTwoHiddenStandInsLosesNoCommit` is expected to fail.
+Most of what displacement did is now done safely. If disks are mounted in turn, the register has a majority when the first
+stand-in goes. It used to stay only because it was a learner in a range that had stopped, where no leaseholder could answer
+the roll call. Now voters can answer for such a range: if there is no majority without them, and their logs have no change
+of members, the learner has never voted. Voters that had been replaced before it joined are not needed for that.
 
-**Cost.** Availability: in the case that is mended, the range waits for `recover`.
+**Test.** `TestAnOldDiskBesideTwoHiddenStandInsLosesNoCommit`, `TestThreeMachinesRebootWithoutTheirDisksAndThenWithThem`,
+`TestStandInsAreHiddenInTurnAndNoOperatorIsNeeded` and `TestALearnerThatMayHaveVotedIsNotReplaced` in `sim`, with planted
+bugs. Random runs have the episode `stand-ins`.
 
-**Known issue.** Two nodes that joined in place of unmounted disks count as two lost disks once those are mounted over
-them. If a third disk is put back to an older copy just then, a commit that only those three had is lost with no warning.
+**Cost.** Availability: if two stand-ins are hidden at once while a third machine reboots, their ranges wait until the folders
+are back, or for `regionfast recover`. Protocol: one more answer to a roll call, and one call less.

@@ -13,9 +13,9 @@ without it (see R4). It also waits if it names another region and the old one ca
 `--region` removed a region without `--accept-reduced-safety`.
 
 That was not enough if the machines also rebooted. Mounting the disks hid the folders of the two stand-ins that had been
-admitted. The third machine was in doubt and waited for them, and they could not be replaced without it. Now a disk that
-comes back to its stand-in's address has that removed with no transaction (`Steward.Displace`), if a range is stuck and
-all keep a majority of live voters. It takes a node that still knows every range, so not all may have restarted.
+admitted. The third machine was in doubt and waited for them, and they could not be replaced without it. For a while such a
+stand-in was removed with no transaction, which [could lose a commit](new-displaced-stand-ins.md). Now it is replaced
+while the register still has a majority, or else waited for.
 
 **Test.** `TestThreeMachinesRebootWithoutTheirDisksAndThenWithThem`,
 `TestAThirdUnmountedDiskIsNotReplaced`, `TestThreeUnmountedDisksAtOnceAreNotAllReplaced` and

@@ -20,7 +20,7 @@ disks. One was wiped, and replaced within two seconds, while the directory still
 up. Then the two that had it went back to older copies. No poll can tell that from the case above, so the difference is
 made beforehand: a replacement or a removal now waits for a roll call (`kv/replica/rollcall.go`), in which the leaseholder
 of each of the node's ranges shows that a majority without it has all that it can have had. Until then it is a member,
-and polls wait for it. [One kind of removal](new-displaced-stand-ins.md) cannot ask.
+and polls wait for it.
 
 **Test.** `TestTwoOldDisksBesideAWipedOneLoseNoCommit`, `TestTwoRebootsDuringARebuildStopNoRange`,
 `TestABlackoutDuringARebuildNeedsNoOperator` and

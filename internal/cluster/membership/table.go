@@ -71,6 +71,19 @@ func (v *View) Replaced(m Member) bool {
 	return slices.ContainsFunc(v.Members, func(other Member) bool { return other.ID > m.ID && other.Address == m.Address })
 }
 
+// ReplacedBefore returns the members that had been replaced by the time that a node was admitted. It leaves out
+// those whose addresses have ever changed, as a shared address then shows nothing.
+func (v *View) ReplacedBefore(id base.NodeID) (replaced []base.NodeID) {
+	last := map[string]Member{}
+	for _, m := range v.Members {
+		if old, ok := last[m.Address]; ok && m.ID <= id && old.Status == Removed && m.Version+old.Version == 0 {
+			replaced = append(replaced, old.ID)
+		}
+		last[m.Address] = m
+	}
+	return replaced
+}
+
 // Occupied reports whether a member that has not been removed has an address.
 func (v *View) Occupied(address string) bool {
 	return slices.ContainsFunc(v.Members, func(m Member) bool { return m.Status != Removed && m.Address == address })

@@ -56,8 +56,9 @@ const (
 
 	chunkDelayed // the rest of snapshot Nonce waits for its turn
 
-	rollCall   // for the whole shard: which of your ranges do not rely on these nodes? See rollcall.go
-	rollCalled // ... those with these keys
+	rollCall     // for the whole shard: which of your ranges do not rely on these nodes? See rollcall.go
+	rollCalled   // ... those with these keys
+	learnersSeen // ... by all that this replica has stored, they are only learners in Descriptor
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -227,7 +228,7 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		s.onInventoried(from.Node, m)
 	case rollCall:
 		s.onRollCall(from.Node, m)
-	case rollCalled:
+	case rollCalled, learnersSeen:
 		s.store.rollCalls.onAnswer(m)
 	case claiming:
 		s.onClaiming(r, m)

@@ -20,6 +20,9 @@ import (
 //	                                  <--  the keys of those in which a majority without it has all that
 //
 // The directory's word on who keeps up will not do, as it is seconds old, and a commit takes less.
+//
+// A range that has no leaseholder can still show that the node has never been more than a learner in it. The entry that
+// made it a voter would be in the log of one at least of any voters without whom there is no majority.
 const (
 	// A range that is busy answers the second round, since its last entries were still on their way in the first.
 	rollCallRounds, rollCallRound = 6, 400 * time.Millisecond
@@ -31,12 +34,28 @@ const (
 // rollCalls has the answers to this node's roll calls that are under way, by nonce.
 type rollCalls struct {
 	mu      sync.Mutex
-	answers map[uint64]holdings
+	answers map[uint64]*rollAnswers
+}
+
+type rollAnswers struct {
+	runs      holdings
+	witnesses []witness
+}
+
+// witness is a voter that knows of no later members than a descriptor's.
+type witness struct {
+	id directory.ReplicaID
+	of *directory.Descriptor
+}
+
+type rangeVersion struct {
+	id         base.RangeID
+	generation uint64
 }
 
 // RollCall returns how many of some spans may have a commit that only a minority would hold without some nodes.
-// It takes two or three seconds, unless that is none.
-func (st *Store) RollCall(ctx context.Context, without []base.NodeID, spans []base.Span) (reliant int) {
+// It takes two or three seconds, unless that is none. The forerunners had been removed before any of those joined.
+func (st *Store) RollCall(ctx context.Context, without, forerunners []base.NodeID, spans []base.Span) (reliant int) {
 	h := st.cfg.Host
 	nonce := h.Random()
 	calls := &st.rollCalls
@@ -45,6 +64,7 @@ func (st *Store) RollCall(ctx context.Context, without []base.NodeID, spans []ba
 	body := codec.Append(nil, (*nodeList)(&without))
 	spans = slices.Clone(spans)
 	var confirmed holdings
+	witnesses := map[rangeVersion][]directory.ReplicaID{}
 	for round := 0; round < rollCallRounds && len(spans) > 0; round++ {
 		st.everyShard(func(s *shard) {
 			for _, node := range s.cluster.IDs() {
@@ -57,8 +77,18 @@ func (st *Store) RollCall(ctx context.Context, without []base.NodeID, spans []ba
 			if host.Sleep(ctx, h, rollCallLook) != nil {
 				return len(spans)
 			}
-			if news := calls.take(nonce); len(news) > 0 {
-				confirmed = append(confirmed, news...).joined()
+			news := calls.take(nonce)
+			for _, w := range news.witnesses {
+				version := rangeVersion{w.of.ID, w.of.Generation}
+				witnesses[version] = append(witnesses[version], w.id)
+				if !w.of.HasMajority(func(id directory.ReplicaID) bool {
+					return !slices.Contains(witnesses[version], id) && !slices.Contains(forerunners, id.Node())
+				}) {
+					news.runs = append(news.runs, heldSpan{Span: w.of.Span})
+				}
+			}
+			if len(news.runs) > 0 {
+				confirmed = append(confirmed, news.runs...).joined()
 				spans = slices.DeleteFunc(spans, confirmed.cover)
 			}
 		}
@@ -70,9 +100,9 @@ func (c *rollCalls) begin(nonce uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.answers == nil {
-		c.answers = map[uint64]holdings{}
+		c.answers = map[uint64]*rollAnswers{}
 	}
-	c.answers[nonce] = nil
+	c.answers[nonce] = &rollAnswers{}
 }
 
 func (c *rollCalls) end(nonce uint64) {
@@ -81,23 +111,28 @@ func (c *rollCalls) end(nonce uint64) {
 	delete(c.answers, nonce)
 }
 
-func (c *rollCalls) take(nonce uint64) holdings {
+func (c *rollCalls) take(nonce uint64) *rollAnswers {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	news := c.answers[nonce]
-	c.answers[nonce] = nil
+	c.answers[nonce] = &rollAnswers{}
 	return news
 }
 
 func (c *rollCalls) onAnswer(m *message) {
 	var runs holdings
-	if codec.Decode(m.Body, &runs) != nil {
+	if m.Kind == rollCalled && codec.Decode(m.Body, &runs) != nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if earlier, underWay := c.answers[m.Nonce]; underWay {
-		c.answers[m.Nonce] = append(earlier, runs...)
+	answers, underWay := c.answers[m.Nonce]
+	if !underWay {
+		return
+	}
+	answers.runs = append(answers.runs, runs...)
+	if m.Descriptor != nil {
+		answers.witnesses = append(answers.witnesses, witness{m.from(), m.Descriptor})
 	}
 }
 
@@ -123,6 +158,26 @@ func (s *shard) onRollCall(from base.NodeID, m *message) {
 	for runs := range slices.Chunk(confirmed.joined(), runsPerAnswer) {
 		s.send(from, &message{Kind: rollCalled, Nonce: m.Nonce, Body: codec.Append(nil, &runs)})
 	}
+	for _, r := range s.inOrder(func(r *replica) bool { return r.sawOnlyLearn(without) }) {
+		answer := r.message(learnersSeen, anyReplica(from))
+		answer.Range = m.Range
+		answer.Nonce = m.Nonce
+		answer.Descriptor = r.state.Descriptor
+		s.send(from, answer)
+	}
+}
+
+// sawOnlyLearn reports whether some nodes are learners, and no entry that this replica has ever stored says otherwise.
+func (r *replica) sawOnlyLearn(nodes []base.NodeID) bool {
+	d := r.state.Descriptor
+	for _, node := range nodes {
+		if member, ok := d.On(node); !ok || member.Role != directory.Learner {
+			return false
+		}
+	}
+	// One that has been cleared after a reboot may yet lack entries that it once had.
+	complete := r.recovery == nil && r.log.Last().Compare(minElectableLog(r.log.State())) >= 0
+	return complete && r.newestMembers() == d
 }
 
 // reliesOn reports whether some nodes may have helped to commit an entry that a majority without them lacks.

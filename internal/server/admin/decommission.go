@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
-	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 )
@@ -58,7 +57,9 @@ func (p Picture) CheckReplacement(old membership.Member, after *membership.View)
 		return m.Status != membership.Removed
 	}
 	lost := p.rangesShort([]base.NodeID{old.ID}, func(r kv.RangeStatus) bool {
-		return p.hasCurrentMajority(r, func(n kv.NodeStatus) bool { return votes(n) && remains(n) })
+		// A range can do without a learner. That it has not become a voter since is for the roll call to show.
+		learns := len(r.Voters) > 0 && !slices.Contains(slices.Concat(r.Voters...), old.ID)
+		return learns || p.hasCurrentMajority(r, func(n kv.NodeStatus) bool { return votes(n) && remains(n) })
 	})
 	const remedy = "If its disk is only not mounted, mount it and start this node again. Otherwise " + awaitOthers +
 		"; if they are gone for good, see 'regionfast recover --help'"
@@ -69,45 +70,6 @@ func (p Picture) CheckReplacement(old membership.Member, after *membership.View)
 		return fmt.Errorf("without it %s. %s", tooFewTimeServers, remedy)
 	}
 	return nil
-}
-
-// standIn returns the member at an applicant's address, if that has itself replaced one, and some node is in doubt.
-func (p Picture) standIn(a membership.Applicant) (_ membership.Member, ok bool) {
-	here := slices.DeleteFunc(slices.Clone(p.view.Members), func(m membership.Member) bool {
-		return m.Address != a.Member.Address
-	})
-	if len(here) < 2 {
-		return membership.Member{}, false
-	}
-	doubt := slices.ContainsFunc(p.view.Members, func(m membership.Member) bool {
-		return p.nodes[m.ID].Live && p.nodes[m.ID].InDoubt
-	})
-	last := here[len(here)-1]
-	return last, doubt && last.Status != membership.Removed && last.Token != a.Token && last.Region == a.Member.Region
-}
-
-// mustDisplace reports whether some range has a majority without a dead node only by replicas that are in doubt, and
-// whether time and every range have one if those are counted.
-func (p Picture) mustDisplace(id base.NodeID) bool {
-	if p.nodes[id].Live || !p.knowsEveryRange() {
-		return false
-	}
-	seats := 0
-	for _, seat := range p.clock.Seats {
-		if replicates(p.nodes[seat.Holder]) {
-			seats++
-		}
-	}
-	lost := p.rangesShort([]base.NodeID{id}, func(r kv.RangeStatus) bool {
-		// If all that are sure of their disks were behind, the last commits may be only on disks that are old or hidden.
-		keptUp := func(voter base.NodeID) bool {
-			n := p.nodes[voter]
-			return !slices.Contains(r.Behind, voter) && n.Live && !n.InDoubt
-		}
-		return p.hasMajority(r, replicates) && slices.ContainsFunc(slices.Concat(r.Voters...), keptUp)
-	})
-	stuck := slices.ContainsFunc(p.ranges, func(r kv.RangeStatus) bool { return !p.hasMajority(r, votes) })
-	return stuck && lost == 0 && isMajority(seats, clock.Seats)
 }
 
 // Step is what a retirement does next.

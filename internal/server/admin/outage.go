@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"regionfast/internal/base"
+	"regionfast/internal/cluster/membership"
 	"regionfast/internal/kv"
 )
 
@@ -77,6 +78,9 @@ func (p Picture) outage(counts RangeCounts) string {
 	loss := "No data is lost while their disks are intact, and service resumes by itself when enough are back. " +
 		"If they are up, this node is cut off: ask another."
 	remedy := "If they are gone for good, see 'regionfast recover --help'."
+	if hint := p.hiddenFolders(); hint != "" {
+		down += " " + hint
+	}
 	if down == "" {
 		loss = "No data is lost, and all nodes answer."
 		remedy = "If this lasts for more than some seconds, look in their logs."
@@ -92,4 +96,20 @@ func (p Picture) outage(counts RangeCounts) string {
 		sentences = []string{headline, p.stoppedTables(), down, loss, remedy}
 	}
 	return strings.Join(slices.DeleteFunc(sentences, func(s string) bool { return s == "" }), " ")
+}
+
+// hiddenFolders advises on the nodes that are down and had replaced others, as they do when a disk is not mounted.
+func (p Picture) hiddenFolders() string {
+	var standIns []string
+	for _, m := range p.view.Members {
+		replaced := func(old membership.Member) bool { return old.ID < m.ID && old.Address == m.Address }
+		if m.Status != membership.Removed && !p.nodes[m.ID].Live && slices.ContainsFunc(p.view.Members, replaced) {
+			standIns = append(standIns, fmt.Sprintf("node %d at %s", m.ID, m.Address))
+		}
+	}
+	if standIns == nil {
+		return ""
+	}
+	return "An empty folder once joined as " + kv.SomeOf(standIns) + ". If a disk has since been mounted over such a " +
+		"folder, unmount it and start the node again; then mount the disks one at a time, each at 0 degraded."
 }

@@ -20,7 +20,7 @@ type Core interface {
 	Membership() *membership.Table
 	Announce(context.Context, []membership.Member) error
 	Canvass(context.Context) error
-	RollCall(ctx context.Context, without []base.NodeID, spans []base.Span) (reliant int)
+	RollCall(ctx context.Context, without, forerunners []base.NodeID, spans []base.Span) (reliant int)
 	IntendToStop() (withdraw func())
 }
 
@@ -81,26 +81,6 @@ func (s Steward) Admit(ctx context.Context, applicants ...membership.Applicant) 
 	return admitted, all, err
 }
 
-// Displace is for an applicant whose folder is that of a node that has been replaced. Its machine once started without
-// its disk, and the stand-in that joined then now has its folder hidden under that disk. So the stand-in is gone.
-//
-// An admission would remove it. But with machines that reboot one after another, the register may have no majority until
-// a replica in doubt is cleared, which waits for the stand-in. Then, and only then, it is removed with no transaction.
-// Taking turns is not needed, since only live nodes are counted, and no live node is removed.
-func (s Steward) Displace(ctx context.Context, a membership.Applicant) (removed bool) {
-	if _, ok := s.Picture().standIn(a); !ok || s.Core.Canvass(ctx) != nil {
-		return false
-	}
-	p := s.Picture()
-	standIn, ok := p.standIn(a)
-	if !ok || !p.mustDisplace(standIn.ID) {
-		return false
-	}
-	standIn.Status = membership.Removed
-	s.Core.Membership().Announce(standIn)
-	return true
-}
-
 // checkCommits returns an error unless every commit is on a majority without some nodes. Nobody waits for a node once it
 // has been removed, so two old disks could otherwise leave a range to go on without one.
 func (s Steward) checkCommits(ctx context.Context, p Picture, ids []base.NodeID) error {
@@ -110,7 +90,7 @@ func (s Steward) checkCommits(ctx context.Context, p Picture, ids []base.NodeID)
 			spans = append(spans, r.Span)
 		}
 	}
-	if reliant := s.Core.RollCall(ctx, ids, spans); reliant > 0 {
+	if reliant := s.Core.RollCall(ctx, ids, p.view.ReplacedBefore(slices.Min(ids)), spans); reliant > 0 {
 		return fmt.Errorf("in %d of %d ranges the other replicas have yet to show that a majority of them has every commit",
 			reliant, len(p.ranges))
 	}

@@ -82,8 +82,8 @@ func (c *Core) membershipHasSpread() bool {
 func (c *Core) Canvass(ctx context.Context) error { return c.liveness.Canvass(ctx) }
 
 // RollCall asks the leaseholders whether they rely on some nodes: see replica.Store.RollCall.
-func (c *Core) RollCall(ctx context.Context, without []base.NodeID, spans []base.Span) (reliant int) {
-	return c.replicas.RollCall(ctx, without, spans)
+func (c *Core) RollCall(ctx context.Context, without, forerunners []base.NodeID, spans []base.Span) (reliant int) {
+	return c.replicas.RollCall(ctx, without, forerunners, spans)
 }
 
 // IntendToStop has the node tell all who ask that they should not count on it, until it restarts or withdraws that.

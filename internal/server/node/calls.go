@@ -27,7 +27,7 @@ const spareTimeout = 15 * time.Second
 // answer is the transport.Handler of the --listen address.
 func (n *node) answer(ctx context.Context, caller transport.Caller, method string, request json.RawMessage) (any, error) {
 	switch method {
-	case probeMethod, joinMethod, returnMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod:
+	case probeMethod, joinMethod, vitalsMethod, sessionsMethod, catalogMethod, signalMethod:
 		if !caller.Node {
 			return nil, transport.Refuse(transport.Denied, "a client's certificate cannot act as a node's")
 		}
@@ -63,8 +63,6 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 		return nil, n.notYet()
 	}
 	switch method {
-	case returnMethod:
-		return decoded(ctx, request, n.returned)
 	case vitalsMethod:
 		return n.vitals(m), nil
 	case sessionsMethod:

@@ -22,7 +22,6 @@ import (
 const (
 	probeMethod  = "probe"  // probeRequest: probeReply
 	joinMethod   = "join"   // membership.Applicant: admission
-	returnMethod = "return" // membership.Applicant: nothing
 	vitalsMethod = "vitals" // nothing: admin.Vitals
 )
 
@@ -220,7 +219,7 @@ func (n *node) becomeMember(ctx context.Context) error {
 		go n.watchSeed(ctx, seed, open)
 	}
 	if n.dir.HasSetAside() {
-		go n.announceReturn(ctx, slices.Clone(seeds))
+		go n.adviseOnHiddenFolder(ctx)
 	}
 	var complaint complaint
 	for {
@@ -283,29 +282,19 @@ func (n *node) watchSeed(ctx context.Context, seed string, open chan<- string) {
 	}
 }
 
-// announceReturn tells the seeds, which may be unable to admit anyone, that the disk of a replaced node is back at this
-// address: see admin.Steward.Displace.
-func (n *node) announceReturn(ctx context.Context, seeds []string) {
-	for sleep(ctx, time.Second) {
-		for _, seed := range seeds {
-			callCtx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
-			_ = n.dialer.Call(callCtx, seed, returnMethod, membership.Applicant{Token: n.token, Member: n.self}, new(any))
-			cancel()
+// hiddenFolderAdvice is for a node that waits to join with the disk of one that has been replaced. Its machine may once
+// have started without that disk, and the folder of the stand-in that joined then may have commits that few others have.
+const hiddenFolderAdvice = "this disk is that of a node that has been replaced. If it was mounted over the folder of " +
+	"the node that replaced it, and the cluster cannot spare that one, unmount it and start this node again from that " +
+	"folder. Mount it once 'regionfast status' says 0 degraded"
+
+// adviseOnHiddenFolder says that until the node has joined.
+func (n *node) adviseOnHiddenFolder(ctx context.Context) {
+	for complaint := (complaint{last: time.Now(), count: 2}); sleep(ctx, time.Second); {
+		if complaint.due() {
+			n.log.Warn("not admitted yet", "why", hiddenFolderAdvice)
 		}
 	}
-}
-
-// returned takes that word.
-func (n *node) returned(ctx context.Context, a membership.Applicant) (any, error) {
-	m := n.member.Load()
-	if err := n.checkAddress(ctx, a); err != nil {
-		return nil, err
-	}
-	if m.steward().Displace(ctx, a) {
-		m.log.Warn("removed a node whose machine is back on its earlier disk, as ranges were waiting for it",
-			"address", a.Member.Address)
-	}
-	return nil, nil
 }
 
 // complaint keeps a retry loop from filling the log.
