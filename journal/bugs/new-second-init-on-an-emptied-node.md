@@ -11,10 +11,18 @@ machines might. It succeeded with a warning, and the new cluster took commits at
 connection it still succeeds. That is just how the first node of a new cluster finds the others before they are started,
 and founding a cluster of one that then grows is supported. Only a flag for that case could tell the two apart.
 
-**Test.** `TestInitFoundsNothingOnANodeThatIsCutOff` in `server/node`. `TestInitFoundsNothingWhileTheOtherNodesAreDown` is
-expected to fail.
+The two clusters never mixed, as a connection names its cluster. But the second went on serving when the first came back, and
+it was the first one's nodes that exited, for having a stranger in `--join`. Now they stay, and the second cluster stops within a
+second or two, says why, and keeps its folder (`server/node/otherclusters.go`). It is known by this: the first has had a
+member at its address, and it has had none at theirs. It stops only if as many of those answer as it has members itself, so
+that one forgotten folder cannot stop a cluster that was founded anew on purpose.
 
-**Cost.** A new cluster cannot be founded while most of its machines are switched off, unless `--join` leaves them out.
+**Test.** `TestInitFoundsNothingOnANodeThatIsCutOff` and `TestASecondClusterStopsOnceTheFirstIsBack` in `server/node`.
+`TestInitFoundsNothingWhileTheOtherNodesAreDown` is expected to fail.
+
+**Cost.** A new cluster cannot be founded while most of its machines are switched off, unless `--join` leaves them out. A
+cluster with no more members than it has strangers in `--join` probes those once a second. Protocol: two fields in a probe.
 
 **Known issue.** `regionfast init` on an emptied node founds a second cluster, with a warning, if the processes at all its
-other `--join` addresses are down. Run `init` once, and not from a script that runs at each boot.
+other `--join` addresses are down. It serves until they are back, and its commits are not theirs. Run `init` once, and not
+from a script that runs at each boot.

@@ -44,6 +44,8 @@ type probeRequest struct {
 	// Cluster is the caller's, if it wants to know the members, and Digest that of those it knows.
 	Cluster string
 	Digest  uint64
+	// Address is the caller's, if it wants to know whether a member has ever had that.
+	Address string
 }
 
 type probeReply struct {
@@ -52,6 +54,8 @@ type probeReply struct {
 	Region    string
 	Admitting bool
 	Rival     string // the address of another node whose claim it has granted
+	// KnowsAddress says that the caller's address is, or was, that of a member of Cluster.
+	KnowsAddress bool
 
 	// HasMembers says that the caller was told the members. They are left out if it knows the same.
 	HasMembers bool
@@ -143,6 +147,8 @@ func (n *node) probed(ctx context.Context, r probeRequest) (probeReply, error) {
 	if id := n.cluster.Load(); id != nil {
 		reply.Cluster = *id
 		n.tellMembers(r, &reply)
+		m := n.member.Load()
+		reply.KnowsAddress = m != nil && m.knows(r.Address)
 	}
 	return reply, nil
 }
@@ -182,25 +188,6 @@ func (n *node) probeSeeds(ctx context.Context, r probeRequest) (replies map[stri
 	}
 	wg.Wait()
 	return replies, cutOff
-}
-
-// checkSeeds stops a node whose folder is of one cluster while its --join addresses are of another.
-func (n *node) checkSeeds(ctx context.Context, cluster string) {
-	var foreign error
-	replies, _ := n.probeSeeds(ctx, probeRequest{})
-	for seed, reply := range replies {
-		switch {
-		case reply.Token == n.token || reply.Cluster == "":
-		case reply.Cluster == cluster:
-			return
-		default:
-			foreign = fmt.Errorf("the data folder %s belongs to cluster %s, but %s in --join is in cluster %s; check --data and --join",
-				n.cfg.Data, cluster, seed, reply.Cluster)
-		}
-	}
-	if foreign != nil {
-		n.fail(foreign)
-	}
 }
 
 // becomeMember gives an empty folder its identity, by founding a cluster or joining one. Its one loop

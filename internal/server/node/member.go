@@ -105,6 +105,10 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	for _, seed := range n.otherSeeds() {
 		m.tasks.Go(func() { n.askSeed(life, m, seed) })
 	}
+	if !fresh {
+		m.tasks.Go(func() { n.checkSeeds(life, m) })
+	}
+	m.tasks.Go(func() { n.watchForFirstCluster(life, m) })
 	m.tasks.Go(func() { m.admitInBatches(life) })
 	m.tasks.Go(func() {
 		if err := n.becomeReady(life, m); err != nil && life.Err() == nil {

@@ -147,8 +147,6 @@ func (n *node) run(ctx context.Context) error {
 		if err := n.becomeMember(ctx); err != nil {
 			return failure(ctx, err)
 		}
-	} else {
-		go n.checkSeeds(ctx, n.dir.Identity.Cluster)
 	}
 	return failure(ctx, n.serve(ctx, fresh))
 }

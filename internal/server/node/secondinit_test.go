@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"net"
+	"path/filepath"
 	"testing"
 
 	"regionfast/internal/check/knownbug"
@@ -36,4 +37,39 @@ func TestInitFoundsNothingWhileTheOtherNodesAreDown(t *testing.T) {
 		symptom = errors.New("it has founded a cluster, which may be a second one")
 	}
 	knownbug.Expect(t, "second-init", symptom)
+}
+
+func TestASecondClusterStopsOnceTheFirstIsBack(t *testing.T) {
+	t.Parallel()
+	nodes := waitingNodes(t, "a", "b", "c")
+	_, err := nodes[0].admin().Init(t.Context())
+	ok(t, err)
+	nodes[0].awaitReady().awaitSettled(3)
+	nodes[0].expect("CREATE TABLE t AS SELECT 'first' AS v", "")
+	for _, n := range nodes {
+		n.cancel()
+	}
+	for _, n := range nodes {
+		ok(t, n.exit())
+	}
+	emptied := nodes[2]
+	own := emptied.Data
+	emptied.Data = filepath.Join(t.TempDir(), "empty")
+	_, err = emptied.start().awaitHTTP("/health/live").admin().Init(t.Context())
+	ok(t, err)
+	emptied.awaitReady().expect("CREATE TABLE t AS SELECT 'second' AS v", "")
+
+	nodes[0].start() // alone, so that the only seed that answers it is of the other cluster
+	fails(t, emptied.exit(), "second cluster")
+	fails(t, emptied.start().exit(), "second cluster")
+	nodes[1].start()
+	nodes[0].awaitReady().expect("SELECT v FROM t", "first")
+
+	join := emptied.Join
+	emptied.Join = nil
+	emptied.start().awaitReady().expect("SELECT v FROM t", "second")
+	emptied.stop()
+	emptied.Data = own
+	emptied.Join = join
+	emptied.start().awaitReady().expect("SELECT v FROM t", "first")
 }
