@@ -44,12 +44,30 @@ func (n *Node) Wipe() error {
 // Unmount takes the stopped node's data folder away until Mount, so that it starts with an empty one.
 func (n *Node) Unmount() error { return os.Rename(n.DataDir(), n.cluster.path(n, ".unmounted")) }
 
-// Mount puts the folder that Unmount took in place of whatever the node has made since.
+// Mount puts the folder that Unmount took in place of whatever the node has made since, which is hidden.
 func (n *Node) Mount() error {
-	if err := n.Wipe(); err != nil {
+	hidden := n.cluster.path(n, ".hidden")
+	if err := os.RemoveAll(hidden); err != nil {
+		return err
+	}
+	if err := os.Rename(n.DataDir(), hidden); err != nil {
 		return err
 	}
 	return os.Rename(n.cluster.path(n, ".unmounted"), n.DataDir())
+}
+
+// Unhide undoes Mount.
+func (n *Node) Unhide() error {
+	if err := n.Unmount(); err != nil {
+		return err
+	}
+	return os.Rename(n.cluster.path(n, ".hidden"), n.DataDir())
+}
+
+// WaitsToJoin reports whether the node's folder is no member's.
+func (n *Node) WaitsToJoin() bool {
+	_, err := os.Stat(filepath.Join(n.DataDir(), "identity.json"))
+	return err != nil
 }
 
 // DiskBytes is the space that the node's data folder takes, more or less if the node is running.

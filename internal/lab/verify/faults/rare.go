@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"regionfast/internal/lab/localcluster"
@@ -101,7 +102,34 @@ func unmountedDisks(r *round) {
 		r.start(n)
 		r.offer(n)
 	}
+	// Two hidden folders beside a reboot cannot be told from three lost disks, so the cluster may wait for them.
+	waiting := slices.DeleteFunc(victims, func(n *localcluster.Node) bool { return !n.WaitsToJoin() })
+	if r.reboot && len(waiting) > 0 {
+		r.mendHidden(waiting)
+	}
 	r.sweep(record.Sweep{})
+}
+
+// mendHidden does what 'regionfast status' advises: it brings the hidden folders back, and then hides one at a time.
+func (r *round) mendHidden(hidden nodes) {
+	r.kill(hidden...)
+	for _, n := range hidden {
+		if n.WaitsToJoin() {
+			r.step("unmount the disk of %s again, as the cluster waits for the folder beneath", n.Name)
+			r.must(n.Unhide())
+			defer r.mountAgain(n)
+		}
+	}
+	r.start(hidden...)
+	r.settle()
+}
+
+func (r *round) mountAgain(n *localcluster.Node) {
+	r.kill(n)
+	r.step("mount the disk of %s", n.Name)
+	r.must(n.Mount())
+	r.start(n)
+	r.settle()
 }
 
 func rebootsFirst(r *round) {
