@@ -142,3 +142,22 @@ func TestALearnerThatMayHaveVotedIsNotReplaced(t *testing.T) {
 		})
 	})
 }
+
+// The ranges whose home is the new node would otherwise go first, at a pace that takes minutes.
+func TestTheRegisterIsRebuiltBeforeOtherRanges(t *testing.T) {
+	slow := func(p *plan) { idle(p); p.limits.Audits, p.limits.ChunkBytes, p.catchUpRate = 0, 4<<10, 16<<10 }
+	runScenario(t, slow, func(c *cluster) {
+		leader := c.pin(world.USEast)
+		keys := numbered("z", 60)
+		c.must(leader.Cluster().Split, "!")
+		c.must(leader.Cluster().Split, keys...)
+		for _, key := range keys {
+			c.mustCommit(noise(4000, numbered(string(key), 8)...))
+		}
+		successor := c.replace(c.pinSpan(base.Span{Start: keys[0], End: base.MaxKey}, world.USWest))
+		c.within(10*second, "the first range is rebuilt", func() bool {
+			return slices.Contains(leader.Cluster().Ranges()[0].Voters[0], successor.ID)
+		})
+		c.within(5*patience, "all are", c.looksHealthy)
+	})
+}

@@ -18,10 +18,12 @@ Most of what displacement did is now done safely. If disks are mounted in turn, 
 stand-in goes. It used to stay only because it was a learner in a range that had stopped, where no leaseholder could answer
 the roll call. Now voters can answer for such a range: if there is no majority without them, and their logs have no change
 of members, the learner has never voted. Voters that had been replaced before it joined are not needed for that.
+And a new node is sent the first range before any other. On real processes the register had waited behind a large range, and
+so had no majority when it was needed.
 
 **Test.** `TestAnOldDiskBesideTwoHiddenStandInsLosesNoCommit`, `TestThreeMachinesRebootWithoutTheirDisksAndThenWithThem`,
-`TestStandInsAreHiddenInTurnAndNoOperatorIsNeeded` and `TestALearnerThatMayHaveVotedIsNotReplaced` in `sim`, with planted
+`TestStandInsAreHiddenInTurnAndNoOperatorIsNeeded`, `TestTheRegisterIsRebuiltBeforeOtherRanges` and `TestALearnerThatMayHaveVotedIsNotReplaced` in `sim`, with planted
 bugs. Random runs have the episode `stand-ins`.
 
-**Cost.** Availability: if two stand-ins are hidden at once while a third machine reboots, their ranges wait until the folders
+**Cost.** Availability: if stand-ins that vote are hidden while a third machine is down and then reboots, their ranges wait until the folders
 are back, or for `regionfast recover`. Protocol: one more answer to a roll call, and one call less.

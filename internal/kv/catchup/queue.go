@@ -7,6 +7,7 @@ type Priority uint8
 const (
 	Needed   Priority = iota + 1 // the range has no majority without this replica
 	Greeting                     // a few bytes find out what it lacks, and let it vote again
+	Register                     // the first range has the register of nodes, without which none can be replaced
 	NoSpare                      // one more loss would stop the range
 	AtHome                       // the lease is to go there next, which can then overlap with the rest of the catching up
 	OneSpare                     // two losses would stop the range

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/catchup"
@@ -142,6 +143,8 @@ func (l *leader) priority(f *follower) catchup.Priority {
 	spare := current - (voters/2 + 1)
 	home := l.state.Descriptor.Home
 	switch {
+	case l.state.Descriptor.Span.Start == base.Everything.Start:
+		return catchup.Register
 	case spare <= 0:
 		return catchup.NoSpare
 	case home != "" && l.shard.cluster.Node(f.id.Node()).Region == home:
