@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/sim/world"
 )
 
@@ -61,7 +60,7 @@ func TestAnOverrideDoesNotCountOnSurvivorsThatHaveLeftTheRange(t *testing.T) {
 // The two have no replica of the right half, so no leader can clear one. Those that they are then sent start in doubt.
 func TestFullNodesThatRebootedLongAgoCountForARangeThatTheyMissed(t *testing.T) {
 	shortLog := func(p *plan) { idle(p); p.limits.LogBytes = 32 << 10 }
-	knownbug.Expect(t, "full-and-rebooted", symptomOf(t, shortLog, func(c *cluster) error {
+	runScenario(t, shortLog, func(c *cluster) {
 		leader := c.pin(world.USEast)
 		others := without(c.nodes, leader)
 		makeRoom := c.fillDisks(others[:2])
@@ -81,6 +80,8 @@ func TestFullNodesThatRebootedLongAgoCountForARangeThatTheyMissed(t *testing.T) 
 		c.pass(40 * second)
 		c.kill(others[2])
 		c.pass(recovery)
-		return c.outcome(leader, &order{whole: true, statements: []statement{erasing("z")}})
-	}))
+		if err := c.outcome(leader, &order{whole: true, statements: []statement{erasing("z")}}); err != nil {
+			c.fail("the range has stopped: %v", err)
+		}
+	})
 }

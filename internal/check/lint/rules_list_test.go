@@ -382,7 +382,7 @@ var rules = []rule{
 	},
 	{
 		"A polled replica does not vote in that term", "kv/replica.APolledReplicaDoesNotVoteInATermThatHasBegun",
-		"kv/replica/recovery.go", "max(term, hard.Term), uint64(r.id)", "max(term, hard.Term), 0",
+		"kv/replica/recovery.go", "max(term, hard.Term), uint64(id)", "max(term, hard.Term), 0",
 	},
 	{
 		"A voter elects no log below its floor", "kv/replica.APolledReplicaElectsNoLogBelowWhatItMayHaveHad",

@@ -242,6 +242,8 @@ func (s *shard) dispatch(from base.Process, m *message) {
 			r.receive(from, m)
 		} else if m.Kind == raftMessage || m.Kind == preVote {
 			s.onUnknownRange(from, m)
+		} else if m.Kind == recoveryProof {
+			s.onEarlyProof(m)
 		}
 	}
 }
@@ -299,6 +301,9 @@ type earlyMessage struct {
 
 func (s *shard) onUnknownRange(from base.Process, m *message) {
 	heartbeat := m.Kind == raftMessage && m.Type == raftpb.MsgHeartbeat
+	if heartbeat && s.needsEarlyProof(m.Range, m.to()) {
+		s.send(m.from().Node(), m.answer(recoveryReport))
+	}
 	if heartbeat || m.Resent {
 		s.askForSnapshot(m, m.Start)
 	}

@@ -146,15 +146,41 @@ func (r *replica) onRecoveryProof(m *message) {
 	}
 }
 
-func (r *replica) finishRecovery(term uint64, floor raftlog.Position) {
-	hard := r.log.State()
-	if term > hard.Term || hard.Vote == 0 {
-		hard.Term, hard.Vote = max(term, hard.Term), uint64(r.id)
+// A replica that is older than the last reboot starts in recovery, even if it is not on this disk yet. On a full disk it
+// is started only once its range cannot do without it, when there is no majority left to vouch for it. So it asks for a
+// proof beforehand, and keeps that in its log.
+
+// needsEarlyProof reports whether a replica that is not here should ask for one.
+func (s *shard) needsEarlyProof(id base.RangeID, replica directory.ReplicaID) bool {
+	if !s.store.diskFull.Load() {
+		return false
 	}
+	hard := s.cfg.Log.Group(id).State()
+	return hard.Trusted != s.store.recovery.id.Load() && !hard.Destroyed &&
+		(hard.Replica == 0 || hard.Replica == uint64(replica))
+}
+
+func (s *shard) onEarlyProof(m *message) {
+	if m.Nonce == uint64(s.cfg.Self.Incarnation) && s.needsEarlyProof(m.Range, m.to()) {
+		s.trust(s.cfg.Log.Group(m.Range), m.to(), m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
+	}
+}
+
+// trust notes in a replica's log that it has been cleared.
+func (s *shard) trust(log *raftlog.Group, id directory.ReplicaID, term uint64, floor raftlog.Position) {
+	hard := log.State()
+	if term > hard.Term || hard.Vote == 0 {
+		hard.Term, hard.Vote = max(term, hard.Term), uint64(id)
+	}
+	hard.Replica = uint64(id)
 	hard.MinElectableTerm = floor.Term
 	hard.MinElectableIndex = floor.Index
-	hard.Trusted = r.shard.store.recovery.id.Load()
-	r.log.SetState(hard)
+	hard.Trusted = s.store.recovery.id.Load()
+	log.SetState(hard)
+}
+
+func (r *replica) finishRecovery(term uint64, floor raftlog.Position) {
+	r.shard.trust(r.log, r.id, term, floor)
 	r.recovery = nil
 	r.shard.count.recovering.Add(-1)
 	r.raft.Start()
