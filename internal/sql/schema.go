@@ -48,6 +48,17 @@ func runRows(run *exec.Context, p *exec.Plan, emit func([]types.Value) error) er
 	})
 }
 
+// againWithTurn runs a statement that changes the catalog. It starts again if what it has read before its turn came, such
+// as its role, has changed by then. It has the turn by then, so once is enough.
+func (s *Session) againWithTurn(change func() error) error {
+	err := change()
+	if errors.Is(err, catalog.ErrReplan) && !s.pin.Running() && !s.pin.Locked() && !s.attempt.oneShot {
+		s.pin.Restart()
+		err = change()
+	}
+	return err
+}
+
 // changeSchema runs a DDL statement.
 func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 	if err := s.permitSchemaChange(n); err != nil {

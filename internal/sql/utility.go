@@ -84,12 +84,15 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 	default:
 		tag = access.Tag(p.statement.node)
 		if tag != "" {
-			err = s.changeAccess(p.statement.node)
+			err = s.againWithTurn(func() error { return s.changeAccess(p.statement.node) })
 			break
 		} else if !p.statement.schemaChange() {
 			return sqlerr.Unsupported("%s", plan.Describe(p.statement.node))
 		}
-		tag, err = s.changeSchema(p.statement.node, at)
+		err = s.againWithTurn(func() (err error) {
+			tag, err = s.changeSchema(p.statement.node, at)
+			return err
+		})
 	}
 	if err == nil {
 		s.complete(tag)

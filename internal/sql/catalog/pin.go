@@ -528,8 +528,8 @@ func (p *Pin) Lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) error {
 	if err != nil {
 		return err
 	}
-	// The statement's privileges have been checked already, and would not be again.
-	if err := p.adopt(next); errors.Is(err, ErrReplan) {
+	// The statement's privileges have been checked already. It can check them again only if it has yet to run a plan.
+	if err := p.adopt(next); errors.Is(err, ErrReplan) && p.running {
 		return ErrOutdated
 	} else if err != nil {
 		return err
