@@ -92,8 +92,14 @@ func (d *change) support(names []string, signature []types.OID) (_ catalog.Suppo
 	}
 	var candidates []*builtin.Func
 	routines := map[*builtin.Func]catalog.ID{}
-	for _, r := range d.Scope().FindRoutines(schema, name) {
-		if r.Aggregate != nil || r.Procedure || r.Set {
+	found := d.Scope().FindRoutines(schema, name)
+	// The choice below tells neither two composite types apart, nor a domain from its base.
+	isExact := func(r *catalog.Routine) bool { return slices.Equal(r.Signature(), signature) }
+	if i := slices.IndexFunc(found, isExact); i >= 0 {
+		found = found[i : i+1]
+	}
+	for _, r := range found {
+		if r.Aggregate != nil || r.Procedure || r.Set || d.takesOtherComposite(r, args) {
 			continue
 		}
 		f := &builtin.Func{Result: d.Scope().ResultOf(r), CalledOnNull: !r.Strict}
@@ -120,6 +126,16 @@ func (d *change) support(names []string, signature []types.OID) (_ catalog.Suppo
 	}
 	refuse(returned.Is(types.Record) && returned.Composite == 0, "an aggregate whose function returns a table's row")
 	return catalog.Support{Name: name, Routine: routines[best[0]]}, returned.Declared(), !best[0].CalledOnNull
+}
+
+// takesOtherComposite reports whether a routine has a parameter of one composite type where an argument is of another.
+func (d *change) takesOtherComposite(r *catalog.Routine, args []*types.Type) bool {
+	for i, oid := range r.Signature() {
+		if own := d.Scope().Type(oid).Composite; own != 0 && i < len(args) && own != args[i].Composite {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDeducible fails if a type is polymorphic, and none of a routine's inputs says what it stands for.
