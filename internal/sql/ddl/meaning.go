@@ -25,7 +25,11 @@ func (d *change) keepMeanings(before catalog.Scope, n *pg.Node) {
 	suspect := func(text string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(text), name) })
 	}
-	d.keepBodyMeanings(before, n.GetDropStmt() != nil, suspect)
+	if n.GetDropStmt() != nil { // a type takes columns with it
+		d.keepBodyMeanings(before, true, anyBody)
+	} else {
+		d.keepBodyMeanings(before, false, suspect)
+	}
 	for _, t := range d.tables() {
 		if old := catalog.Get[*catalog.Table](before.Snapshot, t.ID); old == nil || sameMeaning(before, now, old, t, suspect) {
 			continue

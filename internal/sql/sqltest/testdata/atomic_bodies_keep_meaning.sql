@@ -122,3 +122,12 @@ SELECT calls_p(), by_key(2), joined()
 	calls_p:text | by_key:int4 | joined:int8
 	big | 20 | 1
 	SELECT 1
+# A column may go with its type.
+CREATE DOMAIN d AS int; CREATE TABLE w (k int, gone d); CREATE FUNCTION of_gone(gone int) RETURNS int RETURN (SELECT gone FROM w)
+	CREATE DOMAIN
+	CREATE TABLE
+	CREATE FUNCTION
+DROP DOMAIN d CASCADE
+	DROP DOMAIN
+SELECT of_gone(1)
+	ERROR 42883
