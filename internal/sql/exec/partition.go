@@ -155,6 +155,7 @@ func (t *Target) change(c *Context, old oldRow, set []*Expr) error {
 		if err := to.before(c, catalog.OnInsert, oldRow{}); err != nil {
 			return err
 		}
+		to.forgetGenerated(c, nil)
 		old = oldRow{}
 	}
 	if err := to.complete(c, catalog.OnUpdate); err != nil {

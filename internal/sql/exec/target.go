@@ -18,8 +18,10 @@ type Target struct {
 	Table     *catalog.Table
 	Row       []Slot  // for each column; consecutive
 	Generated []*Expr // for each column, or nil
-	Checks    []Check // in order of name, as PostgreSQL tries them
-	Given     []Check // those of them, of domains, that a row must pass before a trigger sees it
+	// GeneratedFrom has, for each of Generated, the positions of the columns that it reads.
+	GeneratedFrom [][]int
+	Checks        []Check // in order of name, as PostgreSQL tries them
+	Given         []Check // those of them, of domains, that a row must pass before a trigger sees it
 	// Policies, if there are any, has for an insert and for an update what fails unless row security admits the row.
 	Policies map[catalog.Event]*Expr
 	// CheckOptions is like Policies, for the conditions of the views that the row is written through.
@@ -76,11 +78,12 @@ func (t *Target) errorAt(code sqlerr.Code, constraint, format string, args ...an
 	return err
 }
 
-// complete computes the generated columns of the row in t.Row, and checks NOT NULL and CHECK.
+// complete computes the generated columns of the row in t.Row, and checks NOT NULL and CHECK. In a row that is not
+// new, it computes only those that are NULL: see forgetGenerated.
 func (t *Target) complete(c *Context, event catalog.Event) (err error) {
 	values := t.values(c)
 	for i, e := range t.Generated {
-		if e != nil {
+		if e != nil && (event == catalog.OnInsert || values[i].IsNull()) {
 			if values[i], err = e.Eval(c); err != nil {
 				return err
 			}

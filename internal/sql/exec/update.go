@@ -97,9 +97,6 @@ func (t *Target) assign(c *Context, old oldRow, set []*Expr) (err error) {
 	values := t.values(c)
 	for i, e := range set {
 		values[i] = old.values[i]
-		if i < len(t.Generated) && t.Generated[i] != nil {
-			values[i] = types.Null // until it is computed, after the triggers
-		}
 		if e != nil {
 			if values[i], err = e.Eval(c); err != nil {
 				return err
@@ -109,7 +106,24 @@ func (t *Target) assign(c *Context, old oldRow, set []*Expr) (err error) {
 	if c.writes.touched(old.key) {
 		return errOvertaken
 	}
+	mayChange := func(x *Trigger) bool { return x.Def.Before && x.Event == catalog.OnUpdate }
+	if t.Generated == nil || !slices.ContainsFunc(t.Triggers, mayChange) {
+		t.forgetGenerated(c, func(i int) bool { return set[i] != nil })
+		return t.before(c, catalog.OnUpdate, old)
+	}
+	t.forgetGenerated(c, nil)
+	defer t.forgetGenerated(c, nil) // whatever the triggers have put there
 	return t.before(c, catalog.OnUpdate, old)
+}
+
+// forgetGenerated makes NULL of the generated columns that read an assigned one, or with nil of all, so that they will
+// be computed. As in PostgreSQL the others stay, though after a change of type their expressions may give other values.
+func (t *Target) forgetGenerated(c *Context, assigned func(position int) bool) {
+	for i, e := range t.Generated {
+		if e != nil && (assigned == nil || slices.ContainsFunc(t.GeneratedFrom[i], assigned)) {
+			t.values(c)[i] = types.Null
+		}
+	}
 }
 
 func (u *Update) update(c *Context, old oldRow, emit func() error) error {

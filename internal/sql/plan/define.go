@@ -107,7 +107,10 @@ func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg
 		n.Target.Checks = slices.DeleteFunc(n.Target.Checks, func(c exec.Check) bool { // old rows may break these
 			return c.Def.NotValid && !c.Def.Adding
 		})
-		for _, c := range now.Columns {
+		for i, c := range now.Columns {
+			if c.Generated != "" && old.Column(c.ID) != nil { // as in PostgreSQL, it is converted like any other
+				n.Target.Generated[i] = nil
+			}
 			e := b.defaultOf(now, c)
 			if using[c.ID] != nil {
 				e = b.definedExpr(old, scan.Slots, using[c.ID], "transform expression")

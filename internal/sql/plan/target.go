@@ -220,6 +220,13 @@ func (b *builder) unlinkedTarget(table *catalog.Table, slots []slot) *exec.Targe
 			t.Generated[i] = b.assign(b.tableExpr(table, t.Row, c.Generated), c.Type, c.Name, nowhere)
 		}
 	}
+	for _, e := range t.Generated {
+		var positions []int
+		for _, at := range reads(e).list() {
+			positions = append(positions, slices.Index(t.Row, at))
+		}
+		t.GeneratedFrom = append(t.GeneratedFrom, positions)
+	}
 	for _, def := range table.Checks {
 		t.Checks = append(t.Checks, exec.Check{Def: def, Expr: b.argument(b.tableExpr(table, t.Row, def.Expr), types.Bool, "CHECK")})
 	}
