@@ -85,6 +85,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 		"return catchup.Register", "return catchup.OneSpare"},
 	{"a replica that is not here is not vouched for", "FullNodesThatRebooted", "kv/replica/message.go",
 		"s.onEarlyProof(m)", ""},
+	{"the log is cut under a snapshot", "ASnapshotThatOutlasts", "kv/replica/disk.go",
+		"r.trimmable())", "r.stored.durable)"},
 	{"a survivor that has left a range counts for it", "AnOverrideDoesNotCountOn", "kv/replica/unsaferecovery.go",
 		"answer.Index = 1", ""},
 	{"a lease is relieved by a guess", "ALeaseRestsThough", "cluster/placement/succession.go",

@@ -15,8 +15,7 @@ That left `regionfast verify --scenario large-values` unsettled after 60 s, and 
 arrived in four seconds. But the receiver's limit for its cores begins at 4 MiB/s, and is shared among all who have
 greeted it. So the flow then rested for 50 s, with the last few entries still to send. A large turn is now charged only
 under the operator's cap, and under that for a disk that is nearly full. The scenario then settled in 5.6, 5.6 and
-6.4 s. After a storm of other faults it can still be slow: about 1 simulated case in 30 took 25 to 42 s for under 24 MiB on
-links of 6 MiB/s. In the one that we looked at, a snapshot was under way. We did not find out more.
+6.4 s. After a storm of other faults it could still be slow, for [another reason](new-snapshots-sent-for-ever.md).
 
 **Test.** `TestLargeValuesDoNotStallARebuild` and `TestALargeValueUnderALowCapDoesNotRestartItsSnapshot` in `sim`, and
 `TestALargeTurnIsNotPaidForAtAShareOfTheReceiversOwnLimit` in `kv/catchup`.

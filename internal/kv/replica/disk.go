@@ -311,9 +311,27 @@ func (st *Store) trimLog() {
 		s.post(func() {
 			log := st.cfg.Log.Group(id)
 			if r := s.replicas[id]; r != nil {
-				log.Compact(r.stored.durable)
+				log.Compact(r.trimmable())
 			}
 			log.Relocate()
 		})
 	}
+}
+
+// maxRelocated bounds the log that a range keeps beyond the budget. It is copied through memory.
+const maxRelocated = 32 << 20
+
+// trimmable returns up to where the log may be cut to keep within the budget. A follower that is being sent a snapshot
+// will need the entries after it. Without them it would need another, and so on for as long as the range is written to.
+func (r *replica) trimmable() uint64 {
+	upTo := r.stored.durable
+	if r.lead == nil || r.shard.store.diskFull.Load() {
+		return upTo
+	}
+	for _, f := range r.lead.followers {
+		if f.restartsAt != 0 && r.raft.BytesAfter(f.restartsAt) <= maxRelocated {
+			upTo = min(upTo, f.restartsAt)
+		}
+	}
+	return upTo
 }

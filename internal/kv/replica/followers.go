@@ -38,6 +38,7 @@ type follower struct {
 
 	missing    bool // it has no state
 	snapshot   *outgoing
+	restartsAt uint64        // the index of the last snapshot that it was sent, until it has caught up or gone away
 	snapshotAt time.Duration // no new one before this
 	offerAt    time.Duration // the same, while its disk is full: see room.go
 
@@ -158,6 +159,7 @@ func (l *leader) tickFollowers() (unfinished bool) {
 			f.lag = lag{lagging: true}
 			f.queued = 0
 			f.largeEntry = 0
+			f.restartsAt = 0
 			f.run = peer.Incarnation
 			f.nudgeAt = 0
 			f.goal = l.r.raft.LastProposed()

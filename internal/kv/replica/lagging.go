@@ -64,6 +64,7 @@ func (l *leader) resumeReplication(f *follower) {
 		l.queueUpdate()
 	}
 	f.lag = lag{}
+	f.restartsAt = 0
 	f.queued = 0
 	l.owe(f, false)
 }
@@ -235,6 +236,7 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 			f.snapshotAt = s.now + flushEvery
 			return 0, false
 		}
+		f.restartsAt = f.snapshot.index
 		return s.sendChunk(f.snapshot, bytes)
 	case f.from == 0:
 		l.probeLog(f)

@@ -156,6 +156,7 @@ func (s *shard) onChunkAnswer(m *message) {
 	case f == nil:
 	case m.Kind == chunkRefused:
 		f.missing = false
+		f.restartsAt = 0
 		f.snapshotAt = s.now + time.Second
 		f.lag = lag{lagging: true, answerBy: s.now + nudgeAfter}
 		f.queued = 0
