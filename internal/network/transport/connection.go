@@ -85,7 +85,10 @@ func (c *connection) newReader() *bufio.Reader { return bufio.NewReaderSize(c, r
 func (n *Network) deliverFrames(p *peer, c *connection, r *bufio.Reader) {
 	defer p.forget(c)
 	defer context.AfterFunc(n.ctx, func() { c.fail(net.ErrClosed) })()
-	deliver := func(port host.Port, message []byte) { n.receive(c.peer, port, message) }
+	deliver := func(port host.Port, message []byte) {
+		p.noteDelivery(port)
+		n.receive(c.peer, port, message)
+	}
 	var err error
 	for err == nil {
 		var f frame

@@ -72,6 +72,7 @@ const (
 	WrongNode    Reason = "wrong-node"
 	Removed      Reason = "removed"  // the dialler is no longer a member
 	Replaced     Reason = "replaced" // the same, and a later member has had its address
+	Outdated     Reason = "outdated" // another process has since been the dialler's node
 )
 
 // Refusal is the other side's answer, as opposed to a failure to reach it.

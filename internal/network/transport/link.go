@@ -23,6 +23,7 @@ const (
 var (
 	errUnknownPeer = errors.New("it is not a member, as far as this node knows")
 	errOvertaken   = errors.New("it restarted during the handshake")
+	errOutdated    = errors.New("it has run from another copy of its folder since that process started")
 	errSilent      = errors.New("it has stopped acknowledging")
 	errRestarted   = errors.New("it has restarted")
 	errReplaced    = errors.New("it has opened a new connection")
@@ -247,9 +248,15 @@ func (l *link) dial(ctx context.Context) error {
 	})
 	if refusal := (*Refusal)(nil); errors.As(err, &refusal) && (refusal.Reason == Removed || refusal.Reason == Replaced) {
 		n.cfg.Removed(refusal.Reason == Replaced)
+	} else if ReasonOf(err) == Outdated && n.cfg.Outdated != nil {
+		n.cfg.Outdated(err)
 	}
 	if err != nil {
 		return err
+	}
+	if l.peer.isOutdated(w.Incarnation) {
+		abort(conn)
+		return errOutdated
 	}
 	c := &connection{
 		conn: conn, peer: base.Process{Node: to.ID, Incarnation: w.Incarnation}, class: l.class,

@@ -44,6 +44,8 @@ type Config struct {
 	// Removed is called when a peer turns this node away as Removed. replaced says that another
 	// member now has its address. It must not wait.
 	Removed func(replaced bool)
+	// Outdated, if not nil, is called when a peer turns this run away for that reason. It must not wait.
+	Outdated func(error)
 	// Reentrant, if not nil, reports whether the Receiver may be called for a port by whoever sends to it. The node's
 	// messages to itself are then delivered within Send, which saves waking a goroutine.
 	Reentrant func(host.Port) bool

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,20 @@ type peer struct {
 	mu   sync.RWMutex // read-locked while a frame is delivered; guards the run, and changes of the links' connections
 	run  uint32
 	runs int // how many have been seen
+	// former has the runs before this one, oldest first. So many of them are outdated: a later run has taken part.
+	former   []uint32
+	outdated atomic.Int32
+}
+
+// maxFormerRuns is how many restarts of its successor an outdated run is remembered for.
+const maxFormerRuns = 64
+
+// isOutdated reports whether a run has come back after a later one took part in replication. Both are then from copies
+// of one folder, as when a machine was given up for dead. This one lacks what the other has promised, and cannot know.
+func (p *peer) isOutdated(run uint32) bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return slices.Contains(p.former[:p.outdated.Load()], run)
 }
 
 func newPeer(n *Network, id base.NodeID) *peer {
@@ -61,8 +76,16 @@ func (p *peer) meet(run uint32, asked int) bool {
 	if p.runs > 0 && p.run == run {
 		return true
 	}
-	if p.runs != asked {
+	if p.runs != asked || slices.Contains(p.former[:p.outdated.Load()], run) {
 		return false
+	}
+	p.former = slices.DeleteFunc(p.former, func(former uint32) bool { return former == run })
+	if p.runs > 0 {
+		p.former = append(p.former, p.run)
+	}
+	if len(p.former) > maxFormerRuns {
+		p.former = slices.Delete(p.former, 0, 1)
+		p.outdated.Store(max(p.outdated.Load()-1, 0))
 	}
 	p.run = run
 	p.runs = p.runs + 1
@@ -106,6 +129,13 @@ func (p *peer) adopt(c *connection) bool {
 
 func (p *peer) forget(c *connection) { p.links[c.class].connections[c.side].CompareAndSwap(c, nil) }
 
+// noteDelivery is called within deliver. A run that has no time yet sends nothing to the shards.
+func (p *peer) noteDelivery(port host.Port) {
+	if count := int32(len(p.former)); port >= host.ShardPort && p.outdated.Load() != count {
+		p.outdated.Store(count)
+	}
+}
+
 // deliver delivers a frame's messages, unless its connection has been replaced.
 func (p *peer) deliver(c *connection, f frame, deliver func(host.Port, []byte)) error {
 	p.mu.RLock()
@@ -138,6 +168,8 @@ func (n *Network) vet(h *peerHello) *Refusal {
 		return Refuse(WrongNode, "that address now belongs to node %d", n.cfg.Self.Node)
 	case h.From.ID == 0 || h.From.ID == n.cfg.Self.Node || h.Class >= host.Classes:
 		return Refuse(Failed, "the hello makes no sense")
+	case n.peer(h.From.ID).isOutdated(h.Incarnation):
+		return Refuse(Outdated, "node %d has run from another copy of its folder since this process started", h.From.ID)
 	}
 	return nil
 }

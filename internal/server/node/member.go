@@ -188,7 +188,10 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	}
 	m.network = transport.NewNetwork(transport.Config{Cluster: id.Cluster, Self: m.self, Dialer: n.dialer, Log: m.log,
 		Reentrant: core.Reentrant,
-		Removed:   func(replaced bool) { n.removed(m, replaced) }})
+		Outdated: func(why error) {
+			n.fail(fmt.Errorf("%w, so %s may lack what that has promised; run only one of the two", why, n.cfg.Data))
+		},
+		Removed: func(replaced bool) { n.removed(m, replaced) }})
 	// An hour's log at full load is some 10 GB. If the disk fills all the same, the log goes first.
 	room := divideMemory(n.cfg.Memory, usableMemory())
 	limits := replica.DefaultLimits
