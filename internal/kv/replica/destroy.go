@@ -38,16 +38,29 @@ func (r *replica) supersededBy(newer *directory.Descriptor) bool {
 
 // hold gives a range the keys of a committed descriptor. If others have some, it evicts those that this supersedes,
 // for the next try.
-func (st *Store) hold(d *directory.Descriptor) bool {
-	if st.spans.take(d) {
+func (s *shard) hold(d *directory.Descriptor) bool {
+	if s.take(d) {
 		return true
 	}
+	st := s.store
 	for _, h := range st.spans.within(d.Span) {
 		if home := st.shard(h.by); h.by != d.ID {
 			home.post(func() { home.evict(h.by, d) })
 		}
 	}
 	return false
+}
+
+// take is spans.take, and clears the keys that the range gains. A crash leaves the rows of half a snapshot behind, and
+// the range may since have discarded them, or lost them in an unsafe recovery.
+func (s *shard) take(d *directory.Descriptor) bool {
+	gained, ok := s.store.spans.take(d)
+	if !gained.Empty() {
+		s.rows.commit()
+		s.rows.batch.Clear(gained)
+		s.rows.commit()
+	}
+	return ok
 }
 
 // evict drops what this node has of a range, if a descriptor supersedes it.

@@ -178,7 +178,7 @@ func (s *shard) fill(gap heldSpan, o *unsafeRecovery) {
 		Generation: o.number * leap, Span: gap.Span, Pinned: true, Neighbour: gap.by,
 	}
 	d.Add(s.cfg.Self.Node, directory.Voter)
-	if !hasTime || !s.store.spans.take(d) {
+	if !hasTime || !s.take(d) {
 		return
 	}
 	s.cfg.Logger.Warn("no survivor has a replica of some keys; their rows are lost, and they start again empty",

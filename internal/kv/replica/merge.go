@@ -261,15 +261,14 @@ func (r *replica) canApply(e *raftpb.Entry) bool {
 		return true
 	}
 	// A snapshot that has some of those keys gives way only if the merge can be applied. Otherwise it is the cure.
-	st := r.shard.store
 	merged := commandOf(e).Descriptors[0]
-	if st.spans.owner(r.state.Descriptor.Span.End) == r.of {
-		if !st.hold(merged) {
+	if r.shard.store.spans.owner(r.state.Descriptor.Span.End) == r.of {
+		if !r.shard.hold(merged) {
 			return false
 		}
 		r.shedSnapshot()
 	}
-	return st.hold(merged)
+	return r.shard.hold(merged)
 }
 
 func (r *replica) applyMerge(command *state.Command) {

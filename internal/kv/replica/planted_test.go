@@ -29,7 +29,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"NewsOfAMergeEvictsNothing", "destroy.go", "return member &&", "return false && member &&"},
 	{"AFollowerThatIsBehindDoesNot", "credits.go", "!l.takesPart(id)", "!s.live(id.Node())"},
 	{"ASurvivorAnswersThePoll", "recovery.go", "lastResort := s.lost(m.Descriptor)", "lastResort := false"},
-	{"AStalledMerge", "merge.go", "if !st.hold(merged) {", "if false {"},
+	{"AStalledMerge", "merge.go", "if !r.shard.hold(merged) {", "if false {"},
 	{"ALearnerTells", "election.go", "r.tellCommitted(in.From, in.Log.Index)", ""},
 	{"ACandidateTells", "election.go", "r.tellCommitted(in.From, r.state.Applied)", ""},
 	{"ALearnerWithALog", "recovery.go", "hard.Replica != 0 && m.to() == anyReplica(s.cfg.Self.Node)", "false"},
