@@ -337,6 +337,7 @@ func (r *replica) startPoll(round int) {
 	// A removed voter's disk is one of the two that may be lost, so each commit is on a sound disk among the rest.
 	var asked []directory.ReplicaID
 	var skipped nodeList
+	waived := false
 	for _, id := range d.voters {
 		if s.removed(id.Node()) && !s.writtenOff(id.Node()) {
 			skipped = append(skipped, id.Node())
@@ -345,11 +346,13 @@ func (r *replica) startPoll(round int) {
 		}
 		if s.writtenOff(id.Node()) {
 			s.noteWaiver()
+			waived = true
 		}
 	}
 	// A copy from when the range had one or two voters may have nobody left to contradict it but passive peers. So may
-	// one that names a removed voter, which may have left in good order, with its disk sound.
-	if len(d.voters) <= maxOldDisks || len(skipped) > 0 {
+	// one that names a removed voter, which may have left in good order, with its disk sound. And the voters that an
+	// operator has written off may be the only ones that could have named newer voters.
+	if len(d.voters) <= maxOldDisks || len(skipped) > 0 || waived {
 		for _, node := range s.cluster.IDs() {
 			if !slices.ContainsFunc(d.voters, func(id directory.ReplicaID) bool { return id.Node() == node }) {
 				asked = append(asked, anyReplica(node))
@@ -389,6 +392,10 @@ func (s *shard) onPoll(r *replica, m *message) {
 	answer := m.answer(polled)
 	// Once an operator has written its majority off, the poller can only bid, and may be all that is left of its keys.
 	lastResort := s.lost(m.Descriptor)
+	if !lastResort && r == nil && hard.Destroyed && s.successorIsLost(m.Descriptor) {
+		lastResort = true
+		s.noteWaiver()
+	}
 	if r != nil {
 		answer.Descriptor = r.newestMembers()
 	} else if s.hasEnded(m.Descriptor) && !lastResort {

@@ -150,6 +150,15 @@ func (s *shard) lost(d *directory.Descriptor) bool {
 	return !d.HasMajority(func(id directory.ReplicaID) bool { return !s.writtenOff(id.Node()) })
 }
 
+// successorIsLost reports whether an operator has just written nodes off, and still nothing serves the start of a
+// range that this node has left. What came after it, by a move or a merge, was then on just those nodes.
+func (s *shard) successorIsLost(d *directory.Descriptor) bool {
+	o := s.store.unsafeRecovery.Load()
+	start := base.Point(d.Span.Start)
+	bidsAreOver := o != nil && s.now < o.until && s.now >= o.until-unsafeRecoveryTTL+inventoryAfter
+	return bidsAreOver && s.abandoned(start, o) && len(s.store.spans.within(start)) == 0
+}
+
 // lostWithout reports whether the range's majority has been written off, or else is among some other nodes.
 func (r *replica) lostWithout(departed []base.NodeID) bool {
 	return !r.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool {

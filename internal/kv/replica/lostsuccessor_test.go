@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/base"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/cluster/placement"
+	"regionfast/internal/disk/raftlog"
+)
+
+// All voters of the range survive. It was merged into one that was only on lost nodes.
+func TestASurvivorAnswersThePollOfARangeWhoseSuccessorIsLost(t *testing.T) {
+	for _, hasSuccessor := range []bool{false, true} {
+		w := newStill(t)
+		w.cfg.Log.Group(1).SetState(raftlog.State{Replica: uint64(w.member(2)), Destroyed: true, MinElectableTerm: rangeEnded})
+		if hasSuccessor {
+			w.store.spans.set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Everything})
+		}
+		w.store.unsafeRecovery.Store(&unsafeRecovery{id: 7, survivors: []base.NodeID{1, 2, 3}, until: w.now + unsafeRecoveryTTL})
+		w.now += inventoryAfter
+		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &message{
+			Kind: poll, Range: 1, Descriptor: w.descriptor,
+			Message: raftpb.Message{From: uint64(w.member(1)), To: uint64(w.member(2))},
+		})
+		if answers := w.said(polled); answers == hasSuccessor || answers != (w.store.Waiver() == 7) {
+			t.Errorf("it has the successor: %t; it answers: %t; its waiver is %d", hasSuccessor, answers, w.store.Waiver())
+		}
+	}
+}
+
+// The range may have moved to such a node, and only the lost voters knew.
+func TestAPollWithoutLostVotersAsksTheOtherSurvivors(t *testing.T) {
+	w := newStill(t)
+	w.cluster = placement.NewCluster([]placement.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}})
+	delete(w.view.Peers, 3)
+	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{1, 2, 4}, until: w.now + unsafeRecoveryTTL})
+	if waiting := w.doubter().recovery.waiting; !slices.Contains(waiting, anyReplica(4)) {
+		t.Errorf("it has asked only %v", waiting)
+	}
+}
