@@ -302,7 +302,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a replica that differs is kept", "AReplicaThatDiffers", "kv/replica/consistency.go", "\tr.wipe()\n", ""},
 	{"a range splits among the definitions", "TheCatalogsDefinitions", "kv/replica/reshape.go",
 		"case !kv.Definitions.Contains(key):", "case true:"},
-	{"a poll waives a voter in silence", "ARecoveryThatOnlyClears", "kv/replica/recovery.go", "s.noteWaiver()", "_ = id"},
+	{"a poll waives a voter in silence", "ARecoveryThatOnlyClears", "kv/replica/recovery.go",
+		"s.noteWaiver()\n\t\t\twaived", "waived"},
 	{"the worse log is recovered", "AnOverrideKeeps", "kv/replica/unsaferecovery.go", "order > 0 ||", "order < 0 ||"},
 	{"a stale parent takes all its old keys", "AnOverrideStops", "kv/replica/unsaferecovery.go", "if newer.by != 0 &&", "if false &&"},
 
