@@ -98,6 +98,12 @@ func disaster(c *cluster) {
 		c.start(n)
 	}
 	c.pass(8 * second)
+	c.givenUp = map[base.TxnID]base.Timestamp{}
+	for id, at := range c.outcomes {
+		if at != 0 {
+			c.givenUp[id] = 0
+		}
+	}
 	c.force(oneOf(c.rand, survivors...))
 	c.mustServeAfterOverride(c.nodes)
 	c.removeForGood(lost)

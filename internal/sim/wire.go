@@ -29,6 +29,7 @@ type wire struct {
 	groupMembers map[base.TxnID][]*history.Txn // by the owner of a group's prepares
 	memberRuns   map[kv.Txn]*history.Txn
 	outcomes     map[base.TxnID]base.Timestamp   // as announced; zero for an abort
+	givenUp      map[base.TxnID]base.Timestamp   // commits from before a disaster, and any other time that survivors find
 	acknowledged map[*history.Txn]base.Timestamp // the lowest Latest of any node, when the client was told
 	asked        map[uint64]*rpc.Request         // reads, by id
 	served       []served
@@ -122,6 +123,14 @@ func (c *cluster) onRequest(from base.Process, q *rpc.Request) {
 	case rpc.Resolve:
 		if q.Time == 0 && q.Flags&rpc.Recovered != 0 {
 			return // it may have committed and been forgotten; see replica's resolve
+		}
+		if again, givenUp := c.givenUp[q.Txn]; givenUp && q.Flags&rpc.Recovered != 0 && q.Time != c.outcomes[q.Txn] {
+			// A survivor's log may hold a prepare that the lost nodes had replaced with a later one.
+			if again != 0 && again != q.Time {
+				c.fail("the survivors have recovered %v at %d, and now at %d", q.Txn, again, q.Time)
+			}
+			c.givenUp[q.Txn] = q.Time
+			return
 		}
 		if at, known := c.outcomes[q.Txn]; known && at != q.Time {
 			c.fail("%v has two outcomes, %d and now n%d's %d: %v", q.Txn, at, from.Node, q.Time, c.attempts[q.Txn])
