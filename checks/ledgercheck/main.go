@@ -21,13 +21,13 @@ import (
 )
 
 type options struct {
-	bin, rig, net, out, memory, mood string
-	seed                             uint64
-	nodesPerRegion, payers, crowd    int
-	duration, gap                    time.Duration
-	faults, forms                    []string
-	tables                           []int
-	ddl, churn                       bool
+	bin, rig, net, out, memory, mood            string
+	seed                                        uint64
+	nodesPerRegion, payers, crowd, ranges       int
+	duration, gap                               time.Duration
+	faults, forms                               []string
+	tables                                      []int
+	ddl, churn, secure, disks, backups, overlap bool
 }
 
 type run struct {
@@ -41,7 +41,8 @@ type run struct {
 	stop     atomic.Bool
 	settling atomic.Bool
 	spoiler  atomic.Pointer[string] // the statement that would break the constraint being added
-	fed      sync.Map               // attempts that the feed has delivered
+	moments  moments
+	fed      sync.Map // attempts that the feed has delivered
 }
 
 func (r *run) stopped() bool { return r.stop.Load() }
@@ -107,6 +108,11 @@ func parseOptions(args []string) (o options, err error) {
 	f.DurationVar(&o.gap, "gap", 4*time.Second, "the least calm between two faults")
 	f.BoolVar(&o.ddl, "ddl", true, "change the schema throughout")
 	f.BoolVar(&o.churn, "churn", true, "split, merge and move ranges throughout")
+	f.BoolVar(&o.secure, "secure", false, "use TLS, encryption, a role with a password and row security, and revoke rights throughout")
+	f.BoolVar(&o.disks, "disks", false, "give each node a file system of its own, for the faults of disks; it needs root")
+	f.BoolVar(&o.backups, "backups", false, "take backups and keep an archive throughout, and restore from them at the end")
+	f.BoolVar(&o.overlap, "overlap", false, "play a second fault in another region beside each, and so judge no recovery's time")
+	f.IntVar(&o.ranges, "ranges", 0, "so many idle ranges besides")
 	names := f.String("faults", strings.Join(faultNames(), ","), "the faults to play, or none")
 	tables := f.String("tables", "plain,plain,plain,indexed,parted,altered,moving", "the tables that payments use; repeat one to use it more")
 	forms := f.String("forms", "", "only these functions for payments, such as locking,lockless")
@@ -119,8 +125,11 @@ func parseOptions(args []string) (o options, err error) {
 		o.faults = strings.Split(*names, ",")
 	}
 	for _, name := range o.faults {
-		if faults[name] == nil {
+		if faultNamed(name) == nil {
 			return o, fmt.Errorf("there is no fault %q", name)
+		}
+		if diskFaults[name] != nil && !o.disks {
+			return o, fmt.Errorf("the fault %q needs --disks", name)
 		}
 	}
 	for name := range strings.SplitSeq(*tables, ",") {
@@ -148,7 +157,7 @@ func record(o options) (err error) {
 	defer func() { err = errors.Join(err, r.rec.close()) }()
 
 	c := r.newClient()
-	for _, sql := range append(setUp(r.rig.Regions), `SELECT pg_create_logical_replication_slot('ledger', 'pgoutput')`) {
+	for _, sql := range slices.Concat(setUp(r.rig.Regions), o.moreSetUp(), []string{`SELECT pg_create_logical_replication_slot('ledger', 'pgoutput')`}) {
 		if _, err := c.query(r.rig.Nodes[0], time.Minute, sql); err != nil {
 			return fmt.Errorf("setting up: %w: %.100s", err, sql)
 		}
@@ -165,6 +174,9 @@ func record(o options) (err error) {
 	for _, n := range r.rig.Nodes {
 		streams.Go(func() { r.listen(ctx, n) })
 	}
+	if o.backups {
+		streams.Go(func() { r.newClient().archive(ctx) })
+	}
 	load := r.startLoad()
 	end := now() + o.duration
 	time.Sleep(min(o.duration, 15*time.Second))
@@ -176,6 +188,9 @@ func record(o options) (err error) {
 	log.Printf("%5.0f s: the load has ended", now().Seconds())
 	c.close()
 	c.finish()
+	if o.backups {
+		c.restoreSome()
+	}
 	stopStreams()
 	streams.Wait()
 	for _, incident := range r.rig.incidents() {
@@ -200,8 +215,17 @@ func (r *run) startLoad() *sync.WaitGroup {
 		}
 	}
 	nodes := len(r.rig.Nodes)
-	start(r.opts.payers, 60*time.Millisecond, (*client).payOnce)
-	start(max(15, 2*nodes), 100*time.Millisecond, (*client).readOnce)
+	start(r.opts.payers, 60*time.Millisecond, func(c *client, n *node) { c.asClerk().payOnce(n) })
+	start(max(15, 2*nodes), 100*time.Millisecond, func(c *client, n *node) { c.asClerk().readOnce(n) })
+	if r.opts.secure {
+		var d door
+		start(1, 3*time.Second, func(c *client, _ *node) { c.openAndShut(&d) })
+		start(2*nodes, 200*time.Millisecond, func(c *client, n *node) { c.knock(n, &d) })
+	}
+	if r.opts.backups {
+		start(1, 20*time.Second, (*client).backUpOnce)
+		start(1, 5*time.Second, (*client).markOnce)
+	}
 	start(nodes, time.Second, (*client).readPast)
 	start(max(10, nodes), 200*time.Millisecond, (*client).sideOnce)
 	if r.opts.ddl {
@@ -307,6 +331,21 @@ func (c *client) finish() {
 	c.rec.add(line{Final: final})
 }
 
+// sawAll notes every account that has been in use, from one result for each table.
+func (c *client) sawAll(t *Txn, next func() rows) {
+	for table := plain; table < schema; table++ {
+		var accounts []int64
+		for position := range positions {
+			for account := accountID(table, position, 0); account <= c.slots.current(table, position); account++ {
+				accounts = append(accounts, account)
+			}
+			accounts = append(accounts, accountID(table, position, probeGen))
+		}
+		t.saw(t.Kind, next(), accounts...)
+	}
+	t.saw(t.Kind, next(), schemaAccount)
+}
+
 func (c *client) readAll(n *node, withRest bool) (*Final, error) {
 	sql := []string{"BEGIN READ ONLY"}
 	for table := range tableNames {
@@ -325,17 +364,7 @@ func (c *client) readAll(n *node, withRest bool) (*Final, error) {
 		return nil, err
 	}
 	next := func() rows { results = results[1:]; return results[0].Rows }
-	for table := plain; table < schema; table++ {
-		var accounts []int64
-		for position := range positions {
-			for account := accountID(table, position, 0); account <= c.slots.current(table, position); account++ {
-				accounts = append(accounts, account)
-			}
-			accounts = append(accounts, accountID(table, position, probeGen))
-		}
-		t.saw("final", next(), accounts...)
-	}
-	t.saw("final", next(), schemaAccount)
+	c.sawAll(t, next)
 	c.rec.add(line{Txn: t})
 	if !withRest {
 		return nil, nil

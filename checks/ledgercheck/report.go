@@ -49,6 +49,9 @@ var covered = [][2]string{
 	{"D40", "the feed misses nothing"},
 	{"D45", "notifications come once, in order"},
 	{"D46", "no notification is silently lost"},
+	{"D47", "a backup is one moment"},
+	{"D51", "the archive has every change"},
+	{"D52", "a restore gives a state that was"},
 	{"D54", "reads of the past"},
 	{"D55", "an LSN is exact"},
 	{"D56", "no exit, panic or divergence"},
@@ -59,7 +62,11 @@ var covered = [][2]string{
 	{"D61", "the cluster settles"},
 	{"D62", "a bridge partition"},
 	{"D63", "overload ends by itself"},
+	{"D64", "a sick node holds nobody up"},
+	{"D65", "full disks"},
 	{"D67", "SIGTERM"},
+	{"D69", "nodes are removed and replaced"},
+	{"D82", "a revocation holds at once"},
 	{"D88", "the audit log has each commit once"},
 }
 

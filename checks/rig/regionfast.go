@@ -36,8 +36,23 @@ func newRegionfast(r *rig) (*regionfast, error) {
 	return &regionfast{rig: r, bin: bin, join: strings.Join(seeds, ",")}, nil
 }
 
+func (s *regionfast) security() string {
+	if s.opts.certs == "" {
+		return "--insecure"
+	}
+	return "--certs=" + s.opts.certs
+}
+
+func (s *regionfast) dsn(n *node) string {
+	if s.opts.certs == "" {
+		return dsn(n.addr(sqlPort))
+	}
+	const secure = "verify-full&sslrootcert=@/ca.crt&sslcert=@/client.admin.crt&sslkey=@/client.admin.key"
+	return strings.TrimSuffix(dsn(n.addr(sqlPort)), "disable") + strings.ReplaceAll(secure, "@", s.opts.certs)
+}
+
 func (s *regionfast) command(_ context.Context, n *node) (*exec.Cmd, error) {
-	cmd := exec.Command(s.bin, "start", "--insecure",
+	cmd := exec.Command(s.bin, "start", s.security(),
 		"--data", n.dataDir(),
 		"--region", n.region,
 		"--listen", n.addr(peerPort).String(),
@@ -60,7 +75,8 @@ func (s *regionfast) tearDown(n *node) error { return n.kill() }
 func (s *regionfast) describe(n *node) nodeDescription {
 	return nodeDescription{
 		Advertise: n.relayAddr(peerPort).String(),
-		DSN:       dsn(n.addr(sqlPort)),
+		Listen:    n.addr(peerPort).String(),
+		DSN:       s.dsn(n),
 		HTTP:      "http://" + n.addr(httpPort).String(),
 	}
 }
@@ -99,7 +115,7 @@ func (s *regionfast) initCluster(ctx context.Context, n *node) error {
 	if n.checkReady(ctx) == nil {
 		return nil
 	}
-	cmd := exec.CommandContext(ctx, s.bin, "init", "--insecure", "--host", n.addr(peerPort).String())
+	cmd := exec.CommandContext(ctx, s.bin, "init", s.security(), "--host", n.addr(peerPort).String())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return runToEnd(cmd)
 }
@@ -125,14 +141,14 @@ func (n *node) checkReady(ctx context.Context) error {
 
 // checkSettled counts for itself, to need as little SQL from the cluster as it can.
 func (s *regionfast) checkSettled(ctx context.Context, via *node) error {
-	nodes, err := query(ctx, dsn(via.addr(sqlPort)), "SELECT node_id FROM regionfast.nodes WHERE live")
+	nodes, err := query(ctx, s.dsn(via), "SELECT node_id FROM regionfast.nodes WHERE live")
 	if err != nil {
 		return err
 	}
 	if len(nodes) != len(s.nodes) {
 		return fmt.Errorf("%d of %d nodes are live", len(nodes), len(s.nodes))
 	}
-	ranges, err := query(ctx, dsn(via.addr(sqlPort)), "SELECT healthy, replica_nodes FROM regionfast.ranges")
+	ranges, err := query(ctx, s.dsn(via), "SELECT healthy, replica_nodes FROM regionfast.ranges")
 	if err != nil {
 		return err
 	}
