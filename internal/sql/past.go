@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -22,7 +23,8 @@ import (
 // This file is reading the past: regionfast.as_of, and SET TRANSACTION SNAPSHOT.
 //
 // Such a transaction reads old rows with the present catalog, so that it has only the privileges that its role has now.
-// That is right only for a table whose definition is older than the rows, and any other is refused.
+// That is right only for a table whose definition is older than the rows, and any other is refused. The role must have
+// had those privileges at the time too, or a GRANT would give it the rows that were deleted beforehand.
 
 func init() {
 	builtin.Register(function("pg_export_snapshot", builtin.Volatile, types.Text, nil, (*Session).exportSnapshot))
@@ -90,6 +92,49 @@ func (s *Session) permitPast(p *exec.Plan) error {
 			return refuse(t, "for a policy")
 		case borrowed && !slices.ContainsFunc(append(in.Ancestors(t), t), readable):
 			return refuse(t, "with the rights of another role")
+		}
+	}
+	return nil
+}
+
+// permitThen refuses to read a past that the role could not have read while it was the present.
+func (s *Session) permitThen(at base.Timestamp, p *exec.Plan) error {
+	now := s.pin.Snapshot()
+	if now.Version() <= at || access.CheckSuperuser(catalog.Get[*catalog.Role](now, s.sessionRole()), "") == nil {
+		return nil
+	}
+	refusal := func(object catalog.Object) error {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to read the past through %q",
+			object.Header().Name).WithDetail("The role's rights to it are newer than the time that is being read.")
+	}
+	for _, need := range p.Needs {
+		r, isRoutine := need.Object.(*catalog.Routine)
+		if isRoutine && (s.policyCalls > 0 || slices.Contains(p.PolicyCalls, r)) && cmp.Or(r.Generic, r).Written > at {
+			return refusal(r)
+		}
+	}
+	if !p.Stored() {
+		return nil
+	}
+	then, err := s.engine.catalog.Past(s.env.Context, at)
+	if err != nil {
+		return err
+	}
+	caller := catalog.Get[*catalog.Role](then, s.callerID())
+	if caller != nil && caller.ID != s.sessionRole() {
+		caller, _ = access.Assume(then, s.sessionRole(), caller.Name) // nil if it could not
+	}
+	for _, t := range p.Uses {
+		readable := func(t *catalog.Table) bool {
+			was := catalog.Get[*catalog.Table](then, t.ID)
+			return was != nil && access.Held(then, caller, was)&access.Select != 0 && !access.Restricted(then, caller, was)
+		}
+		if t.Kind != catalog.Stored || slices.ContainsFunc(append(now.Ancestors(t), t), readable) {
+			continue
+		}
+		// It could read only a part, by a view or under policies. That must have been the same part.
+		if s.definer != 0 || slices.Contains(p.Borrowed, t) || !access.SameWay(then, now, caller, p.Needs, p.Uses) {
+			return refusal(t)
 		}
 	}
 	return nil

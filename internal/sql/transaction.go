@@ -157,6 +157,9 @@ func (s *Session) Use(p *exec.Plan) error {
 	err := s.pin.Use(p.CatalogReads, p.Uses)
 	if at := s.asOf(); at != 0 && err == nil {
 		err = cmp.Or(s.checkUnchangedSince(at, p.Uses), s.permitPast(p))
+		if err == nil {
+			err = s.permitThen(at, p)
+		}
 	}
 	return err
 }

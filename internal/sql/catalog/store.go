@@ -29,6 +29,8 @@ type Store struct {
 	// catchingUp admits one CatchUp at a time, since a schema barrier sends every session there at once.
 	catchingUp chan struct{}
 
+	past chan *Cached // holds what Past last read, or nil. Whoever has taken that out may read another
+
 	// These are for mend.go.
 	cluster kv.Cluster                      // or nil
 	mended  atomic.Pointer[retention.Heard] // what the catalog is known to have been mended for
@@ -45,6 +47,8 @@ type Cached struct {
 func NewStore(db kv.DB, lease kv.CatalogLease) *Store {
 	s := &Store{db: db, lease: lease, catchingUp: make(chan struct{}, 1), mending: make(chan struct{}, 1)}
 	s.current.Store(&Cached{Snapshot: initial()})
+	s.past = make(chan *Cached, 1)
+	s.past <- nil
 	return s
 }
 
@@ -80,6 +84,36 @@ func (s *Store) asOf(at base.Timestamp) *Cached {
 		break
 	}
 	return later
+}
+
+// Past returns the catalog of a timestamp that is past. It may cost one read of the whole catalog.
+func (s *Store) Past(ctx context.Context, at base.Timestamp) (*Snapshot, error) {
+	if known := s.asOf(at); known.version <= at && at <= known.ReadAt {
+		return known.Snapshot, nil
+	}
+	var last *Cached
+	select {
+	case last = <-s.past:
+		defer func() { s.past <- last }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if last != nil && last.version <= at && at <= last.ReadAt {
+		return last.Snapshot, nil
+	}
+	txn := s.db.Begin(kv.Options{At: at, MaxStaleness: 1})
+	defer txn.Rollback()
+	version, pairs, err := read(ctx, txn, true)
+	if err != nil {
+		return nil, err
+	} else if version.Row == nil {
+		return initial(), nil
+	}
+	then, err := build(s.Current().Snapshot, version, pairs)
+	if err == nil {
+		last = &Cached{then, at}
+	}
+	return then, err
 }
 
 // The bounds on Store.replaced and Store.writes. A transaction needs them only if changes overtake one statement.
