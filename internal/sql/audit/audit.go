@@ -132,7 +132,7 @@ func Redact(ctx context.Context, txn kv.Txn, keys []base.Key) error {
 
 // The queue holds at most maxQueued entries, and one transaction writes at most maxBatch.
 const (
-	maxQueued = 8192
+	maxQueued = 8192 / 3 * 4 // a quarter is for the roles that make few
 	maxBatch  = 512
 )
 
@@ -141,9 +141,10 @@ type Queue struct {
 	db      kv.DB
 	log     *slog.Logger
 	rows    chan kv.Pair
-	dropped atomic.Int64 // since the last entry of the kind Lost
+	dropped atomic.Int64 // refused logins, since the last entry of the kind Lost
 
 	refusals Refusals
+	shares   shares
 }
 
 // NewQueue returns a queue, which holds its entries until Run is called.
@@ -162,16 +163,40 @@ func (q *Queue) Add(e Entry) {
 		e.Database = firstBytes(e.Database, maxNameBytes)
 		e.Detail = firstBytes(e.Detail, maxReasonBytes)
 	}
-	if e.Kind == LoginRefused && !q.refusals.Admit(e.Client, e.At) {
-		q.dropped.Add(1)
+	e.Parameters = nil
+	row := e.row()
+	var fits, quiet bool
+	if e.Kind == LoginRefused {
+		fits = q.refusals.Admit(e.Client, e.At)
+	} else {
+		fits, quiet = q.shares.take(&e, len(row.Key)+len(row.Row))
+	}
+	if !fits {
+		q.leaveOut(&e)
 		return
 	}
-	q.log.Info("audit", "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
-	e.Parameters = nil
+	q.print(&e)
+	if !quiet && len(q.rows) >= maxQueued/4*3 { // a flood must not push out what others do meanwhile
+		q.leaveOut(&e)
+		return
+	}
 	select {
-	case q.rows <- e.row():
+	case q.rows <- row:
 	default:
+		q.leaveOut(&e)
+	}
+}
+
+func (q *Queue) print(e *Entry) {
+	q.log.Info("audit", "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
+}
+
+// leaveOut counts an entry that will not be in the table. A stranger's name is only a claim, so it is not kept.
+func (q *Queue) leaveOut(e *Entry) {
+	if e.Kind == LoginRefused {
 		q.dropped.Add(1)
+	} else {
+		q.shares.count(e)
 	}
 }
 
@@ -180,6 +205,8 @@ func (q *Queue) Run(ctx context.Context, stamp func(Entry) Entry) {
 	const countEvery = 2 * time.Second
 	count := time.NewTicker(countEvery)
 	defer count.Stop()
+	countRoles := time.NewTicker(5 * countEvery) // less often, as there are more of them
+	defer countRoles.Stop()
 	for {
 		var batch []kv.Pair
 		select {
@@ -194,6 +221,15 @@ func (q *Queue) Run(ctx context.Context, stamp func(Entry) Entry) {
 			}
 			lost := stamp(Entry{Kind: Lost, Detail: fmt.Sprintf("%d entries are not in this table", n)})
 			batch = append(batch, lost.row())
+		case <-countRoles.C:
+			for _, lost := range q.shares.takeCounts(stamp(Entry{}).At) {
+				lost = stamp(lost)
+				q.print(&lost)
+				batch = append(batch, lost.row())
+			}
+			if len(batch) == 0 {
+				continue
+			}
 		}
 		for len(q.rows) > 0 && len(batch) < maxBatch {
 			batch = append(batch, <-q.rows)

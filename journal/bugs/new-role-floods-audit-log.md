@@ -1,0 +1,18 @@
+# A role with no privileges could fill the disks through the audit log, and push others' entries out
+
+Status: fixed.
+
+**How it showed.** A role cancelled its own idle session in a loop, or sent statements that were refused. Five nodes
+stored 120,000 entries in 8 s, and nothing expires. The queue was full meanwhile, so other roles' logins and refusals
+became part of a count that named nobody.
+
+**Cause.** Only refused logins had a bound, and the queue was first come, first served.
+
+**Fix.** On each node a role has a share for each kind of entry that belongs to no transaction: 16 MiB at once, and then
+4 KiB a second. The rest are counted under its name, address and kind, in the table and in the node's log. A quarter of
+the queue, which has grown by that much, is kept for roles that have made few entries.
+
+**Test.** `TestARoleCanAddOnlySoMuchToTheTable` and `TestAFloodLeavesRoomInTheQueueForOthers` in `sql/audit`.
+
+**Cost.** An application that logs in to one node over 30 times a second, for hours, has the further logins counted by
+address and not listed.
