@@ -13,6 +13,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"log/slog"
@@ -47,8 +48,10 @@ type Config struct {
 	WallClock func() time.Time
 	Node      base.NodeID
 	ClusterID string
-	Memory    int64        // the node's budget in bytes, of which statements may hold half
-	Log       *slog.Logger // for changes of privileges, and work taken over; may be nil
+	Memory    int64 // the node's budget in bytes, of which statements may hold half
+	// StatementMemory, unless it is zero, replaces that half.
+	StatementMemory int64
+	Log             *slog.Logger // for changes of privileges, and work taken over; may be nil
 	// AutoAnalyze has tables sampled in the background. Without it, plans change only with ANALYZE, as tests need.
 	AutoAnalyze bool
 }
@@ -110,7 +113,7 @@ func NewEngine(config Config) *Engine {
 	e.auditQueue = audit.NewQueue(config.DB, config.Log)
 	e.usage.Limit = maxTracked
 	e.statistics = statistics.NewCollector(config.DB, config.Cluster)
-	e.budget.Limit = config.Memory / 2
+	e.budget.Limit = cmp.Or(config.StatementMemory, config.Memory/2)
 	e.largePage.Bytes = int(config.Memory / 16)
 	e.maxCatalogBytes = max(config.Memory/32, 16<<20)
 	e.routines.Limit = int(max(config.Memory/32, 32<<20))

@@ -3,8 +3,10 @@ package sql
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"regionfast/internal/sql/budget"
+	"regionfast/internal/sql/catalog"
 )
 
 // This file is the last line of defence, for memory that the count (package budget) has missed. The node watches its
@@ -43,6 +45,65 @@ func (e *Engine) Relieve(excess int64) (stopped int) {
 	return stopped
 }
 
+const (
+	// A crowd is more than leastCrowd sessions of one role, which have been at their transactions for over crowdAge.
+	// Fewer cannot hold much without being culprits. Payments end sooner, and a crowd takes longer to gather.
+	leastCrowd = 16
+	crowdAge   = time.Second
+	// crowdBytes is what each of them is taken to hold.
+	crowdBytes = 256 << 10
+)
+
+// ThinCrowds is for memory that is spread over thousands of sessions, each within its allowances and too small for
+// Relieve. It stops the oldest transactions of the roles that have most, and returns how many. It cannot tell what they
+// hold, so it is only for a node that would otherwise run out of memory.
+func (e *Engine) ThinCrowds(excess int64) (stopped int) {
+	type member struct {
+		*Session
+		since time.Time
+	}
+	now := e.config.WallClock()
+	crowds := map[catalog.ID][]member{}
+	for _, s := range e.sessionList.all() {
+		a, running := s.look()
+		since := a.began
+		if since.IsZero() && running {
+			since = a.queried
+		}
+		switch held := s.account.Held(); {
+		case s.committing.Load():
+		case held >= leastCulprit: // Relieve stops it
+			excess -= held
+		case !since.IsZero() && now.Sub(since) > crowdAge:
+			crowds[s.loginRole] = append(crowds[s.loginRole], member{s, since})
+		}
+	}
+	for _, crowd := range crowds {
+		slices.SortFunc(crowd, func(a, b member) int { return a.since.Compare(b.since) })
+	}
+	byUser := map[string]int{}
+	for ; excess > 0; excess -= crowdBytes {
+		var largest []member
+		for _, crowd := range crowds {
+			if len(crowd) > len(largest) {
+				largest = crowd
+			}
+		}
+		if len(largest) <= leastCrowd {
+			break
+		}
+		oldest := largest[0]
+		crowds[oldest.loginRole] = largest[1:]
+		oldest.evict(true) // its stack would stay with its connection
+		byUser[oldest.user]++
+		stopped++
+	}
+	for user, count := range byUser {
+		e.config.Log.Warn("stopping many small sessions, as the node is short of memory", "user", user, "sessions", count)
+	}
+	return stopped
+}
+
 // evict cancels the session's statement. If it has none, or if firmly is set, it ends the connection.
 func (s *Session) evict(firmly bool) {
 	const patience = 5 // calls, for a statement to notice that it has been cancelled
@@ -66,5 +127,5 @@ func (s *Session) Evicted() error {
 	if s.evictions == 0 {
 		return nil
 	}
-	return budget.Exhausted().WithDetail("The node was short of memory, and this session was among the largest.")
+	return budget.Exhausted().WithDetail("Memory was short, and this session was among the largest, or one of a crowd.")
 }

@@ -215,7 +215,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	m.backlogs = backlog.New(backlog.Config{DB: m.core.DB(), Cluster: m.core.Cluster(), Folder: n.dir.NodeDir(),
 		Room: n.roomForBacklogs, Go: m.tasks.Go, Log: m.log})
 	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.backlogs, Groups: m.core.Groups(),
-		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true,
+		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true, StatementMemory: room.statements,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log})
 	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log, MaxSessions: room.sessions})
 	return m, nil
@@ -251,7 +251,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	if err := m.engine.Start(ctx); err != nil {
 		return fmt.Errorf("cannot load the catalog: %w", err)
 	}
-	go guardHeap(ctx, heapCeiling(n.cfg.Memory), m.engine.Relieve)
+	go divideMemory(n.cfg.Memory, usableMemory()).guardHeap(ctx, m.engine)
 	if id := *n.dir.Identity; !id.Served {
 		if err := m.beginForming(ctx, id.Regions); err != nil {
 			return err

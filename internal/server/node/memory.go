@@ -62,9 +62,10 @@ func usableMemory() int64 {
 // TuneRuntime fits Go's runtime to --memory and to the load until ctx ends, unless GOGC or GOMEMLIMIT say
 // otherwise. It acts on the whole process, which is why Run does not call it.
 func TuneRuntime(ctx context.Context, memory int64) {
+	room := divideMemory(memory, usableMemory())
 	go fitProcessors(ctx)
 	if memory >= 1<<30 { // they round a small node's memory up by too much
-		go useHugePages(ctx, min(heapLimit(memory, 0), 4<<30))
+		go useHugePages(ctx, min(heapLimit(memory, 0), room.heap, 4<<30))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(roomyPercent)
@@ -76,7 +77,8 @@ func TuneRuntime(ctx context.Context, memory int64) {
 		return
 	}
 	for ok := true; ok; ok = sleep(ctx, 500*time.Millisecond) {
-		debug.SetMemoryLimit(heapLimit(memory, liveBytes()))
+		live := liveBytes()
+		debug.SetMemoryLimit(room.fitHeap(heapLimit(memory, live), live))
 	}
 }
 

@@ -9,39 +9,66 @@ import (
 	"regionfast/internal/sql/pgwire"
 )
 
-// heapCeiling is the live heap above which a node stops its largest statements: --memory and what open transactions
-// may hold besides, or half of what the system allows if that is less. The other half is for garbage and the store.
-func heapCeiling(memory int64) int64 {
-	return min(memory+max(memory/4, txn.UsualMemory), systemMemory()/2)
-}
-
-// memoryLimits bound what clients can make a node hold, apart from their statements.
+// memoryLimits bound what clients can make a node hold.
 type memoryLimits struct {
+	statements   int64
 	transactions int64 // for the open ones of this node, and again for the locks that all nodes hold at it
 	sessions     int
+
+	heap int64 // with its garbage, which is collected more often to stay below this
+	// The node stops its largest sessions while the live heap is above ceiling, and crowds of small ones too while it
+	// is above lastCeiling.
+	ceiling, lastCeiling int64
 }
 
 // divideMemory fits the limits into what the system allows the process, less the store's part of --memory.
 func divideMemory(memory, system int64) memoryLimits {
 	const (
 		// A commit holds its rows as a request, a log entry, a record, claims and a batch of the store. With the garbage
-		// between them, that was up to six times what its transaction had counted.
+		// between them, that was up to six times what its transaction had counted. The seventh part is for statements.
 		commitCost = 7
 		// sessionBytes is the most that an idle session keeps uncounted, in its buffers, its stack and its allowance.
 		sessionBytes = 256 << 10
 	)
-	free := max(system-memory/8*3, minMemory)
+	// The store asks for 3/8 of --memory. Once it is full, the gaps in the C heap bring that to about half.
+	free := max(system-memory/2, minMemory)
+	// An eighth is left for the program, the parser and the gaps in the heap.
+	heap := max(free-system/8, minMemory)
+	lastCeiling := min(system/2, heap/4*3)
 	return memoryLimits{
+		heap:         heap,
+		ceiling:      min(memory+max(memory/4, txn.UsualMemory), lastCeiling),
+		lastCeiling:  lastCeiling,
+		statements:   min(memory/2, free/commitCost),
 		transactions: min(max(memory/4, txn.UsualMemory), free/commitCost),
 		sessions:     int(min(free/2/sessionBytes, pgwire.MaxSessions)),
 	}
 }
 
-// guardHeap calls relieve, with how much too large the live heap is, for as long as it is above a ceiling.
-func guardHeap(ctx context.Context, ceiling int64, relieve func(excess int64) (stopped int)) {
+// fitHeap lowers a limit for the collector to what the system has room for. An eighth of garbage is always allowed.
+func (l memoryLimits) fitHeap(limit, live int64) int64 { return min(limit, max(l.heap, live+live/8)) }
+
+// reliever is the SQL engine. Each method takes how much too large the live heap is.
+type reliever interface {
+	Relieve(excess int64) (stopped int)
+	ThinCrowds(excess int64) (stopped int)
+}
+
+// relieve stops sessions if the live heap is above a ceiling.
+func (l memoryLimits) relieve(engine reliever, live int64) (stopped int) {
+	if live > l.lastCeiling { // first, while the large ones still hold what they explain of it
+		stopped += engine.ThinCrowds(live - l.lastCeiling)
+	}
+	if live > l.ceiling {
+		stopped += engine.Relieve(live - l.ceiling)
+	}
+	return stopped
+}
+
+// guardHeap watches the live heap until ctx ends.
+func (l memoryLimits) guardHeap(ctx context.Context, engine reliever) {
 	for sleep(ctx, 100*time.Millisecond) {
-		excess := liveBytes() - ceiling
-		if excess > 0 && relieve(excess) > 0 {
+		if l.relieve(engine, liveBytes()) > 0 {
 			sleep(ctx, 100*time.Millisecond) // for them to stop
 			runtime.GC()                     // or the same reading would stop others
 		}

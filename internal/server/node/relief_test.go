@@ -8,8 +8,8 @@ func TestLimitsFitWhatTheSystemAllows(t *testing.T) {
 		memory, system, transactions int64 // in MiB
 		sessions                     int
 	}{
-		{512, 1536, 192, 2688},
-		{1920, 2560, 262, 3680},
+		{512, 1536, 182, 2560},
+		{1920, 2560, 228, 3200},
 		{512, 64 << 10, 1024, 20_000},
 		{16 << 10, 64 << 10, 4096, 20_000},
 		{4096, 1024, 9, 128}, // --memory is more than there is

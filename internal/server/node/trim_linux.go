@@ -4,9 +4,24 @@ package node
 #include <stdlib.h>
 #ifdef __GLIBC__
 #include <malloc.h>
+#include <sys/resource.h>
 static void trim(void) { malloc_trim(0); }
+
+// ulimit counts the most that each arena has ever held, whatever has been trimmed since. With an arena for each thread,
+// a full store took half as much again as it asked for. So under such a limit all threads share one. That must be set
+// before there is a second thread.
+static int shared;
+__attribute__((constructor)) static void share_arena(void) {
+	struct rlimit data, all;
+	if (getrlimit(RLIMIT_DATA, &data) == 0 && getrlimit(RLIMIT_AS, &all) == 0 &&
+		(data.rlim_cur != RLIM_INFINITY || all.rlim_cur != RLIM_INFINITY)) {
+		shared = mallopt(M_ARENA_MAX, 1);
+	}
+}
+static int one_arena(void) { return shared; }
 #else
 static void trim(void) {}
+static int one_arena(void) { return 1; }
 #endif
 */
 import "C"
@@ -28,6 +43,9 @@ func trimCHeap(ctx context.Context, memory int64) {
 		}
 	}
 }
+
+// hasOneArena reports whether all threads share the C heap.
+func hasOneArena() bool { return C.one_arena() == 1 }
 
 // residentBytes returns the process's resident memory, or zero if that cannot be told.
 func residentBytes() int64 {

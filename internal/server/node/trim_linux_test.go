@@ -43,6 +43,20 @@ func TestANodeNearItsAllowanceReturnsTheCHeapsFreePages(t *testing.T) {
 	}
 }
 
+func TestUnderUlimitAllThreadsShareTheCHeap(t *testing.T) {
+	if os.Getenv("REGIONFAST_TEST_ALONE") != "" {
+		if !hasOneArena() {
+			t.Error("each thread has an arena of its own")
+		}
+		return
+	}
+	alone := exec.Command("sh", "-c", `ulimit -S -d 8000000; exec "$0" "$1"`, os.Args[0], "-test.run=^"+t.Name()+"$")
+	alone.Env = append(os.Environ(), "REGIONFAST_TEST_ALONE=1")
+	if out, err := alone.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
 // fragmentCHeap leaves about so many free bytes in the C heap, between blocks that are still in use. It fills two of
 // Pebble's caches by turns, and drops one.
 func fragmentCHeap(t *testing.T, bytes int) {

@@ -3,7 +3,8 @@
 //	Pool (half of --memory) <-- Account (one session) <-- Share (a running statement, a cursor, the settings, ...)
 //
 // The first Allowance bytes of each Share are free. So a small transaction never touches the counter that all sessions
-// share, and never fails because another session has taken all the memory.
+// share, and never fails because another session has taken all the memory. Only so many Shares at once have the whole
+// Allowance, or thousands of sessions could fill a node with those alone. The others have the SmallAllowance.
 //
 // The counts are estimates, and some memory escapes them. Package sql has a last line of defence for that (relief.go).
 // The rows that open transactions hold are counted apart, by package txn.
@@ -27,7 +28,12 @@ const (
 type Pool struct {
 	Limit int64
 	used  atomic.Int64
+
+	allowances atomic.Int64 // how many Shares have the whole Allowance
 }
+
+// leastAllowances is how many whole Allowances even the smallest Pool has: 64 MiB. A larger one has as much as its Limit.
+const leastAllowances = 256
 
 // Used returns how much has been taken.
 func (p *Pool) Used() int64 { return p.used.Load() }
@@ -74,13 +80,28 @@ type Account struct {
 	scratch      Share // the working space of the function that is running
 	scratchBytes int
 	refusals     int
+	allowances   int64 // its part of the Pool's
 }
 
 // Refusals counts the times that the Pool has refused the session.
 func (a *Account) Refusals() int { return a.refusals }
 
 // Close gives back whatever the session's Shares still hold. None of them may be used afterwards.
-func (a *Account) Close() { a.Pool.Release(a.held.Swap(0)) }
+func (a *Account) Close() {
+	a.Pool.Release(a.held.Swap(0))
+	a.Pool.allowances.Add(-a.allowances)
+	a.allowances = 0
+}
+
+// takeAllowance reports whether one more of the session's Shares may have the whole Allowance.
+func (a *Account) takeAllowance() bool {
+	if a.Pool.allowances.Add(1) > max(a.Pool.Limit/Allowance, leastAllowances) {
+		a.Pool.allowances.Add(-1)
+		return false
+	}
+	a.allowances++
+	return true
+}
 
 // Held returns how much the session has taken from the Pool. Any goroutine may call it.
 func (a *Account) Held() int64 { return a.held.Load() }
@@ -129,11 +150,15 @@ func (a *Account) ReleaseScratch() int {
 // Share is what one holder has taken from an Account. The zero Share has taken nothing.
 type Share struct {
 	Small bool // it has only the SmallAllowance
+	Whole bool // it has no allowance
 	taken int
+	large bool // it has been given the whole Allowance
 }
 
 func (s *Share) allowance() int {
-	if s.Small {
+	if s.Whole {
+		return 0
+	} else if !s.large {
 		return SmallAllowance
 	}
 	return Allowance
@@ -150,6 +175,12 @@ func (s *Share) Cover(a *Account, bytes int) error {
 func (s *Share) grow(a *Account, bytes int) error {
 	if a == nil {
 		return nil
+	}
+	if !s.Small && !s.Whole && !s.large {
+		s.large = a.takeAllowance()
+		if bytes <= s.taken+s.allowance() {
+			return nil
+		}
 	}
 	more := int64(bytes - s.taken)
 	err := a.Pool.Take(more)
@@ -168,6 +199,11 @@ func (s *Share) grow(a *Account, bytes int) error {
 
 // Shrink gives back what a holder of so many bytes in all no longer needs.
 func (s *Share) Shrink(a *Account, bytes int) {
+	if s.large && bytes <= SmallAllowance {
+		s.large = false
+		a.allowances--
+		a.Pool.allowances.Add(-1)
+	}
 	if bytes <= s.allowance() {
 		bytes = 0
 	}

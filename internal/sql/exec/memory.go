@@ -38,11 +38,15 @@ func (c *Context) makeRoomFor(p *Plan) error {
 	if c.height > MaxHeight {
 		return ErrTooDeep()
 	}
-	more := p.Bytes - c.planBytes // a Context also runs the plans of foreign keys' actions, one after another
+	bytes := p.Bytes
+	if c.depth > freeNesting {
+		bytes += callBytes
+	}
+	more := bytes - c.planBytes // a Context also runs the plans of foreign keys' actions, one after another
 	if more <= 0 {
 		return nil
 	}
-	c.planBytes = p.Bytes
+	c.planBytes = bytes
 	return c.Grow(more)
 }
 

@@ -25,6 +25,9 @@ const maxNesting = 200
 // usualNesting is enough for a function that calls another, whose statement fires a trigger.
 const usualNesting = 3
 
+// A call that is deeper than freeNesting has no free memory at all, and counts callBytes for its stack.
+const freeNesting, callBytes = 8, 8 << 10
+
 // nesting is a Context's place among those that are running.
 type nesting struct {
 	plan     *Plan // while its operators run
@@ -45,6 +48,7 @@ func (c *Context) Inner(volatile bool) (*Context, error) {
 	}
 	inner := &Context{Env: c.Env, Session: c.Session, nesting: nesting{outer: c, depth: c.depth + 1, volatile: volatile}}
 	inner.share.Small = inner.depth > usualNesting // or the free memory of each level would add up
+	inner.share.Whole = inner.depth > freeNesting
 	return inner, nil
 }
 
