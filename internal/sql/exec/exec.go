@@ -181,6 +181,7 @@ type Context struct {
 	writes    writeSet
 	aside     kv.Txn // of the running LockRows
 	overran   bool   // see NoteOverrun
+	spoiled   error  // see spoil
 	ticks     uint
 	used      int64         // bytes that the statement holds
 	planBytes int           // the part of used that is for the plan itself
@@ -248,7 +249,16 @@ func (c *Context) runRoot(p *Plan, emit func() error) (err error) {
 			c.dropLazy(cache)
 		}
 	}()
-	return c.metered(p.Root).Run(c, emit)
+	err = c.metered(p.Root).Run(c, emit)
+	return cmp.Or(err, c.spoiled)
+}
+
+// spoil notes that something which writes has failed, perhaps halfway. A key or a bound is often evaluated on trial, and
+// its error put aside until a row comes to it. That must not let the statement go on after such an error.
+func (c *Context) spoil(err error) {
+	if ownFault(err) && c.spoiled == nil {
+		c.spoiled = err
+	}
 }
 
 func (c *Context) prepare(slots, caches int) {
@@ -269,6 +279,7 @@ func (c *Context) finish() {
 	c.planBytes = 0
 	c.large = nil
 	c.triggers = nil
+	c.spoiled = nil
 	if cap(c.scratch) > 64<<10 {
 		c.scratch = nil
 	}
@@ -292,6 +303,9 @@ func (c *Context) tick() error {
 	c.ticks++
 	if c.ticks%ticksPerReport == 0 {
 		c.Env.Account().AddWork(ticksPerReport * bytesPerTick)
+	}
+	if c.spoiled != nil {
+		return c.spoiled
 	}
 	return c.Env.Interrupted()
 }

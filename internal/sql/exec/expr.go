@@ -159,11 +159,19 @@ func (e *Expr) convert(c *Context, from types.Value) (types.Value, error) {
 
 func (e *Expr) invoke(c *Context, args []types.Value) (types.Value, error) {
 	defer c.pop(args)
-	results, err := c.Session.Call(c, e.Routine, args)
+	results, err := c.callRoutine(e.Routine, args)
 	if err != nil || len(results) == 0 {
 		return types.Null, err
 	}
 	return c.keep(e, results[0], 0)
+}
+
+func (c *Context) callRoutine(r *catalog.Routine, args []types.Value) ([]types.Value, error) {
+	results, err := c.Session.Call(c, r, args)
+	if r.Volatility == catalog.Volatile {
+		c.spoil(err)
+	}
+	return results, err
 }
 
 // push evaluates arguments onto the stack, from which the caller pops them.

@@ -358,7 +358,7 @@ func (s SetCall) open(c *Context) (builtin.Next, error) {
 	if s.Call.Routine == nil {
 		return s.openBuiltin(c, slices.Clone(args))
 	}
-	results, err := c.Session.Call(c, s.Call.Routine, args)
+	results, err := c.callRoutine(s.Call.Routine, args)
 	if err != nil {
 		return nil, err
 	}

@@ -107,6 +107,9 @@ func (t *CTE) rows(c *Context) (*buffer, error) {
 	if err == nil {
 		err = c.queueAll(t.Triggers)
 	}
+	if t.Modifies {
+		c.spoil(err)
+	}
 	if err != nil { // as in a rehearsal, after which it runs again
 		rows.free(c)
 		c.caches[t.Cache] = nil
