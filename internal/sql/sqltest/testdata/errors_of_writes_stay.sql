@@ -1,5 +1,6 @@
 # A partition is ruled out by evaluating a key on trial. An error of something that writes must not be put aside then.
-CREATE TABLE p (id int, v int) PARTITION BY RANGE (id); CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (9)
+CREATE TABLE p (id int, v int) PARTITION BY RANGE (id); CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (9); CREATE TABLE p2 PARTITION OF p DEFAULT
+	CREATE TABLE
 	CREATE TABLE
 	CREATE TABLE
 CREATE TABLE paid (id int PRIMARY KEY, n int CHECK (n < 5)); INSERT INTO paid VALUES (1, 0)
@@ -8,13 +9,11 @@ CREATE TABLE paid (id int PRIMARY KEY, n int CHECK (n < 5)); INSERT INTO paid VA
 CREATE FUNCTION half() RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE paid SET n = n + 1; RETURN 1 / 0; END $$
 	CREATE FUNCTION
 SELECT * FROM p WHERE id = (SELECT half())
-	id:int4 | v:int4
-	SELECT 0
+	ERROR 22012
 CREATE FUNCTION halves() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN UPDATE paid SET n = n + 1; RAISE 'no'; END $$
 	CREATE FUNCTION
 SELECT * FROM p WHERE id = (SELECT * FROM halves())
-	id:int4 | v:int4
-	SELECT 0
+	ERROR P0001
 TABLE paid
 	id:int4 | n:int4
 	1 | 0
