@@ -9,10 +9,12 @@ leaseholder, and never got one.
 that newer range was already on its node. Such a replica needs a snapshot, and no other survivor had got that far. It
 won every bid, and could never apply its log.
 
-**Fix.** After 15 s with no snapshot, it carries on from just before the merge, and logs that. The range on its right
-thaws.
+**Fix.** After 15 s with no snapshot, it bids for the merged keys too. It takes the merge's rows up to the first newer
+range that any survivor has, and carries on from there. A first version stopped before the merge, and review found that
+those rows could then be lost, however old.
 
 **Test.** `TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot` in `kv/replica`. The seed passes.
 
-**Cost.** In this case `recover` also gives up that range's commits since the merge, although the survivor's log had
-them. To apply them would write old rows over the newer range.
+**Cost.** In this case `recover` gives up the entries after the merge, although the survivor's log has them, and logs
+that. To apply them would write old rows over the newer range. Merged keys beyond that range start again empty if no
+survivor has a replica of them.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -61,6 +62,17 @@ func decodeChunk(data []byte, within base.Span) (*chunk, error) {
 		}
 	}
 	return &k, nil
+}
+
+// CutChunk returns the part of a span's only chunk that comes before a key.
+func CutChunk(data []byte, within base.Span, end base.Key) ([]byte, error) {
+	k, err := decodeChunk(data, within)
+	if err != nil {
+		return nil, err
+	}
+	_, k.to = bounds(base.Span{Start: within.Start, End: end})
+	k.versions = slices.DeleteFunc(k.versions, func(v storedVersion) bool { return compare(v.key, k.to) >= 0 })
+	return k.encode(len(data)), nil
 }
 
 // Export is a span's versions as they were at one moment. It holds no memtable or file between

@@ -271,13 +271,17 @@ func (r *replica) canApply(e *raftpb.Entry) bool {
 	return r.shard.hold(merged)
 }
 
-func (r *replica) applyMerge(command *state.Command) {
-	s := r.shard
-	b := command.MergePayload
+// importMerged writes some or all of a merge's rows. The range holds their keys.
+func (s *shard) importMerged(b *state.MergePayload, rows []byte) {
 	s.rows.commit()
 	s.store.raiseGCThreshold(b.GCThreshold)
-	assert.NoError(s.cfg.Rows.Import(b.Rows, b.Descriptor.Span, b.GCThreshold), "merging rows")
+	assert.NoError(s.cfg.Rows.Import(rows, b.Descriptor.Span, b.GCThreshold), "merging rows")
 	s.rows.reader.Refresh()
+}
+
+func (r *replica) applyMerge(command *state.Command) {
+	s := r.shard
+	s.importMerged(command.MergePayload, command.MergePayload.Rows)
 	r.state.Merge(command)
 	// Saved at once, or a restart might find the ranges that later split off, and this one yet to merge.
 	save(s.rows.batch, r.state)

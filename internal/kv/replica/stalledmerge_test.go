@@ -8,32 +8,57 @@ import (
 	"regionfast/internal/kv/replica/state"
 )
 
+// Range 2 was merged into this one, and range 3 has split off since. This node has dropped the first for the second.
 func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
-	for generation, givesUp := range map[uint64]bool{0: false, 9: true} {
-		w := newStill(t)
-		w.descriptor.Span.End = "m"
-		right := &directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}}
-		merged := w.descriptor.Next()
-		merged.Span = base.Everything
-		payload := &state.MergePayload{State: state.New(right)}
-		r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
-		// An older holder is about to be evicted. A newer one has split off since, and stays.
-		w.store.spans.set(&directory.Descriptor{ID: 3, Generation: generation, Span: base.Span{Start: "p", End: base.MaxKey}})
-		committed := r.log.LastIndex()
-		r.raft.LearnCommit(r.term(), committed)
-		r.becomeSoleVoter(heldSpan{})
-		if w.snapshots.incoming[1] != nil {
-			t.Fatal("it has left the other survivors no time to send a snapshot")
-		}
-		w.now += snapshotOverdue
-		r.becomeSoleVoter(heldSpan{})
+	right := &directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}}
+	newer := &directory.Descriptor{ID: 3, Generation: 9, Span: base.Span{Start: "p", End: base.MaxKey}}
+	between := base.Span{Start: "m", End: "p"}
+	sender := newStill(t)
+	sender.rows.batch.Put("n", base.Version{Time: 1}, []byte("only in the merge"))
+	sender.rows.batch.Put("q", base.Version{Time: 1}, []byte("the newer range's business"))
+	sender.rows.commit()
 
-		seized := w.snapshots.incoming[1]
-		if (seized != nil) != givesUp {
-			t.Fatalf("beside a holder of generation %d, it has carried on: %t", generation, seized != nil)
+	w := newStill(t)
+	w.descriptor.Span.End = "m"
+	merged := w.descriptor.Next()
+	merged.Span = base.Everything
+	payload := &state.MergePayload{State: state.New(right), Rows: sender.exported(right.Span)}
+	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
+	w.store.spans.set(newer)
+	noRows := w.exported(newer.Span)
+	committed := r.log.LastIndex()
+	r.raft.ForceCommit(committed)
+	clear(w.view.Peers)
+	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{2}, until: w.now + unsafeRecoveryTTL})
+	bid := func() *incoming {
+		r.tickRecoveryBid()
+		w.now += recoveryBidInterval
+		r.tickRecoveryBid()
+		for _, kind := range []messageKind{claiming, consenting} {
+			w.said(kind)
+			for _, m := range w.sent {
+				if m.Kind == kind {
+					w.dispatch(w.cfg.Self, m)
+				}
+			}
 		}
-		if givesUp && (seized.state.Descriptor.Span.End != "m" || seized.state.Applied <= committed) {
-			t.Errorf("it has %v at index %d", seized.state.Descriptor.Span, seized.state.Applied)
-		}
+		return w.snapshots.incoming[1]
+	}
+	if bid() != nil {
+		t.Fatal("it has left the other survivors no time to send a snapshot")
+	}
+	w.now += snapshotOverdue
+	seized := bid()
+	if seized == nil {
+		t.Fatal("it still waits")
+	}
+	if seized.state.Descriptor.Span.End != "p" || seized.state.Applied <= committed {
+		t.Errorf("it has %v at index %d", seized.state.Descriptor.Span, seized.state.Applied)
+	}
+	if string(w.exported(between)) != string(sender.exported(between)) {
+		t.Error("it has lost the merged rows")
+	}
+	if string(w.exported(newer.Span)) != string(noRows) {
+		t.Error("it has written to the newer range")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
@@ -58,6 +59,8 @@ type recoveryBid struct {
 	newer   heldSpan // the first range within its span that has split off without its knowing
 	// departed are survivors that it takes for members, and that have dropped their replicas.
 	departed []base.NodeID
+	// merge is the entry that it is stalled at, if no snapshot has come. It then bids for the merged keys too.
+	merge *state.Command
 }
 
 // Force is the operator's word that the nodes which are not live now will not be back. For a minute, on all
@@ -185,6 +188,7 @@ func (r *replica) tickRecoveryBid() {
 	} else if s.now >= c.askAt {
 		// Not only the members are asked: this replica's idea of them may be old.
 		*c = recoveryBid{askAt: s.now + recoveryBidInterval, nonce: s.cfg.Host.Random(), waiting: slices.Clone(s.store.unsafeRecovery.Load().survivors)}
+		c.merge = r.overdueMerge()
 		for _, node := range c.waiting {
 			m := r.message(claiming, anyReplica(node))
 			last := r.log.Last()
@@ -192,6 +196,9 @@ func (r *replica) tickRecoveryBid() {
 			m.LogTerm = last.Term
 			m.Index = last.Index
 			m.Descriptor = r.state.Descriptor
+			if c.merge != nil {
+				m.Descriptor = c.merge.Descriptors[0]
+			}
 			r.send(m)
 		}
 	}
@@ -257,14 +264,15 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 	}
 	commit := r.lastHarmless(max(r.log.State().Commit, r.raft.Commit()))
 	r.raft.ForceCommit(commit)
-	if r.gone || r.state.Applied < commit && !r.mergeNeedsSnapshot() {
+	if r.gone {
 		return
-	} else if r.state.Applied < commit {
-		s.cfg.Logger.Warn("a range cannot apply a merge without the lost nodes; its commits since that merge are lost",
-			"range", r.of, "entries", commit-r.state.Applied)
+	}
+	seized := *r.state
+	if r.state.Applied < commit && !r.passMerge(&seized, newer) {
+		return
 	}
 
-	old, next := r.state.Descriptor, r.state.Descriptor.Next()
+	old, next := seized.Descriptor, seized.Descriptor.Next()
 	next.Generation = next.Generation + leap
 	if o := s.store.unsafeRecovery.Load(); o != nil {
 		next.Generation = max(next.Generation, o.number*leap+next.Generation%leap)
@@ -283,7 +291,6 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 	delete(s.claims, old.ID)
 
 	// It is a snapshot of itself, at an entry that no log has.
-	seized := *r.state
 	seized.Split(&state.Command{Descriptors: halves})
 	seized.Applied, seized.AppliedTerm = max(r.state.Applied, commit)+1, r.term()+leap
 	in := &incoming{state: &seized}
@@ -294,22 +301,43 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 	s.install(r, in, r.message(chunk, r.id))
 }
 
-// mergeNeedsSnapshot reports whether the next entry is a merge of keys that a newer range holds on this node: see
-// canApply. A survivor that has applied the merge would have sent the snapshot by now.
-func (r *replica) mergeNeedsSnapshot() bool {
+// overdueMerge returns the merge that the replica has long been stalled at, or nil. A newer range holds some of its keys
+// on this node: see canApply. A survivor that has applied the merge would have sent a snapshot by now.
+func (r *replica) overdueMerge() *state.Command {
 	s := r.shard
 	if r.stall == nil || s.now-r.stall.since < snapshotOverdue || s.snapshots.incoming[r.of] != nil {
-		return false
+		return nil
 	}
 	entries, err := r.log.Entries(r.state.Applied+1, r.state.Applied+2, consensus.MaxAppendBytes)
 	assert.NoError(err, "reading the log")
 	if !isKind(&entries[0], state.Merge) {
+		return nil
+	}
+	return new(commandOf(&entries[0]))
+}
+
+// passMerge does as much of the bid's merge as lies before a newer range, since nobody else may have those rows. It gives
+// up the entries after it, which would write old rows over that range. It returns false if this is not the time.
+func (r *replica) passMerge(seized *state.State, newer heldSpan) bool {
+	s := r.shard
+	bid := s.claims[r.of]
+	if bid == nil || bid.merge == nil || newer.by == 0 || bid.merge.Descriptors[0].Generation <= seized.Descriptor.Generation {
 		return false
 	}
-	merged := commandOf(&entries[0]).Descriptors[0]
-	return slices.ContainsFunc(s.store.spans.within(merged.Span), func(h heldSpan) bool {
-		return h.by != r.of && h.generation > merged.Generation
-	})
+	if right := bid.merge.MergePayload; newer.Start > right.Descriptor.Span.Start {
+		kept := *bid.merge.Descriptors[0]
+		kept.Span.End = newer.Start
+		if !s.hold(&kept) {
+			return false
+		}
+		rows, err := mvcc.CutChunk(right.Rows, right.Descriptor.Span, newer.Start)
+		assert.NoError(err, "cutting a merge's rows")
+		s.importMerged(right, rows)
+		seized.Merge(bid.merge)
+	}
+	s.cfg.Logger.Warn("a range cannot apply a merge without the lost nodes; its commits since that merge are lost",
+		"range", r.of)
+	return true
 }
 
 // recovered reports whether the range, or one that it came from, has been through an unsafe recovery.
