@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"context"
 	"errors"
 	"fmt"
 )
@@ -23,7 +24,7 @@ var (
 	ErrTooOld        = errors.New("snapshot too old")                                            // 72000
 	ErrUnknownRegion = errors.New("no node is in that region")                                   // 22023
 	// ErrClientGone is the cause of a cancellation, when the reason is that the client has closed its connection.
-	ErrClientGone = errors.New("the client has gone")
+	ErrClientGone = fmt.Errorf("%w: the client has gone", context.Canceled)
 	// ErrWrongAssumption never reaches a client: see Options.Optimistic.
 	ErrWrongAssumption = errors.New("a guess was wrong")
 )
