@@ -17,3 +17,13 @@ func TestATableIsFollowedFromACommitThatSendsNoneOfItsRows(t *testing.T) {
 		[2]string{"INSERT INTO parent VALUES (2)", "I part[2]"},
 	)
 }
+
+func TestARowIsNotSentForAPublicationThatIsMadeAnewAfterIt(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p")
+	n.expectFeed(
+		[2]string{"INSERT INTO t VALUES (1); DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t", ""},
+		[2]string{"INSERT INTO t VALUES (2); DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t", "I t[2]"},
+	)
+}

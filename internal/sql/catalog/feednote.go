@@ -96,7 +96,7 @@ func (e exposure) matches(other exposure) bool {
 	return e.within(other) && other.within(e) && (sameName || e.publications == nil)
 }
 
-// turn is a statement that has changed the exposure of some tables.
+// turn is a statement that has changed the exposure of some tables, or has dropped or renamed a publication.
 type turn struct {
 	before, after *Snapshot
 	tables        []ID
@@ -106,6 +106,7 @@ type turn struct {
 // its place among the transaction's others, and is undone with them.
 func (p *Pin) NoteTurn(txn kv.Txn, before *Snapshot) {
 	t := turn{before: before.Unnoted(), after: p.Snapshot().Unnoted()}
+	wrote := false
 	for id, object := range t.before.objects {
 		table, ok := object.(*Table)
 		if !ok || IsSystem(table) || table.Kind != Stored || table.Primary == nil {
@@ -114,18 +115,32 @@ func (p *Pin) NoteTurn(txn kv.Txn, before *Snapshot) {
 		if !txn.Holds(table.Primary.Span()) && !replacesRows(p.cached.Snapshot, table) {
 			continue
 		}
+		wrote = true
 		was, now := exposureOf(t.before, id), exposureOf(t.after, id)
 		if !was.matches(now) || was.name != "" && now.name == "" {
 			t.tables = append(t.tables, id)
 		}
 	}
-	if t.tables == nil {
+	if t.tables == nil && !(wrote && t.endsPublication()) {
 		return
 	} else if p.turns == nil {
 		p.turns = map[kv.Savepoint]turn{}
 	}
 	p.turns[txn.Savepoint()] = t
 	txn.Put(FeedNoteKey, nil)
+}
+
+// endsPublication reports whether a publication has lost its name. What was written until then must not count as written
+// while it was missing.
+func (t turn) endsPublication() bool {
+	for _, database := range All[*Database](t.before) {
+		for _, p := range database.Publications {
+			if t.after.Publication(database.ID, p.Name) == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // replacesRows reports whether a table has been truncated or rewritten since some catalog, which needs no write.
