@@ -328,6 +328,7 @@ type Expand struct {
 type SetCall struct {
 	Call  *Expr
 	Slots []Slot
+	Cache int // if not 0, it is made only once in the statement, as PostgreSQL does in FROM, and its result is kept here
 }
 
 // Parts implements Node.
@@ -342,7 +343,7 @@ func (e *Expand) Parts() Parts {
 
 func (s SetCall) open(c *Context) (builtin.Next, error) {
 	if !s.Call.ReturnsSet() {
-		v, err := s.Call.Eval(c)
+		v, err := s.result(c, s.Call.Eval)
 		values := []types.Value{v}
 		return func() (next []types.Value, _ error) {
 			next = values
@@ -350,19 +351,23 @@ func (s SetCall) open(c *Context) (builtin.Next, error) {
 			return next, nil
 		}, err
 	}
-	args, err := c.push(s.Call.Args)
-	if err != nil {
-		return nil, err
-	}
-	defer c.pop(args)
 	if s.Call.Routine == nil {
+		args, err := c.push(s.Call.Args)
+		if err != nil {
+			return nil, err
+		}
+		defer c.pop(args)
 		return s.openBuiltin(c, slices.Clone(args))
 	}
-	results, err := c.callRoutine(s.Call.Routine, args)
+	all, err := s.result(c, s.allRows)
 	if err != nil {
 		return nil, err
 	}
+	results := all.List()
 	size := SizeOf(results)
+	if s.Cache != 0 { // allRows has counted them, until the statement ends
+		size = 0
+	}
 	return func() (next []types.Value, _ error) {
 		if len(results) == 0 {
 			return nil, c.Grow(-size)
@@ -371,6 +376,28 @@ func (s SetCall) open(c *Context) (builtin.Next, error) {
 		results = results[1:]
 		return next, nil
 	}, c.Grow(size)
+}
+
+// result makes the call, unless its result is kept.
+func (s SetCall) result(c *Context, compute func(*Context) (types.Value, error)) (types.Value, error) {
+	if s.Cache == 0 {
+		return compute(c)
+	}
+	return c.once(s.Cache, compute)
+}
+
+// allRows calls a routine, and returns its rows as a list.
+func (s SetCall) allRows(c *Context) (types.Value, error) {
+	args, err := c.push(s.Call.Args)
+	if err != nil {
+		return types.Null, err
+	}
+	defer c.pop(args)
+	rows, err := c.callRoutine(s.Call.Routine, args)
+	if err == nil && s.Cache != 0 {
+		err = c.Grow(SizeOf(rows))
+	}
+	return types.NewList(rows), err
 }
 
 // openBuiltin goes on counting the function's working space, since many make all their rows at once.

@@ -77,6 +77,9 @@ func bracketed(statement *pg.Node) *pg.Node {
 	statement = proto.CloneOf(statement)
 	var operands []*pg.Node
 	Each(statement, func(n *pg.Node) {
+		if whole := n.GetAIndirection().GetArg(); whole != nil && whole.GetColumnRef() == nil {
+			operands = append(operands, whole)
+		}
 		switch part := n.Node.(type) {
 		case *pg.Node_TypeCast: // or else 't'::boolean comes out as true
 			if part.TypeCast.Arg.GetAConst() != nil {

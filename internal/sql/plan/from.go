@@ -247,6 +247,11 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 			}
 		}
 	}
+	for i, call := range expand.Calls {
+		if volatile(call.Call) && reads(call.Call).empty() {
+			expand.Calls[i].Cache = b.newCache()
+		}
+	}
 	r.scalar = len(r.columns) == 1 && !f.Ordinality && spread.Exprs == nil
 	if f.Ordinality {
 		expand.Ordinality = b.newSlot()
@@ -377,6 +382,7 @@ func (b *builder) join(j *pg.JoinExpr, outer, lateral *scope) item {
 	}
 	r := &relation{columns: result.columns}
 	for _, inner := range result.relations {
+		r.joined = slices.Concat(r.joined, inner.joined, []*relation{inner})
 		r.scans = append(r.scans, inner.scans...)
 		r.noLocks = cmp.Or(r.noLocks, inner.noLocks)
 		r.working = r.working || inner.working
@@ -410,7 +416,6 @@ func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, resul
 			names = append(names, c.name)
 		}
 	}
-	project := &exec.Project{Input: join}
 	var merged []*column
 	var conditions []*expr
 	for i, name := range names {
@@ -434,13 +439,13 @@ func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, resul
 		} else if j.Jointype == pg.JoinType_JOIN_FULL {
 			value = &expr{Op: exec.Coalesce, Type: t, Args: both}
 		}
+		domain := commonDomain(l.ref(), r.ref())
 		c := &column{typ: t, slot: value.Slot}
 		if value.Op != exec.Column {
-			c = b.projected(project, value)
-			result.root = project
+			c = &column{typ: t, computed: copiesOf(inDomain(value, domain))} // so that GROUP BY sees what it reads
 		}
 		c.name = name
-		c.domain = commonDomain(l.ref(), r.ref())
+		c.domain = domain
 		merged = append(merged, c)
 		result.columns = slices.DeleteFunc(slices.Clone(result.columns), func(c *column) bool { return c == l || c == r })
 	}

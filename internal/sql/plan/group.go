@@ -245,7 +245,11 @@ func (s *selection) checkGrouped(exprs, keys []*expr) {
 		}
 	}
 	byKey := map[slot]*catalog.Table{} // columns that have one value for a group only because of a primary key
+	relations := slices.Clone(s.scope.relations)
 	for _, r := range s.scope.relations {
+		relations = append(relations, r.joined...)
+	}
+	for _, r := range relations {
 		if r.table == nil || !r.table.HasPrimaryKey() {
 			continue
 		}
@@ -265,7 +269,7 @@ func (s *selection) checkGrouped(exprs, keys []*expr) {
 			grouped.add(c.slot)
 		}
 		for _, scan := range r.scans {
-			grouped.add(scan.Key)
+			grouped.add(scan.Key, scan.OID)
 		}
 	}
 	noteKeys := func(slots ...slot) {
@@ -368,7 +372,14 @@ func (s site) window(def *pg.WindowDef) *exec.Window {
 			return o
 		}
 	}
-	s.level.windows = append(s.level.windows, w)
+	// Windows with the same keys must see ties in the same order. So no other may sort the rows between them.
+	at := slices.IndexFunc(s.level.windows, func(o *exec.Window) bool {
+		return sameKeys(o.Partition, w.Partition) && sameKeys(o.Order, w.Order)
+	})
+	if at < 0 {
+		at = len(s.level.windows)
+	}
+	s.level.windows = slices.Insert(s.level.windows, at, w)
 	return w
 }
 

@@ -118,6 +118,9 @@ func counting(a *exec.Aggregate) *row.Pushdown {
 func grouping(a *exec.Aggregate, scan *exec.Scan) (g row.Grouping, _ bool) {
 	table := scan.Table
 	grouped := reads(a.Keys...)
+	if grouped.has(scan.OID) { // a range sends no such thing with a group
+		return g, false
+	}
 	if a.Keys == nil {
 		return g, true
 	} else if scan.Index != table.Primary || slices.ContainsFunc(a.Keys, func(e *expr) bool { return bare(e).Op != exec.Column }) {

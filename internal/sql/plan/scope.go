@@ -49,6 +49,7 @@ type relation struct {
 	columns      []*column
 	table        *catalog.Table // if it is one
 	scans        []*exec.Scan   // as in query
+	joined       []*relation    // that its alias hides, if it is a join
 	noLocks      string
 	working      bool        // as in cte
 	xmax         *column     // in the RETURNING of an upsert
