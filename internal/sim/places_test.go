@@ -202,3 +202,18 @@ func TestManyAdditionsThatHaveDrawnDoNotOutlastAMigration(t *testing.T) {
 		}
 	})
 }
+
+// All have shared locks on the same twenty rows when they come to draw, and one must take them all from the others.
+func TestAdditionsToManyRowsThatDrawDoNotDeadlock(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		keys := numberedKeys(20)
+		c.mustRunTo(nil, n, overwriting(keys...))
+		var events outbox
+		calls := c.sendMany(5, func() *order {
+			return &order{prompt: true, statements: []statement{addingToEach(keys), pausing(300 * ms), events.posting(ms)}}
+		})
+		c.within(6*second, "all commit", allCommitted(calls...))
+		c.mustHaveOrderedEvents(len(calls))
+	})
+}

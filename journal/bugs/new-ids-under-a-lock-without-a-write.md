@@ -19,6 +19,9 @@ additions take their rows' locks before it draws, and a refusal for a place key 
 A transaction with over 4,096 such rows makes no place key for those that it writes under real locks. If it loses such a
 lock to a failover, another that only locks the row can pass it.
 
+At first, transactions that added to twenty rows and then drew got `40P01`. Each waited for the others' shared locks, and
+overtook them on one row at a time. One that overtakes now does so on all the rows that it asks a range for.
+
 Three other ways were not built. To write the row again as it is would send the change feed an update that nobody made.
 Real locks for all would slow a hot account to three postings a second. A mark in the leaseholder's memory would have to
 survive splits, merges and failovers.
@@ -38,3 +41,7 @@ on one machine, one run of 10 s each, with an INSERT of a serial after the first
 | an UPDATE of one row that does not commute | 50, whole | 160 | 164 |
 | an addition to one row | 10, interactive | 28 | 3 |
 | an UPDATE of one row that does not commute | 10, interactive | 3 | 3 |
+
+With ten interactive clients that make transfers with serial entries, 10 s gave 39 commits against 289 if all pay one
+merchant, 50 against 261 among eight accounts, and 173 against 289 among fifty. Some sixty such clients on one account
+get `53000`. `CACHE 100` gets the old rate back, and so does an INSERT that comes before the UPDATEs.

@@ -174,10 +174,19 @@ func (p *Participant) overtake(request *Request) {
 	}
 	for _, q := range waiting {
 		if !urgent {
-			p.table.RevokeShared(q.blockedOn.Key, owner)
+			p.revokeSharers(q)
 		}
 		q.blockedOn = nil
 		p.Serve(q)
 	}
 	p.Wake()
+}
+
+// revokeSharers clears a waiting request's way. It may want many rows, and one wait overtakes only a few times.
+func (p *Participant) revokeSharers(q *Request) {
+	for i := range q.Items {
+		if it := &q.Items[i]; it.Mode == rpc.Write || it.Key == q.blockedOn.Key {
+			p.table.RevokeShared(it.Key, q.Owner)
+		}
+	}
 }
