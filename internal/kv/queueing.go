@@ -20,6 +20,25 @@ type Queueing struct {
 	// Unbounded is set once a run has turned out to be a schema change, or to use hundreds of rows. Such a transaction
 	// may well take long, and has too much to lose to be refused.
 	Unbounded bool
+
+	unanswered time.Duration // see NoteSilence
+}
+
+const (
+	// A wait for an answer that is longer than minOutage has met an outage. The first freeOutage of those, which is what
+	// one failover may take, cost a transaction none of its time to queue. The others leave it at least leftToQueue.
+	minOutage, freeOutage, leftToQueue = 2500 * time.Millisecond, 10 * time.Second, 5 * time.Second
+)
+
+// NoteSilence takes the length of a wait in which the transaction has heard nothing, not even who is in its way.
+func (q *Queueing) NoteSilence(length time.Duration) {
+	if q == nil || length <= minOutage {
+		return
+	}
+	q.unanswered += length
+	if counted := min(length, q.unanswered-freeOutage, MaxQueueing-leftToQueue-q.Spent); counted > 0 {
+		q.Spent += counted
+	}
 }
 
 // Reset readies it for the client's next transaction.

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"maps"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/sql/builtin"
@@ -94,6 +95,8 @@ func (s *Session) drawNext(table *catalog.Table) (n int64, err error) {
 	if pausedAt, paused := s.attempt.speculation.pauseClock(); paused {
 		defer s.attempt.speculation.resumeClock(pausedAt)
 	}
+	began := time.Now()
+	defer func() { s.queueing.NoteSilence(time.Since(began)) }()
 	key := table.SequenceKey()
 	if table.Sequence.Cache <= 1 && !s.allTemporary(table) { // no other session draws from a temporary one
 		n, err = s.drawInOrder(table)

@@ -30,7 +30,8 @@ To let a recall stop yielding to others after two tries changed nothing in the s
 
 **Test.** `TestNobodyWaits45sInACrowdOnSeveralHotRows` and the other scenarios in `sim/queueing_test.go`,
 `TestGroupsKeepAMemberThatIsSlowOnlyNowAndThen` in `sim`, `TestAQueueThatWouldTakeAMinuteRefusesItsLastClients` in
-`server/node`, and `TestAWholeTransactionIsNotRunAgainForMinutes` in `sql`.
+`server/node`, and `TestAWholeTransactionIsNotRunAgainForMinutes` in `sql`. `sql/queueing_test.go` and
+`sim/memberdraws_test.go` have a refused client's age, the search for an executor, and members that wait for a sequence.
 
 **Cost.** Availability: a transaction that would have waited for over 20 s now fails with `53000`, with no fault.
 With no fault, 50 clients got that up to five times in 4,400 payments. Runs with floods and faults had
@@ -77,4 +78,4 @@ These are all the runs of the outside ledger checker that were made for this bug
 | 290a277d | no fault, 7615 | 2,961 | 0 | 24 | two at once, then alone |
 
 The last hung payment, at the limit of 20 s, crossed two outages. Its time in search of an executor had not been counted,
-and now is. No limit counts an outage in full, so a payment that meets a long queue and several faults could still wait 45 s.
+and now is. [Several outages](new-outages-and-a-queue-add-up.md) now count too.

@@ -13,7 +13,8 @@ make the rows that it commits.
 value speculatively, and have the commit check that the position has not moved. That would help only while a single node
 draws.
 
-**Test.** The case "a serial" of the check that a transfer takes one round (D19), which is expected to fail.
+**Test.** `TestATransferWithASerialTakesOneRound` in `sql`, and the case "a serial" of the slow check that a transfer takes
+one round (D19). Both are expected to fail.
 
 **Cost.** None.
 

@@ -348,7 +348,11 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 			t.arrived = arrivals{storedBefore: t.storedBytes}
 		}
 		call.Signal = t.taskSignal()
+		heardAt := t.c.cfg.Host.Now()
 		call.Each = func(share rpc.Footprint, reply *rpc.Reply) error {
+			now := t.c.cfg.Host.Now()
+			t.options.Queueing.NoteSilence(now - heardAt)
+			heardAt = now
 			if reply.Status >= rpc.Busy {
 				return refusal(reply)
 			}
