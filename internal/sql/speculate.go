@@ -115,6 +115,14 @@ func (s *Session) startSpeculating() bool {
 	return true
 }
 
+// readClock is clock_timestamp(). A ledger may tell an account's latest entry by that, as it may by a serial.
+func (s *Session) readClock() time.Time {
+	if s.txn.kv != nil {
+		s.txn.kv.ReadClock()
+	}
+	return s.engine.config.WallClock()
+}
+
 // pauseClock stops the time limit of a speculative run, and reports whether resumeClock must follow.
 func (p *speculation) pauseClock() (pausedAt time.Time, paused bool) {
 	if !p.running() || !p.timer.Stop() {

@@ -512,6 +512,8 @@ func (t *txn) Drew(base.Key, base.Timestamp) {}
 
 func (t *txn) HoldRows(context.Context) error { return nil }
 
+func (t *txn) ReadClock() {}
+
 func (t *txn) WillLock(base.Key) {}
 
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {

@@ -21,6 +21,22 @@ import (
 // Drew is as in kv.Txn. A transaction that does not speculate relies on the versions of what it has seen anyway.
 func (t *Txn) Drew(sequence base.Key, behind base.Timestamp) {
 	t.claims.noteDraw(sequence, behind)
+	t.relyOnVersions(behind)
+}
+
+// ReadClock is as in kv.Txn. Whoever has committed in the past has read its own clock before now.
+func (t *Txn) ReadClock() {
+	if t.speculation == nil {
+		return
+	}
+	behind := t.speculation.notBefore
+	if now, ok := t.c.cfg.Clock.Now(); ok {
+		behind = now.Earliest
+	}
+	t.relyOnVersions(behind)
+}
+
+func (t *Txn) relyOnVersions(behind base.Timestamp) {
 	s := t.speculation
 	if s == nil || s.rows == s.drewAtRows && behind >= s.drewBehind || t.member != nil && t.member.rehearsing {
 		return

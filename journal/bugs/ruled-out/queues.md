@@ -14,3 +14,11 @@
   the commit checks that the parent exists.
 - **Ordered sequences caused the waits in an overload.** They lengthened them, and
   [were not the root](../new-overload-makes-payments-wait.md).
+- **`txid_current()` is out of order under a row's lock.** So it is in PostgreSQL, which gives a transaction its number
+  before it waits for the lock.
+- **Notifications come out of order under a lock.** They are rows of their transaction, sorted by commit and by place in
+  the group. An id in a payload is ordered like any other: `TestIdsThatAreDrawnUnderALockCommitInOrder` in `sim`.
+- **A transaction with no rival fails because leases move or ranges split.** Clients with tables of their own ran 243
+  migrations and large transactions, of up to 30,000 rows, beside 232 moves and splits of those tables. None failed.
+- **A whole migration had no answer for 90 s.** It scanned a busy table before its ALTER, which the guide says ends in
+  `40001`, and nine faults slowed its runs. It is run at most 16 times, and the guide says that it has no limit in time.

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"regionfast/internal/check/knownbug"
+)
+
+// The balance keeps coming back to what it was, so a run that is validated only by value outlasts later postings.
+func TestTimesRiseWithARunningBalanceThatComesBack(t *testing.T) {
+	n := nodeWithRows(t)
+	n.openSession("CREATE TABLE entries (at timestamptz DEFAULT clock_timestamp(), amount int, balance int)")
+	var posting sync.WaitGroup
+	for i := range 8 {
+		s := n.openSession()
+		posting.Go(func() {
+			for j := range 40 {
+				post := fmt.Sprintf(`WITH row AS (UPDATE rows SET v = v + %d WHERE id = 1 RETURNING v)
+					INSERT INTO entries (amount, balance) SELECT %[1]d, v FROM row`, (i+j)%2*2-1)
+				_, _ = s.conn.Exec(t.Context(), post) // one that fails leaves no entry
+			}
+		})
+	}
+	posting.Wait()
+	n.expect(`SELECT count(*) > 100 AND bool_and(balance = before + amount)
+		FROM (SELECT *, lag(balance) OVER (ORDER BY at) AS before FROM entries) e`, "t")
+}
+
+// In PostgreSQL each second transaction would wait for the first, and so see its event, or add a later one.
+func TestALockKeepsOutThoseThatOnlyShareOrAdd(t *testing.T) {
+	const insert = "INSERT INTO events DEFAULT VALUES"
+	const add = "UPDATE rows SET v = v + 1 WHERE id = 1; INSERT INTO stamps DEFAULT VALUES"
+	for name, each := range map[string]struct{ first, second string }{
+		"LOCK TABLE":      {insert, "LOCK TABLE events IN SHARE MODE"},
+		"FOR SHARE":       {"SELECT FROM rows WHERE id = 1 FOR SHARE;" + insert, "SELECT FROM rows WHERE id = 1 FOR UPDATE"},
+		"clock_timestamp": {add, add},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			n.openSession(createEvents, "CREATE TABLE stamps (at timestamptz DEFAULT clock_timestamp())", "BEGIN", each.first)
+			var symptom error
+			if _, code := n.openSession("BEGIN", "SET LOCAL lock_timeout = '20s'").try(each.second + "; COMMIT"); code == "" {
+				symptom = errors.New("it has committed ahead of the first")
+			}
+			knownbug.Expect(t, "new-shared-locks-order-nothing", symptom)
+		})
+	}
+}
