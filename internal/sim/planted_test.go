@@ -314,7 +314,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a fence opens before it is known", "", "kv/replica/participant/commit.go", "p.committedBarrier = max(p.committedBarrier, at)", ""},
 	{"a discarded row is a result", "AResultFromADiscarded", "kv/txn/deferred.go", "if got.Row == nil {", "if false {"},
 	{"a deadlock of upgrades is an error", "AdditionsThatAreReadBack", "kv/txn/deadlock.go", "case reply.Shared:", "case false:"},
-	{"shared locks are never revoked", "AdditionsThatAreReadBack", "kv/replica/participant/queue.go", "p.table.RevokeShared(q.blockedOn.Key, owner)", ""},
+	{"shared locks are never revoked", "AdditionsThatAreReadBack", "kv/replica/participant/queue.go", "p.revokeSharers(q)", ""},
 	{"an overtaken sharer takes its lock back", "AnOvertaken", "kv/replica/participant/queue.go", "q.blockedOn = nil\n\t\tp.Serve(q)", "p.Park(q)"},
 	{"overtaking has no bound", "OvertakingDoesNot", "kv/txn/deadlock.go", "min(t.wait.overtakes+1, maxOvertakes)", "0"},
 	{"a failed early recheck counts", "AnEarlyRecheck", "kv/txn/early.go", "early.held = err == nil", "early.held = err == nil || true"},
