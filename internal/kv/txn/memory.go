@@ -96,7 +96,7 @@ func (t *Txn) condense() {
 	for _, r := range t.reads {
 		if e := r.entry; e == nil {
 			scans = append(scans, r)
-		} else if e.put || e.delta != nil || e.asked || e.absent || e.exists {
+		} else if e.put || e.delta != nil || e.everWritten || e.claim != 0 || e.asked || e.absent || e.exists {
 			kept = append(kept, r)
 		} else {
 			scans = append(scans, read{span: base.Point(e.key), only: *cmp.Or(e.only, new(row.Member))})

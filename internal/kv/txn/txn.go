@@ -129,6 +129,7 @@ type entry struct {
 	placeOf *entry // the row, if this is a place key
 
 	write
+	everWritten bool // so the undo log may name it, although Hide has taken its write away
 }
 
 type write struct {
@@ -192,6 +193,7 @@ func (t *Txn) setWrite(e *entry, w write) {
 	t.bytes += len(w.row) + w.delta.Size()
 	w.after = t.Savepoint()
 	e.write = w
+	e.everWritten = true
 }
 
 // Put buffers a write.
