@@ -10,7 +10,8 @@ regression suite.
 first one's fields, or none.
 
 **Fix.** The common type takes each field from the branch that needs it (`types/unlike.go`). If no one type can show all
-branches, as with a date beside a timestamp, or fields of other names, the statement fails with `0A000`.
+branches, as with a date beside a timestamp, the statement fails with `0A000`. Fields of other names are refused only
+when they are made into JSON, which alone shows the names.
 
 **Test.** `unlike_records.sql` in `sqltest/testdata`.
 

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -113,7 +114,9 @@ func (w *jsonWriter) list(env *env, t *types.Type, list []value) {
 			w.value(env, t.Elem, v)
 			continue
 		}
-		if i < len(t.Fields) && t.Fields[i].Name != "" {
+		if i < len(t.Fields) && t.Fields[i].OtherNames {
+			w.err = cmp.Or[error](w.err, sqlerr.Unsupported("JSON of mixed records whose fields have unlike names"))
+		} else if i < len(t.Fields) && t.Fields[i].Name != "" {
 			w.quoted(t.Fields[i].Name)
 		} else {
 			w.quoted("f" + strconv.Itoa(i+1))

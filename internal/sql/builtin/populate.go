@@ -1,6 +1,8 @@
 package builtin
 
 import (
+	"slices"
+
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 	"regionfast/internal/sql/types/jsontext"
@@ -41,7 +43,7 @@ func init() {
 
 func takeRowType(f *Func) error {
 	f.Result = f.Args[0]
-	if f.Result.Fields == nil {
+	if f.Result.Fields == nil || slices.ContainsFunc(f.Result.Fields, func(f types.Field) bool { return f.OtherNames }) {
 		return sqlerr.Unsupported("%s for a record whose fields are not known", f.Name)
 	}
 	return nil

@@ -72,6 +72,8 @@ type Field struct {
 	Name   string
 	Type   *Type
 	Domain OID // whose base type Type is, or zero
+	// OtherNames says that in some of the records the field is not called Name: see unlike.go.
+	OtherNames bool
 }
 
 // The built-in types.

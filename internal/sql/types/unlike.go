@@ -21,11 +21,11 @@ func (t *Type) CanShow(other *Type) bool {
 	return true
 }
 
-// CanShowField is CanShow for one field of a record. JSON shows its name too.
+// CanShowField is CanShow for one field of a record. JSON shows its name too, and refuses a field with OtherNames.
 func (t *Type) CanShowField(i int, other Field) bool {
 	switch {
 	case i >= len(t.Fields):
-	case t.Fields[i].Name != other.Name:
+	case !t.Fields[i].OtherNames && (other.OtherNames || t.Fields[i].Name != other.Name):
 		return false
 	case t.Fields[i].Type.Kind == other.Type.Kind:
 		return t.Fields[i].Type.CanShow(other.Type)
@@ -61,8 +61,10 @@ func (t *Type) withFieldsFor(other *Type) *Type {
 		if i == len(fields) {
 			fields = append(fields, field)
 		} else if both := fields[i].Type.showingBoth(field.Type); both != fields[i].Type {
-			fields[i] = Field{Name: fields[i].Name, Type: both}
+			fields[i].Type = both
+			fields[i].Domain = 0
 		}
+		fields[i].OtherNames = fields[i].OtherNames || field.OtherNames || fields[i].Name != field.Name
 	}
 	if slices.Equal(fields, t.Fields) {
 		return t

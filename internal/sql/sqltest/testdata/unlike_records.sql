@@ -129,3 +129,29 @@ differs: select array[row(1,2)] || row(true,2);
 	ERROR 0A000
 differs: select to_json(r) from (select a r from (select 1 x) a union all select b from (select 2 y) b) s;
 	ERROR 0A000
+# Only JSON shows the names of the fields.
+select a from (select 1 x, date '2020-01-01' d) a union all select b from (select 2 y, date '2020-01-02' e) b;
+	a:record
+	(1,2020-01-01)
+	(2,2020-01-02)
+	SELECT 2
+select count(*) from (select a from (select 1 x) a except select b from (select 1 y) b) s;
+	count:int8
+	0
+	SELECT 1
+create function pair(out n int, out d date) language sql as $$select 1, date '2020-01-01'$$;
+	CREATE FUNCTION
+select coalesce(pair(), row(0, null)), case when false then pair() else (2, date '2020-01-02') end, array[pair()] || row(3, null::date);
+	coalesce:record | row:record | ?column?:_record
+	(1,2020-01-01) | (2,2020-01-02) | {"(1,2020-01-01)","(3,)"}
+	SELECT 1
+select to_json(coalesce(a, b)) from (select 1 x) a, (select 2 x) b;
+	to_json:json
+	{"x":1}
+	SELECT 1
+differs: select jsonb_agg(array[pair()] || row(3, null::date));
+	ERROR 0A000
+differs: select to_json(r) from (select a r from (select 1 x) a union all select coalesce(b, c) from (select 2 x) b, (select 3 y) c) s;
+	ERROR 0A000
+differs: select json_populate_record(case when random() < 0 then pair() else (2, date '2020-01-02') end, '{"n": 5}');
+	ERROR 0A000
