@@ -128,6 +128,8 @@ func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 		return
 	} else if index != nil {
 		fail(sqlerr.WrongObjectType, "cannot change schema of index %q", index.Name)
+	} else if moved.Kind == catalog.Sequence && moved.Sequence.OwnerTable != 0 {
+		fail(sqlerr.FeatureNotSupported, "cannot move an owned sequence into another schema")
 	}
 	for _, t := range d.tables() {
 		if t == moved || t.Kind == catalog.Sequence && t.Sequence.OwnerTable == moved.ID ||
