@@ -93,6 +93,9 @@ func (d *change) support(names []string, signature []types.OID) (_ catalog.Suppo
 	var candidates []*builtin.Func
 	routines := map[*builtin.Func]catalog.ID{}
 	found := d.Scope().FindRoutines(schema, name)
+	if schema == "" && hasBuiltIn(name, signature) {
+		found = slices.DeleteFunc(found, func(r *catalog.Routine) bool { return !d.Scope().PrecedesBuiltIns(r.Parent) })
+	}
 	// The choice below tells neither two composite types apart, nor a domain from its base.
 	isExact := func(r *catalog.Routine) bool { return slices.Equal(r.Signature(), signature) }
 	if i := slices.IndexFunc(found, isExact); i >= 0 {
@@ -126,6 +129,14 @@ func (d *change) support(names []string, signature []types.OID) (_ catalog.Suppo
 	}
 	refuse(returned.Is(types.Record) && returned.Composite == 0, "an aggregate whose function returns a table's row")
 	return catalog.Support{Name: name, Routine: routines[best[0]]}, returned.Declared(), !best[0].CalledOnNull
+}
+
+// hasBuiltIn reports whether a built-in function of some name takes exactly these types.
+func hasBuiltIn(name string, signature []types.OID) bool {
+	isSame := func(param *types.Type, oid types.OID) bool { return param.Declared() == oid }
+	return slices.ContainsFunc(builtin.Overloads(name), func(f *builtin.Func) bool {
+		return f.Aggregate == nil && slices.EqualFunc(f.Args, signature, isSame)
+	})
 }
 
 // takesOtherComposite reports whether a routine has a parameter of one composite type where an argument is of another.

@@ -31,3 +31,18 @@ SELECT in_cents(i::amount) FROM generate_series(1, 4) i
 	in_cents:int4
 	1000
 	SELECT 1
+# A built-in function comes before one of the user's, unless the path or the name says otherwise.
+CREATE FUNCTION gcd(int, int) RETURNS int LANGUAGE sql AS 'SELECT 99'
+	CREATE FUNCTION
+CREATE AGGREGATE built_in(int) (sfunc = gcd, stype = int, initcond = 0)
+	CREATE AGGREGATE
+CREATE AGGREGATE qualified(int) (sfunc = public.gcd, stype = int, initcond = 0)
+	CREATE AGGREGATE
+SET search_path = public, pg_catalog; CREATE AGGREGATE earlier(int) (sfunc = gcd, stype = int, initcond = 0); RESET search_path
+	SET
+	CREATE AGGREGATE
+	RESET
+SELECT built_in(g), qualified(g), earlier(g) FROM generate_series(1, 3) g
+	built_in:int4 | qualified:int4 | earlier:int4
+	1 | 99 | 99
+	SELECT 1
