@@ -12,7 +12,7 @@ still IMMUTABLE. A wider type was taken to leave every condition as it was.
 
 **Fix.** The implicit casts are written out first, as PostgreSQL does. The expressions are then checked as at their
 creation. A widening rewrites the table if one calls another routine than before, or passes the integer to a function
-that may depend on its width.
+that may depend on its width. A partition's CHECK is compared with its parent's by meaning, so it need not show the casts.
 
 **Test.** `retyped_definitions.sql` in `sqltest/testdata`.
 

@@ -22,6 +22,10 @@ func (d *change) textFor(t, from *catalog.Table, text string) string {
 	return exprText(d.borrowed(from, text, t), "", "")
 }
 
+func (d *change) sameExpr(t *catalog.Table, one, other string) bool {
+	return must(plan.SameExpr(d.Scope(), t, one, other))
+}
+
 // translated returns the columns of a table that have the names of some of another's.
 func translated(t, from *catalog.Table, ids []row.Column) (own []row.Column) {
 	for _, id := range ids {
@@ -98,7 +102,7 @@ func (d *change) inheritCheck(t, parent *catalog.Table, model *catalog.Check) {
 	own := *model
 	own.Expr = d.textFor(t, parent, model.Expr)
 	own.Uses = translated(t, parent, model.Uses)
-	if c, _, _ := constraintNamed(t, own.Name); c != nil && c.Expr == own.Expr {
+	if c, _, _ := constraintNamed(t, own.Name); c != nil && d.sameExpr(t, c.Expr, own.Expr) {
 		if c.NotValid && !model.NotValid {
 			d.validate(t.ID, c.ID)
 		}

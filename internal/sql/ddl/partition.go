@@ -106,7 +106,8 @@ func (d *change) createPartition(id catalog.ID, parent *catalog.Table, s *pg.Cre
 	}
 	d.addConstraints(id, slices.DeleteFunc(constraints, func(c *pg.Constraint) bool {
 		same, _, _ := constraintNamed(d.table(id), c.Conname) // PostgreSQL merges a CHECK with the parent's
-		return same != nil && c.RawExpr != nil && same.Expr == exprText(d.settled(d.table(id), c.RawExpr, nil), "", "")
+		return same != nil && c.RawExpr != nil &&
+			d.sameExpr(d.table(id), same.Expr, exprText(d.settled(d.table(id), c.RawExpr, nil), "", ""))
 	}), true)
 }
 
@@ -150,7 +151,7 @@ func (d *change) checkLikeParent(t, parent *catalog.Table) {
 	for _, model := range parent.Checks {
 		if c, _, _ := constraintNamed(t, model.Name); c == nil {
 			fail(sqlerr.DatatypeMismatch, "child table is missing constraint %q", model.Name)
-		} else if c.Expr != d.textFor(t, parent, model.Expr) {
+		} else if !d.sameExpr(t, c.Expr, d.textFor(t, parent, model.Expr)) {
 			fail(sqlerr.DatatypeMismatch, "child table %q has different definition for check constraint %q", t.Name, c.Name)
 		} else if c.NotValid && !model.NotValid {
 			fail(sqlerr.InvalidObjectDefinition, "constraint %q conflicts with NOT VALID constraint on child table %q", c.Name, t.Name)

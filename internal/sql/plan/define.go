@@ -61,6 +61,17 @@ func Define(in catalog.Scope, table *catalog.Table, n *pg.Node, clause string, a
 	})
 }
 
+// SameExpr reports whether two expressions of a table's definition differ at most in spelling, as in a cast that is implied.
+func SameExpr(in catalog.Scope, table *catalog.Table, one, other string) (bool, error) {
+	if one == other {
+		return true, nil
+	}
+	return build(Options{Scope: in}, func(b *builder) bool {
+		slots := b.newSlots(len(table.Columns))
+		return equal(b.tableExpr(table, slots, one), b.tableExpr(table, slots, other))
+	})
+}
+
 // dependsOnWidth reports whether one operation may give another result for a wider integer, as << and to_hex do.
 func dependsOnWidth(e *expr) bool {
 	if e.Op != exec.Call || flipped[e.Func.Name] != "" {

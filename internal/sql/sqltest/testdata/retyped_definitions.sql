@@ -87,3 +87,26 @@ ALTER TABLE of_domain ALTER a TYPE text
 	ALTER TABLE
 INSERT INTO of_domain VALUES ('10')
 	ERROR 23514 of_domain_a_check
+# A partition's CHECK need not spell out the casts that its parent's has come to show.
+CREATE TABLE whole (k int, n int CONSTRAINT half CHECK (n / 2.0 > 0), at timestamptz CONSTRAINT late CHECK (at > '2020-01-01')) PARTITION BY LIST (k)
+	CREATE TABLE
+ALTER TABLE whole ALTER n TYPE numeric
+	ALTER TABLE
+CREATE TABLE one (k int, n numeric CONSTRAINT half CHECK (n / 2.0 > 0), at timestamptz CONSTRAINT late CHECK (at > '2020-01-01'))
+	CREATE TABLE
+ALTER TABLE whole ATTACH PARTITION one FOR VALUES IN (1)
+	ALTER TABLE
+CREATE TABLE two PARTITION OF whole (CONSTRAINT half CHECK (n / 2.0 > 0)) FOR VALUES IN (2)
+	CREATE TABLE
+CREATE TABLE three (k int, n numeric CONSTRAINT half CHECK (n / 2.0 > 1), at timestamptz CONSTRAINT late CHECK (at > '2020-01-01'))
+	CREATE TABLE
+ALTER TABLE whole ATTACH PARTITION three FOR VALUES IN (3)
+	ERROR 42804
+CREATE TABLE four (k int, n numeric CONSTRAINT half CHECK (n / 2.0 > 0), at timestamptz CONSTRAINT late CHECK (at > '2019-01-01'))
+	CREATE TABLE
+ALTER TABLE whole ATTACH PARTITION four FOR VALUES IN (4)
+	ERROR 42804
+ALTER TABLE whole DROP CONSTRAINT half
+	ALTER TABLE
+INSERT INTO whole VALUES (2, -1)
+	INSERT 0 1
