@@ -21,6 +21,7 @@ type site struct {
 	allow   permission
 	level   *level
 	defined *pg.FuncCall // that has a column definition list
+	whole   *pg.FuncCall // that is all of an item of the select list
 }
 
 type permission uint8

@@ -377,6 +377,9 @@ func (b *builder) join(j *pg.JoinExpr, outer, lateral *scope) item {
 	} else {
 		b.using(j, join, left, right, &result)
 	}
+	for _, r := range result.relations {
+		r.inJoin = true
+	}
 	if j.Alias == nil {
 		return result
 	}

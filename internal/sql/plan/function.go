@@ -147,7 +147,7 @@ func (s site) plainCall(n *pg.FuncCall, call *expr, inFrom bool) *expr {
 	if n.Over != nil || n.AggStar || n.AggDistinct || n.AggOrder != nil || n.AggFilter != nil {
 		s.fail(n.Location, sqlerr.WrongObjectType, "%s is not an aggregate or a window function", Strings(n.Funcname)[len(n.Funcname)-1])
 	} else if call.ReturnsSet() && !inFrom {
-		return s.expansion(call, n.Location)
+		return s.expansion(call, n)
 	}
 	return call
 }

@@ -451,16 +451,17 @@ func (s site) endless(edge, key *expr, beyond string) *expr {
 	return &expr{Op: exec.Case, Type: edge.Type, Args: []*expr{undefined, infinity, edge}}
 }
 
-// expansion returns the slot of a set-returning call in a target list.
-func (s site) expansion(call *expr, location int32) *expr {
+// expansion returns the slot of a set-returning call in a target list. As in PostgreSQL, equal calls are made once,
+// but for volatile ones that are whole items.
+func (s site) expansion(call *expr, n *pg.FuncCall) *expr {
 	if s.allow&allowSets == 0 {
-		s.fail(location, sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause)
+		s.fail(n.Location, sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause)
 	}
 	depth := 0
 	read := reads(call)
 	for i, expand := range s.level.expansions {
 		for _, earlier := range expand.Calls {
-			if equal(earlier.Call, call) {
+			if equal(earlier.Call, call) && (n != s.whole || !volatile(call)) {
 				return slotExpr(earlier.Slots[0], call.Type)
 			} else if read.has(earlier.Slots[0]) {
 				depth = i + 1

@@ -50,6 +50,7 @@ type relation struct {
 	table        *catalog.Table // if it is one
 	scans        []*exec.Scan   // as in query
 	joined       []*relation    // that its alias hides, if it is a join
+	inJoin       bool           // so its system columns need a qualifier
 	noLocks      string
 	working      bool        // as in cte
 	xmax         *column     // in the RETURNING of an upsert
@@ -240,8 +241,15 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 	for in := s.scope; in != nil; in = in.outer {
 		if c := s.named(in.columns, name, ref.Location); c != nil {
 			return s.orVariable(c, in, ref.Location)
-		} else if len(in.relations) == 1 && in.relations[0].systemColumn(name) != nil {
-			return in.relations[0].systemColumn(name)
+		}
+		var system []*column
+		for _, r := range in.relations {
+			if c := r.systemColumn(name); c != nil && !r.inJoin {
+				system = append(system, c)
+			}
+		}
+		if system != nil {
+			return s.named(system, name, ref.Location)
 		}
 	}
 	return nil

@@ -248,7 +248,9 @@ func (s *selection) targetList(list []*pg.Node) {
 			}
 		default:
 			effects := s.effects
-			t := &target{expr: s.expr(res.Val), syntax: res.Val}
+			item := s.site
+			item.whole = res.Val.GetFuncCall()
+			t := &target{expr: item.expr(res.Val), syntax: res.Val}
 			name, _ := s.subqueryNames.columnName(res.Val)
 			t.name = cmp.Or(res.Name, name)
 			t.varies = s.effects != effects

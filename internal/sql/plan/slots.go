@@ -196,6 +196,10 @@ func equalUnder(a, b *expr, bound [][2]slot) bool {
 		if a.Func.Name != b.Func.Name || generic(a.Routine) != generic(b.Routine) {
 			return false
 		}
+		sameType := func(x, y *expr) bool { return x.Type.Is(y.Type) }
+		if flipped[a.Func.Name] == "" && !slices.EqualFunc(a.Args, b.Args, sameType) { // to_hex(n) is not to_hex(n::int8)
+			return false
+		}
 	}
 	return a.Type.Is(b.Type) && a.Type.Mod == b.Type.Mod &&
 		slices.EqualFunc(a.Args, b.Args, func(x, y *expr) bool { return sameArgument(x, y, bound) })
