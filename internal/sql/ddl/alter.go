@@ -62,7 +62,12 @@ func (d *change) alterTable(s *pg.AlterTableStmt) {
 		}
 		d.cascade = command.Behavior == pg.DropBehavior_DROP_CASCADE
 		before := d.Scope()
+		dropped := len(d.doomed)
 		d.alterTree(d.table(t.ID), command, !s.Relation.Inh)
+		if len(d.doomed) > dropped { // a column's sequence, say
+			d.keepBodyMeanings(before, true, anyBody)
+			d.dropBroken(before)
+		}
 		switch command.Subtype {
 		case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_DropConstraint:
 			d.keepViews(before, true)
@@ -246,6 +251,7 @@ func (d *change) addColumn(old *catalog.Table, def *pg.ColumnDef, ifNotExists bo
 		return
 	}
 	refuse(hasIndexOnWholeRow(old), "adding a column to a table whose whole row an index uses")
+	refuseHidingRow(old, def.Colname)
 	d.newColumn(old.ID, def)
 	constraints := d.columnClauses(old.ID, def)
 	d.checkGenerated(old.ID)
@@ -374,6 +380,18 @@ func usedOnlyInWholeRow(t *catalog.Table, c *catalog.Column) bool {
 	})
 }
 
+// refuseHidingRow refuses a name for a column by which the table's definition means its whole row.
+func refuseHidingRow(t *catalog.Table, column string) {
+	for _, e := range expressions(t) {
+		if column == t.Name && !e.when {
+			parse.Each(parseExpr(*e.text), func(ref *pg.ColumnRef) {
+				isRow := slices.Equal(plan.Strings(ref.Fields), []string{column})
+				refuse(isRow, "a column with the name of its table, whose whole row a CHECK or an index uses,")
+			})
+		}
+	}
+}
+
 func hasIndexOnWholeRow(t *catalog.Table) (found bool) {
 	for _, index := range t.Indexes {
 		texts := []string{index.Where}
@@ -498,7 +516,7 @@ func (d *change) finishRetyping() {
 func (d *change) convertRows(r *retyping) {
 	t := d.edit(r.old.ID, func(t *catalog.Table) { // a literal beside a column may now be of another type
 		for _, e := range expressions(t) {
-			*e.text = exprText(d.resettled(d.table(t.ID), e), "", "")
+			*e.text = exprText(d.resettled(d.table(t.ID), e))
 		}
 	})
 	d.checkRetyped(r, t)
@@ -545,7 +563,7 @@ func (d *change) showCasts(old *catalog.Table, c *catalog.Column) {
 		for _, text := range slices.Concat(checks, indexed) {
 			n := parseExpr(*text)
 			check(plan.Respelling{From: in, To: in, ShowCasts: true}.Expr(old, n, nil))
-			*text = exprText(n, "", "")
+			*text = exprText(n)
 		}
 	})
 }

@@ -122,7 +122,7 @@ func (d *change) addCheck(table catalog.ID, c *pg.Constraint, notValid bool) cat
 	if len(def.Uses) == 1 {
 		names = []string{t.Column(def.Uses[0]).Name}
 	}
-	def.ID, def.Name, def.Expr = d.newID(), d.constraintName(t, c.Conname, names, "check"), exprText(condition, "", "")
+	def.ID, def.Name, def.Expr = d.newID(), d.constraintName(t, c.Conname, names, "check"), exprText(condition)
 	d.edit(table, func(t *catalog.Table) { t.Checks = append(t.Checks, def) })
 	return def.ID
 }

@@ -48,7 +48,7 @@ func (d *change) respellDefaults(before catalog.Scope) {
 			}
 			n := parseExpr(p.Default)
 			if respelling.Expr(old, n, before.Type(p.TypeOID)) == nil && !parse.Same(n, parseExpr(p.Default)) {
-				now.Params[i].Default = exprText(n, "", "")
+				now.Params[i].Default = exprText(n)
 			}
 		}
 		if !slices.Equal(now.Params, r.Params) {

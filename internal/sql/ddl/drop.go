@@ -306,9 +306,20 @@ func DropTemporaries(s Session, name string) error {
 			for _, object := range catalog.All[catalog.Object](d.Scope().Snapshot) {
 				d.doomed[object.Header().ID] = object.Header().Parent == schema.ID
 			}
+			before := d.Scope()
 			d.dropSchema(schema)
+			d.dropUsersOfTemporaries(before, schema)
 		}
 	})
+}
+
+// dropUsersOfTemporaries drops the permanent definitions that needed a temporary routine. The session must be able to
+// end, so it leaves any that cannot be dropped.
+func (d *change) dropUsersOfTemporaries(before catalog.Scope, schema *catalog.Schema) {
+	wasThere := func(r *catalog.Routine) bool { return r.Parent == schema.ID }
+	if slices.ContainsFunc(catalog.All[*catalog.Routine](before.Snapshot), wasThere) {
+		do(d.Session, func(*change) { d.dropBroken(before) })
+	}
 }
 
 // DropOnCommitTables drops the tables that were made with ON COMMIT DROP, and their rows, which need never be written.

@@ -46,7 +46,7 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 		if e.GetColumnRef() != nil {
 			key.Column = defined.Uses[0]
 		} else {
-			key.Expr = exprText(e, "", "")
+			key.Expr = exprText(e)
 		}
 		index.Keys = append(index.Keys, key)
 		index.Uses = append(index.Uses, defined.Uses...)
@@ -60,7 +60,7 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 	if s.WhereClause != nil {
 		where := d.settled(t, s.WhereClause, nil)
 		defined := immutable(must(plan.Define(d.Scope(), t, where, "index predicate", types.Bool)), "index predicate")
-		index.Where = exprText(where, "", "")
+		index.Where = exprText(where)
 		index.Uses = append(index.Uses, defined.Uses...)
 	}
 	index.Uses = slices.Compact(sorted(index.Uses))

@@ -19,7 +19,7 @@ func (d *change) textFor(t, from *catalog.Table, text string) string {
 	if text == "" {
 		return ""
 	}
-	return exprText(d.borrowed(from, text, t), "", "")
+	return exprText(d.borrowed(from, text, t))
 }
 
 func (d *change) sameExpr(t *catalog.Table, one, other string) bool {

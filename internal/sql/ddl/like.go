@@ -29,7 +29,7 @@ func (d *change) model(table catalog.ID, like *pg.TableLikeClause) *catalog.Tabl
 	check(access.Check(d.before.Snapshot, d.Role(), access.Need{Object: original, Privileges: access.Select}))
 	model := original.Clone()
 	for _, e := range expressions(model) {
-		*e.text = exprText(d.borrowed(original, *e.text, d.table(table)), "", "")
+		*e.text = exprText(d.borrowed(original, *e.text, d.table(table)))
 	}
 	return model
 }

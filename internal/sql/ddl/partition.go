@@ -54,7 +54,7 @@ func (d *change) partitionBy(table catalog.ID, spec *pg.PartitionSpec) {
 		}
 		checkKeyType(new(catalog.Index), defined.Type)
 		refuse(p.Strategy == partition.Hash && !builtin.Hashable(defined.Type), "partitioning by the hash of "+defined.Type.Plain())
-		key := catalog.IndexKey{Expr: exprText(e, "", "")}
+		key := catalog.IndexKey{Expr: exprText(e)}
 		if e.GetColumnRef() != nil {
 			key = catalog.IndexKey{Column: defined.Uses[0]}
 		}
@@ -107,7 +107,7 @@ func (d *change) createPartition(id catalog.ID, parent *catalog.Table, s *pg.Cre
 	d.addConstraints(id, slices.DeleteFunc(constraints, func(c *pg.Constraint) bool {
 		same, _, _ := constraintNamed(d.table(id), c.Conname) // PostgreSQL merges a CHECK with the parent's
 		return same != nil && c.RawExpr != nil &&
-			d.sameExpr(d.table(id), same.Expr, exprText(d.settled(d.table(id), c.RawExpr, nil), "", ""))
+			d.sameExpr(d.table(id), same.Expr, exprText(d.settled(d.table(id), c.RawExpr, nil)))
 	}), true)
 }
 

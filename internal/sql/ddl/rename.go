@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -76,9 +77,17 @@ func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameSt
 			fail(sqlerr.DuplicateColumn, "column %q of relation %q already exists", s.Newname, t.Name)
 		}
 		checkColumnName(t, s.Newname)
+		refuseHidingRow(t, s.Newname)
 		columnOf(t, s.Subname).Name = s.Newname
 		for _, e := range expressions(t) {
-			*e.text = exprText(parseExpr(*e.text), s.Subname, s.Newname)
+			n := parseExpr(*e.text)
+			parse.Each(n, func(ref *pg.ColumnRef) {
+				isRow := e.when && len(ref.Fields) == 1 // as in OLD IS DISTINCT FROM NEW
+				if name := ref.Fields[len(ref.Fields)-1].GetString_(); name.GetSval() == s.Subname && !isRow {
+					name.Sval = s.Newname
+				}
+			})
+			*e.text = exprText(n)
 		}
 	case s.RenameType == pg.ObjectType_OBJECT_TABCONSTRAINT:
 		switch c, key, index := constraintNamed(t, s.Subname); {

@@ -116,7 +116,7 @@ func (d *change) addParam(r *catalog.Routine, def *pg.FunctionParameter) {
 		}
 		n := d.settled(home, def.Defexpr, as)
 		must(plan.Define(d.Scope(), home, n, "DEFAULT expression", as))
-		p.Default = exprText(n, "", "")
+		p.Default = exprText(n)
 	}
 	switch {
 	case p.Name != "" && slices.ContainsFunc(r.Params, func(o catalog.Param) bool {

@@ -201,7 +201,7 @@ func (d *change) columnClauses(table catalog.ID, def *pg.ColumnDef) (constraints
 			t := d.table(table)
 			c.RawExpr = d.settled(t, c.RawExpr, columnOf(t, name).Type)
 			immutable(must(plan.Define(d.Scope(), t, c.RawExpr, "column generation expression", columnOf(t, name).Type)), "generation expression")
-			d.editColumn(table, name, func(column *catalog.Column) { column.Generated = exprText(c.RawExpr, "", "") })
+			d.editColumn(table, name, func(column *catalog.Column) { column.Generated = exprText(c.RawExpr) })
 		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 			if constraints == nil || constraints[len(constraints)-1].Contype == pg.ConstrType_CONSTR_CHECK {
 				fail(sqlerr.SyntaxError, "misplaced DEFERRABLE or INITIALLY clause")
@@ -256,7 +256,7 @@ func (d *change) setDefault(table catalog.ID, name string, n *pg.Node) {
 		if sequence == 0 {
 			n = d.settled(t, n, columnOf(t, name).Type)
 			must(plan.Define(d.Scope(), t, n, "DEFAULT expression", columnOf(t, name).Type))
-			text = exprText(n, "", "")
+			text = exprText(n)
 		}
 	}
 	d.editColumn(table, name, func(c *catalog.Column) { c.Default, c.Sequence = text, sequence })

@@ -17,17 +17,13 @@ import (
 
 func statementText(n *pg.Node) string { return must(parse.Text(n)) }
 
-// exprText returns the text of an expression over one table, with column from called to, and no qualifiers
-// but a trigger's.
-func exprText(n *pg.Node, from, to string) string {
+// exprText returns the text of an expression over one table, with no qualifiers but a trigger's.
+func exprText(n *pg.Node) string {
 	n = proto.CloneOf(n)
 	parse.Each(n, func(ref *pg.ColumnRef) {
-		if name := ref.Fields[len(ref.Fields)-1].GetString_(); name != nil {
+		if ref.Fields[len(ref.Fields)-1].GetString_() != nil {
 			if qualifier := plan.Strings(ref.Fields)[0]; len(ref.Fields) != 2 || qualifier != "old" && qualifier != "new" {
 				ref.Fields = ref.Fields[len(ref.Fields)-1:]
-			}
-			if name.Sval == from {
-				name.Sval = to
 			}
 		}
 	})
@@ -66,7 +62,7 @@ func (d *change) typedLiteral(t *catalog.Table, text string, as *types.Type) str
 	if types.ByOID(as.Declared()) == nil {
 		name, _ = plan.TableScope(d.Scope(), t).NameOf(types.RegType, as.Declared())
 	}
-	return exprText(parseExpr(text+"::"+name), "", "")
+	return exprText(parseExpr(text + "::" + name))
 }
 
 // borrowed returns an expression of one table's definition, spelled for the definition of another.
@@ -159,7 +155,7 @@ func (d *change) followRenames(before catalog.Scope) {
 			n := parseExpr(*e.text)
 			check(r.Expr(old, n, e.as))
 			if !parse.Same(n, parseExpr(*e.text)) {
-				d.edit(t.ID, func(t *catalog.Table) { *expressions(t)[i].text = exprText(n, "", "") })
+				d.edit(t.ID, func(t *catalog.Table) { *expressions(t)[i].text = exprText(n) })
 			}
 		}
 	}

@@ -127,7 +127,7 @@ func (d *change) setWhen(t *catalog.Table, trigger *catalog.Trigger, n *pg.Node)
 			fail(sqlerr.InvalidObjectDefinition, "BEFORE trigger's WHEN condition cannot reference NEW generated columns")
 		}
 	})
-	trigger.When = exprText(n, "", "")
+	trigger.When = exprText(n)
 }
 
 func triggerNamed(t *catalog.Table, name string) *catalog.Trigger {

@@ -252,6 +252,9 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 			expand.Calls[i].Cache = b.newCache()
 		}
 	}
+	if f.Alias == nil {
+		b.keepName(f.Functions[0].GetList().Items[0], func(name string) { f.Alias = &pg.Alias{Aliasname: name} })
+	}
 	r.scalar = len(r.columns) == 1 && !f.Ordinality && spread.Exprs == nil
 	if f.Ordinality {
 		expand.Ordinality = b.newSlot()

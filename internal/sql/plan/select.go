@@ -254,6 +254,9 @@ func (s *selection) targetList(list []*pg.Node) {
 			name, _ := s.subqueryNames.columnName(res.Val)
 			t.name = cmp.Or(res.Name, name)
 			t.varies = s.effects != effects
+			if res.Name == "" {
+				s.keepName(res.Val, func(name string) { res.Name = name })
+			}
 			if ref != nil {
 				t.source = s.findColumn(ref)
 			}

@@ -210,6 +210,20 @@ func (b *builder) spellCast(e *expr, to *types.Type) {
 	})
 }
 
+// keepName is called once an expression has been bound that gives its name to a column or a relation. If it will be
+// respelled with the new name of a function or a type, that is given its present name as an alias.
+func (b *builder) keepName(n *pg.Node, alias func(string)) {
+	if !b.respelling() {
+		return
+	}
+	name := ColumnName(n)
+	b.speller.edits = append(b.speller.edits, func() {
+		if ColumnName(n) != name {
+			alias(name)
+		}
+	})
+}
+
 // spellName notes that a name stands for an object. Finds reports whether a bare name would do.
 func (b *builder) spellName(name *[]*pg.Node, id catalog.ID, finds func(in catalog.Scope, name string) bool) {
 	if !b.respelling() {
