@@ -81,8 +81,8 @@ func sameMeaning(before, now catalog.Scope, old, t *catalog.Table, suspect func(
 
 // keepViews follows a change to a table's columns or constraints. A view can rest on those without naming the table:
 // it may group by a primary key, or take apart a value of the table's row type. If such a view no longer makes sense,
-// or has other columns than before, the change fails. A drop with CASCADE drops the view instead. The same goes
-// for a body with BEGIN ATOMIC or RETURN.
+// or has or reads other columns than before, the change fails. A drop with CASCADE drops the view instead. The same
+// goes for a body with BEGIN ATOMIC or RETURN.
 func (d *change) keepViews(before catalog.Scope, dropping bool) {
 	for _, view := range d.tables() {
 		if view.View == nil || d.table(view.ID) == nil {

@@ -66,9 +66,11 @@ func ViewBindings(in catalog.Scope, def *catalog.ViewDef, query *pg.Node) ([]Bin
 	return found.Bindings, err
 }
 
-// ViewShape returns the names and types of the columns that a view's query has now.
+// ViewShape returns the relation in which a view's query now finds each column that it reads, and then the names and
+// types of its own columns.
 func ViewShape(in catalog.Scope, view *catalog.Table) ([]string, error) {
 	return build(Options{Scope: in}, func(b *builder) (shape []string) {
+		b.columnsFound = &shape
 		for _, c := range b.viewQuery(view).outputs {
 			shape = append(shape, c.name, c.typ.String())
 		}
@@ -85,6 +87,11 @@ func (b *builder) noteBinding(kind BindingKind, id catalog.ID) {
 
 // noteColumns records that the definition that is being respelled reads some columns.
 func (b *builder) noteColumns(columns ...*column) {
+	if b.columnsFound != nil && b.viewDepth == 1 {
+		for _, c := range columns {
+			*b.columnsFound = append(*b.columnsFound, c.qualifier)
+		}
+	}
 	if !b.respelling() || b.speller.Meaning == nil {
 		return
 	}

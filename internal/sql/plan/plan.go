@@ -89,7 +89,8 @@ type builder struct {
 	sources   []catalog.ViewSource // the relations that the statement itself names
 	speller   *speller
 
-	definitionDepth int // see inDefinition
+	definitionDepth int       // see inDefinition
+	columnsFound    *[]string // for ViewShape
 
 	// See limits.go.
 	share            budget.Share // covers plan.Bytes while the plan is being built
