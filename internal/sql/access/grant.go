@@ -164,7 +164,7 @@ func (c *change) target(n *pg_query.Node, keyword pg_query.ObjectType) (object c
 	if name := n.GetRangeVar(); name != nil {
 		object, err = c.FindTable(name.Schemaname, name.Relname)
 	} else {
-		object, err = c.findRoutine(c.Scope, n.GetObjectWithArgs())
+		object, err = c.findRoutine(c.Scope, keyword, n.GetObjectWithArgs())
 	}
 	// TABLE will do for a sequence
 	if err == nil && keyword != pg_query.ObjectType_OBJECT_TABLE && !isA(object, keyword) {

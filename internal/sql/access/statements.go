@@ -57,7 +57,7 @@ func Permit(scope catalog.Scope, user *catalog.Role, forOwner bool, statement *p
 }
 
 // RoutineFinder returns the routine that a statement names. That takes the planner, which itself needs this package.
-type RoutineFinder func(catalog.Scope, *pg_query.ObjectWithArgs) (*catalog.Routine, error)
+type RoutineFinder func(catalog.Scope, pg_query.ObjectType, *pg_query.ObjectWithArgs) (*catalog.Routine, error)
 
 // Apply returns the catalog after a statement that user has sent, and a line for the log that holds no password.
 func Apply(

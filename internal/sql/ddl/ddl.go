@@ -46,6 +46,7 @@ type Session interface {
 	Env() *types.Env
 	Run(p *exec.Plan, emit func(row []types.Value) error) error
 	Notice(*sqlerr.Error)
+	SequenceState(*catalog.Table) (last int64, called bool, err error)
 	// Strand has a table's rows deleted after the commit, from among those of its group.
 	Strand(*catalog.Table)
 	// TempSchema names the schema for the session's temporary tables, which need not exist.

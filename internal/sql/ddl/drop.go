@@ -139,7 +139,7 @@ func (d *change) dropper(kind pg.ObjectType, object *pg.Node, missingOK bool) fu
 		return nil
 	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE,
 		pg.ObjectType_OBJECT_AGGREGATE:
-		if r := d.findRoutine(object.GetObjectWithArgs(), missingOK); r != nil {
+		if r := d.findRoutine(kind, object.GetObjectWithArgs(), missingOK); r != nil {
 			isWrongKind := (kind == pg.ObjectType_OBJECT_AGGREGATE) != (r.Aggregate != nil) ||
 				(kind == pg.ObjectType_OBJECT_PROCEDURE) != r.Procedure
 			if kind != pg.ObjectType_OBJECT_ROUTINE && isWrongKind {
@@ -256,11 +256,18 @@ func (d *change) dropRelation(id catalog.ID) {
 			if c.Sequence == id && c.Identity != 0 && !d.doomed[other.ID] {
 				fail(sqlerr.DependentObjectsStillExist, "cannot drop %s because column %s of table %s requires it", what, c.Name, other.Name)
 			} else if c.Sequence == id {
-				d.dependent(what, other, "default value for column "+c.Name+" of table "+other.Name)
+				if !d.losesColumn(other, c) {
+					d.dependent(what, other, "default value for column "+c.Name+" of table "+other.Name)
+				}
 				d.editColumn(other.ID, c.Name, func(c *catalog.Column) { c.Sequence = 0 })
 			}
 		}
 	}
+}
+
+// losesColumn reports whether a table is a partition of one that has just lost a column, as it is about to.
+func (d *change) losesColumn(t *catalog.Table, c *catalog.Column) bool {
+	return slices.ContainsFunc(d.Scope().Ancestors(t), func(a *catalog.Table) bool { return a.Named(c.Name) < 0 })
 }
 
 // isDoomed reports whether the statement drops a table, or one of which it is a partition.

@@ -104,7 +104,7 @@ func (d *change) alterOwner(s *pg.AlterOwnerStmt) {
 	switch s.ObjectType {
 	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE,
 		pg.ObjectType_OBJECT_AGGREGATE:
-		object = d.findRoutine(s.Object.GetObjectWithArgs(), false)
+		object = d.findRoutine(s.ObjectType, s.Object.GetObjectWithArgs(), false)
 	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
 		object = d.userType(plan.Strings(s.Object.GetList().Items), false)
 	case pg.ObjectType_OBJECT_SCHEMA:

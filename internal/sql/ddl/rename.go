@@ -32,7 +32,7 @@ func (d *change) rename(s *pg.RenameStmt) {
 		d.editType(d.userType(plan.Strings(s.Object.GetList().Items), false), func(m *catalog.Meta) { m.Name = s.Newname })
 	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE,
 		pg.ObjectType_OBJECT_AGGREGATE:
-		d.editRoutine(s.Object.GetObjectWithArgs(), func(r *catalog.Routine) { r.Name = s.Newname })
+		d.editRoutine(s.RenameType, s.Object.GetObjectWithArgs(), func(r *catalog.Routine) { r.Name = s.Newname })
 	case pg.ObjectType_OBJECT_TRIGGER:
 		t := d.findTriggered(namesOf(s.Relation), false)
 		if triggerNamed(t, s.Newname) != nil {
@@ -119,8 +119,8 @@ func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 	}
 	if routine := s.Object.GetObjectWithArgs(); routine != nil && s.ObjectType != pg.ObjectType_OBJECT_OPERATOR {
 		hasDefault := func(p catalog.Param) bool { return p.Default != "" }
-		refuse(slices.ContainsFunc(d.findRoutine(routine, false).Params, hasDefault), "SET SCHEMA for a routine with defaults")
-		d.editRoutine(routine, func(r *catalog.Routine) { r.Parent = d.schema(s.Newschema).ID })
+		refuse(slices.ContainsFunc(d.findRoutine(s.ObjectType, routine, false).Params, hasDefault), "SET SCHEMA for a routine with defaults")
+		d.editRoutine(s.ObjectType, routine, func(r *catalog.Routine) { r.Parent = d.schema(s.Newschema).ID })
 		d.followRenames(before)
 		return
 	}
@@ -168,7 +168,7 @@ func (d *change) comment(s *pg.CommentStmt) {
 		d.editType(d.userType(plan.Strings(s.Object.GetTypeName().Names), false), func(m *catalog.Meta) { m.Comment = s.Comment })
 	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE,
 		pg.ObjectType_OBJECT_AGGREGATE:
-		d.editRoutine(s.Object.GetObjectWithArgs(), func(r *catalog.Routine) { r.Comment = s.Comment })
+		d.editRoutine(s.Objtype, s.Object.GetObjectWithArgs(), func(r *catalog.Routine) { r.Comment = s.Comment })
 	case pg.ObjectType_OBJECT_TABCONSTRAINT:
 		d.edit(d.find(names[:len(names)-1], catalog.Stored, false).ID, func(t *catalog.Table) {
 			c, key, index := constraintNamed(t, names[len(names)-1])

@@ -245,7 +245,7 @@ func (d *change) replaceRoutine(old, r *catalog.Routine, allowed bool) {
 }
 
 // FindRoutine finds the routine that a statement names. It is an access.RoutineFinder.
-func FindRoutine(in catalog.Scope, o *pg.ObjectWithArgs) (*catalog.Routine, error) {
+func FindRoutine(in catalog.Scope, kind pg.ObjectType, o *pg.ObjectWithArgs) (*catalog.Routine, error) {
 	schema, name, err := plan.SplitName(in, plan.Strings(o.Objname))
 	if err != nil {
 		return nil, err
@@ -272,6 +272,10 @@ func FindRoutine(in catalog.Scope, o *pg.ObjectWithArgs) (*catalog.Routine, erro
 			return !slices.Equal(r.Signature(), signature) && !listsAllParams(o, signature, r)
 		})
 	}
+	if len(found) > 1 && kind != pg.ObjectType_OBJECT_ROUTINE {
+		wantsProcedure := kind == pg.ObjectType_OBJECT_PROCEDURE
+		found = slices.DeleteFunc(found, func(r *catalog.Routine) bool { return r.Procedure != wantsProcedure })
+	}
 	switch len(found) {
 	case 0:
 		return nil, sqlerr.New(sqlerr.UndefinedFunction, "function %s does not exist", name)
@@ -291,8 +295,8 @@ func listsAllParams(o *pg.ObjectWithArgs, listed []types.OID, r *catalog.Routine
 }
 
 // findRoutine is FindRoutine for one that may be missing, in which case it returns nil.
-func (d *change) findRoutine(o *pg.ObjectWithArgs, missingOK bool) *catalog.Routine {
-	r, err := FindRoutine(d.Scope(), o)
+func (d *change) findRoutine(kind pg.ObjectType, o *pg.ObjectWithArgs, missingOK bool) *catalog.Routine {
+	r, err := FindRoutine(d.Scope(), kind, o)
 	if err != nil && missingOK && sqlerr.From(err).Code != sqlerr.AmbiguousFunction {
 		name := strings.Join(plan.Strings(o.Objname), ".")
 		d.tolerate(true, sqlerr.UndefinedFunction, "function %s does not exist", name)
@@ -303,8 +307,8 @@ func (d *change) findRoutine(o *pg.ObjectWithArgs, missingOK bool) *catalog.Rout
 }
 
 // editRoutine replaces a routine by a changed copy.
-func (d *change) editRoutine(o *pg.ObjectWithArgs, modify func(*catalog.Routine)) {
-	r := *d.findRoutine(o, false)
+func (d *change) editRoutine(kind pg.ObjectType, o *pg.ObjectWithArgs, modify func(*catalog.Routine)) {
+	r := *d.findRoutine(kind, o, false)
 	modify(&r)
 	if other := d.sameSignature(&r); other != nil && other.ID != r.ID {
 		fail(sqlerr.DuplicateFunction, "function %q already exists with same argument types", r.Name)
@@ -313,7 +317,7 @@ func (d *change) editRoutine(o *pg.ObjectWithArgs, modify func(*catalog.Routine)
 }
 
 func (d *change) alterRoutine(s *pg.AlterFunctionStmt) {
-	d.editRoutine(s.Func, func(r *catalog.Routine) {
+	d.editRoutine(s.Objtype, s.Func, func(r *catalog.Routine) {
 		if r.Aggregate != nil {
 			fail(sqlerr.WrongObjectType, "%q is an aggregate function", r.Name)
 		} else if s.Objtype != pg.ObjectType_OBJECT_ROUTINE && r.Procedure != (s.Objtype == pg.ObjectType_OBJECT_PROCEDURE) {

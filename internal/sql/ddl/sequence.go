@@ -102,8 +102,10 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 	if as := given["as"]; as != nil {
 		t = identityType(must(plan.Type(plan.Options{Scope: d.Scope()}, as.Arg.GetTypeName())))
 	}
+	old := d.table(id)
 	d.edit(id, func(table *catalog.Table) {
 		setNumbers(table.Sequence, given, t)
+		d.checkPosition(old, table.Sequence)
 		if cycle := given["cycle"]; cycle != nil {
 			table.Sequence.Cycle = cycle.Arg.GetBoolean().GetBoolval()
 		}
@@ -125,6 +127,20 @@ func (d *change) setSequence(id catalog.ID, options []*pg.Node, t *types.Type) {
 			}
 		}
 	})
+}
+
+// checkPosition fails if new limits leave out the value that a sequence has reached, and it does not restart.
+func (d *change) checkPosition(old *catalog.Table, def *catalog.SequenceDef) {
+	was := old.Sequence
+	if was.Increment == 0 || def.Generation != was.Generation || def.Min <= was.Min && def.Max >= was.Max {
+		return
+	}
+	last, _, err := d.SequenceState(old)
+	check(err)
+	if last < def.Min || last > def.Max {
+		fail(sqlerr.InvalidParameterValue, "the sequence's last value (%d) must lie between MINVALUE (%d) and MAXVALUE (%d)",
+			last, def.Min, def.Max)
+	}
 }
 
 func setNumbers(def *catalog.SequenceDef, given map[string]*pg.DefElem, t *types.Type) {

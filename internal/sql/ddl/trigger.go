@@ -19,7 +19,7 @@ const timingInstead = 1 << 6
 func (d *change) createTrigger(s *pg.CreateTrigStmt) {
 	refuse(s.Constrrel != nil, "a trigger with FROM")
 	t := d.findTriggered(namesOf(s.Relation), false)
-	r := must(FindRoutine(d.Scope(), &pg.ObjectWithArgs{Objname: s.Funcname}))
+	r := must(FindRoutine(d.Scope(), pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: s.Funcname}))
 	trigger := &catalog.Trigger{ID: d.newID(), Name: s.Trigname, Routine: r.ID, Args: plan.Strings(s.Args), Events: catalog.Event(s.Events),
 		Before: s.Timing != 0, Instead: s.Timing == timingInstead, Row: s.Row,
 		Columns:    columnIDs(t, plan.Strings(s.Columns), ""),
