@@ -164,6 +164,8 @@ func declareStringCasts() {
 				context = Assignment
 			}
 			switch {
+			case from == Bpchar && to == QChar: // which keeps a blank
+				declare(from, to, context, func(env *Env, v Value) (Value, error) { return to.parseScalar(env, from.Format(env, v)) })
 			case from == Bpchar:
 				declare(from, to, context, func(env *Env, v Value) (Value, error) { return to.parseScalar(env, unpadded(v)) })
 			case from == QChar:

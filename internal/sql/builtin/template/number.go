@@ -15,9 +15,9 @@ var numberKeywords = strings.Fields("FM TH EEEE RN MI PL PR SG 9 0 . , B C D G L
 type layout struct {
 	items               []item
 	has                 map[string]bool
-	whole, fraction     int // places before and after the point
-	firstZero, lastZero int // the first place with a 0, and the one after the last
-	signFirst           bool
+	whole, fraction     int  // places before and after the point
+	firstZero, lastZero int  // the first place with a 0, and the one after the last
+	signFirst           bool // an S stands before a place of the whole part
 }
 
 func newLayout(picture string) (*layout, error) {
@@ -36,7 +36,10 @@ func newLayout(picture string) (*layout, error) {
 			if l.has["S"] || l.has["PR"] || it.keyword != "MI" && it.keyword != "SG" && (l.has["MI"] || l.has["SG"] || l.has["PL"]) {
 				return nil, sqlerr.New(sqlerr.SyntaxError, `cannot use "%s" and another sign together`, it.text)
 			}
-			l.signFirst = l.whole == 0 && !l.has["."]
+		case "PL":
+			if l.has["S"] {
+				return nil, sqlerr.New(sqlerr.SyntaxError, `cannot use "S" and "PL" together`)
+			}
 		case "0", "9":
 			if it.keyword == "0" {
 				l.lastZero = l.whole + l.fraction + 1
@@ -46,6 +49,7 @@ func newLayout(picture string) (*layout, error) {
 				l.fraction++
 			} else {
 				l.whole++
+				l.signFirst = l.has["S"]
 			}
 		}
 		l.has[items[i].keyword] = true
@@ -53,9 +57,23 @@ func newLayout(picture string) (*layout, error) {
 	return l, err
 }
 
+// newOutputLayout is newLayout for to_char. It refuses the pictures with a stray point, of which PostgreSQL
+// makes something by accident.
+func newOutputLayout(picture string) (*layout, error) {
+	l, err := newLayout(picture)
+	if err != nil || !l.has["."] {
+		return l, err
+	}
+	signAfter := l.has["PR"] || l.has["S"] && !l.signFirst
+	if l.fraction == 0 && (l.whole == 0 || signAfter) {
+		return nil, sqlerr.Unsupported("this number format, with no digit after its decimal point,")
+	}
+	return l, nil
+}
+
 // FormatNumber writes a number.
 func FormatNumber(picture string, d *decimal.Number) (string, error) {
-	l, err := newLayout(picture)
+	l, err := newOutputLayout(picture)
 	if err != nil {
 		return "", err
 	}
@@ -64,7 +82,7 @@ func FormatNumber(picture string, d *decimal.Number) (string, error) {
 
 // FormatFloat writes a finite float, with no more digits after the point than make up the given number.
 func FormatFloat(picture string, f float64, digits int) (string, error) {
-	l, err := newLayout(picture)
+	l, err := newOutputLayout(picture)
 	if err != nil {
 		return "", err
 	}
