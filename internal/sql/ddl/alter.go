@@ -519,19 +519,20 @@ func (d *change) convertRows(r *retyping) {
 			*e.text = exprText(d.resettled(d.table(t.ID), e))
 		}
 	})
-	d.checkRetyped(r, t)
 	for _, id := range r.columns {
 		c := t.Column(id)
 		if _, err := plan.Default(d.Scope(), t, c); err != nil {
 			fail(sqlerr.DatatypeMismatch, "default for column %q cannot be cast automatically to type %s",
 				c.Name, c.Type.Plain())
 		}
-		if len(r.using) == 0 {
-			d.checkDomain(t, c)
-		}
 	}
+	d.checkRetyped(r, t)
 	if len(r.using) > 0 {
 		d.rewrite(r.old, r.using)
+		return
+	}
+	for _, id := range r.columns {
+		d.checkDomain(t, t.Column(id))
 	}
 }
 

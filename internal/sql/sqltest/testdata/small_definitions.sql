@@ -62,3 +62,8 @@ INSERT INTO p1 VALUES (1) RETURNING *
 	k:int4
 	1
 	INSERT 0 1
+# A default that does not fit a new type is reported before a CHECK that does not.
+CREATE TABLE flags (a serial CHECK (a < 3))
+	CREATE TABLE
+ALTER TABLE flags ALTER a TYPE bool USING a = 1
+	ERROR 42804
