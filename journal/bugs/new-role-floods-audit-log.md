@@ -12,7 +12,11 @@ became part of a count that named nobody.
 4 KiB a second. The rest are counted under its name, address and kind, in the table and in the node's log. A quarter of
 the queue, which has grown by that much, is kept for roles that have made few entries.
 
-**Test.** `TestARoleCanAddOnlySoMuchToTheTable` and `TestAFloodLeavesRoomInTheQueueForOthers` in `sql/audit`.
+Any certificate of the authority could likewise write 8 KB to the node's own log with each operator's command that it was
+refused. Those lines are now short, and have the bounds of refused logins.
+
+**Test.** `TestARoleCanAddOnlySoMuchToTheTable` and `TestAFloodLeavesRoomInTheQueueForOthers` in `sql/audit`, and
+`TestARolesCertificateCannotFillTheNodesLogWithCommands` in `server/node`.
 
 **Cost.** An application that logs in to one node over 30 times a second, for hours, has the further logins counted by
 address and not listed.

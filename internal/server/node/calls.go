@@ -33,7 +33,10 @@ func (n *node) answer(ctx context.Context, caller transport.Caller, method strin
 		}
 	default:
 		if !caller.Operator() {
-			n.log.Warn("refused an operator's command", "command", method, "user", caller.User)
+			method = fmt.Sprintf("%.63s", method) // the caller chooses it
+			if n.refusals.Admit(transport.CallerAddress(ctx), time.Now()) {
+				n.log.Warn("refused an operator's command", "command", method, "user", caller.User)
+			}
 			n.auditCommand(ctx, caller, audit.Denied, method, "")
 			return nil, transport.Refuse(transport.Denied, "only the user admin may run operator commands")
 		}

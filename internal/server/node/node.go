@@ -28,6 +28,7 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/transport"
+	"regionfast/internal/sql/audit"
 )
 
 // State is where a node is in its life.
@@ -51,6 +52,7 @@ type node struct {
 	log      *slog.Logger
 	dir      *datadir.Dir
 	commands recentCalls    // of operators
+	refusals audit.Refusals // of commands, so that those cannot fill the node's own log
 	files    vfs.FS         // through which the log and the rows are read and written
 	keyring  *certs.Keyring // nil without --certs
 	dialer   transport.Dialer
