@@ -81,6 +81,13 @@ func (s *Session) permitPast(p *exec.Plan) error {
 	if p.PolicyReads != nil {
 		return refuse(p.PolicyReads, "for a policy")
 	}
+	// Nor may old rows be judged by today's date or rights: one that was withdrawn under an embargo would show after it.
+	if p.PolicyOfPresent != nil {
+		return refuse(p.PolicyOfPresent, "under a policy that depends on the present")
+	} else if p.ReadsPresent && s.policyCalls > 0 {
+		return sqlerr.New(sqlerr.InsufficientPrivilege,
+			"permission denied to read the past under a policy that depends on the present")
+	}
 	readable := func(t *catalog.Table) bool {
 		return access.Held(in, caller, t)&access.Select != 0 && !access.Restricted(in, caller, t)
 	}

@@ -78,7 +78,12 @@ type Plan struct {
 	// These say which of its reads may decide what its user can see. The user must not choose the time of those.
 	PolicyReads *catalog.Table     // one that a policy's subquery reads, or nil
 	PolicyCalls []*catalog.Routine // that policies call
-	Borrowed    []*catalog.Table   // that a view reads as its owner, and combines with other rows or a routine's result
+	// Borrowed are those that a view reads as its owner, and combines with other rows, a routine's result or the present.
+	Borrowed []*catalog.Table
+	// ReadsPresent says that it asks for something which has no past, such as the time or a role's memberships.
+	// PolicyOfPresent is a table whose policy does so, or nil.
+	ReadsPresent    bool
+	PolicyOfPresent *catalog.Table
 
 	// Outdated, if not nil, reports whether the statistics have changed so that another plan may be better.
 	Outdated func() bool

@@ -58,6 +58,9 @@ func (b *builder) convert(e *expr, to *types.Type, context types.Coercion, locat
 	if cast.Convert == nil {
 		return relabel(e, to)
 	}
+	if cast.Stable && e.Type != types.Unknown && cmp.Or(e.Type.Elem, e.Type).Category == types.CategoryString {
+		b.readPresent() // the text may be "today", or name a table
+	}
 	converted := &expr{Op: exec.Convert, Type: to, Cast: cast, Args: []*expr{e}}
 	if e.Op != exec.Const || e.Type != types.Unknown {
 		return b.fold(converted)

@@ -108,6 +108,7 @@ func (b *builder) namedItem(name *pg.RangeVar, outer *scope) item {
 		root = scan
 		r = b.tableRelation(table, scan.Slots)
 		r.noLocks = "a system view or a sequence"
+		b.readPresent()
 		b.plan.Diagnoses = b.plan.Diagnoses || exec.IsDiagnostic(table)
 		b.plan.ReadsCatalog = b.plan.ReadsCatalog || table.Kind == catalog.Virtual && table.Parent != catalog.RegionfastSchema
 	}
@@ -169,9 +170,10 @@ func (b *builder) viewQuery(view *catalog.Table) (q *query) {
 }
 
 func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
-	scans, routines := len(b.scans), b.routines
+	scans, routines, presentReads := len(b.scans), b.routines, b.presentReads
 	q := b.viewQuery(view)
-	if own := b.scans[scans:]; ownerActingFor(view) != 0 && (len(own) > 1 || b.routines > routines) {
+	own := b.scans[scans:]
+	if ownerActingFor(view) != 0 && (len(own) > 1 || b.routines > routines || b.presentReads > presentReads) {
 		for _, scan := range own {
 			if !slices.Contains(b.plan.Borrowed, scan.Table) {
 				b.plan.Borrowed = append(b.plan.Borrowed, scan.Table)

@@ -79,6 +79,9 @@ func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*ex
 			converted[i] = b.implicit(arg, f.Args[i], f.Name)
 		}
 	}
+	if readsPresent(f) {
+		b.readPresent()
+	}
 	if f.Volatility == builtin.Volatile {
 		b.effects++
 		b.plan.Volatile = true

@@ -62,6 +62,7 @@ type builder struct {
 	effects       int   // counts what must not be repeated or skipped: volatile calls, locks and writes
 	callsRoutine  bool  // one that may read tables
 	routines      int   // counts the calls of any routine
+	presentReads  int   // see readPresent
 	foldsNames    bool  // the plan runs once, and a literal such as a regclass means what it names now
 	uncheckedRows *expr // the function just bound in FROM, if its rows must yet satisfy their domains
 	subqueries    []*exec.Subquery

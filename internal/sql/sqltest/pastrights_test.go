@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -62,4 +63,46 @@ func TestARoleCannotReadAPastThatItHadNoRightTo(t *testing.T) {
 
 func isRefusal(line string) bool {
 	return strings.HasPrefix(line, "ERROR 42501") || strings.HasPrefix(line, "ERROR 72000")
+}
+
+// Each condition hides the row for as long as it exists, and would show it if it were asked afterwards.
+func TestOldRowsAreNotJudgedByThePresent(t *testing.T) {
+	const later = "GRANT staff TO other; GRANT SELECT ON k TO app; SELECT setval('s', 9); ALTER TYPE e ADD VALUE 'b'"
+	for condition, want := range map[string]string{
+		"pg_has_role('other', 'staff', 'member')": "ERROR 42501",
+		"has_table_privilege('k', 'SELECT')":      "ERROR 42501",
+		"EXISTS (SELECT FROM pg_auth_members)":    "ERROR 42501",
+		"(SELECT last_value FROM s) > 5":          "ERROR 42501",
+		"enum_last(NULL::e)::text = 'b'":          "ERROR 42501",
+		"embargo < now()":                         "ERROR 42501",
+		"embargo < current_date":                  "ERROR 42501",
+		"embargo < 'now'::text::timestamptz":      "ERROR 42501",
+		"age(embargo) > '0'":                      "ERROR 42501",
+		"lifted(embargo)":                         "ERROR 42501",
+		// These ask only for what the session could have chosen at the time.
+		"owner = current_user AND owner <> current_setting('application_name')":    "SELECT 1",
+		"date_trunc('day', embargo) + '1 day' > '2000-01-01' AND owner || 1 <> ''": "SELECT 1",
+		"embargo::date::text <> '' AND 'a'::text::e = 'a'":                         "SELECT 1",
+	} {
+		for read, guard := range map[string]string{
+			"TABLE t": "ALTER TABLE t ENABLE ROW LEVEL SECURITY; GRANT SELECT ON t TO app; CREATE POLICY p ON t USING (%s)",
+			"TABLE v": "CREATE VIEW v WITH (security_barrier) AS SELECT * FROM t WHERE %s; GRANT SELECT ON v TO app",
+		} {
+			server := serve(t, memkv.New())
+			admin := connect(t, server, "admin")
+			expect(t, admin, `CREATE USER app; CREATE ROLE staff; CREATE ROLE other; CREATE TYPE e AS ENUM ('a')
+				CREATE TABLE k (); CREATE SEQUENCE s; GRANT SELECT ON s TO app
+				CREATE FUNCTION lifted(t timestamptz) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN t < now(); END'
+				CREATE TABLE t (owner text, embargo timestamptz); INSERT INTO t VALUES ('app', now() + '1 day')
+				`+fmt.Sprintf(guard, condition))
+			then := present(t, admin)
+			expect(t, admin, "DELETE FROM t\n"+later)
+			app := connect(t, server, "app")
+			expect(t, app, then)
+			got, _ := app.Play(read)
+			if !slices.ContainsFunc(got, func(line string) bool { return strings.HasPrefix(line, want) }) {
+				t.Errorf("%s of the past, where %s, got %q", read, condition, got)
+			}
+		}
+	}
 }
