@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -40,6 +41,13 @@ func (c *Cluster) makeCerts(ctx context.Context) error {
 // Operate runs an operator's command, such as "backup", against the first node, and returns what it printed.
 func (c *Cluster) Operate(ctx context.Context, args ...string) (string, error) {
 	return c.run(ctx, append(args, "--host", c.Nodes[0].Listen.String())...)
+}
+
+// IsAdvisedToUnmount reports whether the node's status says that ranges wait for folders under mounted disks.
+func (n *Node) IsAdvisedToUnmount(ctx context.Context) bool {
+	out, err := n.cluster.run(ctx, "status", "--host", n.Listen.String())
+	said := strings.Join(strings.Fields(fmt.Sprint(out, err)), " ")
+	return strings.Contains(said, "unmount it and start the node again")
 }
 
 // Decommission removes nodes for good, as an operator would, and returns once they are empty.

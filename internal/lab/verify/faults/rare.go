@@ -104,7 +104,7 @@ func unmountedDisks(r *round) {
 	}
 	// Two hidden folders beside a reboot cannot be told from three lost disks, so the cluster may wait for them.
 	waiting := slices.DeleteFunc(victims, func(n *localcluster.Node) bool { return !n.WaitsToJoin() })
-	if r.reboot && len(waiting) > 0 {
+	if r.reboot && len(waiting) > 0 && r.one(3).IsAdvisedToUnmount(r.ctx) {
 		r.mendHidden(waiting)
 	}
 	r.sweep(record.Sweep{})
