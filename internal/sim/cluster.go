@@ -120,10 +120,11 @@ func (c *cluster) start(n *node) {
 	if c.cores > 0 {
 		segmentBytes = 1 << 20
 	}
-	log, err := raftlog.Open(raftlog.Options{Dir: "log", SegmentBytes: segmentBytes, FS: slowFS{n.disk.log, func() {
+	log, err := raftlog.Open(raftlog.Options{Dir: "log", SegmentBytes: segmentBytes, FS: slowFS{n.disk.log, func(bytes int) {
 		if opened {
 			p.Compute(syncCost)
-			pause.Wait(ctx, n.slowSyncs+max(n.stalledUntil-c.Now(), 1+time.Duration(p.Random()%uint64(c.syncTime))))
+			extra := n.slowSyncs + time.Duration(bytes)*c.syncPerByte
+			pause.Wait(ctx, extra+max(n.stalledUntil-c.Now(), 1+time.Duration(p.Random()%uint64(c.syncTime))))
 		}
 	}}})
 	assert.NoError(err, "opening the log")

@@ -26,20 +26,27 @@ func (f folder) written() folder {
 // slowFS makes the log's syncs take time, so that a crash can fall between a write and its sync.
 type slowFS struct {
 	vfs.FS
-	wait func()
+	wait func(bytes int)
 }
 
 func (fs slowFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.OpenReadWrite(name, category, opts...)
-	return slowFile{file, fs.wait}, err
+	return &slowFile{File: file, wait: fs.wait}, err
 }
 
 type slowFile struct {
 	vfs.File
-	wait func()
+	wait     func(bytes int)
+	unsynced int
 }
 
-func (f slowFile) SyncData() error {
-	f.wait()
+func (f *slowFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.unsynced += len(data)
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *slowFile) SyncData() error {
+	f.wait(f.unsynced)
+	f.unsynced = 0
 	return f.File.SyncData()
 }

@@ -22,6 +22,7 @@ type plan struct {
 	deadAfter     time.Duration
 	orphanedAfter time.Duration
 	syncTime      time.Duration // of a healthy disk, at most
+	syncPerByte   time.Duration // besides
 	cores         int           // of each node; zero: computing takes no time
 	// utilization, if set, makes up how busy each node is, where computing takes no time.
 	utilization  func(*cluster, *node) float64

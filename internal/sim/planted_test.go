@@ -87,6 +87,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 		"s.onEarlyProof(m)", ""},
 	{"the log is cut under a snapshot", "ASnapshotThatOutlasts", "kv/replica/disk.go",
 		"r.trimmable())", "r.stored.durable)"},
+	{"a large sync counts as a stall", "ALargeCommitOnSlowDisks", "kv/replica/disk.go",
+		"st.stepAge() > stalledAfter", "st.age(&st.disk.syncingSince) > stalledAfter"},
 	{"a survivor that has left a range counts for it", "AnOverrideDoesNotCountOn", "kv/replica/unsaferecovery.go",
 		"answer.Index = 1", ""},
 	{"a lease is relieved by a guess", "ALeaseRestsThough", "cluster/placement/succession.go",

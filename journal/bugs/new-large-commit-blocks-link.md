@@ -13,7 +13,7 @@ that follower until the entry is acknowledged, or it would overtake the entry an
 (`kv/replica/largeentries.go`). Commits in the same range still wait, as they follow the entry in its log. To end that,
 a prepare would have to be several entries, which [was rejected](../holding-a-shard.md#a-large-transaction).
 On real processes, with 45 MiB at 24 Mbit/s, an insert into another table got `40003` before, and now takes at most 0.7 s.
-The entry was sent once to each follower both times, so the 2.9 GB are still not explained.
+The entry was sent once to each follower both times. The 2.9 GB had [another cause](new-large-commit-stalls-its-leader.md).
 
 **Test.** `TestALargeCommitOnASlowLinkHoldsUpNoOtherRange` in `sim`, with planted bugs.
 `TestALargeCommitOnASlowLinkFailsNoOther` is expected to fail, and shows what is left.

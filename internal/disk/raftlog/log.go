@@ -230,7 +230,14 @@ func (l *Log) startSegment(number uint32, previousSize int64) *segment {
 //
 // After a failed fsync nobody knows what the disk holds, so that error is ErrBroken, as is every
 // later one. Any other error, such as a full disk, loses nothing: the next Sync tries again.
-func (l *Log) Sync() (uint64, error) {
+func (l *Log) Sync() (uint64, error) { return l.SyncInSteps(func() {}) }
+
+// stepBytes is the most that one fsync is for. That takes a slow disk a tenth of a second.
+const stepBytes = 4 << 20
+
+// SyncInSteps is Sync. If there is much to write, it calls stepped whenever the disk has taken some more of it, which
+// tells a large write from a stalled disk. Nothing counts as durable until the end.
+func (l *Log) SyncInSteps(stepped func()) (uint64, error) {
 	if waiting := l.Buffered(); waiting > 0 {
 		l.checkpointWithSync(waiting)
 	}
@@ -247,7 +254,7 @@ func (l *Log) Sync() (uint64, error) {
 	end := placeOf(l.head().number, l.head().size)
 	l.mu.Unlock()
 
-	if err := l.persist(chunks); err != nil {
+	if err := l.persist(chunks, stepped); err != nil {
 		return l.durable.Load(), err
 	}
 
@@ -266,7 +273,7 @@ func (l *Log) Sync() (uint64, error) {
 }
 
 // persist syncs each segment before it creates the next, so only the last file can be torn.
-func (l *Log) persist(chunks []chunk) error {
+func (l *Log) persist(chunks []chunk, stepped func()) error {
 	for i, c := range chunks {
 		s := c.segment
 		if s.file == nil {
@@ -275,14 +282,29 @@ func (l *Log) persist(chunks []chunk) error {
 			}
 		}
 		s.reserve(c.offset+int64(len(c.data)), l.opts.SegmentBytes)
-		if _, err := s.file.WriteAt(c.data, c.offset); err != nil {
-			return fmt.Errorf("writing segment %d of the Raft log: %w", s.number, err)
-		}
-		if i == len(chunks)-1 || chunks[i+1].segment != s {
-			if err := s.file.SyncData(); err != nil {
-				return l.fail(err)
+		for from := 0; from < len(c.data); from += stepBytes {
+			if from > 0 {
+				if err := l.syncSegment(s); err != nil {
+					return err
+				}
+				stepped()
+			}
+			if _, err := s.file.WriteAt(c.data[from:min(from+stepBytes, len(c.data))], c.offset+int64(from)); err != nil {
+				return fmt.Errorf("writing segment %d of the Raft log: %w", s.number, err)
 			}
 		}
+		if i == len(chunks)-1 || chunks[i+1].segment != s {
+			if err := l.syncSegment(s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Log) syncSegment(s *segment) error {
+	if err := s.file.SyncData(); err != nil {
+		return l.fail(err)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ const (
 	// While clients are served, a flush for a range that is only moving waits this long, or for so many others. Each
 	// flush then spans all keys, and every eighth rewrites a level: see journal/balancing-load.md.
 	lazyFlushAfter, lazyFlushWaiters = 4 * time.Second, 32
-	// stalledAfter is how long a sync may take before the node gives up its leases.
+	// stalledAfter is how long a sync, or one step of a large one, may take before the node gives up its leases.
 	stalledAfter = 2 * time.Second
 	// maxStalledBytes is how much may wait for a disk that has stalled, in the log and in each shard's inbox. Leaders
 	// bound only what is on its way for one range. The rest is dropped, and caught up with afterwards.
@@ -40,7 +40,8 @@ type disk struct {
 	hurry           host.Signal // ends the pause between two syncs
 	synced          atomic.Uint64
 	syncingSince    atomic.Int64 // on the host's clock, or zero
-	syncs, syncTime atomic.Int64 // the number and total length of the syncs since TakeSyncTime
+	steppedAt       atomic.Int64 // when the last sync, or the last step of a large one, began
+	syncs, syncTime atomic.Int64 // the number and total length of the syncs and steps since TakeSyncTime
 
 	saving    atomic.Int32 // shards that are part of the way through a checkpoint
 	unflushed host.Signal
@@ -80,7 +81,17 @@ func (st *Store) Stalled() bool {
 			return true
 		}
 	}
-	return st.surrendering.Load() || stalled(&st.disk.syncingSince, stalledAfter)
+	return st.surrendering.Load() || st.stepAge() > stalledAfter
+}
+
+// stepAge returns how long the present sync has gone without progress. A leader that gave up its leases because a large
+// entry takes long would lose that entry, and its successor would be sent it and do the same.
+func (st *Store) stepAge() time.Duration {
+	age := st.age(&st.disk.syncingSince)
+	if age == 0 {
+		return 0
+	}
+	return min(age, st.cfg.Host.Now()-time.Duration(st.disk.steppedAt.Load()))
 }
 
 // logIsBlocked reports whether more entries would only pile up in memory.
@@ -118,7 +129,7 @@ func (st *Store) TakeSyncTime() (time.Duration, bool) {
 	if syncs := d.syncs.Swap(0); syncs > 0 {
 		return time.Duration(d.syncTime.Swap(0) / syncs), true
 	}
-	age := st.age(&d.syncingSince)
+	age := st.stepAge()
 	return age, age > 0
 }
 
@@ -140,10 +151,16 @@ func (st *Store) syncLog(ctx context.Context) {
 	d := &st.disk
 	h := st.cfg.Host
 	pause := h.NewSignal()
+	stepped := func() {
+		now := int64(h.Now())
+		d.syncTime.Add(now - d.steppedAt.Swap(now))
+		d.syncs.Add(1)
+	}
 	for ; ctx.Err() == nil; d.unsynced.Wait(ctx, time.Second) {
 		start := h.Now()
+		d.steppedAt.Store(int64(start))
 		d.syncingSince.Store(int64(start))
-		synced, err := st.cfg.Log.Sync()
+		synced, err := st.cfg.Log.SyncInSteps(stepped)
 		for ; err != nil && !errors.Is(err, raftlog.ErrBroken) && ctx.Err() == nil; synced, err = st.cfg.Log.Sync() {
 			st.cfg.Logger.Warn("cannot write the log, and will try again", "error", err)
 			pause.Wait(ctx, time.Second)
@@ -157,8 +174,7 @@ func (st *Store) syncLog(ctx context.Context) {
 		advanced := d.synced.Swap(synced) != synced
 		if now := h.Now(); advanced {
 			st.flows.receiver.Synced(now, now-start)
-			d.syncTime.Add(int64(now - start))
-			d.syncs.Add(1)
+			stepped()
 		}
 		for _, s := range st.shards {
 			if s.awaitSync.Swap(false) {
