@@ -10,10 +10,12 @@ The first lacked the entries that the second had acknowledged, so it was an old 
 answered last for the newest. The guide says never to run two copies, and nothing saw to it.
 
 **Fix.** A peer remembers a node's earlier runs. Once a later one has taken part in replication, it turns those away, and they
-exit and say why. So a stray copy that is started beside a healthy node exits, and so does a machine that wakes up after
-its successor has been at work. The memory is the peer's process's, so the rule of the guide stays: peers that have
+exit and say why. So a machine exits that wakes up after its successor has been at work. Of a healthy node and a stray copy
+that is started beside it, either may be the one to exit; the copy recovers as any old disk does.
+The memory is the peer's process's, so the rule of the guide stays: peers that have
 all restarted since, or are cut off together with the first process, cannot tell.
 
-**Test.** `TestARunIsTurnedAwayOnceALaterOneHasTakenPart` in `network/transport`. The simulator cannot run a node twice.
+**Test.** `TestARunIsTurnedAwayOnceALaterOneHasTakenPart` in `network/transport`, and
+`TestANodeExitsIfAPeerCallsItOutdated` in `server/node`. The simulator cannot run a node twice.
 
 **Cost.** Protocol: one more reason for a refusal.
