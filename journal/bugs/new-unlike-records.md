@@ -11,7 +11,7 @@ first one's fields, or none.
 
 **Fix.** The common type takes each field from the branch that needs it (`types/unlike.go`). If no one type can show all
 branches, as with a date beside a timestamp, the statement fails with `0A000`. Fields of other names are refused only
-when they are made into JSON, which alone shows the names.
+when they are made into JSON, or one of them is named, as in `r.x`.
 
 **Test.** `unlike_records.sql` in `sqltest/testdata`.
 

@@ -361,6 +361,7 @@ func (s site) indirection(arg *pg.Node, parts []*pg.Node) *expr {
 		} else if i < 0 {
 			s.fail(nowhere, sqlerr.UndefinedColumn, "could not identify column %q in record data type", name)
 		}
+		s.check(nowhere, e.Type.Fields[i].CheckName())
 		e = fieldOf(e, i)
 	}
 	return e

@@ -244,6 +244,7 @@ func (s *selection) targetList(list []*pg.Node) {
 			record := s.indirection(res.Val.GetAIndirection().Arg, parts[:len(parts)-1])
 			s.refuse(record.Type.Fields == nil, "expanding a value that is not a known record")
 			for i, field := range record.Type.Fields {
+				s.check(nowhere, field.CheckName())
 				s.noteColumns(&column{typ: field.Type})
 				s.targets = append(s.targets, &target{name: field.Name, expr: fieldOf(record, i)})
 			}

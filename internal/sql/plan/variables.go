@@ -27,7 +27,11 @@ func (b *builder) addVariable(s *scope, label, name string, value *expr) {
 	if value.Type.Fields != nil {
 		r := &relation{name: name, schema: label, present: copiesOf(value), rowOf: value.Type.RowOf}
 		for i, field := range value.Type.Fields {
-			part := copiesOf(fieldOf(value, i))
+			copied := copiesOf(fieldOf(value, i))
+			part := func() *expr {
+				b.check(nowhere, field.CheckName())
+				return copied()
+			}
 			c := &column{name: field.Name, typ: field.Type, domain: field.Domain, computed: part, yields: true}
 			r.columns = append(r.columns, c)
 		}

@@ -145,7 +145,7 @@ func (f *frame) place(t plpgsql.Target) (*types.Type, int, error) {
 	if i < 0 {
 		return nil, 0, sqlerr.New(sqlerr.UndefinedColumn, "record %q has no field %q", t.Name, t.Field)
 	}
-	return whole.Fields[i].Type, i, nil
+	return whole.Fields[i].Type, i, whole.Fields[i].CheckName()
 }
 
 func (f *frame) evaluateInto(t plpgsql.Target, q *plpgsql.Query) error {

@@ -1,6 +1,10 @@
 package types
 
-import "slices"
+import (
+	"slices"
+
+	"regionfast/internal/sql/sqlerr"
+)
 
 // This file lets records of unlike fields share one type, as the branches of a UNION or a CASE do. In PostgreSQL each
 // record knows its own fields. Here a value knows only its Kind, which does not tell a date from an integer.
@@ -31,6 +35,14 @@ func (t *Type) CanShowField(i int, other Field) bool {
 		return t.Fields[i].Type.CanShow(other.Type)
 	}
 	return other.Type.isPlain()
+}
+
+// CheckName returns an error if a field cannot be found by its name, because that is another's in some records.
+func (f Field) CheckName() error {
+	if f.OtherNames {
+		return sqlerr.Unsupported("naming a field of mixed records whose fields have unlike names")
+	}
+	return nil
 }
 
 // isPlain reports whether a value's Kind is enough to show it.

@@ -155,3 +155,18 @@ differs: select to_json(r) from (select a r from (select 1 x) a union all select
 	ERROR 0A000
 differs: select json_populate_record(case when random() < 0 then pair() else (2, date '2020-01-02') end, '{"n": 5}');
 	ERROR 0A000
+# Nor can a field be found by a name that is another field's in some of the records.
+create function mixed(n int, does text) returns text language plpgsql as $$declare r record; a record; b record; begin \
+select 1 x, 2 y, 0 z into a; select 3 y, 4 x, 5 z into b; r := case when n = 1 then a else b end; \
+if does = 'read' then return r.x; elsif does = 'pick' then return (r).x; elsif does = 'set' then r.x := 9; end if; return r.z || r::text; end$$;
+	CREATE FUNCTION
+select mixed(1, ''), mixed(2, '');
+	mixed:text | mixed:text
+	0(1,2,0) | 5(3,4,5)
+	SELECT 1
+differs: select mixed(1, 'read');
+	ERROR 0A000
+differs: select mixed(1, 'pick');
+	ERROR 0A000
+differs: select mixed(1, 'set');
+	ERROR 0A000
