@@ -1,20 +1,21 @@
-# `recover` left a range in doubt if a survivor had dropped its replica
+# After `recover`, a range whose last replica was out of date could stay unavailable for ever
 
 Status: fixed.
 
-**How it showed.** In simulator seeds 160000850 and 160002577 with `-episode disaster`, a range had no leaseholder after
-`recover`, although survivors had its rows.
+**How it showed.** In 2 of the first 600 seeds of the simulator's episode `disaster` (1127 and 1159 at 60a8099). A
+rebooted survivor had the only replica of some keys. It stayed in doubt, however often `recover` was run.
 
-**Cause.** A replica on a rebooted disk must poll the range's voters before it takes part. One that has dropped its
-replica stays silent, since it cannot say what it had. That was waived only if most of the voters that the poller knew
-were lost. Here those survived, and what was lost was their successor: the range that it had been merged into, or the
-voters that it had moved to.
+**Cause.** Another survivor had dropped its replica, on news of a merge or of its removal. Such a node answers no poll,
+lest old voters bring a range back that has ended. But the range that had taken those keys over had no survivor.
 
-**Fix.** A poll that does without a lost voter also asks every other survivor, which may know the newer voters. And 10 s
-after the operator's order, a node that has dropped its replica answers, if still nothing serves those keys. That counts
-as a recovery that may have lost commits.
+**Fix.** It answers once an operator has written off the poller's majority. The poller can then only bid, and no survivor
+consents that has a later range at its first key.
 
-**Test.** `TestASurvivorAnswersThePollOfARangeWhoseSuccessorIsLost` and
-`TestAPollWithoutLostVotersAsksTheOtherSurvivors` in `kv/replica`. The seeds pass.
+Seed 130022173 at fb2870b had a sibling. The last replica had missed the range's move off two other survivors, and so by its
+own list had a majority, and never bid. Now any replica without a leader bids, and does not count survivors that answer
+that they have dropped theirs.
 
-**Cost.** During `recover`, a poll goes to all survivors.
+**Test.** `TestAnOverrideDoesNotCountOnSurvivorsThatHaveLeftTheRange` in `sim`, and
+`TestASurvivorAnswersThePollOfARangeThatItThinksHasEnded` in `kv/replica`, with planted bugs. Those seeds pass.
+
+**Cost.** Protocol: a consent has one more flag.
