@@ -78,9 +78,15 @@ func ViewShape(in catalog.Scope, view *catalog.Table) ([]string, error) {
 	})
 }
 
+// notesMeaning reports whether the names that are being bound count for a Meaning. The constraints, defaults and indexes
+// of a table are no part of a statement that writes it.
+func (b *builder) notesMeaning() bool {
+	return b.respelling() && b.speller.Meaning != nil && (!b.speller.ofStatement || b.definitionDepth == 0)
+}
+
 // noteBinding records what the definition that is being respelled needs.
 func (b *builder) noteBinding(kind BindingKind, id catalog.ID) {
-	if b.respelling() && b.speller.Meaning != nil {
+	if b.notesMeaning() {
 		b.speller.Meaning.Bindings = append(b.speller.Meaning.Bindings, Binding{kind, id})
 	}
 }
@@ -92,7 +98,7 @@ func (b *builder) noteColumns(columns ...*column) {
 			*b.columnsFound = append(*b.columnsFound, c.qualifier)
 		}
 	}
-	if !b.respelling() || b.speller.Meaning == nil {
+	if !b.notesMeaning() {
 		return
 	}
 	for _, c := range columns {

@@ -44,6 +44,8 @@ type speller struct {
 	edits    []func()
 	uncast   map[*expr]*pg.Node      // for ShowCasts, the syntax of each expression that has not been given one
 	stars    map[*pg.Node][]*pg.Node // items of select lists, and what is to replace them
+
+	ofStatement bool // of a routine
 }
 
 // TableScope returns the scope in which the expressions of a table's definition are read.
@@ -76,6 +78,7 @@ func (r Respelling) Statement(o Options, n *pg.Node) error {
 	return r.respell(0, func(b *builder) {
 		o.Scope = b.Scope
 		b.Options = o
+		b.speller.ofStatement = true
 		b.statement(n, b.outermost())
 		b.speller.edits = append(b.speller.edits, func() { parse.Each(n, b.speller.replaceStars) })
 	})
