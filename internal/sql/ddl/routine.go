@@ -155,14 +155,13 @@ func (d *change) qualified(body *pg.Node) *pg.Node {
 	schemaOf := func(o catalog.Object) string {
 		return catalog.Get[*catalog.Schema](in.Snapshot, o.Header().Parent).Name
 	}
-	withNames, locked := map[string]bool{}, map[*pg.RangeVar]bool{} // neither names a stored table
-	parse.Each(body, func(with *pg.CommonTableExpr) { withNames[with.Ctename] = true })
+	withNames, locked := namesOfWithQueries(body), map[*pg.RangeVar]bool{} // neither names a stored table
 	parse.Each(body, func(clause *pg.LockingClause) {
 		parse.Each(clause, func(name *pg.RangeVar) { locked[name] = true })
 	})
 	parse.Each(body, func(name *pg.RangeVar) {
 		t, _ := in.FindRelation("", name.Relname)
-		if t != nil && name.Schemaname == "" && !withNames[name.Relname] && !locked[name] && !d.temporary(t) {
+		if t != nil && name.Schemaname == "" && !withNames[name] && !locked[name] && !d.temporary(t) {
 			name.Schemaname = schemaOf(t)
 		}
 	})
@@ -182,6 +181,34 @@ func (d *change) qualified(body *pg.Node) *pg.Node {
 		}
 	})
 	return body
+}
+
+// namesOfWithQueries returns the names that stand for a WITH query. A table may have the same name where that query
+// cannot be seen, and as the target of a write.
+func namesOfWithQueries(body *pg.Node) map[*pg.RangeVar]bool {
+	found, written := map[*pg.RangeVar]bool{}, map[*pg.RangeVar]bool{}
+	type hasWith interface {
+		proto.Message
+		GetWithClause() *pg.WithClause
+	}
+	parse.Each(body, func(statement hasWith) {
+		if write, ok := statement.(interface{ GetRelation() *pg.RangeVar }); ok {
+			written[write.GetRelation()] = true
+		}
+	})
+	parse.Each(body, func(statement hasWith) {
+		with := statement.GetWithClause()
+		tooEarly := map[*pg.RangeVar]bool{}
+		for _, query := range with.GetCtes() {
+			parse.Each(query, func(name *pg.RangeVar) { tooEarly[name] = !with.Recursive })
+			parse.Each(statement, func(name *pg.RangeVar) {
+				if name.Relname == query.GetCommonTableExpr().Ctename && !tooEarly[name] && !written[name] {
+					found[name] = true
+				}
+			})
+		}
+	})
+	return found
 }
 
 // routineOptions ignores those that only tune PostgreSQL's planner.
