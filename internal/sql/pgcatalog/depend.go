@@ -3,10 +3,13 @@ package pgcatalog
 import (
 	"cmp"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/types"
 )
 
@@ -142,6 +145,38 @@ func (d dependencies) ofRoutine(r *catalog.Routine) {
 	for _, p := range r.Params {
 		d.onType(routine, p.TypeOID)
 		d.onExpression(routine, &catalog.Table{Meta: r.Meta}, p.Default, d.Type(p.TypeOID))
+	}
+	if r.Atomic && r.Body != "" {
+		d.onBody(routine, r)
+	}
+}
+
+// onBody depends on what a body with BEGIN ATOMIC or RETURN names. Its tables are written with their schemas.
+func (d dependencies) onBody(object address, r *catalog.Routine) {
+	var meaning plan.Meaning
+	statements, _ := routine.Respelled(plan.Respelling{From: d.Scope, To: d.Scope, Meaning: &meaning}, r)
+	d.onBindings(object, meaning.Bindings)
+	named := func(name *pg.RangeVar) *catalog.Table {
+		if t, _ := d.FindRelation(name.Schemaname, name.Relname); t != nil && name.Schemaname != "" && !catalog.IsSystem(t) {
+			return t
+		}
+		return nil
+	}
+	for _, n := range statements {
+		parse.Each(n, func(name *pg.RangeVar) {
+			if t := named(name); t != nil {
+				d.on(object, relationAt(t.ID), dependsNormally)
+			}
+		})
+		parse.Each(n, func(insert *pg.InsertStmt) {
+			if t := named(insert.Relation); t != nil {
+				for _, x := range t.AllIndexes() {
+					if x.ConstraintID != 0 && x.Name == insert.GetOnConflictClause().GetInfer().GetConname() {
+						d.on(object, address{class: classOfConstraints, id: x.ConstraintID}, dependsNormally)
+					}
+				}
+			}
+		})
 	}
 }
 

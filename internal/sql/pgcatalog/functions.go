@@ -86,7 +86,7 @@ func init() {
 		constant("pg_"+kind+"_is_visible", types.Bool, true, "oid")
 	}
 	// These describe objects of which there are none, and PostgreSQL answers NULL for an unknown OID.
-	for _, name := range []string{"ruledef", "statisticsobjdef", "statisticsobjdef_columns", "function_sqlbody"} {
+	for _, name := range []string{"ruledef", "statisticsobjdef", "statisticsobjdef_columns"} {
 		constant("pg_get_"+name, types.Text, nil, "oid", "oid bool")
 	}
 	// Sizes are kept for ranges, in regionfast.ranges, and not for relations.

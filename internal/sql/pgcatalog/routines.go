@@ -155,6 +155,7 @@ func init() {
 	describe("function_arguments", func(s scope, r *catalog.Routine) any { return s.parameters(r, true) })
 	describe("function_identity_arguments", func(s scope, r *catalog.Routine) any { return s.parameters(r, false) })
 	describe("function_result", func(s scope, r *catalog.Routine) any { return when(!r.Procedure, s.result(r)) })
+	describe("function_sqlbody", func(_ scope, r *catalog.Routine) any { return when(r.Atomic, atomicBody(r)) })
 	describe("functiondef", func(s scope, r *catalog.Routine) any { return s.routineDefinition(r) })
 	lookup("pg_function_is_visible", types.Bool, func(s scope, a args) any {
 		r := catalog.Get[*catalog.Routine](s.Snapshot, a.oid(0))
@@ -210,10 +211,18 @@ func (s scope) routineDefinition(r *catalog.Routine) string {
 		}
 		text += " SET " + setting[0] + " TO " + literals(values) + "\n"
 	}
+	if r.Atomic {
+		return text + atomicBody(r) + "\n"
+	}
 	for strings.Contains(r.Body, "$"+kind) {
 		kind += "x"
 	}
 	return text + "AS $" + kind + "$" + r.Body + "$" + kind + "$\n"
+}
+
+// atomicBody spells a body that was BEGIN ATOMIC or RETURN. In quotes, a dump would no longer tie it to its objects.
+func atomicBody(r *catalog.Routine) string {
+	return "BEGIN ATOMIC\n" + choose(r.Body == "", "", " "+r.Body+";\n") + "END"
 }
 
 func literals(texts []string) string {
