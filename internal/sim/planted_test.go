@@ -127,6 +127,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 		"caveats.Unreached = t.unreached", ""},
 	{"news of a follower that is behind waits", "AFollowerThatFallsBehind", "kv/replica/lease.go",
 		"case l.warnsAtOnce(p, &e):", "case false:"},
+	{"a survivor's old rows are dropped", "AnOverrideKeepsEveryOldRow", "kv/replica/leftovers.go", "!s.mayNeed(span) {", "true {"},
 	{"a node with the only copy may return and drop it", "AnOverrideStartsEmpty", "kv/replica/gaps.go",
 		"case in.unaware:", "case false:"},
 	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},

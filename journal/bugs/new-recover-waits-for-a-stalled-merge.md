@@ -17,4 +17,4 @@ those rows could then be lost, however old.
 
 **Cost.** In this case `recover` gives up the entries after the merge, although the survivor's log has them, and logs
 that. To apply them would write old rows over the newer range. Merged keys beyond that range start again empty if no
-survivor has a replica of them.
+survivor has a replica of them, or [what one has left](new-recover-drops-rows-of-a-survivor.md).

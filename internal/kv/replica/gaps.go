@@ -15,7 +15,7 @@ import (
 
 // An unsafe recovery may leave keys of which no survivor has a replica. Their rows are lost, but the keys must serve
 // again, or their table could be neither read nor refilled. So once the bids are over, the first survivor asks all
-// which keys they hold, and starts an empty range wherever nobody holds any.
+// which keys they hold, and starts an empty range wherever nobody holds any, or has leftovers: see leftovers.go.
 //
 // The answers are not of one moment, and keys may pass between nodes meanwhile. So a gap counts only if two rounds in
 // a row show it, and no running node says that it has a lease there. A node answers only under the order that it obeys,
@@ -38,6 +38,17 @@ func (h *holdings) Code(c *codec.Coder) {
 		c.Span(&run.Span)
 		codec.Uint(c, &run.by)
 	})
+}
+
+// stock is a survivor's answer.
+type stock struct {
+	held holdings
+	left leftovers
+}
+
+func (k *stock) Code(c *codec.Coder) {
+	k.held.Code(c)
+	codec.Slice(c, (*[]leftover)(&k.left), (*leftover).Code)
 }
 
 // joined returns the same keys in as few runs as can be.
@@ -70,9 +81,11 @@ type inventory struct {
 	order   *unsafeRecovery
 	nonce   uint64
 	waiting []base.NodeID
-	held    holdings
+	stock            // of all that have answered
 	gaps    holdings // that the last round found
 	unaware bool     // in this round, some survivor still takes a missing node for a member
+	// assigned are the ranges that survivors have been told to salvage. The word may be late, so nobody else gets those keys.
+	assigned []*directory.Descriptor
 }
 
 // lookForGaps takes inventories for as long as an order holds.
@@ -97,7 +110,7 @@ func (s *shard) takeInventory(o *unsafeRecovery) {
 	}
 	in.nonce = s.cfg.Host.Random()
 	in.waiting = slices.Clone(o.survivors)
-	in.held = nil
+	in.stock = stock{}
 	in.unaware = false
 	for _, node := range o.survivors {
 		s.send(node, &message{Kind: inventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, o)})
@@ -108,7 +121,8 @@ func (s *shard) onInventoryRequest(from base.NodeID, m *message) {
 	var asked unsafeRecovery
 	if o := s.store.unsafeRecovery.Load(); o != nil && codec.Decode(m.Body, &asked) == nil && asked.id == o.id {
 		held := holdings(s.store.spans.within(base.Everything)).joined()
-		answer := &message{Kind: inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &held)}
+		own := stock{held, s.store.spans.leftBehind()}
+		answer := &message{Kind: inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &own)}
 		answer.Index = uint64(len(s.missingMembers(o)))
 		s.send(from, answer)
 		s.store.everyShard((*shard).dropHollow)
@@ -134,11 +148,12 @@ func (s *shard) dropHollow() {
 
 func (s *shard) onInventoried(from base.NodeID, m *message) {
 	in := &s.inventory
-	var held holdings
-	if m.Nonce != in.nonce || !slices.Contains(in.waiting, from) || codec.Decode(m.Body, &held) != nil {
+	var theirs stock
+	if m.Nonce != in.nonce || !slices.Contains(in.waiting, from) || codec.Decode(m.Body, &theirs) != nil {
 		return
 	}
-	in.held = append(in.held, held...)
+	in.held = append(in.held, theirs.held...)
+	in.left = append(in.left, theirs.left...)
 	in.unaware = in.unaware || m.Index > 0
 	in.waiting = slices.DeleteFunc(in.waiting, func(node base.NodeID) bool { return node == from })
 	if len(in.waiting) > 0 || s.store.unsafeRecovery.Load() != in.order {
@@ -170,24 +185,61 @@ func (s *shard) abandoned(span base.Span, o *unsafeRecovery) bool {
 	return !slices.ContainsFunc(s.missingMembers(o), s.live) && !slices.ContainsFunc(s.cfg.Directory.Within(span), leased)
 }
 
-// fill starts an empty range on this node.
+// fill has each piece of a gap started by the survivor that has its newest leftover, or else starts it empty.
 func (s *shard) fill(gap heldSpan, o *unsafeRecovery) {
-	now, hasTime := s.cfg.Clock.Now()
+	in := &s.inventory
+	pieces := in.left.divide(gap.Span)
+	for _, d := range in.assigned {
+		pieces = pieces.without(d.Span)
+	}
+	next := heldSpan{Span: base.Span{Start: gap.End}, by: gap.by}
+	for _, piece := range slices.Backward(pieces) {
+		keys := heldSpan{Span: piece.Span}
+		if piece.End == next.Start {
+			keys.by = next.by
+		}
+		d := s.newAlone(keys, cmp.Or(piece.node, s.cfg.Self.Node), o)
+		if piece.node != 0 {
+			in.assigned = append(in.assigned, d)
+		} else {
+			s.startEmpty(d)
+		}
+		next = heldSpan{Span: d.Span, by: d.ID}
+	}
+	for _, d := range in.assigned {
+		if gap.Covers(d.Span) {
+			s.send(d.Replicas[0].ID.Node(), &message{Kind: salvage, Nonce: o.id, Descriptor: d})
+		}
+	}
+}
+
+// newAlone returns the descriptor of a range that fills some of a gap.
+func (s *shard) newAlone(keys heldSpan, on base.NodeID, o *unsafeRecovery) *directory.Descriptor {
 	d := &directory.Descriptor{
 		ID: newRangeID(s.cfg.Host), PlacementKey: uint32(s.cfg.Host.Random()),
-		Generation: o.number * leap, Span: gap.Span, Pinned: true, Neighbour: gap.by,
+		Generation: o.number * leap, Span: keys.Span, Pinned: true, Neighbour: keys.by,
 	}
-	d.Add(s.cfg.Self.Node, directory.Voter)
+	d.Add(on, directory.Voter)
+	return d
+}
+
+func (s *shard) startEmpty(d *directory.Descriptor) {
+	now, hasTime := s.cfg.Clock.Now()
 	if !hasTime || !s.take(d) {
 		return
 	}
 	s.cfg.Logger.Warn("no survivor has a replica of some keys; their rows are lost, and they start again empty",
 		"range", d.ID, "keys", d.Span)
-	empty := state.New(d)
-	empty.Born = now.Earliest
+	s.startAlone(d, now.Earliest)
+}
+
+// startAlone starts a range whose only replica is here, with whatever rows its keys have. It holds them already.
+func (s *shard) startAlone(d *directory.Descriptor, now base.Timestamp) {
+	fresh := state.New(d)
+	fresh.Born = now
 	// No change feed or incremental backup may take this for no change.
-	empty.LastWrite = now.Earliest
-	empty.NoteDiscard(now.Earliest)
+	fresh.LastWrite = now
+	fresh.NoteDiscard(now)
 	home := s.store.shard(d.ID)
 	home.post(func() {
 		home.count.overrides.Add(1)
@@ -195,6 +247,6 @@ func (s *shard) fill(gap heldSpan, o *unsafeRecovery) {
 		m := &message{Range: d.ID}
 		m.From = self
 		m.To = self
-		home.install(nil, &incoming{state: empty}, m)
+		home.install(nil, &incoming{state: fresh}, m)
 	})
 }

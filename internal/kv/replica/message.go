@@ -59,6 +59,8 @@ const (
 	rollCall     // for the whole shard: which of your ranges do not rely on these nodes? See rollcall.go
 	rollCalled   // ... those with these keys
 	learnersSeen // ... by all that this replica has stored, they are only learners in Descriptor
+
+	salvage // for the whole node: under order Nonce, start Descriptor with the rows that you have. See leftovers.go
 )
 
 // message is what one replica says to another. Those for one node and shard travel in a row.
@@ -226,6 +228,8 @@ func (s *shard) dispatch(from base.Process, m *message) {
 		s.onInventoryRequest(from.Node, m)
 	case inventoried:
 		s.onInventoried(from.Node, m)
+	case salvage:
+		s.onSalvage(m)
 	case rollCall:
 		s.onRollCall(from.Node, m)
 	case rollCalled, learnersSeen:

@@ -168,6 +168,7 @@ func (r *replica) forget() {
 	delete(s.snapshots.incoming, d.ID)
 	s.rows.batch.DeleteMeta(stateName(d.ID))
 	s.rows.batch.DeleteMeta(youngName(d.ID))
+	r.leaveRows(d.Span.Start)
 	s.clearFrom(d.ID, d.Span.Start)
 }
 

@@ -85,6 +85,8 @@ type shard struct {
 	claims       map[base.RangeID]*recoveryBid
 	waiverNewsAt time.Duration // see noteWaiver
 	inventory    inventory
+	salvaged     []base.RangeID // that it has started from leftovers
+	sweepAt      time.Duration  // see sweepLeftovers
 
 	transferredLocks map[base.RangeID]transferredLocks
 	moving           int           // leaders that are moving replicas or handing over
@@ -214,6 +216,7 @@ func (s *shard) turn(events []event) {
 	if s.now >= s.closing.due() {
 		s.sendUpdates()
 		s.expireSnapshots()
+		s.sweepLeftovers()
 		s.early.expire(s.now)
 	}
 	s.runBackgroundJobs()

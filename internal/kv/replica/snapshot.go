@@ -354,6 +354,9 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 	promised.AwaitLeader(s.now)
 	d := in.state.Descriptor
 	save(s.rows.batch, in.state)
+	if r != nil {
+		r.leaveRows(d.Span.End)
+	}
 	s.clearFrom(d.ID, d.Span.End) // what has split off meanwhile
 	in.done = m.answer(installed)
 	in.done.Index = in.state.Applied

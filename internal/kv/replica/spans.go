@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/tidwall/btree"
@@ -15,6 +16,7 @@ import (
 type spans struct {
 	mu    sync.Mutex
 	byEnd btree.Map[base.Key, heldSpan]
+	left  leftovers // they overlap neither each other nor a hold
 }
 
 type heldSpan struct {
@@ -68,6 +70,9 @@ func (s *spans) take(d *directory.Descriptor) (gained base.Span, ok bool) {
 		span.End = max(span.End, found[0].End)
 	}
 	s.byEnd.Set(span.End, heldSpan{span, id, d.Generation})
+	if !gained.Empty() {
+		s.left = s.left.without(gained)
+	}
 	return gained, true
 }
 
@@ -99,5 +104,29 @@ func (s *spans) release(id base.RangeID, from base.Key, clear func(base.Span)) {
 				s.byEnd.Set(from, h)
 			}
 		}
+	}
+}
+
+// leave gives up a range's hold on everything from a leftover's start on, and remembers that the rows are still there.
+func (s *spans) leave(id base.RangeID, l leftover) {
+	s.release(id, l.Start, func(held base.Span) {
+		l.Span = held
+		s.left = append(s.left, l)
+	})
+}
+
+func (s *spans) leftBehind() leftovers {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.left)
+}
+
+// dropLeftover calls clear and forgets a leftover, unless a range has meanwhile taken some of it.
+func (s *spans) dropLeftover(l leftover, clear func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.Index(s.left, l); i >= 0 {
+		clear()
+		s.left = slices.Delete(s.left, i, i+1)
 	}
 }

@@ -272,6 +272,8 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 		return
 	}
 
+	r.leaveMergedRows()
+
 	old, next := seized.Descriptor, seized.Descriptor.Next()
 	next.Generation = next.Generation + leap
 	if o := s.store.unsafeRecovery.Load(); o != nil {

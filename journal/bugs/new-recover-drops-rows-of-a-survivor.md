@@ -1,0 +1,20 @@
+# `recover` dropped old rows that a survivor had
+
+Status: fixed.
+
+**How it showed.** Rows were written once, and ranges then split, merged and moved while some nodes lagged. Most nodes were
+lost. A survivor had a replica with those rows when `recover` began. Afterwards their keys had started again empty. The
+fifth seed that was tried showed it. No test had looked at rows after a disaster.
+
+**Cause.** A replica that had missed a split was cut short, or ended, because another survivor had a newer range among its
+keys. It cleared all that it gave up, also where the newer range had no survivor. A snapshot from a range that still had a
+majority did the same before the command was given. And a merge that was not known to be committed went with its rows.
+
+**Fix.** Such rows stay on the disk during a recovery, and whenever their keys have no range with a live majority. The
+search for gaps then starts a range with the newest of them (`kv/replica/leftovers.go`).
+
+**Test.** `TestAnOverrideKeepsEveryOldRowThatASurvivorHas` in `sim`, and `leftovers_test.go` in `kv/replica`.
+
+**Cost.** Protocol 20: one more message, and a longer answer in the search for gaps. While a range lacks a majority, a node
+does not get back the room of what it drops of that range. Such rows are remembered only in memory. If the node restarts
+before `recover`, they are given up as before, and their room comes back only when a range takes their keys there.
