@@ -127,7 +127,7 @@ func (l *leader) mergePayload() *state.MergePayload {
 	b := &state.MergePayload{State: l.state, GCThreshold: base.Timestamp(s.store.gcThreshold.Load())}
 	// A chunk has at least one version, however large that is.
 	small := len(rows)+l.state.OutcomeBytes() <= s.cfg.Limits.Sizes.Page()
-	if all && small {
+	if all && small && !l.r.mergeCalledOff() {
 		b.Rows = rows
 	} else {
 		b.State = &state.State{Descriptor: l.state.Descriptor, Into: l.state.Into}
@@ -195,7 +195,7 @@ func (l *leader) tickFrozen() {
 	left := s.cfg.Directory.Before(l.state.Descriptor.Span.Start)
 	switch {
 	case left == nil || !l.txns.Started() || l.shape.changing != 0 || l.lease.Transferee() != 0:
-	case left.Generation > l.state.Into.Generation && left.Neighbour == l.state.Descriptor.ID:
+	case left.Generation > l.state.Into.Generation && (left.Neighbour == l.state.Descriptor.ID || l.r.mergeCalledOff()):
 		s.count.thaws.Add(1)
 		l.pauseFor(&state.Command{Kind: state.Freeze})
 		l.merging.requestAt = 0

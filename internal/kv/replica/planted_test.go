@@ -68,7 +68,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ALargePrepareMeets", "participant/slices.go", "< hurryWithin {", "< -hurryWithin {"},
 	{"ALargePrepareIsDropped", "participant/commit.go", "p.dropPreloadingPrepare(q.Txn)", ""},
 	{"TheRowsOfADropped", "participant/serve.go", "p.tickPreloads()", ""},
-	{"ManyOutcomes", "merge.go", "if all && small {", "if all && (small || true) {"},
+	{"ManyOutcomes", "merge.go", "if all && small &&", "if all && (small || true) &&"},
 	{"ManyOutcomes", "reshape.go", "min(max(copies, 1), maxSplits)", "max(copies, maxSplits)"},
 	{"ManyOutcomes", "participant/commit.go", "case p.state.OutcomeBytes() >", "case 0 >"},
 	{"AnUpdateOfTooMany", "participant/slices.go", " || p.table.Outgrown(q.Owner, q.Txn, sizes)", ""},
