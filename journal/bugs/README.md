@@ -8,22 +8,18 @@ share one page. [The cost of all the fixes together](../../docs/results/2027-01-
 
 Each has a line in [the README](../../README.md#known-issues).
 
-- [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
-- [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
+- [Shared locks order no ids, and mere locks order no times](new-shared-locks-order-nothing.md) (open)
+- [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
+- [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
+- [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (open)
+- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
+- [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
+- [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
+- [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
-- [An old disk beside two hidden stand-ins can lose a commit](new-displaced-stand-ins.md) (partly fixed)
-- [Full nodes that have rebooted do not count for a range that split off while they were full](new-full-nodes-stay-in-doubt.md) (open)
-- [Ids do not commit in order under a row's lock, unless the row is both read and written](new-ids-under-a-lock-without-a-write.md) (open)
-- [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
-- [One transaction can hold a leaseholder's memory for locks against the others](new-leaseholder-memory-is-not-shared.md) (open)
-- [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
-- [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (open)
-- [A transaction can be refused for a crowd after a short wait](new-refused-after-a-short-wait.md) (open)
-- [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
-- [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
 
 ## Disks, old copies and membership
 
@@ -204,41 +200,60 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [Four tests failed by chance](flaky-tests.md)
 - [An online change that another node had removed ended with 55000](new-abandoned-change-says-55000.md)
+- [An aggregate took the wrong overload of its function](new-aggregate-takes-wrong-overload.md)
 - [The archiver went on in an empty folder when its disk was unmounted](new-archive-into-an-unmounted-folder.md)
 - [An archive that had lost segments never became restorable again](new-archive-with-lost-segments.md)
 - [A search of an array could not be cancelled](new-array-search-ignores-cancel.md)
+- [A body with BEGIN ATOMIC or RETURN changed its meaning with the schema](new-atomic-bodies-were-bound-again.md)
 - [A backup that had lost a file was offered, and built on](new-backup-without-files-is-offered.md)
 - [Any role could fill a node's memory with cached plans](new-cached-plans-not-counted.md)
 - [A transaction that only commented on a table took its rows' locks away](new-comment-takes-locks.md)
+- [Copies of indexes had other names, and a temporary table could be made permanent](new-copies-and-moves.md)
 - [Two copies of an archive's place could leave a gap with no new backup](new-copies-of-an-archive-share-a-hold.md)
 - [A role that may insert could kill a node with a few bytes of binary COPY](new-copy-announces-a-field.md)
 - [COPY misread a last line that had no newline](new-copy-last-line.md)
+- [A dump with a table of no columns did not load](new-copy-of-no-columns.md)
 - [Transactions waited over 45 s on rows that many interactive transactions lock](new-crowded-rows.md)
 - [A whole transaction with a cursor or a COPY answered before its 57014](new-cursor-answers-before-the-error.md)
 - [A listener on a node that was cut off waited in silence](new-cut-off-listener-waits.md)
 - [A sequence could repeat values after a whole cycle, or go back behind a setval](new-cycle-repeats-early.md)
+- [`to_date` ignored the month if the pattern also had `DDD`](new-day-of-year-beside-a-month.md)
 - [A schema change whose node died could hold its table's users for most of a minute](new-dead-changer-holds-readers.md)
 - [A transaction that let a lock go and asked for it again could get 40P01](new-deadlock-after-an-unlock.md)
 - [Defaults and atomic bodies could change their meaning](new-defaults-changed-their-meaning.md)
+- [A row could get another default than in PostgreSQL](new-defaults-of-domains.md)
 - [A deferred unique constraint could be added over duplicates](new-deferred-key-over-duplicates.md)
+- [An addition's RETURNING with a lasting effect lost its row](new-deferred-returning-with-an-effect.md)
 - [A caller's deferred trigger ran with the rights of a SECURITY DEFINER routine](new-deferred-trigger-ran-as-definer.md)
+- [An old disk beside two hidden stand-ins could lose a commit](new-displaced-stand-ins.md)
 - [Some rows, and polymorphic parameters, lost their domains](new-domains-of-rows-and-parameters.md)
 - [Dropping a partition key's type left a table that nobody could read](new-dropped-type-of-partition-key.md)
+- [A dump with `DEFAULT (now() AT TIME ZONE 'utc')` did not load](new-dumped-default-lacks-brackets.md)
+- [An empty `--at` restored the last backup](new-empty-arguments.md)
 - [A job whose function never returned kept its node from taking over any other](new-endless-job-blocks-takeovers.md)
+- [A statement could commit although a function or a WITH query in it had failed halfway](new-error-of-a-write-was-put-aside.md)
 - [A Bind ran the previous statement after a Parse had failed](new-failed-parse-keeps-old-statement.md)
+- [A feed lost the changes of a table that had just been published](new-feed-skips-newly-published-table.md)
 - [The space of a few large rows never came back](new-few-large-rows-not-collected.md)
 - [A restore that was killed after its last step could not tell that it had finished](new-finished-restore-looks-failed.md)
 - [A node whose links kept breaking for a moment kept its leases](new-flapping-node-keeps-its-leases.md)
 - [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)
 - [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)
+- [Full nodes that had rebooted did not count for a range that split off while they were full](new-full-nodes-stay-in-doubt.md)
 - [Four small gaps in the fixes of X9, X10, S12 and P3](new-gaps-in-x9-x10-s12-p3.md)
+- [A generated column got other values than in PostgreSQL when its type changed](new-generated-columns-after-retyping.md)
 - [Some statements of PostgreSQL 15 did not parse, or were read as in 17](new-grammar-of-17.md)
+- [A new right let a role read rows that had been deleted before it](new-grant-reaches-into-the-past.md)
 - [A group that wrote a locked row without reading it was refused in every round](new-group-spins-on-a-blind-write.md)
+- [GROUP BY tableoid gave NULL, windows disagreed about ties, and a function in FROM ran too often](new-grouping-windows-and-from.md)
+- [Rows of half a snapshot outlived a crash, and joined a later replica](new-half-a-snapshot-outlives-a-crash.md)
 - [A schema change could wait 14 s for a node that was left with one link](new-half-cut-holder-delays-changes.md)
+- [A client that closed its sending side got `XX000`](new-hang-up-is-an-internal-error.md)
 - [Slots, archives and incremental backups went on across `recover`, as if nothing had been lost](new-history-goes-on-across-recover.md)
 - [The generator of queries never met Q1 or Q2](new-hunt-for-relatives-of-q1-and-q2.md)
 - [An entry could have a lower id than earlier entries of its account](new-ids-fall-when-a-balance-comes-back.md)
+- [Ids did not commit in order under a row's lock, unless the row was both read and written](new-ids-under-a-lock-without-a-write.md)
 - [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md)
 - [The keys that a statement looks up were not counted, so one SELECT could kill a node](new-keys-of-look-ups-not-counted.md)
 - [One late group closed a lane, and near gateways starved far ones](new-lane-closed-by-late-group.md)
@@ -246,49 +261,71 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A large transaction got 40001 for a write to another table of a group](new-large-read-conflicts-within-a-group.md)
 - [lastval answered for a dropped sequence, and without a privilege](new-lastval-checks-nothing.md)
 - [`restore --at latest` gave an older state than the last backup](new-latest-ignores-later-backups.md)
+- [`--at latest` passed over a damaged backup](new-latest-passes-over-damaged-backup.md)
 - [A lease went back and forth while its home was down and a survivor had restarted](new-lease-bounces-while-its-home-is-down.md)
+- [One transaction could hold a leaseholder's memory for locks against the others](new-leaseholder-memory-is-not-shared.md)
+- [A node that was sized as the manual says died when all its limits were reached at once](new-limits-do-not-fit-together.md)
 - [A constraint whose check took over five minutes was never added](new-long-check-never-ends.md)
 - [A loop's query went on after the COMMIT in its body](new-loop-query-outlived-its-commit.md)
 - [A lost slot came back when `change_retention` was raised](new-lost-slot-comes-back.md)
+- [Thousands of small transactions killed a node](new-many-small-sessions-kill-a-node.md)
+- [A migration with no rival failed with 40001 at its first statement](new-migration-fails-for-its-role.md)
 - [Incremental backups and the archive brought notifications into a restored cluster](new-notifications-in-backups.md)
 - [NOWAIT and pg_try_advisory_lock failed for a lock that had been released](new-nowait-fails-after-release.md)
 - [One open transaction could hold all of a node's memory for transactions](new-one-transaction-holds-the-memory.md)
+- [Several outages and a long queue could add up to over 45 s](new-outages-and-a-queue-add-up.md)
 - [In an overload, more payments waited 45 s than before the first fixes](new-overload-makes-payments-wait.md)
 - [The wrong overload was called if one had a domain for a parameter](new-overloads-with-domains.md)
 - [The rows that a scan had read ahead were not counted](new-pages-of-scans-not-counted.md)
 - [pg_sequences.last_value was always NULL](new-pg-sequences-last-value.md)
 - [A procedure could not commit in a pipeline, and could among the statements of one Query](new-procedure-commits-in-pipeline.md)
 - [Rare patterns of to_char, to_number and to_date gave other results](new-rare-format-patterns.md)
-- [After `recover`, a range whose last replica was out of date could stay unavailable for ever](new-recover-leaves-a-replica-in-doubt.md)
+- [`recover` left a range in doubt if a survivor had dropped its replica](new-recover-leaves-a-replica-in-doubt.md)
 - [After `recover`, constraints, sequences and enums did not show what was lost](new-recover-leaves-doubt.md)
+- [`recover` left keys without a range if a survivor had half a snapshot of them](new-recover-misses-keys-that-await-a-snapshot.md)
+- [`recover` never ended for a range whose best log was stalled at a merge](new-recover-waits-for-a-stalled-merge.md)
 - [A routine that filled a large materialized view panicked](new-refresh-in-a-routine-panicked.md)
+- [A transaction could be refused for a crowd after a short wait](new-refused-after-a-short-wait.md)
 - [A `regclass` literal in a default or a view followed the search path of whoever used it](new-regclass-default-follows-the-path.md)
+- [`cert node` changed the owner of a key, and `key new` replaced a link](new-renewed-key-changes-owner.md)
 - [A replica in recovery that replayed a merge took a snapshot, and lost a split](new-replay-stalls-at-a-merge.md)
 - [63 readers of wide rows killed a node](new-replies-joined-without-end.md)
 - [A hot row stalled for half a minute when its executor came back](new-restarted-executor-sends-all-to-locks.md)
 - [A restarted node was suspected of collecting versions that a backup or a slot still held](new-restarted-node-keeps-held-history.md)
 - [A restored cluster kept the old one's temporary tables](new-restored-temporary-tables.md)
 - [Changing the type of a key that others refer to stopped a PostgreSQL subscriber for good](new-retyped-parent-stops-subscriber.md)
+- [ALTER COLUMN ... TYPE changed what a CHECK or an index meant](new-retyping-changed-checks-and-indexes.md)
 - [A feed named rows by a text that they never had](new-rewrite-misnames-rows.md)
+- [A role with no privileges could fill the disks through the audit log, and push others' entries out](new-role-floods-audit-log.md)
+- [A row was sent for a publication that was made anew after it](new-row-sent-for-a-later-publication.md)
+- [A dump lost the position of a serial column that had become an identity](new-serial-made-identity.md)
+- [SET CONSTRAINTS followed a name, and not the constraint](new-set-constraints-by-name.md)
 - [A setval could move its sequence back over values that others had drawn](new-setval-made-twice.md)
+- [A store that never answered stopped the archive in silence](new-silent-store.md)
 - [Seven small holes in the defences](new-small-holes-in-defences.md)
 - [A role was shown, and allowed, a little more than in PostgreSQL](new-small-privileges-unchecked.md)
 - [Four small silent differences that had been seen and not counted](new-small-siblings.md)
 - [Snapshots from past a split left the other half on one disk](new-snapshot-past-a-split-drops-a-half.md)
+- [A replica was sent one snapshot after another, and never caught up](new-snapshots-sent-for-ever.md)
 - [One of several equally starved survivors was judged sick](new-starved-survivor-judged-sick.md)
 - [Any role saw the state and the times of other roles' sessions](new-state-of-others-sessions.md)
 - [A statement trigger came due too late in a statement with WITH](new-statement-trigger-fires-once.md)
 - [A stray boot made a node's next restart count as a reboot](new-stray-boot-makes-a-restart-a-reboot.md)
 - [Wrong answers about subqueries, grouping sets and BETWEEN](new-subquery-columns-and-grouping-sets.md)
 - [A table that `recover` had brought back could be emptied hours later](new-table-discarded-after-recover.md)
+- [An entry could have an earlier clock_timestamp() than earlier entries of its account](new-times-fall-when-a-balance-comes-back.md)
 - [`recover` could leave half of one catalog and half of another](new-torn-catalog.md)
 - [Two commands at once could leave backups that no key opens](new-two-commands-and-one-key-ring.md)
+- [Two processes on copies of one folder both served and voted](new-two-copies-of-a-folder-both-vote.md)
 - [A node that had been paused went on streaming from a slot that another had taken over](new-two-streams-from-one-slot.md)
 - [NULL on a partition's column was refused, and a time's AT TIME ZONE had the wrong code](new-two-wrong-error-codes.md)
 - [Two forms found the wrong type when one type hides another](new-types-that-hide-others.md)
+- [Records of unlike fields were all shown as the first one's type](new-unlike-records.md)
+- [USING and IN chose other types than PostgreSQL's, and a recursive term could not join an aggregate](new-using-in-and-recursion.md)
 - [Volatile calls ran too often or too seldom around sorts and look-ups](new-volatile-calls-around-sorts.md)
 - [A volatile function in a cursor ran when the cursor was declared](new-volatile-function-in-cursor.md)
 - [Two transactions that locked the same many ranges took a round trip for each](new-wide-lockers-take-a-trip-for-each-range.md)
+- [A row that a WITH query had just written was written again, and its index was left wrong](new-with-query-wrote-the-row-first.md)
 - [The wrong `keys.age` was reported as a corrupt Raft log](new-wrong-ring-looks-like-damage.md)
 
 ## Suspected, and ruled out
