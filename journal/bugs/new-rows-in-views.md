@@ -10,7 +10,7 @@ the new column too.
 that it reads.
 
 **Fix.** The change fails with `0A000` if the view would find any column in another relation, or more of them. The same
-goes for a rename. A drop fails with `2BP01`, or cascades.
+goes for a rename, and for a view that is replaced by one with more columns. A drop fails with `2BP01`, or cascades.
 
 **Test.** `rows_in_views.sql` in `sqltest/testdata`.
 

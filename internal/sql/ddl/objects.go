@@ -74,7 +74,9 @@ func (d *change) createView(s *pg.ViewStmt) {
 	}
 	d.put(view)
 	d.checkCheckOption(view)
-	if catalog.Get[*catalog.Table](d.before.Snapshot, view.ID) != nil { // it may have more columns
+	if old := catalog.Get[*catalog.Table](d.before.Snapshot, view.ID); old != nil && len(view.Columns) > len(old.Columns) {
+		d.keepViews(d.before, false)
+	} else if old != nil {
 		d.keepBodyMeanings(d.before, false, anyBody)
 	}
 }

@@ -39,3 +39,15 @@ SELECT * FROM v
 	c:int4 | a:int4 | b:int4 | e:int4
 	7 | 1 | NULL | NULL
 	SELECT 1
+# A view gains columns when it is replaced.
+CREATE VIEW low AS SELECT a FROM r; CREATE VIEW high AS SELECT (SELECT c FROM unnest(ARRAY[low])), low.* FROM low, o
+	CREATE VIEW
+	CREATE VIEW
+differs: CREATE OR REPLACE VIEW low AS SELECT a, c FROM r
+	ERROR 0A000
+CREATE OR REPLACE VIEW low AS SELECT a, f FROM r
+	CREATE VIEW
+SELECT * FROM high
+	c:int4 | a:int4
+	7 | 1
+	SELECT 1
