@@ -115,17 +115,6 @@ func (s site) exprByKind(n *pg.Node) *expr {
 	return nil
 }
 
-// CheckCollation accepts the names of the one collation that there is, which sorts by bytes.
-func CheckCollation(names []*pg.Node) error {
-	if len(names) == 0 {
-		return nil
-	}
-	if name := Strings(names)[len(names)-1]; !slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, name) {
-		return sqlerr.Unsupported("the collation %q", name)
-	}
-	return nil
-}
-
 func (s site) literal(c *pg.A_Const) *expr {
 	switch v := c.Val.(type) {
 	case *pg.A_Const_Ival:

@@ -15,7 +15,7 @@ import (
 var flipped = map[string]string{"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
 
 // operator binds an operator. Left is nil for a prefix one.
-func (b *builder) operator(name string, left, right *expr, location int32) *expr {
+func (b *builder) operator(name string, left, right *expr, location int32, written ...*pg.Node) *expr {
 	args := []*expr{b.latest(right)}
 	var leftType *types.Type
 	if left != nil {
@@ -27,7 +27,7 @@ func (b *builder) operator(name string, left, right *expr, location int32) *expr
 	if leftType != nil && flipped[name] != "" && !areComparable(leftType, args[1].Type) {
 		f = byFirstFields(f, leftType.Fields, args[1].Type.Fields)
 	}
-	return b.call(f, args, location)
+	return b.collatedCall(f, args, written, location)
 }
 
 // byFirstFields returns a comparison of dissimilar records. It fails unless the fields that come first decide it.
@@ -125,7 +125,7 @@ func (s site) operation(n *pg.A_Expr) *expr {
 				return s.compareRows(name, s.rowItems(left), fieldsOf(record), n.Location)
 			})
 		}
-		return s.operator(name, s.expr(n.Lexpr), s.expr(n.Rexpr), n.Location)
+		return s.operator(name, s.expr(n.Lexpr), s.expr(n.Rexpr), n.Location, n.Lexpr, n.Rexpr)
 	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
 		return s.anyElement(name, s.expr(n.Lexpr), s.expr(n.Rexpr), n.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, n.Location)
 	case pg.A_Expr_Kind_AEXPR_IN:

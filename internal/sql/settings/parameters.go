@@ -166,7 +166,7 @@ var parameters = []parameter{
 	{"is_superuser", "on", true, nil},
 	{"session_authorization", "admin", true, nil},
 	{"lc_collate", "C", false, nil},
-	{"lc_ctype", "C", false, nil},
+	{"lc_ctype", "C.UTF-8", false, nil},
 	{"max_identifier_length", "63", false, nil},
 	{"max_index_keys", "32", false, nil},
 	{"wal_level", "logical", false, nil},
