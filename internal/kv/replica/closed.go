@@ -240,7 +240,9 @@ func (s *shard) sendUpdates() {
 // beforeClosing has a range named whose writes are about to be closed, and ticks it while it is at hand.
 func (l *leader) beforeClosing() {
 	if l.r.lead == l {
-		l.r.due = 0
+		if len(l.state.Young) == 0 && l.r.stall == nil { // the leader's part does not ask again for the ticks of those
+			l.r.due = 0
+		}
 		l.tickLeader()
 		last := l.r.raft.LastProposed()
 		awaited := func(f *follower) bool { return f.current && f.Match() < last }

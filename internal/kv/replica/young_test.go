@@ -86,3 +86,15 @@ func TestARangeWithAYoungHalfIsNotMergedAway(t *testing.T) {
 		t.Error("it may be merged away")
 	}
 }
+
+func TestAnIdleRangeGoesOnLookingAtItsYoungHalf(t *testing.T) {
+	w := newStill(t)
+	l := w.serving()
+	l.state.Young = state.YoungRanges{{ID: 3, Start: "f", Generation: 2}}
+	l.r.due = 0
+	l.r.tickYoung()
+	l.beforeClosing()
+	if l.r.due == 0 || l.r.due > w.now+youngEvery {
+		t.Error("it has no tick coming")
+	}
+}
