@@ -1,4 +1,4 @@
-# Five small differences from PostgreSQL
+# Six small differences from PostgreSQL
 
 Status: fixed.
 
@@ -9,10 +9,11 @@ Status: fixed.
 - Dropping the `serial` column of a partitioned table failed with `2BP01`.
 - `to_char` put the sign of `S.99` first, and cut short a picture such as `'1.2e-5'`, which has a point and no digit.
 - `''::char(4)::"char"` lost its blank.
+- A unique index on text with `bpchar_pattern_ops` let in values that differ only in trailing blanks.
 
 **Cause.** Each rule was missing.
 
-**Fix.** Each follows PostgreSQL, but for pictures with a stray point, which are refused with `0A000`.
+**Fix.** Each follows PostgreSQL, but for that index and pictures with a stray point, which are refused with `0A000`.
 
 **Test.** `small_definitions.sql` and `odd_values.sql` in `sqltest/testdata`.
 

@@ -41,6 +41,8 @@ func (d *change) defineIndex(t *catalog.Table, s *pg.IndexStmt) (index *catalog.
 		e := d.settled(t, cmp.Or(elem.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(elem.Name)}, -1)), nil)
 		defined := immutable(must(plan.Define(d.Scope(), t, e, "index expression", nil)), "index expression")
 		class := operatorClass(elem, defined.Type, isInverted)
+		ignoresBlanks := class == "bpchar_pattern_ops" && !defined.Type.Is(types.Bpchar)
+		refuse(s.Unique && ignoresBlanks, "a unique index with bpchar_pattern_ops on "+defined.Type.Plain())
 		checkKeyType(index, defined.Type)
 		key := catalog.IndexKey{Order: plan.Order(elem.Ordering, elem.NullsOrdering), PathOps: class == "jsonb_path_ops"}
 		if e.GetColumnRef() != nil {

@@ -67,3 +67,9 @@ CREATE TABLE flags (a serial CHECK (a < 3))
 	CREATE TABLE
 ALTER TABLE flags ALTER a TYPE bool USING a = 1
 	ERROR 42804
+# Such an index would have to ignore trailing blanks.
+CREATE TABLE padded (c char(3), v varchar(3)); CREATE UNIQUE INDEX ON padded (c bpchar_pattern_ops)
+	CREATE TABLE
+	CREATE INDEX
+differs: CREATE UNIQUE INDEX ON padded (v bpchar_pattern_ops)
+	ERROR 0A000
