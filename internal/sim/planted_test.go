@@ -347,7 +347,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a hog is forgotten with a lease", "AnIdleHolderOfALeaseholders", "kv/replica/locktransfer.go",
 		"rpc.CodeParty(&held.Party, c)", ""},
 	{"a long queue refuses nobody", "AQueueThatIsTooLong", "kv/txn/queueing.go", "> kv.MaxQueueing:", "> time.Hour:"},
-	{"a short queue's forecast is believed", "AfterAShortWait", "kv/txn/queueing.go", "crowd = 40", "crowd = 0"},
+	{"a short queue's forecast is believed", "NoTransactionIsRefusedForACrowd", "kv/txn/queueing.go", "crowd = 40", "crowd = 0"},
 	{"an idle holder makes a long queue", "NobodyIsRefused", "kv/txn/queueing.go",
 		"min(now-w.movedAt, rpc.LongestHandover)", "now - w.movedAt"},
 	{"a member waits for ever in a crowd", "NobodyWaits45sIn", "kv/txn/queueing.go", "|| moves < fewMoves {", "|| true {"},
