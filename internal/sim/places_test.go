@@ -29,7 +29,9 @@ func (o *outbox) posting(pause time.Duration) statement {
 		}
 		here := s.c.nodes[slices.IndexFunc(s.c.nodes, func(n *node) bool { return n.process == s.process })]
 		for now, ok := here.Clock().Now(); !ok || now.Earliest <= reserved; now, ok = here.Clock().Now() {
-			_ = host.Sleep(s.ctx, s.process, 10*ms)
+			if err := host.Sleep(s.ctx, s.process, 10*ms); err != nil {
+				return err
+			}
 		}
 		o.drawn++
 		event := base.Key(fmt.Sprintf("y%06d", o.drawn))
