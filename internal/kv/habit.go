@@ -6,7 +6,7 @@ import "sync/atomic"
 // themselves, so it predicts what the next transaction will do, in time to take the right lock at once:
 //
 //   - A Change whose row is usually read afterwards takes the exclusive lock, as in PostgreSQL. A shared lock would
-//     have to be upgraded, and two upgrades deadlock.
+//     have to be upgraded, and two upgrades deadlock. So does one that is usually followed by a draw: see Txn.HoldRows.
 //   - A Get whose row is usually written afterwards, and that has lost a race for it, waits for its turn among the
 //     others that do the same. Otherwise all would read one version, and all but one would fail.
 //
@@ -15,6 +15,7 @@ import "sync/atomic"
 type Habit struct {
 	score     atomic.Int32 // how much more often, of late, the operation was followed than not
 	contended atomic.Bool
+	draws     atomic.Bool
 }
 
 // maxScore is how many transactions it takes to unlearn a habit.
@@ -41,3 +42,13 @@ func (h *Habit) SetContended(contended bool) { h.contended.Store(contended) }
 
 // Contended returns what was last set.
 func (h *Habit) Contended() bool { return h.contended.Load() }
+
+// SetDraws notes whether a transaction has drawn from a sequence after a Change.
+func (h *Habit) SetDraws(draws bool) {
+	if draws != h.Draws() {
+		h.draws.Store(draws)
+	}
+}
+
+// Draws returns what was last set.
+func (h *Habit) Draws() bool { return h.draws.Load() }

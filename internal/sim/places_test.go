@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
 )
 
@@ -217,5 +220,88 @@ func TestAdditionsToManyRowsThatDrawDoNotDeadlock(t *testing.T) {
 		})
 		c.within(6*second, "all commit", allCommitted(calls...))
 		c.mustHaveOrderedEvents(len(calls))
+	})
+}
+
+// addingWith is an UPDATE that commutes, in a statement with a habit of its own.
+func addingWith(habit *kv.Habit, key base.Key) statement {
+	return doing(kv.Op{Kind: kv.Delta, Key: key, Habit: habit, Delta: &row.Delta{Adds: []row.Add{integer(balance, 1)}}})
+}
+
+// sendLearning sends a transaction whose statements keep their own habits.
+func (c *cluster) sendLearning(n *node, statements ...statement) *call {
+	keepHabits := func(s *session) error {
+		s.habitual = false
+		return nil
+	}
+	return c.send(n, &order{prompt: true, habitual: true, statements: append([]statement{keepHabits}, statements...)})
+}
+
+// If they forgot, half of them would share their locks again, and have to overtake each other.
+func TestAdditionsThatDrawKeepTheHabitOfLocking(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		var habit kv.Habit
+		for i := range 3 {
+			c.within(patience, "it commits", allCommitted(c.sendLearning(n, addingWith(&habit, "a0"), events.posting(ms))))
+			if !habit.Usual() {
+				c.fail("the habit is lost after %d transactions", i+1)
+			}
+		}
+	})
+}
+
+// All take their rows in one order, so PostgreSQL would find no deadlock. They begin before their nodes have learned that
+// a draw follows, so some share their locks and are overtaken, while others already take exclusive ones.
+func TestAdditionsInOneOrderThatDrawDoNotDeadlock(t *testing.T) {
+	for _, shape := range []string{"draws at the end", "draws after each row", "locks one row and draws after each"} {
+		t.Run(shape, func(t *testing.T) {
+			runScenario(t, func(p *plan) { p.clients = 0 }, func(c *cluster) {
+				keys := []base.Key{"a0", "a1", "b0", "b1", "c0", "c1"}
+				c.mustRunTo(nil, c.nodes[0], overwriting(keys...))
+				c.rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+				locked := 1 + c.rand.IntN(2)
+				var events outbox
+				habits := make([]kv.Habit, len(c.nodes))
+				var calls []*call
+				for i := range 20 {
+					at := i % len(c.nodes)
+					var statements []statement
+					for j, row := range slices.Sorted(slices.Values(c.rand.Perm(len(keys))[:3])) {
+						statement := addingWith(&habits[at], keys[row])
+						if strings.HasPrefix(shape, "locks") && j == locked {
+							statement = doing(kv.Op{Kind: kv.Lock, Key: keys[row]})
+						}
+						statements = append(statements, statement, pausing(c.upTo(100*ms)))
+						if strings.Contains(shape, "after each") || j == 2 {
+							statements = append(statements, events.posting(ms))
+						}
+					}
+					calls = append(calls, c.sendLearning(c.nodes[at], statements...))
+					c.pass(c.upTo(300 * ms))
+				}
+				c.within(time.Minute, "all end", func() bool { return !slices.ContainsFunc(calls, func(k *call) bool { return !k.done }) })
+				for _, k := range calls {
+					c.mustEndWith(k, nil)
+				}
+			})
+		})
+	}
+}
+
+// The slow one is overtaken on its first row before the node has learned that a draw follows, and then locks its second.
+func TestAnAdditionBeforeALockAndADrawDoesNotDeadlock(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		var habit kv.Habit
+		add, lock := addingWith(&habit, "a0"), doing(kv.Op{Kind: kv.Lock, Key: "a1"})
+		slow := c.sendLearning(n, add, lock, pausing(4*second), events.posting(ms))
+		c.within(3*second, "one overtakes the others", allCommitted(
+			c.sendLearning(n, add, pausing(200*ms), events.posting(ms)), c.sendLearning(n, add, pausing(200*ms), events.posting(ms))))
+		later := c.sendLearning(n, add, lock, events.posting(ms))
+		c.within(patience, "both end", func() bool { return slow.done && later.done })
+		knownbug.Expect(t, "new-additions-that-draw-deadlock", errors.Join(slow.err, later.err))
 	})
 }

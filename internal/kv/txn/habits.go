@@ -62,7 +62,9 @@ func (t *Txn) noteLostRace(e *entry) {
 func (t *Txn) learnHabits() {
 	for _, use := range t.habits {
 		if use.kind == kv.Delta {
-			use.habit.Observe(use.entry.readBack)
+			drew := use.entry.claim != 0 && use.entry.claim <= t.claims.held
+			use.habit.Observe(use.entry.readBack || drew)
+			use.habit.SetDraws(drew)
 		} else {
 			use.habit.Observe(use.entry.put || use.entry.lockedAt != 0)
 		}
@@ -77,7 +79,15 @@ func (t *Txn) predicts(op *kv.Op) bool {
 }
 
 // willReadBack reports whether a Change had better take the exclusive lock.
-func (t *Txn) willReadBack(op *kv.Op) bool { return t.predicts(op) }
+func (t *Txn) willReadBack(op *kv.Op) bool {
+	return t.predicts(op) && !(op.Habit.Draws() && t.sharesEarlierRows())
+}
+
+// sharesEarlierRows reports whether a draw would have to go back for the exclusive lock of a row. Whoever has that by
+// then may be waiting for the rows that come after it, so those had better be shared too.
+func (t *Txn) sharesEarlierRows() bool {
+	return slices.ContainsFunc(t.claims.rows[t.claims.held:], (*entry).onlyAdded)
+}
 
 // takesTurn reports whether a Get had better wait for its turn.
 func (t *Txn) takesTurn(op *kv.Op) bool { return t.predicts(op) && op.Habit.Contended() }

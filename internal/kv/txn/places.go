@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
@@ -87,12 +88,18 @@ func (t *Txn) drewBeforeLocking(op *kv.Op) bool {
 	return e.claim != 0 && e.lockedAt == 0 && slices.ContainsFunc(t.claims.draws, covers)
 }
 
-// noteClaims follows operations that have been run.
+// noteClaims follows operations that have been run. They count in order of key, as that is how they would lock.
 func (t *Txn) noteClaims(ops []kv.Op) {
+	before := len(t.claims.rows)
 	for i := range ops {
 		if op := &ops[i]; op.Done && (op.Kind == kv.Lock || op.Kind == kv.Delta && op.Delta.Writes()) {
 			t.WillLock(op.Key)
 		}
+	}
+	added := t.claims.rows[before:]
+	slices.SortFunc(added, func(a, b *entry) int { return cmp.Compare(a.key, b.key) })
+	for i, e := range added {
+		e.claim = before + i + 1
 	}
 }
 
@@ -101,15 +108,8 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 	c := &t.claims
 	fresh := c.rows[c.held:]
 	few := len(c.rows) <= fewClaims
-	var ops []kv.Op
-	for _, e := range fresh {
-		onlyAdded := e != nil && e.exists && !e.known() && !e.put
-		if onlyAdded && (few || !t.options.Optimistic || t.speculation != nil) {
-			ops = append(ops, kv.Op{Kind: kv.Lock, Key: e.key})
-		}
-	}
-	if ops != nil {
-		if err := t.Do(ctx, ops); err != nil {
+	if few || !t.options.Optimistic || t.speculation != nil {
+		if err := t.lockAdditions(ctx); err != nil {
 			return err
 		}
 	}
@@ -124,6 +124,32 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 	c.held = len(c.rows)
 	return nil
 }
+
+// lockAdditions takes the exclusive locks of the rows that the transaction has only added to since it last drew. It keeps
+// the order of its statements, by which the application may avoid deadlocks, and one request locks in order of key.
+func (t *Txn) lockAdditions(ctx context.Context) error {
+	var ops []kv.Op
+	for _, e := range t.claims.rows[t.claims.held:] {
+		if e.onlyAdded() {
+			ops = append(ops, kv.Op{Kind: kv.Lock, Key: e.key})
+		}
+	}
+	anyOrder := len(ops) > fewClaims || t.options.Optimistic
+	for len(ops) > 0 {
+		count := 1
+		for count < len(ops) && (anyOrder || ops[count-1].Key < ops[count].Key) {
+			count++
+		}
+		if err := t.Do(ctx, ops[:count]); err != nil {
+			return err
+		}
+		ops = ops[count:]
+	}
+	return nil
+}
+
+// onlyAdded reports whether a claim, which may be nil, is for a change that still commutes.
+func (e *entry) onlyAdded() bool { return e != nil && e.exists && !e.known() && !e.put }
 
 func (c *claims) noteDraw(sequence base.Key, behind base.Timestamp) {
 	var last draw
