@@ -8,8 +8,10 @@ machines might. It succeeded with a warning, and the new cluster took commits at
 **Cause.** Addresses in `--join` that did not answer were taken for nodes that had yet to be started.
 
 **Fix.** `init` fails if half of them do not answer, and the network has lost the probe to any. If they all refuse the
-connection it still succeeds. That is just how the first node of a new cluster finds the others before they are started,
-and founding a cluster of one that then grows is supported. Only a flag for that case could tell the two apart.
+connection it still succeeds, and no rule can do better with the same commands. An empty folder, the same flags and
+refused connections are also all that the first node of a new cluster has, when it is initialised before the others are
+started. The guide allows that, and scripts rely on it. Whatever refuses the one refuses the other. A new flag for founding
+alone would end the bug, and break those scripts; we chose not to. Nor does the machine's stamp page help: a reboot wipes it.
 
 The two clusters never mixed, as a connection names its cluster. But the second went on serving when the first came back, and
 it was the first one's nodes that exited, for having a stranger in `--join`. Now they stay, and the second cluster stops within a
