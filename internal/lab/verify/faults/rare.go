@@ -102,7 +102,7 @@ func unmountedDisks(r *round) {
 		r.start(n)
 		r.offer(n)
 	}
-	// Two hidden folders beside a reboot cannot be told from three lost disks, so the cluster may wait for them.
+	// Three replicas that are each hidden or rebooted cannot be told from three lost disks, so the cluster may wait.
 	waiting := slices.DeleteFunc(victims, func(n *localcluster.Node) bool { return !n.WaitsToJoin() })
 	if r.reboot && len(waiting) > 0 && r.one(3).IsAdvisedToUnmount(r.ctx) {
 		r.mendHidden(waiting)
