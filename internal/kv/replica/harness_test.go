@@ -148,11 +148,13 @@ func (w *still) sync() {
 	w.settle()
 }
 
-// elect has node 1 hand over to the replica, and node 3 vote for it.
+// elect has node 1 hand over to the replica, and node 3 and any later ones vote for it.
 func (w *still) elect(r *replica) {
 	w.hearRaft(1, raftpb.Message{Type: raftpb.MsgTimeoutNow, Term: r.term()})
 	w.sync()
-	w.hearRaft(3, raftpb.Message{Type: raftpb.MsgVoteResp, Term: r.term()})
+	for node := base.NodeID(3); r.lead == nil && int(node) <= len(w.descriptor.Replicas); node++ {
+		w.hearRaft(node, raftpb.Message{Type: raftpb.MsgVoteResp, Term: r.term()})
+	}
 	assert.That(r.lead != nil, "the replica was not elected")
 }
 

@@ -150,7 +150,8 @@ func (l *leader) tickPlacement() (unfinished bool) {
 	if !handOver && next != nil && !l.mayMove() {
 		next = nil
 	}
-	if next != nil && l.awaitsTime(next) {
+	postponed := next != nil && l.awaitsTime(next)
+	if postponed {
 		next = nil
 	}
 	switch {
@@ -159,6 +160,7 @@ func (l *leader) tickPlacement() (unfinished bool) {
 	case handOver:
 		l.startMoving()
 	case next != nil:
+	case postponed: // it goes on moving, and so being ticked, since nothing says when that wait is over
 	case filling:
 		l.mayMove() // a move that an earlier leader began counts too
 	default:
