@@ -1,4 +1,4 @@
-# Six small differences from PostgreSQL
+# Small differences from PostgreSQL
 
 Status: fixed.
 
@@ -9,6 +9,7 @@ Status: fixed.
 - Dropping the `serial` column of a partitioned table failed with `2BP01`.
 - `to_char` put the sign of `S.99` first, and cut short a picture such as `'1.2e-5'`, which has a point and no digit.
 - `''::char(4)::"char"` lost its blank.
+- A subscript of `jsonb` could not be a `char(n)`.
 - A unique index on text with `bpchar_pattern_ops` let in values that differ only in trailing blanks.
 
 **Cause.** Each rule was missing.

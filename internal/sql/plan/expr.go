@@ -382,7 +382,7 @@ func (s site) subscript(e *expr, indices *pg.A_Indices) *expr {
 // key or a position, and finds nothing in a scalar.
 func (b *builder) member(document, subscript *expr) *expr {
 	subscript = b.known(subscript)
-	if !subscript.Type.Is(types.Int4) && !subscript.Type.Is(types.Int2) && !alike(subscript.Type, types.Text) {
+	if !subscript.Type.Is(types.Int4) && !subscript.Type.Is(types.Int2) && !types.Converts(subscript.Type, types.Text) {
 		b.fail(nowhere, sqlerr.DatatypeMismatch, "subscript type %s is not supported", subscript.Type.Plain())
 	}
 	return b.builtinCall("jsonb_extract_path", document, b.explicit(subscript, types.Text, nowhere))

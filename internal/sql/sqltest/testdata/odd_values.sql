@@ -14,3 +14,8 @@ differs: SELECT to_char(100, '1.2e-5')
 	ERROR 0A000
 differs: SELECT to_char(-100, '999.S')
 	ERROR 0A000
+# A padded string is a key of jsonb without its blanks.
+SELECT ('{"a": 1}'::jsonb)['a'::char(3)]
+	jsonb:jsonb
+	1
+	SELECT 1
