@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
 )
 
 // A definition is kept as text, so an object that comes or goes could change what it means: after CREATE FUNCTION
@@ -98,4 +99,32 @@ func (d *change) keepViews(before catalog.Scope, dropping bool) {
 		d.dropRelation(view.ID)
 	}
 	d.keepBodyMeanings(before, dropping, anyBody)
+}
+
+// refuseStoredLabels refuses to rename a label of an enum whose text has decided what is stored, or where. PostgreSQL
+// does not let such a definition be made.
+func (d *change) refuseStoredLabels(enum catalog.ID) {
+	for _, t := range d.tables() {
+		refuseUse := func(text string, as *types.Type) {
+			if text != "" {
+				spelled := must(plan.Define(d.Scope(), t, parseExpr(text), "a definition", as)).Spelled
+				refuse(slices.Contains(spelled, enum),
+					"renaming a label that an index, a generated column or the partition key of "+t.Name+" uses as text")
+			}
+		}
+		for _, c := range t.Columns {
+			refuseUse(c.Generated, c.Type)
+		}
+		for _, index := range t.Indexes {
+			refuseUse(index.Where, nil)
+			for _, key := range index.Keys {
+				refuseUse(key.Expr, nil)
+			}
+		}
+		if t.Partitioning != nil {
+			for _, key := range t.Partitioning.Keys {
+				refuseUse(key.Expr, nil)
+			}
+		}
+	}
 }

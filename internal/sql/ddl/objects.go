@@ -194,6 +194,7 @@ func (d *change) alterEnum(s *pg.AlterEnumStmt) {
 		return
 	}
 	if s.OldVal != "" {
+		d.refuseStoredLabels(enum.ID)
 		before := d.Scope()
 		d.editEnum(enum, func(e *catalog.Enum) { e.Labels[existing(s.OldVal)].Name = s.NewVal })
 		d.followRenames(before)

@@ -117,6 +117,9 @@ func (b *builder) parseLiteral(t *types.Type, text string) (types.Value, error) 
 
 // fold computes an expression of constants now, unless that fails: it may be in a branch that is never taken.
 func (b *builder) fold(e *expr) *expr {
+	if b.enumsSpelled != nil {
+		*b.enumsSpelled = append(*b.enumsSpelled, spelledEnums(e)...)
+	}
 	if e.Op == exec.Call && (e.Func.Volatility != builtin.Immutable || e.Func.Eval == nil) || e.Cast.Stable && !e.Args[0].Value.IsNull() ||
 		slices.ContainsFunc(e.Args, func(arg *expr) bool { return arg.Op != exec.Const }) {
 		return e

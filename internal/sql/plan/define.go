@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -24,6 +25,7 @@ type Defined struct {
 	// OfWidth says that it may give another result if a column becomes a wider integer.
 	OfWidth  bool
 	Routines []catalog.ID // that it calls
+	Spelled  []catalog.ID // the enums whose labels it turns into text, or reads from text
 }
 
 // Define checks an expression for a clause of a table's definition, and that it can be assigned to a
@@ -34,6 +36,7 @@ func Define(in catalog.Scope, table *catalog.Table, n *pg.Node, clause string, a
 		if clause != "DEFAULT expression" {
 			slots = b.newSlots(len(table.Columns))
 		}
+		b.enumsSpelled = &d.Spelled
 		e := b.definedExpr(table, slots, n, clause)
 		if as != nil {
 			e = b.argument(e, as, clause)
@@ -79,6 +82,25 @@ func dependsOnWidth(e *expr) bool {
 	}
 	return !slices.Contains([]string{"+", "-", "*", "/", "%", "abs", "num_nulls", "num_nonnulls"}, e.Func.Name) &&
 		slices.ContainsFunc(e.Args, func(arg *expr) bool { return arg.Type.IsInteger() && !reads(arg).empty() })
+}
+
+// spelledEnums returns the enums that a cast or a || takes to or from text.
+func spelledEnums(e *expr) (enums []catalog.ID) {
+	if e.Op != exec.Convert && (e.Op != exec.Call || e.Func.Name != "||") {
+		return nil
+	}
+	hasText := false
+	for _, t := range append(typesOf(e.Args), e.Type) {
+		t = cmp.Or(t.Elem, t)
+		if t.Category == types.CategoryEnum {
+			enums = append(enums, t.OID)
+		}
+		hasText = hasText || t.Category == types.CategoryString
+	}
+	if !hasText {
+		return nil
+	}
+	return enums
 }
 
 // joinsFixedText reports whether a call is a || of text with a value whose text no setting can change.

@@ -90,8 +90,9 @@ type builder struct {
 	sources   []catalog.ViewSource // the relations that the statement itself names
 	speller   *speller
 
-	definitionDepth int       // see inDefinition
-	columnsFound    *[]string // for ViewShape
+	definitionDepth int           // see inDefinition
+	columnsFound    *[]string     // for ViewShape
+	enumsSpelled    *[]catalog.ID // for Define
 
 	// See limits.go.
 	share            budget.Share // covers plan.Bytes while the plan is being built
