@@ -124,7 +124,7 @@ func (c *cluster) onRequest(from base.Process, q *rpc.Request) {
 		if q.Time == 0 && q.Flags&rpc.Recovered != 0 {
 			return // it may have committed and been forgotten; see replica's resolve
 		}
-		if again, givenUp := c.givenUp[q.Txn]; givenUp && q.Flags&rpc.Recovered != 0 && q.Time != c.outcomes[q.Txn] {
+		if again, givenUp := c.givenUp[q.Txn]; givenUp && q.Flags&rpc.Recovered != 0 {
 			// A survivor's log may hold a prepare that the lost nodes had replaced with a later one.
 			if again != 0 && again != q.Time {
 				c.fail("the survivors have recovered %v at %d, and now at %d", q.Txn, again, q.Time)
