@@ -63,6 +63,7 @@ type node struct {
 	// The present run, or the last.
 	process *world.Process
 	*core.Core
+	log     *raftlog.Log
 	rows    *mvcc.Store
 	catalog *catalog
 	views   *viewCache
@@ -134,6 +135,7 @@ func (c *cluster) start(n *node) {
 	inDoubt := !w.Vouches(log.Stamp()) && !fresh
 	log.SetRun(w.Incarnation())
 	n.process = p
+	n.log = log
 	n.rows = rows
 	n.catalog = &catalog{}
 	opened = true

@@ -2,13 +2,19 @@ package sim
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
@@ -98,16 +104,50 @@ func disaster(c *cluster) {
 		c.start(n)
 	}
 	c.pass(8 * second)
+	c.giveUpOutcomes(survivors)
+	c.force(oneOf(c.rand, survivors...))
+	c.mustServeAfterOverride(c.nodes)
+	c.removeForGood(lost)
+	c.settle()
+}
+
+// giveUpOutcomes notes the attempts that an unsafe recovery may end otherwise: those that committed, and those that
+// were aborted because the lost nodes overwrote a prepare which a survivor still has at the end of its log. That survivor
+// would have the same log if the prepare had been committed and acknowledged.
+func (c *cluster) giveUpOutcomes(survivors []*node) {
 	c.givenUp = map[base.TxnID]base.Timestamp{}
 	for id, at := range c.outcomes {
 		if at != 0 {
 			c.givenUp[id] = 0
 		}
 	}
-	c.force(oneOf(c.rand, survivors...))
-	c.mustServeAfterOverride(c.nodes)
-	c.removeForGood(lost)
-	c.settle()
+	for _, n := range survivors {
+		for _, id := range n.log.Groups() {
+			for _, txn := range uncommittedPrepares(n.log.Group(id)) {
+				if _, known := c.outcomes[txn]; known {
+					c.givenUp[txn] = 0
+				}
+			}
+		}
+	}
+}
+
+// uncommittedPrepares returns the attempts that a log prepares beyond its commit index, and does not resolve.
+func uncommittedPrepares(g *raftlog.Group) (txns []base.TxnID) {
+	for index := max(g.State().Commit+1, g.FirstIndex()); index <= g.LastIndex(); index++ {
+		entries, err := g.Entries(index, index+1, math.MaxUint64)
+		assert.NoError(err, "reading the log")
+		var command state.Command
+		if data := consensus.CommandIn(&entries[0]); len(data) > 0 {
+			assert.NoError(codec.Decode(data, &command), "decoding an entry")
+		}
+		if command.Kind == state.Prepare {
+			txns = append(txns, command.Prepared.Txn)
+		} else if command.Kind == state.Resolve {
+			txns = slices.DeleteFunc(txns, func(txn base.TxnID) bool { return txn == command.Txn })
+		}
+	}
+	return txns
 }
 
 // removeForGood takes dead nodes out of the register. The cluster is not whole until then.

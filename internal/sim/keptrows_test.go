@@ -66,12 +66,7 @@ func TestAnOverrideKeepsEveryOldRowThatASurvivorHas(t *testing.T) {
 		c.pass(8 * second)
 		had := c.replicated(keys)
 		before := c.describe()
-		c.givenUp = map[base.TxnID]base.Timestamp{}
-		for id, at := range c.outcomes {
-			if at != 0 {
-				c.givenUp[id] = 0
-			}
-		}
+		c.giveUpOutcomes(survivors)
 		c.force(oneOf(c.rand, survivors...))
 		c.mustServeAfterOverride(c.nodes)
 		c.removeForGood(lost)

@@ -29,7 +29,7 @@ type wire struct {
 	groupMembers map[base.TxnID][]*history.Txn // by the owner of a group's prepares
 	memberRuns   map[kv.Txn]*history.Txn
 	outcomes     map[base.TxnID]base.Timestamp   // as announced; zero for an abort
-	givenUp      map[base.TxnID]base.Timestamp   // commits from before a disaster, and any other time that survivors find
+	givenUp      map[base.TxnID]base.Timestamp   // see giveUpOutcomes; with any other time that survivors find
 	acknowledged map[*history.Txn]base.Timestamp // the lowest Latest of any node, when the client was told
 	asked        map[uint64]*rpc.Request         // reads, by id
 	served       []served

@@ -19,6 +19,10 @@ The runs by hand had real processes on one machine.
   matters only to a release that speaks two protocols, and there is none.
 - **Followers far behind while ranges split, and then two lost disks.** This found nothing after
   [the one bug](../new-snapshot-past-a-split-drops-a-half.md) was mended: 900 seeds of the episode `laggards`.
+- **An aborted attempt commits after `recover`** (seed 210031825 of the episode `disaster`, at 0ccc4f19). It does, and must.
+  One node of seven survived. Its log ended in a prepare that the others had overwritten in a later term, and it would
+  have had the same log if that had been committed and acknowledged. The simulator now allows another outcome for just
+  those attempts, and [the manual](../../../docs/operations.md) says so.
 
 Still not tried: a power cut under TLS, stores of over 500 MB, more than 20,000 ranges in a power cut, and the container,
 Kubernetes and systemd files. The read that took over 60 s after a power cut on xfs was not repeated. Seven more rounds on
