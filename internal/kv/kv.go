@@ -197,6 +197,10 @@ type Txn interface {
 	ReadClock()
 	// WillLock has a Lock that the statement puts off count for Drew from now on.
 	WillLock(key base.Key)
+	// Share locks rows that have been read, as FOR SHARE does: against Lock, but not against Share or a change that
+	// commutes. If the transaction then draws, it commits only if it has kept those locks. So whoever has had one of the
+	// rows to itself has seen every value that was drawn under it before. A speculative run cannot do both.
+	Share(ctx context.Context, keys []base.Key) error
 
 	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
 	Holds(span base.Span) bool

@@ -44,15 +44,20 @@ func (o *outbox) posting(pause time.Duration) statement {
 	}
 }
 
-// mustHaveOrderedEvents fails unless there are so many events, and none has committed before one with a lower id.
-func (c *cluster) mustHaveOrderedEvents(atLeast int) {
-	var events []kv.Pair
+// postedEvents returns those that have committed.
+func (c *cluster) postedEvents() (events []kv.Pair) {
 	done := false
 	c.command(func(ctx context.Context, n *node) (err error) {
 		events, err = kv.View(n.DB(), func(txn kv.Txn) ([]kv.Pair, error) { return kv.ScanAll(ctx, txn, base.Prefix("y0")) })
 		return err
 	}, func() { done = true })
 	c.within(patience, "the events are read", func() bool { return done })
+	return events
+}
+
+// mustHaveOrderedEvents fails unless there are so many events, and none has committed before one with a lower id.
+func (c *cluster) mustHaveOrderedEvents(atLeast int) {
+	events := c.postedEvents()
 	if len(events) < atLeast {
 		c.fail("only %d events have committed", len(events))
 	}
@@ -79,17 +84,9 @@ func (c *cluster) keepPosting(length time.Duration, meanwhile episode) {
 	locks, runs := someOf(c.rand, waysToLock), someOf(c.rand, waysToRun)
 	end := c.Now() + length
 	for _, n := range slices.Clone(c.nodes) {
-		var k *call
-		var next func()
-		next = func() {
-			if c.Now() < end {
-				c.After(c.upTo(600*ms), next)
-			}
-			if n.up() && (k == nil || k.ended()) {
-				k = c.send(n, oneOf(c.rand, runs...)(oneOf(c.rand, locks...), events.posting(oneOf(c.rand, ms, 15*ms, 300*ms))))
-			}
-		}
-		next()
+		c.keepSendingOneOf(n, end, func() *order {
+			return oneOf(c.rand, runs...)(oneOf(c.rand, locks...), events.posting(oneOf(c.rand, ms, 15*ms, 300*ms)))
+		})
 	}
 	meanwhile(c)
 	c.pass(max(end-c.Now(), 0) + 3*second)

@@ -516,6 +516,8 @@ func (t *txn) ReadClock() {}
 
 func (t *txn) WillLock(base.Key) {}
 
+func (t *txn) Share(context.Context, []base.Key) error { return nil }
+
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {
 	return max(t.snapshot, t.lockedUntil), nil
 }

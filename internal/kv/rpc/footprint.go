@@ -33,6 +33,8 @@ type Item struct {
 	// ForUpdate says that the transaction has skipped taking the row's lock, so nobody else may have it.
 	Digest    Digest
 	ForUpdate bool
+	// Shares, for Read and Write, says that the transaction must still have the lock that it took with an empty Delta.
+	Shares bool
 }
 
 // Writes reports whether committing the item makes a new version.
@@ -242,7 +244,7 @@ func (it *Item) code(c *codec.Coder) {
 
 // codeConditions takes one byte for an item that has no digest.
 func (it *Item) codeConditions(c *codec.Coder) {
-	const absent, forUpdate, hasDigest = 1, 2, 4
+	const absent, forUpdate, hasDigest, shares = 1, 2, 4, 8
 	var flags uint8
 	if it.Absent {
 		flags |= absent
@@ -253,8 +255,12 @@ func (it *Item) codeConditions(c *codec.Coder) {
 	if it.Digest != "" {
 		flags |= hasDigest
 	}
+	if it.Shares {
+		flags |= shares
+	}
 	codec.Uint(c, &flags)
 	if c.Reading() {
+		it.Shares = flags&shares != 0
 		it.Absent = flags&absent != 0
 		it.ForUpdate = flags&forUpdate != 0
 	}

@@ -79,7 +79,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 }
 
-func (e *entry) matters() bool { return e.put || e.known() || e.absent || e.exists }
+func (e *entry) matters() bool { return e.put || e.known() || e.absent || e.exists || e.mustRetain }
 
 // needsNoPrepare reports whether the transaction writes nothing, and has no assumption left to check.
 func (t *Txn) needsNoPrepare() bool {
@@ -104,7 +104,7 @@ func (t *Txn) footprint() rpc.Footprint {
 		}
 		assert.That(e.delta == nil || !e.known(), "a change to %q would be lost", key)
 		it := rpc.Item{Key: key, ReadAt: e.lockedAt, Absent: e.absent || e.known() && e.stored == nil}
-		if e.read {
+		if e.read || e.mustRetain && !e.known() { // which a scan has shown
 			it.ReadAt = t.snapshot
 		}
 		if e.peeked {
@@ -114,6 +114,7 @@ func (t *Txn) footprint() rpc.Footprint {
 			it.ReadAt = t.newestAllowed(e)
 		}
 		it.ForUpdate = e.forUpdate && t.speculation != nil
+		it.Shares = e.mustRetain
 		switch {
 		case e.put:
 			it.Mode = rpc.Write
@@ -121,7 +122,7 @@ func (t *Txn) footprint() rpc.Footprint {
 			if e.exists && !e.known() {
 				it.Delta = &row.Delta{Tests: e.tests} // what an earlier change reported must still hold
 			}
-		case e.known() || e.absent:
+		case e.known() || e.absent || e.mustRetain:
 			it.Mode = rpc.Read
 		case e.delta == nil && len(e.tests) == 0:
 			it.Mode = rpc.Exists

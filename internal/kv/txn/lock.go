@@ -126,7 +126,7 @@ func (t *Txn) localDelta(op *kv.Op, e *entry, mine bool) bool {
 		return true
 	}
 	both, ok := e.combined(op.Delta)
-	if !ok || !t.isOptimistic() {
+	if !ok || !t.isOptimistic() || e.shared && op.Delta.Writes() {
 		return false
 	}
 	if !t.declineByCorrection(op, e, both) {
@@ -173,7 +173,7 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 				turns = append(turns, e)
 			}
 		case op.Kind == kv.Delta && changes[e] != nil: // in the next trip
-		case op.Kind == kv.Delta && !e.known() && !t.willReadBack(op):
+		case op.Kind == kv.Delta && !e.known() && !t.willReadBack(op) && !(e.shared && op.Delta.Writes()):
 			if both, ok := e.combined(op.Delta); ok {
 				changes[e] = &pendingDelta{op: op, delta: both}
 			}
@@ -279,6 +279,7 @@ func (e *entry) needsNoGet() bool { return e.known() || e.delta != nil }
 type pendingDelta struct {
 	op      *kv.Op // nil when the lock is only being taken again
 	delta   *row.Delta
+	shares  bool // it changes nothing, and is for Share
 	granted bool
 	row     []byte
 	holds   validity // of the leaseholder's answer
@@ -330,14 +331,16 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 	var fresh rpc.Footprint // the keys whose rows it has not seen under a lock, so that it can give those locks up
 	request.Footprint = items(entries, func(e *entry) rpc.Item {
 		p := changes[e]
-		if p != nil && onlyExists(p.delta) {
+		if p != nil && onlyExists(p.delta) && !p.shares {
 			return rpc.Item{Key: e.key, Mode: rpc.Exists, ReadAt: consistentAt}
 		}
-		if e.lockedAt == 0 && len(entries) > 1 {
+		if e.lockedAt == 0 && !e.shared && len(entries) > 1 {
 			fresh.Items = append(fresh.Items, rpc.Item{Key: e.key})
 		}
 		e.asked = true
-		if p != nil {
+		if p != nil && p.shares { // it is to learn whether the row has changed at all
+			return rpc.Item{Key: e.key, Mode: rpc.Delta, Delta: p.delta}
+		} else if p != nil {
 			return rpc.Item{Key: e.key, Mode: rpc.Delta, Delta: p.delta, ReadAt: consistentAt}
 		}
 		return rpc.Item{Key: e.key, Mode: rpc.Write}

@@ -105,6 +105,9 @@ func (t *Txn) noteClaims(ops []kv.Op) {
 
 // HoldRows is as in kv.Txn.
 func (t *Txn) HoldRows(ctx context.Context) error {
+	if err := t.holdShares(ctx); err != nil {
+		return err
+	}
 	c := &t.claims
 	fresh := c.rows[c.held:]
 	few := len(c.rows) <= fewClaims

@@ -63,6 +63,7 @@ type Txn struct {
 	committedAt base.Timestamp // once that is known, and past
 
 	claims      claims
+	shares      shares
 	habits      []habitUse
 	speculation *speculation // nil unless it has begun to speculate
 	member      *Member      // nil unless it is a run of a shipped transaction
@@ -127,6 +128,10 @@ type entry struct {
 	// See places.go.
 	claim   int    // its position among the transaction's claims, from 1; zero if it is not among them
 	placeOf *entry // the row, if this is a place key
+
+	// See share.go.
+	shared     bool // it has asked for the shared lock, which a speculative run does not really take
+	mustRetain bool // it has drawn since
 
 	write
 	everWritten bool // so the undo log may name it, although Hide has taken its write away
@@ -254,7 +259,7 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 			}
 		}
 		t.reads = t.reads[:t.statement]
-		if err = t.advance(ctx); err == nil {
+		if err = t.advanceAfter(ctx, err); err == nil {
 			err = run()
 		}
 	}

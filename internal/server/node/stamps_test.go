@@ -30,12 +30,11 @@ func TestTimesRiseWithARunningBalanceThatComesBack(t *testing.T) {
 }
 
 // In PostgreSQL each second transaction would wait for the first, and so see its event, or add a later one.
-func TestALockKeepsOutThoseThatOnlyShareOrAdd(t *testing.T) {
+func TestALockKeepsOutThoseThatOnlyInsertOrAdd(t *testing.T) {
 	const insert = "INSERT INTO events DEFAULT VALUES"
 	const add = "UPDATE rows SET v = v + 1 WHERE id = 1; INSERT INTO stamps DEFAULT VALUES"
 	for name, each := range map[string]struct{ first, second string }{
 		"LOCK TABLE":      {insert, "LOCK TABLE events IN SHARE MODE"},
-		"FOR SHARE":       {"SELECT FROM rows WHERE id = 1 FOR SHARE;" + insert, "SELECT FROM rows WHERE id = 1 FOR UPDATE"},
 		"clock_timestamp": {add, add},
 	} {
 		t.Run(name, func(t *testing.T) {

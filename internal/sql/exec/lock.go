@@ -13,6 +13,7 @@ type LockRows struct {
 	Input  Node
 	Keys   []Slot
 	Wait   kv.WaitPolicy
+	Shares bool   // for FOR SHARE
 	Carry  []Slot // includes Keys
 	Wanted *Expr  // if set, no more rows than this are locked
 	// Peek, for SKIP LOCKED over one table, is its scan. That reads outside the transaction, which then
@@ -48,7 +49,7 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 	var ops []kv.Op
 	var ends []int // of each row's ops
 	flush := func() error {
-		if err := c.do(ops); err != nil {
+		if err := l.lock(c, ops); err != nil {
 			return err
 		}
 		start := 0
@@ -83,4 +84,16 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 		return err
 	}
 	return flush()
+}
+
+func (l *LockRows) lock(c *Context, ops []kv.Op) error {
+	if !l.Shares || len(ops) == 0 {
+		return c.do(ops)
+	}
+	keys := make([]base.Key, len(ops))
+	for i := range ops {
+		keys[i] = ops[i].Key
+		ops[i].Done = true
+	}
+	return c.Session.Txn().Share(c.ctx(), keys)
 }

@@ -365,7 +365,7 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 		source = sort.Input
 	}
 	scan, ok := source.(*exec.Scan)
-	if ok && scan.Point && l.Wait != kv.NoWait && (d.wanted == nil || atMostOne(scan)) {
+	if ok && scan.Point && !l.Shares && l.Wait != kv.NoWait && (d.wanted == nil || atMostOne(scan)) {
 		scan.Lock = true
 		scan.Wait = l.Wait
 		return filtered(l.Input, above)

@@ -408,8 +408,8 @@ func (s *selection) distinct(list []*pg.Node, keys []sortKey) (targets []*target
 	return targets
 }
 
-// lock binds FOR UPDATE and its kin. FOR SHARE and FOR KEY SHARE lock nothing: every read is checked
-// again at commit, which gives what they are used for.
+// lock binds FOR UPDATE and its kin. FOR KEY SHARE locks nothing, as it would hold up every UPDATE: each read is
+// checked again at commit, which gives what it is used for.
 func (b *builder) lock(clauses []*pg.Node, input node, in *scope, q *query) node {
 	for _, n := range clauses {
 		clause := n.GetLockingClause()
@@ -443,7 +443,8 @@ func (b *builder) lock(clauses []*pg.Node, input node, in *scope, q *query) node
 		}
 		b.effects++
 		b.plan.Writes = cmp.Or(b.plan.Writes, exec.ForUpdate)
-		if lock.Keys != nil && (clause.Strength >= pg.LockClauseStrength_LCS_FORNOKEYUPDATE || lock.Wait != kv.Wait) {
+		lock.Shares = clause.Strength == pg.LockClauseStrength_LCS_FORSHARE && lock.Wait == kv.Wait
+		if lock.Keys != nil && (clause.Strength >= pg.LockClauseStrength_LCS_FORSHARE || lock.Wait != kv.Wait) {
 			input = lock
 		}
 	}

@@ -95,6 +95,9 @@ func (t *Table) admitItem(r *state.PreparedTxn, it *rpc.Item, meet func(*Prepare
 	if it.ReadAt != 0 && t.newest(s) > it.ReadAt {
 		return rpc.Changed
 	}
+	if it.Shares && (own == nil || !own.sharing) {
+		return rpc.Changed
+	}
 	claimed := it.Mode
 	if it.ForUpdate {
 		claimed = rpc.Write
@@ -176,7 +179,7 @@ func (t *Table) meetRivals(s *keyState, it *rpc.Item, meet func(*Prepared)) (met
 func conflict(a, b *rpc.Item) bool {
 	switch b.Mode {
 	case rpc.Read:
-		return a.Writes()
+		return a.Writes() || a.ForUpdate && b.Shares
 	case rpc.Exists:
 		return a.Mode == rpc.Write && a.Row == nil
 	default:

@@ -41,6 +41,11 @@ func (s *keyState) lockedAgainst(owner base.TxnID, mode rpc.Mode) bool {
 	})
 }
 
+// hasCommittingSharer reports whether a record stands for a shared lock, which itself may have been lost since.
+func (s *keyState) hasCommittingSharer() bool {
+	return s.prepared[rpc.Read] > 0 && slices.ContainsFunc(s.undecided, func(c *claim) bool { return c.Shares })
+}
+
 // unfolded reports whether the key state's newest row is yet to be worked out.
 func (s *keyState) unfolded() bool { return s.folded < len(s.decided) }
 
@@ -58,7 +63,8 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 	own := s.heldBy(owner)
 	switch it.Mode {
 	case rpc.Write:
-		if s.lockedAgainst(owner, rpc.Write) || s.blocksRead(base.MaxTimestamp) || s.unfolded() || own == nil && t.queued[s.key]&writeQueued != 0 {
+		committing := s.blocksRead(base.MaxTimestamp) || s.unfolded() || s.hasCommittingSharer()
+		if s.lockedAgainst(owner, rpc.Write) || committing || own == nil && t.queued[s.key]&writeQueued != 0 {
 			if queue {
 				t.enqueue(s.key, lockQueued)
 			}
@@ -153,6 +159,7 @@ func (t *Table) hold(s *keyState, own *claim, owner base.TxnID, it *rpc.Item) {
 		t.drop(own)
 	}
 	c := &claim{Item: it, keyState: s, owner: owner}
+	c.sharing = own != nil && own.sharing || it.Mode == rpc.Delta && !it.Delta.Writes() && len(it.Delta.Tests) == 0
 	if c.Mode == rpc.Read {
 		s.turn = c
 	} else {

@@ -120,6 +120,7 @@ type claim struct {
 	owner    base.TxnID
 	prepared *Prepared // nil while only held
 	result   []byte    // once folded
+	sharing  bool      // the lock has been held ever since it was taken for kv.Txn.Share
 }
 
 // Prepared is a record's claims.

@@ -1,0 +1,133 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
+)
+
+// In PostgreSQL, writers may take a row FOR SHARE and then draw an id, and a reader that takes it FOR UPDATE waits for
+// them all. No id below those that it then sees can commit later. The sharers keep no order among themselves, so place
+// keys will not do, and the reader leaves no version. Only the lock itself can give that order.
+//
+// It is the lock that additions share, with nothing to add. Like any lock it may be lost, so a transaction that has drawn
+// under it has its prepare check that it never was: see rpc.Item.Shares.
+
+// shares is the rows that a transaction has read FOR SHARE.
+type shares struct {
+	sinceDraw []*entry
+	unheld    bool // there have been more since holdShares
+}
+
+// Share is as in kv.Txn.
+func (t *Txn) Share(ctx context.Context, keys []base.Key) error {
+	if err := t.account(); err != nil {
+		return err
+	}
+	if t.speculation == nil {
+		if err := t.forgoSpeculation(); err != nil {
+			return err
+		}
+	}
+	var entries []*entry
+	changes := map[*entry]*pendingDelta{}
+	for _, key := range keys {
+		switch e := t.entry(key); {
+		case e.shared || e.lockedAt != 0 || e.put || e.delta != nil || changes[e] != nil:
+		case t.speculation != nil:
+			t.shares.add(e)
+		default:
+			entries = append(entries, e)
+			changes[e] = &pendingDelta{delta: &row.Delta{}, shares: true}
+		}
+	}
+	if _, err := t.hold(ctx, entries, changes, kv.Wait); err != nil {
+		return err
+	}
+	var written base.Timestamp
+	for _, e := range entries {
+		written = max(written, changes[e].holds.from)
+		if changes[e].granted {
+			t.shares.add(e)
+		}
+	}
+	if written > t.snapshot && t.inStatement && !t.fixed {
+		return t.restartIfEarlierReadsHold(ctx, written)
+	}
+	return nil
+}
+
+// restartIfEarlierReadsHold has the statement read the newest rows. If that cannot be, the snapshot stays, which is right
+// if the transaction turns out not to write.
+func (t *Txn) restartIfEarlierReadsHold(ctx context.Context, at base.Timestamp) error {
+	all := t.reads
+	t.reads = all[:t.statement]
+	earlier := t.readsToRecheck()
+	t.reads = all
+	if err := t.recheck(ctx, at, earlier, nil); err == kv.ErrConflict {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return &restartAt{at, t.statement}
+}
+
+// restartAt is an errRestart for which the first so many reads have been found to hold at a later timestamp.
+type restartAt struct {
+	at    base.Timestamp
+	reads int
+}
+
+func (*restartAt) Error() string { return errRestart.Error() }
+func (*restartAt) Unwrap() error { return errRestart }
+
+// advanceAfter moves the snapshot up for a statement that starts again, and whose reads have been undone.
+func (t *Txn) advanceAfter(ctx context.Context, restart error) error {
+	checked, ok := errors.AsType[*restartAt](restart)
+	if !ok || checked.reads != len(t.reads) || checked.at < max(t.snapshot, t.newest) {
+		return t.advance(ctx)
+	}
+	t.snapshot = checked.at
+	t.stale = false
+	return nil
+}
+
+func (s *shares) add(e *entry) {
+	e.shared = true
+	s.sinceDraw = append(s.sinceDraw, e)
+	s.unheld = true
+}
+
+// holdShares comes before a draw. A value that was reserved before a lock was granted may be below one that the row's
+// last holder has seen.
+func (t *Txn) holdShares(ctx context.Context) error {
+	s := &t.shares
+	if !s.unheld {
+		return nil
+	}
+	// A row that it has claimed since has a place key instead.
+	s.sinceDraw = slices.DeleteFunc(s.sinceDraw, func(e *entry) bool { return e.claim != 0 })
+	if len(s.sinceDraw) > 0 {
+		if err := t.forgoSpeculation(); err != nil {
+			return err
+		}
+		now, err := t.c.now(ctx)
+		if err != nil {
+			return err
+		}
+		t.claims.above = now.Latest
+	}
+	s.unheld = false
+	return nil
+}
+
+func (s *shares) noteDraw() {
+	for _, e := range s.sinceDraw {
+		e.mustRetain = true
+	}
+	s.sinceDraw = nil
+}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const shareRow = "SELECT FROM rows WHERE id = 1 FOR SHARE"
+
+func TestForShareKeepsOutThoseThatLockButNotThoseThatShare(t *testing.T) {
+	for name, share := range map[string]string{"by key": shareRow, "by a scan": "SELECT FROM rows WHERE id + 0 = 1 FOR SHARE"} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			const insert = "INSERT INTO events DEFAULT VALUES"
+			first := n.openSession(createEvents, "BEGIN", share, insert)
+			n.openSession("BEGIN", share, insert, "COMMIT", share+";"+insert)
+			other := n.openSession()
+			other.ends("SELECT FROM rows WHERE id = 1 FOR UPDATE NOWAIT", "55P03")
+			other.ends("SET LOCAL lock_timeout = '100ms'; DELETE FROM rows WHERE id = 1", "55P03")
+			other.ends("SELECT FROM rows WHERE id = 2 FOR UPDATE NOWAIT", "")
+			first.ends("UPDATE rows SET v = v + 1 WHERE id = 1", "")
+			first.ends("COMMIT", "")
+			other.ends("SELECT FROM rows WHERE id = 1 FOR UPDATE", "")
+		})
+	}
+}
+
+func TestForShareWaitsForAWriterAndShowsItsRow(t *testing.T) {
+	n := nodeWithRows(t)
+	writer := n.openSession(createEvents, "BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE", "UPDATE rows SET v = 77 WHERE id = 1")
+	sharer := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 2")
+	var waiting sync.WaitGroup
+	waiting.Go(func() { sharer.ends("INSERT INTO events (note) SELECT v FROM rows WHERE id = 1 FOR SHARE", "") })
+	time.Sleep(300 * time.Millisecond) // if the sharer is later than that, the test only shows less
+	writer.ends("COMMIT", "")
+	waiting.Wait()
+	sharer.ends("COMMIT", "")
+	n.expect("SELECT note FROM events", "77")
+}
+
+// Additions do not wait for a sharer, and one that only reads must not fail for them.
+func TestForShareKeepsItsSnapshotIfItCannotMoveUp(t *testing.T) {
+	n := nodeWithRows(t)
+	sharer := n.openSession("BEGIN", shareRow)
+	n.openSession("UPDATE rows SET v = v + 1 WHERE id IN (1, 2)")
+	sharer.ends("SELECT FROM rows WHERE id = 2 FOR SHARE", "")
+	sharer.ends("COMMIT", "")
+}
+
+// The writers share a row and then insert an event. A reader that locks the row asks only for higher ids.
+func TestAReaderThatLocksOutSharersMissesNoId(t *testing.T) {
+	n := nodeWithRows(t)
+	reader := n.openSession(createEvents)
+	const post = shareRow + "; INSERT INTO events DEFAULT VALUES"
+	var writers sync.WaitGroup
+	var running atomic.Int32
+	for i := range 8 {
+		s := n.openSession()
+		running.Add(1)
+		writers.Go(func() {
+			defer running.Add(-1)
+			for range 30 {
+				for _, sql := range [][]string{{post}, {"BEGIN", post, "COMMIT"}}[i%2] {
+					_, _ = s.conn.Exec(t.Context(), sql) // one that fails leaves no event
+				}
+			}
+		})
+	}
+	defer writers.Wait()
+	var last, seen int64
+	for more := true; more; {
+		more = running.Load() > 0
+		reader.ends("BEGIN; SELECT FROM rows WHERE id = 1 FOR UPDATE", "")
+		const poll = "SELECT coalesce(max(id), $1), count(*) + $2 FROM events WHERE id > $1"
+		ok(t, reader.conn.QueryRow(t.Context(), poll, last, seen).Scan(&last, &seen))
+		reader.ends("ROLLBACK", "")
+	}
+	var all int64
+	ok(t, reader.conn.QueryRow(t.Context(), "SELECT count(*) FROM events").Scan(&all))
+	if seen != all || all < 100 {
+		t.Errorf("the reader has seen %d of %d events", seen, all)
+	}
+}

@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/check/knownbug"
+	"regionfast/internal/kv"
+	"regionfast/internal/sim/world"
+)
+
+// readingForShare reads a row as FOR SHARE does.
+func readingForShare(key base.Key) statement {
+	return func(s *session) error {
+		ops, err := s.do(kv.Op{Key: key})
+		if err != nil || ops[0].Row == nil {
+			return err
+		}
+		return s.txn.Share(s.ctx, []base.Key{key})
+	}
+}
+
+var sharing = readingForShare("a0")
+
+// A statement that shares may move the snapshot up, or leave it behind its lock.
+func TestSharersAreSerializable(t *testing.T) {
+	share := func(c *cluster, o *order) {
+		o.statements = []statement{oneOf(c.rand, c.reading(), readingForShare(c.key())), readingForShare(c.key())}
+		o.statements = append(o.statements, oneOf(c.rand, c.reading(), adding(c.key()), rewriting(c.key())))
+	}
+	runScenario(t, busy(share, share, transfer, rewrite), storm)
+}
+
+// Sharers post events, while readers lock the row and look at the events. None may turn up below one that was seen.
+func TestNoLowerIdCommitsAfterALockerHasLookedPastTheSharers(t *testing.T) {
+	for name, meanwhile := range map[string]episode{"in peace": peace, "through faults": storm} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, idle, func(c *cluster) {
+				c.pinSpan(base.Prefix("a"), oneOf(c.rand, world.USEast, world.EUWest))
+				var events outbox
+				var views [][]kv.Pair
+				look := func(s *session) error {
+					view, err := kv.ScanAll(s.ctx, s.txn, base.Prefix("y0"))
+					views = append(views, view)
+					return err
+				}
+				end := c.Now() + 12*second
+				for _, n := range slices.Clone(c.nodes) {
+					c.keepSendingOneOf(n, end, func() *order {
+						if c.oneIn(4) {
+							return &order{prompt: true, statements: []statement{onlyLocking, look}}
+						}
+						return oneOf(c.rand, waysToRun...)(sharing, events.posting(oneOf(c.rand, ms, 300*ms, 3*second)))
+					})
+				}
+				meanwhile(c)
+				c.pass(max(end-c.Now(), 0) + 5*second)
+				c.heal()
+				c.Heal()
+				c.startAll()
+				all := c.postedEvents()
+				for _, view := range views {
+					if n := len(view); n > 0 && n <= len(all) && view[n-1].Key != all[n-1].Key {
+						c.fail("a reader has seen %s, but not all the events below it", view[n-1].Key)
+					}
+				}
+			})
+		})
+	}
+}
+
+// keepSendingOneOf has a client at a node send orders until some time.
+func (c *cluster) keepSendingOneOf(n *node, end time.Duration, choose func() *order) {
+	var k *call
+	var next func()
+	next = func() {
+		if c.Now() < end {
+			c.After(c.upTo(600*ms), next)
+		}
+		if n.up() && (k == nil || k.ended()) {
+			k = c.send(n, choose())
+		}
+	}
+	next()
+}
+
+// A reader may have had the row meanwhile. A sharer that has drawn nothing has no reason to fail.
+func TestASharerThatHasDrawnFailsIfItsLockIsLost(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		holder := c.pin(world.USWest)
+		gateway := c.in(world.USEast)[0]
+		var events outbox
+		drawer := c.send(gateway, &order{prompt: true, statements: []statement{sharing, events.posting(ms), pausing(15 * second)}})
+		other := c.send(gateway, &order{prompt: true, statements: []statement{sharing, overwriting("z"), pausing(15 * second)}})
+		c.pass(second)
+		c.kill(holder)
+		c.mustEndWith(drawer, kv.ErrConflict)
+		c.mustEndWith(other, nil)
+	})
+}
+
+// In PostgreSQL the sharer would wait for the locker, and so have both the higher id and the later commit.
+func TestASpeculativeLockerDoesNotCommitBehindASharer(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USEast)
+		var events outbox
+		c.send(n, speculativeOrder(onlyLocking, events.posting(ms), pausing(second)))
+		c.pass(200 * ms)
+		c.send(n, &order{prompt: true, statements: []statement{sharing, events.posting(ms)}})
+		c.pass(4 * second)
+		var symptom error
+		if both := c.postedEvents(); len(both) != 2 {
+			c.fail("%d events have committed", len(both))
+		} else if both[0].Written > both[1].Written {
+			symptom = errors.New("the lower id has committed last")
+		}
+		knownbug.Expect(t, "new-shared-locks-order-nothing", symptom)
+	})
+}

@@ -1,0 +1,32 @@
+# FOR UPDATE did not wait for FOR SHARE
+
+Status: fixed.
+
+**How it showed.** Ten writers took one row `FOR SHARE`, and then inserted an event with a serial id. A reader took that row
+`FOR UPDATE`, and asked for higher ids. In PostgreSQL it waits for the writers under way, and misses nothing. Over five
+regions it missed 41 of 427 events. Every history was serializable.
+
+**Cause.** `FOR SHARE` was a plain read.
+
+**Fix.** It takes the lock that additions share, with nothing to add (`kv/txn/share.go`). A speculative run takes none, and
+starts again with locks if it comes to draw under `CACHE 1`. A transaction that has drawn commits only if it has held the lock
+all along, so a failover costs it a `40001`, and costs the reader no event. The same run now gives 257 of 257.
+
+To take the lock only at the draw would have changed less. But it would lock rows in another order than the application's.
+
+[What is still not ordered](new-shared-locks-order-nothing.md) has its own page.
+
+**Test.** `server/node/share_test.go`, and `sim/share_test.go` with two planted bugs.
+
+**Cost.** Speed. `FOR SHARE` takes a trip more unless it speculates, and it waits and makes others wait, as in PostgreSQL. With 50
+clients, in one run of 10 s each, and an INSERT of a serial at the end:
+
+| The transaction | Before, a second | After |
+| --- | --- | --- |
+| `FOR SHARE` of one of eight rows, interactive | 125 | 120 |
+| the same, whole | 160 | 128 |
+| `FOR SHARE` of one row, and then an update of one hot account, whole | 154 | 4 |
+
+The last can no longer join a group. `FOR KEY SHARE` or `CACHE 100` lets it again.
+
+Protocol and log: an item has the flag `Shares`, in a byte whose unknown bits older builds ignore.
