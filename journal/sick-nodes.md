@@ -75,7 +75,6 @@ The two rows differ in load too, so only their shapes compare.
   scenario, which also needed admission control to keep the queues short.
 - *Two broken links of four make nobody sick,* and yet cut two gateways off. They now [go round](detours.md), as for a dead link.
 
-**Left open.** A CPU that is clocked down uses more CPU time for the same work, so it passes for busy. Only active peers are
-probed, so a gateway that shares no range with a leaseholder does not go round a link that passes only pings. If the Bulk
-connection alone is broken, replicas do not catch up, which [a condition now says](bugs/k38-some-sick-nodes-are-missed.md). A node with a full disk went on storing its
+**Left open.** A CPU that is clocked down uses more CPU time for the same work, so it passes for busy. Only active peers were
+probed, and only on the Live connection, [until K38](bugs/k38-some-sick-nodes-are-missed.md). A node with a full disk went on storing its
 replicas' writes, [until R6](bugs/r6-followers-fill-their-disks.md).

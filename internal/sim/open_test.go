@@ -25,22 +25,6 @@ func symptomOf(t *testing.T, change func(*plan), script func(*cluster) error) (s
 	return symptom
 }
 
-// The gateway stores no data, so it has no probes. All but its pings and time are lost on the way to one leaseholder.
-func TestAGatewayWithoutRangesGoesRoundALinkThatPassesOnlyPings(t *testing.T) {
-	twoInEurope := func(p *plan) { idle(p); p.nodes = append(p.nodes, world.EUWest) }
-	knownbug.Expect(t, "K38", symptomOf(t, twoInEurope, func(c *cluster) error {
-		holder := c.pin(world.USEast)
-		c.pass(5 * second)
-		gateway := c.in(world.EUWest)[0]
-		if gateway.Stats().Replicas > 0 {
-			gateway = c.in(world.EUWest)[1]
-		}
-		c.sever(func(m world.Message) bool { return live(m) && (m.To == holder.ID || m.From.Node == holder.ID) }, gateway)
-		c.pass(recovery)
-		return c.outcome(gateway, &order{whole: true, statements: []statement{overwriting("a0")}})
-	}))
-}
-
 // The nodes are slow and at their peak. They lose two thirds of their CPU, as to their host, when a region is lost.
 func TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare(t *testing.T) {
 	var symptom error

@@ -57,6 +57,7 @@ type way struct {
 	via   base.NodeID
 	run   uint32
 	fit   bool
+	asked bool // the other end has found the link broken, which this one may not have
 	until time.Duration
 }
 
@@ -140,7 +141,8 @@ func (n *Network) Receive(from base.Process, message []byte) {
 		n.cfg.Deliver(e.From, e.Port, e.Body)
 	case codec.Decode(e.Body, &gossip) == nil:
 		n.update(func(ways map[base.NodeID]way) {
-			ways[e.From.Node] = way{from.Node, e.From.Incarnation, gossip.Fit, n.cfg.Host.Now() + silence}
+			asked := slices.Contains(gossip.Health.BrokenLinks, n.cfg.Self.Node)
+			ways[e.From.Node] = way{from.Node, e.From.Incarnation, gossip.Fit, asked, n.cfg.Host.Now() + silence}
 		})
 		n.cfg.Heard(e.From, gossip)
 	}
@@ -156,7 +158,9 @@ func (n *Network) update(change func(map[base.NodeID]way)) {
 	change(ways)
 	broken := n.cfg.Broken()
 	direct := func(node base.NodeID) bool { return peers[node].Live && !slices.Contains(broken, node) }
-	maps.DeleteFunc(ways, func(to base.NodeID, w way) bool { return direct(to) || !direct(w.via) || now > w.until })
+	maps.DeleteFunc(ways, func(to base.NodeID, w way) bool {
+		return direct(to) && !w.asked || !direct(w.via) || now > w.until
+	})
 	n.ways.Store(&ways)
 }
 

@@ -25,6 +25,8 @@ type Config struct {
 	Network host.Network
 	Nodes   func() []base.NodeID
 	Learned func(*Entry) // called for each new entry of another node
+
+	Unanswered func(base.NodeID) // if not nil, called while a node has sent changes that do not arrive
 }
 
 // Directory is a Map that keeps itself up to date.
@@ -174,6 +176,9 @@ func (d *Directory) Heard(from base.Process, published uint64) {
 		d.ask(from.Node, s)
 	case stuck:
 		d.send(from.Node, &batch{Sound: true, Asks: s.asks + 1})
+		if d.cfg.Unanswered != nil {
+			d.cfg.Unanswered(from.Node)
+		}
 	}
 	s.known = published
 	s.had = s.have

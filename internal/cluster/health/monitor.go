@@ -40,6 +40,7 @@ type Config struct {
 	CPU     CPU // if nil, the node is never found short of CPU
 
 	Peers    func() []Peer                // in order of id
+	Live     func(base.NodeID) bool       // whether any node answers pings
 	Leases   func() int64                 // how many the node holds
 	Queueing func() time.Duration         // how long work is now waiting in the node's own queues
 	SyncTime func() (time.Duration, bool) // how long syncs have taken since the last call, if there were any
@@ -55,6 +56,7 @@ type Monitor struct {
 	mu        sync.Mutex
 	links     map[base.NodeID]*link
 	bulkLinks map[base.NodeID]*link
+	suspects  map[base.NodeID]time.Duration // until when
 	rounds    int
 	broken    []base.NodeID // see Report.BrokenLinks
 	details   [kinds]string // of the conditions that the node has, and otherwise empty
@@ -69,7 +71,7 @@ type Monitor struct {
 
 // New returns the monitor of a healthy node.
 func New(cfg Config) *Monitor {
-	m := &Monitor{cfg: cfg, judge: newJudge()}
+	m := &Monitor{cfg: cfg, judge: newJudge(), suspects: map[base.NodeID]time.Duration{}}
 	m.report.Store(&Report{})
 	return m
 }

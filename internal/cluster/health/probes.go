@@ -168,6 +168,7 @@ func (m *Monitor) Receive(from base.Process, message []byte) {
 // probeLinks sends a round of probes. It returns the delay that the earlier ones have shown on the median link:
 // a quorum needs half of the peers, and a node is not to blame for the links to a sick minority.
 func (m *Monitor) probeLinks(live []Peer) time.Duration {
+	suspects := m.passiveSuspects(live)
 	now := m.cfg.Host.Now()
 	message := codec.Append(nil, &probe{Incarnation: m.cfg.Self.Incarnation, Sent: now, Padding: padding})
 	m.mu.Lock()
@@ -175,7 +176,11 @@ func (m *Monitor) probeLinks(live []Peer) time.Duration {
 	links := make(map[base.NodeID]*link, len(live)) // a peer that has been away starts afresh
 	var delays []time.Duration
 	var broken []base.NodeID
-	for _, peer := range live {
+	probed := slices.Clone(live)
+	for _, node := range suspects {
+		probed = append(probed, Peer{ID: node})
+	}
+	for i, peer := range probed {
 		l := m.links[peer.ID]
 		if l == nil {
 			l = &link{}
@@ -183,7 +188,9 @@ func (m *Monitor) probeLinks(live []Peer) time.Duration {
 		if l.excused > 0 && m.breaks(peer.ID) != l.breaks {
 			l.excused = 0
 		}
-		delays = append(delays, l.delay(peer.RoundTrip))
+		if i < len(live) {
+			delays = append(delays, l.delay(peer.RoundTrip))
+		}
 		l.lossy = l.lost() >= detourAfter || l.lossy && l.lost() > 0
 		if l.silence() >= brokenAfter || l.lossy {
 			broken = append(broken, peer.ID)

@@ -171,12 +171,13 @@ func New(cfg Config) (*Core, error) {
 	})
 	c.directory = directory.New(directory.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Nodes: c.members,
-		Learned: func(e *directory.Entry) { c.replicas.Learned(e) },
+		Learned:    func(e *directory.Entry) { c.replicas.Learned(e) },
+		Unanswered: func(node base.NodeID) { c.health.Suspect(node) },
 	})
 	c.limiter = admission.NewLimiter(cfg.Self.Node, cfg.Host)
 	c.router = route.New(route.Config{
 		Host: cfg.Host, Network: c.detours, Directory: &c.directory.Map, Limiter: c.limiter, Sizes: cfg.Limits.Sizes,
-		Running: c.running, Answering: c.answering, Nearby: c.nearby, Unanswered: c.liveness.Suspect,
+		Running: c.running, Answering: c.answering, Nearby: c.nearby, Unanswered: c.suspect,
 		Proxy: c.proxy, ProxyAnswers: c.proxyAnswers, SendVia: c.detours.SendVia, AlwaysUsesProxies: cfg.AlwaysUsesProxies,
 		CutOff: c.cutOff.Load,
 	})

@@ -18,7 +18,7 @@ func (c *Core) newMonitor() *health.Monitor {
 	return health.New(health.Config{
 		Self: c.cfg.Self, Host: c.cfg.Host, Network: c.cfg.Network, Log: c.cfg.Logger, CPU: c.cfg.CPU,
 		Peers: c.activePeers, Queueing: c.replicas.ShardWait, SyncTime: c.replicas.TakeSyncTime,
-		Leases: c.replicas.Leases,
+		Leases: c.replicas.Leases, Live: c.answersPings,
 		TrySync: func() {
 			c.cfg.Log.SetNote(syncTrialNote, nil)
 			c.replicas.SyncSoon()
@@ -113,6 +113,14 @@ func (c *Core) healthOf(node base.NodeID) health.Report {
 		return peer.Gossip.Health
 	}
 	return health.Report{}
+}
+
+func (c *Core) answersPings(node base.NodeID) bool { return c.liveness.View().Peers[node].Live }
+
+// suspect has both the pings and the probes try the link to a node that has left something unanswered.
+func (c *Core) suspect(node base.NodeID) {
+	c.liveness.Suspect(node)
+	c.health.Suspect(node)
 }
 
 // activePeers returns the nodes that share ranges with this one.
