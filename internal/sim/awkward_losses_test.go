@@ -143,22 +143,36 @@ func TestGatewaysGoRoundALinkThatKeepsBreaking(t *testing.T) {
 	})
 }
 
-// A third of what the catalog's leaseholder sends is lost, which is too little to make it sick.
+// changeSchemaBesideFlaps has all links from the catalog's leaseholder flap, and reports if a schema change is late.
+func (c *cluster) changeSchemaBesideFlaps(down, period time.Duration) error {
+	east, west, _ := c.leaseEverywhere()
+	c.flapLinks(east, without(c.nodes, east), down, period)
+	end := c.Now() + 25*second
+	for _, n := range c.nodes {
+		c.keepSending(n, 1, end, using("v0", adding("b0")))
+	}
+	waits := c.keepSending(west, 1, end, replacing("v0"))
+	c.pass(end - c.Now())
+	c.Intercept = c.intercept
+	c.pass(recovery)
+	if len(*waits) == 0 || slices.Max(*waits) > recovery {
+		return fmt.Errorf("the changes took %v", *waits)
+	}
+	return nil
+}
+
+// Each break costs one probe at most.
 func TestASchemaChangesWithin10sBesideANodeThatLosesAThirdOfItsMessages(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		if err := c.changeSchemaBesideFlaps(280*ms, 780*ms); err != nil {
+			c.fail("%v", err)
+		}
+	})
+}
+
+// The probes, two a second, can miss these breaks for a long time.
+func TestASchemaChangesWithin10sBesideLinksThatBreakInStepWithTheProbes(t *testing.T) {
 	knownbug.Allow(t, "lossy-links", symptomOf(t, idle, func(c *cluster) error {
-		east, west, _ := c.leaseEverywhere()
-		c.flapLinks(east, without(c.nodes, east), 280*ms, 780*ms)
-		end := c.Now() + 25*second
-		for _, n := range c.nodes {
-			c.keepSending(n, 1, end, using("v0", adding("b0")))
-		}
-		waits := c.keepSending(west, 1, end, replacing("v0"))
-		c.pass(end - c.Now())
-		c.Intercept = c.intercept
-		c.pass(recovery)
-		if len(*waits) == 0 || slices.Max(*waits) > recovery {
-			return fmt.Errorf("the changes took %v", *waits)
-		}
-		return nil
+		return c.changeSchemaBesideFlaps(250*ms, 500*ms)
 	}))
 }

@@ -62,6 +62,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"leases that cannot be transferred stay", "ASickNodeWhoseTransfers", "cluster/health/surrender.go", "s.began = now", ""},
 	{"probes fit in one packet", "ASickNodeThatCannot", "cluster/health/probes.go", "probeBytes = 1536", "probeBytes = 16"},
 	{"lost probes are not counted", "ANodeWhoseLinksKeepBreaking", "cluster/health/probes.go", "l.lost() >= lossyAfter", "false"},
+	{"short breaks are not counted", "ASchemaChangesWithin10sBesideANode", "cluster/health/probes.go",
+		"lossyAfter || l.keepsBreaking()", "lossyAfter"},
 	{"suspects get no probes", "AGatewayWithoutRangesGoesRound", "server/core/health.go", "c.health.Suspect(node)", ""},
 	{"lost news is no ground for suspicion", "AGatewayWithoutRangesLearns", "cluster/directory/publish.go",
 		"d.cfg.Unanswered != nil", "false"},

@@ -1,6 +1,6 @@
 # Links that keep breaking, but pass most messages, can hold a client up for over 10 s
 
-Status: open.
+Status: partly fixed.
 
 **How it showed.** In the simulator, some or all of one node's links flapped for 30 s, at a random rhythm. Where the breaks
 lost messages, some client of another node went 10 to 32 s without a commit in 18 seeds of 100. Where they only held messages
@@ -10,11 +10,16 @@ back, as TCP does, it was 5 of 100. Most of those clients were changing the sche
 between breaks, and keeps its leases. Work that needs many trips in a row through it then pays for a resend in most of them.
 
 **Fix.** Counting lost probes, and going round such links, brought the 32 seeds of 100 down to 18. A lower threshold would move
-leases for one short break. Left to try: remember a peer's breaks beyond the end of its liveness, and count them over a minute.
+leases for one short break. So a link now also counts as broken once it has had three separate breaks in 12 s. In another
+trial, with one to four links of the catalog's leaseholder losing messages at a random rhythm, a schema change waited over
+10 s in 6 seeds of 200 without that, and in 2 with it (12 and 16 s). Both of those rhythms were nearly in step with the
+probes. Left to try: probes at random moments, and remembering a peer's breaks beyond the end of its liveness.
 
-**Test.** `TestASchemaChangesWithin10sBesideANodeThatLosesAThirdOfItsMessages` in `sim` is expected to fail.
+**Test.** `TestASchemaChangesWithin10sBesideANodeThatLosesAThirdOfItsMessages` in `sim`, with a planted bug.
+`TestASchemaChangesWithin10sBesideLinksThatBreakInStepWithTheProbes` is expected to fail.
 
-**Cost.** None.
+**Cost.** After three such breaks on most of its links a node gives up its leases. It takes none for up to 12 s after the last,
+and for its probation.
 
-**Known issue.** A node whose network links break every second or so, but work most of the time, may keep its leases. Schema
-changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.
+**Known issue.** A node whose network links break every second or so, but work most of the time, sometimes keeps its leases.
+Schema changes, and less often other writes, can then wait 10 to 30 s. Stop or drain such a node.

@@ -28,6 +28,9 @@ const (
 	lossyAfter = window / 2
 	// detourAfter is lower, because a needless detour costs less than a needless failover.
 	detourAfter = lossyAfter - 1
+	// Short breaks lose few probes, but each costs a resend. So a link that has had tooManyBreaks within its latest
+	// remembered probes, which is 12 s, counts as broken too.
+	tooManyBreaks, remembered = 3, 3 * window
 )
 
 // padding is random, or the transport might compress it.
@@ -59,9 +62,9 @@ type link struct {
 	roundTrip  time.Duration // of the last probe that was answered
 	unanswered int           // probes sent since then
 
-	latest [window]sentProbe // the newest first
-	heard  time.Duration     // when the newest probe that has been answered was sent
-	lossy  bool              // gateways go round it: it has lost several probes, and goes on losing some
+	latest [remembered]sentProbe // the newest first
+	heard  time.Duration         // when the newest probe that has been answered was sent
+	lossy  bool                  // gateways go round it: it has lost several probes, and goes on losing some
 
 	excused   time.Duration // how long a large message may hold the probes up, or zero
 	excusedAt time.Duration // when that message was sent
@@ -76,12 +79,23 @@ type sentProbe struct {
 
 // lost counts the latest probes that will never be answered, since a later one has been.
 func (l *link) lost() (count int) {
-	for _, p := range l.latest {
+	for _, p := range l.latest[:window] {
 		if p.at != 0 && p.at < l.heard && !p.answered {
 			count++
 		}
 	}
 	return count
+}
+
+// keepsBreaking reports whether there have been tooManyBreaks. Each shows as a lost probe whose successor was answered.
+func (l *link) keepsBreaking() bool {
+	count := 0
+	for i, p := range l.latest[1:] {
+		if p.at != 0 && !p.answered && l.latest[i].answered {
+			count++
+		}
+	}
+	return count >= tooManyBreaks
 }
 
 func (l *link) noteAnswer(sent time.Duration) {
@@ -100,7 +114,7 @@ func (l *link) silence() time.Duration { return time.Duration(l.unanswered)*roun
 // delay returns how long traffic waits on the link, beyond its bare round trip.
 func (l *link) delay(bare time.Duration) time.Duration {
 	delay := max(l.roundTrip-bare, l.silence(), 0)
-	if l.lost() >= lossyAfter {
+	if l.lost() >= lossyAfter || l.keepsBreaking() {
 		return max(delay, brokenAfter+round)
 	}
 	return delay
@@ -191,7 +205,7 @@ func (m *Monitor) probeLinks(live []Peer) time.Duration {
 		if i < len(live) {
 			delays = append(delays, l.delay(peer.RoundTrip))
 		}
-		l.lossy = l.lost() >= detourAfter || l.lossy && l.lost() > 0
+		l.lossy = l.lost() >= detourAfter || l.keepsBreaking() || l.lossy && l.lost() > 0
 		if l.silence() >= brokenAfter || l.lossy {
 			broken = append(broken, peer.ID)
 		}
