@@ -40,7 +40,18 @@ func (h *holdings) Code(c *codec.Coder) {
 	})
 }
 
-// stock is a survivor's answer.
+// inquiry is the first survivor's question.
+type inquiry struct {
+	order *unsafeRecovery
+	gaps  holdings // that the last round found. Only those can be filled in this one
+}
+
+func (q *inquiry) Code(c *codec.Coder) {
+	q.order.Code(c)
+	q.gaps.Code(c)
+}
+
+// stock is a survivor's answer, with the leftovers that it has in those gaps.
 type stock struct {
 	held holdings
 	left leftovers
@@ -113,15 +124,18 @@ func (s *shard) takeInventory(o *unsafeRecovery) {
 	in.stock = stock{}
 	in.unaware = false
 	for _, node := range o.survivors {
-		s.send(node, &message{Kind: inventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, o)})
+		s.send(node, &message{Kind: inventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, &inquiry{o, in.gaps})})
 	}
 }
 
 func (s *shard) onInventoryRequest(from base.NodeID, m *message) {
-	var asked unsafeRecovery
-	if o := s.store.unsafeRecovery.Load(); o != nil && codec.Decode(m.Body, &asked) == nil && asked.id == o.id {
+	asked := inquiry{order: new(unsafeRecovery)}
+	if o := s.store.unsafeRecovery.Load(); o != nil && codec.Decode(m.Body, &asked) == nil && asked.order.id == o.id {
 		held := holdings(s.store.spans.within(base.Everything)).joined()
-		own := stock{held, s.store.spans.leftBehind()}
+		own := stock{held: held}
+		for _, gap := range asked.gaps {
+			own.left = append(own.left, s.store.spans.leftWithin(gap.Span)...)
+		}
 		answer := &message{Kind: inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &own)}
 		answer.Index = uint64(len(s.missingMembers(o)))
 		s.send(from, answer)

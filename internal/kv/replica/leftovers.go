@@ -24,7 +24,11 @@ import (
 // search for gaps finds that no range has them, the survivor with the newest such rows starts a range with them.
 // A restart forgets that they are there, and they are then cleared only if a range takes their keys.
 
-const sweepEvery = 2 * time.Second
+const (
+	sweepEvery = 2 * time.Second
+	// maxSwept bounds the leftovers that one turn clears. A recovery may leave one for each range.
+	maxSwept = 256
+)
 
 // leftover is some keys that no range holds on a node, and that still have the rows of a former replica.
 type leftover struct {
@@ -102,8 +106,7 @@ func (r *replica) leaveMergedRows() {
 			}
 			right := commandOf(&entries[i]).MergePayload
 			d := &directory.Descriptor{ID: newRangeID(s.cfg.Host), Span: right.Descriptor.Span}
-			overlaps := func(l leftover) bool { return l.Overlaps(d.Span) }
-			if !slices.ContainsFunc(s.store.spans.leftBehind(), overlaps) && s.take(d) {
+			if s.store.spans.leftWithin(d.Span) == nil && s.take(d) {
 				s.importMerged(right, right.Rows)
 				s.store.spans.leave(d.ID, leftover{d.Span, s.cfg.Self.Node, right.Descriptor.Generation, right.Applied})
 			}
@@ -131,14 +134,20 @@ func (s *shard) sweepLeftovers() {
 		return
 	}
 	s.sweepAt = s.now + sweepEvery
-	for _, l := range s.store.spans.leftBehind() {
-		if !s.mayNeed(l.Span) {
-			s.rows.commit()
-			s.store.spans.dropLeftover(l, func() {
-				s.rows.batch.Clear(l.Span)
-				s.rows.commit()
-			})
+	swept := 0
+	for _, l := range s.store.spans.leftWithin(base.Everything) {
+		if s.mayNeed(l.Span) {
+			continue
+		} else if swept == maxSwept {
+			s.sweepAt = s.now
+			return
 		}
+		swept++
+		s.rows.commit()
+		s.store.spans.dropLeftover(l, func() {
+			s.rows.batch.Clear(l.Span)
+			s.rows.commit()
+		})
 	}
 }
 

@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/cluster/liveness"
+	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv/replica/state"
 )
 
@@ -40,7 +44,7 @@ func TestAnOverrideKeepsTheRowsBeyondANewerRange(t *testing.T) {
 	o := w.loseTheOthers()
 	r.becomeSoleVoter(heldSpan{Span: base.Span{Start: "g", End: "m"}, by: 2})
 
-	w.inventory = inventory{order: o, stock: stock{left: w.store.spans.leftBehind()}}
+	w.inventory = inventory{order: o, stock: stock{left: w.store.spans.leftWithin(base.Everything)}}
 	gap := heldSpan{Span: base.Span{Start: "m", End: base.MaxKey}}
 	for range 2 { // the word may be lost, and is then repeated
 		w.fill(gap, o)
@@ -71,7 +75,7 @@ func TestRowsThatAReplicaGivesUpStayWhileTheirKeysLackAMajority(t *testing.T) {
 	w.view.Peers[4] = w.view.Peers[1]
 	sweeper.now += sweepEvery
 	sweeper.sweepLeftovers()
-	if w.hasRow("x") || len(w.store.spans.leftBehind()) > 0 {
+	if w.hasRow("x") || len(w.store.spans.leftWithin(base.Everything)) > 0 {
 		t.Error("it has kept rows that nobody needs")
 	}
 }
@@ -89,7 +93,7 @@ func TestAnOverrideKeepsTheRowsOfAMergeThatItDrops(t *testing.T) {
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
 	w.loseTheOthers()
 	r.becomeSoleVoter(heldSpan{})
-	if left := w.store.spans.leftBehind(); len(left) != 1 || left[0].Span != right.Span || !w.hasRow("x") {
+	if left := w.store.spans.leftWithin(base.Everything); len(left) != 1 || left[0].Span != right.Span || !w.hasRow("x") {
 		t.Errorf("it has left %v, and has the row: %t", left, w.hasRow("x"))
 	}
 }
@@ -102,5 +106,32 @@ func TestEachPieceOfAGapComesFromTheNewestLeftover(t *testing.T) {
 	want := leftovers{from(1, "b", "d", 3, 50), all[1], from(1, "f", "h", 3, 50), all[2], from(0, "m", "p", 0, 0)}
 	if got := all.divide(base.Span{Start: "b", End: "p"}); !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
+	}
+}
+
+// A recovery may leave one for each of tens of thousands of ranges.
+func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
+	w := newStill(t)
+	w.shard = w.store.shards[0]
+	w.view = &liveness.View{Peers: map[base.NodeID]liveness.Peer{4: {Live: true}}}
+	spanOf := func(i int) base.Span { return base.Point(base.Key(fmt.Sprintf("%04d", i))) }
+	for i := range 4 * maxSwept {
+		w.store.spans.set(&directory.Descriptor{ID: 2, Span: spanOf(i)})
+		w.store.spans.leave(2, leftover{Span: spanOf(i), node: 2})
+	}
+	o := &unsafeRecovery{id: 7}
+	w.store.unsafeRecovery.Store(o)
+	w.cluster = placement.NewCluster(nil)
+	w.onInventoryRequest(2, &message{Body: codec.Append(nil, &inquiry{o, holdings{{Span: spanOf(5)}}})})
+	var answer stock
+	if !w.said(inventoried) || codec.Decode(w.sent[0].Body, &answer) != nil || len(answer.left) != 1 {
+		t.Errorf("it has named %d leftovers for a gap that has one", len(answer.left))
+	}
+	moved := &directory.Descriptor{ID: 1, Generation: 9, Span: base.Everything}
+	moved.Add(4, directory.Voter)
+	w.cfg.Directory.Learn(&directory.Entry{Descriptor: moved})
+	w.sweepLeftovers()
+	if left := len(w.store.spans.leftWithin(base.Everything)); left != 3*maxSwept {
+		t.Errorf("one turn has left %d", left)
 	}
 }

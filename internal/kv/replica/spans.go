@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/tidwall/btree"
@@ -16,7 +15,7 @@ import (
 type spans struct {
 	mu    sync.Mutex
 	byEnd btree.Map[base.Key, heldSpan]
-	left  leftovers // they overlap neither each other nor a hold
+	left  btree.Map[base.Key, leftover] // by their ends. They overlap neither each other nor a hold
 }
 
 type heldSpan struct {
@@ -71,7 +70,7 @@ func (s *spans) take(d *directory.Descriptor) (gained base.Span, ok bool) {
 	}
 	s.byEnd.Set(span.End, heldSpan{span, id, d.Generation})
 	if !gained.Empty() {
-		s.left = s.left.without(gained)
+		s.cutLeftovers(gained)
 	}
 	return gained, true
 }
@@ -111,22 +110,44 @@ func (s *spans) release(id base.RangeID, from base.Key, clear func(base.Span)) {
 func (s *spans) leave(id base.RangeID, l leftover) {
 	s.release(id, l.Start, func(held base.Span) {
 		l.Span = held
-		s.left = append(s.left, l)
+		s.left.Set(l.End, l)
 	})
 }
 
-func (s *spans) leftBehind() leftovers {
+// leftWithin returns the leftovers that overlap a span, in order.
+func (s *spans) leftWithin(span base.Span) leftovers {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clone(s.left)
+	return s.leftOverlapping(span)
+}
+
+func (s *spans) leftOverlapping(span base.Span) (found leftovers) {
+	s.left.Ascend(span.Start, func(_ base.Key, l leftover) bool {
+		if l.Overlaps(span) {
+			found = append(found, l)
+		}
+		return l.End < span.End
+	})
+	return found
+}
+
+// cutLeftovers forgets what they have of a span.
+func (s *spans) cutLeftovers(span base.Span) {
+	found := s.leftOverlapping(span)
+	for _, l := range found {
+		s.left.Delete(l.End)
+	}
+	for _, rest := range found.without(span) {
+		s.left.Set(rest.End, rest)
+	}
 }
 
 // dropLeftover calls clear and forgets a leftover, unless a range has meanwhile taken some of it.
 func (s *spans) dropLeftover(l leftover, clear func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := slices.Index(s.left, l); i >= 0 {
+	if now, _ := s.left.Get(l.End); now == l {
 		clear()
-		s.left = slices.Delete(s.left, i, i+1)
+		s.left.Delete(l.End)
 	}
 }
