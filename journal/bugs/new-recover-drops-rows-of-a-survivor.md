@@ -10,8 +10,10 @@ fifth seed that was tried showed it. No test had looked at rows after a disaster
 keys. It cleared all that it gave up, also where the newer range had no survivor. A snapshot from a range that still had a
 majority did the same before the command was given. And a merge that was not known to be committed went with its rows.
 
-**Fix.** Such rows stay on the disk during a recovery, and whenever their keys have no range with a live majority. The
-search for gaps then starts a range with the newest of them (`kv/replica/leftovers.go`).
+**Fix.** Such rows stay on the disk during a recovery, whenever their keys have no range with a live majority, and while
+a node with room awaits a snapshot of them. The last is for a survivor that wakes from a pause, and hears of a merge
+before it hears of the disaster. The search for gaps then starts a range with the newest of them
+(`kv/replica/leftovers.go`). A snapshot that has begun to arrive has replaced them, as before.
 
 **Test.** `TestAnOverrideKeepsEveryOldRowThatASurvivorHas` in `sim`, and `leftovers_test.go` in `kv/replica`.
 On six processes, with one survivor stopped during fourteen splits, 6d63ac8e kept 2,400 of 3,000 rows, and this build all.

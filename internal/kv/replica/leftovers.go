@@ -20,8 +20,8 @@ import (
 //	n2                  [a -- b)      [d -- e)
 //	only n1 has                [b -- d)      [e ---- g)
 //
-// So the rows that a replica gives up stay on the disk during a recovery, and while their keys lack a majority. If the
-// search for gaps finds that no range has them, the survivor with the newest such rows starts a range with them.
+// So the rows that a replica gives up stay on the disk while a recovery may need them: see mayNeed. If the search for
+// gaps finds that no range has their keys, the survivor with the newest such rows starts a range with them.
 // A restart forgets that they are there, and they are then cleared only if a range takes their keys.
 
 const (
@@ -114,14 +114,16 @@ func (r *replica) leaveMergedRows() {
 	}
 }
 
-// mayNeed reports whether a recovery is under way, or some of a span has no range that is known to have a majority.
+// mayNeed reports whether a recovery is under way, or some of a span has no range that is known to have a majority. That
+// knowledge may be old, as after a pause. So a node with room also keeps what it is due to get a snapshot of.
 func (s *shard) mayNeed(span base.Span) bool {
 	if o := s.store.unsafeRecovery.Load(); o != nil && s.now < o.until {
 		return true
 	}
 	live := func(id directory.ReplicaID) bool { return s.live(id.Node()) }
 	for _, e := range s.cfg.Directory.Within(span) {
-		if e.Span.Start <= span.Start && e.HasMajority(live) {
+		_, member := e.On(s.cfg.Self.Node)
+		if e.Span.Start <= span.Start && e.HasMajority(live) && (!member || s.store.diskFull.Load()) {
 			span.Start = e.Span.End
 		}
 	}

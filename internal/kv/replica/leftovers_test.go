@@ -135,3 +135,24 @@ func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
 		t.Errorf("one turn has left %d", left)
 	}
 }
+
+// It has been paused, and hears of a merge before it finds that the others have died.
+func TestAMemberKeepsItsOldRowsUntilItGetsNewOnesOrNeedsTheRoom(t *testing.T) {
+	w := newStill(t)
+	r := w.start()
+	w.putOld("x")
+	later := w.descriptor.Next()
+	later.ID = 2
+	w.cfg.Directory.Learn(&directory.Entry{Descriptor: later})
+	r.destroy()
+	if !w.hasRow("x") {
+		t.Fatal("it has dropped what may be the only copy")
+	}
+	w.store.diskFull.Store(true)
+	sweeper := w.store.shards[0]
+	sweeper.view = w.view
+	sweeper.sweepLeftovers()
+	if w.hasRow("x") {
+		t.Error("it keeps the room that a snapshot needs")
+	}
+}
