@@ -21,7 +21,8 @@ type statementCache struct {
 
 	mu                 sync.RWMutex
 	young, old, pinned map[string][]*statement
-	bytes              int // of the young generation
+	bytes              int                     // of the young generation
+	held               map[*statement]struct{} // all that are pinned, also those that cannot be found by their text
 	// byRole divides the memory of the pinned statements among the roles that were the first to prepare them.
 	byRole map[catalog.ID]int64
 }
@@ -141,6 +142,7 @@ func (c *statementCache) pin(st *statement, role catalog.ID, take func(bytes int
 			return err
 		}
 		st.pinnedBy = role
+		c.held[st] = struct{}{}
 		c.byRole[role] += int64(st.bytes())
 		if st.alone && len(st.source) <= maxCachedText {
 			c.pinned[st.source] = []*statement{st}
@@ -160,6 +162,7 @@ func (c *statementCache) unpin(st *statement) {
 	if st.pins > 0 {
 		return
 	}
+	delete(c.held, st)
 	c.pool.Release(int64(st.bytes()))
 	c.byRole[st.pinnedBy] -= int64(st.bytes())
 	if found := c.pinned[st.source]; found != nil && found[0] == st {
@@ -178,12 +181,18 @@ func (c *statementCache) pinnedByRole() map[catalog.ID]int64 {
 func (c *statementCache) forgetPlans(current *catalog.Snapshot) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, generation := range []map[string][]*statement{c.young, c.old, c.pinned} {
+	forget := func(st *statement) {
+		if plans := st.plans.Load(); plans != nil && !(*plans)[0].scope.Same(current) {
+			st.plans.CompareAndSwap(plans, nil)
+		}
+	}
+	for st := range c.held {
+		forget(st)
+	}
+	for _, generation := range []map[string][]*statement{c.young, c.old} {
 		for _, statements := range generation {
 			for _, st := range statements {
-				if plans := st.plans.Load(); plans != nil && !(*plans)[0].scope.Same(current) {
-					st.plans.CompareAndSwap(plans, nil)
-				}
+				forget(st)
 			}
 		}
 	}

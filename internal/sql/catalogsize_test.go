@@ -57,3 +57,29 @@ func TestWhatANodeKeepsOfPlansIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionsThatKeepOldCatalogsShareWhatHasNotChanged(t *testing.T) {
+	admin, _ := open(t, "CREATE USER app", listOf(1500, "CREATE VIEW v# AS SELECT 1", "; "),
+		"GRANT SELECT ON ALL TABLES IN SCHEMA public TO app")
+	const sessions = 100
+	verifier := "SCRAM-SHA-256$4096:c2FsdA==$" + strings.Repeat("A", 43) + "=:" + strings.Repeat("A", 43) + "="
+	kept := keptAfter(func() {
+		for range sessions {
+			admin.must("ALTER USER app PASSWORD '" + verifier + "'")
+			connect(t, admin.engine).must("TABLE v1")
+		}
+	})
+	if each := kept / sessions; each > 96<<10 {
+		t.Errorf("each idle session keeps %d KiB", each>>10)
+	}
+}
+
+func TestNoPreparedStatementKeepsAPlanOfAnOldCatalog(t *testing.T) {
+	c, _ := open(t, "CREATE TABLE t (a int)", "PREPARE p AS TABLE t /*"+strings.Repeat(" ", maxCachedText)+"*/",
+		"EXECUTE p", "CREATE TABLE other ()")
+	c.engine.statements.forgetPlans(c.engine.catalog.Current().Snapshot)
+	if c.prepared["p"].statement.plans.Load() != nil {
+		t.Error("a statement that is too long for the cache has kept its plan")
+	}
+	c.must("EXECUTE p")
+}

@@ -119,6 +119,7 @@ func NewEngine(config Config) *Engine {
 	e.routines.Limit = int(max(config.Memory/32, 32<<20))
 	e.statements.pool = &e.budget
 	e.statements.pinned = map[string][]*statement{}
+	e.statements.held = map[*statement]struct{}{}
 	e.statements.byRole = map[catalog.ID]int64{}
 	return e
 }
@@ -171,6 +172,7 @@ func (e *Engine) followCatalog(ctx context.Context) {
 			}
 			last = now
 			e.statements.forgetPlans(now)
+			e.routines.Forget()
 			e.sequences.ForgetDropped(now)
 			e.statistics.ForgetDropped(now)
 		}

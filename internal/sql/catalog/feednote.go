@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"regionfast/internal/base"
@@ -107,7 +106,7 @@ type turn struct {
 func (p *Pin) NoteTurn(txn kv.Txn, before *Snapshot) {
 	t := turn{before: before.Unnoted(), after: p.Snapshot().Unnoted()}
 	wrote := false
-	for id, object := range t.before.objects {
+	for id, object := range t.before.all() {
 		table, ok := object.(*Table)
 		if !ok || IsSystem(table) || table.Kind != Stored || table.Primary == nil {
 			continue
@@ -219,13 +218,13 @@ func (p *Pin) writeFeedNote(ctx context.Context, txn kv.Txn) error {
 // rowsBetween returns the rows that make one catalog into another.
 func rowsBetween(before, after *Snapshot) []NotedRow {
 	rows := []NotedRow{{[]byte(versionKey), encode(after.counters)}}
-	for _, id := range slices.Sorted(maps.Keys(after.objects)) {
-		if object := after.objects[id]; !IsSystem(object) && (!before.Has(object) || before.Untouched()) {
+	for _, object := range after.inOrder() {
+		if id := object.Header().ID; !IsSystem(object) && (!before.Has(object) || before.Untouched()) {
 			rows = append(rows, NotedRow{[]byte(objectKey(id)), encode(storedOf(object))})
 		}
 	}
-	for id := range before.objects {
-		if after.objects[id] == nil {
+	for id := range before.all() {
+		if after.byID(id) == nil {
 			rows = append(rows, NotedRow{Key: []byte(objectKey(id))})
 		}
 	}

@@ -165,8 +165,8 @@ func writesBetween(before, after *Snapshot, gently func(was, now *Table) bool) *
 	}
 	writes := new(kv.Footprint)
 	writes.Add(entry(changeEntry, 0, ""))
-	for id, was := range before.objects {
-		now := after.objects[id]
+	for id, was := range before.all() {
+		now := after.byID(id)
 		if now == was {
 			continue
 		}
@@ -182,8 +182,8 @@ func writesBetween(before, after *Snapshot, gently func(was, now *Table) bool) *
 			addObject(writes, now)
 		}
 	}
-	for id, now := range after.objects {
-		if before.objects[id] == nil {
+	for id, now := range after.all() {
+		if before.byID(id) == nil {
 			addObject(writes, now)
 		}
 	}

@@ -138,7 +138,7 @@ func (s *Snapshot) ResultOf(r *Routine) *types.Type {
 func (s *Snapshot) Routines(schema ID, routineName string) []*Routine {
 	s.derive()
 	s.reads.note(nameEntry, schema, routineName)
-	return s.routines[name{parent: schema, name: routineName}]
+	return s.routines.get(name{parent: schema, name: routineName})
 }
 
 // FindRoutines returns those of one name, but none that an earlier schema's hides. A temporary routine is found

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -21,15 +20,15 @@ type Snapshot struct {
 type contents struct {
 	counters counters
 	version  base.Timestamp // when the stored catalog that it comes from was written; 0 if it never was
-	objects  map[ID]Object
+	objects  *sharded[idKey, Object]
 	bytes    int64 // of the objects as they are stored, but for changes that have not been measured: see Measure
 
-	once     sync.Once // what follows is derived on first use, since DDL makes many snapshots that nobody asks
-	sorted   []Object
-	names    map[name]Object // an index's name gives its table
-	owners   map[ID]*Table   // of indexes
-	refs     map[ID][]Reference
-	routines map[name][]*Routine
+	once     sync.Once              // what follows is derived on first use, since DDL makes many snapshots that nobody asks
+	sorted   [][]Object             // by ID: see runOf
+	names    sharded[name, Object]  // an index's name gives its table
+	owners   sharded[idKey, *Table] // of indexes
+	refs     sharded[idKey, []Reference]
+	routines sharded[name, []*Routine]
 }
 
 type counters struct {
@@ -69,7 +68,7 @@ func nameOf(object Object) name {
 // named returns the object with a name, or nil.
 func (s *Snapshot) named(key name) Object {
 	s.derive()
-	object := s.names[key]
+	object := s.names.get(key)
 	if object == nil || !IsSystem(object) {
 		s.reads.note(nameEntry, key.parent, key.name)
 	}
@@ -78,36 +77,48 @@ func (s *Snapshot) named(key name) Object {
 
 // object returns the object with an ID, or nil.
 func (s *Snapshot) object(id ID) Object {
-	if system.objects[id] == nil {
+	if system.byID(id) == nil {
 		s.reads.note(objectEntry, id, "")
 	}
-	return s.objects[id]
+	return s.byID(id)
 }
 
 // derive builds the indexes of the objects. Whoever adds one must have its readers and addObject note it.
 func (s *Snapshot) derive() {
 	s.once.Do(func() {
-		s.sorted = slices.SortedFunc(maps.Values(s.objects), func(a, b Object) int { return cmp.Compare(a.Header().ID, b.Header().ID) })
-		s.names, s.owners, s.refs = map[name]Object{}, map[ID]*Table{}, map[ID][]Reference{}
-		s.routines = map[name][]*Routine{}
-		for _, object := range s.sorted {
+		for _, object := range s.inOrder() {
+			if last := len(s.sorted) - 1; last >= 0 && runOf(s.sorted[last][0]) == runOf(object) {
+				s.sorted[last] = append(s.sorted[last], object)
+			} else {
+				s.sorted = append(s.sorted, []Object{object})
+			}
 			key := nameOf(object)
 			switch o := object.(type) {
 			case *Routine:
-				s.routines[key] = append(s.routines[key], o)
+				s.routines.put(key, append(s.routines.get(key), o))
 				continue
 			case *Table:
 				for _, index := range o.AllIndexes() {
-					s.names[name{parent: o.Parent, name: index.Name}] = o
-					s.owners[index.ID] = o
+					s.names.put(name{parent: o.Parent, name: index.Name}, o)
+					s.owners.put(idKey(index.ID), o)
 				}
 				for _, fk := range o.ForeignKeys {
-					s.refs[fk.Parent] = append(s.refs[fk.Parent], Reference{o, fk})
+					parent := idKey(fk.Parent)
+					s.refs.put(parent, append(s.refs.get(parent), Reference{o, fk}))
 				}
 			}
-			s.names[key] = object
+			s.names.put(key, object)
 		}
 	})
+}
+
+// inOrder returns the objects by ID.
+func (c *contents) inOrder() (objects []Object) {
+	for _, object := range c.all() {
+		objects = append(objects, object)
+	}
+	slices.SortFunc(objects, func(a, b Object) int { return cmp.Compare(a.Header().ID, b.Header().ID) })
+	return objects
 }
 
 // Get returns the object with an ID, or nil if there is none of that type.
@@ -120,9 +131,11 @@ func Get[T Object](s *Snapshot, id ID) T {
 func All[T Object](s *Snapshot) (all []T) {
 	s.reads.noteAll()
 	s.derive()
-	for _, object := range s.sorted {
-		if o, ok := object.(T); ok {
-			all = append(all, o)
+	for _, run := range s.sorted {
+		for _, object := range run {
+			if o, ok := object.(T); ok {
+				all = append(all, o)
+			}
 		}
 	}
 	return all
@@ -140,7 +153,7 @@ func (s *Snapshot) Database(databaseName string) *Database {
 // Schema returns a schema by name, or nil.
 func (s *Snapshot) Schema(database ID, schemaName string) *Schema {
 	s.derive()
-	if schema, ok := s.names[name{0, false, schemaName}].(*Schema); ok { // a system schema, which nothing can hide
+	if schema, ok := s.names.get(name{0, false, schemaName}).(*Schema); ok { // a system schema, which nothing can hide
 		return schema
 	}
 	schema, _ := s.named(name{database, false, schemaName}).(*Schema)
@@ -177,7 +190,7 @@ func (s *Snapshot) Domain(id ID) *Table {
 func (s *Snapshot) Index(id ID) (*Table, *Index) {
 	s.derive()
 	s.reads.note(objectEntry, id, "")
-	if table, ok := s.owners[id]; ok {
+	if table := s.owners.get(idKey(id)); table != nil {
 		return table, table.Index(id)
 	}
 	return nil, nil
@@ -187,7 +200,7 @@ func (s *Snapshot) Index(id ID) (*Table, *Index) {
 func (s *Snapshot) References(parent ID) []Reference {
 	s.derive()
 	s.reads.note(referencesEntry, parent, "")
-	return s.refs[parent]
+	return s.refs.get(idKey(parent))
 }
 
 // Type returns a built-in type or a user's, or nil. For a domain it returns the base type.
@@ -244,10 +257,11 @@ func haveOneLayout(a, b *types.Type) bool {
 		slices.EqualFunc(a.Fields, b.Fields, alike)
 }
 
-func (s *Snapshot) copy() *Snapshot { return s.withObjects(maps.Clone(s.objects)) }
+// copy returns a snapshot that can be given other objects. Their parts are shared until then.
+func (s *Snapshot) copy() *Snapshot { return s.withObjects(new(*s.objects)) }
 
 // withObjects returns a snapshot that takes no notes, so whoever makes one depends on all of this one.
-func (s *Snapshot) withObjects(objects map[ID]Object) *Snapshot {
+func (s *Snapshot) withObjects(objects *sharded[idKey, Object]) *Snapshot {
 	s.reads.noteAll()
 	return &Snapshot{contents: &contents{counters: s.counters, version: s.version, objects: objects, bytes: s.bytes}}
 }
@@ -258,8 +272,8 @@ func (s *Snapshot) Measure(earlier *Snapshot) (bytes, growth int64) {
 		return s.bytes, 0
 	}
 	sizeOfOwn := func(of, other *Snapshot) (sum int64) {
-		for id, object := range of.objects {
-			if other.objects[id] != object {
+		for id, object := range of.all() {
+			if other.byID(id) != object {
 				sum += int64(len(encode(storedOf(object))))
 			}
 		}
@@ -278,7 +292,9 @@ func (s *Snapshot) With(object Object) *Snapshot {
 }
 
 func (s *Snapshot) add(object Object) {
-	s.objects[object.Header().ID] = object
+	id := idKey(object.Header().ID)
+	s.objects.own(id)
+	s.objects.put(id, object)
 	switch o := object.(type) {
 	case *Table:
 		o.link(s)
@@ -292,7 +308,7 @@ func (s *Snapshot) add(object Object) {
 // Without returns a snapshot that lacks an object.
 func (s *Snapshot) Without(id ID) *Snapshot {
 	next := s.copy()
-	delete(next.objects, id)
+	delete(next.objects.own(idKey(id)), idKey(id))
 	return next
 }
 

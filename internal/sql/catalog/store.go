@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -248,19 +249,22 @@ func storedOf(object Object) (o stored) {
 // build makes a snapshot from rows, sharing with an older one the objects that have not changed.
 func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 	s := system.copy()
+	for i, part := range s.objects { // all at once, and not for each object
+		s.objects[i] = maps.Clone(part)
+	}
 	s.version = version.Written
 	if err := decode(version.Row, &s.counters); err != nil {
 		return nil, err
 	}
-	oldByKey := make(map[base.Key]Object, len(old.objects))
-	for id, object := range old.objects {
+	oldByKey := make(map[base.Key]Object, len(pairs))
+	for id, object := range old.all() {
 		oldByKey[objectKey(id)] = object
 	}
 	var tables []*Table // linked last, when their enums are there
 	for _, pair := range pairs {
 		s.bytes += int64(len(pair.Row))
 		if object := oldByKey[pair.Key]; object != nil && object.Header().Written == pair.Written {
-			s.objects[object.Header().ID] = object
+			s.objects.put(idKey(object.Header().ID), object)
 			continue
 		}
 		var o stored
@@ -279,6 +283,9 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 			s.add(o.Enum)
 		case o.Role != nil:
 			o.Role.Written = pair.Written
+			if was, ok := oldByKey[pair.Key].(*Role); ok {
+				o.Role.shareWith(was)
+			}
 			s.add(o.Role)
 		case o.Routine != nil:
 			o.Routine.Written = pair.Written
@@ -295,6 +302,7 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 	for _, table := range tables {
 		s.add(table)
 	}
+	s.shareWith(old)
 	return s, nil
 }
 
@@ -346,7 +354,7 @@ func write(ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func
 		return ErrOvertaken
 	}
 	changes := max(before.counters.Changes, after.counters.Changes) + 1
-	for id, object := range after.objects {
+	for id, object := range after.all() {
 		if IsSystem(object) || before.Has(object) && !before.Untouched() {
 			continue
 		}
@@ -358,8 +366,8 @@ func write(ctx context.Context, txn kv.Txn, before, after *Snapshot, gently func
 		}
 		txn.Put(objectKey(id), encode(o))
 	}
-	for id, object := range before.objects {
-		if after.objects[id] == nil {
+	for id, object := range before.all() {
+		if after.byID(id) == nil {
 			txn.Put(objectKey(id), nil)
 		}
 		if table, ok := object.(*Table); ok && !after.Has(table) {

@@ -39,14 +39,16 @@ type Viewer interface {
 func ViewerOf(env *types.Env) Viewer { return env.Session.(Viewer) }
 
 // system holds the objects that are built in, and never stored.
-var system = &Snapshot{contents: &contents{objects: map[ID]Object{
-	PgCatalog:         &Schema{Meta{ID: PgCatalog, Name: "pg_catalog"}},
-	InformationSchema: &Schema{Meta{ID: InformationSchema, Name: "information_schema"}},
-	RegionfastSchema:  &Schema{Meta{ID: RegionfastSchema, Name: "regionfast"}},
-}}}
+var system = func() *Snapshot {
+	objects := new(sharded[idKey, Object])
+	objects.put(idKey(PgCatalog), &Schema{Meta{ID: PgCatalog, Name: "pg_catalog"}})
+	objects.put(idKey(InformationSchema), &Schema{Meta{ID: InformationSchema, Name: "information_schema"}})
+	objects.put(idKey(RegionfastSchema), &Schema{Meta{ID: RegionfastSchema, Name: "regionfast"}})
+	return &Snapshot{contents: &contents{objects: objects}}
+}()
 
 // IsSystem reports whether an object is built in, and so cannot be changed.
-func IsSystem(o Object) bool { return system.objects[o.Header().ID] == o }
+func IsSystem(o Object) bool { return system.byID(o.Header().ID) == o }
 
 // IdempotencyKeys is regionfast.idempotency_keys.
 var IdempotencyKeys = &Table{

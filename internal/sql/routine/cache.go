@@ -27,11 +27,24 @@ func (c *Cache) add(r *catalog.Routine, bytes int) {
 	defer c.mu.Unlock()
 	c.bytes += bytes
 	if c.kept == nil || c.bytes > c.Limit {
-		for slot := range c.kept {
-			slot.Store((*compiled)(nil))
-		}
-		c.kept = map[*atomic.Value]bool{}
+		c.forget()
 		c.bytes = bytes
 	}
 	c.kept[r.Compiled] = true
+}
+
+// Forget drops all that is kept. Each plan keeps the catalog that it was made from, so this follows a change of that.
+func (c *Cache) Forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forget()
+}
+
+// forget is called with c.mu held.
+func (c *Cache) forget() {
+	for slot := range c.kept {
+		slot.Store((*compiled)(nil))
+	}
+	c.kept = map[*atomic.Value]bool{}
+	c.bytes = 0
 }
