@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
@@ -32,8 +33,20 @@ func detachRows(reply *rpc.Reply, message []byte) {
 	}
 }
 
+// largeReplies is the size from which a message of replies takes its time on a link.
+const largeReplies = 512 << 10
+
+// sentLargeReplies reports whether a node has, within CallTimeout.
+func (r *Router) sentLargeReplies(node base.NodeID, now time.Duration) bool {
+	at, ok := r.largeRepliesAt.Load(node)
+	return ok && now-at.(time.Duration) <= CallTimeout
+}
+
 // Receive takes a message for host.ReplyPort.
 func (r *Router) Receive(from base.NodeID, message []byte) {
+	if len(message) >= largeReplies {
+		r.largeRepliesAt.Store(from, r.cfg.Host.Now())
+	}
 	var reply rpc.Reply
 	for c := codec.Reader(message); c.More(); {
 		reply = rpc.Reply{}

@@ -72,6 +72,8 @@ type Router struct {
 	awaiting  atomic.Int64 // calls that Admit holds until their ranges have leaseholders
 	lateReads atomic.Int64 // see maxLateReads
 
+	largeRepliesAt sync.Map // by node, when it last sent largeReplies
+
 	deliveries deliveries
 	proxyUse   proxyUse
 	proxy      proxy
@@ -264,7 +266,7 @@ func (r *Router) await(ctx context.Context, c *Call) error {
 		} else if err := ctx.Err(); err != nil {
 			return err
 		} else if now > giveUp+time.Duration(min(c.moves, maxMoves))*extra {
-			return c.unavailable()
+			return r.timedOut(c, now)
 		} else if err := r.noteLateRead(c, now); err != nil {
 			return err
 		} else if c.Check != nil {
@@ -344,7 +346,13 @@ func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left
 		if l.done || l.id != 0 && now < l.due && quiet && !lost {
 			continue
 		}
-		if e, _ := r.cfg.Directory.Find(l.footprint.First()); now >= l.due || lost || moved(l.entry, e, l.id != 0) {
+		e, _ := r.cfg.Directory.Find(l.footprint.First())
+		if now >= l.due && r.mayRepeat(l, e) {
+			l.unanswered = true
+			l.due = now + l.silence()
+			r.cfg.Unanswered(e.Publisher.Node)
+			r.transmit(l, e.Publisher.Node)
+		} else if now >= l.due || lost || moved(l.entry, e, l.id != 0) {
 			again := subRequest{footprint: l.footprint, pause: l.pause, maybe: l.maybe || l.id != 0, unanswered: l.id != 0 && now >= l.due}
 			c.leftProxy = c.leftProxy || l.id != 0 && l.via != 0
 			if again.unanswered && l.via != 0 {
@@ -373,6 +381,15 @@ func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left
 	c.subRequests = c.subRequests[:left]
 	return next, left
 }
+
+// mayRepeat reports whether a request that is due can be sent again under the same ID, so that the answer to any copy
+// will do. That is so for a read which goes to the same leaseholder. Its answer may be too large to come in time.
+func (r *Router) mayRepeat(l *subRequest, e *directory.Entry) bool {
+	direct := l.id != 0 && l.via == 0 && !l.nearby
+	return direct && l.call.reads() && e == l.entry && e.Leased && r.cfg.Running(e.Publisher)
+}
+
+func (c *Call) reads() bool { return c.Kind == rpc.Get || c.Kind == rpc.Scan }
 
 func moved(old, e *directory.Entry, inFlight bool) bool {
 	if e == nil || !e.Leased || e == old {
@@ -450,7 +467,11 @@ func (r *Router) send(l *subRequest, to base.NodeID) {
 	p.Lock()
 	p.subRequests[l.id] = l
 	p.Unlock()
+	r.transmit(l, to)
+}
 
+func (r *Router) transmit(l *subRequest, to base.NodeID) {
+	c := l.call
 	q := c.Request
 	q.ID, q.Range, q.Footprint = l.id, l.entry.ID, l.footprint
 	q.Via = l.via
@@ -525,11 +546,18 @@ func (c *Call) Undelivered() bool {
 	return false
 }
 
-func (c *Call) unavailable() error {
+// timedOut is the error for a call that has gone unanswered for too long.
+func (r *Router) timedOut(c *Call, now time.Duration) error {
 	for _, l := range c.subRequests {
-		if !l.done && l.entry != nil {
-			return unavailable(l.entry)
+		if l.done || l.entry == nil {
+			continue
 		}
+		// A leaseholder that is sending this node large rows has not failed. The answer is behind those.
+		leaseholder := l.entry.Publisher
+		if c.reads() && l.id != 0 && r.cfg.Answering(leaseholder) && r.sentLargeReplies(leaseholder.Node, now) {
+			return r.refusal("too many large rows are being read from a node that it needs")
+		}
+		return unavailable(l.entry)
 	}
 	return unavailable(nil)
 }
