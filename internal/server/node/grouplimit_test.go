@@ -1,0 +1,38 @@
+package node
+
+import (
+	"math"
+	"testing"
+	"testing/fstest"
+)
+
+func TestANodeFindsTheLimitOfItsControlGroup(t *testing.T) {
+	const service = "0::/system.slice/regionfast.service\n"
+	for _, c := range []struct {
+		name, groups string
+		files        map[string]string
+		want         int64
+	}{
+		{"no groups", "", nil, math.MaxInt64},
+		{"a container", "0::/\n", map[string]string{"memory.max": "7\n"}, 7},
+		{"a service", service, map[string]string{
+			"system.slice/memory.max": "max\n", "system.slice/regionfast.service/memory.max": "7\n",
+			"system.slice/other.service/memory.max": "1\n",
+		}, 7},
+		{"its slice", service, map[string]string{
+			"system.slice/memory.max": "7\n", "system.slice/regionfast.service/memory.max": "9\n",
+		}, 7},
+		{"a service in version 1", "5:cpu:/other\n4:memory:/a/b\n0::/\n", map[string]string{
+			"memory/memory.limit_in_bytes": "9223372036854771712\n", "memory/a/b/memory.limit_in_bytes": "7\n",
+		}, 7},
+		{"a container in version 1", "4:memory:/docker/1f\n", map[string]string{"memory/memory.limit_in_bytes": "7\n"}, 7},
+	} {
+		root := fstest.MapFS{"proc/self/cgroup": {Data: []byte(c.groups)}}
+		for name, text := range c.files {
+			root["sys/fs/cgroup/"+name] = &fstest.MapFile{Data: []byte(text)}
+		}
+		if got := groupLimit(root); got != c.want {
+			t.Errorf("%s: the limit is %d", c.name, got)
+		}
+	}
+}
