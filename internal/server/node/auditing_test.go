@@ -99,3 +99,10 @@ func TestAPasswordThatWasSpelledOutAndNotSetIsMasked(t *testing.T) {
 	n.expect("SELECT count(*) FROM regionfast.audit_log l WHERE l::text LIKE '%hush%'", "0")
 	n.expect("SELECT count(*) FROM regionfast.audit_log WHERE statement LIKE '%*/ DELETE FROM accounts%'", "1")
 }
+
+func TestTheEntryOfATruncatedTableSaysWhatWasDone(t *testing.T) {
+	t.Parallel()
+	n := auditedNode(t)
+	n.run("TRUNCATE accounts")
+	n.expect(auditQuery("command, detail", "kind = 'write'"), "TRUNCATE|public.accounts")
+}

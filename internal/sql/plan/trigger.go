@@ -81,7 +81,7 @@ func (b *builder) audit(leaf *catalog.Table, event catalog.Event) {
 			continue
 		}
 		schema := catalog.Get[*catalog.Schema](b.Scope.Snapshot, t.Parent)
-		write := exec.AuditedWrite{Command: eventCommands[event], Table: schema.Name + "." + t.Name}
+		write := exec.AuditedWrite{Command: event.Commands()[0], Table: schema.Name + "." + t.Name}
 		if !slices.Contains(b.plan.Audited, write) {
 			b.plan.Audited = append(b.plan.Audited, write)
 		}
@@ -200,6 +200,9 @@ func Truncation(in catalog.Scope, table *catalog.Table, before bool) (*exec.Plan
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
 		b.writes(&exec.Target{Table: table}, catalog.OnTruncate, nil)
 		b.plan.Triggers = slices.DeleteFunc(b.plan.Triggers, func(t *exec.Trigger) bool { return t.Def.Before != before })
+		if before {
+			b.plan.Audited = nil // the other plan makes the entry
+		}
 		return b.finish(&query{root: exec.OneEmptyRow, silent: true})
 	})
 }
