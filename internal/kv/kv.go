@@ -200,7 +200,8 @@ type Txn interface {
 	// Share locks rows that have been read, as FOR SHARE does: against Lock, but not against Share or a change that
 	// commutes. If the transaction then draws, it commits only if it has kept those locks. So whoever has had one of the
 	// rows to itself has seen every value that was drawn under it before. A speculative run cannot do both.
-	Share(ctx context.Context, keys []base.Key) error
+	// If it is not to wait, another's change counts as a lock.
+	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
 
 	// Holds reports whether the transaction has written, or asked to lock, any key of the span.
 	Holds(span base.Span) bool

@@ -13,22 +13,24 @@ import (
 )
 
 // readingForShare reads a row as FOR SHARE does.
-func readingForShare(key base.Key) statement {
+func readingForShare(key base.Key, policy kv.WaitPolicy) statement {
 	return func(s *session) error {
 		ops, err := s.do(kv.Op{Key: key})
 		if err != nil || ops[0].Row == nil {
 			return err
 		}
-		return s.txn.Share(s.ctx, []base.Key{key})
+		_, err = s.txn.Share(s.ctx, []base.Key{key}, policy)
+		return err
 	}
 }
 
-var sharing = readingForShare("a0")
+var sharing = readingForShare("a0", kv.Wait)
 
 // A statement that shares may move the snapshot up, or leave it behind its lock.
 func TestSharersAreSerializable(t *testing.T) {
 	share := func(c *cluster, o *order) {
-		o.statements = []statement{oneOf(c.rand, c.reading(), readingForShare(c.key())), readingForShare(c.key())}
+		policy := oneOf(c.rand, kv.Wait, kv.Wait, kv.Wait, kv.NoWait, kv.SkipLocked)
+		o.statements = []statement{oneOf(c.rand, c.reading(), readingForShare(c.key(), kv.Wait)), readingForShare(c.key(), policy)}
 		o.statements = append(o.statements, oneOf(c.rand, c.reading(), adding(c.key()), rewriting(c.key())))
 	}
 	runScenario(t, busy(share, share, transfer, rewrite), storm)
@@ -118,5 +120,31 @@ func TestASpeculativeLockerDoesNotCommitBehindASharer(t *testing.T) {
 			symptom = errors.New("the lower id has committed last")
 		}
 		knownbug.Expect(t, "new-shared-locks-order-nothing", symptom)
+	})
+}
+
+// Some sharer always has the row, so the writer gets it only if the later ones queue behind it.
+func TestAWriterDoesNotStarveBehindSharers(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USEast)
+		for _, n := range c.nodes {
+			c.keepSending(n, 3, c.Now()+10*second, &order{prompt: true, statements: []statement{sharing, pausing(400 * ms)}})
+		}
+		c.pass(second)
+		writer := c.send(oneOf(c.rand, c.nodes...), oneOf(c.rand, waysToRun...)(rewriting("a0")))
+		c.within(3*second, "the writer commits", allCommitted(writer))
+		c.pass(10 * second)
+	})
+}
+
+// Its lock goes with the lease, and into the half of a split.
+func TestASharerThatHasDrawnOutlastsAMoveOfItsLease(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		n := c.pin(world.USWest)
+		var events outbox
+		drawer := c.send(n, &order{prompt: true, statements: []statement{sharing, events.posting(ms), pausing(20 * second)}})
+		c.pass(second)
+		c.pinSpan(base.Prefix("a"), world.EUWest)
+		c.mustEndWith(drawer, nil)
 	})
 }

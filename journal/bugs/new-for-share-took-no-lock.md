@@ -12,6 +12,8 @@ regions it missed 41 of 427 events. Every history was serializable.
 starts again with locks if it comes to draw under `CACHE 1`. A transaction that has drawn commits only if it has held the lock
 all along, so a failover costs it a `40001`, and costs the reader no event. The same run now gives 257 of 257.
 
+At first `FOR SHARE NOWAIT` was still `FOR UPDATE`, and so failed beside a mere sharer. It and `SKIP LOCKED` now share too.
+
 To take the lock only at the draw would have changed less. But it would lock rows in another order than the application's.
 
 [What is still not ordered](new-shared-locks-order-nothing.md) has its own page.
@@ -27,6 +29,7 @@ clients, in one run of 10 s each, and an INSERT of a serial at the end:
 | the same, whole | 160 | 128 |
 | `FOR SHARE` of one row, and then an update of one hot account, whole | 154 | 4 |
 
-The last can no longer join a group. `FOR KEY SHARE` or `CACHE 100` lets it again.
+The last can no longer join a group. `FOR KEY SHARE` or `CACHE 100` lets it again. `FOR SHARE NOWAIT` cannot either.
+The locks count towards a transaction's memory, and `FOR SHARE` of 400,000 rows takes 3 s in place of 0.4 s.
 
 Protocol and log: an item has the flag `Shares`, in a byte whose unknown bits older builds ignore.

@@ -516,7 +516,10 @@ func (t *txn) ReadClock() {}
 
 func (t *txn) WillLock(base.Key) {}
 
-func (t *txn) Share(context.Context, []base.Key) error { return nil }
+// Share takes no lock: only tests of the real transactions have sharers meet others.
+func (t *txn) Share(context.Context, []base.Key, kv.WaitPolicy) (map[base.Key]bool, error) {
+	return nil, nil
+}
 
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {
 	return max(t.snapshot, t.lockedUntil), nil

@@ -40,6 +40,11 @@ type Item struct {
 // Writes reports whether committing the item makes a new version.
 func (it *Item) Writes() bool { return it.Mode == Write || it.Mode == Delta && it.Delta.Writes() }
 
+// OnlyShares reports whether an item of a Lock is for kv.Txn.Share.
+func (it *Item) OnlyShares() bool {
+	return it.Mode == Delta && !it.Delta.Writes() && len(it.Delta.Tests) == 0
+}
+
 // SpanItem is one span of a request: one that was read, or that a schema change puts a barrier on.
 type SpanItem struct {
 	Span    base.Span

@@ -357,7 +357,7 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 		e := t.entry(request.Items[i].Key)
 		holds := validity{from: got.Written, until: max(now.Latest, got.Written)}
 		switch p := changes[e]; {
-		case !got.Granted && skipped != nil:
+		case !got.Granted && skipped != nil && (p == nil || !p.shares || got.Written == 0):
 			skipped[e] = true
 		case p != nil:
 			if got.Written == consistentAt && consistentAt != 0 {

@@ -56,7 +56,8 @@ func (t *Txn) holderHasEnded(ctx context.Context, e *entry) bool {
 func (t *Txn) noteRefusals(share rpc.Footprint, reply *rpc.Reply) {
 	holders := reply.Holders
 	for i := 0; i < len(reply.Rows) && len(holders) > 0; i++ {
-		if reply.Rows[i].Granted || share.Items[i].Mode != rpc.Write {
+		it, got := &share.Items[i], reply.Rows[i]
+		if got.Granted || it.Mode != rpc.Write && (!it.OnlyShares() || got.Written != 0) {
 			continue
 		}
 		if t.refusedBy == nil {

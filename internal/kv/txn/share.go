@@ -24,13 +24,13 @@ type shares struct {
 }
 
 // Share is as in kv.Txn.
-func (t *Txn) Share(ctx context.Context, keys []base.Key) error {
+func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) (skipped map[base.Key]bool, err error) {
 	if err := t.account(); err != nil {
-		return err
+		return nil, err
 	}
-	if t.speculation == nil {
+	if t.speculation == nil || policy != kv.Wait {
 		if err := t.forgoSpeculation(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	var entries []*entry
@@ -45,20 +45,36 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key) error {
 			changes[e] = &pendingDelta{delta: &row.Delta{}, shares: true}
 		}
 	}
-	if _, err := t.hold(ctx, entries, changes, kv.Wait); err != nil {
-		return err
-	}
+	t.refusedBy = nil
+	t.endedHolders = 0
+	skipped = map[base.Key]bool{}
 	var written base.Timestamp
-	for _, e := range entries {
-		written = max(written, changes[e].holds.from)
-		if changes[e].granted {
-			t.shares.add(e)
+	for len(entries) > 0 {
+		refused, err := t.hold(ctx, entries, changes, policy)
+		if err != nil {
+			return nil, err
 		}
+		var again []*entry
+		for _, e := range entries {
+			written = max(written, changes[e].holds.from)
+			switch {
+			case changes[e].granted:
+				t.shares.add(e)
+			case !refused[e]: // it has been deleted
+			case policy == kv.SkipLocked:
+				skipped[e.key] = true
+			case t.holderHasEnded(ctx, e):
+				again = append(again, e)
+			default:
+				return nil, kv.ErrLocked
+			}
+		}
+		entries = again
 	}
 	if written > t.snapshot && t.inStatement && !t.fixed {
-		return t.restartIfEarlierReadsHold(ctx, written)
+		return skipped, t.restartIfEarlierReadsHold(ctx, written)
 	}
-	return nil
+	return skipped, nil
 }
 
 // restartIfEarlierReadsHold has the statement read the newest rows. If that cannot be, the snapshot stays, which is right

@@ -83,3 +83,29 @@ func TestAReaderThatLocksOutSharersMissesNoId(t *testing.T) {
 		t.Errorf("the reader has seen %d of %d events", seen, all)
 	}
 }
+
+func TestForShareThatDoesNotWaitPassesOnlySharers(t *testing.T) {
+	n := nodeWithRows(t)
+	other := n.openSession()
+	for holds, passes := range map[string]bool{
+		shareRow:                  true,
+		shareRow + " NOWAIT":      true,
+		shareRow + " SKIP LOCKED": true,
+		"SELECT FROM rows WHERE id = 1 FOR UPDATE": false,
+		"UPDATE rows SET v = v + 1 WHERE id = 1":   false,
+	} {
+		other.ends("SELECT FROM rows WHERE id = 1 FOR UPDATE; UPDATE rows SET v = 0 WHERE id = 1", "") // all earlier locks are gone
+		holder := n.openSession("BEGIN", holds)
+		code, shown := "55P03", "2"
+		if passes {
+			code, shown = "", "1 2"
+			other.ends(shareRow, "")
+			other.ends("SELECT FROM rows WHERE id = 1 FOR KEY SHARE NOWAIT", "")
+			other.ends("SELECT FROM rows WHERE id = 1 FOR UPDATE NOWAIT", "55P03")
+		}
+		other.ends(shareRow+" NOWAIT", code)
+		n.expect(`SELECT string_agg(id::text, ' ' ORDER BY id) FROM (SELECT id FROM rows WHERE id <= 2 FOR SHARE SKIP LOCKED) r`, shown)
+		holder.ends("ROLLBACK", "")
+		other.ends(shareRow+" NOWAIT", "")
+	}
+}

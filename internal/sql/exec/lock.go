@@ -93,7 +93,10 @@ func (l *LockRows) lock(c *Context, ops []kv.Op) error {
 	keys := make([]base.Key, len(ops))
 	for i := range ops {
 		keys[i] = ops[i].Key
-		ops[i].Done = true
 	}
-	return c.Session.Txn().Share(c.ctx(), keys)
+	skipped, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait)
+	for i := range ops {
+		ops[i].Done = !skipped[keys[i]]
+	}
+	return err
 }

@@ -443,7 +443,7 @@ func (b *builder) lock(clauses []*pg.Node, input node, in *scope, q *query) node
 		}
 		b.effects++
 		b.plan.Writes = cmp.Or(b.plan.Writes, exec.ForUpdate)
-		lock.Shares = clause.Strength == pg.LockClauseStrength_LCS_FORSHARE && lock.Wait == kv.Wait
+		lock.Shares = clause.Strength <= pg.LockClauseStrength_LCS_FORSHARE
 		if lock.Keys != nil && (clause.Strength >= pg.LockClauseStrength_LCS_FORSHARE || lock.Wait != kv.Wait) {
 			input = lock
 		}

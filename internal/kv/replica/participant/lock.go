@@ -65,7 +65,7 @@ func (p *Participant) lock(q *Request) {
 			// Its deletion may have been collected, and an older snapshot must not pass for current.
 			written = max(written, min(p.server.node.GCThreshold(), p.lease.MaxServed()))
 		}
-		if answer != locks.Granted && it.Mode == rpc.Write {
+		if answer != locks.Granted && it.Mode == rpc.Write || answer == locks.Blocked && it.OnlyShares() {
 			holders, _ := p.table.Holders(it, q.Owner)
 			refusedBy = append(refusedBy, holders[:min(len(holders), 1)]...)
 		}

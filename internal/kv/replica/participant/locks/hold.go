@@ -76,7 +76,11 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 		t.unloadIfLarge(s, owner)
 		return Granted, row, written
 	case rpc.Delta:
-		if s.lockedAgainst(owner, rpc.Delta) || s.beingReplaced() || own == nil && t.queued[s.key]&writeQueued != 0 {
+		behindOthers := own == nil && t.queued[s.key]&writeQueued != 0
+		if !queue && it.OnlyShares() { // as in PostgreSQL, it asks only whether anyone is changing the row
+			behindOthers = slices.ContainsFunc(s.held, func(c *claim) bool { return c.owner != owner && c.Writes() })
+		}
+		if s.lockedAgainst(owner, rpc.Delta) || s.beingReplaced() || behindOthers {
 			return Blocked, nil, 0
 		}
 		return t.holdDelta(s, own, owner, it, at)
@@ -159,7 +163,7 @@ func (t *Table) hold(s *keyState, own *claim, owner base.TxnID, it *rpc.Item) {
 		t.drop(own)
 	}
 	c := &claim{Item: it, keyState: s, owner: owner}
-	c.sharing = own != nil && own.sharing || it.Mode == rpc.Delta && !it.Delta.Writes() && len(it.Delta.Tests) == 0
+	c.sharing = own != nil && own.sharing || it.OnlyShares()
 	if c.Mode == rpc.Read {
 		s.turn = c
 	} else {
