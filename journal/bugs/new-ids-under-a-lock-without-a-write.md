@@ -45,3 +45,5 @@ on one machine, one run of 10 s each, with an INSERT of a serial after the first
 With ten interactive clients that make transfers with serial entries, 10 s gave 39 commits against 289 if all pay one
 merchant, 50 against 261 among eight accounts, and 173 against 289 among fifty. Some sixty such clients on one account
 get `53000`. `CACHE 100` gets the old rate back, and so does an INSERT that comes before the UPDATEs.
+Such a transaction can also get `40001` if its lock is lost in a failover, which an addition that commutes does not.
+[Some got `40P01`](new-additions-that-draw-deadlock.md) although they kept their rows in one order.

@@ -22,3 +22,10 @@
   migrations and large transactions, of up to 30,000 rows, beside 232 moves and splits of those tables. None failed.
 - **A whole migration had no answer for 90 s.** It scanned a busy table before its ALTER, which the guide says ends in
   `40001`, and nine faults slowed its runs. It is run at most 16 times, and the guide says that it has no limit in time.
+- **A migration that altered a table and then updated 40,000 rows got `40001` with no rival.** Neither payments nor the
+  table's leases do that. None of 152 such migrations failed: 60 in clusters that had just started, and 92 beside twenty
+  paying clients, of which 48 also met moves of their leases. It did come when nodes were killed in turn while a migration was
+  open, and not when they were stopped. Its turn is a lock in the catalog's range, and once that is lost another node opens the
+  table again. The guide says so. That this caused the first sighting is likely, and not known.
+- **A payment still waits 45 s when outages meet a queue.** Seventy clients paid one merchant, or among eight accounts, for 50 s
+  in each of three ways, while a leaseholder was paused four times for 7 s. The longest wait for an answer was 23 s.
