@@ -32,7 +32,11 @@ func onePlace(cmd *cobra.Command, args []string) error {
 	} else if args[0] == "" {
 		return errors.New("the name of the place is empty")
 	}
-	for _, name := range []string{"at", "table", "encryption-key"} {
+	return refuseEmpty(cmd, "at", "table", "encryption-key")
+}
+
+func refuseEmpty(cmd *cobra.Command, flags ...string) error {
+	for _, name := range flags {
 		if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
 			return fmt.Errorf("--%s is empty; give it a value, or leave it out", name)
 		}

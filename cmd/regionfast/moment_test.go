@@ -31,6 +31,7 @@ func TestAnEmptyArgumentIsRefused(t *testing.T) {
 		{"backup", "verify", ".", "--at", ""},
 		{"backup", ""},
 		{"archive", ""},
+		{"start", "--encryption-key", "", "--log-level", "none"},
 		{"key", "rotate", ""},
 	} {
 		root := rootCommand()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -31,7 +32,9 @@ intact, an older copy, or empty. SIGTERM hands its leases over and exits; SIGKIL
   regionfast start --region us-east --data /var/lib/regionfast --certs /etc/regionfast/certs \
       --listen 10.0.1.5:7400 --sql 10.0.1.5:5432 --http 10.0.1.5:7480 \
       --join 10.0.1.5:7400,10.0.2.5:7400,10.0.3.5:7400`,
-		Args: cobra.NoArgs,
+		Args: func(cmd *cobra.Command, args []string) error {
+			return cmp.Or(cobra.NoArgs(cmd, args), refuseEmpty(cmd, "encryption-key"))
+		},
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			cfg.Memory = node.DefaultMemory()
 			if memory != "" {
