@@ -8,7 +8,7 @@ a key over a link whose target was missing, as a link into a tmpfs is after a re
 
 **Cause.** The certificates had a writer of their own, which also did not sync. `key new` looked through the link.
 
-**Fix.** Certificates are written as key files are. `key new` refuses a link.
+**Fix.** Certificates are written as key files are. `key new` refuses a link, and so does `cert ca`.
 
 **Test.** `TestARenewedKeyKeepsItsPlaceAndWhoMayReadIt` in `network/certs`, and
 `TestANewKeyDoesNotReplaceALinkThatLeadsNowhere` in `base/encryption`.

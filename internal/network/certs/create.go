@@ -25,7 +25,7 @@ const backdating = 24 * time.Hour
 // CreateAuthority makes a cluster's authority in dir. It never replaces one.
 func CreateAuthority(dir string, lifetime time.Duration) error {
 	for _, file := range []string{authorityName + ".crt", authorityName + ".key"} {
-		if _, err := os.Stat(filepath.Join(dir, file)); err == nil {
+		if _, err := os.Lstat(filepath.Join(dir, file)); err == nil {
 			return fmt.Errorf("%s already holds an authority, and a new one would lock out every certificate that it signed", dir)
 		}
 	}

@@ -29,3 +29,12 @@ func TestARenewedKeyKeepsItsPlaceAndWhoMayReadIt(t *testing.T) {
 		}
 	}
 }
+
+// The link leads to a volume that is not mounted.
+func TestANewAuthorityDoesNotReplaceALinkThatLeadsNowhere(t *testing.T) {
+	dir := t.TempDir()
+	ok(t, os.Symlink(filepath.Join(t.TempDir(), "absent"), filepath.Join(dir, "ca.key")))
+	if CreateAuthority(dir, time.Hour) == nil {
+		t.Error("a key has been written in its place")
+	}
+}
