@@ -18,6 +18,6 @@ before it hears of the disaster. The search for gaps then starts a range with th
 **Test.** `TestAnOverrideKeepsEveryOldRowThatASurvivorHas` in `sim`, and `leftovers_test.go` in `kv/replica`.
 On six processes, with one survivor stopped during fourteen splits, 6d63ac8e kept 2,400 of 3,000 rows, and this build all.
 
-**Cost.** Protocol 20: one more message, and a longer answer in the search for gaps. While a range lacks a majority, a node
-does not get back the room of what it drops of that range. Such rows are remembered only in memory. If the node restarts
+**Cost.** Protocol 20: one more message, and a longer answer in the search for gaps. A node gets back the room of what it
+drops some seconds later, and not at all while that range lacks a majority. Such rows are remembered only in memory. If the node restarts
 before `recover`, they are given up as before, and their room comes back only when a range takes their keys there.
