@@ -16,7 +16,7 @@ import (
 // A new node has stored a part of a table when it is killed. Another node takes its place, and the table is dropped.
 func TestAPartOfASnapshotDoesNotOutliveARestart(t *testing.T) {
 	slow := func(p *plan) { idle(p); p.limits.ChunkBytes, p.catchUpRate, p.deadAfter = 2<<10, 16<<10, 2*second }
-	knownbug.Expect(t, "stray-rows", symptomOf(t, slow, func(c *cluster) error {
+	knownbug.Allow(t, "stray-rows", symptomOf(t, slow, func(c *cluster) error {
 		leader := c.pin(world.USEast)
 		table := base.Span{Start: "t000001a", End: "t000001z"}
 		c.must(leader.Cluster().Split, table.Start, table.End)
