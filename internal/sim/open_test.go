@@ -52,3 +52,18 @@ func TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare(t *testing.T) {
 	})
 	knownbug.Expect(t, "K21", symptom)
 }
+
+// Sixteen clients add to two hot rows and lock them, in any order, and no node fails. About one seed in 500 shows this.
+func TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds(t *testing.T) {
+	var symptom error
+	runScenarioUnder(t, 2370, 1, grouped(), func(c *cluster) {
+		c.pass(1200 * ms)
+		start := c.Now()
+		c.pass(2 * second)
+		if commits := c.commitsSince(start); commits < 16 {
+			c.within(recovery-2*second, "commits go on", func() bool { return c.commitsSince(start) >= 16 })
+			symptom = fmt.Errorf("%d transactions committed in 2 s, and 16 took %v", commits, c.Now()-start)
+		}
+	})
+	knownbug.Allow(t, "hot-row-pauses", symptom)
+}

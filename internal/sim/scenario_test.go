@@ -19,7 +19,13 @@ var scenarioSeeds = flag.Uint64("stories", 4, "how many seeds each story runs un
 // alter the plan.
 func runScenario(t *testing.T, change func(*plan), script episode) {
 	t.Helper()
-	eachSeed(*first, *scenarioSeeds, func(seed uint64) Result {
+	runScenarioUnder(t, *first, *scenarioSeeds, change, script)
+}
+
+// runScenarioUnder is runScenario for so many seeds, from a first one.
+func runScenarioUnder(t *testing.T, from, count uint64, change func(*plan), script episode) {
+	t.Helper()
+	eachSeed(from, count, func(seed uint64) Result {
 		p := newPlan(seed)
 		p.nodes = []world.Region{world.USEast, world.USCentral, world.USWest, world.EUWest, world.EUCentral}
 		p.limits.LogBytes, p.limits.RangeRate, p.limits.Retention, p.limits.Checkpoints = 1<<30, 4000, time.Hour, 1500*ms

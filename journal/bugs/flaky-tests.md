@@ -25,6 +25,7 @@ A review found that only the old limits of the third had noticed a retry that lo
 `TestGroupsDoNotWaitForASlowMember` then failed in 2 of 400 seeds (28 and 127, at 0b8d010). In neither was the slow member
 to blame: with a longer sleep, the stall ends at the same moment. Seed 28 was [a bug](new-group-spins-on-a-blind-write.md).
 In seed 127 two of the background clients deadlock on both hot rows, and it takes 1.6 s of the test's two to part them:
-one withdraws its request, which does not help, and the other then overtakes. The test is unchanged.
+one withdraws its request, which does not help, and the other then overtakes. The test is unchanged, and
+[such pauses](new-hot-rows-pause.md) have a test of their own.
 
 **Cost.** None.

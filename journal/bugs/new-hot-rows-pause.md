@@ -1,0 +1,22 @@
+# Clients that deadlock on hot rows can stop them for a few seconds
+
+Status: open. No promise is broken.
+
+**How it showed.** `TestGroupsDoNotWaitForASlowMember` wants 16 commits in 2 s, and fails in about one seed in a thousand,
+none of which CI runs. In the four that we looked at, the pauses are the same whether its slow member sleeps for 3 s or for 8.
+With no slow member at all, six of some 3,000 seeds fell short too. In the worst, 16 commits took 4.7 s.
+
+**Cause.** Its sixteen clients add to two hot rows and lock them, in any order. Additions share a lock, so two that then want
+the row for themselves wait for each other. Such a cycle is ended without an error: a waiter withdraws its request, and if that
+does not help, another overtakes. Each step takes trips between regions, and the other clients queue meanwhile. That was traced in
+one seed, where it took 1.6 s. The others were not traced to the end.
+
+**Fix.** None has been tried. A search that found a withdrawal useless could go straight to the next remedy.
+
+**Test.** `TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds` in `sim` is expected to fail. It does demand that commits
+go on within 10 s.
+
+**Cost.** None.
+
+**Known issue.** If many transactions first add to hot rows and then lock them, or lock them in different orders, those rows
+now and then take few writes or none for up to about 5 s.
