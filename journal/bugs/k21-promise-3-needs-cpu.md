@@ -14,7 +14,16 @@ lanes [collapsed](a2-lane-collapses.md) and [stayed closed](new-lane-closed-by-l
 [On real processes](../../docs/results/2027-01-02-losses.md), five nodes met the 10 s at 70% of their peak, and floods ended by
 themselves (K24). With busy loops on their cores no survivor gave up its leases, commits went on, and the backlog drained.
 But waits were then over a minute. With two cores a region, some second losses missed the 10 s too, and
-nearly all losses on 25 nodes.
+nearly all losses on 25 nodes. In a later series so did five of six first losses on five nodes.
+
+The fixes did not bring that about. Side by side and with one load generator, 858e19d missed as well: in all six runs
+on 25 nodes, and in four of six on five. On 25 nodes it mostly had a smaller backlog at the end, which we cannot explain.
+Those nodes hold 3,300 transfers a second. To write every range in 10 s, four fifths of them would have to commit 4,000 a
+second from the moment of the loss, and take thousands of new connections a second besides.
+
+Tried on 25 nodes, and not kept: refusing sooner by the length of the node's own queues, letting fewer calls wait for a
+leaseholder, and giving a queueing peer longer before it counts as overdue. Together they saved some timeouts, but
+no run recovered, and in the simulator waits were no shorter.
 
 Tried on the test below, and no help: a sixteenth of the least credits, one login at a time, and a pause between logins. Its
 nodes spend all their CPU on accepting the clients' attempts. [Running the executor's excess at the gateways](../executor-overload.md)
