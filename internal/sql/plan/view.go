@@ -89,6 +89,7 @@ func (b *builder) through(l lens, slots []slot, withConditions bool) (r *relatio
 	r = b.tableRelation(l.table, slots)
 	for _, layer := range l.views {
 		b.inView(layer.view, func() {
+			r.keepFields()
 			r.name, r.schema, r.columns = layer.from.Relname, cmp.Or(layer.from.Schemaname, r.schema), asViewKnows(r.columns, layer.source.Columns)
 			sel := &selection{site: b.site(b.scopeOf(new(scope), b.alias(r, layer.from.Alias)), "a view")}
 			sel.targetList(layer.query.TargetList)
