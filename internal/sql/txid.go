@@ -6,7 +6,8 @@ import (
 )
 
 // A transaction's number is drawn when txid_current first asks for it. It is the cluster's time, in ticks of 16 µs,
-// followed by the id of the node. So numbers rise, and no two transactions share one, even across a restart.
+// followed by the id of the node. So numbers rise, and no two transactions share one, even across a restart. A restored
+// cluster counts on from the time of its backup.
 const (
 	tickBits = 14
 	nodeBits = 16
@@ -18,6 +19,7 @@ func (s *Session) transactionNumber([]types.Value) (types.Value, error) {
 		if err != nil {
 			return types.Null, err
 		}
+		now += s.engine.catalog.Current().InheritedTime()
 		last := s.engine.lastNumberedTick.Load()
 		tick := max(int64(now)>>tickBits, last+1)
 		if s.engine.lastNumberedTick.CompareAndSwap(last, tick) {

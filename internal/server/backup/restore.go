@@ -69,6 +69,10 @@ func (c *Chain) Restore(ctx context.Context, node *Client, o Options) (homeless 
 	if err == nil {
 		r.catalog, catalogRows, err = c.readCatalog(ctx, o)
 	}
+	for i := 0; i < len(catalogRows) && err == nil; i++ {
+		row := &catalogRows[i]
+		row.value, err = catalog.AsRestored(row.key, row.value, max(c.until, c.Manifests[0].At))
+	}
 	if err == nil {
 		_, err = node.ask(ctx, message{op: opClaim, text: r.claimName()})
 	}

@@ -26,6 +26,20 @@ const RestoreKey base.Key = "\x02restore"
 // RestoredKey names the backup that the cluster was restored from. It is written with that backup's catalog.
 const RestoredKey = RestoreKey + "d"
 
+// AsRestored returns what a restore writes for a row of a backup's catalog. at is the moment that is restored.
+func AsRestored(key base.Key, row []byte, at base.Timestamp) ([]byte, error) {
+	if key != versionKey {
+		return row, nil
+	}
+	var c counters
+	err := decode(row, &c)
+	c.Inherited += at
+	return encode(c), err
+}
+
+// InheritedTime returns what must be added to the cluster's time, for it to follow on from that of a restored backup.
+func (s *Snapshot) InheritedTime() base.Timestamp { return s.counters.Inherited }
+
 // RestoringPrefix begins the name under which a table is filled from a backup.
 const RestoringPrefix = "regionfast_restoring_"
 

@@ -35,6 +35,8 @@ type counters struct {
 	NextID    ID
 	NextSpace uint32
 	Changes   uint64 // commits so far
+	// Inherited is how long the clusters had run from which this one was restored. Its own time began anew.
+	Inherited base.Timestamp `json:",omitempty"`
 }
 
 type name struct {
