@@ -8,16 +8,20 @@ share one page. [The cost of all the fixes together](../../docs/results/2027-01-
 
 Each has a line in [the README](../../README.md#known-issues).
 
-- [Shared locks order no ids, and mere locks order no times](new-shared-locks-order-nothing.md) (open)
 - [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
-- [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
+- [LOCK TABLE does not wait for INSERTs, and mere locks order no times](new-shared-locks-order-nothing.md) (open)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
-- [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (open)
+- [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
+- [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
+- [Transfers that took their rows in one order deadlocked, if they then drew an id](new-additions-that-draw-deadlock.md) (partly fixed)
+- [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (open)
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
+- [Rows of a snapshot that a crash broke off keep their space](new-stray-rows-after-a-crash.md) (open)
+- [Letters beyond ASCII have cases even under COLLATE "C"](new-cases-under-the-c-collation.md) (partly fixed)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
 
@@ -205,6 +209,8 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An archive that had lost segments never became restorable again](new-archive-with-lost-segments.md)
 - [A search of an array could not be cancelled](new-array-search-ignores-cancel.md)
 - [A body with BEGIN ATOMIC or RETURN changed its meaning with the schema](new-atomic-bodies-were-bound-again.md)
+- [A body with BEGIN ATOMIC read another table, if a WITH query had its name](new-atomic-body-and-with-names.md)
+- [A table's constraints counted as part of a body that writes it](new-atomic-body-took-in-its-tables-definitions.md)
 - [A backup that had lost a file was offered, and built on](new-backup-without-files-is-offered.md)
 - [Any role could fill a node's memory with cached plans](new-cached-plans-not-counted.md)
 - [A transaction that only commented on a table took its rows' locks away](new-comment-takes-locks.md)
@@ -228,6 +234,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An old disk beside two hidden stand-ins could lose a commit](new-displaced-stand-ins.md)
 - [Some rows, and polymorphic parameters, lost their domains](new-domains-of-rows-and-parameters.md)
 - [Dropping a partition key's type left a table that nobody could read](new-dropped-type-of-partition-key.md)
+- [A dump turned a body with BEGIN ATOMIC into a quoted one](new-dump-quotes-atomic-bodies.md)
 - [A dump with `DEFAULT (now() AT TIME ZONE 'utc')` did not load](new-dumped-default-lacks-brackets.md)
 - [An empty `--at` restored the last backup](new-empty-arguments.md)
 - [A job whose function never returned kept its node from taking over any other](new-endless-job-blocks-takeovers.md)
@@ -238,6 +245,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A restore that was killed after its last step could not tell that it had finished](new-finished-restore-looks-failed.md)
 - [A node whose links kept breaking for a moment kept its leases](new-flapping-node-keeps-its-leases.md)
 - [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)
+- [FOR UPDATE did not wait for FOR SHARE](new-for-share-took-no-lock.md)
 - [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)
 - [Full nodes that had rebooted did not count for a range that split off while they were full](new-full-nodes-stay-in-doubt.md)
@@ -250,6 +258,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Rows of half a snapshot outlived a crash, and joined a later replica](new-half-a-snapshot-outlives-a-crash.md)
 - [A schema change could wait 14 s for a node that was left with one link](new-half-cut-holder-delays-changes.md)
 - [A client that closed its sending side got `XX000`](new-hang-up-is-an-internal-error.md)
+- [Inserts were lost at commit if a STABLE function beside them read a great deal](new-hidden-writes-were-condensed-away.md)
 - [Slots, archives and incremental backups went on across `recover`, as if nothing had been lost](new-history-goes-on-across-recover.md)
 - [The generator of queries never met Q1 or Q2](new-hunt-for-relatives-of-q1-and-q2.md)
 - [An entry could have a lower id than earlier entries of its account](new-ids-fall-when-a-balance-comes-back.md)
@@ -257,6 +266,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md)
 - [The keys that a statement looks up were not counted, so one SELECT could kill a node](new-keys-of-look-ups-not-counted.md)
 - [One late group closed a lane, and near gateways starved far ones](new-lane-closed-by-late-group.md)
+- [A large commit made its leaseholder give up, again and again](new-large-commit-stalls-its-leader.md)
 - [Large commits from several nodes killed the replicas of their range](new-large-commits-from-many-nodes.md)
 - [A large transaction got 40001 for a write to another table of a group](new-large-read-conflicts-within-a-group.md)
 - [lastval answered for a dropped sequence, and without a privilege](new-lastval-checks-nothing.md)
@@ -264,29 +274,39 @@ Each has a line in [the README](../../README.md#known-issues).
 - [`--at latest` passed over a damaged backup](new-latest-passes-over-damaged-backup.md)
 - [A lease went back and forth while its home was down and a survivor had restarted](new-lease-bounces-while-its-home-is-down.md)
 - [One transaction could hold a leaseholder's memory for locks against the others](new-leaseholder-memory-is-not-shared.md)
+- [A node did not see the memory limit of its systemd unit](new-limit-of-a-service-is-ignored.md)
 - [A node that was sized as the manual says died when all its limits were reached at once](new-limits-do-not-fit-together.md)
 - [A constraint whose check took over five minutes was never added](new-long-check-never-ends.md)
 - [A loop's query went on after the COMMIT in its body](new-loop-query-outlived-its-commit.md)
 - [A lost slot came back when `change_retention` was raised](new-lost-slot-comes-back.md)
 - [Thousands of small transactions killed a node](new-many-small-sessions-kill-a-node.md)
 - [A migration with no rival failed with 40001 at its first statement](new-migration-fails-for-its-role.md)
+- [Renames and drops changed or broke definitions that did not name their tables](new-names-in-definitions.md)
 - [Incremental backups and the archive brought notifications into a restored cluster](new-notifications-in-backups.md)
 - [NOWAIT and pg_try_advisory_lock failed for a lock that had been released](new-nowait-fails-after-release.md)
+- [A role could fill a node with old catalogs, by changing its password](new-old-catalogs-fill-a-node.md)
 - [One open transaction could hold all of a node's memory for transactions](new-one-transaction-holds-the-memory.md)
 - [Several outages and a long queue could add up to over 45 s](new-outages-and-a-queue-add-up.md)
 - [In an overload, more payments waited 45 s than before the first fixes](new-overload-makes-payments-wait.md)
 - [The wrong overload was called if one had a domain for a parameter](new-overloads-with-domains.md)
 - [The rows that a scan had read ahead were not counted](new-pages-of-scans-not-counted.md)
+- [A policy or a view judged old rows by today's date and rights](new-past-judged-by-the-present.md)
 - [pg_sequences.last_value was always NULL](new-pg-sequences-last-value.md)
 - [A procedure could not commit in a pipeline, and could among the statements of one Query](new-procedure-commits-in-pipeline.md)
+- [An idle range that waited for the time servers to spread never went on](new-range-awaits-time-for-ever.md)
 - [Rare patterns of to_char, to_number and to_date gave other results](new-rare-format-patterns.md)
-- [`recover` left a range in doubt if a survivor had dropped its replica](new-recover-leaves-a-replica-in-doubt.md)
+- [Readers of large rows were told of an outage, with no fault](new-readers-of-large-rows-told-of-an-outage.md)
+- [`recover` dropped old rows that a survivor had](new-recover-drops-rows-of-a-survivor.md)
+- [After `recover`, a range that was frozen for a merge never served again](new-recover-leaves-a-range-frozen.md)
+- [After `recover`, a range whose last replica was out of date could stay unavailable for ever](new-recover-leaves-a-replica-in-doubt.md)
 - [After `recover`, constraints, sequences and enums did not show what was lost](new-recover-leaves-doubt.md)
 - [`recover` left keys without a range if a survivor had half a snapshot of them](new-recover-misses-keys-that-await-a-snapshot.md)
+- [`recover` left a range in doubt if a survivor had dropped its replica](new-recover-polls-a-dropped-replica.md)
 - [`recover` never ended for a range whose best log was stalled at a merge](new-recover-waits-for-a-stalled-merge.md)
 - [A routine that filled a large materialized view panicked](new-refresh-in-a-routine-panicked.md)
 - [A transaction could be refused for a crowd after a short wait](new-refused-after-a-short-wait.md)
 - [A `regclass` literal in a default or a view followed the search path of whoever used it](new-regclass-default-follows-the-path.md)
+- [Renaming an enum's label left an index on its text stale](new-renamed-label-left-an-index-stale.md)
 - [`cert node` changed the owner of a key, and `key new` replaced a link](new-renewed-key-changes-owner.md)
 - [A replica in recovery that replayed a merge took a snapshot, and lost a split](new-replay-stalls-at-a-merge.md)
 - [63 readers of wide rows killed a node](new-replies-joined-without-end.md)
@@ -298,10 +318,12 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A feed named rows by a text that they never had](new-rewrite-misnames-rows.md)
 - [A role with no privileges could fill the disks through the audit log, and push others' entries out](new-role-floods-audit-log.md)
 - [A row was sent for a publication that was made anew after it](new-row-sent-for-a-later-publication.md)
+- [A new column of a row type changed what a view read](new-rows-in-views.md)
 - [A dump lost the position of a serial column that had become an identity](new-serial-made-identity.md)
 - [SET CONSTRAINTS followed a name, and not the constraint](new-set-constraints-by-name.md)
 - [A setval could move its sequence back over values that others had drawn](new-setval-made-twice.md)
 - [A store that never answered stopped the archive in silence](new-silent-store.md)
+- [Small differences from PostgreSQL](new-small-differences.md)
 - [Seven small holes in the defences](new-small-holes-in-defences.md)
 - [A role was shown, and allowed, a little more than in PostgreSQL](new-small-privileges-unchecked.md)
 - [Four small silent differences that had been seen and not counted](new-small-siblings.md)
@@ -315,18 +337,23 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A table that `recover` had brought back could be emptied hours later](new-table-discarded-after-recover.md)
 - [An entry could have an earlier clock_timestamp() than earlier entries of its account](new-times-fall-when-a-balance-comes-back.md)
 - [`recover` could leave half of one catalog and half of another](new-torn-catalog.md)
+- [TRUNCATE of a chosen table made two entries in the audit log, and neither said what was done](new-truncate-in-the-audit-log.md)
 - [Two commands at once could leave backups that no key opens](new-two-commands-and-one-key-ring.md)
 - [Two processes on copies of one folder both served and voted](new-two-copies-of-a-folder-both-vote.md)
 - [A node that had been paused went on streaming from a slot that another had taken over](new-two-streams-from-one-slot.md)
 - [NULL on a partition's column was refused, and a time's AT TIME ZONE had the wrong code](new-two-wrong-error-codes.md)
+- [`txid_current()` fell after a restore](new-txid-falls-after-a-restore.md)
 - [Two forms found the wrong type when one type hides another](new-types-that-hide-others.md)
+- [Two different calls were taken for one](new-unlike-calls-taken-for-one.md)
 - [Records of unlike fields were all shown as the first one's type](new-unlike-records.md)
 - [USING and IN chose other types than PostgreSQL's, and a recursive term could not join an aggregate](new-using-in-and-recursion.md)
 - [Volatile calls ran too often or too seldom around sorts and look-ups](new-volatile-calls-around-sorts.md)
 - [A volatile function in a cursor ran when the cursor was declared](new-volatile-function-in-cursor.md)
+- [A write through a view saw its table's rows with their old columns](new-whole-row-in-written-view.md)
 - [Two transactions that locked the same many ranges took a round trip for each](new-wide-lockers-take-a-trip-for-each-range.md)
 - [A row that a WITH query had just written was written again, and its index was left wrong](new-with-query-wrote-the-row-first.md)
 - [The wrong `keys.age` was reported as a corrupt Raft log](new-wrong-ring-looks-like-damage.md)
+- [An idle range kept a removed node for ever after a split](new-young-range-is-never-forgotten.md)
 
 ## Suspected, and ruled out
 

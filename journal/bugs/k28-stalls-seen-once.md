@@ -6,6 +6,8 @@ Status: open.
 (K48): a RENAME of 6.7 s, two failed SKIP LOCKED transactions, a collapse under TLS, a CREATE TABLE that got `40003` with
 no fault, and a shard's turn of 375 ms. By reading (K41), nothing bounds the time that a shard spends on Pebble's
 tombstones, on a snapshot's chunk, or on a transaction's read spans.
+Beside migrations of 40,000 rows and moving leases, 3 of 2,291 payments got `40P01` in one run, and none in the next. Beside
+migrations on hot rows the slowest payment once took 26 s, against 13 s in one run at 6d63ac8e, and four whole ones got `40001`.
 
 **Cause.** Not known. Admission has been replaced since the first.
 
@@ -13,9 +15,9 @@ tombstones, on a snapshot's chunk, or on a transaction's read spans.
 normal again after 27 s in one run. The failures of SKIP LOCKED and of CREATE TABLE
 [did not come back](ruled-out/queues.md). The others were not looked for.
 
-**Test.** None fails.
+**Test.** None, since we know of no way to bring any of them about again.
 
 **Cost.** None.
 
 **Known issue.** A few stalls of up to some seconds, and one of minutes after every node had lost power under load, have
-been seen once and not explained. None gave a wrong answer.
+been seen once and not explained. So have a wait of 26 s and a few `40P01`s beside large migrations. None gave a wrong answer.

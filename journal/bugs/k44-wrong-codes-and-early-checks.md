@@ -23,4 +23,4 @@ what is left.
 **Cost.** None.
 
 **Known issue.** A few rare forms fail with another code than `0A000`, and some statements that PostgreSQL refuses are
-accepted. docs/sql.md lists them.
+accepted. [docs/sql.md](../../docs/sql.md) lists them.

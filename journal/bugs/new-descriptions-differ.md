@@ -21,4 +21,4 @@ left.
 **Cost.** None.
 
 **Known issue.** The catalog spells definitions without the casts that PostgreSQL adds, and lacks some of PostgreSQL's
-internals, such as the sizes of relations. docs/sql.md lists the differences.
+internals, such as the sizes of relations. [docs/sql.md](../../docs/sql.md) lists the differences.
