@@ -26,6 +26,12 @@ The runs by hand had real processes on one machine.
   restores were exact and 23 failed, as `backup verify` had said of each.
 - **Older places.** Encrypted archives and backups of a1363c0 and 858e19d went on after an upgrade, as did a slot. All 16
   restores, from before and after it, were exact.
+- **Stored definitions after an upgrade.** Nearly all scripts of `sqltest` were stopped midway on a1363c0, 858e19d or
+  6d63ac8e, and played on under this build: from the old folder, from the old backup, and from a dump of this build's. The
+  folder and the backup agreed, and differed from a new cluster only by what the old build had got wrong. The dumps found
+  [two](../new-dump-quotes-atomic-bodies.md) [bugs](../new-whole-row-in-written-view.md).
+- **An upgrade under load.** Three nodes of each of those builds were killed amid payments, index builds and rewrites, and
+  started as this build. No payment was lost. The slot had each once, and four moments from both sides were restored exactly.
 - **An archive in S3,** with two archivers: `TestTwoArchiversShareAPlaceInS3` in `server/node`. The store is a fake.
 - **Pruning during a restore** fails it before any table shows: `TestARestoreFailsIfItsFilesArePrunedMeanwhile`.
 - **A read of the past after a dropped column** is refused: `TestThePastOfATableThatHasLostAColumnIsRefused`.
