@@ -122,6 +122,19 @@ func (s *Session) auditPassword() error {
 	return audit.Redact(s.env.Context, s.Txn(), s.audited.keys)
 }
 
+// chargeOwnPassword keeps a role from filling the log by changing its password, which needs no privilege. Such an entry
+// cannot be left out, so the change is refused.
+func (s *Session) chargeOwnPassword() error {
+	if s.definer != 0 || !s.clientIsOrdinary() || !s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
+		return nil
+	}
+	if s.engine.auditQueue.Charge(s.auditEntry(audit.Privileges, "ALTER ROLE", s.user)) { // about as large as the real one
+		return nil
+	}
+	return sqlerr.New(sqlerr.InsufficientResources, "the role has changed its password too often").
+		WithHint("Try again in a few seconds.")
+}
+
 // auditAside logs what a statement has done, or tried, whether or not its transaction commits.
 func (s *Session) auditAside(kind audit.Kind, command, detail string) {
 	if s.engine.catalog.Current().Switched(catalog.AuditSwitch) {

@@ -349,6 +349,9 @@ func (s *Session) changeAccess(n *pg.Node) error {
 	if err := s.permitCatalogLock("change its own password"); err != nil {
 		return err
 	}
+	if err := s.chargeOwnPassword(); err != nil {
+		return err
+	}
 	return s.changeCatalogBy(n, access.Tag(n), func() error {
 		after, summary, err := access.Apply(s.Scope(), s.role(), s.actsForOwner(), n, ddl.FindRoutine)
 		if err == nil && access.SetsPassword(n) {

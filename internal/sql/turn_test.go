@@ -3,6 +3,8 @@ package sql
 import (
 	"testing"
 	"time"
+
+	"regionfast/internal/sql/audit"
 )
 
 func connectAs(t *testing.T, e *Engine, user string) conn {
@@ -48,4 +50,19 @@ func TestARoleThatIsNoSuperuserDoesNotQueueForTheCatalogsLock(t *testing.T) {
 	app := connectAs(t, admin.engine, "app")
 	app.must("SET statement_timeout = '20s'")
 	app.expect("ALTER ROLE app PASSWORD 'new'", "ERROR 55P03")
+}
+
+func TestARoleCannotFillTheAuditLogByChangingItsPassword(t *testing.T) {
+	admin, _ := open(t, "CREATE USER app; CREATE USER other", "ALTER SYSTEM SET regionfast.audit_log = on")
+	now := time.Now()
+	admin.engine.config.WallClock = func() time.Time { return now }
+	app := connectAs(t, admin.engine, "app")
+	app.must("ALTER ROLE app PASSWORD 'new'")
+	for admin.engine.auditQueue.Charge(audit.Entry{Kind: audit.Privileges, Role: "app", At: now}) {
+	}
+	app.expect("ALTER ROLE app PASSWORD 'new'", "ERROR 53000")
+	admin.must("ALTER ROLE app PASSWORD 'new'")
+	connectAs(t, admin.engine, "other").must("ALTER ROLE other PASSWORD 'new'")
+	now = now.Add(time.Second)
+	app.must("ALTER ROLE app PASSWORD 'new'")
 }

@@ -15,7 +15,11 @@ the queue, which has grown by that much, is kept for roles that have made few en
 Any certificate of the authority could likewise write 8 KB to the node's own log with each operator's command that it was
 refused. Those lines are now short, and have the bounds of refused logins.
 
-**Test.** `TestARoleCanAddOnlySoMuchToTheTable` and `TestAFloodLeavesRoomInTheQueueForOthers` in `sql/audit`, and
+A role's changes of its own password commit with their entries, and had no bound. They now have a share too, beyond which
+they fail with `53000`.
+
+**Test.** `TestARoleCannotFillTheAuditLogByChangingItsPassword` in `sql`,
+`TestARoleCanAddOnlySoMuchToTheTable` and `TestAFloodLeavesRoomInTheQueueForOthers` in `sql/audit`, and
 `TestARolesCertificateCannotFillTheNodesLogWithCommands` in `server/node`.
 
 **Cost.** An application that logs in to one node over 30 times a second, for hours, has the further logins counted by

@@ -187,6 +187,13 @@ func (q *Queue) Add(e Entry) {
 	}
 }
 
+// Charge takes an entry that a transaction is to write from its role's share, and reports whether it fits.
+func (q *Queue) Charge(e Entry) bool {
+	row := e.row()
+	fits, _ := q.shares.take(&e, len(row.Key)+len(row.Row))
+	return fits
+}
+
 func (q *Queue) print(e *Entry) {
 	q.log.Info("audit", "kind", e.Kind, "role", e.Role, "client", e.Client, "command", e.Command, "detail", e.Detail)
 }
