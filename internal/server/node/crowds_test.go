@@ -43,3 +43,15 @@ func TestCrowdsAreThinnedOnlyWhenTheSystemHasNoMoreRoom(t *testing.T) {
 		}
 	}
 }
+
+// ulimit counts the gaps in the heap, which have come to four fifths of what the collector allows.
+func TestUnderUlimitTheHeapHasRoomForItsGaps(t *testing.T) {
+	const mib, memory, limit = 1 << 20, 1920 << 20, 2560 << 20
+	l := limitsWithin(memory, limit, limit-270*mib)
+	if sum := memory/2 + l.fitHeap(heapLimit(memory, l.lastCeiling), l.lastCeiling)/5*9; sum > limit {
+		t.Errorf("the store, the heap and its gaps may take %d MiB", sum/mib)
+	}
+	if limitsWithin(memory, limit, limit) != divideMemory(memory, limit) {
+		t.Error("a node without ulimit has left room for gaps")
+	}
+}

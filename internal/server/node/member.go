@@ -193,7 +193,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		},
 		Removed: func(replaced bool) { n.removed(m, replaced) }})
 	// An hour's log at full load is some 10 GB. If the disk fills all the same, the log goes first.
-	room := divideMemory(n.cfg.Memory, usableMemory())
+	room := ownLimits(n.cfg.Memory)
 	limits := replica.DefaultLimits
 	limits.LockBytes = room.transactions
 	if space, err := n.dir.Space(); err == nil {
@@ -251,7 +251,7 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	if err := m.engine.Start(ctx); err != nil {
 		return fmt.Errorf("cannot load the catalog: %w", err)
 	}
-	go divideMemory(n.cfg.Memory, usableMemory()).guardHeap(ctx, m.engine)
+	go ownLimits(n.cfg.Memory).guardHeap(ctx, m.engine)
 	if id := *n.dir.Identity; !id.Served {
 		if err := m.beginForming(ctx, id.Regions); err != nil {
 			return err

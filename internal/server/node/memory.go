@@ -90,7 +90,7 @@ func usableMemory() int64 {
 // TuneRuntime fits Go's runtime to --memory and to the load until ctx ends, unless GOGC or GOMEMLIMIT say
 // otherwise. It acts on the whole process, which is why Run does not call it.
 func TuneRuntime(ctx context.Context, memory int64) {
-	room := divideMemory(memory, usableMemory())
+	room := ownLimits(memory)
 	go fitProcessors(ctx)
 	if memory >= 1<<30 { // they round a small node's memory up by too much
 		go useHugePages(ctx, min(heapLimit(memory, 0), room.heap, 4<<30))

@@ -45,6 +45,27 @@ func divideMemory(memory, system int64) memoryLimits {
 	}
 }
 
+// ownLimits returns the limits of this process.
+func ownLimits(memory int64) memoryLimits {
+	return limitsWithin(memory, systemMemory(), usableMemory())
+}
+
+func limitsWithin(memory, system, usable int64) memoryLimits {
+	l := divideMemory(memory, usable)
+	if usable < system { // so it is ulimit that binds
+		l.leaveRoomForGaps()
+	}
+	return l
+}
+
+// leaveRoomForGaps is for ulimit, which also counts the pages that the heap has given back. Large commits need long
+// runs of free pages, so in a heap that was full of small things, the gaps came to over half of what was in use.
+func (l *memoryLimits) leaveRoomForGaps() {
+	l.heap = max(l.heap/3*2, minMemory)
+	l.lastCeiling = min(l.lastCeiling, l.heap/4*3)
+	l.ceiling = min(l.ceiling, l.lastCeiling)
+}
+
 // fitHeap lowers a limit for the collector to what the system has room for. An eighth of garbage is always allowed.
 func (l memoryLimits) fitHeap(limit, live int64) int64 { return min(limit, max(l.heap, live+live/8)) }
 
