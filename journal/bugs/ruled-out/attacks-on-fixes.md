@@ -25,3 +25,25 @@ These ran in scratch drivers, unless a test is named.
   as for any transaction of that age.
 - **A follower keeps deleted rows** ([R12](../r12-restart-forgets-garbage.md)) if it comes back by the log, by a snapshot,
   or after a split. It does not: `TestAFollowerCollectsWhatWasDeletedHoweverItCameBack` in `sim`.
+
+## A secure cluster, as a stranger and as an ordinary role
+
+Three and five processes with TLS on one machine, attacked by someone who had written none of the defences. It found
+[old rows judged by the present](../new-past-judged-by-the-present.md), [old catalogs that fill a
+node](../new-old-catalogs-fill-a-node.md), [gaps in the heap](../new-gaps-in-the-heap-pass-ulimit.md),
+[an ignored limit](../new-limit-of-a-service-is-ignored.md), [TRUNCATE's
+entries](../new-truncate-in-the-audit-log.md) and [unbounded changes of a password](../new-role-floods-audit-log.md).
+These held:
+
+- **A stranger gets in.** Each call of the nodes' port and each page was tried with no certificate, a role's, and another
+  authority's. 10,000 connections with junk on the three ports failed no login and no payment.
+- **A hidden row changes an answer.** 26,000 random statements ran in two databases that differed only in hidden rows,
+  under policies, barriers and definers. Every result, error and notice was the same. Without the barriers 13 of 1,000
+  differed. No system view showed a hidden key or another role's statement.
+- **A write escapes the audit log,** by 45 routes: partitions, cascades, triggers, cursors, COPY, old plans and groups.
+- **A role holds up its own REVOKE.** Without a `SECURITY DEFINER` routine that truncates, it waited under 0.1 s. With
+  one, 29 s at most: [15 s for a lock inside the routine, and 15 s after it](../s11-role-holds-catalog-lock.md).
+- **A slot gives what came before it,** or goes on after `NOREPLICATION`.
+- **A role kills a node** with `--memory 1920MiB` under `ulimit -d` of 2,560 MiB, in 20 other ways, with up to 6,000
+  connections. Resident memory stayed under 1,600 MiB. No payment failed for memory. Some were refused with `53000`
+  beside 900 readers of a row of 3 MB, and beside 1,500 writers. All nodes shared three busy cores.
