@@ -46,9 +46,10 @@ type health struct {
 	answered, worked time.Duration
 	silent           time.Duration // when it was last seen not to speak
 	member           time.Duration // when its holder was last seen not to be removed
+	staying          time.Duration // when its holder was last seen not to be leaving
 }
 
-func freshHealth(now time.Duration) health { return health{now, now, now, now} }
+func freshHealth(now time.Duration) health { return health{now, now, now, now, now} }
 
 // steady reports whether a speaking seat can be leant on while another moves.
 func (h *health) steady(now time.Duration, removed bool) bool {
@@ -66,7 +67,11 @@ func (m *machine) reconsider(now time.Duration, members []Member) {
 		l[i].former = m.former[i]
 	}
 	candidates := m.candidates[:0]
+	remaining := 0
 	for _, member := range members {
+		if !member.Removed && !m.isLeaving(member.ID) {
+			remaining++
+		}
 		p := place{member.ID, member.Region, true}
 		for i := range l {
 			if l[i].node == member.ID {
@@ -95,6 +100,11 @@ func (m *machine) reconsider(now time.Duration, members []Member) {
 		l[i].abandoned = now-h.worked > abandonLimit
 		l[i].speaking = !l[i].failed && h.steady(now, removed.has(i))
 		l[i].leaving = v.reply.leaving || removed.has(i)
+		if !l[i].leaving {
+			h.staying = now
+		}
+		// Three nodes can share the seats so that time outlives any one, though some may be unfit for the moment.
+		l[i].patient = remaining >= majority && !removed.has(i) && now-h.staying < abandonLimit
 	}
 
 	// A withdrawn wish may still be acted on, so the next one waits until that would be known.
@@ -104,6 +114,16 @@ func (m *machine) reconsider(now time.Duration, members []Member) {
 	} else if now >= m.wishAfter {
 		m.wish = wish
 	}
+}
+
+// isLeaving reports whether a node has asked to lose seats that it still holds.
+func (m *machine) isLeaving(node base.NodeID) bool {
+	for i, t := range m.holders {
+		if t.node == node && m.views[i].reply.leaving {
+			return true
+		}
+	}
+	return false
 }
 
 // grantWish makes this time server's moves if three seats wish the same.

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -94,5 +95,38 @@ func TestANodeGetsNoSlotWhileItsLastIsOnItsWay(t *testing.T) {
 	}
 	if l[0].speaking = true; plan(l, back) != (moves{1: 9}) {
 		t.Errorf("once the first has arrived, the plan is %v", plan(l, back))
+	}
+}
+
+// For a while the only node that would take the seat is one that has two. If it were then lost, time would stop for good.
+func TestALeaverDoesNotHurryToGiveANodeTheMajority(t *testing.T) {
+	for _, othersReturn := range []bool{true, false} {
+		eachSeed(t, func(t *testing.T, seed uint64) time.Duration {
+			c := settled(t, seed, 1, 1, 1, 1)
+			seatsOf := func(n *node) int { return Seats - len(without(c.holders(), n)) }
+			i := slices.IndexFunc(c.nodes, func(n *node) bool { return seatsOf(n) == 2 })
+			double, others := c.nodes[i], without(c.nodes, c.nodes[i])
+			members := c.members()
+			for _, n := range others[1:] {
+				members[n.id-1].Live = false
+			}
+			for _, n := range c.nodes {
+				n.noGossip, n.members = true, members
+			}
+			leaver, left := others[0], false
+			leaver.process.Go(func() { left = leaver.GiveUpSeats(context.Background()) == nil })
+			c.Run(abandonLimit / 2)
+			if seatsOf(double) >= majority {
+				c.fail("one node has a majority of the seats")
+			}
+			for _, n := range c.nodes {
+				n.noGossip = !othersReturn
+			}
+			took := c.within(abandonLimit, "it retires", func() bool { return left })
+			if othersReturn && seatsOf(double) >= majority {
+				c.fail("one node has a majority of the seats, though the others are back")
+			}
+			return took
+		})
 	}
 }

@@ -22,6 +22,7 @@ type holding struct {
 	former    lineage
 	speaking  bool
 	leaving   bool // the holder is removed, or has asked to lose its seats
+	patient   bool // it is leaving, but would rather wait than give a node the majority
 	failed    bool // silent for longer than a restart takes
 	abandoned bool // silent for so long that a node with another seat's past will do
 }
@@ -84,6 +85,9 @@ func (l *layout) nextMove(candidates []candidate, source base.NodeID, balance bo
 		}
 		c, crowding := l.best(i, candidates)
 		if c != nil && l[i].leaving {
+			if onNode, _ := l.count(c.place); l[i].patient && onNode+1 >= majority {
+				continue
+			}
 			return i, c
 		}
 		if c != nil && balance && l[i].known && crowding < least {
