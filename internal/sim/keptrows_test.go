@@ -1,11 +1,17 @@
 package sim
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/check/knownbug"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
+	"regionfast/internal/sim/world"
 )
 
 // replicated returns those of some keys that have a row in a replica on a running node.
@@ -76,5 +82,57 @@ func TestAnOverrideKeepsEveryOldRowThatASurvivorHas(t *testing.T) {
 		if len(had) > 0 {
 			c.fail("survivors had the rows %q, which are gone. Before:\n%s\nAfter:\n%s", slices.Sorted(maps.Keys(had)), before, c.describe())
 		}
+	})
+}
+
+// The only survivor had every row, missed a split, and had begun to receive the new range when the others were lost.
+func TestAnOverrideKeepsTheOldRowsOfASurvivorThatHasHalfASnapshot(t *testing.T) {
+	slow := func(p *plan) {
+		idle(p)
+		p.lossy, p.limits.ChunkBytes, p.limits.LogBytes, p.catchUpRate = true, 2<<10, 1, 16<<10
+	}
+	knownbug.Allow(t, "recover-half-snapshot", symptomOf(t, slow, func(c *cluster) error {
+		leader := c.pin(world.USEast)
+		old, newer := numbered("t000001x", 100), numbered("t000001n", 100)
+		c.must(leader.Cluster().Split, "t000001a", "t000001z")
+		c.putPadded(old)
+		c.pass(10 * second)
+		survivor := c.in(world.USWest)[0]
+		c.kill(survivor)
+		c.must(leader.Cluster().Split, "t000001m")
+		c.putPadded(newer)
+		c.pass(30 * second)
+		c.start(survivor)
+		if !versionsIn(survivor, base.Point(old[0])) {
+			c.fail("%v never had the old rows", survivor)
+		}
+		arriving := base.Span{Start: "t000001n", End: "t000001o"}
+		c.within(patience, "it has some newer rows", func() bool { return versionsIn(survivor, arriving) })
+		lost := without(c.nodes, survivor)
+		for _, n := range lost {
+			c.remove(n)
+		}
+		c.pass(8 * second)
+		c.giveUpOutcomes([]*node{survivor})
+		c.force(survivor)
+		c.mustServeAfterOverride(c.nodes)
+		c.removeForGood(lost)
+		c.pass(30 * second)
+		if has := len(c.replicated(old)); has < len(old) {
+			return fmt.Errorf("%d of its %d old rows are left", has, len(old))
+		}
+		return nil
+	}))
+}
+
+// putPadded commits a row of a kilobyte at each key.
+func (c *cluster) putPadded(keys []base.Key) {
+	c.mustRun(func(ctx context.Context, n *node) error {
+		txn := n.DB().Begin(kv.Options{})
+		defer txn.Rollback()
+		for _, key := range keys {
+			txn.Put(key, row.Append(c.newRow(1), padding(1000)))
+		}
+		return txn.Commit(ctx)
 	})
 }
