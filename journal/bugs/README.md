@@ -9,6 +9,7 @@ share one page. [The cost of all the fixes together](../../docs/results/2027-01-
 Each has a line in [the README](../../README.md#known-issues).
 
 - [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
+- [`recover` dropped old rows that a survivor had](new-recover-drops-rows-of-a-survivor.md) (partly fixed)
 - [LOCK TABLE does not wait for INSERTs, and mere locks order no times](new-shared-locks-order-nothing.md) (open)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
@@ -249,6 +250,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)
 - [Full nodes that had rebooted did not count for a range that split off while they were full](new-full-nodes-stay-in-doubt.md)
+- [Under ulimit, the gaps in the heap killed a node that was sized as the manual says](new-gaps-in-the-heap-pass-ulimit.md)
 - [Four small gaps in the fixes of X9, X10, S12 and P3](new-gaps-in-x9-x10-s12-p3.md)
 - [A generated column got other values than in PostgreSQL when its type changed](new-generated-columns-after-retyping.md)
 - [Some statements of PostgreSQL 15 did not parse, or were read as in 17](new-grammar-of-17.md)
@@ -274,6 +276,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [`--at latest` passed over a damaged backup](new-latest-passes-over-damaged-backup.md)
 - [A lease went back and forth while its home was down and a survivor had restarted](new-lease-bounces-while-its-home-is-down.md)
 - [One transaction could hold a leaseholder's memory for locks against the others](new-leaseholder-memory-is-not-shared.md)
+- [A decommission could leave time to a single node](new-leaver-gives-one-node-all-time.md)
 - [A node did not see the memory limit of its systemd unit](new-limit-of-a-service-is-ignored.md)
 - [A node that was sized as the manual says died when all its limits were reached at once](new-limits-do-not-fit-together.md)
 - [A constraint whose check took over five minutes was never added](new-long-check-never-ends.md)
@@ -296,7 +299,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An idle range that waited for the time servers to spread never went on](new-range-awaits-time-for-ever.md)
 - [Rare patterns of to_char, to_number and to_date gave other results](new-rare-format-patterns.md)
 - [Readers of large rows were told of an outage, with no fault](new-readers-of-large-rows-told-of-an-outage.md)
-- [`recover` dropped old rows that a survivor had](new-recover-drops-rows-of-a-survivor.md)
 - [After `recover`, a range that was frozen for a merge never served again](new-recover-leaves-a-range-frozen.md)
 - [After `recover`, a range whose last replica was out of date could stay unavailable for ever](new-recover-leaves-a-replica-in-doubt.md)
 - [After `recover`, constraints, sequences and enums did not show what was lost](new-recover-leaves-doubt.md)
