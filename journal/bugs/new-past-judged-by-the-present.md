@@ -13,6 +13,9 @@ views. But a condition that is unchanged can still ask for the clock or the cata
 anything but its rows and the session's role and settings (`plan/present.go`). A role that depends on such a policy or
 view is refused the past, with `42501`.
 
+One way to the clock is not noted, and has no test: a policy or a view that has `jsonb_populate_record` or
+`jsonb_to_record` turn the text `now` into a time.
+
 **Test.** `TestOldRowsAreNotJudgedByThePresent` in `sql/sqltest`.
 
 **Cost.** Such a role cannot use `regionfast.as_of` or `SET TRANSACTION SNAPSHOT` there, even if the answer would be harmless.
