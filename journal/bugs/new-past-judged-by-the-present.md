@@ -13,8 +13,7 @@ views. But a condition that is unchanged can still ask for the clock or the cata
 anything but its rows and the session's role and settings (`plan/present.go`). A role that depends on such a policy or
 view is refused the past, with `42501`.
 
-One way to the clock is not noted, and has no test: a policy or a view that has `jsonb_populate_record` or
-`jsonb_to_record` turn the text `now` into a time.
+`jsonb_populate_record` and its relatives count too, as they can turn the text `now` into a time.
 
 **Test.** `TestOldRowsAreNotJudgedByThePresent` in `sql/sqltest`.
 

@@ -14,8 +14,7 @@ import (
 var ofTheSession = strings.Fields(`current_user session_user current_database current_setting
 	date_part date_trunc extract make_timestamptz overlaps to_char to_date to_number to_timestamp generate_series
 	array_to_string concat concat_ws convert_from convert_to format quote_literal quote_nullable pg_typeof
-	array_to_json row_to_json to_json to_jsonb json_build_array json_build_object jsonb_build_array jsonb_build_object
-	json_populate_record json_populate_recordset jsonb_populate_record jsonb_populate_recordset`)
+	array_to_json row_to_json to_json to_jsonb json_build_array json_build_object jsonb_build_array jsonb_build_object`)
 
 // readsPresent reports whether a built-in function may give the same session another answer at another time.
 func readsPresent(f *builtin.Func) bool {

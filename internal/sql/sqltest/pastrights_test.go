@@ -79,6 +79,9 @@ func TestOldRowsAreNotJudgedByThePresent(t *testing.T) {
 		"embargo < 'now'::text::timestamptz":      "ERROR 42501",
 		"age(embargo) > '0'":                      "ERROR 42501",
 		"lifted(embargo)":                         "ERROR 42501",
+		`(jsonb_populate_record(NULL::t, '{"embargo": "now"}')).embargo > embargo`:             "ERROR 42501",
+		`(SELECT x.at > embargo FROM jsonb_to_record('{"at": "now"}') x (at timestamptz))`:     "ERROR 42501",
+		`(SELECT x.at > embargo FROM json_to_recordset('[{"at": "now"}]') x (at timestamptz))`: "ERROR 42501",
 		// These ask only for what the session could have chosen at the time.
 		"owner = current_user AND owner <> current_setting('application_name')":    "SELECT 1",
 		"date_trunc('day', embargo) + '1 day' > '2000-01-01' AND owner || 1 <> ''": "SELECT 1",
