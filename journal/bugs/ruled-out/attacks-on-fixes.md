@@ -47,3 +47,56 @@ These held:
 - **A role kills a node** with `--memory 1920MiB` under `ulimit -d` of 2,560 MiB, in 20 other ways, with up to 6,000
   connections. Resident memory stayed under 1,600 MiB. No payment failed for memory. Some were refused with `53000`
   beside 900 readers of a row of 3 MB, and beside 1,500 writers. All nodes shared three busy cores.
+
+## The fixes since 6d63ac8e
+
+Most were attacked by someone who had not written them. Those that were not are named at the end.
+
+**What broke.** All of these were then mended.
+
+- [Mixed records](../new-unlike-records.md) were refused for their names alone. The first mending of that let PL/pgSQL read
+  the wrong field.
+- A [retyped CHECK](../new-retyping-changed-checks-and-indexes.md) no longer matched a partition's, and a table's CHECK counted
+  as part of [an atomic body](../new-atomic-bodies-were-bound-again.md).
+- [Ids under a lock](../new-additions-that-draw-deadlock.md) made transfers deadlock. One case is left.
+- [`FOR SHARE NOWAIT`](../new-for-share-took-no-lock.md) failed beside a mere sharer.
+- Siblings had been missed: [hidden writes](../new-hidden-writes-were-condensed-away.md), [a survivor's old
+  rows](../new-recover-drops-rows-of-a-survivor.md), [a range that awaits time](../new-range-awaits-time-for-ever.md), an owned
+  sequence's schema, an aggregate's built-in function, and the text `now` in JSON under a read of the past.
+
+**What held.**
+
+- **SQL.** About 650 statements ran on PostgreSQL 15, on 6d63ac8e and on the new build. PostgreSQL's regression scripts ran on
+  both builds, and dumps were loaded into both systems. The new build gave no new wrong answer.
+- **Condensed reads.** A build that condenses at every operation passed 17,800 generated statements and 60 seeds, and
+  answered every script on a node as the ordinary build does.
+- **Row locks.** 53 schedules of three sessions ran beside PostgreSQL. On three processes, with some killed, a poller missed
+  none of 28,000 ids that sharers drew. 4,700 transfers in one order had no `40P01`, and no id out of order.
+- **Leftover rows.** In 1,100 seeds none overlapped a range's keys or stayed for good. In 1,800 disasters no survivor's old
+  row was lost.
+- **A large commit on one slow disk** failed nothing. Another range's worst wait was 3.4 s, and 2 s without the fix.
+- **Lossy links.** In 14 stories of 16 seeds each, one-way breaks healed within 7 s. Loss on all links cost up to a tenth more
+  commits than before. When all links broke at once, the worst wait rose from 2.7 to 4.8 s.
+- **Resent reads.** Replies came up to 7 s late beside splits and moves, in 200 seeds. Only 51 reads were resent with their ID.
+- **Shared catalogs.** 445 schema changes, half of them rolled back, ran beside 10,000 reads, under the race detector. No
+  reader saw one that had not committed.
+- **Leavers.** Ten decommissions and removals of regions, down to three, two and one nodes, ended within about 20 s. One was beside a
+  dead node, and the three that remained then outlived each one of them. Two more were refused for a lack of majorities.
+- **`txid_current`** rose through two restores in a row. The change feed missed no row of PostgreSQL's in 24 histories of
+  changing publications.
+
+**What they cost, and was left.**
+
+- `ADD COLUMN` fails with `0A000` if an atomic body has `RETURNING *` of the table, or if the new name would hide a parameter.
+- A writer that has skipped a row with `FOR SHARE SKIP LOCKED` gets `40001` if that row then changes.
+- A domain that is not to have its base's default shows the text `NULL` as its own.
+- An empty `REGIONFAST_ENCRYPTION_KEY` counts as unset, although the empty flag is refused.
+
+**Not attacked, or not enough.**
+
+- Tried only by their author, and by the seeds: 99e6fe94 (hidden writes), 3269b492 (a range that awaits time).
+- Only read, or only their own test was run: 4bb553dc, 565bdf12, 46086844 and a296a49e; be0d9c1e, since no control group could
+  be made; c387fe52, beyond two nodes that stayed up under a small `ulimit`; 0a94f7ba, whose bound was not reached.
+- Covered by fault runs that were not aimed at them: 25a8ee90, 739f37ff and 14c27d62 among locks; 1c462b97, 49f3fcf9, 27b3e0af,
+  e497887c, 9386a25f, 02534b36 and 5fe63906 among replicas and members; and e98fe3df, 39622167 and 14cc3565 in `verify`.
+- The stalled merge of a045f3e1 was never reached on real processes.
