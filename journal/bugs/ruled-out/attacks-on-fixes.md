@@ -75,7 +75,7 @@ Most were attacked by someone who had not written them. Those that were not are 
 - **Leftover rows.** In 1,100 seeds none overlapped a range's keys or stayed for good. In 1,800 disasters no survivor's old
   row was lost.
 - **A large commit on one slow disk** failed nothing. Another range's worst wait was 3.4 s, and 2 s without the fix.
-- **Lossy links.** In 14 stories of 16 seeds each, one-way breaks healed within 7 s. Loss on all links cost up to a tenth more
+- **Lossy links.** In 14 stories of 16 seeds each, one-way breaks healed within 7 s. With loss on all links there were up to a tenth fewer
   commits than before. When all links broke at once, the worst wait rose from 2.7 to 4.8 s.
 - **Resent reads.** Replies came up to 7 s late beside splits and moves, in 200 seeds. Only 51 reads were resent with their ID.
 - **Shared catalogs.** 445 schema changes, half of them rolled back, ran beside 10,000 reads, under the race detector. No
