@@ -52,7 +52,7 @@ These held:
 
 Most were attacked by someone who had not written them. Those that were not are named at the end.
 
-**What broke.** All of these were then mended.
+**What broke.** All of these were then mended. One more is under the last attack, below.
 
 - [Mixed records](../new-unlike-records.md) were refused for their names alone. The first mending of that let PL/pgSQL read
   the wrong field.
@@ -92,11 +92,35 @@ Most were attacked by someone who had not written them. Those that were not are 
 - A domain that is not to have its base's default shows the text `NULL` as its own.
 - An empty `REGIONFAST_ENCRYPTION_KEY` counts as unset, although the empty flag is refused.
 
+**A last, short attack** gave each of fifteen fixes one or two cases, by someone who had written none of them.
+
+- **One broke: 02534b36,** which stops [a second cluster](../new-second-init-on-an-emptied-node.md). Three nodes were founded anew
+  on purpose, and a fourth address in `--join` came back with its old folder. On 6d63ac8e that node exits; with the fix it stays.
+  When the three were then stopped, and started 4 s apart, each exited as a second cluster. With the old node stopped, they
+  started and had their row. The check at a start does not count who answers, as the later one does. This is open.
+- **Two copies of a folder** (49f3fcf9), on three processes. 24 restarts beside a frozen peer, four changes of address and a swap
+  of two shut nobody out. Of two running copies exactly one exited, six times in six, and none of 736 commits was lost. But
+  in one of the three trials beside a healthy node, it was that node which exited, and not the stray copy. It could be started again.
+- **Five stories passed 220 seeds each.** None was checked to fail without its fix.
+  - A stand-in was hidden beside an old disk, under load (5fe63906).
+  - Two full nodes went back to copies from before a commit, while the leader was down (e497887c).
+  - Crashes cut slow snapshots short beside splits and merges, with no budget for the log (27b3e0af, 1c462b97).
+  - A busy first range was rebuilt through a reboot (9386a25f, 1c462b97).
+  - Forty idle ranges spread to new regions through a reboot (3269b492).
+- **Hidden writes** (99e6fe94). Eight kinds of write beside a STABLE reader of 40 MB, with and without a rollback to a
+  savepoint, gave PostgreSQL's answers and rows.
+- **Locks,** on three processes with no faults. 320 additions to twenty rows under a CHECK, each with an id, had no `40P01` and
+  the right sums (739f37ff). 900 postings had their times in order (14c27d62). Of 35 who each held a row for 1.2 s, 18 committed
+  and 17 got `53000`, all within 22 s (25a8ee90).
+- **Backups.** `--at latest` met eleven kinds of damage (565bdf12). It refused or restored the latest rows, except that a last
+  backup whose manifest is deleted looks unfinished, and is passed over. A listing that stalled in the middle of its answer
+  failed after 60 s (4bb553dc).
+- **Certificates** (46086844). A renewal by root under `umask 077` kept a link, an owner and a mode.
+
 **Not attacked, or not enough.**
 
-- Tried only by their author, and by the seeds: 99e6fe94 (hidden writes), 3269b492 (a range that awaits time).
-- Only read, or only their own test was run: 4bb553dc, 565bdf12, 46086844 and a296a49e; be0d9c1e, since no control group could
-  be made; c387fe52, beyond two nodes that stayed up under a small `ulimit`; 0a94f7ba, whose bound was not reached.
-- Covered by fault runs that were not aimed at them: 25a8ee90, 739f37ff and 14c27d62 among locks; 1c462b97, 49f3fcf9, 27b3e0af,
-  e497887c, 9386a25f, 02534b36 and 5fe63906 among replicas and members; and e98fe3df, 39622167 and 14cc3565 in `verify`.
+- Only read, or only their own test was run: a296a49e; be0d9c1e, since no control group could be made; c387fe52, beyond two
+  nodes that stayed up under a small `ulimit`; 0a94f7ba, whose bound was not reached.
+- Covered by fault runs that were not aimed at them: e98fe3df, 39622167 and 14cc3565 in `verify`.
+- No case reached 1c462b97's bound of 32 MB, or a slow upload under 4bb553dc. The five stories ran only in the simulator.
 - The stalled merge of a045f3e1 was never reached on real processes.
