@@ -33,7 +33,9 @@ func (n *node) checkSeeds(ctx context.Context, m *member) {
 			return
 		case m.knows(seed) && !reply.KnowsAddress: // that is a second cluster, and it is for it to stop
 		case !m.knows(seed) && reply.KnowsAddress:
-			foreign = n.secondClusterError(seed, reply.Cluster)
+			if len(m.core.Membership().View().Members) == 1 { // a larger one is left to watchForFirstCluster, which counts
+				foreign = n.secondClusterError(seed, reply.Cluster)
+			}
 		default:
 			foreign = fmt.Errorf("the data folder %s belongs to cluster %s, but %s in --join is in cluster %s; "+
 				"check --data and --join", n.cfg.Data, cluster, seed, reply.Cluster)

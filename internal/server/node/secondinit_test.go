@@ -5,6 +5,7 @@ import (
 	"net"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"regionfast/internal/check/knownbug"
 )
@@ -72,4 +73,40 @@ func TestASecondClusterStopsOnceTheFirstIsBack(t *testing.T) {
 	emptied.Data = own
 	emptied.Join = join
 	emptied.start().awaitReady().expect("SELECT v FROM t", "first")
+}
+
+// The cluster was founded anew on purpose, on three of the four addresses. The fourth machine still has its old folder.
+func TestAForgottenFolderDoesNotStopTheColdStartOfANewCluster(t *testing.T) {
+	t.Parallel()
+	found := func(nodes []*testNode) {
+		_, err := nodes[0].admin().Init(t.Context())
+		ok(t, err)
+		nodes[0].awaitReady().awaitSettled(len(nodes))
+	}
+	stop := func(nodes []*testNode) {
+		for _, n := range nodes {
+			n.cancel()
+		}
+		for _, n := range nodes {
+			ok(t, n.exit())
+		}
+	}
+	old := waitingNodes(t, "a", "b", "c", "d")
+	found(old)
+	stop(old)
+	nodes, forgotten := old[:3], old[3]
+	for _, n := range nodes {
+		n.Data = filepath.Join(t.TempDir(), "empty")
+		n.start().awaitHTTP("/health/live")
+	}
+	found(nodes)
+	nodes[0].expect("CREATE TABLE t AS SELECT 'new' AS v", "")
+	stop(nodes)
+
+	forgotten.start().awaitHTTP("/health/live")
+	nodes[0].start().awaitHTTP("/health/live")
+	time.Sleep(2 * time.Second) // in which the only seed that answers it is the forgotten one
+	nodes[1].start()
+	nodes[2].start()
+	nodes[0].awaitReady().expect("SELECT v FROM t", "new")
 }
