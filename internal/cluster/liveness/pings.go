@@ -73,8 +73,10 @@ func (t *Tracker) meet(nodes []base.NodeID) {
 		}
 		p.Active = false
 		t.note(p)
+		// It is pinged no more, and so ends as one that does not answer, even if an earlier answer is on its way.
+		p.pingedAt = t.cfg.Host.Now()
 		if p.askedAt == 0 {
-			p.askedAt = t.cfg.Host.Now() // it is pinged no more, and so ends as one that does not answer
+			p.askedAt = p.pingedAt
 		}
 	}
 	t.nodes = nodes
