@@ -4,11 +4,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"regionfast/internal/check/knownbug"
+	"regionfast/internal/kv/replica"
 	"regionfast/internal/sim/world"
 )
 
@@ -66,4 +69,28 @@ func TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds(t *testing.T) {
 		}
 	})
 	knownbug.Allow(t, "hot-row-pauses", symptom)
+}
+
+// The followers have applied the end of a joint configuration, and have yet to sync that it is committed.
+func TestFiveVotersOutliveTwoNodesAndARestartAtOnce(t *testing.T) {
+	alone := func(p *plan) { idle(p); p.nodes, p.syncTime = p.nodes[:1], 400*ms }
+	var stuck atomic.Int32
+	runScenarioUnder(t, 1, 16, alone, func(c *cluster) {
+		c.growToFiveVoters()
+		for _, n := range c.nodes {
+			c.kill(n)
+		}
+		for _, n := range c.nodes[2:] {
+			c.start(n)
+		}
+		c.pass(30 * second)
+		if slices.ContainsFunc(c.inspect(), func(r replica.Report) bool { return r.Joint() }) {
+			stuck.Add(1)
+		}
+	})
+	var symptom error
+	if count := stuck.Load(); count > 0 {
+		symptom = fmt.Errorf("in %d seeds a range still waits for its old voter", count)
+	}
+	knownbug.Allow(t, "joint-after-restart", symptom)
 }

@@ -97,7 +97,8 @@ Most were attacked by someone who had not written them. Those that were not are 
 - **One broke: 02534b36,** which stops [a second cluster](../new-second-init-on-an-emptied-node.md). Three nodes were founded anew
   on purpose, and a fourth address in `--join` came back with its old folder. On 6d63ac8e that node exits; with the fix it stays.
   When the three were then stopped, and started 4 s apart, each exited as a second cluster. With the old node stopped, they
-  started and had their row. The check at a start does not count who answers, as the later one does. This is open.
+  started and had their row. The check at a start did not count who answers, as the later one does.
+  That is [mended](../new-forgotten-folder-stops-a-new-cluster.md).
 - **Two copies of a folder** (49f3fcf9), on three processes. 24 restarts beside a frozen peer, four changes of address and a swap
   of two shut nobody out. Of two running copies exactly one exited, six times in six, and none of 736 commits was lost. But
   in one of the three trials beside a healthy node, it was that node which exited, and not the stray copy. It could be started again.
@@ -121,6 +122,8 @@ Most were attacked by someone who had not written them. Those that were not are 
 
 - Only read, or only their own test was run: a296a49e; be0d9c1e, since no control group could be made; c387fe52, beyond two
   nodes that stayed up under a small `ulimit`; 0a94f7ba, whose bound was not reached.
+- Read by a second person, and run on the case that showed the bug: the last two fixes, for [a forgotten
+  folder](../new-forgotten-folder-stops-a-new-cluster.md) and for [a removed node](../new-removed-node-stays-live.md).
 - Covered by fault runs that were not aimed at them: e98fe3df, 39622167 and 14cc3565 in `verify`.
 - No case reached 1c462b97's bound of 32 MB, or a slow upload under 4bb553dc. The five stories ran only in the simulator.
 - The stalled merge of a045f3e1 was never reached on real processes.
