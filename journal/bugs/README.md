@@ -13,6 +13,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [LOCK TABLE does not wait for INSERTs, and mere locks order no times](new-shared-locks-order-nothing.md) (open)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
+- [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
@@ -310,6 +311,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A routine that filled a large materialized view panicked](new-refresh-in-a-routine-panicked.md)
 - [A transaction could be refused for a crowd after a short wait](new-refused-after-a-short-wait.md)
 - [A `regclass` literal in a default or a view followed the search path of whoever used it](new-regclass-default-follows-the-path.md)
+- [A removed node stayed live for ever, and so did its locks](new-removed-node-stays-live.md)
 - [Renaming an enum's label left an index on its text stale](new-renamed-label-left-an-index-stale.md)
 - [`cert node` changed the owner of a key, and `key new` replaced a link](new-renewed-key-changes-owner.md)
 - [A replica in recovery that replayed a merge took a snapshot, and lost a split](new-replay-stalls-at-a-merge.md)
