@@ -35,10 +35,17 @@ func onePlace(cmd *cobra.Command, args []string) error {
 	return refuseEmpty(cmd, "at", "table", "encryption-key")
 }
 
+// refuseEmpty fails if one of some flags is given as empty, on the command line or in the environment.
 func refuseEmpty(cmd *cobra.Command, flags ...string) error {
 	for _, name := range flags {
-		if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+		flag := cmd.Flags().Lookup(name)
+		value, isSet := os.LookupEnv(variableFor(name))
+		switch {
+		case flag == nil:
+		case flag.Changed && flag.Value.String() == "":
 			return fmt.Errorf("--%s is empty; give it a value, or leave it out", name)
+		case !flag.Changed && isSet && value == "":
+			return fmt.Errorf("%s is empty; give it a value, or unset it", variableFor(name))
 		}
 	}
 	return nil

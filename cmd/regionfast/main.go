@@ -75,7 +75,7 @@ Every flag can also be set in the environment: --data is REGIONFAST_DATA, and so
 // flagsFromEnvironment fills in the flags that the command line left out.
 func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
-		name := "REGIONFAST_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		name := variableFor(f.Name)
 		if value := os.Getenv(name); value != "" && !f.Changed && err == nil {
 			if err = flags.Set(f.Name, value); err != nil {
 				err = fmt.Errorf("%s: %w", name, err)
@@ -83,4 +83,9 @@ func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
+}
+
+// variableFor returns the name of the environment variable that stands for a flag.
+func variableFor(flag string) string {
+	return "REGIONFAST_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }

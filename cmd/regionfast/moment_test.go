@@ -41,3 +41,27 @@ func TestAnEmptyArgumentIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Nor must it when it is passed on through the environment, as in a unit's file or a container's settings.
+func TestAnEmptyVariableIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, c := range []struct{ variable, line string }{
+		{"REGIONFAST_ENCRYPTION_KEY", "start --log-level none"},
+		{"REGIONFAST_ENCRYPTION_KEY", "backup . --host 127.0.0.1:1"},
+		{"REGIONFAST_ENCRYPTION_KEY", "archive . --host 127.0.0.1:1"},
+		{"REGIONFAST_AT", "restore . --host 127.0.0.1:1"},
+		{"REGIONFAST_TABLE", "restore . --host 127.0.0.1:1"},
+	} {
+		t.Run(c.line, func(t *testing.T) {
+			t.Setenv(c.variable, "")
+			if err := execute(t, c.line); err == nil || !strings.Contains(err.Error(), c.variable+" is empty") {
+				t.Errorf("with an empty %s: got %v", c.variable, err)
+			}
+		})
+	}
+	t.Setenv("REGIONFAST_ENCRYPTION_KEY", "")
+	err := execute(t, "start --encryption-key some.key --log-level none")
+	if err == nil || !strings.Contains(err.Error(), "--log-level") {
+		t.Errorf("the command line does not override the variable: %v", err)
+	}
+}

@@ -90,7 +90,8 @@ Most were attacked by someone who had not written them. Those that were not are 
 - `ADD COLUMN` fails with `0A000` if an atomic body has `RETURNING *` of the table, or if the new name would hide a parameter.
 - A writer that has skipped a row with `FOR SHARE SKIP LOCKED` gets `40001` if that row then changes.
 - A domain that is not to have its base's default shows the text `NULL` as its own.
-- An empty `REGIONFAST_ENCRYPTION_KEY` counts as unset, although the empty flag is refused.
+- An empty `REGIONFAST_ENCRYPTION_KEY` counted as unset, although the empty flag was refused. That is
+  [mended](../new-empty-arguments.md).
 
 **A last, short attack** gave each of fifteen fixes one or two cases, by someone who had written none of them.
 
