@@ -3,6 +3,7 @@ package backup
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -40,4 +41,30 @@ func TestLatestDoesNotPassOverADamagedBackupThatMayBeLater(t *testing.T) {
 	damages["a missing file"](a, 30)
 	_, err := a.ChainTo(t.Context(), Moment{})
 	ok(t, err)
+}
+
+// Without its manifest, a backup looks like one that was under way when the cluster was lost. That must not hold up
+// a restore, but neither may go unmentioned.
+func TestLatestNamesALaterBackupThatHasNoManifest(t *testing.T) {
+	a := archiveWithClock(t, 0)
+	loseManifest := func(number, at int) {
+		backedUp(t, a, number, 0, at)
+		ok(t, a.put(t.Context(), folderOf(number)+"x-0.rows", []byte("rows")))
+		ok(t, os.Remove(filepath.Join(a.folder, manifestName(number))))
+	}
+	expect := func(moment Moment, from int, skipped ...int) {
+		t.Helper()
+		chain, err := a.ChainTo(t.Context(), moment)
+		ok(t, err)
+		if got := chain.Manifests[0].Number; got != from || !slices.Equal(chain.Skipped, skipped) {
+			t.Errorf("it starts from backup %d and names %v; want %d and %v", got, chain.Skipped, from, skipped)
+		}
+	}
+	loseManifest(2, 100)
+	expect(Moment{}, 1, 2)
+	expect(Moment{LSN: second(60)}, 1)
+	backedUp(t, a, 3, 0, 200)
+	expect(Moment{}, 3)
+	loseManifest(4, 300)
+	expect(Moment{}, 3, 4)
 }

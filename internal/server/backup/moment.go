@@ -110,8 +110,9 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 			return nil, err
 		}
 	}
+	var skipped []int
 	if moment == (Moment{}) && len(names) > 0 {
-		if err := a.checkNoneLater(ctx, manifests, at); err != nil {
+		if skipped, err = a.checkNoneLater(ctx, manifests, at); err != nil {
 			return nil, err
 		}
 	}
@@ -119,6 +120,7 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 		c, err := a.Chain(ctx, manifests[last].Number) // the archive has stopped, and the backups have gone on
 		if err == nil {
 			c.Moment = manifests[last].Taken
+			c.Skipped = skipped
 		}
 		return c, err
 	}
@@ -131,6 +133,7 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 			c.segments = between(names, m.At, at)
 			c.until = at
 			c.Moment = wall
+			c.Skipped = skipped
 		}
 		return c, err
 	}
@@ -149,7 +152,11 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 }
 
 // checkNoneLater fails if a damaged backup may be later than both the whole ones and the end of the archive.
-func (a *Archive) checkNoneLater(ctx context.Context, whole []*Manifest, end base.Timestamp) error {
+// It returns the later backups that have no manifest. Those are no reason to fail, as a cluster may well be lost in the
+// middle of a backup. But one may also have finished, and have lost its manifest since, so the operator must be told.
+func (a *Archive) checkNoneLater(
+	ctx context.Context, whole []*Manifest, end base.Timestamp,
+) (unfinished []int, _ error) {
 	last := whole[len(whole)-1]
 	numbers, err := a.Numbers(ctx)
 	for _, number := range numbers {
@@ -157,18 +164,22 @@ func (a *Archive) checkNoneLater(ctx context.Context, whole []*Manifest, end bas
 			continue
 		}
 		m, err := a.Manifest(ctx, number)
-		if errors.Is(err, ErrUnfinished) || err == nil && m.At <= max(end, last.At) {
+		if errors.Is(err, ErrUnfinished) {
+			unfinished = append(unfinished, number)
+			continue
+		}
+		if err == nil && m.At <= max(end, last.At) {
 			continue
 		}
 		if err == nil {
 			err = a.CheckPresent(ctx, number) // which passes if it has only just finished
 		}
 		if err != nil {
-			return fmt.Errorf("backup %d may be the latest moment, and cannot be restored (%w); give --at %s for "+
-				"the end of the archive, or --backup %d", number, err, formatLSN(end), last.Number)
+			return nil, fmt.Errorf("backup %d may be the latest moment, and cannot be restored (%w); give --at %s "+
+				"for the end of the archive, or --backup %d", number, err, formatLSN(end), last.Number)
 		}
 	}
-	return err
+	return unfinished, err
 }
 
 // leadsTo reports whether segments follow on from one timestamp up to another without a gap.

@@ -115,8 +115,8 @@ Most were attacked by someone who had not written them. Those that were not are 
   the right sums (739f37ff). 900 postings had their times in order (14c27d62). Of 35 who each held a row for 1.2 s, 18 committed
   and 17 got `53000`, all within 22 s (25a8ee90).
 - **Backups.** `--at latest` met eleven kinds of damage (565bdf12). It refused or restored the latest rows, except that a last
-  backup whose manifest is deleted looks unfinished, and is passed over. A listing that stalled in the middle of its answer
-  failed after 60 s (4bb553dc).
+  backup whose manifest is deleted looks unfinished, and is passed over. It is now
+  [named](../new-latest-passes-over-damaged-backup.md). A listing that stalled in the middle of its answer failed after 60 s (4bb553dc).
 - **Certificates** (46086844). A renewal by root under `umask 077` kept a link, an owner and a mode.
 
 **Not attacked, or not enough.**
