@@ -163,9 +163,10 @@ func (n *node) probe(ctx context.Context, address string, r probeRequest) (reply
 	return reply, n.dialer.Call(ctx, address, probeMethod, r, &reply)
 }
 
-// probeSeeds asks every --join address at once. It leaves out those that do not answer. cutOff says that the
-// network has lost the probe of some other node, which is not so of one that has simply not been started.
-func (n *node) probeSeeds(ctx context.Context, r probeRequest) (replies map[string]probeReply, cutOff bool) {
+// probeSeeds asks every --join address at once. It leaves out those that do not answer. obstacle says why, for
+// one that may be running all the same: the network has lost the probe, or the node has turned it away. Neither is so of
+// a node that has simply not been started.
+func (n *node) probeSeeds(ctx context.Context, r probeRequest) (replies map[string]probeReply, obstacle error) {
 	var (
 		mu sync.Mutex
 		wg sync.WaitGroup
@@ -181,13 +182,14 @@ func (n *node) probeSeeds(ctx context.Context, r probeRequest) (replies map[stri
 				replies[seed] = reply
 			case seed == n.self.Address:
 			case errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded),
-				errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.ENETUNREACH):
-				cutOff = true
+				errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.ENETUNREACH),
+				transport.ReasonOf(err) != "":
+				obstacle = fmt.Errorf("%s: %w", seed, err)
 			}
 		})
 	}
 	wg.Wait()
-	return replies, cutOff
+	return replies, obstacle
 }
 
 // becomeMember gives an empty folder its identity, by founding a cluster or joining one. Its one loop
@@ -328,7 +330,7 @@ func (n *node) clearToFound(ctx context.Context) (unreached []string, err error)
 	if rival != "" {
 		request.Claim = nil
 	}
-	replies, cutOff := n.probeSeeds(ctx, request)
+	replies, obstacle := n.probeSeeds(ctx, request)
 	n.candidate.noteRegion(n.self.Region)
 	for _, seed := range n.cfg.Join {
 		n.candidate.noteRegion(replies[seed].Region)
@@ -344,9 +346,10 @@ func (n *node) clearToFound(ctx context.Context) (unreached []string, err error)
 	if rival != "" {
 		return nil, fmt.Errorf("the cluster is already being initialised at %s; nothing was changed", rival)
 	}
-	if cutOff && 2*len(unreached) >= len(n.cfg.Join) {
-		return nil, fmt.Errorf("this node cannot reach %s in --join, which may be in a cluster already; "+
-			"start them or mend the network, and try again; nothing was changed", strings.Join(unreached, ", "))
+	if obstacle != nil && 2*len(unreached) >= len(n.cfg.Join) {
+		return nil, fmt.Errorf("this node cannot reach %s in --join, which may be in a cluster already (%v); "+
+			"start them, or mend the network or the certificates, and try again; nothing was changed",
+			strings.Join(unreached, ", "), obstacle)
 	}
 	return unreached, ctx.Err()
 }

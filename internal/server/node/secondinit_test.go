@@ -4,10 +4,14 @@ import (
 	"errors"
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"regionfast/internal/check/knownbug"
+	"regionfast/internal/network/certs"
+	"regionfast/internal/network/transport"
+	"regionfast/internal/server/admin"
 )
 
 // emptiedNode starts a node with two other addresses in --join, at which nothing answers. If they are cut off they take
@@ -29,6 +33,36 @@ func TestInitFoundsNothingOnANodeThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	_, err := emptiedNode(t, true).admin().Init(t.Context())
 	fails(t, err, "nothing was changed")
+}
+
+// A script that sets up a machine again may give it other certificates too, or none. The cluster is up, and turns it away.
+func TestInitFoundsNothingOnANodeThatTheOthersTurnAway(t *testing.T) {
+	t.Parallel()
+	secure := func(n *testNode) admin.Client {
+		n.Certs = t.TempDir()
+		ok(t, certs.CreateAuthority(n.Certs, time.Hour))
+		ok(t, certs.CreateNode(n.Certs, n.Certs, []string{n.ip}, time.Hour))
+		ok(t, certs.CreateClient(n.Certs, n.Certs, "admin", time.Hour))
+		keyring, err := certs.LoadClient(n.Certs, "admin")
+		ok(t, err)
+		return admin.Client{Address: n.Listen, Dialer: transport.Dialer{TLS: keyring.Client()}}
+	}
+	for _, hasCerts := range []struct{ member, emptied bool }{{true, true}, {true, false}, {false, true}} {
+		member, emptied := newTestNode(t, "east"), newTestNode(t, "west")
+		operator := emptied.admin()
+		if hasCerts.member {
+			secure(member)
+		}
+		if hasCerts.emptied {
+			operator = secure(emptied)
+		}
+		emptied.Join = []string{member.Listen, emptied.Listen}
+		member.start().awaitReady()
+		emptied.start().awaitHTTP("/health/live")
+		if _, err := operator.Init(t.Context()); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
+			t.Errorf("with certificates at %+v, init gets: %v", hasCerts, err)
+		}
+	}
 }
 
 func TestInitFoundsNothingWhileTheOtherNodesAreDown(t *testing.T) {
