@@ -167,6 +167,9 @@ func (s *Session) start(startup map[string]string) (err error) {
 			return database.ID, nil // with no lease, as for admin: see logIn
 		}
 		if database := s.pin.Snapshot().Database(name); database != nil {
+			if database.UnderC {
+				s.initial.Force("lc_ctype", "C")
+			}
 			return database.ID, nil
 		}
 		return 0, sqlerr.New(sqlerr.InvalidCatalogName, "database %q does not exist", name)

@@ -24,7 +24,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
 - [Rows of a snapshot that a crash broke off keep their space](new-stray-rows-after-a-crash.md) (open)
-- [Letters beyond ASCII have cases even under COLLATE "C"](new-cases-under-the-c-collation.md) (partly fixed)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
 
@@ -312,6 +311,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A transaction could be refused for a crowd after a short wait](new-refused-after-a-short-wait.md)
 - [A `regclass` literal in a default or a view followed the search path of whoever used it](new-regclass-default-follows-the-path.md)
 - [A removed node stayed live for ever, and so did its locks](new-removed-node-stays-live.md)
+- [Letters beyond ASCII had cases even under COLLATE "C"](new-cases-under-the-c-collation.md)
 - [Renaming an enum's label left an index on its text stale](new-renamed-label-left-an-index-stale.md)
 - [`cert node` changed the owner of a key, and `key new` replaced a link](new-renewed-key-changes-owner.md)
 - [A replica in recovery that replayed a merge took a snapshot, and lost a split](new-replay-stalls-at-a-merge.md)

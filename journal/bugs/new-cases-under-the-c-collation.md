@@ -1,23 +1,30 @@
-# Letters beyond ASCII have cases even under COLLATE "C"
+# Letters beyond ASCII had cases even under COLLATE "C"
 
-Status: partly fixed.
+Status: fixed.
 
-**How it showed.** `lower('É' COLLATE "C")` gave `é`, where PostgreSQL leaves `É`. `SHOW lc_ctype` said `C`, although
-`pg_database` and the functions go by `C.UTF-8`.
+**How it showed.** `lower('É' COLLATE "C")` gave `é`, where PostgreSQL leaves `É`. So did `lower` of a column or a domain
+that was declared with `COLLATE "C"`, of a `name`, and of any text in a database with `LC_CTYPE 'C'`. The same went for
+`upper`, `initcap`, ILIKE and regular expressions.
 
-**Cause.** There is one collation. "C" was accepted as a name for it because the two sort alike, and then forgotten.
+**Cause.** There was one collation. "C" was accepted as a name for it because the two sort alike, and then forgotten.
 
-**Fix.** In a query, `lower`, `upper`, `initcap`, ILIKE and `~*` fail with `0A000` if an argument is written with
-`COLLATE "C"` and such a letter comes. The setting is mended.
+**Fix.** The catalog keeps a collation for each column, domain and field, and for each database. The planner derives
+that of an expression by PostgreSQL's rules, through subqueries, views and the arguments of routines
+(`plan/collation.go`). It binds each function that knows letters to its form for that collation. The two forms are
+different functions to the planner, so a query under one never reads an index of the other. A change of a column's
+collation builds its indexes again and tests its `CHECK`s. `pg_attribute` shows the collation, so dumps keep it.
 
-The rest was designed and not built. The catalog would have to keep a collation for each column, domain and database,
-and the planner to carry it through expressions, views and routines. An index that already holds
-`lower(x COLLATE "C")` would then no longer match its rows. Refusing the clause would stop the schemas that use it only
-for its order.
+An older build may have stored the results of `lower(x COLLATE "C")` in an index, a generated column or a partition key,
+or passed rows by a `CHECK`. To heed the clause there would make them disagree with their rows. So a table records
+whether its expressions heed collations. An older one begins to at its next change, unless it has an expression that
+might then give other results. Older builds did not record a column's clause at all, so that cannot be recovered.
+[The changelog](../../CHANGELOG.md) says what to do about both.
 
-**Test.** `cases_under_c.sql` in `sqltest/testdata`; `known/cases_under_c.sql` shows what is left.
+A first fix refused such letters with `0A000`, but only where a query wrote the clause on the argument itself. One
+refusal is left, since Go's regular expressions cannot ignore case for ASCII alone inside brackets: `x ~* '[é]'`.
 
-**Cost.** None.
+**Test.** `cases_under_c.sql` in `sqltest/testdata`, `TestAnIndexFromBeforeCollationsGoesOnMatchingItsRows` and
+`TestOnlyASCIIHasCasesInADatabaseWhoseCtypeIsC`.
 
-**Known issue.** `COLLATE "C"` on a column or inside a definition, and `LC_CTYPE 'C'`, are accepted and change nothing.
-So `lower`, `upper`, ILIKE and regular expressions take `É` and `é` for one letter there, and PostgreSQL does not.
+**Cost.** An older build would misread the new catalog, so the node protocol is 21, the disk format 13 and that of
+backups 8. Older folders and backups are still read.

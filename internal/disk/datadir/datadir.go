@@ -30,7 +30,7 @@ import (
 // served keeps its own, so that an upgrade can be undone.
 // A test in package lint says when to raise them.
 const (
-	NewestFormat = 12
+	NewestFormat = 13
 	OldestFormat = 11
 )
 

@@ -145,7 +145,11 @@ func typeOf(c *catalog.Column) string {
 func definitionOf(t *catalog.Table) string {
 	var parts, key []string
 	for _, c := range t.Columns {
-		parts = append(parts, catalog.QuoteAlways(c.Name)+" "+typeOf(c))
+		part := catalog.QuoteAlways(c.Name) + " " + typeOf(c)
+		if c.Collation == types.CCollation {
+			part += ` COLLATE "C"`
+		}
+		parts = append(parts, part)
 	}
 	for _, part := range t.Primary.Keys {
 		key = append(key, catalog.QuoteAlways(t.Column(part.Column).Name))

@@ -37,6 +37,7 @@ type Func struct {
 	// CalledOnNull is false for a strict function, which must not see a NULL argument: Eval's result is
 	// then NULL, Rows has none, and an Accumulator skips the row. Call, Open and Accumulate see to that.
 	CalledOnNull bool
+	IsUnderC     bool // it is called under the collation "C": see UnderC
 
 	Eval      Scalar
 	Aggregate func() Accumulator

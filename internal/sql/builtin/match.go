@@ -23,7 +23,7 @@ func init() {
 	}
 	matcher("~~", func(env *env, s, p string) (bool, error) { return pattern.Like(s, p, env.Interrupted) })
 	matcher("~~*", func(env *env, s, p string) (bool, error) {
-		return pattern.Like(strings.ToLower(s), strings.ToLower(p), env.Interrupted)
+		return pattern.Like(lower(env, s), lower(env, p), env.Interrupted)
 	})
 	matcher("~", func(env *env, s, p string) (bool, error) { return regexpLike(env, s, p, "") })
 	matcher("~*", func(env *env, s, p string) (bool, error) { return regexpLike(env, s, p, "i") })
@@ -56,7 +56,7 @@ func defineRegexpFunctions() {
 		return boolean.result(regexpLike(env, a[0].Str(), a[1].Str(), a[2].Str()))
 	}).withDefaults(noFlags)
 	define("regexp_match", three, textArray.Type, func(env *env, a []value) (value, error) {
-		re, err := compileOnce(a[0].Str(), a[1].Str(), a[2].Str())
+		re, err := compileOnce(env, a[0].Str(), a[1].Str(), a[2].Str())
 		if err != nil {
 			return null, err
 		}
@@ -87,11 +87,11 @@ func defineRegexpFunctions() {
 }
 
 // compileOnce is for the functions to which "every match" means nothing.
-func compileOnce(s, p, flags string) (*pattern.Regexp, error) {
+func compileOnce(env *env, s, p, flags string) (*pattern.Regexp, error) {
 	if strings.Contains(flags, "g") {
 		return nil, errGlobal()
 	}
-	return pattern.Compile(s, p, flags)
+	return pattern.Compile(s, p, flags, onlyASCII(env))
 }
 
 func errGlobal() error { return invalid(`this function does not support the "global" option`) }
@@ -100,12 +100,12 @@ func regexpLike(env *env, s, p, flags string) (bool, error) {
 	if strings.Contains(flags, "g") {
 		return false, errGlobal()
 	}
-	return pattern.Match(s, p, flags, env.Interrupted)
+	return pattern.Match(s, p, flags, onlyASCII(env), env.Interrupted)
 }
 
 // findAll returns the positions of the first match and its groups, or with the flag g those of all.
 func findAll(env *env, s, p, flags string) (matches [][]int, _ error) {
-	re, err := pattern.Compile(s, p, flags)
+	re, err := pattern.Compile(s, p, flags, onlyASCII(env))
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +192,7 @@ func replaceMatches(env *env, s, replacement string, matches [][]int) (string, e
 }
 
 func regexpSplit(env *env, s, p, flags string) (parts []value, _ error) {
-	if _, err := compileOnce(s, p, flags); err != nil {
+	if _, err := compileOnce(env, s, p, flags); err != nil {
 		return nil, err
 	}
 	matches, err := findAll(env, s, p, flags+"g")

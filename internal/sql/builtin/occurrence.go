@@ -64,7 +64,7 @@ func badParameter(name string, v value) error {
 func matchesFrom(env *env, in, pattern, start, flags value) ([][]int, error) {
 	if start.Int() < 1 {
 		return nil, badParameter("start", start)
-	} else if _, err := compileOnce("", pattern.Str(), flags.Str()); err != nil {
+	} else if _, err := compileOnce(env, "", pattern.Str(), flags.Str()); err != nil {
 		return nil, err
 	}
 	if start.Int() > 1 && looksBack.MatchString(pattern.Str()) {

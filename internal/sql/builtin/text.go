@@ -110,9 +110,11 @@ func init() {
 	pure1("char_length character_length", text, int4, characters.count)
 	pure1("length char_length character_length", padded, int4, func(s string) int64 { return characters.count(strings.TrimRight(s, " ")) })
 	pure1("octet_length", padded, int4, octets.count)
-	pure1("lower", text, text, strings.ToLower)
-	pure1("upper", text, text, strings.ToUpper)
-	pure1("initcap", text, text, initcap)
+	for name, change := range map[string]func(*env, string) string{"lower": lower, "upper": upper, "initcap": initcap} {
+		define(name, of(types.Text), types.Text, func(env *env, a []value) (value, error) {
+			return text.put(change(env, a[0].Str()))
+		})
+	}
 	pure1("reverse", text, text, func(s string) string {
 		runes := []rune(s)
 		slices.Reverse(runes)
@@ -178,9 +180,13 @@ func trimmer(plain func(s, set string) string, by func(string, func(rune) bool) 
 	}
 }
 
-func initcap(s string) string {
+func initcap(env *env, s string) string {
 	inWord := false
 	return strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII && onlyASCII(env) {
+			inWord = false
+			return r
+		}
 		convert := unicode.ToUpper
 		if inWord {
 			convert = unicode.ToLower

@@ -52,6 +52,7 @@ func (m *Meta) OwnerID() ID { return cmp.Or(m.Owner, OwnerRole) }
 type Database struct {
 	Meta
 	Publications []*Publication `json:",omitempty"`
+	UnderC       bool           `json:",omitempty"` // its LC_CTYPE is C
 }
 
 // Schema holds tables and types.
@@ -89,6 +90,9 @@ type Table struct {
 	StrayFields bool `json:",omitempty"`
 	// Doubted says that after an unsafe recovery rows may break NOT NULL, their types or the bounds of their partition.
 	Doubted bool `json:",omitempty"`
+	// Collates says that the expressions of its definition heed collations. Those of older versions did not, and rows
+	// and indexes may have been stored by their results.
+	Collates bool `json:",omitempty"`
 
 	Space           uint32            `json:",omitempty"` // numbers the table's part of the key space
 	LastIndex       uint32            `json:",omitempty"` // the highest Index.Number ever used
@@ -163,6 +167,8 @@ type Column struct {
 	Domain  ID          `json:",omitempty"` // whose base type Type is
 	NotNull bool        `json:",omitempty"`
 	Comment string      `json:",omitempty"`
+	// Collation is its own or its domain's. It may be none, so read it with Collated.
+	Collation types.Collation `json:",omitempty"`
 
 	// At most one of Default, Sequence and Generated gives the column its value.
 	Default   string   `json:",omitempty"`
@@ -207,6 +213,9 @@ func (t *Table) SteadyColumns(slots []Slot) []row.Column {
 
 // DeclaredType returns the OID of the column's domain, or else of its type.
 func (c *Column) DeclaredType() types.OID { return cmp.Or(c.Domain, c.TypeOID) }
+
+// Collated returns the collation of the column's values.
+func (c *Column) Collated() types.Collation { return cmp.Or(c.Collation, c.Type.Collation()) }
 
 // SetType sets the three fields that say what the column's type is.
 func (c *Column) SetType(t *types.Type) { c.Type, c.TypeOID, c.TypeMod = t, t.Declared(), t.Mod }

@@ -244,7 +244,7 @@ func (t *Table) link(s *Snapshot) {
 	}
 	fields := make([]types.Field, len(t.Columns))
 	for i, c := range t.Columns {
-		fields[i] = types.Field{Name: c.Name, Type: c.Type, Domain: c.Domain}
+		fields[i] = types.Field{Name: c.Name, Type: c.Type, Domain: c.Domain, Collation: c.Collation}
 	}
 	t.rowType = types.NewRow(t.ID, fields)
 	if t.Kind == Composite {

@@ -31,6 +31,7 @@ type Routine struct {
 	Generic        *Routine    `json:"-"`
 	ConcreteResult *types.Type `json:"-"`
 	ResultDomain   ID          `json:"-"` // whose base type ConcreteResult is
+	UnderC         bool        `json:"-"` // it is a copy for a call whose arguments have the collation "C"
 	// Compiled is where package routine keeps what it has made of Body.
 	Compiled *atomic.Value `json:"-"`
 }

@@ -467,6 +467,7 @@ func (d *change) alterType(t *catalog.Table, c *catalog.Column, def *pg.ColumnDe
 		}
 		c.SetType(to)
 		c.Domain = d.domainOf(def)
+		c.Collation = d.collationOf(def, to)
 	})
 	if c.Identity != 0 {
 		d.setSequence(c.Sequence, nil, identityType(to))
@@ -582,7 +583,9 @@ func (d *change) checkRetyped(r *retyping, t *catalog.Table) {
 			}
 			was, _ := plan.Define(d.Scope(), r.old, parseExpr(*text), "a definition", nil)
 			wider := from.IsInteger() && !from.Is(t.Column(id).Type)
-			if _, converts := r.using[id]; !converts && (wider && is.OfWidth || !slices.Equal(was.Routines, is.Routines)) {
+			differs := wider && is.OfWidth || !slices.Equal(was.Routines, is.Routines) ||
+				r.old.Column(id).Collated() != t.Column(id).Collated()
+			if _, converts := r.using[id]; !converts && differs {
 				r.using[id] = nil
 			}
 		}

@@ -42,6 +42,7 @@ func (d *change) inheritColumn(table catalog.ID, parent *catalog.Table, model *c
 		appendColumn(t, model.Name, model.Type)
 		c := columnOf(t, model.Name)
 		c.Domain = model.Domain
+		c.Collation = model.Collation
 		c.NotNull = model.NotNull
 		c.Default = byDefault
 		c.Generated = generated

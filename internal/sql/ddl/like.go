@@ -41,6 +41,7 @@ func (d *change) likeColumns(table catalog.ID, like *pg.TableLikeClause) {
 			c := columnOf(t, from.Name)
 			c.NotNull = from.NotNull
 			c.Domain = from.Domain
+			c.Collation = from.Collation
 			if like.Options&likeDefaults != 0 && from.Identity == 0 {
 				c.Default = from.Default
 				c.Sequence = from.Sequence

@@ -37,6 +37,7 @@ func (d *change) defineView(query *pg.Node, names []string) *catalog.Table {
 		}
 		appendColumn(view, c.Name, storable(c.Type, c.Name))
 		view.Columns[i].Domain = c.Domain
+		view.Columns[i].Collation = c.Collation
 	}
 	return view
 }
@@ -299,12 +300,14 @@ var databaseOptions = map[string][]string{
 func (d *change) createDatabase(s *pg.CreatedbStmt) {
 	var owner catalog.ID
 	copiesTemplate1 := true
+	given := map[string]string{}
 	for _, n := range s.Options {
 		if def := n.GetDefElem(); def.Defname == "owner" && def.Arg != nil {
 			owner = d.role(&pg.RoleSpec{Roletype: pg.RoleSpecType_ROLESPEC_CSTRING, Rolename: optionText(def.Arg)})
 		} else {
 			value := def.Arg.GetString_().GetSval()
 			refuse(def.Arg != nil && !slices.Contains(databaseOptions[def.Defname], strings.ToLower(value)), "CREATE DATABASE with "+def.Defname+" "+value)
+			given[def.Defname] = strings.ToLower(value)
 			if def.Defname == "template" && strings.EqualFold(value, "template0") {
 				copiesTemplate1 = false
 			}
@@ -318,6 +321,8 @@ func (d *change) createDatabase(s *pg.CreatedbStmt) {
 			WithHint("Add TEMPLATE template0, or drop what was made in template1."))
 	}
 	database := &catalog.Database{Meta: catalog.Meta{ID: d.newID(), Name: s.Dbname, Owner: owner}}
+	ctype := cmp.Or(given["lc_ctype"], given["locale"])
+	database.UnderC = ctype == "c" || ctype == "posix"
 	d.put(database)
 	d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: database.ID, Name: "public", Comment: "standard public schema"}})
 }

@@ -142,6 +142,8 @@ func (d *change) checkLikeParent(t, parent *catalog.Table) {
 		switch c := columnOf(t, model.Name); {
 		case c.TypeOID != model.TypeOID || c.TypeMod != model.TypeMod || c.Domain != model.Domain:
 			fail(sqlerr.DatatypeMismatch, "child table %q has different type for column %q", t.Name, c.Name)
+		case c.Collated() != model.Collated():
+			fail(sqlerr.CollationMismatch, "child table %q has different collation for column %q", t.Name, c.Name)
 		case model.NotNull && !c.NotNull:
 			fail(sqlerr.DatatypeMismatch, "column %q in child table must be marked NOT NULL", c.Name)
 		case model.Generated != "" && c.Generated != d.textFor(t, parent, model.Generated):

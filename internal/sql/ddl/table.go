@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -122,6 +123,7 @@ func (d *change) newColumn(table catalog.ID, def *pg.ColumnDef) {
 	d.edit(table, func(table *catalog.Table) {
 		appendColumn(table, def.Colname, t)
 		columnOf(table, def.Colname).Domain = d.domainOf(def)
+		columnOf(table, def.Colname).Collation = d.collationOf(def, t)
 	})
 }
 
@@ -131,6 +133,37 @@ func (d *change) domainOf(def *pg.ColumnDef) catalog.ID {
 		return oid
 	}
 	return 0
+}
+
+// collationOf returns the collation that a column of a type is declared with, or else that of its domain, if any.
+func (d *change) collationOf(def *pg.ColumnDef, t *types.Type) types.Collation {
+	if def.CollClause != nil {
+		if t.Collation() == types.NoCollation {
+			fail(sqlerr.DatatypeMismatch, "collations are not supported by type %s", t.Plain())
+		}
+		return plan.NamedCollation(def.CollClause).Implicit()
+	}
+	if domain := d.table(d.domainOf(def)); domain != nil {
+		return domain.Columns[0].Collation
+	}
+	return types.NoCollation
+}
+
+// hasUncollatedResults reports whether a table is from a version that ignored collations, and has an expression that
+// might give other results if it heeded them now.
+func hasUncollatedResults(t *catalog.Table) bool {
+	if t.Collates {
+		return false
+	}
+	hasName := slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool { return holdsName(c.Type) })
+	return slices.ContainsFunc(expressions(t), func(e expression) bool {
+		return hasName || strings.Contains(*e.text, " COLLATE ") || strings.Contains(*e.text, "::name")
+	})
+}
+
+func holdsName(t *types.Type) bool {
+	t = cmp.Or(t.Elem, t)
+	return t.Is(types.Name) || slices.ContainsFunc(t.Fields, func(f types.Field) bool { return holdsName(f.Type) })
 }
 
 func appendColumn(table *catalog.Table, name string, t *types.Type) {
@@ -319,6 +352,7 @@ func (d *change) createTableAs(s *pg.CreateTableAsStmt, o plan.Options) (tag str
 			}
 			appendColumn(t, c.Name, storable(c.Type, c.Name))
 			t.Columns[i].Domain = c.Domain
+			t.Columns[i].Collation = c.Collation
 		}
 	})
 	if s.Into.SkipData {

@@ -25,6 +25,7 @@ func (d *change) newType(names []string, kind catalog.Kind, columns ...*pg.Colum
 	for _, def := range columns {
 		appendColumn(t, def.Colname, d.columnType(def))
 		columnOf(t, def.Colname).Domain = d.domainOf(def)
+		columnOf(t, def.Colname).Collation = d.collationOf(def, columnOf(t, def.Colname).Type)
 	}
 	d.put(t)
 	return t.ID

@@ -130,12 +130,13 @@ const ForUpdate = "SELECT FOR UPDATE"
 
 // Output is a column of a result.
 type Output struct {
-	Name   string
-	Type   *types.Type
-	Slot   Slot
-	Table  catalog.ID // with Column: where it comes from, if it is a plain column
-	Column row.Column
-	Domain catalog.ID // as in Expr
+	Name      string
+	Type      *types.Type
+	Slot      Slot
+	Table     catalog.ID // with Column: where it comes from, if it is a plain column
+	Column    row.Column
+	Domain    catalog.ID      // as in Expr
+	Collation types.Collation // never an explicit one
 }
 
 // Session is what a running plan needs of its session.

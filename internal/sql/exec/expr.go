@@ -43,6 +43,8 @@ type Expr struct {
 	Op Op
 	// Clearance is one more than the number of Barriers that it was written behind, or 0 if the planner has not noted it.
 	Clearance uint8
+	// Collation, if there is one, overrides those of Args. Only binding reads it.
+	Collation types.Collation
 	Slot      Slot
 	Type      *types.Type
 	Args      []*Expr

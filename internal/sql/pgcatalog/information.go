@@ -113,6 +113,7 @@ func columns(s scope, add func(fields)) {
 			}
 			s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name)
 			describeType(f, c.Type)
+			s.describeCollation(f, c)
 			if c.Domain != 0 {
 				s.named(f, "domain", s.table(c.Domain).Parent, s.table(c.Domain).Name)
 			}
@@ -130,8 +131,15 @@ func domains(s scope, add func(fields)) {
 		c := t.Columns[0]
 		f := s.named(fields{"domain_default": when(hasDefault(c), s.defaultExpression(t, c))}, "domain", t.Parent, t.Name)
 		describeType(f, c.Type)
+		s.describeCollation(f, c)
 		f["dtd_identifier"] = "1"
 		add(s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name))
+	}
+}
+
+func (s scope) describeCollation(f fields, c *catalog.Column) {
+	if c.Collated() == types.CCollation {
+		s.named(f, "collation", catalog.PgCatalog, "C")
 	}
 }
 

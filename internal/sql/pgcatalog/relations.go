@@ -35,7 +35,8 @@ func pgDatabase(s scope, add func(fields)) {
 	for _, d := range catalog.All[*catalog.Database](s.Snapshot) {
 		add(fields{"oid": d.ID, "datname": d.Name, "datdba": d.OwnerID(), "encoding": utf8Encoding, "datlocprovider": "c",
 			"datistemplate": d.ID == catalog.TemplateDatabase,
-			"datallowconn":  true, "datconnlimit": -1, "dattablespace": defaultTablespace, "datcollate": "C", "datctype": "C.UTF-8"})
+			"datallowconn":  true, "datconnlimit": -1, "dattablespace": defaultTablespace, "datcollate": "C",
+			"datctype": choose(d.UnderC, "C", "C.UTF-8")})
 	}
 }
 
@@ -121,7 +122,7 @@ func indexColumns(x *catalog.Index) []row.Column {
 func attribute(relation catalog.ID, number int, c *catalog.Column) fields {
 	return fields{"attrelid": relation, "attnum": number, "attname": c.Name, "atttypid": c.DeclaredType(), "atttypmod": declaredMod(c),
 		"attlen": c.Type.Size, "attndims": choose(c.Type.Elem != nil, 1, 0), "attbyval": byValue(c.Type), "attalign": alignment(c.Type),
-		"attstorage": storage(c.Type), "attcollation": collation(c.Type), "attstattarget": -1, "attcacheoff": -1, "attislocal": true}
+		"attstorage": storage(c.Type), "attcollation": collationOIDs[c.Collated()], "attstattarget": -1, "attcacheoff": -1, "attislocal": true}
 }
 
 func hasDefault(c *catalog.Column) bool {
@@ -200,7 +201,7 @@ func pgIndex(s scope, add func(fields)) {
 					expressions = append(expressions, key.Expr)
 					collations = append(collations, 0)
 				} else {
-					collations = append(collations, collation(t.Column(key.Column).Type))
+					collations = append(collations, collationOIDs[t.Column(key.Column).Collated()])
 				}
 			}
 			add(fields{"indexrelid": x.ID, "indisreplident": t.IdentityIndex == x.ID,

@@ -29,15 +29,7 @@ func storage(t *types.Type) string {
 	return choose(t.Size != -1, "p", choose(t.Is(types.Numeric), "m", "x"))
 }
 
-func collation(t *types.Type) int {
-	switch {
-	case t.Elem != nil:
-		return collation(t.Elem)
-	case t.Is(types.Name):
-		return cCollation
-	}
-	return choose(t.Category == types.CategoryString, defaultCollation, 0)
-}
+var collationOIDs = map[types.Collation]int{types.DefaultCollation: defaultCollation, types.CCollation: cCollation}
 
 func pgCollation(_ scope, add func(fields)) {
 	for _, c := range []fields{
@@ -64,6 +56,7 @@ func pgType(s scope, add func(fields)) {
 			c := t.Columns[0]
 			text := when(hasDefault(c), s.defaultExpression(t, c))
 			maps.Copy(f, fields{"typtype": "d", "typbasetype": c.DeclaredType(), "typtypmod": declaredMod(c), "typnotnull": c.NotNull, "typdefault": text, "typdefaultbin": text})
+			f["typcollation"] = collationOIDs[c.Collated()]
 		} else {
 			maps.Copy(f, fields{"typtype": "c", "typcategory": "C", "typrelid": t.ID})
 		}
@@ -88,7 +81,7 @@ func declaredMod(c *catalog.Column) int32 { return choose(c.Domain != 0, -1, c.T
 func typeRow(t *types.Type, definer *catalog.Meta) fields {
 	f := fields{"oid": t.OID, "typname": t.Name, "typnamespace": definer.Parent, "typowner": definer.OwnerID(), "typlen": t.Size, "typbyval": byValue(t),
 		"typtype": "b", "typcategory": string(rune(t.Category)), "typispreferred": t.Preferred, "typisdefined": true, "typdelim": ",",
-		"typalign": alignment(t), "typstorage": storage(t), "typtypmod": -1, "typcollation": collation(t)}
+		"typalign": alignment(t), "typstorage": storage(t), "typtypmod": -1, "typcollation": collationOIDs[t.Collation()]}
 	switch t.Category {
 	case types.CategoryEnum:
 		f["typtype"] = "e"

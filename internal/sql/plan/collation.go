@@ -1,19 +1,20 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
-	"strings"
-	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
-// The one collation that there is sorts by bytes, and knows the cases of all letters. PostgreSQL's "C" sorts alike, but
-// only its letters of ASCII have cases.
+// All collations sort by bytes, so one matters only to the functions that know letters, such as lower. Each call of
+// those is bound to its form for the collation of its arguments, which is derived as in PostgreSQL's parse_collate.c.
+// After binding, nothing needs to know.
 
 // CheckCollation accepts the names of the collations that sort by bytes.
 func CheckCollation(names []*pg.Node) error {
@@ -26,30 +27,87 @@ func CheckCollation(names []*pg.Node) error {
 	return nil
 }
 
-// caseFunctions change or ignore the case of letters.
-var caseFunctions = []string{"lower", "upper", "initcap", "~~*", "!~~*", "~*", "!~*"}
-
-// asksForC reports whether an argument is written with COLLATE "C", or a collation like it.
-func asksForC(arg *pg.Node) bool {
-	names := Strings(arg.GetCollateClause().GetCollname())
-	return len(names) > 0 && names[len(names)-1] != "default"
+// NamedCollation returns what a COLLATE clause asks for, given that CheckCollation has accepted it.
+func NamedCollation(clause *pg.CollateClause) types.Collation {
+	if names := Strings(clause.Collname); names[len(names)-1] == "default" {
+		return types.ExplicitDefault
+	}
+	return types.ExplicitC
 }
 
-// collatedCall is call, given how the arguments were written. Under COLLATE "C", a function of cases refuses the letters
-// that PostgreSQL would leave alone. In a definition it does not, since rows may have been stored with its results.
-func (b *builder) collatedCall(f *builtin.Func, args []*expr, written []*pg.Node, location int32) *expr {
-	if !slices.ContainsFunc(written, asksForC) || !slices.Contains(caseFunctions, f.Name) || b.definitionDepth > 0 {
-		return b.call(f, args, location)
+// collationOf derives the collation of an expression.
+func collationOf(e *expr) types.Collation {
+	switch {
+	case e.Type.Collation() == types.NoCollation && e.Type != types.Unknown:
+		return types.NoCollation
+	case e.Collation != types.NoCollation:
+		return e.Collation
 	}
-	hasCaseBeyondASCII := func(v types.Value) bool {
-		return strings.ContainsFunc(v.Str(), func(r rune) bool { return r > unicode.MaxASCII && unicode.SimpleFold(r) != r })
+	inputs := e.Args
+	switch e.Op {
+	case exec.Let:
+		inputs = e.Args[1:]
+	case exec.Element, exec.Slice:
+		inputs = e.Args[:1]
 	}
-	guarded := *f
-	guarded.Eval = func(env *types.Env, values []types.Value) (types.Value, error) {
-		if slices.ContainsFunc(values, hasCaseBeyondASCII) {
-			return types.Null, sqlerr.Unsupported(`the case of a letter beyond ASCII under COLLATE "C"`)
-		}
-		return f.Eval(env, values)
+	return cmp.Or(commonCollation(inputs...), e.Type.Collation())
+}
+
+func commonCollation(exprs ...*expr) (common types.Collation) {
+	for _, e := range exprs {
+		common = max(common, collationOf(e))
 	}
-	return b.call(&guarded, args, location)
+	return common
+}
+
+// collated returns e with a collation. For NoCollation, it keeps its own.
+func collated(e *expr, c types.Collation) *expr {
+	if c == types.NoCollation || c == e.Collation {
+		return e
+	}
+	copied := *e
+	copied.Collation = c
+	return &copied
+}
+
+// standIn returns a slot that holds the value of e.
+func standIn(at slot, e *expr) *expr {
+	held := slotExpr(at, e.Type)
+	held.Collation = collationOf(e)
+	return held
+}
+
+// domainCollation returns the collation that a domain forces on its values, if it is a domain and does.
+func (b *builder) domainCollation(oid types.OID) types.Collation {
+	if b.Scope.IfDomain(oid) == 0 {
+		return types.NoCollation
+	}
+	if value := b.Scope.Domain(oid).Columns[0]; value.Collated() == types.CCollation {
+		return types.CCollation
+	}
+	return types.NoCollation
+}
+
+// areUnderC reports whether only the letters of ASCII have cases in a call with these arguments.
+func (b *builder) areUnderC(args []*expr) bool {
+	if b.ignoresCollations {
+		return false
+	}
+	if commonCollation(args...).Implicit() == types.CCollation {
+		return true
+	}
+	database := catalog.Get[*catalog.Database](b.Scope.Snapshot, b.Scope.DatabaseID)
+	return database != nil && database.UnderC
+}
+
+// forArguments returns a routine whose parameters and variables have the collation of a call's arguments. A body with
+// BEGIN ATOMIC keeps the collations that it had when it was made.
+func (b *builder) forArguments(r *catalog.Routine, args []*expr) *catalog.Routine {
+	if r.Atomic || b.ignoresCollations || commonCollation(args...).Implicit() != types.CCollation {
+		return r
+	}
+	instance := *r
+	instance.Generic = generic(r)
+	instance.UnderC = true
+	return &instance
 }

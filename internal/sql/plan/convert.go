@@ -24,6 +24,7 @@ func relabel(e *expr, t *types.Type) *expr {
 		copied := *e
 		copied.Type = t
 		copied.Domain = 0
+		copied.Collation = collationOf(e)
 		return &copied
 	}
 	return &expr{Op: exec.Convert, Type: t, Args: []*expr{e}}
@@ -130,7 +131,9 @@ func (b *builder) fold(e *expr) *expr {
 		return e
 	}
 	b.spend(v.Size())
-	return constant(e.Type, v)
+	folded := constant(e.Type, v)
+	folded.Collation = collationOf(e)
+	return folded
 }
 
 // known makes text of what has no type.
@@ -212,7 +215,7 @@ func typesOf(exprs []*expr) []*types.Type {
 
 func (s site) typeCast(n *pg.TypeCast) *expr {
 	t, oid := s.namedType(n.TypeName)
-	return s.declaredAs(s.newRowOf(s.castTo(n.Arg, t, n.Location), oid), oid)
+	return collated(s.declaredAs(s.newRowOf(s.castTo(n.Arg, t, n.Location), oid), oid), s.domainCollation(oid))
 }
 
 // TypeAndOID is Type, with the OID of what is named. For a domain or a table, that is not the OID of its values' type.

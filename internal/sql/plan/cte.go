@@ -51,7 +51,7 @@ func (b *builder) inputCTE(name string, fields []types.Field) *cte {
 	c.Cache = 0
 	c.kept = true
 	for _, field := range fields {
-		c.columns = append(c.columns, &column{name: field.Name, typ: field.Type})
+		c.columns = append(c.columns, &column{name: field.Name, typ: field.Type, collation: field.Collation})
 	}
 	return c
 }
@@ -246,6 +246,7 @@ func (b *builder) alignSides(name string, left, right *query) *query {
 	for i, c := range left.outputs {
 		q.outputs = append(q.outputs, &column{name: c.name, typ: b.common(name, c.typ, right.outputs[i].typ), slot: b.newSlot()})
 		q.outputs[i].domain = commonDomain(c.ref(), right.outputs[i].ref())
+		q.outputs[i].collation = max(c.collation, right.outputs[i].collation)
 	}
 	for _, side := range []*query{left, right} {
 		project := &exec.Project{Input: side.root}

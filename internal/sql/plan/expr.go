@@ -107,7 +107,7 @@ func (s site) exprByKind(n *pg.Node) *expr {
 		return s.grouping(n.GroupingFunc)
 	case *pg.Node_CollateClause:
 		s.check(n.CollateClause.Location, CheckCollation(n.CollateClause.Collname))
-		return s.expr(n.CollateClause.Arg)
+		return collated(s.expr(n.CollateClause.Arg), NamedCollation(n.CollateClause))
 	case *pg.Node_SetToDefault:
 		s.fail(n.SetToDefault.Location, sqlerr.SyntaxError, "DEFAULT is not allowed in this context")
 	}
@@ -157,7 +157,9 @@ func (b *builder) paramAt(i int) *expr {
 	e := &expr{Op: exec.Param, Slot: slot(i), Type: b.Params[i]}
 	if i < len(b.Domains) {
 		e.Domain = b.Domains[i]
+		e.Collation = b.domainCollation(e.Domain)
 	}
+	e.Collation = cmp.Or(b.Collation, e.Collation)
 	return e
 }
 
@@ -184,7 +186,7 @@ func (b *builder) reuse(e *expr, body func(*expr) *expr) *expr {
 	if !e.Contains(func(*expr) bool { size++; return size > 8 }) && !hasSubquery(e) && !volatile(e) {
 		return body(e)
 	}
-	held := slotExpr(b.newSlot(), e.Type)
+	held := standIn(b.newSlot(), e)
 	result := body(held)
 	return &expr{Op: exec.Let, Slot: held.Slot, Type: result.Type, Domain: result.Domain, Args: []*expr{e, result}}
 }
@@ -318,6 +320,7 @@ func (b *builder) record(items []*expr) *expr {
 	for i := range items {
 		items[i] = b.known(items[i])
 		fields[i] = types.Field{Name: "f" + itoa(i+1), Type: items[i].Type, Domain: items[i].Domain}
+		fields[i].Collation = collationOf(items[i]).Implicit()
 	}
 	return &expr{Op: exec.List, Type: types.NewRecord(fields), Args: items}
 }
@@ -325,10 +328,11 @@ func (b *builder) record(items []*expr) *expr {
 func fieldOf(record *expr, i int) *expr {
 	field := record.Type.Fields[i]
 	if record.Op == exec.List {
-		return inDomain(record.Args[i], field.Domain)
+		return collated(inDomain(record.Args[i], field.Domain), cmp.Or(field.Collation, field.Type.Collation()))
 	}
 	position := constant(types.Int4, types.NewInt(int64(i+1)))
-	return &expr{Op: exec.Element, Type: field.Type, Domain: field.Domain, Args: []*expr{record, position}}
+	return &expr{Op: exec.Element, Type: field.Type, Domain: field.Domain, Collation: field.Collation,
+		Args: []*expr{record, position}}
 }
 
 // indirection binds subscripts and field names.

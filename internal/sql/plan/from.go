@@ -184,6 +184,7 @@ func (b *builder) viewRelation(view *catalog.Table) (node, *relation) {
 	r.rowOf = view.ID
 	for i, output := range q.outputs {
 		c := &column{name: output.name, typ: output.typ, domain: output.domain, slot: output.slot, table: view.ID, id: 1}
+		c.collation = output.collation.Implicit()
 		if i > 0 {
 			c.id = r.columns[i-1].id + 1
 		}
@@ -243,6 +244,7 @@ func (b *builder) functionItem(f *pg.RangeFunction, lateral *scope) item {
 			expand.Calls = append(expand.Calls, exec.SetCall{Call: call, Slots: slots})
 			for i, field := range fields {
 				r.columns = append(r.columns, &column{name: field.Name, typ: field.Type, slot: slots[i]})
+				r.columns[len(r.columns)-1].collation = collationOf(call)
 			}
 			if len(fields) == 1 {
 				r.columns[len(r.columns)-1].domain = call.Domain
@@ -317,7 +319,12 @@ func (s site) definedCall(n *pg.Node, columns []*pg.Node) *expr {
 	for _, c := range columns {
 		t, oid := s.namedType(c.GetColumnDef().TypeName)
 		s.refuse(s.Scope.HasDomain(oid), "a domain in a column definition list")
-		fields = append(fields, types.Field{Name: c.GetColumnDef().Colname, Type: t})
+		field := types.Field{Name: c.GetColumnDef().Colname, Type: t}
+		if clause := c.GetColumnDef().CollClause; clause != nil {
+			s.check(clause.Location, CheckCollation(clause.Collname))
+			field.Collation = NamedCollation(clause).Implicit()
+		}
+		fields = append(fields, field)
 	}
 	row := types.NewRecord(fields)
 	name := ColumnName(n)
@@ -454,6 +461,7 @@ func (b *builder) using(j *pg.JoinExpr, join *exec.Join, left, right item, resul
 		}
 		c.name = name
 		c.domain = domain
+		c.collation = collationOf(value)
 		merged = append(merged, c)
 		result.columns = slices.DeleteFunc(slices.Clone(result.columns), func(c *column) bool { return c == l || c == r })
 	}
@@ -467,7 +475,7 @@ func hasType(c *column, t *types.Type) bool { return c.typ.Is(t) && c.typ.Mod ==
 
 // projected adds an expression to a projection, and returns its column.
 func (b *builder) projected(p *exec.Project, e *expr) *column {
-	c := &column{typ: e.Type, domain: e.Domain, slot: b.newSlot()}
+	c := &column{typ: e.Type, domain: e.Domain, collation: collationOf(e), slot: b.newSlot()}
 	p.Exprs = append(p.Exprs, e)
 	p.Slots = append(p.Slots, c.slot)
 	return c

@@ -88,7 +88,7 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		oid := constant(f.Result, types.NewInt(int64(namedType(args[0]))))
 		return s.plainCall(n, &expr{Op: exec.Let, Slot: s.newSlot(), Type: f.Result, Args: []*expr{args[0], oid}}, inFrom)
 	}
-	call := s.collatedCall(f, args, n.Args, n.Location)
+	call := s.call(f, args, n.Location)
 	if strings.Contains(name, "_populate_record") {
 		if !call.ReturnsSet() || !inFrom {
 			return s.newRowOf(s.plainCall(n, call, inFrom), args[0].Domain)
@@ -140,7 +140,7 @@ func (s site) userCastCall(n *pg.FuncCall, routines []*catalog.Routine, args []*
 		return nil
 	}
 	s.spellName(&n.Funcname, oid, typeNamed(oid))
-	return s.declaredAs(s.constrained(s.explicit(args[0], to, n.Location), oid), oid)
+	return collated(s.declaredAs(s.constrained(s.explicit(args[0], to, n.Location), oid), oid), s.domainCollation(oid))
 }
 
 func (s site) plainCall(n *pg.FuncCall, call *expr, inFrom bool) *expr {

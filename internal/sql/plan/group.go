@@ -64,7 +64,8 @@ func (b *builder) result(list *[]*exec.AggregateCall, call *exec.AggregateCall) 
 		call.Slot, i = b.newSlot(), len(*list)
 		*list = append(*list, call)
 	}
-	return &expr{Op: exec.Column, Slot: (*list)[i].Slot, Type: call.Func.Result, Name: call.Func.Name + "(...)"}
+	return &expr{Op: exec.Column, Slot: (*list)[i].Slot, Type: call.Func.Result, Name: call.Func.Name + "(...)",
+		Collation: commonCollation(call.Args...)}
 }
 
 func (s site) sortBy(list []*pg.Node) (keys []exec.SortKey) {
@@ -138,7 +139,7 @@ func (b *builder) sortByArguments(call *exec.AggregateCall) {
 				continue
 			}
 			if call.Args[i] == arg {
-				held := slotExpr(b.newSlot(), arg.Type)
+				held := standIn(b.newSlot(), arg)
 				call.Args[i] = &expr{Op: exec.Let, Slot: held.Slot, Type: arg.Type, Args: []*expr{arg, held}}
 			}
 			call.Order[j].Expr = slotExpr(call.Args[i].Slot, arg.Type)
@@ -462,7 +463,7 @@ func (s site) expansion(call *expr, n *pg.FuncCall) *expr {
 	for i, expand := range s.level.expansions {
 		for _, earlier := range expand.Calls {
 			if equal(earlier.Call, call) && (n != s.whole || !volatile(call)) {
-				return slotExpr(earlier.Slots[0], call.Type)
+				return standIn(earlier.Slots[0], call)
 			} else if read.has(earlier.Slots[0]) {
 				depth = i + 1
 			}
@@ -474,5 +475,5 @@ func (s site) expansion(call *expr, n *pg.FuncCall) *expr {
 	expand := s.level.expansions[depth]
 	slots := s.newSlots(1)
 	expand.Calls = append(expand.Calls, exec.SetCall{Call: call, Slots: slots})
-	return slotExpr(slots[0], call.Type)
+	return standIn(slots[0], call)
 }

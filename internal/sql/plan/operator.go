@@ -15,7 +15,7 @@ import (
 var flipped = map[string]string{"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
 
 // operator binds an operator. Left is nil for a prefix one.
-func (b *builder) operator(name string, left, right *expr, location int32, written ...*pg.Node) *expr {
+func (b *builder) operator(name string, left, right *expr, location int32) *expr {
 	args := []*expr{b.latest(right)}
 	var leftType *types.Type
 	if left != nil {
@@ -27,7 +27,7 @@ func (b *builder) operator(name string, left, right *expr, location int32, writt
 	if leftType != nil && flipped[name] != "" && !areComparable(leftType, args[1].Type) {
 		f = byFirstFields(f, leftType.Fields, args[1].Type.Fields)
 	}
-	return b.collatedCall(f, args, written, location)
+	return b.call(f, args, location)
 }
 
 // byFirstFields returns a comparison of dissimilar records. It fails unless the fields that come first decide it.
@@ -92,7 +92,11 @@ func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*ex
 }
 
 func (b *builder) call(f *builtin.Func, args []*expr, location int32) *expr {
-	return b.fold(&expr{Op: exec.Call, Func: f, Type: f.Result, Args: b.arguments(f, args, location)})
+	args = b.arguments(f, args, location)
+	if f.KnowsLetters() && b.areUnderC(args) {
+		f = f.UnderC()
+	}
+	return b.fold(&expr{Op: exec.Call, Func: f, Type: f.Result, Args: args})
 }
 
 func (s site) operatorName(nodes []*pg.Node) string {
@@ -125,7 +129,7 @@ func (s site) operation(n *pg.A_Expr) *expr {
 				return s.compareRows(name, s.rowItems(left), fieldsOf(record), n.Location)
 			})
 		}
-		return s.operator(name, s.expr(n.Lexpr), s.expr(n.Rexpr), n.Location, n.Lexpr, n.Rexpr)
+		return s.operator(name, s.expr(n.Lexpr), s.expr(n.Rexpr), n.Location)
 	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
 		return s.anyElement(name, s.expr(n.Lexpr), s.expr(n.Rexpr), n.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL, n.Location)
 	case pg.A_Expr_Kind_AEXPR_IN:
@@ -147,7 +151,8 @@ func (s site) operation(n *pg.A_Expr) *expr {
 				value = s.implicit(value, f.Args[0], "NULLIF")
 			}
 			same := s.call(f, []*expr{value, right}, n.Location)
-			return &expr{Op: exec.Case, Type: value.Type, Args: []*expr{same, constant(value.Type, types.Null), value}}
+			result := &expr{Op: exec.Case, Type: value.Type, Args: []*expr{same, constant(value.Type, types.Null), value}}
+			return collated(result, commonCollation(value, right))
 		})
 	}
 	return s.between(n)
@@ -326,6 +331,7 @@ func (b *builder) anyElement(name string, left, array *expr, all bool, location 
 	}
 	e := b.reuse(left, func(value *expr) *expr {
 		element := slotExpr(b.newSlot(), array.Type.Elem)
+		element.Collation = collationOf(array)
 		test := b.argument(b.operator(name, value, element, location), types.Bool, "ANY/ALL")
 		if all {
 			test = not(test)
@@ -373,6 +379,7 @@ func (s site) subLink(n *pg.SubLink) *expr {
 		s.fail(n.Location, sqlerr.SyntaxError, "subquery must return only one column")
 	}
 	e := &expr{Op: exec.Query, Sub: sub, Type: q.outputs[0].typ, Domain: q.outputs[0].domain}
+	e.Collation = q.outputs[0].collation.Implicit()
 	if n.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
 		sub.Kind, e.Type = exec.AllRows, s.arrayOf(e.Type)
 		e.Domain = 0

@@ -44,6 +44,8 @@ type Options struct {
 	MoreParams bool
 	// Domains, in a routine, has for each parameter the domain that it is of, or 0.
 	Domains []catalog.ID
+	// Collation, in a routine, is that of its arguments, if any. Its parameters and variables then have it too.
+	Collation types.Collation
 	// Variables, in a routine, are names for the parameters.
 	Variables *plpgsql.Variable
 	Conflict  plpgsql.Conflict
@@ -90,9 +92,10 @@ type builder struct {
 	sources   []catalog.ViewSource // the relations that the statement itself names
 	speller   *speller
 
-	definitionDepth int           // see inDefinition
-	columnsFound    *[]string     // for ViewShape
-	enumsSpelled    *[]catalog.ID // for Define
+	definitionDepth   int           // see inDefinition
+	ignoresCollations bool          // see catalog.Table.Collates
+	columnsFound      *[]string     // for ViewShape
+	enumsSpelled      *[]catalog.ID // for Define
 
 	// See limits.go.
 	share            budget.Share // covers plan.Bytes while the plan is being built
@@ -284,6 +287,7 @@ func (b *builder) finish(q *query) *exec.Plan {
 	p.Params = b.Params
 	for _, c := range q.outputs {
 		output := exec.Output{Name: c.name, Type: c.typ, Slot: c.slot, Table: c.table, Column: c.id, Domain: c.domain}
+		output.Collation = c.collation.Implicit()
 		p.Columns = append(p.Columns, output)
 	}
 	for i, t := range p.Params {

@@ -70,9 +70,9 @@ func (s site) userAggregate(n *pg.FuncCall, r *catalog.Routine, state *types.Typ
 	if def.Initial != nil {
 		fold.Initial = s.assign(constant(types.Unknown, types.NewString(*def.Initial)), state, "initcond", nowhere)
 	}
-	inputs := []*expr{slotExpr(fold.State, state)}
+	inputs := []*expr{collated(slotExpr(fold.State, state), commonCollation(args...))}
 	for i, arg := range args {
-		inputs = append(inputs, slotExpr(fold.Args[i], arg.Type))
+		inputs = append(inputs, standIn(fold.Args[i], arg))
 	}
 	step := s.supportCall(def.Step, inputs)
 	fold.Strict = !step.Func.CalledOnNull

@@ -245,7 +245,10 @@ func (b *builder) invoke(r *catalog.Routine, args []*expr) *expr {
 		b.plan.Calls = true
 		b.callsRoutine = true
 	}
-	call := &expr{Op: exec.Call, Func: f, Routine: r, Type: f.Result, Args: b.arguments(f, args, nowhere)}
+	args = b.arguments(f, args, nowhere)
+	call := &expr{Op: exec.Call, Func: f, Routine: b.forArguments(r, args), Type: f.Result, Args: args}
+	f.IsUnderC = call.Routine.UnderC
+	call.Collation = cmp.Or(commonCollation(args...), b.domainCollation(r.DeclaredResult()))
 	return b.declaredAs(call, r.DeclaredResult())
 }
 

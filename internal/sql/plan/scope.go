@@ -20,7 +20,8 @@ type column struct {
 	name      string
 	qualifier string // for messages
 	typ       *types.Type
-	domain    catalog.ID // as in exec.Expr
+	domain    catalog.ID      // as in exec.Expr
+	collation types.Collation // that of its expression, of which a reference has the implicit form
 	slot      slot
 	table     catalog.ID // with id: the stored column that it shows, if any
 	id        row.Column
@@ -40,7 +41,7 @@ func (c *column) ref() *expr {
 		return c.computed()
 	}
 	name := catalog.Qualified(c.qualifier, c.name)
-	return &expr{Op: exec.Column, Slot: c.slot, Type: c.typ, Domain: c.domain, Name: name}
+	return &expr{Op: exec.Column, Slot: c.slot, Type: c.typ, Domain: c.domain, Collation: c.collation.Implicit(), Name: name}
 }
 
 // relation is an item of a FROM clause that has a name.
@@ -366,7 +367,7 @@ func wholeRow(columns []*column) *expr {
 	var fields []types.Field
 	for _, c := range columns {
 		e.Args = append(e.Args, c.ref())
-		fields = append(fields, types.Field{Name: c.name, Type: c.typ, Domain: c.domain})
+		fields = append(fields, types.Field{Name: c.name, Type: c.typ, Domain: c.domain, Collation: c.collation.Implicit()})
 	}
 	e.Type = types.NewRecord(fields)
 	return e
@@ -381,6 +382,10 @@ func (b *builder) tableRelation(table *catalog.Table, slots []slot) *relation {
 	for i, c := range table.Columns {
 		r.columns = append(r.columns, &column{name: c.Name, qualifier: r.name, typ: c.Type, slot: slots[i], table: table.ID, id: c.ID})
 		r.columns[i].domain = c.Domain
+		r.columns[i].collation = c.Collation
+		if table.Kind == catalog.Domain { // in PostgreSQL, the VALUE of a CHECK has the collation of the base type
+			r.columns[i].collation = b.domainCollation(c.Domain)
+		}
 	}
 	return r
 }

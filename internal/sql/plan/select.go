@@ -71,6 +71,7 @@ func (b *builder) values(lists []*pg.Node, outer *scope) *query {
 			exprs[i] = down[j]
 		}
 		q.outputs = append(q.outputs, &column{name: "column" + itoa(i+1), typ: t, domain: domain, slot: at})
+		q.outputs[i].collation = commonCollation(down...).Implicit()
 	}
 	return q
 }
@@ -119,13 +120,14 @@ func (b *builder) limit(s *pg.SelectStmt, input node, keys []exec.SortKey, outer
 
 // target is an expression that a SELECT computes for each row.
 type target struct {
-	name   string
-	expr   *expr
-	syntax *pg.Node
-	source *column // if it is a plain column
-	varies bool    // it calls something volatile, if only inside an aggregate
-	hidden bool    // it is only for sorting or grouping
-	column *column // once it has a slot
+	name      string
+	expr      *expr
+	syntax    *pg.Node
+	source    *column         // if it is a plain column
+	varies    bool            // it calls something volatile, if only inside an aggregate
+	hidden    bool            // it is only for sorting or grouping
+	column    *column         // once it has a slot
+	collation types.Collation // of expr as it was bound, which grouping may replace
 }
 
 // selection is one SELECT while it is being bound.
@@ -265,6 +267,9 @@ func (s *selection) targetList(list []*pg.Node) {
 			s.targets = append(s.targets, t)
 		}
 	}
+	for _, t := range s.targets {
+		t.collation = collationOf(t.expr)
+	}
 	s.shown = len(s.targets)
 	if s.shown > 1664 {
 		s.fail(nowhere, sqlerr.TooManyColumns, "target lists can have at most 1664 entries")
@@ -290,6 +295,7 @@ func (s *selection) project(input node, targets []*target) node {
 			}
 		}
 		t.column.name = t.name
+		t.column.collation = t.collation
 		if t.source != nil {
 			t.column.table = t.source.table
 			t.column.id = t.source.id

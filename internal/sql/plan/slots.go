@@ -193,7 +193,7 @@ func equalUnder(a, b *expr, bound [][2]slot) bool {
 	case exec.Let, exec.Any:
 		bound = append(slices.Clip(bound), [2]slot{a.Slot, b.Slot})
 	case exec.Call:
-		if a.Func.Name != b.Func.Name || generic(a.Routine) != generic(b.Routine) {
+		if a.Func.Name != b.Func.Name || a.Func.IsUnderC != b.Func.IsUnderC || generic(a.Routine) != generic(b.Routine) {
 			return false
 		}
 		sameType := func(x, y *expr) bool { return x.Type.Is(y.Type) }

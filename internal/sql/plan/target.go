@@ -50,7 +50,12 @@ func (b *builder) inDefinition(table *catalog.Table) (leave func()) {
 	b.Scope = TableScope(outer, table)
 	b.Text = ""
 	b.env.Names = b.Scope
-	return func() { b.Scope, b.Text, b.env.Names, b.definitionDepth = outer, text, outer, b.definitionDepth-1 }
+	ignored := b.ignoresCollations
+	b.ignoresCollations = !table.Collates && table.Columns != nil
+	return func() {
+		b.Scope, b.Text, b.env.Names, b.definitionDepth = outer, text, outer, b.definitionDepth-1
+		b.ignoresCollations = ignored
+	}
 }
 
 // index compiles an index over a row in the given slots.

@@ -74,7 +74,7 @@ func (b *builder) constrained(e *expr, oid types.OID) *expr {
 	if !b.Scope.HasDomain(oid) {
 		return e
 	}
-	value := slotExpr(b.newSlot(), e.Type)
+	value := standIn(b.newSlot(), e)
 	return checkedAs(e, value, b.domainChecks(oid, value.Slot))
 }
 
@@ -105,6 +105,7 @@ func checkedAs(e, value *expr, checks []exec.Check) *expr {
 	if choice.Args == nil {
 		return e
 	}
+	choice.Collation = value.Collation
 	choice.Args = append(choice.Args, value)
 	return &expr{Op: exec.Let, Slot: value.Slot, Type: e.Type, Args: []*expr{e, choice}}
 }

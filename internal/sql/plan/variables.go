@@ -21,6 +21,7 @@ func (b *builder) outermost() *scope {
 // addVariable gives a value a name, unless an earlier call has.
 func (b *builder) addVariable(s *scope, label, name string, value *expr) {
 	c := &column{name: name, typ: value.Type, domain: value.Domain, computed: copiesOf(value)}
+	c.collation = value.Collation
 	if b.named(s.columns, name, nowhere) == nil {
 		s.columns = append(s.columns, c)
 	}
@@ -33,6 +34,7 @@ func (b *builder) addVariable(s *scope, label, name string, value *expr) {
 				return copied()
 			}
 			c := &column{name: field.Name, typ: field.Type, domain: field.Domain, computed: part, yields: true}
+			c.collation = field.Collation
 			r.columns = append(r.columns, c)
 		}
 		s.relations = append(s.relations, r)

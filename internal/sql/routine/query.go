@@ -24,6 +24,7 @@ type planned struct {
 	declared    []declared
 	transitions plan.Transitions
 	maxRows     int64
+	underC      bool
 }
 
 // maxPlans bounds the plans of one query. A trigger's function has one for each of its tables.
@@ -44,7 +45,7 @@ func sameType(a, b *types.Type) bool {
 }
 
 func sameField(a, b types.Field) bool {
-	return a.Name == b.Name && a.Domain == b.Domain && sameType(a.Type, b.Type)
+	return a.Name == b.Name && a.Domain == b.Domain && a.Collation == b.Collation && sameType(a.Type, b.Type)
 }
 
 // findsSameNames reports whether two scopes of one catalog resolve every name alike.
@@ -54,11 +55,24 @@ func findsSameNames(a, b catalog.Scope) bool {
 
 func (f *frame) options(in catalog.Scope, q *plpgsql.Query) plan.Options {
 	o := plan.Options{Scope: in, Params: f.types, Variables: q.Sees, Conflict: f.Conflict, Transitions: f.transitions()}
+	o.Collation = argumentCollation(in, f.routine)
 	o.Domains = make([]catalog.ID, len(f.declared))
 	for i, d := range f.declared {
 		o.Domains[i] = in.IfDomain(d.typeOID)
 	}
 	return o
+}
+
+// argumentCollation returns the collation of the call that a routine was bound for, if its body takes that.
+func argumentCollation(in catalog.Scope, r *catalog.Routine) types.Collation {
+	isText := func(p catalog.Param) bool { return in.TypeOf(p).Collation() != types.NoCollation }
+	switch {
+	case r.UnderC:
+		return types.CCollation
+	case !r.Atomic && slices.ContainsFunc(r.Inputs(), isText):
+		return types.DefaultCollation
+	}
+	return types.NoCollation
 }
 
 func (f *frame) transitions() plan.Transitions {
@@ -76,6 +90,7 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 	}
 	for _, p := range known {
 		fits := findsSameNames(p.scope, in) && p.transitions == f.transitions() && p.maxRows == maxRows
+		fits = fits && p.underC == f.routine.UnderC
 		for v := q.Sees; v != nil && fits; v = v.Earlier {
 			fits = sameType(p.types[v.Index], f.types[v.Index]) && p.declared[v.Index] == f.declared[v.Index]
 		}
@@ -93,7 +108,7 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 	if err == nil {
 		in.Env = nil
 		known = slices.DeleteFunc(slices.Clone(known), func(p *planned) bool { return !p.Current() })
-		latest := &planned{p, in, slices.Clone(f.types), slices.Clone(f.declared), f.transitions(), maxRows}
+		latest := &planned{p, in, slices.Clone(f.types), slices.Clone(f.declared), f.transitions(), maxRows, f.routine.UnderC}
 		f.plans[q.Index].Store(new(append(slices.Clip(known[max(0, len(known)-maxPlans+1):]), latest)))
 	}
 	if err == nil && f.session != nil {
@@ -328,7 +343,7 @@ func (f *frame) rowsOf(s plpgsql.Source, keep wanted) (found rows, err error) {
 func recordOf(columns []exec.Output) *types.Type {
 	fields := make([]types.Field, len(columns))
 	for i, c := range columns {
-		fields[i] = types.Field{Name: c.Name, Type: c.Type, Domain: c.Domain}
+		fields[i] = types.Field{Name: c.Name, Type: c.Type, Domain: c.Domain, Collation: c.Collation}
 	}
 	return types.NewRecord(fields)
 }

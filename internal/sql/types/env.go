@@ -23,6 +23,7 @@ type Env struct {
 	OldRows, NewRows []Value          // the transition tables of the innermost trigger that has them
 	Names            Names            // may be nil
 	Session          any              // for the functions that other packages give to builtin.Register
+	OnlyASCIILetters bool             // the function that is being called has the collation "C"
 }
 
 // Styles are the settings that change how values are read and written. The zero Styles are the defaults.

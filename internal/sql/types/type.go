@@ -69,9 +69,10 @@ type Label struct {
 
 // Field is a field of a record.
 type Field struct {
-	Name   string
-	Type   *Type
-	Domain OID // whose base type Type is, or zero
+	Name      string
+	Type      *Type
+	Domain    OID       // whose base type Type is, or zero
+	Collation Collation // or none, for that of Type
 	// OtherNames says that in some of the records the field is not called Name: see unlike.go.
 	OtherNames bool
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+	"unicode/utf8"
 
 	"regionfast/internal/sql/sqlerr"
 )
@@ -24,7 +25,12 @@ const (
 // cache saves compiling a pattern for each row. When it is full it starts again.
 var cache struct {
 	sync.RWMutex
-	compiled map[[2]string]*Regexp
+	compiled map[cacheKey]*Regexp
+}
+
+type cacheKey struct {
+	pattern, flags string
+	underC         bool
 }
 
 // Regexp is a compiled expression.
@@ -38,6 +44,9 @@ type Regexp struct {
 	parts func() (*part, error)
 	// hasBoundary says that it looks for the edge of a word. For Go, only ASCII makes words.
 	hasBoundary bool
+	// foldsBeyondASCII is set under the collation "C". It reports whether Go may take a character for one of another
+	// case where PostgreSQL would not.
+	foldsBeyondASCII func(rune) bool
 }
 
 func errInvalid(why string) error {
@@ -45,8 +54,9 @@ func errInvalid(why string) error {
 }
 
 // Compile compiles one of PostgreSQL's regular expressions. It ignores the flag g. The result is for use on the text s.
-func Compile(s, pattern, flags string) (*Regexp, error) {
-	re, err := compileFor(s, pattern, flags)
+// Under the collation "C", only ASCII has letters.
+func Compile(s, pattern, flags string, underC bool) (*Regexp, error) {
+	re, err := compileFor(s, pattern, flags, underC)
 	if err == nil && re.parts != nil {
 		_, err = re.parts()
 	}
@@ -54,40 +64,43 @@ func Compile(s, pattern, flags string) (*Regexp, error) {
 }
 
 // Match reports whether a regular expression matches anywhere in a text.
-func Match(s, pattern, flags string, interrupted func() error) (bool, error) {
-	re, err := compileFor(s, pattern, flags)
+func Match(s, pattern, flags string, underC bool, interrupted func() error) (bool, error) {
+	re, err := compileFor(s, pattern, flags, underC)
 	if err != nil {
 		return false, err
 	}
 	return re.match(s, interrupted)
 }
 
-func compileFor(s, pattern, flags string) (*Regexp, error) {
-	re, err := cached(pattern, flags)
+func compileFor(s, pattern, flags string, underC bool) (*Regexp, error) {
+	re, err := cached(pattern, flags, underC)
+	if err == nil && re.foldsBeyondASCII != nil && strings.ContainsFunc(s, re.foldsBeyondASCII) {
+		return nil, sqlerr.Unsupported(`ignoring case under COLLATE "C", in this regular expression and on this text,`)
+	}
 	beyondASCII := func(r rune) bool { return r > unicode.MaxASCII && unicode.IsLetter(r) }
-	if err == nil && re.hasBoundary && strings.ContainsFunc(s, beyondASCII) {
+	if err == nil && re.hasBoundary && !underC && strings.ContainsFunc(s, beyondASCII) {
 		return nil, sqlerr.Unsupported("a word boundary in a regular expression, on text with letters beyond ASCII,")
 	}
 	return re, err
 }
 
-func cached(pattern, flags string) (*Regexp, error) {
+func cached(pattern, flags string, underC bool) (*Regexp, error) {
 	cache.RLock()
-	re := cache.compiled[[2]string{pattern, flags}]
+	re := cache.compiled[cacheKey{pattern, flags, underC}]
 	cache.RUnlock()
 	if re != nil {
 		return re, nil
 	}
-	re, err := compile(pattern, flags)
+	re, err := compile(pattern, flags, underC)
 	if err != nil {
 		return nil, err
 	}
 	cache.Lock()
 	defer cache.Unlock()
 	if cache.compiled == nil || len(cache.compiled) >= maxCached {
-		cache.compiled = map[[2]string]*Regexp{}
+		cache.compiled = map[cacheKey]*Regexp{}
 	}
-	cache.compiled[[2]string{strings.Clone(pattern), strings.Clone(flags)}] = re
+	cache.compiled[cacheKey{strings.Clone(pattern), strings.Clone(flags), underC}] = re
 	return re, nil
 }
 
@@ -98,7 +111,7 @@ var wideRange = regexp.MustCompile(`-(?:\\x\{|[^\x00-\x{7ff}])`)
 
 var embeddedFlags = regexp.MustCompile(`^\(\?([a-z]+)\)`)
 
-func compile(pattern, flags string) (*Regexp, error) {
+func compile(pattern, flags string, underC bool) (*Regexp, error) {
 	if len(pattern)+len(flags) > maxPattern {
 		return nil, errInvalid("regular expression is too complex")
 	}
@@ -132,7 +145,7 @@ func compile(pattern, flags string) (*Regexp, error) {
 	if literal != "" {
 		pattern = literal
 	}
-	source, err := translate(pattern, lines == "m")
+	source, hasWideClass, err := translate(pattern, lines == "m", underC)
 	if err != nil {
 		return nil, err
 	}
@@ -145,6 +158,12 @@ func compile(pattern, flags string) (*Regexp, error) {
 		return nil, errInvalid(cause.Code.String())
 	}
 	re := &Regexp{cost: cost(tree)}
+	if underC && fold != "" {
+		re.foldsBeyondASCII = func(r rune) bool {
+			const kelvin, longS = '\u212a', '\u017f' // which Go takes for k and s
+			return r == kelvin || r == longS || hasWideClass && r > unicode.MaxASCII && unicode.SimpleFold(r) != r
+		}
+	}
 	if re.cost > maxProgram || re.cost*tree.MaxCap() > maxPositions {
 		return nil, errInvalid("regular expression is too complex")
 	}
@@ -193,15 +212,17 @@ var escapes = map[byte]string{
 }
 
 var (
-	codePoint = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
+	codePoint      = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
+	asciiCodePoint = regexp.MustCompile(`^\\(?:(?:u00|U000000)[0-7]|x0*[0-7]?[[:xdigit:]](?:[^[:xdigit:]]|$))`)
 	// These recognise the usual ways to write the start and the end of a word. Beside those, any boundary will do.
 	beginsWord = regexp.MustCompile(`^(?:\(\?:|\()*(?:\w|\\[wd]|\[[\w-]+\]|\[\[:al[a-z]+:\]\])(?:[^*?]|$)`)
 	endsWord   = regexp.MustCompile(`(?:(?:^|[^\\])\w|\\[wd]|\[[\w-]+\]|:al[a-z]+:\]\])(?:[+*?)]|\{[\d,]+\})*$`)
 	namedClass = regexp.MustCompile(`^\[:[a-z]+:\]`)
 )
 
-// translate rewrites a pattern in Go's syntax.
-func translate(pattern string, byLine bool) (source string, err error) {
+// translate rewrites a pattern in Go's syntax. Under the collation "C", it also reports whether some class lists a
+// character beyond ASCII.
+func translate(pattern string, byLine, underC bool) (source string, hasWideClass bool, err error) {
 	var out strings.Builder
 	inClass := false
 	for s := pattern; s != ""; {
@@ -212,14 +233,26 @@ func translate(pattern string, byLine bool) (source string, err error) {
 		switch {
 		case strings.HasPrefix(s, `\m`) && !beginsWord.MatchString(s[2:]),
 			strings.HasPrefix(s, `\M`) && !endsWord.MatchString(before):
-			return "", sqlerr.Unsupported(`\m that is not before a word, or \M that is not after one,`)
+			return "", false, sqlerr.Unsupported(`\m that is not before a word, or \M that is not after one,`)
+		case underC && (strings.HasPrefix(s, `\w`) || strings.HasPrefix(s, `\W`)): // Go's own know only ASCII
+			n = 2
+			piece = s[:n]
+		case underC && (s[0] > unicode.MaxASCII || codePoint.MatchString(s) && !asciiCodePoint.MatchString(s)):
+			n, piece = oneCharacter(s)
+			hasWideClass = hasWideClass || inClass
+			if !inClass {
+				piece = "(?-i:" + piece + ")"
+			}
 		case s[0] == '\\' && len(s) > 1:
 			if n, piece, err = translateEscape(s, inClass); err != nil {
-				return "", err
+				return "", false, err
 			}
 		case inClass && namedClass.MatchString(s):
 			n = len(namedClass.FindString(s))
-			piece = classes.Replace(s[:n])
+			piece = s[:n]
+			if !underC {
+				piece = classes.Replace(piece)
+			}
 		case inClass:
 			inClass = s[0] != ']'
 		case s[0] == '[':
@@ -231,17 +264,27 @@ func translate(pattern string, byLine bool) (source string, err error) {
 				piece += `\n`
 			}
 		case strings.HasPrefix(s, "(?=") || strings.HasPrefix(s, "(?!") || strings.HasPrefix(s, "(?<"):
-			return "", sqlerr.Unsupported("look-ahead or look-behind in a regular expression")
+			return "", false, sqlerr.Unsupported("look-ahead or look-behind in a regular expression")
 		}
 		out.WriteString(piece)
 		s = s[n:]
 	}
-	return out.String(), nil
+	return out.String(), hasWideClass, nil
+}
+
+// oneCharacter translates the character or the code point that a pattern starts with.
+func oneCharacter(s string) (length int, piece string) {
+	if m := codePoint.FindStringSubmatch(s); m != nil {
+		return len(m[0]), `\x{` + m[1] + m[2] + m[3] + "}"
+	}
+	_, length = utf8.DecodeRuneInString(s)
+	return length, s[:length]
 }
 
 func translateEscape(s string, inClass bool) (length int, piece string, err error) {
-	if m := codePoint.FindStringSubmatch(s); m != nil {
-		return len(m[0]), `\x{` + m[1] + m[2] + m[3] + "}", nil
+	if codePoint.MatchString(s) {
+		length, piece = oneCharacter(s)
+		return length, piece, nil
 	}
 	switch c := s[1]; {
 	case c >= '1' && c <= '9':
