@@ -128,7 +128,11 @@ func (s *Session) chargeOwnPassword() error {
 	if s.definer != 0 || !s.clientIsOrdinary() || !s.engine.catalog.Current().Switched(catalog.AuditSwitch) {
 		return nil
 	}
-	if s.engine.auditQueue.Charge(s.auditEntry(audit.Privileges, "ALTER ROLE", s.user)) { // about as large as the real one
+	entry := s.auditEntry(audit.Privileges, "ALTER ROLE", s.user) // about as large as the real one, or larger
+	if entry.Statement != "" {
+		entry.Parameters = s.auditParameters(maxParameterBytes)
+	}
+	if s.engine.auditQueue.Charge(entry) {
 		return nil
 	}
 	return sqlerr.New(sqlerr.InsufficientResources, "the role has changed its password too often").

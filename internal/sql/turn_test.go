@@ -1,6 +1,9 @@
 package sql
 
 import (
+	"bytes"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +68,24 @@ func TestARoleCannotFillTheAuditLogByChangingItsPassword(t *testing.T) {
 	connectAs(t, admin.engine, "other").must("ALTER ROLE other PASSWORD 'new'")
 	now = now.Add(time.Second)
 	app.must("ALTER ROLE app PASSWORD 'new'")
+}
+
+// A password of NULL is no secret, so its entry has the statement's parameters, which may be megabytes.
+func TestParametersCountAgainstARolesChangesOfItsPassword(t *testing.T) {
+	admin, _ := open(t, "CREATE USER app", "ALTER SYSTEM SET regionfast.audit_log = on")
+	now := time.Now()
+	admin.engine.config.WallClock = func() time.Time { return now }
+	app := connectAs(t, admin.engine, "app")
+	const parameters, textOID = 100, 25
+	parse := Request{Kind: Parse, SQL: "ALTER ROLE app PASSWORD NULL", ParamOIDs: slices.Repeat([]uint32{textOID}, parameters)}
+	bind := Request{Kind: Bind, Params: slices.Repeat([][]byte{bytes.Repeat([]byte("x"), 8000)}, parameters)}
+	var got string
+	for range 30 { // 24 MB
+		got = app.send(parse, bind, Request{Kind: Execute}, Request{Kind: Sync})
+	}
+	if !strings.Contains(got, "ERROR 53000") {
+		t.Errorf("the last change gave %s", got)
+	}
+	admin.expect("SELECT count(*) FROM regionfast.audit_log WHERE kind = 'privileges' AND role_name = 'app'",
+		"20; SELECT 1")
 }

@@ -16,9 +16,11 @@ Any certificate of the authority could likewise write 8 KB to the node's own log
 refused. Those lines are now short, and have the bounds of refused logins.
 
 A role's changes of its own password commit with their entries, and had no bound. They now have a share too, beyond which
-they fail with `53000`.
+they fail with `53000`. At first the statement's parameters were not counted, and with `PASSWORD NULL` and a thousand
+unused ones a role added 950 MB in 20 s.
 
-**Test.** `TestARoleCannotFillTheAuditLogByChangingItsPassword` in `sql`,
+**Test.** `TestARoleCannotFillTheAuditLogByChangingItsPassword` and
+`TestParametersCountAgainstARolesChangesOfItsPassword` in `sql`,
 `TestARoleCanAddOnlySoMuchToTheTable` and `TestAFloodLeavesRoomInTheQueueForOthers` in `sql/audit`, and
 `TestARolesCertificateCannotFillTheNodesLogWithCommands` in `server/node`.
 
