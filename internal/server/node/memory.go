@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -71,15 +72,27 @@ func groupLimit(root fs.FS) int64 {
 
 // addressLimit is what ulimit allows the process.
 func addressLimit() int64 {
-	least := int64(math.MaxInt64)
-	for _, resource := range []int{syscall.RLIMIT_DATA, syscall.RLIMIT_AS} {
-		var limit syscall.Rlimit
-		if syscall.Getrlimit(resource, &limit) == nil && limit.Cur < uint64(least) {
-			least = int64(limit.Cur)
-		}
-	}
-	return least
+	return min(resourceLimit(syscall.RLIMIT_DATA), resourceLimit(syscall.RLIMIT_AS)-reservedBytes())
 }
+
+func resourceLimit(resource int) int64 {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(resource, &limit) != nil {
+		return math.MaxInt64
+	}
+	return int64(min(limit.Cur, math.MaxInt64))
+}
+
+// reservedBytes is how much of the process's address space can hold no data: the program, and some 1.1 GiB that Go sets
+// aside for its own tables. ulimit -v counts that, and ulimit -d does not.
+var reservedBytes = sync.OnceValue(func() int64 {
+	var size, other, data int64
+	pages, _ := os.ReadFile("/proc/self/statm")
+	if _, err := fmt.Sscan(string(pages), &size, &other, &other, &other, &other, &data); err != nil {
+		return 0
+	}
+	return (size - data) * int64(os.Getpagesize())
+})
 
 // usableMemory is systemMemory less the threads' stacks, which a limit of ulimit counts even if they are never touched.
 func usableMemory() int64 {

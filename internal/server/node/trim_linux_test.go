@@ -5,8 +5,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +53,30 @@ func TestUnderUlimitAllThreadsShareTheCHeap(t *testing.T) {
 		return
 	}
 	alone := exec.Command("sh", "-c", `ulimit -S -d 8000000; exec "$0" "$1"`, os.Args[0], "-test.run=^"+t.Name()+"$")
+	alone.Env = append(os.Environ(), "REGIONFAST_TEST_ALONE=1")
+	if out, err := alone.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+// Go reserves over 1 GiB of addresses that it never uses, and ulimit -v counts those.
+func TestUnderUlimitOfAddressesTheReservedOnesAreNoRoom(t *testing.T) {
+	if os.Getenv("REGIONFAST_TEST_ALONE") != "" {
+		var size, unused, data int64
+		pages, err := os.ReadFile("/proc/self/statm")
+		ok(t, err)
+		_, err = fmt.Sscan(string(pages), &size, &unused, &unused, &unused, &unused, &data)
+		ok(t, err)
+		reserved := (size - data) * int64(os.Getpagesize())
+		limit := syscall.Rlimit{Cur: uint64(size)*uint64(os.Getpagesize()) + 4<<30}
+		limit.Max = limit.Cur
+		ok(t, syscall.Setrlimit(syscall.RLIMIT_AS, &limit))
+		if got := addressLimit(); got > int64(limit.Cur)-reserved/2 || got < 2<<30 {
+			t.Errorf("of %d MiB, with %d reserved, the node reckons with %d", limit.Cur>>20, reserved>>20, got>>20)
+		}
+		return
+	}
+	alone := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	alone.Env = append(os.Environ(), "REGIONFAST_TEST_ALONE=1")
 	if out, err := alone.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
