@@ -8,6 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"regionfast/internal/sql/builtin/pattern"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -191,7 +192,7 @@ func initcap(env *env, s string) string {
 		if inWord {
 			convert = unicode.ToLower
 		}
-		inWord = unicode.IsLetter(r) || unicode.IsDigit(r)
+		inWord = pattern.IsAlphanumeric(r)
 		return convert(r)
 	}, s)
 }

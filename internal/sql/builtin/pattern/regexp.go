@@ -17,6 +17,7 @@ const (
 	// maxPattern and maxProgram bound a compiled expression to a few megabytes. The cache keeps 128.
 	maxPattern = 32 << 10
 	maxProgram = 20000
+	maxSource  = 4 << 20 // after translation: a class of letters takes up to 8 KB, and a program has room for 300
 	maxCached  = 128
 	// A search may have a thread at each instruction, each with its own positions of the groups: up to 8 MB.
 	maxPositions = 1 << 18
@@ -77,7 +78,7 @@ func compileFor(s, pattern, flags string, underC bool) (*Regexp, error) {
 	if err == nil && re.foldsBeyondASCII != nil && strings.ContainsFunc(s, re.foldsBeyondASCII) {
 		return nil, sqlerr.Unsupported(`ignoring case under COLLATE "C", in this regular expression and on this text,`)
 	}
-	beyondASCII := func(r rune) bool { return r > unicode.MaxASCII && unicode.IsLetter(r) }
+	beyondASCII := func(r rune) bool { return r > unicode.MaxASCII && IsAlphanumeric(r) }
 	if err == nil && re.hasBoundary && !underC && strings.ContainsFunc(s, beyondASCII) {
 		return nil, sqlerr.Unsupported("a word boundary in a regular expression, on text with letters beyond ASCII,")
 	}
@@ -145,7 +146,7 @@ func compile(pattern, flags string, underC bool) (*Regexp, error) {
 	if literal != "" {
 		pattern = literal
 	}
-	source, hasWideClass, err := translate(pattern, lines == "m", underC)
+	source, hasWideClass, err := translate(pattern, lines == "m", fold != "", underC)
 	if err != nil {
 		return nil, err
 	}
@@ -197,18 +198,18 @@ func looksBack(re *syntax.Regexp) bool {
 // cost estimates the instructions to which an expression compiles.
 func cost(re *syntax.Regexp) int {
 	n := 1 + len(re.Rune)/16
+	if re.Op == syntax.OpCharClass { // so that \w{1,255} fits
+		n = 1 + len(re.Rune)/24
+	}
 	for _, sub := range re.Sub {
 		n += cost(sub)
 	}
 	return n * max(1, re.Min, re.Max)
 }
 
-// Go's classes of letters know only ASCII.
-var classes = strings.NewReplacer("[:alpha:]", `\pL`, "[:alnum:]", `\pL\d`, "[:upper:]", `\p{Lu}`, "[:lower:]", `\p{Ll}`, "[:word:]", `\pL\d_`)
-
 // escapes are those that Go spells differently. It cannot tell the start of a word from its end.
 var escapes = map[byte]string{
-	'y': `\b`, 'm': `\b`, 'M': `\b`, 'Y': `\B`, 'Z': `\z`, 'b': `\x08`, 'B': `\\`, 'e': `\x1b`, 's': `[[:space:]]`, 'w': `[\pL\d_]`, 'W': `[^\pL\d_]`,
+	'y': `\b`, 'm': `\b`, 'M': `\b`, 'Y': `\B`, 'Z': `\z`, 'b': `\x08`, 'B': `\\`, 'e': `\x1b`,
 }
 
 var (
@@ -218,11 +219,13 @@ var (
 	beginsWord = regexp.MustCompile(`^(?:\(\?:|\()*(?:\w|\\[wd]|\[[\w-]+\]|\[\[:al[a-z]+:\]\])(?:[^*?]|$)`)
 	endsWord   = regexp.MustCompile(`(?:(?:^|[^\\])\w|\\[wd]|\[[\w-]+\]|:al[a-z]+:\]\])(?:[+*?)]|\{[\d,]+\})*$`)
 	namedClass = regexp.MustCompile(`^\[:[a-z]+:\]`)
+	// rareInClass finds collating elements, classes of equivalence, and the old way to write a word's boundary.
+	rareInClass = regexp.MustCompile(`^\[(?:[.=]|:[<>]:)`)
 )
 
 // translate rewrites a pattern in Go's syntax. Under the collation "C", it also reports whether some class lists a
 // character beyond ASCII.
-func translate(pattern string, byLine, underC bool) (source string, hasWideClass bool, err error) {
+func translate(pattern string, byLine, anyCase, underC bool) (source string, hasWideClass bool, err error) {
 	var out strings.Builder
 	inClass := false
 	for s := pattern; s != ""; {
@@ -234,9 +237,9 @@ func translate(pattern string, byLine, underC bool) (source string, hasWideClass
 		case strings.HasPrefix(s, `\m`) && !beginsWord.MatchString(s[2:]),
 			strings.HasPrefix(s, `\M`) && !endsWord.MatchString(before):
 			return "", false, sqlerr.Unsupported(`\m that is not before a word, or \M that is not after one,`)
-		case underC && (strings.HasPrefix(s, `\w`) || strings.HasPrefix(s, `\W`)): // Go's own know only ASCII
+		case s[0] == '\\' && len(s) > 1 && strings.IndexByte("wWsS", s[1]) >= 0:
 			n = 2
-			piece = s[:n]
+			piece = classEscape(s[1], inClass, underC)
 		case underC && (s[0] > unicode.MaxASCII || codePoint.MatchString(s) && !asciiCodePoint.MatchString(s)):
 			n, piece = oneCharacter(s)
 			hasWideClass = hasWideClass || inClass
@@ -244,29 +247,41 @@ func translate(pattern string, byLine, underC bool) (source string, hasWideClass
 				piece = "(?-i:" + piece + ")"
 			}
 		case s[0] == '\\' && len(s) > 1:
-			if n, piece, err = translateEscape(s, inClass); err != nil {
+			if n, piece, err = translateEscape(s); err != nil {
 				return "", false, err
 			}
 		case inClass && namedClass.MatchString(s):
 			n = len(namedClass.FindString(s))
 			piece = s[:n]
-			if !underC {
-				piece = classes.Replace(piece)
+			if anyCase && (piece == "[:upper:]" || piece == "[:lower:]") {
+				piece = "[:alpha:]"
 			}
+			piece = namedClassOf(piece, underC)
+		case inClass && rareInClass.MatchString(s):
+			return "", false, sqlerr.Unsupported("%s in the brackets of a regular expression", s[:2])
 		case inClass:
 			inClass = s[0] != ']'
 		case s[0] == '[':
 			rest, negated := strings.CutPrefix(s[1:], "^")
-			n = len(s) - len(strings.TrimPrefix(rest, "]"))
+			n = len(s) - len(rest)
 			inClass = true
 			piece = s[:n]
 			if negated && byLine {
 				piece += `\n`
 			}
+			if strings.HasPrefix(rest, "]") || strings.HasPrefix(rest, "-") { // which stand for themselves here
+				n++
+				piece += `\` + rest[:1]
+			}
+		case strings.HasPrefix(s, "(?#") || at == 0 && strings.HasPrefix(s, "***"):
+			return "", false, sqlerr.Unsupported("a comment or a director in a regular expression")
 		case strings.HasPrefix(s, "(?=") || strings.HasPrefix(s, "(?!") || strings.HasPrefix(s, "(?<"):
 			return "", false, sqlerr.Unsupported("look-ahead or look-behind in a regular expression")
 		}
 		out.WriteString(piece)
+		if out.Len() > maxSource {
+			return "", false, errInvalid("regular expression is too complex")
+		}
 		s = s[n:]
 	}
 	return out.String(), hasWideClass, nil
@@ -281,7 +296,7 @@ func oneCharacter(s string) (length int, piece string) {
 	return length, s[:length]
 }
 
-func translateEscape(s string, inClass bool) (length int, piece string, err error) {
+func translateEscape(s string) (length int, piece string, err error) {
 	if codePoint.MatchString(s) {
 		length, piece = oneCharacter(s)
 		return length, piece, nil
@@ -293,9 +308,9 @@ func translateEscape(s string, inClass bool) (length int, piece string, err erro
 		return 0, "", errInvalid(`invalid escape \ sequence`)
 	case c >= 0x80:
 		return 1, "", nil
-	case inClass && (c == 's' || c == 'w'):
-		return 2, escapes[c][1 : len(escapes[c])-1], nil
-	case escapes[c] != "" && !(inClass && c == 'W'):
+	case c == 'c':
+		return 0, "", sqlerr.Unsupported(`\c in a regular expression`)
+	case escapes[c] != "":
 		return 2, escapes[c], nil
 	}
 	return 2, s[:2], nil
