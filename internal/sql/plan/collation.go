@@ -35,6 +35,14 @@ func NamedCollation(clause *pg.CollateClause) types.Collation {
 	return types.ExplicitC
 }
 
+// TypeCollation returns the collation that a type's name brings with it, as table.column%TYPE does.
+func TypeCollation(o Options, name *pg.TypeName) (types.Collation, error) {
+	if !namesColumn(name) {
+		return types.NoCollation, nil
+	}
+	return build(o, func(b *builder) types.Collation { return b.modelColumn(name).Collation })
+}
+
 // collationOf derives the collation of an expression.
 func collationOf(e *expr) types.Collation {
 	switch {

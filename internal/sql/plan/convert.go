@@ -241,12 +241,21 @@ func (b *builder) typeName(n *pg.TypeName) *types.Type {
 	return t
 }
 
+// namesColumn reports whether a type is written as table.column%TYPE.
+func namesColumn(n *pg.TypeName) bool { return n.PctType && len(n.Names) > 1 }
+
+func (b *builder) modelColumn(n *pg.TypeName) *catalog.Column {
+	names := Strings(n.Names)
+	last := len(names) - 1
+	table, err := b.Scope.FindTable(b.split(names[:last], n.Location))
+	b.check(n.Location, err)
+	return table.Columns[b.ordinal(table, &pg.ResTarget{Name: names[last], Location: n.Location})]
+}
+
 func (b *builder) namedType(n *pg.TypeName) (t *types.Type, oid types.OID) {
 	names := Strings(n.Names)
-	if last := len(names) - 1; n.PctType && last > 0 {
-		table, err := b.Scope.FindTable(b.split(names[:last], n.Location))
-		b.check(n.Location, err)
-		c := table.Columns[b.ordinal(table, &pg.ResTarget{Name: names[last], Location: n.Location})]
+	if namesColumn(n) {
+		c := b.modelColumn(n)
 		return c.Type, c.DeclaredType()
 	}
 	schema, name := b.split(names, n.Location)

@@ -157,9 +157,8 @@ func (b *builder) paramAt(i int) *expr {
 	e := &expr{Op: exec.Param, Slot: slot(i), Type: b.Params[i]}
 	if i < len(b.Domains) {
 		e.Domain = b.Domains[i]
-		e.Collation = b.domainCollation(e.Domain)
+		e.Collation = cmp.Or(b.Collations[i], b.domainCollation(e.Domain))
 	}
-	e.Collation = cmp.Or(b.Collation, e.Collation)
 	return e
 }
 

@@ -44,8 +44,8 @@ type Options struct {
 	MoreParams bool
 	// Domains, in a routine, has for each parameter the domain that it is of, or 0.
 	Domains []catalog.ID
-	// Collation, in a routine, is that of its arguments, if any. Its parameters and variables then have it too.
-	Collation types.Collation
+	// Collations, in a routine, has for each parameter its collation, or none for that of its type or its domain.
+	Collations []types.Collation
 	// Variables, in a routine, are names for the parameters.
 	Variables *plpgsql.Variable
 	Conflict  plpgsql.Conflict

@@ -40,8 +40,9 @@ type frame struct {
 
 // declared is what a variable's values must be.
 type declared struct {
-	typeOID types.OID // which may be that of a domain
-	loose   bool      // it takes the type of what it is given, as a record does
+	typeOID   types.OID       // which may be that of a domain
+	loose     bool            // it takes the type of what it is given, as a record does
+	collation types.Collation // of the column that it is like, if any
 }
 
 func newFrame(in catalog.Scope, r *catalog.Routine, body *compiled) *frame {
@@ -84,29 +85,33 @@ func (f *frame) setFound(found bool) { f.values[f.found] = types.NewBool(found) 
 
 // namedType is the type that a declaration has named in one scope.
 type namedType struct {
-	scope catalog.Scope
-	reads *catalog.Reads // what was read of the catalog to find it
-	typ   *types.Type
-	oid   types.OID
+	scope     catalog.Scope
+	reads     *catalog.Reads // what was read of the catalog to find it
+	typ       *types.Type
+	oid       types.OID
+	collation types.Collation
 }
 
 // typeNamedBy returns a declaration's type. It is looked up again only when the catalog or the search path has changed.
-func (c *compiled) typeNamedBy(in catalog.Scope, d plpgsql.Declaration) (*types.Type, types.OID, error) {
+func (c *compiled) typeNamedBy(in catalog.Scope, d plpgsql.Declaration) (*namedType, error) {
 	known := c.namedTypes[d.Index].Load()
 	if known != nil && known.scope.Same(in.Snapshot) && findsSameNames(known.scope, in) {
 		in.Reuse(known.reads)
-		return known.typ, known.oid, nil
+		return known, nil
 	}
 	found := &namedType{scope: in}
 	found.scope.Snapshot, found.reads = in.Record()
 	var err error
 	found.typ, found.oid, err = plan.TypeAndOID(plan.Options{Scope: found.scope}, d.Type)
+	if err == nil {
+		found.collation, err = plan.TypeCollation(plan.Options{Scope: found.scope}, d.Type)
+	}
 	in.Finish(found.reads)
 	if err == nil {
 		found.scope.Env = nil // other sessions will use it
 		c.namedTypes[d.Index].Store(found)
 	}
-	return found.typ, found.oid, err
+	return found, err
 }
 
 func (f *frame) declare(d plpgsql.Declaration) (err error) {
@@ -118,12 +123,14 @@ func (f *frame) declare(d plpgsql.Declaration) (err error) {
 		f.declared[i] = f.declared[d.Like.Index]
 		f.types[i], field, err = f.place(*d.Like)
 		if err == nil && field >= 0 {
-			f.declared[i] = declared{typeOID: f.types[d.Like.Index].Fields[field].Domain}
+			model := f.types[d.Like.Index].Fields[field]
+			f.declared[i] = declared{typeOID: model.Domain, collation: model.Collation}
 		}
 	} else {
-		var oid types.OID
-		f.types[i], oid, err = f.typeNamedBy(in, d)
-		f.declared[i] = declared{typeOID: oid, loose: f.types[i] == types.Record}
+		var named *namedType
+		named, err = f.typeNamedBy(in, d)
+		f.types[i] = named.typ
+		f.declared[i] = declared{typeOID: named.oid, loose: named.typ == types.Record, collation: named.collation}
 	}
 	if err != nil {
 		return f.session.UnlessStale(err)

@@ -207,6 +207,15 @@ SELECT in_sql(d), in_sql(c), in_pl(d), in_pl(c), in_pl(d), atomic(c), lower(in_s
 	SELECT 1
 DO $$ DECLARE z code := 'É'; BEGIN ASSERT lower(z) = 'É'; END $$
 	DO
+DO $$ DECLARE v t.c%TYPE := 'É'; w v%TYPE := 'É'; BEGIN ASSERT lower(v) || lower(w) = 'ÉÉ'; END $$
+	DO
+CREATE FUNCTION step(state text, x text) RETURNS text LANGUAGE sql AS 'SELECT lower(x)'; CREATE AGGREGATE lowest(text) (sfunc = step, stype = text)
+	CREATE FUNCTION
+	CREATE AGGREGATE
+SELECT lowest(c), lowest(c COLLATE "default") FROM t WHERE id = 1
+	lowest:text | lowest:text
+	Éa | éa
+	SELECT 1
 CREATE FUNCTION lowered() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.c := lower(NEW.c); NEW.d := lower(NEW.d); RETURN NEW; END $$; CREATE TRIGGER lowered BEFORE INSERT ON alike FOR EACH ROW EXECUTE FUNCTION lowered()
 	CREATE FUNCTION
 	CREATE TRIGGER
