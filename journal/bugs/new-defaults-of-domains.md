@@ -12,4 +12,5 @@ brought back its base's.
 
 **Test.** `defaults_of_domains.sql` in `sqltest/testdata`.
 
-**Cost.** The catalog shows `NULL` as the default of such a domain.
+**Cost.** None. The catalog at first showed the text `NULL` as the default of such a domain. It now shows none, but for
+those that an older build made. `domain_defaults_shown.sql` tests that.

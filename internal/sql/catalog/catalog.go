@@ -176,6 +176,9 @@ type Column struct {
 	Identity  Identity `json:",omitempty"`
 	Generated string   `json:",omitempty"` // GENERATED ALWAYS AS (...) STORED
 
+	// NoDefault says that a domain's Default is NULL only so that it does not take that of its base.
+	NoDefault bool `json:",omitempty"`
+
 	// Missing is the value in rows that were written before the column was added, if that is not NULL.
 	Missing *row.Field `json:",omitempty"`
 

@@ -292,7 +292,7 @@ func (d *change) setDefault(table catalog.ID, name string, n *pg.Node) {
 			text = exprText(n)
 		}
 	}
-	d.editColumn(table, name, func(c *catalog.Column) { c.Default, c.Sequence = text, sequence })
+	d.editColumn(table, name, func(c *catalog.Column) { c.Default, c.Sequence, c.NoDefault = text, sequence, false })
 	t := d.table(table)
 	must(plan.Default(d.Scope(), t, columnOf(t, name)))
 }

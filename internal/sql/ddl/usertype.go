@@ -45,7 +45,7 @@ func (d *change) createDomain(s *pg.CreateDomainStmt) {
 	def := &pg.ColumnDef{Colname: "value", TypeName: s.TypeName, CollClause: s.CollClause, Constraints: s.Constraints}
 	id := d.newType(plan.Strings(s.Domainname), catalog.Domain, def)
 	if base := d.table(d.table(id).Columns[0].Domain); base != nil && base.Columns[0].Default != "" {
-		d.setDefault(id, "value", d.asWritten(base, base.Columns[0].Default))
+		d.copyDefault(d.table(id), base)
 	}
 	for _, n := range s.Constraints {
 		checkDomainClause(n.GetConstraint())
@@ -172,9 +172,15 @@ func (d *change) setDomainDefault(domain *catalog.Table, n *pg.Node) {
 		}
 	}
 	if n == nil && domain.Columns[0].Domain != 0 {
-		n = parseExpr("NULL")
+		d.giveNoDefault(domain)
+		return
 	}
 	d.setDefault(domain.ID, "value", n)
+}
+
+func (d *change) giveNoDefault(domain *catalog.Table) {
+	d.setDefault(domain.ID, "value", parseExpr("NULL"))
+	d.editColumn(domain.ID, "value", func(c *catalog.Column) { c.NoDefault = true })
 }
 
 func hasDefault(domain *catalog.Table) bool {
@@ -186,12 +192,14 @@ func (d *change) copyDefault(domain, base *catalog.Table) {
 	switch c := base.Columns[0]; {
 	case c.Sequence != 0:
 		d.editColumn(domain.ID, "value", func(own *catalog.Column) { own.Sequence = c.Sequence })
+	case c.NoDefault:
+		d.giveNoDefault(domain)
 	case c.Default != "":
 		d.setDefault(domain.ID, "value", d.asWritten(base, c.Default))
 	case c.Domain != 0:
 		d.copyDefault(domain, d.table(c.Domain))
 	default:
-		d.setDefault(domain.ID, "value", parseExpr("NULL"))
+		d.giveNoDefault(domain)
 	}
 }
 

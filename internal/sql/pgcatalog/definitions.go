@@ -86,6 +86,8 @@ func (s scope) defaultExpression(t *catalog.Table, c *catalog.Column) string {
 		literal = cast.Arg.GetAConst() // the type's name must be qualified anew
 	}
 	switch {
+	case e.GetAConst().GetIsnull():
+		return "NULL::" + s.typeName(c.TypeOID, -1, true)
 	case literal.GetSval() != nil && c.Type.Base() == types.Interval: // the column's unit says what a bare number means
 		v, _ := c.Type.Parse(nil, literal.GetSval().Sval)
 		return quoteLiteral(c.Type.Format(nil, v)) + "::" + c.Type.String()
@@ -97,6 +99,19 @@ func (s scope) defaultExpression(t *catalog.Table, c *catalog.Column) string {
 		return strings.ToUpper(text)
 	}
 	return withBrackets(text)
+}
+
+// domainDefault returns the text of a domain's default, which may be that of its base, or nil.
+func (s scope) domainDefault(domain *catalog.Table) any {
+	switch c := domain.Columns[0]; {
+	case c.NoDefault:
+		return nil
+	case hasDefault(c):
+		return s.defaultExpression(domain, c)
+	case c.Domain != 0:
+		return s.domainDefault(s.table(c.Domain))
+	}
+	return nil
 }
 
 // withBrackets puts each operation of an expression in brackets, for the forms that are not "pretty".

@@ -111,10 +111,11 @@ func columns(s scope, add func(fields)) {
 				f["identity_start"], f["identity_increment"] = itoa(q.Start), itoa(q.Increment)
 				f["identity_minimum"], f["identity_maximum"] = itoa(q.Min), itoa(q.Max)
 			}
-			s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name)
-			describeType(f, c.Type)
 			s.describeCollation(f, c)
-			if c.Domain != 0 {
+			if c.Domain == 0 {
+				s.describeDeclared(f, c)
+			} else {
+				s.describeDeclared(f, s.table(c.Domain).Columns[0])
 				s.named(f, "domain", s.table(c.Domain).Parent, s.table(c.Domain).Name)
 			}
 			add(f)
@@ -129,12 +130,23 @@ func (s scope) isNullable(c *catalog.Column) bool {
 func domains(s scope, add func(fields)) {
 	for _, t := range s.relations(catalog.Domain) {
 		c := t.Columns[0]
-		f := s.named(fields{"domain_default": when(hasDefault(c), s.defaultExpression(t, c))}, "domain", t.Parent, t.Name)
-		describeType(f, c.Type)
+		f := s.named(fields{"domain_default": s.domainDefault(t)}, "domain", t.Parent, t.Name)
+		s.describeDeclared(f, c)
 		s.describeCollation(f, c)
 		f["dtd_identifier"] = "1"
-		add(s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name))
+		add(f)
 	}
+}
+
+// describeDeclared describes the type of a column, or the base of a domain. That may itself be a domain.
+func (s scope) describeDeclared(f fields, c *catalog.Column) {
+	if c.Domain != 0 {
+		f["data_type"] = "USER-DEFINED"
+		s.named(f, "udt", s.table(c.Domain).Parent, s.table(c.Domain).Name)
+		return
+	}
+	s.named(f, "udt", s.schemaOfType(c.TypeOID), c.Type.Name)
+	describeType(f, c.Type)
 }
 
 func (s scope) describeCollation(f fields, c *catalog.Column) {

@@ -54,7 +54,7 @@ func pgType(s scope, add func(fields)) {
 		maps.Copy(f, fields{"oid": t.ID, "typname": t.Name, "typarray": 0, "typelem": 0, "typispreferred": false})
 		if t.Kind == catalog.Domain {
 			c := t.Columns[0]
-			text := when(hasDefault(c), s.defaultExpression(t, c))
+			text := s.domainDefault(t)
 			maps.Copy(f, fields{"typtype": "d", "typbasetype": c.DeclaredType(), "typtypmod": declaredMod(c), "typnotnull": c.NotNull, "typdefault": text, "typdefaultbin": text})
 			f["typcollation"] = collationOIDs[c.Collated()]
 		} else {
