@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -31,6 +32,24 @@ func TestAnIndexFromBeforeCollationsGoesOnMatchingItsRows(t *testing.T) {
 	// A table that has no such definition, or has one no longer, heeds the clause in a new one.
 	c.must("DROP INDEX lowered", `CREATE UNIQUE INDEX ON t (lower(a COLLATE "C"))`, "INSERT INTO t VALUES (5, 'é')")
 	c.must(`CREATE UNIQUE INDEX ON plain (lower(a COLLATE "C"))`, "INSERT INTO plain VALUES ('É'), ('é')")
+}
+
+func TestAnIndexOnARoutineFromBeforeCollationsGoesOnMatchingItsRows(t *testing.T) {
+	const define = "CREATE OR REPLACE FUNCTION %s(x text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT %s'"
+	const body = `lower(trim(x COLLATE "C"))`
+	c, _ := open(t, fmt.Sprintf(define, "folded", body), fmt.Sprintf(define, "direct", `lower(x COLLATE "C")`))
+	c.must("SELECT FROM pg_proc LIMIT 0")
+	for _, r := range catalog.All[*catalog.Routine](c.engine.catalog.Current().Snapshot) {
+		r.Collates = false
+	}
+	c.expect("SELECT folded('É'), direct('É')", "é|É; SELECT 1")
+	c.must("CREATE TABLE t (a text); CREATE UNIQUE INDEX once ON t (folded(a)); INSERT INTO t VALUES ('É')")
+	c.must(fmt.Sprintf(define, "folded", body))
+	c.expect("INSERT INTO t VALUES ('É')", "ERROR 23505 once")
+	c.expect("SELECT a FROM t WHERE folded(a) = 'é'", "É; SELECT 1")
+
+	c.must("DROP FUNCTION folded CASCADE", fmt.Sprintf(define, "folded", body))
+	c.expect("SELECT folded('É')", "É; SELECT 1")
 }
 
 func TestOnlyASCIIHasCasesInADatabaseWhoseCtypeIsC(t *testing.T) {

@@ -189,7 +189,9 @@ func (s *Session) planAsCached(st *statement, declared []types.OID, moreParams b
 	if err != nil {
 		return nil, err
 	}
-	built, err := plan.Statement(plan.Options{Scope: scope, Text: st.source, Params: params, MoreParams: moreParams}, st.query)
+	options := plan.Options{Scope: scope, Text: st.source, Params: params, MoreParams: moreParams}
+	options.Collations = plan.DomainCollations(scope, declared)
+	built, err := plan.Statement(options, st.query)
 	if err != nil || s.pin.Locked() {
 		return built, err
 	}

@@ -17,14 +17,14 @@ collation builds its indexes again and tests its `CHECK`s. `pg_attribute` shows 
 An older build may have stored the results of `lower(x COLLATE "C")` in an index, a generated column or a partition key,
 or passed rows by a `CHECK`. To heed the clause there would make them disagree with their rows. So a table records
 whether its expressions heed collations. An older one begins to at its next change, unless it has an expression that
-might then give other results. Older builds did not record a column's clause at all, so that cannot be recovered.
-[The changelog](../../CHANGELOG.md) says what to do about both.
+might then give other results. An older IMMUTABLE function ignores them too, until it is given another body: a first
+version of this fix forgot those, and a unique index on one let a duplicate in. Older builds did not record a column's
+clause at all, so that cannot be recovered. [The changelog](../../CHANGELOG.md) says what to do about each.
 
 A first fix refused such letters with `0A000`, but only where a query wrote the clause on the argument itself. One
 refusal is left, since Go's regular expressions cannot ignore case for ASCII alone inside brackets: `x ~* '[é]'`.
 
-**Test.** `cases_under_c.sql` in `sqltest/testdata`, `TestAnIndexFromBeforeCollationsGoesOnMatchingItsRows` and
-`TestOnlyASCIIHasCasesInADatabaseWhoseCtypeIsC`.
+**Test.** `cases_under_c.sql` in `sqltest/testdata`, and the tests in `sql/collation_test.go`.
 
 **Cost.** An older build would misread the new catalog, so the node protocol is 21, the disk format 13 and that of
 backups 8. Older folders and backups are still read.

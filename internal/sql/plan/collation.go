@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
@@ -40,7 +41,7 @@ func TypeCollation(o Options, name *pg.TypeName) (types.Collation, error) {
 	if !namesColumn(name) {
 		return types.NoCollation, nil
 	}
-	return build(o, func(b *builder) types.Collation { return b.modelColumn(name).Collation })
+	return build(o, func(b *builder) types.Collation { return b.modelColumn(name).Collated() })
 }
 
 // collationOf derives the collation of an expression.
@@ -85,23 +86,41 @@ func standIn(at slot, e *expr) *expr {
 	return held
 }
 
+// DomainCollations returns Options.Collations for parameters that have been declared with some types.
+func DomainCollations(in catalog.Scope, declared []types.OID) []types.Collation {
+	collations := make([]types.Collation, len(declared))
+	for i, oid := range declared {
+		collations[i] = domainCollation(in, oid)
+	}
+	return collations
+}
+
 // domainCollation returns the collation that a domain forces on its values, if it is a domain and does.
-func (b *builder) domainCollation(oid types.OID) types.Collation {
-	if b.Scope.IfDomain(oid) == 0 {
+func domainCollation(in catalog.Scope, oid types.OID) types.Collation {
+	if in.IfDomain(oid) == 0 {
 		return types.NoCollation
 	}
-	if value := b.Scope.Domain(oid).Columns[0]; value.Collated() == types.CCollation {
+	if value := in.Domain(oid).Columns[0]; value.Collated() == types.CCollation {
 		return types.CCollation
 	}
 	return types.NoCollation
 }
 
-// areUnderC reports whether only the letters of ASCII have cases in a call with these arguments.
-func (b *builder) areUnderC(args []*expr) bool {
-	if b.ignoresCollations {
+// onceRefused are the functions that older versions refused in a routine, for the letters that would have differed, if
+// an argument was written with COLLATE "C". No index can hold other results of such a call.
+var onceRefused = []string{"lower", "upper", "initcap", "~~*", "!~~*", "~*", "!~*"}
+
+// isUnderC reports whether only the letters of ASCII have cases in a call.
+func (b *builder) isUnderC(f *builtin.Func, args []*expr) bool {
+	if b.ofOlderTable {
 		return false
 	}
-	if commonCollation(args...).Implicit() == types.CCollation {
+	if b.OfOlderRoutine && b.definitionDepth == 0 {
+		asksForC := func(arg *expr) bool { return bare(arg).Collation == types.ExplicitC }
+		return slices.Contains(onceRefused, f.Name) && slices.ContainsFunc(args, asksForC)
+	}
+	isSimilar := f.Name == "substring" && len(args) == 3 // which PostgreSQL defines with BEGIN ATOMIC
+	if commonCollation(args...).Implicit() == types.CCollation && !isSimilar {
 		return true
 	}
 	database := catalog.Get[*catalog.Database](b.Scope.Snapshot, b.Scope.DatabaseID)
@@ -111,7 +130,8 @@ func (b *builder) areUnderC(args []*expr) bool {
 // forArguments returns a routine whose parameters and variables have the collation of a call's arguments. A body with
 // BEGIN ATOMIC keeps the collations that it had when it was made.
 func (b *builder) forArguments(r *catalog.Routine, args []*expr) *catalog.Routine {
-	if r.Atomic || b.ignoresCollations || commonCollation(args...).Implicit() != types.CCollation {
+	isOlder := b.ofOlderTable || b.OfOlderRoutine && b.definitionDepth == 0
+	if r.Atomic || isOlder || commonCollation(args...).Implicit() != types.CCollation {
 		return r
 	}
 	instance := *r

@@ -215,7 +215,7 @@ func typesOf(exprs []*expr) []*types.Type {
 
 func (s site) typeCast(n *pg.TypeCast) *expr {
 	t, oid := s.namedType(n.TypeName)
-	return collated(s.declaredAs(s.newRowOf(s.castTo(n.Arg, t, n.Location), oid), oid), s.domainCollation(oid))
+	return collated(s.declaredAs(s.newRowOf(s.castTo(n.Arg, t, n.Location), oid), oid), domainCollation(s.Scope, oid))
 }
 
 // TypeAndOID is Type, with the OID of what is named. For a domain or a table, that is not the OID of its values' type.

@@ -157,7 +157,10 @@ func (b *builder) paramAt(i int) *expr {
 	e := &expr{Op: exec.Param, Slot: slot(i), Type: b.Params[i]}
 	if i < len(b.Domains) {
 		e.Domain = b.Domains[i]
-		e.Collation = cmp.Or(b.Collations[i], b.domainCollation(e.Domain))
+		e.Collation = domainCollation(b.Scope, e.Domain)
+	}
+	if i < len(b.Collations) {
+		e.Collation = cmp.Or(b.Collations[i], e.Collation)
 	}
 	return e
 }

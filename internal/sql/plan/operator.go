@@ -93,7 +93,7 @@ func (b *builder) arguments(f *builtin.Func, args []*expr, location int32) []*ex
 
 func (b *builder) call(f *builtin.Func, args []*expr, location int32) *expr {
 	args = b.arguments(f, args, location)
-	if f.KnowsLetters() && b.areUnderC(args) {
+	if f.KnowsLetters() && b.isUnderC(f, args) {
 		f = f.UnderC()
 	}
 	return b.fold(&expr{Op: exec.Call, Func: f, Type: f.Result, Args: args})

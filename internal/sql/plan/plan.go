@@ -44,8 +44,10 @@ type Options struct {
 	MoreParams bool
 	// Domains, in a routine, has for each parameter the domain that it is of, or 0.
 	Domains []catalog.ID
-	// Collations, in a routine, has for each parameter its collation, or none for that of its type or its domain.
+	// Collations may have for each parameter its collation, or none for that of its type or its domain.
 	Collations []types.Collation
+	// OfOlderRoutine says that the statement is in a routine that IgnoresCollations.
+	OfOlderRoutine bool
 	// Variables, in a routine, are names for the parameters.
 	Variables *plpgsql.Variable
 	Conflict  plpgsql.Conflict
@@ -92,10 +94,10 @@ type builder struct {
 	sources   []catalog.ViewSource // the relations that the statement itself names
 	speller   *speller
 
-	definitionDepth   int           // see inDefinition
-	ignoresCollations bool          // see catalog.Table.Collates
-	columnsFound      *[]string     // for ViewShape
-	enumsSpelled      *[]catalog.ID // for Define
+	definitionDepth int           // see inDefinition
+	ofOlderTable    bool          // that definition ignores collations: see catalog.Table.Collates
+	columnsFound    *[]string     // for ViewShape
+	enumsSpelled    *[]catalog.ID // for Define
 
 	// See limits.go.
 	share            budget.Share // covers plan.Bytes while the plan is being built

@@ -248,7 +248,7 @@ func (b *builder) invoke(r *catalog.Routine, args []*expr) *expr {
 	args = b.arguments(f, args, nowhere)
 	call := &expr{Op: exec.Call, Func: f, Routine: b.forArguments(r, args), Type: f.Result, Args: args}
 	f.IsUnderC = call.Routine.UnderC
-	call.Collation = cmp.Or(commonCollation(args...), b.domainCollation(r.DeclaredResult()))
+	call.Collation = cmp.Or(commonCollation(args...), domainCollation(b.Scope, r.DeclaredResult()))
 	return b.declaredAs(call, r.DeclaredResult())
 }
 

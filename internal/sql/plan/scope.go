@@ -384,7 +384,7 @@ func (b *builder) tableRelation(table *catalog.Table, slots []slot) *relation {
 		r.columns[i].domain = c.Domain
 		r.columns[i].collation = c.Collation
 		if table.Kind == catalog.Domain { // in PostgreSQL, the VALUE of a CHECK has the collation of the base type
-			r.columns[i].collation = b.domainCollation(c.Domain)
+			r.columns[i].collation = domainCollation(b.Scope, c.Domain)
 		}
 	}
 	return r

@@ -50,11 +50,11 @@ func (b *builder) inDefinition(table *catalog.Table) (leave func()) {
 	b.Scope = TableScope(outer, table)
 	b.Text = ""
 	b.env.Names = b.Scope
-	ignored := b.ignoresCollations
-	b.ignoresCollations = !table.Collates && table.Columns != nil
+	ignored := b.ofOlderTable
+	b.ofOlderTable = !table.Collates && table.Columns != nil
 	return func() {
 		b.Scope, b.Text, b.env.Names, b.definitionDepth = outer, text, outer, b.definitionDepth-1
-		b.ignoresCollations = ignored
+		b.ofOlderTable = ignored
 	}
 }
 

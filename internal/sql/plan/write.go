@@ -357,8 +357,9 @@ func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, l lens, name *
 		return all
 	}
 	s := b.site(b.scopeOf(new(scope), b.shown(l, t.Row, name)), "index expressions")
-	b.ignoresCollations = !t.Table.Collates // as its indexes do
-	defer func() { b.ignoresCollations = false }()
+	ignored := b.ofOlderTable
+	b.ofOlderTable = !t.Table.Collates // as its indexes do
+	defer func() { b.ofOlderTable = ignored }()
 	var keys, where []*expr
 	for _, n := range infer.IndexElems {
 		elem := n.GetIndexElem()

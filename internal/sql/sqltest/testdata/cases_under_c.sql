@@ -216,6 +216,17 @@ SELECT lowest(c), lowest(c COLLATE "default") FROM t WHERE id = 1
 	lowest:text | lowest:text
 	Éa | éa
 	SELECT 1
+CREATE FUNCTION like_columns(x text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE y t.c%TYPE := x; z t.d%TYPE := x; BEGIN RETURN lower(y) || lower(z); END $$
+	CREATE FUNCTION
+SELECT like_columns(c), like_columns(d), substring(c SIMILAR '#"[[:alpha:]]#"%' ESCAPE '#') FROM t WHERE id = 1
+	like_columns:text | like_columns:text | substring:text
+	Éaéa | Éaéa | É
+	SELECT 1
+PREPARE of_domain(code) AS SELECT lower($1); EXECUTE of_domain('É')
+	PREPARE
+	lower:text
+	É
+	SELECT 1
 CREATE FUNCTION lowered() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.c := lower(NEW.c); NEW.d := lower(NEW.d); RETURN NEW; END $$; CREATE TRIGGER lowered BEFORE INSERT ON alike FOR EACH ROW EXECUTE FUNCTION lowered()
 	CREATE FUNCTION
 	CREATE TRIGGER
