@@ -26,6 +26,9 @@ type advisoryLock struct {
 	// table and modes, if LOCK TABLE took it, are what that named. They too change only with the session's mu held.
 	table catalog.ID
 	modes []int32
+	// closed says that it is a table's gate, which the transaction has closed. closedBefore is the closing before that.
+	closed       bool
+	closedBefore base.Timestamp
 }
 
 func init() {
@@ -137,6 +140,9 @@ func (s *Session) lockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 // savepoint or a statement that starts again would undo it.
 func (s *Session) guardAdvisory() error {
 	for _, key := range s.txn.advisory {
+		if catalog.Gates.Contains(key) { // its row must stay, and the table's other lock is written
+			continue
+		}
 		holder := s.advisory[key].holder
 		if holder == nil {
 			s.Txn().Put(key, nil)
@@ -235,6 +241,9 @@ func (s *Session) endAdvisory(key base.Key) {
 		s.mu.Lock()
 		delete(s.advisory, key)
 		s.mu.Unlock()
+		if catalog.Gates.Contains(key) {
+			s.passages.seen = 0 // its later draws must come through that gate
+		}
 		if lock.holder != nil {
 			lock.holder.Rollback()
 		}

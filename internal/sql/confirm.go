@@ -139,4 +139,7 @@ func (c catalogCache) Load(ctx context.Context, expectChange bool) error {
 	return err
 }
 
-func (c catalogCache) Invalidate(writes *kv.Footprint) { c.engine.sequences.Invalidate(writes) }
+func (c catalogCache) Invalidate(writes *kv.Footprint) {
+	c.engine.sequences.Invalidate(writes)
+	c.engine.gates.invalidate(writes)
+}

@@ -64,6 +64,7 @@ type Engine struct {
 	statements  statementCache
 	routines    routine.Cache
 	sequences   *sequence.Allocators
+	gates       gates
 	sessionList sessionList
 	budget      budget.Pool
 	largePage   feed.LargePage
@@ -174,6 +175,7 @@ func (e *Engine) followCatalog(ctx context.Context) {
 			e.statements.forgetPlans(now)
 			e.routines.Forget()
 			e.sequences.ForgetDropped(now)
+			e.gates.forgetDropped(now)
 			e.statistics.ForgetDropped(now)
 		}
 	}

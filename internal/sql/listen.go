@@ -112,11 +112,17 @@ func (s *Session) finishNotifications() {
 type commitGuard struct{ s *Session }
 
 func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
+	watched := g.s.watchGates()
 	window, err := g.s.pin.BeginAttempt(ctx)
+	if err != nil {
+		return window, err
+	}
+	err = g.s.checkGates(ctx, watched, &window)
 	if outbox := g.s.txn.outbox; err == nil && outbox.Len() > 0 {
-		if err = outbox.Narrow(ctx, &window); err != nil {
-			g.s.pin.EndAttempt(0, true)
-		}
+		err = outbox.Narrow(ctx, &window)
+	}
+	if err != nil {
+		g.s.pin.EndAttempt(0, true)
 	}
 	return window, err
 }
@@ -130,4 +136,5 @@ func (g commitGuard) TakePlace() {
 
 func (g commitGuard) EndAttempt(committed base.Timestamp, decided bool) {
 	g.s.pin.EndAttempt(committed, decided)
+	g.s.openGates(committed)
 }

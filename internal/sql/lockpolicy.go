@@ -20,13 +20,14 @@ func (p lockPolicy) LockTimeout() time.Duration {
 	return timeout
 }
 
-// Preempts returns the keys of the tables that the transaction has altered or truncated. All other schema changes wait
-// for it meanwhile, so it must not wait for a client that is idle.
+// Preempts returns the keys of the tables that the transaction has altered or truncated, and all the gates. All other
+// schema changes wait for it meanwhile, so it must not wait for a client that is idle.
 func (p lockPolicy) Preempts() (sets []kv.KeySet) {
 	pin := &p.s.pin
 	if !pin.Locked() {
 		return nil
 	}
+	sets = append(sets, kv.KeySet{Span: catalog.Gates})
 	for _, table := range catalog.All[*catalog.Table](pin.Committed()) {
 		if table.Kind == catalog.Stored && (pin.Alters(table) || slices.Contains(p.s.txn.truncated, table.ID)) {
 			for _, index := range append([]*catalog.Index{table.Primary}, table.Indexes...) {

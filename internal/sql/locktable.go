@@ -1,10 +1,12 @@
 package sql
 
 import (
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/base"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
@@ -15,8 +17,9 @@ import (
 const accessShareMode, rowExclusiveMode = 1, 3
 
 // lockTables does nothing for the modes that only keep a definition from changing, as any statement's use of
-// a table does here. Those who ask for a stronger one take turns with each other. Nobody else is kept out, but
-// nobody else can upset what the transaction has read and still let it commit.
+// a table does here. Those who ask for a stronger one take turns with each other. From SHARE up, the writers that draw
+// a serial are kept out too: see gate.go. Nobody else is, but nobody can upset what the transaction has read and still
+// let it commit.
 func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 	if !s.inBlock(at) {
 		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
@@ -36,17 +39,54 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 			if rel.GetRangeVar().Inh {
 				tables = s.pin.Snapshot().Tree(tables[0])
 			}
-			for _, table := range tables {
-				if got, err := s.lockAdvisory(catalog.LockKey(table.ID), true, !n.Nowait); err != nil {
-					return err
-				} else if !got {
-					return sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on relation %q", table.Name)
-				}
-				s.noteTableLock(table, n.Mode)
+			if err := s.lockInMode(tables, n); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (s *Session) lockInMode(tables []*catalog.Table, n *pg.LockStmt) error {
+	lock := func(table *catalog.Table, key base.Key) error {
+		got, err := s.lockAdvisory(key, true, !n.Nowait)
+		if err == nil && !got {
+			return sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on relation %q", table.Name)
+		}
+		return err
+	}
+	gated := map[catalog.ID]bool{}
+	for _, table := range tables {
+		if n.Mode > shareUpdateExclusive && s.hasGate(table) {
+			gated[table.ID] = true
+		}
+	}
+	ids := slices.Sorted(maps.Keys(gated))
+	var closings []base.Timestamp
+	if len(ids) > 0 {
+		err := s.forgoSpeculation()
+		if err == nil {
+			closings, err = s.engine.buildGates(s.env.Context, ids)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, table := range tables {
+		if err := lock(table, catalog.LockKey(table.ID)); err != nil {
+			return err
+		}
+		if gated[table.ID] {
+			if err := lock(table, catalog.GateKey(table.ID)); err != nil {
+				return err
+			}
+		}
+		s.noteTableLock(table, n.Mode)
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return s.closeGates(ids, closings)
 }
 
 // lockedWith returns the relation with a name, and what it reads if it is a view, each with whose rights count for it.

@@ -119,6 +119,9 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 	if spare := s.drawn.TakeSpare(table.SequenceKey()); len(spare) > 0 {
 		s.engine.sequences.GiveBack(table, spare)
 	}
+	if err := s.passGates(); err != nil {
+		return 0, err
+	}
 	var seen base.Timestamp
 	if s.txn.kv != nil {
 		if err := s.txn.kv.HoldRows(s.env.Context); err != nil {
@@ -131,7 +134,7 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 		s.drawing.Repeats = true
 		s.drawing.Stall = s.member.Stall
 	}
-	n, err := s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, seen)
+	n, err := s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, max(seen, s.passages.above))
 	if err == nil && s.txn.kv != nil {
 		s.txn.kv.Drew(table.SequenceKey(), s.drawing.Reserved)
 	}

@@ -52,6 +52,7 @@ type Session struct {
 	advisory    map[base.Key]*advisoryLock // changed only with mu held, so that pg_locks can list it
 	drawn       sequence.Drawn
 	drawing     sequence.Drawing
+	passages    passages
 	listener    *notify.Listener // nil until its first LISTEN
 	onListen    func(*notify.Listener)
 

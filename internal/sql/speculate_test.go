@@ -58,7 +58,7 @@ func TestOneShotTransactionsTakeOneTripWhateverTheyRead(t *testing.T) {
 		},
 		{"SELECT pg_advisory_xact_lock(1); SELECT pay(1, 2, 5)", "; SELECT 1; 105; SELECT 1"},
 		{"SELECT pg_try_advisory_xact_lock(1); SELECT pay(1, 2, 5)", "t; SELECT 1; 105; SELECT 1"},
-		{"DO $$ BEGIN PERFORM pay(1, 2, 5); LOCK accounts; END $$", "DO"},
+		{"DO $$ BEGIN PERFORM pay(1, 2, 5); LOCK accounts IN SHARE UPDATE EXCLUSIVE MODE; END $$", "DO"},
 		{"SELECT pay(1, 2, 5); SELECT pay(1, 2, 96)", "105; SELECT 1; ERROR 23514"},
 		{"SELECT balance FROM accounts WHERE name = 'n3'", "100; SELECT 1"},
 		{"SELECT b.name FROM accounts a JOIN accounts b ON b.id = a.next WHERE a.name = 'n1'", "n2; SELECT 1"},

@@ -153,6 +153,7 @@ func (s *Session) Use(p *exec.Plan) error {
 	}
 	if p.Targets != nil {
 		s.outdateCursors(p)
+		s.passages.noteWritten(p.Targets)
 	}
 	err := s.pin.Use(p.CatalogReads, p.Uses)
 	if at := s.asOf(); at != 0 && err == nil {
@@ -433,6 +434,7 @@ func (s *Session) release() {
 	if t.tried {
 		s.engine.endPendingElements()
 	}
+	s.passages.reset()
 	t.kv = nil
 	t.portals = nil
 	t.advisory = nil

@@ -10,7 +10,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
 - [`recover` dropped old rows that a survivor had](new-recover-drops-rows-of-a-survivor.md) (partly fixed)
-- [LOCK TABLE does not wait for INSERTs, and mere locks order no times](new-shared-locks-order-nothing.md) (open)
+- [Mere locks order no times](new-shared-locks-order-nothing.md) (open)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
@@ -248,6 +248,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A node whose links kept breaking for a moment kept its leases](new-flapping-node-keeps-its-leases.md)
 - [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)
 - [FOR UPDATE did not wait for FOR SHARE](new-for-share-took-no-lock.md)
+- [LOCK TABLE did not wait for INSERTs](new-lock-table-let-inserts-pass.md)
 - [One forgotten folder stopped the cold start of a cluster that had been founded anew](new-forgotten-folder-stops-a-new-cluster.md)
 - [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)

@@ -542,7 +542,11 @@ func (t *txn) Commit(ctx context.Context) error {
 			return err
 		}
 		t.db.mu.Lock()
-		changed := t.db.changedSince([]read{{span: window.Unchanged}}, window.UnchangedSince)
+		unchanged := []read{{span: window.Unchanged}}
+		for _, key := range window.UnchangedKeys {
+			unchanged = append(unchanged, read{span: base.Point(key)})
+		}
+		changed := t.db.changedSince(unchanged, window.UnchangedSince)
 		t.db.mu.Unlock()
 		if changed {
 			guard.EndAttempt(0, true)

@@ -73,10 +73,14 @@ func (t *Txn) extendWindow() base.Timestamp {
 // attemptTime returns the lowest timestamp at which the next attempt may commit.
 func (t *Txn) attemptTime(latest base.Timestamp) base.Timestamp { return max(latest, t.window.After+1) }
 
-// windowReads returns the span that the window needs unchanged, as a read of the transaction.
+// windowReads returns what the window needs unchanged, as reads of the transaction.
 func (t *Txn) windowReads() []rpc.SpanItem {
 	if t.window.Unchanged.Empty() {
 		return nil
 	}
-	return []rpc.SpanItem{{Span: t.window.Unchanged, ReadAt: t.window.UnchangedSince}}
+	reads := []rpc.SpanItem{{Span: t.window.Unchanged, ReadAt: t.window.UnchangedSince}}
+	for _, key := range t.window.UnchangedKeys {
+		reads = append(reads, rpc.SpanItem{Span: base.Point(key), ReadAt: t.window.UnchangedSince})
+	}
+	return reads
 }

@@ -71,7 +71,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		}
 		entries = again
 	}
-	if written > t.snapshot && t.inStatement && !t.fixed {
+	if t.snapshot != 0 && written > t.snapshot && t.inStatement && !t.fixed {
 		return skipped, t.restartIfEarlierReadsHold(ctx, written)
 	}
 	return skipped, nil

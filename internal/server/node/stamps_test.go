@@ -29,22 +29,14 @@ func TestTimesRiseWithARunningBalanceThatComesBack(t *testing.T) {
 		FROM (SELECT *, lag(balance) OVER (ORDER BY at) AS before FROM entries) e`, "t")
 }
 
-// In PostgreSQL each second transaction would wait for the first, and so see its event, or add a later one.
-func TestALockKeepsOutThoseThatOnlyInsertOrAdd(t *testing.T) {
-	const insert = "INSERT INTO events DEFAULT VALUES"
+// In PostgreSQL the second transaction would wait for the first, and so add a later stamp.
+func TestAdditionsCommitInTheOrderOfTheirClocks(t *testing.T) {
 	const add = "UPDATE rows SET v = v + 1 WHERE id = 1; INSERT INTO stamps DEFAULT VALUES"
-	for name, each := range map[string]struct{ first, second string }{
-		"LOCK TABLE":      {insert, "LOCK TABLE events IN SHARE MODE"},
-		"clock_timestamp": {add, add},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := nodeWithRows(t)
-			n.openSession(createEvents, "CREATE TABLE stamps (at timestamptz DEFAULT clock_timestamp())", "BEGIN", each.first)
-			var symptom error
-			if _, code := n.openSession("BEGIN", "SET LOCAL lock_timeout = '20s'").try(each.second + "; COMMIT"); code == "" {
-				symptom = errors.New("it has committed ahead of the first")
-			}
-			knownbug.Expect(t, "new-shared-locks-order-nothing", symptom)
-		})
+	n := nodeWithRows(t)
+	n.openSession("CREATE TABLE stamps (at timestamptz DEFAULT clock_timestamp())", "BEGIN", add)
+	var symptom error
+	if _, code := n.openSession("BEGIN", "SET LOCAL lock_timeout = '20s'").try(add + "; COMMIT"); code == "" {
+		symptom = errors.New("it has committed ahead of the first")
 	}
+	knownbug.Expect(t, "new-shared-locks-order-nothing", symptom)
 }

@@ -19,13 +19,15 @@ import (
 //	space 0     'a' advisory locks | 'c' the cluster's settings | 'g' stranded rows | 'h' locks' tokens |
 //	            'l' objects' locks | 'o' objects | 's' sequences | 't' the turn to change the catalog |
 //	            'v' the catalog's version | 'p' kv.PlacePrefix |
-//	            'd' the last note for change feeds
+//	            'd' the last note for change feeds | 'e' tables' gates | 'f' their closings
 //	a row       space, index number, primary key                 ->  the other columns
 //	... guest   its Area, first column, tag, rest of the key     ->  the other columns (see group.go)
 //	an entry    space, index number, indexed values, primary key ->  how long that primary key is
 //	... unique  space, index number, indexed values              ->  the primary key
 const (
 	advisoryPrefix = kv.FirstSQLKey + "a"
+	gatePrefix     = kv.FirstSQLKey + "e"
+	closingPrefix  = kv.FirstSQLKey + "f"
 	tokenPrefix    = kv.FirstSQLKey + "h"
 	lockPrefix     = kv.FirstSQLKey + "l"
 	objectPrefix   = kv.FirstSQLKey + "o" // see kv.Definitions
@@ -51,6 +53,15 @@ func objectKey(id ID) base.Key { return base.Key(appendNumber([]byte(objectPrefi
 // LockKey is the key whose lock stands for an object: an index being built, a constraint being checked, or a table
 // under LOCK TABLE.
 func LockKey(id ID) base.Key { return base.Key(appendNumber([]byte(lockPrefix), id)) }
+
+// Gates holds every GateKey.
+var Gates = base.Prefix(gatePrefix)
+
+// GateKey is the row that LOCK TABLE locks, and that a table's writers share while it is closed.
+func GateKey(table ID) base.Key { return base.Key(appendNumber([]byte(gatePrefix), table)) }
+
+// ClosingKey is the row whose version says when a table's gate was last closed.
+func ClosingKey(table ID) base.Key { return base.Key(appendNumber([]byte(closingPrefix), table)) }
 
 // SequenceKey is where a sequence's position is kept.
 func (t *Table) SequenceKey() base.Key {

@@ -421,6 +421,9 @@ func (p *Pin) ConfirmSequence(ctx context.Context, sequence *Table) error {
 // UsePosition notes that the transaction draws from a sequence, so that ConfirmNow waits for a setval of it.
 func (p *Pin) UsePosition(sequence ID) { p.reads.note(positionEntry, sequence, "") }
 
+// UseGate notes that the transaction relies on a table's gate, so that ConfirmNow and its commit wait for a closing.
+func (p *Pin) UseGate(table ID) { p.reads.note(gateEntry, table, "") }
+
 // Freshen moves the pin to the present catalog if the earlier statements allow that. Otherwise the transaction stays
 // at its timestamp. Like Confirm it makes no trip, and it fails with ErrReplan if the running statement is affected.
 func (p *Pin) Freshen(ctx context.Context) error {

@@ -16,6 +16,7 @@ const (
 	referencesEntry        // which foreign keys point at this table?
 	positionEntry          // where is this sequence? Only setval writes it
 	changeEntry            // every change writes it, so that whoever has read the whole catalog is affected
+	gateEntry              // is this table's gate open? Only LOCK TABLE writes it
 )
 
 // entry is the FNV-1a hash of its arguments. It must be the same on every node.
@@ -36,6 +37,15 @@ func Position(sequence ID) *kv.Footprint {
 	position := new(kv.Footprint)
 	position.Add(entry(positionEntry, sequence, ""))
 	return position
+}
+
+// Closings is what LOCK TABLE writes when it closes the gates of some tables.
+func Closings(tables ...ID) *kv.Footprint {
+	closings := new(kv.Footprint)
+	for _, id := range tables {
+		closings.Add(entry(gateEntry, id, ""))
+	}
+	return closings
 }
 
 // Reads is what a plan or a transaction has read of the catalog. A nil *Reads takes no notes.

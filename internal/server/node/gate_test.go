@@ -1,0 +1,172 @@
+package node
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const (
+	lockEvents  = "LOCK TABLE events IN SHARE MODE"
+	insertEvent = "INSERT INTO events DEFAULT VALUES"
+	impatiently = "SET LOCAL lock_timeout = '300ms'; "
+)
+
+// The writers take no lock, or add to a hot row. A reader that locks the table asks only for higher ids.
+func TestAReaderThatLocksTheTableMissesNoId(t *testing.T) {
+	n := nodeWithRows(t)
+	reader := n.openSession(createEvents)
+	var writers sync.WaitGroup
+	var running atomic.Int32
+	for i := range 9 {
+		s := n.openSession()
+		running.Add(1)
+		writers.Go(func() {
+			defer running.Add(-1)
+			ways := [][]string{
+				{insertEvent}, {"BEGIN", insertEvent, "SELECT pg_sleep(0.02)", "COMMIT"},
+				{insertEvent + "; UPDATE rows SET v = v + 1 WHERE id = 1"},
+			}
+			for range 30 {
+				for _, sql := range ways[i%len(ways)] {
+					_, _ = s.conn.Exec(t.Context(), sql) // one that fails leaves no event
+				}
+			}
+		})
+	}
+	defer writers.Wait()
+	var last, seen int64
+	for more := true; more; {
+		more = running.Load() > 0
+		reader.ends("BEGIN; "+lockEvents, "")
+		const poll = "SELECT coalesce(max(id), $1), count(*) + $2 FROM events WHERE id > $1"
+		ok(t, reader.conn.QueryRow(t.Context(), poll, last, seen).Scan(&last, &seen))
+		reader.ends("ROLLBACK", "")
+	}
+	var all int64
+	ok(t, reader.conn.QueryRow(t.Context(), "SELECT count(*) FROM events").Scan(&all))
+	if seen != all || all < 100 {
+		t.Errorf("the reader has seen %d of %d events", seen, all)
+	}
+}
+
+func TestAnInsertFromBeforeLockTableDoesNotCommitBehindIt(t *testing.T) {
+	for name, then := range map[string]string{
+		"plainly":              "SELECT 1",
+		"with a schema change": "CREATE TABLE other ()",
+		"with its own lock":    lockEvents,
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			writer := n.openSession(createEvents, "BEGIN", insertEvent)
+			bystander := n.openSession("CREATE TABLE others (id serial)", "BEGIN", "INSERT INTO others DEFAULT VALUES")
+			n.openSession(insertEvent, "BEGIN", lockEvents, "ROLLBACK")
+			writer.ends(then, "")
+			writer.ends("COMMIT", "40001")
+			bystander.ends("COMMIT", "")
+		})
+	}
+}
+
+// A migration does not retry.
+func TestLockTableDoesNotRefuseItsOwnInserts(t *testing.T) {
+	n := nodeWithRows(t)
+	n.openSession(createEvents, "BEGIN", insertEvent, lockEvents, insertEvent, "LOCK TABLE events", "CREATE TABLE other ()", "COMMIT",
+		"BEGIN", insertEvent, lockEvents, insertEvent, "COMMIT", insertEvent+";"+lockEvents+";"+insertEvent)
+	n.expect("SELECT count(*) FROM events", "6")
+}
+
+func TestLockTableKeepsOutInsertsThatDrawAndThenWaitsForThem(t *testing.T) {
+	n := nodeWithRows(t)
+	locker := n.openSession(createEvents, "BEGIN", lockEvents)
+	writer := n.openSession()
+	writer.ends(impatiently+insertEvent, "55P03")
+	writer.ends("SELECT count(*) FROM events", "")
+	locker.ends("COMMIT", "")
+
+	writer.ends("BEGIN;"+insertEvent, "")
+	locker.ends("BEGIN;"+lockEvents+" NOWAIT", "55P03")
+	locker.ends("ROLLBACK", "")
+	locker.ends("BEGIN; SELECT FROM rows WHERE id = 1", "")
+	var waiting sync.WaitGroup
+	waiting.Go(func() { locker.ends(lockEvents, "") })
+	time.Sleep(300 * time.Millisecond) // if the locker is later than that, the test only shows less
+	writer.ends("COMMIT", "")
+	waiting.Wait()
+	if tag, _ := locker.try("SELECT FROM events"); tag != "SELECT 1" {
+		t.Errorf("the locker's poll has ended with %q", tag)
+	}
+}
+
+func TestTheWeakerModesOfLockTableKeepNoInsertOut(t *testing.T) {
+	n := nodeWithRows(t)
+	writer := n.openSession(createEvents, "BEGIN", insertEvent)
+	n.openSession("BEGIN", "LOCK TABLE events IN ACCESS SHARE MODE", "LOCK TABLE events IN SHARE UPDATE EXCLUSIVE MODE")
+	writer.ends("COMMIT", "")
+	writer.ends(insertEvent, "")
+}
+
+// The gate stays closed for as long as it is locked, and writers share it no longer once it has opened.
+func TestWritersTakeNoLockSomeTimeAfterLockTable(t *testing.T) {
+	n := nodeWithRows(t)
+	locker := n.openSession(createEvents, "BEGIN", lockEvents)
+	time.Sleep(5 * time.Second)
+	writer := n.openSession()
+	writer.ends(impatiently+insertEvent, "55P03")
+	locker.ends("COMMIT", "")
+	writer.ends(insertEvent, "")
+	writer.ends("BEGIN;"+insertEvent, "")
+	locker.ends("BEGIN;"+lockEvents, "")
+	writer.ends("COMMIT", "40001")
+}
+
+func TestLockTableHoldsUpNoSchemaChange(t *testing.T) {
+	n := nodeWithRows(t)
+	admin := n.openSession(createEvents, "CREATE ROLE poller", "GRANT ALL ON events TO poller")
+	n.openSession("SET ROLE poller", "BEGIN", lockEvents)
+	admin.ends("CREATE TABLE other (); ALTER TABLE rows ADD w int", "")
+	admin.ends("BEGIN; REVOKE ALL ON events FROM poller", "")
+	admin.ends(insertEvent, "") // which takes the lock away, since all other schema changes wait for this one
+	admin.ends("COMMIT", "")
+}
+
+func TestADeadlockThroughLockTableIsFound(t *testing.T) {
+	n := nodeWithRows(t)
+	const lockRow = "SELECT FROM rows WHERE id = 1 FOR UPDATE"
+	locker := n.openSession(createEvents, "BEGIN", lockEvents)
+	writer := n.openSession("BEGIN", lockRow)
+	codes := make(chan string)
+	for s, statement := range map[openSession]string{locker: lockRow, writer: insertEvent} {
+		go func() {
+			_, code := s.try(statement)
+			codes <- code
+		}()
+	}
+	if both := <-codes + <-codes; both != "40P01" {
+		t.Errorf("they have ended with %q", both)
+	}
+}
+
+func TestLockTableKeepsOutEveryWayToInsertOnEveryNode(t *testing.T) {
+	t.Parallel()
+	nodes := threeRegions(t)
+	locker := nodes[0].openSession("CREATE TABLE events (id serial, note text) PARTITION BY LIST (note)",
+		"CREATE TABLE part PARTITION OF events DEFAULT", "CREATE TABLE source (n int)",
+		"CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN "+insertEvent+"; RETURN NEW; END'",
+		"CREATE TRIGGER post AFTER INSERT ON source FOR EACH ROW EXECUTE FUNCTION post()")
+	early := nodes[1].openSession("BEGIN", insertEvent)
+	writer := nodes[2].openSession(insertEvent, "SET lock_timeout = '300ms'")
+	locker.ends("BEGIN READ ONLY;"+lockEvents, "")
+	early.ends("COMMIT", "40001")
+	for _, statement := range []string{
+		insertEvent, "INSERT INTO part DEFAULT VALUES", "INSERT INTO source VALUES (1)", "UPDATE events SET id = DEFAULT",
+		"INSERT INTO events VALUES (nextval('events_id_seq'))", "DO 'BEGIN " + insertEvent + "; END'",
+		"MERGE INTO events USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES",
+	} {
+		writer.ends(statement, "55P03")
+	}
+	_, err := writer.conn.PgConn().CopyFrom(t.Context(), strings.NewReader("x\n"), "COPY events (note) FROM STDIN")
+	fails(t, err, "55P03")
+}

@@ -1,0 +1,408 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+)
+
+// In PostgreSQL, LOCK TABLE IN SHARE MODE waits for the writers under way and keeps new ones out, so its holder can poll
+// for higher ids. Here that is the job of a table's gate: a row that LOCK TABLE locks, and that the writers who draw a
+// serial share. But a shared lock costs a trip and keeps a transaction out of groups. So, as with PostgreSQL's fast-path
+// locks, writers take it only while the table is being locked. At other times the gate is open, and they just note that:
+//
+//	writer  passes the open gate, draws 5 ............................... is refused, as the gate has closed since
+//	locker       locks the gate, closes it, takes its snapshot, sees 6 ........... ends
+//	writer                                       waits to share the gate ........... draws 7
+//
+// A closing writes a second row, and commits under the catalog's lease as a setval does. So the commits under way end
+// before it, and every later one knows of it. It takes no lock on the catalog.
+//
+// A node opens the gate again when one of its sharers commits more than closedFor after the latest closing. No locker
+// held the gate at that commit, and any later one finds the closing too old to rely on.
+
+// closedFor is how long writers share a gate after its closing. A reader that polls more often than this refuses nobody
+// after its first poll. A longer time would keep a hot account out of its groups for longer after a single LOCK TABLE.
+const closedFor = 4 * time.Second
+
+var (
+	errGateClosed = fmt.Errorf("%w: LOCK TABLE has locked a table since this transaction drew a serial for it", kv.ErrConflict)
+	errGateLost   = fmt.Errorf("%w: the lock of LOCK TABLE was lost with its leaseholder", kv.ErrConflict)
+)
+
+// gate is what a node knows of one table's gate.
+type gate struct {
+	closedAt base.Timestamp // of the latest closing, or zero if there has been none
+	openedAt base.Timestamp // when a sharer has opened it since, or zero
+	current  bool           // no closing can have come since closedAt was read
+}
+
+func (g gate) isOpen() bool { return g.closedAt == 0 || g.openedAt != 0 }
+
+// gates is a node's cache of them. It is safe for concurrent use.
+type gates struct {
+	mu    sync.Mutex
+	known map[catalog.ID]gate
+	epoch int // rises with each invalidation
+}
+
+// invalidate has the gates that may have been closed read again.
+func (c *gates) invalidate(writes *kv.Footprint) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.epoch++
+	for id, g := range c.known {
+		if writes.Overlaps(catalog.Closings(id)) {
+			g.current = false
+			c.known[id] = g
+		}
+	}
+}
+
+// lookUp returns the gates of some tables, and whether they are all current.
+func (c *gates) lookUp(tables []catalog.ID) (found []gate, current bool, epoch int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	current = true
+	for _, id := range tables {
+		found = append(found, c.known[id])
+		current = current && c.known[id].current
+	}
+	return found, current, c.epoch
+}
+
+// learn takes in the closings that a read has found, which began in some epoch, and returns the gates.
+func (c *gates) learn(tables []catalog.ID, closings []base.Timestamp, epoch int) (found []gate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.known == nil {
+		c.known = map[catalog.ID]gate{}
+	}
+	for i, id := range tables {
+		g := c.known[id]
+		if closings[i] > g.closedAt {
+			g = gate{closedAt: closings[i]}
+		}
+		g.current = g.current || epoch == c.epoch
+		c.known[id] = g
+		found = append(found, g)
+	}
+	return found
+}
+
+// open follows the commit of a transaction that came to share a gate after one of its closings.
+func (c *gates) open(p passage, committed base.Timestamp) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g := c.known[p.table]; g.closedAt == p.closedAt && !g.isOpen() && committed > g.closedAt.Add(closedFor) {
+		g.openedAt = committed
+		c.known[p.table] = g
+	}
+}
+
+func (c *gates) forgetDropped(s *catalog.Snapshot) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.known, func(id catalog.ID, _ gate) bool { return catalog.Get[*catalog.Table](s, id) == nil })
+}
+
+// gatesOf returns some tables' gates, with every closing of which the lease has told this node. That seldom takes a trip.
+func (e *Engine) gatesOf(ctx context.Context, tables []catalog.ID) ([]gate, error) {
+	found, current, epoch := e.gates.lookUp(tables)
+	if current {
+		return found, nil
+	}
+	closings, err := e.readVersions(ctx, keysOf(tables, catalog.ClosingKey), e.catalog.Current().ReadAt)
+	if err != nil {
+		return nil, err
+	}
+	return e.gates.learn(tables, closings, epoch), nil
+}
+
+func keysOf(tables []catalog.ID, keyOf func(catalog.ID) base.Key) (keys []base.Key) {
+	for _, id := range tables {
+		keys = append(keys, keyOf(id))
+	}
+	return keys
+}
+
+// readVersions returns when each key's row was written, or zero if it has none, as of the present or a later timestamp.
+func (e *Engine) readVersions(ctx context.Context, keys []base.Key, atLeast base.Timestamp) ([]base.Timestamp, error) {
+	return kv.View(e.config.DB, func(txn kv.Txn) ([]base.Timestamp, error) {
+		if _, err := txn.Snapshot(ctx, atLeast); err != nil {
+			return nil, err
+		}
+		return versionsIn(ctx, txn, kv.Get, keys)
+	})
+}
+
+func versionsIn(ctx context.Context, txn kv.Txn, how kv.OpKind, keys []base.Key) ([]base.Timestamp, error) {
+	ops := make([]kv.Op, len(keys))
+	for i, key := range keys {
+		ops[i] = kv.Op{Kind: how, Key: key}
+	}
+	err := txn.Do(ctx, ops)
+	versions := make([]base.Timestamp, len(keys))
+	for i := range ops {
+		if ops[i].Row != nil {
+			versions[i] = ops[i].Written
+		}
+	}
+	return versions, err
+}
+
+// passages is how a session's transaction has come through the gates of the tables that it writes.
+type passages struct {
+	written      []*catalog.Table
+	seen         int // how many of those passGates has dealt with
+	open, shared []passage
+	above        base.Timestamp // its values must be reserved after this, when the last of the open ones was opened
+}
+
+// passage is a gate that a transaction has come through, as it was then.
+type passage struct {
+	table    catalog.ID
+	closedAt base.Timestamp
+}
+
+func (p *passages) reset() {
+	clear(p.written)
+	*p = passages{written: p.written[:0]}
+}
+
+func (p *passages) noteWritten(tables []*catalog.Table) {
+	for _, table := range tables {
+		if !slices.Contains(p.written, table) {
+			p.written = append(p.written, table)
+		}
+	}
+}
+
+// hasGate reports whether other transactions can write a table.
+func (s *Session) hasGate(table *catalog.Table) bool {
+	return table.Kind == catalog.Stored && catalog.Get[*catalog.Table](s.pin.Committed(), table.ID) != nil &&
+		!s.allTemporary(table)
+}
+
+// passGates comes before a draw under CACHE 1, and takes the transaction through the gate of each table that it writes.
+func (s *Session) passGates() error {
+	p := &s.passages
+	var tables []catalog.ID
+	for _, table := range p.written[p.seen:] {
+		if s.hasGate(table) && s.advisory[catalog.GateKey(table.ID)] == nil {
+			s.pin.UseGate(table.ID)
+			tables = append(tables, table.ID)
+		}
+	}
+	if tables == nil {
+		p.seen = len(p.written)
+		return nil
+	}
+	if err := s.pin.ConfirmNow(s.env.Context); err != nil {
+		return err
+	}
+	found, err := s.engine.gatesOf(s.env.Context, tables)
+	if err != nil {
+		return err
+	}
+	var open, shared []passage
+	var closed []base.Key
+	for i, g := range found {
+		if g.isOpen() {
+			open = append(open, passage{tables[i], g.closedAt})
+			p.above = max(p.above, g.openedAt)
+		} else {
+			shared = append(shared, passage{tables[i], g.closedAt})
+			closed = append(closed, catalog.GateKey(tables[i]))
+		}
+	}
+	if closed != nil {
+		if err := s.forgoSpeculation(); err != nil {
+			return err
+		} else if _, err := s.Txn().Share(s.env.Context, closed, kv.Wait); err != nil {
+			return err
+		}
+	}
+	p.open = append(p.open, open...)
+	p.shared = append(p.shared, shared...)
+	p.seen = len(p.written)
+	return nil
+}
+
+// watchGates comes before the pin's BeginAttempt, and returns the passages that a closing would spoil. A closing then
+// waits for the attempt, unless that has a window which is not the lease's.
+func (s *Session) watchGates() (watched []passage) {
+	for _, p := range s.passages.open {
+		lock := s.advisory[catalog.GateKey(p.table)]
+		if lock == nil || !lock.closed || lock.closedBefore != p.closedAt { // or else only this transaction has closed it
+			s.pin.UseGate(p.table)
+			watched = append(watched, p)
+		}
+	}
+	return watched
+}
+
+// checkGates lets an attempt commit in its window only if no gate has been closed since the transaction passed it.
+func (s *Session) checkGates(ctx context.Context, watched []passage, window *kv.Window) error {
+	if watched == nil {
+		return nil
+	}
+	var tables []catalog.ID
+	for _, p := range watched {
+		tables = append(tables, p.table)
+	}
+	var closings []base.Timestamp
+	var err error
+	if window.Unchanged.Empty() {
+		var found []gate
+		found, err = s.engine.gatesOf(ctx, tables)
+		for _, g := range found {
+			closings = append(closings, g.closedAt)
+		}
+	} else {
+		window.UnchangedKeys = keysOf(tables, catalog.ClosingKey)
+		closings, err = s.engine.readVersions(ctx, window.UnchangedKeys, window.UnchangedSince)
+	}
+	if err != nil {
+		return err
+	}
+	for i, p := range watched {
+		if closings[i] > p.closedAt {
+			return errGateClosed
+		}
+	}
+	return nil
+}
+
+// openGates follows a commit, up to which the transaction has kept its shared locks.
+func (s *Session) openGates(committed base.Timestamp) {
+	for _, p := range s.passages.shared {
+		s.engine.gates.open(p, committed)
+	}
+}
+
+// buildGates gives a row to each gate that has none, since only a row can be shared. It returns the latest closings.
+func (e *Engine) buildGates(ctx context.Context, tables []catalog.ID) (closings []base.Timestamp, err error) {
+	const maxTries = 8 // each fails only if another locker is building one of the same gates
+	keys := slices.Concat(keysOf(tables, catalog.GateKey), keysOf(tables, catalog.ClosingKey))
+	for range maxTries {
+		versions, err := e.readVersions(ctx, keys, 0)
+		if err != nil {
+			return nil, err
+		}
+		var missing []kv.Op
+		for i := range tables {
+			if versions[i] == 0 {
+				missing = append(missing, kv.Op{Kind: kv.Absent, Key: keys[i]})
+			}
+		}
+		if missing == nil {
+			return versions[len(tables):], nil
+		}
+		err = e.insertEmptyRows(ctx, missing)
+		if err == nil {
+			return versions[len(tables):], nil
+		} else if !errors.Is(err, kv.ErrWrongAssumption) && !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrAmbiguous) {
+			return nil, err
+		}
+	}
+	return nil, kv.ErrConflict
+}
+
+// insertEmptyRows waits for no lock, as that wait would be hidden from the search for deadlocks.
+func (e *Engine) insertEmptyRows(ctx context.Context, absent []kv.Op) error {
+	txn := e.config.DB.Begin(kv.Options{Optimistic: true})
+	defer txn.Rollback()
+	if err := txn.Do(ctx, absent); err != nil {
+		return err
+	}
+	for _, op := range absent {
+		txn.Put(op.Key, []byte{})
+	}
+	return txn.Commit(ctx)
+}
+
+// closeGates follows the locking of some gates. Each has been closed at the given timestamp, or since.
+func (s *Session) closeGates(tables []catalog.ID, closings []base.Timestamp) error {
+	ctx := s.env.Context
+	now, err := s.engine.lease.Now(ctx)
+	if err != nil {
+		return err
+	}
+	var due []catalog.ID
+	for i, id := range tables {
+		// It is closed again in good time, so that a reader that polls keeps it from opening.
+		if lock := s.advisory[catalog.GateKey(id)]; !lock.closed && now >= closings[i].Add(closedFor/2) {
+			due = append(due, id)
+		}
+	}
+	if due == nil {
+		return s.readFromPresent()
+	}
+	before, err := s.engine.writeClosings(ctx, due)
+	if err != nil {
+		return err
+	}
+	for i, id := range due {
+		lock := s.advisory[catalog.GateKey(id)]
+		lock.closed = true
+		lock.closedBefore = before[i]
+	}
+	if err := s.readFromPresent(); err != nil {
+		return err
+	}
+	// A closing outlasts a failover, and the locks do not. Writers would then have got in ahead of the snapshot.
+	held, err := kv.View(s.engine.config.DB, func(txn kv.Txn) (map[base.Key]bool, error) {
+		return txn.Share(ctx, keysOf(tables, catalog.GateKey), kv.SkipLocked)
+	})
+	if err == nil && held != nil && len(held) < len(tables) {
+		return errGateLost
+	}
+	return err
+}
+
+// writeClosings closes some gates, and returns when each had been closed before.
+func (e *Engine) writeClosings(ctx context.Context, tables []catalog.ID) (before []base.Timestamp, err error) {
+	const maxTries = 3
+	keys := keysOf(tables, catalog.ClosingKey)
+	guard := e.lease.Change(catalog.Closings(tables...))
+	write := func() (before []base.Timestamp, err error) {
+		txn := e.config.DB.Begin(kv.Options{Guard: guard})
+		defer txn.Rollback()
+		if before, err = versionsIn(ctx, txn, kv.Get, keys); err != nil {
+			return nil, err
+		}
+		for _, key := range keys {
+			txn.Put(key, []byte{})
+		}
+		return before, txn.Commit(ctx)
+	}
+	for range maxTries {
+		before, err = write()
+		if !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrAmbiguous) {
+			return before, err
+		}
+	}
+	// The user's own transaction is not in doubt, and must not be told that it is.
+	return nil, fmt.Errorf("%w: the other nodes could not be told of LOCK TABLE", kv.ErrUnavailable)
+}
+
+// readFromPresent moves the snapshot past the writers that a locker has waited for, unless the client has chosen it.
+func (s *Session) readFromPresent() error {
+	if t := &s.txn; t.stale || t.exported || s.asOf() != 0 {
+		return nil
+	}
+	now, err := s.engine.lease.Now(s.env.Context)
+	if err == nil {
+		_, err = s.Txn().Snapshot(s.env.Context, now)
+	}
+	return err
+}

@@ -1,0 +1,45 @@
+# LOCK TABLE did not wait for INSERTs
+
+Status: fixed, for the writers that draw a serial. [What is still not ordered](new-shared-locks-order-nothing.md) has its own page.
+
+**How it showed.** In PostgreSQL, a reader that takes `LOCK TABLE ... IN SHARE MODE` waits for every INSERT under way, and can
+then poll for higher ids. Here it did not wait. Beside ten writers in five regions it saw 410 of 521 events. Every history
+was serializable.
+
+**Cause.** An INSERT took no lock on its table.
+
+**Fix.** Each table has a gate (`sql/gate.go`), which works as PostgreSQL's fast-path locks do. It is a row that `LOCK TABLE`
+locks, from SHARE mode up. While it is closed, a transaction that writes the table shares that lock before it draws under
+`CACHE 1`, as [`FOR SHARE`](new-for-share-took-no-lock.md) would. While it is open, the transaction only notes that in memory.
+The locker closes it by a commit under the catalog's lease, as `setval` does, and then moves its snapshot up. A transaction that
+has passed the open gate cannot commit after that. A node opens the gate again when a sharer commits over 4 s after the closing.
+
+The locks are ordinary ones, so deadlocks, `lock_timeout` and dead holders need nothing new. The catalog's lock is not taken. A
+schema change that comes to wait at a gate takes the lock away after a second or two, so no role can hold up its own REVOKE.
+
+The same reader now saw 120 of 120 events. With a hot account among the writers it saw 137 of 137 against 626 of 661 before, and
+with six seconds between polls 676 of 676 against 1,121 of 1,133. While each region was killed in turn it saw 439 of 439. When
+the locker's node was killed, an INSERT went on after 1.5 to 2.1 s, and the next `LOCK TABLE` after 1.6 to 4.2 s.
+
+Three other ways were dropped. A `LOCK TABLE` that closes its table as a migration does was built. It needs the catalog's
+lock, so any role could have held up all schema changes, which is [S11](s11-role-holds-catalog-lock.md). If every INSERT that
+draws always shared a lock, none could join a group, which took a hot account from 154 commits a second to 4. If it only relied
+on the table's lock key, all those commits would take one more range, and a reader that rolls back would gain nothing.
+
+**Test.** `server/node/gate_test.go`.
+
+**Cost.** Where nobody locks a table, one read for each node and table at the first draw. With 50 clients in five regions, in
+one run of 10 s each, INSERTs made 156 a second against 160 before, and with a hot account 172 against 165. Otherwise:
+
+- A transaction that drew before the gate closed is not waited for. It gets `40001` at its commit, or runs again if it was
+  sent whole. That includes a long COPY. A reader that polls at least every 4 s does this only at its first poll.
+- While a gate is closed, its writers neither speculate nor join groups. So a hot account takes turns, a few a second, until
+  4 s after a `LOCK TABLE`. After a restart, a node's writers share a gate that has ever been closed until one has committed.
+- A poll that waits for writers took 1.2 s in place of 0.14 s, and they wait for it. Ten writers beside a reader that never
+  paused made 8 commits a second against 35.
+- `LOCK TABLE` takes three trips, and a commit and a round to all nodes more if it closes the gate. After the loss of a node
+  that waits as a schema change does. It cannot speculate. Ten clients that locked a table and inserted made 2.5 a second against 4.
+- It gives `40001` if what its transaction has read before has changed, or if a failover takes its lock while it closes the gate.
+  So does the commit of a transaction that inserted, locked the table, and returned to a savepoint between the two.
+- A lock on one partition can hold up all the writers that insert through its parent.
+- Format: two empty rows for each table that has ever been locked, which stay if it is dropped. An older node ignores them.
