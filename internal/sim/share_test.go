@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -38,6 +36,14 @@ func TestSharersAreSerializable(t *testing.T) {
 
 // Sharers post events, while readers lock the row and look at the events. None may turn up below one that was seen.
 func TestNoLowerIdCommitsAfterALockerHasLookedPastTheSharers(t *testing.T) {
+	checkThatLockersMissNoId(t, sharing)
+}
+
+func TestNoLowerIdCommitsWhenSomeWritersShareAndOthersLock(t *testing.T) {
+	checkThatLockersMissNoId(t, sharing, onlyLocking)
+}
+
+func checkThatLockersMissNoId(t *testing.T, locks ...statement) {
 	for name, meanwhile := range map[string]episode{"in peace": peace, "through faults": storm} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, idle, func(c *cluster) {
@@ -55,7 +61,11 @@ func TestNoLowerIdCommitsAfterALockerHasLookedPastTheSharers(t *testing.T) {
 						if c.oneIn(4) {
 							return &order{prompt: true, statements: []statement{onlyLocking, look}}
 						}
-						return oneOf(c.rand, waysToRun...)(sharing, events.posting(oneOf(c.rand, ms, 300*ms, 3*second)))
+						lock := locks[0]
+						if len(locks) > 1 {
+							lock = oneOf(c.rand, locks...)
+						}
+						return oneOf(c.rand, waysToRun...)(lock, events.posting(oneOf(c.rand, ms, 300*ms, 3*second)))
 					})
 				}
 				meanwhile(c)
@@ -113,13 +123,31 @@ func TestASpeculativeLockerDoesNotCommitBehindASharer(t *testing.T) {
 		c.pass(200 * ms)
 		c.send(n, &order{prompt: true, statements: []statement{sharing, events.posting(ms)}})
 		c.pass(4 * second)
-		var symptom error
-		if both := c.postedEvents(); len(both) != 2 {
-			c.fail("%d events have committed", len(both))
-		} else if both[0].Written > both[1].Written {
-			symptom = errors.New("the lower id has committed last")
-		}
-		knownbug.Expect(t, "new-shared-locks-order-nothing", symptom)
+		c.mustHaveOrderedEvents(2)
+	})
+}
+
+func TestALockerThatHasLostItsLockDoesNotCommitBehindASharer(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		holder := c.pin(world.USWest)
+		gateway := c.in(world.USEast)[0]
+		var events outbox
+		first := c.send(gateway, &order{prompt: true, statements: []statement{onlyLocking, events.posting(ms), pausing(15 * second)}})
+		c.pass(second)
+		c.kill(holder)
+		later := c.send(gateway, &order{prompt: true, statements: []statement{sharing, events.posting(ms)}})
+		c.within(12*second, "the sharer commits", allCommitted(later))
+		c.mustEndWith(first, kv.ErrConflict)
+	})
+}
+
+// They all need the same place key written, and must not queue for it.
+func TestSharersThatDrawDoNotTakeTurns(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(world.USEast)
+		var events outbox
+		calls := c.sendMany(60, func() *order { return &order{prompt: true, statements: []statement{sharing, events.posting(ms)}} })
+		c.within(4*second, "all commit", allCommitted(calls...))
 	})
 }
 

@@ -115,7 +115,9 @@ func (c *cluster) onRequest(from base.Process, q *rpc.Request) {
 			}
 		}
 	case rpc.Prepare:
-		if t, ok := c.Label().(*history.Txn); ok {
+		// A sharer's task also commits place keys apart. Its own attempt shows in the prepare of some other key.
+		onlyPlaces := q.Within(base.Prefix(kv.PlacePrefix))
+		if t, ok := c.Label().(*history.Txn); ok && !onlyPlaces {
 			c.attempts[q.Txn] = []*history.Txn{t}
 		} else if members, ok := c.groupMembers[q.Owner]; ok {
 			c.attempts[q.Txn] = members

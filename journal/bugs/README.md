@@ -248,6 +248,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A node whose links kept breaking for a moment kept its leases](new-flapping-node-keeps-its-leases.md)
 - [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)
 - [FOR UPDATE did not wait for FOR SHARE](new-for-share-took-no-lock.md)
+- [A writer that locked a row could commit a lower id behind one that shared it](new-locker-committed-behind-a-sharer.md)
 - [LOCK TABLE did not wait for INSERTs](new-lock-table-let-inserts-pass.md)
 - [One forgotten folder stopped the cold start of a cluster that had been founded anew](new-forgotten-folder-stops-a-new-cluster.md)
 - [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)

@@ -7,20 +7,15 @@ Transactions that only lock a row, or add to it, may commit out of the order of 
 [now keeps out the writers that draw a serial](new-lock-table-let-inserts-pass.md), but not the others. Every such history is
 serializable.
 
-[`FOR SHARE` has been mended](new-for-share-took-no-lock.md), if all the writers use it. A writer that locks the same row
-exclusively can still draw first and commit last, if it speculates or loses its lock, since sharers write no place key.
-
 **Cause.** The clock has no place keys, and a transaction that reads it passes no gate.
 
 **Fix.** None. Place keys would stop every addition that is followed by a `clock_timestamp()` from commuting. Neither they nor
 gates would give any order between nodes whose clocks differ, and we assume nothing of those. A writer that neither draws nor
 reads the clock has nothing by which to show that it was not kept out, except that the locker may get `40001`.
 
-**Test.** `TestAdditionsCommitInTheOrderOfTheirClocks` in `server/node`, and `TestASpeculativeLockerDoesNotCommitBehindASharer`
-in `sim`. Both are expected to fail.
+**Test.** `TestAdditionsCommitInTheOrderOfTheirClocks` in `server/node`, which is expected to fail.
 
 **Cost.** None.
 
 **Known issue.** `LOCK TABLE` keeps out only the writers that draw a serial. Neither it nor a lock on a row that is not
-rewritten orders `clock_timestamp()`, so poll by a serial, or use the change feed. Polling is not safe if some writers
-take a row `FOR SHARE` and others lock it exclusively.
+rewritten orders `clock_timestamp()`, so poll by a serial, or use the change feed.

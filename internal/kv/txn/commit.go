@@ -38,6 +38,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 	} else if t.needsNoPrepare() {
 		return t.Validate(ctx)
 	}
+	if err := t.markSharedPlaces(ctx); err != nil {
+		return err
+	}
 	if err := t.lookUpKeyIfRepeatsAreCommon(ctx); err != nil {
 		return err
 	}

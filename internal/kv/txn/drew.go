@@ -21,7 +21,7 @@ import (
 // Drew is as in kv.Txn. A transaction that does not speculate relies on the versions of what it has seen anyway.
 func (t *Txn) Drew(sequence base.Key, behind base.Timestamp) {
 	t.claims.noteDraw(sequence, behind)
-	t.shares.noteDraw()
+	t.shares.noteDraw(sequence, behind)
 	t.relyOnVersions(behind)
 }
 

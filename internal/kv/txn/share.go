@@ -16,11 +16,26 @@ import (
 //
 // It is the lock that additions share, with nothing to add. Like any lock it may be lost, so a transaction that has drawn
 // under it has its prepare check that it never was: see rpc.Item.Shares.
+//
+// A writer that locks the same row exclusively may have no real lock, as it speculates or has lost it. It must not commit
+// behind a sharer that has drawn later. So the row's place key is written between each sharer's draw and its commit,
+// which refuses that writer. The sharers would take turns if their own commits wrote it. A transaction apart does, and
+// one such write serves all the sharers that have drawn by then.
+
+const (
+	// maxMarkTries bounds the writes of some place keys. One that fails has nearly always met another's, which will do.
+	maxMarkTries = 12
+	// maxMarks is how many place keys one transaction writes for a sharer: 50 kB.
+	maxMarks = 4096
+)
 
 // shares is the rows that a transaction has read FOR SHARE.
 type shares struct {
 	sinceDraw []*entry
 	unheld    bool // there have been more since holdShares
+
+	drawnUnder []*entry
+	draws      []draw // the latest from each sequence; its claims count drawnUnder
 }
 
 // Share is as in kv.Txn.
@@ -141,9 +156,69 @@ func (t *Txn) holdShares(ctx context.Context) error {
 	return nil
 }
 
-func (s *shares) noteDraw() {
+func (s *shares) noteDraw(sequence base.Key, behind base.Timestamp) {
 	for _, e := range s.sinceDraw {
 		e.mustRetain = true
 	}
+	s.drawnUnder = append(s.drawnUnder, s.sinceDraw...)
 	s.sinceDraw = nil
+	if len(s.drawnUnder) > 0 {
+		s.draws = slices.DeleteFunc(s.draws, func(d draw) bool { return d.sequence == sequence })
+		s.draws = append(s.draws, draw{sequence, behind, len(s.drawnUnder)})
+	}
+}
+
+// markSharedPlaces comes after takePlaces. It has the place keys of the shared rows written, unless the commit will.
+func (t *Txn) markSharedPlaces(ctx context.Context) error {
+	for _, d := range t.shares.draws {
+		var keys []base.Key
+		for _, shared := range t.shares.drawnUnder[:d.claims] {
+			key := placeKey(d.sequence, shared.key)
+			if own, ok := t.entries.Get(key); !ok || !own.put {
+				keys = append(keys, key)
+			}
+		}
+		for some := range slices.Chunk(keys, maxMarks) {
+			if err := t.c.markPlaces(ctx, some, d.behind); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// markPlaces returns once each of some place keys has been written after a past timestamp.
+func (c *Coordinator) markPlaces(ctx context.Context, keys []base.Key, after base.Timestamp) error {
+	for range maxMarkTries {
+		marker := c.Begin(kv.Options{Optimistic: true}) // so that it waits for no lock
+		for _, key := range keys {
+			marker.Put(key, nil)
+		}
+		err := marker.Commit(ctx)
+		if !errors.Is(err, kv.ErrWrongAssumption) && !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrAmbiguous) {
+			return err
+		}
+		keys, err = c.unwrittenSince(ctx, keys, after)
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+	}
+	return errBusy
+}
+
+// unwrittenSince returns those of some keys that have no version after a timestamp.
+func (c *Coordinator) unwrittenSince(ctx context.Context, keys []base.Key, after base.Timestamp) (left []base.Key, err error) {
+	ops := make([]kv.Op, len(keys))
+	for i, key := range keys {
+		ops[i] = kv.Op{Kind: kv.Get, Key: key}
+	}
+	reader := c.Begin(kv.Options{})
+	defer reader.Rollback()
+	err = reader.Do(ctx, ops)
+	for i := range ops {
+		if ops[i].Written <= after {
+			left = append(left, ops[i].Key)
+		}
+	}
+	return left, err
 }

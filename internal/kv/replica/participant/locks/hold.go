@@ -46,6 +46,11 @@ func (s *keyState) hasCommittingSharer() bool {
 	return s.prepared[rpc.Read] > 0 && slices.ContainsFunc(s.undecided, func(c *claim) bool { return c.Shares })
 }
 
+// hasCommittingLocker reports whether a record stands for an exclusive lock that a speculative run has not really taken.
+func (s *keyState) hasCommittingLocker() bool {
+	return s.prepared[rpc.Read] > 0 && slices.ContainsFunc(s.undecided, func(c *claim) bool { return c.ForUpdate })
+}
+
 // unfolded reports whether the key state's newest row is yet to be worked out.
 func (s *keyState) unfolded() bool { return s.folded < len(s.decided) }
 
@@ -80,7 +85,8 @@ func (t *Table) Hold(owner base.TxnID, it *rpc.Item, at base.Timestamp, queue bo
 		if !queue && it.OnlyShares() { // as in PostgreSQL, it asks only whether anyone is changing the row
 			behindOthers = slices.ContainsFunc(s.held, func(c *claim) bool { return c.owner != owner && c.Writes() })
 		}
-		if s.lockedAgainst(owner, rpc.Delta) || s.beingReplaced() || behindOthers {
+		committing := s.beingReplaced() || it.OnlyShares() && s.hasCommittingLocker()
+		if s.lockedAgainst(owner, rpc.Delta) || committing || behindOthers {
 			return Blocked, nil, 0
 		}
 		return t.holdDelta(s, own, owner, it, at)
