@@ -135,7 +135,7 @@ func (s *Session) Txn() kv.Txn {
 }
 
 // Aside implements exec.Session.
-func (s *Session) Aside() kv.Txn {
+func (s *Session) Aside(at base.Timestamp) kv.Txn {
 	unwritten := kv.Savepoint(0)
 	if s.txn.key != "" { // whose row is in no table that could be read aside
 		unwritten = 1
@@ -143,7 +143,7 @@ func (s *Session) Aside() kv.Txn {
 	if s.txn.wrote || s.savepoint("").writes > unwritten { // a statement that is still running may have written
 		return nil
 	}
-	return s.engine.config.DB.Begin(kv.Options{Catalog: &s.pin})
+	return s.engine.config.DB.Begin(kv.Options{At: at, Catalog: &s.pin})
 }
 
 // Use implements exec.Session.

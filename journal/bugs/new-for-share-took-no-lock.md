@@ -13,7 +13,9 @@ starts again with locks if it comes to draw under `CACHE 1`. A transaction that 
 all along, so a failover costs it a `40001`, and costs the reader no event. The same run now gives 257 of 257.
 
 At first `FOR SHARE NOWAIT` was still `FOR UPDATE`, and so failed beside a mere sharer. It and `SKIP LOCKED` now share too.
-So a writer that has skipped a row with `FOR SHARE SKIP LOCKED` has read it, and gets `40001` if the row then changes.
+For a while, a writer that had skipped a row with `FOR SHARE SKIP LOCKED` had therefore read it, and got `40001` if the row then
+changed. Such a scan now reads outside its transaction, as for `FOR UPDATE SKIP LOCKED`, but at the transaction's snapshot. The
+rows that it returns are read again, which takes a trip.
 
 To take the lock only at the draw would have changed less. But it would lock rows in another order than the application's.
 

@@ -109,3 +109,31 @@ func TestForShareThatDoesNotWaitPassesOnlySharers(t *testing.T) {
 		other.ends(shareRow+" NOWAIT", "")
 	}
 }
+
+// It answers for the rows that it has returned, and not for those that it has skipped.
+func TestASharerDoesNotFailForARowThatItHasSkipped(t *testing.T) {
+	for changed, code := range map[string]string{"1": "", "2": "40001"} {
+		t.Run(changed, func(t *testing.T) {
+			n := nodeWithRows(t)
+			holder := n.openSession("BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE")
+			sharer := n.openSession("BEGIN")
+			if tag, _ := sharer.try("SELECT FROM rows WHERE id <= 3 FOR SHARE SKIP LOCKED"); tag != "SELECT 2" {
+				t.Fatalf("it has ended with %q", tag)
+			}
+			holder.ends("UPDATE rows SET v = v + 1 WHERE id = "+changed, "")
+			holder.ends("COMMIT", "")
+			sharer.ends("INSERT INTO rows VALUES (0, 0)", "")
+			sharer.ends("COMMIT", code)
+		})
+	}
+}
+
+// Nobody has the row locked, so it must be shown, although the snapshot cannot move up to its newest version.
+func TestASharerDoesNotSkipARowThatHasOnlyChanged(t *testing.T) {
+	n := nodeWithRows(t)
+	sharer := n.openSession("BEGIN", "SELECT * FROM rows WHERE id = 3")
+	n.openSession("UPDATE rows SET v = 0 WHERE id <= 3")
+	if tag, _ := sharer.try("SELECT FROM rows WHERE id <= 2 FOR SHARE SKIP LOCKED"); tag != "SELECT 2" {
+		t.Errorf("it has ended with %q", tag)
+	}
+}

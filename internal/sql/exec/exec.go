@@ -23,6 +23,7 @@ import (
 	"errors"
 	"slices"
 
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/access"
@@ -143,8 +144,8 @@ type Output struct {
 type Session interface {
 	Txn() kv.Txn
 	// Aside begins a transaction for reads that the session's own need not answer for. It returns nil if that
-	// has written, since the other would not see it.
-	Aside() kv.Txn
+	// has written, since the other would not see it. Its snapshot is at, or the present if that is zero.
+	Aside(at base.Timestamp) kv.Txn
 	Optimistic() bool // see kv.Options.Optimistic
 	// Speculative reports whether a Lock is likely to take no trip: see kv.Speculation.
 	Speculative() bool

@@ -35,7 +35,10 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 	}
 	var aside kv.Txn
 	if l.Peek != nil {
-		aside = c.Session.Aside()
+		var err error
+		if aside, err = l.beginAside(c); err != nil {
+			return err
+		}
 		if aside != nil {
 			defer aside.Rollback()
 		}
@@ -49,7 +52,7 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 	var ops []kv.Op
 	var ends []int // of each row's ops
 	flush := func() error {
-		if err := l.lock(c, ops); err != nil {
+		if err := l.lock(c, ops, aside != nil); err != nil {
 			return err
 		}
 		start := 0
@@ -86,7 +89,19 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 	return flush()
 }
 
-func (l *LockRows) lock(c *Context, ops []kv.Op) error {
+// beginAside returns the transaction for Peek, or nil. A sharer is shown the rows of its snapshot, and not the newest.
+func (l *LockRows) beginAside(c *Context) (_ kv.Txn, err error) {
+	var at base.Timestamp
+	if l.Shares {
+		if at, err = c.Session.Txn().Snapshot(c.ctx(), 0); err != nil {
+			return nil, err
+		}
+	}
+	return c.Session.Aside(at), nil
+}
+
+// lock runs the ops. If their rows have only been peeked at, the transaction reads those that it gets.
+func (l *LockRows) lock(c *Context, ops []kv.Op, peeked bool) error {
 	if !l.Shares || len(ops) == 0 {
 		return c.do(ops)
 	}
@@ -95,8 +110,24 @@ func (l *LockRows) lock(c *Context, ops []kv.Op) error {
 		keys[i] = ops[i].Key
 	}
 	skipped, err := c.Session.Txn().Share(c.ctx(), keys, l.Wait)
+	if err != nil {
+		return err
+	}
+	var gets []kv.Op
 	for i := range ops {
 		ops[i].Done = !skipped[keys[i]]
+		if ops[i].Done && peeked {
+			gets = append(gets, kv.Op{Kind: kv.Get, Key: keys[i]})
+		}
 	}
-	return err
+	if err := c.do(gets); err != nil || !peeked {
+		return err
+	}
+	for i := range ops {
+		if ops[i].Done {
+			ops[i].Row = gets[0].Row
+			gets = gets[1:]
+		}
+	}
+	return nil
 }

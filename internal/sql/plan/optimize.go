@@ -376,7 +376,7 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 	if partitions != nil {
 		scan = partitions.Whole
 	}
-	if scan != nil && l.Wait == kv.SkipLocked && !l.Shares && scan.Stored == 0 {
+	if scan != nil && l.Wait == kv.SkipLocked && scan.Stored == 0 {
 		l.Peek, scan.Stored = scan, b.newSlot()
 		if partitions != nil {
 			for _, part := range partitions.Scans {

@@ -88,7 +88,7 @@ Most were attacked by someone who had not written them. Those that were not are 
 **What they cost, and was left.**
 
 - `ADD COLUMN` fails with `0A000` if an atomic body has `RETURNING *` of the table, or if the new name would hide a parameter.
-- A writer that has skipped a row with `FOR SHARE SKIP LOCKED` gets `40001` if that row then changes.
+- A writer that has skipped a row with `FOR SHARE SKIP LOCKED` gets `40001` if that row then changes. That has [since been mended](../new-for-share-took-no-lock.md).
 - A domain that is not to have its base's default shows the text `NULL` as its own.
 - An empty `REGIONFAST_ENCRYPTION_KEY` counted as unset, although the empty flag was refused. That is
   [mended](../new-empty-arguments.md).
