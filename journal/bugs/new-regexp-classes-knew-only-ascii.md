@@ -16,6 +16,9 @@ four digraphs such as `ǅ`, and in about a dozen characters that newer versions 
 PostgreSQL's manual leaves those to the platform. Collating elements such as `[[.a.]]`, which matched wrongly, and some
 forms that failed as invalid, are refused with `0A000`.
 
+Two relatives are mended too. In `SIMILAR TO '[[:alnum:]_]+'`, the first `]` was taken to end the class, so the `_` became
+a dot. And `~*` did not take `ı` for `I`, nor `İ` for `i`.
+
 **Test.** `regexp_classes.sql` in `sqltest/testdata`.
 
 **Cost.** An index or a generated column that an older build computed with such a class, over such characters, holds

@@ -89,12 +89,13 @@ func LikeEscape(pattern, escape string) (string, error) {
 func Similar(pattern, escape string) (string, error) {
 	var out strings.Builder
 	escaped := false
-	inClass := false
+	brackets := 0 // that are open, as two are in [[:alpha:]]
+	class := ""   // how the outermost began, up to three characters
 	quotes := 0
 	for _, r := range pattern {
 		s := string(r)
 		switch {
-		case escaped && r == '"' && !inClass:
+		case escaped && r == '"' && brackets == 0:
 			quotes++
 			if quotes > 2 {
 				return "", sqlerr.New(sqlerr.InvalidUseOfEscapeCharacter, "SQL regular expression may not contain more than two escape-double-quote separators")
@@ -109,8 +110,12 @@ func Similar(pattern, escape string) (string, error) {
 			escaped = true
 		case r == '\\':
 			s = `\\`
-		case inClass || r == '[':
-			inClass = r != ']'
+		case r == '[':
+			brackets++
+		case brackets > 0:
+			if r == ']' && class != "[" && class != "[^" { // where it stands for itself
+				brackets--
+			}
 		case r == '%':
 			s = ".*"
 		case r == '_':
@@ -121,6 +126,11 @@ func Similar(pattern, escape string) (string, error) {
 			s = `\` + s
 		}
 		out.WriteString(s)
+		if brackets == 0 {
+			class = ""
+		} else if len(class) < 3 {
+			class += s
+		}
 	}
 	return "^(?:" + out.String() + ")$", checkEscape(escape)
 }

@@ -246,6 +246,8 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, has
 			if !inClass {
 				piece = "(?-i:" + piece + ")"
 			}
+		case anyCase && !inClass && s[0] > unicode.MaxASCII:
+			n, piece = eitherCase(s)
 		case s[0] == '\\' && len(s) > 1:
 			if n, piece, err = translateEscape(s); err != nil {
 				return "", false, err
@@ -285,6 +287,17 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, has
 		s = s[n:]
 	}
 	return out.String(), hasWideClass, nil
+}
+
+// eitherCase translates the character that a pattern starts with, when case is ignored. PostgreSQL then takes its lower
+// and its upper case. Go takes all that fold alike, which for a few letters are others: it does not take ı for I.
+func eitherCase(s string) (length int, piece string) {
+	r, length := utf8.DecodeRuneInString(s)
+	lower, upper := unicode.ToLower(r), unicode.ToUpper(r)
+	if unicode.SimpleFold(lower) == upper && unicode.SimpleFold(upper) == lower {
+		return length, s[:length]
+	}
+	return length, "(?-i:[" + string(lower) + string(upper) + "])"
 }
 
 // oneCharacter translates the character or the code point that a pattern starts with.

@@ -36,6 +36,16 @@ SELECT x ~ '(?n)[^-a]', x ~ '(?n)[^]a]', x ~ '[-a]', x ~ '[--/]' FROM unnest(ARR
 	t | t | f | f
 	t | t | f | t
 	SELECT 5
+# In SIMILAR TO, a named class or a leading bracket does not end the class that it is in.
+SELECT 'a%' SIMILAR TO '[[:alpha:]%]+', 'a.' SIMILAR TO '[[:alnum:]_]+', 'a_' SIMILAR TO '[[:alnum:]_]+', '%' SIMILAR TO '[]%]', '.' SIMILAR TO '[^]_]', 'ab' SIMILAR TO '[^^]_', ']b' SIMILAR TO '[\]]_'
+	?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+	t | f | t | t | t | t | t
+	SELECT 1
+# A letter matches its own lower and upper case.
+SELECT 'IŞIK' ~* 'ışık', 'istanbul' ~* '^İ', 'ς' ~* 'σ', 'Σ' ~* 'ς+', 'É中' ~* 'é中', regexp_match('Iıi', '(ı*?)(i)', 'i')
+	?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | regexp_match:_text
+	t | t | f | t | t | {"",I}
+	SELECT 1
 differs: SELECT 'a' ~ '[[.a.]]'
 	ERROR 0A000
 differs: SELECT 'a' ~ '[[=a=]]'
