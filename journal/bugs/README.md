@@ -316,6 +316,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A removed node stayed live for ever, and so did its locks](new-removed-node-stays-live.md)
 - [Letters beyond ASCII had cases even under COLLATE "C"](new-cases-under-the-c-collation.md)
 - [Some classes of regular expressions knew only ASCII](new-regexp-classes-knew-only-ascii.md)
+- [`to_char` differed for negative intervals and for large floats](new-to-char-of-negative-intervals.md)
 - [Renaming an enum's label left an index on its text stale](new-renamed-label-left-an-index-stale.md)
 - [`cert node` changed the owner of a key, and `key new` replaced a link](new-renewed-key-changes-owner.md)
 - [A replica in recovery that replayed a merge took a snapshot, and lost a split](new-replay-stalls-at-a-merge.md)

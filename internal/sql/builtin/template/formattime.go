@@ -3,6 +3,7 @@ package template
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,12 +61,15 @@ func (f *fields) format(picture string) (string, error) {
 		if n, width, ok := f.number(it.keyword); ok {
 			if it.compact && fractionDigits(it.keyword) == 0 {
 				width = 0
-			} else if n < 0 && it.keyword != "DD" && it.keyword != "DDD" && fractionDigits(it.keyword) == 0 {
+			} else if n < 0 && !slices.Contains([]string{"DD", "DDD", "WW"}, it.keyword) && fractionDigits(it.keyword) == 0 {
 				width++
 			}
 			digits := fmt.Sprintf("%0*d", width, n)
 			out.WriteString(digits + it.ordinalSuffix(digits))
 			continue
+		}
+		if f.isInterval && slices.Contains([]string{"IYYY", "IYY", "IY", "I", "IW", "IDDD", "J"}, it.keyword) {
+			return "", sqlerr.Unsupported("%q in the format of an interval", it.keyword)
 		}
 		word, width, ok := f.word(it)
 		if !ok {
@@ -125,7 +129,7 @@ func (f *fields) number(keyword string) (n int64, width int, ok bool) {
 		}
 		return n, 2, true
 	case "Q":
-		return (f.month + 2) / 3, 0, true
+		return (f.month-1)/3 + 1, 0, true
 	case "MM":
 		return f.month, 2, true
 	case "DD":

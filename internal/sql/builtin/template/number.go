@@ -64,12 +64,13 @@ func newOutputLayout(picture string) (*layout, error) {
 	if err != nil || !l.has["."] {
 		return l, err
 	}
-	signAfter := l.has["PR"] || l.has["S"] && !l.signFirst
-	if l.fraction == 0 && (l.whole == 0 || signAfter) {
+	if l.fraction == 0 && (l.whole == 0 || l.hasSignAfter()) {
 		return nil, sqlerr.Unsupported("this number format, with no digit after its decimal point,")
 	}
 	return l, nil
 }
+
+func (l *layout) hasSignAfter() bool { return l.has["PR"] || l.has["S"] && !l.signFirst }
 
 // FormatNumber writes a number.
 func FormatNumber(picture string, d *decimal.Number) (string, error) {
@@ -86,7 +87,14 @@ func FormatFloat(picture string, f float64, digits int) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	l.fraction = max(min(l.fraction, digits-len(strconv.FormatFloat(math.Abs(f), 'f', 0, 64))), 0)
+	whole := len(strconv.FormatFloat(math.Abs(f), 'f', 0, 64))
+	if l.fraction > 0 && whole >= digits { // PostgreSQL's result then breaks off, in a place that depends on the picture
+		last := l.items[len(l.items)-1].keyword
+		if l.hasSignAfter() || whole > l.whole && last != "0" && last != "9" {
+			return "", sqlerr.Unsupported("this number format, for a float that has no digit left for its fraction,")
+		}
+	}
+	l.fraction = max(min(l.fraction, digits-whole), 0)
 	return l.format(strconv.FormatFloat(f, 'f', l.fraction, 64)), nil
 }
 
