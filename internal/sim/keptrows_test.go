@@ -2,14 +2,14 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
 	"regionfast/internal/base"
-	"regionfast/internal/check/knownbug"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
 )
@@ -85,44 +85,100 @@ func TestAnOverrideKeepsEveryOldRowThatASurvivorHas(t *testing.T) {
 	})
 }
 
+// missASplit has a node with some old rows miss the split that gives them to a new range, and starts it again. The new
+// range's snapshot begins with newer rows, and takes seconds.
+func (c *cluster) missASplit(meanwhile func()) (survivor *node, old []base.Key) {
+	leader := c.pin(world.USEast)
+	old = numbered("t000001x", 100)
+	c.must(leader.Cluster().Split, "t000001a", "t000001z")
+	c.putPadded(old)
+	c.pass(10 * second)
+	survivor = c.in(world.USWest)[0]
+	c.kill(survivor)
+	c.must(leader.Cluster().Split, "t000001m")
+	c.putPadded(numbered("t000001n", 100))
+	meanwhile()
+	c.pass(30 * second)
+	c.start(survivor)
+	if !versionsIn(survivor, base.Point(old[0])) {
+		c.fail("%v never had the old rows", survivor)
+	}
+	return survivor, old
+}
+
+func slowSnapshots(p *plan) {
+	idle(p)
+	p.lossy, p.limits.ChunkBytes, p.limits.LogBytes, p.catchUpRate = true, 2<<10, 1, 16<<10
+}
+
+// mustKeepAlone loses all nodes but one, does something to that one, and recovers from it.
+func (c *cluster) mustKeepAlone(survivor *node, old []base.Key, befall func(*node)) {
+	lost := without(c.nodes, survivor)
+	for _, n := range lost {
+		c.remove(n)
+	}
+	befall(survivor)
+	c.pass(8 * second)
+	c.giveUpOutcomes([]*node{survivor})
+	c.force(survivor)
+	c.mustServeAfterOverride(c.nodes)
+	c.removeForGood(lost)
+	c.pass(30 * second)
+	if has := len(c.replicated(old)); has < len(old) {
+		c.fail("%d of its %d old rows are left", has, len(old))
+	}
+}
+
+// restartFlushed restarts a node that has all its writes on its disk.
+func (c *cluster) restartFlushed(n *node) {
+	assert.NoError(n.rows.Flush(), "flushing rows")
+	c.kill(n)
+	c.start(n)
+}
+
 // The only survivor had every row, missed a split, and had begun to receive the new range when the others were lost.
 func TestAnOverrideKeepsTheOldRowsOfASurvivorThatHasHalfASnapshot(t *testing.T) {
-	slow := func(p *plan) {
-		idle(p)
-		p.lossy, p.limits.ChunkBytes, p.limits.LogBytes, p.catchUpRate = true, 2<<10, 1, 16<<10
+	newer := base.Span{Start: "t000001n", End: "t000001o"}
+	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, slowSnapshots, func(c *cluster) {
+				survivor, old := c.missASplit(func() {})
+				c.within(patience, "it has some newer rows", func() bool { return versionsIn(survivor, newer) })
+				c.mustKeepAlone(survivor, old, func(n *node) {
+					if restarts {
+						c.restartFlushed(n)
+					}
+				})
+			})
+		})
 	}
-	knownbug.Allow(t, "recover-half-snapshot", symptomOf(t, slow, func(c *cluster) error {
-		leader := c.pin(world.USEast)
-		old, newer := numbered("t000001x", 100), numbered("t000001n", 100)
-		c.must(leader.Cluster().Split, "t000001a", "t000001z")
-		c.putPadded(old)
-		c.pass(10 * second)
-		survivor := c.in(world.USWest)[0]
-		c.kill(survivor)
-		c.must(leader.Cluster().Split, "t000001m")
-		c.putPadded(newer)
-		c.pass(30 * second)
-		c.start(survivor)
-		if !versionsIn(survivor, base.Point(old[0])) {
-			c.fail("%v never had the old rows", survivor)
-		}
-		arriving := base.Span{Start: "t000001n", End: "t000001o"}
-		c.within(patience, "it has some newer rows", func() bool { return versionsIn(survivor, arriving) })
-		lost := without(c.nodes, survivor)
-		for _, n := range lost {
-			c.remove(n)
-		}
-		c.pass(8 * second)
-		c.giveUpOutcomes([]*node{survivor})
-		c.force(survivor)
-		c.mustServeAfterOverride(c.nodes)
-		c.removeForGood(lost)
-		c.pass(30 * second)
-		if has := len(c.replicated(old)); has < len(old) {
-			return fmt.Errorf("%d of its %d old rows are left", has, len(old))
-		}
-		return nil
-	}))
+}
+
+// The only survivor has been brought past the split, and has nothing of the new range yet. It restarts before the command.
+func TestAnOverrideKeepsTheOldRowsOfASurvivorThatHasRestarted(t *testing.T) {
+	runScenario(t, slowSnapshots, func(c *cluster) {
+		survivor, old := c.missASplit(func() {})
+		c.within(patience, "its replica is cut short", func() bool { return lacksReplica(survivor, old[0]) })
+		c.mustKeepAlone(survivor, old, c.restartFlushed)
+	})
+}
+
+// The half that kept the range's id has been dropped, so its snapshot wipes the survivor's replica of both.
+func TestAnOverrideKeepsTheOldRowsOfASurvivorThatMissedTheDropOfTheirNeighbours(t *testing.T) {
+	runScenario(t, slowSnapshots, func(c *cluster) {
+		survivor, old := c.missASplit(func() {
+			left := base.Span{Start: "t000001a", End: "t000001m"}
+			c.mustRun(func(ctx context.Context, n *node) error { return n.Cluster().Discard(ctx, left, base.MaxTimestamp) })
+		})
+		c.within(patience, "its replica is cut short", func() bool { return lacksReplica(survivor, old[0]) })
+		c.mustKeepAlone(survivor, old, func(*node) {})
+	})
+}
+
+// lacksReplica reports whether a node has replicas, and none with a key.
+func lacksReplica(n *node, key base.Key) bool {
+	reports := n.Inspector().Reports(nil)
+	return len(reports) > 0 && !slices.ContainsFunc(reports, func(r replica.Report) bool { return r.Span.Contains(key) })
 }
 
 // putPadded commits a row of a kilobyte at each key.
@@ -134,5 +190,54 @@ func (c *cluster) putPadded(keys []base.Key) {
 			txn.Put(key, row.Append(c.newRow(1), padding(1000)))
 		}
 		return txn.Commit(ctx)
+	})
+}
+
+// Every node has all of the old rows to begin with, and stays a member of every range. The survivors fall behind by more
+// than the log holds, and the others are lost while slow snapshots bring them past splits and merges.
+func TestAnOverrideKeepsEveryOldRowAmidSnapshotsAndRestarts(t *testing.T) {
+	runScenario(t, func(p *plan) {
+		p.lossy, p.limits.MergeAfter, p.clients = true, 200*ms, 1
+		p.limits.ChunkBytes, p.limits.LogBytes, p.catchUpRate = 2<<10, 1, 16<<10
+	}, func(c *cluster) {
+		var keys []base.Key
+		for i := range groups * perGroup {
+			keys = append(keys, account(i)+"old", account(i)+"older")
+		}
+		c.putPadded(keys)
+		c.pass(10 * second)
+		nodes := slices.Clone(c.nodes)
+		c.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		survivors := nodes[:1+c.rand.IntN(2)]
+		lost := nodes[len(survivors):]
+		end := c.Now() + 10*second + c.upTo(15*second)
+		c.faults = []fault{split, moveHome}
+		c.churn(end)
+		for c.Now() < end {
+			n := oneOf(c.rand, survivors...)
+			c.kill(n)
+			c.pass(c.upTo(10 * second))
+			c.start(n)
+			c.pass(c.upTo(6 * second))
+		}
+		for _, n := range lost {
+			c.remove(n)
+		}
+		for _, n := range survivors {
+			c.pass(c.upTo(2 * second))
+			oneOf(c.rand, func(*node) {}, c.kill, c.cutPower, c.restartFlushed)(n)
+			c.start(n)
+		}
+		c.pass(8 * second)
+		before := c.describe()
+		c.giveUpOutcomes(survivors)
+		c.force(oneOf(c.rand, survivors...))
+		c.mustServeAfterOverride(c.nodes)
+		c.removeForGood(lost)
+		c.settle()
+		has := c.replicated(keys)
+		if gone := slices.DeleteFunc(keys, func(key base.Key) bool { return has[key] }); len(gone) > 0 {
+			c.fail("the rows %q are gone. Before:\n%s\nAfter:\n%s", gone, before, c.describe())
+		}
 	})
 }

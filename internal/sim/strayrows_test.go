@@ -2,12 +2,10 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
@@ -16,7 +14,7 @@ import (
 // A new node has stored a part of a table when it is killed. Another node takes its place, and the table is dropped.
 func TestAPartOfASnapshotDoesNotOutliveARestart(t *testing.T) {
 	slow := func(p *plan) { idle(p); p.limits.ChunkBytes, p.catchUpRate, p.deadAfter = 2<<10, 16<<10, 2*second }
-	knownbug.Allow(t, "stray-rows", symptomOf(t, slow, func(c *cluster) error {
+	runScenario(t, slow, func(c *cluster) {
 		leader := c.pin(world.USEast)
 		table := base.Span{Start: "t000001a", End: "t000001z"}
 		c.must(leader.Cluster().Split, table.Start, table.End)
@@ -40,8 +38,7 @@ func TestAPartOfASnapshotDoesNotOutliveARestart(t *testing.T) {
 		c.start(n)
 		c.pass(30 * second)
 		if versionsIn(n, table) {
-			return fmt.Errorf("%v has rows of the dropped table", n)
+			c.fail("%v has rows of the dropped table", n)
 		}
-		return nil
-	}))
+	})
 }

@@ -9,7 +9,6 @@ share one page. [The cost of all the fixes together](../../docs/results/2027-01-
 Each has a line in [the README](../../README.md#known-issues).
 
 - [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
-- [`recover` dropped old rows that a survivor had](new-recover-drops-rows-of-a-survivor.md) (partly fixed)
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (open)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
@@ -23,7 +22,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (open)
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
-- [Rows of a snapshot that a crash broke off keep their space](new-stray-rows-after-a-crash.md) (open)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
 
@@ -263,6 +261,8 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A group that wrote a locked row without reading it was refused in every round](new-group-spins-on-a-blind-write.md)
 - [GROUP BY tableoid gave NULL, windows disagreed about ties, and a function in FROM ran too often](new-grouping-windows-and-from.md)
 - [Rows of half a snapshot outlived a crash, and joined a later replica](new-half-a-snapshot-outlives-a-crash.md)
+- [Rows of a snapshot that a crash broke off kept their space](new-stray-rows-after-a-crash.md)
+- [`recover` dropped old rows that a survivor had](new-recover-drops-rows-of-a-survivor.md)
 - [A schema change could wait 14 s for a node that was left with one link](new-half-cut-holder-delays-changes.md)
 - [A client that closed its sending side got `XX000`](new-hang-up-is-an-internal-error.md)
 - [Inserts were lost at commit if a STABLE function beside them read a great deal](new-hidden-writes-were-condensed-away.md)

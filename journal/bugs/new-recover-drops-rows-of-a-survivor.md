@@ -1,6 +1,6 @@
 # `recover` dropped old rows that a survivor had
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** Rows were written once, and ranges then split, merged and moved while some nodes lagged. Most nodes were
 lost. A survivor had a replica with those rows when `recover` began. Afterwards their keys had started again empty. The
@@ -15,19 +15,27 @@ a node with room awaits a snapshot of them. The last is for a survivor that wake
 before it hears of the disaster. The search for gaps then starts a range with the newest of them
 (`kv/replica/leftovers.go`).
 
-A snapshot of a range that is new to the node still clears them when it begins. To merge it over them would bring back
-[rows that the range has since discarded](new-half-a-snapshot-outlives-a-crash.md), with no disaster at all. Left to try:
-receive such a snapshot apart, and put it in their place when it is whole.
+That left three ways to lose such a *leftover*, and a second fix closed them:
 
-**Test.** `TestAnOverrideKeepsEveryOldRowThatASurvivorHas` in `sim`, and `leftovers_test.go` in `kv/replica`.
-On six processes, with one survivor stopped during fourteen splits, 6d63ac8e kept 2,400 of 3,000 rows, and this build all.
-`TestAnOverrideKeepsTheOldRowsOfASurvivorThatHasHalfASnapshot` in `sim` is expected to fail. With pauses and merges, three of
-seven runs on real processes still ended with empty keys, and the one that we traced was that case.
+- A snapshot of a range that was new to the node cleared it when it began. Now each chunk replaces only its own stretch
+  of keys, and the leftover ends when the snapshot is installed. If that breaks off, each key has its old row or the
+  sender's.
+- Only memory knew of it. Now it has a note in the store, which is written and removed in one batch with the state that
+  gives up or takes its keys.
+- A snapshot of a range that had discarded rows wiped the replica, with the rows that had since split off. Those now stay
+  as a leftover too.
 
-**Cost.** Protocol 20: one more message, and a longer answer in the search for gaps. A node gets back the room of what it
-drops some seconds later, and not at all while that range lacks a majority. Such rows are remembered only in memory. If the node restarts
-before `recover`, they are given up as before, and their room comes back only when a range takes their keys there.
+To merge a snapshot over a leftover, as over a replica's rows, would bring back [rows that the range has since
+discarded](new-half-a-snapshot-outlives-a-crash.md). To receive it apart, or to set the old rows aside, would write up to
+512 MiB twice and need room for both. We built neither.
 
-**Known issue.** If most of a range's replicas are lost for good, `regionfast recover` may start its keys again empty although
-a survivor had old rows of them a moment before. That is so if the survivor had missed a split or a merge, and had then begun to
-catch up or was restarted. A node's log names those keys. Restore them from a backup.
+A node still drops what it is no longer a member for, or has no room for, while that range has a live majority.
+
+**Test.** The tests in `sim/keptrows_test.go` and `kv/replica/leftovers_test.go`. Each of the three ways has one that fails
+without its part of the fix. On six processes, with one survivor stopped during fourteen splits, 6d63ac8e kept 2,400 of 3,000 rows,
+and the first fix all. With pauses and merges, three of seven runs on real processes still ended with empty keys then.
+In four more such runs, two with a restart, b3e511a5 twice lost over half of the rows, and the second fix none.
+
+**Cost.** Protocol 20: one more message, and a longer answer in the search for gaps. Disk format 13: the notes. Older folders
+open as they are, but an older build cannot open one that has a note. A node gets back the room of what it drops some seconds
+later, or as a snapshot replaces it, and not at all while that range lacks a majority.

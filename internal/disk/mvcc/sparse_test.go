@@ -39,7 +39,7 @@ func TestImportingAChunkDoesNotVisitEveryRowThatItRemoves(t *testing.T) {
 	for last := false; !last; {
 		data, end, err := export.Next(1000)
 		must(t, err)
-		must(t, receiver.importWith(count, data, span, 10))
+		must(t, receiver.importWith(count, data, span, 10, base.MaxKey))
 		last = end
 	}
 	if writes > 50_000 {

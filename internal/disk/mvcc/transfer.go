@@ -148,11 +148,19 @@ const maxImportRemovals, longRun = 20_000, 64
 //   - what is removed is either hidden at the GC threshold by a version that has been added already, or a deletion
 //     together with all that it hides.
 func (s *Store) Import(data []byte, within base.Span, threshold base.Timestamp) error {
-	return s.importWith((*Batch).Commit, data, within, threshold)
+	return s.ImportReplacing(data, within, threshold, base.MaxKey)
 }
 
-// importWith is Import. It lets a test look at the store after each batch, as a crash may leave it.
-func (s *Store) importWith(commit func(*Batch) error, data []byte, within base.Span, threshold base.Timestamp) error {
+// ImportReplacing is Import, but from a key on it removes all that the chunk lacks in its stretch, however recent. Once
+// every chunk is in, those keys are as if they had been cleared first. Until then each has its old row or the export's.
+func (s *Store) ImportReplacing(data []byte, within base.Span, threshold base.Timestamp, from base.Key) error {
+	return s.importWith((*Batch).Commit, data, within, threshold, from)
+}
+
+// importWith is ImportReplacing. It lets a test look at the store after each batch, as a crash may leave it.
+func (s *Store) importWith(
+	commit func(*Batch) error, data []byte, within base.Span, threshold base.Timestamp, replaceFrom base.Key,
+) error {
 	k, err := decodeChunk(data, within)
 	if err != nil {
 		return err
@@ -171,6 +179,7 @@ func (s *Store) importWith(commit func(*Batch) error, data []byte, within base.S
 	}
 	b := s.NewBatch()
 	incoming := k.versions
+	replaced := appendPrefix(nil, replaceFrom)
 	var lastRemoved []byte // its prefix
 	removals, run := 0, 0
 	for ok := it.First(); ok && b.err == nil; ok = it.Next() {
@@ -190,7 +199,7 @@ func (s *Store) importWith(commit func(*Batch) error, data []byte, within base.S
 			if row, _ := it.ValueAndErr(); bytes.Equal(row, incoming[0].row) {
 				incoming = incoming[1:] // already here
 			}
-		case timeOf(it.Key()) < threshold:
+		case timeOf(it.Key()) < threshold || compare(it.Key(), replaced) >= 0:
 			// A batch ends only between keys, or a crash could leave a row without the deletion that hides it.
 			if b.Len() > maxImportBatch && !bytes.Equal(prefixOf(it.Key()), lastRemoved) {
 				b.note(commit(b))

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -56,6 +57,55 @@ func TestReadsStayRightWhileASnapshotIsImported(t *testing.T) {
 	})
 }
 
+// The two stores have unrelated histories.
+func TestAnImportThatReplacesEndsAsIfTheKeysHadBeenCleared(t *testing.T) {
+	eachSeed(t, func(t *testing.T, h *history) {
+		from, replacing, cleared := open(t, vfs.NewMem()), open(t, vfs.NewMem()), open(t, vfs.NewMem())
+		defer from.Close()
+		defer replacing.Close()
+		defer cleared.Close()
+		a, b, c := from.NewBatch(), replacing.NewBatch(), cleared.NewBatch()
+		for range 400 {
+			key, v, row := randomKey(h.rng), at(1+h.rng.IntN(20)), []byte{byte(h.rng.IntN(2))}
+			if h.rng.IntN(4) == 0 {
+				v.Txn.Time++
+				row = nil
+			}
+			if h.rng.IntN(2) == 0 {
+				a.Put(key, v, row)
+			} else {
+				b.Put(key, v, row)
+				c.Put(key, v, row)
+			}
+		}
+		const horizon = 5
+		replaceFrom := randomKey(h.rng)
+		c.Clear(base.Span{Start: replaceFrom, End: base.MaxKey})
+		must(t, cmp.Or(a.Commit(), b.Commit(), c.Commit()))
+
+		export := from.Export(base.Everything)
+		defer export.Close()
+		for last := false; !last; {
+			var data []byte
+			var err error
+			data, last, err = export.Next(h.rng.IntN(200))
+			must(t, err)
+			must(t, replacing.ImportReplacing(data, base.Everything, horizon, replaceFrom))
+			must(t, cleared.Import(data, base.Everything, horizon))
+		}
+		everything := func(s *Store) []byte {
+			all := s.Export(base.Everything)
+			defer all.Close()
+			data, _, err := all.Next(1 << 30)
+			must(t, err)
+			return data
+		}
+		if !slices.Equal(everything(replacing), everything(cleared)) {
+			t.Errorf("the stores differ after replacing from %q", replaceFrom)
+		}
+	})
+}
+
 // The sender has collected rows that were deleted. The receiver has them still, and removes them in several batches.
 func TestNoBatchOfAnImportBringsADeletedRowBack(t *testing.T) {
 	from, to := open(t, vfs.NewMem()), open(t, vfs.NewMem())
@@ -86,7 +136,7 @@ func TestNoBatchOfAnImportBringsADeletedRowBack(t *testing.T) {
 		}
 		return err
 	}
-	must(t, to.importWith(commitAndRead, data, base.Everything, 5))
+	must(t, to.importWith(commitAndRead, data, base.Everything, 5, base.MaxKey))
 	if batches < 3 {
 		t.Errorf("there were only %d batches", batches)
 	}

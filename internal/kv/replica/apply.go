@@ -106,6 +106,9 @@ func (r *replica) applySplit(command *state.Command) {
 	s := r.shard
 	r.shedSnapshot()
 	born := r.state.Split(command)
+	if in := s.snapshots.incoming[r.of]; in != nil && in.state.Descriptor.Span.End > r.state.Descriptor.Span.End {
+		delete(s.snapshots.incoming, r.of) // it is from after a merge, and its rows so far may go with the halves
+	}
 	r.tickIn(youngEvery)
 	r.stored.splitAt = r.state.Applied
 	r.storeCommit() // so that a restart finds the halves without a leader's help

@@ -175,5 +175,5 @@ func (r *replica) onDiverged(m *message) {
 	if r.lead != nil {
 		r.raft.StepDown()
 	}
-	r.wipe()
+	r.wipe(keepNothing)
 }

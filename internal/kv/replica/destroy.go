@@ -42,25 +42,33 @@ func (s *shard) hold(d *directory.Descriptor) bool {
 	if s.take(d) {
 		return true
 	}
+	s.evictFor(d)
+	return false
+}
+
+func (s *shard) evictFor(d *directory.Descriptor) {
 	st := s.store
 	for _, h := range st.spans.within(d.Span) {
 		if home := st.shard(h.by); h.by != d.ID {
 			home.post(func() { home.evict(h.by, d) })
 		}
 	}
-	return false
 }
 
-// take is spans.take, and clears the keys that the range gains. A crash leaves the rows of half a snapshot behind, and
-// the range may since have discarded them, or lost them in an unsafe recovery.
+// take is spans.take, and clears the keys that the range gains, and the leftovers under a hold that it had for a
+// snapshot. The range may since have discarded those rows, or lost them in an unsafe recovery.
 func (s *shard) take(d *directory.Descriptor) bool {
 	gained, ok := s.store.spans.take(d)
-	if !gained.Empty() {
-		s.rows.commit()
-		s.rows.batch.Clear(gained)
-		s.rows.commit()
+	if !ok {
+		return false
 	}
-	return ok
+	if !gained.Empty() {
+		s.clearUnowned(gained)
+	}
+	for _, l := range s.store.spans.leftWithin(d.Span) {
+		s.clearUnowned(l.Intersect(d.Span))
+	}
+	return true
 }
 
 // evict drops what this node has of a range, if a descriptor supersedes it.

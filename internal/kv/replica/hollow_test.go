@@ -11,7 +11,7 @@ import (
 func TestAnOverrideFreesKeysThatWaitForALostNodesSnapshot(t *testing.T) {
 	waits := map[string]func(w *still){
 		"half a snapshot": func(w *still) { w.chunk(state.New(w.descriptor), snapshotChunk{}) },
-		"a wiped replica": func(w *still) { w.start().wipe() },
+		"a wiped replica": func(w *still) { w.start().wipe(keepNothing) },
 	}
 	for name, wait := range waits {
 		w := newStill(t)

@@ -258,7 +258,7 @@ func TestAFollowerAnswersOnlyWhatItIsSureOf(t *testing.T) {
 	case w.answersStale("z", 100, 50):
 		t.Error("it answers for another range")
 	}
-	r.wipe()
+	r.wipe(keepNothing)
 	if w.answersStale("a", 100, 50) {
 		t.Error("it answers without its rows")
 	}

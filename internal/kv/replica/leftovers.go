@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"regionfast/internal/base"
@@ -22,15 +23,24 @@ import (
 //
 // So the rows that a replica gives up stay on the disk while a recovery may need them: see mayNeed. If the search for
 // gaps finds that no range has their keys, the survivor with the newest such rows starts a range with them.
-// A restart forgets that they are there, and they are then cleared only if a range takes their keys.
+//
+// Each leftover has a note among the store's metadata, which is written and removed in one batch with the state that
+// gives up or takes its keys. A snapshot replaces its rows chunk by chunk, and ends it only when it is installed. If the
+// snapshot breaks off, each key has its old row or the sender's.
 
 const (
 	sweepEvery = 2 * time.Second
 	// maxSwept bounds the leftovers that one turn clears. A recovery may leave one for each range.
 	maxSwept = 256
+	// leftoverPrefix begins the name of a leftover's note.
+	leftoverPrefix = "leftover up to "
 )
 
-// leftover is some keys that no range holds on a node, and that still have the rows of a former replica.
+func leftoverName(end base.Key) string { return leftoverPrefix + string(end) }
+
+func isLeftoverName(name string) bool { return strings.HasPrefix(name, leftoverPrefix) }
+
+// leftover is some keys that no replica has on a node, and that still have the rows of a former one.
 type leftover struct {
 	base.Span
 	node                base.NodeID
@@ -44,7 +54,26 @@ func (l *leftover) Code(c *codec.Coder) {
 	codec.Uint(c, &l.applied)
 }
 
+// compareAge orders leftovers from the oldest to the newest.
+func compareAge(a, b leftover) int {
+	return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.applied, b.applied))
+}
+
 type leftovers []leftover
+
+// around returns the parts of a span that none of them has. They are in order, and all overlap it.
+func (all leftovers) around(span base.Span) (parts []base.Span) {
+	for _, l := range all {
+		if span.Start < l.Start {
+			parts = append(parts, base.Span{Start: span.Start, End: l.Start})
+		}
+		span.Start = l.End
+	}
+	if !span.Empty() {
+		parts = append(parts, span)
+	}
+	return parts
+}
 
 // without returns what lies outside a span.
 func (all leftovers) without(span base.Span) (rest leftovers) {
@@ -67,9 +96,7 @@ func (all leftovers) divide(gap base.Span) (pieces leftovers) {
 	open := slices.DeleteFunc(slices.Clone(all), func(l leftover) bool { return !l.Overlaps(gap) })
 	open = append(open, leftover{Span: gap})
 	for len(open) > 0 {
-		newest := slices.MaxFunc(open, func(a, b leftover) int {
-			return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.applied, b.applied))
-		})
+		newest := slices.MaxFunc(open, compareAge)
 		open = open.without(newest.Span)
 		newest.Span = newest.Intersect(gap)
 		if !newest.Empty() {
@@ -80,20 +107,42 @@ func (all leftovers) divide(gap base.Span) (pieces leftovers) {
 	return pieces
 }
 
-// leaveRows makes a leftover of the replica's rows from a key on, if a recovery may need them. The caller goes on to
-// clearFrom, which then finds nothing to clear.
-func (r *replica) leaveRows(from base.Key) {
+// loadLeftovers takes up the notes that a restart has found, once the saved states have their spans. It clears the rows
+// that are in neither, as those of half a snapshot are.
+func (st *Store) loadLeftovers(noted leftovers) error {
+	for _, l := range noted {
+		st.spans.left.Set(l.End, l)
+	}
+	batch := st.cfg.Rows.NewBatch()
+	held := holdings(st.spans.within(base.Everything)).joined()
+	for _, run := range held {
+		assert.That(st.spans.leftWithin(run.Span) == nil, "the keys %v are both a replica's and left over", run.Span)
+	}
+	for _, gap := range held.gaps() {
+		for _, stray := range st.spans.leftWithin(gap.Span).around(gap.Span) {
+			batch.Clear(stray)
+			if err := batch.Commit(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// leaveRows makes a leftover of the replica's rows from a key on, if a recovery may need them, and reports that. The
+// caller has just put in the batch what takes those keys from the saved state.
+func (r *replica) leaveRows(from base.Key) bool {
 	s, d := r.shard, r.state.Descriptor
 	span := base.Span{Start: from, End: d.Span.End}
 	if span.Empty() || r.wiped() || !s.mayNeed(span) {
-		return
+		return false
 	}
-	s.clearFrom(d.ID, d.Span.End) // that much is only half a snapshot
-	s.store.spans.leave(d.ID, leftover{span, s.cfg.Self.Node, d.Generation, r.state.Applied})
+	s.store.spans.leave(d.ID, leftover{span, s.cfg.Self.Node, d.Generation, r.state.Applied}, &s.rows)
+	return true
 }
 
 // leaveMergedRows makes leftovers of the rows in the merges that an unsafe recovery drops from the log, where this
-// node has nothing else of their keys. It may have dropped the merged range, or never have had it.
+// node has nothing newer of their keys. It may have dropped the merged range, or never have had it.
 func (r *replica) leaveMergedRows() {
 	s := r.shard
 	for next := r.state.Applied + 1; next <= r.log.LastIndex(); {
@@ -106,9 +155,12 @@ func (r *replica) leaveMergedRows() {
 			}
 			right := commandOf(&entries[i]).MergePayload
 			d := &directory.Descriptor{ID: newRangeID(s.cfg.Host), Span: right.Descriptor.Span}
-			if s.store.spans.leftWithin(d.Span) == nil && s.take(d) {
+			merged := leftover{d.Span, s.cfg.Self.Node, right.Descriptor.Generation, right.Applied}
+			newer := func(l leftover) bool { return compareAge(l, merged) > 0 }
+			if !slices.ContainsFunc(s.store.spans.leftWithin(d.Span), newer) && s.take(d) {
 				s.importMerged(right, right.Rows)
-				s.store.spans.leave(d.ID, leftover{d.Span, s.cfg.Self.Node, right.Descriptor.Generation, right.Applied})
+				s.store.spans.leave(d.ID, merged, &s.rows)
+				s.clearFrom(d.ID, d.Span.Start)
 			}
 		}
 	}
@@ -144,13 +196,29 @@ func (s *shard) sweepLeftovers() {
 			s.sweepAt = s.now
 			return
 		}
-		swept++
-		s.rows.commit()
-		s.store.spans.dropLeftover(l, func() {
-			s.rows.batch.Clear(l.Span)
-			s.rows.commit()
-		})
+		if s.store.spans.sweep(l, &s.rows) {
+			swept++
+		}
 	}
+}
+
+// sweepHeld does the same under a range's hold, between two of its snapshots. A full disk may need the room for the next.
+func (s *shard) sweepHeld(d *directory.Descriptor) {
+	for _, h := range s.store.spans.within(d.Span) {
+		for _, l := range s.store.spans.leftWithin(h.Span) {
+			if part := l.Intersect(h.Span); h.by == d.ID && !s.mayNeed(part) {
+				s.clearUnowned(part)
+			}
+		}
+	}
+}
+
+// clearUnowned drops the rows and the leftovers of some keys that one of the shard's ranges holds, but has yet to own.
+func (s *shard) clearUnowned(span base.Span) {
+	s.rows.commit()
+	s.rows.batch.Clear(span)
+	s.store.spans.cutLeftovers(span, &s.rows)
+	s.rows.commit()
 }
 
 // onSalvage starts a range with a leftover's rows, once. It does so only under the order that has asked for it.

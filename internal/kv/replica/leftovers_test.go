@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/liveness"
@@ -117,7 +118,8 @@ func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
 	spanOf := func(i int) base.Span { return base.Point(base.Key(fmt.Sprintf("%04d", i))) }
 	for i := range 4 * maxSwept {
 		w.store.spans.set(&directory.Descriptor{ID: 2, Span: spanOf(i)})
-		w.store.spans.leave(2, leftover{Span: spanOf(i), node: 2})
+		w.store.spans.leave(2, leftover{Span: spanOf(i), node: 2}, &w.rows)
+		w.clearFrom(2, spanOf(i).Start)
 	}
 	o := &unsafeRecovery{id: 7}
 	w.store.unsafeRecovery.Store(o)
@@ -154,5 +156,203 @@ func TestAMemberKeepsItsOldRowsUntilItGetsNewOnesOrNeedsTheRoom(t *testing.T) {
 	sweeper.sweepLeftovers()
 	if w.hasRow("x") {
 		t.Error("it keeps the room that a snapshot needs")
+	}
+}
+
+// leaveOld gives the node a leftover with some rows.
+func (w *still) leaveOld(span base.Span, keys ...base.Key) {
+	for _, key := range keys {
+		w.putOld(key)
+	}
+	w.store.spans.set(&directory.Descriptor{ID: 8, Span: span})
+	w.store.spans.leave(8, leftover{Span: span, node: 2, generation: 1}, &w.rows)
+	w.clearFrom(8, span.Start)
+}
+
+// snapshotOf returns the chunks of a snapshot of a state that has some rows, one in each.
+func snapshotOf(t *testing.T, of *state.State, nonce uint64, keys ...base.Key) (chunks []message) {
+	sender := newStill(t)
+	for _, key := range keys {
+		sender.rows.batch.Put(key, base.Version{Time: 2}, []byte("new"))
+	}
+	sender.rows.commit()
+	export := sender.cfg.Rows.Export(of.Descriptor.Span)
+	defer export.Close()
+	for last := false; !last; {
+		c := new(snapshotChunk)
+		c.Rows, last, _ = export.Next(1)
+		c.Last = last
+		m := message{Kind: chunk, Nonce: nonce, Chunk: c}
+		m.Index = uint64(len(chunks))
+		chunks = append(chunks, m)
+	}
+	chunks[0].Chunk.State = codec.Append(nil, of)
+	return chunks
+}
+
+func (w *still) hearAll(chunks []message) {
+	for _, m := range chunks {
+		w.hear(1, m)
+	}
+}
+
+// allRows spells out the newest version of each row on the node.
+func (w *still) allRows() (all string) {
+	w.rows.commit()
+	reader := w.cfg.Rows.NewReader()
+	defer reader.Close()
+	_ = reader.Scan(base.Everything, base.MaxTimestamp, false, func(key base.Key, row []byte, _ base.Version) bool {
+		all += fmt.Sprintf("%s=%s ", key, row)
+		return true
+	})
+	return all
+}
+
+// leftAfterRestart opens the store again, and returns the spans of its leftovers.
+func (w *still) leftAfterRestart(t *testing.T) (left []base.Span) {
+	w.rows.commit()
+	st, err := Open(*w.cfg)
+	assert.NoError(err, "opening the store")
+	t.Cleanup(func() {
+		for _, s := range st.shards {
+			s.close()
+		}
+	})
+	for _, l := range st.spans.leftWithin(base.Everything) {
+		left = append(left, l.Span)
+	}
+	return left
+}
+
+// The range has discarded "d" and "g", which are too recent for a snapshot to remove them from a replica.
+func TestASnapshotReplacesALeftoverOnlyAsFarAsItGets(t *testing.T) {
+	left, beyond := base.Span{Start: "c", End: "z"}, base.Span{Start: "m", End: "z"}
+	after := []string{
+		"c=old d=old e=old g=old x=old ",
+		"c=old d=old e=old g=old x=old ", // "b" is in no leftover
+		"c=new e=old g=old x=old ",
+		"b=new c=new e=new x=old ",
+	}
+	for arrived, want := range after {
+		for _, restarts := range []bool{false, true} {
+			w := newStill(t)
+			w.leaveOld(left, "c", "d", "e", "g", "x")
+			w.descriptor.Span.End = "m"
+			chunks := snapshotOf(t, state.New(w.descriptor), 9, "b", "c", "e")
+			w.hearAll(chunks[:arrived])
+			wantLeft := left
+			if arrived == len(chunks) {
+				wantLeft = beyond
+			} else if arrived > 0 && !restarts {
+				w.dropIncoming(1)
+			}
+			if restarts && !slices.Equal(w.leftAfterRestart(t), []base.Span{wantLeft}) {
+				t.Errorf("after %d chunks, a restart does not find the leftover %v", arrived, wantLeft)
+			}
+			if found := w.store.spans.leftWithin(base.Everything); len(found) != 1 || found[0].Span != wantLeft {
+				t.Errorf("after %d chunks it has the leftovers %v", arrived, found)
+			}
+			if got := w.allRows(); got != want {
+				t.Errorf("after %d chunks (restarts: %t) it has %q, and not %q", arrived, restarts, got, want)
+			}
+		}
+	}
+}
+
+// The range has discarded its rows between the two.
+func TestASnapshotKeepsNothingOfOneThatBrokeOff(t *testing.T) {
+	w := newStill(t)
+	w.hearAll(snapshotOf(t, state.New(w.descriptor), 9, "b", "c")[:1])
+	w.hearAll(snapshotOf(t, state.New(w.descriptor.Next()), 10, "e"))
+	if got := w.allRows(); got != "e=new " {
+		t.Errorf("the new replica has %q", got)
+	}
+}
+
+func TestASweepSparesTheRowsOfASnapshotOverALeftover(t *testing.T) {
+	w := newStill(t)
+	w.leaveOld(base.Everything, "d")
+	chunks := snapshotOf(t, state.New(w.descriptor), 9, "b", "c")
+	w.hearAll(chunks[:1])
+	if w.store.spans.sweep(w.store.spans.leftWithin(base.Everything)[0], &w.rows) {
+		t.Error("it has swept keys that a snapshot holds")
+	}
+	w.hearAll(chunks[1:])
+	if got := w.allRows(); got != "b=new c=new " {
+		t.Errorf("the new replica has %q", got)
+	}
+}
+
+func TestAFullDiskGivesUpALeftoverUnderHalfASnapshot(t *testing.T) {
+	w := newStill(t)
+	w.leaveOld(base.Everything, "d")
+	w.cfg.Directory.Learn(&directory.Entry{Descriptor: w.descriptor})
+	w.hearAll(snapshotOf(t, state.New(w.descriptor), 9, "b", "c")[:1])
+	w.store.diskFull.Store(true)
+	w.hearAll(snapshotOf(t, state.New(w.descriptor), 10, "b", "c")[:1])
+	if got := w.allRows(); got != "" || w.leftAfterRestart(t) != nil {
+		t.Errorf("it keeps %q, or a note of that", got)
+	}
+}
+
+// A snapshot from beyond the merge has taken the keys, and the log then gets there first.
+func TestAMergeEndsALeftoverUnderHalfASnapshot(t *testing.T) {
+	w := newStill(t)
+	right := &directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}}
+	payload := &state.MergePayload{State: state.New(right), Rows: w.exported(right.Span)}
+	w.leaveOld(right.Span, "x")
+	w.descriptor.Span.End = "m"
+	merged := w.descriptor.Next()
+	merged.Span = base.Everything
+	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
+	later := state.New(merged)
+	later.Applied = 50
+	w.hearAll(snapshotOf(t, later, 9, "b", "c")[:1])
+	if w.store.spans.owner("x") != 1 || !w.hasRow("x") {
+		t.Fatal("the snapshot does not hold the leftover")
+	}
+	r.raft.ForceCommit(r.log.LastIndex())
+	if r.state.Descriptor.Span != base.Everything || w.hasRow("x") || w.leftAfterRestart(t) != nil {
+		t.Errorf("the range has %v, and the rows %q", r.state.Descriptor.Span, w.allRows())
+	}
+}
+
+// The snapshot is from after a split and a merge that undid it. The replica applies the split meanwhile, and the half goes.
+func TestASnapshotThatHasLostSomeOfItsKeysIsNotInstalled(t *testing.T) {
+	w := newStill(t)
+	left := w.descriptor.Next()
+	left.Span.End = "m"
+	half := w.descriptor.Next()
+	half.ID = 2
+	half.Span.Start = "m"
+	r := w.follower(&state.Command{Kind: state.Split, Descriptors: []*directory.Descriptor{left, half}})
+	later := state.New(w.descriptor.Next().Next())
+	later.Applied = 50
+	chunks := snapshotOf(t, later, 9, "p", "q")
+	w.hearAll(chunks[:1])
+	r.raft.ForceCommit(r.log.LastIndex())
+	w.clearFrom(2, "m")
+	w.hearAll(chunks[1:])
+	if r.gone {
+		t.Errorf("it has installed a snapshot with only %q", w.allRows())
+	}
+}
+
+// The node has an older leftover of some of the merged range's keys.
+func TestAnOverridePrefersTheRowsOfAMergeToAnOlderLeftover(t *testing.T) {
+	right := &directory.Descriptor{ID: 2, Generation: 2, Span: base.Span{Start: "m", End: base.MaxKey}}
+	sender := newStill(t)
+	sender.putOld("x")
+	w := newStill(t)
+	w.leaveOld(base.Span{Start: "m", End: "p"}, "n")
+	w.descriptor.Span.End = "m"
+	merged := w.descriptor.Next()
+	merged.Span = base.Everything
+	payload := &state.MergePayload{State: state.New(right), Rows: sender.exported(right.Span)}
+	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
+	w.loseTheOthers()
+	r.becomeSoleVoter(heldSpan{})
+	if left := w.leftAfterRestart(t); !slices.Equal(left, []base.Span{right.Span}) || w.allRows() != "x=old " {
+		t.Errorf("it has left %v, with the rows %q", left, w.allRows())
 	}
 }

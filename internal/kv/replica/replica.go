@@ -185,7 +185,7 @@ func (r *replica) stop() {
 	r.shard.regrouped = true
 }
 
-// clearFrom drops the rows that a range holds from a key on, and lets other ranges have those keys.
+// clearFrom drops the rows that a range holds from a key on, but for leftovers, and lets other ranges have those keys.
 func (s *shard) clearFrom(id base.RangeID, from base.Key) {
 	s.rows.commit()
 	s.store.spans.release(id, from, func(span base.Span) {

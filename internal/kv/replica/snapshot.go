@@ -25,6 +25,9 @@ import (
 // Row versions are immutable facts, so the receiver merges each chunk into its rows as it comes. Nothing is
 // staged, an old replica goes on voting meanwhile, and a transfer that breaks off does no harm. The range's
 // state is written last, and that alone is the moment of installation.
+//
+// Under keys that the receiver's replica does not have, a chunk replaces what it finds. That may be a leftover, or part
+// of an earlier snapshot, with rows that the range has since discarded.
 const (
 	// maxSnapshots bounds a shard's snapshots under way. Nearly all of those only wait for the receiver's flush.
 	maxSnapshots    = 256
@@ -262,7 +265,8 @@ func (s *shard) onChunk(r *replica, m *message) {
 		return
 	}
 	horizon := m.Chunk.GCThreshold
-	if !s.hold(in.state.Descriptor) {
+	if _, ok := s.store.spans.take(in.state.Descriptor); !ok {
+		s.evictFor(in.state.Descriptor)
 		for _, h := range s.store.spans.within(span) {
 			if h.by != m.Range {
 				answer.LogTerm = uint64(h.by)
@@ -271,9 +275,13 @@ func (s *shard) onChunk(r *replica, m *message) {
 		return
 	}
 	in.holds = true
+	replaceFrom := span.Start
+	if r != nil && !r.wiped() {
+		replaceFrom = r.state.Descriptor.Span.End
+	}
 	s.rows.commit()
 	s.store.raiseGCThreshold(horizon)
-	if err := s.cfg.Rows.Import(m.Chunk.Rows, span, horizon); err != nil {
+	if err := s.cfg.Rows.ImportReplacing(m.Chunk.Rows, span, horizon, replaceFrom); err != nil {
 		s.cfg.Logger.Warn("cannot take a snapshot", "range", m.Range, "error", err)
 		return
 	}
@@ -329,8 +337,9 @@ func (s *shard) admitSnapshot(r *replica, m *message, encoded []byte) *incoming 
 	}
 	if r != nil && r.lead == nil && !r.wiped() &&
 		(in.state.Discarded > r.state.Descriptor.Generation || r.outweighs(in, m.Chunk.RangeBytes)) {
-		r.wipe()
+		r.wipe(keepIfNeeded)
 	}
+	s.sweepHeld(in.state.Descriptor)
 	if old := s.snapshots.incoming[m.Range]; old != nil {
 		in.holds = old.holds
 	} else if s.snapshots.incoming == nil {
@@ -357,6 +366,7 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 	if r != nil {
 		r.leaveRows(d.Span.End)
 	}
+	s.store.spans.cutLeftovers(d.Span, &s.rows)
 	s.clearFrom(d.ID, d.Span.End) // what has split off meanwhile
 	in.done = m.answer(installed)
 	in.done.Index = in.state.Applied

@@ -6,7 +6,9 @@ import (
 	"github.com/tidwall/btree"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/disk/mvcc"
 )
 
 // spans says which range each key on this node belongs to. All shards share one store of rows, and a
@@ -15,7 +17,9 @@ import (
 type spans struct {
 	mu    sync.Mutex
 	byEnd btree.Map[base.Key, heldSpan]
-	left  btree.Map[base.Key, leftover] // by their ends. They overlap neither each other nor a hold
+	// left has the leftovers, by their ends. They overlap neither each other nor a saved state's span, but may lie under
+	// a hold that awaits its rows. One may reach into the holds of two shards, so its note is committed under mu.
+	left btree.Map[base.Key, leftover]
 }
 
 type heldSpan struct {
@@ -69,9 +73,6 @@ func (s *spans) take(d *directory.Descriptor) (gained base.Span, ok bool) {
 		span.End = max(span.End, found[0].End)
 	}
 	s.byEnd.Set(span.End, heldSpan{span, id, d.Generation})
-	if !gained.Empty() {
-		s.cutLeftovers(gained)
-	}
 	return gained, true
 }
 
@@ -90,13 +91,16 @@ func (s *spans) set(d *directory.Descriptor) {
 	s.byEnd.Set(span.End, heldSpan{span, d.ID, d.Generation})
 }
 
-// release gives up a range's hold on everything from a key on, and calls clear first for what that is.
+// release gives up a range's hold on everything from a key on, and calls clear first for what of that is no leftover.
 func (s *spans) release(id base.RangeID, from base.Key, clear func(base.Span)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range s.overlapping(base.Point(from)) {
 		if h.by == id {
-			clear(base.Span{Start: from, End: h.End})
+			span := base.Span{Start: from, End: h.End}
+			for _, part := range s.leftOverlapping(span).around(span) {
+				clear(part)
+			}
 			s.byEnd.Delete(h.End)
 			if h.Start < from {
 				h.End = from
@@ -106,12 +110,23 @@ func (s *spans) release(id base.RangeID, from base.Key, clear func(base.Span)) {
 	}
 }
 
-// leave gives up a range's hold on everything from a leftover's start on, and remembers that the rows are still there.
-func (s *spans) leave(id base.RangeID, l leftover) {
-	s.release(id, l.Start, func(held base.Span) {
-		l.Span = held
-		s.left.Set(l.End, l)
-	})
+// leave makes a leftover of some keys that a range holds. It commits the note with whatever is in the batch.
+func (s *spans) leave(id base.RangeID, l leftover, rows *rows) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range s.overlapping(base.Point(l.Start)) {
+		if h.by == id {
+			l.End = min(l.End, h.End)
+			s.cut(l.Span, rows.batch)
+			s.note(l, rows.batch)
+			rows.commit()
+		}
+	}
+}
+
+func (s *spans) note(l leftover, batch *mvcc.Batch) {
+	s.left.Set(l.End, l)
+	batch.SetMeta(leftoverName(l.End), codec.Append(nil, &l))
 }
 
 // leftWithin returns the leftovers that overlap a span, in order.
@@ -131,23 +146,37 @@ func (s *spans) leftOverlapping(span base.Span) (found leftovers) {
 	return found
 }
 
-// cutLeftovers forgets what they have of a span.
-func (s *spans) cutLeftovers(span base.Span) {
-	found := s.leftOverlapping(span)
-	for _, l := range found {
-		s.left.Delete(l.End)
-	}
-	for _, rest := range found.without(span) {
-		s.left.Set(rest.End, rest)
+// cutLeftovers forgets what they have of a span that the caller holds, and commits that with whatever is in the batch.
+func (s *spans) cutLeftovers(span base.Span, rows *rows) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cut(span, rows.batch) {
+		rows.commit()
 	}
 }
 
-// dropLeftover calls clear and forgets a leftover, unless a range has meanwhile taken some of it.
-func (s *spans) dropLeftover(l leftover, clear func()) {
+func (s *spans) cut(span base.Span, batch *mvcc.Batch) (changed bool) {
+	found := s.leftOverlapping(span)
+	for _, l := range found {
+		s.left.Delete(l.End)
+		batch.DeleteMeta(leftoverName(l.End))
+	}
+	for _, rest := range found.without(span) {
+		s.note(rest, batch)
+	}
+	return len(found) > 0
+}
+
+// sweep clears a leftover and reports that, unless a range holds some of it, or has meanwhile taken some.
+func (s *spans) sweep(l leftover, rows *rows) bool {
+	rows.commit()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now, _ := s.left.Get(l.End); now == l {
-		clear()
-		s.left.Delete(l.End)
+	if now, _ := s.left.Get(l.End); now != l || len(s.overlapping(l.Span)) > 0 {
+		return false
 	}
+	rows.batch.Clear(l.Span)
+	s.cut(l.Span, rows.batch)
+	rows.commit()
+	return true
 }

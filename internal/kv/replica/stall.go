@@ -100,8 +100,16 @@ func (r *replica) onStalled(m *message) {
 	}
 }
 
-// wipe drops a follower's rows, and with them its saved state, so that not even a restart can serve them.
-func (r *replica) wipe() {
+// keeping says what becomes of a wiped replica's rows.
+type keeping bool
+
+const (
+	keepNothing  keeping = false // they are wrong
+	keepIfNeeded keeping = true  // they are only old, and may stay as a leftover
+)
+
+// wipe gives up a follower's rows, and with them its saved state, so that not even a restart can serve them.
+func (r *replica) wipe(keep keeping) {
 	s := r.shard
 	d := r.state.Descriptor
 	r.shedSnapshot()
@@ -109,7 +117,9 @@ func (r *replica) wipe() {
 	s.rows.commit()
 	s.rows.batch.DeleteMeta(stateName(d.ID))
 	s.rows.batch.DeleteMeta(youngName(d.ID))
-	s.rows.batch.Clear(d.Span)
+	if keep == keepNothing || !r.leaveRows(d.Span.Start) {
+		s.rows.batch.Clear(d.Span)
+	}
 	s.afterFlush(func() {})
 	r.stall, r.stored.saved = &stall{wiped: true}, r.state.Applied // no checkpoint saves it again
 	r.tickIn(0)

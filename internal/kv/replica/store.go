@@ -177,6 +177,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	var states []*state.State
 	var malformed error
+	var left leftovers
 	young := map[string]state.YoungRanges{}
 	err := cfg.Rows.Meta(func(name string, value []byte) {
 		if name == gcThresholdName {
@@ -189,6 +190,14 @@ func Open(cfg Config) (*Store, error) {
 				malformed = fmt.Errorf("the record %q: %w", name, err)
 			}
 			young[name] = ranges
+			return
+		}
+		if isLeftoverName(name) {
+			var l leftover
+			if err := codec.Decode(value, &l); err != nil {
+				malformed = fmt.Errorf("the record %q: %w", name, err)
+			}
+			left = append(left, l)
 			return
 		}
 		s := new(state.State)
@@ -220,6 +229,11 @@ func Open(cfg Config) (*Store, error) {
 	for _, s := range states {
 		s.Young = young[youngName(s.Descriptor.ID)]
 		st.spans.set(s.Descriptor)
+	}
+	if err := st.loadLeftovers(left); err != nil {
+		return nil, err
+	}
+	for _, s := range states {
 		shard := st.shard(s.Descriptor.ID)
 		shard.post(func() { shard.open(s, lease.Voter{}) })
 	}
