@@ -332,7 +332,7 @@ var rules = []rule{
 	},
 	{
 		"A snapshot counts only once it is durable", "kv/replica.ASnapshotCountsOnlyOnceItIsDurable",
-		"kv/replica/snapshot.go", "s.afterFlushWithin(delay, func() {", "func(now func()) { now() }(func() {",
+		"kv/replica/snapshot.go", "s.afterFlushWithin(delay, func() {", "func(_ time.Duration, now func()) { now() }(delay, func() {",
 	},
 	{
 		"A snapshot with a gap is not installed", "kv/replica.ASnapshotWithAGapIsNotInstalled",
