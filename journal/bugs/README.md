@@ -272,6 +272,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An entry could have a lower id than earlier entries of its account](new-ids-fall-when-a-balance-comes-back.md)
 - [Ids did not commit in order under a row's lock, unless the row was both read and written](new-ids-under-a-lock-without-a-write.md)
 - [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md)
+- [Text that was taken from `json` could have a character that the value did not](new-json-escapes-became-other-text.md)
 - [The keys that a statement looks up were not counted, so one SELECT could kill a node](new-keys-of-look-ups-not-counted.md)
 - [One late group closed a lane, and near gateways starved far ones](new-lane-closed-by-late-group.md)
 - [A large commit made its leaseholder give up, again and again](new-large-commit-stalls-its-leader.md)

@@ -39,6 +39,9 @@ func init() {
 			return int64(len(jsontext.Elements(s))), needKind(s, jsontext.Array, "get array length of")
 		})
 		set(j.Name+"_object_keys", of(j.Type), types.Text, func(_ *env, a []value) (Next, error) {
+			if err := jsontext.CheckEscapes(a[0].Str()); err != nil {
+				return nil, err
+			}
 			var keys []value
 			for _, m := range jsontext.Members(a[0].Str()) {
 				keys = append(keys, types.NewString(m.Key))
@@ -64,6 +67,9 @@ func jsonAsText(s string) (value, error) {
 	case jsontext.Null:
 		return null, nil
 	case jsontext.String:
+		if err := jsontext.CheckEscapes(s); err != nil {
+			return null, err
+		}
 		s = jsontext.Unquote(s)
 	}
 	return text.put(s)
@@ -96,7 +102,10 @@ func defineJSONParts(j jsonType, operatorSuffix, nameSuffix string, result *type
 		Rows: func(_ *env, a []value) (Next, error) {
 			var rows []value
 			for _, e := range jsontext.Elements(a[0].Str()) {
-				v, _ := put(e) // a part is no larger than the whole
+				v, err := put(e)
+				if err != nil {
+					return nil, err
+				}
 				rows = append(rows, v)
 			}
 			return each(rows, 1), needKind(a[0].Str(), jsontext.Array, "extract elements from")
@@ -105,9 +114,12 @@ func defineJSONParts(j jsonType, operatorSuffix, nameSuffix string, result *type
 	declare(j.Name+"_each"+nameSuffix, Func{
 		Args: of(j.Type), Result: types.NewRecord([]types.Field{key, part}), Columns: []types.Field{key, part},
 		Rows: func(_ *env, a []value) (Next, error) {
+			if err := jsontext.CheckEscapes(a[0].Str()); err != nil {
+				return nil, err
+			}
 			var rows []value
 			for _, m := range jsontext.Members(a[0].Str()) {
-				v, _ := put(m.Value)
+				v, _ := put(m.Value) // a part is no larger than the whole
 				rows = append(rows, types.NewString(m.Key), v)
 			}
 			return each(rows, 2), needKind(a[0].Str(), jsontext.Object, "call "+j.Name+"_each on")

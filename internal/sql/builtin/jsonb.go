@@ -62,6 +62,9 @@ func init() {
 	})
 	for _, j := range []jsonType{json, jsonb} {
 		define(j.Name+"_strip_nulls", of(j.Type), j.Type, func(env *env, a []value) (value, error) {
+			if err := jsontext.CheckEscapes(a[0].Str()); err != nil {
+				return null, err
+			}
 			w := newJSONWriter(env)
 			w.withoutNulls(a[0].Str())
 			return w.as(j, "")

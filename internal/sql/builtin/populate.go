@@ -74,6 +74,9 @@ func fromJSON(env *env, t *types.Type, base value, s string) (value, error) {
 		return null, nil
 	case t == types.JSON || t == types.JSONB:
 	case kind == jsontext.String:
+		if err := jsontext.CheckEscapes(s); err != nil {
+			return null, err
+		}
 		s = jsontext.Unquote(s)
 	case t.Fields != nil:
 		return populate(env, t, base, s)

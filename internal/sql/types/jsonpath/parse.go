@@ -152,6 +152,9 @@ func (p *parser) unquote(token string) string {
 	if p.err == nil && jsontext.Validate(token) != nil {
 		p.fail(sqlerr.Unsupported("a string in a JSON path that is not one of JSON"))
 	}
+	if p.err == nil {
+		p.err = jsontext.CheckEscapes(token)
+	}
 	if p.err != nil {
 		return ""
 	}

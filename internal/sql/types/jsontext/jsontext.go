@@ -166,7 +166,8 @@ func Lookup(text, key string) (string, bool) {
 	return "", false
 }
 
-// Unquote returns the text of a JSON string. What text cannot hold becomes U+FFFD.
+// Unquote returns the text of a JSON string. What text cannot hold becomes U+FFFD, so call CheckEscapes
+// before showing a part of a json value. A jsonb value has passed that check.
 func Unquote(quoted string) string {
 	quoted = Trim(quoted)
 	if !strings.Contains(quoted, `\`) {
@@ -218,7 +219,7 @@ func Canonical(text string, interrupted func() error) (string, error) {
 	if err := Validate(text); err != nil {
 		return "", err
 	}
-	if err := checkEscapes(text); err != nil {
+	if err := CheckEscapes(text); err != nil {
 		return "", err
 	}
 	c := canonicalizer{interrupted: interrupted}
@@ -226,8 +227,8 @@ func Canonical(text string, interrupted func() error) (string, error) {
 	return text, c.err
 }
 
-// checkEscapes refuses the escapes that stand for nothing which text can hold.
-func checkEscapes(text string) error {
+// CheckEscapes refuses the escapes that stand for nothing which text can hold.
+func CheckEscapes(text string) error {
 	code := func(s string) rune {
 		if !strings.HasPrefix(s, `\u`) {
 			return -1
