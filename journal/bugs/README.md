@@ -304,6 +304,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [pg_sequences.last_value was always NULL](new-pg-sequences-last-value.md)
 - [A procedure could not commit in a pipeline, and could among the statements of one Query](new-procedure-commits-in-pipeline.md)
 - [An idle range that waited for the time servers to spread never went on](new-range-awaits-time-for-ever.md)
+- [A window's frame over times of day counted the days of its offset](new-range-over-times-counted-days.md)
 - [Rare patterns of to_char, to_number and to_date gave other results](new-rare-format-patterns.md)
 - [Readers of large rows were told of an outage, with no fault](new-readers-of-large-rows-told-of-an-outage.md)
 - [After `recover`, a range that was frozen for a merge never served again](new-recover-leaves-a-range-frozen.md)

@@ -406,10 +406,12 @@ func (s site) frameBound(w *exec.Window, options int32, offset *pg.Node, beyond 
 	move := "+"
 	switch key.Type.Category {
 	case types.CategoryDateTime, types.CategoryTimespan:
+		bound.Offset = s.argument(bound.Offset, types.Interval, "RANGE")
 		if key.Type.Is(types.Time) {
 			key = s.implicit(key, types.Interval, "RANGE") // does not wrap round at midnight
+			days := s.builtinCall("date_trunc", constant(types.Text, types.NewString("day")), bound.Offset)
+			bound.Offset = s.operator("-", bound.Offset, days, nowhere) // a time of day ignores days and months
 		}
-		bound.Offset = s.argument(bound.Offset, types.Interval, "RANGE")
 	case types.CategoryNumeric:
 		if key.Type.IsInteger() {
 			key = s.implicit(key, types.Numeric, "RANGE") // cannot overflow
