@@ -271,6 +271,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [The generator of queries never met Q1 or Q2](new-hunt-for-relatives-of-q1-and-q2.md)
 - [An entry could have a lower id than earlier entries of its account](new-ids-fall-when-a-balance-comes-back.md)
 - [Ids did not commit in order under a row's lock, unless the row was both read and written](new-ids-under-a-lock-without-a-write.md)
+- [A power of `numeric` with an infinite operand rounded the other](new-infinite-powers.md)
 - [An insert locked the hidden row that had its key](new-insert-locks-hidden-row.md)
 - [Text that was taken from `json` could have a character that the value did not](new-json-escapes-became-other-text.md)
 - [The keys that a statement looks up were not counted, so one SELECT could kill a node](new-keys-of-look-ups-not-counted.md)

@@ -163,7 +163,7 @@ func Pow(base, exponent *Number) (*Number, error) {
 	case base.Negative && !whole:
 		return nil, sqlerr.New(sqlerr.InvalidArgumentForPower, "a negative number raised to a non-integer power yields a complex result")
 	case !IsFinite(base) || !IsFinite(exponent):
-		return special(math.Pow(Float(base), Float(exponent))), nil
+		return specialPow(base, exponent), nil
 	}
 	n, small := Int(exponent)
 	small = small && whole && n == int64(int32(n))
@@ -199,6 +199,20 @@ func Pow(base, exponent *Number) (*Number, error) {
 		result = Neg(result)
 	}
 	return result, err
+}
+
+// specialPow is Pow where an operand is infinite or NaN. A finite operand is replaced by a small one that gives the
+// same result, because its nearest float may be 0, or 1, or even, when it is not.
+func specialPow(base, exponent *Number) *Number {
+	x := Float(base)
+	if IsFinite(base) {
+		x = float64(base.Sign()) * math.Exp2(float64(Compare(Abs(base), One)))
+	}
+	y := Float(exponent)
+	if IsFinite(exponent) {
+		y = float64(exponent.Sign()) * float64(2-Trunc(exponent, 0).Coeff.Bit(0))
+	}
+	return special(math.Pow(x, y))
 }
 
 func exactPow(base *Number, n int64, scale int) (*Number, error) {
