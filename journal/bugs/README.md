@@ -373,6 +373,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ## Suspected, and ruled out
 
 - [Ruled out by attacks on the fixes](ruled-out/attacks-on-fixes.md)
+- [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
 - [Ruled out: losses and overloads](ruled-out/losses.md)
 - [Ruled out by the check from outside](ruled-out/outside-check.md)
 - [Ruled out among locks, queues and sequences](ruled-out/queues.md)

@@ -1,0 +1,29 @@
+# Built-in functions, operators and casts: a second comparison
+
+These were one-off random comparisons with PostgreSQL 15, on one node at 953da5f3, after
+[the first](values-and-sessions.md). Results, their types and error codes were compared, in ten time zones. The scripts
+are not kept. No statement gave `XX000`, panicked or hung.
+
+| What | Statements | Result |
+| --- | --- | --- |
+| Some 850 signatures from `pg_proc`, `pg_operator` and `pg_cast`, on random and extreme values | 140,000 | Only what is listed below |
+| The same with mixed types and untyped literals, and the special forms of the grammar | 179,000 | The same |
+| The same nested three deep, over columns; and powers and remainders of extreme numbers | 137,000 | [Infinite powers](../new-infinite-powers.md) |
+| Aggregates, frames, inserts and additions, over tables of 29 types and modifiers | 97,000 | [Frames over times](../new-range-over-times-counted-days.md) |
+| Mangled text, the binary format both ways, `DateStyle`, `IntervalStyle` and `to_date` | 244,000 | Only what is listed below |
+| Pictures for amounts, arrays with other bounds, assignments to subscripts, rows, escapes in JSON | 161,000 | [Escapes in `json`](../new-json-escapes-became-other-text.md) |
+| Every time zone and abbreviation from 1970 to 2200, the code points up to U+D000, and numbers of up to 1,600 digits | 8,600 | Only `initcap` after rare letters, as docs/sql.md says |
+
+These differ, and are left as they are:
+
+- PostgreSQL is the one that is wrong. It overflows when a time meets an interval of 292,000 years, drops the sign `MI`
+  from a long `real`, and casts a `"char"` beyond ASCII to invalid text.
+- Nonsense is read in another way: a picture of `to_date` with both `J` and a month, `ntile` of a column that begins
+  with NULL, a JSON path that asks whether the negative of a string exists, and `acldefault` for a role that is not there.
+- `to_date` with `FMBC/SSSSDD` splits the digits elsewhere, and `to_char` of an interval differs for `THTH`, and for `CC`
+  beside a negative hour. `MSK` around 1900 and before is 30 minutes off. `json_to_record` keeps the spelling of a string's
+  escapes in a `json` field.
+- Some malformed input is accepted: a stray `T` in a date, a space inside a byte of `bytea`, unknown flags in a binary
+  array, and an empty width in `format`.
+- Some rare input is refused: an LSN of all ones, `exp` and `power` with results of thousands of digits, base64 that
+  goes on after its padding, and a negative subscript in an array of `jsonb` that the assignment itself makes.
