@@ -450,7 +450,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a draw locks in order of key", "AdditionsInOneOrder", "kv/txn/places.go", "(anyOrder ||", "(anyOrder || true ||"},
 	{"a sharer draws speculatively", "NoLowerIdCommits", "kv/txn/share.go", "if len(s.sinceDraw) > 0 {",
 		"if s.sinceDraw = nil; false {"},
-	{"a sharer leaves no mark", "DoesNotCommitBehindASharer", "kv/txn/share.go", "!ok || !own.put {", "ok && !own.put {"},
+	{"a sharer leaves no mark", "ASpeculativeLocker", "kv/txn/share.go", "!ok || !own.put {", "ok && !own.put {"},
 	{"a sharer outlasts its lock", "ASharerThatHasDrawn", "kv/txn/commit.go", "it.Shares = e.mustRetain", ""},
 	{"a place key is hot in place of its row", "WholeTransactionsThatOnlyLock", "kv/txn/hot.go",
 		"cmp.Or(e.placeOf, e)", "cmp.Or(e)"},
