@@ -29,6 +29,7 @@ type advisoryLock struct {
 	// closed says that it is a table's gate, which the transaction has closed. closedBefore is the closing before that.
 	closed       bool
 	closedBefore base.Timestamp
+	kept         bool // it is a gate that stays locked until the transaction ends: see keepGateIfPassed
 }
 
 func init() {
@@ -162,6 +163,9 @@ func (s *Session) keepAdvisory(count int) {
 	for len(t.advisory) > count {
 		key := t.advisory[len(t.advisory)-1]
 		t.advisory = t.advisory[:len(t.advisory)-1]
+		if s.advisory[key].kept {
+			continue
+		}
 		if s.advisory[key].holder == nil {
 			s.unlockForTransaction(key)
 		}
@@ -182,7 +186,7 @@ func (s *Session) setAdvisoryAside(count int) {
 func (s *Session) releaseAdvisoryAside() {
 	t := &s.txn
 	for _, key := range t.asideLocks {
-		if slices.Contains(t.advisory, key) {
+		if lock := s.advisory[key]; slices.Contains(t.advisory, key) || lock != nil && lock.kept {
 			continue
 		}
 		s.unlockForTransaction(key)

@@ -164,6 +164,7 @@ type passages struct {
 	written      []*catalog.Table
 	seen         int // how many of those passGates has dealt with
 	open, shared []passage
+	kept         []base.Key     // see keepGateIfPassed
 	above        base.Timestamp // its values must be reserved after this, when the last of the open ones was opened
 }
 
@@ -235,6 +236,26 @@ func (s *Session) passGates() error {
 	p.shared = append(p.shared, shared...)
 	p.seen = len(p.written)
 	return nil
+}
+
+// keepGateIfPassed has a gate's lock outlast a return to a savepoint, if the transaction has come through that gate
+// before. Its earlier values rest on that lock from now on, so it could not commit without.
+func (s *Session) keepGateIfPassed(table catalog.ID) {
+	p := &s.passages
+	isOfTable := func(earlier passage) bool { return earlier.table == table }
+	lock := s.advisory[catalog.GateKey(table)]
+	if !lock.kept && (slices.ContainsFunc(p.open, isOfTable) || slices.ContainsFunc(p.shared, isOfTable)) {
+		lock.kept = true
+		p.kept = append(p.kept, catalog.GateKey(table))
+	}
+}
+
+func (s *Session) endKeptGates() {
+	for _, key := range s.passages.kept {
+		if s.advisory[key] != nil {
+			s.endAdvisory(key)
+		}
+	}
 }
 
 // watchGates comes before the pin's BeginAttempt, and returns the passages that a closing would spoil. A closing then

@@ -31,7 +31,7 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 		}
 		if err != nil {
 			return err
-		} else if n.Mode <= rowExclusiveMode {
+		} else if n.Mode < rowExclusiveMode {
 			continue
 		}
 		for _, need := range needs {
@@ -39,7 +39,9 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 			if rel.GetRangeVar().Inh {
 				tables = s.pin.Snapshot().Tree(tables[0])
 			}
-			if err := s.lockInMode(tables, n); err != nil {
+			if n.Mode == rowExclusiveMode { // as a write would, so that a draw before the write is ordered too
+				s.passages.noteWritten(tables)
+			} else if err := s.lockInMode(tables, n); err != nil {
 				return err
 			}
 		}
@@ -56,7 +58,9 @@ func (s *Session) lockInMode(tables []*catalog.Table, n *pg.LockStmt) error {
 		return err
 	}
 	gated := map[catalog.ID]bool{}
-	for _, table := range tables {
+	// Even under ONLY, a write through the parent must be kept out, and that passes only the partitions' gates.
+	tree := s.pin.Snapshot().Tree(tables[0])
+	for _, table := range tree {
 		if n.Mode > shareUpdateExclusive && s.hasGate(table) {
 			gated[table.ID] = true
 		}
@@ -76,12 +80,15 @@ func (s *Session) lockInMode(tables []*catalog.Table, n *pg.LockStmt) error {
 		if err := lock(table, catalog.LockKey(table.ID)); err != nil {
 			return err
 		}
+		s.noteTableLock(table, n.Mode)
+	}
+	for _, table := range tree {
 		if gated[table.ID] {
 			if err := lock(table, catalog.GateKey(table.ID)); err != nil {
 				return err
 			}
+			s.keepGateIfPassed(table.ID)
 		}
-		s.noteTableLock(table, n.Mode)
 	}
 	if len(ids) == 0 {
 		return nil

@@ -431,6 +431,7 @@ func (s *Session) release() {
 	for _, key := range t.advisory {
 		s.endAdvisory(key)
 	}
+	s.endKeptGates()
 	if t.tried {
 		s.engine.endPendingElements()
 	}

@@ -21,6 +21,9 @@ The same reader now saw 120 of 120 events. With a hot account among the writers 
 with six seconds between polls 676 of 676 against 1,121 of 1,133. While each region was killed in turn it saw 439 of 439. When
 the locker's node was killed, an INSERT went on after 1.5 to 2.1 s, and the next `LOCK TABLE` after 1.6 to 4.2 s.
 
+An attack on the first version found three faults, all mended. `LOCK TABLE ONLY` of a parent kept nobody out. A draw under
+ROW EXCLUSIVE mode passed no gate. A transaction that inserted, locked the table and returned to a savepoint could never commit.
+
 Three other ways were dropped. A `LOCK TABLE` that closes its table as a migration does was built. It needs the catalog's
 lock, so any role could have held up all schema changes, which is [S11](s11-role-holds-catalog-lock.md). If every INSERT that
 draws always shared a lock, none could join a group, which took a hot account from 154 commits a second to 4. If it only relied
@@ -40,6 +43,7 @@ one run of 10 s each, INSERTs made 156 a second against 160 before, and with a h
 - `LOCK TABLE` takes three trips, and a commit and a round to all nodes more if it closes the gate. After the loss of a node
   that waits as a schema change does. It cannot speculate. Ten clients that locked a table and inserted made 2.5 a second against 4.
 - It gives `40001` if what its transaction has read before has changed, or if a failover takes its lock while it closes the gate.
-  So does the commit of a transaction that inserted, locked the table, and returned to a savepoint between the two.
-- A lock on one partition can hold up all the writers that insert through its parent.
+- A transaction that has drawn for a table and then locked it keeps that lock after a return to a savepoint.
+- A lock on one partition can hold up all the writers that insert through its parent. `LOCK TABLE ONLY` of a parent
+  also holds up those that insert straight into a partition.
 - Format: two empty rows for each table that has ever been locked, which stay if it is dropped. An older node ignores them.

@@ -170,3 +170,31 @@ func TestLockTableKeepsOutEveryWayToInsertOnEveryNode(t *testing.T) {
 	_, err := writer.conn.PgConn().CopyFrom(t.Context(), strings.NewReader("x\n"), "COPY events (note) FROM STDIN")
 	fails(t, err, "55P03")
 }
+
+func TestLockTableOnlyKeepsOutInsertsThroughTheParent(t *testing.T) {
+	n := nodeWithRows(t)
+	n.openSession("CREATE TABLE events (id serial, note text) PARTITION BY LIST (note)",
+		"CREATE TABLE part PARTITION OF events DEFAULT", "BEGIN", "LOCK TABLE ONLY events IN SHARE MODE")
+	n.openSession().ends(impatiently+insertEvent, "55P03")
+}
+
+// That is how a writer that draws before it inserts keeps its order in PostgreSQL.
+func TestLockTableKeepsOutADrawUnderRowExclusiveMode(t *testing.T) {
+	n := nodeWithRows(t)
+	writer := n.openSession(createEvents, "BEGIN", "LOCK TABLE events IN ROW EXCLUSIVE MODE", "SELECT nextval('events_id_seq')")
+	n.openSession("BEGIN", lockEvents, "ROLLBACK")
+	writer.ends("INSERT INTO events VALUES (1)", "")
+	writer.ends("COMMIT", "40001")
+}
+
+// The first transaction finds the gate open, and the second closed.
+func TestAReturnFromLockTableDoesNotRefuseEarlierInserts(t *testing.T) {
+	n := nodeWithRows(t)
+	s := n.openSession(createEvents)
+	for _, last := range []string{"SELECT 1", "SELECT 1", lockEvents} {
+		for _, statement := range []string{"BEGIN", insertEvent, "SAVEPOINT a", lockEvents, "ROLLBACK TO a", insertEvent, last, "COMMIT"} {
+			s.ends(statement, "")
+		}
+		n.openSession("BEGIN", lockEvents, "COMMIT")
+	}
+}
