@@ -27,7 +27,8 @@ import (
 // before it, and every later one knows of it. It takes no lock on the catalog.
 //
 // A node opens the gate again when one of its sharers commits more than closedFor after the latest closing. No locker
-// held the gate at that commit, and any later one finds the closing too old to rely on.
+// held the gate at that commit, and any later one finds the closing too old to rely on. Writers on hot rows wait for
+// that, and do not share the gate: see gatewait.go.
 
 // closedFor is how long writers share a gate after its closing. A reader that polls more often than this refuses nobody
 // after its first poll. A longer time would keep a hot account out of its groups for longer after a single LOCK TABLE.
@@ -43,6 +44,7 @@ type gate struct {
 	closedAt base.Timestamp // of the latest closing, or zero if there has been none
 	openedAt base.Timestamp // when a sharer has opened it since, or zero
 	current  bool           // no closing can have come since closedAt was read
+	polled   bool           // it was still closed from shortly before, so it is not likely to open soon
 }
 
 func (g gate) isOpen() bool { return g.closedAt == 0 || g.openedAt != 0 }
@@ -89,7 +91,7 @@ func (c *gates) learn(tables []catalog.ID, closings []base.Timestamp, epoch int)
 	for i, id := range tables {
 		g := c.known[id]
 		if closings[i] > g.closedAt {
-			g = gate{closedAt: closings[i]}
+			g = gate{closedAt: closings[i], polled: !g.isOpen() && closings[i] < g.closedAt.Add(2*closedFor)}
 		}
 		g.current = g.current || epoch == c.epoch
 		c.known[id] = g
@@ -98,12 +100,12 @@ func (c *gates) learn(tables []catalog.ID, closings []base.Timestamp, epoch int)
 	return found
 }
 
-// open follows the commit of a transaction that came to share a gate after one of its closings.
-func (c *gates) open(p passage, committed base.Timestamp) {
+// open follows a moment at which a gate was shared, after one of its closings.
+func (c *gates) open(p passage, sharedAt base.Timestamp) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if g := c.known[p.table]; g.closedAt == p.closedAt && !g.isOpen() && committed > g.closedAt.Add(closedFor) {
-		g.openedAt = committed
+	if g := c.known[p.table]; g.closedAt == p.closedAt && !g.isOpen() && sharedAt > g.closedAt.Add(closedFor) {
+		g.openedAt = sharedAt
 		c.known[p.table] = g
 	}
 }
@@ -211,6 +213,9 @@ func (s *Session) passGates() error {
 		return err
 	}
 	found, err := s.engine.gatesOf(s.env.Context, tables)
+	if err == nil && s.member != nil {
+		found, err = s.openOverdueGates(tables, found)
+	}
 	if err != nil {
 		return err
 	}
@@ -226,6 +231,9 @@ func (s *Session) passGates() error {
 		}
 	}
 	if closed != nil {
+		if !slices.ContainsFunc(found, func(g gate) bool { return g.polled && !g.isOpen() }) && s.willAwaitGates(shared) {
+			return errAwaitGates
+		}
 		if err := s.forgoSpeculation(); err != nil {
 			return err
 		} else if _, err := s.Txn().Share(s.env.Context, closed, kv.Wait); err != nil {

@@ -221,7 +221,7 @@ func (s *Session) shouldRunAgain(err error) bool {
 		}
 		return m.slowRuns < maxSlowRuns
 	}
-	return errors.Is(err, catalog.ErrReplan) || errors.Is(err, catalog.ErrOutdated)
+	return errors.Is(err, catalog.ErrReplan) || errors.Is(err, catalog.ErrOutdated) || errors.Is(err, errGateClosed)
 }
 
 // rehearseSleep is pg_sleep for a member, which can really sleep only at its gateway, and with its locks. Here it only

@@ -40,6 +40,7 @@ type attempt struct {
 	optimistic   bool // this run makes assumptions; only a first or second run does
 	speculation  speculation
 	shipped      bool      // it has been offered to the executor of hot rows, which happens at most once
+	gateWait     gateWait  // but once more after this
 	portable     bool      // its session could be shipped when it began
 	leftQueue    bool      // it is shipped only because of a queue for locks
 	keyed        bool      // it has an idempotency key
@@ -261,7 +262,7 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 		hasTime := tries < minAttempts || s.queueing.Unbounded || s.queueing.Spent+took <= maxRetryTime
 		again := !settled(err) && (a.provisional() || closed || conflict && tries < maxAttempts && hasTime) ||
 			a.speculation.running() && mayBeMisled(err) || errors.Is(err, errWritesAfterAll) ||
-			errors.Is(err, errNeedsRows)
+			errors.Is(err, errNeedsRows) || errors.Is(err, errAwaitGates)
 		if !again && !a.provisional() && !a.unvalidated && !(a.mayWrite && standsForAll(err)) {
 			return err
 		}
@@ -286,6 +287,16 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 			if err := s.awaitReopening(planned); err != nil {
 				return err
 			}
+			tries--
+			continue
+		}
+		if errors.Is(err, errAwaitGates) {
+			if err = s.awaitGates(); err != nil {
+				return err
+			}
+			a.shipped = false
+			a.optimistic = found.mayAssume
+			a.speculation = speculation{allowed: found.maySpeculate()}
 			tries--
 			continue
 		}

@@ -24,6 +24,11 @@ the locker's node was killed, an INSERT went on after 1.5 to 2.1 s, and the next
 An attack on the first version found three faults, all mended. `LOCK TABLE ONLY` of a parent kept nobody out. A draw under
 ROW EXCLUSIVE mode passed no gate. A transaction that inserted, locked the table and returned to a savepoint could never commit.
 
+At first the writers of a hot account shared the gate like any others. One short `LOCK TABLE` then put all 50 of its clients in the
+queue for its row, and they made three commits a second for 30 s, with 26 `40001`s and 49 `53000`s. Now a contended transaction
+that is sent whole waits for the gate to open (`sql/gatewait.go`), and a member that a closing has refused runs again. The same
+run stopped for 4 s, was back at 200 a second after 7 s, and had no error.
+
 Three other ways were dropped. A `LOCK TABLE` that closes its table as a migration does was built. It needs the catalog's
 lock, so any role could have held up all schema changes, which is [S11](s11-role-holds-catalog-lock.md). If every INSERT that
 draws always shared a lock, none could join a group, which took a hot account from 154 commits a second to 4. If it only relied
@@ -36,8 +41,9 @@ one run of 10 s each, INSERTs made 156 a second against 160 before, and with a h
 
 - A transaction that drew before the gate closed is not waited for. It gets `40001` at its commit, or runs again if it was
   sent whole. That includes a long COPY. A reader that polls at least every 4 s does this only at its first poll.
-- While a gate is closed, its writers neither speculate nor join groups. So a hot account takes turns, a few a second, until
-  4 s after a `LOCK TABLE`. After a restart, a node's writers share a gate that has ever been closed until one has committed.
+- While a gate is closed, its writers neither speculate nor join groups. So a hot account stops for about 4 s at a single
+  `LOCK TABLE`, and takes turns, a few a second, beside a reader that polls. After a restart,
+  a node's writers share a gate that has ever been closed until one has committed.
 - A poll that waits for writers took 1.2 s in place of 0.14 s, and they wait for it. Ten writers beside a reader that never
   paused made 8 commits a second against 35.
 - `LOCK TABLE` takes three trips, and a commit and a round to all nodes more if it closes the gate. After the loss of a node

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -197,4 +198,38 @@ func TestAReturnFromLockTableDoesNotRefuseEarlierInserts(t *testing.T) {
 		}
 		n.openSession("BEGIN", lockEvents, "COMMIT")
 	}
+}
+
+// Members of groups have drawn when the gate closes. They must run again, and come back to their groups.
+func TestAHotRowsWritersOutlastLockTable(t *testing.T) {
+	n := nodeWithRows(t)
+	locker := n.openSession(createEvents)
+	var stop atomic.Bool
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop.Store(true)
+	for range 12 {
+		s := n.openSession()
+		writers.Go(func() {
+			for !stop.Load() {
+				// Only an overloaded machine may refuse it.
+				if _, code := s.try("SELECT FROM rows WHERE id = 1 FOR UPDATE;" + insertEvent); code != "" && code != "53000" {
+					t.Errorf("a writer has got %s", code)
+				}
+			}
+		})
+	}
+	awaitGroups := func() {
+		before := sumOfMetric([]*testNode{n}, "group_members")
+		eventually(t, func() error {
+			if sumOfMetric([]*testNode{n}, "group_members") < before+50 {
+				return errors.New("few transactions have committed in groups")
+			}
+			return nil
+		})
+	}
+	awaitGroups()
+	locker.ends("BEGIN;"+lockEvents, "")
+	locker.ends("COMMIT", "")
+	awaitGroups()
 }
