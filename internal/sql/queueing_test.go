@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
@@ -66,6 +67,41 @@ func TestTheSearchForAnExecutorCountsAsQueueing(t *testing.T) {
 		c.expect(pay, "ERROR 40001")
 		if took := time.Since(began); took > 25*time.Second || took < 20*time.Second {
 			t.Errorf("the client was told after %v", took)
+		}
+	})
+}
+
+// stoppingExecutor is a kv.Groups whose first executor stops after a shipment has queued there for a while.
+type stoppingExecutor struct {
+	lonelyExecutor
+	queued    time.Duration
+	nextSpent time.Duration // what the next executor is told
+}
+
+func (e *stoppingExecutor) Ship(ctx context.Context, request []byte) ([]byte, error) {
+	if e.shipments == 0 {
+		e.shipments++
+		time.Sleep(e.queued)
+		return codec.Append(nil, &receipt{fate: withdrawn, spent: e.queued}), nil
+	}
+	var packed shipment
+	if err := codec.Decode(request, &packed); err != nil {
+		return nil, err
+	}
+	e.nextSpent = packed.spent
+	return e.lonelyExecutor.Ship(ctx, request)
+}
+
+func TestTheTimeAtAnExecutorThatStopsCountsAtTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := open(t, threeRows)
+		const pay = "UPDATE t SET v = v * v WHERE id = (SELECT min(id) FROM t)"
+		c.shipAll(pay).shipments++
+		executor := &stoppingExecutor{lonelyExecutor: lonelyExecutor{engine: c.engine}, queued: 17 * time.Second}
+		c.engine.config.Groups = executor
+		c.expect(pay, "UPDATE 1")
+		if executor.nextSpent != executor.queued {
+			t.Errorf("it had queued for %v, and the next executor was told of %v", executor.queued, executor.nextSpent)
 		}
 	})
 }

@@ -159,11 +159,15 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 	}
 	s.publish(a.lastQuery)
 	sentAt := time.Now()
+	spentWith := func(got receipt) time.Duration {
+		return max(got.spent, s.queueing.Spent+min(time.Since(sentAt), longestLostRun))
+	}
 	got, err := s.sendShipment(ctx, request)
 	if err == nil && got.fate == withdrawn && ctx.Err() == nil { // its executor has lost touch, so there is another by now
-		got, err = s.sendShipment(ctx, request)
+		packed.spent = spentWith(got)
+		got, err = s.sendShipment(ctx, codec.Append(nil, packed))
 	}
-	s.queueing.Spent = max(got.spent, s.queueing.Spent+min(time.Since(sentAt), longestLostRun))
+	s.queueing.Spent = max(packed.spent, spentWith(got))
 	if errors.Is(err, kv.ErrOverloaded) {
 		a.noteContention(true)
 	}

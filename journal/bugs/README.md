@@ -334,6 +334,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A role with no privileges could fill the disks through the audit log, and push others' entries out](new-role-floods-audit-log.md)
 - [A row was sent for a publication that was made anew after it](new-row-sent-for-a-later-publication.md)
 - [A new column of a row type changed what a view read](new-rows-in-views.md)
+- [A payment queued for 20 s more when the executor of hot rows stopped](new-second-executor-starts-the-wait-again.md)
 - [A dump lost the position of a serial column that had become an identity](new-serial-made-identity.md)
 - [SET CONSTRAINTS followed a name, and not the constraint](new-set-constraints-by-name.md)
 - [A setval could move its sequence back over values that others had drawn](new-setval-made-twice.md)

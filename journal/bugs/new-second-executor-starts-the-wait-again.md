@@ -1,0 +1,18 @@
+# A payment queued for 20 s more when the executor of hot rows stopped
+
+Status: fixed.
+
+**How it showed.** In a run of the ledger (seed 252000003, at b3e511a5), a node was drained during an overload. A payment for 15
+accounts that had begun 21 s before that node stopped had no answer after 45 s. That one was not traced. In two more runs, which
+were, 20 whole transactions took over 27 s. Nine of them, the longest two included, had been at two executors: for example 17 s
+at the first and 20 s at the second, which then said `53000`. [The limit](new-crowded-rows.md) is 20 s in all.
+
+**Cause.** A shipment tells the executor how long the transaction has queued already. If the executor stops or loses touch, it
+withdraws the transaction, and the gateway ships it to the next. It sent the same bytes again, and so the old time.
+
+**Fix.** The second shipment includes the time at the first executor.
+
+**Test.** `TestTheTimeAtAnExecutorThatStopsCountsAtTheNext` in `sql`.
+
+**Cost.** Availability: such a transaction gets `53000` sooner, in a queue that moves. An executor still refuses none until
+eight of its waits there have moved on, as it may be behind an idle holder.
