@@ -152,15 +152,19 @@ func (c *cluster) start(n *node) {
 	n.attachViews()
 	c.serveShipments(n)
 	c.logEvent("%v starts in %v, in doubt: %t", n, n.region, inDoubt)
+	heardAt := map[base.NodeID]time.Duration{} // when each node was last heard as a member
 	p.Listen(func(from base.Process, port host.Port, message []byte) {
-		// The transport learns of a node from its handshake, and talks to none that has been removed.
+		// The transport learns of a node from its handshake, and soon stops talking to one that has been removed.
 		m, known := n.Membership().View().Member(from.Node)
 		if sender := c.node(from.Node); !known && sender != nil {
 			n.Membership().Merge(sender.Member)
 		}
 		if m.Status != membership.Removed {
-			n.Receive(from, port, message)
+			heardAt[from.Node] = c.Now()
+		} else if c.Now()-heardAt[from.Node] >= c.hearsRemovedFor {
+			return
 		}
+		n.Receive(from, port, message)
 	})
 	n.Start(ctx)
 	c.askSeeds(n, n.Core, seeds)

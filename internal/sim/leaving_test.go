@@ -3,9 +3,11 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/clock"
+	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
 
@@ -29,5 +31,25 @@ func TestALeavingKeeperStaysUntilItsHeirHasInherited(t *testing.T) {
 		}
 		c.heal()
 		c.settle()
+	})
+}
+
+// A node has clients until it is removed. Its leaseholders are far away, so an answer to a ping is most likely on its way.
+func TestADecommissionedNodeKeepsNoLocks(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.hearsRemovedFor = second }, func(c *cluster) {
+		c.farApart()
+		for _, region := range []world.Region{world.EUWest, world.USCentral} {
+			c.grow(region)
+			c.settle()
+			leaver := c.in(region)[0]
+			both := []statement{updating("a0", kv.Lock, kv.Wait), updating("f0", kv.Lock, kv.Wait)}
+			c.send(leaver, &order{prompt: true, statements: append(both, pausing(time.Hour))})
+			c.pass(second + c.upTo(200*ms))
+			waiter := c.send(c.in(world.USEast)[0], &order{prompt: true, statements: both})
+			c.decommission(leaver)
+			c.within(patience, "it has left", func() bool { return c.leaving == nil })
+			c.within(recovery, "its rows take a write", waiter.ended)
+			c.mustEndWith(waiter, nil)
+		}
 	})
 }

@@ -28,6 +28,8 @@ type plan struct {
 	utilization  func(*cluster, *node) float64
 	balanceEvery time.Duration // zero: a server's
 	bandwidth    int64         // of each link, in bytes a second; zero: any
+	// hearsRemovedFor is how long a removed node's messages still arrive. A server takes up to a second to hang up.
+	hearsRemovedFor time.Duration
 
 	splits   int // before the clients start
 	clients  int

@@ -484,6 +484,9 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	},
 	{"slow followers unpace one that is behind", "SlowFollowers", "kv/replica/lagging.go", "l.lacksMajorityWithout(f, l.takesPart)", "l.needs(f)"},
 	{"a time server leaves before its successor has inherited", "ALeavingKeeper", "server/admin/decommission.go", " && !slices.Contains(p.clock.HandingOver, m.ID)", ""},
+	{"a removed node's last answer keeps it live", "ADecommissionedNode", "cluster/liveness/pings.go",
+		"p.pingedAt = t.cfg.Host.Now()\n\t\tif p.askedAt == 0 {\n\t\t\tp.askedAt = p.pingedAt",
+		"if p.askedAt == 0 {\n\t\t\tp.askedAt = t.cfg.Host.Now()"},
 	{"a removal is reported before it is stored", "ARemoval", "server/core/peers.go", "!slices.Contains(c.members(), c.cfg.Self.Node)", "true"},
 }
 
