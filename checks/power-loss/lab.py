@@ -305,7 +305,8 @@ class Ledger:
     def check(self, node, stale=None, timeout=60):
         """Reads everything through a node: with stale, from the replicas nearest to it. Raises Bug if anything is amiss."""
         known_by = time.monotonic() - (stale or 0)
-        acked, refused = {id for id, at in list(self.acked.items()) if at < known_by}, set(self.refused)
+        # The clients go on meanwhile. copy() is atomic, but listing the items is not: a collection can let them in.
+        acked, refused = {id for id, at in self.acked.copy().items() if at < known_by}, set(self.refused)
         with node.connect(timeout) as db:
             if stale:
                 db.execute(f"SET regionfast.max_staleness = '{stale}s'")
