@@ -137,7 +137,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a restart forgets leftovers", "AnOverrideKeepsTheOldRowsOfASurvivorThatHasRestarted", "kv/replica/store.go",
 		"left = append(left, l)", "_ = l"},
 	{"a snapshot begins by clearing leftovers", "AnOverrideKeepsTheOldRowsOfASurvivorThatHasHalf", "kv/replica/snapshot.go",
-		"s.store.spans.take(in.state.Descriptor)", "0, s.take(in.state.Descriptor)"},
+		"\tin.holds = true\n", "\tif !in.holds && r == nil {\n\t\ts.clearUnowned(span)\n\t}\n\tin.holds = true\n"},
 	{"a missed drop takes the neighbours' old rows", "AnOverrideKeepsTheOldRowsOfASurvivorThatMissed", "kv/replica/snapshot.go",
 		"r.wipe(keepIfNeeded)", "r.wipe(keepNothing)"},
 	{"half a snapshot keeps its room", "APartOfASnapshot", "kv/replica/leftovers.go", "batch.Clear(stray)", "_ = stray"},

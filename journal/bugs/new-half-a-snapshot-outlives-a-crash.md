@@ -10,9 +10,9 @@ answers meanwhile.
 later snapshot or merge keeps whatever recent rows it finds, since they were committed. That is wrong if the range has
 lost them in an unsafe recovery, or has discarded them with their table.
 
-**Fix.** A merge clears the keys that it gains, before it writes to them. Where there is nothing, that writes nothing. A
-snapshot did so too, and now replaces what it finds there [chunk by chunk](new-recover-drops-rows-of-a-survivor.md). That
-also covers a snapshot that follows half of another with no crash between them, which the first fix had missed.
+**Fix.** A range keeps nothing that it finds under the keys that it gains. At first it cleared them. Now a snapshot or a merge
+[replaces their rows as it goes](new-recover-drops-rows-of-a-survivor.md). That also covers a snapshot that follows half of
+another with no crash between them, which the first fix had missed.
 
 A replica also gives up a snapshot when it applies a split that takes some of its keys. The rows so far could go with the
 new half, and the snapshot was then installed without them. Only a test has shown that.
@@ -20,4 +20,4 @@ new half, and the snapshot was then installed without them. Only a test has show
 **Test.** `TestRowsThatNoRangeHeldDoNotJoinTheNextOne`, `TestASnapshotKeepsNothingOfOneThatBrokeOff` and
 `TestASnapshotThatHasLostSomeOfItsKeysIsNotInstalled` in `kv/replica`. The seed passes.
 
-**Cost.** One seek for each merge.
+**Cost.** None.

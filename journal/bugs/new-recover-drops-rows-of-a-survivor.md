@@ -19,7 +19,7 @@ That left three ways to lose such a *leftover*, and a second fix closed them:
 
 - A snapshot of a range that was new to the node cleared it when it began. Now each chunk replaces only its own stretch
   of keys, and the leftover ends when the snapshot is installed. If that breaks off, each key has its old row or the
-  sender's.
+  sender's. A merge does the same, or a crash within it would leave neither.
 - Only memory knew of it. Now it has a note in the store, which is written and removed in one batch with the state that
   gives up or takes its keys.
 - A snapshot of a range that had discarded rows wiped the replica, with the rows that had since split off. Those now stay

@@ -344,7 +344,7 @@ var rules = []rule{
 	},
 	{
 		"A snapshot writes no keys of another range", "kv/replica.ASnapshotWritesNoKeysOfAnotherRange",
-		"kv/replica/snapshot.go", "s.store.spans.take(in.state.Descriptor); !ok {", "s.store.spans.take(in.state.Descriptor); !ok && false {",
+		"kv/replica/snapshot.go", "if !s.hold(in.state.Descriptor) {", "if false {",
 	},
 	{
 		"No batch of an import brings a deleted row back", "disk/mvcc.NoBatchOfAnImportBringsADeletedRowBack",

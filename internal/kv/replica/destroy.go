@@ -38,37 +38,20 @@ func (r *replica) supersededBy(newer *directory.Descriptor) bool {
 
 // hold gives a range the keys of a committed descriptor. If others have some, it evicts those that this supersedes,
 // for the next try.
+//
+// The keys that it gains may have a leftover's rows, which the range may since have discarded, or lost in an unsafe
+// recovery. The caller replaces those, and ends the leftover in the batch that saves the range's state.
 func (s *shard) hold(d *directory.Descriptor) bool {
-	if s.take(d) {
+	st := s.store
+	if st.spans.take(d) {
 		return true
 	}
-	s.evictFor(d)
-	return false
-}
-
-func (s *shard) evictFor(d *directory.Descriptor) {
-	st := s.store
 	for _, h := range st.spans.within(d.Span) {
 		if home := st.shard(h.by); h.by != d.ID {
 			home.post(func() { home.evict(h.by, d) })
 		}
 	}
-}
-
-// take is spans.take, and clears the keys that the range gains, and the leftovers under a hold that it had for a
-// snapshot. The range may since have discarded those rows, or lost them in an unsafe recovery.
-func (s *shard) take(d *directory.Descriptor) bool {
-	gained, ok := s.store.spans.take(d)
-	if !ok {
-		return false
-	}
-	if !gained.Empty() {
-		s.clearUnowned(gained)
-	}
-	for _, l := range s.store.spans.leftWithin(d.Span) {
-		s.clearUnowned(l.Intersect(d.Span))
-	}
-	return true
+	return false
 }
 
 // evict drops what this node has of a range, if a descriptor supersedes it.

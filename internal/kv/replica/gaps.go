@@ -239,9 +239,10 @@ func (s *shard) newAlone(keys heldSpan, on base.NodeID, o *unsafeRecovery) *dire
 
 func (s *shard) startEmpty(d *directory.Descriptor) {
 	now, hasTime := s.cfg.Clock.Now()
-	if !hasTime || !s.take(d) {
+	if !hasTime || !s.store.spans.take(d) {
 		return
 	}
+	s.clearUnowned(d.Span)
 	s.cfg.Logger.Warn("no survivor has a replica of some keys; their rows are lost, and they start again empty",
 		"range", d.ID, "keys", d.Span)
 	s.startAlone(d, now.Earliest)

@@ -25,8 +25,8 @@ import (
 // gaps finds that no range has their keys, the survivor with the newest such rows starts a range with them.
 //
 // Each leftover has a note among the store's metadata, which is written and removed in one batch with the state that
-// gives up or takes its keys. A snapshot replaces its rows chunk by chunk, and ends it only when it is installed. If the
-// snapshot breaks off, each key has its old row or the sender's.
+// gives up or takes its keys. A snapshot or a merge replaces its rows as they come, and ends it only once it has them
+// all. If that breaks off, each key has its old row or the new one.
 
 const (
 	sweepEvery = 2 * time.Second
@@ -157,7 +157,7 @@ func (r *replica) leaveMergedRows() {
 			d := &directory.Descriptor{ID: newRangeID(s.cfg.Host), Span: right.Descriptor.Span}
 			merged := leftover{d.Span, s.cfg.Self.Node, right.Descriptor.Generation, right.Applied}
 			newer := func(l leftover) bool { return compareAge(l, merged) > 0 }
-			if !slices.ContainsFunc(s.store.spans.leftWithin(d.Span), newer) && s.take(d) {
+			if !slices.ContainsFunc(s.store.spans.leftWithin(d.Span), newer) && s.store.spans.take(d) {
 				s.importMerged(right, right.Rows)
 				s.store.spans.leave(d.ID, merged, &s.rows)
 				s.clearFrom(d.ID, d.Span.Start)
@@ -230,7 +230,7 @@ func (s *shard) onSalvage(m *message) {
 	now, hasTime := s.cfg.Clock.Now()
 	if !hasTime {
 		return
-	} else if _, ok := s.store.spans.take(d); !ok {
+	} else if !s.store.spans.take(d) {
 		return
 	}
 	s.salvaged = append(s.salvaged, d.ID)

@@ -356,3 +356,26 @@ func TestAnOverridePrefersTheRowsOfAMergeToAnOlderLeftover(t *testing.T) {
 		t.Errorf("it has left %v, with the rows %q", left, w.allRows())
 	}
 }
+
+// The node dies while it applies a merge. It may never apply that again, as a snapshot can end the replica first.
+func TestACrashWithinAMergeKeepsTheLeftoverOfTheMergedRange(t *testing.T) {
+	right := &directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}}
+	for _, imported := range []bool{false, true} {
+		w := newStill(t)
+		w.leaveOld(right.Span, "x")
+		payload := &state.MergePayload{State: state.New(right), Rows: w.exported(right.Span)}
+		w.descriptor.Span.End = "m"
+		merged := w.descriptor.Next()
+		merged.Span = base.Everything
+		w.start()
+		if !w.hold(merged) {
+			t.Fatal("it cannot hold the merged keys")
+		}
+		if imported {
+			w.importMerged(payload, payload.Rows)
+		}
+		if left := w.leftAfterRestart(t); !slices.Equal(left, []base.Span{right.Span}) || !w.hasRow("x") {
+			t.Errorf("imported: %t; it has left %v, with the rows %q", imported, left, w.allRows())
+		}
+	}
+}

@@ -271,11 +271,12 @@ func (r *replica) canApply(e *raftpb.Entry) bool {
 	return r.shard.hold(merged)
 }
 
-// importMerged writes some or all of a merge's rows. The range holds their keys.
+// importMerged writes some or all of a merge's rows, in place of any that are there. The range holds their keys.
 func (s *shard) importMerged(b *state.MergePayload, rows []byte) {
 	s.rows.commit()
 	s.store.raiseGCThreshold(b.GCThreshold)
-	assert.NoError(s.cfg.Rows.Import(rows, b.Descriptor.Span, b.GCThreshold), "merging rows")
+	span := b.Descriptor.Span
+	assert.NoError(s.cfg.Rows.ImportReplacing(rows, span, b.GCThreshold, span.Start), "merging rows")
 	s.rows.reader.Refresh()
 }
 
@@ -285,6 +286,7 @@ func (r *replica) applyMerge(command *state.Command) {
 	r.state.Merge(command)
 	// Saved at once, or a restart might find the ranges that later split off, and this one yet to merge.
 	save(s.rows.batch, r.state)
+	s.store.spans.cutLeftovers(r.state.Descriptor.Span, &s.rows)
 	s.rows.commit()
 	if l := r.lead; l != nil && l.txns.Started() {
 		s.count.merges.Add(1)

@@ -265,8 +265,7 @@ func (s *shard) onChunk(r *replica, m *message) {
 		return
 	}
 	horizon := m.Chunk.GCThreshold
-	if _, ok := s.store.spans.take(in.state.Descriptor); !ok {
-		s.evictFor(in.state.Descriptor)
+	if !s.hold(in.state.Descriptor) {
 		for _, h := range s.store.spans.within(span) {
 			if h.by != m.Range {
 				answer.LogTerm = uint64(h.by)

@@ -55,25 +55,22 @@ func (s *spans) owner(key base.Key) base.RangeID {
 	return 0
 }
 
-// take makes sure that a range holds at least its span, unless another holds some of it. It returns the keys that
-// nobody held before.
-func (s *spans) take(d *directory.Descriptor) (gained base.Span, ok bool) {
+// take makes sure that a range holds at least its span, unless another holds some of it.
+func (s *spans) take(d *directory.Descriptor) bool {
 	id := d.ID
 	span := d.Span
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found := s.overlapping(span)
 	if len(found) > 1 || len(found) == 1 && found[0].by != id {
-		return base.Span{}, false
+		return false
 	}
-	gained = span
 	if len(found) == 1 { // a merge has made it grow, or a split shrink
-		gained.Start = found[0].End
 		s.byEnd.Delete(found[0].End)
 		span.End = max(span.End, found[0].End)
 	}
 	s.byEnd.Set(span.End, heldSpan{span, id, d.Generation})
-	return gained, true
+	return true
 }
 
 // set gives a range its span. Whoever held any of it keeps only what lies beyond.
