@@ -36,6 +36,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [R6, K40. Followers filled their disks to the last byte, and then not even DROP worked](r6-followers-fill-their-disks.md)
 - [R8. One replaced disk and two reboots stopped a range for ever](r8-replaced-disk-and-two-reboots.md)
 - [R9. A cluster whose nodes all got new addresses never started](r9-all-addresses-change.md)
+- [An older build opened a folder that held records it could not read](new-older-build-opens-a-newer-folder.md)
 - [R11. A flipped bit in the MANIFEST made a lone node delete its rows](r11-damaged-manifest.md)
 - [R12. A node that restarted soon after a DELETE never got that space back](r12-restart-forgets-garbage.md)
 

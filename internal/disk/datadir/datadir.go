@@ -27,12 +27,15 @@ import (
 )
 
 // The formats of the folder that this binary can read. A new folder gets the first, and one that has
-// served keeps its own, so that an upgrade can be undone.
+// served keeps its own, so that an upgrade can be undone, unless that is below writtenFormat.
 // A test in package lint says when to raise them.
 const (
 	NewestFormat = 13
 	OldestFormat = 11
 )
+
+// writtenFormat is the newest format of anything that this binary writes, however old the folder.
+const writtenFormat = 13
 
 const identityFile = "identity.json"
 
@@ -210,6 +213,14 @@ func (d *Dir) Save(id Identity) error {
 	}
 	d.Identity = &id
 	return syncPaths(d.Path, filepath.Join(d.Path, ".."))
+}
+
+// RaiseFormat comes before the first record is written, and has older binaries refuse a folder that they could then misread.
+func (d *Dir) RaiseFormat() error {
+	if d.Identity.Format >= writtenFormat {
+		return nil
+	}
+	return d.Save(*d.Identity)
 }
 
 // Prepare durably makes the folders for the node's data.

@@ -163,6 +163,9 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if m.store, err = mvcc.Open(rows); err != nil {
 		return nil, err
 	}
+	if err := n.dir.RaiseFormat(); err != nil {
+		return nil, err
+	}
 	cluster, err := strconv.ParseUint(id.Cluster, 16, 64)
 	if err != nil {
 		return nil, err
