@@ -1,6 +1,7 @@
 package clauses
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -114,8 +115,39 @@ func protocols(t *testing.T, program string) (oldest, newest int) {
 	return oldest, newest
 }
 
+// newestFormat returns the newest disk format that a binary reads, as it prints it.
+func newestFormat(t *testing.T, program string) int {
+	line := regexp.MustCompile(`format: .*`).FindString(mustCommand(t, program, "version"))
+	var oldest, newest int
+	_, err := fmt.Sscanf(line, "format: %d to %d", &oldest, &newest)
+	must(t, err)
+	return newest
+}
+
+// tooNewFor reports whether a node's folder says that it has a format which a binary does not read.
+func tooNewFor(t *testing.T, program string, n *localcluster.Node) bool {
+	text, err := os.ReadFile(filepath.Join(n.DataDir(), "identity.json"))
+	must(t, err)
+	var identity struct{ Format int }
+	must(t, json.Unmarshal(text, &identity))
+	return identity.Format > newestFormat(t, program)
+}
+
+// mustRefuseFormat gives a stopped node's folder to a binary, which must exit, blame the format and change nothing.
+func mustRefuseFormat(t *testing.T, program string, n *localcluster.Node) {
+	s := newSingle(t)
+	must(t, os.Rename(n.DataDir(), s.data()))
+	log := s.refuses(program)
+	if !strings.Contains(log, "has format") {
+		t.Errorf("%s does not blame the folder's format:\n%s", program, log)
+	}
+	t.Logf("%s refuses the folder of %s: %s", filepath.Base(program), n.Name, log)
+	must(t, os.Rename(s.data(), n.DataDir()))
+}
+
 // A cluster that the oldest binary founded goes through each newer one under load, and back. Two builds that share a
 // protocol are exchanged a node at a time. Two that share none must refuse each other, and are exchanged all at once.
+// The way back ends where a newer build has raised the folders' format, and the older ones must then refuse them.
 func TestD74Upgrades(t *testing.T) {
 	needSlow(t)
 	if *older == "" {
@@ -156,8 +188,12 @@ func TestD74Upgrades(t *testing.T) {
 		l.awaitCommits(t)
 		n.Kill()
 		n.MayExit(false)
-		install(n, from)
-		restart(t, c, n)
+		if tooNewFor(t, from, n) {
+			mustRefuseFormat(t, from, n)
+		} else {
+			install(n, from)
+			restart(t, c, n)
+		}
 		localcluster.Kill(c.Nodes...)
 		for _, n := range c.Nodes {
 			install(n, to)
@@ -168,22 +204,27 @@ func TestD74Upgrades(t *testing.T) {
 	for i := 1; i < len(builds); i++ {
 		change(builds[i-1], builds[i])
 	}
-	for i := len(builds) - 1; i > 0; i-- {
-		change(builds[i], builds[i-1])
+	running := len(builds) - 1
+	for ; running > 0 && !tooNewFor(t, builds[running-1], c.Nodes[0]); running-- {
+		change(builds[running], builds[running-1])
+	}
+	for _, build := range builds[:running] {
+		n := c.Nodes[0]
+		must(t, n.Term(bounded(t)))
+		mustRefuseFormat(t, build, n)
+		restart(t, c, n)
 	}
 	l.awaitCommits(t)
 	l.checkNothingLost(t, c.Nodes[0].DSN())
 
 	// An older binary either reads a folder that the newest has made, or leaves it untouched.
 	newest := builds[len(builds)-1]
-	format := regexp.MustCompile(`format: .* to (\d+)`)
 	for _, build := range builds[:len(builds)-1] {
 		s := newSingle(t)
 		s.serve(newest)
 		ask(t, s.dsn("admin"), "CREATE TABLE kept AS SELECT 7 AS n")
 		s.stop(syscall.SIGKILL)
-		made := format.FindStringSubmatch(mustCommand(t, newest, "version"))[1]
-		if made != format.FindStringSubmatch(mustCommand(t, build, "version"))[1] {
+		if newestFormat(t, build) != newestFormat(t, newest) {
 			t.Log(s.refuses(build))
 			build = newest
 		}
