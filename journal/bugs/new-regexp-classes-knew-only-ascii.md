@@ -19,7 +19,10 @@ forms that failed as invalid, are refused with `0A000`.
 Two relatives are mended too. In `SIMILAR TO '[[:alnum:]_]+'`, the first `]` was taken to end the class, so the `_` became
 a dot. And `~*` did not take `ı` for `I`, nor `İ` for `i`.
 
-**Test.** `regexp_classes.sql` in `sqltest/testdata`.
+The first version counted each repetition of a class at its full size, so `[[:print:]]{1,255}@[[:print:]]{1,255}` became
+too complex, and a table with that in a `CHECK` would have taken no more rows. The repetitions now share the class.
+
+**Test.** `regexp_classes.sql` in `sqltest/testdata`, and `builtin/pattern/size_test.go`.
 
 **Cost.** An index or a generated column that an older build computed with such a class, over such characters, holds
 its results. `REINDEX` it, or update the rows. Patterns with classes take about half as long again to compile, which

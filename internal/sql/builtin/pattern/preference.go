@@ -230,7 +230,7 @@ func (p *part) preferring(own preference, operands ...*part) *part {
 
 // compile reports whether the programs of a part, and of those inside it, fit in so many instructions.
 func (p *part) compile(room *int) bool {
-	*room -= 2 * cost(p.re)
+	*room -= 2 * size(p.re)
 	if *room < 0 {
 		return false
 	}

@@ -165,14 +165,19 @@ func compile(pattern, flags string, underC bool) (*Regexp, error) {
 			return r == kelvin || r == longS || hasWideClass && r > unicode.MaxASCII && unicode.SimpleFold(r) != r
 		}
 	}
-	if re.cost > maxProgram || re.cost*tree.MaxCap() > maxPositions {
+	if n := size(tree); n > maxProgram || n*tree.MaxCap() > maxPositions {
 		return nil, errInvalid("regular expression is too complex")
 	}
 	if !goDividesAlike(tree, source) {
 		re.parts = sync.OnceValues(func() (*part, error) { return partsOf(source) })
 	}
 	re.hasBoundary = has(tree, syntax.OpWordBoundary) || has(tree, syntax.OpNoWordBoundary)
-	re.program, err = regexp.Compile(tree.String())
+	whole := tree.String()
+	if re.cost > maxProgram {
+		// If ^ comes first, Go may build a faster program, in which each instruction has its own copy of its class.
+		whole = "(?:)(?:" + whole + ")"
+	}
+	re.program, err = regexp.Compile(whole)
 	if err == nil && looksBack(tree) {
 		re.afterOne, err = regexp.Compile("(?s:.)(" + tree.String() + ")")
 	}
@@ -195,16 +200,37 @@ func looksBack(re *syntax.Regexp) bool {
 	return slices.ContainsFunc(re.Sub, looksBack)
 }
 
-// cost estimates the instructions to which an expression compiles.
+// cost estimates the instructions to which an expression compiles, counting a large class as several.
 func cost(re *syntax.Regexp) int {
 	n := 1 + len(re.Rune)/16
-	if re.Op == syntax.OpCharClass { // so that \w{1,255} fits
-		n = 1 + len(re.Rune)/24
+	if re.Op == syntax.OpCharClass {
+		n = 1 + len(re.Rune)/classRunesPerInstruction
 	}
 	for _, sub := range re.Sub {
 		n += cost(sub)
 	}
 	return n * max(1, re.Min, re.Max)
+}
+
+const classRunesPerInstruction = 24
+
+// size is cost for a program whose repetitions of a class share the list of its characters.
+func size(re *syntax.Regexp) int {
+	lists := 0
+	var instructions func(*syntax.Regexp) int
+	instructions = func(re *syntax.Regexp) int {
+		if re.Op == syntax.OpCharClass {
+			lists += len(re.Rune) / classRunesPerInstruction
+			return 1
+		}
+		n := 1 + len(re.Rune)/16
+		for _, sub := range re.Sub {
+			n += instructions(sub)
+		}
+		return n * max(1, re.Min, re.Max)
+	}
+	n := instructions(re)
+	return n + lists
 }
 
 // escapes are those that Go spells differently. It cannot tell the start of a word from its end.

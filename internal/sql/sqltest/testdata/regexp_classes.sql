@@ -58,3 +58,16 @@ differs: SELECT 'ab' ~ 'a(?#comment)b'
 	ERROR 0A000
 differs: SELECT E'\x01' ~ '\cA'
 	ERROR 0A000
+# A class may be repeated often, however many characters it has.
+SELECT 'zoë@example.org' ~ '^[[:print:]]{1,255}@[[:print:]]{1,255}$', 'zoë' ~* '[[:graph:]]{1,255}@[[:graph:]]{1,255}', 'é.-' ~ '^\w{1,255}[[:punct:]]{1,255}[\W]{1,255}$'
+	?column?:bool | ?column?:bool | ?column?:bool
+	t | f | t
+	SELECT 1
+SELECT regexp_match('zoë@example.org', '^([[:graph:]]{1,64})@([[:graph:]]{1,255})\.([[:graph:]]{2,63})$'), substring('ab@cd@é' FROM '([[:print:]]{1,255}?)@[[:print:]]{1,255}')
+	regexp_match:_text | substring:text
+	{zoë,example,org} | ab
+	SELECT 1
+SELECT regexp_replace('a@b c@d', '^[[:graph:]]{1,255}@[[:graph:]]{1,255}|d$', '-', 'g')
+	regexp_replace:text
+	- c@-
+	SELECT 1
