@@ -12,7 +12,9 @@ withdraws the transaction, and the gateway ships it to the next. It sent the sam
 
 **Fix.** The second shipment includes the time at the first executor.
 
-**Test.** `TestTheTimeAtAnExecutorThatStopsCountsAtTheNext` in `sql`.
+**Test.** `TestTheTimeAtAnExecutorThatStopsCountsAtTheNext` in `sql`. The two traced runs (seeds 252000003 and 252000004)
+were repeated with the fix. The longest transaction that met two executors then took 26 s, of which 5 s at the second. Nothing hung
+in any of the four. Others still took up to 34 s, in an overload: the longest were run again and again beside migrations.
 
 **Cost.** Availability: such a transaction gets `53000` sooner, in a queue that moves. An executor still refuses none until
 eight of its waits there have moved on, as it may be behind an idle holder.
