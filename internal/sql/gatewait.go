@@ -17,6 +17,10 @@ import (
 
 var errAwaitGates = fmt.Errorf("%w: LOCK TABLE has locked a table for which this transaction draws a serial", kv.ErrConflict)
 
+// minPatience is the wait, and a second for the run after it. Under a shorter timeout a transaction shares the gate
+// instead, or it would fail although nobody may have the table locked.
+const minPatience = closedFor + time.Second
+
 // gateWait is a one-shot transaction's wait for some gates, with the limits of the statement that came to them.
 type gateWait struct {
 	closed      []passage // nil if there has been none
@@ -32,8 +36,12 @@ func (s *Session) willAwaitGates(closed []passage) bool {
 	} else if !a.shipped && !a.lastQuery.contention.isRecent() {
 		return false
 	}
-	a.gateWait = gateWait{closed: closed, lockTimeout: lockPolicy{s}.LockTimeout()}
-	a.gateWait.deadline, _ = s.env.Context.Deadline()
+	wait := gateWait{closed: closed, lockTimeout: lockPolicy{s}.LockTimeout()}
+	wait.deadline, _ = s.env.Context.Deadline()
+	if wait.lockTimeout > 0 && wait.lockTimeout < minPatience || !wait.deadline.IsZero() && time.Until(wait.deadline) < minPatience {
+		return false
+	}
+	a.gateWait = wait
 	if a.shipped {
 		a.noteContention(true) // so that those who come meanwhile wait too
 	}

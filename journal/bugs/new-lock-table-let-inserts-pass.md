@@ -27,7 +27,8 @@ ROW EXCLUSIVE mode passed no gate. A transaction that inserted, locked the table
 At first the writers of a hot account shared the gate like any others. One short `LOCK TABLE` then put all 50 of its clients in the
 queue for its row, and they made three commits a second for 30 s, with 26 `40001`s and 49 `53000`s. Now a contended transaction
 that is sent whole waits for the gate to open (`sql/gatewait.go`), and a member that a closing has refused runs again. The same
-run stopped for 4 s, was back at 200 a second after 7 s, and had no error.
+run stopped for 4 s, was back at 200 a second after 7 s, and had no error. Under a `lock_timeout` or a `statement_timeout` of
+less than 5 s that wait itself would fail, so such writers still share the gate, and still queue.
 
 Three other ways were dropped. A `LOCK TABLE` that closes its table as a migration does was built. It needs the catalog's
 lock, so any role could have held up all schema changes, which is [S11](s11-role-holds-catalog-lock.md). If every INSERT that

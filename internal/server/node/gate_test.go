@@ -201,7 +201,14 @@ func TestAReturnFromLockTableDoesNotRefuseEarlierInserts(t *testing.T) {
 }
 
 // Members of groups have drawn when the gate closes. They must run again, and come back to their groups.
-func TestAHotRowsWritersOutlastLockTable(t *testing.T) {
+func TestAHotRowsWritersOutlastLockTable(t *testing.T) { checkWritersOutlastLockTable(t, "0") }
+
+// They must not wait for the gate to open, which takes longer.
+func TestAHotRowsImpatientWritersOutlastLockTable(t *testing.T) {
+	checkWritersOutlastLockTable(t, "3s")
+}
+
+func checkWritersOutlastLockTable(t *testing.T, lockTimeout string) {
 	n := nodeWithRows(t)
 	locker := n.openSession(createEvents)
 	var stop atomic.Bool
@@ -209,7 +216,7 @@ func TestAHotRowsWritersOutlastLockTable(t *testing.T) {
 	defer writers.Wait()
 	defer stop.Store(true)
 	for range 12 {
-		s := n.openSession()
+		s := n.openSession("SET lock_timeout = '" + lockTimeout + "'")
 		writers.Go(func() {
 			for !stop.Load() {
 				// Only an overloaded machine may refuse it.
