@@ -107,6 +107,9 @@ func (f *fields) number(keyword string) (n int64, width int, ok bool) {
 		n = f.micros / datetime.Hour % 12
 		if n == 0 {
 			n = 12
+			if f.micros <= -datetime.Hour { // PostgreSQL keeps the place of the sign that is lost
+				return n, 3, true
+			}
 		}
 		return n, 2, true
 	case "MI":

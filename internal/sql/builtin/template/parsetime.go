@@ -20,10 +20,10 @@ var numberFields = map[string]struct {
 	width int
 }{
 	"YYYY": {"year", 4}, "YYY": {"year", 3}, "YY": {"year", 2}, "Y": {"year", 1}, "MM": {"month", 2}, "DD": {"day", 2},
-	"DDD": {"day of year", 3}, "J": {"julian", 7}, "Q": {"quarter", 1}, "D": {"weekday", 1},
+	"DDD": {"day of year", 3}, "J": {"julian", 1}, "Q": {"quarter", 1}, "D": {"weekday", 1},
 	"IYYY": {"iso year", 4}, "IW": {"iso week", 2}, "ID": {"iso day", 1},
 	"HH": {"hour", 2}, "HH12": {"hour", 2}, "HH24": {"hour", 2}, "MI": {"minute", 2}, "SS": {"second", 2},
-	"SSSS": {"seconds", 5}, "SSSSS": {"seconds", 5}, "MS": {"micros", 3}, "US": {"micros", 6},
+	"SSSS": {"seconds", 4}, "SSSSS": {"seconds", 5}, "MS": {"millis", 3}, "US": {"micros", 6},
 	"FF1": {"micros", 1}, "FF2": {"micros", 2}, "FF3": {"micros", 3}, "FF4": {"micros", 4}, "FF5": {"micros", 5}, "FF6": {"micros", 6},
 	"TZH": {"zone hour", 2}, "TZM": {"zone minute", 2},
 }
@@ -176,6 +176,9 @@ func (r *reader) set(it item, field string, n int) error {
 
 func (r *reader) number(it item, packed bool) error {
 	field := numberFields[it.keyword]
+	if it.keyword == "J" && packed { // PostgreSQL would take one digit, for a day in 4714 BC
+		return sqlerr.Unsupported("reading a Julian day that another number follows at once")
+	}
 	if it.keyword == "TZH" {
 		r.zoneSign()
 	}
@@ -193,10 +196,8 @@ func (r *reader) number(it item, packed bool) error {
 	case strings.HasPrefix(it.keyword, "FF") && length <= 6:
 		n *= int(math.Pow10(6 - length))
 		r.precision = field.width
-	case field.sets == "micros" && length <= field.width:
-		n *= int(math.Pow10(6 - length))
-	case field.sets == "micros":
-		n *= int(math.Pow10(6 - field.width))
+	case field.sets == "micros" || field.sets == "millis":
+		n *= int(math.Pow10(6 - min(length, field.width)))
 	case field.sets == "year" && field.width < 4 && length < 4:
 		n = yearNear2020(n)
 	}
@@ -259,7 +260,7 @@ func (r *reader) clock() (int64, error) {
 	var micros int64
 	for _, part := range [][3]int64{
 		{hour, 24, datetime.Hour}, {cmp.Or(get("minute"), get("seconds")/60%60), 60, datetime.Minute},
-		{cmp.Or(get("second"), get("seconds")%60), 60, datetime.Second}, {get("micros"), datetime.Second, 1},
+		{cmp.Or(get("second"), get("seconds")%60), 60, datetime.Second}, {get("millis") + get("micros"), datetime.Second, 1},
 	} {
 		if part[0] < 0 || part[0] >= part[1] {
 			return 0, r.errRange()
@@ -278,15 +279,25 @@ func (r *reader) date() (int64, error) {
 	if year < 0 {
 		year++
 	}
-	switch {
-	case f["iso year"]|f["iso week"]|f["iso day"] != 0 && f["year"]|f["month"]|f["day"]|f["day of year"] != 0:
+	if f["iso year"]|f["iso week"]|f["iso day"] != 0 && f["year"]|f["month"]|f["day"]|f["day of year"] != 0 {
 		return 0, sqlerr.New(sqlerr.InvalidDatetimeFormat, "invalid combination of date conventions")
-	case f["julian"] != 0:
-		return int64(f["julian"]) + datetime.JulianEpoch, nil
+	}
+	if f["julian"] != 0 {
+		date := int64(f["julian"]) + datetime.JulianEpoch
+		if f["month"]|f["day"]|f["day of year"]|f["iso week"] == 0 {
+			return date, nil
+		}
+		// As in PostgreSQL, a Julian day gives the year, and what else is missing.
+		julian := datetime.Midnight(date)
+		year = julian.Year()
+		f["month"] = cmp.Or(f["month"], int(julian.Month()))
+		f["day"] = cmp.Or(f["day"], julian.Day())
+	}
+	switch {
 	case f["iso week"] != 0:
 		fourth := datetime.DateOf(year, 1, 4) // always in the first week
 		monday := fourth - int64(datetime.Midnight(fourth).Weekday()+6)%7
-		day := max(f["iso day"], 1)
+		day := min(max(f["iso day"], 1), 7)
 		if f["weekday"] != 0 { // which counts from Sunday
 			day = (f["weekday"]+5)%7 + 1
 		}

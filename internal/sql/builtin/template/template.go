@@ -48,6 +48,8 @@ func scan(picture string, keywords []string) ([]item, error) {
 		}
 		s = s[len(it.text):]
 		switch last := len(items) - 1; {
+		case it.keyword == "TH" && last >= 0 && (items[last].ordinal != "" || items[last].keyword == "TH"):
+			return nil, sqlerr.Unsupported("TH after TH in a format")
 		case it.keyword == "TH" && last >= 0 && items[last].keyword != "":
 			items[last].ordinal = it.text
 		case it.keyword == "FM":
