@@ -267,6 +267,9 @@ func defineZoneConversions() {
 	convert(timestamptz, timestamp, datetime.ToLocal)
 	convert(timestamp, timestamptz, datetime.FromLocal)
 	try3("date_trunc", text, timestamptz, text, timestamptz, func(unit string, t int64, name string) (int64, error) {
+		if strings.EqualFold(name, "MSK") { // here alone, PostgreSQL takes the zone behind it, with its summer time
+			name = "Europe/Moscow"
+		}
 		zone, err := datetime.FindZone(name)
 		if err != nil && datetime.IsFinite(t) {
 			return 0, err
