@@ -68,8 +68,15 @@ func neighbour(direction int, hasDefault bool) func(*WindowRow) (value, error) {
 // ntile deals the rows into buckets, of which the first few take one row more.
 func ntile(w *WindowRow) (value, error) {
 	buckets, err := w.Arg(0, 0)
-	if err != nil || buckets.IsNull() {
+	if err != nil {
 		return null, err
+	}
+	if buckets.IsNull() {
+		// PostgreSQL begins to deal at the first row whose argument is not NULL, as if all rows were still to come.
+		if own, err := w.Arg(w.Index, 0); err != nil || own.IsNull() {
+			return null, err
+		}
+		return null, sqlerr.Unsupported("an argument of ntile that is NULL in a partition's first row, and not in all,")
 	}
 	if buckets.Int() <= 0 {
 		return null, sqlerr.New(sqlerr.InvalidArgumentForNtile, "argument of ntile must be greater than zero")
