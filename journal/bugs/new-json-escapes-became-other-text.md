@@ -10,7 +10,7 @@ and the strings of a JSON path.
 **Cause.** `json` keeps these escapes, but text cannot hold them. Only the conversion to `jsonb` checked for them.
 
 **Fix.** Those functions make the same check. Unlike PostgreSQL's, an operator that picks one part checks only that
-part, so the other members of a stored value can still be read.
+part, so the other members of a stored value can still be read. A key with such an escape equals no text.
 
 **Test.** `sqltest/testdata/json_escapes_without_text.sql`.
 

@@ -72,12 +72,15 @@ func fromJSON(env *env, t *types.Type, base value, s string) (value, error) {
 	switch kind := jsontext.KindOf(s); {
 	case kind == jsontext.Null:
 		return null, nil
-	case t == types.JSON || t == types.JSONB:
 	case kind == jsontext.String:
 		if err := jsontext.CheckEscapes(s); err != nil {
 			return null, err
 		}
 		s = jsontext.Unquote(s)
+		if t == types.JSON || t == types.JSONB { // PostgreSQL spells the string anew
+			s = string(jsontext.AppendQuoted(nil, s))
+		}
+	case t == types.JSON || t == types.JSONB:
 	case t.Fields != nil:
 		return populate(env, t, base, s)
 	case t.Elem != nil && kind != jsontext.Array:

@@ -54,3 +54,15 @@ differs: SELECT '{"ref": "a\u0000", "id": "7"}'::json ->> 'id'
 	?column?:text
 	7
 	SELECT 1
+differs: SELECT '{"\u0000": 1, "\ud800": 2}'::json ->> U&'\FFFD' AS other, '{"\ufffd": 1, "\ud800": 2}'::json ->> U&'\FFFD' AS same
+	other:text | same:text
+	NULL | 1
+	SELECT 1
+
+# A string that becomes a field of type json is spelled anew.
+SELECT * FROM json_to_record('{"a": "\u0041\/\n", "b": ["\u0041"], "c": ["\u0041"]}') AS x (a json, b json, c json[])
+	a:json | b:json | c:_json
+	"A/\n" | ["\u0041"] | {"\"A\""}
+	SELECT 1
+SELECT * FROM json_to_record('{"a": "\u0000"}') AS x (a json)
+	ERROR 22P05

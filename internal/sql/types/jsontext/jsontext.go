@@ -158,12 +158,17 @@ func Members(text string) []Member {
 
 // Lookup returns the value of an object's last member with that key.
 func Lookup(text, key string) (string, bool) {
-	for _, m := range slices.Backward(Members(text)) {
-		if m.Key == key {
-			return m.Value, true
+	var value string
+	isKey, matches := true, false
+	for child := range children(text, Object) {
+		if isKey {
+			matches = Unquote(child) == key && CheckEscapes(child) == nil // U+FFFD is not what it stands in for
+		} else if matches {
+			value = child
 		}
+		isKey = !isKey
 	}
-	return "", false
+	return value, value != ""
 }
 
 // Unquote returns the text of a JSON string. What text cannot hold becomes U+FFFD, so call CheckEscapes
