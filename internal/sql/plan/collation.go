@@ -106,6 +106,14 @@ func domainCollation(in catalog.Scope, oid types.OID) types.Collation {
 	return types.NoCollation
 }
 
+// castCollation returns the collation that a cast forces on a value. One to the value's own domain changes nothing.
+func castCollation(in catalog.Scope, value *expr, to types.OID) types.Collation {
+	if value.Domain != 0 && value.Domain == in.IfDomain(to) {
+		return collationOf(value)
+	}
+	return domainCollation(in, to)
+}
+
 // onceRefused are the functions that older versions refused in a routine, for the letters that would have differed, if
 // an argument was written with COLLATE "C". No index can hold other results of such a call.
 var onceRefused = []string{"lower", "upper", "initcap", "~~*", "!~~*", "~*", "!~*"}

@@ -215,7 +215,12 @@ func typesOf(exprs []*expr) []*types.Type {
 
 func (s site) typeCast(n *pg.TypeCast) *expr {
 	t, oid := s.namedType(n.TypeName)
-	return collated(s.declaredAs(s.newRowOf(s.castTo(n.Arg, t, n.Location), oid), oid), domainCollation(s.Scope, oid))
+	value := s.castTo(n.Arg, t, n.Location)
+	collation := castCollation(s.Scope, value, oid)
+	if clause := n.Arg.GetCollateClause(); clause != nil && collation != types.NoCollation { // which applies after the cast
+		collation = NamedCollation(clause)
+	}
+	return collated(s.declaredAs(s.newRowOf(value, oid), oid), collation)
 }
 
 // TypeAndOID is Type, with the OID of what is named. For a domain or a table, that is not the OID of its values' type.

@@ -140,7 +140,7 @@ func (s site) userCastCall(n *pg.FuncCall, routines []*catalog.Routine, args []*
 		return nil
 	}
 	s.spellName(&n.Funcname, oid, typeNamed(oid))
-	return collated(s.declaredAs(s.constrained(s.explicit(args[0], to, n.Location), oid), oid), domainCollation(s.Scope, oid))
+	return collated(s.declaredAs(s.constrained(s.explicit(args[0], to, n.Location), oid), oid), castCollation(s.Scope, args[0], oid))
 }
 
 func (s site) plainCall(n *pg.FuncCall, call *expr, inFrom bool) *expr {
