@@ -18,12 +18,6 @@ These differ, and are left as they are:
 
 - PostgreSQL is the one that is wrong. It overflows when a time meets an interval of 292,000 years, drops the sign `MI`
   from a long `real`, and casts a `"char"` beyond ASCII to invalid text.
-- Nonsense is read in another way: a picture of `to_date` with both `J` and a month, `ntile` of a column that begins
-  with NULL, a JSON path that asks whether the negative of a string exists, and `acldefault` for a role that is not there.
-- `to_date` with `FMBC/SSSSDD` splits the digits elsewhere, and `to_char` of an interval differs for `THTH`, and for `CC`
-  beside a negative hour. `MSK` around 1900 and before is 30 minutes off. `json_to_record` keeps the spelling of a string's
-  escapes in a `json` field.
-- Some malformed input is accepted: a stray `T` in a date, a space inside a byte of `bytea`, unknown flags in a binary
-  array, and an empty width in `format`.
+- [Some rare forms](../new-rare-forms-differ.md) gave another result, or were read though malformed. Most are mended.
 - Some rare input is refused: an LSN of all ones, `exp` and `power` with results of thousands of digits, base64 that
   goes on after its padding, and a negative subscript in an array of `jsonb` that the assignment itself makes.
