@@ -266,6 +266,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Rows of half a snapshot outlived a crash, and joined a later replica](new-half-a-snapshot-outlives-a-crash.md)
 - [Rows of a snapshot that a crash broke off kept their space](new-stray-rows-after-a-crash.md)
 - [`recover` dropped old rows that a survivor had](new-recover-drops-rows-of-a-survivor.md)
+- [A replica that was stalled at a merge won every election, and stepped down at once](new-stalled-leader-passes-nothing-on.md)
 - [A schema change could wait 14 s for a node that was left with one link](new-half-cut-holder-delays-changes.md)
 - [A client that closed its sending side got `XX000`](new-hang-up-is-an-internal-error.md)
 - [Inserts were lost at commit if a STABLE function beside them read a great deal](new-hidden-writes-were-condensed-away.md)

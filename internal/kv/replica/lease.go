@@ -30,9 +30,10 @@ type leader struct {
 	shard *shard       // the same as r.shard
 	state *state.State // the same as r.state
 
-	followers []*follower  // the other members of the range
-	lease     lease.Holder // the end of the lease, and the highest timestamp served
-	ranking   ranking      // the order in which followers should succeed this leader
+	electedAt time.Duration // on the host's clock
+	followers []*follower   // the other members of the range
+	lease     lease.Holder  // the end of the lease, and the highest timestamp served
+	ranking   ranking       // the order in which followers should succeed this leader
 
 	txns participant.Participant // the transactions that use the range
 
@@ -52,7 +53,7 @@ func newLeader(r *replica) *leader {
 	r.shard.rows.commit() // what it has applied as a follower
 	r.voter.Lead()
 	r.closed = closedReplica{term: r.term()} // it will not hear an earlier leader end its promise
-	l := &leader{r: r, shard: r.shard, state: r.state, lease: lease.NewHolder(r.shard.now)}
+	l := &leader{r: r, shard: r.shard, state: r.state, electedAt: r.shard.now, lease: lease.NewHolder(r.shard.now)}
 	l.ranking.number = r.shard.store.leasesWon.Add(1)
 	l.merging.warmAt = r.shard.now
 	l.shape.heat = placement.NewHeat(r.shard.now)

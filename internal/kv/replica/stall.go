@@ -3,7 +3,7 @@ package replica
 import "time"
 
 // stall is a replica that cannot apply its log for now. It goes on voting and appending, so it still counts for a
-// majority, and keeps its promises. If it is elected it steps down.
+// majority, and keeps its promises. If it is elected it passes its log on, and steps down.
 //
 // Either the next entry is a merge whose keys another replica on this node still holds, or the replica has
 // been wiped. A snapshot ends both.
@@ -17,6 +17,8 @@ const (
 	// An eviction takes a turn of another shard. One that has not happened after stalledFor hardly will.
 	evictionTakes, stalledFor = 5 * time.Millisecond, 300 * time.Millisecond
 	askForSnapshotEvery       = 300 * time.Millisecond
+	// stalledLeadsFor is several round trips. Nobody with a shorter log may be able to win an election.
+	stalledLeadsFor = time.Second
 )
 
 func (r *replica) wiped() bool { return r.stall != nil && r.stall.wiped }
@@ -53,6 +55,10 @@ func (r *replica) tickStall() {
 	was := r.stall
 	if !was.wiped && s.now-was.since < stalledFor {
 		r.tickIn(evictionTakes)
+		return
+	}
+	if l := r.lead; l != nil && !l.txns.Started() && s.now < l.electedAt+stalledLeadsFor {
+		r.tickIn(l.electedAt + stalledLeadsFor - s.now)
 		return
 	}
 	if r.lead != nil {
