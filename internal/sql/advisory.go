@@ -246,6 +246,7 @@ func (s *Session) endAdvisory(key base.Key) {
 		delete(s.advisory, key)
 		s.mu.Unlock()
 		if catalog.Gates.Contains(key) {
+			delete(s.passages.locked, key)
 			s.passages.seen = 0 // its later draws must come through that gate
 		}
 		if lock.holder != nil {

@@ -13,13 +13,17 @@ import (
 // those reads leaves the session, be it a row, a description, an error or an effect outside the transaction, until
 // the pin has confirmed that they hold at the transaction's timestamp. This file has the ways to ask for that.
 
-// confirmed returns a statement's error, or nil, if the catalog that led to it holds. Otherwise it returns why not.
+// confirmed returns a statement's error, or nil, if the catalog that led to it holds, and so do the locks of LOCK TABLE
+// that its snapshot relies on. Otherwise it returns why not.
 func (s *Session) confirmed(err error) error {
 	if !s.txn.open || s.txn.failed || needsNoCheck(err) {
 		return err
 	}
 	if unconfirmed := s.pin.Confirm(s.env.Context, s.txn.kv); unconfirmed != nil {
 		return unconfirmed
+	}
+	if lost := s.confirmGateLocks(); lost != nil {
+		return lost
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ const closedFor = 4 * time.Second
 
 var (
 	errGateClosed = fmt.Errorf("%w: LOCK TABLE has locked a table since this transaction drew a serial for it", kv.ErrConflict)
-	errGateLost   = fmt.Errorf("%w: the lock of LOCK TABLE was lost with its leaseholder", kv.ErrConflict)
+	errGateLost   = fmt.Errorf("%w: the lock of LOCK TABLE was lost with its leaseholder, or to a schema change", kv.ErrConflict)
 )
 
 // gate is what a node knows of one table's gate.
@@ -168,6 +169,9 @@ type passages struct {
 	open, shared []passage
 	kept         []base.Key     // see keepGateIfPassed
 	above        base.Timestamp // its values must be reserved after this, when the last of the open ones was opened
+
+	locked    map[base.Key]bool // the gates that it has locked itself
+	lockedFor base.Timestamp    // the latest snapshot after whose taking it has found all those locks in place
 }
 
 // passage is a gate that a transaction has come through, as it was then.
@@ -385,17 +389,44 @@ func (s *Session) closeGates(tables []catalog.ID, closings []base.Timestamp) err
 		lock.closed = true
 		lock.closedBefore = before[i]
 	}
-	if err := s.readFromPresent(); err != nil {
+	return s.readFromPresent()
+}
+
+// noteGateLock follows the locking of a gate.
+func (p *passages) noteGateLock(key base.Key) {
+	if p.locked == nil {
+		p.locked = map[base.Key]bool{}
+	}
+	p.locked[key] = true
+	p.lockedFor = 0
+}
+
+// confirmGateLocks fails if the snapshot has moved, and one of the transaction's gates is no longer locked by it. Writers
+// may then have got in ahead of the snapshot, and one with a lower id than it shows may still be under way. A lock that is
+// lost is not asked for again before the commit, so one that is there has been there throughout.
+func (s *Session) confirmGateLocks() error {
+	p := &s.passages
+	if len(p.locked) == 0 || s.txn.kv == nil {
+		return nil
+	}
+	snapshot, _ := s.txn.kv.Observed()
+	if snapshot <= p.lockedFor {
+		return nil
+	}
+	holders, err := kv.View(s.engine.config.DB, func(txn kv.Txn) (map[base.Key]base.TxnID, error) {
+		return txn.LockedBy(s.env.Context, slices.Sorted(maps.Keys(p.locked)))
+	})
+	if err != nil {
 		return err
 	}
-	// A closing outlasts a failover, and the locks do not. Writers would then have got in ahead of the snapshot.
-	held, err := kv.View(s.engine.config.DB, func(txn kv.Txn) (map[base.Key]bool, error) {
-		return txn.Share(ctx, keysOf(tables, catalog.GateKey), kv.SkipLocked)
-	})
-	if err == nil && held != nil && len(held) < len(tables) {
-		return errGateLost
+	for key := range p.locked {
+		own := cmp.Or(s.advisory[key].holder, s.txn.kv)
+		if holder, locked := holders[key]; !locked || holder != own.ID() {
+			return errGateLost
+		}
 	}
-	return err
+	p.lockedFor = snapshot
+	return nil
 }
 
 // writeClosings closes some gates, and returns when each had been closed before.

@@ -87,6 +87,7 @@ func (s *Session) lockInMode(tables []*catalog.Table, n *pg.LockStmt) error {
 			if err := lock(table, catalog.GateKey(table.ID)); err != nil {
 				return err
 			}
+			s.passages.noteGateLock(catalog.GateKey(table.ID))
 			s.keepGateIfPassed(table.ID)
 		}
 	}

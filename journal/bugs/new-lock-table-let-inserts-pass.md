@@ -30,12 +30,17 @@ that is sent whole waits for the gate to open (`sql/gatewait.go`), and a member 
 run stopped for 4 s, was back at 200 a second after 7 s, and had no error. Under a `lock_timeout` or a `statement_timeout` of
 less than 5 s that wait itself would fail, so such writers still share the gate, and still queue.
 
+At first the locker looked only once whether the gate was locked, just after it had closed it. If a failover or a schema change
+took the lock later, and the snapshot then moved up, as it does for a second `LOCK TABLE` or for the lock of a newer row, a poll
+saw id 3 while id 2 was under way, and got no error. Now no answer from a new snapshot leaves the session until the gate's leaseholder
+has named this very transaction as the holder. It never asks for a lost lock again before its commit, so it has then held it throughout.
+
 Three other ways were dropped. A `LOCK TABLE` that closes its table as a migration does was built. It needs the catalog's
 lock, so any role could have held up all schema changes, which is [S11](s11-role-holds-catalog-lock.md). If every INSERT that
 draws always shared a lock, none could join a group, which took a hot account from 154 commits a second to 4. If it only relied
 on the table's lock key, all those commits would take one more range, and a reader that rolls back would gain nothing.
 
-**Test.** `server/node/gate_test.go`.
+**Test.** `server/node/gate_test.go`. `TestALockerThatHasLostItsLockMissesNoId` is for the lost lock.
 
 **Cost.** Where nobody locks a table, one read for each node and table at the first draw. With 50 clients in five regions, in
 one run of 10 s each, INSERTs made 156 a second against 160 before, and with a hot account 172 against 165. Otherwise:
@@ -47,9 +52,11 @@ one run of 10 s each, INSERTs made 156 a second against 160 before, and with a h
   a node's writers share a gate that has ever been closed until one has committed.
 - A poll that waits for writers took 1.2 s in place of 0.14 s, and they wait for it. Ten writers beside a reader that never
   paused made 8 commits a second against 35.
-- `LOCK TABLE` takes three trips, and a commit and a round to all nodes more if it closes the gate. After the loss of a node
+- `LOCK TABLE` takes four trips, and a commit and a round to all nodes more if it closes the gate. After the loss of a node
   that waits as a schema change does. It cannot speculate. Ten clients that locked a table and inserted made 2.5 a second against 4.
-- It gives `40001` if what its transaction has read before has changed, or if a failover takes its lock while it closes the gate.
+- It gives `40001` if what its transaction has read before has changed.
+- Each later statement that moves the locker's snapshot takes one more trip. It gives `40001` if the lock has been lost by then,
+  to a failover or to a schema change, even if the transaction never polls.
 - A transaction that has drawn for a table and then locked it keeps that lock after a return to a savepoint.
 - A lock on one partition can hold up all the writers that insert through its parent. `LOCK TABLE ONLY` of a parent
   also holds up those that insert straight into a partition.

@@ -18,4 +18,5 @@ reads the clock has nothing by which to show that it was not kept out, except th
 **Cost.** None.
 
 **Known issue.** `LOCK TABLE` keeps out only the writers that draw a serial. Neither it nor a lock on a row that is not
-rewritten orders `clock_timestamp()`, so poll by a serial, or use the change feed.
+rewritten orders `clock_timestamp()`, so poll by a serial, or use the change feed. A `LOCK TABLE` can stop a hot account
+for about 4 s, and fail the writers under way with `40001`.

@@ -73,6 +73,19 @@ func (t *txn) lock(ctx context.Context, key base.Key, mode lockMode, wait bool) 
 	return nil
 }
 
+// LockedBy implements kv.Txn.
+func (t *txn) LockedBy(_ context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
+	t.db.mu.Lock()
+	defer t.db.mu.Unlock()
+	holders := map[base.Key]base.TxnID{}
+	for _, key := range keys {
+		for _, holder := range t.blockers(key, shared) {
+			holders[key] = holder.ID()
+		}
+	}
+	return holders, nil
+}
+
 // Unlock implements kv.Txn.
 func (t *txn) Unlock(key base.Key) {
 	t.db.mu.Lock()

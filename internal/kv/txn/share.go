@@ -92,6 +92,12 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	return skipped, nil
 }
 
+// LockedBy is as in kv.Txn.
+func (t *Txn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
+	_, err := t.Share(ctx, keys, kv.SkipLocked)
+	return t.refusedBy, err
+}
+
 // restartIfEarlierReadsHold has the statement read the newest rows. If that cannot be, the snapshot stays, which is right
 // if the transaction turns out not to write.
 func (t *Txn) restartIfEarlierReadsHold(ctx context.Context, at base.Timestamp) error {

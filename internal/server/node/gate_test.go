@@ -240,3 +240,43 @@ func checkWritersOutlastLockTable(t *testing.T, lockTimeout string) {
 	locker.ends("COMMIT", "")
 	awaitGroups()
 }
+
+// A schema change takes the lock away. Then id 2 is still under way when id 3 commits, and a poll must not see only 3.
+func TestALockerThatHasLostItsLockMissesNoId(t *testing.T) {
+	for name, c := range map[string]struct{ begin, move string }{
+		"a newer row":    {"BEGIN", "SELECT FROM rows WHERE id = 1 FOR UPDATE"},
+		"another table":  {"BEGIN", "LOCK TABLE rows"},
+		"the same table": {"BEGIN READ ONLY", lockEvents},
+		"no move":        {"BEGIN", "SELECT 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			locker := n.openSession(createEvents, c.begin, lockEvents)
+			n.openSession("BEGIN", "CREATE TABLE other ()", insertEvent, "ROLLBACK")
+			slow := n.openSession("BEGIN", insertEvent)
+			n.openSession(insertEvent, "UPDATE rows SET v = 0 WHERE id = 1")
+			tag, code := locker.try(c.move + "; SELECT FROM events")
+			if name == "no move" && tag != "SELECT 0" || name != "no move" && code != "40001" {
+				t.Errorf("the poll has ended with %q, %q", tag, code)
+			}
+			locker.ends("ROLLBACK", "")
+			slow.ends("COMMIT", "")
+		})
+	}
+}
+
+func TestALockerThatKeepsItsLockMayMoveItsSnapshot(t *testing.T) {
+	n := nodeWithRows(t)
+	locker := n.openSession(createEvents, "BEGIN", lockEvents)
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	writer := n.openSession()
+	waiting.Go(func() { writer.ends(insertEvent, "") })
+	n.run("UPDATE rows SET v = 0 WHERE id = 1")
+	for _, statement := range []string{"SELECT FROM rows WHERE id = 1 FOR UPDATE", "LOCK TABLE rows", lockEvents, "COMMIT"} {
+		locker.ends(statement, "")
+	}
+	for _, statement := range []string{"BEGIN READ ONLY", lockEvents, "LOCK TABLE rows", "COMMIT"} {
+		locker.ends(statement, "")
+	}
+}
