@@ -257,6 +257,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Full nodes that had rebooted did not count for a range that split off while they were full](new-full-nodes-stay-in-doubt.md)
 - [Under ulimit, the gaps in the heap killed a node that was sized as the manual says](new-gaps-in-the-heap-pass-ulimit.md)
 - [Under `ulimit -v`, four ordinary INSERTs killed a node](new-reserved-addresses-pass-ulimit.md)
+- [One query could fill a node with compiled regular expressions](new-cached-patterns-fill-a-node.md)
 - [Four small gaps in the fixes of X9, X10, S12 and P3](new-gaps-in-x9-x10-s12-p3.md)
 - [A generated column got other values than in PostgreSQL when its type changed](new-generated-columns-after-retyping.md)
 - [Some statements of PostgreSQL 15 did not parse, or were read as in 17](new-grammar-of-17.md)

@@ -14,11 +14,15 @@ import (
 )
 
 const (
-	// maxPattern and maxProgram bound a compiled expression to a few megabytes. The cache keeps 128.
+	// maxPattern and maxProgram bound a compiled expression to about ten megabytes.
 	maxPattern = 32 << 10
 	maxProgram = 20000
 	maxSource  = 4 << 20 // after translation: a class of letters takes up to 8 KB, and a program has room for 300
 	maxCached  = 128
+	maxOnePass = 1500 // instructions times lists, at up to 300 bytes each: see sizes
+	// maxCachedBytes bounds the cache, which any role can fill and no session's memory counts. It has room for
+	// maxCached patterns with a few large classes each.
+	maxCachedBytes = 32 << 20
 	// A search may have a thread at each instruction, each with its own positions of the groups: up to 8 MB.
 	maxPositions = 1 << 18
 )
@@ -27,6 +31,7 @@ const (
 var cache struct {
 	sync.RWMutex
 	compiled map[cacheKey]*Regexp
+	bytes    int
 }
 
 type cacheKey struct {
@@ -41,6 +46,7 @@ type Regexp struct {
 	// expression, as its first group, so that a search can resume in the middle of a text.
 	afterOne *regexp.Regexp
 	cost     int // about how many instructions the program has
+	bytes    int // about how much memory it keeps
 	// parts is set if Go finds where a match starts, but perhaps not where PostgreSQL ends it and its groups.
 	parts func() (*part, error)
 	// hasBoundary says that it looks for the edge of a word. For Go, only ASCII makes words.
@@ -98,9 +104,11 @@ func cached(pattern, flags string, underC bool) (*Regexp, error) {
 	}
 	cache.Lock()
 	defer cache.Unlock()
-	if cache.compiled == nil || len(cache.compiled) >= maxCached {
+	if cache.compiled == nil || len(cache.compiled) >= maxCached || cache.bytes+re.bytes > maxCachedBytes {
 		cache.compiled = map[cacheKey]*Regexp{}
+		cache.bytes = 0
 	}
+	cache.bytes += re.bytes
 	cache.compiled[cacheKey{strings.Clone(pattern), strings.Clone(flags), underC}] = re
 	return re, nil
 }
@@ -173,10 +181,12 @@ func compile(pattern, flags string, underC bool) (*Regexp, error) {
 	}
 	re.hasBoundary = has(tree, syntax.OpWordBoundary) || has(tree, syntax.OpNoWordBoundary)
 	whole := tree.String()
-	if re.cost > maxProgram {
-		// If ^ comes first, Go may build a faster program, in which each instruction has its own copy of its class.
+	if n, lists := sizes(tree); n*(lists+n/classRunesPerInstruction) > maxOnePass {
+		// If ^ comes first, Go may build a faster program, in which each instruction has its own list of the characters
+		// that may come next.
 		whole = "(?:)(?:" + whole + ")"
 	}
+	re.bytes = 3*len(whole) + 400*size(tree) // it may have several programs, each with its text
 	re.program, err = regexp.Compile(whole)
 	if err == nil && looksBack(tree) {
 		re.afterOne, err = regexp.Compile("(?s:.)(" + tree.String() + ")")
@@ -216,7 +226,12 @@ const classRunesPerInstruction = 24
 
 // size is cost for a program whose repetitions of a class share the list of its characters.
 func size(re *syntax.Regexp) int {
-	lists := 0
+	n, lists := sizes(re)
+	return n + lists
+}
+
+// sizes returns the two parts of size: the instructions, and the classes' lists.
+func sizes(re *syntax.Regexp) (n, lists int) {
 	var instructions func(*syntax.Regexp) int
 	instructions = func(re *syntax.Regexp) int {
 		if re.Op == syntax.OpCharClass {
@@ -229,8 +244,8 @@ func size(re *syntax.Regexp) int {
 		}
 		return n * max(1, re.Min, re.Max)
 	}
-	n := instructions(re)
-	return n + lists
+	n = instructions(re)
+	return n, lists
 }
 
 // escapes are those that Go spells differently. It cannot tell the start of a word from its end.

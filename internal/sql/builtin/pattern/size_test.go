@@ -2,6 +2,7 @@ package pattern
 
 import (
 	"runtime"
+	"strings"
 	"testing"
 )
 
@@ -24,5 +25,44 @@ func TestRepetitionsOfALargeClassShareItsCharacters(t *testing.T) {
 		if n := allocated(pattern); n > 6<<20 {
 			t.Errorf("%s took %d KiB", pattern, n>>10)
 		}
+	}
+}
+
+func live() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// Any role can fill the cache, and no session's memory counts it.
+func TestTheCacheKeepsFewLargePatterns(t *testing.T) {
+	before := live()
+	for i := range 8 {
+		if _, err := cached(`^`+strings.Repeat(`\w`, 200)+strings.Repeat("x", i), "", false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if kept := live() - before; kept > 40<<20 {
+		t.Errorf("it keeps %d MiB", kept>>20)
+	}
+}
+
+func TestAnAnchoredPatternKeepsLittleMemory(t *testing.T) {
+	for _, pattern := range []string{`^\w{1,290}-$`, `^[[:print:]]{310}$`, `^` + strings.Repeat(`()`, 200) + `\w$`} {
+		const copies = 8
+		var kept []*Regexp
+		before := live()
+		for range copies {
+			re, err := compile(pattern, "", false)
+			if err != nil {
+				t.Fatal(err)
+			}
+			kept = append(kept, re)
+		}
+		if each := (live() - before) / copies; each > 512<<10 {
+			t.Errorf("%.20s keeps %d KiB", pattern, each>>10)
+		}
+		runtime.KeepAlive(kept)
 	}
 }
