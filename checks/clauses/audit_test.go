@@ -93,7 +93,15 @@ func TestD89ADeletionLeavesAnEntry(t *testing.T) {
 			"COPY (DELETE FROM LOG RETURNING 1) TO STDOUT",
 			"SET session_replication_role = replica; DELETE FROM LOG",
 		} {
-			ask(t, admin, named(sql))
+			// The node logs this very login in the background, and does not itself retry a COPY or what follows a COMMIT.
+			runsOnce := strings.HasPrefix(sql, "COPY") || strings.Contains(sql, "; COMMIT; ")
+			await(t, func() error {
+				_, err := try(admin, named(sql))
+				if !runsOnce || client.Code(err) != "40001" {
+					must(t, err)
+				}
+				return err
+			})
 			if ask(t, admin, named(entries)) != "t" {
 				t.Errorf("with the log %s, no entry is left by: %s", state, sql)
 			}

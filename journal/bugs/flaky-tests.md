@@ -28,4 +28,8 @@ In seed 127 two of the background clients deadlock on both hot rows, and it take
 one withdraws its request, which does not help, and the other then overtakes. The test is unchanged, and
 [such pauses](new-hot-rows-pause.md) have a test of their own.
 
+`TestD89ADeletionLeavesAnEntry` failed once in CI, and in 2 of 192 runs on crowded cores, when its `COPY (DELETE ...)` of the
+audit log got `40001`. The node logs logins in the background, and never runs a COPY again by itself, so that answer is right.
+The test now retries that one code, for the two statements that run only once, and demands the same entry. It then passed 640 such runs.
+
 **Cost.** None.
