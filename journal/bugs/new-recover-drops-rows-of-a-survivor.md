@@ -36,6 +36,12 @@ without its part of the fix. On six processes, with one survivor stopped during 
 and the first fix all. With pauses and merges, three of seven runs on real processes still ended with empty keys then.
 In four more such runs, two with a restart, b3e511a5 twice lost over half of the rows, and the second fix none.
 
+Somebody else then attacked the second fix, and found nothing: with 4,000 seeds, with eleven real clusters that crashed some 760
+times between batches, three of them on folders of older builds, and with 30 damaged stores. Reading showed one race, which is
+older and was not reproduced: a snapshot for a removed replica might be dropped between a split's saving a half and opening it.
+
 **Cost.** Protocol 20: one more message, and a longer answer in the search for gaps. Disk format 13: the notes. Older folders
 open as they are, but an older build cannot open one that has a note. A node gets back the room of what it drops some seconds
 later, or as a snapshot replaces it, and not at all while that range lacks a majority.
+A start looks into every gap between its ranges. With 60,000 of each, opening the replicas took 0.6 to 1.3 s on a busy machine,
+and up to 4.6 s once when there were stray rows to clear.
