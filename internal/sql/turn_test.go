@@ -89,3 +89,10 @@ func TestParametersCountAgainstARolesChangesOfItsPassword(t *testing.T) {
 	admin.expect("SELECT count(*) FROM regionfast.audit_log WHERE kind = 'privileges' AND role_name = 'app'",
 		"20; SELECT 1")
 }
+
+func TestCompilingALargePatternIsCounted(t *testing.T) {
+	c, _ := open(t)
+	c.engine.budget.Force(c.engine.budget.Limit)
+	c.expect(`SELECT 'x' ~ repeat('\w', 201)`, "ERROR 53200")
+	c.expect(`SELECT 'a@b.c' ~ '^\w+@\w+\.\w+$'`, "t; SELECT 1")
+}

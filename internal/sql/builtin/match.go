@@ -91,7 +91,7 @@ func compileOnce(env *env, s, p, flags string) (*pattern.Regexp, error) {
 	if strings.Contains(flags, "g") {
 		return nil, errGlobal()
 	}
-	return pattern.Compile(s, p, flags, onlyASCII(env))
+	return pattern.Compile(s, p, flags, onlyASCII(env), env.Reserve)
 }
 
 func errGlobal() error { return invalid(`this function does not support the "global" option`) }
@@ -100,12 +100,12 @@ func regexpLike(env *env, s, p, flags string) (bool, error) {
 	if strings.Contains(flags, "g") {
 		return false, errGlobal()
 	}
-	return pattern.Match(s, p, flags, onlyASCII(env), env.Interrupted)
+	return pattern.Match(s, p, flags, onlyASCII(env), env.Reserve, env.Interrupted)
 }
 
 // findAll returns the positions of the first match and its groups, or with the flag g those of all.
 func findAll(env *env, s, p, flags string) (matches [][]int, _ error) {
-	re, err := pattern.Compile(s, p, flags, onlyASCII(env))
+	re, err := pattern.Compile(s, p, flags, onlyASCII(env), env.Reserve)
 	if err != nil {
 		return nil, err
 	}

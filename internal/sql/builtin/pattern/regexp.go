@@ -61,9 +61,9 @@ func errInvalid(why string) error {
 }
 
 // Compile compiles one of PostgreSQL's regular expressions. It ignores the flag g. The result is for use on the text s.
-// Under the collation "C", only ASCII has letters.
-func Compile(s, pattern, flags string, underC bool) (*Regexp, error) {
-	re, err := compileFor(s, pattern, flags, underC)
+// Under the collation "C", only ASCII has letters. It calls reserve before it takes much memory.
+func Compile(s, pattern, flags string, underC bool, reserve func(bytes int) error) (*Regexp, error) {
+	re, err := compileFor(s, pattern, flags, underC, reserve)
 	if err == nil && re.parts != nil {
 		_, err = re.parts()
 	}
@@ -71,16 +71,16 @@ func Compile(s, pattern, flags string, underC bool) (*Regexp, error) {
 }
 
 // Match reports whether a regular expression matches anywhere in a text.
-func Match(s, pattern, flags string, underC bool, interrupted func() error) (bool, error) {
-	re, err := compileFor(s, pattern, flags, underC)
+func Match(s, pattern, flags string, underC bool, reserve func(bytes int) error, interrupted func() error) (bool, error) {
+	re, err := compileFor(s, pattern, flags, underC, reserve)
 	if err != nil {
 		return false, err
 	}
 	return re.match(s, interrupted)
 }
 
-func compileFor(s, pattern, flags string, underC bool) (*Regexp, error) {
-	re, err := cached(pattern, flags, underC)
+func compileFor(s, pattern, flags string, underC bool, reserve func(int) error) (*Regexp, error) {
+	re, err := cached(pattern, flags, underC, reserve)
 	if err == nil && re.foldsBeyondASCII != nil && strings.ContainsFunc(s, re.foldsBeyondASCII) {
 		return nil, sqlerr.Unsupported(`ignoring case under COLLATE "C", in this regular expression and on this text,`)
 	}
@@ -91,14 +91,14 @@ func compileFor(s, pattern, flags string, underC bool) (*Regexp, error) {
 	return re, err
 }
 
-func cached(pattern, flags string, underC bool) (*Regexp, error) {
+func cached(pattern, flags string, underC bool, reserve func(int) error) (*Regexp, error) {
 	cache.RLock()
 	re := cache.compiled[cacheKey{pattern, flags, underC}]
 	cache.RUnlock()
 	if re != nil {
 		return re, nil
 	}
-	re, err := compile(pattern, flags, underC)
+	re, err := compile(pattern, flags, underC, reserve)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +120,16 @@ var wideRange = regexp.MustCompile(`-(?:\\x\{|[^\x00-\x{7ff}])`)
 
 var embeddedFlags = regexp.MustCompile(`^\(\?([a-z]+)\)`)
 
-func compile(pattern, flags string, underC bool) (*Regexp, error) {
+// reserveIfLarge leaves ordinary patterns uncounted, so that a payment's CHECK does not fail for others' memory.
+func reserveIfLarge(reserve func(int) error, bytes int) error {
+	const large = 512 << 10
+	if bytes < large {
+		return nil
+	}
+	return reserve(bytes)
+}
+
+func compile(pattern, flags string, underC bool, reserve func(int) error) (*Regexp, error) {
 	if len(pattern)+len(flags) > maxPattern {
 		return nil, errInvalid("regular expression is too complex")
 	}
@@ -162,6 +171,10 @@ func compile(pattern, flags string, underC bool) (*Regexp, error) {
 		return nil, errInvalid("regular expression is too complex")
 	}
 	source = "(?" + fold + lines + ")" + source
+	const bytesPerCategory, bytesPerSize = 4 << 10, 1500 // to parse, and then to compile, with the garbage
+	if err := reserveIfLarge(reserve, 8*len(source)+bytesPerCategory*strings.Count(source, `\p{`)); err != nil {
+		return nil, err
+	}
 	tree, err := syntax.Parse(source, syntax.Perl)
 	if cause, ok := errors.AsType[*syntax.Error](err); ok {
 		return nil, errInvalid(cause.Code.String())
@@ -175,6 +188,9 @@ func compile(pattern, flags string, underC bool) (*Regexp, error) {
 	}
 	if n := size(tree); n > maxProgram || n*tree.MaxCap() > maxPositions {
 		return nil, errInvalid("regular expression is too complex")
+	}
+	if err := reserveIfLarge(reserve, bytesPerSize*size(tree)); err != nil {
+		return nil, err
 	}
 	if !goDividesAlike(tree, source) {
 		re.parts = sync.OnceValues(func() (*part, error) { return partsOf(source) })

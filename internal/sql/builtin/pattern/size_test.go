@@ -6,11 +6,13 @@ import (
 	"testing"
 )
 
+func anyAmount(int) error { return nil }
+
 func TestRepetitionsOfALargeClassShareItsCharacters(t *testing.T) {
 	allocated := func(pattern string) uint64 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		re, err := compile(pattern, "", false)
+		re, err := compile(pattern, "", false, anyAmount)
 		if err == nil && re.parts != nil {
 			_, err = re.parts()
 		}
@@ -39,7 +41,7 @@ func live() int64 {
 func TestTheCacheKeepsFewLargePatterns(t *testing.T) {
 	before := live()
 	for i := range 8 {
-		if _, err := cached(`^`+strings.Repeat(`\w`, 200)+strings.Repeat("x", i), "", false); err != nil {
+		if _, err := cached(`^`+strings.Repeat(`\w`, 200)+strings.Repeat("x", i), "", false, anyAmount); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -54,7 +56,7 @@ func TestAnAnchoredPatternKeepsLittleMemory(t *testing.T) {
 		var kept []*Regexp
 		before := live()
 		for range copies {
-			re, err := compile(pattern, "", false)
+			re, err := compile(pattern, "", false, anyAmount)
 			if err != nil {
 				t.Fatal(err)
 			}
