@@ -121,10 +121,40 @@ Most were attacked by someone who had not written them. Those that were not are 
 
 **Not attacked, or not enough.**
 
-- Only read, or only their own test was run: a296a49e; be0d9c1e, since no control group could be made; c387fe52, beyond two
-  nodes that stayed up under a small `ulimit`; 0a94f7ba, whose bound was not reached.
+- Only read, or only its own test was run: be0d9c1e, since no control group could be made.
 - Read by a second person, and run on the case that showed the bug: the last two fixes, for [a forgotten
   folder](../new-forgotten-folder-stops-a-new-cluster.md) and for [a removed node](../new-removed-node-stays-live.md).
 - Covered by fault runs that were not aimed at them: e98fe3df, 39622167 and 14cc3565 in `verify`.
 - No case reached 1c462b97's bound of 32 MB, or a slow upload under 4bb553dc. The five stories ran only in the simulator.
 - The stalled merge of a045f3e1 was never reached on real processes.
+
+## The fixes since b3e511a5, and five from before it
+
+These ran on real processes, one to five of them, unless seeds are named.
+
+**What broke.** All of these were then mended.
+
+- A role's [changes of its password](../new-role-floods-audit-log.md) still filled the audit log, through unused parameters.
+- Ordinary INSERTs killed a node [under `ulimit -v`](../new-reserved-addresses-pass-ulimit.md), and [regular
+  expressions](../new-cached-patterns-fill-a-node.md) killed a small one.
+- After an upgrade, [collations](../new-cases-under-the-c-collation.md) changed the results of a function under an index.
+- [LOCK TABLE](../new-lock-table-let-inserts-pass.md) missed writers under `ONLY` and `ROW EXCLUSIVE`, refused its own inserts
+  after a savepoint, and ran others into their timeouts when it had already ended.
+
+**What held.**
+
+- **A node that leaves** (aa0ce248, c10723cc). In four decommissions with TLS, three of them beside frozen or killed nodes, the
+  leaver's locks were free within 2 s of its end. Those that remained outlived each one of them. No run reached the wait of 30 s.
+- **A role with no privileges** saw no secret in 103 system views. Its 150 refused commands made 60 lines of log (a296a49e), and
+  4,500 strangers' connections made 10 KB.
+- **A million rows** went in six times running under `ulimit -d` with 3.2 GiB of room (c387fe52). With 2.7 GiB, one of three got `53200`.
+- **LOCK TABLE.** Pollers missed none of over 150,000 ids, beside kills, pauses, cancels and timeouts. A locker whose lock was lost
+  got `40001` five times in five. Before ffffad7a it missed an id four times in four.
+- **Sharers.** A slow locker committed no lower id behind a sharer in ten tries, and did in all ten at b3e511a5. 500 schedules with
+  `FOR SHARE SKIP LOCKED` gave PostgreSQL's answers.
+- **Executors** were stopped in turn under 90 clients of one row. None of 97,000 commits was lost or doubled. The queue never neared 20 s.
+- **Leftovers.** A node that was killed nine times while it caught up, beside splits, merges and deletions, ended with the right rows
+  in three runs of three. 9,000 seeds passed, 4,000 of them after the fix for a stalled leader.
+- **Older folders,** plain and encrypted, came through 25 kills during their first start. The older build then refused them untouched.
+- **SQL.** About 35,000 random expressions ran beside PostgreSQL. What differed was rare: the collation of a field of an
+  anonymous row, a titlecase letter in `[[:lower:]]`, and `DDD` in a picture with `J` or with no year.
