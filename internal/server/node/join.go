@@ -56,6 +56,8 @@ type probeReply struct {
 	Rival     string // the address of another node whose claim it has granted
 	// KnowsAddress says that the caller's address is, or was, that of a member of Cluster.
 	KnowsAddress bool
+	// Opening says that it has yet to read its folder, and so knows no address.
+	Opening bool
 
 	// HasMembers says that the caller was told the members. They are left out if it knows the same.
 	HasMembers bool
@@ -148,6 +150,7 @@ func (n *node) probed(ctx context.Context, r probeRequest) (probeReply, error) {
 		reply.Cluster = *id
 		n.tellMembers(r, &reply)
 		m := n.member.Load()
+		reply.Opening = m == nil
 		reply.KnowsAddress = m != nil && m.knows(r.Address)
 	}
 	return reply, nil

@@ -31,6 +31,7 @@ func (n *node) checkSeeds(ctx context.Context, m *member) {
 		case reply.Token == n.token || reply.Cluster == "":
 		case reply.Cluster == cluster:
 			return
+		case reply.Opening: // it cannot yet tell which of the two clusters is the stranger
 		case m.knows(seed) && !reply.KnowsAddress: // that is a second cluster, and it is for it to stop
 		case !m.knows(seed) && reply.KnowsAddress:
 			if len(m.core.Membership().View().Members) == 1 { // a larger one is left to watchForFirstCluster, which counts

@@ -144,3 +144,21 @@ func TestAForgottenFolderDoesNotStopTheColdStartOfANewCluster(t *testing.T) {
 	nodes[2].start()
 	nodes[0].awaitReady().expect("SELECT v FROM t", "new")
 }
+
+func TestASeedThatIsStillOpeningItsFolderStopsNobody(t *testing.T) {
+	t.Parallel()
+	other := newTestNode(t, "b")
+	otherCluster := "0123456789abcdef"
+	opening := &node{cfg: other.Config, candidate: newCandidate()}
+	opening.cluster.Store(&otherCluster)
+	listener, err := net.Listen("tcp", other.Listen)
+	ok(t, err)
+	defer transport.Serve(listener, nil, opening.answer).Close()
+
+	n := newTestNode(t, "a").start().awaitReady()
+	n.stop()
+	n.Join = []string{n.Listen, other.Listen}
+	n.start().awaitHTTP("/health/live")
+	time.Sleep(2 * time.Second) // in which it probes its seeds
+	n.stop()
+}
