@@ -41,8 +41,10 @@ func (p *Participant) addAttempt(id base.TxnID, a *attempt) *attempt {
 func (a *attempt) wait(q *Request) {
 	q.Flags |= rpc.Resent
 	// While an outcome cannot be logged its gateway sends it every few seconds, and waits only for the last copy.
-	if len(a.waiting) >= 2 && q.Arrived-a.waiting[0].Arrived > parkFor {
-		a.waiting = slices.Delete(a.waiting, 0, 1)
+	// A request of another kind must stay, since a large one is not sent again for minutes.
+	oldest := slices.IndexFunc(a.waiting, func(other *Request) bool { return other.Kind == q.Kind })
+	if len(a.waiting) >= 2 && oldest >= 0 && q.Arrived-a.waiting[oldest].Arrived > parkFor {
+		a.waiting = slices.Delete(a.waiting, oldest, oldest+1)
 	}
 	a.waiting = append(a.waiting, q)
 }

@@ -28,8 +28,8 @@ import (
 //	get key=a at=20            lock txn=10 key=a at=20       release txn=10
 //	prepare txn=10 key=a       resolve txn=10 at=20          query txn=10 key=a
 //
-// Those send a request. A prepare writes its transaction's name, and with "resent" it may be a second copy. A resolve
-// at 0 is an abort. The other commands play the range's leader:
+// Those send a request. A prepare writes its transaction's name, and with "resent" it may be a second copy. With
+// "large" it writes a megabyte. A resolve at 0 is an abort. The other commands play the range's leader:
 //
 //	apply                      all that has been proposed commits
 //	lease until=100            the lease ends there; at first, it ends at 1000
@@ -111,6 +111,9 @@ func (s *script) request(t *testing.T, d *datadriven.TestData) {
 	if kind == rpc.Lock || kind == rpc.Prepare {
 		item.Mode = rpc.Write
 		item.Row = []byte(txnName(id))
+	}
+	if d.HasArg("large") {
+		item.Row = make([]byte, 1<<20)
 	}
 	s.requests++
 	q := &Request{Arrived: s.now}

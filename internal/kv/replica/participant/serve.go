@@ -12,8 +12,10 @@ import (
 const (
 	// maxParked bounds the requests that wait in one range. More are turned away, and their gateways try again.
 	maxParked = 10_000
-	// parkFor is how long a request waits for anything but a lock. Its gateway has sent another by then.
+	// parkFor is how long a request waits for anything but a lock. Its gateway has sent another by then, unless it is large.
 	parkFor = 4 * time.Second
+	// largeRequest is the size from which a gateway allows for a slow link, and so must be told if its request is dropped.
+	largeRequest = 64 << 10
 	// waitersTick is how often Tick is called while a request is parked or a lock is held.
 	waitersTick = 400 * time.Millisecond
 	// askAfter is how long locks are held before their gateways are asked whether they still want them. A
@@ -191,7 +193,11 @@ func (p *Participant) Tick() {
 			q.Arrived = now
 			p.answer(q, waiting)
 		}
-		return now-q.Arrived > parkFor
+		expired := now-q.Arrived > parkFor
+		if expired && q.Size() >= largeRequest {
+			p.server.TurnAway(q)
+		}
+		return expired
 	})
 	if len(owners)+len(p.parked) == 0 {
 		p.askAt = 0

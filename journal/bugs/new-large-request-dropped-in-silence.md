@@ -1,0 +1,20 @@
+# A large commit waited for minutes on an idle node
+
+Status: fixed.
+
+**How it showed.** On one crowded machine, under the race detector, an INSERT of 40 MB ended with `40003` at its
+`statement_timeout` of 40 s. With eight such tests on each core, 13 of 24 had no answer after 37 s, while their nodes did nothing.
+
+**Cause.** The large record took over 4 s to be logged, so the transaction's other range asked after it, twice. A leaseholder
+keeps few requests waiting for one entry, and dropped the oldest, which was the prepare itself. It said nothing, since the gateway
+would have sent another by then. But a gateway allows a request 2 s more for each megabyte. The transaction committed meanwhile.
+
+A request that had waited 4 s for a lease, or for an undecided write, was dropped in the same way. We found that by reading.
+
+**Fix.** A waiting request gives way only to a later one of its own kind. One of 64 KiB or more that has waited too long for
+anything else is turned away, and its gateway sends it again at once.
+
+**Test.** `queries_do_not_displace_a_slow_prepare` and `a_large_request_is_not_dropped_in_silence` in
+`kv/replica/participant/testdata`. The crowded run then passed 24 times of 24.
+
+**Cost.** A large request that has to wait for long is sent again after each 4 s of waiting.
