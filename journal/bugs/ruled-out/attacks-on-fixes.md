@@ -122,8 +122,9 @@ Most were attacked by someone who had not written them. Those that were not are 
 **Not attacked, or not enough.**
 
 - Only read, or only its own test was run: be0d9c1e, since no control group could be made.
-- Read by a second person, and run on the case that showed the bug: the last two fixes, for [a forgotten
+- At first only read by a second person, and run on the case that showed the bug: the fixes for [a forgotten
   folder](../new-forgotten-folder-stops-a-new-cluster.md) and for [a removed node](../new-removed-node-stays-live.md).
+  Later attacks on forgotten folders and on nodes that leave are below.
 - Covered by fault runs that were not aimed at them: e98fe3df, 39622167 and 14cc3565 in `verify`.
 - No case reached 1c462b97's bound of 32 MB, or a slow upload under 4bb553dc. The five stories ran only in the simulator.
 - The stalled merge of a045f3e1 was never reached on real processes.
@@ -158,3 +159,22 @@ These ran on real processes, one to five of them, unless seeds are named.
 - **Older folders,** plain and encrypted, came through 25 kills during their first start. The older build then refused them untouched.
 - **SQL.** About 35,000 random expressions ran beside PostgreSQL. What differed was rare: the collation of a field of an
   anonymous row, a titlecase letter in `[[:lower:]]`, and `DDD` in a picture with `J` or with no year.
+
+**The last six fixes** each had a short attack by someone who had not written them. None broke.
+
+- **[Large requests](../new-large-request-dropped-in-silence.md)** (63ed1c0d). Three nodes were paused for 5 to 15 s, one or two at a
+  time, beside commits of 1.3 MB, and updates and reads of 12,000 keys. In three runs none of 1,204 acknowledged commits was lost or
+  doubled, no refused one had an effect, and no statement took over 16 s. A fourth run was void, as the driver's shell ended a paused node.
+  - No large request waited 4 s there. So one of the three runs, and 200 seeds, had a build that turns away at every tick half of the
+    requests that wait for anything but a lock, whatever their size. It did so 22 times in that run and thousands of times in the seeds, which passed.
+  - Only read: which waiting request gives way. A page of 4,096 short keys is under 64 KiB, and so is still dropped in silence.
+    Its gateway sends it again after 2 s, and 0.1 s for each thousand keys of the whole request.
+- **A seed that is opening** (57532164). Three nodes that had been founded anew were started twelve times beside a
+  forgotten folder, two of them within about 0.1 s of it. None exited.
+  The run does not show whether a probe met the folder while it was opening.
+- **Changes of a password** (f32ee0d5). Huge parameters and a long comment ran into `53000`, and a loop in `DO` into `42501`.
+  60,000 NULL parameters count for nothing, and take no room in the stored entry either.
+- **`ulimit -v`** (71000e81). Four sessions inserted 50,000 rows at a time for 6 to 15 s, under 1,500, 2,048, 2,560 and 3,840 MiB.
+  No node died. Under the first limit all those INSERTs got `53200`, under the second 18 of 28, and under the others none.
+- **Patterns** (4f9c53d1, a74aac1b). 600 random anchored patterns gave PostgreSQL's answers. Nine statements went through 600 large
+  patterns each, with no `53200`. When 100 sessions compiled a huge one at once under `ulimit -d` of 768 MiB, all were refused and the node lived.
