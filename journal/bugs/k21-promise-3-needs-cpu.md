@@ -36,4 +36,4 @@ the overload ends by itself once the CPU is back, which it does.
 **Cost.** None.
 
 **Known issue.** If the surviving nodes are short of CPU, some ranges may take no write for over 10 s after a region is
-lost. Keep the load at or below half of the peak.
+lost, and the backlog may not drain until it is back. Keep the load at or below half of the peak.

@@ -19,6 +19,7 @@ The slow CPU has not been tried. A node could time a fixed piece of work.
 
 **Test.** `TestANodeWhoseBulkConnectionsAreBrokenSaysSo`, `TestAGatewayWithoutRangesGoesRoundALinkThatPassesOnlyPings` and
 `TestAGatewayWithoutRangesLearnsOfLeasesBeyondALinkThatPassesOnlyPings` in `sim`, with planted bugs.
+The slow CPU has no test, as it was found by reading and has not been reproduced.
 
 **Cost.** 400 bytes a second to each peer, and a Bulk connection to each at all times. Protocol: a probe has one more flag.
 A suspected node gets 3 kB a second, and answers as much. A node that is so starved that it answers no probe for 2 s is
