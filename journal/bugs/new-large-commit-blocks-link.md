@@ -23,5 +23,5 @@ found](k38-some-sick-nodes-are-missed.md) (`TestALargeEntryThatIsLostWithItsConn
 A large entry is no longer compressed on a full link, and its connection may have to gain speed first.
 
 **Known issue.** A transaction whose rows take over ten seconds to cross a link between regions delays the other commits
-in its own ranges, and they may get `40003`. Over links or disks of a few MB a second it may be sent again and again, and end with `40003`
+in its own ranges, and they may get `40003`. Over links or disks of a few MB a second, or on a starved node, it may be sent again and again, and end with `40003`
 itself. Load large amounts in transactions of a few megabytes.

@@ -7,7 +7,8 @@ func TestInsertsThatAreHiddenFromALargeReaderStillCommit(t *testing.T) {
 	n := nodeWithRows(t)
 	n.openSession(
 		"CREATE TABLE documents (id int PRIMARY KEY, body text); CREATE TABLE seen (id int PRIMARY KEY)",
-		"INSERT INTO documents SELECT id, repeat('x', 1000000) FROM generate_series(1, 40) id",
+		// One row at a time, since under the race detector a commit of them all can take too long to prepare.
+		"DO $$ BEGIN FOR id IN 1..40 LOOP INSERT INTO documents VALUES (id, repeat('x', 1000000)); COMMIT; END LOOP; END $$",
 		"CREATE TABLE ids AS SELECT generate_series(1, 40) AS id",
 		`CREATE FUNCTION note(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN
 			IF NOT EXISTS (SELECT FROM seen WHERE id = x) THEN INSERT INTO seen VALUES (x); END IF;
