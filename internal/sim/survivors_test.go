@@ -30,6 +30,15 @@ func TestALeaseRestsThoughASurvivorHasForgottenItsLostHome(t *testing.T) {
 	})
 }
 
+// In this seed two of three survivors each take themselves for the nearest to a range's lost home. A change to the
+// protocol makes it another run, so a planted bug watches that it still gets there.
+func TestALeaseRestsBetweenTwoThatThinkThemselvesNearest(t *testing.T) {
+	const seed = 270039583
+	if result := run(seed, randomPlan(seed)); result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}
+
 // One survivor missed the range's move off two others, who have dropped their replicas. By its own list, it has a majority.
 func TestAnOverrideDoesNotCountOnSurvivorsThatHaveLeftTheRange(t *testing.T) {
 	runScenario(t, func(p *plan) { idle(p); p.lossy, p.deadAfter = true, 2*second }, func(c *cluster) {

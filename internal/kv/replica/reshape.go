@@ -33,6 +33,9 @@ const (
 	sickLeaveWithin = 3 * time.Second
 	// maxTimeWait bounds a range's wait for the time servers to move apart, which takes them 4 to 10 s.
 	maxTimeWait = time.Minute
+	// reliefRest is how long a replica that has been relieved of a lease keeps it if it comes back. Two nodes may each
+	// have measured that they are the nearest to the lost home, and would pass the lease to and fro without serving.
+	reliefRest = time.Minute
 	// maxSplits bounds the ranges that one entry starts.
 	maxSplits = 1000
 	// measureEvery is how many bytes are written between looks at a range's size, which take 100 µs each.
@@ -131,8 +134,10 @@ func (l *leader) tickPlacement() (unfinished bool) {
 	if !handOver {
 		transferee, handOver = l.shedTransferee()
 	}
-	if !handOver && d.Home != "" && d.Home != node.Region {
+	relieved := false
+	if !handOver && d.Home != "" && d.Home != node.Region && s.now >= l.r.restsTo {
 		transferee, handOver = l.firstReady(l.currentRanking().relievers)
+		relieved = handOver
 	}
 	switch {
 	case self.Role == directory.Outgoing: // it must hand over before the move can end
@@ -168,6 +173,9 @@ func (l *leader) tickPlacement() (unfinished bool) {
 	}
 	switch {
 	case handOver:
+		if relieved {
+			l.r.restsTo = s.now + reliefRest
+		}
 		l.transferLease(transferee)
 	case next != nil && d.Joint():
 		// The new voters alone must vouch for all that has been served.
