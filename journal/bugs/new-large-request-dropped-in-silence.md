@@ -17,7 +17,7 @@ anything else is turned away, and its gateway sends it again at once.
 **Test.** `queries_do_not_displace_a_slow_prepare` and `a_large_request_is_not_dropped_in_silence` in
 `kv/replica/participant/testdata`. The crowded run then passed 24 times of 24.
 
-That test of the INSERT failed once more on a crowded machine, and in 3 of the first 5 runs with twelve on each core. Those nodes were
+That test of the INSERT failed once more on a crowded machine, and in 48 of 48 runs with twelve on each core. The three that we traced were
 not idle. They took over 4 s to encode each attempt, so it was aborted as abandoned, which is [a known issue](new-large-commit-blocks-link.md).
 The test is about a large read, and now stores its rows one at a time.
 
