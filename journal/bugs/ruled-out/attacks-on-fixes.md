@@ -158,7 +158,8 @@ These ran on real processes, one to five of them, unless seeds are named.
   in three runs of three. 9,000 seeds passed, 4,000 of them after the fix for a stalled leader.
 - **Older folders,** plain and encrypted, came through 25 kills during their first start. The older build then refused them untouched.
 - **SQL.** About 35,000 random expressions ran beside PostgreSQL. What differed was rare: the collation of a field of an
-  anonymous row, a titlecase letter in `[[:lower:]]`, and `DDD` in a picture with `J` or with no year.
+  anonymous row, a titlecase letter in `[[:lower:]]`, and `DDD` in a picture with `J` or with no year. Of 600 more, over
+  `date_trunc` in 23 zones and `ntile` of NULLs, 88 were refused with `0A000` and the rest had PostgreSQL's answer.
 
 **The last six fixes** each had a short attack by someone who had not written them. None broke.
 
