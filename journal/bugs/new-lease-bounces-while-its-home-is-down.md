@@ -10,6 +10,7 @@ itself, it gave the lease to the one that really was, which gave it back.
 
 **Fix.** A holder that does not know its own distance from the lost node keeps the lease.
 
-**Test.** `TestALeaseRestsThoughASurvivorHasForgottenItsLostHome` in `sim`, with a planted bug.
+**Test.** `TestALeaseRestsThoughASurvivorHasForgottenItsLostHome` in `sim`. Since [a later fix](new-two-survivors-relieve-each-other.md) it
+passes without this one, and `TestAHolderThatHasForgottenItsLostHomeIsNotRelieved` in `placement` does not.
 
 **Cost.** If the nearest region's node restarts during the outage, it keeps the leases that it then wins.

@@ -104,3 +104,17 @@ func TestALostRegionsClientsDrawLeasesOnlyWhereThereIsRoom(t *testing.T) {
 		}
 	}
 }
+
+// Node 1 has restarted since the home, node 4, was lost, and so has no round trip to it.
+func TestAHolderThatHasForgottenItsLostHomeIsNotRelieved(t *testing.T) {
+	cluster, d := fiveRegions.without(4)
+	d.Home = "r3"
+	if len(cluster.Relievers(d, 5, fiveRegions)) == 0 {
+		t.Error("the nearest survivor has no relievers")
+	}
+	forgotten := geography{millis: slices.Clone(fiveRegions.millis)}
+	forgotten.millis[3] = slices.Repeat([]time.Duration{Unreachable / time.Millisecond}, 5)
+	if relievers := cluster.Relievers(d, 1, forgotten); len(relievers) > 0 {
+		t.Errorf("it guesses that it is the nearest, and would give the lease to %v", relievers)
+	}
+}
