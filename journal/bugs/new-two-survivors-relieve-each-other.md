@@ -14,3 +14,4 @@ Each node judges that by its own record of round trips, which nobody can measure
 relieved by a guess" is gone, since this fix also ends the exchange that it caused. Its scenario and its rule are unchanged.
 
 **Cost.** Two such nodes may still exchange a lease once a minute. If such a handover fails, the next is a minute later.
+A range without writes may wait longer, until something else has it ticked.

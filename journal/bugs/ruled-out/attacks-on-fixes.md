@@ -179,3 +179,12 @@ These ran on real processes, one to five of them, unless seeds are named.
   No node died. Under the first limit all those INSERTs got `53200`, under the second 18 of 28, and under the others none.
 - **Patterns** (4f9c53d1, a74aac1b). 600 random anchored patterns gave PostgreSQL's answers. Nine statements went through 600 large
   patterns each, with no `53200`. When 100 sessions compiled a huge one at once under `ulimit -d` of 768 MiB, all were refused and the node lived.
+
+**[The rest of a lease that comes back](../new-two-survivors-relieve-each-other.md)** (3e3d45ff) was attacked in the simulator by someone
+who had not written it. A home was killed, and the nearest survivor was relieved of its leases, given them back, and seen to keep them.
+Each case then ran under 30 seeds.
+
+- The leases left within 0.4 s of a drain or a full disk, 1.2 s of a decommission, 1.6 s of the home's restart and 0.7 s of a new home.
+  Those handovers are decided before the rest is looked at.
+- Left alone, a range with no writes still had its lease there after 75 s in seed 2, which ended that case. Nothing ticks a range when
+  its rest ends, and a build that went on ticking it passed. The holder is healthy, so that costs only an even spread.
