@@ -38,7 +38,7 @@ replica campaign with a change of voters that it has yet to apply, and a lease i
   risk for a gap of a tenth of a second in which nothing is lost.
 
 **Test.** `TestFiveVotersOutliveTwoNodesAndARestartAtOnce` in `sim` is expected to fail. The random episode `wipes` is as it
-was, so a seed of `TestSeeds` fails now and then: this was the only one of some 150,000.
+was, so a seed of `TestSeeds` fails now and then: this was one of some 150,000, and 260011131 one of 5,000 with `-episode wipes`.
 
 **Cost.** None.
 
