@@ -11,13 +11,16 @@ machines might. It succeeded with a warning, and the new cluster took commits at
 node has turned it away. The latter was missed at first. A machine that was set up again with other certificates, or with none,
 founded a second cluster beside one that was up, and never learned of it.
 
-If they all refuse the connection, `init` still succeeds. An empty folder, the same flags and refused connections are also all
-that the first node of a new cluster has, when it is initialised before the others are started. That has always worked, and
+It also fails if half of them refuse the connection for three seconds, and the machine has a stamp page that names this data
+folder. The folder has then held a member, and was emptied since the last reboot. The error names the page, which an operator
+removes if that cluster is gone for good.
+
+After a reboot, on another machine or in another folder, `init` still succeeds. An empty folder, the same flags and refused
+connections are also all that the first node of a new cluster has, when it is initialised before the others are started. That has always worked, and
 scripts rely on it. Whatever refuses the one refuses the other. These were weighed, and each breaks such scripts:
 
 - Demanding an answer from most of `--join`, with a new flag for founding alone. That would end the bug.
 - Succeeding, but serving no SQL until most of them have answered. The scripts go on to load a schema.
-- Going by the machine's stamp page. A reboot wipes it, and it outlives a cluster that was deleted on purpose.
 - Counting a connection that is closed without an answer, or a name that cannot be looked up. A proxy, and the name server of
   a network of containers, do just that for a node that has yet to be started.
 
@@ -27,13 +30,14 @@ second or two, says why, and keeps its folder (`server/node/otherclusters.go`). 
 member at its address, and it has had none at theirs. It stops only if as many of those answer as it has members itself, so
 that one forgotten folder cannot stop a cluster that was founded anew on purpose.
 
-**Test.** `TestInitFoundsNothingOnANodeThatIsCutOff`, `TestInitFoundsNothingOnANodeThatTheOthersTurnAway` and
+**Test.** `TestInitFoundsNothingOnANodeThatIsCutOff`, `TestInitFoundsNothingOnANodeThatTheOthersTurnAway`,
+`TestInitFoundsNothingInAFolderThatHasHeldAMember` and
 `TestASecondClusterStopsOnceTheFirstIsBack` in `server/node`. `TestInitFoundsNothingWhileTheOtherNodesAreDown` is expected to fail.
 
 **Cost.** A new cluster cannot be founded while most of its machines are switched off, or have the wrong certificates,
-unless `--join` leaves them out. A cluster with no more members than it has strangers in `--join` probes those once a second.
+unless `--join` leaves them out. To found one alone in a folder that was emptied, one must first remove its stamp page. A cluster with no more members than it has strangers in `--join` probes those once a second.
 Protocol: two fields in a probe.
 
-**Known issue.** `regionfast init` on an emptied node founds a second cluster, with a warning, if the processes at all its
-other `--join` addresses are down. It serves until they are back, and its commits are not theirs. Run `init` once, and not
-from a script that runs at each boot.
+**Known issue.** `regionfast init` on a node that is both emptied and rebooted, or moved, founds a second cluster, with a warning, if
+the processes at its other `--join` addresses are down. It serves until they are back, and its commits are not theirs. Run
+`init` once, and not from a script that runs at each boot.

@@ -2,6 +2,7 @@ package syncstamp
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -56,7 +57,7 @@ func Open(opts Options) (*Stamp, error) {
 
 func open(opts Options) (_ *Stamp, err error) {
 	name := fmt.Sprintf("%016x-n%d%s", opts.Cluster, opts.Node, fileSuffix)
-	usual := filepath.Join(sharedDir, fmt.Sprintf("regionfast-%d", os.Getuid()), name)
+	usual := filepath.Join(usualDir(), name)
 	var path string
 	switch {
 	case opts.Dir == "" && exists(sharedDir):
@@ -93,6 +94,29 @@ func open(opts Options) (_ *Stamp, err error) {
 		removeStalePages(filepath.Dir(path), dataDir)
 	}
 	return w, err
+}
+
+func usualDir() string { return filepath.Join(sharedDir, fmt.Sprintf("regionfast-%d", os.Getuid())) }
+
+// LeftBy lists the stamp pages in dir, a value of Options.Dir, whose Options.DataDir was directly inside folder.
+func LeftBy(dir, folder string) (paths []string) {
+	folder, err := filepath.Abs(folder)
+	if err != nil || dir == Off {
+		return nil
+	}
+	dir = cmp.Or(dir, usualDir())
+	entries, _ := os.ReadDir(dir) // a machine on which no node has run may lack it
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() || !strings.HasSuffix(entry.Name(), fileSuffix) {
+			continue
+		}
+		path := filepath.Join(dir, entry.Name())
+		content, _ := os.ReadFile(path)
+		if _, dataDir := parseLabel(content); filepath.Dir(dataDir) == folder {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 func exists(path string) bool {

@@ -14,6 +14,7 @@ import (
 
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
+	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/server/admin"
 )
@@ -224,7 +225,7 @@ func (n *node) becomeMember(ctx context.Context) error {
 				go n.watchSeed(ctx, founder, open)
 			}
 		case reply := <-n.candidate.inits:
-			unreached, err := n.clearToFound(ctx)
+			unreached, err := n.clearToFoundAgain(ctx)
 			if err != nil {
 				reply <- initOutcome{err: err}
 				continue
@@ -323,6 +324,23 @@ func (n *node) initialise(ctx context.Context, _ struct{}) (admin.Initialised, e
 		return admin.Initialised{}, fmt.Errorf("the cluster is already initialised (its id is %s); nothing was changed", *id)
 	}
 	return admin.Initialised{}, errors.New("the node is stopping")
+}
+
+// clearToFoundAgain is clearToFound, but stricter if a stamp page shows that this folder has held a member. Seeds that
+// refuse connections may then be the rest of its cluster. They get a moment, in case all were started together.
+func (n *node) clearToFoundAgain(ctx context.Context) (unreached []string, err error) {
+	pages := syncstamp.LeftBy(n.cfg.SyncStampDir, n.dir.Path)
+	for began := time.Now(); ; sleep(ctx, maxRetry) {
+		unreached, err = n.clearToFound(ctx)
+		if err != nil || len(pages) == 0 || len(unreached) == 0 || 2*len(unreached) < len(n.cfg.Join) {
+			return unreached, err
+		}
+		if time.Since(began) > probeTimeout {
+			return nil, fmt.Errorf("the data folder %s has held a member of a cluster, and %s in --join, which may be the "+
+				"rest of it, did not answer; nothing was changed. Start them. If that cluster is gone for good, remove %s "+
+				"and try again", n.cfg.Data, strings.Join(unreached, ", "), strings.Join(pages, " "))
+		}
+	}
 }
 
 // clearToFound makes sure that no seed is in a cluster already, or about to be.

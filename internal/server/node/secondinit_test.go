@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -65,6 +66,42 @@ func TestInitFoundsNothingOnANodeThatTheOthersTurnAway(t *testing.T) {
 	}
 }
 
+func TestInitFoundsNothingInAFolderThatHasHeldAMember(t *testing.T) {
+	t.Parallel()
+	nodes := waitingNodes(t, "a", "b", "c")
+	_, err := nodes[0].admin().Init(t.Context())
+	ok(t, err)
+	nodes[0].awaitReady().awaitSettled(3)
+	nodes[0].expect("CREATE TABLE t AS SELECT 'first' AS v", "")
+	stopAll := func() {
+		for _, n := range nodes {
+			n.cancel()
+		}
+		for _, n := range nodes {
+			ok(t, n.exit())
+		}
+	}
+	stopAll()
+
+	emptied := nodes[2]
+	ok(t, os.RemoveAll(emptied.Data))
+	_, err = emptied.start().awaitHTTP("/health/live").admin().Init(t.Context())
+	fails(t, err, "has held a member")
+	nodes[0].start()
+	nodes[1].start()
+	emptied.awaitReady().expect("SELECT v FROM t", "first")
+
+	// With every folder emptied on purpose, the others need only be running.
+	stopAll()
+	for _, n := range nodes {
+		ok(t, os.RemoveAll(n.Data))
+		n.start().awaitHTTP("/health/live")
+	}
+	_, err = emptied.admin().Init(t.Context())
+	ok(t, err)
+}
+
+// After a reboot, an emptied node is just like the first of a new cluster.
 func TestInitFoundsNothingWhileTheOtherNodesAreDown(t *testing.T) {
 	t.Parallel()
 	var symptom error
