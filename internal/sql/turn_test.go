@@ -2,6 +2,7 @@ package sql
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -95,4 +96,22 @@ func TestCompilingALargePatternIsCounted(t *testing.T) {
 	c.engine.budget.Force(c.engine.budget.Limit)
 	c.expect(`SELECT 'x' ~ repeat('\w', 201)`, "ERROR 53200")
 	c.expect(`SELECT 'a@b.c' ~ '^\w+@\w+\.\w+$'`, "t; SELECT 1")
+}
+
+func TestALongSearchIsCountedEvenIfItsPatternIsCached(t *testing.T) {
+	searches := []struct{ query, pattern, long string }{
+		{`SELECT %s ~ %s`, `repeat('\w', 202)`, `repeat('x', 1000)`},                           // a large program
+		{`SELECT regexp_match(%s, %s) IS NOT NULL`, `repeat('(x)', 200)`, `repeat('x', 1000)`}, // many groups
+		{`SELECT regexp_match(%s, %s) IS NOT NULL`, `'(x?y*?){1,200}z'`, `repeat('y', 20000)`}, // sets of positions
+	}
+	c, _ := open(t)
+	for _, s := range searches {
+		c.expect(fmt.Sprintf(s.query, "'!'", s.pattern), "f; SELECT 1")
+	}
+	c.engine.budget.Force(c.engine.budget.Limit)
+	for _, s := range searches {
+		c.expect(fmt.Sprintf(s.query, s.long, s.pattern), "ERROR 53200")
+		c.expect(fmt.Sprintf(s.query, "'!'", s.pattern), "f; SELECT 1")
+	}
+	c.expect(`SELECT repeat('a', 10000) || '@b.c' ~ '^\w+@\w+\.\w+$'`, "t; SELECT 1")
 }

@@ -11,11 +11,12 @@ Status: fixed.
 has its own list of the characters that may come next.
 
 **Fix.** The cache is also bounded by an estimate of its bytes, to 32 MiB. Only small patterns get a one-pass program.
-To compile a large pattern counts against the statement's memory. To use one that is in the cache does not, so a statement
-that matches a long text can keep such a pattern uncounted after the cache has dropped it.
+To compile a large pattern counts against the statement's memory. So does a search of more than a few milliseconds, since the
+cache may drop its pattern meanwhile: it counts the pattern, the matcher's threads, and the sets of positions with which
+it divides a match among the groups.
 
-**Test.** `TestCompilingALargePatternIsCounted` in `sql`, and
+**Test.** `TestCompilingALargePatternIsCounted` and `TestALongSearchIsCountedEvenIfItsPatternIsCached` in `sql`, and
 `TestTheCacheKeepsFewLargePatterns` and `TestAnAnchoredPatternKeepsLittleMemory` in `sql/builtin/pattern`.
 
 **Cost.** Some patterns that begin with `^` run on a slower matcher. A query that goes round several patterns, each with
-hundreds of large classes, compiles them again for every row. A large pattern can get `53200`.
+hundreds of large classes, compiles them again for every row. A large pattern, or a search of a large text, can get `53200`.

@@ -47,6 +47,7 @@ type Regexp struct {
 	afterOne *regexp.Regexp
 	cost     int // about how many instructions the program has
 	bytes    int // about how much memory it keeps
+	threads  int // about how much more a search may take, for the positions of the groups
 	// parts is set if Go finds where a match starts, but perhaps not where PostgreSQL ends it and its groups.
 	parts func() (*part, error)
 	// hasBoundary says that it looks for the edge of a word. For Go, only ASCII makes words.
@@ -64,7 +65,13 @@ func errInvalid(why string) error {
 // Under the collation "C", only ASCII has letters. It calls reserve before it takes much memory.
 func Compile(s, pattern, flags string, underC bool, reserve func(bytes int) error) (*Regexp, error) {
 	re, err := compileFor(s, pattern, flags, underC, reserve)
-	if err == nil && re.parts != nil {
+	if err != nil {
+		return nil, err
+	}
+	if err := re.reserveFor(s, true, reserve); err != nil {
+		return nil, err
+	}
+	if re.parts != nil {
 		_, err = re.parts()
 	}
 	return re, err
@@ -76,7 +83,23 @@ func Match(s, pattern, flags string, underC bool, reserve func(bytes int) error,
 	if err != nil {
 		return false, err
 	}
+	if err := re.reserveFor(s, false, reserve); err != nil {
+		return false, err
+	}
 	return re.match(s, interrupted)
+}
+
+// reserveFor counts what a long search holds. That includes the expression, which the cache may drop meanwhile.
+func (re *Regexp) reserveFor(s string, withGroups bool, reserve func(int) error) error {
+	const brief = 1 << 18 // steps: a few milliseconds, less than it takes to compile a large expression
+	if len(s)*re.cost <= brief {
+		return nil
+	}
+	bytes := re.bytes + re.threads
+	if withGroups && re.parts != nil {
+		bytes += min(len(s)/8*re.cost, maxPositionBytes)
+	}
+	return reserveIfLarge(reserve, bytes)
 }
 
 func compileFor(s, pattern, flags string, underC bool, reserve func(int) error) (*Regexp, error) {
@@ -203,6 +226,8 @@ func compile(pattern, flags string, underC bool, reserve func(int) error) (*Rege
 		whole = "(?:)(?:" + whole + ")"
 	}
 	re.bytes = 3*len(whole) + 400*size(tree) // it may have several programs, each with its text
+	instructions, _ := sizes(tree)
+	re.threads = 32 * instructions * (1 + tree.MaxCap()) // two queues, and two positions for each group
 	re.program, err = regexp.Compile(whole)
 	if err == nil && looksBack(tree) {
 		re.afterOne, err = regexp.Compile("(?s:.)(" + tree.String() + ")")
