@@ -17,7 +17,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
-- [A flood from one client crowds others out](new-floods-crowd-others-out.md) (open)
+- [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
 - [Transfers that took their rows in one order deadlocked, if they then drew an id](new-additions-that-draw-deadlock.md) (partly fixed)
 - [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (open)

@@ -3,11 +3,14 @@ package node
 import (
 	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"regionfast/internal/check/knownbug"
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 func TestStrangersCannotCrowdOutAScrape(t *testing.T) {
@@ -35,5 +38,33 @@ func TestStrangersCannotCrowdOutAScrape(t *testing.T) {
 		}
 	}
 	flood.Wait()
-	knownbug.Allow(t, "crowded-out", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
+}
+
+func TestAScrapeIsReadAfterItArrives(t *testing.T) {
+	var arrivals atomic.Int64
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "arrivals"}, func() float64 {
+		defer time.Sleep(time.Millisecond) // so that others arrive during the reading
+		return float64(arrivals.Load())
+	}))
+	shared := &sharedScrapes{registry: registry}
+	var scrapers sync.WaitGroup
+	for range 16 {
+		scrapers.Go(func() {
+			for range 20 {
+				own := arrivals.Add(1)
+				text, err := shared.fresh()
+				words := strings.Fields(string(text))
+				if err != nil {
+					t.Error(err)
+				} else if seen, _ := strconv.ParseInt(words[len(words)-1], 10, 64); seen < own {
+					t.Errorf("scrape %d got the figures of %d", own, seen)
+				}
+			}
+		})
+	}
+	scrapers.Wait()
 }
