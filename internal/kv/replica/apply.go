@@ -127,9 +127,10 @@ func (r *replica) applySplit(command *state.Command) {
 	}
 	for _, half := range born {
 		d := half.Descriptor
-		s.store.spans.set(d)
+		s.store.spans.reserve(d)
 		home := s.store.shard(d.ID)
 		home.post(func() {
+			home.store.spans.set(d)
 			home.keepLocks(d.ID, held)
 			home.openHalf(half, leads)
 		})
@@ -145,6 +146,7 @@ func (s *shard) openHalf(half *state.State, campaign bool) {
 	if in := s.snapshots.incoming[id]; s.replicas[id] != nil || in != nil && in.done != nil || s.store.spans.owner(half.Descriptor.Span.Start) != id {
 		return // a snapshot came first
 	}
+	delete(s.snapshots.incoming, id) // one that was refused; it must be admitted anew, against the replica
 	var voter lease.Voter
 	voter.AwaitLeader(s.now)
 	r := s.open(half, voter)

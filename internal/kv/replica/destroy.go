@@ -61,8 +61,7 @@ func (s *shard) evict(id base.RangeID, by *directory.Descriptor) {
 	if r != nil && r.supersededBy(by) {
 		r.destroyWhenApplied(by)
 	} else if r == nil && in != nil && in.done == nil && id != by.ID && supersedes(by, in.state.Descriptor, 0) {
-		delete(s.snapshots.incoming, id)
-		s.clearFrom(id, in.state.Descriptor.Span.Start)
+		s.dropIncoming(id)
 	}
 }
 

@@ -26,6 +26,7 @@ type heldSpan struct {
 	base.Span
 	by         base.RangeID
 	generation uint64 // one that the range has had; it may since have moved on
+	reserved   bool   // for a split's new half, whose shard has yet to open it
 }
 
 func (s *spans) overlapping(span base.Span) (found []heldSpan) {
@@ -55,26 +56,32 @@ func (s *spans) owner(key base.Key) base.RangeID {
 	return 0
 }
 
-// take makes sure that a range holds at least its span, unless another holds some of it.
+// take makes sure that a range holds at least its span, unless another holds some of it, or it is reserved.
 func (s *spans) take(d *directory.Descriptor) bool {
 	id := d.ID
 	span := d.Span
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found := s.overlapping(span)
-	if len(found) > 1 || len(found) == 1 && found[0].by != id {
+	if len(found) > 1 || len(found) == 1 && (found[0].by != id || found[0].reserved) {
 		return false
 	}
 	if len(found) == 1 { // a merge has made it grow, or a split shrink
 		s.byEnd.Delete(found[0].End)
 		span.End = max(span.End, found[0].End)
 	}
-	s.byEnd.Set(span.End, heldSpan{span, id, d.Generation})
+	s.byEnd.Set(span.End, heldSpan{Span: span, by: id, generation: d.Generation})
 	return true
 }
 
 // set gives a range its span. Whoever held any of it keeps only what lies beyond.
-func (s *spans) set(d *directory.Descriptor) {
+func (s *spans) set(d *directory.Descriptor) { s.assign(d, false) }
+
+// reserve is set for a new half, whose state is saved but which has no replica yet. No snapshot can take its keys until
+// they are set: it would treat them as nobody's, and replace or clear the rows that go with that state.
+func (s *spans) reserve(d *directory.Descriptor) { s.assign(d, true) }
+
+func (s *spans) assign(d *directory.Descriptor, reserved bool) {
 	span := d.Span
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,7 +92,7 @@ func (s *spans) set(d *directory.Descriptor) {
 			s.byEnd.Set(h.End, h)
 		}
 	}
-	s.byEnd.Set(span.End, heldSpan{span, d.ID, d.Generation})
+	s.byEnd.Set(span.End, heldSpan{Span: span, by: d.ID, generation: d.Generation, reserved: reserved})
 }
 
 // release gives up a range's hold on everything from a key on, and calls clear first for what of that is no leftover.
