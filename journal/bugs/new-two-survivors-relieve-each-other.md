@@ -8,7 +8,9 @@ Its lease then changed hands twice a second for the rest of the run, and it serv
 **Cause.** The survivor that is nearest to a lost home gets its clients, and so [gives away its leases](../spreading-leases.md).
 Each node judges that by its own record of round trips, which nobody can measure again. Two each took themselves for the nearest.
 
-**Fix.** A replica that has given a lease away for that reason keeps it for a minute if it comes back.
+**Fix.** A replica that has given a lease away for that reason keeps it for a minute if it comes back. At first nothing
+ticked an idle range when that minute was over, so its lease stayed until the next write. It now asks for that tick:
+`TestAnIdleRangeIsTickedUntilItsRestEnds` in `kv/replica`.
 
 **Test.** `TestALeaseRestsBetweenTwoThatThinkThemselvesNearest` in `sim`, with a planted bug. The older planted bug "a lease is
 relieved by a guess" is gone, since this fix also ends the exchange that it caused. Its scenario and its rule are unchanged.

@@ -21,6 +21,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ANewHalfThatIsGivenUp", "apply.go", "spans.reserve(d)", "spans.set(d)"},
 	{"ANewHalfDoesNotDiscard", "apply.go", "delete(s.snapshots.incoming, id) //", "//"},
 	{"ANewHalfThatIsGivenUp", "destroy.go", "s.dropIncoming(id)", "s.clearFrom(id, in.state.Descriptor.Span.Start)"},
+	{"AnIdleRangeIsTicked", "reshape.go", "l.r.tickIn(min(l.r.restsTo-s.now, restTick))", ""},
 	{"AnOverrideStopsBefore", "unsaferecovery.go", "return entries[i].Index - 1", "continue"},
 	{"ALostCommit", "participant/commit.go", "a == nil && p.leader.Recovered()", "false"},
 	{"ANewLeaderIsMorePatient", "lease/holder.go", "unleasedTimeout + 2*l.Slowness", "unleasedTimeout"},

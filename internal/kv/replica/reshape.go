@@ -36,6 +36,9 @@ const (
 	// reliefRest is how long a replica that has been relieved of a lease keeps it if it comes back. Two nodes may each
 	// have measured that they are the nearest to the lost home, and would pass the lease to and fro without serving.
 	reliefRest = time.Minute
+	// restTick is how often an idle range is ticked during that rest. Were it to ask for the rest's end at once, a busy
+	// range would leave a timer in the heap for each of a minute's ticks.
+	restTick = time.Second
 	// maxSplits bounds the ranges that one entry starts.
 	maxSplits = 1000
 	// measureEvery is how many bytes are written between looks at a range's size, which take 100 µs each.
@@ -138,6 +141,9 @@ func (l *leader) tickPlacement() (unfinished bool) {
 	if !handOver && d.Home != "" && d.Home != node.Region && s.now >= l.r.restsTo {
 		transferee, handOver = l.firstReady(l.currentRanking().relievers)
 		relieved = handOver
+	}
+	if s.now < l.r.restsTo && d.Home != node.Region {
+		l.r.tickIn(min(l.r.restsTo-s.now, restTick))
 	}
 	switch {
 	case self.Role == directory.Outgoing: // it must hand over before the move can end

@@ -186,5 +186,5 @@ Each case then ran under 30 seeds.
 
 - The leases left within 0.4 s of a drain or a full disk, 1.2 s of a decommission, 1.6 s of the home's restart and 0.7 s of a new home.
   Those handovers are decided before the rest is looked at.
-- Left alone, a range with no writes still had its lease there after 75 s in seed 2, which ended that case. Nothing ticks a range when
-  its rest ends, and a build that went on ticking it passed. The holder is healthy, so that costs only an even spread.
+- Left alone, a range with no writes still had its lease there after 75 s in seed 2, which ended that case. Nothing ticked a range when
+  its rest ended. That cost only an even spread, and has been mended.

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/cluster/liveness"
+)
+
+// Its home is down, and its lease has come back to the replica that was relieved of it.
+func TestAnIdleRangeIsTickedUntilItsRestEnds(t *testing.T) {
+	w := newStill(t)
+	w.descriptor.Home = "lost"
+	l := w.serving()
+	for _, node := range []base.NodeID{1, 3} {
+		w.view.Peers[node] = liveness.Peer{Live: true, Received: liveness.Support{Epoch: 7, Until: 2 * stillTime}}
+		l.follower(w.member(node)).epoch = 7
+	}
+	l.tickLease()
+	l.r.restsTo = w.now + reliefRest
+	for w.now < l.r.restsTo {
+		l.r.due = 0
+		if l.tickPlacement() {
+			t.Fatal("it is not idle")
+		} else if l.r.due == 0 {
+			t.Fatalf("it has no tick coming, %v before the end", l.r.restsTo-w.now)
+		}
+		w.now = l.r.due
+	}
+	if w.now != l.r.restsTo {
+		t.Errorf("its tick is %v late", w.now-l.r.restsTo)
+	}
+}
