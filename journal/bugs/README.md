@@ -13,7 +13,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
-- [`recover` leaves keys without a range, on old news of a lease](new-recover-believes-an-old-lease.md) (open)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
@@ -266,6 +265,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [GROUP BY tableoid gave NULL, windows disagreed about ties, and a function in FROM ran too often](new-grouping-windows-and-from.md)
 - [Rows of half a snapshot outlived a crash, and joined a later replica](new-half-a-snapshot-outlives-a-crash.md)
 - [Rows of a snapshot that a crash broke off kept their space](new-stray-rows-after-a-crash.md)
+- [`recover` left keys without a range, on old news of a lease](new-recover-believes-an-old-lease.md)
 - [`recover` dropped old rows that a survivor had](new-recover-drops-rows-of-a-survivor.md)
 - [A replica that was stalled at a merge won every election, and stepped down at once](new-stalled-leader-passes-nothing-on.md)
 - [A schema change could wait 14 s for a node that was left with one link](new-half-cut-holder-delays-changes.md)

@@ -16,6 +16,8 @@ const (
 	// A batch is a packet to every node, and is followed by several rounds of pings. So in a cluster of more than
 	// fewNodes, changes that no request depends on wait for other news, or for this long for each node.
 	fewNodes, minorNewsPerNode = 10, 200 * time.Millisecond
+	// recheckEvery spaces the questions of Withdrawn to one publisher, whose answer may be megabytes.
+	recheckEvery = 5 * time.Second
 )
 
 // Config is what a Directory needs.
@@ -55,6 +57,11 @@ type source struct {
 	had    uint64 // have, at that time
 	asks   uint64 // so far
 	asking bool   // the answer to the last may be on its way
+
+	// The rest is for Withdrawn.
+	recheckAt time.Duration   // when it may ask again, or zero if it has never asked
+	checked   uint64          // how many changes the last whole answer covered
+	repeated  map[uint64]bool // those of them that were still current
 }
 
 // batch holds what is current of the changes in (After, Through], or asks for all after After.
@@ -190,6 +197,37 @@ func (d *Directory) ask(node base.NodeID, s *source) {
 	d.send(node, &batch{Ask: true, After: s.have})
 }
 
+// Withdrawn reports whether an entry's publisher is known to have a newer one for its keys, which this node lacks. If
+// that is not known it asks, for a later call.
+//
+// A node repeats only those of its entries that are still current. So if the word that it has given a lease up is
+// lost, and the range's later leaseholders are gone, nothing ever replaces the old entry.
+func (d *Directory) Withdrawn(e *Entry) bool {
+	d.sourcesMu.Lock()
+	s := d.sources[e.Publisher.Node]
+	known := s != nil && s.run == e.Publisher.Incarnation
+	withdrawn := known && e.Change <= s.checked && !s.repeated[e.Change]
+	if now := d.cfg.Host.Now(); known && !withdrawn && now >= s.recheckAt {
+		s.recheckAt = now + recheckEvery
+		d.send(e.Publisher.Node, &batch{Ask: true})
+	}
+	d.sourcesMu.Unlock()
+	latest, _ := d.Find(e.Span.Start) // the answer may have brought the newer one
+	return withdrawn && latest == e
+}
+
+// noteCurrent takes a batch that has all of a publisher's current entries, if Withdrawn has asked for one.
+func (s *source) noteCurrent(b *batch) {
+	if s.recheckAt == 0 || b.After > 0 || b.Through < s.checked {
+		return
+	}
+	s.checked = b.Through
+	s.repeated = make(map[uint64]bool, len(b.Entries))
+	for _, e := range b.Entries {
+		s.repeated[e.Change] = true
+	}
+}
+
 func (d *Directory) send(to base.NodeID, b *batch) {
 	d.cfg.Network.Send(to, host.Live, host.DirectoryPort, codec.Append(nil, b))
 }
@@ -215,6 +253,7 @@ func (d *Directory) Receive(from base.Process, message []byte) {
 	d.sourcesMu.Lock()
 	defer d.sourcesMu.Unlock()
 	s := d.source(from)
+	s.noteCurrent(&b)
 	if b.After > s.have {
 		if !s.asking || b.Asks > s.asks {
 			d.ask(from.Node, s)

@@ -195,7 +195,9 @@ func (s *shard) missingMembers(o *unsafeRecovery) []base.NodeID {
 // abandoned reports whether nothing suggests that some keys are still to be had: no node that an order has written
 // off is back, and none that runs has a lease on them.
 func (s *shard) abandoned(span base.Span, o *unsafeRecovery) bool {
-	leased := func(e *directory.Entry) bool { return e.Leased && s.cfg.Running(e.Publisher) }
+	leased := func(e *directory.Entry) bool {
+		return e.Leased && s.cfg.Running(e.Publisher) && !s.cfg.Directory.Withdrawn(e)
+	}
 	return !slices.ContainsFunc(s.missingMembers(o), s.live) && !slices.ContainsFunc(s.cfg.Directory.Within(span), leased)
 }
 

@@ -22,6 +22,8 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ANewHalfDoesNotDiscard", "apply.go", "delete(s.snapshots.incoming, id) //", "//"},
 	{"ANewHalfThatIsGivenUp", "destroy.go", "s.dropIncoming(id)", "s.clearFrom(id, in.state.Descriptor.Span.Start)"},
 	{"AnIdleRangeIsTicked", "reshape.go", "l.r.tickIn(min(l.r.restsTo-s.now, restTick))", ""},
+	{"AnOverrideFillsAGap", "gaps.go", " && !s.cfg.Directory.Withdrawn(e)", ""},
+	{"AnOverrideFillsAGap", "../../cluster/directory/publish.go", " && !s.repeated[e.Change]", ""},
 	{"AnOverrideStopsBefore", "unsaferecovery.go", "return entries[i].Index - 1", "continue"},
 	{"ALostCommit", "participant/commit.go", "a == nil && p.leader.Recovered()", "false"},
 	{"ANewLeaderIsMorePatient", "lease/holder.go", "unleasedTimeout + 2*l.Slowness", "unleasedTimeout"},
