@@ -19,7 +19,7 @@ Either harms one replica, which may later get the lease.
 **Fix.** The keys of a new half are reserved until its shard opens it, and a snapshot of them is refused meanwhile. Opening forgets a
 refused snapshot. An eviction clears only the keys that the snapshot itself has taken.
 
-**Test.** `TestANewHalfDoesNotDiscardTheRowsOfItsSnapshot` and `TestANewHalfThatIsGivenUpLeavesNoState` in `kv/replica`, with a
-planted bug for each of the three parts.
+**Test.** `TestANewHalfDoesNotDiscardTheRowsOfItsSnapshot` and `TestANewHalfThatIsGivenUpLeavesNoState` in `kv/replica`, with two
+planted bugs. [A later rule](new-row-applied-amid-a-snapshot.md) stops the first case too.
 
 **Cost.** A snapshot that arrives in that one turn is sent again a second later, if it is still needed.

@@ -24,7 +24,8 @@ import (
 //
 // Row versions are immutable facts, so the receiver merges each chunk into its rows as it comes. Nothing is
 // staged, an old replica goes on voting meanwhile, and a transfer that breaks off does no harm. The range's
-// state is written last, and that alone is the moment of installation.
+// state is written last, and that alone is the moment of installation. A replica that applies some of its log
+// between two chunks refuses the rest, and is sent another snapshot if it still needs one.
 //
 // Under keys that the receiver's replica does not have, a chunk replaces what it finds. That may be a leftover, or part
 // of an earlier snapshot, with rows that the range has since discarded.
@@ -87,7 +88,8 @@ type incoming struct {
 	nonce   uint64
 	state   *state.State
 	next    uint64
-	holds   bool // the span, by this transfer or one that broke off before it
+	applied uint64 // by this node's replica, if any, when the transfer began
+	holds   bool   // the span, by this transfer or one that broke off before it
 	heardAt time.Duration
 	done    *message // sent once the disk has it all
 }
@@ -264,6 +266,10 @@ func (s *shard) onChunk(r *replica, m *message) {
 		answer.Index = r.state.Applied
 		return
 	}
+	if r != nil && r.state.Applied != in.applied {
+		// It may have written a row under an earlier chunk, and would skip a deletion that the sender has collected.
+		return
+	}
 	horizon := m.Chunk.GCThreshold
 	if !s.hold(in.state.Descriptor) {
 		for _, h := range s.store.spans.within(span) {
@@ -337,6 +343,9 @@ func (s *shard) admitSnapshot(r *replica, m *message, encoded []byte) *incoming 
 	if r != nil && r.lead == nil && !r.wiped() &&
 		(in.state.Discarded > r.state.Descriptor.Generation || r.outweighs(in, m.Chunk.RangeBytes)) {
 		r.wipe(keepIfNeeded)
+	}
+	if r != nil {
+		in.applied = r.state.Applied
 	}
 	s.sweepHeld(in.state.Descriptor)
 	if old := s.snapshots.incoming[m.Range]; old != nil {
