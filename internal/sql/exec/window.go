@@ -59,9 +59,11 @@ func (x Exclusion) kept(at *builtin.WindowRow) (rows []int) {
 type FrameBound struct {
 	Unbounded bool
 	Preceding bool
-	Offset    *Expr
+	// Offset is computed once in each run of the Window, and put in Distance.
+	Offset   *Expr
+	Distance Slot
 	// Beyond, for an Offset in RangeUnit, compares the sort key of a row, which is put in Other, with
-	// the current row's key moved by the offset: it holds from the first row of the frame on (for a
+	// the current row's key moved by Distance: it holds from the first row of the frame on (for a
 	// Start), or from the first row after it (for an End).
 	Beyond *Expr
 	Other  Slot
@@ -83,7 +85,7 @@ type windowPartition struct {
 // Run implements Node.
 func (w *Window) Run(c *Context, emit func() error) error {
 	for _, bound := range []FrameBound{w.Start, w.End} {
-		if err := bound.check(c); err != nil {
+		if err := bound.measure(c); err != nil {
 			return err
 		}
 	}
@@ -130,7 +132,8 @@ func (w *Window) number(c *Context, emit func() error) error {
 	})
 }
 
-func (b FrameBound) check(c *Context) error {
+// measure computes the offset, if there is one.
+func (b FrameBound) measure(c *Context) error {
 	if b.Offset == nil {
 		return nil
 	}
@@ -145,6 +148,7 @@ func (b FrameBound) check(c *Context) error {
 		v.Kind() == types.KindInterval && types.Compare(v, types.NewInterval(datetime.Interval{})) < 0:
 		return sqlerr.New(sqlerr.InvalidPrecedingOrFollowingSize, "frame offset must not be negative")
 	}
+	c.slots[b.Distance] = v
 	return nil
 }
 
@@ -263,11 +267,7 @@ func (w *Window) locate(c *Context, p windowPartition, at *builtin.WindowRow, b 
 	}
 	offset := 0
 	if b.Offset != nil {
-		v, err := b.Offset.Eval(c)
-		if err != nil {
-			return 0, err
-		}
-		offset = int(min(v.Int(), int64(p.size)))
+		offset = int(min(c.slots[b.Distance].Int(), int64(p.size)))
 		if b.Preceding {
 			offset = -offset
 		}

@@ -395,6 +395,7 @@ func (s site) frameBound(w *exec.Window, options int32, offset *pg.Node, beyond 
 	if reads(bound.Offset).meets(s.level.own) {
 		s.fail(nowhere, sqlerr.InvalidColumnReference, "argument of a window frame must not contain variables")
 	}
+	bound.Distance = s.newSlot()
 	if w.Unit != exec.RangeUnit {
 		bound.Offset = s.argument(bound.Offset, types.Int8, "ROWS")
 		return bound
@@ -409,8 +410,7 @@ func (s site) frameBound(w *exec.Window, options int32, offset *pg.Node, beyond 
 		bound.Offset = s.argument(bound.Offset, types.Interval, "RANGE")
 		if key.Type.Is(types.Time) {
 			key = s.implicit(key, types.Interval, "RANGE") // does not wrap round at midnight
-			days := s.builtinCall("date_trunc", constant(types.Text, types.NewString("day")), bound.Offset)
-			bound.Offset = s.operator("-", bound.Offset, days, nowhere) // a time of day ignores days and months
+			bound.Offset = s.withoutDays(bound.Offset)
 		}
 	case types.CategoryNumeric:
 		if key.Type.IsInteger() {
@@ -429,7 +429,7 @@ func (s site) frameBound(w *exec.Window, options int32, offset *pg.Node, beyond 
 		beyond = flipped[beyond]
 	}
 	bound.Other = s.newSlot()
-	edge := s.operator(move, key, bound.Offset, nowhere)
+	edge := s.operator(move, key, slotExpr(bound.Distance, bound.Offset.Type), nowhere)
 	if key.Type.Category == types.CategoryNumeric {
 		edge = s.endless(edge, key, beyond)
 	}
@@ -439,6 +439,14 @@ func (s site) frameBound(w *exec.Window, options int32, offset *pg.Node, beyond 
 	}
 	bound.Beyond = s.operator(beyond, other, edge, nowhere)
 	return bound
+}
+
+// withoutDays returns the part of an interval that moves a time of day, which ignores days and months.
+func (s site) withoutDays(interval *expr) *expr {
+	return s.reuse(interval, func(interval *expr) *expr {
+		days := s.builtinCall("date_trunc", constant(types.Text, types.NewString("day")), interval)
+		return s.operator("-", interval, days, nowhere)
+	})
 }
 
 // endless mends the edge of a frame where an infinite offset is taken from an infinite key. That is NaN, but
