@@ -2,7 +2,6 @@ package builtin
 
 import (
 	"cmp"
-	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -136,13 +135,14 @@ func (f *formatter) convert(spec []string) (string, error) {
 		return "", invalid(`unrecognized format() type specifier "%s"`, verb)
 	}
 	var err error
+	noWidth := width == ""
 	if star != "" {
-		if width, _, err = f.take(widthPosition); err != nil {
+		if width, noWidth, err = f.take(widthPosition); err != nil {
 			return "", err
 		}
 	}
 	columns := types.NewInt(0)
-	if width != "" {
+	if !noWidth {
 		if columns, err = types.Int4.Parse(nil, width); err != nil {
 			return "", err
 		}
@@ -216,9 +216,6 @@ func defineTemplates() {
 	}
 	for t, digits := range map[*types.Type]int{types.Float4: 6, types.Float8: 15} {
 		toChar(t, func(_ *env, v value, p string) (string, error) {
-			if math.IsNaN(v.Float()) || isInf(v.Float()) {
-				return template.FormatNumber(p, floatNumber(v.Float()))
-			}
 			return template.FormatFloat(p, v.Float(), digits)
 		})
 	}

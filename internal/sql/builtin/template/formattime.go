@@ -11,7 +11,7 @@ import (
 	"regionfast/internal/sql/types/datetime"
 )
 
-var timeKeywords = strings.Fields(`FM FX TM TH A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF2 FF3 FF4 FF5 FF6 HH24 HH12 HH
+var timeKeywords = strings.Fields(`FX A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF2 FF3 FF4 FF5 FF6 HH24 HH12 HH
 	IDDD ID IW IYYY IYY IY I J MI MM MONTH Month MON Mon MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y`)
 
 var romanMonths = strings.Fields("I II III IV V VI VII VIII IX X XI XII")
@@ -52,9 +52,9 @@ func FormatInterval(picture string, iv datetime.Interval) (string, error) {
 }
 
 func (f *fields) format(picture string) (string, error) {
-	items, err := scan(picture, timeKeywords)
+	items, err := scanTime(picture)
 	var out strings.Builder
-	for i, it := range items {
+	for _, it := range items {
 		if it.keyword == "Q" && f.month == 0 { // an interval that has no months
 			continue
 		}
@@ -65,7 +65,7 @@ func (f *fields) format(picture string) (string, error) {
 				width++
 			}
 			digits := fmt.Sprintf("%0*d", width, n)
-			out.WriteString(digits + it.ordinalSuffix(digits))
+			out.WriteString(digits + ordinalSuffix(it.ordinal, digits))
 			continue
 		}
 		if f.isInterval && slices.Contains([]string{"IYYY", "IYY", "IY", "I", "IW", "IDDD", "J"}, it.keyword) {
@@ -75,7 +75,7 @@ func (f *fields) format(picture string) (string, error) {
 		if !ok {
 			return "", sqlerr.New(sqlerr.InvalidDatetimeFormat, "invalid format specification for an interval value")
 		}
-		if it.compact || i > 0 && items[i-1].keyword == "TM" && it.keyword != "RM" {
+		if it.compact || it.local && it.keyword != "RM" {
 			width = 0
 		}
 		fmt.Fprintf(&out, "%-*s", width, word)
@@ -195,15 +195,15 @@ func either(it item, second bool, words ...string) string {
 // word returns the text and the width of any other item, or false if an interval has no such thing.
 func (f *fields) word(it item) (word string, width int, ok bool) {
 	switch it.keyword {
-	case "", "TH":
+	case "":
 		return it.text, 0, true
-	case "FM", "FX", "TM":
+	case "FX":
 		return "", 0, true
 	case "AM", "PM", "A.M.", "P.M.":
 		return either(it, f.micros%datetime.Day >= 12*datetime.Hour, "AM", "PM"), 0, true
 	case "Y,YYY":
 		word = fmt.Sprintf("%d,%03d", f.yearOfEra(f.year)/1000, f.yearOfEra(f.year)%1000)
-		return word + it.ordinalSuffix(word), 0, true
+		return word + ordinalSuffix(it.ordinal, word), 0, true
 	case "AD", "BC", "A.D.", "B.C.":
 		word = either(it, f.year <= 0, "AD", "BC")
 	case "MONTH":

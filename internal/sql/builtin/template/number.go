@@ -9,7 +9,7 @@ import (
 	"regionfast/internal/sql/types/decimal"
 )
 
-var numberKeywords = strings.Fields("FM TH EEEE RN MI PL PR SG 9 0 . , B C D G L S V")
+var numberKeywords = strings.Fields("FM TH EEEE RN MI PL PR SG SP 9 0 . , B C D G L S V")
 
 // layout is a picture of a number. It has places for digits, which count from the left.
 type layout struct {
@@ -21,7 +21,7 @@ type layout struct {
 }
 
 func newLayout(picture string) (*layout, error) {
-	items, err := scan(picture, numberKeywords)
+	items, err := scanNumber(picture)
 	l := &layout{items: items, has: map[string]bool{}, firstZero: math.MaxInt}
 	for i, it := range items {
 		switch it.keyword {
@@ -32,15 +32,14 @@ func newLayout(picture string) (*layout, error) {
 			if l.has["."] {
 				return nil, sqlerr.New(sqlerr.SyntaxError, "multiple decimal points")
 			}
-		case "S", "MI", "SG", "PR":
-			if l.has["S"] || l.has["PR"] || it.keyword != "MI" && it.keyword != "SG" && (l.has["MI"] || l.has["SG"] || l.has["PL"]) {
+		case "S", "MI", "SG", "PL", "PR":
+			if l.conflicts(it.keyword) {
 				return nil, sqlerr.New(sqlerr.SyntaxError, `cannot use "%s" and another sign together`, it.text)
 			}
-		case "PL":
-			if l.has["S"] {
-				return nil, sqlerr.New(sqlerr.SyntaxError, `cannot use "S" and "PL" together`)
-			}
 		case "0", "9":
+			if l.has["PR"] {
+				return nil, sqlerr.New(sqlerr.SyntaxError, `"%s" must be ahead of "PR"`, it.text)
+			}
 			if it.keyword == "0" {
 				l.lastZero = l.whole + l.fraction + 1
 				l.firstZero = min(l.firstZero, l.lastZero-1)
@@ -57,14 +56,26 @@ func newLayout(picture string) (*layout, error) {
 	return l, err
 }
 
+// conflicts reports whether a sign may not follow those that the picture has so far.
+func (l *layout) conflicts(sign string) bool {
+	hasPlain := l.has["MI"] || l.has["SG"] || l.has["PL"]
+	return l.has["S"] || sign == "S" && (hasPlain || l.has["PR"]) || sign == "PR" && hasPlain
+}
+
 // newOutputLayout is newLayout for to_char. It refuses the pictures with a stray point, of which PostgreSQL
 // makes something by accident.
 func newOutputLayout(picture string) (*layout, error) {
 	l, err := newLayout(picture)
-	if err != nil || !l.has["."] {
-		return l, err
+	if err != nil {
+		return nil, err
 	}
-	if l.fraction == 0 && (l.whole == 0 || l.hasSignAfter()) {
+	if l.has["PR"] && (l.has["MI"] || l.has["SG"] || l.has["PL"]) {
+		return nil, sqlerr.Unsupported("this number format, with another sign after PR,")
+	}
+	if l.has["TH"] && l.whole == 0 && !l.has["."] {
+		return nil, sqlerr.Unsupported("this number format, with TH and no digit,")
+	}
+	if l.has["."] && l.fraction == 0 && (l.whole == 0 || l.hasSignAfter()) {
 		return nil, sqlerr.Unsupported("this number format, with no digit after its decimal point,")
 	}
 	return l, nil
@@ -78,16 +89,22 @@ func FormatNumber(picture string, d *decimal.Number) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if l.has["TH"] && decimal.IsNaN(d) {
+		return "", errOrdinalOfNaN()
+	}
 	return l.format(decimal.String(decimal.Round(d, l.fraction))), nil
 }
 
-// FormatFloat writes a finite float, with no more digits after the point than make up the given number.
+// FormatFloat writes a float, with no more digits after the point than make up the given number.
 func FormatFloat(picture string, f float64, digits int) (string, error) {
 	l, err := newOutputLayout(picture)
 	if err != nil {
 		return "", err
 	}
-	whole := len(strconv.FormatFloat(math.Abs(f), 'f', 0, 64))
+	if l.has["TH"] && math.IsNaN(f) {
+		return "", errOrdinalOfNaN()
+	}
+	whole := len(floatText(math.Abs(f), 0))
 	if l.fraction > 0 && whole >= digits { // PostgreSQL's result then breaks off, in a place that depends on the picture
 		last := l.items[len(l.items)-1].keyword
 		if l.hasSignAfter() || whole > l.whole && last != "0" && last != "9" {
@@ -95,8 +112,18 @@ func FormatFloat(picture string, f float64, digits int) (string, error) {
 		}
 	}
 	l.fraction = max(min(l.fraction, digits-whole), 0)
-	return l.format(strconv.FormatFloat(f, 'f', l.fraction, 64)), nil
+	return l.format(floatText(f, l.fraction)), nil
 }
+
+func floatText(f float64, fraction int) string {
+	text := strconv.FormatFloat(f, 'f', fraction, 64)
+	if math.IsInf(f, 0) {
+		return strings.TrimPrefix(text, "+") + "inity"
+	}
+	return text
+}
+
+func errOrdinalOfNaN() error { return sqlerr.Unsupported("TH for NaN") }
 
 // places returns what goes into each place, where a space is none.
 func (l *layout) places(unsigned string) string {
@@ -149,13 +176,14 @@ func (l *layout) format(number string) string {
 	places := l.places(unsigned)
 	before, after, at := l.signs(negative)
 	var out strings.Builder
-	started := false
+	afterDigit := false
+	// PostgreSQL writes the zero of "0." under FM in place of a blank, and no separator follows it.
+	isLoneZero := l.fraction > 0 && l.firstZero >= l.whole && strings.TrimLeft(places, " ") == "0" && len(places) == l.whole
 	place := 0
 	write := func(s string) {
 		if s != " " {
 			s = before + s
 			before = ""
-			started = true
 		} else if l.has["FM"] {
 			return
 		}
@@ -164,23 +192,32 @@ func (l *layout) format(number string) string {
 	for _, it := range l.items {
 		switch it.keyword {
 		case "0", "9":
+			if place >= l.whole+l.fraction && (it.keyword == "0" || !l.has["FM"]) { // a float has no digit left
+				return out.String()
+			}
 			if place < len(places) {
 				write(places[place : place+1])
 			}
+			afterDigit = place < len(places) && places[place] != ' ' && !isLoneZero
 			place++
 			if place == l.whole+l.fraction {
 				out.WriteString(after)
 			}
 		case ".":
-			if !strings.ContainsAny(unsigned+places, ".#") {
+			if !strings.Contains(unsigned, ".") && len(unsigned) <= l.whole {
 				return out.String()
 			}
 			write(".")
+			afterDigit = false
 		case ",", "G":
-			if started {
+			if afterDigit {
 				write(",")
 			} else {
 				write(" ")
+			}
+		case "TH":
+			if !negative && !l.has["."] && !strings.Contains(places, "#") {
+				out.WriteString(ordinalSuffix(it.text, unsigned))
 			}
 		case "L":
 			out.WriteString(" ")
@@ -188,9 +225,6 @@ func (l *layout) format(number string) string {
 			out.WriteString(it.text)
 		default:
 			out.WriteString(at[it.keyword])
-		}
-		if it.ordinal != "" && !negative && !l.has["."] && !strings.Contains(places, "#") {
-			out.WriteString(it.ordinalSuffix(unsigned))
 		}
 	}
 	return out.String()

@@ -28,10 +28,6 @@ func ParseNumber(picture, text string) (*decimal.Number, error) {
 	r := numberReader{layout: l, rest: text, signs: l.has["MI"] || l.has["PL"] || l.has["SG"]}
 	for _, it := range l.items {
 		r.readItem(it)
-		if it.ordinal != "" && !l.has["."] {
-			r.skipDecoration()
-			r.skipDecoration()
-		}
 	}
 	if len(r.before)+len(r.after) == 0 {
 		return nil, sqlerr.New(sqlerr.InvalidTextRepresentation, "invalid input syntax for type numeric: %q", text)
@@ -52,6 +48,11 @@ func (r *numberReader) readItem(it item) {
 	case ",", "G":
 		if !r.has["FM"] {
 			r.rest = strings.TrimPrefix(r.rest, ",")
+		}
+	case "TH":
+		if !r.has["."] {
+			r.skipDecoration()
+			r.skipDecoration()
 		}
 	case "L":
 		r.skipDecoration()

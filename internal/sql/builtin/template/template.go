@@ -18,48 +18,89 @@ type item struct {
 	text    string // as written
 	quoted  bool   // it stood between double quotes
 	compact bool   // FM came before it: no padding
+	local   bool   // TM came before it: a name has no padding
 	ordinal string // TH or th came after it
 }
 
-// scan cuts a picture into items. Of keywords that begin alike, the longer must be listed first.
-func scan(picture string, keywords []string) ([]item, error) {
+func checkSize(picture string) error {
 	if len(picture) > maxPicture {
-		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "format string is too long")
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "format string is too long")
 	}
-	var items []item
-	quoted := false
-	compact := false
-	for s := picture; s != ""; {
+	return nil
+}
+
+// cutKeyword takes a keyword, as listed or in lower case, off the front of s. It takes nothing if none is there. Of
+// keywords that begin alike, the longer must be listed first.
+func cutKeyword(s string, keywords ...string) (text, rest string) {
+	for _, keyword := range keywords {
+		if start := s[:min(len(s), len(keyword))]; start == keyword || start == strings.ToLower(keyword) {
+			return start, s[len(start):]
+		}
+	}
+	return "", s
+}
+
+// cutLiteral takes one character off the front of s, or all that stand between double quotes.
+func cutLiteral(s string) (items []item, rest string) {
+	s, quoted := strings.CutPrefix(s, `"`)
+	for s != "" && (quoted || items == nil) {
 		if s[0] == '"' {
-			s = s[1:]
-			quoted = !quoted
-			continue
+			return items, s[1:]
 		}
 		if len(s) > 1 && s[0] == '\\' && (quoted || s[1] == '"') {
 			s = s[1:]
 		}
 		_, size := utf8.DecodeRuneInString(s)
-		it := item{text: s[:size], quoted: quoted}
-		for _, keyword := range keywords {
-			if start := s[:min(len(s), len(keyword))]; !quoted && (start == keyword || start == strings.ToLower(keyword)) {
-				it = item{keyword: strings.ToUpper(keyword), text: start}
-				break
-			}
+		items = append(items, item{text: s[:size], quoted: quoted})
+		s = s[size:]
+	}
+	return items, s
+}
+
+// scanTime cuts the picture of a date into items. A keyword has at most one prefix and one suffix, which touch it. A
+// prefix of anything else is dropped, and a suffix of anything else is just letters.
+func scanTime(picture string) (items []item, err error) {
+	if err := checkSize(picture); err != nil {
+		return nil, err
+	}
+	for s := picture; s != ""; {
+		var prefix string
+		var it item
+		prefix, s = cutKeyword(s, "FM", "TM")
+		it.text, s = cutKeyword(s, timeKeywords...)
+		if it.text == "" {
+			literal, rest := cutLiteral(s)
+			items = append(items, literal...)
+			s = rest
+			continue
 		}
-		s = s[len(it.text):]
-		switch last := len(items) - 1; {
-		case it.keyword == "TH" && last >= 0 && (items[last].ordinal != "" || items[last].keyword == "TH"):
-			return nil, sqlerr.Unsupported("TH after TH in a format")
-		case it.keyword == "TH" && last >= 0 && items[last].keyword != "":
-			items[last].ordinal = it.text
-		case it.keyword == "FM":
-			items = append(items, it)
-			compact = true
-		default:
-			it.compact = compact
-			compact = false
-			items = append(items, it)
+		it.keyword = strings.ToUpper(it.text)
+		it.compact = strings.EqualFold(prefix, "FM")
+		it.local = strings.EqualFold(prefix, "TM")
+		it.ordinal, s = cutKeyword(s, "TH")
+		if it.ordinal == "" {
+			s = strings.TrimPrefix(s, "SP") // which PostgreSQL reads, and does nothing about
 		}
+		items = append(items, it)
+	}
+	return items, nil
+}
+
+// scanNumber cuts the picture of a number into items.
+func scanNumber(picture string) (items []item, err error) {
+	if err := checkSize(picture); err != nil {
+		return nil, err
+	}
+	for s := picture; s != ""; {
+		text, rest := cutKeyword(s, numberKeywords...)
+		if text == "" {
+			var literal []item
+			literal, rest = cutLiteral(s)
+			items = append(items, literal...)
+		} else {
+			items = append(items, item{keyword: strings.ToUpper(text), text: text})
+		}
+		s = rest
 	}
 	return items, nil
 }
@@ -75,16 +116,16 @@ func inCaseOf(written, word string) string {
 	return word
 }
 
-// ordinalSuffix returns what follows digits to make 1st or 12th of them, if the item asks for it.
-func (it item) ordinalSuffix(digits string) string {
-	if it.ordinal == "" {
+// ordinalSuffix returns what follows digits to make 1st or 12th of them, if TH or th asks for it.
+func ordinalSuffix(ordinal, digits string) string {
+	if ordinal == "" {
 		return ""
 	}
 	suffix := "th"
 	if last := digits[len(digits)-1]; last >= '1' && last <= '3' && !strings.HasSuffix(digits[:len(digits)-1], "1") {
 		suffix = [...]string{"st", "nd", "rd"}[last-'1']
 	}
-	return inCaseOf(it.ordinal, suffix)
+	return inCaseOf(ordinal, suffix)
 }
 
 func isDigit(c byte) bool { return c >= '0' && c <= '9' }

@@ -25,7 +25,9 @@ SELECT to_char(interval '-12 hours', 'HH12') AS twelve, to_char(interval '-12 ho
 	twelve:text | compact:text | none:text
 	012 | 12 | 12
 	SELECT 1
-differs: SELECT to_char(3, '9THTH')
-	ERROR 0A000
+SELECT to_char(3, '9THTH')
+	to_char:text
+	" 3RDRD"
+	SELECT 1
 differs: SELECT to_timestamp('245900012', 'JHH24')
 	ERROR 0A000
