@@ -11,14 +11,17 @@ import (
 
 // IsAlphanumeric reports whether a character is a letter or a digit. The vowel signs of many scripts are letters.
 func IsAlphanumeric(r rune) bool {
-	return unicode.In(r, unicode.L, unicode.Nl, unicode.Nd) || unicode.IsMark(r) && unicode.Is(unicode.Other_Alphabetic, r)
+	return unicode.In(r, unicode.L, unicode.Nl, unicode.Nd, unicode.Other_Alphabetic)
 }
 
 func isAlphabetic(r rune) bool { return IsAlphanumeric(r) && (r < '0' || r > '9') }
 
 func isUpper(r rune) bool { return unicode.In(r, unicode.Lu, unicode.Lt, unicode.Other_Uppercase) }
 
-func isLower(r rune) bool { return unicode.In(r, unicode.Ll, unicode.Other_Lowercase) }
+// isLower also holds for a letter such as ǅ, which has an upper case of its own.
+func isLower(r rune) bool {
+	return unicode.In(r, unicode.Ll, unicode.Other_Lowercase) || unicode.ToUpper(r) != r
+}
 
 func isWord(r rune) bool { return IsAlphanumeric(r) || r == '_' }
 
@@ -45,8 +48,8 @@ var classes = map[string]func() string{
 	"[:space:]": class("", isSpace),
 	"[:print:]": class("L M N P S Zs Cf Co", isPrintable),
 	"[:graph:]": class("L M N P S Cf Co", isGraphic),
-	"[:punct:]": class("No P S Cf Co", func(r rune) bool { return isGraphic(r) && !IsAlphanumeric(r) }),
-	"W":         class("No Pd Ps Pe Pi Pf Po S Z Cc Cf Co Cn", func(r rune) bool { return !isWord(r) }),
+	"[:punct:]": class("No P Sm Sc Sk Cf Co", func(r rune) bool { return isGraphic(r) && !IsAlphanumeric(r) }),
+	"W":         class("No Pd Ps Pe Pi Pf Po Sm Sc Sk Z Cc Cf Co Cn", func(r rune) bool { return !isWord(r) }),
 	"S":         class("L M N P S Cf Co Cn", func(r rune) bool { return !isSpace(r) }),
 }
 

@@ -17,7 +17,7 @@ const (
 	// maxPattern and maxProgram bound a compiled expression to about ten megabytes.
 	maxPattern = 32 << 10
 	maxProgram = 20000
-	maxSource  = 4 << 20 // after translation: a class of letters takes up to 8 KB, and a program has room for 300
+	maxSource  = 4 << 20 // after translation: a class of letters takes up to 8 KB, and one of symbols 25
 	maxCached  = 128
 	maxOnePass = 1500 // instructions times lists, at up to 300 bytes each: see sizes
 	// maxCachedBytes bounds the cache, which any role can fill and no session's memory counts. It has room for
@@ -52,9 +52,6 @@ type Regexp struct {
 	parts func() (*part, error)
 	// hasBoundary says that it looks for the edge of a word. For Go, only ASCII makes words.
 	hasBoundary bool
-	// foldsBeyondASCII is set under the collation "C". It reports whether Go may take a character for one of another
-	// case where PostgreSQL would not.
-	foldsBeyondASCII func(rune) bool
 }
 
 func errInvalid(why string) error {
@@ -104,9 +101,6 @@ func (re *Regexp) reserveFor(s string, withGroups bool, reserve func(int) error)
 
 func compileFor(s, pattern, flags string, underC bool, reserve func(int) error) (*Regexp, error) {
 	re, err := cached(pattern, flags, underC, reserve)
-	if err == nil && re.foldsBeyondASCII != nil && strings.ContainsFunc(s, re.foldsBeyondASCII) {
-		return nil, sqlerr.Unsupported(`ignoring case under COLLATE "C", in this regular expression and on this text,`)
-	}
 	beyondASCII := func(r rune) bool { return r > unicode.MaxASCII && IsAlphanumeric(r) }
 	if err == nil && re.hasBoundary && !underC && strings.ContainsFunc(s, beyondASCII) {
 		return nil, sqlerr.Unsupported("a word boundary in a regular expression, on text with letters beyond ASCII,")
@@ -186,7 +180,7 @@ func compile(pattern, flags string, underC bool, reserve func(int) error) (*Rege
 	if literal != "" {
 		pattern = literal
 	}
-	source, hasWideClass, err := translate(pattern, lines == "m", fold != "", underC)
+	source, err := translate(pattern, lines == "m", fold != "", underC)
 	if err != nil {
 		return nil, err
 	}
@@ -203,12 +197,6 @@ func compile(pattern, flags string, underC bool, reserve func(int) error) (*Rege
 		return nil, errInvalid(cause.Code.String())
 	}
 	re := &Regexp{cost: cost(tree)}
-	if underC && fold != "" {
-		re.foldsBeyondASCII = func(r rune) bool {
-			const kelvin, longS = '\u212a', '\u017f' // which Go takes for k and s
-			return r == kelvin || r == longS || hasWideClass && r > unicode.MaxASCII && unicode.SimpleFold(r) != r
-		}
-	}
 	if n := size(tree); n > maxProgram || n*tree.MaxCap() > maxPositions {
 		return nil, errInvalid("regular expression is too complex")
 	}
@@ -295,8 +283,7 @@ var escapes = map[byte]string{
 }
 
 var (
-	codePoint      = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
-	asciiCodePoint = regexp.MustCompile(`^\\(?:(?:u00|U000000)[0-7]|x0*[0-7]?[[:xdigit:]](?:[^[:xdigit:]]|$))`)
+	codePoint = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
 	// These recognise the usual ways to write the start and the end of a word. Beside those, any boundary will do.
 	beginsWord = regexp.MustCompile(`^(?:\(\?:|\()*(?:\w|\\[wd]|\[[\w-]+\]|\[\[:al[a-z]+:\]\])(?:[^*?]|$)`)
 	endsWord   = regexp.MustCompile(`(?:(?:^|[^\\])\w|\\[wd]|\[[\w-]+\]|:al[a-z]+:\]\])(?:[+*?)]|\{[\d,]+\})*$`)
@@ -305,34 +292,35 @@ var (
 	rareInClass = regexp.MustCompile(`^\[(?:[.=]|:[<>]:)`)
 )
 
-// translate rewrites a pattern in Go's syntax. Under the collation "C", it also reports whether some class lists a
-// character beyond ASCII.
-func translate(pattern string, byLine, anyCase, underC bool) (source string, hasWideClass bool, err error) {
-	var out strings.Builder
+// translate rewrites a pattern in Go's syntax. To ignore case, Go takes all letters that fold alike, and PostgreSQL a
+// letter's lower and upper case. So Go is left to do that only for the letters of which it is the same.
+func translate(pattern string, byLine, anyCase, underC bool) (source string, err error) {
+	var out []byte
 	inClass := false
+	var classAt int            // where in out the open brackets begin
+	var listed strings.Builder // what they hold, but for named classes
 	for s := pattern; s != ""; {
 		n := 1
 		piece := s[:1]
+		isNamed := false
 		at := len(pattern) - len(s)
 		before := pattern[max(0, at-64):at] // bounded, so that a long pattern takes linear time
 		switch {
 		case strings.HasPrefix(s, `\m`) && !beginsWord.MatchString(s[2:]),
 			strings.HasPrefix(s, `\M`) && !endsWord.MatchString(before):
-			return "", false, sqlerr.Unsupported(`\m that is not before a word, or \M that is not after one,`)
+			return "", sqlerr.Unsupported(`\m that is not before a word, or \M that is not after one,`)
 		case s[0] == '\\' && len(s) > 1 && strings.IndexByte("wWsS", s[1]) >= 0:
 			n = 2
 			piece = classEscape(s[1], inClass, underC)
-		case underC && (s[0] > unicode.MaxASCII || codePoint.MatchString(s) && !asciiCodePoint.MatchString(s)):
-			n, piece = oneCharacter(s)
-			hasWideClass = hasWideClass || inClass
-			if !inClass {
+			isNamed = true
+			if anyCase && !inClass {
 				piece = "(?-i:" + piece + ")"
 			}
-		case anyCase && !inClass && s[0] > unicode.MaxASCII:
-			n, piece = eitherCase(s)
+		case anyCase && !inClass && mayFoldOtherwise(s):
+			n, piece = eitherCase(s, underC)
 		case s[0] == '\\' && len(s) > 1:
 			if n, piece, err = translateEscape(s); err != nil {
-				return "", false, err
+				return "", err
 			}
 		case inClass && namedClass.MatchString(s):
 			n = len(namedClass.FindString(s))
@@ -341,14 +329,22 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, has
 				piece = "[:alpha:]"
 			}
 			piece = namedClassOf(piece, underC)
+			isNamed = true
 		case inClass && rareInClass.MatchString(s):
-			return "", false, sqlerr.Unsupported("%s in the brackets of a regular expression", s[:2])
+			return "", sqlerr.Unsupported("%s in the brackets of a regular expression", s[:2])
+		case inClass && s[0] == ']':
+			inClass = false
+			if anyCase {
+				piece = withOtherCases(string(out[classAt:])+"]", listed.String()+"]", underC)
+				out = out[:classAt]
+			}
 		case inClass:
-			inClass = s[0] != ']'
 		case s[0] == '[':
 			rest, negated := strings.CutPrefix(s[1:], "^")
 			n = len(s) - len(rest)
 			inClass = true
+			classAt = len(out)
+			listed.Reset()
 			piece = s[:n]
 			if negated && byLine {
 				piece += `\n`
@@ -358,28 +354,22 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, has
 				piece += `\` + rest[:1]
 			}
 		case strings.HasPrefix(s, "(?#") || at == 0 && strings.HasPrefix(s, "***"):
-			return "", false, sqlerr.Unsupported("a comment or a director in a regular expression")
+			return "", sqlerr.Unsupported("a comment or a director in a regular expression")
 		case strings.HasPrefix(s, "(?=") || strings.HasPrefix(s, "(?!") || strings.HasPrefix(s, "(?<"):
-			return "", false, sqlerr.Unsupported("look-ahead or look-behind in a regular expression")
+			return "", sqlerr.Unsupported("look-ahead or look-behind in a regular expression")
 		}
-		out.WriteString(piece)
-		if out.Len() > maxSource {
-			return "", false, errInvalid("regular expression is too complex")
+		out = append(out, piece...)
+		if inClass && isNamed {
+			listed.WriteString(`\d`) // which has no cases, and like it cannot be an end of a range
+		} else if inClass {
+			listed.WriteString(piece)
+		}
+		if len(out) > maxSource {
+			return "", errInvalid("regular expression is too complex")
 		}
 		s = s[n:]
 	}
-	return out.String(), hasWideClass, nil
-}
-
-// eitherCase translates the character that a pattern starts with, when case is ignored. PostgreSQL then takes its lower
-// and its upper case. Go takes all that fold alike, which for a few letters are others: it does not take ı for I.
-func eitherCase(s string) (length int, piece string) {
-	r, length := utf8.DecodeRuneInString(s)
-	lower, upper := unicode.ToLower(r), unicode.ToUpper(r)
-	if unicode.SimpleFold(lower) == upper && unicode.SimpleFold(upper) == lower {
-		return length, s[:length]
-	}
-	return length, "(?-i:[" + string(lower) + string(upper) + "])"
+	return string(out), nil
 }
 
 // oneCharacter translates the character or the code point that a pattern starts with.

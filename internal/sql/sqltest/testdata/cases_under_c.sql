@@ -118,8 +118,11 @@ SELECT regexp_replace(c, '\w', '-', 'g'), regexp_replace(c, 'é', '-', 'i'), sub
 	É- | Éa | a | {"",a} | 1 | {"",a} | {a}
 	é- | -a | a | {é,a} | 1 | {"",a} | {a}
 	SELECT 2
-differs: SELECT c ~* '[é]' FROM t
-	ERROR 0A000
+SELECT c ~* '[é]' FROM t
+	?column?:bool
+	f
+	t
+	SELECT 2
 # Views, copies, partitions, domains and composite types pass it on.
 CREATE VIEW tv AS SELECT id, c, d COLLATE "C" AS e, d FROM t; CREATE TABLE copied AS SELECT * FROM tv; CREATE TABLE alike (LIKE t); INSERT INTO alike TABLE t
 	CREATE VIEW
