@@ -200,6 +200,8 @@ func (t *Type) receiveArray(env *Env, data []byte) (Value, error) {
 	switch {
 	case len(data) < 12 || word(0) < 0:
 		return Null, t.errBinary()
+	case word(1) != 0 && word(1) != 1: // the only flag says that there may be NULLs
+		return Null, t.errBinary()
 	case word(0) > 1:
 		return Null, ErrDimensions()
 	case OID(word(2)) != t.Elem.Declared():

@@ -220,13 +220,7 @@ func parseUUID(text string) (Value, error) {
 // ParseBytea reads hex digits after \x, or else bytes in which \\ and \ooo are escapes.
 func ParseBytea(text string) (Value, error) {
 	if digits, ok := strings.CutPrefix(text, `\x`); ok {
-		data, err := hex.DecodeString(strings.Join(strings.Fields(digits), ""))
-		if invalid, ok := errors.AsType[hex.InvalidByteError](err); ok {
-			return Null, sqlerr.New(sqlerr.InvalidParameterValue, `invalid hexadecimal digit: "%c"`, rune(invalid))
-		} else if err != nil {
-			return Null, sqlerr.New(sqlerr.InvalidParameterValue, "invalid hexadecimal data: odd number of digits")
-		}
-		return NewString(string(data)), nil
+		return parseHex(digits)
 	}
 	var data []byte
 	for {
@@ -245,4 +239,26 @@ func ParseBytea(text string) (Value, error) {
 			return Null, sqlerr.New(sqlerr.InvalidTextRepresentation, "invalid input syntax for type bytea")
 		}
 	}
+}
+
+// parseHex reads pairs of hexadecimal digits, between which there may be spaces.
+func parseHex(digits string) (Value, error) {
+	const spaces = " \t\n\r"
+	data := make([]byte, 0, len(digits)/2)
+	for digits = strings.TrimLeft(digits, spaces); digits != ""; digits = strings.TrimLeft(digits, spaces) {
+		length := strings.IndexAny(digits, spaces)
+		if length < 0 {
+			length = len(digits)
+		}
+		length = min(length+length%2, len(digits)) // a space that follows half a byte is its other half
+		var err error
+		data, err = hex.AppendDecode(data, []byte(digits[:length]))
+		if invalid, ok := errors.AsType[hex.InvalidByteError](err); ok {
+			return Null, sqlerr.New(sqlerr.InvalidParameterValue, `invalid hexadecimal digit: "%c"`, rune(invalid))
+		} else if err != nil {
+			return Null, sqlerr.New(sqlerr.InvalidParameterValue, "invalid hexadecimal data: odd number of digits")
+		}
+		digits = digits[length:]
+	}
+	return NewString(string(data)), nil
 }

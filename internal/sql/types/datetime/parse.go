@@ -149,7 +149,7 @@ func numberLength(s string) int {
 
 // isKeyword reports whether a word stands alone even before a number, rather than begin a zone like EST5EDT.
 func isKeyword(word string) bool {
-	return strings.Contains(" t j d h m s y am pm ad bc ", " "+word+" ") || isWeekday(word) || monthNamed(word) > 0
+	return strings.Contains(" t j d h m s y am pm ad bc at on allballs now today tomorrow yesterday ", " "+word+" ") || isWeekday(word) || monthNamed(word) > 0
 }
 
 // monthNamed returns the number of a month's English name or abbreviation in lower case, or zero.
@@ -181,6 +181,7 @@ const (
 	partZone
 	partEra
 	partMeridiem
+	partWeekday
 	partDate = partYear | partMonth | partDay
 )
 
@@ -195,6 +196,7 @@ type moment struct {
 	shortYear, namedMonth       bool
 	bc, pm                      bool
 	julianNext, julian          bool // the next token is, or the date was, a Julian day
+	namedZone                   bool // the zone needs a date, unless it has only one offset
 	clockOnly                   bool
 	order                       DateOrder
 	now                         time.Time
@@ -222,7 +224,18 @@ func parseMoment(text string, now time.Time, order DateOrder, clockOnly bool) (m
 		}
 	}
 	for i := 0; i < len(tokens) && err == nil; i++ {
-		if err = m.token(tokens[i]); err == nil && m.repeated {
+		if tokens[i] == "t" && !m.clockMayFollow(tokens[i+1:]) {
+			return m, errSyntax
+		}
+		switch s := tokens[i]; {
+		case clockOnly && i == 0 && startsWithDate(tokens):
+			err = m.wholeDate(s)
+		case clockOnly && isDigit(s[0]) && isCompound(s) && !m.julianNext:
+			err = m.clockWithOffset(s)
+		default:
+			err = m.token(s)
+		}
+		if err == nil && m.repeated {
 			err = errSyntax
 		}
 	}
@@ -230,6 +243,30 @@ func parseMoment(text string, now time.Time, order DateOrder, clockOnly bool) (m
 		err = m.finish()
 	}
 	return m, err
+}
+
+// isCompound reports whether a token has the form of a whole date, which 040506-08 and Europe/Paris have too.
+func isCompound(s string) bool {
+	if isLetter(s[0]) {
+		return prefix(s, letters) < len(s)
+	}
+	return isDigit(s[0]) && !strings.Contains(s, ":") && (prefix(s, digits+".") < len(s) || strings.Count(s, ".") > 1)
+}
+
+// startsWithDate reports whether the first token of a time of day stands for a date.
+func startsWithDate(tokens []string) bool {
+	switch {
+	case len(tokens) == 1:
+		return false
+	case isCompound(tokens[len(tokens)-1]):
+		return isCompound(tokens[0]) || strings.Contains(tokens[0], ".") && prefix(tokens[0], digits+".") == len(tokens[0])
+	}
+	return isCompound(tokens[0]) && isDigit(tokens[1][0]) && strings.Contains(tokens[1], ":")
+}
+
+// clockMayFollow reports whether a T is in its place, between a date and a clock, given the tokens after it.
+func (m *moment) clockMayFollow(rest []string) bool {
+	return (m.clockOnly || m.seen&partDate == partDate) && len(rest) > 0 && isDigit(rest[0][0])
 }
 
 func (m *moment) token(s string) (err error) {
@@ -240,11 +277,15 @@ func (m *moment) token(s string) (err error) {
 		return m.offset(s)
 	case prefix(s, letters) == len(s):
 		return m.word(s)
-	case isLetter(s[0]) && monthNamed(s[:prefix(s, letters)]) == 0:
+	case isLetter(s[0]) && (m.clockOnly || monthNamed(s[:prefix(s, letters)]) == 0):
+		if !m.clockOnly && m.seen&(partMonth|partDay) != partMonth|partDay { // the name of a zone follows the date
+			return errSyntax
+		}
 		m.saw(partZone)
 		if m.zone, err = FindZone(s); err != nil && !strings.Contains(s, "/") && !isUnsupported(err) {
 			return errSyntax
 		}
+		m.namedZone = true
 		return err
 	case strings.Contains(s, ":"):
 		m.saw(partClock)
@@ -254,14 +295,21 @@ func (m *moment) token(s string) (err error) {
 		return err
 	case prefix(s, digits+".") == len(s) && strings.Count(s, ".") <= 1:
 		return m.number(s)
-	case m.seen&partDate == partDate && strings.Contains(s, "-"): // 040506-08
-		i := strings.Index(s, "-")
-		if err := m.number(s[:i]); err != nil {
-			return err
-		}
-		return m.offset(s[i:])
+	case m.seen&partDate == partDate:
+		return m.clockWithOffset(s)
 	}
 	return m.wholeDate(s)
+}
+
+// clockWithOffset reads 040506-08.
+func (m *moment) clockWithOffset(s string) error {
+	i := strings.Index(s, "-")
+	if i < 0 {
+		return errSyntax
+	} else if err := m.number(s[:i]); err != nil {
+		return err
+	}
+	return m.offset(s[i:])
 }
 
 func isUnsupported(err error) bool {
@@ -302,6 +350,10 @@ func (m *moment) setDate(t time.Time) {
 }
 
 func (m *moment) word(s string) error {
+	namesDay := s == "today" || s == "tomorrow" || s == "yesterday" || isWeekday(s) || monthNamed(s) > 0
+	if m.clockOnly && namesDay {
+		return errSyntax
+	}
 	switch s {
 	case "t", "at", "on":
 	case "j":
@@ -336,7 +388,9 @@ func (m *moment) word(s string) error {
 			m.saw(partMonth)
 			m.month = month
 			m.namedMonth = true
-		} else if !isWeekday(s) {
+		} else if isWeekday(s) {
+			m.saw(partWeekday)
+		} else {
 			zone, err := FindZone(s)
 			if isUnsupported(err) {
 				return err
@@ -345,6 +399,7 @@ func (m *moment) word(s string) error {
 			}
 			m.saw(partZone)
 			m.zone = zone
+			m.namedZone = changingAbbreviations[s] == nil
 		}
 	}
 	return nil
@@ -353,6 +408,7 @@ func (m *moment) word(s string) error {
 // wholeDate reads 2024-01-08, 1/8/2024 or 08-jan-2024.
 func (m *moment) wholeDate(s string) error {
 	pieces := strings.FieldsFunc(s, func(r rune) bool { return !isDigit(byte(r)) && !isLetter(byte(r)) })
+	m.namedMonth = false
 	for _, piece := range pieces {
 		if isLetter(piece[0]) {
 			if monthNamed(piece) == 0 {
@@ -399,6 +455,8 @@ func (m *moment) number(s string) (err error) {
 		m.day = n % 100
 		m.shortYear = len(s) == 6
 		return err
+	case len(s) >= 6 && m.seen&partClock == 0: // a second date
+		return errSyntax
 	}
 	return m.dateNumber(s)
 }
@@ -525,7 +583,14 @@ func (m *moment) finish() error {
 		return errField
 	case m.clockOnly && m.seen&partClock == 0, !m.clockOnly && m.seen&partDate != partDate:
 		return errSyntax
+	case m.namedZone && m.seen&partDate != partDate && !hasOneOffset(m.zone):
+		return errSyntax
 	}
 	m.date = DateOf(m.year, m.month, max(m.day, m.dayOfYear))
 	return nil
+}
+
+func hasOneOffset(zone *time.Location) bool {
+	start, end := time.Unix(0, 0).In(zone).ZoneBounds()
+	return start.IsZero() && end.IsZero()
 }
