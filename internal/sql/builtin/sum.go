@@ -74,7 +74,7 @@ func (s *exactSum) Add(_ *env, a []value) error {
 	}
 	if s.squares != nil {
 		x := decimal.Add(a[0].Numeric(), decimal.FromInt(a[0].Int())) // one of the two is zero
-		s.squares = decimal.Add(s.squares, decimal.Mul(x, x))
+		s.squares = decimal.Add(s.squares, decimal.MulExactly(x, x))
 	}
 	return nil
 }
@@ -96,7 +96,7 @@ func (s *exactSum) Result() (value, error) {
 func (s *exactSum) spread(lost int64, root bool) (value, error) {
 	n := decimal.FromInt(s.count)
 	total := s.total()
-	excess := decimal.Sub(decimal.Mul(n, s.squares), decimal.Mul(total, total))
+	excess := decimal.Sub(decimal.MulExactly(n, s.squares), decimal.MulExactly(total, total))
 	switch {
 	case s.count <= lost:
 		return null, nil

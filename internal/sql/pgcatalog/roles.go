@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
@@ -116,8 +117,16 @@ func privilegesIn(set catalog.Privileges) []access.Privilege {
 
 // aclItem spells what one role holds. The grantor is always the owner, as it is in PostgreSQL when a superuser grants.
 func (s scope) aclItem(grantee catalog.ID, letters string, owner catalog.ID) string {
-	name := choose(grantee == catalog.Everybody, "", catalog.Quote(s.roleName(grantee)))
-	return name + "=" + letters + "/" + catalog.Quote(s.roleName(owner))
+	name := choose(grantee == catalog.Everybody || grantee == 0, "", s.aclName(grantee))
+	return name + "=" + letters + "/" + s.aclName(owner)
+}
+
+// aclName spells a role in an aclitem, and one that is not there by its number.
+func (s scope) aclName(id catalog.ID) string {
+	if role := catalog.Get[*catalog.Role](s.Snapshot, id); role != nil {
+		return catalog.Quote(role.Name)
+	}
+	return itoa(id)
 }
 
 // aclOf lists what every role holds, the owner first.
@@ -189,20 +198,28 @@ func tableGrants(s scope, withPublic bool, add func(fields)) {
 }
 
 // aclDefault is what a NULL ACL stands for, on a kind of object with some owner.
-func aclDefault(s scope, a args) any {
-	kind := a[0].Str()
+func aclDefault(s scope, a args) (any, error) {
+	rights, ok := initialRights[a[0].Str()]
+	if !ok {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "unrecognized objtype abbreviation: %s", a[0].Str())
+	}
 	owner := a.oid(1)
-	forOwner := map[string]string{"r": "arwdDxt", "s": "rwU", "n": "UC", "d": "CTc", "t": "C", "f": "X", "T": "U"}[kind]
 	items := []string{}
-	if kind == "f" {
-		items = append(items, s.aclItem(catalog.Everybody, "X", owner))
+	if rights.everybody != "" {
+		items = append(items, s.aclItem(catalog.Everybody, rights.everybody, owner))
 	}
-	if forOwner != "" {
-		items = append(items, s.aclItem(owner, forOwner, owner))
+	if rights.owner != "" {
+		items = append(items, s.aclItem(owner, rights.owner, owner))
 	}
-	return items
+	return items, nil
+}
+
+// initialRights has what PostgreSQL grants on a new object, by the letter of its kind.
+var initialRights = map[string]struct{ everybody, owner string }{
+	"c": {}, "r": {"", "arwdDxt"}, "s": {"", "rwU"}, "d": {"Tc", "CTc"}, "f": {"X", "X"}, "l": {"U", "U"}, "L": {"", "rw"},
+	"n": {"", "UC"}, "p": {"", "sA"}, "t": {"", "C"}, "F": {"", "U"}, "S": {"", "U"}, "T": {"U", "U"},
 }
 
 func init() {
-	lookup("acldefault", types.ACLItem.Array(), aclDefault, "char oid")
+	define("acldefault", types.ACLItem.Array(), aclDefault, "char oid")
 }

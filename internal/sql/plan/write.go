@@ -289,7 +289,12 @@ func (b *builder) insertValues(
 			b.fail(nowhere, sqlerr.SyntaxError, "VALUES lists must all be the same length")
 		}
 		for j, item := range items {
-			values.Rows[i] = append(values.Rows[i], s.value(item, table, table.Columns[ordinals[j]], override))
+			c := table.Columns[ordinals[j]]
+			if item.GetSetToDefault() != nil && c.Identity != 0 && override == pg.OverridingKind_OVERRIDING_USER_VALUE {
+				values.Rows[i] = append(values.Rows[i], constant(c.Type, types.Null)) // fillDefaults draws its value
+			} else {
+				values.Rows[i] = append(values.Rows[i], s.value(item, table, c, override))
+			}
 		}
 	}
 	given := values.Rows[0]

@@ -278,12 +278,21 @@ func Sub(a, b *Number) *Number { return Add(a, Neg(b)) }
 
 // Mul returns a*b, which may need to be Checked.
 func Mul(a, b *Number) *Number {
+	product := MulExactly(a, b)
+	if !IsFinite(product) {
+		return product
+	}
+	return Round(product, min(Scale(product), MaxScale))
+}
+
+// MulExactly is Mul for a step on the way to a result. It may give more digits than a value can have.
+func MulExactly(a, b *Number) *Number {
 	if !IsFinite(a) || !IsFinite(b) {
 		return viaFloat(a, b, func(x, y float64) float64 { return x * y })
 	}
 	product := &Number{Negative: a.Negative != b.Negative, Exponent: a.Exponent + b.Exponent}
 	product.Coeff.Mul(&a.Coeff, &b.Coeff)
-	return Round(Normalize(product), min(Scale(product), MaxScale))
+	return Normalize(product)
 }
 
 // Div returns a/b with at least 16 significant digits, and no fewer after the point than either has.

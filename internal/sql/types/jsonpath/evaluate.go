@@ -3,6 +3,7 @@ package jsonpath
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -51,6 +52,11 @@ func (p *Path) Exists(in *Input) (bool, error) {
 var errFound = errors.New("an item has been found")
 
 func (e evaluator) exists(n *node) (found bool, err error) {
+	if n.kind == sign && !e.strict { // as in PostgreSQL, it then passes over what is not a number
+		items, err := e.collect(n.args[0], true)
+		isNumber := func(item string) bool { return jsontext.KindOf(item) == jsontext.Number }
+		return err == nil && slices.ContainsFunc(items, isNumber), err
+	}
 	err = e.each(n, func(string) error {
 		found = true
 		if e.strict { // a later item may still be an error
