@@ -92,6 +92,7 @@ func columnsOf(fields []types.Field) []*Column {
 	for i, f := range fields {
 		columns[i] = &Column{ID: row.Column(i + 1), Name: f.Name}
 		columns[i].SetType(f.Type)
+		columns[i].Collation = f.Collation
 	}
 	return columns
 }

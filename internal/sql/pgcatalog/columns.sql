@@ -1,10 +1,12 @@
 -- Prints columns.txt when PostgreSQL 15 runs it: psql -XAtf columns.sql
 -- Users' views store these OIDs, so they must never change. Those of PostgreSQL's views vary by build, so we make our own.
-SELECT '# Schema, name, OID, and columns with their types; "!" means NOT NULL. Made by columns.sql.';
+SELECT '# Schema, name, OID, and columns with their types; "/C" is a collation, and "!" means NOT NULL. Made by columns.sql.';
 SELECT concat_ws(' ', c.relnamespace::regnamespace, c.relname,
          CASE WHEN c.oid < 10000 THEN c.oid::int8 ELSE 10000 + abs(hashtext(c.relname)) % 2999 END,
          string_agg(a.attname || ':' ||
            CASE WHEN t.typname IN ('anyarray', 'inet', 'pg_lsn') THEN 'text' ELSE coalesce(b.typname, t.typname) END ||
+           CASE WHEN a.attcollation = 950 AND coalesce(b.typname, t.typname) IN ('text', '_text', 'varchar')
+                THEN '/C' ELSE '' END ||
            CASE WHEN a.attnotnull THEN '!' ELSE '' END, ' ' ORDER BY a.attnum))
 FROM pg_class c
 JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0

@@ -116,8 +116,12 @@ func newTable(columns []string, source source) *table {
 	t := &table{source: source, ordinal: map[string]int{}}
 	for i, column := range columns {
 		column, notNull := strings.CutSuffix(column, "!")
+		column, underC := strings.CutSuffix(column, "/C")
 		name, typeName, _ := strings.Cut(column, ":")
 		field := types.Field{Name: name, Type: types.ByName(typeName)}
+		if underC {
+			field.Collation = types.CCollation
+		}
 		blank := types.Null
 		if notNull {
 			blank = zeros[field.Type.Kind]

@@ -107,11 +107,48 @@ func domainCollation(in catalog.Scope, oid types.OID) types.Collation {
 }
 
 // castCollation returns the collation that a cast forces on a value. One to the value's own domain changes nothing.
-func castCollation(in catalog.Scope, value *expr, to types.OID) types.Collation {
-	if value.Domain != 0 && value.Domain == in.IfDomain(to) {
+func (b *builder) castCollation(value *expr, to types.OID) types.Collation {
+	domain := b.Scope.IfDomain(to)
+	if value.Domain != 0 && value.Domain == domain {
 		return collationOf(value)
 	}
-	return domainCollation(in, to)
+	forced := domainCollation(b.Scope, to)
+	isDoubtful := b.mayHaveLost(value, domain) && b.arrayed[domain] < forced && collationOf(value).Implicit() < forced
+	b.refuse(isDoubtful, "a cast to a domain, beside an array of its values that have another collation,")
+	return forced
+}
+
+// beforeCollating returns a ROW(...) that is taken apart where it stands. PostgreSQL fixes the types of its fields
+// before it derives collations, so a field that is computed has none. Where PostgreSQL then needs one it fails, and we
+// take the default.
+func (s site) beforeCollating(record *expr, row *pg.RowExpr) *expr {
+	fields := slices.Clone(record.Type.Fields)
+	i := 0
+	for _, arg := range row.Args {
+		if ref := arg.GetColumnRef(); isStar(ref) {
+			i += len(s.star(ref))
+			continue
+		}
+		if fields[i].Collation == types.CCollation && !s.hasOwnCollation(arg) {
+			fields[i].Collation = types.DefaultCollation
+		}
+		i++
+	}
+	return &expr{Op: exec.List, Type: types.NewRecord(fields), Args: record.Args}
+}
+
+// hasOwnCollation reports whether PostgreSQL knows an expression's collation as soon as it has read it.
+func (b *builder) hasOwnCollation(n *pg.Node) bool {
+	switch n := n.Node.(type) {
+	case *pg.Node_ColumnRef, *pg.Node_ParamRef, *pg.Node_CollateClause, *pg.Node_SubLink, *pg.Node_AConst:
+		return true
+	case *pg.Node_AIndirection:
+		parts := n.AIndirection.Indirection
+		return parts[len(parts)-1].GetAIndices() == nil
+	case *pg.Node_TypeCast:
+		return n.TypeCast.Arg.GetCollateClause() != nil || b.idleCasts[n.TypeCast] && b.hasOwnCollation(n.TypeCast.Arg)
+	}
+	return false
 }
 
 // onceRefused are the functions that older versions refused in a routine, for the letters that would have differed, if

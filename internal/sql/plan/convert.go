@@ -215,8 +215,11 @@ func typesOf(exprs []*expr) []*types.Type {
 
 func (s site) typeCast(n *pg.TypeCast) *expr {
 	t, oid := s.namedType(n.TypeName)
-	value := s.castTo(n.Arg, t, n.Location)
-	collation := castCollation(s.Scope, value, oid)
+	value, operand := s.castTo(n.Arg, t, n.Location)
+	if operand != nil && t.Collation() != types.NoCollation && operand.Domain == s.Scope.IfDomain(oid) {
+		s.idleCasts[n] = operand.Type == types.Unknown && t.Mod < 0 || operand.Type.Is(t) && (t.Mod < 0 || t.Mod == operand.Type.Mod)
+	}
+	collation := s.castCollation(value, oid)
 	if clause := n.Arg.GetCollateClause(); clause != nil && collation != types.NoCollation { // which applies after the cast
 		collation = NamedCollation(clause)
 	}

@@ -278,7 +278,8 @@ func (s site) array(n *pg.A_ArrayExpr, t *types.Type) *expr {
 	for _, element := range n.Elements {
 		s.refuse(element.GetAArrayExpr() != nil, "a multidimensional array")
 		if t != nil && t.Elem.Fields != nil {
-			elements = append(elements, s.castTo(element, t.Elem, n.Location))
+			row, _ := s.castTo(element, t.Elem, n.Location)
+			elements = append(elements, row)
 		} else {
 			elements = append(elements, s.expr(element))
 		}
@@ -296,7 +297,12 @@ func (s site) array(n *pg.A_ArrayExpr, t *types.Type) *expr {
 		s.fail(n.Location, sqlerr.IndeterminateDatatype, "cannot determine type of empty array")
 	}
 	elements, t = s.unify("ARRAY", elements...)
-	return s.fold(&expr{Op: exec.List, Type: s.arrayOf(t), Args: elements})
+	array := s.fold(&expr{Op: exec.List, Type: s.arrayOf(t), Args: elements})
+	if domain := commonDomain(elements...); domain != 0 {
+		s.noteArrayOf(elements...)
+		s.elementDomains[array] = domain
+	}
+	return array
 }
 
 func (b *builder) arrayOf(t *types.Type) *types.Type {
@@ -381,7 +387,9 @@ func (s site) subscript(e *expr, indices *pg.A_Indices) *expr {
 	if indices.IsSlice {
 		return &expr{Op: exec.Slice, Type: s.arrayOf(e.Type.Elem), Args: []*expr{e, index(indices.Lidx, math.MinInt32), index(indices.Uidx, math.MaxInt32)}}
 	}
-	return &expr{Op: exec.Element, Type: e.Type.Elem, Args: []*expr{e, index(indices.Uidx, 0)}}
+	element := &expr{Op: exec.Element, Type: e.Type.Elem, Args: []*expr{e, index(indices.Uidx, 0)}}
+	element.Domain = s.elementDomains[e]
+	return element
 }
 
 // member binds a subscript of jsonb. Unlike the operator ->, it lets the document decide whether the subscript is a

@@ -69,6 +69,9 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	s.refuse(name == "timezone" && len(args) == 2 && args[1].Type.Is(types.Time), "time with time zone")
 	f, err := resolve(name, typesOf(args))
 	s.check(n.Location, err)
+	if f.Result.Elem != nil {
+		s.noteArrayOf(args...)
+	}
 	if f.WithinGroup && !n.AggWithinGroup {
 		s.fail(n.Location, sqlerr.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", name)
 	}
@@ -140,7 +143,7 @@ func (s site) userCastCall(n *pg.FuncCall, routines []*catalog.Routine, args []*
 		return nil
 	}
 	s.spellName(&n.Funcname, oid, typeNamed(oid))
-	return collated(s.declaredAs(s.constrained(s.explicit(args[0], to, n.Location), oid), oid), castCollation(s.Scope, args[0], oid))
+	return collated(s.declaredAs(s.constrained(s.explicit(args[0], to, n.Location), oid), oid), s.castCollation(args[0], oid))
 }
 
 func (s site) plainCall(n *pg.FuncCall, call *expr, inFrom bool) *expr {

@@ -381,6 +381,7 @@ func (s site) subLink(n *pg.SubLink) *expr {
 	e := &expr{Op: exec.Query, Sub: sub, Type: q.outputs[0].typ, Domain: q.outputs[0].domain}
 	e.Collation = q.outputs[0].collation.Implicit()
 	if n.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
+		s.noteArrayOf(e)
 		sub.Kind, e.Type = exec.AllRows, s.arrayOf(e.Type)
 		e.Domain = 0
 	} else {

@@ -99,6 +99,10 @@ type builder struct {
 	columnsFound    *[]string     // for ViewShape
 	enumsSpelled    *[]catalog.ID // for Define
 
+	idleCasts      map[*pg.TypeCast]bool          // casts of text that PostgreSQL drops, as they change nothing
+	arrayed        map[catalog.ID]types.Collation // see noteArrayOf
+	elementDomains map[*expr]catalog.ID           // of each ARRAY[...] whose elements have one
+
 	// See limits.go.
 	share            budget.Share // covers plan.Bytes while the plan is being built
 	nesting, deepest int          // the depth of recursion, and the most that it has been
@@ -126,6 +130,9 @@ func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
 	// Slot 0 stands for none, and cache 0 is the plan's input.
 	b := &builder{Options: o, plan: &exec.Plan{Slots: 1, Caches: 1, CatalogReads: reads}, finished: map[*exec.Subquery]bool{}}
 	b.subqueryNames = subqueryNames{}
+	b.idleCasts = map[*pg.TypeCast]bool{}
+	b.arrayed = map[catalog.ID]types.Collation{}
+	b.elementDomains = map[*expr]catalog.ID{}
 	b.env = &types.Env{Names: o.Scope}
 	if session := o.Scope.Env; session != nil {
 		b.env.Context = session.Context

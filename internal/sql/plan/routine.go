@@ -128,9 +128,11 @@ func (s site) exactFit(candidates []*builtin.Func, args []*expr) *builtin.Func {
 		for i, arg := range args {
 			fits = fits && arg.Domain == f.Domains[i] && arg.Type.Is(f.Args[i])
 			mayBeOfDomain := arg.Op == exec.Param && s.Domains == nil && f.Domains[i] != 0 && arg.Type.Is(f.Args[i])
-			s.refuse(mayBeOfDomain && slices.ContainsFunc(candidates, func(other *builtin.Func) bool {
-				return other != f && slices.Equal(other.Args, f.Args)
-			}), "passing a parameter to a function that is overloaded on a domain")
+			isTwin := func(other *builtin.Func) bool { return other != f && slices.Equal(other.Args, f.Args) }
+			s.refuse(mayBeOfDomain && slices.ContainsFunc(candidates, isTwin),
+				"passing a parameter to a function that is overloaded on a domain")
+			s.refuse(s.mayHaveLost(arg, f.Domains[i]) && arg.Type.Is(f.Args[i]) && slices.ContainsFunc(candidates, isTwin),
+				"a function that is overloaded on a domain, beside an array of that domain's values,")
 		}
 		if fits {
 			return f

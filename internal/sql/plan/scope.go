@@ -359,7 +359,11 @@ func (s site) recordToTakeApart(n *pg.Node) *expr {
 	if r := s.namedRelation(n); r != nil && r.fields != nil {
 		return wholeRow(r.columns)
 	}
-	return s.expr(n)
+	e := s.expr(n)
+	if row := n.GetRowExpr(); row != nil {
+		return s.beforeCollating(e, row)
+	}
+	return e
 }
 
 func wholeRow(columns []*column) *expr {

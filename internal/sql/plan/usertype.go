@@ -133,6 +133,29 @@ func commonDomain(branches ...*expr) catalog.ID {
 	return branches[0].Domain
 }
 
+// An array here does not know the domain of its elements. PostgreSQL's does, which matters to a cast that would change
+// an element's collation, and to a function that is overloaded on the domain. So a statement notes the domains that it
+// puts in arrays, and refuses those two uses of a value that may have come out of one.
+
+// noteArrayOf notes that an array is made of some values. It keeps the lowest collation that those of a domain have.
+func (b *builder) noteArrayOf(elements ...*expr) {
+	for _, e := range elements {
+		if e.Domain == 0 || e.Type.Elem != nil {
+			continue
+		}
+		collation := collationOf(e).Implicit()
+		if lowest, ok := b.arrayed[e.Domain]; !ok || collation < lowest {
+			b.arrayed[e.Domain] = collation
+		}
+	}
+}
+
+// mayHaveLost reports whether PostgreSQL may have a value be of a domain, though we have it be of none.
+func (b *builder) mayHaveLost(e *expr, domain catalog.ID) bool {
+	_, arrayed := b.arrayed[domain]
+	return arrayed && e.Domain == 0 && e.Op != exec.Const && e.Op != exec.Param && e.Op != exec.Convert
+}
+
 // InDomain plans a query that fails if a value is outside a domain: the one with an OID, or that of a field.
 func InDomain(in catalog.Scope, oid types.OID, t *types.Type, v types.Value) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
@@ -207,16 +230,18 @@ func (b *builder) asRow(items []*expr, to *types.Type, context types.Coercion, l
 	return row
 }
 
-// castTo binds an expression that is cast to a type, which then says what ROW(...) and ARRAY[...] hold.
-func (s site) castTo(n *pg.Node, t *types.Type, location int32) *expr {
+// castTo binds an expression that is cast to a type, which then says what ROW(...) and ARRAY[...] hold. For any other
+// expression, it also returns what it was before the cast.
+func (s site) castTo(n *pg.Node, t *types.Type, location int32) (value, operand *expr) {
 	if array := n.GetAArrayExpr(); array != nil && t.Elem != nil {
-		return s.array(array, t)
+		return s.array(array, t), nil
 	} else if row := n.GetRowExpr(); row != nil && t.Fields != nil {
-		return s.asRow(s.rowItems(row), t, types.Explicit, location)
+		return s.asRow(s.rowItems(row), t, types.Explicit, location), nil
 	} else if c := n.GetAConst(); c != nil {
 		location = c.Location
 	}
-	return s.asType(s.expr(n), t, types.Explicit, location)
+	operand = s.expr(n)
+	return s.asType(operand, t, types.Explicit, location), operand
 }
 
 func sameShape(a, b *types.Type) bool {
