@@ -22,7 +22,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (open)
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
-- [Some rare forms give another result than PostgreSQL's](new-rare-forms-differ.md) (partly fixed)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
 
@@ -255,6 +254,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)
 - [Full nodes that had rebooted did not count for a range that split off while they were full](new-full-nodes-stay-in-doubt.md)
 - [Under ulimit, the gaps in the heap killed a node that was sized as the manual says](new-gaps-in-the-heap-pass-ulimit.md)
+- [Some rare forms gave another result than PostgreSQL's](new-rare-forms-differ.md)
 - [Under `ulimit -v`, four ordinary INSERTs killed a node](new-reserved-addresses-pass-ulimit.md)
 - [One query could fill a node with compiled regular expressions](new-cached-patterns-fill-a-node.md)
 - [Four small gaps in the fixes of X9, X10, S12 and P3](new-gaps-in-x9-x10-s12-p3.md)

@@ -18,6 +18,18 @@ These differ, and are left as they are:
 
 - PostgreSQL is the one that is wrong. It overflows when a time meets an interval of 292,000 years, drops the sign `MI`
   from a long `real`, and casts a `"char"` beyond ASCII to invalid text.
-- [Some rare forms](../new-rare-forms-differ.md) gave another result, or were read though malformed. Most are mended.
+- [Some rare forms](../new-rare-forms-differ.md) gave another result, or were read though malformed. They are mended.
 - Some rare input is refused: an LSN of all ones, `exp` and `power` with results of thousands of digits, base64 that
   goes on after its padding, and a negative subscript in an array of `jsonb` that the assignment itself makes.
+
+## After those forms were mended
+
+Each part was compared again on random input, with an engine in the same process. These scripts are not kept either.
+
+| What | Statements in the last run | What still differs |
+| --- | --- | --- |
+| `to_char` of dates and intervals, and `to_timestamp`, with stray prefixes, suffixes and quotes | 28,000 | Only refusals with `0A000`, and the codes of some errors |
+| `to_char` and `to_number` of numbers | 31,000 | Only refusals with `0A000` |
+| Regular expressions that ignore case, over letters with odd cases, under both collations | 12,000 | No result. Two patterns in earlier runs were accepted, though PostgreSQL refuses them |
+| Dates and times made of tokens in any order | 22,700 | No result. The codes of errors, refusals of garbled zones, and `MSK` before the date, which PostgreSQL refuses |
+| Thirteen classes, `lower` and `upper`, for every code point up to U+320C8 | 15 | What Unicode 15 added or changed, since that PostgreSQL's C library has Unicode 14 |
