@@ -30,7 +30,8 @@ func nested(n int, selected string) string {
 func TestHostileStatementsAreRefused(t *testing.T) {
 	const large = " FROM (SELECT repeat('x', 4000000 + g) a FROM generate_series(1, 1) g OFFSET 0) t"
 	c, _ := open(t, "CREATE TABLE wide ("+listOf(20, "c# text", ", ")+")", "CREATE VIEW v0 AS SELECT",
-		"CREATE TABLE docs (id int PRIMARY KEY, n int NOT NULL, body text)")
+		"CREATE TABLE docs (id int PRIMARY KEY, n int NOT NULL, body text)", "CREATE TABLE parts (j jsonb)")
+	thousand := " FROM (SELECT " + listOf(1000, "# c#", ",") + ") t"
 	for i := range 12 {
 		c.must(fmt.Sprintf("CREATE VIEW v%d AS SELECT FROM v%d a, v%[2]d b LIMIT 0", i+1, i))
 	}
@@ -67,6 +68,20 @@ func TestHostileStatementsAreRefused(t *testing.T) {
 			"SELECT FROM generate_series(1, 1) g GROUP BY ROLLUP (" + listOf(400, "g + #", ", ") + ")"},
 		{"a type that doubles", "54001", "SELECT FROM " + nested(16, "ROW(a, a) a")},
 		{"quotes that double", "53200", "SELECT a FROM " + nested(28, "ROW(a) a")},
+		{"stars in a ROW", "54011", "SELECT ROW(" + listOf(1000, "t.*", ",") + ")" + thousand},
+		{"stars in a select list", "54011", "SELECT " + listOf(1000, "*", ",") + ", nothing" + thousand},
+		{"stars in VALUES", "53200", "SELECT (VALUES (" + listOf(1000, "t.*", ",") + "))" + thousand},
+		{"whole rows", "53200", "SELECT coalesce(" + listOf(1000, "t", ",") + ") IS NULL" + thousand},
+		{"tests of each field", "53200",
+			"SELECT coalesce(" + listOf(1000, "t IS NULL", ",") + ") FROM (SELECT t" + thousand + ") u"},
+		{"a row for each item", "53200", "SELECT ROW(t.*) IN (" + listOf(1000, "NULL", ",") + ")" + thousand},
+		{"rows compared inside rows", "54001", "SELECT " + strings.Repeat("(t.*, ", 20) + "true" +
+			strings.Repeat(") = (t.*, true)", 20) + thousand},
+		{"subscripts", "54001", "SELECT ('1'::jsonb)" + strings.Repeat("[0]", 11_000)},
+		{"subscripts that are set", "54001", "UPDATE parts SET j" + strings.Repeat("[0]", 11_000) + " = '1'"},
+		{"parts that are set", "54001", "UPDATE parts SET " + listOf(1100, "j"+strings.Repeat("[0]", 10)+" = '1'", ",")},
+		{"a chain of windows", "54001",
+			"SELECT count(*) OVER w11000 WINDOW w0 AS (), " + chainOfWindows(11_000)},
 		{"a join of many", "54001", "SELECT FROM " + listOf(1001, "(SELECT LIMIT 0) t#", ", ")},
 	} {
 		name := attack.name
@@ -78,6 +93,24 @@ func TestHostileStatementsAreRefused(t *testing.T) {
 			t.Fatalf("%s: %d bytes were not given back", name, used)
 		}
 	}
+}
+
+func chainOfWindows(n int) string {
+	windows := make([]string, n)
+	for i := range windows {
+		windows[i] = fmt.Sprintf("w%d AS (w%d)", i+1, i)
+	}
+	return strings.Join(windows, ", ")
+}
+
+func TestAValueDoesNotDoubleWithEachPartThatIsSet(t *testing.T) {
+	c, _ := open(t, "CREATE TYPE pair AS (x int, y int)", "CREATE TYPE box AS (n int, m int, pairs pair[])",
+		"CREATE TABLE t (id int PRIMARY KEY, j jsonb, pairs pair[], b box)", "INSERT INTO t VALUES (1)",
+		"SET statement_timeout = '30s'")
+	c.must("UPDATE t SET " + listOf(60, "j['a']['k#'] = '#', pairs[#].x = #, b.pairs[#].y = #, b.n = #", ", "))
+	c.must("INSERT INTO t (id, " + listOf(60, "pairs[#].y", ", ") + ") VALUES (2, " + listOf(60, "#", ", ") + ")")
+	c.expect("SELECT j['a']['k1']::int + j['a']['k60']::int + (b).n FROM t WHERE id = 1", "121; SELECT 1")
+	c.expect("SELECT sum(x) + sum(y) FROM t, unnest(pairs || (b).pairs)", "5490; SELECT 1")
 }
 
 func TestAConditionDoesNotDoubleAsItIsPushedDown(t *testing.T) {

@@ -245,6 +245,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [The space of a few large rows never came back](new-few-large-rows-not-collected.md)
 - [A restore that was killed after its last step could not tell that it had finished](new-finished-restore-looks-failed.md)
 - [A node whose links kept breaking for a moment kept its leases](new-flapping-node-keeps-its-leases.md)
+- [Some short lists made plans that were huge, deep or endless](new-flat-lists-made-huge-plans.md)
 - [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)
 - [FOR UPDATE did not wait for FOR SHARE](new-for-share-took-no-lock.md)
 - [A writer that locked a row could commit a lower id behind one that shared it](new-locker-committed-behind-a-sharer.md)

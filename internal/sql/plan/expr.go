@@ -312,13 +312,20 @@ func (b *builder) arrayOf(t *types.Type) *types.Type {
 }
 
 func (s site) rowItems(n *pg.RowExpr) (items []*expr) {
+	defer s.ascendTo(s.nesting)
 	for _, arg := range n.Args {
+		before := len(items)
 		if ref := arg.GetColumnRef(); isStar(ref) {
 			s.noteColumns(s.star(ref)...)
+			s.spend(len(s.star(ref)) * exprBytes)
 			items = append(items, wholeRow(s.star(ref)).Args...)
 		} else {
 			items = append(items, s.expr(arg))
 		}
+		if len(items) > maxEntries {
+			s.fail(n.Location, sqlerr.TooManyColumns, "ROW expressions can have at most %d entries", maxEntries)
+		}
+		s.descendBy(len(items) - before) // see compareRows
 	}
 	return items
 }
@@ -345,6 +352,8 @@ func fieldOf(record *expr, i int) *expr {
 
 // indirection binds subscripts and field names.
 func (s site) indirection(arg *pg.Node, parts []*pg.Node) *expr {
+	defer s.ascendTo(s.nesting)
+	s.descendBy(len(parts))
 	e := s.recordToTakeApart(arg)
 	afterArray := false
 	for _, part := range parts {

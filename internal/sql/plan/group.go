@@ -334,6 +334,8 @@ func (s site) namedWindow(def *pg.WindowDef, defs []*pg.Node) *pg.WindowDef {
 			s.fail(def.Location, sqlerr.UndefinedObject, "window %q does not exist", name)
 		}
 		named := defs[i].GetWindowDef()
+		s.descend(0)
+		defer s.ascend()
 		return s.namedWindow(&pg.WindowDef{Refname: named.Refname, PartitionClause: named.PartitionClause, OrderClause: named.OrderClause,
 			FrameOptions: named.FrameOptions, StartOffset: named.StartOffset, EndOffset: named.EndOffset, Location: named.Location}, defs[:i])
 	}

@@ -26,6 +26,8 @@ const (
 	maxJoined = 1000
 	// maxFields bounds the fields of a row's type, with those of rows inside it. ROW(a, a) doubles them at each level.
 	maxFields = 1 << 14
+	// maxEntries is PostgreSQL's bound on a select list or a ROW.
+	maxEntries = 1664
 	// maxAdded bounds how much an expression may grow when it is moved below the one that computes its columns.
 	// a + a over a + a over ... would double at each level.
 	maxAdded = 256
@@ -56,6 +58,15 @@ func (b *builder) descend(bytes int) {
 
 func (b *builder) ascend() { b.nesting-- }
 
+// descendBy is descend for a list that is flat in the text, but in which each item adds a level to the plan, as a
+// subscript does. The caller ends it with ascendTo.
+func (b *builder) descendBy(levels int) {
+	b.nesting += levels - 1
+	b.descend(0)
+}
+
+func (b *builder) ascendTo(nesting int) { b.nesting = nesting }
+
 // descendIntoRelation is descend for a query or an item of FROM. When the plan runs, their operators call each other
 // whether or not they were nested in the text.
 func (b *builder) descendIntoRelation() {
@@ -76,6 +87,9 @@ func (s site) expr(n *pg.Node) *expr {
 	s.ascend()
 	if e.Type != nil && countFields(e.Type, maxFields) > maxFields {
 		s.tooComplex("A row may have %d fields, with those of the rows inside it.", maxFields)
+	}
+	if e.Type != nil && n.GetRowExpr() == nil { // one name can stand for a row, to be put together or taken apart
+		s.spend(len(e.Type.Fields) * exprBytes)
 	}
 	return e
 }

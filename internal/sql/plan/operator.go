@@ -288,6 +288,7 @@ func (s site) in(n *pg.A_Expr) *expr {
 				if right, isRow := s.operand(item); isRow {
 					choices = append(choices, s.compareRows("=", left, right, n.Location))
 				} else {
+					s.spend(len(left) * exprBytes)
 					choices = append(choices, s.operator("=", s.record(slices.Clone(left)), right[0], n.Location))
 				}
 			}

@@ -212,6 +212,8 @@ func (s site) spelledOut(list []*pg.Node) []*pg.Node {
 	for i, n := range slices.Backward(list) {
 		if ref := n.GetColumnRef(); isStar(ref) && len(ref.Fields) > 1 {
 			var columns []*pg.Node
+			const nodeBytes = 400 // of the syntax of a column's name
+			s.spend(len(s.star(ref)) * nodeBytes)
 			for _, c := range s.star(ref) {
 				columns = append(columns, pg.MakeColumnRefNode(append(slices.Clip(ref.Fields[:len(ref.Fields)-1]), pg.MakeStrNode(c.name)), ref.Location))
 			}

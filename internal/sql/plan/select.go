@@ -266,14 +266,14 @@ func (s *selection) targetList(list []*pg.Node) {
 			}
 			s.targets = append(s.targets, t)
 		}
+		if len(s.targets) > maxEntries {
+			s.fail(nowhere, sqlerr.TooManyColumns, "target lists can have at most %d entries", maxEntries)
+		}
 	}
 	for _, t := range s.targets {
 		t.collation = collationOf(t.expr)
 	}
 	s.shown = len(s.targets)
-	if s.shown > 1664 {
-		s.fail(nowhere, sqlerr.TooManyColumns, "target lists can have at most 1664 entries")
-	}
 }
 
 // project gives slots to the targets that have none yet. A column of the input keeps its own, but only once:

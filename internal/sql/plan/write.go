@@ -113,7 +113,9 @@ func (s site) value(n *pg.Node, table *catalog.Table, c *catalog.Column, overrid
 	location := int32(nowhere)
 	if parts := n.GetList(); parts != nil { // see withWholeColumns
 		whole := constant(c.Type, types.Null)
+		defer s.ascendTo(s.nesting)
 		for _, part := range parts.Items {
+			s.descendBy(len(part.GetResTarget().Indirection))
 			whole = s.setPart(whole, part.GetResTarget().Indirection, part.GetResTarget().Val, c.Name)
 		}
 		return s.assigned(whole, c, override, location)
@@ -411,10 +413,12 @@ func (s site) assignments(list []*pg.Node, table *catalog.Table, old []slot) []*
 	var record *expr // of the subquery that several columns are being set from
 	var fields []int // the positions of those columns, so far
 	var held *expr   // what stands for record in their values
+	defer s.ascendTo(s.nesting)
 	for _, n := range list {
 		res := n.GetResTarget()
 		i := s.ordinal(table, res)
 		if res.Indirection != nil {
+			s.descendBy(len(res.Indirection))
 			c := table.Columns[i]
 			whole := cmp.Or(set[i], slotExpr(old[i], c.Type))
 			set[i] = s.assigned(s.setPart(whole, res.Indirection, res.Val, c.Name), c, 0, nowhere)
@@ -463,9 +467,21 @@ func expandsRecord(n *pg.Node) bool {
 
 // setPart binds SET column[i].field = value, as the whole of a value with one part replaced.
 func (s site) setPart(whole *expr, path []*pg.Node, value *pg.Node, column string) *expr {
+	set := func(whole *expr) *expr { return s.replacePart(whole, path, value, column) }
+	// The whole has the earlier assignments in it. If each assignment mentioned it twice, forty would never end.
+	repeated := len(path) > 1
+	if whole.Type.Elem == nil && whole.Type.Fields != nil {
+		repeated = whole.Op != exec.List
+	}
+	if len(path) > 0 && (repeated || volatile(whole)) {
+		return s.reuse(whole, set)
+	}
+	return set(whole)
+}
+
+// replacePart is setPart for a whole that it may mention as often as it needs.
+func (s site) replacePart(whole *expr, path []*pg.Node, value *pg.Node, column string) *expr {
 	switch {
-	case len(path) > 0 && volatile(whole): // it has the earlier assignments, and may be mentioned several times
-		return s.reuse(whole, func(whole *expr) *expr { return s.setPart(whole, path, value, column) })
 	case len(path) == 0:
 		s.refuse(value.GetSetToDefault() != nil, "setting a part of a column to DEFAULT")
 		return s.assign(s.expr(value), whole.Type, column, nowhere)
@@ -505,7 +521,9 @@ func (s site) setMember(document *expr, isWhole bool, path []*pg.Node, value *ex
 	key = s.explicit(key, types.Text, nowhere)
 	return s.reuse(key, func(key *expr) *expr {
 		if len(path) > 1 {
-			value = s.setMember(s.member(document, key), false, path[1:], value)
+			value = s.reuse(s.member(document, key), func(inner *expr) *expr {
+				return s.setMember(inner, false, path[1:], value)
+			})
 		}
 		return s.builtinCall("jsonb_set_member", document, key, value)
 	})
