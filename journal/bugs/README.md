@@ -246,6 +246,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A restore that was killed after its last step could not tell that it had finished](new-finished-restore-looks-failed.md)
 - [A node whose links kept breaking for a moment kept its leases](new-flapping-node-keeps-its-leases.md)
 - [Some short lists made plans that were huge, deep or endless](new-flat-lists-made-huge-plans.md)
+- [Two kinds of function made huge results before they counted them](new-results-that-dwarf-their-arguments.md)
 - [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)
 - [FOR UPDATE did not wait for FOR SHARE](new-for-share-took-no-lock.md)
 - [A writer that locked a row could commit a lower id behind one that shared it](new-locker-committed-behind-a-sharer.md)

@@ -90,6 +90,8 @@ func fromJSON(env *env, t *types.Type, base value, s string) (value, error) {
 		for _, element := range jsontext.Elements(s) {
 			if jsontext.KindOf(element) == jsontext.Array {
 				return null, types.ErrDimensions()
+			} else if err := env.Interrupted(); err != nil {
+				return null, err
 			}
 			v, err := fromJSON(env, t.Elem, null, element)
 			elements = append(elements, v)
@@ -99,5 +101,9 @@ func fromJSON(env *env, t *types.Type, base value, s string) (value, error) {
 		}
 		return types.NewList(elements), nil
 	}
-	return t.Parse(env, s)
+	v, err := t.Parse(env, s)
+	if err != nil {
+		return null, err
+	}
+	return v, env.Reserve(v.Size() - null.Size() - len(s)) // padding or an exponent can make it far longer than its text
 }

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"io"
 	"regexp"
 	"strconv"
 	"strings"
@@ -13,10 +14,12 @@ import (
 	"regionfast/internal/sql/types"
 )
 
+// normalGrowth is the most by which a normal form can be longer, in UTF-8.
+const normalGrowth = 11
+
 func init() {
-	const growth = 11 // the most by which a normal form can be longer, in UTF-8
 	nfc := types.NewString("NFC")
-	needed := func(a []value) int { return growth * len(a[0].Str()) }
+	needed := func(a []value) int { return normalGrowth * len(a[0].Str()) }
 	try2("normalize", text, text, text, normalize).needs(needed).withDefaults(nfc)
 	try2("is_normalized", text, text, boolean, func(s, form string) (bool, error) {
 		normal, err := normalize(s, form)
@@ -32,6 +35,12 @@ func normalize(s, formName string) (string, error) {
 	form, ok := normalForms[strings.ToUpper(formName)]
 	if !ok {
 		return "", invalid("invalid normalization form: %s", formName)
+	}
+	if normalGrowth*len(s) > types.MaxValueBytes { // then measure it before making it
+		size, _ := io.Copy(io.Discard, io.LimitReader(form.Reader(strings.NewReader(s)), types.MaxValueBytes+1))
+		if err := checkSize(int(size)); err != nil {
+			return "", err
+		}
 	}
 	normal := form.String(s)
 	// The library breaks up a long run of combining marks with this character, and PostgreSQL does not.
