@@ -236,7 +236,7 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 	c.plan = nil
 	c.dirty = nil
 	if err != nil {
-		return c.earliest(err)
+		return c.earliest(c.reclaim(err))
 	} else if err := c.applyWrites(); err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 package exec
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 
 	"regionfast/internal/kv"
@@ -94,11 +94,30 @@ func (c *Context) admit(p *Plan) error {
 		o.soil(p.Targets)
 		if slices.ContainsFunc(o.plan.Targets, func(t *catalog.Table) bool { return slices.Contains(p.Uses, t) }) {
 			if err := o.handOver(); err != nil {
-				return fmt.Errorf("%w", err) // it is the outer statement's, and so not for the routine's handlers to catch
+				return &OuterError{err, o}
 			}
 		}
 	}
 	return nil
+}
+
+// OuterError is the error of a statement that came to light while a routine that it had called was running. No handler
+// within that routine may catch it, but one around the statement may.
+type OuterError struct {
+	cause error
+	owner *Context
+}
+
+func (e *OuterError) Error() string { return e.cause.Error() }
+
+func (e *OuterError) Unwrap() error { return e.cause }
+
+// reclaim returns an OuterError as it was, if it has come back to its own statement, and any other error as it is.
+func (c *Context) reclaim(err error) error {
+	if e, ok := errors.AsType[*OuterError](err); ok && e.owner == c {
+		return e.cause
+	}
+	return err
 }
 
 // hideLaterWrites lets a plan of a routine that is not volatile see the tables as its calling statement does, until

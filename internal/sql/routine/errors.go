@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -16,6 +17,9 @@ import (
 // statement or the transaction must run again, or has been cancelled. And PostgreSQL would not have met what
 // we do not support, so going on from that would give another answer than its own.
 func catchable(err error) *sqlerr.Error {
+	if _, ok := errors.AsType[*exec.OuterError](err); ok {
+		return nil
+	}
 	if errors.Is(err, kv.ErrLocked) || errors.Is(err, kv.ErrLockTimeout) {
 		return sqlerr.From(err)
 	} else if e, ok := err.(*sqlerr.Error); ok && e.Unwrap() == nil && (e.Code != sqlerr.FeatureNotSupported || e.Raised) {
