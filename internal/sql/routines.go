@@ -29,7 +29,15 @@ func (s *Session) Call(c *exec.Context, r *catalog.Routine, args []types.Value) 
 	return routine.Call(host{s}, c, r, args)
 }
 
-// As implements exec.Session and ddl.Session.
+// Cascade implements exec.Session. In PostgreSQL a trigger runs the action, and so other triggers can tell it from a
+// client's statement by their depth.
+func (s *Session) Cascade(role catalog.ID, work func() error) error {
+	s.triggerDepth++
+	defer func() { s.triggerDepth-- }()
+	return s.As(role, work)
+}
+
+// As implements ddl.Session.
 func (s *Session) As(role catalog.ID, work func() error) error {
 	defer func(definer catalog.ID) { s.definer = definer }(s.definer)
 	s.definer = role

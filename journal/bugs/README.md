@@ -285,6 +285,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [One late group closed a lane, and near gateways starved far ones](new-lane-closed-by-late-group.md)
 - [A large commit made its leaseholder give up, again and again](new-large-commit-stalls-its-leader.md)
 - [A large commit waited for minutes on an idle node](new-large-request-dropped-in-silence.md)
+- [`pg_trigger_depth()` did not count a foreign key's action](new-trigger-depth-in-cascades.md)
 - [Two survivors passed a lease to and fro while its home was down](new-two-survivors-relieve-each-other.md)
 - [Large commits from several nodes killed the replicas of their range](new-large-commits-from-many-nodes.md)
 - [A large transaction got 40001 for a write to another table of a group](new-large-read-conflicts-within-a-group.md)

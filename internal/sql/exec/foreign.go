@@ -455,7 +455,7 @@ func (ch *Child) act(c *Context, obligations []DeferredCheck) error {
 	}
 	// As in PostgreSQL, the child's BEFORE triggers, defaults and checks run as its owner. Its AFTER triggers are only
 	// queued here, and so run as whoever has made the statement.
-	if err := c.Session.As(ch.Child.OwnerID(), run); err != nil {
+	if err := c.Session.Cascade(ch.Child.OwnerID(), run); err != nil {
 		return err
 	}
 	// A default may be the very key that has gone, and a new key may be rounded to it. Such children have not changed,
