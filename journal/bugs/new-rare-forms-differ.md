@@ -11,11 +11,13 @@ Status: fixed.
   `US`, an `ID` above 7, and `HH` of an interval of minus twelve hours. In that of a number: `TH` away from a digit, `SP`, a
   separator after the point, and a float that is infinite or too large.
 - `Ⓐ` was no letter, `ǅ` was not in `[[:lower:]]`, and `~*` took `ς` for `[σ]` and the Kelvin sign for `k`.
+- `make_timestamptz` took the offset `+100` for a hundred hours.
 - `date_trunc` in `MSK` ignored Moscow's summer time until 2011, and its older offsets.
 - A string that `json_to_record` puts in a `json` field, `'"a"'::jsonb @? '-$'`, `acldefault`, the last digit of a variance of
   numbers with over 8,000 decimals, and a gap in an identity after `OVERRIDING USER VALUE`.
 - Malformed input was read: a stray `T` or a second date in a date, a month in a time of day, a space inside a byte of
-  `bytea`, unknown flags in a binary array, an empty width in `format`, and fields of `to_timestamp` that conflict.
+  `bytea`, unknown flags in a binary array, an empty width in `format`, and fields of `to_timestamp` or of an interval that
+  conflict.
 
 **Cause.** Each had its own. The offset was part of the expression that finds a frame's edge, and so was computed for each
 comparison. PostgreSQL fixes the type of a `ROW` before it derives collations. An array here does not know the domain of its
@@ -28,7 +30,8 @@ elements. Go ignores case by taking all letters that fold alike, and PostgreSQL 
 - a cast to a domain or an overload on it, where the value may have come out of an array of that domain other than by
   `(ARRAY[...])[n]`, and the result would depend on that.
 
-Where PostgreSQL fails because a field of a `ROW` has no collation, we take the default.
+Where PostgreSQL fails because a field of a `ROW` has no collation, we take the default. We do not copy two of its
+mistakes: it drops the half day of `interval '04:05 1.5 days'`, and `'ǅ' ~* '[ǅ]'` is false there.
 
 **Test.** In `sqltest/testdata`: `frame_offsets_once.sql`, `parts_under_c.sql`, `casts_to_a_domain_under_c.sql`,
 `stray_parts_of_pictures.sql`, `pictures_run_together.sql`, `rare_letters.sql`, `truncating_in_msk.sql`,

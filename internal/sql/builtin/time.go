@@ -287,11 +287,7 @@ func defineTimeConstructors() {
 		return makeTimestamp(a, env.Location())
 	}).stable()
 	define("make_timestamptz", append(fields[:6:6], types.Text), types.Timestamptz, func(_ *env, a []value) (value, error) {
-		name := a[6].Str()
-		if sign := strings.IndexAny(name, "+-"); sign == 0 { // here an offset is east, unlike POSIX's
-			name = map[byte]string{'+': "-", '-': "+"}[name[0]] + name[1:]
-		}
-		zone, err := datetime.FindZone(name)
+		zone, err := datetime.FindOffsetOrZone(a[6].Str())
 		if err != nil {
 			return null, err
 		}

@@ -81,6 +81,7 @@ func (sum *intervalSum) verbose(text string, unit Unit, minutesFirst bool) error
 		switch unsigned := strings.TrimLeft(token, "+-"); {
 		case token == "ago":
 			ago = true
+			unit = NoUnit
 		case isLetter(token[0]):
 			unit = UnitNamed(token)
 			if unit == NoUnit || unit == Quarters {
@@ -97,9 +98,15 @@ func (sum *intervalSum) verbose(text string, unit Unit, minutesFirst bool) error
 		case strings.Contains(unsigned, "-"):
 			err = sum.yearsAndMonths(unsigned, token[0] == '-')
 			stated = 1 << Months
+			unit = Months
+		case unit == NoUnit:
+			return errSyntax
 		default:
 			err = sum.quantity(token, unit)
 			stated = 1 << unit
+			if _, decimals, _ := strings.Cut(token, "."); unit == Seconds && strings.Trim(decimals, "0") != "" {
+				stated = 1<<(Seconds+1) - 1 // a fraction states the smaller units too
+			}
 			if unit == Hours {
 				unit = Days
 			}

@@ -119,6 +119,18 @@ func FindZone(name string) (*time.Location, error) {
 	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `time zone "%s" not recognized`, name)
 }
 
+// FindOffsetOrZone is FindZone for make_timestamptz. There an offset needs its sign, and is east, as in a timestamp.
+func FindOffsetOrZone(name string) (*time.Location, error) {
+	if name == "" || !strings.Contains("+-"+digits, name[:1]) {
+		return FindZone(name)
+	}
+	var m moment
+	if isDigit(name[0]) || m.offset(name) != nil {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `invalid numeric time zone: "%s"`, name)
+	}
+	return m.zone, nil
+}
+
 // LoadZone reads a value of the setting TimeZone, where a bare number is hours east. The zone's String
 // is what SHOW gives.
 func LoadZone(name string) (*time.Location, error) {
@@ -126,6 +138,9 @@ func LoadZone(name string) (*time.Location, error) {
 		offset := int64(hours * 3600)
 		east := AppendOffset(nil, offset, false)
 		west := AppendOffset(nil, -offset, false)
+		if offset == 0 {
+			west[0] = '-'
+		}
 		return time.FixedZone("<"+string(east)+">"+string(west), int(offset)), nil
 	}
 	if zone := namedZone(name); zone != nil {
