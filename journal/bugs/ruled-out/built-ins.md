@@ -35,3 +35,7 @@ Each part was compared again on random input, with an engine in the same process
 | Intervals, and offsets of zones, made of tokens in any order | 29,000 | PostgreSQL drops a fraction of a day that follows a clock, and refuses a `TimeZone` with seconds. It reads some garbled text that we refuse |
 | Fourteen other types, likewise | 40,000 | PostgreSQL reads hexadecimal `cidr` and floats, and other rare spellings that we refuse |
 | Thirteen classes, `lower` and `upper`, for every code point up to U+320C8 | 15 | What Unicode 15 added or changed, since that PostgreSQL's C library has Unicode 14 |
+
+One change was tried and dropped: keeping the rows that a `RETURN QUERY` had come to before an error that is then caught.
+How many those are depends on the plan, in PostgreSQL too. Of 18 queries, 9 differ from PostgreSQL now, each by adding no
+rows. With the change 7 did, each by adding rows that PostgreSQL does not, one of them the row that an INSERT had failed on.
