@@ -304,6 +304,11 @@ func (s *Session) tablesToVacuum(n *pg.VacuumStmt) (tables []*catalog.Table, _ e
 		if err != nil {
 			return nil, err
 		}
+		for _, column := range plan.Strings(rel.GetVacuumRelation().VaCols) {
+			if !slices.ContainsFunc(table.Columns, func(c *catalog.Column) bool { return c.Name == column }) {
+				return nil, sqlerr.New(sqlerr.UndefinedColumn, "column %q of relation %q does not exist", column, table.Name)
+			}
+		}
 		tables = append(tables, scope.Tree(table)...)
 	}
 	return tables, nil

@@ -17,8 +17,8 @@ were all read, and none gives a wrong answer. Most break a rule that only Postgr
 of its later versions.
 
 **Test.** `deferred_past_changes.sql`, `postponed_checks.sql`, `deferred_past_renames.sql`, `late_errors.sql`,
-`small_siblings.sql`, `accepted_alike.sql` and `refused_alike.sql` in `sqltest/testdata`; `known/k44_accepted.sql` shows
-what is left.
+`small_siblings.sql`, `accepted_alike.sql`, `refused_alike.sql` and `analyze_names_columns.sql` in `sqltest/testdata`;
+`known/k44_accepted.sql` shows what is left.
 
 **Cost.** None.
 

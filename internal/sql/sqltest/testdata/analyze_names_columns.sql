@@ -1,0 +1,10 @@
+# ANALYZE refuses a column that its table lacks.
+CREATE TABLE t (a int, b int); ALTER TABLE t DROP COLUMN b
+	CREATE TABLE
+	ALTER TABLE
+ANALYZE t (a)
+	ANALYZE
+ANALYZE t (b)
+	ERROR 42703
+VACUUM ANALYZE t (a, c)
+	ERROR 42703
