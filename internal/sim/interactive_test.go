@@ -5,11 +5,14 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sim/world"
 )
@@ -256,4 +259,42 @@ func TestALockOutlivesAChangeOfItsRange(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The transferee has a copy of the locks but is not elected, so they are lost. It gets the lease soon afterwards.
+func TestALostLockDoesNotReturnFromAFailedTransfer(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.mustCommit(setting(10, "c0"))
+		old, heir := c.pin(world.USEast), c.in(world.EUWest)[0]
+		c.send(c.in(world.USCentral)[0], &order{statements: []statement{
+			updating("c0", kv.Lock, kv.Wait), pausing(30 * second),
+		}})
+		c.pass(second)
+		isFree := func() bool {
+			k := c.send(old, &order{statements: []statement{doing(kv.Op{Kind: kv.Lock, Key: "c0", Wait: kv.NoWait})}})
+			c.within(patience, "the transaction ends", k.ended)
+			return k.err == nil
+		}
+		if isFree() {
+			c.fail("the row was never locked")
+		}
+		leads := func(wanted func(replica.Report) bool) func() bool {
+			return func() bool {
+				return slices.ContainsFunc(c.inspect(), func(r replica.Report) bool {
+					return r.Leads && r.Span.Contains("c0") && wanted(r)
+				})
+			}
+		}
+		term := c.leaderReport("c0").Term
+		lift := c.drop(func(m world.Message) bool {
+			return m.From.Node == heir.ID && m.Class == host.Control && m.Port >= host.ShardPort // its requests for votes
+		})
+		old.process.Go(func() { _ = old.Cluster().SetHome(t.Context(), base.Everything, world.EUWest.String()) })
+		c.within(patience, "another is elected", leads(func(r replica.Report) bool { return r.Term > term }))
+		lift()
+		c.within(patience, "the heir is elected", leads(func(r replica.Report) bool { return r.Replica.Node() == heir.ID }))
+		if !isFree() {
+			c.fail("the lock has come back")
+		}
+	})
 }

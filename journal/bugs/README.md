@@ -252,6 +252,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [An EXCEPTION block missed a duplicate key, if a trigger of the statement read the table](new-handler-misses-duplicate-key.md)
 - [A writer that locked a row could commit a lower id behind one that shared it](new-locker-committed-behind-a-sharer.md)
 - [LOCK TABLE did not wait for INSERTs](new-lock-table-let-inserts-pass.md)
+- [A lock that had been lost could come back](new-lost-lock-came-back.md)
 - [One forgotten folder stopped the cold start of a cluster that had been founded anew](new-forgotten-folder-stops-a-new-cluster.md)
 - [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)

@@ -131,13 +131,13 @@ func (r *replica) applySplit(command *state.Command) {
 		home := s.store.shard(d.ID)
 		home.post(func() {
 			home.store.spans.set(d)
-			home.keepLocks(d.ID, held)
+			home.keepLocks(d.ID, held, electionAfter(state.FirstTerm))
 			home.openHalf(half, leads)
 		})
 	}
 	if r.lead != nil && r.lead.txns.Started() {
 		s.count.splits.Add(int64(len(born)))
-		r.lead.takeUpRecords()
+		r.lead.takeUpRecords(occasion{})
 	}
 }
 

@@ -118,7 +118,7 @@ func (l *leader) establish() {
 	if !l.txns.Started() && ok && l.state.AppliedTerm == l.r.term() {
 		// Whatever an earlier leader served was past before this one was elected.
 		l.lease.Serve(max(now.Latest, l.state.InheritedMaxServed))
-		l.takeUpRecords()
+		l.takeUpRecords(occasion{term: l.r.term()})
 		l.queueUpdate()
 		l.r.tickIn(0)
 	}
@@ -126,8 +126,8 @@ func (l *leader) establish() {
 
 // takeUpRecords builds the lock table from the replicated state. Locks that were only held are lost, unless
 // they have been passed on: see locktransfer.go.
-func (l *leader) takeUpRecords() {
-	l.txns.Start(l.heldLocks())
+func (l *leader) takeUpRecords(why occasion) {
+	l.txns.Start(l.heldLocks(why))
 }
 
 // propose queues a command for the log. All of a turn's go to each follower in one message.

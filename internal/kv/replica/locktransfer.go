@@ -14,6 +14,9 @@ import (
 // Locks live in the leaseholder's memory. When a lease is transferred, or a range splits or merges, the locks go
 // ahead to the next leaseholder. They are not logged, because nothing relies on them for safety: if they do not
 // arrive, as after a crash, their owners' validation and commit notice whatever has changed meanwhile.
+//
+// But a lock that has been lost must stay lost, since a sharer's commit and LOCK TABLE ask whether theirs has been there
+// throughout. So each copy is for one occasion, before which no other lock table can have served its keys.
 
 const (
 	// keepTransferredLocks outlasts a lease transfer that succeeds.
@@ -25,9 +28,23 @@ const (
 
 // transferredLocks are kept by a shard until it builds a lock table for their range.
 type transferredLocks struct {
-	held []locks.Held
-	at   time.Duration
+	held     []locks.Held
+	at       time.Duration
+	occasion occasion
 }
+
+// occasion is why a leader builds a lock table. The zero occasion is a split, for which the left half gets no locks.
+type occasion struct {
+	term       uint64 // that it has been elected for, or zero
+	merge      bool
+	generation uint64 // of its range before that merge
+}
+
+// electionAfter is the occasion for the locks that a leader had at the end of its term. It never serves again.
+func electionAfter(term uint64) occasion { return occasion{term: term + 1} }
+
+// mergeInto is the occasion for the locks of a frozen range, which thaws only once that generation has passed.
+func mergeInto(generation uint64) occasion { return occasion{merge: true, generation: generation} }
 
 // Code is the binary form of the locks.
 func (t *transferredLocks) Code(c *codec.Coder) {
@@ -58,7 +75,7 @@ func (l *leader) sendLocks(to directory.ReplicaID) {
 	switch {
 	case !l.txns.HoldsLocks():
 	case to == l.r.id:
-		l.shard.keepLocks(l.state.Descriptor.ID, l.txns.HeldLocks())
+		l.shard.keepLocks(l.state.Descriptor.ID, l.txns.HeldLocks(), electionAfter(l.r.term()))
 	default:
 		m := l.r.message(heldLocks, to)
 		m.Body = codec.Append(nil, l.transferableLocks())
@@ -69,19 +86,26 @@ func (l *leader) sendLocks(to directory.ReplicaID) {
 // sendLocksLeft is called when a frozen range is about to send its rows to the range that is to take it in.
 func (l *leader) sendLocksLeft(left *directory.Entry) {
 	if l.txns.HoldsLocks() {
-		l.sendToRange(heldLocks, left.ID, left.Publisher.Node, codec.Append(nil, l.transferableLocks()))
+		m := l.messageToRange(heldLocks, left.ID, left.Publisher.Node, codec.Append(nil, l.transferableLocks()))
+		m.Index = l.state.Into.Generation
+		l.sendAcross(m)
 	}
 }
 
 func (r *replica) onHeldLocks(m *message) {
 	var received transferredLocks
-	if codec.Decode(m.Body, &received) == nil {
-		r.shard.keepLocks(m.Range, received.held)
+	if codec.Decode(m.Body, &received) != nil {
+		return
 	}
+	meant := electionAfter(m.Term)
+	if m.Descriptor != nil { // of the neighbour that has sent it
+		meant = mergeInto(m.Index)
+	}
+	r.shard.keepLocks(m.Range, received.held, meant)
 }
 
-// keepLocks has the next lock table of a range on this shard start with some locks.
-func (s *shard) keepLocks(id base.RangeID, held []locks.Held) {
+// keepLocks has the next lock table of a range on this shard start with some locks, if it is built on that occasion.
+func (s *shard) keepLocks(id base.RangeID, held []locks.Held, meant occasion) {
 	if len(held) == 0 {
 		return
 	}
@@ -91,16 +115,16 @@ func (s *shard) keepLocks(id base.RangeID, held []locks.Held) {
 	maps.DeleteFunc(s.transferredLocks, func(_ base.RangeID, old transferredLocks) bool {
 		return s.now-old.at > keepTransferredLocks
 	})
-	s.transferredLocks[id] = transferredLocks{held, s.now}
+	s.transferredLocks[id] = transferredLocks{held, s.now, meant}
 }
 
 // heldLocks returns the locks that the range's next lock table is to start with.
-func (l *leader) heldLocks() []locks.Held {
+func (l *leader) heldLocks(now occasion) []locks.Held {
 	held := l.txns.HeldLocks()
 	s := l.shard
 	transferred := s.transferredLocks[l.state.Descriptor.ID]
 	delete(s.transferredLocks, l.state.Descriptor.ID)
-	if s.now-transferred.at > keepTransferredLocks {
+	if s.now-transferred.at > keepTransferredLocks || transferred.occasion != now {
 		return held
 	}
 	return append(held, transferred.held...)

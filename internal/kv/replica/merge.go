@@ -137,11 +137,20 @@ func (l *leader) mergePayload() *state.MergePayload {
 
 // sendToRange sends a message to the leaseholder of another range.
 func (l *leader) sendToRange(kind messageKind, id base.RangeID, node base.NodeID, body []byte) {
+	l.sendAcross(l.messageToRange(kind, id, node, body))
+}
+
+func (l *leader) messageToRange(kind messageKind, id base.RangeID, node base.NodeID, body []byte) *message {
 	m := l.r.message(kind, anyReplica(node))
 	m.Range = id
 	m.Descriptor = l.state.Descriptor
 	m.Body = body
-	l.shard.cfg.Network.Send(node, host.Live, rpc.Port(id), codec.Append(nil, m))
+	return m
+}
+
+// sendAcross sends a message for another range, which may be on another shard.
+func (l *leader) sendAcross(m *message) {
+	l.shard.cfg.Network.Send(m.to().Node(), host.Live, rpc.Port(m.Range), codec.Append(nil, m))
 }
 
 // tickMerge does the right range's part, and asks for the ticks that it needs.
@@ -292,6 +301,6 @@ func (r *replica) applyMerge(command *state.Command) {
 		s.count.merges.Add(1)
 		l.lease.Serve(r.state.InheritedMaxServed)
 		l.merging.hostUntil = 0
-		l.takeUpRecords()
+		l.takeUpRecords(mergeInto(command.MergePayload.Into.Generation))
 	}
 }
