@@ -168,8 +168,8 @@ These ran on real processes, one to five of them, unless seeds are named.
   doubled, no refused one had an effect, and no statement took over 16 s. A fourth run was void, as the driver's shell ended a paused node.
   - No large request waited 4 s there. So one of the three runs, and 200 seeds, had a build that turns away at every tick half of the
     requests that wait for anything but a lock, whatever their size. It did so 22 times in that run and thousands of times in the seeds, which passed.
-  - Only read: which waiting request gives way. A page of 4,096 short keys is under 64 KiB, and so is still dropped in silence.
-    Its gateway sends it again after 2 s, and 0.1 s for each thousand keys of the whole request.
+  - Only read: which waiting request gives way. A page of 4,096 short keys is under 64 KiB, and so was still dropped in silence.
+    That has been mended since.
 - **A seed that is opening** (57532164). Three nodes that had been founded anew were started twelve times beside a
   forgotten folder, two of them within about 0.1 s of it. None exited.
   The run does not show whether a probe met the folder while it was opening.

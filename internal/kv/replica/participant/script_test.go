@@ -29,7 +29,8 @@ import (
 //	prepare txn=10 key=a       resolve txn=10 at=20          query txn=10 key=a
 //
 // Those send a request. A prepare writes its transaction's name, and with "resent" it may be a second copy. With
-// "large" it writes a megabyte. A resolve at 0 is an abort. The other commands play the range's leader:
+// "large" it writes a megabyte. A get with "page" asks for as many short keys as one request may. A resolve at 0 is
+// an abort. The other commands play the range's leader:
 //
 //	apply                      all that has been proposed commits
 //	lease until=100            the lease ends there; at first, it ends at 1000
@@ -122,6 +123,9 @@ func (s *script) request(t *testing.T, d *datadriven.TestData) {
 		q.Txn = id
 	}
 	q.Items = []rpc.Item{item}
+	for i := 1; d.HasArg("page") && i < rpc.MaxPageItems; i++ {
+		q.Items = append(q.Items, rpc.Item{Key: item.Key + base.Key([]byte{byte(i >> 8), byte(i)})})
+	}
 	if d.HasArg("resent") {
 		q.Flags = rpc.Resent
 	}

@@ -66,6 +66,10 @@ func (p *Participant) Serve(q *Request) {
 	}
 }
 
+// isLarge reports whether the request's gateway may wait long for its answer. A full page may be the first of hundreds,
+// and is given the time for them all.
+func (q *Request) isLarge() bool { return q.Size() >= largeRequest || len(q.Items) >= rpc.MaxPageItems }
+
 // releasesLocks reports whether a kind of request only gives locks up. Such a request needs no lease, and has no reply.
 func releasesLocks(kind rpc.Kind) bool {
 	return kind == rpc.Release || kind == rpc.Unlock || kind == rpc.Overtake
@@ -194,7 +198,7 @@ func (p *Participant) Tick() {
 			p.answer(q, waiting)
 		}
 		expired := now-q.Arrived > parkFor
-		if expired && q.Size() >= largeRequest {
+		if expired && q.isLarge() {
 			p.server.TurnAway(q)
 		}
 		return expired
