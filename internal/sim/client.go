@@ -39,13 +39,14 @@ type order struct {
 	planned     bool // with the gateway's cached catalog
 	staleness   time.Duration
 	timeout     time.Duration
-	persists    bool // go on after a statement has failed
-	abandon     bool // roll back at the end
-	habitual    bool // its operations teach, and follow, the cluster's habits
-	prompt      bool // never idle between statements
-	limited     bool // it leaves a queue for a lock that is too long, as SQL's transactions do
-	inCrowd     bool // it may be refused for such a queue before it has waited long
-	large       bool // it may be refused for its size
+	persists    bool          // go on after a statement has failed
+	abandon     bool          // roll back at the end
+	habitual    bool          // its operations teach, and follow, the cluster's habits
+	prompt      bool          // never idle between statements
+	limited     bool          // it leaves a queue for a lock that is too long, as SQL's transactions do
+	queuedFor   time.Duration // that it has spent in such queues before it is shipped
+	inCrowd     bool          // it may be refused for such a queue before it has waited long
+	large       bool          // it may be refused for its size
 
 	usesView, replacesView base.Key // see catalog.go
 	fingerprint            uint64   // by which a gateway knows it when it is sent again, or zero until that is needed

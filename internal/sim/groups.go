@@ -76,7 +76,7 @@ func (c *cluster) serveShipments(n *node) {
 func (s *session) runAsMember(sent *shipment, member kv.Member) error {
 	s.offer = &kv.Speculation{Start: func() bool { return true }, Member: member}
 	if sent.order.limited {
-		s.queueing = new(kv.Queueing)
+		s.queueing = &kv.Queueing{Spent: sent.order.queuedFor}
 	}
 	for {
 		sent.written = true

@@ -368,7 +368,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a short queue's forecast is believed", "NoTransactionIsRefusedForACrowd", "kv/txn/queueing.go", "crowd = 40", "crowd = 0"},
 	{"an idle holder makes a long queue", "NobodyIsRefused", "kv/txn/queueing.go",
 		"min(now-w.movedAt, rpc.LongestHandover)", "now - w.movedAt"},
-	{"a member waits for ever in a crowd", "NobodyWaits45sIn", "kv/txn/queueing.go", "|| moves < fewMoves {", "|| true {"},
+	{"a member waits for ever in a crowd", "NobodyWaits45sIn", "kv/txn/queueing.go", "|| !inCrowd {", "|| !inCrowd || true {"},
 	{"whole transactions stay in a long queue", "WholeTransactionsLeave", "kv/txn/queueing.go",
 		"reply.Ahead >= longQueue &&", "false &&"},
 	{"additions stay in groups", "WholeTransactionsLeave", "kv/txn/hot.go", "if viewed {", "if true {"},

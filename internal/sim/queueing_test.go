@@ -69,6 +69,19 @@ func TestNobodyIsRefusedForAFewSlowHolders(t *testing.T) {
 	})
 }
 
+// The lock changes hands every 2 s, and the member has 4 s left.
+func TestAMemberThatHasQueuedAtItsGatewayHasLessTimeAtTheExecutor(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.sendMany(12, func() *order { return teller(2*second, "a0") })
+		c.pass(6 * second) // so that they stay ahead of it
+		late := limited(lockingBoth("a0", "a1"))
+		late.queuedFor = kv.MaxQueueing - 4*second
+		k := c.send(c.nodes[1], late)
+		c.within(9*second, "it has an answer", k.ended)
+		c.mustEndWith(k, kv.ErrCrowded)
+	})
+}
+
 // Each takes the lock again as soon as it has let go, and never waits long. That is no deadlock either.
 func TestAnInteractiveTransactionMayHaveManyBriefWaits(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {

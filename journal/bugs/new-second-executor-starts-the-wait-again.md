@@ -16,5 +16,10 @@ withdraws the transaction, and the gateway ships it to the next. It sent the sam
 were repeated with the fix. The longest transaction that met two executors then took 26 s, of which 5 s at the second. Nothing hung
 in any of the four. Others still took up to 34 s, in an overload: the longest were run again and again beside migrations.
 
-**Cost.** Availability: such a transaction gets `53000` sooner, in a queue that moves. An executor still refuses none until
-eight of its waits there have moved on, as it may be behind an idle holder.
+Their traces show two things. One had queued for 16 s at its gateway, and then for 14 s more at the executor, which refused nobody
+until eight of its waits there had moved on. Now each such wait stands for 2.5 s, as at a gateway, so one with 4 s left needs two.
+`TestAMemberThatHasQueuedAtItsGatewayHasLessTimeAtTheExecutor` in `sim` is for that. No other of the 964 traced transactions left an
+executor with over 21 s spent. The rest of the time went into waits for migrations, up to 12 s in all. Those do not count, as
+PostgreSQL would wait there too. The load was not run again after this change.
+
+**Cost.** Availability: such a transaction gets `53000` sooner, in a queue that moves.

@@ -32,9 +32,6 @@ const (
 	maxBatchBytes = 2 << 20
 	// maxWaitingForEvent bounds the members that wait for one lock, so that there is room left for other rows.
 	maxWaitingForEvent = 2048
-	// A member's time counts towards kv.MaxQueueing once fewMoves of its waits have ended or moved on. So it waits for
-	// ever behind an idle holder, as in PostgreSQL, but not in a crowd.
-	fewMoves = 8
 	// A newcomer finds out that its row is crowded only by running, for about 0.1 ms. After maxTurnedAway of those in
 	// one turnAwayPeriod, which is a fifth of a core, all newcomers are turned away before they run.
 	maxTurnedAway, turnAwayPeriod = 20, 10 * time.Millisecond

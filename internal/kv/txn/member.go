@@ -60,7 +60,7 @@ type Member struct {
 	admittedAt  time.Duration
 	queueing    *kv.Queueing  // or nil
 	spentBefore time.Duration // at its gateway
-	moves       int           // see fewMoves
+	moves       int           // see hasQueuedTooLong
 
 	// Only the member's own task changes the next four, so it may read them without executor.mu.
 	contended  bool   // see kv.Member

@@ -176,9 +176,12 @@ func (m *Member) noteQueueing(queueing *kv.Queueing) {
 	}
 }
 
-// hasQueuedTooLong brings a member's kv.Queueing up to date, given how often its waits have moved on.
+// hasQueuedTooLong brings a member's kv.Queueing up to date, given how often its waits have ended or moved on. Its
+// time counts only once so many handovers could have used up what it had left, which takes eight for a newcomer. So it
+// waits for ever behind an idle holder, as in PostgreSQL, but not in a crowd.
 func (m *Member) hasQueuedTooLong(moves int) bool {
-	if m.queueing == nil || m.queueing.Unbounded || moves < fewMoves {
+	inCrowd := moves > 0 && m.spentBefore+time.Duration(moves)*rpc.LongestHandover >= kv.MaxQueueing
+	if m.queueing == nil || m.queueing.Unbounded || !inCrowd {
 		return false
 	}
 	m.queueing.Spent = m.spentBefore + m.x.c.cfg.Host.Now() - m.admittedAt
