@@ -120,8 +120,9 @@ type Window struct {
 	// Nothing in Unchanged, which may be empty, has been written between UnchangedSince and the commit.
 	Unchanged      base.Span
 	UnchangedSince base.Timestamp
-	// UnchangedKeys have not been written in that time either. They count only if Unchanged is not empty.
+	// UnchangedKeys have not been written since KeysSince either. They count only if Unchanged is not empty.
 	UnchangedKeys []base.Key
+	KeysSince     base.Timestamp
 	// Rewritten says that the guard has changed the transaction's writes, to make them suit the window.
 	Rewritten bool
 	// Extender, which may be nil, moves Before while the attempt waits, as it does in a failover.

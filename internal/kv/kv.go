@@ -202,6 +202,8 @@ type Txn interface {
 	// rows to itself has seen every value that was drawn under it before. A speculative run cannot do both.
 	// If it is not to wait, another's change counts as a lock.
 	Share(ctx context.Context, keys []base.Key, policy WaitPolicy) (skipped map[base.Key]bool, err error)
+	// Retain follows Share. The transaction commits its writes only if it has kept those locks, whether or not it draws.
+	Retain(keys []base.Key)
 	// LockedBy is Share with SkipLocked, but returns the ID of a transaction that has the lock of each row that it skips.
 	LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error)
 

@@ -452,7 +452,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a sharer draws speculatively", "NoLowerIdCommits", "kv/txn/share.go", "if len(s.sinceDraw) > 0 {",
 		"if s.sinceDraw = nil; false {"},
 	{"a sharer leaves no mark", "ASpeculativeLocker", "kv/txn/share.go", "!ok || !own.put {", "ok && !own.put {"},
-	{"a sharer outlasts its lock", "ASharerThatHasDrawn", "kv/txn/commit.go", "it.Shares = e.mustRetain", ""},
+	{"a sharer outlasts its lock", "ASharerThatHasDrawn", "kv/txn/commit.go", "it.Shares = e.keepsShare()", ""},
 	{"a place key is hot in place of its row", "WholeTransactionsThatOnlyLock", "kv/txn/hot.go",
 		"cmp.Or(e.placeOf, e)", "cmp.Or(e)"},
 	{"a value outlasts the wait for its lock", "AStatementThatHasDrawn", "kv/txn/lock.go",

@@ -95,7 +95,8 @@ func (s *Session) lockAdvisory(key base.Key, forTxn, wait bool) (bool, error) {
 			op.Wait = kv.Wait
 		}
 		var txn kv.Txn
-		if forTxn && !t.readOnly && !t.stale && !t.exported && s.asOf() == 0 {
+		// Another transaction would wait for ever for a gate that this one shares.
+		if forTxn && !t.readOnly && !t.stale && !t.exported && s.asOf() == 0 || s.passages.sharesGate(key) {
 			txn = s.Txn()
 		} else {
 			lock.holder = s.engine.config.DB.Begin(kv.Options{Session: s.id})
@@ -247,7 +248,7 @@ func (s *Session) endAdvisory(key base.Key) {
 		s.mu.Unlock()
 		if catalog.Gates.Contains(key) {
 			delete(s.passages.locked, key)
-			s.passages.seen = 0 // its later draws must come through that gate
+			s.passages.drawnFor = 0 // its later draws must come through that gate
 		}
 		if lock.holder != nil {
 			lock.holder.Rollback()

@@ -140,6 +140,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		return e.config.Cluster.Split(ctx, []base.Key{keys.Start, keys.End})
 	})
 	if err == nil {
+		e.surveyGates(ctx)
 		if groups := e.config.Groups; groups != nil {
 			groups.Serve(e.runShipped)
 		}
@@ -178,6 +179,7 @@ func (e *Engine) followCatalog(ctx context.Context) {
 			e.gates.forgetDropped(now)
 			e.statistics.ForgetDropped(now)
 		}
+		e.surveyGates(ctx)
 	}
 }
 

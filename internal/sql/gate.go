@@ -16,9 +16,9 @@ import (
 )
 
 // In PostgreSQL, LOCK TABLE IN SHARE MODE waits for the writers under way and keeps new ones out, so its holder can poll
-// for higher ids. Here that is the job of a table's gate: a row that LOCK TABLE locks, and that the writers who draw a
-// serial share. But a shared lock costs a trip and keeps a transaction out of groups. So, as with PostgreSQL's fast-path
-// locks, writers take it only while the table is being locked. At other times the gate is open, and they just note that:
+// for higher ids. Here that is the job of a table's gate: a row that LOCK TABLE locks, and that the writers share. But a
+// shared lock costs a trip and keeps a transaction out of groups. So, as with PostgreSQL's fast-path locks, writers take
+// it only while the table is being locked. At other times the gate is open, and they just note that:
 //
 //	writer  passes the open gate, draws 5 ............................... is refused, as the gate has closed since
 //	locker       locks the gate, closes it, takes its snapshot, sees 6 ........... ends
@@ -36,7 +36,7 @@ import (
 const closedFor = 4 * time.Second
 
 var (
-	errGateClosed = fmt.Errorf("%w: LOCK TABLE has locked a table since this transaction drew a serial for it", kv.ErrConflict)
+	errGateClosed = fmt.Errorf("%w: LOCK TABLE has locked a table since this transaction began to write it", kv.ErrConflict)
 	errGateLost   = fmt.Errorf("%w: the lock of LOCK TABLE was lost with its leaseholder, or to a schema change", kv.ErrConflict)
 )
 
@@ -55,6 +55,61 @@ type gates struct {
 	mu    sync.Mutex
 	known map[catalog.ID]gate
 	epoch int // rises with each invalidation
+
+	// Most tables are never locked, and their writers must make no trip to learn that. So the node surveys all closings.
+	surveyed *kv.Footprint // the closings that the latest survey has found; nil before the first
+	earlier  *kv.Footprint // while a survey is under way, what has been invalidated between the last one and its start
+	since    kv.Footprint  // what has been invalidated since the latest survey began
+}
+
+// maxUnsurveyed bounds gates.since, which every schema change adds to, at about 100 kB.
+const maxUnsurveyed = 4096
+
+// mayHaveClosed reports false if a table's gate has surely never been closed. The caller holds c.mu.
+func (c *gates) mayHaveClosed(table catalog.ID) bool {
+	return c.surveyed == nil || catalog.HasClosing(c.surveyed, table) || catalog.HasClosing(c.earlier, table) ||
+		catalog.HasClosing(&c.since, table)
+}
+
+// beginSurvey reports whether a survey is due. If so, endSurvey must follow before the next call.
+func (c *gates) beginSurvey() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.surveyed != nil && !c.since.All && len(c.since.Entries) <= maxUnsurveyed {
+		return false
+	}
+	c.earlier = new(c.since)
+	c.since = kv.Footprint{}
+	return true
+}
+
+// endSurvey takes the closings that have been found, or nil if the survey has failed.
+func (c *gates) endSurvey(found *kv.Footprint) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if found != nil {
+		c.surveyed = found
+	} else {
+		c.since.Merge(c.earlier)
+	}
+	c.earlier = nil
+}
+
+// surveyGates is for one goroutine at a time. Until it succeeds, each gate is read by its first writers.
+func (e *Engine) surveyGates(ctx context.Context) {
+	if !e.gates.beginSurvey() {
+		return
+	}
+	found, err := kv.View(e.config.DB, func(txn kv.Txn) (*kv.Footprint, error) {
+		if _, err := txn.Snapshot(ctx, e.catalog.Current().ReadAt); err != nil {
+			return nil, err
+		}
+		return catalog.ReadClosings(ctx, txn)
+	})
+	if err != nil {
+		found = nil
+	}
+	e.gates.endSurvey(found)
 }
 
 // invalidate has the gates that may have been closed read again.
@@ -62,6 +117,7 @@ func (c *gates) invalidate(writes *kv.Footprint) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.epoch++
+	c.since.Merge(writes)
 	for id, g := range c.known {
 		if writes.Overlaps(catalog.Closings(id)) {
 			g.current = false
@@ -76,8 +132,9 @@ func (c *gates) lookUp(tables []catalog.ID) (found []gate, current bool, epoch i
 	defer c.mu.Unlock()
 	current = true
 	for _, id := range tables {
-		found = append(found, c.known[id])
-		current = current && c.known[id].current
+		g, isKnown := c.known[id]
+		found = append(found, g)
+		current = current && (g.current || !isKnown && !c.mayHaveClosed(id))
 	}
 	return found, current, c.epoch
 }
@@ -164,9 +221,9 @@ func versionsIn(ctx context.Context, txn kv.Txn, how kv.OpKind, keys []base.Key)
 
 // passages is how a session's transaction has come through the gates of the tables that it writes.
 type passages struct {
-	written      []*catalog.Table
-	seen         int // how many of those passGates has dealt with
 	open, shared []passage
+	parents      []catalog.ID   // the partitioned tables that it writes, in the order of their first statements
+	drawnFor     int            // for how many of those it has passed the gates of all partitions
 	kept         []base.Key     // see keepGateIfPassed
 	above        base.Timestamp // its values must be reserved after this, when the last of the open ones was opened
 
@@ -180,41 +237,61 @@ type passage struct {
 	closedAt base.Timestamp
 }
 
-func (p *passages) reset() {
-	clear(p.written)
-	*p = passages{written: p.written[:0]}
-}
+func (p *passages) reset() { *p = passages{open: p.open[:0]} }
 
-func (p *passages) noteWritten(tables []*catalog.Table) {
-	for _, table := range tables {
-		if !slices.Contains(p.written, table) {
-			p.written = append(p.written, table)
+func (p *passages) noteParents(written []*catalog.Table) {
+	for _, table := range written {
+		if table.Partitioning != nil && !slices.Contains(p.parents, table.ID) {
+			p.parents = append(p.parents, table.ID)
 		}
 	}
+}
+
+func hasPassage(list []passage, table catalog.ID) bool {
+	return slices.ContainsFunc(list, func(p passage) bool { return p.table == table })
+}
+
+func (p *passages) hasPassed(table catalog.ID) bool {
+	return hasPassage(p.open, table) || hasPassage(p.shared, table)
+}
+
+// sharesGate reports whether a key is that of a gate which the transaction shares.
+func (p *passages) sharesGate(key base.Key) bool {
+	return slices.ContainsFunc(p.shared, func(one passage) bool { return catalog.GateKey(one.table) == key })
+}
+
+// gateLock returns the transaction's own lock on a table's gate, or nil.
+func (s *Session) gateLock(table catalog.ID) *advisoryLock {
+	if len(s.advisory) == 0 { // the common case builds no key
+		return nil
+	}
+	return s.advisory[catalog.GateKey(table)]
 }
 
 // hasGate reports whether other transactions can write a table.
 func (s *Session) hasGate(table *catalog.Table) bool {
 	return table.Kind == catalog.Stored && catalog.Get[*catalog.Table](s.pin.Committed(), table.ID) != nil &&
-		!s.allTemporary(table)
+		(s.tempSchema == "" || !s.allTemporary(table))
 }
 
-// passGates comes before a draw under CACHE 1, and takes the transaction through the gate of each table that it writes.
-func (s *Session) passGates() error {
+// passGates takes the transaction through the gates of some tables, before it writes them.
+func (s *Session) passGates(written []*catalog.Table, policy kv.WaitPolicy) error {
 	p := &s.passages
 	var tables []catalog.ID
-	for _, table := range p.written[p.seen:] {
-		if s.hasGate(table) && s.advisory[catalog.GateKey(table.ID)] == nil {
+	for _, table := range written {
+		if !p.hasPassed(table.ID) && s.hasGate(table) && s.gateLock(table.ID) == nil {
 			s.pin.UseGate(table.ID)
 			tables = append(tables, table.ID)
 		}
 	}
 	if tables == nil {
-		p.seen = len(p.written)
 		return nil
 	}
-	if err := s.pin.ConfirmNow(s.env.Context); err != nil {
-		return err
+	// The commit would notice a closing of which the node has only just been told, but then it is too late to wait.
+	if !s.attempt.provisional() {
+		if _, err := s.pin.Present(s.env.Context); err != nil {
+			return err
+		}
 	}
 	found, err := s.engine.gatesOf(s.env.Context, tables)
 	if err == nil && s.member != nil {
@@ -223,40 +300,74 @@ func (s *Session) passGates() error {
 	if err != nil {
 		return err
 	}
-	var open, shared []passage
-	var closed []base.Key
+	var shared []passage
+	polled := false
+	for i, g := range found {
+		if !g.isOpen() {
+			shared = append(shared, passage{tables[i], g.closedAt})
+			polled = polled || g.polled
+		}
+	}
+	if shared != nil {
+		if policy == kv.Wait && !polled && s.willAwaitGates(shared) {
+			return errAwaitGates
+		} else if err := s.shareGates(shared, policy); err != nil {
+			return err
+		}
+	}
 	for i, g := range found {
 		if g.isOpen() {
-			open = append(open, passage{tables[i], g.closedAt})
+			p.open = append(p.open, passage{tables[i], g.closedAt})
 			p.above = max(p.above, g.openedAt)
-		} else {
-			shared = append(shared, passage{tables[i], g.closedAt})
-			closed = append(closed, catalog.GateKey(tables[i]))
 		}
 	}
-	if closed != nil {
-		if !slices.ContainsFunc(found, func(g gate) bool { return g.polled && !g.isOpen() }) && s.willAwaitGates(shared) {
-			return errAwaitGates
-		}
-		if err := s.forgoSpeculation(); err != nil {
-			return err
-		} else if _, err := s.Txn().Share(s.env.Context, closed, kv.Wait); err != nil {
-			return err
-		}
-	}
-	p.open = append(p.open, open...)
 	p.shared = append(p.shared, shared...)
-	p.seen = len(p.written)
+	return nil
+}
+
+// EnterPartition implements exec.Session. As in PostgreSQL, a lock on one partition keeps nobody out of the others.
+func (s *Session) EnterPartition(partition, through *catalog.Table) error {
+	path := append(make([]*catalog.Table, 0, 4), partition)
+	for id := partition.PartitionOf; id != 0 && id != through.ID; id = path[0].PartitionOf {
+		path = slices.Insert(path, 0, catalog.Get[*catalog.Table](s.pin.Snapshot(), id))
+	}
+	return s.passGates(path, kv.Wait)
+}
+
+// passGatesOfPartitions comes before a draw under CACHE 1, when nobody knows yet to which partition its row will go.
+func (s *Session) passGatesOfPartitions() error {
+	for p := &s.passages; p.drawnFor < len(p.parents); p.drawnFor++ {
+		parent := catalog.Get[*catalog.Table](s.pin.Snapshot(), p.parents[p.drawnFor])
+		if parent == nil { // the transaction has dropped it
+			continue
+		}
+		if err := s.passGates(s.pin.Snapshot().Tree(parent), kv.Wait); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// shareGates takes the shared locks of some closed gates, which must then last until the commit.
+func (s *Session) shareGates(closed []passage, policy kv.WaitPolicy) error {
+	var keys []base.Key
+	for _, p := range closed {
+		keys = append(keys, catalog.GateKey(p.table))
+	}
+	if err := s.forgoSpeculation(); err != nil {
+		return err
+	} else if _, err := s.Txn().Share(s.env.Context, keys, policy); err != nil {
+		return err
+	}
+	s.Txn().Retain(keys)
 	return nil
 }
 
 // keepGateIfPassed has a gate's lock outlast a return to a savepoint, if the transaction has come through that gate
-// before. Its earlier values rest on that lock from now on, so it could not commit without.
+// before. Its earlier writes rest on that lock from now on, so it could not commit without.
 func (s *Session) keepGateIfPassed(table catalog.ID) {
 	p := &s.passages
-	isOfTable := func(earlier passage) bool { return earlier.table == table }
-	lock := s.advisory[catalog.GateKey(table)]
-	if !lock.kept && (slices.ContainsFunc(p.open, isOfTable) || slices.ContainsFunc(p.shared, isOfTable)) {
+	if lock := s.gateLock(table); !lock.kept && p.hasPassed(table) {
 		lock.kept = true
 		p.kept = append(p.kept, catalog.GateKey(table))
 	}
@@ -270,49 +381,69 @@ func (s *Session) endKeptGates() {
 	}
 }
 
-// watchGates comes before the pin's BeginAttempt, and returns the passages that a closing would spoil. A closing then
-// waits for the attempt, unless that has a window which is not the lease's.
-func (s *Session) watchGates() (watched []passage) {
-	for _, p := range s.passages.open {
-		lock := s.advisory[catalog.GateKey(p.table)]
-		if lock == nil || !lock.closed || lock.closedBefore != p.closedAt { // or else only this transaction has closed it
-			s.pin.UseGate(p.table)
-			watched = append(watched, p)
-		}
-	}
-	return watched
+// gateWatch is the passages that a closing would spoil, during one attempt to commit.
+type gateWatch struct {
+	passages []passage
+	tables   []catalog.ID
+	readAt   base.Timestamp // if not zero, no closing had spoilt them by then
 }
 
-// checkGates lets an attempt commit in its window only if no gate has been closed since the transaction passed it.
-func (s *Session) checkGates(ctx context.Context, watched []passage, window *kv.Window) error {
-	if watched == nil {
-		return nil
-	}
-	var tables []catalog.ID
-	for _, p := range watched {
-		tables = append(tables, p.table)
-	}
-	var closings []base.Timestamp
-	var err error
-	if window.Unchanged.Empty() {
-		var found []gate
-		found, err = s.engine.gatesOf(ctx, tables)
-		for _, g := range found {
-			closings = append(closings, g.closedAt)
+// watchGates comes before the pin's BeginAttempt. A closing then waits for the attempt, unless that has a window which
+// is not the lease's.
+func (s *Session) watchGates(ctx context.Context) (w gateWatch, err error) {
+	for _, p := range s.passages.open {
+		lock := s.gateLock(p.table)
+		if lock == nil || !lock.closed || lock.closedBefore != p.closedAt { // or else only this transaction has closed it
+			s.pin.UseGate(p.table)
+			w.passages = append(w.passages, p)
+			w.tables = append(w.tables, p.table)
 		}
-	} else {
-		window.UnchangedKeys = keysOf(tables, catalog.ClosingKey)
-		closings, err = s.engine.readVersions(ctx, window.UnchangedKeys, window.UnchangedSince)
 	}
+	if w.tables != nil && s.pin.Locked() { // now, since others wait for a schema change once it has its window
+		err = s.engine.readWatched(ctx, &w)
+	}
+	return w, err
+}
+
+// readWatched asks the gates' range, and not the node's cache.
+func (e *Engine) readWatched(ctx context.Context, w *gateWatch) error {
+	now, err := e.lease.Now(ctx)
 	if err != nil {
 		return err
 	}
-	for i, p := range watched {
+	closings, err := e.readVersions(ctx, keysOf(w.tables, catalog.ClosingKey), now)
+	if err != nil {
+		return err
+	}
+	for i, p := range w.passages {
 		if closings[i] > p.closedAt {
 			return errGateClosed
 		}
 	}
+	w.readAt = now
 	return nil
+}
+
+// checkGates lets an attempt commit in its window only if no gate has been closed since the transaction passed it.
+func (s *Session) checkGates(ctx context.Context, w *gateWatch, window *kv.Window) (err error) {
+	if w.tables == nil {
+		return nil
+	}
+	if !window.Unchanged.Empty() {
+		if w.readAt == 0 {
+			err = s.engine.readWatched(ctx, w)
+		}
+		window.UnchangedKeys = keysOf(w.tables, catalog.ClosingKey)
+		window.KeysSince = w.readAt
+		return err
+	}
+	found, err := s.engine.gatesOf(ctx, w.tables)
+	for i, g := range found {
+		if g.closedAt > w.passages[i].closedAt {
+			return errGateClosed
+		}
+	}
+	return err
 }
 
 // openGates follows a commit, up to which the transaction has kept its shared locks.
@@ -413,6 +544,19 @@ func (s *Session) confirmGateLocks() error {
 	if snapshot <= p.lockedFor {
 		return nil
 	}
+	if err := s.probeGateLocks(); err != nil {
+		return err
+	}
+	p.lockedFor = snapshot
+	return nil
+}
+
+// probeGateLocks asks the leaseholders whether the transaction still has the gates that it has locked.
+func (s *Session) probeGateLocks() error {
+	p := &s.passages
+	if len(p.locked) == 0 {
+		return nil
+	}
 	holders, err := kv.View(s.engine.config.DB, func(txn kv.Txn) (map[base.Key]base.TxnID, error) {
 		return txn.LockedBy(s.env.Context, slices.Sorted(maps.Keys(p.locked)))
 	})
@@ -425,7 +569,6 @@ func (s *Session) confirmGateLocks() error {
 			return errGateLost
 		}
 	}
-	p.lockedFor = snapshot
 	return nil
 }
 

@@ -15,7 +15,7 @@ import (
 // would last far longer than the LOCK TABLE. So a one-shot transaction that is contended waits once for the gate to open,
 // with no lock in hand, and then starts again. It does not if a reader keeps the gate closed.
 
-var errAwaitGates = fmt.Errorf("%w: LOCK TABLE has locked a table for which this transaction draws a serial", kv.ErrConflict)
+var errAwaitGates = fmt.Errorf("%w: LOCK TABLE has locked a table that this transaction writes", kv.ErrConflict)
 
 // minPatience is the wait, and a second for the run after it. Under a shorter timeout a transaction shares the gate
 // instead, or it would fail although nobody may have the table locked.

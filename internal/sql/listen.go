@@ -112,12 +112,15 @@ func (s *Session) finishNotifications() {
 type commitGuard struct{ s *Session }
 
 func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
-	watched := g.s.watchGates()
+	watch, err := g.s.watchGates(ctx)
+	if err != nil {
+		return kv.Window{}, err
+	}
 	window, err := g.s.pin.BeginAttempt(ctx)
 	if err != nil {
 		return window, err
 	}
-	err = g.s.checkGates(ctx, watched, &window)
+	err = g.s.checkGates(ctx, &watch, &window)
 	if outbox := g.s.txn.outbox; err == nil && outbox.Len() > 0 {
 		err = outbox.Narrow(ctx, &window)
 	}

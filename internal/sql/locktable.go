@@ -1,12 +1,14 @@
 package sql
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
@@ -17,9 +19,8 @@ import (
 const accessShareMode, rowExclusiveMode = 1, 3
 
 // lockTables does nothing for the modes that only keep a definition from changing, as any statement's use of
-// a table does here. Those who ask for a stronger one take turns with each other. From SHARE up, the writers that draw
-// a serial are kept out too: see gate.go. Nobody else is, but nobody can upset what the transaction has read and still
-// let it commit.
+// a table does here. Those who ask for a stronger one take turns with each other. From SHARE up, the table's writers
+// are kept out too: see gate.go. Readers never are, and nor are schema changes.
 func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 	if !s.inBlock(at) {
 		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
@@ -39,9 +40,12 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 			if rel.GetRangeVar().Inh {
 				tables = s.pin.Snapshot().Tree(tables[0])
 			}
-			if n.Mode == rowExclusiveMode { // as a write would, so that a draw before the write is ordered too
-				s.passages.noteWritten(tables)
-			} else if err := s.lockInMode(tables, n); err != nil {
+			if n.Mode == rowExclusiveMode {
+				err = s.lockAsWriter(tables, n)
+			} else {
+				err = s.lockInMode(tables, n)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -49,18 +53,37 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 	return nil
 }
 
+func errTableLocked(table *catalog.Table) error {
+	return sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on relation %q", table.Name)
+}
+
+// lockAsWriter passes the gates as a write would, so that a draw before the write is ordered too.
+func (s *Session) lockAsWriter(tables []*catalog.Table, n *pg.LockStmt) error {
+	if s.txn.readOnly || s.txn.stale || s.asOf() != 0 {
+		return nil
+	}
+	policy := kv.Wait
+	if n.Nowait {
+		policy = kv.NoWait
+	}
+	s.Txn() // so that what follows is not one-shot, whose next run would not come this way
+	err := s.passGates(tables, policy)
+	if errors.Is(err, kv.ErrLocked) {
+		return errTableLocked(tables[0])
+	}
+	return err
+}
+
 func (s *Session) lockInMode(tables []*catalog.Table, n *pg.LockStmt) error {
 	lock := func(table *catalog.Table, key base.Key) error {
 		got, err := s.lockAdvisory(key, true, !n.Nowait)
 		if err == nil && !got {
-			return sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on relation %q", table.Name)
+			return errTableLocked(table)
 		}
 		return err
 	}
 	gated := map[catalog.ID]bool{}
-	// Even under ONLY, a write through the parent must be kept out, and that passes only the partitions' gates.
-	tree := s.pin.Snapshot().Tree(tables[0])
-	for _, table := range tree {
+	for _, table := range tables {
 		if n.Mode > shareUpdateExclusive && s.hasGate(table) {
 			gated[table.ID] = true
 		}
@@ -82,7 +105,7 @@ func (s *Session) lockInMode(tables []*catalog.Table, n *pg.LockStmt) error {
 		}
 		s.noteTableLock(table, n.Mode)
 	}
-	for _, table := range tree {
+	for _, table := range tables {
 		if gated[table.ID] {
 			if err := lock(table, catalog.GateKey(table.ID)); err != nil {
 				return err

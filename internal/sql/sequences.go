@@ -119,7 +119,7 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 	if spare := s.drawn.TakeSpare(table.SequenceKey()); len(spare) > 0 {
 		s.engine.sequences.GiveBack(table, spare)
 	}
-	if err := s.passGates(); err != nil {
+	if err := s.passGatesOfPartitions(); err != nil {
 		return 0, err
 	}
 	var seen base.Timestamp

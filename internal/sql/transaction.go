@@ -153,7 +153,6 @@ func (s *Session) Use(p *exec.Plan) error {
 	}
 	if p.Targets != nil {
 		s.outdateCursors(p)
-		s.passages.noteWritten(p.Targets)
 	}
 	err := s.pin.Use(p.CatalogReads, p.Uses)
 	if at := s.asOf(); at != 0 && err == nil {
@@ -161,6 +160,9 @@ func (s *Session) Use(p *exec.Plan) error {
 		if err == nil {
 			err = s.permitThen(at, p)
 		}
+	} else if p.Targets != nil && err == nil {
+		s.passages.noteParents(p.Named)
+		err = s.passGates(p.Named, kv.Wait)
 	}
 	return err
 }
@@ -356,6 +358,9 @@ func (s *Session) commit() error {
 	}
 	if err == nil {
 		err = s.stopClock()
+	}
+	if err == nil {
+		err = s.probeGateLocks() // or else its client would believe that no writer has got in
 	}
 	if err == nil {
 		s.writeOwnPositions()

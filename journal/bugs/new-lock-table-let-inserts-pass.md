@@ -1,6 +1,6 @@
 # LOCK TABLE did not wait for INSERTs
 
-Status: fixed, for the writers that draw a serial. [What is still not ordered](new-shared-locks-order-nothing.md) has its own page.
+Status: fixed. This page is about the writers that draw a serial. [All others](new-lock-table-let-writers-pass.md) now pass the gate too.
 
 **How it showed.** In PostgreSQL, a reader that takes `LOCK TABLE ... IN SHARE MODE` waits for every INSERT under way, and can
 then poll for higher ids. Here it did not wait. Beside ten writers in five regions it saw 410 of 521 events. Every history
@@ -58,6 +58,5 @@ one run of 10 s each, INSERTs made 156 a second against 160 before, and with a h
 - Each later statement that moves the locker's snapshot takes one more trip. It gives `40001` if the lock has been lost by then,
   to a failover or to a schema change, even if the transaction never polls.
 - A transaction that has drawn for a table and then locked it keeps that lock after a return to a savepoint.
-- A lock on one partition can hold up all the writers that insert through its parent. `LOCK TABLE ONLY` of a parent
-  also holds up those that insert straight into a partition.
+- A lock on one partition can hold up all the writers that insert through its parent, if they draw.
 - Format: two empty rows for each table that has ever been locked, which stay if it is dropped. An older node ignores them.

@@ -521,6 +521,8 @@ func (t *txn) Share(context.Context, []base.Key, kv.WaitPolicy) (map[base.Key]bo
 	return nil, nil
 }
 
+func (t *txn) Retain([]base.Key) {}
+
 func (t *txn) Newest(context.Context) (base.Timestamp, error) {
 	return max(t.snapshot, t.lockedUntil), nil
 }
@@ -542,11 +544,10 @@ func (t *txn) Commit(ctx context.Context) error {
 			return err
 		}
 		t.db.mu.Lock()
-		unchanged := []read{{span: window.Unchanged}}
+		changed := t.db.changedSince([]read{{span: window.Unchanged}}, window.UnchangedSince)
 		for _, key := range window.UnchangedKeys {
-			unchanged = append(unchanged, read{span: base.Point(key)})
+			changed = changed || t.db.changedSince([]read{{span: base.Point(key)}}, window.KeysSince)
 		}
-		changed := t.db.changedSince(unchanged, window.UnchangedSince)
 		t.db.mu.Unlock()
 		if changed {
 			guard.EndAttempt(0, true)

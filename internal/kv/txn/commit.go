@@ -82,7 +82,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 }
 
-func (e *entry) matters() bool { return e.put || e.known() || e.absent || e.exists || e.mustRetain }
+func (e *entry) matters() bool { return e.put || e.known() || e.absent || e.exists || e.keepsShare() }
+
+func (e *entry) keepsShare() bool { return e.mustRetain || e.retained }
 
 // needsNoPrepare reports whether the transaction writes nothing, and has no assumption left to check.
 func (t *Txn) needsNoPrepare() bool {
@@ -117,7 +119,7 @@ func (t *Txn) footprint() rpc.Footprint {
 			it.ReadAt = t.newestAllowed(e)
 		}
 		it.ForUpdate = e.forUpdate && t.speculation != nil
-		it.Shares = e.mustRetain
+		it.Shares = e.keepsShare()
 		switch {
 		case e.put:
 			it.Mode = rpc.Write
@@ -125,7 +127,7 @@ func (t *Txn) footprint() rpc.Footprint {
 			if e.exists && !e.known() {
 				it.Delta = &row.Delta{Tests: e.tests} // what an earlier change reported must still hold
 			}
-		case e.known() || e.absent || e.mustRetain:
+		case e.known() || e.absent || e.keepsShare():
 			it.Mode = rpc.Read
 		case e.delta == nil && len(e.tests) == 0:
 			it.Mode = rpc.Exists

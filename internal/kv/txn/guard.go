@@ -80,7 +80,7 @@ func (t *Txn) windowReads() []rpc.SpanItem {
 	}
 	reads := []rpc.SpanItem{{Span: t.window.Unchanged, ReadAt: t.window.UnchangedSince}}
 	for _, key := range t.window.UnchangedKeys {
-		reads = append(reads, rpc.SpanItem{Span: base.Point(key), ReadAt: t.window.UnchangedSince})
+		reads = append(reads, rpc.SpanItem{Span: base.Point(key), ReadAt: t.window.KeysSince})
 	}
 	return reads
 }

@@ -92,6 +92,15 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	return skipped, nil
 }
 
+// Retain is as in kv.Txn.
+func (t *Txn) Retain(keys []base.Key) {
+	for _, key := range keys {
+		if e := t.entry(key); e.shared {
+			e.retained = true
+		}
+	}
+}
+
 // LockedBy is as in kv.Txn.
 func (t *Txn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
 	_, err := t.Share(ctx, keys, kv.SkipLocked)

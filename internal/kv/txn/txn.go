@@ -132,6 +132,7 @@ type entry struct {
 	// See share.go.
 	shared     bool // it has asked for the shared lock, which a speculative run does not really take
 	mustRetain bool // it has drawn since
+	retained   bool // it must keep that lock all the same, but relies on no version of the row
 
 	write
 	everWritten bool // so the undo log may name it, although Hide has taken its write away

@@ -48,6 +48,17 @@ func appendNumber(buf []byte, n uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(buf, 0xf1), n)
 }
 
+// parseNumber undoes appendNumber.
+func parseNumber(number []byte) (n uint32) {
+	if len(number) == 1 {
+		return uint32(number[0] - kv.FirstSQLKey[0])
+	}
+	for i := 1; i < len(number); i++ {
+		n = n<<8 | uint32(number[i])
+	}
+	return n
+}
+
 func objectKey(id ID) base.Key { return base.Key(appendNumber([]byte(objectPrefix), id)) }
 
 // LockKey is the key whose lock stands for an object: an index being built, a constraint being checked, or a table
@@ -90,13 +101,7 @@ func ParseAdvisoryKey(key base.Key) (database ID, numbers []int64) {
 	for rest = rest[len(number):]; rest != ""; rest = rest[8:] {
 		numbers = append(numbers, int64(binary.BigEndian.Uint64([]byte(rest))))
 	}
-	if len(number) == 1 {
-		return ID(number[0] - kv.FirstSQLKey[0]), numbers
-	}
-	for i := 1; i < len(number); i++ {
-		database = database<<8 | ID(number[i])
-	}
-	return database, numbers
+	return parseNumber(number), numbers
 }
 
 // Span returns a stored table's own space, which ends where the next table's begins. Its rows may be in another

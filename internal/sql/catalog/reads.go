@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"context"
+
+	"regionfast/internal/base"
 	"regionfast/internal/kv"
 )
 
@@ -46,6 +49,31 @@ func Closings(tables ...ID) *kv.Footprint {
 		closings.Add(entry(gateEntry, id, ""))
 	}
 	return closings
+}
+
+// HasClosing reports whether a set, which may be nil, has the closing of a table's gate.
+func HasClosing(set *kv.Footprint, table ID) bool {
+	if set == nil {
+		return false
+	}
+	_, has := set.Entries[entry(gateEntry, table, "")]
+	return has || set.All
+}
+
+// ReadClosings returns the Closings of all the gates that have ever been closed.
+func ReadClosings(ctx context.Context, txn kv.Txn) (*kv.Footprint, error) {
+	var tables []ID
+	for spans := []base.Span{base.Prefix(closingPrefix)}; len(spans) > 0; {
+		page, err := txn.Read(ctx, kv.Query{Spans: spans})
+		if err != nil {
+			return nil, err
+		}
+		for _, pair := range page.Rows {
+			tables = append(tables, parseNumber([]byte(pair.Key[len(closingPrefix):])))
+		}
+		spans = page.Rest
+	}
+	return Closings(tables...), nil
 }
 
 // Reads is what a plan or a transaction has read of the catalog. A nil *Reads takes no notes.

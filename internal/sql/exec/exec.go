@@ -67,7 +67,8 @@ type Plan struct {
 	Needs             []access.Need    // the privileges that its user must hold
 	// Targets are the tables that it writes, and Changes those of them to which it does more than add rows.
 	Targets, Changes []*catalog.Table
-	Triggers         []*Trigger // FOR EACH STATEMENT
+	Named            []*catalog.Table // Targets, with a partitioned table in place of the partitions written through it
+	Triggers         []*Trigger       // FOR EACH STATEMENT
 	Audited          []AuditedWrite
 	// Cascades are the tables in which it may give up a key, to which a foreign key would respond by changing children.
 	Cascades []catalog.ID
@@ -152,6 +153,8 @@ type Session interface {
 	// CanDeferReturning reports whether a row that the statement emits can be completed after the commit: see Late.
 	CanDeferReturning() bool
 	Use(*Plan) error
+	// EnterPartition comes before a row is written to a partition through one of its ancestors.
+	EnterPartition(partition, through *catalog.Table) error
 	// AuditWrites adds the entries for Plan.Audited to the transaction.
 	AuditWrites(*Plan)
 	// NewRowID returns a key for a row of a table with no primary key.

@@ -84,6 +84,15 @@ type Router struct {
 
 // partFor returns the target of the partition that holds the row in t.Row. An ordinary table is its own.
 func (t *Target) partFor(c *Context) (*Target, error) {
+	leaf, err := t.route(c)
+	if err != nil || leaf == t {
+		return leaf, err
+	}
+	return leaf, c.Session.EnterPartition(leaf.Table, t.Table)
+}
+
+// route is partFor, but waits for no LOCK TABLE.
+func (t *Target) route(c *Context) (*Target, error) {
 	if t.Router == nil {
 		return t, nil
 	}
@@ -97,7 +106,7 @@ func (t *Target) partFor(c *Context) (*Target, error) {
 		values = append(values, v)
 	}
 	if i := t.Table.Partitioning.Find(values); i >= 0 {
-		return t.Router.Parts[i].partFor(c)
+		return t.Router.Parts[i].route(c)
 	}
 	var texts []string
 	for i, v := range values {
@@ -114,16 +123,16 @@ func (t *Target) holderOf(c *Context, old oldRow) (*Target, error) {
 		return t, nil
 	}
 	copy(t.values(c), old.values)
-	holder, err := t.partFor(c)
-	if err == nil && holder.holds(old.key) {
-		return holder, nil
-	}
-	for _, leaf := range t.Leaves() { // after an unsafe recovery, a row may be outside its partition's bounds
-		if leaf.holds(old.key) {
-			return leaf, nil
+	holder, err := t.route(c)
+	if err != nil || !holder.holds(old.key) { // after an unsafe recovery, a row may be outside its partition's bounds
+		leaves := t.Leaves()
+		if i := slices.IndexFunc(leaves, func(leaf *Target) bool { return leaf.holds(old.key) }); i >= 0 {
+			holder = leaves[i]
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return holder, err
+	return holder, c.Session.EnterPartition(holder.Table, t.Table)
 }
 
 // holds reports whether a key is that of a row of the target's table.

@@ -16,6 +16,9 @@ import (
 // UPDATE, set has the new value of each column or nil.
 func (b *builder) writes(t *exec.Target, event catalog.Event, set []*expr) {
 	b.addTriggers(&b.plan.Triggers, t, t.Table, false, event, set)
+	if !slices.Contains(b.plan.Named, t.Table) {
+		b.plan.Named = append(b.plan.Named, t.Table)
+	}
 	for _, leaf := range t.Leaves() {
 		b.plan.Targets = append(b.plan.Targets, leaf.Table)
 		if event != catalog.OnInsert {
