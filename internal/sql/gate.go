@@ -544,7 +544,10 @@ func (s *Session) confirmGateLocks() error {
 	if snapshot <= p.lockedFor {
 		return nil
 	}
-	if err := s.probeGateLocks(); err != nil {
+	// The writers that get in once the lock is lost can commit below the snapshot until that is past.
+	if err := s.engine.config.Cluster.AwaitPast(s.env.Context, snapshot); err != nil {
+		return err
+	} else if err := s.probeGateLocks(); err != nil {
 		return err
 	}
 	p.lockedFor = snapshot

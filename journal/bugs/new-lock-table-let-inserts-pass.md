@@ -34,6 +34,9 @@ At first the locker looked only once whether the gate was locked, just after it 
 took the lock later, and the snapshot then moved up, as it does for a second `LOCK TABLE` or for the lock of a newer row, a poll
 saw id 3 while id 2 was under way, and got no error. Now no answer from a new snapshot leaves the session until the gate's leaseholder
 has named this very transaction as the holder. It never asks for a lost lock again before its commit, so it has then held it throughout.
+It asks only once the snapshot is past, since until then a writer that gets in could still commit below it. That was found by reading,
+and `TestLockTableMustHaveItsLockUntilItsSnapshotIsPast` in `sql` is for it. The wait is at most the clock's uncertainty.
+[A lock that came back](new-lost-lock-came-back.md) has its own page.
 
 Three other ways were dropped. A `LOCK TABLE` that closes its table as a migration does was built. It needs the catalog's
 lock, so any role could have held up all schema changes, which is [S11](s11-role-holds-catalog-lock.md). If every INSERT that

@@ -1,0 +1,45 @@
+package sql
+
+import (
+	"context"
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/memkv"
+)
+
+// losing is a cluster whose timestamps are not past until someone waits for them. It may lose its locks meanwhile.
+type losing struct {
+	*memkv.DB
+	loses, lost bool
+}
+
+func (l *losing) AwaitPast(context.Context, base.Timestamp) error {
+	l.lost = l.loses
+	return nil
+}
+
+func (l *losing) Begin(options kv.Options) kv.Txn { return losingTxn{l.DB.Begin(options), l} }
+
+type losingTxn struct {
+	kv.Txn
+	cluster *losing
+}
+
+func (t losingTxn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
+	if t.cluster.lost {
+		return nil, nil
+	}
+	return t.Txn.LockedBy(ctx, keys)
+}
+
+// Until then a writer could get in, and commit below the snapshot.
+func TestLockTableMustHaveItsLockUntilItsSnapshotIsPast(t *testing.T) {
+	_, db := open(t, threeRows)
+	cluster := &losing{DB: db}
+	c := connect(t, newEngine(t, cluster, cluster))
+	c.must("BEGIN", "LOCK TABLE t", "COMMIT", "BEGIN")
+	cluster.loses = true
+	c.expect("LOCK TABLE t", "ERROR 40001")
+}
