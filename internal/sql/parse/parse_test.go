@@ -67,6 +67,22 @@ func TestDeepTreesAreRefused(t *testing.T) {
 	}
 }
 
+// Without the guard, the long form of the first two kills the test binary.
+func TestDeepTreesAreNotTurnedBackIntoText(t *testing.T) {
+	for _, shape := range []struct{ before, after string }{{"a[", "]"}, {"(", ").a"}, {"", "+a"}, {"NOT ", ""}} {
+		for n, want := range map[int]string{150: "", 1980: "54001"} {
+			const needsBrackets = "((a OR b) IS NULL)"
+			all, err := Statements("SELECT " + strings.Repeat(shape.before, n) + needsBrackets + strings.Repeat(shape.after, n))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := Text(all[0].Node); code(err) != want {
+				t.Errorf("%v × %d: got %v, want %q", shape, n, err, want)
+			}
+		}
+	}
+}
+
 func TestTextThatWouldFillTheMemoryIsRefused(t *testing.T) {
 	if _, err := Statements("VALUES " + strings.Repeat("(1),", maxTokens/4) + "(1)"); code(err) != "54000" {
 		t.Error(err)

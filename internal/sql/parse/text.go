@@ -18,8 +18,11 @@ func Text(statement *pg.Node) (string, error) {
 	if text, ok := faithfulText(statement, statement); ok {
 		return text, nil
 	}
-	if text, ok := faithfulText(bracketed(statement), statement); ok {
+	inBrackets := bracketed(statement)
+	if text, ok := faithfulText(inBrackets, statement); ok {
 		return text, nil
+	} else if height(inBrackets) > maxHeightForText {
+		return "", tooDeep()
 	}
 	return "", sqlerr.Unsupported("keeping a definition that is written in this way")
 }
@@ -58,7 +61,19 @@ func selecting(n *pg.Node) *pg.Node {
 // brackets names a function whose calls stand for brackets, of which a tree has none. No real name is so long.
 var brackets = strings.Repeat("brackets_", 8)
 
+// maxHeightForText bounds the messages inside each other that the library is given to write out. Its C code takes
+// about 1 KiB of stack for each, far more than to parse them, and a thread may have only 2 MiB: see maxDepth.
+const maxHeightForText = 1500
+
+func height(tree proto.Message) (levels int) {
+	eachChild(tree, func(child proto.Message) { levels = max(levels, height(child)) })
+	return levels + 1
+}
+
 func faithfulText(n, meant *pg.Node) (string, bool) {
+	if height(n) > maxHeightForText {
+		return "", false
+	}
 	tree, _ := pg.Parse("") // for its version
 	tree.Stmts = []*pg.RawStmt{{Stmt: n}}
 	text, err := pg.Deparse(tree)
@@ -132,16 +147,20 @@ func Each[T proto.Message](tree proto.Message, visit func(T)) {
 	if part, ok := tree.(T); ok {
 		visit(part)
 	}
+	eachChild(tree, func(child proto.Message) { Each(child, visit) })
+}
+
+func eachChild(tree proto.Message, visit func(proto.Message)) {
 	m := tree.ProtoReflect()
 	into := func(field protoreflect.FieldDescriptor) {
 		switch {
 		case field == nil || field.Message() == nil || !m.Has(field):
 		case field.IsList():
 			for list, i := m.Get(field).List(), 0; i < list.Len(); i++ {
-				Each(list.Get(i).Message().Interface(), visit)
+				visit(list.Get(i).Message().Interface())
 			}
 		default:
-			Each(m.Get(field).Message().Interface(), visit)
+			visit(m.Get(field).Message().Interface())
 		}
 	}
 	if _, ok := tree.(*pg.Node); ok { // of whose hundreds of fields one is set

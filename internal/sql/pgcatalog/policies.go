@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -29,7 +30,9 @@ func (s scope) eachPolicy(visit func(policy *catalog.Table, using, withCheck any
 			return nil
 		}
 		spelled, err := parse.ExprText(n)
-		assert.NoError(err, "spelling a policy's condition")
+		if err != nil { // as for one that is too deep; no other text would be true, and only this connection need end
+			panic(fmt.Errorf("spelling a policy's condition: %w", err))
+		}
 		return "(" + spelled + ")"
 	}
 	for _, policy := range catalog.All[*catalog.Table](s.Snapshot) {
