@@ -27,6 +27,8 @@ func (f *frame) runBody() error {
 	err := f.block(f.Body)
 	if err != nil && err != errReturn {
 		return err
+	} else if f.returnedType != nil {
+		return f.yieldValue(f.returned, f.returnedType)
 	} else if f.routine.Set || len(f.results) > 0 {
 		return nil
 	} else if err := f.yieldOutputs(); err != nil || len(f.results) > 0 {
@@ -338,15 +340,16 @@ func (f *frame) returnStatement(s *plpgsql.Return) (err error) {
 		return f.yieldRows(found)
 	case s.Value != nil:
 		v, t, failed := f.evaluate(s.Value)
-		if err = failed; err == nil && !v.IsNull() && f.result.Fields != nil {
-			err = f.checkReturned(t)
+		if failed != nil {
+			return failed
+		} else if !s.More {
+			f.returned, f.returnedType = v, t
+			return errReturn
 		}
-		if v.IsNull() && s.More && f.result.Fields != nil {
+		if v.IsNull() && f.result.Fields != nil {
 			v, t = types.NewList(make([]types.Value, len(f.result.Fields))), f.result
 		}
-		if err == nil {
-			err = f.yield(v, t)
-		}
+		err = f.yieldValue(v, t)
 	case s.More:
 		err = f.yieldOutputs()
 	}
@@ -354,6 +357,16 @@ func (f *frame) returnStatement(s *plpgsql.Return) (err error) {
 		return errReturn
 	}
 	return err
+}
+
+// yieldValue adds the value of a RETURN or a RETURN NEXT to the results.
+func (f *frame) yieldValue(v types.Value, t *types.Type) error {
+	if !v.IsNull() && f.result.Fields != nil {
+		if err := f.checkReturned(t); err != nil {
+			return err
+		}
+	}
+	return f.yield(v, t)
 }
 
 // checkReturned fails if the fields of a returned row would have to be converted, and perhaps rounded. PostgreSQL

@@ -28,6 +28,10 @@ type frame struct {
 	found    int           // the variable FOUND
 	trigger  *exec.Trigger // that has called it, or nil
 
+	// What RETURN has given is converted once every block has been left, so that no handler catches that error.
+	returned     types.Value
+	returnedType *types.Type
+
 	result      *types.Type
 	results     []types.Value
 	bytes       int // of results and variables
