@@ -381,6 +381,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [USING and IN chose other types than PostgreSQL's, and a recursive term could not join an aggregate](new-using-in-and-recursion.md)
 - [Volatile calls ran too often or too seldom around sorts and look-ups](new-volatile-calls-around-sorts.md)
 - [A volatile function in a cursor ran when the cursor was declared](new-volatile-function-in-cursor.md)
+- [A volatile function missed its statement's writes, if a STABLE one called it](new-volatile-inside-stable.md)
 - [A write through a view saw its table's rows with their old columns](new-whole-row-in-written-view.md)
 - [Two transactions that locked the same many ranges took a round trip for each](new-wide-lockers-take-a-trip-for-each-range.md)
 - [A row that a WITH query had just written was written again, and its index was left wrong](new-with-query-wrote-the-row-first.md)

@@ -16,6 +16,7 @@ import (
 //   - The outer statement's staged writes are handed to the transaction early, if an inner one uses their table.
 //   - The planner has the outer statement read its rows before it calls anything that may write.
 //   - A routine that is not volatile reads with all that the outer statement has caused to be written out of sight.
+//     A volatile one that it calls sees that again.
 //   - Where that is not enough, because it has yet to read a table that has been written meanwhile, or is itself
 //     updating that table, the statement fails with 0A000.
 
@@ -77,9 +78,18 @@ func (c *Context) MayWrite(command string) error {
 
 // admit readies the statements around this Context for a plan to run in it.
 func (c *Context) admit(p *Plan) error {
+	var seer *Context // the innermost volatile one, which sees the writes of all around it
 	for ; c.outer != nil; c = c.outer {
 		o := c.outer
-		if o.plan == nil || !c.volatile {
+		if seer == nil && c.volatile {
+			seer = c
+		}
+		if o.plan == nil || seer == nil {
+			continue
+		} else if !c.volatile {
+			if err := o.showThrough(seer, p); err != nil {
+				return err
+			}
 			continue
 		}
 		if o.ReadAhead != nil {
@@ -97,6 +107,31 @@ func (c *Context) admit(p *Plan) error {
 				return &OuterError{err, o}
 			}
 		}
+	}
+	return nil
+}
+
+// showThrough lets a plan see the statement's writes, when its volatile routine has been called by one that is not. The
+// plans in between must not see them, and a transaction cannot show both versions at once.
+func (c *Context) showThrough(seer *Context, p *Plan) error {
+	written := c.dirty
+	if len(c.writes.list) > c.writes.handed {
+		written = slices.Concat(written, c.plan.Targets)
+	}
+	usedBy := func(p *Plan) bool {
+		return p != nil && slices.ContainsFunc(written, func(t *catalog.Table) bool { return slices.Contains(p.Uses, t) })
+	}
+	if !usedBy(p) {
+		return nil
+	}
+	for between := seer.outer; between != c; between = between.outer {
+		if !between.volatile && usedBy(between.plan) {
+			return sqlerr.Unsupported("reading a statement's writes in a volatile function, while a STABLE one that calls it is reading those tables,").
+				WithHint("Declare the function STABLE if it only reads.")
+		}
+	}
+	if err := c.handOver(); err != nil {
+		return &OuterError{err, c}
 	}
 	return nil
 }
