@@ -247,6 +247,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A node whose links kept breaking for a moment kept its leases](new-flapping-node-keeps-its-leases.md)
 - [Some short lists made plans that were huge, deep or endless](new-flat-lists-made-huge-plans.md)
 - [An EXCEPTION block caught the conversion of its own RETURN](new-handler-catches-return.md)
+- [A parameter of a function in SQL hid the table of the same name](new-parameter-hides-table.md)
 - [Two kinds of function made huge results before they counted them](new-results-that-dwarf-their-arguments.md)
 - [Any role could kill a node with one call of `pg_get_expr`](new-deep-expression-overflows-c-stack.md)
 - [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plpgsql"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -243,6 +244,9 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 	}
 	for in := s.scope; in != nil; in = in.outer {
 		if c := s.named(in.columns, name, ref.Location); c != nil {
+			if in.variables && s.Conflict == plpgsql.UseColumn && s.hasTable(name) {
+				return nil
+			}
 			return s.orVariable(c, in, ref.Location)
 		}
 		var system []*column
@@ -256,6 +260,16 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 		}
 	}
 	return nil
+}
+
+// hasTable reports whether a name is that of a relation in some FROM.
+func (s site) hasTable(name string) bool {
+	for in := s.scope; in != nil && !in.variables; in = in.outer {
+		if slices.ContainsFunc(in.relations, func(r *relation) bool { return r.name == name }) {
+			return true
+		}
+	}
+	return false
 }
 
 // systemColumn returns one of the two that there are: tableoid, which names a row's partition and which pg_dump
