@@ -23,6 +23,7 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 	r := plan.Respelling{From: s.Scope, To: s.Scope, ToShow: true, ExpandStars: true}
 	r.From.Path = view.View.Path
 	r.View(view.View, query)
+	dropNeedlessSchemas(view.View, query)
 	parse.Each(query, func(mention *pg.RangeVar) {
 		if source := view.View.SourceAt(mention.Location); source != nil { // or else it names a query of WITH
 			t := s.table(source.Table)
@@ -52,6 +53,31 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 		text = "SELECT * FROM (" + text + ") " + quote(view.Name) + "(" + strings.Join(names, ", ") + ")"
 	}
 	return " " + text + ";"
+}
+
+// dropNeedlessSchemas makes t.c of public.t.c, if the query calls nothing else t. The table may then be given an alias.
+func dropNeedlessSchemas(view *catalog.ViewDef, query *pg.Node) {
+	tables := map[string]catalog.ID{} // 0 for a name that is not, or not only, one table's
+	note := func(name string, id catalog.ID) {
+		if other, ok := tables[name]; ok && other != id {
+			id = 0
+		}
+		tables[name] = id
+	}
+	parse.Each(query, func(alias *pg.Alias) { note(alias.Aliasname, 0) })
+	parse.Each(query, func(f *pg.RangeFunction) { note(plan.ColumnName(f.Functions[0].GetList().Items[0]), 0) })
+	parse.Each(query, func(mention *pg.RangeVar) {
+		if source := view.SourceAt(mention.Location); source == nil {
+			note(mention.Relname, 0)
+		} else if mention.Alias == nil {
+			note(mention.Relname, source.Table)
+		}
+	})
+	parse.Each(query, func(ref *pg.ColumnRef) {
+		if n := len(ref.Fields); n > 2 && tables[plan.Strings(ref.Fields)[n-2]] != 0 {
+			ref.Fields = ref.Fields[n-2:]
+		}
+	})
 }
 
 // aliasFor returns the alias under which a relation's present columns look as the view knows them. That is the given

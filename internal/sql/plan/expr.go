@@ -316,6 +316,7 @@ func (s site) rowItems(n *pg.RowExpr) (items []*expr) {
 	for _, arg := range n.Args {
 		before := len(items)
 		if ref := arg.GetColumnRef(); isStar(ref) {
+			s.spellStar(arg, s.star(ref))
 			s.noteColumns(s.star(ref)...)
 			s.spend(len(s.star(ref)) * exprBytes)
 			items = append(items, wholeRow(s.star(ref)).Args...)

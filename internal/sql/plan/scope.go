@@ -212,6 +212,7 @@ func (s site) star(ref *pg.ColumnRef) []*column {
 func (s site) spelledOut(list []*pg.Node) []*pg.Node {
 	for i, n := range slices.Backward(list) {
 		if ref := n.GetColumnRef(); isStar(ref) && len(ref.Fields) > 1 {
+			s.spellStar(n, s.star(ref))
 			var columns []*pg.Node
 			const nodeBytes = 400 // of the syntax of a column's name
 			s.spend(len(s.star(ref)) * nodeBytes)
@@ -319,7 +320,7 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 		return c.ref()
 	}
 	if isStar(ref) && len(ref.Fields) > 1 {
-		return s.qualifier(Strings(ref.Fields[:len(ref.Fields)-1]), ref.Location).row()
+		return s.rowOf(s.qualifier(Strings(ref.Fields[:len(ref.Fields)-1]), ref.Location))
 	} else if isStar(ref) {
 		return wholeRow(s.star(ref))
 	}
@@ -333,6 +334,14 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 	}
 	if r.scalar {
 		return r.columns[0].ref()
+	}
+	return s.rowOf(r)
+}
+
+// rowOf binds a relation's whole row. That of a table follows its columns, and that of a join must keep those it has.
+func (s site) rowOf(r *relation) *expr {
+	if r.rowOf == 0 {
+		s.noteColumns(r.columns...)
 	}
 	return r.row()
 }

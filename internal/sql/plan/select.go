@@ -245,6 +245,9 @@ func (s *selection) targetList(list []*pg.Node) {
 		case len(parts) > 0 && parts[len(parts)-1].GetAStar() != nil:
 			record := s.indirection(res.Val.GetAIndirection().Arg, parts[:len(parts)-1])
 			s.refuse(record.Type.Fields == nil, "expanding a value that is not a known record")
+			if r := s.namedRelation(res.Val.GetAIndirection().Arg); r != nil && len(parts) == 1 {
+				s.spellStar(n, r.columns)
+			}
 			for i, field := range record.Type.Fields {
 				s.check(nowhere, field.CheckName())
 				s.noteColumns(&column{typ: field.Type})

@@ -27,7 +27,7 @@ type Respelling struct {
 	// ToShow leaves the schema out of a literal that names an object, if To finds the object without it. A definition
 	// that is kept needs the schema, since such a literal is read when a statement runs, with that session's path.
 	ToShow bool
-	// ExpandStars has each * of a select list replaced by the columns that it stands for.
+	// ExpandStars has each * of a select list, a ROW or a VALUES replaced by the columns that it stands for.
 	ExpandStars bool
 
 	// ShowCasts has implicit casts written out, so that they stay when a column is given another type.
@@ -43,7 +43,7 @@ type speller struct {
 	literals map[*expr]*pg.String
 	edits    []func()
 	uncast   map[*expr]*pg.Node      // for ShowCasts, the syntax of each expression that has not been given one
-	stars    map[*pg.Node][]*pg.Node // items of select lists, and what is to replace them
+	stars    map[*pg.Node][]*pg.Node // items of lists, and what is to replace them
 
 	ofStatement bool // of a routine
 }
@@ -69,7 +69,7 @@ func (r Respelling) View(def *catalog.ViewDef, query *pg.Node) error {
 	return r.respell(1, func(b *builder) {
 		b.view = def
 		b.statement(query, &scope{nested: true})
-		b.speller.edits = append(b.speller.edits, func() { parse.Each(query, b.speller.replaceStars) })
+		b.speller.edits = append(b.speller.edits, func() { b.speller.replaceStars(query) })
 	})
 }
 
@@ -80,7 +80,7 @@ func (r Respelling) Statement(o Options, n *pg.Node) error {
 		b.Options = o
 		b.speller.ofStatement = true
 		b.statement(n, b.outermost())
-		b.speller.edits = append(b.speller.edits, func() { parse.Each(n, b.speller.replaceStars) })
+		b.speller.edits = append(b.speller.edits, func() { b.speller.replaceStars(n) })
 	})
 }
 
@@ -112,7 +112,7 @@ var namingTypes = map[*types.Type]BindingKind{
 	types.RegProcedure: BoundRoutine,
 }
 
-// spellStar notes the columns that an item of a select list stands for, unless their names would be ambiguous.
+// spellStar notes the columns that an item of a list stands for, unless their names would be ambiguous.
 func (s site) spellStar(item *pg.Node, columns []*column) {
 	if !s.respelling() || !s.speller.ExpandStars {
 		return
@@ -131,17 +131,28 @@ func (s site) spellStar(item *pg.Node, columns []*column) {
 		if c.qualifier == "" {
 			names = names[1:]
 		}
-		items = append(items, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode(names, nowhere), nowhere))
+		ref := pg.MakeColumnRefNode(names, nowhere)
+		if item.GetResTarget() != nil {
+			ref = pg.MakeResTargetNodeWithVal(ref, nowhere)
+		}
+		items = append(items, ref)
 	}
 	s.speller.stars[item] = items
 }
 
-func (s *speller) replaceStars(query *pg.SelectStmt) {
-	for i, item := range slices.Backward(query.TargetList) {
+func (s *speller) replaceStars(tree *pg.Node) {
+	parse.Each(tree, func(query *pg.SelectStmt) { query.TargetList = s.withoutStars(query.TargetList) })
+	parse.Each(tree, func(row *pg.RowExpr) { row.Args = s.withoutStars(row.Args) })
+	parse.Each(tree, func(values *pg.List) { values.Items = s.withoutStars(values.Items) })
+}
+
+func (s *speller) withoutStars(list []*pg.Node) []*pg.Node {
+	for i, item := range slices.Backward(list) {
 		if columns, ok := s.stars[item]; ok {
-			query.TargetList = slices.Concat(query.TargetList[:i], columns, query.TargetList[i+1:])
+			list = slices.Concat(list[:i], columns, list[i+1:])
 		}
 	}
+	return list
 }
 
 // spellLiteral notes that a quoted literal has been read as a value of a type.

@@ -34,6 +34,7 @@ func (b *builder) addVariable(s *scope, label, name string, value *expr) {
 				return copied()
 			}
 			c := &column{name: field.Name, typ: field.Type, domain: field.Domain, computed: part, yields: true}
+			c.qualifier = name
 			c.collation = field.Collation
 			r.columns = append(r.columns, c)
 		}

@@ -116,6 +116,14 @@ differs: ALTER TABLE t ADD y int
 CREATE TABLE u (k int); CREATE FUNCTION as_row() RETURNS text RETURN (SELECT ROW(u.*)::text FROM u)
 	CREATE TABLE
 	CREATE FUNCTION
+ALTER TABLE u ADD z int; INSERT INTO u VALUES (1, 2); SELECT as_row()
+	ALTER TABLE
+	INSERT 0 1
+	as_row:text
+	(1)
+	SELECT 1
+CREATE FUNCTION joined_row() RETURNS text RETURN (SELECT j::text FROM (u CROSS JOIN (SELECT 3) o) j)
+	CREATE FUNCTION
 differs: ALTER TABLE u ADD y int
 	ERROR 0A000
 SELECT calls_p(), by_key(2), joined()
