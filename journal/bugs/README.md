@@ -387,6 +387,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A write through a view saw its table's rows with their old columns](new-whole-row-in-written-view.md)
 - [Two transactions that locked the same many ranges took a round trip for each](new-wide-lockers-take-a-trip-for-each-range.md)
 - [A row that a WITH query had just written was written again, and its index was left wrong](new-with-query-wrote-the-row-first.md)
+- [`\m` matched at the end of a word, and `\M` at its start](new-word-edges-on-the-wrong-side.md)
 - [The wrong `keys.age` was reported as a corrupt Raft log](new-wrong-ring-looks-like-damage.md)
 - [An idle range kept a removed node for ever after a split](new-young-range-is-never-forgotten.md)
 

@@ -180,13 +180,14 @@ func compile(pattern, flags string, underC bool, reserve func(int) error) (*Rege
 	if literal != "" {
 		pattern = literal
 	}
-	source, err := translate(pattern, lines == "m", fold != "", underC)
+	source, edges, err := translate(pattern, lines == "m", fold != "", underC)
 	if err != nil {
 		return nil, err
 	}
 	if fold != "" && len(wideRange.FindAllStringIndex(source, maxWideRanges+1)) > maxWideRanges {
 		return nil, errInvalid("regular expression is too complex")
 	}
+	translated := source
 	source = "(?" + fold + lines + ")" + source
 	const bytesPerCategory, bytesPerSize = 4 << 10, 1500 // to parse, and then to compile, with the garbage
 	if err := reserveIfLarge(reserve, 8*len(source)+bytesPerCategory*strings.Count(source, `\p{`)); err != nil {
@@ -202,6 +203,9 @@ func compile(pattern, flags string, underC bool, reserve func(int) error) (*Rege
 	}
 	if err := reserveIfLarge(reserve, bytesPerSize*size(tree)); err != nil {
 		return nil, err
+	}
+	if !edgesTouchWords(translated, edges, underC) {
+		return nil, sqlerr.Unsupported(`\m that is not before a word, or \M that is not after one,`)
 	}
 	if !goDividesAlike(tree, source) {
 		re.parts = sync.OnceValues(func() (*part, error) { return partsOf(source) })
@@ -277,16 +281,13 @@ func sizes(re *syntax.Regexp) (n, lists int) {
 	return n, lists
 }
 
-// escapes are those that Go spells differently. It cannot tell the start of a word from its end.
+// escapes are those that Go spells differently.
 var escapes = map[byte]string{
-	'y': `\b`, 'm': `\b`, 'M': `\b`, 'Y': `\B`, 'Z': `\z`, 'b': `\x08`, 'B': `\\`, 'e': `\x1b`,
+	'y': `\b`, 'Y': `\B`, 'Z': `\z`, 'b': `\x08`, 'B': `\\`, 'e': `\x1b`,
 }
 
 var (
-	codePoint = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
-	// These recognise the usual ways to write the start and the end of a word. Beside those, any boundary will do.
-	beginsWord = regexp.MustCompile(`^(?:\(\?:|\()*(?:\w|\\[wd]|\[[\w-]+\]|\[\[:al[a-z]+:\]\])(?:[^*?]|$)`)
-	endsWord   = regexp.MustCompile(`(?:(?:^|[^\\])\w|\\[wd]|\[[\w-]+\]|:al[a-z]+:\]\])(?:[+*?)]|\{[\d,]+\})*$`)
+	codePoint  = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
 	namedClass = regexp.MustCompile(`^\[:[a-z]+:\]`)
 	// rareInClass finds collating elements, classes of equivalence, and the old way to write a word's boundary.
 	rareInClass = regexp.MustCompile(`^\[(?:[.=]|:[<>]:)`)
@@ -294,7 +295,7 @@ var (
 
 // translate rewrites a pattern in Go's syntax. To ignore case, Go takes all letters that fold alike, and PostgreSQL a
 // letter's lower and upper case. So Go is left to do that only for the letters of which it is the same.
-func translate(pattern string, byLine, anyCase, underC bool) (source string, err error) {
+func translate(pattern string, byLine, anyCase, underC bool) (source string, edges []edge, err error) {
 	var out []byte
 	inClass := false
 	var classAt int            // where in out the open brackets begin
@@ -304,11 +305,14 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, err
 		piece := s[:1]
 		isNamed := false
 		at := len(pattern) - len(s)
-		before := pattern[max(0, at-64):at] // bounded, so that a long pattern takes linear time
 		switch {
-		case strings.HasPrefix(s, `\m`) && !beginsWord.MatchString(s[2:]),
-			strings.HasPrefix(s, `\M`) && !endsWord.MatchString(before):
-			return "", sqlerr.Unsupported(`\m that is not before a word, or \M that is not after one,`)
+		case strings.HasPrefix(s, `\m`), strings.HasPrefix(s, `\M`):
+			if inClass {
+				return "", nil, errInvalid(`invalid escape \ sequence`)
+			}
+			n = 2
+			piece = `\b`
+			edges = append(edges, edge{at: len(out), name: s[1:2]})
 		case s[0] == '\\' && len(s) > 1 && strings.IndexByte("wWsS", s[1]) >= 0:
 			n = 2
 			piece = classEscape(s[1], inClass, underC)
@@ -320,7 +324,7 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, err
 			n, piece = eitherCase(s, underC)
 		case s[0] == '\\' && len(s) > 1:
 			if n, piece, err = translateEscape(s); err != nil {
-				return "", err
+				return "", nil, err
 			}
 		case inClass && namedClass.MatchString(s):
 			n = len(namedClass.FindString(s))
@@ -331,7 +335,7 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, err
 			piece = namedClassOf(piece, underC)
 			isNamed = true
 		case inClass && rareInClass.MatchString(s):
-			return "", sqlerr.Unsupported("%s in the brackets of a regular expression", s[:2])
+			return "", nil, sqlerr.Unsupported("%s in the brackets of a regular expression", s[:2])
 		case inClass && s[0] == ']':
 			inClass = false
 			if anyCase {
@@ -354,9 +358,9 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, err
 				piece += `\` + rest[:1]
 			}
 		case strings.HasPrefix(s, "(?#") || at == 0 && strings.HasPrefix(s, "***"):
-			return "", sqlerr.Unsupported("a comment or a director in a regular expression")
+			return "", nil, sqlerr.Unsupported("a comment or a director in a regular expression")
 		case strings.HasPrefix(s, "(?=") || strings.HasPrefix(s, "(?!") || strings.HasPrefix(s, "(?<"):
-			return "", sqlerr.Unsupported("look-ahead or look-behind in a regular expression")
+			return "", nil, sqlerr.Unsupported("look-ahead or look-behind in a regular expression")
 		}
 		out = append(out, piece...)
 		if inClass && isNamed {
@@ -365,11 +369,11 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, err
 			listed.WriteString(piece)
 		}
 		if len(out) > maxSource {
-			return "", errInvalid("regular expression is too complex")
+			return "", nil, errInvalid("regular expression is too complex")
 		}
 		s = s[n:]
 	}
-	return string(out), nil
+	return string(out), edges, nil
 }
 
 // oneCharacter translates the character or the code point that a pattern starts with.
