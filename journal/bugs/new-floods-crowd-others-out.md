@@ -12,8 +12,9 @@ transactions, and its memory for commits of over 256 KiB, know nothing of roles.
 **Fix.** No scrape is refused. Those that wait together share one answer, which is read after the last of them arrived.
 Admission would need a share for each role, at gateways and at leaseholders, which has not been tried.
 
-**Test.** `TestStrangersCannotCrowdOutAScrape` and `TestAScrapeIsReadAfterItArrives` in `server/node`. The others took
-hundreds of clients on real processes, and have none.
+**Test.** `TestStrangersCannotCrowdOutAScrape` and `TestAScrapeIsReadAfterItArrives` in `server/node`.
+`TestAFloodDoesNotGetAnotherRolesPaymentRefused` in `kv/admission` is expected to fail. The `57P03` took hundreds of clients
+on real processes, and has none.
 
 **Cost.** `/metrics` is always in Prometheus's text format, even for a scraper that prefers protocol buffers.
 

@@ -14,3 +14,10 @@
 | Malformed frames from a node | Not tried. SECURITY.md says that nodes trust each other fully. | |
 | Privileges on rows differ from PostgreSQL 15's | 26,000 trials of 100 statements on 16 kinds of relation, under each set of grants, gave no role a row or a write that PostgreSQL refuses. We are stricter about a table or a function that the statement names but never comes to, and leave more out of an error's detail. The rest is [mended](../new-small-privileges-unchecked.md). | `shown_to_a_role.sql` |
 | Extreme arguments and deep nesting | 100,000 calls of built-in functions and 150 hostile statements caused no panic and overflowed no stack. [Four functions](../new-array-search-ignores-cancel.md) ignored a cancellation. A JSON path or a `parse_ident` of 20 MB now fails by its size. | by hand |
+| Statements that double, nest or grow without bound | Some 800 by hand, from a role with few privileges, on a node under `ulimit`, watching its time and memory. They found [lists that made huge plans](../new-flat-lists-made-huge-plans.md), [two functions](../new-results-that-dwarf-their-arguments.md) and [an overflow of C's stack](../new-deep-expression-overflows-c-stack.md). Three more hold memory that is not counted, and were stopped with `53200` by the watch on the heap: a cascade down a chain of 200,000 rows, and endless warnings from `pg_advisory_unlock` or `pg_cancel_backend`. | in those files |
+| A function on large arguments ignores a cancellation | 3,370 calls of 319 functions and operators, on values of some megabytes, all ended within 4 s on busy cores. | by hand |
+| Data races, and leaks when clients vanish | The SQL scripts ran under the race detector, on one node and on three. Three more sessions repeated their statements meanwhile, with timeouts of 1 to 500 ms, and were cancelled, terminated or hung up. 34,000 statements left no race, panic, lock or session, and at most five more goroutines on a node. | by hand |
+| The C library crashes on a strange statement | 519,000 spliced expressions were turned back into text, and 947,000 statements normalised. Go's fuzzer gave 190,000 texts to the parsers of SQL and PL/pgSQL. Nothing crashed. | by hand |
+| A parameter of the startup message skips a check | `role`, `session_authorization`, `is_superuser`, `session_replication_role` and a future `regionfast.as_of` gave no right. | by hand |
+| Assignments to parts of rows, arrays and `jsonb` differ from PostgreSQL's | Of about 3,600, four met another error first. Four passed through a value that a domain inside a row refuses and then mended it, which we accept. | by hand |
+| Damaged files and backups crash their readers | Not fuzzed in this hunt. | |
