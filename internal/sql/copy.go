@@ -68,6 +68,7 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	if err == nil && at.copied == nil {
 		at.copied = &copyData{account: &s.account}
 		at.copied.from, s.lost = s.client.CopyIn(options.Binary, len(fields))
+		s.copiedIn = true
 		s.attempt.mark = 0
 		s.out.lastComplete = -1
 		err = s.lost

@@ -57,6 +57,7 @@ type Session struct {
 	onListen    func(*notify.Listener)
 
 	tokensChecked bool // since the running batch arrived
+	copiedIn      bool // the running batch has asked for the data of a COPY
 	lockTaken     bool // another session has taken one of its advisory locks, so it must end
 
 	txn     transaction
@@ -261,6 +262,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.env.StatementTime = s.engine.config.WallClock()
 	s.out.lastComplete = -1
 	s.tokensChecked = false
+	s.copiedIn = false
 	defer s.endDrawing()
 	s.tracker.on = s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
 	steps := s.divide(requests)
@@ -326,8 +328,12 @@ func (s *Session) divide(requests []Request) []step {
 	return s.steps
 }
 
+// isEarlySync reports whether a step is of a Sync that was sent before the data of a COPY, and so counts for nothing. A
+// client cannot know that its Execute starts a COPY, so it sends one Sync at once, and another after the data.
+func (s *Session) isEarlySync(st *step) bool { return s.copiedIn && st.request.Kind == Sync }
+
 func (s *Session) ready(st *step) {
-	if s.skip == skipToSync && st.request.Kind != Sync {
+	if s.skip == skipToSync && st.request.Kind != Sync || s.isEarlySync(st) {
 		return
 	}
 	s.skip = skipNothing
@@ -383,7 +389,9 @@ func (s *Session) runStep(st *step) error {
 		return st.err
 	}
 	s.out.unsentFrom = s.client.Buffered()
-	if st.kind == stepFinish {
+	if s.isEarlySync(st) {
+		return nil
+	} else if st.kind == stepFinish {
 		return s.finishImplicit()
 	}
 	if err := s.ctx.Err(); err != nil { // a batch may be long, and its steps short

@@ -219,6 +219,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Copies of indexes had other names, and a temporary table could be made permanent](new-copies-and-moves.md)
 - [Two copies of an archive's place could leave a gap with no new backup](new-copies-of-an-archive-share-a-hold.md)
 - [A role that may insert could kill a node with a few bytes of binary COPY](new-copy-announces-a-field.md)
+- [COPY in the extended protocol committed before the client's Sync](new-copy-commits-at-early-sync.md)
 - [COPY misread a last line that had no newline](new-copy-last-line.md)
 - [A dump with a table of no columns did not load](new-copy-of-no-columns.md)
 - [Transactions waited over 45 s on rows that many interactive transactions lock](new-crowded-rows.md)

@@ -29,8 +29,6 @@ type conn struct {
 	leavePreauth func()         // of the one that it is in, while it is a stranger
 	address      *clientAddress // nil unless the client has asked for TLS
 	endLogin     func()         // or nil: see loginPacer
-	// owedSync: a Sync has been answered in advance. See CopyIn.
-	owedSync bool
 
 	// The rest is shared with other goroutines.
 	writing      sync.Mutex       // held while writing to the client; it guards the next two fields
@@ -193,8 +191,6 @@ func (c *conn) gather() (last bool, err error) {
 		case err != nil:
 			return false, err
 		case isCopy: // what is left of a COPY that failed
-		case kind == 'S' && c.owedSync:
-			c.owedSync = false
 		case kind == 'H' || kind == 'X': // Flush, Terminate
 			return kind == 'X', nil
 		default:
@@ -247,10 +243,6 @@ func (c *conn) run() error {
 
 // CopyIn implements sql.Client.
 func (c *conn) CopyIn(binary bool, columns int) (io.Reader, error) {
-	// A client that sends Execute cannot know that it starts a COPY, so it sends a Sync at once and
-	// another after the data, and expects one answer. The first is in the running batch: it will be
-	// answered after the data, in place of the second.
-	c.owedSync = c.batch.requests[len(c.batch.requests)-1].Kind == sql.Sync
 	c.copyInResponse(binary, columns)
 	return &copyReader{in: &c.in}, c.Flush()
 }
