@@ -11,6 +11,7 @@ Status: fixed.
   `US`, an `ID` above 7, and `HH` of an interval of minus twelve hours. In that of a number: `TH` away from a digit, `SP`, a
   separator after the point, and a float that is infinite or too large.
 - `Ⓐ` was no letter, `ǅ` was not in `[[:lower:]]`, and `~*` took `ς` for `[σ]` and the Kelvin sign for `k`.
+  `\d{02}` was read as a digit and four plain characters.
 - `make_timestamptz` took the offset `+100` for a hundred hours.
 - `date_trunc` in `MSK` ignored Moscow's summer time until 2011, and its older offsets.
 - A string that `json_to_record` puts in a `json` field, `'"a"'::jsonb @? '-$'`, `acldefault`, the last digit of a variance of

@@ -31,6 +31,7 @@ Each part was compared again on random input, with an engine in the same process
 | `to_char` of dates and intervals, and `to_timestamp`, with stray prefixes, suffixes and quotes | 28,000 | Only refusals with `0A000`, and the codes of some errors |
 | `to_char` and `to_number` of numbers | 31,000 | Only refusals with `0A000` |
 | Regular expressions that ignore case, over letters with odd cases, under both collations | 12,000 | No result. Two patterns in earlier runs were accepted, though PostgreSQL refuses them |
+| Other regular expressions, `SIMILAR TO` and `LIKE` | 100,000 | No result, after [a fix to `\m`](../new-word-edges-on-the-wrong-side.md). Some malformed patterns are accepted |
 | Dates and times made of tokens in any order | 22,700 | No result. The codes of errors, refusals of garbled zones, and `MSK` before the date, which PostgreSQL refuses |
 | Intervals, and offsets of zones, made of tokens in any order | 29,000 | PostgreSQL drops a fraction of a day that follows a clock, and refuses a `TimeZone` with seconds. It reads some garbled text that we refuse |
 | Fourteen other types, likewise | 40,000 | PostgreSQL reads hexadecimal `cidr` and floats, and other rare spellings that we refuse |

@@ -287,8 +287,10 @@ var escapes = map[byte]string{
 }
 
 var (
-	codePoint  = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
-	namedClass = regexp.MustCompile(`^\[:[a-z]+:\]`)
+	codePoint    = regexp.MustCompile(`^\\(?:u([[:xdigit:]]{4})|U([[:xdigit:]]{8})|x([[:xdigit:]]+))`)
+	bound        = regexp.MustCompile(`^\{\d+(?:,\d*)?\}`)
+	leadingZeros = regexp.MustCompile(`([{,])0+(\d)`)
+	namedClass   = regexp.MustCompile(`^\[:[a-z]+:\]`)
 	// rareInClass finds collating elements, classes of equivalence, and the old way to write a word's boundary.
 	rareInClass = regexp.MustCompile(`^\[(?:[.=]|:[<>]:)`)
 )
@@ -357,6 +359,9 @@ func translate(pattern string, byLine, anyCase, underC bool) (source string, edg
 				n++
 				piece += `\` + rest[:1]
 			}
+		case s[0] == '{' && bound.MatchString(s):
+			n = len(bound.FindString(s))
+			piece = leadingZeros.ReplaceAllString(s[:n], "$1$2") // with those, Go takes it for plain text
 		case strings.HasPrefix(s, "(?#") || at == 0 && strings.HasPrefix(s, "***"):
 			return "", nil, sqlerr.Unsupported("a comment or a director in a regular expression")
 		case strings.HasPrefix(s, "(?=") || strings.HasPrefix(s, "(?!") || strings.HasPrefix(s, "(?<"):

@@ -47,3 +47,9 @@ INSERT INTO t OVERRIDING USER VALUE VALUES (DEFAULT, 'd') RETURNING *
 	id:int4 | name:text
 	4 | d
 	INSERT 0 1
+
+# The bounds of a repetition may have leading zeros.
+SELECT '12' ~ '^\d{02}$', '123' ~ '^\d{00,010}$', 'a{01}' ~ '^a{01}$', '{0' ~ '^[{01}]+$', 'aa' SIMILAR TO 'a{02}'
+	?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool | ?column?:bool
+	t | t | f | t | t
+	SELECT 1
