@@ -111,3 +111,23 @@ func TestAResultFromADiscardedTableIsNotMadeUp(t *testing.T) {
 		c.within(recovery, "the commit says that it cannot tell", func() bool { return k.done && errors.Is(k.err, kv.ErrAmbiguous) })
 	})
 }
+
+// It has committed, and only the trip for its results is left.
+func TestATimeoutAfterTheCommitLeavesNoDoubt(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.lossy = true }, func(c *cluster) {
+		c.pin(world.USWest)
+		c.decide(func(m world.Message) (world.Fate, bool) {
+			var q rpc.Request
+			fate := c.intercept(m)
+			m = unwrap(m)
+			if isRequest(m) && codec.Decode(slices.Clone(m.Data[1:]), &q) == nil && q.Kind == rpc.Get && q.Txn.Time != 0 {
+				fate.Delay = 700 * ms
+			}
+			return fate, true
+		})
+		c.mustEndWith(c.send(c.in(world.USEast)[0], &order{timeout: 700 * ms, statements: []statement{func(s *session) error {
+			_, err := s.do(kv.Op{Kind: kv.Delta, Key: "a0", Delta: &row.Delta{Adds: []row.Add{integer(balance, 1)}}, After: new([]byte)})
+			return err
+		}}}), nil)
+	})
+}

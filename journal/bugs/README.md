@@ -259,6 +259,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [LOCK TABLE did not wait for INSERTs](new-lock-table-let-inserts-pass.md)
 - [LOCK TABLE kept out only the writers that draw a serial](new-lock-table-let-writers-pass.md)
 - [A lock that had been lost could come back](new-lost-lock-came-back.md)
+- [A cancellation just after a commit made its outcome unknown](new-late-cancel-left-doubt.md)
 - [One forgotten folder stopped the cold start of a cluster that had been founded anew](new-forgotten-folder-stops-a-new-cluster.md)
 - [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)
 - [A follower with a frozen disk kept in memory all that was written meanwhile](new-frozen-disk-fills-memory.md)

@@ -225,7 +225,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		t.group.conflicts = append(t.group.conflicts, reply.Conflicts...)
 		return nil
 	}
-	var cancelledAt time.Duration
+	checkGrace := c.graceCheck(ctx)
 	sentAt := c.cfg.Host.Now()
 	call.Check = func() error {
 		if call.Before != 0 && c.cfg.Host.Now()-sentAt > extendAfter {
@@ -236,12 +236,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 			// aborting what the client is about to send again.
 			return nil
 		}
-		if ctx.Err() != nil && cancelledAt == 0 {
-			cancelledAt = c.cfg.Host.Now()
-		} else if cancelledAt != 0 && c.cfg.Host.Now()-cancelledAt > grace {
-			return ctx.Err()
-		}
-		return nil
+		return checkGrace()
 	}
 
 	err = c.cfg.Router.Do(c.life, call)
@@ -277,6 +272,19 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	t.committedAt = at
 	t.announceCommit(a, whole, call)
 	return t.readDeferredRows(ctx, base.Version{Time: at, Txn: a.id})
+}
+
+// graceCheck returns a route.Call.Check that fails once ctx has been done for longer than grace.
+func (c *Coordinator) graceCheck(ctx context.Context) func() error {
+	var cancelledAt time.Duration
+	return func() error {
+		if ctx.Err() != nil && cancelledAt == 0 {
+			cancelledAt = c.cfg.Host.Now()
+		} else if cancelledAt != 0 && c.cfg.Host.Now()-cancelledAt > grace {
+			return ctx.Err()
+		}
+		return nil
+	}
 }
 
 // abortAheadOfPrepare aborts an attempt whose prepares may arrive later. A range that has no record forgets a plain

@@ -44,7 +44,8 @@ func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) erro
 		}
 		return nil
 	}
-	if err := t.c.cfg.Router.Do(ctx, call); err != nil {
+	call.Check = t.c.graceCheck(ctx) // it has committed, so a cancellation comes too late
+	if err := t.c.cfg.Router.Do(t.c.life, call); err != nil {
 		return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 	}
 	for _, o := range t.deferredRows {
