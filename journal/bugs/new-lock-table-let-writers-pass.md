@@ -30,6 +30,11 @@ PostgreSQL `LOCK TABLE` waits for such a writer, and applications use it for jus
 
 **Cost.** Where nobody locks a table, under 1 µs of the 14 that SQL takes for a transfer. With 50 clients in five regions, in one
 run of 8 s each, whole updates made 615 a second against 619 before, interactive ones 422 against 421, and a hot row 305 against 306.
+Twenty mixed clients made 138 against 137 beside migrations of other tables. While four regions were killed in turn and one was
+paused, they made 105 against 107, with the same dips, and no `40001`. For up to a second after a gap in its lease on the catalog, a
+node's first writers of each table read its gate. If the gates have been split off from the catalog's range, and theirs is down just then,
+those writers wait for it.
+
 A migration that writes rows takes a trip more, and so does the commit of a locker. Otherwise, what `LOCK TABLE` cost the writers
 that draw, it now costs all of a table's writers:
 
@@ -42,8 +47,10 @@ that draw, it now costs all of a table's writers:
 | The hot row, beside that locker | 303 | 26, and 31 got `53000` in 20 s |
 
 - An interactive transaction, a COPY or a migration that has written the table before its gate closes gets `40001` at its commit.
-  PostgreSQL would have the locker wait. One that is sent whole is run again.
-- A locker gets `40001` at its commit if the gate's leaseholder has failed meanwhile, or a schema change has written the table's rows.
+  PostgreSQL would have the locker wait. One that is sent whole is run again. So a batch that takes longer than the time between two
+  periodic locks commits only if it begins within 4 s of one, unless they come every few seconds and keep the gate closed.
+- A locker gets `40001` at its commit if the gate's leaseholder has failed meanwhile, or if a transaction that has changed
+  the schema, in any way, has then written the table's rows. That one waits for about 3 s, and takes the lock away.
 - `SELECT ... FOR UPDATE` passes no gate. If such a transaction then writes, and the locker wants its row, one of them gets `40P01`. In
   PostgreSQL that happens under SHARE mode, but not under EXCLUSIVE.
 - A node of an older build does not keep its writers out.

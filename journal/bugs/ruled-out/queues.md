@@ -29,3 +29,12 @@
   table again. The guide says so. That this caused the first sighting is likely, and not known.
 - **A payment still waits 45 s when outages meet a queue.** Seventy clients paid one merchant, or among eight accounts, for 50 s
   in each of three ways, while a leaseholder was paused four times for 7 s. The longest wait for an answer was 23 s.
+- **Random schedules give an answer that no serial order gives.** Three connections to three nodes each ran up to six random
+  statements at once: step by step, with a savepoint around each, whole, or in a pipeline. They had savepoints, ON CONFLICT, MERGE,
+  cascades, deferred keys and triggers, EXCEPTION blocks, rows that move between partitions, held cursors, advisory locks and
+  `LOCK TABLE`, and one round in seven had a cancel request. PostgreSQL then had to give the same answers and rows in some serial order.
+  It did in all but three of 5,224 rounds. Two were [a late cancellation](../new-late-cancel-left-doubt.md). In the third a row broke both a
+  deferrable unique constraint and a foreign key, and we named the first where PostgreSQL names the second. There were no faults.
+- **A lost lock comes back through a late copy of its request.** This was only read, and is not ruled out. A leaseholder grants any request
+  that arrives, and takes a lock back only if its transaction has ended. A copy would have to be held up on one link while the same
+  request is granted elsewhere, through a failover, and until other writers have come and gone.
