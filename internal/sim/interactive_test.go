@@ -10,10 +10,13 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -296,5 +299,39 @@ func TestALostLockDoesNotReturnFromAFailedTransfer(t *testing.T) {
 		if !isFree() {
 			c.fail("the lock has come back")
 		}
+	})
+}
+
+// A gateway sends a request again if it has no answer, and the first copy may only be held up.
+func TestALostLockDoesNotReturnWithALateCopyOfItsRequest(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.lossy = true }, func(c *cluster) {
+		c.mustCommit(setting(10, "c0"))
+		home := c.pin(world.USEast)
+		isFree := func() bool {
+			k := c.send(c.in(world.USWest)[0], &order{statements: []statement{doing(kv.Op{Kind: kv.Lock, Key: "c0", Wait: kv.NoWait})}})
+			c.within(patience, "the transaction ends", k.ended)
+			return k.err == nil
+		}
+		lift := c.decide(func(m world.Message) (world.Fate, bool) {
+			var q rpc.Request
+			fate := c.intercept(m)
+			if m = unwrap(m); isRequest(m) && codec.Decode(slices.Clone(m.Data[1:]), &q) == nil && q.Kind == rpc.Lock {
+				fate.Repeat = 20 * second
+			}
+			return fate, true
+		})
+		arrives := c.Now() + 20*second
+		c.send(c.in(world.USCentral)[0], &order{statements: []statement{updating("c0", kv.Lock, kv.Wait), pausing(30 * second)}})
+		c.pass(second)
+		lift()
+		unmute := c.drop(func(m world.Message) bool { return m.From.Node == home.ID })
+		c.within(10*second, "the lock is lost", isFree)
+		unmute()
+		c.pass(arrives + 2*second - c.Now())
+		var symptom error
+		if !isFree() {
+			symptom = errors.New("the lock has come back")
+		}
+		knownbug.Allow(t, "new-lost-lock-came-back", symptom)
 	})
 }

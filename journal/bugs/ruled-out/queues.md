@@ -35,6 +35,3 @@
   `LOCK TABLE`, and one round in seven had a cancel request. PostgreSQL then had to give the same answers and rows in some serial order.
   It did in all but three of 5,224 rounds. Two were [a late cancellation](../new-late-cancel-left-doubt.md). In the third a row broke both a
   deferrable unique constraint and a foreign key, and we named the first where PostgreSQL names the second. There were no faults.
-- **A lost lock comes back through a late copy of its request.** This was only read, and is not ruled out. A leaseholder grants any request
-  that arrives, and takes a lock back only if its transaction has ended. A copy would have to be held up on one link while the same
-  request is granted elsewhere, through a failover, and until other writers have come and gone.
