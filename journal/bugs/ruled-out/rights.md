@@ -20,4 +20,4 @@
 | The C library crashes on a strange statement | 519,000 spliced expressions were turned back into text, and 947,000 statements normalised. Go's fuzzer gave 190,000 texts to the parsers of SQL and PL/pgSQL. Nothing crashed. | by hand |
 | A parameter of the startup message skips a check | `role`, `session_authorization`, `is_superuser`, `session_replication_role` and a future `regionfast.as_of` gave no right. | by hand |
 | Assignments to parts of rows, arrays and `jsonb` differ from PostgreSQL's | Of about 3,600, four met another error first. Four passed through a value that a domain inside a row refuses and then mended it, which we accept. | by hand |
-| Damaged files and backups crash their readers | Not fuzzed in this hunt. | |
+| A damaged backup crashes its reader | `backup verify` refused all of 2,490 manifests and files of rows that were flipped, cut or overwritten, with no panic. Damage under a matching checksum was not tried. | by hand |
