@@ -56,6 +56,31 @@ func TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare(t *testing.T) {
 	knownbug.Expect(t, "K21", symptom)
 }
 
+// One node's work takes 200 times as long. It is found sick if its cores are shared, but not if they run slower.
+func TestANodeWhoseCPUIsClockedDownIsFoundSick(t *testing.T) {
+	foundSick := func(slow func(*world.Process, float64)) (sick bool) {
+		underLoad(t, 1, func(l *loadTest, _ uint64) {
+			l.warmUp(50)
+			patient := l.in(world.USWest)[0]
+			slow(patient.process, 200)
+			for end := l.Now() + recovery; l.Now() < end && !sick; l.pass(100 * ms) {
+				sick = patient.sick()
+			}
+			l.require(!l.isNormal(l.Now()-4*second), "clients have waited for it")
+			patient.process.SlowDown(1)
+		})
+		return sick
+	}
+	if !foundSick((*world.Process).SlowDown) {
+		t.Error("a node whose cores are shared was not found sick")
+	}
+	var symptom error
+	if !foundSick((*world.Process).ClockDown) {
+		symptom = fmt.Errorf("the node was not found sick in %v", recovery)
+	}
+	knownbug.Expect(t, "K38", symptom)
+}
+
 // Sixteen clients add to two hot rows and lock them, in any order, and no node fails. About one seed in 500 shows this.
 func TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds(t *testing.T) {
 	var symptom error

@@ -15,11 +15,14 @@ A gateway now probes any node that has left a request unanswered, or whose chang
 so for 6 s, and then for as long as the link is broken. The other end does not probe, so it takes the gateway's word from
 its greeting, and answers by the same detour. These probes make no node sick.
 
-The slow CPU has not been tried. A node could time a fixed piece of work.
+The slow CPU is not mended. A node could time a fixed piece of work, and scale the CPU time that it reports by that. But a
+core is also slower while its sibling thread is busy, or once its turbo ends. Busy nodes would then pass for starved ones,
+and [that does more harm](new-starved-survivor-judged-sick.md).
 
 **Test.** `TestANodeWhoseBulkConnectionsAreBrokenSaysSo`, `TestAGatewayWithoutRangesGoesRoundALinkThatPassesOnlyPings` and
 `TestAGatewayWithoutRangesLearnsOfLeasesBeyondALinkThatPassesOnlyPings` in `sim`, with planted bugs.
-The slow CPU has no test, as it was found by reading and has not been reproduced.
+`TestANodeWhoseCPUIsClockedDownIsFoundSick` is expected to fail. It slows a node down twice, by the same factor. The node is
+found sick if its cores are shared, and not if they run slower.
 
 **Cost.** 400 bytes a second to each peer, and a Bulk connection to each at all times. Protocol: a probe has one more flag.
 A suspected node gets 3 kB a second, and answers as much. A node that is so starved that it answers no probe for 2 s is

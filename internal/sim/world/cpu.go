@@ -19,7 +19,9 @@ type processor struct {
 	waiting  []claim       // for a core, oldest first
 	slowdown float64       // what each cost is multiplied by
 	used     time.Duration // over all cores
-	useful   time.Duration // the same, less what a slowdown has added
+	useful   time.Duration // the same, less what SlowDown has added
+
+	clockedDown bool // the slowdown is ClockDown's
 }
 
 // claim is a task's timer or a message's arrival, which is to happen once it has had a core for cost.
@@ -37,7 +39,16 @@ func (p *Process) SetCPU(cpu CPU) {
 }
 
 // SlowDown makes all work of a process with a CPU budget take so many times as long as it should.
-func (p *Process) SlowDown(factor float64) { p.cpu.slowdown = factor }
+func (p *Process) SlowDown(factor float64) {
+	p.cpu.slowdown = factor
+	p.cpu.clockedDown = false
+}
+
+// ClockDown is SlowDown for cores that run slower, and are not shared. The process is told of all the time that they take.
+func (p *Process) ClockDown(factor float64) {
+	p.cpu.slowdown = factor
+	p.cpu.clockedDown = true
+}
 
 // CPUTime returns how long the process's cores have been busy, in all.
 func (p *Process) CPUTime() time.Duration {
@@ -55,6 +66,9 @@ func (p *Process) UsefulCPUTime() time.Duration { return p.cpu.useful }
 func (p *Process) UsefulCores() float64 {
 	if p.cpu == nil {
 		return 1
+	}
+	if p.cpu.clockedDown {
+		return float64(p.cpu.Cores)
 	}
 	return float64(p.cpu.Cores) / p.cpu.slowdown
 }
@@ -102,10 +116,14 @@ func (p *Process) claimCore(e *event, cost time.Duration) {
 }
 
 func (p *Process) occupy(e *event, cost time.Duration) {
-	p.cpu.useful += cost
-	cost = p.cpu.scaled(cost)
-	p.cpu.used += cost
-	p.w.events.push(e, p.w.now+cost)
+	takes := p.cpu.scaled(cost)
+	p.cpu.used += takes
+	if p.cpu.clockedDown {
+		p.cpu.useful += takes
+	} else {
+		p.cpu.useful += cost
+	}
+	p.w.events.push(e, p.w.now+takes)
 }
 
 // releaseCore passes a core to whatever has waited longest.
