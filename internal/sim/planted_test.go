@@ -54,6 +54,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a collected deletion is no change", "ACollectedDeletion", "kv/replica/changes.go", " && r.state.LastDeletion <= query.After", ""},
 	{"discarded changes are no changes", "DiscardedChanges", "kv/replica/apply.go", "r.state.NoteDiscard(command.Time)", ""},
 
+	{"a gateway recovers its own large commit", "AGatewayDoesNotTakeItsOwnSlowCommit", "kv/txn/recover.go", "c.sending[id] || ", ""},
 	{"credits never run out", "AFloodIs", "kv/admission/limiter.go", "return a.inUse < a.limit", "return true"},
 
 	{"a sick node keeps its leases", "ASickNodeWith", "server/core/peers.go", "n.Sick = true\n\t\t\tn.Fit = false", ""},

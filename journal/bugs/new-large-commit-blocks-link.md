@@ -15,13 +15,22 @@ a prepare would have to be several entries, which [was rejected](../holding-a-sh
 On real processes, with 45 MiB at 24 Mbit/s, an insert into another table got `40003` before, and now takes at most 0.7 s.
 The entry was sent once to each follower both times. The 2.9 GB had [another cause](new-large-commit-stalls-its-leader.md).
 
-**Test.** `TestALargeCommitOnASlowLinkHoldsUpNoOtherRange` in `sim`, with planted bugs.
-`TestALargeCommitOnASlowLinkFailsNoOther` is expected to fail, and shows what is left.
+A commit across ranges had a second trouble. A record counts as abandoned after 4 s, and its recovery aborts the attempt if
+another range has no record yet. So if one prepare took that long to encode or to arrive, all twelve attempts were aborted.
+Once an attempt of over 1 MiB has been that slow, its gateway starts no recovery of the next while it is sending that. This mends
+it where the gateway leads the ranges that wait, and so on a single node. Another leaseholder cannot tell that the rest of
+the attempt is large. The gateway would have to say so in the prepare, or send heartbeats, and both change the protocol.
+
+**Test.** `TestALargeCommitOnASlowLinkHoldsUpNoOtherRange` and `TestAGatewayDoesNotTakeItsOwnSlowCommitForAbandoned` in `sim`,
+with planted bugs. `TestALargeCommitOnASlowLinkFailsNoOther` and `TestASlowCommitIsNotTakenForAbandonedByAnotherNode` are
+expected to fail, and show what is left.
 
 **Cost.** If only the Bulk connections are broken, a large entry holds its range up until [that is
 found](k38-some-sick-nodes-are-missed.md) (`TestALargeEntryThatIsLostWithItsConnectionStopsNoRange`).
 A large entry is no longer compressed on a full link, and its connection may have to gain speed first.
+Such a commit is still sent twice. The second time, the rows of its first records stay held until its last prepare has arrived.
 
 **Known issue.** A transaction whose rows take over ten seconds to cross a link between regions delays the other commits
-in its own ranges, and they may get `40003`. Over links or disks of a few MB a second, or on a starved node, it may be sent again and again, and end with `40003`
-itself. Load large amounts in transactions of a few megabytes.
+in its own ranges, and they may get `40003`. One that spans ranges, and whose rows need over four seconds to reach a
+leaseholder over a slow link or from a starved node, may be sent again and again, and end with `40001` or `40003`. So may
+one on disks of a few MB a second. Load large amounts in transactions of a few megabytes.

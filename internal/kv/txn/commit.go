@@ -22,6 +22,10 @@ const (
 	maxAttempts = 12
 	// grace is how long a cancelled commit goes on, to be able to say what happened: a few trips.
 	grace = time.Second
+	// largeAttempt is the size from which an attempt's prepares may be seconds apart with no fault, at 1 MB/s.
+	largeAttempt = 1 << 20
+	// slowAttempt is a little less than the time after which a record counts as abandoned.
+	slowAttempt = 3 * time.Second
 )
 
 // Commit ends the transaction.
@@ -239,7 +243,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		return checkGrace()
 	}
 
-	err = c.cfg.Router.Do(c.life, call)
+	err = t.sendPrepares(call)
 	err = cmp.Or(firstRefusal, err)
 	refused := firstRefusal != nil
 	failed := refused || err != nil && call.Undelivered()
@@ -285,6 +289,30 @@ func (c *Coordinator) graceCheck(ctx context.Context) func() error {
 		}
 		return nil
 	}
+}
+
+// sendPrepares makes the call of an attempt. A large attempt's first record may be taken for abandoned before its last
+// prepare has been encoded or has arrived. A recovery would abort it, and every further attempt alike. So after one slow
+// attempt, this node starts none until the call has ended, which has a time limit of its own. The first attempt is not
+// spared: its prepare may be lost, and its other rows would then be held until that is sent again.
+func (t *Txn) sendPrepares(call *route.Call) error {
+	c := t.c
+	if t.slowToPrepare {
+		c.mu.Lock()
+		c.sending[call.Txn] = true
+		c.mu.Unlock()
+		defer func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			delete(c.sending, call.Txn)
+		}()
+	}
+	began := c.cfg.Host.Now()
+	err := c.cfg.Router.Do(c.life, call)
+	if t.bytes >= largeAttempt && c.cfg.Host.Now()-began >= slowAttempt {
+		t.slowToPrepare = true
+	}
+	return err
 }
 
 // abortAheadOfPrepare aborts an attempt whose prepares may arrive later. A range that has no record forgets a plain

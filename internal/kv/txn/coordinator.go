@@ -59,7 +59,8 @@ type Coordinator struct {
 	waiting    map[uint32]*Txn // by kv.Options.Session, those that have a wait
 	probes     uint64          // counts the searches for a deadlock that have begun here
 	recovering map[base.TxnID]*recovery
-	overtaking int // how many of those have a gateway that still answers
+	overtaking int                 // how many of those have a gateway that still answers
+	sending    map[base.TxnID]bool // attempts that this node must not recover yet: see sendPrepares
 
 	executor *executor
 	repeats  repeatShare
@@ -93,6 +94,7 @@ type Stats struct {
 // New returns a coordinator. Its background work ends with life.
 func New(life context.Context, cfg Config) *Coordinator {
 	c := &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, waiting: map[uint32]*Txn{}, recovering: map[base.TxnID]*recovery{}}
+	c.sending = map[base.TxnID]bool{}
 	c.executor = newExecutor(c)
 	return c
 }

@@ -39,7 +39,7 @@ func (c *Coordinator) Recover(id base.TxnID, anchor base.Key, share rpc.Footprin
 		c.joinRecovery(r, share)
 		return
 	}
-	if overtakes && c.overtaking >= maxOvertaking {
+	if c.sending[id] || overtakes && c.overtaking >= maxOvertaking {
 		return // the range asks again
 	}
 	r := &recovery{asked: map[base.Key]bool{share.First(): true}}

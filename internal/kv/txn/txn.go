@@ -62,6 +62,8 @@ type Txn struct {
 	window      kv.Window      // of the latest attempt to commit
 	committedAt base.Timestamp // once that is known, and past
 
+	slowToPrepare bool // an attempt was large and slow: see sendPrepares
+
 	claims      claims
 	shares      shares
 	habits      []habitUse
