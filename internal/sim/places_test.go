@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -152,6 +153,10 @@ func TestWholeTransactionsThatOnlyLockAndDrawCommitInGroups(t *testing.T) {
 		c.pass(4 * second)
 		if !n.Groups().Hot("a0") || n.Stats().Groups == 0 {
 			c.fail("the row is not hot")
+		}
+		sum := sha256.Sum256([]byte("ids" + "a0")) // as package txn names it
+		if n.Groups().Hot(kv.PlacePrefix + base.Key(sum[:10])) {
+			c.fail("the row's place key is hot")
 		}
 		c.pass(3 * second)
 		c.mustHaveOrderedEvents(10)
