@@ -395,7 +395,6 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"pages of rows are not counted", "AReadOfLargeRowsStops", "kv/txn/txn.go", "t.countPage(reply.Rows)", "error(nil)"},
 	{"a get is answered whole", "LargeRowsAreRead", "kv/replica/participant/server.go", "room -= len(rows[i].Row)", ""},
 	{"a lock is answered whole", "LargeRowsAreRead", "kv/replica/participant/lock.go", "room -= len(row)\n", ""},
-	{"a turn's messages are joined without a limit", "LargeEntriesOfOneTurn", "kv/replica/shard.go", "earlier > 0 && len(messages)", "false && len(messages)"},
 	{"a snapshot's state is sent whole", "ALargeState", "kv/replica/snapshot.go", "min(len(o.state), s.cfg.Limits.ChunkBytes)", "len(o.state)"},
 	{"changes pile up for ever", "ChangesDoNotPileUp", "kv/replica/participant/locks/size.go", "> maxBacklogAge {", "> 100*maxBacklogAge {"},
 	{"one stuck attempt keeps every later outcome", "ChangesDoNotPileUp", "kv/txn/finished.go", "a.review(c.lastID.Add(-stragglerAfter))", ""},

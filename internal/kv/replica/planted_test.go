@@ -24,6 +24,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"AnOverrideFillsAGap", "gaps.go", " && !s.cfg.Directory.Withdrawn(e)", ""},
 	{"AnOverrideFillsAGap", "../../cluster/directory/publish.go", " && !s.repeated[e.Change]", ""},
 	{"ARowThatIsAppliedAmid", "snapshot.go", "r.state.Applied != in.applied", "false"},
+	{"LargeMessagesOfOneTurn", "shard.go", "earlier > 0 && len(messages)", "false && len(messages)"},
 	{"AnOverrideStopsBefore", "unsaferecovery.go", "return entries[i].Index - 1", "continue"},
 	{"ALostCommit", "participant/commit.go", "a == nil && p.leader.Recovered()", "false"},
 	{"ANewLeaderIsMorePatient", "lease/holder.go", "unleasedTimeout + 2*l.Slowness", "unleasedTimeout"},

@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -24,5 +25,28 @@ func TestManyOutcomesOutgrowNoEntryOrBatch(t *testing.T) {
 	}
 	if copies := l.splitsAtOnce(); copies > 1 {
 		t.Errorf("one split would copy them %d times", copies)
+	}
+}
+
+func TestLargeMessagesOfOneTurnAreNotJoined(t *testing.T) {
+	const longestMessage = 64 << 10
+	w := newStill(t)
+	w.cfg.Limits.Sizes = longestMessage
+	var link heldLink
+	w.cfg.Network = &link
+	for range 2 {
+		w.send(1, &message{Kind: inventoried, Body: make([]byte, longestMessage*5/8)})
+		w.reply(1, &rpc.Reply{Status: rpc.Stored, Voters: make([]directory.ReplicaID, longestMessage*5/8)})
+	}
+	w.flush()
+	total := 0
+	for _, sent := range link.messages {
+		total += len(sent)
+		if len(sent) > longestMessage {
+			t.Errorf("a message has %d bytes", len(sent))
+		}
+	}
+	if total < 4*longestMessage*5/8 {
+		t.Errorf("only %d bytes were sent", total)
 	}
 }
