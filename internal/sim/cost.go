@@ -43,17 +43,23 @@ func (c *cluster) giveCPU(p *world.Process) func(replica.Work) {
 }
 
 // budgetCPU is the health.CPU of a process with a budget.
-type budgetCPU struct{ process *world.Process }
+type budgetCPU struct {
+	process *world.Process
+	cores   int
+}
 
 func (b budgetCPU) Used() time.Duration { return b.process.UsefulCPUTime() }
 
-func (b budgetCPU) CanGet(cpu time.Duration) bool { return cpu.Seconds() <= b.process.UsefulCores() }
+// CanGet asks for at most four fifths of the cores, as that of a real process does.
+func (b budgetCPU) CanGet(cpu time.Duration) bool {
+	return min(cpu.Seconds(), 0.8*float64(b.cores)) <= b.process.UsefulCores()
+}
 
 func (c *cluster) cpuOf(p *world.Process) health.CPU {
 	if c.cores == 0 {
 		return nil
 	}
-	return budgetCPU{p}
+	return budgetCPU{p, c.cores}
 }
 
 // cpuSupplyOf returns core.Config.CPUSupply for a node's new process.
