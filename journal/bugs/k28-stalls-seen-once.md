@@ -15,6 +15,15 @@ migrations on hot rows the slowest payment once took 26 s, against 13 s in one r
 normal again after 27 s in one run. The failures of SKIP LOCKED and of CREATE TABLE
 [did not come back](ruled-out/queues.md). The others were not looked for.
 
+The wait of 161 s was on five small machines, whose power was cut twice at 70% of their peak. It was
+[put down](../separate-machines.md) to one gateway that admitted ten commits a second while the others kept its shards busy. Overloaded
+gateways now [even out their rates](../credits.md). Two later attempts did not bring it back, and so do not prove that this was the cure:
+
+- The simulator restarted every node twice within 25 s at that load. The longest wait was 32 s, and 47 s with the merchant's node 30% slower.
+  The region that fared worst got over three quarters of an equal share. With the evening out switched off it got 58%, and the longest wait was 45 s.
+- Real nodes had eight rounds of `checks/run power-loss` in which all lost power, on three cores and with 60 clients. No transfer took
+  over 2.8 s, no client went without a commit for over 12.2 s, and none of 53,355 acknowledged transfers was lost.
+
 **Test.** None, since we know of no way to bring any of them about again.
 
 **Cost.** None.

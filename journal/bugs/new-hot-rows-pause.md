@@ -11,6 +11,9 @@ the row for themselves wait for each other. Such a cycle is ended without an err
 does not help, another overtakes. Each step takes trips between regions, and the other clients queue meanwhile. That was traced in
 one seed, where it took 1.6 s. The others were not traced to the end.
 
+Not every such failure is the database's. In seed 293040240 there was no deadlock until the pause was over. One client had locked both hot rows
+and kept them for 1.3 s with no wait for a lock: the simulator's clients now and then idle for up to 1.5 s between two statements.
+
 **Fix.** None has been tried. A search that found a withdrawal useless could go straight to the next remedy.
 
 **Test.** `TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds` in `sim` is expected to fail. It does demand that commits

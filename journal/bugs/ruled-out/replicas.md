@@ -23,6 +23,12 @@ The runs by hand had real processes on one machine.
   One node of seven survived. Its log ended in a prepare that the others had overwritten in a later term, and it would
   have had the same log if that had been committed and acknowledged. The simulator now allows another outcome for just
   those attempts, and [the manual](../../../docs/operations.md) says so.
+- **Snapshots beside splits, merges, discards, collection and crashes** were read step by step, for orders that the simulator seldom takes.
+  That found [two](../new-snapshot-overtakes-a-new-half.md) [bugs](../new-row-applied-amid-a-snapshot.md). By reading alone, these are sound:
+  - The collector runs beside the shards, but takes turns with an import, and skips a row that two chunks share. Reads look at the threshold afterwards.
+  - A crash leaves rows that are ahead of their state. Splits, merges and discards save the state at once, so no replay crosses one.
+  - The log is cut only up to a flushed state, and a removed replica's only after its state's deletion is flushed.
+  - A snapshot's sender may itself hold half a snapshot. It passes on the raised threshold, and what it lacks is deleted later in the log.
 
 Still not tried: a power cut under TLS, stores of over 500 MB, more than 20,000 ranges in a power cut, and the container,
 Kubernetes and systemd files. The read that took over 60 s after a power cut on xfs was not repeated. Seven more rounds on
