@@ -11,7 +11,8 @@ them as they are. But a body with BEGIN ATOMIC that used the whole row of a join
 an alias, which a name with a schema does not find.
 
 **Fix.** Those stars are spelled out too. A column's name loses its schema, if nothing else in the query has its table's
-name. Adding a column under such a body is refused with `0A000`.
+name. A table keeps its schema if a query of WITH has its name, which `pg_get_viewdef` used to read in its place. Adding a
+column under such a body is refused with `0A000`.
 
 What is left needs new names for tables and for a join's columns, and those can be the names of a subquery's columns too.
 It was not tried.

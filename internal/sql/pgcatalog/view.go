@@ -24,6 +24,8 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 	r.From.Path = view.View.Path
 	r.View(view.View, query)
 	dropNeedlessSchemas(view.View, query)
+	hidden := map[string]bool{} // by a query of WITH
+	parse.Each(query, func(with *pg.CommonTableExpr) { hidden[with.Ctename] = true })
 	parse.Each(query, func(mention *pg.RangeVar) {
 		if source := view.View.SourceAt(mention.Location); source != nil { // or else it names a query of WITH
 			t := s.table(source.Table)
@@ -31,7 +33,7 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 			if mention.Alias == nil && t.Name != mention.Relname {
 				mention.Alias = &pg.Alias{Aliasname: mention.Relname}
 			}
-			mention.Schemaname = choose(s.visible(t), "", s.schemaName(t.Parent))
+			mention.Schemaname = choose(s.visible(t) && !hidden[t.Name], "", s.schemaName(t.Parent))
 			mention.Relname = t.Name
 		}
 	})

@@ -35,3 +35,10 @@ SELECT again('with_schema')
 	again:text
 	(1,2)
 	SELECT 1
+# A query of WITH does not take the place of a table with its name.
+CREATE VIEW beside_with AS WITH u AS (SELECT 9 AS a) SELECT public.u.a FROM public.u
+	CREATE VIEW
+SELECT again('beside_with')
+	again:text
+	(1)
+	SELECT 1
