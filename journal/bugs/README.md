@@ -254,6 +254,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Two kinds of function made huge results before they counted them](new-results-that-dwarf-their-arguments.md)
 - [Any role could kill a node with one call of `pg_get_expr`](new-deep-expression-overflows-c-stack.md)
 - [A slot or an archive that began before a restore into its cluster was wrong](new-followers-of-a-restore.md)
+- [A trigger for `UPDATE OF` a generated column missed some of its changes](new-update-of-a-generated-column.md)
 - [FOR UPDATE did not wait for FOR SHARE](new-for-share-took-no-lock.md)
 - [An EXCEPTION block missed a duplicate key, if a trigger of the statement read the table](new-handler-misses-duplicate-key.md)
 - [A writer that locked a row could commit a lower id behind one that shared it](new-locker-committed-behind-a-sharer.md)

@@ -98,7 +98,7 @@ func (b *builder) addTriggers(
 ) {
 	for _, def := range owner.Triggers {
 		if def.Row != forRows || def.Disabled || def.Events&event == 0 ||
-			event == catalog.OnUpdate && !setsAny(t, owner, set, def.Columns) {
+			event == catalog.OnUpdate && !b.setsAny(t, owner, set, def.Columns) {
 			continue
 		}
 		at := slices.IndexFunc(*list, func(o *exec.Trigger) bool { return o.Def == def && o.Event == event })
@@ -159,7 +159,17 @@ func (b *builder) transitionTable(name *pg.RangeVar) *catalog.Table {
 }
 
 // setsAny reports whether an UPDATE sets one of some columns, or what one is generated from. None stands for all.
-func setsAny(t *exec.Target, owner *catalog.Table, set []*expr, columns []row.Column) bool {
+// As in PostgreSQL, every generated column counts as set in a table with a BEFORE UPDATE trigger for each row.
+func (b *builder) setsAny(t *exec.Target, owner *catalog.Table, set []*expr, columns []row.Column) bool {
+	isGenerated := func(c *catalog.Column) bool { return c.Generated != "" && slices.Contains(columns, c.ID) }
+	rewrites := func(def *catalog.Trigger) bool { return def.Row && def.Before && def.Events&catalog.OnUpdate != 0 }
+	if slices.ContainsFunc(owner.Columns, isGenerated) {
+		for _, table := range append(b.Scope.Ancestors(t.Table), t.Table) {
+			if slices.ContainsFunc(table.Triggers, rewrites) {
+				return true
+			}
+		}
+	}
 	for i, e := range set {
 		if e != nil && slices.ContainsFunc(columns, func(id row.Column) bool {
 			at := owner.Ordinal(id)

@@ -22,6 +22,6 @@ These differ, and are left as they are:
   upsert checks NOT NULL in a batch of rows before their conflicts.
 - A row that breaks a NOT VALID foreign key is checked again here if its primary key changes. PostgreSQL checks it
   again if its own transaction has written it before.
-- In a row that moves to another partition, a BEFORE INSERT trigger sees NULL in a generated column. And a BEFORE UPDATE
-  trigger does not make those for `UPDATE OF` a generated column fire.
+- In a row that moves to another partition, a BEFORE INSERT trigger sees NULL in a generated column. PostgreSQL's
+  manual does not allow such a trigger to read one.
 - `DROP COLUMN` fails with `2BP01` if a view says `(t.*).other`, or a body with BEGIN ATOMIC gives the column an alias.
