@@ -430,6 +430,8 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a removed voter was always a lost disk", "OldCopiesThatName", "kv/replica/recovery.go", "maxOldDisks || len(skipped) > 0", "maxOldDisks"},
 	{"a floor stays for ever", "AFloorThat", "kv/replica/election.go", "r.restartRecovery()", ""},
 	{"only leaders send snapshots", "AVoterThatMissed", "kv/replica/message.go", "r.offerSnapshot(m.from())", ""},
+	{"a lock shows a row from beyond the lease", "ADeposedLeaseholderLocks", "kv/replica/participant/lock.go",
+		"!p.leader.Covers(written)", "false"},
 	{"a lock misses a collected deletion", "ALockNotices", "kv/replica/participant/lock.go", "if row == nil && answer != locks.Blocked", "if false && answer != locks.Blocked"},
 	{"a failed validation is forgotten", "ADeclineIsNotKept", "kv/txn/validate.go", "\t\treturn t.explain(ctx, err)", "t.seen.from = 0\nreturn t.explain(ctx, err)"},
 	{"a late append binds to the next run", "ALateAppend", "kv/replica/election.go", "peer.GivenTo == run", "true"},

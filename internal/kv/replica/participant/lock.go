@@ -57,6 +57,11 @@ func (p *Participant) lock(q *Request) {
 			p.block(q, it)
 			return
 		}
+		// The answer is a read at written too. Beyond the lease, a later leaseholder may have put other changes below that.
+		if written > q.Time && !p.leader.Covers(written) {
+			p.Park(q)
+			return
+		}
 		if answer == locks.Granted && it.ReadAt != 0 && written > it.ReadAt &&
 			p.table.PassedAt(it, it.ReadAt) && !p.server.collected(it.ReadAt, rpc.Footprint{}) {
 			written = it.ReadAt // so the gateway need not validate what the transaction has read before
