@@ -405,6 +405,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Backups, the archive and the change feed: suspicions that were ruled out](ruled-out/recovery.md)
 - [Replication, disks and membership: suspicions that were ruled out](ruled-out/replicas.md)
 - [Ruled out: privileges, logins and memory](ruled-out/rights.md)
+- [Ruled out: commits, locks, collection and the files of the log](ruled-out/transactions.md)
 - [Schema changes, triggers and plans: a third comparison](ruled-out/schemas-and-triggers.md)
 - [Suspicions about SQL's answers](ruled-out/sql-answers.md)
 - [Values, the wire protocol and isolation: what was tried and held](ruled-out/values-and-sessions.md)

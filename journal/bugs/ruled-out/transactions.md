@@ -1,0 +1,21 @@
+# Commits, locks, collection and the log's files: suspicions that were ruled out
+
+These were settled by reading the code, and not by new tests. The same reading found
+[one bug](../new-lock-from-beyond-the-lease.md).
+
+| Suspicion | Why it does not hold |
+| --- | --- |
+| A deposed leaseholder gives other answers from beyond its lease. | A get, a scan, a recheck and a turn are as of a timestamp that the lease covers. A peek, and a row that a refusal shows, are validated by value. |
+| A recovery aborts a commit that some range has forgotten. | A commit is forgotten only once every range has applied it, and a recovery's abort counts only through the log. |
+| After a merge, a record seems not to cover its keys, and a commit is aborted. | A range does not take in a neighbour that has a record, or the outcome of one of its own. |
+| A late copy of a prepare commits an attempt that was refused. | If there may be two copies the refusal is logged. Dropping it raises the threshold, which splits and merges keep. |
+| A group commits a member without a write that it has scanned. | Members are held back, and divided, by their spans as well as their rows. |
+| A shipped transaction runs again after an unknown outcome. | Only the executor's own reply sends it back. The cause of `ErrAmbiguous` is kept as text, so no rule for retries matches it. |
+| A scan or a recheck in slices misses collection, a split or a new leader. | Each slice passes all the checks again, and the GC threshold is read after the rows. |
+| Collection drops a deletion while a snapshot or a merge brings what it hides. | The two exclude each other, and a row that has come in part is left alone. |
+| A holder extends a catalog lease across a change that it was not told of. | It must first write its row, and a reading from after its lease's end reloads everything. |
+| A checkpoint of the log frees a segment that a relocation still needs. | The old summary pins it until the new one is written, and only durable summaries free segments. |
+
+Not settled: collection may drop a row's deletion while a replica that has restarted writes an older version of that row
+again from its log. The replay would have to be under way more than the retention, five minutes at least, after the restart.
+No way to delay it for so long was found, and none was tried.
