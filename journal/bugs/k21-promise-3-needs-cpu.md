@@ -27,8 +27,18 @@ no run recovered, and in the simulator waits were no shorter.
 
 Tried on the test below, and no help: a sixteenth of the least credits, one login at a time, and a pause between logins. Its
 nodes spend all their CPU on accepting the clients' attempts. [Running the executor's excess at the gateways](../executor-overload.md)
-made hot rows starve. Left to try: a transaction that keeps its age when its client goes to another node, and shorter
-collections, which stall a starved node with thousands of connections for about a second in every ten.
+made hot rows starve.
+
+[At 415a7ea9](../../docs/results/2027-01-02-losses.md#at-415a7ea9-on-ten-cores) four of twelve losses on five nodes held, on cores
+that the rig and other work shared. The same command took 35 s in one run and 5 s in another. In the first, two survivors'
+profiles were flat: under half was clients' connections, and a third was the shards. Most failed attempts never reached a node.
+They waited for one of the clients' connections, which transactions on their way to a refusal held. The survivors committed
+about as much as was offered, so the backlog stayed.
+
+Also tried, and not kept: a transaction that keeps its age when its client goes to another node, and ages that are remembered
+ten times as long. At best they shortened the longest waits. In the simulator neither turned a miss into a hold, and on real
+processes the runs differed more among themselves. Collections take about a fiftieth of a survivor's CPU, and an overloaded run
+without them was no better.
 
 **Test.** `TestEveryRangeTakesAWriteWithin10sOfALossWithNoCPUToSpare` in `sim` is expected to fail. It also demands that
 the overload ends by itself once the CPU is back, which it does.

@@ -20,6 +20,8 @@ another range has no record yet. So if one prepare took that long to encode or t
 Once an attempt of over 1 MiB has been that slow, its gateway starts no recovery of the next while it is sending that. This mends
 it where the gateway leads the ranges that wait, and so on a single node. Another leaseholder cannot tell that the rest of
 the attempt is large. The gateway would have to say so in the prepare, or send heartbeats, and both change the protocol.
+One node under the race detector, with 5 to 12 busy loops on its core, failed an INSERT of 40 MB in six runs of eight. It now
+passed all eight.
 
 **Test.** `TestALargeCommitOnASlowLinkHoldsUpNoOtherRange` and `TestAGatewayDoesNotTakeItsOwnSlowCommitForAbandoned` in `sim`,
 with planted bugs. `TestALargeCommitOnASlowLinkFailsNoOther` and `TestASlowCommitIsNotTakenForAbandonedByAnotherNode` are

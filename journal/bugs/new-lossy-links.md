@@ -13,7 +13,18 @@ between breaks, and keeps its leases. Work that needs many trips in a row throug
 leases for one short break. So a link now also counts as broken once it has had three separate breaks in 12 s. In another
 trial, with one to four links of the catalog's leaseholder losing messages at a random rhythm, a schema change waited over
 10 s in 6 seeds of 200 without that, and in 2 with it (12 and 16 s). Both of those rhythms were nearly in step with the
-probes. Left to try: probes at random moments, and remembering a peer's breaks beyond the end of its liveness.
+probes. Left to try: remembering a peer's breaks beyond the end of its liveness.
+
+Tried, and not kept: probes at random moments, by making each round 500 ms give or take some. All links of the catalog's
+leaseholder lost messages for 20 to 60% of each period. These are the seeds of 100 in which a schema change waited over 10 s:
+
+| Period | As it is | Give or take 100 ms | 150 ms |
+| --- | --- | --- | --- |
+| 250, 500 or 1,000 ms | 17 | 16 | 7 |
+| Any from 300 to 1,500 ms | 8 | 5 | 5 |
+
+That halves the misses at best. And a round of 350 ms is shorter than a probe takes on a long and full link, which would then
+seem slower than it is.
 
 **Test.** `TestASchemaChangesWithin10sBesideANodeThatLosesAThirdOfItsMessages` in `sim`, with a planted bug.
 `TestASchemaChangesWithin10sBesideLinksThatBreakInStepWithTheProbes` is expected to fail.

@@ -11,3 +11,5 @@
 | A schema change that had a long window holds its table's users up after its node dies. | They wait only until its row is marked. | `TestAViewIsUsedSoonAfterItsChangerHasDiedWithALongWindow` |
 | Refusals take most of a starved node's CPU. | With busy loops, and 12,000 refusals a second in all, a survivor's profile was flat. Its connections took 47%, half of that to run admitted statements. Waiting for credits took 4%. | `docs/results/losses.sh busy` |
 | Groups that are refused hold the executor back after a failover. | 19 were refused in 20 s, one of them with over nine members. It was [the lanes](../new-lane-closed-by-late-group.md). | |
+| Collections are what holds the survivors back. | They took a fiftieth of the CPU, and a run without them collapsed too. | |
+| Waits are long because a transaction loses its age at another node. | With one table of ages for all nodes, the same seeds missed the 10 s. | |
