@@ -28,7 +28,7 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 	for _, rel := range n.Relations {
 		needs, err := resolved(s, func() ([]access.Need, error) { return s.lockedWith(rel.GetRangeVar()) })
 		if err == nil {
-			err = s.permit(func() error { return s.mayLock(needs, n.Mode) })
+			err = s.permitLock(needs, n.Mode)
 		}
 		if err != nil {
 			return err
@@ -150,6 +150,15 @@ func (s *Session) lockedWith(name *pg.RangeVar) ([]access.Need, error) {
 
 func isLockable(t *catalog.Table) bool {
 	return t.Kind == catalog.View || t.Kind == catalog.Virtual || t.Kind == catalog.Stored && !t.IsMaterialized()
+}
+
+// permitLock checks even admin's lock if it goes through another role's view, which can do no more than its owner may.
+func (s *Session) permitLock(needs []access.Need, mode int32) error {
+	check := func() error { return s.mayLock(needs, mode) }
+	if slices.ContainsFunc(needs, func(need access.Need) bool { return need.ViewOwner != 0 && need.ViewOwner != catalog.OwnerRole }) {
+		return s.permitEvenAdmin(nil, check)
+	}
+	return s.permit(check)
 }
 
 // mayLock returns an error unless there is, for each relation, one of the privileges that allow a mode.

@@ -64,8 +64,9 @@ func (b *builder) withoutNeeds() (forget func()) {
 }
 
 // needToStore notes the routines that a table's definition calls for a row that is inserted or updated. Their calls are
-// compiled for every write, but a DELETE needs none of them, and an UPDATE only those of the CHECKs.
-func (b *builder) needToStore(t *exec.Target, event catalog.Event) {
+// compiled for every write, but a DELETE needs none of them, and an UPDATE only those of the CHECKs and of what is
+// computed from the columns in set.
+func (b *builder) needToStore(t *exec.Target, event catalog.Event, set []*expr) {
 	var exprs []*expr
 	for _, check := range t.Checks {
 		if event == catalog.OnInsert || event == catalog.OnUpdate && check.Domain == nil {
@@ -78,6 +79,9 @@ func (b *builder) needToStore(t *exec.Target, event catalog.Event) {
 			exprs = append(append(exprs, index.Where), index.Keys...)
 		}
 	}
+	if event == catalog.OnUpdate {
+		exprs = append(exprs, recomputed(t, set)...)
+	}
 	for _, e := range exprs {
 		e.Walk(func(e *expr) bool {
 			if e.Routine != nil {
@@ -88,6 +92,35 @@ func (b *builder) needToStore(t *exec.Target, event catalog.Event) {
 	}
 }
 
+// recomputed returns the expressions of generated columns, indexes and domains that depend on what an update assigns.
+func recomputed(t *exec.Target, set []*expr) (exprs []*expr) {
+	var changed slotSet
+	for i, value := range set {
+		if value != nil {
+			changed.add(t.Row[i])
+		}
+	}
+	for i, e := range t.Generated {
+		if reads(e).meets(changed) {
+			exprs = append(exprs, e)
+			changed.add(t.Row[i])
+		}
+	}
+	for _, index := range t.Indexes {
+		for _, e := range append([]*expr{index.Where}, index.Keys...) {
+			if reads(e).meets(changed) {
+				exprs = append(exprs, e)
+			}
+		}
+	}
+	for _, check := range t.Checks {
+		if check.Domain != nil && reads(check.Expr).meets(changed) {
+			exprs = append(exprs, check.Expr)
+		}
+	}
+	return exprs
+}
+
 func (b *builder) needToCall(r *catalog.Routine) {
 	b.addNeeds(access.Need{Object: cmp.Or(r.Generic, r), Privileges: access.Execute})
 }
@@ -96,7 +129,7 @@ var writePrivileges = map[string]catalog.Privileges{
 	"INSERT": access.Insert, "COPY FROM": access.Insert, "UPDATE": access.Update, "DELETE": access.Delete,
 }
 
-// watched is a table that is written. It is read too if any expression names one of its columns.
+// watched is a table that is written. It is read too if any expression names one of its columns, or a system column.
 type watched struct {
 	lens lens
 	read bool
@@ -104,6 +137,7 @@ type watched struct {
 
 func (b *builder) watch(l lens, r *relation) *relation {
 	w := &watched{lens: l}
+	r.used = &w.read
 	for _, c := range r.columns {
 		c.used = &w.read
 	}

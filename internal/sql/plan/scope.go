@@ -57,6 +57,7 @@ type relation struct {
 	working      bool        // as in cte
 	xmax         *column     // in the RETURNING of an upsert
 	tableOID     func() slot // of a stored table; it is called if the statement names that system column
+	used         *bool       // as in column, for its system columns
 	// present, on the nullable side of an outer join, returns what is NULL where the join found no row.
 	present func() *expr
 	scalar  bool // it is a function of one column, which its name stands for
@@ -280,7 +281,7 @@ func (r *relation) systemColumn(name string) *column {
 		return r.xmax
 	}
 	if name == "tableoid" && r.tableOID != nil {
-		return &column{name: name, typ: types.Oid, slot: r.tableOID()}
+		return &column{name: name, typ: types.Oid, slot: r.tableOID(), used: r.used}
 	}
 	if name != "tableoid" || r.table == nil || r.table.Parent != catalog.PgCatalog {
 		return nil

@@ -24,7 +24,7 @@ func (b *builder) writes(t *exec.Target, event catalog.Event, set []*expr) {
 		if event != catalog.OnInsert {
 			b.plan.Changes = append(b.plan.Changes, leaf.Table)
 		}
-		b.needToStore(leaf, event)
+		b.needToStore(leaf, event, set)
 		b.audit(leaf.Table, event)
 		events := []catalog.Event{event}
 		if event == catalog.OnUpdate && leaf != t { // the row may move to another partition

@@ -196,7 +196,7 @@ func (b *builder) insert(s *pg.InsertStmt, outer *scope) *query {
 		n.Conflict = b.onConflict(s.OnConflictClause, n.Target, l, s.Relation, outer)
 		inFiringOrder(b.plan.Triggers[earlier:])
 		n.Conflict.Updated = b.newSlot()
-		returned.xmax = &column{name: "xmax", typ: types.Oid, slot: n.Conflict.Updated}
+		returned.xmax = &column{name: "xmax", typ: types.Oid, slot: n.Conflict.Updated, used: returned.used}
 	}
 	q := b.returning("INSERT", n, s.ReturningList, b.scopeOf(outer, returned))
 	g := b.guardOfWritten(l)
