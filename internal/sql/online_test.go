@@ -62,6 +62,29 @@ func TestAnIndexBuiltWhileRowsChangeMatchesItsTable(t *testing.T) {
 	}
 }
 
+func TestATruncationAtAnyStepOfABuildLeavesNoEntryBehind(t *testing.T) {
+	for _, build := range builds {
+		for step, reached := 1, true; reached; step++ {
+			other, db := open(t, threeRows, "SET lock_timeout = 20") // the build cannot let go of its turn meanwhile
+			builder, hook := meddled(t, db)
+			hook.meddle = func() {
+				if hook.calls == step {
+					other.ask("TRUNCATE t")
+				}
+			}
+			got := builder.ask("%s", build)
+			hook.meddle = nil
+			reached = hook.calls >= step
+			if strings.Contains(got, "ERROR") && got != "ERROR 40001" {
+				t.Error(got)
+			}
+			if checkIndexes(builder, db, "t"); t.Failed() {
+				t.Fatalf("%s, with TRUNCATE at step %d", build, step)
+			}
+		}
+	}
+}
+
 func TestABuildHoldsUpNoWriterOfABusyRow(t *testing.T) {
 	for _, build := range builds {
 		writer, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, i * 1000 FROM generate_series(1, 240) i", "SET statement_timeout = '10s'")

@@ -11,6 +11,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
 - [A deposed leaseholder could lock a row that lacked a commit, which was then lost](new-lock-from-beyond-the-lease.md)
+- [A TRUNCATE during an index build left entries without rows](new-truncate-during-an-index-build.md)
 - [A lock that had been lost could come back](new-lost-lock-came-back.md) (partly fixed)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)

@@ -440,7 +440,11 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 	before := d.Scope().Snapshot
 	var replaced []catalog.ID
 	for _, id := range tables {
-		if !slices.Contains(replaced, id) && !d.deleteAll(d.table(id), truncateInPlace) {
+		switch {
+		case slices.Contains(replaced, id):
+		case d.deleteAll(d.table(id), truncateInPlace):
+			d.cutOffBuilds(d.table(id))
+		default:
 			replaced = append(replaced, d.replaceKeys(d.table(id), tables)...)
 		}
 	}
@@ -453,6 +457,19 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 		}
 	}
 	fire(false)
+}
+
+// cutOffBuilds gives new keys to the indexes that are being built on a table which has been emptied in place. A build
+// may have read the rows, and would go on to write their entries, since deleteAll deletes only those that are there.
+func (d *change) cutOffBuilds(t *catalog.Table) {
+	for _, index := range t.Indexes {
+		if index.Building {
+			d.edit(t.ID, func(t *catalog.Table) {
+				t.LastIndex++
+				t.Index(index.ID).Number = t.LastIndex
+			})
+		}
+	}
 }
 
 // deleteAll empties a table unless it has over so many keys, and reports whether it did.
