@@ -31,10 +31,19 @@ func (s *Session) Call(c *exec.Context, r *catalog.Routine, args []types.Value) 
 
 // Cascade implements exec.Session. In PostgreSQL a trigger runs the action, and so other triggers can tell it from a
 // client's statement by their depth.
-func (s *Session) Cascade(role catalog.ID, work func() error) error {
+func (s *Session) Cascade(need access.Need, work func() error) error {
 	s.triggerDepth++
 	defer func() { s.triggerDepth-- }()
-	return s.As(role, work)
+	owner := need.Object.Header().OwnerID()
+	if owner == catalog.OwnerRole {
+		return s.As(owner, work)
+	}
+	return s.As(owner, func() error {
+		if err := s.permit(func() error { return access.Check(s.pin.Snapshot(), s.role(), need) }); err != nil {
+			return err
+		}
+		return work()
+	})
 }
 
 // As implements ddl.Session.

@@ -364,6 +364,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Seven small holes in the defences](new-small-holes-in-defences.md)
 - [A role was shown, and allowed, a little more than in PostgreSQL](new-small-privileges-unchecked.md)
 - [A role that could only write learned a row's partition, and ran functions that it might not call](new-writers-read-without-select.md)
+- [A foreign key's action changed a table that its owner might not change](new-cascade-ignored-owners-rights.md)
 - [Four small silent differences that had been seen and not counted](new-small-siblings.md)
 - [A row that a follower applied during a snapshot could outlive its deletion](new-row-applied-amid-a-snapshot.md)
 - [A snapshot that overtook a split's new half could cost that replica its rows](new-snapshot-overtakes-a-new-half.md)

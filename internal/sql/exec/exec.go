@@ -164,8 +164,9 @@ type Session interface {
 	Defer(DeferredCheck) bool
 	// AsReplica reports whether the session writes without triggers and foreign keys, as a loader of data may.
 	AsReplica() bool
-	// Cascade runs a foreign key's action with the rights of a role, and one level deeper in pg_trigger_depth.
-	Cascade(role catalog.ID, work func() error) error
+	// Cascade runs a foreign key's action as the owner of the table that it changes, and one level deeper in
+	// pg_trigger_depth. It fails unless that role has what is needed.
+	Cascade(need access.Need, work func() error) error
 	// Call runs a routine, and returns its one result or, if it returns a set, all of them.
 	Call(c *Context, r *catalog.Routine, args []types.Value) ([]types.Value, error)
 	// Fire runs a trigger's routine, and returns the row that it does.

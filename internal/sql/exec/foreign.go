@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -453,9 +454,13 @@ func (ch *Child) act(c *Context, obligations []DeferredCheck) error {
 	if action == catalog.NoAction || action == catalog.Restrict {
 		return run()
 	}
+	need := access.Need{Object: ch.Child, Privileges: access.Select | access.Update}
+	if action == catalog.Cascade && !obligations[0].update {
+		need.Privileges = access.Select | access.Delete
+	}
 	// As in PostgreSQL, the child's BEFORE triggers, defaults and checks run as its owner. Its AFTER triggers are only
 	// queued here, and so run as whoever has made the statement.
-	if err := c.Session.Cascade(ch.Child.OwnerID(), run); err != nil {
+	if err := c.Session.Cascade(need, run); err != nil {
 		return err
 	}
 	// A default may be the very key that has gone, and a new key may be rounded to it. Such children have not changed,

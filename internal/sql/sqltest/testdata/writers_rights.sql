@@ -109,7 +109,47 @@ BEGIN; LOCK TABLE window_on IN ACCESS SHARE MODE
 	LOCK TABLE
 ROLLBACK
 	ROLLBACK
-DROP VIEW window_on; DROP TABLE parted, derived; DROP DOMAIN guarded; DROP FUNCTION secret; DROP ROLE scribe
+# A foreign key's action does no more than the owner of the table that it changes may.
+CREATE TABLE account (id int PRIMARY KEY); CREATE TABLE entry (account int REFERENCES account ON DELETE CASCADE ON UPDATE CASCADE); CREATE TABLE note (account int REFERENCES account ON DELETE SET NULL)
+	CREATE TABLE
+	CREATE TABLE
+	CREATE TABLE
+INSERT INTO account VALUES (1), (2), (3); INSERT INTO entry VALUES (1), (2); INSERT INTO note VALUES (3)
+	INSERT 0 3
+	INSERT 0 2
+	INSERT 0 1
+ALTER TABLE entry OWNER TO scribe; ALTER TABLE note OWNER TO scribe; REVOKE UPDATE, DELETE ON entry FROM scribe
+	ALTER TABLE
+	ALTER TABLE
+	REVOKE
+DELETE FROM account WHERE id = 1
+	ERROR 42501
+UPDATE account SET id = 4 WHERE id = 1
+	ERROR 42501
+GRANT DELETE ON entry TO scribe
+	GRANT
+DELETE FROM account WHERE id = 1
+	DELETE 1
+UPDATE account SET id = 4 WHERE id = 2
+	ERROR 42501
+GRANT UPDATE ON entry TO scribe
+	GRANT
+UPDATE account SET id = 4 WHERE id = 2
+	UPDATE 1
+REVOKE UPDATE ON note FROM scribe
+	REVOKE
+DELETE FROM account WHERE id = 3
+	ERROR 42501
+GRANT UPDATE ON note TO scribe; REVOKE DELETE ON note FROM scribe
+	GRANT
+	REVOKE
+DELETE FROM account WHERE id = 3
+	DELETE 1
+SELECT * FROM entry, note
+	account:int4 | account:int4
+	4 | NULL
+	SELECT 1
+DROP VIEW window_on; DROP TABLE entry, note, account, parted, derived; DROP DOMAIN guarded; DROP FUNCTION secret; DROP ROLE scribe
 	DROP VIEW
 	DROP TABLE
 	DROP DOMAIN
