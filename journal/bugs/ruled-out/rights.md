@@ -11,7 +11,7 @@
 | The console in a browser | Chromium logged in by the link and drew the page. The page sets no HTML from data, and its policy allows only its own scripts. | by hand |
 | A revocation during faults, in five regions | After a REVOKE with one node paused or killed, 24 of 24 reads failed, on that node too when it came back. | by hand |
 | `as_of` shows a dropped column | The read fails with `72000`. | by hand |
-| Malformed frames from a node | Not tried. SECURITY.md says that nodes trust each other fully. | |
+| Malformed frames from a node | Go's fuzzer gave 870,000 inputs to 70 decoders of what peers send and disks hold, outside `sql` and `server/node`. None panicked or allocated over 8 MiB. What a node does with a well-formed but false message was not tried, nor the transport's own framing: SECURITY.md says that nodes trust each other fully. | by hand |
 | Privileges on rows differ from PostgreSQL 15's | 26,000 trials of 100 statements on 16 kinds of relation, under each set of grants, gave no role a row or a write that PostgreSQL refuses. We are stricter about a table or a function that the statement names but never comes to, and leave more out of an error's detail. The rest is [mended](../new-small-privileges-unchecked.md). | `shown_to_a_role.sql` |
 | Extreme arguments and deep nesting | 100,000 calls of built-in functions and 150 hostile statements caused no panic and overflowed no stack. [Four functions](../new-array-search-ignores-cancel.md) ignored a cancellation. A JSON path or a `parse_ident` of 20 MB now fails by its size. | by hand |
 | Statements that double, nest or grow without bound | Some 800 by hand, from a role with few privileges, on a node under `ulimit`, watching its time and memory. They found [lists that made huge plans](../new-flat-lists-made-huge-plans.md), [two functions](../new-results-that-dwarf-their-arguments.md) and [an overflow of C's stack](../new-deep-expression-overflows-c-stack.md). Three more hold memory that is not counted, and were stopped with `53200` by the watch on the heap: a cascade down a chain of 200,000 rows, and endless warnings from `pg_advisory_unlock` or `pg_cancel_backend`. | in those files |
@@ -21,3 +21,4 @@
 | A parameter of the startup message skips a check | `role`, `session_authorization`, `is_superuser`, `session_replication_role` and a future `regionfast.as_of` gave no right. | by hand |
 | Assignments to parts of rows, arrays and `jsonb` differ from PostgreSQL's | Of about 3,600, four met another error first. Four passed through a value that a domain inside a row refuses and then mended it, which we accept. | by hand |
 | A damaged backup crashes its reader | `backup verify` refused all of 2,490 manifests and files of rows that were flipped, cut or overwritten, with no panic. Damage under a matching checksum was not tried. | by hand |
+| Privileges differ from PostgreSQL 15's after a history of changes | On one node, 38,000 random steps changed grants, memberships, owners, default privileges, policies, views, definers, triggers and partitions. Between them, roles ran 258,000 prepared statements on both systems. That found [three missing checks](../new-writers-read-without-select.md) and [a cascade's](../new-cascade-ignored-owners-rights.md), whose pages say what still differs. Beyond those and the documented rule for serial columns, we only passed where a view's condition calls a function that would be refused, and no row came to it. GRANT OPTION and NOINHERIT fail with `0A000`, and schemas have no privileges, so those were not compared. | `writers_rights.sql` |
