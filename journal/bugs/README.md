@@ -12,6 +12,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
 - [A deposed leaseholder could lock a row that lacked a commit, which was then lost](new-lock-from-beyond-the-lease.md)
 - [A TRUNCATE during an index build left entries without rows](new-truncate-during-an-index-build.md)
+- [A stalled creation moved a slot that another session was using](new-stalled-creation-moves-a-slot.md)
 - [A lock that had been lost could come back](new-lost-lock-came-back.md) (partly fixed)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
@@ -404,6 +405,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
 - [Ruled out: losses and overloads](ruled-out/losses.md)
 - [Ruled out by the check from outside](ruled-out/outside-check.md)
+- [Ruled out: online schema changes, sequences, reruns and slots](ruled-out/online-changes.md)
 - [Ruled out among locks, queues and sequences](ruled-out/queues.md)
 - [Backups, the archive and the change feed: suspicions that were ruled out](ruled-out/recovery.md)
 - [Replication, disks and membership: suspicions that were ruled out](ruled-out/replicas.md)

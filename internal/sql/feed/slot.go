@@ -165,7 +165,13 @@ func (s Source) CreateSlot(ctx context.Context, slot Slot) (*Slot, error) {
 		return nil, err
 	}
 	// The slot starts after its hold has committed. So whoever drops a table that it has yet to read will see the hold.
-	return s.edit(ctx, slot.Name, func(txn kv.Txn, slot *Slot) error { return s.startNow(ctx, txn, slot) })
+	return s.edit(ctx, slot.Name, func(txn kv.Txn, found *Slot) error {
+		// If this node has stalled, its client may have gone on at another, and must not have changes skipped.
+		if found.Created != slot.Created || found.Confirmed != slot.Confirmed || found.Reader != 0 {
+			return sqlerr.New(sqlerr.ObjectInUse, "replication slot %q has been taken over by another session", slot.Name)
+		}
+		return s.startNow(ctx, txn, found)
+	})
 }
 
 func (s Source) startNow(ctx context.Context, txn kv.Txn, slot *Slot) error {
