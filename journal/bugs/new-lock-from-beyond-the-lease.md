@@ -17,7 +17,12 @@ leaseholder cannot know what lies below one. A change could be granted or declin
 **Fix.** A lock waits unless the lease covers the timestamp of its answer (`kv/replica/participant/lock.go`). A deposed leaseholder
 soon steps down, and the gateway then asks the next.
 
-**Test.** `TestADeposedLeaseholderLocksNoRowFromBeyondItsLease` in `sim`, with a planted bug, and the script
-`a_lock_shows_no_row_from_beyond_the_lease` in `kv/replica/participant`.
+At first the lease was asked only if that timestamp was above the request's, and before a missing row's had been settled. That left
+two gaps. A request of several keys may take a later timestamp at one of them, after a wait longer than the retention or for an
+addition that has found no room. And a missing row is shown as of the GC threshold, which a long pause can put beyond the lease.
+Now the final timestamp of every answer is checked. These two were shown in scripts, and not in a cluster.
+
+**Test.** `TestADeposedLeaseholderLocksNoRowFromBeyondItsLease` in `sim`, with a planted bug, and the three scripts
+`a*_lock_shows_no_*_from_beyond_the_lease` in `kv/replica/participant`.
 
 **Cost.** None while the lease is current, since a commit's timestamp is past before any range hears of it.

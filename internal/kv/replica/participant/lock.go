@@ -57,18 +57,19 @@ func (p *Participant) lock(q *Request) {
 			p.block(q, it)
 			return
 		}
+		if row == nil && answer != locks.Blocked && (it.Mode == rpc.Write || answer == locks.Declined) {
+			// Its deletion may have been collected, and an older snapshot must not pass for current.
+			written = max(written, min(p.server.node.GCThreshold(), p.lease.MaxServed()))
+		}
 		// The answer is a read at written too. Beyond the lease, a later leaseholder may have put other changes below that.
-		if written > q.Time && !p.leader.Covers(written) {
+		// It is not enough that written is at most q.Time, which may have been raised since the lease was checked.
+		if !p.leader.Covers(written) {
 			p.Park(q)
 			return
 		}
 		if answer == locks.Granted && it.ReadAt != 0 && written > it.ReadAt &&
 			p.table.PassedAt(it, it.ReadAt) && !p.server.collected(it.ReadAt, rpc.Footprint{}) {
 			written = it.ReadAt // so the gateway need not validate what the transaction has read before
-		}
-		if row == nil && answer != locks.Blocked && (it.Mode == rpc.Write || answer == locks.Declined) {
-			// Its deletion may have been collected, and an older snapshot must not pass for current.
-			written = max(written, min(p.server.node.GCThreshold(), p.lease.MaxServed()))
 		}
 		if answer != locks.Granted && it.Mode == rpc.Write || answer == locks.Blocked && it.OnlyShares() {
 			holders, _ := p.table.Holders(it, q.Owner)

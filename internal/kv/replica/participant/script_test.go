@@ -30,10 +30,11 @@ import (
 //
 // Those send a request. A prepare writes its transaction's name, and with "resent" it may be a second copy. With
 // "large" it writes a megabyte. A get with "page" asks for as many short keys as one request may. A resolve at 0 is
-// an abort. The other commands play the range's leader:
+// an abort. A lock with exists=a first asks whether that row exists. The other commands play the range's leader:
 //
 //	apply                      all that has been proposed commits
 //	lease until=100            the lease ends there; at first, it ends at 1000
+//	collect below=100          the GC threshold rises
 //	tick for=5s                time passes
 //	lose-gateway               the gateway of all the transactions stops answering
 //	elect                      a new leader takes over, with what has been applied
@@ -58,6 +59,7 @@ type script struct {
 
 	now         time.Duration
 	leaseEnd    base.Timestamp
+	gcThreshold base.Timestamp
 	gatewayLost bool
 	proposed    []state.Command // the log after the applied index
 	requests    uint64          // how many have been sent
@@ -77,6 +79,8 @@ func (s *script) command(t *testing.T, d *datadriven.TestData) string {
 	case "lease":
 		s.leaseEnd = timestampArg(t, d, "until")
 		s.participant.Wake()
+	case "collect":
+		s.gcThreshold = timestampArg(t, d, "below")
 	case "tick":
 		var passes time.Duration
 		d.ScanArgs(t, "for", &passes)
@@ -123,6 +127,9 @@ func (s *script) request(t *testing.T, d *datadriven.TestData) {
 		q.Txn = id
 	}
 	q.Items = []rpc.Item{item}
+	if d.MaybeScanArgs(t, "exists", &key) {
+		q.Items = []rpc.Item{{Key: base.Key(key), Mode: rpc.Exists}, item}
+	}
 	for i := 1; d.HasArg("page") && i < rpc.MaxPageItems; i++ {
 		q.Items = append(q.Items, rpc.Item{Key: item.Key + base.Key([]byte{byte(i >> 8), byte(i)})})
 	}
@@ -206,6 +213,7 @@ func (s *script) Abandoned(record *state.PreparedTxn) { s.print("recovers %s", t
 func (s *script) AcknowledgeLater(q *Request)         { s.print("#%d ok", q.ID) }
 func (s *script) ProposeSoon(command state.Command)   { s.Propose(command) }
 func (s *script) Covers(t base.Timestamp) bool        { return t < s.leaseEnd }
+func (s *script) GCThreshold() base.Timestamp         { return s.gcThreshold }
 func (s *script) Running(base.Process) bool           { return !s.gatewayLost }
 func (s *script) Now() time.Duration                  { return s.now }
 func (s *script) Route(q *Request)                    { s.participant.Serve(q) }
@@ -222,7 +230,6 @@ func (*script) TickIn(time.Duration)          {}
 func (*script) Earliest() base.Timestamp      { return 0 }
 func (*script) LockMemory() *locks.Memory     { return nil }
 func (*script) Sizes() rpc.SizeLimits         { return 0 }
-func (*script) GCThreshold() base.Timestamp   { return 0 }
 func (*script) MakeRoom(base.TxnID, int) bool { return true }
 func (*script) DiskFull() bool                { return false }
 func (*script) Unsynced() int64               { return 0 }
