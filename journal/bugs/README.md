@@ -368,6 +368,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A foreign key's action changed a table that its owner might not change](new-cascade-ignored-owners-rights.md)
 - [Four small silent differences that had been seen and not counted](new-small-siblings.md)
 - [A row that a follower applied during a snapshot could outlive its deletion](new-row-applied-amid-a-snapshot.md)
+- [A deleted row could come back on a replica that caught up while it collected](new-row-applied-amid-collection.md)
 - [A snapshot that overtook a split's new half could cost that replica its rows](new-snapshot-overtakes-a-new-half.md)
 - [Snapshots from past a split left the other half on one disk](new-snapshot-past-a-split-drops-a-half.md)
 - [A replica was sent one snapshot after another, and never caught up](new-snapshots-sent-for-ever.md)

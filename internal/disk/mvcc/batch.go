@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"cmp"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,6 +19,9 @@ type Batch struct {
 
 	slots []uint16 // of the rows that it writes: see changeLog
 	wide  bool     // it has a range tombstone
+
+	puts      bool           // Put has been called
+	oldestPut base.Timestamp // the lowest timestamp that it was given
 }
 
 // NewBatch returns an empty batch. It needs no closing.
@@ -58,6 +62,10 @@ func (b *Batch) Put(key base.Key, v base.Version, row []byte) {
 	}
 	b.key = appendVersion(b.key[:0], key, v, last)
 	b.set(b.key, row)
+	if !b.puts || v.Time < b.oldestPut {
+		b.oldestPut = v.Time
+	}
+	b.puts = true
 }
 
 // SetMeta writes a piece of metadata.
@@ -139,6 +147,12 @@ func (b *Batch) Empty() bool { return b.batch == nil && b.err == nil }
 
 // Commit makes the writes visible, all or none, and leaves the batch empty.
 func (b *Batch) Commit() error {
+	if b.puts {
+		b.store.putting.RLock()
+		defer b.store.putting.RUnlock()
+		defer lowerTo(&b.store.oldestPut, b.oldestPut) // after the commit, which Collect may have begun too early to see
+		b.puts = false
+	}
 	err := cmp.Or(b.err, b.store.corrupt())
 	if b.batch != nil {
 		if err == nil {
@@ -155,4 +169,18 @@ func (b *Batch) Commit() error {
 	}
 	b.wide = false
 	return err
+}
+
+// discard drops the writes, but not an error.
+func (b *Batch) discard() {
+	if b.batch != nil {
+		b.note(b.batch.Close())
+		b.batch = nil
+	}
+}
+
+func lowerTo(lowest *atomic.Int64, t base.Timestamp) {
+	for old := lowest.Load(); int64(t) < old && !lowest.CompareAndSwap(old, int64(t)); {
+		old = lowest.Load()
+	}
 }

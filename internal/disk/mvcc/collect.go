@@ -62,7 +62,8 @@ const largeVersion = 256
 // Collect removes versions that no read at or above the GC threshold can see, and deletions below the GC threshold.
 // It stops after about maxKeys versions and returns the rest of the span, which is empty at the end.
 //
-// It is safe beside writes, provided that all those at or below the GC threshold have been committed.
+// It is safe beside writes, provided that each row's come in order. Some may be below the GC threshold, from a replica
+// that is far behind. If any of those come meanwhile, the deletions are left for another time.
 func (s *Store) Collect(span base.Span, threshold base.Timestamp, maxKeys int) (rest base.Span, err error) {
 	return s.collect(span, threshold, maxKeys, s.flushedBytes.Load() >= smallStore)
 }
@@ -76,9 +77,43 @@ func (s *Store) Compact(ctx context.Context, span base.Span) error {
 func (s *Store) collect(span base.Span, threshold base.Timestamp, maxKeys int, skipBlocks bool) (base.Span, error) {
 	s.merging.Lock()
 	defer s.merging.Unlock()
-	it, err := s.iterate(span)
+	return s.collectWith(func() {}, span, threshold, maxKeys, skipBlocks)
+}
+
+// collectWith is collect. It lets a test write after the garbage has been found, and before it is removed.
+func (s *Store) collectWith(
+	meanwhile func(), span base.Span, threshold base.Timestamp, maxKeys int, skipBlocks bool,
+) (base.Span, error) {
+	s.oldestPut.Store(int64(base.MaxTimestamp))
+	b, rest := s.findGarbage(span, threshold, maxKeys, skipBlocks, true)
+	meanwhile()
+
+	// A replica may have written a version that was not seen, and then again the deletion that hides it.
+	s.putting.Lock()
+	overtaken := base.Timestamp(s.oldestPut.Load()) < threshold
+	if overtaken {
+		b.discard()
+	}
+	err := b.Commit()
+	s.putting.Unlock()
+	if overtaken && err == nil {
+		b, rest = s.findGarbage(span, threshold, maxKeys, skipBlocks, false)
+		err = b.Commit()
+	}
 	if err != nil {
 		return span, err
+	}
+	return rest, nil
+}
+
+// findGarbage returns a batch that removes some garbage, or that has an error. Unless deletions is set, each row keeps its
+// newest version as of the threshold, even if that is a deletion.
+func (s *Store) findGarbage(span base.Span, threshold base.Timestamp, maxKeys int, skipBlocks, deletions bool) (*Batch, base.Span) {
+	b := s.NewBatch()
+	it, err := s.iterate(span)
+	if err != nil {
+		b.note(err)
+		return b, span
 	}
 	// An iterator that skips blocks may miss tombstones and versions, so it only suggests rows.
 	var opts pebble.IterOptions
@@ -90,10 +125,10 @@ func (s *Store) collect(span base.Span, threshold base.Timestamp, maxKeys int, s
 	suspects, err := it.Clone(pebble.CloneOptions{IterOptions: &opts})
 	if err != nil {
 		_ = it.Close()
-		return span, err
+		b.note(err)
+		return b, span
 	}
 
-	b := s.NewBatch()
 	rest := base.Span{Start: span.End, End: span.End}
 	steps := 0
 	var prefix []byte
@@ -113,19 +148,16 @@ func (s *Store) collect(span base.Span, threshold base.Timestamp, maxKeys int, s
 			ok = suspects.NextPrefix()
 		}
 		if _, partial := s.partial[base.Key(prefix[:len(prefix)-1])]; suspect && !partial {
-			steps += b.collectRow(it, prefix, threshold)
+			steps += b.collectRow(it, prefix, threshold, deletions)
 		}
 	}
 	b.note(suspects.Close())
 	b.note(it.Close())
-	if err := b.Commit(); err != nil {
-		return span, err
-	}
-	return rest, nil
+	return b, rest
 }
 
 // collectRow deletes all of a row's garbage, so that a deletion never goes before what it hides. Rows must come in order.
-func (b *Batch) collectRow(it *pebble.Iterator, prefix []byte, threshold base.Timestamp) (steps int) {
+func (b *Batch) collectRow(it *pebble.Iterator, prefix []byte, threshold base.Timestamp, deletions bool) (steps int) {
 	b.key = appendSeek(append(b.key[:0], prefix...), threshold)
 	// The step past the row before may have led here. A seek costs several steps.
 	there := it.Valid() && compare(it.Key(), b.key) >= 0
@@ -134,7 +166,7 @@ func (b *Batch) collectRow(it *pebble.Iterator, prefix []byte, threshold base.Ti
 	}
 	// A deletion exactly at the GC threshold stays, so that Import's rule (Time < threshold) removes from
 	// another replica whatever a dropped deletion hid.
-	if !deleted(it.Key()) || timeOf(it.Key()) == threshold {
+	if !deletions || !deleted(it.Key()) || timeOf(it.Key()) == threshold {
 		it.Next()
 	}
 	b.key = append(b.key[:len(prefix)], isBare)

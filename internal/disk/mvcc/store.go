@@ -69,6 +69,11 @@ type Store struct {
 	// import has delivered only in part.
 	merging sync.Mutex
 	partial map[base.Key]struct{}
+
+	// A batch that has a Put holds putting for reading while it commits, and lowers oldestPut. So Collect can tell
+	// whether an old version has come since it looked, and keep any out until it has removed what it found.
+	putting   sync.RWMutex
+	oldestPut atomic.Int64
 }
 
 // Open opens a store, or creates one.

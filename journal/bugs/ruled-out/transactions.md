@@ -16,6 +16,5 @@ These were settled by reading the code, and not by new tests. The same reading f
 | A holder extends a catalog lease across a change that it was not told of. | It must first write its row, and a reading from after its lease's end reloads everything. |
 | A checkpoint of the log frees a segment that a relocation still needs. | The old summary pins it until the new one is written, and only durable summaries free segments. |
 
-Not settled: collection may drop a row's deletion while a replica that has restarted writes an older version of that row
-again from its log. The replay would have to be under way more than the retention, five minutes at least, after the restart.
-No way to delay it for so long was found, and none was tried.
+Collection against a replay of the log was left open by that reading. It was [a bug](../new-row-applied-amid-collection.md), though only
+if the replay falls within one step of a pass. Before or after one, the deletion is applied again behind what it hides.

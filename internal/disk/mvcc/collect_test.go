@@ -1,0 +1,56 @@
+package mvcc
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionfast/internal/base"
+)
+
+// A replica that is far behind has a row's deletion, from a snapshot that broke off, but not the row's first version,
+// which the sender had collected. It then catches up from a log, while its own collection is under way.
+func TestARowThatIsAppliedDuringCollectionStaysDeleted(t *testing.T) {
+	apply := func(s *Store) {
+		b := s.NewBatch()
+		b.Put("a", at(10), []byte("first"))
+		b.Put("a", at(20), []byte("second"))
+		b.Put("a", at(30), nil)
+		must(t, b.Commit())
+	}
+	sender, behind := open(t, vfs.NewMem()), open(t, vfs.NewMem())
+	defer sender.Close()
+	defer behind.Close()
+	apply(sender)
+	_, err := sender.Collect(base.Everything, 25, 100)
+	must(t, err)
+	export := sender.Export(base.Everything)
+	defer export.Close()
+	chunk, _, err := export.Next(1 << 20)
+	must(t, err)
+	must(t, behind.Import(chunk, base.Everything, 25))
+
+	rest, err := behind.collectWith(func() { apply(behind) }, base.Everything, 40, 100, false)
+	must(t, err)
+	r := behind.NewReader()
+	defer r.Close()
+	row, _, err := r.Get("a", 50)
+	must(t, err)
+	if row != nil {
+		t.Fatalf("the deleted row is back as %q", row)
+	}
+	if n := countVersions(t, behind); n != 1 || !rest.Empty() {
+		t.Errorf("%d versions and %v are left, want only the deletion", n, rest)
+	}
+
+	recent := func() {
+		b := behind.NewBatch()
+		b.Put("b", at(45), []byte("recent"))
+		must(t, b.Commit())
+	}
+	_, err = behind.collectWith(recent, base.Everything, 40, 100, false)
+	must(t, err)
+	if n := countVersions(t, behind); n != 1 {
+		t.Errorf("%d versions are left, want only the recent one", n)
+	}
+}
