@@ -10,7 +10,6 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
-- [A deposed leaseholder could lock a row that lacked a commit, which was then lost](new-lock-from-beyond-the-lease.md)
 - [A TRUNCATE during an index build left entries without rows](new-truncate-during-an-index-build.md)
 - [A stalled creation moved a slot that another session was using](new-stalled-creation-moves-a-slot.md)
 - [A lock that had been lost could come back](new-lost-lock-came-back.md) (partly fixed)
@@ -369,6 +368,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Four small silent differences that had been seen and not counted](new-small-siblings.md)
 - [A row that a follower applied during a snapshot could outlive its deletion](new-row-applied-amid-a-snapshot.md)
 - [A deleted row could come back on a replica that caught up while it collected](new-row-applied-amid-collection.md)
+- [A deposed leaseholder could lock a row that lacked a commit, which was then lost](new-lock-from-beyond-the-lease.md)
 - [A snapshot that overtook a split's new half could cost that replica its rows](new-snapshot-overtakes-a-new-half.md)
 - [Snapshots from past a split left the other half on one disk](new-snapshot-past-a-split-drops-a-half.md)
 - [A replica was sent one snapshot after another, and never caught up](new-snapshots-sent-for-ever.md)
