@@ -34,6 +34,7 @@ Each part was compared again on random input, with an engine in the same process
 | Other regular expressions, `SIMILAR TO` and `LIKE` | 100,000 | No result, after [a fix to `\m`](../new-word-edges-on-the-wrong-side.md). Some malformed patterns are accepted |
 | Dates and times made of tokens in any order | 22,700 | No result. The codes of errors, refusals of garbled zones, and `MSK` before the date, which PostgreSQL refuses |
 | Intervals, and offsets of zones, made of tokens in any order | 29,000 | PostgreSQL drops a fraction of a day that follows a clock, and refuses a `TimeZone` with seconds. It reads some garbled text that we refuse |
+| JSON paths, with filters, arithmetic and variables | 20,000 | No result. Which of two errors comes first |
 | Fourteen other types, likewise | 40,000 | PostgreSQL reads hexadecimal `cidr` and floats, and other rare spellings that we refuse |
 | Thirteen classes, `lower` and `upper`, for every code point up to U+320C8 | 15 | What Unicode 15 added or changed, since that PostgreSQL's C library has Unicode 14 |
 
