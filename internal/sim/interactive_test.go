@@ -12,7 +12,6 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/row"
@@ -328,10 +327,8 @@ func TestALostLockDoesNotReturnWithALateCopyOfItsRequest(t *testing.T) {
 		c.within(10*second, "the lock is lost", isFree)
 		unmute()
 		c.pass(arrives + 2*second - c.Now())
-		var symptom error
 		if !isFree() {
-			symptom = errors.New("the lock has come back")
+			c.fail("the lock has come back")
 		}
-		knownbug.Allow(t, "new-lost-lock-came-back", symptom)
 	})
 }

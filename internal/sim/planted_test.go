@@ -346,6 +346,7 @@ var plantedBugs = []struct{ name, story, file, right, wrong string }{
 	{"a lease transfer drops locks", "ALockOutlives", "kv/replica/lease.go", "l.sendLocks(to)", ""},
 	{"a split drops the right's locks", "ALockOutlives", "kv/replica/apply.go",
 		"home.keepLocks(d.ID, held, electionAfter(state.FirstTerm))", "_ = held"},
+	{"a late copy brings a lock back", "ALostLockDoesNotReturnWithALate", "kv/replica/participant/latecopy.go", "q.Term < h.term || ", ""},
 	{"a lost lock returns", "ALostLockDoesNotReturn", "kv/replica/locktransfer.go", " || transferred.occasion != now", ""},
 	{"a split drops the left's locks", "ALockOutlives", "kv/replica/locktransfer.go", "held := l.txns.HeldLocks()", "var held []locks.Held"},
 	{"a merge drops locks", "ALockOutlives", "kv/replica/merge.go", "l.sendLocksLeft(left)", ""},

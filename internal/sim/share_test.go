@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
 	"regionfast/internal/sim/world"
 )
 
@@ -174,5 +175,30 @@ func TestASharerThatHasDrawnOutlastsAMoveOfItsLease(t *testing.T) {
 		c.pass(second)
 		c.pinSpan(base.Prefix("a"), world.EUWest)
 		c.mustEndWith(drawer, nil)
+	})
+}
+
+// Its request arrives once more, after a reader has had the row.
+func TestASharerThatHasDrawnIsNotSavedByALateCopyOfItsRequest(t *testing.T) {
+	runScenario(t, func(p *plan) { idle(p); p.lossy = true }, func(c *cluster) {
+		home := c.pin(world.USEast)
+		lift := c.decide(func(m world.Message) (world.Fate, bool) {
+			fate := c.intercept(m)
+			if q, ok := requestIn(m); ok && q.Kind == rpc.Lock {
+				fate.Repeat = 20 * second
+			}
+			return fate, true
+		})
+		var events outbox
+		drawer := c.send(c.in(world.USCentral)[0], &order{prompt: true, statements: []statement{
+			sharing, events.posting(ms), pausing(25 * second),
+		}})
+		c.pass(second)
+		lift()
+		unmute := c.drop(func(m world.Message) bool { return m.From.Node == home.ID })
+		reader := c.send(c.in(world.USWest)[0], &order{statements: []statement{onlyLocking}})
+		c.within(10*second, "the reader gets the row", allCommitted(reader))
+		unmute()
+		c.mustEndWith(drawer, kv.ErrConflict)
 	})
 }

@@ -12,7 +12,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
 - [A TRUNCATE during an index build left entries without rows](new-truncate-during-an-index-build.md)
 - [A stalled creation moved a slot that another session was using](new-stalled-creation-moves-a-slot.md)
-- [A lock that had been lost could come back](new-lost-lock-came-back.md) (partly fixed)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
@@ -262,6 +261,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A writer that locked a row could commit a lower id behind one that shared it](new-locker-committed-behind-a-sharer.md)
 - [LOCK TABLE did not wait for INSERTs](new-lock-table-let-inserts-pass.md)
 - [LOCK TABLE kept out only the writers that draw a serial](new-lock-table-let-writers-pass.md)
+- [A lock that had been lost could come back](new-lost-lock-came-back.md)
 - [A cancellation just after a commit made its outcome unknown](new-late-cancel-left-doubt.md)
 - [One forgotten folder stopped the cold start of a cluster that had been founded anew](new-forgotten-folder-stops-a-new-cluster.md)
 - [FOUND and ROW_COUNT differed from PostgreSQL's in some routines](new-found-and-row-count.md)

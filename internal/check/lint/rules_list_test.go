@@ -510,6 +510,18 @@ var rules = []rule{
 		"A scan is validated against storage", "kv/replica/participant/locks.AScanIsValidatedAgainstEveryLaterCommit",
 		"kv/replica/participant/locks/read.go", "if t.stored.ChangedAfter(run, stretch.Only, stretch.ReadAt) {", "if false {",
 	},
+	{
+		"A lock is not granted by a copy that was sent before a merge", "kv/replica/participant.Scripts",
+		"kv/replica/participant/latecopy.go", "q.Generation < h.merged", "false",
+	},
+	{
+		"A lock is not granted by a copy that is older than an answered one", "kv/replica/participant.Scripts",
+		"kv/replica/participant/latecopy.go", "last.from == q.From && q.ID <= last.id", "last.id == 0 && false",
+	},
+	{
+		"A lock that was released from a silent gateway is not granted by an old copy", "kv/replica/participant.Scripts",
+		"kv/replica/participant/latecopy.go", "!q.timely && q.ID <= h.forgotten[q.From]", "false",
+	},
 
 	// Speculation.
 	{

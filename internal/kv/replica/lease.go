@@ -57,7 +57,7 @@ func newLeader(r *replica) *leader {
 	l.ranking.number = r.shard.store.leasesWon.Add(1)
 	l.merging.warmAt = r.shard.now
 	l.shape.heat = placement.NewHeat(r.shard.now)
-	l.txns = participant.New(r.shard.server, (*participantRange)(l), &l.lease, r.state)
+	l.txns = participant.New(r.shard.server, (*participantRange)(l), &l.lease, r.state, r.term())
 	l.matchFollowers(false)
 	if r.state.Applied == l.r.raft.LastProposed() && r.state.Into == nil {
 		l.publish(true) // requests then travel while its first entry does, and wait here

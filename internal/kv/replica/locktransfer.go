@@ -17,6 +17,7 @@ import (
 //
 // But a lock that has been lost must stay lost, since a sharer's commit and LOCK TABLE ask whether theirs has been there
 // throughout. So each copy is for one occasion, before which no other lock table can have served its keys.
+// Package participant sees to it that no late copy of a request brings one back.
 
 const (
 	// keepTransferredLocks outlasts a lease transfer that succeeds.

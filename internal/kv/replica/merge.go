@@ -301,6 +301,7 @@ func (r *replica) applyMerge(command *state.Command) {
 		s.count.merges.Add(1)
 		l.lease.Serve(r.state.InheritedMaxServed)
 		l.merging.hostUntil = 0
+		l.txns.NoteMerge(command.MergePayload.Descriptor.Span.Start)
 		l.takeUpRecords(mergeInto(command.MergePayload.Into.Generation))
 	}
 }

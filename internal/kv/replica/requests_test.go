@@ -55,6 +55,7 @@ func (w *still) support(from base.NodeID, support liveness.Support) {
 func (w *still) ask(q rpc.Request) uint64 {
 	w.lastRequest++
 	q.ID, q.Range = w.lastRequest, 1
+	q.Term = w.replicas[1].term()
 	w.request(&participant.Request{Request: q, From: base.Process{Node: 1}, Arrived: w.now})
 	w.settle()
 	return q.ID

@@ -475,6 +475,10 @@ func (r *Router) transmit(l *subRequest, to base.NodeID) {
 	q := c.Request
 	q.ID, q.Range, q.Footprint = l.id, l.entry.ID, l.footprint
 	q.Via = l.via
+	if q.Kind == rpc.Lock {
+		q.Term = l.entry.Term
+		q.Generation = l.entry.Generation
+	}
 	if c.paged() {
 		q.Items = q.Items[:min(len(q.Items), rpc.MaxPageItems)]
 	}

@@ -94,6 +94,8 @@ type Request struct {
 	CreditsInUse int
 	// Via is the node in the gateway's region that has proxied the request, or zero. An OK goes back the same way.
 	Via base.NodeID
+	// Term and Generation, for a Lock, are those of the directory's entry by which this copy was sent.
+	Term, Generation uint64
 
 	Party    base.Party     // Lock
 	Anchor   base.Key       // Prepare: a key of the range that gets Whole
@@ -130,6 +132,8 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Uint(c, &r.Limit)
 		codec.Optional(c, &r.Pushdown, (*row.Pushdown).Code)
 	case Lock:
+		codec.Uint(c, &r.Term)
+		codec.Uint(c, &r.Generation)
 		CodeParty(&r.Party, c)
 		fallthrough
 	case Release, Unlock, Overtake, Hasten:

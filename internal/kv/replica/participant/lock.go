@@ -78,6 +78,7 @@ func (p *Participant) lock(q *Request) {
 		rows[i] = rpc.Row{Row: row, Written: written, Granted: answer == locks.Granted}
 		room -= len(row)
 	}
+	p.history.noteAnswer(q)
 	p.answer(q, rpc.Reply{Rows: rows, Holders: refusedBy})
 }
 

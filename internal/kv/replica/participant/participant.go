@@ -83,6 +83,8 @@ type Participant struct {
 
 	paces map[base.Key]pace // of the keys whose locks have queues
 
+	history lockHistory // see latecopy.go
+
 	// committedBarrier is the commit timestamp of the last schema change whose outcome is known here. The replicated
 	// state has it only once that outcome is applied.
 	committedBarrier base.Timestamp
@@ -91,8 +93,14 @@ type Participant struct {
 }
 
 // New returns a Participant that parks every request until Start.
-func New(server *Server, leader Range, holder *lease.Holder, replicated *state.State) Participant {
-	return Participant{server: server, leader: leader, lease: holder, state: replicated}
+func New(server *Server, leader Range, holder *lease.Holder, replicated *state.State, term uint64) Participant {
+	return Participant{server: server, leader: leader, lease: holder, state: replicated, history: lockHistory{term: term}}
+}
+
+// NoteMerge comes before the Start that follows a merge. The keys from start on may have been this range's before,
+// and have had their locks granted and lost elsewhere since.
+func (p *Participant) NoteMerge(start base.Key) {
+	p.history.noteMerge(start, p.state.Descriptor.Generation)
 }
 
 // Start builds the lock table from the replicated state and from locks that an earlier leaseholder has passed on. The

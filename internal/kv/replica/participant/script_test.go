@@ -27,16 +27,21 @@ import (
 //
 //	get key=a at=20            lock txn=10 key=a at=20       release txn=10
 //	prepare txn=10 key=a       resolve txn=10 at=20          query txn=10 key=a
+//	overtake txn=10 key=a urgent
 //
 // Those send a request. A prepare writes its transaction's name, and with "resent" it may be a second copy. With
 // "large" it writes a megabyte. A get with "page" asks for as many short keys as one request may. A resolve at 0 is
-// an abort. A lock with exists=a first asks whether that row exists. The other commands play the range's leader:
+// an abort. A lock with exists=a first asks whether that row exists. A request that is "held-up" does not arrive.
+// The other commands play the range's leader:
 //
 //	apply                      all that has been proposed commits
 //	lease until=100            the lease ends there; at first, it ends at 1000
 //	collect below=100          the GC threshold rises
 //	tick for=5s                time passes
 //	lose-gateway               the gateway of all the transactions stops answering
+//	find-gateway               it answers again
+//	deliver request=1          a copy of that request arrives
+//	merge                      the range takes in the keys from "f" on, and no locks are passed on
 //	elect                      a new leader takes over, with what has been applied
 //
 // Regenerate the output with -rewrite.
@@ -61,13 +66,15 @@ type script struct {
 	leaseEnd    base.Timestamp
 	gcThreshold base.Timestamp
 	gatewayLost bool
+	term        uint64
+	sent        []rpc.Request
 	proposed    []state.Command // the log after the applied index
 	requests    uint64          // how many have been sent
 	output      strings.Builder
 }
 
 var requestKinds = map[string]rpc.Kind{
-	"get": rpc.Get, "lock": rpc.Lock, "release": rpc.Release,
+	"get": rpc.Get, "lock": rpc.Lock, "release": rpc.Release, "overtake": rpc.Overtake,
 	"prepare": rpc.Prepare, "resolve": rpc.Resolve, "query": rpc.QueryTxn,
 }
 
@@ -88,6 +95,16 @@ func (s *script) command(t *testing.T, d *datadriven.TestData) string {
 		s.participant.Tick()
 	case "lose-gateway":
 		s.gatewayLost = true
+	case "find-gateway":
+		s.gatewayLost = false
+	case "merge":
+		s.state.Descriptor.Generation++
+		s.participant.NoteMerge("f")
+		s.participant.Start(nil)
+	case "deliver":
+		var id int
+		d.ScanArgs(t, "request", &id)
+		s.serve(s.sent[id-1])
 	case "elect":
 		s.participant.Stop()
 		s.elect()
@@ -121,8 +138,9 @@ func (s *script) request(t *testing.T, d *datadriven.TestData) {
 		item.Row = make([]byte, 1<<20)
 	}
 	s.requests++
-	q := &Request{Arrived: s.now}
-	q.Request = rpc.Request{ID: s.requests, Kind: kind, Time: timestampArg(t, d, "at"), Owner: id}
+	q := rpc.Request{ID: s.requests, Kind: kind, Time: timestampArg(t, d, "at"), Owner: id}
+	q.Term = s.term
+	q.Generation = s.state.Descriptor.Generation
 	if kind != rpc.Get && kind != rpc.Lock {
 		q.Txn = id
 	}
@@ -136,8 +154,18 @@ func (s *script) request(t *testing.T, d *datadriven.TestData) {
 	if d.HasArg("resent") {
 		q.Flags = rpc.Resent
 	}
-	s.participant.Serve(q)
-	if s.output.Len() == 0 && kind != rpc.Release {
+	if d.HasArg("urgent") {
+		q.Flags = rpc.Urgent
+	}
+	s.sent = append(s.sent, q)
+	if !d.HasArg("held-up") {
+		s.serve(q)
+	}
+}
+
+func (s *script) serve(q rpc.Request) {
+	s.participant.Serve(&Request{Request: q, Arrived: s.now})
+	if s.output.Len() == 0 && !releasesLocks(q.Kind) {
 		s.print("#%d waits", q.ID)
 	}
 }
@@ -145,7 +173,8 @@ func (s *script) request(t *testing.T, d *datadriven.TestData) {
 func (s *script) elect() {
 	s.proposed = nil
 	holder := lease.NewHolder(s.now)
-	s.participant = New(s.server, s, &holder, s.state)
+	s.term++
+	s.participant = New(s.server, s, &holder, s.state, s.term)
 	s.participant.Start(nil)
 }
 

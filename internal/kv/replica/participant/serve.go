@@ -27,7 +27,7 @@ const (
 func (p *Participant) Serve(q *Request) {
 	assert.That(!p.stopped, "a request is served after the leader's term")
 	if !releasesLocks(q.Kind) && q.Kind != rpc.Hasten {
-		if q.Empty() || !q.Within(p.state.Descriptor.Span) {
+		if q.Empty() || !q.Within(p.state.Descriptor.Span) || q.Kind == rpc.Lock && p.history.isLate(q) {
 			p.server.TurnAway(q)
 			return
 		}
@@ -191,6 +191,7 @@ func (p *Participant) Tick() {
 			node.AskAfter(owner, p.state.Descriptor.ID)
 		}
 	}
+	p.history.forgetUnless(p.table.HasOwner)
 	p.countPlaces()
 	p.parked = slices.DeleteFunc(p.parked, func(q *Request) bool {
 		if waiting := p.whoBlocks(q); len(waiting.Holders) > 0 && node.Running(q.From) {

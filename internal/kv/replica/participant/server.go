@@ -22,6 +22,7 @@ type Request struct {
 	blockedOn *rpc.Item  // the item that it waits for, or nil
 	blockedBy base.TxnID // the holder that its gateway was last told of
 	hasTurns  bool       // it asked for turns and has them all, so only the read is left
+	timely    bool       // it was not a late copy when it arrived
 	undecided int        // the number of times that a delta has had to take a later timestamp
 
 	ahead    int            // how many turns at blockedOn come before its own, as of this Tick

@@ -218,6 +218,9 @@ func (t *Table) Owners() []base.TxnID {
 	return slices.SortedFunc(maps.Keys(t.owners), base.TxnID.Compare)
 }
 
+// HasOwner reports whether a transaction has had a lock here since its last Release, even if that has been taken away.
+func (t *Table) HasOwner(owner base.TxnID) bool { return len(t.owners[owner]) > 0 }
+
 // Unlock drops a transaction's lock and its turn on one key.
 func (t *Table) Unlock(owner base.TxnID, key base.Key) {
 	s, ok := t.keyStates.Get(key)
