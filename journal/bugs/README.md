@@ -44,6 +44,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ## Transactions
 
+- [An UPDATE that changed nothing was not validated, if it tested a column that was added later](new-decline-for-a-column-that-the-row-lacks.md)
 - [T2. A cursor's rows escaped validation when a statement started again](t2-cursor-rows-not-validated.md)
 - [T3, T15. A discarded run left its notifications and settings behind](t3-discarded-run-leaves-traces.md)
 - [T5. A lock moved a transaction from the past to the present](t5-lock-moves-past-snapshot.md)
@@ -404,6 +405,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [Ruled out by attacks on the fixes](ruled-out/attacks-on-fixes.md)
 - [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
+- [Ruled out: how the executor reads and adds](ruled-out/executor.md)
 - [Ruled out: losses and overloads](ruled-out/losses.md)
 - [Ruled out by the check from outside](ruled-out/outside-check.md)
 - [Ruled out: online schema changes, sequences, reruns and slots](ruled-out/online-changes.md)

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/apd/v3"
 
 	"regionfast/internal/base"
@@ -234,6 +236,24 @@ func (m *Commute) change(c *Context, u *Update, key base.Key, pinned []byte) *ro
 		}
 	}
 	return &p.Delta
+}
+
+// declinedForLack reports whether a change has failed a test that SQL may pass, because the stored row lacks the column.
+// The row may be older than the column and its default, and a NULL passes a CHECK. Commit checks only the tests up to
+// that one, so nothing may be concluded from the rest of the row without locking it.
+func (t *Target) declinedForLack(op *kv.Op) bool {
+	if op.Kind != kv.Delta {
+		return false
+	}
+	failed := op.Delta.FirstFailure(op.Row)
+	if failed < 0 {
+		return false
+	}
+	id := op.Delta.Tests[failed].Operand.Column
+	hasDefault := func(c *catalog.Column) bool { return c.ID == id && c.Missing != nil }
+	testsIt := func(k Check) bool { return k.Def.NotValid && (k.Domain != nil || slices.Contains(k.Def.Uses, id)) }
+	return row.Find(op.Row, id).Kind == row.Null &&
+		(slices.ContainsFunc(t.Table.Columns, hasDefault) || slices.ContainsFunc(t.Checks, testsIt))
 }
 
 func fieldOf(column *catalog.Column, v types.Value) row.Field {

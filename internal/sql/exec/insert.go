@@ -280,7 +280,7 @@ func (n *Insert) update(c *Context, t *Target, arbiter base.Key, holder kv.Op) (
 		m.Pinned.learn(holder.Key, holder.Row)
 		misled = holder.Kind == kv.Delta && m.Pinned.misled(holder.Delta, holder.Row)
 	}
-	if !misled {
+	if !misled && !t.declinedForLack(&holder) {
 		if ok, err := on.evaluate(c, t, holder, old); !ok || err != nil {
 			return false, err
 		} else if holder.Kind == kv.Lock {

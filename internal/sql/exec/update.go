@@ -296,6 +296,9 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 			return u.again(c, m.op(c, u, op.Key, pinned), emit)
 		}
 	}
+	if u.Target.declinedForLack(op) {
+		return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key, Selects: op.Selects}, emit)
+	}
 	if ok, err := u.Scan.load(c, op.Key, op.Row); !ok {
 		return err
 	}
