@@ -5,15 +5,21 @@ Status: fixed.
 **How it showed.** It was found by reading, and then reproduced. No random run had met it.
 
 1. A slot is made in two transactions. The first takes its hold, and the second sets its start. A node stalls between them.
-2. Its client goes to another node, and finds the slot there. It drops it and makes it again, or begins to consume it.
+2. Its client goes to another node, and finds the slot there. It drops it and makes it again, or begins to consume it,
+   or copies the tables and means to stream afterwards.
 3. The first node wakes, and moves the slot to the present. A stream that starts next skips the changes in between.
 
-**Cause.** The second transaction took any slot of that name for its own.
+**Cause.** The second transaction took any slot of that name for its own, and started it at the present, however late
+that was.
 
-**Fix.** It fails with `55006`, and changes nothing, if the slot has been made anew, has been moved on, or has a reader
-(`sql/feed/slot.go`). A reader that has left again without confirming any position leaves no trace. To that one, the slot
-begins when its creation ends.
+**Fix.** It starts the slot where the first transaction committed, which is before anyone can have seen it
+(`sql/feed/slot.go`). The first marks the slot as `Starting`, and whoever streams from it or advances it clears that mark.
+If the mark is gone, or the slot has been made anew, the second fails with `55006` and changes nothing.
 
-**Test.** `TestAStalledCreationMovesNoSlotThatAnotherSessionUses` in `sql`.
+An earlier fix looked only for a reader or a new position. It missed a consumer that had left again without confirming
+anything, and one that had yet to stream.
 
-**Cost.** None.
+**Test.** `TestAStalledCreationMovesNoSlotThatAnotherSessionUses` in `sql`, and
+`TestAStalledCreationSkipsNothingOnceTheSlotHasBeenSeen` in `sql/feed`.
+
+**Cost.** A slot's JSON has one more field while it is being made. An older node ignores it, and drops it when it writes.

@@ -42,6 +42,10 @@ type Slot struct {
 	Reader   uint32         // the process id of the session that streams from it, or zero
 	// Recoveries is what retention.Recoveries said when it was made.
 	Recoveries uint64 `json:",omitempty"`
+	// Starting says that the slot is as the first transaction of its creation left it.
+	Starting bool `json:",omitempty"`
+
+	written base.Timestamp // when its hold was last written
 }
 
 func (s *Slot) put(txn kv.Txn) {
@@ -65,7 +69,7 @@ func (s Source) slotOf(ctx context.Context, txn kv.Txn, hold *retention.Hold) (*
 	if err != nil {
 		return nil, err
 	}
-	slot := &Slot{Name: strings.TrimPrefix(hold.Name, slotPrefix), Confirmed: hold.At}
+	slot := &Slot{Name: strings.TrimPrefix(hold.Name, slotPrefix), Confirmed: hold.At, written: hold.Written}
 	if err := json.Unmarshal(hold.Data, slot); err != nil {
 		return nil, err
 	}
@@ -164,13 +168,16 @@ func (s Source) CreateSlot(ctx context.Context, slot Slot) (*Slot, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The slot starts after its hold has committed. So whoever drops a table that it has yet to read will see the hold.
+	// The slot starts where its hold committed. So whoever drops a table that it has yet to read will see the hold.
+	// It must start no later: if this node has stalled, its client may have found the slot at another.
 	return s.edit(ctx, slot.Name, func(txn kv.Txn, found *Slot) error {
-		// If this node has stalled, its client may have gone on at another, and must not have changes skipped.
-		if found.Created != slot.Created || found.Confirmed != slot.Confirmed || found.Reader != 0 {
+		if found.Created != slot.Created || !found.Starting {
 			return sqlerr.New(sqlerr.ObjectInUse, "replication slot %q has been taken over by another session", slot.Name)
 		}
-		return s.startNow(ctx, txn, found)
+		found.Starting = false
+		found.Confirmed = max(found.Confirmed, kv.CeilTick(found.written))
+		found.put(txn)
+		return nil
 	})
 }
 
@@ -183,6 +190,7 @@ func (s Source) startNow(ctx context.Context, txn kv.Txn, slot *Slot) error {
 	slot.Recoveries = recoveries
 	slot.Confirmed = kv.CeilTick(now)
 	slot.Created = slot.Confirmed
+	slot.Starting = true
 	slot.put(txn)
 	return err
 }
@@ -221,6 +229,7 @@ func (s Source) editWhenFree(
 			if user != 0 && user != session {
 				return sqlerr.New(sqlerr.ObjectInUse, "replication slot %q is active for PID %d", name, user)
 			}
+			slot.Starting = false
 			return change(txn, slot)
 		})
 		if user == 0 || user == session || !wait && time.Now().After(giveUp) {
