@@ -160,6 +160,31 @@ func TestAnotherNodeFinishesOrRemovesWhatADeadOneBegan(t *testing.T) {
 	}
 }
 
+func TestCreateIndexTakesOverOnlyTheIndexThatItAsksFor(t *testing.T) {
+	const definitions = "SELECT indexname, indexdef LIKE '%%INCLUDE%%' FROM pg_indexes WHERE tablename = 't' AND indexname <> 't_pkey' ORDER BY 1"
+	for _, c := range []struct{ begun, asked, want string }{
+		{"CREATE INDEX a ON t (v)", "CREATE INDEX ON t (v) INCLUDE (w)", "a|f; t_v_w_idx|t; SELECT 2"},
+		{"CREATE INDEX a ON t (v) INCLUDE (w)", "CREATE INDEX ON t (v)", "a|t; t_v_idx|f; SELECT 2"},
+		{"ALTER TABLE t ADD CONSTRAINT a UNIQUE (v)", "CREATE UNIQUE INDEX ON t (v)", "a|f; t_v_idx|f; SELECT 2"},
+		{"CREATE INDEX a ON t (v) INCLUDE (w)", "CREATE INDEX a ON t (v) INCLUDE (w)", "a|t; SELECT 1"},
+	} {
+		survivor, db := open(t, threeRows)
+		for step := 1; unfinished(survivor) == nil; step++ {
+			if doomed, hook := meddled(t, db); !dieAt(doomed, hook, step, c.begun) {
+				t.Fatalf("%s was never left unfinished", c.begun)
+			}
+		}
+		survivor.must(c.asked)
+		for _, job := range unfinished(survivor) {
+			survivor.engine.adopt(t.Context(), job)
+		}
+		if got := survivor.ask(definitions); got != c.want {
+			t.Errorf("%s, beside an unfinished %s, left %s", c.asked, c.begun, got)
+		}
+		checkIndexes(survivor, db, "t")
+	}
+}
+
 func TestAJobIsNotTakenFromALiveNode(t *testing.T) {
 	other, db := open(t, threeRows)
 	builder, hook := meddled(t, db)

@@ -12,6 +12,8 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
 - [A TRUNCATE during an index build left entries without rows](new-truncate-during-an-index-build.md)
 - [A stalled creation moved a slot that another session was using](new-stalled-creation-moves-a-slot.md)
+- [CREATE INDEX took over an unfinished index that was not the one asked for](new-create-index-takes-over-another.md)
+- [A lock that had been lost could come back](new-lost-lock-came-back.md) (partly fixed)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)

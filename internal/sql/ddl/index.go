@@ -121,7 +121,8 @@ func (d *change) createIndex(s *pg.IndexStmt, later bool) catalog.ID {
 	refuse(s.Concurrent && t.Partitioning != nil, "CREATE INDEX CONCURRENTLY on a partitioned table")
 	index, words := d.defineIndex(t, s)
 	if unfinished := first(t.Indexes, func(x *catalog.Index) bool {
-		return x.Building && (index.Name == "" || x.Name == index.Name) && sameIndex(x, index)
+		return x.Building && (index.Name == "" || x.Name == index.Name) && sameIndex(x, index) &&
+			slices.Equal(x.Include, index.Include) && x.ConstraintID == 0
 	}); unfinished != nil && later {
 		return unfinished.ID
 	}
