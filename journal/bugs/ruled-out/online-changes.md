@@ -3,7 +3,7 @@
 A reading of these layers found [entries without rows](../new-truncate-during-an-index-build.md) and
 [a slot that moved](../new-stalled-creation-moves-a-slot.md).
 
-The first three were tried on the SQL layer alone, with the other session's work put before each step of the change in
+The first four were tried on the SQL layer alone, with the other session's work put before each step of the change in
 turn. The scripts are not kept.
 
 | Suspicion | Why it does not hold |
@@ -11,6 +11,7 @@ turn. The scripts are not kept.
 | Another change, between two steps of a build or a check, leaves a wrong index or a broken constraint. | Eight changes met 32 others: rewrites, new types, renames, `ATTACH PARTITION`, `TRUNCATE` and writes. Only an index on a function that was falsely declared IMMUTABLE went stale, as it would in PostgreSQL. |
 | Two sessions at one build undo each other, also in a group or a published table. | The second finished, dropped, rebuilt or truncated it. The entries matched the rows each time. |
 | A statement that moves a row twice leaves a stray entry in a unique index that is being built. | Cascades and triggers left one entry. |
+| A later step trusts a name or rows that have changed hands. | Thirteen statements, among them `VALIDATE CONSTRAINT`, `SET NOT NULL`, `REINDEX`, `REFRESH`, a rewrite and `ATTACH PARTITION`, met twelve ways to delete, truncate, rename, or drop and make anew. In 3,948 runs, 1,758 with the other's work done in between, every index matched its rows and every valid constraint held. |
 
 The rest were settled by reading.
 
@@ -20,6 +21,8 @@ The rest were settled by reading.
 | A migration that has lost its turn commits, though its pending elements are gone. | Its commit checks the catalog's counters, which their removal changes. |
 | A reservation whose outcome is unknown gives values back that were handed out. | Values go back only if the position is the very version that this node wrote. |
 | A block from before a `setval` is used after it. | Blocks are dropped before the lease lets any caller past that change. |
+| The sweep of idempotency keys deletes one that was used anew since its scan. | The transaction that deletes reads each key's age again. |
+| A table's restore fills or renames another run's table. | Each run has a random name of its own. |
 | A rerun creates, advances or drops a slot twice. | Each of those makes the run final first. |
 | A stalled archiver begins an archive again under another. | The other reads on from its own position. If that history is gone, it takes a backup. |
 | A feed that retries a page sends a transaction twice in one stream. | Its position moves with each tick, and an error amid a transaction ends the stream. |
