@@ -10,10 +10,6 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
-- [A TRUNCATE during an index build left entries without rows](new-truncate-during-an-index-build.md)
-- [A stalled creation moved a slot that another session was using](new-stalled-creation-moves-a-slot.md)
-- [CREATE INDEX took over an unfinished index that was not the one asked for](new-create-index-takes-over-another.md)
-- [A lock that had been lost could come back](new-lost-lock-came-back.md) (partly fixed)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
@@ -372,6 +368,9 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A row that a follower applied during a snapshot could outlive its deletion](new-row-applied-amid-a-snapshot.md)
 - [A deleted row could come back on a replica that caught up while it collected](new-row-applied-amid-collection.md)
 - [A deposed leaseholder could lock a row that lacked a commit, which was then lost](new-lock-from-beyond-the-lease.md)
+- [A TRUNCATE during an index build left entries without rows](new-truncate-during-an-index-build.md)
+- [A stalled creation moved a slot that another session was using](new-stalled-creation-moves-a-slot.md)
+- [CREATE INDEX took over an unfinished index that was not the one asked for](new-create-index-takes-over-another.md)
 - [A snapshot that overtook a split's new half could cost that replica its rows](new-snapshot-overtakes-a-new-half.md)
 - [Snapshots from past a split left the other half on one disk](new-snapshot-past-a-split-drops-a-half.md)
 - [A replica was sent one snapshot after another, and never caught up](new-snapshots-sent-for-ever.md)
