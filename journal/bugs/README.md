@@ -214,6 +214,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A body with BEGIN ATOMIC or RETURN changed its meaning with the schema](new-atomic-bodies-were-bound-again.md)
 - [A body with BEGIN ATOMIC read another table, if a WITH query had its name](new-atomic-body-and-with-names.md)
 - [A table's constraints counted as part of a body that writes it](new-atomic-body-took-in-its-tables-definitions.md)
+- [A backup that stalled could lack a new index, and a later moment was restored from it](new-backup-lacks-a-pending-index.md)
 - [A backup that had lost a file was offered, and built on](new-backup-without-files-is-offered.md)
 - [Any role could fill a node's memory with cached plans](new-cached-plans-not-counted.md)
 - [A transaction that only commented on a table took its rows' locks away](new-comment-takes-locks.md)

@@ -154,6 +154,31 @@ func TestAPartitionedTableComesBackWithItsPartitionsRows(t *testing.T) {
 	n.expect("SELECT string_agg(id || note, ' ' ORDER BY id) FROM again", "1a 20b")
 }
 
+// Had the backup's hold lapsed, the entries would be gone, and the moment would be restored with an empty index.
+func TestNoMomentIsRestoredFromABackupThatMayLackANewIndex(t *testing.T) {
+	t.Parallel()
+	source, a := ledgerNode(t), openArchive(t, t.TempDir())
+	source.archiveTo(a)
+	source.awaitLog("the backup has finished")
+	migration := source.connect("admin")
+	_, err := migration.Exec(t.Context(), "BEGIN; CREATE INDEX brief ON accounts (balance)")
+	ok(t, err)
+	var moment backup.Moment
+	_, err = backup.Take(t.Context(), source.backups(), a, nil, meanwhile("backing up", func() {
+		_, err := migration.Exec(t.Context(), "COMMIT")
+		ok(t, err)
+		moment = source.moment()
+		source.run("DROP INDEX brief")
+	}))
+	fails(t, err, `"accounts", or an index of it, was dropped`)
+
+	target := newTestNode(t, "east").start().awaitReady()
+	_, err = awaitChain(t, a, moment).Restore(t.Context(), target.backups(), backup.Options{})
+	ok(t, err)
+	target.expect("SELECT count(*) FROM pg_indexes WHERE indexname = 'brief'", "1")
+	target.expect("SELECT count(*) FROM accounts WHERE balance = 100", "3000")
+}
+
 // The index shares its table's range until it is discarded, and the table is written all the while.
 func TestTheArchiveGoesOnWhenAnIndexOfABusyTableIsDropped(t *testing.T) {
 	t.Parallel()

@@ -54,14 +54,15 @@ var errRestoring = sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "a restore in
 
 // Dropped returns a table that has since lost its keys, or an index's. Those are discarded with all their
 // versions, so a read from before can no longer be trusted. Temporary tables do not count.
+// An index that was still pending does: it may have been committed in between, and the archive can lead to that moment.
 func Dropped(before, after *Snapshot) *Table {
 	for _, was := range All[*Table](before) {
 		if was.Kind != Stored || strings.HasPrefix(Get[*Schema](before, was.Parent).Name, TempPrefix) {
 			continue
 		}
 		now := Get[*Table](after, was.ID)
-		if now == nil || now.Space != was.Space || !now.Stores(was.Primary.Number) ||
-			slices.ContainsFunc(was.Indexes, func(x *Index) bool { return !now.Stores(x.Number) }) {
+		if now == nil || now.Space != was.Space ||
+			slices.ContainsFunc(was.storedIndexes(), func(x *Index) bool { return !now.Stores(x.Number) }) {
 			return was
 		}
 	}

@@ -42,3 +42,7 @@ The runs by hand had real processes on one machine.
   `TestTheKeyOfALostTransactionCanBeFreed` in `sql`.
 
 Still not tried, for want of the means: Amazon's own S3, real power cuts, and running under systemd or Kubernetes.
+
+A last reading of the backup, the archiver and the restore found [one bug](../new-backup-lacks-a-pending-index.md). It found none in a split or
+a merge during a scan, in the repeated or late requests of a restore, in the key ring of a data folder, in the blocks of sequences, or in
+the clock's cold start. Those were only read.

@@ -29,6 +29,8 @@ The runs by hand had real processes on one machine.
   - A crash leaves rows that are ahead of their state. Splits, merges and discards save the state at once, so no replay crosses one.
   - The log is cut only up to a flushed state, and a removed replica's only after its state's deletion is flushed.
   - A snapshot's sender may itself hold half a snapshot. It passes on the raised threshold, and what it lacks is deleted later in the log.
+- **Collection beside puts, imports, clears and compactions**, in one store, with three writers that replayed logs from below the threshold
+  and took snapshots that broke off. All of 3,084 logs ended with the model's rows, 186 of them under the race detector. Without the lock between collection and puts, it failed.
 
 Still not tried: a power cut under TLS, stores of over 500 MB, more than 20,000 ranges in a power cut, and the container,
 Kubernetes and systemd files. The read that took over 60 s after a power cut on xfs was not repeated. Seven more rounds on
