@@ -138,3 +138,66 @@ func TestAMigrationChecksAndBuildsWithItsOwnFunctionsAndRows(t *testing.T) {
 	c.must("COMMIT")
 	checkIndexes(c, db, "t")
 }
+
+// Each migration adds an index or a CHECK whose text would mean something else in the catalog that others have.
+func TestWritersNeverReadAMigrationsExpressionInAnotherWay(t *testing.T) {
+	const setup = `CREATE TYPE e AS ENUM ('a', 'b'); CREATE DOMAIN d AS numeric;
+		CREATE TABLE t (id int PRIMARY KEY, v int, w int, s e, n text COLLATE "C"); INSERT INTO t VALUES (1, 1, 1, 'a', 'x');
+		CREATE FUNCTION w_of(r t) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN r.w; END';
+		CREATE SCHEMA one; CREATE SCHEMA two; CREATE TABLE one.u (id int PRIMARY KEY); INSERT INTO one.u VALUES (1);
+		CREATE FUNCTION one.g(int) RETURNS bool IMMUTABLE RETURN true; CREATE FUNCTION two.g(int) RETURNS bool IMMUTABLE RETURN $1 < 2`
+	const shifted = "ALTER TYPE e RENAME VALUE 'a' TO 'z'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; "
+	for _, test := range []struct {
+		migration, broken string
+		open              bool
+	}{
+		{migration: "CREATE INDEX ON t (upper(n))", open: true},
+		{migration: "ALTER TABLE t ADD CHECK (upper(n) <> 'é')", broken: "t WHERE upper(n) = 'é'", open: true},
+		{migration: shifted + "CREATE UNIQUE INDEX ON t (v) WHERE s = 'a'"},
+		{migration: shifted + "CREATE INDEX ON t (s)", open: true},
+		{migration: "ALTER TYPE e ADD VALUE 'c'; CREATE INDEX ON t (v) WHERE s = 'b'", open: true},
+		{migration: "ALTER TYPE e RENAME VALUE 'b' TO 'z'; ALTER TABLE t ADD CHECK (s::text <> 'z')", broken: "t WHERE s::text = 'z'"},
+		{migration: "ALTER DOMAIN d RENAME TO old; CREATE DOMAIN d AS numeric(5, -1); CREATE INDEX ON t ((v::d))"},
+		{migration: "ALTER TABLE t RENAME w TO old; ALTER TABLE t RENAME v TO w; CREATE INDEX ON t (w_of(t))"},
+		{migration: "ALTER TABLE one.u SET SCHEMA two; ALTER TABLE two.u ADD CHECK (two.g(id))", broken: "two.u WHERE id > 1"},
+	} {
+		t.Run(test.migration, func(t *testing.T) {
+			writer, db := open(t, setup, "SET lock_timeout = 1")
+			migrator := connect(t, writer.engine)
+			migrator.must("BEGIN", test.migration)
+			if test.open && committed(t, db, "t").Closed() {
+				t.Error("the table is closed")
+			}
+			writer.ask("INSERT INTO t VALUES (2, 7, 8, 'b', 'é')")
+			writer.ask("INSERT INTO one.u VALUES (2)")
+			migrator.must("COMMIT")
+			checkIndexes(writer, db, "t")
+			if test.broken != "" {
+				writer.expect("SELECT count(*) FROM "+test.broken, "0; SELECT 1")
+			}
+		})
+	}
+}
+
+func TestAMigrationOfAnOlderTableHeedsCollationsForAllWriters(t *testing.T) {
+	for _, old := range []struct {
+		check  string
+		closes bool
+	}{{"id > 0", false}, {`upper(n COLLATE "C") <> ''`, true}} {
+		writer, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, n text, CONSTRAINT c CHECK ("+old.check+")); INSERT INTO t VALUES (1, 'x')",
+			"SET lock_timeout = 1")
+		table := committed(t, db, "t").Clone()
+		table.Collates = false
+		if err := writer.alter(stepTag, func() error { writer.pin.Change(writer.pin.Snapshot().With(table)); return nil }); err != nil {
+			t.Fatal(err)
+		}
+		migrator := connect(t, writer.engine)
+		migrator.must("BEGIN", "ALTER TABLE t DROP CONSTRAINT c", `CREATE INDEX ON t (upper(n COLLATE "C"))`)
+		if got := committed(t, db, "t").Closed(); got != old.closes {
+			t.Errorf("after CHECK (%s), closed is %v", old.check, got)
+		}
+		writer.ask("INSERT INTO t VALUES (2, 'é')")
+		migrator.must("COMMIT")
+		checkIndexes(writer, db, "t")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/types"
 )
 
 // A migration cannot read a busy table in its own transaction: some row would have changed before it could commit. So it
@@ -67,7 +68,7 @@ func (d *change) try(t *catalog.Table, trial catalog.PendingElement, uses []row.
 		return false
 	}
 	// What the migration has written, only it can see.
-	possible := !d.holds(t) && d.sameRoutines(trial)
+	possible := !d.holds(t) && d.sameRoutines(trial) && d.sameNames(t, trial, uses)
 	theirs := d.Scope()
 	for _, id := range uses {
 		trial.Columns = append(trial.Columns, t.Column(id))
@@ -75,7 +76,13 @@ func (d *change) try(t *catalog.Table, trial catalog.PendingElement, uses []row.
 	}
 	if possible {
 		theirs.Snapshot = d.Committed().WithPendingElement(t.ID, trial)
-		possible = plan.Writable(theirs, t.ID)
+		other := catalog.Get[*catalog.Table](theirs.Snapshot, t.ID)
+		if t.Collates && !other.Collates && !hasUncollatedResults(other) { // as any change would: see put
+			other = other.Clone()
+			other.Collates = true
+			theirs.Snapshot = theirs.With(other)
+		}
+		possible = (other.Collates == t.Collates || textOf(trial) == "") && plan.Writable(theirs, t.ID)
 	}
 	if possible {
 		check(d.Announce(theirs.Snapshot))
@@ -88,9 +95,8 @@ func (d *change) try(t *catalog.Table, trial catalog.PendingElement, uses []row.
 // holds reports whether the migration has written or locked anything in a table, or in another of its group.
 func (d *change) holds(t *catalog.Table) bool { return slices.ContainsFunc(t.Spans(), d.Txn().Holds) }
 
-// sameRoutines reports whether a pending element's expressions would call routines that do the same for others as for
-// the migration.
-func (d *change) sameRoutines(trial catalog.PendingElement) bool {
+// textOf returns all the expressions of a pending element.
+func textOf(trial catalog.PendingElement) string {
 	text := cmp.Or(trial.Check, new(catalog.Check)).Expr
 	if index := trial.Index; index != nil {
 		text = index.Where
@@ -98,6 +104,59 @@ func (d *change) sameRoutines(trial catalog.PendingElement) bool {
 			text += key.Expr
 		}
 	}
+	return text
+}
+
+// sameNames reports whether the schemas, types and labels that a pending element's expressions may name are the same
+// for others, who read that text in the committed catalog. So must the table's row be, if they may use it whole.
+func (d *change) sameNames(t *catalog.Table, trial catalog.PendingElement, uses []row.Column) bool {
+	if textOf(trial) == "" || trial.Check != nil && trial.Check.ID == 0 { // that one stands for a NOT NULL
+		return true
+	}
+	ours := d.Scope().Snapshot
+	theirs := catalog.Get[*catalog.Table](d.Committed(), t.ID)
+	sameColumn := func(a, b *catalog.Column) bool {
+		return a.ID == b.ID && a.Name == b.Name && a.TypeOID == b.TypeOID && a.Collation == b.Collation
+	}
+	if theirs.Parent != t.Parent || len(uses) == len(t.Columns) && !slices.EqualFunc(theirs.Columns, t.Columns, sameColumn) {
+		return false
+	}
+	for _, was := range catalog.All[*catalog.Schema](d.Committed()) {
+		if now := catalog.Get[*catalog.Schema](ours, was.ID); now == nil || now.Name != was.Name {
+			return false
+		}
+	}
+	names := map[string]bool{}
+	for _, was := range userTypes(d.Committed()) {
+		names[was.Header().Name] = true
+		if !ours.Has(was) && !onlyGainedLabels(was, catalog.Get[*catalog.Enum](ours, was.Header().ID)) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(userTypes(ours), func(now catalog.Object) bool { // a new type may hide another
+		return d.Committed().Unborn(now.Header().ID) && names[now.Header().Name]
+	})
+}
+
+// userTypes returns the enums, domains and composite types.
+func userTypes(s *catalog.Snapshot) []catalog.Object {
+	return slices.DeleteFunc(catalog.All[catalog.Object](s), func(o catalog.Object) bool {
+		_, isEnum := o.(*catalog.Enum)
+		t, isTable := o.(*catalog.Table)
+		return !isEnum && !(isTable && t.IsType())
+	})
+}
+
+func onlyGainedLabels(object catalog.Object, now *catalog.Enum) bool {
+	was, ok := object.(*catalog.Enum)
+	return ok && now != nil && now.Name == was.Name && now.Parent == was.Parent &&
+		!slices.ContainsFunc(was.Labels, func(label types.Label) bool { return !slices.Contains(now.Labels, label) })
+}
+
+// sameRoutines reports whether a pending element's expressions would call routines that do the same for others as for
+// the migration.
+func (d *change) sameRoutines(trial catalog.PendingElement) bool {
+	text := textOf(trial)
 	all := catalog.All[*catalog.Routine](d.Scope().Snapshot)
 	theirs := catalog.All[*catalog.Routine](d.Committed())
 	named := slices.DeleteFunc(slices.Concat(all, theirs), func(r *catalog.Routine) bool { return !strings.Contains(text, r.Name) })

@@ -26,3 +26,13 @@ The rest were settled by reading.
 | A rerun creates, advances or drops a slot twice. | Each of those makes the run final first. |
 | A stalled archiver begins an archive again under another. | The other reads on from its own position. If that history is gone, it takes a backup. |
 | A feed that retries a page sends a transaction twice in one stream. | Its position moves with each tick, and an error amid a transaction ends the stream. |
+
+## Open transactions and the catalog
+
+A reading of pins, footprints, the caches of plans and pending elements found
+[expressions that other writers misread](../new-writers-misread-a-migrations-expression.md).
+
+On one node of the SQL layer, 15 writes then met 27 changes in five interleavings each: triggers, foreign keys, domains,
+partitions, views, overloads, a schema that hides a table, indexes and `TRUNCATE`. Where both committed, the rows and
+the answer were those of a serial run, and the indexes always matched. Policies, publications and sequences were not
+among them. The script is not kept.
