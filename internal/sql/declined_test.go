@@ -47,3 +47,53 @@ func TestADeclineForAColumnThatTheRowLacksIsNoWriteSkew(t *testing.T) {
 		})
 	}
 }
+
+// A commit checks only that the row still fails the first test that it failed. That must be enough for the error.
+func TestTheErrorOfADeclinedChangeHoldsAtItsCommit(t *testing.T) {
+	const (
+		withdraw = `UPDATE accounts SET balance = balance - 50 WHERE id = 1`
+		upsert   = `INSERT INTO accounts AS a VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = a.balance - 50`
+		isOpen   = `ADD CONSTRAINT broken CHECK (state = 'open') NOT VALID`
+		floors   = `ADD CONSTRAINT a_floor CHECK (kind = 'house' OR balance >= 0), ADD CONSTRAINT broken CHECK (balance >= -20)`
+	)
+	for name, tc := range map[string]struct{ alter, withdraw, mend string }{
+		"a null comes to pass the check":          {isOpen, withdraw, `state = NULL`},
+		"a null comes to pass an upsert's check":  {isOpen, upsert, `state = NULL`},
+		"a null passes an earlier check":          {floors, withdraw, `balance = 40`},
+		"a null passes an upsert's earlier check": {floors, upsert, `balance = 40`},
+		"the checks are not in the columns' order": {
+			`ADD CONSTRAINT broken CHECK (held >= 0), ADD CONSTRAINT later CHECK (balance >= 0)`,
+			`UPDATE accounts SET balance = balance - 50, held = held - 50 WHERE id = 1`, `held = 100`},
+		"an earlier check comes to fail": {
+			`ADD CONSTRAINT a_held CHECK (held >= 0), ADD CONSTRAINT broken CHECK (balance >= 0)`,
+			`UPDATE accounts SET balance = balance - 50, held = held - 5 WHERE id = 1`, `held = 0`},
+		"an earlier check comes to fail before one that is not valid": {
+			`ADD CONSTRAINT a_floor CHECK (balance >= -45), ADD CONSTRAINT broken CHECK (balance >= 0) NOT VALID`,
+			withdraw, `balance = 0`},
+		"a later column comes to overflow": {
+			`ADD CONSTRAINT broken CHECK (balance >= 0)`,
+			`UPDATE accounts SET balance = balance - 50, held = held + 1 WHERE id = 1`, `held = 2147483647`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			payer, _ := open(t,
+				`CREATE TABLE accounts (id int PRIMARY KEY, balance int, held int, kind text, state text)`,
+				`CREATE TABLE refusals (id int PRIMARY KEY)`,
+				`INSERT INTO accounts VALUES (1, 10, 10, NULL, 'shut')`, `ALTER TABLE accounts `+tc.alter)
+			for range 2 { // so that the plan knows the row's pinned columns
+				payer.expect(tc.withdraw, "ERROR 23514 broken")
+			}
+			payer.must(`BEGIN`, `SAVEPOINT s`)
+			payer.expect(tc.withdraw, "ERROR 23514 broken")
+			payer.must(`ROLLBACK TO s`)
+
+			other := connect(t, payer.engine)
+			other.must(`SET lock_timeout = '50ms'`, `BEGIN`)
+			other.expect(`SELECT count(*) FROM refusals`, "0; SELECT 1")
+			mend := other.ask(`UPDATE accounts SET `+tc.mend+` WHERE id = 1`) + "; " + other.ask(`COMMIT`)
+			refusal := payer.ask(`INSERT INTO refusals VALUES (1)`) + "; " + payer.ask(`COMMIT`)
+			if mended, refused := mend == "UPDATE 1; COMMIT", refusal == "INSERT 0 1; COMMIT"; mended == refused {
+				t.Errorf("just one must commit, but the update got %q and the refusal %q", mend, refusal)
+			}
+		})
+	}
+}

@@ -44,6 +44,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [Other writers read a migration's index or CHECK in another way](new-writers-misread-a-migrations-expression.md)
 - [An UPDATE that changed nothing was not validated, if it tested a column that was added later](new-decline-for-a-column-that-the-row-lacks.md)
+- [The error of a declined addition was not validated, if a NULL or a second CHECK had a part in it](new-error-of-a-declined-change.md)
 - [T2. A cursor's rows escaped validation when a statement started again](t2-cursor-rows-not-validated.md)
 - [T3, T15. A discarded run left its notifications and settings behind](t3-discarded-run-leaves-traces.md)
 - [T5. A lock moved a transaction from the past to the present](t5-lock-moves-past-snapshot.md)

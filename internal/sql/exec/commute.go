@@ -216,8 +216,16 @@ func (m *Commute) change(c *Context, u *Update, key base.Key, pinned []byte) *ro
 			return nil
 		}
 	}
+	deltas := make([]number, 0, 4)
 	for i := range m.Adds {
-		if !p.add(c, &m.Adds[i]) {
+		delta, ok := p.add(c, &m.Adds[i])
+		if !ok {
+			return nil
+		}
+		deltas = append(deltas, delta)
+	}
+	for i, delta := range deltas { // any overflow comes before a CHECK
+		if !p.bound(c, &m.Adds[i], delta) {
 			return nil
 		}
 	}
@@ -256,6 +264,22 @@ func (t *Target) declinedForLack(op *kv.Op) bool {
 		(slices.ContainsFunc(t.Table.Columns, hasDefault) || slices.ContainsFunc(t.Checks, testsIt))
 }
 
+// needsLock reports whether an error that SQL has found in the row of a declined change rests on more than Commit
+// checks, which is the tests up to the first that failed. The error may be that of a later test that fails too. And SQL
+// tries its CHECKs by name, while their tests go by column, after those of the CHECKs that are not valid.
+func (t *Target) needsLock(op *kv.Op, err error) bool {
+	if op.Kind != kv.Delta || !ownFault(err) {
+		return false
+	}
+	failed := op.Delta.FirstFailure(op.Row)
+	if failed < 0 {
+		return false
+	}
+	tests := op.Delta.Tests[failed:]
+	mayDecide := func(test row.Test) bool { return test.Operand.Column != tests[0].Operand.Column || !test.Holds(op.Row) }
+	return slices.ContainsFunc(tests[1:], mayDecide) || slices.ContainsFunc(t.Checks, func(k Check) bool { return k.Def.NotValid })
+}
+
 func fieldOf(column *catalog.Column, v types.Value) row.Field {
 	if v.IsNull() {
 		return row.Field{Column: column.ID}
@@ -290,17 +314,24 @@ func (p *pendingChange) guard(c *Context, g *Guard, delta number) bool {
 	return true
 }
 
-func (p *pendingChange) add(c *Context, a *Add) bool {
+// add makes an addition within the limits of its types, and returns its amount.
+func (p *pendingChange) add(c *Context, a *Add) (number, bool) {
 	delta, ok := p.sum(c, &a.Sum, number{})
 	if ok {
 		delta, ok = fitted(delta, a.Column.Type)
 	}
 	if !ok {
-		return false
+		return delta, false
 	}
 	if last := a.Terms[len(a.Terms)-1]; a.Column.Type != last.Type || last.When != nil {
 		p.limit(a.Column, delta, a.Column.Type)
 	}
+	p.Adds = append(p.Adds, delta.field(a.Column.ID))
+	return delta, true
+}
+
+// bound demands that a column pass its CHECKs once delta has been added to it.
+func (p *pendingChange) bound(c *Context, a *Add, delta number) bool {
 	for i := range a.Bounds {
 		b := &a.Bounds[i]
 		// The row passes its CHECKs as it is, so only those that the delta moves towards can fail.
@@ -311,7 +342,6 @@ func (p *pendingChange) add(c *Context, a *Add) bool {
 			return false
 		}
 	}
-	p.Adds = append(p.Adds, delta.field(a.Column.ID))
 	return true
 }
 

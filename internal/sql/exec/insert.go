@@ -281,7 +281,7 @@ func (n *Insert) update(c *Context, t *Target, arbiter base.Key, holder kv.Op) (
 		misled = holder.Kind == kv.Delta && m.Pinned.misled(holder.Delta, holder.Row)
 	}
 	if !misled && !t.declinedForLack(&holder) {
-		if ok, err := on.evaluate(c, t, holder, old); !ok || err != nil {
+		if ok, err := on.evaluate(c, t, holder, old); !ok && !t.needsLock(&holder, err) {
 			return false, err
 		} else if holder.Kind == kv.Lock {
 			return true, t.write(c, old)

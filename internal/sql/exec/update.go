@@ -305,7 +305,7 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 	if op.Kind == kv.Lock {
 		return u.update(c, u.old(c), emit)
 	}
-	if err := u.Target.compute(c, u.old(c), u.Set); err != nil {
+	if err := u.Target.compute(c, u.old(c), u.Set); err != nil && !u.Target.needsLock(op, err) {
 		return unlessSkipped(err)
 	}
 	return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key}, emit)

@@ -14,3 +14,10 @@ The same reading found [one bug](../new-decline-for-a-column-that-the-row-lacks.
 | A child is inserted while its parent is deleted. | The child's commit checks that the key exists, and the parent's validates its search for children. |
 | `SKIP LOCKED` returns a row that it has read outside the transaction. | It compares that row with the one that its lock shows. |
 | A limited, reversed or filtered scan validates too little. | It notes the whole span up to its last row, from either end, with the rows that a range has dropped. |
+
+Later runs against real nodes found [a sibling](../new-error-of-a-declined-change.md) of that bug, and ruled these out.
+
+| Suspicion | What was tried |
+| --- | --- |
+| A range's test, filter, total or sum differs from SQL's. | Some 5,800 statements on 30 types, with NULL, NaN, infinities, limits, scales, domains and rows older than their column, gave PostgreSQL's answers. The only differences were refusals, of types that are not supported and of a huge `pg_lsn`. |
+| A discarded run leaves an answer, a notice, a setting or an EXCEPTION branch behind. | 67,000 calls of random functions, from 1 to 15 clients on five nodes, speculated and ran in groups. Replayed in PostgreSQL in the order of a counter that each raised, all gave the same results, errors, notices and settings. There were no faults. |
