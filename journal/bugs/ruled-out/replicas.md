@@ -31,6 +31,11 @@ The runs by hand had real processes on one machine.
   - A snapshot's sender may itself hold half a snapshot. It passes on the raised threshold, and what it lacks is deleted later in the log.
 - **Collection beside puts, imports, clears and compactions**, in one store, with three writers that replayed logs from below the threshold
   and took snapshots that broke off. All of 3,084 logs ended with the model's rows, 186 of them under the race detector. Without the lock between collection and puts, it failed.
+- **[Refusing the rest of a snapshot](../new-row-applied-amid-a-snapshot.md) might keep a follower behind for good.** Random runs seldom
+  get there, so a trial build refused two snapshots of each open replica, and had leaders offer needless ones. 300 seeds, half of them
+  of the episode `laggards`, passed with 4,922 forced refusals and 13 natural ones.
+- **A second reading** found nothing in the freezing and thawing of merges, the return of a removed replica, votes after an old disk,
+  joint configurations, or messages from an earlier run of a node. No new test was written for those.
 
 Still not tried: a power cut under TLS, stores of over 500 MB, more than 20,000 ranges in a power cut, and the container,
 Kubernetes and systemd files. The read that took over 60 s after a power cut on xfs was not repeated. Seven more rounds on
