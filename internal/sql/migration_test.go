@@ -201,3 +201,44 @@ func TestAMigrationOfAnOlderTableHeedsCollationsForAllWriters(t *testing.T) {
 		checkIndexes(writer, db, "t")
 	}
 }
+
+// An expression also depends on what its casts and routines name: row types, views and the CHECKs of domains.
+func TestWritersNeverReachWhatAMigrationHasChanged(t *testing.T) {
+	const setup = `CREATE TABLE u (a int, b int); CREATE TABLE other (b int, a int);
+		CREATE TABLE t (id int PRIMARY KEY, v int, u int); INSERT INTO t VALUES (1, 1, 1);
+		CREATE FUNCTION a_of(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'DECLARE x U; BEGIN x := ROW(0, $1); RETURN x.a; END';
+		CREATE FUNCTION outer_a(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT a_of($1)';
+		CREATE FUNCTION made(int) RETURNS u IMMUTABLE LANGUAGE sql AS 'SELECT 0, $1';
+		CREATE FUNCTION own(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'DECLARE x t; BEGIN x.id := 0; x.v := $1; RETURN length(x::text); END';
+		CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1; CREATE DOMAIN d AS int CHECK (twice(VALUE) > 0);
+		CREATE FUNCTION "q""x"(int) RETURNS int IMMUTABLE RETURN $1;
+		CREATE VIEW one AS SELECT 1 AS k; CREATE FUNCTION viewed(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT k + $1 FROM one'`
+	const swapped = "ALTER TABLE u RENAME a TO z; ALTER TABLE u RENAME b TO a; ALTER TABLE u RENAME z TO b; "
+	for _, test := range []struct {
+		migration string
+		open      bool
+	}{
+		{migration: swapped + "CREATE INDEX ON t (((ROW(0, v)::u).a))"},
+		{migration: swapped + "CREATE INDEX ON t (outer_a(v))"},
+		{migration: swapped + "CREATE INDEX ON t (((made(v)).a))"},
+		{migration: "ALTER TABLE u RENAME TO old; ALTER TABLE other RENAME TO u; CREATE INDEX ON t (a_of(v))"},
+		{migration: "ALTER TABLE t ADD n int; CREATE INDEX ON t (own(v))"},
+		{migration: "CREATE OR REPLACE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 5 - $1; CREATE INDEX ON t ((v::d))"},
+		{migration: `CREATE OR REPLACE FUNCTION "q""x"(int) RETURNS int IMMUTABLE RETURN -$1; CREATE INDEX ON t ("q""x"(v))`},
+		{migration: "CREATE OR REPLACE VIEW one AS SELECT 5 AS k; CREATE INDEX ON t (viewed(v))"},
+		{migration: "CREATE INDEX ON u (a); CREATE INDEX ON t (outer_a(v))", open: true},
+		{migration: swapped + "ALTER TABLE t ADD n int; CREATE INDEX ON t (twice(n)) WHERE u::bigint > 0", open: true},
+	} {
+		t.Run(test.migration, func(t *testing.T) {
+			writer, db := open(t, setup, "SET lock_timeout = 1")
+			migrator := connect(t, writer.engine)
+			migrator.must("BEGIN", test.migration)
+			if test.open && committed(t, db, "t").Closed() {
+				t.Error("the table is closed")
+			}
+			writer.ask("INSERT INTO t VALUES (2, 7, 7)")
+			migrator.must("COMMIT")
+			checkIndexes(writer, db, "t")
+		})
+	}
+}

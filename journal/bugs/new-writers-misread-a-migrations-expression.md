@@ -19,9 +19,14 @@ sure only that the text could be compiled there and that the routines were the s
 **Fix.** Writers compile it with the table's own setting (`sql/plan/pending.go`). If a name may mean something else to
 them, the migration closes the table instead (`sameNames` in `sql/ddl/pending.go`).
 
+That first fix missed what an expression reaches indirectly: the row type of an altered or renamed table, in a cast or
+in a routine; a replaced view that a routine reads; a replaced function in a domain's CHECK; and a function with a `"`
+in its name. `sameReach` in `sql/ddl/reach.go` follows those by name, and the table is closed if any differs.
+
 **Test.** `TestWritersNeverReadAMigrationsExpressionInAnotherWay` and `TestAMigrationOfAnOlderTableHeedsCollationsForAllWriters`
-in `sql`.
+in `sql`, and `TestWritersNeverReachWhatAMigrationHasChanged` for the second fix.
 
 **Cost.** The test for names is coarse. A migration that has changed any type or renamed any schema closes a table for
 which it then adds a CHECK, or an index with an expression or a WHERE. Its writers wait, as they do in PostgreSQL, and the
 work must fit in one transaction. `ADD VALUE`, indexes on plain columns and `SET NOT NULL` are not affected.
+The table is also closed if a routine that the expression calls merely has the name of an altered table as a word in its body.

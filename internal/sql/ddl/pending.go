@@ -68,7 +68,7 @@ func (d *change) try(t *catalog.Table, trial catalog.PendingElement, uses []row.
 		return false
 	}
 	// What the migration has written, only it can see.
-	possible := !d.holds(t) && d.sameRoutines(trial) && d.sameNames(t, trial, uses)
+	possible := !d.holds(t) && d.sameRoutines(trial) && d.sameNames(t, trial, uses) && d.sameReach(trial)
 	theirs := d.Scope()
 	for _, id := range uses {
 		trial.Columns = append(trial.Columns, t.Column(id))
@@ -115,9 +115,6 @@ func (d *change) sameNames(t *catalog.Table, trial catalog.PendingElement, uses 
 	}
 	ours := d.Scope().Snapshot
 	theirs := catalog.Get[*catalog.Table](d.Committed(), t.ID)
-	sameColumn := func(a, b *catalog.Column) bool {
-		return a.ID == b.ID && a.Name == b.Name && a.TypeOID == b.TypeOID && a.Collation == b.Collation
-	}
 	if theirs.Parent != t.Parent || len(uses) == len(t.Columns) && !slices.EqualFunc(theirs.Columns, t.Columns, sameColumn) {
 		return false
 	}
@@ -136,6 +133,10 @@ func (d *change) sameNames(t *catalog.Table, trial catalog.PendingElement, uses 
 	return !slices.ContainsFunc(userTypes(ours), func(now catalog.Object) bool { // a new type may hide another
 		return d.Committed().Unborn(now.Header().ID) && names[now.Header().Name]
 	})
+}
+
+func sameColumn(a, b *catalog.Column) bool {
+	return a.ID == b.ID && a.Name == b.Name && a.TypeOID == b.TypeOID && a.Collation == b.Collation
 }
 
 // userTypes returns the enums, domains and composite types.

@@ -1,0 +1,98 @@
+package ddl
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// castTarget finds the names of types in a stored expression. Only there can it name a relation, for its row's type.
+var castTarget = regexp.MustCompile(`(::| AS )("[^"]*"|[^\s"(),])+`)
+
+// sameReach reports whether the routines and relations that a pending element's expressions may reach, through casts,
+// bodies of routines, views and CHECKs of domains, are the same for others. It goes by names, and so may find too many.
+func (d *change) sameReach(trial catalog.PendingElement) bool {
+	text := textOf(trial)
+	if text == "" || trial.Check != nil && trial.Check.ID == 0 {
+		return true
+	}
+	ours, theirs := d.Scope().Snapshot, d.Committed()
+	objects := slices.Concat(catalog.All[catalog.Object](ours), catalog.All[catalog.Object](theirs))
+	reached := map[catalog.Object]bool{}
+	for texts := []string{text}; len(texts) > 0; texts = texts[1:] {
+		all := strings.ToLower(strings.ReplaceAll(texts[0], `""`, `"`))
+		relations := all
+		if texts[0] == text {
+			relations = strings.ToLower(strings.ReplaceAll(strings.Join(castTarget.FindAllString(text, -1), " "), `""`, `"`))
+		}
+		for _, object := range objects {
+			switch o := object.(type) {
+			case *catalog.Routine:
+				if reached[o] || !hasWord(all, o.Name) {
+					continue
+				} else if !ours.Has(o) || !theirs.Has(o) {
+					return false
+				}
+				reached[o] = true
+				texts = append(texts, routineText(ours, o))
+			case *catalog.Table:
+				if reached[o] || !hasWord(relations, o.Name) && !(o.IsType() && hasWord(all, o.Name)) {
+					continue
+				} else if !sameRelation(catalog.Get[*catalog.Table](ours, o.ID), catalog.Get[*catalog.Table](theirs, o.ID)) {
+					return false
+				}
+				reached[o] = true
+				texts = append(texts, relationText(ours, o))
+			}
+		}
+	}
+	return true
+}
+
+// hasWord reports whether a text in lower case holds a name, other than as part of a longer one.
+func hasWord(text, name string) bool {
+	name = strings.ToLower(name)
+	return strings.Contains(text, name) && regexp.MustCompile(`(^|\W)`+regexp.QuoteMeta(name)+`($|\W)`).MatchString(text)
+}
+
+func sameRelation(a, b *catalog.Table) bool {
+	return a != nil && b != nil && a.Name == b.Name && a.Parent == b.Parent && slices.EqualFunc(a.Columns, b.Columns, sameColumn) &&
+		(a.View == nil || b.View == nil || a.View.Query == b.View.Query)
+}
+
+// routineText returns a text with the names of what a routine uses.
+func routineText(s *catalog.Snapshot, r *catalog.Routine) string {
+	text := r.Body + " " + nameOfType(s, r.Result)
+	for _, p := range r.Params {
+		text += " " + p.Default + " " + nameOfType(s, p.TypeOID)
+	}
+	return text
+}
+
+// relationText returns a text with the names of what a view, a domain or a composite type uses.
+func relationText(s *catalog.Snapshot, t *catalog.Table) string {
+	var text string
+	if t.View != nil {
+		text = t.View.Query
+	}
+	for _, c := range t.Columns {
+		text += " " + nameOfType(s, c.TypeOID)
+	}
+	if t.Kind == catalog.Domain {
+		for _, c := range t.Checks {
+			text += " " + c.Expr
+		}
+	}
+	return text
+}
+
+// nameOfType returns the name of a domain, a composite type or a row's type, and nothing for other types.
+func nameOfType(s *catalog.Snapshot, oid types.OID) string {
+	if t := catalog.Get[*catalog.Table](s, oid); t != nil {
+		return t.Name
+	}
+	return ""
+}
