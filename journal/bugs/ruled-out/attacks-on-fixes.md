@@ -188,3 +188,16 @@ Each case then ran under 30 seeds.
   Those handovers are decided before the rest is looked at.
 - Left alone, a range with no writes still had its lease there after 75 s in seed 2, which ended that case. Nothing ticked a range when
   its rest ended. That cost only an even spread, and has been mended.
+
+**Four fixes of online changes** were each attacked by someone who had not written them. The first broke.
+
+- **[A migration's expressions](../new-writers-misread-a-migrations-expression.md)** (4e6a0d52). Of 26 migrations beside a writer,
+  eight left wrong entries, by way of row types, a view, a domain's CHECK and a quoted name; that has been mended, and the mending has had no attack.
+  Functions that were replaced, renamed or altered and then called directly held, as did another `search_path`. The exception is a function
+  whose body is a string with unqualified names: it follows each caller's path, with or without a migration, as it does in PostgreSQL 15.
+- **A backup beside a pending index** (df5e37df). On three nodes, 13 backups finished beside a writer and 16 index builds, half of them in migrations.
+  Two were restored, with valid indexes and counts that agreed. A backup failed, as documented, when a pending index was rolled back, or committed and dropped.
+- **The start of a slot** (0c7a6c65). `pg_recvlogical` made 38 slots, each streamed from another node. Each gave the row written just
+  after its creation, and not the one just before. No node failed meanwhile.
+- **Taking over an unfinished index** (71a6a11c). A node was killed amid three builds, and CREATE INDEX was sent to another. The same
+  statement left one valid index, named or not. One with another `INCLUDE` list got its own, and the first was finished too.
