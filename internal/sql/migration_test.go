@@ -242,3 +242,29 @@ func TestWritersNeverReachWhatAMigrationHasChanged(t *testing.T) {
 		})
 	}
 }
+
+// A build apart from the migration finds no duplicates in a deferrable index, whose entries all have keys of their own.
+func TestADeferrableUniqueConstraintSeesTheFirstRowsOfAnEmptyTable(t *testing.T) {
+	for _, setup := range []string{
+		"CREATE TABLE t (v int)",
+		"CREATE TABLE t (v int) PARTITION BY LIST (v); CREATE TABLE part PARTITION OF t DEFAULT",
+	} {
+		for step, reached := 1, true; reached; step++ {
+			writer, db := open(t, setup, "SET lock_timeout = 1")
+			migrator, hook := meddled(t, db)
+			migrator.must("BEGIN")
+			reached = false
+			hook.meddle = func() {
+				if hook.calls == step {
+					reached = true
+					writer.ask("INSERT INTO t VALUES (7), (7)")
+				}
+			}
+			migrator.ask("ALTER TABLE t ADD UNIQUE (v) DEFERRABLE")
+			hook.meddle = nil
+			if migrator.ask("COMMIT") == "COMMIT" && writer.ask("SELECT count(*) FROM t") != "0; SELECT 1" {
+				t.Errorf("%s: the constraint stands over duplicates that came at step %d", setup, step)
+			}
+		}
+	}
+}

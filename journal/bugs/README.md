@@ -42,6 +42,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ## Transactions
 
+- [A deferrable unique constraint was added over duplicates](new-deferrable-unique-over-duplicates.md)
 - [Other writers read a migration's index or CHECK in another way](new-writers-misread-a-migrations-expression.md)
 - [An UPDATE that changed nothing was not validated, if it tested a column that was added later](new-decline-for-a-column-that-the-row-lacks.md)
 - [The error of a declined addition was not validated, if a NULL or a second CHECK had a part in it](new-error-of-a-declined-change.md)

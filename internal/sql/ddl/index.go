@@ -152,9 +152,23 @@ func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
 		index.Number = t.LastIndex
 		t.Indexes = append(t.Indexes, index)
 	})
-	if !fill || d.tryIndex(t, index) {
-		return
+	if fill && !d.tryIndex(t, index) {
+		d.fillIndex(t, index)
 	}
+}
+
+// addDeferrable adds the index of a deferrable constraint, and never as a pending element: a build apart from the
+// transaction would find no duplicates. An empty table stays open, and may have rows a moment later.
+func (d *change) addDeferrable(t *catalog.Table, index *catalog.Index, fill bool) {
+	d.close(t)
+	d.addIndex(t.ID, index, false)
+	if fill {
+		d.fillIndex(d.table(t.ID), index)
+	}
+}
+
+// fillIndex gives the rows their entries within the transaction.
+func (d *change) fillIndex(t *catalog.Table, index *catalog.Index) {
 	for rest := t.Primary.Span(); !rest.Empty(); {
 		rows, after, err := t.Primary.Scan(d.Env().Context, d.Txn(), rest, 0)
 		check(err)
@@ -183,8 +197,7 @@ func (d *change) addKey(table catalog.ID, c *pg.Constraint, fresh bool) {
 		index.Unique = false
 		index.Deferrable = true
 		index.Deferred = c.Initdeferred
-		d.close(old) // its other writers could not be relied on to check
-		d.addIndex(table, index, !fresh)
+		d.addDeferrable(old, index, !fresh)
 		return
 	}
 	if !primary && c.Indexname != "" {

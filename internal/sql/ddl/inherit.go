@@ -156,9 +156,10 @@ func (d *change) inheritIndex(t, parent *catalog.Table, model *catalog.Index) {
 	if model != parent.Primary {
 		d.nameIndex(t, index, words, label)
 		if index.Deferrable {
-			d.close(t)
+			d.addDeferrable(t, index, true)
+		} else {
+			d.addIndex(t.ID, index, true)
 		}
-		d.addIndex(t.ID, index, true)
 		return
 	}
 	if t.HasPrimaryKey() {

@@ -36,3 +36,15 @@ On one node of the SQL layer, 15 writes then met 27 changes in five interleaving
 partitions, views, overloads, a schema that hides a table, indexes and `TRUNCATE`. Where both committed, the rows and
 the answer were those of a serial run, and the indexes always matched. Policies, publications and sequences were not
 among them. The script is not kept.
+
+## Migrations of several statements
+
+A reading found [a deferrable unique constraint over duplicates](../new-deferrable-unique-over-duplicates.md).
+
+On the SQL layer alone, about 6,100 random schedules ran migrations beside three other sessions. In a quarter of them one
+of those migrated too. The migrations drew from 47 changes, with savepoints and writes of their own: foreign keys,
+`SET NOT NULL`, unique constraints, domains, new and generated columns, partitions, `TRUNCATE` and renames. In 3,620,
+writes also came between the steps of a statement. The indexes always matched, and the answers and rows were those of
+a serial run in the order of the commits. Twelve differed first at a transaction that had changed nothing, and belonged
+earlier; their later steps were not compared. These runs did not meet the bug above. Identity columns were not among
+the changes. The script is not kept.
