@@ -191,8 +191,8 @@ Each case then ran under 30 seeds.
 
 **Four fixes of online changes** were each attacked by someone who had not written them. The first broke.
 
-- **[A migration's expressions](../new-writers-misread-a-migrations-expression.md)** (4e6a0d52). Of 26 migrations beside a writer,
-  eight left wrong entries, by way of row types, a view, a domain's CHECK and a quoted name; that has been mended, and the mending has had no attack.
+- **[A migration's expressions](../new-writers-misread-a-migrations-expression.md)** (4e6a0d52). Of 23 migrations beside a writer,
+  eight left wrong entries, by way of row types, a view, a domain's CHECK and a quoted name; that has been mended.
   Functions that were replaced, renamed or altered and then called directly held, as did another `search_path`. The exception is a function
   whose body is a string with unqualified names: it follows each caller's path, with or without a migration, as it does in PostgreSQL 15.
 - **A backup beside a pending index** (df5e37df). On three nodes, 13 backups finished beside a writer and 16 index builds, half of them in migrations.
@@ -201,3 +201,7 @@ Each case then ran under 30 seeds.
   after its creation, and not the one just before. No node failed meanwhile.
 - **Taking over an unfinished index** (71a6a11c). A node was killed amid three builds, and CREATE INDEX was sent to another. The same
   statement left one valid index, named or not. One with another `INCLUDE` list got its own, and the first was finished too.
+
+**[The error of a declined addition](../new-error-of-a-declined-change.md)** (24a6d207) met 1,500 random sets of CHECKs, rows and updates or
+upserts, on one node of the SQL layer. In 2,919 cases the statement failed, another transaction changed the row, and the first went on from a
+savepoint. Both committed in 603 of them, and each time the error was that of the serial order.
