@@ -212,6 +212,7 @@ func TestWritersNeverReachWhatAMigrationHasChanged(t *testing.T) {
 		CREATE FUNCTION own(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'DECLARE x t; BEGIN x.id := 0; x.v := $1; RETURN length(x::text); END';
 		CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1; CREATE DOMAIN d AS int CHECK (twice(VALUE) > 0);
 		CREATE FUNCTION "q""x"(int) RETURNS int IMMUTABLE RETURN $1;
+		CREATE TABLE fine (x numeric(5, 1));
 		CREATE VIEW one AS SELECT 1 AS k; CREATE FUNCTION viewed(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT k + $1 FROM one'`
 	const swapped = "ALTER TABLE u RENAME a TO z; ALTER TABLE u RENAME b TO a; ALTER TABLE u RENAME z TO b; "
 	for _, test := range []struct {
@@ -223,6 +224,7 @@ func TestWritersNeverReachWhatAMigrationHasChanged(t *testing.T) {
 		{migration: swapped + "CREATE INDEX ON t (((made(v)).a))"},
 		{migration: "ALTER TABLE u RENAME TO old; ALTER TABLE other RENAME TO u; CREATE INDEX ON t (a_of(v))"},
 		{migration: "ALTER TABLE t ADD n int; CREATE INDEX ON t (own(v))"},
+		{migration: "ALTER TABLE fine ALTER x TYPE numeric(5, -1); CREATE INDEX ON t (((ROW(v)::fine).x))"},
 		{migration: "CREATE OR REPLACE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 5 - $1; CREATE INDEX ON t ((v::d))"},
 		{migration: `CREATE OR REPLACE FUNCTION "q""x"(int) RETURNS int IMMUTABLE RETURN -$1; CREATE INDEX ON t ("q""x"(v))`},
 		{migration: "CREATE OR REPLACE VIEW one AS SELECT 5 AS k; CREATE INDEX ON t (viewed(v))"},

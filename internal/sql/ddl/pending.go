@@ -136,7 +136,7 @@ func (d *change) sameNames(t *catalog.Table, trial catalog.PendingElement, uses 
 }
 
 func sameColumn(a, b *catalog.Column) bool {
-	return a.ID == b.ID && a.Name == b.Name && a.TypeOID == b.TypeOID && a.Collation == b.Collation
+	return a.ID == b.ID && a.Name == b.Name && a.TypeOID == b.TypeOID && a.TypeMod == b.TypeMod && a.Collation == b.Collation
 }
 
 // userTypes returns the enums, domains and composite types.
