@@ -205,3 +205,50 @@ Each case then ran under 30 seeds.
 **[The error of a declined addition](../new-error-of-a-declined-change.md)** (24a6d207) met 1,500 random sets of CHECKs, rows and updates or
 upserts, on one node of the SQL layer. In 2,919 cases the statement failed, another transaction changed the row, and the first went on from a
 savepoint. Both committed in 603 of them, and each time the error was that of the serial order.
+
+## The other fixes since 415a7ea9
+
+These were attacked by someone who had not written them, on one to four real processes unless seeds are named. Some runs had links of
+up to 40 ms each way. The tests of 51 fixes were also run with the fix taken out, and failed. Those of two more then
+did not build (9f8c200c) or start (1ea7d7a6).
+
+**What broke.** All of these were then mended.
+
+- A first form of [the lock on every writer](../new-lock-table-let-writers-pass.md) let one locked partition stop all writes through its parent.
+- [A view's text](../new-dumped-views-differ.md) read a query of `WITH` in place of the table of that name.
+- [A migration's index](../new-writers-misread-a-migrations-expression.md) got wrong entries through the row type of an altered table.
+  The first mending of that missed a change of a column's precision.
+
+**What held.** Where a run could show the old bug, the older build's figure is given too.
+
+- **LOCK TABLE.** 66 ways of writing or altering a table and 37 schedules ran beside PostgreSQL. No holder that committed saw a write get in during eight
+  runs under load, six of them with kills and pauses. At 415a7ea9 that happened 11 times in one run. Row locks outlived 51 of 51 splits, moves and merges.
+- **Declined additions.** 10,000 schedules of two transactions, over added columns and CHECKs, gave PostgreSQL's serial answers. At 415a7ea9, 53 of
+  one run's 5,460 did not. A hot row with overdrafts took as many writes as before, or a fifth fewer under a `NOT VALID` check.
+- **TRUNCATE amid an index build** left a right index 85 times in 85, where 15 of 88 had been wrong.
+- **A late cancellation.** Under short timeouts, a stop and a cut, 10 of 8,875 updates got `40003`, where 3,199 of 9,476 had. The sums were right.
+- **COPY** gave PostgreSQL's replies and rows for 1,300 orders of messages, of which 989 had before.
+- **A slow commit** over links of 300 KB/s, with a pause and two cuts, failed nothing. A reader of its other row waited up to 5.7 s, and 15.9 s before.
+- **Slots.** For 21 slots made under load, the exported snapshot and the stream added up to the table.
+- **Collection,** with the retention lowered to 5 s and followers away for 22 s, delayed no write by over 0.1 s. The three nodes then gave the same rows.
+- **SQL.** Over 100,000 generated dates, pictures, patterns and assignments, and about 250 statements on routines, triggers, windows, views and
+  privileges, ran on PostgreSQL 15 and both builds. The new build gave no new wrong answer to what PostgreSQL accepts, but for that view's text. It refuses a few
+  forms with `0A000` that had been right, such as `TH` for NaN.
+- **5,700 seeds** passed, on seven builds: 2,200 with laggards, 1,500 with hot rows, 1,300 disasters and 700 wipes.
+- **Backups, the archive and the feed** met kills, pauses, emptied nodes and restarts of all four nodes, beside rewrites, truncations, index builds
+  and merges. Six of the seven runs had the retention lowered to 10 s. Each feed matched its tables, and all 98 restores matched the feed at their moments.
+
+**What was seen, and left.**
+
+- `init` still founds a second cluster if the emptied folder is now named by another path than its symbolic link, or if repeats in `--join`
+  make the silent addresses less than half. Three `init`s at the same instant on three nodes can all fail; one must be repeated.
+- An archiver that is restarted before its position has first moved warns of a gap, although there is none.
+- `'04:05:06 1.5 days'::interval` keeps the half day, which PostgreSQL 15 drops.
+
+**Not attacked, or not enough.**
+
+- Only read, and covered by seeds that were not aimed at them: the fixes of snapshots (d085108b, 107fa119), of a lease's rest (c006f110),
+  of `recover` (5419afb5), of full pages (249eae12) and of locks beyond the lease (510c26de, a9092f02). Others' attacks are in
+  [replicas](replicas.md) and [transactions](transactions.md).
+- The runs aimed at 8f767c0c, 5f791ec6, 77ca1439 and 18a92e47 show no harm, but none is known to have reached the case that was mended.
+- 65f0a550, a comparison of one more field, was written by the one who found its case.
