@@ -31,6 +31,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [R1, K1. An old folder voted at once on its former machine](r1-old-folder-votes.md)
 - [R2. Three nodes that started without their disks were removed for good](r2-empty-folders-remove-a-majority.md)
 - [R3, K2. Copies from before a cluster grew served alone](r3-early-copies-serve-alone.md)
+- [A drain that had failed could never succeed](new-failed-drain-is-remembered.md)
 - [R4, O11. `status`, `node drain` and `node decommission` counted replicas that could not vote](r4-learners-count-as-votes.md)
 - [R5. A few large values kept a replica from catching up](r5-large-values-stop-catching-up.md)
 - [R6, K40. Followers filled their disks to the last byte, and then not even DROP worked](r6-followers-fill-their-disks.md)

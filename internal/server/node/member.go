@@ -65,7 +65,7 @@ type member struct {
 	serving      atomic.Bool
 	clearing     clearing
 	draining     atomic.Bool
-	drain        func() error // runs once
+	drain        func() error // runs until it has succeeded
 	diskFull     atomic.Bool
 	space        atomic.Pointer[datadir.Space]
 	settings     atomic.Pointer[settings.Cluster] // nil until they have been read
@@ -96,7 +96,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	// The protocol outlives ctx, as draining needs it.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	m.drain = sync.OnceValue(func() error { return m.handOver(life) })
+	m.drain = untilSuccess(func() error { return m.handOver(life) })
 	m.network.Start(m.core.Membership(), m.core.Receive)
 	m.core.Start(life)
 	n.member.Store(m)
@@ -355,6 +355,29 @@ func (n *node) removed(m *member, replaced bool) {
 		return
 	}
 	n.fail(fmt.Errorf("node %d has been removed from the cluster; to use this machine again, empty %s and it will join as a new node", m.self.Node, n.cfg.Data))
+}
+
+// untilSuccess is sync.OnceValue, except that a call after a failure tries again. Calls that overlap share one try.
+func untilSuccess(try func() error) func() error {
+	var mu sync.Mutex
+	var once func() error
+	return func() error {
+		mu.Lock()
+		if once == nil {
+			once = sync.OnceValue(func() error {
+				err := try()
+				if err != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					once = nil
+				}
+				return err
+			})
+		}
+		current := once
+		mu.Unlock()
+		return current()
+	}
 }
 
 // handOver takes the node out of service. Clients go first, as their transactions need the rest.
