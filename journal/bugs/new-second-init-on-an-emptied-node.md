@@ -13,7 +13,7 @@ founded a second cluster beside one that was up, and never learned of it.
 
 It also fails if half of them refuse the connection for three seconds, and the machine has a stamp page that names this data
 folder. The folder has then held a member, and was emptied since the last reboot. The error names the page, which an operator
-removes if that cluster is gone for good.
+removes if that cluster is gone for good. At first a symbolic link to the folder, or repeats in `--join`, got round that.
 
 After a reboot, on another machine or in another folder, `init` still succeeds. An empty folder, the same flags and refused
 connections are also all that the first node of a new cluster has, when it is initialised before the others are started. That has always worked, and

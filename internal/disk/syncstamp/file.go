@@ -100,7 +100,7 @@ func usualDir() string { return filepath.Join(sharedDir, fmt.Sprintf("regionfast
 
 // LeftBy lists the stamp pages in dir, a value of Options.Dir, whose Options.DataDir was directly inside folder.
 func LeftBy(dir, folder string) (paths []string) {
-	folder, err := filepath.Abs(folder)
+	ours, err := os.Stat(folder)
 	if err != nil || dir == Off {
 		return nil
 	}
@@ -112,7 +112,8 @@ func LeftBy(dir, folder string) (paths []string) {
 		}
 		path := filepath.Join(dir, entry.Name())
 		content, _ := os.ReadFile(path)
-		if _, dataDir := parseLabel(content); filepath.Dir(dataDir) == folder {
+		_, dataDir := parseLabel(content)
+		if theirs, err := os.Stat(filepath.Dir(dataDir)); err == nil && dataDir != "" && os.SameFile(ours, theirs) {
 			paths = append(paths, path)
 		}
 	}

@@ -196,6 +196,10 @@ func (n *node) probeSeeds(ctx context.Context, r probeRequest) (replies map[stri
 	return replies, obstacle
 }
 
+func (n *node) distinctSeeds() []string {
+	return slices.Compact(slices.Sorted(slices.Values(n.cfg.Join)))
+}
+
 // becomeMember gives an empty folder its identity, by founding a cluster or joining one. Its one loop
 // takes both decisions, so a node cannot do both.
 func (n *node) becomeMember(ctx context.Context) error {
@@ -207,7 +211,7 @@ func (n *node) becomeMember(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	open := make(chan string)
-	seeds := slices.Compact(slices.Sorted(slices.Values(n.cfg.Join)))
+	seeds := n.distinctSeeds()
 	for _, seed := range seeds {
 		go n.watchSeed(ctx, seed, open)
 	}
@@ -332,7 +336,7 @@ func (n *node) clearToFoundAgain(ctx context.Context) (unreached []string, err e
 	pages := syncstamp.LeftBy(n.cfg.SyncStampDir, n.dir.Path)
 	for began := time.Now(); ; sleep(ctx, maxRetry) {
 		unreached, err = n.clearToFound(ctx)
-		if err != nil || len(pages) == 0 || len(unreached) == 0 || 2*len(unreached) < len(n.cfg.Join) {
+		if err != nil || len(pages) == 0 || len(unreached) == 0 || 2*len(unreached) < len(n.distinctSeeds()) {
 			return unreached, err
 		}
 		if time.Since(began) > probeTimeout {
@@ -353,7 +357,7 @@ func (n *node) clearToFound(ctx context.Context) (unreached []string, err error)
 	}
 	replies, obstacle := n.probeSeeds(ctx, request)
 	n.candidate.noteRegion(n.self.Region)
-	for _, seed := range n.cfg.Join {
+	for _, seed := range n.distinctSeeds() {
 		n.candidate.noteRegion(replies[seed].Region)
 		switch reply, answered := replies[seed]; {
 		case !answered && seed != n.self.Address:
@@ -367,7 +371,7 @@ func (n *node) clearToFound(ctx context.Context) (unreached []string, err error)
 	if rival != "" {
 		return nil, fmt.Errorf("the cluster is already being initialised at %s; nothing was changed", rival)
 	}
-	if obstacle != nil && 2*len(unreached) >= len(n.cfg.Join) {
+	if obstacle != nil && 2*len(unreached) >= len(n.distinctSeeds()) {
 		return nil, fmt.Errorf("this node cannot reach %s in --join, which may be in a cluster already (%v); "+
 			"start them, or mend the network or the certificates, and try again; nothing was changed",
 			strings.Join(unreached, ", "), obstacle)

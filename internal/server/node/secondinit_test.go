@@ -85,6 +85,10 @@ func TestInitFoundsNothingInAFolderThatHasHeldAMember(t *testing.T) {
 
 	emptied := nodes[2]
 	ok(t, os.RemoveAll(emptied.Data))
+	link := filepath.Join(t.TempDir(), "link") // neither another name for the folder nor repeats in --join change anything
+	ok(t, os.Symlink(filepath.Dir(emptied.Data), link))
+	emptied.Data = filepath.Join(link, filepath.Base(emptied.Data))
+	emptied.Join = append([]string{emptied.Listen, emptied.Listen}, emptied.Join...)
 	_, err = emptied.start().awaitHTTP("/health/live").admin().Init(t.Context())
 	fails(t, err, "has held a member")
 	nodes[0].start()
