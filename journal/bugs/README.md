@@ -25,6 +25,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A dump gave some views another definition, after their table had changed](new-dumped-views-differ.md) (partly fixed)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
+- [An archiver that is restarted at once warns of a gap that is not there](new-archiver-warns-of-no-gap.md) (open)
 
 ## Disks, old copies and membership
 

@@ -242,7 +242,7 @@ did not build (9f8c200c) or start (1ea7d7a6).
 
 - `init` still founds a second cluster if the emptied folder is now named by another path than its symbolic link, or if repeats in `--join`
   make the silent addresses less than half. Three `init`s at the same instant on three nodes can all fail; one must be repeated.
-- An archiver that is restarted before its position has first moved warns of a gap, although there is none.
+- An archiver that is restarted before its position has first moved [warns of a gap](../new-archiver-warns-of-no-gap.md), although there is none.
 - `'04:05:06 1.5 days'::interval` keeps the half day, which PostgreSQL 15 drops.
 
 **Not attacked, or not enough.**
