@@ -18,7 +18,7 @@ of its later versions.
 
 **Test.** `deferred_past_changes.sql`, `postponed_checks.sql`, `deferred_past_renames.sql`, `late_errors.sql`,
 `small_siblings.sql`, `accepted_alike.sql`, `refused_alike.sql` and `analyze_names_columns.sql` in `sqltest/testdata`;
-`known/k44_accepted.sql` and `known/not_valid_key_checked_again.sql` show what is left. The latter is a row that breaks a NOT VALID
+`known/k44_*.sql` and `known/not_valid_key_checked_again.sql` show what is left. The last is a row that breaks a NOT VALID
 foreign key, and fails with `23503` when its own key changes. To skip that check would let a new row escape a deferred one.
 
 **Cost.** None.
