@@ -15,6 +15,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
+- [A dump gave some views another definition, after their table had changed](new-dumped-views-differ.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
 - [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
@@ -22,7 +23,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Clients that deadlock on hot rows can stop them for a few seconds](new-hot-rows-pause.md) (open)
 - [A look-up by key waited for a row that it did not select](new-look-up-waits-for-rows-not-selected.md) (partly fixed)
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
-- [A dump gave some views another definition, after their table had changed](new-dumped-views-differ.md) (partly fixed)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
 - [An archiver that is restarted at once warns of a gap that is not there](new-archiver-warns-of-no-gap.md) (open)

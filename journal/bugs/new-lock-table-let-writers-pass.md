@@ -53,4 +53,3 @@ that draw, it now costs all of a table's writers:
   the schema, in any way, has then written the table's rows. That one waits for about 3 s, and takes the lock away.
 - `SELECT ... FOR UPDATE` passes no gate. If such a transaction then writes, and the locker wants its row, one of them gets `40P01`. In
   PostgreSQL that happens under SHARE mode, but not under EXCLUSIVE.
-- A node of an older build does not keep its writers out.

@@ -24,4 +24,4 @@ anything, and one that had yet to stream.
 On three real nodes, with the creator paused at random, 18 of 448 slots that another node had seen began later than that.
 With the fix, none of 482 did.
 
-**Cost.** A slot's JSON has one more field while it is being made. An older node ignores it, and drops it when it writes.
+**Cost.** A slot's JSON has one more field while it is being made.

@@ -22,6 +22,7 @@ them, the migration closes the table instead (`sameNames` in `sql/ddl/pending.go
 That first fix missed what an expression reaches indirectly: the row type of an altered or renamed table, in a cast or
 in a routine; a replaced view that a routine reads; a replaced function in a domain's CHECK; and a function with a `"`
 in its name. `sameReach` in `sql/ddl/reach.go` follows those by name, and the table is closed if any differs.
+At first a column did not count as changed if only its precision or length had.
 
 **Test.** `TestWritersNeverReadAMigrationsExpressionInAnotherWay` and `TestAMigrationOfAnOlderTableHeedsCollationsForAllWriters`
 in `sql`, and `TestWritersNeverReachWhatAMigrationHasChanged` for the second fix.

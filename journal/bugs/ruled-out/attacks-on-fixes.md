@@ -195,6 +195,7 @@ Each case then ran under 30 seeds.
   eight left wrong entries, by way of row types, a view, a domain's CHECK and a quoted name; that has been mended.
   Functions that were replaced, renamed or altered and then called directly held, as did another `search_path`. The exception is a function
   whose body is a string with unqualified names: it follows each caller's path, with or without a migration, as it does in PostgreSQL 15.
+  There too, with a body in SQL or in PL/pgSQL, a row that was inserted under another path was found by a scan, and not through the index.
 - **A backup beside a pending index** (df5e37df). On three nodes, 13 backups finished beside a writer and 16 index builds, half of them in migrations.
   Two were restored, with valid indexes and counts that agreed. A backup failed, as documented, when a pending index was rolled back, or committed and dropped.
 - **The start of a slot** (0c7a6c65). `pg_recvlogical` made 38 slots, each streamed from another node. Each gave the row written just
@@ -218,6 +219,8 @@ did not build (9f8c200c) or start (1ea7d7a6).
 - [A view's text](../new-dumped-views-differ.md) read a query of `WITH` in place of the table of that name.
 - [A migration's index](../new-writers-misread-a-migrations-expression.md) got wrong entries through the row type of an altered table.
   The first mending of that missed a change of a column's precision.
+- [`init`](../new-second-init-on-an-emptied-node.md) still founded a second cluster if the emptied folder was now named by another path than its
+  symbolic link, or if repeats in `--join` made the silent addresses less than half. a796f509 mends both.
 
 **What held.** Where a run could show the old bug, the older build's figure is given too.
 
@@ -240,8 +243,8 @@ did not build (9f8c200c) or start (1ea7d7a6).
 
 **What was seen, and left.**
 
-- `init` still founds a second cluster if the emptied folder is now named by another path than its symbolic link, or if repeats in `--join`
-  make the silent addresses less than half. Three `init`s at the same instant on three nodes can all fail; one must be repeated.
+- Three `init`s at the same instant on three nodes can all fail; one must be repeated. That is how they keep from founding two clusters,
+  and `TestAtMostOneOfManyInitsSucceeds` allows it.
 - An archiver that is restarted before its position has first moved [warns of a gap](../new-archiver-warns-of-no-gap.md), although there is none.
 - `'04:05:06 1.5 days'::interval` keeps the half day, which PostgreSQL 15 drops.
 
