@@ -16,4 +16,3 @@ ticked an idle range when that minute was over, so its lease stayed until the ne
 relieved by a guess" is gone, since this fix also ends the exchange that it caused. Its scenario and its rule are unchanged.
 
 **Cost.** Two such nodes may still exchange a lease once a minute. If such a handover fails, the next is a minute later.
-A range without writes may wait longer, until something else has it ticked.
