@@ -254,4 +254,12 @@ did not build (9f8c200c) or start (1ea7d7a6).
   of `recover` (5419afb5), of full pages (249eae12) and of locks beyond the lease (510c26de, a9092f02). Others' attacks are in
   [replicas](replicas.md) and [transactions](transactions.md).
 - The runs aimed at 8f767c0c, 5f791ec6, 77ca1439 and 18a92e47 show no harm, but none is known to have reached the case that was mended.
-- 65f0a550, a comparison of one more field, was written by the one who found its case.
+
+**The last three fixes** then each had a short attack by someone else, and held.
+
+- **65f0a550.** Nine more migrations changed a length or a precision that an index reached: through arrays, `%TYPE`, `%ROWTYPE` and a view.
+  Six closed the table, and three were refused with `0A000`.
+- **44027caa.** A node was cut off with commits open, and drained. Two drains at once shared one try. After the cut a repeat succeeded, and so
+  did a SIGTERM; during it a SIGTERM took 3 s. At 415a7ea9 every repeat failed.
+- **a796f509,** which mends the first two faults of `init` above. It was refused under three names for the emptied folder, with repeats in
+  `--join`. With all three nodes emptied and running, it founded a cluster.
