@@ -20,4 +20,5 @@ may have given out the latest time are silent. The others cannot know how far it
 
 **Known issue.** If three of a range's replicas are each gone or just rebooted, and one stays gone, the range waits for
 `regionfast recover`. So does the whole cluster after a blackout from which one node comes back empty, or not at all.
-A node's folder that a disk has been mounted over counts as gone, until that is unmounted.
+A node's folder that a disk has been mounted over counts as gone, until that is unmounted. A long `regionfast verify --scenario rare`
+can run into that, and then calls promise 1 broken because it cannot read the rows.
