@@ -27,6 +27,20 @@ Each has a line in [the README](../../README.md#known-issues).
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
 - [An archiver that is restarted at once warns of a gap that is not there](new-archiver-warns-of-no-gap.md) (open)
 
+## The faults of 85308f66
+
+### The change feed
+
+### Backups and restores
+
+### Founding, time and the machine
+
+### Locks, order and settings
+
+### Stored expressions and dumps
+
+### Other SQL
+
 ## Disks, old copies and membership
 
 - [R1, K1. An old folder voted at once on its former machine](r1-old-folder-votes.md)

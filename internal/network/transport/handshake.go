@@ -32,8 +32,8 @@ const (
 // the first and still speaks the one before, so that a cluster can be upgraded a node at a time.
 // A test in package lint fails when an encoding changes, and says what to do.
 const (
-	NewestProtocol = 22
-	OldestProtocol = 22
+	NewestProtocol = 23
+	OldestProtocol = 23
 )
 
 type hello struct {
