@@ -7,8 +7,10 @@ import (
 	"go/ast"
 	"go/token"
 	"go/types"
+	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -17,8 +19,8 @@ import (
 )
 
 // This file makes sure that no encoding changes unless somebody has decided what that means for the versions.
-// testdata/layouts.txt has a digest of the source that lays bytes out. It cannot see a change of meaning alone, nor one
-// in how whole messages are strung together.
+// testdata/layouts has a digest of each source file that lays bytes out, in a file of its own, so that changes to two
+// sources never conflict. A digest cannot see a change of meaning alone, nor one in how messages are strung together.
 
 var layoutsFlag = flag.String("layouts", "", "record changed layouts as 'incompatible', which raises the versions, or as 'compatible'")
 
@@ -140,24 +142,50 @@ func raise(t *testing.T, upTo reach) {
 	}
 }
 
-func TestLayoutsChangeOnlyWithTheirVersions(t *testing.T) {
-	const golden = "testdata/layouts.txt"
-	lines := map[string]string{}
-	eachFile(t, func(_, path string, file *ast.File) {
-		if text := layout(path, file); text != "" && !among(notOurs, path) {
-			lines[path] = fmt.Sprintf("%s %.6x\n", path, sha256.Sum256([]byte(text)))
+// digests is the folder that has the digest of a/b.go in a/b.go.txt.
+const digests = "testdata/layouts/"
+
+func recordedDigests(t *testing.T) map[string]string {
+	recorded := map[string]string{}
+	err := fs.WalkDir(os.DirFS(digests), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
 		}
+		digest, err := os.ReadFile(digests + path)
+		recorded[strings.TrimSuffix(path, ".txt")] = string(digest)
+		return err
 	})
-	recorded, err := os.ReadFile(golden)
 	if err != nil {
 		t.Fatal(err)
 	}
-	changed := maps.Clone(lines)
-	for line := range strings.Lines(string(recorded)) {
-		if path, _, _ := strings.Cut(line, " "); lines[path] == line {
+	return recorded
+}
+
+// recordDigest removes the record if the digest is empty.
+func recordDigest(path, digest string) error {
+	record := digests + path + ".txt"
+	if digest == "" {
+		return os.Remove(record)
+	}
+	if err := os.MkdirAll(filepath.Dir(record), 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(record, []byte(digest), 0o644)
+}
+
+func TestLayoutsChangeOnlyWithTheirVersions(t *testing.T) {
+	present := map[string]string{}
+	eachFile(t, func(_, path string, file *ast.File) {
+		if text := layout(path, file); text != "" && !among(notOurs, path) {
+			present[path] = fmt.Sprintf("%.6x\n", sha256.Sum256([]byte(text)))
+		}
+	})
+	changed := maps.Clone(present)
+	for path, digest := range recordedDigests(t) {
+		if present[path] == digest {
 			delete(changed, path)
-		} else if lines[path] == "" {
-			changed[path] = ""
+		} else {
+			changed[path] = present[path]
 		}
 	}
 	if len(changed) == 0 {
@@ -178,7 +206,9 @@ If an older binary would misread the new bytes, or this one the old, raise the v
 If the bytes are the same, or you have raised only Newest by hand and still speak and read the version before:
 	go test ./internal/check/lint -run Layouts -layouts=compatible`, strings.Join(slices.Sorted(maps.Keys(changed)), ", "), versions[farthest].name)
 	}
-	if err := os.WriteFile(golden, []byte(strings.Join(slices.Sorted(maps.Values(lines)), "")), 0o644); err != nil {
-		t.Fatal(err)
+	for path, digest := range changed {
+		if err := recordDigest(path, digest); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -1,0 +1,42 @@
+//go:build planted
+
+package sim
+
+// The bugs that are planted in the packages under cluster.
+var _ = plant([]plantedBug{
+	{"a transferee without support", "AGentleRestart", "cluster/liveness/message.go", "l.Node == node && l.Supports", "l.Node == node"},
+	{"leases that cannot be transferred stay", "ASickNodeWhoseTransfers", "cluster/health/surrender.go", "s.began = now", ""},
+	{"probes fit in one packet", "ASickNodeThatCannot", "cluster/health/probes.go", "probeBytes = 1536", "probeBytes = 16"},
+	{"lost probes are not counted", "ANodeWhoseLinksKeepBreaking", "cluster/health/probes.go", "l.lost() >= lossyAfter", "false"},
+	{"short breaks are not counted", "ASchemaChangesWithin10sBesideANode", "cluster/health/probes.go",
+		"lossyAfter || l.keepsBreaking()", "lossyAfter"},
+	{"lost news is no ground for suspicion", "AGatewayWithoutRangesLearns", "cluster/directory/publish.go",
+		"d.cfg.Unanswered != nil", "false"},
+	{"a detour needs both ends to ask", "AGatewayWithoutRangesGoesRound", "cluster/detour/detour.go", " && !w.asked", ""},
+	{"no detour round a lossy link", "GatewaysGoRoundALinkThatKeeps", "cluster/health/probes.go", " || l.lossy {", " {"},
+	{"a majority may be sick", "OnlyAMinority", "cluster/health/judge.go", "min(len(peers)/2, live)", "live"},
+	{"a delay is not compared with the peers'", "Hiccups", "cluster/health/gauge.go", "g.tolerated + slowerBy*peers", "g.tolerated"},
+	{"no detour round a link that passes pings", "GatewaysGoRound", "cluster/health/probes.go", "m.broken = broken", "_ = broken"},
+	{"a canvass does not wait", "ANodeThatHasJustDied", "cluster/liveness/liveness.go", "p.answered < began", "began < 0"},
+	{"a lost region's seat doubles up in another", "AnyThreeRegionsKeepTime", "cluster/clock/plan.go",
+		"cost > present {", "cost > present && !h.abandoned {"},
+	{"a large message excuses a broken link", "ALinkThatBreaksBehindALive", "cluster/health/probes.go",
+		"m.breaks(peer.ID) != l.breaks", "false"},
+	{"broken links do not count", "NodesThatCannotTakePart", "cluster/liveness/liveness.go",
+		"caveats.Unreached = t.unreached", ""},
+	{"any region is accepted", "ANewRegion", "cluster/membership/admit.go", "m.Unaccepted = g.needsAcceptance(m.Region)", ""},
+	{"a higher boot is ignored", "AFolderOnItsFormerMachineStarts", "cluster/clock/boots.go", "!m.confirmed && m.boots.of(m.self.Node).after(m.boot)", "false"},
+	{"two old disks vouch for each other", "CopiesOfTheFirstTwo", "cluster/clock/cold.go", "len(present) >= majority &&", "len(present) >= majority-1 &&"},
+	{"two of three need no seeds", "TwoFormerMachinesOfASmall", "cluster/clock/cold.go", "unheard >= len(addresses)", "true"},
+	{"a silent member's address is waited for", "TwoNodesOfThreeServe", "cluster/clock/cold.go", " || unheard >= len(addresses)", ""},
+	{"three seats on one disk are a quorum", "TheFoundersFormerMachine", "cluster/clock/cold.go", "!m.confirmed && m.heldBy(m.self.Node).size() >= majority", "false"},
+	{"support without an echo", "Finding12", "cluster/liveness/liveness.go", "ok && hears && m.Gossip.Fit", "ok && (hears || true)"},
+	{"a gateway does not load the directory", "", "cluster/directory/publish.go", "d.send(node, &batch{Ask: true, After: s.have})", ""},
+	{"a large entry makes its node sick", "ALargeCommitOnASlow", "cluster/health/probes.go", "bytes < largeMessage", "true"},
+	{"a cold start waits for a removed holder", "ABlackoutDuring", "cluster/clock/cold.go", "m.heldByRemoved(members) &^ slots", "seatSet(0)"},
+	{"a repeated application needs time", "AnApplicant", "cluster/membership/admit.go", "len(admitted) == len(applicants)", "false"},
+	{"a greeting is not returned", "AGatewayWithout", "cluster/detour/detour.go", "vias[to] = w.via", "_ = w"},
+	{"a removed node's last answer keeps it live", "ADecommissionedNode", "cluster/liveness/pings.go",
+		"p.pingedAt = t.cfg.Host.Now()\n\t\tif p.askedAt == 0 {\n\t\t\tp.askedAt = p.pingedAt",
+		"if p.askedAt == 0 {\n\t\t\tp.askedAt = t.cfg.Host.Now()"},
+})

@@ -1,0 +1,31 @@
+//go:build planted
+
+package sim
+
+// The bugs that are planted in the packages under kv that have no list of their own.
+var _ = plant([]plantedBug{
+	{"credits never run out", "AFloodIs", "kv/admission/limiter.go", "return a.inUse < a.limit", "return true"},
+	{"a large value is paid for at the first rate", "LargeValuesDoNotStall", "kv/catchup/flow.go",
+		"l.settleOverdraft(now, a)", ""},
+	{"a snapshot expires while it waits for its turn", "ALargeValueUnderALowCap", "kv/catchup/flow.go",
+		"return l.paid > now+slack", "return false"},
+	{"a proxy answers before a quorum", "AProxyAnswersOnly", "kv/route/proxy.go", "if !t.add(reply) {", "if t.add(reply); len(t.stored) < 2 {"},
+	{"a dead proxy is waited for", "AProxyThatFails", "kv/route/proxy.go", "l.via != 0 && !r.cfg.ProxyAnswers(l.via)", "false"},
+	{"a proxy that loses requests is used again", "AProxyThatLoses", "kv/route/proxy.go", "u.directUntil[leaseholder] = now + directFor", ""},
+	{"an outcome that is turned away counts as applied", "AnOutcomeIsSentUntil", "kv/route/deliver.go", "return a.status != rpc.OK }", "return a.status == rpc.Busy }"},
+	{"a lost outcome is not sent again", "AnOutcomeIsSentUntil", "kv/route/deliver.go", "news != d.call.news || slices.ContainsFunc(d.call.subRequests, overdue)", "_ = overdue; false"},
+	{"a gateway counts two copies", "Finding09", "kv/route/replies.go", "votes > len(t.voters)/2", "votes >= len(t.voters)/2"},
+	{"a lost shipment is called not committed", "GroupsWhoseReplies", "kv/ship/ship.go",
+		"return nil, errLost", "return nil, kv.ErrNoExecutor"},
+	{"a gateway waits for an executor with no time", "GroupsLeaveAn", "kv/ship/ship.go",
+		" || !s.cfg.Working(sent.executor)", ""},
+	{"a late answer to a read is ignored", "ReadersOfALargeRow", "kv/route/route.go",
+		"now >= l.due && r.mayRepeat(l, e)", "false"},
+	{"a busy leaseholder is taken for lost", "ReadersOfALargeRow", "kv/route/replies.go",
+		"if len(message) >= largeReplies {", "if false {"},
+	{"a large request is live traffic", "ALargeCommitOnASlowLinkHolds", "kv/route/route.go", "class = host.Bulk", ""},
+	{"a large commit gets no more time", "ALargeCommitOnASlow", "kv/route/route.go",
+		"time.Duration(bytes)*timePerByte", "0"},
+	{"a request of any size is sent", "ARequestThatCannot", "kv/route/route.go", "if !r.fits(c) {", "if false {"},
+	{"a call keeps its credits", "", "kv/route/credits.go", "\t\tc.ticket.Release()\n", ""},
+})
