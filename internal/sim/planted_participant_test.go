@@ -4,7 +4,7 @@ package sim
 
 // The bugs that are planted in kv/replica/participant.
 var _ = plant([]plantedBug{
-	{"reads do not raise the mark", "", "kv/replica/participant/serve.go", "first.\n\tp.lease.Serve(q.Time)", "first."},
+	{"reads do not raise the mark", "", "kv/replica/participant/serve.go", "first.\n\tp.ServeRead(q.Time)", "first."},
 	{"reads pass prepared writes", "", "kv/replica/participant/serve.go", "p.table.Readable(q.Footprint, q.Time)", "true"},
 	{"scans are not rechecked", "", "kv/replica/participant/locks/admit.go", "if t.changed(r.SpanItems) {", "if false {"},
 	{"fences are ignored", "", "kv/replica/participant/server.go", "return q.Catalog != 0 && q.Catalog < barrier", "return false"},

@@ -18,7 +18,7 @@ var _ = plant([]plantedBug{
 	{"changes are read past a follower's record", "ChangesAreReadExactly", "kv/replica/changes.go", "if record.Time <= t {", "if record == nil {"},
 	{"changes are read past the closed timestamp", "ChangesAreReadExactly", "kv/replica/changes.go", "return t <= r.closedAt()", "return true"},
 	{"changes are read past a leader's prepare", "ChangesAreReadExactly", "kv/replica/changes.go", "return l.txns.OldestRecord() > t", "return true"},
-	{"a read of changes keeps no write above it", "ChangesAreReadExactly", "kv/replica/changes.go", "l.lease.Serve(t)", ""},
+	{"a read of changes keeps no write above it", "ChangesAreReadExactly", "kv/replica/changes.go", "l.txns.ServeRead(t)", ""},
 	{"a hold on history is ignored", "HeldHistory", "kv/replica/gc.go", "keepFrom != 0 {", "keepFrom < 0 {"},
 	{"a restart forgets the GC threshold", "CollectedHistoryIs", "kv/replica/store.go", "int64(binary.BigEndian.Uint64(value))", "0 * int64(binary.BigEndian.Uint64(value))"},
 	{"a collected deletion is no change", "ACollectedDeletion", "kv/replica/changes.go", " && r.state.LastDeletion <= query.After", ""},

@@ -71,7 +71,7 @@ var rules = []rule{
 	},
 	{
 		"No record lands below a sweep", "kv/replica.ASweptRangeTakesNoRecordBelowTheSweep",
-		"kv/replica/participant/commit.go", "p.lease.Serve(q.Time)", "",
+		"kv/replica/participant/commit.go", "p.ServeRead(q.Time)", "",
 	},
 	{
 		"A sweep needs the lease", "kv/replica.ASweptRangeTakesNoRecordBelowTheSweep",

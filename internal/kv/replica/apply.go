@@ -23,6 +23,9 @@ func (r *replica) applyAll(entries []raftpb.Entry) (count int) {
 		}
 		r.shard.work.Applied++
 		r.apply(&entries[count])
+		if observer := r.shard.cfg.Observer; observer != nil {
+			observer.Applied(r.raft.Observed(), &entries[count], r.state)
+		}
 		r.shard.rows.commitIfLarge()
 	}
 	if r.gone || count == 0 {

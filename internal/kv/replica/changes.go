@@ -129,7 +129,7 @@ func (l *leader) resolveThrough(t base.Timestamp) bool {
 	if !l.open() || !l.mayServe(t) {
 		return false
 	}
-	l.lease.Serve(t)
+	l.txns.ServeRead(t)
 	return l.txns.OldestRecord() > t
 }
 

@@ -128,7 +128,10 @@ func newShard(st *Store, index int) *shard {
 		rows: newRows(st.cfg.Rows),
 	}
 	s.raft = consensus.NewScheduler(st.cfg.Log)
+	s.raft.Observer = st.cfg.Observer
+	s.raft.AppendBytes = st.cfg.Limits.AppendBytes
 	s.server = participant.NewServer((*participantNode)(s), &s.rows)
+	s.server.Observer = st.cfg.Observer
 	s.moveQueue = throttleQueue{throttle: &st.moves, cost: (*leader).moveCost}
 	s.transferQueue = throttleQueue{throttle: &st.transfers, cost: func(*leader) float64 { return 1 }}
 	s.job = st.workers.Add(s.run)

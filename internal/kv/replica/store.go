@@ -40,6 +40,7 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
@@ -87,6 +88,8 @@ type Config struct {
 	// Spend, if set, is called before a shard sends the results of a turn. The simulator waits in it for as long as
 	// the work would have taken.
 	Spend func(Work)
+	// Observer is nil but in the simulator.
+	Observer observe.Observer
 }
 
 // Work counts what a shard did in one turn.
@@ -103,6 +106,7 @@ type Limits struct {
 	RangeRate   int           // requests a second; a busier range splits
 	LogBytes    int64         // log kept for absent replicas; beyond it, they get snapshots
 	ChunkBytes  int           // of a snapshot, in one message
+	AppendBytes int           // of entries, in one message; zero: consensus.MaxAppendBytes
 	Retention   time.Duration // how long old versions stay readable
 	Checkpoints time.Duration // between them, and so how much log a restart applies again
 	MergeAfter  time.Duration // how long small neighbours are cold before they merge; zero: never

@@ -28,6 +28,7 @@ import (
 	"regionfast/internal/kv/cataloglease"
 	"regionfast/internal/kv/changes"
 	"regionfast/internal/kv/replica"
+	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/ship"
@@ -68,6 +69,8 @@ type Config struct {
 
 	Spend  func(replica.Work)                    // see replica.Config
 	Sealed func(group base.TxnID, runs []kv.Txn) // see txn.Config
+
+	Observer observe.Observer // see replica.Config
 }
 
 // The notes that the node keeps in its log, so that one stamp page vouches for them all.
@@ -208,6 +211,7 @@ func New(cfg Config) (*Core, error) {
 		CoreWait:      func() time.Duration { return c.health.Report().Measures.Queueing },
 		Abandoned:     func(r *state.PreparedTxn) { c.txns.Recover(r.Txn, r.Anchor, r.Footprint) },
 		Spend:         cfg.Spend,
+		Observer:      cfg.Observer,
 	})
 	if err != nil {
 		c.end()

@@ -25,6 +25,7 @@ import (
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/observe"
 )
 
 // Owner is the replica that a Group belongs to.
@@ -231,7 +232,29 @@ func (g *Group) Process() {
 
 func (g *Group) send(m raftpb.Message) {
 	m.From = uint64(g.id)
+	if observer := g.scheduler.Observer; observer != nil {
+		g.reportSent(observer, &m)
+	}
 	g.owner.Send(m)
+}
+
+// Observed describes the replica to an observer.
+func (g *Group) Observed() observe.Replica {
+	return observe.Replica{Range: g.owner.Members(), ID: g.id, Term: g.term}
+}
+
+func (g *Group) reportSent(observer observe.Observer, m *raftpb.Message) {
+	self := g.Observed()
+	self.Term = m.Term
+	switch {
+	case m.Reject:
+	case m.Type == raftpb.MsgVote:
+		observer.Votes(self, g.id)
+	case m.Type == raftpb.MsgVoteResp:
+		observer.Votes(self, directory.ReplicaID(m.To))
+	case m.Type == raftpb.MsgAppResp && m.Index != 0:
+		observer.Acknowledges(self, m.Index)
+	}
 }
 
 // store adds entries to the log. The commit index goes into the same record: whoever has a change of members must

@@ -61,6 +61,9 @@ func (p *Progress) Rewind() {
 
 func (g *Group) becomeLeader() {
 	g.lead = &leadership{first: g.log.LastIndex() + 1}
+	if observer := g.scheduler.Observer; observer != nil {
+		observer.Leads(g.Observed(), g.log)
+	}
 	g.owner.Elected()
 }
 
@@ -125,6 +128,10 @@ func (g *Group) replicate() bool {
 	// Only an entry of this term commits by being counted (figure 8 of the Raft paper).
 	if commit < lead.first || commit <= g.commit {
 		return false
+	}
+	if observer := g.scheduler.Observer; observer != nil {
+		term, _ := g.log.Term(commit) // an entry that is not applied is still in the log
+		observer.Commits(g.Observed(), raftlog.Position{Term: term, Index: commit})
 	}
 	g.commitTo(commit)
 	return true
@@ -196,7 +203,7 @@ func (g *Group) sendAppend(p *Progress) uint64 {
 	}
 	m, err := g.appendAfter(p.id, p.next-1)
 	if err == nil && !g.windowFull(p) {
-		m.Entries, err = g.log.View(p.next, g.log.LastIndex()+1, MaxAppendBytes)
+		m.Entries, err = g.log.View(p.next, g.log.LastIndex()+1, uint64(g.appendBytes()))
 	}
 	if errors.Is(err, raft.ErrCompacted) {
 		return 0 // the owner will find that it needs a snapshot
@@ -205,6 +212,8 @@ func (g *Group) sendAppend(p *Progress) uint64 {
 	g.send(m)
 	return uint64(len(m.Entries))
 }
+
+func (g *Group) appendBytes() int { return cmp.Or(g.scheduler.AppendBytes, MaxAppendBytes) }
 
 // appendAfter returns an append that has no entries yet.
 func (g *Group) appendAfter(to directory.ReplicaID, index uint64) (raftpb.Message, error) {
@@ -219,7 +228,7 @@ func (g *Group) appendAfter(to directory.ReplicaID, index uint64) (raftpb.Messag
 func (g *Group) CatchUp(to directory.ReplicaID, from uint64, maxBytes int) raftpb.Message {
 	m, err := g.appendAfter(to, from-1)
 	if err == nil {
-		m.Entries, err = g.log.Entries(from, g.log.LastIndex()+1, uint64(min(maxBytes, MaxAppendBytes)))
+		m.Entries, err = g.log.Entries(from, g.log.LastIndex()+1, uint64(min(maxBytes, g.appendBytes())))
 	}
 	assert.NoError(err, "reading the log for a follower")
 	return m

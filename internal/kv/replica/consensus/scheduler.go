@@ -6,11 +6,16 @@ import (
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/observe"
 )
 
 // Scheduler holds the unfinished work of the groups that one task owns: those that have something to carry out, and
 // what they may say only once the log is durable. All its groups share one log, and so one sync.
 type Scheduler struct {
+	// The simulator may set these before any group starts.
+	Observer    observe.Observer
+	AppendBytes int // replaces MaxAppendBytes
+
 	log      *raftlog.Log
 	ready    []*Group
 	unsynced []unsynced // in order of written

@@ -102,7 +102,7 @@ func (p *Participant) collectOutcomes(q *Request) {
 		p.Park(q)
 		return
 	}
-	p.lease.Serve(q.Time)
+	p.ServeRead(q.Time)
 	p.answer(q, rpc.Reply{})
 }
 
@@ -149,6 +149,7 @@ func (p *Participant) prepare(q *Request) {
 	s.prepares.Add(1)
 	s.slices.busyUntil = s.node.Now() + busyFor
 	p.lease.ServeWrite(record.Time)
+	p.reportServed(record.Time)
 	a := p.addAttempt(q.Txn, &attempt{prepared: p.table.Add(record), speculative: q.Flags&rpc.Speculative != 0})
 	a.wait(q)
 	if timesReplication(q) {

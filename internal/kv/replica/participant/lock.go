@@ -38,7 +38,7 @@ func (p *Participant) lock(q *Request) {
 		if answer == locks.Declined && q.Time < p.lease.MaxServed() && p.server.collected(q.Time, rpc.Footprint{}) {
 			// It has waited for so long that the row of its time may be gone. Any later one will do.
 			q.Time = p.lease.MaxServed()
-			p.lease.Serve(q.Time)
+			p.ServeRead(q.Time)
 			answer, row, written = p.table.Hold(q.Owner, it, q.Time, wait)
 		}
 		if answer == locks.Granted && it.Mode == rpc.Delta && p.tooLarge(q) {

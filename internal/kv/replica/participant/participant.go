@@ -23,6 +23,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
@@ -120,6 +121,9 @@ func (p *Participant) Start(held []locks.Held) {
 		p.lease.Serve(record.Time)
 		p.addAttempt(record.Txn, &attempt{prepared: p.table.Add(record), applied: true})
 	}
+	if observer := p.server.Observer; observer != nil {
+		observer.Leases(p.observed(), p.lease.MaxRead())
+	}
 	p.table.Inherit(held, p.state.Descriptor.Span)
 	if p.table.AnyHeld() {
 		// A Release may have gone to the earlier leaseholder, so the gateways are asked at once.
@@ -127,6 +131,23 @@ func (p *Participant) Start(held []locks.Held) {
 		p.leader.TickIn(0)
 	}
 	p.Wake()
+}
+
+// ServeRead notes a read that the lease covers. Every later write goes above it.
+func (p *Participant) ServeRead(at base.Timestamp) {
+	p.lease.Serve(at)
+	p.reportServed(at)
+}
+
+func (p *Participant) reportServed(at base.Timestamp) {
+	if observer := p.server.Observer; observer != nil {
+		observer.Serves(p.observed(), at)
+	}
+}
+
+// observed describes the leader to an observer. A participant does not know its replica's id.
+func (p *Participant) observed() observe.Replica {
+	return observe.Replica{Range: p.state.Descriptor, Term: p.history.term}
 }
 
 // Stop turns away all the requests that wait, at the end of the term.

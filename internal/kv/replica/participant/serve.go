@@ -86,7 +86,7 @@ func (p *Participant) readOrLock(q *Request) {
 		return
 	}
 	// MaxServed rises before any wait, so that the request waits only for the writes that were there first.
-	p.lease.Serve(q.Time)
+	p.ServeRead(q.Time)
 	switch {
 	case q.Kind == rpc.Lock && !q.hasTurns:
 		p.lock(q)

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
@@ -92,6 +93,8 @@ type Storage interface {
 // Server is what the participants of one shard share. It also serves the reads that need no lease. Only the shard's
 // task may use it, apart from Counts.
 type Server struct {
+	Observer observe.Observer // nil but in the simulator
+
 	node   Node           // the shard
 	rows   locks.Stored   // the rows that the shard's ranges have applied
 	slices sliceQueue     // the requests that are served in slices
