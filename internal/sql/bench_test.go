@@ -44,6 +44,8 @@ func (*agreeable) Commit(context.Context) error                                 
 func (*agreeable) Savepoint() kv.Savepoint                                          { return 0 }
 func (*agreeable) Put(base.Key, []byte)                                             {}
 func (*agreeable) ID() base.TxnID                                                   { return base.TxnID{} }
+func (*agreeable) Validated() bool                                                  { return true }
+func (*agreeable) Validate(context.Context) error                                   { return nil }
 func (*agreeable) Rollback()                                                        {}
 
 // deaf is a Client that keeps only errors.
@@ -121,6 +123,12 @@ func BenchmarkTransferWithLiterals(b *testing.B) {
 		if got := c.ask(transfer(fmt.Sprint("us-east/", i), i, i+1, i%10000+1)); got != "" {
 			b.Fatal(got)
 		}
+	}
+}
+
+func TestABalanceReadAllocatesLittle(t *testing.T) {
+	if got := testing.AllocsPerRun(10, pipeline(t, readCalls, true)); got > 15 {
+		t.Errorf("%v allocations", got)
 	}
 }
 
