@@ -28,7 +28,7 @@ func testLostFounder(t *testing.T, binary string) {
 			}
 			initialised := make(chan error, 1)
 			go func() {
-				_, err := admin.Client{Address: founder.address()}.Init(t.Context())
+				_, err := admin.Client{Address: founder.address()}.Init(t.Context(), admin.InitRequest{})
 				initialised <- err
 			}()
 			const create = "CREATE TABLE IF NOT EXISTS t (id int PRIMARY KEY)"

@@ -72,13 +72,16 @@ func arguments(least, most int, what string) cobra.PositionalArgs {
 }
 
 func initCommand() *cobra.Command {
-	return operatorCommand(&cobra.Command{
-		Use:     "init",
-		Short:   "Turn the nodes that were started with --join into a cluster, once",
-		Long:    "Turn the nodes that were started with --join into a cluster, once. If they are in three or more regions, it returns when the cluster could lose one, in about ten seconds.",
+	var request admin.InitRequest
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "init",
+		Short: "Turn the nodes that were started with --join into a cluster, once",
+		Long: `Turn the nodes that were started with --join into a cluster, once. It waits up to ten seconds for an
+answer from most of the node's --join addresses, since silent ones may be in a cluster already. If the
+nodes are in three or more regions, it returns when the cluster could lose one, in about ten seconds.`,
 		Example: "  regionfast init --host 10.0.1.5:7400 --certs certs",
 	}, func(ctx context.Context, c admin.Client, out io.Writer, _ []string) error {
-		done, err := c.Init(ctx)
+		done, err := c.Init(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -88,6 +91,9 @@ func initCommand() *cobra.Command {
 		}
 		return nil
 	})
+	cmd.Flags().BoolVar(&request.Alone, "alone", false,
+		"found the cluster even if most of --join does not answer; never put this in a script that runs at each boot")
+	return cmd
 }
 
 func loginCommand() *cobra.Command {

@@ -194,7 +194,7 @@ func testUpgrade(t *testing.T, present, next, afterNext string) {
 		m.start(present)
 	}
 	await(t, func() error {
-		_, err := admin.Client{Address: nodes[0].address()}.Init(t.Context())
+		_, err := admin.Client{Address: nodes[0].address()}.Init(t.Context(), admin.InitRequest{})
 		return err
 	})
 	const settled = "SELECT bool_and(healthy AND cardinality(replica_nodes) >= 3) FROM regionfast.ranges"

@@ -8,7 +8,6 @@ share one page. [The cost of all the fixes together](../../docs/results/2027-01-
 
 Each has a line in [the README](../../README.md#known-issues).
 
-- [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
@@ -34,6 +33,8 @@ Each has a line in [the README](../../README.md#known-issues).
 ### Backups and restores
 
 ### Founding, time and the machine
+
+- [V5, V15. An emptied node founded a second cluster](v5-emptied-node-founds-a-cluster.md), after [the earlier attempts](new-second-init-on-an-emptied-node.md)
 
 ### Locks, order and settings
 

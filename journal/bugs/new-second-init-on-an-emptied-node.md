@@ -1,6 +1,6 @@
 # `init` on an emptied node that reached no other founded a second cluster
 
-Status: partly fixed.
+Status: fixed, by [the rule of V5](v5-emptied-node-founds-a-cluster.md). This page has the earlier attempts.
 
 **How it showed.** A node of a running cluster was emptied and cut off, and `init` was run on it, as a script that sets up
 machines might. It succeeded with a warning, and the new cluster took commits at the old node's address.
@@ -32,12 +32,8 @@ that one forgotten folder cannot stop a cluster that was founded anew on purpose
 
 **Test.** `TestInitFoundsNothingOnANodeThatIsCutOff`, `TestInitFoundsNothingOnANodeThatTheOthersTurnAway`,
 `TestInitFoundsNothingInAFolderThatHasHeldAMember` and
-`TestASecondClusterStopsOnceTheFirstIsBack` in `server/node`. `TestInitFoundsNothingWhileTheOtherNodesAreDown` is expected to fail.
+`TestASecondClusterStopsOnceTheFirstIsBack` in `server/node`.
 
 **Cost.** A new cluster cannot be founded while most of its machines are switched off, or have the wrong certificates,
 unless `--join` leaves them out. To found one alone in a folder that was emptied, one must first remove its stamp page. A cluster with no more members than it has strangers in `--join` probes those once a second.
 Protocol: two fields in a probe.
-
-**Known issue.** `regionfast init` on a node that is both emptied and rebooted, or moved, founds a second cluster, with a warning, if
-the processes at its other `--join` addresses are down. It serves until they are back, and its commits are not theirs. Run
-`init` once, and not from a script that runs at each boot.

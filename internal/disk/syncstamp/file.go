@@ -98,8 +98,9 @@ func open(opts Options) (_ *Stamp, err error) {
 
 func usualDir() string { return filepath.Join(sharedDir, fmt.Sprintf("regionfast-%d", os.Getuid())) }
 
-// LeftBy lists the stamp pages in dir, a value of Options.Dir, whose Options.DataDir was directly inside folder.
-func LeftBy(dir, folder string) (paths []string) {
+// LeftByMembers lists the stamp pages in dir, a value of Options.Dir, whose node had peers, and whose Options.DataDir
+// was directly inside folder.
+func LeftByMembers(dir, folder string) (paths []string) {
 	ours, err := os.Stat(folder)
 	if err != nil || dir == Off {
 		return nil
@@ -112,6 +113,9 @@ func LeftBy(dir, folder string) (paths []string) {
 		}
 		path := filepath.Join(dir, entry.Name())
 		content, _ := os.ReadFile(path)
+		if len(content) != fileBytes || (*Page)(unsafe.Pointer(&content[0])).hasPeers.Load() == 0 {
+			continue
+		}
 		_, dataDir := parseLabel(content)
 		if theirs, err := os.Stat(filepath.Dir(dataDir)); err == nil && dataDir != "" && os.SameFile(ours, theirs) {
 			paths = append(paths, path)

@@ -35,6 +35,8 @@ type Page struct {
 	// next is the last run to have started. Until that run notes a stamp it has promised nothing, so
 	// any of its stamps is good. Without this, a kill just after its first fsync would cause recovery.
 	next atomic.Uint64
+	// hasPeers is 1 once the node's cluster has had another member.
+	hasPeers atomic.Uint64
 }
 
 // Stamp is one run's use of a page. It is for one goroutine at a time.
@@ -51,6 +53,9 @@ func New(page *Page, run uint64) *Stamp {
 
 // Incarnation returns the id with which this run must stamp its syncs.
 func (w *Stamp) Incarnation() uint64 { return w.run }
+
+// NotePeers records that the node's cluster has other members, so that an emptied folder does not pass for a new one.
+func (w *Stamp) NotePeers() { w.page.hasPeers.Store(1) }
 
 // Vouches reports whether a log with this stamp is current. Call it once, before the first sync.
 func (w *Stamp) Vouches(run, syncs uint64) bool {

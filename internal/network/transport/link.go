@@ -17,7 +17,8 @@ import (
 // The longest delay seldom matters: a peer that restarts dials us, and that ends the wait.
 const (
 	minRedial = 50 * time.Millisecond
-	maxRedial = time.Second
+	// MaxRedial is the longest pause between two attempts to reach a peer.
+	MaxRedial = time.Second
 )
 
 var (
@@ -197,7 +198,7 @@ func (l *link) run() {
 		if wait := time.Until(dialAt); wait > 0 {
 			select {
 			case <-time.After(wait):
-				delay = min(2*delay, maxRedial)
+				delay = min(2*delay, MaxRedial)
 			case <-l.back:
 			case <-ctx.Done():
 			}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/base"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/preauth"
 )
@@ -47,6 +48,25 @@ type Server struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	tasks    sync.WaitGroup
+
+	unanswered atomic.Pointer[PeerCall]
+}
+
+// PeerCall is an attempt by a member of a cluster to reach another.
+type PeerCall struct {
+	Cluster string
+	From    string // the caller's address
+	To      base.NodeID
+	At      time.Time
+}
+
+// LastUnansweredPeer returns the last peer that dialled while there was no Network to take it.
+func (s *Server) LastUnansweredPeer() (PeerCall, bool) {
+	call := s.unanswered.Load()
+	if call == nil {
+		return PeerCall{}, false
+	}
+	return *call, true
 }
 
 // Serve starts to accept connections. security is nil, or requires a client's certificate.
@@ -114,6 +134,7 @@ func (s *Server) serve(raw net.Conn, established func()) {
 	case !caller.Node:
 		refusal = Refuse(Denied, "a client's certificate cannot act as a node's")
 	case network == nil:
+		s.unanswered.Store(&PeerCall{Cluster: h.Peer.Cluster, From: h.Peer.From.Address, To: h.Peer.To, At: time.Now()})
 		refusal = Refuse(NotYet, "the node at that address is starting, or waiting to join")
 	default:
 		network.serve(conn, h.Peer, version, established)

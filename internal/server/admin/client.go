@@ -23,7 +23,7 @@ const DefaultAddress = "127.0.0.1:7400"
 
 // The methods, each with its request and reply.
 const (
-	InitMethod         = "init"     // nothing: Initialised
+	InitMethod         = "init"     // InitRequest: Initialised
 	StatusMethod       = "status"   // StatusRequest: Report
 	DrainMethod        = "drain"    // DrainRequest: nothing
 	DecommissionMethod = "retire"   // DecommissionRequest: Progress
@@ -32,6 +32,11 @@ const (
 	LoginMethod        = "login"    // nothing: the URL that logs a browser in
 	AnnounceMethod     = "announce" // Announcement: nothing
 )
+
+// InitRequest asks a waiting node to found a cluster.
+type InitRequest struct {
+	Alone bool // even if most of its --join addresses do not answer
+}
 
 // Initialised describes a new cluster.
 type Initialised struct {
@@ -93,8 +98,8 @@ func call[Reply any](ctx context.Context, c Client, method string, request any) 
 }
 
 // Init makes a waiting node the founder of a cluster.
-func (c Client) Init(ctx context.Context) (Initialised, error) {
-	return call[Initialised](ctx, c, InitMethod, nil)
+func (c Client) Init(ctx context.Context, r InitRequest) (Initialised, error) {
+	return call[Initialised](ctx, c, InitMethod, r)
 }
 
 // Status returns the node's report on the cluster.

@@ -81,6 +81,7 @@ type Vitals struct {
 	CatchUp    CatchUp            `json:"catch_up"`          // for this node's leases
 	HotRows    int64              `json:"hot_rows"`          // on which this node commits transactions in groups
 	Grouped    int64              `json:"commits_in_groups"`
+	LacksJoin  bool               `json:"lacks_join,omitempty"` // its --join names no other node
 	Hotspots   *Hotspots          `json:"hotspots,omitempty"`
 }
 

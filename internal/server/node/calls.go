@@ -148,8 +148,13 @@ func (n *node) report(ctx context.Context, request admin.StatusRequest) (admin.R
 	}
 	wg.Wait()
 	for _, other := range report.Nodes {
-		if other.Vitals != nil {
-			report.CatchUp.Add(other.Vitals.CatchUp)
+		if other.Vitals == nil {
+			continue
+		}
+		report.CatchUp.Add(other.Vitals.CatchUp)
+		if other.Vitals.LacksJoin && len(report.Nodes) > 1 {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("Node %d has no other node in its --join, so it "+
+				"could not find this cluster if it lost its disk. Add some, and restart it.", other.ID))
 		}
 	}
 	return report, nil
@@ -160,7 +165,7 @@ func (n *node) vitals(m *member) *admin.Vitals {
 		Run: m.self.Incarnation, Version: Version(), State: string(n.state()), Uptime: time.Since(n.began).Seconds(),
 		DiskFree: m.space.Load().Free, DiskFull: m.diskFull.Load(), RoundTrips: map[string]float64{},
 		Commits: m.db.waits(), Failures: m.db.failures(), BulkBytes: m.network.Traffic(host.Bulk).ReceivedBytes,
-		Waiting: m.core.Waiting(), Hotspots: m.db.sampler.shown.Load(),
+		Waiting: m.core.Waiting(), Hotspots: m.db.sampler.shown.Load(), LacksJoin: len(n.otherSeeds()) == 0,
 	}
 	stats := m.core.Stats()
 	v.HotRows = stats.HotRows

@@ -10,7 +10,7 @@ func TestADrainThatHasFailedCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	nodes := waitingNodes(t, "a", "b", "c")
 	first, others := nodes[0], nodes[1:]
-	_, err := first.admin().Init(t.Context())
+	_, err := first.admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	first.awaitReady().awaitSettled(3)
 	for _, n := range others { // they still vote, so the first keeps all leases, with nobody to give them to

@@ -2,19 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
-	"os"
 	"slices"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
-	"regionfast/internal/disk/syncstamp"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/server/admin"
 )
@@ -78,7 +72,7 @@ type admission struct {
 
 // candidate is the state of a node that is not yet a member.
 type candidate struct {
-	inits    chan chan initOutcome
+	inits    chan initCall
 	founders chan string // addresses learned from claims, which may be in nobody's --join
 	decided  chan struct{}
 
@@ -88,13 +82,8 @@ type candidate struct {
 	regions   map[string]time.Time // of other waiting nodes, and when one was last heard
 }
 
-type initOutcome struct {
-	admin.Initialised
-	err error
-}
-
 func newCandidate() *candidate {
-	return &candidate{inits: make(chan chan initOutcome), founders: make(chan string, 8), decided: make(chan struct{}), regions: map[string]time.Time{}}
+	return &candidate{inits: make(chan initCall), founders: make(chan string, 8), decided: make(chan struct{}), regions: map[string]time.Time{}}
 }
 
 func (c *candidate) noteRegion(region string) {
@@ -167,33 +156,28 @@ func (n *node) probe(ctx context.Context, address string, r probeRequest) (reply
 	return reply, n.dialer.Call(ctx, address, probeMethod, r, &reply)
 }
 
-// probeSeeds asks every --join address at once. It leaves out those that do not answer. obstacle says why, for
-// one that may be running all the same: the network has lost the probe, or the node has turned it away. Neither is so of
-// a node that has simply not been started.
-func (n *node) probeSeeds(ctx context.Context, r probeRequest) (replies map[string]probeReply, obstacle error) {
+// probeSeeds asks every --join address at once. For each it returns either the reply, or why there is none.
+func (n *node) probeSeeds(ctx context.Context, r probeRequest) (map[string]probeReply, map[string]error) {
 	var (
 		mu sync.Mutex
 		wg sync.WaitGroup
 	)
-	replies = map[string]probeReply{}
-	for _, seed := range n.cfg.Join {
+	replies := map[string]probeReply{}
+	failures := map[string]error{}
+	for _, seed := range n.distinctSeeds() {
 		wg.Go(func() {
 			reply, err := n.probe(ctx, seed, r)
 			mu.Lock()
 			defer mu.Unlock()
-			switch {
-			case err == nil:
-				replies[seed] = reply
-			case seed == n.self.Address:
-			case errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded),
-				errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.ENETUNREACH),
-				transport.ReasonOf(err) != "":
-				obstacle = fmt.Errorf("%s: %w", seed, err)
+			if err != nil {
+				failures[seed] = err
+				return
 			}
+			replies[seed] = reply
 		})
 	}
 	wg.Wait()
-	return replies, obstacle
+	return replies, failures
 }
 
 func (n *node) distinctSeeds() []string {
@@ -205,7 +189,7 @@ func (n *node) distinctSeeds() []string {
 func (n *node) becomeMember(ctx context.Context) error {
 	defer close(n.candidate.decided)
 	if n.cfg.foundsByItself() {
-		return n.found()
+		return n.foundByItself(ctx)
 	}
 	n.log.Info("waiting for 'regionfast init', or for a cluster to join", "join", n.cfg.Join)
 	ctx, cancel := context.WithCancel(ctx)
@@ -228,17 +212,17 @@ func (n *node) becomeMember(ctx context.Context) error {
 				seeds = append(seeds, founder)
 				go n.watchSeed(ctx, founder, open)
 			}
-		case reply := <-n.candidate.inits:
-			unreached, err := n.clearToFoundAgain(ctx)
+		case call := <-n.candidate.inits:
+			unreached, err := n.awaitClearToFound(call.ctx, call.InitRequest)
 			if err != nil {
-				reply <- initOutcome{err: err}
+				call.outcome <- initOutcome{err: err}
 				continue
 			}
 			if err := n.found(); err != nil {
-				reply <- initOutcome{err: err}
+				call.outcome <- initOutcome{err: err}
 				return err
 			}
-			reply <- initOutcome{Initialised: admin.Initialised{Cluster: n.dir.Identity.Cluster, Unreached: unreached}}
+			call.outcome <- initOutcome{Initialised: admin.Initialised{Cluster: n.dir.Identity.Cluster, Unreached: unreached}}
 			return nil
 		case seed := <-open:
 			var a admission
@@ -309,83 +293,6 @@ func (c *complaint) due() bool {
 	return true
 }
 
-// initialise answers "regionfast init".
-func (n *node) initialise(ctx context.Context, _ struct{}) (admin.Initialised, error) {
-	if n.cluster.Load() == nil {
-		reply := make(chan initOutcome, 1)
-		select {
-		case n.candidate.inits <- reply:
-			outcome := <-reply
-			if outcome.err == nil {
-				outcome.err = n.awaitServing(ctx)
-			}
-			return outcome.Initialised, outcome.err
-		case <-n.candidate.decided:
-		case <-ctx.Done():
-		}
-	}
-	if id := n.cluster.Load(); id != nil {
-		return admin.Initialised{}, fmt.Errorf("the cluster is already initialised (its id is %s); nothing was changed", *id)
-	}
-	return admin.Initialised{}, errors.New("the node is stopping")
-}
-
-// clearToFoundAgain is clearToFound, but stricter if a stamp page shows that this folder has held a member. Seeds that
-// refuse connections may then be the rest of its cluster. They get a moment, in case all were started together.
-func (n *node) clearToFoundAgain(ctx context.Context) (unreached []string, err error) {
-	pages := syncstamp.LeftBy(n.cfg.SyncStampDir, n.dir.Path)
-	for began := time.Now(); ; sleep(ctx, maxRetry) {
-		unreached, err = n.clearToFound(ctx)
-		if err != nil || len(pages) == 0 || len(unreached) == 0 || 2*len(unreached) < len(n.distinctSeeds()) {
-			return unreached, err
-		}
-		if time.Since(began) > probeTimeout {
-			return nil, fmt.Errorf("the data folder %s has held a member of a cluster, and %s in --join, which may be the "+
-				"rest of it, did not answer; nothing was changed. Start them. If that cluster is gone for good, remove %s "+
-				"and try again", n.cfg.Data, strings.Join(unreached, ", "), strings.Join(pages, " "))
-		}
-	}
-}
-
-// clearToFound makes sure that no seed is in a cluster already, or about to be.
-func (n *node) clearToFound(ctx context.Context) (unreached []string, err error) {
-	own := claim{n.token, n.self.Address}
-	rival := n.candidate.grant(own)
-	request := probeRequest{Claim: &own}
-	if rival != "" {
-		request.Claim = nil
-	}
-	replies, obstacle := n.probeSeeds(ctx, request)
-	n.candidate.noteRegion(n.self.Region)
-	for _, seed := range n.distinctSeeds() {
-		n.candidate.noteRegion(replies[seed].Region)
-		switch reply, answered := replies[seed]; {
-		case !answered && seed != n.self.Address:
-			unreached = append(unreached, seed)
-		case reply.Cluster != "":
-			return nil, fmt.Errorf("the cluster is already initialised (%s is in cluster %s), and this node will join it; nothing was changed", seed, reply.Cluster)
-		case reply.Rival != "":
-			rival = reply.Rival
-		}
-	}
-	if rival != "" {
-		return nil, fmt.Errorf("the cluster is already being initialised at %s; nothing was changed", rival)
-	}
-	if obstacle != nil && 2*len(unreached) >= len(n.distinctSeeds()) {
-		return nil, fmt.Errorf("this node cannot reach %s in --join, which may be in a cluster already (%v); "+
-			"start them, or mend the network or the certificates, and try again; nothing was changed",
-			strings.Join(unreached, ", "), obstacle)
-	}
-	return unreached, ctx.Err()
-}
-
-func (n *node) found() error {
-	a := admission{Cluster: fmt.Sprintf("%016x", rand.Uint64()), Self: membership.Founder(n.self)}
-	a.Members = []membership.Member{a.Self}
-	n.log.Info("founding a cluster", "cluster", a.Cluster)
-	return n.adopt(a, n.candidate.countRegions())
-}
-
 func (n *node) adopt(a admission, regions int) error {
 	if err := n.dir.Save(datadir.Identity{Cluster: a.Cluster, Node: a.Self.ID, Region: a.Self.Region, Regions: regions, Members: a.Members}); err != nil {
 		return fmt.Errorf("cannot write to the data folder: %w", err)
@@ -409,6 +316,7 @@ func (n *node) admit(ctx context.Context, a membership.Applicant) (admission, er
 	if err := n.checkAddress(ctx, a); err != nil {
 		return admission{}, err
 	}
+	m.syncStamp.NotePeers()
 	app := application{Applicant: a, ctx: ctx, outcome: make(chan applicationOutcome, 1)}
 	select {
 	case m.applications <- app:

@@ -325,6 +325,9 @@ func (n *node) watch(ctx context.Context, m *member, guard *datadir.Guard) {
 		}
 		n.steerClients(m)
 		view := m.core.Membership().View()
+		if len(view.Members) > 1 {
+			m.syncStamp.NotePeers()
+		}
 		switch self, _ := view.Member(m.self.Node); self.Status {
 		case membership.Leaving:
 			retire()

@@ -18,7 +18,7 @@ func TestLoneNodeFoundsItselfAndKeepsItsRows(t *testing.T) {
 	n := newTestNode(t, "").start().awaitReady()
 	n.expect("CREATE TABLE t (id int PRIMARY KEY)", "")
 	n.expect("INSERT INTO t VALUES (7)", "")
-	_, err := n.admin().Init(t.Context())
+	_, err := n.admin().Init(t.Context(), admin.InitRequest{})
 	fails(t, err, "already initialised")
 	fails(t, n.admin().Drain(t.Context(), admin.DrainRequest{}), "no live majority")
 
@@ -90,7 +90,7 @@ func TestAtMostOneOfManyInitsSucceeds(t *testing.T) {
 	)
 	for _, n := range nodes {
 		wg.Go(func() {
-			if _, err := n.admin().Init(t.Context()); err == nil {
+			if _, err := n.admin().Init(t.Context(), admin.InitRequest{}); err == nil {
 				founders <- n
 			} else if !strings.Contains(err.Error(), "already") {
 				t.Error(err)
@@ -100,7 +100,7 @@ func TestAtMostOneOfManyInitsSucceeds(t *testing.T) {
 	if wg.Wait(); len(founders) > 1 {
 		t.Fatalf("%d clusters were founded", len(founders))
 	} else if len(founders) == 0 { // they were in each other's way, which must not last
-		eventually(t, func() error { _, err := nodes[0].admin().Init(t.Context()); return err })
+		eventually(t, func() error { _, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{}); return err })
 	}
 	for _, n := range nodes {
 		n.awaitReady()
@@ -111,7 +111,7 @@ func TestInitAtANodeThatIsNobodysSeed(t *testing.T) {
 	t.Parallel()
 	seed, other := waitingNodes(t, "a")[0], newTestNode(t, "b")
 	other.Join = seed.Join
-	_, err := other.start().awaitHTTP("/health/live").admin().Init(t.Context())
+	_, err := other.start().awaitHTTP("/health/live").admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	if id := seed.awaitReady().id(); id != 2 {
 		t.Fatalf("the seed is node %d", id)
@@ -124,12 +124,12 @@ func TestSameCommandLineStartsAnyFolder(t *testing.T) {
 	t.Parallel()
 	nodes := waitingNodes(t, "a", "b", "c", "c")
 	first, n := nodes[0], nodes[3]
-	_, err := first.admin().Init(t.Context())
+	_, err := first.admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	first.awaitReady().awaitSettled(4)
 	first.expect("CREATE TABLE t (id int PRIMARY KEY)", "")
 	first.expect("INSERT INTO t VALUES (7)", "")
-	_, err = n.awaitReady().admin().Init(t.Context())
+	_, err = n.awaitReady().admin().Init(t.Context(), admin.InitRequest{})
 	fails(t, err, "already initialised")
 
 	n.stop()

@@ -11,7 +11,7 @@ import (
 
 // Nodes of two clusters never talk, but for probes. This file stops a node that these show to be in the wrong cluster.
 //
-// 'regionfast init' on an emptied node founds a second cluster if the nodes of the first are all down. Once they are back,
+// 'regionfast init --alone' on an emptied node founds a second cluster if the first's nodes are down. Once they are back,
 // it is plain which is which: the first has had a member at the second's address, and the second none at theirs.
 
 // knows reports whether a member has, or had, an address.
@@ -79,7 +79,7 @@ func (n *node) watchForFirstCluster(ctx context.Context, m *member) {
 
 func (n *node) secondClusterError(seed, first string) error {
 	return fmt.Errorf("%s in --join is in cluster %s, which has had a member at this node's address, so the data folder "+
-		"%s belongs to a second cluster, %s, as when 'regionfast init' is run again on an emptied node. Nothing was "+
+		"%s belongs to a second cluster, %s, as when 'regionfast init --alone' is run on an emptied node. Nothing was "+
 		"deleted, and the first cluster has none of its commits. To read or back up those, start this node without "+
 		"--join. To rejoin the first cluster, start it with its earlier folder, or an empty one",
 		seed, first, n.cfg.Data, *n.cluster.Load())

@@ -5,12 +5,14 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"regionfast/internal/server/admin"
 )
 
 func TestANodeExitsIfAPeerCallsItOutdated(t *testing.T) {
 	t.Parallel()
 	nodes := waitingNodes(t, "a", "b")
-	_, err := nodes[0].admin().Init(t.Context())
+	_, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	nodes[1].awaitReady().stop()
 	peer, err := net.Listen("tcp", nodes[1].Listen)

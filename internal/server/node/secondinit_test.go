@@ -1,15 +1,14 @@
 package node
 
 import (
-	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/server/admin"
@@ -32,7 +31,7 @@ func emptiedNode(t *testing.T, cutOff bool) *testNode {
 
 func TestInitFoundsNothingOnANodeThatIsCutOff(t *testing.T) {
 	t.Parallel()
-	_, err := emptiedNode(t, true).admin().Init(t.Context())
+	_, err := emptiedNode(t, true).admin().Init(t.Context(), admin.InitRequest{})
 	fails(t, err, "nothing was changed")
 }
 
@@ -60,7 +59,7 @@ func TestInitFoundsNothingOnANodeThatTheOthersTurnAway(t *testing.T) {
 		emptied.Join = []string{member.Listen, emptied.Listen}
 		member.start().awaitReady()
 		emptied.start().awaitHTTP("/health/live")
-		if _, err := operator.Init(t.Context()); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
+		if _, err := operator.Init(t.Context(), admin.InitRequest{}); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
 			t.Errorf("with certificates at %+v, init gets: %v", hasCerts, err)
 		}
 	}
@@ -69,7 +68,7 @@ func TestInitFoundsNothingOnANodeThatTheOthersTurnAway(t *testing.T) {
 func TestInitFoundsNothingInAFolderThatHasHeldAMember(t *testing.T) {
 	t.Parallel()
 	nodes := waitingNodes(t, "a", "b", "c")
-	_, err := nodes[0].admin().Init(t.Context())
+	_, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	nodes[0].awaitReady().awaitSettled(3)
 	nodes[0].expect("CREATE TABLE t AS SELECT 'first' AS v", "")
@@ -89,8 +88,8 @@ func TestInitFoundsNothingInAFolderThatHasHeldAMember(t *testing.T) {
 	ok(t, os.Symlink(filepath.Dir(emptied.Data), link))
 	emptied.Data = filepath.Join(link, filepath.Base(emptied.Data))
 	emptied.Join = append([]string{emptied.Listen, emptied.Listen}, emptied.Join...)
-	_, err = emptied.start().awaitHTTP("/health/live").admin().Init(t.Context())
-	fails(t, err, "has held a member")
+	_, err = emptied.start().awaitHTTP("/health/live").admin().Init(t.Context(), admin.InitRequest{})
+	fails(t, err, "may be in a cluster already")
 	nodes[0].start()
 	nodes[1].start()
 	emptied.awaitReady().expect("SELECT v FROM t", "first")
@@ -101,24 +100,107 @@ func TestInitFoundsNothingInAFolderThatHasHeldAMember(t *testing.T) {
 		ok(t, os.RemoveAll(n.Data))
 		n.start().awaitHTTP("/health/live")
 	}
-	_, err = emptied.admin().Init(t.Context())
+	_, err = emptied.admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 }
 
 // After a reboot, an emptied node is just like the first of a new cluster.
 func TestInitFoundsNothingWhileTheOtherNodesAreDown(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	if _, err := emptiedNode(t, false).admin().Init(t.Context()); err == nil {
-		symptom = errors.New("it has founded a cluster, which may be a second one")
+	n := emptiedNode(t, false)
+	_, err := n.admin().Init(t.Context(), admin.InitRequest{})
+	fails(t, err, "--alone")
+	done, err := n.admin().Init(t.Context(), admin.InitRequest{Alone: true})
+	ok(t, err)
+	if !slices.Equal(done.Unreached, n.Join[1:]) {
+		t.Errorf("init did not reach %v", done.Unreached)
 	}
-	knownbug.Expect(t, "second-init", symptom)
+}
+
+func TestInitWaitsForMostOfJoin(t *testing.T) {
+	t.Parallel()
+	first, late, absent := newTestNode(t, "a"), newTestNode(t, "a"), newTestNode(t, "a")
+	first.Join = []string{first.Listen, late.Listen, absent.Listen}
+	late.Join = first.Join
+	first.start().awaitHTTP("/health/live")
+	outcome := make(chan error)
+	go func() {
+		_, err := first.admin().Init(t.Context(), admin.InitRequest{})
+		outcome <- err
+	}()
+	select {
+	case err := <-outcome:
+		t.Fatalf("with one of three nodes up, init has ended with %v", err)
+	case <-time.After(time.Second):
+	}
+	late.start()
+	ok(t, <-outcome)
+	late.awaitReady().cancel()
+}
+
+// clusterWithoutJoin starts a first node with no --join, and two that join it. It then stops and empties the first.
+func clusterWithoutJoin(t *testing.T) (first *testNode, others []*testNode) {
+	first = newTestNode(t, "a").start().awaitReady()
+	for _, region := range []string{"b", "c"} {
+		other := newTestNode(t, region)
+		other.Join = []string{first.Listen}
+		others = append(others, other.start().awaitReady())
+	}
+	t.Cleanup(func() {
+		for _, n := range append(others, first) {
+			n.cancel()
+		}
+	})
+	first.awaitSettled(3)
+	first.expect("CREATE TABLE t AS SELECT 'first' AS v", "")
+	report, err := others[0].admin().Status(t.Context(), admin.StatusRequest{Vitals: true})
+	ok(t, err)
+	if warnings := strings.Join(report.Warnings, "\n"); strings.Count(warnings, "in its --join") != 1 {
+		t.Errorf("the warnings of status are %q", warnings)
+	}
+	first.stop()
+	ok(t, os.RemoveAll(first.Data))
+	return first, others
+}
+
+func TestAnEmptiedMemberWithoutJoinKnowsItsStampPage(t *testing.T) {
+	t.Parallel()
+	first, others := clusterWithoutJoin(t)
+	for _, n := range others {
+		n.cancel()
+	}
+	for _, n := range others {
+		ok(t, n.exit())
+	}
+	fails(t, first.start().exit(), "has held a member of a larger cluster")
+
+	first.Join = []string{first.Listen} // naming only itself, it is its own majority
+	_, err := first.start().awaitHTTP("/health/live").admin().Init(t.Context(), admin.InitRequest{})
+	fails(t, err, "has held a member of a larger cluster")
+}
+
+func TestARebootedMemberWithoutJoinHearsItsPeers(t *testing.T) {
+	t.Parallel()
+	first, others := clusterWithoutJoin(t)
+	first.SyncStampDir = t.TempDir()
+	fails(t, first.start().exit(), "dials this address")
+	first.Join = []string{others[0].Listen}
+	first.start().awaitReady().expect("SELECT v FROM t", "first")
+}
+
+func TestAnEmptiedLoneNodeStartsAnew(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "a").start().awaitReady()
+	n.expect("CREATE TABLE t (id int)", "")
+	n.stop()
+	ok(t, os.RemoveAll(n.Data))
+	n.start().awaitReady().expect("CREATE TABLE t (id int)", "")
 }
 
 func TestASecondClusterStopsOnceTheFirstIsBack(t *testing.T) {
 	t.Parallel()
 	nodes := waitingNodes(t, "a", "b", "c")
-	_, err := nodes[0].admin().Init(t.Context())
+	_, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	nodes[0].awaitReady().awaitSettled(3)
 	nodes[0].expect("CREATE TABLE t AS SELECT 'first' AS v", "")
@@ -131,7 +213,7 @@ func TestASecondClusterStopsOnceTheFirstIsBack(t *testing.T) {
 	emptied := nodes[2]
 	own := emptied.Data
 	emptied.Data = filepath.Join(t.TempDir(), "empty")
-	_, err = emptied.start().awaitHTTP("/health/live").admin().Init(t.Context())
+	_, err = emptied.start().awaitHTTP("/health/live").admin().Init(t.Context(), admin.InitRequest{Alone: true})
 	ok(t, err)
 	emptied.awaitReady().expect("CREATE TABLE t AS SELECT 'second' AS v", "")
 
@@ -154,7 +236,7 @@ func TestASecondClusterStopsOnceTheFirstIsBack(t *testing.T) {
 func TestAForgottenFolderDoesNotStopTheColdStartOfANewCluster(t *testing.T) {
 	t.Parallel()
 	found := func(nodes []*testNode) {
-		_, err := nodes[0].admin().Init(t.Context())
+		_, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{})
 		ok(t, err)
 		nodes[0].awaitReady().awaitSettled(len(nodes))
 	}

@@ -5,12 +5,14 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"regionfast/internal/server/admin"
 )
 
 func TestAClusterWhoseNodesAllChangeTheirAddressesStarts(t *testing.T) {
 	t.Parallel()
 	nodes := waitingNodes(t, "a", "b", "c")
-	_, err := nodes[0].admin().Init(t.Context())
+	_, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	nodes[0].awaitReady().awaitSettled(3)
 	nodes[0].expect("CREATE TABLE t AS SELECT 1 AS id", "")

@@ -13,7 +13,7 @@ import (
 
 func threeRegions(t *testing.T) []*testNode {
 	nodes := waitingNodes(t, "a", "b", "c")
-	_, err := nodes[0].admin().Init(t.Context())
+	_, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	for _, n := range nodes {
 		n.awaitReady()
@@ -53,7 +53,7 @@ func TestSettingsAndHoldsReachEveryNode(t *testing.T) {
 func TestTheDelayDecidesWhenADeadNodeIsRebuiltAndTheRateHowFast(t *testing.T) {
 	t.Parallel()
 	nodes := waitingNodes(t, "a", "b", "c", "c")
-	_, err := nodes[0].admin().Init(t.Context())
+	_, err := nodes[0].admin().Init(t.Context(), admin.InitRequest{})
 	ok(t, err)
 	nodes[0].awaitReady().run("CREATE TABLE t (id int PRIMARY KEY, memo text)", "SELECT regionfast.set_home('t', 0, 1000, 'a')")
 	nodes[0].awaitSettled(4)
