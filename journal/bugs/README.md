@@ -35,6 +35,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ### Founding, time and the machine
 
 - [V5, V15. An emptied node founded a second cluster](v5-emptied-node-founds-a-cluster.md), after [the earlier attempts](new-second-init-on-an-emptied-node.md)
+- [Clusters of the lab deleted each other's stamp pages](new-lab-shares-stamp-pages.md)
 
 ### Locks, order and settings
 

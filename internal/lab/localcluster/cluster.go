@@ -24,6 +24,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"regionfast/internal/lab/proc"
 	"regionfast/internal/lab/wan"
@@ -122,9 +123,7 @@ func (c *Cluster) layOut() (err error) {
 	if c.claim, block, err = claimNetwork(); err != nil {
 		return err
 	}
-	// Named for the network, so that what a killed run leaves is removed by the next one.
-	c.witness = fmt.Sprintf("/dev/shm/regionfast-lab-%d-%d", os.Getuid(), block)
-	if err := os.RemoveAll(c.witness); err != nil {
+	if c.witness, err = newWitnessDir(block); err != nil {
 		return err
 	}
 	var sites []wan.Site
@@ -158,6 +157,21 @@ func claimNetwork() (claim net.Listener, block byte, err error) {
 		}
 	}
 	return nil, 0, fmt.Errorf("no loopback network is free: %w", err)
+}
+
+// newWitnessDir names an empty folder for the stamp pages of the cluster that has claimed a network. A claim holds only
+// within a network namespace, so the name has both. What a killed run leaves is removed by the next with that claim.
+func newWitnessDir(block byte) (string, error) {
+	var namespace syscall.Stat_t
+	if err := syscall.Stat("/proc/thread-self/ns/net", &namespace); err != nil {
+		return "", fmt.Errorf("cannot tell which network namespace this is: %w", err)
+	}
+	parent := os.Getenv("REGIONFAST_WITNESS_DIR")
+	if parent == "" || parent == "off" {
+		parent = "/dev/shm"
+	}
+	dir := filepath.Join(parent, fmt.Sprintf("regionfast-lab-%d-%d-%d", os.Getuid(), namespace.Ino, block))
+	return dir, os.RemoveAll(dir)
 }
 
 func (c *Cluster) initialise(ctx context.Context) error {
