@@ -11,6 +11,6 @@ Nor had a shard's inbox one in bytes, while the shard waited for its rows to be 
 dropped. The follower catches up afterwards, as one that was away does.
 
 **Test.** `TestAFollowerWithAFrozenDiskStopsTakingEntries` and `TestAShardThatWaitsForItsDiskQueuesOnlySoMuch` in
-`kv/replica`.
+`kv/replica` and `kv/replica/loop`.
 
 **Cost.** None while disks answer within two seconds.

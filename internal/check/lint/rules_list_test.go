@@ -308,7 +308,7 @@ var rules = []rule{
 	},
 	{
 		"A message for an earlier replica is ignored", "kv/replica.AMessageForAnEarlierReplicaIsIgnored",
-		"kv/replica/message.go", "r != nil && r.id != m.to() &&", "false &&",
+		"kv/replica/message.go", "r != nil && r.id != m.Receiver() &&", "false &&",
 	},
 	{
 		"A follower that has lost entries ends the term", "kv/replica.AFollowerThatLostEntriesEndsTheTerm",
@@ -374,7 +374,7 @@ var rules = []rule{
 	},
 	{
 		"No voter may restart between the rounds", "kv/replica.DoubtEndsOnlyAfterTwoRoundsFromTheSameRuns",
-		"kv/replica/recovery.go", " || d.round == 2 && d.runs[m.from()] != from.Incarnation", "",
+		"kv/replica/recovery.go", " || d.round == 2 && d.runs[m.Sender()] != from.Incarnation", "",
 	},
 	{
 		"A polled replica takes the highest term", "kv/replica.APolledReplicaDoesNotVoteInATermThatHasBegun",
@@ -407,7 +407,7 @@ var rules = []rule{
 	{
 		"A removed replica does not answer a poll with nothing",
 		"kv/replica.ARemovedReplicaDoesNotAnswerAPollWithNothing",
-		"kv/replica/recovery.go", "if removed && m.to()", "if false && removed && m.to()",
+		"kv/replica/recovery.go", "if removed && m.Receiver()", "if false && removed && m.Receiver()",
 	},
 	{
 		"Consenting to an override ends one's own claim", "kv/replica.AReplicaConsentsToOneClaimOrMakesItsOwn",

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // The follower's log ends with a write of "a", which it does not know to be committed. The row has long been deleted, and
@@ -24,7 +25,7 @@ func TestARowThatIsAppliedAmidASnapshotDoesNotOutliveItsDeletion(t *testing.T) {
 		}
 	}
 	send(1, func() {
-		news := message{Kind: committed}
+		news := wire.Message{Kind: wire.Committed}
 		news.LogTerm, news.Index = 2, r.log.LastIndex()
 		w.hear(1, news)
 	})

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // applyAll applies committed entries, in order, and returns how many it could.
@@ -132,7 +133,7 @@ func (r *replica) applySplit(command *state.Command) {
 		d := half.Descriptor
 		s.store.spans.reserve(d)
 		home := s.store.shard(d.ID)
-		home.post(func() {
+		home.loop.Post(func() {
 			home.store.spans.set(d)
 			home.keepLocks(d.ID, held, electionAfter(state.FirstTerm))
 			home.openHalf(half, leads)
@@ -151,14 +152,14 @@ func (s *shard) openHalf(half *state.State, campaign bool) {
 	}
 	delete(s.snapshots.incoming, id) // one that was refused; it must be admitted anew, against the replica
 	var voter lease.Voter
-	voter.AwaitLeader(s.now)
+	voter.AwaitLeader(s.loop.Now)
 	r := s.open(half, voter)
 	if r == nil || !r.raft.Running() {
 		return
 	}
 	if campaign && r.term() == state.FirstTerm {
 		// As in a handover: there is no earlier lease, and no need to sound the voters out.
-		m := r.message(raftMessage, r.id)
+		m := r.message(wire.Raft, r.id)
 		m.Type = raftpb.MsgTimeoutNow
 		r.onTimeoutNow(m)
 	}
@@ -185,7 +186,7 @@ func (r *replica) describe(next *directory.Descriptor) {
 		r.storeCommit()
 	}
 	r.state.Descriptor = next
-	r.shard.meet(next)
+	r.shard.peers.Meet(next)
 	if self, _ := next.On(r.id.Node()); r.lead != nil && self.Role == directory.Learner {
 		r.raft.Resign()
 	} else if r.lead != nil {

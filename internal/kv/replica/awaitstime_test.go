@@ -11,8 +11,8 @@ import (
 func TestAnIdleRangeThatAwaitsTimeToDropAVoterLooksAgain(t *testing.T) {
 	w := newStill(t)
 	w.descriptor.Add(4, directory.Voter)
-	w.view.Peers[4] = w.view.Peers[1]
-	w.cluster = placement.NewCluster([]placement.Node{
+	w.peers.View.Peers[4] = w.peers.View.Peers[1]
+	w.peers.Cluster = placement.NewCluster([]placement.Node{
 		{ID: 1, Region: "a", Live: true, Fit: true}, {ID: 2, Region: "b", Live: true, Fit: true},
 		{ID: 3, Region: "c", Live: true, Fit: true}, {ID: 4, Region: "c", Live: true, Fit: true},
 	})

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"context"
-	"sync/atomic"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
@@ -40,7 +38,7 @@ func (st *Store) Survey(ctx context.Context, query kv.ChangeQuery) (changes.Surv
 			some := places[:min(len(places), surveyedPerTurn)]
 			places = places[len(some):]
 			var history *mvcc.History
-			ran := s.runAndWait(ctx, func() { history = s.survey(query, holds, some, survey.Parts) })
+			ran := s.loop.RunAndWait(ctx, func() { history = s.survey(query, holds, some, survey.Parts) })
 			if history != nil {
 				survey.Histories = append(survey.Histories, history)
 			}
@@ -53,26 +51,6 @@ func (st *Store) Survey(ctx context.Context, query kv.ChangeQuery) (changes.Surv
 		}
 	}
 	return survey, nil
-}
-
-// runAndWait has the shard call do, and waits for that. If ctx ends first, it reports false and do is never called.
-func (s *shard) runAndWait(ctx context.Context, do func()) (ran bool) {
-	var claimed, done atomic.Bool
-	signal := s.cfg.Host.NewSignal()
-	s.post(func() {
-		if !claimed.Swap(true) {
-			do()
-			done.Store(true)
-			signal.Notify()
-		}
-	})
-	for !done.Load() {
-		if ctx.Err() != nil && !claimed.Swap(true) {
-			return false
-		}
-		signal.Wait(ctx, time.Second)
-	}
-	return true
 }
 
 // survey fills in the parts at some places. It returns the history that they share, or nil if none has changed.

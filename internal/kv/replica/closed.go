@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/codec"
-	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -29,38 +29,6 @@ const (
 	idleUpdateInterval = 250 * time.Millisecond
 )
 
-type announced struct {
-	Number uint64
-	All    bool // every range is named, but for those that are behind
-	Closed base.Timestamp
-	Names  []rangeUpdate
-}
-
-type rangeUpdate struct {
-	Range              base.RangeID
-	Term, Commit, Last uint64
-	Keep               uint64 // every replica has the log up to here
-	Closing            bool   // Closed holds for this range, until it is named again
-	Successors         lease.Successors
-}
-
-func (a *announced) Code(c *codec.Coder) {
-	codec.Uint(c, &a.Number)
-	c.Bool(&a.All)
-	codec.Uint(c, &a.Closed)
-	codec.Slice(c, &a.Names, func(n *rangeUpdate, c *codec.Coder) {
-		codec.Uint(c, &n.Range)
-		codec.Uint(c, &n.Term)
-		codec.Uint(c, &n.Commit)
-		codec.Uint(c, &n.Last)
-		codec.Uint(c, &n.Keep)
-		c.Bool(&n.Closing)
-		for i := range n.Successors {
-			codec.Uint(c, &n.Successors[i])
-		}
-	})
-}
-
 // closing is a shard's side of its updates.
 type closing struct {
 	nextClosed base.Timestamp // no leader here prepares at or below it
@@ -70,6 +38,7 @@ type closing struct {
 	written    []*leader // since the next closed timestamp was last raised
 	waiting    []unclosed
 	received   []receivedAnnouncement
+	peers      loop.PerPeer[closingPeer]
 }
 
 // unclosed is a next closed timestamp, and the ranges that must be named before it is announced.
@@ -81,13 +50,14 @@ type unclosed struct {
 
 type receivedAnnouncement struct {
 	from base.Process
-	*announced
+	*wire.Announcement
 }
 
+// closingPeer is the two streams between a shard and a peer.
 type closingPeer struct {
-	next    announced // to this peer
-	covered uint64    // the epoch of its support, if that reached past the last closed timestamp
-	stream  *stream   // from this peer
+	next    wire.Announcement // to this peer
+	covered uint64            // the epoch of its support, if that reached past the last closed timestamp
+	stream  *stream           // from this peer
 
 	followers   int // of this shard's leaders; with none, there is nothing to promise it
 	announcedAt time.Duration
@@ -112,6 +82,10 @@ type closedReplica struct {
 type closedAt struct {
 	index uint64
 	at    base.Timestamp
+}
+
+func (s *shard) closingWith(node base.NodeID) *closingPeer {
+	return s.closing.peers.Of(s.loop.Peer(node))
 }
 
 func (c *closing) due() time.Duration {
@@ -142,25 +116,25 @@ func (l *leader) deferUpdate() {
 	}
 }
 
-func (l *leader) rangeUpdate() rangeUpdate {
+func (l *leader) rangeUpdate() wire.RangeUpdate {
 	closing := l.open() && l.covers(l.shard.closing.closed)
-	return rangeUpdate{
+	return wire.RangeUpdate{
 		Range: l.r.of, Term: l.r.term(), Commit: l.state.Applied, Last: l.r.raft.LastProposed(), Keep: l.r.stored.keep, Closing: closing,
 	}
 }
 
 // revokeClosing tells a follower that this leader's silence means nothing from now on.
 func (l *leader) revokeClosing(f *follower) {
-	next := &l.shard.peer(f.id.Node()).next
-	next.Names = append(next.Names, rangeUpdate{Range: l.state.Descriptor.ID, Term: l.r.term()})
+	next := &l.shard.closingWith(f.id.Node()).next
+	next.Names = append(next.Names, wire.RangeUpdate{Range: l.state.Descriptor.ID, Term: l.r.term()})
 }
 
 // nameAll begins a new stream for a peer. A replica that is behind has no use for a promise, and is named as it is
 // handed back. So a node that is back hears of its ranges at the pace of its flows.
-func (s *shard) nameAll(p *peer) {
-	p.next.All = true
+func (s *shard) nameAll(node base.NodeID) {
+	s.closingWith(node).next.All = true
 	for _, r := range s.sorted() {
-		if l := r.lead; l != nil && slices.ContainsFunc(l.followers, func(f *follower) bool { return f.id.Node() == p.node && !f.lagging }) {
+		if l := r.lead; l != nil && slices.ContainsFunc(l.followers, func(f *follower) bool { return f.id.Node() == node && !f.lagging }) {
 			l.queueUpdate()
 		}
 	}
@@ -184,17 +158,18 @@ func (s *shard) sendUpdates() {
 	if now, ok := s.cfg.Clock.Now(); ok {
 		c.nextClosed = max(c.nextClosed, now.Earliest-1)
 	}
-	c.waiting = append(c.waiting, unclosed{c.nextClosed, s.now, c.written})
+	c.waiting = append(c.waiting, unclosed{c.nextClosed, s.loop.Now, c.written})
 	c.written = nil
-	for ; s.now-c.waiting[0].at >= closeAfter; c.waiting = c.waiting[1:] {
+	for ; s.loop.Now-c.waiting[0].at >= closeAfter; c.waiting = c.waiting[1:] {
 		eachWarm(c.waiting[0].written, func(l **leader) *replica { return (*l).r }, func(l **leader) { (*l).beforeClosing() })
 		c.closed = c.waiting[0].nextClosed
 		c.waiting[0].written = nil
 	}
 	// A lease can only stop covering the closed timestamp if some node's support has.
 	changed := false
-	for _, p := range s.peerList {
-		support := s.view.Peers[p.node].Received
+	for _, peer := range s.loop.Peers() {
+		p := c.peers.Of(peer)
+		support := s.peers.View.Peers[peer.Node].Received
 		if support.Until <= c.closed {
 			support.Epoch = 0
 		}
@@ -213,21 +188,22 @@ func (s *shard) sendUpdates() {
 		l.closes = n.Closing
 		n.Successors = l.successors()
 		for _, f := range l.followers {
-			next := &s.peer(f.id.Node()).next
+			next := &s.closingWith(f.id.Node()).next
 			next.Names = append(next.Names, n)
 		}
 	}
-	c.queued = emptied(c.queued)
-	c.sentAt = s.now
-	for _, p := range s.peerList {
-		if len(p.next.Names) == 0 && !p.next.All && (p.followers == 0 || s.now < nextBeat(p.announcedAt)) {
+	c.queued = loop.Emptied(c.queued)
+	c.sentAt = s.loop.Now
+	for _, peer := range s.loop.Peers() {
+		p := c.peers.Of(peer)
+		if len(p.next.Names) == 0 && !p.next.All && (p.followers == 0 || s.loop.Now < nextBeat(p.announcedAt)) {
 			continue
 		}
 		p.next.Number = p.next.Number + 1
 		p.next.Closed = c.closed
-		p.announcedAt = s.now
-		if s.live(p.node) {
-			s.send(p.node, &message{Kind: announcement, Announcement: &p.next})
+		p.announcedAt = s.loop.Now
+		if s.peers.Live(peer.Node) {
+			s.loop.Send(peer.Node, &wire.Message{Kind: wire.Announce, Announcement: &p.next})
 		}
 		p.next.Names = p.next.Names[:0]
 		p.next.All = false
@@ -257,15 +233,15 @@ func (l *leader) beforeClosing() {
 // takeAnnouncements runs after the turn's appends have reached the log, since it looks at that.
 func (s *shard) takeAnnouncements() {
 	for _, a := range s.closing.received {
-		p := s.peer(a.from.Node)
+		p := s.closingWith(a.from.Node)
 		// Skipping a repeat only saves a new stream: its number is not the next, which would end the promise below.
-		if a.announced == nil || p.stream != nil && p.stream.run == a.from.Incarnation && a.Number <= p.stream.number {
+		if a.Announcement == nil || p.stream != nil && p.stream.run == a.from.Incarnation && a.Number <= p.stream.number {
 			continue
 		}
 		if p.stream == nil || p.stream.run != a.from.Incarnation || a.Number != p.stream.number+1 {
 			p.stream = &stream{run: a.from.Incarnation, all: a.Number == 1}
 		}
-		eachWarm(a.Names, func(n *rangeUpdate) *replica { return s.replicas[n.Range] }, func(n *rangeUpdate) {
+		eachWarm(a.Names, func(n *wire.RangeUpdate) *replica { return s.replicas[n.Range] }, func(n *wire.RangeUpdate) {
 			if r := s.replicas[n.Range]; r != nil && r.lead == nil {
 				r.onNamed(p, *n)
 			}
@@ -273,15 +249,15 @@ func (s *shard) takeAnnouncements() {
 		p.stream.number = a.Number
 		p.stream.closed = a.Closed
 		p.stream.all = p.stream.all || a.All
-		if !p.stream.all && (p.stream.askedAt == 0 || s.now-p.stream.askedAt > time.Second) {
-			p.stream.askedAt = s.now
-			s.send(p.node, &message{Kind: resendUpdates})
+		if !p.stream.all && (p.stream.askedAt == 0 || s.loop.Now-p.stream.askedAt > time.Second) {
+			p.stream.askedAt = s.loop.Now
+			s.loop.Send(a.from.Node, &wire.Message{Kind: wire.ResendUpdates})
 		}
 	}
-	s.closing.received = emptied(s.closing.received)
+	s.closing.received = loop.Emptied(s.closing.received)
 }
 
-func (r *replica) onNamed(from *peer, n rangeUpdate) {
+func (r *replica) onNamed(from *closingPeer, n wire.RangeUpdate) {
 	if c := &r.closed; n.Term >= c.term {
 		r.closedAt()
 		if c.stream != nil && c.index > r.state.Applied && len(c.soon) < 16 {

@@ -145,7 +145,7 @@ func TestAnOutcomeIsKeptUntilItsAttemptIsFinished(t *testing.T) {
 	w.cfg.Finished = func(base.TxnID, base.Timestamp) bool { return false }
 	w.moveClock(time.Minute)
 	w.checkpoint()
-	w.runBackgroundJobs()
+	w.jobs.Run(w.loop.Now, w.visit)
 	if reply := w.call(inquiryOf(firstTxn, "a")); !reply.Committed {
 		t.Error("another participant's recovery would abort its share")
 	}
@@ -359,9 +359,9 @@ func TestAFrozenRangePassesOnItsClosedTimestamp(t *testing.T) {
 	l := w.serving()
 	w.moveClock(time.Minute)
 	w.sendUpdates()
-	w.now += 2 * DefaultLimits.MergeAfter
+	w.loop.Now += 2 * DefaultLimits.MergeAfter
 	l.tickLease()
-	l.merging.into, l.merging.intoUntil = &directory.Descriptor{ID: 9, Neighbour: 1, Span: base.Span{End: "m"}}, w.now
+	l.merging.into, l.merging.intoUntil = &directory.Descriptor{ID: 9, Neighbour: 1, Span: base.Span{End: "m"}}, w.loop.Now
 	l.tickMerge()
 	w.replicateAll()
 	if l.state.Into == nil || l.state.InheritedMaxServed < w.closing.nextClosed {

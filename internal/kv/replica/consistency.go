@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // A consistency check finds a replica whose rows are wrong although every file's checksum is right: a bug, or bad
@@ -48,7 +49,7 @@ func (st *Store) checkConsistencyInTurn(ctx context.Context) {
 	for turn := 0; st.cfg.Limits.Audits > 0 && host.Sleep(ctx, h, st.cfg.Limits.Audits) == nil; {
 		if st.audits.own.Load() == 0 && int64(h.Now()) >= st.audits.restUntil.Load() {
 			s := st.shards[turn%len(st.shards)]
-			s.post(s.checkNextRange)
+			s.loop.Post(s.checkNextRange)
 			turn++
 		}
 	}
@@ -79,17 +80,17 @@ func (s *shard) checkNextRange() {
 	a.of = r.state.Descriptor
 	a.sums = map[directory.ReplicaID]uint64{}
 	for _, member := range r.state.Descriptor.Replicas {
-		m := r.message(auditing, member.ID)
+		m := r.message(wire.Auditing, member.ID)
 		m.Nonce, m.Index, m.LogTerm = a.nonce, r.state.Descriptor.Generation, uint64(at.Add(-consistencyCheckLag))
 		if member.ID == r.id {
 			r.sum(m)
-		} else if s.live(member.ID.Node()) {
+		} else if s.peers.Live(member.ID.Node()) {
 			r.send(m)
 		}
 	}
 }
 
-func (r *replica) onAuditing(m *message) {
+func (r *replica) onAuditing(m *wire.Message) {
 	at := base.Timestamp(m.LogTerm)
 	for _, record := range r.state.Records.All() {
 		if record.Time <= at {
@@ -102,10 +103,10 @@ func (r *replica) onAuditing(m *message) {
 }
 
 // sum answers a consistency check, unless something changes the rows meanwhile.
-func (r *replica) sum(m *message) {
-	s, d, pace, own := r.shard, r.state.Descriptor, &r.shard.store.audits, m.from() == r.id
+func (r *replica) sum(m *wire.Message) {
+	s, d, pace, own := r.shard, r.state.Descriptor, &r.shard.store.audits, m.Sender() == r.id
 	at := base.Timestamp(m.LogTerm)
-	answer := m.answer(audited)
+	answer := m.Answer(wire.Audited)
 	steady := func() bool {
 		return !r.gone && !r.wiped() && r.state.Descriptor == d && s.snapshots.incoming[d.ID] == nil && at > base.Timestamp(s.store.gcThreshold.Load())
 	}
@@ -127,7 +128,7 @@ func (r *replica) sum(m *message) {
 			pace.restUntil.Store(int64(now + consistencyCheckRest*(now-start)))
 			pace.own.Add(-1)
 		}
-		s.post(func() {
+		s.loop.Post(func() {
 			answer.Index = sum
 			if steady() {
 				r.audited = answer.Nonce
@@ -137,13 +138,13 @@ func (r *replica) sum(m *message) {
 	})
 }
 
-func (r *replica) onAudited(m *message) {
+func (r *replica) onAudited(m *wire.Message) {
 	s := r.shard
 	a := &r.shard.auditor
 	if m.Nonce != a.nonce || a.of.ID != r.state.Descriptor.ID {
 		return
 	}
-	a.sums[m.from()] = m.Index
+	a.sums[m.Sender()] = m.Index
 	s.count.audited.Add(1)
 	sums := slices.Compact(slices.Sorted(maps.Values(a.sums)))
 	i := slices.IndexFunc(sums, func(sum uint64) bool {
@@ -155,7 +156,7 @@ func (r *replica) onAudited(m *message) {
 	}
 	for _, member := range a.of.Replicas {
 		if sum, ok := a.sums[member.ID]; ok && i >= 0 && sum != sums[i] {
-			verdict := r.message(diverged, member.ID)
+			verdict := r.message(wire.Diverged, member.ID)
 			verdict.Nonce = a.nonce
 			r.send(verdict)
 			if len(a.queue) == 0 || a.queue[0] != a.of.ID { // in case that is lost
@@ -165,7 +166,7 @@ func (r *replica) onAudited(m *message) {
 	}
 }
 
-func (r *replica) onDiverged(m *message) {
+func (r *replica) onDiverged(m *wire.Message) {
 	if m.Nonce != r.audited || r.wiped() {
 		return
 	}

@@ -8,7 +8,6 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/replica/participant"
-	"regionfast/internal/kv/rpc"
 )
 
 // This file is the shards' part in back-pressure: they measure how long requests wait, and tell the gateways how many
@@ -51,10 +50,10 @@ func (l *leader) noteReplicated(proposedAt time.Duration) {
 		if !l.takesPart(id) { // it is dead, or is catching up and gets no live appends
 			return math.MinInt64 / 2
 		}
-		return -int64(s.view.Peers[id.Node()].RoundTrip)
+		return -int64(s.peers.View.Peers[id.Node()].RoundTrip)
 	}
 	toQuorum := time.Duration(-l.state.Descriptor.Majority(closeness))
-	s.replicationWait.add(max(s.now-proposedAt-toQuorum, 0))
+	s.replicationWait.add(max(s.loop.Now-proposedAt-toQuorum, 0))
 }
 
 // TakeRequestWaits returns how long clients' requests have waited on average since the last call: in an inbox, and in
@@ -64,14 +63,4 @@ func (st *Store) TakeRequestWaits() (inbox, replication time.Duration) {
 	inbox = st.takeMean(func(s *shard) *meanWait { return &s.inboxWait })
 	replication = st.takeMean(func(s *shard) *meanWait { return &s.replicationWait })
 	return inbox, replication / admission.QueuesOfACommit
-}
-
-// addGrant adds the gateway's credits to the replies that are about to be sent to it, as often as they can change.
-func (s *shard) addGrant(p *peer) {
-	if len(p.replies.Written()) == 0 || s.cfg.Grantor == nil || s.now-p.grantedAt < admission.ObserveEvery {
-		return
-	}
-	p.grantedAt = s.now
-	grant := rpc.Reply{Status: rpc.Grant, Credits: s.cfg.Grantor.Grant()}
-	grant.Code(&p.replies)
 }

@@ -48,7 +48,7 @@ func (s *shard) hold(d *directory.Descriptor) bool {
 	}
 	for _, h := range st.spans.within(d.Span) {
 		if home := st.shard(h.by); h.by != d.ID {
-			home.post(func() { home.evict(h.by, d) })
+			home.loop.Post(func() { home.evict(h.by, d) })
 		}
 	}
 	return false
@@ -75,7 +75,7 @@ func (r *replica) destroyWhenApplied(by *directory.Descriptor) {
 	r.raft.Process()
 	if !r.gone && r.stall != nil && !r.wiped() {
 		r.applyPending()
-		if r.stall != nil && r.shard.now-r.stall.since < stalledFor {
+		if r.stall != nil && r.shard.loop.Now-r.stall.since < stalledFor {
 			return // tickStall comes back to it
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/config"
+	"regionfast/internal/kv/replica/loop"
 )
 
 const (
@@ -24,11 +26,6 @@ const (
 	// While clients are served, a flush for a range that is only moving waits this long, or for so many others. Each
 	// flush then spans all keys, and every eighth rewrites a level: see journal/balancing-load.md.
 	lazyFlushAfter, lazyFlushWaiters = 4 * time.Second, 32
-	// stalledAfter is how long a sync, or one step of a large one, may take before the node gives up its leases.
-	stalledAfter = 2 * time.Second
-	// maxStalledBytes is how much may wait for a disk that has stalled, in the log and in each shard's inbox. Leaders
-	// bound only what is on its way for one range. The rest is dropped, and caught up with afterwards.
-	maxStalledBytes = 16 << 20
 	// keepOutcomes is how long even a finished attempt's outcome stays. Dropping it raises the floor, and a
 	// prepare that is slower than this then has to be tried again.
 	keepOutcomes = 3 * time.Second
@@ -72,22 +69,18 @@ func (st *Store) SetSurrendering(surrendering bool) { st.surrendering.Store(surr
 
 // Stalled reports whether the disk, the network or anything else has held the replicas up for too long.
 func (st *Store) Stalled() bool {
-	stalled := func(since *atomic.Int64, after time.Duration) bool {
-		t := time.Duration(since.Load())
-		return t != 0 && st.cfg.Host.Now()-t > after
-	}
 	for _, s := range st.shards {
-		if stalled(&s.busySince, 3*stalledAfter) { // it may only be short of CPU, and losing its leases would make more work
+		if s.loop.BusyFor() > 3*config.StalledAfter { // it may only be short of CPU, and losing its leases would make more work
 			return true
 		}
 	}
-	return st.surrendering.Load() || st.stepAge() > stalledAfter
+	return st.surrendering.Load() || st.stepAge() > config.StalledAfter
 }
 
 // stepAge returns how long the present sync has gone without progress. A leader that gave up its leases because a large
 // entry takes long would lose that entry, and its successor would be sent it and do the same.
 func (st *Store) stepAge() time.Duration {
-	age := st.age(&st.disk.syncingSince)
+	age := loop.Age(st.cfg.Host, &st.disk.syncingSince)
 	if age == 0 {
 		return 0
 	}
@@ -96,30 +89,21 @@ func (st *Store) stepAge() time.Duration {
 
 // logIsBlocked reports whether more entries would only pile up in memory.
 func (st *Store) logIsBlocked() bool {
-	return st.cfg.Log.Buffered() > maxStalledBytes && st.age(&st.disk.syncingSince) > stalledAfter
+	return st.cfg.Log.Buffered() > config.MaxStalledBytes && loop.Age(st.cfg.Host, &st.disk.syncingSince) > config.StalledAfter
 }
 
 // SyncWait returns the present sync's age, scaled to count as much as a wait in a shard. A long sync holds more.
-func (st *Store) SyncWait() time.Duration { return st.age(&st.disk.syncingSince) / 4 }
+func (st *Store) SyncWait() time.Duration { return loop.Age(st.cfg.Host, &st.disk.syncingSince) / 4 }
 
 // ShardWait returns how long the typical shard has been at its present turn. A turn holds all that arrived during
 // the last, so that is also about how long a message waits.
 func (st *Store) ShardWait() time.Duration {
 	var waits [len(st.shards)]time.Duration
 	for i, s := range st.shards {
-		waits[i] = max(st.age(&s.busySince), st.age(&s.queuedSince))
+		waits[i] = max(s.loop.BusyFor(), s.loop.QueuedFor())
 	}
 	slices.Sort(waits[:])
 	return waits[len(waits)*3/4-1]
-}
-
-// age returns how long ago a time on the host's clock was, or zero if that is zero.
-func (st *Store) age(since *atomic.Int64) time.Duration {
-	then := time.Duration(since.Load())
-	if then == 0 {
-		return 0
-	}
-	return st.cfg.Host.Now() - then
 }
 
 // TakeSyncTime returns the mean length of the log's syncs since the last call. If none has ended, it returns the age
@@ -178,7 +162,7 @@ func (st *Store) syncLog(ctx context.Context) {
 		}
 		for _, s := range st.shards {
 			if s.awaitSync.Swap(false) {
-				s.job.Wake()
+				s.loop.Wake()
 			}
 		}
 		if left := start + syncEvery - h.Now(); advanced && left > syncEvery/4 {
@@ -203,7 +187,7 @@ func (s *shard) afterFlush(do func()) { s.afterFlushWithin(0, do) }
 
 // lazyFlushDelay returns how long a flush may be put off if no client waits for it.
 func (s *shard) lazyFlushDelay() time.Duration {
-	if s.store.moves.limited() {
+	if s.store.moves.Limited() {
 		return lazyFlushAfter
 	}
 	return 0
@@ -214,13 +198,13 @@ func (s *shard) afterFlushWithin(delay time.Duration, do func()) {
 	s.rows.commit()
 	d := &s.store.disk
 	d.mu.Lock()
-	if len(d.flushed) == 0 || s.now+delay < d.flushBy {
-		d.flushBy = s.now + delay
+	if len(d.flushed) == 0 || s.loop.Now+delay < d.flushBy {
+		d.flushBy = s.loop.Now + delay
 	}
 	if len(d.flushed) >= lazyFlushWaiters {
-		d.flushBy = s.now
+		d.flushBy = s.loop.Now
 	}
-	d.flushed = append(d.flushed, func() { s.post(do) })
+	d.flushed = append(d.flushed, func() { s.loop.Post(do) })
 	d.mu.Unlock()
 	d.unflushed.Notify()
 }
@@ -272,13 +256,15 @@ func (st *Store) checkpoints(ctx context.Context) {
 // checkpoint saves the states that have changed. Each need only go with its own rows, so they are saved a few
 // at a time, and count once all are flushed.
 func (s *shard) checkpoint() {
-	if len(s.backgroundJobs) > 0 {
+	if s.jobs.Busy() {
 		return // the last one is still at it
 	}
 	now, _ := s.cfg.Clock.Now()
 	var saved []*replica
 	s.store.disk.saving.Add(1)
-	s.backgroundJobs, s.unsaved = append(s.backgroundJobs, &backgroundJob{replicas: s.unsaved, each: func(r *replica) {
+	unsaved := s.unsaved
+	s.unsaved = nil
+	s.jobs.Add(&loop.Job[replica]{Items: unsaved, Each: func(r *replica) {
 		keepFrom := min(now.Earliest.Add(-keepOutcomes), r.oldestPreload())
 		r.state.Forget(func(id base.TxnID, outcome base.Timestamp) bool {
 			return id.Time < keepFrom && s.cfg.Finished(id, outcome)
@@ -290,7 +276,7 @@ func (s *shard) checkpoint() {
 			r.stored.saved, saved = r.state.Applied, append(saved, r)
 		}
 		r.noteApplied() // for the outcomes that are left
-	}, done: func() {
+	}, Done: func() {
 		s.store.disk.saving.Add(-1)
 		if len(saved) == 0 {
 			return
@@ -303,9 +289,9 @@ func (s *shard) checkpoint() {
 			for i, r := range saved {
 				r.stored.durable = max(r.stored.durable, indexes[i])
 			}
-			s.backgroundJobs = append(s.backgroundJobs, &backgroundJob{replicas: saved, each: (*replica).afterCheckpoint})
+			s.jobs.Add(&loop.Job[replica]{Items: saved, Each: (*replica).afterCheckpoint})
 		})
-	}}), nil
+	}})
 }
 
 func (r *replica) afterCheckpoint() {
@@ -324,7 +310,7 @@ func (st *Store) trimLog() {
 	}
 	for _, id := range st.cfg.Log.Oldest(budget) {
 		s := st.shard(id)
-		s.post(func() {
+		s.loop.Post(func() {
 			log := st.cfg.Log.Group(id)
 			if r := s.replicas[id]; r != nil {
 				log.Compact(r.trimmable())

@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // restart starts the replica again from its log, with no checkpoint.
@@ -57,8 +58,8 @@ func TestAnAnnouncedCommitNeedsAnEntryOfTheLeadersTerm(t *testing.T) {
 	r := w.follower(anyCommand)
 	w.hearRaft(3, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 3})
 	last := r.log.LastIndex()
-	names := []rangeUpdate{{Range: 1, Term: 3, Commit: last, Last: last}}
-	w.hearAnnouncement(base.Process{Node: 3}, announced{Number: 1, Names: names})
+	names := []wire.RangeUpdate{{Range: 1, Term: 3, Commit: last, Last: last}}
+	w.hearAnnouncement(base.Process{Node: 3}, wire.Announcement{Number: 1, Names: names})
 	w.sync()
 	if r.state.Applied == last {
 		t.Error("it applies an entry that the new leader may have replaced")
@@ -69,7 +70,7 @@ func TestWordOfACommitNeedsTheSameEntry(t *testing.T) {
 	w := newStill(t)
 	r := w.follower(anyCommand)
 	last := r.log.LastIndex()
-	w.hear(3, message{Kind: committed, Message: raftpb.Message{LogTerm: 3, Index: last}})
+	w.hear(3, wire.Message{Kind: wire.Committed, Message: raftpb.Message{LogTerm: 3, Index: last}})
 	w.sync()
 	if r.state.Applied == last {
 		t.Error("it applies another term's entry at that index")
@@ -93,7 +94,7 @@ func TestAMessageForAnEarlierReplicaIsIgnored(t *testing.T) {
 	earlier := w.member(2)
 	w.descriptor.Replicas[1].ID += 1 << 40
 	r := w.start()
-	w.dispatch(base.Process{Node: 1}, &message{Kind: raftMessage, Range: 1, Message: raftpb.Message{
+	w.dispatch(base.Process{Node: 1}, &wire.Message{Kind: wire.Raft, Range: 1, Message: raftpb.Message{
 		Type: raftpb.MsgHeartbeat, From: uint64(w.member(1)), To: uint64(earlier), Term: 9,
 	}})
 	if r.term() == 9 {
@@ -141,7 +142,7 @@ func (w *still) doubter() *replica {
 	w.store.mayVote.Store(true)
 	r := w.start()
 	r.tick()
-	w.now += pollAfter
+	w.loop.Now += pollAfter
 	r.tick()
 	return r
 }
@@ -155,7 +156,7 @@ func (w *still) answerPoll(run uint32, term uint64, last raftlog.Position) {
 	nonce := d.nonce
 	for _, node := range []base.NodeID{1, 3} {
 		from := base.Process{Node: node, Incarnation: run}
-		w.dispatch(from, &message{Kind: polled, Range: 1, Nonce: nonce, Message: raftpb.Message{
+		w.dispatch(from, &wire.Message{Kind: wire.Polled, Range: 1, Nonce: nonce, Message: raftpb.Message{
 			From: uint64(w.member(node)), To: uint64(w.member(2)), Term: term, LogTerm: last.Term, Index: last.Index,
 		}})
 	}
@@ -224,7 +225,7 @@ func TestAPolledReplicaElectsNoLogBelowWhatItMayHaveHad(t *testing.T) {
 func TestAVouchIsForOneRun(t *testing.T) {
 	w := newStill(t)
 	r := w.doubter()
-	w.hear(1, message{Kind: recoveryProof, Nonce: uint64(w.cfg.Self.Incarnation) + 1, Message: raftpb.Message{Term: 2, Index: 2}})
+	w.hear(1, wire.Message{Kind: wire.RecoveryProof, Nonce: uint64(w.cfg.Self.Incarnation) + 1, Message: raftpb.Message{Term: 2, Index: 2}})
 	if r.recovery == nil {
 		t.Error("it may have acknowledged more since that entry, and lost its disk again")
 	}
@@ -236,13 +237,13 @@ func TestALeaderVouchesOnlyOnceItHasCommittedWithoutTheReplica(t *testing.T) {
 	f := l.follower(w.member(3))
 	l.proveRecovery(f)
 	l.proveRecovery(f)
-	if w.said(recoveryProof) {
+	if w.said(wire.RecoveryProof) {
 		t.Fatal("it may have been deposed, with a vote that the replica has forgotten")
 	}
 	w.sync()
 	w.acknowledge(1, l.r.raft.LastProposed())
 	l.proveRecovery(f)
-	if !w.said(recoveryProof) {
+	if !w.said(wire.RecoveryProof) {
 		t.Error("it never vouches")
 	}
 }
@@ -250,8 +251,8 @@ func TestALeaderVouchesOnlyOnceItHasCommittedWithoutTheReplica(t *testing.T) {
 func TestARemovedReplicaDoesNotAnswerAPollWithNothing(t *testing.T) {
 	w := newStill(t)
 	w.cfg.Log.Group(1).SetState(raftlog.State{Replica: uint64(w.member(2)), Destroyed: true})
-	w.hear(1, message{Kind: poll, Descriptor: w.descriptor})
-	if w.said(polled) {
+	w.hear(1, wire.Message{Kind: wire.Poll, Descriptor: w.descriptor})
+	if w.said(wire.Polled) {
 		t.Error("it may have had the only other copy of an entry")
 	}
 }
@@ -266,7 +267,7 @@ func TestASnapshotDoesNotTakeAReplicaBack(t *testing.T) {
 	w := newStill(t)
 	r := w.follower(anyCommand)
 	r.raft.LearnCommit(2, r.log.LastIndex())
-	w.chunk(state.New(w.descriptor), snapshotChunk{Last: true})
+	w.chunk(state.New(w.descriptor), wire.SnapshotChunk{Last: true})
 	if r.gone {
 		t.Error("an older state replaces one whose log may have been cut")
 	}
@@ -275,7 +276,7 @@ func TestASnapshotDoesNotTakeAReplicaBack(t *testing.T) {
 func TestASnapshotDoesNotReviveARemovedReplica(t *testing.T) {
 	w := newStill(t)
 	w.cfg.Log.Group(1).SetState(raftlog.State{Replica: uint64(w.member(2)), Destroyed: true})
-	w.chunk(w.laterState(), snapshotChunk{Last: true})
+	w.chunk(w.laterState(), wire.SnapshotChunk{Last: true})
 	if w.snapshots.incoming[1] != nil {
 		t.Error("it would come back without its votes")
 	}
@@ -283,18 +284,18 @@ func TestASnapshotDoesNotReviveARemovedReplica(t *testing.T) {
 
 func TestASnapshotCountsOnlyOnceItIsDurable(t *testing.T) {
 	w := newStill(t)
-	w.chunk(w.laterState(), snapshotChunk{Last: true})
-	if w.said(installed) {
+	w.chunk(w.laterState(), wire.SnapshotChunk{Last: true})
+	if w.said(wire.Installed) {
 		t.Error("its leader counts entries that a crash would lose")
 	}
 }
 
 func TestASnapshotWithAGapIsNotInstalled(t *testing.T) {
 	w := newStill(t)
-	w.chunk(w.laterState(), snapshotChunk{})
-	last := &snapshotChunk{Rows: w.exported(base.Everything), Last: true}
-	w.hear(1, message{Kind: chunk, Nonce: 9, Chunk: last, Message: raftpb.Message{Index: 2}})
-	if !w.said(chunkRefused) {
+	w.chunk(w.laterState(), wire.SnapshotChunk{})
+	last := &wire.SnapshotChunk{Rows: w.exported(base.Everything), Last: true}
+	w.hear(1, wire.Message{Kind: wire.Chunk, Nonce: 9, Chunk: last, Message: raftpb.Message{Index: 2}})
+	if !w.said(wire.ChunkRefused) {
 		t.Error("the replica lacks a chunk's rows")
 	}
 }
@@ -302,8 +303,8 @@ func TestASnapshotWithAGapIsNotInstalled(t *testing.T) {
 func TestAStateWithAGapIsNotJoined(t *testing.T) {
 	w := newStill(t)
 	piece := func(index uint64, rows []byte) []byte {
-		c := &snapshotChunk{State: []byte{1}, Rows: rows}
-		whole, _ := w.joinState(&message{Nonce: 9, Message: raftpb.Message{Index: index}, Chunk: c})
+		c := &wire.SnapshotChunk{State: []byte{1}, Rows: rows}
+		whole, _ := w.joinState(&wire.Message{Nonce: 9, Message: raftpb.Message{Index: index}, Chunk: c})
 		return whole
 	}
 	piece(0, nil)
@@ -315,8 +316,8 @@ func TestAStateWithAGapIsNotJoined(t *testing.T) {
 func TestASnapshotWritesNoKeysOfAnotherRange(t *testing.T) {
 	w := newStill(t)
 	w.store.spans.set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Span{Start: "m", End: base.MaxKey}})
-	w.chunk(w.laterState(), snapshotChunk{Last: true})
-	if !w.said(chunkRefused) {
+	w.chunk(w.laterState(), wire.SnapshotChunk{Last: true})
+	if !w.said(wire.ChunkRefused) {
 		t.Error("its import removes versions of a range that has split off")
 	}
 }
@@ -326,7 +327,7 @@ func TestASnapshotWritesNoKeysOfAnotherRange(t *testing.T) {
 func TestAFollowerDoesNotReadBelowTheHorizonOfASnapshotUnderWay(t *testing.T) {
 	w := newStill(t)
 	w.closedFollower()
-	w.chunk(w.laterState(), snapshotChunk{GCThreshold: 90})
+	w.chunk(w.laterState(), wire.SnapshotChunk{GCThreshold: 90})
 	if w.answersStale("a", 89, 0) || !w.answersStale("a", 90, 0) {
 		t.Error("it answers below the horizon, or not at it")
 	}
@@ -352,8 +353,8 @@ func TestAReplicaConsentsToOneClaimOrMakesItsOwn(t *testing.T) {
 	w := newStill(t)
 	r := w.follower()
 	w.claims = map[base.RangeID]*recoveryBid{1: {waiting: []base.NodeID{1, 3}}}
-	w.hear(3, message{Kind: claiming, Descriptor: r.state.Descriptor, Message: raftpb.Message{LogTerm: 2, Index: 9}})
-	if !w.said(consenting) || slices.Contains(w.claims[1].waiting, 3) {
+	w.hear(3, wire.Message{Kind: wire.Claiming, Descriptor: r.state.Descriptor, Message: raftpb.Message{LogTerm: 2, Index: 9}})
+	if !w.said(wire.Consenting) || slices.Contains(w.claims[1].waiting, 3) {
 		t.Error("two replicas could each carry on as the whole range")
 	}
 }

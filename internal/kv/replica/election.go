@@ -8,11 +8,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/wire"
 )
 
 const (
@@ -22,21 +22,21 @@ const (
 	rankEvery = 10 * time.Second
 )
 
-func (r *replica) bound() bool { return r.voter.Bound(r.shard.nodes()) }
+func (r *replica) bound() bool { return r.voter.Bound(&r.shard.peers) }
 
 // follow binds the replica to the leader of its term.
 func (r *replica) follow(leader directory.ReplicaID, run uint32) {
 	promise := lease.Promise{Leader: leader, Term: r.term()}
 	// A late message must not bind it to the node's next run, which knows of no lease and would release nobody.
-	if peer := r.shard.view.Peers[leader.Node()]; peer.GivenTo == run {
+	if peer := r.shard.peers.View.Peers[leader.Node()]; peer.GivenTo == run {
 		promise.Epoch = peer.Given
 	}
-	r.tickAt(r.voter.Follow(r.shard.now, promise))
+	r.tickAt(r.voter.Follow(r.shard.loop.Now, promise))
 }
 
 func (r *replica) tickAt(at time.Duration) {
 	if at != 0 {
-		r.tickIn(at - r.shard.now)
+		r.tickIn(at - r.shard.loop.Now)
 	}
 }
 
@@ -44,7 +44,7 @@ func (r *replica) tickAt(at time.Duration) {
 func (r *replica) situation() *lease.Situation {
 	s, hard := r.shard, r.log.State()
 	s.situation = lease.Situation{
-		Now: s.now, Earliest: s.earliest(), Slowness: s.slowest, Nodes: s.nodes(),
+		Now: s.loop.Now, Earliest: s.cfg.Earliest(), Slowness: s.loop.Slowest, Nodes: &s.peers,
 		Self: r.id, Members: r.state.Descriptor, Term: r.term(), HasVoted: hard.Term == r.term() && hard.Vote != 0,
 		Log: r.log.Last(), MinElectableLog: minElectableLog(hard),
 		Restarted: !s.store.mayVote.Load(), NodeStalled: s.store.Stalled(), CannotApply: r.stall != nil,
@@ -78,9 +78,9 @@ func (r *replica) carryOut(fx *lease.Effects) {
 }
 
 // leaseKinds is how each kind of the voter's messages travels. A Vote travels as Raft's own message.
-var leaseKinds = [...]messageKind{
-	lease.PreVote: preVote, lease.Grant: preVoteGranted, lease.Refuse: preVoteRefused, lease.Withdraw: withdrawn,
-	lease.Release: release,
+var leaseKinds = [...]wire.Kind{
+	lease.PreVote: wire.PreVote, lease.Grant: wire.PreVoteGranted, lease.Refuse: wire.PreVoteRefused, lease.Withdraw: wire.Withdrawn,
+	lease.Release: wire.Release,
 }
 
 func (r *replica) sendForVoter(m *lease.Message) {
@@ -108,23 +108,23 @@ func (r *replica) sendForVoter(m *lease.Message) {
 }
 
 // forVoter is the reverse of sendForVoter.
-func (m *message) forVoter() lease.Message {
+func forVoter(m *wire.Message) lease.Message {
 	in := lease.Message{
-		From: m.from(), To: m.to(), Term: m.Term,
+		From: m.Sender(), To: m.Receiver(), Term: m.Term,
 		Log: raftlog.Position{Term: m.LogTerm, Index: m.Index}, Place: m.Place,
 	}
 	switch m.Kind {
-	case raftMessage:
+	case wire.Raft:
 		in.Kind = lease.Vote
 		in.Transfer = string(m.Context) == transferContext
-	case preVote:
+	case wire.PreVote:
 		in.Kind = lease.PreVote
-	case preVoteGranted:
+	case wire.PreVoteGranted:
 		in.Kind = lease.Grant
 		in.VoterTerm = m.Nonce
-	case preVoteRefused:
+	case wire.PreVoteRefused:
 		in.Kind = lease.Refuse
-	case withdrawn:
+	case wire.Withdrawn:
 		in.Kind = lease.Withdraw
 		in.Nominee = directory.ReplicaID(m.Nonce)
 	}
@@ -143,14 +143,14 @@ func voteRequest(m *lease.Message) raftpb.Message {
 }
 
 // onElection takes a request for a vote, or a message of the pre-vote round.
-func (r *replica) onElection(m *message) {
-	if m.Kind == preVote {
-		r.askedAt = r.shard.now
+func (r *replica) onElection(m *wire.Message) {
+	if m.Kind == wire.PreVote {
+		r.askedAt = r.shard.loop.Now
 	}
 	if !r.raft.Running() {
 		return
 	}
-	in := m.forVoter()
+	in := forVoter(m)
 	isRequest := in.Kind == lease.PreVote || in.Kind == lease.Vote
 	if r.lead != nil {
 		if in.Transfer && r.lead.lease.Transferred() && in.Term > r.term() {
@@ -185,23 +185,23 @@ func (r *replica) releaseByDirectory() {
 }
 
 // onVoteAnswer has Raft count a vote.
-func (r *replica) onVoteAnswer(m *message) {
+func (r *replica) onVoteAnswer(m *wire.Message) {
 	r.raft.Step(&m.Message)
 	if r.lead == nil {
 		var fx lease.Effects
-		r.voter.OnVoteAnswer(r.situation(), m.from(), m.Term, !m.Reject, &fx)
+		r.voter.OnVoteAnswer(r.situation(), m.Sender(), m.Term, !m.Reject, &fx)
 		r.carryOut(&fx)
 	}
 }
 
-func (r *replica) onRelease(m *message) {
+func (r *replica) onRelease(m *wire.Message) {
 	if r.voter.Release(m.Term) {
 		r.tickIn(0)
 	}
 }
 
 // onTimeoutNow takes the leader's word to campaign now, which it gives only once its lease is over.
-func (r *replica) onTimeoutNow(m *message) {
+func (r *replica) onTimeoutNow(m *wire.Message) {
 	// The transferee may have become a voter a moment ago, and Raft lets it campaign only once it has applied that.
 	r.raft.LearnCommit(m.Term, m.Index)
 	r.raft.Process()
@@ -224,7 +224,7 @@ func (r *replica) onTimeoutNow(m *message) {
 // has committed. A candidate may ask a learner for its vote, as it does not know that the joint configuration is over.
 // Or a new voter may take itself for a learner, as it does not know that the joint configuration has begun.
 func (r *replica) tellCommitted(to directory.ReplicaID, upTo uint64) {
-	m := r.message(committed, to)
+	m := r.message(wire.Committed, to)
 	m.Index = min(r.state.Applied, upTo)
 	var err error
 	if m.LogTerm, err = r.log.Term(m.Index); err == nil {
@@ -247,12 +247,12 @@ type ranking struct {
 func (l *leader) currentRanking() *ranking {
 	s := l.shard
 	rank := &l.ranking
-	if d := l.state.Descriptor; rank.forRange != d || rank.forCluster != s.cluster || s.now-rank.at > rankEvery {
-		rank.order = s.cluster.DealSuccessors(d, l.r.id.Node(), s.nodes(), rank.number)
-		rank.relievers = s.cluster.Relievers(d, l.r.id.Node(), s.nodes())
+	if d := l.state.Descriptor; rank.forRange != d || rank.forCluster != s.peers.Cluster || s.loop.Now-rank.at > rankEvery {
+		rank.order = s.peers.Cluster.DealSuccessors(d, l.r.id.Node(), &s.peers, rank.number)
+		rank.relievers = s.peers.Cluster.Relievers(d, l.r.id.Node(), &s.peers)
 		rank.forRange = d
-		rank.forCluster = s.cluster
-		rank.at = s.now
+		rank.forCluster = s.peers.Cluster
+		rank.at = s.loop.Now
 	}
 	return rank
 }
@@ -268,12 +268,4 @@ func (l *leader) successors() (named lease.Successors) {
 		}
 	}
 	return named
-}
-
-// earliest returns a timestamp below which all are past, or zero if the node cannot tell the time.
-func (s *shard) earliest() base.Timestamp {
-	if now, ok := s.cfg.Clock.Now(); ok {
-		return now.Earliest
-	}
-	return 0
 }

@@ -1,18 +1,23 @@
 package replica
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/kv/catchup"
+	"regionfast/internal/kv/replica/loop"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // hushFor is how long a probe's word holds that more greetings are on their way.
 const hushFor = 1500 * time.Millisecond
+
+// failoverTurnEvery spaces a shard's catch-up turns to one node during a failover. They do not stop altogether, so
+// that snapshots under way are not given up, and a series of failures cannot starve a replica.
+const failoverTurnEvery = 500 * time.Millisecond
 
 // nodeFlows is the node's way to each other node for catching up, which its shards share.
 type nodeFlows struct {
@@ -27,13 +32,13 @@ func (all *nodeFlows) setGreetingRate(rate float64) {
 	defer all.mu.Unlock()
 	all.greetingRate = rate
 	for _, flow := range all.byNode {
-		flow.greetings.setRate(rate)
+		flow.greetings.SetRate(rate)
 	}
 }
 
 type nodeFlow struct {
 	catchup.Flow
-	greetings       throttle
+	greetings       loop.Throttle
 	replicas, bytes atomic.Int64 // behind, and left to send
 }
 
@@ -57,6 +62,7 @@ type waiter struct {
 
 // catchingUp is a shard's side of the flows from it and to it.
 type catchingUp struct {
+	lines  loop.PerPeer[shardQueue]
 	busy   []*shardQueue
 	turnAt time.Duration // when the next of them may send
 
@@ -73,18 +79,18 @@ type heldProbe struct {
 }
 
 func (s *shard) flowTo(node base.NodeID) *shardQueue {
-	p := s.peer(node)
+	line := s.catchingUp.lines.Of(s.loop.Peer(node))
 	all := &s.store.flows
-	if p.queue == nil {
+	if line.flow == nil {
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		if all.byNode[node] == nil {
 			all.byNode[node] = new(nodeFlow)
-			all.byNode[node].greetings.setRate(all.greetingRate)
+			all.byNode[node].greetings.SetRate(all.greetingRate)
 		}
-		p.queue = &shardQueue{node: node, nodeFlow: all.byNode[node], flow: all.byNode[node].NewFlow()}
+		*line = shardQueue{node: node, nodeFlow: all.byNode[node], flow: all.byNode[node].NewFlow()}
 	}
-	return p.queue
+	return line
 }
 
 // enqueue puts a follower in line. A place that it had at another priority is skipped when its turn comes.
@@ -106,19 +112,18 @@ func (s *shard) enqueue(node base.NodeID, p catchup.Priority, w waiter) {
 // pacesGreetings reports whether a node's replicas can wait for their greetings. One that is in recovery cannot vote
 // before its greeting. So while another node cannot vote either, one more loss would stop the range for good.
 func (s *shard) pacesGreetings(node base.NodeID) bool {
-	if !s.view.Peers[node].Caveats.InDoubt {
+	if !s.peers.View.Peers[node].Caveats.InDoubt {
 		return true
 	}
-	return !slices.ContainsFunc(s.peerList, func(p *peer) bool {
-		other := s.view.Peers[p.node]
-		return p.active && p.node != node && (!other.Live || other.Caveats.InDoubt)
+	return !s.peers.AnyActive(func(id base.NodeID, other liveness.Peer) bool {
+		return id != node && (!other.Live || other.Caveats.InDoubt)
 	})
 }
 
 // first returns whose turn is next. While greetings wait for their pace, the rest goes ahead.
 func (ln *shardQueue) first(now time.Duration, paced bool) (waiter, catchup.Priority) {
 	var skipped catchup.Priority
-	if paced && !ln.nodeFlow.greetings.ready(now) {
+	if paced && !ln.nodeFlow.greetings.Ready(now) {
 		skipped = catchup.Greeting
 	}
 	for {
@@ -136,7 +141,7 @@ func (s *shard) catchUp() {
 	c := &s.catchingUp
 	s.answerProbes()
 	busy := c.busy[:0]
-	c.turnAt = s.now + time.Hour
+	c.turnAt = s.loop.Now + time.Hour
 	for _, line := range c.busy {
 		if again := s.useTurn(line); again != 0 {
 			busy = append(busy, line)
@@ -155,12 +160,12 @@ func (s *shard) useTurn(line *shardQueue) (again time.Duration) {
 	w, p := line.first(now, paced)
 	if p == 0 {
 		if _, waiting := line.queue.First(); waiting != 0 {
-			return now + turnsEvery
+			return now + loop.TurnsEvery
 		}
 		return 0
 	}
-	if next := line.sentAt + failoverTurnEvery; p != catchup.Needed && now < next && s.failoverUnderWay() {
-		return min(next, now+turnsEvery) // a replica that a quorum needs may be due sooner
+	if next := line.sentAt + failoverTurnEvery; p != catchup.Needed && now < next && s.peers.FailoverUnderWay() {
+		return min(next, now+loop.TurnsEvery) // a replica that a quorum needs may be due sooner
 	}
 	allowed, again := line.flow.Allow(now, p == catchup.Needed)
 	if allowed == 0 {
@@ -171,7 +176,7 @@ func (s *shard) useTurn(line *shardQueue) (again time.Duration) {
 	greeting := p == catchup.Greeting
 	for ; p != 0 && sent < allowed; w, p = line.first(now, paced) {
 		if p == catchup.Greeting && paced {
-			line.nodeFlow.greetings.take(now, 1)
+			line.nodeFlow.greetings.Take(now, 1)
 		}
 		var spent int
 		var more bool
@@ -189,37 +194,25 @@ func (s *shard) useTurn(line *shardQueue) (again time.Duration) {
 			line.queue.Pop(p)
 		}
 	}
-	m := &message{Kind: probe, Probe: &catchup.Answer{Probe: line.flow.Sent(s.cfg.Host.Now(), sent)}}
+	m := &wire.Message{Kind: wire.Probe, Probe: &catchup.Answer{Probe: line.flow.Sent(s.cfg.Host.Now(), sent)}}
 	if greeting {
-		m.Kind = probeGreeted
+		m.Kind = wire.ProbeGreeted
 	}
-	bulk := &s.outbox(line.node).bulk
-	m.Code(bulk)
-	s.sendBuffer(line.node, host.Bulk, s.port, bulk) // the rest of the shard's turn would count as the link's queue
+	s.loop.EndBulk(line.node, m) // the rest of the shard's turn would count as the link's queue
 	return now
 }
 
-// sendBulk returns the size of the message.
-func (s *shard) sendBulk(m *message) int {
-	buffer := &s.outbox(m.to().Node()).bulk
-	before := len(buffer.Written())
-	m.Code(buffer)
-	size := len(buffer.Written()) - before
-	s.sendIfFull(m.to().Node(), host.Bulk, s.port, buffer, before)
-	return size
-}
-
-func (s *shard) onProbe(from base.NodeID, m *message) {
+func (s *shard) onProbe(from base.NodeID, m *wire.Message) {
 	switch c := &s.catchingUp; {
 	case m.Probe == nil:
-	case m.Kind == probed:
+	case m.Kind == wire.Probed:
 		line := s.flowTo(from)
-		line.answeredAt = s.now
-		line.flow.Answered(s.now, s.arrived, s.view.Peers[from].RoundTrip+s.waitForCores(from), *m.Probe)
+		line.answeredAt = s.loop.Now
+		line.flow.Answered(s.loop.Now, s.arrived, s.peers.View.Peers[from].RoundTrip+s.waitForCores(from), *m.Probe)
 	default:
 		c.probes = append(c.probes, heldProbe{Probe: m.Probe.Probe, from: from, since: s.arrived})
-		if m.Kind == probeGreeted {
-			c.hushedUntil = max(c.hushedUntil, s.now+hushFor)
+		if m.Kind == wire.ProbeGreeted {
+			c.hushedUntil = max(c.hushedUntil, s.loop.Now+hushFor)
 		}
 	}
 }
@@ -228,7 +221,7 @@ func (s *shard) onProbe(from base.NodeID, m *message) {
 // seemed to be on the link. On a machine that loses half of its CPU to its host, that is more than a flow may queue.
 func (s *shard) waitForCores(peer base.NodeID) time.Duration {
 	const waits, most = 3, 40 * time.Millisecond
-	wait := s.view.Peers[peer].Gossip.Health.Measures.Queueing
+	wait := s.peers.View.Peers[peer].Gossip.Health.Measures.Queueing
 	if s.cfg.CoreWait != nil {
 		wait += s.cfg.CoreWait()
 	}
@@ -256,7 +249,7 @@ func (s *shard) answerProbes() {
 			continue
 		}
 		answer := s.store.flows.receiver.Answer(now, p.from, p.Probe, now-p.since)
-		s.send(p.from, &message{Kind: probed, Probe: &answer})
+		s.loop.Send(p.from, &wire.Message{Kind: wire.Probed, Probe: &answer})
 	}
 	c.probes = left
 }
@@ -265,7 +258,7 @@ func (s *shard) answerProbes() {
 // that is back a few ranges at a time, and all the others would meanwhile poll or campaign, over and over.
 // A request for its vote shows that there is nobody to wait for.
 func (r *replica) hushed() bool {
-	return r.shard.now < r.shard.catchingUp.hushedUntil && (r.askedAt == 0 || r.shard.now-r.askedAt > 4*hushFor)
+	return r.shard.loop.Now < r.shard.catchingUp.hushedUntil && (r.askedAt == 0 || r.shard.loop.Now-r.askedAt > 4*hushFor)
 }
 
 // addCatchUp adds what this node's leaders owe to other nodes. The flows work side by side.

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/wire"
 )
 
 const (
@@ -71,11 +72,11 @@ func (l *leader) matchFollowers(added bool) {
 	})
 	for _, member := range l.state.Descriptor.Replicas {
 		if member.ID != l.r.id && l.follower(member.ID) == nil {
-			peer := l.shard.view.Peers[member.ID.Node()]
-			l.shard.peer(member.ID.Node()).followers++
+			peer := l.shard.peers.View.Peers[member.ID.Node()]
+			l.shard.closingWith(member.ID.Node()).followers++
 			f := &follower{
-				id: member.ID, run: peer.Incarnation, missing: added, goal: l.r.log.LastIndex(), goalAt: l.shard.now,
-				nudgeAt: l.shard.now + nudgeAfter, nudged: peer.Received.Epoch,
+				id: member.ID, run: peer.Incarnation, missing: added, goal: l.r.log.LastIndex(), goalAt: l.shard.loop.Now,
+				nudgeAt: l.shard.loop.Now + nudgeAfter, nudged: peer.Received.Epoch,
 			}
 			l.r.raft.AddFollower(&f.Progress, f.id)
 			l.followers = append(l.followers, f)
@@ -86,12 +87,12 @@ func (l *leader) matchFollowers(added bool) {
 func (l *leader) dropFollower(f *follower) {
 	l.resumeReplication(f)
 	l.revokeClosing(f)
-	l.shard.peer(f.id.Node()).followers--
+	l.shard.closingWith(f.id.Node()).followers--
 }
 
 // onAnswer takes a follower's answer to an append or a heartbeat of this term.
-func (l *leader) onAnswer(m *message) {
-	f := l.follower(m.from())
+func (l *leader) onAnswer(m *wire.Message) {
+	f := l.follower(m.Sender())
 	if f == nil {
 		return
 	}
@@ -123,18 +124,18 @@ func (l *leader) onAnswer(m *message) {
 }
 
 // onTrouble takes a follower's word that it cannot take part.
-func (l *leader) onTrouble(from base.Process, m *message) {
-	f := l.follower(m.from())
+func (l *leader) onTrouble(from base.Process, m *wire.Message) {
+	f := l.follower(m.Sender())
 	if f == nil {
 		return
 	}
 	greeted := f.answerBy != 0
 	l.hold(f)
 	switch {
-	case m.Kind == missing:
+	case m.Kind == wire.Missing:
 		f.missing = true
 		f.answerBy = 0
-	case !greeted && l.shard.failoverUnderWay() && !l.needs(f):
+	case !greeted && l.shard.peers.FailoverUnderWay() && !l.needs(f):
 		// A new leader's first entry drew this. The proof costs another entry, so it waits in line for a greeting.
 	default:
 		f.recoveries = true
@@ -153,7 +154,7 @@ func (l *leader) tickFollowers() (unfinished bool) {
 	keep := l.state.Applied
 	cached := l.state.Applied
 	for _, f := range l.followers {
-		peer := s.view.Peers[f.id.Node()]
+		peer := s.peers.View.Peers[f.id.Node()]
 		if !peer.Live || peer.Incarnation != f.run {
 			l.hold(f)
 			f.lag = lag{lagging: true}
@@ -163,7 +164,7 @@ func (l *leader) tickFollowers() (unfinished bool) {
 			f.run = peer.Incarnation
 			f.nudgeAt = 0
 			f.goal = l.r.raft.LastProposed()
-			f.goalAt = s.now
+			f.goalAt = s.loop.Now
 			s.endSnapshot(f.snapshot)
 		} else if f.missing || f.Next() < l.r.log.FirstIndex() {
 			l.hold(f)
@@ -177,29 +178,29 @@ func (l *leader) tickFollowers() (unfinished bool) {
 		bound := f.epoch != 0 && f.epoch == peer.Received.Epoch
 		if f.lagging {
 			f.goal = l.r.raft.LastProposed()
-			f.goalAt = s.now
+			f.goalAt = s.loop.Now
 			unfinished = l.tickLagging(f, bound) || unfinished
 			continue
 		}
 		if f.Match() >= f.goal {
-			f.current = bound && (f.current || f.Match() == l.r.raft.LastProposed() || s.now-f.goalAt < behindAfter)
+			f.current = bound && (f.current || f.Match() == l.r.raft.LastProposed() || s.loop.Now-f.goalAt < behindAfter)
 			f.goal = l.r.raft.LastProposed()
-			f.goalAt = s.now
+			f.goalAt = s.loop.Now
 			if bound {
-				f.nudgeAt = s.now + nudgeAfter
+				f.nudgeAt = s.loop.Now + nudgeAfter
 			}
-		} else if s.now-f.goalAt > behindAfter || !bound {
+		} else if s.loop.Now-f.goalAt > behindAfter || !bound {
 			f.current = false
 		}
 		if f.current {
 			cached = min(cached, f.Match())
 		}
-		if f.current && (f.Match() == l.r.raft.LastProposed() || l.unclosed && f.goalAt == s.now) {
+		if f.current && (f.Match() == l.r.raft.LastProposed() || l.unclosed && f.goalAt == s.loop.Now) {
 			continue // or else it has only just been sent something, and the announcement brings another tick
 		}
 		// Without its support, all that a heartbeat can do is bring its log up to date.
 		unfinished = unfinished || peer.Received.Epoch != 0 || f.Match() < l.r.raft.LastProposed()
-		if s.now >= f.nudgeAt || !bound && f.nudged != peer.Received.Epoch {
+		if s.loop.Now >= f.nudgeAt || !bound && f.nudged != peer.Received.Epoch {
 			l.nudge(f)
 		}
 	}
@@ -213,7 +214,7 @@ func (l *leader) tickFollowers() (unfinished bool) {
 
 // nudge sends a heartbeat. The answer binds the follower, and has it sent whatever it lacks.
 func (l *leader) nudge(f *follower) {
-	f.nudgeAt, f.nudged = l.shard.now+nudgeAfter, l.shard.view.Peers[f.id.Node()].Received.Epoch
+	f.nudgeAt, f.nudged = l.shard.loop.Now+nudgeAfter, l.shard.peers.View.Peers[f.id.Node()].Received.Epoch
 	l.r.raft.Heartbeat(f.id)
 }
 
@@ -223,7 +224,7 @@ func (l *leader) proveRecovery(f *follower) {
 		l.proposeEntry(raftpb.Entry{})
 		f.barrier = l.r.raft.LastProposed()
 	} else if l.state.Applied >= f.barrier {
-		m := l.r.message(recoveryProof, f.id)
+		m := l.r.message(wire.RecoveryProof, f.id)
 		m.Nonce = uint64(f.doubter)
 		m.Index = f.barrier
 		l.r.send(m)

@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // A crash has left a row of half a snapshot under keys that no replica holds.
@@ -16,7 +17,7 @@ func TestRowsThatNoRangeHeldDoNotJoinTheNextOne(t *testing.T) {
 		"a snapshot": func(w *still, noRows []byte) {
 			w.descriptor.Span = right
 			sent := codec.Append(nil, state.New(w.descriptor))
-			w.hear(1, message{Kind: chunk, Nonce: 9, Chunk: &snapshotChunk{Rows: noRows, State: sent, Last: true}})
+			w.hear(1, wire.Message{Kind: wire.Chunk, Nonce: 9, Chunk: &wire.SnapshotChunk{Rows: noRows, State: sent, Last: true}})
 		},
 		"a merge": func(w *still, noRows []byte) {
 			w.descriptor.Span.End = "m"

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // An unsafe recovery may leave keys of which no survivor has a replica. Their rows are lost, but the keys must serve
@@ -105,7 +106,7 @@ func (s *shard) lookForGaps(o *unsafeRecovery) {
 	life := s.store.life
 	h.Go(func() {
 		for wait := inventoryAfter; host.Sleep(life, h, wait) == nil && h.Now() < o.until; wait = inventoryEvery {
-			s.post(func() { s.takeInventory(o) })
+			s.loop.Post(func() { s.takeInventory(o) })
 		}
 	})
 }
@@ -124,11 +125,11 @@ func (s *shard) takeInventory(o *unsafeRecovery) {
 	in.stock = stock{}
 	in.unaware = false
 	for _, node := range o.survivors {
-		s.send(node, &message{Kind: inventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, &inquiry{o, in.gaps})})
+		s.loop.Send(node, &wire.Message{Kind: wire.InventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, &inquiry{o, in.gaps})})
 	}
 }
 
-func (s *shard) onInventoryRequest(from base.NodeID, m *message) {
+func (s *shard) onInventoryRequest(from base.NodeID, m *wire.Message) {
 	asked := inquiry{order: new(unsafeRecovery)}
 	if o := s.store.unsafeRecovery.Load(); o != nil && codec.Decode(m.Body, &asked) == nil && asked.order.id == o.id {
 		held := holdings(s.store.spans.within(base.Everything)).joined()
@@ -136,9 +137,9 @@ func (s *shard) onInventoryRequest(from base.NodeID, m *message) {
 		for _, gap := range asked.gaps {
 			own.left = append(own.left, s.store.spans.leftWithin(gap.Span)...)
 		}
-		answer := &message{Kind: inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &own)}
+		answer := &wire.Message{Kind: wire.Inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &own)}
 		answer.Index = uint64(len(s.missingMembers(o)))
-		s.send(from, answer)
+		s.loop.Send(from, answer)
 		s.store.everyShard((*shard).dropHollow)
 	}
 }
@@ -148,7 +149,7 @@ func (s *shard) onInventoryRequest(from base.NodeID, m *message) {
 func (s *shard) dropHollow() {
 	for _, id := range slices.Sorted(maps.Keys(s.snapshots.incoming)) {
 		in := s.snapshots.incoming[id]
-		if in.done == nil && s.now-in.heardAt > snapshotSilence && s.writtenOff(in.sender) {
+		if in.done == nil && s.loop.Now-in.heardAt > snapshotSilence && s.writtenOff(in.sender) {
 			s.dropIncoming(id)
 		}
 	}
@@ -160,7 +161,7 @@ func (s *shard) dropHollow() {
 	}
 }
 
-func (s *shard) onInventoried(from base.NodeID, m *message) {
+func (s *shard) onInventoried(from base.NodeID, m *wire.Message) {
 	in := &s.inventory
 	var theirs stock
 	if m.Nonce != in.nonce || !slices.Contains(in.waiting, from) || codec.Decode(m.Body, &theirs) != nil {
@@ -189,7 +190,7 @@ func (s *shard) onInventoried(from base.NodeID, m *message) {
 
 // missingMembers returns the members that are not among an order's survivors.
 func (s *shard) missingMembers(o *unsafeRecovery) []base.NodeID {
-	return slices.DeleteFunc(s.cluster.IDs(), func(node base.NodeID) bool { return slices.Contains(o.survivors, node) })
+	return slices.DeleteFunc(s.peers.Cluster.IDs(), func(node base.NodeID) bool { return slices.Contains(o.survivors, node) })
 }
 
 // abandoned reports whether nothing suggests that some keys are still to be had: no node that an order has written
@@ -198,7 +199,7 @@ func (s *shard) abandoned(span base.Span, o *unsafeRecovery) bool {
 	leased := func(e *directory.Entry) bool {
 		return e.Leased && s.cfg.Running(e.Publisher) && !s.cfg.Directory.Withdrawn(e)
 	}
-	return !slices.ContainsFunc(s.missingMembers(o), s.live) && !slices.ContainsFunc(s.cfg.Directory.Within(span), leased)
+	return !slices.ContainsFunc(s.missingMembers(o), s.peers.Live) && !slices.ContainsFunc(s.cfg.Directory.Within(span), leased)
 }
 
 // fill has each piece of a gap started by the survivor that has its newest leftover, or else starts it empty.
@@ -224,7 +225,7 @@ func (s *shard) fill(gap heldSpan, o *unsafeRecovery) {
 	}
 	for _, d := range in.assigned {
 		if gap.Covers(d.Span) {
-			s.send(d.Replicas[0].ID.Node(), &message{Kind: salvage, Nonce: o.id, Descriptor: d})
+			s.loop.Send(d.Replicas[0].ID.Node(), &wire.Message{Kind: wire.Salvage, Nonce: o.id, Descriptor: d})
 		}
 	}
 }
@@ -258,10 +259,10 @@ func (s *shard) startAlone(d *directory.Descriptor, now base.Timestamp) {
 	fresh.LastWrite = now
 	fresh.NoteDiscard(now)
 	home := s.store.shard(d.ID)
-	home.post(func() {
+	home.loop.Post(func() {
 		home.count.overrides.Add(1)
 		self := uint64(d.Replicas[0].ID)
-		m := &message{Range: d.ID}
+		m := &wire.Message{Range: d.ID}
 		m.From = self
 		m.To = self
 		home.install(nil, &incoming{state: fresh}, m)

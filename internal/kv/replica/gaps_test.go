@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // heldLink keeps the messages that a directory sends, until they are delivered.
@@ -31,7 +32,7 @@ func TestAnOverrideFillsAGapDespiteOldNewsOfALease(t *testing.T) {
 	fills := func(merged, answers bool) bool {
 		w := newStill(t)
 		w.cfg.Running = func(base.Process) bool { return true }
-		w.cluster = placement.NewCluster(nil)
+		w.peers.Cluster = placement.NewCluster(nil)
 		var out, back heldLink
 		holder := base.Process{Node: 3, Incarnation: 1}
 		nobody := func() []base.NodeID { return nil } // gets its batches
@@ -62,7 +63,7 @@ func TestAnOverrideFillsAGapDespiteOldNewsOfALease(t *testing.T) {
 		for range 10 {
 			w.inventory.waiting = []base.NodeID{2, 3}
 			for _, node := range o.survivors {
-				w.onInventoried(node, &message{Body: codec.Append(nil, &stock{})})
+				w.onInventoried(node, &wire.Message{Body: codec.Append(nil, &stock{})})
 			}
 			if answers {
 				exchange()

@@ -63,7 +63,7 @@ type garbage struct {
 // goes soon after it is old enough.
 func (r *replica) noteGarbage() {
 	n := &r.stored.gc
-	recent := n.notedAt != 0 && r.shard.now-n.notedAt < r.shard.cfg.Limits.Retention/5
+	recent := n.notedAt != 0 && r.shard.loop.Now-n.notedAt < r.shard.cfg.Limits.Retention/5
 	if r.state.Overwritten > n.overwritten && !recent {
 		r.sendGarbageNote()
 	}
@@ -75,13 +75,13 @@ func (r *replica) sendGarbageNote() {
 	if n.credit == nil {
 		n.credit = new(gcCredit)
 	}
-	g := garbage{span: r.state.Descriptor.Span, credit: n.credit, noted: s.now}
+	g := garbage{span: r.state.Descriptor.Span, credit: n.credit, noted: s.loop.Now}
 	g.overwrites = r.state.Overwritten - n.overwritten
 	g.earned = creditPerByte*(r.state.Written-n.written) + creditPerOverwrite*g.overwrites
-	g.done = func(collected bool) { s.post(func() { r.onGarbageNoteTaken(collected) }) }
+	g.done = func(collected bool) { s.loop.Post(func() { r.onGarbageNoteTaken(collected) }) }
 	n.overwritten = r.state.Overwritten
 	n.written = r.state.Written
-	n.notedAt = s.now
+	n.notedAt = s.loop.Now
 	n.waiting++
 
 	d := &s.store.disk

@@ -20,6 +20,7 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -29,7 +30,8 @@ type still struct {
 	host.Machine
 	*shard
 	descriptor *directory.Descriptor // of range 1, which has a voter on each node
-	sent       []*message
+	sent       []*wire.Message
+	announced  map[base.NodeID][]*wire.Announcement // those among them, by receiver
 	replies    []rpc.Reply
 
 	lastRequest uint64
@@ -55,6 +57,7 @@ func (c stillClock) Now() (base.Interval, bool) {
 
 func newStill(t *testing.T) *still {
 	w := &still{descriptor: &directory.Descriptor{ID: 1, Generation: 1, Span: base.Everything}}
+	w.announced = map[base.NodeID][]*wire.Announcement{}
 	view := &liveness.View{Peers: map[base.NodeID]liveness.Peer{}}
 	var nodes []placement.Node
 	for node := base.NodeID(1); node <= 3; node++ {
@@ -74,7 +77,7 @@ func newStill(t *testing.T) *still {
 	})
 	assert.NoError(err, "opening the store")
 	w.shard = st.shard(1)
-	w.now, w.view, w.cluster = stillNow, view, cluster
+	w.loop.Now, w.peers.View, w.peers.Cluster = stillNow, view, cluster
 	t.Cleanup(func() {
 		for _, s := range st.shards {
 			s.close()
@@ -86,22 +89,25 @@ func newStill(t *testing.T) *still {
 
 func (w *still) Now() time.Duration { return stillNow }
 
-func (w *still) Send(_ base.NodeID, _ host.Class, port host.Port, data []byte) {
+func (w *still) Send(to base.NodeID, _ host.Class, port host.Port, data []byte) {
 	for c := codec.Reader(append([]byte(nil), data...)); c.More(); {
 		if port == host.ReplyPort {
 			w.replies = append(w.replies, rpc.Reply{})
 			w.replies[len(w.replies)-1].Code(c)
 			continue
 		}
-		m := new(message)
+		m := new(wire.Message)
 		codec.Uint(c, &m.Kind)
 		m.Code(c)
 		w.sent = append(w.sent, m)
+		if m.Kind == wire.Announce {
+			w.announced[to] = append(w.announced[to], m.Announcement)
+		}
 	}
 }
 
 // said ends the turn, and reports whether it sent a kind of message.
-func (w *still) said(kind messageKind) (said bool) {
+func (w *still) said(kind wire.Kind) (said bool) {
 	w.sent = nil
 	w.settle()
 	w.flush()
@@ -119,14 +125,14 @@ func (w *still) start() *replica {
 }
 
 // hear takes a message from another node's replica of range 1.
-func (w *still) hear(from base.NodeID, m message) {
+func (w *still) hear(from base.NodeID, m wire.Message) {
 	m.Range, m.From, m.To = 1, uint64(w.member(from)), uint64(w.member(2))
 	w.dispatch(base.Process{Node: from}, &m)
 	w.settle()
 }
 
 func (w *still) hearRaft(from base.NodeID, m raftpb.Message) {
-	w.hear(from, message{Kind: raftMessage, Message: m})
+	w.hear(from, wire.Message{Kind: wire.Raft, Message: m})
 }
 
 // follower starts the replica, and has it follow node 1 in term 2, with some commands that have not committed.
@@ -159,10 +165,10 @@ func (w *still) elect(r *replica) {
 }
 
 // chunk sends the first piece of a snapshot of an empty range.
-func (w *still) chunk(of *state.State, c snapshotChunk) {
+func (w *still) chunk(of *state.State, c wire.SnapshotChunk) {
 	c.Rows = w.exported(of.Descriptor.Span)
 	c.State = codec.Append(nil, of)
-	w.hear(1, message{Kind: chunk, Nonce: 9, Chunk: &c})
+	w.hear(1, wire.Message{Kind: wire.Chunk, Nonce: 9, Chunk: &c})
 }
 
 // exported returns a chunk with this node's rows of a span.

@@ -29,14 +29,14 @@ func (l *leader) noteRequest(q *participant.Request) {
 	}
 	hasHome := l.state.Descriptor.Home != ""
 	if !hasHome && len(q.SpanItems) == 0 { // a scan of everything says nothing of where a range is used
-		l.shape.traffic.Note(s.cluster.Node(q.From.Node).Region)
-		l.shape.usedAt = s.now
+		l.shape.traffic.Note(s.peers.Cluster.Node(q.From.Node).Region)
+		l.shape.usedAt = s.loop.Now
 		l.r.tickIn(busyTick)
 	}
 	limit := s.cfg.Limits.RangeRate
-	wanted := l.shape.heat.Count(s.now, limit, hasHome)
+	wanted := l.shape.heat.Count(s.loop.Now, limit, hasHome)
 	if l.shape.heat.Warm(limit) {
-		l.merging.warmAt = s.now
+		l.merging.warmAt = s.loop.Now
 	}
 	if wanted && l.shape.heat.Sample(s.sampleOf(q)) {
 		l.r.tickIn(0)
@@ -53,7 +53,7 @@ func (s *shard) sampleOf(q *participant.Request) placement.Request {
 		return base.Key(strings.Clone(string(key[:min(len(key), maxSampledKey)])))
 	}
 	bounds := q.Bounds()
-	r := placement.Request{Parts: placement.AnyParts, Region: s.cluster.Node(q.From.Node).Region}
+	r := placement.Request{Parts: placement.AnyParts, Region: s.peers.Cluster.Node(q.From.Node).Region}
 	r.Bounds = base.Span{Start: clone(bounds.Start), End: clone(bounds.End)}
 	r.Key = r.Bounds.Start
 
@@ -78,7 +78,7 @@ func (s *shard) sampleOf(q *participant.Request) placement.Request {
 func (l *leader) splitForLoad() {
 	s := l.shard
 	d := l.state.Descriptor
-	keys := l.shape.heat.SplitKeys(s.now, s.cfg.Limits.RangeRate, d.Home != "")
+	keys := l.shape.heat.SplitKeys(s.loop.Now, s.cfg.Limits.RangeRate, d.Home != "")
 	for i, key := range keys {
 		keys[i] = besideDefinitions(key, d.Span)
 	}
@@ -97,7 +97,7 @@ func (st *Store) SheddableRanges(ctx context.Context) []placement.RangeLoad {
 		var found []placement.RangeLoad
 		done := st.cfg.Host.NewSignal()
 		var finished atomic.Bool
-		s.post(func() {
+		s.loop.Post(func() {
 			found = s.sheddableRanges()
 			finished.Store(true)
 			done.Notify()
@@ -112,8 +112,8 @@ func (st *Store) SheddableRanges(ctx context.Context) []placement.RangeLoad {
 
 func (s *shard) sheddableRanges() (ranges []placement.RangeLoad) {
 	for _, r := range s.replicas {
-		if l := r.lead; l != nil && l.shape.heat.Rate(s.now) > 0 && l.sheddable() {
-			ranges = append(ranges, placement.RangeLoad{Descriptor: l.state.Descriptor, Requests: l.shape.heat.Rate(s.now), Bytes: l.shape.bytes})
+		if l := r.lead; l != nil && l.shape.heat.Rate(s.loop.Now) > 0 && l.sheddable() {
+			ranges = append(ranges, placement.RangeLoad{Descriptor: l.state.Descriptor, Requests: l.shape.heat.Rate(s.loop.Now), Bytes: l.shape.bytes})
 		}
 	}
 	return ranges
@@ -129,7 +129,7 @@ func (l *leader) sheddable() bool {
 func (st *Store) Relocate(relocations []placement.Relocation) {
 	for _, relocation := range relocations {
 		s := st.shard(relocation.Range.ID)
-		s.post(func() {
+		s.loop.Post(func() {
 			r := s.replicas[relocation.Range.ID]
 			if r != nil && r.lead != nil && r.state.Descriptor == relocation.Range && r.lead.sheddable() {
 				r.lead.relocate(relocation)
@@ -157,7 +157,7 @@ func (l *leader) shedTransferee() (directory.ReplicaID, bool) {
 	}
 	replica, _ := l.state.Descriptor.On(l.shape.shedTo.Node())
 	isVoter := replica.ID == l.shape.shedTo && replica.Role == directory.Voter
-	if node := l.shard.cluster.Node(l.shape.shedTo.Node()); !isVoter || !node.Live || !node.Fit || !l.readyToLead(l.shape.shedTo) {
+	if node := l.shard.peers.Cluster.Node(l.shape.shedTo.Node()); !isVoter || !node.Live || !node.Fit || !l.readyToLead(l.shape.shedTo) {
 		l.shape.shedTo = 0
 	}
 	return l.shape.shedTo, l.shape.shedTo != 0

@@ -18,7 +18,7 @@ func TestReadsOfHugeKeysMakeNoHugeBound(t *testing.T) {
 		if i == 5000 {
 			t.Fatal("the range did not split")
 		}
-		w.now += sliceEvery * 20
+		w.loop.Now += sliceEvery * 20
 		read := rpc.Footprint{Items: []rpc.Item{{Key: numberedKey(i%8) + tail}}}
 		w.ask(rpc.Request{Kind: rpc.Get, Time: stillTime, Footprint: read})
 		l.splitForLoad()

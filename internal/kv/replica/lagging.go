@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/catchup"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // Package consensus sends a follower all that it lacks at once, which for a node that is back is every range's log.
@@ -70,7 +71,7 @@ func (l *leader) resumeReplication(f *follower) {
 }
 
 // answeredBehind takes an answer, unless it is for Raft, and reports whether it did.
-func (l *leader) answeredBehind(f *follower, m *message) (taken bool) {
+func (l *leader) answeredBehind(f *follower, m *wire.Message) (taken bool) {
 	if !f.lagging && !m.Reject {
 		return false
 	}
@@ -90,7 +91,7 @@ func (l *leader) answeredBehind(f *follower, m *message) (taken bool) {
 		return false
 	}
 	l.hold(f)
-	switch now := l.shard.now; {
+	switch now := l.shard.loop.Now; {
 	case m.Reject && (has != f.rewoundTo || now-f.rewoundAt > nudgeAfter):
 		// Never forwards: where the logs differ, each append that followed is rejected with a hint of its own.
 		f.lag = lag{lagging: true, from: min(has+1, cmp.Or(f.from, has+1)), rewoundTo: has, rewoundAt: now}
@@ -104,12 +105,12 @@ func (l *leader) answeredBehind(f *follower, m *message) (taken bool) {
 
 func (l *leader) takesPart(id directory.ReplicaID) bool {
 	f := l.follower(id)
-	return f == nil || !f.lagging && l.shard.live(id.Node())
+	return f == nil || !f.lagging && l.shard.peers.Live(id.Node())
 }
 
 func (l *leader) keepsUp(id directory.ReplicaID) bool {
 	f := l.follower(id)
-	return f == nil || l.takesPart(id) && (f.current || l.shard.now-f.goalAt <= behindAfter)
+	return f == nil || l.takesPart(id) && (f.current || l.shard.loop.Now-f.goalAt <= behindAfter)
 }
 
 // needs reports whether the range may be unable to commit until a follower has caught up.
@@ -124,7 +125,7 @@ func (l *leader) lacksMajorityWithout(f *follower, counts func(directory.Replica
 // would have to begin that again.
 func (l *leader) feedsMajority() bool {
 	return slices.ContainsFunc(l.followers, func(f *follower) bool {
-		return f.lagging && (f.from != 0 || f.missing) && l.shard.now-l.shard.flowTo(f.id.Node()).answeredAt < flowSilence && l.needs(f)
+		return f.lagging && (f.from != 0 || f.missing) && l.shard.loop.Now-l.shard.flowTo(f.id.Node()).answeredAt < flowSilence && l.needs(f)
 	})
 }
 
@@ -148,7 +149,7 @@ func (l *leader) priority(f *follower) catchup.Priority {
 		return catchup.Register
 	case spare <= 0:
 		return catchup.NoSpare
-	case home != "" && l.shard.cluster.Node(f.id.Node()).Region == home:
+	case home != "" && l.shard.peers.Cluster.Node(f.id.Node()).Region == home:
 		return catchup.AtHome
 	case spare == 1:
 		return catchup.OneSpare
@@ -169,8 +170,8 @@ func (l *leader) tickLagging(f *follower, bound bool) (unfinished bool) {
 			l.proveRecovery(f)
 		}
 		f.queued = 0
-		f.lag = (lag{lagging: true, answerBy: s.now + nudgeAfter})
-		if s.now >= f.nudgeAt {
+		f.lag = (lag{lagging: true, answerBy: s.loop.Now + nudgeAfter})
+		if s.loop.Now >= f.nudgeAt {
 			l.nudge(f)
 		}
 		return true
@@ -182,24 +183,24 @@ func (l *leader) tickLagging(f *follower, bound bool) (unfinished bool) {
 	if needed && f.from == 0 {
 		f.answerBy = min(f.answerBy, f.nudgeAt)
 	}
-	if f.answerBy != 0 && s.now >= f.answerBy {
+	if f.answerBy != 0 && s.loop.Now >= f.answerBy {
 		f.lag = lag{lagging: true, silences: f.silences + 1}
 	}
 	// An answer binds it, so that it does not campaign. That takes its support, which comes a trip after it is live.
-	supports := s.view.Peers[f.id.Node()].Received.Epoch != 0
+	supports := s.peers.View.Peers[f.id.Node()].Received.Epoch != 0
 	unbound := supports && !bound && f.from != 0
-	if unbound && s.now >= f.nudgeAt {
+	if unbound && s.loop.Now >= f.nudgeAt {
 		l.nudge(f)
 	}
 	switch {
-	case f.answerBy != 0 || l.lacksLog(f) && s.now < f.snapshotAt:
+	case f.answerBy != 0 || l.lacksLog(f) && s.loop.Now < f.snapshotAt:
 	case needed && f.from == 0 && !f.missing:
 		l.probeLog(f)
 	case needed:
 		l.enqueue(f, catchup.Needed)
-	case (f.from != 0 || f.missing) && f.snapshot == nil && s.now < f.offerAt && l.spared(f):
+	case (f.from != 0 || f.missing) && f.snapshot == nil && s.loop.Now < f.offerAt && l.spared(f):
 		f.queued = 0
-		l.r.tickIn(f.offerAt - s.now)
+		l.r.tickIn(f.offerAt - s.loop.Now)
 		return unbound
 	case !supports && f.from == 0:
 		return false // a tick comes with its support
@@ -215,7 +216,7 @@ func (l *leader) probeLog(f *follower) {
 	l.nudge(f)
 	// It is silent if it has yet to apply the split that started this range, which may take long.
 	f.queued = 0
-	f.answerBy = l.shard.now + nudgeAfter<<min(f.silences, 2)
+	f.answerBy = l.shard.loop.Now + nudgeAfter<<min(f.silences, 2)
 }
 
 // feed uses a follower's turn. It returns the bytes that it cost, and whether the follower stays in line.
@@ -233,7 +234,7 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 			f.snapshot = l.r.startSnapshot(f.id, f)
 		}
 		if f.snapshot == nil {
-			f.snapshotAt = s.now + flushEvery
+			f.snapshotAt = s.loop.Now + flushEvery
 			return 0, false
 		}
 		f.restartsAt = f.snapshot.index
@@ -242,15 +243,15 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 		l.probeLog(f)
 		return greetingBytes, false
 	}
-	m := &message{Kind: raftMessage, Range: l.r.of, Message: l.r.raft.CatchUp(f.id, f.from, bytes)}
+	m := &wire.Message{Kind: wire.Raft, Range: l.r.of, Message: l.r.raft.CatchUp(f.id, f.from, bytes)}
 	l.noteEntries(f, m.Entries)
 	f.from += uint64(len(m.Entries))
 	if f.from > l.r.log.LastIndex() {
 		f.end = l.r.log.LastIndex()
-		f.answerBy = s.now + behindAfter
+		f.answerBy = s.loop.Now + behindAfter
 	}
 	l.owe(f, true)
-	return s.sendBulk(m), f.end == 0
+	return s.loop.SendBulk(m), f.end == 0
 }
 
 // keepFor returns the index above which the log is worth keeping for a follower.

@@ -3,8 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regionfast/internal/base/codec"
-	"regionfast/internal/base/host"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // A message is never cut, so on the Live connection a large entry would hold up every range between two nodes, and their
@@ -19,8 +18,8 @@ func (l *leader) noteEntries(f *follower, entries []raftpb.Entry) {
 }
 
 // sendBehindLargeEntry sends an append or a heartbeat if it must take the Bulk connection, and reports whether it must.
-func (l *leader) sendBehindLargeEntry(m *message) bool {
-	f := l.follower(m.to())
+func (l *leader) sendBehindLargeEntry(m *wire.Message) bool {
+	f := l.follower(m.Receiver())
 	if f == nil {
 		return false
 	}
@@ -28,10 +27,7 @@ func (l *leader) sendBehindLargeEntry(m *message) bool {
 	if f.largeEntry == 0 {
 		return false
 	}
-	s := l.shard
-	node := f.id.Node()
-	s.sendBuffer(node, host.Live, s.port, &s.outbox(node).live) // the entries before it
-	s.cfg.Network.Send(node, host.Bulk, s.port, codec.Append(nil, m))
+	l.shard.loop.SendLarge(f.id.Node(), m)
 	return true
 }
 

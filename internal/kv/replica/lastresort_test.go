@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // This node has dropped its replica on news of a merge, of which no survivor has the result.
@@ -19,17 +20,17 @@ func TestASurvivorAnswersThePollOfARangeThatItThinksHasEnded(t *testing.T) {
 	tombstone := raftlog.State{Replica: uint64(w.member(2)), Destroyed: true, MinElectableTerm: rangeEnded}
 	w.cfg.Log.Group(1).SetState(tombstone)
 	ask := func(survivors ...base.NodeID) bool {
-		w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: survivors, until: w.now + time.Minute})
-		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &message{
-			Kind: poll, Range: 1, Descriptor: w.descriptor,
+		w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: survivors, until: w.loop.Now + time.Minute})
+		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &wire.Message{
+			Kind: wire.Poll, Range: 1, Descriptor: w.descriptor,
 			Message: raftpb.Message{From: uint64(w.member(1)), To: uint64(w.member(2))},
 		})
-		return w.said(polled)
+		return w.said(wire.Polled)
 	}
 	if ask(1, 2, 3) {
 		t.Error("it answers although old voters could then bring the range back by themselves")
 	}
-	delete(w.view.Peers, 3)
+	delete(w.peers.View.Peers, 3)
 	if !ask(1, 2) {
 		t.Error("it leaves the last replica of those keys in doubt for ever")
 	}

@@ -12,7 +12,9 @@ import (
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/kv/replica/peers"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 const (
@@ -53,10 +55,10 @@ func newLeader(r *replica) *leader {
 	r.shard.rows.commit() // what it has applied as a follower
 	r.voter.Lead()
 	r.closed = closedReplica{term: r.term()} // it will not hear an earlier leader end its promise
-	l := &leader{r: r, shard: r.shard, state: r.state, electedAt: r.shard.now, lease: lease.NewHolder(r.shard.now)}
+	l := &leader{r: r, shard: r.shard, state: r.state, electedAt: r.shard.loop.Now, lease: lease.NewHolder(r.shard.loop.Now)}
 	l.ranking.number = r.shard.store.leasesWon.Add(1)
-	l.merging.warmAt = r.shard.now
-	l.shape.heat = placement.NewHeat(r.shard.now)
+	l.merging.warmAt = r.shard.loop.Now
+	l.shape.heat = placement.NewHeat(r.shard.loop.Now)
 	l.txns = participant.New(r.shard.server, (*participantRange)(l), &l.lease, r.state, r.term())
 	l.matchFollowers(false)
 	if r.state.Applied == l.r.raft.LastProposed() && r.state.Into == nil {
@@ -98,7 +100,7 @@ func (l *leader) support(id directory.ReplicaID) base.Timestamp {
 	if id == l.r.id {
 		return base.MaxTimestamp // it votes only once its read high-water mark is past
 	}
-	if s := l.shard.view.Peers[id.Node()].Received; s.Epoch != 0 && s.Epoch == l.follower(id).epoch {
+	if s := l.shard.peers.View.Peers[id.Node()].Received; s.Epoch != 0 && s.Epoch == l.follower(id).epoch {
 		return s.Until
 	}
 	return 0
@@ -139,7 +141,7 @@ func (l *leader) propose(command *state.Command) {
 // saves a whole round of messages, or else goes by itself after a while.
 func (l *leader) proposeSoon(command *state.Command) {
 	if len(l.deferred) == 0 {
-		l.deferredAt = l.shard.now
+		l.deferredAt = l.shard.loop.Now
 	}
 	l.deferred = append(l.deferred, raftpb.Entry{Data: l.shard.encode(command)})
 	l.r.tickIn(idleTick)
@@ -164,7 +166,7 @@ func (l *leader) proposeEntry(e raftpb.Entry) {
 // tickLeader is the leader's tick.
 func (l *leader) tickLeader() {
 	l.establish()
-	if l.shard.now-l.deferredAt >= deferFor {
+	if l.shard.loop.Now-l.deferredAt >= deferFor {
 		l.proposeDeferred()
 	}
 	unfinished := l.tickFollowers()
@@ -188,11 +190,11 @@ func (l *leader) tickLeader() {
 func (l *leader) tickLease() bool {
 	s := l.shard
 	now, hasTime := s.cfg.Clock.Now()
-	facts := lease.Leadership{Now: s.now, Slowness: s.slowest, Self: l.r.id, FeedsQuorum: l.feedsMajority()}
+	facts := lease.Leadership{Now: s.loop.Now, Slowness: s.loop.Slowest, Self: l.r.id, FeedsQuorum: l.feedsMajority()}
 	if hasTime {
 		facts.Earliest = now.Earliest
 		facts.Supported = l.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool {
-			return s.live(id.Node()) && l.support(id) != 0
+			return s.peers.Live(id.Node()) && l.support(id) != 0
 		})
 		facts.Serving = facts.Supported && l.txns.Started() && l.covers(now.Latest)
 	}
@@ -200,7 +202,7 @@ func (l *leader) tickLease() bool {
 	case lease.AwaitPast:
 		l.r.tickIn(max(min(l.lease.MaxServed().Sub(now.Earliest), busyTick), time.Millisecond))
 	case lease.HandOver:
-		if l.state.Descriptor.Home == "" && s.cluster.Node(l.r.id.Node()).Fit { // towards its traffic, or for a merge
+		if l.state.Descriptor.Home == "" && s.peers.Cluster.Node(l.r.id.Node()).Fit { // towards its traffic, or for a merge
 			s.count.leasesPlaced.Add(1)
 		}
 		l.sendTimeoutNow(l.follower(l.lease.Transferee()))
@@ -217,7 +219,7 @@ func (l *leader) tickLease() bool {
 
 // transferLease begins to transfer the lease. The transferee may be this replica itself, in a new term.
 func (l *leader) transferLease(to directory.ReplicaID) {
-	if l.lease.Transfer(l.shard.now, to) {
+	if l.lease.Transfer(l.shard.loop.Now, to) {
 		l.proposeDeferred()
 		l.sendLocks(to)
 		l.queueUpdate()
@@ -230,10 +232,10 @@ func (l *leader) sendTimeoutNow(f *follower) {
 	if !l.lease.Transferred() || f == nil || f.id != l.lease.Transferee() || f.Match() < l.r.raft.LastProposed() {
 		return
 	}
-	if earliest := l.shard.earliest(); earliest != 0 {
+	if earliest := l.shard.cfg.Earliest(); earliest != 0 {
 		assert.That(earliest > l.lease.MaxServed(), "range %d is handed over before what it has served is past", l.r.of)
 	}
-	m := l.r.message(raftMessage, f.id)
+	m := l.r.message(wire.Raft, f.id)
 	m.Type = raftpb.MsgTimeoutNow
 	m.Index = l.state.Applied
 	l.r.send(m)
@@ -249,7 +251,7 @@ func (l *leader) end() {
 		followers = append(followers, f.id)
 		l.dropFollower(f)
 	}
-	r.voter.StopLeading(s.now, lease.Promise{Leader: r.id, Term: l.r.term()}, &l.lease, followers)
+	r.voter.StopLeading(s.loop.Now, lease.Promise{Leader: r.id, Term: l.r.term()}, &l.lease, followers)
 	l.txns.Stop()
 	l.stopMoving()
 	if l.published != nil {
@@ -287,10 +289,10 @@ func (l *leader) mayReport() bool {
 	if l.makesWay() {
 		return false
 	}
-	if s.store.reports.take(s.now, 1) {
+	if s.store.reports.Take(s.loop.Now, 1) {
 		return true
 	}
-	l.r.tickIn(s.jitter(2 * time.Second))
+	l.r.tickIn(s.loop.Jitter(2 * time.Second))
 	return false
 }
 
@@ -298,9 +300,9 @@ func (l *leader) mayReport() bool {
 // gossip, and after a region's loss 48,000 ranges would say so just ahead of the 12,000 new leases.
 func (l *leader) makesWay() bool {
 	for _, f := range l.followers {
-		peer := l.shard.view.Peers[f.id.Node()]
-		spread := time.Duration(l.state.Descriptor.PlacementKey) % time.Second * (failoverTime / time.Second)
-		if left := peer.LastLive + failoverTime + spread - l.shard.now; !peer.Live && left > 0 {
+		peer := l.shard.peers.View.Peers[f.id.Node()]
+		spread := time.Duration(l.state.Descriptor.PlacementKey) % time.Second * (peers.FailoverTime / time.Second)
+		if left := peer.LastLive + peers.FailoverTime + spread - l.shard.loop.Now; !peer.Live && left > 0 {
 			l.r.tickIn(left)
 			return true
 		}

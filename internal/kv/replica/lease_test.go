@@ -10,11 +10,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -22,7 +22,7 @@ import (
 func (w *still) grants(term, logTerm, index uint64) bool {
 	w.hearRaft(3, raftpb.Message{Type: raftpb.MsgVote, Term: term, LogTerm: logTerm, Index: index})
 	w.sync()
-	return slices.ContainsFunc(w.sentTo(3, raftpb.MsgVoteResp), func(m *message) bool { return !m.Reject })
+	return slices.ContainsFunc(w.sentTo(3, raftpb.MsgVoteResp), func(m *wire.Message) bool { return !m.Reject })
 }
 
 // Between two epochs the follower was free, and may have voted for another leader.
@@ -54,7 +54,7 @@ func TestAnOldLeaderElectsNobodyUntilWhatItServedIsPast(t *testing.T) {
 	w.call(getOf("a", soon))
 	l.r.raft.StepDown()
 	r.tick()
-	if w.said(release) {
+	if w.said(wire.Release) {
 		t.Error("it frees its followers")
 	}
 	if w.grants(r.term()+1, l.r.term(), l.r.raft.LastProposed()) {
@@ -95,8 +95,8 @@ func TestANewLeaderServesOnlyOnceItHasAppliedTheLog(t *testing.T) {
 func (w *still) leavingJoint() *leader {
 	w.descriptor.Replicas[0].Role = directory.Outgoing
 	w.descriptor.Add(4, directory.Incoming)
-	w.view.Peers[4] = liveness.Peer{Live: true}
-	w.cluster = placement.NewCluster([]placement.Node{
+	w.peers.View.Peers[4] = liveness.Peer{Live: true}
+	w.peers.Cluster = placement.NewCluster([]placement.Node{
 		{ID: 2, Live: true, Fit: true}, {ID: 3, Live: true, Fit: true}, {ID: 4, Live: true, Fit: true},
 	})
 	r := w.follower()
@@ -151,29 +151,24 @@ func TestNoPrepareLandsBelowTheClosedTimestamp(t *testing.T) {
 }
 
 // closeUpTo moves time on, and returns what node 1 is told while that is closed, as one announcement.
-func (w *still) closeUpTo(ahead time.Duration) (told announced) {
+func (w *still) closeUpTo(ahead time.Duration) (told wire.Announcement) {
 	w.moveClock(ahead)
 	for range 2 {
-		w.now += closeAfter
+		w.loop.Now += closeAfter
+		clear(w.announced)
 		w.sendUpdates()
-		buffer := &w.peer(1).live
-		for c := codec.Reader(slices.Clone(buffer.Written())); c.More(); {
-			m := new(message)
-			codec.Uint(c, &m.Kind)
-			m.Code(c)
-			if m.Kind == announcement {
-				told.Closed = m.Announcement.Closed
-				told.Names = append(told.Names, m.Announcement.Names...)
-			}
-		}
 		w.flush()
+		for _, a := range w.announced[1] {
+			told.Closed = a.Closed
+			told.Names = append(told.Names, a.Names...)
+		}
 	}
 	return told
 }
 
-func (a announced) last() rangeUpdate {
+func lastNamed(a wire.Announcement) wire.RangeUpdate {
 	if len(a.Names) == 0 {
-		return rangeUpdate{Closing: true} // silence renews the promise
+		return wire.RangeUpdate{Closing: true} // silence renews the promise
 	}
 	return a.Names[len(a.Names)-1]
 }
@@ -183,7 +178,7 @@ func TestARangeIsNamedBeforeItsPreparesAreClosed(t *testing.T) {
 	l := w.serving()
 	w.closeUpTo(time.Second)
 	w.ask(prepareOf(firstTxn, "a"))
-	if named := w.closeUpTo(time.Minute).last(); named.Last != l.r.raft.LastProposed() {
+	if named := lastNamed(w.closeUpTo(time.Minute)); named.Last != l.r.raft.LastProposed() {
 		t.Error("a follower would read past a prepare that it has not applied")
 	}
 }
@@ -191,10 +186,10 @@ func TestARangeIsNamedBeforeItsPreparesAreClosed(t *testing.T) {
 func TestALeaderClosesOnlyWhatItsLeaseCovers(t *testing.T) {
 	w := newStill(t)
 	w.serving()
-	if !w.closeUpTo(time.Second).last().Closing {
+	if !lastNamed(w.closeUpTo(time.Second)).Closing {
 		t.Fatal("it closes nothing")
 	}
-	if w.closeUpTo(2 * stillNow).last().Closing {
+	if lastNamed(w.closeUpTo(2 * stillNow)).Closing {
 		t.Error("it closes a time at which its successor may write")
 	}
 }
@@ -202,24 +197,24 @@ func TestALeaderClosesOnlyWhatItsLeaseCovers(t *testing.T) {
 func TestALeaderThatStepsDownStopsClosing(t *testing.T) {
 	w := newStill(t)
 	l := w.serving()
-	w.peer(1).followers++ // of another range, which keeps the announcements going
+	w.closingWith(1).followers++ // of another range, which keeps the announcements going
 	w.closeUpTo(time.Second)
 	l.r.raft.StepDown()
-	if w.closeUpTo(time.Minute).last().Closing {
+	if lastNamed(w.closeUpTo(time.Minute)).Closing {
 		t.Error("its silence still promises that nothing is written")
 	}
 }
 
-func (w *still) hearAnnouncement(from base.Process, a announced) {
-	w.dispatch(from, &message{Kind: announcement, Announcement: &a})
+func (w *still) hearAnnouncement(from base.Process, a wire.Announcement) {
+	w.dispatch(from, &wire.Message{Kind: wire.Announce, Announcement: &a})
 	w.takeAnnouncements()
 }
 
 // closedFollower returns a follower that has been promised timestamp 100.
 func (w *still) closedFollower() *replica {
 	r := w.follower()
-	names := []rangeUpdate{{Range: 1, Term: 2, Last: state.FirstIndex, Closing: true}}
-	w.hearAnnouncement(base.Process{Node: 1}, announced{Number: 1, Closed: 100, Names: names})
+	names := []wire.RangeUpdate{{Range: 1, Term: 2, Last: state.FirstIndex, Closing: true}}
+	w.hearAnnouncement(base.Process{Node: 1}, wire.Announcement{Number: 1, Closed: 100, Names: names})
 	return r
 }
 
@@ -236,7 +231,7 @@ func TestAFollowerTrustsOnlyAnUnbrokenStream(t *testing.T) {
 	}{"the next": {0, 2}, "one after a gap": {0, 3}, "the next run's": {1, 2}} {
 		w := newStill(t)
 		w.closedFollower()
-		w.hearAnnouncement(base.Process{Node: 1, Incarnation: next.run}, announced{Number: next.number, Closed: 200})
+		w.hearAnnouncement(base.Process{Node: 1, Incarnation: next.run}, wire.Announcement{Number: next.number, Closed: 200})
 		if answers := w.answersStale("a", 200, 0); answers != (name == "the next") {
 			t.Errorf("after %s announcement, answering is %t", name, answers)
 		}

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // A survivor that missed a split or a merge has a replica which an unsafe recovery cuts short or ends, as another
@@ -169,10 +170,10 @@ func (r *replica) leaveMergedRows() {
 // mayNeed reports whether a recovery is under way, or some of a span has no range that is known to have a majority. That
 // knowledge may be old, as after a pause. So a node with room also keeps what it is due to get a snapshot of.
 func (s *shard) mayNeed(span base.Span) bool {
-	if o := s.store.unsafeRecovery.Load(); o != nil && s.now < o.until {
+	if o := s.store.unsafeRecovery.Load(); o != nil && s.loop.Now < o.until {
 		return true
 	}
-	live := func(id directory.ReplicaID) bool { return s.live(id.Node()) }
+	live := func(id directory.ReplicaID) bool { return s.peers.Live(id.Node()) }
 	for _, e := range s.cfg.Directory.Within(span) {
 		_, member := e.On(s.cfg.Self.Node)
 		if e.Span.Start <= span.Start && e.HasMajority(live) && (!member || s.store.diskFull.Load()) {
@@ -184,16 +185,16 @@ func (s *shard) mayNeed(span base.Span) bool {
 
 // sweepLeftovers clears those that no recovery needs. One shard does that for all.
 func (s *shard) sweepLeftovers() {
-	if s != s.store.shards[0] || s.now < s.sweepAt {
+	if s != s.store.shards[0] || s.loop.Now < s.sweepAt {
 		return
 	}
-	s.sweepAt = s.now + sweepEvery
+	s.sweepAt = s.loop.Now + sweepEvery
 	swept := 0
 	for _, l := range s.store.spans.leftWithin(base.Everything) {
 		if s.mayNeed(l.Span) {
 			continue
 		} else if swept == maxSwept {
-			s.sweepAt = s.now
+			s.sweepAt = s.loop.Now
 			return
 		}
 		if s.store.spans.sweep(l, &s.rows) {
@@ -222,7 +223,7 @@ func (s *shard) clearUnowned(span base.Span) {
 }
 
 // onSalvage starts a range with a leftover's rows, once. It does so only under the order that has asked for it.
-func (s *shard) onSalvage(m *message) {
+func (s *shard) onSalvage(m *wire.Message) {
 	o, d := s.store.unsafeRecovery.Load(), m.Descriptor
 	if o == nil || o.id != m.Nonce || d == nil || slices.Contains(s.salvaged, d.ID) || !s.abandoned(d.Span, o) {
 		return

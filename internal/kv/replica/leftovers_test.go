@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 func (w *still) putOld(key base.Key) {
@@ -31,8 +32,8 @@ func (w *still) hasRow(key base.Key) (found bool) {
 
 // loseTheOthers has an operator write off all nodes but this one.
 func (w *still) loseTheOthers() *unsafeRecovery {
-	clear(w.view.Peers)
-	o := &unsafeRecovery{id: 7, number: 1, survivors: []base.NodeID{2}, until: w.now + unsafeRecoveryTTL}
+	clear(w.peers.View.Peers)
+	o := &unsafeRecovery{id: 7, number: 1, survivors: []base.NodeID{2}, until: w.loop.Now + unsafeRecoveryTTL}
 	w.store.unsafeRecovery.Store(o)
 	return o
 }
@@ -49,7 +50,7 @@ func TestAnOverrideKeepsTheRowsBeyondANewerRange(t *testing.T) {
 	gap := heldSpan{Span: base.Span{Start: "m", End: base.MaxKey}}
 	for range 2 { // the word may be lost, and is then repeated
 		w.fill(gap, o)
-		w.said(salvage)
+		w.said(wire.Salvage)
 		for _, m := range w.sent {
 			w.dispatch(w.cfg.Self, m)
 		}
@@ -68,13 +69,13 @@ func TestRowsThatAReplicaGivesUpStayWhileTheirKeysLackAMajority(t *testing.T) {
 	w.cfg.Directory.Learn(&directory.Entry{Descriptor: moved})
 	r.destroy()
 	sweeper := w.store.shards[0]
-	sweeper.view = w.view
+	sweeper.peers.View = w.peers.View
 	sweeper.sweepLeftovers()
 	if !w.hasRow("x") {
 		t.Fatal("it has dropped what may be the only copy")
 	}
-	w.view.Peers[4] = w.view.Peers[1]
-	sweeper.now += sweepEvery
+	w.peers.View.Peers[4] = w.peers.View.Peers[1]
+	sweeper.loop.Now += sweepEvery
 	sweeper.sweepLeftovers()
 	if w.hasRow("x") || len(w.store.spans.leftWithin(base.Everything)) > 0 {
 		t.Error("it has kept rows that nobody needs")
@@ -114,7 +115,7 @@ func TestEachPieceOfAGapComesFromTheNewestLeftover(t *testing.T) {
 func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
 	w := newStill(t)
 	w.shard = w.store.shards[0]
-	w.view = &liveness.View{Peers: map[base.NodeID]liveness.Peer{4: {Live: true}}}
+	w.peers.View = &liveness.View{Peers: map[base.NodeID]liveness.Peer{4: {Live: true}}}
 	spanOf := func(i int) base.Span { return base.Point(base.Key(fmt.Sprintf("%04d", i))) }
 	for i := range 4 * maxSwept {
 		w.store.spans.set(&directory.Descriptor{ID: 2, Span: spanOf(i)})
@@ -123,10 +124,10 @@ func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
 	}
 	o := &unsafeRecovery{id: 7}
 	w.store.unsafeRecovery.Store(o)
-	w.cluster = placement.NewCluster(nil)
-	w.onInventoryRequest(2, &message{Body: codec.Append(nil, &inquiry{o, holdings{{Span: spanOf(5)}}})})
+	w.peers.Cluster = placement.NewCluster(nil)
+	w.onInventoryRequest(2, &wire.Message{Body: codec.Append(nil, &inquiry{o, holdings{{Span: spanOf(5)}}})})
 	var answer stock
-	if !w.said(inventoried) || codec.Decode(w.sent[0].Body, &answer) != nil || len(answer.left) != 1 {
+	if !w.said(wire.Inventoried) || codec.Decode(w.sent[0].Body, &answer) != nil || len(answer.left) != 1 {
 		t.Errorf("it has named %d leftovers for a gap that has one", len(answer.left))
 	}
 	moved := &directory.Descriptor{ID: 1, Generation: 9, Span: base.Everything}
@@ -152,7 +153,7 @@ func TestAMemberKeepsItsOldRowsUntilItGetsNewOnesOrNeedsTheRoom(t *testing.T) {
 	}
 	w.store.diskFull.Store(true)
 	sweeper := w.store.shards[0]
-	sweeper.view = w.view
+	sweeper.peers.View = w.peers.View
 	sweeper.sweepLeftovers()
 	if w.hasRow("x") {
 		t.Error("it keeps the room that a snapshot needs")
@@ -170,7 +171,7 @@ func (w *still) leaveOld(span base.Span, keys ...base.Key) {
 }
 
 // snapshotOf returns the chunks of a snapshot of a state that has some rows, one in each.
-func snapshotOf(t *testing.T, of *state.State, nonce uint64, keys ...base.Key) (chunks []message) {
+func snapshotOf(t *testing.T, of *state.State, nonce uint64, keys ...base.Key) (chunks []wire.Message) {
 	sender := newStill(t)
 	for _, key := range keys {
 		sender.rows.batch.Put(key, base.Version{Time: 2}, []byte("new"))
@@ -179,10 +180,10 @@ func snapshotOf(t *testing.T, of *state.State, nonce uint64, keys ...base.Key) (
 	export := sender.cfg.Rows.Export(of.Descriptor.Span)
 	defer export.Close()
 	for last := false; !last; {
-		c := new(snapshotChunk)
+		c := new(wire.SnapshotChunk)
 		c.Rows, last, _ = export.Next(1)
 		c.Last = last
-		m := message{Kind: chunk, Nonce: nonce, Chunk: c}
+		m := wire.Message{Kind: wire.Chunk, Nonce: nonce, Chunk: c}
 		m.Index = uint64(len(chunks))
 		chunks = append(chunks, m)
 	}
@@ -190,7 +191,7 @@ func snapshotOf(t *testing.T, of *state.State, nonce uint64, keys ...base.Key) (
 	return chunks
 }
 
-func (w *still) hearAll(chunks []message) {
+func (w *still) hearAll(chunks []wire.Message) {
 	for _, m := range chunks {
 		w.hear(1, m)
 	}

@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/participant/locks"
+	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -78,22 +79,22 @@ func (l *leader) sendLocks(to directory.ReplicaID) {
 	case to == l.r.id:
 		l.shard.keepLocks(l.state.Descriptor.ID, l.txns.HeldLocks(), electionAfter(l.r.term()))
 	default:
-		m := l.r.message(heldLocks, to)
+		m := l.r.message(wire.HeldLocks, to)
 		m.Body = codec.Append(nil, l.transferableLocks())
-		l.shard.send(to.Node(), m)
+		l.shard.loop.Send(to.Node(), m)
 	}
 }
 
 // sendLocksLeft is called when a frozen range is about to send its rows to the range that is to take it in.
 func (l *leader) sendLocksLeft(left *directory.Entry) {
 	if l.txns.HoldsLocks() {
-		m := l.messageToRange(heldLocks, left.ID, left.Publisher.Node, codec.Append(nil, l.transferableLocks()))
+		m := l.messageToRange(wire.HeldLocks, left.ID, left.Publisher.Node, codec.Append(nil, l.transferableLocks()))
 		m.Index = l.state.Into.Generation
 		l.sendAcross(m)
 	}
 }
 
-func (r *replica) onHeldLocks(m *message) {
+func (r *replica) onHeldLocks(m *wire.Message) {
 	var received transferredLocks
 	if codec.Decode(m.Body, &received) != nil {
 		return
@@ -114,9 +115,9 @@ func (s *shard) keepLocks(id base.RangeID, held []locks.Held, meant occasion) {
 		s.transferredLocks = map[base.RangeID]transferredLocks{}
 	}
 	maps.DeleteFunc(s.transferredLocks, func(_ base.RangeID, old transferredLocks) bool {
-		return s.now-old.at > keepTransferredLocks
+		return s.loop.Now-old.at > keepTransferredLocks
 	})
-	s.transferredLocks[id] = transferredLocks{held, s.now, meant}
+	s.transferredLocks[id] = transferredLocks{held, s.loop.Now, meant}
 }
 
 // heldLocks returns the locks that the range's next lock table is to start with.
@@ -125,7 +126,7 @@ func (l *leader) heldLocks(now occasion) []locks.Held {
 	s := l.shard
 	transferred := s.transferredLocks[l.state.Descriptor.ID]
 	delete(s.transferredLocks, l.state.Descriptor.ID)
-	if s.now-transferred.at > keepTransferredLocks || transferred.occasion != now {
+	if s.loop.Now-transferred.at > keepTransferredLocks || transferred.occasion != now {
 		return held
 	}
 	return append(held, transferred.held...)

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // All voters of the range survive. It was merged into one that was only on lost nodes.
@@ -20,13 +21,13 @@ func TestASurvivorAnswersThePollOfARangeWhoseSuccessorIsLost(t *testing.T) {
 		if hasSuccessor {
 			w.store.spans.set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Everything})
 		}
-		w.store.unsafeRecovery.Store(&unsafeRecovery{id: 7, survivors: []base.NodeID{1, 2, 3}, until: w.now + unsafeRecoveryTTL})
-		w.now += inventoryAfter
-		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &message{
-			Kind: poll, Range: 1, Descriptor: w.descriptor,
+		w.store.unsafeRecovery.Store(&unsafeRecovery{id: 7, survivors: []base.NodeID{1, 2, 3}, until: w.loop.Now + unsafeRecoveryTTL})
+		w.loop.Now += inventoryAfter
+		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &wire.Message{
+			Kind: wire.Poll, Range: 1, Descriptor: w.descriptor,
 			Message: raftpb.Message{From: uint64(w.member(1)), To: uint64(w.member(2))},
 		})
-		if answers := w.said(polled); answers == hasSuccessor || answers != (w.store.Waiver() == 7) {
+		if answers := w.said(wire.Polled); answers == hasSuccessor || answers != (w.store.Waiver() == 7) {
 			t.Errorf("it has the successor: %t; it answers: %t; its waiver is %d", hasSuccessor, answers, w.store.Waiver())
 		}
 	}
@@ -35,10 +36,10 @@ func TestASurvivorAnswersThePollOfARangeWhoseSuccessorIsLost(t *testing.T) {
 // The range may have moved to such a node, and only the lost voters knew.
 func TestAPollWithoutLostVotersAsksTheOtherSurvivors(t *testing.T) {
 	w := newStill(t)
-	w.cluster = placement.NewCluster([]placement.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}})
-	delete(w.view.Peers, 3)
-	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{1, 2, 4}, until: w.now + unsafeRecoveryTTL})
-	if waiting := w.doubter().recovery.waiting; !slices.Contains(waiting, anyReplica(4)) {
+	w.peers.Cluster = placement.NewCluster([]placement.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}})
+	delete(w.peers.View.Peers, 3)
+	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{1, 2, 4}, until: w.loop.Now + unsafeRecoveryTTL})
+	if waiting := w.doubter().recovery.waiting; !slices.Contains(waiting, wire.AnyReplica(4)) {
 		t.Errorf("it has asked only %v", waiting)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -68,8 +69,8 @@ func (s *shard) findMergeCandidates() {
 		left := s.cfg.Directory.Before(l.state.Descriptor.Span.Start)
 		if left != nil && mergeable(left.Descriptor, l.state.Descriptor) && !l.servesOtherRegionThan(left) {
 			// In a row of such ranges, each would otherwise agree to its right just as it is agreed to.
-			l.merging.requestAt = s.now + 1 + s.jitter(s.store.mergeSearchInterval())
-			l.r.tickIn(l.merging.requestAt - s.now)
+			l.merging.requestAt = s.loop.Now + 1 + s.loop.Jitter(s.store.mergeSearchInterval())
+			l.r.tickIn(l.merging.requestAt - s.loop.Now)
 		}
 	}
 }
@@ -78,17 +79,17 @@ func (s *shard) findMergeCandidates() {
 // another. Merged, they would have one lease for both regions, and would soon split again.
 func (l *leader) servesOtherRegionThan(neighbour *directory.Entry) bool {
 	s := l.shard
-	region := s.cluster.Node(l.r.id.Node()).Region
-	inUse := l.shape.usedAt != 0 && s.now-l.shape.usedAt < time.Duration(s.store.mergeAfter.Load())
-	return inUse && l.shape.traffic.MostlyFrom(region) && s.cluster.Node(neighbour.Publisher.Node).Region != region
+	region := s.peers.Cluster.Node(l.r.id.Node()).Region
+	inUse := l.shape.usedAt != 0 && s.loop.Now-l.shape.usedAt < time.Duration(s.store.mergeAfter.Load())
+	return inUse && l.shape.traffic.MostlyFrom(region) && s.peers.Cluster.Node(neighbour.Publisher.Node).Region != region
 }
 
 func (l *leader) atRest() bool {
-	return l.open() && l.shape.changing == 0 && !l.shape.moving && !l.state.Descriptor.Joint() && l.lease.Leased() && l.shard.now-l.merging.warmAt > time.Duration(l.shard.store.mergeAfter.Load())
+	return l.open() && l.shape.changing == 0 && !l.shape.moving && !l.state.Descriptor.Joint() && l.lease.Leased() && l.shard.loop.Now-l.merging.warmAt > time.Duration(l.shard.store.mergeAfter.Load())
 }
 
 func (l *leader) mayEnd() bool {
-	return !l.state.Descriptor.Pinned && l.atRest() && l.shard.now >= l.merging.hostUntil && len(l.state.Young) == 0
+	return !l.state.Descriptor.Pinned && l.atRest() && l.shard.loop.Now >= l.merging.hostUntil && len(l.state.Young) == 0
 }
 
 func mergeable(left, right *directory.Descriptor) bool {
@@ -136,12 +137,12 @@ func (l *leader) mergePayload() *state.MergePayload {
 }
 
 // sendToRange sends a message to the leaseholder of another range.
-func (l *leader) sendToRange(kind messageKind, id base.RangeID, node base.NodeID, body []byte) {
+func (l *leader) sendToRange(kind wire.Kind, id base.RangeID, node base.NodeID, body []byte) {
 	l.sendAcross(l.messageToRange(kind, id, node, body))
 }
 
-func (l *leader) messageToRange(kind messageKind, id base.RangeID, node base.NodeID, body []byte) *message {
-	m := l.r.message(kind, anyReplica(node))
+func (l *leader) messageToRange(kind wire.Kind, id base.RangeID, node base.NodeID, body []byte) *wire.Message {
+	m := l.r.message(kind, wire.AnyReplica(node))
 	m.Range = id
 	m.Descriptor = l.state.Descriptor
 	m.Body = body
@@ -149,8 +150,8 @@ func (l *leader) messageToRange(kind messageKind, id base.RangeID, node base.Nod
 }
 
 // sendAcross sends a message for another range, which may be on another shard.
-func (l *leader) sendAcross(m *message) {
-	l.shard.cfg.Network.Send(m.to().Node(), host.Live, rpc.Port(m.Range), codec.Append(nil, m))
+func (l *leader) sendAcross(m *wire.Message) {
+	l.shard.cfg.Network.Send(m.Receiver().Node(), host.Live, rpc.Port(m.Range), codec.Append(nil, m))
 }
 
 // tickMerge does the right range's part, and asks for the ticks that it needs.
@@ -161,7 +162,7 @@ func (l *leader) tickMerge() {
 	case l.state.Into != nil:
 		l.tickFrozen()
 	case l.merging.into != nil:
-		if s.now > l.merging.intoUntil || !l.mayEnd() || !mergeable(l.merging.into, d) {
+		if s.loop.Now > l.merging.intoUntil || !l.mayEnd() || !mergeable(l.merging.into, d) {
 			l.merging.into = nil
 		} else {
 			l.proposeDeferred()
@@ -174,8 +175,8 @@ func (l *leader) tickMerge() {
 				l.merging.requestAt = 0
 			}
 		}
-	case l.merging.requestAt > s.now:
-		l.r.tickIn(l.merging.requestAt - s.now)
+	case l.merging.requestAt > s.loop.Now:
+		l.r.tickIn(l.merging.requestAt - s.loop.Now)
 	case l.merging.requestAt != 0:
 		left := s.cfg.Directory.Before(d.Span.Start)
 		l.merging.requestAt = 0
@@ -183,9 +184,9 @@ func (l *leader) tickMerge() {
 			return
 		}
 		if l.within(mergeableBytes) && l.mergePayload().Rows != nil {
-			l.sendToRange(mergeRequest, left.ID, left.Publisher.Node, nil)
+			l.sendToRange(wire.MergeRequest, left.ID, left.Publisher.Node, nil)
 		} else {
-			l.merging.warmAt = s.now
+			l.merging.warmAt = s.loop.Now
 		}
 	}
 }
@@ -208,33 +209,33 @@ func (l *leader) tickFrozen() {
 		s.count.thaws.Add(1)
 		l.pauseFor(&state.Command{Kind: state.Freeze})
 		l.merging.requestAt = 0
-	case left.ID == l.state.Into.ID && left.Leased && s.now >= l.merging.requestAt:
-		l.merging.requestAt = s.now + mergeAgreementTTL
+	case left.ID == l.state.Into.ID && left.Leased && s.loop.Now >= l.merging.requestAt:
+		l.merging.requestAt = s.loop.Now + mergeAgreementTTL
 		l.sendLocksLeft(left)
-		l.sendToRange(bequeathing, left.ID, left.Publisher.Node, codec.Append(nil, l.mergePayload()))
+		l.sendToRange(wire.Bequeathing, left.ID, left.Publisher.Node, codec.Append(nil, l.mergePayload()))
 	}
 }
 
 // onNeighbour takes a message from the leaseholder of the next range on either side.
-func (l *leader) onNeighbour(m *message) {
+func (l *leader) onNeighbour(m *wire.Message) {
 	s := l.shard
 	d := l.state.Descriptor
 	other := m.Descriptor
 	switch {
 	case other == nil:
-	case m.Kind == bequeathing:
+	case m.Kind == wire.Bequeathing:
 		if b := new(state.MergePayload); codec.Decode(m.Body, b) == nil && b.State != nil && b.Into != nil {
 			l.inherit(b)
 		}
-	case m.Kind == mergeAccept:
+	case m.Kind == wire.MergeAccept:
 		if l.mayEnd() && mergeable(other, d) {
 			l.merging.into = other
-			l.merging.intoUntil = s.now + mergeAgreementTTL
+			l.merging.intoUntil = s.loop.Now + mergeAgreementTTL
 			l.r.tickIn(0)
 		}
 	case l.atRest() && mergeable(d, other) && l.within(s.cfg.Limits.RangeBytes/2):
-		l.merging.hostUntil = s.now + 2*mergeAgreementTTL
-		l.sendToRange(mergeAccept, other.ID, m.from().Node(), nil)
+		l.merging.hostUntil = s.loop.Now + 2*mergeAgreementTTL
+		l.sendToRange(wire.MergeAccept, other.ID, m.Sender().Node(), nil)
 	}
 }
 

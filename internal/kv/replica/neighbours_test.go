@@ -27,10 +27,9 @@ func TestNewsOfAMergeEvictsNothingWhereItWillBeApplied(t *testing.T) {
 	merged.Span = base.Everything
 	learn := func() {
 		w.store.Learned(&directory.Entry{Descriptor: merged})
-		for _, e := range w.inbox {
-			e.do()
+		for _, e := range w.loop.Take() {
+			e.Do()
 		}
-		w.inbox = nil
 	}
 	learn()
 	if right.gone {
@@ -47,10 +46,10 @@ func TestNewsOfAMergeEvictsNothingWhereItWillBeApplied(t *testing.T) {
 func TestAFollowerThatIsBehindDoesNotCountAsNear(t *testing.T) {
 	w := newStill(t)
 	l := w.leading()
-	w.view.Peers[1] = liveness.Peer{Live: true, RoundTrip: time.Millisecond}
-	w.view.Peers[3] = liveness.Peer{Live: true, RoundTrip: 80 * time.Millisecond}
+	w.peers.View.Peers[1] = liveness.Peer{Live: true, RoundTrip: time.Millisecond}
+	w.peers.View.Peers[3] = liveness.Peer{Live: true, RoundTrip: 80 * time.Millisecond}
 	l.hold(l.follower(w.member(1)))
-	l.noteReplicated(w.now - 80*time.Millisecond)
+	l.noteReplicated(w.loop.Now - 80*time.Millisecond)
 	if _, queued := w.store.TakeRequestWaits(); queued != 0 {
 		t.Errorf("it has measured queues of %v", queued)
 	}

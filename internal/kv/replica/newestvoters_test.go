@@ -31,7 +31,7 @@ func TestAPollAsksTheVotersOfAChangeThatMayHaveCommitted(t *testing.T) {
 	joint.Add(4, directory.Incoming)
 	w.hearChange(r, joint)
 	r.raft.Stop()
-	r.recovery = &recovery{pollAt: w.now}
+	r.recovery = &recovery{pollAt: w.loop.Now}
 	r.tick()
 	if incoming, _ := joint.On(4); !slices.Contains(r.recovery.waiting, incoming.ID) {
 		t.Errorf("it asks only %v", r.recovery.waiting)

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // newHalf is range 3, which range 1 is about to split off. Another shard opens it, and first does whatever came earlier.
@@ -24,21 +25,21 @@ func newNewHalf(t *testing.T) *newHalf {
 	w := newStill(t)
 	split := splitOf(w.descriptor)
 	h := &newHalf{still: w, home: w.store.shard(3), descriptor: split.Descriptors[1], parent: w.follower(split)}
-	h.home.now, h.home.view, h.home.cluster = w.now, w.view, w.cluster
+	h.home.loop.Now, h.home.peers.View, h.home.peers.Cluster = w.loop.Now, w.peers.View, w.peers.Cluster
 	return h
 }
 
 func (h *newHalf) applySplit() { h.parent.raft.ForceCommit(h.parent.log.LastIndex()) }
 
 func (h *newHalf) emptyInbox() {
-	for len(h.home.inbox) > 0 {
-		first := h.home.inbox[0]
-		h.home.inbox = h.home.inbox[1:]
-		first.do()
+	for events := h.home.loop.Take(); len(events) > 0; events = h.home.loop.Take() {
+		for _, e := range events {
+			e.Do()
+		}
 	}
 }
 
-func (h *newHalf) hearLeader(m message) {
+func (h *newHalf) hearLeader(m wire.Message) {
 	m.Range, m.From, m.To = 3, uint64(h.member(1)), uint64(h.member(2))
 	h.home.dispatch(base.Process{Node: 1}, &m)
 	h.home.settle()
@@ -46,7 +47,7 @@ func (h *newHalf) hearLeader(m message) {
 }
 
 // twoChunks returns a snapshot of a state, with the row "g" in its first chunk and "p" in its last.
-func twoChunks(t *testing.T, of *state.State) (chunks [2]message) {
+func twoChunks(t *testing.T, of *state.State) (chunks [2]wire.Message) {
 	sender := newStill(t)
 	sender.rows.batch.Put("g", base.Version{Time: 9}, []byte("row"))
 	sender.rows.batch.Put("p", base.Version{Time: 9}, []byte("row"))
@@ -56,7 +57,7 @@ func twoChunks(t *testing.T, of *state.State) (chunks [2]message) {
 	for i := range chunks {
 		rows, last, err := export.Next(1 + i<<10)
 		assert.NoError(err, "exporting")
-		chunks[i] = message{Kind: chunk, Nonce: 9, Chunk: &snapshotChunk{Rows: rows, Last: last}}
+		chunks[i] = wire.Message{Kind: wire.Chunk, Nonce: 9, Chunk: &wire.SnapshotChunk{Rows: rows, Last: last}}
 		chunks[i].Index = uint64(i)
 	}
 	chunks[0].Chunk.State = codec.Append(nil, of)
@@ -77,7 +78,7 @@ func TestANewHalfDoesNotDiscardTheRowsOfItsSnapshot(t *testing.T) {
 			h.hearLeader(chunks[0])
 		}
 		discard := &state.Command{Kind: state.Discard, Time: 5, Descriptors: []*directory.Descriptor{later.Descriptor}}
-		h.hearLeader(message{Kind: raftMessage, Message: raftpb.Message{
+		h.hearLeader(wire.Message{Kind: wire.Raft, Message: raftpb.Message{
 			Type: raftpb.MsgApp, Term: 2, Index: state.FirstIndex, LogTerm: state.FirstTerm, Commit: state.FirstIndex + 1,
 			Entries: []raftpb.Entry{{Term: 2, Index: state.FirstIndex + 1, Data: codec.Append(nil, discard)}},
 		}})
@@ -91,13 +92,13 @@ func TestANewHalfDoesNotDiscardTheRowsOfItsSnapshot(t *testing.T) {
 
 // A restart would serve a state that stayed without its rows, or give it keys that another range has by then.
 func TestANewHalfThatIsGivenUpLeavesNoState(t *testing.T) {
-	ways := map[string]func(h *newHalf, first message, merged *directory.Descriptor){
-		"an eviction": func(h *newHalf, first message, merged *directory.Descriptor) {
+	ways := map[string]func(h *newHalf, first wire.Message, merged *directory.Descriptor){
+		"an eviction": func(h *newHalf, first wire.Message, merged *directory.Descriptor) {
 			h.hearLeader(first) // which is refused, as range 1 still has the keys
 			h.applySplit()
 			h.home.evict(3, merged)
 		},
-		"an unwanted snapshot": func(h *newHalf, first message, merged *directory.Descriptor) {
+		"an unwanted snapshot": func(h *newHalf, first wire.Message, merged *directory.Descriptor) {
 			h.applySplit()
 			h.hearLeader(first)
 			h.cfg.Directory.Learn(&directory.Entry{Descriptor: merged})

@@ -3,26 +3,26 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv/replica/loop"
 )
 
 // takeNews has the replicas ticked that a change among the nodes concerns. A region's death is a dozen such
 // changes in a row, and in a large cluster nearly all are of nodes that share no range with this one.
 func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
-	oldView := s.view
-	oldCluster := s.cluster
-	s.view = view
-	s.cluster = cluster
+	oldView := s.peers.View
+	oldCluster := s.peers.Cluster
+	s.peers.View = view
+	s.peers.Cluster = cluster
 	if view.Changes == oldView.Changes && cluster == oldCluster {
 		return
 	}
-	s.noteFullDisks()
+	s.peers.NoteFullDisks()
 	if self := s.cfg.Self.Node; oldCluster == nil || cluster.Node(self) != oldCluster.Node(self) {
 		s.tickAll()
 		return
@@ -32,15 +32,15 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 		s.placeAgain()
 	}
 	var forLeaders, forOthers []base.NodeID
-	for _, p := range s.peerList {
-		was := oldView.Peers[p.node]
-		is := view.Peers[p.node]
-		changed := was.Live != is.Live || was.Incarnation != is.Incarnation || was.Received.Epoch != is.Received.Epoch || oldCluster.Node(p.node) != cluster.Node(p.node)
+	for _, p := range s.loop.Peers() {
+		was := oldView.Peers[p.Node]
+		is := view.Peers[p.Node]
+		changed := was.Live != is.Live || was.Incarnation != is.Incarnation || was.Received.Epoch != is.Received.Epoch || oldCluster.Node(p.Node) != cluster.Node(p.Node)
 		if changed || was.Gossip.Health.Has(health.DiskFull) && !is.Gossip.Health.Has(health.DiskFull) {
-			forLeaders = append(forLeaders, p.node)
+			forLeaders = append(forLeaders, p.Node)
 		}
 		if changed || was.Given != is.Given {
-			forOthers = append(forOthers, p.node)
+			forOthers = append(forOthers, p.Node)
 		}
 	}
 	s.tickEach(func(r *replica) bool {
@@ -62,13 +62,13 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 // placeAgain has every leader look where its range now belongs. That is in no hurry, as moves wait for their turn
 // anyway, and nodes that join together would each set off a tick of every leader.
 func (s *shard) placeAgain() {
-	job := &backgroundJob{replicas: s.inOrder(func(r *replica) bool { return r.lead != nil && !r.lead.shape.awaitsMove })}
-	job.each = func(r *replica) {
-		if r.lead != nil && !r.lead.shape.awaitsMove && r.lead.shape.forCluster != s.cluster {
+	job := &loop.Job[replica]{Items: s.inOrder(func(r *replica) bool { return r.lead != nil && !r.lead.shape.awaitsMove })}
+	job.Each = func(r *replica) {
+		if r.lead != nil && !r.lead.shape.awaitsMove && r.lead.shape.forCluster != s.peers.Cluster {
 			r.tickIn(0)
 		}
 	}
-	s.backgroundJobs = append(s.backgroundJobs, job)
+	s.jobs.Add(job)
 }
 
 func sharedWith(d *directory.Descriptor, nodes []base.NodeID) bool {
@@ -95,34 +95,4 @@ func (s *shard) inOrder(concerned func(*replica) bool) (due []*replica) {
 	}
 	slices.SortFunc(due, func(a, b *replica) int { return cmp.Compare(a.of, b.of) })
 	return due
-}
-
-// nodes tells packages lease and placement what the shard knows of other nodes. A dead node's last ping still counts.
-type nodes struct{ shard *shard }
-
-func (s *shard) nodes() nodes { return nodes{s} }
-
-func (n nodes) Live(node base.NodeID) bool { return n.shard.live(node) }
-
-func (n nodes) Fit(node base.NodeID) bool { return n.shard.cluster.Node(node).Fit }
-
-func (n nodes) HasRoom(node base.NodeID) bool { return n.shard.view.Peers[node].Gossip.HasRoom }
-
-func (n nodes) SupportEpoch(node base.NodeID) uint64 { return n.shard.view.Peers[node].Given }
-
-func (n nodes) Jitter(limit time.Duration) time.Duration { return n.shard.jitter(limit) }
-
-func (n nodes) DefaultSuccessors(members *directory.Descriptor, lastLeader base.NodeID) []directory.ReplicaID {
-	return n.shard.cluster.Successors(members, lastLeader, n)
-}
-
-// RoundTrip asks both ends, since this node does not ping itself, and one that has just restarted knows little.
-func (n nodes) RoundTrip(a, b base.NodeID) time.Duration {
-	for _, ends := range [][2]base.NodeID{{a, b}, {b, a}} {
-		gossip := n.shard.view.Peers[ends[0]].Gossip
-		if roundTrip, known := gossip.Reaches(ends[1]); known {
-			return roundTrip
-		}
-	}
-	return placement.Unreachable
 }

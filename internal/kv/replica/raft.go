@@ -12,13 +12,14 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
 
 func (r *replica) term() uint64 { return r.raft.Term() }
 
 // onRaft takes one of Raft's own messages.
-func (r *replica) onRaft(from base.Process, m *message) {
+func (r *replica) onRaft(from base.Process, m *wire.Message) {
 	fromLeader := consensus.FromLeader(&m.Message)
 	switch {
 	case !r.raft.Running():
@@ -29,7 +30,7 @@ func (r *replica) onRaft(from base.Process, m *message) {
 	case fromLeader:
 		r.stepAppend(&m.Message)
 		if m.Term == r.term() {
-			r.follow(m.from(), from.Incarnation)
+			r.follow(m.Sender(), from.Incarnation)
 		}
 	case m.Type == raftpb.MsgVote:
 		r.onElection(m)
@@ -64,17 +65,17 @@ func (o *raftOwner) Replicates(id directory.ReplicaID) bool {
 	if o.shard.store.surrendering.Load() {
 		return false // a late append would make some followers' logs longer than that of the candidate whom they back
 	}
-	return !f.lagging && !f.missing && o.shard.live(id.Node())
+	return !f.lagging && !f.missing && o.shard.peers.Live(id.Node())
 }
 
 // Send adds what this package has to say on Raft's messages.
 func (o *raftOwner) Send(m raftpb.Message) {
-	out := message{Kind: raftMessage, Range: o.of, Message: m}
+	out := wire.Message{Kind: wire.Raft, Range: o.of, Message: m}
 	switch m.Type {
 	case raftpb.MsgHeartbeat:
 		out.Start = o.state.Descriptor.Span.Start
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if promise := o.voter.Promise(); promise.Leader == out.to() && promise.Term == m.Term {
+		if promise := o.voter.Promise(); promise.Leader == out.Receiver() && promise.Term == m.Term {
 			out.Epoch = promise.Epoch
 		}
 	}
@@ -138,5 +139,5 @@ func (s *shard) sendGatewayAck(ack *gatewayAck) {
 			}
 		}
 	}
-	s.reply(reply.Address(ack.Gateway, ack.Via), &reply)
+	s.loop.Reply(reply.Address(ack.Gateway, ack.Via), &reply)
 }

@@ -18,6 +18,8 @@ import (
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/peers"
+	"regionfast/internal/kv/replica/wire"
 )
 
 const (
@@ -132,15 +134,15 @@ type recovery struct {
 }
 
 // reportRecovering answers a leader.
-func (r *replica) reportRecovering(m *message) {
-	if d, now := r.recovery, r.shard.now; now >= d.reportAt {
+func (r *replica) reportRecovering(m *wire.Message) {
+	if d, now := r.recovery, r.shard.loop.Now; now >= d.reportAt {
 		d.pollBy = cmp.Or(d.pollBy, now+recoveryProofTimeout)
 		d.reportAt, d.pollAt = now+200*time.Millisecond, min(now+2*pollAfter, d.pollBy)
-		r.send(m.answer(recoveryReport))
+		r.send(m.Answer(wire.RecoveryReport))
 	}
 }
 
-func (r *replica) onRecoveryProof(m *message) {
+func (r *replica) onRecoveryProof(m *wire.Message) {
 	if r.recovery != nil && m.Nonce == uint64(r.shard.cfg.Self.Incarnation) {
 		r.finishRecovery(m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
 	}
@@ -160,9 +162,9 @@ func (s *shard) needsEarlyProof(id base.RangeID, replica directory.ReplicaID) bo
 		(hard.Replica == 0 || hard.Replica == uint64(replica))
 }
 
-func (s *shard) onEarlyProof(m *message) {
-	if m.Nonce == uint64(s.cfg.Self.Incarnation) && s.needsEarlyProof(m.Range, m.to()) {
-		s.trust(s.cfg.Log.Group(m.Range), m.to(), m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
+func (s *shard) onEarlyProof(m *wire.Message) {
+	if m.Nonce == uint64(s.cfg.Self.Incarnation) && s.needsEarlyProof(m.Range, m.Receiver()) {
+		s.trust(s.cfg.Log.Group(m.Range), m.Receiver(), m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
 	}
 }
 
@@ -196,8 +198,8 @@ func (r *replica) restartRecovery() {
 		return
 	}
 	r.raft.Stop()
-	r.recovery = &recovery{pollAt: r.shard.now}
-	r.voter.AwaitLeader(r.shard.now)
+	r.recovery = &recovery{pollAt: r.shard.loop.Now}
+	r.voter.AwaitLeader(r.shard.loop.Now)
 	r.shard.count.recovering.Add(1)
 	r.tickIn(0)
 }
@@ -210,7 +212,7 @@ func (r *replica) tickRecovery() {
 	d := r.recovery
 	s := r.shard
 	if d.pollAt == 0 {
-		d.pollAt = s.now + pollAfter
+		d.pollAt = s.loop.Now + pollAfter
 	}
 	if !d.replayed {
 		r.replayCommitted()
@@ -218,18 +220,18 @@ func (r *replica) tickRecovery() {
 	if r.gone || s.unconfirmed {
 		return
 	}
-	if s.now >= d.pollAt && (r.hushed() || r.hasJustLostAVoter()) {
-		d.pollAt = s.now + pollAfter/2 + s.jitter(pollAfter/2)
+	if s.loop.Now >= d.pollAt && (r.hushed() || r.hasJustLostAVoter()) {
+		d.pollAt = s.loop.Now + pollAfter/2 + s.loop.Jitter(pollAfter/2)
 	}
-	if s.now >= d.pollAt {
+	if s.loop.Now >= d.pollAt {
 		if len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, func(id directory.ReplicaID) bool { return !s.awaited(id.Node()) }) {
 			return // no poll can finish until a node comes back
 		}
-		*d = recovery{pollAt: s.now + 2*pollAfter, replayed: true, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.log.Last()}
+		*d = recovery{pollAt: s.loop.Now + 2*pollAfter, replayed: true, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.log.Last()}
 		d.widen(r.newestMembers())
 		r.startPoll(1)
 	}
-	r.tickIn(d.pollAt - s.now)
+	r.tickIn(d.pollAt - s.loop.Now)
 }
 
 // replayCommitted applies what the log knows to be committed, which is as true on an old disk as on any. The halves of
@@ -252,32 +254,24 @@ func (r *replica) replayCommitted() {
 // of them would compete with the failover.
 func (r *replica) hasJustLostAVoter() bool {
 	return slices.ContainsFunc(r.state.Descriptor.Replicas, func(other directory.Replica) bool {
-		peer := r.shard.view.Peers[other.ID.Node()]
-		return other.Role == directory.Voter && lostWithin(peer, r.shard.now, failoverTime)
+		peer := r.shard.peers.View.Peers[other.ID.Node()]
+		return other.Role == directory.Voter && peers.LostWithin(peer, r.shard.loop.Now, peers.FailoverTime)
 	})
 }
 
 // awaited reports whether a node is down, and may yet be back.
 func (s *shard) awaited(node base.NodeID) bool {
-	return !s.live(node) && !s.writtenOff(node) && !s.removed(node)
+	return !s.peers.Live(node) && !s.writtenOff(node) && !s.peers.Removed(node)
 }
-
-// removed reports whether a node has been taken out of the cluster. Its disk can never be used again.
-func (s *shard) removed(node base.NodeID) bool { return s.cfg.Removed != nil && s.cfg.Removed(node) }
-
-// nodeList is the body of a poll: the voters that are not asked, as their nodes have been removed.
-type nodeList []base.NodeID
-
-func (l *nodeList) Code(c *codec.Coder) { codec.Uints(c, (*[]base.NodeID)(l)) }
 
 // ignoresSkipped reports whether this node knows of the removals that a poll relies on. A removed node may still
 // run, and could otherwise commit an entry with this one and with an acknowledgement that the poller has forgotten.
-func (s *shard) ignoresSkipped(poll *message) bool {
-	var skipped nodeList
+func (s *shard) ignoresSkipped(poll *wire.Message) bool {
+	var skipped wire.NodeList
 	if len(poll.Body) > 0 && codec.Decode(poll.Body, &skipped) != nil {
 		return false
 	}
-	return !slices.ContainsFunc(skipped, func(node base.NodeID) bool { return !s.removed(node) })
+	return !slices.ContainsFunc(skipped, func(node base.NodeID) bool { return !s.peers.Removed(node) })
 }
 
 // newestMembers is worked out only once while the replica is in recovery, as its log then stands still.
@@ -336,10 +330,10 @@ func (r *replica) startPoll(round int) {
 	s := r.shard
 	// A removed voter's disk is one of the two that may be lost, so each commit is on a sound disk among the rest.
 	var asked []directory.ReplicaID
-	var skipped nodeList
+	var skipped wire.NodeList
 	waived := false
 	for _, id := range d.voters {
-		if s.removed(id.Node()) && !s.writtenOff(id.Node()) {
+		if s.peers.Removed(id.Node()) && !s.writtenOff(id.Node()) {
 			skipped = append(skipped, id.Node())
 		} else {
 			asked = append(asked, id)
@@ -353,9 +347,9 @@ func (r *replica) startPoll(round int) {
 	// one that names a removed voter, which may have left in good order, with its disk sound. And the voters that an
 	// operator has written off may be the only ones that could have named newer voters.
 	if len(d.voters) <= maxOldDisks || len(skipped) > 0 || waived {
-		for _, node := range s.cluster.IDs() {
+		for _, node := range s.peers.Cluster.IDs() {
 			if !slices.ContainsFunc(d.voters, func(id directory.ReplicaID) bool { return id.Node() == node }) {
-				asked = append(asked, anyReplica(node))
+				asked = append(asked, wire.AnyReplica(node))
 			}
 		}
 	}
@@ -364,7 +358,7 @@ func (r *replica) startPoll(round int) {
 	d.waiting = nil
 	for _, id := range asked {
 		if id.Node() != r.id.Node() && !s.writtenOff(id.Node()) {
-			m := r.message(poll, id)
+			m := r.message(wire.Poll, id)
 			m.Nonce = d.nonce
 			m.Descriptor = r.state.Descriptor
 			if len(skipped) > 0 {
@@ -379,17 +373,14 @@ func (r *replica) startPoll(round int) {
 	}
 }
 
-// anyReplica addresses a poll to whichever replica a node has, if any. No real one has serial number zero.
-func anyReplica(node base.NodeID) directory.ReplicaID { return directory.ReplicaID(node) }
-
 // onPoll answers for a replica, which need not have been started: its log may still hold votes and entries.
-func (s *shard) onPoll(r *replica, m *message) {
+func (s *shard) onPoll(r *replica, m *wire.Message) {
 	if !s.ignoresSkipped(m) {
 		return
 	}
 	log := s.cfg.Log.Group(m.Range)
 	hard := log.State()
-	answer := m.answer(polled)
+	answer := m.Answer(wire.Polled)
 	// Once an operator has written its majority off, the poller can only bid, and may be all that is left of its keys.
 	lastResort := s.lost(m.Descriptor)
 	if !lastResort && r == nil && hard.Destroyed && s.successorIsLost(m.Descriptor) {
@@ -404,7 +395,7 @@ func (s *shard) onPoll(r *replica, m *message) {
 		answer.Descriptor = newestMembers(log, nil, 0, log.LastIndex())
 		// Its log may set a minimum electable log that only it can meet. Or it may be a learner, whose log should set
 		// none, but only its state can show that.
-		addressed := hard.Replica == m.To || hard.Replica != 0 && m.to() == anyReplica(s.cfg.Self.Node)
+		addressed := hard.Replica == m.To || hard.Replica != 0 && m.Receiver() == wire.AnyReplica(s.cfg.Self.Node)
 		if addressed && !hard.Destroyed {
 			byName := *m
 			byName.To = hard.Replica
@@ -413,7 +404,7 @@ func (s *shard) onPoll(r *replica, m *message) {
 	}
 	// One that has been removed cannot say what it had. It can only point to the voters that came after it.
 	removed := hard.Replica > m.To || hard.Replica == m.To && hard.Destroyed
-	if removed && m.to() != anyReplica(s.cfg.Self.Node) && answer.Descriptor == nil && !lastResort {
+	if removed && m.Receiver() != wire.AnyReplica(s.cfg.Self.Node) && answer.Descriptor == nil && !lastResort {
 		return
 	}
 	// Its own minimum electable log is left out, or one that no log reaches would be passed round for ever. Whatever
@@ -424,7 +415,7 @@ func (s *shard) onPoll(r *replica, m *message) {
 		answer.LogTerm = 0
 		answer.Index = 0
 	}
-	s.send(m.from().Node(), answer)
+	s.loop.Send(m.Sender().Node(), answer)
 }
 
 // onlyLearns reports whether the replica is a learner as far as it knows what has committed. Its log must then set
@@ -438,16 +429,16 @@ func (r *replica) onlyLearns(newest *directory.Descriptor) bool {
 	return !member || self.Role == directory.Learner // only a learner is ever dropped
 }
 
-func (r *replica) onPolled(from base.Process, m *message) {
+func (r *replica) onPolled(from base.Process, m *wire.Message) {
 	d := r.recovery
-	if d == nil || m.Nonce != d.nonce || !slices.Contains(d.waiting, m.from()) || d.round == 2 && d.runs[m.from()] != from.Incarnation {
+	if d == nil || m.Nonce != d.nonce || !slices.Contains(d.waiting, m.Sender()) || d.round == 2 && d.runs[m.Sender()] != from.Incarnation {
 		return
 	}
-	d.runs[m.from()], d.term = from.Incarnation, max(d.term, m.Term)
+	d.runs[m.Sender()], d.term = from.Incarnation, max(d.term, m.Term)
 	if theirs := (raftlog.Position{Term: m.LogTerm, Index: m.Index}); theirs.Compare(d.best) > 0 {
 		d.best = theirs
 	}
-	d.waiting = slices.DeleteFunc(d.waiting, func(id directory.ReplicaID) bool { return id == m.from() })
+	d.waiting = slices.DeleteFunc(d.waiting, func(id directory.ReplicaID) bool { return id == m.Sender() })
 	switch {
 	case d.widen(m.Descriptor):
 		r.startPoll(1)

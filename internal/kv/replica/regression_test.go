@@ -10,15 +10,17 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
 
 func TestAReplicaWhoseTurnComesInAStallLooksAgain(t *testing.T) {
 	w := newStill(t)
 	r := w.start()
-	w.store.disk.syncingSince.Store(int64(stillNow - 2*stalledAfter))
+	w.store.disk.syncingSince.Store(int64(stillNow - 2*config.StalledAfter))
 	r.due = 0
 	if r.tick(); r.due == 0 {
 		t.Error("nothing would have it campaign when the stall ends")
@@ -28,18 +30,18 @@ func TestAReplicaWhoseTurnComesInAStallLooksAgain(t *testing.T) {
 func TestAnEarlierLeadersPromiseDoesNotOutliveALease(t *testing.T) {
 	w := newStill(t)
 	r := w.follower()
-	announce := func(a announced) {
-		w.hear(1, message{Kind: announcement, Announcement: &a})
+	announce := func(a wire.Announcement) {
+		w.hear(1, wire.Message{Kind: wire.Announce, Announcement: &a})
 		w.takeAnnouncements()
 	}
-	announce(announced{Number: 1, Closed: 100, Names: []rangeUpdate{{Range: 1, Term: 2, Last: state.FirstIndex, Closing: true}}})
+	announce(wire.Announcement{Number: 1, Closed: 100, Names: []wire.RangeUpdate{{Range: 1, Term: 2, Last: state.FirstIndex, Closing: true}}})
 	if r.closedAt() != 100 {
 		t.Fatal("the follower was promised nothing")
 	}
 	w.elect(r)
-	announce(announced{Number: 2, Closed: 100, Names: []rangeUpdate{{Range: 1, Term: 2}}})
+	announce(wire.Announcement{Number: 2, Closed: 100, Names: []wire.RangeUpdate{{Range: 1, Term: 2}}})
 	r.raft.StepDown()
-	if announce(announced{Number: 3, Closed: 200}); r.closedAt() > 100 {
+	if announce(wire.Announcement{Number: 3, Closed: 200}); r.closedAt() > 100 {
 		t.Error("it would read at a timestamp that was closed for other ranges")
 	}
 }
@@ -55,7 +57,7 @@ func TestALaterLeaderReleasesAFollower(t *testing.T) {
 		w := newStill(t)
 		r, request := w.follower(), raftpb.Message{Term: 4, LogTerm: 2, Index: 9}
 		show(w, &request)
-		w.hear(3, message{Kind: preVote, Message: request})
+		w.hear(3, wire.Message{Kind: wire.PreVote, Message: request})
 		if r.bound() != (proof == "nothing") {
 			t.Errorf("after a candidate has shown %s, bound is %t", proof, r.bound())
 		}
@@ -71,18 +73,18 @@ func TestAnOldLeaderGoesOnReleasingWhileItFollows(t *testing.T) {
 	if w.tickAll(); !r.bound() || r.due == 0 {
 		t.Fatal("it is not visited when a node comes back")
 	}
-	if r.tick(); !w.said(release) {
+	if r.tick(); !w.said(wire.Release) {
 		t.Error("a follower that missed the election stays bound")
 	}
 }
 
 func TestALearnerWhoseSnapshotBrokeOffAsksAgain(t *testing.T) {
 	w := newStill(t)
-	w.chunk(state.New(w.descriptor), snapshotChunk{})
+	w.chunk(state.New(w.descriptor), wire.SnapshotChunk{})
 	if w.store.spans.owner("") != 1 {
 		t.Fatal("the snapshot did not begin")
 	}
-	if w.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2}); !w.said(missing) {
+	if w.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2}); !w.said(wire.Missing) {
 		t.Error("its leader is not told")
 	}
 }
@@ -91,7 +93,7 @@ func TestANewHalfYieldsToItsSnapshot(t *testing.T) {
 	w := newStill(t)
 	later := state.New(w.descriptor)
 	later.Applied, later.AppliedTerm = 9, 2
-	w.chunk(later, snapshotChunk{Last: true})
+	w.chunk(later, wire.SnapshotChunk{Last: true})
 	if w.openHalf(state.New(w.descriptor), false); w.replicas[1] != nil {
 		t.Error("the snapshot will start a second replica on the same log")
 	}
@@ -125,13 +127,13 @@ func TestALearnerTellsACandidateWhatHasCommitted(t *testing.T) {
 	learner.sync()
 	candidate.sync()
 	learner.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2, Commit: 2})
-	learner.hear(1, message{Kind: release, Message: raftpb.Message{Term: 2}})
-	learner.hear(3, message{Kind: preVote, Message: raftpb.Message{Term: 3, LogTerm: 2, Index: 2}})
-	if l.state.Applied != 2 || !learner.said(committed) {
+	learner.hear(1, wire.Message{Kind: wire.Release, Message: raftpb.Message{Term: 2}})
+	learner.hear(3, wire.Message{Kind: wire.PreVote, Message: raftpb.Message{Term: 3, LogTerm: 2, Index: 2}})
+	if l.state.Applied != 2 || !learner.said(wire.Committed) {
 		t.Fatal("the candidate is told nothing")
 	}
 	for _, m := range learner.sent {
-		if m.Kind == committed {
+		if m.Kind == wire.Committed {
 			candidate.hear(3, *m)
 		}
 	}
@@ -154,12 +156,12 @@ func TestACandidateTellsANewVoterOfItsPromotion(t *testing.T) {
 	candidate.sync()
 	promoted.sync()
 	candidate.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2, Commit: 2})
-	candidate.hear(3, message{Kind: preVoteRefused, Message: raftpb.Message{Term: 3, LogTerm: 2, Index: 3}})
-	if !candidate.said(committed) {
+	candidate.hear(3, wire.Message{Kind: wire.PreVoteRefused, Message: raftpb.Message{Term: 3, LogTerm: 2, Index: 3}})
+	if !candidate.said(wire.Committed) {
 		t.Fatal("the new voter is told nothing")
 	}
 	for _, m := range candidate.sent {
-		if m.Kind == committed {
+		if m.Kind == wire.Committed {
 			promoted.hear(3, *m)
 		}
 	}
@@ -174,10 +176,10 @@ func TestALearnerWithALogAndNoRowsAsksALoneVoterForASnapshot(t *testing.T) {
 	w.descriptor.Replicas[1].Role = directory.Learner
 	w.descriptor.Replicas[2].Role = directory.Learner
 	asks := func() bool {
-		w.dispatch(base.Process{Node: 1}, &message{Kind: poll, Range: 1, Descriptor: w.descriptor, Message: raftpb.Message{
-			From: uint64(w.member(1)), To: uint64(anyReplica(2)),
+		w.dispatch(base.Process{Node: 1}, &wire.Message{Kind: wire.Poll, Range: 1, Descriptor: w.descriptor, Message: raftpb.Message{
+			From: uint64(w.member(1)), To: uint64(wire.AnyReplica(2)),
 		}})
-		return w.said(missing)
+		return w.said(wire.Missing)
 	}
 	if asks() {
 		t.Error("a node that never had the range asks for it")
@@ -187,7 +189,7 @@ func TestALearnerWithALogAndNoRowsAsksALoneVoterForASnapshot(t *testing.T) {
 		t.Fatal("its log will keep the voter from standing for ever")
 	}
 	for _, m := range w.sent {
-		if m.Kind == missing && m.from() != w.member(2) {
+		if m.Kind == wire.Missing && m.Sender() != w.member(2) {
 			t.Errorf("it asks as replica %d, which is no member", m.From)
 		}
 	}
@@ -212,8 +214,8 @@ func TestALearnersLateWordDoesNotDeafenAFollower(t *testing.T) {
 	r := w.follower(anyCommand, anyCommand)
 	w.sync()
 	last := r.log.LastIndex()
-	w.hear(3, message{Kind: committed, Message: raftpb.Message{LogTerm: 2, Index: last - 1}})
-	w.hear(1, message{Kind: announcement, Announcement: &announced{Number: 1, Names: []rangeUpdate{{Range: 1, Term: 2, Commit: last, Last: last}}}})
+	w.hear(3, wire.Message{Kind: wire.Committed, Message: raftpb.Message{LogTerm: 2, Index: last - 1}})
+	w.hear(1, wire.Message{Kind: wire.Announce, Announcement: &wire.Announcement{Number: 1, Names: []wire.RangeUpdate{{Range: 1, Term: 2, Commit: last, Last: last}}}})
 	w.takeAnnouncements()
 	if w.sync(); r.state.Applied != last {
 		t.Error("it stays behind until the range is next written")
@@ -239,8 +241,8 @@ func TestALeaderThatCannotVouchDoesNotPutThePollOffForEver(t *testing.T) {
 	w := newStill(t)
 	w.store.recovery.id.Store(1)
 	r := w.start()
-	for end := w.now + 2*recoveryProofTimeout; !w.said(poll); w.now += nudgeAfter {
-		if w.now > end {
+	for end := w.loop.Now + 2*recoveryProofTimeout; !w.said(wire.Poll); w.loop.Now += nudgeAfter {
+		if w.loop.Now > end {
 			t.Fatal("it only confesses")
 		}
 		w.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2})
@@ -272,7 +274,7 @@ func TestAStalledMergeLeavesItsSnapshotAlone(t *testing.T) {
 	w.store.spans.set(&directory.Descriptor{ID: 3, Generation: 9, Span: base.Span{Start: "p", End: base.MaxKey}}) // it has split off since
 	later := state.New(merged.Next())
 	later.Descriptor.Span.End, later.Applied, later.AppliedTerm = "p", 9, 2
-	w.chunk(later, snapshotChunk{})
+	w.chunk(later, wire.SnapshotChunk{})
 	r.raft.LearnCommit(r.term(), r.log.LastIndex())
 	if r.raft.Process(); r.stall == nil {
 		t.Fatal("the merge did not stall")
@@ -287,15 +289,15 @@ func TestASlowVoteIsAskedForAgainInTheSameTerm(t *testing.T) {
 	r := w.free()
 	r.voter.StandAtOnce()
 	r.tick()
-	w.now += 550 * time.Millisecond // the pre-vote has taken nearly all of the wait
-	w.hear(3, message{Kind: preVoteGranted, Message: raftpb.Message{Term: r.term() + 1}})
+	w.loop.Now += 550 * time.Millisecond // the pre-vote has taken nearly all of the wait
+	w.hear(3, wire.Message{Kind: wire.PreVoteGranted, Message: raftpb.Message{Term: r.term() + 1}})
 	w.sync()
 	term := r.term()
 	if len(w.sentTo(3, raftpb.MsgVote)) != 1 {
 		t.Fatal("it does not ask for votes")
 	}
 	for range 20 {
-		w.now += 100 * time.Millisecond
+		w.loop.Now += 100 * time.Millisecond
 		r.tick()
 	}
 	w.sync()
@@ -314,7 +316,7 @@ func TestANewLeaderIsMorePatientWhereTurnsAreLong(t *testing.T) {
 		w := newStill(t)
 		r := w.follower()
 		w.elect(r)
-		w.slowest, w.now = slowest, w.now+2500*time.Millisecond
+		w.loop.Slowest, w.loop.Now = slowest, w.loop.Now+2500*time.Millisecond
 		if stays := r.lead.tickLease(); stays != (slowest > 0) {
 			t.Errorf("with turns of %v it stays: %t", slowest, stays)
 		}
@@ -343,7 +345,7 @@ func TestALeaderLearnsOfASplitFromARefusedSnapshot(t *testing.T) {
 	refuse := func(inTheWay base.RangeID) {
 		f := r.lead.follower(w.member(3))
 		f.snapshot = r.startSnapshot(f.id, f)
-		refusal := message{Kind: chunkRefused, Nonce: f.snapshot.nonce}
+		refusal := wire.Message{Kind: wire.ChunkRefused, Nonce: f.snapshot.nonce}
 		refusal.LogTerm = uint64(inTheWay)
 		w.hear(3, refusal)
 	}

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/kv/catchup"
+	"regionfast/internal/kv/replica/wire"
 )
 
 func (w *still) removeNode(removed base.NodeID) {
@@ -20,11 +21,11 @@ func TestAPollThatSkipsANodeIsAnsweredOnlyByThoseWhoIgnoreIt(t *testing.T) {
 	w := newStill(t)
 	w.start()
 	ask := func() bool {
-		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &message{
-			Kind: poll, Range: 1, Descriptor: w.descriptor, Body: codec.Append(nil, &nodeList{3}),
+		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &wire.Message{
+			Kind: wire.Poll, Range: 1, Descriptor: w.descriptor, Body: codec.Append(nil, &wire.NodeList{3}),
 			Message: raftpb.Message{From: uint64(w.member(1)), To: uint64(w.member(2))},
 		})
-		return w.said(polled)
+		return w.said(wire.Polled)
 	}
 	if ask() {
 		t.Error("it answers while it would still follow the node that was skipped")
@@ -33,7 +34,7 @@ func TestAPollThatSkipsANodeIsAnsweredOnlyByThoseWhoIgnoreIt(t *testing.T) {
 	if !ask() {
 		t.Error("it does not answer")
 	}
-	w.dispatch(base.Process{Node: 3, Incarnation: 1}, &message{Kind: raftMessage, Range: 1, Message: raftpb.Message{
+	w.dispatch(base.Process{Node: 3, Incarnation: 1}, &wire.Message{Kind: wire.Raft, Range: 1, Message: raftpb.Message{
 		Type: raftpb.MsgHeartbeat, From: uint64(w.member(3)), To: uint64(w.member(2)), Term: 99,
 	}})
 	w.settle()
@@ -47,7 +48,7 @@ func TestGreetingsAreNotPacedWhileTwoNodesCannotVote(t *testing.T) {
 	w.start()
 	w.store.flows.setGreetingRate(1)
 	line := w.flowTo(1)
-	line.nodeFlow.greetings.take(w.now, 100)
+	line.nodeFlow.greetings.Take(w.loop.Now, 100)
 	w.enqueue(1, catchup.Greeting, waiter{follower: &follower{queued: catchup.Greeting}})
 	sound := liveness.Peer{Live: true}
 	inDoubt := liveness.Peer{Live: true, Caveats: liveness.Caveats{InDoubt: true}}
@@ -55,8 +56,8 @@ func TestGreetingsAreNotPacedWhileTwoNodesCannotVote(t *testing.T) {
 		greeted, other liveness.Peer
 		paced          bool
 	}{{inDoubt, sound, true}, {sound, inDoubt, true}, {inDoubt, inDoubt, false}, {inDoubt, liveness.Peer{}, false}} {
-		w.view.Peers[1], w.view.Peers[3] = c.greeted, c.other
-		if _, p := line.first(w.now, w.pacesGreetings(1)); (p == 0) != c.paced {
+		w.peers.View.Peers[1], w.peers.View.Peers[3] = c.greeted, c.other
+		if _, p := line.first(w.loop.Now, w.pacesGreetings(1)); (p == 0) != c.paced {
 			t.Errorf("%+v: the next turn is for priority %d", c, p)
 		}
 	}

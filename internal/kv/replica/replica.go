@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // replica is this node's member of one range. Only its shard's task touches it.
@@ -74,7 +75,7 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 		r.log.Reset(st.Applied, st.AppliedTerm) // a snapshot got there first
 	}
 	r.log.Release(st.Applied)
-	s.meet(d)
+	s.peers.Meet(d)
 	if s.store.recovery.spares(r) {
 		r.raft.Start()
 	} else {
@@ -85,7 +86,7 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 	r.noteApplied()
 	r.noteGarbage() // an earlier run's notes are lost, and an idle range has no checkpoint to bring another
 	for _, e := range s.early.take(d.ID) {
-		s.dispatch(e.from, &e.message)
+		s.dispatch(e.from, &e.Message)
 	}
 	r.destroyIfRemoved()
 	if r.gone {
@@ -94,42 +95,22 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 	return r
 }
 
-// meet makes sure that this node keeps up its support with a range's other nodes.
-func (s *shard) meet(d *directory.Descriptor) {
-	s.regrouped = true
-	for _, other := range d.Replicas {
-		if p := s.peer(other.ID.Node()); !p.active && p.node != s.cfg.Self.Node {
-			p.active = true
-			s.cfg.Liveness.AddActivePeer(p.node)
-		}
-	}
-}
-
-// releasePeers lets go of the nodes that no range here shares any more. While ranges move, a node meets nearly all.
+// releasePeers lets go of the nodes that no range here shares any more.
 func (s *shard) releasePeers() {
-	if !s.regrouped {
-		return
-	}
-	s.regrouped = false
-	shared := map[base.NodeID]bool{}
-	for _, r := range s.replicas {
-		for _, other := range r.state.Descriptor.Replicas {
-			shared[other.ID.Node()] = true
+	s.peers.Release(func(yield func(*directory.Descriptor) bool) {
+		for _, r := range s.replicas {
+			if !yield(r.state.Descriptor) {
+				return
+			}
 		}
-	}
-	for _, p := range s.peerList {
-		if p.active && !shared[p.node] {
-			p.active = false
-			s.cfg.Liveness.RemoveActivePeer(p.node)
-		}
-	}
+	})
 }
 
 // tickIn asks for a tick within d.
 func (r *replica) tickIn(d time.Duration) {
-	if at := r.shard.now + d; r.due == 0 || at < r.due {
+	if at := r.shard.loop.Now + d; r.due == 0 || at < r.due {
 		r.due = at
-		r.shard.timers.add(timer{at, r})
+		r.shard.timers.Add(timer{At: at, For: r})
 	}
 }
 
@@ -155,11 +136,11 @@ func (r *replica) tick() {
 }
 
 // message returns a message from this replica to another of its range.
-func (r *replica) message(kind messageKind, to directory.ReplicaID) *message {
-	return &message{Kind: kind, Range: r.of, Message: raftpb.Message{To: uint64(to), From: uint64(r.id), Term: r.term()}}
+func (r *replica) message(kind wire.Kind, to directory.ReplicaID) *wire.Message {
+	return &wire.Message{Kind: kind, Range: r.of, Message: raftpb.Message{To: uint64(to), From: uint64(r.id), Term: r.term()}}
 }
 
-func (r *replica) send(m *message) { r.shard.send(m.to().Node(), m) }
+func (r *replica) send(m *wire.Message) { r.shard.loop.Send(m.Receiver().Node(), m) }
 
 // forget drops the replica's state and rows, but not its log.
 func (r *replica) forget() {
@@ -183,7 +164,7 @@ func (r *replica) stop() {
 	r.gone = true
 	delete(r.shard.replicas, r.state.Descriptor.ID)
 	r.shard.count.replicas.Add(-1)
-	r.shard.regrouped = true
+	r.shard.peers.Regroup()
 }
 
 // clearFrom drops the rows that a range holds from a key on, but for leftovers, and lets other ranges have those keys.

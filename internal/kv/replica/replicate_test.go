@@ -10,15 +10,16 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 var anyCommand = &state.Command{Kind: state.RaiseBarrier, Time: 1}
 
 // sentTo ends the turn, and returns Raft's messages of one type to a node.
-func (w *still) sentTo(node base.NodeID, kind raftpb.MessageType) (list []*message) {
-	w.said(raftMessage)
+func (w *still) sentTo(node base.NodeID, kind raftpb.MessageType) (list []*wire.Message) {
+	w.said(wire.Raft)
 	for _, m := range w.sent {
-		if m.Kind == raftMessage && m.Type == kind && m.to() == w.member(node) {
+		if m.Kind == wire.Raft && m.Type == kind && m.Receiver() == w.member(node) {
 			list = append(list, m)
 		}
 	}
@@ -47,7 +48,7 @@ func (w *still) free() *replica {
 	w.store.mayVote.Store(true)
 	r := w.follower(anyCommand)
 	w.sync()
-	w.hear(1, message{Kind: release, Message: raftpb.Message{Term: 2}})
+	w.hear(1, wire.Message{Kind: wire.Release, Message: raftpb.Message{Term: 2}})
 	return r
 }
 
@@ -109,7 +110,7 @@ func TestALostAppendIsSentAgainOnce(t *testing.T) {
 		w.settle()
 	}
 	w.flush()
-	reject := func(index uint64) []*message {
+	reject := func(index uint64) []*wire.Message {
 		w.hearRaft(3, raftpb.Message{Type: raftpb.MsgAppResp, Term: l.r.term(), Index: index, Reject: true, RejectHint: has, LogTerm: l.r.term()})
 		return w.sentTo(3, raftpb.MsgApp)
 	}
@@ -150,7 +151,7 @@ func TestOnlyALaterTermThatSomebodyIsInDeposes(t *testing.T) {
 	if w.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: term - 1}); len(w.sentTo(1, raftpb.MsgAppResp)) != 1 {
 		t.Error("an earlier leader is not told")
 	}
-	w.hear(1, message{Kind: preVoteGranted, Message: raftpb.Message{Term: term + 1}})
+	w.hear(1, wire.Message{Kind: wire.PreVoteGranted, Message: raftpb.Message{Term: term + 1}})
 	if r.lead == nil {
 		t.Fatal("a pre-vote has deposed it")
 	}

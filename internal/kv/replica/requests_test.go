@@ -42,13 +42,13 @@ func (w *still) supportAll(l *leader) {
 
 // placeGatewayElsewhere puts node 1 in another region, whose gateways are told directly of what is stored.
 func (w *still) placeGatewayElsewhere() {
-	w.cluster = placement.NewCluster([]placement.Node{{ID: 1, Region: "elsewhere"}, {ID: 2}, {ID: 3}})
+	w.peers.Cluster = placement.NewCluster([]placement.Node{{ID: 1, Region: "elsewhere"}, {ID: 2}, {ID: 3}})
 }
 
 func (w *still) support(from base.NodeID, support liveness.Support) {
-	peer := w.view.Peers[from]
+	peer := w.peers.View.Peers[from]
 	peer.Received = support
-	w.view.Peers[from] = peer
+	w.peers.View.Peers[from] = peer
 }
 
 // ask sends a request to range 1, and returns its id.
@@ -56,7 +56,7 @@ func (w *still) ask(q rpc.Request) uint64 {
 	w.lastRequest++
 	q.ID, q.Range = w.lastRequest, 1
 	q.Term = w.replicas[1].term()
-	w.request(&participant.Request{Request: q, From: base.Process{Node: 1}, Arrived: w.now})
+	w.request(&participant.Request{Request: q, From: base.Process{Node: 1}, Arrived: w.loop.Now})
 	w.settle()
 	return q.ID
 }

@@ -75,9 +75,9 @@ type shape struct {
 }
 
 func (l *leader) currentTargets() []base.NodeID {
-	if l.shape.forRange != l.state.Descriptor || l.shape.forCluster != l.shard.cluster {
+	if l.shape.forRange != l.state.Descriptor || l.shape.forCluster != l.shard.peers.Cluster {
 		l.shape.forRange = l.state.Descriptor
-		l.shape.forCluster = l.shard.cluster
+		l.shape.forCluster = l.shard.peers.Cluster
 		l.shape.targets = l.shape.forCluster.Targets(l.shape.forRange)
 	}
 	return l.shape.targets
@@ -119,15 +119,15 @@ func (l *leader) tickPlacement() (unfinished bool) {
 	self, _ := d.On(l.r.id.Node())
 	var next *directory.Descriptor
 	if !placement.Settled(d, l.currentTargets()) {
-		next = s.cluster.Step(d, l.shape.targets, l.caughtUp)
+		next = s.peers.Cluster.Step(d, l.shape.targets, l.caughtUp)
 	}
 	dropped := func(r directory.Replica) bool { return !next.Has(r.ID) }
 	if next != nil && len(l.state.Young) > 0 && slices.ContainsFunc(d.Replicas, dropped) {
 		next = nil // tickYoung asks for the next tick
 	}
-	drawn := s.cluster.Draws(d, l.r.id.Node(), &l.shape.traffic, s.nodes())
-	transferee, handOver := s.cluster.Transferee(d, l.r.id.Node(), drawn, l.readyToLead)
-	node := s.cluster.Node(l.r.id.Node())
+	drawn := s.peers.Cluster.Draws(d, l.r.id.Node(), &l.shape.traffic, &s.peers)
+	transferee, handOver := s.peers.Cluster.Transferee(d, l.r.id.Node(), drawn, l.readyToLead)
+	node := s.peers.Cluster.Node(l.r.id.Node())
 	if handOver && node.Sick {
 		// Its leases spread as if it were lost. The nearest node would have twice its share of them.
 		if first, found := l.firstReady(l.currentRanking().order); found {
@@ -138,12 +138,12 @@ func (l *leader) tickPlacement() (unfinished bool) {
 		transferee, handOver = l.shedTransferee()
 	}
 	relieved := false
-	if !handOver && d.Home != "" && d.Home != node.Region && s.now >= l.r.restsTo {
+	if !handOver && d.Home != "" && d.Home != node.Region && s.loop.Now >= l.r.restsTo {
 		transferee, handOver = l.firstReady(l.currentRanking().relievers)
 		relieved = handOver
 	}
-	if s.now < l.r.restsTo && d.Home != node.Region {
-		l.r.tickIn(min(l.r.restsTo-s.now, restTick))
+	if s.loop.Now < l.r.restsTo && d.Home != node.Region {
+		l.r.tickIn(min(l.r.restsTo-s.loop.Now, restTick))
 	}
 	switch {
 	case self.Role == directory.Outgoing: // it must hand over before the move can end
@@ -157,7 +157,7 @@ func (l *leader) tickPlacement() (unfinished bool) {
 		l.stopMoving()
 		return false
 	}
-	filling := slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool { return r.Role == directory.Learner && s.live(r.ID.Node()) })
+	filling := slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool { return r.Role == directory.Learner && s.peers.Live(r.ID.Node()) })
 	if !handOver && next != nil && !l.mayMove() {
 		next = nil
 	}
@@ -180,7 +180,7 @@ func (l *leader) tickPlacement() (unfinished bool) {
 	switch {
 	case handOver:
 		if relieved {
-			l.r.restsTo = s.now + reliefRest
+			l.r.restsTo = s.loop.Now + reliefRest
 		}
 		l.transferLease(transferee)
 	case next != nil && d.Joint():
@@ -196,8 +196,8 @@ func (l *leader) tickPlacement() (unfinished bool) {
 		l.splitForLoad()
 	}
 	// The directory does not say when a node that should have the lease is ready for it.
-	awaited := d.Home != "" && s.cluster.Node(l.r.id.Node()).Region != d.Home && slices.ContainsFunc(l.followers, func(f *follower) bool {
-		return f.current && s.cluster.Node(f.id.Node()).Region == d.Home
+	awaited := d.Home != "" && s.peers.Cluster.Node(l.r.id.Node()).Region != d.Home && slices.ContainsFunc(l.followers, func(f *follower) bool {
+		return f.current && s.peers.Cluster.Node(f.id.Node()).Region == d.Home
 	})
 	seeksTransferee := !node.Fit && len(l.followers) > 0 && !(node.KeepsLeases && l.shape.awaitsMove)
 	return l.shape.moving || awaited || seeksTransferee
@@ -207,35 +207,35 @@ func (l *leader) tickPlacement() (unfinished bool) {
 // date meanwhile. If that does not happen, the range goes ahead: its rows matter more.
 func (l *leader) awaitsTime(next *directory.Descriptor) bool {
 	s := l.shard
-	if !s.cluster.OutgrowsTime(l.state.Descriptor, next, s.cfg.TimeTolerance) {
+	if !s.peers.Cluster.OutgrowsTime(l.state.Descriptor, next, s.cfg.TimeTolerance) {
 		l.shape.awaitsTimeSince = 0
 		return false
 	}
 	if l.shape.awaitsTimeSince == 0 {
-		l.shape.awaitsTimeSince = s.now
+		l.shape.awaitsTimeSince = s.loop.Now
 	}
-	return s.now-l.shape.awaitsTimeSince < maxTimeWait
+	return s.loop.Now-l.shape.awaitsTimeSince < maxTimeWait
 }
 
 // mayTransferLease reports whether a handover's turn has come. If not, a tick comes with it.
 func (l *leader) mayTransferLease() bool {
 	s := l.shard
-	if s.cluster.Node(l.r.id.Node()).Fit {
+	if s.peers.Cluster.Node(l.r.id.Node()).Fit {
 		l.shape.leaveAt = 0
 		return l.mayTransfer()
 	}
 	if l.shape.leaveAt == 0 {
 		within := leaveWithin
-		if s.cluster.Node(l.r.id.Node()).Sick {
+		if s.peers.Cluster.Node(l.r.id.Node()).Sick {
 			within = sickLeaveWithin
 		}
-		s.leaveAt = max(s.leaveAt+min(leaveEvery, within/time.Duration(s.count.leases.Load())), s.now)
+		s.leaveAt = max(s.leaveAt+min(leaveEvery, within/time.Duration(s.count.leases.Load())), s.loop.Now)
 		l.shape.leaveAt = s.leaveAt
 	}
-	if s.now < l.shape.leaveAt {
-		l.r.tickIn(l.shape.leaveAt - s.now)
+	if s.loop.Now < l.shape.leaveAt {
+		l.r.tickIn(l.shape.leaveAt - s.loop.Now)
 	}
-	return s.now >= l.shape.leaveAt
+	return s.loop.Now >= l.shape.leaveAt
 }
 
 // firstReady returns the first of some replicas that could be given the lease now.
@@ -243,7 +243,7 @@ func (l *leader) firstReady(line []directory.ReplicaID) (directory.ReplicaID, bo
 	for _, id := range line {
 		member, _ := l.state.Descriptor.On(id.Node())
 		stays := member.Role == directory.Voter || member.Role == directory.Incoming
-		if node := l.shard.cluster.Node(id.Node()); id != l.r.id && stays && node.Live && node.Fit && l.readyToLead(id) {
+		if node := l.shard.peers.Cluster.Node(id.Node()); id != l.r.id && stays && node.Live && node.Fit && l.readyToLead(id) {
 			return id, true
 		}
 	}
@@ -252,7 +252,7 @@ func (l *leader) firstReady(line []directory.ReplicaID) (directory.ReplicaID, bo
 
 // readyToLead reports whether a follower could take the lease over, and keep it.
 func (l *leader) readyToLead(id directory.ReplicaID) bool {
-	gossip := l.shard.view.Peers[id.Node()].Gossip
+	gossip := l.shard.peers.View.Peers[id.Node()].Gossip
 	return l.follower(id).current && l.state.Descriptor.HasMajority(func(other directory.ReplicaID) bool {
 		return other == id || gossip.SupportedBy(other.Node())
 	})
@@ -285,7 +285,7 @@ func (l *leader) split(keys []base.Key, pinned bool) {
 	}
 	l.proposeDescriptor(state.Split, halves...)
 	l.shape.splitting = true
-	l.shape.heat = placement.NewHeat(s.now)
+	l.shape.heat = placement.NewHeat(s.loop.Now)
 	l.shape.traffic = placement.Traffic{}
 	l.shape.bytes /= int64(len(halves))
 }

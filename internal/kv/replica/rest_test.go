@@ -13,21 +13,21 @@ func TestAnIdleRangeIsTickedUntilItsRestEnds(t *testing.T) {
 	w.descriptor.Home = "lost"
 	l := w.serving()
 	for _, node := range []base.NodeID{1, 3} {
-		w.view.Peers[node] = liveness.Peer{Live: true, Received: liveness.Support{Epoch: 7, Until: 2 * stillTime}}
+		w.peers.View.Peers[node] = liveness.Peer{Live: true, Received: liveness.Support{Epoch: 7, Until: 2 * stillTime}}
 		l.follower(w.member(node)).epoch = 7
 	}
 	l.tickLease()
-	l.r.restsTo = w.now + reliefRest
-	for w.now < l.r.restsTo {
+	l.r.restsTo = w.loop.Now + reliefRest
+	for w.loop.Now < l.r.restsTo {
 		l.r.due = 0
 		if l.tickPlacement() {
 			t.Fatal("it is not idle")
 		} else if l.r.due == 0 {
-			t.Fatalf("it has no tick coming, %v before the end", l.r.restsTo-w.now)
+			t.Fatalf("it has no tick coming, %v before the end", l.r.restsTo-w.loop.Now)
 		}
-		w.now = l.r.due
+		w.loop.Now = l.r.due
 	}
-	if w.now != l.r.restsTo {
-		t.Errorf("its tick is %v late", w.now-l.r.restsTo)
+	if w.loop.Now != l.r.restsTo {
+		t.Errorf("its tick is %v late", w.loop.Now-l.r.restsTo)
 	}
 }

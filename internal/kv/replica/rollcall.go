@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // A poll does not wait for a node that has been removed. That is safe, even with two old disks beside it, if every
@@ -61,15 +62,15 @@ func (st *Store) RollCall(ctx context.Context, without, forerunners []base.NodeI
 	calls := &st.rollCalls
 	calls.begin(nonce)
 	defer calls.end(nonce)
-	body := codec.Append(nil, (*nodeList)(&without))
+	body := codec.Append(nil, (*wire.NodeList)(&without))
 	spans = slices.Clone(spans)
 	var confirmed holdings
 	witnesses := map[rangeVersion][]directory.ReplicaID{}
 	for round := 0; round < rollCallRounds && len(spans) > 0; round++ {
 		st.everyShard(func(s *shard) {
-			for _, node := range s.cluster.IDs() {
-				if s.live(node) {
-					s.send(node, &message{Kind: rollCall, Nonce: nonce, Body: body})
+			for _, node := range s.peers.Cluster.IDs() {
+				if s.peers.Live(node) {
+					s.loop.Send(node, &wire.Message{Kind: wire.RollCall, Nonce: nonce, Body: body})
 				}
 			}
 		})
@@ -119,9 +120,9 @@ func (c *rollCalls) take(nonce uint64) *rollAnswers {
 	return news
 }
 
-func (c *rollCalls) onAnswer(m *message) {
+func (c *rollCalls) onAnswer(m *wire.Message) {
 	var runs holdings
-	if m.Kind == rollCalled && codec.Decode(m.Body, &runs) != nil {
+	if m.Kind == wire.RollCalled && codec.Decode(m.Body, &runs) != nil {
 		return
 	}
 	c.mu.Lock()
@@ -132,7 +133,7 @@ func (c *rollCalls) onAnswer(m *message) {
 	}
 	answers.runs = append(answers.runs, runs...)
 	if m.Descriptor != nil {
-		answers.witnesses = append(answers.witnesses, witness{m.from(), m.Descriptor})
+		answers.witnesses = append(answers.witnesses, witness{m.Sender(), m.Descriptor})
 	}
 }
 
@@ -142,8 +143,8 @@ func (h holdings) cover(span base.Span) bool {
 	return i < len(h) && h[i].Start <= span.Start
 }
 
-func (s *shard) onRollCall(from base.NodeID, m *message) {
-	var without nodeList
+func (s *shard) onRollCall(from base.NodeID, m *wire.Message) {
+	var without wire.NodeList
 	now, hasTime := s.cfg.Clock.Now()
 	if codec.Decode(m.Body, &without) != nil || !hasTime {
 		return
@@ -156,14 +157,14 @@ func (s *shard) onRollCall(from base.NodeID, m *message) {
 		}
 	}
 	for runs := range slices.Chunk(confirmed.joined(), runsPerAnswer) {
-		s.send(from, &message{Kind: rollCalled, Nonce: m.Nonce, Body: codec.Append(nil, &runs)})
+		s.loop.Send(from, &wire.Message{Kind: wire.RollCalled, Nonce: m.Nonce, Body: codec.Append(nil, &runs)})
 	}
 	for _, r := range s.inOrder(func(r *replica) bool { return r.sawOnlyLearn(without) }) {
-		answer := r.message(learnersSeen, anyReplica(from))
+		answer := r.message(wire.LearnersSeen, wire.AnyReplica(from))
 		answer.Range = m.Range
 		answer.Nonce = m.Nonce
 		answer.Descriptor = r.state.Descriptor
-		s.send(from, answer)
+		s.loop.Send(from, answer)
 	}
 }
 
@@ -187,7 +188,7 @@ func (l *leader) reliesOn(nodes []base.NodeID) bool {
 		if member.Role == directory.Learner || !slices.Contains(nodes, member.ID.Node()) {
 			continue
 		}
-		if l.shard.live(member.ID.Node()) {
+		if l.shard.peers.Live(member.ID.Node()) {
 			return true
 		}
 		f := l.follower(member.ID)
@@ -200,6 +201,6 @@ func (l *leader) reliesOn(nodes []base.NodeID) bool {
 		if id == l.r.id {
 			return l.r.raft.Commit() >= most // its own log is durable up to there
 		}
-		return !slices.Contains(nodes, id.Node()) && !l.shard.removed(id.Node()) && l.follower(id).Match() >= most
+		return !slices.Contains(nodes, id.Node()) && !l.shard.peers.Removed(id.Node()) && l.follower(id).Match() >= most
 	})
 }

@@ -9,7 +9,7 @@ import (
 func TestARollCallDoesNotCountAVoterThatWasRemovedEarlier(t *testing.T) {
 	w := newStill(t)
 	l := w.leading()
-	delete(w.view.Peers, 3)
+	delete(w.peers.View.Peers, 3)
 	if l.reliesOn([]base.NodeID{3}) {
 		t.Fatal("it relies on node 3, though node 1 has the whole log")
 	}

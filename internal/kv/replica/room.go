@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/health"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // A node whose disk is full must keep what room it has left, or it could not even store the DROP that would cure it.
@@ -28,7 +29,7 @@ func (st *Store) SetRoom(free, reserve int64) {
 }
 
 // hasRoomFor reports whether a chunk may be stored. Half of the reserve is kept for the log, and for deleting.
-func (st *Store) hasRoomFor(c *snapshotChunk) bool {
+func (st *Store) hasRoomFor(c *wire.SnapshotChunk) bool {
 	return !st.diskFull.Load() || c.Needed && !st.reserveSpent.Load()
 }
 
@@ -46,28 +47,21 @@ func (s *shard) diskFull(node base.NodeID) bool {
 	if node == s.cfg.Self.Node {
 		return s.store.diskFull.Load()
 	}
-	return s.somePeerIsFull && s.view.Peers[node].Gossip.Health.Has(health.DiskFull)
-}
-
-func (s *shard) noteFullDisks() {
-	s.somePeerIsFull = false
-	for _, peer := range s.view.Peers {
-		s.somePeerIsFull = s.somePeerIsFull || peer.Live && peer.Gossip.Health.Has(health.DiskFull)
-	}
+	return s.peers.SomeAreFull && s.peers.View.Peers[node].Gossip.Health.Has(health.DiskFull)
 }
 
 // outOfRoom reports whether the range must refuse new rows.
 func (l *leader) outOfRoom() bool {
 	s := l.shard
 	ownIsFull := s.store.diskFull.Load()
-	if !ownIsFull && !s.somePeerIsFull {
+	if !ownIsFull && !s.peers.SomeAreFull {
 		return false
 	}
 	if ownIsFull && !s.store.sick.Load() {
 		return true
 	}
 	d := l.state.Descriptor
-	up := func(id directory.ReplicaID) bool { return s.live(id.Node()) }
+	up := func(id directory.ReplicaID) bool { return s.peers.Live(id.Node()) }
 	return d.HasMajority(up) && !d.HasMajority(func(id directory.ReplicaID) bool { return up(id) && !s.diskFull(id.Node()) })
 }
 
@@ -79,7 +73,7 @@ func (l *leader) spareFullDisks() {
 	for _, f := range l.followers {
 		if !f.lagging && l.spared(f) {
 			l.hold(f)
-			f.offerAt = l.shard.now + l.shard.jitter(offerEvery)
+			f.offerAt = l.shard.loop.Now + l.shard.loop.Jitter(offerEvery)
 			l.r.tickIn(0)
 		}
 	}
@@ -88,10 +82,10 @@ func (l *leader) spareFullDisks() {
 // offer begins a snapshot for a follower that is spared, if it is time for one.
 func (l *leader) offer(f *follower) *outgoing {
 	s := l.shard
-	if s.now < f.offerAt {
+	if s.loop.Now < f.offerAt {
 		return nil
 	}
-	f.offerAt = s.now + offerEvery
+	f.offerAt = s.loop.Now + offerEvery
 	o := l.r.startSnapshot(f.id, f)
 	if o != nil {
 		o.rangeBytes = l.r.storedBytes() + 1

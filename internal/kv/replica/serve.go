@@ -63,7 +63,7 @@ func (o *participantRange) Covers(t base.Timestamp) bool { return (*leader)(o).m
 func (o *participantRange) NextClosed() base.Timestamp { return o.shard.closing.nextClosed }
 
 func (o *participantRange) Propose(command state.Command) {
-	if o.shard.somePeerIsFull && command.Kind == state.Prepare && participant.Fills(command.Prepared.Items) {
+	if o.shard.peers.SomeAreFull && command.Kind == state.Prepare && participant.Fills(command.Prepared.Items) {
 		(*leader)(o).spareFullDisks()
 	}
 	(*leader)(o).propose(&command)
@@ -79,7 +79,7 @@ func (o *participantRange) ProposeDeferred() { (*leader)(o).proposeDeferred() }
 // list of voters, so that list must not be changing.
 func (o *participantRange) AcksDirectly(gateway base.NodeID) bool {
 	l := (*leader)(o)
-	cluster := l.shard.cluster
+	cluster := l.shard.peers.Cluster
 	distant := cluster.Node(gateway).Region != cluster.Node(l.r.id.Node()).Region
 	return l.shape.changing == 0 && !l.state.Descriptor.Joint() && distant
 }
@@ -97,15 +97,17 @@ func (o *participantRange) TickIn(d time.Duration) { o.r.tickIn(d) }
 // participantNode is a shard as package participant sees it.
 type participantNode shard
 
-func (o *participantNode) Now() time.Duration { return o.now }
+func (o *participantNode) Now() time.Duration { return o.loop.Now }
 
-func (o *participantNode) Earliest() base.Timestamp { return (*shard)(o).earliest() }
+func (o *participantNode) Earliest() base.Timestamp { return o.cfg.Earliest() }
 
 func (o *participantNode) Route(q *participant.Request) { (*shard)(o).request(q) }
 
-func (o *participantNode) Reply(to base.NodeID, reply rpc.Reply) { (*shard)(o).reply(to, &reply) }
+func (o *participantNode) Reply(to base.NodeID, reply rpc.Reply) { o.loop.Reply(to, &reply) }
 
-func (o *participantNode) AcknowledgeLater(q *participant.Request) { (*shard)(o).acknowledgeLater(q) }
+func (o *participantNode) AcknowledgeLater(q *participant.Request) {
+	o.loop.AcknowledgeLater(q.From.Node, &q.Request)
+}
 
 func (o *participantNode) Running(gateway base.Process) bool { return o.cfg.Running(gateway) }
 

@@ -6,6 +6,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -35,8 +36,8 @@ func TestLargeMessagesOfOneTurnAreNotJoined(t *testing.T) {
 	var link heldLink
 	w.cfg.Network = &link
 	for range 2 {
-		w.send(1, &message{Kind: inventoried, Body: make([]byte, longestMessage*5/8)})
-		w.reply(1, &rpc.Reply{Status: rpc.Stored, Voters: make([]directory.ReplicaID, longestMessage*5/8)})
+		w.loop.Send(1, &wire.Message{Kind: wire.Inventoried, Body: make([]byte, longestMessage*5/8)})
+		w.loop.Reply(1, &rpc.Reply{Status: rpc.Stored, Voters: make([]directory.ReplicaID, longestMessage*5/8)})
 	}
 	w.flush()
 	total := 0

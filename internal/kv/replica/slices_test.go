@@ -52,7 +52,7 @@ func (w *still) finishSlices(counted *countingRows) (most int) {
 	for w.server.HasSlices() {
 		most = max(most, counted.gets)
 		counted.gets = 0
-		w.now += sliceEvery
+		w.loop.Now += sliceEvery
 		w.server.ServeSlices()
 	}
 	w.settle()
@@ -64,7 +64,7 @@ func (w *still) finishSlices(counted *countingRows) (most int) {
 func (w *still) scanAll(filter *row.Pushdown) *participant.Request {
 	scan := rpc.Request{Range: 1, Kind: rpc.Scan, Flags: rpc.Stale, Time: 5, Footprint: spanOf(base.Everything)}
 	scan.Pushdown = filter
-	return &participant.Request{Request: scan, Arrived: w.now}
+	return &participant.Request{Request: scan, Arrived: w.loop.Now}
 }
 
 // firstSliceEnd returns how far a scan of everything gets in its first turn.
@@ -157,7 +157,7 @@ func TestALargePrepareOutlastsACheckpoint(t *testing.T) {
 	w.commit(txnAt(slow.Time+1), "a")
 	w.cfg.Finished = func(base.TxnID, base.Timestamp) bool { return true }
 	w.checkpoint()
-	w.runBackgroundJobs()
+	w.jobs.Run(w.loop.Now, w.visit)
 	w.finishSlices(counted)
 	if !l.hasAttempt(slow) {
 		t.Error("the floor has passed it")
@@ -172,7 +172,7 @@ func TestALargePrepareMeetsItsDeadline(t *testing.T) {
 	w.ask(rpc.Request{Kind: rpc.Prepare, Txn: firstTxn, Footprint: part, Before: stillTime.Add(window)})
 	for passed := time.Duration(0); w.server.HasSlices(); passed += window / 10 {
 		w.moveClock(passed)
-		w.now += sliceEvery
+		w.loop.Now += sliceEvery
 		w.sendUpdates()
 		w.server.ServeSlices()
 	}
@@ -187,7 +187,7 @@ func TestTheRowsOfADroppedPrepareAreLetGo(t *testing.T) {
 	w.askToInsertMany(firstTxn)
 	w.server = participant.NewServer((*participantNode)(w.shard), &w.rows) // with an empty queue
 	for range 2 {
-		w.now += 5 * time.Second
+		w.loop.Now += 5 * time.Second
 		l.txns.Tick()
 	}
 	if l.r.oldestPreload() != base.MaxTimestamp {
@@ -238,7 +238,7 @@ func TestAnUpdateOfTooManyLargeRowsIsRefusedBeforeAllAreRead(t *testing.T) {
 		}
 		id := w.ask(rpc.Request{Kind: kind, Txn: firstTxn, Owner: firstTxn, Time: stillTime, Footprint: part})
 		for w.server.HasSlices() {
-			w.now += sliceEvery
+			w.loop.Now += sliceEvery
 			w.server.ServeSlices()
 		}
 		if reply := w.answerTo(id); reply.Status != rpc.TooLarge || counted.gets*size > 2*longestMessage {

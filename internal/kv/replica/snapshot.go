@@ -18,6 +18,7 @@ import (
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // A snapshot starts a replica, or brings one forward whose log is no longer kept.
@@ -34,25 +35,6 @@ const (
 	maxSnapshots    = 256
 	snapshotSilence = 10 * time.Second
 )
-
-type snapshotChunk struct {
-	// The first chunks carry the state, which may be too large for one. The last of them begins the rows.
-	State       []byte
-	GCThreshold base.Timestamp
-	Rows        []byte // nil if more of the state follows
-	Last        bool
-	RangeBytes  int64 // at the sender, if the receiver's disk is full, or else zero
-	Needed      bool  // the range may be unable to go on without it, so even a full disk takes it
-}
-
-func (s *snapshotChunk) Code(c *codec.Coder) {
-	c.Bytes(&s.State)
-	codec.Uint(c, &s.GCThreshold)
-	c.Bytes(&s.Rows)
-	c.Bool(&s.Last)
-	codec.Uint(c, &s.RangeBytes)
-	c.Bool(&s.Needed)
-}
 
 type snapshots struct {
 	outgoing []*outgoing
@@ -91,7 +73,7 @@ type incoming struct {
 	applied uint64 // by this node's replica, if any, when the transfer began
 	holds   bool   // the span, by this transfer or one that broke off before it
 	heardAt time.Duration
-	done    *message // sent once the disk has it all
+	done    *wire.Message // sent once the disk has it all
 }
 
 // offerSnapshot sends one without leading.
@@ -109,7 +91,7 @@ func (r *replica) startSnapshot(to directory.ReplicaID, f *follower) *outgoing {
 		return nil
 	}
 	s.rows.commit()
-	o := &outgoing{from: r, to: to, follower: f, nonce: s.cfg.Host.Random(), export: s.cfg.Rows.Export(r.state.Descriptor.Span), index: r.state.Applied, sentAt: s.now}
+	o := &outgoing{from: r, to: to, follower: f, nonce: s.cfg.Host.Random(), export: s.cfg.Rows.Export(r.state.Descriptor.Span), index: r.state.Applied, sentAt: s.loop.Now}
 	o.state = codec.Append(nil, (*sentState)(r.state))
 	o.gcThreshold = base.Timestamp(s.store.gcThreshold.Load())
 	s.snapshots.outgoing = append(s.snapshots.outgoing, o)
@@ -122,7 +104,7 @@ func (s *shard) sendChunk(o *outgoing, bytes int) (spent int, more bool) {
 		return 0, false
 	}
 	piece := min(len(o.state), s.cfg.Limits.ChunkBytes)
-	c := snapshotChunk{State: o.state[:piece], GCThreshold: o.gcThreshold, RangeBytes: o.rangeBytes}
+	c := wire.SnapshotChunk{State: o.state[:piece], GCThreshold: o.gcThreshold, RangeBytes: o.rangeBytes}
 	c.Needed = s.diskFull(o.to.Node()) && o.from.waitsFor(o.to)
 	o.state = o.state[piece:]
 	if len(o.state) == 0 {
@@ -131,13 +113,13 @@ func (s *shard) sendChunk(o *outgoing, bytes int) (spent int, more bool) {
 		c.Rows, c.Last, err = o.export.Next(min(bytes, s.cfg.Limits.ChunkBytes))
 		assert.NoError(err, "reading rows for a snapshot")
 	}
-	m := o.from.message(chunk, o.to)
+	m := o.from.message(wire.Chunk, o.to)
 	m.Nonce = o.nonce
 	m.Index = o.sent
 	m.Chunk = &c
 	o.sent++
 	o.bytes += int64(len(c.Rows))
-	o.sentAt = s.now
+	o.sentAt = s.loop.Now
 	if c.Last {
 		o.export.Close()
 		o.export = nil
@@ -145,10 +127,10 @@ func (s *shard) sendChunk(o *outgoing, bytes int) (spent int, more bool) {
 	if o.follower != nil {
 		o.from.lead.owe(o.follower, true)
 	}
-	return s.sendBulk(m), !c.Last
+	return s.loop.SendBulk(m), !c.Last
 }
 
-func (s *shard) onChunkAnswer(m *message) {
+func (s *shard) onChunkAnswer(m *wire.Message) {
 	i := slices.IndexFunc(s.snapshots.outgoing, func(o *outgoing) bool { return o.nonce == m.Nonce })
 	if i < 0 {
 		return
@@ -159,11 +141,11 @@ func (s *shard) onChunkAnswer(m *message) {
 	s.endSnapshot(o)
 	switch {
 	case f == nil:
-	case m.Kind == chunkRefused:
+	case m.Kind == wire.ChunkRefused:
 		f.missing = false
 		f.restartsAt = 0
-		f.snapshotAt = s.now + time.Second
-		f.lag = lag{lagging: true, answerBy: s.now + nudgeAfter}
+		f.snapshotAt = s.loop.Now + time.Second
+		f.lag = lag{lagging: true, answerBy: s.loop.Now + nudgeAfter}
 		f.queued = 0
 		l.r.tickIn(busyTick)
 	default:
@@ -172,9 +154,9 @@ func (s *shard) onChunkAnswer(m *message) {
 		l.nudge(f)
 		// The follower has the log up to there, which is committed, as if by an append.
 		f.queued = 0
-		l.onAnswer(&message{Message: raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(f.id), To: uint64(l.r.id), Term: l.r.term(), Index: min(m.Index, l.state.Applied)}})
+		l.onAnswer(&wire.Message{Message: raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(f.id), To: uint64(l.r.id), Term: l.r.term(), Index: min(m.Index, l.state.Applied)}})
 	}
-	if m.Kind == chunkRefused && m.LogTerm != 0 {
+	if m.Kind == wire.ChunkRefused && m.LogTerm != 0 {
 		o.from.commitSplit(base.RangeID(m.LogTerm))
 	}
 }
@@ -237,7 +219,7 @@ func (s *snapshots) close() {
 }
 
 // onChunk takes a chunk for a replica, which is nil if there is none yet.
-func (s *shard) onChunk(r *replica, m *message) {
+func (s *shard) onChunk(r *replica, m *wire.Message) {
 	in := s.snapshots.incoming[m.Range]
 	if m.Chunk != nil && len(m.Chunk.State) > 0 && (in == nil || in.done == nil && in.nonce != m.Nonce) {
 		encoded, inOrder := s.joinState(m)
@@ -250,10 +232,10 @@ func (s *shard) onChunk(r *replica, m *message) {
 	if in != nil && in.nonce == m.Nonce && m.Index < in.next {
 		return // a repeat
 	}
-	answer := m.answer(chunkRefused)
+	answer := m.Answer(wire.ChunkRefused)
 	defer func() {
 		if answer != nil { // a chunk that is taken needs none, as the flow's probes follow it
-			s.send(m.from().Node(), answer)
+			s.loop.Send(m.Sender().Node(), answer)
 		}
 	}()
 	if m.Chunk == nil || in == nil || in.nonce != m.Nonce || in.next != m.Index || !s.store.hasRoomFor(m.Chunk) {
@@ -262,7 +244,7 @@ func (s *shard) onChunk(r *replica, m *message) {
 	span := in.state.Descriptor.Span
 	if r != nil && (r.state.Applied > in.state.Applied || r.state.Applied == in.state.Applied && !r.wiped() || r.lead != nil) {
 		delete(s.snapshots.incoming, m.Range)
-		answer.Kind = installed
+		answer.Kind = wire.Installed
 		answer.Index = r.state.Applied
 		return
 	}
@@ -292,22 +274,22 @@ func (s *shard) onChunk(r *replica, m *message) {
 	}
 	s.rows.reader.Refresh()
 	in.next = in.next + 1
-	in.heardAt = s.now
+	in.heardAt = s.loop.Now
 	answer = nil
 	if m.Chunk.Last {
 		s.install(r, in, m)
 	}
 }
 
-func (s *shard) onChunkDelayed(m *message) {
+func (s *shard) onChunkDelayed(m *wire.Message) {
 	if in := s.snapshots.incoming[m.Range]; in != nil && in.nonce == m.Nonce {
-		in.heardAt = s.now
+		in.heardAt = s.loop.Now
 	}
 }
 
 // joinState takes a piece of a snapshot's state, and returns the whole if this piece is the last. inOrder is false
 // if an earlier piece is missing.
-func (s *shard) joinState(m *message) (whole []byte, inOrder bool) {
+func (s *shard) joinState(m *wire.Message) (whole []byte, inOrder bool) {
 	a := s.snapshots.arriving[m.Range]
 	if a == nil || a.nonce != m.Nonce {
 		a = &arrivingState{nonce: m.Nonce}
@@ -321,7 +303,7 @@ func (s *shard) joinState(m *message) (whole []byte, inOrder bool) {
 		return a.data, true
 	}
 	a.next++
-	a.heardAt = s.now
+	a.heardAt = s.loop.Now
 	if s.snapshots.arriving == nil {
 		s.snapshots.arriving = map[base.RangeID]*arrivingState{}
 	}
@@ -329,11 +311,11 @@ func (s *shard) joinState(m *message) (whole []byte, inOrder bool) {
 	return nil, true
 }
 
-func (s *shard) admitSnapshot(r *replica, m *message, encoded []byte) *incoming {
-	in := &incoming{sender: m.from().Node(), nonce: m.Nonce, state: new(state.State), next: m.Index, heardAt: s.now}
+func (s *shard) admitSnapshot(r *replica, m *wire.Message, encoded []byte) *incoming {
+	in := &incoming{sender: m.Sender().Node(), nonce: m.Nonce, state: new(state.State), next: m.Index, heardAt: s.loop.Now}
 	log := s.cfg.Log.Group(m.Range)
 	hard := log.State()
-	if codec.Decode(encoded, (*sentState)(in.state)) != nil || !in.state.Descriptor.Has(m.to()) ||
+	if codec.Decode(encoded, (*sentState)(in.state)) != nil || !in.state.Descriptor.Has(m.Receiver()) ||
 		hard.Replica > m.To || hard.Replica == m.To && (hard.Destroyed || r == nil && log.FirstIndex() > in.state.Applied+1) {
 		return nil
 	}
@@ -359,7 +341,7 @@ func (s *shard) admitSnapshot(r *replica, m *message, encoded []byte) *incoming 
 
 // install writes the state. The log must not move on until that is durable, so the replica is out of
 // service until the next flush.
-func (s *shard) install(r *replica, in *incoming, m *message) {
+func (s *shard) install(r *replica, in *incoming, m *wire.Message) {
 	var promised lease.Voter
 	mending := false
 	if r != nil {
@@ -368,7 +350,7 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 		promised = r.voter // its leader still counts on it
 		mending = r.mending
 	}
-	promised.AwaitLeader(s.now)
+	promised.AwaitLeader(s.loop.Now)
 	d := in.state.Descriptor
 	save(s.rows.batch, in.state)
 	if r != nil {
@@ -376,7 +358,7 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 	}
 	s.store.spans.cutLeftovers(d.Span, &s.rows)
 	s.clearFrom(d.ID, d.Span.End) // what has split off meanwhile
-	in.done = m.answer(installed)
+	in.done = m.Answer(wire.Installed)
 	in.done.Index = in.state.Applied
 	var delay time.Duration
 	if r == nil && s.onlyMoves(d) {
@@ -386,7 +368,7 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 		delete(s.snapshots.incoming, d.ID)
 		if opened := s.open(in.state, promised); opened != nil {
 			opened.mending = mending
-			s.send(in.done.to().Node(), in.done)
+			s.loop.Send(in.done.Receiver().Node(), in.done)
 		}
 	})
 }
@@ -395,7 +377,7 @@ func (s *shard) install(r *replica, in *incoming, m *message) {
 func (s *shard) onlyMoves(d *directory.Descriptor) bool {
 	voters := 0
 	for _, r := range d.Replicas {
-		if r.Role == directory.Voter && s.live(r.ID.Node()) {
+		if r.Role == directory.Voter && s.peers.Live(r.ID.Node()) {
 			voters++
 		}
 	}
@@ -405,25 +387,25 @@ func (s *shard) onlyMoves(d *directory.Descriptor) bool {
 
 func (s *shard) expireSnapshots() {
 	for _, o := range slices.Clone(s.snapshots.outgoing) {
-		if s.now-o.sentAt > snapshotSilence && o.export != nil && s.flowTo(o.to.Node()).nodeFlow.Overdrawn(s.now) {
+		if s.loop.Now-o.sentAt > snapshotSilence && o.export != nil && s.flowTo(o.to.Node()).nodeFlow.Overdrawn(s.loop.Now) {
 			// Under a low cap, one large value is followed by minutes of silence. To begin again would never end.
-			o.sentAt = s.now
-			m := o.from.message(chunkDelayed, o.to)
+			o.sentAt = s.loop.Now
+			m := o.from.message(wire.ChunkDelayed, o.to)
 			m.Nonce = o.nonce
 			o.from.send(m)
 		}
-		if s.now-o.sentAt > snapshotSilence && o.export == nil || s.now-o.sentAt > 6*snapshotSilence {
+		if s.loop.Now-o.sentAt > snapshotSilence && o.export == nil || s.loop.Now-o.sentAt > 6*snapshotSilence {
 			s.endSnapshot(o)
 		}
 	}
 	maps.DeleteFunc(s.snapshots.arriving, func(_ base.RangeID, a *arrivingState) bool {
-		return s.now-a.heardAt > 6*snapshotSilence
+		return s.loop.Now-a.heardAt > 6*snapshotSilence
 	})
 	if len(s.snapshots.incoming) == 0 {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.snapshots.incoming)) {
-		if in := s.snapshots.incoming[id]; in.done == nil && (s.now-in.heardAt > 6*snapshotSilence || s.unwanted(in)) {
+		if in := s.snapshots.incoming[id]; in.done == nil && (s.loop.Now-in.heardAt > 6*snapshotSilence || s.unwanted(in)) {
 			s.dropIncoming(id)
 		}
 	}

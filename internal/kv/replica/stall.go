@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"regionfast/internal/kv/replica/wire"
+)
 
 // stall is a replica that cannot apply its log for now. It goes on voting and appending, so it still counts for a
 // majority, and keeps its promises. If it is elected it passes its log on, and steps down.
@@ -26,7 +30,7 @@ func (r *replica) wiped() bool { return r.stall != nil && r.stall.wiped }
 // stallAt notes that the entry at an index cannot be applied yet.
 func (r *replica) stallAt(index uint64) {
 	if r.stall == nil {
-		r.stall = &stall{at: index, since: r.shard.now}
+		r.stall = &stall{at: index, since: r.shard.loop.Now}
 		r.tickIn(evictionTakes)
 	}
 }
@@ -53,21 +57,21 @@ func (r *replica) tickStall() {
 	}
 	s := r.shard
 	was := r.stall
-	if !was.wiped && s.now-was.since < stalledFor {
+	if !was.wiped && s.loop.Now-was.since < stalledFor {
 		r.tickIn(evictionTakes)
 		return
 	}
-	if l := r.lead; l != nil && !l.txns.Started() && s.now < l.electedAt+stalledLeadsFor {
-		r.tickIn(l.electedAt + stalledLeadsFor - s.now)
+	if l := r.lead; l != nil && !l.txns.Started() && s.loop.Now < l.electedAt+stalledLeadsFor {
+		r.tickIn(l.electedAt + stalledLeadsFor - s.loop.Now)
 		return
 	}
 	if r.lead != nil {
 		r.raft.StepDown()
 	}
-	if in := s.snapshots.incoming[r.state.Descriptor.ID]; s.now >= r.stall.askAt && (in == nil || s.now-in.heardAt > snapshotSilence/4) {
+	if in := s.snapshots.incoming[r.state.Descriptor.ID]; s.loop.Now >= r.stall.askAt && (in == nil || s.loop.Now-in.heardAt > snapshotSilence/4) {
 		// Without a leader any replica will do, as the range may need this one before it can have a lease.
 		members := r.state.Descriptor.Replicas
-		m := r.message(stalled, members[s.cfg.Host.Random()%uint64(len(members))].ID)
+		m := r.message(wire.Stalled, members[s.cfg.Host.Random()%uint64(len(members))].ID)
 		m.Index = r.state.Applied
 		if !was.wiped {
 			m.Index++
@@ -75,7 +79,7 @@ func (r *replica) tickStall() {
 		if r.bound() {
 			m.To = uint64(r.voter.Promise().Leader)
 		}
-		r.stall.askAt = s.now + askForSnapshotEvery
+		r.stall.askAt = s.loop.Now + askForSnapshotEvery
 		r.mending = true
 		r.send(m)
 	}
@@ -90,19 +94,19 @@ func (r *replica) tickRepaired() {
 	}
 	r.mending = r.bound() && r.raft.Leader() == 0
 	if r.mending {
-		r.send(r.message(stalled, r.voter.Promise().Leader))
+		r.send(r.message(wire.Stalled, r.voter.Promise().Leader))
 		r.tickIn(askForSnapshotEvery)
 	}
 }
 
-func (r *replica) onStalled(m *message) {
+func (r *replica) onStalled(m *wire.Message) {
 	switch l := r.lead; {
-	case !r.state.Descriptor.Has(m.from()) || m.from() == r.id:
+	case !r.state.Descriptor.Has(m.Sender()) || m.Sender() == r.id:
 	case m.Index == 0 && l != nil:
-		l.nudge(l.follower(m.from()))
+		l.nudge(l.follower(m.Sender()))
 		l.queueUpdate()
 	case m.Index != 0 && r.state.Applied >= m.Index:
-		r.offerSnapshot(m.from())
+		r.offerSnapshot(m.Sender())
 	}
 }
 

@@ -26,12 +26,12 @@ func TestAStalledReplicaLeadsLongEnoughToPassOnItsLog(t *testing.T) {
 	r.stall.since -= time.Minute
 	w.elect(r)
 
-	w.now += 600 * time.Millisecond // four of the longest round trips
+	w.loop.Now += 600 * time.Millisecond // four of the longest round trips
 	r.tickStall()
 	if r.lead == nil {
 		t.Fatal("it has stepped down before a follower could get its log")
 	}
-	w.now += 600 * time.Millisecond
+	w.loop.Now += 600 * time.Millisecond
 	r.tickStall()
 	w.settle()
 	if r.lead != nil {

@@ -6,6 +6,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // Range 2 was merged into this one, and range 3 has split off since. This node has dropped the first for the second.
@@ -28,13 +29,13 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	noRows := w.exported(newer.Span)
 	committed := r.log.LastIndex()
 	r.raft.ForceCommit(committed)
-	clear(w.view.Peers)
-	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{2}, until: w.now + unsafeRecoveryTTL})
+	clear(w.peers.View.Peers)
+	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{2}, until: w.loop.Now + unsafeRecoveryTTL})
 	bid := func() *incoming {
 		r.tickRecoveryBid()
-		w.now += recoveryBidInterval
+		w.loop.Now += recoveryBidInterval
 		r.tickRecoveryBid()
-		for _, kind := range []messageKind{claiming, consenting} {
+		for _, kind := range []wire.Kind{wire.Claiming, wire.Consenting} {
 			w.said(kind)
 			for _, m := range w.sent {
 				if m.Kind == kind {
@@ -47,7 +48,7 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	if bid() != nil {
 		t.Fatal("it has left the other survivors no time to send a snapshot")
 	}
-	w.now += snapshotOverdue
+	w.loop.Now += snapshotOverdue
 	seized := bid()
 	if seized == nil {
 		t.Fatal("it still waits")

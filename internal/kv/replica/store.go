@@ -24,7 +24,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,92 +33,23 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/workerpool"
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/cluster/liveness"
-	"regionfast/internal/cluster/placement"
-	"regionfast/internal/disk/mvcc"
-	"regionfast/internal/disk/raftlog"
-	"regionfast/internal/kv/admission"
+	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/lease"
-	"regionfast/internal/kv/replica/observe"
+	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
 
-// Config is what a Store needs.
-type Config struct {
-	Self       base.Process
-	Founder    bool // start the cluster's first range, if the disk is empty
-	Recovering bool // the disk may be an older copy
-	Limits     Limits
-	// SupportPeriod is how far ahead this run wants to give support: see package liveness.
-	SupportPeriod time.Duration
-	// CatchUpRate caps the bytes a second that other nodes send this one to catch up. Zero is no cap.
-	CatchUpRate int64
-
-	Host      host.Host
-	Network   host.Network
-	Clock     base.Clock
-	Log       *raftlog.Log
-	Rows      *mvcc.Store
-	Liveness  *liveness.Tracker
-	Directory *directory.Directory
-	Grantor   *admission.Grantor // or nil, to grant no credits
-	Logger    *slog.Logger
-
-	// Cluster returns the same value until something changes. The caller then calls Wake.
-	Cluster func() *placement.Cluster
-	// Removed, if set, reports whether a node has been taken out of the cluster for good. It must be cheap.
-	Removed func(base.NodeID) bool
-	// Remove takes nodes out of the cluster, with no transaction. Only an unsafe recovery does that.
-	Remove func([]base.NodeID)
-	// TimeTolerance returns the losses that the cluster's time would survive now.
-	TimeTolerance func() placement.Tolerance
-	// CoreWait, if set, returns how long the node's work has lately waited for a core.
-	CoreWait func() time.Duration
-	// Synced is called after each sync of the log, before anything relies on it.
-	Synced func()
-	// Finished reports whether nobody needs an attempt's outcome any more.
-	Finished func(id base.TxnID, outcome base.Timestamp) bool
-	// Running reports whether a gateway is still there, and able to finish what it began.
-	Running func(base.Process) bool
-	// Abandoned is called, again and again, for a record whose gateway seems to be gone. It must not wait.
-	Abandoned func(*state.PreparedTxn)
-	// Spend, if set, is called before a shard sends the results of a turn. The simulator waits in it for as long as
-	// the work would have taken.
-	Spend func(Work)
-	// Observer is nil but in the simulator.
-	Observer observe.Observer
-}
-
-// Work counts what a shard did in one turn.
-type Work struct {
-	Requests int // of gateways
-	Messages int // from other replicas
-	Applied  int // log entries
-	Visits   int // to replicas whose timers were due, or for a background job
-}
-
-// Limits are the sizes and times that tests make smaller.
-type Limits struct {
-	RangeBytes  int64         // a larger range splits
-	RangeRate   int           // requests a second; a busier range splits
-	LogBytes    int64         // log kept for absent replicas; beyond it, they get snapshots
-	ChunkBytes  int           // of a snapshot, in one message
-	AppendBytes int           // of entries, in one message; zero: consensus.MaxAppendBytes
-	Retention   time.Duration // how long old versions stay readable
-	Checkpoints time.Duration // between them, and so how much log a restart applies again
-	MergeAfter  time.Duration // how long small neighbours are cold before they merge; zero: never
-	Audits      time.Duration // between the consistency checks that a node starts, at least; zero: none
-	LockBytes   int64         // of the locks in the ranges that the node leads, and of large commits; zero: no limit
-	Sizes       rpc.SizeLimits
-}
+// These are what a Store needs: see package config.
+type (
+	Config = config.Config
+	Limits = config.Limits
+	Work   = config.Work
+)
 
 // DefaultLimits are a server's.
-var DefaultLimits = Limits{
-	RangeBytes: 512 << 20, RangeRate: 500, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute, Checkpoints: 10 * time.Second,
-	MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
-}
+var DefaultLimits = config.DefaultLimits
 
 // Store is a node's replicas. It is safe for concurrent use.
 type Store struct {
@@ -138,7 +68,7 @@ type Store struct {
 	lockMemory   locks.Memory
 	largeCommits largeCommits
 
-	moves, transfers, reports throttle
+	moves, transfers, reports loop.Throttle
 	leasesWon                 atomic.Uint64 // numbers them, so that their successors can be dealt out evenly
 
 	recovery diskRecovery
@@ -239,7 +169,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	for _, s := range states {
 		shard := st.shard(s.Descriptor.ID)
-		shard.post(func() { shard.open(s, lease.Voter{}) })
+		shard.loop.Post(func() { shard.open(s, lease.Voter{}) })
 	}
 	if !empty { // it may not vote for this long anyway, and leaders will have begun to greet it by then
 		st.everyShard(func(s *shard) { s.catchingUp.hushedUntil = cfg.Host.Now() + cfg.SupportPeriod })
@@ -281,21 +211,21 @@ func (st *Store) shard(id base.RangeID) *shard { return st.shards[id%rpc.Shards]
 
 func (st *Store) everyShard(do func(*shard)) {
 	for _, s := range st.shards {
-		s.post(func() { do(s) })
+		s.loop.Post(func() { do(s) })
 	}
 }
 
 // Receive takes a message for one of the shards' ports.
 func (st *Store) Receive(from base.Process, port host.Port, message []byte) {
 	if i := int(port - host.ShardPort); i < len(st.shards) {
-		st.shards[i].deliver(event{from: from, message: message})
+		st.shards[i].loop.Deliver(from, message)
 	}
 }
 
 // Wake makes the shards look at liveness and the cluster again.
 func (st *Store) Wake() {
 	for _, s := range st.shards {
-		s.job.Wake()
+		s.loop.Wake()
 	}
 }
 
@@ -309,7 +239,7 @@ func (st *Store) Learned(e *directory.Entry) {
 	for _, h := range st.spans.within(e.Span) {
 		if (h.by != e.ID || !member) && e.Span.Contains(h.Start) {
 			s := st.shard(h.by)
-			s.post(func() { s.evict(h.by, e.Descriptor) })
+			s.loop.Post(func() { s.evict(h.by, e.Descriptor) })
 		}
 	}
 }

@@ -1,84 +1,38 @@
 package replica
 
 import (
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv/replica/loop"
 )
 
 // When nodes join or come back, thousands of leaders want to move their replicas or their lease at once. Each waits
 // in a line of its shard, where it costs nothing, until the node's pace (see placement.Pacer) gives it a turn.
-const (
-	// turnsEvery is how often a shard looks at a line that is waiting for the pace.
-	turnsEvery = 20 * time.Millisecond
-	// turnsSaved is for how long a turn that was not taken still can be.
-	turnsSaved = 3 * turnsEvery
-)
-
-// throttle gives out turns to all of a node's shards. It is safe for concurrent use.
-type throttle struct {
-	waiting atomic.Int64 // leaders, in all shards' lines
-
-	mu     sync.Mutex
-	rate   float64       // turns a second; zero is no limit
-	paidTo time.Duration // when the turns taken so far are covered by the rate
-}
-
-func (t *throttle) setRate(rate float64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.rate = rate
-}
-
-// ready reports whether there is a turn now.
-func (t *throttle) ready(now time.Duration) bool { return t.take(now, 0) }
-
-// limited reports whether there is a rate, as there is while the cluster serves clients.
-func (t *throttle) limited() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.rate != 0
-}
-
-// take reports whether there is a turn now, and if so charges some part of one.
-func (t *throttle) take(now time.Duration, cost float64) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.rate == 0 {
-		return true
-	}
-	if now < t.paidTo {
-		return false
-	}
-	t.paidTo = max(t.paidTo, now-turnsSaved) + time.Duration(cost/t.rate*float64(time.Second))
-	return true
-}
 
 // SetPace limits how fast this node's leaders do what can wait.
 func (st *Store) SetPace(pace placement.Pace) {
-	st.moves.setRate(pace.Moves)
-	st.transfers.setRate(pace.Transfers)
-	st.reports.setRate(pace.Reports)
+	st.moves.SetRate(pace.Moves)
+	st.transfers.SetRate(pace.Transfers)
+	st.reports.SetRate(pace.Reports)
 	st.flows.setGreetingRate(pace.Greetings)
 }
 
 // AwaitingTurns reports whether any leader is waiting to move its replicas, and any to transfer its lease.
 func (st *Store) AwaitingTurns() (moves, transfers bool) {
-	return st.moves.waiting.Load() > 0, st.transfers.waiting.Load() > 0
+	return st.moves.Waiting.Load() > 0, st.transfers.Waiting.Load() > 0
 }
 
 // throttleQueue is a shard's leaders that wait for one throttle, in the order of their coming.
 type throttleQueue struct {
-	throttle *throttle
+	throttle *loop.Throttle
 	cost     func(*leader) float64 // in turns, as of the moment that the turn comes
 	leaders  []*leader
 }
 
 func (t *throttleQueue) join(l *leader) {
 	t.leaders = append(t.leaders, l)
-	t.throttle.waiting.Add(1)
+	t.throttle.Waiting.Add(1)
 }
 
 // next returns the leader whose turn has come, or nil. One that has stepped down meanwhile is dropped.
@@ -86,12 +40,12 @@ func (t *throttleQueue) next(now time.Duration) *leader {
 	for len(t.leaders) > 0 {
 		first := t.leaders[0]
 		leads := first.r.lead == first
-		if leads && !t.throttle.take(now, t.cost(first)) {
+		if leads && !t.throttle.Take(now, t.cost(first)) {
 			return nil
 		}
 		t.leaders[0] = nil
 		t.leaders = t.leaders[1:]
-		t.throttle.waiting.Add(-1)
+		t.throttle.Waiting.Add(-1)
 		if leads {
 			return first
 		}
@@ -135,11 +89,11 @@ func (l *leader) mayTransfer() bool {
 
 // giveTurns has the leaders ticked whose turn has come.
 func (s *shard) giveTurns() {
-	if !s.awaitsTurns() || s.failoverUnderWay() {
+	if !s.awaitsTurns() || s.peers.FailoverUnderWay() {
 		return
 	}
 	for s.moving < maxMoving {
-		l := s.moveQueue.next(s.now)
+		l := s.moveQueue.next(s.loop.Now)
 		if l == nil {
 			break
 		}
@@ -148,7 +102,7 @@ func (s *shard) giveTurns() {
 		l.r.tickIn(0)
 	}
 	for range visitsPerTurn {
-		l := s.transferQueue.next(s.now)
+		l := s.transferQueue.next(s.loop.Now)
 		if l == nil {
 			break
 		}

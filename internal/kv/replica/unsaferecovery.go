@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // The unsafe recovery is for a range whose majority is gone for good. It gives up Raft's guarantee once, on an
@@ -76,9 +77,9 @@ func (st *Store) Force(ctx context.Context) {
 	}
 	h.Go(func() {
 		for i, s := 0, st.shards[0]; i < 10 && ctx.Err() == nil; i++ { // a message may be lost
-			s.post(func() {
+			s.loop.Post(func() {
 				for _, node := range o.survivors {
-					s.send(node, &message{Kind: overridden, Body: codec.Append(nil, o)})
+					s.loop.Send(node, &wire.Message{Kind: wire.Overridden, Body: codec.Append(nil, o)})
 				}
 			})
 			_ = host.Sleep(ctx, h, time.Second)
@@ -113,17 +114,17 @@ func (st *Store) setWaiver(id uint64) {
 func (s *shard) noteWaiver() {
 	o := s.store.unsafeRecovery.Load()
 	s.store.setWaiver(o.id)
-	if s.now < s.waiverNewsAt {
+	if s.loop.Now < s.waiverNewsAt {
 		return
 	}
-	s.waiverNewsAt = s.now + pollAfter/2 // thousands of ranges may poll at once
+	s.waiverNewsAt = s.loop.Now + pollAfter/2 // thousands of ranges may poll at once
 	for _, node := range o.survivors {
-		s.send(node, &message{Kind: overridden, Body: codec.Append(nil, &unsafeRecovery{id: o.id, waived: true})})
+		s.loop.Send(node, &wire.Message{Kind: wire.Overridden, Body: codec.Append(nil, &unsafeRecovery{id: o.id, waived: true})})
 	}
 }
 
-func (s *shard) onOverridden(m *message) {
-	o := &unsafeRecovery{until: s.now + unsafeRecoveryTTL}
+func (s *shard) onOverridden(m *wire.Message) {
+	o := &unsafeRecovery{until: s.loop.Now + unsafeRecoveryTTL}
 	if codec.Decode(m.Body, o) != nil {
 		return
 	}
@@ -145,7 +146,7 @@ func (s *shard) onOverridden(m *message) {
 // writtenOff reports whether an operator has just said that a node is gone, and it still is.
 func (s *shard) writtenOff(node base.NodeID) bool {
 	o := s.store.unsafeRecovery.Load()
-	return o != nil && s.now < o.until && !slices.Contains(o.survivors, node) && !s.live(node)
+	return o != nil && s.loop.Now < o.until && !slices.Contains(o.survivors, node) && !s.peers.Live(node)
 }
 
 // lost reports whether a range's majority has been written off.
@@ -158,7 +159,7 @@ func (s *shard) lost(d *directory.Descriptor) bool {
 func (s *shard) successorIsLost(d *directory.Descriptor) bool {
 	o := s.store.unsafeRecovery.Load()
 	start := base.Point(d.Span.Start)
-	bidsAreOver := o != nil && s.now < o.until && s.now >= o.until-unsafeRecoveryTTL+inventoryAfter
+	bidsAreOver := o != nil && s.loop.Now < o.until && s.loop.Now >= o.until-unsafeRecoveryTTL+inventoryAfter
 	return bidsAreOver && s.abandoned(start, o) && len(s.store.spans.within(start)) == 0
 }
 
@@ -174,23 +175,23 @@ func (r *replica) tickRecoveryBid() {
 	id := r.state.Descriptor.ID
 	// Any replica without a leader bids, as only the answers can show that its list of members is out of date.
 	o := s.store.unsafeRecovery.Load()
-	if o == nil || s.now >= o.until || r.bound() && !r.lostWithout(nil) || r.wiped() {
+	if o == nil || s.loop.Now >= o.until || r.bound() && !r.lostWithout(nil) || r.wiped() {
 		delete(s.claims, id)
 		return
 	}
 	c := s.claims[id]
 	if c == nil {
-		c = (&recoveryBid{askAt: s.now + recoveryBidInterval})
+		c = (&recoveryBid{askAt: s.loop.Now + recoveryBidInterval})
 		if s.claims == nil {
 			s.claims = map[base.RangeID]*recoveryBid{}
 		}
 		s.claims[id] = c
-	} else if s.now >= c.askAt {
+	} else if s.loop.Now >= c.askAt {
 		// Not only the members are asked: this replica's idea of them may be old.
-		*c = recoveryBid{askAt: s.now + recoveryBidInterval, nonce: s.cfg.Host.Random(), waiting: slices.Clone(s.store.unsafeRecovery.Load().survivors)}
+		*c = recoveryBid{askAt: s.loop.Now + recoveryBidInterval, nonce: s.cfg.Host.Random(), waiting: slices.Clone(s.store.unsafeRecovery.Load().survivors)}
 		c.merge = r.overdueMerge()
 		for _, node := range c.waiting {
-			m := r.message(claiming, anyReplica(node))
+			m := r.message(wire.Claiming, wire.AnyReplica(node))
 			last := r.log.Last()
 			m.Nonce = c.nonce
 			m.LogTerm = last.Term
@@ -202,24 +203,24 @@ func (r *replica) tickRecoveryBid() {
 			r.send(m)
 		}
 	}
-	r.tickIn(c.askAt - s.now)
+	r.tickIn(c.askAt - s.loop.Now)
 }
 
 // onClaiming consents, or stays silent. r is nil if this node has no replica of the range.
-func (s *shard) onClaiming(r *replica, m *message) {
-	d, own := m.Descriptor, m.from().Node() == s.cfg.Self.Node
+func (s *shard) onClaiming(r *replica, m *wire.Message) {
+	d, own := m.Descriptor, m.Sender().Node() == s.cfg.Self.Node
 	if in := s.snapshots.incoming[m.Range]; d == nil || in != nil && in.done != nil {
 		return
 	}
 	if r != nil && !own && !r.wiped() {
 		order := r.log.Last().Compare(raftlog.Position{Term: m.LogTerm, Index: m.Index})
-		if r.lead != nil || order > 0 || order == 0 && r.id < m.from() {
+		if r.lead != nil || order > 0 || order == 0 && r.id < m.Sender() {
 			return
 		} else if c := s.claims[m.Range]; c != nil {
 			c.waiting = nil
 		}
 	}
-	answer := m.answer(consenting)
+	answer := m.Answer(wire.Consenting)
 	answer.Index = 0
 	member, named := d.On(s.cfg.Self.Node)
 	if hard := s.cfg.Log.Group(m.Range).State(); named && r == nil && hard.Destroyed && hard.Replica >= uint64(member.ID) {
@@ -234,21 +235,21 @@ func (s *shard) onClaiming(r *replica, m *message) {
 			break
 		}
 	}
-	s.send(m.from().Node(), answer)
+	s.loop.Send(m.Sender().Node(), answer)
 }
 
-func (r *replica) onConsenting(m *message) {
+func (r *replica) onConsenting(m *wire.Message) {
 	c := r.shard.claims[r.state.Descriptor.ID]
-	if c == nil || c.nonce != m.Nonce || !slices.Contains(c.waiting, m.from().Node()) {
+	if c == nil || c.nonce != m.Nonce || !slices.Contains(c.waiting, m.Sender().Node()) {
 		return
 	}
 	if d := m.Descriptor; d != nil && (c.newer.by == 0 || d.Span.Start < c.newer.Start) {
 		c.newer = heldSpan{Span: d.Span, by: d.ID}
 	}
 	if m.Index != 0 {
-		c.departed = append(c.departed, m.from().Node())
+		c.departed = append(c.departed, m.Sender().Node())
 	}
-	c.waiting = slices.DeleteFunc(c.waiting, func(node base.NodeID) bool { return node == m.from().Node() })
+	c.waiting = slices.DeleteFunc(c.waiting, func(node base.NodeID) bool { return node == m.Sender().Node() })
 	if len(c.waiting) == 0 && r.raft.Running() && r.lead == nil && r.lostWithout(c.departed) && !r.wiped() {
 		r.becomeSoleVoter(c.newer)
 	}
@@ -301,7 +302,7 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 		s.snapshots.incoming = map[base.RangeID]*incoming{}
 	}
 	s.snapshots.incoming[old.ID] = in
-	s.install(r, in, r.message(chunk, r.id))
+	s.install(r, in, r.message(wire.Chunk, r.id))
 }
 
 // callOffMerge marks a frozen range that has lost its majority. It gives its rows to nobody from then on. So it may thaw
@@ -321,7 +322,7 @@ func (r *replica) mergeCalledOff() bool { return r.state.Into != nil && r.state.
 // on this node: see canApply. A survivor that has applied the merge would have sent a snapshot by now.
 func (r *replica) overdueMerge() *state.Command {
 	s := r.shard
-	if r.stall == nil || s.now-r.stall.since < snapshotOverdue || s.snapshots.incoming[r.of] != nil {
+	if r.stall == nil || s.loop.Now-r.stall.since < snapshotOverdue || s.snapshots.incoming[r.of] != nil {
 		return nil
 	}
 	entries, err := r.log.Entries(r.state.Applied+1, r.state.Applied+2, consensus.MaxAppendBytes)

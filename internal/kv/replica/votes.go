@@ -33,11 +33,11 @@ const warnEvery = 50 * time.Millisecond
 // a node has died. It is, if it tells of a follower that has fallen behind although it is up, as nothing else shows that.
 func (l *leader) warnsAtOnce(last, next *directory.Entry) bool {
 	s := l.shard
-	isNews := func(node base.NodeID) bool { return s.live(node) && !slices.Contains(last.Behind, node) }
-	if s.now < s.warnAt || !slices.ContainsFunc(next.Behind, isNews) {
+	isNews := func(node base.NodeID) bool { return s.peers.Live(node) && !slices.Contains(last.Behind, node) }
+	if s.loop.Now < s.warnAt || !slices.ContainsFunc(next.Behind, isNews) {
 		return false
 	}
-	s.warnAt = s.now + warnEvery
+	s.warnAt = s.loop.Now + warnEvery
 	return true
 }
 

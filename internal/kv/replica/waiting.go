@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -78,7 +79,7 @@ func (st *Store) explainWaits(ctx context.Context) {
 
 func (s *shard) noteWaits() {
 	var reasons map[string][]base.RangeID
-	if slices.ContainsFunc(s.peerList, func(p *peer) bool { return !s.live(p.node) }) {
+	if slices.ContainsFunc(s.loop.Peers(), func(p *loop.Peer) bool { return !s.peers.Live(p.Node) }) {
 		reasons = map[string][]base.RangeID{}
 		for id, r := range s.replicas {
 			if reason := r.whyWaiting(); reason != "" {
@@ -89,21 +90,21 @@ func (s *shard) noteWaits() {
 	w := &s.store.waits
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.byShard[s.port-host.ShardPort] = reasons
+	w.byShard[s.loop.Port-host.ShardPort] = reasons
 }
 
 func (r *replica) whyWaiting() string {
 	s := r.shard
 	down := func(ids []directory.ReplicaID) (nodes []base.NodeID) {
 		for _, id := range ids {
-			if !s.live(id.Node()) {
+			if !s.peers.Live(id.Node()) {
 				nodes = append(nodes, id.Node())
 			}
 		}
 		slices.Sort(nodes)
 		return nodes
 	}
-	if !r.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return s.live(id.Node()) }) {
+	if !r.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return s.peers.Live(id.Node()) }) {
 		var voters []directory.ReplicaID
 		for _, member := range r.state.Descriptor.Replicas {
 			if member.Role != directory.Learner {
@@ -119,7 +120,7 @@ func (r *replica) whyWaiting() string {
 	if s.unconfirmed { // it has yet to poll
 		var first recovery
 		first.widen(r.newestMembers())
-		asked = slices.DeleteFunc(first.voters, func(id directory.ReplicaID) bool { return s.removed(id.Node()) })
+		asked = slices.DeleteFunc(first.voters, func(id directory.ReplicaID) bool { return s.peers.Removed(id.Node()) })
 	}
 	if len(down(asked)) == 0 {
 		return ""

@@ -79,7 +79,7 @@ func (r *replica) startYoung(young state.YoungRanges) bool {
 		r.replayCommitted()
 	}
 	// A merge waits a moment for its keys. If it waits for good, the split did not count on this replica.
-	stalledForGood := r.stall != nil && r.shard.now-r.stall.since >= stalledFor
+	stalledForGood := r.stall != nil && r.shard.loop.Now-r.stall.since >= stalledFor
 	return !r.gone && (r.state.Applied >= split.Index || stalledForGood)
 }
 

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/wire"
 )
 
 // splitOf returns a command that gives the keys from "f" on to range 3.
@@ -61,8 +62,8 @@ func TestASnapshotOfADiscardedHalfSparesTheOther(t *testing.T) {
 		left := state.New(w.descriptor)
 		left.Split(split)
 		left.Applied, left.AppliedTerm, left.Discarded = 50, 3, 5
-		c := snapshotChunk{State: codec.Append(nil, (*sentState)(left)), Rows: w.exported(left.Descriptor.Span), Last: true}
-		w.hear(1, message{Kind: chunk, Nonce: 9, Chunk: &c})
+		c := wire.SnapshotChunk{State: codec.Append(nil, (*sentState)(left)), Rows: w.exported(left.Descriptor.Span), Last: true}
+		w.hear(1, wire.Message{Kind: wire.Chunk, Nonce: 9, Chunk: &c})
 		w.rows.commit()
 		if row, _ := w.rows.Get("g", stillTime); row == nil || w.store.spans.owner("g") != 3 {
 			t.Errorf("in recovery: %t; the row is %q, in range %d", recovering, row, w.store.spans.owner("g"))
@@ -74,7 +75,7 @@ func TestARangeWithAYoungHalfIsNotMergedAway(t *testing.T) {
 	w := newStill(t)
 	w.descriptor.Pinned = false
 	l := w.leading()
-	w.view.Peers[3] = liveness.Peer{Live: true, Received: liveness.Support{Epoch: 7, Until: 2 * stillTime}}
+	w.peers.View.Peers[3] = liveness.Peer{Live: true, Received: liveness.Support{Epoch: 7, Until: 2 * stillTime}}
 	l.follower(w.member(3)).epoch = 7
 	l.r.tick()
 	l.merging.warmAt = 0
@@ -94,7 +95,7 @@ func TestAnIdleRangeGoesOnLookingAtItsYoungHalf(t *testing.T) {
 	l.r.due = 0
 	l.r.tickYoung()
 	l.beforeClosing()
-	if l.r.due == 0 || l.r.due > w.now+youngEvery {
+	if l.r.due == 0 || l.r.due > w.loop.Now+youngEvery {
 		t.Error("it has no tick coming")
 	}
 }

@@ -1,9 +1,9 @@
-package replica
+package loop
 
 import (
 	"time"
 
-	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/base"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -20,34 +20,34 @@ const maxLaterBytes = 32 << 10
 
 // laterReplies is the peers for which a shard is holding replies back.
 type laterReplies struct {
-	peers []*peer       // some may have been sent theirs already
+	peers []*Peer       // some may have been sent theirs already
 	due   time.Duration // meaningless if there are no peers
 }
 
-// acknowledgeLater answers a request with OK, within a beat.
-func (s *shard) acknowledgeLater(q *participant.Request) {
-	if len(s.later.peers) == 0 {
-		s.later.due = s.now.Truncate(laterBeat) + laterBeat
+// AcknowledgeLater answers a request with OK, within a beat.
+func (l *Loop) AcknowledgeLater(from base.NodeID, q *rpc.Request) {
+	if len(l.later.peers) == 0 {
+		l.later.due = l.Now.Truncate(laterBeat) + laterBeat
 	}
 	reply := rpc.Reply{ID: q.ID}
-	p := s.peer(reply.Address(q.From.Node, q.Via))
+	p := l.Peer(reply.Address(from, q.Via))
 	if len(p.later.Written()) == 0 {
-		s.later.peers = append(s.later.peers, p)
+		l.later.peers = append(l.later.peers, p)
 	}
 	reply.Code(&p.later)
 	if len(p.later.Written()) > maxLaterBytes {
-		s.later.due = s.now
+		l.later.due = l.Now
 	}
 }
 
 // releaseLater puts the peers that are owed replies in the outbox, if the beat has come, and reports whether it has.
-func (s *shard) releaseLater() (due bool) {
-	if len(s.later.peers) == 0 || s.now < s.later.due {
+func (l *Loop) releaseLater() (due bool) {
+	if len(l.later.peers) == 0 || l.Now < l.later.due {
 		return false
 	}
-	for _, p := range s.later.peers {
-		s.outbox(p.node)
+	for _, p := range l.later.peers {
+		l.outbox(p.Node)
 	}
-	s.later.peers = emptied(s.later.peers)
+	l.later.peers = Emptied(l.later.peers)
 	return true
 }

@@ -1,4 +1,4 @@
-package replica
+package loop
 
 import (
 	"math/rand/v2"
@@ -9,17 +9,17 @@ import (
 
 func TestTimersComeOutEarliestFirst(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var heap timers
+	var heap Timers[int]
 	var plain []time.Duration
 	for step := 0; step < 5000 || len(plain) > 0; step++ {
 		if step < 5000 && (len(plain) == 0 || random.IntN(5) < 3) {
 			at := time.Duration(random.IntN(300))
-			heap.add(timer{at: at})
+			heap.Add(Timer[int]{At: at})
 			plain = append(plain, at)
 			continue
 		}
 		slices.Sort(plain)
-		if got := heap.takeFirst().at; got != plain[0] {
+		if got := heap.TakeFirst().At; got != plain[0] {
 			t.Fatalf("step %d: the first timer is at %d, not %d", step, got, plain[0])
 		}
 		plain = plain[1:]

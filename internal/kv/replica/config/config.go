@@ -1,0 +1,113 @@
+// Package config is all that a node's replicas know of the world outside them: the disk, the network, the clock, the
+// cluster, and their own limits. The server fills it with the real ones and the simulator with its own.
+//
+// It is a package so that each part of package replica can read it without importing the others.
+package config
+
+import (
+	"log/slog"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/cluster/liveness"
+	"regionfast/internal/cluster/placement"
+	"regionfast/internal/disk/mvcc"
+	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/admission"
+	"regionfast/internal/kv/replica/observe"
+	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/rpc"
+)
+
+// Config is what a node's replicas need.
+type Config struct {
+	Self       base.Process
+	Founder    bool // start the cluster's first range, if the disk is empty
+	Recovering bool // the disk may be an older copy
+	Limits     Limits
+	// SupportPeriod is how far ahead this run wants to give support: see package liveness.
+	SupportPeriod time.Duration
+	// CatchUpRate caps the bytes a second that other nodes send this one to catch up. Zero is no cap.
+	CatchUpRate int64
+
+	Host      host.Host
+	Network   host.Network
+	Clock     base.Clock
+	Log       *raftlog.Log
+	Rows      *mvcc.Store
+	Liveness  *liveness.Tracker
+	Directory *directory.Directory
+	Grantor   *admission.Grantor // or nil, to grant no credits
+	Logger    *slog.Logger
+
+	// Cluster returns the same value until something changes. The caller then calls Wake.
+	Cluster func() *placement.Cluster
+	// Removed, if set, reports whether a node has been taken out of the cluster for good. It must be cheap.
+	Removed func(base.NodeID) bool
+	// Remove takes nodes out of the cluster, with no transaction. Only an unsafe recovery does that.
+	Remove func([]base.NodeID)
+	// TimeTolerance returns the losses that the cluster's time would survive now.
+	TimeTolerance func() placement.Tolerance
+	// CoreWait, if set, returns how long the node's work has lately waited for a core.
+	CoreWait func() time.Duration
+	// Synced is called after each sync of the log, before anything relies on it.
+	Synced func()
+	// Finished reports whether nobody needs an attempt's outcome any more.
+	Finished func(id base.TxnID, outcome base.Timestamp) bool
+	// Running reports whether a gateway is still there, and able to finish what it began.
+	Running func(base.Process) bool
+	// Abandoned is called, again and again, for a record whose gateway seems to be gone. It must not wait.
+	Abandoned func(*state.PreparedTxn)
+	// Spend, if set, is called before a shard sends the results of a turn. The simulator waits in it for as long as
+	// the work would have taken.
+	Spend func(Work)
+	// Observer is nil but in the simulator.
+	Observer observe.Observer
+}
+
+// Work counts what a shard did in one turn.
+type Work struct {
+	Requests int // of gateways
+	Messages int // from other replicas
+	Applied  int // log entries
+	Visits   int // to replicas whose timers were due, or for a background job
+}
+
+// Limits are the sizes and times that tests make smaller.
+type Limits struct {
+	RangeBytes  int64         // a larger range splits
+	RangeRate   int           // requests a second; a busier range splits
+	LogBytes    int64         // log kept for absent replicas; beyond it, they get snapshots
+	ChunkBytes  int           // of a snapshot, in one message
+	AppendBytes int           // of entries, in one message; zero: consensus.MaxAppendBytes
+	Retention   time.Duration // how long old versions stay readable
+	Checkpoints time.Duration // between them, and so how much log a restart applies again
+	MergeAfter  time.Duration // how long small neighbours are cold before they merge; zero: never
+	Audits      time.Duration // between the consistency checks that a node starts, at least; zero: none
+	LockBytes   int64         // of the locks in the ranges that the node leads, and of large commits; zero: no limit
+	Sizes       rpc.SizeLimits
+}
+
+// DefaultLimits are a server's.
+var DefaultLimits = Limits{
+	RangeBytes: 512 << 20, RangeRate: 500, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute, Checkpoints: 10 * time.Second,
+	MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
+}
+
+const (
+	// StalledAfter is how long a sync, or one step of a large one, may take before the node gives up its leases.
+	StalledAfter = 2 * time.Second
+	// MaxStalledBytes is how much may wait for a disk that has stalled, in the log and in each shard's inbox. Leaders
+	// bound only what is on its way for one range. The rest is dropped, and caught up with afterwards.
+	MaxStalledBytes = 16 << 20
+)
+
+// Earliest returns a timestamp below which all are past, or zero if the node cannot tell the time.
+func (c *Config) Earliest() base.Timestamp {
+	if now, ok := c.Clock.Now(); ok {
+		return now.Earliest
+	}
+	return 0
+}

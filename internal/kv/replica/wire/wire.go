@@ -1,0 +1,158 @@
+// Package wire is what replicas say to each other, and its bytes.
+//
+// Each shard speaks only to the shard of the same number on another node, except for merges. All that it has for that
+// node in one turn goes in one row, which may also hold a gateway's requests. The first byte of each tells them apart:
+//
+//	[Raft r7 append] [Raft r15 append] [Announce #8] [rpc.RequestTag ...]
+//
+// Any message may be lost, late or repeated, and no handler may count on more. What to do with one is left to package
+// replica, whose dispatch names the handler of each kind.
+package wire
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/catchup"
+	"regionfast/internal/kv/rpc"
+)
+
+// Kind says what a message means.
+type Kind uint8
+
+// The comments name the fields that each kind uses. One that begins with dots goes on from the line above.
+const (
+	Raft           Kind = rpc.RequestTag + 1 + iota
+	Missing             // there is no such replica here, so send a snapshot; its log, if any, starts after (LogTerm, Index)
+	Release             // the leader of Term has given its lease up
+	Released            // ... and this follower knows
+	RecoveryReport      // this replica may have lost state
+	RecoveryProof       // the entry at (Term, Index) was committed without it, after run Nonce said so
+	Poll                // how far have you got?
+	Polled              // ... to Term, with the log ending at (LogTerm, Index)
+	Chunk               // number Index of snapshot Nonce
+	Installed           // ... is durable, and the replica has applied Index
+	ChunkRefused        // ... is not wanted now; if LogTerm is set, the range of that id has some of its keys
+	Announce            // for the whole shard: see closed.go
+	ResendUpdates       // an announcement was lost
+	Overridden          // for the whole node: see unsaferecovery.go
+	Claiming            // may this replica, whose log ends at (LogTerm, Index), carry on alone?
+	Consenting          // ... yes, up to where Descriptor starts; Index is set if it has dropped its replica
+	Probe               // follows a turn of catching up: see flows.go
+	ProbeGreeted        // ... with more of those to come
+	Probed              // ... and all before it is on the disk
+	Stalled             // this replica has a log, and yet needs a snapshot of at least Index, or has had it: see stall.go
+	Auditing            // what do the rows of generation Index sum to, at timestamp LogTerm?
+	Audited             // ... to Index
+	Diverged            // ... and a majority's to something else
+	MergeRequest        // to the range on the left: see merge.go
+	MergeAccept         // ... its agreement
+	Bequeathing         // ... and the frozen range's state and rows
+	Committed           // in an election: the entry at (LogTerm, Index) is
+	PreVote             // the pre-vote round: see lease.Kind for this and the next three
+	PreVoteGranted      // ... Nonce is the voter's term
+	PreVoteRefused
+	Withdrawn // ... Nonce is the nominee
+	HeldLocks // to the replica that is to have the lease: see locktransfer.go
+
+	InventoryRequest // for the whole node: which keys do you hold? See gaps.go
+	Inventoried      // ... these; Index counts the missing nodes that it takes for members
+
+	ChunkDelayed // the rest of snapshot Nonce waits for its turn
+
+	RollCall     // for the whole shard: which of your ranges do not rely on these nodes? See rollcall.go
+	RollCalled   // ... those with these keys
+	LearnersSeen // ... by all that this replica has stored, they are only learners in Descriptor
+
+	Salvage // for the whole node: under order Nonce, start Descriptor with the rows that you have. See leftovers.go
+)
+
+// Message is what one replica says to another. Those for one node and shard travel in a row.
+type Message struct {
+	Kind  Kind
+	Range base.RangeID
+	// Raft's message. The other kinds borrow its To, From, Term, LogTerm and Index.
+	raftpb.Message
+	Epoch  uint64   // a follower's answer: the promise that binds it to this leader
+	Start  base.Key // a heartbeat, or a pre-vote that is Resent: where the range starts
+	Place  uint8    // a pre-vote or its refusal: the sender's place in line
+	Resent bool     // a pre-vote: its sender has asked before
+
+	Nonce        uint64
+	Descriptor   *directory.Descriptor // polled
+	Chunk        *SnapshotChunk
+	Announcement *Announcement
+	Body         []byte // of the rarer kinds
+	Probe        *catchup.Answer
+}
+
+// Sender is From, as a replica's id.
+func (m *Message) Sender() directory.ReplicaID { return directory.ReplicaID(m.From) }
+
+// Receiver is To, likewise.
+func (m *Message) Receiver() directory.ReplicaID { return directory.ReplicaID(m.To) }
+
+func (m *Message) ofPreVoteRound() bool { return m.Kind >= PreVote && m.Kind <= Withdrawn }
+
+// OfElection reports whether the message travels on the Control class, where it waits behind no range's log.
+func (m *Message) OfElection() bool {
+	return m.ofPreVoteRound() || m.Kind == Raft && (m.Type == raftpb.MsgVote || m.Type == raftpb.MsgVoteResp)
+}
+
+// Answer returns a message back to m's sender.
+func (m *Message) Answer(kind Kind) *Message {
+	return &Message{Kind: kind, Range: m.Range, Nonce: m.Nonce, Message: raftpb.Message{To: m.From, From: m.To, Term: m.Term, Index: m.Index}}
+}
+
+// Code codes all but the first byte, Kind, which a reader has used to tell messages from requests.
+func (m *Message) Code(c *codec.Coder) {
+	if !c.Reading() {
+		codec.Uint(c, &m.Kind)
+	}
+	codec.Uint(c, &m.Range)
+	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Term)
+	codec.Uint(c, &m.LogTerm)
+	codec.Uint(c, &m.Index)
+	if m.ofPreVoteRound() {
+		codec.Uint(c, &m.Nonce)
+		codec.Uint(c, &m.Place)
+		if c.Bool(&m.Resent) {
+			codec.String(c, &m.Start)
+		}
+		return
+	}
+	if m.Kind != Raft {
+		codec.Uint(c, &m.Nonce)
+		codec.Optional(c, &m.Descriptor, (*directory.Descriptor).Code)
+		codec.Optional(c, &m.Chunk, (*SnapshotChunk).Code)
+		codec.Optional(c, &m.Announcement, (*Announcement).Code)
+		c.Bytes(&m.Body)
+		codec.Optional(c, &m.Probe, (*catchup.Answer).Code)
+		return
+	}
+	codec.Uint(c, &m.Type)
+	switch m.Type {
+	case raftpb.MsgApp:
+		codec.Uint(c, &m.Commit)
+		codec.Slice(c, &m.Entries, func(e *raftpb.Entry, c *codec.Coder) {
+			codec.Uint(c, &e.Term)
+			codec.Uint(c, &e.Index)
+			codec.Uint(c, &e.Type)
+			c.Bytes(&e.Data)
+		})
+	case raftpb.MsgHeartbeat:
+		codec.String(c, &m.Start)
+	default:
+		c.Bool(&m.Reject)
+		codec.Uint(c, &m.RejectHint)
+		codec.Uint(c, &m.Epoch)
+		c.Bytes(&m.Context)
+	}
+}
+
+// AnyReplica addresses a poll to whichever replica a node has, if any. No real one has serial number zero.
+func AnyReplica(node base.NodeID) directory.ReplicaID { return directory.ReplicaID(node) }
