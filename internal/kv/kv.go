@@ -287,6 +287,9 @@ type Op struct {
 	Delta *row.Delta
 	// OrLock makes a Change that finds no row lock its key, so that the caller can insert one.
 	OrLock bool
+	// LockIfDeclined makes a Change whose row fails a test lock that row and try once more, for a caller that would lock
+	// it anyway. A Lock that came afterwards would fail if the row had come to pass the test meanwhile.
+	LockIfDeclined bool
 	// OnlyVacant is for a Lock or an Absent of a key that a Get has just found to have no row. If one has been committed
 	// meanwhile, its lock is given back, and the statement starts again or fails with ErrConflict.
 	OnlyVacant bool

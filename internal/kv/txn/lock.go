@@ -207,7 +207,7 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		return nil, err
 	}
 	answered = map[*kv.Op]bool{}
-	var unsuited []*entry
+	var toLock []*entry
 	for _, op := range ops {
 		e := t.entry(op.Key)
 		switch p := changes[e]; {
@@ -224,8 +224,8 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 			t.setDelta(op, e, p.delta)
 			t.noteReport(e, p.holds)
 			answered[op] = true
-		case p.row != nil && !p.delta.Suits(p.row), p.row == nil && op.OrLock:
-			unsuited = append(unsuited, e)
+		case p.row != nil && !p.delta.Suits(p.row), p.row == nil && op.OrLock, p.row != nil && op.LockIfDeclined:
+			toLock = append(toLock, e)
 		case !e.agrees(p.row):
 			return nil, t.disagreement()
 		default:
@@ -234,7 +234,7 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 			answered[op] = true
 		}
 	}
-	if _, err := t.lock(ctx, unsuited, kv.Wait); err != nil {
+	if _, err := t.lock(ctx, toLock, kv.Wait); err != nil {
 		return nil, err
 	}
 	if err := t.readInTurn(ctx, turns); err != nil {

@@ -156,6 +156,7 @@ func (n *Insert) commute(c *Context, p *proposals) error {
 		copy(c.slots[on.Excluded[0]:], n.Target.values(c))
 		*op = on.Update.Commute.op(c, on.Update, op.Key, on.Update.Commute.Pinned.recall(op.Key))
 		op.OrLock = true
+		op.LockIfDeclined = on.Where != nil
 	}
 	p.named[op.Key] = true
 	p.returns = append(p.returns, n.Target.values(c)...)
@@ -194,6 +195,8 @@ func (n *Insert) decide(c *Context, p *proposals, emit func() error) error {
 					return err
 				}
 				continue
+			} else if op.Row == nil { // as the Lock that it stands for would have
+				c.Session.Txn().WillLock(op.Key)
 			}
 		}
 		p.load(c, t.Row, i)
@@ -280,19 +283,22 @@ func (n *Insert) update(c *Context, t *Target, arbiter base.Key, holder kv.Op) (
 		m.Pinned.learn(holder.Key, holder.Row)
 		misled = holder.Kind == kv.Delta && m.Pinned.misled(holder.Delta, holder.Row)
 	}
-	if !misled && !t.declinedForLack(&holder) {
-		if ok, err := on.evaluate(c, t, holder, old); !ok && !t.needsLock(&holder, err) {
-			return false, err
-		} else if holder.Kind == kv.Lock {
-			return true, t.write(c, old)
+	if holder.Kind == kv.Delta {
+		// Only an error can do without the lock. As in PostgreSQL, a row that WHERE leaves alone is locked all the same.
+		if !misled && !t.declinedForLack(&holder) {
+			if _, err := on.evaluate(c, t, holder, old); err != nil && !t.needsLock(&holder, err) {
+				return false, err
+			}
 		}
+		locks := []kv.Op{{Kind: kv.Lock, Key: holder.Key}}
+		if err := c.do(locks); err != nil {
+			return false, err
+		} else if locks[0].Row == nil {
+			return false, kv.ErrConflict
+		}
+		holder = locks[0]
 	}
-	locks := []kv.Op{{Kind: kv.Lock, Key: holder.Key}}
-	if err := c.do(locks); err != nil {
-		return false, err
-	} else if locks[0].Row == nil {
-		return false, kv.ErrConflict
-	} else if ok, err := on.evaluate(c, t, locks[0], old); !ok || err != nil {
+	if ok, err := on.evaluate(c, t, holder, old); !ok || err != nil {
 		return false, err
 	}
 	return true, t.write(c, old)
