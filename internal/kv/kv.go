@@ -192,9 +192,9 @@ type Txn interface {
 	// contents, or has drawn from the sequence under a row that both had locked or changed by then. A group's earlier
 	// members count as behind it if it has seen their writes.
 	Drew(sequence base.Key, behind base.Timestamp)
-	// ReadClock says that the transaction has read a wall clock. As after Drew, it then commits only if nobody who may
-	// have read one later has written a row that it has been shown so far.
-	ReadClock()
+	// ReadClock comes just before the transaction reads a wall clock. It is HoldRows and Drew, for a sequence whose order
+	// is that in which clocks are read.
+	ReadClock(ctx context.Context) error
 	// WillLock has a Lock that the statement puts off count for Drew from now on.
 	WillLock(key base.Key)
 	// Share locks rows that have been read, as FOR SHARE does: against Lock, but not against Share or a change that

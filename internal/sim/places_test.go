@@ -37,12 +37,26 @@ func (o *outbox) posting(pause time.Duration) statement {
 				return err
 			}
 		}
-		o.drawn++
-		event := base.Key(fmt.Sprintf("y%06d", o.drawn))
 		s.txn.Drew("ids", reserved)
-		_ = host.Sleep(s.ctx, s.process, s.c.upTo(pause))
-		return overwriting(event)(s)
+		return o.writeNext(s, pause)
 	}
+}
+
+// stamping is posting for events that are named by the time. The count of readings stands for a clock that all share.
+func (o *outbox) stamping(pause time.Duration) statement {
+	return func(s *session) error {
+		if err := s.txn.ReadClock(s.ctx); err != nil {
+			return err
+		}
+		return o.writeNext(s, pause)
+	}
+}
+
+func (o *outbox) writeNext(s *session, pause time.Duration) error {
+	o.drawn++
+	event := base.Key(fmt.Sprintf("y%06d", o.drawn))
+	_ = host.Sleep(s.ctx, s.process, s.c.upTo(pause))
+	return overwriting(event)(s)
 }
 
 // postedEvents returns those that have committed.
@@ -80,13 +94,12 @@ var (
 )
 
 // keepPosting has a client at each node run some of the kinds of transaction, and returns when they have stopped.
-func (c *cluster) keepPosting(length time.Duration, meanwhile episode) {
-	var events outbox
+func (c *cluster) keepPosting(post func(pause time.Duration) statement, length time.Duration, meanwhile episode) {
 	locks, runs := someOf(c.rand, waysToLock), someOf(c.rand, waysToRun)
 	end := c.Now() + length
 	for _, n := range slices.Clone(c.nodes) {
 		c.keepSendingOneOf(n, end, func() *order {
-			return oneOf(c.rand, runs...)(oneOf(c.rand, locks...), events.posting(oneOf(c.rand, ms, 15*ms, 300*ms)))
+			return oneOf(c.rand, runs...)(oneOf(c.rand, locks...), post(oneOf(c.rand, ms, 15*ms, 300*ms)))
 		})
 	}
 	meanwhile(c)
@@ -96,7 +109,7 @@ func (c *cluster) keepPosting(length time.Duration, meanwhile episode) {
 func TestIdsThatAreDrawnUnderALockCommitInOrder(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		c.pinSpan(base.Prefix("a"), oneOf(c.rand, world.USEast, world.EUWest))
-		c.keepPosting(10*second, peace)
+		c.keepPosting(new(outbox).posting, 10*second, peace)
 		c.mustHaveOrderedEvents(10)
 	})
 }
@@ -104,11 +117,43 @@ func TestIdsThatAreDrawnUnderALockCommitInOrder(t *testing.T) {
 func TestIdsThatAreDrawnUnderALockCommitInOrderThroughFaults(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {
 		c.pinSpan(base.Prefix("a"), oneOf(c.rand, world.USEast, world.EUWest))
-		c.keepPosting(12*second, storm)
+		c.keepPosting(new(outbox).posting, 12*second, storm)
 		c.heal()
 		c.Heal()
 		c.startAll()
 		c.mustHaveOrderedEvents(0)
+	})
+}
+
+func TestTimesThatAreReadUnderALockCommitInOrder(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pinSpan(base.Prefix("a"), oneOf(c.rand, world.USEast, world.EUWest))
+		c.keepPosting(new(outbox).stamping, 10*second, peace)
+		c.mustHaveOrderedEvents(10)
+	})
+}
+
+func TestTimesThatAreReadUnderALockCommitInOrderThroughFaults(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pinSpan(base.Prefix("a"), oneOf(c.rand, world.USEast, world.EUWest))
+		c.keepPosting(new(outbox).stamping, 12*second, storm)
+		c.heal()
+		c.Heal()
+		c.startAll()
+		c.mustHaveOrderedEvents(0)
+	})
+}
+
+// They take turns at the row, and each holder's commit is past at the next one's node by the time that has the lock.
+func TestInteractiveLockersThatReadTheClockAreNotRefused(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		c.pin(oneOf(c.rand, world.USEast, world.EUWest))
+		var events outbox
+		calls := c.sendMany(15, func() *order {
+			return &order{prompt: true, statements: []statement{oneOf(c.rand, onlyLocking, adding("a0")), events.stamping(ms)}}
+		})
+		c.within(patience, "all commit", allCommitted(calls...))
+		c.mustHaveOrderedEvents(len(calls))
 	})
 }
 

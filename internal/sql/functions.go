@@ -113,7 +113,7 @@ func (s *Session) sleepSeconds(seconds float64) error {
 }
 
 func (s *Session) sleepFor(args []types.Value) (types.Value, error) {
-	now := types.NewTimestamptz(s.env.Clock()).Int()
+	now := types.NewTimestamptz(s.engine.config.WallClock()).Int()
 	until, err := args[0].Interval().AddTo(now, s.env.Location())
 	if err != nil {
 		return void, err
@@ -122,7 +122,7 @@ func (s *Session) sleepFor(args []types.Value) (types.Value, error) {
 }
 
 func (s *Session) sleepUntil(args []types.Value) (types.Value, error) {
-	now := types.NewTimestamptz(s.env.Clock()).Int()
+	now := types.NewTimestamptz(s.engine.config.WallClock()).Int()
 	microseconds := float64(args[0].Int()) - float64(now) // as floats, since the time may be infinite
 	return void, s.sleepSeconds(microseconds / 1e6)
 }

@@ -116,11 +116,13 @@ func (s *Session) startSpeculating() bool {
 }
 
 // readClock is clock_timestamp(). A ledger may tell an account's latest entry by that, as it may by a serial.
-func (s *Session) readClock() time.Time {
+func (s *Session) readClock() (time.Time, error) {
 	if s.txn.kv != nil {
-		s.txn.kv.ReadClock()
+		if err := s.txn.kv.ReadClock(s.env.Context); err != nil {
+			return time.Time{}, err
+		}
 	}
-	return s.engine.config.WallClock()
+	return s.engine.config.WallClock(), nil
 }
 
 // pauseClock stops the time limit of a speculative run, and reports whether resumeClock must follow.

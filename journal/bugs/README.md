@@ -9,6 +9,8 @@ share one page. [The cost of all the fixes together](../../docs/results/2027-01-
 Each has a line in [the README](../../README.md#known-issues).
 
 - [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
+- [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
+- [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
@@ -38,6 +40,9 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Clusters of the lab deleted each other's stamp pages](new-lab-shares-stamp-pages.md)
 
 ### Locks, order and settings
+
+- [V17. An upsert whose WHERE failed took no lock](v17-declined-upsert-took-no-lock.md)
+- [V9. Mere locks and additions ordered no times](new-shared-locks-order-nothing.md)
 
 ### Stored expressions and dumps
 

@@ -1,25 +1,33 @@
-# Mere locks order no times
+# V9. Mere locks and additions ordered no times
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** This was found by trying the relatives of [ids under a lock](new-ids-under-a-lock-without-a-write.md).
-Transactions that only lock a row, or add to it, may commit out of the order of their `clock_timestamp()`. Every such history is
-serializable. `LOCK TABLE` used to order nothing either, and [now keeps all writers out](new-lock-table-let-writers-pass.md).
+Transactions that only lock a row, or add to it, committed out of the order of their `clock_timestamp()`, even on one node. A reader
+that polled for later times saw 177 to 234 of 240 rows. After `SET n = n + 1, at = clock_timestamp()` the row's own time could fall.
+Every such history was serializable.
 
-**Cause.** The clock has no place keys.
+**Cause.** The clock had no place keys. And an UPDATE that commutes computes what it sets before it has any lock.
 
-**Fix.** None for rows, and none would give PostgreSQL's order. `clock_timestamp()` is the wall clock of the client's node, and
-[wall clocks may be anything](../../docs/guarantees.md#clocks-and-disks). If one is a second behind, then however strictly two
-transactions take turns, the second can get the earlier time. It could get a later one only by being told a time that is not its
+**Fix.** A call of `clock_timestamp()` or `timeofday()` counts as a draw from one more sequence (`ReadClock` in `kv/txn/drew.go`).
+So the transaction's additions take their locks first, it takes a place for each row that it has locked or changed, and it marks those that
+it shares. An UPDATE that sets a column from the clock does not commute. No reservation is needed, since whoever has committed before
+the node's `Earliest` has read its clock already. The transaction only waits until the rows that it has seen are past, which they nearly always are.
+
+The order is that in which the clocks are read. The times rise only as far as the nodes' wall clocks agree, and
+[those may be anything](../../docs/guarantees.md#clocks-and-disks). A transaction could get a later time only by being told one that is not its
 node's, and one clock that is a year ahead would then spoil the row for a year.
 
-Place keys would give the order as far as the clocks agree. But they would stop every addition that is followed by a
-`clock_timestamp()` from commuting. For serials that took ten clients on one row from 28 commits a second to 3.
+**Wrong guess.** For a release this stayed a known issue, on the grounds that no fix gives PostgreSQL's order under any clocks. But clocks
+agree to a millisecond or so, and the gap between a reading and its commit is a hundred times that.
 
-**Test.** `TestAdditionsCommitInTheOrderOfTheirClocks` in `server/node`, which is expected to fail.
+**Tried and dropped.** A lock's last holder may leave no version. If its commit is not yet past at the next holder's node, its place refuses
+that one. So the first version waited until the time of the grant was past, which is a trip to a majority under the lock. Without that wait,
+600 seeds of fifteen interactive lockers in five regions had no refusal: a node's `Earliest` trails another's by no more than the way between
+them, which the grant has just travelled. On links that break this rule, such a transaction may get `40001`, but never a wrong order.
 
-**Cost.** None.
+**Test.** `server/node/stamps_test.go`, and `sim/places_test.go` with two planted bugs. The polling tests passed without the fix until each
+transaction did some work after its reading.
 
-**Known issue.** A lock on a row that is not rewritten, or an addition to it, does not order `clock_timestamp()`, so poll by a
-serial, or use the change feed. `LOCK TABLE` does not wait for the writers under way, but fails them with `40001`. It can stop a
-hot account for about 4 s, and keeps out no reader and no schema change.
+**Cost.** None for `now()`, nor for a transaction that reads the clock before it locks or changes a row. Any other pays what one with a
+serial does, but for the two trips of the reservation: its additions cease to commute, and the range of the place keys takes part in its commit.

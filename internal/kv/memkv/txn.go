@@ -512,7 +512,7 @@ func (t *txn) Drew(base.Key, base.Timestamp) {}
 
 func (t *txn) HoldRows(context.Context) error { return nil }
 
-func (t *txn) ReadClock() {}
+func (t *txn) ReadClock(context.Context) error { return nil }
 
 func (t *txn) WillLock(base.Key) {}
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"regionfast/internal/base"
@@ -25,16 +26,33 @@ func (t *Txn) Drew(sequence base.Key, behind base.Timestamp) {
 	t.relyOnVersions(behind)
 }
 
-// ReadClock is as in kv.Txn. Whoever has committed in the past has read its own clock before now.
-func (t *Txn) ReadClock() {
-	if t.speculation == nil {
-		return
+// wallClock stands for the nodes' wall clocks where a sequence's key is wanted. No sequence has this key.
+const wallClock base.Key = "clock"
+
+// ReadClock is as in kv.Txn. A reading is a draw that needs no reservation: whoever has committed in the past has read
+// its own clock before now.
+func (t *Txn) ReadClock(ctx context.Context) error {
+	if t.speculation == nil && len(t.claims.rows) == 0 && t.shares.isEmpty() {
+		return nil
 	}
-	behind := t.speculation.notBefore
-	if now, ok := t.c.cfg.Clock.Now(); ok {
-		behind = now.Earliest
+	if err := t.HoldRows(ctx); err != nil {
+		return err
 	}
-	t.relyOnVersions(behind)
+	// The rows' last writers must be in the past here too, or their places would refuse this transaction. They nearly
+	// always are. A member does not wait in its turn, since the executor knows its own commits.
+	if t.member == nil && len(t.claims.rows) > 0 {
+		if err := t.c.waitPast(ctx, t.taskSignal(), t.newestShown()); err != nil {
+			return err
+		}
+	}
+	now, err := t.c.now(ctx)
+	if err != nil {
+		return err
+	}
+	t.claims.noteDraw(wallClock, now.Earliest)
+	t.shares.noteDraw(wallClock, now.Latest) // a mark must be above the Earliest of every earlier reading, on any node
+	t.relyOnVersions(now.Earliest)
+	return nil
 }
 
 func (t *Txn) relyOnVersions(behind base.Timestamp) {

@@ -11,7 +11,7 @@ import (
 // Newest returns a timestamp at or above the commit of every row that the transaction has been shown.
 func (t *Txn) Newest(ctx context.Context) (base.Timestamp, error) {
 	if t.member == nil {
-		return max(t.newest, t.seen.from, t.newestPeeked, t.claims.above), nil
+		return max(t.newestShown(), t.claims.above), nil
 	}
 	// A member sees rows through the writes of those that have joined a group, and so may have seen whatever they have.
 	outside := &t.c.executor.outside
@@ -27,6 +27,9 @@ func (t *Txn) Newest(ctx context.Context) (base.Timestamp, error) {
 	outside.note(now.Latest, undated)
 	return max(newest, now.Latest), nil
 }
+
+// newestShown returns when the newest row that a range has shown the transaction was committed.
+func (t *Txn) newestShown() base.Timestamp { return max(t.newest, t.seen.from, t.newestPeeked) }
 
 func (t *Txn) notePeekedVersions(rows []rpc.Row) {
 	for i := range rows {

@@ -23,6 +23,8 @@ import (
 // Of two such transactions, the second to commit has therefore drawn after the first committed. Within a group, and from
 // one group to the next, the executor keeps the order of a place key's writers as it does for a row: see drew.go.
 //
+// The wall clock counts as one more sequence: see ReadClock.
+//
 // That is all that the order rests on. HoldRows and the rest only spare refusals: whoever is refused for a place key
 // contends for its row, so that nobody queues for the key itself.
 
@@ -36,10 +38,13 @@ const (
 
 // claims is the rows that PostgreSQL would have locked for a transaction, and what it has drawn under them.
 type claims struct {
-	rows  []*entry // in the order of their claims; nil for one that has been unlocked
-	held  int      // how many of them HoldRows has seen
-	draws []draw
+	rows  []*entry       // in the order of their claims; nil for one that has been unlocked
+	held  int            // how many of them HoldRows has seen
 	above base.Timestamp // the next value must be reserved after this
+
+	// A statement that reads the clock for each row that it locks has as many draws as rows, so none is searched for.
+	draws  []draw           // in the order of their first values
+	latest map[base.Key]int // for each sequence, the position of its latest in draws
 }
 
 // draw is a value that was drawn under the first so many claims.
@@ -73,6 +78,9 @@ func (c *claims) keepFirst(count int) {
 	}
 	c.rows = c.rows[:count]
 	c.held = min(c.held, count)
+	if c.drawnUnder() <= count {
+		return
+	}
 	for i := range c.draws {
 		c.draws[i].claims = min(c.draws[i].claims, count)
 	}
@@ -84,8 +92,15 @@ func (t *Txn) drewBeforeLocking(op *kv.Op) bool {
 		return false
 	}
 	e := t.entry(op.Key)
-	covers := func(d draw) bool { return e.claim <= d.claims }
-	return e.claim != 0 && e.lockedAt == 0 && slices.ContainsFunc(t.claims.draws, covers)
+	return e.claim != 0 && e.lockedAt == 0 && e.claim <= t.claims.drawnUnder()
+}
+
+// drawnUnder returns how many of the claims have been followed by a draw.
+func (c *claims) drawnUnder() (count int) {
+	for _, i := range c.latest {
+		count = max(count, c.draws[i].claims)
+	}
+	return count
 }
 
 // noteClaims follows operations that have been run. They count in order of key, as that is how they would lock.
@@ -156,16 +171,19 @@ func (e *entry) onlyAdded() bool { return e != nil && e.exists && !e.known() && 
 
 func (c *claims) noteDraw(sequence base.Key, behind base.Timestamp) {
 	var last draw
-	for i, d := range slices.Backward(c.draws) {
-		if d.sequence == sequence && d.behind == behind {
-			c.draws[i].claims = len(c.rows)
-			return
-		} else if d.sequence == sequence {
-			last = d
-			break
-		}
+	i, hasDrawn := c.latest[sequence]
+	if hasDrawn {
+		last = c.draws[i]
 	}
-	if last.claims < len(c.rows) {
+	switch {
+	case last.claims == len(c.rows):
+	case hasDrawn && last.behind == behind:
+		c.draws[i].claims = len(c.rows)
+	default:
+		if c.latest == nil {
+			c.latest = map[base.Key]int{}
+		}
+		c.latest[sequence] = len(c.draws)
 		c.draws = append(c.draws, draw{sequence, behind, len(c.rows)})
 	}
 }

@@ -142,6 +142,8 @@ func (t *Txn) advanceAfter(ctx context.Context, restart error) error {
 	return nil
 }
 
+func (s *shares) isEmpty() bool { return len(s.sinceDraw) == 0 && len(s.drawnUnder) == 0 }
+
 func (s *shares) add(e *entry) {
 	e.shared = true
 	s.sinceDraw = append(s.sinceDraw, e)
@@ -202,7 +204,7 @@ func (t *Txn) markSharedPlaces(ctx context.Context) error {
 	return nil
 }
 
-// markPlaces returns once each of some place keys has been written after a past timestamp.
+// markPlaces returns once each of some place keys has been written after a timestamp that is no later than Latest.
 func (c *Coordinator) markPlaces(ctx context.Context, keys []base.Key, after base.Timestamp) error {
 	for range maxMarkTries {
 		marker := c.Begin(kv.Options{Optimistic: true}) // so that it waits for no lock

@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -22,25 +21,11 @@ func TestAReaderThatPollsForHigherIdsMissesNone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := nodeWithRows(t)
 			reader := n.openSession(createEvents)
-			var writers sync.WaitGroup
-			var running atomic.Int32
-			for i := range 8 {
-				s := n.openSession()
-				running.Add(1)
-				writers.Go(func() {
-					defer running.Add(-1)
-					for range 30 {
-						_, _ = s.conn.Exec(t.Context(), postings[i%len(postings)]) // one that fails leaves no event
-					}
-				})
-			}
-			defer writers.Wait()
 			var last, seen int64
-			for more := true; more; {
-				more = running.Load() > 0
+			keepPosting(n, postings, func() {
 				const poll = "SELECT coalesce(max(id), $1), count(*) + $2 FROM events WHERE id > $1"
 				ok(t, reader.conn.QueryRow(t.Context(), poll, last, seen).Scan(&last, &seen))
-			}
+			})
 			var all int64
 			ok(t, reader.conn.QueryRow(t.Context(), "SELECT count(*) FROM events").Scan(&all))
 			if seen != all || all < 100 {

@@ -1,12 +1,11 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
+	"time"
 )
 
 // The balance keeps coming back to what it was, so a run that is validated only by value outlasts later postings.
@@ -29,14 +28,107 @@ func TestTimesRiseWithARunningBalanceThatComesBack(t *testing.T) {
 		FROM (SELECT *, lag(balance) OVER (ORDER BY at) AS before FROM entries) e`, "t")
 }
 
-// In PostgreSQL the second transaction would wait for the first, and so add a later stamp.
+const createStamps = "CREATE TABLE stamps (at timestamptz DEFAULT clock_timestamp(), note text)"
+
+// As in PostgreSQL the second transaction waits for the first, and then reads the clock.
 func TestAdditionsCommitInTheOrderOfTheirClocks(t *testing.T) {
-	const add = "UPDATE rows SET v = v + 1 WHERE id = 1; INSERT INTO stamps DEFAULT VALUES"
-	n := nodeWithRows(t)
-	n.openSession("CREATE TABLE stamps (at timestamptz DEFAULT clock_timestamp())", "BEGIN", add)
-	var symptom error
-	if _, code := n.openSession("BEGIN", "SET LOCAL lock_timeout = '20s'").try(add + "; COMMIT"); code == "" {
-		symptom = errors.New("it has committed ahead of the first")
+	for name, clock := range map[string]string{"clock_timestamp": "DEFAULT", "timeofday": "timeofday()::timestamptz"} {
+		t.Run(name, func(t *testing.T) {
+			const add = "UPDATE rows SET v = v + 1 WHERE id = 1"
+			stamp := func(note string) string { return fmt.Sprintf("INSERT INTO stamps VALUES (%s, '%s')", clock, note) }
+			n := nodeWithRows(t)
+			first := n.openSession(createStamps, "BEGIN", add, stamp("first"))
+			n.openSession("SET lock_timeout = '300ms'", "BEGIN").ends(add+";"+stamp("impatient"), "55P03")
+			second := n.openSession("BEGIN")
+			var waiting sync.WaitGroup
+			waiting.Go(func() { second.ends(add+";"+stamp("second"), "") })
+			time.Sleep(300 * time.Millisecond) // if the second is later than that, the test only shows less
+			first.ends(stamp("first"), "")
+			first.ends("COMMIT", "")
+			waiting.Wait()
+			second.ends("COMMIT", "")
+			n.expect("SELECT string_agg(note, ' ' ORDER BY at) FROM stamps", "first first second")
+		})
 	}
-	knownbug.Expect(t, "new-shared-locks-order-nothing", symptom)
+}
+
+// keepPosting has eight clients send whole transactions, and calls poll until they have stopped, and then once more.
+func keepPosting(n *testNode, postings []string, poll func()) {
+	var writers sync.WaitGroup
+	var running atomic.Int32
+	for i := range 8 {
+		s := n.openSession()
+		running.Add(1)
+		writers.Go(func() {
+			defer running.Add(-1)
+			for range 30 {
+				_, _ = s.conn.Exec(n.t.Context(), postings[i%len(postings)]) // one that fails leaves nothing
+			}
+		})
+	}
+	defer writers.Wait()
+	for more := true; more; {
+		more = running.Load() > 0
+		poll()
+	}
+}
+
+// dawdle is work of a random length, during which a transaction that has read the clock can be overtaken.
+const dawdle = "; SELECT count(*) FROM generate_series(1, (random() * 50000)::int)"
+
+// Writers lock a row and then insert a stamp. A reader that asks only for later times must miss none.
+func TestAReaderThatPollsForLaterTimesMissesNone(t *testing.T) {
+	const insert = "; INSERT INTO stamps DEFAULT VALUES" + dawdle
+	const lock, add = "SELECT FROM rows WHERE id = 1 FOR UPDATE", "UPDATE rows SET v = v + 1 WHERE id = 1"
+	const upsert = "INSERT INTO rows VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET v = rows.v + 1"
+	const share = "SELECT FROM rows WHERE id = 1 FOR SHARE"
+	for name, c := range map[string]struct {
+		postings   []string
+		beforePoll string
+	}{
+		"locks":     {postings: []string{lock + insert}},
+		"additions": {postings: []string{add + insert}},
+		"upserts":   {postings: []string{upsert + insert, upsert + " WHERE rows.v < 0" + insert}},
+		"a mixture": {postings: []string{lock + insert, add + insert, "UPDATE rows SET v = 0 WHERE id + 0 = 1" + insert}},
+		"sharers":   {postings: []string{share + insert, share + insert, lock + insert}, beforePoll: lock},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			reader := n.openSession(createStamps)
+			var last time.Time
+			var seen, all int64
+			keepPosting(n, c.postings, func() {
+				const poll = "SELECT coalesce(max(at), $1), count(*) + $2 FROM stamps WHERE at > $1"
+				reader.ends("BEGIN;"+c.beforePoll, "")
+				ok(t, reader.conn.QueryRow(t.Context(), poll, last, seen).Scan(&last, &seen))
+				reader.ends("COMMIT", "")
+			})
+			ok(t, reader.conn.QueryRow(t.Context(), "SELECT count(*) FROM stamps").Scan(&all))
+			if seen != all || all < 100 {
+				t.Errorf("the reader has seen %d of %d stamps", seen, all)
+			}
+		})
+	}
+}
+
+// PostgreSQL computes the new row again after it has waited for the lock.
+func TestTheTimeThatAnAdditionStoresInItsRowNeverFalls(t *testing.T) {
+	const set = " SET v = stamped.v + 1, at = clock_timestamp()"
+	n := nodeWithRows(t)
+	reader := n.openSession("CREATE TABLE stamped (id int PRIMARY KEY, v int, at timestamptz)",
+		"INSERT INTO stamped VALUES (1, 0, now())")
+	var last time.Time
+	postings := []string{
+		"UPDATE stamped" + set + " WHERE id = 1" + dawdle,
+		"INSERT INTO stamped VALUES (1) ON CONFLICT (id) DO UPDATE" + set + dawdle,
+	}
+	keepPosting(n, postings, func() {
+		var at time.Time
+		ok(t, reader.conn.QueryRow(t.Context(), "SELECT at FROM stamped WHERE id = 1").Scan(&at))
+		if at.Before(last) && !t.Failed() {
+			t.Errorf("the time has fallen from %v to %v", last, at)
+		}
+		last = at
+	})
+	n.expect("SELECT v > 100 FROM stamped", "t")
 }

@@ -33,16 +33,24 @@ func defineClocks() {
 	}
 	reading("now transaction_timestamp", func(env *env) time.Time { return env.TxnTime }).stable()
 	reading("statement_timestamp", func(env *env) time.Time { return env.StatementTime }).stable()
-	wallClock := func(env *env) time.Time {
-		if env.Clock == nil {
-			return env.StatementTime
-		}
-		return env.Clock()
-	}
-	reading("clock_timestamp", wallClock).volatile()
-	define("timeofday", nil, types.Text, func(env *env, _ []value) (value, error) {
-		return text.put(wallClock(env).In(env.Location()).Format("Mon Jan 02 15:04:05.000000 2006 MST"))
+	define("clock_timestamp", nil, types.Timestamptz, func(env *env, _ []value) (value, error) {
+		now, err := readClock(env)
+		return types.NewTimestamptz(now), err
 	}).volatile()
+	define("timeofday", nil, types.Text, func(env *env, _ []value) (value, error) {
+		now, err := readClock(env)
+		if err != nil {
+			return null, err
+		}
+		return text.put(now.In(env.Location()).Format("Mon Jan 02 15:04:05.000000 2006 MST"))
+	}).volatile()
+}
+
+func readClock(env *env) (time.Time, error) {
+	if env.Clock == nil {
+		return env.StatementTime, nil
+	}
+	return env.Clock()
 }
 
 func addDays(day, days int64) (int64, error) {

@@ -31,6 +31,9 @@ func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
 	if slices.ContainsFunc(u.Set, hasEffect) || hasEffect(u.Scan.Filter) || volatile(u.Scan.Filter) {
 		return nil, "it calls a function that must run only once, and only if there is a row"
 	}
+	if slices.ContainsFunc(u.Set, readsClock) {
+		return nil, "it reads the clock, which it must do under the row's lock"
+	}
 	if m, _ := commuteAtOnce(u, above); m != nil {
 		return m, ""
 	}
@@ -42,6 +45,13 @@ func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
 	}
 	m.DeferredReturning = true // if withdrawCommutes finds that it can be
 	return m, ""
+}
+
+// readsClock reports whether an expression calls one of the functions that use types.Env.Clock.
+func readsClock(e *expr) bool {
+	return e.Contains(func(e *expr) bool {
+		return e.Op == exec.Call && (e.Func.Name == "clock_timestamp" || e.Func.Name == "timeofday")
+	})
 }
 
 const whyReturning = "RETURNING reads the row, and not just to send its columns to the client"

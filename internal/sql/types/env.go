@@ -16,14 +16,16 @@ type Env struct {
 	Overdue *atomic.Bool    // if not nil, set when a speculative run has had its time
 	Zone    *time.Location  // from LoadZone; nil means UTC
 	Styles
-	TxnTime          time.Time        // now()
-	StatementTime    time.Time        // statement_timestamp()
-	Clock            func() time.Time // clock_timestamp()
-	Memory           *budget.Account  // the session's; may be nil
-	OldRows, NewRows []Value          // the transition tables of the innermost trigger that has them
-	Names            Names            // may be nil
-	Session          any              // for the functions that other packages give to builtin.Register
-	OnlyASCIILetters bool             // the function that is being called has the collation "C"
+	TxnTime          time.Time       // now()
+	StatementTime    time.Time       // statement_timestamp()
+	Memory           *budget.Account // the session's; may be nil
+	OldRows, NewRows []Value         // the transition tables of the innermost trigger that has them
+	Names            Names           // may be nil
+	Session          any             // for the functions that other packages give to builtin.Register
+	OnlyASCIILetters bool            // the function that is being called has the collation "C"
+
+	// Clock is clock_timestamp(), and may be nil. It may wait for locks, so its error must end the statement.
+	Clock func() (time.Time, error)
 }
 
 // Styles are the settings that change how values are read and written. The zero Styles are the defaults.
