@@ -49,7 +49,39 @@ func (s *Session) asOf() base.Timestamp {
 	} else if s.txn.kv != nil {
 		return 0
 	}
-	return s.settings.current.AsOf
+	return s.wantedPast()
+}
+
+// wantedPast returns the past timestamp that the client asks to read at, or zero for the present.
+func (s *Session) wantedPast() base.Timestamp { return cmp.Or(s.settings.current.AsOf, s.txn.imported) }
+
+// allowedStaleness returns how old a snapshot may be. A routine's own setting can only lower that, since the statements
+// after the routine read the same snapshot.
+func (s *Session) allowedStaleness() time.Duration {
+	if s.disguises > 0 {
+		return min(s.settings.current.MaxStaleness, s.callersStaleness)
+	}
+	return s.settings.current.MaxStaleness
+}
+
+// checkSnapshotFits refuses a plan if the transaction's one snapshot was taken under settings that have since ended.
+func (s *Session) checkSnapshotFits(p *exec.Plan) error {
+	t := &s.txn
+	if t.kv == nil || !p.Stored() && !p.ReadsCatalog {
+		return nil
+	}
+	var ended string
+	switch {
+	case s.asOf() != s.wantedPast():
+		ended = settings.AsOf
+	case t.staleness > s.settings.current.MaxStaleness:
+		ended = settings.MaxStaleness
+	default:
+		return nil
+	}
+	return sqlerr.New(sqlerr.ActiveSQLTransaction, "%s has changed since the transaction's first query", ended).
+		WithDetail("A transaction has one snapshot, and the present setting does not allow it.").
+		WithHint("Run the statement in a new transaction.")
 }
 
 // checkUnchangedSince refuses to read the past of a table whose definition has changed since.
@@ -225,6 +257,9 @@ func (s *Session) setAsOf(text string) (string, error) {
 		err = sqlerr.New(sqlerr.ActiveSQLTransaction, "%s must be set before the transaction's first query",
 			settings.AsOf)
 	}
+	if err == nil && at != s.txn.imported {
+		s.txn.imported = 0
+	}
 	return resolved, err
 }
 
@@ -257,5 +292,9 @@ func (s *Session) importSnapshot(name string) error {
 	if err != nil {
 		return sqlerr.New(sqlerr.InvalidParameterValue, "invalid snapshot identifier: %q", name)
 	}
-	return s.set(settings.AsOf, feed.FormatLSN(at), true)
+	if err := s.set(settings.AsOf, feed.FormatLSN(at), true); err != nil {
+		return err
+	}
+	s.txn.imported = s.settings.current.AsOf // which outlasts RESET ALL
+	return nil
 }

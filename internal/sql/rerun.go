@@ -99,12 +99,6 @@ func (s *Session) startOver(from *statementStart) error {
 	return nil
 }
 
-func (s *Session) restoreSettings(to sessionSettings) {
-	s.settings = to
-	s.env.Zone = to.current.Zone
-	s.env.Styles = to.current.Styles
-}
-
 // cannotRepeat is called before something that running the statement or the transaction again would do twice.
 // The client must be told that it was done, even if the transaction then fails.
 func (s *Session) cannotRepeat() error {

@@ -105,6 +105,10 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 		return func() {}, nil
 	}
 	definer := h.definer
+	outside := h.settings.current
+	if h.disguises == 0 {
+		h.callersStaleness = outside.MaxStaleness
+	}
 	h.enclosures++
 	h.disguises++
 	before := make([]string, len(r.Settings))
@@ -122,7 +126,7 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 			if now, _ := h.settings.session.Get(setting[0]); now != was { // a plain SET outlasts the routine
 				before[i] = now
 			}
-			h.setUncounted(setting[0], before[i], true)
+			h.endRoutineSetting(setting[0], before[i], &outside)
 		}
 		h.definer = definer
 		h.enclosures--

@@ -79,21 +79,22 @@ type Session struct {
 	out       output
 	lost      error // why the client cannot be reached
 
-	steps          []step
-	failedStep     *step   // where the latest error came; the first of its transaction if it came before any
-	inQueryBlock   bool    // the running statement is one of several in a Query
-	queryText      string  // what the client sent for the running statement
-	current        *portal // of the running statement, or of one that has just failed
-	audited        audited
-	placing        placing        // that the running statement has asked for
-	enclosures     int            // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
-	loops          []func() error // see host.BeforeEnd
-	portalsMade    int            // numbers the named portals
-	unnamedCursors int            // that routines have opened
-	triggerDepth   int
-	policyCalls    int // running routines that a policy has called
-	disguises      int // running routines with SET or SECURITY DEFINER
-	unrepeatables  int // counts the calls of cannotRepeat
+	steps            []step
+	failedStep       *step   // where the latest error came; the first of its transaction if it came before any
+	inQueryBlock     bool    // the running statement is one of several in a Query
+	queryText        string  // what the client sent for the running statement
+	current          *portal // of the running statement, or of one that has just failed
+	audited          audited
+	placing          placing        // that the running statement has asked for
+	enclosures       int            // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
+	loops            []func() error // see host.BeforeEnd
+	portalsMade      int            // numbers the named portals
+	unnamedCursors   int            // that routines have opened
+	triggerDepth     int
+	policyCalls      int           // running routines that a policy has called
+	disguises        int           // running routines with SET or SECURITY DEFINER
+	callersStaleness time.Duration // regionfast.max_staleness outside those routines
+	unrepeatables    int           // counts the calls of cannotRepeat
 
 	tracker     tracker
 	lockPicture *lockPicture // if the running statement has asked for it

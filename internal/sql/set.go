@@ -81,18 +81,42 @@ func (s *Session) setUncounted(name, value string, local bool) (err error) {
 	if settings.IsClusterWide(name) {
 		return sqlerr.New("55P02", "parameter %q is for the whole cluster", name).WithHint("Use ALTER SYSTEM.")
 	}
+	return s.store(name, value, local)
+}
+
+// store gives a parameter its value, with no check of whether it may change now.
+func (s *Session) store(name, value string, local bool) error {
 	if err := s.settings.current.Set(name, value); err != nil {
 		return err
 	}
 	if _, known := s.initial.Get(name); !known {
 		_ = s.initial.Set(name, "") // it now exists for the rest of the session, unless there are too many
 	}
-	s.env.Zone = s.settings.current.Zone
-	s.env.Styles = s.settings.current.Styles
+	s.restoreSettings(s.settings)
 	if local {
 		return nil
 	}
 	return s.settings.session.Set(name, value)
+}
+
+// restoreSettings replaces the settings, and with them all that is derived from them.
+func (s *Session) restoreSettings(to sessionSettings) {
+	s.settings = to
+	s.env.Zone = to.current.Zone
+	s.env.Styles = to.current.Styles
+}
+
+// endRoutineSetting gives a parameter back the value that it had outside a routine. That cannot be refused, whatever
+// the routine has done: outside is all the values as they were.
+func (s *Session) endRoutineSetting(name, value string, outside *settings.Values) {
+	switch settings.Fold(name) {
+	case "role":
+		if s.setRole(value, true) != nil { // the caller has lost the right to take it on, but still has it
+			s.settings.current.KeepRole(outside)
+		}
+	default:
+		_ = s.store(name, value, true) // the value has been accepted before
+	}
 }
 
 func (s *Session) reset(name string, local bool) error {
@@ -104,15 +128,17 @@ func (s *Session) reset(name string, local bool) error {
 }
 
 func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) {
-	if n.IsLocal && !s.inBlock(at) && s.attempt.statements < 2 {
+	if n.IsLocal && !s.inBlock(at) && settings.Fold(n.Name) == settings.IdempotencyKey {
+		s.txn.keyOutsideBlock = true
+	} else if n.IsLocal && !s.inBlock(at) && s.attempt.statements < 2 {
 		s.warn(sqlerr.NoActiveSQLTransaction, "SET LOCAL can only be used in transaction blocks")
 	}
 	switch n.Kind {
 	case pg.VariableSetKind_VAR_RESET_ALL:
-		was := s.settings
-		s.settings = sessionSettings{s.initial, s.initial}
-		s.settings.current.KeepRole(&was.current)
-		s.settings.session.KeepRole(&was.session)
+		reset := sessionSettings{s.initial, s.initial}
+		reset.current.KeepRole(&s.settings.current)
+		reset.session.KeepRole(&s.settings.session)
+		s.restoreSettings(reset)
 		return "RESET", nil
 	case pg.VariableSetKind_VAR_RESET:
 		return "RESET", s.reset(n.Name, false)

@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/notify"
+	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -34,11 +35,16 @@ type transaction struct {
 	exported   bool       // others may read at its snapshot, which therefore stays
 	stale      bool       // it reads with bounded staleness, or will if it starts now
 
+	staleness time.Duration  // the bound under which it has begun to read
+	imported  base.Timestamp // the snapshot that SET TRANSACTION SNAPSHOT has named, or zero
+
 	kv     kv.Txn // begun when first needed, by when its options are known
 	traced kv.Txn // stands in for kv during EXPLAIN ANALYZE
 	key    string
 	keyAt  kv.Savepoint // just before the key was written
 	doomed error        // why it must never commit, whatever savepoint it returns to
+
+	keyOutsideBlock bool // a SET LOCAL has set the key with no BEGIN before it
 
 	settings   sessionSettings // at its start
 	savepoints []savepoint
@@ -98,7 +104,7 @@ func (s *Session) open() {
 // Txn implements exec.Session.
 func (s *Session) Txn() kv.Txn {
 	t := &s.txn
-	if at := s.settings.current.AsOf; at != 0 && t.kv == nil {
+	if at := s.wantedPast(); at != 0 && t.kv == nil {
 		// With MaxStaleness a replica in this region may answer. The snapshot is At all the same.
 		options := kv.Options{At: at, MaxStaleness: 1, Ticket: s.ticket, Catalog: &s.pin, Holder: txnHolder{s}}
 		t.kv = pastTxn{s.engine.config.DB.Begin(options), at}
@@ -109,9 +115,10 @@ func (s *Session) Txn() kv.Txn {
 			Optimistic: s.attempt.optimistic, Retry: s.attempt.retry, Ticket: s.ticket, Catalog: &s.pin,
 			Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id, Queueing: &s.queueing,
 		}
-		t.stale = (t.stale || t.readOnly) && s.settings.current.MaxStaleness > 0
+		t.stale = (t.stale || t.readOnly) && s.allowedStaleness() > 0
 		if t.stale {
-			options.MaxStaleness = s.settings.current.MaxStaleness
+			t.staleness = s.allowedStaleness()
+			options.MaxStaleness = t.staleness
 			options.NotBefore = s.pin.MinReadTime()
 		}
 		options.Speculation = s.speculationOffer()
@@ -153,6 +160,9 @@ func (s *Session) Use(p *exec.Plan) error {
 	}
 	if p.Targets != nil {
 		s.outdateCursors(p)
+	}
+	if err := s.checkSnapshotFits(p); err != nil {
+		return err
 	}
 	err := s.pin.Use(p.CatalogReads, p.Uses)
 	if at := s.asOf(); at != 0 && err == nil {
@@ -322,6 +332,12 @@ func (s *Session) finishImplicit() error {
 			s.env.Context = s.ctx
 		}()
 	}
+	if t := &s.txn; t.keyOutsideBlock && t.statements == 1 && t.key != "" && t.doomed == nil {
+		// A driver in autocommit mode has sent it. To commit would use up the key of a payment that is yet to be made.
+		t.doomed = sqlerr.New(sqlerr.NoActiveSQLTransaction,
+			"SET LOCAL %s can only be used in transaction blocks", settings.IdempotencyKey).
+			WithDetail("The key has not been used.").WithHint("Send BEGIN first.")
+	}
 	err := s.commit()
 	if err != nil {
 		s.withholdUnchecked(err)
@@ -396,14 +412,14 @@ func (s *Session) commit() error {
 	}
 	s.finishNotifications()
 	s.keepHeldPortals()
-	s.settings.current = s.settings.session
+	s.restoreSettings(sessionSettings{s.settings.session, s.settings.session})
 	s.end()
 	return nil
 }
 
 func (s *Session) rollback() {
 	if s.txn.open {
-		s.settings = s.txn.settings
+		s.restoreSettings(s.txn.settings)
 		s.end()
 	}
 }

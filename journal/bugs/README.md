@@ -43,6 +43,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [V17. An upsert whose WHERE failed took no lock](v17-declined-upsert-took-no-lock.md)
 - [V9. Mere locks and additions ordered no times](new-shared-locks-order-nothing.md)
+- [V6, V10, V11. Settings outlasted their scope](v6-settings-outlast-their-scope.md)
 
 ### Stored expressions and dumps
 

@@ -26,6 +26,9 @@ const (
 	ReadOnly       = "transaction_read_only"
 )
 
+// MaxStaleness lets a transaction that only reads do so at a nearby replica.
+const MaxStaleness = "regionfast.max_staleness"
+
 // AsOf makes a session read the past. The session turns a time into an LSN before it sets this.
 const AsOf = "regionfast.as_of"
 
@@ -53,7 +56,7 @@ func replicationRole(v *Values, name, text string) (string, error) {
 
 var parameters = []parameter{
 	{AsOf, "", false, asOf},
-	{"regionfast.max_staleness", "0", false, duration(func(v *Values) *time.Duration { return &v.MaxStaleness })},
+	{MaxStaleness, "0", false, duration(func(v *Values) *time.Duration { return &v.MaxStaleness })},
 	{IdempotencyKey, "", false, nil},
 	{ReadOnly, "off", false, nil},
 	{"statement_timeout", "0", false, duration(func(v *Values) *time.Duration { return &v.StatementTimeout })},
