@@ -287,6 +287,15 @@ func (e *Engine) Signal(signal Signal) Signalled {
 	return Delivered
 }
 
+// signal stops a session of any node.
+func (s *Session) signal(signal Signal) (Signalled, error) {
+	outcome := s.engine.Signal(signal)
+	if peers := s.engine.config.Peers; outcome == NoSuchSession && peers != nil {
+		return peers.Signal(s.env.Context, signal)
+	}
+	return outcome, nil
+}
+
 func signalFunction(name string, terminate bool) builtin.Func {
 	return function(name, builtin.Volatile, types.Bool, of(types.Int4), func(s *Session, args []types.Value) (_ types.Value, err error) {
 		if err := s.cannotRepeat(); err != nil {
@@ -300,10 +309,7 @@ func signalFunction(name string, terminate bool) builtin.Func {
 		}
 		role := catalog.Get[*catalog.Role](s.engine.catalog.Current().Snapshot, s.roleID())
 		signal := Signal{PID: uint32(args[0].Int()), Terminate: terminate, Role: s.roleID(), Superuser: role != nil && role.Superuser}
-		outcome := s.engine.Signal(signal)
-		if peers := s.engine.config.Peers; outcome == NoSuchSession && peers != nil {
-			outcome, err = peers.Signal(s.env.Context, signal)
-		}
+		outcome, err := s.signal(signal)
 		if outcome == Delivered {
 			s.auditAside(audit.Operator, name, strconv.Itoa(int(signal.PID)))
 		} else if outcome == NotPermitted {

@@ -69,6 +69,11 @@ func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 			return "", err
 		}
 	}
+	if drop := n.GetDropdbStmt(); drop != nil {
+		if err := s.vacateDatabase(drop); err != nil {
+			return "", err
+		}
+	}
 	// Only a statement that is a whole transaction by itself can be made into several.
 	if tag, ok := ddl.Online(n); ok && s.attempt.oneShot && s.attempt.implicit && s.attempt.statements == 1 {
 		return tag, s.changeOnline(n, tag)

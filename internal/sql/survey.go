@@ -54,15 +54,22 @@ func (e *Engine) Report(topic Topic) Report {
 	return report
 }
 
+// gatherReports returns the reports of all live nodes, and which of those did not answer.
+func (s *Session) gatherReports(topic Topic) (reports []Report, silent []base.NodeID) {
+	reports = []Report{s.engine.Report(topic)}
+	if peers := s.engine.config.Peers; peers != nil {
+		var theirs []Report
+		theirs, silent = peers.Survey(s.env.Context, topic)
+		reports = append(reports, theirs...)
+	}
+	return reports, silent
+}
+
 // surveyCluster returns the reports of all live nodes, and warns the client of any that is missing.
 func (s *Session) surveyCluster(topic Topic) []Report {
-	reports := []Report{s.engine.Report(topic)}
-	if peers := s.engine.config.Peers; peers != nil {
-		theirs, silent := peers.Survey(s.env.Context, topic)
-		reports = append(reports, theirs...)
-		if silent != nil {
-			s.Warn("the %s of nodes %v are missing, as those did not answer", topic, silent)
-		}
+	reports, silent := s.gatherReports(topic)
+	if silent != nil {
+		s.Warn("the %s of nodes %v are missing, as those did not answer", topic, silent)
 	}
 	return reports
 }

@@ -49,6 +49,8 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ### Other SQL
 
+- [W8. DROP DATABASE dropped a database that was in use](w8-drop-database-in-use.md)
+
 ## Disks, old copies and membership
 
 - [R1, K1. An old folder voted at once on its former machine](r1-old-folder-votes.md)

@@ -356,7 +356,7 @@ func EmptyOnCommitTables(s Session) error {
 	})
 }
 
-// dropDatabase does not wait for the database's sessions, which then find none of their tables.
+// dropDatabase leaves it to the session to see that nobody is connected to the database.
 func (d *change) dropDatabase(s *pg.DropdbStmt) {
 	database := d.database(s.Dbname, s.MissingOk)
 	if database == nil {
