@@ -62,7 +62,9 @@ func (r *Reader) readHeader() error {
 	case r.Binary:
 		return r.readBinaryHeader()
 	case r.matchHeader:
-		if err := r.readText(); err != nil {
+		if err := r.readText(); err == io.EOF {
+			return badFormat("the data is empty, and so has no header line to match")
+		} else if err != nil {
 			return err
 		}
 		for i, name := range r.fields {
