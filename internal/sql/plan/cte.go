@@ -163,6 +163,11 @@ func (b *builder) recursive(def *pg.CommonTableExpr, s *pg.SelectStmt, in *scope
 	return b.with(s.WithClause, in, func(in *scope) *query {
 		seed := b.typed(b.query(s.Larg, in))
 		work.columns = b.cteColumns(def, seed)
+		settle := make([]func(*types.Type), len(work.columns))
+		for i, c := range work.columns {
+			work.columns[i] = new(*c)
+			work.columns[i].typ, settle[i] = c.typ.Provisional()
+		}
 		work.tooSoon = false
 		step := b.query(s.Rarg, in)
 		if work.readers == 0 {
@@ -180,6 +185,7 @@ func (b *builder) recursive(def *pg.CommonTableExpr, s *pg.SelectStmt, in *scope
 			if was := work.columns[i].typ; !c.typ.Is(was) || c.typ.Mod != was.Mod {
 				b.fail(def.Location, sqlerr.DatatypeMismatch, "recursive query %q column %d has type %s in non-recursive term but type %s overall", def.Ctename, i+1, was, c.typ)
 			}
+			settle[i](c.typ)
 		}
 		q.root = &exec.Recursive{Seed: seed.side(), Step: step.side(), Work: work.CTE, All: s.All, Slots: q.slots()}
 		return q

@@ -20,6 +20,9 @@ func (t *Type) isVector() bool { return t == Int2Vector || t == OidVector }
 
 // FieldType returns the type of a record's field. If the plan has lost it, the value's kind must do.
 func (t *Type) FieldType(i int, v Value) *Type {
+	if t.settled != nil {
+		t = t.settled
+	}
 	if i < len(t.Fields) && (v.IsNull() || v.kind == t.Fields[i].Type.Kind) {
 		return t.Fields[i].Type
 	}

@@ -58,6 +58,7 @@ type Type struct {
 	display string // as in messages: "bigint"
 	base    *Type
 	array   *Type
+	settled *Type // see Provisional
 }
 
 // Label is a value of an enum. Rank is what is stored and compared, so it must never change; leave gaps

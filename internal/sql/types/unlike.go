@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"slices"
 
 	"regionfast/internal/sql/sqlerr"
@@ -43,6 +44,22 @@ func (f Field) CheckName() error {
 		return sqlerr.Unsupported("naming a field of mixed records whose fields have unlike names")
 	}
 	return nil
+}
+
+// Provisional returns the type under which a recursive query reads its own column, of which only the first rows' type t
+// is known yet. Once settle has been given the type of all rows, records are shown by that. It may well hold the
+// provisional type, so nothing follows that link but FieldType, which the depth of a value bounds.
+func (t *Type) Provisional() (provisional *Type, settle func(all *Type)) {
+	record := cmp.Or(t.Elem, t)
+	if !record.Is(Record) || record.Composite != 0 || record.RowOf != 0 {
+		return t, func(*Type) {}
+	}
+	standIn := NewRecord(record.Fields)
+	settle = func(all *Type) { standIn.settled = cmp.Or(all.Elem, all) }
+	if t.Elem != nil {
+		return standIn.array, settle
+	}
+	return standIn, settle
 }
 
 // isPlain reports whether a value's Kind is enough to show it.
