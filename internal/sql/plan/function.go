@@ -32,6 +32,10 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	var args []*expr
 	if routines == nil {
 		args = inside.exprs(s.inPosition(name, spread(n)))
+		if n.FuncVariadic && !passesArray(n) {
+			elements := args[min(len(n.Args)-1, len(args)):]
+			s.refuse(slices.ContainsFunc(elements, func(e *expr) bool { return e.Type.Elem != nil }), "a multidimensional array")
+		}
 	} else {
 		args = inside.exprs(unnamed(n.Args))
 	}
