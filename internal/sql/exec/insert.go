@@ -110,6 +110,9 @@ func (n *Insert) upsert(c *Context, emit func() error) error {
 			if err := index.Def.Enforceable(); err != nil {
 				return err
 			}
+			if index.Def.Deferrable { // unless an earlier arbiter finds a conflict, insertUnopposed fails
+				break
+			}
 			var key base.Key
 			indirect := t.Table
 			if index == t.Primary {

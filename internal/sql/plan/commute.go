@@ -392,7 +392,7 @@ func (b *builder) canDeferReturning(u *exec.Update) bool {
 func commuteUpsert(n *exec.Insert, above slotSet) {
 	u := n.Conflict.Update
 	u.WhyNot = "its conflict is not on the primary key alone"
-	if len(n.Target.Arbiters) != 1 || n.Target.Arbiters[0] != n.Target.Primary {
+	if len(n.Target.Arbiters) != 1 || n.Target.Arbiters[0] != n.Target.Primary || n.Target.Primary.Def.Deferrable {
 		return
 	}
 	u.Commute, u.WhyNot = commute(u, above)

@@ -1,0 +1,21 @@
+# Arbiters are tried in order. Reaching one that is deferrable is an error, even if a later one has the conflict.
+CREATE TABLE t (u int UNIQUE DEFERRABLE INITIALLY DEFERRED, n int); CREATE UNIQUE INDEX ON t (u)
+	CREATE TABLE
+	CREATE INDEX
+INSERT INTO t VALUES (1, 0)
+	INSERT 0 1
+INSERT INTO t VALUES (1, 5) ON CONFLICT (u) DO UPDATE SET n = excluded.n
+	ERROR 55000 t_u_key
+INSERT INTO t VALUES (1, 5) ON CONFLICT DO NOTHING
+	ERROR 55000 t_u_key
+TABLE t
+	u:int4 | n:int4
+	1 | 0
+	SELECT 1
+CREATE TABLE later (id int PRIMARY KEY, u int UNIQUE DEFERRABLE); INSERT INTO later VALUES (1, 1)
+	CREATE TABLE
+	INSERT 0 1
+INSERT INTO later VALUES (1, 2) ON CONFLICT DO NOTHING
+	INSERT 0 0
+INSERT INTO later VALUES (2, 2) ON CONFLICT DO NOTHING
+	ERROR 55000 later_u_key
