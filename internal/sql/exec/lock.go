@@ -46,6 +46,9 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 		c.aside = aside
 	}
 	missed := func(op kv.Op) bool {
+		if c.writes.touched(op.Key) { // as in PostgreSQL, a row that this statement has updated or deleted is skipped
+			return true
+		}
 		return !op.Done || aside != nil && (op.Row == nil || string(op.Row) != c.slots[l.Peek.Stored].Str())
 	}
 	var rows buffer

@@ -42,7 +42,9 @@ type Scan struct {
 	Wanted *Expr
 	// Lock, for a Point scan, locks the rows instead of reading them at the snapshot.
 	Lock bool
-	Wait kv.WaitPolicy
+	// ForClause says that Lock stands for FOR UPDATE, which skips a row that its statement has already written.
+	ForClause bool
+	Wait      kv.WaitPolicy
 	// Habit is what transactions go on to do with the rows that it looks up.
 	Habit *kv.Habit
 	// Stored, if not 0, is a slot for the row as it is stored, for a LockRows that has it as its Peek.
@@ -413,6 +415,9 @@ func (s *Scan) resolve(c *Context, page []kv.Pair, visit visitor) error {
 	}
 	if s.Index == s.Table.Primary {
 		for _, pair := range page {
+			if s.ForClause && c.writes.touched(pair.Key) {
+				continue
+			}
 			if err := visit(pair.Key, pair); err != nil {
 				return err
 			}
@@ -448,6 +453,9 @@ func (s *Scan) visitFetched(c *Context, entries []kv.Pair, ops []kv.Op, visit vi
 		return err
 	}
 	for i, op := range ops {
+		if s.ForClause && c.writes.touched(op.Key) {
+			continue
+		}
 		if !op.Done {
 			continue
 		}

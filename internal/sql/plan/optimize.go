@@ -367,6 +367,7 @@ func (b *builder) optimizeLock(l *exec.LockRows, d demand) node {
 	scan, ok := source.(*exec.Scan)
 	if ok && scan.Point && !l.Shares && l.Wait != kv.NoWait && (d.wanted == nil || atMostOne(scan)) {
 		scan.Lock = true
+		scan.ForClause = true
 		scan.Wait = l.Wait
 		return filtered(l.Input, above)
 	}
