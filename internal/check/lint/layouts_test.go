@@ -43,7 +43,7 @@ var versions = []struct{ name, file, constants string }{
 // These are beginnings of paths. Any other file that uses package codec or encoding/binary is taken to reach the wire.
 const (
 	backedUp = "base/codec/ kv/row/row.go sql/catalog/ sql/types/ server/backup/rows.go server/backup/archive.go"
-	stored   = "disk/raftlog/ disk/mvcc/ disk/datadir/ kv/replica/state/ kv/replica/store.go kv/replica/replica.go " +
+	stored   = "disk/raftlog/ disk/mvcc/ disk/datadir/ kv/replica/state/ kv/replica/storage/ " +
 		"cluster/clock/servertable.go cluster/membership/member.go cluster/directory/descriptor.go " +
 		"kv/row/delta.go kv/rpc/footprint.go"
 	// Every function of these counts.

@@ -145,7 +145,7 @@ var rules = []rule{
 	},
 	{
 		"A merge keeps the horizon of collection", "kv/replica.MergedRowsAreNotReadBelowTheirHorizon",
-		"kv/replica/merge.go", "s.store.raiseGCThreshold(b.GCThreshold)", "",
+		"kv/replica/storage/rows.go", "r.store.GC.RaiseThreshold(b.GCThreshold)", "",
 	},
 	{
 		"A merge is for one generation of the left range", "kv/replica.ABequestForAnEarlierGenerationIsIgnored",
@@ -277,11 +277,11 @@ var rules = []rule{
 	},
 	{
 		"A snapshot under way raises the horizon", "kv/replica.AFollowerDoesNotReadBelowTheHorizonOfASnapshotUnderWay",
-		"kv/replica/snapshot.go", "s.store.raiseGCThreshold(horizon)", "",
+		"kv/replica/snapshot.go", "s.store.storage.GC.RaiseThreshold(horizon)", "",
 	},
 	{
 		"A restarted node remembers its GC threshold", "kv/replica.ARestartedNodeRemembersItsGCThreshold",
-		"kv/replica/store.go", "int64(binary.BigEndian.Uint64(value))", "0 * int64(binary.BigEndian.Uint64(value))",
+		"kv/replica/storage/storage.go", "int64(binary.BigEndian.Uint64(value))", "0 * int64(binary.BigEndian.Uint64(value))",
 	},
 
 	// Raft and snapshots.

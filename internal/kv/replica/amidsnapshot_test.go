@@ -35,7 +35,7 @@ func TestARowThatIsAppliedAmidASnapshotDoesNotOutliveItsDeletion(t *testing.T) {
 	if !r.gone {
 		send(2, func() {})
 	}
-	w.rows.commit()
+	w.rows.Commit()
 	if !r.gone {
 		t.Error("it takes no snapshot")
 	} else if row, _ := w.rows.Get("a", stillTime); row != nil {

@@ -5,13 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regionfast/internal/base/assert"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -27,13 +26,15 @@ func (r *replica) applyAll(entries []raftpb.Entry) (count int) {
 		if observer := r.shard.cfg.Observer; observer != nil {
 			observer.Applied(r.raft.Observed(), &entries[count], r.state)
 		}
-		r.shard.rows.commitIfLarge()
+		r.shard.rows.CommitIfLarge()
 	}
 	if r.gone || count == 0 {
 		return count
 	}
 	r.noteApplied()
-	r.dropPendingWrites()
+	if r.pending.Spent(r.state.Applied) {
+		r.pending = nil
+	}
 	if r.lead == nil {
 		r.log.Release(r.state.Applied)
 	} else {
@@ -49,27 +50,10 @@ func (s *shard) encode(command *state.Command) []byte {
 	return bytes.Clone(s.encoder.Written())
 }
 
-// commandOf returns an entry's command, which is of no kind if the entry is empty.
-func commandOf(e *raftpb.Entry) state.Command { return decodeCommand(new(codec.Coder), e) }
-
-func decodeCommand(c *codec.Coder, e *raftpb.Entry) (command state.Command) {
-	data := consensus.CommandIn(e)
-	if len(data) == 0 {
-		return command
-	}
-	c.Borrow(data)
-	if state.Kind(data[0]) != state.Prepare { // only a record is short-lived
-		c.Keep()
-	}
-	command.Code(c)
-	assert.That(c.Err() == nil && !c.More(), "an entry of the log is malformed")
-	return command
-}
-
 func (r *replica) apply(e *raftpb.Entry) {
 	r.state.Applied = e.Index
 	r.state.AppliedTerm = e.Term
-	switch command := decodeCommand(&r.shard.commands, e); command.Kind {
+	switch command := storage.DecodeCommand(&r.shard.commands, e); command.Kind {
 	case state.Prepare:
 		r.state.Prepare(command.Prepared)
 		r.shard.countRecord(recordIn{r.state.Descriptor.ID, command.Prepared.Txn}, len(e.Data), 0)
@@ -77,7 +61,7 @@ func (r *replica) apply(e *raftpb.Entry) {
 			r.lead.txns.OnPrepared(command.Prepared.Txn)
 		}
 	case state.Resolve:
-		r.state.Resolve(&command, r.shard.rows.batchOf(r))
+		r.state.Resolve(&command, r.batch())
 		if r.lead != nil {
 			r.lead.txns.OnResolved(command.Txn)
 		}
@@ -95,15 +79,23 @@ func (r *replica) apply(e *raftpb.Entry) {
 	case state.Discard:
 		r.state.Discarded = command.Descriptors[0].Generation
 		r.state.NoteDiscard(command.Time)
-		r.shard.rows.commit()
-		r.shard.rows.batch.Clear(r.state.Descriptor.Span)
+		r.shard.rows.Commit()
+		r.shard.rows.Batch.Clear(r.state.Descriptor.Span)
 		r.describe(command.Descriptors[0])
-		save(r.shard.rows.batch, r.state)
-		r.shard.rows.commit()
+		r.shard.rows.Save(r.state)
+		r.shard.rows.Commit()
 	case state.Describe:
 		r.state.NoteBirths(&command)
 		r.describe(command.Descriptors[0])
 	}
+}
+
+// batch returns the batch for the row versions that the replica applies.
+func (r *replica) batch() *mvcc.Batch {
+	if r.lead != nil {
+		return r.shard.rows.Led
+	}
+	return r.shard.rows.Batch
 }
 
 func (r *replica) applySplit(command *state.Command) {
@@ -117,12 +109,12 @@ func (r *replica) applySplit(command *state.Command) {
 	r.stored.splitAt = r.state.Applied
 	r.storeCommit() // so that a restart finds the halves without a leader's help
 	// The halves go to the disk in one batch, so a restart finds either the split to be applied, or all of them.
-	save(s.rows.batch, r.state)
+	s.rows.Save(r.state)
 	for _, half := range born {
-		save(s.rows.batch, half)
+		s.rows.Save(half)
 	}
-	s.rows.commit()
-	s.store.spans.set(r.state.Descriptor)
+	s.rows.Commit()
+	s.store.storage.Spans.Set(r.state.Descriptor)
 
 	leads := r.lead != nil && r.state.AppliedTerm == r.term()
 	var held []locks.Held
@@ -131,10 +123,10 @@ func (r *replica) applySplit(command *state.Command) {
 	}
 	for _, half := range born {
 		d := half.Descriptor
-		s.store.spans.reserve(d)
+		s.store.storage.Spans.Reserve(d)
 		home := s.store.shard(d.ID)
 		home.loop.Post(func() {
-			home.store.spans.set(d)
+			home.store.storage.Spans.Set(d)
 			home.keepLocks(d.ID, held, electionAfter(state.FirstTerm))
 			home.openHalf(half, leads)
 		})
@@ -147,7 +139,7 @@ func (r *replica) applySplit(command *state.Command) {
 
 func (s *shard) openHalf(half *state.State, campaign bool) {
 	id := half.Descriptor.ID
-	if in := s.snapshots.incoming[id]; s.replicas[id] != nil || in != nil && in.done != nil || s.store.spans.owner(half.Descriptor.Span.Start) != id {
+	if in := s.snapshots.incoming[id]; s.replicas[id] != nil || in != nil && in.done != nil || s.store.storage.Spans.Owner(half.Descriptor.Span.Start) != id {
 		return // a snapshot came first
 	}
 	delete(s.snapshots.incoming, id) // one that was refused; it must be admitted anew, against the replica

@@ -6,6 +6,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 )
 
 // The left range's only survivor is from before this one was born, and so names another neighbour.
@@ -17,7 +18,7 @@ func TestAFrozenRangeThawsAfterAnOverrideBesideAnOlderLeft(t *testing.T) {
 	w.initial.Into = left
 	r := w.start()
 	w.loseTheOthers()
-	r.becomeSoleVoter(heldSpan{})
+	r.becomeSoleVoter(storage.HeldSpan{})
 	seized := w.snapshots.incoming[1].state
 
 	w = newStill(t)

@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/changes"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -19,9 +20,9 @@ const surveyedPerTurn = 1024
 
 // Survey says which of this node's replicas can answer a query.
 func (st *Store) Survey(ctx context.Context, query kv.ChangeQuery) (changes.Survey, error) {
-	var holds []heldSpan
+	var holds []storage.HeldSpan
 	for _, span := range query.Spans {
-		for _, hold := range st.spans.within(span) {
+		for _, hold := range st.storage.Spans.Within(span) {
 			if len(holds) == 0 || holds[len(holds)-1].End <= hold.Start {
 				holds = append(holds, hold)
 			}
@@ -29,7 +30,7 @@ func (st *Store) Survey(ctx context.Context, query kv.ChangeQuery) (changes.Surv
 	}
 	var byShard [rpc.Shards][]int // places in holds
 	for i, hold := range holds {
-		byShard[hold.by%rpc.Shards] = append(byShard[hold.by%rpc.Shards], i)
+		byShard[hold.By%rpc.Shards] = append(byShard[hold.By%rpc.Shards], i)
 	}
 
 	survey := changes.Survey{Parts: make([]changes.Part, len(holds))}
@@ -54,15 +55,15 @@ func (st *Store) Survey(ctx context.Context, query kv.ChangeQuery) (changes.Surv
 }
 
 // survey fills in the parts at some places. It returns the history that they share, or nil if none has changed.
-func (s *shard) survey(query kv.ChangeQuery, holds []heldSpan, places []int, parts []changes.Part) *mvcc.History {
-	s.rows.commit()
+func (s *shard) survey(query kv.ChangeQuery, holds []storage.HeldSpan, places []int, parts []changes.Part) *mvcc.History {
+	s.rows.Commit()
 	history, err := s.cfg.Rows.History(query.After, query.Through)
 	assert.NoError(err, "reading changes")
 	// Collection runs beside the shard, and raises the threshold before it deletes. So this is read second.
-	threshold := base.Timestamp(s.store.gcThreshold.Load())
+	threshold := s.store.storage.GC.Threshold()
 	used := false
 	for _, i := range places {
-		r := s.replicas[holds[i].by]
+		r := s.replicas[holds[i].By]
 		if r == nil || !r.hasAllWritesThrough(query.Through) {
 			continue
 		}

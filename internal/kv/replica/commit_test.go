@@ -173,7 +173,7 @@ func TestANewLeadersRecordsFollowThoseThatItInherits(t *testing.T) {
 func TestAPrepareIsNotJudgedOnCollectedVersions(t *testing.T) {
 	w := newStill(t)
 	w.serving()
-	w.store.raiseGCThreshold(100)
+	w.store.storage.GC.RaiseThreshold(100)
 	prepare := prepareOf(firstTxn, "a")
 	prepare.Items[0].ReadAt = 50
 	if accepted(w.call(prepare)) {

@@ -108,12 +108,12 @@ func (r *replica) sum(m *wire.Message) {
 	at := base.Timestamp(m.LogTerm)
 	answer := m.Answer(wire.Audited)
 	steady := func() bool {
-		return !r.gone && !r.wiped() && r.state.Descriptor == d && s.snapshots.incoming[d.ID] == nil && at > base.Timestamp(s.store.gcThreshold.Load())
+		return !r.gone && !r.wiped() && r.state.Descriptor == d && s.snapshots.incoming[d.ID] == nil && at > s.store.storage.GC.Threshold()
 	}
 	if !steady() || !own && pace.summing.Load() >= maxSumming {
 		return
 	}
-	s.rows.commit()
+	s.rows.Commit()
 	pace.summing.Add(1)
 	if own {
 		pace.own.Add(1)

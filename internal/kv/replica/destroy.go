@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/storage"
 )
 
 func (r *replica) destroyIfRemoved() {
@@ -20,7 +21,7 @@ func (r *replica) destroyIfRemoved() {
 // Until it does, those are this node's only copy of their rows, which an unsafe recovery would need.
 func (st *Store) followsHere(d *directory.Descriptor) bool {
 	_, member := d.On(st.cfg.Self.Node)
-	return member && d.Generation < leap && st.spans.owner(d.Span.Start) == d.ID
+	return member && d.Generation < leap && st.storage.Spans.Owner(d.Span.Start) == d.ID
 }
 
 // supersedes reports whether a committed descriptor shows that a replica has no future. A range's start never
@@ -43,12 +44,12 @@ func (r *replica) supersededBy(newer *directory.Descriptor) bool {
 // recovery. The caller replaces those, and ends the leftover in the batch that saves the range's state.
 func (s *shard) hold(d *directory.Descriptor) bool {
 	st := s.store
-	if st.spans.take(d) {
+	if st.storage.Spans.Take(d) {
 		return true
 	}
-	for _, h := range st.spans.within(d.Span) {
-		if home := st.shard(h.by); h.by != d.ID {
-			home.loop.Post(func() { home.evict(h.by, d) })
+	for _, h := range st.storage.Spans.Within(d.Span) {
+		if home := st.shard(h.By); h.By != d.ID {
+			home.loop.Post(func() { home.evict(h.By, d) })
 		}
 	}
 	return false
@@ -90,8 +91,8 @@ const rangeEnded = math.MaxUint64
 
 // hasEnded reports whether this node knows that a range is no more. The caller has no replica of it.
 func (s *shard) hasEnded(d *directory.Descriptor) bool {
-	return s.cfg.Log.Group(d.ID).State().MinElectableTerm == rangeEnded || slices.ContainsFunc(s.store.spans.within(base.Point(d.Span.Start)), func(h heldSpan) bool {
-		return h.by != d.ID && h.generation > d.Generation
+	return s.cfg.Log.Group(d.ID).State().MinElectableTerm == rangeEnded || slices.ContainsFunc(s.store.storage.Spans.Within(base.Point(d.Span.Start)), func(h storage.HeldSpan) bool {
+		return h.By != d.ID && h.Generation > d.Generation
 	})
 }
 

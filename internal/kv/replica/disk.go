@@ -2,51 +2,20 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/assert"
-	"regionfast/internal/base/host"
-	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/loop"
+	"regionfast/internal/kv/replica/storage"
 )
 
-const (
-	// syncEvery paces syncs. Each costs over 100 µs of CPU, so under load it pays to let them fill.
-	syncEvery = time.Millisecond
-	// flushEvery paces the flushes that snapshots wait for.
-	flushEvery = 100 * time.Millisecond
-	// Every fourth flush starts a compaction, so one that many waited for is followed by a longer pause.
-	pausePerWaiter, maxFlushPause = 4 * time.Millisecond, 500 * time.Millisecond
-	// While clients are served, a flush for a range that is only moving waits this long, or for so many others. Each
-	// flush then spans all keys, and every eighth rewrites a level: see journal/balancing-load.md.
-	lazyFlushAfter, lazyFlushWaiters = 4 * time.Second, 32
-	// keepOutcomes is how long even a finished attempt's outcome stays. Dropping it raises the floor, and a
-	// prepare that is slower than this then has to be tried again.
-	keepOutcomes = 3 * time.Second
-)
+// This file connects the replicas to packages storage and logsync: it saves their states, and cuts their logs.
 
-// disk is what the tasks that wait for the disk share with the shards.
-type disk struct {
-	unsynced        host.Signal
-	hurry           host.Signal // ends the pause between two syncs
-	synced          atomic.Uint64
-	syncingSince    atomic.Int64 // on the host's clock, or zero
-	steppedAt       atomic.Int64 // when the last sync, or the last step of a large one, began
-	syncs, syncTime atomic.Int64 // the number and total length of the syncs and steps since TakeSyncTime
-
-	saving    atomic.Int32 // shards that are part of the way through a checkpoint
-	unflushed host.Signal
-	mu        sync.Mutex
-	flushed   []func()      // to call after the next flush
-	flushBy   time.Duration // when the first of those can wait no longer
-	garbage   []garbage
-}
+// keepOutcomes is how long even a finished attempt's outcome stays. Dropping it raises the floor, and a prepare that is
+// slower than this then has to be tried again.
+const keepOutcomes = 3 * time.Second
 
 // stored is how far the disk has got with a replica.
 type stored struct {
@@ -55,13 +24,7 @@ type stored struct {
 	keep    uint64 // the log above this may be needed by another replica
 	splitAt uint64 // index of the last split that this run applied
 	unsaved bool
-	gc      gcNotes
-}
-
-func (d *disk) init(h host.Host) {
-	d.unsynced = h.NewSignal()
-	d.hurry = h.NewSignal()
-	d.unflushed = h.NewSignal()
+	gc      storage.GarbageNotes
 }
 
 // SetSurrendering makes the node count as stalled, so that its leases lapse and it stands in no election, or ends that.
@@ -74,26 +37,11 @@ func (st *Store) Stalled() bool {
 			return true
 		}
 	}
-	return st.surrendering.Load() || st.stepAge() > config.StalledAfter
-}
-
-// stepAge returns how long the present sync has gone without progress. A leader that gave up its leases because a large
-// entry takes long would lose that entry, and its successor would be sent it and do the same.
-func (st *Store) stepAge() time.Duration {
-	age := loop.Age(st.cfg.Host, &st.disk.syncingSince)
-	if age == 0 {
-		return 0
-	}
-	return min(age, st.cfg.Host.Now()-time.Duration(st.disk.steppedAt.Load()))
-}
-
-// logIsBlocked reports whether more entries would only pile up in memory.
-func (st *Store) logIsBlocked() bool {
-	return st.cfg.Log.Buffered() > config.MaxStalledBytes && loop.Age(st.cfg.Host, &st.disk.syncingSince) > config.StalledAfter
+	return st.surrendering.Load() || st.syncer.StepAge() > config.StalledAfter
 }
 
 // SyncWait returns the present sync's age, scaled to count as much as a wait in a shard. A long sync holds more.
-func (st *Store) SyncWait() time.Duration { return loop.Age(st.cfg.Host, &st.disk.syncingSince) / 4 }
+func (st *Store) SyncWait() time.Duration { return st.syncer.Age() / 4 }
 
 // ShardWait returns how long the typical shard has been at its present turn. A turn holds all that arrived during
 // the last, so that is also about how long a message waits.
@@ -106,70 +54,23 @@ func (st *Store) ShardWait() time.Duration {
 	return waits[len(waits)*3/4-1]
 }
 
-// TakeSyncTime returns the mean length of the log's syncs since the last call. If none has ended, it returns the age
-// of the one under way, and if there is none of those either, false.
-func (st *Store) TakeSyncTime() (time.Duration, bool) {
-	d := &st.disk
-	if syncs := d.syncs.Swap(0); syncs > 0 {
-		return time.Duration(d.syncTime.Swap(0) / syncs), true
+// TakeSyncTime is that of logsync.Syncer.
+func (st *Store) TakeSyncTime() (time.Duration, bool) { return st.syncer.TakeSyncTime() }
+
+// Sync waits until all that the log has been given is durable.
+func (st *Store) Sync(ctx context.Context) error { return st.syncer.Sync(ctx) }
+
+// wakeForSync wakes the shards that wait for the disk.
+func (st *Store) wakeForSync() {
+	for _, s := range st.shards {
+		if s.awaitSync.Swap(false) {
+			s.loop.Wake()
+		}
 	}
-	age := st.stepAge()
-	return age, age > 0
 }
 
 // SyncSoon starts a sync that nobody waits for.
-func (st *Store) SyncSoon() { st.disk.unsynced.Notify() }
-
-// Sync waits until all that the log has been given is durable.
-func (st *Store) Sync(ctx context.Context) error {
-	for written := st.cfg.Log.Written(); st.disk.synced.Load() < written; {
-		st.disk.unsynced.Notify()
-		if err := host.Sleep(ctx, st.cfg.Host, syncEvery); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (st *Store) syncLog(ctx context.Context) {
-	d := &st.disk
-	h := st.cfg.Host
-	pause := h.NewSignal()
-	stepped := func() {
-		now := int64(h.Now())
-		d.syncTime.Add(now - d.steppedAt.Swap(now))
-		d.syncs.Add(1)
-	}
-	for ; ctx.Err() == nil; d.unsynced.Wait(ctx, time.Second) {
-		start := h.Now()
-		d.steppedAt.Store(int64(start))
-		d.syncingSince.Store(int64(start))
-		synced, err := st.cfg.Log.SyncInSteps(stepped)
-		for ; err != nil && !errors.Is(err, raftlog.ErrBroken) && ctx.Err() == nil; synced, err = st.cfg.Log.Sync() {
-			st.cfg.Logger.Warn("cannot write the log, and will try again", "error", err)
-			pause.Wait(ctx, time.Second)
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		assert.NoError(err, "syncing the log") // after a failed fsync, nobody knows what the disk has
-		st.cfg.Synced()
-		d.syncingSince.Store(0)
-		advanced := d.synced.Swap(synced) != synced
-		if now := h.Now(); advanced {
-			st.flows.receiver.Synced(now, now-start)
-			stepped()
-		}
-		for _, s := range st.shards {
-			if s.awaitSync.Swap(false) {
-				s.loop.Wake()
-			}
-		}
-		if left := start + syncEvery - h.Now(); advanced && left > syncEvery/4 {
-			d.hurry.Wait(ctx, left)
-		}
-	}
-}
+func (st *Store) SyncSoon() { st.syncer.Soon() }
 
 func (r *replica) noteApplied() {
 	if !r.stored.unsaved && (r.state.Applied > r.stored.saved || r.state.Outcomes.Len() > 0) {
@@ -188,69 +89,21 @@ func (s *shard) afterFlush(do func()) { s.afterFlushWithin(0, do) }
 // lazyFlushDelay returns how long a flush may be put off if no client waits for it.
 func (s *shard) lazyFlushDelay() time.Duration {
 	if s.store.moves.Limited() {
-		return lazyFlushAfter
+		return storage.LazyFlushAfter
 	}
 	return 0
 }
 
 // afterFlushWithin is afterFlush, but the flush may be put off for a while.
 func (s *shard) afterFlushWithin(delay time.Duration, do func()) {
-	s.rows.commit()
-	d := &s.store.disk
-	d.mu.Lock()
-	if len(d.flushed) == 0 || s.loop.Now+delay < d.flushBy {
-		d.flushBy = s.loop.Now + delay
-	}
-	if len(d.flushed) >= lazyFlushWaiters {
-		d.flushBy = s.loop.Now
-	}
-	d.flushed = append(d.flushed, func() { s.loop.Post(do) })
-	d.mu.Unlock()
-	d.unflushed.Notify()
+	s.rows.Commit()
+	s.store.storage.Flusher.After(s.loop.Now, delay, func() { s.loop.Post(do) })
 }
 
-// flushDue returns when the next flush is wanted, or a time that is given if that is sooner.
-func (d *disk) flushDue(latest time.Duration) time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(d.flushed) == 0 {
-		return latest
-	}
-	return min(d.flushBy, latest)
-}
-
-// checkpoints makes the rows durable, with the states that go with them, so that the log can be cut.
-func (st *Store) checkpoints(ctx context.Context) {
-	d := &st.disk
-	h := st.cfg.Host
-	pause := flushEvery
-	for next := h.Now() + st.cfg.Limits.Checkpoints; ctx.Err() == nil; d.unflushed.Wait(ctx, d.flushDue(next)-h.Now()) {
-		if h.Now() < d.flushDue(next) {
-			continue
-		}
-		if h.Now() >= next {
-			next = h.Now() + st.cfg.Limits.Checkpoints
-			st.everyShard((*shard).checkpoint)
-			st.everyShard((*shard).releasePeers)
-			st.trimLog()
-		}
-		host.Sleep(ctx, h, pause) // lets the other shards join in
-		for waited := 0; waited < 20 && d.saving.Load() > 0; waited++ {
-			host.Sleep(ctx, h, flushEvery)
-		}
-		d.mu.Lock()
-		waiting := d.flushed
-		d.flushed = nil
-		d.mu.Unlock()
-		pause = min(max(time.Duration(len(waiting))*pausePerWaiter, flushEvery), maxFlushPause)
-		if len(waiting) > 0 && ctx.Err() == nil {
-			assert.NoError(st.cfg.Rows.Flush(), "flushing rows")
-			st.noteFlushed()
-			for _, done := range waiting {
-				done()
-			}
-		}
-	}
+func (st *Store) checkpoint() {
+	st.everyShard((*shard).checkpoint)
+	st.everyShard((*shard).releasePeers)
+	st.trimLog()
 }
 
 // checkpoint saves the states that have changed. Each need only go with its own rows, so they are saved a few
@@ -261,7 +114,7 @@ func (s *shard) checkpoint() {
 	}
 	now, _ := s.cfg.Clock.Now()
 	var saved []*replica
-	s.store.disk.saving.Add(1)
+	s.store.storage.Flusher.BeginSaving()
 	unsaved := s.unsaved
 	s.unsaved = nil
 	s.jobs.Add(&loop.Job[replica]{Items: unsaved, Each: func(r *replica) {
@@ -271,13 +124,13 @@ func (s *shard) checkpoint() {
 		})
 		r.stored.unsaved = false
 		if r.state.Applied > r.stored.saved {
-			save(s.rows.batch, r.state)
-			s.rows.commitIfLarge()
+			s.rows.Save(r.state)
+			s.rows.CommitIfLarge()
 			r.stored.saved, saved = r.state.Applied, append(saved, r)
 		}
 		r.noteApplied() // for the outcomes that are left
 	}, Done: func() {
-		s.store.disk.saving.Add(-1)
+		s.store.storage.Flusher.EndSaving()
 		if len(saved) == 0 {
 			return
 		}
@@ -302,10 +155,34 @@ func (r *replica) afterCheckpoint() {
 	}
 }
 
+// noteGarbage tells the collector of new overwrites, if it is time to.
+func (r *replica) noteGarbage() {
+	if s := r.shard; s.store.storage.GC.Wants(&r.stored.gc, r.state, s.loop.Now) {
+		r.sendGarbageNote()
+	}
+}
+
+func (r *replica) sendGarbageNote() {
+	s := r.shard
+	taken := func(collected bool) { s.loop.Post(func() { r.onGarbageNoteTaken(collected) }) }
+	s.store.storage.GC.Note(&r.stored.gc, r.state, s.loop.Now, taken)
+}
+
+func (r *replica) onGarbageNoteTaken(collected bool) {
+	last := r.stored.gc.Taken()
+	switch {
+	case r.gone:
+	case !collected && last:
+		r.sendGarbageNote() // so that its credit goes on doubling
+	default:
+		r.noteGarbage()
+	}
+}
+
 // trimLog keeps the log within its budget, at the cost of snapshots for the replicas that have been away longest.
 func (st *Store) trimLog() {
 	budget := st.cfg.Limits.LogBytes
-	if st.diskFull.Load() {
+	if st.storage.Full.Load() {
 		budget = 0
 	}
 	for _, id := range st.cfg.Log.Oldest(budget) {
@@ -327,7 +204,7 @@ const maxRelocated = 32 << 20
 // will need the entries after it. Without them it would need another, and so on for as long as the range is written to.
 func (r *replica) trimmable() uint64 {
 	upTo := r.stored.durable
-	if r.lead == nil || r.shard.store.diskFull.Load() {
+	if r.lead == nil || r.shard.store.storage.Full.Load() {
 		return upTo
 	}
 	for _, f := range r.lead.followers {

@@ -315,7 +315,7 @@ func TestAStateWithAGapIsNotJoined(t *testing.T) {
 
 func TestASnapshotWritesNoKeysOfAnotherRange(t *testing.T) {
 	w := newStill(t)
-	w.store.spans.set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Span{Start: "m", End: base.MaxKey}})
+	w.store.storage.Spans.Set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Span{Start: "m", End: base.MaxKey}})
 	w.chunk(w.laterState(), wire.SnapshotChunk{Last: true})
 	if !w.said(wire.ChunkRefused) {
 		t.Error("its import removes versions of a range that has split off")
@@ -336,7 +336,7 @@ func TestAFollowerDoesNotReadBelowTheHorizonOfASnapshotUnderWay(t *testing.T) {
 func TestARestartedNodeRemembersItsGCThreshold(t *testing.T) {
 	w := newStill(t)
 	w.follower(anyCommand)
-	w.store.raiseGCThreshold(stillTime + 1)
+	w.store.storage.GC.RaiseThreshold(stillTime + 1)
 	again, err := Open(*w.cfg)
 	if err != nil {
 		t.Fatal(err)

@@ -237,7 +237,7 @@ func (s *shard) answerProbes() {
 		s.store.flows.receiver.SetClientWait(s.cfg.Grantor.Delay())
 	}
 	written := s.cfg.Log.Written()
-	synced := s.store.disk.synced.Load()
+	synced := s.store.syncer.Durable()
 	now := s.cfg.Host.Now()
 	left := c.probes[:0]
 	for _, p := range c.probes {

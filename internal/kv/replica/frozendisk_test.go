@@ -11,7 +11,7 @@ import (
 func TestAFollowerWithAFrozenDiskStopsTakingEntries(t *testing.T) {
 	w := newStill(t)
 	r := w.follower()
-	w.store.disk.syncingSince.Store(int64(stillNow - 2*config.StalledAfter))
+	w.store.syncer.Begin(stillNow - 2*config.StalledAfter)
 	appendOne := func() {
 		last := r.log.Last()
 		entry := raftpb.Entry{Term: 2, Index: last.Index + 1, Data: make([]byte, 1<<20)}
@@ -25,7 +25,7 @@ func TestAFollowerWithAFrozenDiskStopsTakingEntries(t *testing.T) {
 	if held := w.cfg.Log.Buffered(); held > config.MaxStalledBytes+2<<20 {
 		t.Fatalf("it holds %d MiB for its disk", held>>20)
 	}
-	w.store.disk.syncingSince.Store(0)
+	w.store.syncer.End(0)
 	before := r.log.LastIndex()
 	appendOne()
 	if r.log.LastIndex() == before {

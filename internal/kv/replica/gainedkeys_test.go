@@ -31,11 +31,11 @@ func TestRowsThatNoRangeHeldDoNotJoinTheNextOne(t *testing.T) {
 	for name, arrive := range arrivals {
 		w := newStill(t)
 		noRows := w.exported(right)
-		w.rows.batch.Put("p", base.Version{Time: 1}, []byte("row"))
-		w.rows.commit()
+		w.rows.Batch.Put("p", base.Version{Time: 1}, []byte("row"))
+		w.rows.Commit()
 		arrive(w, noRows)
-		w.rows.commit()
-		if w.store.spans.owner("p") != 1 {
+		w.rows.Commit()
+		if w.store.storage.Spans.Owner("p") != 1 {
 			t.Fatalf("%s did not give the range those keys", name)
 		}
 		if string(w.exported(right)) != string(noRows) {

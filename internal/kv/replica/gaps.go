@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -31,20 +32,10 @@ const (
 	inventoryEvery = 3 * time.Second
 )
 
-// holdings are runs of keys, in order. Each is named for the range that it starts with.
-type holdings []heldSpan
-
-func (h *holdings) Code(c *codec.Coder) {
-	codec.Slice(c, (*[]heldSpan)(h), func(run *heldSpan, c *codec.Coder) {
-		c.Span(&run.Span)
-		codec.Uint(c, &run.by)
-	})
-}
-
 // inquiry is the first survivor's question.
 type inquiry struct {
 	order *unsafeRecovery
-	gaps  holdings // that the last round found. Only those can be filled in this one
+	gaps  storage.Holdings // that the last round found. Only those can be filled in this one
 }
 
 func (q *inquiry) Code(c *codec.Coder) {
@@ -54,38 +45,13 @@ func (q *inquiry) Code(c *codec.Coder) {
 
 // stock is a survivor's answer, with the leftovers that it has in those gaps.
 type stock struct {
-	held holdings
-	left leftovers
+	held storage.Holdings
+	left storage.Leftovers
 }
 
 func (k *stock) Code(c *codec.Coder) {
 	k.held.Code(c)
-	codec.Slice(c, (*[]leftover)(&k.left), (*leftover).Code)
-}
-
-// joined returns the same keys in as few runs as can be.
-func (h holdings) joined() (runs holdings) {
-	slices.SortStableFunc(h, func(a, b heldSpan) int { return cmp.Compare(a.Start, b.Start) })
-	for _, next := range h {
-		if n := len(runs); n > 0 && next.Start <= runs[n-1].End {
-			runs[n-1].End = max(runs[n-1].End, next.End)
-		} else {
-			runs = append(runs, next)
-		}
-	}
-	return runs
-}
-
-// gaps returns the keys that are in no run. Each gap is named for the range that follows it.
-func (h holdings) gaps() (gaps holdings) {
-	var end base.Key
-	for _, run := range append(h.joined(), heldSpan{Span: base.Span{Start: base.MaxKey}}) {
-		if end < run.Start {
-			gaps = append(gaps, heldSpan{Span: base.Span{Start: end, End: run.Start}, by: run.by})
-		}
-		end = run.End
-	}
-	return gaps
+	codec.Slice(c, (*[]storage.Leftover)(&k.left), (*storage.Leftover).Code)
 }
 
 // inventory is the first survivor's search for gaps. Only its first shard has one.
@@ -93,9 +59,9 @@ type inventory struct {
 	order   *unsafeRecovery
 	nonce   uint64
 	waiting []base.NodeID
-	stock            // of all that have answered
-	gaps    holdings // that the last round found
-	unaware bool     // in this round, some survivor still takes a missing node for a member
+	stock                    // of all that have answered
+	gaps    storage.Holdings // that the last round found
+	unaware bool             // in this round, some survivor still takes a missing node for a member
 	// assigned are the ranges that survivors have been told to salvage. The word may be late, so nobody else gets those keys.
 	assigned []*directory.Descriptor
 }
@@ -132,10 +98,10 @@ func (s *shard) takeInventory(o *unsafeRecovery) {
 func (s *shard) onInventoryRequest(from base.NodeID, m *wire.Message) {
 	asked := inquiry{order: new(unsafeRecovery)}
 	if o := s.store.unsafeRecovery.Load(); o != nil && codec.Decode(m.Body, &asked) == nil && asked.order.id == o.id {
-		held := holdings(s.store.spans.within(base.Everything)).joined()
+		held := storage.Holdings(s.store.storage.Spans.Within(base.Everything)).Joined()
 		own := stock{held: held}
 		for _, gap := range asked.gaps {
-			own.left = append(own.left, s.store.spans.leftWithin(gap.Span)...)
+			own.left = append(own.left, s.store.storage.Spans.LeftWithin(gap.Span)...)
 		}
 		answer := &wire.Message{Kind: wire.Inventoried, Nonce: m.Nonce, Body: codec.Append(nil, &own)}
 		answer.Index = uint64(len(s.missingMembers(o)))
@@ -175,7 +141,7 @@ func (s *shard) onInventoried(from base.NodeID, m *wire.Message) {
 		return
 	}
 	earlier := in.gaps
-	in.gaps = in.held.gaps()
+	in.gaps = in.held.Gaps()
 	for _, gap := range in.gaps {
 		switch {
 		case !slices.Contains(earlier, gap) || !s.abandoned(gap.Span, in.order):
@@ -203,25 +169,25 @@ func (s *shard) abandoned(span base.Span, o *unsafeRecovery) bool {
 }
 
 // fill has each piece of a gap started by the survivor that has its newest leftover, or else starts it empty.
-func (s *shard) fill(gap heldSpan, o *unsafeRecovery) {
+func (s *shard) fill(gap storage.HeldSpan, o *unsafeRecovery) {
 	in := &s.inventory
-	pieces := in.left.divide(gap.Span)
+	pieces := in.left.Divide(gap.Span)
 	for _, d := range in.assigned {
-		pieces = pieces.without(d.Span)
+		pieces = pieces.Without(d.Span)
 	}
-	next := heldSpan{Span: base.Span{Start: gap.End}, by: gap.by}
+	next := storage.HeldSpan{Span: base.Span{Start: gap.End}, By: gap.By}
 	for _, piece := range slices.Backward(pieces) {
-		keys := heldSpan{Span: piece.Span}
+		keys := storage.HeldSpan{Span: piece.Span}
 		if piece.End == next.Start {
-			keys.by = next.by
+			keys.By = next.By
 		}
-		d := s.newAlone(keys, cmp.Or(piece.node, s.cfg.Self.Node), o)
-		if piece.node != 0 {
+		d := s.newAlone(keys, cmp.Or(piece.Node, s.cfg.Self.Node), o)
+		if piece.Node != 0 {
 			in.assigned = append(in.assigned, d)
 		} else {
 			s.startEmpty(d)
 		}
-		next = heldSpan{Span: d.Span, by: d.ID}
+		next = storage.HeldSpan{Span: d.Span, By: d.ID}
 	}
 	for _, d := range in.assigned {
 		if gap.Covers(d.Span) {
@@ -231,10 +197,10 @@ func (s *shard) fill(gap heldSpan, o *unsafeRecovery) {
 }
 
 // newAlone returns the descriptor of a range that fills some of a gap.
-func (s *shard) newAlone(keys heldSpan, on base.NodeID, o *unsafeRecovery) *directory.Descriptor {
+func (s *shard) newAlone(keys storage.HeldSpan, on base.NodeID, o *unsafeRecovery) *directory.Descriptor {
 	d := &directory.Descriptor{
 		ID: newRangeID(s.cfg.Host), PlacementKey: uint32(s.cfg.Host.Random()),
-		Generation: o.number * leap, Span: keys.Span, Pinned: true, Neighbour: keys.by,
+		Generation: o.number * leap, Span: keys.Span, Pinned: true, Neighbour: keys.By,
 	}
 	d.Add(on, directory.Voter)
 	return d
@@ -242,10 +208,10 @@ func (s *shard) newAlone(keys heldSpan, on base.NodeID, o *unsafeRecovery) *dire
 
 func (s *shard) startEmpty(d *directory.Descriptor) {
 	now, hasTime := s.cfg.Clock.Now()
-	if !hasTime || !s.store.spans.take(d) {
+	if !hasTime || !s.store.storage.Spans.Take(d) {
 		return
 	}
-	s.clearUnowned(d.Span)
+	s.rows.ClearUnowned(d.Span)
 	s.cfg.Logger.Warn("no survivor has a replica of some keys; their rows are lost, and they start again empty",
 		"range", d.ID, "keys", d.Span)
 	s.startAlone(d, now.Earliest)

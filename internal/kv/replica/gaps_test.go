@@ -69,7 +69,7 @@ func TestAnOverrideFillsAGapDespiteOldNewsOfALease(t *testing.T) {
 				exchange()
 			}
 		}
-		return w.store.spans.owner("p") != 0
+		return w.store.storage.Spans.Owner("p") != 0
 	}
 	if !fills(true, true) {
 		t.Error("the keys still have no range")

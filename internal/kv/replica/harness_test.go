@@ -120,7 +120,7 @@ func (w *still) said(kind wire.Kind) (said bool) {
 func (w *still) member(node base.NodeID) directory.ReplicaID { return w.descriptor.Replicas[node-1].ID }
 
 func (w *still) start() *replica {
-	w.store.spans.set(w.descriptor)
+	w.store.storage.Spans.Set(w.descriptor)
 	return w.open(cmp.Or(w.initial, state.New(w.descriptor)), lease.Voter{})
 }
 
@@ -149,7 +149,7 @@ func (w *still) follower(commands ...*state.Command) *replica {
 func (w *still) sync() {
 	synced, err := w.cfg.Log.Sync()
 	assert.NoError(err, "syncing")
-	w.store.disk.synced.Store(synced)
+	w.store.syncer.End(synced)
 	w.takeSynced()
 	w.settle()
 }

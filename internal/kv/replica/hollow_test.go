@@ -20,11 +20,11 @@ func TestAnOverrideFreesKeysThatWaitForALostNodesSnapshot(t *testing.T) {
 		clear(w.peers.View.Peers)
 		w.loop.Now += 2 * snapshotSilence
 		w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{2}, until: w.loop.Now + unsafeRecoveryTTL})
-		if w.store.spans.owner("a") == 0 {
+		if w.store.storage.Spans.Owner("a") == 0 {
 			t.Fatalf("%s holds no keys", name)
 		}
 		w.dropHollow()
-		if w.store.spans.owner("a") != 0 {
+		if w.store.storage.Spans.Owner("a") != 0 {
 			t.Errorf("%s still holds its keys", name)
 		}
 	}

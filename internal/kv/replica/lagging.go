@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/catchup"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -234,7 +235,7 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 			f.snapshot = l.r.startSnapshot(f.id, f)
 		}
 		if f.snapshot == nil {
-			f.snapshotAt = s.loop.Now + flushEvery
+			f.snapshotAt = s.loop.Now + storage.FlushEvery
 			return 0, false
 		}
 		f.restartsAt = f.snapshot.index

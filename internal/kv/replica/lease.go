@@ -52,7 +52,7 @@ type leader struct {
 }
 
 func newLeader(r *replica) *leader {
-	r.shard.rows.commit() // what it has applied as a follower
+	r.shard.rows.Commit() // what it has applied as a follower
 	r.voter.Lead()
 	r.closed = closedReplica{term: r.term()} // it will not hear an earlier leader end its promise
 	l := &leader{r: r, shard: r.shard, state: r.state, electedAt: r.shard.loop.Now, lease: lease.NewHolder(r.shard.loop.Now)}

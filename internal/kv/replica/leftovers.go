@@ -1,134 +1,25 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
-// A survivor that missed a split or a merge has a replica which an unsafe recovery cuts short or ends, as another
-// survivor has a newer range among its keys. The ranges that have the rest of those keys may have no survivor:
-//
-//	n1, which lagged    [a ------------------------- g)
-//	n2                  [a -- b)      [d -- e)
-//	only n1 has                [b -- d)      [e ---- g)
-//
-// So the rows that a replica gives up stay on the disk while a recovery may need them: see mayNeed. If the search for
-// gaps finds that no range has their keys, the survivor with the newest such rows starts a range with them.
-//
-// Each leftover has a note among the store's metadata, which is written and removed in one batch with the state that
-// gives up or takes its keys. A snapshot or a merge replaces its rows as they come, and ends it only once it has them
-// all. If that breaks off, each key has its old row or the new one.
+// This file decides which leftovers (see package storage) are made, kept and used.
 
 const (
 	sweepEvery = 2 * time.Second
 	// maxSwept bounds the leftovers that one turn clears. A recovery may leave one for each range.
 	maxSwept = 256
-	// leftoverPrefix begins the name of a leftover's note.
-	leftoverPrefix = "leftover up to "
 )
-
-func leftoverName(end base.Key) string { return leftoverPrefix + string(end) }
-
-func isLeftoverName(name string) bool { return strings.HasPrefix(name, leftoverPrefix) }
-
-// leftover is some keys that no replica has on a node, and that still have the rows of a former one.
-type leftover struct {
-	base.Span
-	node                base.NodeID
-	generation, applied uint64 // the replica's
-}
-
-func (l *leftover) Code(c *codec.Coder) {
-	c.Span(&l.Span)
-	codec.Uint(c, &l.node)
-	codec.Uint(c, &l.generation)
-	codec.Uint(c, &l.applied)
-}
-
-// compareAge orders leftovers from the oldest to the newest.
-func compareAge(a, b leftover) int {
-	return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.applied, b.applied))
-}
-
-type leftovers []leftover
-
-// around returns the parts of a span that none of them has. They are in order, and all overlap it.
-func (all leftovers) around(span base.Span) (parts []base.Span) {
-	for _, l := range all {
-		if span.Start < l.Start {
-			parts = append(parts, base.Span{Start: span.Start, End: l.Start})
-		}
-		span.Start = l.End
-	}
-	if !span.Empty() {
-		parts = append(parts, span)
-	}
-	return parts
-}
-
-// without returns what lies outside a span.
-func (all leftovers) without(span base.Span) (rest leftovers) {
-	for _, l := range all {
-		before, after := l, l
-		before.End = min(l.End, span.Start)
-		after.Start = max(l.Start, span.End)
-		for _, part := range []leftover{before, after} {
-			if !part.Empty() {
-				rest = append(rest, part)
-			}
-		}
-	}
-	return rest
-}
-
-// divide cuts a gap into pieces, in order, each of which is from the newest leftover there. Where there is none, the
-// piece's node is zero.
-func (all leftovers) divide(gap base.Span) (pieces leftovers) {
-	open := slices.DeleteFunc(slices.Clone(all), func(l leftover) bool { return !l.Overlaps(gap) })
-	open = append(open, leftover{Span: gap})
-	for len(open) > 0 {
-		newest := slices.MaxFunc(open, compareAge)
-		open = open.without(newest.Span)
-		newest.Span = newest.Intersect(gap)
-		if !newest.Empty() {
-			pieces = append(pieces, newest)
-		}
-	}
-	slices.SortFunc(pieces, func(a, b leftover) int { return cmp.Compare(a.Start, b.Start) })
-	return pieces
-}
-
-// loadLeftovers takes up the notes that a restart has found, once the saved states have their spans. It clears the rows
-// that are in neither, as those of half a snapshot are.
-func (st *Store) loadLeftovers(noted leftovers) error {
-	for _, l := range noted {
-		st.spans.left.Set(l.End, l)
-	}
-	batch := st.cfg.Rows.NewBatch()
-	held := holdings(st.spans.within(base.Everything)).joined()
-	for _, run := range held {
-		assert.That(st.spans.leftWithin(run.Span) == nil, "the keys %v are both a replica's and left over", run.Span)
-	}
-	for _, gap := range held.gaps() {
-		for _, stray := range st.spans.leftWithin(gap.Span).around(gap.Span) {
-			batch.Clear(stray)
-			if err := batch.Commit(); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
 
 // leaveRows makes a leftover of the replica's rows from a key on, if a recovery may need them, and reports that. The
 // caller has just put in the batch what takes those keys from the saved state.
@@ -138,7 +29,7 @@ func (r *replica) leaveRows(from base.Key) bool {
 	if span.Empty() || r.wiped() || !s.mayNeed(span) {
 		return false
 	}
-	s.store.spans.leave(d.ID, leftover{span, s.cfg.Self.Node, d.Generation, r.state.Applied}, &s.rows)
+	s.store.storage.Spans.Leave(d.ID, storage.Leftover{Span: span, Node: s.cfg.Self.Node, Generation: d.Generation, Applied: r.state.Applied}, &s.rows)
 	return true
 }
 
@@ -151,17 +42,17 @@ func (r *replica) leaveMergedRows() {
 		assert.NoError(err, "reading the log")
 		next += uint64(len(entries))
 		for i := range entries {
-			if !isKind(&entries[i], state.Merge) {
+			if !storage.IsKind(&entries[i], state.Merge) {
 				continue
 			}
-			right := commandOf(&entries[i]).MergePayload
+			right := storage.CommandOf(&entries[i]).MergePayload
 			d := &directory.Descriptor{ID: newRangeID(s.cfg.Host), Span: right.Descriptor.Span}
-			merged := leftover{d.Span, s.cfg.Self.Node, right.Descriptor.Generation, right.Applied}
-			newer := func(l leftover) bool { return compareAge(l, merged) > 0 }
-			if !slices.ContainsFunc(s.store.spans.leftWithin(d.Span), newer) && s.store.spans.take(d) {
-				s.importMerged(right, right.Rows)
-				s.store.spans.leave(d.ID, merged, &s.rows)
-				s.clearFrom(d.ID, d.Span.Start)
+			merged := storage.Leftover{Span: d.Span, Node: s.cfg.Self.Node, Generation: right.Descriptor.Generation, Applied: right.Applied}
+			newer := func(l storage.Leftover) bool { return storage.CompareAge(l, merged) > 0 }
+			if !slices.ContainsFunc(s.store.storage.Spans.LeftWithin(d.Span), newer) && s.store.storage.Spans.Take(d) {
+				s.rows.ImportMerged(right, right.Rows)
+				s.store.storage.Spans.Leave(d.ID, merged, &s.rows)
+				s.rows.ClearFrom(d.ID, d.Span.Start)
 			}
 		}
 	}
@@ -176,7 +67,7 @@ func (s *shard) mayNeed(span base.Span) bool {
 	live := func(id directory.ReplicaID) bool { return s.peers.Live(id.Node()) }
 	for _, e := range s.cfg.Directory.Within(span) {
 		_, member := e.On(s.cfg.Self.Node)
-		if e.Span.Start <= span.Start && e.HasMajority(live) && (!member || s.store.diskFull.Load()) {
+		if e.Span.Start <= span.Start && e.HasMajority(live) && (!member || s.store.storage.Full.Load()) {
 			span.Start = e.Span.End
 		}
 	}
@@ -190,14 +81,14 @@ func (s *shard) sweepLeftovers() {
 	}
 	s.sweepAt = s.loop.Now + sweepEvery
 	swept := 0
-	for _, l := range s.store.spans.leftWithin(base.Everything) {
+	for _, l := range s.store.storage.Spans.LeftWithin(base.Everything) {
 		if s.mayNeed(l.Span) {
 			continue
 		} else if swept == maxSwept {
 			s.sweepAt = s.loop.Now
 			return
 		}
-		if s.store.spans.sweep(l, &s.rows) {
+		if s.store.storage.Spans.Sweep(l, &s.rows) {
 			swept++
 		}
 	}
@@ -205,21 +96,13 @@ func (s *shard) sweepLeftovers() {
 
 // sweepHeld does the same under a range's hold, between two of its snapshots. A full disk may need the room for the next.
 func (s *shard) sweepHeld(d *directory.Descriptor) {
-	for _, h := range s.store.spans.within(d.Span) {
-		for _, l := range s.store.spans.leftWithin(h.Span) {
-			if part := l.Intersect(h.Span); h.by == d.ID && !s.mayNeed(part) {
-				s.clearUnowned(part)
+	for _, h := range s.store.storage.Spans.Within(d.Span) {
+		for _, l := range s.store.storage.Spans.LeftWithin(h.Span) {
+			if part := l.Intersect(h.Span); h.By == d.ID && !s.mayNeed(part) {
+				s.rows.ClearUnowned(part)
 			}
 		}
 	}
-}
-
-// clearUnowned drops the rows and the leftovers of some keys that one of the shard's ranges holds, but has yet to own.
-func (s *shard) clearUnowned(span base.Span) {
-	s.rows.commit()
-	s.rows.batch.Clear(span)
-	s.store.spans.cutLeftovers(span, &s.rows)
-	s.rows.commit()
 }
 
 // onSalvage starts a range with a leftover's rows, once. It does so only under the order that has asked for it.
@@ -231,7 +114,7 @@ func (s *shard) onSalvage(m *wire.Message) {
 	now, hasTime := s.cfg.Clock.Now()
 	if !hasTime {
 		return
-	} else if !s.store.spans.take(d) {
+	} else if !s.store.storage.Spans.Take(d) {
 		return
 	}
 	s.salvaged = append(s.salvaged, d.ID)

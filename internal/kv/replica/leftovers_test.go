@@ -12,12 +12,13 @@ import (
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
 func (w *still) putOld(key base.Key) {
-	w.rows.batch.Put(key, base.Version{Time: 1}, []byte("old"))
-	w.rows.commit()
+	w.rows.Batch.Put(key, base.Version{Time: 1}, []byte("old"))
+	w.rows.Commit()
 }
 
 func (w *still) hasRow(key base.Key) (found bool) {
@@ -44,10 +45,10 @@ func TestAnOverrideKeepsTheRowsBeyondANewerRange(t *testing.T) {
 	r := w.start()
 	w.putOld("x")
 	o := w.loseTheOthers()
-	r.becomeSoleVoter(heldSpan{Span: base.Span{Start: "g", End: "m"}, by: 2})
+	r.becomeSoleVoter(storage.HeldSpan{Span: base.Span{Start: "g", End: "m"}, By: 2})
 
-	w.inventory = inventory{order: o, stock: stock{left: w.store.spans.leftWithin(base.Everything)}}
-	gap := heldSpan{Span: base.Span{Start: "m", End: base.MaxKey}}
+	w.inventory = inventory{order: o, stock: stock{left: w.store.storage.Spans.LeftWithin(base.Everything)}}
+	gap := storage.HeldSpan{Span: base.Span{Start: "m", End: base.MaxKey}}
 	for range 2 { // the word may be lost, and is then repeated
 		w.fill(gap, o)
 		w.said(wire.Salvage)
@@ -55,7 +56,7 @@ func TestAnOverrideKeepsTheRowsBeyondANewerRange(t *testing.T) {
 			w.dispatch(w.cfg.Self, m)
 		}
 	}
-	if len(w.inventory.assigned) != 1 || w.store.spans.owner("x") != w.inventory.assigned[0].ID || !w.hasRow("x") {
+	if len(w.inventory.assigned) != 1 || w.store.storage.Spans.Owner("x") != w.inventory.assigned[0].ID || !w.hasRow("x") {
 		t.Errorf("it has assigned %v, and has the row: %t", w.inventory.assigned, w.hasRow("x"))
 	}
 }
@@ -77,7 +78,7 @@ func TestRowsThatAReplicaGivesUpStayWhileTheirKeysLackAMajority(t *testing.T) {
 	w.peers.View.Peers[4] = w.peers.View.Peers[1]
 	sweeper.loop.Now += sweepEvery
 	sweeper.sweepLeftovers()
-	if w.hasRow("x") || len(w.store.spans.leftWithin(base.Everything)) > 0 {
+	if w.hasRow("x") || len(w.store.storage.Spans.LeftWithin(base.Everything)) > 0 {
 		t.Error("it has kept rows that nobody needs")
 	}
 }
@@ -94,20 +95,9 @@ func TestAnOverrideKeepsTheRowsOfAMergeThatItDrops(t *testing.T) {
 	payload := &state.MergePayload{State: state.New(right), Rows: sender.exported(right.Span)}
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
 	w.loseTheOthers()
-	r.becomeSoleVoter(heldSpan{})
-	if left := w.store.spans.leftWithin(base.Everything); len(left) != 1 || left[0].Span != right.Span || !w.hasRow("x") {
+	r.becomeSoleVoter(storage.HeldSpan{})
+	if left := w.store.storage.Spans.LeftWithin(base.Everything); len(left) != 1 || left[0].Span != right.Span || !w.hasRow("x") {
 		t.Errorf("it has left %v, and has the row: %t", left, w.hasRow("x"))
-	}
-}
-
-func TestEachPieceOfAGapComesFromTheNewestLeftover(t *testing.T) {
-	from := func(node base.NodeID, start, end base.Key, generation, applied uint64) leftover {
-		return leftover{base.Span{Start: start, End: end}, node, generation, applied}
-	}
-	all := leftovers{from(1, "a", "k", 3, 50), from(2, "d", "f", 4, 1), from(3, "h", "m", 3, 60), from(4, "x", "z", 9, 9)}
-	want := leftovers{from(1, "b", "d", 3, 50), all[1], from(1, "f", "h", 3, 50), all[2], from(0, "m", "p", 0, 0)}
-	if got := all.divide(base.Span{Start: "b", End: "p"}); !slices.Equal(got, want) {
-		t.Errorf("got %v", got)
 	}
 }
 
@@ -118,14 +108,14 @@ func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
 	w.peers.View = &liveness.View{Peers: map[base.NodeID]liveness.Peer{4: {Live: true}}}
 	spanOf := func(i int) base.Span { return base.Point(base.Key(fmt.Sprintf("%04d", i))) }
 	for i := range 4 * maxSwept {
-		w.store.spans.set(&directory.Descriptor{ID: 2, Span: spanOf(i)})
-		w.store.spans.leave(2, leftover{Span: spanOf(i), node: 2}, &w.rows)
-		w.clearFrom(2, spanOf(i).Start)
+		w.store.storage.Spans.Set(&directory.Descriptor{ID: 2, Span: spanOf(i)})
+		w.store.storage.Spans.Leave(2, storage.Leftover{Span: spanOf(i), Node: 2}, &w.rows)
+		w.rows.ClearFrom(2, spanOf(i).Start)
 	}
 	o := &unsafeRecovery{id: 7}
 	w.store.unsafeRecovery.Store(o)
 	w.peers.Cluster = placement.NewCluster(nil)
-	w.onInventoryRequest(2, &wire.Message{Body: codec.Append(nil, &inquiry{o, holdings{{Span: spanOf(5)}}})})
+	w.onInventoryRequest(2, &wire.Message{Body: codec.Append(nil, &inquiry{o, storage.Holdings{{Span: spanOf(5)}}})})
 	var answer stock
 	if !w.said(wire.Inventoried) || codec.Decode(w.sent[0].Body, &answer) != nil || len(answer.left) != 1 {
 		t.Errorf("it has named %d leftovers for a gap that has one", len(answer.left))
@@ -134,7 +124,7 @@ func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
 	moved.Add(4, directory.Voter)
 	w.cfg.Directory.Learn(&directory.Entry{Descriptor: moved})
 	w.sweepLeftovers()
-	if left := len(w.store.spans.leftWithin(base.Everything)); left != 3*maxSwept {
+	if left := len(w.store.storage.Spans.LeftWithin(base.Everything)); left != 3*maxSwept {
 		t.Errorf("one turn has left %d", left)
 	}
 }
@@ -151,7 +141,7 @@ func TestAMemberKeepsItsOldRowsUntilItGetsNewOnesOrNeedsTheRoom(t *testing.T) {
 	if !w.hasRow("x") {
 		t.Fatal("it has dropped what may be the only copy")
 	}
-	w.store.diskFull.Store(true)
+	w.store.storage.Full.Store(true)
 	sweeper := w.store.shards[0]
 	sweeper.peers.View = w.peers.View
 	sweeper.sweepLeftovers()
@@ -165,18 +155,18 @@ func (w *still) leaveOld(span base.Span, keys ...base.Key) {
 	for _, key := range keys {
 		w.putOld(key)
 	}
-	w.store.spans.set(&directory.Descriptor{ID: 8, Span: span})
-	w.store.spans.leave(8, leftover{Span: span, node: 2, generation: 1}, &w.rows)
-	w.clearFrom(8, span.Start)
+	w.store.storage.Spans.Set(&directory.Descriptor{ID: 8, Span: span})
+	w.store.storage.Spans.Leave(8, storage.Leftover{Span: span, Node: 2, Generation: 1}, &w.rows)
+	w.rows.ClearFrom(8, span.Start)
 }
 
 // snapshotOf returns the chunks of a snapshot of a state that has some rows, one in each.
 func snapshotOf(t *testing.T, of *state.State, nonce uint64, keys ...base.Key) (chunks []wire.Message) {
 	sender := newStill(t)
 	for _, key := range keys {
-		sender.rows.batch.Put(key, base.Version{Time: 2}, []byte("new"))
+		sender.rows.Batch.Put(key, base.Version{Time: 2}, []byte("new"))
 	}
-	sender.rows.commit()
+	sender.rows.Commit()
 	export := sender.cfg.Rows.Export(of.Descriptor.Span)
 	defer export.Close()
 	for last := false; !last; {
@@ -199,7 +189,7 @@ func (w *still) hearAll(chunks []wire.Message) {
 
 // allRows spells out the newest version of each row on the node.
 func (w *still) allRows() (all string) {
-	w.rows.commit()
+	w.rows.Commit()
 	reader := w.cfg.Rows.NewReader()
 	defer reader.Close()
 	_ = reader.Scan(base.Everything, base.MaxTimestamp, false, func(key base.Key, row []byte, _ base.Version) bool {
@@ -211,7 +201,7 @@ func (w *still) allRows() (all string) {
 
 // leftAfterRestart opens the store again, and returns the spans of its leftovers.
 func (w *still) leftAfterRestart(t *testing.T) (left []base.Span) {
-	w.rows.commit()
+	w.rows.Commit()
 	st, err := Open(*w.cfg)
 	assert.NoError(err, "opening the store")
 	t.Cleanup(func() {
@@ -219,7 +209,7 @@ func (w *still) leftAfterRestart(t *testing.T) (left []base.Span) {
 			s.close()
 		}
 	})
-	for _, l := range st.spans.leftWithin(base.Everything) {
+	for _, l := range st.storage.Spans.LeftWithin(base.Everything) {
 		left = append(left, l.Span)
 	}
 	return left
@@ -250,7 +240,7 @@ func TestASnapshotReplacesALeftoverOnlyAsFarAsItGets(t *testing.T) {
 			if restarts && !slices.Equal(w.leftAfterRestart(t), []base.Span{wantLeft}) {
 				t.Errorf("after %d chunks, a restart does not find the leftover %v", arrived, wantLeft)
 			}
-			if found := w.store.spans.leftWithin(base.Everything); len(found) != 1 || found[0].Span != wantLeft {
+			if found := w.store.storage.Spans.LeftWithin(base.Everything); len(found) != 1 || found[0].Span != wantLeft {
 				t.Errorf("after %d chunks it has the leftovers %v", arrived, found)
 			}
 			if got := w.allRows(); got != want {
@@ -275,7 +265,7 @@ func TestASweepSparesTheRowsOfASnapshotOverALeftover(t *testing.T) {
 	w.leaveOld(base.Everything, "d")
 	chunks := snapshotOf(t, state.New(w.descriptor), 9, "b", "c")
 	w.hearAll(chunks[:1])
-	if w.store.spans.sweep(w.store.spans.leftWithin(base.Everything)[0], &w.rows) {
+	if w.store.storage.Spans.Sweep(w.store.storage.Spans.LeftWithin(base.Everything)[0], &w.rows) {
 		t.Error("it has swept keys that a snapshot holds")
 	}
 	w.hearAll(chunks[1:])
@@ -289,7 +279,7 @@ func TestAFullDiskGivesUpALeftoverUnderHalfASnapshot(t *testing.T) {
 	w.leaveOld(base.Everything, "d")
 	w.cfg.Directory.Learn(&directory.Entry{Descriptor: w.descriptor})
 	w.hearAll(snapshotOf(t, state.New(w.descriptor), 9, "b", "c")[:1])
-	w.store.diskFull.Store(true)
+	w.store.storage.Full.Store(true)
 	w.hearAll(snapshotOf(t, state.New(w.descriptor), 10, "b", "c")[:1])
 	if got := w.allRows(); got != "" || w.leftAfterRestart(t) != nil {
 		t.Errorf("it keeps %q, or a note of that", got)
@@ -309,7 +299,7 @@ func TestAMergeEndsALeftoverUnderHalfASnapshot(t *testing.T) {
 	later := state.New(merged)
 	later.Applied = 50
 	w.hearAll(snapshotOf(t, later, 9, "b", "c")[:1])
-	if w.store.spans.owner("x") != 1 || !w.hasRow("x") {
+	if w.store.storage.Spans.Owner("x") != 1 || !w.hasRow("x") {
 		t.Fatal("the snapshot does not hold the leftover")
 	}
 	r.raft.ForceCommit(r.log.LastIndex())
@@ -332,7 +322,7 @@ func TestASnapshotThatHasLostSomeOfItsKeysIsNotInstalled(t *testing.T) {
 	chunks := snapshotOf(t, later, 9, "p", "q")
 	w.hearAll(chunks[:1])
 	r.raft.ForceCommit(r.log.LastIndex())
-	w.clearFrom(2, "m")
+	w.rows.ClearFrom(2, "m")
 	w.hearAll(chunks[1:])
 	if r.gone {
 		t.Errorf("it has installed a snapshot with only %q", w.allRows())
@@ -352,7 +342,7 @@ func TestAnOverridePrefersTheRowsOfAMergeToAnOlderLeftover(t *testing.T) {
 	payload := &state.MergePayload{State: state.New(right), Rows: sender.exported(right.Span)}
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
 	w.loseTheOthers()
-	r.becomeSoleVoter(heldSpan{})
+	r.becomeSoleVoter(storage.HeldSpan{})
 	if left := w.leftAfterRestart(t); !slices.Equal(left, []base.Span{right.Span}) || w.allRows() != "x=old " {
 		t.Errorf("it has left %v, with the rows %q", left, w.allRows())
 	}
@@ -373,7 +363,7 @@ func TestACrashWithinAMergeKeepsTheLeftoverOfTheMergedRange(t *testing.T) {
 			t.Fatal("it cannot hold the merged keys")
 		}
 		if imported {
-			w.importMerged(payload, payload.Rows)
+			w.rows.ImportMerged(payload, payload.Rows)
 		}
 		if left := w.leftAfterRestart(t); !slices.Equal(left, []base.Span{right.Span}) || !w.hasRow("x") {
 			t.Errorf("imported: %t; it has left %v, with the rows %q", imported, left, w.allRows())

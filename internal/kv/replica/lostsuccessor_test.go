@@ -19,7 +19,7 @@ func TestASurvivorAnswersThePollOfARangeWhoseSuccessorIsLost(t *testing.T) {
 		w := newStill(t)
 		w.cfg.Log.Group(1).SetState(raftlog.State{Replica: uint64(w.member(2)), Destroyed: true, MinElectableTerm: rangeEnded})
 		if hasSuccessor {
-			w.store.spans.set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Everything})
+			w.store.storage.Spans.Set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Everything})
 		}
 		w.store.unsafeRecovery.Store(&unsafeRecovery{id: 7, survivors: []base.NodeID{1, 2, 3}, until: w.loop.Now + unsafeRecoveryTTL})
 		w.loop.Now += inventoryAfter

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
@@ -30,10 +31,6 @@ import (
 // node. The right thaws only on seeing a later descriptor that still has it for a neighbour: ids are never reused,
 // so there is none after a merge.
 const (
-	// maxMergePayload bounds the rows in a merge's entry, which travels with live traffic.
-	maxMergePayload = 1 << 20
-	// mergeableBytes is the most in its files for which a range is read, to see whether it has so few.
-	mergeableBytes = 2 * maxMergePayload
 	// mergeAgreementTTL is how long an agreement is good for, and how often a merge payload is sent.
 	mergeAgreementTTL = time.Second
 )
@@ -103,29 +100,15 @@ func (l *leader) within(bytes int64) bool {
 	return size <= bytes
 }
 
-// compactIfEmptied lets a range merge whose rows have been deleted and collected. Its files stay as large as they
-// were until they are compacted, which among cold ranges may be never.
-func (st *Store) compactIfEmptied(ctx context.Context, span base.Span) {
-	export := st.cfg.Rows.Export(span)
-	_, all, err := export.Next(maxMergePayload)
-	export.Close()
-	if err == nil && all {
-		err = st.cfg.Rows.Compact(ctx, span)
-	}
-	if ctx.Err() == nil {
-		assert.NoError(err, "compacting a range")
-	}
-}
-
 // mergePayload returns all that the range has. If that is too much for one entry it has nil Rows, and no outcomes.
 func (l *leader) mergePayload() *state.MergePayload {
 	s := l.shard
-	s.rows.commit()
+	s.rows.Commit()
 	export := s.cfg.Rows.Export(l.state.Descriptor.Span)
 	defer export.Close()
-	rows, all, err := export.Next(int(min(maxMergePayload, s.cfg.Limits.RangeBytes/4)))
+	rows, all, err := export.Next(int(min(state.MaxMergePayload, s.cfg.Limits.RangeBytes/4)))
 	assert.NoError(err, "reading rows for a merge")
-	b := &state.MergePayload{State: l.state, GCThreshold: base.Timestamp(s.store.gcThreshold.Load())}
+	b := &state.MergePayload{State: l.state, GCThreshold: s.store.storage.GC.Threshold()}
 	// A chunk has at least one version, however large that is.
 	small := len(rows)+l.state.OutcomeBytes() <= s.cfg.Limits.Sizes.Page()
 	if all && small && !l.r.mergeCalledOff() {
@@ -183,7 +166,7 @@ func (l *leader) tickMerge() {
 		if left == nil || !left.Leased || !l.mayEnd() {
 			return
 		}
-		if l.within(mergeableBytes) && l.mergePayload().Rows != nil {
+		if l.within(state.MergeableBytes) && l.mergePayload().Rows != nil {
 			l.sendToRange(wire.MergeRequest, left.ID, left.Publisher.Node, nil)
 		} else {
 			l.merging.warmAt = s.loop.Now
@@ -267,12 +250,12 @@ func (l *leader) inherit(b *state.MergePayload) {
 func (r *replica) canApply(e *raftpb.Entry) bool {
 	if r.stall != nil {
 		return false
-	} else if !isKind(e, state.Merge) {
+	} else if !storage.IsKind(e, state.Merge) {
 		return true
 	}
 	// A snapshot that has some of those keys gives way only if the merge can be applied. Otherwise it is the cure.
-	merged := commandOf(e).Descriptors[0]
-	if r.shard.store.spans.owner(r.state.Descriptor.Span.End) == r.of {
+	merged := storage.CommandOf(e).Descriptors[0]
+	if r.shard.store.storage.Spans.Owner(r.state.Descriptor.Span.End) == r.of {
 		if !r.shard.hold(merged) {
 			return false
 		}
@@ -281,23 +264,14 @@ func (r *replica) canApply(e *raftpb.Entry) bool {
 	return r.shard.hold(merged)
 }
 
-// importMerged writes some or all of a merge's rows, in place of any that are there. The range holds their keys.
-func (s *shard) importMerged(b *state.MergePayload, rows []byte) {
-	s.rows.commit()
-	s.store.raiseGCThreshold(b.GCThreshold)
-	span := b.Descriptor.Span
-	assert.NoError(s.cfg.Rows.ImportReplacing(rows, span, b.GCThreshold, span.Start), "merging rows")
-	s.rows.reader.Refresh()
-}
-
 func (r *replica) applyMerge(command *state.Command) {
 	s := r.shard
-	s.importMerged(command.MergePayload, command.MergePayload.Rows)
+	s.rows.ImportMerged(command.MergePayload, command.MergePayload.Rows)
 	r.state.Merge(command)
 	// Saved at once, or a restart might find the ranges that later split off, and this one yet to merge.
-	save(s.rows.batch, r.state)
-	s.store.spans.cutLeftovers(r.state.Descriptor.Span, &s.rows)
-	s.rows.commit()
+	s.rows.Save(r.state)
+	s.store.storage.Spans.CutLeftovers(r.state.Descriptor.Span, &s.rows)
+	s.rows.Commit()
 	if l := r.lead; l != nil && l.txns.Started() {
 		s.count.merges.Add(1)
 		l.lease.Serve(r.state.InheritedMaxServed)

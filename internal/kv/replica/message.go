@@ -192,9 +192,9 @@ func (s *shard) onUnknownRange(from base.Process, m *wire.Message) {
 // askForSnapshot answers a message for a replica that is not here, of a range that starts at a key. If another
 // range has that key, it will split or be removed first; unless it starts there too, so that one of the two has ended.
 func (s *shard) askForSnapshot(m *wire.Message, start base.Key) {
-	held := s.store.spans.within(base.Point(start))
+	held := s.store.storage.Spans.Within(base.Point(start))
 	in := s.snapshots.incoming[m.Range]
-	if len(held) == 0 || held[0].Start == start && held[0].by != m.Range || in != nil && in.holds && in.done == nil {
+	if len(held) == 0 || held[0].Start == start && held[0].By != m.Range || in != nil && in.holds && in.done == nil {
 		answer := m.Answer(wire.Missing)
 		log := s.cfg.Log.Group(m.Range)
 		answer.Index = log.FirstIndex() - 1

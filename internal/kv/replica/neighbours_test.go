@@ -20,7 +20,7 @@ func TestNewsOfAMergeEvictsNothingWhereItWillBeApplied(t *testing.T) {
 	d := w.descriptor.Next()
 	d.ID = 1 + rpc.Shards
 	d.Span = base.Span{Start: "m", End: base.MaxKey}
-	w.store.spans.set(d)
+	w.store.storage.Spans.Set(d)
 	right := w.open(state.New(d), lease.Voter{})
 	merged := d.Next()
 	merged.ID = 1

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -43,15 +44,15 @@ func (h *newHalf) hearLeader(m wire.Message) {
 	m.Range, m.From, m.To = 3, uint64(h.member(1)), uint64(h.member(2))
 	h.home.dispatch(base.Process{Node: 1}, &m)
 	h.home.settle()
-	h.home.rows.commit()
+	h.home.rows.Commit()
 }
 
 // twoChunks returns a snapshot of a state, with the row "g" in its first chunk and "p" in its last.
 func twoChunks(t *testing.T, of *state.State) (chunks [2]wire.Message) {
 	sender := newStill(t)
-	sender.rows.batch.Put("g", base.Version{Time: 9}, []byte("row"))
-	sender.rows.batch.Put("p", base.Version{Time: 9}, []byte("row"))
-	sender.rows.commit()
+	sender.rows.Batch.Put("g", base.Version{Time: 9}, []byte("row"))
+	sender.rows.Batch.Put("p", base.Version{Time: 9}, []byte("row"))
+	sender.rows.Commit()
 	export := sender.cfg.Rows.Export(of.Descriptor.Span)
 	defer export.Close()
 	for i := range chunks {
@@ -107,16 +108,16 @@ func TestANewHalfThatIsGivenUpLeavesNoState(t *testing.T) {
 	}
 	for name, giveUp := range ways {
 		h := newNewHalf(t)
-		h.rows.batch.Put("x", base.Version{Time: 1}, []byte("row"))
+		h.rows.Batch.Put("x", base.Version{Time: 1}, []byte("row"))
 		merged := h.descriptor.Next()
 		merged.ID, merged.Span = 1, base.Everything
 		giveUp(h, twoChunks(t, state.New(h.descriptor))[0], merged)
 		h.emptyInbox()
-		h.home.rows.commit()
+		h.home.rows.Commit()
 		saved := false
-		assert.NoError(h.cfg.Rows.Meta(func(name string, _ []byte) { saved = saved || name == stateName(3) }), "reading")
+		assert.NoError(h.cfg.Rows.Meta(func(name string, _ []byte) { saved = saved || name == storage.StateName(3) }), "reading")
 		row, _ := h.home.rows.Get("x", stillTime)
-		if owner := h.store.spans.owner("x"); saved && (owner != 3 || row == nil) {
+		if owner := h.store.storage.Spans.Owner("x"); saved && (owner != 3 || row == nil) {
 			t.Errorf("after %s its state is saved, but its row is %q, in range %d", name, row, owner)
 		}
 	}

@@ -26,7 +26,7 @@ func (r *replica) onRaft(from base.Process, m *wire.Message) {
 		if r.recovery != nil && fromLeader {
 			r.reportRecovering(m)
 		}
-	case len(m.Entries) > 0 && r.shard.store.logIsBlocked():
+	case len(m.Entries) > 0 && r.shard.store.syncer.IsBlocked():
 	case fromLeader:
 		r.stepAppend(&m.Message)
 		if m.Term == r.term() {
@@ -117,7 +117,7 @@ type gatewayAck struct {
 
 // takeSynced says what was waiting for the disk.
 func (s *shard) takeSynced() {
-	synced := s.store.disk.synced.Load()
+	synced := s.store.syncer.Durable()
 	done := 0
 	for ; done < len(s.gatewayAcks) && s.gatewayAcks[done].written <= synced; done++ {
 		s.sendGatewayAck(&s.gatewayAcks[done])

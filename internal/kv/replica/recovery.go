@@ -19,6 +19,7 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/peers"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -154,7 +155,7 @@ func (r *replica) onRecoveryProof(m *wire.Message) {
 
 // needsEarlyProof reports whether a replica that is not here should ask for one.
 func (s *shard) needsEarlyProof(id base.RangeID, replica directory.ReplicaID) bool {
-	if !s.store.diskFull.Load() {
+	if !s.store.storage.Full.Load() {
 		return false
 	}
 	hard := s.cfg.Log.Group(id).State()
@@ -297,7 +298,7 @@ func newestMembers(log *raftlog.Group, newest *directory.Descriptor, applied, th
 			if e.Type != raftpb.EntryConfChangeV2 {
 				continue
 			}
-			if d := commandOf(&e).Descriptors[0]; newest == nil || !newest.Joint() || e.Index <= log.State().Commit {
+			if d := storage.CommandOf(&e).Descriptors[0]; newest == nil || !newest.Joint() || e.Index <= log.State().Commit {
 				newest = d
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
 )
@@ -20,7 +21,7 @@ import (
 func TestAReplicaWhoseTurnComesInAStallLooksAgain(t *testing.T) {
 	w := newStill(t)
 	r := w.start()
-	w.store.disk.syncingSince.Store(int64(stillNow - 2*config.StalledAfter))
+	w.store.syncer.Begin(stillNow - 2*config.StalledAfter)
 	r.due = 0
 	if r.tick(); r.due == 0 {
 		t.Error("nothing would have it campaign when the stall ends")
@@ -81,7 +82,7 @@ func TestAnOldLeaderGoesOnReleasingWhileItFollows(t *testing.T) {
 func TestALearnerWhoseSnapshotBrokeOffAsksAgain(t *testing.T) {
 	w := newStill(t)
 	w.chunk(state.New(w.descriptor), wire.SnapshotChunk{})
-	if w.store.spans.owner("") != 1 {
+	if w.store.storage.Spans.Owner("") != 1 {
 		t.Fatal("the snapshot did not begin")
 	}
 	if w.hearRaft(1, raftpb.Message{Type: raftpb.MsgHeartbeat, Term: 2}); !w.said(wire.Missing) {
@@ -108,7 +109,7 @@ func TestAnOverrideStopsBeforeAMergeThatMayNotHaveCommitted(t *testing.T) {
 	defer export.Close()
 	rows, _, _ := export.Next(1 << 10)
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: &state.MergePayload{State: right, Rows: rows}})
-	r.becomeSoleVoter(heldSpan{})
+	r.becomeSoleVoter(storage.HeldSpan{})
 	if seized := w.snapshots.incoming[1].state.Descriptor.Span; seized.End != "m" {
 		t.Errorf("it has taken %v", seized)
 	}
@@ -204,7 +205,7 @@ func TestARangeThatSplitsWhileTimeHasStoppedHasABirth(t *testing.T) {
 	r.lead.split([]base.Key{"m"}, false)
 	w.settle()
 	split, _ := r.log.Entries(r.log.LastIndex(), r.log.LastIndex()+1, 1)
-	if past := commandOf(&split[0]).Past; past == 0 || past > stillTime {
+	if past := storage.CommandOf(&split[0]).Past; past == 0 || past > stillTime {
 		t.Errorf("it is born at %d", past)
 	}
 }
@@ -271,7 +272,7 @@ func TestAStalledMergeLeavesItsSnapshotAlone(t *testing.T) {
 	merged, right := w.descriptor.Next(), state.New(&directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}})
 	merged.Span = base.Everything
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: &state.MergePayload{State: right}})
-	w.store.spans.set(&directory.Descriptor{ID: 3, Generation: 9, Span: base.Span{Start: "p", End: base.MaxKey}}) // it has split off since
+	w.store.storage.Spans.Set(&directory.Descriptor{ID: 3, Generation: 9, Span: base.Span{Start: "p", End: base.MaxKey}}) // it has split off since
 	later := state.New(merged.Next())
 	later.Descriptor.Span.End, later.Applied, later.AppliedTerm = "p", 9, 2
 	w.chunk(later, wire.SnapshotChunk{})

@@ -16,7 +16,7 @@ func TestAReplicaInRecoveryTriesAStalledMergeAgain(t *testing.T) {
 	merged.Span = base.Everything
 	payload := &state.MergePayload{State: state.New(right), Rows: w.exported(right.Span)}
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
-	w.store.spans.set(right)
+	w.store.storage.Spans.Set(right)
 	r.raft.Stop()
 	r.raft.ForceCommit(r.log.LastIndex())
 	r.recovery = &recovery{}
@@ -24,7 +24,7 @@ func TestAReplicaInRecoveryTriesAStalledMergeAgain(t *testing.T) {
 	if r.stall == nil {
 		t.Fatal("the merge did not wait for its keys")
 	}
-	w.clearFrom(right.ID, right.Span.Start)
+	w.rows.ClearFrom(right.ID, right.Span.Start)
 	r.tick()
 	if r.state.Descriptor.Span != base.Everything || r.raft.Running() {
 		t.Errorf("it has %v, and takes part: %t", r.state.Descriptor.Span, r.raft.Running())

@@ -1,19 +1,17 @@
 package replica
 
 import (
-	"encoding/binary"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/peek"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
 )
@@ -29,13 +27,13 @@ type replica struct {
 	// raft does not run while the replica is in recovery, or waits for a snapshot to reach the disk.
 	raft consensus.Group
 
-	voter    lease.Voter    // the promises that limit whom the replica may elect
-	lead     *leader        // the leader's state, or nil unless the replica is Raft's leader
-	recovery *recovery      // the progress of its recovery from a disk that may be old, or nil
-	stall    *stall         // the reason why it cannot apply its log, or nil
-	closed   closedReplica  // the closed timestamp that its leader has promised it
-	pending  *pendingWrites // the index for peeks, or nil unless there has lately been one
-	stored   stored         // the progress of its checkpoints and garbage collection
+	voter    lease.Voter   // the promises that limit whom the replica may elect
+	lead     *leader       // the leader's state, or nil unless the replica is Raft's leader
+	recovery *recovery     // the progress of its recovery from a disk that may be old, or nil
+	stall    *stall        // the reason why it cannot apply its log, or nil
+	closed   closedReplica // the closed timestamp that its leader has promised it
+	pending  *peek.Index   // the index for peeks, or nil unless there has lately been one
+	stored   stored        // the progress of its checkpoints and garbage collection
 
 	askedAt time.Duration // the time at which it was last asked for a pre-vote
 	restsTo time.Duration // the time until which it keeps a lease that Relievers would take off it
@@ -148,10 +146,9 @@ func (r *replica) forget() {
 	d := r.state.Descriptor
 	r.stop()
 	delete(s.snapshots.incoming, d.ID)
-	s.rows.batch.DeleteMeta(stateName(d.ID))
-	s.rows.batch.DeleteMeta(youngName(d.ID))
+	s.rows.DeleteState(d.ID)
 	r.leaveRows(d.Span.Start)
-	s.clearFrom(d.ID, d.Span.Start)
+	s.rows.ClearFrom(d.ID, d.Span.Start)
 }
 
 // stop takes the replica out of its shard.
@@ -165,23 +162,4 @@ func (r *replica) stop() {
 	delete(r.shard.replicas, r.state.Descriptor.ID)
 	r.shard.count.replicas.Add(-1)
 	r.shard.peers.Regroup()
-}
-
-// clearFrom drops the rows that a range holds from a key on, but for leftovers, and lets other ranges have those keys.
-func (s *shard) clearFrom(id base.RangeID, from base.Key) {
-	s.rows.commit()
-	s.store.spans.release(id, from, func(span base.Span) {
-		s.rows.batch.Clear(span)
-		s.rows.commit()
-	})
-}
-
-func stateName(id base.RangeID) string { return string(binary.BigEndian.AppendUint64(nil, uint64(id))) }
-
-func save(batch *mvcc.Batch, s *state.State) {
-	const usualBytes = 256 // without the outcomes
-	batch.SetMeta(stateName(s.Descriptor.ID), codec.Append(make([]byte, 0, usualBytes+s.OutcomeBytes()), s))
-	if len(s.Young) > 0 {
-		batch.SetMeta(youngName(s.Descriptor.ID), codec.Append(nil, &s.Young))
-	}
 }

@@ -104,7 +104,7 @@ func (w *still) commit(id base.TxnID, key base.Key) {
 }
 
 // collected reports whether a read at a timestamp would be refused as too old.
-func (st *Store) collected(at base.Timestamp) bool { return at < base.Timestamp(st.gcThreshold.Load()) }
+func (st *Store) collected(at base.Timestamp) bool { return at < st.storage.GC.Threshold() }
 
 // hasAttempt reports whether the leader has admitted an attempt.
 func (l *leader) hasAttempt(id base.TxnID) bool {

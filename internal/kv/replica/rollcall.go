@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -39,7 +39,7 @@ type rollCalls struct {
 }
 
 type rollAnswers struct {
-	runs      holdings
+	runs      storage.Holdings
 	witnesses []witness
 }
 
@@ -64,7 +64,7 @@ func (st *Store) RollCall(ctx context.Context, without, forerunners []base.NodeI
 	defer calls.end(nonce)
 	body := codec.Append(nil, (*wire.NodeList)(&without))
 	spans = slices.Clone(spans)
-	var confirmed holdings
+	var confirmed storage.Holdings
 	witnesses := map[rangeVersion][]directory.ReplicaID{}
 	for round := 0; round < rollCallRounds && len(spans) > 0; round++ {
 		st.everyShard(func(s *shard) {
@@ -85,12 +85,12 @@ func (st *Store) RollCall(ctx context.Context, without, forerunners []base.NodeI
 				if !w.of.HasMajority(func(id directory.ReplicaID) bool {
 					return !slices.Contains(witnesses[version], id) && !slices.Contains(forerunners, id.Node())
 				}) {
-					news.runs = append(news.runs, heldSpan{Span: w.of.Span})
+					news.runs = append(news.runs, storage.HeldSpan{Span: w.of.Span})
 				}
 			}
 			if len(news.runs) > 0 {
-				confirmed = append(confirmed, news.runs...).joined()
-				spans = slices.DeleteFunc(spans, confirmed.cover)
+				confirmed = append(confirmed, news.runs...).Joined()
+				spans = slices.DeleteFunc(spans, confirmed.Cover)
 			}
 		}
 	}
@@ -121,7 +121,7 @@ func (c *rollCalls) take(nonce uint64) *rollAnswers {
 }
 
 func (c *rollCalls) onAnswer(m *wire.Message) {
-	var runs holdings
+	var runs storage.Holdings
 	if m.Kind == wire.RollCalled && codec.Decode(m.Body, &runs) != nil {
 		return
 	}
@@ -137,26 +137,20 @@ func (c *rollCalls) onAnswer(m *wire.Message) {
 	}
 }
 
-// cover reports whether joined runs have all of a span.
-func (h holdings) cover(span base.Span) bool {
-	i := sort.Search(len(h), func(i int) bool { return h[i].End >= span.End })
-	return i < len(h) && h[i].Start <= span.Start
-}
-
 func (s *shard) onRollCall(from base.NodeID, m *wire.Message) {
 	var without wire.NodeList
 	now, hasTime := s.cfg.Clock.Now()
 	if codec.Decode(m.Body, &without) != nil || !hasTime {
 		return
 	}
-	var confirmed holdings
+	var confirmed storage.Holdings
 	for _, r := range s.inOrder(func(r *replica) bool { return r.lead != nil }) {
 		// Without the lease there may be a later leader, with commits that this one has not heard of.
 		if l := r.lead; l.txns.Started() && l.covers(now.Latest) && !l.reliesOn(without) {
-			confirmed = append(confirmed, heldSpan{Span: l.state.Descriptor.Span})
+			confirmed = append(confirmed, storage.HeldSpan{Span: l.state.Descriptor.Span})
 		}
 	}
-	for runs := range slices.Chunk(confirmed.joined(), runsPerAnswer) {
+	for runs := range slices.Chunk(confirmed.Joined(), runsPerAnswer) {
 		s.loop.Send(from, &wire.Message{Kind: wire.RollCalled, Nonce: m.Nonce, Body: codec.Append(nil, &runs)})
 	}
 	for _, r := range s.inOrder(func(r *replica) bool { return r.sawOnlyLearn(without) }) {

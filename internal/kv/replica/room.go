@@ -25,12 +25,12 @@ const offerEvery = 20 * time.Second
 // SetRoom says how much of the disk is free, and how much should stay so. Catching up must not overshoot that.
 func (st *Store) SetRoom(free, reserve int64) {
 	st.flows.receiver.SetRoom(free - reserve)
-	st.reserveSpent.Store(free < reserve/2)
+	st.storage.ReserveSpent.Store(free < reserve/2)
 }
 
 // hasRoomFor reports whether a chunk may be stored. Half of the reserve is kept for the log, and for deleting.
 func (st *Store) hasRoomFor(c *wire.SnapshotChunk) bool {
-	return !st.diskFull.Load() || c.Needed && !st.reserveSpent.Load()
+	return !st.storage.Full.Load() || c.Needed && !st.storage.ReserveSpent.Load()
 }
 
 // waitsFor reports whether the range may be unable to commit, or to elect a leader, until a member has caught up.
@@ -45,7 +45,7 @@ func (r *replica) waitsFor(id directory.ReplicaID) bool {
 // diskFull reports whether a node says that its disk is full.
 func (s *shard) diskFull(node base.NodeID) bool {
 	if node == s.cfg.Self.Node {
-		return s.store.diskFull.Load()
+		return s.store.storage.Full.Load()
 	}
 	return s.peers.SomeAreFull && s.peers.View.Peers[node].Gossip.Health.Has(health.DiskFull)
 }
@@ -53,7 +53,7 @@ func (s *shard) diskFull(node base.NodeID) bool {
 // outOfRoom reports whether the range must refuse new rows.
 func (l *leader) outOfRoom() bool {
 	s := l.shard
-	ownIsFull := s.store.diskFull.Load()
+	ownIsFull := s.store.storage.Full.Load()
 	if !ownIsFull && !s.peers.SomeAreFull {
 		return false
 	}
@@ -96,7 +96,7 @@ func (l *leader) offer(f *follower) *outgoing {
 // outweighs reports whether the node is out of room, and this replica is far larger than a later state of its range.
 func (r *replica) outweighs(in *incoming, rangeBytes int64) bool {
 	s := r.shard
-	if rangeBytes == 0 || !s.store.diskFull.Load() || in.state.Applied <= r.state.Applied {
+	if rangeBytes == 0 || !s.store.storage.Full.Load() || in.state.Applied <= r.state.Applied {
 		return false
 	}
 	return r.storedBytes() > 2*rangeBytes+int64(s.cfg.Limits.ChunkBytes)

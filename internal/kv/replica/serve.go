@@ -19,7 +19,7 @@ func (s *shard) request(q *participant.Request) {
 	r := s.replicas[q.Range]
 	switch {
 	case r != nil && q.Flags&rpc.Peek != 0 && r.canPeek(q):
-		r.peek(q)
+		r.servePeek(q)
 	case q.Flags&rpc.Peek != 0:
 		s.server.TurnAway(q)
 	case r != nil && r.lead != nil:
@@ -27,11 +27,34 @@ func (s *shard) request(q *participant.Request) {
 		r.lead.txns.Serve(q)
 	case r != nil && q.Flags&rpc.Stale != 0 && r.canAnswer(q):
 		s.count.followerReads.Add(1)
-		s.rows.commit()
+		s.rows.Commit()
 		s.server.ReadClosed(q)
 	default:
 		s.server.TurnAway(q)
 	}
+}
+
+// canPeek reports whether the replica's guess is worth having. If it is not, the gateway asks the leaseholder.
+func (r *replica) canPeek(q *participant.Request) bool {
+	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.state.Descriptor.Span) || r.wiped() {
+		return false
+	}
+	if r.lead != nil {
+		return r.lead.txns.Started()
+	}
+	return q.Time <= r.closedAt() && !r.outdated(q)
+}
+
+func (r *replica) servePeek(q *participant.Request) {
+	s := r.shard
+	if r.outdated(q) {
+		s.server.Answer(q, rpc.Reply{Status: rpc.SchemaChanged, Time: r.effectiveBarrier()})
+		return
+	}
+	s.count.peeks.Add(1)
+	r.pending = r.pending.Update(r.state, r.log, &s.commands)
+	s.rows.Commit()
+	s.server.Peek(q, r.pending.Over(&s.rows, q.Owner))
 }
 
 // outdated reports whether a request was planned before the last schema change here.
@@ -130,9 +153,9 @@ func (o *participantNode) Sizes() rpc.SizeLimits { return o.cfg.Limits.Sizes }
 func (o *participantNode) LockMemory() *locks.Memory { return &o.store.lockMemory }
 
 func (o *participantNode) GCThreshold() base.Timestamp {
-	return base.Timestamp(o.store.gcThreshold.Load())
+	return o.store.storage.GC.Threshold()
 }
 
 func (o *participantNode) Unsynced() int64 { return int64(o.cfg.Log.Buffered()) }
 
-func (o *participantNode) HurrySync() { o.store.disk.hurry.Notify() }
+func (o *participantNode) HurrySync() { o.store.syncer.Hurry() }

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/peers"
+	"regionfast/internal/kv/replica/storage"
 )
 
 // shard is one job and the replicas that it owns. It works in turns: everything that has arrived, then
@@ -44,7 +45,7 @@ type shard struct {
 	situation          lease.Situation // see replica.situation
 
 	replicas    map[base.RangeID]*replica
-	rows        rows
+	rows        storage.Rows
 	timers      loop.Timers[replica]
 	due         []timer
 	raft        consensus.Scheduler
@@ -77,7 +78,7 @@ type shard struct {
 
 func newShard(st *Store, index int) *shard {
 	s := &shard{
-		store: st, cfg: &st.cfg, replicas: map[base.RangeID]*replica{}, rows: newRows(st.cfg.Rows),
+		store: st, cfg: &st.cfg, replicas: map[base.RangeID]*replica{}, rows: st.storage.NewRows(),
 	}
 	s.raft = consensus.NewScheduler(st.cfg.Log)
 	s.raft.Observer = st.cfg.Observer
@@ -114,7 +115,7 @@ func (s *shard) run() time.Duration {
 
 func (s *shard) close() {
 	s.snapshots.close()
-	s.rows.reader.Close()
+	s.rows.Reader.Close()
 }
 
 func (s *shard) turn(events []loop.Event) {
@@ -201,9 +202,9 @@ func (s *shard) flush() {
 	s.loop.Flush()
 	if s.raft.AwaitsSync() || len(s.gatewayAcks)+len(s.catchingUp.probes) > 0 {
 		s.awaitSync.Store(true)
-		s.store.disk.unsynced.Notify()
+		s.store.syncer.Soon()
 	}
-	s.rows.endTurn()
+	s.rows.EndTurn()
 }
 
 // sorted returns all replicas, in an order that the simulator can repeat.

@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 )
@@ -24,7 +25,7 @@ func numberedKey(i int) base.Key { return base.Key(fmt.Sprintf("k%06d", i)) }
 
 func (w *still) putMany(stored []byte) {
 	for i := range manyRows {
-		w.rows.led.Put(numberedKey(i), base.Version{Time: 1}, stored)
+		w.rows.Led.Put(numberedKey(i), base.Version{Time: 1}, stored)
 	}
 }
 
@@ -38,13 +39,13 @@ func manyItems(template rpc.Item) (part rpc.Footprint) {
 
 // countingRows counts the lookups of single rows.
 type countingRows struct {
-	*rows
+	*storage.Rows
 	gets int
 }
 
 func (c *countingRows) Get(key base.Key, at base.Timestamp) ([]byte, base.Version) {
 	c.gets++
-	return c.rows.Get(key, at)
+	return c.Rows.Get(key, at)
 }
 
 // finishSlices runs turns until no request waits for one, and returns the most rows that any has looked up.
@@ -122,7 +123,7 @@ func TestAScanWithALargeFilterReadsFewerRows(t *testing.T) {
 }
 
 func (w *still) countedLeader() (*leader, *countingRows) {
-	counted := &countingRows{rows: &w.rows}
+	counted := &countingRows{Rows: &w.rows}
 	w.server = participant.NewServer((*participantNode)(w.shard), counted)
 	return w.serving(), counted
 }
@@ -199,7 +200,7 @@ func TestALargeRecheckIsDoneInSlices(t *testing.T) {
 	w := newStill(t)
 	_, counted := w.countedLeader()
 	w.putMany([]byte{})
-	w.rows.led.Put(numberedKey(manyRows-1), base.Version{Time: 3}, nil)
+	w.rows.Led.Put(numberedKey(manyRows-1), base.Version{Time: 3}, nil)
 	w.ask(rpc.Request{Kind: rpc.Recheck, Time: 5, Footprint: manyItems(rpc.Item{ReadAt: 2})})
 	if most := w.finishSlices(counted); most > sliceSeeks || w.replies[0].Status != rpc.Changed {
 		t.Errorf("one turn looked up %d rows, and the status is %d", most, w.replies[0].Status)
@@ -233,7 +234,7 @@ func TestAnUpdateOfTooManyLargeRowsIsRefusedBeforeAllAreRead(t *testing.T) {
 		delta := &row.Delta{Sets: []row.Field{{Column: 2}}}
 		var part rpc.Footprint
 		for i := range rows {
-			w.rows.led.Put(numberedKey(i), base.Version{Time: 1}, stored)
+			w.rows.Led.Put(numberedKey(i), base.Version{Time: 1}, stored)
 			part.Items = append(part.Items, rpc.Item{Key: numberedKey(i), Mode: rpc.Delta, Delta: delta})
 		}
 		id := w.ask(rpc.Request{Kind: kind, Txn: firstTxn, Owner: firstTxn, Time: stillTime, Footprint: part})

@@ -18,6 +18,7 @@ import (
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -90,10 +91,10 @@ func (r *replica) startSnapshot(to directory.ReplicaID, f *follower) *outgoing {
 		slices.ContainsFunc(s.snapshots.outgoing, func(o *outgoing) bool { return o.from == r && o.to == to }) {
 		return nil
 	}
-	s.rows.commit()
+	s.rows.Commit()
 	o := &outgoing{from: r, to: to, follower: f, nonce: s.cfg.Host.Random(), export: s.cfg.Rows.Export(r.state.Descriptor.Span), index: r.state.Applied, sentAt: s.loop.Now}
 	o.state = codec.Append(nil, (*sentState)(r.state))
-	o.gcThreshold = base.Timestamp(s.store.gcThreshold.Load())
+	o.gcThreshold = s.store.storage.GC.Threshold()
 	s.snapshots.outgoing = append(s.snapshots.outgoing, o)
 	return o
 }
@@ -186,7 +187,7 @@ func (r *replica) lastSplit(wanted func(base.RangeID) bool) (split raftlog.Posit
 		entries, err := r.log.View(from, r.log.LastIndex()+1, consensus.MaxAppendBytes)
 		assert.NoError(err, "reading the log")
 		for i := range entries {
-			if e := &entries[i]; isKind(e, state.Split) && slices.ContainsFunc(commandOf(e).Descriptors[1:], starts) {
+			if e := &entries[i]; storage.IsKind(e, state.Split) && slices.ContainsFunc(storage.CommandOf(e).Descriptors[1:], starts) {
 				split = raftlog.Position{Term: e.Term, Index: e.Index}
 				found = true
 			}
@@ -254,9 +255,9 @@ func (s *shard) onChunk(r *replica, m *wire.Message) {
 	}
 	horizon := m.Chunk.GCThreshold
 	if !s.hold(in.state.Descriptor) {
-		for _, h := range s.store.spans.within(span) {
-			if h.by != m.Range {
-				answer.LogTerm = uint64(h.by)
+		for _, h := range s.store.storage.Spans.Within(span) {
+			if h.By != m.Range {
+				answer.LogTerm = uint64(h.By)
 			}
 		}
 		return
@@ -266,13 +267,13 @@ func (s *shard) onChunk(r *replica, m *wire.Message) {
 	if r != nil && !r.wiped() {
 		replaceFrom = r.state.Descriptor.Span.End
 	}
-	s.rows.commit()
-	s.store.raiseGCThreshold(horizon)
+	s.rows.Commit()
+	s.store.storage.GC.RaiseThreshold(horizon)
 	if err := s.cfg.Rows.ImportReplacing(m.Chunk.Rows, span, horizon, replaceFrom); err != nil {
 		s.cfg.Logger.Warn("cannot take a snapshot", "range", m.Range, "error", err)
 		return
 	}
-	s.rows.reader.Refresh()
+	s.rows.Reader.Refresh()
 	in.next = in.next + 1
 	in.heardAt = s.loop.Now
 	answer = nil
@@ -346,18 +347,18 @@ func (s *shard) install(r *replica, in *incoming, m *wire.Message) {
 	mending := false
 	if r != nil {
 		r.stop()
-		s.rows.batch.DeleteMeta(youngName(r.of))
+		s.rows.DeleteYoung(r.of)
 		promised = r.voter // its leader still counts on it
 		mending = r.mending
 	}
 	promised.AwaitLeader(s.loop.Now)
 	d := in.state.Descriptor
-	save(s.rows.batch, in.state)
+	s.rows.Save(in.state)
 	if r != nil {
 		r.leaveRows(d.Span.End)
 	}
-	s.store.spans.cutLeftovers(d.Span, &s.rows)
-	s.clearFrom(d.ID, d.Span.End) // what has split off meanwhile
+	s.store.storage.Spans.CutLeftovers(d.Span, &s.rows)
+	s.rows.ClearFrom(d.ID, d.Span.End) // what has split off meanwhile
 	in.done = m.Answer(wire.Installed)
 	in.done.Index = in.state.Applied
 	var delay time.Duration
@@ -416,7 +417,7 @@ func (s *shard) dropIncoming(id base.RangeID) {
 	in := s.snapshots.incoming[id]
 	delete(s.snapshots.incoming, id)
 	if s.replicas[id] == nil && in.holds {
-		s.clearFrom(id, in.state.Descriptor.Span.Start)
+		s.rows.ClearFrom(id, in.state.Descriptor.Span.Start)
 	}
 }
 

@@ -124,11 +124,10 @@ func (r *replica) wipe(keep keeping) {
 	d := r.state.Descriptor
 	r.shedSnapshot()
 	delete(s.snapshots.incoming, d.ID)
-	s.rows.commit()
-	s.rows.batch.DeleteMeta(stateName(d.ID))
-	s.rows.batch.DeleteMeta(youngName(d.ID))
+	s.rows.Commit()
+	s.rows.DeleteState(d.ID)
 	if keep == keepNothing || !r.leaveRows(d.Span.Start) {
-		s.rows.batch.Clear(d.Span)
+		s.rows.Batch.Clear(d.Span)
 	}
 	s.afterFlush(func() {})
 	r.stall, r.stored.saved = &stall{wiped: true}, r.state.Applied // no checkpoint saves it again
@@ -137,8 +136,8 @@ func (r *replica) wipe(keep keeping) {
 
 // shedSnapshot gives up a snapshot from beyond a merge, and the keys that it holds past the replica's end.
 func (r *replica) shedSnapshot() {
-	if s, d := r.shard, r.state.Descriptor; s.store.spans.owner(d.Span.End) == d.ID {
+	if s, d := r.shard, r.state.Descriptor; s.store.storage.Spans.Owner(d.Span.End) == d.ID {
 		delete(s.snapshots.incoming, d.ID)
-		s.clearFrom(d.ID, d.Span.End)
+		s.rows.ClearFrom(d.ID, d.Span.End)
 	}
 }

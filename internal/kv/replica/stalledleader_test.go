@@ -14,7 +14,7 @@ func TestAStalledReplicaLeadsLongEnoughToPassOnItsLog(t *testing.T) {
 	w := newStill(t)
 	w.descriptor.Span.End = "m"
 	right := &directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}}
-	w.store.spans.set(&directory.Descriptor{ID: 3, Generation: 9, Span: base.Span{Start: "t", End: base.MaxKey}})
+	w.store.storage.Spans.Set(&directory.Descriptor{ID: 3, Generation: 9, Span: base.Span{Start: "t", End: base.MaxKey}})
 	merged := w.descriptor.Next()
 	merged.Span = base.Everything
 	payload := &state.MergePayload{State: state.New(right), Rows: w.exported(right.Span)}

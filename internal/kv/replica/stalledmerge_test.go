@@ -15,9 +15,9 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	newer := &directory.Descriptor{ID: 3, Generation: 9, Span: base.Span{Start: "p", End: base.MaxKey}}
 	between := base.Span{Start: "m", End: "p"}
 	sender := newStill(t)
-	sender.rows.batch.Put("n", base.Version{Time: 1}, []byte("only in the merge"))
-	sender.rows.batch.Put("q", base.Version{Time: 1}, []byte("the newer range's business"))
-	sender.rows.commit()
+	sender.rows.Batch.Put("n", base.Version{Time: 1}, []byte("only in the merge"))
+	sender.rows.Batch.Put("q", base.Version{Time: 1}, []byte("the newer range's business"))
+	sender.rows.Commit()
 
 	w := newStill(t)
 	w.descriptor.Span.End = "m"
@@ -25,7 +25,7 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	merged.Span = base.Everything
 	payload := &state.MergePayload{State: state.New(right), Rows: sender.exported(right.Span)}
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
-	w.store.spans.set(newer)
+	w.store.storage.Spans.Set(newer)
 	noRows := w.exported(newer.Span)
 	committed := r.log.LastIndex()
 	r.raft.ForceCommit(committed)

@@ -22,22 +22,22 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/base/workerpool"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/disk/mvcc"
+	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/logsync"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -57,8 +57,8 @@ type Store struct {
 	life    context.Context // of Start
 	shards  [rpc.Shards]*shard
 	workers *workerpool.Pool
-	spans   spans
-	disk    disk
+	syncer  logsync.Syncer
+	storage storage.Store
 	waits   waits
 	flows   nodeFlows
 	audits  audits
@@ -77,25 +77,17 @@ type Store struct {
 	mayVote        atomic.Bool
 	unsafeRecovery atomic.Pointer[unsafeRecovery] // the last
 	waiver         atomic.Uint64                  // see noteWaiver
-	diskFull       atomic.Bool
-	reserveSpent   atomic.Bool // see SetRoom
-	sick           atomic.Bool // see SetSick
-	surrendering   atomic.Bool // see SetSurrendering
-	// gcThreshold is the timestamp below which versions may have been collected.
-	gcThreshold   atomic.Int64
-	gcThresholdMu sync.Mutex // orders the raises of gcThreshold with their writes to the disk
-	// keepFrom, unless it is zero, is the timestamp from which no version may be collected, however old it gets.
-	keepFrom atomic.Int64
-	// retention may lengthen Limits.Retention, but never shorten it.
-	retention  atomic.Int64
-	mergeAfter atomic.Int64
-	retuned    host.Signal // that has changed
+	sick           atomic.Bool                    // see SetSick
+	surrendering   atomic.Bool                    // see SetSurrendering
+	mergeAfter     atomic.Int64
+	retuned        host.Signal // that has changed
 }
 
 // Open loads the replicas that the disk has.
 func Open(cfg Config) (*Store, error) {
 	st := &Store{cfg: cfg, workers: workerpool.New(cfg.Host)}
-	st.disk.init(cfg.Host)
+	st.syncer.Init(&st.cfg)
+	st.storage.Init(&st.cfg)
 	st.retuned = cfg.Host.NewSignal()
 	st.mergeAfter.Store(int64(cfg.Limits.MergeAfter))
 	st.lockMemory.Limit = cfg.Limits.LockBytes
@@ -109,41 +101,9 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.Recovering {
 		st.support.doubt(cfg.Log)
 	}
-	var states []*state.State
-	var malformed error
-	var left leftovers
-	young := map[string]state.YoungRanges{}
-	err := cfg.Rows.Meta(func(name string, value []byte) {
-		if name == gcThresholdName {
-			st.gcThreshold.Store(int64(binary.BigEndian.Uint64(value)))
-			return
-		}
-		if isYoungName(name) {
-			var ranges state.YoungRanges
-			if err := codec.Decode(value, &ranges); err != nil {
-				malformed = fmt.Errorf("the record %q: %w", name, err)
-			}
-			young[name] = ranges
-			return
-		}
-		if isLeftoverName(name) {
-			var l leftover
-			if err := codec.Decode(value, &l); err != nil {
-				malformed = fmt.Errorf("the record %q: %w", name, err)
-			}
-			left = append(left, l)
-			return
-		}
-		s := new(state.State)
-		if err := codec.Decode(append([]byte(nil), value...), s); err != nil {
-			malformed = fmt.Errorf("the state of range %x: %w", name, err)
-		}
-		states = append(states, s)
-	})
+	states, err := st.storage.Load()
 	if err != nil {
 		return nil, err
-	} else if malformed != nil {
-		return nil, malformed
 	}
 	empty := len(states) == 0 && len(cfg.Log.Groups()) == 0
 	st.mayVote.Store(empty && st.recovery.id.Load() == 0)
@@ -151,20 +111,11 @@ func Open(cfg Config) (*Store, error) {
 		first := &directory.Descriptor{ID: 1, Span: base.Everything, Pinned: true}
 		first.Add(cfg.Self.Node, directory.Voter)
 		states = append(states, state.New(first))
-		batch := cfg.Rows.NewBatch()
-		save(batch, states[0])
-		if err := batch.Commit(); err != nil {
-			return nil, err
-		} else if err := cfg.Rows.Flush(); err != nil {
+		if err := st.storage.Found(states[0]); err != nil {
 			return nil, err
 		}
 	}
-	st.noteFlushed()
-	for _, s := range states {
-		s.Young = young[youngName(s.Descriptor.ID)]
-		st.spans.set(s.Descriptor)
-	}
-	if err := st.loadLeftovers(left); err != nil {
+	if err := st.storage.TakeUp(states); err != nil {
 		return nil, err
 	}
 	for _, s := range states {
@@ -175,6 +126,11 @@ func Open(cfg Config) (*Store, error) {
 		st.everyShard(func(s *shard) { s.catchingUp.hushedUntil = cfg.Host.Now() + cfg.SupportPeriod })
 	}
 	return st, nil
+}
+
+// RowsAreBehind reports whether a store lacks something that was durable when the log beside it was written.
+func RowsAreBehind(log *raftlog.Log, rows mvcc.Condition) bool {
+	return storage.RowsAreBehind(log, rows)
 }
 
 // Start runs the store until ctx is done.
@@ -188,8 +144,8 @@ func (st *Store) Start(ctx context.Context) {
 			s.close()
 		}
 	})
-	st.cfg.Host.Go(func() { st.syncLog(ctx) })
-	st.cfg.Host.Go(func() { st.checkpoints(ctx) })
+	st.cfg.Host.Go(func() { st.syncer.Run(ctx, st.flows.receiver.Synced, st.wakeForSync) })
+	st.cfg.Host.Go(func() { st.storage.Flusher.Run(ctx, st.checkpoint) })
 	st.cfg.Host.Go(func() { st.explainWaits(ctx) })
 	st.cfg.Host.Go(func() { st.checkConsistencyInTurn(ctx) })
 	if st.cfg.Limits.MergeAfter > 0 {
@@ -203,7 +159,7 @@ func (st *Store) Start(ctx context.Context) {
 	st.cfg.Host.Go(func() {
 		st.awaitConfirmation(ctx)
 		st.waitOutPromises(ctx)
-		st.collectGarbage(ctx)
+		st.storage.GC.Run(ctx)
 	})
 }
 
@@ -236,10 +192,10 @@ func (st *Store) Learned(e *directory.Entry) {
 	if st.followsHere(e.Descriptor) {
 		return
 	}
-	for _, h := range st.spans.within(e.Span) {
-		if (h.by != e.ID || !member) && e.Span.Contains(h.Start) {
-			s := st.shard(h.by)
-			s.loop.Post(func() { s.evict(h.by, e.Descriptor) })
+	for _, h := range st.storage.Spans.Within(e.Span) {
+		if (h.By != e.ID || !member) && e.Span.Contains(h.Start) {
+			s := st.shard(h.By)
+			s.loop.Post(func() { s.evict(h.By, e.Descriptor) })
 		}
 	}
 }
@@ -249,16 +205,16 @@ func (st *Store) Tune(retention, mergeAfter time.Duration, catchUpRate int64) {
 	if st.mergeAfter.Swap(int64(mergeAfter)) != int64(mergeAfter) {
 		st.retuned.Notify()
 	}
-	st.retention.Store(int64(retention))
+	st.storage.GC.Retain(retention)
 	st.flows.receiver.SetCap(catchUpRate)
 }
 
 // KeepHistoryFrom stops the collection of the versions that a read at or above a timestamp would need.
-func (st *Store) KeepHistoryFrom(t base.Timestamp) { st.keepFrom.Store(int64(max(t, 1))) }
+func (st *Store) KeepHistoryFrom(t base.Timestamp) { st.storage.GC.KeepFrom(t) }
 
 // SetDiskFull makes leaseholders refuse new writes and the log give up its spare files, or ends that.
 func (st *Store) SetDiskFull(full bool) {
-	st.diskFull.Store(full)
+	st.storage.Full.Store(full)
 	st.cfg.Log.SetShortOfRoom(full)
 }
 

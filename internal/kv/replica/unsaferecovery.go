@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -57,7 +58,7 @@ type recoveryBid struct {
 	askAt   time.Duration
 	nonce   uint64
 	waiting []base.NodeID
-	newer   heldSpan // the first range within its span that has split off without its knowing
+	newer   storage.HeldSpan // the first range within its span that has split off without its knowing
 	// departed are survivors that it takes for members, and that have dropped their replicas.
 	departed []base.NodeID
 	// merge is the entry that it is stalled at, if no snapshot has come. It then bids for the merged keys too.
@@ -72,8 +73,8 @@ func (st *Store) Force(ctx context.Context) {
 		return node != st.cfg.Self.Node && !peers[node].Live
 	})}
 	o.number = st.UnsafeRecoveries() + 1
-	for _, held := range st.spans.within(base.Everything) { // after a restart, the directory may be empty
-		o.number = max(o.number, held.generation/leap+1)
+	for _, held := range st.storage.Spans.Within(base.Everything) { // after a restart, the directory may be empty
+		o.number = max(o.number, held.Generation/leap+1)
 	}
 	h.Go(func() {
 		for i, s := 0, st.shards[0]; i < 10 && ctx.Err() == nil; i++ { // a message may be lost
@@ -160,7 +161,7 @@ func (s *shard) successorIsLost(d *directory.Descriptor) bool {
 	o := s.store.unsafeRecovery.Load()
 	start := base.Point(d.Span.Start)
 	bidsAreOver := o != nil && s.loop.Now < o.until && s.loop.Now >= o.until-unsafeRecoveryTTL+inventoryAfter
-	return bidsAreOver && s.abandoned(start, o) && len(s.store.spans.within(start)) == 0
+	return bidsAreOver && s.abandoned(start, o) && len(s.store.storage.Spans.Within(start)) == 0
 }
 
 // lostWithout reports whether the range's majority has been written off, or else is among some other nodes.
@@ -226,12 +227,12 @@ func (s *shard) onClaiming(r *replica, m *wire.Message) {
 	if hard := s.cfg.Log.Group(m.Range).State(); named && r == nil && hard.Destroyed && hard.Replica >= uint64(member.ID) {
 		answer.Index = 1
 	}
-	for _, h := range s.store.spans.within(d.Span) {
-		if h.by != d.ID && h.generation > d.Generation {
+	for _, h := range s.store.storage.Spans.Within(d.Span) {
+		if h.By != d.ID && h.Generation > d.Generation {
 			if h.Start <= d.Span.Start {
 				return // the claimant's range is no more
 			}
-			answer.Descriptor = &directory.Descriptor{ID: h.by, Span: h.Span}
+			answer.Descriptor = &directory.Descriptor{ID: h.By, Span: h.Span}
 			break
 		}
 	}
@@ -243,8 +244,8 @@ func (r *replica) onConsenting(m *wire.Message) {
 	if c == nil || c.nonce != m.Nonce || !slices.Contains(c.waiting, m.Sender().Node()) {
 		return
 	}
-	if d := m.Descriptor; d != nil && (c.newer.by == 0 || d.Span.Start < c.newer.Start) {
-		c.newer = heldSpan{Span: d.Span, by: d.ID}
+	if d := m.Descriptor; d != nil && (c.newer.By == 0 || d.Span.Start < c.newer.Start) {
+		c.newer = storage.HeldSpan{Span: d.Span, By: d.ID}
 	}
 	if m.Index != 0 {
 		c.departed = append(c.departed, m.Sender().Node())
@@ -256,7 +257,7 @@ func (r *replica) onConsenting(m *wire.Message) {
 }
 
 // becomeSoleVoter makes this replica the range's only member.
-func (r *replica) becomeSoleVoter(newer heldSpan) {
+func (r *replica) becomeSoleVoter(newer storage.HeldSpan) {
 	s := r.shard
 	// Any entry may have been committed, and one that was not does no harm: a leader proposed it.
 	r.raft.Process()
@@ -284,9 +285,9 @@ func (r *replica) becomeSoleVoter(newer heldSpan) {
 	next.Serial = next.Serial + serialLeap
 	next.Replicas = []directory.Replica{{ID: r.id}}
 	halves := []*directory.Descriptor{next}
-	if newer.by != 0 && newer.Start < old.Span.End {
+	if newer.By != 0 && newer.Start < old.Span.End {
 		next.Span.End = newer.Start
-		next.Neighbour = newer.by
+		next.Neighbour = newer.By
 		halves = append(halves, &directory.Descriptor{Span: base.Span{Start: newer.Start, End: old.Span.End}})
 	}
 	s.cfg.Logger.Warn("a range carries on from this replica alone; commits that only the others had are lost",
@@ -327,18 +328,18 @@ func (r *replica) overdueMerge() *state.Command {
 	}
 	entries, err := r.log.Entries(r.state.Applied+1, r.state.Applied+2, consensus.MaxAppendBytes)
 	assert.NoError(err, "reading the log")
-	if !isKind(&entries[0], state.Merge) {
+	if !storage.IsKind(&entries[0], state.Merge) {
 		return nil
 	}
-	return new(commandOf(&entries[0]))
+	return new(storage.CommandOf(&entries[0]))
 }
 
 // passMerge does as much of the bid's merge as lies before a newer range, since nobody else may have those rows. It gives
 // up the entries after it, which would write old rows over that range. It returns false if this is not the time.
-func (r *replica) passMerge(seized *state.State, newer heldSpan) bool {
+func (r *replica) passMerge(seized *state.State, newer storage.HeldSpan) bool {
 	s := r.shard
 	bid := s.claims[r.of]
-	if bid == nil || bid.merge == nil || newer.by == 0 || bid.merge.Descriptors[0].Generation <= seized.Descriptor.Generation {
+	if bid == nil || bid.merge == nil || newer.By == 0 || bid.merge.Descriptors[0].Generation <= seized.Descriptor.Generation {
 		return false
 	}
 	if right := bid.merge.MergePayload; newer.Start > right.Descriptor.Span.Start {
@@ -349,7 +350,7 @@ func (r *replica) passMerge(seized *state.State, newer heldSpan) bool {
 		}
 		rows, err := mvcc.CutChunk(right.Rows, right.Descriptor.Span, newer.Start)
 		assert.NoError(err, "cutting a merge's rows")
-		s.importMerged(right, rows)
+		s.rows.ImportMerged(right, rows)
 		seized.Merge(bid.merge)
 	}
 	s.cfg.Logger.Warn("a range cannot apply a merge without the lost nodes; its commits since that merge are lost",
@@ -367,7 +368,7 @@ func (r *replica) lastHarmless(committed uint64) uint64 {
 		entries, err := r.log.Entries(next, r.log.LastIndex()+1, consensus.MaxAppendBytes)
 		assert.NoError(err, "reading the log")
 		for i := range entries {
-			if commandOf(&entries[i]).Kind == state.Merge {
+			if storage.CommandOf(&entries[i]).Kind == state.Merge {
 				return entries[i].Index - 1
 			}
 		}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 )
 
 // A split is committed once a majority has it in their logs, but perhaps only one replica has applied it. Were the
@@ -24,13 +24,6 @@ import (
 
 // youngEvery is how often a replica looks whether its young ranges have had leaders. That takes them one round trip.
 const youngEvery = 100 * time.Millisecond
-
-// youngPrefix begins the name under which a range's young ones are stored, beside its state.
-const youngPrefix = "young ranges of "
-
-func youngName(id base.RangeID) string { return youngPrefix + stateName(id) }
-
-func isYoungName(name string) bool { return strings.HasPrefix(name, youngPrefix) }
 
 // sentState is a state as a snapshot carries it.
 type sentState state.State
@@ -55,7 +48,7 @@ func (r *replica) tickYoung() {
 		return
 	}
 	r.state.Young = nil
-	s.rows.batch.DeleteMeta(youngName(r.of))
+	s.rows.DeleteYoung(r.of)
 }
 
 // startYoung applies the splits in the log that started some ranges, which a snapshot has named. It reports whether
@@ -86,7 +79,7 @@ func (r *replica) startYoung(young state.YoungRanges) bool {
 // stepAppend gives Raft a leader's message, but for a split that has yet to commit and that could not be applied here.
 func (r *replica) stepAppend(m *raftpb.Message) {
 	for i := range m.Entries {
-		if e := &m.Entries[i]; e.Index <= m.Commit || !isKind(e, state.Split) {
+		if e := &m.Entries[i]; e.Index <= m.Commit || !storage.IsKind(e, state.Split) {
 			continue
 		}
 		before := *m
@@ -99,8 +92,4 @@ func (r *replica) stepAppend(m *raftpb.Message) {
 		break
 	}
 	r.raft.Step(m)
-}
-
-func isKind(e *raftpb.Entry, kind state.Kind) bool {
-	return e.Type == raftpb.EntryNormal && len(e.Data) > 0 && state.Kind(e.Data[0]) == kind
 }

@@ -31,7 +31,7 @@ func TestAReplicaThatCannotApplyASplitDoesNotHelpToCommitIt(t *testing.T) {
 	merged.Span = base.Everything
 	payload := &state.MergePayload{State: state.New(right), Rows: w.exported(right.Span)}
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
-	w.store.spans.set(right)
+	w.store.storage.Spans.Set(right)
 	merge := r.log.LastIndex()
 	app := raftpb.Message{Type: raftpb.MsgApp, Term: 2, LogTerm: 2, Index: merge, Commit: merge}
 	app.Entries = []raftpb.Entry{{Term: 2, Index: merge + 1, Data: codec.Append(nil, splitOf(merged))}}
@@ -64,9 +64,9 @@ func TestASnapshotOfADiscardedHalfSparesTheOther(t *testing.T) {
 		left.Applied, left.AppliedTerm, left.Discarded = 50, 3, 5
 		c := wire.SnapshotChunk{State: codec.Append(nil, (*sentState)(left)), Rows: w.exported(left.Descriptor.Span), Last: true}
 		w.hear(1, wire.Message{Kind: wire.Chunk, Nonce: 9, Chunk: &c})
-		w.rows.commit()
-		if row, _ := w.rows.Get("g", stillTime); row == nil || w.store.spans.owner("g") != 3 {
-			t.Errorf("in recovery: %t; the row is %q, in range %d", recovering, row, w.store.spans.owner("g"))
+		w.rows.Commit()
+		if row, _ := w.rows.Get("g", stillTime); row == nil || w.store.storage.Spans.Owner("g") != 3 {
+			t.Errorf("in recovery: %t; the row is %q, in range %d", recovering, row, w.store.storage.Spans.Owner("g"))
 		}
 	}
 }

@@ -5,6 +5,13 @@ import (
 	"regionfast/internal/base/codec"
 )
 
+const (
+	// MaxMergePayload bounds the rows in a merge's entry, which travels with live traffic.
+	MaxMergePayload = 1 << 20
+	// MergeableBytes is the most in its files for which a range is read, to see whether it has so few.
+	MergeableBytes = 2 * MaxMergePayload
+)
+
 // MergePayload is all that a frozen range has.
 type MergePayload struct {
 	*State

@@ -1,20 +1,4 @@
-package replica
-
-import (
-	"slices"
-
-	"github.com/tidwall/btree"
-
-	"regionfast/internal/base"
-	"regionfast/internal/cluster/directory"
-	"regionfast/internal/kv/replica/participant"
-	"regionfast/internal/kv/replica/participant/locks"
-	"regionfast/internal/kv/replica/state"
-	"regionfast/internal/kv/row"
-	"regionfast/internal/kv/rpc"
-)
-
-// A peek asks a replica for its best guess at the newest rows. Nothing relies on the answer, since the transaction's
+// Package peek gives a replica's best guess at the newest rows. Nothing relies on the answer, since the transaction's
 // prepare checks every row by value. So a peek needs no lease, waits for nothing, and leaves no mark.
 //
 // A follower's stored rows would be a poor guess, because it applies an outcome up to 1.3 s after the commit. But it
@@ -23,6 +7,23 @@ import (
 //
 //	log      ... prepare A   prepare B  |  resolve A   prepare C   abort B
 //	                            applied ^                          a peek sees A and C
+package peek
+
+import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/participant/locks"
+	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
+	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
+)
 
 const (
 	// A peek overlooks transactions that are larger than this. They are rare, and would take long to index.
@@ -33,9 +34,9 @@ const (
 	maxPeekedBacklog = 8192
 )
 
-// pendingWrites indexes the writes that a replica knows of and has not stored. Only a replica that is peeked at has
+// Index indexes the writes that a replica knows of and has not stored. Only a replica that is peeked at has
 // one, and it lasts until all that it has indexed is applied.
-type pendingWrites struct {
+type Index struct {
 	descriptor    *directory.Descriptor // of the range when the index was begun
 	through, term uint64                // the last entry of the log that is indexed
 	byKey         btree.Map[base.Key, []pendingWrite]
@@ -55,75 +56,53 @@ type committedTxn struct {
 	index    uint64
 }
 
-// canPeek reports whether the replica's guess is worth having. If it is not, the gateway asks the leaseholder.
-func (r *replica) canPeek(q *participant.Request) bool {
-	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.state.Descriptor.Span) || r.wiped() {
-		return false
-	}
-	if r.lead != nil {
-		return r.lead.txns.Started()
-	}
-	return q.Time <= r.closedAt() && !r.outdated(q)
-}
-
-func (r *replica) peek(q *participant.Request) {
-	s := r.shard
-	if r.outdated(q) {
-		s.server.Answer(q, rpc.Reply{Status: rpc.SchemaChanged, Time: r.effectiveBarrier()})
-		return
-	}
-	s.count.peeks.Add(1)
-	r.indexPendingWrites()
-	s.rows.commit()
-	s.server.Peek(q, peekedRows{rows: &s.rows, pending: r.pending, ignored: q.Owner})
-}
-
-// indexPendingWrites brings r.pending up to the end of the log.
-func (r *replica) indexPendingWrites() {
-	if p := r.pending; p != nil {
-		term, err := r.log.Term(p.through)
-		if err != nil || term != p.term || p.through < r.state.Applied || p.descriptor != r.state.Descriptor {
-			r.pending = nil // a new leader, a snapshot, a split or a merge has replaced what it indexed
+// Update returns the index brought up to the end of a replica's log, or a new one if it is nil or of no more use.
+func (p *Index) Update(s *state.State, log *raftlog.Group, reader *codec.Coder) *Index {
+	if p != nil {
+		term, err := log.Term(p.through)
+		if err != nil || term != p.term || p.through < s.Applied || p.descriptor != s.Descriptor {
+			p = nil // a new leader, a snapshot, a split or a merge has replaced what it indexed
 		}
 	}
-	if r.pending == nil {
-		r.pending = &pendingWrites{descriptor: r.state.Descriptor, through: r.state.Applied, term: r.state.AppliedTerm}
+	if p == nil {
+		p = &Index{descriptor: s.Descriptor, through: s.Applied, term: s.AppliedTerm}
 		// Their order does not matter: unresolved records share a key only if their writes commute.
 		items := 0
-		for _, record := range r.state.Records.All() {
+		for _, record := range s.Records.All() {
 			items += 1 + min(len(record.Items), maxPeekedItems)
 			if items > maxPeekedBacklog {
 				break
 			}
-			r.pending.add(record)
+			p.add(record)
 		}
 	}
-	p := r.pending
-	if last := r.log.LastIndex(); p.through < last {
-		entries, _ := r.log.View(p.through+1, last+1, maxPeekedLogBytes) // without them the guess is only worse
+	if last := log.LastIndex(); p.through < last {
+		entries, _ := log.View(p.through+1, last+1, maxPeekedLogBytes) // without them the guess is only worse
 		for i := range entries {
 			e := &entries[i]
 			p.through = e.Index
 			p.term = e.Term
 			if len(e.Data) <= maxPeekedEntryBytes {
-				p.take(decodeCommand(&r.shard.commands, e), e.Index)
+				p.take(storage.DecodeCommand(reader, e), e.Index)
 			}
 		}
 	}
-	for len(p.committed) > 0 && p.committed[0].index <= r.state.Applied {
+	for len(p.committed) > 0 && p.committed[0].index <= s.Applied {
 		p.remove(p.committed[0].prepared)
 		p.committed = p.committed[1:]
 	}
+	return p
 }
 
-// dropPendingWrites frees the index once a new one would cost no more than to bring it up to date.
-func (r *replica) dropPendingWrites() {
-	if r.pending != nil && r.pending.through <= r.state.Applied {
-		r.pending = nil
-	}
+// Spent reports whether a new index would cost no more than to bring this one up to date. The index may be nil.
+func (p *Index) Spent(applied uint64) bool { return p != nil && p.through <= applied }
+
+// Over returns what a transaction's peek sees.
+func (p *Index) Over(rows *storage.Rows, peeker base.TxnID) locks.Stored {
+	return peekedRows{Rows: rows, pending: p, ignored: peeker}
 }
 
-func (p *pendingWrites) take(command state.Command, index uint64) {
+func (p *Index) take(command state.Command, index uint64) {
 	switch command.Kind {
 	case state.Prepare:
 		p.add(command.Prepared)
@@ -138,7 +117,7 @@ func (p *pendingWrites) take(command state.Command, index uint64) {
 	}
 }
 
-func (p *pendingWrites) add(record *state.PreparedTxn) {
+func (p *Index) add(record *state.PreparedTxn) {
 	if len(record.Items) > maxPeekedItems || record.HasBarrier() {
 		return
 	}
@@ -154,7 +133,7 @@ func (p *pendingWrites) add(record *state.PreparedTxn) {
 	}
 }
 
-func (p *pendingWrites) remove(record *state.PreparedTxn) {
+func (p *Index) remove(record *state.PreparedTxn) {
 	for i := range record.Items {
 		key := record.Items[i].Key
 		writes, _ := p.byKey.Get(key)
@@ -169,8 +148,8 @@ func (p *pendingWrites) remove(record *state.PreparedTxn) {
 
 // peekedRows is a locks.Stored that shows the newest rows with the pending writes on top, whatever the timestamp.
 type peekedRows struct {
-	*rows
-	pending *pendingWrites
+	*storage.Rows
+	pending *Index
 	ignored base.TxnID // the peeking transaction, whose earlier attempts have aborted
 }
 
@@ -188,7 +167,7 @@ func (v peekedRows) overlay(row []byte, writes []pendingWrite) []byte {
 }
 
 func (v peekedRows) Get(key base.Key, _ base.Timestamp) ([]byte, base.Version) {
-	row, version := v.rows.Get(key, base.MaxTimestamp)
+	row, version := v.Rows.Get(key, base.MaxTimestamp)
 	writes, _ := v.pending.byKey.Get(key)
 	return v.overlay(row, writes), version
 }
@@ -201,7 +180,7 @@ func (v peekedRows) Scan(span base.Span, only row.Member, _ base.Timestamp, reve
 		more = fn(written[0], v.overlay(stored, writes), version)
 		written = written[1:]
 	}
-	v.rows.Scan(span, only, base.MaxTimestamp, reverse, func(key base.Key, row []byte, version base.Version) bool {
+	v.Rows.Scan(span, only, base.MaxTimestamp, reverse, func(key base.Key, row []byte, version base.Version) bool {
 		for more && len(written) > 0 && written[0] != key && (written[0] < key) != reverse {
 			emitWritten(nil, base.Version{})
 		}
@@ -218,7 +197,7 @@ func (v peekedRows) Scan(span base.Span, only row.Member, _ base.Timestamp, reve
 }
 
 // keysIn returns the keys of a span that have pending writes, in the order of a scan, and no more than it could use.
-func (p *pendingWrites) keysIn(span base.Span, reverse bool) (keys []base.Key) {
+func (p *Index) keysIn(span base.Span, reverse bool) (keys []base.Key) {
 	visit := func(key base.Key, _ []pendingWrite) bool {
 		if !span.Contains(key) {
 			return reverse && key == span.End

@@ -1,4 +1,4 @@
-package replica
+package storage
 
 import (
 	"encoding/binary"
@@ -14,8 +14,8 @@ import (
 // flushedNote holds how far the rows were durable. It is written before the log is cut for that flush.
 const flushedNote = "rows flushed"
 
-func (st *Store) noteFlushed() {
-	st.cfg.Log.SetNote(flushedNote, binary.BigEndian.AppendUint64(nil, st.cfg.Rows.Flushed()))
+func (f *Flusher) noteFlushed() {
+	f.cfg.Log.SetNote(flushedNote, binary.BigEndian.AppendUint64(nil, f.cfg.Rows.Flushed()))
 }
 
 // RowsAreBehind reports whether a store lacks something that was durable when the log beside it was written.
@@ -27,7 +27,7 @@ func RowsAreBehind(log *raftlog.Log, rows mvcc.Condition) bool {
 	return slices.ContainsFunc(log.Groups(), func(id base.RangeID) bool {
 		group := log.Group(id)
 		var saved state.State
-		if encoded, found := rows.Meta[stateName(id)]; !found || codec.Decode(encoded, &saved) != nil {
+		if encoded, found := rows.Meta[StateName(id)]; !found || codec.Decode(encoded, &saved) != nil {
 			return len(rows.Meta) == 0 && rows.Strays > 0 && !group.State().Destroyed
 		}
 		return !group.State().Destroyed && group.FirstIndex() > saved.Applied+1

@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/codec"
+)
+
+// A survivor that missed a split or a merge has a replica which an unsafe recovery cuts short or ends, as another
+// survivor has a newer range among its keys. The ranges that have the rest of those keys may have no survivor:
+//
+//	n1, which lagged    [a ------------------------- g)
+//	n2                  [a -- b)      [d -- e)
+//	only n1 has                [b -- d)      [e ---- g)
+//
+// So the rows that a replica gives up stay on the disk while a recovery may need them: see MayNeed in package repair.
+// If the search for gaps finds that no range has their keys, the survivor with the newest such rows starts a range with
+// them.
+//
+// Each leftover has a note among the store's metadata, which is written and removed in one batch with the state that
+// gives up or takes its keys. A snapshot or a merge replaces its rows as they come, and ends it only once it has them
+// all. If that breaks off, each key has its old row or the new one.
+
+// leftoverPrefix begins the name of a leftover's note.
+const leftoverPrefix = "leftover up to "
+
+func leftoverName(end base.Key) string { return leftoverPrefix + string(end) }
+
+func isLeftoverName(name string) bool { return strings.HasPrefix(name, leftoverPrefix) }
+
+// Leftover is some keys that no replica has on a node, and that still have the rows of a former one.
+type Leftover struct {
+	base.Span
+	Node                base.NodeID
+	Generation, Applied uint64 // the replica's
+}
+
+// Code is the binary form.
+func (l *Leftover) Code(c *codec.Coder) {
+	c.Span(&l.Span)
+	codec.Uint(c, &l.Node)
+	codec.Uint(c, &l.Generation)
+	codec.Uint(c, &l.Applied)
+}
+
+// CompareAge orders leftovers from the oldest to the newest.
+func CompareAge(a, b Leftover) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Applied, b.Applied))
+}
+
+// Leftovers are in the order of their keys, unless they are from several nodes.
+type Leftovers []Leftover
+
+// around returns the parts of a span that none of them has. They are in order, and all overlap it.
+func (all Leftovers) around(span base.Span) (parts []base.Span) {
+	for _, l := range all {
+		if span.Start < l.Start {
+			parts = append(parts, base.Span{Start: span.Start, End: l.Start})
+		}
+		span.Start = l.End
+	}
+	if !span.Empty() {
+		parts = append(parts, span)
+	}
+	return parts
+}
+
+// Without returns what lies outside a span.
+func (all Leftovers) Without(span base.Span) (rest Leftovers) {
+	for _, l := range all {
+		before, after := l, l
+		before.End = min(l.End, span.Start)
+		after.Start = max(l.Start, span.End)
+		for _, part := range []Leftover{before, after} {
+			if !part.Empty() {
+				rest = append(rest, part)
+			}
+		}
+	}
+	return rest
+}
+
+// Divide cuts a gap into pieces, in order, each of which is from the newest leftover there. Where there is none, the
+// piece's node is zero.
+func (all Leftovers) Divide(gap base.Span) (pieces Leftovers) {
+	open := slices.DeleteFunc(slices.Clone(all), func(l Leftover) bool { return !l.Overlaps(gap) })
+	open = append(open, Leftover{Span: gap})
+	for len(open) > 0 {
+		newest := slices.MaxFunc(open, CompareAge)
+		open = open.Without(newest.Span)
+		newest.Span = newest.Intersect(gap)
+		if !newest.Empty() {
+			pieces = append(pieces, newest)
+		}
+	}
+	slices.SortFunc(pieces, func(a, b Leftover) int { return cmp.Compare(a.Start, b.Start) })
+	return pieces
+}
