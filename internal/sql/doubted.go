@@ -12,7 +12,8 @@ import (
 	"regionfast/internal/sql/types"
 )
 
-// This file ends the doubts that an unsafe recovery casts on sequences and tables: see catalog/mend.go.
+// This file ends the doubts that an unsafe recovery casts on sequences and tables, and an upgrade on tables: see
+// mend.go and outdated.go in package catalog.
 
 // readAtLength runs a transaction that reads whole tables, for as long as that takes.
 func (s *Session) readAtLength(ctx context.Context, id catalog.ID, work func() error) error {
@@ -20,7 +21,9 @@ func (s *Session) readAtLength(ctx context.Context, id catalog.ID, work func() e
 }
 
 // whileDoubted does some work in an internal session, unless another node is at it or has done it.
-func (e *Engine) whileDoubted(ctx context.Context, id catalog.ID, work func(*Session, *catalog.Table) error) error {
+func (e *Engine) whileDoubted(
+	ctx context.Context, id catalog.ID, isDue func(*catalog.Table) bool, work func(*Session, *catalog.Table) error,
+) error {
 	claim, got := e.claim(ctx, ddl.Job{ID: catalog.DoubtLock(id)})
 	defer claim.Rollback()
 	if !got {
@@ -31,10 +34,10 @@ func (e *Engine) whileDoubted(ctx context.Context, id catalog.ID, work func(*Ses
 		return err
 	}
 	table := catalog.Get[*catalog.Table](current.Snapshot, id)
-	if table == nil || !table.HasDoubts() {
+	if table == nil || !isDue(table) {
 		return nil
 	}
-	return e.contain("checking a table after an unsafe recovery", func() error {
+	return e.contain("comparing a table with its definition", func() error {
 		schema := catalog.Get[*catalog.Schema](current.Snapshot, table.Parent)
 		s := e.internalSession(ctx, schema.Parent)
 		defer s.closeInternal()
@@ -46,7 +49,7 @@ var errRowsAtFault = sqlerr.New(sqlerr.CheckViolation, "some rows do not fit the
 
 // recheck compares a Doubted table with its rows, and has the catalog say what is true.
 func (e *Engine) recheck(ctx context.Context, table catalog.ID) error {
-	return e.whileDoubted(ctx, table, func(s *Session, t *catalog.Table) error {
+	return e.whileDoubted(ctx, table, (*catalog.Table).HasDoubts, func(s *Session, t *catalog.Table) error {
 		var found *ddl.Findings
 		err := s.readAtLength(ctx, table, func() error {
 			now := catalog.Get[*catalog.Table](s.pin.Snapshot(), table)
@@ -71,7 +74,8 @@ func (e *Engine) recheck(ctx context.Context, table catalog.ID) error {
 		}
 		e.notifyPeers(ctx, CatalogNews{Version: e.catalog.Current().Version()})
 		for _, problem := range found.Problems {
-			e.config.Log.Error("an unsafe recovery has left rows that need mending", "table", t.Name, "problem", problem)
+			e.config.Log.Error("an upgrade or an unsafe recovery has left rows that need mending",
+				"table", t.Name, "problem", problem)
 		}
 		if found.Lasting {
 			return errRowsAtFault
@@ -82,7 +86,7 @@ func (e *Engine) recheck(ctx context.Context, table catalog.ID) error {
 
 // advance moves a Doubted sequence past the values that it may have handed out.
 func (e *Engine) advance(ctx context.Context, id catalog.ID) error {
-	return e.whileDoubted(ctx, id, func(s *Session, was *catalog.Table) error {
+	return e.whileDoubted(ctx, id, (*catalog.Table).HasDoubts, func(s *Session, was *catalog.Table) error {
 		var to sequence.Position
 		var leaps int64
 		err := s.readAtLength(ctx, id, func() (err error) {

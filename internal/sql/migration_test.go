@@ -179,29 +179,6 @@ func TestWritersNeverReadAMigrationsExpressionInAnotherWay(t *testing.T) {
 	}
 }
 
-func TestAMigrationOfAnOlderTableHeedsCollationsForAllWriters(t *testing.T) {
-	for _, old := range []struct {
-		check  string
-		closes bool
-	}{{"id > 0", false}, {`upper(n COLLATE "C") <> ''`, true}} {
-		writer, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, n text, CONSTRAINT c CHECK ("+old.check+")); INSERT INTO t VALUES (1, 'x')",
-			"SET lock_timeout = 1")
-		table := committed(t, db, "t").Clone()
-		table.Collates = false
-		if err := writer.alter(stepTag, func() error { writer.pin.Change(writer.pin.Snapshot().With(table)); return nil }); err != nil {
-			t.Fatal(err)
-		}
-		migrator := connect(t, writer.engine)
-		migrator.must("BEGIN", "ALTER TABLE t DROP CONSTRAINT c", `CREATE INDEX ON t (upper(n COLLATE "C"))`)
-		if got := committed(t, db, "t").Closed(); got != old.closes {
-			t.Errorf("after CHECK (%s), closed is %v", old.check, got)
-		}
-		writer.ask("INSERT INTO t VALUES (2, 'é')")
-		migrator.must("COMMIT")
-		checkIndexes(writer, db, "t")
-	}
-}
-
 // An expression also depends on what its casts and routines name: row types, views and the CHECKs of domains.
 func TestWritersNeverReachWhatAMigrationHasChanged(t *testing.T) {
 	const setup = `CREATE TABLE u (a int, b int); CREATE TABLE other (b int, a int);

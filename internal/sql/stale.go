@@ -16,7 +16,8 @@ import (
 // staleRetry is how long a node leaves some work alone that it could not finish, for a fault of the rows.
 const staleRetry = 10 * time.Minute
 
-// watchRecoveries has the catalog mended after an unsafe recovery, and does the work that this leaves.
+// watchRecoveries has the catalog mended after an unsafe recovery, and does the work that this leaves. It does the same
+// work for what another version of expressions has stored.
 func (e *Engine) watchRecoveries(ctx context.Context) {
 	failedAt := map[workID]time.Time{}
 	var clean *catalog.Snapshot // the last that had none
@@ -36,8 +37,9 @@ type workID struct {
 	leaps  int64
 }
 
-// doWork does the most urgent kind of work that a mended catalog asks for, and reports whether it asks for any.
-// Writes wait for sequences and unique indexes. The checks of foreign keys are quicker with the indexes.
+// doWork does the most urgent kind of work that the catalog asks for, and reports whether it asks for any.
+// Writes wait for sequences and unique indexes, and some of those for generated columns. The checks of foreign keys are
+// quicker with the indexes.
 func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt map[workID]time.Time) (found bool) {
 	tried := false
 	try := func(object catalog.ID, work func() error, failure string, details ...any) {
@@ -48,8 +50,7 @@ func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt
 		}
 		tried = true
 		err := work()
-		passing := retry.IsTransient(err) || errors.Is(err, ddl.ErrGone) || errors.Is(err, ddl.ErrRewritten)
-		if err != nil && !passing && ctx.Err() == nil {
+		if err != nil && !isPassing(err) && ctx.Err() == nil {
 			failedAt[id] = time.Now()
 			e.config.Log.Error(failure, append(details, "error", err)...)
 		}
@@ -64,21 +65,44 @@ func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt
 	if tried {
 		return true
 	}
-	for _, stale := range staleIndexes(current) {
-		try(stale.index.ID, func() error { return e.rebuildStale(ctx, stale.table, stale.index.ID) },
-			"cannot rebuild an index after an unsafe recovery; mend the rows, and run REINDEX",
-			"table", stale.table.Name, "index", stale.index.Name)
+	rebuild := func(indexes []staleIndex) {
+		for _, stale := range indexes {
+			try(stale.index.ID, func() error { return e.rebuildStale(ctx, stale.table, stale.index.ID) },
+				"cannot rebuild an index after an upgrade or an unsafe recovery; mend the rows, and run REINDEX",
+				"table", stale.table.Name, "index", stale.index.Name)
+		}
 	}
+	urgent, others := staleIndexes(current)
+	rebuild(urgent)
+	if tried {
+		return true
+	}
+	for _, t := range tables {
+		if t.HasOutdatedColumns() {
+			try(t.ID, func() error { return e.regenerate(ctx, t.ID) },
+				"cannot compute generated columns again after an upgrade, and will try again", "table", t.Name)
+		}
+	}
+	if tried {
+		return true
+	}
+	rebuild(others)
 	if tried {
 		return true
 	}
 	for _, t := range slices.Backward(tables) { // a partition is usually newer than its parent, which waits for it
 		if t.Kind == catalog.Stored && t.HasDoubts() {
 			try(t.ID, func() error { return e.recheck(ctx, t.ID) },
-				"a table stays in doubt after an unsafe recovery, and will be checked again", "table", t.Name)
+				"a table stays in doubt after an upgrade or an unsafe recovery, and will be checked again",
+				"table", t.Name)
 		}
 	}
 	return found
+}
+
+// isPassing reports whether work that has failed may succeed at once if it is begun again.
+func isPassing(err error) bool {
+	return retry.IsTransient(err) || errors.Is(err, ddl.ErrGone) || errors.Is(err, ddl.ErrRewritten)
 }
 
 type staleIndex struct {
@@ -86,13 +110,12 @@ type staleIndex struct {
 	index *catalog.Index
 }
 
-// staleIndexes returns those that need rebuilding, first the ones that writes wait for.
-func staleIndexes(s *catalog.Snapshot) []staleIndex {
-	var urgent, others []staleIndex
+// staleIndexes returns those that can be rebuilt now: the ones that writes wait for, and the others.
+func staleIndexes(s *catalog.Snapshot) (urgent, others []staleIndex) {
 	for _, table := range catalog.All[*catalog.Table](s) {
 		for _, index := range table.Indexes {
 			switch {
-			case !needsRebuilding(index):
+			case !needsRebuilding(index) || table.IsAnyOutdated(index.Uses):
 			case index.Unique || index.Deferrable:
 				urgent = append(urgent, staleIndex{table, index})
 			default:
@@ -100,7 +123,7 @@ func staleIndexes(s *catalog.Snapshot) []staleIndex {
 			}
 		}
 	}
-	return append(urgent, others...)
+	return urgent, others
 }
 
 func needsRebuilding(index *catalog.Index) bool { return index.Stale && !index.Building }

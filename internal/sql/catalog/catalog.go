@@ -89,10 +89,8 @@ type Table struct {
 	// StrayFields says that rows may have fields above LastColumn, of columns that an unsafe recovery has lost.
 	StrayFields bool `json:",omitempty"`
 	// Doubted says that after an unsafe recovery rows may break NOT NULL, their types or the bounds of their partition.
+	// Another version of expressions casts that doubt too, on a partition whose key it has computed.
 	Doubted bool `json:",omitempty"`
-	// Collates says that the expressions of its definition heed collations. Those of older versions did not, and rows
-	// and indexes may have been stored by their results.
-	Collates bool `json:",omitempty"`
 
 	Space           uint32            `json:",omitempty"` // numbers the table's part of the key space
 	LastIndex       uint32            `json:",omitempty"` // the highest Index.Number ever used
@@ -175,6 +173,8 @@ type Column struct {
 	Sequence  ID       `json:",omitempty"` // the default is nextval of this
 	Identity  Identity `json:",omitempty"`
 	Generated string   `json:",omitempty"` // GENERATED ALWAYS AS (...) STORED
+	// Outdated says that another version of expressions has computed some of its values: see outdated.go.
+	Outdated bool `json:",omitempty"`
 
 	// NoDefault says that a domain's Default is NULL only so that it does not take that of its base.
 	NoDefault bool `json:",omitempty"`
@@ -246,7 +246,8 @@ type Index struct {
 	// Clearing is the first part of Building: writers remove entries and make none, since some writers do not yet know
 	// of the index, and would leave those entries behind.
 	Clearing bool `json:",omitempty"`
-	// Stale says that after an unsafe recovery its entries may not match the rows. No query reads it until it is rebuilt.
+	// Stale says that its entries may not match the rows, after an unsafe recovery or since another version of
+	// expressions has made them. No query reads it until it is rebuilt.
 	Stale bool `json:",omitempty"`
 	// Unmendable says that it is Stale, and that its rows have kept it from being rebuilt.
 	Unmendable bool `json:",omitempty"`
@@ -285,8 +286,9 @@ type Check struct {
 	NotValid bool `json:",omitempty"`
 	// Adding says that the statement which made it is still checking the old rows. ForNotNull says that that is a SET NOT NULL.
 	Adding, ForNotNull bool `json:",omitempty"`
-	// Doubted says that it is NotValid only because of an unsafe recovery, and that the nodes will check the rows again.
-	Doubted bool `json:",omitempty"`
+	// Doubted says that it was valid, and is NotValid only until the nodes have checked the rows again. That is after an
+	// unsafe recovery or, if it is Outdated too, only because another version of expressions has checked them.
+	Doubted, Outdated bool `json:",omitempty"`
 }
 
 // Action is what a foreign key does when its parent goes. It is pg_constraint.confdeltype.

@@ -135,6 +135,7 @@ func (t *Table) doubt() {
 	for _, c := range t.Checks {
 		c.Doubted = c.Doubted || !c.NotValid
 		c.NotValid = true
+		c.Outdated = false
 	}
 	for _, key := range t.ForeignKeys {
 		key.Doubted = key.Doubted || !key.NotValid
@@ -167,7 +168,7 @@ func spareKeys(ctx context.Context, txn kv.Txn, s *Snapshot) error {
 	return retention.Spare(ctx, txn, used)
 }
 
-// HasDoubts reports whether a table or a sequence has yet to be compared with the rows after an unsafe recovery.
+// HasDoubts reports whether a table or a sequence has yet to be compared with the rows.
 func (t *Table) HasDoubts() bool {
 	return t.Doubted || t.Sequence != nil && t.Sequence.Doubted ||
 		slices.ContainsFunc(t.Checks, func(c *Check) bool { return c.Doubted }) ||
@@ -219,7 +220,7 @@ func (x *Index) Enforceable() error {
 		return nil
 	case x.Unmendable:
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
-			"index %q could not be rebuilt after an unsafe recovery, and this write needs it", x.Name).
+			"index %q could not be rebuilt after an upgrade or an unsafe recovery, and this write needs it", x.Name).
 			WithHint("Run REINDEX INDEX, and delete the rows that it complains of.")
 	}
 	return ErrClosed

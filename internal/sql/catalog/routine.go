@@ -27,8 +27,6 @@ type Routine struct {
 	Definer    bool        `json:",omitempty"` // SECURITY DEFINER
 	Settings   [][2]string `json:",omitempty"` // names and values, that apply while it runs
 	Aggregate  *Aggregate  `json:",omitempty"`
-	// Collates says that its body was made by a version that heeds collations. See Table.Collates.
-	Collates bool `json:",omitempty"`
 	// The planner makes a copy of a polymorphic routine for each call, with that call's types. Generic is the original.
 	Generic        *Routine    `json:"-"`
 	ConcreteResult *types.Type `json:"-"`
@@ -36,12 +34,6 @@ type Routine struct {
 	UnderC         bool        `json:"-"` // it is a copy for a call whose arguments have the collation "C"
 	// Compiled is where package routine keeps what it has made of Body.
 	Compiled *atomic.Value `json:"-"`
-}
-
-// IgnoresCollations reports whether an index may hold what the routine returned under a version that had none. No
-// such index passes it an argument under "C".
-func (r *Routine) IgnoresCollations() bool {
-	return !r.Collates && r.Volatility == Immutable && !r.UnderC
 }
 
 // Aggregate is what CREATE AGGREGATE has said.

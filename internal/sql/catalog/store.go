@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
 	"regionfast/internal/kv/row"
@@ -227,7 +229,10 @@ func read(ctx context.Context, txn kv.Txn, withObjects bool) (version kv.Pair, o
 
 // stored is an object's row: exactly one of the pointers is set.
 type stored struct {
-	Revision uint64    `json:",omitempty"` // of a Table
+	Revision uint64 `json:",omitempty"` // of a Table
+	// Expressions, for a Table, is the version that has stored all its results which are not marked: see outdated.go.
+	Expressions exprversion.Version `json:",omitzero"`
+
 	Database *Database `json:",omitempty"`
 	Schema   *Schema   `json:",omitempty"`
 	Enum     *Enum     `json:",omitempty"`
@@ -243,6 +248,9 @@ func storedOf(object Object) (o stored) {
 	o.Table, _ = object.(*Table)
 	o.Role, _ = object.(*Role)
 	o.Routine, _ = object.(*Routine)
+	if o.Table != nil {
+		o.Expressions = exprversion.Current
+	}
 	return o
 }
 
@@ -260,7 +268,8 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 	for id, object := range old.all() {
 		oldByKey[objectKey(id)] = object
 	}
-	var tables []*Table // linked last, when their enums are there
+	var tables []*Table                         // linked last, when their enums are there
+	writers := map[*Table]exprversion.Version{} // of those that another version has written
 	for _, pair := range pairs {
 		s.bytes += int64(len(pair.Row))
 		if object := oldByKey[pair.Key]; object != nil && object.Header().Written == pair.Written {
@@ -294,6 +303,9 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 			o.Table.Written = pair.Written
 			o.Table.revision = o.Revision
 			tables = append(tables, o.Table)
+			if o.Expressions != exprversion.Current {
+				writers[o.Table] = cmp.Or(o.Expressions, exprversion.Unnumbered)
+			}
 		default:
 			return nil, fmt.Errorf("the catalog's row %q is of an unknown kind", pair.Key)
 		}
@@ -301,6 +313,9 @@ func build(old *Snapshot, version kv.Pair, pairs []kv.Pair) (*Snapshot, error) {
 	SortForLinking(tables)
 	for _, table := range tables {
 		s.add(table)
+	}
+	for table, writer := range writers {
+		s.outdate(table, s.Ancestors(table), writer)
 	}
 	s.shareWith(old)
 	return s, nil

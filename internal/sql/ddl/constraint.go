@@ -242,6 +242,7 @@ func (d *change) markValid(table, id catalog.ID) {
 			c.NotValid = false
 			c.Adding = false
 			c.Doubted = false
+			c.Outdated = false
 		} else {
 			key.NotValid = false
 			key.Adding = false

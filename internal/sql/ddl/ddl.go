@@ -265,10 +265,6 @@ func Run(s Session, n *pg.Node, o plan.Options) (tag string, err error) {
 
 // put adds or replaces an object.
 func (d *change) put(o catalog.Object) {
-	if t, isTable := o.(*catalog.Table); isTable && !t.Collates {
-		old := d.table(t.ID)
-		t.Collates = old == nil || !hasUncollatedResults(old)
-	}
 	if catalog.Get[catalog.Object](d.Scope().Snapshot, o.Header().ID) == nil {
 		d.create(o)
 		return

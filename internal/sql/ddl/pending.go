@@ -76,13 +76,7 @@ func (d *change) try(t *catalog.Table, trial catalog.PendingElement, uses []row.
 	}
 	if possible {
 		theirs.Snapshot = d.Committed().WithPendingElement(t.ID, trial)
-		other := catalog.Get[*catalog.Table](theirs.Snapshot, t.ID)
-		if t.Collates && !other.Collates && !hasUncollatedResults(other) { // as any change would: see put
-			other = other.Clone()
-			other.Collates = true
-			theirs.Snapshot = theirs.With(other)
-		}
-		possible = (other.Collates == t.Collates || textOf(trial) == "") && plan.Writable(theirs, t.ID)
+		possible = plan.Writable(theirs, t.ID)
 	}
 	if possible {
 		check(d.Announce(theirs.Snapshot))
@@ -101,10 +95,10 @@ func textOf(trial catalog.PendingElement) string {
 	if index := trial.Index; index != nil {
 		text = index.Where
 		for _, key := range index.Keys {
-			text += key.Expr
+			text += " " + key.Expr
 		}
 	}
-	return text
+	return strings.TrimSpace(text)
 }
 
 // sameNames reports whether the schemas, types and labels that a pending element's expressions may name are the same
@@ -157,10 +151,10 @@ func onlyGainedLabels(object catalog.Object, now *catalog.Enum) bool {
 // sameRoutines reports whether a pending element's expressions would call routines that do the same for others as for
 // the migration.
 func (d *change) sameRoutines(trial catalog.PendingElement) bool {
-	text := textOf(trial)
+	text := strings.ToLower(strings.ReplaceAll(textOf(trial), `""`, `"`))
 	all := catalog.All[*catalog.Routine](d.Scope().Snapshot)
 	theirs := catalog.All[*catalog.Routine](d.Committed())
-	named := slices.DeleteFunc(slices.Concat(all, theirs), func(r *catalog.Routine) bool { return !strings.Contains(text, r.Name) })
+	named := slices.DeleteFunc(slices.Concat(all, theirs), func(r *catalog.Routine) bool { return !hasWord(text, r.Name) })
 	// A routine may read what the migration has written. Even one that claims to be immutable can.
 	mayRead := slices.ContainsFunc(named, func(r *catalog.Routine) bool { return r.Volatility != catalog.Immutable }) ||
 		d.Txn().Holds(base.Span{Start: catalog.IdempotencyKeys.Span().End, End: base.MaxKey})

@@ -11,15 +11,16 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
-// After an unsafe recovery the catalog doubts whatever it says of the rows: see catalog/mend.go. Writers go on obeying
-// it, so the doubt is settled as a constraint is validated. Recheck only reads the rows, and Settle then changes the
-// catalog in a short transaction.
+// After an unsafe recovery the catalog doubts whatever it says of the rows: see catalog/mend.go. After an upgrade it
+// doubts some of that: see catalog/outdated.go. Writers go on obeying it, so the doubt is settled as a constraint is
+// validated. Recheck only reads the rows, and Settle then changes the catalog in a short transaction.
 
 // Findings is what Recheck has found in a table.
 type Findings struct {
@@ -45,6 +46,10 @@ func Recheck(s Session, table catalog.ID) (f *Findings, err error) {
 		t := d.table(table)
 		f.rows = d.rowsBehind(t)
 		for id, name := range doubtedConstraints(t) {
+			if c, _ := constraintByID(t, id); c != nil && c.Outdated && !d.isImmutable(t, c) {
+				f.holds[id] = true // it only ever held at the time of each write
+				continue
+			}
 			f.holds[id] = f.passes(d, func(d *change) { d.checkRows(table, id) }, fmt.Sprintf(
 				"Constraint %q is now NOT VALID; mend the rows, and run ALTER TABLE ... VALIDATE CONSTRAINT", name))
 		}
@@ -53,6 +58,11 @@ func Recheck(s Session, table catalog.ID) (f *Findings, err error) {
 		}
 	})
 	return f, err
+}
+
+func (d *change) isImmutable(t *catalog.Table, c *catalog.Check) bool {
+	defined, err := plan.Define(d.Scope(), t, parseExpr(c.Expr), "check constraint", types.Bool)
+	return err != nil || defined.Volatility == builtin.Immutable // the check of the rows will report the error
 }
 
 func doubtedConstraints(t *catalog.Table) map[catalog.ID]string {
@@ -233,6 +243,7 @@ func (d *change) settleConstraint(t *catalog.Table, id catalog.ID, holds bool) {
 		if c, key := constraintByID(t, id); c != nil {
 			c.NotValid = !holds
 			c.Doubted = false
+			c.Outdated = false
 		} else {
 			key.NotValid = !holds
 			key.Doubted = false

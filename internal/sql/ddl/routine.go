@@ -84,9 +84,7 @@ func (d *change) createRoutine(s *pg.CreateFunctionStmt) {
 func (d *change) putRoutine(r *catalog.Routine, mayReplace bool) {
 	if old := d.sameSignature(r); old == nil {
 		r.ID = d.newID()
-		r.Collates = true
 	} else {
-		r.Collates = !old.IgnoresCollations() || r.Body != old.Body // a migration that is run again changes no result
 		d.replaceRoutine(old, r, mayReplace)
 	}
 	d.put(r)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -147,23 +146,6 @@ func (d *change) collationOf(def *pg.ColumnDef, t *types.Type) types.Collation {
 		return domain.Columns[0].Collation
 	}
 	return types.NoCollation
-}
-
-// hasUncollatedResults reports whether a table is from a version that ignored collations, and has an expression that
-// might give other results if it heeded them now.
-func hasUncollatedResults(t *catalog.Table) bool {
-	if t.Collates {
-		return false
-	}
-	hasName := slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool { return holdsName(c.Type) })
-	return slices.ContainsFunc(expressions(t), func(e expression) bool {
-		return hasName || strings.Contains(*e.text, " COLLATE ") || strings.Contains(*e.text, "::name")
-	})
-}
-
-func holdsName(t *types.Type) bool {
-	t = cmp.Or(t.Elem, t)
-	return t.Is(types.Name) || slices.ContainsFunc(t.Fields, func(f types.Field) bool { return holdsName(f.Type) })
 }
 
 func appendColumn(table *catalog.Table, name string, t *types.Type) {

@@ -325,6 +325,9 @@ func (t *Target) entriesOf(c *Context, old oldRow, entries []entry) ([]entry, er
 	}()
 	for _, index := range t.Indexes {
 		e, err := t.entry(c, index, old.key)
+		if index.Def.Stale && ownFault(err) { // the row may keep the index from being rebuilt, so it must be able to go
+			e, err = entry{}, c.Env.Interrupted()
+		}
 		if err != nil {
 			return nil, err
 		}

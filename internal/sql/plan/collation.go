@@ -151,19 +151,8 @@ func (b *builder) hasOwnCollation(n *pg.Node) bool {
 	return false
 }
 
-// onceRefused are the functions that older versions refused in a routine, for the letters that would have differed, if
-// an argument was written with COLLATE "C". No index can hold other results of such a call.
-var onceRefused = []string{"lower", "upper", "initcap", "~~*", "!~~*", "~*", "!~*"}
-
 // isUnderC reports whether only the letters of ASCII have cases in a call.
 func (b *builder) isUnderC(f *builtin.Func, args []*expr) bool {
-	if b.ofOlderTable {
-		return false
-	}
-	if b.OfOlderRoutine && b.definitionDepth == 0 {
-		asksForC := func(arg *expr) bool { return bare(arg).Collation == types.ExplicitC }
-		return slices.Contains(onceRefused, f.Name) && slices.ContainsFunc(args, asksForC)
-	}
 	isSimilar := f.Name == "substring" && len(args) == 3 // which PostgreSQL defines with BEGIN ATOMIC
 	if commonCollation(args...).Implicit() == types.CCollation && !isSimilar {
 		return true
@@ -175,8 +164,7 @@ func (b *builder) isUnderC(f *builtin.Func, args []*expr) bool {
 // forArguments returns a routine whose parameters and variables have the collation of a call's arguments. A body with
 // BEGIN ATOMIC keeps the collations that it had when it was made.
 func (b *builder) forArguments(r *catalog.Routine, args []*expr) *catalog.Routine {
-	isOlder := b.ofOlderTable || b.OfOlderRoutine && b.definitionDepth == 0
-	if r.Atomic || isOlder || commonCollation(args...).Implicit() != types.CCollation {
+	if r.Atomic || commonCollation(args...).Implicit() != types.CCollation {
 		return r
 	}
 	instance := *r

@@ -9,7 +9,7 @@ import (
 // addPendingElement has the writers of a table do what a migration asks: see catalog.PendingElement.
 func (b *builder) addPendingElement(t *exec.Target, trial *catalog.PendingElement) {
 	table := t.Table
-	seen := &catalog.Table{Meta: table.Meta, Columns: trial.Columns, Collates: table.Collates}
+	seen := &catalog.Table{Meta: table.Meta, Columns: trial.Columns}
 	slots := b.newSlots(len(trial.Columns))
 	values := make([]*expr, len(slots))
 	for i, c := range trial.Columns {

@@ -46,8 +46,6 @@ type Options struct {
 	Domains []catalog.ID
 	// Collations may have for each parameter its collation, or none for that of its type or its domain.
 	Collations []types.Collation
-	// OfOlderRoutine says that the statement is in a routine that IgnoresCollations.
-	OfOlderRoutine bool
 	// Variables, in a routine, are names for the parameters.
 	Variables *plpgsql.Variable
 	Conflict  plpgsql.Conflict
@@ -95,7 +93,6 @@ type builder struct {
 	speller   *speller
 
 	definitionDepth int           // see inDefinition
-	ofOlderTable    bool          // that definition ignores collations: see catalog.Table.Collates
 	columnsFound    *[]string     // for ViewShape
 	enumsSpelled    *[]catalog.ID // for Define
 

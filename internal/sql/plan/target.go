@@ -50,11 +50,8 @@ func (b *builder) inDefinition(table *catalog.Table) (leave func()) {
 	b.Scope = TableScope(outer, table)
 	b.Text = ""
 	b.env.Names = b.Scope
-	ignored := b.ofOlderTable
-	b.ofOlderTable = !table.Collates && table.Columns != nil
 	return func() {
 		b.Scope, b.Text, b.env.Names, b.definitionDepth = outer, text, outer, b.definitionDepth-1
-		b.ofOlderTable = ignored
 	}
 }
 
@@ -225,10 +222,16 @@ func (b *builder) unlinkedTarget(table *catalog.Table, slots []slot) *exec.Targe
 			t.Generated[i] = b.assign(b.tableExpr(table, t.Row, c.Generated), c.Type, c.Name, nowhere)
 		}
 	}
-	for _, e := range t.Generated {
+	for i, e := range t.Generated {
 		var positions []int
 		for _, at := range reads(e).list() {
 			positions = append(positions, slices.Index(t.Row, at))
+		}
+		// A row must not take its old value along to a key that Regenerate has passed.
+		if b.regenerates(table, table.Columns[i], e) {
+			for _, id := range table.Primary.Uses {
+				positions = append(positions, table.Ordinal(id))
+			}
 		}
 		t.GeneratedFrom = append(t.GeneratedFrom, positions)
 	}

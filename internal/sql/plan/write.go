@@ -364,9 +364,6 @@ func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, l lens, name *
 		return all
 	}
 	s := b.site(b.scopeOf(new(scope), b.shown(l, t.Row, name)), "index expressions")
-	ignored := b.ofOlderTable
-	b.ofOlderTable = !t.Table.Collates // as its indexes do
-	defer func() { b.ofOlderTable = ignored }()
 	var keys, where []*expr
 	for _, n := range infer.IndexElems {
 		elem := n.GetIndexElem()

@@ -56,7 +56,6 @@ func findsSameNames(a, b catalog.Scope) bool {
 
 func (f *frame) options(in catalog.Scope, q *plpgsql.Query) plan.Options {
 	o := plan.Options{Scope: in, Params: f.types, Variables: q.Sees, Conflict: f.Conflict, Transitions: f.transitions()}
-	o.OfOlderRoutine = f.routine.IgnoresCollations()
 	ofArguments := argumentCollation(in, f.routine)
 	o.Collations = make([]types.Collation, len(f.declared))
 	o.Domains = make([]catalog.ID, len(f.declared))

@@ -1,0 +1,211 @@
+package sql
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"regionfast/internal/base/exprversion"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/memkv"
+	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/catalog"
+)
+
+// upgraded returns a session on a new node, for which another version has stored all that the database holds. To play
+// results that have changed, it replaces some text in the catalog by other text, given as pairs.
+func upgraded(t *testing.T, db *memkv.DB, writer exprversion.Version, changes ...string) conn {
+	t.Helper()
+	current, _ := json.Marshal(exprversion.Current)
+	older, _ := json.Marshal(writer)
+	txn := db.Begin(kv.Options{})
+	for _, span := range catalog.ReplaySpans {
+		for _, pair := range scanAll(db, span) {
+			text := bytes.ReplaceAll(row.Find(pair.Row, 0).Bytes, current, older)
+			text = []byte(strings.NewReplacer(changes...).Replace(string(text)))
+			txn.Put(pair.Key, row.Append(nil, row.Field{Kind: row.Opaque, Bytes: text}))
+		}
+	}
+	if err := txn.Commit(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	c := connect(t, newEngine(t, db, db))
+	c.must("SET lock_timeout = 1")
+	return c
+}
+
+var unnumbered exprversion.Version
+
+func (c conn) expectNothingOutdated() {
+	c.t.Helper()
+	current, err := catalog.NewStore(c.engine.config.DB, nil).Reload(c.t.Context())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	if c.engine.doWork(c.t.Context(), current.Snapshot, map[workID]time.Time{}) {
+		c.t.Error("there is still work to do")
+	}
+}
+
+func TestAnIndexOfAnotherVersionGivesNoWrongAnswerAndIsRebuiltOnce(t *testing.T) {
+	for name, index := range map[string][2]string{
+		"expression": {"ON t (replace(a, 'old', ''))", "replace(a, 'new', '') = '1'"},
+		"partial":    {"ON t (id) WHERE starts_with(a, 'old')", "starts_with(a, 'new') AND id > 0"},
+		"gin":        {"ON t USING gin (string_to_array(a, 'old'))", "string_to_array(a, 'new') @> '{1}'"},
+		"routine":    {"ON t (f(a))", "f(a) = '1'"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, db := open(t, "CREATE TABLE t (id int, a text); INSERT INTO t VALUES (1, 'new1'), (2, 'old2')",
+				`CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT replace($1, 'old', '')$$`,
+				"CREATE INDEX x "+index[0])
+			c := upgraded(t, db, unnumbered, "'old'", "'new'")
+			query := "SELECT id FROM t WHERE " + index[1]
+			c.expect(query, "1; SELECT 1")
+			c.must("INSERT INTO t VALUES (3, '3')", "ALTER TABLE t ADD b int") // which stores the table under this version
+			c = connect(t, newEngine(t, db, db))
+			c.expect(query, "1; SELECT 1")
+			c.settle()
+			c.expect(query, "1; SELECT 1")
+			if plan := c.ask("EXPLAIN " + query); !strings.Contains(plan, " x ") {
+				t.Errorf("the index is not used: %s", plan)
+			}
+			checkIndexes(c, db, "t")
+			c.expectNothingOutdated()
+		})
+	}
+}
+
+func TestAUniqueIndexOfAnotherVersionAcceptsNoDuplicate(t *testing.T) {
+	_, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a text, n int); CREATE UNIQUE INDEX x ON t (replace(a, 'old', ''))",
+		"INSERT INTO t VALUES (1, 'new1'), (2, '1'), (3, 'new3')")
+	c := upgraded(t, db, unnumbered, "'old'", "'new'")
+	c.expect("INSERT INTO t VALUES (4, '3')", "ERROR 55P03")
+	c.expect("INSERT INTO t VALUES (4, '3') ON CONFLICT DO NOTHING", "ERROR 55P03")
+	c.expect("UPDATE t SET n = 1", "UPDATE 3")
+	c.settle() // which finds that the first two rows have become duplicates
+	c.expect("SELECT indisvalid FROM pg_index WHERE indexrelid = 'x'::regclass", "f; SELECT 1")
+	c.expect("SELECT id FROM t WHERE replace(a, 'new', '') = '1' ORDER BY id", "1; 2; SELECT 2")
+	c.expect("INSERT INTO t VALUES (4, '3')", "ERROR 55000")
+	c.must("DELETE FROM t WHERE id = 2")
+	c.settle()
+	c.expect("INSERT INTO t VALUES (4, '3')", "ERROR 23505 x")
+	checkIndexes(c, db, "t")
+}
+
+func TestARowThatAnIndexNowRefusesCanBeDeleted(t *testing.T) {
+	_, db := open(t, "CREATE TABLE t (n int); CREATE INDEX ON t ((1 / (n - 777))); INSERT INTO t VALUES (1), (888)")
+	c := upgraded(t, db, unnumbered, "n - 777", "n - 888")
+	c.settle()
+	c.expect("DELETE FROM t WHERE n > 1", "DELETE 1")
+	c.settle()
+	checkIndexes(c, db, "t")
+	c.expectNothingOutdated()
+}
+
+func TestAnIndexThatIgnoredItsCollationHeedsItOnceItIsRebuilt(t *testing.T) {
+	_, db := open(t, "CREATE TABLE t (a text); CREATE UNIQUE INDEX x ON t (lower(a)); INSERT INTO t VALUES ('É')")
+	c := upgraded(t, db, unnumbered, "lower(a)", `lower(a COLLATE \"C\")`)
+	c.expect(`SELECT a FROM t WHERE lower(a COLLATE "C") = 'É'`, "É; SELECT 1")
+	c.settle()
+	c.expect("INSERT INTO t VALUES ('É')", "ERROR 23505 x")
+	c.expect("INSERT INTO t VALUES ('é')", "INSERT 0 1")
+}
+
+func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
+	const table = `CREATE TYPE state AS ENUM ('open', 'shut'); CREATE TABLE t (id int PRIMARY KEY, a varchar(9), gone date,
+		s state, n numeric, name name, c text COLLATE "C", x real)`
+	otherUnicode := exprversion.Current
+	otherUnicode.Unicode = "1.0.0"
+	for _, test := range []struct {
+		definition string
+		writer     exprversion.Version
+		marked     bool
+	}{
+		{"CREATE UNIQUE INDEX ON t (a) WHERE gone IS NULL AND s = 'open'", unnumbered, false},
+		{"CREATE UNIQUE INDEX ON t (lower(a::text), coalesce(n, -1))", unnumbered, false},
+		{"ALTER TABLE t ADD CHECK (n >= -id AND a IN ('x', 'y'::text) OR length(a) BETWEEN 1 AND 3)", unnumbered, false},
+		{"CREATE INDEX ON t (reverse(a))", exprversion.Current, false},
+		{"CREATE INDEX ON t (lower(a))", otherUnicode, true},
+		{"CREATE INDEX ON t (lower(name))", unnumbered, true},
+		{"CREATE INDEX ON t (lower(c))", unnumbered, true},
+		{"CREATE INDEX ON t (a) WHERE x IN (0.1, 0.2, n)", unnumbered, true},
+		{"CREATE INDEX ON t (a) WHERE gone > '2020-01-02'", unnumbered, true},
+		{"CREATE INDEX ON t (nullif(n, 0))", unnumbered, true},
+		{"CREATE FUNCTION lower(varchar) RETURNS int IMMUTABLE RETURN 1; CREATE INDEX ON t (lower(a))", unnumbered, true},
+	} {
+		_, db := open(t, table, test.definition)
+		c := upgraded(t, db, test.writer)
+		if got := c.engine.doWork(t.Context(), c.engine.catalog.Current().Snapshot, map[workID]time.Time{}); got != test.marked {
+			t.Errorf("%s: marked is %v", test.definition, got)
+		}
+	}
+}
+
+func TestAChecksRowsAreCheckedAgainAfterAnUpgrade(t *testing.T) {
+	_, db := open(t, `CREATE TABLE t (a text CONSTRAINT broken CHECK (a !~ 'old') CONSTRAINT sound CHECK (a ~ '1')
+		CONSTRAINT of_the_session CHECK (current_setting('app.a') = a))`, "SET app.a = 'new1'", "INSERT INTO t VALUES ('new1')")
+	c := upgraded(t, db, unnumbered, "'old'", "'new'")
+	c.expect(notValid, "broken; of_the_session; sound; SELECT 3")
+	c.settle()
+	c.expect(notValid, "broken; SELECT 1")
+	c.expectNothingOutdated()
+}
+
+func TestAPartitionIsNotPrunedByAKeyThatHasChanged(t *testing.T) {
+	_, db := open(t, "CREATE TABLE t (a text) PARTITION BY LIST (starts_with(a, 'old'))",
+		"CREATE TABLE yes PARTITION OF t FOR VALUES IN (true)",
+		"CREATE TABLE no PARTITION OF t FOR VALUES IN (false) PARTITION BY LIST (a); CREATE TABLE rest PARTITION OF no DEFAULT",
+		"INSERT INTO t VALUES ('new1')")
+	c := upgraded(t, db, unnumbered, "'old'", "'new'")
+	const query = "SELECT tableoid::regclass FROM t WHERE starts_with(a, 'new') = true"
+	c.expect(query, "rest; SELECT 1")
+	c.settle()
+	c.expect(query, "rest; SELECT 1")
+	c.must("UPDATE t SET a = a")
+	c.settle()
+	c.expect(query, "yes; SELECT 1")
+	c.expectNothingOutdated()
+}
+
+func TestGeneratedColumnsAreComputedAgainAfterAnUpgrade(t *testing.T) {
+	_, db := open(t, `CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT replace($1, 'old', '')$$;
+		CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$`,
+		`CREATE TABLE t (id int PRIMARY KEY, a text, kept text GENERATED ALWAYS AS (f(a)) STORED,
+		g text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED CONSTRAINT once UNIQUE CHECK (g <> '7')); CREATE INDEX ON t (g, id)`,
+		"INSERT INTO t SELECT n, 'new' || n FROM generate_series(1, 2500) n",
+		"CREATE TRIGGER fires BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION refuse()",
+		`CREATE TABLE keyed (a text, g text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED PRIMARY KEY);
+		INSERT INTO keyed VALUES ('new1')`)
+	c := upgraded(t, db, unnumbered, "'old'", "'new'")
+	c.expect("INSERT INTO t VALUES (0, '1')", "ERROR 55P03")
+	c.settle()
+	c.expect("SELECT id, g FROM t WHERE g <> id::text", "7|new7; SELECT 1") // its new value would break the CHECK
+	c.expect("SELECT count(*) FROM t WHERE kept = a", "2500; SELECT 1")
+	c.expect("SELECT g FROM keyed", "new1; SELECT 1")
+	c.expect("INSERT INTO t VALUES (0, '1')", "ERROR 23505 once")
+	checkIndexes(c, db, "t")
+	c.expectNothingOutdated()
+}
+
+func TestRowsThatMoveWhileTheyAreComputedAgainAreNotMissed(t *testing.T) {
+	const rows = 3 * regeneratedRows
+	_, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a text, g text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED)",
+		fmt.Sprintf("CREATE INDEX ON t (g); INSERT INTO t SELECT n, 'new' FROM generate_series(1, %d) n", rows))
+	c := upgraded(t, db, unnumbered, "'old'", "'new'")
+	mover := connect(t, c.engine)
+	mover.expect("UPDATE t SET id = 0 WHERE id = 1 RETURNING g = ''", "t; UPDATE 1")
+	var moving sync.WaitGroup
+	moving.Go(func() {
+		for id := rows; id > rows-500; id-- {
+			mover.ask("UPDATE t SET id = -id WHERE id = %d", id)
+		}
+	})
+	c.settle()
+	moving.Wait()
+	c.expect("SELECT g = '', count(*) FROM t GROUP BY g", fmt.Sprintf("t|%d; SELECT 1", rows))
+	checkIndexes(c, db, "t")
+}
