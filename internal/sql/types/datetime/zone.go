@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-	_ "time/tzdata" // so that a machine needs nothing installed
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/sql/sqlerr"
@@ -157,11 +156,7 @@ var posixSummerTime = regexp.MustCompile(`^(?:[A-Za-z]{3,}|<[^<>]*>)[+-]?\d[\d:]
 
 func errSummerTime() error { return sqlerr.Unsupported("a time zone in POSIX's form with summer time") }
 
-var (
-	loadedZones sync.Map // by name in lower case; bounded by the zones that exist
-	posixZone   = regexp.MustCompile(`^(?:[A-Za-z]*|<[^<>]*>)([+-]?)(\d{1,3})(?::([0-5]?\d))?(?::([0-5]?\d))?$`)
-	zoneWord    = regexp.MustCompile(`[a-z]+`)
-)
+var posixZone = regexp.MustCompile(`^(?:[A-Za-z]*|<[^<>]*>)([+-]?)(\d{1,3})(?::([0-5]?\d))?(?::([0-5]?\d))?$`)
 
 // namedZone finds a zone of the IANA database, or one in POSIX's form, where UTC+3 is three hours west.
 func namedZone(name string) *time.Location {
@@ -169,25 +164,11 @@ func namedZone(name string) *time.Location {
 	if lower == "utc" {
 		return time.UTC
 	}
-	if zone, ok := loadedZones.Load(lower); ok {
-		return zone.(*time.Location)
+	if load := ianaZones()[strings.TrimPrefix(lower, "posix/")]; load != nil {
+		return load()
 	}
-	// Go takes "" and "Local" for zones, and would read any spelling of a file's path.
-	if name == "" || len(name) > 64 || strings.HasPrefix(lower, "local") || strings.Contains(name, ".") || strings.Contains(name, "//") {
+	if len(name) > 64 {
 		return nil
-	}
-	// Go wants the right case, which is nearly always one of these.
-	titled := zoneWord.ReplaceAllStringFunc(lower, func(word string) string {
-		if word == "us" || word == "utc" || word == "gmt" {
-			return strings.ToUpper(word)
-		}
-		return strings.ToUpper(word[:1]) + word[1:]
-	})
-	for _, spelling := range []string{name, titled, strings.ToUpper(name)} {
-		if zone, err := time.LoadLocation(spelling); err == nil {
-			loadedZones.Store(lower, zone)
-			return zone
-		}
 	}
 	parts := posixZone.FindStringSubmatch(name)
 	if parts == nil {
