@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/disk/datadir"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/server/node"
@@ -21,7 +22,8 @@ func versionCommand() *cobra.Command {
 }
 
 func versionText() string {
-	return fmt.Sprintf("regionfast %s (%s %s/%s)\nnode protocol: %d to %d\ndisk format:   %d to %d\n",
+	return fmt.Sprintf("regionfast %s (%s %s/%s)\nnode protocol: %d to %d\ndisk format:   %d to %d\nexpressions:   %v\n",
 		node.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH,
-		transport.OldestProtocol, transport.NewestProtocol, datadir.OldestFormat, datadir.NewestFormat)
+		transport.OldestProtocol, transport.NewestProtocol, datadir.OldestFormat, datadir.NewestFormat,
+		exprversion.Current)
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"regionfast/internal/base/exprversion"
 )
 
 // Dialer opens connections to nodes. The zero Dialer uses no TLS and any local address.
@@ -48,6 +50,7 @@ func (d Dialer) greet(ctx context.Context, address string, timeout time.Duration
 	stop := context.AfterFunc(ctx, func() { abort(raw) })
 	h.Oldest = OldestProtocol
 	h.Newest = NewestProtocol
+	h.Expressions = exprversion.Current
 	conn, w, err := d.exchange(raw, h)
 	if !stop() {
 		err = ctx.Err()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/membership"
 )
@@ -38,6 +39,7 @@ const (
 
 type hello struct {
 	Oldest, Newest int
+	Expressions    exprversion.Version
 	Peer           *peerHello      `json:",omitempty"`
 	Method         string          `json:",omitempty"`
 	Request        json.RawMessage `json:",omitempty"`
@@ -67,7 +69,7 @@ const (
 	Failed       Reason = "failed"       // trying again will not help
 	NotYet       Reason = "not-yet"      // trying again may
 	Denied       Reason = "denied"       // the wrong certificate, or none
-	Incompatible Reason = "incompatible" // no protocol version in common
+	Incompatible Reason = "incompatible" // no protocol version in common, or another version of expressions
 	WrongCluster Reason = "wrong-cluster"
 	WrongNode    Reason = "wrong-node"
 	Removed      Reason = "removed"  // the dialler is no longer a member
@@ -109,6 +111,10 @@ func agree(h hello) (int, *Refusal) {
 	if version < max(h.Oldest, OldestProtocol) {
 		return 0, Refuse(Incompatible, "that node speaks protocol versions %d to %d and this binary %d to %d; upgrade one release at a time",
 			OldestProtocol, NewestProtocol, h.Oldest, h.Newest)
+	}
+	if h.Expressions != exprversion.Current {
+		return 0, Refuse(Incompatible, "that node evaluates expressions by %v, and this binary by %v; use one build for all",
+			exprversion.Current, h.Expressions)
 	}
 	return version, nil
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"regionfast/internal/base/exprversion"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/network/certs"
 	"regionfast/internal/network/preauth"
@@ -92,10 +93,21 @@ func TestVersionsMustOverlap(t *testing.T) {
 		{NewestProtocol + 1, NewestProtocol + 2}: false,
 		{OldestProtocol - 1, OldestProtocol - 1}: false,
 	} {
-		_, _, err := Dialer{}.exchange(must(net.Dial("tcp", n.member.Address)), hello{Oldest: h[0], Newest: h[1], Method: "who"})
+		greeting := hello{Oldest: h[0], Newest: h[1], Expressions: exprversion.Current, Method: "who"}
+		_, _, err := Dialer{}.exchange(must(net.Dial("tcp", n.member.Address)), greeting)
 		if want && err != nil || !want && ReasonOf(err) != Incompatible {
 			t.Errorf("versions %v: %v", h, err)
 		}
+	}
+}
+
+func TestABinaryWithOtherTimeZonesIsRefused(t *testing.T) {
+	n := startNode(t, 1, options{})
+	greeting := hello{Oldest: OldestProtocol, Newest: NewestProtocol, Expressions: exprversion.Current, Method: "who"}
+	greeting.Expressions.Zones = "2024a"
+	_, _, err := Dialer{}.exchange(must(net.Dial("tcp", n.member.Address)), greeting)
+	if ReasonOf(err) != Incompatible || !strings.Contains(err.Error(), "tzdata 2024a") {
+		t.Errorf("got %v", err)
 	}
 }
 
