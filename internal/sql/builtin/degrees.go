@@ -85,7 +85,7 @@ func cosineOfDegrees(angle float64) float64 {
 		return sineOfDegrees(90 - angle)
 	}
 	cos := libm["cos"]
-	return 1 - (1-cos(toRadians(angle)))/(1-cos(toRadians(60)))/2
+	return 1 - float64((1-cos(toRadians(angle)))/(1-cos(toRadians(60)))/2)
 }
 
 // ratioOfDegrees is the tangent or the cotangent.

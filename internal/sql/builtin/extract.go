@@ -29,7 +29,9 @@ func init() {
 				t = types.Timestamp
 			}
 			if iv := v.Interval(); t == types.Interval && strings.EqualFold(a[0].Str(), "epoch") { // rounded at each step
-				return float8.put(float64(iv.Micros)/1e6 + float64(iv.Months/12)*secondsAYear + float64(iv.Months%12)*30*86400 + float64(iv.Days)*86400)
+				seconds := float64(iv.Micros)/1e6 + float64(float64(iv.Months/12)*secondsAYear)
+				seconds += float64(float64(iv.Months%12) * 30 * 86400)
+				return float8.put(seconds + float64(float64(iv.Days)*86400))
 			}
 			d, err := extract(env, a[0].Str(), t, v)
 			if d == nil {

@@ -93,7 +93,7 @@ func mode(sorted []value) (best value) {
 
 func interpolating(between func(low, high value, part float64) (value, error)) picker {
 	return func(sorted []value, fraction float64) (value, error) {
-		row, part := math.Modf(fraction * float64(len(sorted)-1))
+		row, part := math.Modf(float64(fraction * float64(len(sorted)-1)))
 		if part == 0 {
 			return sorted[int(row)], nil
 		}

@@ -104,7 +104,7 @@ func (iv Interval) scale(by func(float64) float64) (Interval, error) {
 	spilled := round(monthFraction * 30)
 	seconds := round((dayFraction + spilled - math.Trunc(spilled)) * 86400)
 	carried := math.Trunc(seconds / 86400)
-	micros := math.RoundToEven(by(float64(iv.Micros)) + (seconds-carried*86400)*1e6)
+	micros := math.RoundToEven(by(float64(iv.Micros)) + float64((seconds-float64(carried*86400))*1e6))
 	return c.interval(c.whole(months), c.whole(days+math.Trunc(spilled)+carried), c.whole(micros))
 }
 

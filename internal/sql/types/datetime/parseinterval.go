@@ -60,8 +60,8 @@ func (sum *intervalSum) quantity(number string, u Unit) error {
 		sum.months += int64(math.RoundToEven(fraction * float64(length.Months)))
 		return nil
 	}
-	days, dayFraction := math.Modf(fraction * float64(30*length.Months+length.Days))
-	micros, rest := math.Modf(dayFraction*float64(Day) + fraction*float64(length.Micros))
+	days, dayFraction := math.Modf(float64(fraction * float64(30*length.Months+length.Days)))
+	micros, rest := math.Modf(float64(dayFraction*float64(Day)) + float64(fraction*float64(length.Micros)))
 	sum.days += int64(days)
 	sum.micros = sum.add(sum.micros, int64(micros+math.RoundToEven(rest)))
 	return nil

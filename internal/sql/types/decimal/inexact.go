@@ -94,7 +94,7 @@ func roughLn(d *Number) float64 {
 	}
 	magnitude := Magnitude(d)
 	d.Exponent -= int32(magnitude)
-	return math.Log(Float(d)) + float64(magnitude)*math.Ln10
+	return math.Log(Float(d)) + float64(float64(magnitude)*math.Ln10)
 }
 
 // roughLnOfPower returns exponent * ln|base| to about a float's precision, even if neither factor fits a float.
