@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/memkv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -208,4 +209,22 @@ func TestRowsThatMoveWhileTheyAreComputedAgainAreNotMissed(t *testing.T) {
 	moving.Wait()
 	c.expect("SELECT g = '', count(*) FROM t GROUP BY g", fmt.Sprintf("t|%d; SELECT 1", rows))
 	checkIndexes(c, db, "t")
+}
+
+func TestAMachineThatComputesOtherDigitsDoesNotWriteAnIndexOfThem(t *testing.T) {
+	c, db := open(t, "CREATE FUNCTION inner_f(float8) RETURNS float8 IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 ^ 0.3; END'",
+		"CREATE FUNCTION f(float8) RETURNS float8 IMMUTABLE RETURN inner_f($1)",
+		"CREATE TABLE direct (x float8); CREATE INDEX ON direct (sin(x))",
+		"CREATE TABLE reached (x float8); CREATE INDEX ON reached (x) WHERE f(x) > 1",
+		"CREATE TABLE neither (x float8, log text); CREATE INDEX ON neither (sqrt(x)) WHERE log ~ '^a'")
+	c.must("INSERT INTO direct VALUES (0); INSERT INTO reached VALUES (2)")
+	c = upgraded(t, db, exprversion.Current, builtin.MachineDigest(), "another")
+	c.must("INSERT INTO neither VALUES (1)")
+	for _, table := range []string{"direct", "reached"} {
+		c.expect("INSERT INTO "+table+" VALUES (1)", "ERROR 55000")
+		c.expect("DELETE FROM "+table, "ERROR 55000")
+		c.expect("SELECT count(*) FROM "+table, "1; SELECT 1")
+		c.must("REINDEX TABLE "+table, "INSERT INTO "+table+" VALUES (1)")
+		checkIndexes(c, db, table)
+	}
 }

@@ -21,6 +21,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/partition"
 	"regionfast/internal/sql/types"
 )
@@ -251,6 +252,8 @@ type Index struct {
 	Stale bool `json:",omitempty"`
 	// Unmendable says that it is Stale, and that its rows have kept it from being rebuilt.
 	Unmendable bool `json:",omitempty"`
+	// Machine is the builtin.MachineDigest of the node that built it, if its entries may depend on that.
+	Machine string `json:",omitempty"`
 	// In is set for a primary key whose rows are not in the area of its own Number, but among other tables' rows.
 	In *Area `json:",omitempty"`
 	// Inferred says that nobody asked for In: it comes from a foreign key.
@@ -266,6 +269,11 @@ func (x *Index) Method() string {
 		return "gin"
 	}
 	return "btree"
+}
+
+// IsOfOtherMachine reports whether this node may compute other entries than the index has.
+func (x *Index) IsOfOtherMachine() bool {
+	return x.Machine != "" && x.Machine != builtin.MachineDigest()
 }
 
 // IndexKey is a column of an index, or else an expression.

@@ -147,6 +147,8 @@ func sameIndex(a, b *catalog.Index) bool {
 func (d *change) addIndex(table catalog.ID, index *catalog.Index, fill bool) {
 	index.ID = d.newID()
 	index.Stale = false // it may be a copy of one that is
+	index.Unmendable = false
+	index.Machine = d.machineOf(index)
 	t := d.edit(table, func(t *catalog.Table) {
 		t.LastIndex++
 		index.Number = t.LastIndex

@@ -353,6 +353,8 @@ func (d *change) renumber(id catalog.ID, in *catalog.Area) *catalog.Table {
 			t.LastIndex++
 			index.Number = t.LastIndex
 			index.Stale = false
+			index.Unmendable = false
+			index.Machine = d.machineOf(index)
 		}
 		t.StrayFields = false
 		t.Primary.In = in

@@ -179,6 +179,11 @@ type entry struct {
 
 // entry computes the entry of the row in t.Row.
 func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (_ entry, err error) {
+	if index.Def.IsOfOtherMachine() {
+		return entry{}, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
+			"index %q was built on a machine whose mathematical functions give other last digits", index.Def.Name).
+			WithHint("Give all nodes the same C library and kind of processor, and run REINDEX INDEX.")
+	}
 	defer func() {
 		if index.Def.Building && ownFault(err) {
 			err = catalog.ErrUnfinished
