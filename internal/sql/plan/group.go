@@ -53,8 +53,9 @@ func sameKeys(a, b []exec.SortKey) bool {
 
 // result adds a call to a list that has none which must give the same, and returns its result.
 func (b *builder) result(list *[]*exec.AggregateCall, call *exec.AggregateCall) *expr {
-	same := func(x, y *expr) bool { // a user's aggregate may heed the collation
-		return sameArgument(x, y, nil) && (call.Fold == nil || collationOf(x) == collationOf(y))
+	same := func(x, y *expr) bool { // a user's aggregate may heed the collation, and the very type
+		isOwnKind := collationOf(x) == collationOf(y) && sameType(x.Type, y.Type) && x.Domain == y.Domain
+		return likeness{}.sameArgument(x, y) && (call.Fold == nil || isOwnKind)
 	}
 	varies := slices.ContainsFunc(call.Exprs(), volatile)
 	i := slices.IndexFunc(*list, func(o *exec.AggregateCall) bool {

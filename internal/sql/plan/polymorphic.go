@@ -72,7 +72,7 @@ func (s site) userAggregate(n *pg.FuncCall, r *catalog.Routine, state *types.Typ
 	}
 	inputs := []*expr{collated(slotExpr(fold.State, state), commonCollation(args...))}
 	for i, arg := range args {
-		inputs = append(inputs, standIn(fold.Args[i], arg))
+		inputs = append(inputs, inDomain(standIn(fold.Args[i], arg), arg.Domain))
 	}
 	step := s.supportCall(def.Step, inputs)
 	fold.Strict = !step.Func.CalledOnNull

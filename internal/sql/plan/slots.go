@@ -3,10 +3,8 @@ package plan
 import (
 	"math/bits"
 	"slices"
-	"time"
 
 	"regionfast/internal/sql/builtin"
-	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/types"
 )
@@ -164,78 +162,6 @@ func bare(e *expr) *expr {
 		e = e.Args[0]
 	}
 	return e
-}
-
-// equal reports whether two expressions are spelled alike.
-func equal(a, b *expr) bool { return equalUnder(a, b, nil) }
-
-// equalUnder is equal, given pairs of slots that the two bind in the same place.
-func equalUnder(a, b *expr, bound [][2]slot) bool {
-	if a == nil || b == nil {
-		return a == b
-	}
-	a = bare(a)
-	b = bare(b)
-	if a.Op != b.Op || len(a.Args) != len(b.Args) || a.Sub != b.Sub {
-		return false
-	}
-	switch a.Op {
-	case exec.Column:
-		return a.Slot == b.Slot || slices.Contains(bound, [2]slot{a.Slot, b.Slot})
-	case exec.Param:
-		return a.Slot == b.Slot
-	case exec.Const:
-		return a.Type.Is(b.Type) && a.Value.Kind() == b.Value.Kind() && (a.Value.IsNull() || sameText(a, b))
-	case exec.Once:
-		if sameEverywhere(a, b) {
-			return true
-		}
-	case exec.Let, exec.Any:
-		bound = append(slices.Clip(bound), [2]slot{a.Slot, b.Slot})
-	case exec.Call:
-		if a.Func.Name != b.Func.Name || a.Func.IsUnderC != b.Func.IsUnderC || generic(a.Routine) != generic(b.Routine) {
-			return false
-		}
-		sameType := func(x, y *expr) bool { return x.Type.Is(y.Type) }
-		if flipped[a.Func.Name] == "" && !slices.EqualFunc(a.Args, b.Args, sameType) { // to_hex(n) is not to_hex(n::int8)
-			return false
-		}
-	}
-	return a.Type.Is(b.Type) && a.Type.Mod == b.Type.Mod &&
-		slices.EqualFunc(a.Args, b.Args, func(x, y *expr) bool { return sameArgument(x, y, bound) })
-}
-
-// generic returns the routine of which one call's is a copy, or else that routine itself.
-func generic(r *catalog.Routine) *catalog.Routine {
-	if r == nil || r.Generic == nil {
-		return r
-	}
-	return r.Generic
-}
-
-// sameArgument is equalUnder for what a function is given. To one that takes any type, ok is not ok::int.
-func sameArgument(a, b *expr, bound [][2]slot) bool {
-	return equalUnder(a, b, bound) && (a.Type.Is(b.Type) || alike(a.Type, b.Type))
-}
-
-// sameEverywhere reports whether two literals of dates or times are equal whenever and wherever they are read.
-func sameEverywhere(a, b *expr) bool {
-	if a.Type != b.Type || a.Type.Category != types.CategoryDateTime {
-		return false
-	}
-	for _, env := range []*types.Env{{}, {Zone: time.FixedZone("", 4321), TxnTime: time.Unix(1e9, 0)}} {
-		x, errX := a.Args[0].EvalAlone(env)
-		y, errY := b.Args[0].EvalAlone(env)
-		if errX != nil || errY != nil || types.Compare(x, y) != 0 {
-			return false
-		}
-	}
-	return true
-}
-
-func sameText(a, b *expr) bool {
-	var env types.Env
-	return a.Type.Format(&env, a.Value) == b.Type.Format(&env, b.Value)
 }
 
 // substitute returns e with expressions in place of slots. It must have no subquery that reads them.

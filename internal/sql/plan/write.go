@@ -371,32 +371,16 @@ func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, l lens, name *
 		keys = append(keys, s.expr(cmp.Or(elem.Expr, pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(elem.Name)}, infer.Location))))
 	}
 	if infer.WhereClause != nil {
-		where = conjuncts(timeless(s.condition(infer.WhereClause, "WHERE")))
+		where = conjuncts(s.condition(infer.WhereClause, "WHERE"))
 	}
 	all = slices.DeleteFunc(all, func(x *exec.Index) bool { return !includes(keys, x.Keys) || !includes(x.Keys, keys) })
 	mayFollow := slices.ContainsFunc(all, func(x *exec.Index) bool { return reads(x.Where).meets(reads(where...)) })
-	all = slices.DeleteFunc(all, func(x *exec.Index) bool { return !implied(conjuncts(timeless(x.Where)), where) })
+	all = slices.DeleteFunc(all, func(x *exec.Index) bool { return !mayBeImplied(conjuncts(x.Where), where) })
 	b.refuse(len(all) == 0 && mayFollow, "ON CONFLICT ... WHERE with a condition that does not repeat its index's")
 	if len(all) == 0 {
 		b.fail(nowhere, sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
 	}
 	return all
-}
-
-// timeless blanks out an expression's timestamptz literals. A plan is shared between time zones, so it cannot
-// tell whether '2030-01-01' is the instant that an index has.
-func timeless(e *expr) *expr {
-	if e == nil {
-		return nil
-	} else if e.Op == exec.Once && e.Type.Is(types.Timestamptz) {
-		return constant(types.Timestamptz, types.Null)
-	}
-	copied := *e
-	copied.Args = nil
-	for _, arg := range e.Args {
-		copied.Args = append(copied.Args, timeless(arg))
-	}
-	return &copied
 }
 
 // includes reports whether each of some expressions is in a list.
