@@ -30,12 +30,12 @@ import (
 // served keeps its own, so that an upgrade can be undone, unless that is below writtenFormat.
 // A test in package lint says when to raise them.
 const (
-	NewestFormat = 13
+	NewestFormat = 14
 	OldestFormat = 11
 )
 
 // writtenFormat is the newest format of anything that this binary writes, however old the folder.
-const writtenFormat = 13
+const writtenFormat = 14
 
 const identityFile = "identity.json"
 

@@ -27,9 +27,9 @@ import (
 
 // These are the versions of manifests and of files of rows, and so of the rows and the catalog in them. Format 7 only
 // adds kinds of object to the catalog, such as partitions and publications, which an older binary would misread.
-// Format 8 only adds collations.
+// Format 8 only adds collations, and format 9 the version of expressions.
 const (
-	newestFormat = 8 // this binary writes it
+	newestFormat = 9 // this binary writes it
 	oldestFormat = 6 // and reads back to here
 )
 
