@@ -156,7 +156,10 @@ func listBackupsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			periods, _ := archive.Periods(cmd.Context()) // a place of several clusters has none
+			periods, err := archive.Periods(cmd.Context())
+			if err != nil && !errors.Is(err, backup.ErrMixed) { // such a place has none
+				return err
+			}
 			for _, period := range periods {
 				fmt.Fprintf(cmd.OutOrStdout(), "archive: any moment from %v\n", period)
 			}

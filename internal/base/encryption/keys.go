@@ -229,6 +229,9 @@ func (r *Ring) Encrypt(plain []byte) ([]byte, error) { return encrypt(plain, r.k
 // Decrypt is the inverse of Encrypt, with any of the ring's keys.
 func (r *Ring) Decrypt(sealed []byte) ([]byte, error) { return decrypt(sealed, r.keys) }
 
+// IsEncrypted reports whether a file begins as those from Encrypt do.
+func IsEncrypted(data []byte) bool { return bytes.HasPrefix(data, []byte("age-encryption.org/")) }
+
 func encrypt(plain []byte, key *age.X25519Identity) ([]byte, error) {
 	var sealed bytes.Buffer
 	sealed.Grow(len(plain) + len(plain)/4000 + 512)

@@ -8,17 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"gocloud.dev/blob"
-	"gocloud.dev/blob/fileblob"
-	_ "gocloud.dev/blob/s3blob" // registers s3://
-	"gocloud.dev/gcerrors"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/encryption"
@@ -35,28 +29,25 @@ const (
 
 // Archive is a place that holds backups, numbered from 1.
 type Archive struct {
-	bucket *blob.Bucket
+	store  store
 	place  string           // as another process would open it
 	folder string           // if it is one
 	ring   *encryption.Ring // nil unless the place is encrypted: see Unlock
 
-	ringsFound []string      // the names of the rings when it was unlocked
-	patience   time.Duration // storePatience, but in tests
+	ringsFound []string // the names of the rings when it was unlocked
 }
 
 // Open opens a folder, or a URL such as s3://bucket/ledger?region=us-east-1.
 func Open(ctx context.Context, place string, create bool) (a *Archive, err error) {
-	a = &Archive{place: place, patience: storePatience}
+	a = new(Archive)
 	if strings.HasPrefix(place, "s3://") {
-		a.place, err = withPathAsPrefix(place)
-		if err == nil {
-			a.bucket, err = blob.OpenBucket(ctx, a.place)
-		}
+		a.place = place
+		a.store, err = openBucket(ctx, place)
 	} else if strings.Contains(place, "://") {
 		err = errors.New("it must be a folder, or begin with s3://")
 	} else if a.folder, err = filepath.Abs(place); err == nil {
 		a.place = a.folder
-		a.bucket, err = fileblob.OpenBucket(place, &fileblob.Options{CreateDir: create, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+		a.store, err = openFolder(a.folder, create)
 	}
 	if errors.Is(err, fs.ErrNotExist) && !create {
 		return nil, fmt.Errorf("there is no folder %s; a full backup makes one", a.place)
@@ -66,45 +57,8 @@ func Open(ctx context.Context, place string, create bool) (a *Archive, err error
 	return a, nil
 }
 
-// withPathAsPrefix rewrites s3://bucket/path as s3://bucket?prefix=path/, because the library ignores a URL's path.
-// A prefix that the URL already has comes after the path.
-func withPathAsPrefix(place string) (string, error) {
-	u, err := url.Parse(place)
-	if err != nil {
-		return "", err
-	}
-	// The library would silently drop a malformed parameter, and whatever follows a #.
-	query, err := url.ParseQuery(u.RawQuery)
-	if err != nil {
-		return "", err
-	}
-	if strings.Contains(place, "#") {
-		return "", errors.New("write %23 for a # in a URL")
-	}
-	if folder := strings.Trim(u.Path, "/"); folder != "" {
-		query.Set("prefix", folder+"/"+query.Get("prefix"))
-	}
-	return "s3://" + u.Host + "?" + query.Encode(), nil
-}
-
-// A store, or a proxy before it, may take a request and never answer. So one gets storePatience, and as much again for
-// each bytesPerPatience that it moves, which is 140 KB a second. A read gets enough for the largest file.
-const (
-	storePatience    = time.Minute
-	bytesPerPatience = 8 << 20
-	largestFile      = 256 << 20
-)
-
-// request returns the context for one request that moves up to so many bytes.
-func (a *Archive) request(ctx context.Context, bytes int) (context.Context, context.CancelFunc) {
-	if a.folder != "" {
-		return context.WithCancel(ctx)
-	}
-	return context.WithTimeout(ctx, a.patience*time.Duration(1+bytes/bytesPerPatience))
-}
-
 // Close lets go of the archive.
-func (a *Archive) Close() { a.bucket.Close() }
+func (a *Archive) Close() { a.store.close() }
 
 // Manifest describes one backup. It is written last, so a backup that has one is whole.
 type Manifest struct {
@@ -153,73 +107,6 @@ func checksum(data []byte) string {
 func folderOf(number int) string     { return fmt.Sprintf("%06d/", number) }
 func manifestName(number int) string { return folderOf(number) + "manifest.json" }
 
-// put writes a new file durably, encrypted if the place is.
-func (a *Archive) put(ctx context.Context, name string, data []byte) (err error) {
-	if a.ring != nil {
-		if data, err = a.ring.Encrypt(data); err != nil {
-			return err
-		}
-	}
-	return a.putAsIs(ctx, name, data)
-}
-
-// putAsIs writes a new file, which is then either whole or absent. If the name is taken, the error is an fs.ErrExist.
-func (a *Archive) putAsIs(ctx context.Context, name string, data []byte) (err error) {
-	ctx, cancel := a.request(ctx, len(data))
-	defer cancel()
-	if a.folder != "" {
-		err = a.createFile(ctx, name, data)
-	} else {
-		options := &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: true}
-		err = a.bucket.WriteAll(ctx, name, data, options)
-		if gcerrors.Code(err) == gcerrors.FailedPrecondition {
-			err = fs.ErrExist
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("cannot write %s: %w", name, err)
-	}
-	return nil
-}
-
-func (a *Archive) remove(ctx context.Context, name string) error {
-	ctx, cancel := a.request(ctx, 0)
-	defer cancel()
-	return a.bucket.Delete(ctx, name)
-}
-
-var errMissing = errors.New("is missing")
-
-var errCorrupt = errors.New("is corrupt")
-
-// errEmpty is for a file with nothing in it, which earlier versions left if the disk was full.
-var errEmpty = fmt.Errorf("%w: it is empty", errCorrupt)
-
-func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
-	data, err := a.getAsIs(ctx, name)
-	if err == nil && len(data) == 0 {
-		return nil, fmt.Errorf("%s %w", name, errEmpty)
-	} else if err != nil || a.ring == nil {
-		return data, err
-	}
-	if data, err = a.ring.Decrypt(data); err != nil {
-		return nil, fmt.Errorf("%s %w, or is from another place: %w", name, errCorrupt, err)
-	}
-	return data, nil
-}
-
-func (a *Archive) getAsIs(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := a.request(ctx, largestFile)
-	defer cancel()
-	data, err := a.bucket.ReadAll(ctx, name)
-	if gcerrors.Code(err) == gcerrors.NotFound {
-		return nil, fmt.Errorf("%s %w", name, errMissing)
-	} else if err != nil {
-		return nil, fmt.Errorf("cannot read %s: %w", name, err)
-	}
-	return data, nil
-}
-
 func (a *Archive) putManifest(ctx context.Context, m *Manifest) error {
 	body, err := json.Marshal(m)
 	if err != nil {
@@ -251,7 +138,7 @@ func (a *Archive) Manifest(ctx context.Context, number int) (*Manifest, error) {
 		return nil, fmt.Errorf("%s has format %d, and this binary reads only %d to %d",
 			name, e.Format, oldestFormat, newestFormat)
 	case err != nil || checksum(e.Manifest) != e.SHA256 || json.Unmarshal(e.Manifest, m) != nil || m.Number != number || m.Parent >= number:
-		return nil, fmt.Errorf("%s is corrupt", name)
+		return nil, fmt.Errorf("%s %w", name, errCorrupt)
 	}
 	m.sum = e.SHA256
 	return m, nil
@@ -270,16 +157,18 @@ func (a *Archive) Numbers(ctx context.Context) (numbers []int, _ error) {
 }
 
 // clusters returns the clusters that have finished backups in the archive. It reads manifests of any format, and passes
-// over damaged ones, since those must not prevent a new backup.
+// over damaged ones and those in cold storage, since those must not prevent a new backup. Nor must an old one that this
+// user cannot reach.
 func (a *Archive) clusters(ctx context.Context) ([]string, error) {
 	numbers, err := a.Numbers(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var clusters []string
-	for _, number := range numbers {
+	for _, number := range slices.Backward(numbers) {
 		data, err := a.get(ctx, manifestName(number))
-		if errors.Is(err, errMissing) || errors.Is(err, errCorrupt) {
+		barred := errors.Is(err, fs.ErrPermission) || errors.Is(err, errDangling)
+		if unusable(err) || errors.Is(err, errCold) || barred && len(clusters) > 0 {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -330,13 +219,16 @@ func (a *Archive) checkBelongsTo(ctx context.Context, cluster string) error {
 	return err
 }
 
+// ErrMixed is the error for a place that several clusters have written to.
+var ErrMixed = errors.New("that place holds backups of several clusters")
+
 // checkUnmixed fails if the archive holds backups of several clusters, so that its last backup may not be the one that
 // is meant. Older versions allowed that, and two clusters can still do it by finishing their first backups at once.
 func (a *Archive) checkUnmixed(ctx context.Context) error {
 	clusters, err := a.clusters(ctx)
 	if len(clusters) > 1 {
-		return fmt.Errorf("that place holds backups of several clusters (%s); "+
-			"choose one from 'regionfast backup list' with --backup", strings.Join(clusters, ", "))
+		return fmt.Errorf("%w (%s); choose one from 'regionfast backup list' with --backup",
+			ErrMixed, strings.Join(clusters, ", "))
 	}
 	return err
 }

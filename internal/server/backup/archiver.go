@@ -92,6 +92,9 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err := r.Archive.checkBelongsTo(ctx, cluster.text); err != nil {
 		return began, err
 	}
+	if err := r.Archive.store.checkExclusive(ctx); err != nil {
+		return began, err
+	}
 	// Another archiver may be starting too. The first to write each file has its way.
 	_, err = r.Archive.holdName(ctx)
 	isNew := errors.Is(err, errMissing)

@@ -44,6 +44,9 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 			return nil, fmt.Errorf("%w; take a full backup", err)
 		}
 	}
+	if err := a.store.checkExclusive(ctx); err != nil {
+		return nil, err
+	}
 	began, err := node.ask(ctx, message{op: opBegin})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ func (a *Archive) rings(ctx context.Context) ([]string, error) {
 }
 
 var errLocked = errors.New("that place is encrypted; give its key with --encryption-key")
+
+var errRingLost = errors.New("the place has lost its key ring; put " + ringFolder + " back from a copy, or use a new place")
 
 // checkStillPlain fails if another command has encrypted the place since this one found it empty.
 func (a *Archive) checkStillPlain(ctx context.Context) error {
@@ -70,8 +73,16 @@ func (a *Archive) encryptIfEmpty(ctx context.Context, keys *encryption.KeyFile, 
 	if err != nil {
 		return err
 	}
-	if _, err := a.getAsIs(ctx, idFile); len(numbers) > 0 || !errors.Is(err, errMissing) {
-		return errors.New("that place is not encrypted; leave out --encryption-key, or use a new place")
+	archived, err := a.list(ctx, segmentsFolder)
+	if err != nil {
+		return err
+	}
+	hasArchive := slices.ContainsFunc(archived, func(name string) bool {
+		_, isSegments := segmentFolderNumber(name)
+		return isSegments || name == idFile
+	})
+	if len(numbers) > 0 || hasArchive {
+		return a.whyNoRing(ctx, keys)
 	} else if !create {
 		return nil
 	}
@@ -86,7 +97,23 @@ func (a *Archive) encryptIfEmpty(ctx context.Context, keys *encryption.KeyFile, 
 	return err
 }
 
+// whyNoRing is for a place that has files, and had no ring when Unlock looked.
+func (a *Archive) whyNoRing(ctx context.Context, keys *encryption.KeyFile) error {
+	if rings, _ := a.rings(ctx); len(rings) > 0 { // another command has begun the place since
+		return a.Unlock(ctx, keys, false)
+	}
+	_, inBackups := a.clusters(ctx)
+	_, inArchive := a.archivedCluster(ctx)
+	if err := cmp.Or(inBackups, inArchive); err != nil {
+		return err
+	}
+	return errors.New("that place is not encrypted; leave out --encryption-key, or use a new place")
+}
+
 func (a *Archive) putRing(ctx context.Context, keys *encryption.KeyFile, ring *encryption.Ring, number int) error {
+	if err := a.store.checkExclusive(ctx); err != nil {
+		return err
+	}
 	sealed, err := keys.Seal(ring)
 	if err == nil {
 		err = a.putAsIs(ctx, ringName(number), sealed)
@@ -121,7 +148,7 @@ func (a *Archive) Rotate(ctx context.Context, keys *encryption.KeyFile) error {
 		return errors.New("another command has rotated that place meanwhile; run this one again")
 	}
 	for i := 0; i < len(rings) && err == nil; i++ {
-		err = a.remove(ctx, rings[i])
+		err = a.store.remove(ctx, rings[i])
 	}
 	return err
 }

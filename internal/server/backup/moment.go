@@ -84,7 +84,9 @@ func (a *Archive) periodsOf(ctx context.Context, manifests []*Manifest, names []
 		}
 		for _, last := range slices.Backward(unbroken(names, m.At)) {
 			_, err := a.getSegment(ctx, last, m.Cluster)
-			if unusable(err) {
+			if errors.Is(err, errCold) {
+				break // and so are the earlier ones
+			} else if unusable(err) {
 				continue
 			} else if err != nil {
 				return nil, err

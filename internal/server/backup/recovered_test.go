@@ -146,3 +146,7 @@ func TestAnArchiveEndsAtAnUnsafeRecovery(t *testing.T) {
 		}
 	}
 }
+
+func (f *fragile) archiver(a *Archive) *Archiver {
+	return &Archiver{Node: f.Client, Archive: a, Every: 20 * time.Millisecond, Log: slog.New(slog.DiscardHandler)}
+}

@@ -119,9 +119,7 @@ func (w *fileWriter) flush(ctx context.Context) error {
 
 // shared makes sure that a file which a node has written is in this archive, and not in a namesake of the node's own.
 func (a *Archive) shared(ctx context.Context, f File) error {
-	ctx, cancel := a.request(ctx, 0)
-	defer cancel()
-	if found, err := a.bucket.Attributes(ctx, f.Name); err != nil || found.Size < f.Bytes { // encryption adds to it
+	if size, err := a.store.size(ctx, f.Name); err != nil || size < f.Bytes { // encryption adds to it
 		return errors.Join(fmt.Errorf("a node has written %s, but it is not in %s as this machine sees it; a direct backup needs a place that all share", f.Name, a.place), err)
 	}
 	return nil

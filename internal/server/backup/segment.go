@@ -7,13 +7,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
 	"time"
-
-	"gocloud.dev/blob"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
@@ -99,11 +96,11 @@ func (a *Archive) putSegment(ctx context.Context, s *segment) (segmentName, erro
 	}
 	_, err := a.getSegment(ctx, name, s.cluster)
 	if err == nil {
-		return name, a.sync(name.String())
+		return name, a.store.sync(name.String())
 	} else if !errors.Is(err, errCorrupt) {
 		return name, err
 	}
-	if err := a.remove(ctx, name.String()); err != nil {
+	if err := a.store.remove(ctx, name.String()); err != nil {
 		return name, fmt.Errorf("cannot replace %v, which is corrupt: %w", name, err)
 	}
 	return name, a.put(ctx, name.String(), data)
@@ -168,35 +165,10 @@ func (a *Archive) getAnySegment(ctx context.Context, name segmentName) (*segment
 	return s, nil
 }
 
-// maxListings bounds the tries at listing a folder. An archiver renames one file every few seconds.
-const maxListings = 100
-
-// list returns the names of the files and folders in a folder.
-//
-// On a file system a listing fails if a writer renames its temporary file meanwhile, so it is then made again.
-func (a *Archive) list(ctx context.Context, folder string) ([]string, error) {
-	for tries := 1; ; tries++ {
-		names, err := a.listOnce(ctx, folder)
-		if a.folder == "" || !errors.Is(err, fs.ErrNotExist) || tries == maxListings {
-			return names, err
-		}
-	}
-}
-
-func (a *Archive) listOnce(ctx context.Context, folder string) (names []string, _ error) {
-	for list := a.bucket.List(&blob.ListOptions{Prefix: folder, Delimiter: "/"}); ; {
-		page, cancel := a.request(ctx, 0)
-		object, err := list.Next(page)
-		cancel()
-		if err == io.EOF {
-			return names, nil
-		} else if err != nil && a.folder == "" && !strings.Contains(a.place, "region=") {
-			return nil, fmt.Errorf("cannot list the backups; the URL may need the bucket's ?region=REGION: %w", err)
-		} else if err != nil {
-			return nil, fmt.Errorf("cannot list %s: %w", cmp.Or(folder, "the backups"), err)
-		}
-		names = append(names, object.Key)
-	}
+// segmentFolderNumber tells a folder of segments from whatever else lies there, such as lost+found.
+func segmentFolderNumber(name string) (number base.Timestamp, ok bool) {
+	_, err := fmt.Sscanf(name, segmentsFolder+"%05x/", &number)
+	return number, err == nil
 }
 
 // segments returns the segments that end after a timestamp, in order of their beginning.
@@ -206,7 +178,7 @@ func (a *Archive) segments(ctx context.Context, after base.Timestamp) (names []s
 		return nil, err
 	}
 	for _, folder := range folders {
-		if folder < fmt.Sprintf("%s%05x/", segmentsFolder, after>>folderBits) {
+		if number, ok := segmentFolderNumber(folder); !ok || number < after>>folderBits {
 			continue
 		}
 		files, err := a.list(ctx, folder)
@@ -233,30 +205,38 @@ const clusterFile = segmentsFolder + "cluster"
 // archivedCluster returns the cluster whose changes the place has, or "". Earlier versions wrote no clusterFile, and
 // then the last segment tells.
 func (a *Archive) archivedCluster(ctx context.Context) (string, error) {
-	if cluster, err := a.get(ctx, clusterFile); !unusable(err) {
+	if cluster, err := a.get(ctx, clusterFile); !unusable(err) && !errors.Is(err, errCold) {
 		return string(cluster), err
 	}
+	last, err := a.lastSegment(ctx)
+	if last == nil {
+		return "", err
+	}
+	return last.cluster, nil
+}
+
+// lastSegment returns the segment that ends last, of those that are whole and not in cold storage; or nil.
+func (a *Archive) lastSegment(ctx context.Context) (*segment, error) {
 	folders, err := a.list(ctx, segmentsFolder)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	var last base.Timestamp
 	for _, folder := range folders {
-		var number base.Timestamp
-		if _, err := fmt.Sscanf(folder, segmentsFolder+"%05x/", &number); err == nil {
+		if number, ok := segmentFolderNumber(folder); ok {
 			last = max(last, number)
 		}
 	}
 	names, err := a.segments(ctx, max(last-1, 0)<<folderBits) // the last folder may have only an unfinished file
-	for _, name := range slices.Backward(names) {
-		s, err := a.getAnySegment(ctx, name)
-		if err == nil {
-			return s.cluster, nil
+	slices.SortFunc(names, func(a, b segmentName) int { return cmp.Compare(b.through, a.through) })
+	for _, name := range names {
+		if s, err := a.getAnySegment(ctx, name); errors.Is(err, errCold) {
+			break // and so are the earlier ones
 		} else if !unusable(err) {
-			return "", err
+			return s, err
 		}
 	}
-	return "", err
+	return nil, err
 }
 
 // unbroken returns the segments that follow on from a timestamp without a gap, and that each add something.

@@ -21,7 +21,7 @@ func TestAStoreThatNeverAnswersFailsEachRequest(t *testing.T) {
 	a, err := Open(ctx, "s3://bucket?region=r&use_path_style=true&endpoint="+store.URL, false)
 	ok(t, err)
 	defer a.Close()
-	a.patience = time.Millisecond
+	a.store.(*bucket).patience = time.Millisecond
 	_, listing := a.Numbers(ctx)
 	_, reading := a.get(ctx, "file")
 	for _, err := range []error{listing, reading, a.put(ctx, "file", []byte("rows")), a.shared(ctx, File{Name: "file"})} {
