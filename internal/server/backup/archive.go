@@ -66,6 +66,7 @@ type Manifest struct {
 	Cluster string
 	Taken   time.Time      // the wall clock at At
 	At      base.Timestamp `json:",omitempty"` // zero in the backups of older versions
+	Receipt Receipt        `json:",omitzero"`
 	// An incremental backup holds what differs from its parent, whose manifest has that checksum.
 	Parent    int      `json:",omitempty"`
 	ParentSum string   `json:",omitempty"`

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sync/errgroup"
+
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv"
@@ -61,7 +63,12 @@ var errArchiveEnded = errors.New("the archive has been stopped, or has fallen be
 	"regionfast.change_retention; run the command again to begin a new one")
 
 // moveArchive takes word that an archive is durable up to a timestamp, and returns the position of its hold.
-func (s *Server) moveArchive(ctx context.Context, name string, to base.Timestamp) (at base.Timestamp, _ error) {
+func (s *Server) moveArchive(
+	ctx context.Context, name string, to base.Timestamp, receipts ...Receipt,
+) (at base.Timestamp, _ error) {
+	if err := s.mustHave(ctx, receipts); err != nil {
+		return 0, err
+	}
 	err := kv.Update(ctx, s.DB, func(txn kv.Txn) error {
 		hold, _, err := lockArchive(ctx, txn, name)
 		if err != nil {
@@ -94,7 +101,7 @@ func (s *Server) nextSegment(ctx context.Context, q, reply *message) error {
 	page, err := s.Cluster.Changes(ctx, query)
 	if errors.Is(err, kv.ErrTooOld) { // another archiver may have copied these changes, and moved the hold past them
 		query.Through = reply.at
-		if query.After, err = s.moveArchive(ctx, q.text, q.at); err == nil {
+		if query.After, err = s.moveArchive(ctx, q.text, q.at, q.receipts...); err == nil {
 			page, err = s.Cluster.Changes(ctx, query)
 		}
 	}
@@ -104,12 +111,21 @@ func (s *Server) nextSegment(ctx context.Context, q, reply *message) error {
 		return err
 	}
 	next := segment{format: segmentFormat, after: query.After, through: page.Through, changes: page.Changes}
-	if next.cluster, err = s.history(ctx); err != nil { // afterwards, so that it covers the whole page
+	// The receipt and the cluster's name come afterwards, so that they cover the whole page.
+	var trips errgroup.Group
+	trips.Go(func() error { return s.issueReceipt(ctx, q, reply) })
+	trips.Go(func() (err error) {
+		if next.cluster, err = s.history(ctx); err == nil {
+			next.timeline, err = walltime.Read(ctx, s.DB, s.Cluster, next.after, s.WallClock)
+		}
+		return err
+	})
+	if err := trips.Wait(); err != nil {
 		return err
 	}
-	next.timeline, err = walltime.Read(ctx, s.DB, s.Cluster, next.after, s.WallClock)
+	next.receipt = reply.receipts[0]
 	reply.data = codec.Append(nil, &next)
 	reply.bytes = page.Density(next.after)
 	reply.nodes = s.liveNodes()
-	return err
+	return nil
 }

@@ -58,10 +58,11 @@ type Archiver struct {
 	Log       *slog.Logger
 
 	hold    string
-	cluster string       // see historyName
-	nodes   []string     // the addresses of the nodes that were live at the start
-	durable atomic.Int64 // the timestamp up to which the place has every change
-	density int64        // of the last segment: see kv.ChangePage.Density
+	cluster string                  // see historyName
+	nodes   []string                // the addresses of the nodes that were live at the start
+	receipt atomic.Pointer[Receipt] // of the last segment, or of the start; set before durable
+	durable atomic.Int64            // the timestamp up to which the place has every change
+	density int64                   // of the last segment: see kv.ChangePage.Density
 
 	skipped   chan struct{} // the copying has had to skip some changes
 	skippedTo atomic.Int64  // the timestamp at which it last went on
@@ -74,6 +75,7 @@ func (r *Archiver) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.receipt.Store(&began.receipts[0])
 	r.durable.Store(int64(began.at))
 	r.Log.Info("archiving")
 	r.skipped = make(chan struct{}, 1)
@@ -89,7 +91,7 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err != nil {
 		return began, err
 	}
-	if err := r.Archive.checkBelongsTo(ctx, cluster.text); err != nil {
+	if err := r.Archive.checkTakes(ctx, r.Node.ask, cluster.text); err != nil {
 		return began, err
 	}
 	if err := r.Archive.store.checkExclusive(ctx); err != nil {
@@ -137,6 +139,9 @@ func (r *Archiver) keepBackedUp(ctx context.Context, began message) error {
 	}
 }
 
+// isFinal reports whether an error says that the place must not be written to.
+func isFinal(err error) bool { return errors.Is(err, errTaken) }
+
 // ensureBackup keeps trying, through any node, until a backup leads into what this run copies.
 func (r *Archiver) ensureBackup(ctx context.Context, began message) error {
 	nodes := newRotation(r.Node, r.Fallbacks, r.nodes)
@@ -144,7 +149,7 @@ func (r *Archiver) ensureBackup(ctx context.Context, began message) error {
 	for pause := firstBackupPause; ; pause = min(2*pause, lastBackupPause) {
 		// The files of the last backup may be what an incremental one has failed on.
 		err := r.backUpIfNeeded(ctx, nodes, began, pause == firstBackupPause)
-		if err == nil || errors.Is(err, errTaken) || ctx.Err() != nil {
+		if err == nil || isFinal(err) || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
 		r.Log.Warn("the backup that the archive begins with has failed, and will be taken again",
@@ -161,7 +166,8 @@ func (r *Archiver) backUpIfNeeded(ctx context.Context, nodes *rotation, began me
 	if err == nil {
 		err = parent.CheckPresent(ctx)
 	}
-	if err == nil && parent.Manifests[0].At >= began.since {
+	// A backup without a receipt may be of another history, so later moments must not rest on it.
+	if err == nil && parent.Manifests[0].At >= began.since && parent.Manifests[0].Receipt != (Receipt{}) {
 		from := parent.Manifests[0].At
 		names, err := r.Archive.segments(ctx, from)
 		if err != nil || from >= began.at || leadsTo(names, from, began.at) {
@@ -199,6 +205,13 @@ func (r *Archiver) keepCopying(ctx context.Context) error {
 	}
 }
 
+// request goes on from where the archive is, in a cluster that has all that has been copied.
+func (r *Archiver) request(do op) message {
+	q := message{op: do, text: r.hold, at: base.Timestamp(r.durable.Load())}
+	q.receipts = []Receipt{*r.receipt.Load()}
+	return q
+}
+
 // copySegment stores the next segment. It keeps trying while no node, or the place, answers.
 func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp bool, _ error) {
 	var warnedAt time.Time
@@ -208,7 +221,8 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 			r.Log.Warn("the archive is falling behind, and will try again", "why", why)
 		}
 	}
-	request := message{op: opArchive, text: r.hold, at: base.Timestamp(r.durable.Load()), bytes: r.density}
+	request := r.request(opArchive)
+	request.bytes = r.density
 	reply, err := nodes.ask(ctx, request, warn)
 	if err != nil {
 		return false, err
@@ -221,12 +235,13 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 		return false, fmt.Errorf("this is the archive of cluster %s, and the node is now of cluster %s; %w",
 			r.cluster, s.cluster, errBetween(r.cluster, s.cluster))
 	}
+	ask := func(ctx context.Context, q message) (message, error) { return nodes.ask(ctx, q, warn) }
 	for s.through > s.after {
-		if err = r.store(ctx, &s); err == nil {
+		if err = r.store(ctx, ask, &s); err == nil {
 			break
 		}
-		if ctx.Err() != nil {
-			return false, ctx.Err()
+		if ctx.Err() != nil || isFinal(err) {
+			return false, cmp.Or(ctx.Err(), err)
 		}
 		warn(err)
 		_ = sleep.For(ctx, time.Second) // the next try notices
@@ -238,6 +253,9 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 		default:
 		}
 	}
+	if s.through > s.after {
+		r.receipt.Store(&s.receipt)
+	}
 	r.durable.Store(int64(s.through))
 	r.density = reply.bytes
 	return s.through >= reply.at, nil
@@ -245,8 +263,13 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 
 // store writes a segment, and makes sure that it has gone where the others are. A folder whose disk has been unmounted
 // still takes files.
-func (r *Archiver) store(ctx context.Context, s *segment) error {
+//
+// If it is from another process than the last, the place may have heard from a copy of the cluster in between.
+func (r *Archiver) store(ctx context.Context, ask asker, s *segment) error {
 	err := r.checkPlace(ctx)
+	if err == nil && s.receipt.Issuer != r.receipt.Load().Issuer {
+		err = r.Archive.checkContinues(ctx, ask)
+	}
 	if err == nil {
 		_, err = r.Archive.putSegment(ctx, s)
 	}
@@ -274,8 +297,7 @@ func (r *Archiver) keepMovingHold(ctx context.Context) error {
 		if err := sleep.For(ctx, r.Every); err != nil {
 			return err
 		}
-		request := message{op: opMoveArchive, text: r.hold, at: base.Timestamp(r.durable.Load())}
-		if _, err := nodes.ask(ctx, request, func(error) {}); err != nil {
+		if _, err := nodes.ask(ctx, r.request(opMoveArchive), func(error) {}); err != nil {
 			return err
 		}
 	}

@@ -19,7 +19,8 @@
 // range forgets its deletions. One that may have done so says so, and is read whole and compared with the parent.
 //
 // The continuous archive (archiver.go, segment.go) has every change in between, so that a restore can go on from a
-// backup to any moment (moment.go). table.go restores one table into a cluster that is in use.
+// backup to any moment (moment.go). table.go restores one table into a cluster that is in use. A place holds one
+// history of one cluster, which receipt.go makes sure of.
 package backup
 
 import (
@@ -52,7 +53,7 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 		return nil, err
 	}
 	defer hold(ctx, node, began.at)()
-	if err := a.checkBelongsTo(ctx, began.text); err != nil {
+	if err := a.checkTakes(ctx, node.ask, began.text); err != nil {
 		return nil, err
 	}
 	m := &Manifest{Number: slices.Max(append(numbers, 0)) + 1, Cluster: began.text, At: began.at}
@@ -62,26 +63,31 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 	if parent != nil {
 		m.Parent = parent.Manifests[0].Number
 		m.ParentSum = parent.Manifests[0].sum
+		began.receipts = append(began.receipts, parent.Manifests[0].Receipt)
 	}
 	for _, t := range tasks {
 		q := &t.request
 		q.op, q.at, q.text, q.bytes = opCopy, began.at, folderOf(m.Number), o.Rate
 		if parent != nil {
 			q.files = parent.files(bounds(q.spans))
+		}
+		// Without a receipt the parent's timestamp may be of another history, so every row is compared.
+		if parent != nil && parent.Manifests[0].Receipt != (Receipt{}) {
 			q.since = parent.Manifests[0].At
 		}
 	}
 	var confirmed message
 	if err = newJob(o, node, a).run(ctx, "backing up", tasks); err == nil {
-		confirmed, err = node.ask(ctx, message{op: opConfirm, at: began.at})
+		confirmed, err = node.ask(ctx, message{op: opConfirm, at: began.at, receipts: began.receipts})
 	}
 	if err == nil && confirmed.text != m.Cluster {
 		err = fmt.Errorf("it began in cluster %s, and ended in %s; take it again", m.Cluster, confirmed.text)
 	}
 	if err == nil { // another cluster may have finished its first backup here meanwhile
-		err = a.checkBelongsTo(ctx, m.Cluster)
+		err = a.checkTakes(ctx, node.ask, m.Cluster)
 	}
 	if err == nil {
+		m.Receipt = confirmed.receipts[0]
 		for _, t := range tasks {
 			m.Files = append(m.Files, t.files...)
 		}
@@ -91,6 +97,14 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 		return nil, fmt.Errorf("backup %d %w: %w", m.Number, ErrUnfinished, err)
 	}
 	return m, nil
+}
+
+// checkTakes fails unless the place may take a backup or the changes of a cluster, as that now is.
+func (a *Archive) checkTakes(ctx context.Context, ask asker, cluster string) error {
+	if err := a.checkBelongsTo(ctx, cluster); err != nil {
+		return err
+	}
+	return a.checkContinues(ctx, ask)
 }
 
 func (m *Manifest) notePlacement(ranges []rangeInfo) {

@@ -15,17 +15,17 @@ import (
 )
 
 // Method is the call that opens a line to a node's Server. It ends with the version of the messages.
-const Method = "backup.6"
+const Method = "backup.7"
 
 type op uint8
 
 // The requests, with what they take and return. Each may be repeated.
 const (
-	opBegin   op = iota // returns at, its wall clock, ranges, and the cluster's id as text
+	opBegin   op = iota // returns at, its wall clock, ranges, a receipt, and the cluster's id as text
 	opHold              // at
 	opRelease           // at
 	opRead              // at, a span, limit, the cap in bytes: returns rows, pause, and the rest of the span
-	opConfirm           // at: fails unless what was read can be trusted; returns the cluster's id as text
+	opConfirm           // at, receipts: fails unless the reads can be trusted; returns a receipt, and the id as text
 	opCheck             // text names the backup: fails unless opClaim would succeed; returns nodes
 	opClaim             // text
 	opSplit             // at the starts of spans
@@ -36,13 +36,14 @@ const (
 	// since, at, spans, the cap in bytes: returns rows, pause and the rest of the spans; or limit -1 if it cannot tell
 	opChanges
 	opDescribe     // returns nodes, and the cluster's id as text
-	opBeginArchive // text names the hold: returns its position as at, and since
-	// text, at, the last density as bytes: returns a segment as data, its density, the present as at, and nodes
+	opBeginArchive // text names the hold: returns its position as at, since, and a receipt
+	// text, at, receipts, the last density as bytes: returns a segment as data, its density, the present as at, nodes
 	opArchive
-	opMoveArchive // text, at: returns nodes
-	opStopArchive // text
-	opClaimed     // returns the claim of an unfinished restore as text
-	opDiscard     // text, a span
+	opMoveArchive  // text, at, receipts: returns nodes
+	opStopArchive  // text
+	opClaimed      // returns the claim of an unfinished restore as text
+	opDiscard      // text, a span
+	opCheckHistory // receipts, at: fails if the cluster lacks one of them, or has yet to reach that timestamp
 
 	// These are a worker's. They take the files of a chain, and a node needs the place too, with its keys as data.
 	// They return the spans that are left.
@@ -71,25 +72,35 @@ func (o op) takesSpans() bool {
 
 // message is a request or a reply.
 type message struct {
-	op     op
-	at     base.Timestamp
-	since  base.Timestamp
-	wall   int64 // in Unix nanoseconds
-	data   []byte
-	pause  time.Duration
-	bytes  int64
-	limit  int
-	spans  []base.Span
-	text   string
-	rows   pairs
-	ranges []rangeInfo
-	nodes  []string // the addresses of those that are live
-	to     string   // the address of the node that is to do the work, if not the one that is asked
-	place  string
-	files  [][]File
+	op       op
+	at       base.Timestamp
+	since    base.Timestamp
+	wall     int64 // in Unix nanoseconds
+	data     []byte
+	pause    time.Duration
+	bytes    int64
+	limit    int
+	spans    []base.Span
+	text     string
+	rows     pairs
+	ranges   []rangeInfo
+	nodes    []string // the addresses of those that are live
+	to       string   // the address of the node that is to do the work, if not the one that is asked
+	place    string
+	files    [][]File
+	receipts []Receipt
 
 	problem string
 	passing bool // the problem may go away
+	putBack bool // the problem is errPutBack
+}
+
+// err returns the problem of a reply that has one.
+func (m *message) err() error {
+	if m.putBack {
+		return errPutBack
+	}
+	return errors.New(m.problem)
 }
 
 type rangeInfo struct {
@@ -123,8 +134,10 @@ func (m *message) Code(c *codec.Coder) {
 	codec.String(c, &m.to)
 	codec.String(c, &m.place)
 	codec.Slice(c, &m.files, func(files *[]File, c *codec.Coder) { codec.Slice(c, files, (*File).code) })
+	codec.Slice(c, &m.receipts, (*Receipt).code)
 	codec.String(c, &m.problem)
 	c.Bool(&m.passing)
+	c.Bool(&m.putBack)
 }
 
 // retryFor is how long a request is tried for: enough for a failover, or for the node to restart.
@@ -175,7 +188,7 @@ func persist(ctx context.Context, try func() message) (message, error) {
 		if reply := try(); reply.problem == "" {
 			return reply, nil
 		} else if !reply.passing {
-			return reply, errors.New(reply.problem)
+			return reply, reply.err()
 		} else if time.Now().After(deadline) {
 			return reply, fmt.Errorf("gave up after %v: %s", retryFor, reply.problem)
 		} else if err := sleep.For(ctx, 500*time.Millisecond); err != nil {

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -145,7 +144,7 @@ func (j *job) delegate(ctx context.Context, address string, q message) (message,
 		if reply := j.node.try(ctx, q); reply.problem == "" {
 			return reply, nil
 		} else if !reply.passing {
-			return reply, errors.New(reply.problem)
+			return reply, reply.err()
 		}
 		j.failed.Store(address, time.Now())
 	}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -107,10 +106,10 @@ func (r *rotation) ask(ctx context.Context, request message, failed func(error))
 				r.prefer(reply.from, reply.nodes)
 				return reply.message, nil
 			} else if !reply.passing {
-				return reply.message, errors.New(reply.problem)
+				return reply.message, reply.err()
 			}
 			if sleep.For(ctx, rotationPause) == nil {
-				failed(errors.New(reply.problem))
+				failed(reply.err())
 			}
 		}
 	}

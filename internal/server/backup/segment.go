@@ -28,13 +28,14 @@ import (
 const (
 	segmentsFolder = "changes/"
 	folderBits     = 42
-	segmentFormat  = 2 // in format 1, marks have no epoch
+	segmentFormat  = 3 // format 2 has no receipt, and in format 1 marks have no epoch either
 )
 
 // segment is the changes with after < timestamp <= through, in commit order.
 type segment struct {
 	format         int
 	cluster        string
+	receipt        Receipt
 	after, through base.Timestamp
 	timeline       walltime.Timeline
 	changes        []kv.Change // with no transaction ids
@@ -46,6 +47,9 @@ func (s *segment) Code(c *codec.Coder) {
 		c.Fail()
 	}
 	codec.String(c, &s.cluster)
+	if s.format > 2 {
+		s.receipt.code(c)
+	}
 	codec.Uint(c, &s.after)
 	codec.Uint(c, &s.through)
 	codec.Slice(c, (*[]walltime.Mark)(&s.timeline), func(mark *walltime.Mark, c *codec.Coder) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"regionfast/internal/base"
@@ -27,7 +28,7 @@ const (
 	holdLife = 5 * time.Minute
 )
 
-// Server is a node's side of backups. It keeps nothing between requests but its pace.
+// Server is a node's side of backups. It keeps nothing between requests but its pace and its name on receipts.
 type Server struct {
 	DB        kv.DB
 	Cluster   kv.Cluster
@@ -38,7 +39,9 @@ type Server struct {
 	Memory    int64 // the node's budget
 	Log       *slog.Logger
 
-	pace pace.Pacer
+	pace       pace.Pacer
+	issuer     string // see Receipt
+	issuerOnce sync.Once
 }
 
 // CommandOf returns the operator's command that a request is a part of, or "" if it does not tell.
@@ -83,6 +86,7 @@ func (s *Server) try(ctx context.Context, request message) (reply message) {
 	}
 	if err != nil {
 		reply = message{problem: err.Error(), passing: kv.Passing(err) || errors.Is(err, context.Canceled)}
+		reply.putBack = errors.Is(err, errPutBack)
 	}
 	return reply
 }
@@ -128,7 +132,15 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 	var err error
 	switch q.op {
 	case opBegin:
-		err = s.begin(ctx, txn, reply)
+		if err := s.begin(ctx, txn, reply); err != nil {
+			return err
+		}
+		if err := txn.Commit(ctx); err != nil {
+			return err
+		}
+		return s.issueReceipt(ctx, q, reply)
+	case opCheckHistory:
+		return s.checkHistory(ctx, q)
 	case opHold:
 		retention.Put(txn, holdOf(q.at))
 	case opRelease:
@@ -142,16 +154,22 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 		reply.text, err = s.history(ctx)
 		return err
 	case opBeginArchive:
-		return s.beginArchive(ctx, q.text, reply)
+		if err := s.beginArchive(ctx, q.text, reply); err != nil {
+			return err
+		}
+		return s.issueReceipt(ctx, q, reply)
 	case opArchive:
 		return s.nextSegment(ctx, q, reply)
 	case opMoveArchive:
 		reply.nodes = s.liveNodes()
-		_, err = s.moveArchive(ctx, q.text, q.at)
+		_, err = s.moveArchive(ctx, q.text, q.at, q.receipts...)
 		return err
 	case opStopArchive:
 		retention.Release(txn, q.text)
 	case opConfirm:
+		if err := s.issueReceipt(ctx, q, reply); err != nil {
+			return err
+		}
 		if err := s.confirm(ctx, q.at); err != nil {
 			return err
 		}

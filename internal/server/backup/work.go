@@ -19,7 +19,7 @@ const firstPageRows, pageRows, pageBytes = 64, 1000, 128 << 10
 
 // worker moves rows between a node and an archive. It runs in the command, or with Options.Direct in the node.
 type worker struct {
-	ask     func(context.Context, message) (message, error)
+	ask     asker
 	archive *Archive
 	stint   time.Duration // workTime, but for tests
 }
