@@ -34,7 +34,8 @@ type Archive struct {
 	folder string           // if it is one
 	ring   *encryption.Ring // nil unless the place is encrypted: see Unlock
 
-	ringsFound []string // the names of the rings when it was unlocked
+	sealed     sealedRing // as the place had it
+	ringsFound []string   // the names of the rings when it was unlocked
 }
 
 // Open opens a folder, or a URL such as s3://bucket/ledger?region=us-east-1.
@@ -168,8 +169,7 @@ func (a *Archive) clusters(ctx context.Context) ([]string, error) {
 	var clusters []string
 	for _, number := range slices.Backward(numbers) {
 		data, err := a.get(ctx, manifestName(number))
-		barred := errors.Is(err, fs.ErrPermission) || errors.Is(err, errDangling)
-		if unusable(err) || errors.Is(err, errCold) || barred && len(clusters) > 0 {
+		if unusable(err) || errors.Is(err, errCold) || barred(err) && len(clusters) > 0 {
 			continue
 		} else if err != nil {
 			return nil, err

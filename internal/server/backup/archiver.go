@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -38,14 +39,31 @@ const (
 	warnEvery = 5 * time.Second
 	// A backup that has failed is taken again after a pause that doubles up to the last, since each try leaves files.
 	firstBackupPause, lastBackupPause = time.Second, 30 * time.Minute
+	// tendEvery is how often the archiver looks after its place. Files expire by whole days.
+	tendEvery = time.Hour
 
 	// idFile tells a place from any other, so that two archives of one cluster have a hold each.
-	idFile = segmentsFolder + "id"
+	idFile     = segmentsFolder + "id"
+	holdPrefix = "archive/"
 )
 
 func (a *Archive) holdName(ctx context.Context) (string, error) {
 	id, err := a.get(ctx, idFile)
-	return "archive/" + string(id), err
+	return holdPrefix + string(id), err
+}
+
+// label writes idFile and clusterFile if they are missing. Another archiver may be starting too, and the first to write
+// each has its way.
+func (a *Archive) label(ctx context.Context, id, cluster string) error {
+	for _, file := range [][2]string{{idFile, id}, {clusterFile, cluster}} {
+		if _, err := a.get(ctx, file[0]); !errors.Is(err, errMissing) {
+			continue
+		}
+		if err := a.put(ctx, file[0], []byte(file[1])); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Archiver copies a cluster's changes to a place as they happen.
@@ -64,6 +82,8 @@ type Archiver struct {
 	durable atomic.Int64            // the timestamp up to which the place has every change
 	density int64                   // of the last segment: see kv.ChangePage.Density
 
+	tendEvery time.Duration // zero for the constant, but in tests
+
 	skipped   chan struct{} // the copying has had to skip some changes
 	skippedTo atomic.Int64  // the timestamp at which it last went on
 }
@@ -81,6 +101,7 @@ func (r *Archiver) Run(ctx context.Context) error {
 	r.skipped = make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.keepBackedUp(ctx, began) })
+	group.Go(func() error { return r.keepRenewing(ctx) })
 	group.Go(func() error { return r.keepCopying(ctx) })
 	group.Go(func() error { return r.keepMovingHold(ctx) })
 	return group.Wait()
@@ -97,16 +118,16 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err := r.Archive.store.checkExclusive(ctx); err != nil {
 		return began, err
 	}
-	// Another archiver may be starting too. The first to write each file has its way.
 	_, err = r.Archive.holdName(ctx)
 	isNew := errors.Is(err, errMissing)
-	for _, file := range [][2]string{{idFile, rand.Text()}, {clusterFile, cluster.text}} {
-		if _, err := r.Archive.get(ctx, file[0]); !errors.Is(err, errMissing) {
-			continue
-		}
-		if err := r.Archive.put(ctx, file[0], []byte(file[1])); err != nil && !errors.Is(err, fs.ErrExist) {
-			return began, err
-		}
+	if errors.Is(err, errCold) { // the archive has stood still for longer than any hold lasts
+		err = errors.Join(r.Archive.store.remove(ctx, idFile), r.Archive.store.remove(ctx, clusterFile))
+	}
+	if err != nil && !isNew {
+		return began, err
+	}
+	if err := r.Archive.label(ctx, rand.Text(), cluster.text); err != nil {
+		return began, err
 	}
 	if err = r.Archive.checkBelongsTo(ctx, cluster.text); err == nil {
 		r.hold, err = r.Archive.holdName(ctx)
@@ -124,7 +145,8 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 }
 
 // keepBackedUp ensures a backup at the start, and again whenever another archiver has moved the hold past changes that
-// this one had yet to copy. That one may write to a copy of the place, which leaves a gap here.
+// this one had yet to copy. That one may write to a copy of the place, which leaves a gap here. It also does so now and
+// then, since the last backup may have expired.
 func (r *Archiver) keepBackedUp(ctx context.Context, began message) error {
 	for {
 		if err := r.ensureBackup(ctx, began); err != nil {
@@ -135,6 +157,29 @@ func (r *Archiver) keepBackedUp(ctx context.Context, began message) error {
 			return ctx.Err()
 		case <-r.skipped:
 			began.at = base.Timestamp(r.skippedTo.Load())
+		case <-time.After(cmp.Or(r.tendEvery, tendEvery)):
+			began.at = base.Timestamp(r.durable.Load())
+		}
+	}
+}
+
+// keepRenewing keeps the files that all segments depend on from expiring.
+func (r *Archiver) keepRenewing(ctx context.Context) error {
+	for {
+		err := r.checkPlace(ctx)
+		if err == nil {
+			err = r.Archive.renew(ctx)
+		}
+		if err == nil {
+			err = r.Archive.label(ctx, strings.TrimPrefix(r.hold, holdPrefix), r.cluster)
+		}
+		if isFinal(err) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		} else if err != nil {
+			r.Log.Warn("files that the archive depends on may expire, if the place has a rule for that", "why", err)
+		}
+		if err := sleep.For(ctx, cmp.Or(r.tendEvery, tendEvery)); err != nil {
+			return err
 		}
 	}
 }
@@ -165,6 +210,9 @@ func (r *Archiver) backUpIfNeeded(ctx context.Context, nodes *rotation, began me
 	parent, err := r.Archive.Chain(ctx, 0)
 	if err == nil {
 		err = parent.CheckPresent(ctx)
+	}
+	if outOfReach(err) {
+		return err
 	}
 	// A backup without a receipt may be of another history, so later moments must not rest on it.
 	if err == nil && parent.Manifests[0].At >= began.since && parent.Manifests[0].Receipt != (Receipt{}) {

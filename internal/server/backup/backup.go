@@ -83,20 +83,37 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 	if err == nil && confirmed.text != m.Cluster {
 		err = fmt.Errorf("it began in cluster %s, and ended in %s; take it again", m.Cluster, confirmed.text)
 	}
-	if err == nil { // another cluster may have finished its first backup here meanwhile
-		err = a.checkTakes(ctx, node.ask, m.Cluster)
-	}
 	if err == nil {
 		m.Receipt = confirmed.receipts[0]
 		for _, t := range tasks {
 			m.Files = append(m.Files, t.files...)
 		}
-		err = a.putManifest(ctx, m)
+		err = a.finish(ctx, node, m)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("backup %d %w: %w", m.Number, ErrUnfinished, err)
 	}
 	return m, nil
+}
+
+// finish writes a backup's manifest, if the place still has all that the backup needs. Meanwhile files may have been
+// pruned, a disk unmounted, or another cluster's first backup finished there.
+func (a *Archive) finish(ctx context.Context, node *Client, m *Manifest) error {
+	if err := a.checkTakes(ctx, node.ask, m.Cluster); err != nil {
+		return err
+	}
+	if err := a.checkPresent(ctx, m); err != nil {
+		return err
+	}
+	if m.Parent != 0 {
+		if err := a.CheckPresent(ctx, m.Parent); err != nil {
+			return err
+		}
+	}
+	if err := a.renew(ctx); err != nil {
+		return err
+	}
+	return a.putManifest(ctx, m)
 }
 
 // checkTakes fails unless the place may take a backup or the changes of a cluster, as that now is.

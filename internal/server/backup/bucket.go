@@ -195,7 +195,10 @@ func (b *bucket) touch(ctx context.Context, name string) error {
 func (b *bucket) remove(ctx context.Context, name string) error {
 	ctx, cancel := b.request(ctx, 0)
 	defer cancel()
-	return b.objects.Delete(ctx, name)
+	if err := b.objects.Delete(ctx, name); gcerrors.Code(err) != gcerrors.NotFound {
+		return err
+	}
+	return nil
 }
 
 func (b *bucket) close() { b.objects.Close() }

@@ -156,6 +156,11 @@ func (f folder) touch(_ context.Context, name string) error {
 	return f.explain(name, os.Chtimes(f.path(name), now, now))
 }
 
-func (f folder) remove(_ context.Context, name string) error { return os.Remove(f.path(name)) }
+func (f folder) remove(_ context.Context, name string) error {
+	if err := os.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
 
 func (folder) close() {}

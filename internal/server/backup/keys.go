@@ -26,6 +26,30 @@ func (a *Archive) rings(ctx context.Context) ([]string, error) {
 	return names, err
 }
 
+// sealedRing is a ring's file.
+type sealedRing struct {
+	name string
+	data []byte
+}
+
+// newestRing returns the ring that counts, which is zero if the place has none.
+func (a *Archive) newestRing(ctx context.Context) (sealedRing, error) {
+	names, err := a.rings(ctx)
+	if err != nil {
+		return sealedRing{}, err
+	}
+	return a.lastRingOf(ctx, names)
+}
+
+func (a *Archive) lastRingOf(ctx context.Context, names []string) (sealedRing, error) {
+	for _, name := range slices.Backward(names) {
+		if data, err := a.getAsIs(ctx, name); err != nil || len(data) > 0 { // see errEmpty
+			return sealedRing{name, data}, err
+		}
+	}
+	return sealedRing{}, nil
+}
+
 var errLocked = errors.New("that place is encrypted; give its key with --encryption-key")
 
 var errRingLost = errors.New("the place has lost its key ring; put " + ringFolder + " back from a copy, or use a new place")
@@ -55,12 +79,8 @@ func (a *Archive) Unlock(ctx context.Context, keys *encryption.KeyFile, create b
 	case len(rings) == 0:
 		return a.encryptIfEmpty(ctx, keys, create)
 	}
-	sealed, err := a.getAsIs(ctx, rings[len(rings)-1])
-	for i := len(rings) - 2; i >= 0 && err == nil && len(sealed) == 0; i-- { // see errEmpty
-		sealed, err = a.getAsIs(ctx, rings[i])
-	}
-	if err == nil {
-		a.ring, _, err = keys.Open(sealed)
+	if a.sealed, err = a.lastRingOf(ctx, rings); err == nil {
+		a.ring, _, err = keys.Open(a.sealed.data)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot unlock that place with %s: %w", keys.Path, err)
@@ -120,6 +140,7 @@ func (a *Archive) putRing(ctx context.Context, keys *encryption.KeyFile, ring *e
 	}
 	if err == nil {
 		a.ring = ring
+		a.sealed = sealedRing{ringName(number), sealed}
 		a.ringsFound = []string{ringName(number)}
 	}
 	return err

@@ -44,7 +44,9 @@ func (a *Archive) startingPoints(ctx context.Context) (manifests []*Manifest, _ 
 	whole := map[int]string{} // the checksums of the backups that have all their parents
 	for _, number := range numbers {
 		m, err := a.Manifest(ctx, number)
-		if err != nil || m.ParentSum != whole[m.Parent] {
+		if outOfReach(err) {
+			return nil, nil, err
+		} else if err != nil || m.ParentSum != whole[m.Parent] {
 			continue // an earlier backup may stand in for it
 		}
 		if err := a.checkPresent(ctx, m); errors.Is(err, errMissing) {

@@ -28,6 +28,7 @@ type store interface {
 	list(ctx context.Context, folder string) ([]string, error)
 	// touch makes a file as young as if it had just been written. It fails as read does.
 	touch(ctx context.Context, name string) error
+	// remove succeeds if there is no such file.
 	remove(ctx context.Context, name string) error
 	close()
 }
@@ -41,6 +42,16 @@ var (
 	errCannotRead = errors.New("cannot read")
 	errCannotList = errors.New("cannot list")
 )
+
+// barred reports whether an error says that a part of the place is closed to this command, though the rest may be open.
+func barred(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, errDangling)
+}
+
+// outOfReach reports whether an error says only that the store has failed, and may not do so again.
+func outOfReach(err error) bool {
+	return (errors.Is(err, errCannotRead) || errors.Is(err, errCannotList)) && !barred(err) && !errors.Is(err, errCold)
+}
 
 // put writes a new file, encrypted if the place is.
 func (a *Archive) put(ctx context.Context, name string, data []byte) (err error) {
