@@ -117,7 +117,7 @@ func backupCommand() *cobra.Command {
 		"read and store only what has changed since the last backup in PLACE")
 	cmd.Flags().StringVar(&rate, "rate", "32MiB", "the most rows to read from one node in a second, as a `size`")
 	cmd.Flags().BoolVar(&o.Direct, "direct", false, directHelp)
-	key.addTo(cmd)
+	key.addToWriter(cmd, &o)
 	cmd.AddCommand(listBackupsCommand(), verifyBackupCommand(), rotateBackupsCommand())
 	return backupOptions(cmd, &o)
 }

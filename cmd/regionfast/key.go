@@ -60,6 +60,12 @@ func (k *keyFlag) addTo(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// addToWriter is addTo for a command that copies a cluster's rows to the place.
+func (k *keyFlag) addToWriter(cmd *cobra.Command, o *backup.Options) {
+	k.addTo(cmd).Flags().BoolVar(&o.Unencrypted, "unencrypted", false,
+		"write to a place that is not encrypted, even if the cluster is")
+}
+
 func (k *keyFlag) openPlace(ctx context.Context, place string, create bool) (_ *backup.Archive, err error) {
 	if k.keys, err = encryption.LoadKeyFile(k.path); err != nil {
 		return nil, err

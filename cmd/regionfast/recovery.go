@@ -61,7 +61,7 @@ command goes on from where it was, on any machine.
 		}
 		return nil
 	})
-	key.addTo(cmd)
+	key.addToWriter(cmd, &archiver.Backup)
 	cmd.Flags().StringSliceVar(&archiver.Fallbacks, "fallback", nil,
 		"the `HOST:PORT` of nodes in other regions, for when the node at --host is down")
 	cmd.Flags().BoolVar(&stop, "stop", false, "end the archive for good, so that the cluster keeps nothing for it")

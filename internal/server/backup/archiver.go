@@ -115,6 +115,9 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err := r.Archive.checkTakes(ctx, r.Node.ask, cluster.text); err != nil {
 		return began, err
 	}
+	if err := r.Archive.checkSecret(ctx, r.Node.ask, r.Backup); err != nil {
+		return began, err
+	}
 	if err := r.Archive.store.checkExclusive(ctx); err != nil {
 		return began, err
 	}
@@ -185,7 +188,7 @@ func (r *Archiver) keepRenewing(ctx context.Context) error {
 }
 
 // isFinal reports whether an error says that the place must not be written to.
-func isFinal(err error) bool { return errors.Is(err, errTaken) }
+func isFinal(err error) bool { return errors.Is(err, errTaken) || errors.Is(err, errWouldBePlain) }
 
 // ensureBackup keeps trying, through any node, until a backup leads into what this run copies.
 func (r *Archiver) ensureBackup(ctx context.Context, began message) error {
@@ -312,11 +315,12 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 // store writes a segment, and makes sure that it has gone where the others are. A folder whose disk has been unmounted
 // still takes files.
 //
-// If it is from another process than the last, the place may have heard from a copy of the cluster in between.
+// If it is from another process than the last, the place may have heard from a copy of the cluster in between, or the
+// cluster may have been encrypted.
 func (r *Archiver) store(ctx context.Context, ask asker, s *segment) error {
 	err := r.checkPlace(ctx)
 	if err == nil && s.receipt.Issuer != r.receipt.Load().Issuer {
-		err = r.Archive.checkContinues(ctx, ask)
+		err = errors.Join(r.Archive.checkContinues(ctx, ask), r.Archive.checkSecret(ctx, ask, r.Backup))
 	}
 	if err == nil {
 		_, err = r.Archive.putSegment(ctx, s)

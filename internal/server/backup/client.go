@@ -44,6 +44,8 @@ const (
 	opClaimed      // returns the claim of an unfinished restore as text
 	opDiscard      // text, a span
 	opCheckHistory // receipts, at: fails if the cluster lacks one of them, or has yet to reach that timestamp
+	opEncrypted    // returns yes if the node's folder is
+	opAnyEncrypted // returns yes if that of any node is
 
 	// These are a worker's. They take the files of a chain, and a node needs the place too, with its keys as data.
 	// They return the spans that are left.
@@ -89,6 +91,7 @@ type message struct {
 	place    string
 	files    [][]File
 	receipts []Receipt
+	yes      bool
 
 	problem string
 	passing bool // the problem may go away
@@ -135,6 +138,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.String(c, &m.place)
 	codec.Slice(c, &m.files, func(files *[]File, c *codec.Coder) { codec.Slice(c, files, (*File).code) })
 	codec.Slice(c, &m.receipts, (*Receipt).code)
+	c.Bool(&m.yes)
 	codec.String(c, &m.problem)
 	c.Bool(&m.passing)
 	c.Bool(&m.putBack)

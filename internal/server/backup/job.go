@@ -19,6 +19,8 @@ type Options struct {
 	Direct  bool
 	Workers int   // for each node that takes part
 	Rate    int64 // the most bytes of rows a second that a backup reads from one node, or zero
+	// Unencrypted lets a place that is not encrypted have the rows of a cluster that is.
+	Unencrypted bool
 	// Progress, which may be nil, is told how much of a stage is done. Calls do not overlap.
 	Progress func(stage string, done, total int64)
 	// ReplayBytes is how much of the archive's changes a restore holds in memory. Zero stands for 256 MiB.

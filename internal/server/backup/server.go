@@ -37,6 +37,7 @@ type Server struct {
 	Dialer    transport.Dialer
 	ClusterID string
 	Memory    int64 // the node's budget
+	Encrypted bool  // its data folder is
 	Log       *slog.Logger
 
 	pace       pace.Pacer
@@ -139,6 +140,12 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 			return err
 		}
 		return s.issueReceipt(ctx, q, reply)
+	case opEncrypted:
+		reply.yes = s.Encrypted
+		return nil
+	case opAnyEncrypted:
+		reply.yes = s.anyEncrypted(ctx)
+		return nil
 	case opCheckHistory:
 		return s.checkHistory(ctx, q)
 	case opHold:

@@ -2,11 +2,13 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"regionfast/internal/base/encryption"
 	"regionfast/internal/server/backup"
@@ -94,4 +96,33 @@ func TestAnEncryptedPlaceOpensOnlyWithItsKey(t *testing.T) {
 	_, err = awaitChain(t, a, moment).Restore(t.Context(), target.backups(), backup.Options{Direct: true})
 	ok(t, err)
 	target.expect("SELECT count(*) || max(number) FROM cards", "2"+cardNumber)
+}
+
+func TestAPlainPlaceGetsTheRowsOfAnEncryptedClusterOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	encrypted, plain := newTestNode(t, "east"), newTestNode(t, "east")
+	encrypted.EncryptionKey = newKeyFile(t).Path
+	plain.Join = []string{encrypted.Listen}
+	encrypted.start().awaitReady()
+	plain.start().awaitReady().awaitValue("SELECT count(*) FROM regionfast.nodes WHERE live", "2")
+	folder := t.TempDir()
+	a := openArchive(t, folder)
+	for _, n := range []*testNode{encrypted, plain} {
+		_, err := backup.Take(t.Context(), n.backups(), a, nil, backup.Options{})
+		fails(t, err, "--unencrypted")
+		archiver := backup.Archiver{Node: n.backups(), Archive: a, Every: time.Second, Log: n.Log}
+		ctx, stop := context.WithTimeout(t.Context(), patience)
+		fails(t, archiver.Run(ctx), "--unencrypted")
+		stop()
+	}
+	if files := readFolder(t, folder); len(files) > 0 {
+		t.Errorf("the refusals have left %d files", len(files))
+	}
+	_, err := backup.Take(t.Context(), encrypted.backups(), a, nil, backup.Options{Unencrypted: true})
+	ok(t, err)
+
+	a = openArchive(t, t.TempDir())
+	ok(t, a.Unlock(t.Context(), newKeyFile(t), true))
+	_, err = backup.Take(t.Context(), encrypted.backups(), a, nil, backup.Options{})
+	ok(t, err)
 }

@@ -275,7 +275,8 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 	m.tasks.Go(func() { m.sample(ctx) })
 	n.sqlListener.open()
 	m.backups = &backup.Server{DB: m.core.DB(), Cluster: m.backlogs, Queueing: m.core.Queueing,
-		WallClock: clock.Wall, Dialer: n.dialer, ClusterID: *n.cluster.Load(), Memory: n.cfg.Memory, Log: m.log}
+		WallClock: clock.Wall, Dialer: n.dialer, ClusterID: *n.cluster.Load(), Memory: n.cfg.Memory,
+		Encrypted: n.cfg.EncryptionKey != "", Log: m.log}
 	m.serving.Store(true)
 	m.log.Info("ready", "took", time.Since(n.began).Round(time.Millisecond), "sql", n.sqlURL(), "console", n.consoleURL())
 	if err := m.clients.Serve(n.sqlListener); err != nil && !m.draining.Load() {
