@@ -177,8 +177,13 @@ func verifyBackupCommand() *cobra.Command {
 		Args:  onePlace,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return withChain(cmd.Context(), cmd.OutOrStdout(), args[0], chosen, func(chain *backup.Chain) error {
-				err := chain.Verify(cmd.Context(), o)
-				if err == nil {
+				leftOut, err := chosen.leftOut(cmd.Context(), chain)
+				if err != nil {
+					return err
+				} else if leftOut != "" {
+					fmt.Fprintf(cmd.OutOrStdout(), "Only with --at latest is the rest read too: %s.\n", leftOut)
+				}
+				if err = chain.Verify(cmd.Context(), o); err == nil {
 					fmt.Fprintln(cmd.OutOrStdout(), "Every file is whole.")
 				}
 				return err
@@ -199,8 +204,9 @@ func restoreCommand() *cobra.Command {
 		Long: `Fill a new cluster, of any size, from a backup. Every file is checked before anything is changed, and no table
 shows until all are whole. If the command is interrupted, run it again.
 
-With --at it restores any moment that 'regionfast archive' has covered. With --table and --as it instead copies one
-table into a cluster that is in use, under a new name.
+With --at it restores any moment that 'regionfast archive' has covered. If the archive goes further than the last
+backup, you must give --at or --backup. With --table and --as it instead copies one table into a cluster that is in
+use, under a new name.
 
 ` + placeHelp,
 		Example: `  regionfast restore /backups/ledger --backup 3
@@ -214,6 +220,12 @@ table into a cluster that is in use, under a new name.
 		}
 		defer node.Close()
 		return withChain(ctx, out, args[0], chosen, func(chain *backup.Chain) error {
+			if leftOut, err := chosen.leftOut(ctx, chain); err != nil {
+				return err
+			} else if leftOut != "" {
+				return fmt.Errorf("%s; give --at latest, or --at with a moment, or --backup %d to leave the archive "+
+					"out; nothing was changed", leftOut, chain.Manifests[0].Number)
+			}
 			if table.Table != "" {
 				return restoreTable(ctx, c, out, chain, table, o)
 			}

@@ -83,6 +83,21 @@ func (c *choice) addFlags(cmd *cobra.Command) {
 	c.key.addTo(cmd)
 }
 
+// leftOut describes the part of the archive that a chain lacks though the operator has not chosen so, or returns "".
+func (c choice) leftOut(ctx context.Context, chain *backup.Chain) (string, error) {
+	if c.number != 0 || c.at != "" {
+		return "", nil
+	}
+	end, err := chain.ArchivedUntil(ctx)
+	if end.IsZero() {
+		return "", err
+	}
+	return fmt.Sprintf("the archive goes on from backup %d, up to %s", chain.Manifests[0].Number,
+		end.Format(momentLayout)), nil
+}
+
+const momentLayout = "2006-01-02 15:04:05.000Z07"
+
 func parseMoment(text string) (backup.Moment, error) {
 	if text == "latest" {
 		return backup.Moment{}, nil
@@ -125,7 +140,7 @@ func withChain(ctx context.Context, out io.Writer, place string, chosen choice, 
 	}
 	fmt.Fprintf(out, "Reading %s.\n", describeBackup(chain.Manifests[0]))
 	if chosen.at != "" {
-		fmt.Fprintf(out, "Then reading the archive up to %s.\n", chain.Moment.Format("2006-01-02 15:04:05.000Z07"))
+		fmt.Fprintf(out, "Then reading the archive up to %s.\n", chain.Moment.Format(momentLayout))
 	}
 	return do(chain)
 }

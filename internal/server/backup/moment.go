@@ -155,6 +155,15 @@ func (a *Archive) ChainTo(ctx context.Context, moment Moment) (*Chain, error) {
 	return nil, fmt.Errorf("the archive does not have that moment; it has %s", strings.Join(texts, ", and "))
 }
 
+// ArchivedUntil returns the end of the archive if that is later than the chain's backup, and otherwise the zero time.
+func (c *Chain) ArchivedUntil(ctx context.Context) (time.Time, error) {
+	names, err := c.archive.segments(ctx, c.Manifests[0].At)
+	if len(names) == 0 {
+		return time.Time{}, err
+	}
+	return slices.MaxFunc(names, func(a, b segmentName) int { return cmp.Compare(a.through, b.through) }).end(), nil
+}
+
 // checkNoneLater fails if a damaged backup may be later than both the whole ones and the end of the archive.
 // It returns the later backups that have no manifest. Those are no reason to fail, as a cluster may well be lost in the
 // middle of a backup. But one may also have finished, and have lost its manifest since, so the operator must be told.
