@@ -26,13 +26,14 @@ Each has a line in [the README](../../README.md#known-issues).
 - [K28, K41, K48. Stalls that were seen once, or are only suspected](k28-stalls-seen-once.md) (open)
 - [K44. Deferred constraints came due at any schema change, and some forms had the wrong code](k44-wrong-codes-and-early-checks.md) (partly fixed)
 - [What the catalog says of a definition may differ from PostgreSQL's](new-descriptions-differ.md) (partly fixed)
-- [An archiver that is restarted at once warns of a gap that is not there](new-archiver-warns-of-no-gap.md) (open)
 
 ## The faults of 85308f66
 
 ### The change feed
 
 ### Backups and restores
+
+- [An archiver that was restarted at once warned of a gap that was not there](new-archiver-warns-of-no-gap.md)
 
 ### Founding, time and the machine
 

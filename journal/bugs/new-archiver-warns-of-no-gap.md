@@ -1,6 +1,6 @@
-# An archiver that is restarted at once warns of a gap that is not there
+# An archiver that was restarted at once warned of a gap that was not there
 
-Status: open.
+Status: fixed.
 
 **How it showed.** In [an attack on other fixes](ruled-out/attacks-on-fixes.md). `regionfast archive` was started again before its
 position had first moved. It warned that the archive "begins anew, and the time in between cannot be restored". But it went on
@@ -10,9 +10,8 @@ where it was.
 the two are equal, the archiver concludes that the node has just begun the archive anew (`begin` in `server/backup/archiver.go`).
 They are also equal until the position first moves. Only the warning rests on that conclusion.
 
-**Fix.** None yet. The node knows whether it has made a new hold, and would have to say so in its answer.
+**Fix.** The node knows whether it has made a new hold, and now says so in its answer.
 
-**Test.** `TestAnArchiverThatIsRestartedAtOnceWarnsOfNoGap` in `server/backup` is expected to fail.
+**Test.** `TestAnArchiverThatIsRestartedAtOnceWarnsOfNoGap` in `server/backup`, which had been expected to fail.
 
-**Known issue.** An archiver that is restarted before it has first saved its position, usually within seconds of its first start, warns
-of a gap that is not there.
+**Cost.** None.

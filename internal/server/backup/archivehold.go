@@ -33,7 +33,8 @@ type archiveStart struct{ since base.Timestamp }
 
 func (a *archiveStart) Code(c *codec.Coder) { codec.Uint(c, &a.since) }
 
-// beginArchive returns an archive's position as at, and its start as since. If it has no hold, it begins now.
+// beginArchive returns an archive's position as at, and its start as since. If it has no hold, it begins now,
+// and says yes.
 func (s *Server) beginArchive(ctx context.Context, name string, reply *message) error {
 	isNew := false
 	begin := func(txn kv.Txn) error {
@@ -50,6 +51,7 @@ func (s *Server) beginArchive(ctx context.Context, name string, reply *message) 
 		err = codec.Decode(hold.Data, &start)
 		reply.at = hold.At
 		reply.since = start.since
+		reply.yes = isNew
 		return err
 	}
 	if err := kv.Update(ctx, s.DB, begin); err != nil || !isNew {

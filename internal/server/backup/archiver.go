@@ -138,7 +138,7 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err == nil {
 		began, err = r.Node.ask(ctx, message{op: opBeginArchive, text: r.hold})
 	}
-	if err == nil && !isNew && began.at == began.since {
+	if err == nil && !isNew && began.yes {
 		r.Log.Warn("the archive had been stopped, or had fallen behind by more than regionfast.change_retention; " +
 			"it begins anew, and the time in between cannot be restored")
 	}

@@ -36,7 +36,7 @@ const (
 	// since, at, spans, the cap in bytes: returns rows, pause and the rest of the spans; or limit -1 if it cannot tell
 	opChanges
 	opDescribe     // returns nodes, and the cluster's id as text
-	opBeginArchive // text names the hold: returns its position as at, since, and a receipt
+	opBeginArchive // text names the hold: returns its position as at, since, a receipt, and yes if it is new
 	// text, at, receipts, the last density as bytes: returns a segment as data, its density, the present as at, nodes
 	opArchive
 	opMoveArchive  // text, at, receipts: returns nodes

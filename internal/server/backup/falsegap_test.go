@@ -1,12 +1,9 @@
 package backup
 
 import (
-	"errors"
 	"log/slog"
 	"strings"
 	"testing"
-
-	"regionfast/internal/check/knownbug"
 )
 
 func TestAnArchiverThatIsRestartedAtOnceWarnsOfNoGap(t *testing.T) {
@@ -30,11 +27,9 @@ func TestAnArchiverThatIsRestartedAtOnceWarnsOfNoGap(t *testing.T) {
 	if second.at != first.at || second.since != first.since {
 		t.Fatalf("the archive began at %v, and went on at %v as if since %v", first.at, second.at, second.since)
 	}
-	var symptom error
 	if strings.Contains(warnings, gap) {
-		symptom = errors.New("it went on where it was, and warned: " + warnings)
+		t.Errorf("it went on where it was, and warned: %s", warnings)
 	}
-	knownbug.Expect(t, "new-archiver-warns-of-no-gap", symptom)
 
 	f.must(StopArchive(ctx, f.Client, a))
 	if _, warnings := start(); !strings.Contains(warnings, gap) {
