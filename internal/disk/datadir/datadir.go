@@ -115,14 +115,16 @@ func (d *Dir) readIdentity() error {
 		Checksum string
 	} // all that every format has in common
 	id := new(Identity)
-	damaged := fmt.Errorf("%s is damaged; restore it, or empty the folder to join as a new node", file)
+	damaged := fmt.Errorf("%s is damaged; restore it, or %s", file, startAfresh)
 	switch err := json.Unmarshal(data, &version); {
 	case version.Checksum != "" && checksum(bytes.Replace(data, []byte(version.Checksum), []byte(noChecksum), 1)) != version.Checksum:
 		return damaged
 	case err == nil && version.Format > NewestFormat:
 		return fmt.Errorf("the data folder %s has format %d, and this binary reads only up to %d; use a newer one", d.Path, version.Format, NewestFormat)
 	case err == nil && version.Format < OldestFormat:
-		return fmt.Errorf("the data folder %s has format %d, and this binary reads only from %d; upgrade one release at a time, and as nothing converts a folder, empty it to join as a new node", d.Path, version.Format, OldestFormat)
+		return fmt.Errorf("the data folder %s has format %d, and this binary reads only from %d; keep the folder, "+
+			"and upgrade one release at a time, or take a backup with the old binary and restore it into a new cluster",
+			d.Path, version.Format, OldestFormat)
 	case err != nil || json.Unmarshal(data, id) != nil || id.Cluster == "" || id.Node == 0 || id.Checksum == "":
 		return damaged
 	}
@@ -132,7 +134,7 @@ func (d *Dir) readIdentity() error {
 	}
 	for _, part := range []string{d.LogDir(), d.RowsDir()} {
 		if entries, _ := os.ReadDir(part); len(entries) == 0 {
-			return fmt.Errorf("%s is missing or empty; restore it, or empty all of %s to join as a new node", part, d.Path)
+			return fmt.Errorf("%s is missing or empty; restore it, or %s", part, startAfresh)
 		}
 	}
 	return nil
@@ -151,7 +153,8 @@ func (d *Dir) checkEmpty() error {
 			continue
 		}
 		if _, err := os.Stat(d.retiredFile(id)); err != nil {
-			return fmt.Errorf("the data folder %s holds data in %s but no %s; restore that, or empty the folder to join as a new node", d.Path, e.Name(), identityFile)
+			return fmt.Errorf("the data folder %s holds data in %s but no %s; restore that, or %s",
+				d.Path, e.Name(), identityFile, startAfresh)
 		}
 	}
 	return nil
@@ -264,3 +267,6 @@ func syncPaths(paths ...string) error {
 	}
 	return nil
 }
+
+// startAfresh is advice for a folder that cannot be used. Without its condition it would destroy the only copy.
+const startAfresh = "if other nodes are serving all the data, empty the whole data folder to join as a new node"

@@ -31,12 +31,14 @@ func TestUnusableFolderIsRefused(t *testing.T) {
 		return func(d *Dir) error { return os.WriteFile(d.Path+"/identity.json", []byte(text), 0o600) }
 	}
 	for says, spoil := range map[string]func(*Dir) error{
-		"use a newer one":       identity(`{"Format": 99, "Node": "of another type"}`),
-		"one release at a time": identity(`{"Format": 0}`),
-		"is damaged":            identity(`{"Format": 1, "Clus`),
-		"but no identity.json":  func(d *Dir) error { return os.Remove(d.Path + "/identity.json") },
-		"log is missing":        func(d *Dir) error { return os.RemoveAll(d.LogDir()) },
-		"rows is missing":       func(d *Dir) error { return os.Remove(d.RowsDir() + "/table") },
+		"use a newer one":                   identity(`{"Format": 99, "Node": "of another type"}`),
+		"one release at a time":             identity(`{"Format": 0}`),
+		"take a backup with the old binary": identity(`{"Format": 10}`),
+		"if other nodes are serving":        identity(`{"Format": 13, "Clus`),
+		"is damaged":                        identity(`{"Format": 1, "Clus`),
+		"but no identity.json":              func(d *Dir) error { return os.Remove(d.Path + "/identity.json") },
+		"log is missing":                    func(d *Dir) error { return os.RemoveAll(d.LogDir()) },
+		"rows is missing":                   func(d *Dir) error { return os.Remove(d.RowsDir() + "/table") },
 	} {
 		d := used(t)
 		d.Close()

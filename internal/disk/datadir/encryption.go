@@ -21,12 +21,12 @@ func (d *Dir) Unlock(keys *encryption.KeyFile) (ring *encryption.Ring, rotated b
 	sealed, err := os.ReadFile(path)
 	switch missing := errors.Is(err, os.ErrNotExist); {
 	case missing && d.Identity != nil && d.Identity.Encrypted:
-		return nil, false, fmt.Errorf("%s is missing; restore it, or empty the folder to join as a new node", path)
+		return nil, false, fmt.Errorf("%s is missing; restore it, or %s", path, startAfresh)
 	case missing && keys == nil:
 		return nil, false, nil
 	case missing && d.Identity != nil:
 		return nil, false, fmt.Errorf("the data folder %s is not encrypted, and nothing converts one; "+
-			"leave out --encryption-key, or empty the folder to join as a new node", d.Path)
+			"leave out --encryption-key, or %s", d.Path, startAfresh)
 	case missing:
 		ring, err = encryption.NewRing()
 	case err != nil:
