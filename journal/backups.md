@@ -58,3 +58,30 @@ and from 172 to 165; the second of those backups met a busy host and took 41 s i
 filled their files together, and then encoded, compressed and summed 8 MiB each on four processors, leaving some 400 MB of garbage a second. **Wrong guess:** that the files' syncs held up the logs,
 which shared their disk. Writing them to memory instead was no better (260, 334, 217 and 302 ms above). The host was busy in some of those steps, so not all of the gain need be the blocks'.
 An incremental backup still reads its parents a whole file at a time, and has not been measured under load.
+
+## One history to a place
+
+**Problem.** A cluster whose folders are put back to earlier copies keeps its id, and runs again over the same timestamps
+([V13](bugs/v13-backup-after-a-folder-was-put-back.md)). PostgreSQL begins a timeline when it is told to recover, but here
+nothing is told: the nodes see an ordinary restart.
+
+| How to notice | Why not |
+| --- | --- |
+| The place is ahead of the cluster's time | It is so only until that time has caught up. It is kept for files without receipts. |
+| A random id for each clock epoch | A copy of running nodes ends within an epoch, and the cold start jumps over some 30 s that the lost history had used. |
+| The cluster keeps the name of the last backup and segment | The command can die between storing a file and reporting it, which looks the same as a copy from that moment. |
+| Compare the archive's end with the cluster's changes | It is exact, but only while the hold lasts, and says nothing of backups. |
+| Always compare every row with the parent | It mends incremental backups and not the archive, and reads everything. It is kept for a parent without a receipt. |
+| **Commit a receipt after each read, before the file is stored** | |
+
+These were reasoned, not measured.
+
+**The choice.** Receipts. Each process of a node counts in its own row. With one count for the cluster, the second history
+would soon reach the first one's numbers; and a node that died in its commit would hold up the archive. A backup gets one
+receipt when it begins, which its end checks, so that the folders cannot be put back in between; and one after its reads.
+
+**What it does not see.** All receipts are in one range. Copies that were made of running nodes at different moments can
+leave another range older than that one, and such a cluster is not consistent in itself. Two copies of one cluster that
+run side by side, and begin to write to one place in the same instant, can both pass. And files from before receipts
+cannot be judged: after an upgrade the archiver takes a backup that compares every row, and only the moments before that
+one rest on them.

@@ -33,6 +33,15 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ### Backups and restores
 
+- [V13. After folders were put back, backups verified and lacked commits](v13-backup-after-a-folder-was-put-back.md)
+- [V7. `restore` without `--at` left the archive out](v7-restore-leaves-the-archive-out.md)
+- [V12. The backup of an encrypted cluster was plain](v12-plain-backup-of-an-encrypted-cluster.md)
+- [Y2, Y3. A folder that could not be read, or was a link, looked empty](y2-unreadable-folder-looks-empty.md)
+- [Y4. Expiry by age destroyed every encrypted backup](y4-expiry-takes-the-keys.md)
+- [Y5. On a store that ignored `If-None-Match`, one key ring replaced another](y5-store-ignores-conditions.md)
+- [Y6. One lost reply from S3 failed a backup](y6-lost-reply-fails-a-backup.md)
+- [Y7. One old backup in cold storage stopped all new ones](y7-old-backup-in-glacier.md)
+- [Two pieces of advice destroyed data](new-advice-that-destroys-data.md)
 - [An archiver that was restarted at once warned of a gap that was not there](new-archiver-warns-of-no-gap.md)
 
 ### Founding, time and the machine

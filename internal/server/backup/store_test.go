@@ -65,7 +65,9 @@ func TestAStoreThatReplacesFilesIsRefused(t *testing.T) {
 	_, err = f.archiver(opened(t, place)).begin(ctx)
 	fails(t, err, "If-None-Match")
 
-	alone := opened(t, place+"&single_writer=true")
+	// These are the parameters that the manual gives for such stores.
+	alone := opened(t, place+"&single_writer=true&request_checksum_calculation=when_required"+
+		"&response_checksum_validation=when_required")
 	m, err := Take(ctx, f.Client, alone, nil, Options{})
 	ok(t, err)
 	if err := alone.putManifest(ctx, m); !errors.Is(err, fs.ErrExist) {
