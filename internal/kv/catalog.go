@@ -125,6 +125,8 @@ type Window struct {
 	KeysSince     base.Timestamp
 	// Rewritten says that the guard has changed the transaction's writes, to make them suit the window.
 	Rewritten bool
+	// Traced, if not nil, picks the keys that a change feed may read: see Trail. Any task may call it.
+	Traced func(base.Key) bool
 	// Extender, which may be nil, moves Before while the attempt waits, as it does in a failover.
 	Extender Extender
 }

@@ -39,7 +39,7 @@ type ChangeMode uint8
 const (
 	// EveryChange returns every write, in commit order. It needs the MVCC history from After on.
 	EveryChange ChangeMode = iota
-	// EveryChangeWithPrevious also returns the row that each write replaced.
+	// EveryChangeWithPrevious also returns the row that each write replaced, and its trail.
 	EveryChangeWithPrevious
 	// NewestChange returns only the last write of each key, in order of key. It needs the history from After on only
 	// in ranges where a row has been deleted since then.
@@ -54,6 +54,7 @@ type Change struct {
 	Previous []byte // nil if the key had no row, or if the mode does not ask for it
 	// PreviousOmitted says that both rows together did not fit in a message. Read the key just below the version.
 	PreviousOmitted bool
+	Trail           Trail // see InSteps
 }
 
 // Code is the change's form between nodes.
@@ -64,10 +65,11 @@ func (c *Change) Code(coder *codec.Coder) {
 	coder.Bytes(&c.Row)
 	coder.Bytes(&c.Previous)
 	coder.Bool(&c.PreviousOmitted)
+	codec.String(coder, &c.Trail)
 }
 
 // Size is about the memory that the change takes.
-func (c *Change) Size() int { return len(c.Key) + len(c.Row) + len(c.Previous) + 96 }
+func (c *Change) Size() int { return len(c.Key) + len(c.Row) + len(c.Previous) + len(c.Trail) + 112 }
 
 // CommitOrder orders changes by transaction, the oldest first, and within a transaction by key.
 func CommitOrder(a, b Change) int {

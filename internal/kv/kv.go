@@ -222,6 +222,10 @@ type Txn interface {
 	WrittenSince(Savepoint, base.Key) bool
 	// Writes yields the key of each write that RollbackTo(0) would undo, in order, with the savepoint just before it.
 	Writes() iter.Seq2[Savepoint, base.Key]
+	// NextStep begins another step of the commit, and returns its number: see Trail.
+	NextStep() Step
+	// Overwrites is false only if the transaction has written no key of a table twice.
+	Overwrites() bool
 	// Hide has reads see the writes as they were at a savepoint, until show is called. Meanwhile the caller must only
 	// read. If show fails, which it does with ErrConflict, so must the statement.
 	Hide(since Savepoint) (show func() error)

@@ -65,6 +65,7 @@ type Engine struct {
 	routines    routine.Cache
 	sequences   *sequence.Allocators
 	gates       gates
+	textSlots   textSlots
 	sessionList sessionList
 	budget      budget.Pool
 	largePage   feed.LargePage
@@ -141,6 +142,7 @@ func (e *Engine) Start(ctx context.Context) error {
 	})
 	if err == nil {
 		e.surveyGates(ctx)
+		e.surveyTextSlots(ctx)
 		if groups := e.config.Groups; groups != nil {
 			groups.Serve(e.runShipped)
 		}
@@ -180,6 +182,7 @@ func (e *Engine) followCatalog(ctx context.Context) {
 			e.statistics.ForgetDropped(now)
 		}
 		e.surveyGates(ctx)
+		e.surveyTextSlots(ctx)
 	}
 }
 

@@ -108,7 +108,8 @@ func (s *Session) finishNotifications() {
 	}
 }
 
-// commitGuard is the kv.Guard of a session's transaction: its catalog's, and the deadline of its notifications.
+// commitGuard is the kv.Guard of a session's transaction: its catalog's, the keys that feeds read, and the deadline of
+// its notifications.
 type commitGuard struct{ s *Session }
 
 func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
@@ -116,9 +117,16 @@ func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	if err != nil {
 		return kv.Window{}, err
 	}
+	mayNeedTrails := g.s.member != nil || g.s.txn.kv.Overwrites() || g.s.pin.Locked()
+	if mayNeedTrails {
+		g.s.pin.UseFeeds()
+	}
 	window, err := g.s.pin.BeginAttempt(ctx)
 	if err != nil {
 		return window, err
+	}
+	if mayNeedTrails {
+		window.Traced = g.s.pin.Traced(g.s.engine.textSlots.mayExist())
 	}
 	err = g.s.checkGates(ctx, &watch, &window)
 	if outbox := g.s.txn.outbox; err == nil && outbox.Len() > 0 {

@@ -141,7 +141,11 @@ func (s *Session) createSlot(name, plugin string, temporary bool) (*feed.Slot, e
 	if temporary {
 		wanted.Owner = s.id
 	}
-	slot, err := s.engine.feeds().CreateSlot(s.env.Context, wanted)
+	source := s.engine.feeds()
+	if wanted.SendsAllTables() {
+		source.DB = announcing{source.DB, s.engine.lease}
+	}
+	slot, err := source.CreateSlot(s.env.Context, wanted)
 	if err == nil && temporary {
 		life, end := context.WithCancel(s.engine.background)
 		s.atClose = append(s.atClose, end)

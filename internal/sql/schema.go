@@ -130,6 +130,7 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 	before := s.pin.Snapshot()
 	return s.asStatement(func() error {
 		s.pin.Change(before)
+		start := catalog.BeginEdit(s.Txn())
 		if err := change(); err != nil {
 			return err
 		}
@@ -143,7 +144,7 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 			}
 			s.txn.deferred = deferred
 		}
-		s.pin.NoteTurn(s.Txn(), before)
+		s.pin.EndEdit(s.Txn(), start, before)
 		return nil
 	})
 }

@@ -383,7 +383,7 @@ func (s *Session) commit() error {
 		err = s.guardAdvisory()
 	}
 	if err == nil && t.kv != nil {
-		err = s.pin.Prepare(s.env.Context, t.kv)
+		err = s.pin.Prepare(s.env.Context, t.kv, s.engine.textSlots.mayExist())
 	}
 	if err == nil {
 		err = s.guardTokens()

@@ -31,6 +31,8 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ### The change feed
 
+- [V1, V2. The feed dropped the changes that their own commit overwrote](v1-feed-drops-overwritten-changes.md)
+
 ### Backups and restores
 
 - [V13. After folders were put back, backups verified and lacked commits](v13-backup-after-a-folder-was-put-back.md)

@@ -68,6 +68,12 @@ func (b *Batch) Put(key base.Key, v base.Version, row []byte) {
 	b.puts = true
 }
 
+// PutTrail follows Put. It keeps some bytes with that version, which only History shows.
+func (b *Batch) PutTrail(key base.Key, v base.Version, trail string) {
+	b.key = appendVersion(b.key[:0], key, v, isTrail)
+	b.set(b.key, []byte(trail))
+}
+
 // SetMeta writes a piece of metadata.
 func (b *Batch) SetMeta(name string, value []byte) {
 	b.key = appendMeta(b.key[:0], name)

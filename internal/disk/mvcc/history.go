@@ -72,15 +72,25 @@ func (h *History) at(key base.Key, t base.Timestamp) (row []byte, v base.Version
 // fewVersions is how many versions of a key are gathered from the newest down, which is the cheap direction.
 const fewVersions = 16
 
+// Version is one version of a key.
+type Version struct {
+	base.Version
+	Row   []byte // nil for a deletion
+	Trail []byte // nil if it has none
+}
+
 // Versions calls visit with a key's versions in the History's time, the oldest first, until it returns false.
-// previous is the row that the version replaced. A nil row is a deletion.
-func (h *History) Versions(key base.Key, visit func(v base.Version, row, previous []byte) bool) error {
-	var rows [fewVersions + 1][]byte // the newest first, and then the row from before
-	var versions [fewVersions + 1]base.Version
+// previous is the row that the version replaced.
+func (h *History) Versions(key base.Key, visit func(v Version, previous []byte) bool) error {
+	var versions [fewVersions + 1]Version // the newest first, and then the one from before
 	n := 0
 	h.key = appendSeek(appendPrefix(h.key[:0], key), h.through)
 	for found := h.exact.SeekPrefixGE(h.key); found; found = h.exact.Next() {
-		rows[n], versions[n], _ = current(h.exact)
+		if holdsTrail(h.exact.Key()) {
+			versions[n-1].Trail, _, _ = current(h.exact)
+			continue
+		}
+		versions[n].Row, versions[n].Version, _ = current(h.exact)
 		if versions[n].Time <= h.after {
 			break
 		}
@@ -93,7 +103,7 @@ func (h *History) Versions(key base.Key, visit func(v base.Version, row, previou
 		return err
 	}
 	for i := n - 1; i >= 0; i-- {
-		if !visit(versions[i], rows[i], rows[i+1]) {
+		if !visit(versions[i], versions[i+1].Row) {
 			break
 		}
 	}
@@ -101,18 +111,27 @@ func (h *History) Versions(key base.Key, visit func(v base.Version, row, previou
 }
 
 // manyVersions is Versions for a hot row, which may have millions. It steps backwards from the oldest.
-func (h *History) manyVersions(key base.Key, visit func(v base.Version, row, previous []byte) bool) error {
+func (h *History) manyVersions(key base.Key, visit func(v Version, previous []byte) bool) error {
 	previous, _, err := h.at(key, h.after)
 	if err != nil {
 		return err
 	}
 	prefix := prefixOf(h.key)
+	var trail []byte // of the version that comes next
 	for found := h.exact.SeekLT(h.key); found && bytes.Equal(prefixOf(h.exact.Key()), prefix); found = h.exact.Prev() {
 		row, v, ok := current(h.exact)
-		if !ok || v.Time > h.through || !visit(v, row, previous) {
+		if !ok || v.Time > h.through {
+			break
+		}
+		if holdsTrail(h.exact.Key()) {
+			trail = row
+			continue
+		}
+		if !visit(Version{v, row, trail}, previous) {
 			break
 		}
 		previous = row
+		trail = nil
 	}
 	return h.exact.Error()
 }

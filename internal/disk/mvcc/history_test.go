@@ -35,6 +35,11 @@ func TestHistoryAgreesWithAList(t *testing.T) {
 		}
 		batch := store.NewBatch()
 		batch.Put(key, base.Version{Time: at}, row)
+		trail := ""
+		if at%3 == 0 {
+			trail = fmt.Sprint("trail ", at)
+			batch.PutTrail(key, base.Version{Time: at}, trail)
+		}
 		err := batch.Commit()
 		if err == nil && at%900 == 0 {
 			err = store.Flush()
@@ -42,7 +47,7 @@ func TestHistoryAgreesWithAList(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		writes = append(writes, write{key, at, fmt.Sprintf("%q to %q", last[key], row)})
+		writes = append(writes, write{key, at, fmt.Sprintf("%q to %q by %q", last[key], row, trail)})
 		last[key] = row
 	}
 
@@ -55,8 +60,8 @@ func TestHistoryAgreesWithAList(t *testing.T) {
 		}
 		var got []write
 		err = history.Keys(base.Everything, func(key base.Key, changed bool) bool {
-			return !changed || history.Versions(key, func(v base.Version, row, previous []byte) bool {
-				got = append(got, write{key, v.Time, fmt.Sprintf("%q to %q", previous, row)})
+			return !changed || history.Versions(key, func(v Version, previous []byte) bool {
+				got = append(got, write{key, v.Time, fmt.Sprintf("%q to %q by %q", previous, v.Row, v.Trail)})
 				return true
 			}) == nil
 		})

@@ -11,18 +11,20 @@ import (
 
 // A stored key is a prefix, and for a version also a suffix:
 //
-//	row's key, 0x00 | time, transaction (24 bytes, inverted: newest first), isRow or isDeletion
+//	row's key, 0x00 | time, transaction (24 bytes, inverted: newest first), isRow, isDeletion or isTrail
 //	0xff, name, 0x00                                                        (metadata)
 //
 // The last byte tells whether there is a suffix, so keys need no escaping. Keys are ordered by
 // prefix and then by suffix, and Bloom filters hold the prefix. That a version is a deletion is in
-// its key because block properties (collect.go) cannot see values.
+// its key because block properties (collect.go) cannot see values. A trail comes right after its
+// version, as an older one would. So no read finds it, and it is collected as soon as the history before its version is.
 const (
 	suffixBytes = 25
 
 	isBare     = 0
 	isRow      = 1
 	isDeletion = 2
+	isTrail    = 3
 
 	signBit = 1 << 63
 )
@@ -65,11 +67,12 @@ func split(stored []byte) int {
 func prefixOf(stored []byte) []byte { return stored[:split(stored)] }
 func keyOf(stored []byte) base.Key  { return base.Key(stored[:split(stored)-1]) }
 func deleted(stored []byte) bool    { return stored[len(stored)-1] == isDeletion }
+func holdsTrail(stored []byte) bool { return stored[len(stored)-1] == isTrail }
 
 // isVersion reports whether bytes from outside have the form of a version's key.
 func isVersion(stored []byte) bool {
 	n := len(stored)
-	return n > suffixBytes && stored[n-suffixBytes-1] == isBare && (stored[n-1] == isRow || stored[n-1] == isDeletion)
+	return n > suffixBytes && stored[n-suffixBytes-1] == isBare && stored[n-1] >= isRow && stored[n-1] <= isTrail
 }
 
 func timeOf(stored []byte) base.Timestamp {

@@ -114,6 +114,9 @@ func (h *history) put(batches ...*Batch) {
 		h.model[f] = [][]byte{nil, {}, fmt.Append(nil, f.v), make([]byte, 700)}[h.rng.IntN(4)]
 		for _, b := range batches {
 			b.Put(f.key, f.v, h.model[f])
+			if f.v.Txn.Time == 0 { // no read may show it
+				b.PutTrail(f.key, f.v, "trail")
+			}
 		}
 	}
 }

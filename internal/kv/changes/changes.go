@@ -1,8 +1,8 @@
 // Package changes reads what was written to some spans between two timestamps. Change feeds, the archive and
 // incremental backups are built on it.
 //
-// It reads the MVCC versions that replicas keep anyway, so a commit does nothing for it, and a reader may start on any
-// node at any timestamp whose history is still kept (package retention keeps it).
+// It reads the MVCC versions that replicas keep anyway, so most commits do nothing for it, and a reader may start on
+// any node at any timestamp whose history is still kept (package retention keeps it).
 //
 //	reader --"these spans, (after, through]"--> each node of its region     one message, however many ranges
 //	       <--the changes, and the spans that the node could vouch for--

@@ -76,14 +76,15 @@ func (g *gathering) readKey(key base.Key, history *mvcc.History) error {
 	// A hot row can have more versions than any reply holds. The reply then ends at an earlier time.
 	allowance := g.perKey
 	var last base.Timestamp
-	return history.Versions(key, func(version base.Version, row, previous []byte) bool {
+	return history.Versions(key, func(version mvcc.Version, previous []byte) bool {
 		if allowance < 0 && version.Time > kv.CeilTick(last) {
 			g.query.Through = min(g.query.Through, kv.FloorTick(version.Time-1))
 			return false
 		}
-		change := kv.Change{Key: key, Version: version, Row: row}
+		change := kv.Change{Key: key, Version: version.Version, Row: version.Row}
 		if g.query.Mode == kv.EveryChangeWithPrevious {
 			change.Previous = previous
+			change.Trail = kv.Trail(version.Trail)
 		}
 		g.add(change)
 		allowance -= change.Size()

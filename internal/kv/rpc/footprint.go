@@ -24,17 +24,18 @@ const (
 // Item is one key of a request, with the conditions under which the transaction may commit.
 type Item struct {
 	Key    base.Key
-	Mode   Mode
 	ReadAt base.Timestamp // if not zero, the row must have no later version
-	Absent bool           // there must be no row
 	Row    []byte         // for Write; nil deletes
 	Delta  *row.Delta     // for Change; for Write, if not nil, the row that is replaced must fit it
+	Trail  string         // a kv.Trail, to be stored with the version that the item writes
 	// A speculative transaction has these, for Read and Write. The row must be as Digest says, unless that is empty.
 	// ForUpdate says that the transaction has skipped taking the row's lock, so nobody else may have it.
 	Digest    Digest
 	ForUpdate bool
 	// Shares, for Read and Write, says that the transaction must still have the lock that it took with an empty Delta.
 	Shares bool
+	Absent bool // there must be no row
+	Mode   Mode
 }
 
 // Writes reports whether committing the item makes a new version.
@@ -230,7 +231,18 @@ func (p *Footprint) Code(c *codec.Coder) {
 
 func (it *Item) code(c *codec.Coder) {
 	codec.String(c, &it.Key)
-	codec.Uint(c, &it.Mode)
+	const hasTrail = 16
+	mode := it.Mode
+	if it.Trail != "" {
+		mode |= hasTrail
+	}
+	codec.Uint(c, &mode)
+	if c.Reading() {
+		it.Mode = mode &^ hasTrail
+	}
+	if mode&hasTrail != 0 {
+		codec.String(c, &it.Trail)
+	}
 	codec.Uint(c, &it.ReadAt)
 	switch it.Mode {
 	case Write:

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"regionfast/internal/base/host"
 )
@@ -73,6 +74,9 @@ func (p Footprint) Size() int {
 		}
 		if it.Digest != "" {
 			size += 1 + len(it.Digest)
+		}
+		if it.Trail != "" {
+			size += binary.MaxVarintLen32 + len(it.Trail)
 		}
 	}
 	for _, s := range p.SpanItems {

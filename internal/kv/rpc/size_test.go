@@ -19,6 +19,7 @@ func TestSizeBoundsTheBinaryForm(t *testing.T) {
 			{Mode: Write, Row: bytes},
 			{Key: base.Key(bytes), Mode: Write, Row: bytes, ReadAt: base.MaxTimestamp},
 			{Key: base.Key(bytes), Mode: Delta, Delta: change},
+			{Mode: Write, Trail: string(bytes)},
 		} {
 			one := Footprint{Items: []Item{item}, SpanItems: []SpanItem{{Span: span, ReadAt: base.MaxTimestamp}}}
 			for _, part := range []Footprint{one, {Items: one.Items}} {

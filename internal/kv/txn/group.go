@@ -94,6 +94,9 @@ func (g *group) add(run *Txn) {
 		}
 		return true
 	})
+	if run.overwrites && run.window.Traced != nil { // its trails have what it has overwritten
+		whole.bytes += run.bytes
+	}
 	if before := run.window.Before; before != 0 {
 		whole.window.Before = min(cmp.Or(whole.window.Before, before), before)
 	}
@@ -168,6 +171,7 @@ func (g *group) commit() error {
 		t.c.cfg.Sealed(t.owner, members)
 	}
 	call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Prepare, Footprint: t.footprint()}}
+	g.addTrails(call.Items)
 	err = t.attempt(t.c.life, call)
 	g.conflicts = t.blameRows(g.conflicts)
 	return err

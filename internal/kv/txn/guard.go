@@ -42,6 +42,7 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 			call.Footprint = t.footprint()
 			call.Ranges = nil
 		}
+		t.addTrails(call.Items)
 		err = t.attempt(ctx, call)
 		guard.EndAttempt(t.committedAt, t.committedAt != 0 || !errors.Is(err, kv.ErrAmbiguous))
 

@@ -149,7 +149,7 @@ func (t *Txn) setDelta(op *kv.Op, e *entry, c *row.Delta) {
 	e.exists = true
 	e.tests = c.Tests
 	op.Done = true
-	if c.Writes() {
+	if op.Delta.Writes() {
 		t.setWrite(e, write{delta: c})
 	}
 	if op.After != nil {

@@ -45,6 +45,8 @@ type Txn struct {
 
 	entries      btree.Map[base.Key, *entry]
 	undo         []undo
+	step         kv.Step // of the next write: see trail.go
+	overwrites   bool    // it has written a table's key twice
 	barriers     []base.Span
 	deferredRows []deferredRow
 	bytes        int    // of keys, and of the rows and changes to be written
@@ -142,6 +144,7 @@ type entry struct {
 
 type write struct {
 	put   bool
+	step  kv.Step
 	row   []byte
 	delta *row.Delta   // without its tests
 	after kv.Savepoint // the first that includes it
@@ -200,6 +203,8 @@ func (t *Txn) setWrite(e *entry, w write) {
 	t.undo = append(t.undo, undo{e, e.write})
 	t.bytes += len(w.row) + w.delta.Size()
 	w.after = t.Savepoint()
+	w.step = t.step
+	t.overwrites = t.overwrites || e.isWrite() && e.key >= kv.FirstTableKey
 	e.write = w
 	e.everWritten = true
 }
@@ -236,7 +241,7 @@ func (t *Txn) RollbackTo(to kv.Savepoint) {
 // materializeDelta turns a change into a plain write, once the row that it changes is known.
 func (e *entry) materializeDelta() {
 	if e.delta != nil && e.known() {
-		e.write = write{put: true, row: e.delta.Apply(e.stored), after: e.after}
+		e.write = write{put: true, step: e.step, row: e.delta.Apply(e.stored), after: e.after}
 	}
 }
 

@@ -11,8 +11,7 @@ func TestARewriteNeverNamesTheWrongRow(t *testing.T) {
 		CREATE TABLE keyed (id int PRIMARY KEY, v int); INSERT INTO keyed VALUES (1, 5);
 		CREATE PUBLICATION p FOR ALL TABLES`)
 	n.expectFeed(
-		[2]string{"DELETE FROM twice WHERE v = 'dup'; ALTER TABLE twice ADD PRIMARY KEY (id)",
-			"T twice[], I twice[1 kept]"},
+		[2]string{"DELETE FROM twice WHERE v = 'dup'; ALTER TABLE twice ADD PRIMARY KEY (id)", "D twice[1 dup]"},
 		[2]string{"ALTER TABLE plain ALTER v TYPE int USING 7", "T plain[], I plain[1 7]"},
 		[2]string{"ALTER TABLE plain ADD PRIMARY KEY (id)", ""},
 		[2]string{`DELETE FROM indexed WHERE v = 'dup'; CREATE UNIQUE INDEX x ON indexed (id);

@@ -13,11 +13,14 @@ func TestTheFeedFreesAUniqueValueBeforeItIsTaken(t *testing.T) {
 	n.expectFeed(
 		[2]string{set("3", "4") + set("2", "3") + set("1", "2"), "U seats[3 4], U seats[2 3], U seats[1 2]"},
 		[2]string{"UPDATE cards SET main = false; UPDATE cards SET main = true WHERE id = 1",
-			"U cards[2 A f], U cards[1 a t]"},
+			"U cards[1 a f], U cards[2 A f], U cards[1 a t]"},
 		[2]string{set("1", "0") + set("2", "2") + set("3", "3") + set("1", "4"),
-			"D seats[1 ], U seats[2 2], U seats[3 3], I seats[1 4]"},
+			"U seats[1 0], U seats[2 2], U seats[3 3], U seats[1 4]"},
 		[2]string{set("1", "9") + set("3", "4") + "ALTER TABLE seats ALTER n TYPE text",
-			"D seats[1 ], D seats[3 ], I seats[1 9], I seats[3 4]"},
+			"U seats[1 9], U seats[3 4]"},
 		[2]string{"ALTER TABLE seats ALTER n TYPE int USING n::int", ""},
+		// In one statement, row 2 frees the value that row 1 takes.
+		[2]string{`WITH freed AS (UPDATE seats SET n = 7 WHERE id = 2 RETURNING 2 AS n)
+			UPDATE seats SET n = freed.n FROM freed WHERE id = 1`, "U seats[2 7], U seats[1 2]"},
 	)
 }

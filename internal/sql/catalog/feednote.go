@@ -30,6 +30,7 @@ type FeedNote struct {
 	Catalogs  map[int][]NotedRow // by stretch: the rows in which its catalog differs from the one before the commit
 	Published []NotedTable       // for the feeds of publications
 	Dropped   []NotedTable       // for the feeds of all tables
+	Edits     []NotedEdit        `json:",omitempty"` // if the commit has trails: see edits.go
 }
 
 // NotedRow is a key and its row, which is nil if it has none.
@@ -42,6 +43,8 @@ type NotedTable struct {
 	// OnlyRows says that Rows take the place of the commit's own changes of the table.
 	OnlyRows bool       `json:",omitempty"`
 	Rows     []NotedRow `json:",omitempty"`
+	// Until, with OnlyRows, is the step at which the stretch ends.
+	Until kv.Step `json:",omitempty"`
 }
 
 // ParseFeedNote reads a row of FeedNoteKey.
@@ -52,11 +55,14 @@ func ParseFeedNote(row []byte) (note FeedNote, _ error) {
 
 // Catalog returns the catalog of a stretch, given the one from before the commit.
 func (n FeedNote) Catalog(stretch int, before *Replayed, commit base.Version) (*Replayed, error) {
-	var changes []kv.Change
-	for _, row := range n.Catalogs[stretch] {
+	return before.Apply(changesOf(n.Catalogs[stretch], commit))
+}
+
+func changesOf(rows []NotedRow, commit base.Version) (changes []kv.Change) {
+	for _, row := range rows {
 		changes = append(changes, kv.Change{Key: base.Key(row.Key), Version: commit, Row: row.Row})
 	}
-	return before.Apply(changes)
+	return changes
 }
 
 // exposure is how feeds show a table. It is zero if the table is not there.
@@ -99,12 +105,13 @@ func (e exposure) matches(other exposure) bool {
 type turn struct {
 	before, after *Snapshot
 	tables        []ID
+	step          kv.Step // at which it began
 }
 
-// NoteTurn is called after each statement that has changed the catalog. A turn is marked by a write, so that it has
+// noteTurn is called after each statement that has changed the catalog. A turn is marked by a write, so that it has
 // its place among the transaction's others, and is undone with them.
-func (p *Pin) NoteTurn(txn kv.Txn, before *Snapshot) {
-	t := turn{before: before.Unnoted(), after: p.Snapshot().Unnoted()}
+func (p *Pin) noteTurn(txn kv.Txn, before *Snapshot, step kv.Step) {
+	t := turn{before: before.Unnoted(), after: p.Snapshot().Unnoted(), step: step}
 	wrote := false
 	for id, object := range t.before.all() {
 		table, ok := object.(*Table)
@@ -153,6 +160,7 @@ type stretch struct {
 	start, catalog *Snapshot  // at its start and at its end
 	keys           []base.Key // that it writes, in order of key
 	end            kv.Savepoint
+	endStep        kv.Step
 }
 
 // keysOf returns the keys of a table's rows that the stretch writes.
@@ -171,9 +179,9 @@ func (s *stretch) keysOf(t *Table) (keys []base.Key) {
 // stretches divides the transaction, and returns the tables of its turns.
 func (p *Pin) stretches(txn kv.Txn) (list []stretch, tables []ID) {
 	current := stretch{start: p.cached.Snapshot}
-	end := func(catalog *Snapshot, at kv.Savepoint) {
+	end := func(catalog *Snapshot, at kv.Savepoint, step kv.Step) {
 		slices.Sort(current.keys)
-		list = append(list, stretch{current.start, catalog, current.keys, at})
+		list = append(list, stretch{current.start, catalog, current.keys, at, step})
 	}
 	for at, key := range txn.Writes() {
 		if key != FeedNoteKey {
@@ -181,23 +189,22 @@ func (p *Pin) stretches(txn kv.Txn) (list []stretch, tables []ID) {
 			continue
 		}
 		t := p.turns[at]
-		end(t.before, at)
+		end(t.before, at, t.step)
 		current = stretch{start: t.after}
 		tables = append(tables, t.tables...)
 	}
-	end(p.private.Unnoted(), txn.Savepoint())
+	end(p.private.Unnoted(), txn.Savepoint(), kv.LastStep)
 	slices.Sort(tables)
 	return list, slices.Compact(tables)
 }
 
 // writeFeedNote writes the transaction's note, if it needs one.
-func (p *Pin) writeFeedNote(ctx context.Context, txn kv.Txn) error {
-	if p.turns == nil {
-		return nil
+func (p *Pin) writeFeedNote(ctx context.Context, txn kv.Txn, allTables bool) error {
+	w := noteWriter{ctx: ctx, txn: txn}
+	var tables []ID
+	if p.turns != nil {
+		w.stretches, tables = p.stretches(txn)
 	}
-	stretches, tables := p.stretches(txn)
-	p.turns = nil
-	w := noteWriter{ctx: ctx, txn: txn, stretches: stretches}
 	for _, id := range tables {
 		if err := w.add(id); err != nil {
 			return err
@@ -206,29 +213,15 @@ func (p *Pin) writeFeedNote(ctx context.Context, txn kv.Txn) error {
 	w.Catalogs = map[int][]NotedRow{}
 	for _, t := range slices.Concat(w.Published, w.Dropped) {
 		if w.Catalogs[t.Stretch] == nil {
-			w.Catalogs[t.Stretch] = rowsBetween(p.cached.Snapshot, stretches[t.Stretch].catalog)
+			w.Catalogs[t.Stretch] = differenceBetween(p.cached.Snapshot, w.stretches[t.Stretch].catalog).rows()
 		}
 	}
-	if len(w.Catalogs) > 0 {
+	w.Edits = p.noteEdits(txn, allTables)
+	p.turns = nil
+	if len(w.Catalogs) > 0 || w.Edits != nil {
 		txn.Put(FeedNoteKey, encode(w.FeedNote))
 	}
 	return nil
-}
-
-// rowsBetween returns the rows that make one catalog into another.
-func rowsBetween(before, after *Snapshot) []NotedRow {
-	rows := []NotedRow{{[]byte(versionKey), encode(after.counters)}}
-	for _, object := range after.inOrder() {
-		if id := object.Header().ID; !IsSystem(object) && (!before.Has(object) || before.Untouched()) {
-			rows = append(rows, NotedRow{[]byte(objectKey(id)), encode(storedOf(object))})
-		}
-	}
-	for id := range before.all() {
-		if after.byID(id) == nil {
-			rows = append(rows, NotedRow{Key: []byte(objectKey(id))})
-		}
-	}
-	return rows
 }
 
 type noteWriter struct {
@@ -279,6 +272,7 @@ func (w *noteWriter) add(id ID) error {
 			return errMixedWrites(sent.name)
 		}
 		noted.OnlyRows = true
+		noted.Until = w.stretches[noted.Stretch].endStep
 		if err := w.readRows(&noted); err != nil {
 			return err
 		}

@@ -56,7 +56,8 @@ type Pin struct {
 	change  kv.Guard  // once Prepare has put changes of the catalog into the transaction
 	asFound *Snapshot // private as Lock made it, before any statement changed it
 	// turns are the statements that have changed how written tables are published, by their place among the writes.
-	turns map[kv.Savepoint]turn
+	turns  map[kv.Savepoint]turn
+	traced func(base.Key) bool // once Prepare has found that its changes of the catalog need trails
 
 	holding   bool           // an attempt to commit is under a Hold of the lease
 	heldUntil base.Timestamp // where the latest Hold ended
@@ -570,12 +571,13 @@ func (p *Pin) RollbackTo(s *Snapshot, locked bool) {
 func (p *Pin) Gently() { p.online = true }
 
 // Prepare puts the transaction's changes to the catalog, if any, into txn, which is about to commit.
-func (p *Pin) Prepare(ctx context.Context, txn kv.Txn) (err error) {
+// allTables is as for Traced.
+func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err error) {
 	p.Keep()
 	if p.private == nil || p.private.Same(p.cached.Snapshot) {
 		return nil
 	}
-	if err := p.writeFeedNote(ctx, txn); err != nil {
+	if err := p.writeFeedNote(ctx, txn, allTables); err != nil {
 		return err
 	}
 	gently := func(was, _ *Table) bool { return p.online && was.PendingElements == nil }
@@ -589,7 +591,11 @@ func (p *Pin) Prepare(ctx context.Context, txn kv.Txn) (err error) {
 	// No query sees a pending element, so removing leftover ones needs no notice. The tables that a dead node's
 	// migration has closed then open again at once, and not when that node's lease has run out.
 	if !p.private.Same(p.asFound) {
-		p.change = p.store.lease.Change(writesBetween(p.cached.Snapshot, p.private, gently))
+		writes := writesBetween(p.cached.Snapshot, p.private, gently)
+		if p.private.Unnoted().publishesMore(p.cached.Snapshot) {
+			writes.Merge(FeedChange())
+		}
+		p.change = p.store.lease.Change(writes)
 	}
 	return write(ctx, txn, p.cached.Snapshot, p.private, gently)
 }

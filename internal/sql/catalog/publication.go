@@ -112,3 +112,11 @@ func (t *Table) Identifies(c *Column) bool {
 	kind, columns := t.ReplicaIdentity()
 	return kind == IdentityFull || slices.Contains(columns, c.ID)
 }
+
+// Renamed returns a table's definition under another name, for reading its rows. It belongs to no catalog.
+func (t *Table) Renamed(schema ID, name string) *Table {
+	renamed := *t
+	renamed.Parent = schema
+	renamed.Name = name
+	return &renamed
+}

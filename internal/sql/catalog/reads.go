@@ -20,6 +20,7 @@ const (
 	positionEntry          // where is this sequence? Only setval writes it
 	changeEntry            // every change writes it, so that whoever has read the whole catalog is affected
 	gateEntry              // is this table's gate open? Only LOCK TABLE writes it
+	feedEntry              // which tables do change feeds read? See FeedChange
 )
 
 // entry is the FNV-1a hash of its arguments. It must be the same on every node.

@@ -22,6 +22,9 @@ type contents struct {
 	version  base.Timestamp // when the stored catalog that it comes from was written; 0 if it never was
 	objects  *sharded[idKey, Object]
 	bytes    int64 // of the objects as they are stored, but for changes that have not been measured: see Measure
+	lastEdit *edit // of the transaction whose own catalog this is, or nil
+
+	publishedKeys, publishableKeys tracedKeys
 
 	once     sync.Once              // what follows is derived on first use, since DDL makes many snapshots that nobody asks
 	sorted   [][]Object             // by ID: see runOf
@@ -265,7 +268,8 @@ func (s *Snapshot) copy() *Snapshot { return s.withObjects(new(*s.objects)) }
 // withObjects returns a snapshot that takes no notes, so whoever makes one depends on all of this one.
 func (s *Snapshot) withObjects(objects *sharded[idKey, Object]) *Snapshot {
 	s.reads.noteAll()
-	return &Snapshot{contents: &contents{counters: s.counters, version: s.version, objects: objects, bytes: s.bytes}}
+	return &Snapshot{contents: &contents{counters: s.counters, version: s.version, objects: objects, bytes: s.bytes,
+		lastEdit: s.lastEdit}}
 }
 
 // Measure returns the stored size of a transaction's own snapshot, and how much that has grown since an earlier one.

@@ -210,11 +210,7 @@ func (c *Context) handOver() error {
 		return err
 	}
 	c.soil(c.plan.Targets)
-	for _, staged := range w.list[w.handed:] {
-		if staged.state == put {
-			c.Session.Txn().Put(staged.key, staged.value)
-		}
-	}
+	c.putStaged()
 	w.handed = len(w.list)
 	return nil
 }

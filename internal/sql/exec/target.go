@@ -243,6 +243,8 @@ func (t *Target) claim(c *Context, index *Index, key base.Key, value []byte, row
 		c.ask(kv.Op{Kind: kv.Absent, Key: key}, question{target: t, unique: index, entry: value, rowKey: rowKey, row: stored})
 	} else if earlier.exists() {
 		return t.duplicate(c, index, rowKey, stored)
+	} else if earlier.state == put && index == t.Primary {
+		earlier.reinserts = true
 	}
 	return c.stage(key, value, put)
 }

@@ -32,6 +32,8 @@ type write struct {
 	key   base.Key
 	value []byte
 	state writeState
+	// reinserts says that the statement has deleted the key's row, and has then put another there.
+	reinserts bool
 }
 
 // question says what an op's answer must be, and for which row.
@@ -99,7 +101,7 @@ func (c *Context) stage(key base.Key, value []byte, state writeState) error {
 		earlier.state = state
 		return c.Grow(len(value))
 	}
-	w.list = append(w.list, write{key, value, state})
+	w.list = append(w.list, write{key: key, value: value, state: state})
 	if w.positions != nil {
 		w.positions[key] = len(w.list) - 1
 	} else if len(w.list) > 16 {
@@ -184,16 +186,31 @@ func (c *Context) applyWrites() error {
 	if err := c.answer(); err != nil || len(c.writes.list) == 0 {
 		return err
 	}
-	txn := c.Session.Txn()
-	for _, w := range c.writes.list[c.writes.handed:] {
-		if w.state == put {
-			txn.Put(w.key, w.value)
-		}
-	}
+	c.putStaged()
 	c.writes.list = emptied(c.writes.list)
 	c.writes.positions = nil
 	c.writes.handed = 0
 	return nil
+}
+
+// putStaged gives the transaction the writes that it does not have yet, as a step of its commit: see kv.Trail.
+func (c *Context) putStaged() {
+	txn := c.Session.Txn()
+	staged := c.writes.list[c.writes.handed:]
+	if slices.ContainsFunc(staged, func(w write) bool { return w.reinserts }) { // or a feed would send updates
+		for _, w := range staged {
+			if w.reinserts {
+				txn.Put(w.key, nil)
+			}
+		}
+		txn.NextStep()
+	}
+	for _, w := range staged {
+		if w.state == put {
+			txn.Put(w.key, w.value)
+		}
+	}
+	txn.NextStep()
 }
 
 func (w *writeSet) reset() {

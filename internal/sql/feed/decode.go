@@ -42,6 +42,7 @@ type published struct {
 	operations catalog.Operations
 	catalog    *catalog.Snapshot // that has the table
 	untraced   bool              // see event
+	until      kv.Step           // if not zero, the step of this commit from which on the table is not published
 	// missing names a publication that does not exist. Whether it is to have the table is not known, so the feed must
 	// not move past a change of it.
 	missing string
@@ -70,6 +71,8 @@ type decoder struct {
 	unique  []uniqueIndex // of those tables: see order.go
 	// upcoming are more spans to read, because the next tick changes the catalog and may write to new tables.
 	upcoming []base.Span
+	// earlierSteps are those of the commit that is being decoded, up to the edit that is: see steps.go.
+	earlierSteps []kv.StepChanges
 }
 
 func (s Source) newDecoder(ctx context.Context, from base.Timestamp, selects selection) (*decoder, error) {
@@ -191,7 +194,7 @@ func (d *decoder) missingSpans(tick []kv.Change, read []base.Span) ([]base.Span,
 		} else if next == before {
 			continue
 		}
-		sent, _, err := d.applyNote(commit, before, next)
+		sent, err := d.tablesDuring(commit, before, next)
 		if err != nil {
 			return nil, err
 		}
@@ -206,6 +209,24 @@ func (d *decoder) missingSpans(tick []kv.Change, read []base.Span) ([]base.Span,
 		return nil, nil
 	}
 	return needed, nil
+}
+
+// tablesDuring returns the tables whose changes are sent for a commit that changes the catalog, in each of their forms.
+func (d *decoder) tablesDuring(commit []kv.Change, before, next *catalog.Replayed) ([]published, error) {
+	note, err := noteOf(commit)
+	if err != nil {
+		return nil, err
+	}
+	sent, _, err := d.applyNote(note, commit, before, next)
+	if err != nil || note.Edits == nil {
+		return sent, err
+	}
+	catalogs, err := note.CatalogsOfEdits(before)
+	var tables []published
+	for _, then := range append(catalogs, before) {
+		tables = append(tables, definedIn(then.Snapshot, sent)...)
+	}
+	return tables, err
 }
 
 func firstCommit(changes []kv.Change) []kv.Change {
@@ -240,40 +261,74 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 }
 
 // decodeCommit returns the events of one commit.
-func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) (events []event, _ error) {
+func (d *decoder) decodeCommit(ctx context.Context, commit []kv.Change) ([]event, error) {
 	before := d.catalog
 	next, err := before.Apply(commit)
 	if err != nil {
 		return nil, err
 	}
-	var tables []published
-	if next != before {
-		if tables, commit, err = d.applyNote(commit, before, next); err != nil {
+	if next == before {
+		steps, err := kv.InSteps(commit)
+		if err != nil {
 			return nil, err
 		}
-		d.follow(tables)
-		defer d.adopt(next)
+		return d.decodeSteps(steps)
 	}
-	for i := range commit {
-		if t := d.tableOf(commit[i].Key); t.Table != nil {
-			was := catalog.Get[*catalog.Table](before.Snapshot, t.ID)
-			e, err := decodeChange(&commit[i], was, t)
+	defer d.adopt(next)
+	note, err := noteOf(commit)
+	if err != nil {
+		return nil, err
+	}
+	at := commit[0].Version.Time
+	tables, commit, err := d.applyNote(note, commit, before, next)
+	if err != nil {
+		return nil, err
+	} else if note.Edits != nil {
+		return d.decodeEdits(ctx, commit, note, tables)
+	}
+	return d.decodeSchemaChange(ctx, commit, tables, at)
+}
+
+// decodeSchemaChange returns the events of changes that come with new definitions of some tables, which it then follows.
+// The decoder's catalog has the old ones.
+func (d *decoder) decodeSchemaChange(
+	ctx context.Context, changes []kv.Change, tables []published, at base.Timestamp,
+) ([]event, error) {
+	d.follow(tables)
+	was := func(t published) *catalog.Table { return catalog.Get[*catalog.Table](d.catalog.Snapshot, t.ID) }
+	events, err := d.decodeRows(changes, was)
+	if err != nil {
+		return nil, err
+	}
+	if events, err = d.explainSchemaChange(ctx, events, tables, at); err != nil {
+		return nil, err
+	}
+	return d.finish(events, changes)
+}
+
+// decodeRows returns an event for each change of a published row. was gives a table's definition before the changes.
+func (d *decoder) decodeRows(changes []kv.Change, was func(published) *catalog.Table) (events []event, _ error) {
+	for i := range changes {
+		if t := d.tableOf(changes[i].Key); t.Table != nil {
+			e, err := decodeChange(&changes[i], was(t), t)
 			if err != nil {
 				return nil, err
 			}
 			events = append(events, e)
 		}
 	}
-	if events, err = d.explainSchemaChange(ctx, events, tables, commit[0].Version.Time); err != nil {
-		return nil, err
-	}
+	return events, nil
+}
+
+// finish keeps those of some changes' events that are sent, and puts them in order.
+func (d *decoder) finish(events []event, changes []kv.Change) ([]event, error) {
 	events = slices.DeleteFunc(events, func(e event) bool { return e.operation&d.byID[e.table.ID].operations == 0 })
 	for _, e := range events {
 		if name := d.byID[e.table.ID].missing; name != "" {
 			return nil, errNoPublication(name)
 		}
 	}
-	return d.inOrder(events, commit), nil
+	return d.inOrder(events, changes), nil
 }
 
 // decodeChange returns an event with no operation for a change that leaves a missing row missing.

@@ -9,8 +9,8 @@
 // go on from any LSN, and produces the very same messages. A slot is only a hold on history (package retention), with
 // the position that its consumer has confirmed.
 //
-// Transactions do nothing for the feed. Parsing the commands of a replication connection is in command.go, and running
-// them is package sql's job.
+// A transaction does nothing for the feed, unless it overwrites its own writes or commits in a group: see steps.go.
+// Parsing the commands of a replication connection is in command.go, and running them is package sql's job.
 package feed
 
 import (

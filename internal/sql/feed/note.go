@@ -9,21 +9,22 @@ import (
 	"regionfast/internal/sql/catalog"
 )
 
-// applyNote is for a commit that changes the catalog. It returns the tables whose changes are sent, and the changes.
-// Those are the tables of the next catalog and the commit itself, unless it has a catalog.FeedNote that says otherwise.
-func (d *decoder) applyNote(
-	commit []kv.Change, before, next *catalog.Replayed,
-) ([]published, []kv.Change, error) {
-	tables := d.selects(next.Snapshot)
+// noteOf returns the note of a commit that changes the catalog, which is empty if it has none.
+func noteOf(commit []kv.Change) (catalog.FeedNote, error) {
 	i := slices.IndexFunc(commit, func(c kv.Change) bool { return c.Key == catalog.FeedNoteKey && c.Row != nil })
 	if i < 0 {
-		return tables, commit, nil
+		return catalog.FeedNote{}, nil
 	}
-	version := commit[i].Version
-	note, err := catalog.ParseFeedNote(commit[i].Row)
-	if err != nil {
-		return nil, nil, err
-	}
+	return catalog.ParseFeedNote(commit[i].Row)
+}
+
+// applyNote is for a commit that changes the catalog. It returns the tables whose changes are sent, and the changes.
+// Those are the tables of the next catalog and the commit itself, unless its note says otherwise.
+func (d *decoder) applyNote(
+	note catalog.FeedNote, commit []kv.Change, before, next *catalog.Replayed,
+) ([]published, []kv.Change, error) {
+	tables := d.selects(next.Snapshot)
+	version := commit[0].Version
 	list := note.Published
 	if d.allTables {
 		list = note.Dropped
@@ -42,8 +43,9 @@ func (d *decoder) applyNote(
 		if i := slices.IndexFunc(byStretch[noted.Stretch], isIt); i >= 0 {
 			t := byStretch[noted.Stretch][i]
 			t.untraced = noted.OnlyRows
+			t.until = noted.Until
 			tables = append(tables, t)
-			if noted.OnlyRows {
+			if noted.OnlyRows && note.Edits == nil {
 				commit = withOnlyRows(commit, t.Table, noted.Rows)
 			}
 		}

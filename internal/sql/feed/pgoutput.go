@@ -25,8 +25,8 @@ type plugin interface {
 }
 
 var plugins = map[string]func() plugin{
-	"pgoutput":      func() plugin { return &pgoutput{described: map[catalog.ID]*catalog.Table{}} },
-	"test_decoding": func() plugin { return new(textOutput) },
+	"pgoutput": func() plugin { return &pgoutput{described: map[catalog.ID]*catalog.Table{}} },
+	textPlugin: func() plugin { return new(textOutput) },
 }
 
 // The LSNs of a transaction, as consumers expect them: its changes have rising ones of their own, then comes the
@@ -242,11 +242,17 @@ func sentColumns(t *catalog.Table) (n uint16) {
 }
 
 func (p *pgoutput) truncation(events []event) {
-	p.begin('T')
-	p.int32(uint32(len(events)))
-	p.buf = append(p.buf, 0) // neither CASCADE nor RESTART IDENTITY
+	var tables []catalog.ID // a subscriber refuses to truncate one twice at once
 	for _, e := range events {
-		p.int32(e.table.ID)
+		if !slices.Contains(tables, e.table.ID) {
+			tables = append(tables, e.table.ID)
+		}
+	}
+	p.begin('T')
+	p.int32(uint32(len(tables)))
+	p.buf = append(p.buf, 0) // neither CASCADE nor RESTART IDENTITY
+	for _, id := range tables {
+		p.int32(id)
 	}
 }
 

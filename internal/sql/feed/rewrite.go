@@ -206,10 +206,30 @@ func (d *decoder) withReferrers(events []event) (tables []published) {
 	return tables
 }
 
-// eachRow visits a table's rows as of a timestamp. The slot's hold keeps them from being discarded.
+// eachRow visits a table's rows as of a timestamp, and as the earlierSteps have then left them. The slot's hold keeps
+// them from being discarded.
 func (d *decoder) eachRow(
 	ctx context.Context, t *catalog.Table, at base.Timestamp, visit func([]types.Value) error,
 ) error {
+	visitRow := func(key base.Key, row []byte) error {
+		values, err := t.Values(key, row)
+		if err != nil {
+			return err
+		}
+		return visit(values)
+	}
+	written := map[base.Key]bool{}
+	for _, change := range netChanges(d.earlierSteps) {
+		if !t.Primary.Span().Contains(change.Key) || !t.Primary.Member().Holds(change.Key) {
+			continue
+		}
+		written[change.Key] = true
+		if change.Row != nil {
+			if err := visitRow(change.Key, change.Row); err != nil {
+				return err
+			}
+		}
+	}
 	txn := d.source.DB.Begin(kv.Options{At: at})
 	defer txn.Rollback()
 	for span := t.Primary.Span(); !span.Empty(); {
@@ -218,11 +238,10 @@ func (d *decoder) eachRow(
 			return err
 		}
 		for _, r := range rows {
-			values, err := t.Values(r.Key, r.Row)
-			if err == nil {
-				err = visit(values)
+			if written[r.Key] {
+				continue
 			}
-			if err != nil {
+			if err := visitRow(r.Key, r.Row); err != nil {
 				return err
 			}
 		}

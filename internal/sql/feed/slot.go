@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,6 +104,15 @@ func (s Source) Slots(ctx context.Context) ([]*Slot, error) {
 		}
 		return slots, nil
 	})
+}
+
+// SendsAllTables reports whether the slot's plugin follows no publications.
+func (s *Slot) SendsAllTables() bool { return s.Plugin == textPlugin }
+
+// AnySlotSendsAllTables reports whether there is such a slot that is not lost.
+func (s Source) AnySlotSendsAllTables(ctx context.Context) (bool, error) {
+	slots, err := s.Slots(ctx)
+	return slices.ContainsFunc(slots, func(slot *Slot) bool { return slot.SendsAllTables() && !slot.Lost }), err
 }
 
 // LoseSlots makes every slot lost, if a transaction commits.

@@ -113,7 +113,7 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 	if st.decoder, err = s.newDecoder(ctx, from, selects); err != nil {
 		return st.explain(err)
 	}
-	_, st.decoder.allTables = st.plugin.(*textOutput)
+	st.decoder.allTables = st.slot.SendsAllTables()
 	if err := st.run(ctx); err != nil {
 		return errors.Join(st.explain(err), ErrBroken)
 	}

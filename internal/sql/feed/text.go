@@ -12,6 +12,8 @@ import (
 	"regionfast/internal/sql/types"
 )
 
+const textPlugin = "test_decoding"
+
 // textOutput is the format of PostgreSQL's test_decoding, which is for people to read and is pg_recvlogical's default.
 // It has every table of the database.
 type textOutput struct {

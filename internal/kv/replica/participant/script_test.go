@@ -272,6 +272,8 @@ type version struct {
 	row []byte
 }
 
+func (versions) PutTrail(base.Key, base.Version, string) {}
+
 func (v versions) Put(key base.Key, at base.Version, row []byte) {
 	v[key] = append(v[key], version{at, row})
 }

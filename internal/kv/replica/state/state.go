@@ -61,6 +61,7 @@ type State struct {
 // Rows takes the row versions that commands write.
 type Rows interface {
 	Put(key base.Key, v base.Version, row []byte)
+	PutTrail(key base.Key, v base.Version, trail string)
 }
 
 // New returns the state of a range with nothing in it.
@@ -95,7 +96,13 @@ func (s *State) Resolve(m *Command, rows Rows) {
 			row = folded[0]
 			folded = folded[1:]
 		}
-		rows.Put(it.Key, base.Version{Time: m.Time, Txn: m.Txn}, row)
+		version := base.Version{Time: m.Time, Txn: m.Txn}
+		rows.Put(it.Key, version, row)
+		if it.Trail != "" {
+			rows.PutTrail(it.Key, version, it.Trail)
+			s.Written += int64(len(it.Key) + len(it.Trail))
+			s.Overwritten++
+		}
 		s.noteWrite(m.Time, row)
 		s.Written += int64(len(it.Key) + len(row))
 		if !it.Absent {

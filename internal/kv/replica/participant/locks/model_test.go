@@ -21,6 +21,8 @@ type version struct {
 	row []byte
 }
 
+func (*versions) PutTrail(base.Key, base.Version, string) {}
+
 func (vs *versions) Put(key base.Key, v base.Version, row []byte) {
 	*vs = append(*vs, version{key, v, row})
 }

@@ -1,0 +1,182 @@
+package catalog
+
+import (
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+)
+
+// The steps of a commit (see kv.Trail) must each be read by the definitions of their own moment. So a schema change that
+// has trails also notes what each of its statements did to the catalog:
+//
+//	INSERT INTO t ...   |   TRUNCATE t   |   INSERT INTO t ...   |   ALTER TABLE t ...   |   DELETE FROM t
+//	                         an edit                                     an edit
+
+// edit is a statement that has changed the catalog. It hangs on the snapshot that it has made, and so is undone with it.
+type edit struct {
+	previous *edit
+	EditStart
+	to           kv.Step
+	difference   difference
+	replacesRows bool // of some table
+}
+
+// EditStart is a transaction just before a statement that may change the catalog.
+type EditStart struct {
+	writes kv.Savepoint
+	from   kv.Step
+}
+
+// BeginEdit comes before such a statement, and EndEdit after it if it succeeds.
+func BeginEdit(txn kv.Txn) EditStart { return EditStart{txn.Savepoint(), txn.NextStep()} }
+
+// EndEdit takes what BeginEdit returned, and the catalog of that moment.
+func (p *Pin) EndEdit(txn kv.Txn, start EditStart, before *Snapshot) {
+	p.noteTurn(txn, before, start.from)
+	e := &edit{previous: before.lastEdit, EditStart: start, to: txn.NextStep()}
+	after := p.Snapshot()
+	if after.Same(before) || after.Same(p.cached.Snapshot) {
+		return
+	}
+	e.difference = differenceBetween(before.Unnoted(), after)
+	e.replacesRows = slices.ContainsFunc(e.difference.changed, func(object Object) bool {
+		t, ok := object.(*Table)
+		return ok && t.Kind == Stored && t.Primary != nil && replacesRows(before.Unnoted(), t)
+	})
+	after.lastEdit = e
+}
+
+// edits returns those of the transaction, in order.
+func (p *Pin) edits() (list []*edit) {
+	for e := p.private.lastEdit; e != nil; e = e.previous {
+		list = append(list, e)
+	}
+	slices.Reverse(list)
+	return list
+}
+
+// NotedEdit is a statement that has changed the catalog. Its own writes are those of the steps from From, and below To.
+type NotedEdit struct {
+	From, To kv.Step
+	Rows     []NotedRow // in which its catalog differs from the one before it
+}
+
+// CatalogsOfEdits returns the catalog after each edit, given the one from before the commit.
+func (n FeedNote) CatalogsOfEdits(before *Replayed) (catalogs []*Replayed, err error) {
+	for i, e := range n.Edits {
+		// A catalog takes over the objects that were written at the same time as those of the last, so each has its own.
+		if before, err = before.Apply(changesOf(e.Rows, base.Version{Time: base.Timestamp(-1 - i)})); err != nil {
+			return nil, err
+		}
+		catalogs = append(catalogs, before)
+	}
+	return catalogs, nil
+}
+
+// noteEdits returns the transaction's edits if it needs trails, and then sets p.traced. It does if it has overwritten a
+// row, or has written one that a truncation or a rewrite may have taken away.
+func (p *Pin) noteEdits(txn kv.Txn, allTables bool) (noted []NotedEdit) {
+	edits := p.edits()
+	var beforeReplacement kv.Savepoint
+	for _, e := range edits {
+		if e.replacesRows {
+			beforeReplacement = e.writes
+		}
+	}
+	if !txn.Overwrites() && beforeReplacement == 0 {
+		return nil
+	}
+	isRead := keysOf(p.definitionsReadByFeeds(edits, allTables))
+	if isRead == nil {
+		return nil
+	}
+	needed := false
+	written := map[base.Key]bool{}
+	for at, key := range txn.Writes() {
+		if !isRead(key) {
+			continue
+		}
+		needed = at < beforeReplacement || written[key]
+		if needed {
+			break
+		}
+		written[key] = true
+	}
+	if !needed {
+		return nil
+	}
+	// The note's key is written in two steps, so that the commit has trails even if no row was overwritten.
+	txn.Put(FeedNoteKey, nil)
+	txn.NextStep()
+	p.traced = func(key base.Key) bool { return key == FeedNoteKey || isRead(key) }
+	if edits == nil { // the transaction has only removed what an earlier migration left behind
+		return []NotedEdit{{}}
+	}
+	for _, e := range edits {
+		noted = append(noted, NotedEdit{e.from, e.to, e.difference.rows()})
+	}
+	return noted
+}
+
+// definitionsReadByFeeds returns every definition that the transaction has known of the tables that a feed may send.
+func (p *Pin) definitionsReadByFeeds(edits []*edit, allTables bool) []*Table {
+	catalogs := []*Snapshot{p.cached.Snapshot, p.private.Unnoted()}
+	for _, t := range p.turns {
+		catalogs = append(catalogs, t.before)
+	}
+	var tables []*Table
+	isRead := map[ID]bool{}
+	for _, s := range catalogs {
+		for _, t := range s.readByFeeds(allTables) {
+			isRead[t.ID] = true
+			tables = append(tables, t)
+		}
+	}
+	for id := range isRead {
+		if t := Get[*Table](p.cached.Snapshot, id); t != nil {
+			tables = append(tables, t)
+		}
+	}
+	for _, e := range edits {
+		for _, object := range e.difference.changed {
+			if t, ok := object.(*Table); ok && isRead[t.ID] {
+				tables = append(tables, t)
+			}
+		}
+	}
+	return tables
+}
+
+// difference is what makes one catalog into another.
+type difference struct {
+	counters counters
+	changed  []Object
+	dropped  []ID
+}
+
+func differenceBetween(before, after *Snapshot) difference {
+	d := difference{counters: after.counters}
+	for id, object := range after.all() {
+		if !IsSystem(object) && (before.byID(id) != object || before.Untouched()) {
+			d.changed = append(d.changed, object)
+		}
+	}
+	for id := range before.all() {
+		if after.byID(id) == nil {
+			d.dropped = append(d.dropped, id)
+		}
+	}
+	return d
+}
+
+func (d difference) rows() []NotedRow {
+	rows := []NotedRow{{[]byte(versionKey), encode(d.counters)}}
+	for _, object := range d.changed {
+		rows = append(rows, NotedRow{[]byte(objectKey(object.Header().ID)), encode(storedOf(object))})
+	}
+	for _, id := range d.dropped {
+		rows = append(rows, NotedRow{Key: []byte(objectKey(id))})
+	}
+	return rows
+}

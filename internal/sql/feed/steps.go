@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+)
+
+// A commit that has trails (see kv.Trail) is sent step by step, each as if it had been a commit of its own. If it changes
+// the catalog too, its note says between which steps, so each row is read by the definition of its own moment.
+
+// decodeSteps returns the events of some steps, during which the catalog is the decoder's.
+func (d *decoder) decodeSteps(steps []kv.StepChanges) (events []event, _ error) {
+	for _, step := range steps {
+		some, err := d.decodeRows(step.Changes, func(t published) *catalog.Table { return t.Table })
+		if err != nil {
+			return nil, err
+		}
+		if some, err = d.finish(some, step.Changes); err != nil {
+			return nil, err
+		}
+		events = append(events, some...)
+	}
+	return events, nil
+}
+
+// decodeEdits returns the events of a commit whose note has edits. It takes the tables that are sent.
+func (d *decoder) decodeEdits(
+	ctx context.Context, commit []kv.Change, note catalog.FeedNote, tables []published,
+) (events []event, _ error) {
+	catalogs, err := note.CatalogsOfEdits(d.catalog)
+	if err != nil {
+		return nil, err
+	}
+	all, err := kv.InSteps(commit)
+	if err != nil {
+		return nil, err
+	}
+	done := 0 // of all
+	takeBelow := func(end kv.Step) []kv.StepChanges {
+		first := done
+		for done < len(all) && all[done].Step < end {
+			done++
+		}
+		return all[first:done]
+	}
+	defer func() { d.earlierSteps = nil }()
+	d.follow(definedIn(d.catalog.Snapshot, tables))
+	for i, edit := range note.Edits {
+		some, err := d.decodeSteps(takeBelow(edit.From))
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, some...)
+
+		tables = slices.DeleteFunc(tables, func(t published) bool { return t.until != 0 && t.until < edit.To })
+		after := definedIn(catalogs[i].Snapshot, tables)
+		d.earlierSteps = all[:done]
+		own := netChanges(takeBelow(edit.To))
+		if some, err = d.decodeSchemaChange(ctx, own, after, commit[0].Version.Time); err != nil {
+			return nil, err
+		}
+		events = append(events, some...)
+		d.catalog = catalogs[i]
+	}
+	some, err := d.decodeSteps(all[done:])
+	return append(events, some...), err
+}
+
+// definedIn returns those of some tables that a catalog has, with its definitions. They keep their names, since a table
+// may have had another before it was published.
+func definedIn(s *catalog.Snapshot, tables []published) (defined []published) {
+	for _, t := range tables {
+		then := catalog.Get[*catalog.Table](s, t.ID)
+		if then == nil {
+			continue
+		}
+		if then.Name == t.Name && then.Parent == t.Parent {
+			t.Table = then
+			t.catalog = s
+		} else {
+			t.Table = then.Renamed(t.Parent, t.Name)
+		}
+		t.untraced = false
+		defined = append(defined, t)
+	}
+	return defined
+}
+
+// netChanges returns what some steps come to, in order of key.
+func netChanges(steps []kv.StepChanges) (changes []kv.Change) {
+	if len(steps) == 1 {
+		return steps[0].Changes
+	}
+	byKey := map[base.Key]kv.Change{}
+	for _, step := range steps {
+		for _, change := range step.Changes {
+			if first, ok := byKey[change.Key]; ok {
+				change.Previous = first.Previous
+			}
+			byKey[change.Key] = change
+		}
+	}
+	return slices.SortedFunc(maps.Values(byKey), kv.CommitOrder)
+}
