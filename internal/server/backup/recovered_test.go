@@ -28,10 +28,15 @@ type fragile struct {
 	before atomic.Pointer[op]
 }
 
+// unlisted is a cluster that names no nodes, since nobody must call the made-up addresses of package memkv.
+type unlisted struct{ kv.Cluster }
+
+func (unlisted) Nodes() []kv.NodeStatus { return nil }
+
 func newFragile(t *testing.T) *fragile {
 	f := &fragile{t: t, db: memkv.New()}
 	serverOn := func(db kv.DB) *Server {
-		return &Server{DB: db, Cluster: f.db, Queueing: func() time.Duration { return 0 },
+		return &Server{DB: db, Cluster: unlisted{f.db}, Queueing: func() time.Duration { return 0 },
 			WallClock: time.Now, ClusterID: "cluster", Log: slog.New(slog.DiscardHandler)}
 	}
 	server, segments := serverOn(f.db), serverOn(ahead{f.db})

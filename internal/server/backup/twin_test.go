@@ -59,9 +59,9 @@ func TestAnArchiverTakesABackupIfItsHoldHasMovedOnWithoutIt(t *testing.T) {
 	}
 	db := memkv.New()
 	log := slog.New(slog.NewTextHandler(t.Output(), nil))
-	server := &Server{DB: db, Cluster: db, Queueing: func() time.Duration { return 0 },
+	server := &Server{DB: db, Cluster: unlisted{db}, Queueing: func() time.Duration { return 0 },
 		WallClock: time.Now, ClusterID: "cluster", Log: slog.New(slog.DiscardHandler)}
-	cluster := &outrun{Cluster: db, server: server}
+	cluster := &outrun{Cluster: unlisted{db}, server: server}
 	segments := &Server{DB: ahead{db}, Cluster: cluster, WallClock: time.Now, ClusterID: "cluster", Log: server.Log}
 	answer := func(ctx context.Context, body []byte) []byte {
 		if op(body[0]) == opArchive {
