@@ -10,8 +10,8 @@ The command never asked.
 
 **Fix.**
 `backup` and `archive` ask their node, which asks the other live ones, since plain and encrypted nodes work
-together. If any is encrypted, a plain place needs `--unencrypted`. The archiver asks again whenever its node's process
-changes. A node that is down is not counted, so that it cannot prevent a backup.
+together. If any is encrypted, a plain place needs `--unencrypted`. Whenever the archiver turns to another process, it
+asks only that one, so that a failover does not wait for the dead. A node that is down is not counted, so that it cannot prevent a backup.
 
 **Test.** `TestAPlainPlaceGetsTheRowsOfAnEncryptedClusterOnlyOnRequest` in `server/node`.
 

@@ -115,7 +115,7 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err := r.Archive.checkTakes(ctx, r.Node.ask, cluster.text); err != nil {
 		return began, err
 	}
-	if err := r.Archive.checkSecret(ctx, r.Node.ask, r.Backup); err != nil {
+	if err := r.Archive.checkSecret(ctx, r.Node.ask, opAnyEncrypted, r.Backup); err != nil {
 		return began, err
 	}
 	if err := r.Archive.store.checkExclusive(ctx); err != nil {
@@ -320,7 +320,7 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 func (r *Archiver) store(ctx context.Context, ask asker, s *segment) error {
 	err := r.checkPlace(ctx)
 	if err == nil && s.receipt.Issuer != r.receipt.Load().Issuer {
-		err = errors.Join(r.Archive.checkContinues(ctx, ask), r.Archive.checkSecret(ctx, ask, r.Backup))
+		err = errors.Join(r.Archive.checkContinues(ctx, ask), r.Archive.checkSecret(ctx, ask, opEncrypted, r.Backup))
 	}
 	if err == nil {
 		_, err = r.Archive.putSegment(ctx, s)

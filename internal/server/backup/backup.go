@@ -45,7 +45,7 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 			return nil, fmt.Errorf("%w; take a full backup", err)
 		}
 	}
-	if err := a.checkSecret(ctx, node.ask, o); err != nil {
+	if err := a.checkSecret(ctx, node.ask, opAnyEncrypted, o); err != nil {
 		return nil, err
 	}
 	if err := a.store.checkExclusive(ctx); err != nil {

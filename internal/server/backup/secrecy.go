@@ -12,11 +12,12 @@ var errWouldBePlain = errors.New("this cluster is encrypted at rest, and that pl
 	"give --encryption-key with an encrypted or a new place, or --unencrypted if that is what you want")
 
 // checkSecret fails if a plain place would get the rows of an encrypted cluster, unless the operator has asked for that.
-func (a *Archive) checkSecret(ctx context.Context, ask asker, o Options) error {
+// The question is opAnyEncrypted, or opEncrypted for a caller that cannot wait for nodes which may have died.
+func (a *Archive) checkSecret(ctx context.Context, ask asker, question op, o Options) error {
 	if a.ring != nil || o.Unencrypted {
 		return nil
 	}
-	reply, err := ask(ctx, message{op: opAnyEncrypted})
+	reply, err := ask(ctx, message{op: question})
 	if err == nil && reply.yes {
 		return errWouldBePlain
 	}
