@@ -83,21 +83,26 @@ func TestADefinitionNeverComesToMeanSomethingElse(t *testing.T) {
 		"CREATE FUNCTION f(bigint) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION other(int) RETURNS int IMMUTABLE RETURN 2",
 		"CREATE FUNCTION g(int) RETURNS int IMMUTABLE RETURN 3; CREATE FUNCTION g(bigint) RETURNS int IMMUTABLE RETURN 4",
 		"CREATE FUNCTION h(bigint) RETURNS int IMMUTABLE RETURN 5; CREATE VIEW v AS SELECT h(1)",
-		"CREATE TABLE app.t (n int DEFAULT nextval('s') * 2 CHECK (g(n::d) > 0), email varchar); CREATE INDEX ON app.t (f(n), lower(email))")
+		"CREATE TABLE app.t (n int DEFAULT nextval('s') * 2 CHECK (g(n::d) > 0), email varchar)",
+		"CREATE INDEX ON app.t (f(n), lower(email))",
+		"CREATE UNIQUE INDEX ON app.t (lower(email)); ALTER TABLE app.t ADD CHECK (f(n) = 1)")
 	for statement, want := range map[string]string{
-		"CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN 0":           "ERROR 0A000",
-		"CREATE FUNCTION app.f(bigint) RETURNS int IMMUTABLE RETURN 0":    "ERROR 0A000",
-		"CREATE FUNCTION h(int) RETURNS int RETURN 0":                     "ERROR 0A000",
-		"CREATE FUNCTION lower(varchar) RETURNS text IMMUTABLE RETURN ''": "ERROR 0A000",
+		"CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN 0":           "CREATE FUNCTION",
+		"CREATE FUNCTION app.f(bigint) RETURNS int IMMUTABLE RETURN 0":    "CREATE FUNCTION",
+		"CREATE FUNCTION h(int) RETURNS int RETURN 0":                     "CREATE FUNCTION",
+		"CREATE FUNCTION lower(varchar) RETURNS text IMMUTABLE RETURN ''": "CREATE FUNCTION",
 		"CREATE SEQUENCE app.s":                                           "CREATE SEQUENCE", // a literal is kept with its schema
-		"CREATE DOMAIN app.d int":                                         "ERROR 0A000",
-		"ALTER FUNCTION other RENAME TO f":                                "ERROR 0A000",
+		"CREATE DOMAIN app.d int CHECK (false)":                           "CREATE DOMAIN",
+		"ALTER FUNCTION other RENAME TO f":                                "ALTER FUNCTION",
 		"DROP FUNCTION g(int)":                                            "ERROR 2BP01",
 		"CREATE FUNCTION f(text) RETURNS int RETURN 0":                    "CREATE FUNCTION",
 		"DROP FUNCTION g(bigint)":                                         "DROP FUNCTION",
 	} {
 		c.must("BEGIN")
 		c.expect(statement, want)
+		if want != "ERROR 2BP01" {
+			c.expect("INSERT INTO app.t (email) VALUES ('a'), ('b'); TABLE v", "INSERT 0 2; 5; SELECT 1")
+		}
 		c.must("ROLLBACK")
 	}
 }

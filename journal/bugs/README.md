@@ -16,7 +16,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
-- [A dump gave some views another definition, after their table had changed](new-dumped-views-differ.md) (partly fixed)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
 - [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
@@ -58,6 +57,10 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V6, V10, V11. Settings outlasted their scope](v6-settings-outlast-their-scope.md)
 
 ### Stored expressions and dumps
+
+- [W1, W2. Stored expressions called another function than their statement had chosen](w1-stored-calls-chose-another-function.md)
+- [V8. After a dump and a load, a view showed a column that it had hidden](v8-dumped-view-shows-a-hidden-column.md), after [an earlier fix](new-dumped-views-differ.md)
+- [W7. A dump left its extensions out](w7-dump-leaves-extensions-out.md)
 
 ### Other SQL
 

@@ -53,6 +53,7 @@ func (m *Meta) OwnerID() ID { return cmp.Or(m.Owner, OwnerRole) }
 type Database struct {
 	Meta
 	Publications []*Publication `json:",omitempty"`
+	Extensions   []*Extension   `json:",omitempty"`
 	UnderC       bool           `json:",omitempty"` // its LC_CTYPE is C
 }
 
@@ -332,7 +333,7 @@ type ForeignKey struct {
 // renames and added columns.
 type ViewDef struct {
 	Query   string
-	Path    []string     // the search path, for names of types
+	Path    []string     // the search path, if an older version left out the schemas of routines and types
 	Sources []ViewSource // none for a system view, whose names are resolved each time
 	// Barrier is security_barrier: a reader's conditions see no row that the query leaves out.
 	Barrier bool `json:",omitempty"`

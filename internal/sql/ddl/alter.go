@@ -382,9 +382,9 @@ func usedOnlyInWholeRow(t *catalog.Table, c *catalog.Column) bool {
 
 // refuseHidingRow refuses a name for a column by which the table's definition means its whole row.
 func refuseHidingRow(t *catalog.Table, column string) {
-	for _, e := range expressions(t) {
-		if column == t.Name && !e.when {
-			parse.Each(parseExpr(*e.text), func(ref *pg.ColumnRef) {
+	for _, e := range t.Expressions() {
+		if column == t.Name && !e.When {
+			parse.Each(parseExpr(*e.Text), func(ref *pg.ColumnRef) {
 				isRow := slices.Equal(plan.Strings(ref.Fields), []string{column})
 				refuse(isRow, "a column with the name of its table, whose whole row a CHECK or an index uses,")
 			})
@@ -516,8 +516,8 @@ func (d *change) finishRetyping() {
 
 func (d *change) convertRows(r *retyping) {
 	t := d.edit(r.old.ID, func(t *catalog.Table) { // a literal beside a column may now be of another type
-		for _, e := range expressions(t) {
-			*e.text = exprText(d.resettled(d.table(t.ID), e))
+		for _, e := range t.Expressions() {
+			*e.Text = exprText(d.resettled(d.table(t.ID), e))
 		}
 	})
 	for _, id := range r.columns {

@@ -15,10 +15,14 @@ import (
 // PostgreSQL binds a body with BEGIN ATOMIC or RETURN when it is made. Here it is text, in which the user's objects have
 // their schemas: see qualified. This file has that text follow them when they are renamed or moved.
 
-// settleBody has the literals of a new routine's body keep the values that they have now, in this session's zone. A body
-// that cannot be bound is left as it is, for routine.Check to report.
-func (d *change) settleBody(r *catalog.Routine) {
-	r.Body = respelledBody(plan.Respelling{From: d.Scope(), To: d.Scope(), Env: d.Env()}, r)
+// settleBody has the names and literals of a new routine's body keep the meanings that they have now, in this session.
+// It returns false for a body that cannot be bound, which is left as it is, for routine.Check to report.
+func (d *change) settleBody(r *catalog.Routine) bool {
+	statements, err := routine.Settled(plan.Respelling{From: d.Scope(), To: d.Scope(), Env: d.Env()}, r)
+	if err == nil {
+		r.Body = standardBody(pg.MakeListNode(statements))
+	}
+	return err == nil
 }
 
 func respelledBody(respelling plan.Respelling, r *catalog.Routine) string {
@@ -29,10 +33,10 @@ func respelledBody(respelling plan.Respelling, r *catalog.Routine) string {
 	return standardBody(pg.MakeListNode(statements))
 }
 
-// atomicRoutines returns those of the current database that have such a body.
+// atomicRoutines returns those of the current database that have such a body, but for one that the statement defines.
 func (d *change) atomicRoutines() []*catalog.Routine {
 	return slices.DeleteFunc(catalog.All[*catalog.Routine](d.Scope().Snapshot), func(r *catalog.Routine) bool {
-		return !r.Atomic || r.Body == "" || !d.isHere(r)
+		return !r.Atomic || r.Body == "" || !d.isHere(r) || r.ID == d.defined
 	})
 }
 
@@ -48,9 +52,12 @@ func withBody(r *catalog.Routine, body string) *catalog.Routine {
 	return &changed
 }
 
-// respellBodies has the labels, and the names of routines, types and sequences, follow a rename or a move.
-func (d *change) respellBodies(before catalog.Scope) {
+// respellBodies has the labels, and the names of routines, types and sequences, follow a rename, a move or a new name.
+func (d *change) respellBodies(before catalog.Scope, suspect func(body string) bool) {
 	for _, r := range d.atomicRoutines() {
+		if !suspect(r.Body) {
+			continue
+		}
 		old := catalog.Get[*catalog.Routine](before.Snapshot, r.ID)
 		body := respelledBody(plan.Respelling{From: before, To: d.Scope()}, old)
 		if body != respelledBody(plan.Respelling{From: before, To: before}, old) {
@@ -78,7 +85,7 @@ func (d *change) keepBodyMeanings(before catalog.Scope, dropping bool, suspect f
 		}
 		meansTheSame := func(r *catalog.Routine) bool {
 			is, err := meaningOf(d.Scope(), r)
-			return err == nil && is.Equal(was)
+			return err == nil && was.IsKeptBy(is) && !d.hasDropped(before, was.Bindings)
 		}
 		if meansTheSame(r) {
 			continue

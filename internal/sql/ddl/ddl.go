@@ -63,7 +63,10 @@ type change struct {
 	cascade   bool
 	borrowing bool                // see usedTable
 	doomed    map[catalog.ID]bool // what the statement drops, so that nothing is kept for its sake
+	defined   catalog.ID          // the routine that the statement creates or replaces
 	retypings []*retyping         // whose rows are still to be converted
+	// droppedExtensions have functions that still work, but that no definition may go on calling.
+	droppedExtensions []*catalog.AvailableExtension
 	// later, if not nil, collects the constraints that are to be validated by later transactions.
 	later *[]catalog.ID
 }

@@ -15,10 +15,11 @@ import (
 // standIn returns a table of no columns, in whose definition names mean what they do in a routine's defaults.
 func standIn(r *catalog.Routine) *catalog.Table { return &catalog.Table{Meta: r.Meta} }
 
-// routinesWithDefaults returns those of the current database.
+// routinesWithDefaults returns those of the current database, but for the one that the statement defines.
 func (d *change) routinesWithDefaults() []*catalog.Routine {
 	return slices.DeleteFunc(catalog.All[*catalog.Routine](d.Scope().Snapshot), func(r *catalog.Routine) bool {
-		return !d.isHere(r) || !slices.ContainsFunc(r.Params, func(p catalog.Param) bool { return p.Default != "" })
+		hasDefault := func(p catalog.Param) bool { return p.Default != "" }
+		return !d.isHere(r) || r.ID == d.defined || !slices.ContainsFunc(r.Params, hasDefault)
 	})
 }
 
@@ -35,15 +36,15 @@ func defaultBindings(in catalog.Scope, r *catalog.Routine) (all []plan.Binding, 
 	return all, nil
 }
 
-// respellDefaults makes all defaults mean what they did before something was renamed or moved.
-func (d *change) respellDefaults(before catalog.Scope) {
+// respellDefaults makes the suspect defaults mean what they did before something was renamed, moved or added.
+func (d *change) respellDefaults(before catalog.Scope, suspect func(text string) bool) {
 	for _, r := range d.routinesWithDefaults() {
 		old := standIn(catalog.Get[*catalog.Routine](before.Snapshot, r.ID))
 		now := *r
 		respelling := plan.Respelling{From: plan.TableScope(before, old), To: plan.TableScope(d.Scope(), standIn(r))}
 		now.Params = slices.Clone(r.Params)
 		for i, p := range r.Params {
-			if p.Default == "" {
+			if p.Default == "" || !suspect(p.Default) {
 				continue
 			}
 			n := parseExpr(p.Default)
@@ -66,7 +67,7 @@ func (d *change) changedDefault(before catalog.Scope) *catalog.Routine {
 		}
 		was, failed := defaultBindings(before, old)
 		is, err := defaultBindings(d.Scope(), r)
-		if failed == nil && (err != nil || !slices.Equal(was, is)) {
+		if failed == nil && (err != nil || !plan.KeepsBindings(was, is) || d.hasDropped(before, was)) {
 			return r
 		}
 	}

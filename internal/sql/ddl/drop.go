@@ -60,8 +60,8 @@ func (d *change) drop(s *pg.DropStmt) {
 // dropBroken follows a drop. It drops the definitions whose text needs what has gone, if the statement cascades.
 func (d *change) dropBroken(before catalog.Scope) {
 	d.dropByDefaults(before)
-	for t, err := d.broken(); t != nil; t, err = d.broken() {
-		if t.View == nil && d.cascade && d.dropBrokenPart(t) {
+	for t, err := d.brokenByDrop(before); t != nil; t, err = d.brokenByDrop(before) {
+		if t.View == nil && d.cascade && d.dropBrokenPart(before, t) {
 			continue
 		}
 		if t.View == nil || !d.cascade {
@@ -73,15 +73,58 @@ func (d *change) dropBroken(before catalog.Scope) {
 	}
 }
 
+// brokenByDrop is broken, but also finds a definition that would go on working with something else: another overload,
+// a type of another schema, or the built-in function of an extension.
+func (d *change) brokenByDrop(before catalog.Scope) (*catalog.Table, error) {
+	if t, err := d.broken(); t != nil {
+		return t, err
+	}
+	suspect := mentionsAny(d.changedNames(before))
+	gone := sqlerr.New(sqlerr.UndefinedObject, "a function or a type that it names does not exist")
+	for _, t := range d.tables() {
+		if t.View != nil && suspect(t.View.Query) {
+			if was, _ := plan.ViewBindings(before, t.View, parseOne(t.View.Query)); d.hasDropped(before, was) {
+				return t, gone
+			}
+		}
+		for _, e := range t.Expressions() {
+			if suspect(*e.Text) && d.namesDropped(before, t, *e.Text) {
+				return t, gone
+			}
+		}
+	}
+	return nil, nil
+}
+
+// namesDropped reports whether an expression of a table's definition named something that has been dropped.
+func (d *change) namesDropped(before catalog.Scope, t *catalog.Table, text string) bool {
+	was, _ := plan.Bindings(before, catalog.Get[*catalog.Table](before.Snapshot, t.ID), parseExpr(text), nil)
+	return d.hasDropped(before, was)
+}
+
+// hasDropped reports whether the statement has dropped something that a definition names.
+func (d *change) hasDropped(before catalog.Scope, bindings []plan.Binding) bool {
+	return slices.ContainsFunc(bindings, func(b plan.Binding) bool {
+		if b.Indirect {
+			return false
+		} else if b.Kind == plan.BoundExtension {
+			isIt := func(e *catalog.AvailableExtension) bool { return e.ID == b.ID }
+			return slices.ContainsFunc(d.droppedExtensions, isIt)
+		}
+		return catalog.Get[catalog.Object](before.Snapshot, b.ID) != nil &&
+			catalog.Get[catalog.Object](d.Scope().Snapshot, b.ID) == nil
+	})
+}
+
 // dropBrokenPart drops one default, CHECK, index or trigger that needs what has been dropped, and reports
 // whether it found any.
-func (d *change) dropBrokenPart(t *catalog.Table) bool {
+func (d *change) dropBrokenPart(before catalog.Scope, t *catalog.Table) bool {
 	fails := func(text string) bool {
 		if text == "" {
 			return false
 		}
 		_, err := plan.Define(d.Scope(), t, parseExpr(text), "a definition", nil)
-		return err != nil
+		return err != nil || d.namesDropped(before, t, text)
 	}
 	keyFails := func(key catalog.IndexKey) bool { return fails(key.Expr) }
 	refuse(t.Partitioning != nil && slices.ContainsFunc(t.Partitioning.Keys, keyFails),
@@ -106,7 +149,7 @@ func (d *change) dropBrokenPart(t *catalog.Table) bool {
 			return false
 		}
 		_, _, err := plan.DefineWhen(d.Scope(), t, parseExpr(x.When))
-		return err != nil
+		return err != nil || d.namesDropped(before, t, x.When)
 	}); trigger != nil {
 		d.dependent("", t, "trigger "+trigger.Name+of)
 		d.dropTrigger(t.ID, trigger.ID)
@@ -154,6 +197,11 @@ func (d *change) dropper(kind pg.ObjectType, object *pg.Node, missingOK bool) fu
 			return func() { d.replacePublication(p, nil) }
 		}
 		return nil
+	case pg.ObjectType_OBJECT_EXTENSION:
+		if e := d.extension(object.GetString_().Sval, missingOK); e != nil {
+			return func() { d.dropExtension(e.Name) }
+		}
+		return nil
 	case pg.ObjectType_OBJECT_POLICY:
 		names := plan.Strings(object.GetList().Items)
 		if t := d.find(names[:len(names)-1], catalog.Stored, missingOK); t != nil {
@@ -175,9 +223,7 @@ func (d *change) dropper(kind pg.ObjectType, object *pg.Node, missingOK bool) fu
 		}
 		return nil
 	}
-	extension := object.GetString_().GetSval()
-	isAbsent := kind == pg.ObjectType_OBJECT_EXTENSION && extension != "plpgsql" && extension != "pg_stat_statements"
-	if missingOK && (isAbsent || slices.Contains(absentKinds, kind)) {
+	if missingOK && slices.Contains(absentKinds, kind) {
 		d.tolerate(true, sqlerr.UndefinedObject, "that %s does not exist", strings.ToLower(kindName(kind)))
 		return nil
 	}
@@ -302,6 +348,7 @@ func (d *change) dropSchema(schema *catalog.Schema) {
 			d.dropType(enum)
 		}
 	}
+	d.dropExtensionsIn(schema)
 	d.remove(schema.ID)
 }
 
@@ -320,11 +367,14 @@ func DropTemporaries(s Session, name string) error {
 	})
 }
 
-// dropUsersOfTemporaries drops the permanent definitions that needed a temporary routine. The session must be able to
-// end, so it leaves any that cannot be dropped.
+// dropUsersOfTemporaries drops the permanent definitions that needed a temporary routine or type. The session must be
+// able to end, so it leaves any that cannot be dropped.
 func (d *change) dropUsersOfTemporaries(before catalog.Scope, schema *catalog.Schema) {
-	wasThere := func(r *catalog.Routine) bool { return r.Parent == schema.ID }
-	if slices.ContainsFunc(catalog.All[*catalog.Routine](before.Snapshot), wasThere) {
+	wasThere := func(o catalog.Object) bool {
+		t, isTable := o.(*catalog.Table)
+		return o.Header().Parent == schema.ID && (!isTable || t.IsType())
+	}
+	if slices.ContainsFunc(catalog.All[catalog.Object](before.Snapshot), wasThere) {
 		do(d.Session, func(*change) { d.dropBroken(before) })
 	}
 }

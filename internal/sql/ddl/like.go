@@ -28,8 +28,8 @@ func (d *change) model(table catalog.ID, like *pg.TableLikeClause) *catalog.Tabl
 	original := must(d.before.FindTable(d.split(namesOf(like.Relation))))
 	check(access.Check(d.before.Snapshot, d.Role(), access.Need{Object: original, Privileges: access.Select}))
 	model := original.Clone()
-	for _, e := range expressions(model) {
-		*e.text = exprText(d.borrowed(original, *e.text, d.table(table)))
+	for _, e := range model.Expressions() {
+		*e.Text = exprText(d.borrowed(original, *e.Text, d.table(table)))
 	}
 	return model
 }

@@ -13,26 +13,30 @@ import (
 )
 
 // A definition is kept as text, so an object that comes or goes could change what it means: after CREATE FUNCTION
-// f(int), an index on f(id) would no longer call f(bigint), whose results it holds. Such a statement is refused.
+// f(int), an index on f(id) would no longer call f(bigint), whose results it holds. So the definition is respelled,
+// here as f(id::bigint). If no spelling would do, the statement is refused.
 
 // keepMeanings fails if a name in some definition no longer stands for what it did.
 func (d *change) keepMeanings(before catalog.Scope, n *pg.Node) {
 	now := d.Scope()
-	names := slices.Concat(namesOnlyIn(before.Snapshot, now.Snapshot), namesOnlyIn(now.Snapshot, before.Snapshot))
+	names := d.changedNames(before)
 	if names == nil {
 		return
 	}
-	d.keepDefaults(before)
-	suspect := func(text string) bool {
-		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(text), name) })
+	suspect := mentionsAny(names)
+	if n.GetCreateFunctionStmt() != nil || n.GetDefineStmt() != nil || addsType(n) {
+		d.followNewNames(before, suspect)
+		now = d.Scope()
 	}
+	d.keepDefaults(before)
 	if n.GetDropStmt() != nil { // a type takes columns with it
 		d.keepBodyMeanings(before, true, anyBody)
 	} else {
 		d.keepBodyMeanings(before, false, suspect)
 	}
 	for _, t := range d.tables() {
-		if old := catalog.Get[*catalog.Table](before.Snapshot, t.ID); old == nil || sameMeaning(before, now, old, t, suspect) {
+		old := catalog.Get[*catalog.Table](before.Snapshot, t.ID)
+		if old == nil || sameMeaning(before, now, old, t, suspect, plan.KeepsBindings) {
 			continue
 		} else if n.GetDropStmt() != nil {
 			fail(sqlerr.DependentObjectsStillExist, "cannot drop this because the definition of %q depends on it", t.Name)
@@ -42,11 +46,51 @@ func (d *change) keepMeanings(before catalog.Scope, n *pg.Node) {
 	}
 }
 
+// changedNames returns the names that the statement has added or taken away, in the form of namesOnlyIn.
+func (d *change) changedNames(before catalog.Scope) []string {
+	now := d.Scope().Snapshot
+	names := slices.Concat(namesOnlyIn(before.Snapshot, now), namesOnlyIn(now, before.Snapshot))
+	for _, e := range d.droppedExtensions {
+		names = append(names, e.Functions...)
+	}
+	return names
+}
+
+// mentionsAny returns a quick test that no text fails which has one of some names.
+func mentionsAny(names []string) func(text string) bool {
+	return func(text string) bool {
+		text = strings.ToLower(text)
+		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(text, name) })
+	}
+}
+
+// addsType reports whether a statement makes a type, or a relation whose rows have one.
+func addsType(n *pg.Node) bool {
+	return n.GetCreateEnumStmt() != nil || n.GetCompositeTypeStmt() != nil || n.GetCreateDomainStmt() != nil ||
+		n.GetCreateStmt() != nil || n.GetViewStmt() != nil || n.GetCreateSchemaStmt() != nil || tableAs(n) != nil
+}
+
+// followNewNames respells the definitions in which a new routine or type would take over a name. It leaves alone those
+// that the statement has itself written.
+func (d *change) followNewNames(before catalog.Scope, suspect func(string) bool) {
+	for _, t := range d.tables() {
+		old := catalog.Get[*catalog.Table](before.Snapshot, t.ID)
+		if old == t && !sameMeaning(before, d.Scope(), old, t, suspect, slices.Equal) {
+			d.respellTable(before, t)
+		}
+	}
+	d.respellDefaults(before, suspect)
+	d.respellBodies(before, suspect)
+}
+
 // namesOnlyIn returns the names that one catalog has and another does not, in lower case as far as their first quote.
+// A routine's counts if it has other parameters, since one with more defaults fits more calls.
 func namesOnlyIn(one, other *catalog.Snapshot) (names []string) {
 	for _, o := range catalog.All[catalog.Object](one) {
 		meta := o.Header()
-		if twin := catalog.Get[catalog.Object](other, meta.ID); twin == nil || twin.Header().Name != meta.Name || twin.Header().Parent != meta.Parent {
+		twin := catalog.Get[catalog.Object](other, meta.ID)
+		isThere := twin != nil && twin.Header().Name == meta.Name && twin.Header().Parent == meta.Parent
+		if !isThere || !sameParams(o, twin) {
 			name, _, _ := strings.Cut(strings.ToLower(meta.Name), `"`)
 			names = append(names, name)
 		}
@@ -54,26 +98,35 @@ func namesOnlyIn(one, other *catalog.Snapshot) (names []string) {
 	return names
 }
 
-func sameMeaning(before, now catalog.Scope, old, t *catalog.Table, suspect func(string) bool) bool {
+func sameParams(o, twin catalog.Object) bool {
+	r, isRoutine := o.(*catalog.Routine)
+	return !isRoutine || slices.EqualFunc(r.Params, twin.(*catalog.Routine).Params, func(a, b catalog.Param) bool {
+		return a.Name == b.Name && a.Mode == b.Mode && (a.Default == "") == (b.Default == "")
+	})
+}
+
+func sameMeaning(
+	before, now catalog.Scope, old, t *catalog.Table, suspect func(string) bool, same func(was, is []plan.Binding) bool,
+) bool {
 	if t.View != nil && suspect(t.View.Query) {
 		was, failed := plan.ViewBindings(before, old.View, parseOne(old.View.Query))
 		is, err := plan.ViewBindings(now, t.View, parseOne(t.View.Query))
-		if failed == nil && (err != nil || !slices.Equal(was, is)) {
+		if failed == nil && (err != nil || !same(was, is)) {
 			return false
 		}
 	}
-	olds := expressions(old)
-	news := expressions(t)
+	olds := old.Expressions()
+	news := t.Expressions()
 	for i, e := range news {
 		if len(olds) != len(news) { // some were added or dropped, so none was respelled
-			i = slices.IndexFunc(olds, func(o expression) bool { return *o.text == *e.text })
+			i = slices.IndexFunc(olds, func(o catalog.Expression) bool { return *o.Text == *e.Text })
 		}
-		if i < 0 || !suspect(*e.text) {
+		if i < 0 || !suspect(*e.Text) {
 			continue
 		}
-		was, failed := plan.Bindings(before, old, parseExpr(*olds[i].text), olds[i].as)
-		is, err := plan.Bindings(now, t, parseExpr(*e.text), e.as)
-		if failed == nil && (err != nil || !slices.Equal(was, is)) {
+		was, failed := plan.Bindings(before, old, parseExpr(*olds[i].Text), olds[i].As)
+		is, err := plan.Bindings(now, t, parseExpr(*e.Text), e.As)
+		if failed == nil && (err != nil || !same(was, is)) {
 			return false
 		}
 	}

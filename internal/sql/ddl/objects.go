@@ -22,8 +22,9 @@ import (
 // defineView returns a view of a query, without a header. The names are for its first columns.
 func (d *change) defineView(query *pg.Node, names []string) *catalog.Table {
 	query = proto.CloneOf(query)
-	check(plan.Respelling{From: d.Scope(), To: d.Scope(), Env: d.Env()}.View(nil, query))
-	def := &catalog.ViewDef{Query: statementText(query), Path: d.Scope().Path}
+	def := new(catalog.ViewDef)
+	check(plan.Respelling{From: d.Scope(), To: plan.ViewScope(d.Scope(), def), Env: d.Env()}.View(nil, query))
+	def.Query = statementText(query)
 	columns, sources, err := plan.DefineView(d.Scope(), def.Query)
 	check(err)
 	def.Sources = sources
@@ -323,8 +324,13 @@ func (d *change) createDatabase(s *pg.CreatedbStmt) {
 	database := &catalog.Database{Meta: catalog.Meta{ID: d.newID(), Name: s.Dbname, Owner: owner}}
 	ctype := cmp.Or(given["lc_ctype"], given["locale"])
 	database.UnderC = ctype == "c" || ctype == "posix"
+	public := d.newID()
+	if copiesTemplate1 {
+		database.Extensions = d.extensionsOfTemplate(public)
+	}
 	d.put(database)
-	d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: database.ID, Name: "public", Comment: "standard public schema"}})
+	const comment = "standard public schema"
+	d.put(&catalog.Schema{Meta: catalog.Meta{ID: public, Parent: database.ID, Name: "public", Comment: comment}})
 }
 
 // template1Changed reports whether template1 holds anything that PostgreSQL would copy into a new database.
@@ -346,18 +352,4 @@ func (d *change) template1Changed() bool {
 		}
 	}
 	return public.OwnerID() != catalog.OwnerRole
-}
-
-// createExtension accepts the two that migrations install mostly to get random UUIDs.
-func (d *change) createExtension(s *pg.CreateExtensionStmt) {
-	if s.Extname == "plpgsql" {
-		d.tolerate(s.IfNotExists, sqlerr.DuplicateObject, "extension %q already exists", s.Extname)
-		return
-	}
-	if s.Extname == "pg_stat_statements" {
-		d.Change(d.Scope().WithSwitch(catalog.StatementsSwitch, true))
-		return
-	}
-	refuse(s.Extname != "pgcrypto" && s.Extname != "uuid-ossp", "the extension "+s.Extname)
-	d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "extension %q is not installed; of its functions, only those for random UUIDs, random bytes and digests are built in", s.Extname))
 }

@@ -79,15 +79,15 @@ func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameSt
 		checkColumnName(t, s.Newname)
 		refuseHidingRow(t, s.Newname)
 		columnOf(t, s.Subname).Name = s.Newname
-		for _, e := range expressions(t) {
-			n := parseExpr(*e.text)
+		for _, e := range t.Expressions() {
+			n := parseExpr(*e.Text)
 			parse.Each(n, func(ref *pg.ColumnRef) {
-				isRow := e.when && len(ref.Fields) == 1 // as in OLD IS DISTINCT FROM NEW
+				isRow := e.When && len(ref.Fields) == 1 // as in OLD IS DISTINCT FROM NEW
 				if name := ref.Fields[len(ref.Fields)-1].GetString_(); name.GetSval() == s.Subname && !isRow {
 					name.Sval = s.Newname
 				}
 			})
-			*e.text = exprText(n)
+			*e.Text = exprText(n)
 		}
 	case s.RenameType == pg.ObjectType_OBJECT_TABCONSTRAINT:
 		switch c, key, index := constraintNamed(t, s.Subname); {
@@ -112,6 +112,10 @@ func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameSt
 // setSchema moves a type, or a relation, with its indexes and its own sequences.
 func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 	before := d.Scope()
+	if s.ObjectType == pg.ObjectType_OBJECT_EXTENSION {
+		d.moveExtension(s.Object.GetString_().Sval, s.Newschema)
+		return
+	}
 	if s.ObjectType == pg.ObjectType_OBJECT_TYPE || s.ObjectType == pg.ObjectType_OBJECT_DOMAIN {
 		d.editType(d.userType(plan.Strings(s.Object.GetList().Items), false), func(m *catalog.Meta) { m.Parent = d.schema(s.Newschema).ID })
 		d.followRenames(before)
@@ -198,7 +202,7 @@ func (d *change) comment(s *pg.CommentStmt) {
 		}
 		d.edit(t.ID, func(t *catalog.Table) { t.Index(index.ID).Comment = s.Comment })
 	case pg.ObjectType_OBJECT_EXTENSION:
-		d.createExtension(&pg.CreateExtensionStmt{Extname: s.Object.GetString_().Sval, IfNotExists: true})
+		d.commentOnExtension(s.Object.GetString_().Sval, s.Comment)
 	default:
 		refuse(true, "COMMENT ON "+s.Objtype.String()[len("OBJECT_"):])
 	}

@@ -72,10 +72,12 @@ func (d *change) createRoutine(s *pg.CreateFunctionStmt) {
 	if s.SqlBody != nil && r.IsPolymorphic() {
 		fail(sqlerr.InvalidFunctionDefinition, "SQL function with unquoted function body cannot have polymorphic arguments")
 	}
-	if r.Atomic && r.Language == "sql" {
-		d.settleBody(r)
-	}
+	isSettled := !r.Atomic || r.Language != "sql" || d.settleBody(r)
 	d.putRoutine(r, s.Replace)
+	if again := *r; !isSettled && d.settleBody(&again) { // it calls itself
+		r = &again
+		d.put(r)
+	}
 	if checks, _ := catalog.ViewerOf(d.Env()).Setting("check_function_bodies"); checks == "on" {
 		check(routine.Check(d.routineScope(r), r))
 	}
@@ -87,6 +89,7 @@ func (d *change) putRoutine(r *catalog.Routine, mayReplace bool) {
 	} else {
 		d.replaceRoutine(old, r, mayReplace)
 	}
+	d.defined = r.ID
 	d.put(r)
 }
 

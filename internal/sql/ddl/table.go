@@ -284,6 +284,8 @@ func (d *change) sequenceIn(n *pg.Node) catalog.ID {
 	call := n.GetFuncCall()
 	if call == nil || len(call.Args) != 1 || plan.ColumnName(n) != "nextval" {
 		return 0
+	} else if d.Scope().FindRoutines(d.split(plan.Strings(call.Funcname))) != nil { // it may call one of the user's
+		return 0
 	}
 	cast := call.Args[0].GetTypeCast()
 	name := cmp.Or(cast.GetArg(), call.Args[0]).GetAConst().GetSval()

@@ -37,19 +37,24 @@ func parseExpr(sql string) *pg.Node {
 // settled returns a copy of an expression that the user has written, spelled so that it will mean the same in a
 // table's definition. One that makes no sense is left for plan.Define to explain.
 func (d *change) settled(t *catalog.Table, n *pg.Node, as *types.Type) *pg.Node {
-	from := d.Scope()
-	to := plan.TableScope(d.Scope(), t)
-	from.Path = slices.Concat(from.Path, to.Path)
-	n = proto.CloneOf(n)
-	plan.Respelling{From: from, To: to, Env: d.Env()}.Expr(t, n, as)
-	return n
+	in := plan.TableScope(d.Scope(), t)
+	spelled := proto.CloneOf(n)
+	var meant plan.Meaning
+	err := plan.Respelling{From: d.Scope(), To: in, Env: d.Env(), Meaning: &meant}.Expr(t, spelled, as)
+	kept, keptErr := plan.Bindings(in, t, proto.CloneOf(spelled), as)
+	if err == nil && (keptErr != nil || !plan.KeepsBindings(meant.Bindings, kept)) {
+		check(sqlerr.Unsupported("a name that would have another meaning in the definition of %q", t.Name))
+	} else if keptErr == nil { // or else it would find in the table's schema what the statement cannot see
+		check(err)
+	}
+	return spelled
 }
 
 // resettled is settled for an expression that is in the table's definition already.
-func (d *change) resettled(t *catalog.Table, e expression) *pg.Node {
+func (d *change) resettled(t *catalog.Table, e catalog.Expression) *pg.Node {
 	in := plan.TableScope(d.Scope(), t)
-	n := parseExpr(*e.text)
-	plan.Respelling{From: in, To: in, Env: d.Env()}.Expr(t, n, e.as)
+	n := parseExpr(*e.Text)
+	plan.Respelling{From: in, To: in, Env: d.Env()}.Expr(t, n, e.As)
 	return n
 }
 
@@ -80,45 +85,6 @@ func (d *change) asWritten(t *catalog.Table, text string) *pg.Node {
 	return n
 }
 
-// expression is a place in a table's definition that holds an expression over its columns.
-type expression struct {
-	text *string
-	as   *types.Type // of the column that it gives a value
-	when bool        // it is a trigger's
-}
-
-func expressions(t *catalog.Table) (list []expression) {
-	add := func(text *string, as *types.Type) {
-		if *text != "" {
-			list = append(list, expression{text: text, as: as})
-		}
-	}
-	for _, c := range t.Columns {
-		add(&c.Default, c.Type)
-		add(&c.Generated, c.Type)
-	}
-	for _, c := range t.Checks {
-		add(&c.Expr, nil)
-	}
-	for _, index := range t.Indexes {
-		add(&index.Where, nil)
-		for i := range index.Keys {
-			add(&index.Keys[i].Expr, nil)
-		}
-	}
-	if t.Partitioning != nil {
-		for i := range t.Partitioning.Keys {
-			add(&t.Partitioning.Keys[i].Expr, nil)
-		}
-	}
-	for _, trigger := range t.Triggers {
-		if trigger.When != "" {
-			list = append(list, expression{text: &trigger.When, when: true})
-		}
-	}
-	return list
-}
-
 // broken returns a relation whose expressions or query no longer make sense, and why. It finds what
 // depends on a type or a sequence by a name in its text.
 func (d *change) broken() (*catalog.Table, error) {
@@ -128,12 +94,12 @@ func (d *change) broken() (*catalog.Table, error) {
 				return t, err
 			}
 		}
-		for _, e := range expressions(t) {
+		for _, e := range t.Expressions() {
 			var err error
-			if e.when {
-				_, _, err = plan.DefineWhen(d.Scope(), t, parseExpr(*e.text))
+			if e.When {
+				_, _, err = plan.DefineWhen(d.Scope(), t, parseExpr(*e.Text))
 			} else {
-				_, err = plan.Define(d.Scope(), t, parseExpr(*e.text), "a definition", nil)
+				_, err = plan.Define(d.Scope(), t, parseExpr(*e.Text), "a definition", nil)
 			}
 			if err != nil {
 				return t, err
@@ -146,30 +112,34 @@ func (d *change) broken() (*catalog.Table, error) {
 // followRenames makes all definitions mean what they did before something was renamed or moved.
 func (d *change) followRenames(before catalog.Scope) {
 	for _, t := range d.tables() {
-		old := catalog.Get[*catalog.Table](before.Snapshot, t.ID)
-		if t.View != nil {
-			d.respellView(before, old)
-		}
-		r := plan.Respelling{From: plan.TableScope(before, old), To: plan.TableScope(d.Scope(), t)}
-		for i, e := range expressions(old) {
-			n := parseExpr(*e.text)
-			check(r.Expr(old, n, e.as))
-			if !parse.Same(n, parseExpr(*e.text)) {
-				d.edit(t.ID, func(t *catalog.Table) { *expressions(t)[i].text = exprText(n) })
-			}
-		}
+		d.respellTable(before, t)
 	}
-	d.respellDefaults(before)
-	d.respellBodies(before)
+	d.respellDefaults(before, anyBody)
+	d.respellBodies(before, anyBody)
 	if t, err := d.broken(); t != nil {
 		check(sqlerr.Unsupported("renaming what the definition of %q spells out", t.Name).WithDetail("It would fail with: %s", sqlerr.From(err).Message))
 	}
 }
 
+// respellTable makes a relation's definition, to which the statement has added nothing, mean what it did before.
+func (d *change) respellTable(before catalog.Scope, t *catalog.Table) {
+	old := catalog.Get[*catalog.Table](before.Snapshot, t.ID)
+	if t.View != nil {
+		d.respellView(before, old)
+	}
+	r := plan.Respelling{From: plan.TableScope(before, old), To: plan.TableScope(d.Scope(), t)}
+	for i, e := range old.Expressions() {
+		n := parseExpr(*e.Text)
+		check(r.Expr(old, n, e.As))
+		if !parse.Same(n, parseExpr(*e.Text)) {
+			d.edit(t.ID, func(t *catalog.Table) { *t.Expressions()[i].Text = exprText(n) })
+		}
+	}
+}
+
 func (d *change) respellView(before catalog.Scope, old *catalog.Table) {
-	r := plan.Respelling{From: before, To: d.Scope()}
+	r := plan.Respelling{From: plan.ViewScope(before, old.View), To: plan.ViewScope(d.Scope(), old.View)}
 	query := parseOne(old.View.Query)
-	r.From.Path, r.To.Path = old.View.Path, old.View.Path
 	check(r.View(old.View, query))
 	if parse.Same(query, parseOne(old.View.Query)) {
 		return

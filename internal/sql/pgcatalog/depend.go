@@ -54,6 +54,11 @@ func pgDepend(s scope, add func(fields)) {
 		d.inSchema(typeAt(e.ID), e.Parent)
 		d.on(typeAt(e.ArrayID), typeAt(e.ID), partOf)
 	}
+	s.eachExtension(func(available *catalog.AvailableExtension, e *catalog.Extension) {
+		if e.Schema != catalog.PgCatalog {
+			d.inSchema(address{class: classOfExtensions, id: available.ID}, e.Schema)
+		}
+	})
 	for _, r := range s.routines() {
 		d.ofRoutine(r)
 	}
@@ -115,6 +120,7 @@ func (d dependencies) onBindings(object address, found []plan.Binding) {
 	classes := map[plan.BindingKind]int{
 		plan.BoundRelation: classOfRelations, plan.BoundType: classOfTypes,
 		plan.BoundRoutine: classOfRoutines, plan.BoundConstraint: classOfConstraints,
+		plan.BoundExtension: classOfExtensions,
 	}
 	for _, binding := range found {
 		if binding.ID >= catalog.FirstUserID {

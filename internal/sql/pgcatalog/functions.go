@@ -247,5 +247,10 @@ func (s scope) comment(id catalog.ID, column row.Column) any {
 			return orNull(comment)
 		}
 	}
+	for _, available := range catalog.AvailableExtensions {
+		if available.ID == id {
+			return orNull(cmp.Or(Extension(s.Scope, available), new(catalog.Extension)).Comment)
+		}
+	}
 	return nil
 }

@@ -43,8 +43,8 @@ var sources = map[string]source{
 	"pg_publication_namespace": pgPublicationNamespace, "pg_publication_tables": pgPublicationTables,
 	"pg_seclabel": pgSeclabel, "pg_seclabels": pgSeclabels,
 	"pg_default_acl": pgDefaultACL, "pg_inherits": pgInherits, "pg_aggregate": pgAggregate,
-	"pg_partitioned_table": pgPartitionedTable,
-	"pg_tables":            pgTables, "pg_views": pgViews, "pg_indexes": pgIndexes,
+	"pg_partitioned_table": pgPartitionedTable, "pg_available_extensions": pgAvailableExtensions,
+	"pg_tables": pgTables, "pg_views": pgViews, "pg_indexes": pgIndexes,
 	"pg_matviews": pgMatviews, "pg_policy": pgPolicy, "pg_policies": pgPolicies,
 	"pg_statio_all_tables": tableStatistics, "pg_stat_all_tables": tableStatistics, "pg_stat_user_tables": tableStatistics,
 	"pg_statio_user_tables": tableStatistics,
@@ -67,6 +67,7 @@ const (
 	classOfDefaults    = 2604
 	classOfSchemas     = 2615
 	classOfRules       = 2618
+	classOfExtensions  = 3079
 )
 
 func init() {

@@ -44,14 +44,6 @@ func pgTablespace(_ scope, add func(fields)) {
 	add(fields{"oid": defaultTablespace, "spcname": "pg_default", "spcowner": catalog.OwnerRole})
 }
 
-// plpgsqlExtension is below catalog.FirstUserID, which tells pg_dump that every database has the extension.
-const plpgsqlExtension = catalog.RegionfastSchema - 1
-
-func pgExtension(_ scope, add func(fields)) {
-	add(fields{"oid": plpgsqlExtension, "extname": "plpgsql", "extowner": catalog.OwnerRole,
-		"extnamespace": catalog.PgCatalog, "extversion": "1.0"})
-}
-
 // Tools take any other method for something unusual that must be written into a schema.
 func pgAm(_ scope, add func(fields)) {
 	add(fields{"oid": heapMethod, "amname": "heap", "amtype": "t"})
@@ -314,6 +306,9 @@ func pgDescription(s scope, add func(fields)) {
 	for _, schema := range s.schemas() {
 		describe(classOfSchemas, schema.ID, 0, schema.Comment)
 	}
+	s.eachExtension(func(available *catalog.AvailableExtension, e *catalog.Extension) {
+		describe(classOfExtensions, available.ID, 0, e.Comment)
+	})
 	for _, e := range s.enums() {
 		describe(classOfTypes, e.ID, 0, e.Comment)
 	}

@@ -10,7 +10,9 @@ import (
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/types"
 )
 
@@ -155,7 +157,7 @@ func init() {
 	describe("function_arguments", func(s scope, r *catalog.Routine) any { return s.parameters(r, true) })
 	describe("function_identity_arguments", func(s scope, r *catalog.Routine) any { return s.parameters(r, false) })
 	describe("function_result", func(s scope, r *catalog.Routine) any { return when(!r.Procedure, s.result(r)) })
-	describe("function_sqlbody", func(_ scope, r *catalog.Routine) any { return when(r.Atomic, atomicBody(r)) })
+	describe("function_sqlbody", func(s scope, r *catalog.Routine) any { return when(r.Atomic, s.atomicBody(r)) })
 	describe("functiondef", func(s scope, r *catalog.Routine) any { return s.routineDefinition(r) })
 	lookup("pg_function_is_visible", types.Bool, func(s scope, a args) any {
 		r := catalog.Get[*catalog.Routine](s.Snapshot, a.oid(0))
@@ -212,7 +214,7 @@ func (s scope) routineDefinition(r *catalog.Routine) string {
 		text += " SET " + setting[0] + " TO " + literals(values) + "\n"
 	}
 	if r.Atomic {
-		return text + atomicBody(r) + "\n"
+		return text + s.atomicBody(r) + "\n"
 	}
 	for strings.Contains(r.Body, "$"+kind) {
 		kind += "x"
@@ -221,8 +223,26 @@ func (s scope) routineDefinition(r *catalog.Routine) string {
 }
 
 // atomicBody spells a body that was BEGIN ATOMIC or RETURN. In quotes, a dump would no longer tie it to its objects.
-func atomicBody(r *catalog.Routine) string {
-	return "BEGIN ATOMIC\n" + choose(r.Body == "", "", " "+r.Body+";\n") + "END"
+func (s scope) atomicBody(r *catalog.Routine) string {
+	if !r.Atomic || r.Body == "" {
+		return "BEGIN ATOMIC\nEND"
+	}
+	return "BEGIN ATOMIC\n " + s.spelledBody(r) + ";\nEND"
+}
+
+// spelledBody returns such a body as it must be written under this search path.
+func (s scope) spelledBody(r *catalog.Routine) string {
+	statements, err := routine.Respelled(plan.Respelling{From: s.Scope, To: s.Scope, ToShow: true}, r)
+	if err != nil {
+		return r.Body
+	}
+	texts := make([]string, len(statements))
+	for i, n := range statements {
+		if texts[i], err = parse.Text(n); err != nil {
+			return r.Body
+		}
+	}
+	return strings.Join(texts, "; ")
 }
 
 func literals(texts []string) string {

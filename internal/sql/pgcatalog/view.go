@@ -20,28 +20,11 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 		return view.View.Query + ";"
 	}
 	query := statements[0].Node
-	r := plan.Respelling{From: s.Scope, To: s.Scope, ToShow: true, ExpandStars: true}
-	r.From.Path = view.View.Path
+	mentions := plan.Mentions{Qualifiers: s.qualifiers(view, query), Counted: map[int32]bool{}}
+	r := plan.Respelling{From: plan.ViewScope(s.Scope, view.View), To: s.Scope, ToShow: true, ExpandStars: true}
+	r.Mentions = mentions
 	r.View(view.View, query)
-	dropNeedlessSchemas(view.View, query)
-	hidden := map[string]bool{} // by a query of WITH
-	parse.Each(query, func(with *pg.CommonTableExpr) { hidden[with.Ctename] = true })
-	parse.Each(query, func(mention *pg.RangeVar) {
-		if source := view.View.SourceAt(mention.Location); source != nil { // or else it names a query of WITH
-			t := s.table(source.Table)
-			mention.Alias = s.aliasFor(view.View, source, mention.Alias, mention.Relname)
-			if mention.Alias == nil && t.Name != mention.Relname {
-				mention.Alias = &pg.Alias{Aliasname: mention.Relname}
-			}
-			mention.Schemaname = choose(s.visible(t) && !hidden[t.Name], "", s.schemaName(t.Parent))
-			mention.Relname = t.Name
-		}
-	})
-	parse.Each(query, func(f *pg.RangeFunction) {
-		if source := view.View.SourceAt(plan.FunctionLocation(f)); source != nil {
-			f.Alias = s.aliasFor(view.View, source, f.Alias, plan.ColumnName(f.Functions[0].GetList().Items[0]))
-		}
-	})
+	s.showSources(view.View, query, mentions)
 	named := nameColumns(query.GetSelectStmt(), view.Columns)
 	text, err := parse.Text(query)
 	if err != nil {
@@ -57,29 +40,130 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 	return " " + text + ";"
 }
 
-// dropNeedlessSchemas makes t.c of public.t.c, if the query calls nothing else t. The table may then be given an alias.
-func dropNeedlessSchemas(view *catalog.ViewDef, query *pg.Node) {
-	tables := map[string]catalog.ID{} // 0 for a name that is not, or not only, one table's
-	note := func(name string, id catalog.ID) {
-		if other, ok := tables[name]; ok && other != id {
-			id = 0
-		}
-		tables[name] = id
-	}
-	parse.Each(query, func(alias *pg.Alias) { note(alias.Aliasname, 0) })
-	parse.Each(query, func(f *pg.RangeFunction) { note(plan.ColumnName(f.Functions[0].GetList().Items[0]), 0) })
+// qualifiers returns the names by which columns are to refer to each table that has no alias. They have no schema, so
+// that the table can be given one. A table that only its schema tells from something else gets a new name.
+func (s scope) qualifiers(view *catalog.Table, query *pg.Node) map[int32][]string {
+	var unaliased []*pg.RangeVar
+	tables := map[string]catalog.ID{} // under each name, the first
+	contested := map[string]bool{}    // a schema may be needed
+	others := map[string]bool{}       // the names of all but such tables
+	parse.Each(query, func(alias *pg.Alias) { others[alias.Aliasname] = true })
+	parse.Each(query, func(f *pg.RangeFunction) { others[plan.ColumnName(f.Functions[0].GetList().Items[0])] = true })
+	parse.Each(query, func(with *pg.CommonTableExpr) { others[with.Ctename] = true })
 	parse.Each(query, func(mention *pg.RangeVar) {
-		if source := view.SourceAt(mention.Location); source == nil {
-			note(mention.Relname, 0)
-		} else if mention.Alias == nil {
-			note(mention.Relname, source.Table)
+		if source := view.View.SourceAt(mention.Location); source != nil && mention.Alias == nil {
+			unaliased = append(unaliased, mention)
+			tables[mention.Relname] = cmp.Or(tables[mention.Relname], source.Table)
+			contested[mention.Relname] = contested[mention.Relname] || tables[mention.Relname] != source.Table
 		}
 	})
 	parse.Each(query, func(ref *pg.ColumnRef) {
-		if n := len(ref.Fields); n > 2 && tables[plan.Strings(ref.Fields)[n-2]] != 0 {
-			ref.Fields = ref.Fields[n-2:]
+		if n := len(ref.Fields); n > 2 && others[plan.Strings(ref.Fields)[n-2]] {
+			contested[plan.Strings(ref.Fields)[n-2]] = true
 		}
 	})
+	qualifiers := map[int32][]string{}
+	for i, mention := range unaliased {
+		isOfPolicy := view.Policy != nil && mention == query.GetSelectStmt().FromClause[0].GetRangeVar()
+		switch t := s.table(view.View.SourceAt(mention.Location).Table); {
+		case !contested[mention.Relname]:
+			qualifiers[mention.Location] = []string{mention.Relname}
+		case isOfPolicy: // whose text has no place for an alias
+			qualifiers[mention.Location] = []string{s.schemaName(t.Parent), mention.Relname}
+		default:
+			qualifiers[mention.Location] = []string{s.unusedAlias(view.View, mention.Relname, i+1)}
+		}
+	}
+	return qualifiers
+}
+
+// unusedAlias returns a name that nothing in a view's query has. No two numbers give the same.
+func (s scope) unusedAlias(view *catalog.ViewDef, table string, number int) string {
+	const maxStem = 40 // bytes, which leaves room in a name for the rest
+	stem := strings.ToValidUTF8(table[:min(len(table), maxStem)], "")
+	for ; ; stem += "_" {
+		name := stem + "_" + itoa(number)
+		isColumn := slices.ContainsFunc(view.Sources, func(source catalog.ViewSource) bool {
+			return s.table(source.Table).Named(name) >= 0 ||
+				slices.ContainsFunc(source.Columns, func(c catalog.ViewColumn) bool { return c.Name == name })
+		})
+		if !isColumn && !strings.Contains(view.Query, name) {
+			return name
+		}
+	}
+}
+
+// showSources gives each relation in a view's query its present name, and has it look as the view knows it.
+func (s scope) showSources(view *catalog.ViewDef, query *pg.Node, mentions plan.Mentions) {
+	hidden := map[string]bool{} // by a query of WITH
+	parse.Each(query, func(with *pg.CommonTableExpr) { hidden[with.Ctename] = true })
+	var items []*pg.Node
+	parse.Each(query, func(n *pg.Node) {
+		if n.GetRangeVar() != nil || n.GetRangeFunction() != nil {
+			items = append(items, n)
+		}
+	})
+	for _, item := range items {
+		var source *catalog.ViewSource
+		var alias **pg.Alias
+		var name string
+		mention, function := item.GetRangeVar(), item.GetRangeFunction()
+		if function != nil {
+			source, alias = view.SourceAt(plan.FunctionLocation(function)), &function.Alias
+			name = plan.ColumnName(function.Functions[0].GetList().Items[0])
+		} else {
+			source, alias, name = view.SourceAt(mention.Location), &mention.Alias, mention.Relname
+		}
+		if source == nil { // such as a query of WITH
+			continue
+		}
+		if t := s.table(source.Table); mention != nil {
+			if qualifier := mentions.Qualifiers[source.Location]; qualifier != nil {
+				name = qualifier[len(qualifier)-1]
+			}
+			if mention.Alias == nil && t.Name != name {
+				mention.Alias = &pg.Alias{Aliasname: name}
+			}
+			mention.Schemaname = choose(s.visible(t) && !hidden[t.Name], "", s.schemaName(t.Parent))
+			mention.Relname = t.Name
+		}
+		if mentions.Counted[source.Location] && !s.hasSameColumns(source) {
+			given := cmp.Or(*alias, &pg.Alias{Aliasname: name})
+			*alias = nil
+			s.narrow(item, source, given)
+		} else {
+			*alias = s.aliasFor(view, source, *alias, name)
+		}
+	}
+}
+
+func (s scope) hasSameColumns(source *catalog.ViewSource) bool {
+	same := func(c *catalog.Column, known catalog.ViewColumn) bool { return c.ID == known.ID }
+	return slices.EqualFunc(s.table(source.Table).Columns, source.Columns, same)
+}
+
+// narrow makes an item of FROM into a subquery with just the columns that a view knows. NULL stands for a dropped one.
+func (s scope) narrow(item *pg.Node, source *catalog.ViewSource, alias *pg.Alias) {
+	query := &pg.SelectStmt{FromClause: []*pg.Node{{Node: item.Node}}}
+	query.Op = pg.SetOperation_SETOP_NONE
+	query.LimitOption = pg.LimitOption_LIMIT_OPTION_DEFAULT
+	show := func(value *pg.Node, name string) {
+		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithNameAndVal(name, value, -1))
+	}
+	columnNamed := func(name string) *pg.Node { return pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(name)}, -1) }
+	for _, known := range source.Columns {
+		if c := s.table(source.Table).Column(known.ID); c != nil {
+			show(columnNamed(c.Name), choose(c.Name == known.Name, "", known.Name))
+		} else {
+			show(expression("NULL::text"), known.Name)
+		}
+	}
+	if item.GetRangeFunction().GetOrdinality() {
+		show(columnNamed("ordinality"), "")
+	}
+	subquery := &pg.RangeSubselect{Lateral: item.GetRangeFunction() != nil, Alias: alias}
+	subquery.Subquery = &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
+	item.Node = &pg.Node_RangeSubselect{RangeSubselect: subquery}
 }
 
 // aliasFor returns the alias under which a relation's present columns look as the view knows them. That is the given

@@ -14,6 +14,8 @@ import (
 type Binding struct {
 	Kind BindingKind
 	ID   catalog.ID
+	// Indirect says that the text does not name it: a domain's CHECK or a parameter's default does.
+	Indirect bool
 }
 
 // BindingKind says how an object is needed. A table and the type of its rows have one ID.
@@ -25,6 +27,7 @@ const (
 	BoundType
 	BoundRoutine
 	BoundConstraint // a primary key, which lets a query group by it and show the table's other columns
+	BoundExtension  // one of whose functions is called
 )
 
 // Meaning is what the names in a definition stand for, in the order in which they were bound.
@@ -44,9 +47,24 @@ type boundColumn struct {
 	domain    catalog.ID
 }
 
-// Equal reports whether each name stands for the same in both.
-func (m Meaning) Equal(o Meaning) bool {
-	return slices.Equal(m.Bindings, o.Bindings) && slices.Equal(m.columns, o.columns)
+// IsKeptBy reports whether each name stands for the same in a later meaning.
+func (m Meaning) IsKeptBy(o Meaning) bool {
+	return KeepsBindings(m.Bindings, o.Bindings) && slices.Equal(m.columns, o.columns)
+}
+
+// KeepsBindings reports whether each name in a definition still stands for what it did. Its text may have been given
+// casts since, which name more types.
+func KeepsBindings(was, is []Binding) bool {
+	isIndirect := func(b Binding) bool { return b.Indirect } // another definition keeps those
+	was = slices.DeleteFunc(slices.Clone(was), isIndirect)
+	for _, b := range is {
+		if len(was) > 0 && b == was[0] {
+			was = was[1:]
+		} else if !b.Indirect && b.Kind != BoundType {
+			return false
+		}
+	}
+	return len(was) == 0
 }
 
 // Bindings returns the routines, types and relations of the user's that the names in a table's expression stand for.
@@ -61,7 +79,7 @@ func Bindings(in catalog.Scope, table *catalog.Table, n *pg.Node, as *types.Type
 // ViewBindings is Bindings for a view's query, but for the relations that it reads.
 func ViewBindings(in catalog.Scope, def *catalog.ViewDef, query *pg.Node) ([]Binding, error) {
 	var found Meaning
-	in.Path = def.Path
+	in = ViewScope(in, def)
 	err := Respelling{From: in, To: in, Meaning: &found}.View(def, query)
 	return found.Bindings, err
 }
@@ -87,7 +105,7 @@ func (b *builder) notesMeaning() bool {
 // noteBinding records what the definition that is being respelled needs.
 func (b *builder) noteBinding(kind BindingKind, id catalog.ID) {
 	if b.notesMeaning() {
-		b.speller.Meaning.Bindings = append(b.speller.Meaning.Bindings, Binding{kind, id})
+		b.speller.Meaning.Bindings = append(b.speller.Meaning.Bindings, Binding{kind, id, b.definitionDepth > 0})
 	}
 }
 

@@ -143,7 +143,7 @@ func (b *builder) known(e *expr) *expr {
 	} else if e.Op == exec.Param && b.Params[e.Slot] != types.Unknown {
 		return b.latest(e)
 	}
-	return b.implicit(e, types.Text, "")
+	return b.passLiteral(e, b.implicit(e, types.Text, ""))
 }
 
 func (b *builder) implicit(e *expr, to *types.Type, construct string) *expr {
@@ -272,10 +272,16 @@ func (b *builder) namedType(n *pg.TypeName) (t *types.Type, oid types.OID) {
 	}
 	if t != nil {
 		oid = t.OID
+		if b.respelling() && schema == "" {
+			b.spellBuiltInType(&n.Names, name)
+		}
 	} else if object := b.Scope.FindType(schema, name); object != nil {
 		oid = object.Header().ID
 		t = b.Scope.Type(oid)
-		b.spellName(&n.Names, oid, typeNamed(oid))
+		if b.respelling() {
+			b.noteBinding(BoundType, oid)
+			b.spellUserType(&n.Names, oid)
+		}
 		if table, ok := object.(*catalog.Table); ok && n.Typmods != nil {
 			b.fail(n.Location, sqlerr.SyntaxError, "type modifier is not allowed for type %q", name)
 		} else if ok && n.ArrayBounds != nil {

@@ -107,7 +107,8 @@ func (s site) exprByKind(n *pg.Node) *expr {
 		return s.grouping(n.GroupingFunc)
 	case *pg.Node_CollateClause:
 		s.check(n.CollateClause.Location, CheckCollation(n.CollateClause.Collname))
-		return collated(s.expr(n.CollateClause.Arg), NamedCollation(n.CollateClause))
+		operand := s.expr(n.CollateClause.Arg)
+		return s.passLiteral(operand, collated(operand, NamedCollation(n.CollateClause)))
 	case *pg.Node_SetToDefault:
 		s.fail(n.SetToDefault.Location, sqlerr.SyntaxError, "DEFAULT is not allowed in this context")
 	}
@@ -316,7 +317,7 @@ func (s site) rowItems(n *pg.RowExpr) (items []*expr) {
 	for _, arg := range n.Args {
 		before := len(items)
 		if ref := arg.GetColumnRef(); isStar(ref) {
-			s.spellStar(arg, s.star(ref))
+			s.spellStarOf(arg, ref)
 			s.noteColumns(s.star(ref)...)
 			s.spend(len(s.star(ref)) * exprBytes)
 			items = append(items, wholeRow(s.star(ref)).Args...)

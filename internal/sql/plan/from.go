@@ -127,6 +127,7 @@ func (b *builder) namedItem(name *pg.RangeVar, outer *scope) item {
 func (b *builder) pinColumns(r *relation, table *catalog.Table, location int32) {
 	if source := b.view.SourceAt(location); source != nil {
 		r.columns = asViewKnows(r.columns, source.Columns)
+		r.source = source
 		return
 	}
 	if b.viewDepth > 0 {
@@ -401,6 +402,9 @@ func (b *builder) join(j *pg.JoinExpr, outer, lateral *scope) item {
 		r.scans = append(r.scans, inner.scans...)
 		r.noLocks = cmp.Or(r.noLocks, inner.noLocks)
 		r.working = r.working || inner.working
+	}
+	if j.Alias.Colnames != nil {
+		b.noteCounted(r)
 	}
 	return itemOf(result.root, b.alias(r, j.Alias))
 }

@@ -19,9 +19,8 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	schema, name := s.split(Strings(n.Funcname), n.Location)
 	s.checkArgumentNames(n)
 	routines := s.Scope.FindRoutines(schema, name)
-	if schema != "" && schema != "pg_catalog" && (schema != "public" || routines != nil) {
-		name = schema + "." + name
-	}
+	bareName := name
+	name = builtInName(schema, name, routines)
 	inside := s
 	if n.Over != nil {
 		inside = s.within("window function calls", allowAggregates)
@@ -61,6 +60,10 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 		s.refuse(isUndefinedRecord(call) && s.defined != n, "a function that returns record, with no column definition list,")
 		return s.plainCall(n, call, inFrom)
 	}
+	extension := catalog.ExtensionOf(bareName)
+	if extension != nil && name != bareName && s.Scope.ExtensionSchema(extension.Name).Name == schema {
+		name = bareName
+	}
 	s.typeKeys(name, args)
 	s.refuse(routines == nil && slices.Contains(missingTypes, name), "the type "+name)
 	namesField := func(field types.Field) bool { return field.Name == name }
@@ -73,6 +76,7 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	s.refuse(name == "timezone" && len(args) == 2 && args[1].Type.Is(types.Time), "time with time zone")
 	f, err := resolve(name, typesOf(args))
 	s.check(n.Location, err)
+	s.spellBuiltInCall(n, args)
 	if f.Result.Elem != nil {
 		s.noteArrayOf(args...)
 	}
@@ -105,6 +109,14 @@ func (s site) function(n *pg.FuncCall, inFrom bool) *expr {
 	return s.plainCall(n, call, inFrom)
 }
 
+// builtInName returns the name under which package builtin would have the function that a call names.
+func builtInName(schema, name string, routines []*catalog.Routine) string {
+	if schema == "" || schema == "pg_catalog" || schema == "public" && routines == nil {
+		return name
+	}
+	return schema + "." + name
+}
+
 func (b *builder) checkArgumentNames(n *pg.FuncCall) {
 	var names []string
 	for _, arg := range n.Args {
@@ -123,31 +135,39 @@ func (b *builder) checkArgumentNames(n *pg.FuncCall) {
 // namedType returns the domain or the table that PostgreSQL would give as an expression's type, or 0.
 func namedType(e *expr) types.OID { return cmp.Or(e.Domain, e.Type.RowOf) }
 
-// userCastCall binds the name of a domain or an enum that is used as a function, or returns nil. As in PostgreSQL, the
-// argument must be a literal, or have the type's representation already, or be converted by way of text, and only
-// a routine that matches exactly comes first.
+// userCastCall binds the name of a domain or an enum that is used as a function, or returns nil.
 func (s site) userCastCall(n *pg.FuncCall, routines []*catalog.Routine, args []*expr) *expr {
-	if len(args) != 1 || n.FuncVariadic || n.Args[0].GetNamedArgExpr() != nil {
+	oid := s.castTarget(n, s.Scope.FindType(s.split(Strings(n.Funcname), n.Location)), routines, args)
+	if oid == 0 {
 		return nil
 	}
-	object := s.Scope.FindType(s.split(Strings(n.Funcname), n.Location))
+	if s.respelling() {
+		s.noteBinding(BoundType, oid)
+		s.spellCallee(n, oid, args)
+	}
+	value := s.constrained(s.explicit(args[0], s.Scope.Type(oid), n.Location), oid)
+	return collated(s.declaredAs(value, oid), s.castCollation(args[0], oid))
+}
+
+// castTarget returns the OID of the type that a call names, which may be nil, if the call is a cast to it; or else 0.
+// As in PostgreSQL, the argument must be a literal, or have the type's representation already, or be converted by way
+// of text, and only a routine that matches exactly comes first.
+func (s site) castTarget(n *pg.FuncCall, object catalog.Object, routines []*catalog.Routine, args []*expr) types.OID {
+	if object == nil || len(args) != 1 || len(n.Args) != 1 || n.FuncVariadic || n.Args[0].GetNamedArgExpr() != nil {
+		return 0
+	}
 	matchesExactly := func(r *catalog.Routine) bool {
 		m, ok := matchCall(r, n)
 		return ok && m.argumentType(s.Scope, 0).Is(args[0].Type)
 	}
-	if object == nil || slices.ContainsFunc(routines, matchesExactly) {
-		return nil
-	}
-	oid := object.Header().ID
 	from := args[0].Type
-	to := s.Scope.Type(oid)
+	to := s.Scope.Type(object.Header().ID)
 	isString := func(t *types.Type) bool { return t.Category == types.CategoryString }
 	fits := from == types.Unknown || from.Is(to) || isString(from) || isString(to) && !from.Is(types.Record)
-	if !fits || to.Is(types.Record) {
-		return nil
+	if !fits || to.Is(types.Record) || slices.ContainsFunc(routines, matchesExactly) {
+		return 0
 	}
-	s.spellName(&n.Funcname, oid, typeNamed(oid))
-	return collated(s.declaredAs(s.constrained(s.explicit(args[0], to, n.Location), oid), oid), s.castCollation(args[0], oid))
+	return object.Header().ID
 }
 
 func (s site) plainCall(n *pg.FuncCall, call *expr, inFrom bool) *expr {

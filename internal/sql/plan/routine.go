@@ -141,12 +141,18 @@ func (s site) exactFit(candidates []*builtin.Func, args []*expr) *builtin.Func {
 	return nil
 }
 
-// routineCall returns the call of the routine that fits the bound arguments best, or nil if none does, or if
-// a built-in function fits better.
-func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []*builtin.Func, args []*expr, procedure bool) *expr {
+// choice is the routine that fits a call best, or none.
+type choice struct {
+	match
+	declared  *builtin.Func // has the types that it gives to the arguments
+	ambiguous bool
+}
+
+// chooseRoutine returns the routine that fits the bound arguments best, unless a built-in function fits better.
+func (s site) chooseRoutine(n *pg.FuncCall, routines []*catalog.Routine, rivals []*builtin.Func, args []*expr) choice {
 	matches := map[*builtin.Func]match{}
 	for _, r := range routines {
-		if m, ok := matchCall(r, n); ok {
+		if m, ok := matchCall(r, n); ok && len(m.places) == len(args) {
 			f := new(builtin.Func)
 			for i := range args {
 				f.Args = append(f.Args, m.argumentType(s.Scope, i))
@@ -163,33 +169,37 @@ func (s site) routineCall(n *pg.FuncCall, routines []*catalog.Routine, rivals []
 		}
 	}
 	if len(matches) == 0 {
-		return nil
+		return choice{}
 	}
 	rivals = preferringUnpacked(rivals, matches)
 	best := []*builtin.Func{s.exactFit(rivals, args)}
 	if best[0] == nil {
 		best = builtin.Choose(rivals, typesOf(args))
 	}
-	if len(best) == 0 || matches[best[0]].routine == nil {
-		return nil
+	if len(best) == 0 {
+		return choice{}
 	}
-	m := matches[best[0]]
 	isTwin := func(f *builtin.Func) bool { return areTwins(best[0], f, matches) }
-	if len(best) > 1 || slices.ContainsFunc(rivals, isTwin) {
+	return choice{matches[best[0]], best[0], len(best) > 1 || slices.ContainsFunc(rivals, isTwin)}
+}
+
+// routineCall returns the call of the routine that chooseRoutine finds, or nil.
+func (s site) routineCall(
+	n *pg.FuncCall, routines []*catalog.Routine, rivals []*builtin.Func, args []*expr, procedure bool,
+) *expr {
+	chosen := s.chooseRoutine(n, routines, rivals, args)
+	m := chosen.match
+	if m.routine == nil {
+		return nil
+	} else if chosen.ambiguous {
 		s.fail(n.Location, sqlerr.AmbiguousFunction, "function %s is not unique", m.routine.Name)
 	} else if m.routine.Procedure != procedure {
 		s.fail(n.Location, sqlerr.WrongObjectType, "%s: a procedure is run by CALL, and a function by SELECT", m.routine.Name)
 	} else if m.routine.Result == types.Trigger.OID {
 		s.fail(n.Location, sqlerr.FeatureNotSupported, "trigger functions can only be called as triggers")
 	}
-	s.spellName(&n.Funcname, m.routine.ID, func(in catalog.Scope, name string) bool {
-		ties := func(f *builtin.Func) bool { return takeSameTypes(f, best[0]) }
-		if slices.ContainsFunc(builtin.Overloads(name), ties) && !in.PrecedesBuiltIns(m.routine.Parent) {
-			return false
-		}
-		return slices.ContainsFunc(in.FindRoutines("", name), func(r *catalog.Routine) bool { return r.ID == m.routine.ID })
-	})
-	declared := best[0]
+	s.spellRoutineCall(n, m, args)
+	declared := chosen.declared
 	for i, p := range m.params { // a default helps to say what the polymorphic types stand for
 		if t := s.Scope.TypeOf(p); t.IsPolymorphic() && !slices.Contains(m.places, i) {
 			args = append(slices.Clip(args), s.tableExpr(&catalog.Table{Meta: m.routine.Meta}, nil, p.Default))

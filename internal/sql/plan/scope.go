@@ -49,10 +49,11 @@ func (c *column) ref() *expr {
 type relation struct {
 	name, schema string // schema is empty if name is an alias
 	columns      []*column
-	table        *catalog.Table // if it is one
-	scans        []*exec.Scan   // as in query
-	joined       []*relation    // that its alias hides, if it is a join
-	inJoin       bool           // so its system columns need a qualifier
+	table        *catalog.Table      // if it is one
+	source       *catalog.ViewSource // if a view mentions it
+	scans        []*exec.Scan        // as in query
+	joined       []*relation         // that its alias hides, if it is a join
+	inJoin       bool                // so its system columns need a qualifier
 	noLocks      string
 	working      bool        // as in cte
 	xmax         *column     // in the RETURNING of an upsert
@@ -137,8 +138,9 @@ func (s site) relation(schema, name string) (found *relation) {
 }
 
 // qualifier returns the relation that the first parts of a column reference name.
-func (s site) qualifier(names []string, location int32) *relation {
-	schema, name := s.split(names, location)
+func (s site) qualifier(ref *pg.ColumnRef) *relation {
+	location := ref.Location
+	schema, name := s.split(Strings(ref.Fields[:len(ref.Fields)-1]), location)
 	r := s.relation(schema, name)
 	for v := s.Variables; r == nil && v != nil; v = v.Earlier {
 		if v.Name == name && s.Params[v.Index] == types.Record {
@@ -148,6 +150,7 @@ func (s site) qualifier(names []string, location int32) *relation {
 	if r == nil {
 		s.fail(location, sqlerr.UndefinedTable, "missing FROM-clause entry for table %q", name)
 	}
+	s.spellQualifier(ref, r)
 	return r
 }
 
@@ -201,7 +204,7 @@ func isStar(ref *pg.ColumnRef) bool {
 // star returns the columns of * or t.*.
 func (s site) star(ref *pg.ColumnRef) []*column {
 	if len(ref.Fields) > 1 {
-		return s.qualifier(Strings(ref.Fields[:len(ref.Fields)-1]), ref.Location).columns
+		return s.qualifier(ref).columns
 	}
 	if len(s.scope.relations) == 0 {
 		s.fail(ref.Location, sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
@@ -213,7 +216,7 @@ func (s site) star(ref *pg.ColumnRef) []*column {
 func (s site) spelledOut(list []*pg.Node) []*pg.Node {
 	for i, n := range slices.Backward(list) {
 		if ref := n.GetColumnRef(); isStar(ref) && len(ref.Fields) > 1 {
-			s.spellStar(n, s.star(ref))
+			s.spellStarOf(n, ref)
 			var columns []*pg.Node
 			const nodeBytes = 400 // of the syntax of a column's name
 			s.spend(len(s.star(ref)) * nodeBytes)
@@ -234,7 +237,7 @@ func (s site) findColumn(ref *pg.ColumnRef) *column {
 		return nil
 	}
 	if len(names) > 1 {
-		r := s.qualifier(names[:len(names)-1], ref.Location)
+		r := s.qualifier(ref)
 		c := cmp.Or(s.named(r.columns, name, ref.Location), r.systemColumn(name))
 		if c == nil {
 			s.refuseSystemColumn(name, r)
@@ -321,7 +324,7 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 		return c.ref()
 	}
 	if isStar(ref) && len(ref.Fields) > 1 {
-		return s.rowOf(s.qualifier(Strings(ref.Fields[:len(ref.Fields)-1]), ref.Location))
+		return s.rowOf(s.qualifier(ref))
 	} else if isStar(ref) {
 		return wholeRow(s.star(ref))
 	}
@@ -333,6 +336,7 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 		}
 		s.fail(ref.Location, sqlerr.UndefinedColumn, "column %q does not exist", name)
 	}
+	s.spellRowName(ref, r)
 	if r.scalar {
 		return r.columns[0].ref()
 	}
@@ -343,6 +347,7 @@ func (s site) columnRef(ref *pg.ColumnRef) *expr {
 func (s site) rowOf(r *relation) *expr {
 	if r.rowOf == 0 {
 		s.noteColumns(r.columns...)
+		s.noteCounted(r.joined...)
 	}
 	return r.row()
 }
@@ -373,11 +378,13 @@ func (s site) namedRelation(n *pg.Node) *relation {
 	ref := n.GetColumnRef()
 	switch {
 	case isStar(ref) && len(ref.Fields) > 1:
-		return s.qualifier(Strings(ref.Fields[:len(ref.Fields)-1]), ref.Location)
+		return s.qualifier(ref)
 	case ref == nil || isStar(ref) || len(ref.Fields) > 1 || s.findColumn(ref) != nil:
 		return nil
 	}
-	return s.relation("", Strings(ref.Fields)[0])
+	r := s.relation("", Strings(ref.Fields)[0])
+	s.spellRowName(ref, r)
+	return r
 }
 
 // recordToTakeApart binds an expression whose fields are about to be named. A relation's are its columns.

@@ -235,7 +235,7 @@ func (s *selection) targetList(list []*pg.Node) {
 		parts := res.Val.GetAIndirection().GetIndirection()
 		switch {
 		case isStar(ref):
-			s.spellStar(n, s.star(ref))
+			s.spellStarOf(n, ref)
 			s.noteColumns(s.star(ref)...)
 			for _, c := range s.star(ref) {
 				if c.slot != 0 || c.computed != nil {
@@ -246,7 +246,7 @@ func (s *selection) targetList(list []*pg.Node) {
 			record := s.indirection(res.Val.GetAIndirection().Arg, parts[:len(parts)-1])
 			s.refuse(record.Type.Fields == nil, "expanding a value that is not a known record")
 			if r := s.namedRelation(res.Val.GetAIndirection().Arg); r != nil && len(parts) == 1 {
-				s.spellStar(n, r.columns)
+				s.spellStar(n, r.columns, r)
 			}
 			for i, field := range record.Type.Fields {
 				s.check(nowhere, field.CheckName())
@@ -433,6 +433,7 @@ func (b *builder) lock(clauses []*pg.Node, input node, in *scope, q *query) node
 			if i < 0 {
 				b.fail(name.Location, sqlerr.UndefinedTable, "relation %q in FOR UPDATE clause not found in FROM clause", name.Relname)
 			}
+			b.spellLocked(name, in.relations[i])
 			relations = append(relations, in.relations[i])
 		}
 		lock := &exec.LockRows{Input: input}

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -29,6 +28,8 @@ type Respelling struct {
 	ToShow bool
 	// ExpandStars has each * of a select list, a ROW or a VALUES replaced by the columns that it stands for.
 	ExpandStars bool
+	// Mentions is for a view that is to be shown.
+	Mentions Mentions
 
 	// ShowCasts has implicit casts written out, so that they stay when a column is given another type.
 	ShowCasts bool
@@ -39,11 +40,12 @@ type Respelling struct {
 // speller changes a syntax tree once the whole of it has been bound.
 type speller struct {
 	Respelling
-	depth    int // of views, at which the tree is bound
-	literals map[*expr]*pg.String
-	edits    []func()
-	uncast   map[*expr]*pg.Node      // for ShowCasts, the syntax of each expression that has not been given one
-	stars    map[*pg.Node][]*pg.Node // items of lists, and what is to replace them
+	depth     int // of views, at which the tree is bound
+	literals  map[*expr]*pg.String
+	edits     []func()
+	uncast    map[*expr]*pg.Node      // for ShowCasts, the syntax of each expression that has not been given one
+	castCalls map[*pg.FuncCall]bool   // whose arguments are to be cast
+	stars     map[*pg.Node][]*pg.Node // items of lists, and what is to replace them
 
 	ofStatement bool // of a routine
 }
@@ -51,6 +53,14 @@ type speller struct {
 // TableScope returns the scope in which the expressions of a table's definition are read.
 func TableScope(in catalog.Scope, table *catalog.Table) catalog.Scope {
 	in.Path = []string{catalog.Get[*catalog.Schema](in.Snapshot, table.Parent).Name, "public"}
+	in.Temp = ""
+	return in
+}
+
+// ViewScope returns the scope in which a view's query is read.
+func ViewScope(in catalog.Scope, view *catalog.ViewDef) catalog.Scope {
+	in.Path = view.Path
+	in.Temp = ""
 	return in
 }
 
@@ -79,14 +89,30 @@ func (r Respelling) Statement(o Options, n *pg.Node) error {
 		o.Scope = b.Scope
 		b.Options = o
 		b.speller.ofStatement = true
+		shareSources(n)
 		b.statement(n, b.outermost())
 		b.speller.edits = append(b.speller.edits, func() { b.speller.replaceStars(n) })
+	})
+}
+
+// shareSources gives the columns of each SET (a, b) = ... one tree as their source, so that it is respelled for all.
+func shareSources(statement *pg.Node) {
+	var source *pg.Node
+	parse.Each(statement, func(ref *pg.MultiAssignRef) {
+		if ref.Colno == 1 {
+			source = ref.Source
+		}
+		ref.Source = source
 	})
 }
 
 func (r Respelling) respell(depth int, bind func(*builder)) error {
 	s := &speller{Respelling: r, depth: depth, literals: map[*expr]*pg.String{}, stars: map[*pg.Node][]*pg.Node{}}
 	s.uncast = map[*expr]*pg.Node{}
+	s.castCalls = map[*pg.FuncCall]bool{}
+	if !r.ToShow { // any session may read it
+		s.To.Temp = ""
+	}
 	_, err := build(Options{Scope: r.From}, func(b *builder) bool {
 		b.speller = s
 		b.viewDepth = depth
@@ -112,47 +138,12 @@ var namingTypes = map[*types.Type]BindingKind{
 	types.RegProcedure: BoundRoutine,
 }
 
-// spellStar notes the columns that an item of a list stands for, unless their names would be ambiguous.
-func (s site) spellStar(item *pg.Node, columns []*column) {
-	if !s.respelling() || !s.speller.ExpandStars {
-		return
+// passLiteral notes that a constant has been made of another, which may be a quoted literal. It returns the new one.
+func (b *builder) passLiteral(from, to *expr) *expr {
+	if b.speller != nil && b.speller.literals[from] != nil {
+		b.speller.literals[to] = b.speller.literals[from]
 	}
-	items := []*pg.Node{}
-	for _, c := range columns {
-		if c.slot == 0 && c.computed == nil { // it has been dropped
-			continue
-		}
-		if slices.ContainsFunc(columns, func(o *column) bool {
-			return o != c && o.name == c.name && (o.qualifier == c.qualifier || c.qualifier == "")
-		}) {
-			return
-		}
-		names := []*pg.Node{pg.MakeStrNode(c.qualifier), pg.MakeStrNode(c.name)}
-		if c.qualifier == "" {
-			names = names[1:]
-		}
-		ref := pg.MakeColumnRefNode(names, nowhere)
-		if item.GetResTarget() != nil {
-			ref = pg.MakeResTargetNodeWithVal(ref, nowhere)
-		}
-		items = append(items, ref)
-	}
-	s.speller.stars[item] = items
-}
-
-func (s *speller) replaceStars(tree *pg.Node) {
-	parse.Each(tree, func(query *pg.SelectStmt) { query.TargetList = s.withoutStars(query.TargetList) })
-	parse.Each(tree, func(row *pg.RowExpr) { row.Args = s.withoutStars(row.Args) })
-	parse.Each(tree, func(values *pg.List) { values.Items = s.withoutStars(values.Items) })
-}
-
-func (s *speller) withoutStars(list []*pg.Node) []*pg.Node {
-	for i, item := range slices.Backward(list) {
-		if columns, ok := s.stars[item]; ok {
-			list = slices.Concat(list[:i], columns, list[i+1:])
-		}
-	}
-	return list
+	return to
 }
 
 // spellLiteral notes that a quoted literal has been read as a value of a type.
@@ -165,8 +156,11 @@ func (b *builder) spellLiteral(e *expr, t *types.Type, v types.Value) {
 	if t.Elem != nil {
 		element = t.Elem
 	}
-	if element.Category == types.CategoryEnum || t.Composite != 0 {
-		t = to.Type(t.Declared())
+	if !b.speller.ToShow {
+		to.Path = nil
+	}
+	if element.Category == types.CategoryEnum || t.Composite != 0 || t.RowOf != 0 {
+		t = to.Type(cmp.Or(t.RowOf, t.Declared()))
 	} else if kind, ok := namingTypes[element]; ok {
 		oids := []types.Value{v}
 		if t.Elem != nil {
@@ -175,10 +169,7 @@ func (b *builder) spellLiteral(e *expr, t *types.Type, v types.Value) {
 		for _, oid := range oids {
 			b.noteBinding(kind, catalog.ID(oid.Int()))
 		}
-		if !b.speller.ToShow {
-			to.Path = nil
-		}
-	} else if element.Category != types.CategoryDateTime {
+	} else if element.Category != types.CategoryDateTime && element != types.RegNamespace {
 		return
 	}
 	text := t.Format(&types.Env{Names: to}, v)
@@ -211,17 +202,7 @@ func (b *builder) spellCast(e *expr, to *types.Type) {
 	}
 	n := b.speller.uncast[e]
 	delete(b.speller.uncast, e)
-	name := &pg.TypeName{Typemod: -1}
-	name.Names = []*pg.Node{pg.MakeStrNode("pg_catalog"), pg.MakeStrNode(cmp.Or(to.Elem, to).Name)}
-	if !b.speller.To.HidesBuiltInType(cmp.Or(to.Elem, to).Name) {
-		name.Names = name.Names[1:]
-	}
-	if to.Elem != nil {
-		name.ArrayBounds = []*pg.Node{pg.MakeIntNode(-1)}
-	}
-	b.speller.edits = append(b.speller.edits, func() {
-		n.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: n.Node}, TypeName: name}}
-	})
+	b.writeCast(n, to.Declared())
 }
 
 // keepName is called once an expression has been bound that gives its name to a column or a relation. If it will be
@@ -236,30 +217,4 @@ func (b *builder) keepName(n *pg.Node, alias func(string)) {
 			alias(name)
 		}
 	})
-}
-
-// spellName notes that a name stands for an object. Finds reports whether a bare name would do.
-func (b *builder) spellName(name *[]*pg.Node, id catalog.ID, finds func(in catalog.Scope, name string) bool) {
-	if !b.respelling() {
-		return
-	}
-	if catalog.Get[*catalog.Routine](b.Scope.Snapshot, id) != nil {
-		b.noteBinding(BoundRoutine, id)
-	} else {
-		b.noteBinding(BoundType, id)
-	}
-	to := b.speller.To
-	object := catalog.Get[catalog.Object](to.Snapshot, id).Header()
-	spelled := []*pg.Node{pg.MakeStrNode(object.Name)}
-	if !finds(to, object.Name) {
-		spelled = slices.Insert(spelled, 0, pg.MakeStrNode(catalog.Get[*catalog.Schema](to.Snapshot, object.Parent).Name))
-	}
-	b.speller.edits = append(b.speller.edits, func() { *name = spelled })
-}
-
-func typeNamed(id catalog.ID) func(catalog.Scope, string) bool {
-	return func(in catalog.Scope, name string) bool {
-		object := in.FindType("", name)
-		return object != nil && object.Header().ID == id && types.ByName(name) == nil
-	}
 }

@@ -221,7 +221,7 @@ func (b *builder) asRow(items []*expr, to *types.Type, context types.Coercion, l
 		item := items[i]
 		// ROW() has taken a literal or a parameter of no type for text.
 		if item.Op == exec.Const && item.Type == types.Text {
-			item = relabel(item, types.Unknown)
+			item = b.passLiteral(item, relabel(item, types.Unknown))
 		} else if item.Op == exec.Param && item.Type == types.Text {
 			item = b.asType(item, field.Type.Base(), types.Explicit, location)
 		}

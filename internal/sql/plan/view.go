@@ -35,9 +35,9 @@ func (b *builder) inView(view *catalog.Table, bind func()) {
 		b.fail(nowhere, sqlerr.InvalidObjectDefinition, "infinite recursion detected in rules for relation %q", view.Name)
 	}
 	outerView := b.view
-	path := b.Scope.Path
+	outerScope := b.Scope
 	text := b.Text
-	b.view, b.Scope.Path, b.Text = view.View, view.View.Path, ""
+	b.view, b.Scope, b.Text = view.View, ViewScope(b.Scope, view.View), ""
 	outerOwner := b.viewOwner
 	b.viewOwner = ownerActingFor(view)
 	b.viewDepth++
@@ -45,7 +45,7 @@ func (b *builder) inView(view *catalog.Table, bind func()) {
 	b.viewDepth--
 	b.viewOwner = outerOwner
 	b.view = outerView
-	b.Scope.Path = path
+	b.Scope = outerScope
 	b.Text = text
 }
 

@@ -85,6 +85,18 @@ func (f *frame) transitions() plan.Transitions {
 	return plan.Transitions{}
 }
 
+func (f *frame) planAnew(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec.Plan, error) {
+	bind := func(in catalog.Scope) (*exec.Plan, error) {
+		o := f.options(in, q)
+		o.MaxRows = maxRows
+		return plan.Statement(o, q.Node)
+	}
+	if f.routine.Atomic {
+		return asSettled(in, bind)
+	}
+	return bind(in)
+}
+
 func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec.Plan, error) {
 	f.renewLabels(in.Snapshot)
 	var known []*planned
@@ -102,9 +114,7 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 			return p.Plan, nil
 		}
 	}
-	o := f.options(in, q)
-	o.MaxRows = maxRows
-	p, err := plan.Statement(o, q.Node)
+	p, err := f.planAnew(in, q, maxRows)
 	if err == nil && f.caller != nil && known == nil { // a later plan takes the place of an earlier
 		err = f.hold(p.Bytes)
 	}

@@ -142,8 +142,32 @@ func Check(in catalog.Scope, r *catalog.Routine) error {
 	return f.checkResult(last)
 }
 
-// Respelled returns the statements of a body in SQL, spelled to mean the same in any zone, at any time and on any path.
-func Respelled(respelling plan.Respelling, r *catalog.Routine) (statements []*pg.Node, _ error) {
+// asSettled binds a stored body with BEGIN ATOMIC or RETURN. That names the schemas of its objects, so no search path
+// may take a call from a built-in function. Only one that could not be bound when it was made still needs the path.
+func asSettled[T any](in catalog.Scope, bind func(catalog.Scope) (T, error)) (T, error) {
+	pathless := in
+	pathless.Path = nil
+	bound, err := bind(pathless)
+	undefined := []sqlerr.Code{sqlerr.UndefinedFunction, sqlerr.UndefinedObject, sqlerr.UndefinedTable}
+	if err != nil && slices.Contains(undefined, sqlerr.From(err).Code) {
+		return bind(in)
+	}
+	return bound, err
+}
+
+// Respelled is Settled for a body that is stored.
+func Respelled(respelling plan.Respelling, r *catalog.Routine) ([]*pg.Node, error) {
+	return asSettled(respelling.From, func(in catalog.Scope) ([]*pg.Node, error) {
+		respelling.From = in
+		if respelling.Meaning != nil {
+			*respelling.Meaning = plan.Meaning{}
+		}
+		return Settled(respelling, r)
+	})
+}
+
+// Settled returns the statements of a body in SQL, spelled to mean the same in any zone and at any time.
+func Settled(respelling plan.Respelling, r *catalog.Routine) (statements []*pg.Node, _ error) {
 	in := respelling.From
 	trial := *r
 	trial.Compiled = new(atomic.Value)
@@ -152,7 +176,9 @@ func Respelled(respelling plan.Respelling, r *catalog.Routine) (statements []*pg
 		return nil, err
 	}
 	f := newFrame(in, &trial, body)
-	respelling.To.Path = nil
+	if !respelling.ToShow {
+		respelling.To.Path = nil
+	}
 	for _, st := range body.Body.Body {
 		query := st.(*plpgsql.Run).Query
 		n := proto.CloneOf(query.Node)

@@ -102,11 +102,14 @@ SELECT calls_o()
 	calls_o:text
 	big
 	SELECT 1
-# Where the text cannot be kept true, the change is refused.
 CREATE FUNCTION calls_p() RETURNS text RETURN p(1)
 	CREATE FUNCTION
-differs: CREATE FUNCTION p(int) RETURNS text RETURN 'int'
-	ERROR 0A000
+CREATE FUNCTION p(int) RETURNS text RETURN 'int'; SELECT calls_p()
+	CREATE FUNCTION
+	calls_p:text
+	big
+	SELECT 1
+# Where the text cannot be kept true, the change is refused.
 differs: ALTER TABLE t ADD x int DEFAULT 1
 	ERROR 0A000
 CREATE FUNCTION joined() RETURNS bigint RETURN (SELECT count(*) FROM t NATURAL JOIN (SELECT 1 AS id, 5 AS y) z)
