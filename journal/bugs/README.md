@@ -31,6 +31,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ### The change feed
 
 - [V1, V2. The feed dropped the changes that their own commit overwrote](v1-feed-drops-overwritten-changes.md)
+- [Y9. Debezium skipped most of a large transaction](y9-lsns-repeat.md)
 
 ### Backups and restores
 

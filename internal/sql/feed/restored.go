@@ -13,8 +13,8 @@ import (
 // table gets its real name, a feed sends all its rows in that transaction, as for CREATE TABLE AS. They may be more
 // than fit in memory, so they are sent as they are read.
 
-// restoredRows bounds the rows of such a transaction, whose LSNs reach back by so many nanoseconds: 69 s.
-const restoredRows = 1 << 36
+// restoredRows bounds the rows of such a transaction, whose LSNs reach back by twice as many nanoseconds: 69 s.
+const restoredRows = 1 << 35
 
 // restoredSince returns the published tables that were still being filled under an earlier catalog.
 func (d *decoder) restoredSince(before *catalog.Snapshot) (tables []published) {

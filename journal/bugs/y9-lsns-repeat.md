@@ -1,0 +1,29 @@
+# Y9. Debezium skipped most of a large transaction
+
+Status: fixed.
+
+**How it showed.** Debezium was stopped after a small commit that came just before an insert of 200,000 rows. When it
+started again it delivered only the end of that insert, with no error.
+
+**Cause.** A transaction's changes count back from its commit, one nanosecond each. So one of the insert's rows had the
+LSN of the commit before it. Debezium skips all up to the first message with the LSN that it has stored, and the stream
+resumed after the real owner of that LSN.
+
+**Fix.** Beyond its own tick, a transaction uses only the lower half of each. Commits, and the last 510 changes of each
+transaction, are in the upper halves.
+
+Two large transactions that commit close together can still share the LSNs of some changes. That loses nothing: a stream
+that resumes from a change's LSN has that change again, so the first match is never later than the right one.
+
+**What we did not choose.**
+
+- Joining the transactions that overlap makes every LSN unique. But a commit's LSN would no longer be its timestamp, and
+  would differ between slots. PostgreSQL's subscriber hands a table over from one slot to another at an LSN, and would
+  then apply some rows twice.
+- Counting forwards fails because Debezium resumes from a change's LSN, which would be past its commit.
+- Stepping over the LSNs that earlier transactions have taken depends on where the stream began.
+
+**Test.** `TestALargeTransactionTakesNoLSNOfTheSmallOnesBeforeIt` in `sql/feed`.
+
+**Cost.** The changes of transactions with over 1,022 have other LSNs than under 85308f66, so Debezium must not be in
+the middle of one at the upgrade.
