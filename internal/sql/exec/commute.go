@@ -26,7 +26,8 @@ type Commute struct {
 	Guards            []Guard
 	Adds              []Add
 	Sets              []int   // the columns that are simply set
-	Checks            []Check // those that name a column of Sets, and nothing that needs the row
+	Checks            []Check // those that must be tried again, and name nothing that needs the row
+	Doubted           []Check // those that the row may fail as it is stored
 	Returning         bool    // something reads the key, Sets or what is pinned from Target.Row
 	DeferredReturning bool    // RETURNING has other columns too, so the session must be CanDeferReturning
 
@@ -249,7 +250,7 @@ func (m *Commute) change(c *Context, u *Update, key base.Key, pinned []byte) *ro
 // declinedForLack reports whether a change has failed a test that SQL may pass, because the stored row lacks the column.
 // The row may be older than the column and its default, and a NULL passes a CHECK. Commit checks only the tests up to
 // that one, so nothing may be concluded from the rest of the row without locking it.
-func (t *Target) declinedForLack(op *kv.Op) bool {
+func (u *Update) declinedForLack(op *kv.Op) bool {
 	if op.Kind != kv.Delta {
 		return false
 	}
@@ -259,15 +260,15 @@ func (t *Target) declinedForLack(op *kv.Op) bool {
 	}
 	id := op.Delta.Tests[failed].Operand.Column
 	hasDefault := func(c *catalog.Column) bool { return c.ID == id && c.Missing != nil }
-	testsIt := func(k Check) bool { return k.Def.NotValid && (k.Domain != nil || slices.Contains(k.Def.Uses, id)) }
+	testsIt := func(k Check) bool { return k.Domain != nil || slices.Contains(k.Def.Uses, id) }
 	return row.Find(op.Row, id).Kind == row.Null &&
-		(slices.ContainsFunc(t.Table.Columns, hasDefault) || slices.ContainsFunc(t.Checks, testsIt))
+		(slices.ContainsFunc(u.Target.Table.Columns, hasDefault) || slices.ContainsFunc(u.Commute.Doubted, testsIt))
 }
 
 // needsLock reports whether an error that SQL has found in the row of a declined change rests on more than Commit
 // checks, which is the tests up to the first that failed. The error may be that of a later test that fails too. And SQL
-// tries its CHECKs by name, while their tests go by column, after those of the CHECKs that are not valid.
-func (t *Target) needsLock(op *kv.Op, err error) bool {
+// tries its CHECKs by name, while their tests go by column, after those of the CHECKs that are doubted.
+func (u *Update) needsLock(op *kv.Op, err error) bool {
 	if op.Kind != kv.Delta || !ownFault(err) {
 		return false
 	}
@@ -277,7 +278,7 @@ func (t *Target) needsLock(op *kv.Op, err error) bool {
 	}
 	tests := op.Delta.Tests[failed:]
 	mayDecide := func(test row.Test) bool { return test.Operand.Column != tests[0].Operand.Column || !test.Holds(op.Row) }
-	return slices.ContainsFunc(tests[1:], mayDecide) || slices.ContainsFunc(t.Checks, func(k Check) bool { return k.Def.NotValid })
+	return slices.ContainsFunc(tests[1:], mayDecide) || u.Commute.Doubted != nil
 }
 
 func fieldOf(column *catalog.Column, v types.Value) row.Field {
@@ -334,7 +335,7 @@ func (p *pendingChange) add(c *Context, a *Add) (number, bool) {
 func (p *pendingChange) bound(c *Context, a *Add, delta number) bool {
 	for i := range a.Bounds {
 		b := &a.Bounds[i]
-		// The row passes its CHECKs as it is, so only those that the delta moves towards can fail.
+		// The row passes these CHECKs as it is, so only those that the delta moves towards can fail.
 		if lower := b.Comparison == row.AtLeast || b.Comparison == row.Above; lower != (delta.sign() < 0) && b.Terms == nil {
 			continue
 		}

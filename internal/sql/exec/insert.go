@@ -80,7 +80,7 @@ func (n *Insert) propose(c *Context) (*Target, error) {
 	if err := t.before(c, catalog.OnInsert, oldRow{}); err != nil {
 		return nil, err
 	}
-	return t, t.complete(c, catalog.OnInsert)
+	return t, t.complete(c, catalog.OnInsert, nil)
 }
 
 // proposals is rows that wait to learn whether they conflict.
@@ -288,8 +288,8 @@ func (n *Insert) update(c *Context, t *Target, arbiter base.Key, holder kv.Op) (
 	}
 	if holder.Kind == kv.Delta {
 		// Only an error can do without the lock. As in PostgreSQL, a row that WHERE leaves alone is locked all the same.
-		if !misled && !t.declinedForLack(&holder) {
-			if _, err := on.evaluate(c, t, holder, old); err != nil && !t.needsLock(&holder, err) {
+		if !misled && !on.Update.declinedForLack(&holder) {
+			if _, err := on.evaluate(c, t, holder, old); err != nil && !on.Update.needsLock(&holder, err) {
 				return false, err
 			}
 		}

@@ -166,8 +166,11 @@ func (t *Target) change(c *Context, old oldRow, set []*Expr) error {
 		}
 		to.forgetGenerated(c, nil)
 		old = oldRow{}
+		if to.Triggers != nil || from.Triggers != nil { // which may have changed any column
+			set = nil
+		}
 	}
-	if err := to.complete(c, catalog.OnUpdate); err != nil {
+	if err := to.complete(c, catalog.OnUpdate, set); err != nil {
 		return err
 	}
 	return to.write(c, old)

@@ -45,6 +45,7 @@ type Check struct {
 	Def    *catalog.Check
 	Expr   *Expr
 	Domain *catalog.Table // if it is a domain's
+	Column int            // the position of the column that has the domain, for one of a Target's Checks
 }
 
 // OutsideDomain returns the error for a value that fails a domain's check. That of NOT NULL has no name.
@@ -78,9 +79,19 @@ func (t *Target) errorAt(code sqlerr.Code, constraint, format string, args ...an
 	return err
 }
 
+// Rechecks reports whether an update must pass one of the target's checks. As in PostgreSQL, a domain's holds only for
+// a new value, and a table's for every new row.
+func (t *Target) Rechecks(check Check, set []*Expr) bool {
+	assigned := func(position int) bool { return set[position] != nil }
+	return check.Domain == nil || assigned(check.Column) || slices.ContainsFunc(t.Triggers, (*Trigger).mayChangeUpdate) ||
+		check.Column < len(t.GeneratedFrom) && slices.ContainsFunc(t.GeneratedFrom[check.Column], assigned)
+}
+
+func (x *Trigger) mayChangeUpdate() bool { return x.Def.Before && x.Event == catalog.OnUpdate }
+
 // complete computes the generated columns of the row in t.Row, and checks NOT NULL and CHECK. In a row that is not
-// new, it computes only those that are NULL: see forgetGenerated.
-func (t *Target) complete(c *Context, event catalog.Event) (err error) {
+// new, it computes only those that are NULL: see forgetGenerated. If set is not nil, it is what an update has assigned.
+func (t *Target) complete(c *Context, event catalog.Event, set []*Expr) (err error) {
 	values := t.values(c)
 	for i, e := range t.Generated {
 		if e != nil && (event == catalog.OnInsert || values[i].IsNull()) {
@@ -102,6 +113,9 @@ func (t *Target) complete(c *Context, event catalog.Event) (err error) {
 		}
 	}
 	for _, check := range t.Checks {
+		if set != nil && !t.Rechecks(check, set) {
+			continue
+		}
 		v, err := check.Expr.Eval(c)
 		switch violated := err == nil && !v.IsNull() && !v.Bool(); {
 		case check.Def.Adding && (violated || ownFault(err)):

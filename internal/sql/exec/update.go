@@ -89,7 +89,7 @@ func (t *Target) compute(c *Context, old oldRow, set []*Expr) error {
 	if err := t.assign(c, old, set); err != nil {
 		return err
 	}
-	return t.complete(c, catalog.OnUpdate)
+	return t.complete(c, catalog.OnUpdate, set)
 }
 
 // assign fills t.Row with the updated row, as the BEFORE triggers leave it.
@@ -106,8 +106,7 @@ func (t *Target) assign(c *Context, old oldRow, set []*Expr) (err error) {
 	if c.writes.touched(old.key) {
 		return errOvertaken
 	}
-	mayChange := func(x *Trigger) bool { return x.Def.Before && x.Event == catalog.OnUpdate }
-	if t.Generated == nil || !slices.ContainsFunc(t.Triggers, mayChange) {
+	if t.Generated == nil || !slices.ContainsFunc(t.Triggers, (*Trigger).mayChangeUpdate) {
 		t.forgetGenerated(c, func(i int) bool { return set[i] != nil })
 		return t.before(c, catalog.OnUpdate, old)
 	}
@@ -296,7 +295,7 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 			return u.again(c, m.op(c, u, op.Key, pinned), emit)
 		}
 	}
-	if u.Target.declinedForLack(op) {
+	if u.declinedForLack(op) {
 		return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key, Selects: op.Selects}, emit)
 	}
 	if ok, err := u.Scan.load(c, op.Key, op.Row); !ok {
@@ -305,7 +304,7 @@ func (u *Update) finish(c *Context, op *kv.Op, emit func() error) error {
 	if op.Kind == kv.Lock {
 		return u.update(c, u.old(c), emit)
 	}
-	if err := u.Target.compute(c, u.old(c), u.Set); err != nil && !u.Target.needsLock(op, err) {
+	if err := u.Target.compute(c, u.old(c), u.Set); err != nil && !u.needsLock(op, err) {
 		return unlessSkipped(err)
 	}
 	return u.again(c, kv.Op{Kind: kv.Lock, Key: op.Key}, emit)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/types"
@@ -28,10 +29,14 @@ func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
 		return nil, fmt.Sprintf("trigger %q needs the row", u.Target.Triggers[0].Def.Name)
 	}
 	// A Change is built before the row is seen, and everything is evaluated again if the row declines it.
-	if slices.ContainsFunc(u.Set, hasEffect) || hasEffect(u.Scan.Filter) || volatile(u.Scan.Filter) {
+	evaluated := slices.Clone(u.Set)
+	for _, check := range checksOf(u) {
+		evaluated = append(evaluated, check.Expr)
+	}
+	if slices.ContainsFunc(evaluated, hasEffect) || hasEffect(u.Scan.Filter) || volatile(u.Scan.Filter) {
 		return nil, "it calls a function that must run only once, and only if there is a row"
 	}
-	if slices.ContainsFunc(u.Set, readsClock) {
+	if slices.ContainsFunc(evaluated, readsClock) {
 		return nil, "it reads the clock, which it must do under the row's lock"
 	}
 	if m, _ := commuteAtOnce(u, above); m != nil {
@@ -45,6 +50,27 @@ func commute(u *exec.Update, above slotSet) (*exec.Commute, string) {
 	}
 	m.DeferredReturning = true // if withdrawCommutes finds that it can be
 	return m, ""
+}
+
+// checksOf returns the checks that an update must pass, one for each of the conditions that they join by AND.
+func checksOf(u *exec.Update) (checks []exec.Check) {
+	for _, check := range u.Target.Checks {
+		if !u.Target.Rechecks(check, u.Set) {
+			continue
+		}
+		for _, e := range conjuncts(check.Expr) {
+			check.Expr = e
+			checks = append(checks, check)
+		}
+	}
+	return checks
+}
+
+// doubted reports whether a stored row may fail a check. One that it once passed may depend on the time or a setting,
+// or call a routine that has been replaced since, whatever that claims to be.
+func doubted(check exec.Check) bool {
+	callsRoutine := check.Expr.Contains(func(e *expr) bool { return e.Routine != nil })
+	return check.Def.NotValid || callsRoutine || volatilityOf(check.Expr) != builtin.Immutable
 }
 
 // readsClock reports whether an expression calls one of the functions that use types.Env.Clock.
@@ -68,11 +94,9 @@ func commuteAtOnce(u *exec.Update, above slotSet) (*exec.Commute, string) {
 		}
 	}
 	read := above.union(reads(u.Set...)).union(reads(u.Scan.Filter))
-	for _, check := range u.Target.Checks {
-		for _, e := range conjuncts(check.Expr) {
-			if reads(e).meets(assigned) || check.Def.NotValid {
-				read = read.union(reads(e))
-			}
+	for _, check := range checksOf(u) {
+		if reads(check.Expr).meets(assigned) || doubted(check) {
+			read = read.union(reads(check.Expr))
 		}
 	}
 	pinned := new(exec.Pinned)
@@ -298,40 +322,50 @@ func (m *commuter) isAdded(c *catalog.Column) bool {
 }
 
 func (m *commuter) checks() string {
-	for _, check := range m.update.Target.Checks {
-		for _, e := range conjuncts(check.Expr) {
-			read := reads(e)
-			if !read.meets(m.added.union(m.set)) && !check.Def.NotValid {
-				continue // it holds already
-			} else if e.Op == exec.Not && e.Args[0].Op == exec.IsNull && m.isAdded(m.column(e.Args[0].Args[0])) {
-				continue // no Change adds NULL, or adds to one
-			}
-			if !read.meets(m.unseen.minus(m.set)) {
-				m.Checks, m.ReadsKey = append(m.Checks, exec.Check{Def: check.Def, Expr: e, Domain: check.Domain}), m.ReadsKey || read.meets(m.key)
-				continue
-			}
-			bounds := m.tests(e)
-			if check.Def.NotValid && bounds != nil && !read.meets(m.added.union(m.set)) {
-				m.ReadsKey = m.ReadsKey || read.meets(m.key)
-				m.Guards = append(m.Guards, bounds...) // the row may not pass as it is
-				continue
-			}
-			if len(bounds) != 1 || read.meets(m.set) || bounds[0].Comparison >= row.Same || !m.isAdded(bounds[0].Column) || volatile(e) {
-				return fmt.Sprintf("constraint %q does more than put a bound on a column", check.Def.Name)
-			}
-			m.ReadsKey = m.ReadsKey || read.meets(m.key)
-			add := &m.Adds[slices.IndexFunc(m.Adds, func(a exec.Add) bool { return a.Column == bounds[0].Column })]
-			if check.Def.NotValid {
-				if slices.ContainsFunc(add.Terms, func(t exec.Term) bool { return volatile(t.Value) }) {
-					return fmt.Sprintf("constraint %q is not validated", check.Def.Name)
-				}
-				bounds[0].Terms = slices.Concat(add.Terms, bounds[0].Terms)
-				m.Guards = append(m.Guards, bounds[0])
-			} else {
-				add.Bounds = append(add.Bounds, bounds[0])
-			}
+	for _, check := range checksOf(m.update) {
+		if why := m.check(check); why != "" {
+			return why
 		}
 	}
+	return ""
+}
+
+func (m *commuter) check(check exec.Check) string {
+	e := check.Expr
+	read := reads(e)
+	changes := read.meets(m.added.union(m.set))
+	mayFailAlready := doubted(check)
+	if mayFailAlready {
+		m.Doubted = append(m.Doubted, check)
+	} else if !changes {
+		return ""
+	}
+	if e.Op == exec.Not && e.Args[0].Op == exec.IsNull && m.isAdded(m.column(e.Args[0].Args[0])) {
+		return "" // no Change adds NULL, or adds to one
+	}
+	m.ReadsKey = m.ReadsKey || read.meets(m.key)
+	if !read.meets(m.unseen.minus(m.set)) {
+		m.Checks = append(m.Checks, check)
+		return ""
+	}
+	bounds := m.tests(e)
+	if bounds != nil && !changes {
+		m.Guards = append(m.Guards, bounds...)
+		return ""
+	}
+	if len(bounds) != 1 || read.meets(m.set) || bounds[0].Comparison >= row.Same || !m.isAdded(bounds[0].Column) || volatile(e) {
+		return fmt.Sprintf("constraint %q does more than put a bound on a column", check.Def.Name)
+	}
+	bound := bounds[0]
+	add := &m.Adds[slices.IndexFunc(m.Adds, func(a exec.Add) bool { return a.Column == bound.Column })]
+	if !mayFailAlready {
+		add.Bounds = append(add.Bounds, bound)
+		return ""
+	} else if volatile(m.update.Set[m.table.Ordinal(bound.Column.ID)]) { // the guard computes the amount again
+		return fmt.Sprintf("the row may already fail constraint %q", check.Def.Name)
+	}
+	bound.Terms = slices.Concat(add.Terms, bound.Terms)
+	m.Guards = append(m.Guards, bound)
 	return ""
 }
 

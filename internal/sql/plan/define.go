@@ -53,15 +53,24 @@ func Define(in catalog.Scope, table *catalog.Table, n *pg.Node, clause string, a
 			if e.Routine != nil {
 				d.Routines = append(d.Routines, e.Routine.ID)
 			}
-			if e.Op == exec.Call && !joinsFixedText(e) {
-				d.Volatility = max(d.Volatility, e.Func.Volatility)
-			} else if e.Cast.Stable {
-				d.Volatility = max(d.Volatility, builtin.Stable)
-			}
-			return e.Op != exec.Once // a literal
+			return true
 		})
+		d.Volatility = volatilityOf(e)
 		return d
 	})
+}
+
+// volatilityOf returns the highest volatility in an expression of a table's definition.
+func volatilityOf(e *expr) (highest builtin.Volatility) {
+	e.Walk(func(e *expr) bool {
+		if e.Op == exec.Call && !joinsFixedText(e) {
+			highest = max(highest, e.Func.Volatility)
+		} else if e.Cast.Stable {
+			highest = max(highest, builtin.Stable)
+		}
+		return e.Op != exec.Once // a literal
+	})
+	return highest
 }
 
 // SameExpr reports whether two expressions of a table's definition differ at most in spelling, as in a cast that is implied.

@@ -241,6 +241,9 @@ func (b *builder) unlinkedTarget(table *catalog.Table, slots []slot) *exec.Targe
 	slices.SortFunc(t.Checks, func(a, b exec.Check) int { return cmp.Compare(a.Def.Name, b.Def.Name) })
 	for i, c := range slices.Backward(table.Columns) {
 		checks := b.domainChecks(c.DeclaredType(), t.Row[i])
+		for j := range checks {
+			checks[j].Column = i
+		}
 		t.Checks = slices.Concat(checks, t.Checks)
 		if c.Generated == "" {
 			t.Given = slices.Concat(checks, t.Given)
