@@ -40,12 +40,19 @@ type Sum struct {
 	Terms  []Term
 }
 
-// Term is one addition or subtraction.
+// Term is one addition or subtraction, or else a CASE that chooses some.
 type Term struct {
 	Value *Expr
 	Minus bool
-	When  *Expr       // for a branch of a CASE; nil means always
 	Type  *types.Type // in which the arithmetic is done; never narrower than the column's
+
+	Branches []Branch // in place of the fields above; the first whose When holds is taken
+}
+
+// Branch is a branch of a CASE.
+type Branch struct {
+	When  *Expr // nil for ELSE
+	Terms []Term
 }
 
 // Guard is a comparison of a Sum with something that does not depend on the row.
@@ -154,11 +161,17 @@ func NumericMod(t *types.Type) (precision, scale int32, ok bool) {
 }
 
 // sum adds the terms to delta, and demands that no step on the way overflow.
-func (p *pendingChange) sum(c *Context, s *Sum, delta number) (number, bool) {
-	for _, term := range s.Terms {
-		if taken, err := term.When.Holds(c); err != nil {
-			return delta, false
-		} else if !taken {
+func (p *pendingChange) sum(c *Context, s Sum, delta number) (number, bool) {
+	for i := range s.Terms {
+		term := &s.Terms[i]
+		if term.Branches != nil {
+			taken, ok := choose(c, term.Branches)
+			if ok {
+				delta, ok = p.sum(c, Sum{s.Column, taken}, delta)
+			}
+			if !ok {
+				return delta, false
+			}
 			continue
 		}
 		n, ok := evalNumber(c, term.Value)
@@ -171,6 +184,16 @@ func (p *pendingChange) sum(c *Context, s *Sum, delta number) (number, bool) {
 		p.limit(s.Column, delta, term.Type)
 	}
 	return delta, true
+}
+
+// choose returns the terms of the branch that is taken, or false for an error.
+func choose(c *Context, branches []Branch) ([]Term, bool) {
+	for _, branch := range branches {
+		if taken, err := branch.When.Holds(c); taken || err != nil {
+			return branch.Terms, err == nil
+		}
+	}
+	return nil, false
 }
 
 // op returns the operation for one row: a Change if one can be built, and otherwise a Lock.
@@ -306,7 +329,7 @@ func (p *pendingChange) guard(c *Context, g *Guard, delta number) bool {
 		p.Tests = append(p.Tests, row.Test{Comparison: g.Comparison, Operand: fieldOf(g.Column, v)})
 		return true
 	}
-	delta, ok := p.sum(c, &g.Sum, delta)
+	delta, ok := p.sum(c, g.Sum, delta)
 	bound, alsoOK := evalNumber(c, g.Operand)
 	if !ok || !alsoOK {
 		return false
@@ -317,14 +340,14 @@ func (p *pendingChange) guard(c *Context, g *Guard, delta number) bool {
 
 // add makes an addition within the limits of its types, and returns its amount.
 func (p *pendingChange) add(c *Context, a *Add) (number, bool) {
-	delta, ok := p.sum(c, &a.Sum, number{})
+	delta, ok := p.sum(c, a.Sum, number{})
 	if ok {
 		delta, ok = fitted(delta, a.Column.Type)
 	}
 	if !ok {
 		return delta, false
 	}
-	if last := a.Terms[len(a.Terms)-1]; a.Column.Type != last.Type || last.When != nil {
+	if last := &a.Terms[len(a.Terms)-1]; last.Branches != nil || a.Column.Type != last.Type {
 		p.limit(a.Column, delta, a.Column.Type)
 	}
 	p.Adds = append(p.Adds, delta.field(a.Column.ID))

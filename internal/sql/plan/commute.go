@@ -219,28 +219,30 @@ func (m *commuter) sum(e *expr) (exec.Sum, bool) {
 	return sum, ok && exact(term.Value.Type) && !reads(term.Value).meets(m.unseen)
 }
 
-// branches reads a CASE as a sum, each of whose terms counts only if its branch is taken.
+// branches reads a CASE as a sum of one term, or of none if no branch adds anything.
 func (m *commuter) branches(e *expr) (all exec.Sum, _ bool) {
-	var passed []*expr
+	var branches []exec.Branch
+	adds := false
 	for rest := e.Args; len(rest) > 0; rest = rest[1:] {
-		taken := slices.Clone(passed)
+		var when *expr
 		if len(rest) > 1 {
-			if reads(rest[0]).meets(m.unseen) || volatile(rest[0]) {
-				return all, false
-			}
-			taken = append(taken, rest[0])
-			passed = append(passed, not(boolean(exec.IsTrue, rest[0])))
+			when = rest[0]
 			rest = rest[1:]
 		}
+		if reads(when).meets(m.unseen) || volatile(when) {
+			return all, false
+		}
 		sum, ok := m.sum(rest[0])
-		if !ok || all.Column != nil && all.Column != sum.Column {
-			sum = exec.Sum{Column: all.Column, Terms: []exec.Term{{Value: constant(e.Type, types.Null), Type: e.Type}}} // no Change adds that
+		if ok && (all.Column == nil || all.Column == sum.Column) {
+			all.Column = sum.Column
+		} else {
+			sum.Terms = []exec.Term{{Value: constant(e.Type, types.Null), Type: e.Type}} // no Change adds that
 		}
-		all.Column = sum.Column
-		for _, term := range sum.Terms {
-			term.When = connect(exec.And, slices.Concat(taken, conjuncts(term.When))...)
-			all.Terms = append(all.Terms, term)
-		}
+		branches = append(branches, exec.Branch{When: when, Terms: sum.Terms})
+		adds = adds || sum.Terms != nil
+	}
+	if adds {
+		all.Terms = []exec.Term{{Branches: branches}}
 	}
 	return all, all.Column != nil
 }
