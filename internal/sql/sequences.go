@@ -256,5 +256,6 @@ func (s *Session) SequenceState(table *catalog.Table) (last int64, called bool, 
 		return 0, false, catalog.ErrClosed
 	}
 	at, err := s.engine.sequences.Read(s.env.Context, &s.pin, table)
+	s.drawing.End() // the rest of its block may lie behind that
 	return at.Last, at.Called, err
 }

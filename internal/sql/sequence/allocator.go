@@ -68,11 +68,14 @@ type leftover struct {
 	mayGiveBack bool
 }
 
+// owns reports whether the stored position is still the one that we wrote.
+func (l leftover) owns(stored version) bool { return l.mayGiveBack && stored == l.reserved }
+
 // actual returns where the sequence really is. If the stored position is still the one that we wrote, nobody
 // has moved it since, and the rest of our block can be given back. An equal position would not do, as a whole cycle or a
 // setval can bring that about.
 func (l leftover) actual(stored version) Position {
-	if l.mayGiveBack && stored == l.reserved {
+	if l.owns(stored) {
 		return l.handed
 	}
 	return stored.Position
@@ -240,32 +243,4 @@ func (q *Allocators) Set(
 	a.dropBlocks()
 	a.ordered.invalidate()
 	return q.set(ctx, table, to, fence)
-}
-
-// Read returns a sequence's position, not counting values that this node has reserved and could still give back.
-func (q *Allocators) Read(ctx context.Context, pin *catalog.Pin, table *catalog.Table) (Position, error) {
-	txn := q.db.Begin(kv.Options{})
-	defer txn.Rollback()
-	pin.UsePosition(table.ID)
-	if err := pin.ConfirmSequence(ctx, table); err != nil {
-		return Position{}, err
-	}
-	a, err := q.take(ctx, table)
-	if err != nil {
-		return Position{}, err
-	}
-	defer a.release()
-	ops := []kv.Op{{Kind: kv.Get, Key: table.SequenceKey()}}
-	err = txn.Do(ctx, ops)
-	if err == nil {
-		err = pin.ConfirmSequence(ctx, table)
-	}
-	stored := versionOf(table.Sequence, &ops[0])
-	at := a.actual(stored)
-	a.ordered.mu.Lock()
-	defer a.ordered.mu.Unlock()
-	if a.ordered.def.Generation == table.Sequence.Generation && at == stored.Position {
-		at = a.ordered.actual(stored)
-	}
-	return at, err
 }

@@ -67,6 +67,7 @@ type ordered struct {
 	beganAt     time.Time // before that block's reservation began to commit
 	committedAt base.Timestamp
 	leftover
+	floor Position // the latest that Read may have shown, on any node; GiveBack stops there
 
 	end    Position // of the latest block; zero if a setval may have come since
 	shared bool     // another node had reserved between that block and the one before
@@ -192,6 +193,7 @@ type reservation struct {
 
 	served  []*waiter
 	found   Position // before it
+	owned   bool     // nobody had written the position since the node's latest block
 	epoch   int
 	beganAt time.Time
 	reserved
@@ -224,6 +226,7 @@ func (r *reservation) advance(stored version) (_ Position, err error) {
 	r.beganAt = time.Now()
 
 	r.found = at
+	r.owned = o.owns(stored)
 	size := r.size()
 	if o.repeaters == 0 && o.def.Generation == r.table.Sequence.Generation {
 		at = o.actual(stored)
@@ -265,6 +268,9 @@ func (r *reservation) finish(err error) {
 	o.def = *r.table.Sequence
 	o.end = r.block.end(&o.def)
 	o.rest = r.block
+	if !r.owned {
+		o.floor = r.found
+	}
 	o.beganAt = r.beganAt
 	o.committedAt = r.committedAt
 	o.leftover = leftover{reserved: version{o.end, r.committedAt}, mayGiveBack: true}
@@ -294,7 +300,7 @@ func (q *Allocators) GiveBack(table *catalog.Table, values []int64) {
 	}
 	latest := o.handed.Last
 	for _, value := range slices.Backward(values) {
-		if value != latest {
+		if value != latest || o.floor == (Position{value, true}) {
 			break
 		}
 		o.rest = block{}
