@@ -255,6 +255,9 @@ func (p *passages) hasPassed(table catalog.ID) bool {
 	return hasPassage(p.open, table) || hasPassage(p.shared, table)
 }
 
+// hasPassedAny reports whether the transaction has begun to write a table that others can write too.
+func (p *passages) hasPassedAny() bool { return len(p.open)+len(p.shared)+len(p.locked) > 0 }
+
 // sharesGate reports whether a key is that of a gate which the transaction shares.
 func (p *passages) sharesGate(key base.Key) bool {
 	return slices.ContainsFunc(p.shared, func(one passage) bool { return catalog.GateKey(one.table) == key })

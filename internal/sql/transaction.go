@@ -165,6 +165,9 @@ func (s *Session) Use(p *exec.Plan) error {
 		return err
 	}
 	err := s.pin.Use(p.CatalogReads, p.Uses)
+	if err == nil && (p.Targets != nil || s.passages.hasPassedAny()) && s.pin.UsesClosedView() {
+		return catalog.ErrClosed
+	}
 	if at := s.asOf(); at != 0 && err == nil {
 		err = cmp.Or(s.checkUnchangedSince(at, p.Uses), s.permitPast(p))
 		if err == nil {

@@ -32,9 +32,15 @@ var (
 	ErrClosed = fmt.Errorf("%w: a migration has closed the table to other writers", kv.ErrConflict)
 )
 
-// Closed reports whether a migration keeps other writers out of the table.
+// Closed reports whether a migration keeps other writers out of the table. Out of a materialized view it keeps the
+// readers that write anything.
 func (t *Table) Closed() bool {
 	return slices.ContainsFunc(t.PendingElements, func(trial *PendingElement) bool { return trial.Closed })
+}
+
+// UsesClosedView reports whether the transaction reads a materialized view that is Closed.
+func (p *Pin) UsesClosedView() bool {
+	return slices.ContainsFunc(p.used, func(t *Table) bool { return t.Closed() && t.IsMaterialized() })
 }
 
 // Tried returns the tables that have pending elements.
@@ -67,7 +73,9 @@ func (s *Snapshot) WithPendingElement(table ID, trial PendingElement) *Snapshot 
 // Announce commits a snapshot that differs from Committed only in its pending elements. It does so gently, and apart
 // from the pin's transaction, which must be Locked.
 func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
-	gently := func(_, _ *Table) bool { return true }
+	// A barrier waits only for a table's writers, and those whom a materialized view is closed to only read it. So the
+	// catalog's lease must end their commits.
+	gently := func(was, _ *Table) bool { return !was.IsMaterialized() }
 	txn := p.store.db.Begin(kv.Options{Guard: p.store.lease.Change(writesBetween(p.cached.Snapshot, next, gently))})
 	defer txn.Rollback()
 	err := write(ctx, txn, p.cached.Snapshot, next, gently)

@@ -13,7 +13,11 @@ import (
 )
 
 // A materialized view is a stored table that also has a view's definition. REFRESH gives it new and empty keys, as
-// TRUNCATE does, and fills those. Until the commit, everybody else reads the old ones, and nobody waits.
+// TRUNCATE does, and fills those. Until the commit, everybody else reads the old ones.
+//
+// A refresh that is sent by itself reads at a snapshot, and commits later. A transaction that read the old rows in
+// between and wrote a table would come both before and after it. So the view is closed to those, unless the refresh is
+// CONCURRENTLY, which asks that nobody wait.
 
 // fillBatch is how many rows a refresh holds before it writes them.
 const fillBatch = 256
@@ -37,7 +41,7 @@ func (d *change) createMaterialized(s *pg.CreateTableAsStmt) (tag string) {
 	if s.Into.SkipData {
 		return "CREATE MATERIALIZED VIEW"
 	}
-	return fmt.Sprint("SELECT ", d.fillView(t))
+	return fmt.Sprint("SELECT ", d.fillView(t, nil))
 }
 
 func (d *change) refresh(s *pg.RefreshMatViewStmt) {
@@ -45,7 +49,7 @@ func (d *change) refresh(s *pg.RefreshMatViewStmt) {
 	identifiesRows := func(x *catalog.Index) bool {
 		return x.Unique && x.Where == "" && !slices.ContainsFunc(x.Keys, func(k catalog.IndexKey) bool { return k.Expr != "" })
 	}
-	// Every refresh is concurrent here. The demands are PostgreSQL's, so that what runs here runs there.
+	// The demands of CONCURRENTLY are PostgreSQL's, so that what runs here runs there.
 	switch {
 	case index != nil || !old.IsMaterialized():
 		fail(sqlerr.FeatureNotSupported, "%q is not a materialized view", s.Relation.Relname)
@@ -60,14 +64,19 @@ func (d *change) refresh(s *pg.RefreshMatViewStmt) {
 	}
 	d.replaceKeys(old, []catalog.ID{old.ID})
 	t := d.edit(old.ID, func(t *catalog.Table) { t.View.Unpopulated = s.SkipData })
-	if !s.SkipData {
-		d.fillView(t)
+	switch {
+	case s.SkipData:
+	case s.Concurrent || old.View.Unpopulated:
+		d.fillView(t, nil)
+	default:
+		d.fillView(t, old)
 	}
 }
 
 // fillView runs a materialized view's query into it, as its owner, and returns the number of rows.
 // Where it can, it reads in a transaction of its own: one that both read a busy table and wrote would seldom commit.
-func (d *change) fillView(t *catalog.Table) (rows int) {
+// It then first closes the view's old definition, unless that is nil.
+func (d *change) fillView(t, old *catalog.Table) (rows int) {
 	owner := t.OwnerID()
 	scope := d.Scope()
 	scope.UserID = owner
@@ -94,6 +103,9 @@ func (d *change) fillView(t *catalog.Table) (rows int) {
 		return s.As(owner, func() error { return s.Run(query, keep) })
 	}
 	if d.Alone() && d.user().Superuser && !(query.Calls && query.Volatile) { // a volatile routine may write
+		if old != nil {
+			check(d.Announce(d.Committed().WithPendingElement(old.ID, catalog.PendingElement{Closed: true})))
+		}
 		check(d.Apart(read))
 	} else {
 		check(read(d.Session))

@@ -1,0 +1,76 @@
+package sql
+
+import (
+	"strings"
+	"testing"
+)
+
+const countedPayments = `CREATE TABLE pay (saw bigint); CREATE TABLE log (line text);
+	CREATE MATERIALIZED VIEW total AS SELECT count(*) + 100 * (SELECT count(*) FROM log) AS n FROM pay;
+	CREATE UNIQUE INDEX ON total (n); INSERT INTO log VALUES ('stale');
+	CREATE FUNCTION read_total() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM total); END'`
+
+// atEachStep runs a refresh again and again. Each time, prepare returns what another node does at one of its steps.
+func atEachStep(t *testing.T, refresh string, prepare func(other conn) (meddle, check func())) {
+	for step, reached := 1, true; reached; step++ {
+		other, db := open(t, countedPayments, "SET lock_timeout = 20")
+		c, hook := meddled(t, db)
+		meddle, check := prepare(other)
+		hook.meddle = func() {
+			if hook.calls == step {
+				meddle()
+			}
+		}
+		c.must(refresh)
+		hook.mu.Lock()
+		reached = hook.calls >= step
+		hook.meddle = nil
+		hook.mu.Unlock()
+		if reached {
+			check()
+		}
+	}
+}
+
+// A writer that has seen the old rows comes before the refresh, which must then count its payment.
+func TestAWriterThatReadsAViewIsSerializedWithItsRefresh(t *testing.T) {
+	const pay = "INSERT INTO pay SELECT n FROM total"
+	for name, writer := range map[string]struct{ before, during string }{
+		"whole":             {"", pay},
+		"in a routine":      {"", "INSERT INTO pay VALUES (read_total())"},
+		"reads, then":       {"", "SELECT n FROM total WHERE 1 / (n = 0)::int = 1; INSERT INTO pay VALUES (0)"},
+		"writes, then":      {"", "INSERT INTO pay VALUES (0); SELECT n FROM total WHERE 1 / (n = 0)::int = 1"},
+		"has read before":   {"BEGIN; SELECT n FROM total", "INSERT INTO pay VALUES (0); COMMIT"},
+		"has only to close": {"BEGIN; " + pay, "COMMIT"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEachStep(t, "REFRESH MATERIALIZED VIEW total", func(other conn) (meddle, check func()) {
+				other.must(writer.before)
+				meddle = func() { other.ask(writer.during) }
+				return meddle, func() {
+					other.must("ROLLBACK")
+					other.expect("SELECT n = 100 + (SELECT count(*) FROM pay WHERE saw = 0) FROM total", "t; SELECT 1")
+					other.must(pay)
+				}
+			})
+		})
+	}
+}
+
+func TestARefreshKeepsOutNobodyElse(t *testing.T) {
+	for _, c := range []struct{ refresh, other string }{
+		{"REFRESH MATERIALIZED VIEW total", "SELECT n FROM total"},
+		{"REFRESH MATERIALIZED VIEW total", "INSERT INTO pay VALUES (1)"},
+		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay SELECT n FROM total"},
+	} {
+		atEachStep(t, c.refresh, func(other conn) (meddle, check func()) {
+			var answer string
+			meddle = func() { answer = other.ask(c.other) }
+			return meddle, func() {
+				if strings.Contains(answer, "ERROR") {
+					t.Errorf("%s, beside %s: %s", c.other, c.refresh, answer)
+				}
+			}
+		})
+	}
+}
