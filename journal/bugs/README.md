@@ -56,6 +56,10 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V17. An upsert whose WHERE failed took no lock](v17-declined-upsert-took-no-lock.md)
 - [V9. Mere locks and additions ordered no times](new-shared-locks-order-nothing.md)
 - [V6, V10, V11. Settings outlasted their scope](v6-settings-outlast-their-scope.md)
+- [W4. An UPDATE by key skipped a CHECK that reads the time or a setting](w4-update-by-key-skipped-a-check.md)
+- [W9. An UPDATE with a CASE branch for each row took cubic time](w9-long-case-took-cubic-time.md)
+- [V3. A sequence's `last_value` was ahead of `nextval`, and then fell](v3-last-value-was-ahead.md)
+- [V16. A lone REFRESH MATERIALIZED VIEW was not serializable](v16-lone-refresh-was-not-serializable.md)
 
 ### Stored expressions and dumps
 
