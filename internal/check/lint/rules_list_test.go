@@ -277,7 +277,7 @@ var rules = []rule{
 	},
 	{
 		"A snapshot under way raises the horizon", "kv/replica.AFollowerDoesNotReadBelowTheHorizonOfASnapshotUnderWay",
-		"kv/replica/snapshot.go", "s.store.storage.GC.RaiseThreshold(horizon)", "",
+		"kv/replica/transfer/receive.go", "s.Storage.GC.RaiseThreshold(horizon)", "",
 	},
 	{
 		"A restarted node remembers its GC threshold", "kv/replica.ARestartedNodeRemembersItsGCThreshold",
@@ -324,11 +324,11 @@ var rules = []rule{
 	},
 	{
 		"A snapshot takes no replica back", "kv/replica.ASnapshotDoesNotTakeAReplicaBack",
-		"kv/replica/snapshot.go", "r.state.Applied > in.state.Applied || ", "",
+		"kv/replica/transfer/receive.go", "r.State().Applied > in.State.Applied || ", "",
 	},
 	{
 		"A snapshot revives no removed replica", "kv/replica.ASnapshotDoesNotReviveARemovedReplica",
-		"kv/replica/snapshot.go", "hard.Destroyed || ", "",
+		"kv/replica/transfer/receive.go", "hard.Destroyed || ", "",
 	},
 	{
 		"A snapshot counts only once it is durable", "kv/replica.ASnapshotCountsOnlyOnceItIsDurable",
@@ -336,15 +336,15 @@ var rules = []rule{
 	},
 	{
 		"A snapshot with a gap is not installed", "kv/replica.ASnapshotWithAGapIsNotInstalled",
-		"kv/replica/snapshot.go", " || in.next != m.Index", "",
+		"kv/replica/transfer/receive.go", " || in.next != m.Index", "",
 	},
 	{
-		"A state with a gap is not joined", "kv/replica.AStateWithAGapIsNotJoined",
-		"kv/replica/snapshot.go", "if m.Index != a.next {", "if m.Index < a.next {",
+		"A state with a gap is not joined", "kv/replica/transfer.AStateWithAGapIsNotJoined",
+		"kv/replica/transfer/receive.go", "if m.Index != a.next {", "if m.Index < a.next {",
 	},
 	{
 		"A snapshot writes no keys of another range", "kv/replica.ASnapshotWritesNoKeysOfAnotherRange",
-		"kv/replica/snapshot.go", "if !s.hold(in.state.Descriptor) {", "if false {",
+		"kv/replica/transfer/receive.go", "if !s.owner.Hold(in.State.Descriptor) {", "if false {",
 	},
 	{
 		"No batch of an import brings a deleted row back", "disk/mvcc.NoBatchOfAnImportBringsADeletedRowBack",

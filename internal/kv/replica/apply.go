@@ -102,8 +102,8 @@ func (r *replica) applySplit(command *state.Command) {
 	s := r.shard
 	r.shedSnapshot()
 	born := r.state.Split(command)
-	if in := s.snapshots.incoming[r.of]; in != nil && in.state.Descriptor.Span.End > r.state.Descriptor.Span.End {
-		delete(s.snapshots.incoming, r.of) // it is from after a merge, and its rows so far may go with the halves
+	if in := s.receiver.Of(r.of); in != nil && in.State.Descriptor.Span.End > r.state.Descriptor.Span.End {
+		s.receiver.Forget(r.of) // it is from after a merge, and its rows so far may go with the halves
 	}
 	r.tickIn(youngEvery)
 	r.stored.splitAt = r.state.Applied
@@ -139,10 +139,10 @@ func (r *replica) applySplit(command *state.Command) {
 
 func (s *shard) openHalf(half *state.State, campaign bool) {
 	id := half.Descriptor.ID
-	if in := s.snapshots.incoming[id]; s.replicas[id] != nil || in != nil && in.done != nil || s.store.storage.Spans.Owner(half.Descriptor.Span.Start) != id {
+	if in := s.receiver.Of(id); s.replicas[id] != nil || in != nil && in.Installing || s.store.storage.Spans.Owner(half.Descriptor.Span.Start) != id {
 		return // a snapshot came first
 	}
-	delete(s.snapshots.incoming, id) // one that was refused; it must be admitted anew, against the replica
+	s.receiver.Forget(id) // one that was refused; it must be admitted anew, against the replica
 	var voter lease.Voter
 	voter.AwaitLeader(s.loop.Now)
 	r := s.open(half, voter)

@@ -19,7 +19,7 @@ func TestAFrozenRangeThawsAfterAnOverrideBesideAnOlderLeft(t *testing.T) {
 	r := w.start()
 	w.loseTheOthers()
 	r.becomeSoleVoter(storage.HeldSpan{})
-	seized := w.snapshots.incoming[1].state
+	seized := w.receiver.Of(1).State
 
 	w = newStill(t)
 	w.descriptor.Span.Start = "m"

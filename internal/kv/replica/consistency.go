@@ -108,7 +108,7 @@ func (r *replica) sum(m *wire.Message) {
 	at := base.Timestamp(m.LogTerm)
 	answer := m.Answer(wire.Audited)
 	steady := func() bool {
-		return !r.gone && !r.wiped() && r.state.Descriptor == d && s.snapshots.incoming[d.ID] == nil && at > s.store.storage.GC.Threshold()
+		return !r.gone && !r.wiped() && r.state.Descriptor == d && s.receiver.Of(d.ID) == nil && at > s.store.storage.GC.Threshold()
 	}
 	if !steady() || !own && pace.summing.Load() >= maxSumming {
 		return

@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 )
 
@@ -24,17 +25,11 @@ func (st *Store) followsHere(d *directory.Descriptor) bool {
 	return member && d.Generation < leap && st.storage.Spans.Owner(d.Span.Start) == d.ID
 }
 
-// supersedes reports whether a committed descriptor shows that a replica has no future. A range's start never
-// moves, so if another range has that key later, the range itself has ended.
-func supersedes(newer, own *directory.Descriptor, id directory.ReplicaID) bool {
-	return newer.Generation > own.Generation && newer.Span.Contains(own.Span.Start) && (newer.ID != own.ID || !newer.Has(id))
-}
-
 func (r *replica) supersededBy(newer *directory.Descriptor) bool {
 	own := r.state.Descriptor
 	// An unsafe recovery may have raised a frozen range's generation above that of its merge.
 	merged := r.state.Into != nil && newer.Generation > r.state.Into.Generation && newer.Span.Start < own.Span.Start && own.Span.Start < newer.Span.End
-	return merged || supersedes(newer, own, r.id)
+	return merged || state.Supersedes(newer, own, r.id)
 }
 
 // hold gives a range the keys of a committed descriptor. If others have some, it evicts those that this supersedes,
@@ -58,11 +53,11 @@ func (s *shard) hold(d *directory.Descriptor) bool {
 // evict drops what this node has of a range, if a descriptor supersedes it.
 func (s *shard) evict(id base.RangeID, by *directory.Descriptor) {
 	r := s.replicas[id]
-	in := s.snapshots.incoming[id]
+	in := s.receiver.Of(id)
 	if r != nil && r.supersededBy(by) {
 		r.destroyWhenApplied(by)
-	} else if r == nil && in != nil && in.done == nil && id != by.ID && supersedes(by, in.state.Descriptor, 0) {
-		s.dropIncoming(id)
+	} else if r == nil && in != nil && !in.Installing && id != by.ID && state.Supersedes(by, in.State.Descriptor, 0) {
+		s.receiver.Drop(id)
 	}
 }
 

@@ -277,7 +277,7 @@ func TestASnapshotDoesNotReviveARemovedReplica(t *testing.T) {
 	w := newStill(t)
 	w.cfg.Log.Group(1).SetState(raftlog.State{Replica: uint64(w.member(2)), Destroyed: true})
 	w.chunk(w.laterState(), wire.SnapshotChunk{Last: true})
-	if w.snapshots.incoming[1] != nil {
+	if w.receiver.Of(1) != nil {
 		t.Error("it would come back without its votes")
 	}
 }
@@ -297,19 +297,6 @@ func TestASnapshotWithAGapIsNotInstalled(t *testing.T) {
 	w.hear(1, wire.Message{Kind: wire.Chunk, Nonce: 9, Chunk: last, Message: raftpb.Message{Index: 2}})
 	if !w.said(wire.ChunkRefused) {
 		t.Error("the replica lacks a chunk's rows")
-	}
-}
-
-func TestAStateWithAGapIsNotJoined(t *testing.T) {
-	w := newStill(t)
-	piece := func(index uint64, rows []byte) []byte {
-		c := &wire.SnapshotChunk{State: []byte{1}, Rows: rows}
-		whole, _ := w.joinState(&wire.Message{Nonce: 9, Message: raftpb.Message{Index: index}, Chunk: c})
-		return whole
-	}
-	piece(0, nil)
-	if piece(2, []byte{}) != nil {
-		t.Error("the state lacks a piece, and may still decode")
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -38,7 +39,7 @@ type follower struct {
 	owed   int64            // bytes, as counted in its flow
 
 	missing    bool // it has no state
-	snapshot   *outgoing
+	snapshot   *transfer.Outgoing
 	restartsAt uint64        // the index of the last snapshot that it was sent, until it has caught up or gone away
 	snapshotAt time.Duration // no new one before this
 	offerAt    time.Duration // the same, while its disk is full: see room.go
@@ -165,7 +166,7 @@ func (l *leader) tickFollowers() (unfinished bool) {
 			f.nudgeAt = 0
 			f.goal = l.r.raft.LastProposed()
 			f.goalAt = s.loop.Now
-			s.endSnapshot(f.snapshot)
+			s.sender.End(f.snapshot)
 		} else if f.missing || f.Next() < l.r.log.FirstIndex() {
 			l.hold(f)
 		}

@@ -113,15 +113,10 @@ func (s *shard) onInventoryRequest(from base.NodeID, m *wire.Message) {
 // dropHollow frees the keys that are held only for a snapshot which will not come, so that the next round shows their
 // gap. A restart would do the same, so a range that is alive after all can still send one.
 func (s *shard) dropHollow() {
-	for _, id := range slices.Sorted(maps.Keys(s.snapshots.incoming)) {
-		in := s.snapshots.incoming[id]
-		if in.done == nil && s.loop.Now-in.heardAt > snapshotSilence && s.writtenOff(in.sender) {
-			s.dropIncoming(id)
-		}
-	}
+	s.receiver.DropFrom(s.writtenOff)
 	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
 		r := s.replicas[id]
-		if r.wiped() && s.snapshots.incoming[id] == nil && !r.bound() && s.lost(r.state.Descriptor) {
+		if r.wiped() && s.receiver.Of(id) == nil && !r.bound() && s.lost(r.state.Descriptor) {
 			r.forget()
 		}
 	}
@@ -231,6 +226,6 @@ func (s *shard) startAlone(d *directory.Descriptor, now base.Timestamp) {
 		m := &wire.Message{Range: d.ID}
 		m.From = self
 		m.To = self
-		home.install(nil, &incoming{state: fresh}, m)
+		home.install(fresh, m)
 	})
 }

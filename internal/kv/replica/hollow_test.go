@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -18,7 +19,7 @@ func TestAnOverrideFreesKeysThatWaitForALostNodesSnapshot(t *testing.T) {
 		w := newStill(t)
 		wait(w)
 		clear(w.peers.View.Peers)
-		w.loop.Now += 2 * snapshotSilence
+		w.loop.Now += 2 * transfer.SnapshotSilence
 		w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{2}, until: w.loop.Now + unsafeRecoveryTTL})
 		if w.store.storage.Spans.Owner("a") == 0 {
 			t.Fatalf("%s holds no keys", name)

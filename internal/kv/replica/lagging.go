@@ -12,12 +12,13 @@ import (
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/storage"
+	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
 )
 
 // Package consensus sends a follower all that it lacks at once, which for a node that is back is every range's log.
 // So a follower that is behind is held: it gets no live appends, and its answers are not counted. The leader feeds
-// it in turns that flows.go gives out, and hands it back near the end.
+// it in turns that package transfer gives out, and hands it back near the end.
 //
 //	away --> greeted: where does your log end? --> log, or a snapshot and then log --> live --> lease goes home
 //
@@ -61,7 +62,7 @@ func (l *leader) hold(f *follower) {
 }
 
 func (l *leader) resumeReplication(f *follower) {
-	l.shard.endSnapshot(f.snapshot)
+	l.shard.sender.End(f.snapshot)
 	if f.lagging {
 		l.queueUpdate()
 	}
@@ -126,7 +127,7 @@ func (l *leader) lacksMajorityWithout(f *follower, counts func(directory.Replica
 // would have to begin that again.
 func (l *leader) feedsMajority() bool {
 	return slices.ContainsFunc(l.followers, func(f *follower) bool {
-		return f.lagging && (f.from != 0 || f.missing) && l.shard.loop.Now-l.shard.flowTo(f.id.Node()).answeredAt < flowSilence && l.needs(f)
+		return f.lagging && (f.from != 0 || f.missing) && l.shard.flows.SilentFor(f.id.Node()) < flowSilence && l.needs(f)
 	})
 }
 
@@ -177,7 +178,7 @@ func (l *leader) tickLagging(f *follower, bound bool) (unfinished bool) {
 		}
 		return true
 	}
-	if f.snapshot != nil && f.snapshot.export == nil {
+	if f.snapshot != nil && f.snapshot.AllSent() {
 		return true
 	}
 	needed := l.needs(f)
@@ -213,6 +214,31 @@ func (l *leader) tickLagging(f *follower, bound bool) (unfinished bool) {
 	return f.queued == 0 || unbound
 }
 
+// enqueue puts a follower in line. A place that it had at another priority is skipped when its turn comes.
+func (l *leader) enqueue(f *follower, p catchup.Priority) {
+	if f.queued != p {
+		f.queued = p
+		l.shard.flows.Enqueue(f.id.Node(), p, laggard{l, f})
+	}
+}
+
+// laggard is a follower as a transfer.Waiter.
+type laggard struct {
+	leader   *leader
+	follower *follower
+}
+
+func (w laggard) Waits(p catchup.Priority) bool { return w.follower.queued == p }
+
+func (w laggard) Feed(bytes int) (spent int, more bool) {
+	spent, more = w.leader.feed(w.follower, bytes)
+	if !more {
+		w.follower.queued = 0
+		w.leader.r.tickIn(busyTick)
+	}
+	return spent, more
+}
+
 func (l *leader) probeLog(f *follower) {
 	l.nudge(f)
 	// It is silent if it has yet to apply the split that started this range, which may take long.
@@ -238,8 +264,13 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 			f.snapshotAt = s.loop.Now + storage.FlushEvery
 			return 0, false
 		}
-		f.restartsAt = f.snapshot.index
-		return s.sendChunk(f.snapshot, bytes)
+		f.restartsAt = f.snapshot.Index
+		if f.snapshot.AllSent() {
+			return 0, false
+		}
+		spent, more = f.snapshot.Feed(bytes)
+		l.owe(f, true)
+		return spent, more
 	case f.from == 0:
 		l.probeLog(f)
 		return greetingBytes, false
@@ -259,7 +290,7 @@ func (l *leader) feed(f *follower, bytes int) (spent int, more bool) {
 func (l *leader) keepFor(f *follower, live bool) uint64 {
 	switch {
 	case f.snapshot != nil:
-		return f.snapshot.index
+		return f.snapshot.Index
 	case f.missing:
 		return l.state.Applied
 	case !live && l.shape.measured != 0 && l.r.stored.splitAt <= f.Match() && l.r.raft.BytesAfter(f.ProbablyHas()) > max(minKeptLog, l.snapshotBytes()):
@@ -279,14 +310,19 @@ func (l *leader) owe(f *follower, behind bool) {
 	switch {
 	case !behind:
 	case f.snapshot != nil:
-		owed = max(1, l.snapshotBytes()-f.snapshot.bytes)
+		owed = max(1, l.snapshotBytes()-f.snapshot.Bytes)
 	case l.lacksLog(f) || f.from == 0 && f.Match() != 0 && f.Match()+1 < l.r.log.FirstIndex():
 		owed = max(1, l.snapshotBytes())
 	default:
 		owed = l.r.raft.BytesAfter(max(f.Match()+1, f.from) - 1)
 	}
-	lane := l.shard.flowTo(f.id.Node()).nodeFlow
-	lane.replicas.Add(min(owed, 1) - min(f.owed, 1))
-	lane.bytes.Add(owed - f.owed)
+	l.shard.flows.Owe(f.id.Node(), f.owed, owed)
 	f.owed = owed
+}
+
+// hushed reports whether a replica without a leader should wait to be greeted by one. Leaders greet a node
+// that is back a few ranges at a time, and all the others would meanwhile poll or campaign, over and over.
+// A request for its vote shows that there is nobody to wait for.
+func (r *replica) hushed() bool {
+	return r.shard.flows.Hushed() && (r.askedAt == 0 || r.shard.loop.Now-r.askedAt > 4*transfer.HushFor)
 }

@@ -235,7 +235,7 @@ func TestASnapshotReplacesALeftoverOnlyAsFarAsItGets(t *testing.T) {
 			if arrived == len(chunks) {
 				wantLeft = beyond
 			} else if arrived > 0 && !restarts {
-				w.dropIncoming(1)
+				w.receiver.Drop(1)
 			}
 			if restarts && !slices.Equal(w.leftAfterRestart(t), []base.Span{wantLeft}) {
 				t.Errorf("after %d chunks, a restart does not find the leftover %v", arrived, wantLeft)

@@ -83,13 +83,13 @@ func (s *shard) dispatch(from base.Process, m *wire.Message) {
 	case wire.ResendUpdates:
 		s.nameAll(from.Node)
 	case wire.Chunk:
-		s.onChunk(r, m)
+		s.receiver.OnChunk(m)
 	case wire.ChunkDelayed:
-		s.onChunkDelayed(m)
+		s.receiver.OnDelayed(m)
 	case wire.Probe, wire.ProbeGreeted, wire.Probed:
-		s.onProbe(from.Node, m)
+		s.flows.OnProbe(from.Node, m, s.arrived)
 	case wire.ChunkRefused, wire.Installed:
-		s.onChunkAnswer(m)
+		s.sender.OnAnswer(m)
 	case wire.Poll:
 		s.onPoll(r, m)
 	case wire.Overridden:
@@ -193,8 +193,8 @@ func (s *shard) onUnknownRange(from base.Process, m *wire.Message) {
 // range has that key, it will split or be removed first; unless it starts there too, so that one of the two has ended.
 func (s *shard) askForSnapshot(m *wire.Message, start base.Key) {
 	held := s.store.storage.Spans.Within(base.Point(start))
-	in := s.snapshots.incoming[m.Range]
-	if len(held) == 0 || held[0].Start == start && held[0].By != m.Range || in != nil && in.holds && in.done == nil {
+	in := s.receiver.Of(m.Range)
+	if len(held) == 0 || held[0].Start == start && held[0].By != m.Range || in != nil && in.Holds && !in.Installing {
 		answer := m.Answer(wire.Missing)
 		log := s.cfg.Log.Group(m.Range)
 		answer.Index = log.FirstIndex() - 1

@@ -84,8 +84,8 @@ func TestANewHalfDoesNotDiscardTheRowsOfItsSnapshot(t *testing.T) {
 			Entries: []raftpb.Entry{{Term: 2, Index: state.FirstIndex + 1, Data: codec.Append(nil, discard)}},
 		}})
 		h.hearLeader(chunks[1])
-		in := h.home.snapshots.incoming[3]
-		if row, _ := h.home.rows.Get("g", stillTime); in != nil && in.done != nil && row == nil {
+		in := h.home.receiver.Of(3)
+		if row, _ := h.home.rows.Get("g", stillTime); in != nil && in.Installing && row == nil {
 			t.Errorf("first chunk repeated: %t; the snapshot is installed without that chunk's row", repeated)
 		}
 	}
@@ -103,7 +103,7 @@ func TestANewHalfThatIsGivenUpLeavesNoState(t *testing.T) {
 			h.applySplit()
 			h.hearLeader(first)
 			h.cfg.Directory.Learn(&directory.Entry{Descriptor: merged})
-			h.home.expireSnapshots()
+			h.home.receiver.Expire()
 		},
 	}
 	for name, giveUp := range ways {

@@ -3,12 +3,14 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
 	"regionfast/internal/check/planted"
 )
 
-// plantedBugs each put a bug back, which the test of that name must notice.
+// plantedBugs each put a bug back, which the test of that name must notice. A test in a package below this one is named
+// after that package and a dot.
 var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"AReplicaWhoseTurn", "lease/election.go", "if s.NodeStalled {", "if false {"},
 	{"AnEarlierLeadersPromise", "lease.go", "r.closed = closedReplica{term: r.term()}", ""},
@@ -16,14 +18,14 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ALaterLeader", "election.go", "r.voter.Release(e.Term - 1)", ""},
 	{"AnOldLeaderGoesOn", "lease/voter.go", "\tv.promise = p\n", "\tv.promise, v.releasing = p, nil\n"},
 	{"AnOldLeaderGoesOn", "news.go", "r.lead != nil || r.voter.Releasing() ||", "r.lead != nil ||"},
-	{"ALearnerWhoseSnapshot", "message.go", "in.holds && in.done == nil", "false"},
-	{"ANewHalfYields", "apply.go", "in != nil && in.done != nil", "in != nil && false"},
+	{"ALearnerWhoseSnapshot", "message.go", "in.Holds && !in.Installing", "false"},
+	{"ANewHalfYields", "apply.go", "in != nil && in.Installing", "in != nil && false"},
 	{"ANewHalfThatIsGivenUp", "apply.go", "Spans.Reserve(d)", "Spans.Set(d)"},
-	{"ANewHalfThatIsGivenUp", "destroy.go", "s.dropIncoming(id)", "s.rows.ClearFrom(id, in.state.Descriptor.Span.Start)"},
+	{"ANewHalfThatIsGivenUp", "destroy.go", "s.receiver.Drop(id)", "s.rows.ClearFrom(id, in.State.Descriptor.Span.Start)"},
 	{"AnIdleRangeIsTicked", "reshape.go", "l.r.tickIn(min(l.r.restsTo-s.loop.Now, restTick))", ""},
 	{"AnOverrideFillsAGap", "gaps.go", " && !s.cfg.Directory.Withdrawn(e)", ""},
 	{"AnOverrideFillsAGap", "../../cluster/directory/publish.go", " && !s.repeated[e.Change]", ""},
-	{"ARowThatIsAppliedAmid", "snapshot.go", "r.state.Applied != in.applied", "false"},
+	{"ARowThatIsAppliedAmid", "transfer/receive.go", "r.State().Applied != in.applied", "false"},
 	{"LargeMessagesOfOneTurn", "loop/outbox.go", "earlier > 0 && len(messages)", "false && len(messages)"},
 	{"AnOverrideStopsBefore", "unsaferecovery.go", "return entries[i].Index - 1", "continue"},
 	{"ALostCommit", "participant/commit.go", "a == nil && p.leader.Recovered()", "false"},
@@ -43,7 +45,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"APollAsksTheVoters", "recovery.go", "if e.Type != raftpb.EntryConfChangeV2 {", "if e.Type != raftpb.EntryConfChangeV2 || true {"},
 	{"APollThatSkips", "recovery.go", "if !s.ignoresSkipped(m) {", "if false {"},
 	{"APollThatSkips", "message.go", "s.peers.Removed(from.Node) &&", "false &&"},
-	{"GreetingsAreNotPaced", "flows.go", "if paced && !ln", "if !ln"},
+	{"transfer.GreetingsAreNotPaced", "transfer/flows.go", "if paced && !ln", "if !ln"},
 	{"ADiskInDoubtDoesNotTrust", "store.go", "st.support.doubt(cfg.Log)", ""},
 	{"TheEndOfAJoint", "apply.go", "hard.Commit = r.state.Applied", ""},
 	{"ARangeThatSplitsWhile", "reshape.go", "max(now.Earliest, l.shard.closing.nextClosed)", "now.Earliest"},
@@ -91,7 +93,9 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.test, func(t *testing.T) {
 			t.Parallel()
-			planted.Build(t, bug.file, bug.right, bug.wrong).MustFail(t, "-test.run", "^Test"+bug.test)
+			dot := strings.Index(bug.test, ".")
+			pkg, test := "./"+bug.test[:max(dot, 0)], bug.test[dot+1:]
+			planted.BuildPackage(t, pkg, bug.file, bug.right, bug.wrong).MustFail(t, "-test.run", "^Test"+test)
 		})
 	}
 }

@@ -110,7 +110,7 @@ func TestAnOverrideStopsBeforeAMergeThatMayNotHaveCommitted(t *testing.T) {
 	rows, _, _ := export.Next(1 << 10)
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: &state.MergePayload{State: right, Rows: rows}})
 	r.becomeSoleVoter(storage.HeldSpan{})
-	if seized := w.snapshots.incoming[1].state.Descriptor.Span; seized.End != "m" {
+	if seized := w.receiver.Of(1).State.Descriptor.Span; seized.End != "m" {
 		t.Errorf("it has taken %v", seized)
 	}
 }
@@ -280,7 +280,7 @@ func TestAStalledMergeLeavesItsSnapshotAlone(t *testing.T) {
 	if r.raft.Process(); r.stall == nil {
 		t.Fatal("the merge did not stall")
 	}
-	if r.tick(); w.snapshots.incoming[1] == nil {
+	if r.tick(); w.receiver.Of(1) == nil {
 		t.Error("a snapshot that takes longer than one try at the merge would never end")
 	}
 }
@@ -346,7 +346,7 @@ func TestALeaderLearnsOfASplitFromARefusedSnapshot(t *testing.T) {
 	refuse := func(inTheWay base.RangeID) {
 		f := r.lead.follower(w.member(3))
 		f.snapshot = r.startSnapshot(f.id, f)
-		refusal := wire.Message{Kind: wire.ChunkRefused, Nonce: f.snapshot.nonce}
+		refusal := wire.Message{Kind: wire.ChunkRefused, Nonce: f.snapshot.Nonce}
 		refusal.LogTerm = uint64(inTheWay)
 		w.hear(3, refusal)
 	}

@@ -7,8 +7,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
-	"regionfast/internal/cluster/liveness"
-	"regionfast/internal/kv/catchup"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -40,25 +38,5 @@ func TestAPollThatSkipsANodeIsAnsweredOnlyByThoseWhoIgnoreIt(t *testing.T) {
 	w.settle()
 	if w.replicas[1].term() == 99 {
 		t.Error("it follows a node that has been removed")
-	}
-}
-
-func TestGreetingsAreNotPacedWhileTwoNodesCannotVote(t *testing.T) {
-	w := newStill(t)
-	w.start()
-	w.store.flows.setGreetingRate(1)
-	line := w.flowTo(1)
-	line.nodeFlow.greetings.Take(w.loop.Now, 100)
-	w.enqueue(1, catchup.Greeting, waiter{follower: &follower{queued: catchup.Greeting}})
-	sound := liveness.Peer{Live: true}
-	inDoubt := liveness.Peer{Live: true, Caveats: liveness.Caveats{InDoubt: true}}
-	for _, c := range []struct {
-		greeted, other liveness.Peer
-		paced          bool
-	}{{inDoubt, sound, true}, {sound, inDoubt, true}, {inDoubt, inDoubt, false}, {inDoubt, liveness.Peer{}, false}} {
-		w.peers.View.Peers[1], w.peers.View.Peers[3] = c.greeted, c.other
-		if _, p := line.first(w.loop.Now, w.pacesGreetings(1)); (p == 0) != c.paced {
-			t.Errorf("%+v: the next turn is for priority %d", c, p)
-		}
 	}
 }

@@ -145,7 +145,7 @@ func (r *replica) forget() {
 	s := r.shard
 	d := r.state.Descriptor
 	r.stop()
-	delete(s.snapshots.incoming, d.ID)
+	s.receiver.Forget(d.ID)
 	s.rows.DeleteState(d.ID)
 	r.leaveRows(d.Span.Start)
 	s.rows.ClearFrom(d.ID, d.Span.Start)

@@ -4,10 +4,9 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/assert"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/health"
-	"regionfast/internal/kv/replica/wire"
+	"regionfast/internal/kv/replica/transfer"
 )
 
 // A node whose disk is full must keep what room it has left, or it could not even store the DROP that would cure it.
@@ -24,13 +23,8 @@ const offerEvery = 20 * time.Second
 
 // SetRoom says how much of the disk is free, and how much should stay so. Catching up must not overshoot that.
 func (st *Store) SetRoom(free, reserve int64) {
-	st.flows.receiver.SetRoom(free - reserve)
+	st.links.Receiver.SetRoom(free - reserve)
 	st.storage.ReserveSpent.Store(free < reserve/2)
-}
-
-// hasRoomFor reports whether a chunk may be stored. Half of the reserve is kept for the log, and for deleting.
-func (st *Store) hasRoomFor(c *wire.SnapshotChunk) bool {
-	return !st.storage.Full.Load() || c.Needed && !st.storage.ReserveSpent.Load()
 }
 
 // waitsFor reports whether the range may be unable to commit, or to elect a leader, until a member has caught up.
@@ -80,7 +74,7 @@ func (l *leader) spareFullDisks() {
 }
 
 // offer begins a snapshot for a follower that is spared, if it is time for one.
-func (l *leader) offer(f *follower) *outgoing {
+func (l *leader) offer(f *follower) *transfer.Outgoing {
 	s := l.shard
 	if s.loop.Now < f.offerAt {
 		return nil
@@ -88,22 +82,7 @@ func (l *leader) offer(f *follower) *outgoing {
 	f.offerAt = s.loop.Now + offerEvery
 	o := l.r.startSnapshot(f.id, f)
 	if o != nil {
-		o.rangeBytes = l.r.storedBytes() + 1
+		o.RangeBytes = s.rows.Size(l.state.Descriptor.Span) + 1
 	}
 	return o
-}
-
-// outweighs reports whether the node is out of room, and this replica is far larger than a later state of its range.
-func (r *replica) outweighs(in *incoming, rangeBytes int64) bool {
-	s := r.shard
-	if rangeBytes == 0 || !s.store.storage.Full.Load() || in.state.Applied <= r.state.Applied {
-		return false
-	}
-	return r.storedBytes() > 2*rangeBytes+int64(s.cfg.Limits.ChunkBytes)
-}
-
-func (r *replica) storedBytes() int64 {
-	bytes, err := r.shard.cfg.Rows.Size(r.state.Descriptor.Span)
-	assert.NoError(err, "measuring a range")
-	return bytes
 }

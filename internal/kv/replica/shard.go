@@ -10,11 +10,13 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/env"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/peers"
 	"regionfast/internal/kv/replica/storage"
+	"regionfast/internal/kv/replica/transfer"
 )
 
 // shard is one job and the replicas that it owns. It works in turns: everything that has arrived, then
@@ -55,7 +57,6 @@ type shard struct {
 	server      *participant.Server // what answers the gateways
 
 	closing      closing
-	snapshots    snapshots
 	early        early
 	auditor      auditor
 	claims       map[base.RangeID]*recoveryBid
@@ -73,7 +74,9 @@ type shard struct {
 
 	largeRecords map[recordIn]int64 // the bytes of each, as they are counted in Store.largeCommits
 
-	catchingUp catchingUp
+	flows    *transfer.Flows
+	sender   *transfer.Sender
+	receiver *transfer.Receiver
 }
 
 func newShard(st *Store, index int) *shard {
@@ -89,6 +92,12 @@ func newShard(st *Store, index int) *shard {
 	s.transferQueue = throttleQueue{throttle: &st.transfers, cost: func(*leader) float64 { return 1 }}
 	s.loop.Init(s.cfg, host.ShardPort+host.Port(index), st.workers.Add(s.run))
 	s.peers.Init(s.cfg, &s.loop)
+	shared := env.Shard{
+		Config: s.cfg, Loop: &s.loop, Peers: &s.peers, Rows: &s.rows, Storage: &st.storage, Syncer: &st.syncer,
+	}
+	s.flows = transfer.NewFlows(shared, &st.links)
+	s.sender = transfer.NewSender(s.flows)
+	s.receiver = transfer.NewReceiver(shared, (*snapshotOwner)(s))
 	return s
 }
 
@@ -98,7 +107,7 @@ func (s *shard) run() time.Duration {
 	s.turn(events)
 	s.loop.End(events)
 
-	next := min(s.closing.due(), s.catchingUp.turnAt)
+	next := min(s.closing.due(), s.flows.Due())
 	if len(s.timers) > 0 {
 		next = min(next, s.timers[0].At)
 	}
@@ -114,7 +123,7 @@ func (s *shard) run() time.Duration {
 }
 
 func (s *shard) close() {
-	s.snapshots.close()
+	s.sender.Close()
 	s.rows.Reader.Close()
 }
 
@@ -137,10 +146,11 @@ func (s *shard) turn(events []loop.Event) {
 	s.tickDue()
 	s.settle()
 	s.giveTurns()
-	s.catchUp()
+	s.flows.Run()
 	if s.loop.Now >= s.closing.due() {
 		s.sendUpdates()
-		s.expireSnapshots()
+		s.sender.Expire()
+		s.receiver.Expire()
 		s.sweepLeftovers()
 		s.early.expire(s.loop.Now)
 	}
@@ -200,7 +210,7 @@ func (s *shard) settle() {
 // flush sends the turn's results, and asks for the sync that others wait for.
 func (s *shard) flush() {
 	s.loop.Flush()
-	if s.raft.AwaitsSync() || len(s.gatewayAcks)+len(s.catchingUp.probes) > 0 {
+	if s.raft.AwaitsSync() || len(s.gatewayAcks) > 0 || s.flows.AwaitsSync() {
 		s.awaitSync.Store(true)
 		s.store.syncer.Soon()
 	}

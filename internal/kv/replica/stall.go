@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -68,7 +69,7 @@ func (r *replica) tickStall() {
 	if r.lead != nil {
 		r.raft.StepDown()
 	}
-	if in := s.snapshots.incoming[r.state.Descriptor.ID]; s.loop.Now >= r.stall.askAt && (in == nil || s.loop.Now-in.heardAt > snapshotSilence/4) {
+	if in := s.receiver.Of(r.state.Descriptor.ID); s.loop.Now >= r.stall.askAt && (in == nil || s.loop.Now-in.HeardAt > transfer.SnapshotSilence/4) {
 		// Without a leader any replica will do, as the range may need this one before it can have a lease.
 		members := r.state.Descriptor.Replicas
 		m := r.message(wire.Stalled, members[s.cfg.Host.Random()%uint64(len(members))].ID)
@@ -123,7 +124,7 @@ func (r *replica) wipe(keep keeping) {
 	s := r.shard
 	d := r.state.Descriptor
 	r.shedSnapshot()
-	delete(s.snapshots.incoming, d.ID)
+	s.receiver.Forget(d.ID)
 	s.rows.Commit()
 	s.rows.DeleteState(d.ID)
 	if keep == keepNothing || !r.leaveRows(d.Span.Start) {
@@ -137,7 +138,7 @@ func (r *replica) wipe(keep keeping) {
 // shedSnapshot gives up a snapshot from beyond a merge, and the keys that it holds past the replica's end.
 func (r *replica) shedSnapshot() {
 	if s, d := r.shard, r.state.Descriptor; s.store.storage.Spans.Owner(d.Span.End) == d.ID {
-		delete(s.snapshots.incoming, d.ID)
+		s.receiver.Forget(d.ID)
 		s.rows.ClearFrom(d.ID, d.Span.End)
 	}
 }

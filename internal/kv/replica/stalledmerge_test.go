@@ -6,6 +6,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -31,7 +32,7 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	r.raft.ForceCommit(committed)
 	clear(w.peers.View.Peers)
 	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{2}, until: w.loop.Now + unsafeRecoveryTTL})
-	bid := func() *incoming {
+	bid := func() *transfer.Incoming {
 		r.tickRecoveryBid()
 		w.loop.Now += recoveryBidInterval
 		r.tickRecoveryBid()
@@ -43,7 +44,7 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 				}
 			}
 		}
-		return w.snapshots.incoming[1]
+		return w.receiver.Of(1)
 	}
 	if bid() != nil {
 		t.Fatal("it has left the other survivors no time to send a snapshot")
@@ -53,8 +54,8 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	if seized == nil {
 		t.Fatal("it still waits")
 	}
-	if seized.state.Descriptor.Span.End != "p" || seized.state.Applied <= committed {
-		t.Errorf("it has %v at index %d", seized.state.Descriptor.Span, seized.state.Applied)
+	if seized.State.Descriptor.Span.End != "p" || seized.State.Applied <= committed {
+		t.Errorf("it has %v at index %d", seized.State.Descriptor.Span, seized.State.Applied)
 	}
 	if string(w.exported(between)) != string(sender.exported(between)) {
 		t.Error("it has lost the merged rows")

@@ -38,6 +38,7 @@ import (
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
+	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -60,7 +61,7 @@ type Store struct {
 	syncer  logsync.Syncer
 	storage storage.Store
 	waits   waits
-	flows   nodeFlows
+	links   transfer.Links
 	audits  audits
 
 	rollCalls rollCalls
@@ -91,7 +92,7 @@ func Open(cfg Config) (*Store, error) {
 	st.retuned = cfg.Host.NewSignal()
 	st.mergeAfter.Store(int64(cfg.Limits.MergeAfter))
 	st.lockMemory.Limit = cfg.Limits.LockBytes
-	st.flows.receiver.Cap, st.flows.byNode = cfg.CatchUpRate, map[base.NodeID]*nodeFlow{}
+	st.links.Init(cfg.CatchUpRate)
 	for i := range st.shards {
 		st.shards[i] = newShard(st, i)
 	}
@@ -123,7 +124,7 @@ func Open(cfg Config) (*Store, error) {
 		shard.loop.Post(func() { shard.open(s, lease.Voter{}) })
 	}
 	if !empty { // it may not vote for this long anyway, and leaders will have begun to greet it by then
-		st.everyShard(func(s *shard) { s.catchingUp.hushedUntil = cfg.Host.Now() + cfg.SupportPeriod })
+		st.everyShard(func(s *shard) { s.flows.Hush(cfg.Host.Now() + cfg.SupportPeriod) })
 	}
 	return st, nil
 }
@@ -144,7 +145,7 @@ func (st *Store) Start(ctx context.Context) {
 			s.close()
 		}
 	})
-	st.cfg.Host.Go(func() { st.syncer.Run(ctx, st.flows.receiver.Synced, st.wakeForSync) })
+	st.cfg.Host.Go(func() { st.syncer.Run(ctx, st.links.Receiver.Synced, st.wakeForSync) })
 	st.cfg.Host.Go(func() { st.storage.Flusher.Run(ctx, st.checkpoint) })
 	st.cfg.Host.Go(func() { st.explainWaits(ctx) })
 	st.cfg.Host.Go(func() { st.checkConsistencyInTurn(ctx) })
@@ -206,7 +207,7 @@ func (st *Store) Tune(retention, mergeAfter time.Duration, catchUpRate int64) {
 		st.retuned.Notify()
 	}
 	st.storage.GC.Retain(retention)
-	st.flows.receiver.SetCap(catchUpRate)
+	st.links.Receiver.SetCap(catchUpRate)
 }
 
 // KeepHistoryFrom stops the collection of the versions that a read at or above a timestamp would need.
@@ -300,6 +301,6 @@ func (st *Store) Stats() (sum Stats) {
 		sum.ReplicasDiverged += s.count.diverged.Load()
 		sum.AuditsUndecided += s.count.undecided.Load()
 	}
-	st.addCatchUp(&sum)
+	sum.CatchUpReplicas, sum.CatchUpBytesLeft, sum.CatchUpSecondsLeft = st.links.Backlog(st.cfg.Host.Now())
 	return sum
 }

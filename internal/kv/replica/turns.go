@@ -15,7 +15,7 @@ func (st *Store) SetPace(pace placement.Pace) {
 	st.moves.SetRate(pace.Moves)
 	st.transfers.SetRate(pace.Transfers)
 	st.reports.SetRate(pace.Reports)
-	st.flows.setGreetingRate(pace.Greetings)
+	st.links.SetGreetingRate(pace.Greetings)
 }
 
 // AwaitingTurns reports whether any leader is waiting to move its replicas, and any to transfer its lease.

@@ -210,7 +210,7 @@ func (r *replica) tickRecoveryBid() {
 // onClaiming consents, or stays silent. r is nil if this node has no replica of the range.
 func (s *shard) onClaiming(r *replica, m *wire.Message) {
 	d, own := m.Descriptor, m.Sender().Node() == s.cfg.Self.Node
-	if in := s.snapshots.incoming[m.Range]; d == nil || in != nil && in.done != nil {
+	if in := s.receiver.Of(m.Range); d == nil || in != nil && in.Installing {
 		return
 	}
 	if r != nil && !own && !r.wiped() {
@@ -298,12 +298,7 @@ func (r *replica) becomeSoleVoter(newer storage.HeldSpan) {
 	// It is a snapshot of itself, at an entry that no log has.
 	seized.Split(&state.Command{Descriptors: halves})
 	seized.Applied, seized.AppliedTerm = max(r.state.Applied, commit)+1, r.term()+leap
-	in := &incoming{state: &seized}
-	if s.snapshots.incoming == nil {
-		s.snapshots.incoming = map[base.RangeID]*incoming{}
-	}
-	s.snapshots.incoming[old.ID] = in
-	s.install(r, in, r.message(wire.Chunk, r.id))
+	s.receiver.InstallOwn(&seized, r.message(wire.Chunk, r.id))
 }
 
 // callOffMerge marks a frozen range that has lost its majority. It gives its rows to nobody from then on. So it may thaw
@@ -323,7 +318,7 @@ func (r *replica) mergeCalledOff() bool { return r.state.Into != nil && r.state.
 // on this node: see canApply. A survivor that has applied the merge would have sent a snapshot by now.
 func (r *replica) overdueMerge() *state.Command {
 	s := r.shard
-	if r.stall == nil || s.loop.Now-r.stall.since < snapshotOverdue || s.snapshots.incoming[r.of] != nil {
+	if r.stall == nil || s.loop.Now-r.stall.since < snapshotOverdue || s.receiver.Of(r.of) != nil {
 		return nil
 	}
 	entries, err := r.log.Entries(r.state.Applied+1, r.state.Applied+2, consensus.MaxAppendBytes)

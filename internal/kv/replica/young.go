@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 )
@@ -24,16 +23,6 @@ import (
 
 // youngEvery is how often a replica looks whether its young ranges have had leaders. That takes them one round trip.
 const youngEvery = 100 * time.Millisecond
-
-// sentState is a state as a snapshot carries it.
-type sentState state.State
-
-func (s *sentState) Code(c *codec.Coder) {
-	(*state.State)(s).Code(c)
-	if len(s.Young) > 0 || c.Reading() && c.More() {
-		s.Young.Code(c)
-	}
-}
 
 // tickYoung forgets the ranges that have had a leader. Only leaders write to the directory, and any later range with
 // the same first key descends from this one.

@@ -62,7 +62,7 @@ func TestASnapshotOfADiscardedHalfSparesTheOther(t *testing.T) {
 		left := state.New(w.descriptor)
 		left.Split(split)
 		left.Applied, left.AppliedTerm, left.Discarded = 50, 3, 5
-		c := wire.SnapshotChunk{State: codec.Append(nil, (*sentState)(left)), Rows: w.exported(left.Descriptor.Span), Last: true}
+		c := wire.SnapshotChunk{State: codec.Append(nil, (*wire.SentState)(left)), Rows: w.exported(left.Descriptor.Span), Last: true}
 		w.hear(1, wire.Message{Kind: wire.Chunk, Nonce: 9, Chunk: &c})
 		w.rows.Commit()
 		if row, _ := w.rows.Get("g", stillTime); row == nil || w.store.storage.Spans.Owner("g") != 3 {

@@ -123,6 +123,13 @@ func (r *Rows) ImportMerged(b *state.MergePayload, rows []byte) {
 	r.Reader.Refresh()
 }
 
+// Size returns about how many bytes a span takes in the files.
+func (r *Rows) Size(span base.Span) int64 {
+	bytes, err := r.store.cfg.Rows.Size(span)
+	assert.NoError(err, "measuring a range")
+	return bytes
+}
+
 // Save puts a range's state in the batch. It must follow the rows that it has applied.
 func (r *Rows) Save(s *state.State) { save(r.Batch, s) }
 

@@ -4,6 +4,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/state"
 )
 
 // Announcement is one of a shard's numbered updates to a peer: see closed.go in package replica.
@@ -67,3 +68,14 @@ type NodeList []base.NodeID
 
 // Code is the binary form.
 func (l *NodeList) Code(c *codec.Coder) { codec.Uints(c, (*[]base.NodeID)(l)) }
+
+// SentState is a state as a snapshot carries it.
+type SentState state.State
+
+// Code is the binary form.
+func (s *SentState) Code(c *codec.Coder) {
+	(*state.State)(s).Code(c)
+	if len(s.Young) > 0 || c.Reading() && c.More() {
+		s.Young.Code(c)
+	}
+}

@@ -40,7 +40,7 @@ const (
 	Overridden          // for the whole node: see unsaferecovery.go
 	Claiming            // may this replica, whose log ends at (LogTerm, Index), carry on alone?
 	Consenting          // ... yes, up to where Descriptor starts; Index is set if it has dropped its replica
-	Probe               // follows a turn of catching up: see flows.go
+	Probe               // follows a turn of catching up: see package transfer
 	ProbeGreeted        // ... with more of those to come
 	Probed              // ... and all before it is on the disk
 	Stalled             // this replica has a log, and yet needs a snapshot of at least Index, or has had it: see stall.go

@@ -1,0 +1,303 @@
+// Package transfer carries what a replica that is behind lacks, without getting in the way of live traffic.
+//
+// A node that is back lacks something of every range at once. So nothing is sent when it is wanted. It waits in line, by
+// priority, for the flow to that node, whose pace package catchup sets from the answers to its probes:
+//
+//	a follower's log ----\
+//	                      +--> Flows --> Bulk connection --> the log, or else Receiver --> rows --> installed
+//	a snapshot (Sender) -/       ^------------------ probe answered once all before it is durable
+//
+// Whether a follower is behind, and whether it gets log or a snapshot, is its leader's to say: see lagging.go in package
+// replica.
+package transfer
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/cluster/liveness"
+	"regionfast/internal/kv/catchup"
+	"regionfast/internal/kv/replica/env"
+	"regionfast/internal/kv/replica/loop"
+	"regionfast/internal/kv/replica/wire"
+)
+
+// HushFor is how long a probe's word holds that more greetings are on their way.
+const HushFor = 1500 * time.Millisecond
+
+// failoverTurnEvery spaces a shard's catch-up turns to one node during a failover. They do not stop altogether, so
+// that snapshots under way are not given up, and a series of failures cannot starve a replica.
+const failoverTurnEvery = 500 * time.Millisecond
+
+// Links is the node's way to each other node for catching up, which its shards share.
+type Links struct {
+	Receiver     catchup.Receiver
+	mu           sync.Mutex
+	byNode       map[base.NodeID]*nodeFlow
+	greetingRate float64 // for each of them, as in loop.Throttle
+}
+
+// Init readies the links of a node that takes at most so many bytes a second. Zero is no cap.
+func (all *Links) Init(rate int64) {
+	all.Receiver.Cap = rate
+	all.byNode = map[base.NodeID]*nodeFlow{}
+}
+
+// Backlog returns how many replicas this node's leaders have yet to catch up, with about how many bytes, and how long
+// that will take. The flows work side by side.
+func (all *Links) Backlog(now time.Duration) (replicas, bytes, seconds int64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, flow := range all.byNode {
+		left := flow.bytes.Load()
+		replicas += flow.replicas.Load()
+		bytes += left
+		if speed := flow.Speed(now); speed > 0 {
+			seconds = max(seconds, int64(float64(left)/speed+0.999))
+		}
+	}
+	return replicas, bytes, seconds
+}
+
+// SetGreetingRate limits the greetings a second to each node.
+func (all *Links) SetGreetingRate(rate float64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.greetingRate = rate
+	for _, flow := range all.byNode {
+		flow.greetings.SetRate(rate)
+	}
+}
+
+type nodeFlow struct {
+	catchup.Flow
+	greetings       loop.Throttle
+	replicas, bytes atomic.Int64 // behind, and left to send
+}
+
+// shardQueue is a shard's work for one flow.
+type shardQueue struct {
+	node       base.NodeID
+	nodeFlow   *nodeFlow
+	flow       *catchup.Stream
+	queue      catchup.Queue[Waiter]
+	busy       bool
+	sentAt     time.Duration // of its last turn
+	answeredAt time.Duration
+}
+
+// Waiter is something in line for a flow: a leader's follower, or a snapshot that is sent without leading.
+type Waiter interface {
+	// Waits reports whether it still wants the place that it took at a priority.
+	Waits(catchup.Priority) bool
+	// Feed uses a turn of about so many bytes. It returns what that cost, and whether it stays in line.
+	Feed(bytes int) (spent int, more bool)
+}
+
+// Flows is a shard's side of the flows from it and to it.
+type Flows struct {
+	env.Shard
+	links *Links
+
+	lines  loop.PerPeer[shardQueue]
+	busy   []*shardQueue
+	turnAt time.Duration // when the next of them may send
+
+	probes      []heldProbe
+	hushedUntil time.Duration
+}
+
+// NewFlows returns a shard's flows, over its node's links.
+func NewFlows(shard env.Shard, links *Links) *Flows { return &Flows{Shard: shard, links: links} }
+
+// Due returns when Run next has something to send.
+func (s *Flows) Due() time.Duration { return s.turnAt }
+
+// AwaitsSync reports whether some probes can be answered only after a sync of the log.
+func (s *Flows) AwaitsSync() bool { return len(s.probes) > 0 }
+
+// Hush says that greetings are on their way, until a time.
+func (s *Flows) Hush(until time.Duration) { s.hushedUntil = until }
+
+// Hushed reports whether leaders are still greeting this node's replicas.
+func (s *Flows) Hushed() bool { return s.Loop.Now < s.hushedUntil }
+
+// SilentFor returns how long ago a node last answered a probe.
+func (s *Flows) SilentFor(node base.NodeID) time.Duration {
+	return s.Loop.Now - s.flowTo(node).answeredAt
+}
+
+// Owe changes the count of what one replica on a node lacks, in bytes, for Links.Backlog.
+func (s *Flows) Owe(node base.NodeID, was, is int64) {
+	flow := s.flowTo(node).nodeFlow
+	flow.replicas.Add(min(is, 1) - min(was, 1))
+	flow.bytes.Add(is - was)
+}
+
+// heldProbe is answered once the log is durable up to a point.
+type heldProbe struct {
+	catchup.Probe
+	from    base.NodeID
+	written uint64
+	since   time.Duration
+}
+
+func (s *Flows) flowTo(node base.NodeID) *shardQueue {
+	line := s.lines.Of(s.Loop.Peer(node))
+	all := s.links
+	if line.flow == nil {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if all.byNode[node] == nil {
+			all.byNode[node] = new(nodeFlow)
+			all.byNode[node].greetings.SetRate(all.greetingRate)
+		}
+		*line = shardQueue{node: node, nodeFlow: all.byNode[node], flow: all.byNode[node].NewFlow()}
+	}
+	return line
+}
+
+// Enqueue puts something in line for the flow to a node.
+func (s *Flows) Enqueue(node base.NodeID, p catchup.Priority, w Waiter) {
+	line := s.flowTo(node)
+	line.queue.Push(p, w)
+	if !line.busy {
+		line.busy, s.busy = true, append(s.busy, line)
+	}
+}
+
+// pacesGreetings reports whether a node's replicas can wait for their greetings. One that is in recovery cannot vote
+// before its greeting. So while another node cannot vote either, one more loss would stop the range for good.
+func (s *Flows) pacesGreetings(node base.NodeID) bool {
+	if !s.Peers.View.Peers[node].Caveats.InDoubt {
+		return true
+	}
+	return !s.Peers.AnyActive(func(id base.NodeID, other liveness.Peer) bool {
+		return id != node && (!other.Live || other.Caveats.InDoubt)
+	})
+}
+
+// first returns whose turn is next. While greetings wait for their pace, the rest goes ahead.
+func (ln *shardQueue) first(now time.Duration, paced bool) (Waiter, catchup.Priority) {
+	var skipped catchup.Priority
+	if paced && !ln.nodeFlow.greetings.Ready(now) {
+		skipped = catchup.Greeting
+	}
+	for {
+		w, p := ln.queue.FirstExcept(skipped)
+		if p == 0 || w.Waits(p) {
+			return w, p
+		}
+		ln.queue.Pop(p)
+	}
+}
+
+// Run answers the probes that it can, and uses the turns that have come. It runs when Raft has settled,
+// so that the logs have all that was received, and all that was proposed.
+func (s *Flows) Run() {
+	s.answerProbes()
+	busy := s.busy[:0]
+	s.turnAt = s.Loop.Now + time.Hour
+	for _, line := range s.busy {
+		if again := s.useTurn(line); again != 0 {
+			busy = append(busy, line)
+			s.turnAt = min(s.turnAt, again)
+		} else {
+			line.busy = false
+		}
+	}
+	s.busy = busy
+}
+
+// useTurn sends what the flow allows, and returns when to come back, or zero if nothing waits.
+func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
+	now := s.Config.Host.Now()
+	paced := s.pacesGreetings(line.node)
+	w, p := line.first(now, paced)
+	if p == 0 {
+		if _, waiting := line.queue.First(); waiting != 0 {
+			return now + loop.TurnsEvery
+		}
+		return 0
+	}
+	if next := line.sentAt + failoverTurnEvery; p != catchup.Needed && now < next && s.Peers.FailoverUnderWay() {
+		return min(next, now+loop.TurnsEvery) // a replica that a quorum needs may be due sooner
+	}
+	allowed, again := line.flow.Allow(now, p == catchup.Needed)
+	if allowed == 0 {
+		return again
+	}
+	line.sentAt = now
+	sent := 0
+	greeting := p == catchup.Greeting
+	for ; p != 0 && sent < allowed; w, p = line.first(now, paced) {
+		if p == catchup.Greeting && paced {
+			line.nodeFlow.greetings.Take(now, 1)
+		}
+		spent, more := w.Feed(allowed)
+		sent += spent
+		if !more {
+			line.queue.Pop(p)
+		}
+	}
+	m := &wire.Message{Kind: wire.Probe, Probe: &catchup.Answer{Probe: line.flow.Sent(s.Config.Host.Now(), sent)}}
+	if greeting {
+		m.Kind = wire.ProbeGreeted
+	}
+	s.Loop.EndBulk(line.node, m) // the rest of the shard's turn would count as the link's queue
+	return now
+}
+
+// OnProbe takes a probe or its answer, which was put in the inbox at a time.
+func (s *Flows) OnProbe(from base.NodeID, m *wire.Message, arrived time.Duration) {
+	switch {
+	case m.Probe == nil:
+	case m.Kind == wire.Probed:
+		line := s.flowTo(from)
+		line.answeredAt = s.Loop.Now
+		line.flow.Answered(s.Loop.Now, arrived, s.Peers.View.Peers[from].RoundTrip+s.waitForCores(from), *m.Probe)
+	default:
+		s.probes = append(s.probes, heldProbe{Probe: m.Probe.Probe, from: from, since: arrived})
+		if m.Kind == wire.ProbeGreeted {
+			s.hushedUntil = max(s.hushedUntil, s.Loop.Now+HushFor)
+		}
+	}
+}
+
+// waitForCores returns how long a probe and its answer may have waited for a core, here and at a peer, while they
+// seemed to be on the link. On a machine that loses half of its CPU to its host, that is more than a flow may queue.
+func (s *Flows) waitForCores(peer base.NodeID) time.Duration {
+	const waits, most = 3, 40 * time.Millisecond
+	wait := s.Peers.View.Peers[peer].Gossip.Health.Measures.Queueing
+	if s.Config.CoreWait != nil {
+		wait += s.Config.CoreWait()
+	}
+	return min(waits*wait, most)
+}
+
+func (s *Flows) answerProbes() {
+	if len(s.probes) == 0 {
+		return
+	}
+	if s.Config.Grantor != nil {
+		s.links.Receiver.SetClientWait(s.Config.Grantor.Delay())
+	}
+	written := s.Config.Log.Written()
+	synced := s.Syncer.Durable()
+	now := s.Config.Host.Now()
+	left := s.probes[:0]
+	for _, p := range s.probes {
+		if p.written == 0 {
+			p.written = written
+		}
+		if p.written > synced {
+			left = append(left, p)
+			continue
+		}
+		answer := s.links.Receiver.Answer(now, p.from, p.Probe, now-p.since)
+		s.Loop.Send(p.from, &wire.Message{Kind: wire.Probed, Probe: &answer})
+	}
+	s.probes = left
+}
