@@ -17,7 +17,7 @@ A wrong guess: with only the first and the last of these, the reproduction still
 20,000 replicas, and cleared them all, when they said that they were ready.
 
 **Test.** `TestARebootedNodeFindsItsLatestSplitsByItself` in `sim`, `TestGreetingsAreNotPacedWhileTwoNodesCannotVote` in
-`kv/replica`, and `TestReadinessWaitsForReplicasOnlyWhileTheyAreBeingCleared` in `server/node`.
+`kv/replica/transfer`, and `TestReadinessWaitsForReplicasOnlyWhileTheyAreBeingCleared` in `server/node`.
 
 **Cost.** A rebooted node is ready later: two with 20,000 replicas each took about four seconds, on four cores for the whole
 cluster. It takes SQL connections as early as before.

@@ -141,7 +141,7 @@ var rules = []rule{
 	},
 	{
 		"A merge keeps the closed timestamp", "kv/replica.AFrozenRangePassesOnItsClosedTimestamp",
-		"kv/replica/merge.go", "max(l.lease.MaxServed(), s.closing.nextClosed)", "l.lease.MaxServed()",
+		"kv/replica/reshape/merge.go", "max(l.lease.MaxServed(), l.leader.NextClosed())", "l.lease.MaxServed()",
 	},
 	{
 		"A merge keeps the horizon of collection", "kv/replica.MergedRowsAreNotReadBelowTheirHorizon",
@@ -149,7 +149,7 @@ var rules = []rule{
 	},
 	{
 		"A merge is for one generation of the left range", "kv/replica.ABequestForAnEarlierGenerationIsIgnored",
-		"kv/replica/merge.go", " || b.Into.Generation != d.Generation", "",
+		"kv/replica/reshape/merge.go", " || b.Into.Generation != d.Generation", "",
 	},
 
 	// Leases.
@@ -195,7 +195,7 @@ var rules = []rule{
 	{
 		"Old voters stay until the new ones cover what was served",
 		"kv/replica.TheOldVotersStayUntilTheNewOnesCoverWhatWasServed",
-		"kv/replica/reshape.go", " && l.covers(l.lease.MaxServed())", "",
+		"kv/replica/reshape/move.go", " && l.leader.Covers(l.lease.MaxServed())", "",
 	},
 	{
 		"New voters give a lease a new end", "kv/replica.TheEndOfALeaseIsWorkedOutAgainForNewVoters",

@@ -137,6 +137,42 @@ func (r *replica) applySplit(command *state.Command) {
 	}
 }
 
+// canApply is false only for a merge, until this replica holds the new keys on its node. It evicts what the
+// merge has ended. A holder that is newer stays: this replica is then far behind, and needs a snapshot.
+func (r *replica) canApply(e *raftpb.Entry) bool {
+	if r.stall != nil {
+		return false
+	} else if !storage.IsKind(e, state.Merge) {
+		return true
+	}
+	// A snapshot that has some of those keys gives way only if the merge can be applied. Otherwise it is the cure.
+	merged := storage.CommandOf(e).Descriptors[0]
+	if r.shard.store.storage.Spans.Owner(r.state.Descriptor.Span.End) == r.of {
+		if !r.shard.hold(merged) {
+			return false
+		}
+		r.shedSnapshot()
+	}
+	return r.shard.hold(merged)
+}
+
+func (r *replica) applyMerge(command *state.Command) {
+	s := r.shard
+	s.rows.ImportMerged(command.MergePayload, command.MergePayload.Rows)
+	r.state.Merge(command)
+	// Saved at once, or a restart might find the ranges that later split off, and this one yet to merge.
+	s.rows.Save(r.state)
+	s.store.storage.Spans.CutLeftovers(r.state.Descriptor.Span, &s.rows)
+	s.rows.Commit()
+	if l := r.lead; l != nil && l.txns.Started() {
+		s.count.merges.Add(1)
+		l.lease.Serve(r.state.InheritedMaxServed)
+		l.shape.Merged()
+		l.txns.NoteMerge(command.MergePayload.Descriptor.Span.Start)
+		l.takeUpRecords(mergeInto(command.MergePayload.Into.Generation))
+	}
+}
+
 func (s *shard) openHalf(half *state.State, campaign bool) {
 	id := half.Descriptor.ID
 	if in := s.receiver.Of(id); s.replicas[id] != nil || in != nil && in.Installing || s.store.storage.Spans.Owner(half.Descriptor.Span.Start) != id {
@@ -183,7 +219,7 @@ func (r *replica) describe(next *directory.Descriptor) {
 		r.raft.Resign()
 	} else if r.lead != nil {
 		if old.Joint() && !next.Joint() {
-			r.lead.shape.votersKnownAt = r.raft.LastProposed() + 1
+			r.lead.shape.VotersKnownAt = r.raft.LastProposed() + 1
 		}
 		r.lead.matchFollowers(true)
 		r.lead.lease.ForgetEnd()
@@ -196,10 +232,8 @@ func (r *replica) describe(next *directory.Descriptor) {
 func (l *leader) onApplied() {
 	l.establish()
 	l.deferUpdate()
-	if l.shape.changing != 0 && l.state.Applied >= l.shape.changing {
+	if l.shape.EndChange(l.state.Applied) {
 		l.queueUpdate()
-		l.shape.changing = 0
-		l.shape.splitting = false
 		l.txns.Wake()
 		l.r.tickIn(0)
 	}

@@ -16,12 +16,16 @@ func TestAnIdleRangeThatAwaitsTimeToDropAVoterLooksAgain(t *testing.T) {
 		{ID: 1, Region: "a", Live: true, Fit: true}, {ID: 2, Region: "b", Live: true, Fit: true},
 		{ID: 3, Region: "c", Live: true, Fit: true}, {ID: 4, Region: "c", Live: true, Fit: true},
 	})
-	w.cfg.TimeTolerance = func() placement.Tolerance { return placement.Tolerance{} }
+	asked := false
+	w.cfg.TimeTolerance = func() placement.Tolerance {
+		asked = true
+		return placement.Tolerance{}
+	}
 	l := w.serving()
 	l.tickLease()
-	l.startMoving()
-	unfinished := l.tickPlacement()
-	if l.shape.awaitsTimeSince == 0 {
+	l.shape.StartMoving()
+	unfinished := l.shape.TickPlacement()
+	if !asked || l.shape.Changing() != 0 {
 		t.Fatal("it does not wait")
 	} else if !unfinished {
 		t.Error("it asks for no tick")

@@ -26,12 +26,12 @@ func TestAFrozenRangeThawsAfterAnOverrideBesideAnOlderLeft(t *testing.T) {
 	w.initial = state.New(w.descriptor)
 	l := w.serving()
 	l.state.Into = seized.Into
-	if l.mergePayload().Rows != nil {
+	if l.shape.MergePayload().Rows != nil {
 		t.Error("it may still be merged, and thaw afterwards")
 	}
 	w.cfg.Directory.Learn(&directory.Entry{Descriptor: &directory.Descriptor{ID: 2, Generation: leap, Span: left.Span, Neighbour: 3}})
-	l.tickFrozen()
-	if w.count.thaws.Load() != 1 {
+	l.shape.TickMerge()
+	if w.reshape.Count.Thaws.Load() != 1 {
 		t.Error("it stays frozen")
 	}
 }

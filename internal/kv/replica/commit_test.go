@@ -256,7 +256,7 @@ func TestAGatewayCountsNoVotersWhileTheyChange(t *testing.T) {
 		"a joint configuration": func(w *still, _ *leader) {
 			w.descriptor.Replicas[0].Role = directory.Outgoing
 		},
-		"a change that is proposed": func(w *still, l *leader) { l.proposeDescriptor(state.Describe, w.descriptor.Next()) },
+		"a change that is proposed": func(w *still, l *leader) { l.shape.ProposeDescriptor(state.Describe, w.descriptor.Next()) },
 	} {
 		w := newStill(t)
 		l := w.serving()
@@ -361,8 +361,8 @@ func TestAFrozenRangePassesOnItsClosedTimestamp(t *testing.T) {
 	w.sendUpdates()
 	w.loop.Now += 2 * DefaultLimits.MergeAfter
 	l.tickLease()
-	l.merging.into, l.merging.intoUntil = &directory.Descriptor{ID: 9, Neighbour: 1, Span: base.Span{End: "m"}}, w.loop.Now
-	l.tickMerge()
+	l.shape.TakeAgreement(&directory.Descriptor{ID: 9, Neighbour: 1, Span: base.Span{End: "m"}})
+	l.shape.TickMerge()
 	w.replicateAll()
 	if l.state.Into == nil || l.state.InheritedMaxServed < w.closing.nextClosed {
 		t.Errorf("it is frozen for %v, and the left range may write from %d on", l.state.Into, l.state.InheritedMaxServed)
@@ -375,7 +375,7 @@ func TestABequestForAnEarlierGenerationIsIgnored(t *testing.T) {
 	l := w.serving()
 	right := state.New(&directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}})
 	right.Into = &directory.Descriptor{ID: 1, Generation: w.descriptor.Generation - 1}
-	l.inherit(&state.MergePayload{State: right, Rows: []byte{}})
+	l.shape.Inherit(&state.MergePayload{State: right, Rows: []byte{}})
 	if l.r.raft.LastProposed() > l.state.Applied {
 		t.Error("it takes in a range that has thawed, and may have been written since")
 	}
@@ -387,7 +387,7 @@ func TestMergedRowsAreNotReadBelowTheirHorizon(t *testing.T) {
 	l := w.serving()
 	right := state.New(&directory.Descriptor{ID: 2, Span: base.Span{Start: "m", End: base.MaxKey}})
 	right.Into = w.descriptor
-	l.inherit(&state.MergePayload{State: right, Rows: w.exported(right.Descriptor.Span), GCThreshold: 100})
+	l.shape.Inherit(&state.MergePayload{State: right, Rows: w.exported(right.Descriptor.Span), GCThreshold: 100})
 	w.replicateAll()
 	if status := w.call(getOf("z", 99)).Status; status != rpc.TooOld {
 		t.Errorf("a read of versions that the other range had collected has status %d", status)

@@ -88,7 +88,7 @@ func (s *shard) afterFlush(do func()) { s.afterFlushWithin(0, do) }
 
 // lazyFlushDelay returns how long a flush may be put off if no client waits for it.
 func (s *shard) lazyFlushDelay() time.Duration {
-	if s.store.moves.Limited() {
+	if s.store.reshape.Paced() {
 		return storage.LazyFlushAfter
 	}
 	return 0
@@ -151,7 +151,7 @@ func (r *replica) afterCheckpoint() {
 	r.keepLogFrom(r.stored.keep)
 	r.noteGarbage()
 	if r.lead != nil {
-		r.lead.measure()
+		r.lead.shape.Measure()
 	}
 }
 

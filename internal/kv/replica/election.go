@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/wire"
@@ -18,8 +17,6 @@ import (
 const (
 	// transferContext is Raft's mark on the votes of a leadership transfer.
 	transferContext = "CampaignTransfer"
-	// rankEvery is how long a leader keeps its order of successors while only the round trips may have changed.
-	rankEvery = 10 * time.Second
 )
 
 func (r *replica) bound() bool { return r.voter.Bound(&r.shard.peers) }
@@ -234,34 +231,11 @@ func (r *replica) tellCommitted(to directory.ReplicaID, upTo uint64) {
 	}
 }
 
-// ranking is placement's order of a leader's successors, for one descriptor and cluster.
-type ranking struct {
-	number     uint64 // of this lease, among all that the node has had in this run
-	order      []directory.ReplicaID
-	relievers  []directory.ReplicaID // see placement.Cluster.Relievers
-	forRange   *directory.Descriptor
-	forCluster *placement.Cluster
-	at         time.Duration
-}
-
-func (l *leader) currentRanking() *ranking {
-	s := l.shard
-	rank := &l.ranking
-	if d := l.state.Descriptor; rank.forRange != d || rank.forCluster != s.peers.Cluster || s.loop.Now-rank.at > rankEvery {
-		rank.order = s.peers.Cluster.DealSuccessors(d, l.r.id.Node(), &s.peers, rank.number)
-		rank.relievers = s.peers.Cluster.Relievers(d, l.r.id.Node(), &s.peers)
-		rank.forRange = d
-		rank.forCluster = s.peers.Cluster
-		rank.at = s.loop.Now
-	}
-	return rank
-}
-
 // successors returns the followers that should stand for election if this leader is lost. One that is behind is left
 // out: it could not win, and the others would wait for it.
 func (l *leader) successors() (named lease.Successors) {
 	count := 0
-	for _, id := range l.currentRanking().order {
+	for _, id := range l.shape.Successors() {
 		if id != l.r.id && count < len(named) && l.keepsUp(id) {
 			named[count] = id.Node()
 			count++

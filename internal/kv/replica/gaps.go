@@ -194,7 +194,7 @@ func (s *shard) fill(gap storage.HeldSpan, o *unsafeRecovery) {
 // newAlone returns the descriptor of a range that fills some of a gap.
 func (s *shard) newAlone(keys storage.HeldSpan, on base.NodeID, o *unsafeRecovery) *directory.Descriptor {
 	d := &directory.Descriptor{
-		ID: newRangeID(s.cfg.Host), PlacementKey: uint32(s.cfg.Host.Random()),
+		ID: state.NewRangeID(s.cfg.Host), PlacementKey: uint32(s.cfg.Host.Random()),
 		Generation: o.number * leap, Span: keys.Span, Pinned: true, Neighbour: keys.By,
 	}
 	d.Add(on, directory.Voter)

@@ -14,14 +14,14 @@ func TestReadsOfHugeKeysMakeNoHugeBound(t *testing.T) {
 	w.cfg.Limits.RangeRate = 1
 	l := w.serving()
 	tail := base.Key(strings.Repeat("x", 2*rpc.MaxSplitKey))
-	for i := 0; !l.shape.splitting; i++ {
+	for i := 0; !l.shape.Splitting(); i++ {
 		if i == 5000 {
 			t.Fatal("the range did not split")
 		}
 		w.loop.Now += sliceEvery * 20
 		read := rpc.Footprint{Items: []rpc.Item{{Key: numberedKey(i%8) + tail}}}
 		w.ask(rpc.Request{Kind: rpc.Get, Time: stillTime, Footprint: read})
-		l.splitForLoad()
+		l.shape.SplitForLoad()
 	}
 	w.replicateAll()
 	if end := l.state.Descriptor.Span.End; end == base.MaxKey || len(end) > rpc.MaxSplitKey {

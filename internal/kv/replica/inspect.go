@@ -94,7 +94,7 @@ func (r *replica) report() Report {
 		return report
 	}
 	report.Pending += l.txns.Pending()
-	report.Detail = fmt.Sprintf("open %t, transferee n%d, changing %d, attempts %d, parked %d, log from %d", l.open(), l.lease.Transferee().Node(), l.shape.changing, l.txns.Attempts(), l.txns.Parked(), r.log.FirstIndex())
+	report.Detail = fmt.Sprintf("open %t, transferee n%d, changing %d, attempts %d, parked %d, log from %d", l.open(), l.lease.Transferee().Node(), l.shape.Changing(), l.txns.Attempts(), l.txns.Parked(), r.log.FirstIndex())
 	for _, f := range l.followers {
 		report.Detail += fmt.Sprintf("; n%d has %d", f.id.Node(), f.Match())
 		if !f.current {

@@ -293,13 +293,13 @@ func (l *leader) keepFor(f *follower, live bool) uint64 {
 		return f.snapshot.Index
 	case f.missing:
 		return l.state.Applied
-	case !live && l.shape.measured != 0 && l.r.stored.splitAt <= f.Match() && l.r.raft.BytesAfter(f.ProbablyHas()) > max(minKeptLog, l.snapshotBytes()):
+	case !live && l.shape.Measured() && l.r.stored.splitAt <= f.Match() && l.r.raft.BytesAfter(f.ProbablyHas()) > max(minKeptLog, l.snapshotBytes()):
 		return l.state.Applied
 	}
 	return f.Match()
 }
 
-func (l *leader) snapshotBytes() int64 { return l.shape.bytes * wireBytesPerStored }
+func (l *leader) snapshotBytes() int64 { return l.shape.Bytes() * wireBytesPerStored }
 
 // owe brings the count of what a follower lacks up to date.
 func (l *leader) owe(f *follower, behind bool) {

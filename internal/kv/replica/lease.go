@@ -9,10 +9,10 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/cluster/placement"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/peers"
+	"regionfast/internal/kv/replica/reshape"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
 )
@@ -35,15 +35,13 @@ type leader struct {
 	electedAt time.Duration // on the host's clock
 	followers []*follower   // the other members of the range
 	lease     lease.Holder  // the end of the lease, and the highest timestamp served
-	ranking   ranking       // the order in which followers should succeed this leader
 
 	txns participant.Participant // the transactions that use the range
 
 	deferred   []raftpb.Entry // the entries that wait to be sent with the next proposal
 	deferredAt time.Duration  // the time at which the first of them was queued
 
-	shape     shape            // the progress of moves and splits
-	merging   merging          // the progress of a merge
+	shape     reshape.Range    // the progress of moves, splits and merges
 	published *directory.Entry // the entry that the directory was last given, or nil
 
 	updateQueued bool // the range will be in the shard's next update to its followers
@@ -56,9 +54,8 @@ func newLeader(r *replica) *leader {
 	r.voter.Lead()
 	r.closed = closedReplica{term: r.term()} // it will not hear an earlier leader end its promise
 	l := &leader{r: r, shard: r.shard, state: r.state, electedAt: r.shard.loop.Now, lease: lease.NewHolder(r.shard.loop.Now)}
-	l.ranking.number = r.shard.store.leasesWon.Add(1)
-	l.merging.warmAt = r.shard.loop.Now
-	l.shape.heat = placement.NewHeat(r.shard.loop.Now)
+	l.shape = r.shard.reshape.Begin((*reshapeLeader)(l), r.id, r.state, &r.raft, &l.lease)
+	l.shape.RestsTo = r.restsTo
 	l.txns = participant.New(r.shard.server, (*participantRange)(l), &l.lease, r.state, r.term())
 	l.matchFollowers(false)
 	if r.state.Applied == l.r.raft.LastProposed() && r.state.Into == nil {
@@ -111,7 +108,7 @@ func (l *leader) open() bool { return l.txns.Started() && !l.paused() }
 
 // paused reports whether a lease transfer, a split or a merge keeps the range from serving.
 func (l *leader) paused() bool {
-	return l.state.Into != nil || l.lease.Transferee() != 0 || l.shape.splitting
+	return l.state.Into != nil || l.lease.Transferee() != 0 || l.shape.Splitting()
 }
 
 // establish starts serving, once the log is applied and there is time.
@@ -174,10 +171,10 @@ func (l *leader) tickLeader() {
 		return
 	}
 	if l.open() {
-		unfinished = l.tickPlacement() || unfinished
+		unfinished = l.shape.TickPlacement() || unfinished
 		l.publish(true)
 	}
-	l.tickMerge()
+	l.shape.TickMerge()
 	l.txns.Tick()
 	if unfinished || !l.lease.Leased() || l.lease.Transferee() != 0 || l.txns.HasWaiters() {
 		l.r.tickIn(busyTick)
@@ -253,7 +250,8 @@ func (l *leader) end() {
 	}
 	r.voter.StopLeading(s.loop.Now, lease.Promise{Leader: r.id, Term: l.r.term()}, &l.lease, followers)
 	l.txns.Stop()
-	l.stopMoving()
+	l.shape.End()
+	r.restsTo = l.shape.RestsTo
 	if l.published != nil {
 		l.publish(false)
 	}
@@ -264,7 +262,7 @@ func (l *leader) end() {
 // publish tells the gateways, if there is anything new to tell.
 func (l *leader) publish(leased bool) {
 	e := directory.Entry{
-		Descriptor: l.state.Descriptor, Term: l.r.term(), Leased: leased, FullyReplicated: leased && l.fullyReplicated(), Bytes: l.shape.bytes,
+		Descriptor: l.state.Descriptor, Term: l.r.term(), Leased: leased, FullyReplicated: leased && l.fullyReplicated(), Bytes: l.shape.Bytes(),
 	}
 	e.Behind = l.behind()
 	sameHealth := l.published != nil && l.published.FullyReplicated == e.FullyReplicated &&

@@ -118,8 +118,8 @@ func TestTheOldVotersStayUntilTheNewOnesCoverWhatWasServed(t *testing.T) {
 		w := newStill(t)
 		l := w.leavingJoint()
 		l.lease.Serve(served)
-		l.tickPlacement()
-		if leaves := l.shape.changing != 0; leaves != (served == soon) {
+		l.shape.TickPlacement()
+		if leaves := l.shape.Changing() != 0; leaves != (served == soon) {
 			t.Errorf("after a read %v ahead, leaving the joint configuration is %t", served.Sub(stillTime), leaves)
 		}
 	}

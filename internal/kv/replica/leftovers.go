@@ -46,7 +46,7 @@ func (r *replica) leaveMergedRows() {
 				continue
 			}
 			right := storage.CommandOf(&entries[i]).MergePayload
-			d := &directory.Descriptor{ID: newRangeID(s.cfg.Host), Span: right.Descriptor.Span}
+			d := &directory.Descriptor{ID: state.NewRangeID(s.cfg.Host), Span: right.Descriptor.Span}
 			merged := storage.Leftover{Span: d.Span, Node: s.cfg.Self.Node, Generation: right.Descriptor.Generation, Applied: right.Applied}
 			newer := func(l storage.Leftover) bool { return storage.CompareAge(l, merged) > 0 }
 			if !slices.ContainsFunc(s.store.storage.Spans.LeftWithin(d.Span), newer) && s.store.storage.Spans.Take(d) {

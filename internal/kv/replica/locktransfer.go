@@ -85,15 +85,6 @@ func (l *leader) sendLocks(to directory.ReplicaID) {
 	}
 }
 
-// sendLocksLeft is called when a frozen range is about to send its rows to the range that is to take it in.
-func (l *leader) sendLocksLeft(left *directory.Entry) {
-	if l.txns.HoldsLocks() {
-		m := l.messageToRange(wire.HeldLocks, left.ID, left.Publisher.Node, codec.Append(nil, l.transferableLocks()))
-		m.Index = l.state.Into.Generation
-		l.sendAcross(m)
-	}
-}
-
 func (r *replica) onHeldLocks(m *wire.Message) {
 	var received transferredLocks
 	if codec.Decode(m.Body, &received) != nil {

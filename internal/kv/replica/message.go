@@ -140,7 +140,7 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 		r.onDiverged(m)
 	case wire.MergeRequest, wire.MergeAccept, wire.Bequeathing:
 		if r.lead != nil {
-			r.lead.onNeighbour(m)
+			r.lead.shape.OnNeighbour(m)
 		}
 	case wire.HeldLocks:
 		r.onHeldLocks(m)

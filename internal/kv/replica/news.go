@@ -48,7 +48,7 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 		case l != nil:
 			// One that has yet to move may be waiting for any node, unless it is in line.
 			return sharedWith(r.state.Descriptor, forLeaders) ||
-				!l.shape.awaitsMove && !placement.Settled(r.state.Descriptor, l.shape.targets)
+				!l.shape.InLine() && !l.shape.Settled()
 		case r.recovery != nil || r.voter.Releasing():
 			return true
 		case len(forOthers) == 0 && !regrouped || r.bound():
@@ -62,9 +62,9 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 // placeAgain has every leader look where its range now belongs. That is in no hurry, as moves wait for their turn
 // anyway, and nodes that join together would each set off a tick of every leader.
 func (s *shard) placeAgain() {
-	job := &loop.Job[replica]{Items: s.inOrder(func(r *replica) bool { return r.lead != nil && !r.lead.shape.awaitsMove })}
+	job := &loop.Job[replica]{Items: s.inOrder(func(r *replica) bool { return r.lead != nil && !r.lead.shape.InLine() })}
 	job.Each = func(r *replica) {
-		if r.lead != nil && !r.lead.shape.awaitsMove && r.lead.shape.forCluster != s.peers.Cluster {
+		if r.lead != nil && !r.lead.shape.InLine() && r.lead.shape.PlacedFor() != s.peers.Cluster {
 			r.tickIn(0)
 		}
 	}

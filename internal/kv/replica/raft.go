@@ -98,7 +98,7 @@ func (o *raftOwner) Stored(entries []raftpb.Entry) {
 		}
 		ack.written = s.cfg.Log.Written()
 		// prepare names no gateway while the members change, so either of the two checks is enough.
-		if o.lead != nil && o.lead.shape.changing == 0 {
+		if o.lead != nil && o.lead.shape.Changing() == 0 {
 			ack.members = o.state.Descriptor
 		}
 		s.gatewayAcks = append(s.gatewayAcks, ack)

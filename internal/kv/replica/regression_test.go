@@ -202,7 +202,7 @@ func TestARangeThatSplitsWhileTimeHasStoppedHasABirth(t *testing.T) {
 	w.elect(r)
 	w.sendUpdates()
 	w.cfg.Clock = stillClock{stopped: true}
-	r.lead.split([]base.Key{"m"}, false)
+	r.lead.shape.Split([]base.Key{"m"}, false)
 	w.settle()
 	split, _ := r.log.Entries(r.log.LastIndex(), r.log.LastIndex()+1, 1)
 	if past := storage.CommandOf(&split[0]).Past; past == 0 || past > stillTime {

@@ -36,7 +36,7 @@ type replica struct {
 	stored   stored        // the progress of its checkpoints and garbage collection
 
 	askedAt time.Duration // the time at which it was last asked for a pre-vote
-	restsTo time.Duration // the time until which it keeps a lease that Relievers would take off it
+	restsTo time.Duration // reshape.Range.RestsTo, between its terms as a leader
 	mending bool          // it has asked for a snapshot to end a stall
 	audited uint64        // the nonce of the last consistency check that it answered
 	due     time.Duration // the time of its next tick, or zero

@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/liveness"
+	"regionfast/internal/kv/replica/reshape"
 )
 
 // Its home is down, and its lease has come back to the replica that was relieved of it.
@@ -17,17 +18,17 @@ func TestAnIdleRangeIsTickedUntilItsRestEnds(t *testing.T) {
 		l.follower(w.member(node)).epoch = 7
 	}
 	l.tickLease()
-	l.r.restsTo = w.loop.Now + reliefRest
-	for w.loop.Now < l.r.restsTo {
+	l.shape.RestsTo = w.loop.Now + reshape.ReliefRest
+	for w.loop.Now < l.shape.RestsTo {
 		l.r.due = 0
-		if l.tickPlacement() {
+		if l.shape.TickPlacement() {
 			t.Fatal("it is not idle")
 		} else if l.r.due == 0 {
-			t.Fatalf("it has no tick coming, %v before the end", l.r.restsTo-w.loop.Now)
+			t.Fatalf("it has no tick coming, %v before the end", l.shape.RestsTo-w.loop.Now)
 		}
 		w.loop.Now = l.r.due
 	}
-	if w.loop.Now != l.r.restsTo {
-		t.Errorf("its tick is %v late", w.loop.Now-l.r.restsTo)
+	if w.loop.Now != l.shape.RestsTo {
+		t.Errorf("its tick is %v late", w.loop.Now-l.shape.RestsTo)
 	}
 }

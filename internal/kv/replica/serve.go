@@ -104,7 +104,7 @@ func (o *participantRange) AcksDirectly(gateway base.NodeID) bool {
 	l := (*leader)(o)
 	cluster := l.shard.peers.Cluster
 	distant := cluster.Node(gateway).Region != cluster.Node(l.r.id.Node()).Region
-	return l.shape.changing == 0 && !l.state.Descriptor.Joint() && distant
+	return l.shape.Changing() == 0 && !l.state.Descriptor.Joint() && distant
 }
 
 func (o *participantRange) Replicated(proposedAt time.Duration) {
@@ -113,7 +113,7 @@ func (o *participantRange) Replicated(proposedAt time.Duration) {
 
 func (o *participantRange) Recovered() bool { return o.r.recovered() }
 
-func (o *participantRange) Reshape(q *participant.Request) { (*leader)(o).reshape(q) }
+func (o *participantRange) Reshape(q *participant.Request) { o.shape.Serve(q) }
 
 func (o *participantRange) TickIn(d time.Duration) { o.r.tickIn(d) }
 

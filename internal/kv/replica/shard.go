@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/peers"
+	"regionfast/internal/kv/replica/reshape"
 	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/transfer"
 )
@@ -66,17 +67,14 @@ type shard struct {
 	sweepAt      time.Duration  // see sweepLeftovers
 
 	transferredLocks map[base.RangeID]transferredLocks
-	moving           int           // leaders that are moving replicas or handing over
 	warnAt           time.Duration // see warnsAtOnce
-	leaveAt          time.Duration // the last turn that a drain has given out
-
-	moveQueue, transferQueue throttleQueue
 
 	largeRecords map[recordIn]int64 // the bytes of each, as they are counted in Store.largeCommits
 
 	flows    *transfer.Flows
 	sender   *transfer.Sender
 	receiver *transfer.Receiver
+	reshape  *reshape.Shard
 }
 
 func newShard(st *Store, index int) *shard {
@@ -88,8 +86,6 @@ func newShard(st *Store, index int) *shard {
 	s.raft.AppendBytes = st.cfg.Limits.AppendBytes
 	s.server = participant.NewServer((*participantNode)(s), &s.rows)
 	s.server.Observer = st.cfg.Observer
-	s.moveQueue = throttleQueue{throttle: &st.moves, cost: (*leader).moveCost}
-	s.transferQueue = throttleQueue{throttle: &st.transfers, cost: func(*leader) float64 { return 1 }}
 	s.loop.Init(s.cfg, host.ShardPort+host.Port(index), st.workers.Add(s.run))
 	s.peers.Init(s.cfg, &s.loop)
 	shared := env.Shard{
@@ -98,6 +94,7 @@ func newShard(st *Store, index int) *shard {
 	s.flows = transfer.NewFlows(shared, &st.links)
 	s.sender = transfer.NewSender(s.flows)
 	s.receiver = transfer.NewReceiver(shared, (*snapshotOwner)(s))
+	s.reshape = reshape.NewShard(shared, &st.reshape, s.server, &s.count.leases)
 	return s
 }
 
@@ -112,7 +109,7 @@ func (s *shard) run() time.Duration {
 		next = min(next, s.timers[0].At)
 	}
 	next = s.jobs.Due(next)
-	if s.awaitsTurns() {
+	if s.reshape.AwaitsTurns() {
 		next = min(next, s.loop.Now+loop.TurnsEvery)
 	}
 	next = s.loop.Due(next)
@@ -145,7 +142,7 @@ func (s *shard) turn(events []loop.Event) {
 	s.takeAnnouncements()
 	s.tickDue()
 	s.settle()
-	s.giveTurns()
+	s.reshape.GiveTurns()
 	s.flows.Run()
 	if s.loop.Now >= s.closing.due() {
 		s.sendUpdates()
@@ -172,7 +169,7 @@ func (s *shard) turn(events []loop.Event) {
 type timer = loop.Timer[replica]
 
 func (s *shard) tickDue() {
-	for len(s.due) < visitsPerTurn && len(s.timers) > 0 && s.timers[0].At <= s.loop.Now {
+	for len(s.due) < loop.VisitsPerTurn && len(s.timers) > 0 && s.timers[0].At <= s.loop.Now {
 		s.due = append(s.due, s.timers.TakeFirst())
 	}
 	s.work.Visits += len(s.due)
@@ -195,9 +192,6 @@ func (s *shard) visit(replicas []*replica, each func(*replica)) {
 		}
 	}
 }
-
-// When a node comes or goes, every replica is due a tick. In one turn that would hold up the answers to the first.
-const visitsPerTurn = 256
 
 // settle runs Raft and the waiting requests until neither has more to do.
 func (s *shard) settle() {

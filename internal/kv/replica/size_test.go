@@ -18,13 +18,13 @@ func TestManyOutcomesOutgrowNoEntryOrBatch(t *testing.T) {
 	for i := range base.Timestamp(longestMessage / 16) {
 		l.state.Outcomes.Set(txnAt(soon+i), soon)
 	}
-	if b := l.mergePayload(); b.Rows != nil || len(codec.Append(nil, b)) > longestMessage {
+	if b := l.shape.MergePayload(); b.Rows != nil || len(codec.Append(nil, b)) > longestMessage {
 		t.Error("the range offers a merge whose entry could not be sent")
 	}
 	if status := w.call(prepareOf(firstTxn, "a")).Status; status != rpc.Backlogged {
 		t.Errorf("yet another prepare has status %d", status)
 	}
-	if copies := l.splitsAtOnce(); copies > 1 {
+	if copies := l.shape.SplitsAtOnce(); copies > 1 {
 		t.Errorf("one split would copy them %d times", copies)
 	}
 }

@@ -36,6 +36,7 @@ import (
 	"regionfast/internal/kv/replica/logsync"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant/locks"
+	"regionfast/internal/kv/replica/reshape"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/transfer"
@@ -69,8 +70,8 @@ type Store struct {
 	lockMemory   locks.Memory
 	largeCommits largeCommits
 
-	moves, transfers, reports loop.Throttle
-	leasesWon                 atomic.Uint64 // numbers them, so that their successors can be dealt out evenly
+	reshape reshape.Node
+	reports loop.Throttle // see mayReport
 
 	recovery diskRecovery
 	support  supportPeriod
@@ -80,8 +81,6 @@ type Store struct {
 	waiver         atomic.Uint64                  // see noteWaiver
 	sick           atomic.Bool                    // see SetSick
 	surrendering   atomic.Bool                    // see SetSurrendering
-	mergeAfter     atomic.Int64
-	retuned        host.Signal // that has changed
 }
 
 // Open loads the replicas that the disk has.
@@ -89,8 +88,7 @@ func Open(cfg Config) (*Store, error) {
 	st := &Store{cfg: cfg, workers: workerpool.New(cfg.Host)}
 	st.syncer.Init(&st.cfg)
 	st.storage.Init(&st.cfg)
-	st.retuned = cfg.Host.NewSignal()
-	st.mergeAfter.Store(int64(cfg.Limits.MergeAfter))
+	st.reshape.Init(&st.cfg)
 	st.lockMemory.Limit = cfg.Limits.LockBytes
 	st.links.Init(cfg.CatchUpRate)
 	for i := range st.shards {
@@ -150,7 +148,8 @@ func (st *Store) Start(ctx context.Context) {
 	st.cfg.Host.Go(func() { st.explainWaits(ctx) })
 	st.cfg.Host.Go(func() { st.checkConsistencyInTurn(ctx) })
 	if st.cfg.Limits.MergeAfter > 0 {
-		st.cfg.Host.Go(func() { st.lookForMerges(ctx) })
+		search := func() { st.everyShard((*shard).findMergeCandidates) }
+		st.cfg.Host.Go(func() { st.reshape.LookForMerges(ctx, search) })
 	}
 	host.Every(ctx, st.cfg.Host, 500*time.Millisecond, func() {
 		if err := st.cfg.Log.Collect(); err != nil {
@@ -203,9 +202,7 @@ func (st *Store) Learned(e *directory.Entry) {
 
 // Tune keeps old versions for at least so long, and replaces Limits.MergeAfter and Config.CatchUpRate.
 func (st *Store) Tune(retention, mergeAfter time.Duration, catchUpRate int64) {
-	if st.mergeAfter.Swap(int64(mergeAfter)) != int64(mergeAfter) {
-		st.retuned.Notify()
-	}
+	st.reshape.SetMergeAfter(mergeAfter)
 	st.storage.GC.Retain(retention)
 	st.links.Receiver.SetCap(catchUpRate)
 }
@@ -250,11 +247,7 @@ type Stats struct {
 }
 
 type counters struct {
-	tableRequests atomic.Int64 // for users' rows, at leaseholders
-	moving        atomic.Int64 // shard.moving, for other tasks
-	rangesShed    atomic.Int64
-
-	overrides, merges, thaws, audited, diverged, undecided atomic.Int64
+	overrides, merges, audited, diverged, undecided atomic.Int64
 
 	leasesPlaced atomic.Int64
 
@@ -265,7 +258,7 @@ type counters struct {
 // TableRequests returns how many requests for users' rows this node's leaseholders have had.
 func (st *Store) TableRequests() (sum int64) {
 	for _, s := range st.shards {
-		sum += s.count.tableRequests.Load()
+		sum += s.reshape.Count.TableRequests.Load()
 	}
 	return sum
 }
@@ -293,10 +286,10 @@ func (st *Store) Stats() (sum Stats) {
 		sum.Peeks += s.count.peeks.Load()
 		sum.SnapshotsSent += s.count.snapshotsSent.Load()
 		sum.Splits += s.count.splits.Load()
-		sum.RangesShed += s.count.rangesShed.Load()
+		sum.RangesShed += s.reshape.Count.RangesShed.Load()
 		sum.Overrides += s.count.overrides.Load()
 		sum.Merges += s.count.merges.Load()
-		sum.Thaws += s.count.thaws.Load()
+		sum.Thaws += s.reshape.Count.Thaws.Load()
 		sum.Checksums += s.count.audited.Load()
 		sum.ReplicasDiverged += s.count.diverged.Load()
 		sum.AuditsUndecided += s.count.undecided.Load()

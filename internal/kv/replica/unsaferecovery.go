@@ -275,7 +275,7 @@ func (r *replica) becomeSoleVoter(newer storage.HeldSpan) {
 	}
 
 	r.leaveMergedRows()
-	callOffMerge(&seized)
+	seized.CallOffMerge()
 
 	old, next := seized.Descriptor, seized.Descriptor.Next()
 	next.Generation = next.Generation + leap
@@ -300,19 +300,6 @@ func (r *replica) becomeSoleVoter(newer storage.HeldSpan) {
 	seized.Applied, seized.AppliedTerm = max(r.state.Applied, commit)+1, r.term()+leap
 	s.receiver.InstallOwn(&seized, r.message(wire.Chunk, r.id))
 }
-
-// callOffMerge marks a frozen range that has lost its majority. It gives its rows to nobody from then on. So it may thaw
-// beside any later range that ends where it starts, and need not wait to be named by one, whose survivor may be older
-// than itself. If the merge did happen, the directory still shows that, or else this range's generation prevails.
-func callOffMerge(seized *state.State) {
-	if seized.Into != nil {
-		into := *seized.Into
-		into.Neighbour = 0
-		seized.Into = &into
-	}
-}
-
-func (r *replica) mergeCalledOff() bool { return r.state.Into != nil && r.state.Into.Neighbour == 0 }
 
 // overdueMerge returns the merge that the replica has long been stalled at, or nil. A newer range holds some of its keys
 // on this node: see canApply. A survivor that has applied the merge would have sent a snapshot by now.

@@ -78,12 +78,12 @@ func TestARangeWithAYoungHalfIsNotMergedAway(t *testing.T) {
 	w.peers.View.Peers[3] = liveness.Peer{Live: true, Received: liveness.Support{Epoch: 7, Until: 2 * stillTime}}
 	l.follower(w.member(3)).epoch = 7
 	l.r.tick()
-	l.merging.warmAt = 0
-	if !l.mayEnd() {
+	w.loop.Now += 2 * w.cfg.Limits.MergeAfter
+	if !l.shape.MayEnd() {
 		t.Fatal("it is not at rest")
 	}
 	l.state.Young = state.YoungRanges{{ID: 3, Start: "f", Generation: 2}}
-	if l.mayEnd() {
+	if l.shape.MayEnd() {
 		t.Error("it may be merged away")
 	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"regionfast/internal/base"
+	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 )
 
@@ -36,3 +37,7 @@ func (s *State) NoteBirths(m *Command) {
 	}
 	s.Joined = joined
 }
+
+// NewRangeID draws an id, which needs no range to hand it out. Among a million, two are alike once in ten million
+// clusters.
+func NewRangeID(h host.Host) base.RangeID { return base.RangeID(h.Random()>>2 | 1<<8) }

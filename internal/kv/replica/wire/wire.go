@@ -47,7 +47,7 @@ const (
 	Auditing            // what do the rows of generation Index sum to, at timestamp LogTerm?
 	Audited             // ... to Index
 	Diverged            // ... and a majority's to something else
-	MergeRequest        // to the range on the left: see merge.go
+	MergeRequest        // to the range on the left: see package reshape
 	MergeAccept         // ... its agreement
 	Bequeathing         // ... and the frozen range's state and rows
 	Committed           // in an election: the entry at (LogTerm, Index) is

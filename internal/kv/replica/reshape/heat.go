@@ -1,0 +1,123 @@
+package reshape
+
+import (
+	"slices"
+	"strings"
+
+	"regionfast/internal/base"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/rpc"
+)
+
+// This file tells package placement what load the ranges have, and acts on its answers.
+
+// NoteRequest counts a request towards the range's load, and towards the region that its lease should follow. It
+// reports whether the range should be ticked before long, and whether at once. It calls no interface, as every request
+// comes here.
+func (l *Range) NoteRequest(q *participant.Request) (soon, now bool) {
+	if q.Kind != rpc.Get && q.Kind != rpc.Scan && q.Kind != rpc.Lock && q.Kind != rpc.Prepare || q.Empty() {
+		return false, false
+	}
+	s := l.shard
+	if q.First() >= kv.FirstTableKey {
+		s.Count.TableRequests.Add(1)
+	}
+	hasHome := l.state.Descriptor.Home != ""
+	if !hasHome && len(q.SpanItems) == 0 { // a scan of everything says nothing of where a range is used
+		l.traffic.Note(s.Peers.Cluster.Node(q.From.Node).Region)
+		l.usedAt = s.Loop.Now
+		soon = true
+	}
+	limit := s.Config.Limits.RangeRate
+	wanted := l.heat.Count(s.Loop.Now, limit, hasHome)
+	if l.heat.Warm(limit) {
+		l.merging.warmAt = s.Loop.Now
+	}
+	return soon, wanted && l.heat.Sample(s.sampleOf(q))
+}
+
+// maxSampledKey is how much of a key a sample keeps. A client may look for a key of any length. Nothing counts a
+// sample's memory, and one of its keys may become a range's bound, which is in heartbeats and in every directory.
+const maxSampledKey = 1 << 10
+
+// sampleOf describes a request that is not empty. It copies the keys, which would keep their whole message alive.
+func (s *Shard) sampleOf(q *participant.Request) placement.Request {
+	clone := func(key base.Key) base.Key {
+		return base.Key(strings.Clone(string(key[:min(len(key), maxSampledKey)])))
+	}
+	bounds := q.Bounds()
+	r := placement.Request{Parts: placement.AnyParts, Region: s.Peers.Cluster.Node(q.From.Node).Region}
+	r.Bounds = base.Span{Start: clone(bounds.Start), End: clone(bounds.End)}
+	r.Key = r.Bounds.Start
+
+	// In a table group, a row's key is a prefix of the keys that belong with it, and stands for them.
+	var heads []base.Key
+	for i := range q.Items {
+		key := q.Items[i].Key
+		if len(heads) == 0 || !strings.HasPrefix(string(key), string(heads[len(heads)-1])) {
+			heads = append(heads, key)
+		}
+	}
+	if len(heads) > 1 {
+		r.Key = clone(heads[s.Config.Host.Random()%uint64(len(heads))])
+	}
+	if len(q.SpanItems) == 0 {
+		r.Parts = len(heads)
+	}
+	return r
+}
+
+// SplitForLoad splits the range where a sample of its requests says, if one is ready.
+func (l *Range) SplitForLoad() {
+	s := l.shard
+	d := l.state.Descriptor
+	keys := l.heat.SplitKeys(s.Loop.Now, s.Config.Limits.RangeRate, d.Home != "")
+	for i, key := range keys {
+		keys[i] = besideDefinitions(key, d.Span)
+	}
+	keys = slices.Compact(keys)
+	// A gateway that has not heard of an earlier split sends keys that are no longer the range's.
+	keys = slices.DeleteFunc(keys, func(key base.Key) bool { return key <= d.Span.Start || key >= d.Span.End })
+	if len(keys) > 0 && !d.Joint() {
+		l.Split(keys[:min(len(keys), l.SplitsAtOnce())], false)
+	}
+}
+
+// Rate returns the range's requests a second.
+func (l *Range) Rate() float64 { return l.heat.Rate(l.shard.Loop.Now) }
+
+// Sheddable reports whether the range is in place and at rest.
+func (l *Range) Sheddable() bool {
+	busy := l.changing != 0 || l.moving || l.awaitsMove || l.awaitsTransfer
+	return l.leader.Open() && !busy && l.leader.FullyReplicated()
+}
+
+// Relocate starts a move or a lease transfer that placement has chosen.
+func (l *Range) Relocate(relocation placement.Relocation) {
+	l.shard.Count.RangesShed.Add(1)
+	l.leader.TickIn(0)
+	if replica, ok := l.state.Descriptor.On(relocation.Leaseholder); ok {
+		l.shedTo = replica.ID
+		return
+	}
+	next := l.state.Descriptor.Next()
+	next.PlacementKey = relocation.PlacementKey
+	l.ProposeDescriptor(state.Describe, next)
+}
+
+// shedTransferee returns the replica that placement has chosen to relieve this node of the lease, if it still can.
+func (l *Range) shedTransferee() (directory.ReplicaID, bool) {
+	if l.shedTo == 0 {
+		return 0, false
+	}
+	replica, _ := l.state.Descriptor.On(l.shedTo.Node())
+	isVoter := replica.ID == l.shedTo && replica.Role == directory.Voter
+	if node := l.shard.Peers.Cluster.Node(l.shedTo.Node()); !isVoter || !node.Live || !node.Fit || !l.readyToLead(l.shedTo) {
+		l.shedTo = 0
+	}
+	return l.shedTo, l.shedTo != 0
+}
