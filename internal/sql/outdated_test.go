@@ -118,7 +118,7 @@ func TestAnIndexThatIgnoredItsCollationHeedsItOnceItIsRebuilt(t *testing.T) {
 
 func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 	const table = `CREATE TYPE state AS ENUM ('open', 'shut'); CREATE TABLE t (id int PRIMARY KEY, a varchar(9), gone date,
-		s state, n numeric, name name, c text COLLATE "C", x real)`
+		s state, n numeric, name name, c text COLLATE "C", x real, j jsonb, at timestamp)`
 	otherUnicode := exprversion.Current
 	otherUnicode.Unicode = "1.0.0"
 	for _, test := range []struct {
@@ -129,10 +129,13 @@ func TestAnUpgradeLeavesPlainFormsAlone(t *testing.T) {
 		{"CREATE UNIQUE INDEX ON t (a) WHERE gone IS NULL AND s = 'open'", unnumbered, false},
 		{"CREATE UNIQUE INDEX ON t (lower(a::text), coalesce(n, -1))", unnumbered, false},
 		{"ALTER TABLE t ADD CHECK (n >= -id AND a IN ('x', 'y'::text) OR length(a) BETWEEN 1 AND 3)", unnumbered, false},
+		{"CREATE UNIQUE INDEX ON t (lower(trim(j -> 'a' ->> 0)), md5(a || ' '), (at::date), least(id, n))", unnumbered, false},
 		{"CREATE INDEX ON t (reverse(a))", exprversion.Current, false},
 		{"CREATE INDEX ON t (lower(a))", otherUnicode, true},
 		{"CREATE INDEX ON t (lower(name))", unnumbered, true},
-		{"CREATE INDEX ON t (lower(c))", unnumbered, true},
+		{"CREATE INDEX ON t (lower(coalesce(a, c)))", unnumbered, true},
+		{"CREATE INDEX ON t (lower(a || c))", unnumbered, true},
+		{"CREATE INDEX ON t ((j::json ->> 'a'))", unnumbered, true},
 		{"CREATE INDEX ON t (a) WHERE x IN (0.1, 0.2, n)", unnumbered, true},
 		{"CREATE INDEX ON t (a) WHERE gone > '2020-01-02'", unnumbered, true},
 		{"CREATE INDEX ON t (nullif(n, 0))", unnumbered, true},
@@ -157,12 +160,12 @@ func TestAChecksRowsAreCheckedAgainAfterAnUpgrade(t *testing.T) {
 }
 
 func TestAPartitionIsNotPrunedByAKeyThatHasChanged(t *testing.T) {
-	_, db := open(t, "CREATE TABLE t (a text) PARTITION BY LIST (starts_with(a, 'old'))",
-		"CREATE TABLE yes PARTITION OF t FOR VALUES IN (true)",
-		"CREATE TABLE no PARTITION OF t FOR VALUES IN (false) PARTITION BY LIST (a); CREATE TABLE rest PARTITION OF no DEFAULT",
+	_, db := open(t, "CREATE TABLE t (a text) PARTITION BY LIST (replace(a, 'old', ''))",
+		"CREATE TABLE yes PARTITION OF t FOR VALUES IN ('1')",
+		"CREATE TABLE no PARTITION OF t FOR VALUES IN ('new1') PARTITION BY LIST (a); CREATE TABLE rest PARTITION OF no DEFAULT",
 		"INSERT INTO t VALUES ('new1')")
 	c := upgraded(t, db, unnumbered, "'old'", "'new'")
-	const query = "SELECT tableoid::regclass FROM t WHERE starts_with(a, 'new') = true"
+	const query = "SELECT tableoid::regclass FROM t WHERE replace(a, 'new', '') = '1'"
 	c.expect(query, "rest; SELECT 1")
 	c.settle()
 	c.expect(query, "rest; SELECT 1")

@@ -78,7 +78,7 @@ func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt
 		return true
 	}
 	for _, t := range tables {
-		if t.HasOutdatedColumns() {
+		if t.Kind == catalog.Stored && t.HasOutdatedColumns() {
 			try(t.ID, func() error { return e.regenerate(ctx, t.ID) },
 				"cannot compute generated columns again after an upgrade, and will try again", "table", t.Name)
 		}

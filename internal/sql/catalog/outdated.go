@@ -3,12 +3,8 @@ package catalog
 import (
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"regionfast/internal/base/exprversion"
 	"regionfast/internal/kv/row"
-	"regionfast/internal/sql/parse"
-	"regionfast/internal/sql/types"
 )
 
 // A table's row in the catalog names the version of expressions that wrote it. Whoever reads a row of another version
@@ -66,115 +62,4 @@ func (t *Table) IsAnyOutdated(columns []row.Column) bool {
 // HasOutdatedColumns reports whether any column is Outdated.
 func (t *Table) HasOutdatedColumns() bool {
 	return slices.ContainsFunc(t.Columns, func(c *Column) bool { return c.Outdated })
-}
-
-// plainForms are the expressions over a table whose results no version has changed, such as deleted_at IS NULL,
-// balance + overdraft >= 0 and lower(email). Writes wait while a unique index is rebuilt, so the common ones must be
-// spared. A revision that changes one of these forms must take it out of here.
-type plainForms struct {
-	catalog *Snapshot
-	table   *Table
-	writer  exprversion.Version
-}
-
-var (
-	plainOperators = []string{"=", "<>", "<", "<=", ">", ">=", "+", "-", "*"}
-	// The text of a date or a float is read by rules that have changed, so those types are not here.
-	plainTypes = []*types.Type{
-		types.Bool, types.Int2, types.Int4, types.Int8, types.Numeric, types.Text, types.Varchar, types.UUID,
-	}
-)
-
-func (p plainForms) include(text string) bool {
-	statements, err := parse.Statements("SELECT " + text)
-	return err == nil && p.has(statements[0].Node.GetSelectStmt().TargetList[0].GetResTarget().Val)
-}
-
-func (p plainForms) has(n *pg.Node) bool {
-	switch e := n.GetNode().(type) {
-	case *pg.Node_AConst:
-		return true
-	case *pg.Node_ColumnRef:
-		c := p.column(n)
-		return c != nil && (slices.ContainsFunc(plainTypes, c.Type.Is) || c.Type.Category == types.CategoryEnum)
-	case *pg.Node_TypeCast: // as a dump writes its constants
-		name := e.TypeCast.TypeName
-		to := types.ByName(builtInName(name.Names))
-		isPlain := slices.Contains(plainTypes, to) && name.ArrayBounds == nil && name.Typmods == nil
-		return isPlain && (e.TypeCast.Arg.GetAConst() != nil || to == types.Text && p.isText(e.TypeCast.Arg))
-	case *pg.Node_NullTest:
-		c := p.column(e.NullTest.Arg)
-		return c != nil && c.Type.Fields == nil
-	case *pg.Node_BooleanTest:
-		return p.has(e.BooleanTest.Arg)
-	case *pg.Node_BoolExpr:
-		return p.hasAll(e.BoolExpr.Args)
-	case *pg.Node_CoalesceExpr:
-		return p.hasAll(e.CoalesceExpr.Args)
-	case *pg.Node_AExpr:
-		return p.hasOperation(e.AExpr)
-	case *pg.Node_FuncCall:
-		return p.hasCall(e.FuncCall)
-	}
-	return false
-}
-
-func (p plainForms) hasAll(list []*pg.Node) bool {
-	return !slices.ContainsFunc(list, func(n *pg.Node) bool { return !p.has(n) })
-}
-
-func (p plainForms) hasOperation(e *pg.A_Expr) bool {
-	switch e.Kind {
-	case pg.A_Expr_Kind_AEXPR_OP:
-		isPlain := slices.Contains(plainOperators, builtInName(e.Name))
-		return isPlain && (e.Lexpr == nil || p.has(e.Lexpr)) && p.has(e.Rexpr)
-	case pg.A_Expr_Kind_AEXPR_IN, pg.A_Expr_Kind_AEXPR_BETWEEN:
-		list := e.Rexpr.GetList()
-		return list != nil && p.has(e.Lexpr) && p.hasAll(list.Items)
-	}
-	return false
-}
-
-func (p plainForms) hasCall(call *pg.FuncCall) bool {
-	name := builtInName(call.Funcname)
-	isCase := (name == "lower" || name == "upper") && p.writer.Unicode == exprversion.Current.Unicode
-	if !isCase && name != "length" && name != "char_length" || len(call.Args) != 1 || !p.isText(call.Args[0]) {
-		return false
-	}
-	for _, object := range p.catalog.all() {
-		if r, ok := object.(*Routine); ok && r.Name == name { // the call may be of that
-			return false
-		}
-	}
-	return true
-}
-
-// isText reports whether an expression is a column of text, or that cast to text. It must have no collation of its own,
-// since some versions ignored those.
-func (p plainForms) isText(n *pg.Node) bool {
-	if n.GetTypeCast() != nil {
-		return p.has(n) && p.isText(n.GetTypeCast().Arg)
-	}
-	c := p.column(n)
-	return c != nil && (c.Type.Is(types.Text) || c.Type.Is(types.Varchar)) && c.Collated() != types.CCollation
-}
-
-// column returns the column that an expression is, or nil.
-func (p plainForms) column(n *pg.Node) *Column {
-	fields := n.GetColumnRef().GetFields()
-	if len(fields) != 1 {
-		return nil
-	}
-	if i := p.table.Named(fields[0].GetString_().GetSval()); i >= 0 {
-		return p.table.Columns[i]
-	}
-	return nil
-}
-
-// builtInName returns a name that is bare or in pg_catalog, and nothing for any other.
-func builtInName(parts []*pg.Node) string {
-	if len(parts) > 2 || len(parts) == 2 && parts[0].GetString_().GetSval() != "pg_catalog" {
-		return ""
-	}
-	return parts[len(parts)-1].GetString_().GetSval()
 }
