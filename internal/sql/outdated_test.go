@@ -165,7 +165,8 @@ func TestAPartitionIsNotPrunedByAKeyThatHasChanged(t *testing.T) {
 		"CREATE TABLE no PARTITION OF t FOR VALUES IN ('new1') PARTITION BY LIST (a); CREATE TABLE rest PARTITION OF no DEFAULT",
 		"INSERT INTO t VALUES ('new1')")
 	c := upgraded(t, db, unnumbered, "'old'", "'new'")
-	const query = "SELECT tableoid::regclass FROM t WHERE replace(a, 'new', '') = '1'"
+	// Plain literals would become parameters, and then no partition would be pruned anyway.
+	const query = "SELECT tableoid::regclass FROM t WHERE replace(a, $$new$$, $$$$) = '1'"
 	c.expect(query, "rest; SELECT 1")
 	c.settle()
 	c.expect(query, "rest; SELECT 1")
