@@ -79,6 +79,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Partitions as ordinary tables, and GIN indexes as ordinary keys](partitions-and-gin.md)
 - [Statistics that each node samples for itself](statistics.md)
 - [A look-up relies only on the columns that it reads](column-reads.md)
+- [A version for stored expressions](expression-versions.md)
 
 ## Testing and measuring
 - [Bugs, one file each](bugs/README.md), and [those before a1363c0](bugs.md)

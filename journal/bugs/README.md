@@ -66,6 +66,9 @@ Each has a line in [the README](../../README.md#known-issues).
 - [W1, W2. Stored expressions called another function than their statement had chosen](w1-stored-calls-chose-another-function.md)
 - [V8. After a dump and a load, a view showed a column that it had hidden](v8-dumped-view-shows-a-hidden-column.md), after [an earlier fix](new-dumped-views-differ.md)
 - [W7. A dump left its extensions out](w7-dump-leaves-extensions-out.md)
+- [V4. An upgrade left indexes on expressions wrong](v4-upgrade-left-indexes-wrong.md)
+- [Y14. Nodes on different machines computed different keys](y14-machines-computed-other-keys.md)
+- [W5, W6. Expressions that differ were taken for the same](w5-unlike-expressions-were-merged.md)
 
 ### Other SQL
 

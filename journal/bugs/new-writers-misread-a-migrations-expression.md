@@ -24,7 +24,7 @@ in a routine; a replaced view that a routine reads; a replaced function in a dom
 in its name. `sameReach` in `sql/ddl/reach.go` follows those by name, and the table is closed if any differs.
 At first a column did not count as changed if only its precision or length had.
 
-**Test.** `TestWritersNeverReadAMigrationsExpressionInAnotherWay` and `TestAMigrationOfAnOlderTableHeedsCollationsForAllWriters`
+**Test.** `TestWritersNeverReadAMigrationsExpressionInAnotherWay`
 in `sql`, and `TestWritersNeverReachWhatAMigrationHasChanged` for the second fix.
 
 **Cost.** The test for names is coarse. A migration that has changed any type or renamed any schema closes a table for
