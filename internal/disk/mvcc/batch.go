@@ -162,8 +162,7 @@ func (b *Batch) Commit() error {
 	err := cmp.Or(b.err, b.store.corrupt())
 	if b.batch != nil {
 		if err == nil {
-			err = b.batch.Commit(pebble.NoSync)
-			b.store.changes.noteCommit(b.slots, b.wide)
+			err = b.store.commit(b)
 		}
 		err = cmp.Or(err, b.batch.Close())
 	}

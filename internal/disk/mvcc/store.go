@@ -44,6 +44,8 @@ type Options struct {
 	// Repeatable is for the simulator: files are compacted within Flush and never in the background, so
 	// that even Size depends only on the calls that were made.
 	Repeatable bool
+	// Watcher is nil but in the simulator.
+	Watcher Watcher
 }
 
 // Store is safe for concurrent use. Its batches, readers and exports are each for one goroutine at a
@@ -53,6 +55,7 @@ type Store struct {
 	log *slog.Logger
 
 	repeatable bool
+	watcher    Watcher
 	flushes    atomic.Uint64
 	flushedTo  atomic.Uint64 // see Flushed
 
@@ -79,6 +82,7 @@ type Store struct {
 // Open opens a store, or creates one.
 func Open(opts Options) (*Store, error) {
 	s := &Store{log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), repeatable: opts.Repeatable, onCorruption: opts.Corrupt, partial: map[base.Key]struct{}{}}
+	s.watcher = opts.Watcher
 	options := s.pebbleOptions(opts)
 	s.cacheBytes = options.CacheSize
 	db, err := pebble.Open(opts.Dir, options)
@@ -164,8 +168,14 @@ func (s *Store) Flush() error {
 	}
 	defer s.changes.noteRewrite()
 	defer s.measureFiles()
-	if err := s.db.Flush(); err != nil || !s.repeatable || s.flushes.Add(1)%repeatableRuns != 0 {
+	if err := s.db.Flush(); err != nil {
 		return err
+	}
+	if s.watcher != nil {
+		s.watcher.Flushed()
+	}
+	if !s.repeatable || s.flushes.Add(1)%repeatableRuns != 0 {
+		return nil
 	}
 	lower, upper := bounds(base.Span{End: base.MaxKey + base.MaxKey}) // the metadata too
 	return s.db.Compact(context.Background(), lower, upper, false)
