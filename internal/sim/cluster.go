@@ -35,6 +35,7 @@ type cluster struct {
 	workload
 	weather
 	wire
+	rules
 	feed changeReader
 
 	unclosed []*mvcc.Store
@@ -65,6 +66,7 @@ type node struct {
 	*core.Core
 	log     *raftlog.Log
 	rows    *mvcc.Store
+	witness *witness
 	catalog *catalog
 	views   *viewCache
 }
@@ -121,16 +123,19 @@ func (c *cluster) start(n *node) {
 	if c.cores > 0 {
 		segmentBytes = 1 << 20
 	}
-	log, err := raftlog.Open(raftlog.Options{Dir: "log", SegmentBytes: segmentBytes, FS: slowFS{n.disk.log, func(bytes int) {
+	waitForSync := func(bytes int) {
 		if opened {
 			p.Compute(syncCost)
 			extra := n.slowSyncs + time.Duration(bytes)*c.syncPerByte
 			pause.Wait(ctx, extra+max(n.stalledUntil-c.Now(), 1+time.Duration(p.Random()%uint64(c.syncTime))))
 		}
-	}}})
+	}
+	n.witness = c.newWitness(n)
+	disk := &logFS{logDisk: n.disk.log, wait: waitForSync, synced: n.witness.onSynced, open: map[string]*logFile{}}
+	log, err := raftlog.Open(raftlog.Options{Dir: "log", SegmentBytes: segmentBytes, FS: disk})
 	assert.NoError(err, "opening the log")
-	rows, err := mvcc.Open(mvcc.Options{FS: n.disk.rows, Memory: 32 << 20, Repeatable: true})
-	assert.NoError(err, "opening the rows")
+	n.witness.opened(log)
+	rows := openRows(n.disk.rows, n.witness)
 	w := syncstamp.New(n.syncStamp, p.Random())
 	inDoubt := !w.Vouches(log.Stamp()) && !fresh
 	log.SetRun(w.Incarnation())
@@ -146,7 +151,7 @@ func (c *cluster) start(n *node) {
 		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter, OrphanedAfter: c.orphanedAfter,
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
 		CPUSupply: c.cpuSupplyOf(n), BalanceEvery: c.balanceEvery,
-		AlwaysUsesProxies: c.alwaysUsesProxies,
+		AlwaysUsesProxies: c.alwaysUsesProxies, Observer: n.witness,
 	})
 	assert.NoError(err, "starting a node")
 	n.attachViews()
@@ -183,7 +188,10 @@ func (c *cluster) kill(n *node) {
 	if c.oneIn(3) { // as when a memtable fills between two checkpoints
 		assert.NoError(rows.Flush(), "flushing rows")
 	}
-	n.disk.rows = n.disk.synced().rows
+	n.disk.rows = syncedPart(n.disk.rows)
+	if c.wear.IntN(2) == 0 {
+		n.witness.unflushed.keepPrefix(n.disk.rows, c.wear)
+	}
 	c.closeLater(rows)
 }
 
@@ -200,13 +208,15 @@ func (c *cluster) closeStores() {
 	c.unclosed = nil
 }
 
-// cutPower also loses the stamp page, and perhaps the unsynced writes.
+// cutPower also loses the stamp page, and any of the unsynced writes.
 func (c *cluster) cutPower(n *node) {
 	c.kill(n)
 	c.logEvent("%v loses power", n)
 	n.syncStamp = new(syncstamp.Page)
 	if c.oneIn(4) {
 		n.disk = n.disk.written()
+	} else if c.wear.IntN(3) != 0 {
+		n.disk = n.disk.torn(c.wear)
 	} else {
 		n.disk = n.disk.synced()
 	}

@@ -161,6 +161,7 @@ func (c *cluster) removeForGood(dead []*node) {
 // force is the operator's command.
 func (c *cluster) force(n *node) {
 	c.logEvent("an operator forces recovery on %v", n)
+	c.forced = true
 	n.ForceRecovery()
 	_ = n.Clock().Force() // time may be running
 }

@@ -15,6 +15,7 @@ import (
 // weather is the faults in force.
 type weather struct {
 	dice            *rand.Rand // for the fates of messages, so that one more message does not reshuffle the faults
+	wear            *rand.Rand // likewise, for what a crash leaves on a disk
 	repeats, strays float64    // the chances that any message is repeated, and that a request or reply is lost or very late
 	filters         []*filter
 	undo            []*func()

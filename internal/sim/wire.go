@@ -32,6 +32,7 @@ type wire struct {
 	givenUp      map[base.TxnID]base.Timestamp   // see giveUpOutcomes; with any other time that survivors find
 	acknowledged map[*history.Txn]base.Timestamp // the lowest Latest of any node, when the client was told
 	asked        map[uint64]*rpc.Request         // reads, by id
+	preparedIn   map[uint64]base.RangeID         // prepares, by id
 	served       []served
 	leases       []replica.Lease
 	past         base.Timestamp      // the highest Earliest that any node has had
@@ -115,6 +116,7 @@ func (c *cluster) onRequest(from base.Process, q *rpc.Request) {
 			}
 		}
 	case rpc.Prepare:
+		c.preparedIn[q.ID] = q.Range
 		// A sharer's task also commits place keys apart. Its own attempt shows in the prepare of some other key.
 		onlyPlaces := q.Within(base.Prefix(kv.PlacePrefix))
 		if t, ok := c.Label().(*history.Txn); ok && !onlyPlaces {
@@ -150,6 +152,7 @@ func (c *cluster) onOutcome(id base.TxnID, at base.Timestamp) {
 	if at == 0 {
 		return
 	}
+	c.checkCommitIsDurable(id)
 	for _, t := range c.attempts[id] {
 		if t.Version.Time != 0 {
 			c.fail("%v is a second attempt to commit of %v", id, t)
@@ -164,6 +167,8 @@ func (c *cluster) onReplies(m world.Message) {
 		reply.Code(coder)
 		if reply.Status == rpc.OK && c.asked[reply.ID] != nil {
 			c.served = append(c.served, served{m.From.Node, c.Now(), c.asked[reply.ID], reply})
+		} else if reply.Status == rpc.Stored {
+			c.checkStored(m.From.Node, &reply)
 		}
 	}
 }
