@@ -24,7 +24,8 @@ type weather struct {
 	// Until the cluster has removed a wiped node, it cannot tell that from one that is cut off. Were others to lose
 	// power meanwhile, a range would rightly wait for an operator.
 	powerStaysOn bool
-	aimedAt      *node // the next fault's victim
+	aimedAt      *node                     // the next fault's victim
+	onElected    func(*node, base.RangeID) // or nil; it must not strike within the call
 }
 
 // A fault does one thing to the cluster, and sees to its end.

@@ -36,6 +36,7 @@ type plan struct {
 	think    time.Duration // between a client's transactions, at most
 	hotRows  int           // how many rows get half of the traffic
 	programs []program
+	bursts   bool // of a heavy load, besides
 	ships    bool // contended one-shot transactions go to the executor of hot rows
 
 	holdsUnhurried    bool // see world.World
@@ -77,6 +78,13 @@ func randomPlan(seed uint64) *plan {
 	case 9:
 		*last = standIns
 	}
+	if seed%4 == 2 {
+		p.episodes = append([]episode{duels}, p.episodes...)
+	}
+	if seed%5 < 2 {
+		p.limits.AppendBytes = 100 // an entry or two, so that a follower can have a part of what it lacks
+	}
+	p.bursts = seed%16 == 7
 	return p
 }
 

@@ -147,6 +147,9 @@ func (c *cluster) checkStored(from base.NodeID, reply *rpc.Reply) {
 func (w *witness) Leads(r observe.Replica, log *raftlog.Group) {
 	c := w.c
 	w.checkVoteIsSynced(r, r.ID)
+	if c.onElected != nil {
+		c.onElected(w.n, r.Range.ID)
+	}
 	if c.forced {
 		return
 	}

@@ -64,6 +64,9 @@ func run(seed uint64, p *plan) (result Result) {
 
 	c.found()
 	c.startClients()
+	if c.bursts {
+		c.startBursts()
+	}
 	if c.followsChanges {
 		c.followChanges()
 	}

@@ -48,7 +48,7 @@ func eachSeed(from, count uint64, run func(uint64) Result, done func(uint64, Res
 
 var episodesByName = map[string]episode{
 	"storm": storm, "old-disks": oldDisks, "wipes": wipes, "unmounted": unmountedDisks, "region-loss": regionLoss,
-	"laggards": laggards, "stand-ins": standIns,
+	"laggards": laggards, "stand-ins": standIns, "duels": duels,
 }
 
 // runAimed runs a seed, with the episodes that -episode asks for.
@@ -125,6 +125,9 @@ func TestSeeds(t *testing.T) {
 		slices.Sort(took)
 		t.Logf("%d lost regions; every range took a write after %v at the median, %v at p99, and %v at most (seed %d)",
 			len(took), took[len(took)/2], took[len(took)*99/100], slowest, slowestSeed)
+	}
+	if *showMarks {
+		reportMarks(t)
 	}
 	if slices.Sort(failed); len(failed) > 0 {
 		t.Errorf("%d seeds failed: %v\nreplay one with: go test ./internal/sim -run TestSeeds -seeds 1 -first %d", len(failed), failed, failed[0])

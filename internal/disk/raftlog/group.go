@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
+	"regionfast/internal/base/probe"
 )
 
 // State is what a replica must remember besides its entries. The log only ever raises Commit; the
@@ -230,6 +231,7 @@ func (g *Group) Relocate() {
 	if old.held == nil {
 		return
 	}
+	probe.Hit("a group's log is relocated")
 	moved := summary{state: old.state, compacted: old.compacted, compactedTerm: old.compactedTerm, last: old.compacted}
 	for moved.last < old.last {
 		entries, err := g.Entries(moved.last+1, old.last+1, copyBytes)

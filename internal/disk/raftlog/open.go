@@ -11,6 +11,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/probe"
 )
 
 // Open recovers a log, or creates one. Everything that it recovers is durable when it returns.
@@ -190,6 +191,7 @@ func (s *summary) apply(at place, r *record) {
 		s.compact(r.compacted)
 		if first := r.entries[0].Index; first <= s.compacted || first > s.last+1 {
 			// Replay began in the middle of this group's history. Its summary is still to come.
+			probe.Hit("a replay begins in the middle of a group's log")
 			*s = summary{compacted: first - 1, last: first - 1}
 		}
 		s.state.Commit = r.commit
@@ -213,6 +215,7 @@ func (l *Log) settleTail(s *segment, data []byte, end int64) error {
 		if r.seal.durableTo > placeOf(s.number, end) {
 			return corruptAt(placeOf(s.number, end))
 		}
+		probe.Hit("a seal lies beyond the log's torn tail")
 		l.opts.Log.Warn("dropping the torn tail of the Raft log", "segment", s.number, "offset", end)
 	}
 	s.size = end

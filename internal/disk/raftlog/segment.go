@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/probe"
 )
 
 // segment is one file of the log: a header, then frames.
@@ -79,6 +80,7 @@ func (l *Log) createFile(s *segment) error {
 	spare := l.path(s.number, spareSuffix)
 	l.mu.Lock()
 	if n := len(l.spares); n > 0 {
+		probe.Hit("a segment's file is used again")
 		spare = l.spares[n-1]
 		l.spares = l.spares[:n-1]
 	}

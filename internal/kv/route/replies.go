@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/rpc"
 )
@@ -139,6 +140,8 @@ func (t *tally) add(reply *rpc.Reply) (committed bool) {
 	if t.stored == nil {
 		t.stored = t.room[:0]
 	}
+	probe.HitIf(len(t.stored) > 0 && (word.term != t.stored[0].term || word.index != t.stored[0].index),
+		"one prepare is acknowledged as two entries")
 	t.stored = append(t.stored, word)
 	if len(t.voters) == 0 && len(reply.Voters) > 0 {
 		t.leader = word

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/row"
@@ -261,6 +262,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		// And until it arrives: a lease that is moving turns it away, and recovery would leave the rows waiting for seconds.
 		c.cfg.Host.Go(func() { _ = c.send(abort, nil) })
 		if c.cfg.Router.MayOvertake(call) {
+			probe.Hit("an abort may overtake its prepare")
 			c.cfg.Host.Go(func() { c.abortAheadOfPrepare(abort) })
 		}
 		return err
@@ -269,6 +271,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		err = c.waitPast(c.life, t.signal, at)
 	}
 	if err != nil {
+		probe.Hit("a gateway cannot tell its commit's outcome")
 		c.ambiguous.Add(1)
 		c.cfg.Host.Go(func() { c.finish(a, whole, nil) })
 		return fmt.Errorf("%w: %v", kv.ErrAmbiguous, err)

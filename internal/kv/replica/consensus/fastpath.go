@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 )
@@ -20,6 +21,8 @@ func (g *Group) enterFastPath() {
 // appendFast takes an append that continues the log of a follower on the fast path, and reports whether it was one.
 // It applies entries at once, so it is not for a group that has just been started, perhaps by another's split.
 func (g *Group) appendFast(m *raftpb.Message) bool {
+	probe.HitIf(m.Type == raftpb.MsgApp && m.Index == g.log.LastIndex() && m.LogTerm != g.log.Last().Term,
+		"an append follows the last index, in another term")
 	if !g.OnFastPath() || g.starting || m.Type != raftpb.MsgApp || m.Term != g.term || g.log.Last() != positionIn(m) {
 		return false
 	}
@@ -58,6 +61,7 @@ func (g *Group) processFast() {
 // voteFast grants a request for a vote if the answer is plainly yes, and reports whether it has. So a failover builds
 // the library's node only at the candidate.
 func (g *Group) voteFast(m *raftpb.Message) bool {
+	probe.HitIf(m.Type == raftpb.MsgVote && g.log.Last().Compare(positionIn(m)) > 0, "a shorter log asks for a vote")
 	if !g.OnFastPath() || g.blocked || m.Type != raftpb.MsgVote || g.log.Last().Compare(positionIn(m)) > 0 {
 		return false
 	}

@@ -23,6 +23,7 @@ import (
 
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/observe"
@@ -99,6 +100,7 @@ func (g *Group) savedState() raftpb.HardState {
 	hard := raftpb.HardState{Term: saved.Term, Vote: saved.Vote}
 	hard.Commit = max(min(saved.Commit, g.log.LastIndex()), applied.Index)
 	if hard.Term < applied.Term { // a snapshot has come from a later term
+		probe.Hit("a snapshot comes from a later term")
 		hard.Term = applied.Term
 		hard.Vote = 0
 	}
@@ -146,6 +148,7 @@ func FromLeader(m *raftpb.Message) bool {
 func (g *Group) Step(m *raftpb.Message) {
 	assert.That(g.running, "a message reached a group that is not running")
 	if FromLeader(m) && m.Term < g.term {
+		probe.Hit("a deposed leader is told of a later term")
 		// A replica raises its term only with a quorum's pre-votes, so the sender has to step down.
 		g.send(raftpb.Message{Type: raftpb.MsgAppResp, To: m.From, Term: g.term})
 		return
@@ -200,6 +203,7 @@ func (g *Group) LearnCommit(term, index uint64) {
 func (g *Group) ForceCommit(index uint64) {
 	assert.That(g.lead == nil && index <= g.log.LastIndex(), "index %d cannot be taken as committed", index)
 	hard := g.log.State()
+	probe.Hit("a commit is taken from a replica that does not lead")
 	hard.Commit = max(hard.Commit, index)
 	g.log.SetState(hard)
 	if g.running {
@@ -263,6 +267,8 @@ func (g *Group) store(entries []raftpb.Entry, commit uint64) {
 	if len(entries) == 0 {
 		return
 	}
+	probe.HitIf(entries[0].Index <= g.log.LastIndex(), "a follower's tail is replaced")
+	probe.HitIf(len(entries) >= 32, "many entries are logged together")
 	g.log.Append(entries, commit)
 	for len(entries) > 0 && (entries[0].Term != g.term || entries[0].Index <= commit) {
 		entries = entries[1:]

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 )
@@ -125,6 +126,7 @@ func (g *Group) replicate() bool {
 		return false
 	}
 	commit := min(uint64(g.owner.Members().Majority(g.matchOf)), lead.synced)
+	probe.HitIf(commit > g.commit && commit < lead.first, "a majority has an earlier term's entry, and no later one")
 	// Only an entry of this term commits by being counted (figure 8 of the Raft paper).
 	if commit < lead.first || commit <= g.commit {
 		return false
@@ -162,6 +164,7 @@ func (g *Group) OnAnswer(p *Progress, m *raftpb.Message) {
 	case m.Reject:
 		// Each append after a lost one is rejected, and only the first rejection is news.
 		if m.Index > p.match && (!p.probing || m.Index == p.next-1) {
+			probe.Hit("an append is rejected")
 			has := min(g.AgreesUpTo(raftlog.Position{Term: m.LogTerm, Index: m.RejectHint}), m.Index-1)
 			p.next = max(has, p.match) + 1
 			p.probing = true
@@ -206,6 +209,7 @@ func (g *Group) sendAppend(p *Progress) uint64 {
 		m.Entries, err = g.log.View(p.next, g.log.LastIndex()+1, uint64(g.appendBytes()))
 	}
 	if errors.Is(err, raft.ErrCompacted) {
+		probe.Hit("a follower needs an entry that is compacted")
 		return 0 // the owner will find that it needs a snapshot
 	}
 	assert.NoError(err, "reading the log for a follower")

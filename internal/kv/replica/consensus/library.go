@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 )
 
@@ -135,6 +136,7 @@ func (g *Group) applyForLibrary() {
 			return // the owner has stopped the group
 		}
 		if count < len(done.Entries) {
+			probe.Hit("an entry cannot be applied yet")
 			g.blocked = true
 			node.unapplied[0].Entries = done.Entries[count:]
 			done.Entries = done.Entries[:count]

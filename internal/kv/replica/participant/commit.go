@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
@@ -64,6 +65,7 @@ func (p *Participant) known(q *Request) bool {
 	case !a.applied:
 		a.wait(q)
 	case !a.prepared.Covers(q.Footprint):
+		probe.Hit("a record is asked about keys that it lacks")
 		if !p.open() {
 			return false
 		}
@@ -92,6 +94,7 @@ func (p *Participant) abortDurably(q *Request) {
 // queryTxn tells recovery whether an attempt has prepared here. If it has not, it never will.
 func (p *Participant) queryTxn(q *Request) {
 	if !p.known(q) {
+		probe.Hit("a recovery finds no record")
 		p.abortDurably(q)
 	}
 }
@@ -127,6 +130,7 @@ func (p *Participant) prepare(q *Request) {
 		p.Park(q)
 		return
 	case q.Flags&rpc.Resent != 0:
+		probe.Hit("a repeated prepare is refused through the log")
 		s.refusals.Add(1)
 		p.abortDurably(q)
 		return
@@ -181,6 +185,7 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 	node := p.server.node
 	switch {
 	case q.Txn.Time <= p.state.OutcomeGCThreshold:
+		probe.Hit("a prepare is older than the outcomes that are kept")
 		return rpc.Busy
 	case q.Outdated(p.SchemaBarrier()):
 		return rpc.SchemaChanged
@@ -245,6 +250,7 @@ func (p *Participant) resolve(q *Request) {
 	recovered := q.Flags&rpc.Recovered != 0
 	switch {
 	case q.Time == 0 && recovered && a != nil:
+		probe.Hit("a recovery aborts a record")
 		// Recovery takes "no record" for an abort, which is wrong if the transaction committed and was
 		// forgotten everywhere. Only a deposed leader can still have the record then, so act on it only once
 		// it is in the log, which that one cannot achieve.
@@ -258,6 +264,7 @@ func (p *Participant) resolve(q *Request) {
 			p.server.node.AcknowledgeLater(q)
 		}
 	case a == nil && p.leader.Recovered():
+		probe.Hit("a commit has lost its record with the majority")
 		// The record may have been lost with the majority. A deposed leader cannot get this into the log.
 		p.addAttempt(q.Txn, &attempt{resolving: true}).wait(q)
 		p.leader.Propose(state.Command{Kind: state.Resolve, Txn: q.Txn, Time: q.Time})

@@ -22,6 +22,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/prefetch"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
@@ -118,6 +119,7 @@ func (p *Participant) Start(held []locks.Held) {
 	p.table.CountIn(p.server.node.LockMemory())
 	p.attempts = state.ByTxn[*attempt]{}
 	for _, record := range p.state.SortedRecords() {
+		probe.Hit("a leaseholder inherits a record")
 		p.lease.Serve(record.Time)
 		p.addAttempt(record.Txn, &attempt{prepared: p.table.Add(record), applied: true})
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/probe"
 )
 
 const (
@@ -41,6 +42,7 @@ func (s *State) Merge(m *Command) {
 	right := m.MergePayload
 	s.Descriptor = m.Descriptors[0]
 	for id, at := range right.Outcomes.All() {
+		probe.Hit("a merge brings outcomes")
 		// They differ only if one side forgot a commit, and was asked again.
 		s.Outcomes.Set(id, max(s.Outcomes.Get(id), at))
 	}

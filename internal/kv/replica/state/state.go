@@ -15,6 +15,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/rpc"
 )
@@ -75,6 +76,7 @@ func (s *State) Prepare(r *PreparedTxn) { s.Records.Set(r.Txn, r) }
 // Resolve applies a command of that kind. The first outcome of an attempt stands.
 func (s *State) Resolve(m *Command, rows Rows) {
 	if _, resolved := s.Outcomes.Lookup(m.Txn); resolved {
+		probe.Hit("a second outcome is applied")
 		return
 	}
 	s.Outcomes.Set(m.Txn, m.Time)
@@ -137,6 +139,7 @@ func (s *State) Split(m *Command) (born []*State) {
 			if !half.Descriptor.Span.Contains(r.Anchor) {
 				share.AllKeys = nil
 			}
+			probe.HitIf(half != s, "a record goes to the new half of a split")
 			half.Prepare(&share)
 		}
 	}
