@@ -1,6 +1,7 @@
 package clauses
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -62,16 +63,21 @@ func TestD19ATransferTakesOneRound(t *testing.T) {
 	for _, transfer := range transfers {
 		for _, style := range []string{"one string", "a batch"} {
 			var regions sync.WaitGroup
-			for _, n := range c.Nodes {
+			symptoms := make([]error, len(c.Nodes))
+			for i, n := range c.Nodes {
 				conn := connect(t, n.DSN())
-				regions.Go(func() { timeTransfers(t, conn, n.Region, transfer.form, style, transfer.sql) })
+				regions.Go(func() { symptoms[i] = timeTransfers(t, conn, n.Region, transfer.form, style, transfer.sql) })
 			}
 			regions.Wait()
+			if transfer.form == "a serial" {
+				knownbug.Expect(t, "new-serial-costs-two-trips", errors.Join(symptoms...))
+			}
 		}
 	}
 }
 
-func timeTransfers(t *testing.T, conn *pgconn.PgConn, from wan.Region, form, style, sql string) {
+// timeTransfers fails the test if the transfers are slow, but for those with a serial, of which it returns that.
+func timeTransfers(t *testing.T, conn *pgconn.PgConn, from wan.Region, form, style, sql string) (symptom error) {
 	to := (from + 1) % wan.Regions
 	round := from.ToMajority()
 	for _, leaseholder := range []wan.Region{to, wan.USEast} {
@@ -94,7 +100,7 @@ func timeTransfers(t *testing.T, conn *pgconn.PgConn, from wan.Region, form, sty
 		}
 		if err != nil {
 			t.Error(err)
-			return
+			return nil
 		}
 		times = append(times, time.Since(began))
 	}
@@ -102,10 +108,10 @@ func timeTransfers(t *testing.T, conn *pgconn.PgConn, from wan.Region, form, sty
 	what := fmt.Sprintf("%s, as %s, from %v: median", form, style, from)
 	median := quantile(times, 0.5)
 	if form == "a serial" && median > round+shortestTrip {
-		knownbug.Allow(t, "new-serial-costs-two-trips", fmt.Errorf("%s: %v", what, median))
-		return
+		return fmt.Errorf("%s: %v", what, median)
 	}
 	atMost(t, what, median, round+shortestTrip)
+	return nil
 }
 
 // watch does something beside a load, of which no transaction may fail or take longer than the limit meanwhile.

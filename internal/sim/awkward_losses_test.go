@@ -172,7 +172,7 @@ func TestASchemaChangesWithin10sBesideANodeThatLosesAThirdOfItsMessages(t *testi
 
 // The probes, two a second, can miss these breaks for a long time.
 func TestASchemaChangesWithin10sBesideLinksThatBreakInStepWithTheProbes(t *testing.T) {
-	knownbug.Allow(t, "lossy-links", symptomOf(t, idle, func(c *cluster) error {
+	knownbug.Expect(t, "lossy-links", searchFor(t, 160, idle, func(c *cluster) error {
 		return c.changeSchemaBesideFlaps(250*ms, 500*ms)
 	}))
 }

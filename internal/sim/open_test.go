@@ -3,10 +3,10 @@ package sim
 // These show waits that are still open, and are expected to fail. journal/bugs describes each.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,15 +16,29 @@ import (
 )
 
 // symptomOf is runScenario for a script that returns what it has seen go wrong, in any seed.
-func symptomOf(t *testing.T, change func(*plan), script func(*cluster) error) (symptom error) {
+func symptomOf(t *testing.T, change func(*plan), script func(*cluster) error) error {
+	return symptomUnder(t, *first, *scenarioSeeds, change, script)
+}
+
+func symptomUnder(t *testing.T, from, count uint64, change func(*plan), script func(*cluster) error) (symptom error) {
 	var mu sync.Mutex
-	runScenario(t, change, func(c *cluster) {
+	runScenarioUnder(t, from, count, change, func(c *cluster) {
 		if seen := script(c); seen != nil {
 			mu.Lock()
 			defer mu.Unlock()
 			symptom = seen
 		}
 	})
+	return symptom
+}
+
+// searchFor is symptomOf for a bug that few seeds show. It tries seeds until one does, and at most so many. That should
+// be ten times what it usually takes, as each change to the code makes them other runs.
+func searchFor(t *testing.T, seeds uint64, change func(*plan), script func(*cluster) error) (symptom error) {
+	const together = 16
+	for tried := uint64(0); tried < seeds && symptom == nil && !t.Failed(); tried += together {
+		symptom = symptomUnder(t, *first+tried, together, change, script)
+	}
 	return symptom
 }
 
@@ -81,26 +95,26 @@ func TestANodeWhoseCPUIsClockedDownIsFoundSick(t *testing.T) {
 	knownbug.Expect(t, "K38", symptom)
 }
 
-// Sixteen clients add to two hot rows and lock them, in any order, and no node fails. About one seed in 500 shows this.
+// Sixteen clients add to two hot rows and lock them, in any order, and no node fails.
 func TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds(t *testing.T) {
-	var symptom error
-	runScenarioUnder(t, 2370, 1, grouped(), func(c *cluster) {
+	knownbug.Expect(t, "hot-row-pauses", searchFor(t, 480, grouped(), func(c *cluster) error {
 		c.pass(1200 * ms)
-		start := c.Now()
-		c.pass(2 * second)
-		if commits := c.commitsSince(start); commits < 16 {
-			c.within(recovery-2*second, "commits go on", func() bool { return c.commitsSince(start) >= 16 })
-			symptom = fmt.Errorf("%d transactions committed in 2 s, and 16 took %v", commits, c.Now()-start)
+		for range 10 {
+			start := c.Now()
+			c.pass(2 * second)
+			if commits := c.commitsSince(start); commits < 16 {
+				c.within(recovery-2*second, "commits go on", func() bool { return c.commitsSince(start) >= 16 })
+				return fmt.Errorf("%d transactions committed in 2 s, and 16 took %v", commits, c.Now()-start)
+			}
 		}
-	})
-	knownbug.Allow(t, "hot-row-pauses", symptom)
+		return nil
+	}))
 }
 
 // The followers have applied the end of a joint configuration, and have yet to sync that it is committed.
 func TestFiveVotersOutliveTwoNodesAndARestartAtOnce(t *testing.T) {
 	alone := func(p *plan) { idle(p); p.nodes, p.syncTime = p.nodes[:1], 400*ms }
-	var stuck atomic.Int32
-	runScenarioUnder(t, 1, 16, alone, func(c *cluster) {
+	knownbug.Expect(t, "joint-after-restart", searchFor(t, 1600, alone, func(c *cluster) error {
 		c.growToFiveVoters()
 		for _, n := range c.nodes {
 			c.kill(n)
@@ -110,12 +124,8 @@ func TestFiveVotersOutliveTwoNodesAndARestartAtOnce(t *testing.T) {
 		}
 		c.pass(30 * second)
 		if slices.ContainsFunc(c.inspect(), func(r replica.Report) bool { return r.Joint() }) {
-			stuck.Add(1)
+			return errors.New("a range still waits for its old voter")
 		}
-	})
-	var symptom error
-	if count := stuck.Load(); count > 0 {
-		symptom = fmt.Errorf("in %d seeds a range still waits for its old voter", count)
-	}
-	knownbug.Allow(t, "joint-after-restart", symptom)
+		return nil
+	}))
 }

@@ -15,27 +15,17 @@ import (
 	"testing"
 )
 
-// Expect takes the symptom of a bug that shows in every run. It fails the test if there is none, so that whoever mends
-// the bug turns the test into an ordinary one.
+// Expect takes the symptom of a bug. It fails the test if there is none, so that whoever mends the bug turns the test
+// into an ordinary one. A test of a bug that depends on a seed must try seeds until it shows.
 func Expect(t testing.TB, bug string, symptom error) {
 	t.Helper()
-	if symptom == nil && !strict() {
-		t.Errorf("known bug %s did not show; if it is mended, make this an ordinary test, and update the README", bug)
-	}
-	Allow(t, bug, symptom)
-}
-
-// Allow takes the symptom of a bug that depends on timing or on a seed. The test passes whether or not there is one.
-func Allow(t testing.TB, bug string, symptom error) {
-	t.Helper()
+	strict := os.Getenv("REGIONFAST_KNOWN_BUGS") == "fail"
 	switch {
-	case symptom == nil:
-		t.Logf("known bug %s did not show in this run", bug)
-	case strict():
+	case symptom == nil && !strict:
+		t.Errorf("known bug %s did not show; if it is mended, make this an ordinary test, and update the README", bug)
+	case symptom != nil && strict:
 		t.Errorf("known bug %s: %v", bug, symptom)
-	default:
+	case symptom != nil:
 		t.Logf("expected failure, known bug %s: %v", bug, symptom)
 	}
 }
-
-func strict() bool { return os.Getenv("REGIONFAST_KNOWN_BUGS") == "fail" }
