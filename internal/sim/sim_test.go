@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	seeds   = flag.Uint64("seeds", 30, "how many seeds TestSeeds runs")
+	seeds   = flag.Uint64("seeds", 200, "how many seeds TestSeeds runs")
 	first   = flag.Uint64("first", 1, "its first seed")
 	hotRows = flag.Bool("hot-rows", false, "have most transactions of every seed speculate, or commit in groups")
 	only    = flag.String("episode", "", "make every episode of TestSeeds this one, by its name in episodesByName, or disaster")
@@ -135,7 +135,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	eachSeed(*first, max(*seeds/5, 1), func(seed uint64) Result {
+	eachSeed(*first, max(*seeds/12, 1), func(seed uint64) Result {
 		if a, b := Run(seed), Run(seed); a.Hash != b.Hash {
 			return Result{Err: fmt.Errorf("one run took %d steps, and another %d different ones", a.Steps, b.Steps)}
 		}

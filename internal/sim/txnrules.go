@@ -136,7 +136,7 @@ func (w *witness) checkStoredState(name string, value []byte) {
 		return
 	}
 	// Nothing above this has been collected anywhere.
-	kept := c.past.Add(2*lookEvery - c.limits.Retention)
+	kept := c.past.Add(2*lookEvery - c.retention)
 	var commits []base.Version
 	for txn, at := range stored.Outcomes.All() {
 		if at > max(kept, 0) {

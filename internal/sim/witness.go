@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
@@ -24,6 +26,7 @@ type rules struct {
 	prepares  map[base.TxnID][]prepare
 	decided   map[base.TxnID]base.Timestamp // the first outcome that any replica has applied
 	tenures   []*tenure
+	retention time.Duration // the shortest that any run of a node has had
 
 	// forced is set when an operator has ranges go on without a majority. From then on, only those rules hold
 	// which concern one node and its own disk.
@@ -86,6 +89,7 @@ func reachOf(log *raftlog.Group) (r reach) {
 
 func (c *cluster) newWitness(n *node) *witness {
 	w := &witness{c: c, n: n, synced: map[base.RangeID]*syncedLog{}}
+	c.retention = min(cmp.Or(c.retention, c.limits.Retention), c.limits.Retention)
 	c.witnesses[n.ID] = append(c.witnesses[n.ID], w)
 	return w
 }
