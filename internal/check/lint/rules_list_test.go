@@ -46,7 +46,7 @@ var rules = []rule{
 	},
 	{
 		"The first outcome stands", "kv/replica.TheFirstOutcomeStands",
-		"kv/replica/state/state.go", "resolved {\n\t\treturn", "resolved && false {\nreturn",
+		"kv/replica/state/state.go", "Lookup(m.Txn); resolved {", "Lookup(m.Txn); resolved && false {",
 	},
 	{
 		"An outcome is kept until its attempt is finished", "kv/replica.AnOutcomeIsKeptUntilItsAttemptIsFinished",
