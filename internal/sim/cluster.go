@@ -102,6 +102,10 @@ func (c *cluster) running() []*node {
 }
 
 func (c *cluster) addNode(m membership.Member, region world.Region, all []membership.Member) {
+	if c.node(m.ID) != nil {
+		c.fail("two nodes are admitted as n%d", m.ID)
+		return
+	}
 	n := &node{Member: m, region: region, joined: all, disk: newFolder(), backup: newFolder(), earlier: newFolder(), syncStamp: new(syncstamp.Page)}
 	c.nodes = append(c.nodes, n)
 	c.start(n)
@@ -134,8 +138,8 @@ func (c *cluster) start(n *node) {
 	disk := &logFS{logDisk: n.disk.log, wait: waitForSync, synced: n.witness.onSynced, open: map[string]*logFile{}}
 	log, err := raftlog.Open(raftlog.Options{Dir: "log", SegmentBytes: segmentBytes, FS: disk})
 	assert.NoError(err, "opening the log")
-	n.witness.opened(log)
 	rows := openRows(n.disk.rows, n.witness)
+	n.witness.opened(log, rows)
 	w := syncstamp.New(n.syncStamp, p.Random())
 	inDoubt := !w.Vouches(log.Stamp()) && !fresh
 	log.SetRun(w.Incarnation())

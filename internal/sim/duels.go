@@ -30,11 +30,18 @@ func (c *cluster) strikeElected(n *node, id base.RangeID) {
 	appends := func(m world.Message) bool { return m.Port == rpc.Port(id) && m.Class != host.Control && replication(m) }
 	deaf := without(c.nodes, n)
 	switch c.rand.IntN(8) {
-	case 0, 1, 2:
+	case 0:
 		c.muffle(n, deaf, appends)
-	case 3, 4:
-		c.muffle(n, without(deaf, c.victim()), appends)
-	case 5:
+	case 1, 2, 3: // it comes back with an entry that no other has
+		c.muffle(n, deaf, appends)
+		c.After(c.syncTime+5*ms, func() {
+			if c.onElected != nil {
+				c.restart(c.kill, []*node{n})
+			}
+		})
+	case 4, 5:
+		c.muffle(n, without(deaf, oneOf(c.rand, c.nodes...)), appends)
+	case 6:
 		voter := c.victim()
 		oneOf(c.rand, c.kill, c.cutPower)(voter)
 		c.start(voter)

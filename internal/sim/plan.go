@@ -39,6 +39,7 @@ type plan struct {
 	bursts   bool // of a heavy load, besides
 	ships    bool // contended one-shot transactions go to the executor of hot rows
 
+	echoes            bool // see cluster.intercept
 	holdsUnhurried    bool // see world.World
 	followsChanges    bool // a reader follows all changes, as a change feed does
 	alwaysUsesProxies bool // see route.Config
@@ -84,6 +85,7 @@ func randomPlan(seed uint64) *plan {
 	if seed%5 < 2 {
 		p.limits.AppendBytes = 100 // an entry or two, so that a follower can have a part of what it lacks
 	}
+	p.echoes = seed%3 == 1
 	p.bursts = seed%16 == 7
 	return p
 }

@@ -5,7 +5,6 @@ package sim
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -128,11 +127,9 @@ const newestChecked = 6
 
 // checkStoredState demands that a range's state is not ahead of its rows. It is called after each batch, since a
 // crash may keep the batches up to any one.
-func (w *witness) checkStoredState(name string, value []byte) {
+func (w *witness) checkStoredState(stored *state.State) {
 	c := w.c
-	var stored state.State
-	if c.forced || c.damaged || codec.Decode(bytes.Clone(value), &stored) != nil || stored.Descriptor == nil ||
-		name != string(binary.BigEndian.AppendUint64(nil, uint64(stored.Descriptor.ID))) {
+	if c.forced || c.damaged {
 		return
 	}
 	// Nothing above this has been collected anywhere.

@@ -69,6 +69,7 @@ func (c *cluster) intercept(m world.Message) (fate world.Fate) {
 	inner := unwrap(m)
 	repeatable := inner.Port != host.ShipPort
 	request := isRequest(inner)
+	echoes := false
 	firstHop := inner.From == m.From
 	if request {
 		q := new(rpc.Request)
@@ -79,6 +80,7 @@ func (c *cluster) intercept(m world.Message) (fate world.Fate) {
 		}
 		// The network promises at most one copy, and only a shipment and a first prepare rely on that.
 		repeatable = q.Kind != rpc.Prepare || q.Flags&rpc.Resent != 0
+		echoes = c.echoes && !c.closing && repeatable && (q.Kind == rpc.Prepare || q.Kind == rpc.QueryTxn)
 	} else if inner.Port == host.ReplyPort && firstHop {
 		c.onReplies(inner)
 	}
@@ -101,6 +103,8 @@ func (c *cluster) intercept(m world.Message) (fate world.Fate) {
 	}
 	if repeatable && (c.chance(c.repeats) || request && c.chance(c.strays)) {
 		fate.Repeat = upTo(c.dice, oneOf(c.dice, ms, 300*ms, 3*second, 10*second))
+	} else if echoes { // a copy comes about when the replicas forget the attempt's outcome, each in its own time
+		fate.Repeat = 3*second + upTo(c.dice, 2*c.limits.Checkpoints)
 	}
 	return fate
 }

@@ -1,14 +1,19 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
 )
 
 // rules is what a run knows for the rules that it checks at the moment that they apply. It learns in four ways, none of
@@ -46,6 +51,9 @@ type witness struct {
 	n         *node
 	synced    map[base.RangeID]*syncedLog
 	unflushed unflushed
+	isOpen    bool // until then the log syncs records of an earlier run again
+	// The applied index of each range's state, as stored since the last flush, and as flushed.
+	stored, flushed map[base.RangeID]uint64
 }
 
 // syncedLog is what a disk has synced of one range's log. An entry counts even after a later leader has replaced it,
@@ -89,13 +97,21 @@ func reachOf(log *raftlog.Group) (r reach) {
 
 func (c *cluster) newWitness(n *node) *witness {
 	w := &witness{c: c, n: n, synced: map[base.RangeID]*syncedLog{}}
+	w.stored = map[base.RangeID]uint64{}
+	w.flushed = map[base.RangeID]uint64{}
 	c.retention = min(cmp.Or(c.retention, c.limits.Retention), c.limits.Retention)
 	c.witnesses[n.ID] = append(c.witnesses[n.ID], w)
 	return w
 }
 
-// opened starts from a log that has just been recovered, all of which is durable.
-func (w *witness) opened(log *raftlog.Log) {
+// opened starts from a log and rows that have just been recovered, all of which are durable.
+func (w *witness) opened(log *raftlog.Log, rows *mvcc.Store) {
+	assert.NoError(rows.Meta(func(name string, value []byte) {
+		if stored := stateIn(name, value); stored != nil {
+			w.flushed[stored.Descriptor.ID] = stored.Applied
+		}
+	}), "reading the states")
+	w.isOpen = true
 	for _, id := range log.Groups() {
 		g := log.Group(id)
 		r := reachOf(g)
@@ -119,6 +135,9 @@ func (w *witness) onSynced(change raftlog.Change) {
 	}
 	if change.Compacted.Index > log.compacted.Index {
 		log.compacted = change.Compacted
+	}
+	if flushed := w.flushed[change.Group]; w.isOpen && change.CutTo > max(flushed, state.FirstIndex) {
+		w.c.fail("%v has cut the log of r%d to index %d, and flushed its rows only to %d", w.n, change.Group, change.CutTo, flushed)
 	}
 	for i := range change.Entries {
 		e := &change.Entries[i]
@@ -146,7 +165,27 @@ func (c *cluster) majorityHasSynced(d *directory.Descriptor, entry raftlog.Posit
 
 func (w *witness) Committed(batch mvcc.Written) {
 	w.unflushed.add(batch)
-	batch.Meta(w.checkStoredState)
+	batch.Meta(func(name string, value []byte) {
+		if stored := stateIn(name, bytes.Clone(value)); stored != nil {
+			w.stored[stored.Descriptor.ID] = stored.Applied
+			w.checkStoredState(stored)
+		}
+	})
 }
 
-func (w *witness) Flushed() { w.unflushed = unflushed{} }
+func (w *witness) Flushed() {
+	w.unflushed = unflushed{}
+	for id, applied := range w.stored {
+		w.flushed[id] = max(w.flushed[id], applied)
+	}
+	clear(w.stored)
+}
+
+// stateIn returns the range's state that a piece of metadata holds, or nil.
+func stateIn(name string, value []byte) *state.State {
+	stored := new(state.State)
+	if codec.Decode(value, stored) != nil || stored.Descriptor == nil || name != storage.StateName(stored.Descriptor.ID) {
+		return nil
+	}
+	return stored
+}

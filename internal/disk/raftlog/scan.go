@@ -13,7 +13,8 @@ import (
 type Change struct {
 	Group     base.RangeID
 	State     *State         // or nil, if the record does not have it
-	Compacted Position       // the rows stand in for the entries up to here; zero if the record does not say
+	CutTo     uint64         // the log has dropped the entries up to here; zero if the record does not say
+	Compacted Position       // the same with its term, if the record sums the whole group up
 	Entries   []raftpb.Entry // which replace the log from the first one's index on
 }
 
@@ -35,7 +36,7 @@ func Scan(file io.ReaderAt, from, to int64, visit func(Change)) (next int64) {
 		}
 		switch r.kind {
 		case entriesRecord:
-			visit(Change{Group: r.group, Entries: r.entries})
+			visit(Change{Group: r.group, CutTo: r.compacted, Entries: r.entries})
 		case stateRecord:
 			visit(Change{Group: r.group, State: &r.state})
 		case summaryRecord:

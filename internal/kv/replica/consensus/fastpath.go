@@ -21,8 +21,8 @@ func (g *Group) enterFastPath() {
 // appendFast takes an append that continues the log of a follower on the fast path, and reports whether it was one.
 // It applies entries at once, so it is not for a group that has just been started, perhaps by another's split.
 func (g *Group) appendFast(m *raftpb.Message) bool {
-	probe.HitIf(m.Type == raftpb.MsgApp && m.Index == g.log.LastIndex() && m.LogTerm != g.log.Last().Term,
-		"an append follows the last index, in another term")
+	probe.HitIf(g.OnFastPath() && m.Type == raftpb.MsgApp && m.Term == g.term && m.Index == g.log.LastIndex() &&
+		m.LogTerm != g.log.Last().Term, "an append follows the last index, in another term")
 	if !g.OnFastPath() || g.starting || m.Type != raftpb.MsgApp || m.Term != g.term || g.log.Last() != positionIn(m) {
 		return false
 	}

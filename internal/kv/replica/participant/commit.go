@@ -94,8 +94,8 @@ func (p *Participant) abortDurably(q *Request) {
 // queryTxn tells recovery whether an attempt has prepared here. If it has not, it never will.
 func (p *Participant) queryTxn(q *Request) {
 	if !p.known(q) {
-		probe.Hit("a recovery finds no record")
 		p.abortDurably(q)
+		probe.Hit("a recovery finds no record")
 	}
 }
 
