@@ -58,11 +58,11 @@ func (s *Session) execute(p *portal, at *step) error {
 		}
 		return s.resume(p, limit)
 	}
-	return s.query(p)
+	return s.query(p, at)
 }
 
 // query runs a portal's query to its end, and sends the result.
-func (s *Session) query(p *portal) error {
+func (s *Session) query(p *portal, at *step) error {
 	return s.replanning(func() error {
 		if err := s.refillTemplate(p); err != nil {
 			return err
@@ -71,6 +71,9 @@ func (s *Session) query(p *portal) error {
 		if p.template != nil && !p.filledFrom.Same(s.pin.Committed()) {
 			return catalog.ErrReplan
 		} else if err != nil {
+			return err
+		}
+		if err := s.renewStatementTime(plan, at); err != nil {
 			return err
 		}
 		if p.simple && plan.ReturnsRows {
@@ -88,6 +91,19 @@ func (s *Session) query(p *portal) error {
 		}
 		return err
 	})
+}
+
+// renewStatementTime takes the time of a statement that is a message of its own, and that follows others of its
+// transaction. PostgreSQL would not have come to that message until those had their locks.
+func (s *Session) renewStatementTime(plan *exec.Plan, at *step) error {
+	if !plan.ReadsStatementTime || s.txn.kv == nil || at.kind == stepSimple && !at.alone {
+		return nil
+	}
+	now, err := s.readClock()
+	if err == nil {
+		s.env.StatementTime = now
+	}
+	return err
 }
 
 // replanning runs a statement, and again if it turns out to have been planned with a stale catalog.

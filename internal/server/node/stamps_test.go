@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // The balance keeps coming back to what it was, so a run that is validated only by value outlasts later postings.
@@ -30,18 +32,32 @@ func TestTimesRiseWithARunningBalanceThatComesBack(t *testing.T) {
 
 const createStamps = "CREATE TABLE stamps (at timestamptz DEFAULT clock_timestamp(), note text)"
 
+const pollStamps = "SELECT coalesce(max(at), $1), count(*) + $2 FROM stamps WHERE at > $1"
+
+// endsInTurn sends statements one by one, up to the first that fails. It is as ends, for the last that it has sent.
+func (s openSession) endsInTurn(wantCode string, statements ...string) {
+	s.t.Helper()
+	code := ""
+	for i := 0; i < len(statements) && code == ""; i++ {
+		_, code = s.try(statements[i])
+	}
+	if code != wantCode {
+		s.t.Errorf("%q ended with %q, and not with %q", statements, code, wantCode)
+	}
+}
+
 // As in PostgreSQL the second transaction waits for the first, and then reads the clock.
 func TestAdditionsCommitInTheOrderOfTheirClocks(t *testing.T) {
-	for name, clock := range map[string]string{"clock_timestamp": "DEFAULT", "timeofday": "timeofday()::timestamptz"} {
-		t.Run(name, func(t *testing.T) {
+	for _, clock := range []string{"DEFAULT", "timeofday()::timestamptz", "statement_timestamp()"} {
+		t.Run(clock, func(t *testing.T) {
 			const add = "UPDATE rows SET v = v + 1 WHERE id = 1"
 			stamp := func(note string) string { return fmt.Sprintf("INSERT INTO stamps VALUES (%s, '%s')", clock, note) }
 			n := nodeWithRows(t)
 			first := n.openSession(createStamps, "BEGIN", add, stamp("first"))
-			n.openSession("SET lock_timeout = '300ms'", "BEGIN").ends(add+";"+stamp("impatient"), "55P03")
+			n.openSession("SET lock_timeout = '300ms'", "BEGIN").endsInTurn("55P03", add, stamp("impatient"))
 			second := n.openSession("BEGIN")
 			var waiting sync.WaitGroup
-			waiting.Go(func() { second.ends(add+";"+stamp("second"), "") })
+			waiting.Go(func() { second.endsInTurn("", add, stamp("second")) })
 			time.Sleep(300 * time.Millisecond) // if the second is later than that, the test only shows less
 			first.ends(stamp("first"), "")
 			first.ends("COMMIT", "")
@@ -52,8 +68,15 @@ func TestAdditionsCommitInTheOrderOfTheirClocks(t *testing.T) {
 	}
 }
 
-// keepPosting has eight clients send whole transactions, and calls poll until they have stopped, and then once more.
+// keepPosting is keepWriting for clients that each send one of some whole transactions.
 func keepPosting(n *testNode, postings []string, poll func()) {
+	keepWriting(n, func(s openSession, client int) {
+		_, _ = s.conn.Exec(n.t.Context(), postings[client%len(postings)]) // one that fails leaves nothing
+	}, poll)
+}
+
+// keepWriting has eight clients write thirty times each. It calls poll until they have stopped, and then once more.
+func keepWriting(n *testNode, write func(s openSession, client int), poll func()) {
 	var writers sync.WaitGroup
 	var running atomic.Int32
 	for i := range 8 {
@@ -62,7 +85,7 @@ func keepPosting(n *testNode, postings []string, poll func()) {
 		writers.Go(func() {
 			defer running.Add(-1)
 			for range 30 {
-				_, _ = s.conn.Exec(n.t.Context(), postings[i%len(postings)]) // one that fails leaves nothing
+				write(s, i)
 			}
 		})
 	}
@@ -98,9 +121,8 @@ func TestAReaderThatPollsForLaterTimesMissesNone(t *testing.T) {
 			var last time.Time
 			var seen, all int64
 			keepPosting(n, c.postings, func() {
-				const poll = "SELECT coalesce(max(at), $1), count(*) + $2 FROM stamps WHERE at > $1"
 				reader.ends("BEGIN;"+c.beforePoll, "")
-				ok(t, reader.conn.QueryRow(t.Context(), poll, last, seen).Scan(&last, &seen))
+				ok(t, reader.conn.QueryRow(t.Context(), pollStamps, last, seen).Scan(&last, &seen))
 				reader.ends("COMMIT", "")
 			})
 			ok(t, reader.conn.QueryRow(t.Context(), "SELECT count(*) FROM stamps").Scan(&all))
@@ -131,4 +153,24 @@ func TestTheTimeThatAnAdditionStoresInItsRowNeverFalls(t *testing.T) {
 		last = at
 	})
 	n.expect("SELECT v > 100 FROM stamped", "t")
+}
+
+// In PostgreSQL each statement of a pipeline has a time of its own, which is taken once the one before it has ended.
+func TestAReaderThatPollsForLaterStatementTimesMissesNone(t *testing.T) {
+	n := nodeWithRows(t)
+	reader := n.openSession(createStamps)
+	var last time.Time
+	var seen, all int64
+	post := func(s openSession, _ int) {
+		var batch pgx.Batch
+		batch.Queue("UPDATE rows SET v = v + 1 WHERE id = 1")
+		batch.Queue("INSERT INTO stamps VALUES (statement_timestamp())")
+		batch.Queue(dawdle[1:])
+		_ = s.conn.SendBatch(t.Context(), &batch).Close() // one that fails leaves nothing
+	}
+	keepWriting(n, post, func() { ok(t, reader.conn.QueryRow(t.Context(), pollStamps, last, seen).Scan(&last, &seen)) })
+	ok(t, reader.conn.QueryRow(t.Context(), "SELECT count(*) FROM stamps").Scan(&all))
+	if seen != all || all < 100 {
+		t.Errorf("the reader has seen %d of %d stamps", seen, all)
+	}
 }

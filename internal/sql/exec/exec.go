@@ -87,6 +87,8 @@ type Plan struct {
 	ReadsPresent    bool
 	PolicyOfPresent *catalog.Table
 
+	ReadsStatementTime bool // it calls statement_timestamp(), and not just through a routine
+
 	// Outdated, if not nil, reports whether the statistics have changed so that another plan may be better.
 	Outdated func() bool
 
