@@ -24,6 +24,9 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// keepaliveEvery is how often the consumer is told the position, so that it can confirm one while nothing happens.
 	keepaliveEvery = time.Second
+	// keepaliveBytes is the most that is sent between two keepalives. PostgreSQL's subscriber answers nothing else in the
+	// middle of a transaction, and the sockets may hold minutes of its work. This is a few hundred rows.
+	keepaliveBytes = 16 << 10
 	// ConsumerTimeout ends the stream of a consumer that has stopped answering. It is asked for a reply after half.
 	ConsumerTimeout = time.Minute
 	// unavailableFor is how long a stream waits out an outage, which is as long as a failover may take. After that
@@ -79,17 +82,18 @@ type stream struct {
 	plugin  plugin
 	decoder *decoder
 
-	heard       retention.Heard // the unsafe recoveries that the slot is known to be later than
-	timeline    walltime.Timeline
-	timelineAt  time.Time
-	keepaliveAt time.Time
-	buf         []byte
+	heard        retention.Heard // the unsafe recoveries that the slot is known to be later than
+	timeline     walltime.Timeline
+	timelineAt   time.Time
+	keepaliveAt  time.Time
+	unanswerable int // bytes that have been sent since the last keepalive
+	buf          []byte
 
 	// The goroutines share these.
-	sent      atomic.Int64 // every transaction up to this timestamp has been sent
-	confirmed atomic.Int64 // the consumer has stored them up to this one
-	heardAt   atomic.Int64 // in Unix nanoseconds
-	claimedAt atomic.Int64 // a timestamp from before the last renewal of the claim
+	sent      atomic.Int64              // every transaction up to this timestamp has been sent
+	confirmed atomic.Int64              // the consumer has stored them up to this one
+	heardAt   atomic.Pointer[time.Time] // with its monotonic reading, so that a step of the wall clock ends no stream
+	claimedAt atomic.Int64              // a timestamp from before the last renewal of the claim
 }
 
 // Stream sends a slot's changes until the consumer ends the stream, and then returns nil.
@@ -156,7 +160,7 @@ func (st *stream) run(ctx context.Context) error {
 	if err := st.conn.CopyBoth(); err != nil {
 		return err
 	}
-	st.heardAt.Store(time.Now().UnixNano())
+	st.heardAt.Store(new(time.Now()))
 	ctx, stop := context.WithCancelCause(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { stop(st.listen()) })
@@ -285,16 +289,25 @@ func (st *stream) sendData(lsn base.Timestamp, message []byte) {
 	st.appendNow()
 	st.buf = append(st.buf, message...)
 	st.conn.CopyData(st.buf)
+	st.unanswerable += len(st.buf)
+	if st.unanswerable >= keepaliveBytes {
+		st.sendKeepalive()
+	}
 	if st.conn.Buffered() > 16*flushBytes { // in a large transaction; the error is kept for the next Flush
 		_ = st.conn.Flush()
 	}
 }
 
 func (st *stream) keepalive() {
-	if time.Since(st.keepaliveAt) < keepaliveEvery {
-		return
+	if time.Since(st.keepaliveAt) >= keepaliveEvery {
+		st.sendKeepalive()
 	}
+}
+
+// sendKeepalive may come in the middle of a transaction, when the decoder's position is just before that.
+func (st *stream) sendKeepalive() {
 	st.keepaliveAt = time.Now()
+	st.unanswerable = 0
 	st.buf = append(st.buf[:0], 'k')
 	st.appendPosition(st.decoder.position)
 	st.appendNow()
@@ -305,7 +318,7 @@ func (st *stream) keepalive() {
 	st.conn.CopyData(append(st.buf, replyNow))
 }
 
-func (st *stream) silence() time.Duration { return time.Since(time.Unix(0, st.heardAt.Load())) }
+func (st *stream) silence() time.Duration { return time.Since(*st.heardAt.Load()) }
 
 // listen takes the consumer's status updates until it fails. The error is io.EOF if the consumer has ended the stream.
 func (st *stream) listen() error {
@@ -314,7 +327,7 @@ func (st *stream) listen() error {
 		if err != nil {
 			return err
 		}
-		st.heardAt.Store(time.Now().UnixNano())
+		st.heardAt.Store(new(time.Now()))
 		if len(message) >= 17 && message[0] == 'r' { // then come the positions that are written, flushed and applied
 			flushed := min(base.Timestamp(wire.Uint64(message[9:])), base.Timestamp(st.sent.Load()))
 			st.confirmed.Store(max(st.confirmed.Load(), int64(kv.FloorTick(flushed))))
