@@ -123,7 +123,8 @@ func slotRows(env *types.Env, emit func([]types.Value) error) error {
 		err = emit([]types.Value{
 			types.NewString(slot.Name), types.NewString(slot.Plugin), types.NewString("logical"),
 			types.NewInt(int64(slot.Database)), s.databaseName(slot.Database), types.NewBool(slot.Owner != 0),
-			types.NewBool(!user.IsNull()), user, types.Null, types.Null, lsnValue(slot.Confirmed), lsnValue(slot.Confirmed),
+			types.NewBool(!user.IsNull()), user, types.Null, types.Null, lsnValue(slot.RestartLSN()),
+			lsnValue(slot.Confirmed),
 			types.NewString(status), types.Null, types.NewBool(false),
 		})
 	}

@@ -33,6 +33,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V1, V2. The feed dropped the changes that their own commit overwrote](v1-feed-drops-overwritten-changes.md)
 - [Y9. Debezium skipped most of a large transaction](y9-lsns-repeat.md)
 - [Y1. A subscriber never got past a transaction that took it over a minute](y1-slow-subscriber.md)
+- [Y16. Debezium took a healthy slot for a lost one](y16-slot-looks-lost.md)
 
 ### Backups and restores
 

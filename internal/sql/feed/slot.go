@@ -43,6 +43,8 @@ type Slot struct {
 	Reader   uint32         // the process id of the session that streams from it, or zero
 	// Recoveries is what retention.Recoveries said when it was made.
 	Recoveries uint64 `json:",omitempty"`
+	// Restart is zero until RestartLSN first moves.
+	Restart base.Timestamp `json:",omitempty"`
 	// Starting says that the slot is as the first transaction of its creation left it.
 	Starting bool `json:",omitempty"`
 
@@ -105,6 +107,10 @@ func (s Source) Slots(ctx context.Context) ([]*Slot, error) {
 		return slots, nil
 	})
 }
+
+// RestartLSN is below every position that a consumer which has missed nothing may have stored. Debezium takes a slot
+// for lost unless it is below the last commit that it has stored: see restart.go.
+func (s *Slot) RestartLSN() base.Timestamp { return max(s.Restart, s.Created-kv.ChangeTick) }
 
 // SendsAllTables reports whether the slot's plugin follows no publications.
 func (s *Slot) SendsAllTables() bool { return s.Plugin == textPlugin }
@@ -221,7 +227,10 @@ func (s Source) AdvanceSlot(ctx context.Context, name string, session uint32, to
 			return slot.errLost()
 		}
 		now, err := txn.Snapshot(ctx, 0)
-		slot.Confirmed = max(slot.Confirmed, kv.FloorTick(min(to, now)))
+		if position := kv.FloorTick(min(to, now)); position > slot.Confirmed {
+			slot.Confirmed = position
+			slot.Restart = position - kv.ChangeTick
+		}
 		slot.put(txn)
 		return err
 	})

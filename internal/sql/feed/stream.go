@@ -93,7 +93,8 @@ type stream struct {
 	sent      atomic.Int64              // every transaction up to this timestamp has been sent
 	confirmed atomic.Int64              // the consumer has stored them up to this one
 	heardAt   atomic.Pointer[time.Time] // with its monotonic reading, so that a step of the wall clock ends no stream
-	claimedAt atomic.Int64              // a timestamp from before the last renewal of the claim
+	restarts  restartPoints
+	claimedAt atomic.Int64 // a timestamp from before the last renewal of the claim
 }
 
 // Stream sends a slot's changes until the consumer ends the stream, and then returns nil.
@@ -234,6 +235,7 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 		st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData)
 		if t.later == 0 {
 			st.sent.Store(int64(t.end))
+			st.restarts.noteSent(t.end)
 		}
 		if st.conn.Buffered() < flushBytes {
 			return nil
@@ -366,6 +368,7 @@ func (st *stream) store(ctx context.Context, reader uint32) error {
 		}
 		slot.Reader = reader
 		slot.Confirmed = max(slot.Confirmed, base.Timestamp(st.confirmed.Load()))
+		slot.Restart = max(slot.Restart, st.restarts.reached(slot.Confirmed))
 		slot.put(txn)
 		at, err = txn.Snapshot(ctx, 0)
 		return err
