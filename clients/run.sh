@@ -176,6 +176,7 @@ check_pg_recvlogical() {
 
 # Debezium is killed in the middle of a small transaction and of a large one, and must miss no row.
 check_debezium() {
+  rm -rf "$installed/debezium" # it may hold another version
   mvn -q -B -f debezium/pom.xml dependency:copy-dependencies -DoutputDirectory="$installed/debezium"
   follow() {
     timeout 300 java -cp "$installed/debezium/*" debezium/Follow.java "$work/offsets" "{\"id\":$1}" >>"$work/keys"

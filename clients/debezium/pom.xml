@@ -5,10 +5,10 @@
   <version>1</version>
   <dependencies>
     <dependency>
-      <groupId>io.debezium</groupId><artifactId>debezium-embedded</artifactId><version>2.7.4.Final</version>
+      <groupId>io.debezium</groupId><artifactId>debezium-embedded</artifactId><version>3.3.1.Final</version>
     </dependency>
     <dependency>
-      <groupId>io.debezium</groupId><artifactId>debezium-connector-postgres</artifactId><version>2.7.4.Final</version>
+      <groupId>io.debezium</groupId><artifactId>debezium-connector-postgres</artifactId><version>3.3.1.Final</version>
     </dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><version>1.7.36</version></dependency>
   </dependencies>

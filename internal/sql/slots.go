@@ -73,6 +73,7 @@ func init() {
 		function("pg_wal_lsn_diff", builtin.Stable, types.Numeric, of(types.LSN, types.LSN), difference),
 		function("-", builtin.Stable, types.Numeric, of(types.LSN, types.LSN), difference),
 		function("txid_current", builtin.Volatile, types.Int8, nil, (*Session).transactionNumber),
+		function("pg_current_xact_id", builtin.Volatile, types.Xid8, nil, (*Session).transactionNumber),
 	)
 	for _, name := range []string{"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn",
 		"pg_last_wal_receive_lsn"} {

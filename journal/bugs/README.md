@@ -34,6 +34,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Y9. Debezium skipped most of a large transaction](y9-lsns-repeat.md)
 - [Y1. A subscriber never got past a transaction that took it over a minute](y1-slow-subscriber.md)
 - [Y16. Debezium took a healthy slot for a lost one](y16-slot-looks-lost.md)
+- [Y15. Debezium 3.3 delivered nothing](y15-current-debezium.md)
 
 ### Backups and restores
 

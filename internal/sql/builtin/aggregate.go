@@ -14,7 +14,8 @@ func init() {
 	aggregate("count", nil, types.Int8, func() Accumulator { return new(counter) })
 	aggregate("count", of(types.Any), types.Int8, func() Accumulator { return new(counter) })
 	for _, t := range of(types.Int2, types.Int4, types.Int8, types.Oid, types.Numeric, types.Float4, types.Float8, types.Text, types.Bpchar,
-		types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.Inet, types.AnyEnum, types.AnyArray) {
+		types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.Inet, types.Xid8, types.AnyEnum,
+		types.AnyArray) {
 		fold("min", t, extreme(-1)).comparing().picks()
 		fold("max", t, extreme(1)).comparing().picks()
 	}

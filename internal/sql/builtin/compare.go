@@ -5,7 +5,7 @@ import "regionfast/internal/sql/types"
 // ordered lists the types that have comparisons of their own. The others, such as varchar and regclass,
 // get there by an implicit cast.
 var ordered = of(types.Bool, types.Bytea, types.QChar, types.Bpchar, types.Oid, types.Numeric, types.UUID, types.Inet, types.JSONB,
-	types.Bit, types.VarBit,
+	types.Bit, types.VarBit, types.Xid8,
 	types.LSN, types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.AnyEnum, types.AnyArray, types.Record)
 
 // families are types of one kind, which compare with each other as they are.

@@ -241,7 +241,7 @@ func Type(o Options, name *pg.TypeName) (*types.Type, error) {
 var missingTypes = []string{"money", "macaddr", "macaddr8", "xml", "timetz", "point", "line", "lseg", "box",
 	"path", "polygon", "circle", "tsvector", "tsquery", "int4range", "int8range", "numrange", "tsrange", "tstzrange", "daterange", "tid",
 	"anyrange", "anymultirange", "anycompatiblerange", "anycompatiblemultirange", "anycompatiblenonarray", "internal",
-	"int4multirange", "int8multirange", "nummultirange", "tsmultirange", "tstzmultirange", "datemultirange", "cid", "xid8",
+	"int4multirange", "int8multirange", "nummultirange", "tsmultirange", "tstzmultirange", "datemultirange", "cid",
 	"regconfig", "regdictionary", "regoper", "regoperator", "regcollation", "pg_snapshot", "txid_snapshot", "event_trigger"}
 
 func (b *builder) typeName(n *pg.TypeName) *types.Type {

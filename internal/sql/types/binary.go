@@ -169,6 +169,11 @@ func (t *Type) receiveInt(n int64) (int64, error) {
 	switch t.Base() {
 	case Int2, Int4, Int8:
 		return n, nil
+	case Xid8:
+		if n < 0 {
+			return 0, sqlerr.New(sqlerr.NumericValueOutOfRange, "value \"%d\" is out of range for type xid8", uint64(n))
+		}
+		return n, nil
 	case LSN:
 		if n < 0 {
 			return 0, LSN.errSyntax(string(appendLSN(nil, n)))

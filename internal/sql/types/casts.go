@@ -132,6 +132,7 @@ func numberConverter(from, to *Type) converter {
 
 func declareOIDCasts() {
 	unsigned := func(_ *Env, v Value) (Value, error) { return NewInt(int64(uint32(v.n))), nil }
+	declare(Xid8, Xid, Explicit, unsigned)
 	for _, t := range []*Type{Oid, RegClass, RegType, RegProc, RegProcedure, RegNamespace, RegRole} {
 		declare(Int2, t, Implicit, unsigned)
 		declare(Int4, t, Implicit, unsigned)

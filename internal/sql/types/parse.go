@@ -64,6 +64,8 @@ func (t *Type) parseScalar(env *Env, text string) (Value, error) {
 	case Int2, Int4, Int8:
 		lowest, highest := t.IntRange()
 		return t.parseInt(text, lowest, highest)
+	case Xid8:
+		return t.parseInt(text, 0, math.MaxInt64)
 	case Oid, Xid:
 		v, err := t.parseInt(text, math.MinInt32, math.MaxUint32)
 		return NewInt(int64(uint32(v.n))), err

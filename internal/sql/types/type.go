@@ -115,6 +115,7 @@ var (
 	Inet        = preferred(define(869, 1041, "inet", "inet", -1, CategoryNetwork, KindString))
 	Cidr        = define(650, 651, "cidr", "cidr", -1, CategoryNetwork, KindString) // an inet with no bits after its mask
 	LSN         = define(3220, 3221, "pg_lsn", "pg_lsn", 8, CategoryOther, KindInt)
+	Xid8        = define(5069, 271, "xid8", "xid8", 8, CategoryOther, KindInt) // one from 2^63 on is refused
 	JSONB       = define(3802, 3807, "jsonb", "jsonb", -1, CategoryOther, KindJSONB)
 	JSONPath    = define(4072, 4073, "jsonpath", "jsonpath", -1, CategoryOther, KindString) // held as it prints
 
