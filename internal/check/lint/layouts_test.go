@@ -44,6 +44,7 @@ var versions = []struct{ name, file, constants string }{
 const (
 	backedUp = "base/codec/ kv/row/row.go sql/catalog/ sql/types/ server/backup/rows.go server/backup/archive.go"
 	stored   = "disk/raftlog/ disk/mvcc/ disk/datadir/ kv/replica/state/ kv/replica/storage/ " +
+		"kv/replica/support.go kv/replica/repair/recovery.go kv/replica/repair/unsaferecovery.go " +
 		"cluster/clock/servertable.go cluster/membership/member.go cluster/directory/descriptor.go " +
 		"kv/row/delta.go kv/rpc/footprint.go"
 	// Every function of these counts.

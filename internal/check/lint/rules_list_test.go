@@ -366,23 +366,23 @@ var rules = []rule{
 	// Old disks.
 	{
 		"A replica in doubt does not vote", "kv/replica.AReplicaInDoubtDoesNotVote",
-		"kv/replica/replica.go", "if s.store.recovery.spares(r) {", "if true {",
+		"kv/replica/replica.go", "if s.repair.Spares(r.outside()) {", "if true {",
 	},
 	{
 		"Doubt ends only after a second round of polls", "kv/replica.DoubtEndsOnlyAfterTwoRoundsFromTheSameRuns",
-		"kv/replica/recovery.go", "case d.round == 1:", "case false:",
+		"kv/replica/repair/recovery.go", "case d.round == 1:", "case false:",
 	},
 	{
 		"No voter may restart between the rounds", "kv/replica.DoubtEndsOnlyAfterTwoRoundsFromTheSameRuns",
-		"kv/replica/recovery.go", " || d.round == 2 && d.runs[m.Sender()] != from.Incarnation", "",
+		"kv/replica/repair/recovery.go", " || d.round == 2 && d.runs[m.Sender()] != from.Incarnation", "",
 	},
 	{
 		"A polled replica takes the highest term", "kv/replica.APolledReplicaDoesNotVoteInATermThatHasBegun",
-		"kv/replica/recovery.go", "max(d.term, m.Term)", "d.term",
+		"kv/replica/repair/recovery.go", "max(d.term, m.Term)", "d.term",
 	},
 	{
 		"A polled replica does not vote in that term", "kv/replica.APolledReplicaDoesNotVoteInATermThatHasBegun",
-		"kv/replica/recovery.go", "max(term, hard.Term), uint64(id)", "max(term, hard.Term), 0",
+		"kv/replica/repair/recovery.go", "max(term, hard.Term), uint64(id)", "max(term, hard.Term), 0",
 	},
 	{
 		"A voter elects no log below its floor", "kv/replica.APolledReplicaElectsNoLogBelowWhatItMayHaveHad",
@@ -394,11 +394,11 @@ var rules = []rule{
 	},
 	{
 		"The floor keeps an acknowledged commit", "sim.AnOldDiskThatHasBeenPolledElectsNobodyBelowItsFloor",
-		"kv/replica/election.go", "MinElectableLog: minElectableLog(hard),", "",
+		"kv/replica/election.go", "MinElectableLog: repair.MinElectableLog(hard),", "MinElectableLog: repair.MinElectableLog(raftlog.State{}),",
 	},
 	{
 		"A leader vouches for one run", "kv/replica.AVouchIsForOneRun",
-		"kv/replica/recovery.go", " && m.Nonce == uint64(r.shard.cfg.Self.Incarnation)", "",
+		"kv/replica/repair/recovery.go", " && m.Nonce == uint64(s.Config.Self.Incarnation)", "",
 	},
 	{
 		"A leader vouches only after a commit", "kv/replica.ALeaderVouchesOnlyOnceItHasCommittedWithoutTheReplica",
@@ -407,11 +407,11 @@ var rules = []rule{
 	{
 		"A removed replica does not answer a poll with nothing",
 		"kv/replica.ARemovedReplicaDoesNotAnswerAPollWithNothing",
-		"kv/replica/recovery.go", "if removed && m.Receiver()", "if false && removed && m.Receiver()",
+		"kv/replica/repair/recovery.go", "if removed && m.Receiver()", "if false && removed && m.Receiver()",
 	},
 	{
 		"Consenting to an override ends one's own claim", "kv/replica.AReplicaConsentsToOneClaimOrMakesItsOwn",
-		"kv/replica/unsaferecovery.go", "c.waiting = nil", "_ = c",
+		"kv/replica/repair/unsaferecovery.go", "c.waiting = nil", "_ = c",
 	},
 
 	// The lock table.

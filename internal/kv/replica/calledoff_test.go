@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 )
@@ -18,7 +19,7 @@ func TestAFrozenRangeThawsAfterAnOverrideBesideAnOlderLeft(t *testing.T) {
 	w.initial.Into = left
 	r := w.start()
 	w.loseTheOthers()
-	r.becomeSoleVoter(storage.HeldSpan{})
+	r.shard.repair.BecomeSoleVoter(r.outside(), storage.HeldSpan{})
 	seized := w.receiver.Of(1).State
 
 	w = newStill(t)
@@ -29,7 +30,7 @@ func TestAFrozenRangeThawsAfterAnOverrideBesideAnOlderLeft(t *testing.T) {
 	if l.shape.MergePayload().Rows != nil {
 		t.Error("it may still be merged, and thaw afterwards")
 	}
-	w.cfg.Directory.Learn(&directory.Entry{Descriptor: &directory.Descriptor{ID: 2, Generation: leap, Span: left.Span, Neighbour: 3}})
+	w.cfg.Directory.Learn(&directory.Entry{Descriptor: &directory.Descriptor{ID: 2, Generation: repair.Leap, Span: left.Span, Neighbour: 3}})
 	l.shape.TickMerge()
 	if w.reshape.Count.Thaws.Load() != 1 {
 		t.Error("it stays frozen")

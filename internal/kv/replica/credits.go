@@ -13,6 +13,9 @@ import (
 // This file is the shards' part in back-pressure: they measure how long requests wait, and tell the gateways how many
 // calls they may have under way here. Package admission decides that number.
 
+// requestWaits is what a shard has measured since TakeRequestWaits.
+type requestWaits struct{ inbox, replication meanWait }
+
 // meanWait sums waits, which one task adds and another takes.
 type meanWait struct {
 	total atomic.Int64 // nanoseconds
@@ -39,7 +42,7 @@ func (s *shard) noteLoad(q *participant.Request, waited time.Duration) {
 		return
 	}
 	s.cfg.Grantor.NoteUse(q.CreditsInUse)
-	s.inboxWait.add(waited)
+	s.waits.inbox.add(waited)
 }
 
 // noteReplicated takes a prepare that was proposed at a time and is now applied. Whatever it took beyond the bare round
@@ -53,14 +56,14 @@ func (l *leader) noteReplicated(proposedAt time.Duration) {
 		return -int64(s.peers.View.Peers[id.Node()].RoundTrip)
 	}
 	toQuorum := time.Duration(-l.state.Descriptor.Majority(closeness))
-	s.replicationWait.add(max(s.loop.Now-proposedAt-toQuorum, 0))
+	s.waits.replication.add(max(s.loop.Now-proposedAt-toQuorum, 0))
 }
 
 // TakeRequestWaits returns how long clients' requests have waited on average since the last call: in an inbox, and in
 // one of the queues of replication. Unlike ShardWait, the first shows a single overloaded shard, in proportion to that
 // shard's share of the node's requests.
 func (st *Store) TakeRequestWaits() (inbox, replication time.Duration) {
-	inbox = st.takeMean(func(s *shard) *meanWait { return &s.inboxWait })
-	replication = st.takeMean(func(s *shard) *meanWait { return &s.replicationWait })
+	inbox = st.takeMean(func(s *shard) *meanWait { return &s.waits.inbox })
+	replication = st.takeMean(func(s *shard) *meanWait { return &s.waits.replication })
 	return inbox, replication / admission.QueuesOfACommit
 }

@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"math"
-	"slices"
-
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
-	"regionfast/internal/kv/replica/storage"
 )
 
 func (r *replica) destroyIfRemoved() {
@@ -22,7 +19,7 @@ func (r *replica) destroyIfRemoved() {
 // Until it does, those are this node's only copy of their rows, which an unsafe recovery would need.
 func (st *Store) followsHere(d *directory.Descriptor) bool {
 	_, member := d.On(st.cfg.Self.Node)
-	return member && d.Generation < leap && st.storage.Spans.Owner(d.Span.Start) == d.ID
+	return member && d.Generation < repair.Leap && st.storage.Spans.Owner(d.Span.Start) == d.ID
 }
 
 func (r *replica) supersededBy(newer *directory.Descriptor) bool {
@@ -81,16 +78,6 @@ func (r *replica) destroyWhenApplied(by *directory.Descriptor) {
 	}
 }
 
-// rangeEnded is the floor in the log of a replica whose whole range is no more.
-const rangeEnded = math.MaxUint64
-
-// hasEnded reports whether this node knows that a range is no more. The caller has no replica of it.
-func (s *shard) hasEnded(d *directory.Descriptor) bool {
-	return s.cfg.Log.Group(d.ID).State().MinElectableTerm == rangeEnded || slices.ContainsFunc(s.store.storage.Spans.Within(base.Point(d.Span.Start)), func(h storage.HeldSpan) bool {
-		return h.By != d.ID && h.Generation > d.Generation
-	})
-}
-
 // destroy removes the replica for good. Its id stays in the log, so that no late snapshot can bring it
 // back, with its votes forgotten.
 func (r *replica) destroy() {
@@ -99,7 +86,7 @@ func (r *replica) destroy() {
 		if r.shard.replicas[r.state.Descriptor.ID] == nil && r.log.State().Replica <= uint64(r.id) {
 			tombstone := raftlog.State{Replica: uint64(r.id), Destroyed: true}
 			if r.ended {
-				tombstone.MinElectableTerm = rangeEnded
+				tombstone.MinElectableTerm = repair.RangeEnded
 			}
 			r.log.Reset(0, 0)
 			r.log.SetState(tombstone)

@@ -3,7 +3,6 @@ package replica
 // The safety rules of the log, of old disks and of snapshots. docs/safety-rules.md lists them.
 
 import (
-	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,6 +11,7 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
 )
@@ -138,22 +138,22 @@ func TestRowsThatAreOlderThanTheLogAreDropped(t *testing.T) {
 
 // doubter returns a replica in recovery that has begun to poll.
 func (w *still) doubter() *replica {
-	w.store.recovery.id.Store(1)
+	w.store.repair.Doubt()
 	w.store.mayVote.Store(true)
 	r := w.start()
 	r.tick()
-	w.loop.Now += pollAfter
+	w.loop.Now += repair.PollAfter
 	r.tick()
 	return r
 }
 
 // answerPoll has the other two voters answer the present round, each from a run, with the end of its log.
 func (w *still) answerPoll(run uint32, term uint64, last raftlog.Position) {
-	d := w.replicas[1].recovery
-	if d == nil {
+	if !w.replicas[1].recovering() {
 		return
 	}
-	nonce := d.nonce
+	w.flush()
+	nonce := w.polls[0].Nonce
 	for _, node := range []base.NodeID{1, 3} {
 		from := base.Process{Node: node, Incarnation: run}
 		w.dispatch(from, &wire.Message{Kind: wire.Polled, Range: 1, Nonce: nonce, Message: raftpb.Message{
@@ -178,15 +178,15 @@ func TestDoubtEndsOnlyAfterTwoRoundsFromTheSameRuns(t *testing.T) {
 	w := newStill(t)
 	r := w.doubter()
 	w.answerPoll(1, 5, polledLog)
-	if r.recovery == nil {
+	if !r.recovering() {
 		t.Fatal("one round has ended it")
 	}
 	w.answerPoll(2, 5, polledLog)
-	if r.recovery == nil {
+	if !r.recovering() {
 		t.Fatal("it believes voters that have restarted between the rounds")
 	}
 	w.answerPoll(1, 5, polledLog)
-	if r.recovery != nil {
+	if r.recovering() {
 		t.Error("it never ends")
 	}
 }
@@ -226,7 +226,7 @@ func TestAVouchIsForOneRun(t *testing.T) {
 	w := newStill(t)
 	r := w.doubter()
 	w.hear(1, wire.Message{Kind: wire.RecoveryProof, Nonce: uint64(w.cfg.Self.Incarnation) + 1, Message: raftpb.Message{Term: 2, Index: 2}})
-	if r.recovery == nil {
+	if !r.recovering() {
 		t.Error("it may have acknowledged more since that entry, and lost its disk again")
 	}
 }
@@ -337,11 +337,34 @@ func TestARestartedNodeRemembersItsGCThreshold(t *testing.T) {
 }
 
 func TestAReplicaConsentsToOneClaimOrMakesItsOwn(t *testing.T) {
-	w := newStill(t)
-	r := w.follower()
-	w.claims = map[base.RangeID]*recoveryBid{1: {waiting: []base.NodeID{1, 3}}}
-	w.hear(3, wire.Message{Kind: wire.Claiming, Descriptor: r.state.Descriptor, Message: raftpb.Message{LogTerm: 2, Index: 9}})
-	if !w.said(wire.Consenting) || slices.Contains(w.claims[1].waiting, 3) {
+	carriesOn := func(claimed bool) bool {
+		w := newStill(t)
+		w.descriptor.Add(4, directory.Voter)
+		w.descriptor.Add(5, directory.Voter)
+		r := w.follower()
+		w.loseTheOthers().Survivors = []base.NodeID{2, 3}
+		w.repair.TickRecoveryBid(r.outside())
+		w.loop.Now += repair.BidInterval
+		w.repair.TickRecoveryBid(r.outside())
+		if !w.said(wire.Claiming) {
+			t.Fatal("it does not bid")
+		}
+		consent := wire.Message{Kind: wire.Consenting, Nonce: w.sent[len(w.sent)-1].Nonce}
+		if claimed {
+			longerLog := raftpb.Message{LogTerm: 2, Index: 9}
+			w.hear(3, wire.Message{Kind: wire.Claiming, Descriptor: r.state.Descriptor, Message: longerLog})
+			if !w.said(wire.Consenting) {
+				t.Fatal("it does not consent")
+			}
+		}
+		w.hear(2, consent)
+		w.hear(3, consent)
+		return r.gone
+	}
+	if !carriesOn(false) {
+		t.Error("it does not carry on, although all have consented")
+	}
+	if carriesOn(true) {
 		t.Error("two replicas could each carry on as the whole range")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -43,7 +44,7 @@ func (r *replica) situation() *lease.Situation {
 	s.situation = lease.Situation{
 		Now: s.loop.Now, Earliest: s.cfg.Earliest(), Slowness: s.loop.Slowest, Nodes: &s.peers,
 		Self: r.id, Members: r.state.Descriptor, Term: r.term(), HasVoted: hard.Term == r.term() && hard.Vote != 0,
-		Log: r.log.Last(), MinElectableLog: minElectableLog(hard),
+		Log: r.log.Last(), MinElectableLog: repair.MinElectableLog(hard),
 		Restarted: !s.store.mayVote.Load(), NodeStalled: s.store.Stalled(), CannotApply: r.stall != nil,
 		Returning: r.hushed(),
 	}
@@ -70,7 +71,7 @@ func (r *replica) carryOut(fx *lease.Effects) {
 		r.raft.Campaign(fx.StartVote)
 	}
 	if fx.BelowMinElectable {
-		r.restartRecovery()
+		r.shard.repair.RestartRecovery(r.outside())
 	}
 }
 

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -24,6 +26,16 @@ func (l *heldLink) deliver(from base.Process, to *directory.Directory) {
 		to.Receive(from, message)
 	}
 	l.messages = nil
+}
+
+// takeInventory runs a round in which every survivor gives the same answer.
+func (w *still) takeInventory(o *repair.Order, stock repair.Stock) {
+	w.repair.TakeInventory(o)
+	assert.That(w.said(wire.InventoryRequest), "no round has begun")
+	answer := &wire.Message{Nonce: w.sent[len(w.sent)-1].Nonce, Body: codec.Append(nil, &stock)}
+	for _, node := range o.Survivors {
+		w.repair.OnInventoried(node, answer)
+	}
 }
 
 // Node 3 led a range that has been merged into one on the lost nodes. This node has heard neither of that, nor that
@@ -58,13 +70,9 @@ func TestAnOverrideFillsAGapDespiteOldNewsOfALease(t *testing.T) {
 		exchange()
 
 		o := w.loseTheOthers()
-		o.survivors = []base.NodeID{2, 3}
-		w.inventory = inventory{order: o}
+		o.Survivors = []base.NodeID{2, 3}
 		for range 10 {
-			w.inventory.waiting = []base.NodeID{2, 3}
-			for _, node := range o.survivors {
-				w.onInventoried(node, &wire.Message{Body: codec.Append(nil, &stock{})})
-			}
+			w.takeInventory(o, repair.Stock{})
 			if answers {
 				exchange()
 			}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ type still struct {
 	descriptor *directory.Descriptor // of range 1, which has a voter on each node
 	sent       []*wire.Message
 	announced  map[base.NodeID][]*wire.Announcement // those among them, by receiver
+	polls      []*wire.Message                      // likewise, those of the last round
 	replies    []rpc.Reply
 
 	lastRequest uint64
@@ -100,6 +102,10 @@ func (w *still) Send(to base.NodeID, _ host.Class, port host.Port, data []byte) 
 		codec.Uint(c, &m.Kind)
 		m.Code(c)
 		w.sent = append(w.sent, m)
+		if m.Kind == wire.Poll {
+			w.polls = slices.DeleteFunc(w.polls, func(old *wire.Message) bool { return old.Nonce != m.Nonce })
+			w.polls = append(w.polls, m)
+		}
 		if m.Kind == wire.Announce {
 			w.announced[to] = append(w.announced[to], m.Announcement)
 		}
@@ -115,6 +121,15 @@ func (w *still) said(kind wire.Kind) (said bool) {
 		said = said || m.Kind == kind
 	}
 	return said
+}
+
+// polled returns the replicas that have been asked in the last round of a poll.
+func (w *still) polled() (asked []directory.ReplicaID) {
+	w.flush()
+	for _, m := range w.polls {
+		asked = append(asked, m.Receiver())
+	}
+	return asked
 }
 
 func (w *still) member(node base.NodeID) directory.ReplicaID { return w.descriptor.Replicas[node-1].ID }

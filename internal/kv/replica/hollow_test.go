@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
@@ -20,11 +21,11 @@ func TestAnOverrideFreesKeysThatWaitForALostNodesSnapshot(t *testing.T) {
 		wait(w)
 		clear(w.peers.View.Peers)
 		w.loop.Now += 2 * transfer.SnapshotSilence
-		w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{2}, until: w.loop.Now + unsafeRecoveryTTL})
+		w.store.repair.Obey(&repair.Order{Survivors: []base.NodeID{2}, Until: w.loop.Now + repair.OrderTTL})
 		if w.store.storage.Spans.Owner("a") == 0 {
 			t.Fatalf("%s holds no keys", name)
 		}
-		w.dropHollow()
+		w.repair.DropHollow()
 		if w.store.storage.Spans.Owner("a") != 0 {
 			t.Errorf("%s still holds its keys", name)
 		}

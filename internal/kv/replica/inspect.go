@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/repair"
 )
 
 // Report is one replica at one moment, for whoever must find out why a range does not settle.
@@ -79,7 +80,7 @@ func (in Inspector) Released(of Lease) bool {
 func (r *replica) report() Report {
 	report := Report{
 		Descriptor: r.state.Descriptor, Replica: r.id, Term: r.term(), Applied: r.state.Applied, Last: r.log.LastIndex(),
-		Leads: r.lead != nil, Recovering: r.recovery != nil,
+		Leads: r.lead != nil, Recovering: r.recovering(),
 		Records:  r.state.Records.IDs(),
 		Outcomes: r.state.Outcomes.IDs(),
 	}
@@ -90,7 +91,7 @@ func (r *replica) report() Report {
 	l := r.lead
 	if l == nil {
 		report.Detail = fmt.Sprintf("%v, bound %t, log from %d, floor %v",
-			&r.voter, r.bound(), r.log.FirstIndex(), minElectableLog(r.log.State()))
+			&r.voter, r.bound(), r.log.FirstIndex(), repair.MinElectableLog(r.log.State()))
 		return report
 	}
 	report.Pending += l.txns.Pending()

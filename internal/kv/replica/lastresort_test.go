@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -17,10 +18,10 @@ func TestASurvivorAnswersThePollOfARangeThatItThinksHasEnded(t *testing.T) {
 	w := newStill(t)
 	w.descriptor.Add(4, directory.Voter)
 	w.descriptor.Add(5, directory.Voter)
-	tombstone := raftlog.State{Replica: uint64(w.member(2)), Destroyed: true, MinElectableTerm: rangeEnded}
+	tombstone := raftlog.State{Replica: uint64(w.member(2)), Destroyed: true, MinElectableTerm: repair.RangeEnded}
 	w.cfg.Log.Group(1).SetState(tombstone)
 	ask := func(survivors ...base.NodeID) bool {
-		w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: survivors, until: w.loop.Now + time.Minute})
+		w.store.repair.Obey(&repair.Order{Survivors: survivors, Until: w.loop.Now + time.Minute})
 		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &wire.Message{
 			Kind: wire.Poll, Range: 1, Descriptor: w.descriptor,
 			Message: raftpb.Message{From: uint64(w.member(1)), To: uint64(w.member(2))},

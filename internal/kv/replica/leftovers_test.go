@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
@@ -32,10 +33,10 @@ func (w *still) hasRow(key base.Key) (found bool) {
 }
 
 // loseTheOthers has an operator write off all nodes but this one.
-func (w *still) loseTheOthers() *unsafeRecovery {
+func (w *still) loseTheOthers() *repair.Order {
 	clear(w.peers.View.Peers)
-	o := &unsafeRecovery{id: 7, number: 1, survivors: []base.NodeID{2}, until: w.loop.Now + unsafeRecoveryTTL}
-	w.store.unsafeRecovery.Store(o)
+	o := &repair.Order{ID: 7, Number: 1, Survivors: []base.NodeID{2}, Until: w.loop.Now + repair.OrderTTL}
+	w.store.repair.Obey(o)
 	return o
 }
 
@@ -45,19 +46,22 @@ func TestAnOverrideKeepsTheRowsBeyondANewerRange(t *testing.T) {
 	r := w.start()
 	w.putOld("x")
 	o := w.loseTheOthers()
-	r.becomeSoleVoter(storage.HeldSpan{Span: base.Span{Start: "g", End: "m"}, By: 2})
+	r.shard.repair.BecomeSoleVoter(r.outside(), storage.HeldSpan{Span: base.Span{Start: "g", End: "m"}, By: 2})
 
-	w.inventory = inventory{order: o, stock: stock{left: w.store.storage.Spans.LeftWithin(base.Everything)}}
-	gap := storage.HeldSpan{Span: base.Span{Start: "m", End: base.MaxKey}}
-	for range 2 { // the word may be lost, and is then repeated
-		w.fill(gap, o)
+	stock := repair.Stock{
+		Held: storage.Holdings{{Span: base.Span{End: "m"}}}, Left: w.store.storage.Spans.LeftWithin(base.Everything),
+	}
+	var assigned []base.RangeID
+	for range 3 { // the first round only finds the gap. The word may be lost, and is then repeated
+		w.takeInventory(o, stock)
 		w.said(wire.Salvage)
 		for _, m := range w.sent {
+			assigned = append(assigned, m.Descriptor.ID)
 			w.dispatch(w.cfg.Self, m)
 		}
 	}
-	if len(w.inventory.assigned) != 1 || w.store.storage.Spans.Owner("x") != w.inventory.assigned[0].ID || !w.hasRow("x") {
-		t.Errorf("it has assigned %v, and has the row: %t", w.inventory.assigned, w.hasRow("x"))
+	if owner := w.store.storage.Spans.Owner("x"); !slices.Equal(assigned, []base.RangeID{owner, owner}) || !w.hasRow("x") {
+		t.Errorf("it has assigned %v, and has the row: %t", assigned, w.hasRow("x"))
 	}
 }
 
@@ -71,13 +75,13 @@ func TestRowsThatAReplicaGivesUpStayWhileTheirKeysLackAMajority(t *testing.T) {
 	r.destroy()
 	sweeper := w.store.shards[0]
 	sweeper.peers.View = w.peers.View
-	sweeper.sweepLeftovers()
+	sweeper.repair.SweepLeftovers()
 	if !w.hasRow("x") {
 		t.Fatal("it has dropped what may be the only copy")
 	}
 	w.peers.View.Peers[4] = w.peers.View.Peers[1]
-	sweeper.loop.Now += sweepEvery
-	sweeper.sweepLeftovers()
+	sweeper.loop.Now += repair.SweepEvery
+	sweeper.repair.SweepLeftovers()
 	if w.hasRow("x") || len(w.store.storage.Spans.LeftWithin(base.Everything)) > 0 {
 		t.Error("it has kept rows that nobody needs")
 	}
@@ -95,7 +99,7 @@ func TestAnOverrideKeepsTheRowsOfAMergeThatItDrops(t *testing.T) {
 	payload := &state.MergePayload{State: state.New(right), Rows: sender.exported(right.Span)}
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
 	w.loseTheOthers()
-	r.becomeSoleVoter(storage.HeldSpan{})
+	r.shard.repair.BecomeSoleVoter(r.outside(), storage.HeldSpan{})
 	if left := w.store.storage.Spans.LeftWithin(base.Everything); len(left) != 1 || left[0].Span != right.Span || !w.hasRow("x") {
 		t.Errorf("it has left %v, and has the row: %t", left, w.hasRow("x"))
 	}
@@ -107,24 +111,24 @@ func TestTheWorkOnLeftoversIsBounded(t *testing.T) {
 	w.shard = w.store.shards[0]
 	w.peers.View = &liveness.View{Peers: map[base.NodeID]liveness.Peer{4: {Live: true}}}
 	spanOf := func(i int) base.Span { return base.Point(base.Key(fmt.Sprintf("%04d", i))) }
-	for i := range 4 * maxSwept {
+	for i := range 4 * repair.MaxSwept {
 		w.store.storage.Spans.Set(&directory.Descriptor{ID: 2, Span: spanOf(i)})
 		w.store.storage.Spans.Leave(2, storage.Leftover{Span: spanOf(i), Node: 2}, &w.rows)
 		w.rows.ClearFrom(2, spanOf(i).Start)
 	}
-	o := &unsafeRecovery{id: 7}
-	w.store.unsafeRecovery.Store(o)
+	o := &repair.Order{ID: 7}
+	w.store.repair.Obey(o)
 	w.peers.Cluster = placement.NewCluster(nil)
-	w.onInventoryRequest(2, &wire.Message{Body: codec.Append(nil, &inquiry{o, storage.Holdings{{Span: spanOf(5)}}})})
-	var answer stock
-	if !w.said(wire.Inventoried) || codec.Decode(w.sent[0].Body, &answer) != nil || len(answer.left) != 1 {
-		t.Errorf("it has named %d leftovers for a gap that has one", len(answer.left))
+	w.repair.OnInventoryRequest(2, &wire.Message{Body: codec.Append(nil, &repair.Inquiry{Order: o, Gaps: storage.Holdings{{Span: spanOf(5)}}})})
+	var answer repair.Stock
+	if !w.said(wire.Inventoried) || codec.Decode(w.sent[0].Body, &answer) != nil || len(answer.Left) != 1 {
+		t.Errorf("it has named %d leftovers for a gap that has one", len(answer.Left))
 	}
 	moved := &directory.Descriptor{ID: 1, Generation: 9, Span: base.Everything}
 	moved.Add(4, directory.Voter)
 	w.cfg.Directory.Learn(&directory.Entry{Descriptor: moved})
-	w.sweepLeftovers()
-	if left := len(w.store.storage.Spans.LeftWithin(base.Everything)); left != 3*maxSwept {
+	w.repair.SweepLeftovers()
+	if left := len(w.store.storage.Spans.LeftWithin(base.Everything)); left != 3*repair.MaxSwept {
 		t.Errorf("one turn has left %d", left)
 	}
 }
@@ -144,7 +148,7 @@ func TestAMemberKeepsItsOldRowsUntilItGetsNewOnesOrNeedsTheRoom(t *testing.T) {
 	w.store.storage.Full.Store(true)
 	sweeper := w.store.shards[0]
 	sweeper.peers.View = w.peers.View
-	sweeper.sweepLeftovers()
+	sweeper.repair.SweepLeftovers()
 	if w.hasRow("x") {
 		t.Error("it keeps the room that a snapshot needs")
 	}
@@ -342,7 +346,7 @@ func TestAnOverridePrefersTheRowsOfAMergeToAnOlderLeftover(t *testing.T) {
 	payload := &state.MergePayload{State: state.New(right), Rows: sender.exported(right.Span)}
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: payload})
 	w.loseTheOthers()
-	r.becomeSoleVoter(storage.HeldSpan{})
+	r.shard.repair.BecomeSoleVoter(r.outside(), storage.HeldSpan{})
 	if left := w.leftAfterRestart(t); !slices.Equal(left, []base.Span{right.Span}) || w.allRows() != "x=old " {
 		t.Errorf("it has left %v, with the rows %q", left, w.allRows())
 	}

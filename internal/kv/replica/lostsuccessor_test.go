@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/wire"
 )
 
@@ -17,12 +18,12 @@ import (
 func TestASurvivorAnswersThePollOfARangeWhoseSuccessorIsLost(t *testing.T) {
 	for _, hasSuccessor := range []bool{false, true} {
 		w := newStill(t)
-		w.cfg.Log.Group(1).SetState(raftlog.State{Replica: uint64(w.member(2)), Destroyed: true, MinElectableTerm: rangeEnded})
+		w.cfg.Log.Group(1).SetState(raftlog.State{Replica: uint64(w.member(2)), Destroyed: true, MinElectableTerm: repair.RangeEnded})
 		if hasSuccessor {
 			w.store.storage.Spans.Set(&directory.Descriptor{ID: 2, Generation: 9, Span: base.Everything})
 		}
-		w.store.unsafeRecovery.Store(&unsafeRecovery{id: 7, survivors: []base.NodeID{1, 2, 3}, until: w.loop.Now + unsafeRecoveryTTL})
-		w.loop.Now += inventoryAfter
+		w.store.repair.Obey(&repair.Order{ID: 7, Survivors: []base.NodeID{1, 2, 3}, Until: w.loop.Now + repair.OrderTTL})
+		w.loop.Now += repair.InventoryAfter
 		w.dispatch(base.Process{Node: 1, Incarnation: 1}, &wire.Message{
 			Kind: wire.Poll, Range: 1, Descriptor: w.descriptor,
 			Message: raftpb.Message{From: uint64(w.member(1)), To: uint64(w.member(2))},
@@ -38,8 +39,9 @@ func TestAPollWithoutLostVotersAsksTheOtherSurvivors(t *testing.T) {
 	w := newStill(t)
 	w.peers.Cluster = placement.NewCluster([]placement.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}})
 	delete(w.peers.View.Peers, 3)
-	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{1, 2, 4}, until: w.loop.Now + unsafeRecoveryTTL})
-	if waiting := w.doubter().recovery.waiting; !slices.Contains(waiting, wire.AnyReplica(4)) {
+	w.store.repair.Obey(&repair.Order{Survivors: []base.NodeID{1, 2, 4}, Until: w.loop.Now + repair.OrderTTL})
+	w.doubter()
+	if waiting := w.polled(); !slices.Contains(waiting, wire.AnyReplica(4)) {
 		t.Errorf("it has asked only %v", waiting)
 	}
 }

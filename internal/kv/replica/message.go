@@ -63,7 +63,7 @@ func (s *shard) takeArrived() {
 }
 
 func (s *shard) dispatch(from base.Process, m *wire.Message) {
-	if s.unconfirmed && m.Kind != wire.Overridden && m.Kind != wire.Poll { // a poll allows for old disks
+	if s.repair.Unconfirmed && m.Kind != wire.Overridden && m.Kind != wire.Poll { // a poll allows for old disks
 		return
 	}
 	if s.peers.Removed(from.Node) && from.Node != s.cfg.Self.Node { // see ignoresSkipped
@@ -91,21 +91,21 @@ func (s *shard) dispatch(from base.Process, m *wire.Message) {
 	case wire.ChunkRefused, wire.Installed:
 		s.sender.OnAnswer(m)
 	case wire.Poll:
-		s.onPoll(r, m)
+		s.repair.OnPoll(m)
 	case wire.Overridden:
-		s.onOverridden(m)
+		s.repair.OnOverridden(m)
 	case wire.InventoryRequest:
-		s.onInventoryRequest(from.Node, m)
+		s.repair.OnInventoryRequest(from.Node, m)
 	case wire.Inventoried:
-		s.onInventoried(from.Node, m)
+		s.repair.OnInventoried(from.Node, m)
 	case wire.Salvage:
-		s.onSalvage(m)
+		s.repair.OnSalvage(m)
 	case wire.RollCall:
-		s.onRollCall(from.Node, m)
+		s.repair.OnRollCall(from.Node, m)
 	case wire.RollCalled, wire.LearnersSeen:
-		s.store.rollCalls.onAnswer(m)
+		s.store.repair.OnRollCalled(m)
 	case wire.Claiming:
-		s.onClaiming(r, m)
+		s.repair.OnClaiming(m)
 	case wire.Release:
 		s.loop.Send(from.Node, m.Answer(wire.Released))
 		if r != nil {
@@ -117,7 +117,7 @@ func (s *shard) dispatch(from base.Process, m *wire.Message) {
 		} else if m.Kind == wire.Raft || m.Kind == wire.PreVote {
 			s.onUnknownRange(from, m)
 		} else if m.Kind == wire.RecoveryProof {
-			s.onEarlyProof(m)
+			s.repair.OnEarlyProof(m)
 		}
 	}
 }
@@ -131,13 +131,13 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 	case wire.Released:
 		r.voter.OnReleased(m.Sender(), m.Term)
 	case wire.RecoveryProof:
-		r.onRecoveryProof(m)
+		r.shard.repair.OnRecoveryProof(r.outside(), m)
 	case wire.Auditing:
-		r.onAuditing(m)
+		r.shard.repair.OnAuditing(r.outside(), m)
 	case wire.Audited:
-		r.onAudited(m)
+		r.shard.repair.OnAudited(r.outside(), m)
 	case wire.Diverged:
-		r.onDiverged(m)
+		r.shard.repair.OnDiverged(r.outside(), m)
 	case wire.MergeRequest, wire.MergeAccept, wire.Bequeathing:
 		if r.lead != nil {
 			r.lead.shape.OnNeighbour(m)
@@ -145,9 +145,9 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 	case wire.HeldLocks:
 		r.onHeldLocks(m)
 	case wire.Consenting:
-		r.onConsenting(m)
+		r.shard.repair.OnConsenting(r.outside(), m)
 	case wire.Polled:
-		r.onPolled(from, m)
+		r.shard.repair.OnPolled(r.outside(), from, m)
 	case wire.Committed:
 		r.takeCommit(raftlog.Position{Term: m.LogTerm, Index: m.Index})
 	case wire.Stalled:
@@ -155,7 +155,7 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 	case wire.Missing, wire.RecoveryReport:
 		if r.lead != nil && m.Term == r.term() {
 			r.lead.onTrouble(from, m)
-		} else if r.lead == nil && m.Kind == wire.Missing && (r.voter.Attempts() > 1 || r.recovery != nil) && r.state.Descriptor.Has(m.Sender()) {
+		} else if r.lead == nil && m.Kind == wire.Missing && (r.voter.Attempts() > 1 || r.recovering()) && r.state.Descriptor.Has(m.Sender()) {
 			r.onMissing(m)
 		}
 	}
@@ -175,7 +175,7 @@ type earlyMessage struct {
 
 func (s *shard) onUnknownRange(from base.Process, m *wire.Message) {
 	heartbeat := m.Kind == wire.Raft && m.Type == raftpb.MsgHeartbeat
-	if heartbeat && s.needsEarlyProof(m.Range, m.Receiver()) {
+	if heartbeat && s.repair.NeedsEarlyProof(m.Range, m.Receiver()) {
 		s.loop.Send(m.Sender().Node(), m.Answer(wire.RecoveryReport))
 	}
 	if heartbeat || m.Resent {

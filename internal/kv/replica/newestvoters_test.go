@@ -30,11 +30,10 @@ func TestAPollAsksTheVotersOfAChangeThatMayHaveCommitted(t *testing.T) {
 	joint := w.descriptor.Next()
 	joint.Add(4, directory.Incoming)
 	w.hearChange(r, joint)
-	r.raft.Stop()
-	r.recovery = &recovery{pollAt: w.loop.Now}
+	w.repair.RestartRecovery(r.outside())
 	r.tick()
-	if incoming, _ := joint.On(4); !slices.Contains(r.recovery.waiting, incoming.ID) {
-		t.Errorf("it asks only %v", r.recovery.waiting)
+	if incoming, _ := joint.On(4); !slices.Contains(w.polled(), incoming.ID) {
+		t.Errorf("it asks only %v", w.polled())
 	}
 }
 

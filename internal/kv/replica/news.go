@@ -49,7 +49,7 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 			// One that has yet to move may be waiting for any node, unless it is in line.
 			return sharedWith(r.state.Descriptor, forLeaders) ||
 				!l.shape.InLine() && !l.shape.Settled()
-		case r.recovery != nil || r.voter.Releasing():
+		case r.recovering() || r.voter.Releasing():
 			return true
 		case len(forOthers) == 0 && !regrouped || r.bound():
 			return false // as nearly all are, which is known without a look at their descriptors

@@ -23,8 +23,8 @@ func (r *replica) onRaft(from base.Process, m *wire.Message) {
 	fromLeader := consensus.FromLeader(&m.Message)
 	switch {
 	case !r.raft.Running():
-		if r.recovery != nil && fromLeader {
-			r.reportRecovering(m)
+		if r.recovering() && fromLeader {
+			r.shard.repair.ReportRecovering(r.outside(), m)
 		}
 	case len(m.Entries) > 0 && r.shard.store.syncer.IsBlocked():
 	case fromLeader:

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/participant"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/wire"
@@ -109,7 +110,7 @@ func TestAnOverrideStopsBeforeAMergeThatMayNotHaveCommitted(t *testing.T) {
 	defer export.Close()
 	rows, _, _ := export.Next(1 << 10)
 	r := w.follower(&state.Command{Kind: state.Merge, Descriptors: []*directory.Descriptor{merged}, MergePayload: &state.MergePayload{State: right, Rows: rows}})
-	r.becomeSoleVoter(storage.HeldSpan{})
+	r.shard.repair.BecomeSoleVoter(r.outside(), storage.HeldSpan{})
 	if seized := w.receiver.Of(1).State.Descriptor.Span; seized.End != "m" {
 		t.Errorf("it has taken %v", seized)
 	}
@@ -240,9 +241,9 @@ func TestALaterRejectionDoesNotUndoAnEarlierOne(t *testing.T) {
 
 func TestALeaderThatCannotVouchDoesNotPutThePollOffForEver(t *testing.T) {
 	w := newStill(t)
-	w.store.recovery.id.Store(1)
+	w.store.repair.Doubt()
 	r := w.start()
-	for end := w.loop.Now + 2*recoveryProofTimeout; !w.said(wire.Poll); w.loop.Now += nudgeAfter {
+	for end := w.loop.Now + 2*repair.RecoveryProofTimeout; !w.said(wire.Poll); w.loop.Now += nudgeAfter {
 		if w.loop.Now > end {
 			t.Fatal("it only confesses")
 		}
@@ -256,7 +257,7 @@ func TestALostCommitIsTakenOnlyAfterAnOverride(t *testing.T) {
 	for _, overridden := range []bool{false, true} {
 		w := newStill(t)
 		if overridden {
-			w.descriptor.Generation = leap
+			w.descriptor.Generation = repair.Leap
 		}
 		l := w.leading()
 		l.txns.Serve(&participant.Request{Request: outcomeOf(firstTxn, stillTime, "a")})

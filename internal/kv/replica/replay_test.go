@@ -19,7 +19,7 @@ func TestAReplicaInRecoveryTriesAStalledMergeAgain(t *testing.T) {
 	w.store.storage.Spans.Set(right)
 	r.raft.Stop()
 	r.raft.ForceCommit(r.log.LastIndex())
-	r.recovery = &recovery{}
+	w.repair.BeginRecovery(r.of)
 	r.tick()
 	if r.stall == nil {
 		t.Fatal("the merge did not wait for its keys")

@@ -27,18 +27,16 @@ type replica struct {
 	// raft does not run while the replica is in recovery, or waits for a snapshot to reach the disk.
 	raft consensus.Group
 
-	voter    lease.Voter   // the promises that limit whom the replica may elect
-	lead     *leader       // the leader's state, or nil unless the replica is Raft's leader
-	recovery *recovery     // the progress of its recovery from a disk that may be old, or nil
-	stall    *stall        // the reason why it cannot apply its log, or nil
-	closed   closedReplica // the closed timestamp that its leader has promised it
-	pending  *peek.Index   // the index for peeks, or nil unless there has lately been one
-	stored   stored        // the progress of its checkpoints and garbage collection
+	voter   lease.Voter   // the promises that limit whom the replica may elect
+	lead    *leader       // the leader's state, or nil unless the replica is Raft's leader
+	stall   *stall        // the reason why it cannot apply its log, or nil
+	closed  closedReplica // the closed timestamp that its leader has promised it
+	pending *peek.Index   // the index for peeks, or nil unless there has lately been one
+	stored  stored        // the progress of its checkpoints and garbage collection
 
 	askedAt time.Duration // the time at which it was last asked for a pre-vote
 	restsTo time.Duration // reshape.Range.RestsTo, between its terms as a leader
 	mending bool          // it has asked for a snapshot to end a stall
-	audited uint64        // the nonce of the last consistency check that it answered
 	due     time.Duration // the time of its next tick, or zero
 	gone    bool          // it has been taken out of its shard
 	ended   bool          // it is gone because its whole range is
@@ -74,11 +72,10 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 	}
 	r.log.Release(st.Applied)
 	s.peers.Meet(d)
-	if s.store.recovery.spares(r) {
+	if s.repair.Spares(r.outside()) {
 		r.raft.Start()
 	} else {
-		r.recovery = &recovery{}
-		s.count.recovering.Add(1)
+		s.repair.BeginRecovery(d.ID)
 	}
 	r.tickIn(0)
 	r.noteApplied()
@@ -122,13 +119,13 @@ func (r *replica) tick() {
 	}
 	switch {
 	case r.gone:
-	case r.recovery != nil:
-		r.tickRecovery()
+	case r.recovering():
+		r.shard.repair.TickRecovery(r.outside())
 	case r.lead != nil:
 		r.lead.tickLeader()
 	case r.raft.Running():
 		r.tickVoter()
-		r.tickRecoveryBid()
+		r.shard.repair.TickRecoveryBid(r.outside())
 		r.tickRepaired()
 	}
 }
@@ -147,17 +144,14 @@ func (r *replica) forget() {
 	r.stop()
 	s.receiver.Forget(d.ID)
 	s.rows.DeleteState(d.ID)
-	r.leaveRows(d.Span.Start)
+	r.shard.repair.LeaveRows(r.outside(), d.Span.Start)
 	s.rows.ClearFrom(d.ID, d.Span.Start)
 }
 
 // stop takes the replica out of its shard.
 func (r *replica) stop() {
 	r.raft.Stop()
-	if r.recovery != nil {
-		r.shard.count.recovering.Add(-1)
-	}
-	r.recovery = nil
+	r.shard.repair.Stopped(r.of)
 	r.gone = true
 	delete(r.shard.replicas, r.state.Descriptor.ID)
 	r.shard.count.replicas.Add(-1)

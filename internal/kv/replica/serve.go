@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/participant/locks"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
@@ -111,7 +112,7 @@ func (o *participantRange) Replicated(proposedAt time.Duration) {
 	(*leader)(o).noteReplicated(proposedAt)
 }
 
-func (o *participantRange) Recovered() bool { return o.r.recovered() }
+func (o *participantRange) Recovered() bool { return o.state.Descriptor.Generation >= repair.Leap }
 
 func (o *participantRange) Reshape(q *participant.Request) { o.shape.Serve(q) }
 

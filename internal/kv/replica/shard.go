@@ -15,66 +15,61 @@ import (
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/peers"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/reshape"
 	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/transfer"
 )
 
-// shard is one job and the replicas that it owns. It works in turns: everything that has arrived, then
-// what is due, then Raft's output, and last one message to each peer. The busier it is, the more each
-// turn holds and the less each item costs.
+// shard is one job and the replicas that it owns. It works in turns: everything that has arrived, then what is due, then
+// Raft's output, and last one message to each peer.
+//
+// Other tasks may use only count, awaitSync, waits and the loop's inbox. The rest is the job's own.
 type shard struct {
 	store *Store
 	cfg   *Config
-	count counters
 
-	loop  loop.Loop
-	peers peers.Peers
-
+	count     counters
 	awaitSync atomic.Bool
+	waits     requestWaits
 
-	inboxWait, replicationWait meanWait // for admission: see credits.go
+	loop     loop.Loop
+	timers   loop.Timers[replica]
+	jobs     loop.Jobs[replica]
+	peers    peers.Peers
+	replicas map[base.RangeID]*replica
+	early    early
+	scratch
 
-	// The rest is the job's own.
-	arrived time.Duration // when the message at hand was put in the inbox
-
-	work Work // of this turn
-
-	unconfirmed bool // see Store.awaitConfirmation
-
-	messages, commands codec.Coder // readers, kept to spare their allocation
-	encoder            codec.Coder // a writer, likewise
-	batch              []arrival
-	situation          lease.Situation // see replica.situation
-
-	replicas    map[base.RangeID]*replica
-	rows        storage.Rows
-	timers      loop.Timers[replica]
-	due         []timer
-	raft        consensus.Scheduler
-	unsaved     []*replica   // applied since the last checkpoint
-	gatewayAcks []gatewayAck // waiting for the disk
-	jobs        loop.Jobs[replica]
-	server      *participant.Server // what answers the gateways
-
-	closing      closing
-	early        early
-	auditor      auditor
-	claims       map[base.RangeID]*recoveryBid
-	waiverNewsAt time.Duration // see noteWaiver
-	inventory    inventory
-	salvaged     []base.RangeID // that it has started from leftovers
-	sweepAt      time.Duration  // see sweepLeftovers
-
+	// The data path, in the order in which a write passes it.
+	server           *participant.Server // what answers the gateways
 	transferredLocks map[base.RangeID]transferredLocks
+	largeRecords     map[recordIn]int64 // the bytes of each, as they are counted in Store.largeCommits
+	raft             consensus.Scheduler
+	gatewayAcks      []gatewayAck // waiting for the disk
+	rows             storage.Rows
+	unsaved          []*replica // applied since the last checkpoint
+	closing          closing
 	warnAt           time.Duration // see warnsAtOnce
 
-	largeRecords map[recordIn]int64 // the bytes of each, as they are counted in Store.largeCommits
-
+	// The work beside it, each part of which keeps its own state.
 	flows    *transfer.Flows
 	sender   *transfer.Sender
 	receiver *transfer.Receiver
 	reshape  *reshape.Shard
+	repair   *repair.Shard
+}
+
+// scratch means nothing between two turns. It is kept to spare allocations.
+type scratch struct {
+	work    Work
+	batch   []arrival
+	arrived time.Duration // when the message at hand was put in the inbox
+	due     []timer
+
+	messages, commands codec.Coder     // readers
+	encoder            codec.Coder     // a writer
+	situation          lease.Situation // see replica.situation
 }
 
 func newShard(st *Store, index int) *shard {
@@ -95,6 +90,7 @@ func newShard(st *Store, index int) *shard {
 	s.sender = transfer.NewSender(s.flows)
 	s.receiver = transfer.NewReceiver(shared, (*snapshotOwner)(s))
 	s.reshape = reshape.NewShard(shared, &st.reshape, s.server, &s.count.leases)
+	s.repair = st.repair.AddShard(shared, (*repairOwner)(s), s.receiver)
 	return s
 }
 
@@ -148,7 +144,7 @@ func (s *shard) turn(events []loop.Event) {
 		s.sendUpdates()
 		s.sender.Expire()
 		s.receiver.Expire()
-		s.sweepLeftovers()
+		s.repair.SweepLeftovers()
 		s.early.expire(s.loop.Now)
 	}
 	s.jobs.Run(s.loop.Now, s.visit)

@@ -131,7 +131,7 @@ func (s *shard) install(st *state.State, m *wire.Message) {
 	d := st.Descriptor
 	s.rows.Save(st)
 	if r != nil {
-		r.leaveRows(d.Span.End)
+		r.shard.repair.LeaveRows(r.outside(), d.Span.End)
 	}
 	s.store.storage.Spans.CutLeftovers(d.Span, &s.rows)
 	s.rows.ClearFrom(d.ID, d.Span.End) // what has split off meanwhile
@@ -167,13 +167,13 @@ type snapshotOwner shard
 
 func (o *snapshotOwner) Replica(id base.RangeID) transfer.Replica {
 	if r := o.replicas[id]; r != nil {
-		return (*outside)(r)
+		return r.outside()
 	}
 	return nil
 }
 
 func (o *snapshotOwner) Hold(d *directory.Descriptor) bool { return (*shard)(o).hold(d) }
 
-func (o *snapshotOwner) SweepHeld(d *directory.Descriptor) { (*shard)(o).sweepHeld(d) }
+func (o *snapshotOwner) SweepHeld(d *directory.Descriptor) { o.repair.SweepHeld(d) }
 
 func (o *snapshotOwner) Install(st *state.State, last *wire.Message) { (*shard)(o).install(st, last) }

@@ -49,8 +49,8 @@ func (r *replica) applyPending() {
 func (r *replica) tickStall() {
 	if !r.wiped() && r.raft.Running() {
 		r.applyPending()
-	} else if !r.wiped() && r.recovery != nil {
-		r.replayCommitted()
+	} else if !r.wiped() && r.recovering() {
+		r.shard.repair.ReplayCommitted(r.outside())
 	}
 	r.destroyIfRemoved()
 	if r.stall == nil || r.gone {
@@ -127,7 +127,7 @@ func (r *replica) wipe(keep keeping) {
 	s.receiver.Forget(d.ID)
 	s.rows.Commit()
 	s.rows.DeleteState(d.ID)
-	if keep == keepNothing || !r.leaveRows(d.Span.Start) {
+	if keep == keepNothing || !r.shard.repair.LeaveRows(r.outside(), d.Span.Start) {
 		s.rows.Batch.Clear(d.Span)
 	}
 	s.afterFlush(func() {})

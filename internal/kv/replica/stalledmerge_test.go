@@ -5,6 +5,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
@@ -31,11 +32,11 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	committed := r.log.LastIndex()
 	r.raft.ForceCommit(committed)
 	clear(w.peers.View.Peers)
-	w.store.unsafeRecovery.Store(&unsafeRecovery{survivors: []base.NodeID{2}, until: w.loop.Now + unsafeRecoveryTTL})
+	w.store.repair.Obey(&repair.Order{Survivors: []base.NodeID{2}, Until: w.loop.Now + repair.OrderTTL})
 	bid := func() *transfer.Incoming {
-		r.tickRecoveryBid()
-		w.loop.Now += recoveryBidInterval
-		r.tickRecoveryBid()
+		r.shard.repair.TickRecoveryBid(r.outside())
+		w.loop.Now += repair.BidInterval
+		r.shard.repair.TickRecoveryBid(r.outside())
 		for _, kind := range []wire.Kind{wire.Claiming, wire.Consenting} {
 			w.said(kind)
 			for _, m := range w.sent {
@@ -49,7 +50,7 @@ func TestAnOverrideDoesNotWaitForAMergeThatNeedsASnapshot(t *testing.T) {
 	if bid() != nil {
 		t.Fatal("it has left the other survivors no time to send a snapshot")
 	}
-	w.loop.Now += snapshotOverdue
+	w.loop.Now += repair.SnapshotOverdue
 	seized := bid()
 	if seized == nil {
 		t.Fatal("it still waits")

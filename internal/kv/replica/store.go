@@ -1,23 +1,3 @@
-// Package replica runs one node's replicas: it drives their Raft groups, keeps their leases, and answers
-// gateways. It knows keys and rows, and no SQL.
-//
-// Ranges have no goroutines and no heartbeats. They are divided among a few shards, each of which
-// owns its replicas outright, so nothing here takes a lock to do its work:
-//
-//	network --> shard: replicate, serve requests --> log buffer --> one fsync for all --> acknowledgements
-//	                        \--> apply --> rows (no WAL; made durable by a checkpoint every few seconds)
-//
-// A replica is ticked when a message names it, when a timer that it set for unfinished work is due, or
-// when a node comes or goes. An idle one costs only memory.
-//
-// To read the package, follow a range's life: package consensus keeps its log, and raft.go connects that; package
-// lease says when a replica may vote, and election.go connects that; lease.go says what a leader may serve;
-// package participant serves it, and serve.go connects that; apply.go applies the log;
-// followers.go and reshape.go keep the replicas in step and in place. closed.go lets followers answer,
-// snapshot.go starts new ones, lagging.go and flows.go catch them up, recovery.go deals with old disks, and
-// disk.go with checkpoints.
-// waiting.go says why a range cannot recover, and unsaferecovery.go makes it, on an operator's word. merge.go joins
-// ranges, consistency.go compares replicas, and stall.go has one that cannot apply its log meanwhile. destroy.go ends one.
 package replica
 
 import (
@@ -36,6 +16,7 @@ import (
 	"regionfast/internal/kv/replica/logsync"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant/locks"
+	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/reshape"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
@@ -56,31 +37,24 @@ var DefaultLimits = config.DefaultLimits
 // Store is a node's replicas. It is safe for concurrent use.
 type Store struct {
 	cfg     Config
-	life    context.Context // of Start
 	shards  [rpc.Shards]*shard
 	workers *workerpool.Pool
 	syncer  logsync.Syncer
 	storage storage.Store
-	waits   waits
 	links   transfer.Links
-	audits  audits
-
-	rollCalls rollCalls
 
 	lockMemory   locks.Memory
 	largeCommits largeCommits
 
 	reshape reshape.Node
+	repair  *repair.Node
 	reports loop.Throttle // see mayReport
 
-	recovery diskRecovery
-	support  supportPeriod
+	support supportPeriod
 	// mayVote is set once any promise that an earlier run gave has lapsed.
-	mayVote        atomic.Bool
-	unsafeRecovery atomic.Pointer[unsafeRecovery] // the last
-	waiver         atomic.Uint64                  // see noteWaiver
-	sick           atomic.Bool                    // see SetSick
-	surrendering   atomic.Bool                    // see SetSurrendering
+	mayVote      atomic.Bool
+	sick         atomic.Bool // see SetSick
+	surrendering atomic.Bool // see SetSurrendering
 }
 
 // Open loads the replicas that the disk has.
@@ -91,11 +65,10 @@ func Open(cfg Config) (*Store, error) {
 	st.reshape.Init(&st.cfg)
 	st.lockMemory.Limit = cfg.Limits.LockBytes
 	st.links.Init(cfg.CatchUpRate)
+	st.repair = repair.Open(&st.cfg, &st.storage, &st.syncer)
 	for i := range st.shards {
 		st.shards[i] = newShard(st, i)
 	}
-	st.recovery.load(&cfg)
-	st.loadWaiver()
 	st.support.load(cfg.Log)
 	if cfg.Recovering {
 		st.support.doubt(cfg.Log)
@@ -105,7 +78,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	empty := len(states) == 0 && len(cfg.Log.Groups()) == 0
-	st.mayVote.Store(empty && st.recovery.id.Load() == 0)
+	st.mayVote.Store(empty && !st.repair.WasDoubted())
 	if empty && cfg.Founder {
 		first := &directory.Descriptor{ID: 1, Span: base.Everything, Pinned: true}
 		first.Add(cfg.Self.Node, directory.Voter)
@@ -134,10 +107,7 @@ func RowsAreBehind(log *raftlog.Log, rows mvcc.Condition) bool {
 
 // Start runs the store until ctx is done.
 func (st *Store) Start(ctx context.Context) {
-	for _, s := range st.shards {
-		s.unconfirmed = true
-	}
-	st.life = ctx
+	st.repair.Start(ctx)
 	st.workers.Start(ctx, func() {
 		for _, s := range st.shards {
 			s.close()
@@ -145,8 +115,8 @@ func (st *Store) Start(ctx context.Context) {
 	})
 	st.cfg.Host.Go(func() { st.syncer.Run(ctx, st.links.Receiver.Synced, st.wakeForSync) })
 	st.cfg.Host.Go(func() { st.storage.Flusher.Run(ctx, st.checkpoint) })
-	st.cfg.Host.Go(func() { st.explainWaits(ctx) })
-	st.cfg.Host.Go(func() { st.checkConsistencyInTurn(ctx) })
+	st.cfg.Host.Go(func() { st.repair.ExplainWaits(ctx) })
+	st.cfg.Host.Go(func() { st.repair.CheckConsistencyInTurn(ctx) })
 	if st.cfg.Limits.MergeAfter > 0 {
 		search := func() { st.everyShard((*shard).findMergeCandidates) }
 		st.cfg.Host.Go(func() { st.reshape.LookForMerges(ctx, search) })
@@ -247,12 +217,9 @@ type Stats struct {
 }
 
 type counters struct {
-	overrides, merges, audited, diverged, undecided atomic.Int64
-
-	leasesPlaced atomic.Int64
-
-	replicas, leases, recovering, elections, followerReads, snapshotsSent, splits atomic.Int64
-	peeks                                                                         atomic.Int64
+	replicas, leases, elections, leasesPlaced atomic.Int64
+	followerReads, peeks                      atomic.Int64
+	snapshotsSent, splits, merges             atomic.Int64
 }
 
 // TableRequests returns how many requests for users' rows this node's leaseholders have had.
@@ -276,7 +243,7 @@ func (st *Store) Stats() (sum Stats) {
 	for _, s := range st.shards {
 		sum.Replicas += s.count.replicas.Load()
 		sum.Leases += s.count.leases.Load()
-		sum.ReplicasInDoubt += s.count.recovering.Load()
+		sum.ReplicasInDoubt += s.repair.Count.Recovering.Load()
 		sum.Elections += s.count.elections.Load()
 		sum.LeasesPlaced += s.count.leasesPlaced.Load()
 		prepares, refusals := s.server.Counts()
@@ -287,12 +254,12 @@ func (st *Store) Stats() (sum Stats) {
 		sum.SnapshotsSent += s.count.snapshotsSent.Load()
 		sum.Splits += s.count.splits.Load()
 		sum.RangesShed += s.reshape.Count.RangesShed.Load()
-		sum.Overrides += s.count.overrides.Load()
+		sum.Overrides += s.repair.Count.Overrides.Load()
 		sum.Merges += s.count.merges.Load()
 		sum.Thaws += s.reshape.Count.Thaws.Load()
-		sum.Checksums += s.count.audited.Load()
-		sum.ReplicasDiverged += s.count.diverged.Load()
-		sum.AuditsUndecided += s.count.undecided.Load()
+		sum.Checksums += s.repair.Count.Checksums.Load()
+		sum.ReplicasDiverged += s.repair.Count.Diverged.Load()
+		sum.AuditsUndecided += s.repair.Count.Undecided.Load()
 	}
 	sum.CatchUpReplicas, sum.CatchUpBytesLeft, sum.CatchUpSecondsLeft = st.links.Backlog(st.cfg.Host.Now())
 	return sum

@@ -54,7 +54,7 @@ func (st *Store) waitOutPromises(ctx context.Context) {
 	for ; ctx.Err() == nil && !st.mayVote.Load(); host.Sleep(ctx, st.cfg.Host, 20*time.Millisecond) {
 		if now, ok := st.cfg.Clock.Now(); ok && lapse == 0 {
 			lapse = now.Latest.Add(earlierPeriod)
-			st.dateRecovery(now.Latest)
+			st.repair.DateRecovery(now.Latest)
 		} else if ok && now.Earliest > lapse {
 			st.mayVote.Store(true)
 			st.everyShard((*shard).tickAll)

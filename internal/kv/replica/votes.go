@@ -56,7 +56,7 @@ func (st *Store) InDoubt() bool {
 		return true // its replicas may not all have been opened and counted yet
 	}
 	for _, s := range st.shards {
-		if s.count.recovering.Load() > 0 {
+		if s.repair.Count.Recovering.Load() > 0 {
 			return true
 		}
 	}

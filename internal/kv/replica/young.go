@@ -57,8 +57,8 @@ func (r *replica) startYoung(young state.YoungRanges) bool {
 	if r.stall == nil {
 		r.takeCommit(split)
 	}
-	if r.recovery != nil {
-		r.replayCommitted()
+	if r.recovering() {
+		r.shard.repair.ReplayCommitted(r.outside())
 	}
 	// A merge waits a moment for its keys. If it waits for good, the split did not count on this replica.
 	stalledForGood := r.stall != nil && r.shard.loop.Now-r.stall.since >= stalledFor

@@ -54,7 +54,8 @@ func TestASnapshotOfADiscardedHalfSparesTheOther(t *testing.T) {
 		r := w.follower(split)
 		if recovering {
 			r.raft.Stop()
-			r.recovery = &recovery{replayed: true}
+			w.repair.BeginRecovery(r.of)
+			w.repair.ReplayCommitted(r.outside()) // as its first tick would, before the split is known to be committed
 		}
 		batch := w.cfg.Rows.NewBatch()
 		batch.Put("g", base.Version{Time: 1}, []byte("row"))

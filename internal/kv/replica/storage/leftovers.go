@@ -16,7 +16,7 @@ import (
 //	n2                  [a -- b)      [d -- e)
 //	only n1 has                [b -- d)      [e ---- g)
 //
-// So the rows that a replica gives up stay on the disk while a recovery may need them: see MayNeed in package repair.
+// So the rows that a replica gives up stay on the disk while a recovery may need them: see mayNeed in package repair.
 // If the search for gaps finds that no range has their keys, the survivor with the newest such rows starts a range with
 // them.
 //

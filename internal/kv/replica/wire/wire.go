@@ -37,7 +37,7 @@ const (
 	ChunkRefused        // ... is not wanted now; if LogTerm is set, the range of that id has some of its keys
 	Announce            // for the whole shard: see closed.go
 	ResendUpdates       // an announcement was lost
-	Overridden          // for the whole node: see unsaferecovery.go
+	Overridden          // for the whole node: see repair/unsaferecovery.go
 	Claiming            // may this replica, whose log ends at (LogTerm, Index), carry on alone?
 	Consenting          // ... yes, up to where Descriptor starts; Index is set if it has dropped its replica
 	Probe               // follows a turn of catching up: see package transfer
@@ -57,16 +57,16 @@ const (
 	Withdrawn // ... Nonce is the nominee
 	HeldLocks // to the replica that is to have the lease: see locktransfer.go
 
-	InventoryRequest // for the whole node: which keys do you hold? See gaps.go
+	InventoryRequest // for the whole node: which keys do you hold? See repair/gaps.go
 	Inventoried      // ... these; Index counts the missing nodes that it takes for members
 
 	ChunkDelayed // the rest of snapshot Nonce waits for its turn
 
-	RollCall     // for the whole shard: which of your ranges do not rely on these nodes? See rollcall.go
+	RollCall     // for the whole shard: which of your ranges do not rely on these nodes? See repair/rollcall.go
 	RollCalled   // ... those with these keys
 	LearnersSeen // ... by all that this replica has stored, they are only learners in Descriptor
 
-	Salvage // for the whole node: under order Nonce, start Descriptor with the rows that you have. See leftovers.go
+	Salvage // for the whole node: under order Nonce, start Descriptor with the rows that you have. See repair/leftovers.go
 )
 
 // Message is what one replica says to another. Those for one node and shard travel in a row.

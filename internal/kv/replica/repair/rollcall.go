@@ -1,4 +1,4 @@
-package replica
+package repair
 
 import (
 	"context"
@@ -56,10 +56,10 @@ type rangeVersion struct {
 
 // RollCall returns how many of some spans may have a commit that only a minority would hold without some nodes.
 // It takes two or three seconds, unless that is none. The forerunners had been removed before any of those joined.
-func (st *Store) RollCall(ctx context.Context, without, forerunners []base.NodeID, spans []base.Span) (reliant int) {
-	h := st.cfg.Host
+func (n *Node) RollCall(ctx context.Context, without, forerunners []base.NodeID, spans []base.Span) (reliant int) {
+	h := n.cfg.Host
 	nonce := h.Random()
-	calls := &st.rollCalls
+	calls := &n.rollCalls
 	calls.begin(nonce)
 	defer calls.end(nonce)
 	body := codec.Append(nil, (*wire.NodeList)(&without))
@@ -67,10 +67,10 @@ func (st *Store) RollCall(ctx context.Context, without, forerunners []base.NodeI
 	var confirmed storage.Holdings
 	witnesses := map[rangeVersion][]directory.ReplicaID{}
 	for round := 0; round < rollCallRounds && len(spans) > 0; round++ {
-		st.everyShard(func(s *shard) {
-			for _, node := range s.peers.Cluster.IDs() {
-				if s.peers.Live(node) {
-					s.loop.Send(node, &wire.Message{Kind: wire.RollCall, Nonce: nonce, Body: body})
+		n.everyShard(func(s *Shard) {
+			for _, node := range s.Peers.Cluster.IDs() {
+				if s.Peers.Live(node) {
+					s.Loop.Send(node, &wire.Message{Kind: wire.RollCall, Nonce: nonce, Body: body})
 				}
 			}
 		})
@@ -120,7 +120,9 @@ func (c *rollCalls) take(nonce uint64) *rollAnswers {
 	return news
 }
 
-func (c *rollCalls) onAnswer(m *wire.Message) {
+// OnRollCalled takes an answer to one of this node's roll calls.
+func (n *Node) OnRollCalled(m *wire.Message) {
+	c := &n.rollCalls
 	var runs storage.Holdings
 	if m.Kind == wire.RollCalled && codec.Decode(m.Body, &runs) != nil {
 		return
@@ -137,64 +139,40 @@ func (c *rollCalls) onAnswer(m *wire.Message) {
 	}
 }
 
-func (s *shard) onRollCall(from base.NodeID, m *wire.Message) {
+// OnRollCall says which of the shard's ranges do not rely on some nodes.
+func (s *Shard) OnRollCall(from base.NodeID, m *wire.Message) {
 	var without wire.NodeList
-	now, hasTime := s.cfg.Clock.Now()
+	now, hasTime := s.Config.Clock.Now()
 	if codec.Decode(m.Body, &without) != nil || !hasTime {
 		return
 	}
 	var confirmed storage.Holdings
-	for _, r := range s.inOrder(func(r *replica) bool { return r.lead != nil }) {
-		// Without the lease there may be a later leader, with commits that this one has not heard of.
-		if l := r.lead; l.txns.Started() && l.covers(now.Latest) && !l.reliesOn(without) {
-			confirmed = append(confirmed, storage.HeldSpan{Span: l.state.Descriptor.Span})
+	for _, r := range s.inOrder(Replica.Leads) {
+		if r.DoesWithout(without, now.Latest) {
+			confirmed = append(confirmed, storage.HeldSpan{Span: r.State().Descriptor.Span})
 		}
 	}
 	for runs := range slices.Chunk(confirmed.Joined(), runsPerAnswer) {
-		s.loop.Send(from, &wire.Message{Kind: wire.RollCalled, Nonce: m.Nonce, Body: codec.Append(nil, &runs)})
+		s.Loop.Send(from, &wire.Message{Kind: wire.RollCalled, Nonce: m.Nonce, Body: codec.Append(nil, &runs)})
 	}
-	for _, r := range s.inOrder(func(r *replica) bool { return r.sawOnlyLearn(without) }) {
-		answer := r.message(wire.LearnersSeen, wire.AnyReplica(from))
+	for _, r := range s.inOrder(func(r Replica) bool { return s.sawOnlyLearn(r, without) }) {
+		answer := r.Message(wire.LearnersSeen, wire.AnyReplica(from))
 		answer.Range = m.Range
 		answer.Nonce = m.Nonce
-		answer.Descriptor = r.state.Descriptor
-		s.loop.Send(from, answer)
+		answer.Descriptor = r.State().Descriptor
+		s.Loop.Send(from, answer)
 	}
 }
 
 // sawOnlyLearn reports whether some nodes are learners, and no entry that this replica has ever stored says otherwise.
-func (r *replica) sawOnlyLearn(nodes []base.NodeID) bool {
-	d := r.state.Descriptor
+func (s *Shard) sawOnlyLearn(r Replica, nodes []base.NodeID) bool {
+	d := r.State().Descriptor
 	for _, node := range nodes {
 		if member, ok := d.On(node); !ok || member.Role != directory.Learner {
 			return false
 		}
 	}
 	// One that has been cleared after a reboot may yet lack entries that it once had.
-	complete := r.recovery == nil && r.log.Last().Compare(minElectableLog(r.log.State())) >= 0
-	return complete && r.newestMembers() == d
-}
-
-// reliesOn reports whether some nodes may have helped to commit an entry that a majority without them lacks.
-func (l *leader) reliesOn(nodes []base.NodeID) bool {
-	var most uint64 // that any of them may have
-	for _, member := range l.state.Descriptor.Replicas {
-		if member.Role == directory.Learner || !slices.Contains(nodes, member.ID.Node()) {
-			continue
-		}
-		if l.shard.peers.Live(member.ID.Node()) {
-			return true
-		}
-		f := l.follower(member.ID)
-		if f.hasAtMost == 0 {
-			f.hasAtMost = l.r.raft.LastProposed()
-		}
-		most = max(most, f.hasAtMost)
-	}
-	return most != 0 && !l.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool {
-		if id == l.r.id {
-			return l.r.raft.Commit() >= most // its own log is durable up to there
-		}
-		return !slices.Contains(nodes, id.Node()) && !l.shard.peers.Removed(id.Node()) && l.follower(id).Match() >= most
-	})
+	complete := s.recoveryOf(r) == nil && r.Log().Last().Compare(MinElectableLog(r.Log().State())) >= 0
+	return complete && s.newestMembers(r) == d
 }

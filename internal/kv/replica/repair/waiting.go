@@ -1,4 +1,4 @@
-package replica
+package repair
 
 import (
 	"context"
@@ -30,15 +30,15 @@ type waits struct {
 }
 
 // Waiting says in plain words which of this node's ranges wait for other nodes, and for which. It may be a few seconds old.
-func (st *Store) Waiting() (sentences []string) {
+func (n *Node) Waiting() (sentences []string) {
 	all := map[string][]base.RangeID{}
-	st.waits.mu.Lock()
-	for _, reasons := range st.waits.byShard {
+	n.waits.mu.Lock()
+	for _, reasons := range n.waits.byShard {
 		for reason, ranges := range reasons {
 			all[reason] = append(all[reason], ranges...)
 		}
 	}
-	st.waits.mu.Unlock()
+	n.waits.mu.Unlock()
 	for _, reason := range slices.Sorted(maps.Keys(all)) {
 		if len(sentences) == maxReasons {
 			return append(sentences, fmt.Sprintf("and other ranges, for %d more such reasons", len(all)-maxReasons))
@@ -61,66 +61,65 @@ func list[T any](noun string, items []T, most int) string {
 	return words
 }
 
-// explainWaits keeps Waiting up to date, and logs it.
-func (st *Store) explainWaits(ctx context.Context) {
-	h := st.cfg.Host
+// ExplainWaits keeps Waiting up to date, and logs it.
+func (n *Node) ExplainWaits(ctx context.Context) {
+	h := n.cfg.Host
 	var said []string
 	for saidAt := h.Now(); host.Sleep(ctx, h, explainEvery) == nil; {
-		if now := st.Waiting(); !slices.Equal(now, said) || h.Now()-saidAt > repeatEvery {
+		if now := n.Waiting(); !slices.Equal(now, said) || h.Now()-saidAt > repeatEvery {
 			for _, sentence := range now {
-				st.cfg.Logger.Warn(sentence, "remedy", "bring those nodes back; if they are gone for good, see 'regionfast recover --help'")
+				n.cfg.Logger.Warn(sentence, "remedy", "bring those nodes back; if they are gone for good, see 'regionfast recover --help'")
 			}
 			said = now
 			saidAt = h.Now()
 		}
-		st.everyShard((*shard).noteWaits)
+		n.everyShard((*Shard).noteWaits)
 	}
 }
 
-func (s *shard) noteWaits() {
+func (s *Shard) noteWaits() {
 	var reasons map[string][]base.RangeID
-	if slices.ContainsFunc(s.loop.Peers(), func(p *loop.Peer) bool { return !s.peers.Live(p.Node) }) {
+	if slices.ContainsFunc(s.Loop.Peers(), func(p *loop.Peer) bool { return !s.Peers.Live(p.Node) }) {
 		reasons = map[string][]base.RangeID{}
-		for id, r := range s.replicas {
-			if reason := r.whyWaiting(); reason != "" {
-				reasons[reason] = append(reasons[reason], id)
+		s.owner.Each(func(r Replica) {
+			if reason := s.whyWaiting(r); reason != "" {
+				reasons[reason] = append(reasons[reason], rangeOf(r))
 			}
-		}
+		})
 	}
-	w := &s.store.waits
+	w := &s.node.waits
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.byShard[s.loop.Port-host.ShardPort] = reasons
+	w.byShard[s.Loop.Port-host.ShardPort] = reasons
 }
 
-func (r *replica) whyWaiting() string {
-	s := r.shard
+func (s *Shard) whyWaiting(r Replica) string {
 	down := func(ids []directory.ReplicaID) (nodes []base.NodeID) {
 		for _, id := range ids {
-			if !s.peers.Live(id.Node()) {
+			if !s.Peers.Live(id.Node()) {
 				nodes = append(nodes, id.Node())
 			}
 		}
 		slices.Sort(nodes)
 		return nodes
 	}
-	if !r.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return s.peers.Live(id.Node()) }) {
+	if !r.State().Descriptor.HasMajority(func(id directory.ReplicaID) bool { return s.Peers.Live(id.Node()) }) {
 		var voters []directory.ReplicaID
-		for _, member := range r.state.Descriptor.Replicas {
+		for _, member := range r.State().Descriptor.Replicas {
 			if member.Role != directory.Learner {
 				voters = append(voters, member.ID)
 			}
 		}
 		return "no majority; waiting for " + list("node", down(voters), 2*maxNamed)
 	}
-	if r.recovery == nil {
+	if s.recoveryOf(r) == nil {
 		return ""
 	}
-	asked := r.recovery.waiting
-	if s.unconfirmed { // it has yet to poll
+	asked := s.recoveryOf(r).waiting
+	if s.Unconfirmed { // it has yet to poll
 		var first recovery
-		first.widen(r.newestMembers())
-		asked = slices.DeleteFunc(first.voters, func(id directory.ReplicaID) bool { return s.peers.Removed(id.Node()) })
+		first.widen(s.newestMembers(r))
+		asked = slices.DeleteFunc(first.voters, func(id directory.ReplicaID) bool { return s.Peers.Removed(id.Node()) })
 	}
 	if len(down(asked)) == 0 {
 		return ""

@@ -1,9 +1,9 @@
-package replica
+package repair
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,10 +13,10 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
-	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/peers"
 	"regionfast/internal/kv/replica/storage"
@@ -24,10 +24,10 @@ import (
 )
 
 const (
-	// pollAfter is how long a replica in recovery gives a leader to vouch for it, and then a poll to finish.
-	pollAfter = time.Second
-	// recoveryProofTimeout is how long a leader that keeps calling can put a poll off. It may be unable to commit without this replica.
-	recoveryProofTimeout = 5 * time.Second
+	// PollAfter is how long a replica in recovery gives a leader to vouch for it, and then a poll to finish.
+	PollAfter = time.Second
+	// RecoveryProofTimeout is how long a leader that keeps calling can put a poll off. It may be unable to commit without this replica.
+	RecoveryProofTimeout = 5 * time.Second
 	// campaignAfterRecovery gives the leader that ended a replica's recovery the time to bind it.
 	campaignAfterRecovery = 600 * time.Millisecond
 	// maxOldDisks is how many of a range's replicas may have lost state at once.
@@ -43,7 +43,7 @@ type diskRecovery struct {
 
 const recoveryNote = "doubt"
 
-func (d *diskRecovery) load(cfg *Config) {
+func (d *diskRecovery) load(cfg *config.Config) {
 	if cfg.Recovering {
 		d.begin(cfg)
 	} else if note := cfg.Log.Note(recoveryNote); note != nil {
@@ -52,59 +52,29 @@ func (d *diskRecovery) load(cfg *Config) {
 	}
 }
 
-func (d *diskRecovery) begin(cfg *Config) {
+func (d *diskRecovery) begin(cfg *config.Config) {
 	d.since.Store(0)
 	d.id.Store(cfg.Host.Random() | 1)
 	d.save(cfg.Log)
-}
-
-// Doubt puts the disk in recovery, as Config.Recovering would have. It may be called only before the node has first
-// had time, up to which no replica has taken part in anything.
-func (st *Store) Doubt() {
-	st.recovery.begin(&st.cfg)
-	st.support.doubt(st.cfg.Log)
-	st.mayVote.Store(false)
-	st.everyShard(func(s *shard) {
-		for _, r := range s.sorted() {
-			if r.recovery == nil {
-				r.raft.Stop()
-				r.recovery = &recovery{}
-				s.count.recovering.Add(1)
-			}
-		}
-	})
-}
-
-// awaitConfirmation waits until the node has time, which the time servers give only to a process whose disk is either
-// current or in recovery: see boots.go in package clock. Until then the replicas take no part.
-func (st *Store) awaitConfirmation(ctx context.Context) {
-	for ctx.Err() == nil {
-		if _, ok := st.cfg.Clock.Now(); ok {
-			break
-		}
-		_ = host.Sleep(ctx, st.cfg.Host, 5*time.Millisecond)
-	}
-	st.everyShard(func(s *shard) { // after whatever Doubt has posted
-		s.unconfirmed = false
-		s.tickEach(func(r *replica) bool { return r.recovery != nil })
-	})
 }
 
 func (d *diskRecovery) save(log *raftlog.Log) {
 	log.SetNote(recoveryNote, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.id.Load()), uint64(d.since.Load())))
 }
 
-func (st *Store) dateRecovery(latest base.Timestamp) {
-	if d := &st.recovery; d.id.Load() != 0 && d.since.CompareAndSwap(0, int64(latest)) {
-		d.save(st.cfg.Log)
-		st.SyncSoon()
+// DateRecovery takes the node's time, once it has that.
+func (n *Node) DateRecovery(latest base.Timestamp) {
+	if d := &n.disk; d.id.Load() != 0 && d.since.CompareAndSwap(0, int64(latest)) {
+		d.save(n.cfg.Log)
+		n.syncer.Soon()
 	}
 }
 
-// spares reports whether a replica may take part: it has been cleared since that start, or was born after it.
-func (d *diskRecovery) spares(r *replica) bool {
+// Spares reports whether a replica may take part: it has been cleared since that start, or was born after it.
+func (s *Shard) Spares(r Replica) bool {
+	d := &s.node.disk
 	since := base.Timestamp(d.since.Load())
-	return r.log.State().Trusted == d.id.Load() || since != 0 && r.state.JoinedAt(r.id) > since
+	return r.Log().State().Trusted == d.id.Load() || since != 0 && r.State().JoinedAt(r.ID()) > since
 }
 
 // recovery is the state of a replica whose disk may be an older copy. It may have forgotten a vote or an
@@ -119,7 +89,7 @@ func (d *diskRecovery) spares(r *replica) bool {
 type recovery struct {
 	reportAt, pollAt time.Duration
 	pollBy           time.Duration // once it has confessed
-	replayed         bool          // see replayCommitted
+	replayed         bool          // see ReplayCommitted
 
 	own *directory.Descriptor // see newestMembers
 	// The voters of the newest descriptors that it has heard of.
@@ -134,18 +104,40 @@ type recovery struct {
 	best    raftlog.Position
 }
 
-// reportRecovering answers a leader.
-func (r *replica) reportRecovering(m *wire.Message) {
-	if d, now := r.recovery, r.shard.loop.Now; now >= d.reportAt {
-		d.pollBy = cmp.Or(d.pollBy, now+recoveryProofTimeout)
-		d.reportAt, d.pollAt = now+200*time.Millisecond, min(now+2*pollAfter, d.pollBy)
-		r.send(m.Answer(wire.RecoveryReport))
+// BeginRecovery puts a range's replica in recovery. Its Raft group must not be running.
+func (s *Shard) BeginRecovery(id base.RangeID) {
+	s.recoveries[id] = &recovery{}
+	s.Count.Recovering.Add(1)
+}
+
+func (s *Shard) endRecovery(id base.RangeID) {
+	if s.Recovering(id) {
+		delete(s.recoveries, id)
+		s.Count.Recovering.Add(-1)
 	}
 }
 
-func (r *replica) onRecoveryProof(m *wire.Message) {
-	if r.recovery != nil && m.Nonce == uint64(r.shard.cfg.Self.Incarnation) {
-		r.finishRecovery(m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
+// Recovering reports whether a range's replica is in recovery. It costs next to nothing while none is.
+func (s *Shard) Recovering(id base.RangeID) bool {
+	return len(s.recoveries) > 0 && s.recoveries[id] != nil
+}
+
+// recoveryOf returns nil unless the replica is in recovery.
+func (s *Shard) recoveryOf(r Replica) *recovery { return s.recoveries[rangeOf(r)] }
+
+// ReportRecovering answers a leader.
+func (s *Shard) ReportRecovering(r Replica, m *wire.Message) {
+	if d, now := s.recoveryOf(r), s.Loop.Now; now >= d.reportAt {
+		d.pollBy = cmp.Or(d.pollBy, now+RecoveryProofTimeout)
+		d.reportAt, d.pollAt = now+200*time.Millisecond, min(now+2*PollAfter, d.pollBy)
+		s.send(m.Answer(wire.RecoveryReport))
+	}
+}
+
+// OnRecoveryProof takes a leader's word that it has committed an entry without the replica.
+func (s *Shard) OnRecoveryProof(r Replica, m *wire.Message) {
+	if s.recoveryOf(r) != nil && m.Nonce == uint64(s.Config.Self.Incarnation) {
+		s.finishRecovery(r, m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
 	}
 }
 
@@ -153,24 +145,25 @@ func (r *replica) onRecoveryProof(m *wire.Message) {
 // is started only once its range cannot do without it, when there is no majority left to vouch for it. So it asks for a
 // proof beforehand, and keeps that in its log.
 
-// needsEarlyProof reports whether a replica that is not here should ask for one.
-func (s *shard) needsEarlyProof(id base.RangeID, replica directory.ReplicaID) bool {
-	if !s.store.storage.Full.Load() {
+// NeedsEarlyProof reports whether a replica that is not here should ask for one.
+func (s *Shard) NeedsEarlyProof(id base.RangeID, replica directory.ReplicaID) bool {
+	if !s.Storage.Full.Load() {
 		return false
 	}
-	hard := s.cfg.Log.Group(id).State()
-	return hard.Trusted != s.store.recovery.id.Load() && !hard.Destroyed &&
+	hard := s.Config.Log.Group(id).State()
+	return hard.Trusted != s.node.disk.id.Load() && !hard.Destroyed &&
 		(hard.Replica == 0 || hard.Replica == uint64(replica))
 }
 
-func (s *shard) onEarlyProof(m *wire.Message) {
-	if m.Nonce == uint64(s.cfg.Self.Incarnation) && s.needsEarlyProof(m.Range, m.Receiver()) {
-		s.trust(s.cfg.Log.Group(m.Range), m.Receiver(), m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
+// OnEarlyProof is OnRecoveryProof for a replica that is not here.
+func (s *Shard) OnEarlyProof(m *wire.Message) {
+	if m.Nonce == uint64(s.Config.Self.Incarnation) && s.NeedsEarlyProof(m.Range, m.Receiver()) {
+		s.trust(s.Config.Log.Group(m.Range), m.Receiver(), m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
 	}
 }
 
 // trust notes in a replica's log that it has been cleared.
-func (s *shard) trust(log *raftlog.Group, id directory.ReplicaID, term uint64, floor raftlog.Position) {
+func (s *Shard) trust(log *raftlog.Group, id directory.ReplicaID, term uint64, floor raftlog.Position) {
 	hard := log.State()
 	if term > hard.Term || hard.Vote == 0 {
 		hard.Term, hard.Vote = max(term, hard.Term), uint64(id)
@@ -178,111 +171,112 @@ func (s *shard) trust(log *raftlog.Group, id directory.ReplicaID, term uint64, f
 	hard.Replica = uint64(id)
 	hard.MinElectableTerm = floor.Term
 	hard.MinElectableIndex = floor.Index
-	hard.Trusted = s.store.recovery.id.Load()
+	hard.Trusted = s.node.disk.id.Load()
 	log.SetState(hard)
 }
 
-func (r *replica) finishRecovery(term uint64, floor raftlog.Position) {
-	r.shard.trust(r.log, r.id, term, floor)
-	r.recovery = nil
-	r.shard.count.recovering.Add(-1)
-	r.raft.Start()
-	r.tickIn(campaignAfterRecovery)
+func (s *Shard) finishRecovery(r Replica, term uint64, floor raftlog.Position) {
+	s.trust(r.Log(), r.ID(), term, floor)
+	s.endRecovery(rangeOf(r))
+	r.Raft().Start()
+	r.TickIn(campaignAfterRecovery)
 }
 
-// restartRecovery is for a replica whose minimum electable log may be what keeps its range from electing anyone. The
+// RestartRecovery is for a replica whose minimum electable log may be what keeps its range from electing anyone. The
 // entry that set it may never have been committed, and have been lost since; a new poll shows what the logs hold now.
-func (r *replica) restartRecovery() {
-	if slices.ContainsFunc(r.state.Descriptor.Replicas, func(other directory.Replica) bool {
-		return other.Role != directory.Learner && r.shard.awaited(other.ID.Node())
+func (s *Shard) RestartRecovery(r Replica) {
+	if slices.ContainsFunc(r.State().Descriptor.Replicas, func(other directory.Replica) bool {
+		return other.Role != directory.Learner && s.awaited(other.ID.Node())
 	}) {
 		return
 	}
-	r.raft.Stop()
-	r.recovery = &recovery{pollAt: r.shard.loop.Now}
-	r.voter.AwaitLeader(r.shard.loop.Now)
-	r.shard.count.recovering.Add(1)
-	r.tickIn(0)
+	r.Raft().Stop()
+	s.BeginRecovery(rangeOf(r))
+	s.recoveryOf(r).pollAt = s.Loop.Now
+	r.AwaitLeader()
+	r.TickIn(0)
 }
 
-func minElectableLog(hard raftlog.State) raftlog.Position {
+// MinElectableLog returns the log below which a replica elects nobody, which its recovery has set.
+func MinElectableLog(hard raftlog.State) raftlog.Position {
 	return raftlog.Position{Term: hard.MinElectableTerm, Index: hard.MinElectableIndex}
 }
 
-func (r *replica) tickRecovery() {
-	d := r.recovery
-	s := r.shard
+// TickRecovery is the tick of a replica in recovery.
+func (s *Shard) TickRecovery(r Replica) {
+	d := s.recoveryOf(r)
 	if d.pollAt == 0 {
-		d.pollAt = s.loop.Now + pollAfter
+		d.pollAt = s.Loop.Now + PollAfter
 	}
 	if !d.replayed {
-		r.replayCommitted()
+		s.ReplayCommitted(r)
 	}
-	if r.gone || s.unconfirmed {
+	if r.Gone() || s.Unconfirmed {
 		return
 	}
-	if s.loop.Now >= d.pollAt && (r.hushed() || r.hasJustLostAVoter()) {
-		d.pollAt = s.loop.Now + pollAfter/2 + s.loop.Jitter(pollAfter/2)
+	if s.Loop.Now >= d.pollAt && (r.Hushed() || s.hasJustLostAVoter(r)) {
+		d.pollAt = s.Loop.Now + PollAfter/2 + s.Loop.Jitter(PollAfter/2)
 	}
-	if s.loop.Now >= d.pollAt {
+	if s.Loop.Now >= d.pollAt {
 		if len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, func(id directory.ReplicaID) bool { return !s.awaited(id.Node()) }) {
 			return // no poll can finish until a node comes back
 		}
-		*d = recovery{pollAt: s.loop.Now + 2*pollAfter, replayed: true, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.log.Last()}
-		d.widen(r.newestMembers())
-		r.startPoll(1)
+		*d = recovery{pollAt: s.Loop.Now + 2*PollAfter, replayed: true, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.Log().Last()}
+		d.widen(s.newestMembers(r))
+		s.startPoll(r, 1)
 	}
-	r.tickIn(d.pollAt - s.loop.Now)
+	r.TickIn(d.pollAt - s.Loop.Now)
 }
 
-// replayCommitted applies what the log knows to be committed, which is as true on an old disk as on any. The halves of
+// ReplayCommitted applies what the log knows to be committed, which is as true on an old disk as on any. The halves of
 // its splits can then be cleared beside it, and not one generation after another.
-func (r *replica) replayCommitted() {
-	r.recovery.replayed = true
-	if r.wiped() || r.log.State().Commit <= r.state.Applied {
+func (s *Shard) ReplayCommitted(r Replica) {
+	s.recoveryOf(r).replayed = true
+	if r.Wiped() || r.Log().State().Commit <= r.State().Applied {
 		return
 	}
-	r.raft.Start()
-	r.raft.Process()
+	r.Raft().Start()
+	r.Raft().Process()
 	// A merge waits a moment for its keys. A snapshot in its place could skip a split whose half has no other voter.
-	if !r.gone && r.stall != nil {
-		r.applyPending()
+	if !r.Gone() && r.Stalled() {
+		r.ApplyPending()
 	}
-	r.raft.Stop()
+	r.Raft().Stop()
 }
 
 // hasJustLostAVoter reports whether a poll had better wait. It could hardly finish without that voter, and thousands
 // of them would compete with the failover.
-func (r *replica) hasJustLostAVoter() bool {
-	return slices.ContainsFunc(r.state.Descriptor.Replicas, func(other directory.Replica) bool {
-		peer := r.shard.peers.View.Peers[other.ID.Node()]
-		return other.Role == directory.Voter && peers.LostWithin(peer, r.shard.loop.Now, peers.FailoverTime)
+func (s *Shard) hasJustLostAVoter(r Replica) bool {
+	return slices.ContainsFunc(r.State().Descriptor.Replicas, func(other directory.Replica) bool {
+		peer := s.Peers.View.Peers[other.ID.Node()]
+		return other.Role == directory.Voter && peers.LostWithin(peer, s.Loop.Now, peers.FailoverTime)
 	})
 }
 
 // awaited reports whether a node is down, and may yet be back.
-func (s *shard) awaited(node base.NodeID) bool {
-	return !s.peers.Live(node) && !s.writtenOff(node) && !s.peers.Removed(node)
+func (s *Shard) awaited(node base.NodeID) bool {
+	return !s.Peers.Live(node) && !s.writtenOff(node) && !s.Peers.Removed(node)
 }
 
 // ignoresSkipped reports whether this node knows of the removals that a poll relies on. A removed node may still
 // run, and could otherwise commit an entry with this one and with an acknowledgement that the poller has forgotten.
-func (s *shard) ignoresSkipped(poll *wire.Message) bool {
+func (s *Shard) ignoresSkipped(poll *wire.Message) bool {
 	var skipped wire.NodeList
 	if len(poll.Body) > 0 && codec.Decode(poll.Body, &skipped) != nil {
 		return false
 	}
-	return !slices.ContainsFunc(skipped, func(node base.NodeID) bool { return !s.peers.Removed(node) })
+	return !slices.ContainsFunc(skipped, func(node base.NodeID) bool { return !s.Peers.Removed(node) })
 }
 
 // newestMembers is worked out only once while the replica is in recovery, as its log then stands still.
-func (r *replica) newestMembers() *directory.Descriptor {
-	if r.recovery == nil {
-		return newestMembers(r.log, r.state.Descriptor, r.state.Applied, r.log.LastIndex())
-	} else if r.recovery.own == nil {
-		r.recovery.own = newestMembers(r.log, r.state.Descriptor, r.state.Applied, r.log.LastIndex())
+func (s *Shard) newestMembers(r Replica) *directory.Descriptor {
+	d := s.recoveryOf(r)
+	if d == nil {
+		return newestMembers(r.Log(), r.State().Descriptor, r.State().Applied, r.Log().LastIndex())
+	} else if d.own == nil {
+		d.own = newestMembers(r.Log(), r.State().Descriptor, r.State().Applied, r.Log().LastIndex())
 	}
-	return r.recovery.own
+	return d.own
 }
 
 // newestMembers returns a descriptor with every voter that a log may have relied on. The applied one will not do:
@@ -326,15 +320,14 @@ func (d *recovery) widen(by *directory.Descriptor) (changed bool) {
 	return !slices.Equal(before, d.voters)
 }
 
-func (r *replica) startPoll(round int) {
-	d := r.recovery
-	s := r.shard
+func (s *Shard) startPoll(r Replica, round int) {
+	d := s.recoveryOf(r)
 	// A removed voter's disk is one of the two that may be lost, so each commit is on a sound disk among the rest.
 	var asked []directory.ReplicaID
 	var skipped wire.NodeList
 	waived := false
 	for _, id := range d.voters {
-		if s.peers.Removed(id.Node()) && !s.writtenOff(id.Node()) {
+		if s.Peers.Removed(id.Node()) && !s.writtenOff(id.Node()) {
 			skipped = append(skipped, id.Node())
 		} else {
 			asked = append(asked, id)
@@ -348,38 +341,39 @@ func (r *replica) startPoll(round int) {
 	// one that names a removed voter, which may have left in good order, with its disk sound. And the voters that an
 	// operator has written off may be the only ones that could have named newer voters.
 	if len(d.voters) <= maxOldDisks || len(skipped) > 0 || waived {
-		for _, node := range s.peers.Cluster.IDs() {
+		for _, node := range s.Peers.Cluster.IDs() {
 			if !slices.ContainsFunc(d.voters, func(id directory.ReplicaID) bool { return id.Node() == node }) {
 				asked = append(asked, wire.AnyReplica(node))
 			}
 		}
 	}
-	d.nonce = s.cfg.Host.Random()
+	d.nonce = s.Config.Host.Random()
 	d.round = round
 	d.waiting = nil
 	for _, id := range asked {
-		if id.Node() != r.id.Node() && !s.writtenOff(id.Node()) {
-			m := r.message(wire.Poll, id)
+		if id.Node() != r.ID().Node() && !s.writtenOff(id.Node()) {
+			m := r.Message(wire.Poll, id)
 			m.Nonce = d.nonce
-			m.Descriptor = r.state.Descriptor
+			m.Descriptor = r.State().Descriptor
 			if len(skipped) > 0 {
 				m.Body = codec.Append(nil, &skipped)
 			}
 			d.waiting = append(d.waiting, id)
-			r.send(m)
+			s.send(m)
 		}
 	}
 	if len(d.waiting) == 0 {
-		r.finishRecovery(d.term, d.best)
+		s.finishRecovery(r, d.term, d.best)
 	}
 }
 
-// onPoll answers for a replica, which need not have been started: its log may still hold votes and entries.
-func (s *shard) onPoll(r *replica, m *wire.Message) {
+// OnPoll answers for a replica, which need not have been started: its log may still hold votes and entries.
+func (s *Shard) OnPoll(m *wire.Message) {
+	r := s.owner.Replica(m.Range)
 	if !s.ignoresSkipped(m) {
 		return
 	}
-	log := s.cfg.Log.Group(m.Range)
+	log := s.Config.Log.Group(m.Range)
 	hard := log.State()
 	answer := m.Answer(wire.Polled)
 	// Once an operator has written its majority off, the poller can only bid, and may be all that is left of its keys.
@@ -389,49 +383,50 @@ func (s *shard) onPoll(r *replica, m *wire.Message) {
 		s.noteWaiver()
 	}
 	if r != nil {
-		answer.Descriptor = r.newestMembers()
+		answer.Descriptor = s.newestMembers(r)
 	} else if s.hasEnded(m.Descriptor) && !lastResort {
 		return // no newer voters can be named, and "I have nothing" would let a lone old voter bring the range back
 	} else {
 		answer.Descriptor = newestMembers(log, nil, 0, log.LastIndex())
 		// Its log may set a minimum electable log that only it can meet. Or it may be a learner, whose log should set
 		// none, but only its state can show that.
-		addressed := hard.Replica == m.To || hard.Replica != 0 && m.Receiver() == wire.AnyReplica(s.cfg.Self.Node)
+		addressed := hard.Replica == m.To || hard.Replica != 0 && m.Receiver() == wire.AnyReplica(s.Config.Self.Node)
 		if addressed && !hard.Destroyed {
 			byName := *m
 			byName.To = hard.Replica
-			s.askForSnapshot(&byName, m.Descriptor.Span.Start)
+			s.owner.AskForSnapshot(&byName, m.Descriptor.Span.Start)
 		}
 	}
 	// One that has been removed cannot say what it had. It can only point to the voters that came after it.
 	removed := hard.Replica > m.To || hard.Replica == m.To && hard.Destroyed
-	if removed && m.Receiver() != wire.AnyReplica(s.cfg.Self.Node) && answer.Descriptor == nil && !lastResort {
+	if removed && m.Receiver() != wire.AnyReplica(s.Config.Self.Node) && answer.Descriptor == nil && !lastResort {
 		return
 	}
 	// Its own minimum electable log is left out, or one that no log reaches would be passed round for ever. Whatever
 	// was committed is still in some log, as at most a minority has lost state.
 	answer.Term, answer.Index = hard.Term, log.LastIndex()
 	answer.LogTerm, _ = log.Term(answer.Index)
-	if r != nil && r.onlyLearns(answer.Descriptor) {
+	if r != nil && onlyLearns(r, answer.Descriptor) {
 		answer.LogTerm = 0
 		answer.Index = 0
 	}
-	s.loop.Send(m.Sender().Node(), answer)
+	s.Loop.Send(m.Sender().Node(), answer)
 }
 
 // onlyLearns reports whether the replica is a learner as far as it knows what has committed. Its log must then set
 // no minimum electable log: it cannot campaign to meet it, and whatever of it was committed, a majority of the others
 // had.
-func (r *replica) onlyLearns(newest *directory.Descriptor) bool {
-	self, member := newest.On(r.id.Node())
+func onlyLearns(r Replica, newest *directory.Descriptor) bool {
+	self, member := newest.On(r.ID().Node())
 	if self.Role == directory.Incoming {
-		self, _ = newestMembers(r.log, r.state.Descriptor, r.state.Applied, min(r.log.State().Commit, r.log.LastIndex())).On(r.id.Node())
+		self, _ = newestMembers(r.Log(), r.State().Descriptor, r.State().Applied, min(r.Log().State().Commit, r.Log().LastIndex())).On(r.ID().Node())
 	}
 	return !member || self.Role == directory.Learner // only a learner is ever dropped
 }
 
-func (r *replica) onPolled(from base.Process, m *wire.Message) {
-	d := r.recovery
+// OnPolled takes an answer to the replica's poll.
+func (s *Shard) OnPolled(r Replica, from base.Process, m *wire.Message) {
+	d := s.recoveryOf(r)
 	if d == nil || m.Nonce != d.nonce || !slices.Contains(d.waiting, m.Sender()) || d.round == 2 && d.runs[m.Sender()] != from.Incarnation {
 		return
 	}
@@ -442,11 +437,21 @@ func (r *replica) onPolled(from base.Process, m *wire.Message) {
 	d.waiting = slices.DeleteFunc(d.waiting, func(id directory.ReplicaID) bool { return id == m.Sender() })
 	switch {
 	case d.widen(m.Descriptor):
-		r.startPoll(1)
+		s.startPoll(r, 1)
 	case len(d.waiting) > 0:
 	case d.round == 1:
-		r.startPoll(2)
+		s.startPoll(r, 2)
 	default:
-		r.finishRecovery(d.term, d.best)
+		s.finishRecovery(r, d.term, d.best)
 	}
+}
+
+// RangeEnded is the floor in the log of a replica whose whole range is no more.
+const RangeEnded = math.MaxUint64
+
+// hasEnded reports whether this node knows that a range is no more. The caller has no replica of it.
+func (s *Shard) hasEnded(d *directory.Descriptor) bool {
+	return s.Config.Log.Group(d.ID).State().MinElectableTerm == RangeEnded || slices.ContainsFunc(s.Storage.Spans.Within(base.Point(d.Span.Start)), func(h storage.HeldSpan) bool {
+		return h.By != d.ID && h.Generation > d.Generation
+	})
 }

@@ -1,4 +1,4 @@
-package replica
+package repair
 
 import (
 	"context"
@@ -44,121 +44,123 @@ type auditor struct {
 	sums  map[directory.ReplicaID]uint64
 }
 
-func (st *Store) checkConsistencyInTurn(ctx context.Context) {
-	h := st.cfg.Host
-	for turn := 0; st.cfg.Limits.Audits > 0 && host.Sleep(ctx, h, st.cfg.Limits.Audits) == nil; {
-		if st.audits.own.Load() == 0 && int64(h.Now()) >= st.audits.restUntil.Load() {
-			s := st.shards[turn%len(st.shards)]
-			s.loop.Post(s.checkNextRange)
+// CheckConsistencyInTurn starts a check now and then, until ctx is done.
+func (n *Node) CheckConsistencyInTurn(ctx context.Context) {
+	h := n.cfg.Host
+	for turn := 0; n.cfg.Limits.Audits > 0 && host.Sleep(ctx, h, n.cfg.Limits.Audits) == nil; {
+		if n.audits.own.Load() == 0 && int64(h.Now()) >= n.audits.restUntil.Load() {
+			s := n.shards[turn%len(n.shards)]
+			s.Loop.Post(s.checkNextRange)
 			turn++
 		}
 	}
 }
 
-func (s *shard) checkNextRange() {
+func (s *Shard) checkNextRange() {
 	a := &s.auditor
 	if len(a.queue) == 0 {
-		for id, r := range s.replicas {
-			if r.lead != nil {
-				a.queue = append(a.queue, id)
-			}
+		for _, r := range s.inOrder(Replica.Leads) {
+			a.queue = append(a.queue, rangeOf(r))
 		}
-		slices.Sort(a.queue)
 		if len(a.queue) == 0 {
 			return
 		}
-		first := s.cfg.Host.Random() % uint64(len(a.queue)) // or a node that often restarts would never reach the last
+		first := s.Config.Host.Random() % uint64(len(a.queue)) // or a node that often restarts would never reach the last
 		a.queue = slices.Concat(a.queue[first:], a.queue[:first])
 	}
-	r := s.replicas[a.queue[0]]
+	r := s.owner.Replica(a.queue[0])
 	a.queue = a.queue[1:]
-	if r == nil || r.lead == nil || !r.lead.open() || len(r.lead.followers) == 0 || !r.lead.covers(s.closing.closed) {
+	if r == nil {
 		return
 	}
-	at := min(s.closing.closed, r.lead.txns.OldestRecord()-1)
-	a.nonce = s.cfg.Host.Random() | 1
-	a.of = r.state.Descriptor
+	at, ok := r.Settled()
+	if !ok {
+		return
+	}
+	a.nonce = s.Config.Host.Random() | 1
+	a.of = r.State().Descriptor
 	a.sums = map[directory.ReplicaID]uint64{}
-	for _, member := range r.state.Descriptor.Replicas {
-		m := r.message(wire.Auditing, member.ID)
-		m.Nonce, m.Index, m.LogTerm = a.nonce, r.state.Descriptor.Generation, uint64(at.Add(-consistencyCheckLag))
-		if member.ID == r.id {
-			r.sum(m)
-		} else if s.peers.Live(member.ID.Node()) {
-			r.send(m)
+	for _, member := range r.State().Descriptor.Replicas {
+		m := r.Message(wire.Auditing, member.ID)
+		m.Nonce, m.Index, m.LogTerm = a.nonce, r.State().Descriptor.Generation, uint64(at.Add(-consistencyCheckLag))
+		if member.ID == r.ID() {
+			s.sum(r, m)
+		} else if s.Peers.Live(member.ID.Node()) {
+			s.send(m)
 		}
 	}
 }
 
-func (r *replica) onAuditing(m *wire.Message) {
+// OnAuditing takes a leader's request for the sum of the replica's rows.
+func (s *Shard) OnAuditing(r Replica, m *wire.Message) {
 	at := base.Timestamp(m.LogTerm)
-	for _, record := range r.state.Records.All() {
+	for _, record := range r.State().Records.All() {
 		if record.Time <= at {
 			return
 		}
 	}
-	if r.lead == nil && m.Index == r.state.Descriptor.Generation && at <= r.closedAt() {
-		r.sum(m)
+	if !r.Leads() && m.Index == r.State().Descriptor.Generation && at <= r.ClosedAt() {
+		s.sum(r, m)
 	}
 }
 
 // sum answers a consistency check, unless something changes the rows meanwhile.
-func (r *replica) sum(m *wire.Message) {
-	s, d, pace, own := r.shard, r.state.Descriptor, &r.shard.store.audits, m.Sender() == r.id
+func (s *Shard) sum(r Replica, m *wire.Message) {
+	d, pace, own := r.State().Descriptor, &s.node.audits, m.Sender() == r.ID()
 	at := base.Timestamp(m.LogTerm)
 	answer := m.Answer(wire.Audited)
 	steady := func() bool {
-		return !r.gone && !r.wiped() && r.state.Descriptor == d && s.receiver.Of(d.ID) == nil && at > s.store.storage.GC.Threshold()
+		return !r.Gone() && !r.Wiped() && r.State().Descriptor == d && s.receiver.Of(d.ID) == nil && at > s.Storage.GC.Threshold()
 	}
 	if !steady() || !own && pace.summing.Load() >= maxSumming {
 		return
 	}
-	s.rows.Commit()
+	s.Rows.Commit()
 	pace.summing.Add(1)
 	if own {
 		pace.own.Add(1)
 	}
-	s.cfg.Host.Go(func() {
-		start := s.cfg.Host.Now()
-		sum, err := s.cfg.Rows.Checksum(d.Span, at)
+	s.Config.Host.Go(func() {
+		start := s.Config.Host.Now()
+		sum, err := s.Config.Rows.Checksum(d.Span, at)
 		assert.NoError(err, "summing a range")
 		pace.summing.Add(-1)
 		if own {
-			now := s.cfg.Host.Now()
+			now := s.Config.Host.Now()
 			pace.restUntil.Store(int64(now + consistencyCheckRest*(now-start)))
 			pace.own.Add(-1)
 		}
-		s.loop.Post(func() {
+		s.Loop.Post(func() {
 			answer.Index = sum
 			if steady() {
-				r.audited = answer.Nonce
-				r.send(answer)
+				s.audited[rangeOf(r)] = answer.Nonce
+				s.send(answer)
 			}
 		})
 	})
 }
 
-func (r *replica) onAudited(m *wire.Message) {
-	s := r.shard
-	a := &r.shard.auditor
-	if m.Nonce != a.nonce || a.of.ID != r.state.Descriptor.ID {
+// OnAudited takes a sum, and tells the replicas that differ from a majority.
+func (s *Shard) OnAudited(r Replica, m *wire.Message) {
+	a := &s.auditor
+	if m.Nonce != a.nonce || a.of.ID != rangeOf(r) {
 		return
 	}
 	a.sums[m.Sender()] = m.Index
-	s.count.audited.Add(1)
+	s.Count.Checksums.Add(1)
 	sums := slices.Compact(slices.Sorted(maps.Values(a.sums)))
 	i := slices.IndexFunc(sums, func(sum uint64) bool {
 		return a.of.HasMajority(func(id directory.ReplicaID) bool { theirs, ok := a.sums[id]; return ok && theirs == sum })
 	})
 	if len(sums) > 1 && i < 0 && len(a.sums) == len(a.of.Replicas) {
-		s.count.undecided.Add(1)
-		s.cfg.Logger.Error("THE REPLICAS OF A RANGE HAVE DIFFERENT ROWS, and no majority agrees, so none can be rebuilt", "range", a.of.ID, "checksums", a.sums)
+		s.Count.Undecided.Add(1)
+		s.Config.Logger.Error("THE REPLICAS OF A RANGE HAVE DIFFERENT ROWS, and no majority agrees, so none can be rebuilt", "range", a.of.ID, "checksums", a.sums)
 	}
 	for _, member := range a.of.Replicas {
 		if sum, ok := a.sums[member.ID]; ok && i >= 0 && sum != sums[i] {
-			verdict := r.message(wire.Diverged, member.ID)
+			verdict := r.Message(wire.Diverged, member.ID)
 			verdict.Nonce = a.nonce
-			r.send(verdict)
+			s.send(verdict)
 			if len(a.queue) == 0 || a.queue[0] != a.of.ID { // in case that is lost
 				a.queue = slices.Insert(a.queue, 0, a.of.ID)
 			}
@@ -166,15 +168,16 @@ func (r *replica) onAudited(m *wire.Message) {
 	}
 }
 
-func (r *replica) onDiverged(m *wire.Message) {
-	if m.Nonce != r.audited || r.wiped() {
+// OnDiverged takes word that the replica's rows are wrong.
+func (s *Shard) OnDiverged(r Replica, m *wire.Message) {
+	if m.Nonce != s.audited[rangeOf(r)] || r.Wiped() {
 		return
 	}
-	r.shard.count.diverged.Add(1)
-	r.shard.cfg.Logger.Error("THIS NODE'S ROWS OF A RANGE DIFFER FROM THE MAJORITY'S. It has stopped serving them and will be rebuilt; "+
-		"it may have given wrong answers. Check this machine's memory and disk, and report this", "range", r.state.Descriptor.ID, "leaseholder", r.lead != nil)
-	if r.lead != nil {
-		r.raft.StepDown()
+	s.Count.Diverged.Add(1)
+	s.Config.Logger.Error("THIS NODE'S ROWS OF A RANGE DIFFER FROM THE MAJORITY'S. It has stopped serving them and will be rebuilt; "+
+		"it may have given wrong answers. Check this machine's memory and disk, and report this", "range", rangeOf(r), "leaseholder", r.Leads())
+	if r.Leads() {
+		r.Raft().StepDown()
 	}
-	r.wipe(keepNothing)
+	r.DropRows()
 }

@@ -1,0 +1,123 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
+	"regionfast/internal/kv/replica/wire"
+)
+
+// This file decides which leftovers (see package storage) are made, kept and used.
+
+const (
+	SweepEvery = 2 * time.Second
+	// MaxSwept bounds the leftovers that one turn clears. A recovery may leave one for each range.
+	MaxSwept = 256
+)
+
+// LeaveRows makes a leftover of the replica's rows from a key on, if a recovery may need them, and reports that. The
+// caller has just put in the batch what takes those keys from the saved state.
+func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
+	d := r.State().Descriptor
+	span := base.Span{Start: from, End: d.Span.End}
+	if span.Empty() || r.Wiped() || !s.mayNeed(span) {
+		return false
+	}
+	s.Storage.Spans.Leave(d.ID, storage.Leftover{Span: span, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}, s.Rows)
+	return true
+}
+
+// leaveMergedRows makes leftovers of the rows in the merges that an unsafe recovery drops from the log, where this
+// node has nothing newer of their keys. It may have dropped the merged range, or never have had it.
+func (s *Shard) leaveMergedRows(r Replica) {
+	for next := r.State().Applied + 1; next <= r.Log().LastIndex(); {
+		entries, err := r.Log().Entries(next, r.Log().LastIndex()+1, consensus.MaxAppendBytes)
+		assert.NoError(err, "reading the log")
+		next += uint64(len(entries))
+		for i := range entries {
+			if !storage.IsKind(&entries[i], state.Merge) {
+				continue
+			}
+			right := storage.CommandOf(&entries[i]).MergePayload
+			d := &directory.Descriptor{ID: state.NewRangeID(s.Config.Host), Span: right.Descriptor.Span}
+			merged := storage.Leftover{Span: d.Span, Node: s.Config.Self.Node, Generation: right.Descriptor.Generation, Applied: right.Applied}
+			newer := func(l storage.Leftover) bool { return storage.CompareAge(l, merged) > 0 }
+			if !slices.ContainsFunc(s.Storage.Spans.LeftWithin(d.Span), newer) && s.Storage.Spans.Take(d) {
+				s.Rows.ImportMerged(right, right.Rows)
+				s.Storage.Spans.Leave(d.ID, merged, s.Rows)
+				s.Rows.ClearFrom(d.ID, d.Span.Start)
+			}
+		}
+	}
+}
+
+// mayNeed reports whether a recovery is under way, or some of a span has no range that is known to have a majority. That
+// knowledge may be old, as after a pause. So a node with room also keeps what it is due to get a snapshot of.
+func (s *Shard) mayNeed(span base.Span) bool {
+	if o := s.node.order.Load(); o != nil && s.Loop.Now < o.Until {
+		return true
+	}
+	live := func(id directory.ReplicaID) bool { return s.Peers.Live(id.Node()) }
+	for _, e := range s.Config.Directory.Within(span) {
+		_, member := e.On(s.Config.Self.Node)
+		if e.Span.Start <= span.Start && e.HasMajority(live) && (!member || s.Storage.Full.Load()) {
+			span.Start = e.Span.End
+		}
+	}
+	return !span.Empty()
+}
+
+// SweepLeftovers clears those that no recovery needs. One shard does that for all.
+func (s *Shard) SweepLeftovers() {
+	if s != s.node.shards[0] || s.Loop.Now < s.sweepAt {
+		return
+	}
+	s.sweepAt = s.Loop.Now + SweepEvery
+	swept := 0
+	for _, l := range s.Storage.Spans.LeftWithin(base.Everything) {
+		if s.mayNeed(l.Span) {
+			continue
+		} else if swept == MaxSwept {
+			s.sweepAt = s.Loop.Now
+			return
+		}
+		if s.Storage.Spans.Sweep(l, s.Rows) {
+			swept++
+		}
+	}
+}
+
+// SweepHeld does the same under a range's hold, between two of its snapshots. A full disk may need the room for the next.
+func (s *Shard) SweepHeld(d *directory.Descriptor) {
+	for _, h := range s.Storage.Spans.Within(d.Span) {
+		for _, l := range s.Storage.Spans.LeftWithin(h.Span) {
+			if part := l.Intersect(h.Span); h.By == d.ID && !s.mayNeed(part) {
+				s.Rows.ClearUnowned(part)
+			}
+		}
+	}
+}
+
+// OnSalvage starts a range with a leftover's rows, once. It does so only under the order that has asked for it.
+func (s *Shard) OnSalvage(m *wire.Message) {
+	o, d := s.node.order.Load(), m.Descriptor
+	if o == nil || o.ID != m.Nonce || d == nil || slices.Contains(s.salvaged, d.ID) || !s.abandoned(d.Span, o) {
+		return
+	}
+	now, hasTime := s.Config.Clock.Now()
+	if !hasTime {
+		return
+	} else if !s.Storage.Spans.Take(d) {
+		return
+	}
+	s.salvaged = append(s.salvaged, d.ID)
+	s.Config.Logger.Warn("no survivor has a current replica of some keys; they carry on with the rows of an older one",
+		"range", d.ID, "keys", d.Span)
+	s.startAlone(d, now.Earliest)
+}

@@ -1,0 +1,364 @@
+package repair
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+	"regionfast/internal/base/codec"
+	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/directory"
+	"regionfast/internal/disk/mvcc"
+	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/consensus"
+	"regionfast/internal/kv/replica/state"
+	"regionfast/internal/kv/replica/storage"
+	"regionfast/internal/kv/replica/wire"
+)
+
+// The unsafe recovery is for a range whose majority is gone for good. It gives up Raft's guarantee once, on an
+// operator's word, and must still leave exactly one group:
+//
+//	operator --> every survivor:  "these nodes are all that is left"
+//	replica  --> every survivor:  "my log ends here"      one with a better log stays silent
+//	once all have consented, it commits its whole log and becomes the only voter; placement adds the others again
+//
+// Two claimants each need the other's consent, and consenting ends one's own claim, so at most one succeeds.
+const (
+	OrderTTL    = time.Minute
+	BidInterval = 2 * time.Second
+	// SnapshotOverdue is time enough for a stalled replica to have asked each member many times.
+	SnapshotOverdue = 15 * time.Second
+	// Leap puts a recovered range's generation and term above any that the lost nodes reached. Whoever has the old
+	// range then takes itself for removed. serialLeap does the same for the ids of new replicas.
+	Leap, serialLeap = 1 << 24, 1 << 12
+)
+
+// Order is an operator's command. It is never modified.
+type Order struct {
+	ID        uint64
+	Number    uint64 // above any earlier one's. The generations that it makes are at least so many leaps
+	Survivors []base.NodeID
+	Until     time.Duration
+	waived    bool // this is not the command, but news of it: see noteWaiver
+}
+
+// Code is the binary form.
+func (o *Order) Code(c *codec.Coder) {
+	codec.Uint(c, &o.ID)
+	codec.Uint(c, &o.Number)
+	codec.Uints(c, &o.Survivors)
+	c.Bool(&o.waived)
+}
+
+// recoveryBid is a replica's bid to be all that is left of its range.
+type recoveryBid struct {
+	askAt   time.Duration
+	nonce   uint64
+	waiting []base.NodeID
+	newer   storage.HeldSpan // the first range within its span that has split off without its knowing
+	// departed are survivors that it takes for members, and that have dropped their replicas.
+	departed []base.NodeID
+	// merge is the entry that it is stalled at, if no snapshot has come. It then bids for the merged keys too.
+	merge *state.Command
+}
+
+// Force is the operator's word that the nodes which are not live now will not be back. For a minute, on all
+// the others, ranges that cannot recover by themselves make do without them, which may lose committed data.
+func (n *Node) Force(ctx context.Context) {
+	h, peers := n.cfg.Host, n.cfg.Liveness.View().Peers
+	o := &Order{ID: h.Random(), Survivors: slices.DeleteFunc(n.cfg.Cluster().IDs(), func(node base.NodeID) bool {
+		return node != n.cfg.Self.Node && !peers[node].Live
+	})}
+	o.Number = n.UnsafeRecoveries() + 1
+	for _, held := range n.storage.Spans.Within(base.Everything) { // after a restart, the directory may be empty
+		o.Number = max(o.Number, held.Generation/Leap+1)
+	}
+	h.Go(func() {
+		for i, s := 0, n.shards[0]; i < 10 && ctx.Err() == nil; i++ { // a message may be lost
+			s.Loop.Post(func() {
+				for _, node := range o.Survivors {
+					s.Loop.Send(node, &wire.Message{Kind: wire.Overridden, Body: codec.Append(nil, o)})
+				}
+			})
+			_ = host.Sleep(ctx, h, time.Second)
+		}
+	})
+}
+
+// UnsafeRecoveries returns the number of the last unsafe recovery that some range is known to have been through.
+func (n *Node) UnsafeRecoveries() uint64 { return n.cfg.Directory.HighestGeneration() / Leap }
+
+// Waiver implements that of kv.Cluster.
+func (n *Node) Waiver() uint64 { return n.waiver.Load() }
+
+// waiverNote is in the log, where it comes before whatever its poll leads to.
+const waiverNote = "waiver"
+
+func (n *Node) loadWaiver() {
+	if note := n.cfg.Log.Note(waiverNote); note != nil {
+		n.waiver.Store(binary.BigEndian.Uint64(note))
+	}
+}
+
+func (n *Node) setWaiver(id uint64) {
+	if n.waiver.Load() != id {
+		n.cfg.Log.SetNote(waiverNote, binary.BigEndian.AppendUint64(nil, id))
+		n.waiver.Store(id)
+	}
+}
+
+// noteWaiver tells every survivor that a poll does without a voter on the operator's word. That voter may have the only
+// copy of a commit which old disks have forgotten, and no generation will show it.
+func (s *Shard) noteWaiver() {
+	o := s.node.order.Load()
+	s.node.setWaiver(o.ID)
+	if s.Loop.Now < s.waiverNewsAt {
+		return
+	}
+	s.waiverNewsAt = s.Loop.Now + PollAfter/2 // thousands of ranges may poll at once
+	for _, node := range o.Survivors {
+		s.Loop.Send(node, &wire.Message{Kind: wire.Overridden, Body: codec.Append(nil, &Order{ID: o.ID, waived: true})})
+	}
+}
+
+// OnOverridden takes an operator's order, or news of a waiver.
+func (s *Shard) OnOverridden(m *wire.Message) {
+	o := &Order{Until: s.Loop.Now + OrderTTL}
+	if codec.Decode(m.Body, o) != nil {
+		return
+	}
+	if o.waived {
+		s.node.setWaiver(o.ID)
+	} else if old := s.node.order.Load(); old == nil || old.ID != o.ID {
+		s.Config.Logger.Warn("on an operator's word, ranges stop waiting for all nodes but these", "survivors", o.Survivors)
+		s.node.Obey(o)
+		s.node.everyShard(func(s *Shard) {
+			s.claims = nil
+			s.owner.TickAll()
+		})
+		if len(o.Survivors) > 0 && o.Survivors[0] == s.Config.Self.Node {
+			s.lookForGaps(o)
+		}
+	}
+}
+
+// Obey makes an order the node's last.
+func (n *Node) Obey(o *Order) { n.order.Store(o) }
+
+// writtenOff reports whether an operator has just said that a node is gone, and it still is.
+func (s *Shard) writtenOff(node base.NodeID) bool {
+	o := s.node.order.Load()
+	return o != nil && s.Loop.Now < o.Until && !slices.Contains(o.Survivors, node) && !s.Peers.Live(node)
+}
+
+// lost reports whether a range's majority has been written off.
+func (s *Shard) lost(d *directory.Descriptor) bool {
+	return !d.HasMajority(func(id directory.ReplicaID) bool { return !s.writtenOff(id.Node()) })
+}
+
+// successorIsLost reports whether an operator has just written nodes off, and still nothing serves the start of a
+// range that this node has left. What came after it, by a move or a merge, was then on just those nodes.
+func (s *Shard) successorIsLost(d *directory.Descriptor) bool {
+	o := s.node.order.Load()
+	start := base.Point(d.Span.Start)
+	bidsAreOver := o != nil && s.Loop.Now < o.Until && s.Loop.Now >= o.Until-OrderTTL+InventoryAfter
+	return bidsAreOver && s.abandoned(start, o) && len(s.Storage.Spans.Within(start)) == 0
+}
+
+// lostWithout reports whether the range's majority has been written off, or else is among some other nodes.
+func (s *Shard) lostWithout(r Replica, departed []base.NodeID) bool {
+	return !r.State().Descriptor.HasMajority(func(id directory.ReplicaID) bool {
+		return !s.writtenOff(id.Node()) && !slices.Contains(departed, id.Node())
+	})
+}
+
+// TickRecoveryBid is part of the tick of a replica that does not lead.
+func (s *Shard) TickRecoveryBid(r Replica) {
+	o := s.node.order.Load()
+	if o == nil { // every follower's tick comes here
+		return
+	}
+	// Any replica without a leader bids, as only the answers can show that its list of members is out of date.
+	id := rangeOf(r)
+	if s.Loop.Now >= o.Until || r.Bound() && !s.lostWithout(r, nil) || r.Wiped() {
+		delete(s.claims, id)
+		return
+	}
+	c := s.claims[id]
+	if c == nil {
+		c = (&recoveryBid{askAt: s.Loop.Now + BidInterval})
+		if s.claims == nil {
+			s.claims = map[base.RangeID]*recoveryBid{}
+		}
+		s.claims[id] = c
+	} else if s.Loop.Now >= c.askAt {
+		// Not only the members are asked: this replica's idea of them may be old.
+		*c = recoveryBid{askAt: s.Loop.Now + BidInterval, nonce: s.Config.Host.Random(), waiting: slices.Clone(s.node.order.Load().Survivors)}
+		c.merge = s.overdueMerge(r)
+		for _, node := range c.waiting {
+			m := r.Message(wire.Claiming, wire.AnyReplica(node))
+			last := r.Log().Last()
+			m.Nonce = c.nonce
+			m.LogTerm = last.Term
+			m.Index = last.Index
+			m.Descriptor = r.State().Descriptor
+			if c.merge != nil {
+				m.Descriptor = c.merge.Descriptors[0]
+			}
+			s.send(m)
+		}
+	}
+	r.TickIn(c.askAt - s.Loop.Now)
+}
+
+// OnClaiming consents, or stays silent. This node need have no replica of the range.
+func (s *Shard) OnClaiming(m *wire.Message) {
+	r := s.owner.Replica(m.Range)
+	d, own := m.Descriptor, m.Sender().Node() == s.Config.Self.Node
+	if in := s.receiver.Of(m.Range); d == nil || in != nil && in.Installing {
+		return
+	}
+	if r != nil && !own && !r.Wiped() {
+		order := r.Log().Last().Compare(raftlog.Position{Term: m.LogTerm, Index: m.Index})
+		if r.Leads() || order > 0 || order == 0 && r.ID() < m.Sender() {
+			return
+		} else if c := s.claims[m.Range]; c != nil {
+			c.waiting = nil
+		}
+	}
+	answer := m.Answer(wire.Consenting)
+	answer.Index = 0
+	member, named := d.On(s.Config.Self.Node)
+	if hard := s.Config.Log.Group(m.Range).State(); named && r == nil && hard.Destroyed && hard.Replica >= uint64(member.ID) {
+		answer.Index = 1
+	}
+	for _, h := range s.Storage.Spans.Within(d.Span) {
+		if h.By != d.ID && h.Generation > d.Generation {
+			if h.Start <= d.Span.Start {
+				return // the claimant's range is no more
+			}
+			answer.Descriptor = &directory.Descriptor{ID: h.By, Span: h.Span}
+			break
+		}
+	}
+	s.Loop.Send(m.Sender().Node(), answer)
+}
+
+// OnConsenting takes a survivor's consent to the replica's bid.
+func (s *Shard) OnConsenting(r Replica, m *wire.Message) {
+	c := s.claims[rangeOf(r)]
+	if c == nil || c.nonce != m.Nonce || !slices.Contains(c.waiting, m.Sender().Node()) {
+		return
+	}
+	if d := m.Descriptor; d != nil && (c.newer.By == 0 || d.Span.Start < c.newer.Start) {
+		c.newer = storage.HeldSpan{Span: d.Span, By: d.ID}
+	}
+	if m.Index != 0 {
+		c.departed = append(c.departed, m.Sender().Node())
+	}
+	c.waiting = slices.DeleteFunc(c.waiting, func(node base.NodeID) bool { return node == m.Sender().Node() })
+	if len(c.waiting) == 0 && r.Raft().Running() && !r.Leads() && s.lostWithout(r, c.departed) && !r.Wiped() {
+		s.BecomeSoleVoter(r, c.newer)
+	}
+}
+
+// BecomeSoleVoter makes this replica the range's only member.
+func (s *Shard) BecomeSoleVoter(r Replica, newer storage.HeldSpan) {
+	// Any entry may have been committed, and one that was not does no harm: a leader proposed it.
+	r.Raft().Process()
+	if r.Gone() || r.Leads() {
+		return
+	}
+	commit := lastHarmless(r, max(r.Log().State().Commit, r.Raft().Commit()))
+	r.Raft().ForceCommit(commit)
+	if r.Gone() {
+		return
+	}
+	seized := *r.State()
+	if r.State().Applied < commit && !s.passMerge(r, &seized, newer) {
+		return
+	}
+
+	s.leaveMergedRows(r)
+	seized.CallOffMerge()
+
+	old, next := seized.Descriptor, seized.Descriptor.Next()
+	next.Generation = next.Generation + Leap
+	if o := s.node.order.Load(); o != nil {
+		next.Generation = max(next.Generation, o.Number*Leap+next.Generation%Leap)
+	}
+	next.Serial = next.Serial + serialLeap
+	next.Replicas = []directory.Replica{{ID: r.ID()}}
+	halves := []*directory.Descriptor{next}
+	if newer.By != 0 && newer.Start < old.Span.End {
+		next.Span.End = newer.Start
+		next.Neighbour = newer.By
+		halves = append(halves, &directory.Descriptor{Span: base.Span{Start: newer.Start, End: old.Span.End}})
+	}
+	s.Config.Logger.Warn("a range carries on from this replica alone; commits that only the others had are lost",
+		"range", old.ID, "index", r.State().Applied, "prepared", r.State().Records.Len())
+	s.Count.Overrides.Add(1)
+	delete(s.claims, old.ID)
+
+	// It is a snapshot of itself, at an entry that no log has.
+	seized.Split(&state.Command{Descriptors: halves})
+	seized.Applied, seized.AppliedTerm = max(r.State().Applied, commit)+1, r.Raft().Term()+Leap
+	s.receiver.InstallOwn(&seized, r.Message(wire.Chunk, r.ID()))
+}
+
+// overdueMerge returns the merge that the replica has long been stalled at, or nil. A newer range holds some of its keys
+// on this node: see canApply in package replica. A survivor that has applied the merge would have sent a snapshot by now.
+func (s *Shard) overdueMerge(r Replica) *state.Command {
+	if !r.Stalled() || s.Loop.Now-r.StalledSince() < SnapshotOverdue || s.receiver.Of(rangeOf(r)) != nil {
+		return nil
+	}
+	entries, err := r.Log().Entries(r.State().Applied+1, r.State().Applied+2, consensus.MaxAppendBytes)
+	assert.NoError(err, "reading the log")
+	if !storage.IsKind(&entries[0], state.Merge) {
+		return nil
+	}
+	return new(storage.CommandOf(&entries[0]))
+}
+
+// passMerge does as much of the bid's merge as lies before a newer range, since nobody else may have those rows. It gives
+// up the entries after it, which would write old rows over that range. It returns false if this is not the time.
+func (s *Shard) passMerge(r Replica, seized *state.State, newer storage.HeldSpan) bool {
+	bid := s.claims[rangeOf(r)]
+	if bid == nil || bid.merge == nil || newer.By == 0 || bid.merge.Descriptors[0].Generation <= seized.Descriptor.Generation {
+		return false
+	}
+	if right := bid.merge.MergePayload; newer.Start > right.Descriptor.Span.Start {
+		kept := *bid.merge.Descriptors[0]
+		kept.Span.End = newer.Start
+		if !s.owner.Hold(&kept) {
+			return false
+		}
+		rows, err := mvcc.CutChunk(right.Rows, right.Descriptor.Span, newer.Start)
+		assert.NoError(err, "cutting a merge's rows")
+		s.Rows.ImportMerged(right, rows)
+		seized.Merge(bid.merge)
+	}
+	s.Config.Logger.Warn("a range cannot apply a merge without the lost nodes; its commits since that merge are lost",
+		"range", rangeOf(r))
+	return true
+}
+
+// lastHarmless returns the end of the log, unless a merge that is not known to be committed comes first: the
+// other half may be seized without its freeze. A leader proposes nothing after a merge until that has committed.
+func lastHarmless(r Replica, committed uint64) uint64 {
+	for next := max(committed, r.State().Applied) + 1; next <= r.Log().LastIndex(); {
+		entries, err := r.Log().Entries(next, r.Log().LastIndex()+1, consensus.MaxAppendBytes)
+		assert.NoError(err, "reading the log")
+		for i := range entries {
+			if storage.CommandOf(&entries[i]).Kind == state.Merge {
+				return entries[i].Index - 1
+			}
+		}
+		next += uint64(len(entries))
+	}
+	return r.Log().LastIndex()
+}
