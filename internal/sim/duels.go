@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
@@ -9,50 +10,113 @@ import (
 	"regionfast/internal/sim/world"
 )
 
-// duels strikes at each leader in the moment after its election, for several terms in a row. That leaves logs which end
-// in different terms, and entries that a majority has and that are not committed. Faults at random times seldom do.
+// duels deposes each leader of one range soon after its election, when few or none have its first entry. That leaves
+// logs which end in different terms, and entries that a majority has and that are not committed. Faults at random times
+// seldom do.
 func duels(c *cluster) {
 	c.settle()
-	c.onElected = func(n *node, id base.RangeID) {
-		c.After(0, func() { c.strikeElected(n, id) })
-	}
-	for end := c.Now() + 8*second + c.upTo(8*second); c.Now() < end; c.pass(second + c.upTo(3*second)) {
-		n := c.leaseholder(c.key())
-		c.muffle(n, without(c.nodes, n, c.victim()), replication)
+	d := &duel{cluster: c}
+	c.onElected = d.strike
+	for end := c.Now() + 12*second + c.upTo(8*second); c.Now() < end; c.pass(500 * ms) {
+		if c.Now()-d.struckAt > 3*second { // the range has had peace, or has been merged away
+			d.target = 0
+			d.struckAt = c.Now()
+			d.depose(c.leaseholder(c.key()), 0)
+		}
 	}
 	c.onElected = nil
-	c.pass(0) // for the strikes that are under way
 	c.heal()
 }
 
-func (c *cluster) strikeElected(n *node, id base.RangeID) {
-	// A vote is on another class of traffic, so the leader can still help to elect its successor.
-	appends := func(m world.Message) bool { return m.Port == rpc.Port(id) && m.Class != host.Control && replication(m) }
-	deaf := without(c.nodes, n)
-	switch c.rand.IntN(8) {
+// duel is the state of that episode.
+type duel struct {
+	*cluster
+	target    base.RangeID // or zero, for the next that has an election
+	elections int          // of the targets
+	struckAt  time.Duration
+	exile     *node // see banish; or nil
+}
+
+// strike is called as a leader is elected, before it sends its first append.
+func (d *duel) strike(n *node, id base.RangeID) {
+	if d.target != 0 && id != d.target {
+		return
+	}
+	d.logEvent("%v is elected in r%d, and its log ends at %v", n, id, n.log.Group(id).Last())
+	d.target = id
+	d.elections++
+	d.struckAt = d.Now()
+	deaf := without(d.nodes, n, d.exile)
+	switch d.rand.IntN(4) {
+	case 0, 1:
+		d.muffle(n, deaf)
+		if d.exile == nil {
+			d.banish(n)
+			return
+		}
+	case 2:
+		d.muffle(n, without(deaf, oneOf(d.rand, d.nodes...), oneOf(d.rand, d.nodes...)))
+	}
+	d.depose(n, d.syncTime+d.upTo(oneOf(d.rand, 100*ms, 600*ms)))
+}
+
+// depose ends a node's leases after a delay.
+func (d *duel) depose(n *node, delay time.Duration) {
+	switch d.rand.IntN(6) {
 	case 0:
-		c.muffle(n, deaf, appends)
-	case 1, 2, 3: // it comes back with an entry that no other has
-		c.muffle(n, deaf, appends)
-		c.After(c.syncTime+5*ms, func() {
-			if c.onElected != nil {
-				c.restart(c.kill, []*node{n})
-			}
+		d.after(delay, func() { d.severFor(1500*ms+d.upTo(second), allButTime, n) })
+	case 1:
+		d.after(delay, func() {
+			d.cutPower(n)
+			d.start(n)
 		})
-	case 4, 5:
-		c.muffle(n, without(deaf, oneOf(c.rand, c.nodes...)), appends)
-	case 6:
-		voter := c.victim()
-		oneOf(c.rand, c.kill, c.cutPower)(voter)
-		c.start(voter)
+	default:
+		d.after(delay, func() { d.bounce(n) })
 	}
 }
 
-// muffle drops some of what a node sends to some others, for long enough that it loses its leases.
-func (c *cluster) muffle(n *node, deaf []*node, kind func(world.Message) bool) {
+func (d *duel) bounce(n *node) {
+	d.kill(n)
+	d.start(n)
+}
+
+// ofTarget reports whether a message may be between two of the target's replicas.
+func (d *duel) ofTarget(m world.Message) bool { return m.Port == rpc.Port(d.target) && replication(m) }
+
+// muffle keeps a leader's appends from some nodes until the next election. Votes are on another class of traffic.
+func (d *duel) muffle(n *node, deaf []*node) {
+	d.logEvent("%v do not hear its appends", deaf)
 	to := ids(deaf)
-	c.logEvent("%v do not hear some of what %v sends", deaf, n)
-	lift := c.sever(func(m world.Message) bool { return m.From.Node == n.ID && slices.Contains(to, m.To) && kind(m) }, n)
+	own := d.elections
+	d.severFor(3*second, func(m world.Message) bool {
+		return d.elections == own && m.From.Node == n.ID && slices.Contains(to, m.To) && d.ofTarget(m) && m.Class != host.Control
+	}, n)
+}
+
+// banish restarts a leader with an entry that no other has. It misses the whole next term, and votes in the one after.
+func (d *duel) banish(n *node) {
+	const longest = 6 * second
+	d.logEvent("%v is to miss the next term", n)
+	d.exile = n
+	own := d.elections
+	d.severFor(longest, func(m world.Message) bool {
+		return d.ofTarget(m) && (d.elections == own || d.elections == own+1 && m.Class != host.Control)
+	}, n)
+	d.after(d.syncTime+5*ms, func() { d.bounce(n) })
+	d.after(longest, func() { d.exile = nil })
+}
+
+// after does something later, unless the episode has ended by then.
+func (d *duel) after(delay time.Duration, do func()) {
+	d.After(delay, func() {
+		if d.onElected != nil {
+			do()
+		}
+	})
+}
+
+func (c *cluster) severFor(spell time.Duration, kind func(world.Message) bool, n *node) {
+	lift := c.sever(kind, n)
 	c.undo = append(c.undo, &lift)
-	c.After(2*second+c.upTo(5*second), func() { once(&lift) })
+	c.After(spell, func() { once(&lift) })
 }

@@ -25,7 +25,7 @@ type weather struct {
 	// power meanwhile, a range would rightly wait for an operator.
 	powerStaysOn bool
 	aimedAt      *node                     // the next fault's victim
-	onElected    func(*node, base.RangeID) // or nil; it must not strike within the call
+	onElected    func(*node, base.RangeID) // or nil; it is called by the new leader, so it must stop no node
 }
 
 // A fault does one thing to the cluster, and sees to its end.
