@@ -85,7 +85,7 @@ func randomPlan(seed uint64) *plan {
 	if seed%5 < 2 {
 		p.limits.AppendBytes = 100 // an entry or two, so that a follower can have a part of what it lacks
 	}
-	p.echoes = seed%3 == 1
+	p.echoes = seed%3 != 1
 	p.bursts = seed%16 == 7
 	return p
 }

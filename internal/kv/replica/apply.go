@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/lease"
@@ -176,6 +177,7 @@ func (r *replica) applyMerge(command *state.Command) {
 func (s *shard) openHalf(half *state.State, campaign bool) {
 	id := half.Descriptor.ID
 	if in := s.receiver.Of(id); s.replicas[id] != nil || in != nil && in.Installing || s.store.storage.Spans.Owner(half.Descriptor.Span.Start) != id {
+		probe.Hit("a snapshot overtakes a split's new half")
 		return // a snapshot came first
 	}
 	s.receiver.Forget(id) // one that was refused; it must be admitted anew, against the replica

@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/participant"
@@ -207,6 +208,7 @@ func (l *leader) tickLease() bool {
 		l.r.raft.StepDown()
 		return false
 	case lease.StandAgain:
+		probe.Hit("a leader stands for the next term")
 		l.r.raft.StepDown()
 		l.r.voter.StandAtOnce()
 		return false

@@ -8,6 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
@@ -206,6 +207,7 @@ func (s *shard) askForSnapshot(m *wire.Message, start base.Key) {
 // onMissing takes a member's word that it missed the split that started this range, or has lost its rows, when
 // there is no leader. Its vote or its log may be what is lacking.
 func (r *replica) onMissing(m *wire.Message) {
+	probe.Hit("a replica that does not lead is asked for a snapshot")
 	// A snapshot must reach its log, which may have been cut at an entry that only it knew to be committed.
 	r.takeCommit(raftlog.Position{Term: m.LogTerm, Index: m.Index})
 	if !r.gone && r.lead == nil {

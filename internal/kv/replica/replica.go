@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/consensus"
@@ -58,6 +59,7 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 
 	hard := r.log.State()
 	if hard.Replica > uint64(r.id) || hard.Replica == uint64(r.id) && hard.Destroyed {
+		probe.Hit("a restart finds a destroyed replica")
 		r.forget() // it was destroyed, but that had not reached the rows' files
 		return nil
 	}
@@ -65,9 +67,11 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 		r.log.Reset(st.Applied, st.AppliedTerm)
 		r.log.SetState(raftlog.State{Replica: uint64(r.id), Term: st.AppliedTerm, Commit: st.Applied})
 	} else if r.log.FirstIndex() > st.Applied+1 {
+		probe.Hit("a restart finds rows older than the log")
 		r.forget() // the rows are older than the log, as in a copy of a running node's folder; a snapshot mends that
 		return nil
 	} else if term, err := r.log.Term(st.Applied); err != nil || term != st.AppliedTerm {
+		probe.Hit("the rows are ahead of the log")
 		r.log.Reset(st.Applied, st.AppliedTerm) // a snapshot got there first
 	}
 	r.log.Release(st.Applied)

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"regionfast/internal/base/probe"
 	"regionfast/internal/kv/replica/transfer"
 	"regionfast/internal/kv/replica/wire"
 )
@@ -138,6 +139,7 @@ func (r *replica) wipe(keep keeping) {
 // shedSnapshot gives up a snapshot from beyond a merge, and the keys that it holds past the replica's end.
 func (r *replica) shedSnapshot() {
 	if s, d := r.shard, r.state.Descriptor; s.store.storage.Spans.Owner(d.Span.End) == d.ID {
+		probe.Hit("a snapshot from beyond a merge is given up")
 		s.receiver.Forget(d.ID)
 		s.rows.ClearFrom(d.ID, d.Span.End)
 	}

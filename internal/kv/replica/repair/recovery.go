@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/raftlog"
@@ -158,6 +159,7 @@ func (s *Shard) NeedsEarlyProof(id base.RangeID, replica directory.ReplicaID) bo
 // OnEarlyProof is OnRecoveryProof for a replica that is not here.
 func (s *Shard) OnEarlyProof(m *wire.Message) {
 	if m.Nonce == uint64(s.Config.Self.Incarnation) && s.NeedsEarlyProof(m.Range, m.Receiver()) {
+		probe.Hit("a replica is vouched for before it exists")
 		s.trust(s.Config.Log.Group(m.Range), m.Receiver(), m.Term, raftlog.Position{Term: m.Term, Index: m.Index})
 	}
 }
@@ -176,6 +178,7 @@ func (s *Shard) trust(log *raftlog.Group, id directory.ReplicaID, term uint64, f
 }
 
 func (s *Shard) finishRecovery(r Replica, term uint64, floor raftlog.Position) {
+	probe.Hit("a replica in doubt is shown to be current")
 	s.trust(r.Log(), r.ID(), term, floor)
 	s.endRecovery(rangeOf(r))
 	r.Raft().Start()

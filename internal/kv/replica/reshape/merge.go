@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
@@ -170,6 +171,7 @@ func (l *Range) tickFrozen() {
 	switch {
 	case left == nil || !l.leader.Txns().Started() || l.changing != 0 || l.lease.Transferee() != 0:
 	case left.Generation > l.state.Into.Generation && (left.Neighbour == l.state.Descriptor.ID || l.state.MergeCalledOff()):
+		probe.Hit("a frozen range thaws")
 		s.Count.Thaws.Add(1)
 		l.pauseFor(&state.Command{Kind: state.Freeze})
 		l.merging.requestAt = 0

@@ -3,6 +3,7 @@ package storage
 import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
+	"regionfast/internal/base/probe"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
@@ -61,6 +62,7 @@ func (r *Rows) CommitIfLarge() {
 func (r *Rows) EndTurn() {
 	r.commitLed()
 	if r.Batch.Len() >= fullBatchBytes {
+		probe.Hit("the followers' batch of rows is full")
 		r.Commit()
 	}
 	r.Reader.Refresh()
