@@ -20,6 +20,7 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 		return view.View.Query + ";"
 	}
 	query := statements[0].Node
+	parse.Each(query, dropUnusedWindows)
 	mentions := plan.Mentions{Qualifiers: s.qualifiers(view, query), Counted: map[int32]bool{}}
 	r := plan.Respelling{From: plan.ViewScope(s.Scope, view.View), To: s.Scope, ToShow: true, ExpandStars: true}
 	r.Mentions = mentions
@@ -38,6 +39,21 @@ func (s scope) viewDefinition(view *catalog.Table) string {
 		text = "SELECT * FROM (" + text + ") " + quote(view.Name) + "(" + strings.Join(names, ", ") + ")"
 	}
 	return " " + text + ";"
+}
+
+// dropUnusedWindows drops the definitions of windows that are never bound, and so would not be respelled.
+func dropUnusedWindows(query *pg.SelectStmt) {
+	used := map[string]bool{}
+	for _, n := range slices.Concat(query.TargetList, query.SortClause, query.DistinctClause) {
+		parse.Each(n, func(over *pg.WindowDef) { used[cmp.Or(over.Name, over.Refname)] = true })
+	}
+	for i, n := range slices.Backward(query.WindowClause) { // each may refer to an earlier one
+		if window := n.GetWindowDef(); used[window.Name] {
+			used[window.Refname] = true
+		} else {
+			query.WindowClause = slices.Delete(query.WindowClause, i, i+1)
+		}
+	}
 }
 
 // qualifiers returns the names by which columns are to refer to each table that has no alias. They have no schema, so
