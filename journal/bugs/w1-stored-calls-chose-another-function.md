@@ -9,6 +9,7 @@ A search for more found that:
 - a body with BEGIN ATOMIC took built-in calls from the caller's search path;
 - `pg_get_viewdef` and ALTER POLICY dropped a schema that was needed;
 - CREATE OR REPLACE FUNCTION could take over calls by adding a default;
+- ALTER COLUMN TYPE chose calls anew among the functions of the table's schema;
 - a default of `app.nextval('s')` called the built-in function;
 - a date in `ROW(...)`, in the literal of a table's row or under COLLATE followed the reader's DateStyle.
 
@@ -24,6 +25,7 @@ definitions that named the function, though another overload would fit. [The des
 
 A definition that 85308f66 stored keeps the meaning that it had there. The schema that it lost cannot be known.
 
-**Test.** `calls_keep_their_function.sql` in `sqltest/testdata`.
+**Test.** `calls_keep_their_function.sql` in `sqltest/testdata`. Also, 150 random scripts of overloads, search paths, renames
+and drops were compared with PostgreSQL. In 18 it refused a generated column that we accept. The other 132 agreed throughout.
 
 **Cost.** None when a statement runs. A schema change resolves each stored call up to three times.

@@ -517,7 +517,7 @@ func (d *change) finishRetyping() {
 func (d *change) convertRows(r *retyping) {
 	t := d.edit(r.old.ID, func(t *catalog.Table) { // a literal beside a column may now be of another type
 		for _, e := range t.Expressions() {
-			*e.Text = exprText(d.resettled(d.table(t.ID), e))
+			*e.Text = exprText(d.resettled(r.old, d.table(t.ID), e))
 		}
 	})
 	for _, id := range r.columns {

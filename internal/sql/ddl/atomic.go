@@ -141,6 +141,7 @@ func (d *change) followedBody(before catalog.Scope, r *catalog.Routine, rename *
 		changed = changed || home != *schema || is.Header().Name != *name
 		*schema, *name = home, is.Header().Name
 	}
+	_, unbound := meaningOf(before, catalog.Get[*catalog.Routine](before.Snapshot, r.ID))
 	var texts []string
 	statements := must(parse.Statements(r.Body))
 	for _, st := range statements {
@@ -156,7 +157,7 @@ func (d *change) followedBody(before catalog.Scope, r *catalog.Routine, rename *
 			}
 		})
 		parse.Each(st.Node, func(call *pg.FuncCall) {
-			if len(call.Funcname) != 2 {
+			if len(call.Funcname) != 2 || unbound == nil { // respellBodies and keepBodyMeanings know what it calls
 				return
 			}
 			schema, name := &call.Funcname[0].GetString_().Sval, &call.Funcname[1].GetString_().Sval

@@ -37,6 +37,16 @@ func parseExpr(sql string) *pg.Node {
 // settled returns a copy of an expression that the user has written, spelled so that it will mean the same in a
 // table's definition. One that makes no sense is left for plan.Define to explain.
 func (d *change) settled(t *catalog.Table, n *pg.Node, as *types.Type) *pg.Node {
+	spelled, err := d.settle(t, n, as)
+	ofNames := []sqlerr.Code{sqlerr.UndefinedFunction, sqlerr.AmbiguousFunction, sqlerr.UndefinedObject}
+	if err != nil && slices.Contains(ofNames, sqlerr.From(err).Code) { // plan.Define would look in other schemas
+		check(err)
+	}
+	return spelled
+}
+
+// settle is settled, but returns the error of an expression that makes no sense in the table's definition either.
+func (d *change) settle(t *catalog.Table, n *pg.Node, as *types.Type) (*pg.Node, error) {
 	in := plan.TableScope(d.Scope(), t)
 	spelled := proto.CloneOf(n)
 	var meant plan.Meaning
@@ -47,13 +57,19 @@ func (d *change) settled(t *catalog.Table, n *pg.Node, as *types.Type) *pg.Node 
 	} else if keptErr == nil { // or else it would find in the table's schema what the statement cannot see
 		check(err)
 	}
-	return spelled
+	return spelled, err
 }
 
-// resettled is settled for an expression that is in the table's definition already.
-func (d *change) resettled(t *catalog.Table, e catalog.Expression) *pg.Node {
+// resettled is settled for an expression that is in the definition of a table whose columns have had other types. As
+// in PostgreSQL, its calls are chosen anew, but only among the functions that it named or that the statement can see.
+func (d *change) resettled(old, t *catalog.Table, e catalog.Expression) *pg.Node {
 	in := plan.TableScope(d.Scope(), t)
 	n := parseExpr(*e.Text)
+	if (plan.Respelling{From: in, To: d.Scope()}).Expr(old, n, nil) == nil {
+		n, _ = d.settle(t, n, e.As) // checkRetyped explains an error
+		return n
+	}
+	n = parseExpr(*e.Text) // it names a column that the statement has added
 	plan.Respelling{From: in, To: in, Env: d.Env()}.Expr(t, n, e.As)
 	return n
 }

@@ -68,7 +68,8 @@ func (s site) spellRoutineCall(n *pg.FuncCall, m match, args []*expr) {
 		return
 	}
 	s.noteBinding(BoundRoutine, m.routine.ID)
-	if s.spellCallee(n, m.routine.ID, args) || s.speller.castCalls[n] {
+	isChosen := s.spellCallee(n, m.routine.ID, args)
+	if isChosen && !s.speller.ShowCasts || s.speller.castCalls[n] {
 		return
 	}
 	s.speller.castCalls[n] = true // some expressions are bound twice
@@ -78,6 +79,7 @@ func (s site) spellRoutineCall(n *pg.FuncCall, m match, args []*expr) {
 			oid = m.argumentType(s.Scope, i).Declared()
 		}
 		if !s.Scope.Type(oid).IsPolymorphic() && oid != cmp.Or(namedType(arg), arg.Type.Declared()) {
+			delete(s.speller.uncast, arg)
 			s.writeCast(unnamed(n.Args)[i], oid)
 		}
 	}

@@ -110,9 +110,6 @@ func (r Respelling) respell(depth int, bind func(*builder)) error {
 	s := &speller{Respelling: r, depth: depth, literals: map[*expr]*pg.String{}, stars: map[*pg.Node][]*pg.Node{}}
 	s.uncast = map[*expr]*pg.Node{}
 	s.castCalls = map[*pg.FuncCall]bool{}
-	if !r.ToShow { // any session may read it
-		s.To.Temp = ""
-	}
 	_, err := build(Options{Scope: r.From}, func(b *builder) bool {
 		b.speller = s
 		b.viewDepth = depth
@@ -158,6 +155,7 @@ func (b *builder) spellLiteral(e *expr, t *types.Type, v types.Value) {
 	}
 	if !b.speller.ToShow {
 		to.Path = nil
+		to.Temp = ""
 	}
 	if element.Category == types.CategoryEnum || t.Composite != 0 || t.RowOf != 0 {
 		t = to.Type(cmp.Or(t.RowOf, t.Declared()))

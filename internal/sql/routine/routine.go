@@ -178,6 +178,7 @@ func Settled(respelling plan.Respelling, r *catalog.Routine) (statements []*pg.N
 	f := newFrame(in, &trial, body)
 	if !respelling.ToShow {
 		respelling.To.Path = nil
+		respelling.To.Temp = ""
 	}
 	for _, st := range body.Body.Body {
 		query := st.(*plpgsql.Run).Query

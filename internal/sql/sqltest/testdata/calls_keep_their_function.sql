@@ -130,6 +130,8 @@ CREATE FUNCTION calls_other() RETURNS text RETURN other(1)
 	CREATE FUNCTION
 ALTER FUNCTION one RENAME TO other
 	ALTER FUNCTION
+ALTER FUNCTION other(bigint) RENAME TO another
+	ALTER FUNCTION
 ALTER FUNCTION billing.fee(numeric) SET SCHEMA public
 	ALTER FUNCTION
 ALTER TABLE app.pay SET SCHEMA billing; ALTER SCHEMA billing RENAME TO invoicing
@@ -227,6 +229,18 @@ CREATE TABLE drawn (n bigint DEFAULT app.nextval('s')); INSERT INTO drawn DEFAUL
 	n:int8
 	-1
 	INSERT 0 1
+# Nor does a column's new type let such a function in, or choose another overload for an argument that was cast.
+CREATE FUNCTION width(bigint) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 8'
+	CREATE FUNCTION
+CREATE FUNCTION width(text) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 0'
+	CREATE FUNCTION
+CREATE TABLE app.retyped (email text, n int CHECK (width(n) = 8)); CREATE UNIQUE INDEX ON app.retyped (lower(email))
+	CREATE TABLE
+	CREATE INDEX
+ALTER TABLE app.retyped ALTER email TYPE varchar, ALTER n TYPE text
+	ALTER TABLE
+INSERT INTO app.retyped VALUES ('a', 1), ('b', 2)
+	INSERT 0 2
 # A drop does not pass a call on to another overload.
 CREATE FUNCTION two(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1'
 	CREATE FUNCTION
