@@ -12,8 +12,9 @@ import (
 )
 
 // putBack returns a cluster of the same id with another history, whose time has run past that of the tests' others.
-func putBack(t *testing.T) *fragile {
-	f := newFragile(t)
+func putBack(t *testing.T) *fragile { return newFragile(t).goOn() }
+
+func (f *fragile) goOn() *fragile {
 	f.put(kv.FirstTableKey+"later", "a payment")
 	for range 1000 {
 		f.put("\x02filler", "")
@@ -73,15 +74,14 @@ func TestAPlaceTakesNothingFromAClusterThatLacksItsLastSegment(t *testing.T) {
 	}
 }
 
-// withoutReceipt returns a place with a backup as older versions wrote it.
-func withoutReceipt(f *fragile) *Archive {
-	ctx, a := f.t.Context(), f.place()
+// backUpWithoutReceipt takes a place's first backup as older versions did.
+func (f *fragile) backUpWithoutReceipt(a *Archive) {
+	ctx := f.t.Context()
 	m, err := Take(ctx, f.Client, a, nil, Options{})
 	f.must(err)
 	m.Receipt = Receipt{}
 	f.must(a.store.remove(ctx, manifestName(1)))
 	f.must(a.putManifest(ctx, m))
-	return a
 }
 
 func TestWhatFollowsABackupWithoutAReceiptIsExactInAnyHistory(t *testing.T) {
@@ -91,16 +91,19 @@ func TestWhatFollowsABackupWithoutAReceiptIsExactInAnyHistory(t *testing.T) {
 		for range 10 {
 			f.put(kv.FirstTableKey+"undone", "a payment")
 		}
-		a := withoutReceipt(f)
+		a, other := f.place(), newFragile(t)
+		_, err := other.archiver(a).begin(ctx) // its hold is from before the histories parted
+		ok(t, err)
+		f.backUpWithoutReceipt(a)
 		parent, err := a.Chain(ctx, 0)
 		ok(t, err)
-		if _, err := Take(ctx, newFragile(t).Client, a, parent, Options{}); !errors.Is(err, errPutBack) {
+		if _, err := Take(ctx, other.Client, a, parent, Options{}); !errors.Is(err, errPutBack) {
 			t.Errorf("a cluster that has yet to reach the backup's timestamp got %v", err)
 		}
 		if byArchiver {
-			archiveUntil(t, putBack(t).archiver(a), func() bool { return a.CheckPresent(ctx, 2) == nil })
+			archiveUntil(t, other.goOn().archiver(a), func() bool { return a.CheckPresent(ctx, 2) == nil })
 		} else {
-			_, err = Take(ctx, putBack(t).Client, a, parent, Options{})
+			_, err = Take(ctx, other.goOn().Client, a, parent, Options{})
 			ok(t, err)
 		}
 		chain, err := a.Chain(ctx, 2)
