@@ -52,7 +52,8 @@ func (a *Archive) lastRingOf(ctx context.Context, names []string) (sealedRing, e
 
 var errLocked = errors.New("that place is encrypted; give its key with --encryption-key")
 
-var errRingLost = errors.New("the place has lost its key ring; put " + ringFolder + " back from a copy, or use a new place")
+var errRingLost = errors.New("the place has lost its key ring; put " + ringFolder +
+	" back from a copy, or use a new place")
 
 // checkStillPlain fails if another command has encrypted the place since this one found it empty.
 func (a *Archive) checkStillPlain(ctx context.Context) error {

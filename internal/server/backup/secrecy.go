@@ -8,10 +8,10 @@ import (
 	"time"
 )
 
-var errWouldBePlain = errors.New("this cluster is encrypted at rest, and that place would have its rows in the clear; " +
-	"give --encryption-key with an encrypted or a new place, or --unencrypted if that is what you want")
+var errWouldBePlain = errors.New("this cluster is encrypted at rest, and that place would have its rows in the " +
+	"clear; give --encryption-key with an encrypted or a new place, or --unencrypted if that is what you want")
 
-// checkSecret fails if a plain place would get the rows of an encrypted cluster, unless the operator has asked for that.
+// checkSecret fails if a plain place would get the rows of an encrypted cluster, unless the operator wants that.
 // The question is opAnyEncrypted, or opEncrypted for a caller that cannot wait for nodes which may have died.
 func (a *Archive) checkSecret(ctx context.Context, ask asker, question op, o Options) error {
 	if a.ring != nil || o.Unencrypted {
