@@ -35,3 +35,12 @@ transaction did some work after its reading.
 
 **Cost.** None for `now()`, nor for a transaction that reads the clock before it locks or changes a row. Any other pays what one with a
 serial does, but for the two trips of the reservation: its additions cease to commute, and the range of the place keys takes part in its commit.
+In five regions on eight shared cores, one run of 8 s each, an addition and then an INSERT of `clock_timestamp()` made so many commits a second.
+None failed.
+
+| Rows added to | Clients | 85308f66 | After |
+| --- | --- | --- | --- |
+| any of 10,000 | 50, whole | 594 | 603 |
+| one | 50, whole | 585 | 309 |
+| any of 10,000 | 10, interactive | 69 | 69 |
+| one | 10, interactive | 70 | 6 |
