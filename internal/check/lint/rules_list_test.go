@@ -261,7 +261,7 @@ var rules = []rule{
 	},
 	{
 		"A follower reads only up to the closed timestamp", "kv/replica.AFollowerAnswersOnlyWhatItIsSureOf",
-		"kv/replica/closed.go", " || q.Time > r.closedAt()", "",
+		"kv/replica/closed.go", "q.Time > r.closedAt() || ", "",
 	},
 	{
 		"A follower heeds the fence", "kv/replica.AFollowerAnswersOnlyWhatItIsSureOf",
@@ -374,7 +374,7 @@ var rules = []rule{
 	},
 	{
 		"No voter may restart between the rounds", "kv/replica.DoubtEndsOnlyAfterTwoRoundsFromTheSameRuns",
-		"kv/replica/repair/recovery.go", " || d.round == 2 && d.runs[m.Sender()] != from.Incarnation", "",
+		"kv/replica/repair/recovery.go", "d.round == 2 && d.runs[m.Sender()] != from.Incarnation", "false",
 	},
 	{
 		"A polled replica takes the highest term", "kv/replica.APolledReplicaDoesNotVoteInATermThatHasBegun",

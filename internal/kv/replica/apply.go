@@ -176,7 +176,8 @@ func (r *replica) applyMerge(command *state.Command) {
 
 func (s *shard) openHalf(half *state.State, campaign bool) {
 	id := half.Descriptor.ID
-	if in := s.receiver.Of(id); s.replicas[id] != nil || in != nil && in.Installing || s.store.storage.Spans.Owner(half.Descriptor.Span.Start) != id {
+	if in := s.receiver.Of(id); s.replicas[id] != nil || in != nil && in.Installing ||
+		s.store.storage.Spans.Owner(half.Descriptor.Span.Start) != id {
 		probe.Hit("a snapshot overtakes a split's new half")
 		return // a snapshot came first
 	}

@@ -119,7 +119,8 @@ func (l *leader) deferUpdate() {
 func (l *leader) rangeUpdate() wire.RangeUpdate {
 	closing := l.open() && l.covers(l.shard.closing.closed)
 	return wire.RangeUpdate{
-		Range: l.r.of, Term: l.r.term(), Commit: l.state.Applied, Last: l.r.raft.LastProposed(), Keep: l.r.stored.keep, Closing: closing,
+		Range: l.r.of, Term: l.r.term(), Commit: l.state.Applied, Last: l.r.raft.LastProposed(), Keep: l.r.stored.keep,
+		Closing: closing,
 	}
 }
 
@@ -133,8 +134,9 @@ func (l *leader) revokeClosing(f *follower) {
 // handed back. So a node that is back hears of its ranges at the pace of its flows.
 func (s *shard) nameAll(node base.NodeID) {
 	s.closingWith(node).next.All = true
+	follows := func(f *follower) bool { return f.id.Node() == node && !f.lagging }
 	for _, r := range s.sorted() {
-		if l := r.lead; l != nil && slices.ContainsFunc(l.followers, func(f *follower) bool { return f.id.Node() == node && !f.lagging }) {
+		if l := r.lead; l != nil && slices.ContainsFunc(l.followers, follows) {
 			l.queueUpdate()
 		}
 	}
@@ -161,7 +163,9 @@ func (s *shard) sendUpdates() {
 	c.waiting = append(c.waiting, unclosed{c.nextClosed, s.loop.Now, c.written})
 	c.written = nil
 	for ; s.loop.Now-c.waiting[0].at >= closeAfter; c.waiting = c.waiting[1:] {
-		eachWarm(c.waiting[0].written, func(l **leader) *replica { return (*l).r }, func(l **leader) { (*l).beforeClosing() })
+		eachWarm(c.waiting[0].written, func(l **leader) *replica { return (*l).r }, func(l **leader) {
+			(*l).beforeClosing()
+		})
 		c.closed = c.waiting[0].nextClosed
 		c.waiting[0].written = nil
 	}
@@ -235,7 +239,8 @@ func (s *shard) takeAnnouncements() {
 	for _, a := range s.closing.received {
 		p := s.closingWith(a.from.Node)
 		// Skipping a repeat only saves a new stream: its number is not the next, which would end the promise below.
-		if a.Announcement == nil || p.stream != nil && p.stream.run == a.from.Incarnation && a.Number <= p.stream.number {
+		if a.Announcement == nil ||
+			p.stream != nil && p.stream.run == a.from.Incarnation && a.Number <= p.stream.number {
 			continue
 		}
 		if p.stream == nil || p.stream.run != a.from.Incarnation || a.Number != p.stream.number+1 {
@@ -293,7 +298,8 @@ func (r *replica) closedAt() base.Timestamp {
 
 // canAnswer reports whether a follower has everything that a read must see.
 func (r *replica) canAnswer(q *participant.Request) bool {
-	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.state.Descriptor.Span) || q.Time > r.closedAt() || r.outdated(q) || r.wiped() {
+	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.state.Descriptor.Span) ||
+		q.Time > r.closedAt() || r.outdated(q) || r.wiped() {
 		return false
 	}
 	span := q.Bounds()

@@ -9,7 +9,8 @@ import (
 )
 
 func (r *replica) destroyIfRemoved() {
-	if e, _ := r.shard.cfg.Directory.Find(r.state.Descriptor.Span.Start); !r.gone && e != nil && r.supersededBy(e.Descriptor) &&
+	e, _ := r.shard.cfg.Directory.Find(r.state.Descriptor.Span.Start)
+	if !r.gone && e != nil && r.supersededBy(e.Descriptor) &&
 		(e.ID == r.state.Descriptor.ID || !r.shard.store.followsHere(e.Descriptor)) {
 		r.destroyWhenApplied(e.Descriptor)
 	}
@@ -25,7 +26,8 @@ func (st *Store) followsHere(d *directory.Descriptor) bool {
 func (r *replica) supersededBy(newer *directory.Descriptor) bool {
 	own := r.state.Descriptor
 	// An unsafe recovery may have raised a frozen range's generation above that of its merge.
-	merged := r.state.Into != nil && newer.Generation > r.state.Into.Generation && newer.Span.Start < own.Span.Start && own.Span.Start < newer.Span.End
+	merged := r.state.Into != nil && newer.Generation > r.state.Into.Generation && newer.Span.Start < own.Span.Start &&
+		own.Span.Start < newer.Span.End
 	return merged || state.Supersedes(newer, own, r.id)
 }
 
@@ -82,7 +84,8 @@ func (r *replica) destroyWhenApplied(by *directory.Descriptor) {
 // back, with its votes forgotten.
 func (r *replica) destroy() {
 	r.forget()
-	r.shard.afterFlushWithin(r.shard.lazyFlushDelay(), func() { // until then a restart needs the log, for the ranges that have split off
+	// until then a restart needs the log, for the ranges that have split off
+	r.shard.afterFlushWithin(r.shard.lazyFlushDelay(), func() {
 		if r.shard.replicas[r.state.Descriptor.ID] == nil && r.log.State().Replica <= uint64(r.id) {
 			tombstone := raftlog.State{Replica: uint64(r.id), Destroyed: true}
 			if r.ended {

@@ -33,7 +33,8 @@ func (st *Store) SetSurrendering(surrendering bool) { st.surrendering.Store(surr
 // Stalled reports whether the disk, the network or anything else has held the replicas up for too long.
 func (st *Store) Stalled() bool {
 	for _, s := range st.shards {
-		if s.loop.BusyFor() > 3*config.StalledAfter { // it may only be short of CPU, and losing its leases would make more work
+		// it may only be short of CPU, and losing its leases would make more work
+		if s.loop.BusyFor() > 3*config.StalledAfter {
 			return true
 		}
 	}

@@ -77,8 +77,8 @@ func (r *replica) carryOut(fx *lease.Effects) {
 
 // leaseKinds is how each kind of the voter's messages travels. A Vote travels as Raft's own message.
 var leaseKinds = [...]wire.Kind{
-	lease.PreVote: wire.PreVote, lease.Grant: wire.PreVoteGranted, lease.Refuse: wire.PreVoteRefused, lease.Withdraw: wire.Withdrawn,
-	lease.Release: wire.Release,
+	lease.PreVote: wire.PreVote, lease.Grant: wire.PreVoteGranted, lease.Refuse: wire.PreVoteRefused,
+	lease.Withdraw: wire.Withdrawn, lease.Release: wire.Release,
 }
 
 func (r *replica) sendForVoter(m *lease.Message) {

@@ -76,7 +76,8 @@ func (l *leader) matchFollowers(added bool) {
 			peer := l.shard.peers.View.Peers[member.ID.Node()]
 			l.shard.closingWith(member.ID.Node()).followers++
 			f := &follower{
-				id: member.ID, run: peer.Incarnation, missing: added, goal: l.r.log.LastIndex(), goalAt: l.shard.loop.Now,
+				id: member.ID, run: peer.Incarnation, missing: added,
+				goal: l.r.log.LastIndex(), goalAt: l.shard.loop.Now,
 				nudgeAt: l.shard.loop.Now + nudgeAfter, nudged: peer.Received.Epoch,
 			}
 			l.r.raft.AddFollower(&f.Progress, f.id)
@@ -184,7 +185,8 @@ func (l *leader) tickFollowers() (unfinished bool) {
 			continue
 		}
 		if f.Match() >= f.goal {
-			f.current = bound && (f.current || f.Match() == l.r.raft.LastProposed() || s.loop.Now-f.goalAt < behindAfter)
+			f.current = bound &&
+				(f.current || f.Match() == l.r.raft.LastProposed() || s.loop.Now-f.goalAt < behindAfter)
 			f.goal = l.r.raft.LastProposed()
 			f.goalAt = s.loop.Now
 			if bound {

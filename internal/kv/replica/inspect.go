@@ -58,7 +58,10 @@ func (in Inspector) Leases(leases []Lease) []Lease {
 	for _, s := range in.st.shards {
 		for _, r := range s.replicas {
 			if l := r.lead; l != nil && l.open() {
-				leases = append(leases, Lease{l.state.Descriptor, l.r.id.Node(), l.r.term(), l.lease.MaxServed(), max(l.lease.End(), l.supported()), l})
+				leases = append(leases, Lease{
+					l.state.Descriptor, l.r.id.Node(), l.r.term(), l.lease.MaxServed(),
+					max(l.lease.End(), l.supported()), l,
+				})
 			}
 		}
 	}
@@ -68,7 +71,8 @@ func (in Inspector) Leases(leases []Lease) []Lease {
 // Free reports whether a follower would vote now, though it has heard nothing of the end of a lease.
 func (in Inspector) Free(id directory.ReplicaID, of Lease) bool {
 	r := in.st.shard(of.ID).replicas[of.ID]
-	return r != nil && r.id == id && r.raft.Running() && r.term() <= of.Term && r.voter.Released() < of.Term && in.st.mayVote.Load() && !r.bound()
+	return r != nil && r.id == id && r.raft.Running() && r.term() <= of.Term && r.voter.Released() < of.Term &&
+		in.st.mayVote.Load() && !r.bound()
 }
 
 // Released reports whether the node's replica of a range takes a lease to be over.
@@ -79,7 +83,8 @@ func (in Inspector) Released(of Lease) bool {
 
 func (r *replica) report() Report {
 	report := Report{
-		Descriptor: r.state.Descriptor, Replica: r.id, Term: r.term(), Applied: r.state.Applied, Last: r.log.LastIndex(),
+		Descriptor: r.state.Descriptor, Replica: r.id, Term: r.term(),
+		Applied: r.state.Applied, Last: r.log.LastIndex(),
 		Leads: r.lead != nil, Recovering: r.recovering(),
 		Records:  r.state.Records.IDs(),
 		Outcomes: r.state.Outcomes.IDs(),
@@ -95,7 +100,8 @@ func (r *replica) report() Report {
 		return report
 	}
 	report.Pending += l.txns.Pending()
-	report.Detail = fmt.Sprintf("open %t, transferee n%d, changing %d, attempts %d, parked %d, log from %d", l.open(), l.lease.Transferee().Node(), l.shape.Changing(), l.txns.Attempts(), l.txns.Parked(), r.log.FirstIndex())
+	report.Detail = fmt.Sprintf("open %t, transferee n%d, changing %d, attempts %d, parked %d, log from %d", l.open(),
+		l.lease.Transferee().Node(), l.shape.Changing(), l.txns.Attempts(), l.txns.Parked(), r.log.FirstIndex())
 	for _, f := range l.followers {
 		report.Detail += fmt.Sprintf("; n%d has %d", f.id.Node(), f.Match())
 		if !f.current {

@@ -86,7 +86,8 @@ func (l *leader) answeredBehind(f *follower, m *wire.Message) (taken bool) {
 	}
 	acknowledged := m.Type == raftpb.MsgAppResp && !m.Reject
 	lacks := l.r.raft.BytesAfter(has)
-	kept := has+1 >= l.r.log.FirstIndex() && (acknowledged || f.Next() >= l.r.log.FirstIndex()) // the log from where live appends would go on
+	// the log from where live appends would go on
+	kept := has+1 >= l.r.log.FirstIndex() && (acknowledged || f.Next() >= l.r.log.FirstIndex())
 	done := f.Match() == l.r.raft.LastProposed() || acknowledged && (lacks <= tail || f.end != 0 && has >= f.end)
 	if kept && (done || lacks <= direct && (f.current || l.lacksMajorityWithout(f, l.takesPart))) {
 		l.resumeReplication(f)
@@ -120,14 +121,17 @@ func (l *leader) needs(f *follower) bool { return l.lacksMajorityWithout(f, l.ke
 
 func (l *leader) lacksMajorityWithout(f *follower, counts func(directory.ReplicaID) bool) bool {
 	member, _ := l.state.Descriptor.On(f.id.Node())
-	return member.Role != directory.Learner && !l.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool { return id != f.id && counts(id) })
+	return member.Role != directory.Learner && !l.state.Descriptor.HasMajority(func(id directory.ReplicaID) bool {
+		return id != f.id && counts(id)
+	})
 }
 
 // feedsMajority reports whether the range only waits for a follower that is catching up. Another leader
 // would have to begin that again.
 func (l *leader) feedsMajority() bool {
 	return slices.ContainsFunc(l.followers, func(f *follower) bool {
-		return f.lagging && (f.from != 0 || f.missing) && l.shard.flows.SilentFor(f.id.Node()) < flowSilence && l.needs(f)
+		return f.lagging && (f.from != 0 || f.missing) && l.shard.flows.SilentFor(f.id.Node()) < flowSilence &&
+			l.needs(f)
 	})
 }
 
@@ -293,7 +297,8 @@ func (l *leader) keepFor(f *follower, live bool) uint64 {
 		return f.snapshot.Index
 	case f.missing:
 		return l.state.Applied
-	case !live && l.shape.Measured() && l.r.stored.splitAt <= f.Match() && l.r.raft.BytesAfter(f.ProbablyHas()) > max(minKeptLog, l.snapshotBytes()):
+	case !live && l.shape.Measured() && l.r.stored.splitAt <= f.Match() &&
+		l.r.raft.BytesAfter(f.ProbablyHas()) > max(minKeptLog, l.snapshotBytes()):
 		return l.state.Applied
 	}
 	return f.Match()

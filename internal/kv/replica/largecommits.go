@@ -7,13 +7,15 @@ import (
 )
 
 // A gateway bounds only its own transactions. But every replica holds a commit's rows several times over until it is
-// resolved, whichever gateway it came from. So a node counts the large records of all its replicas, and as a leaseholder
-// it takes no more than one gateway would. It is a follower for the other leaseholders, and so sees most of theirs too.
+// resolved, whichever gateway it came from. So a node counts the large records of all its replicas, and as a
+// leaseholder it takes no more than one gateway would. It is a follower for the other leaseholders, and so sees most of
+// theirs too.
 
 // largeRecord is the least that is counted, so that payments never touch the counter that all shards share.
 const largeRecord = 256 << 10
 
-// A record below modestRecord, such as a group of payments or a batch of a restore, has a reserve that others cannot use.
+// A record below modestRecord, such as a group of payments or a batch of a restore, has a reserve that others cannot
+// use.
 const modestRecord = 8 << 20
 
 // recordWeight is how many times a gateway counts each byte that it writes, against the same limit.

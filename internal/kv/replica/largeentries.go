@@ -6,8 +6,8 @@ import (
 	"regionfast/internal/kv/replica/wire"
 )
 
-// A message is never cut, so on the Live connection a large entry would hold up every range between two nodes, and their
-// probes. It takes the Bulk connection instead. So does all that the range sends that follower until the entry is
+// A message is never cut, so on the Live connection a large entry would hold up every range between two nodes, and
+// their probes. It takes the Bulk connection instead. So does all that the range sends that follower until the entry is
 // acknowledged, which would otherwise overtake it, be rejected, and have it sent again.
 
 // noteEntries takes the entries of an append to a follower.

@@ -54,7 +54,9 @@ func newLeader(r *replica) *leader {
 	r.shard.rows.Commit() // what it has applied as a follower
 	r.voter.Lead()
 	r.closed = closedReplica{term: r.term()} // it will not hear an earlier leader end its promise
-	l := &leader{r: r, shard: r.shard, state: r.state, electedAt: r.shard.loop.Now, lease: lease.NewHolder(r.shard.loop.Now)}
+	l := &leader{
+		r: r, shard: r.shard, state: r.state, electedAt: r.shard.loop.Now, lease: lease.NewHolder(r.shard.loop.Now),
+	}
 	l.shape = r.shard.reshape.Begin((*reshapeLeader)(l), r.id, r.state, &r.raft, &l.lease)
 	l.shape.RestsTo = r.restsTo
 	l.txns = participant.New(r.shard.server, (*participantRange)(l), &l.lease, r.state, r.term())
@@ -72,11 +74,13 @@ func newLeader(r *replica) *leader {
 // covers reports whether a timestamp is below the end of the lease.
 func (l *leader) covers(t base.Timestamp) bool { return l.lease.Covers(t, l.supported) }
 
-// maxReadAhead is how far beyond its own clock a range's only voter serves, as other leases reach a few seconds at most.
+// maxReadAhead is how far beyond its own clock a range's only voter serves, as other leases reach a few seconds at
+// most.
 const maxReadAhead = time.Second
 
-// mayServe is covers for a timestamp that a request has brought. No write can commit below a read, so one that is far in
-// the future would stop the range's writes until then. A lease that needs no other voter's support has no end to say so.
+// mayServe is covers for a timestamp that a request has brought. No write can commit below a read, so one that is far
+// in the future would stop the range's writes until then. A lease that needs no other voter's support has no end to say
+// so.
 func (l *leader) mayServe(t base.Timestamp) bool {
 	if !l.covers(t) {
 		return false
@@ -89,7 +93,9 @@ func (l *leader) mayServe(t base.Timestamp) bool {
 
 // supported returns the highest timestamp that a majority's support reaches now.
 func (l *leader) supported() base.Timestamp {
-	return base.Timestamp(l.state.Descriptor.Majority(func(id directory.ReplicaID) int64 { return int64(l.support(id)) }))
+	return base.Timestamp(l.state.Descriptor.Majority(func(id directory.ReplicaID) int64 {
+		return int64(l.support(id))
+	}))
 }
 
 // support returns until when a voter will elect nobody else. It counts only under the epoch in which
@@ -200,7 +206,8 @@ func (l *leader) tickLease() bool {
 	case lease.AwaitPast:
 		l.r.tickIn(max(min(l.lease.MaxServed().Sub(now.Earliest), busyTick), time.Millisecond))
 	case lease.HandOver:
-		if l.state.Descriptor.Home == "" && s.peers.Cluster.Node(l.r.id.Node()).Fit { // towards its traffic, or for a merge
+		// towards its traffic, or for a merge
+		if l.state.Descriptor.Home == "" && s.peers.Cluster.Node(l.r.id.Node()).Fit {
 			s.count.leasesPlaced.Add(1)
 		}
 		l.sendTimeoutNow(l.follower(l.lease.Transferee()))
@@ -264,7 +271,8 @@ func (l *leader) end() {
 // publish tells the gateways, if there is anything new to tell.
 func (l *leader) publish(leased bool) {
 	e := directory.Entry{
-		Descriptor: l.state.Descriptor, Term: l.r.term(), Leased: leased, FullyReplicated: leased && l.fullyReplicated(), Bytes: l.shape.Bytes(),
+		Descriptor: l.state.Descriptor, Term: l.r.term(), Leased: leased,
+		FullyReplicated: leased && l.fullyReplicated(), Bytes: l.shape.Bytes(),
 	}
 	e.Behind = l.behind()
 	sameHealth := l.published != nil && l.published.FullyReplicated == e.FullyReplicated &&

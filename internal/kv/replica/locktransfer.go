@@ -16,8 +16,8 @@ import (
 // ahead to the next leaseholder. They are not logged, because nothing relies on them for safety: if they do not
 // arrive, as after a crash, their owners' validation and commit notice whatever has changed meanwhile.
 //
-// But a lock that has been lost must stay lost, since a sharer's commit and LOCK TABLE ask whether theirs has been there
-// throughout. So each copy is for one occasion, before which no other lock table can have served its keys.
+// But a lock that has been lost must stay lost, since a sharer's commit and LOCK TABLE ask whether theirs has been
+// there throughout. So each copy is for one occasion, before which no other lock table can have served its keys.
 // Package participant sees to it that no late copy of a request brings one back.
 
 const (

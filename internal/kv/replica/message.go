@@ -156,7 +156,8 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 	case wire.Missing, wire.RecoveryReport:
 		if r.lead != nil && m.Term == r.term() {
 			r.lead.onTrouble(from, m)
-		} else if r.lead == nil && m.Kind == wire.Missing && (r.voter.Attempts() > 1 || r.recovering()) && r.state.Descriptor.Has(m.Sender()) {
+		} else if r.lead == nil && m.Kind == wire.Missing && (r.voter.Attempts() > 1 || r.recovering()) &&
+			r.state.Descriptor.Has(m.Sender()) {
 			r.onMissing(m)
 		}
 	}

@@ -35,7 +35,8 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 	for _, p := range s.loop.Peers() {
 		was := oldView.Peers[p.Node]
 		is := view.Peers[p.Node]
-		changed := was.Live != is.Live || was.Incarnation != is.Incarnation || was.Received.Epoch != is.Received.Epoch || oldCluster.Node(p.Node) != cluster.Node(p.Node)
+		changed := was.Live != is.Live || was.Incarnation != is.Incarnation ||
+			was.Received.Epoch != is.Received.Epoch || oldCluster.Node(p.Node) != cluster.Node(p.Node)
 		if changed || was.Gossip.Health.Has(health.DiskFull) && !is.Gossip.Health.Has(health.DiskFull) {
 			forLeaders = append(forLeaders, p.Node)
 		}
@@ -62,7 +63,9 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 // placeAgain has every leader look where its range now belongs. That is in no hurry, as moves wait for their turn
 // anyway, and nodes that join together would each set off a tick of every leader.
 func (s *shard) placeAgain() {
-	job := &loop.Job[replica]{Items: s.inOrder(func(r *replica) bool { return r.lead != nil && !r.lead.shape.InLine() })}
+	job := &loop.Job[replica]{
+		Items: s.inOrder(func(r *replica) bool { return r.lead != nil && !r.lead.shape.InLine() }),
+	}
 	job.Each = func(r *replica) {
 		if r.lead != nil && !r.lead.shape.InLine() && r.lead.shape.PlacedFor() != s.peers.Cluster {
 			r.tickIn(0)
@@ -72,7 +75,9 @@ func (s *shard) placeAgain() {
 }
 
 func sharedWith(d *directory.Descriptor, nodes []base.NodeID) bool {
-	return len(nodes) > 0 && slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool { return slices.Contains(nodes, r.ID.Node()) })
+	return len(nodes) > 0 && slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool {
+		return slices.Contains(nodes, r.ID.Node())
+	})
 }
 
 // tickAll has every replica ticked that is not just following a leader.

@@ -34,7 +34,7 @@ var plantedBugs = []struct{ test, file, right, wrong string }{
 	{"ALeaderLearnsOfASplit", "snapshot.go", "r.raft.StepDown()", ""},
 	{"AReplicaThatCannotApplyASplit", "young.go", "r.gone || r.stall != nil {", "r.gone {"},
 	{"ASnapshotOfADiscardedHalf", "young.go", "r.shard.repair.ReplayCommitted", ""},
-	{"ARangeWithAYoungHalf", "reshape/merge.go", " && len(l.state.Young) == 0", ""},
+	{"ARangeWithAYoungHalf", "reshape/merge.go", "len(l.state.Young) == 0", "true"},
 	{"NewsOfAMergeEvictsNothing", "destroy.go", "return member &&", "return false && member &&"},
 	{"AFollowerThatIsBehindDoesNot", "credits.go", "!l.takesPart(id)", "!s.peers.Live(id.Node())"},
 	{"ASurvivorAnswersThePoll", "repair/recovery.go", "lastResort := s.lost(m.Descriptor)", "lastResort := false"},

@@ -136,7 +136,9 @@ func (r *replica) tick() {
 
 // message returns a message from this replica to another of its range.
 func (r *replica) message(kind wire.Kind, to directory.ReplicaID) *wire.Message {
-	return &wire.Message{Kind: kind, Range: r.of, Message: raftpb.Message{To: uint64(to), From: uint64(r.id), Term: r.term()}}
+	return &wire.Message{
+		Kind: kind, Range: r.of, Message: raftpb.Message{To: uint64(to), From: uint64(r.id), Term: r.term()},
+	}
 }
 
 func (r *replica) send(m *wire.Message) { r.shard.loop.Send(m.Receiver().Node(), m) }

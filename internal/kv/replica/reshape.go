@@ -19,8 +19,8 @@ import (
 
 // This file connects leaders to package reshape.
 
-// fullyReplicated is what the directory is told. A range that only waits for its turn to move makes no news of it: every node
-// sees for itself that it is out of place, and half of all ranges may be so at once.
+// fullyReplicated is what the directory is told. A range that only waits for its turn to move makes no news of it:
+// every node sees for itself that it is out of place, and half of all ranges may be so at once.
 func (l *leader) fullyReplicated() bool {
 	inPlace := l.shape.InPlace()
 	behind := func(f *follower) bool { return !f.current || f.Match() < l.shape.VotersKnownAt }
@@ -50,7 +50,9 @@ func (st *Store) SheddableRanges(ctx context.Context) []placement.RangeLoad {
 func (s *shard) sheddableRanges() (ranges []placement.RangeLoad) {
 	for _, r := range s.replicas {
 		if l := r.lead; l != nil && l.shape.Rate() > 0 && l.shape.Sheddable() {
-			load := placement.RangeLoad{Descriptor: l.state.Descriptor, Requests: l.shape.Rate(), Bytes: l.shape.Bytes()}
+			load := placement.RangeLoad{
+				Descriptor: l.state.Descriptor, Requests: l.shape.Rate(), Bytes: l.shape.Bytes(),
+			}
 			ranges = append(ranges, load)
 		}
 	}

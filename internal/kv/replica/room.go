@@ -56,7 +56,9 @@ func (l *leader) outOfRoom() bool {
 	}
 	d := l.state.Descriptor
 	up := func(id directory.ReplicaID) bool { return s.peers.Live(id.Node()) }
-	return d.HasMajority(up) && !d.HasMajority(func(id directory.ReplicaID) bool { return up(id) && !s.diskFull(id.Node()) })
+	return d.HasMajority(up) && !d.HasMajority(func(id directory.ReplicaID) bool {
+		return up(id) && !s.diskFull(id.Node())
+	})
 }
 
 // spared reports whether a follower is sent no rows, for lack of room.

@@ -21,8 +21,8 @@ import (
 	"regionfast/internal/kv/replica/transfer"
 )
 
-// shard is one job and the replicas that it owns. It works in turns: everything that has arrived, then what is due, then
-// Raft's output, and last one message to each peer.
+// shard is one job and the replicas that it owns. It works in turns: everything that has arrived, then what is due,
+// then Raft's output, and last one message to each peer.
 //
 // Other tasks may use only count, awaitSync, waits and the loop's inbox. The rest is the job's own.
 type shard struct {

@@ -73,7 +73,10 @@ func (o *snapshotSource) Answered(m *wire.Message) {
 		l.nudge(f)
 		// The follower has the log up to there, which is committed, as if by an append.
 		f.queued = 0
-		l.onAnswer(&wire.Message{Message: raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(f.id), To: uint64(l.r.id), Term: l.r.term(), Index: min(m.Index, l.state.Applied)}})
+		l.onAnswer(&wire.Message{Message: raftpb.Message{
+			Type: raftpb.MsgAppResp, From: uint64(f.id), To: uint64(l.r.id), Term: l.r.term(),
+			Index: min(m.Index, l.state.Applied),
+		}})
 	}
 	if m.Kind == wire.ChunkRefused && m.LogTerm != 0 {
 		o.from.commitSplit(base.RangeID(m.LogTerm))
@@ -81,9 +84,9 @@ func (o *snapshotSource) Answered(m *wire.Message) {
 }
 
 // commitSplit takes word that a range exists. Each proposal of a split draws new ids, so an entry here that starts
-// that range is committed. Nobody else may be left to say so, and the node that has the range takes no earlier snapshot.
-// A leader steps down first, since it commits only by counting. It would not do so by itself while it is feeding a
-// follower that its quorum needs.
+// that range is committed. Nobody else may be left to say so, and the node that has the range takes no earlier
+// snapshot. A leader steps down first, since it commits only by counting. It would not do so by itself while it is
+// feeding a follower that its quorum needs.
 func (r *replica) commitSplit(half base.RangeID) {
 	if r.gone || r.stall != nil {
 		return
@@ -105,7 +108,8 @@ func (r *replica) lastSplit(wanted func(base.RangeID) bool) (split raftlog.Posit
 		entries, err := r.log.View(from, r.log.LastIndex()+1, consensus.MaxAppendBytes)
 		assert.NoError(err, "reading the log")
 		for i := range entries {
-			if e := &entries[i]; storage.IsKind(e, state.Split) && slices.ContainsFunc(storage.CommandOf(e).Descriptors[1:], starts) {
+			if e := &entries[i]; storage.IsKind(e, state.Split) &&
+				slices.ContainsFunc(storage.CommandOf(e).Descriptors[1:], starts) {
 				split = raftlog.Position{Term: e.Term, Index: e.Index}
 				found = true
 			}

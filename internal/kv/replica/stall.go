@@ -70,7 +70,8 @@ func (r *replica) tickStall() {
 	if r.lead != nil {
 		r.raft.StepDown()
 	}
-	if in := s.receiver.Of(r.state.Descriptor.ID); s.loop.Now >= r.stall.askAt && (in == nil || s.loop.Now-in.HeardAt > transfer.SnapshotSilence/4) {
+	if in := s.receiver.Of(r.state.Descriptor.ID); s.loop.Now >= r.stall.askAt &&
+		(in == nil || s.loop.Now-in.HeardAt > transfer.SnapshotSilence/4) {
 		// Without a leader any replica will do, as the range may need this one before it can have a lease.
 		members := r.state.Descriptor.Replicas
 		m := r.message(wire.Stalled, members[s.cfg.Host.Random()%uint64(len(members))].ID)

@@ -30,7 +30,8 @@ func (l *leader) behind() (nodes []base.NodeID) {
 const warnEvery = 50 * time.Millisecond
 
 // warnsAtOnce reports whether an entry is published ahead of other news of health, which waits for some seconds after
-// a node has died. It is, if it tells of a follower that has fallen behind although it is up, as nothing else shows that.
+// a node has died. It is, if it tells of a follower that has fallen behind although it is up, as nothing else shows
+// that.
 func (l *leader) warnsAtOnce(last, next *directory.Entry) bool {
 	s := l.shard
 	isNews := func(node base.NodeID) bool { return s.peers.Live(node) && !slices.Contains(last.Behind, node) }

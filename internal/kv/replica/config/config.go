@@ -92,8 +92,8 @@ type Limits struct {
 
 // DefaultLimits are a server's.
 var DefaultLimits = Limits{
-	RangeBytes: 512 << 20, RangeRate: 500, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute, Checkpoints: 10 * time.Second,
-	MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
+	RangeBytes: 512 << 20, RangeRate: 500, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute,
+	Checkpoints: 10 * time.Second, MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
 }
 
 const (

@@ -1,7 +1,7 @@
 // Package logsync makes a node's log durable, with one fsync for all its ranges.
 //
-// Shards append to the log's buffer and never wait. Whatever must follow the disk, such as a vote or an acknowledgement,
-// notes how much the log had been given, and is sent once Durable has passed that:
+// Shards append to the log's buffer and never wait. Whatever must follow the disk, such as a vote or an
+// acknowledgement, notes how much the log had been given, and is sent once Durable has passed that:
 //
 //	shards --> log buffer --> Run: write, fsync --> Durable rises --> the shards that wait are woken
 //
@@ -55,7 +55,8 @@ func (s *Syncer) Hurry() { s.hurry.Notify() }
 // Age returns how long the present sync has taken, or zero if there is none.
 func (s *Syncer) Age() time.Duration { return loop.Age(s.cfg.Host, &s.syncingSince) }
 
-// Begin notes that a sync has begun, at a time on the host's clock. Only Run calls it, or a test that stands in for Run.
+// Begin notes that a sync has begun, at a time on the host's clock. Only Run calls it, or a test that stands in for
+// Run.
 func (s *Syncer) Begin(at time.Duration) {
 	s.steppedAt.Store(int64(at))
 	s.syncingSince.Store(int64(at))

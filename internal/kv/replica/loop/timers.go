@@ -2,8 +2,8 @@ package loop
 
 import "time"
 
-// VisitsPerTurn bounds the timers that one turn takes. When a node comes or goes, every replica is due a tick. In one turn
-// that would hold up the answers to the first.
+// VisitsPerTurn bounds the timers that one turn takes. When a node comes or goes, every replica is due a tick. In one
+// turn that would hold up the answers to the first.
 const VisitsPerTurn = 256
 
 // Timer asks for something to be ticked at a time.

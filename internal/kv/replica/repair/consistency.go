@@ -21,7 +21,8 @@ import (
 // each replica sums it in its own time, beside the shard, and the log is not involved. One that differs from a
 // majority is wiped, and a snapshot fills it again. A node takes its leases in turn, so no range has a timer.
 const (
-	// consistencyCheckLag gives the followers time to hear that the timestamp is closed, and to apply the last outcomes.
+	// consistencyCheckLag gives the followers time to hear that the timestamp is closed, and to apply the last
+	// outcomes.
 	consistencyCheckLag = time.Second
 	// consistencyCheckRest is how many times longer a node rests than its own sum took. With its active peers'
 	// consistency checks, it spends about a fortieth of a core.
@@ -65,7 +66,8 @@ func (s *Shard) checkNextRange() {
 		if len(a.queue) == 0 {
 			return
 		}
-		first := s.Config.Host.Random() % uint64(len(a.queue)) // or a node that often restarts would never reach the last
+		// or a node that often restarts would never reach the last
+		first := s.Config.Host.Random() % uint64(len(a.queue))
 		a.queue = slices.Concat(a.queue[first:], a.queue[:first])
 	}
 	r := s.owner.Replica(a.queue[0])
@@ -110,7 +112,8 @@ func (s *Shard) sum(r Replica, m *wire.Message) {
 	at := base.Timestamp(m.LogTerm)
 	answer := m.Answer(wire.Audited)
 	steady := func() bool {
-		return !r.Gone() && !r.Wiped() && r.State().Descriptor == d && s.receiver.Of(d.ID) == nil && at > s.Storage.GC.Threshold()
+		return !r.Gone() && !r.Wiped() && r.State().Descriptor == d && s.receiver.Of(d.ID) == nil &&
+			at > s.Storage.GC.Threshold()
 	}
 	if !steady() || !own && pace.summing.Load() >= maxSumming {
 		return
@@ -150,7 +153,10 @@ func (s *Shard) OnAudited(r Replica, m *wire.Message) {
 	s.Count.Checksums.Add(1)
 	sums := slices.Compact(slices.Sorted(maps.Values(a.sums)))
 	i := slices.IndexFunc(sums, func(sum uint64) bool {
-		return a.of.HasMajority(func(id directory.ReplicaID) bool { theirs, ok := a.sums[id]; return ok && theirs == sum })
+		return a.of.HasMajority(func(id directory.ReplicaID) bool {
+			theirs, ok := a.sums[id]
+			return ok && theirs == sum
+		})
 	})
 	if len(sums) > 1 && i < 0 && len(a.sums) == len(a.of.Replicas) {
 		s.Count.Undecided.Add(1)

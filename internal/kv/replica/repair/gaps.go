@@ -63,7 +63,8 @@ type inventory struct {
 	Stock                    // of all that have answered
 	gaps    storage.Holdings // that the last round found
 	unaware bool             // in this round, some survivor still takes a missing node for a member
-	// assigned are the ranges that survivors have been told to salvage. The word may be late, so nobody else gets those keys.
+	// assigned are the ranges that survivors have been told to salvage. The word may be late, so nobody else gets those
+	// keys.
 	assigned []*directory.Descriptor
 }
 
@@ -92,7 +93,9 @@ func (s *Shard) TakeInventory(o *Order) {
 	in.Stock = Stock{}
 	in.unaware = false
 	for _, node := range o.Survivors {
-		s.Loop.Send(node, &wire.Message{Kind: wire.InventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, &Inquiry{Order: o, Gaps: in.gaps})})
+		s.Loop.Send(node, &wire.Message{
+			Kind: wire.InventoryRequest, Nonce: in.nonce, Body: codec.Append(nil, &Inquiry{Order: o, Gaps: in.gaps}),
+		})
 	}
 }
 
@@ -154,7 +157,9 @@ func (s *Shard) OnInventoried(from base.NodeID, m *wire.Message) {
 
 // missingMembers returns the members that are not among an order's survivors.
 func (s *Shard) missingMembers(o *Order) []base.NodeID {
-	return slices.DeleteFunc(s.Peers.Cluster.IDs(), func(node base.NodeID) bool { return slices.Contains(o.Survivors, node) })
+	return slices.DeleteFunc(s.Peers.Cluster.IDs(), func(node base.NodeID) bool {
+		return slices.Contains(o.Survivors, node)
+	})
 }
 
 // abandoned reports whether nothing suggests that some keys are still to be had: no node that an order has written
@@ -163,7 +168,8 @@ func (s *Shard) abandoned(span base.Span, o *Order) bool {
 	leased := func(e *directory.Entry) bool {
 		return e.Leased && s.Config.Running(e.Publisher) && !s.Config.Directory.Withdrawn(e)
 	}
-	return !slices.ContainsFunc(s.missingMembers(o), s.Peers.Live) && !slices.ContainsFunc(s.Config.Directory.Within(span), leased)
+	return !slices.ContainsFunc(s.missingMembers(o), s.Peers.Live) &&
+		!slices.ContainsFunc(s.Config.Directory.Within(span), leased)
 }
 
 // fill has each piece of a gap started by the survivor that has its newest leftover, or else starts it empty.

@@ -29,7 +29,8 @@ func (s *Shard) LeaveRows(r Replica, from base.Key) bool {
 	if span.Empty() || r.Wiped() || !s.mayNeed(span) {
 		return false
 	}
-	s.Storage.Spans.Leave(d.ID, storage.Leftover{Span: span, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}, s.Rows)
+	left := storage.Leftover{Span: span, Node: s.Config.Self.Node, Generation: d.Generation, Applied: r.State().Applied}
+	s.Storage.Spans.Leave(d.ID, left, s.Rows)
 	return true
 }
 
@@ -46,7 +47,9 @@ func (s *Shard) leaveMergedRows(r Replica) {
 			}
 			right := storage.CommandOf(&entries[i]).MergePayload
 			d := &directory.Descriptor{ID: state.NewRangeID(s.Config.Host), Span: right.Descriptor.Span}
-			merged := storage.Leftover{Span: d.Span, Node: s.Config.Self.Node, Generation: right.Descriptor.Generation, Applied: right.Applied}
+			merged := storage.Leftover{
+				Span: d.Span, Node: s.Config.Self.Node, Generation: right.Descriptor.Generation, Applied: right.Applied,
+			}
 			newer := func(l storage.Leftover) bool { return storage.CompareAge(l, merged) > 0 }
 			if !slices.ContainsFunc(s.Storage.Spans.LeftWithin(d.Span), newer) && s.Storage.Spans.Take(d) {
 				s.Rows.ImportMerged(right, right.Rows)
@@ -57,8 +60,8 @@ func (s *Shard) leaveMergedRows(r Replica) {
 	}
 }
 
-// mayNeed reports whether a recovery is under way, or some of a span has no range that is known to have a majority. That
-// knowledge may be old, as after a pause. So a node with room also keeps what it is due to get a snapshot of.
+// mayNeed reports whether a recovery is under way, or some of a span has no range that is known to have a majority.
+// That knowledge may be old, as after a pause. So a node with room also keeps what it is due to get a snapshot of.
 func (s *Shard) mayNeed(span base.Span) bool {
 	if o := s.node.order.Load(); o != nil && s.Loop.Now < o.Until {
 		return true
@@ -93,7 +96,8 @@ func (s *Shard) SweepLeftovers() {
 	}
 }
 
-// SweepHeld does the same under a range's hold, between two of its snapshots. A full disk may need the room for the next.
+// SweepHeld does the same under a range's hold, between two of its snapshots. A full disk may need the room for the
+// next.
 func (s *Shard) SweepHeld(d *directory.Descriptor) {
 	for _, h := range s.Storage.Spans.Within(d.Span) {
 		for _, l := range s.Storage.Spans.LeftWithin(h.Span) {

@@ -27,7 +27,8 @@ import (
 const (
 	// PollAfter is how long a replica in recovery gives a leader to vouch for it, and then a poll to finish.
 	PollAfter = time.Second
-	// RecoveryProofTimeout is how long a leader that keeps calling can put a poll off. It may be unable to commit without this replica.
+	// RecoveryProofTimeout is how long a leader that keeps calling can put a poll off. It may be unable to commit
+	// without this replica.
 	RecoveryProofTimeout = 5 * time.Second
 	// campaignAfterRecovery gives the leader that ended a replica's recovery the time to bind it.
 	campaignAfterRecovery = 600 * time.Millisecond
@@ -60,7 +61,8 @@ func (d *diskRecovery) begin(cfg *config.Config) {
 }
 
 func (d *diskRecovery) save(log *raftlog.Log) {
-	log.SetNote(recoveryNote, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.id.Load()), uint64(d.since.Load())))
+	note := binary.BigEndian.AppendUint64(nil, d.id.Load())
+	log.SetNote(recoveryNote, binary.BigEndian.AppendUint64(note, uint64(d.since.Load())))
 }
 
 // DateRecovery takes the node's time, once it has that.
@@ -142,9 +144,9 @@ func (s *Shard) OnRecoveryProof(r Replica, m *wire.Message) {
 	}
 }
 
-// A replica that is older than the last reboot starts in recovery, even if it is not on this disk yet. On a full disk it
-// is started only once its range cannot do without it, when there is no majority left to vouch for it. So it asks for a
-// proof beforehand, and keeps that in its log.
+// A replica that is older than the last reboot starts in recovery, even if it is not on this disk yet. On a full disk
+// it is started only once its range cannot do without it, when there is no majority left to vouch for it. So it asks
+// for a proof beforehand, and keeps that in its log.
 
 // NeedsEarlyProof reports whether a replica that is not here should ask for one.
 func (s *Shard) NeedsEarlyProof(id base.RangeID, replica directory.ReplicaID) bool {
@@ -221,10 +223,14 @@ func (s *Shard) TickRecovery(r Replica) {
 		d.pollAt = s.Loop.Now + PollAfter/2 + s.Loop.Jitter(PollAfter/2)
 	}
 	if s.Loop.Now >= d.pollAt {
-		if len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, func(id directory.ReplicaID) bool { return !s.awaited(id.Node()) }) {
+		mayAnswer := func(id directory.ReplicaID) bool { return !s.awaited(id.Node()) }
+		if len(d.waiting) > 0 && !slices.ContainsFunc(d.waiting, mayAnswer) {
 			return // no poll can finish until a node comes back
 		}
-		*d = recovery{pollAt: s.Loop.Now + 2*PollAfter, replayed: true, own: d.own, runs: map[directory.ReplicaID]uint32{}, best: r.Log().Last()}
+		*d = recovery{
+			pollAt: s.Loop.Now + 2*PollAfter, replayed: true, own: d.own, runs: map[directory.ReplicaID]uint32{},
+			best: r.Log().Last(),
+		}
 		d.widen(s.newestMembers(r))
 		s.startPoll(r, 1)
 	}
@@ -295,7 +301,8 @@ func newestMembers(log *raftlog.Group, newest *directory.Descriptor, applied, th
 			if e.Type != raftpb.EntryConfChangeV2 {
 				continue
 			}
-			if d := storage.CommandOf(&e).Descriptors[0]; newest == nil || !newest.Joint() || e.Index <= log.State().Commit {
+			if d := storage.CommandOf(&e).Descriptors[0]; newest == nil || !newest.Joint() ||
+				e.Index <= log.State().Commit {
 				newest = d
 			}
 		}
@@ -422,7 +429,8 @@ func (s *Shard) OnPoll(m *wire.Message) {
 func onlyLearns(r Replica, newest *directory.Descriptor) bool {
 	self, member := newest.On(r.ID().Node())
 	if self.Role == directory.Incoming {
-		self, _ = newestMembers(r.Log(), r.State().Descriptor, r.State().Applied, min(r.Log().State().Commit, r.Log().LastIndex())).On(r.ID().Node())
+		committed := min(r.Log().State().Commit, r.Log().LastIndex())
+		self, _ = newestMembers(r.Log(), r.State().Descriptor, r.State().Applied, committed).On(r.ID().Node())
 	}
 	return !member || self.Role == directory.Learner // only a learner is ever dropped
 }
@@ -430,7 +438,8 @@ func onlyLearns(r Replica, newest *directory.Descriptor) bool {
 // OnPolled takes an answer to the replica's poll.
 func (s *Shard) OnPolled(r Replica, from base.Process, m *wire.Message) {
 	d := s.recoveryOf(r)
-	if d == nil || m.Nonce != d.nonce || !slices.Contains(d.waiting, m.Sender()) || d.round == 2 && d.runs[m.Sender()] != from.Incarnation {
+	if d == nil || m.Nonce != d.nonce || !slices.Contains(d.waiting, m.Sender()) ||
+		d.round == 2 && d.runs[m.Sender()] != from.Incarnation {
 		return
 	}
 	d.runs[m.Sender()], d.term = from.Incarnation, max(d.term, m.Term)
@@ -454,7 +463,8 @@ const RangeEnded = math.MaxUint64
 
 // hasEnded reports whether this node knows that a range is no more. The caller has no replica of it.
 func (s *Shard) hasEnded(d *directory.Descriptor) bool {
-	return s.Config.Log.Group(d.ID).State().MinElectableTerm == RangeEnded || slices.ContainsFunc(s.Storage.Spans.Within(base.Point(d.Span.Start)), func(h storage.HeldSpan) bool {
-		return h.By != d.ID && h.Generation > d.Generation
-	})
+	return s.Config.Log.Group(d.ID).State().MinElectableTerm == RangeEnded ||
+		slices.ContainsFunc(s.Storage.Spans.Within(base.Point(d.Span.Start)), func(h storage.HeldSpan) bool {
+			return h.By != d.ID && h.Generation > d.Generation
+		})
 }

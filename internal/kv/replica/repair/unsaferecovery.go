@@ -134,7 +134,8 @@ func (s *Shard) OnOverridden(m *wire.Message) {
 	if o.waived {
 		s.node.setWaiver(o.ID)
 	} else if old := s.node.order.Load(); old == nil || old.ID != o.ID {
-		s.Config.Logger.Warn("on an operator's word, ranges stop waiting for all nodes but these", "survivors", o.Survivors)
+		s.Config.Logger.Warn("on an operator's word, ranges stop waiting for all nodes but these",
+			"survivors", o.Survivors)
 		s.node.Obey(o)
 		s.node.everyShard(func(s *Shard) {
 			s.claims = nil
@@ -197,7 +198,10 @@ func (s *Shard) TickRecoveryBid(r Replica) {
 		s.claims[id] = c
 	} else if s.Loop.Now >= c.askAt {
 		// Not only the members are asked: this replica's idea of them may be old.
-		*c = recoveryBid{askAt: s.Loop.Now + BidInterval, nonce: s.Config.Host.Random(), waiting: slices.Clone(s.node.order.Load().Survivors)}
+		*c = recoveryBid{
+			askAt: s.Loop.Now + BidInterval, nonce: s.Config.Host.Random(),
+			waiting: slices.Clone(s.node.order.Load().Survivors),
+		}
 		c.merge = s.overdueMerge(r)
 		for _, node := range c.waiting {
 			m := r.Message(wire.Claiming, wire.AnyReplica(node))
@@ -233,7 +237,8 @@ func (s *Shard) OnClaiming(m *wire.Message) {
 	answer := m.Answer(wire.Consenting)
 	answer.Index = 0
 	member, named := d.On(s.Config.Self.Node)
-	if hard := s.Config.Log.Group(m.Range).State(); named && r == nil && hard.Destroyed && hard.Replica >= uint64(member.ID) {
+	if hard := s.Config.Log.Group(m.Range).State(); named && r == nil && hard.Destroyed &&
+		hard.Replica >= uint64(member.ID) {
 		answer.Index = 1
 	}
 	for _, h := range s.Storage.Spans.Within(d.Span) {
@@ -310,8 +315,9 @@ func (s *Shard) BecomeSoleVoter(r Replica, newer storage.HeldSpan) {
 	s.receiver.InstallOwn(&seized, r.Message(wire.Chunk, r.ID()))
 }
 
-// overdueMerge returns the merge that the replica has long been stalled at, or nil. A newer range holds some of its keys
-// on this node: see canApply in package replica. A survivor that has applied the merge would have sent a snapshot by now.
+// overdueMerge returns the merge that the replica has long been stalled at, or nil. A newer range holds some of its
+// keys on this node: see canApply in package replica. A survivor that has applied the merge would have sent a snapshot
+// by now.
 func (s *Shard) overdueMerge(r Replica) *state.Command {
 	if !r.Stalled() || s.Loop.Now-r.StalledSince() < SnapshotOverdue || s.receiver.Of(rangeOf(r)) != nil {
 		return nil
@@ -324,11 +330,12 @@ func (s *Shard) overdueMerge(r Replica) *state.Command {
 	return new(storage.CommandOf(&entries[0]))
 }
 
-// passMerge does as much of the bid's merge as lies before a newer range, since nobody else may have those rows. It gives
-// up the entries after it, which would write old rows over that range. It returns false if this is not the time.
+// passMerge does as much of the bid's merge as lies before a newer range, since nobody else may have those rows. It
+// gives up the entries after it, which would write old rows over that range. It returns false if this is not the time.
 func (s *Shard) passMerge(r Replica, seized *state.State, newer storage.HeldSpan) bool {
 	bid := s.claims[rangeOf(r)]
-	if bid == nil || bid.merge == nil || newer.By == 0 || bid.merge.Descriptors[0].Generation <= seized.Descriptor.Generation {
+	if bid == nil || bid.merge == nil || newer.By == 0 ||
+		bid.merge.Descriptors[0].Generation <= seized.Descriptor.Generation {
 		return false
 	}
 	if right := bid.merge.MergePayload; newer.Start > right.Descriptor.Span.Start {

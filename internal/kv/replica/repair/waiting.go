@@ -29,7 +29,8 @@ type waits struct {
 	byShard [rpc.Shards]map[string][]base.RangeID
 }
 
-// Waiting says in plain words which of this node's ranges wait for other nodes, and for which. It may be a few seconds old.
+// Waiting says in plain words which of this node's ranges wait for other nodes, and for which. It may be a few seconds
+// old.
 func (n *Node) Waiting() (sentences []string) {
 	all := map[string][]base.RangeID{}
 	n.waits.mu.Lock()
@@ -68,7 +69,8 @@ func (n *Node) ExplainWaits(ctx context.Context) {
 	for saidAt := h.Now(); host.Sleep(ctx, h, explainEvery) == nil; {
 		if now := n.Waiting(); !slices.Equal(now, said) || h.Now()-saidAt > repeatEvery {
 			for _, sentence := range now {
-				n.cfg.Logger.Warn(sentence, "remedy", "bring those nodes back; if they are gone for good, see 'regionfast recover --help'")
+				n.cfg.Logger.Warn(sentence, "remedy",
+					"bring those nodes back; if they are gone for good, see 'regionfast recover --help'")
 			}
 			said = now
 			saidAt = h.Now()
@@ -124,5 +126,6 @@ func (s *Shard) whyWaiting(r Replica) string {
 	if len(down(asked)) == 0 {
 		return ""
 	}
-	return "this replica is in doubt, as its disk may be an old copy after a reboot; waiting for " + list("node", down(asked), 2*maxNamed)
+	return "this replica is in doubt, as its disk may be an old copy after a reboot; waiting for " +
+		list("node", down(asked), 2*maxNamed)
 }

@@ -116,7 +116,8 @@ func (l *Range) shedTransferee() (directory.ReplicaID, bool) {
 	}
 	replica, _ := l.state.Descriptor.On(l.shedTo.Node())
 	isVoter := replica.ID == l.shedTo && replica.Role == directory.Voter
-	if node := l.shard.Peers.Cluster.Node(l.shedTo.Node()); !isVoter || !node.Live || !node.Fit || !l.readyToLead(l.shedTo) {
+	if node := l.shard.Peers.Cluster.Node(l.shedTo.Node()); !isVoter || !node.Live || !node.Fit ||
+		!l.readyToLead(l.shedTo) {
 		l.shedTo = 0
 	}
 	return l.shedTo, l.shedTo != 0

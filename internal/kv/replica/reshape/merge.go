@@ -64,12 +64,14 @@ func (l *Range) servesOtherRegionThan(neighbour *directory.Entry) bool {
 }
 
 func (l *Range) atRest() bool {
-	return l.leader.Open() && l.changing == 0 && !l.moving && !l.state.Descriptor.Joint() && l.lease.Leased() && l.shard.Loop.Now-l.merging.warmAt > l.shard.node.mergeAge()
+	return l.leader.Open() && l.changing == 0 && !l.moving && !l.state.Descriptor.Joint() && l.lease.Leased() &&
+		l.shard.Loop.Now-l.merging.warmAt > l.shard.node.mergeAge()
 }
 
 // MayEnd reports whether the range may offer itself to the one on its left.
 func (l *Range) MayEnd() bool {
-	return !l.state.Descriptor.Pinned && l.atRest() && l.shard.Loop.Now >= l.merging.hostUntil && len(l.state.Young) == 0
+	return !l.state.Descriptor.Pinned && l.atRest() && l.shard.Loop.Now >= l.merging.hostUntil &&
+		len(l.state.Young) == 0
 }
 
 func mergeable(left, right *directory.Descriptor) bool {
@@ -135,7 +137,10 @@ func (l *Range) TickMerge() {
 				l.leader.TickIn(20 * time.Millisecond)
 			} else {
 				// Followers have read up to the closed timestamp, as the leader has up to its read high-water mark.
-				l.pauseFor(&state.Command{Kind: state.Freeze, Time: max(l.lease.MaxServed(), l.leader.NextClosed()), Descriptors: []*directory.Descriptor{l.merging.into}})
+				l.pauseFor(&state.Command{
+					Kind: state.Freeze, Time: max(l.lease.MaxServed(), l.leader.NextClosed()),
+					Descriptors: []*directory.Descriptor{l.merging.into},
+				})
 				l.merging.into = nil
 				l.merging.requestAt = 0
 			}
@@ -170,7 +175,8 @@ func (l *Range) tickFrozen() {
 	left := s.Config.Directory.Before(l.state.Descriptor.Span.Start)
 	switch {
 	case left == nil || !l.leader.Txns().Started() || l.changing != 0 || l.lease.Transferee() != 0:
-	case left.Generation > l.state.Into.Generation && (left.Neighbour == l.state.Descriptor.ID || l.state.MergeCalledOff()):
+	case left.Generation > l.state.Into.Generation &&
+		(left.Neighbour == l.state.Descriptor.ID || l.state.MergeCalledOff()):
 		probe.Hit("a frozen range thaws")
 		s.Count.Thaws.Add(1)
 		l.pauseFor(&state.Command{Kind: state.Freeze})

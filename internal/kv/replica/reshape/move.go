@@ -110,7 +110,9 @@ func (l *Range) TickPlacement() (unfinished bool) {
 		l.stopMoving()
 		return false
 	}
-	filling := slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool { return r.Role == directory.Learner && s.Peers.Live(r.ID.Node()) })
+	filling := slices.ContainsFunc(d.Replicas, func(r directory.Replica) bool {
+		return r.Role == directory.Learner && s.Peers.Live(r.ID.Node())
+	})
 	if !handOver && next != nil && !l.mayMove() {
 		next = nil
 	}
@@ -152,7 +154,8 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	readyAtHome := func(r directory.Replica) bool {
 		return s.Peers.Cluster.Node(r.ID.Node()).Region == d.Home && l.leader.CaughtUp(r.ID)
 	}
-	awaited := d.Home != "" && s.Peers.Cluster.Node(l.id.Node()).Region != d.Home && slices.ContainsFunc(d.Replicas, readyAtHome)
+	awaited := d.Home != "" && s.Peers.Cluster.Node(l.id.Node()).Region != d.Home &&
+		slices.ContainsFunc(d.Replicas, readyAtHome)
 	seeksTransferee := !node.Fit && len(d.Replicas) > 1 && !(node.KeepsLeases && l.awaitsMove)
 	return l.moving || awaited || seeksTransferee
 }
@@ -197,7 +200,8 @@ func (l *Range) firstReady(line []directory.ReplicaID) (directory.ReplicaID, boo
 	for _, id := range line {
 		member, _ := l.state.Descriptor.On(id.Node())
 		stays := member.Role == directory.Voter || member.Role == directory.Incoming
-		if node := l.shard.Peers.Cluster.Node(id.Node()); id != l.id && stays && node.Live && node.Fit && l.readyToLead(id) {
+		if node := l.shard.Peers.Cluster.Node(id.Node()); id != l.id && stays && node.Live && node.Fit &&
+			l.readyToLead(id) {
 			return id, true
 		}
 	}
@@ -225,7 +229,8 @@ type ranking struct {
 func (l *Range) currentRanking() *ranking {
 	s := l.shard
 	rank := &l.ranking
-	if d := l.state.Descriptor; rank.forRange != d || rank.forCluster != s.Peers.Cluster || s.Loop.Now-rank.at > rankEvery {
+	if d := l.state.Descriptor; rank.forRange != d || rank.forCluster != s.Peers.Cluster ||
+		s.Loop.Now-rank.at > rankEvery {
 		rank.order = s.Peers.Cluster.DealSuccessors(d, l.id.Node(), s.Peers, rank.number)
 		rank.relievers = s.Peers.Cluster.Relievers(d, l.id.Node(), s.Peers)
 		rank.forRange = d

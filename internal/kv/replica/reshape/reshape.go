@@ -1,7 +1,8 @@
 // Package reshape keeps each range in the right place, at the right size: it moves replicas and leases, and splits and
 // merges ranges.
 //
-// Nobody is in charge of that. Each leader compares its own range with what package placement wants, and takes one step:
+// Nobody is in charge of that. Each leader compares its own range with what package placement wants, and takes one
+// step:
 //
 //	a tick --> out of place? --> wait for the node's pace --> propose the next descriptor, or hand the lease over
 //	           too large or too busy? --> propose a split
@@ -63,7 +64,8 @@ type Leader interface {
 	TickIn(time.Duration)
 }
 
-// Node is what a node's shards share: the pace of moves, and the age at which ranges merge. It is safe for concurrent use.
+// Node is what a node's shards share: the pace of moves, and the age at which ranges merge. It is safe for concurrent
+// use.
 type Node struct {
 	moves, transfers loop.Throttle
 	leasesWon        atomic.Uint64 // numbers them, so that their successors can be dealt out evenly

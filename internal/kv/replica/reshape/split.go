@@ -88,7 +88,9 @@ func (l *Range) Serve(q *participant.Request) {
 		next.Pinned = false
 	}
 	if span := q.Bounds(); len(q.SpanItems) > 0 && span != d.Span {
-		keys = slices.DeleteFunc([]base.Key{span.Start, span.End}, func(k base.Key) bool { return k == d.Span.Start || k == d.Span.End })
+		keys = slices.DeleteFunc([]base.Key{span.Start, span.End}, func(k base.Key) bool {
+			return k == d.Span.Start || k == d.Span.End
+		})
 	}
 	unchanged := next.Home == d.Home && next.Pinned == d.Pinned && (kind != state.Discard || q.Flags&rpc.Resent != 0)
 	switch {
@@ -116,7 +118,8 @@ func (l *Range) Measure() {
 	written := l.state.Written - l.measured
 	if !l.leader.Open() {
 		return
-	} else if written <= max(l.bytes/16, min(measureEvery, s.Config.Limits.RangeBytes/16)) && l.bytes <= s.Config.Limits.RangeBytes {
+	} else if written <= max(l.bytes/16, min(measureEvery, s.Config.Limits.RangeBytes/16)) &&
+		l.bytes <= s.Config.Limits.RangeBytes {
 		if written > 2*l.bytes { // a guess will do for a small range
 			l.bytes = written
 			l.leader.Publish()

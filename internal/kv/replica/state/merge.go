@@ -55,9 +55,9 @@ func (s *State) Merge(m *Command) {
 	s.Overwritten += right.Overwritten
 }
 
-// CallOffMerge marks a frozen range that has lost its majority. It gives its rows to nobody from then on. So it may thaw
-// beside any later range that ends where it starts, and need not wait to be named by one, whose survivor may be older
-// than itself. If the merge did happen, the directory still shows that, or else this range's generation prevails.
+// CallOffMerge marks a frozen range that has lost its majority. It gives its rows to nobody from then on. So it may
+// thaw beside any later range that ends where it starts, and need not wait to be named by one, whose survivor may be
+// older than itself. If the merge did happen, the directory still shows that, or else this range's generation prevails.
 func (s *State) CallOffMerge() {
 	if s.Into != nil {
 		into := *s.Into

@@ -88,8 +88,8 @@ type garbage struct {
 	done               func(collected bool)
 }
 
-// Wants reports whether a replica has new overwrites to tell of. A steady writer has several notes on their way, so that
-// garbage goes soon after it is old enough.
+// Wants reports whether a replica has new overwrites to tell of. A steady writer has several notes on their way, so
+// that garbage goes soon after it is old enough.
 func (c *Collector) Wants(n *GarbageNotes, s *state.State, now time.Duration) bool {
 	recent := n.notedAt != 0 && now-n.notedAt < c.cfg.Limits.Retention/5
 	return s.Overwritten > n.overwritten && !recent
@@ -157,12 +157,14 @@ func (c *Collector) Run(ctx context.Context) {
 		c.mu.Unlock()
 
 		g.credit.overwrites += g.overwrites
-		collected := g.credit.earn(g.earned, h.Now(), retention) && c.collectIfPaid(ctx, g, now.Earliest.Add(-retention))
+		collected := g.credit.earn(g.earned, h.Now(), retention) &&
+			c.collectIfPaid(ctx, g, now.Earliest.Add(-retention))
 		g.done(collected)
 	}
 }
 
-// collectIfPaid collects a range if its credit covers its size. It reports whether it did, or found too little to collect.
+// collectIfPaid collects a range if its credit covers its size. It reports whether it did, or found too little to
+// collect.
 func (c *Collector) collectIfPaid(ctx context.Context, g garbage, threshold base.Timestamp) bool {
 	h := c.cfg.Host
 	size, err := c.cfg.Rows.Size(g.span)

@@ -20,8 +20,8 @@ import (
 type Spans struct {
 	mu    sync.Mutex
 	byEnd btree.Map[base.Key, HeldSpan]
-	// left has the leftovers, by their ends. They overlap neither each other nor a saved state's span, but may lie under
-	// a hold that awaits its rows. One may reach into the holds of two shards, so its note is committed under mu.
+	// left has the leftovers, by their ends. They overlap neither each other nor a saved state's span, but may lie
+	// under a hold that awaits its rows. One may reach into the holds of two shards, so its note is committed under mu.
 	left btree.Map[base.Key, Leftover]
 }
 

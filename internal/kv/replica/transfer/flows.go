@@ -1,14 +1,14 @@
 // Package transfer carries what a replica that is behind lacks, without getting in the way of live traffic.
 //
-// A node that is back lacks something of every range at once. So nothing is sent when it is wanted. It waits in line, by
-// priority, for the flow to that node, whose pace package catchup sets from the answers to its probes:
+// A node that is back lacks something of every range at once. So nothing is sent when it is wanted. It waits in line,
+// by priority, for the flow to that node, whose pace package catchup sets from the answers to its probes:
 //
 //	a follower's log ----\
 //	                      +--> Flows --> Bulk connection --> the log, or else Receiver --> rows --> installed
 //	a snapshot (Sender) -/       ^------------------ probe answered once all before it is durable
 //
-// Whether a follower is behind, and whether it gets log or a snapshot, is its leader's to say: see lagging.go in package
-// replica.
+// Whether a follower is behind, and whether it gets log or a snapshot, is its leader's to say: see lagging.go in
+// package replica.
 package transfer
 
 import (

@@ -110,7 +110,8 @@ func (s *Receiver) OnChunk(m *wire.Message) {
 		return
 	}
 	span := in.State.Descriptor.Span
-	if r != nil && (r.State().Applied > in.State.Applied || r.State().Applied == in.State.Applied && !r.Wiped() || r.Leads()) {
+	if r != nil &&
+		(r.State().Applied > in.State.Applied || r.State().Applied == in.State.Applied && !r.Wiped() || r.Leads()) {
 		delete(s.incoming, m.Range)
 		answer.Kind = wire.Installed
 		answer.Index = r.State().Applied
@@ -179,11 +180,14 @@ func (s *Receiver) joinState(m *wire.Message) (whole []byte, inOrder bool) {
 }
 
 func (s *Receiver) admitSnapshot(r Replica, m *wire.Message, encoded []byte) *Incoming {
-	in := &Incoming{sender: m.Sender().Node(), nonce: m.Nonce, State: new(state.State), next: m.Index, HeardAt: s.Loop.Now}
+	in := &Incoming{
+		sender: m.Sender().Node(), nonce: m.Nonce, State: new(state.State), next: m.Index, HeardAt: s.Loop.Now,
+	}
 	log := s.Config.Log.Group(m.Range)
 	hard := log.State()
 	if codec.Decode(encoded, (*wire.SentState)(in.State)) != nil || !in.State.Descriptor.Has(m.Receiver()) ||
-		hard.Replica > m.To || hard.Replica == m.To && (hard.Destroyed || r == nil && log.FirstIndex() > in.State.Applied+1) {
+		hard.Replica > m.To ||
+		hard.Replica == m.To && (hard.Destroyed || r == nil && log.FirstIndex() > in.State.Applied+1) {
 		return nil
 	}
 	if r != nil && !r.StartYoung(in.State.Young) {

@@ -78,7 +78,9 @@ func (s *Sender) Start(from Source, of *state.State, to directory.ReplicaID) *Ou
 		return nil
 	}
 	s.Rows.Commit()
-	o := &Outgoing{sender: s, from: from, of: of, to: to, Nonce: s.Config.Host.Random(), Index: of.Applied, sentAt: s.Loop.Now}
+	o := &Outgoing{
+		sender: s, from: from, of: of, to: to, Nonce: s.Config.Host.Random(), Index: of.Applied, sentAt: s.Loop.Now,
+	}
 	o.export = s.Config.Rows.Export(of.Descriptor.Span)
 	o.state = codec.Append(nil, (*wire.SentState)(of))
 	o.gcThreshold = s.Storage.GC.Threshold()

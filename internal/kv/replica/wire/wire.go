@@ -103,7 +103,10 @@ func (m *Message) OfElection() bool {
 
 // Answer returns a message back to m's sender.
 func (m *Message) Answer(kind Kind) *Message {
-	return &Message{Kind: kind, Range: m.Range, Nonce: m.Nonce, Message: raftpb.Message{To: m.From, From: m.To, Term: m.Term, Index: m.Index}}
+	return &Message{
+		Kind: kind, Range: m.Range, Nonce: m.Nonce,
+		Message: raftpb.Message{To: m.From, From: m.To, Term: m.Term, Index: m.Index},
+	}
 }
 
 // Code codes all but the first byte, Kind, which a reader has used to tell messages from requests.
