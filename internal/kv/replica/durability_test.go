@@ -51,6 +51,17 @@ func TestAVoteOutlivesARestart(t *testing.T) {
 	if w.grants(5, state.FirstTerm, state.FirstIndex) {
 		t.Error("it votes twice in one term")
 	}
+
+	// That vote took the fast path. A candidate's vote for itself is stored for the library.
+	w = newStill(t)
+	w.store.mayVote.Store(true)
+	r := w.follower()
+	w.hearRaft(1, raftpb.Message{Type: raftpb.MsgTimeoutNow, Term: r.term()})
+	term := r.term()
+	w.restart()
+	if w.grants(term, state.FirstTerm, state.FirstIndex) {
+		t.Error("it votes for another in the term in which it stood")
+	}
 }
 
 func TestAnAnnouncedCommitNeedsAnEntryOfTheLeadersTerm(t *testing.T) {
