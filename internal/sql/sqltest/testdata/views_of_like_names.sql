@@ -40,9 +40,10 @@ SELECT * FROM stars_again, named_again, nested_again, unread_again
 	row:text | id:int4 | old:int4 | b:int4 | row:text | x:int4 | y:text | z:int4 | a:int4 | t:text | a:int4
 	(1,10,2,20) | 10 | 20 | 2 | (2,20) | 30 | (1,10,2,20) | 15 | 1 | (1,10) | 1
 	SELECT 1
-SELECT pg_get_viewdef('unread'::regclass) !~ '\mt\.' OR pg_get_viewdef('unread'::regclass) ~ 'FROM t\M' AS is_consistent
-	is_consistent:bool
-	t
+# A window that nothing uses would keep the old names.
+differs: SELECT pg_get_viewdef('unread'::regclass) ~ 'WINDOW' AS has_window
+	has_window:bool
+	f
 	SELECT 1
 # A policy cannot give its own table an alias.
 CREATE TABLE attic.p AS SELECT 1 AS id; CREATE TABLE p AS SELECT generate_series(1, 2) AS id
