@@ -12,6 +12,7 @@ also lists an extension while a definition calls one of its functions.
 
 **Wrong guesses.** A row in `pg_extension` is not enough. A dump is loaded with an empty search path, so each definition
 must say `public.uuid_generate_v4()`. And pg_dump skips an extension whose OID is below 16384.
+`pg_stat_statements` was first recorded in `pg_catalog`, where its view is here, but PostgreSQL refuses to make it there.
 
 **Test.** `extensions.sql` in `sqltest/testdata`.
 

@@ -21,7 +21,7 @@ type AvailableExtension struct {
 	Functions []string // those that are built in
 }
 
-// StatementsExtension is the extension that turns StatementsSwitch on. Its view is always in pg_catalog.
+// StatementsExtension is the extension that turns StatementsSwitch on. Its view, of the same name, is built in too.
 const StatementsExtension = "pg_stat_statements"
 
 // firstExtensionID is far above any object's ID. pg_dump would leave out an extension whose OID is below FirstUserID.

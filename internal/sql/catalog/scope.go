@@ -74,6 +74,9 @@ func (s Scope) FindRelation(schemaName, name string) (*Table, *Index) {
 			return table, index
 		}
 	}
+	if name == StatementsExtension && schemaName == s.ExtensionSchema(name).Name {
+		return s.Relation(PgCatalog, name)
+	}
 	return nil, nil
 }
 

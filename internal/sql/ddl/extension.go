@@ -42,13 +42,12 @@ func (d *change) createExtension(s *pg.CreateExtensionStmt) {
 	}
 	available := catalog.ExtensionNamed(s.Extname)
 	refuse(available == nil, "the extension "+s.Extname)
-	e := &catalog.Extension{Name: s.Extname, Schema: catalog.PgCatalog, Comment: available.Comment}
-	if s.Extname != catalog.StatementsExtension {
-		schema := ""
-		if n := first(s.Options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "schema" }); n != nil {
-			schema = optionText(n.GetDefElem().Arg)
-		}
-		e.Schema = d.extensionHome(schema)
+	schema := ""
+	if n := first(s.Options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "schema" }); n != nil {
+		schema = optionText(n.GetDefElem().Arg)
+	}
+	e := &catalog.Extension{Name: s.Extname, Schema: d.extensionHome(schema), Comment: available.Comment}
+	if available.Functions != nil {
 		d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion,
 			"of extension %q, only the functions for random UUIDs, random bytes and digests are built in", e.Name))
 	}
@@ -87,7 +86,6 @@ func (d *change) commentOnExtension(name, comment string) {
 
 func (d *change) moveExtension(name, schema string) {
 	e := d.extension(name, false)
-	refuse(name == catalog.StatementsExtension, "moving "+name)
 	e.Schema = d.extensionHome(schema)
 	d.setExtension(name, e)
 }

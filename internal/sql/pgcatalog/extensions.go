@@ -78,7 +78,7 @@ func pgExtension(s scope, add func(fields)) {
 		"extnamespace": catalog.PgCatalog, "extversion": "1.0"})
 	s.eachExtension(func(available *catalog.AvailableExtension, e *catalog.Extension) {
 		add(fields{"oid": available.ID, "extname": e.Name, "extowner": catalog.OwnerRole, "extnamespace": e.Schema,
-			"extrelocatable": e.Name != catalog.StatementsExtension, "extversion": available.Version})
+			"extrelocatable": true, "extversion": available.Version})
 	})
 }
 

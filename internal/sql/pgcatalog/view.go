@@ -140,7 +140,12 @@ func (s scope) showSources(view *catalog.ViewDef, query *pg.Node, mentions plan.
 			if mention.Alias == nil && t.Name != name {
 				mention.Alias = &pg.Alias{Aliasname: name}
 			}
-			mention.Schemaname = choose(s.visible(t) && !hidden[t.Name], "", s.schemaName(t.Parent))
+			schema, isVisible := s.schemaName(t.Parent), s.visible(t)
+			if t.Parent == catalog.PgCatalog && t.Name == catalog.StatementsExtension { // as PostgreSQL must be told
+				schema = s.ExtensionSchema(t.Name).Name
+				isVisible = isVisible && slices.Contains(s.Path, schema)
+			}
+			mention.Schemaname = choose(isVisible && !hidden[t.Name], "", schema)
 			mention.Relname = t.Name
 		}
 		if mentions.Counted[source.Location] && !s.hasSameColumns(source) {

@@ -100,6 +100,20 @@ TABLE installed
 	extname:name | extnamespace:4089 | extversion:text | dumped:bool
 	plpgsql | pg_catalog | 1.0 | f
 	SELECT 1
+# PostgreSQL cannot make the view of this one in pg_catalog.
+CREATE EXTENSION pg_stat_statements; CREATE VIEW statements AS SELECT query FROM public.pg_stat_statements
+	CREATE EXTENSION
+	CREATE VIEW
+SET search_path = ''; SELECT pg_get_viewdef('public.statements'::regclass) ~ 'public.pg_stat' AS named, * FROM public.installed
+	SET
+	named:bool | extname:name | extnamespace:4089 | extversion:text | dumped:bool
+	t | pg_stat_statements | public | 1.10 | t
+	t | plpgsql | pg_catalog | 1.0 | f
+	SELECT 2
+RESET search_path; DROP VIEW statements; DROP EXTENSION pg_stat_statements
+	RESET
+	DROP VIEW
+	DROP EXTENSION
 # The functions are built in. A definition that calls one has its extension listed, as a dump needs.
 differs: ALTER TABLE pay ALTER id SET DEFAULT uuid_generate_v4(); SELECT extname FROM pg_extension WHERE oid > 16383
 	ALTER TABLE
