@@ -18,7 +18,7 @@ func (e *Engine) internalSession(ctx context.Context, database catalog.ID) *Sess
 	s.internal = true
 	s.loginRole = catalog.OwnerRole
 	s.database = database
-	s.restoreSettings(sessionSettings{s.initial, s.initial})
+	s.restoreSettings(settingsOf(s.initial))
 	s.env.StatementTime = e.config.WallClock()
 	s.env.Context = ctx
 	s.ctx = ctx

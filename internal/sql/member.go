@@ -89,7 +89,7 @@ func (s *Session) resumeFrom(packed *shipment) (_ []step, ok bool) {
 	s.loginRole = packed.role
 	s.database = packed.database
 	s.env.StatementTime = packed.beganAt()
-	s.settings = sessionSettings{s.initial, s.initial}
+	s.settings = settingsOf(s.initial)
 	s.importState(packed.state)
 	s.env.Zone = s.settings.current.Zone
 	s.env.Styles = s.settings.current.Styles

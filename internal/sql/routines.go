@@ -16,6 +16,7 @@ import (
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/routine"
+	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -117,15 +118,11 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 	}
 	for i, setting := range r.Settings {
 		before[i], _ = h.Setting(setting[0])
+		h.settings.ofRoutines = append(slices.Clip(h.settings.ofRoutines), settings.Fold(setting[0]))
 		err = cmp.Or(err, h.set(setting[0], setting[1], true))
 	}
-	lasting := h.settings.session
 	leave = func() {
 		for i, setting := range slices.Backward(r.Settings) {
-			was, _ := lasting.Get(setting[0])
-			if now, _ := h.settings.session.Get(setting[0]); now != was { // a plain SET outlasts the routine
-				before[i] = now
-			}
 			h.endRoutineSetting(setting[0], before[i], &outside)
 		}
 		h.definer = definer

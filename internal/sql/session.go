@@ -130,7 +130,7 @@ func (e *Engine) NewSession(ctx context.Context, startup map[string]string, clie
 		return nil, sqlerr.From(err)
 	}
 	s.superuser = s.BeganAsSuperuser()
-	s.settings = sessionSettings{s.initial, s.initial}
+	s.settings = settingsOf(s.initial)
 	s.reported = s.initial
 	s.activity.opened = e.config.WallClock()
 	s.publish(nil)

@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/access"
@@ -10,7 +12,19 @@ import (
 )
 
 // sessionSettings is the settings that apply, and those that will once SET LOCAL has lapsed.
-type sessionSettings struct{ current, session settings.Values }
+type sessionSettings struct {
+	current, session settings.Values
+	// ofRoutines names the parameters that running routines are to give back, once for each. Savepoints share it, so
+	// it is never changed in place.
+	ofRoutines []string
+}
+
+func settingsOf(v settings.Values) sessionSettings { return sessionSettings{current: v, session: v} }
+
+// outlastRoutines notes a plain SET of some parameters, which no running routine is to undo.
+func (s *sessionSettings) outlastRoutines(isSet func(name string) bool) {
+	s.ofRoutines = slices.DeleteFunc(slices.Clone(s.ofRoutines), isSet)
+}
 
 // Setting implements catalog.Viewer.
 func (s *Session) Setting(name string) (string, bool) {
@@ -53,7 +67,14 @@ func (s *Session) set(name, value string, local bool) error {
 			return err
 		}
 	}
-	return s.setUncounted(name, value, local)
+	err := s.setUncounted(name, value, local)
+	if err == nil && !local {
+		name = settings.Fold(name)
+		s.settings.outlastRoutines(func(other string) bool {
+			return other == name || other == "role" && name == "session_authorization"
+		})
+	}
+	return err
 }
 
 // setUncounted is set for a value that the session had before, which must not fail for want of memory.
@@ -106,9 +127,14 @@ func (s *Session) restoreSettings(to sessionSettings) {
 	s.env.Styles = to.current.Styles
 }
 
-// endRoutineSetting gives a parameter back the value that it had outside a routine. That cannot be refused, whatever
-// the routine has done: outside is all the values as they were.
+// endRoutineSetting gives a parameter back the value that it had outside a routine, unless a plain SET has outlasted
+// that. It cannot be refused, whatever the routine has done: outside is all the values as they were.
 func (s *Session) endRoutineSetting(name, value string, outside *settings.Values) {
+	i := slices.Index(s.settings.ofRoutines, settings.Fold(name))
+	if i < 0 {
+		return
+	}
+	s.settings.ofRoutines = slices.Delete(slices.Clone(s.settings.ofRoutines), i, i+1)
 	switch settings.Fold(name) {
 	case "role":
 		if s.setRole(value, true) != nil { // the caller has lost the right to take it on, but still has it
@@ -135,9 +161,11 @@ func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) 
 	}
 	switch n.Kind {
 	case pg.VariableSetKind_VAR_RESET_ALL:
-		reset := sessionSettings{s.initial, s.initial}
+		reset := settingsOf(s.initial)
 		reset.current.KeepRole(&s.settings.current)
 		reset.session.KeepRole(&s.settings.session)
+		reset.ofRoutines = s.settings.ofRoutines
+		reset.outlastRoutines(func(name string) bool { return name != "role" && name != "session_authorization" })
 		s.restoreSettings(reset)
 		return "RESET", nil
 	case pg.VariableSetKind_VAR_RESET:

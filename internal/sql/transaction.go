@@ -415,7 +415,7 @@ func (s *Session) commit() error {
 	}
 	s.finishNotifications()
 	s.keepHeldPortals()
-	s.restoreSettings(sessionSettings{s.settings.session, s.settings.session})
+	s.restoreSettings(settingsOf(s.settings.session))
 	s.end()
 	return nil
 }

@@ -261,7 +261,7 @@ func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
 	if err := s.listen("", false); err != nil {
 		return "", err
 	}
-	s.restoreSettings(sessionSettings{s.initial, s.initial})
+	s.restoreSettings(settingsOf(s.initial))
 	s.drawn = sequence.Drawn{}
 	return "DISCARD ALL", s.dropTemporaries(s.tempSchema)
 }
