@@ -154,9 +154,8 @@ func (s *Session) reset(name string, local bool) error {
 }
 
 func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) {
-	if n.IsLocal && !s.inBlock(at) && settings.Fold(n.Name) == settings.IdempotencyKey {
-		s.txn.keyOutsideBlock = true
-	} else if n.IsLocal && !s.inBlock(at) && s.attempt.statements < 2 {
+	isKey := settings.Fold(n.Name) == settings.IdempotencyKey // for which finishImplicit has an error
+	if n.IsLocal && !s.inBlock(at) && s.attempt.statements < 2 && !isKey {
 		s.warn(sqlerr.NoActiveSQLTransaction, "SET LOCAL can only be used in transaction blocks")
 	}
 	switch n.Kind {

@@ -44,7 +44,7 @@ type transaction struct {
 	keyAt  kv.Savepoint // just before the key was written
 	doomed error        // why it must never commit, whatever savepoint it returns to
 
-	keyOutsideBlock bool // a SET LOCAL has set the key with no BEGIN before it
+	sets int // how many of its statements are SET or RESET
 
 	settings   sessionSettings // at its start
 	savepoints []savepoint
@@ -335,7 +335,7 @@ func (s *Session) finishImplicit() error {
 			s.env.Context = s.ctx
 		}()
 	}
-	if t := &s.txn; t.keyOutsideBlock && t.statements == 1 && t.key != "" && t.doomed == nil {
+	if t := &s.txn; t.key != "" && t.sets > 0 && t.sets == t.statements && t.doomed == nil {
 		// A driver in autocommit mode has sent it. To commit would use up the key of a payment that is yet to be made.
 		t.doomed = sqlerr.New(sqlerr.NoActiveSQLTransaction,
 			"SET LOCAL %s can only be used in transaction blocks", settings.IdempotencyKey).

@@ -35,6 +35,7 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 	case *pg.Node_TransactionStmt:
 		tag, err = s.transactionStatement(n.TransactionStmt)
 	case *pg.Node_VariableSetStmt:
+		s.txn.sets++
 		tag, err = s.setStatement(n.VariableSetStmt, at)
 	case *pg.Node_ConstraintsSetStmt:
 		if !s.inBlock(at) {
