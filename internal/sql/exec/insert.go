@@ -94,7 +94,19 @@ type proposals struct {
 	named    map[base.Key]bool
 }
 
+// NoArbiter returns the error for an ON CONFLICT that no index fits.
+func NoArbiter() error {
+	return sqlerr.New(sqlerr.InvalidColumnReference,
+		"there is no unique or exclusion constraint matching the ON CONFLICT specification")
+}
+
+// arbitrates reports whether one of a target's Arbiters is that under the session's settings.
+func (c *Context) arbitrates(x *Index) bool { return x.IsInferred == nil || x.IsInferred(c.Env) }
+
 func (n *Insert) upsert(c *Context, emit func() error) error {
+	if all := n.Target.Arbiters; len(all) > 0 && !slices.ContainsFunc(all, c.arbitrates) {
+		return NoArbiter()
+	}
 	kind := kv.Absent
 	if n.Conflict.Set != nil || c.Session.Speculative() { // a look at the row beats the assumption that there is none
 		kind = kv.Lock
@@ -107,6 +119,9 @@ func (n *Insert) upsert(c *Context, emit func() error) error {
 		}
 		p.targets = append(p.targets, t)
 		for _, index := range t.Arbiters {
+			if !c.arbitrates(index) {
+				continue
+			}
 			if err := index.Def.Enforceable(); err != nil {
 				return err
 			}

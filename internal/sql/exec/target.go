@@ -64,6 +64,9 @@ type Index struct {
 	Keys  []*Expr
 	Names []string // of Keys, for messages
 	Where *Expr
+	// IsInferred, if not nil, reports whether one of the Arbiters is that in a session. A plan is shared between time
+	// zones, so it cannot tell whether '2030-01-01' is the very instant that the index has.
+	IsInferred func(*types.Env) bool
 }
 
 func (t *Target) values(c *Context) []types.Value {

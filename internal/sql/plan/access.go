@@ -160,19 +160,13 @@ func (p path) cost(d demand) float64 {
 // implied reports whether the conditions of a partial index surely hold.
 func implied(wanted, given []*expr) bool { return likeness{}.implies(given, wanted) }
 
-// mayBeImplied is implied under some TimeZone and DateStyle. A plan is shared between those, so it cannot tell whether
-// '2030-01-01' is the very instant that an index has.
-func mayBeImplied(wanted, given []*expr) bool {
-	return likeness{underSomeSetting: true}.implies(given, wanted)
-}
-
 func (k likeness) implies(given, wanted []*expr) bool {
 	return !slices.ContainsFunc(wanted, func(w *expr) bool {
 		return !slices.ContainsFunc(given, func(g *expr) bool {
 			if _, l, r, ok := comparison(g); ok && w.Op == exec.Not && w.Args[0].Op == exec.IsNull {
 				return equal(l, w.Args[0].Args[0]) || equal(r, w.Args[0].Args[0])
 			}
-			return k.equal(w, g) || k.underSomeSetting && k.isNarrower(g, w)
+			return k.equal(w, g) || k.session != nil && k.isNarrower(g, w)
 		})
 	})
 }

@@ -18,8 +18,10 @@ func equal(a, b *expr) bool { return likeness{}.equal(a, b) }
 
 // likeness is the terms of a comparison of two expressions.
 type likeness struct {
-	bound            [][2]slot // pairs of slots that the two bind in the same place
-	underSomeSetting bool      // it is enough that literals of dates and times are the same in some session
+	bound [][2]slot // pairs of slots that the two bind in the same place
+	// Literals of dates and times must be the same in every session, unless one of these is set.
+	session   *types.Env // they are read as in this one
+	anyMoment bool       // all of one type count as the same
 }
 
 func (k likeness) equal(a, b *expr) bool {
@@ -92,42 +94,50 @@ func sameType(a, b *types.Type) bool {
 		(a.Elem == nil || sameType(a.Elem, b.Elem)) && slices.EqualFunc(a.Fields, b.Fields, sameField)
 }
 
-// sameMoment reports whether two literals of dates or times are equal whenever and wherever they are read, or else
-// whether they may be.
+// sameMoment reports whether two literals of dates or times are equal, whenever and wherever they may be read.
 func (k likeness) sameMoment(a, b *expr) bool {
-	if a.Type != b.Type || a.Type.Category != types.CategoryDateTime {
+	switch {
+	case !areMoments(a, b):
 		return false
+	case k.anyMoment:
+		return true
+	case k.session != nil:
+		order, ok := k.compareMoments(a, b)
+		return ok && order == 0
 	}
-	const widestZone = 16 * 3600 * datetime.Second
-	var same []bool
 	for _, order := range []datetime.DateOrder{datetime.MonthFirst, datetime.DayFirst, datetime.YearFirst} {
 		x, okX := readings(a, order)
 		y, okY := readings(b, order)
-		if !okX || !okY {
-			same = append(same, false)
-			continue
+		if !okX || !okY || x != y {
+			return false
 		}
-		heedsZone := a.Type.Is(types.Timestamptz) && (x[0] != x[1] || y[0] != y[1])
-		isNear := heedsZone && max(x[0], y[0])-widestZone <= min(x[0], y[0])
-		same = append(same, x == y || k.underSomeSetting && isNear)
 	}
-	if k.underSomeSetting {
-		return slices.Contains(same, true)
-	}
-	return !slices.Contains(same, false)
+	return true
 }
 
-// isNarrower reports whether two conditions put the same kind of bound on an instant, and the first the narrower one.
+func areMoments(a, b *expr) bool {
+	return a.Op == exec.Once && b.Op == exec.Once && a.Type == b.Type && a.Type.Category == types.CategoryDateTime
+}
+
+func (k likeness) compareMoments(a, b *expr) (order int, ok bool) {
+	x, errX := a.Args[0].EvalAlone(k.session)
+	y, errY := b.Args[0].EvalAlone(k.session)
+	if errX != nil || errY != nil {
+		return 0, false
+	}
+	return types.Compare(x, y), true
+}
+
+// isNarrower reports whether two conditions put the same kind of bound on a date or a time, and the first the narrower
+// one in the session.
 func (k likeness) isNarrower(a, b *expr) bool {
 	name, left, x, okA := comparison(a)
 	other, right, y, okB := comparison(b)
-	if !okA || !okB || name != other || x.Op != exec.Once || y.Op != exec.Once || !x.Type.Is(types.Timestamptz) {
+	if !okA || !okB || name != other || !areMoments(x, y) || !k.equal(left, right) {
 		return false
 	}
-	ours, okX := readings(x, datetime.MonthFirst)
-	theirs, okY := readings(y, datetime.MonthFirst)
-	isBelow := ours[0] < theirs[0]
-	return okX && okY && k.equal(left, right) && (isBelow && (name == "<" || name == "<=") || !isBelow && name[0] == '>')
+	order, ok := k.compareMoments(x, y)
+	return ok && (order < 0 && (name == "<" || name == "<=") || order > 0 && name[0] == '>')
 }
 
 // readings returns a literal's value in UTC, and then in another zone at another time.

@@ -141,9 +141,13 @@ func (b *builder) passArbiters(t *exec.Target, everyUnique bool) {
 		if everyUnique {
 			part.Arbiters = b.arbiters(nil, part, lens{}, nil)
 		} else {
-			part.Arbiters = slices.DeleteFunc(b.arbiters(nil, part, lens{}, nil), func(x *exec.Index) bool {
-				return !slices.ContainsFunc(t.Arbiters, func(model *exec.Index) bool { return model.Def.ID == x.Def.Model })
-			})
+			part.Arbiters = nil
+			for _, x := range b.arbiters(nil, part, lens{}, nil) {
+				if i := slices.IndexFunc(t.Arbiters, func(model *exec.Index) bool { return model.Def.ID == x.Def.Model }); i >= 0 {
+					x.IsInferred = t.Arbiters[i].IsInferred
+					part.Arbiters = append(part.Arbiters, x)
+				}
+			}
 			if len(part.Arbiters) < len(t.Arbiters) {
 				b.fail(nowhere, sqlerr.InvalidColumnReference, "partition %q lacks the index that ON CONFLICT needs", part.Table.Name)
 			}

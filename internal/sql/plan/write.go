@@ -375,10 +375,20 @@ func (b *builder) arbiters(infer *pg.InferClause, t *exec.Target, l lens, name *
 	}
 	all = slices.DeleteFunc(all, func(x *exec.Index) bool { return !includes(keys, x.Keys) || !includes(x.Keys, keys) })
 	mayFollow := slices.ContainsFunc(all, func(x *exec.Index) bool { return reads(x.Where).meets(reads(where...)) })
-	all = slices.DeleteFunc(all, func(x *exec.Index) bool { return !mayBeImplied(conjuncts(x.Where), where) })
+	all = slices.DeleteFunc(all, func(x *exec.Index) bool {
+		return !likeness{anyMoment: true}.implies(where, conjuncts(x.Where))
+	})
+	for _, x := range all {
+		if wanted := conjuncts(x.Where); !implied(wanted, where) {
+			x.IsInferred = func(env *types.Env) bool {
+				session := &types.Env{Zone: env.Zone, Styles: env.Styles, TxnTime: env.TxnTime} // with no account of memory
+				return likeness{session: session}.implies(where, wanted)
+			}
+		}
+	}
 	b.refuse(len(all) == 0 && mayFollow, "ON CONFLICT ... WHERE with a condition that does not repeat its index's")
 	if len(all) == 0 {
-		b.fail(nowhere, sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+		b.check(nowhere, exec.NoArbiter())
 	}
 	return all
 }

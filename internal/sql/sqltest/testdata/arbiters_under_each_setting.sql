@@ -1,0 +1,53 @@
+# ON CONFLICT watches only the indexes whose conditions follow from its own, as the session reads its dates and times.
+CREATE TABLE shifts (k int, at timestamptz, n int); INSERT INTO shifts VALUES (1, '2030-01-01 13:00Z', 0)
+	CREATE TABLE
+	INSERT 0 1
+CREATE UNIQUE INDEX morning ON shifts (k) WHERE at >= '2030-01-01 00:00Z' AND at < '2030-01-01 12:00Z'
+	CREATE INDEX
+CREATE UNIQUE INDEX evening ON shifts (k) WHERE at >= '2030-01-01 12:00Z' AND at < '2030-01-02 00:00Z'
+	CREATE INDEX
+INSERT INTO shifts VALUES (1, '2030-01-01 14:00Z') ON CONFLICT (k) WHERE at >= '2030-01-01 00:00' AND at < '2030-01-01 12:00' DO UPDATE SET n = 1
+	ERROR 23505 evening
+SET timezone = 'Etc/GMT+12'
+	SET
+	TimeZone = Etc/GMT+12
+INSERT INTO shifts VALUES (1, '2030-01-01 14:00Z') ON CONFLICT (k) WHERE at >= '2030-01-01 00:00' AND at < '2030-01-01 12:00' DO UPDATE SET n = 1
+	INSERT 0 1
+SET timezone = 'Etc/GMT+6'
+	SET
+	TimeZone = Etc/GMT+6
+INSERT INTO shifts VALUES (1, '2030-01-01 14:00Z') ON CONFLICT (k) WHERE at >= '2030-01-01 00:00' AND at < '2030-01-01 12:00' DO UPDATE SET n = 2
+	ERROR 42P10
+RESET timezone
+	RESET
+	TimeZone = UTC
+SELECT k, n FROM shifts
+	k:int4 | n:int4
+	1 | 1
+	SELECT 1
+CREATE TABLE days (k int, day date) PARTITION BY LIST (k); CREATE TABLE rest PARTITION OF days DEFAULT
+	CREATE TABLE
+	CREATE TABLE
+CREATE UNIQUE INDEX january ON days (k) WHERE day = '2025-01-02'; CREATE UNIQUE INDEX february ON days (k) WHERE day = '2025-02-01'
+	CREATE INDEX
+	CREATE INDEX
+ALTER INDEX rest_k_idx1 RENAME TO rest_february; INSERT INTO days VALUES (1, '2025-02-01')
+	ALTER INDEX
+	INSERT 0 1
+INSERT INTO days VALUES (1, '2025-02-01') ON CONFLICT (k) WHERE day = '01/02/2025' DO NOTHING
+	ERROR 23505 rest_february
+SET datestyle = 'ISO, DMY'
+	SET
+	DateStyle = ISO, DMY
+INSERT INTO days VALUES (1, '2025-02-01') ON CONFLICT (k) WHERE day = '01/02/2025' DO NOTHING
+	INSERT 0 0
+RESET datestyle
+	RESET
+	DateStyle = ISO, MDY
+INSERT INTO days VALUES (1, '2025-02-01') ON CONFLICT (k) WHERE day = '2025-03-01' DO NOTHING
+	ERROR 42P10
+CREATE UNIQUE INDEX recent ON days (k) WHERE day > '2025-06-01'; INSERT INTO days VALUES (2, '2026-01-01')
+	CREATE INDEX
+	INSERT 0 1
+INSERT INTO days VALUES (2, '2026-01-02') ON CONFLICT (k) WHERE day > '2025-07-01' DO NOTHING
+	INSERT 0 0
