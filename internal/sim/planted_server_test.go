@@ -30,7 +30,7 @@ var _ = plant([]plantedBug{
 	{"a former machine vouches for its folder", "AFolderOnItsFormerMachineElects", "server/core/core.go", "c.replicas.Doubt()", ""},
 	{"seeds are not waited for", "ACopyOfTheLoneFounder", "server/core/seeds.go", "len(c.cfg.Seeds) == 0 ||", "true ||"},
 	{"no detours", "ABridgeHolds", "server/core/core.go", "c.detours.Start(ctx)", ""},
-	{"no sweeps", "", "server/core/core.go", "c.txns.StartSweeps(ctx, c.LeadsFirstRange)", ""},
+	{"no sweeps", "", "server/core/core.go", "c.txns.Committer().StartSweeps(ctx, c.LeadsFirstRange)", ""},
 	{"a time server leaves before its successor has inherited", "ALeavingKeeper", "server/admin/decommission.go", " && !slices.Contains(p.clock.HandingOver, m.ID)", ""},
 	{"a removal is reported before it is stored", "ARemoval", "server/core/peers.go", "!slices.Contains(c.members(), c.cfg.Self.Node)", "true"},
 })

@@ -224,7 +224,7 @@ func TestChangesDoNotPileUpBehindAnUndecidedTransaction(t *testing.T) {
 			c.fail("the healthy range keeps %d outcomes", len(report.Outcomes))
 		}
 		for _, id := range accepted {
-			if slices.Contains(report.Records, id) && gateway.DB().(*txn.Coordinator).Finished().Contains(id.Time) {
+			if slices.Contains(report.Records, id) && gateway.DB().(*txn.Coordinator).Committer().Finished().Contains(id.Time) {
 				c.fail("%v is not applied, but its gateway lets other ranges forget it", id)
 			}
 		}

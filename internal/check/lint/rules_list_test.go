@@ -629,24 +629,24 @@ var rules = []rule{
 	{
 		"An attempt is unfinished until every range has applied it",
 		"sim.AnAttemptIsUnfinishedUntilEveryRangeHasAppliedIt",
-		"kv/txn/commit.go", "t.committedAt = at\n", "t.committedAt = at\na.finished.Store(true)\n",
+		"kv/txn/commit/attempt.go", "c.announceCommit(a, heard.at,", "a.finished.Store(true)\nc.announceCommit(a, heard.at,",
 	},
 	{
 		"A gateway that finds no record does not call that an abort",
 		"sim.AGatewayThatFindsNoRecordDoesNotCallThatAnAbort",
-		"kv/txn/commit.go", "flags = rpc.Recovered //", "flags = 0 //",
+		"kv/txn/commit/attempt.go", "flags = rpc.Recovered //", "flags = 0 //",
 	},
 	{
 		"A commit is at the highest of its records' timestamps", "sim.Seeds",
-		"kv/txn/commit.go", "at = max(at, reply.Time)", "at = reply.Time",
+		"kv/txn/commit/attempt.go", "a.at = max(a.at, reply.Time)", "a.at = reply.Time",
 	},
 	{
 		"Recovery commits at the same timestamp", "sim.RecoveryCommitsAtTheHighestTimestamp",
-		"kv/txn/recover.go", "at = max(at, reply.Time)", "at = reply.Time",
+		"kv/txn/commit/recover.go", "at = max(at, reply.Time)", "at = reply.Time",
 	},
 	{
 		"Recovery marks its outcomes as its own", "sim.RecoveryMarksItsOutcomesAsItsOwn",
-		"kv/txn/recover.go", "Flags: rpc.Recovered, ", "",
+		"kv/txn/commit/recover.go", "Flags: rpc.Recovered, ", "",
 	},
 	{
 		"A prepare carries the rows that were read", "sim.Seeds",
@@ -665,8 +665,8 @@ var rules = []rule{
 		"kv/txn/read.go", "t.recheck(ctx, at, t.readsToRecheck(), nil)", "t.recheck(ctx, at, rpc.Footprint{}, nil)",
 	},
 	{
-		"Attempts have ids of their own", "kv/txn.IDsAreUnique",
-		"kv/txn/coordinator.go", "max(c.lastID+1, latest)", "latest",
+		"Attempts have ids of their own", "kv/txn/commit.IDsAreUnique",
+		"kv/txn/commit/committer.go", "max(c.lastID+1, latest)", "latest",
 	},
 	{
 		"A prepare that is sent again says so", "sim.ASecondCopyOfAPrepareSaysSo",

@@ -1,20 +1,11 @@
 // Package txn coordinates transactions at the gateway, the node that the client is connected to.
 //
-// Reads use a snapshot, and writes wait in a buffer. Commit is one round: every range that was read or
-// written is sent a prepare at once, checks the transaction's conditions, and replicates a record.
-//
-//	gateway  --prepare-->  r1: record at 103   \
-//	         --prepare-->  r2: record at 107   /  committed at 107, the moment both have a majority
-//	         waits until 107 is past, answers the client, and only then tells r1 and r2
-//
-// There is no commit record, so nobody decides: a transaction is committed exactly when all its records
-// exist, and anyone can find that out (recover.go). It takes effect at a timestamp within its own
-// lifetime, which makes the order of timestamps a strict serial order.
+// Reads use a snapshot, and writes wait in a buffer. At the end, all that the transaction relies on and does becomes a
+// footprint, which package commit makes take effect in one round.
 package txn
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +16,7 @@ import (
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/commit"
 )
 
 // Config is what a Coordinator needs.
@@ -52,27 +44,22 @@ type Coordinator struct {
 	cfg  Config
 	life context.Context // of work that outlasts its client
 
-	mu         sync.Mutex
-	lastID     base.Timestamp
-	attempts   attempts
-	locking    map[base.TxnID]*Txn
-	waiting    map[uint32]*Txn // by kv.Options.Session, those that have a wait
-	probes     uint64          // counts the searches for a deadlock that have begun here
-	recovering map[base.TxnID]*recovery
-	overtaking int                 // how many of those have a gateway that still answers
-	sending    map[base.TxnID]bool // attempts that this node must not recover yet: see sendPrepares
+	mu      sync.Mutex
+	locking map[base.TxnID]*Txn
+	waiting map[uint32]*Txn // by kv.Options.Session, those that have a wait
+	probes  uint64          // counts the searches for a deadlock that have begun here
 
-	executor *executor
-	repeats  repeatShare
+	committer *commit.Committer
+	executor  *executor
+	repeats   repeatShare
 	// The keys on which speculation has lately lost: in prepares, and in transactions that only read.
 	contention, readContention contention
 	longQueues                 longQueues
 
-	orphaned, swept atomic.Int64 // see Sweeps
-	memory          atomic.Int64 // that transactions have reserved
+	memory atomic.Int64 // that transactions have reserved
 
-	commits, retries, wrongAssumptions, ambiguous, deadlocks, recoveries, overloaded, keyLookUps atomic.Int64
-	speculations, lostSpeculations, contendedSpeculations                                        atomic.Int64
+	commits, retries, wrongAssumptions, deadlocks, overloaded, keyLookUps atomic.Int64
+	speculations, lostSpeculations, contendedSpeculations                 atomic.Int64
 }
 
 // Stats are counts since the node started.
@@ -93,11 +80,17 @@ type Stats struct {
 
 // New returns a coordinator. Its background work ends with life.
 func New(life context.Context, cfg Config) *Coordinator {
-	c := &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, waiting: map[uint32]*Txn{}, recovering: map[base.TxnID]*recovery{}}
-	c.sending = map[base.TxnID]bool{}
+	c := &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, waiting: map[uint32]*Txn{}}
+	c.committer = commit.New(life, commit.Config{
+		Self: cfg.Self, Host: cfg.Host, Clock: cfg.Clock, Router: cfg.Router, Working: cfg.Working,
+		OrphanedAfter: cfg.OrphanedAfter,
+	})
 	c.executor = newExecutor(c)
 	return c
 }
+
+// Committer returns the part that makes the attempts to commit, and settles those of other gateways.
+func (c *Coordinator) Committer() *commit.Committer { return c.committer }
 
 // Stats returns the counts.
 func (c *Coordinator) Stats() Stats {
@@ -105,9 +98,9 @@ func (c *Coordinator) Stats() Stats {
 		Commits:          c.commits.Load(),
 		CommitRetries:    c.retries.Load(),
 		WrongGuesses:     c.wrongAssumptions.Load(),
-		AmbiguousCommits: c.ambiguous.Load(),
+		AmbiguousCommits: c.committer.Ambiguous(),
 		Deadlocks:        c.deadlocks.Load(),
-		Recoveries:       c.recoveries.Load(),
+		Recoveries:       c.committer.Recoveries(),
 		Overloaded:       c.overloaded.Load(),
 		KeyLookUps:       c.keyLookUps.Load(),
 
@@ -131,39 +124,9 @@ func (c *Coordinator) Begin(options kv.Options) kv.Txn {
 }
 
 // now waits a while for the node to have time.
-func (c *Coordinator) now(ctx context.Context) (base.Interval, error) {
-	for waited := time.Duration(0); waited < route.CallTimeout; waited += 20 * time.Millisecond {
-		if now, ok := c.cfg.Clock.Now(); ok {
-			return now, nil
-		} else if err := host.Sleep(ctx, c.cfg.Host, 20*time.Millisecond); err != nil {
-			return now, err
-		}
-	}
-	return base.Interval{}, fmt.Errorf("%w: this node reaches too few of those that order transactions",
-		kv.ErrUnavailable)
-}
+func (c *Coordinator) now(ctx context.Context) (base.Interval, error) { return c.committer.Now(ctx) }
 
 // AwaitPast implements kv.Cluster.
 func (c *Coordinator) AwaitPast(ctx context.Context, t base.Timestamp) error {
-	return c.waitPast(ctx, c.cfg.Host.NewSignal(), t)
-}
-
-// waitPast returns once every node's Latest is above a timestamp. For a commit that is nearly always so
-// already: the clock's uncertainty is a trip to a majority, which the prepares have just made.
-func (c *Coordinator) waitPast(ctx context.Context, signal host.Signal, t base.Timestamp) error {
-	for {
-		now, err := c.now(ctx)
-		if err != nil || now.Earliest > t {
-			return err
-		} else if err := ctx.Err(); err != nil {
-			return err
-		}
-		signal.Wait(ctx, t.Sub(now.Earliest)*1002/1000+time.Microsecond)
-	}
-}
-
-// newID returns an id that is unique, and no lower than latest. The caller holds c.mu.
-func (c *Coordinator) newID(latest base.Timestamp) base.TxnID {
-	c.lastID = max(c.lastID+1, latest)
-	return base.TxnID{Time: c.lastID, Gateway: c.cfg.Self}
+	return c.committer.WaitPast(ctx, c.cfg.Host.NewSignal(), t)
 }

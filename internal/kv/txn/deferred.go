@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 // deferredRow is a kv.Op.After. What a change makes of its row depends on which others commit below it, so that is
@@ -34,7 +35,7 @@ func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) erro
 		Footprint: items(entries, func(e *entry) rpc.Item { return rpc.Item{Key: e.key} })}}
 	call.Each = func(share rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Status != rpc.OK {
-			return refusal(reply)
+			return refusal.Of(reply)
 		}
 		for i, got := range reply.Rows {
 			if got.Row == nil {
@@ -44,7 +45,7 @@ func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) erro
 		}
 		return nil
 	}
-	call.Check = t.c.graceCheck(ctx) // it has committed, so a cancellation comes too late
+	call.Check = t.c.committer.GraceCheck(ctx) // it has committed, so a cancellation comes too late
 	if err := t.c.cfg.Router.Do(t.c.life, call); err != nil {
 		return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 	}

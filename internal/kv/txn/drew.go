@@ -41,7 +41,7 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 	// The rows' last writers must be in the past here too, or their places would refuse this transaction. They nearly
 	// always are. A member does not wait in its turn, since the executor knows its own commits.
 	if t.member == nil && len(t.claims.rows) > 0 {
-		if err := t.c.waitPast(ctx, t.taskSignal(), t.newestShown()); err != nil {
+		if err := t.c.committer.WaitPast(ctx, t.taskSignal(), t.newestShown()); err != nil {
 			return err
 		}
 	}

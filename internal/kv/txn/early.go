@@ -6,7 +6,10 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/commit"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 // A transaction that has waited for a lock gets a row that is newer than all it has seen, and must validate before it
@@ -51,12 +54,14 @@ func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 	}
 	t.early = early
 	t.c.cfg.Host.Go(func() {
-		err := t.c.send(request, func(_ rpc.Footprint, reply *rpc.Reply) error {
+		call := &route.Call{Request: request, Signal: t.c.cfg.Host.NewSignal()}
+		call.Each = func(_ rpc.Footprint, reply *rpc.Reply) error {
 			if reply.Status != rpc.OK {
-				return refusal(reply)
+				return refusal.Of(reply)
 			}
 			return nil
-		})
+		}
+		err := t.c.cfg.Router.Do(t.c.life, call)
 		early.held = err == nil
 		early.ended.Store(true)
 		early.done.Notify()
@@ -74,7 +79,7 @@ func (t *Txn) useEarlyRecheck(ctx context.Context) {
 		return // the new rows are old enough, so there is nothing to wait for
 	}
 	for !early.ended.Load() && ctx.Err() == nil {
-		early.done.Wait(ctx, grace)
+		early.done.Wait(ctx, commit.Grace)
 	}
 	if !early.ended.Load() || !early.held {
 		return

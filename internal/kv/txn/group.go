@@ -155,7 +155,8 @@ func (g *group) isWithin(maxBytes int) bool {
 	return g.txn.bytes <= maxBytes && g.txn.speculation.rows <= maxPeekedRows
 }
 
-// commit makes the group's one attempt. Its timestamp is taken now, after its last member has begun.
+// commit makes the group's one attempt. Its timestamp is taken now, after its last member has begun. It hears every
+// range out, or it would learn of one range's outdated rows in each round.
 func (g *group) commit() error {
 	t := g.txn
 	now, err := t.c.now(t.c.life)

@@ -3,11 +3,11 @@ package txn
 import (
 	"context"
 	"errors"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 const (
@@ -16,9 +16,8 @@ const (
 	maxChangedTries = 3
 	// maxLateTries bounds those that miss the end of their windows. A guard gives each more time than the last.
 	maxLateTries = 6
-	// An attempt that has taken extendAfter is waiting for a failover or the like, and has its window extended. One
-	// beyond these sizes may only be slow. It keeps its window, so that its guard can tell that it needs a longer one.
-	extendAfter                       = 300 * time.Millisecond
+	// A late attempt has its window extended. But one beyond these sizes may only be slow. It keeps its window, so
+	// that its guard can tell that it needs a longer one.
 	maxExtendedKeys, maxExtendedBytes = 4096, 1 << 20
 )
 
@@ -46,13 +45,18 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 		err = t.attempt(ctx, call)
 		guard.EndAttempt(t.committedAt, t.committedAt != 0 || !errors.Is(err, kv.ErrAmbiguous))
 
-		late := err == errLate && tries < maxLateTries
+		late := err == refusal.ErrLate && tries < maxLateTries
 		changed := err == kv.ErrConflict && !t.window.Unchanged.Empty() && tries < maxChangedTries
 		if !late && !changed {
 			return err
 		}
 	}
 }
+
+// windowExtender is a transaction as the kv.Extender of its attempts.
+type windowExtender Txn
+
+func (w *windowExtender) Extend() base.Timestamp { return (*Txn)(w).extendWindow() }
 
 // extendWindow returns the timestamp below which the running attempt may commit by now.
 func (t *Txn) extendWindow() base.Timestamp {
@@ -70,9 +74,6 @@ func (t *Txn) extendWindow() base.Timestamp {
 	}
 	return t.window.Extender.Extend()
 }
-
-// attemptTime returns the lowest timestamp at which the next attempt may commit.
-func (t *Txn) attemptTime(latest base.Timestamp) base.Timestamp { return max(latest, t.window.After+1) }
 
 // windowReads returns what the window needs unchanged, as reads of the transaction.
 func (t *Txn) windowReads() []rpc.SpanItem {

@@ -482,9 +482,7 @@ func (t *Txn) ID() base.TxnID { return t.owner }
 // takeAge gives the transaction its id, which also says how old it is.
 func (t *Txn) takeAge(latest base.Timestamp) {
 	if t.owner.Time == 0 {
-		t.c.mu.Lock()
-		t.owner = t.c.newID(latest)
-		t.c.mu.Unlock()
+		t.owner = t.c.committer.NewID(latest, 0)
 	}
 }
 

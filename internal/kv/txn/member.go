@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 // This file is a shipped transaction's side of group commit; executor.go has the idea.
@@ -86,10 +87,7 @@ func (c *Coordinator) NewMember() (*Member, error) {
 	if !ok {
 		return nil, kv.ErrNoExecutor
 	}
-	c.mu.Lock()
-	id := c.newID(now.Latest)
-	c.lastID += idsPerMember
-	c.mu.Unlock()
+	id := c.committer.NewID(now.Latest, idsPerMember)
 	return &Member{
 		x: c.executor, signal: c.cfg.Host.NewSignal(), firstID: id, fetched: map[base.Key][]byte{},
 		admittedAt: c.cfg.Host.Now(),
@@ -275,10 +273,10 @@ func (m *Member) joinAndAwait(ctx context.Context) (g *group, err error) {
 // afterFailure returns a member's error, given that of its group. One member's refusal is never another's error.
 func (m *Member) afterFailure(ctx context.Context, g *group) error {
 	t := m.run
-	fence, isFenced := errors.AsType[schemaChangedError](g.err)
+	fence, isFenced := errors.AsType[refusal.SchemaChanged](g.err)
 	switch {
-	case isFenced && t.options.Catalog != nil && t.options.Catalog.ReadAt() < fence.at:
-		if err := t.options.Catalog.Refresh(ctx, fence.at); err != nil {
+	case isFenced && t.options.Catalog != nil && t.options.Catalog.ReadAt() < fence.At:
+		if err := t.options.Catalog.Refresh(ctx, fence.At); err != nil {
 			return err
 		}
 	case errors.Is(g.err, kv.ErrAmbiguous):
@@ -299,7 +297,7 @@ func (m *Member) afterFailure(ctx context.Context, g *group) error {
 	if m.blames > maxBlames {
 		return &kv.LostSpeculation{}
 	} else if m.refusals > maxRefusals {
-		return errBusy
+		return refusal.ErrBusy
 	}
 	return kv.ErrRunAgain
 }

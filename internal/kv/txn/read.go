@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 // maxStaleness caps what a client may ask for. A cold start moves time on by more than this, so that an
@@ -138,7 +139,7 @@ func (t *Txn) disagreement() error {
 	if t.options.Optimistic {
 		return kv.ErrWrongAssumption
 	}
-	return errUnmet
+	return refusal.ErrUnmet
 }
 
 // items sorts the entries, and returns an item for each distinct one.

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 // This file deals with a group that has been refused. Its members run again, and so do those in the open batch that ran
@@ -99,7 +100,7 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 	if errors.Is(g.err, kv.ErrAmbiguous) {
 		return // its members end here, or else have written nothing
 	}
-	if errors.Is(g.err, errChanging) {
+	if errors.Is(g.err, refusal.ErrChanging) {
 		x.pauseUntil = now + changePause
 	}
 	for _, run := range g.runs {

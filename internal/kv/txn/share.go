@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 // In PostgreSQL, writers may take a row FOR SHARE and then draw an id, and a reader that takes it FOR UPDATE waits for
@@ -220,7 +221,7 @@ func (c *Coordinator) markPlaces(ctx context.Context, keys []base.Key, after bas
 			return err
 		}
 	}
-	return errBusy
+	return refusal.ErrBusy
 }
 
 // unwrittenSince returns those of some keys that have no version after a timestamp.

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 // This file implements kv.Speculation. A speculative transaction peeks at the replicas in its own region, and keeps a
@@ -283,23 +284,18 @@ func (t *Txn) validatePeeks(ctx context.Context) error {
 		return true
 	})
 	err := t.recheck(ctx, t.snapshot, part, guessed)
-	if refused, ok := errors.AsType[*refusedDigests](err); ok {
-		return t.lose(refused.conflicts, &t.c.readContention)
+	if refused, ok := errors.AsType[*refusal.Digests](err); ok {
+		return t.lose(refused.Conflicts, &t.c.readContention)
 	}
 	return err
 }
 
-// refusedDigests is the refusal of a request in which some digests did not hold.
-type refusedDigests struct{ conflicts []rpc.Conflict }
-
-func (*refusedDigests) Error() string { return "a speculative read did not hold" }
-
 // loseCommit returns the error for a speculative transaction whose prepare has failed with err.
 func (t *Txn) loseCommit(err error) error {
-	if refused, ok := errors.AsType[*refusedDigests](err); ok {
-		return t.lose(t.blameRows(refused.conflicts), &t.c.contention)
+	if refused, ok := errors.AsType[*refusal.Digests](err); ok {
+		return t.lose(t.blameRows(refused.Conflicts), &t.c.contention)
 	}
-	if err != errBusy && err != errUnmet && err != kv.ErrConflict {
+	if err != refusal.ErrBusy && err != refusal.ErrUnmet && err != kv.ErrConflict {
 		return err
 	}
 	// The first refusal was for something that the transaction had not read. The cause may still be a rival on one of

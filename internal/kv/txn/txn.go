@@ -17,6 +17,7 @@ import (
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/refusal"
 )
 
 const (
@@ -64,7 +65,7 @@ type Txn struct {
 	window      kv.Window      // of the latest attempt to commit
 	committedAt base.Timestamp // once that is known, and past
 
-	slowToPrepare bool // an attempt was large and slow: see sendPrepares
+	slowToPrepare bool // an attempt was large and slow: see commit.Terms
 
 	claims      claims
 	shares      shares
@@ -345,11 +346,6 @@ func (t *Txn) readKey(ctx context.Context) error {
 	})
 }
 
-// schemaChangedError is the error for a request that was planned before a schema change.
-type schemaChangedError struct{ at base.Timestamp }
-
-func (schemaChangedError) Error() string { return "the schema has changed" }
-
 // call makes a call whose refusals are errors, and passes each other answer on. It may do that twice.
 func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprint, *rpc.Reply) error) error {
 	for {
@@ -369,7 +365,7 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 			t.options.Queueing.NoteSilence(now - heardAt)
 			heardAt = now
 			if reply.Status >= rpc.Busy {
-				return refusal(reply)
+				return refusal.Of(reply)
 			}
 			if call.Flags&rpc.Peek != 0 {
 				t.notePeekedVersions(reply.Rows)
@@ -388,10 +384,10 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 		if errors.Is(err, kv.ErrOverloaded) {
 			t.c.overloaded.Add(1)
 		}
-		fence, ok := errors.AsType[schemaChangedError](err)
+		fence, ok := errors.AsType[refusal.SchemaChanged](err)
 		if !ok {
 			return err
-		} else if err := t.options.Catalog.Refresh(ctx, fence.at); err != nil {
+		} else if err := t.options.Catalog.Refresh(ctx, fence.At); err != nil {
 			return err
 		}
 		call = &route.Call{Request: call.Request, Check: call.Check}
@@ -403,44 +399,6 @@ func (t *Txn) taskSignal() host.Signal {
 		t.signal = t.c.cfg.Host.NewSignal()
 	}
 	return t.signal
-}
-
-var (
-	errBusy     = fmt.Errorf("%w: other transactions kept using the same rows", kv.ErrConflict)
-	errChanging = fmt.Errorf("%w: the schema kept changing", kv.ErrConflict)
-	errLate     = fmt.Errorf("%w: the commit kept taking longer than the lease on the schema allows", kv.ErrConflict)
-	errUnmet    = fmt.Errorf("%w: a row is no longer as it was", kv.ErrConflict)
-)
-
-func refusal(reply *rpc.Reply) error {
-	if len(reply.Conflicts) > 0 {
-		return &refusedDigests{reply.Conflicts}
-	}
-	switch reply.Status {
-	case rpc.Busy:
-		return errBusy
-	case rpc.Changing:
-		return errChanging
-	case rpc.Unmet:
-		return errUnmet
-	case rpc.SchemaChanged:
-		return schemaChangedError{reply.Time}
-	case rpc.Late:
-		return errLate
-	case rpc.TooOld:
-		return kv.ErrTooOld
-	case rpc.Overloaded:
-		return kv.ErrOverloaded
-	case rpc.DiskFull:
-		return kv.ErrDiskFull
-	case rpc.TooLarge:
-		return fmt.Errorf("%w: an update writes each row whole, and these do not fit in a log entry", kv.ErrTooLarge)
-	case rpc.OutOfMemory:
-		return kv.ErrLeaseholderFull
-	case rpc.Backlogged:
-		return kv.ErrBacklogged
-	}
-	return kv.ErrConflict
 }
 
 // Rollback ends the transaction.

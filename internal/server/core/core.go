@@ -209,7 +209,7 @@ func New(cfg Config) (*Core, error) {
 		Removed:       c.isRemoved,
 		TimeTolerance: c.timeTolerance,
 		CoreWait:      func() time.Duration { return c.health.Report().Measures.Queueing },
-		Abandoned:     func(r *state.PreparedTxn) { c.txns.Recover(r.Txn, r.Anchor, r.Footprint) },
+		Abandoned:     func(r *state.PreparedTxn) { c.txns.Committer().Recover(r.Txn, r.Anchor, r.Footprint) },
 		Spend:         cfg.Spend,
 		Observer:      cfg.Observer,
 	})
@@ -252,7 +252,7 @@ func (c *Core) Start(ctx context.Context) {
 		defer c.end()
 		for signal := c.cfg.Host.NewSignal(); ctx.Err() == nil; signal.Wait(ctx, 100*time.Millisecond) {
 			c.survey()
-			c.noteFinished(c.cfg.Self, c.txns.Finished())
+			c.noteFinished(c.cfg.Self, c.txns.Committer().Finished())
 		}
 	})
 	c.cfg.Host.Go(func() { c.watchQueues(ctx) })
@@ -268,7 +268,7 @@ func (c *Core) Start(ctx context.Context) {
 	if c.cfg.CPUSupply != nil {
 		c.cfg.Host.Go(func() { c.balance(ctx) })
 	}
-	c.txns.StartSweeps(ctx, c.LeadsFirstRange)
+	c.txns.Committer().StartSweeps(ctx, c.LeadsFirstRange)
 	c.directory.Start(ctx)
 	c.catalogLease.Start(ctx)
 }
@@ -345,7 +345,7 @@ func (c *Core) Drain(ctx context.Context) error {
 	proxied := c.router.Proxied()
 	for busyAt := h.Now(); len(c.members()) > 1; {
 		leases := c.replicas.Stats().Leases
-		commits := int64(c.txns.Unsettled())
+		commits := int64(c.txns.Committer().Unsettled())
 		if leases+commits < fewest {
 			fewest = leases + commits
 			progressAt = h.Now()

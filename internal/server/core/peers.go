@@ -13,7 +13,7 @@ import (
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/cluster/placement"
-	"regionfast/internal/kv/txn"
+	"regionfast/internal/kv/txn/commit"
 )
 
 // members returns the nodes that have not been removed.
@@ -237,11 +237,12 @@ func (c *Core) fit() bool {
 }
 
 func (c *Core) gossip() liveness.Gossip {
-	sweeps := c.txns.Sweeps()
+	sweeps := c.txns.Committer().Sweeps()
 	moving, transferring := c.replicas.AwaitingTurns()
 	return liveness.Gossip{
 		Fit: c.fit(), Draining: c.draining.Load(), Health: c.health.Report(), Membership: c.membership.View().Digest,
-		Published: c.directory.Published(), Finished: c.txns.Finished(), Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
+		Published: c.directory.Published(), Finished: c.txns.Committer().Finished(),
+		Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
 		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(), BacklogRate: c.grantor.BacklogRate(),
 		Reach:   c.reach.get(),
 		Serving: c.pacing.serving.Load(), Moving: moving, Transferring: transferring, Load: c.balancing.lastLoad(),
@@ -254,7 +255,7 @@ func (c *Core) heard(from base.Process, g liveness.Gossip) {
 	}
 	c.directory.Heard(from, g.Published)
 	c.noteFinished(from, g.Finished)
-	c.txns.HearOf(txn.Sweeps{Orphaned: g.Orphaned, Swept: g.Swept})
+	c.txns.Committer().HearOf(commit.Sweeps{Orphaned: g.Orphaned, Swept: g.Swept})
 }
 
 func (c *Core) noteFinished(gateway base.Process, finished liveness.Finished) {
@@ -268,7 +269,7 @@ func (c *Core) noteFinished(gateway base.Process, finished liveness.Finished) {
 func (c *Core) isFinished(id base.TxnID, outcome base.Timestamp) bool {
 	c.finishedMu.RLock()
 	defer c.finishedMu.RUnlock()
-	return c.finished[id.Gateway].Contains(id.Time) || c.txns.SweptUp(id, outcome)
+	return c.finished[id.Gateway].Contains(id.Time) || c.txns.Committer().SweptUp(id, outcome)
 }
 
 // LeadsFirstRange picks one node, nearly always, for the chores that concern the whole cluster.

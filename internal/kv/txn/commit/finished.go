@@ -1,4 +1,4 @@
-package txn
+package commit
 
 import (
 	"cmp"
@@ -34,7 +34,7 @@ const (
 	maxExceptions = 8
 )
 
-// attempts is the attempts of this process that may be unfinished. Coordinator.mu guards it.
+// attempts is the attempts of this process that may be unfinished. Committer.mu guards it.
 type attempts struct {
 	recent     []*attempt          // in order of id
 	stragglers []*attempt          // in order of id, and all older than recent
@@ -42,7 +42,7 @@ type attempts struct {
 	reviewAt   time.Duration       // on the host's clock
 }
 
-func (c *Coordinator) newAttempt(latest base.Timestamp) *attempt {
+func (c *Committer) newAttempt(latest base.Timestamp) *attempt {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := &attempt{id: c.newID(latest)}
@@ -51,7 +51,7 @@ func (c *Coordinator) newAttempt(latest base.Timestamp) *attempt {
 }
 
 // Unsettled returns how many commits have yet to be made known to their ranges, of this gateway or of one that is gone.
-func (c *Coordinator) Unsettled() int {
+func (c *Committer) Unsettled() int {
 	c.Finished()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -60,7 +60,7 @@ func (c *Coordinator) Unsettled() int {
 
 // Finished says which of this process's attempts are finished. Gossiping that lets every replica drop their
 // outcomes, with no message and no log entry for each.
-func (c *Coordinator) Finished() liveness.Finished {
+func (c *Committer) Finished() liveness.Finished {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := &c.attempts

@@ -1,4 +1,4 @@
-package txn
+package commit
 
 import (
 	"errors"
@@ -21,7 +21,7 @@ const (
 	wideRanges, anchorPoll = 64, 250 * time.Millisecond
 )
 
-// recovery is the settling of one attempt by this node, for all its ranges that ask. Coordinator.mu guards it.
+// recovery is the settling of one attempt by this node, for all its ranges that ask. Committer.mu guards it.
 type recovery struct {
 	outcome *rpc.Request      // the Resolve, without a footprint; nil until it is known
 	waiting []rpc.Footprint   // the shares that have asked for it meanwhile, but for the first
@@ -31,7 +31,7 @@ type recovery struct {
 // Recover settles an attempt whose gateway seems to be gone, for a range that has a record of this share of it.
 // It does not wait. Any number of nodes may do this at once, and the gateway may be alive after all: each only
 // finds out what is already so, or makes an abort certain before anyone can have seen a commit.
-func (c *Coordinator) Recover(id base.TxnID, anchor base.Key, share rpc.Footprint) {
+func (c *Committer) Recover(id base.TxnID, anchor base.Key, share rpc.Footprint) {
 	overtakes := c.cfg.Working(id.Gateway)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -62,7 +62,7 @@ func (c *Coordinator) Recover(id base.TxnID, anchor base.Key, share rpc.Footprin
 
 // joinRecovery has one more range told the outcome. An anchor that has the outcome no longer lists the participants,
 // so a recovery knows of no range but those that ask. The caller holds c.mu.
-func (c *Coordinator) joinRecovery(r *recovery, share rpc.Footprint) {
+func (c *Committer) joinRecovery(r *recovery, share rpc.Footprint) {
 	if outcome := r.outcome; outcome != nil {
 		c.cfg.Host.Go(func() { c.postOutcome(*outcome, share) })
 	} else if !r.asked[share.First()] {
@@ -72,12 +72,12 @@ func (c *Coordinator) joinRecovery(r *recovery, share rpc.Footprint) {
 }
 
 // postOutcome does not wait for an answer. If the message is lost, the range asks again.
-func (c *Coordinator) postOutcome(resolve rpc.Request, share rpc.Footprint) {
+func (c *Committer) postOutcome(resolve rpc.Request, share rpc.Footprint) {
 	resolve.Footprint = share.Outline()
 	c.cfg.Router.Post(resolve)
 }
 
-func (c *Coordinator) recover(r *recovery, id base.TxnID, anchor base.Key, share rpc.Footprint) error {
+func (c *Committer) recover(r *recovery, id base.TxnID, anchor base.Key, share rpc.Footprint) error {
 	at, whole, err := c.learnOutcome(id, anchor)
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (c *Coordinator) recover(r *recovery, id base.TxnID, anchor base.Key, share
 
 // learnOutcome returns an attempt's commit timestamp, or zero for an abort. If the anchor did not have the outcome, it
 // also returns the keys of all the participants.
-func (c *Coordinator) learnOutcome(id base.TxnID, anchor base.Key) (at base.Timestamp, whole rpc.Footprint, err error) {
+func (c *Committer) learnOutcome(id base.TxnID, anchor base.Key) (at base.Timestamp, whole rpc.Footprint, err error) {
 	reply, err := c.askAnchor(id, anchor, 0)
 	if err != nil || isOutcome(&reply) {
 		return committedAt(&reply), rpc.Footprint{}, err
@@ -126,7 +126,7 @@ func (c *Coordinator) learnOutcome(id base.TxnID, anchor base.Key) (at base.Time
 	return at, whole, err
 }
 
-func (c *Coordinator) askAnchor(id base.TxnID, anchor base.Key, flags rpc.Flags) (answer rpc.Reply, err error) {
+func (c *Committer) askAnchor(id base.TxnID, anchor base.Key, flags rpc.Flags) (answer rpc.Reply, err error) {
 	query := rpc.Request{Kind: rpc.QueryTxn, Flags: flags, Txn: id}
 	query.Items = []rpc.Item{{Key: anchor}}
 	err = c.send(query, func(_ rpc.Footprint, reply *rpc.Reply) error {
@@ -148,7 +148,7 @@ func committedAt(reply *rpc.Reply) base.Timestamp {
 }
 
 // isWide reports whether some keys lie in more than wideRanges.
-func (c *Coordinator) isWide(rest rpc.Footprint) bool {
+func (c *Committer) isWide(rest rpc.Footprint) bool {
 	for range wideRanges {
 		entry := c.cfg.Router.RangeOf(rest.First())
 		if entry == nil {
@@ -163,7 +163,7 @@ func (c *Coordinator) isWide(rest rpc.Footprint) bool {
 }
 
 // leads reports whether the directory has this node as a key's leaseholder.
-func (c *Coordinator) leads(key base.Key) bool {
+func (c *Committer) leads(key base.Key) bool {
 	entry := c.cfg.Router.RangeOf(key)
 	return entry != nil && entry.Publisher == c.cfg.Self
 }
@@ -172,7 +172,7 @@ var errSettled = errors.New("the outcome is known")
 
 // findOut asks every participant, and returns the commit timestamp once it is past, or zero for an abort. A
 // participant with no record first makes sure that it never will have one.
-func (c *Coordinator) findOut(id base.TxnID, whole rpc.Footprint) (at base.Timestamp, err error) {
+func (c *Committer) findOut(id base.TxnID, whole rpc.Footprint) (at base.Timestamp, err error) {
 	err = c.send(rpc.Request{Kind: rpc.QueryTxn, Txn: id, Footprint: whole}, func(_ rpc.Footprint, reply *rpc.Reply) error {
 		at = max(at, reply.Time)
 		if reply.Status != rpc.OK {
@@ -188,5 +188,5 @@ func (c *Coordinator) findOut(id base.TxnID, whole rpc.Footprint) (at base.Times
 	} else if at == 0 {
 		return 0, nil
 	}
-	return at, c.waitPast(c.life, c.cfg.Host.NewSignal(), at)
+	return at, c.WaitPast(c.life, c.cfg.Host.NewSignal(), at)
 }

@@ -1,4 +1,4 @@
-package txn
+package commit
 
 import (
 	"context"
@@ -26,12 +26,12 @@ type Sweeps struct {
 const outcomeCollectionBatch = 256
 
 // Sweeps returns what this node knows of them.
-func (c *Coordinator) Sweeps() Sweeps {
+func (c *Committer) Sweeps() Sweeps {
 	return Sweeps{base.Timestamp(c.orphaned.Load()), base.Timestamp(c.swept.Load())}
 }
 
 // HearOf takes what another node knows.
-func (c *Coordinator) HearOf(s Sweeps) {
+func (c *Committer) HearOf(s Sweeps) {
 	raise(&c.orphaned, s.Orphaned)
 	raise(&c.swept, s.Swept)
 }
@@ -43,7 +43,7 @@ func raise(highest *atomic.Int64, t base.Timestamp) {
 }
 
 // SweptUp reports whether a sweep has covered an outcome. If it is old enough, asking is what starts one.
-func (c *Coordinator) SweptUp(id base.TxnID, outcome base.Timestamp) bool {
+func (c *Committer) SweptUp(id base.TxnID, outcome base.Timestamp) bool {
 	t := max(id.Time, outcome)
 	if now, ok := c.cfg.Clock.Now(); ok && now.Earliest.Sub(t) > c.cfg.OrphanedAfter {
 		raise(&c.orphaned, t)
@@ -52,7 +52,7 @@ func (c *Coordinator) SweptUp(id base.TxnID, outcome base.Timestamp) bool {
 }
 
 // StartSweeps sweeps when there is a need, and it is this node's turn. Two at once would only waste work.
-func (c *Coordinator) StartSweeps(ctx context.Context, ownTurn func() bool) {
+func (c *Committer) StartSweeps(ctx context.Context, ownTurn func() bool) {
 	var through base.Timestamp
 	var rest base.Span // a range that is down holds the sweep up, but does not make it start again
 	host.Every(ctx, c.cfg.Host, c.cfg.OrphanedAfter/4, func() {
@@ -78,8 +78,8 @@ var errForgotten = errors.New("the ranges may no longer remember it")
 
 // checkRemembered is for an attempt that has just been refused. If it is old enough to have been swept, it may
 // have been committed by recovery and forgotten, and the refusal proves nothing.
-func (c *Coordinator) checkRemembered(id base.TxnID) error {
-	now, err := c.now(c.life)
+func (c *Committer) checkRemembered(id base.TxnID) error {
+	now, err := c.Now(c.life)
 	if err == nil && now.Latest.Sub(id.Time) >= c.cfg.OrphanedAfter {
 		return errForgotten
 	}
