@@ -96,8 +96,47 @@ func (c *cluster) checkChanges(order *history.Order) error {
 			return fmt.Errorf("the changes in (%d, %d], in mode %d, were read as%s\nand not%s",
 				page.query.After, page.Through, page.query.Mode, showChanges(page.Changes), showChanges(want))
 		}
+		for i := 0; i < len(page.Changes) && page.query.Mode == kv.EveryChangeWithPrevious; i++ {
+			if err := checkTrail(page.Changes[i], order); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// checkTrail demands that a change's trail has every row that its commit has overwritten.
+func checkTrail(change kv.Change, order *history.Order) error {
+	steps, err := kv.InSteps([]kv.Change{change})
+	if err != nil {
+		return err
+	}
+	var got []kv.Change
+	for _, step := range steps {
+		got = append(got, step.Changes...)
+	}
+	want := order.Steps(change.Key, change.Version)
+	if !slices.EqualFunc(got, want, func(c kv.Change, row []byte) bool { return history.Same(c.Row, row) }) {
+		return fmt.Errorf("a commit has written a key %d times, and its trail has%s", len(want), showChanges(got))
+	}
+	return nil
+}
+
+// tracing has all keys of a transaction leave trails. The guard that it wraps may be nil.
+type tracing struct{ kv.Guard }
+
+func (g tracing) BeginAttempt(ctx context.Context) (window kv.Window, err error) {
+	if g.Guard != nil {
+		window, err = g.Guard.BeginAttempt(ctx)
+	}
+	window.Traced = func(base.Key) bool { return true }
+	return window, err
+}
+
+func (g tracing) EndAttempt(committed base.Timestamp, decided bool) {
+	if g.Guard != nil {
+		g.Guard.EndAttempt(committed, decided)
+	}
 }
 
 func newestOfEachKey(changes []kv.Change) []kv.Change {

@@ -236,6 +236,9 @@ func (s *session) run(o *order, guess bool) error {
 		options.Catalog = s
 	}
 	err := s.guardViews(o, &options)
+	if c.followsChanges {
+		options.Guard = tracing{options.Guard}
+	}
 	s.txn = s.db.Begin(options)
 	s.record = t
 	s.unseen = nil
@@ -348,6 +351,7 @@ func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
 			ops[i].Habit = &s.c.habits[1]
 		}
 	}
+	s.txn.NextStep()
 	if err := s.txn.Do(s.ctx, ops); err != nil {
 		return nil, err
 	}
@@ -365,6 +369,7 @@ func (s *session) do(ops ...kv.Op) ([]kv.Op, error) {
 }
 
 func (s *session) put(key base.Key, row []byte) {
+	s.txn.NextStep()
 	s.txn.Put(key, row)
 	s.note(history.Step{Kind: history.Put, Key: key, Row: row})
 }

@@ -23,6 +23,7 @@ type Order struct {
 type write struct {
 	place int // the first at which it shows
 	row   []byte
+	steps [][]byte // every row that the transaction has written to the key, in order
 }
 
 // Place returns the place after every commit at or below a timestamp.
@@ -59,9 +60,13 @@ func (o *Order) add(t *Txn) error {
 		return fmt.Errorf("in timestamp order, step %d meets %s in %v%s", i, truth, t, o.Near(t.Steps[i].Key, v.place))
 	}
 	o.txns = append(o.txns, t)
+	steps := map[base.Key][][]byte{}
+	for _, p := range v.log {
+		steps[p.Key] = append(steps[p.Key], p.Row)
+	}
 	for key, row := range v.own {
 		o.keys.Insert(key)
-		o.writes[key] = append(o.writes[key], write{len(o.txns), row})
+		o.writes[key] = append(o.writes[key], write{len(o.txns), row, steps[key]})
 	}
 	return nil
 }
@@ -71,6 +76,8 @@ type view struct {
 	*Order
 	place      int
 	own, saved map[base.Key][]byte
+	log        []kv.Pair // its writes, in order
+	savedLog   int
 }
 
 func (o *Order) view(place int) *view { return &view{Order: o, place: place} }
@@ -87,6 +94,7 @@ func (v *view) put(key base.Key, row []byte) {
 		v.own = map[base.Key][]byte{}
 	}
 	v.own[key] = row
+	v.log = append(v.log, kv.Pair{Key: key, Row: row})
 }
 
 func (v *view) scan(span base.Span) (rows []kv.Pair) {
@@ -144,8 +152,10 @@ func (v *view) run(steps []Step) (wrong int, truth string) {
 			}
 		case Savepoint:
 			v.saved = maps.Clone(v.own)
+			v.savedLog = len(v.log)
 		case RollbackTo:
 			v.own = maps.Clone(v.saved)
+			v.log = v.log[:v.savedLog]
 		}
 		if !right {
 			return i, Show(row)
@@ -177,4 +187,15 @@ func (o *Order) Changes() (changes []kv.Change) {
 	}
 	slices.SortFunc(changes, kv.CommitOrder)
 	return changes
+}
+
+// Steps returns every row that one commit has written to a key, in order: those of all its members, if it is a group's.
+func (o *Order) Steps(key base.Key, version base.Version) (rows [][]byte) {
+	writes := o.writes[key]
+	versionAt := func(i int) base.Version { return o.txns[writes[i].place-1].Version }
+	i := sort.Search(len(writes), func(i int) bool { return versionAt(i).Compare(version) >= 0 })
+	for ; i < len(writes) && versionAt(i) == version; i++ {
+		rows = append(rows, writes[i].steps...)
+	}
+	return rows
 }
