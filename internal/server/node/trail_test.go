@@ -72,6 +72,10 @@ func TestTheFeedHasWhatASchemaChangeHasOverwritten(t *testing.T) {
 			ALTER PUBLICATION p ADD TABLE shown; DELETE FROM shown`, "I shown[1], D shown[1]"},
 		[2]string{"CREATE TABLE new (id int PRIMARY KEY, v int); ALTER PUBLICATION p ADD TABLE new;" +
 			"INSERT INTO new VALUES (1, 1); UPDATE new SET v = 2; DROP TABLE new", "I new[1 1], U new[1 2]"},
+		[2]string{`CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql
+			AS 'BEGIN INSERT INTO shown VALUES (7); DELETE FROM shown; RETURN NULL; END';
+			CREATE TRIGGER tell AFTER TRUNCATE ON t EXECUTE FUNCTION tell()`, ""},
+		[2]string{"TRUNCATE t", "T t[], I shown[7], D shown[7]"},
 	)
 }
 

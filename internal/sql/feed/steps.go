@@ -58,17 +58,40 @@ func (d *decoder) decodeEdits(
 		events = append(events, some...)
 
 		tables = slices.DeleteFunc(tables, func(t published) bool { return t.until != 0 && t.until < edit.To })
-		after := definedIn(catalogs[i].Snapshot, tables)
 		d.earlierSteps = all[:done]
-		own := netChanges(takeBelow(edit.To))
-		if some, err = d.decodeSchemaChange(ctx, own, after, commit[0].Version.Time); err != nil {
+		if some, err = d.decodeEdit(ctx, takeBelow(edit.To), catalogs[i], tables, commit[0].Version.Time); err != nil {
 			return nil, err
 		}
 		events = append(events, some...)
-		d.catalog = catalogs[i]
 	}
 	some, err := d.decodeSteps(all[done:])
 	return append(events, some...), err
+}
+
+// decodeEdit returns the events of one statement that changes the catalog, and moves on to the next catalog. The tables
+// that it redefines have their net changes. Its triggers and functions may have written others, step by step.
+func (d *decoder) decodeEdit(
+	ctx context.Context, steps []kv.StepChanges, next *catalog.Replayed, tables []published, at base.Timestamp,
+) ([]event, error) {
+	tables = definedIn(next.Snapshot, tables)
+	d.follow(tables)
+	rowsOf := func(redefined bool) (kept []kv.StepChanges) { // with all the entries of indexes
+		isOther := func(c kv.Change) bool {
+			t := d.tableOf(c.Key)
+			return t.Table != nil && redefined == d.catalog.Has(catalog.Get[*catalog.Table](next.Snapshot, t.ID))
+		}
+		for _, step := range steps {
+			kept = append(kept, kv.StepChanges{Step: step.Step, Changes: slices.DeleteFunc(slices.Clone(step.Changes), isOther)})
+		}
+		return kept
+	}
+	events, err := d.decodeSchemaChange(ctx, netChanges(rowsOf(true)), tables, at)
+	if err != nil {
+		return nil, err
+	}
+	others, err := d.decodeSteps(rowsOf(false))
+	d.catalog = next
+	return append(events, others...), err
 }
 
 // definedIn returns those of some tables that a catalog has, with its definitions. They keep their names, since a table
