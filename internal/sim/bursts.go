@@ -34,7 +34,11 @@ func (c *cluster) startBursts() {
 // posting writes new rows, which no other client reads.
 func (c *cluster) posting() statement {
 	var keys []base.Key
-	for range 1 + c.rand.IntN(8) {
+	rows := 1 + c.rand.IntN(8)
+	if c.oneIn(32) {
+		rows = 200
+	}
+	for range rows {
 		keys = append(keys, base.Key(fmt.Sprintf("%c%d", oneOf(c.rand, 'h', 'm'), c.newSerial().Int)))
 	}
 	return overwriting(keys...)

@@ -6,6 +6,8 @@
 //	cluster.go  nodes that start, crash, join and leave, on disks (disk.go) that forget
 //	client.go   transactions at the kv.DB of every node (programs.go), recorded for package history
 //	faults.go   what goes wrong, and the operator's commands in the middle of it
+//	duels.go    faults that are aimed at elections; bursts.go, a heavy load
+//	witness.go  watches disks and replicas, for the rules that raftrules.go and txnrules.go check as they apply
 //	wire.go     watches requests and replies for the invariants that clients cannot see
 //	changes.go  a reader of changes, whose pages are compared with the history
 //	settle.go   what must be true once the faults have ended

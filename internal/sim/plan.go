@@ -86,7 +86,10 @@ func randomPlan(seed uint64) *plan {
 		p.limits.AppendBytes = 100 // an entry or two, so that a follower can have a part of what it lacks
 	}
 	p.echoes = seed%3 != 1
-	p.bursts = seed%16 == 7
+	if seed%16 == 7 {
+		p.bursts = true
+		p.limits.RangeBytes = max(p.limits.RangeBytes, 200*smallRange) // or some range would always be splitting
+	}
 	return p
 }
 

@@ -28,9 +28,10 @@ type group struct {
 
 // term is one term of a group.
 type term struct {
-	number     uint64
-	candidates map[directory.ReplicaID]raftlog.Position // where their logs ended
-	votes      map[directory.ReplicaID]directory.ReplicaID
+	number      uint64
+	candidates  map[directory.ReplicaID]raftlog.Position // where their logs ended
+	votes       map[directory.ReplicaID]directory.ReplicaID
+	forgottenBy []base.NodeID // whose disks have been put back to before it
 
 	leader    directory.ReplicaID // or zero
 	inherited reach               // its log, when it was elected
@@ -97,7 +98,7 @@ func (w *witness) Votes(r observe.Replica, candidate directory.ReplicaID) {
 		return
 	}
 	g, t := c.termOf(r)
-	if earlier, voted := t.votes[r.ID]; voted && earlier != candidate {
+	if earlier, voted := t.votes[r.ID]; voted && earlier != candidate && !c.isVoid(t, r.ID, earlier) {
 		c.fail("%v votes for n%d in term %d of r%d, and has voted for n%d", w.n, candidate.Node(), r.Term, r.Range.ID, earlier.Node())
 	}
 	t.votes[r.ID] = candidate
@@ -105,10 +106,32 @@ func (w *witness) Votes(r observe.Replica, candidate directory.ReplicaID) {
 		return // that leader may have changed the log since the vote was cast
 	}
 	own := w.n.log.Group(r.Range.ID).Last()
-	if theirs, known := t.candidates[candidate]; candidate == r.ID && !known {
+	theirs, known := t.candidates[candidate]
+	standsAnew := slices.Contains(t.forgottenBy, w.n.ID) && theirs.Compare(own) < 0
+	if candidate == r.ID && (!known || standsAnew) {
 		t.candidates[candidate] = own
 	} else if candidate != r.ID && theirs.Compare(own) < 0 {
 		c.fail("%v, whose log of r%d ends at %v, votes for n%d, whose log ends at %v", w.n, r.Range.ID, own, candidate.Node(), theirs)
+	}
+}
+
+// isVoid reports whether a vote was lost with a disk, and so was the candidacy that it was for, which had not won. No
+// disk need show such a vote, so recovery cannot know of it, and nothing can count it any more.
+func (c *cluster) isVoid(t *term, voter, candidate directory.ReplicaID) bool {
+	withdrawn := slices.Contains(t.forgottenBy, candidate.Node()) || c.node(candidate.Node()) == nil
+	return slices.Contains(t.forgottenBy, voter.Node()) && withdrawn && t.leader != candidate
+}
+
+// noteForgottenTerms is called as a node starts, with what its last run had synced.
+func (w *witness) noteForgottenTerms(last *witness) {
+	for id, before := range last.synced {
+		now := w.syncedLog(id).state
+		for number, t := range w.c.group(id).terms {
+			lostVote := number == now.Term && number == before.state.Term && now.Vote != before.state.Vote
+			if number > now.Term && number <= before.state.Term || lostVote {
+				t.forgottenBy = append(t.forgottenBy, w.n.ID)
+			}
+		}
 	}
 }
 

@@ -117,6 +117,9 @@ func (w *witness) opened(log *raftlog.Log, rows *mvcc.Store) {
 		r := reachOf(g)
 		w.synced[id] = &syncedLog{state: g.State(), compacted: raftlog.Position{Term: r[0].Term, Index: g.FirstIndex() - 1}, reach: r}
 	}
+	if runs := w.c.witnesses[w.n.ID]; len(runs) > 1 {
+		w.noteForgottenTerms(runs[len(runs)-2])
+	}
 }
 
 func (w *witness) syncedLog(id base.RangeID) *syncedLog {
