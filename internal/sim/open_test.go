@@ -77,10 +77,11 @@ func TestANodeWhoseCPUIsClockedDownIsFoundSick(t *testing.T) {
 			l.warmUp(50)
 			patient := l.in(world.USWest)[0]
 			slow(patient.process, 200)
+			slowedAt := l.Now()
 			for end := l.Now() + recovery; l.Now() < end && !sick; l.pass(100 * ms) {
 				sick = patient.sick()
 			}
-			l.require(!l.isNormal(l.Now()-4*second), "clients have waited for it")
+			l.require(!l.isNormal(slowedAt), "clients have waited for it")
 			patient.process.SlowDown(1)
 		})
 		return sick
