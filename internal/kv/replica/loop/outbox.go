@@ -116,12 +116,16 @@ func (l *Loop) SendLarge(to base.NodeID, m *wire.Message) {
 	l.cfg.Network.Send(to, host.Bulk, l.Port, codec.Append(nil, m))
 }
 
+// maxReplyBatch keeps large replies in messages of their own. No reply is taken until its whole message has come, so on
+// a slow link several readers would otherwise time out together, with none served.
+const maxReplyBatch = 256 << 10
+
 // sendIfFull empties a buffer whose last message has made it too long to send as one. The earlier messages take
 // so many bytes.
 func (l *Loop) sendIfFull(to base.NodeID, class host.Class, port host.Port, buffer *codec.Coder, earlier int) {
 	full := l.cfg.Limits.Sizes.Batch()
 	if port == host.ReplyPort { // any reader can make these large, and each message is in memory several times over
-		full = l.cfg.Limits.Sizes.Page()
+		full = min(l.cfg.Limits.Sizes.Page(), maxReplyBatch)
 	}
 	if messages := buffer.Written(); earlier > 0 && len(messages) > full {
 		l.cfg.Network.Send(to, class, port, messages[:earlier])
