@@ -91,8 +91,8 @@ together left time waiting for `Force`, as it must. All 26 planted bugs are caug
 
 ## Limits
 
-- A clock that stops unnoticed (some virtual machine pauses) or errs by more than 200 ppm voids the promise. Bounds that
-  contradict each other are logged.
+- A clock that errs by more than 200 ppm voids the promise. Bounds that contradict each other are logged. A clock that stops
+  has [an entry of its own](stopped-clocks.md).
 - A cold start from five doubtful disks assumes that at most two seats have lost what they stored. A seat in the middle of a
   move counts as one.
 - A node on an old disk that names only itself, cut off from all others, cannot be told from a one-node database.

@@ -57,6 +57,10 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Only {{ $value }} of the 5 nodes that order transactions answer. The database needs three."}
+      - alert: RegionfastClockPaused
+        expr: increase(regionfast_clock_pauses_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} has stood still, as in a live migration. Beyond 300 ms that can give stale reads."}
       - alert: RegionfastCommitsFailing
         expr: sum(rate(regionfast_commit_failures_total{reason=~"ambiguous|unavailable|overloaded"}[5m])) > 1
         for: 5m

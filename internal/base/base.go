@@ -44,6 +44,20 @@ type Clock interface {
 	Now() (Interval, bool)
 }
 
+// SharedClock is a Clock that nodes tell each other about.
+type SharedClock interface {
+	Clock
+	// Past returns the highest Earliest that the node has seen or been told of, even if it has since lost its time.
+	Past() Timestamp
+	// NotePast takes another node's Past. From then on Earliest is no lower, even if this node's clock has been paused.
+	NotePast(past Timestamp)
+}
+
+// MaxPause is the longest that a machine may stand still together with its clock, as in a live migration, without a
+// read being stale. It is QEMU's default limit on the downtime of a migration. Leases and bounds on staleness leave
+// this much room.
+const MaxPause = 300 * time.Millisecond
+
 // TxnID names a transaction, or one attempt to commit it. Time is the gateway's Latest when it
 // made the id, raised if need be to make the id unique.
 type TxnID struct {

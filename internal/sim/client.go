@@ -225,6 +225,7 @@ func (s *session) run(o *order, guess bool) error {
 		Name:  fmt.Sprintf("#%d on n%d", len(c.txns), s.process.ID().Node),
 		Start: c.Now(), End: history.Never, Staleness: o.staleness, Guessed: guess || s.offer != nil, Key: o.key,
 	}
+	t.LostTime = c.lostTime(c.node(s.process.ID().Node))
 	c.txns = append(c.txns, t)
 	options := kv.Options{Optimistic: guess, MaxStaleness: o.staleness, Retry: s.retry, Ticket: s.ticket}
 	options.Speculation = s.offer

@@ -58,6 +58,7 @@ type node struct {
 
 	unmounted     bool // its machine runs without its disk, so it cannot be started
 	stalledUntil  time.Duration
+	frozen        frozen        // see migrations.go
 	slowSyncs     time.Duration // added to each sync
 	supportPeriod time.Duration // of its next run; zero: a server's
 

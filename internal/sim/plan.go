@@ -78,6 +78,8 @@ func randomPlan(seed uint64) *plan {
 		*last = laggards
 	case 9:
 		*last = standIns
+	case 3, 17, 27:
+		*last = migrations
 	}
 	if seed%4 == 2 {
 		p.episodes = append([]episode{duels}, p.episodes...)

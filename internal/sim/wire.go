@@ -186,7 +186,7 @@ func (c *cluster) lowestLatest() base.Timestamp {
 			continue
 		}
 		if now, ok := n.Clock().Now(); ok {
-			lowest = min(lowest, now.Latest)
+			lowest = min(lowest, now.Latest.Add(c.lostTime(n)))
 			c.past = max(c.past, now.Earliest)
 		}
 	}

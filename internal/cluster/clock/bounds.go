@@ -35,7 +35,9 @@ type view struct {
 	reply    message
 	run      uint32 // the holder's
 	speaking bool
-	bounds   bounds // the tightest from all replies since the time server began to speak
+	bounds   bounds        // the tightest from all replies since the time server began to speak
+	since    time.Duration // when the first of those replies arrived
+	quickest time.Duration // the shortest of their round trips
 }
 
 // heard reports whether the view still counts. The zero view does not.
@@ -47,17 +49,20 @@ func (v *view) expires() time.Duration { return v.reply.asked + expiry }
 
 // tighten combines b with what the view knew. A time server is silent for longer than expiry before it
 // starts another counter, so two replies that both count are of one counter, and the older one's
-// bounds live on with the newer. It returns false if they contradict each other.
-func (v *view) tighten(b bounds) (bounds, bool) {
+// bounds live on with the newer. If they contradict each other it returns b, and how far b is ahead of the older
+// bounds, which is negative if it is behind them.
+func (v *view) tighten(b bounds) (_ bounds, ahead time.Duration) {
 	if !v.speaks(b.at) {
-		return b, true
+		return b, 0
 	}
 	old := v.bounds.advance(b.at)
-	both := bounds{b.at, max(old.low, b.low), min(old.high, b.high)}
-	if both.low > both.high {
-		return b, false
+	switch {
+	case b.low > old.high:
+		return b, b.low.Sub(old.high)
+	case b.high < old.low:
+		return b, b.high.Sub(old.low)
 	}
-	return both, true
+	return bounds{b.at, max(old.low, b.low), min(old.high, b.high)}, 0
 }
 
 // views holds a view for each seat, of its present tenure and clock epoch only.
@@ -139,8 +144,8 @@ type reading struct {
 	exact bool                       // three of the counters are this node's own, and do not drift from its clock
 }
 
-func (vs *views) reading(now time.Duration) (r reading) {
-	for i, left := 0, vs.speaking(now); left.size() >= majority; i++ {
+func (vs *views) reading(now time.Duration, of seatSet) (r reading) {
+	for i, left := 0, of; left.size() >= majority; i++ {
 		r.spans[i] = vs.span(now, left)
 		left &^= 1 << r.spans[i].first
 	}

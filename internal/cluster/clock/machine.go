@@ -30,6 +30,7 @@ type machine struct {
 	contacts map[base.NodeID]contact // of nodes that poll this one or answer it
 	reading  reading
 	scouted  int
+	checks   checks // see pauses.go
 
 	confirmed bool     // see boots.go
 	bid       boot     // see outbid
@@ -52,7 +53,8 @@ type machine struct {
 
 type effects struct {
 	sends      []envelope
-	notes      []string // for the log
+	notes      []string      // for the log
+	lostTime   time.Duration // the least that a pause has taken which has just been noticed, or zero
 	newReading bool
 	outdated   bool // the disk has been found to be an older copy
 	pollNow    bool // call tick without waiting for the period to end
@@ -116,6 +118,7 @@ func (m *machine) tick(now time.Duration, members []Member) time.Duration {
 func (m *machine) poll(now time.Duration, members []Member, running bool) {
 	poll := message{run: m.self.Incarnation, asked: now, servers: m.stored.serverTable, fit: m.fit(now),
 		boot: m.stored.boot, bootsDigest: m.stored.boots.digest()}
+	m.checks.polledAt = now
 	if m.bid.after(poll.boot) {
 		poll.boot = m.bid
 	}
@@ -248,17 +251,38 @@ func (m *machine) observe(now time.Duration, from base.Process, reply *message) 
 		next := view{reply: *reply, run: from.Incarnation}
 		m.health[i].answered = now
 		if reply.servers.holders[i] == t && reply.speaking.has(i) && reply.servers.epoch == m.epoch && m.mayRelyOn(reply) {
-			var consistent bool
-			next.bounds, consistent = v.tighten(boundsOf(reply.counter, reply.asked, now))
-			if !consistent {
-				m.note("the monotonic clocks of this node and node %d differ in rate by more than is safe", from.Node)
-			}
+			m.combine(now, v, &next, from.Node)
 			next.speaking = true
 			if reply.counter < reply.servers.ceiling {
 				m.health[i].worked = now
 			}
 		}
 		*v = next
+	}
+}
+
+// combine gives a seat's next view the bounds of its reply, and of the earlier ones unless a clock has lost time.
+func (m *machine) combine(now time.Duration, v, next *view, from base.NodeID) {
+	b := boundsOf(next.reply.counter, next.reply.asked, now)
+	next.bounds = b
+	next.since = now
+	next.quickest = b.high.Sub(b.low)
+	if !v.speaks(now) || v.reply.asked < m.checks.noticedAt {
+		return
+	}
+	both, ahead := v.tighten(b)
+	switch {
+	case ahead > 0:
+		m.noticePause(now, ahead)
+	case ahead < 0:
+		m.note("the clock of node %d, which keeps time, has lost at least %v", from, -ahead)
+	case v.hasShifted(b):
+		m.note("node %d's time is well ahead of what this node expected, so it asks for the time anew", from)
+		m.suspectPause(now)
+	default:
+		next.bounds = both
+		next.since = v.since
+		next.quickest = v.quickestWith(b)
 	}
 }
 
@@ -284,8 +308,10 @@ func (m *machine) advance(now time.Duration) {
 		m.reading = reading{exact: true}
 		m.reading.spans[0] = span{bounds: bounds{now, t, t}, ceiling: m.stored.ceiling, until: m.steadyUntil}
 	} else {
-		m.reading = m.views.reading(now)
+		m.reading = m.views.reading(now, m.usable(now))
 	}
+	m.settleSuspicion(now)
+	m.check(now)
 	m.out.newReading = true
 
 	c := m.contacts[m.self.Node]

@@ -69,6 +69,7 @@ func (m *machine) takeSeat(now time.Duration, i int) {
 		}
 	case s.lowerBound == 0:
 		anew := m.views.where(now, func(v *view) bool { return v.speaking && v.reply.asked >= s.quietUntil })
+		anew &= m.usable(now)
 		if anew.size() >= majority {
 			m.inherit(i, now, m.views.span(now, anew).high)
 		}
@@ -120,7 +121,11 @@ func (m *machine) keep(now time.Duration) {
 
 	// After a long partition slewing could take hours. Starting again takes seconds.
 	const astray = 5 * time.Millisecond
-	if s := m.views.span(now, speaking); speaking.size() == Seats && (own < s.low.Add(-astray) || own > s.high.Add(astray)) {
+	s := m.views.span(now, speaking)
+	strayed := speaking.size() == Seats && (own < s.low.Add(-astray) || own > s.high.Add(astray))
+	// A counter that a pause has set back must not stay so, or the next pause elsewhere could set back a majority.
+	setBack := m.checks.pausedLately(now) && own < median.Add(-astray) && (speaking&^m.speaking()).size() >= majority
+	if strayed || setBack {
 		m.note("this node's time keeper is %v from the others, and starts again", own.Sub(median))
 		for i := range m.seats {
 			if m.holders[i].node == m.self.Node {

@@ -62,11 +62,16 @@ type Service struct {
 	reading          atomic.Pointer[reading]
 	earliest, latest atomic.Int64 // the highest that Now has returned
 	pollNow, saveNow host.Signal
+	checkNow         host.Signal
 
 	mu                sync.Mutex
 	m                 *machine
 	recoveringUnsaved bool
 	coder             codec.Coder
+	checkers          []host.Signal   // wait in Check; notified, and forgotten, when more has been checked
+	checkUntil        time.Duration   // extra polls are wanted until then
+	polling           bool            // a task is sending them
+	life              context.Context // of that task; nil until Start
 }
 
 const (
@@ -87,6 +92,7 @@ func New(cfg Config) *Service {
 		assert.NoError(codec.Decode(cfg.Saved.Boots, &stored.bootRecord), "reading the nodes' boots")
 	}
 	s := &Service{cfg: cfg, pollNow: cfg.Host.NewSignal(), saveNow: cfg.Host.NewSignal()}
+	s.checkNow = cfg.Host.NewSignal()
 	s.m = newMachine(cfg.Self, stored)
 	if cfg.Recovering {
 		s.recoveringUnsaved = true
@@ -101,6 +107,9 @@ func New(cfg Config) *Service {
 
 // Start starts the service's tasks, which end when ctx is done.
 func (s *Service) Start(ctx context.Context) {
+	s.mu.Lock()
+	s.life = ctx
+	s.mu.Unlock()
 	s.cfg.Host.Go(func() {
 		for ctx.Err() == nil {
 			var period time.Duration
@@ -152,6 +161,7 @@ func (s *Service) save() error {
 // step gives the machine one input and carries out the effects.
 func (s *Service) step(input func(now time.Duration)) {
 	s.mu.Lock()
+	checked := s.m.checks.checked
 	input(s.cfg.Monotonic())
 	out := s.m.out
 	if out.outdated && s.cfg.Outdated != nil {
@@ -168,8 +178,20 @@ func (s *Service) step(input func(now time.Duration)) {
 	}
 	s.m.out = effects{sends: out.sends[:0]}
 	unsaved := s.m.durable != s.m.stored
+	var checkers []host.Signal
+	if s.m.checks.checked > checked {
+		checkers, s.checkers = s.checkers, nil
+	}
 	s.mu.Unlock()
 
+	for _, checker := range checkers {
+		checker.Notify()
+	}
+	if out.lostTime != 0 {
+		s.cfg.Log.Error("this machine's clock has lost time, as when a virtual machine is paused; "+
+			"the node stops serving until it has the time anew",
+			"at_least", out.lostTime, "reads_are_fresh_up_to", base.MaxPause)
+	}
 	if out.pollNow {
 		s.pollNow.Notify()
 	}
@@ -205,7 +227,7 @@ func (s *Service) Now() (base.Interval, bool) {
 	return t, true
 }
 
-// Past returns the highest Earliest that Now has returned, even if the node has since lost its time.
+// Past implements base.SharedClock.
 func (s *Service) Past() base.Timestamp { return base.Timestamp(s.earliest.Load()) }
 
 func raise(highest *atomic.Int64, t base.Timestamp) base.Timestamp {
@@ -231,10 +253,11 @@ func (s *Service) WaitSaved(ctx context.Context) error {
 	return s.await(ctx, func(time.Duration) bool { return !s.recoveringUnsaved })
 }
 
-// Errors of Force and Retire.
+// Errors of Check, Force and GiveUpSeats.
 var (
-	ErrTimeRuns = errors.New("the cluster's time is running, so there is nothing to force")
-	ErrLastNode = errors.New("no other node can take over keeping the cluster's time")
+	ErrUnchecked = errors.New("this node reaches too few of those that order transactions")
+	ErrTimeRuns  = errors.New("the cluster's time is running, so there is nothing to force")
+	ErrLastNode  = errors.New("no other node can take over keeping the cluster's time")
 )
 
 // Force restarts time from the nodes that this one can reach, taking the seats of the others. It

@@ -56,6 +56,8 @@ func (m *machine) problem(now time.Duration, members []Member) string {
 	switch {
 	case m.epoch.round == 0:
 		return "This node has not yet heard of " + servers + "."
+	case m.running(now) && m.usable(now).size() < majority:
+		return "This machine's clock has lost time, and the node is asking " + servers + " anew."
 	case m.running(now):
 		return "Fewer than three of " + servers + " can write to their disks."
 	case m.waiting():

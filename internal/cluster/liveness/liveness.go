@@ -71,7 +71,7 @@ type Config struct {
 	Self    base.Process
 	Host    host.Host
 	Network host.Network
-	Clock   base.Clock
+	Clock   base.SharedClock
 	Period  func() time.Duration       // how far ahead support may be given now
 	Nodes   func() []base.NodeID       // every node that is not removed
 	Gossip  func() Gossip              // this node's; Links is filled in here
@@ -265,6 +265,7 @@ func (t *Tracker) publish() (changed bool) {
 }
 
 func (t *Tracker) send(to base.NodeID, m *message) {
+	m.Past = t.cfg.Clock.Past()
 	t.cfg.Network.Send(to, host.Control, host.LivenessPort, codec.Append(nil, m))
 }
 
@@ -274,6 +275,7 @@ func (t *Tracker) Receive(from base.Process, data []byte) {
 	if codec.Decode(data, &m) != nil {
 		return
 	}
+	t.cfg.Clock.NotePast(m.Past)
 	t.mu.Lock()
 	p := t.peer(from.Node)
 	now := t.cfg.Host.Now()

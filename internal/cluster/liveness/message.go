@@ -92,8 +92,9 @@ type message struct {
 	Pong       bool
 	Sent, Echo time.Duration
 	EchoRun    uint32
-	Support    Support // in a pong
-	Caveats    Caveats // in a pong
+	Past       base.Timestamp // the sender's, by which a node whose clock has been paused soon finds that out
+	Support    Support        // in a pong
+	Caveats    Caveats        // in a pong
 
 	// In a ping.
 	Gossip   Gossip
@@ -105,6 +106,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Sent)
 	codec.Uint(c, &m.Echo)
 	codec.Uint(c, &m.EchoRun)
+	codec.Uint(c, &m.Past)
 	if c.Bool(&m.Pong) {
 		codec.Uint(c, &m.Support.Epoch)
 		codec.Uint(c, &m.Support.Until)

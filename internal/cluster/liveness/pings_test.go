@@ -23,6 +23,10 @@ type crowd struct {
 	activePeers bool
 }
 
+func (*crowd) Past() base.Timestamp { return 0 }
+
+func (*crowd) NotePast(base.Timestamp) {}
+
 func (c *crowd) Now() (base.Interval, bool) {
 	now := base.Timestamp(1).Add(c.World.Now())
 	return base.Interval{Earliest: now, Latest: now}, true

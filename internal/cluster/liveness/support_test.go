@@ -25,6 +25,10 @@ const uncertainty = 200 * time.Millisecond
 
 type loneClock struct{ *lone }
 
+func (loneClock) Past() base.Timestamp { return 0 }
+
+func (loneClock) NotePast(base.Timestamp) {}
+
 func (c loneClock) Now() (base.Interval, bool) {
 	earliest := base.Timestamp(c.now)
 	return base.Interval{Earliest: earliest, Latest: earliest.Add(uncertainty)}, c.hasTime

@@ -31,7 +31,7 @@ import (
 
 const (
 	// GrantTerm is the length of a grant, and so about how long a schema change waits for a node that is lost. It lets a
-	// holder miss its guarantors for 3 s, which is longer than it keeps the cluster's time without them.
+	// holder miss its guarantors for 2.7 s, which is longer than it keeps the cluster's time without them.
 	GrantTerm = 4 * time.Second
 	// askEvery spaces the requests for a grant that is due.
 	askEvery = 300 * time.Millisecond
@@ -237,6 +237,8 @@ func (l *Lease) extend() {
 		return
 	}
 	end := min(s.rowReadAt.Add(Term), s.panels.last().majorityUntil(s.grants, 0))
+	// A change may commit from there on, and this node's Latest may be too low if its clock has just been paused.
+	end = end.Add(-base.MaxPause)
 	if end > l.end {
 		l.end = end
 		l.wakeWaiters()

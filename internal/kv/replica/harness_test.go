@@ -50,6 +50,10 @@ type stillClock struct {
 	ahead   base.Timestamp // of stillTime
 }
 
+func (stillClock) Past() base.Timestamp { return 0 }
+
+func (stillClock) NotePast(base.Timestamp) {}
+
 func (c stillClock) Now() (base.Interval, bool) {
 	if c.stopped {
 		return base.Interval{}, false

@@ -70,6 +70,9 @@ func (s *shard) dispatch(from base.Process, m *wire.Message) {
 	if s.peers.Removed(from.Node) && from.Node != s.cfg.Self.Node { // see ignoresSkipped
 		return
 	}
+	if m.Past != 0 {
+		s.cfg.Clock.NotePast(m.Past)
+	}
 	r := s.replicas[m.Range]
 	if r != nil && r.id < m.Receiver() { // the range has removed this replica, and added the node again
 		r.destroy()

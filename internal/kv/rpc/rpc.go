@@ -203,6 +203,7 @@ type Reply struct {
 	Groups    []row.Group  // Scan
 	Rest      base.Span    // Scan: the bounds of what is still to be read
 	Committed bool         // Prepare, QueryTxn: the outcome is known already
+	Overtaken bool         // Get, Scan, Recheck, Lock: a commit above the request's Time may have changed the answer
 	AllKeys   Packed       // Inquire, from the anchor
 	Holders   []base.TxnID // Waiting; and for a Lock with NoWait, one for each exclusive lock that was refused
 	Shared    bool         // Waiting: the Holders only change the row, and have not seen it
@@ -282,12 +283,15 @@ func (r *Reply) Code(c *codec.Coder) {
 	}
 }
 
-// codeFlags codes Committed, and whether Holders follow, in one byte. Few replies have either.
+// codeFlags codes Committed, Overtaken, and whether Holders follow, in one byte. Few replies have any.
 func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
-	const committed, holders = 1, 2
+	const committed, holders, overtaken = 1, 2, 4
 	var flags uint8
 	if r.Committed {
 		flags |= committed
+	}
+	if r.Overtaken {
+		flags |= overtaken
 	}
 	if len(r.Holders) > 0 {
 		flags |= holders
@@ -295,6 +299,7 @@ func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
 	codec.Uint(c, &flags)
 	if c.Reading() {
 		r.Committed = flags&committed != 0
+		r.Overtaken = flags&overtaken != 0
 	}
 	return flags&holders != 0
 }

@@ -24,7 +24,7 @@ type Config struct {
 	Self    base.Process
 	Host    host.Host
 	Network host.Network
-	Clock   base.Clock
+	Clock   Clock
 	Router  *route.Router
 	Limiter *admission.Limiter
 	// Working reports whether a gateway answers, and is able to finish its transactions.
@@ -60,6 +60,7 @@ type Coordinator struct {
 
 	commits, retries, wrongAssumptions, deadlocks, overloaded, keyLookUps atomic.Int64
 	speculations, lostSpeculations, contendedSpeculations                 atomic.Int64
+	clockRestarts                                                         atomic.Int64
 }
 
 // Stats are counts since the node started.
@@ -72,6 +73,7 @@ type Stats struct {
 	Recoveries       int64 `counter:"" help:"Transactions of other gateways that this node has settled."`
 	Overloaded       int64 `counter:"" help:"Transactions turned away with 53000 before they began."`
 	KeyLookUps       int64 `counter:"" help:"Idempotency keys that were read ahead of the commit, as repeats were common."`
+	ClockRestarts    int64 `counter:"" help:"Statements run again because this node's clock may have been behind."`
 
 	Speculations          int64 `counter:"" help:"Runs of one-shot transactions that read from replicas near by."`
 	LostSpeculations      int64 `counter:"" help:"Those of them that a leaseholder refused."`
@@ -103,6 +105,7 @@ func (c *Coordinator) Stats() Stats {
 		Recoveries:       c.committer.Recoveries(),
 		Overloaded:       c.overloaded.Load(),
 		KeyLookUps:       c.keyLookUps.Load(),
+		ClockRestarts:    c.clockRestarts.Load(),
 
 		Speculations:          c.speculations.Load(),
 		LostSpeculations:      c.lostSpeculations.Load(),

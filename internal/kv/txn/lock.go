@@ -313,7 +313,7 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 	if err := t.divide(ctx); err != nil {
 		return nil, err
 	}
-	now, err := t.c.now(ctx)
+	now, err := t.now(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -21,13 +21,14 @@ const maxStaleness = 5 * time.Second
 // Snapshot returns the timestamp of reads.
 func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
 	if t.snapshot == 0 {
-		now, err := t.c.now(ctx)
+		now, err := t.now(ctx)
 		if err != nil {
 			return 0, err
 		}
-		// The cluster's time may run a little slow, and Latest is ahead of it.
-		age := min(t.options.MaxStaleness, maxStaleness)*99/100 - now.Latest.Sub(now.Earliest)
+		// The cluster's time may run a little slow, and Latest is ahead of it. This node's clock may have been paused.
+		age := min(t.options.MaxStaleness, maxStaleness)*99/100 - now.Latest.Sub(now.Earliest) - base.MaxPause
 		t.snapshot, t.stale = now.Latest.Add(-max(age, 0)), age > 0
+		t.unchecked = t.unchecked && !t.stale
 		t.snapshot = max(t.snapshot, t.options.NotBefore)
 	}
 	t.seen.from = max(t.seen.from, atLeast) // so Validate checks again what was locked before then

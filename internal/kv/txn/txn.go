@@ -40,6 +40,8 @@ type Txn struct {
 	seen         validity       // of all that it has been told: see validate.go
 	stale        bool           // the snapshot is old enough for a follower to answer
 	fixed        bool           // the snapshot must not move
+	began        time.Duration  // the moment before it first read the clock, or zero: see pauses.go
+	unchecked    bool           // it relies on the clock's having been right then
 	reads        []read         // at the snapshot
 	fan          int            // how many ranges the next Scan asks at once
 	manyGroups   bool           // a range has had more than fit in a small reply
@@ -333,7 +335,7 @@ func (t *Txn) checkKey(ctx context.Context) error {
 
 // readKey returns kv.ErrKeyUsed if a transaction has committed under the idempotency key by now.
 func (t *Txn) readKey(ctx context.Context) error {
-	now, err := t.c.now(ctx)
+	now, err := t.now(ctx)
 	if err != nil {
 		return err
 	}
@@ -366,6 +368,11 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 			heardAt = now
 			if reply.Status >= rpc.Busy {
 				return refusal.Of(reply)
+			}
+			if reply.Overtaken {
+				if err := t.checkClock(ctx); err != nil {
+					return err
+				}
 			}
 			if call.Flags&rpc.Peek != 0 {
 				t.notePeekedVersions(reply.Rows)

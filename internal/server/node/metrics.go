@@ -116,6 +116,8 @@ func (s scrape) cluster(m *member) {
 	}
 	s.add("time_keepers", "How many of the "+strconv.Itoa(clock.Seats)+" time servers this node hears.",
 		float64(speaking))
+	s.add("clock_pauses_total", "How often this machine's clock was found to have lost time.",
+		float64(m.core.Clock().Pauses()))
 	if now, ok := m.core.Clock().Now(); ok {
 		s.add("time_uncertainty_seconds", "The width of this node's reading of the cluster's time.", now.Latest.Sub(now.Earliest).Seconds())
 	}

@@ -22,6 +22,7 @@ type Process struct {
 	// The monotonic clock read clock at the true time clockSetAt, and gains drift parts per million.
 	clock, clockSetAt time.Duration
 	drift             time.Duration
+	clockStopped      bool // see Freeze
 
 	dead, paused bool
 	tasks        []*task  // started and not yet ended
@@ -62,8 +63,11 @@ func (p *Process) Region() Region { return p.node.region }
 // Listen sets what takes the messages to this node.
 func (p *Process) Listen(r host.Receiver) { p.receiver = r }
 
-// Now reads the process's monotonic clock, which keeps running during a pause.
+// Now reads the process's monotonic clock, which keeps running during a pause, but not after Freeze.
 func (p *Process) Now() time.Duration {
+	if p.clockStopped {
+		return p.clock
+	}
 	d := p.w.now - p.clockSetAt
 	return p.clock + d + d/1e6*p.drift + d%1e6*p.drift/1e6
 }
@@ -113,6 +117,7 @@ func (p *Process) Pause() { p.paused = !p.dead }
 // Resume ends a pause, if there is one. Tasks and messages that fell due race each other.
 func (p *Process) Resume() {
 	p.paused = false
+	p.restartClock()
 	p.w.ready = append(p.w.ready, p.frozen...)
 	for _, e := range p.inbox {
 		e.link = nil // it has crossed already

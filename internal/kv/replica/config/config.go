@@ -34,7 +34,7 @@ type Config struct {
 
 	Host      host.Host
 	Network   host.Network
-	Clock     base.Clock
+	Clock     base.SharedClock
 	Log       *raftlog.Log
 	Rows      *mvcc.Store
 	Liveness  *liveness.Tracker

@@ -76,6 +76,9 @@ func (l *Loop) outbox(node base.NodeID) *Peer {
 func (l *Loop) Send(to base.NodeID, m *wire.Message) {
 	class := host.Live
 	buffer := &l.outbox(to).live
+	if m.EndsLease() {
+		m.Past = l.cfg.Clock.Past()
+	}
 	if m.OfElection() {
 		class = host.Control
 		buffer = &l.outbox(to).votes

@@ -118,7 +118,7 @@ func (p *Participant) prepare(q *Request) {
 	record := &state.PreparedTxn{
 		Txn: q.Txn, Owner: q.Owner, Urgent: q.Flags&rpc.Urgent != 0,
 		Footprint: q.Footprint, Anchor: q.Anchor, AllKeys: q.AllKeys,
-		Time: max(q.Txn.Time, p.lease.MaxServed()+1, p.leader.NextClosed()+1),
+		Time: max(p.startOf(q.Txn), p.lease.MaxServed()+1, p.leader.NextClosed()+1),
 	}
 	status := p.admit(q, record)
 	if status != rpc.Waiting {
@@ -231,7 +231,7 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 func (p *Participant) lowestTimestamp(record *state.PreparedTxn) base.Timestamp {
 	gcThreshold := p.server.node.GCThreshold()
 	bound := max(p.lease.MaxRead(), p.leader.NextClosed(), gcThreshold, p.table.LatestClaim(record.Items))
-	return max(record.Txn.Time, bound+1)
+	return max(p.startOf(record.Txn), bound+1)
 }
 
 // Fills reports whether some item adds to a table. A full disk still takes deletions and changes of the catalog and
@@ -298,6 +298,7 @@ func (p *Participant) decide(a *attempt, at base.Timestamp) {
 	assert.That(at == 0 || at >= a.prepared.Time || p.leader.Recovered(),
 		"a transaction commits below its record's timestamp")
 	p.lease.ServeWrite(at)
+	p.newestCommit = max(p.newestCommit, at)
 	if !a.prepared.OnlyWrites() {
 		p.lease.Serve(at) // it has read at that timestamp, and no version will show that
 	}

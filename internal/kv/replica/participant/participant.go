@@ -85,7 +85,8 @@ type Participant struct {
 
 	paces map[base.Key]pace // of the keys whose locks have queues
 
-	history lockHistory // see latecopy.go
+	history      lockHistory    // see latecopy.go
+	newestCommit base.Timestamp // no decided write to the range is above this: see overtaken.go
 
 	// committedBarrier is the commit timestamp of the last schema change whose outcome is known here. The replicated
 	// state has it only once that outcome is applied.
@@ -109,6 +110,7 @@ func (p *Participant) NoteMerge(start base.Key) {
 // leader calls it once it has applied all the entries of earlier terms, and again after each split and merge.
 func (p *Participant) Start(held []locks.Held) {
 	assert.That(!p.stopped, "a participant is started after its term")
+	p.newestCommit = p.lease.MaxServed()
 	for _, q := range p.takeWaiting() {
 		p.Park(q)
 	}

@@ -91,6 +91,9 @@ func (p *Participant) readOrLock(q *Request) {
 	case q.Kind == rpc.Lock && !q.hasTurns:
 		p.lock(q)
 	case q.readableIn == p.table || p.table.Readable(q.Footprint, q.Time):
+		if q.readableIn != p.table {
+			q.overtaken = q.overtaken || p.overtaken(q)
+		}
 		q.readableIn = p.table
 		p.server.read(q, p.table)
 	default:

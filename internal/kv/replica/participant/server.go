@@ -19,6 +19,8 @@ type Request struct {
 	From    base.Process  // the gateway
 	Arrived time.Duration // the time of its arrival, or of the last reply that told its gateway to go on waiting
 
+	overtaken bool // see overtaken.go
+
 	// Of a Lock.
 	blockedOn *rpc.Item  // the item that it waits for, or nil
 	blockedBy base.TxnID // the holder that its gateway was last told of
@@ -115,6 +117,7 @@ func (s *Server) Answer(q *Request, reply rpc.Reply) {
 	reply.ID = q.ID
 	to := q.From.Node
 	if reply.Status == rpc.OK {
+		reply.Overtaken = q.overtaken
 		to = reply.Address(to, q.Via)
 	}
 	s.node.Reply(to, reply)

@@ -80,6 +80,8 @@ type Message struct {
 	Place  uint8    // a pre-vote or its refusal: the sender's place in line
 	Resent bool     // a pre-vote: its sender has asked before
 
+	Past base.Timestamp // the sender's, if the message EndsLease
+
 	Nonce        uint64
 	Descriptor   *directory.Descriptor // polled
 	Chunk        *SnapshotChunk
@@ -101,6 +103,12 @@ func (m *Message) OfElection() bool {
 	return m.ofPreVoteRound() || m.Kind == Raft && (m.Type == raftpb.MsgVote || m.Type == raftpb.MsgVoteResp)
 }
 
+// EndsLease reports whether a message may tell, or rest on, the news that all that a leader has served is past. It then
+// carries its sender's Past, so that the next leader writes above that even if its own clock has been paused.
+func (m *Message) EndsLease() bool {
+	return m.OfElection() || m.Kind == Release || m.Kind == Raft && m.Type == raftpb.MsgTimeoutNow
+}
+
 // Answer returns a message back to m's sender.
 func (m *Message) Answer(kind Kind) *Message {
 	return &Message{
@@ -120,6 +128,12 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.LogTerm)
 	codec.Uint(c, &m.Index)
+	if m.Kind == Raft {
+		codec.Uint(c, &m.Type)
+	}
+	if m.EndsLease() {
+		codec.Uint(c, &m.Past)
+	}
 	if m.ofPreVoteRound() {
 		codec.Uint(c, &m.Nonce)
 		codec.Uint(c, &m.Place)
@@ -137,7 +151,6 @@ func (m *Message) Code(c *codec.Coder) {
 		codec.Optional(c, &m.Probe, (*catchup.Answer).Code)
 		return
 	}
-	codec.Uint(c, &m.Type)
 	switch m.Type {
 	case raftpb.MsgApp:
 		codec.Uint(c, &m.Commit)

@@ -1,0 +1,67 @@
+package txn
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/route"
+)
+
+// If this machine has just been paused with its clock stopped, its Latest is below commits that were acknowledged
+// meanwhile. A leaseholder says when that could matter to an answer (rpc.Reply.Overtaken). Only then does the
+// transaction make sure that the clock was right when it began. Package clock has usually found that out already.
+
+// Clock is the cluster's time, with a way to check this node's reading of it afterwards.
+type Clock interface {
+	base.Clock
+	// Moment returns the local time.
+	Moment() time.Duration
+	// Check reports whether the clock was right at a moment. It may wait for a trip to the nearest time server.
+	Check(ctx context.Context, moment, timeout time.Duration) (right bool, err error)
+}
+
+// now returns the time for a read that must see all that was acknowledged before the transaction began.
+func (t *Txn) now(ctx context.Context) (base.Interval, error) {
+	if t.began != 0 {
+		return t.c.now(ctx)
+	}
+	if _, err := t.c.now(ctx); err != nil { // a moment without time would be doubted
+		return base.Interval{}, err
+	}
+	t.began = t.c.cfg.Clock.Moment()
+	t.unchecked = true
+	return t.c.now(ctx)
+}
+
+// checkClock comes before an overtaken answer is used. If the clock may have been behind, it has the snapshot move up
+// before anything else is read, and the statement start again.
+func (t *Txn) checkClock(ctx context.Context) error {
+	if !t.unchecked {
+		return nil
+	}
+	right, err := t.c.cfg.Clock.Check(ctx, t.began, route.CallTimeout)
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %v", kv.ErrUnavailable, err)
+	} else if err != nil {
+		return err
+	} else if right {
+		t.unchecked = false
+		return nil
+	}
+	now, err := t.c.now(ctx)
+	if err != nil {
+		return err
+	}
+	// This Latest comes from polls that were sent after the transaction began, so no further pause can make it too low.
+	t.unchecked = false
+	t.newest = max(t.newest, now.Latest)
+	t.seen.from = max(t.seen.from, now.Latest)
+	t.c.clockRestarts.Add(1)
+	if t.speculation != nil {
+		return &kv.LostSpeculation{}
+	}
+	return errRestart
+}
