@@ -559,11 +559,11 @@ var rules = []rule{
 	},
 	{
 		"A transaction that only reads validates its peeks", "sim.OutdatedPeeksReachNoClient",
-		"kv/txn/validate.go", "if t.speculation != nil {\n\t\treturn false", "if false {\nreturn false",
+		"kv/txn/validate.go", "if t.buf.Peeks != nil {\n\t\treturn false", "if false {\nreturn false",
 	},
 	{
 		"An error after speculation has the guesses before it checked", "sim.ADeclineRestsOnNoWrongGuess",
-		"kv/txn/speculate.go", "} else if e.reported() {", "} else if false {",
+		"kv/txn/speculate.go", "} else if e.Reported() {", "} else if false {",
 	},
 	{
 		"An error after speculation is shown only once it is validated", "sql.OutdatedRowsDecideNothing",
@@ -584,7 +584,7 @@ var rules = []rule{
 	},
 	{
 		"A skipped lock needs a prepare even if nothing is written", "sim.SpeculationRespectsALock",
-		"kv/txn/commit.go", " || e.peeked && e.forUpdate", "",
+		"kv/txn/buffer/footprint.go", " || e.Peeked && e.ForUpdate", "",
 	},
 	{
 		"A speculative run shows nothing before it has committed", "sql.OutdatedRowsDecideNothing",
@@ -650,11 +650,11 @@ var rules = []rule{
 	},
 	{
 		"A prepare carries the rows that were read", "sim.Seeds",
-		"kv/txn/commit.go", "it.ReadAt = t.snapshot", "",
+		"kv/txn/buffer/footprint.go", "it.ReadAt = snapshot", "",
 	},
 	{
 		"A prepare carries the spans that were read", "sim.Seeds",
-		"kv/txn/commit.go", ", t.scanned()...)", ")",
+		"kv/txn/buffer/footprint.go", ", scanned(s.reads, snapshot)...)", ")",
 	},
 	{
 		"A snapshot is not below any commit that is past", "sim.Seeds",
@@ -841,12 +841,12 @@ var rules = []rule{
 	{
 		"A scan sees only its own member's buffered writes",
 		"server/node.TablesOfAGroupKeepTheirOwnRows",
-		"kv/txn/scan.go", "if !e.put || !only.Holds(e.key) {", "if !e.put {",
+		"kv/txn/buffer/set.go", "if !e.Put || !only.Holds(e.Key) {", "if !e.Put {",
 	},
 	{
 		"Scans of different members are not joined",
 		"server/node.AScanOfAGroupConflictsOnlyWithItsOwnTable",
-		"kv/txn/read.go", "r.only == stretches[last].Only && ", "",
+		"kv/txn/buffer/reads.go", "r.only == stretches[last].Only && ", "",
 	},
 	{
 		"Storage validates each member's scans by themselves",

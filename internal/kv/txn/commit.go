@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
-	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/commit"
 	"regionfast/internal/kv/txn/refusal"
 )
@@ -27,13 +26,13 @@ func (t *Txn) Commit(ctx context.Context) error {
 	defer t.Rollback()
 	if t.ended {
 		return errors.New("the transaction has already ended")
-	} else if t.bytes > t.c.cfg.Sizes.Transaction() {
+	} else if t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
 		return kv.ErrTooLarge
 	} else if err := t.takePlaces(); err != nil {
 		return err
 	} else if t.member != nil {
 		return t.member.commit(ctx)
-	} else if t.needsNoPrepare() {
+	} else if t.buf.NeedsNoPrepare(t.options.Optimistic) {
 		return t.Validate(ctx)
 	}
 	if err := t.markSharedPlaces(ctx); err != nil {
@@ -55,13 +54,13 @@ func (t *Txn) Commit(ctx context.Context) error {
 			if t.key != nil {
 				t.c.repeats.note(false)
 			}
-			t.end(func(e *entry) bool { return e.asked && !e.matters() }) // the outcome releases the others
+			t.end(func(e *buffer.Entry) bool { return e.Asked && !e.Matters() }) // the outcome releases the others
 			return nil
 		case isFenced:
 			err = t.options.Catalog.Refresh(ctx, fence.At)
 		case err == refusal.ErrChanging && tries < maxAttempts:
 			err = t.call(ctx, &route.Call{Request: rpc.Request{Kind: rpc.Await, Footprint: t.footprint().Outline()}}, func(rpc.Footprint, *rpc.Reply) error { return nil })
-		case t.speculation != nil:
+		case t.buf.Peeks != nil:
 			return t.loseCommit(err)
 		case showsRows:
 			return t.loseToFailedTests(refused.Conflicts)
@@ -80,63 +79,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 }
 
-func (e *entry) matters() bool { return e.put || e.known() || e.absent || e.exists || e.keepsShare() }
-
-func (e *entry) keepsShare() bool { return e.mustRetain || e.retained }
-
-// needsNoPrepare reports whether the transaction writes nothing, and has no assumption left to check.
-func (t *Txn) needsNoPrepare() bool {
-	needed := len(t.barriers) > 0
-	t.entries.Scan(func(_ base.Key, e *entry) bool {
-		needed = needed || e.put || e.delta != nil || t.options.Optimistic && e.reported() || e.peeked && e.forUpdate
-		return !needed
-	})
-	return !needed
-}
-
 // footprint returns everything that the transaction relies on and does.
-func (t *Txn) footprint() rpc.Footprint {
-	part := rpc.Footprint{Items: make([]rpc.Item, 0, t.entries.Len()), SpanItems: append(t.windowReads(), t.scanned()...)}
-	part.SpanItems = append(part.SpanItems, t.peekedSpanItems()...)
-	for _, span := range t.barriers {
-		part.SpanItems = append(part.SpanItems, rpc.SpanItem{Span: span, Barrier: true})
-	}
-	t.entries.Scan(func(key base.Key, e *entry) bool {
-		if !e.matters() {
-			return true
-		}
-		assert.That(e.delta == nil || !e.known(), "a change to %q would be lost", key)
-		it := rpc.Item{Key: key, ReadAt: e.lockedAt, Absent: e.absent || e.known() && e.stored == nil}
-		if e.read || e.mustRetain && !e.known() { // which a scan has shown
-			it.ReadAt = t.snapshot
-		}
-		if e.peeked {
-			it.Digest = rpc.DigestRow(e.stored)
-		}
-		if (e.ordersDraws() || e.delta != nil) && e.drewBehind != 0 {
-			it.ReadAt = t.newestAllowed(e)
-		}
-		it.ForUpdate = e.forUpdate && t.speculation != nil
-		it.Shares = e.keepsShare()
-		switch {
-		case e.put:
-			it.Mode = rpc.Write
-			it.Row = e.row
-			if e.exists && !e.known() {
-				it.Delta = &row.Delta{Tests: e.tests} // what an earlier change reported must still hold
-			}
-		case e.known() || e.absent || e.keepsShare():
-			it.Mode = rpc.Read
-		case e.delta == nil && len(e.tests) == 0:
-			it.Mode = rpc.Exists
-		default:
-			it.Mode, it.Delta = rpc.Delta, e.pending()
-		}
-		part.Items = append(part.Items, it)
-		return true
-	})
-	return part
-}
+func (t *Txn) footprint() rpc.Footprint { return t.buf.Footprint(t.snapshot, t.windowReads()) }
 
 // lockAgain queues for the rows that a prepare found busy, which a prepare itself may not do.
 func (t *Txn) lockAgain(ctx context.Context, tries int) error {
@@ -146,20 +90,20 @@ func (t *Txn) lockAgain(ctx context.Context, tries int) error {
 			return err
 		}
 	}
-	var entries []*entry
-	changes := map[*entry]*pendingDelta{}
-	t.entries.Scan(func(_ base.Key, e *entry) bool {
-		if e.put && e != t.key {
+	var entries []*buffer.Entry
+	changes := map[*buffer.Entry]*pendingDelta{}
+	t.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {
+		if e.Put && e != t.key {
 			entries = append(entries, e)
-		} else if e.exists && !e.known() && !e.put {
-			entries, changes[e] = append(entries, e), &pendingDelta{delta: e.pending()}
+		} else if e.Exists && !e.Known() && !e.Put {
+			entries, changes[e] = append(entries, e), &pendingDelta{delta: e.Pending()}
 		}
 		return true
 	})
 	if _, err := t.hold(ctx, entries, changes, kv.Wait); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(entries, func(e *entry) bool { return changes[e] != nil && !changes[e].granted }) {
+	if slices.ContainsFunc(entries, func(e *buffer.Entry) bool { return changes[e] != nil && !changes[e].granted }) {
 		return refusal.ErrUnmet
 	}
 	if t.snapshot == 0 {
@@ -178,10 +122,10 @@ func (t *Txn) admitPrepares(ctx context.Context) (*route.Call, error) {
 
 // attempt tries once to commit. Any error but ErrAmbiguous means that this attempt never will.
 func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
-	if len(t.barriers) > 0 {
+	if t.buf.HasBarriers() {
 		call.Flags = rpc.Urgent
 	}
-	if t.speculation != nil {
+	if t.buf.Peeks != nil {
 		call.Flags |= rpc.Speculative
 	}
 	if t.mayDeclineSpeculatively() {
@@ -190,7 +134,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	result, err := t.c.committer.Commit(ctx, call, commit.Terms{
 		Owner: &t.owner, Catalog: t.options.Catalog,
 		After: t.window.After, Before: t.window.Before, Extender: (*windowExtender)(t),
-		Bytes: t.bytes, WasSlow: t.slowToPrepare, Plain: t.isPlain(), HearsAll: t.group != nil,
+		Bytes: t.buf.Bytes, WasSlow: t.slowToPrepare, Plain: t.isPlain(), HearsAll: t.group != nil,
 	})
 	t.slowToPrepare = t.slowToPrepare || result.Slow
 	if t.group != nil {
@@ -207,6 +151,6 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 // queued behind it, so its messages may take a little longer in order to share packets.
 func (t *Txn) isPlain() bool {
 	const maxPlainKeys, maxPlainBytes = 64, 32 << 10
-	return t.options.Optimistic && !t.askedLocks && t.speculation == nil && len(t.barriers) == 0 &&
-		t.entries.Len() <= maxPlainKeys && t.bytes <= maxPlainBytes
+	return t.options.Optimistic && !t.askedLocks && t.buf.Peeks == nil && !t.buf.HasBarriers() &&
+		t.buf.Len() <= maxPlainKeys && t.buf.Bytes <= maxPlainBytes
 }

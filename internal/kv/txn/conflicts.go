@@ -5,36 +5,10 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv/txn/buffer"
 )
 
-// This file works out which members of a batch depend on each other. Two transactions conflict if one claims a write of
-// a key that the other uses, as a row or inside a span. Those that only read the same row do not.
-
-// claimsWrite reports whether the entry keeps other writers out.
-func (e *entry) claimsWrite() bool { return e.put || e.forUpdate || e.lockedAt != 0 }
-
-// isUsed reports whether a speculative transaction, or a recall, relies on the entry or writes it.
-func (e *entry) isUsed() bool { return e.peeked || e.claimsWrite() }
-
-// conflicts reports whether two transactions conflict. It is quickest if a has fewer keys.
-func conflicts(a, b *Txn) (found bool) {
-	a.entries.Scan(func(key base.Key, ours *entry) bool {
-		theirs, shared := b.entries.Get(key)
-		found = shared && (ours.claimsWrite() && theirs.isUsed() || ours.isUsed() && theirs.claimsWrite())
-		return !found
-	})
-	return found || a.writesInSpansOf(b) || b.writesInSpansOf(a)
-}
-
-func (t *Txn) writesInSpansOf(reader *Txn) (found bool) {
-	if reader.speculation == nil {
-		return false
-	}
-	for _, span := range reader.speculation.spans {
-		t.eachEntry(span.Span, func(e *entry) { found = found || e.claimsWrite() && span.Only.Holds(e.key) })
-	}
-	return found
-}
+// This file works out which members of a batch depend on each other. See buffer.Conflicts.
 
 // divide separates the runs that conflict with an obstacle, or with an earlier run that does, from the others. Both
 // results keep their order. No independent run has read or overwritten the write of a dependent one, so the
@@ -43,13 +17,13 @@ func divide(runs, obstacles []*Txn) (independent, dependent []*Txn) {
 	if len(obstacles) == 0 {
 		return runs, nil
 	}
-	blocked := &Txn{speculation: &speculation{}} // has the claims of all obstacles, and of the dependent runs so far
+	blocked := &buffer.Set{Peeks: &buffer.Peeks{}} // has the claims of all obstacles, and of the dependent runs so far
 	for _, obstacle := range obstacles {
-		blocked.addClaimsOf(obstacle)
+		blocked.AddClaimsOf(&obstacle.buf)
 	}
 	for _, run := range runs {
-		if conflicts(run, blocked) {
-			blocked.addClaimsOf(run)
+		if buffer.Conflicts(&run.buf, blocked) {
+			blocked.AddClaimsOf(&run.buf)
 			dependent = append(dependent, run)
 		} else {
 			independent = append(independent, run)
@@ -58,30 +32,17 @@ func divide(runs, obstacles []*Txn) (independent, dependent []*Txn) {
 	return independent, dependent
 }
 
-// addClaimsOf makes t conflict with everything that another transaction conflicts with. It shares that one's entries.
-func (t *Txn) addClaimsOf(other *Txn) {
-	other.entries.Scan(func(key base.Key, e *entry) bool {
-		if _, known := t.entries.Get(key); e.claimsWrite() || e.isUsed() && !known {
-			t.entries.Set(key, e)
-		}
-		return true
-	})
-	if other.speculation != nil {
-		t.speculation.spans = append(t.speculation.spans, other.speculation.spans...)
-	}
-}
-
 // connectedSets divides transactions into as many sets as it can without parting two that conflict. Each set keeps
 // their order.
 func connectedSets(txns []*Txn) (sets [][]*Txn) {
 	keys := 0
 	for _, t := range txns {
-		keys += t.entries.Len()
+		keys += t.buf.Len()
 	}
 	writers := make(map[base.Key]int, keys) // for each key, the index of one transaction that claims a write of it
 	for i, t := range txns {
-		t.entries.Scan(func(key base.Key, e *entry) bool {
-			if e.claimsWrite() {
+		t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+			if e.ClaimsWrite() {
 				writers[key] = i
 			}
 			return true
@@ -90,16 +51,16 @@ func connectedSets(txns []*Txn) (sets [][]*Txn) {
 	var writtenKeys []base.Key // in order, once a span needs them
 	connected := newDisjointSets(len(txns))
 	for i, t := range txns {
-		t.entries.Scan(func(key base.Key, e *entry) bool {
-			if writer, written := writers[key]; written && e.isUsed() {
+		t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+			if writer, written := writers[key]; written && e.IsUsed() {
 				connected.unite(i, writer)
 			}
 			return true
 		})
-		if t.speculation == nil {
+		if t.buf.Peeks == nil {
 			continue
 		}
-		for _, span := range t.speculation.spans {
+		for _, span := range t.buf.Peeks.Spans {
 			if writtenKeys == nil {
 				writtenKeys = slices.Sorted(maps.Keys(writers))
 			}

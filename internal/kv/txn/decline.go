@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // An optimistic transaction assumes that its changes pass their tests, such as a CHECK on a balance. If one does not,
@@ -61,14 +62,15 @@ func (t *Txn) speculateOnCorrections(ctx context.Context, ops []kv.Op) error {
 
 // declineByCorrection answers a change whose tests a corrected row fails, and reports whether it has. delta is all
 // that the transaction would have done to the row with that change.
-func (t *Txn) declineByCorrection(op *kv.Op, e *entry, delta *row.Delta) bool {
-	if t.speculation == nil {
+func (t *Txn) declineByCorrection(op *kv.Op, e *buffer.Entry, delta *row.Delta) bool {
+	if t.buf.Peeks == nil {
 		return false
 	}
-	shown, _ := t.correction(e.key)
-	if shown == nil || !e.agrees(shown) || !delta.Suits(shown) || delta.Fits(shown) {
+	shown, _ := t.correction(e.Key)
+	if shown == nil || !e.Agrees(shown) || !delta.Suits(shown) || delta.Fits(shown) {
 		return false
 	}
-	e.decline(&pendingDelta{op: op, delta: delta, row: shown})
+	declined := pendingDelta{op: op, delta: delta, row: shown}
+	declined.decline(e)
 	return true
 }

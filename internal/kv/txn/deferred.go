@@ -10,13 +10,14 @@ import (
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/refusal"
 )
 
 // deferredRow is a kv.Op.After. What a change makes of its row depends on which others commit below it, so that is
 // known only once it has committed.
 type deferredRow struct {
-	entry *entry
+	entry *buffer.Entry
 	delta *row.Delta // all that the transaction had done to the row, up to that operation
 	to    *[]byte
 }
@@ -26,13 +27,13 @@ func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) erro
 	if len(t.deferredRows) == 0 {
 		return nil
 	}
-	entries := make([]*entry, len(t.deferredRows))
+	entries := make([]*buffer.Entry, len(t.deferredRows))
 	found := map[base.Key][]byte{}
 	for i, o := range t.deferredRows {
 		entries[i] = o.entry
 	}
 	call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Get, Time: committed.Time, Txn: committed.Txn,
-		Footprint: items(entries, func(e *entry) rpc.Item { return rpc.Item{Key: e.key} })}}
+		Footprint: buffer.Items(entries, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key} })}}
 	call.Each = func(share rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Status != rpc.OK {
 			return refusal.Of(reply)
@@ -50,7 +51,7 @@ func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) erro
 		return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 	}
 	for _, o := range t.deferredRows {
-		*o.to = o.delta.Apply(found[o.entry.key])
+		*o.to = o.delta.Apply(found[o.entry.Key])
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ const samplesPerPart = 8
 // divide splits ranges until none holds much more of the transaction's keys than SizeLimits.PartItems.
 func (t *Txn) divide(ctx context.Context) error {
 	limit := t.c.cfg.Sizes.PartItems()
-	if t.entries.Len() <= limit {
+	if t.buf.Len() <= limit {
 		return nil
 	}
 	splits := t.splitKeys(limit / samplesPerPart)
@@ -33,8 +33,8 @@ func (t *Txn) divide(ctx context.Context) error {
 func (t *Txn) splitKeys(stride int) (splits []rpc.Item) {
 	var current *directory.Entry
 	samples := 0 // in the current range, since its start or the last split key
-	for i := 0; i < t.entries.Len(); i += stride {
-		key, _, _ := t.entries.GetAt(i)
+	for i := 0; i < t.buf.Len(); i += stride {
+		key := t.buf.KeyAt(i)
 		if current == nil || !current.Span.Contains(key) {
 			current = t.c.cfg.Router.RangeOf(key)
 			samples = 0

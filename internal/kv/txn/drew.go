@@ -1,11 +1,10 @@
 package txn
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // A speculative run is validated by value. So it would outlast others that change a row and then put it back, as a
@@ -32,7 +31,7 @@ const wallClock base.Key = "clock"
 // ReadClock is as in kv.Txn. A reading is a draw that needs no reservation: whoever has committed in the past has read
 // its own clock before now.
 func (t *Txn) ReadClock(ctx context.Context) error {
-	if t.speculation == nil && len(t.claims.rows) == 0 && t.shares.isEmpty() {
+	if t.buf.Peeks == nil && len(t.claims.rows) == 0 && t.shares.isEmpty() {
 		return nil
 	}
 	if err := t.HoldRows(ctx); err != nil {
@@ -56,59 +55,19 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 }
 
 func (t *Txn) relyOnVersions(behind base.Timestamp) {
-	s := t.speculation
-	if s == nil || s.rows == s.drewAtRows && behind >= s.drewBehind || t.member != nil && t.member.rehearsing {
-		return
-	}
-	s.drewBehind = behind
-	s.drewAtRows = s.rows
-	for i := range s.spans {
-		s.spans[i].drewBehind = earliest(s.spans[i].drewBehind, behind)
-	}
-	t.entries.Scan(func(_ base.Key, e *entry) bool {
-		if e.ordersDraws() {
-			e.drewBehind = earliest(e.drewBehind, behind)
-		}
-		return true
-	})
-}
-
-// noteEarlierScan is for a key that is peeked at. A scan may have shown its row before the run drew.
-func (s *speculation) noteEarlierScan(e *entry) {
-	for i := 0; i < len(s.spans) && s.spans[i].drewBehind != 0; i++ {
-		if _, shown := slices.BinarySearchFunc(s.spans[i].rows, e.key, comparePairWithKey); shown {
-			e.drewBehind = s.spans[i].drewBehind
-			e.joins = s.spans[i].joins
-			return
-		}
+	if t.buf.Peeks != nil && (t.member == nil || !t.member.rehearsing) {
+		t.buf.RelyOnVersions(behind)
 	}
 }
-
-// newestAllowed returns the timestamp after which a row that a run has seen before it drew may have no version.
-func (t *Txn) newestAllowed(e *entry) base.Timestamp {
-	if t.group == nil {
-		return e.drewBehind
-	}
-	return max(e.drewBehind, e.written) // by the executor's previous group
-}
-
-// ordersDraws reports whether a run has seen a row, or would have locked a key that has none, as an advisory lock does.
-// It holds for a place key too.
-func (e *entry) ordersDraws() bool {
-	return e.peeked && (e.stored != nil || e.forUpdate || e.placeOf != nil)
-}
-
-// earliest returns the lower of two timestamps, of which zero stands for none.
-func earliest(a, b base.Timestamp) base.Timestamp { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // overtaken reports whether a member that has drawn has missed another's write of a row. The caller holds x.mu.
-func (x *executor) overtaken(e *entry) bool {
-	if e.drewBehind == 0 {
+func (x *executor) overtaken(e *buffer.Entry) bool {
+	if e.DrewBehind == 0 {
 		return false
-	} else if joint, ok := x.open.txn.entries.Get(e.key); ok && joint.put {
-		return joint.joins > e.joins
+	} else if joint, ok := x.open.txn.buf.Get(e.Key); ok && joint.Put {
+		return joint.Joins > e.Joins
 	}
-	return x.recent.rows[e.key].joins > e.joins
+	return x.recent.rows[e.Key].joins > e.Joins
 }
 
 // writtenAt returns when a group has committed the row that the executor remembers, or zero if none has.

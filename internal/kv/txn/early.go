@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/commit"
 	"regionfast/internal/kv/txn/refusal"
 )
@@ -25,7 +26,7 @@ const maxEarlyItems = 64
 // earlyRecheck is a Recheck that runs in the background, while its transaction waits for a lock.
 type earlyRecheck struct {
 	at     base.Timestamp
-	locked []*entry // whose rows it checks, beside all snapshot reads
+	locked []*buffer.Entry // whose rows it checks, beside all snapshot reads
 
 	done  host.Signal
 	ended atomic.Bool
@@ -35,12 +36,12 @@ type earlyRecheck struct {
 // recheckEarly starts to check that the transaction's reads and locked rows hold at a timestamp, or at the present.
 func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 	now, ok := t.c.cfg.Clock.Now()
-	if !ok || t.fixed || t.entries.Len()+len(t.reads) > maxEarlyItems {
+	if !ok || t.fixed || t.buf.Len()+t.buf.Reads() > maxEarlyItems {
 		return
 	}
 	early := &earlyRecheck{at: max(atLeast, now.Latest), done: t.c.cfg.Host.NewSignal()}
-	t.entries.Scan(func(_ base.Key, e *entry) bool {
-		if e.lockedAt != 0 && !e.read {
+	t.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {
+		if e.LockedAt != 0 && !e.Read {
 			early.locked = append(early.locked, e)
 		}
 		return true
@@ -85,7 +86,7 @@ func (t *Txn) useEarlyRecheck(ctx context.Context) {
 		return
 	}
 	for _, e := range early.locked {
-		e.lockedAt = max(e.lockedAt, early.at)
+		e.LockedAt = max(e.LockedAt, early.at)
 	}
 	if t.snapshot != 0 {
 		t.snapshot = max(t.snapshot, early.at)

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // A row that is read and then written can commit only once in a WAN round. So gateways ship the one-shot transactions
@@ -310,16 +311,16 @@ func (x *executor) checkRoomInQueue(m *Member, key base.Key) error {
 func (x *executor) contestedKeys(run *Txn) (keys []base.Key) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	run.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.peeked && (e.stored != nil && e.claimsWrite() || x.isUncommitted(key)) {
+	run.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if e.Peeked && (e.Stored != nil && e.ClaimsWrite() || x.isUncommitted(key)) {
 			keys = append(keys, key)
 		}
 		return true
 	})
 	isUncommitted := func(p kv.Pair) bool { return x.isUncommitted(p.Key) }
-	for _, span := range run.speculation.spans {
+	for _, span := range run.buf.Peeks.Spans {
 		if run.Holds(span.Span) || slices.ContainsFunc(x.rowsIn(span.Span, span.Only), isUncommitted) {
-			keys = append(keys, span.name)
+			keys = append(keys, span.Name)
 		}
 	}
 	slices.Sort(keys)
@@ -343,12 +344,12 @@ func (x *executor) rowsIn(span base.Span, only row.Member) (rows []kv.Pair) {
 		}
 		return key < span.End
 	})
-	x.open.txn.eachEntry(span, func(e *entry) {
-		if stored, known := e.current(); known && only.Holds(e.key) {
-			rows = append(rows, kv.Pair{Key: e.key, Row: stored})
+	x.open.txn.buf.EachEntry(span, func(e *buffer.Entry) {
+		if stored, known := e.Current(); known && only.Holds(e.Key) {
+			rows = append(rows, kv.Pair{Key: e.Key, Row: stored})
 		}
 	})
-	slices.SortFunc(rows, func(a, b kv.Pair) int { return comparePairWithKey(a, b.Key) })
+	slices.SortFunc(rows, func(a, b kv.Pair) int { return buffer.ComparePairWithKey(a, b.Key) })
 	return rows
 }
 
@@ -358,7 +359,7 @@ func (x *executor) overlay(stored []kv.Pair, spans []base.Span, only row.Member)
 	defer x.mu.RUnlock()
 	for _, span := range spans {
 		for _, known := range x.rowsIn(span, only) {
-			next, replaced := slices.BinarySearchFunc(stored, known.Key, comparePairWithKey)
+			next, replaced := slices.BinarySearchFunc(stored, known.Key, buffer.ComparePairWithKey)
 			merged = append(merged, stored[:next]...)
 			if replaced {
 				next++
@@ -413,8 +414,8 @@ func (x *executor) makeRoomFor(m *Member) bool {
 }
 
 func (x *executor) checkRows(m *Member) (err error) {
-	m.run.entries.Scan(func(key base.Key, e *entry) bool {
-		if !e.peeked && !e.put {
+	m.run.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if !e.Peeked && !e.Put {
 			return true
 		}
 		if found := x.obstacleTo(m, key); found.ends != nil {
@@ -424,11 +425,11 @@ func (x *executor) checkRows(m *Member) (err error) {
 			err = m.noteObstacle(found)
 			return false
 		}
-		if !e.peeked {
+		if !e.Peeked {
 			return true
 		}
 		x.noteUse(m, e)
-		if current, known := x.row(key); known && !sameRow(current, e.stored) {
+		if current, known := x.row(key); known && !sameRow(current, e.Stored) {
 			err = kv.ErrRunAgain
 		} else if x.overtaken(e) {
 			err = kv.ErrRunAgain
@@ -439,14 +440,14 @@ func (x *executor) checkRows(m *Member) (err error) {
 }
 
 func (x *executor) checkSpans(m *Member) error {
-	for _, span := range m.run.speculation.spans {
+	for _, span := range m.run.buf.Peeks.Spans {
 		for _, current := range x.rowsIn(span.Span, span.Only) {
 			var seen []byte
-			if i, found := slices.BinarySearchFunc(span.rows, current.Key, comparePairWithKey); found {
-				seen = span.rows[i].Row
+			if i, found := slices.BinarySearchFunc(span.Rows, current.Key, buffer.ComparePairWithKey); found {
+				seen = span.Rows[i].Row
 			}
 			if x.isUncommitted(current.Key) {
-				x.heat(span.name, true)
+				x.heat(span.Name, true)
 				m.contended = true
 			}
 			if !sameRow(seen, current.Row) {

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // group is members that commit as one speculative transaction. That transaction relies on each row and span as its
@@ -41,7 +42,7 @@ type group struct {
 
 func (c *Coordinator) newGroup() *group {
 	g := &group{spans: map[rpc.SpanItem]bool{}}
-	g.txn = &Txn{c: c, speculation: &speculation{}, group: g}
+	g.txn = &Txn{c: c, buf: buffer.Set{Peeks: &buffer.Peeks{}, Joint: true}, group: g}
 	return g
 }
 
@@ -59,8 +60,8 @@ func sameRow(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(
 
 // row returns a row as the members so far have left it, if any of them has read or written it.
 func (g *group) row(key base.Key) (_ []byte, known bool) {
-	if e, ok := g.txn.entries.Get(key); ok {
-		return e.current()
+	if e, ok := g.txn.buf.Get(key); ok {
+		return e.Current()
 	}
 	return nil, false
 }
@@ -68,34 +69,34 @@ func (g *group) row(key base.Key) (_ []byte, known bool) {
 // add puts a run after the others. The caller has checked that it saw every row as they have left it.
 func (g *group) add(run *Txn) {
 	whole := g.txn
-	for _, span := range run.speculation.spans {
+	for _, span := range run.buf.Peeks.Spans {
 		g.addSpan(span)
 	}
-	run.entries.Scan(func(key base.Key, e *entry) bool {
-		if !e.peeked && !e.put {
+	run.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if !e.Peeked && !e.Put {
 			return true
 		}
-		joint := whole.entry(key)
-		if current, known := joint.current(); known && e.peeked {
-			assert.That(sameRow(current, e.stored), "a member has not seen its group's version of %q", key)
+		joint := whole.buf.Entry(key)
+		if current, known := joint.Current(); known && e.Peeked {
+			assert.That(sameRow(current, e.Stored), "a member has not seen its group's version of %q", key)
 		}
-		if e.peeked && !joint.peeked && !joint.put {
-			joint.peeked = true
-			joint.stored = e.stored
+		if e.Peeked && !joint.Peeked && !joint.Put {
+			joint.Peeked = true
+			joint.Stored = e.Stored
 		}
-		joint.forUpdate = joint.forUpdate || e.forUpdate
-		joint.placeOf = e.placeOf
-		joint.viewed = joint.viewed || e.viewed
-		joint.drewBehind = earliest(joint.drewBehind, e.drewBehind)
-		if e.put {
-			joint.write = e.write
-			joint.joins = run.joins
-			whole.bytes += len(e.row)
+		joint.ForUpdate = joint.ForUpdate || e.ForUpdate
+		joint.PlaceOf = e.PlaceOf
+		joint.Viewed = joint.Viewed || e.Viewed
+		joint.DrewBehind = buffer.Earliest(joint.DrewBehind, e.DrewBehind)
+		if e.Put {
+			joint.Write = e.Write
+			joint.Joins = run.joins
+			whole.buf.Bytes += len(e.Row)
 		}
 		return true
 	})
-	if run.overwrites && run.window.Traced != nil { // its trails have what it has overwritten
-		whole.bytes += run.bytes
+	if run.Overwrites() && run.window.Traced != nil { // its trails have what it has overwritten
+		whole.buf.Bytes += run.buf.Bytes
 	}
 	if before := run.window.Before; before != 0 {
 		whole.window.Before = min(cmp.Or(whole.window.Before, before), before)
@@ -110,49 +111,49 @@ func (g *group) add(run *Txn) {
 
 // addSpan makes the group rely on a span that a run has read. The keys that earlier members have written are left out,
 // since the run saw those writes, and the leaseholder will check the rows from before the group.
-func (g *group) addSpan(read peekedSpan) {
+func (g *group) addSpan(read buffer.PeekedSpan) {
 	rest := read.Span
-	g.txn.eachEntry(read.Span, func(e *entry) {
-		if e.put && read.Only.Holds(e.key) {
-			g.relyOn(base.Span{Start: rest.Start, End: e.key}, read)
-			rest.Start = e.key.Next()
+	g.txn.buf.EachEntry(read.Span, func(e *buffer.Entry) {
+		if e.Put && read.Only.Holds(e.Key) {
+			g.relyOn(base.Span{Start: rest.Start, End: e.Key}, read)
+			rest.Start = e.Key.Next()
 		}
 	})
 	g.relyOn(rest, read)
 }
 
-func (g *group) relyOn(span base.Span, read peekedSpan) {
+func (g *group) relyOn(span base.Span, read buffer.PeekedSpan) {
 	if span.Empty() {
 		return
 	}
-	first, _ := slices.BinarySearchFunc(read.rows, span.Start, comparePairWithKey)
-	end, _ := slices.BinarySearchFunc(read.rows, span.End, comparePairWithKey)
+	first, _ := slices.BinarySearchFunc(read.Rows, span.Start, buffer.ComparePairWithKey)
+	end, _ := slices.BinarySearchFunc(read.Rows, span.End, buffer.ComparePairWithKey)
 	digester := rpc.NewSpanDigester()
-	for _, pair := range read.rows[first:end] {
+	for _, pair := range read.Rows[first:end] {
 		digester.Add(pair.Key, pair.Row)
 	}
 	stretch := rpc.SpanItem{Span: span, Only: read.Only, Digest: digester.Sum()}
-	if whole := g.txn.speculation; !g.spans[stretch] {
+	if whole := g.txn.buf.Peeks; !g.spans[stretch] {
 		g.spans[stretch] = true
-		whole.spans = append(whole.spans, peekedSpan{SpanItem: stretch})
-		whole.rows += 1 + end - first
-		g.txn.bytes += len(span.Start) + len(span.End)
+		whole.Spans = append(whole.Spans, buffer.PeekedSpan{SpanItem: stretch})
+		whole.Rows += 1 + end - first
+		g.txn.buf.Bytes += len(span.Start) + len(span.End)
 	}
 }
 
 // hasRoomFor reports whether a run can join without making the group too large for its leaseholders.
 func (g *group) hasRoomFor(run *Txn, maxBytes int) bool {
 	scanned := 0
-	for _, span := range run.speculation.spans {
-		scanned += 1 + len(span.rows)
+	for _, span := range run.buf.Peeks.Spans {
+		scanned += 1 + len(span.Rows)
 	}
-	rowsFit := scanned == 0 || g.txn.speculation.rows+scanned <= maxPeekedRows
-	return len(g.runs) == 0 || g.txn.bytes+run.bytes <= maxBytes && rowsFit
+	rowsFit := scanned == 0 || g.txn.buf.Peeks.Rows+scanned <= maxPeekedRows
+	return len(g.runs) == 0 || g.txn.buf.Bytes+run.buf.Bytes <= maxBytes && rowsFit
 }
 
 // isWithin reports whether the group has taken no member for which it had no room.
 func (g *group) isWithin(maxBytes int) bool {
-	return g.txn.bytes <= maxBytes && g.txn.speculation.rows <= maxPeekedRows
+	return g.txn.buf.Bytes <= maxBytes && g.txn.buf.Peeks.Rows <= maxPeekedRows
 }
 
 // commit makes the group's one attempt. Its timestamp is taken now, after its last member has begun. It hears every
@@ -172,9 +173,13 @@ func (g *group) commit() error {
 		t.c.cfg.Sealed(t.owner, members)
 	}
 	call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Prepare, Footprint: t.footprint()}}
-	g.addTrails(call.Items)
+	var trails buffer.JointTrails
+	for _, run := range g.runs {
+		trails.Add(&run.buf, run.window.Traced)
+	}
+	trails.AddTo(call.Items)
 	err = t.attempt(t.c.life, call)
-	g.conflicts = t.blameRows(g.conflicts)
+	g.conflicts = t.buf.BlameRows(g.conflicts)
 	return err
 }
 

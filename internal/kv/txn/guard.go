@@ -41,7 +41,7 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 			call.Footprint = t.footprint()
 			call.Ranges = nil
 		}
-		t.addTrails(call.Items)
+		t.buf.AddTrails(call.Items, t.window.Traced)
 		err = t.attempt(ctx, call)
 		guard.EndAttempt(t.committedAt, t.committedAt != 0 || !errors.Is(err, kv.ErrAmbiguous))
 
@@ -69,7 +69,7 @@ func (t *Txn) extendWindow() base.Timestamp {
 		}
 		return before
 	}
-	if t.window.Extender == nil || t.entries.Len() > maxExtendedKeys || t.bytes > maxExtendedBytes {
+	if t.window.Extender == nil || t.buf.Len() > maxExtendedKeys || t.buf.Bytes > maxExtendedBytes {
 		return t.window.Before
 	}
 	return t.window.Extender.Extend()

@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // This file learns from transactions, and acts on, the predictions of kv.Habit.
@@ -26,7 +27,7 @@ const (
 // habitUse is an operation whose habit is to be told what followed.
 type habitUse struct {
 	habit *kv.Habit
-	entry *entry
+	entry *buffer.Entry
 	kind  kv.OpKind
 }
 
@@ -38,19 +39,14 @@ func (t *Txn) noteHabits(ops []kv.Op) {
 		if ops[i].Habit == nil {
 			continue
 		}
-		if e := t.entry(ops[i].Key); !e.known() && !e.put { // or else there is nothing to choose
+		if e := t.buf.Entry(ops[i].Key); !e.Known() && !e.Put { // or else there is nothing to choose
 			t.habits = append(t.habits, habitUse{ops[i].Habit, e, ops[i].Kind})
 		}
 	}
 }
 
-func (e *entry) noteRead() {
-	e.viewed = true
-	e.readBack = e.readBack || e.put || e.delta != nil
-}
-
 // noteLostRace is for a row that was read, and had changed by the time that it was locked.
-func (t *Txn) noteLostRace(e *entry) {
+func (t *Txn) noteLostRace(e *buffer.Entry) {
 	for _, use := range t.habits {
 		if use.entry == e && use.kind == kv.Get {
 			use.habit.SetContended(true)
@@ -62,11 +58,11 @@ func (t *Txn) noteLostRace(e *entry) {
 func (t *Txn) learnHabits() {
 	for _, use := range t.habits {
 		if use.kind == kv.Delta {
-			drew := use.entry.claim != 0 && use.entry.claim <= t.claims.held
-			use.habit.Observe(use.entry.readBack || drew)
+			drew := use.entry.Claim != 0 && use.entry.Claim <= t.claims.held
+			use.habit.Observe(use.entry.ReadBack || drew)
 			use.habit.SetDraws(drew)
 		} else {
-			use.habit.Observe(use.entry.put || use.entry.lockedAt != 0)
+			use.habit.Observe(use.entry.Put || use.entry.LockedAt != 0)
 		}
 	}
 }
@@ -74,7 +70,7 @@ func (t *Txn) learnHabits() {
 // predicts reports whether an operation's habit is usual, and will hear what this transaction does.
 func (t *Txn) predicts(op *kv.Op) bool {
 	return op.Habit != nil && op.Habit.Usual() && slices.ContainsFunc(t.habits, func(use habitUse) bool {
-		return use.habit == op.Habit && use.entry.key == op.Key
+		return use.habit == op.Habit && use.entry.Key == op.Key
 	})
 }
 
@@ -86,7 +82,7 @@ func (t *Txn) willReadBack(op *kv.Op) bool {
 // sharesEarlierRows reports whether a draw would have to go back for the exclusive lock of a row. Whoever has that by
 // then may be waiting for the rows that come after it, so those had better be shared too.
 func (t *Txn) sharesEarlierRows() bool {
-	return slices.ContainsFunc(t.claims.rows[t.claims.held:], (*entry).onlyAdded)
+	return slices.ContainsFunc(t.claims.rows[t.claims.held:], (*buffer.Entry).OnlyAdded)
 }
 
 // takesTurn reports whether a Get had better wait for its turn.
@@ -96,8 +92,8 @@ var errTurnStalled = errors.New("the holder of a row seems idle")
 
 // readInTurn waits for the turn on some rows, moves the snapshot up to their newest versions, and reads them.
 // Whatever it cannot read so, it leaves to be read in the ordinary way.
-func (t *Txn) readInTurn(ctx context.Context, entries []*entry) error {
-	entries = slices.DeleteFunc(entries, (*entry).needsNoGet)
+func (t *Txn) readInTurn(ctx context.Context, entries []*buffer.Entry) error {
+	entries = slices.DeleteFunc(entries, (*buffer.Entry).NeedsNoGet)
 	if len(entries) == 0 {
 		return nil
 	}
@@ -106,9 +102,9 @@ func (t *Txn) readInTurn(ctx context.Context, entries []*entry) error {
 		return err
 	}
 	request := rpc.Request{Kind: rpc.Lock, Time: snapshot}
-	request.Footprint = items(entries, func(e *entry) rpc.Item {
-		e.asked = true
-		return rpc.Item{Key: e.key, Mode: rpc.Read}
+	request.Footprint = buffer.Items(entries, func(e *buffer.Entry) rpc.Item {
+		e.Asked = true
+		return rpc.Item{Key: e.Key, Mode: rpc.Read}
 	})
 	rows := make([]rpc.Row, len(request.Items))
 	all := validity{from: snapshot}
@@ -144,8 +140,8 @@ func (t *Txn) readInTurn(ctx context.Context, entries []*entry) error {
 		t.snapshot = all.from
 	}
 	for i, got := range rows {
-		e := t.entry(request.Items[i].Key)
-		if got.Row != nil && t.snapshot <= all.until && e.agrees(got.Row) {
+		e := t.buf.Entry(request.Items[i].Key)
+		if got.Row != nil && t.snapshot <= all.until && e.Agrees(got.Row) {
 			t.noteGot(e, got)
 		}
 	}

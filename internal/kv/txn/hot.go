@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // This file is what the executor remembers for a while: which keys are hot, and the rows of its latest groups.
@@ -52,19 +53,19 @@ func (x *executor) heat(key base.Key, viewed bool) {
 }
 
 // noteUse notes that a member has read a key.
-func (x *executor) noteUse(m *Member, e *entry) {
-	if x.isUncommitted(e.key) {
-		contended := cmp.Or(e.placeOf, e)
-		x.heat(contended.key, contended.viewed || e.placeOf != nil)
+func (x *executor) noteUse(m *Member, e *buffer.Entry) {
+	if x.isUncommitted(e.Key) {
+		contended := cmp.Or(e.PlaceOf, e)
+		x.heat(contended.Key, contended.Viewed || e.PlaceOf != nil)
 		m.contended = true
-	} else if _, hot := x.hot.Get(shortened(e.key)); hot {
+	} else if _, hot := x.hot.Get(shortened(e.Key)); hot {
 		m.contended = true
 	}
 }
 
 // isUncommitted reports whether a member has written a key, and its group has not committed yet.
 func (x *executor) isUncommitted(key base.Key) bool {
-	if e, ok := x.open.txn.entries.Get(key); ok && e.put {
+	if e, ok := x.open.txn.buf.Get(key); ok && e.Put {
 		return true
 	}
 	recent, ok := x.recent.rows[key]

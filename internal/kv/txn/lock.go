@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // Do runs operations. Nearly always that takes one trip, or none.
@@ -43,7 +44,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 			left = append(left, &ops[i])
 		}
 	}
-	drewEarly := t.inStatement && t.speculation == nil && slices.ContainsFunc(left, t.drewBeforeLocking)
+	drewEarly := t.inStatement && t.buf.Peeks == nil && slices.ContainsFunc(left, t.drewBeforeLocking)
 	for len(left) > 0 {
 		answered, err := t.fetchOrPeek(ctx, left)
 		if err != nil {
@@ -51,7 +52,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 		}
 		left = slices.DeleteFunc(left, func(op *kv.Op) bool { return answered[op] || t.local(op) })
 	}
-	if t.speculation != nil {
+	if t.buf.Peeks != nil {
 		t.forgoUselessLocks(ops)
 	}
 	t.noteClaims(ops)
@@ -63,70 +64,70 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 
 // local runs an operation if that takes no trip.
 func (t *Txn) local(op *kv.Op) bool {
-	e := t.entry(op.Key)
+	e := t.buf.Entry(op.Key)
 	if t.readsColumns(op, e) {
-		op.Row = e.reportedColumns(op.Columns)
+		op.Row = e.ReportedColumns(op.Columns)
 		op.Done = op.Row != nil
 		return op.Done
 	}
-	current, ok := e.current()
-	mine := e.lockedAt != 0 || e.peeked || e.put || t.options.Optimistic && e.absent
+	current, ok := e.Current()
+	mine := e.LockedAt != 0 || e.Peeked || e.Put || t.options.Optimistic && e.Absent
 	if op.Kind == kv.Get || op.Kind == kv.Lock {
-		e.noteRead()
+		e.NoteRead()
 	}
 	switch op.Kind {
 	case kv.Get:
-		e.only = op.Only
+		e.Only = op.Only
 		// That a change found no row says nothing of the snapshot. (Validate would notice too, but only afterwards.)
-		ok = ok && (e.put || e.known() || t.options.Optimistic)
+		ok = ok && (e.Put || e.Known() || t.options.Optimistic)
 	case kv.Absent:
-		e.inserting = true
-		if t.isOptimistic() && !ok && !e.exists {
-			e.absent = true
+		e.Inserting = true
+		if t.isOptimistic() && !ok && !e.Exists {
+			e.Absent = true
 			mine = true
 		}
 		fallthrough
 	case kv.Lock:
 		ok = mine || op.Kind == kv.Absent && ok && t.options.Optimistic
 	case kv.Unwritten:
-		e.read = true
+		e.Read = true
 		ok = true
 	case kv.Queue:
 		ok = mine
-		e.lockedAt = 0
+		e.LockedAt = 0
 	case kv.Delta:
 		return t.localDelta(op, e, mine)
 	}
 	op.Row = current
 	op.Done = ok
-	if !e.put {
-		op.Written = e.written
+	if !e.Put {
+		op.Written = e.Written
 	}
 	return ok
 }
 
-func (t *Txn) localDelta(op *kv.Op, e *entry, mine bool) bool {
-	if current, ok := e.current(); ok {
+func (t *Txn) localDelta(op *kv.Op, e *buffer.Entry, mine bool) bool {
+	if current, ok := e.Current(); ok {
 		fits := op.Delta.Fits(current)
-		if op.Delta.Writes() && !mine && e.known() {
+		if op.Delta.Writes() && !mine && e.Known() {
 			return false // it was read, so the change would not commute with others
 		}
 		op.Done = fits
 		op.Row = current
 		if fits && op.Delta.Writes() {
-			t.setWrite(e, write{put: true, row: op.Delta.Apply(current)})
+			t.buf.SetWrite(e, buffer.Write{Put: true, Row: op.Delta.Apply(current)})
 		}
 		if fits && op.After != nil {
-			*op.After, _ = e.current()
+			*op.After, _ = e.Current()
 		}
 		return true
 	}
-	if e.exists && onlyExists(op.Delta) {
+	if e.Exists && onlyExists(op.Delta) {
 		op.Done = true
 		return true
 	}
-	both, ok := e.combined(op.Delta)
-	if !ok || !t.isOptimistic() || e.shared && op.Delta.Writes() {
+	both, ok := e.Combined(op.Delta)
+	if !ok || !t.isOptimistic() || e.Shared && op.Delta.Writes() {
 		return false
 	}
 	if !t.declineByCorrection(op, e, both) {
@@ -137,20 +138,12 @@ func (t *Txn) localDelta(op *kv.Op, e *entry, mine bool) bool {
 
 func onlyExists(c *row.Delta) bool { return !c.Writes() && len(c.Tests) == 0 }
 
-// combined returns what the entry's change would be with another after it.
-func (e *entry) combined(next *row.Delta) (*row.Delta, bool) {
-	if e.delta == nil && len(e.tests) == 0 {
-		return next, true
-	}
-	return e.pending().Then(next)
-}
-
-func (t *Txn) setDelta(op *kv.Op, e *entry, c *row.Delta) {
-	e.exists = true
-	e.tests = c.Tests
+func (t *Txn) setDelta(op *kv.Op, e *buffer.Entry, c *row.Delta) {
+	e.Exists = true
+	e.Tests = c.Tests
 	op.Done = true
 	if op.Delta.Writes() {
-		t.setWrite(e, write{delta: c})
+		t.buf.SetWrite(e, buffer.Write{Delta: c})
 	}
 	if op.After != nil {
 		t.deferredRows = append(t.deferredRows, deferredRow{e, c, op.After})
@@ -162,19 +155,19 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 	if partial := slices.DeleteFunc(slices.Clone(ops), t.readsWholeRow); len(partial) > 0 {
 		return nil, t.getColumns(ctx, partial) // the others follow in the next trip
 	}
-	var gets, turns, locks []*entry
-	changes := map[*entry]*pendingDelta{}
+	var gets, turns, locks []*buffer.Entry
+	changes := map[*buffer.Entry]*pendingDelta{}
 	policy := kv.Wait
 	for _, op := range ops {
-		switch e := t.entry(op.Key); {
-		case op.Kind == kv.Get && e.delta == nil:
+		switch e := t.buf.Entry(op.Key); {
+		case op.Kind == kv.Get && e.Delta == nil:
 			gets = append(gets, e)
 			if t.takesTurn(op) {
 				turns = append(turns, e)
 			}
 		case op.Kind == kv.Delta && changes[e] != nil: // in the next trip
-		case op.Kind == kv.Delta && !e.known() && !t.willReadBack(op) && !(e.shared && op.Delta.Writes()):
-			if both, ok := e.combined(op.Delta); ok {
+		case op.Kind == kv.Delta && !e.Known() && !t.willReadBack(op) && !(e.Shared && op.Delta.Writes()):
+			if both, ok := e.Combined(op.Delta); ok {
 				changes[e] = &pendingDelta{op: op, delta: both}
 			}
 			locks = append(locks, e)
@@ -185,13 +178,13 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 	}
 	for _, op := range ops { // an exclusive lock does for a change too
 		if op.Kind == kv.Lock || op.Kind == kv.Absent {
-			delete(changes, t.entry(op.Key))
+			delete(changes, t.buf.Entry(op.Key))
 		}
 	}
 	var vacant []vacancy
 	for _, op := range ops {
-		if e := t.entry(op.Key); op.OnlyVacant && e.lockedAt == 0 {
-			vacant = append(vacant, vacancy{e, e.written})
+		if e := t.buf.Entry(op.Key); op.OnlyVacant && e.LockedAt == 0 {
+			vacant = append(vacant, vacancy{e, e.Written})
 		}
 	}
 	lookUps := t.lookUpsAmong(ops)
@@ -207,9 +200,9 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		return nil, err
 	}
 	answered = map[*kv.Op]bool{}
-	var toLock []*entry
+	var toLock []*buffer.Entry
 	for _, op := range ops {
-		e := t.entry(op.Key)
+		e := t.buf.Entry(op.Key)
 		switch p := changes[e]; {
 		case skipped[e] && op.Wait == kv.NoWait:
 			if !t.holderHasEnded(ctx, e) {
@@ -226,10 +219,10 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 			answered[op] = true
 		case p.row != nil && !p.delta.Suits(p.row), p.row == nil && op.OrLock, p.row != nil && op.LockIfDeclined:
 			toLock = append(toLock, e)
-		case !e.agrees(p.row):
+		case !e.Agrees(p.row):
 			return nil, t.disagreement()
 		default:
-			e.decline(p)
+			p.decline(e)
 			t.noteReport(e, p.holds)
 			answered[op] = true
 		}
@@ -240,12 +233,12 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 	if err := t.readInTurn(ctx, turns); err != nil {
 		return nil, err
 	}
-	return answered, t.get(ctx, slices.DeleteFunc(gets, (*entry).needsNoGet))
+	return answered, t.get(ctx, slices.DeleteFunc(gets, (*buffer.Entry).NeedsNoGet))
 }
 
 // vacancy is a key that has been read, and has had no row since some timestamp.
 type vacancy struct {
-	entry *entry
+	entry *buffer.Entry
 	since base.Timestamp
 }
 
@@ -255,13 +248,13 @@ func (t *Txn) unlockTaken(vacant []vacancy, err error) error {
 	var part rpc.Footprint
 	for _, v := range vacant {
 		e := v.entry
-		if e.lockedAt != 0 && e.stored == nil || e.lockedAt == 0 && err == nil { // vacant, or skipped
+		if e.LockedAt != 0 && e.Stored == nil || e.LockedAt == 0 && err == nil { // vacant, or skipped
 			continue
 		}
 		// A request that has failed may have got some of its locks all the same.
-		e.lockedAt = 0
-		t.setStored(e, nil, v.since)
-		part.Items = append(part.Items, rpc.Item{Key: e.key})
+		e.LockedAt = 0
+		t.buf.SetStored(e, nil, v.since)
+		part.Items = append(part.Items, rpc.Item{Key: e.Key})
 	}
 	if part.Items == nil {
 		return err
@@ -271,10 +264,6 @@ func (t *Txn) unlockTaken(vacant []vacancy, err error) error {
 	t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: part})
 	return cmp.Or(err, kv.ErrConflict)
 }
-
-// needsNoGet reports whether a row is known, or has just been changed. That one must be locked to be read, which the
-// next trip does.
-func (e *entry) needsNoGet() bool { return e.known() || e.delta != nil }
 
 type pendingDelta struct {
 	op      *kv.Op // nil when the lock is only being taken again
@@ -287,26 +276,26 @@ type pendingDelta struct {
 
 // decline notes why a change was not made. Only that reason has to hold at commit, and not the whole row,
 // which on a hot account never would.
-func (e *entry) decline(p *pendingDelta) {
+func (p *pendingDelta) decline(e *buffer.Entry) {
 	op := p.op
 	op.Done = false
 	op.Row = p.row
 	if p.row == nil {
-		e.absent = true
+		e.Absent = true
 		return
 	}
-	op.Row = e.pending().Apply(p.row)
+	op.Row = e.Pending().Apply(p.row)
 	failed := p.delta.FirstFailure(p.row)
-	e.exists, e.tests = true, append(slices.Clone(p.delta.Tests[:failed]), p.delta.Tests[failed].Negated())
+	e.Exists, e.Tests = true, append(slices.Clone(p.delta.Tests[:failed]), p.delta.Tests[failed].Negated())
 }
 
 // lock takes exclusive locks.
-func (t *Txn) lock(ctx context.Context, entries []*entry, policy kv.WaitPolicy) (skipped map[*entry]bool, err error) {
+func (t *Txn) lock(ctx context.Context, entries []*buffer.Entry, policy kv.WaitPolicy) (skipped map[*buffer.Entry]bool, err error) {
 	return t.hold(ctx, entries, nil, policy)
 }
 
 // hold takes a lock for each entry: for its change if it has one in the map, and otherwise exclusive.
-func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pendingDelta, policy kv.WaitPolicy) (skipped map[*entry]bool, err error) {
+func (t *Txn) hold(ctx context.Context, entries []*buffer.Entry, changes map[*buffer.Entry]*pendingDelta, policy kv.WaitPolicy) (skipped map[*buffer.Entry]bool, err error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
@@ -323,27 +312,27 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 	}
 	if policy != kv.Wait {
 		request.Flags = rpc.NoWait
-		skipped = map[*entry]bool{}
+		skipped = map[*buffer.Entry]bool{}
 	} else if t.lookUps != nil {
 		request.Flags = rpc.ShowRow
 	}
 	consistentAt := t.consistentAt()
 	var fresh rpc.Footprint // the keys whose rows it has not seen under a lock, so that it can give those locks up
-	request.Footprint = items(entries, func(e *entry) rpc.Item {
+	request.Footprint = buffer.Items(entries, func(e *buffer.Entry) rpc.Item {
 		p := changes[e]
 		if p != nil && onlyExists(p.delta) && !p.shares {
-			return rpc.Item{Key: e.key, Mode: rpc.Exists, ReadAt: consistentAt}
+			return rpc.Item{Key: e.Key, Mode: rpc.Exists, ReadAt: consistentAt}
 		}
-		if e.lockedAt == 0 && !e.shared && len(entries) > 1 {
-			fresh.Items = append(fresh.Items, rpc.Item{Key: e.key})
+		if e.LockedAt == 0 && !e.Shared && len(entries) > 1 {
+			fresh.Items = append(fresh.Items, rpc.Item{Key: e.Key})
 		}
-		e.asked = true
+		e.Asked = true
 		if p != nil && p.shares { // it is to learn whether the row has changed at all
-			return rpc.Item{Key: e.key, Mode: rpc.Delta, Delta: p.delta}
+			return rpc.Item{Key: e.Key, Mode: rpc.Delta, Delta: p.delta}
 		} else if p != nil {
-			return rpc.Item{Key: e.key, Mode: rpc.Delta, Delta: p.delta, ReadAt: consistentAt}
+			return rpc.Item{Key: e.Key, Mode: rpc.Delta, Delta: p.delta, ReadAt: consistentAt}
 		}
-		return rpc.Item{Key: e.key, Mode: rpc.Write}
+		return rpc.Item{Key: e.Key, Mode: rpc.Write}
 	})
 	t.early = nil
 	if t.justWaited {
@@ -354,7 +343,7 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 		return nil, err
 	}
 	for i, got := range answers {
-		e := t.entry(request.Items[i].Key)
+		e := t.buf.Entry(request.Items[i].Key)
 		holds := validity{from: got.Written, until: max(now.Latest, got.Written)}
 		switch p := changes[e]; {
 		case !got.Granted && skipped != nil && (p == nil || !p.shares || got.Written == 0):
@@ -377,7 +366,7 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 	switch {
 	case !t.behind():
 		return skipped, nil
-	case t.inStatement && len(t.reads) > t.statement:
+	case t.inStatement && t.buf.Reads() > t.buf.KeptReads():
 		return nil, errRestart
 	}
 	return skipped, t.advance(ctx)
@@ -385,8 +374,8 @@ func (t *Txn) hold(ctx context.Context, entries []*entry, changes map[*entry]*pe
 
 // Unlock gives up the lock of a key that has not been written.
 func (t *Txn) Unlock(key base.Key) {
-	if e := t.entry(key); e.lockedAt != 0 && !e.put && e.delta == nil {
-		e.lockedAt = 0
+	if e := t.buf.Entry(key); e.LockedAt != 0 && !e.Put && e.Delta == nil {
+		e.LockedAt = 0
 		t.claims.remove(e)
 		t.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing
 		part := rpc.Footprint{Items: []rpc.Item{{Key: key}}}
@@ -395,20 +384,20 @@ func (t *Txn) Unlock(key base.Key) {
 }
 
 // noteLocked takes in the row that an exclusive lock has shown.
-func (t *Txn) noteLocked(e *entry, stored []byte, holds validity) error {
+func (t *Txn) noteLocked(e *buffer.Entry, stored []byte, holds validity) error {
 	written := holds.from
-	if e.lockedAt != 0 && written > e.lockedAt {
+	if e.LockedAt != 0 && written > e.LockedAt {
 		return kv.ErrConflict // the lock was lost, and someone has used the chance
-	} else if !e.agrees(stored) {
+	} else if !e.Agrees(stored) {
 		return t.disagreement()
 	}
-	if e.read && written > t.snapshot {
+	if e.Read && written > t.snapshot {
 		t.noteLostRace(e)
 	}
 	t.hasExclusive = true
-	e.lockedAt = holds.until
-	t.setStored(e, stored, written)
-	e.materializeDelta()
+	e.LockedAt = holds.until
+	t.buf.SetStored(e, stored, written)
+	e.MaterializeDelta()
 	t.newest = max(t.newest, written)
 	t.seen.narrow(holds)
 	return nil
@@ -470,7 +459,7 @@ var errLockLost = fmt.Errorf("%w: a lock was lost with its leaseholder, and anot
 
 // relocks reports whether the transaction has had the exclusive lock on one of some keys before.
 func (t *Txn) relocks(part rpc.Footprint) bool {
-	return slices.ContainsFunc(part.Items, func(it rpc.Item) bool { return t.entry(it.Key).lockedAt != 0 })
+	return slices.ContainsFunc(part.Items, func(it rpc.Item) bool { return t.buf.Entry(it.Key).LockedAt != 0 })
 }
 
 // behind reports whether a lock has shown a row that is newer than the snapshot.

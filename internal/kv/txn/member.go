@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/refusal"
 )
 
@@ -176,7 +177,7 @@ func (m *Member) takeTurnIfSerial(ctx context.Context) error {
 
 // Confirm is as in kv.Member.
 func (m *Member) Confirm(ctx context.Context) error {
-	if m.run == nil || m.run.speculation == nil { // it has read no row
+	if m.run == nil || m.run.buf.Peeks == nil { // it has read no row
 		return nil
 	}
 	m.run.RollbackTo(0)
@@ -190,14 +191,14 @@ func (m *Member) Confirm(ctx context.Context) error {
 // commit joins a group with what the latest run has read and written, and waits for that group's outcome.
 func (m *Member) commit(ctx context.Context) error {
 	t := m.run
-	if m.rehearsing || t.entries.Len() > maxMemberKeys || t.bytes > min(maxMemberBytes, m.x.maxBatchBytes()/2) {
+	if m.rehearsing || t.buf.Len() > maxMemberKeys || t.buf.Bytes > min(maxMemberBytes, m.x.maxBatchBytes()/2) {
 		return &kv.LostSpeculation{}
-	} else if len(t.barriers) > 0 { // a schema change commits alone
+	} else if t.buf.HasBarriers() { // a schema change commits alone
 		return &kv.LostSpeculation{}
 	}
 	if _, err := t.speculates(ctx); err != nil {
 		return err
-	} else if t.speculation.rows == 0 && t.needsNoPrepare() {
+	} else if t.buf.Peeks.Rows == 0 && t.buf.NeedsNoPrepare(t.options.Optimistic) {
 		return nil
 	}
 	if !m.serial {
@@ -282,7 +283,7 @@ func (m *Member) afterFailure(ctx context.Context, g *group) error {
 	case errors.Is(g.err, kv.ErrAmbiguous):
 		return g.err
 	case len(g.conflicts) > 0:
-		if slices.ContainsFunc(g.conflicts, t.hasScanned) {
+		if slices.ContainsFunc(g.conflicts, t.buf.HasScanned) {
 			m.blames++
 		}
 	case !isFenced && !errors.Is(g.err, kv.ErrConflict):
@@ -302,34 +303,28 @@ func (m *Member) afterFailure(ctx context.Context, g *group) error {
 	return kv.ErrRunAgain
 }
 
-// hasScanned reports whether a conflict is in a span that the transaction has peeked at.
-func (t *Txn) hasScanned(conflict rpc.Conflict) bool {
-	covers := func(s peekedSpan) bool { return s.Span.Contains(conflict.Key) }
-	return !conflict.Outdated && slices.ContainsFunc(t.speculation.spans, covers)
-}
-
 // peek finds the rows of some entries: among the writes of earlier members, or else as the replicas have them.
-func (m *Member) peek(ctx context.Context, entries []*entry) error {
+func (m *Member) peek(ctx context.Context, entries []*buffer.Entry) error {
 	t := m.run
 	if m.rehearsing { // any rows will do, and a large run is not to keep the executor busy
 		return t.peekAtReplicas(ctx, entries)
 	}
-	var unknown []*entry
+	var unknown []*buffer.Entry
 	for _, e := range entries {
-		if !e.peeked {
-			e.joins = m.x.joins.Load()
+		if !e.Peeked {
+			e.Joins = m.x.joins.Load()
 		}
-		stored, found, err := m.x.lookUp(m, e.key)
+		stored, found, err := m.x.lookUp(m, e.Key)
 		if err != nil {
 			return err
 		}
 		if found {
-			delete(m.fetched, e.key)
+			delete(m.fetched, e.Key)
 		} else {
-			stored, found = m.fetched[e.key]
+			stored, found = m.fetched[e.Key]
 		}
 		// A key to insert that the first run did not ask for is from the clock or random, and so is surely free.
-		if !found && !(m.serial && e.inserting) {
+		if !found && !(m.serial && e.Inserting) {
 			unknown = append(unknown, e)
 		} else if err := t.notePeeked(e, rpc.Row{Row: stored}); err != nil {
 			return err
@@ -345,7 +340,7 @@ func (m *Member) peek(ctx context.Context, entries []*entry) error {
 		return err
 	}
 	for _, e := range unknown {
-		m.fetched[e.key] = e.stored
+		m.fetched[e.Key] = e.Stored
 	}
 	return nil
 }

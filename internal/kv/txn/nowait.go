@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // A client is told that its transaction has ended before the release of its locks reaches their leaseholders. That only
@@ -27,9 +28,9 @@ type inquiry struct {
 }
 
 // holderHasEnded reports whether the holder that has refused an entry its lock has ended, so that it may ask again.
-func (t *Txn) holderHasEnded(ctx context.Context, e *entry) bool {
+func (t *Txn) holderHasEnded(ctx context.Context, e *buffer.Entry) bool {
 	c := t.c
-	holder, named := t.refusedBy[e.key]
+	holder, named := t.refusedBy[e.Key]
 	if !named || t.endedHolders == maxEndedHolders {
 		return false
 	}

@@ -55,7 +55,7 @@ func (t *Txn) preempt(keys rpc.Footprint, sets []kv.KeySet) {
 func (t *Txn) withdraw(keys rpc.Footprint) {
 	request := rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: keys.Outline()}
 	for i := range request.Items {
-		if e := t.entry(request.Items[i].Key); e.lockedAt != 0 || e.put || e.delta != nil || len(e.tests) > 0 || e.shared {
+		if e := t.buf.Entry(request.Items[i].Key); e.LockedAt != 0 || e.Put || e.Delta != nil || len(e.Tests) > 0 || e.Shared {
 			request.Items[i].Mode = rpc.Exists
 		}
 	}

@@ -60,7 +60,7 @@ func (t *Txn) checkClock(ctx context.Context) error {
 	t.newest = max(t.newest, now.Latest)
 	t.seen.from = max(t.seen.from, now.Latest)
 	t.c.clockRestarts.Add(1)
-	if t.speculation != nil {
+	if t.buf.Peeks != nil {
 		return &kv.LostSpeculation{}
 	}
 	return errRestart

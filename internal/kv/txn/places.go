@@ -8,7 +8,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // In PostgreSQL, the values that transactions draw under one row's lock commit in order. Here a speculative run takes no
@@ -38,9 +38,9 @@ const (
 
 // claims is the rows that PostgreSQL would have locked for a transaction, and what it has drawn under them.
 type claims struct {
-	rows  []*entry       // in the order of their claims; nil for one that has been unlocked
-	held  int            // how many of them HoldRows has seen
-	above base.Timestamp // the next value must be reserved after this
+	rows  []*buffer.Entry // in the order of their claims; nil for one that has been unlocked
+	held  int             // how many of them HoldRows has seen
+	above base.Timestamp  // the next value must be reserved after this
 
 	// A statement that reads the clock for each row that it locks has as many draws as rows, so none is searched for.
 	draws  []draw           // in the order of their first values
@@ -55,19 +55,19 @@ type draw struct {
 }
 
 // WillLock is as in kv.Txn.
-func (t *Txn) WillLock(key base.Key) { t.claims.add(t.entry(key)) }
+func (t *Txn) WillLock(key base.Key) { t.claims.add(t.buf.Entry(key)) }
 
-func (c *claims) add(e *entry) {
-	if e.claim == 0 {
+func (c *claims) add(e *buffer.Entry) {
+	if e.Claim == 0 {
 		c.rows = append(c.rows, e)
-		e.claim = len(c.rows)
+		e.Claim = len(c.rows)
 	}
 }
 
-func (c *claims) remove(e *entry) {
-	if e != nil && e.claim != 0 {
-		c.rows[e.claim-1] = nil
-		e.claim = 0
+func (c *claims) remove(e *buffer.Entry) {
+	if e != nil && e.Claim != 0 {
+		c.rows[e.Claim-1] = nil
+		e.Claim = 0
 	}
 }
 
@@ -91,8 +91,8 @@ func (t *Txn) drewBeforeLocking(op *kv.Op) bool {
 	if op.Kind != kv.Lock || len(t.claims.draws) == 0 {
 		return false
 	}
-	e := t.entry(op.Key)
-	return e.claim != 0 && e.lockedAt == 0 && e.claim <= t.claims.drawnUnder()
+	e := t.buf.Entry(op.Key)
+	return e.Claim != 0 && e.LockedAt == 0 && e.Claim <= t.claims.drawnUnder()
 }
 
 // drawnUnder returns how many of the claims have been followed by a draw.
@@ -112,9 +112,9 @@ func (t *Txn) noteClaims(ops []kv.Op) {
 		}
 	}
 	added := t.claims.rows[before:]
-	slices.SortFunc(added, func(a, b *entry) int { return cmp.Compare(a.key, b.key) })
+	slices.SortFunc(added, func(a, b *buffer.Entry) int { return cmp.Compare(a.Key, b.Key) })
 	for i, e := range added {
-		e.claim = before + i + 1
+		e.Claim = before + i + 1
 	}
 }
 
@@ -126,13 +126,13 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 	c := &t.claims
 	fresh := c.rows[c.held:]
 	few := len(c.rows) <= fewClaims
-	if few || !t.options.Optimistic || t.speculation != nil {
+	if few || !t.options.Optimistic || t.buf.Peeks != nil {
 		if err := t.lockAdditions(ctx); err != nil {
 			return err
 		}
 	}
 	// The lock's last holder may have drawn since the node's latest block was reserved, and left no version of the row.
-	if (few || t.justWaited) && slices.ContainsFunc(fresh, func(e *entry) bool { return e != nil && e.lockedAt != 0 }) {
+	if (few || t.justWaited) && slices.ContainsFunc(fresh, func(e *buffer.Entry) bool { return e != nil && e.LockedAt != 0 }) {
 		now, err := t.c.now(ctx)
 		if err != nil {
 			return err
@@ -148,8 +148,8 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 func (t *Txn) lockAdditions(ctx context.Context) error {
 	var ops []kv.Op
 	for _, e := range t.claims.rows[t.claims.held:] {
-		if e.onlyAdded() {
-			ops = append(ops, kv.Op{Kind: kv.Lock, Key: e.key})
+		if e.OnlyAdded() {
+			ops = append(ops, kv.Op{Kind: kv.Lock, Key: e.Key})
 		}
 	}
 	anyOrder := len(ops) > fewClaims || t.options.Optimistic
@@ -165,9 +165,6 @@ func (t *Txn) lockAdditions(ctx context.Context) error {
 	}
 	return nil
 }
-
-// onlyAdded reports whether a claim, which may be nil, is for a change that still commutes.
-func (e *entry) onlyAdded() bool { return e != nil && e.exists && !e.known() && !e.put }
 
 func (c *claims) noteDraw(sequence base.Key, behind base.Timestamp) {
 	var last draw
@@ -190,7 +187,7 @@ func (c *claims) noteDraw(sequence base.Key, behind base.Timestamp) {
 
 // takePlaces comes before the commit, and deletes the place keys. Nobody can tell when one that writes nothing commits.
 func (t *Txn) takePlaces() error {
-	if len(t.claims.draws) == 0 || len(t.undo) == 0 {
+	if len(t.claims.draws) == 0 || !t.buf.HasWrites() {
 		return nil
 	}
 	placed := map[base.Key]int{} // for each sequence, how many of the claims an earlier value was drawn under
@@ -200,7 +197,7 @@ func (t *Txn) takePlaces() error {
 				t.takePlace(row, d)
 			}
 		}
-		if t.bytes > t.c.cfg.Sizes.Transaction() {
+		if t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
 			return kv.ErrTooLarge
 		} else if err := t.account(); err != nil {
 			return err
@@ -209,45 +206,27 @@ func (t *Txn) takePlaces() error {
 	return nil
 }
 
-func (t *Txn) takePlace(row *entry, d draw) {
+func (t *Txn) takePlace(row *buffer.Entry, d draw) {
 	switch {
-	case row.delta != nil:
-		row.drewBehind = earliest(row.drewBehind, d.behind) // see manyClaims
-	case !row.claimsWrite(), row.put && row.lockedAt != 0 && len(t.claims.rows) > manyClaims:
+	case row.Delta != nil:
+		row.DrewBehind = buffer.Earliest(row.DrewBehind, d.behind) // see manyClaims
+	case !row.ClaimsWrite(), row.Put && row.LockedAt != 0 && len(t.claims.rows) > manyClaims:
 		return
 	}
-	e := t.entry(placeKey(d.sequence, row.key))
-	e.placeOf = row
-	if t.speculation == nil {
-		e.lockedAt = d.behind // as if a lock had shown then that it has no row
+	e := t.buf.Entry(placeKey(d.sequence, row.Key))
+	e.PlaceOf = row
+	if t.buf.Peeks == nil {
+		e.LockedAt = d.behind // as if a lock had shown then that it has no row
 	} else {
-		e.peeked = true
-		e.drewBehind = d.behind
-		e.joins = row.joins
+		e.Peeked = true
+		e.DrewBehind = d.behind
+		e.Joins = row.Joins
 	}
-	t.Put(e.key, nil)
+	t.Put(e.Key, nil)
 }
 
 // placeKey is short whatever the row's key. If two pairs have the same one, a transaction may be refused for nothing.
 func placeKey(sequence, row base.Key) base.Key {
 	sum := sha256.Sum256([]byte(sequence + row))
 	return kv.PlacePrefix + base.Key(sum[:10])
-}
-
-// blameRows puts the row of each place key among some conflicts in place of that key, unless they name the row too.
-func (t *Txn) blameRows(conflicts []rpc.Conflict) (blamed []rpc.Conflict) {
-	var rows []base.Key
-	for _, conflict := range conflicts {
-		if e, ok := t.entries.Get(conflict.Key); ok && e.placeOf != nil {
-			rows = append(rows, e.placeOf.key)
-		} else {
-			blamed = append(blamed, conflict)
-		}
-	}
-	for _, key := range rows {
-		if !slices.ContainsFunc(blamed, func(c rpc.Conflict) bool { return c.Key == key }) {
-			blamed = append(blamed, rpc.Conflict{Key: key})
-		}
-	}
-	return blamed
 }

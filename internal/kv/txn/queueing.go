@@ -141,7 +141,7 @@ func (w *queueWatch) end() {
 // noteKind finds out whether the transaction is kv.Queueing.Unbounded, before it runs some operations.
 func (t *Txn) noteKind(ops []kv.Op) {
 	takesTurns := func(op kv.Op) bool { return op.Kind == kv.Queue }
-	isLarge := t.entries.Len()+len(ops) > maxMemberKeys
+	isLarge := t.buf.Len()+len(ops) > maxMemberKeys
 	if t.options.Queueing != nil && (isLarge || slices.ContainsFunc(ops, takesTurns)) {
 		t.options.Queueing.Unbounded = true
 	}

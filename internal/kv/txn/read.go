@@ -1,16 +1,15 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/refusal"
 )
 
@@ -68,33 +67,8 @@ func (t *Txn) advance(ctx context.Context) error {
 	return nil
 }
 
-// scanned returns the spans that have been read, joined where they touch.
-func (t *Txn) scanned() (stretches []rpc.SpanItem) {
-	var scans []read
-	for _, r := range t.reads {
-		if r.entry == nil {
-			scans = append(scans, r)
-		}
-	}
-	slices.SortFunc(scans, compareScans)
-	for _, r := range scans {
-		last := len(stretches) - 1
-		if last >= 0 && r.only == stretches[last].Only && r.span.Start <= stretches[last].Span.End {
-			stretches[last].Span.End = max(stretches[last].Span.End, r.span.End)
-		} else {
-			stretches = append(stretches, rpc.SpanItem{Span: r.span, Only: r.only, ReadAt: t.snapshot})
-		}
-	}
-	return stretches
-}
-
-// compareScans puts the scans of each member together, in order of key.
-func compareScans(a, b read) int {
-	return cmp.Or(a.only.Compare(b.only), cmp.Compare(a.span.Start, b.span.Start))
-}
-
 func (t *Txn) readCall(ctx context.Context, kind rpc.Kind, part rpc.Footprint) (*route.Call, error) {
-	if t.speculation != nil {
+	if t.buf.Peeks != nil {
 		return t.peekCall(kind, part), nil
 	}
 	at, err := t.Snapshot(ctx, 0)
@@ -106,19 +80,19 @@ func (t *Txn) readCall(ctx context.Context, kind rpc.Kind, part rpc.Footprint) (
 }
 
 // get reads entries at the snapshot.
-func (t *Txn) get(ctx context.Context, entries []*entry) error {
+func (t *Txn) get(ctx context.Context, entries []*buffer.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	call, err := t.readCall(ctx, rpc.Get, items(entries, func(e *entry) rpc.Item { return rpc.Item{Key: e.key} }))
+	call, err := t.readCall(ctx, rpc.Get, buffer.Items(entries, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key} }))
 	if err != nil {
 		return err
 	}
 	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		for i, got := range reply.Rows {
-			if e := t.entry(share.Items[i].Key); !e.agrees(got.Row) {
+			if e := t.buf.Entry(share.Items[i].Key); !e.Agrees(got.Row) {
 				return t.disagreement()
-			} else if !e.read {
+			} else if !e.Read {
 				t.noteGot(e, got)
 			}
 		}
@@ -127,11 +101,8 @@ func (t *Txn) get(ctx context.Context, entries []*entry) error {
 }
 
 // noteGot takes in a row as it is at the snapshot.
-func (t *Txn) noteGot(e *entry, got rpc.Row) {
-	t.setStored(e, got.Row, got.Written)
-	e.read = true
-	t.reads = append(t.reads, read{entry: e})
-	t.freshReadBytes += len(e.key) + len(got.Row) + entryBytes
+func (t *Txn) noteGot(e *buffer.Entry, got rpc.Row) {
+	t.buf.NoteRow(e, got)
 	t.noteSnapshotRead(got)
 }
 
@@ -141,25 +112,4 @@ func (t *Txn) disagreement() error {
 		return kv.ErrWrongAssumption
 	}
 	return refusal.ErrUnmet
-}
-
-// items sorts the entries, and returns an item for each distinct one.
-func items(entries []*entry, item func(*entry) rpc.Item) (part rpc.Footprint) {
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.key, b.key) })
-	part.Items = make([]rpc.Item, 0, len(entries))
-	for i, e := range entries {
-		if i == 0 || e != entries[i-1] {
-			part.Items = append(part.Items, item(e))
-		}
-	}
-	return part
-}
-
-func (t *Txn) eachEntry(span base.Span, fn func(*entry)) {
-	t.entries.Ascend(span.Start, func(key base.Key, e *entry) bool {
-		if key < span.End {
-			fn(e)
-		}
-		return key < span.End
-	})
 }

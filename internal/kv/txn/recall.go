@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/refusal"
 )
 
@@ -112,9 +113,9 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 	x.lastRefused = g.txn.owner
 
 	before := x.recent.newSet(now + keepUnapplied) // the replicas may show the group's writes for a while yet
-	g.txn.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.put && e.peeked {
-			x.recent.putOwn(before, key, recentRow{row: e.stored, joins: x.joins.Load(), written: e.written})
+	g.txn.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if e.Put && e.Peeked {
+			x.recent.putOwn(before, key, recentRow{row: e.Stored, joins: x.joins.Load(), written: e.Written})
 			x.reserved.Set(key, g)
 		}
 		return true
@@ -128,7 +129,7 @@ func (x *executor) endGatheredRetries(now time.Duration) {
 		if g.isGathering(now) {
 			return false
 		}
-		g.txn.entries.Scan(func(key base.Key, _ *entry) bool {
+		g.txn.buf.Scan(func(key base.Key, _ *buffer.Entry) bool {
 			if holder, _ := x.reserved.Get(key); holder == g {
 				x.reserved.Delete(key)
 			}
@@ -143,7 +144,7 @@ var errPredecessorFailed = fmt.Errorf("%w: it ran on writes that did not commit"
 
 // dropDependents has those members of the open batch run again that have used the rows of a failed group.
 func (x *executor) dropDependents(failed *group) {
-	if !conflicts(failed.txn, x.open.txn) {
+	if !buffer.Conflicts(&failed.txn.buf, &x.open.txn.buf) {
 		return
 	}
 	independent, dependent := divide(x.open.runs, []*Txn{failed.txn})
@@ -158,8 +159,8 @@ func (x *executor) resolveConflicts(g *group, corrections *rowSet) {
 	var inUse []base.Key
 	for _, conflict := range g.conflicts {
 		_, contendedBefore := x.hot.Get(conflict.Key)
-		e, used := g.txn.entries.Get(conflict.Key)
-		x.heat(conflict.Key, !used || e.viewed)
+		e, used := g.txn.buf.Get(conflict.Key)
+		x.heat(conflict.Key, !used || e.Viewed)
 		if _, isRow := g.row(conflict.Key); !isRow {
 			x.forgetSpan(g, conflict.Key)
 		} else if conflict.Outdated && !contendedBefore {
@@ -184,7 +185,7 @@ func (x *executor) resolveConflicts(g *group, corrections *rowSet) {
 
 // forgetSpan drops what the executor remembers of the spans that begin at a key, since that may be what was wrong.
 func (x *executor) forgetSpan(g *group, start base.Key) {
-	for _, span := range g.txn.speculation.spans {
+	for _, span := range g.txn.buf.Peeks.Spans {
 		if span.Span.Contains(start) {
 			for _, known := range x.rowsIn(span.Span, span.Only) {
 				x.recent.forget(known.Key)
@@ -225,12 +226,12 @@ func (x *executor) grant(r *recall, locker *Txn) {
 	waiters := slices.Clone(r.ended.waiters)
 	x.outside.noteUndated() // the rows' last holders may have drawn, even if they have written nothing
 	locked := x.recent.newSet(now + keepUnapplied)
-	locker.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.lockedAt == 0 {
+	locker.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if e.LockedAt == 0 {
 			return true
 		}
 		if !x.isUncommitted(key) {
-			x.recent.put(locked, key, e.stored)
+			x.recent.put(locked, key, e.Stored)
 		}
 		if other, _ := x.recalls.Get(key); other != nil && other != r { // which would wait for these very locks
 			other.superseded = true
@@ -254,7 +255,7 @@ func (x *executor) grant(r *recall, locker *Txn) {
 func (x *executor) reserveForWaiters(r *recall, waiters []*Member, now time.Duration) {
 	retry := &group{txn: r.locker, retryBy: now + maxGather}
 	for _, m := range waiters {
-		if len(m.claimedKeys) > 0 && r.locker.hasLocked(m.claimedKeys) {
+		if len(m.claimedKeys) > 0 && r.locker.buf.HasLocked(m.claimedKeys) {
 			m.stopReturning()
 			m.returnsFrom = retry
 			retry.returning++
@@ -263,21 +264,14 @@ func (x *executor) reserveForWaiters(r *recall, waiters []*Member, now time.Dura
 	if retry.returning == 0 {
 		return
 	}
-	r.locker.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.lockedAt != 0 {
+	r.locker.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if e.LockedAt != 0 {
 			x.reserved.Set(key, retry)
 		}
 		return true
 	})
 	r.refused = retry
 	x.retries = append(x.retries, retry)
-}
-
-func (t *Txn) hasLocked(keys []base.Key) bool {
-	return !slices.ContainsFunc(keys, func(key base.Key) bool {
-		e, known := t.entries.Get(key)
-		return !known || e.lockedAt == 0
-	})
 }
 
 // lock is the task of a recall. It waits for as long as the row's holder takes, but only while members do too.
@@ -317,7 +311,7 @@ func (x *executor) lockJointly(r *recall) (missed []base.Key, _ error) {
 	if err := x.askForLocks(r, r.keys, kv.SkipLocked, maxJointWait); err != nil {
 		return r.inUse, err
 	}
-	missed = slices.DeleteFunc(slices.Clone(r.keys), func(key base.Key) bool { return r.asker.entry(key).lockedAt != 0 })
+	missed = slices.DeleteFunc(slices.Clone(r.keys), func(key base.Key) bool { return r.asker.buf.Entry(key).LockedAt != 0 })
 	if len(missed) == 0 || x.askForLocks(r, missed, kv.Wait, maxJointWait) == nil {
 		return nil, nil
 	}
@@ -329,7 +323,7 @@ func (x *executor) lockFreeOnes(r *recall, keys []base.Key) (missed []base.Key) 
 	if len(keys) > 1 {
 		_ = x.askForLocks(r, keys, kv.SkipLocked, maxJointWait) // if it fails, all are missed
 	}
-	return slices.DeleteFunc(keys, func(key base.Key) bool { return r.asker.entry(key).lockedAt != 0 })
+	return slices.DeleteFunc(keys, func(key base.Key) bool { return r.asker.buf.Entry(key).LockedAt != 0 })
 }
 
 // lockOneRow waits for a recall's one key, and returns those of its members' other rows that it has then missed.
@@ -490,7 +484,7 @@ func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, me
 		before := len(keys)
 		for i, key := range m.claimedKeys {
 			_, found := slices.BinarySearch(among, key)
-			if (found || among == nil) && !r.asker.hasLocked(m.claimedKeys[i:i+1]) {
+			if (found || among == nil) && !r.asker.buf.HasLocked(m.claimedKeys[i:i+1]) {
 				keys = append(keys, key)
 			}
 		}
@@ -505,9 +499,9 @@ func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, me
 // claimedKeys returns the existing rows that a run has read and then written, those that it has asked to lock, and
 // any other that it has read and that is contended. The caller holds x.mu.
 func (x *executor) claimedKeys(run *Txn) (keys []base.Key) {
-	run.entries.Scan(func(key base.Key, e *entry) bool {
+	run.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		_, hot := x.hot.Get(key)
-		if e.peeked && (e.stored != nil && e.put || e.forUpdate || hot) {
+		if e.Peeked && (e.Stored != nil && e.Put || e.ForUpdate || hot) {
 			keys = append(keys, key)
 		}
 		return true

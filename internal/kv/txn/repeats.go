@@ -34,7 +34,7 @@ func (r *repeatShare) high() bool { return r.share.Load() > lookUpAbove }
 // lookUpKeyIfRepeatsAreCommon returns kv.ErrKeyUsed for an optimistic transaction that it finds to be a repeat. The
 // read waits for an earlier attempt under the key that is still undecided.
 func (t *Txn) lookUpKeyIfRepeatsAreCommon(ctx context.Context) error {
-	if t.key == nil || !t.key.put || !t.options.Optimistic || !t.c.repeats.high() {
+	if t.key == nil || !t.key.Put || !t.options.Optimistic || !t.c.repeats.high() {
 		return nil
 	}
 	// Only a transaction's first call can be held back or refused. If that were the read, the prepares would pass

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 const (
@@ -29,17 +30,17 @@ func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	if err := t.account(); err != nil || len(q.Spans) == 0 {
 		return page, err
 	}
-	var changed []*entry
+	var changed []*buffer.Entry
 	for _, span := range q.Spans {
-		t.eachEntry(span, func(e *entry) {
-			if !q.Only.Holds(e.key) {
+		t.buf.EachEntry(span, func(e *buffer.Entry) {
+			if !q.Only.Holds(e.Key) {
 				return
 			}
-			e.noteRead()
-			if e.delta != nil {
+			e.NoteRead()
+			if e.Delta != nil {
 				changed = append(changed, e)
 			}
-			if (e.delta != nil || e.put) && q.Pushdown.Counts() { // the range would count the row as it was
+			if (e.Delta != nil || e.Put) && q.Pushdown.Counts() { // the range would count the row as it was
 				q.Pushdown = &row.Pushdown{Clauses: q.Pushdown.Clauses}
 			}
 		})
@@ -66,7 +67,7 @@ func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 
 // makePage takes the result of readRows. It also returns the part of covered that the page depends on.
 func (t *Txn) makePage(q kv.Query, stored []kv.Pair, covered base.Span) (page kv.Page, _ base.Span) {
-	page.Rows = t.withWrites(stored, covered.Clip(q.Spans), q.Only)
+	page.Rows = t.buf.WithWrites(stored, covered.Clip(q.Spans), q.Only)
 	if q.Reverse {
 		slices.Reverse(page.Rows)
 	}
@@ -87,11 +88,7 @@ func (t *Txn) makePage(q kv.Query, stored []kv.Pair, covered base.Span) (page kv
 
 func (t *Txn) noteRead(spans []base.Span, only row.Member) {
 	t.seen.from = max(t.seen.from, t.snapshot) // a scan does not say when the rows that it lacks were deleted
-	for _, span := range spans {
-		t.reads = append(t.reads, read{span: span, only: only})
-		t.freshReadBytes += bytesOfSpan(span)
-		t.spanBytes += bytesOfSpan(span)
-	}
+	t.buf.NoteSpans(spans, only)
 }
 
 // reach returns the span of keys, at one end of the spans, that one call is to cover.
@@ -243,28 +240,4 @@ func (t *Txn) readTotals(ctx context.Context, q kv.Query) (page kv.Page, err err
 	}
 	page.Rest = append(page.Rest, base.Span{Start: done, End: base.MaxKey}.Clip(q.Spans)...)
 	return page, nil
-}
-
-// withWrites lays the transaction's own writes over the stored rows of some spans.
-func (t *Txn) withWrites(stored []kv.Pair, spans []base.Span, only row.Member) []kv.Pair {
-	var merged []kv.Pair
-	for _, span := range spans {
-		t.eachEntry(span, func(e *entry) {
-			if !e.put || !only.Holds(e.key) {
-				return
-			}
-			for ; len(stored) > 0 && stored[0].Key <= e.key; stored = stored[1:] {
-				if stored[0].Key < e.key {
-					merged = append(merged, stored[0])
-				}
-			}
-			if e.row != nil {
-				merged = append(merged, kv.Pair{Key: e.key, Row: e.row})
-			}
-		})
-	}
-	if merged == nil {
-		return stored
-	}
-	return append(merged, stored...)
 }

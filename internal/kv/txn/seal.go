@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // This file seals the open batch: it divides the members into groups that share no written row, and commits each group
@@ -135,12 +136,12 @@ func (x *executor) startCommit(g *group, now time.Duration) {
 	g.sealedAt = now
 	g.written = x.recent.newSet(never)
 	g.written.group = g
-	g.txn.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.peeked {
-			e.written = x.recent.writtenAt(key)
+	g.txn.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if e.Peeked {
+			e.Written = x.recent.writtenAt(key)
 		}
-		if e.put {
-			x.recent.putOwn(g.written, key, recentRow{row: e.row, joins: e.joins})
+		if e.Put {
+			x.recent.putOwn(g.written, key, recentRow{row: e.Row, joins: e.Joins})
 		}
 		return true
 	})

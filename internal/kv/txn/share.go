@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/refusal"
 )
 
@@ -32,10 +33,10 @@ const (
 
 // shares is the rows that a transaction has read FOR SHARE.
 type shares struct {
-	sinceDraw []*entry
+	sinceDraw []*buffer.Entry
 	unheld    bool // there have been more since holdShares
 
-	drawnUnder []*entry
+	drawnUnder []*buffer.Entry
 	draws      []draw // the latest from each sequence; its claims count drawnUnder
 }
 
@@ -44,17 +45,17 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	if err := t.account(); err != nil {
 		return nil, err
 	}
-	if t.speculation == nil || policy != kv.Wait {
+	if t.buf.Peeks == nil || policy != kv.Wait {
 		if err := t.forgoSpeculation(); err != nil {
 			return nil, err
 		}
 	}
-	var entries []*entry
-	changes := map[*entry]*pendingDelta{}
+	var entries []*buffer.Entry
+	changes := map[*buffer.Entry]*pendingDelta{}
 	for _, key := range keys {
-		switch e := t.entry(key); {
-		case e.shared || e.lockedAt != 0 || e.put || e.delta != nil || changes[e] != nil:
-		case t.speculation != nil:
+		switch e := t.buf.Entry(key); {
+		case e.Shared || e.LockedAt != 0 || e.Put || e.Delta != nil || changes[e] != nil:
+		case t.buf.Peeks != nil:
 			t.shares.add(e)
 		default:
 			entries = append(entries, e)
@@ -70,7 +71,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		if err != nil {
 			return nil, err
 		}
-		var again []*entry
+		var again []*buffer.Entry
 		for _, e := range entries {
 			written = max(written, changes[e].holds.from)
 			switch {
@@ -78,7 +79,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 				t.shares.add(e)
 			case !refused[e]: // it has been deleted
 			case policy == kv.SkipLocked:
-				skipped[e.key] = true
+				skipped[e.Key] = true
 			case t.holderHasEnded(ctx, e):
 				again = append(again, e)
 			default:
@@ -96,8 +97,8 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 // Retain is as in kv.Txn.
 func (t *Txn) Retain(keys []base.Key) {
 	for _, key := range keys {
-		if e := t.entry(key); e.shared {
-			e.retained = true
+		if e := t.buf.Entry(key); e.Shared {
+			e.Retained = true
 		}
 	}
 }
@@ -111,16 +112,13 @@ func (t *Txn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.
 // restartIfEarlierReadsHold has the statement read the newest rows. If that cannot be, the snapshot stays, which is right
 // if the transaction turns out not to write.
 func (t *Txn) restartIfEarlierReadsHold(ctx context.Context, at base.Timestamp) error {
-	all := t.reads
-	t.reads = all[:t.statement]
-	earlier := t.readsToRecheck()
-	t.reads = all
+	earlier := t.buf.ReadsAt(t.snapshot, t.buf.KeptReads())
 	if err := t.recheck(ctx, at, earlier, nil); err == kv.ErrConflict {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return &restartAt{at, t.statement}
+	return &restartAt{at, t.buf.KeptReads()}
 }
 
 // restartAt is an errRestart for which the first so many reads have been found to hold at a later timestamp.
@@ -135,7 +133,7 @@ func (*restartAt) Unwrap() error { return errRestart }
 // advanceAfter moves the snapshot up for a statement that starts again, and whose reads have been undone.
 func (t *Txn) advanceAfter(ctx context.Context, restart error) error {
 	checked, ok := errors.AsType[*restartAt](restart)
-	if !ok || checked.reads != len(t.reads) || checked.at < max(t.snapshot, t.newest) {
+	if !ok || checked.reads != t.buf.Reads() || checked.at < max(t.snapshot, t.newest) {
 		return t.advance(ctx)
 	}
 	t.snapshot = checked.at
@@ -145,8 +143,8 @@ func (t *Txn) advanceAfter(ctx context.Context, restart error) error {
 
 func (s *shares) isEmpty() bool { return len(s.sinceDraw) == 0 && len(s.drawnUnder) == 0 }
 
-func (s *shares) add(e *entry) {
-	e.shared = true
+func (s *shares) add(e *buffer.Entry) {
+	e.Shared = true
 	s.sinceDraw = append(s.sinceDraw, e)
 	s.unheld = true
 }
@@ -159,7 +157,7 @@ func (t *Txn) holdShares(ctx context.Context) error {
 		return nil
 	}
 	// A row that it has claimed since has a place key instead.
-	s.sinceDraw = slices.DeleteFunc(s.sinceDraw, func(e *entry) bool { return e.claim != 0 })
+	s.sinceDraw = slices.DeleteFunc(s.sinceDraw, func(e *buffer.Entry) bool { return e.Claim != 0 })
 	if len(s.sinceDraw) > 0 {
 		if err := t.forgoSpeculation(); err != nil {
 			return err
@@ -176,7 +174,7 @@ func (t *Txn) holdShares(ctx context.Context) error {
 
 func (s *shares) noteDraw(sequence base.Key, behind base.Timestamp) {
 	for _, e := range s.sinceDraw {
-		e.mustRetain = true
+		e.MustRetain = true
 	}
 	s.drawnUnder = append(s.drawnUnder, s.sinceDraw...)
 	s.sinceDraw = nil
@@ -191,8 +189,8 @@ func (t *Txn) markSharedPlaces(ctx context.Context) error {
 	for _, d := range t.shares.draws {
 		var keys []base.Key
 		for _, shared := range t.shares.drawnUnder[:d.claims] {
-			key := placeKey(d.sequence, shared.key)
-			if own, ok := t.entries.Get(key); !ok || !own.put {
+			key := placeKey(d.sequence, shared.Key)
+			if own, ok := t.buf.Get(key); !ok || !own.Put {
 				keys = append(keys, key)
 			}
 		}

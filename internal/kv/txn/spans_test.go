@@ -19,7 +19,7 @@ func TestTheSpansThatATransactionHasReadAreCounted(t *testing.T) {
 	if err := txn.account(); !errors.Is(err, kv.ErrOutOfMemory) {
 		t.Errorf("8 MB of spans got %v, where transactions may hold 4", err)
 	}
-	txn.condense()
+	txn.buf.Condense()
 	if err := txn.account(); err != nil {
 		t.Errorf("once condensed they got %v", err)
 	}

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/refusal"
 )
 
@@ -31,48 +31,25 @@ const (
 	maxPeekLag = 4 * time.Second
 )
 
-// speculation is the state of a transaction that has begun to speculate.
-type speculation struct {
-	notBefore   base.Timestamp // a replica must have every commit up to here
-	spans       []peekedSpan
-	rows, bytes int // that it has been shown
-
-	// Of the latest call of Drew that has changed anything: its timestamp, and rows at that time.
-	drewBehind base.Timestamp
-	drewAtRows int
-	joins      uint64 // as in entry, for the scan that is under way
-}
-
-// peekedSpan is the part of a span that a scan has read in one range.
-type peekedSpan struct {
-	rpc.SpanItem
-	name base.Key  // the start of the span that was asked for, by which the next transaction will know it
-	rows []kv.Pair // that the digest is of
-
-	// These are as in entry, for the rows of the span that are peeked at later.
-	drewBehind base.Timestamp
-	joins      uint64
-}
-
 // speculates reports whether the next read is to be a peek. The first call decides that for the whole transaction.
 func (t *Txn) speculates(ctx context.Context) (bool, error) {
 	offer := t.options.Speculation
-	if t.speculation != nil || offer == nil {
-		return t.speculation != nil, nil
+	if t.buf.Peeks != nil || offer == nil {
+		return t.buf.Peeks != nil, nil
 	}
 	if !offer.Start() {
 		return false, t.forgoSpeculation()
 	}
 	// A transaction that only reads is validated at its snapshot, so the caller must confirm its catalog there.
 	snapshot, err := t.Snapshot(ctx, 0)
-	t.speculation = &speculation{notBefore: max(snapshot.Add(-maxPeekLag), offer.NotBefore)}
+	t.buf.Peeks = &buffer.Peeks{NotBefore: max(snapshot.Add(-maxPeekLag), offer.NotBefore)}
 	t.c.speculations.Add(1)
 	return true, err
 }
 
 // forgoSpeculation comes before something that cannot be done speculatively.
 func (t *Txn) forgoSpeculation() error {
-	if t.speculation != nil || t.member != nil {
+	if t.buf.Peeks != nil || t.member != nil {
 		return &kv.LostSpeculation{}
 	}
 	t.options.Speculation = nil
@@ -89,7 +66,7 @@ func (t *Txn) screen(ops []kv.Op) error {
 			return t.forgoSpeculation()
 		}
 		if op.Kind == kv.Lock {
-			t.entry(op.Key).forUpdate = true
+			t.buf.Entry(op.Key).ForUpdate = true
 		}
 		if op.Wait == kv.NoWait && t.member != nil {
 			t.member.noteNoWait(op.Key)
@@ -106,16 +83,16 @@ func (t *Txn) fetchOrPeek(ctx context.Context, ops []*kv.Op) (answered map[*kv.O
 	} else if !speculative {
 		return t.fetch(ctx, ops)
 	}
-	entries := make([]*entry, len(ops))
+	entries := make([]*buffer.Entry, len(ops))
 	for i, op := range ops {
-		entries[i] = t.entry(op.Key)
+		entries[i] = t.buf.Entry(op.Key)
 	}
 	return nil, t.peek(ctx, entries)
 }
 
 // peek finds out what some rows probably are.
-func (t *Txn) peek(ctx context.Context, entries []*entry) error {
-	if t.speculation.rows+len(entries) > maxPeekedRows {
+func (t *Txn) peek(ctx context.Context, entries []*buffer.Entry) error {
+	if t.buf.Peeks.Rows+len(entries) > maxPeekedRows {
 		if err := t.outgrowSpeculation(); err != nil {
 			return err
 		}
@@ -123,12 +100,12 @@ func (t *Txn) peek(ctx context.Context, entries []*entry) error {
 	if t.member != nil {
 		return t.member.peek(ctx, entries)
 	}
-	var unknown []*entry
+	var unknown []*buffer.Entry
 	for _, e := range entries {
-		if err := t.checkUncontended(e.key, e.forUpdate); err != nil {
+		if err := t.checkUncontended(e.Key, e.ForUpdate); err != nil {
 			return err
 		}
-		corrected, found := t.correction(e.key)
+		corrected, found := t.correction(e.Key)
 		if !found {
 			unknown = append(unknown, e)
 		} else if err := t.notePeeked(e, rpc.Row{Row: corrected}); err != nil {
@@ -141,11 +118,11 @@ func (t *Txn) peek(ctx context.Context, entries []*entry) error {
 	return t.peekAtReplicas(ctx, unknown)
 }
 
-func (t *Txn) peekAtReplicas(ctx context.Context, entries []*entry) error {
-	call := t.peekCall(rpc.Get, items(entries, func(e *entry) rpc.Item { return rpc.Item{Key: e.key} }))
+func (t *Txn) peekAtReplicas(ctx context.Context, entries []*buffer.Entry) error {
+	call := t.peekCall(rpc.Get, buffer.Items(entries, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key} }))
 	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		for i, got := range reply.Rows {
-			if err := t.notePeeked(t.entry(share.Items[i].Key), got); err != nil {
+			if err := t.notePeeked(t.buf.Entry(share.Items[i].Key), got); err != nil {
 				return err
 			}
 		}
@@ -159,29 +136,29 @@ func (t *Txn) peekCall(kind rpc.Kind, part rpc.Footprint) *route.Call {
 		overlooked = t.c.executor.peekOwner(t.member)
 	}
 	return &route.Call{Request: rpc.Request{
-		Kind: kind, Flags: rpc.Stale | rpc.Peek, Time: t.speculation.notBefore, Owner: overlooked, Footprint: part,
+		Kind: kind, Flags: rpc.Stale | rpc.Peek, Time: t.buf.Peeks.NotBefore, Owner: overlooked, Footprint: part,
 	}}
 }
 
-func (t *Txn) notePeeked(e *entry, got rpc.Row) error {
-	if e.peeked {
+func (t *Txn) notePeeked(e *buffer.Entry, got rpc.Row) error {
+	if e.Peeked {
 		return nil
-	} else if !e.agrees(got.Row) {
+	} else if !e.Agrees(got.Row) {
 		return kv.ErrWrongAssumption
 	}
-	e.peeked = true
-	t.speculation.noteEarlierScan(e)
-	t.setStored(e, got.Row, got.Written)
-	e.materializeDelta()
-	return t.countPeeked(1, len(e.key)+len(got.Row))
+	e.Peeked = true
+	t.buf.Peeks.NoteEarlierScan(e)
+	t.buf.SetStored(e, got.Row, got.Written)
+	e.MaterializeDelta()
+	return t.countPeeked(1, len(e.Key)+len(got.Row))
 }
 
 // countPeeked adds to what the transaction has been shown, and fails if that is too much.
 func (t *Txn) countPeeked(rows, bytes int) error {
-	s := t.speculation
-	s.rows += rows
-	s.bytes += bytes
-	if s.rows > maxPeekedRows || s.bytes > maxPeekedBytes {
+	s := t.buf.Peeks
+	s.Rows += rows
+	s.Bytes += bytes
+	if s.Rows > maxPeekedRows || s.Bytes > maxPeekedBytes {
 		return t.outgrowSpeculation()
 	}
 	return nil
@@ -196,12 +173,12 @@ func (t *Txn) outgrowSpeculation() error {
 		t.member.Rehearse()
 	}
 	// Nothing will be validated, so the spans need not be kept, and the count can start again.
-	*t.speculation = speculation{notBefore: t.speculation.notBefore}
+	*t.buf.Peeks = buffer.Peeks{NotBefore: t.buf.Peeks.NotBefore}
 	return nil
 }
 
 // peekPage is Read for a transaction that speculates. changed is the entries in the spans that have a change.
-func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*entry) (kv.Page, error) {
+func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*buffer.Entry) (kv.Page, error) {
 	for _, span := range q.Spans {
 		if err := t.checkUncontended(span.Start, false); err != nil {
 			return kv.Page{}, err
@@ -211,7 +188,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*entry) (kv.Pa
 		return kv.Page{}, err
 	}
 	// A digest is of all the rows, so the replicas may neither drop nor count any.
-	tooMany := maxPeekedRows - t.speculation.rows + 1
+	tooMany := maxPeekedRows - t.buf.Peeks.Rows + 1
 	if q.Limit == 0 || q.Limit > tooMany || q.Pushdown.Counts() {
 		q.Limit = tooMany
 	}
@@ -221,7 +198,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*entry) (kv.Pa
 		return kv.Page{}, err
 	}
 	if t.member != nil {
-		t.speculation.joins = t.c.executor.joins.Load()
+		t.buf.Peeks.Joins = t.c.executor.joins.Load()
 		stored = t.c.executor.overlay(stored, covered.Clip(q.Spans), q.Only)
 	}
 	page, covered := t.makePage(q, slices.Clone(stored), covered) // which may reverse them
@@ -237,7 +214,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*entry) (kv.Pa
 
 // notePeekedSpan takes a digest of each range's part of a span. stored is in ascending order, and has all its rows.
 func (t *Txn) notePeekedSpan(name base.Key, span base.Span, only row.Member, stored []kv.Pair) error {
-	next, _ := slices.BinarySearchFunc(stored, span.Start, comparePairWithKey)
+	next, _ := slices.BinarySearchFunc(stored, span.Start, buffer.ComparePairWithKey)
 	for !span.Empty() {
 		piece := t.c.cfg.Router.LimitSpan(span, 1, false)
 		span.Start = piece.End
@@ -251,8 +228,8 @@ func (t *Txn) notePeekedSpan(name base.Key, span base.Span, only row.Member, sto
 			bytes += len(stored[next].Key) + len(stored[next].Row)
 		}
 		stretch := rpc.SpanItem{Span: piece, Only: only, Digest: digester.Sum()}
-		peeked := peekedSpan{SpanItem: stretch, name: name, rows: stored[first:next], joins: t.speculation.joins}
-		t.speculation.spans = append(t.speculation.spans, peeked)
+		peeked := buffer.PeekedSpan{SpanItem: stretch, Name: name, Rows: stored[first:next], Joins: t.buf.Peeks.Joins}
+		t.buf.Peeks.Spans = append(t.buf.Peeks.Spans, peeked)
 		if err := t.countPeeked(rows, bytes); err != nil {
 			return err
 		}
@@ -260,25 +237,14 @@ func (t *Txn) notePeekedSpan(name base.Key, span base.Span, only row.Member, sto
 	return nil
 }
 
-// peekedSpanItems returns the spans that the transaction has peeked at, each with its digest.
-func (t *Txn) peekedSpanItems() (stretches []rpc.SpanItem) {
-	if t.speculation == nil {
-		return nil
-	}
-	for _, span := range t.speculation.spans {
-		stretches = append(stretches, span.SpanItem)
-	}
-	return stretches
-}
-
 // validatePeeks checks that all that the transaction has been shown, or has assumed, is what its snapshot holds.
 func (t *Txn) validatePeeks(ctx context.Context) error {
-	part := rpc.Footprint{SpanItems: t.peekedSpanItems()}
-	var guessed []*entry
-	t.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.peeked {
-			part.Items = append(part.Items, rpc.Item{Key: key, Digest: rpc.DigestRow(e.stored)})
-		} else if e.reported() {
+	part := rpc.Footprint{SpanItems: t.buf.PeekedSpanItems()}
+	var guessed []*buffer.Entry
+	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if e.Peeked {
+			part.Items = append(part.Items, rpc.Item{Key: key, Digest: rpc.DigestRow(e.Stored)})
+		} else if e.Reported() {
 			guessed = append(guessed, e)
 		}
 		return true
@@ -293,7 +259,7 @@ func (t *Txn) validatePeeks(ctx context.Context) error {
 // loseCommit returns the error for a speculative transaction whose prepare has failed with err.
 func (t *Txn) loseCommit(err error) error {
 	if refused, ok := errors.AsType[*refusal.Digests](err); ok {
-		return t.lose(t.blameRows(refused.Conflicts), &t.c.contention)
+		return t.lose(t.buf.BlameRows(refused.Conflicts), &t.c.contention)
 	}
 	if err != refusal.ErrBusy && err != refusal.ErrUnmet && err != kv.ErrConflict {
 		return err
@@ -302,8 +268,8 @@ func (t *Txn) loseCommit(err error) error {
 	// its rows, as when both have computed the same key for an entry.
 	now := t.c.cfg.Host.Now()
 	var contended []base.Key
-	t.entries.Scan(func(key base.Key, e *entry) bool {
-		if e.peeked && (e.put || e.forUpdate) && e.placeOf == nil {
+	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		if e.Peeked && (e.Put || e.ForUpdate) && e.PlaceOf == nil {
 			t.c.contention.note(key, false, now)
 			if t.c.contention.has(key, now) {
 				contended = append(contended, key)
@@ -328,7 +294,7 @@ func (t *Txn) lose(conflicts []rpc.Conflict, memory *contention) error {
 			lost.Corrections = append(lost.Corrections, kv.Pair{Key: conflict.Key, Row: conflict.Row})
 			continue
 		}
-		key := t.nameOf(conflict.Key)
+		key := t.buf.NameOf(conflict.Key)
 		lost.Contended = append(lost.Contended, key)
 		memory.note(key, true, t.c.cfg.Host.Now())
 	}
@@ -338,26 +304,13 @@ func (t *Txn) lose(conflicts []rpc.Conflict, memory *contention) error {
 	return lost
 }
 
-// nameOf returns the key by which a conflict is remembered.
-func (t *Txn) nameOf(key base.Key) base.Key {
-	if e, ok := t.entries.Get(key); ok && e.peeked {
-		return key
-	}
-	for _, span := range t.speculation.spans {
-		if span.Span.Contains(key) {
-			return span.name
-		}
-	}
-	return key
-}
-
 // checkUncontended fails if speculation has lately lost on a key. A reader's loss does not stop writers, since a
 // client that sends one transfer after another has no rival, and yet its row is never still.
 func (t *Txn) checkUncontended(key base.Key, forUpdate bool) error {
 	if t.member != nil {
 		return nil
 	}
-	onlyReads := !forUpdate && len(t.undo) == 0
+	onlyReads := !forUpdate && !t.buf.HasWrites()
 	now := t.c.cfg.Host.Now()
 	if t.c.contention.has(key, now) || onlyReads && t.c.readContention.has(key, now) {
 		t.c.contendedSpeculations.Add(1)
@@ -365,5 +318,3 @@ func (t *Txn) checkUncontended(key base.Key, forUpdate bool) error {
 	}
 	return nil
 }
-
-func comparePairWithKey(p kv.Pair, key base.Key) int { return cmp.Compare(p.Key, key) }

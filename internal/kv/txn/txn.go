@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/route"
-	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/refusal"
 )
 
@@ -42,26 +39,16 @@ type Txn struct {
 	fixed        bool           // the snapshot must not move
 	began        time.Duration  // the moment before it first read the clock, or zero: see pauses.go
 	unchecked    bool           // it relies on the clock's having been right then
-	reads        []read         // at the snapshot
 	fan          int            // how many ranges the next Scan asks at once
 	manyGroups   bool           // a range has had more than fit in a small reply
 
-	entries      btree.Map[base.Key, *entry]
-	undo         []undo
-	step         kv.Step // of the next write: see trail.go
-	overwrites   bool    // it has written a table's key twice
-	barriers     []base.Span
+	buf          buffer.Set
 	deferredRows []deferredRow
-	bytes        int    // of keys, and of the rows and changes to be written
-	key          *entry // the idempotency key
+	key          *buffer.Entry // the idempotency key
 
-	storedBytes, freshReadBytes int      // of the rows in entries; of reads since they were condensed
-	spanBytes                   int      // of the spans in reads
-	reserved                    int64    // of the node's memory
-	arrived                     arrivals // the rows of the Get or Lock that is under way
+	reserved int64    // of the node's memory
+	arrived  arrivals // the rows of the Get or Lock that is under way
 
-	// statement is where the running one began in reads, if there is one.
-	statement   int
 	inStatement bool
 
 	window      kv.Window      // of the latest attempt to commit
@@ -69,14 +56,13 @@ type Txn struct {
 
 	slowToPrepare bool // an attempt was large and slow: see commit.Terms
 
-	claims      claims
-	shares      shares
-	habits      []habitUse
-	speculation *speculation // nil unless it has begun to speculate
-	member      *Member      // nil unless it is a run of a shipped transaction
-	group       *group       // nil unless it is the one transaction by which a group commits
-	joins       uint64       // how many members had joined groups once such a run had
-	cameToJoin  bool         // such a run has come to its end, and so has fetched all its rows
+	claims     claims
+	shares     shares
+	habits     []habitUse
+	member     *Member // nil unless it is a run of a shipped transaction
+	group      *group  // nil unless it is the one transaction by which a group commits
+	joins      uint64  // how many members had joined groups once such a run had
+	cameToJoin bool    // such a run has come to its end, and so has fetched all its rows
 
 	lookUps *lookUps // of the request for locks that is under way, or nil
 
@@ -96,158 +82,6 @@ type Txn struct {
 	onQueueMoved func()        // if not nil, is told whenever a request for locks comes nearer to its turn
 }
 
-// read is a row, or else a span.
-type read struct {
-	entry *entry
-	span  base.Span
-	only  row.Member // of the span
-}
-
-// entry is all that the transaction knows, relies on and will do about one key.
-type entry struct {
-	key  base.Key
-	only *row.Member // see kv.Op.Only
-
-	// The stored row, if it has been read at the snapshot, under a lock, or by a peek.
-	read     bool
-	peeked   bool
-	lockedAt base.Timestamp
-	stored   []byte
-	written  base.Timestamp
-
-	// What has been assumed or reported of the stored row without reading it. The client has seen the
-	// results, so these stay even if the write is undone.
-	absent, exists bool
-	tests          []row.Test
-	reportedAt     base.Timestamp // the latest at which a leaseholder has said that these hold; zero for an assumption
-
-	asked     bool // for a lock or a turn, which may have been granted
-	readBack  bool // the transaction has read the row after writing it
-	viewed    bool // it has asked for the row, and not only for a change of it
-	inserting bool // it is expected to have no row
-	selected  bool // a Lock has had a use for its row: see kv.Op.Selects
-	forUpdate bool // it would have been locked, had the transaction not speculated
-
-	// See drew.go.
-	drewBehind base.Timestamp // if not zero, the peeked row may have no later version
-	joins      uint64         // how many members had joined when a member peeked, or when a group's last writer had
-
-	// See places.go.
-	claim   int    // its position among the transaction's claims, from 1; zero if it is not among them
-	placeOf *entry // the row, if this is a place key
-
-	// See share.go.
-	shared     bool // it has asked for the shared lock, which a speculative run does not really take
-	mustRetain bool // it has drawn since
-	retained   bool // it must keep that lock all the same, but relies on no version of the row
-
-	write
-	everWritten bool // so the undo log may name it, although Hide has taken its write away
-}
-
-type write struct {
-	put   bool
-	step  kv.Step
-	row   []byte
-	delta *row.Delta   // without its tests
-	after kv.Savepoint // the first that includes it
-}
-
-type undo struct {
-	entry *entry
-	write
-}
-
-func (e *entry) known() bool { return e.read || e.lockedAt != 0 || e.peeked }
-
-// current returns the row as the transaction sees it, if that takes no trip.
-func (e *entry) current() (_ []byte, ok bool) {
-	switch {
-	case e.put:
-		return e.row, true
-	case e.known():
-		return e.stored, true
-	}
-	return nil, e.absent
-}
-
-// agrees reports whether a stored row is as the transaction has assumed.
-func (e *entry) agrees(stored []byte) bool {
-	if stored == nil {
-		return !e.exists
-	}
-	return !e.absent && e.pending().Fits(stored)
-}
-
-// pending returns the entry's tests and its change, as one.
-func (e *entry) pending() *row.Delta {
-	c := &row.Delta{Tests: e.tests}
-	if e.delta != nil {
-		c.Adds = e.delta.Adds
-		c.Sets = e.delta.Sets
-	}
-	return c
-}
-
-func (t *Txn) entry(key base.Key) *entry {
-	e, ok := t.entries.Get(key)
-	if !ok {
-		e = &entry{key: key}
-		t.entries.Set(key, e)
-		t.bytes += len(key)
-	}
-	return e
-}
-
-func (t *Txn) setWrite(e *entry, w write) {
-	if t.undo == nil {
-		t.undo = make([]undo, 0, 8)
-	}
-	t.undo = append(t.undo, undo{e, e.write})
-	t.bytes += len(w.row) + w.delta.Size()
-	w.after = t.Savepoint()
-	w.step = t.step
-	t.overwrites = t.overwrites || e.isWrite() && e.key >= kv.FirstTableKey
-	e.write = w
-	e.everWritten = true
-}
-
-// Put buffers a write.
-func (t *Txn) Put(key base.Key, value []byte) { t.setWrite(t.entry(key), write{put: true, row: value}) }
-
-// SetBarrier makes the transaction a schema change of a span.
-func (t *Txn) SetBarrier(span base.Span) {
-	if !slices.Contains(t.barriers, span) {
-		t.barriers = append(t.barriers, span)
-	}
-}
-
-// Holds reports whether the transaction has written, or asked to lock, any key of a span.
-func (t *Txn) Holds(span base.Span) (holds bool) {
-	t.eachEntry(span, func(e *entry) { holds = holds || e.put || e.delta != nil || e.asked })
-	return holds
-}
-
-// Savepoint marks the present state of the writes.
-func (t *Txn) Savepoint() kv.Savepoint { return kv.Savepoint(len(t.undo)) }
-
-// RollbackTo undoes the writes since a savepoint.
-func (t *Txn) RollbackTo(to kv.Savepoint) {
-	for ; len(t.undo) > int(to); t.undo = t.undo[:len(t.undo)-1] {
-		u := t.undo[len(t.undo)-1]
-		t.bytes -= len(u.entry.row) + u.entry.delta.Size()
-		u.entry.write = u.write
-		u.entry.materializeDelta()
-	}
-}
-
-// materializeDelta turns a change into a plain write, once the row that it changes is known.
-func (e *entry) materializeDelta() {
-	if e.delta != nil && e.known() {
-		e.write = write{put: true, step: e.step, row: e.delta.Apply(e.stored), after: e.after}
-	}
-}
-
 var errRestart = fmt.Errorf("%w: the statement must start again", kv.ErrConflict)
 
 // Statement runs a statement, again if need be.
@@ -256,7 +90,7 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 		return run()
 	}
 	t.inStatement = true
-	t.statement = len(t.reads)
+	t.buf.KeepReads()
 	defer func() { t.inStatement = false }()
 	start := t.Savepoint()
 	claimed := len(t.claims.rows)
@@ -264,17 +98,12 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	for restarts := 0; errors.Is(err, errRestart) && restarts < maxRestarts; restarts++ {
 		t.RollbackTo(start)
 		t.claims.keepFirst(claimed)
-		for _, r := range t.reads[t.statement:] {
-			if r.entry != nil {
-				r.entry.read = false
-			}
-		}
-		t.reads = t.reads[:t.statement]
+		t.buf.UndoReads()
 		if err = t.advanceAfter(ctx, err); err == nil {
 			err = run()
 		}
 	}
-	if err == nil && t.bytes > t.c.cfg.Sizes.Transaction() {
+	if err == nil && t.buf.Bytes > t.c.cfg.Sizes.Transaction() {
 		err = kv.ErrTooLarge
 	} else if err == nil {
 		err = t.account()
@@ -286,9 +115,6 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	}
 	return nil
 }
-
-// KeepReads keeps a statement that starts again from undoing the reads so far.
-func (t *Txn) KeepReads() { t.statement = len(t.reads) }
 
 // UseKey puts the transaction under an idempotency key.
 func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
@@ -308,8 +134,8 @@ func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
 			return kv.ErrKeyUsed
 		}
 	}
-	t.key = t.entry(key)
-	t.key.absent = true
+	t.key = t.buf.Entry(key)
+	t.key.Absent = true
 	t.Put(key, value)
 	return nil
 }
@@ -327,7 +153,7 @@ func (t *Txn) explain(ctx context.Context, err error) error {
 
 // checkKey reads the idempotency key afresh, and so at or after anything that the transaction has seen.
 func (t *Txn) checkKey(ctx context.Context) error {
-	if t.key == nil || !t.key.put || t.options.Optimistic {
+	if t.key == nil || !t.key.Put || t.options.Optimistic {
 		return nil
 	}
 	return t.readKey(ctx)
@@ -339,7 +165,7 @@ func (t *Txn) readKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	call := &route.Call{Request: rpc.Request{Kind: rpc.Get, Time: now.Latest, Footprint: rpc.Footprint{Items: []rpc.Item{{Key: t.key.key}}}}}
+	call := &route.Call{Request: rpc.Request{Kind: rpc.Get, Time: now.Latest, Footprint: rpc.Footprint{Items: []rpc.Item{{Key: t.key.Key}}}}}
 	return t.call(ctx, call, func(_ rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Rows[0].Row != nil {
 			return kv.ErrKeyUsed
@@ -358,7 +184,7 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 		// memory before the call ends.
 		counts := call.Kind == rpc.Get || call.Kind == rpc.Lock
 		if counts {
-			t.arrived = arrivals{storedBefore: t.storedBytes}
+			t.arrived = arrivals{storedBefore: t.buf.StoredBytes()}
 		}
 		call.Signal = t.taskSignal()
 		heardAt := t.c.cfg.Host.Now()
@@ -409,10 +235,10 @@ func (t *Txn) taskSignal() host.Signal {
 }
 
 // Rollback ends the transaction.
-func (t *Txn) Rollback() { t.end(func(e *entry) bool { return e.asked }) }
+func (t *Txn) Rollback() { t.end(func(e *buffer.Entry) bool { return e.Asked }) }
 
 // end releases the locks of the entries that are picked.
-func (t *Txn) end(release func(*entry) bool) {
+func (t *Txn) end(release func(*buffer.Entry) bool) {
 	if t.ended {
 		return
 	}
@@ -431,7 +257,7 @@ func (t *Txn) end(release func(*entry) bool) {
 	delete(t.c.locking, t.owner)
 	t.c.mu.Unlock()
 	request := rpc.Request{Kind: rpc.Release, Owner: t.owner}
-	t.entries.Scan(func(key base.Key, e *entry) bool {
+	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		if release(e) {
 			request.Items = append(request.Items, rpc.Item{Key: key})
 		}

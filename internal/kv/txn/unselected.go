@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // A look-up by key locks as it reads, which saves a trip. So it may come to wait for a row that it will not select, or
@@ -51,8 +52,8 @@ func (t *Txn) noteShownRow(reply *rpc.Reply) {
 		return
 	}
 	shown := reply.Rows[0]
-	e := t.entry(shown.Key)
-	if untouched := e.lockedAt == 0 && !e.put && e.delta == nil; untouched && !t.lookUps.needs(shown.Key, shown.Row) {
+	e := t.buf.Entry(shown.Key)
+	if untouched := e.LockedAt == 0 && !e.Put && e.Delta == nil; untouched && !t.lookUps.needs(shown.Key, shown.Row) {
 		t.lookUps.useless = shown.Key
 	} else if t.lookUps.useless == shown.Key {
 		t.lookUps.useless = ""
@@ -74,9 +75,9 @@ func (t *Txn) checkUseOfWait() error {
 // readInsteadOfLocking follows errUselessWait, and returns the operations that need no lock. The others are left to ask
 // again, and then wait for as long as it takes.
 func (t *Txn) readInsteadOfLocking(ctx context.Context, l *lookUps) (answered map[*kv.Op]bool, err error) {
-	var entries []*entry
+	var entries []*buffer.Entry
 	for _, op := range l.ops {
-		if e := t.entry(op.Key); op.Key == l.useless && !e.known() {
+		if e := t.buf.Entry(op.Key); op.Key == l.useless && !e.Known() {
 			entries = append(entries, e)
 		}
 	}
@@ -89,7 +90,7 @@ func (t *Txn) readInsteadOfLocking(ctx context.Context, l *lookUps) (answered ma
 	if err != nil && !errors.Is(err, kv.ErrConflict) {
 		return nil, err
 	}
-	needed := err != nil || l.needs(l.useless, t.entry(l.useless).stored)
+	needed := err != nil || l.needs(l.useless, t.buf.Entry(l.useless).Stored)
 	answered = map[*kv.Op]bool{}
 	for _, op := range l.ops {
 		switch {
@@ -110,9 +111,9 @@ func (t *Txn) readInsteadOfLocking(ctx context.Context, l *lookUps) (answered ma
 func (t *Txn) forgoUselessLocks(ops []kv.Op) {
 	for i := range ops {
 		if op := &ops[i]; op.Kind == kv.Lock {
-			e := t.entry(op.Key)
-			e.selected = e.selected || selects(op, op.Row)
-			e.forUpdate = e.selected
+			e := t.buf.Entry(op.Key)
+			e.Selected = e.Selected || selects(op, op.Row)
+			e.ForUpdate = e.Selected
 		}
 	}
 }

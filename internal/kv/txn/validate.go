@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/buffer"
 )
 
 // A transaction is told things that are true at different times. Reads are of its snapshot, a lock shows the newest
@@ -39,12 +40,9 @@ func (v *validity) narrow(other validity) {
 	v.until = min(cmp.Or(v.until, other.until), other.until)
 }
 
-// reported reports whether the transaction relies on something about a row that it has not read.
-func (e *entry) reported() bool { return !e.known() && (e.absent || e.exists) }
-
 // noteReport takes in a leaseholder's answer to a change.
-func (t *Txn) noteReport(e *entry, holds validity) {
-	e.reportedAt = holds.until
+func (t *Txn) noteReport(e *buffer.Entry, holds validity) {
+	e.ReportedAt = holds.until
 	t.seen.narrow(holds)
 }
 
@@ -59,7 +57,7 @@ func (t *Txn) noteSnapshotRead(got rpc.Row) {
 
 // validUntil returns the lowest end of all answers' intervals, or zero if there is no answer yet.
 func (t *Txn) validUntil() base.Timestamp {
-	if len(t.reads) == 0 {
+	if t.buf.Reads() == 0 {
 		return t.seen.until
 	}
 	return min(cmp.Or(t.seen.until, t.snapshot), t.snapshot)
@@ -75,7 +73,7 @@ func (t *Txn) consistentAt() base.Timestamp {
 
 // Validated reports whether all answers so far are known to hold at one timestamp.
 func (t *Txn) Validated() bool {
-	if t.speculation != nil {
+	if t.buf.Peeks != nil {
 		return false
 	}
 	until := t.validUntil()
@@ -88,7 +86,7 @@ func (t *Txn) Validate(ctx context.Context) error {
 		return nil
 	} else if t.member != nil {
 		return &kv.LostSpeculation{} // only its group's commit can tell
-	} else if t.speculation != nil {
+	} else if t.buf.Peeks != nil {
 		return t.validatePeeks(ctx)
 	}
 	at := t.seen.from
@@ -98,10 +96,10 @@ func (t *Txn) Validate(ctx context.Context) error {
 	} else if t.snapshot < at {
 		reads = t.readsToRecheck()
 	}
-	var expired []*entry
-	t.entries.Scan(func(_ base.Key, e *entry) bool {
-		lockExpired := e.lockedAt != 0 && !e.read && e.lockedAt < at
-		reportExpired := e.reported() && e.reportedAt != 0 && e.reportedAt < at
+	var expired []*buffer.Entry
+	t.buf.Scan(func(_ base.Key, e *buffer.Entry) bool {
+		lockExpired := e.LockedAt != 0 && !e.Read && e.LockedAt < at
+		reportExpired := e.Reported() && e.ReportedAt != 0 && e.ReportedAt < at
 		if lockExpired || reportExpired {
 			expired = append(expired, e)
 		}
@@ -114,10 +112,10 @@ func (t *Txn) Validate(ctx context.Context) error {
 		return err
 	}
 	for _, e := range expired {
-		if e.known() {
-			e.lockedAt = at
+		if e.Known() {
+			e.LockedAt = at
 		} else {
-			e.reportedAt = at
+			e.ReportedAt = at
 		}
 	}
 	if t.snapshot != 0 && t.snapshot < at {
@@ -128,19 +126,8 @@ func (t *Txn) Validate(ctx context.Context) error {
 	return nil
 }
 
-// readsToRecheck returns what has been read at the snapshot.
-func (t *Txn) readsToRecheck() rpc.Footprint {
-	part := rpc.Footprint{SpanItems: t.scanned()}
-	for _, r := range t.reads {
-		if r.entry != nil {
-			part.Items = append(part.Items, rpc.Item{Key: r.entry.key, ReadAt: t.snapshot})
-		}
-	}
-	return part
-}
-
 // recheck asks the leaseholders whether some reads, and what some entries were told under locks, hold at a timestamp.
-func (t *Txn) recheck(ctx context.Context, at base.Timestamp, reads rpc.Footprint, entries []*entry) error {
+func (t *Txn) recheck(ctx context.Context, at base.Timestamp, reads rpc.Footprint, entries []*buffer.Entry) error {
 	request := recheckRequest(at, reads, entries)
 	if request.Empty() {
 		return nil
@@ -148,15 +135,18 @@ func (t *Txn) recheck(ctx context.Context, at base.Timestamp, reads rpc.Footprin
 	return t.call(ctx, &route.Call{Request: request}, func(rpc.Footprint, *rpc.Reply) error { return nil })
 }
 
-func recheckRequest(at base.Timestamp, part rpc.Footprint, entries []*entry) rpc.Request {
+func recheckRequest(at base.Timestamp, part rpc.Footprint, entries []*buffer.Entry) rpc.Request {
 	for _, e := range entries {
-		it := rpc.Item{Key: e.key, ReadAt: e.lockedAt, Absent: e.absent}
-		if e.reported() && e.exists {
+		it := rpc.Item{Key: e.Key, ReadAt: e.LockedAt, Absent: e.Absent}
+		if e.Reported() && e.Exists {
 			it.Mode = rpc.Delta
-			it.Delta = &row.Delta{Tests: e.tests}
+			it.Delta = &row.Delta{Tests: e.Tests}
 		}
 		part.Items = append(part.Items, it)
 	}
 	slices.SortFunc(part.Items, func(a, b rpc.Item) int { return cmp.Compare(a.Key, b.Key) })
 	return rpc.Request{Kind: rpc.Recheck, Time: at, Footprint: part}
 }
+
+// readsToRecheck returns what has been read at the snapshot.
+func (t *Txn) readsToRecheck() rpc.Footprint { return t.buf.ReadsAt(t.snapshot, t.buf.Reads()) }

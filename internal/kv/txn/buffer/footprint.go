@@ -1,0 +1,86 @@
+package buffer
+
+import (
+	"cmp"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
+)
+
+// NeedsNoPrepare reports whether the transaction writes nothing, and has no assumption left to check.
+func (s *Set) NeedsNoPrepare(optimistic bool) bool {
+	needed := len(s.barriers) > 0
+	s.entries.Scan(func(_ base.Key, e *Entry) bool {
+		needed = needed || e.Put || e.Delta != nil || optimistic && e.Reported() || e.Peeked && e.ForUpdate
+		return !needed
+	})
+	return !needed
+}
+
+// Footprint returns everything that the transaction relies on and does, after some other spans that it relies on.
+func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem) rpc.Footprint {
+	part := rpc.Footprint{Items: make([]rpc.Item, 0, s.entries.Len())}
+	part.SpanItems = append(others, scanned(s.reads, snapshot)...)
+	part.SpanItems = append(part.SpanItems, s.PeekedSpanItems()...)
+	for _, span := range s.barriers {
+		part.SpanItems = append(part.SpanItems, rpc.SpanItem{Span: span, Barrier: true})
+	}
+	s.entries.Scan(func(key base.Key, e *Entry) bool {
+		if !e.Matters() {
+			return true
+		}
+		assert.That(e.Delta == nil || !e.Known(), "a change to %q would be lost", key)
+		it := rpc.Item{Key: key, ReadAt: e.LockedAt, Absent: e.Absent || e.Known() && e.Stored == nil}
+		if e.Read || e.MustRetain && !e.Known() { // which a scan has shown
+			it.ReadAt = snapshot
+		}
+		if e.Peeked {
+			it.Digest = rpc.DigestRow(e.Stored)
+		}
+		if (e.OrdersDraws() || e.Delta != nil) && e.DrewBehind != 0 {
+			it.ReadAt = s.newestAllowed(e)
+		}
+		it.ForUpdate = e.ForUpdate && s.Peeks != nil
+		it.Shares = e.keepsShare()
+		switch {
+		case e.Put:
+			it.Mode = rpc.Write
+			it.Row = e.Row
+			if e.Exists && !e.Known() {
+				it.Delta = &row.Delta{Tests: e.Tests} // what an earlier change reported must still hold
+			}
+		case e.Known() || e.Absent || e.keepsShare():
+			it.Mode = rpc.Read
+		case e.Delta == nil && len(e.Tests) == 0:
+			it.Mode = rpc.Exists
+		default:
+			it.Mode, it.Delta = rpc.Delta, e.Pending()
+		}
+		part.Items = append(part.Items, it)
+		return true
+	})
+	return part
+}
+
+// newestAllowed returns the timestamp after which a row that a run has seen before it drew may have no version.
+func (s *Set) newestAllowed(e *Entry) base.Timestamp {
+	if !s.Joint {
+		return e.DrewBehind
+	}
+	return max(e.DrewBehind, e.Written) // by the executor's previous group
+}
+
+// Items sorts the entries, and returns an item for each distinct one.
+func Items(entries []*Entry, item func(*Entry) rpc.Item) (part rpc.Footprint) {
+	slices.SortFunc(entries, func(a, b *Entry) int { return cmp.Compare(a.Key, b.Key) })
+	part.Items = make([]rpc.Item, 0, len(entries))
+	for i, e := range entries {
+		if i == 0 || e != entries[i-1] {
+			part.Items = append(part.Items, item(e))
+		}
+	}
+	return part
+}

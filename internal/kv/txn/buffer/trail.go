@@ -1,0 +1,122 @@
+package buffer
+
+import (
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
+)
+
+// This file gives a commit's writes their trails (see kv.Trail). The undo log already has every write that a later one
+// has replaced, so a transaction keeps nothing more for them than each write's step.
+
+// NextStep is as in kv.Txn.
+func (s *Set) NextStep() kv.Step {
+	s.step++
+	return s.step
+}
+
+// Overwrites is as in kv.Txn.
+func (s *Set) Overwrites() bool { return s.overwrites }
+
+// eachWrite visits the writes of the traced keys. Those of one key come in their order.
+func (s *Set) eachWrite(traced func(base.Key) bool, visit func(key base.Key, w Write)) {
+	if traced == nil {
+		return
+	}
+	for _, u := range s.undo {
+		if u.isWrite() && traced(u.entry.Key) {
+			visit(u.entry.Key, u.Write)
+		}
+	}
+	s.entries.Scan(func(key base.Key, e *Entry) bool {
+		if e.isWrite() && traced(key) {
+			visit(key, e.Write)
+		}
+		return true
+	})
+}
+
+// stepWrites is what some steps have written to one key. Of one step's writes only the last counts.
+type stepWrites []kv.StepWrite
+
+func (list stepWrites) with(w Write) stepWrites {
+	if n := len(list); n > 0 && list[n-1].Step == w.Step {
+		list = list[:n-1]
+	}
+	next := kv.StepWrite{Step: w.Step, Row: w.Row}
+	if w.Delta != nil {
+		next.Delta = &row.Delta{Adds: w.Delta.Adds, Sets: w.Delta.Sets}
+	}
+	return append(list, next)
+}
+
+// trail takes the last write for the version, and the commit's last step.
+func (list stepWrites) trail(lastStep kv.Step) kv.Trail {
+	last := len(list) - 1
+	if list[last].Step == lastStep {
+		return kv.NewTrail(list[:last], kv.LastStep)
+	}
+	return kv.NewTrail(list[:last], list[last].Step)
+}
+
+// AddTrails is for the items of a transaction that commits alone. It needs no trails unless it has overwritten a
+// traced key.
+func (s *Set) AddTrails(items []rpc.Item, traced func(base.Key) bool) {
+	if traced == nil {
+		return
+	}
+	replaced := map[base.Key]stepWrites{}
+	var lastStep kv.Step
+	for _, u := range s.undo {
+		if e := u.entry; traced(e.Key) {
+			lastStep = max(lastStep, e.Step)
+			if u.isWrite() && u.Step != e.Step {
+				replaced[e.Key] = replaced[e.Key].with(u.Write)
+			}
+		}
+	}
+	if len(replaced) == 0 {
+		return
+	}
+	for i := range items {
+		if it := &items[i]; it.Writes() && traced(it.Key) {
+			it.Trail = string(replaced[it.Key].with(s.Entry(it.Key).Write).trail(lastStep))
+		}
+	}
+}
+
+// JointTrails makes the trails of a group, whose steps are those of one member after another. They keep the members'
+// order too, so they are needed as soon as two have written traced keys.
+type JointTrails struct {
+	writes              map[base.Key]stepWrites
+	firstStep, lastStep kv.Step
+	needed              bool
+}
+
+// Add takes the writes of the next member.
+func (j *JointTrails) Add(member *Set, traced func(base.Key) bool) {
+	followsWriter := len(j.writes) > 0
+	member.eachWrite(traced, func(key base.Key, w Write) {
+		if j.writes == nil {
+			j.writes = map[base.Key]stepWrites{}
+		}
+		w.Step += j.firstStep
+		j.lastStep = max(j.lastStep, w.Step)
+		j.writes[key] = j.writes[key].with(w)
+		j.needed = j.needed || followsWriter || len(j.writes[key]) > 1
+	})
+	j.firstStep += member.step + 1
+}
+
+// AddTo gives the group's items their trails.
+func (j *JointTrails) AddTo(items []rpc.Item) {
+	if !j.needed {
+		return
+	}
+	for i := range items {
+		if list := j.writes[items[i].Key]; list != nil {
+			items[i].Trail = string(list.trail(j.lastStep))
+		}
+	}
+}
