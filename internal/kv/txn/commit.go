@@ -52,7 +52,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 		case err == nil:
 			t.c.commits.Add(1)
 			if t.key != nil {
-				t.c.repeats.note(false)
+				t.c.heat.Repeats.Note(false)
 			}
 			t.end(func(e *buffer.Entry) bool { return e.Asked && !e.Matters() }) // the outcome releases the others
 			return nil

@@ -17,6 +17,7 @@ import (
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/commit"
+	"regionfast/internal/kv/txn/heat"
 )
 
 // Config is what a Coordinator needs.
@@ -51,10 +52,7 @@ type Coordinator struct {
 
 	committer *commit.Committer
 	executor  *executor
-	repeats   repeatShare
-	// The keys on which speculation has lately lost: in prepares, and in transactions that only read.
-	contention, readContention contention
-	longQueues                 longQueues
+	heat      heat.Table
 
 	memory atomic.Int64 // that transactions have reserved
 
@@ -133,3 +131,9 @@ func (c *Coordinator) now(ctx context.Context) (base.Interval, error) { return c
 func (c *Coordinator) AwaitPast(ctx context.Context, t base.Timestamp) error {
 	return c.committer.WaitPast(ctx, c.cfg.Host.NewSignal(), t)
 }
+
+// HearOfHotKeys takes an executor's announcement.
+func (c *Coordinator) HearOfHotKeys(keys []base.Key) { c.heat.HearOf(keys, c.cfg.Host.Now()) }
+
+// Hot is as in kv.Groups.
+func (c *Coordinator) Hot(key base.Key) bool { return c.heat.Contention.Has(key, c.cfg.Host.Now()) }

@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/txn/buffer"
+	"regionfast/internal/kv/txn/heat"
 )
 
 // A row that is read and then written can commit only once in a WAN round. So gateways ship the one-shot transactions
@@ -69,8 +70,8 @@ type executor struct {
 	joins   atomic.Uint64 // how often a member has joined a group; it changes only under mu
 	outside outsideRows
 	recent  recentRows
-	hot     btree.Map[base.Key, heat] // see hot.go
-	tending bool                      // a task is announcing and forgetting keys
+	hot     heat.HotKeys
+	tending bool // a task is announcing and forgetting keys
 	stats   GroupStats
 }
 

@@ -13,43 +13,19 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv/txn/buffer"
+	"regionfast/internal/kv/txn/heat"
 )
 
 // This file is what the executor remembers for a while: which keys are hot, and the rows of its latest groups.
-//
-// A key is hot from when a member reads another's uncommitted write of it, or a group is refused for it. The executor
-// announces its hot keys, and gateways ship the transactions that come to one. A key that nobody has contended for in
-// hotFor is forgotten. So one client that sends one transfer after another makes no row hot.
 
-const (
-	hotFor        = 3 * time.Second
-	announceEvery = 300 * time.Millisecond
-	// announcedFor is how long a gateway believes an announcement.
-	announcedFor = time.Second
-	// maxHotKeys bounds an announcement. Gateways find any further hot keys by losing on them.
-	maxHotKeys = 2048
-)
-
-// heat is when a key was last contended.
-type heat struct {
-	contendedAt time.Duration
-	// The key is announced only while its members read it. Mere additions do better without groups, once no queue is left.
-	announceUntil time.Duration
-}
+// announceEvery is how often the hot keys are announced, and old rows forgotten.
+const announceEvery = 300 * time.Millisecond
 
 // heat notes that a key is contended, and whether by one that has asked to see its row. The caller holds x.mu.
 func (x *executor) heat(key base.Key, viewed bool) {
-	key = shortened(key)
-	h, known := x.hot.Get(key)
-	if !known && x.hot.Len() >= maxHotKeys {
-		return
+	if x.hot.Note(key, viewed, x.c.cfg.Host.Now()) {
+		x.startTending()
 	}
-	h.contendedAt = x.c.cfg.Host.Now()
-	if viewed {
-		h.announceUntil = h.contendedAt + hotFor
-	}
-	x.hot.Set(key, h)
-	x.startTending()
 }
 
 // noteUse notes that a member has read a key.
@@ -58,7 +34,7 @@ func (x *executor) noteUse(m *Member, e *buffer.Entry) {
 		contended := cmp.Or(e.PlaceOf, e)
 		x.heat(contended.Key, contended.Viewed || e.PlaceOf != nil)
 		m.contended = true
-	} else if _, hot := x.hot.Get(shortened(e.Key)); hot {
+	} else if x.hot.Has(heat.Shortened(e.Key)) {
 		m.contended = true
 	}
 }
@@ -95,26 +71,13 @@ func (x *executor) forgetOld() (hot []base.Key, more bool) {
 	defer x.mu.Unlock()
 	now := x.c.cfg.Host.Now()
 	x.recent.expire(now, x.turns.anyWaiting())
-	for _, key := range x.hot.Keys() {
+	hot = x.hot.Review(now, func(key base.Key) bool {
 		_, recalled := x.recalls.Get(key)
-		if h, _ := x.hot.Get(key); now-h.contendedAt > hotFor && !recalled {
-			x.hot.Delete(key)
-		} else if now <= h.announceUntil || recalled && h.announceUntil >= h.contendedAt {
-			hot = append(hot, key)
-		}
-	}
+		return recalled
+	})
 	x.tending = x.hot.Len() > 0 || len(x.recent.sets) > 0
 	return hot, x.tending
 }
-
-// HearOfHotKeys takes an executor's announcement.
-func (c *Coordinator) HearOfHotKeys(keys []base.Key) {
-	c.contention.extend(keys, c.cfg.Host.Now()+announcedFor)
-	c.longQueues.extend(keys, c.cfg.Host.Now())
-}
-
-// Hot is as in kv.Groups.
-func (c *Coordinator) Hot(key base.Key) bool { return c.contention.has(key, c.cfg.Host.Now()) }
 
 const (
 	// never is the end of a rowSet whose group is still being committed.

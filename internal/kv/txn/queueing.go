@@ -2,8 +2,6 @@ package txn
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
@@ -26,10 +24,6 @@ const (
 	crowd = 40
 	// briefWait does not count against an interactive transaction, which may go on for hours with many such waits.
 	briefWait = 3 * time.Second
-	// avoidFor is how long a gateway ships the transactions that come to a key, after it has seen a long queue there.
-	avoidFor = 5 * time.Second
-	// maxLongQueues bounds the keys that a gateway avoids. Transactions find any further queue by entering it.
-	maxLongQueues = 2 * maxHotKeys
 	// A request that has waited for hurryAfter turns to the holders of its locks, and then again after each hurryEvery.
 	hurryAfter, hurryEvery = 2 * time.Second, time.Second
 )
@@ -96,14 +90,14 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 		return nil
 	}
 	if reply.Ahead >= longQueue && now-w.sentAt > longWait {
-		t.c.longQueues.add(reply.Key, now)
+		t.c.heat.LongQueues.Add(reply.Key, now)
 	}
 	if moved {
 		w.spend(now)
 	}
 	believesForecast := reply.Ahead >= crowd || queueing.Spent > kv.MaxQueueing/2
 	switch {
-	case t.c.longQueues.isRecent(now) && t.canShip():
+	case t.c.heat.LongQueues.IsRecent(now) && t.canShip():
 		// Its own queue may be short. But in a crowd its holder waits too, and it would keep the groups from its rows.
 		return kv.ErrLongQueue
 	case believesForecast && queueing.Spent+reply.Foreseen > kv.MaxQueueing:
@@ -154,13 +148,13 @@ func (t *Txn) canShip() bool {
 
 // avoidLongQueues fails if the transaction can be shipped, and is about to use a row whose lock has a long queue.
 func (t *Txn) avoidLongQueues(ops []kv.Op) error {
-	if !t.c.longQueues.any.Load() {
+	if !t.c.heat.LongQueues.Any() {
 		return nil
 	}
 	now := t.c.cfg.Host.Now()
 	wouldQueue := func(op kv.Op) bool {
 		needsLock := op.Kind == kv.Lock || op.Kind == kv.Delta && !onlyExists(op.Delta)
-		return needsLock && op.Wait == kv.Wait && t.c.longQueues.has(op.Key, now)
+		return needsLock && op.Wait == kv.Wait && t.c.heat.LongQueues.Has(op.Key, now)
 	}
 	if slices.ContainsFunc(ops, wouldQueue) && t.canShip() {
 		return kv.ErrLongQueue
@@ -186,59 +180,6 @@ func (m *Member) hasQueuedTooLong(moves int) bool {
 	}
 	m.queueing.Spent = m.spentBefore + m.x.c.cfg.Host.Now() - m.admittedAt
 	return m.queueing.Spent > kv.MaxQueueing
-}
-
-// longQueues is the keys whose locks have lately had long queues.
-type longQueues struct {
-	any atomic.Bool // so that the common case takes no mutex
-
-	mu    sync.Mutex
-	until map[base.Key]time.Duration
-	last  time.Duration // the highest of those
-}
-
-func (l *longQueues) add(key base.Key, now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.set(key, now)
-}
-
-func (l *longQueues) set(key base.Key, now time.Duration) {
-	if l.until == nil || len(l.until) >= maxLongQueues {
-		l.until = map[base.Key]time.Duration{}
-	}
-	l.last = now + avoidFor
-	l.until[base.Key([]byte(shortened(key)))] = l.last // a copy, which pins no long key
-	l.any.Store(true)
-}
-
-// isRecent reports whether any key has lately had a long queue.
-func (l *longQueues) isRecent(now time.Duration) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return now < l.last
-}
-
-func (l *longQueues) has(key base.Key, now time.Duration) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if now >= l.last {
-		l.until = nil
-		l.any.Store(false)
-	}
-	return now < l.until[shortened(key)]
-}
-
-// extend takes an executor's announcement. If it has one of the keys, the queue would form again without the groups.
-// The other keys are then avoided too, since whoever locks one of them holds up the groups that have it.
-func (l *longQueues) extend(hot []base.Key, now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if slices.ContainsFunc(hot, func(key base.Key) bool { return now < l.until[key] }) {
-		for _, key := range hot {
-			l.set(key, now)
-		}
-	}
 }
 
 // An old transaction is first in every queue, but the holder of its row may be young, and at the end of another queue.

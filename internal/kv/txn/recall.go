@@ -158,7 +158,7 @@ func (x *executor) dropDependents(failed *group) {
 func (x *executor) resolveConflicts(g *group, corrections *rowSet) {
 	var inUse []base.Key
 	for _, conflict := range g.conflicts {
-		_, contendedBefore := x.hot.Get(conflict.Key)
+		contendedBefore := x.hot.Has(conflict.Key)
 		e, used := g.txn.buf.Get(conflict.Key)
 		x.heat(conflict.Key, !used || e.Viewed)
 		if _, isRow := g.row(conflict.Key); !isRow {
@@ -500,7 +500,7 @@ func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, me
 // any other that it has read and that is contended. The caller holds x.mu.
 func (x *executor) claimedKeys(run *Txn) (keys []base.Key) {
 	run.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
-		_, hot := x.hot.Get(key)
+		hot := x.hot.Has(key)
 		if e.Peeked && (e.Stored != nil && e.Put || e.ForUpdate || hot) {
 			keys = append(keys, key)
 		}

@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
+	"regionfast/internal/kv/txn/heat"
 	"regionfast/internal/kv/txn/refusal"
 )
 
@@ -251,7 +252,7 @@ func (t *Txn) validatePeeks(ctx context.Context) error {
 	})
 	err := t.recheck(ctx, t.snapshot, part, guessed)
 	if refused, ok := errors.AsType[*refusal.Digests](err); ok {
-		return t.lose(refused.Conflicts, &t.c.readContention)
+		return t.lose(refused.Conflicts, &t.c.heat.ReadContention)
 	}
 	return err
 }
@@ -259,7 +260,7 @@ func (t *Txn) validatePeeks(ctx context.Context) error {
 // loseCommit returns the error for a speculative transaction whose prepare has failed with err.
 func (t *Txn) loseCommit(err error) error {
 	if refused, ok := errors.AsType[*refusal.Digests](err); ok {
-		return t.lose(t.buf.BlameRows(refused.Conflicts), &t.c.contention)
+		return t.lose(t.buf.BlameRows(refused.Conflicts), &t.c.heat.Contention)
 	}
 	if err != refusal.ErrBusy && err != refusal.ErrUnmet && err != kv.ErrConflict {
 		return err
@@ -270,8 +271,8 @@ func (t *Txn) loseCommit(err error) error {
 	var contended []base.Key
 	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		if e.Peeked && (e.Put || e.ForUpdate) && e.PlaceOf == nil {
-			t.c.contention.note(key, false, now)
-			if t.c.contention.has(key, now) {
+			t.c.heat.Contention.Note(key, false, now)
+			if t.c.heat.Contention.Has(key, now) {
 				contended = append(contended, key)
 			}
 		}
@@ -285,7 +286,7 @@ func (t *Txn) loseCommit(err error) error {
 }
 
 // lose returns the error for a refusal, and remembers the keys that it has shown to be contended.
-func (t *Txn) lose(conflicts []rpc.Conflict, memory *contention) error {
+func (t *Txn) lose(conflicts []rpc.Conflict, memory *heat.Contention) error {
 	t.c.lostSpeculations.Add(1)
 	lost := &kv.LostSpeculation{}
 	corrected := len(t.options.Speculation.Corrections) > 0 // and yet it has lost again
@@ -296,7 +297,7 @@ func (t *Txn) lose(conflicts []rpc.Conflict, memory *contention) error {
 		}
 		key := t.buf.NameOf(conflict.Key)
 		lost.Contended = append(lost.Contended, key)
-		memory.note(key, true, t.c.cfg.Host.Now())
+		memory.Note(key, true, t.c.cfg.Host.Now())
 	}
 	if len(lost.Contended) > 0 {
 		lost.Corrections = nil
@@ -312,7 +313,7 @@ func (t *Txn) checkUncontended(key base.Key, forUpdate bool) error {
 	}
 	onlyReads := !forUpdate && !t.buf.HasWrites()
 	now := t.c.cfg.Host.Now()
-	if t.c.contention.has(key, now) || onlyReads && t.c.readContention.has(key, now) {
+	if t.c.heat.Contention.Has(key, now) || onlyReads && t.c.heat.ReadContention.Has(key, now) {
 		t.c.contendedSpeculations.Add(1)
 		return &kv.LostSpeculation{Contended: []base.Key{key}}
 	}

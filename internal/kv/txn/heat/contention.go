@@ -1,4 +1,4 @@
-package txn
+package heat
 
 import (
 	"sync"
@@ -20,8 +20,8 @@ const (
 	maxContendedKeyBytes = 256
 )
 
-// contention is the keys on which speculation has lately lost. Times are on the host's clock.
-type contention struct {
+// Contention is the keys on which speculation has lately lost. Times are on the host's clock.
+type Contention struct {
 	mu   sync.RWMutex
 	keys map[base.Key]backOff
 }
@@ -31,22 +31,24 @@ type backOff struct {
 	length time.Duration // zero for a key that is only suspected
 }
 
-func shortened(key base.Key) base.Key { return key[:min(len(key), maxContendedKeyBytes)] }
+// Shortened returns as much of a key as is remembered.
+func Shortened(key base.Key) base.Key { return key[:min(len(key), maxContendedKeyBytes)] }
 
-func (c *contention) has(key base.Key, now time.Duration) bool {
+// Has reports whether a run that comes to a key is to stop speculating.
+func (c *Contention) Has(key base.Key, now time.Duration) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return now < c.keys[shortened(key)].until
+	return now < c.keys[Shortened(key)].until
 }
 
-// note counts a loss on a key. If the key is only suspected of having caused it, it takes two to back off.
-func (c *contention) note(key base.Key, certain bool, now time.Duration) {
+// Note counts a loss on a key. If the key is only suspected of having caused it, it takes two to back off.
+func (c *Contention) Note(key base.Key, certain bool, now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.keys == nil || len(c.keys) >= maxContendedKeys {
 		c.keys = map[base.Key]backOff{}
 	}
-	key = shortened(key)
+	key = Shortened(key)
 	earlier, known := c.keys[key]
 	var length time.Duration
 	switch {
@@ -61,7 +63,7 @@ func (c *contention) note(key base.Key, certain bool, now time.Duration) {
 }
 
 // extend makes some keys count as contended until a time, at least.
-func (c *contention) extend(keys []base.Key, until time.Duration) {
+func (c *Contention) extend(keys []base.Key, until time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.keys == nil || len(c.keys) >= maxContendedKeys {

@@ -1,0 +1,86 @@
+package txn
+
+import (
+	"context"
+	"errors"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/rpc"
+)
+
+// UseKey puts the transaction under an idempotency key.
+func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
+	if t.member != nil {
+		return t.member.useKey(ctx, key, value)
+	}
+	if !t.options.Optimistic {
+		if err := t.forgoSpeculation(); err != nil {
+			return err
+		}
+		// No lock: an earlier attempt whose gateway has stalled must not hold up the retry.
+		ops := []kv.Op{{Kind: kv.Get, Key: key}}
+		if err := t.Do(ctx, ops); err != nil {
+			return err
+		} else if ops[0].Row != nil {
+			t.c.heat.Repeats.Note(true)
+			return kv.ErrKeyUsed
+		}
+	}
+	t.key = t.buf.Entry(key)
+	t.key.Absent = true
+	t.Put(key, value)
+	return nil
+}
+
+// explain returns ErrKeyUsed in place of a failure that an earlier use of the key may have caused.
+func (t *Txn) explain(ctx context.Context, err error) error {
+	if ctx.Err() != nil || errors.Is(err, kv.ErrKeyUsed) || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrAmbiguous) {
+		return err
+	}
+	if used := t.checkKey(ctx); used != nil {
+		return used
+	}
+	return err
+}
+
+// checkKey reads the idempotency key afresh, and so at or after anything that the transaction has seen.
+func (t *Txn) checkKey(ctx context.Context) error {
+	if t.key == nil || !t.key.Put || t.options.Optimistic {
+		return nil
+	}
+	return t.readKey(ctx)
+}
+
+// readKey returns kv.ErrKeyUsed if a transaction has committed under the idempotency key by now.
+func (t *Txn) readKey(ctx context.Context) error {
+	now, err := t.now(ctx)
+	if err != nil {
+		return err
+	}
+	call := &route.Call{Request: rpc.Request{Kind: rpc.Get, Time: now.Latest, Footprint: rpc.Footprint{Items: []rpc.Item{{Key: t.key.Key}}}}}
+	return t.call(ctx, call, func(_ rpc.Footprint, reply *rpc.Reply) error {
+		if reply.Rows[0].Row != nil {
+			return kv.ErrKeyUsed
+		}
+		return nil
+	})
+}
+
+// lookUpKeyIfRepeatsAreCommon returns kv.ErrKeyUsed for an optimistic transaction that it finds to be a repeat. The
+// read waits for an earlier attempt under the key that is still undecided. See heat.Repeats.
+func (t *Txn) lookUpKeyIfRepeatsAreCommon(ctx context.Context) error {
+	if t.key == nil || !t.key.Put || !t.options.Optimistic || !t.c.heat.Repeats.High() {
+		return nil
+	}
+	// Only a transaction's first call can be held back or refused. If that were the read, the prepares would pass
+	// leaseholders that have no room, and would wait for a missing one until the client had hung up.
+	prepares, err := t.admitPrepares(ctx)
+	if err != nil {
+		return err
+	}
+	prepares.ReturnCredits()
+	t.c.keyLookUps.Add(1)
+	return t.readKey(ctx)
+}
