@@ -31,7 +31,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	} else if err := t.takePlaces(); err != nil {
 		return err
 	} else if t.member != nil {
-		return t.member.commit(ctx)
+		return t.CommitInGroup(ctx)
 	} else if t.buf.NeedsNoPrepare(t.options.Optimistic) {
 		return t.Validate(ctx)
 	}
@@ -134,12 +134,9 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	result, err := t.c.committer.Commit(ctx, call, commit.Terms{
 		Owner: &t.owner, Catalog: t.options.Catalog,
 		After: t.window.After, Before: t.window.Before, Extender: (*windowExtender)(t),
-		Bytes: t.buf.Bytes, WasSlow: t.slowToPrepare, Plain: t.isPlain(), HearsAll: t.group != nil,
+		Bytes: t.buf.Bytes, WasSlow: t.slowToPrepare, Plain: t.isPlain(),
 	})
 	t.slowToPrepare = t.slowToPrepare || result.Slow
-	if t.group != nil {
-		t.group.conflicts = result.Conflicts
-	}
 	if err != nil {
 		return err
 	}

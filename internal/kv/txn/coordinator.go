@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
+	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/commit"
@@ -51,7 +52,7 @@ type Coordinator struct {
 	probes  uint64          // counts the searches for a deadlock that have begun here
 
 	committer *commit.Committer
-	executor  *executor
+	executor  *group.Executor
 	heat      heat.Table
 
 	memory atomic.Int64 // that transactions have reserved
@@ -85,17 +86,23 @@ func New(life context.Context, cfg Config) *Coordinator {
 		Self: cfg.Self, Host: cfg.Host, Clock: cfg.Clock, Router: cfg.Router, Working: cfg.Working,
 		OrphanedAfter: cfg.OrphanedAfter,
 	})
-	c.executor = newExecutor(c)
+	c.executor = group.New(life, group.Config{
+		Host: cfg.Host, Clock: cfg.Clock, Committer: c.committer, Sizes: cfg.Sizes,
+		NewLocker: c.beginRecall, Announce: cfg.Announce, Sealed: cfg.Sealed,
+	})
 	return c
 }
 
 // Committer returns the part that makes the attempts to commit, and settles those of other gateways.
 func (c *Coordinator) Committer() *commit.Committer { return c.committer }
 
+// Executor returns the part that commits shipped transactions in groups.
+func (c *Coordinator) Executor() *group.Executor { return c.executor }
+
 // Stats returns the counts.
 func (c *Coordinator) Stats() Stats {
 	return Stats{
-		Commits:          c.commits.Load(),
+		Commits:          c.commits.Load() + c.executor.Stats().Groups,
 		CommitRetries:    c.retries.Load(),
 		WrongGuesses:     c.wrongAssumptions.Load(),
 		AmbiguousCommits: c.committer.Ambiguous(),
@@ -113,15 +120,17 @@ func (c *Coordinator) Stats() Stats {
 
 // Begin starts a transaction.
 func (c *Coordinator) Begin(options kv.Options) kv.Txn {
-	t := &Txn{c: c, options: options, owner: options.Retry, snapshot: options.At}
-	t.stale = options.At != 0 && options.MaxStaleness > 0
 	if offer := options.Speculation; offer != nil && offer.Member != nil {
-		t.member = offer.Member.(*Member)
-		t.member.run = t
-		t.member.session = options.Session
-		t.member.noteQueueing(options.Queueing)
+		return c.beginRun(offer.Member.(*group.Member), options)
 	}
+	t := new(Txn)
+	t.begin(c, options)
 	return t
+}
+
+func (t *Txn) begin(c *Coordinator, options kv.Options) {
+	*t = Txn{c: c, options: options, owner: options.Retry, snapshot: options.At}
+	t.stale = options.At != 0 && options.MaxStaleness > 0
 }
 
 // now waits a while for the node to have time.

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"regionfast/internal/base"
-	"regionfast/internal/kv/txn/buffer"
 )
 
 // A speculative run is validated by value. So it would outlast others that change a row and then put it back, as a
@@ -55,26 +54,7 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 }
 
 func (t *Txn) relyOnVersions(behind base.Timestamp) {
-	if t.buf.Peeks != nil && (t.member == nil || !t.member.rehearsing) {
+	if t.buf.Peeks != nil && (t.member == nil || !t.member.Rehearsing()) {
 		t.buf.RelyOnVersions(behind)
 	}
-}
-
-// overtaken reports whether a member that has drawn has missed another's write of a row. The caller holds x.mu.
-func (x *executor) overtaken(e *buffer.Entry) bool {
-	if e.DrewBehind == 0 {
-		return false
-	} else if joint, ok := x.open.txn.buf.Get(e.Key); ok && joint.Put {
-		return joint.Joins > e.Joins
-	}
-	return x.recent.rows[e.Key].joins > e.Joins
-}
-
-// writtenAt returns when a group has committed the row that the executor remembers, or zero if none has.
-func (r *recentRows) writtenAt(key base.Key) base.Timestamp {
-	recent, ok := r.rows[key]
-	if !ok {
-		return 0
-	}
-	return max(recent.written, recent.set.committedAt)
 }

@@ -60,15 +60,6 @@ func (w *windowExtender) Extend() base.Timestamp { return (*Txn)(w).extendWindow
 
 // extendWindow returns the timestamp below which the running attempt may commit by now.
 func (t *Txn) extendWindow() base.Timestamp {
-	if t.group != nil {
-		before := base.MaxTimestamp
-		for _, run := range t.group.runs {
-			if run.window.Before != 0 {
-				before = min(before, run.extendWindow())
-			}
-		}
-		return before
-	}
 	if t.window.Extender == nil || t.buf.Len() > maxExtendedKeys || t.buf.Bytes > maxExtendedBytes {
 		return t.window.Before
 	}

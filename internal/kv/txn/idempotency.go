@@ -13,7 +13,7 @@ import (
 // UseKey puts the transaction under an idempotency key.
 func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
 	if t.member != nil {
-		return t.member.useKey(ctx, key, value)
+		return t.useKeyAsMember(ctx, key, value)
 	}
 	if !t.options.Optimistic {
 		if err := t.forgoSpeculation(); err != nil {

@@ -2,198 +2,32 @@ package txn
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"sync/atomic"
-	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
-	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
-	"regionfast/internal/kv/txn/refusal"
 )
 
-// This file is a shipped transaction's side of group commit; executor.go has the idea.
-//
-// A member's first run goes on beside the others, and fetches its rows from the nearest replicas. If an earlier member
-// has changed one of them meanwhile, it runs again when it has the turn for those rows. That run finds its rows in
-// memory, so the part that is serial waits for nothing.
+// This file is the transactions that work for the node's executor: the runs of its members, and its recalls.
 
-const (
-	// A transaction with more keys or bytes than this is not a member, so that many always fit in a group.
-	maxMemberKeys, maxMemberBytes = 512, 128 << 10
-	// maxOverruns is how often in a row a member may lose the turn by being slow, and maxBlames how often a span that it
-	// has read may get its group refused. After that it is sent back to its gateway, to take locks.
-	maxOverruns, maxBlames = 12, 3
-	// maxRefusals is how many of a member's groups may be refused before its client gets 40001.
-	maxRefusals = 32
-	// maxFetchedAge is how long a member trusts the rows that it has fetched.
-	maxFetchedAge = time.Second
-	// idsPerMember is how many recalls can have one member's age. Each takes a nanosecond of its gateway's ids.
-	idsPerMember = 256
-)
-
-// Member is a kv.Member.
-type Member struct {
-	x       *executor
-	signal  host.Signal
-	ended   atomic.Bool
-	run     *Txn       // the latest
-	session uint32     // see kv.Options.Session
-	firstID base.TxnID // of those that are set aside for its recalls, and so its age
-
-	fetched    map[base.Key][]byte // the rows that replicas have shown to its runs
-	fetchedAt  time.Duration       // when the first of those was
-	newest     base.Timestamp      // at or above the commits of all rows that replicas have shown it
-	serial     bool                // the latest run began with the turn
-	rehearsing bool                // the latest run will not commit: see Rehearse
-
-	contestedKeys []base.Key        // for which it takes turns, as its latest complete run found them
-	noWaitKeys    map[base.Key]bool // whose locks its runs have asked for with kv.NoWait
-	hasQueued     bool              // it has asked for a turn, so it is no longer turned away from a long queue
-	place         place             // in the queues for turns; turns.mu guards it
-
-	overruns, blames, refusals int // see the constants above
-
-	admittedAt  time.Duration
-	queueing    *kv.Queueing  // or nil
-	spentBefore time.Duration // at its gateway
-	moves       int           // see hasQueuedTooLong
-
-	// Only the member's own task changes the next four, so it may read them without executor.mu.
-	contended  bool   // see kv.Member
-	crowdedOut bool   // it is a newcomer, and one of its rows has too long a queue
-	lockedOut  bool   // a transaction outside the groups holds one of its noWaitKeys
-	awaited    *event // what must happen before its next run, or nil
-
-	// executor.mu guards the rest.
-	returnsFrom *group     // its refused group, until it has joined the open batch again or must wait
-	isRetry     bool       // its latest run has joined as part of the retry of a refused group
-	group       *group     // once that run's outcome is known, the group that has it
-	claimedKeys []base.Key // which a recall locks for it: of its latest run that was refused, or met a recall
-	misses      int        // how often a recall has had some of those, and has waited in vain for the rest
-	idsUsed     int
+// beginRun starts a run of a shipped transaction.
+func (c *Coordinator) beginRun(m *group.Member, options kv.Options) *Txn {
+	both := new(struct { // one allocation, and no room for a run in other transactions
+		txn Txn
+		run group.Run
+	})
+	t := &both.txn
+	t.begin(c, options)
+	t.member = &both.run
+	t.member.Begin(m, t, &t.buf, &t.options)
+	return t
 }
 
-// NewMember admits a shipped transaction, or fails with kv.ErrOverloaded or kv.ErrNoExecutor. The caller calls End.
-func (c *Coordinator) NewMember() (*Member, error) {
-	if err := c.executor.enter(); err != nil {
-		return nil, err
-	}
-	now, ok := c.cfg.Clock.Now()
-	if !ok {
-		return nil, kv.ErrNoExecutor
-	}
-	id := c.committer.NewID(now.Latest, idsPerMember)
-	return &Member{
-		x: c.executor, signal: c.cfg.Host.NewSignal(), firstID: id, fetched: map[base.Key][]byte{},
-		admittedAt: c.cfg.Host.Now(),
-	}, nil
-}
-
-// takeID returns an unused id with the member's age, or zero if none is left. The caller holds executor.mu.
-func (m *Member) takeID() base.TxnID {
-	if m.idsUsed == idsPerMember {
-		return base.TxnID{}
-	}
-	m.idsUsed++
-	return base.TxnID{Time: m.firstID.Time + base.Timestamp(m.idsUsed), Gateway: m.firstID.Gateway}
-}
-
-// End follows the member's last run.
-func (m *Member) End() {
-	m.x.leave(m)
-	m.ended.Store(true)
-}
-
-// Contended is as in kv.Member.
-func (m *Member) Contended() bool { return m.contended }
-
-// Rehearse is as in kv.Member.
-func (m *Member) Rehearse() {
-	m.rehearsing = true
-	m.x.leave(m) // nobody is to wait for it
-}
-
-// Stall is as in kv.Member. The member gives up its turn, so that those behind it can share the trip. But a retry waits
-// for it, or the locks for which a recall has long queued would be given up unused.
-func (m *Member) Stall() (resume func()) {
-	x := m.x
-	x.turns.release(m)
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	retry := m.returnsFrom
-	if retry == nil {
-		return func() {}
-	}
-	retry.stalled++
-	return func() {
-		x.mu.Lock()
-		defer x.mu.Unlock()
-		retry.stalled--
-		retry.resumedAt = x.c.cfg.Host.Now()
-	}
-}
-
-// noteNoWait notes a lock for which the member must not wait. It may wait for other members, since each holds the lock
-// only while it runs.
-func (m *Member) noteNoWait(key base.Key) {
-	if m.noWaitKeys == nil {
-		m.noWaitKeys = map[base.Key]bool{}
-	}
-	m.noWaitKeys[key] = true
-}
-
-// Next is as in kv.Member.
-func (m *Member) Next(ctx context.Context) error {
-	m.serial = m.run != nil && m.run.cameToJoin
-	m.run = nil
-	m.rehearsing = false
-	for {
-		if err := m.x.awaitEvent(ctx, m); err != nil {
-			return err
-		} else if err := m.takeTurnIfSerial(ctx); err != nil || m.x.mayRun(m) {
-			return err
-		}
-	}
-}
-
-// takeTurnIfSerial takes the turn, unless the next run will have to fetch its rows.
-func (m *Member) takeTurnIfSerial(ctx context.Context) error {
-	if len(m.fetched) > 0 && m.x.c.cfg.Host.Now()-m.fetchedAt > maxFetchedAge && !m.x.turns.isHeldBy(m) {
-		clear(m.fetched)
-		m.serial = false
-	}
-	if !m.serial {
-		m.x.turns.release(m)
-		return ctx.Err()
-	}
-	return m.x.turns.take(ctx, m)
-}
-
-// Confirm is as in kv.Member.
-func (m *Member) Confirm(ctx context.Context) error {
-	if m.run == nil || m.run.buf.Peeks == nil { // it has read no row
-		return nil
-	}
-	m.run.RollbackTo(0)
-	err := m.commit(ctx)
-	if errors.Is(err, kv.ErrAmbiguous) {
-		return kv.ErrRunAgain // this member has written nothing, whatever has become of the group
-	}
-	return err
-}
-
-// commit joins a group with what the latest run has read and written, and waits for that group's outcome.
-func (m *Member) commit(ctx context.Context) error {
-	t := m.run
-	if m.rehearsing || t.buf.Len() > maxMemberKeys || t.buf.Bytes > min(maxMemberBytes, m.x.maxBatchBytes()/2) {
-		return &kv.LostSpeculation{}
-	} else if t.buf.HasBarriers() { // a schema change commits alone
+// CommitInGroup is as in group.Transaction.
+func (t *Txn) CommitInGroup(ctx context.Context) error {
+	if !t.member.MayJoin() {
 		return &kv.LostSpeculation{}
 	}
 	if _, err := t.speculates(ctx); err != nil {
@@ -201,130 +35,29 @@ func (m *Member) commit(ctx context.Context) error {
 	} else if t.buf.Peeks.Rows == 0 && t.buf.NeedsNoPrepare(t.options.Optimistic) {
 		return nil
 	}
-	if !m.serial {
+	if !t.member.Serial() {
 		// It waits here, alone, for a range that has no leaseholder or no room. Its group will wait for neither.
-		call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Prepare, Footprint: t.footprint()}}
-		if err := t.admit(ctx, call); err != nil {
+		call, err := t.admitPrepares(ctx)
+		if err != nil {
 			return err
 		}
 		call.ReturnCredits()
 	}
-	t.cameToJoin = true
-	if m.serial && !m.x.turns.isHeldBy(m) {
-		m.overruns++
-	}
-	if m.overruns > maxOverruns {
-		return &kv.LostSpeculation{}
-	} else if err := m.takeTurnToJoin(ctx); err != nil {
-		return err
-	}
-	g, err := m.joinAndAwait(ctx)
-	if g != nil || m.awaited != nil { // it has not lost for being slow
-		m.overruns = 0
-	}
-	if g == nil || err == nil {
-		return err
-	}
-	return m.afterFailure(ctx, g)
+	return t.member.Join(ctx)
 }
 
-// takeTurnToJoin keeps a run from passing those that are queued for its rows, whose runs it would otherwise spoil.
-func (m *Member) takeTurnToJoin(ctx context.Context) error {
-	m.contestedKeys = m.x.contestedKeys(m.run)
-	if m.x.turns.isHeldBy(m) {
-		return nil
-	}
-	for _, key := range m.contestedKeys {
-		if err := m.x.checkRoomInQueue(m, key); err != nil {
-			return err
-		}
-	}
-	m.hasQueued = true
-	return m.x.turns.take(ctx, m)
-}
-
-// joinAndAwait returns the group that the member has joined, if any. It holds the member's catalog meanwhile.
-func (m *Member) joinAndAwait(ctx context.Context) (g *group, err error) {
-	t := m.run
-	if guard := t.options.Guard; guard != nil {
-		if t.window, err = guard.BeginAttempt(ctx); err != nil {
-			return nil, err
-		}
-		defer func() { guard.EndAttempt(t.committedAt, !errors.Is(err, kv.ErrAmbiguous)) }()
-	}
-	if t.window.After != 0 || !t.window.Unchanged.Empty() {
-		return nil, &kv.LostSpeculation{}
-	} else if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	if err := m.x.join(m); err != nil {
-		return nil, err
-	}
-	m.x.turns.release(m)
-
-	// Others may already have run on its writes, so it is too late for a cancellation.
-	if !m.x.awaitOutcome(m.x.c.life, m) {
-		return nil, fmt.Errorf("%w: the node is stopping", kv.ErrAmbiguous)
-	}
-	g = m.group
-	t.committedAt = g.txn.committedAt
-	return g, g.err
-}
-
-// afterFailure returns a member's error, given that of its group. One member's refusal is never another's error.
-func (m *Member) afterFailure(ctx context.Context, g *group) error {
-	t := m.run
-	fence, isFenced := errors.AsType[refusal.SchemaChanged](g.err)
-	switch {
-	case isFenced && t.options.Catalog != nil && t.options.Catalog.ReadAt() < fence.At:
-		if err := t.options.Catalog.Refresh(ctx, fence.At); err != nil {
-			return err
-		}
-	case errors.Is(g.err, kv.ErrAmbiguous):
-		return g.err
-	case len(g.conflicts) > 0:
-		if slices.ContainsFunc(g.conflicts, t.buf.HasScanned) {
-			m.blames++
-		}
-	case !isFenced && !errors.Is(g.err, kv.ErrConflict):
-		// A range is unavailable or full, or the like. If it is one of this member's, the next run will be told so.
-		t.cameToJoin = false
-		if len(g.runs) == 1 {
-			return g.err
-		}
-		m.blames++
-	}
-	m.refusals++
-	if m.blames > maxBlames {
-		return &kv.LostSpeculation{}
-	} else if m.refusals > maxRefusals {
-		return refusal.ErrBusy
-	}
-	return kv.ErrRunAgain
-}
-
-// peek finds the rows of some entries: among the writes of earlier members, or else as the replicas have them.
-func (m *Member) peek(ctx context.Context, entries []*buffer.Entry) error {
-	t := m.run
-	if m.rehearsing { // any rows will do, and a large run is not to keep the executor busy
+// peekAsMember finds the rows of some entries: among the writes of earlier members, or else as the replicas have them.
+func (t *Txn) peekAsMember(ctx context.Context, entries []*buffer.Entry) error {
+	if t.member.Rehearsing() { // any rows will do, and a large run is not to keep the executor busy
 		return t.peekAtReplicas(ctx, entries)
 	}
 	var unknown []*buffer.Entry
 	for _, e := range entries {
-		if !e.Peeked {
-			e.Joins = m.x.joins.Load()
-		}
-		stored, found, err := m.x.lookUp(m, e.Key)
+		stored, found, err := t.member.LookUp(e)
 		if err != nil {
 			return err
 		}
-		if found {
-			delete(m.fetched, e.Key)
-		} else {
-			stored, found = m.fetched[e.Key]
-		}
-		// A key to insert that the first run did not ask for is from the clock or random, and so is surely free.
-		if !found && !(m.serial && e.Inserting) {
+		if !found {
 			unknown = append(unknown, e)
 		} else if err := t.notePeeked(e, rpc.Row{Row: stored}); err != nil {
 			return err
@@ -333,26 +66,33 @@ func (m *Member) peek(ctx context.Context, entries []*buffer.Entry) error {
 	if len(unknown) == 0 {
 		return nil
 	}
-	if len(m.fetched) == 0 {
-		m.fetchedAt = m.x.c.cfg.Host.Now()
-	}
+	t.member.BeginFetch()
 	if err := t.peekAtReplicas(ctx, unknown); err != nil {
 		return err
 	}
-	for _, e := range unknown {
-		m.fetched[e.Key] = e.Stored
-	}
+	t.member.EndFetch(unknown)
 	return nil
 }
 
-// useKey is Txn.UseKey. The key is read like any row, so that a repeat fails alone, and not with its whole group.
-func (m *Member) useKey(ctx context.Context, key base.Key, value []byte) error {
+// useKeyAsMember reads the idempotency key like any row, so that a repeat fails alone, and not with its whole group.
+func (t *Txn) useKeyAsMember(ctx context.Context, key base.Key, value []byte) error {
 	ops := []kv.Op{{Kind: kv.Get, Key: key}}
-	if err := m.run.Do(ctx, ops); err != nil {
+	if err := t.Do(ctx, ops); err != nil {
 		return err
 	} else if ops[0].Row != nil {
 		return kv.ErrKeyUsed
 	}
-	m.run.Put(key, value)
+	t.Put(key, value)
 	return nil
 }
+
+// recallTxn is a transaction as a group.Locker.
+type recallTxn struct{ *Txn }
+
+func (c *Coordinator) beginRecall(id base.TxnID, moved func()) group.Locker {
+	return recallTxn{&Txn{c: c, owner: id, givesWay: true, onQueueMoved: moved}}
+}
+
+func (r recallTxn) Buffer() *buffer.Set { return &r.buf }
+
+func (r recallTxn) Insist(insists bool) { r.insists = insists }

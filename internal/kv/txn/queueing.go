@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/rpc"
 )
 
@@ -135,7 +136,7 @@ func (w *queueWatch) end() {
 // noteKind finds out whether the transaction is kv.Queueing.Unbounded, before it runs some operations.
 func (t *Txn) noteKind(ops []kv.Op) {
 	takesTurns := func(op kv.Op) bool { return op.Kind == kv.Queue }
-	isLarge := t.buf.Len()+len(ops) > maxMemberKeys
+	isLarge := t.buf.Len()+len(ops) > group.MaxMemberKeys
 	if t.options.Queueing != nil && (isLarge || slices.ContainsFunc(ops, takesTurns)) {
 		t.options.Queueing.Unbounded = true
 	}
@@ -160,26 +161,6 @@ func (t *Txn) avoidLongQueues(ops []kv.Op) error {
 		return kv.ErrLongQueue
 	}
 	return nil
-}
-
-// noteQueueing takes the kv.Queueing of one of a member's runs.
-func (m *Member) noteQueueing(queueing *kv.Queueing) {
-	if m.queueing == nil && queueing != nil {
-		m.queueing = queueing
-		m.spentBefore = queueing.Spent
-	}
-}
-
-// hasQueuedTooLong brings a member's kv.Queueing up to date, given how often its waits have ended or moved on. Its
-// time counts only once so many handovers could have used up what it had left, which takes eight for a newcomer. So it
-// waits for ever behind an idle holder, as in PostgreSQL, but not in a crowd.
-func (m *Member) hasQueuedTooLong(moves int) bool {
-	inCrowd := moves > 0 && m.spentBefore+time.Duration(moves)*rpc.LongestHandover >= kv.MaxQueueing
-	if m.queueing == nil || m.queueing.Unbounded || !inCrowd {
-		return false
-	}
-	m.queueing.Spent = m.spentBefore + m.x.c.cfg.Host.Now() - m.admittedAt
-	return m.queueing.Spent > kv.MaxQueueing
 }
 
 // An old transaction is first in every queue, but the holder of its row may be young, and at the end of another queue.

@@ -24,13 +24,8 @@ import (
 //
 // It never mixes peeks with locks or with reads at a snapshot. Whatever needs those makes it start again without.
 
-const (
-	// A transaction that reads more than this does not speculate. Its leaseholders would have to read it all again,
-	// and the more it reads, the likelier it is that something has changed.
-	maxPeekedRows, maxPeekedBytes = rpc.MaxDigestedRows / 2, 1 << 20
-	// maxPeekLag is how far a replica's closed timestamp may trail the present. It is 1.3 s if the replica keeps up.
-	maxPeekLag = 4 * time.Second
-)
+// maxPeekLag is how far a replica's closed timestamp may trail the present. It is 1.3 s if the replica keeps up.
+const maxPeekLag = 4 * time.Second
 
 // speculates reports whether the next read is to be a peek. The first call decides that for the whole transaction.
 func (t *Txn) speculates(ctx context.Context) (bool, error) {
@@ -70,7 +65,7 @@ func (t *Txn) screen(ops []kv.Op) error {
 			t.buf.Entry(op.Key).ForUpdate = true
 		}
 		if op.Wait == kv.NoWait && t.member != nil {
-			t.member.noteNoWait(op.Key)
+			t.member.NoteNoWait(op.Key)
 		}
 	}
 	return nil
@@ -93,13 +88,13 @@ func (t *Txn) fetchOrPeek(ctx context.Context, ops []*kv.Op) (answered map[*kv.O
 
 // peek finds out what some rows probably are.
 func (t *Txn) peek(ctx context.Context, entries []*buffer.Entry) error {
-	if t.buf.Peeks.Rows+len(entries) > maxPeekedRows {
+	if t.buf.Peeks.Rows+len(entries) > buffer.MaxPeekedRows {
 		if err := t.outgrowSpeculation(); err != nil {
 			return err
 		}
 	}
 	if t.member != nil {
-		return t.member.peek(ctx, entries)
+		return t.peekAsMember(ctx, entries)
 	}
 	var unknown []*buffer.Entry
 	for _, e := range entries {
@@ -134,7 +129,7 @@ func (t *Txn) peekAtReplicas(ctx context.Context, entries []*buffer.Entry) error
 func (t *Txn) peekCall(kind rpc.Kind, part rpc.Footprint) *route.Call {
 	overlooked := t.owner
 	if t.member != nil {
-		overlooked = t.c.executor.peekOwner(t.member)
+		overlooked = t.member.PeekOwner()
 	}
 	return &route.Call{Request: rpc.Request{
 		Kind: kind, Flags: rpc.Stale | rpc.Peek, Time: t.buf.Peeks.NotBefore, Owner: overlooked, Footprint: part,
@@ -159,7 +154,7 @@ func (t *Txn) countPeeked(rows, bytes int) error {
 	s := t.buf.Peeks
 	s.Rows += rows
 	s.Bytes += bytes
-	if s.Rows > maxPeekedRows || s.Bytes > maxPeekedBytes {
+	if s.Rows > buffer.MaxPeekedRows || s.Bytes > buffer.MaxPeekedBytes {
 		return t.outgrowSpeculation()
 	}
 	return nil
@@ -170,9 +165,7 @@ func (t *Txn) outgrowSpeculation() error {
 	if t.member == nil {
 		return &kv.LostSpeculation{}
 	}
-	if !t.member.rehearsing {
-		t.member.Rehearse()
-	}
+	t.member.Rehearse()
 	// Nothing will be validated, so the spans need not be kept, and the count can start again.
 	*t.buf.Peeks = buffer.Peeks{NotBefore: t.buf.Peeks.NotBefore}
 	return nil
@@ -189,7 +182,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*buffer.Entry)
 		return kv.Page{}, err
 	}
 	// A digest is of all the rows, so the replicas may neither drop nor count any.
-	tooMany := maxPeekedRows - t.buf.Peeks.Rows + 1
+	tooMany := buffer.MaxPeekedRows - t.buf.Peeks.Rows + 1
 	if q.Limit == 0 || q.Limit > tooMany || q.Pushdown.Counts() {
 		q.Limit = tooMany
 	}
@@ -199,8 +192,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*buffer.Entry)
 		return kv.Page{}, err
 	}
 	if t.member != nil {
-		t.buf.Peeks.Joins = t.c.executor.joins.Load()
-		stored = t.c.executor.overlay(stored, covered.Clip(q.Spans), q.Only)
+		stored = t.member.Overlay(stored, covered.Clip(q.Spans), q.Only)
 	}
 	page, covered := t.makePage(q, slices.Clone(stored), covered) // which may reverse them
 	for _, span := range q.Spans {

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
+	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
@@ -56,13 +57,10 @@ type Txn struct {
 
 	slowToPrepare bool // an attempt was large and slow: see commit.Terms
 
-	claims     claims
-	shares     shares
-	habits     []habitUse
-	member     *Member // nil unless it is a run of a shipped transaction
-	group      *group  // nil unless it is the one transaction by which a group commits
-	joins      uint64  // how many members had joined groups once such a run had
-	cameToJoin bool    // such a run has come to its end, and so has fetched all its rows
+	claims claims
+	shares shares
+	habits []habitUse
+	member *group.Run // nil unless it is a run of a shipped transaction
 
 	lookUps *lookUps // of the request for locks that is under way, or nil
 

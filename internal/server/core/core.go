@@ -27,6 +27,7 @@ import (
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/cataloglease"
 	"regionfast/internal/kv/changes"
+	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/state"
@@ -415,12 +416,13 @@ type (
 	txnStats     = txn.Stats
 	limiterStats = admission.Stats
 	shipStats    = ship.Stats
-	groupStats   = txn.GroupStats
+	groupStats   = group.Stats
 )
 
 // Stats returns the node's numbers.
 func (c *Core) Stats() Stats {
 	return Stats{
-		c.replicas.Stats(), c.txns.Stats(), c.limiter.Stats(), c.shipping.Stats(), c.txns.GroupStats(), c.cfg.Log.Bytes(),
+		c.replicas.Stats(), c.txns.Stats(), c.limiter.Stats(), c.shipping.Stats(), c.txns.Executor().Stats(),
+		c.cfg.Log.Bytes(),
 	}
 }

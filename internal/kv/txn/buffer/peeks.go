@@ -9,6 +9,10 @@ import (
 	"regionfast/internal/kv/rpc"
 )
 
+// A transaction that reads more than this does not speculate. Its leaseholders would have to read it all again,
+// and the more it reads, the likelier it is that something has changed.
+const MaxPeekedRows, MaxPeekedBytes = rpc.MaxDigestedRows / 2, 1 << 20
+
 // Peeks is what a speculative transaction has been shown, beside its entries.
 type Peeks struct {
 	NotBefore   base.Timestamp // a replica must have every commit up to here

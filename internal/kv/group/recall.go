@@ -1,4 +1,4 @@
-package txn
+package group
 
 import (
 	"context"
@@ -72,8 +72,8 @@ type recall struct {
 	yielders []*recall // that have yielded to it
 	yieldsTo *recall   // that was widening to some of the same rows
 
-	asker       *Txn          // that waits for the locks
-	locker      *Txn          // once it has the locks
+	asker       Locker        // that waits for the locks
+	locker      Locker        // once it has the locks
 	gatherUntil time.Duration // if no retry is waiting, how long the locks wait for their members
 }
 
@@ -94,10 +94,10 @@ func (r *recall) isGathering(now time.Duration) bool {
 }
 
 // beginRetry follows a group's failure. The caller holds x.mu, as for all the methods up to lock.
-func (x *executor) beginRetry(g *group, now time.Duration) {
+func (x *Executor) beginRetry(g *group, now time.Duration) {
 	x.stats.RefusedGroups++
 	x.recent.remove(g.written)
-	x.dropDependents(g)
+	x.dropDependents(g.buf)
 	if errors.Is(g.err, kv.ErrAmbiguous) {
 		return // its members end here, or else have written nothing
 	}
@@ -110,10 +110,10 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 	g.returning = len(g.runs)
 	g.retryBy = now + maxGather
 	x.retries = append(x.retries, g)
-	x.lastRefused = g.txn.owner
+	x.lastRefused = g.owner
 
 	before := x.recent.newSet(now + keepUnapplied) // the replicas may show the group's writes for a while yet
-	g.txn.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+	g.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		if e.Put && e.Peeked {
 			x.recent.putOwn(before, key, recentRow{row: e.Stored, joins: x.joins.Load(), written: e.Written})
 			x.reserved.Set(key, g)
@@ -124,12 +124,12 @@ func (x *executor) beginRetry(g *group, now time.Duration) {
 }
 
 // endGatheredRetries lets newcomers use the rows of the retries that wait no longer.
-func (x *executor) endGatheredRetries(now time.Duration) {
+func (x *Executor) endGatheredRetries(now time.Duration) {
 	x.retries = slices.DeleteFunc(x.retries, func(g *group) bool {
 		if g.isGathering(now) {
 			return false
 		}
-		g.txn.buf.Scan(func(key base.Key, _ *buffer.Entry) bool {
+		g.buf.Scan(func(key base.Key, _ *buffer.Entry) bool {
 			if holder, _ := x.reserved.Get(key); holder == g {
 				x.reserved.Delete(key)
 			}
@@ -143,23 +143,23 @@ func (x *executor) endGatheredRetries(now time.Duration) {
 var errPredecessorFailed = fmt.Errorf("%w: it ran on writes that did not commit", kv.ErrConflict)
 
 // dropDependents has those members of the open batch run again that have used the rows of a failed group.
-func (x *executor) dropDependents(failed *group) {
-	if !buffer.Conflicts(&failed.txn.buf, &x.open.txn.buf) {
+func (x *Executor) dropDependents(failed *buffer.Set) {
+	if !buffer.Conflicts(failed, x.open.buf) {
 		return
 	}
-	independent, dependent := divide(x.open.runs, []*Txn{failed.txn})
+	independent, dependent := divide(x.open.runs, []*buffer.Set{failed})
 	x.replaceOpenBatch(independent)
-	dropped := x.c.newGroup()
+	dropped := newGroup()
 	dropped.runs = dependent
 	dropped.announce(errPredecessorFailed)
 }
 
 // resolveConflicts corrects or recalls each of the rows for which a group was refused.
-func (x *executor) resolveConflicts(g *group, corrections *rowSet) {
+func (x *Executor) resolveConflicts(g *group, corrections *rowSet) {
 	var inUse []base.Key
 	for _, conflict := range g.conflicts {
 		contendedBefore := x.hot.Has(conflict.Key)
-		e, used := g.txn.buf.Get(conflict.Key)
+		e, used := g.buf.Get(conflict.Key)
 		x.heat(conflict.Key, !used || e.Viewed)
 		if _, isRow := g.row(conflict.Key); !isRow {
 			x.forgetSpan(g, conflict.Key)
@@ -171,21 +171,21 @@ func (x *executor) resolveConflicts(g *group, corrections *rowSet) {
 		}
 	}
 	for _, run := range g.runs {
-		run.member.claimedKeys = x.claimedKeys(run)
+		run.member.claimedKeys = x.claimedKeys(run.buf)
 	}
-	isRetry := slices.ContainsFunc(g.runs, func(run *Txn) bool { return run.member.isRetry })
+	isRetry := slices.ContainsFunc(g.runs, func(run *Run) bool { return run.member.isRetry })
 	if len(inUse) == 0 && !(isRetry && len(g.conflicts) > 0) {
 		return
 	}
-	eldest := slices.MinFunc(g.runs, func(a, b *Txn) int { return a.member.firstID.Compare(b.member.firstID) }).member
-	if x.startRecall(&recall{inUse: inUse, refused: g, eldest: eldest}, slices.Concat(inUse, x.claimedKeys(g.txn))) {
+	eldest := slices.MinFunc(g.runs, func(a, b *Run) int { return a.member.firstID.Compare(b.member.firstID) }).member
+	if x.startRecall(&recall{inUse: inUse, refused: g, eldest: eldest}, slices.Concat(inUse, x.claimedKeys(g.buf))) {
 		g.retryBy += maxJointWait
 	}
 }
 
 // forgetSpan drops what the executor remembers of the spans that begin at a key, since that may be what was wrong.
-func (x *executor) forgetSpan(g *group, start base.Key) {
-	for _, span := range g.txn.buf.Peeks.Spans {
+func (x *Executor) forgetSpan(g *group, start base.Key) {
+	for _, span := range g.buf.Peeks.Spans {
 		if span.Span.Contains(start) {
 			for _, known := range x.rowsIn(span.Span, span.Only) {
 				x.recent.forget(known.Key)
@@ -195,7 +195,7 @@ func (x *executor) forgetSpan(g *group, start base.Key) {
 }
 
 // startRecall reports whether any of the keys is not being recalled already.
-func (x *executor) startRecall(r *recall, keys []base.Key) bool {
+func (x *Executor) startRecall(r *recall, keys []base.Key) bool {
 	for _, key := range keys {
 		if _, already := x.recalls.Get(key); !already {
 			x.recalls.Set(key, r)
@@ -204,12 +204,12 @@ func (x *executor) startRecall(r *recall, keys []base.Key) bool {
 	}
 	if len(r.keys) > 0 {
 		x.stats.GroupRecalls++
-		x.c.cfg.Host.Go(func() { x.lock(r) })
+		x.cfg.Host.Go(func() { x.lock(r) })
 	}
 	return len(r.keys) > 0
 }
 
-func (x *executor) endRecall(r *recall) {
+func (x *Executor) endRecall(r *recall) {
 	for _, key := range r.keys {
 		if holder, _ := x.recalls.Get(key); holder == r {
 			x.recalls.Delete(key)
@@ -219,14 +219,14 @@ func (x *executor) endRecall(r *recall) {
 }
 
 // grant lets members use the rows that a recall has locked. The next group that uses any of them takes the locks over.
-func (x *executor) grant(r *recall, locker *Txn) {
-	now := x.c.cfg.Host.Now()
+func (x *Executor) grant(r *recall, locker Locker) {
+	now := x.cfg.Host.Now()
 	r.locker = locker
-	x.dropDependents(&group{txn: locker}) // they would commit with its members, and have not had their rows locked
+	x.dropDependents(locker.Buffer()) // they would commit with its members, and have not had their rows locked
 	waiters := slices.Clone(r.ended.waiters)
 	x.outside.noteUndated() // the rows' last holders may have drawn, even if they have written nothing
 	locked := x.recent.newSet(now + keepUnapplied)
-	locker.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+	locker.Buffer().Scan(func(key base.Key, e *buffer.Entry) bool {
 		if e.LockedAt == 0 {
 			return true
 		}
@@ -252,10 +252,10 @@ func (x *executor) grant(r *recall, locker *Txn) {
 
 // reserveForWaiters keeps a recall's rows for those of some waiters whose rows are known, and all of which it has
 // locked. They then run again as the retry of a refused group does, which no newcomer can spoil.
-func (x *executor) reserveForWaiters(r *recall, waiters []*Member, now time.Duration) {
-	retry := &group{txn: r.locker, retryBy: now + maxGather}
+func (x *Executor) reserveForWaiters(r *recall, waiters []*Member, now time.Duration) {
+	retry := &group{buf: r.locker.Buffer(), owner: r.locker.ID(), retryBy: now + maxGather}
 	for _, m := range waiters {
-		if len(m.claimedKeys) > 0 && r.locker.buf.HasLocked(m.claimedKeys) {
+		if len(m.claimedKeys) > 0 && r.locker.Buffer().HasLocked(m.claimedKeys) {
 			m.stopReturning()
 			m.returnsFrom = retry
 			retry.returning++
@@ -264,7 +264,7 @@ func (x *executor) reserveForWaiters(r *recall, waiters []*Member, now time.Dura
 	if retry.returning == 0 {
 		return
 	}
-	r.locker.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+	r.locker.Buffer().Scan(func(key base.Key, e *buffer.Entry) bool {
 		if e.LockedAt != 0 {
 			x.reserved.Set(key, retry)
 		}
@@ -275,7 +275,7 @@ func (x *executor) reserveForWaiters(r *recall, waiters []*Member, now time.Dura
 }
 
 // lock is the task of a recall. It waits for as long as the row's holder takes, but only while members do too.
-func (x *executor) lock(r *recall) {
+func (x *Executor) lock(r *recall) {
 	lock := x.lockOneRow
 	if len(r.keys) > 1 {
 		lock = x.lockJointly
@@ -286,7 +286,7 @@ func (x *executor) lock(r *recall) {
 	if err != nil {
 		locker.Rollback()
 		if !errors.Is(err, context.Canceled) {
-			_ = host.Sleep(x.c.life, x.c.cfg.Host, recallPause)
+			_ = host.Sleep(x.life, x.cfg.Host, recallPause)
 		}
 	}
 
@@ -301,36 +301,38 @@ func (x *executor) lock(r *recall) {
 	default:
 		x.endRecall(r)
 	}
-	for i := 0; i < len(missed) && x.c.life.Err() == nil; i++ {
+	for i := 0; i < len(missed) && x.life.Err() == nil; i++ {
 		x.startRecall(&recall{eldest: r.eldest}, missed[i:i+1])
 	}
 }
 
 // lockJointly takes those of a recall's keys that are free or soon become so, and returns the others.
-func (x *executor) lockJointly(r *recall) (missed []base.Key, _ error) {
+func (x *Executor) lockJointly(r *recall) (missed []base.Key, _ error) {
 	if err := x.askForLocks(r, r.keys, kv.SkipLocked, maxJointWait); err != nil {
 		return r.inUse, err
 	}
-	missed = slices.DeleteFunc(slices.Clone(r.keys), func(key base.Key) bool { return r.asker.buf.Entry(key).LockedAt != 0 })
+	missed = slices.DeleteFunc(slices.Clone(r.keys), r.hasLocked)
 	if len(missed) == 0 || x.askForLocks(r, missed, kv.Wait, maxJointWait) == nil {
 		return nil, nil
 	}
 	return x.lockFreeOnes(r, missed), nil
 }
 
+func (r *recall) hasLocked(key base.Key) bool { return r.asker.Buffer().Entry(key).LockedAt != 0 }
+
 // lockFreeOnes follows a wait for some keys that has failed, and returns those that are still in use.
-func (x *executor) lockFreeOnes(r *recall, keys []base.Key) (missed []base.Key) {
+func (x *Executor) lockFreeOnes(r *recall, keys []base.Key) (missed []base.Key) {
 	if len(keys) > 1 {
 		_ = x.askForLocks(r, keys, kv.SkipLocked, maxJointWait) // if it fails, all are missed
 	}
-	return slices.DeleteFunc(keys, func(key base.Key) bool { return r.asker.buf.Entry(key).LockedAt != 0 })
+	return slices.DeleteFunc(keys, r.hasLocked)
 }
 
 // lockOneRow waits for a recall's one key, and returns those of its members' other rows that it has then missed.
-func (x *executor) lockOneRow(r *recall) (missed []base.Key, _ error) {
+func (x *Executor) lockOneRow(r *recall) (missed []base.Key, _ error) {
 	for {
 		err := x.askForLocks(r, r.keys, kv.Wait, 0)
-		if err != nil && (!x.hasOlderWaiter(r) || x.c.life.Err() != nil) {
+		if err != nil && (!x.hasOlderWaiter(r) || x.life.Err() != nil) {
 			return nil, err
 		} else if err == nil && x.beginWidening(r) {
 			defer x.endWidening(r)
@@ -338,7 +340,7 @@ func (x *executor) lockOneRow(r *recall) (missed []base.Key, _ error) {
 		}
 		r.asker.Rollback()
 		x.noteMove(r)
-		for x.yields(r) && host.Sleep(x.c.life, x.c.cfg.Host, yieldPoll) == nil {
+		for x.yields(r) && host.Sleep(x.life, x.cfg.Host, yieldPoll) == nil {
 		}
 		x.newAsker(r)
 	}
@@ -346,7 +348,7 @@ func (x *executor) lockOneRow(r *recall) (missed []base.Key, _ error) {
 
 // beginWidening works out whose rows a recall is to lock: its own members', and those of the recalls for any of these
 // rows, and so on. It reports false if another recall is locking some of the same, as they would be in each other's way.
-func (x *executor) beginWidening(r *recall) bool {
+func (x *Executor) beginWidening(r *recall) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	r.cohort = nil
@@ -375,20 +377,20 @@ func (x *executor) beginWidening(r *recall) bool {
 	return true
 }
 
-func (x *executor) endWidening(r *recall) {
+func (x *Executor) endWidening(r *recall) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.widening = slices.DeleteFunc(x.widening, func(other *recall) bool { return other == r })
 }
 
-func (x *executor) yields(r *recall) bool {
+func (x *Executor) yields(r *recall) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	return slices.Contains(x.widening, r.yieldsTo)
 }
 
 // newAsker gives a recall a transaction that is as old as the eldest of its members.
-func (x *executor) newAsker(r *recall) {
+func (x *Executor) newAsker(r *recall) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, m := range r.ended.waiters {
@@ -396,12 +398,11 @@ func (x *executor) newAsker(r *recall) {
 			r.eldest = m
 		}
 	}
-	r.asker = &Txn{c: x.c, owner: r.eldest.takeID(), givesWay: true}
-	r.asker.onQueueMoved = func() { x.noteMove(r) }
+	r.asker = x.cfg.NewLocker(r.eldest.takeID(), func() { x.noteMove(r) })
 }
 
 // noteMove follows a sign that a recall waits for a crowd, and not for an idle holder. So then do those that yield to it.
-func (x *executor) noteMove(r *recall) {
+func (x *Executor) noteMove(r *recall) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	r.ended.moves++
@@ -411,7 +412,7 @@ func (x *executor) noteMove(r *recall) {
 }
 
 // hasOlderWaiter reports whether a member has come to a recall that would be far ahead of it in the row's queue.
-func (x *executor) hasOlderWaiter(r *recall) bool {
+func (x *Executor) hasOlderWaiter(r *recall) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	older := func(m *Member) bool { return r.eldest.firstID.Time.Sub(m.firstID.Time) > time.Second }
@@ -420,20 +421,20 @@ func (x *executor) hasOlderWaiter(r *recall) bool {
 
 // askForLocks gives up after patience, or if that is zero when the recall should be older. It also gives up when no
 // member waits for the recall any more.
-func (x *executor) askForLocks(r *recall, keys []base.Key, policy kv.WaitPolicy, patience time.Duration) error {
+func (x *Executor) askForLocks(r *recall, keys []base.Key, policy kv.WaitPolicy, patience time.Duration) error {
 	ops := make([]kv.Op, len(keys))
 	for i, key := range keys {
 		ops[i] = kv.Op{Kind: kv.Lock, Key: key, Wait: policy}
 	}
-	ctx, stop := context.WithCancel(x.c.life)
+	ctx, stop := context.WithCancel(x.life)
 	defer stop()
-	began := x.c.cfg.Host.Now()
-	x.c.cfg.Host.Go(func() {
-		for host.Sleep(ctx, x.c.cfg.Host, maxJointWait) == nil {
+	began := x.cfg.Host.Now()
+	x.cfg.Host.Go(func() {
+		for host.Sleep(ctx, x.cfg.Host, maxJointWait) == nil {
 			x.mu.Lock()
 			unwanted := len(r.ended.waiters) == 0
 			x.mu.Unlock()
-			if unwanted || patience == 0 && x.hasOlderWaiter(r) || patience != 0 && x.c.cfg.Host.Now()-began >= patience {
+			if unwanted || patience == 0 && x.hasOlderWaiter(r) || patience != 0 && x.cfg.Host.Now()-began >= patience {
 				stop()
 			}
 		}
@@ -443,7 +444,7 @@ func (x *executor) askForLocks(r *recall, keys []base.Key, policy kv.WaitPolicy,
 
 // lockOtherRows follows the grant of a recall's one key. It keeps that, and goes on to the other rows of its cohort. It
 // returns those that it has not got in time.
-func (x *executor) lockOtherRows(r *recall) (missed []base.Key) {
+func (x *Executor) lockOtherRows(r *recall) (missed []base.Key) {
 	wanted, _ := x.lackingKeys(r, nil)
 	if len(wanted) == 0 || x.askForLocks(r, wanted, kv.SkipLocked, maxJointWait) != nil {
 		return nil
@@ -455,7 +456,7 @@ func (x *executor) lockOtherRows(r *recall) (missed []base.Key) {
 		misses = max(misses, m.misses)
 	}
 	x.mu.Unlock()
-	r.asker.insists = misses >= maxMisses
+	r.asker.Insist(misses >= maxMisses)
 	patience := maxJointWait << (2 * min(misses, maxMisses))
 	if len(r.cohort)-len(members) > fewHeldUp {
 		patience = min(patience, maxHoldUp)
@@ -474,7 +475,7 @@ func (x *executor) lockOtherRows(r *recall) (missed []base.Key) {
 
 // lackingKeys returns the rows of a recall's cohort that it has not locked, in order, and whose they are. If among is
 // not nil, it looks only at those.
-func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, members []*Member) {
+func (x *Executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, members []*Member) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, m := range r.cohort {
@@ -484,7 +485,7 @@ func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, me
 		before := len(keys)
 		for i, key := range m.claimedKeys {
 			_, found := slices.BinarySearch(among, key)
-			if (found || among == nil) && !r.asker.buf.HasLocked(m.claimedKeys[i:i+1]) {
+			if (found || among == nil) && !r.asker.Buffer().HasLocked(m.claimedKeys[i:i+1]) {
 				keys = append(keys, key)
 			}
 		}
@@ -498,8 +499,8 @@ func (x *executor) lackingKeys(r *recall, among []base.Key) (keys []base.Key, me
 
 // claimedKeys returns the existing rows that a run has read and then written, those that it has asked to lock, and
 // any other that it has read and that is contended. The caller holds x.mu.
-func (x *executor) claimedKeys(run *Txn) (keys []base.Key) {
-	run.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+func (x *Executor) claimedKeys(run *buffer.Set) (keys []base.Key) {
+	run.Scan(func(key base.Key, e *buffer.Entry) bool {
 		hot := x.hot.Has(key)
 		if e.Peeked && (e.Stored != nil && e.Put || e.ForUpdate || hot) {
 			keys = append(keys, key)
@@ -507,4 +508,20 @@ func (x *executor) claimedKeys(run *Txn) (keys []base.Key) {
 		return true
 	})
 	return keys
+}
+
+// RecallSessions returns, for each transaction that asks for a recall's locks, the sessions that wait for it.
+func (x *Executor) RecallSessions() map[Locker][]uint32 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	sessions := map[Locker][]uint32{}
+	x.recalls.Scan(func(_ base.Key, r *recall) bool {
+		if sessions[r.asker] == nil {
+			for _, m := range r.ended.waiters {
+				sessions[r.asker] = append(sessions[r.asker], m.session)
+			}
+		}
+		return true
+	})
+	return sessions
 }

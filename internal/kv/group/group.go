@@ -1,4 +1,4 @@
-package txn
+package group
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
+	"regionfast/internal/kv/txn/commit"
 )
 
 // group is members that commit as one speculative transaction. That transaction relies on each row and span as its
@@ -20,17 +21,22 @@ import (
 // So if it commits, the members have run one after another at its timestamp. That holds wherever their rows came from,
 // and is all that their correctness rests on.
 type group struct {
-	txn   *Txn
-	runs  []*Txn // of its members, in their serial order
+	buf   *buffer.Set
+	runs  []*Run // of its members, in their serial order
 	spans map[rpc.SpanItem]bool
 
-	locker   *Txn          // nil, or a transaction that has taken locks in the group's name
+	owner   base.TxnID     // zero until it commits, unless it has a locker
+	before  base.Timestamp // the earliest end of its members' windows, or zero
+	catalog catalogAt
+
+	locker   Locker        // nil, or a transaction that has taken locks in the group's name
 	sealedAt time.Duration // when its commit began
 	written  *rowSet       // its writes, among the executor's recent rows
 
-	decided   event
-	err       error          // once it is decided
-	conflicts []rpc.Conflict // that the ranges which refused it have named
+	decided     event
+	err         error          // once it is decided
+	committedAt base.Timestamp // if it has committed
+	conflicts   []rpc.Conflict // that the ranges which refused it have named
 
 	// The rest is for a group that has been refused: see recall.go.
 	returning  int           // how many of its members are running again
@@ -40,16 +46,14 @@ type group struct {
 	retryEnded event         // its rows are no longer reserved
 }
 
-func (c *Coordinator) newGroup() *group {
-	g := &group{spans: map[rpc.SpanItem]bool{}}
-	g.txn = &Txn{c: c, buf: buffer.Set{Peeks: &buffer.Peeks{}, Joint: true}, group: g}
-	return g
+func newGroup() *group {
+	return &group{buf: &buffer.Set{Peeks: &buffer.Peeks{}, Joint: true}, spans: map[rpc.SpanItem]bool{}}
 }
 
 // groupOf returns the group of some runs of the open batch. With each run, they must include the earlier ones whose
 // writes it has read, or else none of the earlier ones that used those rows.
-func (c *Coordinator) groupOf(runs []*Txn) *group {
-	g := c.newGroup()
+func groupOf(runs []*Run) *group {
+	g := newGroup()
 	for _, run := range runs {
 		g.add(run)
 	}
@@ -60,15 +64,15 @@ func sameRow(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(
 
 // row returns a row as the members so far have left it, if any of them has read or written it.
 func (g *group) row(key base.Key) (_ []byte, known bool) {
-	if e, ok := g.txn.buf.Get(key); ok {
+	if e, ok := g.buf.Get(key); ok {
 		return e.Current()
 	}
 	return nil, false
 }
 
 // add puts a run after the others. The caller has checked that it saw every row as they have left it.
-func (g *group) add(run *Txn) {
-	whole := g.txn
+func (g *group) add(run *Run) {
+	whole := g.buf
 	for _, span := range run.buf.Peeks.Spans {
 		g.addSpan(span)
 	}
@@ -76,7 +80,7 @@ func (g *group) add(run *Txn) {
 		if !e.Peeked && !e.Put {
 			return true
 		}
-		joint := whole.buf.Entry(key)
+		joint := whole.Entry(key)
 		if current, known := joint.Current(); known && e.Peeked {
 			assert.That(sameRow(current, e.Stored), "a member has not seen its group's version of %q", key)
 		}
@@ -91,20 +95,19 @@ func (g *group) add(run *Txn) {
 		if e.Put {
 			joint.Write = e.Write
 			joint.Joins = run.joins
-			whole.buf.Bytes += len(e.Row)
+			whole.Bytes += len(e.Row)
 		}
 		return true
 	})
-	if run.Overwrites() && run.window.Traced != nil { // its trails have what it has overwritten
-		whole.buf.Bytes += run.buf.Bytes
+	if run.buf.Overwrites() && run.window.Traced != nil { // its trails have what it has overwritten
+		whole.Bytes += run.buf.Bytes
 	}
 	if before := run.window.Before; before != 0 {
-		whole.window.Before = min(cmp.Or(whole.window.Before, before), before)
+		g.before = min(cmp.Or(g.before, before), before)
 	}
-	if run.options.Catalog != nil {
-		oldest, _ := whole.options.Catalog.(catalogAt)
-		readAt := catalogAt(run.options.Catalog.ReadAt())
-		whole.options.Catalog = min(cmp.Or(oldest, readAt), readAt)
+	if run.catalog != nil {
+		readAt := catalogAt(run.catalog.ReadAt())
+		g.catalog = min(cmp.Or(g.catalog, readAt), readAt)
 	}
 	g.runs = append(g.runs, run)
 }
@@ -113,7 +116,7 @@ func (g *group) add(run *Txn) {
 // since the run saw those writes, and the leaseholder will check the rows from before the group.
 func (g *group) addSpan(read buffer.PeekedSpan) {
 	rest := read.Span
-	g.txn.buf.EachEntry(read.Span, func(e *buffer.Entry) {
+	g.buf.EachEntry(read.Span, func(e *buffer.Entry) {
 		if e.Put && read.Only.Holds(e.Key) {
 			g.relyOn(base.Span{Start: rest.Start, End: e.Key}, read)
 			rest.Start = e.Key.Next()
@@ -133,54 +136,74 @@ func (g *group) relyOn(span base.Span, read buffer.PeekedSpan) {
 		digester.Add(pair.Key, pair.Row)
 	}
 	stretch := rpc.SpanItem{Span: span, Only: read.Only, Digest: digester.Sum()}
-	if whole := g.txn.buf.Peeks; !g.spans[stretch] {
+	if whole := g.buf.Peeks; !g.spans[stretch] {
 		g.spans[stretch] = true
 		whole.Spans = append(whole.Spans, buffer.PeekedSpan{SpanItem: stretch})
 		whole.Rows += 1 + end - first
-		g.txn.buf.Bytes += len(span.Start) + len(span.End)
+		g.buf.Bytes += len(span.Start) + len(span.End)
 	}
 }
 
 // hasRoomFor reports whether a run can join without making the group too large for its leaseholders.
-func (g *group) hasRoomFor(run *Txn, maxBytes int) bool {
+func (g *group) hasRoomFor(run *Run, maxBytes int) bool {
 	scanned := 0
 	for _, span := range run.buf.Peeks.Spans {
 		scanned += 1 + len(span.Rows)
 	}
-	rowsFit := scanned == 0 || g.txn.buf.Peeks.Rows+scanned <= maxPeekedRows
-	return len(g.runs) == 0 || g.txn.buf.Bytes+run.buf.Bytes <= maxBytes && rowsFit
+	rowsFit := scanned == 0 || g.buf.Peeks.Rows+scanned <= buffer.MaxPeekedRows
+	return len(g.runs) == 0 || g.buf.Bytes+run.buf.Bytes <= maxBytes && rowsFit
 }
 
 // isWithin reports whether the group has taken no member for which it had no room.
 func (g *group) isWithin(maxBytes int) bool {
-	return g.txn.buf.Bytes <= maxBytes && g.txn.buf.Peeks.Rows <= maxPeekedRows
+	return g.buf.Bytes <= maxBytes && g.buf.Peeks.Rows <= buffer.MaxPeekedRows
 }
 
-// commit makes the group's one attempt. Its timestamp is taken now, after its last member has begun. It hears every
-// range out, or it would learn of one range's outdated rows in each round.
-func (g *group) commit() error {
-	t := g.txn
-	now, err := t.c.now(t.c.life)
+// commit makes a group's one attempt. Its timestamp is taken now, after its last member has begun. It hears every range
+// out, or it would learn of one range's outdated rows in each round.
+func (x *Executor) commit(g *group) error {
+	now, err := x.cfg.Committer.Now(x.life)
 	if err != nil {
 		return err
 	}
-	t.takeAge(now.Latest)
-	if t.c.cfg.Sealed != nil {
+	if g.owner.Time == 0 {
+		g.owner = x.cfg.Committer.NewID(now.Latest, 0)
+	}
+	if x.cfg.Sealed != nil {
 		members := make([]kv.Txn, len(g.runs))
 		for i, run := range g.runs {
-			members[i] = run
+			members[i] = run.txn
 		}
-		t.c.cfg.Sealed(t.owner, members)
+		x.cfg.Sealed(g.owner, members)
 	}
-	call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Prepare, Footprint: t.footprint()}}
+	prepare := rpc.Request{Kind: rpc.Prepare, Flags: rpc.Speculative, Footprint: g.buf.Footprint(0, nil)}
 	var trails buffer.JointTrails
 	for _, run := range g.runs {
-		trails.Add(&run.buf, run.window.Traced)
+		trails.Add(run.buf, run.window.Traced)
 	}
-	trails.AddTo(call.Items)
-	err = t.attempt(t.c.life, call)
-	g.conflicts = t.buf.BlameRows(g.conflicts)
+	trails.AddTo(prepare.Items)
+	terms := commit.Terms{
+		Owner: &g.owner, Catalog: &g.catalog, Before: g.before, Extender: g, Bytes: g.buf.Bytes, HearsAll: true,
+	}
+	result, err := x.cfg.Committer.Commit(x.life, &route.Call{Signal: x.cfg.Host.NewSignal(), Request: prepare}, terms)
+	g.committedAt = result.Version.Time
+	g.conflicts = g.buf.BlameRows(result.Conflicts)
 	return err
+}
+
+// Extend is as in kv.Extender. It extends the window of each member, and returns the earliest end.
+func (g *group) Extend() base.Timestamp {
+	before := base.MaxTimestamp
+	for _, run := range g.runs {
+		switch window := &run.window; {
+		case window.Before == 0:
+		case window.Extender == nil:
+			before = min(before, window.Before)
+		default:
+			before = min(before, window.Extender.Extend())
+		}
+	}
+	return before
 }
 
 // catalogAt is the kv.Catalog of a group: the oldest of its members'.

@@ -1,4 +1,4 @@
-package txn
+package group
 
 import (
 	"slices"
@@ -23,25 +23,25 @@ const (
 )
 
 // startSealing starts the task that seals batches, unless it is running. The caller holds x.mu.
-func (x *executor) startSealing() {
+func (x *Executor) startSealing() {
 	if x.sealing {
 		return
 	}
 	x.sealing = true
-	wake := x.c.cfg.Host.NewSignal()
+	wake := x.cfg.Host.NewSignal()
 	x.wake = wake
-	x.c.cfg.Host.Go(func() {
-		for wait, more := x.sealIfDue(); more && x.c.life.Err() == nil; wait, more = x.sealIfDue() {
-			wake.Wait(x.c.life, wait)
+	x.cfg.Host.Go(func() {
+		for wait, more := x.sealIfDue(); more && x.life.Err() == nil; wait, more = x.sealIfDue() {
+			wake.Wait(x.life, wait)
 		}
 	})
 }
 
 // sealIfDue seals the open batch if the last one is done. It returns how long to wait before the next call, if any.
-func (x *executor) sealIfDue() (wait time.Duration, more bool) {
+func (x *Executor) sealIfDue() (wait time.Duration, more bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	now := x.c.cfg.Host.Now()
+	now := x.cfg.Host.Now()
 	if now >= x.nextBatchAt() {
 		x.seal(now)
 	}
@@ -53,23 +53,23 @@ func (x *executor) sealIfDue() (wait time.Duration, more bool) {
 }
 
 // nextBatchAt returns when the open batch may be sealed, if no group is decided before then.
-func (x *executor) nextBatchAt() time.Duration {
+func (x *Executor) nextBatchAt() time.Duration {
 	if len(x.committing) == 0 {
 		return x.pauseUntil
 	}
 	return max(x.pauseUntil, x.stragglesAt(x.committing[len(x.committing)-1]))
 }
 
-func (x *executor) stragglesAt(g *group) time.Duration {
+func (x *Executor) stragglesAt(g *group) time.Duration {
 	return g.sealedAt + max(stragglerRounds*x.usualRound, minStraggling)
 }
 
 // stragglerThatWrote returns the straggler whose write of a key is still undecided, or nil.
-func (x *executor) stragglerThatWrote(key base.Key) *group {
+func (x *Executor) stragglerThatWrote(key base.Key) *group {
 	if len(x.committing) == 0 {
 		return nil
 	}
-	now := x.c.cfg.Host.Now()
+	now := x.cfg.Host.Now()
 	if now < x.stragglesAt(x.committing[0]) {
 		return nil
 	}
@@ -81,15 +81,16 @@ func (x *executor) stragglerThatWrote(key base.Key) *group {
 
 // seal starts to commit the members of the open batch, except those that must wait for a straggler or for other
 // members.
-func (x *executor) seal(now time.Duration) {
+func (x *Executor) seal(now time.Duration) {
 	x.endGatheredRetries(now)
-	var obstacles, lockers []*Txn
+	var obstacles []*buffer.Set
+	var lockers []Locker
 	for _, g := range slices.Concat(x.committing, x.retries) {
-		obstacles = append(obstacles, g.txn)
+		obstacles = append(obstacles, g.buf)
 	}
 	x.granted = slices.DeleteFunc(x.granted, func(r *recall) bool {
 		if r.isGathering(now) {
-			obstacles = append(obstacles, r.locker)
+			obstacles = append(obstacles, r.locker.Buffer())
 			return false
 		}
 		lockers = append(lockers, r.locker)
@@ -100,43 +101,42 @@ func (x *executor) seal(now time.Duration) {
 	if len(ready) > 0 {
 		x.replaceOpenBatch(held)
 	}
-	for _, connected := range connectedSets(slices.Concat(lockers, ready)) {
-		firstRun := slices.IndexFunc(connected, func(t *Txn) bool { return t.member != nil })
-		if firstRun < 0 {
-			rollBackAll(connected) // the members that wanted these locks have gone
+	for _, connected := range connectedSets(lockers, ready) {
+		if len(connected.runs) == 0 {
+			rollBackAll(connected.lockers) // the members that wanted these locks have gone
 			continue
 		}
 		g := whole
-		if runs := connected[firstRun:]; len(runs) < len(whole.runs) {
-			g = x.c.groupOf(runs)
+		if len(connected.runs) < len(whole.runs) {
+			g = groupOf(connected.runs)
 		}
-		if firstRun > 0 {
-			g.locker = connected[0]
-			g.txn.owner = g.locker.owner
-			rollBackAll(connected[1:firstRun]) // a group has one owner, and these would refuse it
+		if len(connected.lockers) > 0 {
+			g.locker = connected.lockers[0]
+			g.owner = g.locker.ID()
+			rollBackAll(connected.lockers[1:]) // a group has one owner, and these would refuse it
 		}
 		x.startCommit(g, now)
 	}
 }
 
-func rollBackAll(lockers []*Txn) {
+func rollBackAll(lockers []Locker) {
 	for _, locker := range lockers {
 		locker.Rollback()
 	}
 }
 
 // replaceOpenBatch leaves only some of its members in the open batch.
-func (x *executor) replaceOpenBatch(runs []*Txn) {
-	x.open = x.c.groupOf(runs)
+func (x *Executor) replaceOpenBatch(runs []*Run) {
+	x.open = groupOf(runs)
 	x.emptied.happen()
 	x.emptied = new(event)
 }
 
-func (x *executor) startCommit(g *group, now time.Duration) {
+func (x *Executor) startCommit(g *group, now time.Duration) {
 	g.sealedAt = now
 	g.written = x.recent.newSet(never)
 	g.written.group = g
-	g.txn.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+	g.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		if e.Peeked {
 			e.Written = x.recent.writtenAt(key)
 		}
@@ -147,17 +147,17 @@ func (x *executor) startCommit(g *group, now time.Duration) {
 	})
 	x.committing = append(x.committing, g)
 	x.startTending()
-	x.c.cfg.Host.Go(func() { x.decide(g, g.commit()) })
+	x.cfg.Host.Go(func() { x.decide(g, x.commit(g)) })
 }
 
 // decide takes a group's outcome.
-func (x *executor) decide(g *group, err error) {
+func (x *Executor) decide(g *group, err error) {
 	if g.locker != nil {
 		defer g.locker.Rollback()
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	now := x.c.cfg.Host.Now()
+	now := x.cfg.Host.Now()
 	x.committing = slices.DeleteFunc(x.committing, func(other *group) bool { return other == g })
 	g.written.group = nil
 	g.announce(err)
@@ -166,10 +166,9 @@ func (x *executor) decide(g *group, err error) {
 		took := min(now, x.stragglesAt(g)) - g.sealedAt
 		x.usualRound += (took - x.usualRound) / 8
 		g.written.until = now + keepCommitted(len(g.written.keys))
-		g.written.committedAt = g.txn.committedAt
+		g.written.committedAt = g.committedAt
 		x.stats.Groups++
 		x.stats.GroupMembers += int64(len(g.runs))
-		x.c.commits.Add(1)
 	} else {
 		g.written.until = now
 		x.beginRetry(g, now)

@@ -1,4 +1,4 @@
-package txn
+package group
 
 import (
 	"cmp"
@@ -22,14 +22,14 @@ import (
 const announceEvery = 300 * time.Millisecond
 
 // heat notes that a key is contended, and whether by one that has asked to see its row. The caller holds x.mu.
-func (x *executor) heat(key base.Key, viewed bool) {
-	if x.hot.Note(key, viewed, x.c.cfg.Host.Now()) {
+func (x *Executor) heat(key base.Key, viewed bool) {
+	if x.hot.Note(key, viewed, x.cfg.Host.Now()) {
 		x.startTending()
 	}
 }
 
 // noteUse notes that a member has read a key.
-func (x *executor) noteUse(m *Member, e *buffer.Entry) {
+func (x *Executor) noteUse(m *Member, e *buffer.Entry) {
 	if x.isUncommitted(e.Key) {
 		contended := cmp.Or(e.PlaceOf, e)
 		x.heat(contended.Key, contended.Viewed || e.PlaceOf != nil)
@@ -40,8 +40,8 @@ func (x *executor) noteUse(m *Member, e *buffer.Entry) {
 }
 
 // isUncommitted reports whether a member has written a key, and its group has not committed yet.
-func (x *executor) isUncommitted(key base.Key) bool {
-	if e, ok := x.open.txn.buf.Get(key); ok && e.Put {
+func (x *Executor) isUncommitted(key base.Key) bool {
+	if e, ok := x.open.buf.Get(key); ok && e.Put {
 		return true
 	}
 	recent, ok := x.recent.rows[key]
@@ -49,27 +49,27 @@ func (x *executor) isUncommitted(key base.Key) bool {
 }
 
 // startTending starts a task that runs for as long as the executor remembers anything.
-func (x *executor) startTending() {
+func (x *Executor) startTending() {
 	if x.tending {
 		return
 	}
 	x.tending = true
-	x.c.cfg.Host.Go(func() {
-		for more := true; more && host.Sleep(x.c.life, x.c.cfg.Host, announceEvery) == nil; {
+	x.cfg.Host.Go(func() {
+		for more := true; more && host.Sleep(x.life, x.cfg.Host, announceEvery) == nil; {
 			var hot []base.Key
 			hot, more = x.forgetOld()
 			if len(hot) > 0 {
-				x.c.cfg.Announce(hot)
+				x.cfg.Announce(hot)
 			}
 		}
 	})
 }
 
 // forgetOld returns the keys that are still hot, and reports whether the executor remembers anything.
-func (x *executor) forgetOld() (hot []base.Key, more bool) {
+func (x *Executor) forgetOld() (hot []base.Key, more bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	now := x.c.cfg.Host.Now()
+	now := x.cfg.Host.Now()
 	x.recent.expire(now, x.turns.anyWaiting())
 	hot = x.hot.Review(now, func(key base.Key) bool {
 		_, recalled := x.recalls.Get(key)
@@ -113,7 +113,7 @@ type recentRow struct {
 	row []byte
 	set *rowSet
 
-	// These are for a row that a group has left, and are otherwise zero: see drew.go.
+	// These are for a row that a group has left, and are otherwise zero: see txn/drew.go.
 	joins   uint64         // at least its writer's
 	written base.Timestamp // its commit, if that is not its set's
 }
@@ -197,4 +197,23 @@ func (r *recentRows) expire(now time.Duration, queued bool) {
 		r.rows = nil
 		r.ordered = nil
 	}
+}
+
+// overtaken reports whether a member that has drawn has missed another's write of a row. The caller holds x.mu.
+func (x *Executor) overtaken(e *buffer.Entry) bool {
+	if e.DrewBehind == 0 {
+		return false
+	} else if joint, ok := x.open.buf.Get(e.Key); ok && joint.Put {
+		return joint.Joins > e.Joins
+	}
+	return x.recent.rows[e.Key].joins > e.Joins
+}
+
+// writtenAt returns when a group has committed the row that the executor remembers, or zero if none has.
+func (r *recentRows) writtenAt(key base.Key) base.Timestamp {
+	recent, ok := r.rows[key]
+	if !ok {
+		return 0
+	}
+	return max(recent.written, recent.set.committedAt)
 }

@@ -1,4 +1,4 @@
-package txn
+package group
 
 import (
 	"cmp"
@@ -18,16 +18,7 @@ import (
 	"regionfast/internal/kv/txn/heat"
 )
 
-// A row that is read and then written can commit only once in a WAN round. So gateways ship the one-shot transactions
-// that contend for rows to one node, whose executor commits them in groups (see kv.Groups):
-//
-//	members    a b c d e f g h i j k        each runs on the writes of all those before it
-//	batches    [a][b c d e][f g h i][j k    one batch is being committed, while the next is open
-//	groups     (a)(b d)(c e)(f g i)(h)      members that share no written row commit apart
-//
-// A group is an ordinary speculative transaction (group.go), so the commit rule and recovery know nothing of groups.
-// This file lets members join the open batch. seal.go divides that into groups and commits them, and recall.go deals
-// with a group that is refused. Two executors at once would be slow, but right.
+// This file lets members join the open batch.
 
 const (
 	// maxBatchBytes bounds a batch's keys and rows: about 3,000 transfers. Members that do not fit wait for the next.
@@ -39,9 +30,10 @@ const (
 	maxTurnedAway, turnAwayPeriod = 20, 10 * time.Millisecond
 )
 
-// executor is a node's part in group commit.
-type executor struct {
-	c     *Coordinator
+// Executor is a node's part in group commit. It is safe for concurrent use.
+type Executor struct {
+	cfg   Config
+	life  context.Context
 	turns turns
 
 	// A member reads under mu a dozen times in each run, and writes once. With a plain mutex, the run that has the turn
@@ -72,11 +64,11 @@ type executor struct {
 	recent  recentRows
 	hot     heat.HotKeys
 	tending bool // a task is announcing and forgetting keys
-	stats   GroupStats
+	stats   Stats
 }
 
-// GroupStats are the numbers of a node's executor.
-type GroupStats struct {
+// Stats are the numbers of a node's executor.
+type Stats struct {
 	HotRows       int64 `help:"Rows for which the transactions that run on this node in groups have lately contended."`
 	Groups        int64 `counter:"" help:"Groups of contended transactions that this node has committed."`
 	GroupMembers  int64 `counter:"" help:"Transactions in those groups."`
@@ -84,35 +76,35 @@ type GroupStats struct {
 	GroupRecalls  int64 `counter:"" help:"Times that a group had to queue for locks behind other transactions."`
 }
 
-func newExecutor(c *Coordinator) *executor {
-	return &executor{
-		c: c, turns: turns{host: c.cfg.Host, queues: map[base.Key][]*Member{}},
-		open: c.newGroup(), emptied: new(event),
+// New returns an executor. Its background work ends with life.
+func New(life context.Context, cfg Config) *Executor {
+	return &Executor{
+		cfg: cfg, life: life, turns: turns{host: cfg.Host, queues: map[base.Key][]*Member{}},
+		open: newGroup(), emptied: new(event),
 	}
 }
 
-// GroupStats returns the executor's numbers.
-func (c *Coordinator) GroupStats() GroupStats {
-	x := c.executor
+// Stats returns the executor's numbers.
+func (x *Executor) Stats() Stats {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.stats.HotRows = int64(x.hot.Len())
 	return x.stats
 }
 
-func (x *executor) maxBatchBytes() int { return min(maxBatchBytes, x.c.cfg.Sizes.Transaction()/2) }
+func (x *Executor) maxBatchBytes() int { return min(maxBatchBytes, x.cfg.Sizes.Transaction()/2) }
 
 // enter fails while so many newcomers are being turned away that their runs would slow the admitted members down.
-func (x *executor) enter() error {
+func (x *Executor) enter() error {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if x.turnedAway >= maxTurnedAway && x.c.cfg.Host.Now() < x.turnedAwayUntil {
+	if x.turnedAway >= maxTurnedAway && x.cfg.Host.Now() < x.turnedAwayUntil {
 		return kv.ErrCrowded
 	}
 	return nil
 }
 
-func (x *executor) leave(m *Member) {
+func (x *Executor) leave(m *Member) {
 	x.turns.release(m)
 	x.mu.RLock()
 	_, lacksRoom := x.lackRoom.Get(m.firstID.Time)
@@ -136,7 +128,7 @@ func (m *Member) stopReturning() {
 }
 
 // mayRun reports whether the rows for which a member takes turns are available. If not, it has the member wait.
-func (x *executor) mayRun(m *Member) bool {
+func (x *Executor) mayRun(m *Member) bool {
 	x.mu.RLock()
 	var found obstacle
 	for i := 0; i < len(m.contestedKeys) && found.ends == nil; i++ {
@@ -157,7 +149,7 @@ type obstacle struct {
 
 // obstacleTo returns what a member must wait for before it uses a key. It waits outside the open batch, so that the
 // members after it on its other rows need not wait too. The caller holds x.mu.
-func (x *executor) obstacleTo(m *Member, key base.Key) obstacle {
+func (x *Executor) obstacleTo(m *Member, key base.Key) obstacle {
 	if r, recalled := x.recalls.Get(key); recalled {
 		return obstacle{&r.ended, r.refused, true, m.noWaitKeys[key] && r.awaitsHolderOf(key)}
 	}
@@ -180,7 +172,7 @@ func (m *Member) stoppedBy(o obstacle) obstacle {
 }
 
 // waitBehind ends a member's run if there is an obstacle, and has its next run wait for that.
-func (x *executor) waitBehind(m *Member, o obstacle) error {
+func (x *Executor) waitBehind(m *Member, o obstacle) error {
 	if o.ends == nil {
 		return nil
 	}
@@ -201,7 +193,7 @@ func (m *Member) noteObstacle(o obstacle) error {
 	return kv.ErrRunAgain
 }
 
-// event is something that members wait for, and that happens once. executor.mu guards it.
+// event is something that members wait for, and that happens once. Executor.mu guards it.
 type event struct {
 	happened bool
 	waiters  []*Member
@@ -217,7 +209,7 @@ func (e *event) happen() {
 }
 
 // awaitOutcome reports whether the group that a member has joined was decided before ctx ended.
-func (x *executor) awaitOutcome(ctx context.Context, m *Member) bool {
+func (x *Executor) awaitOutcome(ctx context.Context, m *Member) bool {
 	for {
 		x.mu.RLock()
 		decided := m.group != nil
@@ -230,7 +222,7 @@ func (x *executor) awaitOutcome(ctx context.Context, m *Member) bool {
 }
 
 // awaitEvent waits for whatever has stopped a member's latest run.
-func (x *executor) awaitEvent(ctx context.Context, m *Member) error {
+func (x *Executor) awaitEvent(ctx context.Context, m *Member) error {
 	awaited := m.awaited
 	m.awaited = nil
 	if m.crowdedOut {
@@ -268,17 +260,17 @@ func (x *executor) awaitEvent(ctx context.Context, m *Member) error {
 }
 
 // peekOwner returns the transaction whose records a member's peeks are to overlook.
-func (x *executor) peekOwner(m *Member) base.TxnID {
+func (x *Executor) peekOwner(m *Member) base.TxnID {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	if m.returnsFrom != nil {
-		return m.returnsFrom.txn.owner
+		return m.returnsFrom.owner
 	}
 	return x.lastRefused
 }
 
 // lookUp returns a row as the next member is to see it, if the executor knows better than the replicas.
-func (x *executor) lookUp(m *Member, key base.Key) (_ []byte, known bool, _ error) {
+func (x *Executor) lookUp(m *Member, key base.Key) (_ []byte, known bool, _ error) {
 	if err := x.checkRoomInQueue(m, key); err != nil {
 		return nil, false, err
 	}
@@ -291,13 +283,13 @@ func (x *executor) lookUp(m *Member, key base.Key) (_ []byte, known bool, _ erro
 }
 
 // checkRoomInQueue turns a newcomer away from a row whose queue is too long.
-func (x *executor) checkRoomInQueue(m *Member, key base.Key) error {
+func (x *Executor) checkRoomInQueue(m *Member, key base.Key) error {
 	if m.hasQueued || !x.turns.isCrowded(key) {
 		return nil
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if now := x.c.cfg.Host.Now(); now >= x.turnedAwayUntil {
+	if now := x.cfg.Host.Now(); now >= x.turnedAwayUntil {
 		x.turnedAway = 0
 		x.turnedAwayUntil = now + turnAwayPeriod
 	}
@@ -309,7 +301,7 @@ func (x *executor) checkRoomInQueue(m *Member, key base.Key) error {
 
 // contestedKeys returns the keys for which a run should take turns: the existing rows that it has read and then
 // claimed, and whatever it has read that others are writing. A span is known by its name.
-func (x *executor) contestedKeys(run *Txn) (keys []base.Key) {
+func (x *Executor) contestedKeys(run *Run) (keys []base.Key) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	run.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
@@ -320,7 +312,7 @@ func (x *executor) contestedKeys(run *Txn) (keys []base.Key) {
 	})
 	isUncommitted := func(p kv.Pair) bool { return x.isUncommitted(p.Key) }
 	for _, span := range run.buf.Peeks.Spans {
-		if run.Holds(span.Span) || slices.ContainsFunc(x.rowsIn(span.Span, span.Only), isUncommitted) {
+		if run.buf.Holds(span.Span) || slices.ContainsFunc(x.rowsIn(span.Span, span.Only), isUncommitted) {
 			keys = append(keys, span.Name)
 		}
 	}
@@ -329,7 +321,7 @@ func (x *executor) contestedKeys(run *Txn) (keys []base.Key) {
 }
 
 // row is lookUp for a caller that holds x.mu.
-func (x *executor) row(key base.Key) (_ []byte, known bool) {
+func (x *Executor) row(key base.Key) (_ []byte, known bool) {
 	if stored, known := x.open.row(key); known {
 		return stored, true
 	}
@@ -338,14 +330,14 @@ func (x *executor) row(key base.Key) (_ []byte, known bool) {
 }
 
 // rowsIn returns all that lookUp knows of a span, in order. A nil row is one that is known to be missing.
-func (x *executor) rowsIn(span base.Span, only row.Member) (rows []kv.Pair) {
+func (x *Executor) rowsIn(span base.Span, only row.Member) (rows []kv.Pair) {
 	x.recent.keysInOrder().Ascend(span.Start, func(key base.Key) bool {
 		if _, overwritten := x.open.row(key); key < span.End && only.Holds(key) && !overwritten {
 			rows = append(rows, kv.Pair{Key: key, Row: x.recent.rows[key].row})
 		}
 		return key < span.End
 	})
-	x.open.txn.buf.EachEntry(span, func(e *buffer.Entry) {
+	x.open.buf.EachEntry(span, func(e *buffer.Entry) {
 		if stored, known := e.Current(); known && only.Holds(e.Key) {
 			rows = append(rows, kv.Pair{Key: e.Key, Row: stored})
 		}
@@ -355,7 +347,7 @@ func (x *executor) rowsIn(span base.Span, only row.Member) (rows []kv.Pair) {
 }
 
 // overlay lays what the executor knows over the rows that the replicas have in some spans. Both are in order.
-func (x *executor) overlay(stored []kv.Pair, spans []base.Span, only row.Member) (merged []kv.Pair) {
+func (x *Executor) overlay(stored []kv.Pair, spans []base.Span, only row.Member) (merged []kv.Pair) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for _, span := range spans {
@@ -375,7 +367,7 @@ func (x *executor) overlay(stored []kv.Pair, spans []base.Span, only row.Member)
 }
 
 // join puts a member's latest run at the end of the open batch, if it has seen the writes of all that are before it.
-func (x *executor) join(m *Member) error {
+func (x *Executor) join(m *Member) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if err := x.checkRows(m); err != nil {
@@ -387,7 +379,7 @@ func (x *executor) join(m *Member) error {
 		m.stopReturning()
 		return kv.ErrRunAgain
 	}
-	if guard, ok := m.run.options.Guard.(kv.OrderedGuard); ok {
+	if guard, ok := m.run.guard.(kv.OrderedGuard); ok {
 		guard.TakePlace()
 	}
 	x.outside.note(m.newest, 0)
@@ -402,7 +394,7 @@ func (x *executor) join(m *Member) error {
 
 // makeRoomFor reports whether a member may join the open batch, as far as their sizes go. Small members would always fill
 // a batch before a large one has run again. So each batch takes one more than fits: the eldest of those that did not.
-func (x *executor) makeRoomFor(m *Member) bool {
+func (x *Executor) makeRoomFor(m *Member) bool {
 	if !x.open.hasRoomFor(m.run, x.maxBatchBytes()) {
 		x.lackRoom.Set(m.firstID.Time, m)
 		_, eldest, _ := x.lackRoom.Min()
@@ -414,14 +406,14 @@ func (x *executor) makeRoomFor(m *Member) bool {
 	return true
 }
 
-func (x *executor) checkRows(m *Member) (err error) {
+func (x *Executor) checkRows(m *Member) (err error) {
 	m.run.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		if !e.Peeked && !e.Put {
 			return true
 		}
 		if found := x.obstacleTo(m, key); found.ends != nil {
 			if found.recalled {
-				m.claimedKeys = x.claimedKeys(m.run)
+				m.claimedKeys = x.claimedKeys(m.run.buf)
 			}
 			err = m.noteObstacle(found)
 			return false
@@ -440,7 +432,7 @@ func (x *executor) checkRows(m *Member) (err error) {
 	return err
 }
 
-func (x *executor) checkSpans(m *Member) error {
+func (x *Executor) checkSpans(m *Member) error {
 	for _, span := range m.run.buf.Peeks.Spans {
 		for _, current := range x.rowsIn(span.Span, span.Only) {
 			var seen []byte

@@ -1,4 +1,4 @@
-package txn
+package group
 
 import (
 	"maps"
@@ -13,17 +13,17 @@ import (
 // divide separates the runs that conflict with an obstacle, or with an earlier run that does, from the others. Both
 // results keep their order. No independent run has read or overwritten the write of a dependent one, so the
 // independent runs can commit first.
-func divide(runs, obstacles []*Txn) (independent, dependent []*Txn) {
+func divide(runs []*Run, obstacles []*buffer.Set) (independent, dependent []*Run) {
 	if len(obstacles) == 0 {
 		return runs, nil
 	}
 	blocked := &buffer.Set{Peeks: &buffer.Peeks{}} // has the claims of all obstacles, and of the dependent runs so far
 	for _, obstacle := range obstacles {
-		blocked.AddClaimsOf(&obstacle.buf)
+		blocked.AddClaimsOf(obstacle)
 	}
 	for _, run := range runs {
-		if buffer.Conflicts(&run.buf, blocked) {
-			blocked.AddClaimsOf(&run.buf)
+		if buffer.Conflicts(run.buf, blocked) {
+			blocked.AddClaimsOf(run.buf)
 			dependent = append(dependent, run)
 		} else {
 			independent = append(independent, run)
@@ -32,16 +32,29 @@ func divide(runs, obstacles []*Txn) (independent, dependent []*Txn) {
 	return independent, dependent
 }
 
+// connectedSet is some lockers and runs that depend on each other.
+type connectedSet struct {
+	lockers []Locker
+	runs    []*Run
+}
+
 // connectedSets divides transactions into as many sets as it can without parting two that conflict. Each set keeps
 // their order.
-func connectedSets(txns []*Txn) (sets [][]*Txn) {
+func connectedSets(lockers []Locker, runs []*Run) []connectedSet {
+	txns := make([]*buffer.Set, 0, len(lockers)+len(runs))
+	for _, locker := range lockers {
+		txns = append(txns, locker.Buffer())
+	}
+	for _, run := range runs {
+		txns = append(txns, run.buf)
+	}
 	keys := 0
 	for _, t := range txns {
-		keys += t.buf.Len()
+		keys += t.Len()
 	}
 	writers := make(map[base.Key]int, keys) // for each key, the index of one transaction that claims a write of it
 	for i, t := range txns {
-		t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		t.Scan(func(key base.Key, e *buffer.Entry) bool {
 			if e.ClaimsWrite() {
 				writers[key] = i
 			}
@@ -51,16 +64,16 @@ func connectedSets(txns []*Txn) (sets [][]*Txn) {
 	var writtenKeys []base.Key // in order, once a span needs them
 	connected := newDisjointSets(len(txns))
 	for i, t := range txns {
-		t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
+		t.Scan(func(key base.Key, e *buffer.Entry) bool {
 			if writer, written := writers[key]; written && e.IsUsed() {
 				connected.unite(i, writer)
 			}
 			return true
 		})
-		if t.buf.Peeks == nil {
+		if t.Peeks == nil {
 			continue
 		}
-		for _, span := range t.buf.Peeks.Spans {
+		for _, span := range t.Peeks.Spans {
 			if writtenKeys == nil {
 				writtenKeys = slices.Sorted(maps.Keys(writers))
 			}
@@ -73,12 +86,16 @@ func connectedSets(txns []*Txn) (sets [][]*Txn) {
 			}
 		}
 	}
-	sets = make([][]*Txn, len(txns))
-	for i, t := range txns {
+	sets := make([]connectedSet, len(txns))
+	for i := range txns {
 		root := connected.find(i)
-		sets[root] = append(sets[root], t)
+		if set := &sets[root]; i < len(lockers) {
+			set.lockers = append(set.lockers, lockers[i])
+		} else {
+			set.runs = append(set.runs, runs[i-len(lockers)])
+		}
 	}
-	return slices.DeleteFunc(sets, func(set []*Txn) bool { return set == nil })
+	return slices.DeleteFunc(sets, func(set connectedSet) bool { return set.lockers == nil && set.runs == nil })
 }
 
 // disjointSets is a union-find structure over indexes. Each element is the index of its parent.

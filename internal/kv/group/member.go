@@ -1,0 +1,273 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/host"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/refusal"
+)
+
+// This file is a shipped transaction's side of group commit; the package's comment has the idea.
+//
+// A member's first run goes on beside the others, and fetches its rows from the nearest replicas. If an earlier member
+// has changed one of them meanwhile, it runs again when it has the turn for those rows. That run finds its rows in
+// memory, so the part that is serial waits for nothing.
+
+const (
+	// A transaction with more keys or bytes than this is not a member, so that many always fit in a group.
+	MaxMemberKeys, maxMemberBytes = 512, 128 << 10
+	// maxOverruns is how often in a row a member may lose the turn by being slow, and maxBlames how often a span that it
+	// has read may get its group refused. After that it is sent back to its gateway, to take locks.
+	maxOverruns, maxBlames = 12, 3
+	// maxRefusals is how many of a member's groups may be refused before its client gets 40001.
+	maxRefusals = 32
+	// maxFetchedAge is how long a member trusts the rows that it has fetched.
+	maxFetchedAge = time.Second
+	// idsPerMember is how many recalls can have one member's age. Each takes a nanosecond of its gateway's ids.
+	idsPerMember = 256
+)
+
+// Member is a kv.Member.
+type Member struct {
+	x       *Executor
+	signal  host.Signal
+	ended   atomic.Bool
+	run     *Run       // the latest
+	session uint32     // see kv.Options.Session
+	firstID base.TxnID // of those that are set aside for its recalls, and so its age
+
+	fetched    map[base.Key][]byte // the rows that replicas have shown to its runs
+	fetchedAt  time.Duration       // when the first of those was
+	newest     base.Timestamp      // at or above the commits of all rows that replicas have shown it
+	serial     bool                // the latest run began with the turn
+	rehearsing bool                // the latest run will not commit: see Rehearse
+
+	contestedKeys []base.Key        // for which it takes turns, as its latest complete run found them
+	noWaitKeys    map[base.Key]bool // whose locks its runs have asked for with kv.NoWait
+	hasQueued     bool              // it has asked for a turn, so it is no longer turned away from a long queue
+	place         place             // in the queues for turns; turns.mu guards it
+
+	overruns, blames, refusals int // see the constants above
+
+	admittedAt  time.Duration
+	queueing    *kv.Queueing  // or nil
+	spentBefore time.Duration // at its gateway
+	moves       int           // see hasQueuedTooLong
+
+	// Only the member's own task changes the next four, so it may read them without Executor.mu.
+	contended  bool   // see kv.Member
+	crowdedOut bool   // it is a newcomer, and one of its rows has too long a queue
+	lockedOut  bool   // a transaction outside the groups holds one of its noWaitKeys
+	awaited    *event // what must happen before its next run, or nil
+
+	// Executor.mu guards the rest.
+	returnsFrom *group     // its refused group, until it has joined the open batch again or must wait
+	isRetry     bool       // its latest run has joined as part of the retry of a refused group
+	group       *group     // once that run's outcome is known, the group that has it
+	claimedKeys []base.Key // which a recall locks for it: of its latest run that was refused, or met a recall
+	misses      int        // how often a recall has had some of those, and has waited in vain for the rest
+	idsUsed     int
+}
+
+// NewMember admits a shipped transaction, or fails with kv.ErrOverloaded or kv.ErrNoExecutor. The caller calls End.
+func (x *Executor) NewMember() (*Member, error) {
+	if err := x.enter(); err != nil {
+		return nil, err
+	}
+	now, ok := x.cfg.Clock.Now()
+	if !ok {
+		return nil, kv.ErrNoExecutor
+	}
+	id := x.cfg.Committer.NewID(now.Latest, idsPerMember)
+	return &Member{
+		x: x, signal: x.cfg.Host.NewSignal(), firstID: id, fetched: map[base.Key][]byte{},
+		admittedAt: x.cfg.Host.Now(),
+	}, nil
+}
+
+// takeID returns an unused id with the member's age, or zero if none is left. The caller holds Executor.mu.
+func (m *Member) takeID() base.TxnID {
+	if m.idsUsed == idsPerMember {
+		return base.TxnID{}
+	}
+	m.idsUsed++
+	return base.TxnID{Time: m.firstID.Time + base.Timestamp(m.idsUsed), Gateway: m.firstID.Gateway}
+}
+
+// End follows the member's last run.
+func (m *Member) End() {
+	m.x.leave(m)
+	m.ended.Store(true)
+}
+
+// Contended is as in kv.Member.
+func (m *Member) Contended() bool { return m.contended }
+
+// Rehearse is as in kv.Member.
+func (m *Member) Rehearse() {
+	m.rehearsing = true
+	m.x.leave(m) // nobody is to wait for it
+}
+
+// Stall is as in kv.Member. The member gives up its turn, so that those behind it can share the trip. But a retry waits
+// for it, or the locks for which a recall has long queued would be given up unused.
+func (m *Member) Stall() (resume func()) {
+	x := m.x
+	x.turns.release(m)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	retry := m.returnsFrom
+	if retry == nil {
+		return func() {}
+	}
+	retry.stalled++
+	return func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		retry.stalled--
+		retry.resumedAt = x.cfg.Host.Now()
+	}
+}
+
+// Next is as in kv.Member.
+func (m *Member) Next(ctx context.Context) error {
+	m.serial = m.run != nil && m.run.cameToJoin
+	m.run = nil
+	m.rehearsing = false
+	for {
+		if err := m.x.awaitEvent(ctx, m); err != nil {
+			return err
+		} else if err := m.takeTurnIfSerial(ctx); err != nil || m.x.mayRun(m) {
+			return err
+		}
+	}
+}
+
+// takeTurnIfSerial takes the turn, unless the next run will have to fetch its rows.
+func (m *Member) takeTurnIfSerial(ctx context.Context) error {
+	if len(m.fetched) > 0 && m.x.cfg.Host.Now()-m.fetchedAt > maxFetchedAge && !m.x.turns.isHeldBy(m) {
+		clear(m.fetched)
+		m.serial = false
+	}
+	if !m.serial {
+		m.x.turns.release(m)
+		return ctx.Err()
+	}
+	return m.x.turns.take(ctx, m)
+}
+
+// Confirm is as in kv.Member.
+func (m *Member) Confirm(ctx context.Context) error {
+	if m.run == nil || m.run.buf.Peeks == nil { // it has read no row
+		return nil
+	}
+	m.run.buf.RollbackTo(0)
+	err := m.run.txn.CommitInGroup(ctx)
+	if errors.Is(err, kv.ErrAmbiguous) {
+		return kv.ErrRunAgain // this member has written nothing, whatever has become of the group
+	}
+	return err
+}
+
+// takeTurnToJoin keeps a run from passing those that are queued for its rows, whose runs it would otherwise spoil.
+func (m *Member) takeTurnToJoin(ctx context.Context) error {
+	m.contestedKeys = m.x.contestedKeys(m.run)
+	if m.x.turns.isHeldBy(m) {
+		return nil
+	}
+	for _, key := range m.contestedKeys {
+		if err := m.x.checkRoomInQueue(m, key); err != nil {
+			return err
+		}
+	}
+	m.hasQueued = true
+	return m.x.turns.take(ctx, m)
+}
+
+// joinAndAwait returns the group that the member has joined, if any. It holds the member's catalog meanwhile.
+func (m *Member) joinAndAwait(ctx context.Context) (g *group, err error) {
+	run := m.run
+	if guard := run.guard; guard != nil {
+		if run.window, err = guard.BeginAttempt(ctx); err != nil {
+			return nil, err
+		}
+		defer func() { guard.EndAttempt(run.committedAt, !errors.Is(err, kv.ErrAmbiguous)) }()
+	}
+	if run.window.After != 0 || !run.window.Unchanged.Empty() {
+		return nil, &kv.LostSpeculation{}
+	} else if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if err := m.x.join(m); err != nil {
+		return nil, err
+	}
+	m.x.turns.release(m)
+
+	// Others may already have run on its writes, so it is too late for a cancellation.
+	if !m.x.awaitOutcome(m.x.life, m) {
+		return nil, fmt.Errorf("%w: the node is stopping", kv.ErrAmbiguous)
+	}
+	g = m.group
+	run.committedAt = g.committedAt
+	return g, g.err
+}
+
+// afterFailure returns a member's error, given that of its group. One member's refusal is never another's error.
+func (m *Member) afterFailure(ctx context.Context, g *group) error {
+	run := m.run
+	fence, isFenced := errors.AsType[refusal.SchemaChanged](g.err)
+	switch {
+	case isFenced && run.catalog != nil && run.catalog.ReadAt() < fence.At:
+		if err := run.catalog.Refresh(ctx, fence.At); err != nil {
+			return err
+		}
+	case errors.Is(g.err, kv.ErrAmbiguous):
+		return g.err
+	case len(g.conflicts) > 0:
+		if slices.ContainsFunc(g.conflicts, run.buf.HasScanned) {
+			m.blames++
+		}
+	case !isFenced && !errors.Is(g.err, kv.ErrConflict):
+		// A range is unavailable or full, or the like. If it is one of this member's, the next run will be told so.
+		run.cameToJoin = false
+		if len(g.runs) == 1 {
+			return g.err
+		}
+		m.blames++
+	}
+	m.refusals++
+	if m.blames > maxBlames {
+		return &kv.LostSpeculation{}
+	} else if m.refusals > maxRefusals {
+		return refusal.ErrBusy
+	}
+	return kv.ErrRunAgain
+}
+
+// noteQueueing takes the kv.Queueing of one of a member's runs.
+func (m *Member) noteQueueing(queueing *kv.Queueing) {
+	if m.queueing == nil && queueing != nil {
+		m.queueing = queueing
+		m.spentBefore = queueing.Spent
+	}
+}
+
+// hasQueuedTooLong brings a member's kv.Queueing up to date, given how often its waits have ended or moved on. Its
+// time counts only once so many handovers could have used up what it had left, which takes eight for a newcomer. So it
+// waits for ever behind an idle holder, as in PostgreSQL, but not in a crowd.
+func (m *Member) hasQueuedTooLong(moves int) bool {
+	inCrowd := moves > 0 && m.spentBefore+time.Duration(moves)*rpc.LongestHandover >= kv.MaxQueueing
+	if m.queueing == nil || m.queueing.Unbounded || !inCrowd {
+		return false
+	}
+	m.queueing.Spent = m.spentBefore + m.x.cfg.Host.Now() - m.admittedAt
+	return m.queueing.Spent > kv.MaxQueueing
+}
