@@ -261,11 +261,22 @@ func syncPaths(paths ...string) error {
 		} else if err != nil {
 			return err
 		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+		if err := errors.Join(syncFile(f), f.Close()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// syncFile passes over a folder whose file system has no fsync for folders, as PostgreSQL does.
+func syncFile(f *os.File) error {
+	err := f.Sync()
+	if errors.Is(err, syscall.EINVAL) {
+		if info, statErr := f.Stat(); statErr == nil && info.IsDir() {
+			return nil
+		}
+	}
+	return err
 }
 
 // startAfresh is advice for a folder that cannot be used. Without its condition it would destroy the only copy.

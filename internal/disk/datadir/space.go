@@ -13,7 +13,13 @@ type Space struct{ Free, Total int64 }
 func (d *Dir) Space() (Space, error) {
 	var fs syscall.Statfs_t
 	err := syscall.Statfs(d.Path, &fs)
-	return Space{Free: int64(fs.Bavail) * int64(fs.Bsize), Total: int64(fs.Blocks) * int64(fs.Bsize)}, err
+	return spaceOf(&fs), err
+}
+
+// spaceOf counts in fragments. Bsize is only the best size for a transfer, which on virtiofs is 256 fragments.
+func spaceOf(fs *syscall.Statfs_t) Space {
+	unit := int64(fs.Frsize)
+	return Space{Free: int64(fs.Bavail) * unit, Total: int64(fs.Blocks) * unit}
 }
 
 // Many nodes may share a disk, as in the demo, and each has a ballast of its own. So it is only enough
