@@ -15,6 +15,7 @@ func TestANodeFindsTheLimitOfItsControlGroup(t *testing.T) {
 	}{
 		{"no groups", "", nil, math.MaxInt64},
 		{"a container", "0::/\n", map[string]string{"memory.max": "7\n"}, 7},
+		{"a throttle", "0::/\n", map[string]string{"memory.max": "9\n", "memory.high": "7\n"}, 7},
 		{"a service", service, map[string]string{
 			"system.slice/memory.max": "max\n", "system.slice/regionfast.service/memory.max": "7\n",
 			"system.slice/other.service/memory.max": "1\n",

@@ -66,6 +66,7 @@ func groupLimit(root fs.FS) int64 {
 		}
 	}
 	readUp("sys/fs/cgroup", v2, "memory.max")
+	readUp("sys/fs/cgroup", v2, "memory.high") // above which the process is throttled
 	readUp("sys/fs/cgroup/memory", v1, "memory.limit_in_bytes")
 	return least
 }
