@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -28,6 +29,8 @@ type Options struct {
 	Node    base.NodeID
 	DataDir string // once this is gone, other nodes may remove the stamp page
 	Notes   Notes
+	// Warn, which may be nil, is told if the default folder cannot be trusted, so that the node runs as with Off.
+	Warn func(error)
 }
 
 // Notes is a durable map in the data folder, such as the Raft log's. The stamp page's path is kept there.
@@ -59,7 +62,12 @@ func open(opts Options) (_ *Stamp, err error) {
 	name := fmt.Sprintf("%016x-n%d%s", opts.Cluster, opts.Node, fileSuffix)
 	usual := filepath.Join(usualDir(), name)
 	var path string
+	distrust := makePrivateDir(usualDir(), opts.Dir == "" && exists(sharedDir))
 	switch {
+	case opts.Dir == "" && distrust != nil:
+		if opts.Warn != nil {
+			opts.Warn(distrust)
+		}
 	case opts.Dir == "" && exists(sharedDir):
 		path = usual
 	case opts.Dir != "" && opts.Dir != Off:
@@ -71,7 +79,7 @@ func open(opts Options) (_ *Stamp, err error) {
 	last := string(opts.Notes.Note(pathNote))
 	for _, other := range []string{usual, last} {
 		if other != path && filepath.Base(other) == name && exists(other) {
-			if err := os.Remove(other); err != nil {
+			if err := os.Remove(other); err != nil && (other != usual || distrust == nil) {
 				return nil, err
 			}
 		}
@@ -96,13 +104,30 @@ func open(opts Options) (_ *Stamp, err error) {
 	return w, err
 }
 
+// makePrivateDir creates a folder if asked to. It fails if one exists in which another user could put a stamp page, as
+// anyone may make a folder under /dev/shm first.
+func makePrivateDir(dir string, create bool) error {
+	if create {
+		_ = os.Mkdir(dir, 0o700) // whatever is there is judged below, and a failure shows when the page is made
+	}
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return nil
+	}
+	owner := int(info.Sys().(*syscall.Stat_t).Uid)
+	if !info.IsDir() || owner != os.Getuid() || info.Mode().Perm()&0o022 != 0 {
+		return fmt.Errorf("%s is not a folder that only this user can write (owner %d, mode %v)", dir, owner, info.Mode())
+	}
+	return nil
+}
+
 func usualDir() string { return filepath.Join(sharedDir, fmt.Sprintf("regionfast-%d", os.Getuid())) }
 
 // LeftByMembers lists the stamp pages in dir, a value of Options.Dir, whose node had peers, and whose Options.DataDir
 // was directly inside folder.
 func LeftByMembers(dir, folder string) (paths []string) {
 	ours, err := os.Stat(folder)
-	if err != nil || dir == Off {
+	if err != nil || dir == Off || dir == "" && makePrivateDir(usualDir(), false) != nil {
 		return nil
 	}
 	dir = cmp.Or(dir, usualDir())
