@@ -42,7 +42,7 @@ func TestD78ManySessions(t *testing.T) {
 	needSlow(t)
 	var files syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
-	sessions := min(20000, int(files.Max)-500)
+	sessions := min(20000, int(files.Max)/4*3-1024) // the rest are kept for the store
 	s := newSingle(t)
 	s.serve(binary(t), "--memory", "2GiB")
 	ask(t, s.dsn("admin"), "CREATE ROLE app LOGIN; CREATE TABLE t AS SELECT 7 AS n; GRANT SELECT ON t TO app")

@@ -31,10 +31,15 @@ import (
 	"regionfast/internal/base"
 )
 
+// maxOpenFiles bounds the files that the store keeps open. It closes the least used beyond that.
+const maxOpenFiles = 10_000
+
 // Options says where a store lives.
 type Options struct {
-	FS  vfs.FS // nil means the real disk
-	Dir string
+	// MaxOpenFiles, if it is not zero, lowers the number of files that the store keeps open.
+	MaxOpenFiles int
+	FS           vfs.FS // nil means the real disk
+	Dir          string
 	// Memory is the whole node's allowance; 0 means 256 MiB. The store takes 3/8 of it as it fills,
 	// outside Go's heap.
 	Memory int64
@@ -137,7 +142,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              max(4*memTable, 64<<20),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
-		MaxOpenFiles:               10000,
+		MaxOpenFiles:               min(cmp.Or(opts.MaxOpenFiles, maxOpenFiles), maxOpenFiles),
 	}
 	o.DisableAutomaticCompactions = opts.Repeatable
 	o.DisableTableStats = opts.Repeatable

@@ -160,6 +160,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if err := n.checkRows(m.raftLog, rows); err != nil {
 		return nil, err
 	}
+	rows.MaxOpenFiles = ownFileLimits().store
 	if m.store, err = mvcc.Open(rows); err != nil {
 		return nil, err
 	}
@@ -170,7 +171,13 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.syncStamp, err = syncstamp.Open(syncstamp.Options{Dir: n.cfg.SyncStampDir, Cluster: cluster, Node: id.Node, DataDir: n.dir.NodeDir(), Notes: m.raftLog}); err != nil {
+	m.syncStamp, err = syncstamp.Open(syncstamp.Options{
+		Dir: n.cfg.SyncStampDir, Cluster: cluster, Node: id.Node, DataDir: n.dir.NodeDir(), Notes: m.raftLog,
+		Warn: func(err error) {
+			m.log.Warn("every restart will count as a reboot; remove that folder, or set REGIONFAST_WITNESS_DIR", "error", err)
+		},
+	})
+	if err != nil {
 		return nil, err
 	}
 	founder := id.Node == membership.FounderID && !id.Served
@@ -220,7 +227,8 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.backlogs, Groups: m.core.Groups(),
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true, StatementMemory: room.statements,
 		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log})
-	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log, MaxSessions: room.sessions})
+	maxSessions := min(room.sessions, ownFileLimits().sessions)
+	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log, MaxSessions: maxSessions})
 	return m, nil
 }
 
