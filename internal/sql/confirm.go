@@ -6,6 +6,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/catalog"
 )
 
@@ -31,7 +32,7 @@ func (s *Session) confirmed(err error) error {
 // needsNoCheck reports whether an error says nothing of the catalog or the rows, so that it may be sent unchecked.
 // That is not true of the answers that came before it: see withholdUnchecked.
 func needsNoCheck(err error) bool {
-	return err != nil && (settled(err) || errors.Is(err, kv.ErrConflict))
+	return err != nil && (run.Settled(err) || errors.Is(err, kv.ErrConflict))
 }
 
 // confirmStep runs one step, and takes its answers back unless the catalog that they rest on holds. Queries confirm
@@ -67,8 +68,8 @@ func (s *Session) withholdUnchecked(err error) {
 	case errors.Is(err, kv.ErrConflict):
 		hold = false
 	case !s.txn.open: // a commit has failed, and its deferred triggers may have raised notices
-		hold = !settled(err) && !errors.Is(err, kv.ErrKeyUsed) && !errors.Is(err, kv.ErrDeadlock)
-	case settled(err):
+		hold = !run.Settled(err) && !errors.Is(err, kv.ErrKeyUsed) && !errors.Is(err, kv.ErrDeadlock)
+	case run.Settled(err):
 		hold = s.holdsWithoutWaiting()
 	}
 	if !hold {

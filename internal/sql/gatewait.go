@@ -33,7 +33,7 @@ func (s *Session) willAwaitGates(closed []passage) bool {
 	a := &s.attempt
 	if s.member != nil || !a.oneShot || a.final || !a.portable || a.lastQuery == nil || a.gateWait.closed != nil {
 		return false
-	} else if !a.shipped && !a.lastQuery.contention.isRecent() {
+	} else if !a.policy.Shipped && !a.lastQuery.contention.isRecent() {
 		return false
 	}
 	wait := gateWait{closed: closed, lockTimeout: lockPolicy{s}.LockTimeout()}
@@ -42,7 +42,7 @@ func (s *Session) willAwaitGates(closed []passage) bool {
 		return false
 	}
 	a.gateWait = wait
-	if a.shipped {
+	if a.policy.Shipped {
 		a.noteContention(true) // so that those who come meanwhile wait too
 	}
 	return true

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
@@ -113,7 +114,7 @@ func (s *Session) resumeFrom(packed *shipment) (_ []step, ok bool) {
 func (s *Session) runAsMember(steps []step) (got receipt) {
 	a := &s.attempt
 	a.mayAssume = true
-	a.optimistic = true
+	a.policy.Mode = run.Member
 	settings := s.settings
 	initial := s.initial
 	unnamed := s.unnamed
@@ -151,7 +152,7 @@ func (s *Session) runAsMember(steps []step) (got receipt) {
 		return receipt{fate: withdrawn}
 	case errors.Is(err, catalog.ErrClosed), errors.Is(err, catalog.ErrUnfinished):
 		return receipt{fate: sentBack} // its gateway waits for the migration, without taking up room here
-	case settled(err) && !mayBeMisled(err), errors.Is(err, kv.ErrConflict), errors.Is(err, errMemberLockTimeout):
+	case run.Settled(err) && !run.MayBeMisled(err), errors.Is(err, kv.ErrConflict), errors.Is(err, errMemberLockTimeout):
 		got = receipt{fate: ended} // the error stands for the whole transaction, in place of its first answer
 	default:
 		return receipt{fate: sentBack}
@@ -167,7 +168,7 @@ func (s *Session) runAsMember(steps []step) (got receipt) {
 
 // runMemberOnce makes one run. Its fate is ended if the answers so far, and the error, are for the client.
 func (s *Session) runMemberOnce(steps []step) (got receipt, err error) {
-	s.attempt.speculation = speculation{allowed: true, offer: kv.Speculation{Member: s.member.Member}}
+	s.attempt.speculation = speculation{offer: kv.Speculation{Member: s.member.Member}}
 	s.out.lastComplete = -1
 	defer s.stopSpeculating()
 	began := time.Now()
@@ -205,7 +206,7 @@ func (s *Session) runMemberOnce(steps []step) (got receipt, err error) {
 // isVerdict reports whether an error is SQL's answer to the rows that a transaction has read, such as a failed check.
 func isVerdict(err error) bool {
 	_, fromSQL := errors.AsType[*sqlerr.Error](err)
-	passing := settled(err) || errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrWrongAssumption)
+	passing := run.Settled(err) || errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrWrongAssumption)
 	return errors.Is(err, kv.ErrKeyUsed) || fromSQL && !passing
 }
 

@@ -10,8 +10,11 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/types"
 )
 
 // A transaction is whole when all its statements, and its end, are in hand before any has run. Until its
@@ -37,14 +40,12 @@ type shape struct {
 // attempt is one run of a whole transaction. The zero attempt stands for a transaction that is not whole.
 type attempt struct {
 	shape
-	optimistic   bool // this run makes assumptions; only a first or second run does
+	policy       run.Policy
 	speculation  speculation
-	shipped      bool      // it has been offered to the executor of hot rows, which happens at most once
-	gateWait     gateWait  // but once more after this
+	gateWait     gateWait
 	portable     bool      // its session could be shipped when it began
 	leftQueue    bool      // it is shipped only because of a queue for locks
 	keyed        bool      // it has an idempotency key
-	misguessed   bool      // an assumption of its first run was wrong
 	lockingSince time.Time // when its latest run began, if it has misguessed
 	mark         int       // of the client's buffer, where the answers begin
 	final        bool      // something has been sent or done that cannot be taken back
@@ -52,7 +53,6 @@ type attempt struct {
 	deadline     time.Time // of a lone statement, whose timeout covers all attempts
 	undo         []func()
 	deferredRows []deferredRow
-	impatient    bool // an earlier attempt failed with late rows
 	// unvalidated says that the answers so far may be of no serial order, unless the transaction commits.
 	unvalidated bool
 	// retry is the last transaction, if the next is to take its place: see kv.Options.Retry.
@@ -68,15 +68,8 @@ type binding struct {
 	statement *statement
 }
 
-// maxAttempts bounds the retries of one transaction. After that the client gets the 40001.
-const maxAttempts = 16
-
-const (
-	// After minAttempts, no run begins that is likely to end after maxRetryTime. The client is told before it gives up.
-	minAttempts, maxRetryTime = 2, kv.MaxQueueing + 2*time.Second
-	// longestLostRun is the most that one run or shipment counts for in that, since it may have met an idle holder.
-	longestLostRun = kv.MaxQueueing / 2
-)
+// maxAttempts bounds the loops that run a statement or a schema change again.
+const maxAttempts = run.MaxTries
 
 // errTooMuchToHold ends an optimistic attempt whose answers should be streamed.
 var errTooMuchToHold = errors.New("the answers are too large to hold back")
@@ -85,11 +78,11 @@ var errTooMuchToHold = errors.New("the answers are too large to hold back")
 func (s *Session) runSome(steps []step) (int, error) {
 	found := s.survey(steps)
 	if !found.oneShot {
-		run := s.runSteps
+		runAll := s.runSteps
 		if found.onlyOnce && found.mayWrite && len(s.heldCursors) == 0 { // the rows of a held cursor would be lost
-			run = s.runOnlyOnce
+			runAll = s.runOnlyOnce
 		}
-		err := run(steps[:found.steps])
+		err := runAll(steps[:found.steps])
 		if err != nil && s.txn.savepoints == nil || !s.txn.open {
 			s.ticket.End(err)
 		}
@@ -198,8 +191,8 @@ func (s *Session) foresee(step *step) (st *statement, executes bool) {
 
 func (s *Session) runOneShot(steps []step, found shape) error {
 	a := &s.attempt
-	*a = attempt{shape: found, optimistic: found.mayAssume, mark: s.client.Buffered(), undo: a.undo[:0], names: a.names}
-	a.speculation.allowed = found.maySpeculate()
+	*a = attempt{shape: found, mark: s.client.Buffered(), undo: a.undo[:0], names: a.names}
+	a.policy.Mode = found.firstMode()
 	a.portable = s.isPortable()
 	s.queueing.OneShot = true
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 && found.statements == 1 {
@@ -224,21 +217,18 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 			return err
 		}
 	}
-	var err error
-	for tries := 1; ; tries++ {
-		if s.shouldShip(err) {
-			hasLost := err != nil && !errors.Is(err, errWritesAfterAll) && !a.misguessed
-			a.leftQueue = errors.Is(err, kv.ErrLongQueue)
-			if done, err := s.ship(steps, hasLost); done {
+	for {
+		if s.shouldShip() {
+			if done, err := s.ship(steps); done {
 				return err
 			}
 		}
-		if a.misguessed {
+		if a.policy.Misguessed {
 			a.lockingSince = time.Now()
 		}
 		began := time.Now()
 		spent := s.queueing.Spent
-		err = s.runSteps(steps)
+		err := s.runSteps(steps)
 		if err == nil {
 			a.noteUnshipped()
 			if a.speculation.running() {
@@ -248,22 +238,18 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 		if err == nil || s.lost != nil || a.final && (a.answersStand || !a.mayWrite || !standsForAll(err)) {
 			return err
 		}
-		var genuine bool
-		genuine, err = s.validateSpeculativeError(err)
+		genuine, err := s.validateSpeculativeError(err)
 		if genuine {
 			return err
 		}
-		a.noteMisguess(err)
-		conflict := errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrDeadlock)
-		closed := errors.Is(err, catalog.ErrClosed)
 		planned := s.pin.Snapshot()
-		took := min(time.Since(began), longestLostRun)
-		s.queueing.Spent = max(s.queueing.Spent, spent+took)
-		hasTime := tries < minAttempts || s.queueing.Unbounded || s.queueing.Spent+took <= maxRetryTime
-		again := !settled(err) && (a.provisional() || closed || conflict && tries < maxAttempts && hasTime) ||
-			a.speculation.running() && mayBeMisled(err) || errors.Is(err, errWritesAfterAll) ||
-			errors.Is(err, errNeedsRows) || errors.Is(err, errAwaitGates)
-		if !again && !a.provisional() && !a.unvalidated && !(a.mayWrite && standsForAll(err)) {
+		failure := run.Failure{
+			Err: err, Cause: causeOf(err), Provisional: a.provisional(), Speculated: a.speculation.running(),
+			Keyed: a.keyed, Took: time.Since(began), SpentBefore: spent, Queueing: s.queueing,
+		}
+		next := a.policy.Next(failure)
+		s.queueing.Spent = next.Spent
+		if !next.Again && !failure.Provisional && !a.unvalidated && !(a.mayWrite && standsForAll(err)) {
 			return err
 		}
 
@@ -274,45 +260,61 @@ func (s *Session) runOneShot(steps []step, found shape) error {
 		s.settings = settings
 		s.restoreLasting(&lasting)
 		s.unnamed = unnamed
-		if !s.pin.StartOver(catalogReads) && again {
+		if !s.pin.StartOver(catalogReads) && next.Again {
 			return catalog.ErrOutdated
 		}
-		if !again {
+		if !next.Again {
 			return err
 		}
 		s.drawn.Rewind()
 		s.endDrawing()
 		a.retry = s.lastEnded
-		if closed {
-			if err := s.awaitReopening(planned); err != nil {
-				return err
-			}
-			tries--
-			continue
-		}
-		if errors.Is(err, errAwaitGates) {
-			if err = s.awaitGates(); err != nil {
-				return err
-			}
-			a.shipped = false
-			a.optimistic = found.mayAssume
-			a.speculation = speculation{allowed: found.maySpeculate()}
-			tries--
-			continue
-		}
-		if s.rerunAfterSpeculation(err) {
-			tries--
-			continue
-		}
-		a.impatient = a.impatient || !a.optimistic && (!conflict || tries >= maxAttempts-1)
-		// A first conflict is most likely bad luck. After that, locks make the rivals take turns.
-		a.optimistic = a.optimistic && conflict && tries == 1
-		if conflict && tries > 2 {
-			if err := sleep.For(s.ctx, rand.N(time.Duration(tries)*5*time.Millisecond)); err != nil {
-				return err
-			}
+		if err := s.prepareRerun(failure.Cause, next, &found, planned); err != nil {
+			return err
 		}
 	}
+}
+
+// causeOf tells the policy what package kv's errors cannot.
+func causeOf(err error) run.Cause {
+	switch {
+	case errors.Is(err, catalog.ErrClosed):
+		return run.Migration
+	case errors.Is(err, errAwaitGates):
+		return run.Gates
+	case errors.Is(err, errWritesAfterAll):
+		return run.WritesAfterAll
+	case errors.Is(err, errNeedsRows):
+		return run.NeedsRows
+	case errors.Is(err, types.ErrOverdue):
+		return run.Overdue
+	case errors.Is(err, routine.ErrNoGuessing):
+		return run.CannotGuess
+	}
+	return run.Plain
+}
+
+// prepareRerun does what the policy asks for between two runs. The last was planned with the given catalog.
+func (s *Session) prepareRerun(cause run.Cause, next run.Decision, found *shape, planned *catalog.Snapshot) error {
+	a := &s.attempt
+	switch cause {
+	case run.Migration:
+		return s.awaitReopening(planned)
+	case run.Gates:
+		if err := s.awaitGates(); err != nil {
+			return err
+		}
+		a.policy.Restart(found.firstMode())
+	case run.WritesAfterAll:
+		a.mayAssume = true
+	case run.Overdue:
+		s.noteOverdue()
+	}
+	a.speculation = speculation{offer: kv.Speculation{Corrections: next.Corrections}}
+	if next.MaxPause > 0 {
+		return sleep.For(s.ctx, rand.N(next.MaxPause))
+	}
+	return nil
 }
 
 // runOnlyOnce runs a whole transaction that writes, and that has a cursor's statement or a COPY. It is never run again,
@@ -364,21 +366,11 @@ func (s *Session) awaitReopening(closed *catalog.Snapshot) error {
 	return s.awaitMigration(ctx, closed)
 }
 
-// settled reports whether an error ends a transaction whatever it assumed.
-func settled(err error) bool {
-	for _, cause := range []error{kv.ErrAmbiguous, kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrBacklogged, kv.ErrDiskFull, kv.ErrOutOfMemory, kv.ErrTooLarge, context.Canceled, context.DeadlineExceeded} {
-		if errors.Is(err, cause) {
-			return true
-		}
-	}
-	return false
-}
-
 // standsForAll reports whether an error comes in place of all the answers of a whole transaction that writes.
 func standsForAll(err error) bool {
 	switch sqlerr.From(err).Code {
 	case sqlerr.OutcomeUnknown, sqlerr.CannotConnectNow, sqlerr.InsufficientResources, sqlerr.QueryCanceled:
-		return settled(err)
+		return run.Settled(err)
 	}
 	return false
 }
@@ -391,4 +383,6 @@ func (s *Session) onRetry(undo func()) {
 }
 
 // Optimistic implements exec.Session. It reports whether what the transaction has been told may be untrue.
-func (s *Session) Optimistic() bool { return s.attempt.optimistic || s.attempt.speculation.running() }
+func (s *Session) Optimistic() bool {
+	return s.attempt.policy.Mode.Assumes() || s.attempt.speculation.running()
+}

@@ -11,6 +11,7 @@ import (
 
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
 )
 
 func TestAWholeTransactionIsNotRunAgainForMinutes(t *testing.T) {
@@ -53,7 +54,7 @@ func TestEachTransactionOfAProcedureHasItsOwnTimeToQueue(t *testing.T) {
 type crowdedExecutor struct{ absentExecutor }
 
 func (*crowdedExecutor) Ship(context.Context, []byte) ([]byte, error) {
-	return codec.Append(nil, &receipt{fate: sentBack, spent: maxRetryTime}), nil
+	return codec.Append(nil, &receipt{fate: sentBack, spent: run.MaxRetryTime}), nil
 }
 
 func TestATransactionThatIsSentBackHasUsedUpItsTime(t *testing.T) {

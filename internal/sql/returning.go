@@ -27,7 +27,7 @@ type deferredRow struct {
 func (s *Session) CanDeferReturning() bool {
 	_, toClient := s.execution.to.(*dataRows)
 	a := &s.attempt
-	can := toClient && s.member == nil && a.oneShot && a.mayAssume && !a.final && !a.impatient
+	can := toClient && s.member == nil && a.oneShot && a.mayAssume && !a.final && !a.policy.Impatient
 	s.execution.defers = s.execution.defers || can
 	return can
 }
@@ -37,7 +37,7 @@ var errNeedsRows = fmt.Errorf("%w: the statement cannot put off its results", kv
 
 // provisional reports whether the answers so far are wrong unless the transaction commits.
 func (a *attempt) provisional() bool {
-	return a.optimistic || a.speculation.running() || len(a.deferredRows) > 0
+	return a.policy.Mode.Assumes() || a.speculation.running() || len(a.deferredRows) > 0
 }
 
 // leaveGap takes the row that the running statement emits.

@@ -14,7 +14,7 @@ import (
 
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv"
-	"regionfast/internal/sql/routine"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -75,34 +75,20 @@ func (c *contentionShare) shipsAll() bool { return c.shipAll.Load() && c.isRecen
 // SetGroupCommit says whether this node ships contended transactions.
 func (e *Engine) SetGroupCommit(on bool) { e.groupCommitOff.Store(!on) }
 
-// shouldShip reports whether a one-shot transaction is contended. lost is why its last run failed, or nil before any.
-func (s *Session) shouldShip(lost error) bool {
-	a := &s.attempt
+// shouldShip comes before each run of a one-shot transaction, and reports whether it is contended.
+func (s *Session) shouldShip() bool {
 	if !s.mayShip() {
 		return false
-	} else if errors.Is(lost, kv.ErrLongQueue) {
-		return true
 	}
-	share := &a.lastQuery.contention
-	// A statement that one slow run has barred from speculating would not notice a hot row, and would lock it.
-	blind := !a.speculation.allowed && share.isRecent()
-	firstRun := lost == nil || errors.Is(lost, errWritesAfterAll)
-	contended := firstRun && (share.shipsAll() || blind)
-	if speculation, ok := errors.AsType[*kv.LostSpeculation](lost); ok {
-		contended = len(speculation.Contended) > 0
-	} else if errors.Is(lost, types.ErrOverdue) {
-		contended = blind
-	} else if a.misguessed {
-		contended = share.isRecent()
-	}
-	return contended
+	share := &s.attempt.lastQuery.contention
+	return s.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: share.shipsAll()})
 }
 
 // mayShip reports whether the running transaction is of a kind that is shipped, and has not been yet.
 func (s *Session) mayShip() bool {
 	a := &s.attempt
 	e := s.engine
-	suitable := a.mayAssume && a.repeatable && a.lastQuery != nil && !a.shipped
+	suitable := a.mayAssume && a.repeatable && a.lastQuery != nil && !a.policy.Shipped
 	return suitable && e.config.Groups != nil && !e.groupCommitOff.Load()
 }
 
@@ -117,28 +103,20 @@ func (a *attempt) noteContention(contended bool) {
 	}
 }
 
-// noteMisguess follows a run that has failed. Some ledgers assume wrongly in every run, as when they insert an account
-// and catch the unique violation. Such a run cannot tell whether its rows are hot, and the next would lock them. So it
-// is shipped if its statement has lately met any contention, since a member assumes nothing. If the transaction has an
-// idempotency key, the likely cause is a repeat, which ends before it takes any lock.
-func (a *attempt) noteMisguess(err error) {
-	_, lost := errors.AsType[*kv.LostSpeculation](err)
-	wrong := errors.Is(err, kv.ErrWrongAssumption) && !lost || errors.Is(err, routine.ErrNoGuessing)
-	a.misguessed = a.misguessed || wrong && a.optimistic && !a.keyed
-}
-
 // noteUnshipped follows a one-shot transaction that has committed at its gateway. One that fails says nothing of
 // contention: after a failure most may be repeats, which end at their idempotency keys.
 func (a *attempt) noteUnshipped() {
-	if a.lastQuery != nil && !a.shipped {
-		a.lastQuery.contention.note(a.misguessed && time.Since(a.lockingSince) > queuedAfter)
+	if a.lastQuery != nil && !a.policy.Shipped {
+		a.lastQuery.contention.note(a.policy.Misguessed && time.Since(a.lockingSince) > queuedAfter)
 	}
 }
 
 // ship has the executor run a transaction. Unless done is true, it has not committed, and the session is as it was.
-func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
+func (s *Session) ship(steps []step) (done bool, err error) {
 	a := &s.attempt
-	a.shipped = true
+	a.policy.Shipped = true
+	a.leftQueue = a.policy.LeftQueue()
+	hasLost := a.policy.HasLost()
 	packed, parsed, ok := s.pack(steps)
 	if !ok {
 		a.noteContention(false)
@@ -160,7 +138,7 @@ func (s *Session) ship(steps []step, hasLost bool) (done bool, err error) {
 	s.publish(a.lastQuery)
 	sentAt := time.Now()
 	spentWith := func(got receipt) time.Duration {
-		return max(got.spent, s.queueing.Spent+min(time.Since(sentAt), longestLostRun))
+		return max(got.spent, s.queueing.Spent+min(time.Since(sentAt), run.LongestLostRun))
 	}
 	got, err := s.sendShipment(ctx, request)
 	if err == nil && got.fate == withdrawn && ctx.Err() == nil { // its executor has lost touch, so there is another by now

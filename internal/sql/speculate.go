@@ -2,12 +2,12 @@ package sql
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -15,12 +15,7 @@ import (
 
 // A one-shot transaction first runs speculatively (see kv.Speculation), on the rows of the replicas in this region.
 // Such a run is provisional, like one that is optimistic: its answers are held back until it has committed or its
-// error has been validated, and it may do nothing that lasts. Otherwise it runs again, and assumes less each time:
-//
-//	speculate --outdated rows--> speculate with the current rows
-//	    |                            |
-//	    +--contended, too large or too slow--> assume, with locks and fresh reads
-//	    +--a wrong guess----------------------------------------------------------> neither assume nor speculate
+// error has been validated, and it may do nothing that lasts. Otherwise it runs again, as package kv/run decides.
 
 const (
 	// maxSpeculationTime ends a run that rows of different ages may have sent into an endless loop.
@@ -37,9 +32,8 @@ var errWritesAfterAll = fmt.Errorf("%w: the transaction was taken for one that o
 
 // speculation is the session's side of a kv.Speculation.
 type speculation struct {
-	offer   kv.Speculation
-	allowed bool        // the present run may speculate
-	timer   *time.Timer // not nil once it does
+	offer kv.Speculation
+	timer *time.Timer // not nil once the run speculates
 
 	due     time.Time     // when the run's time ends, if it is excused none
 	excused time.Duration // that it has spent waiting for sequences
@@ -47,9 +41,10 @@ type speculation struct {
 
 func (p *speculation) running() bool { return p.timer != nil }
 
-// maySpeculate reports whether a one-shot transaction's first run may speculate.
-func (found *shape) maySpeculate() bool {
-	return found.repeatable && found.lastQuery != nil && !found.lastQuery.slowness.bars(time.Now)
+// firstMode returns the mode of a one-shot transaction's first run.
+func (found *shape) firstMode() run.Mode {
+	maySpeculate := found.repeatable && found.lastQuery != nil && !found.lastQuery.slowness.bars(time.Now)
+	return run.ModeOf(found.mayAssume, maySpeculate)
 }
 
 // slowness is whether the transactions that a statement ends are too slow to speculate. One slow run proves nothing,
@@ -88,7 +83,7 @@ func (s *slowness) noteTimely() {
 // speculationOffer returns the kv.Speculation for the transaction that is beginning, or nil.
 func (s *Session) speculationOffer() *kv.Speculation {
 	p := &s.attempt.speculation
-	if !p.allowed || s.txn.stale && s.member == nil {
+	if !s.attempt.policy.Mode.MaySpeculate() || s.txn.stale && s.member == nil {
 		return nil
 	}
 	p.offer.Start = s.bound.startSpeculating
@@ -99,7 +94,7 @@ func (s *Session) speculationOffer() *kv.Speculation {
 // startSpeculating is kv.Speculation.Start.
 func (s *Session) startSpeculating() bool {
 	a := &s.attempt
-	if a.final || !a.speculation.allowed || !a.optimistic && !s.readsInSteps() {
+	if a.final || !a.policy.Mode.MaySpeculate() || !a.policy.Mode.Assumes() && !s.readsInSteps() {
 		return false
 	}
 	limit := maxSpeculationTime
@@ -196,7 +191,7 @@ func (s *Session) forgoSpeculation() error {
 	if s.attempt.speculation.running() || s.member != nil {
 		return &kv.LostSpeculation{}
 	}
-	s.attempt.speculation.allowed = false
+	s.attempt.policy.Mode = s.attempt.policy.Mode.WithoutSpeculation()
 	return nil
 }
 
@@ -205,42 +200,23 @@ func (s *Session) forgoSpeculation() error {
 func (s *Session) expectWrites(plan *exec.Plan) error {
 	a := &s.attempt
 	onlyLocks := plan.Writes == exec.ForUpdate && s.execution.plan == nil // in a routine, writes will follow
-	if a.speculation.allowed && !a.mayAssume && !a.final && !s.pin.Locked() && !onlyLocks {
+	if a.policy.Mode.MaySpeculate() && !a.mayAssume && !a.final && !s.pin.Locked() && !onlyLocks {
 		return errWritesAfterAll
 	}
 	return nil
 }
 
-// mayBeMisled reports whether outdated rows can cause an error that would otherwise end a transaction.
-func mayBeMisled(err error) bool {
-	return errors.Is(err, kv.ErrOutOfMemory) || errors.Is(err, kv.ErrTooLarge)
-}
-
-// rerunAfterSpeculation prepares the next run of a transaction that was allowed to speculate, and has failed. It
-// reports whether the failure was speculation's own, so that the next run can be optimistic as a first run would.
-func (s *Session) rerunAfterSpeculation(err error) bool {
+// noteOverdue follows a speculative run that has used up its time.
+func (s *Session) noteOverdue() {
 	a := &s.attempt
-	a.speculation = speculation{}
-	lost, isLost := errors.AsType[*kv.LostSpeculation](err)
-	switch {
-	case errors.Is(err, errWritesAfterAll):
-		a.mayAssume = true
-		a.optimistic = true
-		a.speculation.allowed = true
-	case errors.Is(err, types.ErrOverdue):
-		a.lastQuery.slowness.noteOverdue(time.Now())
-		if !a.deadline.IsZero() { // the time that speculation has wasted is not the client's
-			a.deadline = a.deadline.Add(min(maxSpeculationTime, s.settings.current.StatementTimeout/4))
-		}
-	case isLost:
-		// If lost.Contended is not empty, the transaction is shipped, or else its next run queues for locks.
-		a.speculation.offer.Corrections = lost.Corrections
-		a.speculation.allowed = len(lost.Corrections) > 0
-	default:
-		return false
+	a.lastQuery.slowness.noteOverdue(time.Now())
+	if !a.deadline.IsZero() { // the time that speculation has wasted is not the client's
+		a.deadline = a.deadline.Add(min(maxSpeculationTime, s.settings.current.StatementTimeout/4))
 	}
-	return true
 }
 
 // Speculative implements exec.Session.
-func (s *Session) Speculative() bool { return s.attempt.optimistic && s.attempt.speculation.allowed }
+func (s *Session) Speculative() bool {
+	mode := s.attempt.policy.Mode
+	return mode == run.Speculative || mode == run.Member
+}

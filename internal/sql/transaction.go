@@ -112,8 +112,8 @@ func (s *Session) Txn() kv.Txn {
 	if t.kv == nil {
 		options := kv.Options{
 			Holder:     txnHolder{s},
-			Optimistic: s.attempt.optimistic, Retry: s.attempt.retry, Ticket: s.ticket, Catalog: &s.pin,
-			Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id, Queueing: &s.queueing,
+			Optimistic: s.attempt.policy.Mode.Assumes(), Retry: s.attempt.retry, Ticket: s.ticket,
+			Catalog: &s.pin, Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id, Queueing: &s.queueing,
 		}
 		t.stale = (t.stale || t.readOnly) && s.allowedStaleness() > 0
 		if t.stale {

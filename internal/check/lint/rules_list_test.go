@@ -588,15 +588,15 @@ var rules = []rule{
 	},
 	{
 		"A speculative run shows nothing before it has committed", "sql.OutdatedRowsDecideNothing",
-		"sql/returning.go", "a.optimistic || a.speculation.running() ||", "a.optimistic ||",
+		"sql/returning.go", "Assumes() || a.speculation.running() ||", "Assumes() ||",
 	},
 	{
 		"A speculative run has no effect outside its transaction", "sql.OutdatedRowsDecideNothing",
-		"sql/oneshot.go", "s.attempt.optimistic || s.attempt.speculation.running()", "s.attempt.optimistic",
+		"sql/oneshot.go", "Assumes() || s.attempt.speculation.running()", "Assumes()",
 	},
 	{
 		"A speculative run that exhausts a limit runs again", "sql.OutdatedRowsDecideNothing",
-		"sql/oneshot.go", "a.speculation.running() && mayBeMisled(err) || ", "",
+		"kv/run/policy.go", "return f.Speculated && MayBeMisled(f.Err)", "return false",
 	},
 	{
 		"A speculative run has a bounded time", "sql.OutdatedRowsUseUpNoTimeout",

@@ -1,0 +1,144 @@
+package run
+
+import (
+	"errors"
+	"time"
+
+	"regionfast/internal/kv"
+)
+
+// MaxTries bounds the runs of one transaction that lose a conflict. After that the client gets the error.
+const MaxTries = 16
+
+const (
+	// After minTries, no run begins that is likely to end after MaxRetryTime. The client is told before it gives up.
+	minTries, MaxRetryTime = 2, kv.MaxQueueing + 2*time.Second
+	// LongestLostRun is the most that one run or shipment counts for in that, since it may have met an idle holder.
+	LongestLostRun = kv.MaxQueueing / 2
+	// pausePerTry parts rivals that keep meeting. It is far below a trip, and MaxTries of it are 80 ms.
+	pausePerTry = 5 * time.Millisecond
+)
+
+// Policy chooses the runs of one transaction, from those that it has had. It starts with only its Mode set.
+type Policy struct {
+	// Mode is that of the run under way, or of the next.
+	Mode Mode
+	// Shipped says that it has been offered to the executor of hot rows, which happens once. The caller sets it.
+	Shipped bool
+	// Misguessed says that one of its assumptions was wrong. Some ledgers assume wrongly in every run, as when they
+	// insert an account and catch the unique violation. It stays false under an idempotency key, where the likely cause
+	// is a repeat, which ends before it takes any lock.
+	Misguessed bool
+	// Impatient says that its runs must no longer put off any results until the commit.
+	Impatient bool
+
+	lost      int // the runs that count towards MaxTries
+	lastErr   error
+	lastCause Cause
+}
+
+// Decision is what follows a failure.
+type Decision struct {
+	// Again says that the transaction runs again, in the policy's Mode. Otherwise the error is its end. After Migration
+	// the caller first waits for the table to open. After Gates it waits for them, and then calls Restart.
+	Again bool
+	// MaxPause bounds the random pause before that run.
+	MaxPause time.Duration
+	// Corrections are for that run's kv.Speculation.
+	Corrections []kv.Pair
+	// Spent is the new value of kv.Queueing.Spent.
+	Spent time.Duration
+}
+
+// Next takes in a run that has failed.
+func (p *Policy) Next(f Failure) Decision {
+	p.lastErr, p.lastCause = f.Err, f.Cause
+	p.Misguessed = p.Misguessed || f.isMisguess() && p.Mode.Assumes() && !f.Keyed
+	f.Took = min(f.Took, LongestLostRun)
+	f.Queueing.Spent = max(f.Queueing.Spent, f.SpentBefore+f.Took)
+	d := Decision{Again: p.runsAgain(&f), Spent: f.Queueing.Spent}
+	lost := f.lostSpeculation()
+
+	// Neither a wait nor a failure of speculation's own counts as a try, so the next run assumes as a first would.
+	switch {
+	case !d.Again, f.Cause == Migration, f.Cause == Gates:
+	case f.Cause == WritesAfterAll:
+		p.Mode = Speculative
+	case f.Cause == Overdue:
+		p.Mode = p.Mode.WithoutSpeculation()
+	case lost != nil:
+		// If lost.Contended is not empty, the transaction is shipped, or else its next run queues for locks.
+		d.Corrections = lost.Corrections
+		p.Mode = ModeOf(p.Mode.Assumes(), len(lost.Corrections) > 0)
+	default:
+		d.MaxPause = p.countTry(f.isConflict())
+	}
+	return d
+}
+
+func (p *Policy) runsAgain(f *Failure) bool {
+	switch {
+	case f.Cause == WritesAfterAll, f.Cause == NeedsRows, f.Cause == Gates:
+		return true
+	case Settled(f.Err):
+		return f.Speculated && MayBeMisled(f.Err)
+	case f.Provisional, f.Cause == Migration:
+		return true
+	}
+	tries := p.lost + 1
+	hasTime := tries < minTries || f.Queueing.Unbounded || f.Queueing.Spent+f.Took <= MaxRetryTime
+	return f.isConflict() && tries < MaxTries && hasTime
+}
+
+func (p *Policy) countTry(conflict bool) (maxPause time.Duration) {
+	p.lost++
+	p.Impatient = p.Impatient || !p.Mode.Assumes() && (!conflict || p.lost >= MaxTries-1)
+	// A first conflict is most likely bad luck. After that, locks make the rivals take turns.
+	p.Mode = ModeOf(p.Mode.Assumes() && conflict && p.lost == 1, false)
+	if conflict && p.lost > 2 {
+		return time.Duration(p.lost) * pausePerTry
+	}
+	return 0
+}
+
+// Restart follows a wait for gates. The next run is like a first, and may be shipped again.
+func (p *Policy) Restart(first Mode) {
+	p.Mode = first
+	p.Shipped = false
+	p.lastErr, p.lastCause = nil, Plain
+}
+
+// Heat is what the gateway has learnt from other transactions of the same kind.
+type Heat struct {
+	Recent bool // one has lately been contended
+	Most   bool // so many have been that all are to be shipped
+}
+
+// ShouldShip comes before each run of a transaction that can be shipped. It reports whether that is contended, and so
+// runs as a Member first. The run in the policy's Mode then happens only if the executor sends it back.
+func (p *Policy) ShouldShip(heat Heat) bool {
+	// A statement that one slow run has barred from speculating would not notice a hot row, and would lock it.
+	blind := !p.Mode.MaySpeculate() && heat.Recent
+	lost, isLost := errors.AsType[*kv.LostSpeculation](p.lastErr)
+	switch {
+	case p.Shipped:
+		return false
+	case p.LeftQueue():
+		return true
+	case isLost:
+		return len(lost.Contended) > 0
+	case p.lastCause == Overdue:
+		return blind
+	case p.Misguessed: // it cannot tell whether its rows are hot, and its next run would lock them
+		return heat.Recent
+	}
+	return p.isFirstRun() && (heat.Most || blind)
+}
+
+func (p *Policy) isFirstRun() bool { return p.lastErr == nil || p.lastCause == WritesAfterAll }
+
+// HasLost reports whether the last run has failed in a way that speaks of rivals.
+func (p *Policy) HasLost() bool { return !p.isFirstRun() && !p.Misguessed }
+
+// LeftQueue reports whether the last run has left a long queue for a lock.
+func (p *Policy) LeftQueue() bool { return errors.Is(p.lastErr, kv.ErrLongQueue) }
