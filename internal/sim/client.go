@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
+	kvrun "regionfast/internal/kv/run"
 	"regionfast/internal/sim/history"
 	"regionfast/internal/sim/world"
 )
@@ -125,47 +127,62 @@ func (c *cluster) send(n *node, o *order) *call {
 	return k
 }
 
-// runUntilSettled runs an order as often as package sql would, assuming less each time.
+// runUntilSettled runs an order as package sql would, but shows the client each conflict of a run that has not guessed.
 func (s *session) runUntilSettled(o *order) error {
-	guess := o.whole
-	if o.speculative && o.staleness == 0 {
-		s.offer = &kv.Speculation{Start: s.startSpeculating}
-		guess = !o.readOnly
+	speculates := o.speculative && o.staleness == 0
+	policy := kvrun.Policy{Mode: kvrun.ModeOf(o.whole, false)}
+	if speculates {
+		policy.Mode = kvrun.ModeOf(!o.readOnly, true)
 	}
-	mayShip := o.ships && guess && s.offer != nil
-	contended := o.shipsFirst
+	ships := o.ships && policy.Mode == kvrun.Speculative
 	if o.limited {
-		s.queueing = &kv.Queueing{CanShip: func() bool { return mayShip }, OneShot: o.whole}
+		s.queueing = &kv.Queueing{CanShip: func() bool { return ships && !policy.Shipped }, OneShot: o.whole}
 	}
+	var next kvrun.Decision
 	for {
-		if mayShip && contended {
-			mayShip = false
+		if ships && policy.ShouldShip(kvrun.Heat{Most: o.shipsFirst}) {
+			policy.Shipped = true
 			if done, err := s.ship(o); done {
 				return err
 			}
 		}
-		provisional := guess || s.offer != nil
-		err := s.run(o, guess)
-		if errors.Is(err, kv.ErrLongQueue) {
-			s.retry = s.txn.ID()
-			contended = true
-			continue
+		failure := s.runIn(o, policy.Mode, next)
+		if failure.Err == nil || !failure.Provisional && !errors.Is(failure.Err, kv.ErrLongQueue) {
+			return failure.Err
 		}
-		if err == nil || !provisional || !s.record.Guessed || errors.Is(err, kv.ErrAmbiguous) {
-			return err
+		next = s.decide(&policy, failure)
+		if !next.Again {
+			return failure.Err
 		}
-		if s.offer != nil {
-			s.retry = s.txn.ID()
-		}
-		lost, isLost := errors.AsType[*kv.LostSpeculation](err)
-		if isLost && len(lost.Corrections) > 0 {
-			s.offer = &kv.Speculation{Start: s.startSpeculating, Corrections: lost.Corrections}
-		} else {
-			s.offer = nil
-		}
-		guess = guess && isLost
-		contended = isLost && len(lost.Contended) > 0
 	}
+}
+
+// runIn makes the run that a policy has decided on. The failure has no error if it has committed.
+func (s *session) runIn(o *order, mode kvrun.Mode, decided kvrun.Decision) kvrun.Failure {
+	s.offer = nil
+	if mode.MaySpeculate() {
+		s.offer = &kv.Speculation{Start: s.startSpeculating, Corrections: decided.Corrections}
+	}
+	queueing := cmp.Or(s.queueing, new(kv.Queueing))
+	began, spent := s.c.Now(), queueing.Spent
+	err := s.run(o, mode.Assumes())
+	return kvrun.Failure{
+		Err: err, Provisional: s.record.Guessed, Speculated: s.speculated, Keyed: o.key != "",
+		Took: s.c.Now() - began, SpentBefore: spent, Queueing: *queueing,
+	}
+}
+
+// decide asks a policy what follows a failure, and readies the session for the next run if there is one.
+func (s *session) decide(policy *kvrun.Policy, failure kvrun.Failure) kvrun.Decision {
+	next := policy.Next(failure)
+	s.retry = s.txn.ID()
+	if s.queueing != nil {
+		s.queueing.Spent = next.Spent
+	}
+	if next.MaxPause > 0 {
+		_ = host.Sleep(s.ctx, s.process, s.c.upTo(next.MaxPause)) // the next run notices a cancellation
+	}
+	return next
 }
 
 func (s *session) startSpeculating() bool {

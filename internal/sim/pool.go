@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionfast/internal/kv"
+	kvrun "regionfast/internal/kv/run"
 	"regionfast/internal/sim/world"
 )
 
@@ -164,7 +165,7 @@ func (f *fleet) try(p *pool, distance time.Duration, o *order, ended func(error)
 		f.passOn(p)
 		ended(err)
 	}
-	run := func(s *session) error { return s.runWhole(o) }
+	serve := func(s *session) error { return s.runWhole(o) }
 	proceed := func() {
 		if p.process != p.node.process {
 			p.process = p.node.process
@@ -173,13 +174,13 @@ func (f *fleet) try(p *pool, distance time.Duration, o *order, ended func(error)
 		}
 		if p.idle > 0 {
 			p.idle--
-			f.exchange(p.node, distance, run, giveBack)
+			f.exchange(p.node, distance, serve, giveBack)
 			return
 		}
 		f.opened++
 		f.exchange(p.node, 0, f.accept(p), func(err error) {
 			if err == nil {
-				f.exchange(p.node, distance, run, giveBack)
+				f.exchange(p.node, distance, serve, giveBack)
 			} else {
 				giveBack(err)
 			}
@@ -272,8 +273,7 @@ func (f *fleet) exchange(n *node, distance time.Duration, serve func(*session) e
 	})
 }
 
-// runWhole runs an order as SQL runs a pipelined batch (see sql.Session.runWhole): first with guesses, then
-// statement by statement, and again after a conflict.
+// runWhole runs an order as SQL runs a pipelined batch (see sql.Session.runOneShot), with all its retries.
 func (s *session) runWhole(o *order) (err error) {
 	s.ticket = s.db.NewTicket(func() uint64 {
 		o.fingerprint = cmp.Or(o.fingerprint, s.c.rand.Uint64())
@@ -285,28 +285,17 @@ func (s *session) runWhole(o *order) (err error) {
 			return err
 		}
 	}
-	const maxAttempts = 16
-	final := []error{
-		kv.ErrAmbiguous, kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrBacklogged, kv.ErrDiskFull, context.Canceled,
-	}
-	guess := o.whole
-	if guess {
-		s.offer = &kv.Speculation{Start: s.startSpeculating}
-	}
-	for tries := 1; ; tries++ {
+	policy := kvrun.Policy{Mode: kvrun.ModeOf(o.whole, o.whole)}
+	var next kvrun.Decision
+	for {
 		s.process.Compute(statementCost) // BEGIN, the idempotency key and COMMIT
-		err := s.run(o, guess)
-		s.offer = nil
-		if lost, ok := errors.AsType[*kv.LostSpeculation](err); ok && len(lost.Corrections) > 0 {
-			s.offer = &kv.Speculation{Start: s.startSpeculating, Corrections: lost.Corrections}
-			continue
+		failure := s.runIn(o, policy.Mode, next)
+		if failure.Err == nil {
+			return nil
 		}
-		settled := slices.ContainsFunc(final, func(e error) bool { return errors.Is(err, e) })
-		conflict := errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrDeadlock)
-		if err == nil || settled || !s.record.Guessed && (!conflict || tries == maxAttempts) {
-			return err
+		next = s.decide(&policy, failure)
+		if !next.Again {
+			return failure.Err
 		}
-		s.retry = s.txn.ID()
-		guess = guess && conflict && tries == 1
 	}
 }
