@@ -23,7 +23,7 @@ func (s *Session) confirmed(err error) error {
 	if unconfirmed := s.pin.Confirm(s.env.Context, s.txn.kv); unconfirmed != nil {
 		return unconfirmed
 	}
-	if lost := s.confirmGateLocks(); lost != nil {
+	if lost := s.locks.ConfirmGateLocks(); lost != nil {
 		return lost
 	}
 	return err
@@ -147,5 +147,5 @@ func (c catalogCache) Load(ctx context.Context, expectChange bool) error {
 func (c catalogCache) Invalidate(writes *kv.Footprint) {
 	c.engine.sequences.Invalidate(writes)
 	c.engine.textSlots.invalidate(writes)
-	c.engine.gates.invalidate(writes)
+	c.engine.ordering.Invalidate(writes)
 }

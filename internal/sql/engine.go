@@ -31,6 +31,7 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/feed"
 	"regionfast/internal/sql/notify"
+	"regionfast/internal/sql/ordering"
 	_ "regionfast/internal/sql/pgcatalog" // registers its tables and functions
 	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/sequence"
@@ -64,7 +65,7 @@ type Engine struct {
 	statements  statementCache
 	routines    routine.Cache
 	sequences   *sequence.Allocators
-	gates       gates
+	ordering    *ordering.Node
 	textSlots   textSlots
 	sessionList sessionList
 	budget      budget.Pool
@@ -108,8 +109,9 @@ func NewEngine(config Config) *Engine {
 	e.lease = config.Cluster.CatalogLease()
 	e.catalog = catalog.NewStore(config.DB, e.lease)
 	e.catalog.WatchRecoveries(config.Cluster)
-	e.lease.Attach(catalogCache{e})
 	life := func() context.Context { return e.background }
+	e.ordering = ordering.NewNode(life, config.DB, config.Cluster, e.lease, e.catalog)
+	e.lease.Attach(catalogCache{e})
 	e.sequences = sequence.NewAllocators(life, config.DB, e.lease)
 	e.notifications = notify.NewHub(life, config.DB, config.Cluster, config.Node)
 	e.auditQueue = audit.NewQueue(config.DB, config.Log)
@@ -141,7 +143,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		return e.config.Cluster.Split(ctx, []base.Key{keys.Start, keys.End})
 	})
 	if err == nil {
-		e.surveyGates(ctx)
+		e.ordering.SurveyGates(ctx)
 		e.surveyTextSlots(ctx)
 		if groups := e.config.Groups; groups != nil {
 			groups.Serve(e.runShipped)
@@ -178,10 +180,10 @@ func (e *Engine) followCatalog(ctx context.Context) {
 			e.statements.forgetPlans(now)
 			e.routines.Forget()
 			e.sequences.ForgetDropped(now)
-			e.gates.forgetDropped(now)
+			e.ordering.ForgetDropped(now)
 			e.statistics.ForgetDropped(now)
 		}
-		e.surveyGates(ctx)
+		e.ordering.SurveyGates(ctx)
 		e.surveyTextSlots(ctx)
 	}
 }

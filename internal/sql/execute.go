@@ -18,7 +18,7 @@ func (s *Session) execute(p *portal, at *step) error {
 	s.publish(p.statement)
 	// A rollback does not wait for the check, so that it works while the cluster is unavailable.
 	if p.statement.class != classRollback {
-		if err := s.checkTokens(); err != nil {
+		if err := s.locks.CheckTokens(); err != nil {
 			return err
 		}
 	}

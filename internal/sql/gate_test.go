@@ -51,7 +51,7 @@ func TestOnlyTheWritersOfATableThatHasBeenLockedAskAfterItsGate(t *testing.T) {
 	locker.must("BEGIN")
 	locked, err := locker.Scope().FindTable("public", "locked")
 	if err == nil { // the clock of memkv never gets far enough for LOCK TABLE to do that
-		_, err = locker.engine.writeClosings(t.Context(), []catalog.ID{locked.ID})
+		_, err = locker.engine.ordering.WriteClosings(t.Context(), []catalog.ID{locked.ID})
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -102,7 +102,7 @@ func newEngine(t testing.TB, db kv.DB, cluster kv.Cluster) *Engine {
 	if err := e.lease.Renew(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	e.surveyGates(t.Context())
+	e.ordering.SurveyGates(t.Context())
 	return e
 }
 

@@ -113,7 +113,7 @@ func (s *Session) finishNotifications() {
 type commitGuard struct{ s *Session }
 
 func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
-	watch, err := g.s.watchGates(ctx)
+	watch, err := g.s.locks.WatchGates(ctx)
 	if err != nil {
 		return kv.Window{}, err
 	}
@@ -128,7 +128,7 @@ func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
 	if mayNeedTrails {
 		window.Traced = g.s.pin.Traced(g.s.engine.textSlots.mayExist())
 	}
-	err = g.s.checkGates(ctx, &watch, &window)
+	err = g.s.locks.CheckGates(ctx, &watch, &window)
 	if outbox := g.s.txn.outbox; err == nil && outbox.Len() > 0 {
 		err = outbox.Narrow(ctx, &window)
 	}
@@ -147,5 +147,5 @@ func (g commitGuard) TakePlace() {
 
 func (g commitGuard) EndAttempt(committed base.Timestamp, decided bool) {
 	g.s.pin.EndAttempt(committed, decided)
-	g.s.openGates(committed)
+	g.s.locks.OpenGates(committed)
 }

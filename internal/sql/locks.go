@@ -13,6 +13,7 @@ import (
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/types"
 )
 
@@ -33,41 +34,15 @@ func init() {
 	builtin.Register(function("pg_blocking_pids", builtin.Volatile, types.Int4.Array(), of(types.Int4), blockingPIDs))
 }
 
-// AdvisoryHold is an advisory lock that a session holds.
-type AdvisoryHold struct {
-	PID uint32
-	Key []byte
-	// Table and Modes are set if the lock stands for a LOCK TABLE.
-	Table catalog.ID `json:",omitempty"`
-	Modes []int32    `json:",omitempty"`
-}
-
 // tableLockModes names the modes of LOCK TABLE that take a lock, by the parser's numbers.
 var tableLockModes = map[int32]string{
-	shareUpdateExclusive: "ShareUpdateExclusiveLock", 5: "ShareLock", 6: "ShareRowExclusiveLock", 7: "ExclusiveLock",
-	8: "AccessExclusiveLock",
+	ordering.ShareUpdateExclusive: "ShareUpdateExclusiveLock", 5: "ShareLock", 6: "ShareRowExclusiveLock",
+	7: "ExclusiveLock", 8: "AccessExclusiveLock",
 }
 
-const shareUpdateExclusive = 4
-
-// noteTableLock records for pg_locks that the session has locked a table in a mode.
-func (s *Session) noteTableLock(table *catalog.Table, mode int32) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	lock := s.advisory[catalog.LockKey(table.ID)]
-	lock.table = table.ID
-	if !slices.Contains(lock.modes, mode) {
-		lock.modes = append(lock.modes, mode)
-	}
-}
-
-func (e *Engine) advisoryHolds() (holds []AdvisoryHold) {
+func (e *Engine) advisoryHolds() (holds []ordering.AdvisoryHold) {
 	for _, s := range e.sessionList.all() {
-		s.mu.Lock()
-		for key, lock := range s.advisory {
-			holds = append(holds, AdvisoryHold{s.id, []byte(key), lock.table, slices.Clone(lock.modes)})
-		}
-		s.mu.Unlock()
+		holds = s.locks.AppendHolds(holds, s.id)
 	}
 	return holds
 }
@@ -75,7 +50,7 @@ func (e *Engine) advisoryHolds() (holds []AdvisoryHold) {
 // lockPicture is the locks of the whole cluster.
 type lockPicture struct {
 	lockers  []kv.Locker
-	advisory []AdvisoryHold
+	advisory []ordering.AdvisoryHold
 	share    budget.Share
 }
 
@@ -86,8 +61,8 @@ func (s *Session) forgetLocks() {
 	s.lockPicture = nil
 }
 
-// locks asks the nodes once for each statement, however many rows that calls pg_blocking_pids for.
-func (s *Session) locks() (*lockPicture, error) {
+// clusterLocks asks the nodes once for each statement, however many rows that calls pg_blocking_pids for.
+func (s *Session) clusterLocks() (*lockPicture, error) {
 	if s.lockPicture == nil {
 		picture := new(lockPicture)
 		for _, report := range s.surveyCluster(TopicLocks) {
@@ -104,7 +79,7 @@ func (s *Session) locks() (*lockPicture, error) {
 }
 
 func blockingPIDs(s *Session, args []types.Value) (types.Value, error) {
-	picture, err := s.locks()
+	picture, err := s.clusterLocks()
 	if err != nil {
 		return types.Null, err
 	}
@@ -166,7 +141,7 @@ func advisoryRow(key base.Key, pid uint32, granted bool) (_ lockRow, ok bool) {
 
 func lockRows(env *types.Env, emit func([]types.Value) error) error {
 	s := env.Session.(*Session)
-	picture, err := s.locks()
+	picture, err := s.clusterLocks()
 	if err != nil {
 		return err
 	}
@@ -196,7 +171,7 @@ func lockRows(env *types.Env, emit func([]types.Value) error) error {
 
 // tableLockRows lists the holds of LOCK TABLE, and the online schema changes that are under way. Applications look for
 // the latter to learn whether an index is still being built. Those have no pid, since any node may take one over.
-func tableLockRows(snapshot *catalog.Snapshot, holds []AdvisoryHold) (rows []lockRow) {
+func tableLockRows(snapshot *catalog.Snapshot, holds []ordering.AdvisoryHold) (rows []lockRow) {
 	add := func(id catalog.ID, mode int32, pid uint32) {
 		row := lockRow{kind: "relation", mode: tableLockModes[mode], relation: id, pid: pid, granted: true}
 		if t := catalog.Get[*catalog.Table](snapshot, id); t != nil {
@@ -210,7 +185,7 @@ func tableLockRows(snapshot *catalog.Snapshot, holds []AdvisoryHold) (rows []loc
 		}
 	}
 	for _, job := range ddl.Unfinished(snapshot) {
-		add(job.Table, shareUpdateExclusive, 0)
+		add(job.Table, ordering.ShareUpdateExclusive, 0)
 	}
 	return rows
 }

@@ -2,15 +2,14 @@ package sql
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 )
@@ -20,7 +19,7 @@ const accessShareMode, rowExclusiveMode = 1, 3
 
 // lockTables does nothing for the modes that only keep a definition from changing, as any statement's use of
 // a table does here. Those who ask for a stronger one take turns with each other. From SHARE up, the table's writers
-// are kept out too: see gate.go. Readers never are, and nor are schema changes.
+// are kept out too: see package ordering. Readers never are, and nor are schema changes.
 func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 	if !s.inBlock(at) {
 		return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
@@ -43,7 +42,7 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 			if n.Mode == rowExclusiveMode {
 				err = s.lockAsWriter(tables, n)
 			} else {
-				err = s.lockInMode(tables, n)
+				err = s.locks.LockTables(tables, n.Mode, !n.Nowait)
 			}
 			if err != nil {
 				return err
@@ -51,10 +50,6 @@ func (s *Session) lockTables(n *pg.LockStmt, at *step) error {
 		}
 	}
 	return nil
-}
-
-func errTableLocked(table *catalog.Table) error {
-	return sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on relation %q", table.Name)
 }
 
 // lockAsWriter passes the gates as a write would, so that a draw before the write is ordered too.
@@ -67,57 +62,11 @@ func (s *Session) lockAsWriter(tables []*catalog.Table, n *pg.LockStmt) error {
 		policy = kv.NoWait
 	}
 	s.Txn() // so that what follows is not one-shot, whose next run would not come this way
-	err := s.passGates(tables, policy)
+	err := s.locks.PassGates(tables, policy)
 	if errors.Is(err, kv.ErrLocked) {
-		return errTableLocked(tables[0])
+		return ordering.ErrTableLocked(tables[0])
 	}
 	return err
-}
-
-func (s *Session) lockInMode(tables []*catalog.Table, n *pg.LockStmt) error {
-	lock := func(table *catalog.Table, key base.Key) error {
-		got, err := s.lockAdvisory(key, true, !n.Nowait)
-		if err == nil && !got {
-			return errTableLocked(table)
-		}
-		return err
-	}
-	gated := map[catalog.ID]bool{}
-	for _, table := range tables {
-		if n.Mode > shareUpdateExclusive && s.hasGate(table) {
-			gated[table.ID] = true
-		}
-	}
-	ids := slices.Sorted(maps.Keys(gated))
-	var closings []base.Timestamp
-	if len(ids) > 0 {
-		err := s.forgoSpeculation()
-		if err == nil {
-			closings, err = s.engine.buildGates(s.env.Context, ids)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for _, table := range tables {
-		if err := lock(table, catalog.LockKey(table.ID)); err != nil {
-			return err
-		}
-		s.noteTableLock(table, n.Mode)
-	}
-	for _, table := range tables {
-		if gated[table.ID] {
-			if err := lock(table, catalog.GateKey(table.ID)); err != nil {
-				return err
-			}
-			s.passages.noteGateLock(catalog.GateKey(table.ID))
-			s.keepGateIfPassed(table.ID)
-		}
-	}
-	if len(ids) == 0 {
-		return nil
-	}
-	return s.closeGates(ids, closings)
 }
 
 // lockedWith returns the relation with a name, and what it reads if it is a view, each with whose rights count for it.

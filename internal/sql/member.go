@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -222,7 +223,8 @@ func (s *Session) shouldRunAgain(err error) bool {
 		}
 		return m.slowRuns < maxSlowRuns
 	}
-	return errors.Is(err, catalog.ErrReplan) || errors.Is(err, catalog.ErrOutdated) || errors.Is(err, errGateClosed)
+	return errors.Is(err, catalog.ErrReplan) || errors.Is(err, catalog.ErrOutdated) ||
+		errors.Is(err, ordering.ErrGateClosed)
 }
 
 // rehearseSleep is pg_sleep for a member, which can really sleep only at its gateway, and with its locks. Here it only
@@ -242,7 +244,7 @@ func (s *Session) rehearseSleep(length time.Duration) error {
 	return nil
 }
 
-var errMemberLockTimeout = errLockTimeout()
+var errMemberLockTimeout = ordering.ErrLockTimeout()
 
 // awaitNextRun waits for the member's turn, or for a row that a transaction outside the groups has locked.
 func (s *Session) awaitNextRun() error {

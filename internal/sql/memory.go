@@ -46,7 +46,7 @@ func (s *Session) recount(more int) error {
 // recountLasting is recount for what the session keeps from one batch to the next.
 func (s *Session) recountLasting(more int) error {
 	h := &s.holds
-	total := more + h.named + advisoryLockBytes*len(s.advisory) + listenBytes*len(s.listener.Channels())
+	total := more + h.named + advisoryLockBytes*s.locks.Count() + listenBytes*len(s.listener.Channels())
 	total += max(s.unnamed.statement.bytes()-commonBytes, 0)
 	total += s.settings.current.Bytes() + s.settings.session.Bytes() + s.initial.Bytes()
 	if t := &s.txn; t.open {

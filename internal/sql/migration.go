@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
+	"regionfast/internal/sql/ordering"
 )
 
 // This file is ddl.Migration, and how a migration's pending elements end.
@@ -110,14 +111,14 @@ func (e *Engine) watchPendingElements(ctx context.Context) {
 // mayAwaitMigration reports whether the transaction has no lock that a migration could be waiting for.
 func (s *Session) mayAwaitMigration() bool {
 	tables := base.Span{Start: catalog.IdempotencyKeys.Span().End, End: base.MaxKey}
-	return s.txn.advisory == nil && !s.pin.Locked() && (s.txn.kv == nil || !s.txn.kv.Holds(tables))
+	return !s.locks.TxnHasLocked() && !s.pin.Locked() && (s.txn.kv == nil || !s.txn.kv.Holds(tables))
 }
 
 // awaitMigration waits until the node has a newer catalog than one in which a table is closed.
 func (s *Session) awaitMigration(ctx context.Context, closed *catalog.Snapshot) (err error) {
 	for began := time.Now(); s.engine.catalog.Current().Same(closed) && err == nil; {
 		if timeout := s.settings.current.LockTimeout; timeout > 0 && time.Since(began) > timeout {
-			return errLockTimeout()
+			return ordering.ErrLockTimeout()
 		}
 		err = sleep.For(ctx, 20*time.Millisecond)
 	}

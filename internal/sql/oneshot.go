@@ -12,6 +12,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/run"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/routine"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -100,7 +101,7 @@ func (s *Session) runSome(steps []step) (int, error) {
 // survey looks ahead to the end of the transaction. One that has begun counts as whole if it has not yet
 // read or written, as after a BEGIN that came by itself.
 func (s *Session) survey(steps []step) shape {
-	found := shape{oneShot: s.txn.untouched(), implicit: !s.txn.explicit}
+	found := shape{oneShot: s.txn.untouched() && !s.locks.TxnHasLocked(), implicit: !s.txn.explicit}
 	canAssume := true
 	ended := false
 	s.attempt.names = s.attempt.names[:0]
@@ -280,7 +281,7 @@ func causeOf(err error) run.Cause {
 	switch {
 	case errors.Is(err, catalog.ErrClosed):
 		return run.Migration
-	case errors.Is(err, errAwaitGates):
+	case errors.Is(err, ordering.ErrAwaitGates):
 		return run.Gates
 	case errors.Is(err, errWritesAfterAll):
 		return run.WritesAfterAll

@@ -30,7 +30,7 @@ func (s *Session) statementStart() statementStart {
 	t := &s.txn
 	return statementStart{
 		mark: s.client.Buffered(), flushes: s.out.flushes, deferredRows: len(s.attempt.deferredRows),
-		unrepeatables: s.unrepeatables, notified: t.outbox.Len(), advisory: len(t.advisory),
+		unrepeatables: s.unrepeatables, notified: t.outbox.Len(), advisory: s.locks.Mark(),
 		key: t.key, wrote: t.wrote, readOnly: t.readOnly, settings: s.settings, timing: t.timing,
 		deferred: t.deferred, listens: t.listens, lasting: s.lastingState(),
 	}
@@ -95,7 +95,7 @@ func (s *Session) startOver(from *statementStart) error {
 	t.timing = from.timing
 	s.restoreSettings(from.settings)
 	s.restoreLasting(&from.lasting)
-	s.setAdvisoryAside(from.advisory)
+	s.locks.SetAdvisoryAside(from.advisory)
 	return nil
 }
 

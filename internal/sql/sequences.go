@@ -119,7 +119,7 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 	if spare := s.drawn.TakeSpare(table.SequenceKey()); len(spare) > 0 {
 		s.engine.sequences.GiveBack(table, spare)
 	}
-	if err := s.passGatesOfPartitions(); err != nil {
+	if err := s.locks.PassGatesOfPartitions(); err != nil {
 		return 0, err
 	}
 	var seen base.Timestamp
@@ -134,7 +134,7 @@ func (s *Session) drawInOrder(table *catalog.Table) (_ int64, err error) {
 		s.drawing.Repeats = true
 		s.drawing.Stall = s.member.Stall
 	}
-	n, err := s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, max(seen, s.passages.above))
+	n, err := s.engine.sequences.NextInOrder(s.env.Context, &s.pin, table, &s.drawing, max(seen, s.locks.DrawAbove()))
 	if err == nil && s.txn.kv != nil {
 		s.txn.kv.Drew(table.SequenceKey(), s.drawing.Reserved)
 	}
@@ -244,7 +244,7 @@ func (s *Session) setval(table *catalog.Table, args []types.Value) (int64, error
 		}
 		s.drawn.ForgetKept()
 		return nil
-	}, s.relyOnTokens)
+	}, s.locks.RelyOnTokens)
 }
 
 // SequenceState implements exec.Session.

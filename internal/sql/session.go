@@ -16,6 +16,7 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/notify"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/sequence"
 	"regionfast/internal/sql/settings"
@@ -47,18 +48,15 @@ type Session struct {
 
 	prepared    map[string]*prepared // by name
 	unnamed     prepared
-	portal      portal                     // the unnamed one
-	heldCursors map[string]*portal         // WITH HOLD, whose transactions have committed
-	advisory    map[base.Key]*advisoryLock // changed only with mu held, so that pg_locks can list it
+	portal      portal             // the unnamed one
+	heldCursors map[string]*portal // WITH HOLD, whose transactions have committed
+	locks       ordering.Locks
 	drawn       sequence.Drawn
 	drawing     sequence.Drawing
-	passages    passages
 	listener    *notify.Listener // nil until its first LISTEN
 	onListen    func(*notify.Listener)
 
-	tokensChecked bool // since the running batch arrived
-	copiedIn      bool // the running batch has asked for the data of a COPY
-	lockTaken     bool // another session has taken one of its advisory locks, so it must end
+	copiedIn bool // the running batch has asked for the data of a COPY
 
 	txn     transaction
 	pin     catalog.Pin
@@ -157,6 +155,7 @@ func (e *Engine) newSession(client Client) *Session {
 	s.queueing.CanShip = s.canShip
 	s.ticket = e.config.DB.NewTicket(s.fingerprint)
 	s.pin.Reset(e.catalog)
+	s.locks = e.ordering.NewLocks(&s.pin, lockEnv{s})
 	return s
 }
 
@@ -262,7 +261,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	defer s.setRunning(ctx, false)
 	s.env.StatementTime = s.engine.config.WallClock()
 	s.out.lastComplete = -1
-	s.tokensChecked = false
+	s.locks.BeginBatch()
 	s.copiedIn = false
 	defer s.endDrawing()
 	s.tracker.on = s.engine.catalog.Current().Switched(catalog.StatementsSwitch)
@@ -352,8 +351,8 @@ func (s *Session) fail(err error, at *step) {
 	if errors.Is(err, context.Canceled) && e.Code == sqlerr.QueryCanceled {
 		e = sqlerr.From(cmp.Or(s.Evicted(), err))
 	}
-	if s.lockTaken && e.Code != sqlerr.OutcomeUnknown {
-		s.lost = errLockTaken
+	if s.locks.Taken() && e.Code != sqlerr.OutcomeUnknown {
+		s.lost = ordering.ErrLockTaken
 	}
 	if e.Code == sqlerr.InsufficientPrivilege {
 		s.auditDenial(e)
@@ -419,7 +418,7 @@ func (s *Session) runStep(st *step) error {
 		}()
 	}
 	defer s.account.ReleaseScratch()
-	defer s.releaseAdvisoryAside()
+	defer s.locks.ReleaseAdvisoryAside()
 	return s.confirmStep(st)
 }
 
@@ -483,7 +482,7 @@ func (s *Session) closeUnlisted() {
 	if s.listener != nil {
 		s.listener.Keep(nil)
 	}
-	s.dropAdvisory()
+	s.locks.DropAdvisory()
 	s.closeHeldCursors()
 	s.forgetAll()
 	s.account.Close()

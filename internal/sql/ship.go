@@ -246,7 +246,7 @@ func (s *Session) canName(name string, p *prepared) bool {
 
 // isPortable reports whether another node can open a session that no transaction could tell from this one.
 func (s *Session) isPortable() bool {
-	return !s.txn.open && s.tempSchema == "" && len(s.advisory) == 0 && len(s.heldCursors) == 0 &&
+	return !s.txn.open && s.tempSchema == "" && s.locks.Count() == 0 && len(s.heldCursors) == 0 &&
 		len(s.listener.Channels()) == 0
 }
 

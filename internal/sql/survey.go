@@ -7,6 +7,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/usage"
 )
 
@@ -27,11 +28,11 @@ const (
 // Report is a node's answer. Only the fields of its topic are set.
 type Report struct {
 	Node        base.NodeID
-	Sessions    []Activity         `json:",omitempty"`
-	Connections map[catalog.ID]int `json:",omitempty"` // by role
-	Lockers     []kv.Locker        `json:",omitempty"`
-	Advisory    []AdvisoryHold     `json:",omitempty"`
-	Statements  []usage.Totals     `json:",omitempty"`
+	Sessions    []Activity              `json:",omitempty"`
+	Connections map[catalog.ID]int      `json:",omitempty"` // by role
+	Lockers     []kv.Locker             `json:",omitempty"`
+	Advisory    []ordering.AdvisoryHold `json:",omitempty"`
+	Statements  []usage.Totals          `json:",omitempty"`
 }
 
 // Report answers for this node.

@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/notify"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -50,9 +51,7 @@ type transaction struct {
 	savepoints []savepoint
 	portals    map[string]*portal // the named ones
 	deferred   []exec.DeferredCheck
-	timing     []timing   // from SET CONSTRAINTS, the latest last
-	advisory   []base.Key // locks that it holds
-	asideLocks []base.Key // advisory locks that a discarded run of the running statement has asked for
+	timing     []timing // from SET CONSTRAINTS, the latest last
 
 	borrowedTurn bool // it has the catalog's lock, and its client is no superuser: see turn.go
 	turnTimer    *time.Timer
@@ -85,10 +84,9 @@ type timing struct {
 	deferred bool
 }
 
-// untouched reports whether a copy of the struct is all that there is to the transaction.
+// untouched reports whether a copy of the struct is all that there is to the transaction, but for its locks.
 func (t *transaction) untouched() bool {
-	return t.kv == nil && !t.failed && t.savepoints == nil && t.portals == nil && t.advisory == nil &&
-		t.outbox == nil
+	return t.kv == nil && !t.failed && t.savepoints == nil && t.portals == nil && t.outbox == nil
 }
 
 // open starts an implicit transaction, if there is none.
@@ -136,7 +134,7 @@ func (s *Session) Txn() kv.Txn {
 		txn = t.traced
 	}
 	if timeout := (lockPolicy{s}).LockTimeout(); timeout > 0 {
-		return impatient{txn, timeout}
+		return ordering.WithLockTimeout(txn, timeout)
 	}
 	return txn
 }
@@ -165,7 +163,7 @@ func (s *Session) Use(p *exec.Plan) error {
 		return err
 	}
 	err := s.pin.Use(p.CatalogReads, p.Uses)
-	if err == nil && (p.Targets != nil || s.passages.hasPassedAny()) && s.pin.UsesClosedView() {
+	if err == nil && (p.Targets != nil || s.locks.HasPassedAny()) && s.pin.UsesClosedView() {
 		return catalog.ErrClosed
 	}
 	if at := s.asOf(); at != 0 && err == nil {
@@ -174,8 +172,8 @@ func (s *Session) Use(p *exec.Plan) error {
 			err = s.permitThen(at, p)
 		}
 	} else if p.Targets != nil && err == nil {
-		s.passages.noteParents(p.Named)
-		err = s.passGates(p.Named, kv.Wait)
+		s.locks.NoteParents(p.Named)
+		err = s.locks.PassGates(p.Named, kv.Wait)
 	}
 	return err
 }
@@ -379,11 +377,11 @@ func (s *Session) commit() error {
 		err = s.stopClock()
 	}
 	if err == nil {
-		err = s.probeGateLocks() // or else its client would believe that no writer has got in
+		err = s.locks.ProbeGateLocks() // or else its client would believe that no writer has got in
 	}
 	if err == nil {
 		s.writeOwnPositions()
-		err = s.guardAdvisory()
+		err = s.locks.GuardAdvisory()
 	}
 	if err == nil && t.kv != nil {
 		err = s.pin.Prepare(s.env.Context, t.kv, s.engine.textSlots.mayExist())
@@ -447,22 +445,17 @@ func (s *Session) release() {
 	for _, p := range t.portals {
 		p.close()
 	}
-	s.releaseAdvisoryAside()
+	s.locks.ReleaseAdvisoryAside()
 	if t.kv != nil {
 		t.kv.Rollback()
 		s.lastEnded = t.kv.ID()
 	}
-	for _, key := range t.advisory {
-		s.endAdvisory(key)
-	}
-	s.endKeptGates()
+	s.locks.EndTxn()
 	if t.tried {
 		s.engine.endPendingElements()
 	}
-	s.passages.reset()
 	t.kv = nil
 	t.portals = nil
-	t.advisory = nil
 	t.tried = false
 	t.stranded = nil
 }
@@ -476,7 +469,7 @@ func (s *Session) spoil() {
 		if s.txn.savepoints == nil {
 			s.release() // so that others do not wait for the client's ROLLBACK
 		} else {
-			s.keepAdvisory(s.txn.savepoints[len(s.txn.savepoints)-1].advisory)
+			s.locks.KeepAdvisory(s.txn.savepoints[len(s.txn.savepoints)-1].advisory)
 		}
 	}
 }
@@ -568,7 +561,7 @@ func (s *Session) savepoint(name string) savepoint {
 	t := &s.txn
 	point := savepoint{name: name, catalog: s.pin.Snapshot(), catalogLocked: s.pin.Locked(),
 		settings: s.settings, readOnly: t.readOnly, deferred: slices.Clip(t.deferred), timing: t.timing,
-		advisory: len(t.advisory), notified: t.outbox.Len(), listens: t.listens}
+		advisory: s.locks.Mark(), notified: t.outbox.Len(), listens: t.listens}
 	if t.kv != nil { // or else zero, which is before any write
 		point.writes = t.kv.Savepoint()
 	}
@@ -580,7 +573,7 @@ func (s *Session) returnTo(point savepoint) error {
 	if t.kv != nil {
 		t.kv.RollbackTo(point.writes)
 	}
-	s.keepAdvisory(point.advisory)
+	s.locks.KeepAdvisory(point.advisory)
 	s.pin.RollbackTo(point.catalog, point.catalogLocked)
 	s.dropOwnPositions()
 	t.deferred = point.deferred

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -50,7 +51,7 @@ func (s *Session) takeTurn() error {
 		if err := s.pin.Lock(ctx, s.Txn(), kv.NoWait); !errors.Is(err, kv.ErrLocked) {
 			return err
 		} else if time.Now().After(deadline) {
-			return errLockTimeout()
+			return ordering.ErrLockTimeout()
 		} else if err := sleep.For(ctx, min(rand.N(pause), time.Until(deadline))); err != nil {
 			return err
 		}

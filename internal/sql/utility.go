@@ -256,7 +256,7 @@ func (s *Session) discard(what pg.DiscardMode, at *step) (string, error) {
 	}
 	s.forgetAll()
 	s.closeHeldCursors()
-	if err := s.unlockAll(); err != nil {
+	if err := s.locks.UnlockAll(); err != nil {
 		return "", err
 	}
 	if err := s.listen("", false); err != nil {

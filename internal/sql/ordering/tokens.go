@@ -1,4 +1,4 @@
-package sql
+package ordering
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
+	"regionfast/internal/kv/retry"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
@@ -24,7 +25,8 @@ import (
 //
 // A session whose token is gone is ended, since that is the only way to lose a lock that PostgreSQL's clients know.
 
-var errLockTaken = sqlerr.New(sqlerr.AdminShutdown,
+// ErrLockTaken ends a session whose token is gone.
+var ErrLockTaken = sqlerr.New(sqlerr.AdminShutdown,
 	"terminating connection because another session has taken an advisory lock that it held").
 	WithHint("A node failed or stalled, and the lock was released. Connect again, and take the lock again.")
 
@@ -32,11 +34,11 @@ var errLockTaken = sqlerr.New(sqlerr.AdminShutdown,
 const tokenTries = 3
 
 // putToken writes the token of a lock that the session has just got, or deletes the last holder's if it is nil.
-func (s *Session) putToken(key base.Key, token []byte) (err error) {
+func (l *Locks) putToken(key base.Key, token []byte) (err error) {
 	for range tokenTries {
-		txn := s.engine.config.DB.Begin(kv.Options{Session: s.id})
+		txn := l.node.db.Begin(kv.Options{Session: l.env.ID()})
 		txn.Put(catalog.TokenKey(key), token)
-		err = txn.Commit(s.env.Context)
+		err = txn.Commit(l.env.Context())
 		if !errors.Is(err, kv.ErrAmbiguous) && !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrDeadlock) {
 			return err
 		}
@@ -46,17 +48,17 @@ func (s *Session) putToken(key base.Key, token []byte) (err error) {
 }
 
 // lockForSession takes a lock in a transaction that does nothing else, and returns its new token.
-func (s *Session) lockForSession(holder kv.Txn, lock kv.Op) ([]byte, error) {
-	if err := holder.Do(s.env.Context, []kv.Op{lock}); err != nil {
+func (l *Locks) lockForSession(holder kv.Txn, lock kv.Op) ([]byte, error) {
+	if err := holder.Do(l.env.Context(), []kv.Op{lock}); err != nil {
 		return nil, err
 	}
 	token := row.Append(nil, row.Field{Column: 1, Kind: row.Opaque, Bytes: []byte(rand.Text())})
-	return token, s.putToken(lock.Key, token)
+	return token, l.putToken(lock.Key, token)
 }
 
 // lockForTransaction takes a lock until a transaction ends.
-func (s *Session) lockForTransaction(txn kv.Txn, lock kv.Op) error {
-	ctx := s.env.Context
+func (l *Locks) lockForTransaction(txn kv.Txn, lock kv.Op) error {
+	ctx := l.env.Context()
 	if err := txn.Do(ctx, []kv.Op{lock}); err != nil {
 		return err
 	}
@@ -66,28 +68,28 @@ func (s *Session) lockForTransaction(txn kv.Txn, lock kv.Op) error {
 		return err
 	}
 	// A run that speculates has no real lock, and so the session that has this token may well hold it.
-	if err := s.forgoSpeculation(); err != nil {
+	if err := l.env.ForgoSpeculation(); err != nil {
 		return err
 	}
 	txn.Unlock(token[0].Key)
-	if err := s.putToken(lock.Key, nil); err != nil {
+	if err := l.putToken(lock.Key, nil); err != nil {
 		return err
 	}
 	return txn.Do(ctx, token)
 }
 
 // unlockForTransaction gives up a lock that the session's transaction has taken itself.
-func (s *Session) unlockForTransaction(key base.Key) {
-	if txn := s.txn.kv; txn != nil {
+func (l *Locks) unlockForTransaction(key base.Key) {
+	if txn := l.env.Begun(); txn != nil {
 		txn.Unlock(key)
 		txn.Unlock(catalog.TokenKey(key))
 	}
 }
 
 // holdsTokens reports whether a transaction finds the tokens of all the session's locks. kind is Get or Lock.
-func (s *Session) holdsTokens(txn kv.Txn, kind kv.OpKind) (bool, error) {
+func (l *Locks) holdsTokens(txn kv.Txn, kind kv.OpKind) (bool, error) {
 	var keys []base.Key
-	for key, lock := range s.advisory {
+	for key, lock := range l.advisory {
 		if lock.token != nil {
 			keys = append(keys, key)
 		}
@@ -100,78 +102,72 @@ func (s *Session) holdsTokens(txn kv.Txn, kind kv.OpKind) (bool, error) {
 	for i, key := range keys {
 		ops[i] = kv.Op{Kind: kind, Key: catalog.TokenKey(key)}
 	}
-	if err := txn.Do(s.env.Context, ops); err != nil {
+	if err := txn.Do(l.env.Context(), ops); err != nil {
 		return false, err
 	}
 	for i, key := range keys {
-		if !bytes.Equal(ops[i].Row, s.advisory[key].token) {
+		if !bytes.Equal(ops[i].Row, l.advisory[key].token) {
 			return false, nil
 		}
 	}
 	return true, nil
 }
 
-// checkTokens comes before a statement, and fails if a lock was taken from the session before its batch arrived.
-func (s *Session) checkTokens() error {
-	if s.lockTaken {
-		return errLockTaken
-	} else if s.tokensChecked || len(s.advisory) == 0 {
+// CheckTokens comes before a statement, and fails if a lock was taken from the session before its batch arrived.
+func (l *Locks) CheckTokens() error {
+	if l.lockTaken {
+		return ErrLockTaken
+	} else if l.tokensChecked || len(l.advisory) == 0 {
 		return nil
 	}
-	txn := s.engine.config.DB.Begin(kv.Options{})
+	txn := l.node.db.Begin(kv.Options{})
 	defer txn.Rollback()
-	held, err := s.holdsTokens(txn, kv.Get)
+	held, err := l.holdsTokens(txn, kv.Get)
 	if err != nil {
 		return err
 	} else if !held {
-		return s.noteLockTaken()
+		return l.noteLockTaken()
 	}
-	s.tokensChecked = true
+	l.tokensChecked = true
 	return nil
 }
 
-// guardTokens comes just before a commit, and makes it rely on the session's tokens if it writes.
-func (s *Session) guardTokens() error {
-	if s.lockTaken {
-		return errLockTaken
-	} else if len(s.advisory) == 0 || s.txn.outbox.Len() == 0 && (s.txn.kv == nil || s.txn.kv.Savepoint() == 0) {
-		return nil
-	}
-	s.Txn()
-	held, err := s.holdsTokens(s.txn.kv, kv.Lock)
+// GuardTokens comes just before a commit that writes, and makes it rely on the session's tokens.
+func (l *Locks) GuardTokens(txn kv.Txn, speculates bool) error {
+	held, err := l.holdsTokens(txn, kv.Lock)
 	switch {
 	case err != nil || held:
 		return err
-	case s.attempt.speculation.running():
+	case speculates:
 		return &kv.LostSpeculation{} // the replica may not have the token yet
 	}
-	return s.noteLockTaken()
+	return l.noteLockTaken()
 }
 
-// relyOnTokens is guardTokens for a write that the session makes in a transaction apart from its own. It only reads
+// RelyOnTokens is GuardTokens for a write that the session makes in a transaction apart from its own. It only reads
 // the tokens, since a transaction that has taken the lock holds their rows, and may be waiting for this write.
-func (s *Session) relyOnTokens(txn kv.Txn) error {
-	if held, err := s.holdsTokens(txn, kv.Get); err != nil || held {
+func (l *Locks) RelyOnTokens(txn kv.Txn) error {
+	if held, err := l.holdsTokens(txn, kv.Get); err != nil || held {
 		return err
 	}
-	return s.noteLockTaken()
+	return l.noteLockTaken()
 }
 
-func (s *Session) noteLockTaken() error {
-	s.lockTaken = true
-	return errLockTaken
+func (l *Locks) noteLockTaken() error {
+	l.lockTaken = true
+	return ErrLockTaken
 }
 
 // releaseToken ends a session's lock, and fails unless the session has had it until now.
-func (s *Session) releaseToken(key base.Key, lock *advisoryLock) error {
+func (l *Locks) releaseToken(key base.Key, lock *advisoryLock) error {
 	ops := []kv.Op{{Kind: kv.Lock, Key: catalog.TokenKey(key)}}
-	if err := lock.holder.Do(s.env.Context, ops); err != nil {
+	if err := lock.holder.Do(l.env.Context(), ops); err != nil {
 		return err
 	} else if !bytes.Equal(ops[0].Row, lock.token) {
-		return s.noteLockTaken()
+		return l.noteLockTaken()
 	}
 	lock.holder.Put(ops[0].Key, nil)
-	if lock.holder.Commit(s.env.Context) == nil { // the lock ends either way
+	if lock.holder.Commit(l.env.Context()) == nil { // the lock ends either way
 		lock.token = nil
 	}
 	return nil
@@ -179,9 +175,9 @@ func (s *Session) releaseToken(key base.Key, lock *advisoryLock) error {
 
 // deleteToken deletes the token of a lock that has ended, unless the next holder has replaced it. If it fails, the next
 // holder will.
-func (e *Engine) deleteToken(key base.Key, token []byte) {
-	_ = e.persist(tokenTries, func(ctx context.Context) error {
-		txn := e.config.DB.Begin(kv.Options{})
+func (n *Node) deleteToken(key base.Key, token []byte) {
+	_ = retry.UpTo(n.life(), tokenTries, func(ctx context.Context) error {
+		txn := n.db.Begin(kv.Options{})
 		defer txn.Rollback()
 		ops := []kv.Op{{Kind: kv.Get, Key: catalog.TokenKey(key)}}
 		if err := txn.Do(ctx, ops); err != nil || !bytes.Equal(ops[0].Row, token) {
