@@ -201,7 +201,7 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 		return 0, err
 	}
 	t.wrote = t.wrote || plan.Writes != "" && plan.Writes != exec.ForUpdate
-	return s.execution.rows, s.applyPlacing()
+	return s.execution.rows, s.placer.Apply()
 }
 
 // beginQuery checks that the transaction may run a plan, and decides whether it is a lone SELECT.
@@ -242,7 +242,7 @@ func (s *Session) runOnce() error {
 		}
 		e.rows = 0
 	}
-	s.placing = placing{}
+	s.placer.Forget()
 	return s.run.Run(e.plan, e.input, s.bound.emit)
 }
 

@@ -14,6 +14,7 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/ordering"
+	"regionfast/internal/sql/placing"
 	"regionfast/internal/sql/types"
 )
 
@@ -122,9 +123,9 @@ func (r lockRow) values() []types.Value {
 		object[i] = types.NewInt(n)
 	}
 	return []types.Value{
-		types.NewString(r.kind), intOrNull(int64(r.database)), intOrNull(int64(r.relation)), null, null, null, xid,
-		object[0], object[1], object[2], null, intOrNull(int64(r.pid)), types.NewString(r.mode),
-		types.NewBool(r.granted), types.NewBool(false), null, textOrNull(r.rowKey),
+		types.NewString(r.kind), types.IntOrNull(int64(r.database)), types.IntOrNull(int64(r.relation)), null, null, null, xid,
+		object[0], object[1], object[2], null, types.IntOrNull(int64(r.pid)), types.NewString(r.mode),
+		types.NewBool(r.granted), types.NewBool(false), null, types.TextOrNull(r.rowKey),
 	}
 }
 
@@ -196,11 +197,11 @@ func (s *Session) waitRows(pid uint32, w kv.LockWait) (rows []lockRow) {
 		return []lockRow{row}
 	}
 	snapshot := s.pin.Snapshot().Unnoted()
-	if t := tableOfKey(snapshot, key); t != nil {
+	if t := placing.TableOfKey(snapshot, key); t != nil {
 		row := lockRow{kind: "tuple", mode: "ExclusiveLock", relation: t.ID, pid: pid, granted: true}
 		row.database = catalog.Get[*catalog.Schema](snapshot, t.Parent).Parent
 		if access.ReadsAll(snapshot, s.role(), t) {
-			row.rowKey = showKey(&s.env, t, key)
+			row.rowKey = placing.ShowKey(&s.env, t, key)
 		}
 		rows = append(rows, row)
 	}

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/placing"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -22,22 +23,32 @@ func (e *Engine) DescribeSpan(span base.Span) (tables []string, keys string) {
 	snapshot := e.catalog.Current().Snapshot
 	found := tablesIn(snapshot, span)
 	for _, t := range found {
-		tables = append(tables, placementName(snapshot, t))
+		tables = append(tables, placing.TableName(snapshot, t))
 	}
 	if len(found) > 0 {
 		env := &types.Env{Zone: time.UTC}
-		if from := showKey(env, found[0], span.Start); from != "" {
+		if from := placing.ShowKey(env, found[0], span.Start); from != "" {
 			keys = "from " + from + " "
 		}
-		if to := showKey(env, found[0], span.End); to != "" {
+		if to := placing.ShowKey(env, found[0], span.End); to != "" {
 			keys += "below " + to
 		}
 	}
 	return tables, strings.TrimSpace(keys)
 }
 
+// DescribeKey returns the name of the table that a key is in, or "", and the values in the key.
+func (e *Engine) DescribeKey(key base.Key) (table, values string) {
+	s := e.newSession(noClient{})
+	s.env.Zone = time.UTC
+	if t := placing.TableOfKey(s.pin.Snapshot(), key); t != nil {
+		return t.Name, placing.ShowKey(&s.env, t, key)
+	}
+	return "", ""
+}
+
 func tablesIn(snapshot *catalog.Snapshot, span base.Span) []*catalog.Table {
-	return slices.DeleteFunc(storedTables(snapshot), func(t *catalog.Table) bool {
+	return slices.DeleteFunc(placing.StoredTables(snapshot), func(t *catalog.Table) bool {
 		unused := t == catalog.AuditLog && !snapshot.Switched(catalog.AuditSwitch)
 		return unused || !slices.ContainsFunc(t.Spans(), span.Overlaps)
 	})

@@ -371,7 +371,7 @@ func (s *Session) finishRow(
 		return nil
 	})
 	if err == nil && finish.Calls && c.fetcher == nil {
-		err = s.applyPlacing()
+		err = s.placer.Apply()
 	}
 	return row, ok, err
 }

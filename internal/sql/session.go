@@ -18,6 +18,7 @@ import (
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/parse"
+	"regionfast/internal/sql/placing"
 	"regionfast/internal/sql/sequence"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
@@ -83,7 +84,7 @@ type Session struct {
 	queryText        string  // what the client sent for the running statement
 	current          *portal // of the running statement, or of one that has just failed
 	audited          audited
-	placing          placing        // that the running statement has asked for
+	placer           placing.Placer
 	enclosures       int            // running EXCEPTION blocks, and routines with SET or SECURITY DEFINER, none of which may commit
 	loops            []func() error // see host.BeforeEnd
 	portalsMade      int            // numbers the named portals
@@ -156,6 +157,7 @@ func (e *Engine) newSession(client Client) *Session {
 	s.ticket = e.config.DB.NewTicket(s.fingerprint)
 	s.pin.Reset(e.catalog)
 	s.locks = e.ordering.NewLocks(&s.pin, lockEnv{s})
+	s.placer = placing.NewPlacer(e.config.Cluster, &s.pin, placeEnv{s})
 	return s
 }
 

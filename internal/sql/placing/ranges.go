@@ -1,4 +1,4 @@
-package sql
+package placing
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,15 +20,15 @@ import (
 // This file is the view regionfast.ranges. Each table has ranges of its own there, with ids of their own. The tables
 // of a group have theirs in the same Raft groups.
 
-// storedTables returns the tables that have rows, in order of ID.
-func storedTables(snapshot *catalog.Snapshot) []*catalog.Table {
+// StoredTables returns the tables that have rows, in order of ID.
+func StoredTables(snapshot *catalog.Snapshot) []*catalog.Table {
 	return slices.DeleteFunc(catalog.All[*catalog.Table](snapshot), func(t *catalog.Table) bool {
 		return t.Kind != catalog.Stored
 	})
 }
 
-// placementName returns a table's name as the views have it.
-func placementName(snapshot *catalog.Snapshot, t *catalog.Table) string {
+// TableName returns a table's name as the views have it.
+func TableName(snapshot *catalog.Snapshot, t *catalog.Table) string {
 	if schema := catalog.Get[*catalog.Schema](snapshot, t.Parent).Name; schema != "public" {
 		return schema + "." + t.Name
 	}
@@ -46,11 +45,11 @@ type extent struct {
 }
 
 // extents returns those of all tables, in order of their first keys.
-func (s *Session) extents(snapshot *catalog.Snapshot) (all []extent) {
-	tables := storedTables(snapshot)
+func (p *Placer) extents(snapshot *catalog.Snapshot) (all []extent) {
+	tables := StoredTables(snapshot)
 	secret := map[catalog.Area]bool{}
 	for _, t := range tables {
-		if !access.ReadsAll(snapshot, s.role(), t) {
+		if !access.ReadsAll(snapshot, p.env.Role(), t) {
 			secret[t.Area()] = true
 		}
 	}
@@ -60,7 +59,7 @@ func (s *Session) extents(snapshot *catalog.Snapshot) (all []extent) {
 			spans = spans[1:]
 		}
 		for _, span := range spans {
-			all = append(all, extent{span, t, placementName(snapshot, t), !secret[t.Area()]})
+			all = append(all, extent{span, t, TableName(snapshot, t), !secret[t.Area()]})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b extent) int { return cmp.Compare(a.span.Start, b.span.Start) })
@@ -76,12 +75,12 @@ func (e extent) sharedRangeID(group base.RangeID) int64 {
 }
 
 func rangeRows(env *types.Env, emit func([]types.Value) error) error {
-	s := env.Session.(*Session)
+	p := placerOf(env)
 	// The view may lag, and is needed most when the node has no lease on the catalog.
-	ahead := s.extents(s.pin.Snapshot().Unnoted())
+	ahead := p.extents(p.pin.Snapshot().Unnoted())
 	var here []extent
 	values := make([]types.Value, 0, 12)
-	for _, r := range s.engine.config.Cluster.Ranges() {
+	for _, r := range p.cluster.Ranges() {
 		for len(ahead) > 0 && ahead[0].span.Start < r.Span.End {
 			here = append(here, ahead[0])
 			ahead = ahead[1:]
@@ -95,10 +94,10 @@ func rangeRows(env *types.Env, emit func([]types.Value) error) error {
 		for _, region := range r.ReplicaRegions {
 			lists = append(lists, types.NewString(region))
 		}
-		values = append(values[:0], intOrNull(int64(r.ID)), types.Null, types.Null, types.Null,
-			intOrNull(int64(r.Leaseholder)), textOrNull(r.LeaseholderRegion), textOrNull(r.Home),
+		values = append(values[:0], types.IntOrNull(int64(r.ID)), types.Null, types.Null, types.Null,
+			types.IntOrNull(int64(r.Leaseholder)), types.TextOrNull(r.LeaseholderRegion), types.TextOrNull(r.Home),
 			types.NewList(lists[:len(r.Replicas)]), types.NewList(lists[len(r.Replicas):]),
-			types.NewInt(r.Bytes), types.NewBool(r.Healthy), intOrNull(int64(r.ID)))
+			types.NewInt(r.Bytes), types.NewBool(r.Healthy), types.IntOrNull(int64(r.ID)))
 
 		listed := false
 		for _, e := range here {
@@ -113,8 +112,8 @@ func rangeRows(env *types.Env, emit func([]types.Value) error) error {
 			values[2] = types.Null
 			values[3] = types.Null
 			if e.showKeys {
-				values[2] = textOrNull(showKey(env, e.table, r.Span.Start))
-				values[3] = textOrNull(showKey(env, e.table, r.Span.End))
+				values[2] = types.TextOrNull(ShowKey(env, e.table, r.Span.Start))
+				values[3] = types.TextOrNull(ShowKey(env, e.table, r.Span.End))
 			}
 			if err := emit(values); err != nil {
 				return err
@@ -130,19 +129,10 @@ func rangeRows(env *types.Env, emit func([]types.Value) error) error {
 	return nil
 }
 
-// DescribeKey returns the name of the table that a key is in, or "", and the values in the key.
-func (e *Engine) DescribeKey(key base.Key) (table, values string) {
-	s := e.newSession(noClient{})
-	s.env.Zone = time.UTC
-	if t := tableOfKey(s.pin.Snapshot(), key); t != nil {
-		return t.Name, showKey(&s.env, t, key)
-	}
-	return "", ""
-}
-
-func tableOfKey(snapshot *catalog.Snapshot, key base.Key) *catalog.Table {
+// TableOfKey returns the table whose row or index entry has a key, or nil.
+func TableOfKey(snapshot *catalog.Snapshot, key base.Key) *catalog.Table {
 	holds := func(x *catalog.Index) bool { return x.Span().Contains(key) && x.Member().Holds(key) }
-	for _, t := range storedTables(snapshot) {
+	for _, t := range StoredTables(snapshot) {
 		if holds(t.Primary) || slices.ContainsFunc(t.Indexes, holds) {
 			return t
 		}
@@ -150,9 +140,9 @@ func tableOfKey(snapshot *catalog.Snapshot, key base.Key) *catalog.Table {
 	return nil
 }
 
-// showKey returns the values in a key, after the index's name if it is a secondary one. It returns ""
+// ShowKey returns the values in a key, after the index's name if it is a secondary one. It returns ""
 // for a key that is at an end of the table. Bytes that are not the table's values are shown in hexadecimal.
-func showKey(env *types.Env, table *catalog.Table, key base.Key) string {
+func ShowKey(env *types.Env, table *catalog.Table, key base.Key) string {
 	index := table.Primary
 	text := ""
 	for _, other := range table.Indexes {
@@ -186,7 +176,7 @@ func showKey(env *types.Env, table *catalog.Table, key base.Key) string {
 	return text
 }
 
-// showOthersKey is showKey for a key of another table in the group, which has a first value and then some more
+// showOthersKey is ShowKey for a key of another table in the group, which has a first value and then some more
 // bytes. A range that has split by itself may begin there. If it can, it gives the first value from which this table's
 // rows are at or above the key, so that the bounds of an integer key stay integers.
 func showOthersKey(

@@ -1,4 +1,4 @@
-package sql
+package placing
 
 import (
 	"slices"
@@ -14,8 +14,8 @@ import (
 
 func init() {
 	builtin.Register(
-		groupFunction("regionfast.place_with", of(types.Text, types.Text)),
-		groupFunction("regionfast.place_apart", of(types.Text)),
+		groupFunction("regionfast.place_with", typesOf(types.Text, types.Text)),
+		groupFunction("regionfast.place_apart", typesOf(types.Text)),
 	)
 	catalog.RegisterVirtual(catalog.RegionfastSchema, catalog.RegionfastSchema+20, "table_groups", []types.Field{
 		{Name: "table_name", Type: types.Text}, {Name: "placed_with", Type: types.Text},
@@ -29,13 +29,13 @@ type regrouping struct{ table, with catalog.ID }
 // the schema, and so is done when the statement has finished with whatever tables it uses.
 func groupFunction(name string, args []*types.Type) builtin.Func {
 	eval := func(env *types.Env, values []types.Value) (types.Value, error) {
-		s := env.Session.(*Session)
-		if err := s.mayPlace(name); err != nil {
+		p := placerOf(env)
+		if err := p.mayPlace(name); err != nil {
 			return void, err
 		}
 		var ids [2]catalog.ID
 		for i, value := range values {
-			table, index, err := s.placed(value.Str())
+			table, index, err := p.placed(value.Str())
 			if err != nil {
 				return void, err
 			}
@@ -45,8 +45,8 @@ func groupFunction(name string, args []*types.Type) builtin.Func {
 			ids[i] = table.ID
 		}
 		asked := regrouping{ids[0], ids[1]}
-		if !slices.Contains(s.placing.regroupings, asked) {
-			s.placing.regroupings = append(s.placing.regroupings, asked)
+		if !slices.Contains(p.asked.regroupings, asked) {
+			p.asked.regroupings = append(p.asked.regroupings, asked)
 		}
 		return void, nil
 	}
@@ -54,10 +54,10 @@ func groupFunction(name string, args []*types.Type) builtin.Func {
 }
 
 // regroup does what a statement has asked for, as a schema change in its transaction.
-func (s *Session) regroup(asked []regrouping) error {
-	return s.asSchemaChange("a change of table groups", func() error {
+func (p *Placer) regroup(asked []regrouping) error {
+	return p.env.AsSchemaChange("a change of table groups", func() error {
 		for _, r := range asked {
-			if err := ddl.Regroup(changer{s}, r.table, r.with); err != nil {
+			if err := ddl.Regroup(p.env.Changer(), r.table, r.with); err != nil {
 				return err
 			}
 		}
@@ -67,20 +67,20 @@ func (s *Session) regroup(asked []regrouping) error {
 
 // groupRows has a row for each table of a group but the oldest, which it names.
 func groupRows(env *types.Env, emit func([]types.Value) error) error {
-	s := env.Session.(*Session)
-	if err := s.freshCatalog(); err != nil {
+	p := placerOf(env)
+	if err := p.env.FreshCatalog(); err != nil {
 		return err
 	}
-	snapshot := s.pin.Snapshot()
+	snapshot := p.pin.Snapshot()
 	oldest := map[catalog.Area]*catalog.Table{}
-	for _, t := range storedTables(snapshot) {
+	for _, t := range StoredTables(snapshot) {
 		first := oldest[t.Area()]
 		if first == nil {
 			oldest[t.Area()] = t
 			continue
 		}
-		name := placementName(snapshot, t)
-		placedWith := placementName(snapshot, first)
+		name := TableName(snapshot, t)
+		placedWith := TableName(snapshot, first)
 		if err := emit([]types.Value{types.NewString(name), types.NewString(placedWith)}); err != nil {
 			return err
 		}

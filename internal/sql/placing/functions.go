@@ -1,4 +1,4 @@
-package sql
+package placing
 
 import (
 	"cmp"
@@ -7,20 +7,19 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
-	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
-// This file is the schema regionfast: where ranges are, and where they should be.
+// This file is the functions that split ranges and give them homes, and it declares the views of nodes and ranges.
 
 func init() {
 	builtin.Register(
-		placementFunction("regionfast.split_at", of(types.Text, types.Any), (*Session).splitAt),
-		placementFunction("regionfast.unsplit_at", of(types.Text, types.Any), (*Session).unsplitAt),
-		placementFunction("regionfast.set_home", of(types.Text, types.Any, types.Any, types.Text), (*Session).setHome),
+		placementFunction("regionfast.split_at", typesOf(types.Text, types.Any), (*Placer).splitAt),
+		placementFunction("regionfast.unsplit_at", typesOf(types.Text, types.Any), (*Placer).unsplitAt),
+		placementFunction("regionfast.set_home", typesOf(types.Text, types.Any, types.Any, types.Text), (*Placer).setHome),
 	)
 	catalog.RegisterVirtual(catalog.RegionfastSchema, catalog.RegionfastSchema+4, "nodes", []types.Field{
 		{Name: "node_id", Type: types.Int8}, {Name: "region", Type: types.Text}, {Name: "advertise_address", Type: types.Text},
@@ -38,17 +37,17 @@ func init() {
 
 // placementFunction declares a function of a table's or an index's name and values of its first column,
 // which place is given as keys. A NULL is the empty key.
-func placementFunction(name string, args []*types.Type, place func(*Session, *catalog.Table, *catalog.Index, []base.Key, []types.Value) error) builtin.Func {
+func placementFunction(name string, args []*types.Type, place func(*Placer, *catalog.Table, *catalog.Index, []base.Key, []types.Value) error) builtin.Func {
 	return builtin.Func{Name: name, Args: args, Result: types.Void, Volatility: builtin.Volatile, CalledOnNull: true, Bind: func(f *builtin.Func) error {
 		f.Eval = func(env *types.Env, values []types.Value) (types.Value, error) {
-			s := env.Session.(*Session)
-			if err := s.mayPlace(name); err != nil {
+			p := placerOf(env)
+			if err := p.mayPlace(name); err != nil {
 				return void, err
 			}
-			if s.placing.regroupings != nil { // the keys are about to change
+			if p.asked.regroupings != nil { // the keys are about to change
 				return void, sqlerr.Unsupported("%s() in a statement that also changes table groups", name)
 			}
-			table, index, err := s.placed(values[0].Str())
+			table, index, err := p.placed(values[0].Str())
 			if err != nil {
 				return void, err
 			}
@@ -61,27 +60,27 @@ func placementFunction(name string, args []*types.Type, place func(*Session, *ca
 				}
 				keys = append(keys, key)
 			}
-			return void, place(s, table, index, keys, values)
+			return void, place(p, table, index, keys, values)
 		}
 		return nil
 	}}
 }
 
 // mayPlace checks that the session may call a placement function now.
-func (s *Session) mayPlace(function string) error {
-	if s.txn.readOnly {
+func (p *Placer) mayPlace(function string) error {
+	if p.env.ReadOnly() {
 		return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute %s() in a read-only transaction", function)
-	} else if s.Optimistic() { // it may have come here by a wrong assumption, and this is not undone
+	} else if p.env.Optimistic() { // it may have come here by a wrong assumption, and this is not undone
 		return kv.ErrWrongAssumption
-	} else if err := s.freshCatalog(); err != nil {
+	} else if err := p.env.FreshCatalog(); err != nil {
 		return err
 	}
-	return access.CheckSuperuser(s.role(), "change placement")
+	return access.CheckSuperuser(p.env.Role(), "change placement")
 }
 
 // placed resolves the name that a placement function is given, to a table and an index that begins with a column.
-func (s *Session) placed(name string) (*catalog.Table, *catalog.Index, error) {
-	scope := s.Scope()
+func (p *Placer) placed(name string) (*catalog.Table, *catalog.Index, error) {
+	scope := p.env.Scope()
 	id, err := scope.OIDOf(types.RegClass, name)
 	if err != nil {
 		return nil, nil, err
@@ -120,18 +119,18 @@ func firstKey(env *types.Env, index *catalog.Index, column *catalog.Column, t *t
 // maxSplits bounds the keys of one statement: a few times the ranges of the largest cluster.
 const maxSplits = 1 << 18
 
-// placing is what a statement's placement functions have left for its end.
-type placing struct {
+// requests is what a statement's placement functions have left for its end.
+type requests struct {
 	splits, unsplits []base.Key // each of which would cost trips if it went alone
 	regroupings      []regrouping
 }
 
-func (s *Session) splitAt(_ *catalog.Table, _ *catalog.Index, keys []base.Key, _ []types.Value) error {
-	return addSplit(&s.placing.splits, keys[0])
+func (p *Placer) splitAt(_ *catalog.Table, _ *catalog.Index, keys []base.Key, _ []types.Value) error {
+	return addSplit(&p.asked.splits, keys[0])
 }
 
-func (s *Session) unsplitAt(_ *catalog.Table, _ *catalog.Index, keys []base.Key, _ []types.Value) error {
-	return addSplit(&s.placing.unsplits, keys[0])
+func (p *Placer) unsplitAt(_ *catalog.Table, _ *catalog.Index, keys []base.Key, _ []types.Value) error {
+	return addSplit(&p.asked.unsplits, keys[0])
 }
 
 func addSplit(keys *[]base.Key, key base.Key) error {
@@ -144,29 +143,29 @@ func addSplit(keys *[]base.Key, key base.Key) error {
 	return nil
 }
 
-// applyPlacing does what a statement has asked for, in one call of each kind.
-func (s *Session) applyPlacing() (err error) {
-	asked := s.placing
-	cluster := s.engine.config.Cluster
-	s.placing = placing{}
+// Apply does what a statement has asked for, in one call of each kind.
+func (p *Placer) Apply() (err error) {
+	asked := p.asked
+	cluster := p.cluster
+	p.asked = requests{}
 	if asked.splits != nil {
 		slices.Sort(asked.splits)
-		err = cluster.Split(s.env.Context, slices.Compact(asked.splits))
+		err = cluster.Split(p.env.Context(), slices.Compact(asked.splits))
 	}
 	if asked.unsplits != nil && err == nil {
-		err = cluster.Unpin(s.env.Context, asked.unsplits)
+		err = cluster.Unpin(p.env.Context(), asked.unsplits)
 	}
 	if err == nil && (asked.splits != nil || asked.unsplits != nil) {
-		s.auditAside(audit.Operator, "split or unsplit", "")
+		p.env.Audit("split or unsplit", "")
 	}
 	if asked.regroupings != nil && err == nil {
-		err = s.regroup(asked.regroupings)
+		err = p.regroup(asked.regroupings)
 	}
 	return err
 }
 
 // setHome takes a NULL bound for the end of the table on that side.
-func (s *Session) setHome(table *catalog.Table, index *catalog.Index, keys []base.Key, args []types.Value) error {
+func (p *Placer) setHome(table *catalog.Table, index *catalog.Index, keys []base.Key, args []types.Value) error {
 	span := base.Span{Start: cmp.Or(keys[0], index.Span().Start), End: cmp.Or(keys[1], index.Span().End)}
 	if index.Keys[0].Order.Descending {
 		return sqlerr.Unsupported("a home for a part of a descending index")
@@ -175,29 +174,15 @@ func (s *Session) setHome(table *catalog.Table, index *catalog.Index, keys []bas
 	} else if args[3].Str() == "" {
 		return kv.ErrUnknownRegion
 	}
-	s.auditAside(audit.Operator, "set_home", table.Name+" in "+args[3].Str())
+	p.env.Audit("set_home", table.Name+" in "+args[3].Str())
 	if index == table.Primary {
-		return s.setHomeOfRows(table, span, args[3].Str())
+		return p.setHomeOfRows(table, span, args[3].Str())
 	}
-	return s.engine.config.Cluster.SetHome(s.env.Context, span, args[3].Str())
-}
-
-func textOrNull(s string) types.Value {
-	if s == "" {
-		return types.Null
-	}
-	return types.NewString(s)
-}
-
-func intOrNull(n int64) types.Value {
-	if n == 0 {
-		return types.Null
-	}
-	return types.NewInt(n)
+	return p.cluster.SetHome(p.env.Context(), span, args[3].Str())
 }
 
 func nodeRows(env *types.Env, emit func([]types.Value) error) error {
-	for _, n := range env.Session.(*Session).engine.config.Cluster.Nodes() {
+	for _, n := range placerOf(env).cluster.Nodes() {
 		err := emit([]types.Value{types.NewInt(int64(n.ID)), types.NewString(n.Region), types.NewString(n.Address),
 			types.NewString(n.SQLAddress), types.NewBool(n.Live), types.NewInt(int64(n.Replicas)), types.NewInt(int64(n.Leases))})
 		if err != nil {

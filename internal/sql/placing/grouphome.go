@@ -1,4 +1,4 @@
-package sql
+package placing
 
 import (
 	"slices"
@@ -21,12 +21,12 @@ import (
 const homeShowsWithin = 2 * time.Second
 
 // setHomeOfRows is set_home for a span of a table's primary key.
-func (s *Session) setHomeOfRows(table *catalog.Table, span base.Span, region string) error {
-	cluster := s.engine.config.Cluster
-	group := s.pin.Snapshot().Unnoted().Group(table.Area())
+func (p *Placer) setHomeOfRows(table *catalog.Table, span base.Span, region string) error {
+	cluster := p.cluster
+	group := p.pin.Snapshot().Unnoted().Group(table.Area())
 	leavers := slices.DeleteFunc(group, func(t *catalog.Table) bool { return !t.Primary.Inferred })
 	if len(leavers) == 0 {
-		return cluster.SetHome(s.env.Context, span, region)
+		return cluster.SetHome(p.env.Context(), span, region)
 	}
 	if table.Primary.Inferred {
 		leavers = []*catalog.Table{table}
@@ -36,30 +36,30 @@ func (s *Session) setHomeOfRows(table *catalog.Table, span base.Span, region str
 		return r.Span.Overlaps(span) && r.Home != "" && r.Home != region
 	})
 	for i := 0; contradicts && i < len(leavers); i++ {
-		separated, err := s.separate(leavers[i], ranges)
+		separated, err := p.separate(leavers[i], ranges)
 		if err != nil {
 			return err
 		}
 		if separated == nil {
 			const message = "the new home is that of every table in the group of %q"
-			s.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, message, leavers[i].Name).
+			p.env.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, message, leavers[i].Name).
 				WithHint("See regionfast.table_groups. regionfast.place_apart() gives a table ranges of its own."))
 		} else if separated.ID == table.ID {
 			span = moveSpan(span, table.Primary, separated.Primary)
 		}
 	}
-	if err := cluster.SetHome(s.env.Context, span, region); err != nil {
+	if err := cluster.SetHome(p.env.Context(), span, region); err != nil {
 		return err
 	}
-	return s.awaitHome(span, region)
+	return p.awaitHome(span, region)
 }
 
 // awaitHome waits until this node's view of the ranges has a home, so that the next call can see if it contradicts it.
-func (s *Session) awaitHome(span base.Span, region string) error {
+func (p *Placer) awaitHome(span base.Span, region string) error {
 	behind := func(r kv.RangeStatus) bool { return r.Span.Overlaps(span) && r.Home != region }
 	end := time.Now().Add(homeShowsWithin)
-	for slices.ContainsFunc(s.engine.config.Cluster.Ranges(), behind) && time.Now().Before(end) {
-		if err := sleep.For(s.env.Context, 50*time.Millisecond); err != nil {
+	for slices.ContainsFunc(p.cluster.Ranges(), behind) && time.Now().Before(end) {
+		if err := sleep.For(p.env.Context(), 50*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -68,35 +68,35 @@ func (s *Session) awaitHome(span base.Span, region string) error {
 
 // separate takes a table out of its group if it is empty, with a copy of the group's splits and homes, and returns
 // it as it then is. Otherwise it returns nil.
-func (s *Session) separate(table *catalog.Table, ranges []kv.RangeStatus) (separated *catalog.Table, err error) {
+func (p *Placer) separate(table *catalog.Table, ranges []kv.RangeStatus) (separated *catalog.Table, err error) {
 	// A statement that uses tables, or calls a routine that may, could go on with the table's present keys.
-	if plan := s.execution.plan; plan == nil || plan.Stored() || plan.Calls {
+	if p.env.MayUseTables() {
 		return nil, nil
 	}
-	empty, err := changer{s}.Empty(table) // first, so that moving a home in a live table takes no lock on the catalog
+	empty, err := p.env.Changer().Empty(table) // first, so that moving a home in a live table takes no lock on the catalog
 	if err != nil || !empty {
 		return nil, err
 	}
-	err = s.asSchemaChange("a change of table groups", func() (err error) {
-		separated, err = ddl.SeparateIfEmpty(changer{s}, table.ID)
+	err = p.env.AsSchemaChange("a change of table groups", func() (err error) {
+		separated, err = ddl.SeparateIfEmpty(p.env.Changer(), table.ID)
 		return err
 	})
 	if err != nil || separated == nil {
 		return nil, err
 	}
-	return separated, s.copyPlacement(table.Primary, separated.Primary, ranges)
+	return separated, p.copyPlacement(table.Primary, separated.Primary, ranges)
 }
 
 // copyPlacement gives an index the splits and homes that another has, or is to have when the statement ends.
-func (s *Session) copyPlacement(from, to *catalog.Index, ranges []kv.RangeStatus) error {
+func (p *Placer) copyPlacement(from, to *catalog.Index, ranges []kv.RangeStatus) error {
 	type home struct {
 		span   base.Span
 		region string
 	}
 	var homes []home
-	for _, key := range s.placing.splits {
+	for _, key := range p.asked.splits {
 		if from.Span().Contains(key) {
-			s.placing.splits = append(s.placing.splits, moveKey(key, from, to))
+			p.asked.splits = append(p.asked.splits, moveKey(key, from, to))
 		}
 	}
 	for _, r := range ranges {
@@ -105,7 +105,7 @@ func (s *Session) copyPlacement(from, to *catalog.Index, ranges []kv.RangeStatus
 		}
 		span := moveSpan(r.Span.Intersect(from.Span()), from, to)
 		if r.Pinned {
-			s.placing.splits = append(s.placing.splits, span.Start)
+			p.asked.splits = append(p.asked.splits, span.Start)
 		}
 		if last := len(homes) - 1; last >= 0 && homes[last].region == r.Home {
 			homes[last].span.End = span.End
@@ -117,7 +117,7 @@ func (s *Session) copyPlacement(from, to *catalog.Index, ranges []kv.RangeStatus
 		if h.region == "" {
 			continue
 		}
-		if err := s.engine.config.Cluster.SetHome(s.env.Context, h.span, h.region); err != nil {
+		if err := p.cluster.SetHome(p.env.Context(), h.span, h.region); err != nil {
 			return err
 		}
 	}
