@@ -15,11 +15,12 @@ import (
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
-// This file is pg_stat_activity and the functions that stop a session.
+// This file is a node's list of sessions, what each shows of itself, and the functions that stop one.
 
 // processID puts a node's id above a count, so that any node can tell where a session is. Clients keep it in an int32.
 func processID(node base.NodeID, count uint32) uint32 {
@@ -111,38 +112,17 @@ func (s *Session) OnTerminate(terminate func()) {
 }
 
 func init() {
-	const id = catalog.InformationSchema - 1
-	catalog.RegisterVirtual(catalog.PgCatalog, id, "pg_stat_activity", []types.Field{
-		{Name: "datid", Type: types.Oid}, {Name: "datname", Type: types.Name}, {Name: "pid", Type: types.Int4},
-		{Name: "usesysid", Type: types.Oid}, {Name: "usename", Type: types.Name}, {Name: "application_name", Type: types.Text},
-		{Name: "client_addr", Type: types.Inet}, {Name: "client_hostname", Type: types.Text},
-		{Name: "client_port", Type: types.Int4},
-		{Name: "backend_start", Type: types.Timestamptz}, {Name: "xact_start", Type: types.Timestamptz}, {Name: "query_start", Type: types.Timestamptz},
-		{Name: "wait_event_type", Type: types.Text}, {Name: "wait_event", Type: types.Text},
-		{Name: "state", Type: types.Text}, {Name: "query", Type: types.Text}, {Name: "backend_type", Type: types.Text},
-		{Name: "node_id", Type: types.Int8},
-	}, activityRows)
 	builtin.Register(signalFunction("pg_cancel_backend", false), signalFunction("pg_terminate_backend", true))
 }
 
 // Peers is the other live nodes.
 type Peers interface {
 	// Survey returns their Engine.Report, and which of them did not answer.
-	Survey(context.Context, Topic) (_ []Report, silent []base.NodeID)
+	Survey(context.Context, monitor.Topic) (_ []monitor.Report, silent []base.NodeID)
 	// Signal calls Engine.Signal where the session is.
 	Signal(context.Context, Signal) (Signalled, error)
 	// Tell calls Engine.Hear on each of them, and on this node, and waits for those that answer.
 	Tell(context.Context, CatalogNews)
-}
-
-// Activity is a row of pg_stat_activity, before any check of who is looking.
-type Activity struct {
-	Node                            base.NodeID
-	PID                             uint32
-	Database, Role                  catalog.ID
-	User, Application, State, Query string
-	Opened, Began, Queried          time.Time
-	Client                          string // its address and port
 }
 
 var idleStates = map[byte]string{'I': "idle", 'T': "idle in transaction", 'E': "idle in transaction (aborted)"}
@@ -172,15 +152,18 @@ func (s *Session) look() (_ activity, running bool) {
 }
 
 // Sessions returns this node's sessions.
-func (e *Engine) Sessions() (all []Activity) {
+func (e *Engine) Sessions() (all []monitor.Activity) {
 	for _, s := range e.sessionList.all() {
 		a, running := s.look()
 		state := idleStates[a.status]
 		if running {
 			state = "active"
 		}
-		all = append(all, Activity{e.config.Node, s.id, s.database, s.loginRole, s.user, a.application, state,
-			a.statement.shown(), a.opened, a.began, a.queried, a.client})
+		all = append(all, monitor.Activity{
+			Node: e.config.Node, PID: s.id, Database: s.database, Role: s.loginRole, User: s.user,
+			Application: a.application, State: state, Query: a.statement.shown(),
+			Opened: a.opened, Began: a.began, Queried: a.queried, Client: a.client,
+		})
 	}
 	return all
 }
@@ -204,50 +187,6 @@ func (e *Engine) Running() iter.Seq2[string, time.Duration] {
 			}
 		}
 	}
-}
-
-func activityRows(env *types.Env, emit func([]types.Value) error) error {
-	viewer := env.Session.(*Session)
-	text := types.NewString
-	moment := func(t time.Time) types.Value {
-		if t.IsZero() {
-			return types.Null
-		}
-		return types.NewTimestamptz(t)
-	}
-	var all []Activity
-	waiting := map[uint32]bool{}
-	for _, report := range viewer.surveyCluster(TopicSessions) {
-		all = append(all, report.Sessions...)
-		for _, l := range report.Lockers {
-			waiting[l.Session] = true
-		}
-	}
-	for _, a := range all {
-		database := types.Null
-		if d := catalog.Get[*catalog.Database](viewer.pin.Snapshot(), a.Database); d != nil {
-			database = text(d.Name)
-		}
-		state, kind := text(a.State), text("client backend")
-		waitType, wait := types.Null, types.Null
-		if !viewer.maySee(a.Role) {
-			a = Activity{Node: a.Node, PID: a.PID, Database: a.Database, Role: a.Role, User: a.User,
-				Application: a.Application, Query: hiddenQuery}
-			state, kind = types.Null, types.Null
-		} else if waiting[a.PID] {
-			waitType, wait = text("Lock"), text("transactionid")
-		}
-		err := emit([]types.Value{
-			types.NewInt(int64(a.Database)), database, types.NewInt(int64(a.PID)), types.NewInt(int64(a.Role)),
-			text(a.User), text(a.Application), inetOf(a.Client), types.Null, portOf(a.Client),
-			moment(a.Opened), moment(a.Began), moment(a.Queried), waitType, wait, state, text(a.Query),
-			kind, types.NewInt(int64(a.Node)),
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Signal asks that a session's statement be cancelled, or its connection ended.

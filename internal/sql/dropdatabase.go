@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -59,7 +60,7 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 
 // sessionsOf returns the process ids of a database's sessions, on all live nodes.
 func (s *Session) sessionsOf(database catalog.ID) (pids []uint32, allAnswered bool) {
-	reports, silent := s.gatherReports(TopicSessions)
+	reports, silent := s.gatherReports(monitor.TopicSessions)
 	for _, report := range reports {
 		for _, session := range report.Sessions {
 			if session.Database == database {

@@ -2,12 +2,12 @@ package sql
 
 import (
 	"net"
-	"net/netip"
 	"runtime"
 	"time"
 
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -58,10 +58,18 @@ func init() {
 		fact("pg_postmaster_start_time", types.Timestamptz, func(s *Session) types.Value {
 			return types.NewInt(s.origin.nodeStarted)
 		}),
-		fact("inet_client_addr", types.Inet, func(s *Session) types.Value { return inetOf(s.origin.client) }),
-		fact("inet_client_port", types.Int4, func(s *Session) types.Value { return portOf(s.origin.client) }),
-		fact("inet_server_addr", types.Inet, func(s *Session) types.Value { return inetOf(s.origin.server) }),
-		fact("inet_server_port", types.Int4, func(s *Session) types.Value { return portOf(s.origin.server) }),
+		fact("inet_client_addr", types.Inet, func(s *Session) types.Value {
+			return monitor.InetOf(s.origin.client)
+		}),
+		fact("inet_client_port", types.Int4, func(s *Session) types.Value {
+			return monitor.PortOf(s.origin.client)
+		}),
+		fact("inet_server_addr", types.Inet, func(s *Session) types.Value {
+			return monitor.InetOf(s.origin.server)
+		}),
+		fact("inet_server_port", types.Int4, func(s *Session) types.Value {
+			return monitor.PortOf(s.origin.server)
+		}),
 	)
 }
 
@@ -78,22 +86,6 @@ func (s *Session) SetAddresses(client, server net.Addr) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.activity.client = s.origin.client
-}
-
-func inetOf(end string) types.Value {
-	parsed, err := netip.ParseAddrPort(end)
-	if err != nil {
-		return types.Null
-	}
-	return types.NewInet(netip.PrefixFrom(parsed.Addr(), parsed.Addr().BitLen()))
-}
-
-func portOf(end string) types.Value {
-	parsed, err := netip.ParseAddrPort(end)
-	if err != nil {
-		return types.Null
-	}
-	return types.NewInt(int64(parsed.Port()))
 }
 
 func (s *Session) currentQuery([]types.Value) (types.Value, error) {

@@ -7,6 +7,7 @@ import (
 
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -38,7 +39,7 @@ func (c *peerCounts) of(ctx context.Context, peers Peers, role catalog.ID) int {
 	if peers != nil && time.Since(c.heard) > countsLast {
 		ctx, cancel := context.WithTimeout(ctx, countsTimeout)
 		defer cancel()
-		reports, _ := peers.Survey(ctx, TopicConnections) // the clients of a silent node are on their way here
+		reports, _ := peers.Survey(ctx, monitor.TopicConnections) // the clients of a silent node are on their way here
 		c.byRole = map[catalog.ID]int{}
 		for _, report := range reports {
 			for role, count := range report.Connections {

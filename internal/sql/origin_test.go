@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"regionfast/internal/base/codec"
+	"regionfast/internal/sql/monitor"
 )
 
 func TestAShippedTransactionKeepsItsClientsAddress(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAShippedTransactionKeepsItsClientsAddress(t *testing.T) {
 	if executor.origin != gateway.origin {
 		t.Errorf("the executor has %v, and the gateway %v", executor.origin, gateway.origin)
 	}
-	if !inetOf(executor.origin.server).IsNull() || portOf(executor.origin.client).Int() != 4000 {
+	if !monitor.InetOf(executor.origin.server).IsNull() || monitor.PortOf(executor.origin.client).Int() != 4000 {
 		t.Errorf("the ends %v are misread", executor.origin)
 	}
 }

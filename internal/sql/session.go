@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/notify"
 	"regionfast/internal/sql/ordering"
 	"regionfast/internal/sql/parse"
@@ -95,8 +96,8 @@ type Session struct {
 	callersStaleness time.Duration // regionfast.max_staleness outside those routines
 	unrepeatables    int           // counts the calls of cannotRepeat
 
-	tracker     tracker
-	lockPicture *lockPicture // if the running statement has asked for it
+	tracker tracker
+	viewer  monitor.Viewer
 
 	account    budget.Account
 	holds      holdings
@@ -158,6 +159,7 @@ func (e *Engine) newSession(client Client) *Session {
 	s.pin.Reset(e.catalog)
 	s.locks = e.ordering.NewLocks(&s.pin, lockEnv{s})
 	s.placer = placing.NewPlacer(e.config.Cluster, &s.pin, placeEnv{s})
+	s.viewer = monitor.NewViewer(&s.pin, &s.account, viewEnv{s})
 	return s
 }
 
@@ -296,7 +298,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.current = nil
 	s.failedStep = nil
 	s.audited = audited{}
-	s.forgetLocks()
+	s.viewer.ForgetLocks()
 	s.reportTracked()
 	clear(s.steps)
 	s.steps = s.steps[:0]

@@ -4,31 +4,23 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
-	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/types"
 	"regionfast/internal/sql/usage"
 )
 
-// This file is pg_stat_statements. A transaction that arrives whole may run more than once, and does most of its
-// waiting in its commit. So a session notes its statements as they end, forgets those whose answers are taken back,
-// and gives all the time that is left over to the last: the COMMIT, or else the statement that committed by itself.
+// This file feeds pg_stat_statements. A transaction that arrives whole may run more than once, and does most of
+// its waiting in its commit. So a session notes its statements as they end, forgets those whose answers are taken
+// back, and gives all the time that is left over to the last: the COMMIT, or else the statement that committed by itself.
 
 // maxTracked is how many statements a node keeps totals of.
 const maxTracked = 5000
 
 func init() {
-	catalog.RegisterVirtual(catalog.PgCatalog, catalog.InformationSchema-22, "pg_stat_statements", []types.Field{
-		{Name: "userid", Type: types.Oid}, {Name: "dbid", Type: types.Oid}, {Name: "toplevel", Type: types.Bool},
-		{Name: "queryid", Type: types.Int8}, {Name: "query", Type: types.Text}, {Name: "calls", Type: types.Int8},
-		{Name: "total_exec_time", Type: types.Float8}, {Name: "min_exec_time", Type: types.Float8},
-		{Name: "max_exec_time", Type: types.Float8}, {Name: "mean_exec_time", Type: types.Float8},
-		{Name: "stddev_exec_time", Type: types.Float8}, {Name: "rows", Type: types.Int8},
-	}, statementRows)
 	builtin.Register(function("pg_stat_statements_reset", builtin.Volatile, types.Void, nil, resetStatements))
 }
 
@@ -108,42 +100,13 @@ func (st *statement) normalised() string {
 	return text
 }
 
-func statementRows(env *types.Env, emit func([]types.Value) error) error {
-	viewer := env.Session.(*Session)
-	if !viewer.pin.Snapshot().Switched(catalog.StatementsSwitch) {
-		viewer.Warn("statements are not being tracked; CREATE EXTENSION pg_stat_statements starts that")
-	}
-	var sums usage.Table
-	for _, report := range viewer.surveyCluster(TopicStatements) {
-		for _, totals := range report.Statements {
-			sums.Add(totals)
-		}
-	}
-	for _, t := range sums.All() {
-		id := types.NewInt(int64(xxhash.Sum64String(t.Query)))
-		if !viewer.maySee(t.Role) {
-			id = types.Null
-			t.Query = hiddenQuery
-		}
-		err := emit([]types.Value{
-			types.NewInt(int64(t.Role)), types.NewInt(int64(t.Database)), types.NewBool(true), id,
-			types.NewString(t.Query), types.NewInt(t.Calls), types.NewFloat(t.Time), types.NewFloat(t.Min),
-			types.NewFloat(t.Max), types.NewFloat(t.Mean()), types.NewFloat(t.Deviation()), types.NewInt(t.Rows),
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func resetStatements(s *Session, _ []types.Value) (types.Value, error) {
 	err := s.permit(func() error { return access.CheckSuperuser(s.role(), "reset pg_stat_statements") })
 	if err == nil {
 		err = s.cannotRunAgain()
 	}
 	if err == nil {
-		s.surveyCluster(TopicResetStatements)
+		s.viewer.Survey(monitor.TopicResetStatements)
 	}
 	return void, err
 }

@@ -5,79 +5,61 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/ordering"
-	"regionfast/internal/sql/usage"
 )
 
-// This file is how a view gathers what every node knows. That takes no transaction, so it works when ranges do not.
-
-// Topic is what a node is asked about.
-type Topic string
-
-// The topics.
-const (
-	TopicSessions        Topic = "sessions"
-	TopicConnections     Topic = "connections"
-	TopicLocks           Topic = "locks"
-	TopicStatements      Topic = "statements"
-	TopicResetStatements Topic = "reset statements"
-)
-
-// Report is a node's answer. Only the fields of its topic are set.
-type Report struct {
-	Node        base.NodeID
-	Sessions    []Activity              `json:",omitempty"`
-	Connections map[catalog.ID]int      `json:",omitempty"` // by role
-	Lockers     []kv.Locker             `json:",omitempty"`
-	Advisory    []ordering.AdvisoryHold `json:",omitempty"`
-	Statements  []usage.Totals          `json:",omitempty"`
-}
+// This file answers package monitor's surveys, and asks the other nodes on its behalf.
 
 // Report answers for this node.
-func (e *Engine) Report(topic Topic) Report {
-	report := Report{Node: e.config.Node}
+func (e *Engine) Report(topic monitor.Topic) monitor.Report {
+	report := monitor.Report{Node: e.config.Node}
 	switch topic {
-	case TopicSessions:
+	case monitor.TopicSessions:
 		report.Sessions = e.Sessions()
 		report.Lockers = slices.DeleteFunc(e.config.Cluster.Lockers(), func(l kv.Locker) bool { return l.Waits == nil })
-	case TopicConnections:
+	case monitor.TopicConnections:
 		report.Connections = e.sessionList.counts()
-	case TopicLocks:
+	case monitor.TopicLocks:
 		report.Lockers = e.config.Cluster.Lockers()
 		report.Advisory = e.advisoryHolds()
-	case TopicStatements:
+	case monitor.TopicStatements:
 		report.Statements = e.usage.All()
-	case TopicResetStatements:
+	case monitor.TopicResetStatements:
 		e.usage.Reset()
 	}
 	return report
 }
 
+func (e *Engine) advisoryHolds() (holds []ordering.AdvisoryHold) {
+	for _, s := range e.sessionList.all() {
+		holds = s.locks.AppendHolds(holds, s.id)
+	}
+	return holds
+}
+
 // gatherReports returns the reports of all live nodes, and which of those did not answer.
-func (s *Session) gatherReports(topic Topic) (reports []Report, silent []base.NodeID) {
-	reports = []Report{s.engine.Report(topic)}
+func (s *Session) gatherReports(topic monitor.Topic) (reports []monitor.Report, silent []base.NodeID) {
+	reports = []monitor.Report{s.engine.Report(topic)}
 	if peers := s.engine.config.Peers; peers != nil {
-		var theirs []Report
+		var theirs []monitor.Report
 		theirs, silent = peers.Survey(s.env.Context, topic)
 		reports = append(reports, theirs...)
 	}
 	return reports, silent
 }
 
-// surveyCluster returns the reports of all live nodes, and warns the client of any that is missing.
-func (s *Session) surveyCluster(topic Topic) []Report {
-	reports, silent := s.gatherReports(topic)
-	if silent != nil {
-		s.Warn("the %s of nodes %v are missing, as those did not answer", topic, silent)
-	}
-	return reports
-}
+// Viewer implements monitor.Host.
+func (s *Session) Viewer() *monitor.Viewer { return &s.viewer }
 
-// hiddenQuery stands for the statements of a role that the viewer may not see.
-const hiddenQuery = "<insufficient privilege>"
+// viewEnv is the session as its viewer sees it. It implements monitor.Env.
+type viewEnv struct{ s *Session }
 
-func (s *Session) maySee(role catalog.ID) bool {
-	return role == s.roleID() || access.CheckSuperuser(s.role(), "") == nil
+func (e viewEnv) Role() *catalog.Role             { return e.s.role() }
+func (e viewEnv) RoleID() catalog.ID              { return e.s.roleID() }
+func (e viewEnv) Warn(format string, args ...any) { e.s.Warn(format, args...) }
+
+func (e viewEnv) Gather(topic monitor.Topic) ([]monitor.Report, []base.NodeID) {
+	return e.s.gatherReports(topic)
 }

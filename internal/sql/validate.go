@@ -46,7 +46,7 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 	}
 	s.current = p
 	s.audited = audited{}
-	s.forgetLocks()
+	s.viewer.ForgetLocks()
 	err := s.executeAndTrack(p, at)
 	if s.audited.caught != nil { // only now is it known whether the statement sets a password
 		s.auditDenial(s.audited.caught)

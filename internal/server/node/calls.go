@@ -16,6 +16,7 @@ import (
 	"regionfast/internal/server/backup"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/audit"
+	"regionfast/internal/sql/monitor"
 )
 
 // vitalsTimeout is how long a report waits for the other nodes: three round trips, and some to spare.
@@ -69,7 +70,7 @@ func (n *node) obey(ctx context.Context, method string, request json.RawMessage)
 	case vitalsMethod:
 		return n.vitals(m), nil
 	case sessionsMethod:
-		return decoded(ctx, request, func(_ context.Context, topic sql.Topic) (sql.Report, error) {
+		return decoded(ctx, request, func(_ context.Context, topic monitor.Topic) (monitor.Report, error) {
 			return m.engine.Report(topic), nil
 		})
 	case catalogMethod:

@@ -9,11 +9,12 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql"
+	"regionfast/internal/sql/monitor"
 )
 
 // The calls by which nodes watch and stop each other's sessions.
 const (
-	sessionsMethod = "survey"  // sql.Topic: sql.Report
+	sessionsMethod = "survey"  // monitor.Topic: monitor.Report
 	signalMethod   = "signal"  // sql.Signal: sql.Signalled
 	catalogMethod  = "catalog" // sql.CatalogNews: nothing
 
@@ -36,14 +37,14 @@ func (p peers) others() (nodes []kv.NodeStatus) {
 	return nodes
 }
 
-func (p peers) Survey(ctx context.Context, topic sql.Topic) (all []sql.Report, silent []base.NodeID) {
+func (p peers) Survey(ctx context.Context, topic monitor.Topic) (all []monitor.Report, silent []base.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, sessionsTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, other := range p.others() {
 		wg.Go(func() {
-			var theirs sql.Report
+			var theirs monitor.Report
 			err := p.n.dialer.Call(ctx, other.Address, sessionsMethod, topic, &theirs)
 			mu.Lock()
 			defer mu.Unlock()

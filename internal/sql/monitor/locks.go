@@ -1,4 +1,4 @@
-package sql
+package monitor
 
 import (
 	"fmt"
@@ -32,20 +32,16 @@ func init() {
 		{Name: "fastpath", Type: types.Bool}, {Name: "waitstart", Type: types.Timestamptz},
 		{Name: "row_key", Type: types.Text},
 	}, lockRows)
-	builtin.Register(function("pg_blocking_pids", builtin.Volatile, types.Int4.Array(), of(types.Int4), blockingPIDs))
+	builtin.Register(builtin.Func{
+		Name: "pg_blocking_pids", Args: []*types.Type{types.Int4}, Result: types.Int4.Array(),
+		Volatility: builtin.Volatile, Eval: blockingPIDs,
+	})
 }
 
 // tableLockModes names the modes of LOCK TABLE that take a lock, by the parser's numbers.
 var tableLockModes = map[int32]string{
 	ordering.ShareUpdateExclusive: "ShareUpdateExclusiveLock", 5: "ShareLock", 6: "ShareRowExclusiveLock",
 	7: "ExclusiveLock", 8: "AccessExclusiveLock",
-}
-
-func (e *Engine) advisoryHolds() (holds []ordering.AdvisoryHold) {
-	for _, s := range e.sessionList.all() {
-		holds = s.locks.AppendHolds(holds, s.id)
-	}
-	return holds
 }
 
 // lockPicture is the locks of the whole cluster.
@@ -55,32 +51,33 @@ type lockPicture struct {
 	share    budget.Share
 }
 
-func (s *Session) forgetLocks() {
-	if s.lockPicture != nil {
-		s.lockPicture.share.Release(&s.account)
+// ForgetLocks ends the time for which one picture of the locks serves.
+func (v *Viewer) ForgetLocks() {
+	if v.lockPicture != nil {
+		v.lockPicture.share.Release(v.account)
 	}
-	s.lockPicture = nil
+	v.lockPicture = nil
 }
 
 // clusterLocks asks the nodes once for each statement, however many rows that calls pg_blocking_pids for.
-func (s *Session) clusterLocks() (*lockPicture, error) {
-	if s.lockPicture == nil {
+func (v *Viewer) clusterLocks() (*lockPicture, error) {
+	if v.lockPicture == nil {
 		picture := new(lockPicture)
-		for _, report := range s.surveyCluster(TopicLocks) {
+		for _, report := range v.Survey(TopicLocks) {
 			picture.lockers = append(picture.lockers, report.Lockers...)
 			picture.advisory = append(picture.advisory, report.Advisory...)
 		}
 		const bytesOfEach = 128 // with its key, or its usual one wait
-		if err := picture.share.Cover(&s.account, bytesOfEach*(len(picture.lockers)+len(picture.advisory))); err != nil {
+		if err := picture.share.Cover(v.account, bytesOfEach*(len(picture.lockers)+len(picture.advisory))); err != nil {
 			return nil, err
 		}
-		s.lockPicture = picture
+		v.lockPicture = picture
 	}
-	return s.lockPicture, nil
+	return v.lockPicture, nil
 }
 
-func blockingPIDs(s *Session, args []types.Value) (types.Value, error) {
-	picture, err := s.clusterLocks()
+func blockingPIDs(env *types.Env, args []types.Value) (types.Value, error) {
+	picture, err := viewerOf(env).clusterLocks()
 	if err != nil {
 		return types.Null, err
 	}
@@ -141,8 +138,8 @@ func advisoryRow(key base.Key, pid uint32, granted bool) (_ lockRow, ok bool) {
 }
 
 func lockRows(env *types.Env, emit func([]types.Value) error) error {
-	s := env.Session.(*Session)
-	picture, err := s.clusterLocks()
+	v := viewerOf(env)
+	picture, err := v.clusterLocks()
 	if err != nil {
 		return err
 	}
@@ -152,14 +149,14 @@ func lockRows(env *types.Env, emit func([]types.Value) error) error {
 			rows = append(rows, row)
 		}
 	}
-	rows = append(rows, tableLockRows(s.pin.Snapshot().Unnoted(), picture.advisory)...)
+	rows = append(rows, tableLockRows(v.pin.Snapshot().Unnoted(), picture.advisory)...)
 	for _, l := range picture.lockers {
 		if l.ID != (base.TxnID{}) {
 			own := lockRow{kind: "transactionid", mode: "ExclusiveLock", txn: l.ID, pid: l.Session, granted: true}
 			rows = append(rows, own)
 		}
 		for _, w := range l.Waits {
-			rows = append(rows, s.waitRows(l.Session, w)...)
+			rows = append(rows, v.waitRows(env, l.Session, w)...)
 		}
 	}
 	for _, row := range rows {
@@ -191,17 +188,17 @@ func tableLockRows(snapshot *catalog.Snapshot, holds []ordering.AdvisoryHold) (r
 	return rows
 }
 
-func (s *Session) waitRows(pid uint32, w kv.LockWait) (rows []lockRow) {
+func (v *Viewer) waitRows(env *types.Env, pid uint32, w kv.LockWait) (rows []lockRow) {
 	key := base.Key(w.Key)
 	if row, ok := advisoryRow(key, pid, false); ok {
 		return []lockRow{row}
 	}
-	snapshot := s.pin.Snapshot().Unnoted()
+	snapshot := v.pin.Snapshot().Unnoted()
 	if t := placing.TableOfKey(snapshot, key); t != nil {
 		row := lockRow{kind: "tuple", mode: "ExclusiveLock", relation: t.ID, pid: pid, granted: true}
 		row.database = catalog.Get[*catalog.Schema](snapshot, t.Parent).Parent
-		if access.ReadsAll(snapshot, s.role(), t) {
-			row.rowKey = placing.ShowKey(&s.env, t, key)
+		if access.ReadsAll(snapshot, v.env.Role(), t) {
+			row.rowKey = placing.ShowKey(env, t, key)
 		}
 		rows = append(rows, row)
 	}
