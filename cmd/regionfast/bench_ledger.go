@@ -76,6 +76,8 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.Float64Var(&o.ballastGB, "ballast-gb", 0, "old transfers to load, so that the ranges are large")
 	f.BoolVar(&o.NarrowBallast, "narrow-ballast", false, "the old transfers have about 30 bytes each, and not 4,000")
 	f.StringVar(&o.ProfileDir, "profile", "", "save profiles of a node in each region, and of the generator, for each step in this `folder`")
+	f.BoolVar(&o.BreakDown, "cost", false,
+		"profile every node, and report a transfer's CPU by stage, with its allocations, system calls and wake-ups")
 	addLocalClusterFlags(f, &o.local)
 	f.StringSliceVar(&o.nodes, "node", nil, "use this running node: `REGION=HOST:PORT` or REGION=postgres://...")
 	f.IntVar(&o.httpPort, "http-port", 0, "where each --node has /metrics and profiles")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -59,6 +60,7 @@ type LedgerOptions struct {
 	SQL []string // one of these runs during every second step
 
 	ProfileDir string
+	BreakDown  bool // each step's CPU time by stage, from profiles of all nodes
 }
 
 // Merchant as LedgerOptions.Lose stands for the node that holds the merchant's lease.
@@ -119,6 +121,7 @@ type Step struct {
 	ledger.Summary
 	Clients    client.Stats `json:"clients"` // warm-up and drain included
 	Cost       Cost         `json:"cost"`
+	Breakdown  *Breakdown   `json:"breakdown,omitempty"`
 	GivenUp    bool         `json:"given_up,omitempty"` // before its time was over
 	Backups    int          `json:"backups,omitempty"`
 	SQL        string       `json:"sql,omitempty"`
@@ -130,6 +133,8 @@ type Step struct {
 // Cost is what the machines spent in a step. What is not known is zero.
 type Cost struct {
 	NodeCores         float64 `json:"node_cores"`
+	BusyPercent       float64 `json:"busy_percent"`   // of the nodes' cores, used by this benchmark
+	OthersPercent     float64 `json:"others_percent"` // and by anything else
 	MillisPerTransfer float64 `json:"node_cpu_ms_per_transfer"`
 	NodeMemory        int64   `json:"node_memory_bytes"`      // resident, at the end
 	MostMemory        int64   `json:"most_node_memory_bytes"` // resident in any one node, at any second
@@ -174,6 +179,16 @@ func Ledger(ctx context.Context, target *Target, options LedgerOptions, observer
 	}
 	if len(options.Await) > 0 && target.Nodes[0].HTTP == "" {
 		return nil, errors.New("--await-loss needs the nodes' HTTP addresses")
+	}
+	if options.BreakDown && target.Nodes[0].HTTP == "" {
+		return nil, errors.New("--cost needs Regionfast's nodes, and their HTTP addresses")
+	}
+	if options.BreakDown && options.ProfileDir == "" {
+		dir, err := os.MkdirTemp("", "regionfast-cost-")
+		if err != nil {
+			return nil, err
+		}
+		options.ProfileDir = dir
 	}
 	options.SettleFor = cmp.Or(options.SettleFor, DefaultSettleFor)
 	options.Endpoints = target.Endpoints()
@@ -377,7 +392,7 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 	defer cancelSide()
 	if r.ProfileDir != "" && r.Team.Part == 0 {
 		side.Go(func() {
-			err := r.target.profile(sideCtx, fmt.Sprintf("%s/%.0f", r.ProfileDir, step.Offered), length)
+			err := r.profile(sideCtx, step, length)
 			if err != nil && sideCtx.Err() == nil {
 				r.Note("some profiles are missing: %v", err)
 			}
@@ -425,6 +440,15 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 	return from, to, errors.Join(context.Cause(ctx), lossErr, backupErr, sqlErr)
 }
 
+func (r *ledgerRun) profile(ctx context.Context, step *Step, length time.Duration) (err error) {
+	if !r.BreakDown {
+		return r.target.profile(ctx, fmt.Sprintf("%s/%.0f", r.ProfileDir, step.Offered), length)
+	}
+	dir := fmt.Sprintf("%s/%d-%.0f", r.ProfileDir, len(r.report.Steps)+1, step.Offered)
+	step.Breakdown, err = r.target.breakDown(ctx, dir, length)
+	return err
+}
+
 // meter starts to measure costs, and returns the function that ends it. Only part 0 asks the nodes.
 func (r *ledgerRun) meter(ctx context.Context) (stop func() Cost) {
 	start := time.Now()
@@ -435,6 +459,7 @@ func (r *ledgerRun) meter(ctx context.Context) (stop func() Cost) {
 	}
 	before, errBefore := supervisor.usage(ctx)
 	stopCounting := r.countWork(ctx)
+	stopWatching := r.target.watchCores()
 	return func() Cost {
 		elapsed := time.Since(start).Seconds()
 		cost := Cost{GeneratorCores: (proc.OwnCPU() - own).Seconds() / elapsed}
@@ -450,6 +475,7 @@ func (r *ledgerRun) meter(ctx context.Context) (stop func() Cost) {
 			}
 			cost.RelayCores, cost.NetworkBytes = relay.CPU.Seconds()/elapsed, relay.TotalBytes()
 			cost.RelayLatePercent = 100 * float64(relay.LateWrites) / float64(max(1, relay.Writes))
+			stopWatching(&cost)
 			cost.Work = stopCounting()
 		}
 		return cost

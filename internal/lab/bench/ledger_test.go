@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"net"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,8 @@ func TestTransfersCommitInFiveRegions(t *testing.T) {
 	err := WithCluster(t.Context(), localcluster.Config{Binary: binary}, func(ctx context.Context, c *localcluster.Cluster) error {
 		workload := ledger.Workload{Seed: 1, Accounts: 5000, Ranges: 40}
 		options := LedgerOptions{Config: ledger.Config{Workload: workload}, Rates: []float64{40}, Duration: 4 * time.Second, Drain: time.Minute}
+		options.BreakDown = true
+		options.ProfileDir = t.TempDir()
 		report, err := Ledger(ctx, Local(c), options, Observer{Progress: quiet, Note: t.Logf})
 		if err != nil {
 			return err
@@ -30,6 +33,11 @@ func TestTransfersCommitInFiveRegions(t *testing.T) {
 		report.WriteTable(&table)
 		if s := report.Steps[0]; s.Committed == 0 || s.Committed+s.Declined != s.Due || s.UnansweredReads > 0 || report.Check.Transfers < s.Committed {
 			t.Errorf("some requests got no proper answer:\n%s", &table)
+		}
+		for _, want := range []string{`(?m)^  Total, of [1-9]\d* samples`, `(?m)^RESULT offered=40 .*cpu_us=[1-9].* check=ok\n\z`} {
+			if !regexp.MustCompile(want).MatchString(table.String()) {
+				t.Errorf("nothing matches %s in:\n%s", want, &table)
+			}
 		}
 
 		later, err := rideOutAsATeam(ctx, t, c, workload)

@@ -1,32 +1,29 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/google/pprof/profile"
 )
 
 // profile saves CPU and allocation profiles of the first node of each region, and the generator's
 // own CPU profile, in a folder.
 func (t *Target) profile(ctx context.Context, dir string, length time.Duration) error {
 	length = max(time.Second, min(length-time.Second, 30*time.Second))
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	own, err := os.Create(filepath.Join(dir, "generator.cpu.pprof"))
+	stopOwn, err := profileGenerator(dir)
 	if err != nil {
 		return err
 	}
-	defer own.Close()
-	if err := pprof.StartCPUProfile(own); err != nil {
-		return err
-	}
-	defer pprof.StopCPUProfile()
+	defer stopOwn()
 
 	var wg sync.WaitGroup
 	errs := make([]error, len(t.Nodes))
@@ -48,4 +45,51 @@ func (t *Target) profile(ctx context.Context, dir string, length time.Duration) 
 	err = sleep(ctx, length)
 	wg.Wait()
 	return errors.Join(append(errs, err)...)
+}
+
+// profileGenerator saves this process's CPU profile in a folder, which it makes, until stop is called.
+func profileGenerator(dir string) (stop func(), err error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.Create(filepath.Join(dir, "generator.cpu.pprof"))
+	if err != nil {
+		return nil, err
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		file.Close()
+	}, nil
+}
+
+// mergedProfile has every node take a profile of one kind at once, and saves their sum in a file.
+func (t *Target) mergedProfile(ctx context.Context, kind string, length time.Duration, file string) (*profile.Profile, error) {
+	profiles := make([]*profile.Profile, len(t.Nodes))
+	errs := make([]error, len(t.Nodes))
+	var wg sync.WaitGroup
+	for i, n := range t.Nodes {
+		wg.Go(func() {
+			var data []byte
+			data, errs[i] = call(ctx, fmt.Sprintf("http://%s/debug/pprof/%s?seconds=%d", n.HTTP, kind, length/time.Second), nil)
+			if errs[i] == nil {
+				profiles[i], errs[i] = profile.ParseData(data)
+			}
+		})
+	}
+	wg.Wait()
+	if slices.Contains(profiles, nil) {
+		return nil, errors.Join(errs...)
+	}
+	merged, err := profile.Merge(profiles)
+	if err != nil {
+		return nil, err
+	}
+	var data bytes.Buffer
+	if err := merged.Write(&data); err != nil {
+		return nil, err
+	}
+	return merged, os.WriteFile(file, data.Bytes(), 0o644)
 }

@@ -54,6 +54,9 @@ func (r *LedgerReport) WriteTable(w io.Writer) {
 	if r.Archive != nil {
 		r.Archive.write(w)
 	}
+	for _, s := range inFull {
+		fmt.Fprintln(w, s.result())
+	}
 	for _, s := range r.Steps {
 		if s.Outage != nil {
 			fmt.Fprintln(w, s.Outage.Verdict)
@@ -176,6 +179,9 @@ func (s Step) writeTable(w io.Writer) {
 	}
 	fmt.Fprintf(w, "  Generator: %.2f cores; late by %.2f ms (p50), %.2f (p99); %d requests had to connect, %d waited for a connection.\n",
 		c.GeneratorCores, millis(s.Lateness, 50), millis(s.Lateness, 99), s.Clients.ColdDials, s.Clients.PoolWaits)
+	if s.Breakdown != nil {
+		s.writeBreakdown(w)
+	}
 }
 
 func writePeriods(w io.Writer, periods []Period) {

@@ -15,6 +15,15 @@ type Work struct {
 	Frames   float64 `json:"frames"`  // each is one write to a socket, and nearly always one packet
 	Packets  float64 `json:"packets"` // between nodes, with TCP's acknowledgements
 	Syncs    float64 `json:"log_syncs"`
+
+	Allocations float64 `json:"allocations"`
+	Allocated   float64 `json:"allocated_bytes"`
+
+	// These are known only of nodes that the benchmark has started. See proc.Activity.
+	Reads       float64 `json:"read_calls"`
+	Writes      float64 `json:"write_calls"`
+	Wakeups     float64 `json:"thread_wakeups"`
+	Preemptions float64 `json:"thread_preemptions"`
 }
 
 // workSoFar sums the nodes' counters. It returns false unless every node has answered.
@@ -25,6 +34,17 @@ func (t *Target) workSoFar(ctx context.Context) (sum Work, ok bool) {
 		"regionfast_network_sent_frames_total":   &sum.Frames,
 		"regionfast_network_sent_packets_total":  &sum.Packets,
 		"regionfast_raftlog_syncs_total":         &sum.Syncs,
+		"go_memstats_mallocs_total":              &sum.Allocations,
+		"go_memstats_alloc_bytes_total":          &sum.Allocated,
+	}
+	if c, local := t.supervisor.(localSupervisor); local {
+		for _, n := range c.Nodes {
+			activity, _ := n.Activity() // a node that has ended gives no metrics either
+			sum.Reads += float64(activity.Reads)
+			sum.Writes += float64(activity.Writes)
+			sum.Wakeups += float64(activity.Sleeps)
+			sum.Preemptions += float64(activity.Preemptions)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -61,6 +81,13 @@ func (r *ledgerRun) countWork(ctx context.Context) (stop func() Work) {
 			Frames:   (after.Frames - before.Frames) / seconds,
 			Packets:  (after.Packets - before.Packets) / seconds,
 			Syncs:    (after.Syncs - before.Syncs) / seconds,
+
+			Allocations: (after.Allocations - before.Allocations) / seconds,
+			Allocated:   (after.Allocated - before.Allocated) / seconds,
+			Reads:       (after.Reads - before.Reads) / seconds,
+			Writes:      (after.Writes - before.Writes) / seconds,
+			Wakeups:     (after.Wakeups - before.Wakeups) / seconds,
+			Preemptions: (after.Preemptions - before.Preemptions) / seconds,
 		}
 	}
 }

@@ -220,6 +220,16 @@ func (n *Node) Usage() proc.Usage {
 	return n.process.Usage().Plus(proc.Usage{CPU: n.pastCPU})
 }
 
+// Activity is what the node's present process has asked of the kernel.
+func (n *Node) Activity() (proc.Activity, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.running() {
+		return proc.Activity{}, fmt.Errorf("node %s is not running", n.Name)
+	}
+	return n.process.Activity()
+}
+
 // Crashed returns an error if the node has ever ended unasked.
 func (n *Node) Crashed() error {
 	n.mu.Lock()

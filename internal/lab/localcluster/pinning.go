@@ -94,3 +94,12 @@ func (c *Cluster) unpin() {
 
 // Pinning says which cores the processes run on, as a phrase for a report.
 func (c *Cluster) Pinning() string { return c.pinning.String() }
+
+// NodeCores returns the cores that the nodes run on, and whether the relay and the load keep off them.
+func (c *Cluster) NodeCores() (cores proc.Cores, pinned bool, err error) {
+	if p := c.pinning; p.perRegion > 0 {
+		return p.all[:p.perRegion*wan.Regions], true, nil
+	}
+	cores, err = proc.OwnCores()
+	return cores, false, err
+}
