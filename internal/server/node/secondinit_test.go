@@ -172,6 +172,9 @@ func TestAnEmptiedMemberWithoutJoinKnowsItsStampPage(t *testing.T) {
 	for _, n := range others {
 		ok(t, n.exit())
 	}
+	link := filepath.Join(t.TempDir(), "link") // another name for the folder changes nothing
+	ok(t, os.Symlink(filepath.Dir(first.Data), link))
+	first.Data = filepath.Join(link, filepath.Base(first.Data))
 	fails(t, first.start().exit(), "has held a member of a larger cluster")
 
 	first.Join = []string{first.Listen} // naming only itself, it is its own majority
