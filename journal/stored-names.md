@@ -18,8 +18,8 @@ bindings are compared, and a change that no spelling survives is refused.
 **What it cannot do.** No cast picks `f(anyelement)` over a later `f(int)`, or `f(int)` over `f(int, int DEFAULT 0)`.
 PostgreSQL accepts those, and then writes a dump that means something else. Here they fail with `0A000`.
 
-A table's expression may name a routine without its schema. So a release that adds a built-in function must first give a
-schema to the stored calls of that name.
+A table's expression may name a routine without its schema. So a built-in function or type that a release adds
+[yields to a user's of that name](bugs/new-built-ins-took-stored-calls.md).
 
 **A wrong guess.** Comparing the lists of bindings for equality refused the very changes that had been respelled, since a
 new cast names one more type.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -109,7 +110,9 @@ func (s Scope) FindType(schemaName, name string) Object {
 
 // HidesBuiltInType reports whether the search path finds a user's type of this name before pg_catalog.
 func (s Scope) HidesBuiltInType(name string) bool {
-	if slices.Index(s.Path, "pg_catalog") <= 0 {
+	if builtin.IsNewer(name) {
+		return s.FindType("", name) != nil
+	} else if slices.Index(s.Path, "pg_catalog") <= 0 {
 		return false
 	}
 	object := s.FindType("", name)

@@ -173,13 +173,14 @@ func (d *change) qualified(body *pg.Node) *pg.Node {
 		found := in.FindRoutines("", name)
 		elsewhere := func(r *catalog.Routine) bool { return r.Parent != found[0].Parent }
 		if len(call.Funcname) == 1 && found != nil && !slices.ContainsFunc(found, elsewhere) &&
-			builtin.Overloads(name) == nil {
+			(builtin.Overloads(name) == nil || builtin.IsNewer(name)) {
 			call.Funcname = slices.Insert(call.Funcname, 0, pg.MakeStrNode(schemaOf(found[0])))
 		}
 	})
 	parse.Each(body, func(t *pg.TypeName) {
 		name := plan.Strings(t.Names)[0]
-		if found := in.FindType("", name); len(t.Names) == 1 && found != nil && types.ByName(name) == nil {
+		found := in.FindType("", name)
+		if len(t.Names) == 1 && found != nil && (types.ByName(name) == nil || builtin.IsNewer(name)) {
 			t.Names = slices.Insert(t.Names, 0, pg.MakeStrNode(schemaOf(found)))
 		}
 	})

@@ -150,6 +150,11 @@ type choice struct {
 
 // chooseRoutine returns the routine that fits the bound arguments best, unless a built-in function fits better.
 func (s site) chooseRoutine(n *pg.FuncCall, routines []*catalog.Routine, rivals []*builtin.Func, args []*expr) choice {
+	if len(rivals) > 0 && builtin.IsNewer(rivals[0].Name) {
+		if own := s.chooseRoutine(n, routines, nil, args); own.routine != nil {
+			return own
+		}
+	}
 	matches := map[*builtin.Func]match{}
 	for _, r := range routines {
 		if m, ok := matchCall(r, n); ok && len(m.places) == len(args) {
