@@ -69,6 +69,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ### Stored expressions and dumps
 
 - [W1, W2. Stored expressions called another function than their statement had chosen](w1-stored-calls-chose-another-function.md)
+- [New built-ins took over the stored uses of a user's function or type](new-built-ins-took-stored-calls.md)
 - [V8. After a dump and a load, a view showed a column that it had hidden](v8-dumped-view-shows-a-hidden-column.md), after [an earlier fix](new-dumped-views-differ.md)
 - [W7. A dump left its extensions out](w7-dump-leaves-extensions-out.md)
 - [V4. An upgrade left indexes on expressions wrong](v4-upgrade-left-indexes-wrong.md)
@@ -464,6 +465,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ## Suspected, and ruled out
 
 - [Ruled out by attacks on the fixes](ruled-out/attacks-on-fixes.md)
+- [Attacks on the fixes of SQL and founding](ruled-out/attacks-on-the-fixes-of-sql-and-founding.md)
 - [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
 - [Ruled out: how the executor reads and adds](ruled-out/executor.md)
 - [Ruled out: losses and overloads](ruled-out/losses.md)

@@ -24,6 +24,11 @@ own in PostgreSQL too, with no warning, and it is how a client makes a refusal f
 **Another member.** `RESET ALL` between `SET TRANSACTION SNAPSHOT` and the first query dropped the snapshot, and the
 transaction read the present. The snapshot now belongs to the transaction.
 
+**Two that a second reader found.** `SET LOCAL` of a key still used it up when other `SET`s came in the same message. Now no
+transaction without `BEGIN` commits a key if it has only `SET`s. And a plain `SET` in a routine outlasted the routine's own setting
+only if it changed the session's value, so a `RESET` under `SET LOCAL` was undone. The settings now list what each routine is to give
+back, and a plain `SET` strikes its name out (`plain_set_in_a_routine.sql`).
+
 **Test.** `sql/scopes_test.go`, and `settings_end_with_their_scope.sql` in `sql/sqltest`.
 
 **Cost.** A transaction cannot read both the past and the present. It never could, but it used not to say so.

@@ -18,5 +18,10 @@ which we had done by accident. That is now done on purpose.
 
 **Test.** `same_under_every_setting.sql` in `sqltest/testdata`, with PostgreSQL's answers.
 
-**Cost.** A date whose meaning depends on DateStyle matches no partial index. A plan is shared between time zones, so `ON CONFLICT`
-still takes an instant with no zone for any other within 16 hours of it.
+**Cost.** A date whose meaning depends on DateStyle matches no partial index.
+
+**Found by a second reader.** A plan is shared between time zones, so `ON CONFLICT` took an instant with no zone for any other
+within 16 hours of it, and a date under any DateStyle. With one unique index for the morning and one for the evening, an upsert that
+named the morning's updated the evening's row, where PostgreSQL gives `23505`. The plan now keeps every index that could fit, and each
+run reads the literals under its own settings (`exec.Index.IsInferred`). That costs only upserts whose literals need it a reading of
+them for each row. The test is `arbiters_under_each_setting.sql`.
