@@ -46,7 +46,7 @@ func listed(folder string) (entry string, layer int) {
 
 // protocol is the packages that the simulator runs.
 var protocol = strings.Fields(`server/core base/workerpool
-	kv/txn kv/txn/commit kv/txn/buffer kv/txn/heat kv/txn/refusal kv/group
+	kv/txn kv/txn/commit kv/txn/buffer kv/txn/heat kv/txn/waits kv/txn/refusal kv/group
 	kv/replica kv/route kv/ship kv/rpc kv/row kv/catchup kv/admission
 	cluster/health cluster/detour cluster/membership cluster/placement cluster/directory cluster/liveness`)
 

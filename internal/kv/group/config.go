@@ -7,11 +7,11 @@
 //	batches    [a][b c d e][f g h i][j k    one batch is being committed, while the next is open
 //	groups     (a)(b d)(c e)(f g i)(h)      members that share no written row commit apart
 //
-// A group is one speculative footprint (group.go), so the commit rule and recovery know nothing of groups. Two executors
-// at once would be slow, but right.
+// A group is one speculative footprint (group.go), so the commit rule and recovery know nothing of groups. Two
+// executors at once would be slow, but right.
 //
-// A member (member.go) runs until one of its runs (run.go) joins the open batch (executor.go). seal.go divides that into
-// groups and commits them, and recall.go deals with a group that is refused.
+// A member (member.go) runs until one of its runs (run.go) joins the open batch (executor.go). seal.go divides that
+// into groups and commits them, and recall.go deals with a group that is refused.
 //
 // This package runs no statement and reads no range. Package txn does that for a Run, and takes a recall's locks.
 package group

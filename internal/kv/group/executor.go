@@ -392,8 +392,9 @@ func (x *Executor) join(m *Member) error {
 	return nil
 }
 
-// makeRoomFor reports whether a member may join the open batch, as far as their sizes go. Small members would always fill
-// a batch before a large one has run again. So each batch takes one more than fits: the eldest of those that did not.
+// makeRoomFor reports whether a member may join the open batch, as far as their sizes go. Small members would always
+// fill a batch before a large one has run again. So each batch takes one more than fits: the eldest of those that did
+// not.
 func (x *Executor) makeRoomFor(m *Member) bool {
 	if !x.open.hasRoomFor(m.run, x.maxBatchBytes()) {
 		x.lackRoom.Set(m.firstID.Time, m)

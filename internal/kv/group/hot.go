@@ -103,8 +103,9 @@ type recentRows struct {
 	rows map[base.Key]recentRow
 	sets []*rowSet
 
-	// ordered has the same keys, once a member has scanned a span. Most ledgers never do, and keeping a hundred thousand
-	// keys in order took a quarter of the executor's serial time. Readers make it, so it has a mutex of its own.
+	// ordered has the same keys, once a member has scanned a span. Most ledgers never do, and keeping a hundred
+	// thousand keys in order took a quarter of the executor's serial time. Readers make it, so it has a mutex of its
+	// own.
 	orderedMu sync.Mutex
 	ordered   *btree.Set[base.Key]
 }

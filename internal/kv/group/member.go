@@ -24,8 +24,8 @@ import (
 const (
 	// A transaction with more keys or bytes than this is not a member, so that many always fit in a group.
 	MaxMemberKeys, maxMemberBytes = 512, 128 << 10
-	// maxOverruns is how often in a row a member may lose the turn by being slow, and maxBlames how often a span that it
-	// has read may get its group refused. After that it is sent back to its gateway, to take locks.
+	// maxOverruns is how often in a row a member may lose the turn by being slow, and maxBlames how often a span that
+	// it has read may get its group refused. After that it is sent back to its gateway, to take locks.
 	maxOverruns, maxBlames = 12, 3
 	// maxRefusals is how many of a member's groups may be refused before its client gets 40001.
 	maxRefusals = 32

@@ -31,9 +31,9 @@ import (
 //
 // The members whose rows it gets at once go on, and each of the other rows is recalled alone. Whichever of those
 // recalls is granted keeps its lock, and goes on to its members' other rows. It waits for those only so long, since an
-// idle holder of one would stop the first row too, but four times longer whenever the same member has missed them before.
-// It takes along the members of the recalls for those rows, since several recalls would only be in each other's way.
-// A recall is as old as its eldest member, so that member gets through in the end.
+// idle holder of one would stop the first row too, but four times longer whenever the same member has missed them
+// before. It takes along the members of the recalls for those rows, since several recalls would only be in each other's
+// way. A recall is as old as its eldest member, so that member gets through in the end.
 
 const (
 	// maxJointWait is how long several keys are waited for together: a trip, and a holder's commit. After that each
@@ -347,7 +347,8 @@ func (x *Executor) lockOneRow(r *recall) (missed []base.Key, _ error) {
 }
 
 // beginWidening works out whose rows a recall is to lock: its own members', and those of the recalls for any of these
-// rows, and so on. It reports false if another recall is locking some of the same, as they would be in each other's way.
+// rows, and so on. It reports false if another recall is locking some of the same, as they would be in each other's
+// way.
 func (x *Executor) beginWidening(r *recall) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -401,7 +402,8 @@ func (x *Executor) newAsker(r *recall) {
 	r.asker = x.cfg.NewLocker(r.eldest.takeID(), func() { x.noteMove(r) })
 }
 
-// noteMove follows a sign that a recall waits for a crowd, and not for an idle holder. So then do those that yield to it.
+// noteMove follows a sign that a recall waits for a crowd, and not for an idle holder. So then do those that yield to
+// it.
 func (x *Executor) noteMove(r *recall) {
 	x.mu.Lock()
 	defer x.mu.Unlock()

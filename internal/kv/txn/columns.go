@@ -10,9 +10,9 @@ import (
 	"regionfast/internal/kv/txn/buffer"
 )
 
-// A read of a whole row conflicts with every write to it. So a transaction that looks up the currency of a busy account,
-// and then writes, would hardly ever commit. A Get that names its columns relies only on those. It is kept as a declined
-// delta is: as tests that the row passes, which Validate and Commit have the leaseholder check again.
+// A read of a whole row conflicts with every write to it. So a transaction that looks up the currency of a busy
+// account, and then writes, would hardly ever commit. A Get that names its columns relies only on those. It is kept as
+// a declined delta is: as tests that the row passes, which Validate and Commit have the leaseholder check again.
 
 // The tests travel with the commit, so a transaction reads only its first rows in this way, and only short values.
 const maxEntriesForColumns, maxColumnBytes = 256, 512
@@ -22,7 +22,7 @@ func (t *Txn) readsColumns(op *kv.Op, e *buffer.Entry) bool {
 	if op.Columns == nil || op.Kind != kv.Get || e.Known() || e.Put || e.Absent {
 		return false
 	}
-	isInteractive := t.options.MayWrite && !t.options.Optimistic && t.options.Speculation == nil && t.member == nil
+	isInteractive := t.options.MayWrite && !t.mode.isOptimistic() && t.predicted.offer == nil && !t.mode.isMember()
 	if !isInteractive || t.buf.Len() > maxEntriesForColumns || t.takesTurn(op) {
 		return false
 	}
@@ -34,14 +34,14 @@ func (t *Txn) readsWholeRow(op *kv.Op) bool {
 	return op.Columns == nil || !t.readsColumns(op, t.buf.Entry(op.Key))
 }
 
-// getColumns reads rows at the snapshot, and notes the columns that the operations name. An operation whose row does not
-// suit that is changed into an ordinary Get.
+// getColumns reads rows at the snapshot, and notes the columns that the operations name. An operation whose row does
+// not suit that is changed into an ordinary Get.
 func (t *Txn) getColumns(ctx context.Context, ops []*kv.Op) error {
 	var entries []*buffer.Entry
 	for _, op := range ops {
 		entries = append(entries, t.buf.Entry(op.Key))
 	}
-	call, err := t.readCall(ctx, rpc.Get, buffer.Items(entries, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key} }))
+	call, err := t.readCall(ctx, rpc.Get, buffer.Keys(entries))
 	if err != nil {
 		return err
 	}
@@ -89,6 +89,6 @@ func (t *Txn) noteColumns(e *buffer.Entry, got rpc.Row, columns []row.Column) bo
 	}
 	e.Exists = true
 	e.Tests = tests
-	t.noteReport(e, validity{from: got.Written, until: t.snapshot}) // the earlier tests hold there too
+	t.noteReport(e, validity{from: got.Written, until: t.view.snapshot}) // the earlier tests hold there too
 	return true
 }

@@ -21,6 +21,13 @@ const (
 	maxAttempts = 12
 )
 
+// attempts is what a transaction keeps of its attempts to commit alone.
+type attempts struct {
+	window      kv.Window      // of the latest
+	committedAt base.Timestamp // once that is known, and past
+	wasSlow     bool           // see commit.Terms
+}
+
 // Commit ends the transaction.
 func (t *Txn) Commit(ctx context.Context) error {
 	defer t.Rollback()
@@ -30,9 +37,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return kv.ErrTooLarge
 	} else if err := t.takePlaces(); err != nil {
 		return err
-	} else if t.member != nil {
+	} else if t.mode.isMember() {
 		return t.CommitInGroup(ctx)
-	} else if t.buf.NeedsNoPrepare(t.options.Optimistic) {
+	} else if t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
 		return t.Validate(ctx)
 	}
 	if err := t.markSharedPlaces(ctx); err != nil {
@@ -59,12 +66,13 @@ func (t *Txn) Commit(ctx context.Context) error {
 		case isFenced:
 			err = t.options.Catalog.Refresh(ctx, fence.At)
 		case err == refusal.ErrChanging && tries < maxAttempts:
-			err = t.call(ctx, &route.Call{Request: rpc.Request{Kind: rpc.Await, Footprint: t.footprint().Outline()}}, func(rpc.Footprint, *rpc.Reply) error { return nil })
-		case t.buf.Peeks != nil:
+			await := rpc.Request{Kind: rpc.Await, Footprint: t.footprint().Outline()}
+			err = t.call(ctx, &route.Call{Request: await}, func(rpc.Footprint, *rpc.Reply) error { return nil })
+		case t.mode.peeks():
 			return t.loseCommit(err)
 		case showsRows:
 			return t.loseToFailedTests(refused.Conflicts)
-		case t.options.Optimistic && (err == refusal.ErrBusy || err == refusal.ErrUnmet):
+		case t.mode.isOptimistic() && (err == refusal.ErrBusy || err == refusal.ErrUnmet):
 			t.c.wrongAssumptions.Add(1)
 			return kv.ErrWrongAssumption
 		case err == refusal.ErrBusy && tries < maxAttempts:
@@ -80,7 +88,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 }
 
 // footprint returns everything that the transaction relies on and does.
-func (t *Txn) footprint() rpc.Footprint { return t.buf.Footprint(t.snapshot, t.windowReads()) }
+func (t *Txn) footprint() rpc.Footprint { return t.buf.Footprint(t.view.snapshot, t.windowReads()) }
 
 // lockAgain queues for the rows that a prepare found busy, which a prepare itself may not do.
 func (t *Txn) lockAgain(ctx context.Context, tries int) error {
@@ -106,10 +114,10 @@ func (t *Txn) lockAgain(ctx context.Context, tries int) error {
 	if slices.ContainsFunc(entries, func(e *buffer.Entry) bool { return changes[e] != nil && !changes[e].granted }) {
 		return refusal.ErrUnmet
 	}
-	if t.snapshot == 0 {
+	if t.view.snapshot == 0 {
 		return nil
 	}
-	t.fixed = false // it has read all that it will
+	t.view.fixed = false // it has read all that it will
 	return t.advance(ctx)
 }
 
@@ -125,7 +133,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	if t.buf.HasBarriers() {
 		call.Flags = rpc.Urgent
 	}
-	if t.buf.Peeks != nil {
+	if t.mode.peeks() {
 		call.Flags |= rpc.Speculative
 	}
 	if t.mayDeclineSpeculatively() {
@@ -133,21 +141,21 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	}
 	result, err := t.c.committer.Commit(ctx, call, commit.Terms{
 		Owner: &t.owner, Catalog: t.options.Catalog,
-		After: t.window.After, Before: t.window.Before, Extender: (*windowExtender)(t),
-		Bytes: t.buf.Bytes, WasSlow: t.slowToPrepare, Plain: t.isPlain(),
+		After: t.attempts.window.After, Before: t.attempts.window.Before, Extender: (*windowExtender)(t),
+		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),
 	})
-	t.slowToPrepare = t.slowToPrepare || result.Slow
+	t.attempts.wasSlow = t.attempts.wasSlow || result.Slow
 	if err != nil {
 		return err
 	}
-	t.committedAt = result.Version.Time
+	t.attempts.committedAt = result.Version.Time
 	return t.readDeferredRows(ctx, result.Version)
 }
 
-// isPlain reports whether the transaction is small and optimistic, and has taken no lock. Then no writer is likely to be
-// queued behind it, so its messages may take a little longer in order to share packets.
+// isPlain reports whether the transaction is small and optimistic, and has taken no lock. Then no writer is likely to
+// be queued behind it, so its messages may take a little longer in order to share packets.
 func (t *Txn) isPlain() bool {
 	const maxPlainKeys, maxPlainBytes = 64, 32 << 10
-	return t.options.Optimistic && !t.askedLocks && t.buf.Peeks == nil && !t.buf.HasBarriers() &&
+	return t.mode.isOptimistic() && !t.locks.vertex.Added() && !t.mode.peeks() && !t.buf.HasBarriers() &&
 		t.buf.Len() <= maxPlainKeys && t.buf.Bytes <= maxPlainBytes
 }

@@ -1,12 +1,20 @@
 // Package txn coordinates transactions at the gateway, the node that the client is connected to.
 //
-// Reads use a snapshot, and writes wait in a buffer. At the end, all that the transaction relies on and does becomes a
-// footprint, which package commit makes take effect in one round.
+// A Txn makes the trips that its statements need, and keeps what it learns and writes in a buffer. At the end that
+// becomes a footprint, which takes effect in one round:
+//
+//	statements --> Txn --reads, locks, peeks--> ranges
+//	                | buffer.Set
+//	                +--footprint--> commit.Committer      alone
+//	                +--group.Run--> group.Executor        with others that contend for its rows
+//
+// Its mode (mode.go) says where its rows come from: a snapshot and locks (read.go, lock.go), assumptions and replicas
+// near by (speculate.go), or earlier members of a group (member.go). Package heat says when those bets would be lost,
+// and package waits finds the deadlocks. drew.go, places.go and share.go keep serial ids in PostgreSQL's order.
 package txn
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +27,7 @@ import (
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/commit"
 	"regionfast/internal/kv/txn/heat"
+	"regionfast/internal/kv/txn/waits"
 )
 
 // Config is what a Coordinator needs.
@@ -33,7 +42,8 @@ type Config struct {
 	Working func(base.Process) bool
 	Memory  int64 // for all open transactions together, in bytes
 	Sizes   rpc.SizeLimits
-	// OrphanedAfter is the age from which an outcome may be dropped without its gateway's word. All nodes must agree on it.
+	// OrphanedAfter is the age from which an outcome may be dropped without its gateway's word. All nodes must agree on
+	// it.
 	OrphanedAfter time.Duration
 	// Announce tells all nodes which keys this node's executor finds hot.
 	Announce func([]base.Key)
@@ -46,13 +56,9 @@ type Coordinator struct {
 	cfg  Config
 	life context.Context // of work that outlasts its client
 
-	mu      sync.Mutex
-	locking map[base.TxnID]*Txn
-	waiting map[uint32]*Txn // by kv.Options.Session, those that have a wait
-	probes  uint64          // counts the searches for a deadlock that have begun here
-
 	committer *commit.Committer
 	executor  *group.Executor
+	waits     *waits.Graph
 	heat      heat.Table
 
 	memory atomic.Int64 // that transactions have reserved
@@ -81,7 +87,8 @@ type Stats struct {
 
 // New returns a coordinator. Its background work ends with life.
 func New(life context.Context, cfg Config) *Coordinator {
-	c := &Coordinator{cfg: cfg, life: life, locking: map[base.TxnID]*Txn{}, waiting: map[uint32]*Txn{}}
+	c := &Coordinator{cfg: cfg, life: life}
+	c.waits = waits.New(waits.Config{Host: cfg.Host, Network: cfg.Network, Router: cfg.Router})
 	c.committer = commit.New(life, commit.Config{
 		Self: cfg.Self, Host: cfg.Host, Clock: cfg.Clock, Router: cfg.Router, Working: cfg.Working,
 		OrphanedAfter: cfg.OrphanedAfter,
@@ -120,8 +127,8 @@ func (c *Coordinator) Stats() Stats {
 
 // Begin starts a transaction.
 func (c *Coordinator) Begin(options kv.Options) kv.Txn {
-	if offer := options.Speculation; offer != nil && offer.Member != nil {
-		return c.beginRun(offer.Member.(*group.Member), options)
+	if firstMode(&options) == newMember {
+		return c.beginRun(options.Speculation.Member.(*group.Member), options)
 	}
 	t := new(Txn)
 	t.begin(c, options)
@@ -129,8 +136,9 @@ func (c *Coordinator) Begin(options kv.Options) kv.Txn {
 }
 
 func (t *Txn) begin(c *Coordinator, options kv.Options) {
-	*t = Txn{c: c, options: options, owner: options.Retry, snapshot: options.At}
-	t.stale = options.At != 0 && options.MaxStaleness > 0
+	*t = Txn{c: c, options: options, owner: options.Retry, mode: firstMode(&options)}
+	t.view = view{snapshot: options.At, stale: options.At != 0 && options.MaxStaleness > 0}
+	t.predicted.offer = options.Speculation
 }
 
 // now waits a while for the node to have time.
@@ -140,6 +148,9 @@ func (c *Coordinator) now(ctx context.Context) (base.Interval, error) { return c
 func (c *Coordinator) AwaitPast(ctx context.Context, t base.Timestamp) error {
 	return c.committer.WaitPast(ctx, c.cfg.Host.NewSignal(), t)
 }
+
+// Receive takes a message for host.CoordinatorPort.
+func (c *Coordinator) Receive(from base.Process, message []byte) { c.waits.Receive(from, message) }
 
 // HearOfHotKeys takes an executor's announcement.
 func (c *Coordinator) HearOfHotKeys(keys []base.Key) { c.heat.HearOf(keys, c.cfg.Host.Now()) }

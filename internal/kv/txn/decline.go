@@ -22,7 +22,7 @@ import (
 
 // mayDeclineSpeculatively reports whether the transaction's next run could use the rows that a refusal shows.
 func (t *Txn) mayDeclineSpeculatively() bool {
-	offer := t.options.Speculation
+	offer := t.predicted.offer
 	return offer != nil && len(offer.Corrections) == 0 && t.isPlain()
 }
 
@@ -38,7 +38,7 @@ func (t *Txn) loseToFailedTests(shown []rpc.Conflict) error {
 
 // correction returns the row that a leaseholder has shown to an earlier run of the transaction, if any has.
 func (t *Txn) correction(key base.Key) (_ []byte, found bool) {
-	corrections := t.options.Speculation.Corrections
+	corrections := t.predicted.offer.Corrections
 	i := slices.IndexFunc(corrections, func(p kv.Pair) bool { return p.Key == key })
 	if i < 0 {
 		return nil, false
@@ -48,7 +48,7 @@ func (t *Txn) correction(key base.Key) (_ []byte, found bool) {
 
 // speculateOnCorrections starts to speculate if one of the operations changes a corrected row.
 func (t *Txn) speculateOnCorrections(ctx context.Context, ops []kv.Op) error {
-	if t.options.Speculation == nil || len(t.options.Speculation.Corrections) == 0 || !t.isOptimistic() {
+	if t.predicted.offer == nil || len(t.predicted.offer.Corrections) == 0 || !t.mode.assumes() {
 		return nil
 	}
 	for i := range ops {
@@ -63,7 +63,7 @@ func (t *Txn) speculateOnCorrections(ctx context.Context, ops []kv.Op) error {
 // declineByCorrection answers a change whose tests a corrected row fails, and reports whether it has. delta is all
 // that the transaction would have done to the row with that change.
 func (t *Txn) declineByCorrection(op *kv.Op, e *buffer.Entry, delta *row.Delta) bool {
-	if t.buf.Peeks == nil {
+	if !t.mode.peeks() {
 		return false
 	}
 	shown, _ := t.correction(e.Key)

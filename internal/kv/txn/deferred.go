@@ -24,16 +24,17 @@ type deferredRow struct {
 
 // readDeferredRows reads the owed rows as the transaction found them, and does to each what it did.
 func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) error {
-	if len(t.deferredRows) == 0 {
+	if len(t.predicted.deferredRows) == 0 {
 		return nil
 	}
-	entries := make([]*buffer.Entry, len(t.deferredRows))
+	entries := make([]*buffer.Entry, len(t.predicted.deferredRows))
 	found := map[base.Key][]byte{}
-	for i, o := range t.deferredRows {
+	for i, o := range t.predicted.deferredRows {
 		entries[i] = o.entry
 	}
-	call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Get, Time: committed.Time, Txn: committed.Txn,
-		Footprint: buffer.Items(entries, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key} })}}
+	call := &route.Call{Request: rpc.Request{Kind: rpc.Get, Time: committed.Time, Txn: committed.Txn}}
+	call.Signal = t.taskSignal()
+	call.Footprint = buffer.Keys(entries)
 	call.Each = func(share rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Status != rpc.OK {
 			return refusal.Of(reply)
@@ -50,7 +51,7 @@ func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) erro
 	if err := t.c.cfg.Router.Do(t.c.life, call); err != nil {
 		return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 	}
-	for _, o := range t.deferredRows {
+	for _, o := range t.predicted.deferredRows {
 		*o.to = o.delta.Apply(found[o.entry.Key])
 	}
 	return nil

@@ -30,7 +30,7 @@ const wallClock base.Key = "clock"
 // ReadClock is as in kv.Txn. A reading is a draw that needs no reservation: whoever has committed in the past has read
 // its own clock before now.
 func (t *Txn) ReadClock(ctx context.Context) error {
-	if t.buf.Peeks == nil && len(t.claims.rows) == 0 && t.shares.isEmpty() {
+	if !t.mode.peeks() && len(t.claims.rows) == 0 && t.shares.isEmpty() {
 		return nil
 	}
 	if err := t.HoldRows(ctx); err != nil {
@@ -38,7 +38,7 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 	}
 	// The rows' last writers must be in the past here too, or their places would refuse this transaction. They nearly
 	// always are. A member does not wait in its turn, since the executor knows its own commits.
-	if t.member == nil && len(t.claims.rows) > 0 {
+	if !t.mode.isMember() && len(t.claims.rows) > 0 {
 		if err := t.c.committer.WaitPast(ctx, t.taskSignal(), t.newestShown()); err != nil {
 			return err
 		}
@@ -54,7 +54,7 @@ func (t *Txn) ReadClock(ctx context.Context) error {
 }
 
 func (t *Txn) relyOnVersions(behind base.Timestamp) {
-	if t.buf.Peeks != nil && (t.member == nil || !t.member.Rehearsing()) {
+	if t.mode.peeks() && (!t.mode.isMember() || !t.member.Rehearsing()) {
 		t.buf.RelyOnVersions(behind)
 	}
 }

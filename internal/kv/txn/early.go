@@ -36,7 +36,7 @@ type earlyRecheck struct {
 // recheckEarly starts to check that the transaction's reads and locked rows hold at a timestamp, or at the present.
 func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 	now, ok := t.c.cfg.Clock.Now()
-	if !ok || t.fixed || t.buf.Len()+t.buf.Reads() > maxEarlyItems {
+	if !ok || t.view.fixed || t.buf.Len()+t.buf.Reads() > maxEarlyItems {
 		return
 	}
 	early := &earlyRecheck{at: max(atLeast, now.Latest), done: t.c.cfg.Host.NewSignal()}
@@ -53,7 +53,7 @@ func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 	if t.options.Catalog != nil {
 		request.Catalog = t.options.Catalog.ReadAt()
 	}
-	t.early = early
+	t.locks.early = early
 	t.c.cfg.Host.Go(func() {
 		call := &route.Call{Request: request, Signal: t.c.cfg.Host.NewSignal()}
 		call.Each = func(_ rpc.Footprint, reply *rpc.Reply) error {
@@ -72,8 +72,8 @@ func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 // useEarlyRecheck follows the request during which one may have begun, before the transaction reads anything else. If
 // the recheck failed or was too early, Validate makes its own.
 func (t *Txn) useEarlyRecheck(ctx context.Context) {
-	early := t.early
-	if early == nil || early.at < t.seen.from {
+	early := t.locks.early
+	if early == nil || early.at < t.view.seen.from {
 		return
 	}
 	if t.Validated() && !t.behind() {
@@ -88,7 +88,7 @@ func (t *Txn) useEarlyRecheck(ctx context.Context) {
 	for _, e := range early.locked {
 		e.LockedAt = max(e.LockedAt, early.at)
 	}
-	if t.snapshot != 0 {
-		t.snapshot = max(t.snapshot, early.at)
+	if t.view.snapshot != 0 {
+		t.view.snapshot = max(t.view.snapshot, early.at)
 	}
 }

@@ -25,7 +25,7 @@ const (
 func (t *Txn) guardedAttempt(ctx context.Context) error {
 	guard := t.options.Guard
 	for tries := 1; ; tries++ {
-		t.window = kv.Window{}
+		t.attempts.window = kv.Window{}
 		call, err := t.admitPrepares(ctx) // first, as a schema change waits for whoever has a window
 		if err != nil {
 			return err
@@ -33,20 +33,21 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 		if guard == nil {
 			return t.attempt(ctx, call)
 		}
-		if t.window, err = guard.BeginAttempt(ctx); err != nil {
+		if t.attempts.window, err = guard.BeginAttempt(ctx); err != nil {
 			call.ReturnCredits()
 			return err
 		}
-		if !t.window.Unchanged.Empty() || t.window.Rewritten { // one more span to check, or other keys to write
+		// The window may give it one more span to check, or other keys to write.
+		if !t.attempts.window.Unchanged.Empty() || t.attempts.window.Rewritten {
 			call.Footprint = t.footprint()
 			call.Ranges = nil
 		}
-		t.buf.AddTrails(call.Items, t.window.Traced)
+		t.buf.AddTrails(call.Items, t.attempts.window.Traced)
 		err = t.attempt(ctx, call)
-		guard.EndAttempt(t.committedAt, t.committedAt != 0 || !errors.Is(err, kv.ErrAmbiguous))
+		guard.EndAttempt(t.attempts.committedAt, t.attempts.committedAt != 0 || !errors.Is(err, kv.ErrAmbiguous))
 
 		late := err == refusal.ErrLate && tries < maxLateTries
-		changed := err == kv.ErrConflict && !t.window.Unchanged.Empty() && tries < maxChangedTries
+		changed := err == kv.ErrConflict && !t.attempts.window.Unchanged.Empty() && tries < maxChangedTries
 		if !late && !changed {
 			return err
 		}
@@ -60,20 +61,20 @@ func (w *windowExtender) Extend() base.Timestamp { return (*Txn)(w).extendWindow
 
 // extendWindow returns the timestamp below which the running attempt may commit by now.
 func (t *Txn) extendWindow() base.Timestamp {
-	if t.window.Extender == nil || t.buf.Len() > maxExtendedKeys || t.buf.Bytes > maxExtendedBytes {
-		return t.window.Before
+	if t.attempts.window.Extender == nil || t.buf.Len() > maxExtendedKeys || t.buf.Bytes > maxExtendedBytes {
+		return t.attempts.window.Before
 	}
-	return t.window.Extender.Extend()
+	return t.attempts.window.Extender.Extend()
 }
 
 // windowReads returns what the window needs unchanged, as reads of the transaction.
 func (t *Txn) windowReads() []rpc.SpanItem {
-	if t.window.Unchanged.Empty() {
+	if t.attempts.window.Unchanged.Empty() {
 		return nil
 	}
-	reads := []rpc.SpanItem{{Span: t.window.Unchanged, ReadAt: t.window.UnchangedSince}}
-	for _, key := range t.window.UnchangedKeys {
-		reads = append(reads, rpc.SpanItem{Span: base.Point(key), ReadAt: t.window.KeysSince})
+	reads := []rpc.SpanItem{{Span: t.attempts.window.Unchanged, ReadAt: t.attempts.window.UnchangedSince}}
+	for _, key := range t.attempts.window.UnchangedKeys {
+		reads = append(reads, rpc.SpanItem{Span: base.Point(key), ReadAt: t.attempts.window.KeysSince})
 	}
 	return reads
 }

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
+	"regionfast/internal/kv/txn/waits"
 )
 
 // This file learns from transactions, and acts on, the predictions of kv.Habit.
@@ -32,7 +33,7 @@ type habitUse struct {
 }
 
 func (t *Txn) noteHabits(ops []kv.Op) {
-	if t.options.Optimistic || !t.options.MayWrite || len(t.habits)+len(ops) > maxHabitUses {
+	if t.mode.isOptimistic() || !t.options.MayWrite || len(t.locks.habits)+len(ops) > maxHabitUses {
 		return
 	}
 	for i := range ops {
@@ -40,14 +41,14 @@ func (t *Txn) noteHabits(ops []kv.Op) {
 			continue
 		}
 		if e := t.buf.Entry(ops[i].Key); !e.Known() && !e.Put { // or else there is nothing to choose
-			t.habits = append(t.habits, habitUse{ops[i].Habit, e, ops[i].Kind})
+			t.locks.habits = append(t.locks.habits, habitUse{ops[i].Habit, e, ops[i].Kind})
 		}
 	}
 }
 
 // noteLostRace is for a row that was read, and had changed by the time that it was locked.
 func (t *Txn) noteLostRace(e *buffer.Entry) {
-	for _, use := range t.habits {
+	for _, use := range t.locks.habits {
 		if use.entry == e && use.kind == kv.Get {
 			use.habit.SetContended(true)
 		}
@@ -56,7 +57,7 @@ func (t *Txn) noteLostRace(e *buffer.Entry) {
 
 // learnHabits is called when the transaction ends.
 func (t *Txn) learnHabits() {
-	for _, use := range t.habits {
+	for _, use := range t.locks.habits {
 		if use.kind == kv.Delta {
 			drew := use.entry.Claim != 0 && use.entry.Claim <= t.claims.held
 			use.habit.Observe(use.entry.ReadBack || drew)
@@ -69,7 +70,7 @@ func (t *Txn) learnHabits() {
 
 // predicts reports whether an operation's habit is usual, and will hear what this transaction does.
 func (t *Txn) predicts(op *kv.Op) bool {
-	return op.Habit != nil && op.Habit.Usual() && slices.ContainsFunc(t.habits, func(use habitUse) bool {
+	return op.Habit != nil && op.Habit.Usual() && slices.ContainsFunc(t.locks.habits, func(use habitUse) bool {
 		return use.habit == op.Habit && use.entry.Key == op.Key
 	})
 }
@@ -116,11 +117,11 @@ func (t *Txn) readInTurn(ctx context.Context, entries []*buffer.Entry) error {
 		}
 	})
 	if err == errTurnStalled {
-		for _, use := range t.habits {
+		for _, use := range t.locks.habits {
 			use.habit.SetContended(false)
 		}
 	}
-	if err == errTurnStalled || err == errWithdrawn {
+	if err == errTurnStalled || err == waits.ErrWithdrawn {
 		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: request.Footprint})
 		return nil
 	} else if err != nil {
@@ -128,20 +129,20 @@ func (t *Txn) readInTurn(ctx context.Context, entries []*buffer.Entry) error {
 		return err
 	}
 
-	if all.from > t.snapshot && t.fixed {
+	if all.from > t.view.snapshot && t.view.fixed {
 		return nil
-	} else if all.from > t.snapshot {
+	} else if all.from > t.view.snapshot {
 		err := t.recheck(ctx, all.from, t.readsToRecheck(), nil)
 		if err == kv.ErrConflict {
 			return nil // the snapshot stays, which is right if the transaction turns out not to write
 		} else if err != nil {
 			return err
 		}
-		t.snapshot = all.from
+		t.view.snapshot = all.from
 	}
 	for i, got := range rows {
 		e := t.buf.Entry(request.Items[i].Key)
-		if got.Row != nil && t.snapshot <= all.until && e.Agrees(got.Row) {
+		if got.Row != nil && t.view.snapshot <= all.until && e.Agrees(got.Row) {
 			t.noteGot(e, got)
 		}
 	}
@@ -162,7 +163,7 @@ func (t *Txn) turnLimits() func(holder base.TxnID) error {
 		if holder.Time != 0 && now-lastMoved > turnTimeout {
 			return errTurnStalled
 		} else if now-began > maxTurnWait {
-			return errWithdrawn
+			return waits.ErrWithdrawn
 		}
 		return nil
 	}

@@ -12,10 +12,10 @@ import (
 
 // UseKey puts the transaction under an idempotency key.
 func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
-	if t.member != nil {
+	if t.mode.isMember() {
 		return t.useKeyAsMember(ctx, key, value)
 	}
-	if !t.options.Optimistic {
+	if !t.mode.isOptimistic() {
 		if err := t.forgoSpeculation(); err != nil {
 			return err
 		}
@@ -36,7 +36,8 @@ func (t *Txn) UseKey(ctx context.Context, key base.Key, value []byte) error {
 
 // explain returns ErrKeyUsed in place of a failure that an earlier use of the key may have caused.
 func (t *Txn) explain(ctx context.Context, err error) error {
-	if ctx.Err() != nil || errors.Is(err, kv.ErrKeyUsed) || errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrAmbiguous) {
+	if ctx.Err() != nil || errors.Is(err, kv.ErrKeyUsed) || errors.Is(err, kv.ErrUnavailable) ||
+		errors.Is(err, kv.ErrAmbiguous) {
 		return err
 	}
 	if used := t.checkKey(ctx); used != nil {
@@ -47,7 +48,7 @@ func (t *Txn) explain(ctx context.Context, err error) error {
 
 // checkKey reads the idempotency key afresh, and so at or after anything that the transaction has seen.
 func (t *Txn) checkKey(ctx context.Context) error {
-	if t.key == nil || !t.key.Put || t.options.Optimistic {
+	if t.key == nil || !t.key.Put || t.mode.isOptimistic() {
 		return nil
 	}
 	return t.readKey(ctx)
@@ -59,7 +60,8 @@ func (t *Txn) readKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	call := &route.Call{Request: rpc.Request{Kind: rpc.Get, Time: now.Latest, Footprint: rpc.Footprint{Items: []rpc.Item{{Key: t.key.Key}}}}}
+	call := &route.Call{Request: rpc.Request{Kind: rpc.Get, Time: now.Latest}}
+	call.Items = []rpc.Item{{Key: t.key.Key}}
 	return t.call(ctx, call, func(_ rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Rows[0].Row != nil {
 			return kv.ErrKeyUsed
@@ -71,7 +73,7 @@ func (t *Txn) readKey(ctx context.Context) error {
 // lookUpKeyIfRepeatsAreCommon returns kv.ErrKeyUsed for an optimistic transaction that it finds to be a repeat. The
 // read waits for an earlier attempt under the key that is still undecided. See heat.Repeats.
 func (t *Txn) lookUpKeyIfRepeatsAreCommon(ctx context.Context) error {
-	if t.key == nil || !t.key.Put || !t.options.Optimistic || !t.c.heat.Repeats.High() {
+	if t.key == nil || !t.key.Put || !t.mode.isOptimistic() || !t.c.heat.Repeats.High() {
 		return nil
 	}
 	// Only a transaction's first call can be held back or refused. If that were the read, the prepares would pass

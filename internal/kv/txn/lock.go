@@ -5,13 +5,33 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
+	"regionfast/internal/kv/txn/waits"
 )
+
+// lockState is what a transaction keeps in order to take real locks.
+type lockState struct {
+	vertex waits.Vertex // added with its first request for locks
+	habits []habitUse
+
+	// These are of the Do or the request that is under way, or else of the latest.
+	lookUps      *lookUps                // or nil
+	early        *earlyRecheck           // if one was begun
+	refusedBy    map[base.Key]base.TxnID // the holders of the locks that it has not waited for
+	endedHolders int                     // that it has found to have ended
+	justWaited   bool
+
+	hasExclusive bool          // it has been granted an exclusive lock
+	insists      bool          // it is a recall whose members starve, and so leaves a deadlock to the youngest in it
+	quietUntil   time.Duration // before which it takes no part in the search for deadlocks
+	onQueueMoved func()        // if not nil, is told whenever a request for locks comes nearer to its turn
+}
 
 // Do runs operations. Nearly always that takes one trip, or none.
 func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
@@ -23,7 +43,7 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 			return err
 		}
 	}
-	if t.options.Speculation != nil {
+	if t.predicted.offer != nil {
 		if err := t.screen(ops); err != nil {
 			return err
 		}
@@ -36,15 +56,15 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 		return err
 	}
 	t.noteHabits(ops)
-	t.refusedBy = nil
-	t.endedHolders = 0
+	t.locks.refusedBy = nil
+	t.locks.endedHolders = 0
 	var left []*kv.Op
 	for i := range ops {
 		if !t.local(&ops[i]) {
 			left = append(left, &ops[i])
 		}
 	}
-	drewEarly := t.inStatement && t.buf.Peeks == nil && slices.ContainsFunc(left, t.drewBeforeLocking)
+	drewEarly := t.inStatement && !t.mode.peeks() && slices.ContainsFunc(left, t.drewBeforeLocking)
 	for len(left) > 0 {
 		answered, err := t.fetchOrPeek(ctx, left)
 		if err != nil {
@@ -52,11 +72,11 @@ func (t *Txn) Do(ctx context.Context, ops []kv.Op) error {
 		}
 		left = slices.DeleteFunc(left, func(op *kv.Op) bool { return answered[op] || t.local(op) })
 	}
-	if t.buf.Peeks != nil {
+	if t.mode.peeks() {
 		t.forgoUselessLocks(ops)
 	}
 	t.noteClaims(ops)
-	if drewEarly && t.justWaited { // the lock's last holder may have drawn since
+	if drewEarly && t.locks.justWaited { // the lock's last holder may have drawn since
 		return errRestart
 	}
 	return nil
@@ -71,7 +91,7 @@ func (t *Txn) local(op *kv.Op) bool {
 		return op.Done
 	}
 	current, ok := e.Current()
-	mine := e.LockedAt != 0 || e.Peeked || e.Put || t.options.Optimistic && e.Absent
+	mine := e.LockedAt != 0 || e.Peeked || e.Put || t.mode.isOptimistic() && e.Absent
 	if op.Kind == kv.Get || op.Kind == kv.Lock {
 		e.NoteRead()
 	}
@@ -79,16 +99,16 @@ func (t *Txn) local(op *kv.Op) bool {
 	case kv.Get:
 		e.Only = op.Only
 		// That a change found no row says nothing of the snapshot. (Validate would notice too, but only afterwards.)
-		ok = ok && (e.Put || e.Known() || t.options.Optimistic)
+		ok = ok && (e.Put || e.Known() || t.mode.isOptimistic())
 	case kv.Absent:
 		e.Inserting = true
-		if t.isOptimistic() && !ok && !e.Exists {
+		if t.mode.assumes() && !ok && !e.Exists {
 			e.Absent = true
 			mine = true
 		}
 		fallthrough
 	case kv.Lock:
-		ok = mine || op.Kind == kv.Absent && ok && t.options.Optimistic
+		ok = mine || op.Kind == kv.Absent && ok && t.mode.isOptimistic()
 	case kv.Unwritten:
 		e.Read = true
 		ok = true
@@ -127,7 +147,7 @@ func (t *Txn) localDelta(op *kv.Op, e *buffer.Entry, mine bool) bool {
 		return true
 	}
 	both, ok := e.Combined(op.Delta)
-	if !ok || !t.isOptimistic() || e.Shared && op.Delta.Writes() {
+	if !ok || !t.mode.assumes() || e.Shared && op.Delta.Writes() {
 		return false
 	}
 	if !t.declineByCorrection(op, e, both) {
@@ -146,7 +166,7 @@ func (t *Txn) setDelta(op *kv.Op, e *buffer.Entry, c *row.Delta) {
 		t.buf.SetWrite(e, buffer.Write{Delta: c})
 	}
 	if op.After != nil {
-		t.deferredRows = append(t.deferredRows, deferredRow{e, c, op.After})
+		t.predicted.deferredRows = append(t.predicted.deferredRows, deferredRow{e, c, op.After})
 	}
 }
 
@@ -188,9 +208,9 @@ func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool
 		}
 	}
 	lookUps := t.lookUpsAmong(ops)
-	t.lookUps = lookUps
+	t.locks.lookUps = lookUps
 	skipped, err := t.hold(ctx, locks, changes, policy)
-	t.lookUps = nil
+	t.locks.lookUps = nil
 	if vacant != nil {
 		err = t.unlockTaken(vacant, err)
 	}
@@ -290,12 +310,16 @@ func (p *pendingDelta) decline(e *buffer.Entry) {
 }
 
 // lock takes exclusive locks.
-func (t *Txn) lock(ctx context.Context, entries []*buffer.Entry, policy kv.WaitPolicy) (skipped map[*buffer.Entry]bool, err error) {
+func (t *Txn) lock(
+	ctx context.Context, entries []*buffer.Entry, policy kv.WaitPolicy,
+) (skipped map[*buffer.Entry]bool, err error) {
 	return t.hold(ctx, entries, nil, policy)
 }
 
 // hold takes a lock for each entry: for its change if it has one in the map, and otherwise exclusive.
-func (t *Txn) hold(ctx context.Context, entries []*buffer.Entry, changes map[*buffer.Entry]*pendingDelta, policy kv.WaitPolicy) (skipped map[*buffer.Entry]bool, err error) {
+func (t *Txn) hold(
+	ctx context.Context, entries []*buffer.Entry, changes map[*buffer.Entry]*pendingDelta, policy kv.WaitPolicy,
+) (skipped map[*buffer.Entry]bool, err error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
@@ -313,7 +337,7 @@ func (t *Txn) hold(ctx context.Context, entries []*buffer.Entry, changes map[*bu
 	if policy != kv.Wait {
 		request.Flags = rpc.NoWait
 		skipped = map[*buffer.Entry]bool{}
-	} else if t.lookUps != nil {
+	} else if t.locks.lookUps != nil {
 		request.Flags = rpc.ShowRow
 	}
 	consistentAt := t.consistentAt()
@@ -334,8 +358,8 @@ func (t *Txn) hold(ctx context.Context, entries []*buffer.Entry, changes map[*bu
 		}
 		return rpc.Item{Key: e.Key, Mode: rpc.Write}
 	})
-	t.early = nil
-	if t.justWaited {
+	t.locks.early = nil
+	if t.locks.justWaited {
 		t.recheckEarly(0)
 	}
 	answers, err := t.askForLocks(ctx, request, fresh)
@@ -377,7 +401,7 @@ func (t *Txn) Unlock(key base.Key) {
 	if e := t.buf.Entry(key); e.LockedAt != 0 && !e.Put && e.Delta == nil {
 		e.LockedAt = 0
 		t.claims.remove(e)
-		t.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing
+		t.locks.quietUntil = t.c.cfg.Host.Now() + afterWithdrawing
 		part := rpc.Footprint{Items: []rpc.Item{{Key: key}}}
 		t.c.cfg.Router.Post(rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: part})
 	}
@@ -391,15 +415,15 @@ func (t *Txn) noteLocked(e *buffer.Entry, stored []byte, holds validity) error {
 	} else if !e.Agrees(stored) {
 		return t.disagreement()
 	}
-	if e.Read && written > t.snapshot {
+	if e.Read && written > t.view.snapshot {
 		t.noteLostRace(e)
 	}
-	t.hasExclusive = true
+	t.locks.hasExclusive = true
 	e.LockedAt = holds.until
 	t.buf.SetStored(e, stored, written)
 	e.MaterializeDelta()
-	t.newest = max(t.newest, written)
-	t.seen.narrow(holds)
+	t.view.newest = max(t.view.newest, written)
+	t.view.seen.narrow(holds)
 	return nil
 }
 
@@ -417,8 +441,9 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 
 	canReorder := len(fresh.Items) > 0 && firstRangeEnd(request.Footprint) < request.Bounds().End
 	check := t.policyCheck(request.Footprint)
-	err := t.waitForLocks(ctx, request, waiter{t.givesWay || canReorder || t.relocks(request.Footprint), check}, keep)
-	if err == errWithdrawn && canReorder && !t.givesWay {
+	canWithdraw := t.mode == recalling || canReorder || t.relocks(request.Footprint)
+	err := t.waitForLocks(ctx, request, waiter{canWithdraw, check}, keep)
+	if err == waits.ErrWithdrawn && canReorder && t.mode != recalling {
 		giveBack := func(part rpc.Footprint) {
 			_, outOfOrder := fresh.Cut(firstRangeEnd(part))
 			outOfOrder, _ = outOfOrder.Cut(part.Bounds().End)
@@ -431,7 +456,7 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 			var after rpc.Footprint
 			next.Footprint, after = rest.Cut(t.c.cfg.Router.LimitSpan(rest.Bounds(), ranges, false).End)
 			err = t.waitForLocks(ctx, next, waiter{ranges > 1 || t.relocks(next.Footprint), check}, keep)
-			if err == errWithdrawn && ranges > 1 {
+			if err == waits.ErrWithdrawn && ranges > 1 {
 				giveBack(next.Footprint)
 				ranges = 1
 				err = nil
@@ -444,7 +469,7 @@ func (t *Txn) askForLocks(ctx context.Context, request rpc.Request, fresh rpc.Fo
 	if err != nil {
 		t.withdraw(request.Footprint)
 	}
-	if err == errWithdrawn {
+	if err == waits.ErrWithdrawn {
 		return nil, errLockLost
 	}
 	return answers, err
@@ -463,7 +488,7 @@ func (t *Txn) relocks(part rpc.Footprint) bool {
 }
 
 // behind reports whether a lock has shown a row that is newer than the snapshot.
-func (t *Txn) behind() bool { return t.snapshot != 0 && t.snapshot < t.newest }
+func (t *Txn) behind() bool { return t.view.snapshot != 0 && t.view.snapshot < t.view.newest }
 
 // ID returns the id, if there is one yet.
 func (t *Txn) ID() base.TxnID { return t.owner }
@@ -478,11 +503,7 @@ func (t *Txn) takeAge(latest base.Timestamp) {
 // register lets questions about the transaction find it.
 func (t *Txn) register(latest base.Timestamp) {
 	t.takeAge(latest)
-	if !t.askedLocks {
-		t.taskSignal()
-		t.askedLocks = true
-		t.c.mu.Lock()
-		t.c.locking[t.owner] = t
-		t.c.mu.Unlock()
+	if !t.locks.vertex.Added() {
+		t.c.waits.Add(&t.locks.vertex, t.owner, &t.options, t.taskSignal())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
+	"regionfast/internal/kv/txn/waits"
 )
 
 // This file is the transactions that work for the node's executor: the runs of its members, and its recalls.
@@ -32,7 +33,7 @@ func (t *Txn) CommitInGroup(ctx context.Context) error {
 	}
 	if _, err := t.speculates(ctx); err != nil {
 		return err
-	} else if t.buf.Peeks.Rows == 0 && t.buf.NeedsNoPrepare(t.options.Optimistic) {
+	} else if t.buf.Peeks.Rows == 0 && t.buf.NeedsNoPrepare(t.mode.isOptimistic()) {
 		return nil
 	}
 	if !t.member.Serial() {
@@ -90,9 +91,21 @@ func (t *Txn) useKeyAsMember(ctx context.Context, key base.Key, value []byte) er
 type recallTxn struct{ *Txn }
 
 func (c *Coordinator) beginRecall(id base.TxnID, moved func()) group.Locker {
-	return recallTxn{&Txn{c: c, owner: id, givesWay: true, onQueueMoved: moved}}
+	return recallTxn{&Txn{c: c, owner: id, mode: recalling, locks: lockState{onQueueMoved: moved}}}
 }
 
 func (r recallTxn) Buffer() *buffer.Set { return &r.buf }
 
-func (r recallTxn) Insist(insists bool) { r.insists = insists }
+func (r recallTxn) Insist(insists bool) { r.locks.insists = insists }
+
+// Lockers is kv.Cluster.Lockers. Members of a group take no locks of their own, so each is shown with the waits of
+// the recall that it waits for.
+func (c *Coordinator) Lockers() []kv.Locker {
+	standsFor := map[*waits.Vertex][]uint32{}
+	for locker, sessions := range c.executor.RecallSessions() {
+		if recall, begun := locker.(recallTxn); begun {
+			standsFor[&recall.locks.vertex] = sessions
+		}
+	}
+	return c.waits.Lockers(standsFor)
+}

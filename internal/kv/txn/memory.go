@@ -14,6 +14,12 @@ const (
 	freeBytes = 256 << 10
 )
 
+// reservation is a transaction's part of the node's memory.
+type reservation struct {
+	reserved int64
+	arrived  arrivals // the rows of the Get or Lock that is under way
+}
+
 // account takes the transaction's memory from what the node has for all of them. No operation may be under way.
 func (t *Txn) account() error {
 	t.buf.LimitReads()
@@ -23,10 +29,10 @@ func (t *Txn) account() error {
 // reserve takes the memory of the transaction's entries, and of so many bytes of rows that are not yet in them.
 func (t *Txn) reserve(arriving int) error {
 	size := int64(t.buf.Memory() + arriving)
-	if size <= t.reserved+freeBytes {
+	if size <= t.memory.reserved+freeBytes {
 		return nil
 	}
-	more, holder := size-t.reserved, t.options.Holder
+	more, holder := size-t.memory.reserved, t.options.Holder
 	taken := t.c.takeMemory(more)
 	if !taken && holder != nil && holder.Reclaim(more, t.c.memoryLimit(), t.c.memory.Load) {
 		taken = t.c.takeMemory(more)
@@ -37,7 +43,7 @@ func (t *Txn) reserve(arriving int) error {
 	if holder != nil {
 		holder.Took(more)
 	}
-	t.reserved = size
+	t.memory.reserved = size
 	return nil
 }
 
@@ -60,7 +66,7 @@ type arrivals struct {
 // countPage takes the memory for one more page of a call. A call may have only half of the node's limit, because its
 // pages come faster than the collector frees the buffers that they have passed through.
 func (t *Txn) countPage(rows []rpc.Row) error {
-	a := &t.arrived
+	a := &t.memory.arrived
 	for i := range rows {
 		a.bytes += len(rows[i].Row)
 	}

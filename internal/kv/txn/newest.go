@@ -9,20 +9,22 @@ import (
 
 // Newest returns a timestamp at or above the commit of every row that the transaction has been shown.
 func (t *Txn) Newest(ctx context.Context) (base.Timestamp, error) {
-	if t.member != nil {
+	if t.mode.isMember() {
 		return t.member.Newest(ctx)
 	}
 	return max(t.newestShown(), t.claims.above), nil
 }
 
 // newestShown returns when the newest row that a range has shown the transaction was committed.
-func (t *Txn) newestShown() base.Timestamp { return max(t.newest, t.seen.from, t.newestPeeked) }
+func (t *Txn) newestShown() base.Timestamp {
+	return max(t.view.newest, t.view.seen.from, t.predicted.newestPeeked)
+}
 
 func (t *Txn) notePeekedVersions(rows []rpc.Row) {
 	for i := range rows {
-		t.newestPeeked = max(t.newestPeeked, rows[i].Written)
+		t.predicted.newestPeeked = max(t.predicted.newestPeeked, rows[i].Written)
 	}
-	if t.member != nil {
-		t.member.NoteVersion(t.newestPeeked)
+	if t.mode.isMember() {
+		t.member.NoteVersion(t.predicted.newestPeeked)
 	}
 }

@@ -43,7 +43,8 @@ func (t *Txn) preempt(keys rpc.Footprint, sets []kv.KeySet) {
 	request := rpc.Request{Kind: rpc.Overtake, Flags: rpc.Urgent, Owner: t.owner}
 	for i := range keys.Items {
 		key := keys.Items[i].Key
-		if slices.ContainsFunc(sets, func(set kv.KeySet) bool { return set.Span.Contains(key) && set.Only.Holds(key) }) {
+		holdsKey := func(set kv.KeySet) bool { return set.Span.Contains(key) && set.Only.Holds(key) }
+		if slices.ContainsFunc(sets, holdsKey) {
 			request.Items = append(request.Items, rpc.Item{Key: key})
 		}
 	}
@@ -55,7 +56,8 @@ func (t *Txn) preempt(keys rpc.Footprint, sets []kv.KeySet) {
 func (t *Txn) withdraw(keys rpc.Footprint) {
 	request := rpc.Request{Kind: rpc.Unlock, Owner: t.owner, Footprint: keys.Outline()}
 	for i := range request.Items {
-		if e := t.buf.Entry(request.Items[i].Key); e.LockedAt != 0 || e.Put || e.Delta != nil || len(e.Tests) > 0 || e.Shared {
+		e := t.buf.Entry(request.Items[i].Key)
+		if e.LockedAt != 0 || e.Put || e.Delta != nil || len(e.Tests) > 0 || e.Shared {
 			request.Items[i].Mode = rpc.Exists
 		}
 	}

@@ -25,30 +25,30 @@ type Clock interface {
 
 // now returns the time for a read that must see all that was acknowledged before the transaction began.
 func (t *Txn) now(ctx context.Context) (base.Interval, error) {
-	if t.began != 0 {
+	if t.view.began != 0 {
 		return t.c.now(ctx)
 	}
 	if _, err := t.c.now(ctx); err != nil { // a moment without time would be doubted
 		return base.Interval{}, err
 	}
-	t.began = t.c.cfg.Clock.Moment()
-	t.unchecked = true
+	t.view.began = t.c.cfg.Clock.Moment()
+	t.view.unchecked = true
 	return t.c.now(ctx)
 }
 
 // checkClock comes before an overtaken answer is used. If the clock may have been behind, it has the snapshot move up
 // before anything else is read, and the statement start again.
 func (t *Txn) checkClock(ctx context.Context) error {
-	if !t.unchecked {
+	if !t.view.unchecked {
 		return nil
 	}
-	right, err := t.c.cfg.Clock.Check(ctx, t.began, route.CallTimeout)
+	right, err := t.c.cfg.Clock.Check(ctx, t.view.began, route.CallTimeout)
 	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w: %v", kv.ErrUnavailable, err)
 	} else if err != nil {
 		return err
 	} else if right {
-		t.unchecked = false
+		t.view.unchecked = false
 		return nil
 	}
 	now, err := t.c.now(ctx)
@@ -56,11 +56,11 @@ func (t *Txn) checkClock(ctx context.Context) error {
 		return err
 	}
 	// This Latest comes from polls that were sent after the transaction began, so no further pause can make it too low.
-	t.unchecked = false
-	t.newest = max(t.newest, now.Latest)
-	t.seen.from = max(t.seen.from, now.Latest)
+	t.view.unchecked = false
+	t.view.newest = max(t.view.newest, now.Latest)
+	t.view.seen.from = max(t.view.seen.from, now.Latest)
 	t.c.clockRestarts.Add(1)
-	if t.buf.Peeks != nil {
+	if t.mode.peeks() {
 		return &kv.LostSpeculation{}
 	}
 	return errRestart

@@ -11,17 +11,18 @@ import (
 	"regionfast/internal/kv/txn/buffer"
 )
 
-// In PostgreSQL, the values that transactions draw under one row's lock commit in order. Here a speculative run takes no
-// lock, additions share theirs, and a real one can be lost. Nor does a row that is only locked get a version to rely on.
+// In PostgreSQL, the values that transactions draw under one row's lock commit in order. Here a speculative run takes
+// no lock, additions share theirs, and a real one can be lost. Nor does a row that is only locked get a version to rely
+// on.
 //
-// So each pair of a sequence and a row has a place key, which never has a row. A transaction that has claimed the row and
-// then drawn from the sequence deletes that key, on condition that nobody has done so since its value was reserved:
+// So each pair of a sequence and a row has a place key, which never has a row. A transaction that has claimed the row
+// and then drawn from the sequence deletes that key, on condition that nobody has done so since its value was reserved:
 //
 //	T  locks the row, draws 5 ......................................... is refused, and runs again
 //	U                            locks the row, draws 6, deletes the key
 //
-// Of two such transactions, the second to commit has therefore drawn after the first committed. Within a group, and from
-// one group to the next, the executor keeps the order of a place key's writers as it does for a row: see drew.go.
+// Of two such transactions, the second to commit has therefore drawn after the first committed. Within a group, and
+// from one group to the next, the executor keeps the order of a place key's writers as it does for a row: see drew.go.
 //
 // The wall clock counts as one more sequence: see ReadClock.
 //
@@ -31,8 +32,8 @@ import (
 const (
 	// Up to fewClaims, a transaction makes trips so as not to be refused. A loop over many rows would take too long.
 	fewClaims = 16
-	// Above manyClaims, a row that is written under its real lock gets no place key, or a migration would double in size.
-	// The lock keeps others from committing before it, and the row's new version refuses them afterwards.
+	// Above manyClaims, a row that is written under its real lock gets no place key, or a migration would double in
+	// size. The lock keeps others from committing before it, and the row's new version refuses them afterwards.
 	manyClaims = 4096
 )
 
@@ -126,13 +127,14 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 	c := &t.claims
 	fresh := c.rows[c.held:]
 	few := len(c.rows) <= fewClaims
-	if few || !t.options.Optimistic || t.buf.Peeks != nil {
+	if few || !t.mode.isOptimistic() || t.mode.peeks() {
 		if err := t.lockAdditions(ctx); err != nil {
 			return err
 		}
 	}
+	isLocked := func(e *buffer.Entry) bool { return e != nil && e.LockedAt != 0 }
 	// The lock's last holder may have drawn since the node's latest block was reserved, and left no version of the row.
-	if (few || t.justWaited) && slices.ContainsFunc(fresh, func(e *buffer.Entry) bool { return e != nil && e.LockedAt != 0 }) {
+	if (few || t.locks.justWaited) && slices.ContainsFunc(fresh, isLocked) {
 		now, err := t.c.now(ctx)
 		if err != nil {
 			return err
@@ -143,8 +145,9 @@ func (t *Txn) HoldRows(ctx context.Context) error {
 	return nil
 }
 
-// lockAdditions takes the exclusive locks of the rows that the transaction has only added to since it last drew. It keeps
-// the order of its statements, by which the application may avoid deadlocks, and one request locks in order of key.
+// lockAdditions takes the exclusive locks of the rows that the transaction has only added to since it last drew. It
+// keeps the order of its statements, by which the application may avoid deadlocks, and one request locks in order of
+// key.
 func (t *Txn) lockAdditions(ctx context.Context) error {
 	var ops []kv.Op
 	for _, e := range t.claims.rows[t.claims.held:] {
@@ -152,7 +155,7 @@ func (t *Txn) lockAdditions(ctx context.Context) error {
 			ops = append(ops, kv.Op{Kind: kv.Lock, Key: e.Key})
 		}
 	}
-	anyOrder := len(ops) > fewClaims || t.options.Optimistic
+	anyOrder := len(ops) > fewClaims || t.mode.isOptimistic()
 	for len(ops) > 0 {
 		count := 1
 		for count < len(ops) && (anyOrder || ops[count-1].Key < ops[count].Key) {
@@ -215,7 +218,7 @@ func (t *Txn) takePlace(row *buffer.Entry, d draw) {
 	}
 	e := t.buf.Entry(placeKey(d.sequence, row.Key))
 	e.PlaceOf = row
-	if t.buf.Peeks == nil {
+	if !t.mode.peeks() {
 		e.LockedAt = d.behind // as if a lock had shown then that it has no row
 	} else {
 		e.Peeked = true

@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/group"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/waits"
 )
 
 // This file bounds the time that a transaction spends in the queues for locks: see kv.Queueing.
@@ -20,13 +21,15 @@ import (
 const (
 	// A queue is long if after longWait a request still has longQueue turns ahead of it. A shipment is then quicker.
 	longWait, longQueue = 750 * time.Millisecond, 3
-	// crowd is so many turns that they take kv.MaxQueueing at the pace of a healthy WAN. A shorter queue may only look too
-	// long, because a fault has slowed its last few handovers, so nobody leaves it before half of that time has gone.
+	// crowd is so many turns that they take kv.MaxQueueing at the pace of a healthy WAN. A shorter queue may only look
+	// too long, because a fault has slowed its last few handovers, so nobody leaves it before half of that time has
+	// gone.
 	crowd = 40
 	// briefWait does not count against an interactive transaction, which may go on for hours with many such waits.
 	briefWait = 3 * time.Second
-	// A request that has waited for hurryAfter turns to the holders of its locks, and then again after each hurryEvery.
-	hurryAfter, hurryEvery = 2 * time.Second, time.Second
+	// A request that has waited for hurryAfter turns to the holders of its locks, and again after each
+	// waits.HurryEvery.
+	hurryAfter = 2 * time.Second
 )
 
 // queueWatch follows one request for locks through the answers that say that it waits.
@@ -59,23 +62,11 @@ func (w *queueWatch) hasMoved(share rpc.Footprint, holders []base.TxnID, now tim
 	if moved {
 		known.holder = holders[0]
 	}
-	if now-w.sentAt > hurryAfter && now-known.hurriedAt >= hurryEvery {
+	if now-w.sentAt > hurryAfter && now-known.hurriedAt >= waits.HurryEvery {
 		known.hurriedAt = now
-		w.t.hurry(holders)
+		w.t.locks.vertex.Hurry(holders)
 	}
-
-	w.t.c.mu.Lock()
-	defer w.t.c.mu.Unlock()
-	wait := w.t.wait
-	if wait == nil {
-		return moved
-	}
-	moved = moved || wait.holderMoved
-	wait.holderMoved = false
-	if moved {
-		wait.movedAt = now
-	}
-	return moved
+	return w.t.locks.vertex.NoteAnswer(moved, now)
 }
 
 // note takes an answer that names holders. It returns an error if the transaction is to leave the queue.
@@ -83,8 +74,8 @@ func (w *queueWatch) note(share rpc.Footprint, reply *rpc.Reply) error {
 	t := w.t
 	now := t.c.cfg.Host.Now()
 	moved := w.hasMoved(share, reply.Holders, now)
-	if moved && t.onQueueMoved != nil {
-		t.onQueueMoved()
+	if moved && t.locks.onQueueMoved != nil {
+		t.locks.onQueueMoved()
 	}
 	queueing := t.options.Queueing
 	if queueing == nil || queueing.Unbounded {
@@ -129,7 +120,7 @@ func (w *queueWatch) end() {
 		w.spend(now)
 	}
 	if t.options.Queueing.OneShot && !t.options.Queueing.Unbounded {
-		t.workedAt.Store(int64(now))
+		t.locks.vertex.NoteWork(now)
 	}
 }
 
@@ -161,55 +152,4 @@ func (t *Txn) avoidLongQueues(ops []kv.Op) error {
 		return kv.ErrLongQueue
 	}
 	return nil
-}
-
-// An old transaction is first in every queue, but the holder of its row may be young, and at the end of another queue.
-// One with many rows would meet such a holder at each. So it lends them its age: that is priority inheritance. They
-// answer if their own queues move, or they are at work, which tells a crowd from an idle holder.
-
-// hurry sends rpc.Hurry to some holders that the transaction waits for.
-func (t *Txn) hurry(holders []base.TxnID) {
-	t.c.mu.Lock()
-	age := t.age()
-	t.c.mu.Unlock()
-	questions := make([]rpc.Question, len(holders))
-	for i, holder := range holders {
-		questions[i] = rpc.Question{About: holder, Kind: rpc.Hurry, Initiator: t.owner, Age: age}
-	}
-	t.c.ask(questions)
-}
-
-// age returns when the transaction began, or the oldest one that has lent it its age. The caller holds c.mu.
-func (t *Txn) age() base.Timestamp {
-	if t.wait == nil || t.wait.borrowed == 0 {
-		return t.owner.Time
-	}
-	return t.wait.borrowed
-}
-
-// answerHurry returns what a transaction sends for an rpc.Hurry. The caller holds c.mu.
-func (t *Txn) answerHurry(q rpc.Question) (answers []rpc.Question, requests []rpc.Request) {
-	w := t.wait
-	now := t.c.cfg.Host.Now()
-	movedAt := time.Duration(t.workedAt.Load())
-	if w != nil {
-		movedAt = w.movedAt
-	}
-	if movedAt != 0 && now-movedAt < hurryEvery*3/2 {
-		answers = []rpc.Question{{About: q.Initiator, Kind: rpc.HolderMoves}}
-	}
-	if w == nil {
-		return answers, nil
-	}
-	if q.Age < t.age() {
-		w.borrowed = q.Age
-	} else if w.borrowed == 0 || now-w.hastenedAt < hurryEvery {
-		return answers, nil
-	}
-	w.hastenedAt = now
-	for _, share := range w.shares {
-		hasten := rpc.Request{Kind: rpc.Hasten, Owner: t.owner, Time: w.borrowed, Footprint: share.Outline()}
-		requests = append(requests, hasten)
-	}
-	return answers, requests
 }

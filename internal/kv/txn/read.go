@@ -17,63 +17,75 @@ import (
 // outage can never hide inside the bound.
 const maxStaleness = 5 * time.Second
 
+// view is the timestamps at which a transaction sees the database.
+type view struct {
+	snapshot base.Timestamp
+	newest   base.Timestamp // of the rows read under locks
+	seen     validity       // of all that it has been told: see validate.go
+	began    time.Duration  // the moment before it first read the clock, or zero: see pauses.go
+
+	unchecked bool // it relies on the clock's having been right then
+	stale     bool // the snapshot is old enough for a follower to answer
+	fixed     bool // the snapshot must not move
+}
+
 // Snapshot returns the timestamp of reads.
 func (t *Txn) Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error) {
-	if t.snapshot == 0 {
+	if t.view.snapshot == 0 {
 		now, err := t.now(ctx)
 		if err != nil {
 			return 0, err
 		}
 		// The cluster's time may run a little slow, and Latest is ahead of it. This node's clock may have been paused.
 		age := min(t.options.MaxStaleness, maxStaleness)*99/100 - now.Latest.Sub(now.Earliest) - base.MaxPause
-		t.snapshot, t.stale = now.Latest.Add(-max(age, 0)), age > 0
-		t.unchecked = t.unchecked && !t.stale
-		t.snapshot = max(t.snapshot, t.options.NotBefore)
+		t.view.snapshot, t.view.stale = now.Latest.Add(-max(age, 0)), age > 0
+		t.view.unchecked = t.view.unchecked && !t.view.stale
+		t.view.snapshot = max(t.view.snapshot, t.options.NotBefore)
 	}
-	t.seen.from = max(t.seen.from, atLeast) // so Validate checks again what was locked before then
-	if t.snapshot < max(atLeast, t.newest) {
+	t.view.seen.from = max(t.view.seen.from, atLeast) // so Validate checks again what was locked before then
+	if t.view.snapshot < max(atLeast, t.view.newest) {
 		if err := t.advance(ctx); err != nil {
 			return 0, err
 		}
 	}
-	return t.snapshot, nil
+	return t.view.snapshot, nil
 }
 
 // Observed returns the snapshot, and how far the transaction has seen.
 func (t *Txn) Observed() (snapshot, latest base.Timestamp) {
-	return t.snapshot, max(t.snapshot, t.newest, t.seen.from)
+	return t.view.snapshot, max(t.view.snapshot, t.view.newest, t.view.seen.from)
 }
 
 // FixSnapshot keeps the snapshot where it is.
-func (t *Txn) FixSnapshot() { t.fixed = true }
+func (t *Txn) FixSnapshot() { t.view.fixed = true }
 
 var errSnapshotFixed = fmt.Errorf("%w: a row has changed since the snapshot that was exported", kv.ErrConflict)
 
 // advance moves the snapshot up to the present, if all that has been read still holds there.
 func (t *Txn) advance(ctx context.Context) error {
-	if t.fixed {
+	if t.view.fixed {
 		return errSnapshotFixed
 	}
 	now, err := t.c.now(ctx)
 	if err != nil {
 		return err
 	}
-	at := max(now.Latest, t.seen.from)
+	at := max(now.Latest, t.view.seen.from)
 	if err := t.recheck(ctx, at, t.readsToRecheck(), nil); err != nil {
 		return err
 	}
-	t.snapshot = max(t.snapshot, at)
-	t.stale = false
+	t.view.snapshot = max(t.view.snapshot, at)
+	t.view.stale = false
 	return nil
 }
 
 func (t *Txn) readCall(ctx context.Context, kind rpc.Kind, part rpc.Footprint) (*route.Call, error) {
-	if t.buf.Peeks != nil {
+	if t.mode.peeks() {
 		return t.peekCall(kind, part), nil
 	}
 	at, err := t.Snapshot(ctx, 0)
 	call := &route.Call{Request: rpc.Request{Kind: kind, Time: at, Footprint: part}}
-	if t.stale {
+	if t.view.stale {
 		call.Flags = rpc.Stale
 	}
 	return call, err
@@ -84,7 +96,7 @@ func (t *Txn) get(ctx context.Context, entries []*buffer.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	call, err := t.readCall(ctx, rpc.Get, buffer.Items(entries, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key} }))
+	call, err := t.readCall(ctx, rpc.Get, buffer.Keys(entries))
 	if err != nil {
 		return err
 	}
@@ -108,7 +120,7 @@ func (t *Txn) noteGot(e *buffer.Entry, got rpc.Row) {
 
 // disagreement is the error for a row that is not as was assumed or reported.
 func (t *Txn) disagreement() error {
-	if t.options.Optimistic {
+	if t.mode.isOptimistic() {
 		return kv.ErrWrongAssumption
 	}
 	return refusal.ErrUnmet

@@ -20,6 +20,12 @@ const (
 	spansPerFan, fewestSpans = 4, 16
 )
 
+// scanPace is what a transaction's scans have learned about how much to ask for at once.
+type scanPace struct {
+	fan        int  // how many ranges the next one asks
+	manyGroups bool // a range has had more than fit in a small reply
+}
+
 // Scan reads a page of a span.
 func (t *Txn) Scan(ctx context.Context, span base.Span, limit int, reverse bool) ([]kv.Pair, base.Span, error) {
 	return kv.ScanBy(ctx, t.Read, span, limit, reverse)
@@ -87,7 +93,8 @@ func (t *Txn) makePage(q kv.Query, stored []kv.Pair, covered base.Span) (page kv
 }
 
 func (t *Txn) noteRead(spans []base.Span, only row.Member) {
-	t.seen.from = max(t.seen.from, t.snapshot) // a scan does not say when the rows that it lacks were deleted
+	// A scan does not say when the rows that it lacks were deleted.
+	t.view.seen.from = max(t.view.seen.from, t.view.snapshot)
 	t.buf.NoteSpans(spans, only)
 }
 
@@ -142,10 +149,10 @@ func appendPairs(pairs []kv.Pair, rows []rpc.Row) []kv.Pair {
 
 // readRows returns the stored rows, in ascending order, of a span at one end of the spans.
 func (t *Txn) readRows(ctx context.Context, q kv.Query) (rows []kv.Pair, covered base.Span, err error) {
-	fan := cmp.Or(t.fan, firstFan)
+	fan := cmp.Or(t.scans.fan, firstFan)
 	spans := max(fan*spansPerFan, fewestSpans)
 	if q.Limit > 0 {
-		fan = cmp.Or(t.fan, 2)
+		fan = cmp.Or(t.scans.fan, 2)
 	}
 	asked := t.reach(q, fan, spans)
 	covered = asked
@@ -168,9 +175,9 @@ func (t *Txn) readRows(ctx context.Context, q kv.Query) (rows []kv.Pair, covered
 	})
 	// What came from beyond a full page is wasted, so ask fewer ranges next time.
 	if covered != asked && q.Limit == 0 {
-		t.fan = max(fan/8, 1)
+		t.scans.fan = max(fan/8, 1)
 	} else if covered == asked && asked != q.Bounds() {
-		t.fan = min(fan*4, maxFan)
+		t.scans.fan = min(fan*4, maxFan)
 	}
 	return within(rows, covered), covered, err
 }
@@ -211,7 +218,8 @@ func (t *Txn) readTotals(ctx context.Context, q kv.Query) (page kv.Page, err err
 	q.Limit = 0
 	q.Reverse = false
 	asked := t.reach(q, totalsFan, maxFan*spansPerFan)
-	if grouped := q.Pushdown.Group.Any(); grouped && t.manyGroups { // so whole pages, from as many ranges as for rows
+	// Many groups come in whole pages, from as many ranges as rows do.
+	if grouped := q.Pushdown.Group.Any(); grouped && t.scans.manyGroups {
 		q.Limit, asked = math.MaxInt32, t.reach(q, firstFan, firstFan)
 	} else if grouped {
 		asked = t.reach(q, totalsFan/4, maxFan)
@@ -235,7 +243,7 @@ func (t *Txn) readTotals(ctx context.Context, q kv.Query) (page kv.Page, err err
 		page.Rows = appendPairs(page.Rows, p.reply.Rows)
 		page.Groups = append(page.Groups, p.reply.Groups...)
 		done = p.End
-		t.manyGroups = t.manyGroups || len(p.reply.Groups) > 1 && !p.reply.Rest.Empty()
+		t.scans.manyGroups = t.scans.manyGroups || len(p.reply.Groups) > 1 && !p.reply.Rest.Empty()
 		t.noteRead(p.Clip(q.Spans), q.Only)
 	}
 	page.Rest = append(page.Rest, base.Span{Start: done, End: base.MaxKey}.Clip(q.Spans)...)

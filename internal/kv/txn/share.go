@@ -16,13 +16,13 @@ import (
 // them all. No id below those that it then sees can commit later. The sharers keep no order among themselves, so place
 // keys will not do, and the reader leaves no version. Only the lock itself can give that order.
 //
-// It is the lock that additions share, with nothing to add. Like any lock it may be lost, so a transaction that has drawn
-// under it has its prepare check that it never was: see rpc.Item.Shares.
+// It is the lock that additions share, with nothing to add. Like any lock it may be lost, so a transaction that has
+// drawn under it has its prepare check that it never was: see rpc.Item.Shares.
 //
-// A writer that locks the same row exclusively may have no real lock, as it speculates or has lost it. It must not commit
-// behind a sharer that has drawn later. So the row's place key is written between each sharer's draw and its commit,
-// which refuses that writer. The sharers would take turns if their own commits wrote it. A transaction apart does, and
-// one such write serves all the sharers that have drawn by then.
+// A writer that locks the same row exclusively may have no real lock, as it speculates or has lost it. It must not
+// commit behind a sharer that has drawn later. So the row's place key is written between each sharer's draw and its
+// commit, which refuses that writer. The sharers would take turns if their own commits wrote it. A transaction apart
+// does, and one such write serves all the sharers that have drawn by then.
 
 const (
 	// maxMarkTries bounds the writes of some place keys. One that fails has nearly always met another's, which will do.
@@ -45,7 +45,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	if err := t.account(); err != nil {
 		return nil, err
 	}
-	if t.buf.Peeks == nil || policy != kv.Wait {
+	if !t.mode.peeks() || policy != kv.Wait {
 		if err := t.forgoSpeculation(); err != nil {
 			return nil, err
 		}
@@ -55,15 +55,15 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 	for _, key := range keys {
 		switch e := t.buf.Entry(key); {
 		case e.Shared || e.LockedAt != 0 || e.Put || e.Delta != nil || changes[e] != nil:
-		case t.buf.Peeks != nil:
+		case t.mode.peeks():
 			t.shares.add(e)
 		default:
 			entries = append(entries, e)
 			changes[e] = &pendingDelta{delta: &row.Delta{}, shares: true}
 		}
 	}
-	t.refusedBy = nil
-	t.endedHolders = 0
+	t.locks.refusedBy = nil
+	t.locks.endedHolders = 0
 	skipped = map[base.Key]bool{}
 	var written base.Timestamp
 	for len(entries) > 0 {
@@ -88,7 +88,7 @@ func (t *Txn) Share(ctx context.Context, keys []base.Key, policy kv.WaitPolicy) 
 		}
 		entries = again
 	}
-	if t.snapshot != 0 && written > t.snapshot && t.inStatement && !t.fixed {
+	if t.view.snapshot != 0 && written > t.view.snapshot && t.inStatement && !t.view.fixed {
 		return skipped, t.restartIfEarlierReadsHold(ctx, written)
 	}
 	return skipped, nil
@@ -106,13 +106,13 @@ func (t *Txn) Retain(keys []base.Key) {
 // LockedBy is as in kv.Txn.
 func (t *Txn) LockedBy(ctx context.Context, keys []base.Key) (map[base.Key]base.TxnID, error) {
 	_, err := t.Share(ctx, keys, kv.SkipLocked)
-	return t.refusedBy, err
+	return t.locks.refusedBy, err
 }
 
-// restartIfEarlierReadsHold has the statement read the newest rows. If that cannot be, the snapshot stays, which is right
-// if the transaction turns out not to write.
+// restartIfEarlierReadsHold has the statement read the newest rows. If that cannot be, the snapshot stays, which is
+// right if the transaction turns out not to write.
 func (t *Txn) restartIfEarlierReadsHold(ctx context.Context, at base.Timestamp) error {
-	earlier := t.buf.ReadsAt(t.snapshot, t.buf.KeptReads())
+	earlier := t.buf.ReadsAt(t.view.snapshot, t.buf.KeptReads())
 	if err := t.recheck(ctx, at, earlier, nil); err == kv.ErrConflict {
 		return nil
 	} else if err != nil {
@@ -133,11 +133,11 @@ func (*restartAt) Unwrap() error { return errRestart }
 // advanceAfter moves the snapshot up for a statement that starts again, and whose reads have been undone.
 func (t *Txn) advanceAfter(ctx context.Context, restart error) error {
 	checked, ok := errors.AsType[*restartAt](restart)
-	if !ok || checked.reads != t.buf.Reads() || checked.at < max(t.snapshot, t.newest) {
+	if !ok || checked.reads != t.buf.Reads() || checked.at < max(t.view.snapshot, t.view.newest) {
 		return t.advance(ctx)
 	}
-	t.snapshot = checked.at
-	t.stale = false
+	t.view.snapshot = checked.at
+	t.view.stale = false
 	return nil
 }
 
@@ -211,7 +211,8 @@ func (c *Coordinator) markPlaces(ctx context.Context, keys []base.Key, after bas
 			marker.Put(key, nil)
 		}
 		err := marker.Commit(ctx)
-		if !errors.Is(err, kv.ErrWrongAssumption) && !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrAmbiguous) {
+		if !errors.Is(err, kv.ErrWrongAssumption) && !errors.Is(err, kv.ErrConflict) &&
+			!errors.Is(err, kv.ErrAmbiguous) {
 			return err
 		}
 		keys, err = c.unwrittenSince(ctx, keys, after)
@@ -223,7 +224,9 @@ func (c *Coordinator) markPlaces(ctx context.Context, keys []base.Key, after bas
 }
 
 // unwrittenSince returns those of some keys that have no version after a timestamp.
-func (c *Coordinator) unwrittenSince(ctx context.Context, keys []base.Key, after base.Timestamp) (left []base.Key, err error) {
+func (c *Coordinator) unwrittenSince(
+	ctx context.Context, keys []base.Key, after base.Timestamp,
+) (left []base.Key, err error) {
 	ops := make([]kv.Op, len(keys))
 	for i, key := range keys {
 		ops[i] = kv.Op{Kind: kv.Get, Key: key}

@@ -27,11 +27,18 @@ import (
 // maxPeekLag is how far a replica's closed timestamp may trail the present. It is 1.3 s if the replica keeps up.
 const maxPeekLag = 4 * time.Second
 
+// prediction is what a transaction keeps, beside its buffer, in order to run on assumptions or peeks.
+type prediction struct {
+	offer        *kv.Speculation // nil if it may not speculate, or has forgone that
+	newestPeeked base.Timestamp  // of the rows that replicas have shown it
+	deferredRows []deferredRow
+}
+
 // speculates reports whether the next read is to be a peek. The first call decides that for the whole transaction.
 func (t *Txn) speculates(ctx context.Context) (bool, error) {
-	offer := t.options.Speculation
-	if t.buf.Peeks != nil || offer == nil {
-		return t.buf.Peeks != nil, nil
+	offer := t.predicted.offer
+	if t.mode.peeks() || offer == nil {
+		return t.mode.peeks(), nil
 	}
 	if !offer.Start() {
 		return false, t.forgoSpeculation()
@@ -39,16 +46,17 @@ func (t *Txn) speculates(ctx context.Context) (bool, error) {
 	// A transaction that only reads is validated at its snapshot, so the caller must confirm its catalog there.
 	snapshot, err := t.Snapshot(ctx, 0)
 	t.buf.Peeks = &buffer.Peeks{NotBefore: max(snapshot.Add(-maxPeekLag), offer.NotBefore)}
+	t.mode = t.mode.peeking()
 	t.c.speculations.Add(1)
 	return true, err
 }
 
 // forgoSpeculation comes before something that cannot be done speculatively.
 func (t *Txn) forgoSpeculation() error {
-	if t.buf.Peeks != nil || t.member != nil {
+	if t.mode.peeks() || t.mode.isMember() {
 		return &kv.LostSpeculation{}
 	}
-	t.options.Speculation = nil
+	t.predicted.offer = nil
 	return nil
 }
 
@@ -58,13 +66,13 @@ func (t *Txn) screen(ops []kv.Op) error {
 		op := &ops[i]
 		// The workers of a queue would all choose the same job, as none would see the others' locks.
 		needsRealLock := op.Wait == kv.SkipLocked || op.Kind == kv.Queue
-		if needsRealLock || op.Kind == kv.Unwritten || op.Kind != kv.Get && !t.options.Optimistic {
+		if needsRealLock || op.Kind == kv.Unwritten || op.Kind != kv.Get && !t.mode.isOptimistic() {
 			return t.forgoSpeculation()
 		}
 		if op.Kind == kv.Lock {
 			t.buf.Entry(op.Key).ForUpdate = true
 		}
-		if op.Wait == kv.NoWait && t.member != nil {
+		if op.Wait == kv.NoWait && t.mode.isMember() {
 			t.member.NoteNoWait(op.Key)
 		}
 	}
@@ -93,7 +101,7 @@ func (t *Txn) peek(ctx context.Context, entries []*buffer.Entry) error {
 			return err
 		}
 	}
-	if t.member != nil {
+	if t.mode.isMember() {
 		return t.peekAsMember(ctx, entries)
 	}
 	var unknown []*buffer.Entry
@@ -115,7 +123,7 @@ func (t *Txn) peek(ctx context.Context, entries []*buffer.Entry) error {
 }
 
 func (t *Txn) peekAtReplicas(ctx context.Context, entries []*buffer.Entry) error {
-	call := t.peekCall(rpc.Get, buffer.Items(entries, func(e *buffer.Entry) rpc.Item { return rpc.Item{Key: e.Key} }))
+	call := t.peekCall(rpc.Get, buffer.Keys(entries))
 	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		for i, got := range reply.Rows {
 			if err := t.notePeeked(t.buf.Entry(share.Items[i].Key), got); err != nil {
@@ -128,7 +136,7 @@ func (t *Txn) peekAtReplicas(ctx context.Context, entries []*buffer.Entry) error
 
 func (t *Txn) peekCall(kind rpc.Kind, part rpc.Footprint) *route.Call {
 	overlooked := t.owner
-	if t.member != nil {
+	if t.mode.isMember() {
 		overlooked = t.member.PeekOwner()
 	}
 	return &route.Call{Request: rpc.Request{
@@ -162,7 +170,7 @@ func (t *Txn) countPeeked(rows, bytes int) error {
 
 // outgrowSpeculation ends a run that has read too much to be validated. A member's run goes on, as a rehearsal.
 func (t *Txn) outgrowSpeculation() error {
-	if t.member == nil {
+	if !t.mode.isMember() {
 		return &kv.LostSpeculation{}
 	}
 	t.member.Rehearse()
@@ -191,7 +199,7 @@ func (t *Txn) peekPage(ctx context.Context, q kv.Query, changed []*buffer.Entry)
 	if err != nil {
 		return kv.Page{}, err
 	}
-	if t.member != nil {
+	if t.mode.isMember() {
 		stored = t.member.Overlay(stored, covered.Clip(q.Spans), q.Only)
 	}
 	page, covered := t.makePage(q, slices.Clone(stored), covered) // which may reverse them
@@ -242,7 +250,7 @@ func (t *Txn) validatePeeks(ctx context.Context) error {
 		}
 		return true
 	})
-	err := t.recheck(ctx, t.snapshot, part, guessed)
+	err := t.recheck(ctx, t.view.snapshot, part, guessed)
 	if refused, ok := errors.AsType[*refusal.Digests](err); ok {
 		return t.lose(refused.Conflicts, &t.c.heat.ReadContention)
 	}
@@ -281,7 +289,7 @@ func (t *Txn) loseCommit(err error) error {
 func (t *Txn) lose(conflicts []rpc.Conflict, memory *heat.Contention) error {
 	t.c.lostSpeculations.Add(1)
 	lost := &kv.LostSpeculation{}
-	corrected := len(t.options.Speculation.Corrections) > 0 // and yet it has lost again
+	corrected := len(t.predicted.offer.Corrections) > 0 // and yet it has lost again
 	for _, conflict := range conflicts {
 		if conflict.Outdated && !corrected {
 			lost.Corrections = append(lost.Corrections, kv.Pair{Key: conflict.Key, Row: conflict.Row})
@@ -300,7 +308,7 @@ func (t *Txn) lose(conflicts []rpc.Conflict, memory *heat.Contention) error {
 // checkUncontended fails if speculation has lately lost on a key. A reader's loss does not stop writers, since a
 // client that sends one transfer after another has no rival, and yet its row is never still.
 func (t *Txn) checkUncontended(key base.Key, forUpdate bool) error {
-	if t.member != nil {
+	if t.mode.isMember() {
 		return nil
 	}
 	onlyReads := !forUpdate && !t.buf.HasWrites()

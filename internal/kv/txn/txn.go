@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
-	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
@@ -23,61 +21,31 @@ const (
 	maxRestarts = 50
 )
 
-// Txn is a kv.Txn.
+// Txn is a kv.Txn. Only its own task uses it, apart from locks.vertex.
 type Txn struct {
 	c       *Coordinator
 	options kv.Options
-	signal  host.Signal
 	owner   base.TxnID        // zero until it locks or commits
+	signal  host.Signal       // nil until it needs one
 	ticket  *admission.Ticket // nil until its first trip
-	ended   bool
 
-	snapshot     base.Timestamp
-	newest       base.Timestamp // of the rows read under locks
-	newestPeeked base.Timestamp // of the rows that replicas have shown it
-	seen         validity       // of all that it has been told: see validate.go
-	stale        bool           // the snapshot is old enough for a follower to answer
-	fixed        bool           // the snapshot must not move
-	began        time.Duration  // the moment before it first read the clock, or zero: see pauses.go
-	unchecked    bool           // it relies on the clock's having been right then
-	fan          int            // how many ranges the next Scan asks at once
-	manyGroups   bool           // a range has had more than fit in a small reply
-
-	buf          buffer.Set
-	deferredRows []deferredRow
-	key          *buffer.Entry // the idempotency key
-
-	reserved int64    // of the node's memory
-	arrived  arrivals // the rows of the Get or Lock that is under way
-
+	mode        mode
 	inStatement bool
+	ended       bool
 
-	window      kv.Window      // of the latest attempt to commit
-	committedAt base.Timestamp // once that is known, and past
+	buf      buffer.Set
+	key      *buffer.Entry // the idempotency key
+	view     view
+	scans    scanPace
+	memory   reservation
+	claims   claims
+	shares   shares
+	attempts attempts
 
-	slowToPrepare bool // an attempt was large and slow: see commit.Terms
-
-	claims claims
-	shares shares
-	habits []habitUse
-	member *group.Run // nil unless it is a run of a shipped transaction
-
-	lookUps *lookUps // of the request for locks that is under way, or nil
-
-	refusedBy    map[base.Key]base.TxnID // the holders of the locks that the running Do has not waited for
-	endedHolders int                     // that it has found to have ended
-	inquiry      *inquiry                // the latest: see nowait.go
-
-	givesWay     bool // it is a recall, which ends any deadlock that it is in by failing
-	insists      bool // it is a recall whose members starve, and so leaves that to the youngest in the deadlock
-	askedLocks   bool
-	hasExclusive bool          // it has been granted an exclusive lock
-	justWaited   bool          // its latest request for locks had to wait
-	wait         *wait         // for locks, if it does; guarded by c.mu
-	early        *earlyRecheck // begun during the latest request for locks, if one was
-	quietUntil   time.Duration // before which it takes no part in the search for deadlocks
-	workedAt     atomic.Int64  // if it is one-shot, when its latest request for locks ended, on the host's clock
-	onQueueMoved func()        // if not nil, is told whenever a request for locks comes nearer to its turn
+	// Each of these serves some of the modes.
+	locks     lockState
+	predicted prediction
+	member    *group.Run
 }
 
 var errRestart = fmt.Errorf("%w: the statement must start again", kv.ErrConflict)
@@ -120,11 +88,11 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 		if t.options.Catalog != nil {
 			call.Catalog = t.options.Catalog.ReadAt()
 		}
-		// A Get or a Lock may name any number of large rows. They are counted page by page, or the node could run out of
-		// memory before the call ends.
+		// A Get or a Lock may name any number of large rows. They are counted page by page, or the node could run out
+		// of memory before the call ends.
 		counts := call.Kind == rpc.Get || call.Kind == rpc.Lock
 		if counts {
-			t.arrived = arrivals{storedBefore: t.buf.StoredBytes()}
+			t.memory.arrived = arrivals{storedBefore: t.buf.StoredBytes()}
 		}
 		call.Signal = t.taskSignal()
 		heardAt := t.c.cfg.Host.Now()
@@ -183,19 +151,17 @@ func (t *Txn) end(release func(*buffer.Entry) bool) {
 		return
 	}
 	t.learnHabits()
-	if t.reserved != 0 {
-		t.c.memory.Add(-t.reserved)
+	if t.memory.reserved != 0 {
+		t.c.memory.Add(-t.memory.reserved)
 		if holder := t.options.Holder; holder != nil {
-			holder.Took(-t.reserved)
+			holder.Took(-t.memory.reserved)
 		}
 	}
 	t.ended = true
-	if !t.askedLocks {
+	if !t.locks.vertex.Added() {
 		return
 	}
-	t.c.mu.Lock()
-	delete(t.c.locking, t.owner)
-	t.c.mu.Unlock()
+	t.locks.vertex.Remove()
 	request := rpc.Request{Kind: rpc.Release, Owner: t.owner}
 	t.buf.Scan(func(key base.Key, e *buffer.Entry) bool {
 		if release(e) {
@@ -205,7 +171,3 @@ func (t *Txn) end(release func(*buffer.Entry) bool) {
 	})
 	t.c.cfg.Router.Post(request)
 }
-
-// isOptimistic reports whether the transaction assumes things of rows that it has not read. A member of a group does not,
-// since one wrong assumption would fail the whole group.
-func (t *Txn) isOptimistic() bool { return t.options.Optimistic && t.member == nil }

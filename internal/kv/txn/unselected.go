@@ -48,21 +48,22 @@ func (l *lookUps) needs(key base.Key, stored []byte) bool {
 
 // noteShownRow takes an answer that says that the request waits.
 func (t *Txn) noteShownRow(reply *rpc.Reply) {
-	if t.lookUps == nil || len(reply.Rows) == 0 {
+	if t.locks.lookUps == nil || len(reply.Rows) == 0 {
 		return
 	}
 	shown := reply.Rows[0]
 	e := t.buf.Entry(shown.Key)
-	if untouched := e.LockedAt == 0 && !e.Put && e.Delta == nil; untouched && !t.lookUps.needs(shown.Key, shown.Row) {
-		t.lookUps.useless = shown.Key
-	} else if t.lookUps.useless == shown.Key {
-		t.lookUps.useless = ""
+	untouched := e.LockedAt == 0 && !e.Put && e.Delta == nil
+	if untouched && !t.locks.lookUps.needs(shown.Key, shown.Row) {
+		t.locks.lookUps.useless = shown.Key
+	} else if t.locks.lookUps.useless == shown.Key {
+		t.locks.lookUps.useless = ""
 	}
 }
 
 // checkUseOfWait fails once the request has waited long enough for a row that is of no use.
 func (t *Txn) checkUseOfWait() error {
-	l := t.lookUps
+	l := t.locks.lookUps
 	if l == nil || l.useless == "" {
 		return nil
 	}
@@ -81,7 +82,8 @@ func (t *Txn) readInsteadOfLocking(ctx context.Context, l *lookUps) (answered ma
 			entries = append(entries, e)
 		}
 	}
-	if t.snapshot != 0 { // a lock would have shown the newest row, and the table may not exist at an older snapshot
+	// A lock would have shown the newest row, and the table may not exist at an older snapshot.
+	if t.view.snapshot != 0 {
 		err = t.advance(ctx)
 	}
 	if err == nil {
@@ -106,8 +108,8 @@ func (t *Txn) readInsteadOfLocking(ctx context.Context, l *lookUps) (answered ma
 	return answered, nil
 }
 
-// forgoUselessLocks follows the operations of a transaction that speculates. Its commit claims only the rows that it has
-// selected, so that another's lock on one of the rest does not refuse it.
+// forgoUselessLocks follows the operations of a transaction that speculates. Its commit claims only the rows that it
+// has selected, so that another's lock on one of the rest does not refuse it.
 func (t *Txn) forgoUselessLocks(ops []kv.Op) {
 	for i := range ops {
 		if op := &ops[i]; op.Kind == kv.Lock {

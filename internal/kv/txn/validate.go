@@ -43,24 +43,24 @@ func (v *validity) narrow(other validity) {
 // noteReport takes in a leaseholder's answer to a change.
 func (t *Txn) noteReport(e *buffer.Entry, holds validity) {
 	e.ReportedAt = holds.until
-	t.seen.narrow(holds)
+	t.view.seen.narrow(holds)
 }
 
-// noteSnapshotRead takes in a row that was read at the snapshot. Where such reads end is not in t.seen, since
+// noteSnapshotRead takes in a row that was read at the snapshot. Where such reads end is not in t.view.seen, since
 // it moves with the snapshot.
 func (t *Txn) noteSnapshotRead(got rpc.Row) {
 	if got.Row == nil {
-		t.seen.from = max(t.seen.from, t.snapshot) // its deletion may have been garbage collected
+		t.view.seen.from = max(t.view.seen.from, t.view.snapshot) // its deletion may have been garbage collected
 	}
-	t.seen.from = max(t.seen.from, got.Written)
+	t.view.seen.from = max(t.view.seen.from, got.Written)
 }
 
 // validUntil returns the lowest end of all answers' intervals, or zero if there is no answer yet.
 func (t *Txn) validUntil() base.Timestamp {
 	if t.buf.Reads() == 0 {
-		return t.seen.until
+		return t.view.seen.until
 	}
-	return min(cmp.Or(t.seen.until, t.snapshot), t.snapshot)
+	return min(cmp.Or(t.view.seen.until, t.view.snapshot), t.view.snapshot)
 }
 
 // consistentAt returns a timestamp at which all answers so far hold, or zero if none is known.
@@ -73,27 +73,27 @@ func (t *Txn) consistentAt() base.Timestamp {
 
 // Validated reports whether all answers so far are known to hold at one timestamp.
 func (t *Txn) Validated() bool {
-	if t.buf.Peeks != nil {
+	if t.mode.peeks() {
 		return false
 	}
 	until := t.validUntil()
-	return until == 0 || t.seen.from <= until
+	return until == 0 || t.view.seen.from <= until
 }
 
 // Validate makes sure that all answers so far hold at one timestamp.
 func (t *Txn) Validate(ctx context.Context) error {
 	if t.Validated() {
 		return nil
-	} else if t.member != nil {
+	} else if t.mode.isMember() {
 		return &kv.LostSpeculation{} // only its group's commit can tell
-	} else if t.buf.Peeks != nil {
+	} else if t.mode.peeks() {
 		return t.validatePeeks(ctx)
 	}
-	at := t.seen.from
+	at := t.view.seen.from
 	var reads rpc.Footprint
-	if t.snapshot < at && t.fixed {
+	if t.view.snapshot < at && t.view.fixed {
 		return errSnapshotFixed
-	} else if t.snapshot < at {
+	} else if t.view.snapshot < at {
 		reads = t.readsToRecheck()
 	}
 	var expired []*buffer.Entry
@@ -118,11 +118,11 @@ func (t *Txn) Validate(ctx context.Context) error {
 			e.ReportedAt = at
 		}
 	}
-	if t.snapshot != 0 && t.snapshot < at {
-		t.snapshot = at
-		t.stale = false
+	if t.view.snapshot != 0 && t.view.snapshot < at {
+		t.view.snapshot = at
+		t.view.stale = false
 	}
-	t.seen.until = max(t.seen.until, at)
+	t.view.seen.until = max(t.view.seen.until, at)
 	return nil
 }
 
@@ -149,4 +149,4 @@ func recheckRequest(at base.Timestamp, part rpc.Footprint, entries []*buffer.Ent
 }
 
 // readsToRecheck returns what has been read at the snapshot.
-func (t *Txn) readsToRecheck() rpc.Footprint { return t.buf.ReadsAt(t.snapshot, t.buf.Reads()) }
+func (t *Txn) readsToRecheck() rpc.Footprint { return t.buf.ReadsAt(t.view.snapshot, t.buf.Reads()) }

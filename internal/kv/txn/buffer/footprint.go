@@ -84,3 +84,8 @@ func Items(entries []*Entry, item func(*Entry) rpc.Item) (part rpc.Footprint) {
 	}
 	return part
 }
+
+// Keys is Items for a request that names only the keys.
+func Keys(entries []*Entry) rpc.Footprint {
+	return Items(entries, func(e *Entry) rpc.Item { return rpc.Item{Key: e.Key} })
+}

@@ -175,9 +175,9 @@ func (g *graceTimer) check(ctx context.Context) error {
 }
 
 // sendPrepares makes the call of an attempt. A large attempt's first record may be taken for abandoned before its last
-// prepare has been encoded or has arrived. A recovery would abort it, and every further attempt alike. So after one slow
-// attempt, this node starts none until the call has ended, which has a time limit of its own. The first attempt is not
-// spared: its prepare may be lost, and its other rows would then be held until that is sent again.
+// prepare has been encoded or has arrived. A recovery would abort it, and every further attempt alike. So after one
+// slow attempt, this node starts none until the call has ended, which has a time limit of its own. The first attempt is
+// not spared: its prepare may be lost, and its other rows would then be held until that is sent again.
 func (c *Committer) sendPrepares(call *route.Call, bytes int, wasSlow bool) (slow bool, err error) {
 	if wasSlow {
 		c.mu.Lock()
@@ -198,7 +198,8 @@ func (c *Committer) sendPrepares(call *route.Call, bytes int, wasSlow bool) (slo
 func (c *Committer) abort(abort rpc.Request, prepare *route.Call) {
 	// Sent before the next attempt's prepares, which would otherwise run into this one's records.
 	c.cfg.Router.Post(abort)
-	// And until it arrives: a lease that is moving turns it away, and recovery would leave the rows waiting for seconds.
+	// And until it arrives: a lease that is moving turns it away, and recovery would leave the rows waiting for
+	// seconds.
 	c.cfg.Host.Go(func() { _ = c.send(abort, nil) })
 	if c.cfg.Router.MayOvertake(prepare) {
 		probe.Hit("an abort may overtake its prepare")
@@ -215,9 +216,12 @@ func (c *Committer) abortAheadOfPrepare(abort rpc.Request) {
 
 // announceCommit sends the outcome to the participants of a prepare, and does not wait for them. It is on its way
 // before the client's next transaction can be, which would otherwise meet these records.
-func (c *Committer) announceCommit(a *attempt, at base.Timestamp, whole rpc.Footprint, prepare *route.Call, plain bool) {
+func (c *Committer) announceCommit(
+	a *attempt, at base.Timestamp, whole rpc.Footprint, prepare *route.Call, plain bool,
+) {
+	flags := prepare.Flags & rpc.ByProxy
 	call := &route.Call{
-		Request: rpc.Request{Kind: rpc.Resolve, Flags: prepare.Flags & rpc.ByProxy, Txn: a.id, Time: at, Footprint: whole},
+		Request: rpc.Request{Kind: rpc.Resolve, Flags: flags, Txn: a.id, Time: at, Footprint: whole},
 		Ranges:  prepare.Ranges, RangesNews: prepare.RangesNews, Unhurried: plain,
 	}
 	c.cfg.Router.Deliver(c.life, call, func(err error) {

@@ -65,7 +65,9 @@ func (c *Committer) StartSweeps(ctx context.Context, ownTurn func() bool) {
 		}
 		for !rest.Empty() {
 			some := c.cfg.Router.LimitSpan(rest, outcomeCollectionBatch, false)
-			if c.send(rpc.Request{Kind: rpc.CollectOutcomes, Time: through, Footprint: rpc.Footprint{SpanItems: []rpc.SpanItem{{Span: some}}}}, nil) != nil {
+			collect := rpc.Request{Kind: rpc.CollectOutcomes, Time: through}
+			collect.SpanItems = []rpc.SpanItem{{Span: some}}
+			if c.send(collect, nil) != nil {
 				return
 			}
 			rest.Start = some.End

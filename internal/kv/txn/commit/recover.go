@@ -15,9 +15,9 @@ const (
 	// always just slow, and recovering its transactions would add a dozen requests to each, just when there is no room.
 	// The budget is not zero, because a gateway may be unable to reach a range that others can.
 	maxOvertaking = 8
-	// An attempt across more than wideRanges is left to the anchor's leaseholder, which has a record of it too. Otherwise
-	// every node would ask every range, in the middle of a failover. The others ask the anchor every anchorPoll, and
-	// step in after route.CallTimeout.
+	// An attempt across more than wideRanges is left to the anchor's leaseholder, which has a record of it too.
+	// Otherwise every node would ask every range, in the middle of a failover. The others ask the anchor every
+	// anchorPoll, and step in after route.CallTimeout.
 	wideRanges, anchorPoll = 64, 250 * time.Millisecond
 )
 
@@ -173,7 +173,8 @@ var errSettled = errors.New("the outcome is known")
 // findOut asks every participant, and returns the commit timestamp once it is past, or zero for an abort. A
 // participant with no record first makes sure that it never will have one.
 func (c *Committer) findOut(id base.TxnID, whole rpc.Footprint) (at base.Timestamp, err error) {
-	err = c.send(rpc.Request{Kind: rpc.QueryTxn, Txn: id, Footprint: whole}, func(_ rpc.Footprint, reply *rpc.Reply) error {
+	query := rpc.Request{Kind: rpc.QueryTxn, Txn: id, Footprint: whole}
+	err = c.send(query, func(_ rpc.Footprint, reply *rpc.Reply) error {
 		at = max(at, reply.Time)
 		if reply.Status != rpc.OK {
 			at = 0

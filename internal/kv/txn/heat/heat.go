@@ -1,7 +1,7 @@
 // Package heat predicts, from the last few seconds, which way of running a transaction would be wasted on a key.
 //
-// The quickest ways bet that nobody else is using a row. A lost bet costs a trip, and holds up the row's other users. So
-// a node remembers where it has lost:
+// The quickest ways bet that nobody else is using a row. A lost bet costs a trip, and holds up the row's other users.
+// So a node remembers where it has lost:
 //
 //	Contention   speculation was refused for the key    ship the next transaction there, or have it lock
 //	LongQueues   the key's lock had a long queue        ship it, and do not queue

@@ -24,7 +24,8 @@ type HotKeys struct{ keys btree.Map[base.Key, hotKey] }
 // hotKey is when a key was last contended.
 type hotKey struct {
 	contendedAt time.Duration
-	// The key is announced only while its members read it. Mere additions do better without groups, once no queue is left.
+	// The key is announced only while its members read it. Mere additions do better without groups, once no queue is
+	// left.
 	announceUntil time.Duration
 }
 

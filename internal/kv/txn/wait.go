@@ -1,0 +1,103 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/route"
+	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn/waits"
+)
+
+// This file waits for locks, and tells package waits for whom, so that it can find deadlocks.
+
+// afterWithdrawing is how long a transaction that has given up a request or a lock stays out of the search. Until
+// others have been given its locks, they still think that they wait for it. That takes a trip each way.
+const afterWithdrawing = 500 * time.Millisecond
+
+// waiter says how a request for locks may stop waiting.
+type waiter struct {
+	canWithdraw bool
+	// check, if not nil, is asked now and then whether to go on. It is given a holder that is in the way, or zero.
+	check func(holder base.TxnID) error
+}
+
+// waitForLocks sends a Lock request, and passes each range's final answer to granted. It may do that twice.
+func (t *Txn) waitForLocks(
+	ctx context.Context, request rpc.Request, w waiter, granted func(rpc.Footprint, *rpc.Reply),
+) error {
+	// A recall keeps its members from their other rows.
+	if t.locks.vertex.Added() || len(request.Items) > 1 || t.mode == recalling {
+		request.Flags |= rpc.Holding
+	}
+	t.register(request.Time)
+	request.Owner = t.owner
+	c := t.c
+	var holder base.TxnID
+	waited := false // so the graph's mutex is not taken for a lock that is free
+	sentAt := c.cfg.Host.Now()
+	queue := queueWatch{t: t, sentAt: sentAt, movedAt: sentAt}
+	call := &route.Call{Request: request, Check: func() error {
+		if waited {
+			if err := t.locks.vertex.Verdict(); err != nil {
+				return err
+			} else if err := t.checkUseOfWait(); err != nil {
+				return err
+			}
+		}
+		if w.check == nil {
+			return nil
+		}
+		return w.check(holder)
+	}}
+	err := t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
+		// This answer only shows a row. The holder may have got the lock from an earlier try that had the same id, and
+		// still think that it waits for that.
+		onlyShows := !waited && request.Flags&(rpc.ShowRow|rpc.Holding) == rpc.ShowRow
+		if reply.Status != rpc.Waiting {
+			granted(share, reply)
+		} else {
+			waited = true
+			holder = reply.Holders[0]
+			t.noteShownRow(reply)
+			if err := queue.note(share, reply); err != nil {
+				return err
+			}
+			if reply.Time != 0 {
+				t.recheckEarly(reply.Time)
+			}
+		}
+		if waited && !onlyShows && c.cfg.Host.Now() >= t.locks.quietUntil {
+			t.locks.vertex.SetEdges(share, reply.Holders, t.remedy(w, reply))
+		}
+		return nil
+	})
+	queue.end()
+	t.locks.justWaited = waited
+	if waited {
+		t.locks.vertex.StopWaiting()
+	}
+	if err == waits.ErrWithdrawn {
+		t.locks.quietUntil = c.cfg.Host.Now() + afterWithdrawing
+	} else if err == kv.ErrDeadlock {
+		c.deadlocks.Add(1)
+	}
+	return err
+}
+
+// remedy returns what the transaction could do about a deadlock through the holders that a reply names.
+func (t *Txn) remedy(w waiter, reply *rpc.Reply) rpc.Remedy {
+	switch {
+	case t.locks.insists && !reply.Shared:
+		return rpc.Prevail
+	case w.canWithdraw && !t.locks.insists:
+		return rpc.Withdraw
+	case reply.Shared && t.locks.hasExclusive:
+		return rpc.OvertakeFirst
+	case reply.Shared:
+		return rpc.OvertakeSharers
+	}
+	return rpc.Abort
+}
