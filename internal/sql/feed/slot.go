@@ -45,6 +45,8 @@ type Slot struct {
 	Recoveries uint64 `json:",omitempty"`
 	// Restart is zero until RestartLSN first moves.
 	Restart base.Timestamp `json:",omitempty"`
+	// Foreign is the last starting point that was refused for being ahead of the present, or zero.
+	Foreign base.Timestamp `json:",omitempty"`
 	// Starting says that the slot is as the first transaction of its creation left it.
 	Starting bool `json:",omitempty"`
 

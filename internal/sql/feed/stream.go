@@ -108,11 +108,8 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 	defer st.release(ctx)
 
 	from := max(st.slot.Confirmed, kv.FloorTick(request.From))
-	if now, err := kv.Now(ctx, s.DB); err != nil {
+	if err := st.checkStart(ctx, from); err != nil {
 		return err
-	} else if from > now.Add(time.Second) {
-		return sqlerr.New(sqlerr.InvalidParameterValue, "requested starting point %s is ahead of the present, %s",
-			FormatLSN(from), FormatLSN(now)).WithHint("It may be a position in another cluster.")
 	}
 	st.sent.Store(int64(from))
 	if st.decoder, err = s.newDecoder(ctx, from, selects); err != nil {
@@ -123,6 +120,31 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 		return errors.Join(st.explain(err), ErrBroken)
 	}
 	return nil
+}
+
+// checkStart refuses a starting point that is ahead of the present. The consumer will try again until the present has
+// caught up, and would then skip all that was committed meanwhile. So the slot remembers that point.
+func (st *stream) checkStart(ctx context.Context, from base.Timestamp) error {
+	now, err := kv.Now(ctx, st.DB)
+	if err != nil {
+		return err
+	}
+	refused := from == st.slot.Foreign && from > st.slot.Confirmed
+	if !refused && from <= now.Add(time.Second) {
+		return nil
+	}
+	_, err = st.edit(ctx, st.slot.Name, func(txn kv.Txn, slot *Slot) error {
+		slot.Foreign = from
+		slot.put(txn)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return sqlerr.New(sqlerr.InvalidParameterValue,
+		"requested starting point %s was ahead of the present when it was first asked for", FormatLSN(from)).
+		WithDetail("It may be a position in another cluster, or from before this one's data folders were put back.").
+		WithHint("Drop the slot, and start the consumer again from a new snapshot.")
 }
 
 // claim makes this session the slot's reader, and starts the slot's plugin.
