@@ -326,6 +326,9 @@ var catalogSpan = base.Span{Start: kv.FirstSQLKey, End: kv.FirstTableKey}
 // readCatalog returns the catalog as of the chain's moment, and all the rows of catalogSpan. On the way it checks every
 // segment.
 func (c *Chain) readCatalog(ctx context.Context, o Options) (*catalog.Replayed, pairs, error) {
+	if err := c.checkOverlaps(ctx); err != nil {
+		return nil, nil, err
+	}
 	rows := netChanges{}
 	for row, err := range c.archive.rows(ctx, c.files(catalogSpan), catalogSpan) {
 		if err != nil {
