@@ -21,6 +21,9 @@ type changer struct{ *Session }
 func (c changer) Env() *types.Env               { return &c.env }
 func (c changer) Change(next *catalog.Snapshot) { c.pin.Change(next) }
 
+// SplitEdit implements ddl.Session.
+func (c changer) SplitEdit() { c.pin.SplitEdit(c.Txn()) }
+
 // Scope implements ddl.Session. No policy applies in it.
 func (c changer) Scope() catalog.Scope {
 	scope := c.Session.Scope()
@@ -130,7 +133,7 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 	before := s.pin.Snapshot()
 	return s.asStatement(func() error {
 		s.pin.Change(before)
-		start := catalog.BeginEdit(s.Txn())
+		start := s.pin.BeginEdit(s.Txn())
 		if err := change(); err != nil {
 			return err
 		}
@@ -144,7 +147,7 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 			}
 			s.txn.deferred = deferred
 		}
-		s.pin.EndEdit(s.Txn(), start, before)
+		s.pin.EndEdit(s.Txn(), start)
 		return nil
 	})
 }

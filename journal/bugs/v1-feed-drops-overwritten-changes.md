@@ -14,6 +14,8 @@ sends it step by step. The same rule mended these:
 - Several updates of a row were one, additions too, and a primary key that was changed and changed back was nothing.
 - `WITH gone AS (DELETE ...) INSERT` of the same key, in one statement, was an update.
 - Rows that were written before a `TRUNCATE`, or before a rewrite of their table, were lost or merged into it.
+- What the triggers of a `TRUNCATE` wrote to a truncated table was merged into the truncation, and a BEFORE trigger's
+  rows came after it. The statement is now three parts to a feed (`Pin.SplitEdit`).
 - A group's inserts came in order of key, and not of commit.
 
 **Test.** `server/node/trail_test.go`. All four tests fail if `Window.Traced` is left nil. The simulator checks
@@ -23,6 +25,6 @@ trails under faults. Once, 2,473 random transactions gave the same changes of ea
 a second stored entry for each published row, and the hot row's earlier images. Making a slot of `test_decoding` waits
 for the other nodes as a schema change does. The disk format is 14.
 
-**What is left.** The guide lists three cases that are sent as their net effect.
+**What is left.** The guide lists two cases that are sent as their net effect.
 
 **Wrong guesses.** We took "is the table in a publication?" for the whole test. A slot of `test_decoding` has none.

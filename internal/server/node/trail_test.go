@@ -76,6 +76,14 @@ func TestTheFeedHasWhatASchemaChangeHasOverwritten(t *testing.T) {
 			AS 'BEGIN INSERT INTO shown VALUES (7); DELETE FROM shown; RETURN NULL; END';
 			CREATE TRIGGER tell AFTER TRUNCATE ON t EXECUTE FUNCTION tell()`, ""},
 		[2]string{"TRUNCATE t", "T t[], I shown[7], D shown[7]"},
+		[2]string{"CREATE TRIGGER warn BEFORE TRUNCATE ON t EXECUTE FUNCTION tell()", ""},
+		[2]string{"TRUNCATE t", "I shown[7], D shown[7], T t[], I shown[7], D shown[7]"},
+		[2]string{"TRUNCATE shown, t", "I shown[7], D shown[7], T t[], T shown[], I shown[7], D shown[7]"},
+		[2]string{"DROP TRIGGER tell ON t; TRUNCATE shown, t", "I shown[7], D shown[7], T t[], T shown[]"},
+		[2]string{`CREATE FUNCTION told() RETURNS int LANGUAGE sql
+			AS 'INSERT INTO shown VALUES (8); DELETE FROM shown; SELECT 1'`, ""},
+		[2]string{"CREATE TABLE copied AS SELECT told()", "I shown[8], D shown[8]"},
+		[2]string{"BEGIN; ALTER TABLE copied ADD more int DEFAULT told(); COMMIT", "I shown[8], D shown[8]"},
 	)
 }
 

@@ -15,9 +15,9 @@ import (
 
 // edit is a statement that has changed the catalog. It hangs on the snapshot that it has made, and so is undone with it.
 type edit struct {
-	previous *edit
-	EditStart
-	to           kv.Step
+	previous     *edit
+	writes       kv.Savepoint // at its start
+	from, to     kv.Step
 	difference   difference
 	replacesRows bool // of some table
 }
@@ -26,15 +26,27 @@ type edit struct {
 type EditStart struct {
 	writes kv.Savepoint
 	from   kv.Step
+	before *Snapshot
 }
 
 // BeginEdit comes before such a statement, and EndEdit after it if it succeeds.
-func BeginEdit(txn kv.Txn) EditStart { return EditStart{txn.Savepoint(), txn.NextStep()} }
+func (p *Pin) BeginEdit(txn kv.Txn) *EditStart {
+	p.editing = &EditStart{txn.Savepoint(), txn.NextStep(), p.Snapshot()}
+	return p.editing
+}
 
-// EndEdit takes what BeginEdit returned, and the catalog of that moment.
-func (p *Pin) EndEdit(txn kv.Txn, start EditStart, before *Snapshot) {
+// SplitEdit makes what the statement has done so far an edit of its own. An edit has only the net changes of the tables
+// that it redefines, so the writes of a trigger must stay outside it.
+func (p *Pin) SplitEdit(txn kv.Txn) {
+	p.EndEdit(txn, p.editing)
+	*p.editing = EditStart{txn.Savepoint(), txn.NextStep(), p.Snapshot()}
+}
+
+// EndEdit takes what BeginEdit returned.
+func (p *Pin) EndEdit(txn kv.Txn, start *EditStart) {
+	before := start.before
 	p.noteTurn(txn, before, start.from)
-	e := &edit{previous: before.lastEdit, EditStart: start, to: txn.NextStep()}
+	e := &edit{previous: before.lastEdit, writes: start.writes, from: start.from, to: txn.NextStep()}
 	after := p.Snapshot()
 	if after.Same(before) || after.Same(p.cached.Snapshot) {
 		return

@@ -56,8 +56,9 @@ type Pin struct {
 	change  kv.Guard  // once Prepare has put changes of the catalog into the transaction
 	asFound *Snapshot // private as Lock made it, before any statement changed it
 	// turns are the statements that have changed how written tables are published, by their place among the writes.
-	turns  map[kv.Savepoint]turn
-	traced func(base.Key) bool // once Prepare has found that its changes of the catalog need trails
+	turns   map[kv.Savepoint]turn
+	editing *EditStart          // of the last statement that has begun to change the catalog
+	traced  func(base.Key) bool // once Prepare has found that its changes of the catalog need trails
 
 	holding   bool           // an attempt to commit is under a Hold of the lease
 	heldUntil base.Timestamp // where the latest Hold ended

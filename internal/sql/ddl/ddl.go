@@ -34,6 +34,8 @@ type Session interface {
 	Scope() catalog.Scope
 	// Change makes a snapshot the transaction's catalog, which Scope then shows.
 	Change(*catalog.Snapshot)
+	// SplitEdit has change feeds take the rest of the statement for one of its own: see catalog.Pin.SplitEdit.
+	SplitEdit()
 	// Role returns the current user, who owns what the statement creates.
 	Role() *catalog.Role
 	// ActsForOwner reports whether the session is a superuser's, whatever role that has taken on.

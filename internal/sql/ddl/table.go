@@ -423,6 +423,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 		}
 	}
 	fire(true)
+	d.SplitEdit()
 	before := d.Scope().Snapshot
 	var replaced []catalog.ID
 	for _, id := range tables {
@@ -442,6 +443,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 			d.edit(t.ID, func(t *catalog.Table) { restart(t.Sequence, t.Sequence.Start) })
 		}
 	}
+	d.SplitEdit()
 	fire(false)
 }
 
