@@ -56,6 +56,9 @@ var mistakes = []struct{ name, file, right, wrong string }{
 		"r.commitLed()\n\tr.commitBatch(r.Batch)", "r.commitBatch(r.Batch)\n\tr.commitLed()"},
 	{"a gateway takes two of five for a commit", "kv/route/replies.go",
 		"votes > len(t.voters)/2", "votes > len(t.voters)/2 || votes == 2"},
+	{"a lease begins too low", "kv/replica/lease.go",
+		"Serve(max(now.Latest, l.state.InheritedMaxServed))", "Serve(max(now.Latest.Add(-time.Second), l.state.InheritedMaxServed))"},
+	{"a leader commits with a minority", "kv/replica/consensus/leader.go", "return int64(p.match)", "return int64(max(p.match, g.lead.followers[0].match))"},
 }
 
 // TestRandomSeedsCatchEachMistake demands that the seeds which CI runs are enough. It logs how many of them failed,

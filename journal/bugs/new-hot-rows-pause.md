@@ -16,8 +16,8 @@ and kept them for 1.3 s with no wait for a lock: the simulator's clients now and
 
 **Fix.** None has been tried. A search that found a withdrawal useless could go straight to the next remedy.
 
-**Test.** `TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds` in `sim` is expected to fail. It does demand that commits
-go on within 10 s.
+**Test.** `TestClientsThatDeadlockOnHotRowsDoNotStopThemForSeconds` in `sim` is expected to fail, and tries seeds until one
+does. It does demand that commits go on within 10 s.
 
 **Cost.** None.
 
