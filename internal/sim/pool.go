@@ -273,7 +273,7 @@ func (f *fleet) exchange(n *node, distance time.Duration, serve func(*session) e
 	})
 }
 
-// runWhole runs an order as SQL runs a pipelined batch (see sql.Session.runOneShot), with all its retries.
+// runWhole runs an order as package sql runs a one-shot transaction, with all its retries.
 func (s *session) runWhole(o *order) (err error) {
 	s.ticket = s.db.NewTicket(func() uint64 {
 		o.fingerprint = cmp.Or(o.fingerprint, s.c.rand.Uint64())

@@ -153,33 +153,11 @@ func (s *Session) auditDenial(refusal *sqlerr.Error) {
 	}
 	entry := s.auditEntry(audit.Denied, "", refusal.Message)
 	entry.Statement = ""
-	refused := s.refusedStatement()
+	refused := s.runner.refusedStatement()
 	if refused != nil && !access.SetsPassword(refused.node) && !s.audited.triedPassword {
 		entry.Statement = s.auditedText(refused)
 	}
 	s.engine.auditQueue.Add(entry)
-}
-
-// refusedStatement returns the statement of the step that has failed, or nil. For a commit, that is the last before it.
-func (s *Session) refusedStatement() (refused *statement) {
-	if s.current != nil && s.current.statement != nil {
-		return s.current.statement
-	}
-	s.attempt.names = s.attempt.names[:0]
-	for i := range s.steps {
-		st := &s.steps[i]
-		executed, executes := s.foresee(st)
-		switch {
-		case executes:
-			refused = executed
-		case st.request.Kind == Parse, st.request.Kind == Bind:
-			refused = s.attempt.names[len(s.attempt.names)-1].statement
-		}
-		if st == s.failedStep {
-			return refused
-		}
-	}
-	return nil
 }
 
 // auditChange logs a change of the catalog in its own transaction. That includes the one which switches the log off.

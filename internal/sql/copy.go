@@ -69,7 +69,7 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		at.copied = &copyData{account: &s.account}
 		at.copied.from, s.lost = s.client.CopyIn(options.Binary, len(fields))
 		s.copiedIn = true
-		s.attempt.mark = 0
+		s.runner.holdFromStart()
 		s.out.lastComplete = -1
 		err = s.lost
 		s.out.unsentFrom = 0

@@ -1,7 +1,7 @@
 // Package sql runs PostgreSQL's SQL on package kv: an Engine for each node, a Session for each connection.
 //
 //	requests --> steps --> one transaction's worth --> parse --> plan --> exec --> kv
-//	             session.go        oneshot.go            (both cached: statement.go)
+//	             session.go        runner.go             (both cached: statement.go)
 //
 // The idea that matters most is in oneshot.go. When a transaction arrives whole, the session runs it
 // without asking any range whether its rows exist or its balances suffice, holds the answers back, and
@@ -9,7 +9,8 @@
 // the transaction runs again the slow way, so a client only ever sees what PostgreSQL would have said.
 //
 // The packages below this one each hold a stage: parse, plan, exec; ddl for schema changes; catalog,
-// settings, types and builtin for what they work on. Package pgwire is above it.
+// settings, types and builtin for what they work on. Packages ordering, placing and monitor each own a part of a
+// session's state, and see the rest through a small Env. Package pgwire is above it.
 package sql
 
 import (

@@ -111,7 +111,7 @@ func (s *Session) replanning(run func() error) error {
 	from := s.statementStart()
 	for tries := 1; ; tries++ {
 		err := run()
-		if errors.Is(err, catalog.ErrClosed) && !s.attempt.oneShot && s.mayAwaitMigration() {
+		if errors.Is(err, catalog.ErrClosed) && !s.runner.isOneShot() && s.mayAwaitMigration() {
 			if err = s.awaitMigration(s.env.Context, s.pin.Snapshot()); err == nil {
 				_, err = s.pin.Reload(s.env.Context)
 			}
@@ -119,7 +119,8 @@ func (s *Session) replanning(run func() error) error {
 			err = cmp.Or(err, catalog.ErrReplan)
 		}
 		// A whole transaction starts over instead, which renews the descriptions that the client gets too.
-		if err == nil || !errors.Is(err, catalog.ErrReplan) || tries == maxAttempts || !s.canStartOver(&from) || s.attempt.oneShot {
+		replans := errors.Is(err, catalog.ErrReplan) && tries < maxAttempts
+		if !replans || !s.canStartOver(&from) || s.runner.isOneShot() {
 			return err
 		}
 		s.takeBackStep()
@@ -137,7 +138,7 @@ func (s *Session) currentPlan(p *portal) (*exec.Plan, error) {
 	if err := s.freshCatalog(); err != nil {
 		return nil, err
 	}
-	if s.txn.explicit && s.txn.readOnly && !s.attempt.oneShot {
+	if s.txn.explicit && s.txn.readOnly && !s.runner.isOneShot() {
 		// Having read the whole catalog, the transaction cannot move past any schema change. So it takes its
 		// snapshot now, and not at its first row.
 		if _, err := s.Txn().Snapshot(s.env.Context, s.pin.MinReadTime()); err != nil {
@@ -196,7 +197,7 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 	if err != nil {
 		if plan.Writes != "" {
 			s.client.Truncate(s.execution.mark)
-			s.attempt.deferredRows = s.attempt.deferredRows[:s.execution.deferredRows]
+			s.runner.keepGaps(s.execution.deferredRows)
 		}
 		return 0, err
 	}
@@ -213,7 +214,8 @@ func (s *Session) beginQuery(plan *exec.Plan) error {
 	if plan.Writes != "" {
 		return s.beginWrite(plan)
 	}
-	if a := &s.attempt; s.txn.kv == nil && a.oneShot && a.implicit && a.work == 1 && !a.mayAssume && !plan.Volatile {
+	a := s.runner.shape()
+	if s.txn.kv == nil && a.oneShot && a.implicit && a.work == 1 && !a.mayAssume && !plan.Volatile {
 		s.txn.stale = s.settings.current.MaxStaleness > 0
 	}
 	return nil
@@ -223,7 +225,7 @@ func (s *Session) beginWrite(plan *exec.Plan) error {
 	if s.txn.readOnly && s.allTemporary(plan.Targets...) {
 		return sqlerr.Unsupported("writing to a temporary table in a read-only transaction")
 	}
-	if err := s.expectWrites(plan); err != nil {
+	if err := s.runner.expectWrites(plan); err != nil {
 		return err
 	}
 	if err := s.mayWrite(plan.Writes); err != nil || !s.pin.Locked() {
@@ -257,7 +259,7 @@ func (s *Session) emit() error {
 		s.out.row = append(s.out.row, s.run.Value(c.Slot))
 	}
 	if s.run.DeferredRow.Row != nil {
-		return s.leaveGap(s.out.row)
+		return s.runner.leaveGap(s.out.row)
 	}
 	if err := s.makeRoomForRow(s.out.row); err != nil {
 		return err

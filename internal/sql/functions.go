@@ -94,10 +94,10 @@ func (s *Session) currentQuery([]types.Value) (types.Value, error) {
 
 func (s *Session) sleepSeconds(seconds float64) error {
 	length := time.Duration(min(max(seconds, 0), 1e9) * float64(time.Second))
-	if s.member != nil && s.attempt.speculation.running() {
+	if s.member != nil && s.runner.speculates() {
 		return s.rehearseSleep(length)
 	}
-	if err := s.forgoSpeculation(); err != nil {
+	if err := s.runner.forgoSpeculation(); err != nil {
 		return err
 	}
 	s.endDrawing()

@@ -18,8 +18,9 @@ type gateWait struct {
 }
 
 // willAwaitGates reports whether the running transaction is to wait for some gates, and if so notes them.
-func (s *Session) willAwaitGates(closed []ordering.Passage) bool {
-	a := &s.attempt
+func (r *runner) willAwaitGates(closed []ordering.Passage) bool {
+	s := r.s
+	a := &r.attempt
 	if s.member != nil || !a.oneShot || a.final || !a.portable || a.lastQuery == nil || a.gateWait.closed != nil {
 		return false
 	} else if !a.policy.Shipped && !a.lastQuery.contention.isRecent() {
@@ -39,9 +40,9 @@ func (s *Session) willAwaitGates(closed []ordering.Passage) bool {
 }
 
 // awaitGates comes between two runs. It returns once the gates have opened, or have been closed again.
-func (s *Session) awaitGates() error {
-	wait := &s.attempt.gateWait
-	ctx := s.ctx
+func (r *runner) awaitGates() error {
+	wait := &r.attempt.gateWait
+	ctx := r.s.ctx
 	if !wait.deadline.IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, wait.deadline)
@@ -52,7 +53,7 @@ func (s *Session) awaitGates() error {
 		ctx, cancel = context.WithTimeoutCause(ctx, wait.lockTimeout, ordering.ErrLockTimeout())
 		defer cancel()
 	}
-	err := s.locks.AwaitGates(ctx, wait.closed)
+	err := r.s.locks.AwaitGates(ctx, wait.closed)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -22,8 +22,8 @@ func (t *watchedTicket) LeaveLane(_ context.Context, refused bool) {
 func TestARoutineCannotNarrowALaneByRaisingItsError(t *testing.T) {
 	c, _ := open(t, append(readingLedger, `CREATE FUNCTION pay_all() RETURNS int LANGUAGE plpgsql AS
 		$$ BEGIN PERFORM pay(1, 2, 1); RAISE SQLSTATE '53000'; END $$`)...)
-	ticket := &watchedTicket{Ticket: c.ticket}
-	c.ticket = ticket
+	ticket := &watchedTicket{Ticket: c.runner.ticket}
+	c.runner.ticket = ticket
 	c.shipAll(payAll)
 	c.expect(payAll, "ERROR 53000")
 	if ticket.refusals > 0 {

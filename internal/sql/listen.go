@@ -49,7 +49,7 @@ func (s *Session) notify(channel, payload string) error {
 	if t.stale || t.readOnly && s.settings.current.MaxStaleness > 0 || s.asOf() != 0 { // as on PostgreSQL's standby
 		return s.mayWrite("NOTIFY")
 	}
-	if err := s.expectWrites(notifyingPlan); err != nil {
+	if err := s.runner.expectWrites(notifyingPlan); err != nil {
 		return err
 	}
 	if t.outbox == nil {

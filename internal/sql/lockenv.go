@@ -22,11 +22,13 @@ func (e lockEnv) Begun() kv.Txn              { return e.s.txn.kv }
 func (e lockEnv) ReadOnly() bool             { return e.s.txn.readOnly }
 func (e lockEnv) SnapshotIsFixed() bool      { return e.s.txn.stale || e.s.txn.exported || e.s.asOf() != 0 }
 func (e lockEnv) EndDrawing()                { e.s.endDrawing() }
-func (e lockEnv) Provisional() bool          { return e.s.attempt.provisional() }
-func (e lockEnv) ForgoSpeculation() error    { return e.s.forgoSpeculation() }
+func (e lockEnv) Provisional() bool          { return e.s.runner.provisional() }
+func (e lockEnv) ForgoSpeculation() error    { return e.s.runner.forgoSpeculation() }
 func (e lockEnv) CannotRepeat() error        { return e.s.cannotRepeat() }
 
-func (e lockEnv) WillAwaitGates(closed []ordering.Passage) bool { return e.s.willAwaitGates(closed) }
+func (e lockEnv) WillAwaitGates(closed []ordering.Passage) bool {
+	return e.s.runner.willAwaitGates(closed)
+}
 
 func (e lockEnv) IsTemporary(table *catalog.Table) bool {
 	return e.s.tempSchema != "" && e.s.allTemporary(table)
@@ -56,5 +58,5 @@ func (s *Session) guardTokens() error {
 		return nil
 	}
 	s.Txn()
-	return s.locks.GuardTokens(s.txn.kv, s.attempt.speculation.running())
+	return s.locks.GuardTokens(s.txn.kv, s.runner.speculates())
 }

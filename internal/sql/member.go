@@ -71,13 +71,13 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 		if steps, ok := s.resumeFrom(&packed); ok {
 			s.tracker.on = e.catalog.Current().Switched(catalog.StatementsSwitch)
 			began := s.tracker.begin()
-			got = s.runAsMember(steps)
+			got = s.runner.runAsMember(steps)
 			s.tracker.end(began, &steps[0], nil)
 			s.reportTracked()
 		}
 		got.answers = client.answers
 		got.contended = member.Contended()
-		got.spent = s.queueing.Spent
+		got.spent = s.runner.queueing.Spent
 	}
 	return codec.Append(nil, &got)
 }
@@ -85,7 +85,7 @@ func (e *Engine) runShipped(ctx context.Context, request []byte, member kv.Membe
 // resumeFrom makes the session like the gateway's, and returns the transaction's steps.
 func (s *Session) resumeFrom(packed *shipment) (_ []step, ok bool) {
 	s.id = packed.session
-	s.queueing.Spent = packed.spent
+	s.runner.queueing.Spent = packed.spent
 	s.user = packed.user
 	s.origin = packed.origin
 	s.loginRole = packed.role
@@ -106,14 +106,17 @@ func (s *Session) resumeFrom(packed *shipment) (_ []step, ok bool) {
 		}
 	}
 	steps := s.divide(packed.requests)
-	found := s.survey(steps)
-	s.attempt.shape = found
+	found := s.runner.survey(steps)
+	s.runner.beginAsMember(found)
 	return steps[:found.steps], found.oneShot && found.repeatable && found.steps == packed.steps
 }
 
+func (r *runner) beginAsMember(found shape) { r.attempt.shape = found }
+
 // runAsMember runs a transaction until it has committed, has an error that a serial order gives, or cannot go on here.
-func (s *Session) runAsMember(steps []step) (got receipt) {
-	a := &s.attempt
+func (r *runner) runAsMember(steps []step) (got receipt) {
+	s := r.s
+	a := &r.attempt
 	a.mayAssume = true
 	a.policy.Mode = run.Member
 	settings := s.settings
@@ -121,7 +124,7 @@ func (s *Session) runAsMember(steps []step) (got receipt) {
 	unnamed := s.unnamed
 	drawn := s.drawn.Visible()
 	startOver := func() {
-		s.takeBackAnswers()
+		r.takeBackAnswers()
 		s.settings = settings
 		s.initial = initial
 		s.unnamed = unnamed
@@ -131,22 +134,22 @@ func (s *Session) runAsMember(steps []step) (got receipt) {
 
 	var err error
 	for runs := 1; ; runs++ {
-		got, err = s.runMemberOnce(steps)
+		got, err = r.runMemberOnce(steps)
 		if got.fate == ended {
 			break
 		}
 		startOver()
-		if !s.shouldRunAgain(err) {
+		if !r.shouldRunAgain(err) {
 			break
 		} else if runs == maxMemberRuns {
 			err = kv.ErrConflict
 			break
 		}
-		if err = s.awaitNextRun(); err != nil {
+		if err = r.awaitNextRun(); err != nil {
 			break
 		}
 	}
-	s.ticket.End(err)
+	r.ticket.End(err)
 	switch {
 	case got.fate == ended:
 	case errors.Is(err, context.Canceled) && !errors.Is(err, kv.ErrAmbiguous):
@@ -168,12 +171,13 @@ func (s *Session) runAsMember(steps []step) (got receipt) {
 }
 
 // runMemberOnce makes one run. Its fate is ended if the answers so far, and the error, are for the client.
-func (s *Session) runMemberOnce(steps []step) (got receipt, err error) {
-	s.attempt.speculation = speculation{offer: kv.Speculation{Member: s.member.Member}}
+func (r *runner) runMemberOnce(steps []step) (got receipt, err error) {
+	s := r.s
+	r.attempt.speculation = speculation{offer: kv.Speculation{Member: s.member.Member}}
 	s.out.lastComplete = -1
-	defer s.stopSpeculating()
+	defer r.stopSpeculating()
 	began := time.Now()
-	worked := func() time.Duration { return time.Since(began) - s.attempt.speculation.excused }
+	worked := func() time.Duration { return time.Since(began) - r.attempt.speculation.excused }
 	s.member.took = 0
 	for ; got.steps < len(steps); got.steps++ {
 		if commits := got.steps == len(steps)-1; commits {
@@ -186,7 +190,7 @@ func (s *Session) runMemberOnce(steps []step) (got receipt, err error) {
 	if err != nil {
 		if !isVerdict(err) {
 			return receipt{}, err
-		} else if overdue := s.stopClock(); overdue != nil {
+		} else if overdue := r.stopClock(); overdue != nil {
 			return receipt{}, overdue
 		} else if len(s.txn.savepoints) > 0 { // its client may return to one, and go on
 			return receipt{}, &kv.LostSpeculation{}
@@ -211,8 +215,8 @@ func isVerdict(err error) bool {
 	return errors.Is(err, kv.ErrKeyUsed) || fromSQL && !passing
 }
 
-func (s *Session) shouldRunAgain(err error) bool {
-	m := s.member
+func (r *runner) shouldRunAgain(err error) bool {
+	m := r.s.member
 	switch {
 	case errors.Is(err, types.ErrOverdue):
 		m.patience = min(4*m.patience, 24*time.Hour)
@@ -247,9 +251,9 @@ func (s *Session) rehearseSleep(length time.Duration) error {
 var errMemberLockTimeout = ordering.ErrLockTimeout()
 
 // awaitNextRun waits for the member's turn, or for a row that a transaction outside the groups has locked.
-func (s *Session) awaitNextRun() error {
-	ctx := s.ctx
-	m := s.member
+func (r *runner) awaitNextRun() error {
+	ctx := r.s.ctx
+	m := r.s.member
 	if m.statementTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, m.statementTimeout)

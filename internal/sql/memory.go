@@ -76,7 +76,7 @@ func (s *Session) endBatch() {
 	s.account.ReleaseScratch()
 	s.run.Params = nil
 	clear(s.out.row)
-	clear(s.attempt.names[:cap(s.attempt.names)])
+	clear(s.runner.names[:cap(s.runner.names)])
 	if cap(s.out.scratch) > streamBytes {
 		s.out.scratch = nil
 		s.out.values = nil

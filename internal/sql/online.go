@@ -28,8 +28,7 @@ import (
 
 // changeOnline makes a schema change while others go on writing.
 func (s *Session) changeOnline(n *pg.Node, tag string) error {
-	s.attempt.final = true
-	s.attempt.answersStand = true
+	s.runner.letAnswersStand()
 	var job ddl.Job
 	err := s.alter(tag, func() (err error) {
 		s.auditChange(s.pin.Snapshot(), audit.Schema, tag, "")

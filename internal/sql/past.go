@@ -267,7 +267,7 @@ func (s *Session) setAsOf(text string) (string, error) {
 func snapshotName(at base.Timestamp) string { return strings.Replace(feed.FormatLSN(at), "/", "-", 1) }
 
 func (s *Session) exportSnapshot([]types.Value) (types.Value, error) {
-	if err := s.forgoSpeculation(); err != nil {
+	if err := s.runner.forgoSpeculation(); err != nil {
 		return types.Null, err
 	}
 	// From here on neither the snapshot nor the catalog may move, so both are brought up to date first.

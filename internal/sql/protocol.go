@@ -135,7 +135,7 @@ func (s *Session) name(name string, p prepared) error {
 			return err
 		}
 		s.prepared[name] = new(p)
-		s.onRetry(func() { s.remove(name) })
+		s.runner.onRetry(func() { s.remove(name) })
 	}
 	return nil
 }
@@ -143,7 +143,7 @@ func (s *Session) name(name string, p prepared) error {
 func (s *Session) forget(name string) {
 	if p := s.prepared[name]; p != nil {
 		s.remove(name)
-		s.onRetry(func() {
+		s.runner.onRetry(func() {
 			s.keepAgain(p.statement, p.bytesAs(name))
 			s.prepared[name] = p
 		})
@@ -439,9 +439,9 @@ const (
 // stream sends what has been buffered, if that is much. After that the transaction cannot be run again.
 func (s *Session) stream() error {
 	switch buffered := s.client.Buffered(); {
-	case buffered < streamBytes, s.attempt.provisional() && buffered < holdBytes:
+	case buffered < streamBytes, s.runner.provisional() && buffered < holdBytes:
 		return nil
-	case s.attempt.provisional():
+	case s.runner.provisional():
 		return errTooMuchToHold
 	}
 	if err := s.validate(); err != nil {
@@ -449,8 +449,7 @@ func (s *Session) stream() error {
 	}
 	s.pin.Keep() // the client has these rows even if the statement fails, and the transaction returns to a savepoint
 	s.keepReads()
-	s.attempt.final = true
-	s.attempt.answersStand = true
+	s.runner.letAnswersStand()
 	s.out.lastComplete = -1
 	s.out.unsentFrom = 0
 	s.out.flushes++

@@ -29,7 +29,7 @@ type statementStart struct {
 func (s *Session) statementStart() statementStart {
 	t := &s.txn
 	return statementStart{
-		mark: s.client.Buffered(), flushes: s.out.flushes, deferredRows: len(s.attempt.deferredRows),
+		mark: s.client.Buffered(), flushes: s.out.flushes, deferredRows: s.runner.gaps(),
 		unrepeatables: s.unrepeatables, notified: t.outbox.Len(), advisory: s.locks.Mark(),
 		key: t.key, wrote: t.wrote, readOnly: t.readOnly, settings: s.settings, timing: t.timing,
 		deferred: t.deferred, listens: t.listens, lasting: s.lastingState(),
@@ -85,7 +85,7 @@ func (s *Session) startOver(from *statementStart) error {
 	}
 	t := &s.txn
 	s.client.Truncate(from.mark)
-	s.attempt.deferredRows = s.attempt.deferredRows[:from.deferredRows]
+	s.runner.keepGaps(from.deferredRows)
 	t.deferred = from.deferred
 	t.listens = from.listens
 	t.readOnly = from.readOnly
@@ -103,13 +103,15 @@ func (s *Session) startOver(from *statementStart) error {
 // The client must be told that it was done, even if the transaction then fails.
 func (s *Session) cannotRepeat() error {
 	err := s.cannotRunAgain()
-	s.attempt.answersStand = s.attempt.answersStand || err == nil
+	if err == nil {
+		s.runner.letAnswersStand()
+	}
 	return err
 }
 
 // cannotRunAgain is cannotRepeat for something whose answer an error may replace.
 func (s *Session) cannotRunAgain() error {
-	if s.attempt.provisional() {
+	if s.runner.provisional() {
 		return kv.ErrWrongAssumption
 	} else if s.execution.defers {
 		return errNeedsRows
@@ -118,7 +120,7 @@ func (s *Session) cannotRunAgain() error {
 		return err
 	}
 	s.keepReads()
-	s.attempt.final = true
+	s.runner.makeFinal()
 	s.unrepeatables++
 	return nil
 }

@@ -39,9 +39,9 @@ func TestEachTransactionOfAProcedureHasItsOwnTimeToQueue(t *testing.T) {
 	c, hook := meddled(t, db)
 	var spent []time.Duration
 	hook.meddle = func() {
-		if bytes.Contains(debug.Stack(), []byte("sql.(*Session).Txn(")) && c.attempt.final {
-			spent = append(spent, c.queueing.Spent)
-			c.queueing.Spent += time.Second
+		if bytes.Contains(debug.Stack(), []byte("sql.(*Session).Txn(")) && c.runner.attempt.final {
+			spent = append(spent, c.runner.queueing.Spent)
+			c.runner.queueing.Spent += time.Second
 		}
 	}
 	c.must("CALL batch()")

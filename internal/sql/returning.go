@@ -26,8 +26,7 @@ type deferredRow struct {
 // CanDeferReturning implements exec.Session.
 func (s *Session) CanDeferReturning() bool {
 	_, toClient := s.execution.to.(*dataRows)
-	a := &s.attempt
-	can := toClient && s.member == nil && a.oneShot && a.mayAssume && !a.final && !a.policy.Impatient
+	can := toClient && s.member == nil && s.runner.mayLeaveGaps()
 	s.execution.defers = s.execution.defers || can
 	return can
 }
@@ -35,33 +34,41 @@ func (s *Session) CanDeferReturning() bool {
 // errNeedsRows ends a run whose statement would do something lasting between an addition and the gap for its row.
 var errNeedsRows = fmt.Errorf("%w: the statement cannot put off its results", kv.ErrWrongAssumption)
 
-// provisional reports whether the answers so far are wrong unless the transaction commits.
-func (a *attempt) provisional() bool {
-	return a.policy.Mode.Assumes() || a.speculation.running() || len(a.deferredRows) > 0
+func (r *runner) mayLeaveGaps() bool {
+	return r.holdsBack() && r.attempt.mayAssume && !r.attempt.policy.Impatient
 }
 
+// gaps returns how many rows are yet to be filled in, and keepGaps forgets all but so many.
+func (r *runner) gaps() int          { return len(r.attempt.deferredRows) }
+func (r *runner) keepGaps(count int) { r.attempt.deferredRows = r.attempt.deferredRows[:count] }
+
 // leaveGap takes the row that the running statement emits.
-func (s *Session) leaveGap(row []types.Value) error {
+func (r *runner) leaveGap(row []types.Value) error {
+	s := r.s
 	e := &s.execution
-	s.attempt.deferredRows = append(s.attempt.deferredRows, deferredRow{s.run.DeferredRow, s.client.Buffered(), e.plan, slices.Clone(e.to.(*dataRows).formats), slices.Clone(row), s.env})
+	r.attempt.deferredRows = append(r.attempt.deferredRows, deferredRow{
+		s.run.DeferredRow, s.client.Buffered(), e.plan, slices.Clone(e.to.(*dataRows).formats),
+		slices.Clone(row), s.env,
+	})
 	return s.run.Grow(exec.ExtentOf(row) + 256)
 }
 
 // fillGaps follows the commit.
-func (s *Session) fillGaps() error {
+func (r *runner) fillGaps() error {
+	s := r.s
 	defer func(env types.Env) { s.env = env }(s.env)
 	before := s.client.Buffered()
-	for _, r := range s.attempt.deferredRows {
-		if err := r.plan.DeferredReturning.Fill(r.DeferredRow, r.values); err != nil {
+	for _, gap := range r.attempt.deferredRows {
+		if err := gap.plan.DeferredReturning.Fill(gap.DeferredRow, gap.values); err != nil {
 			return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 		}
-		s.env = r.env
-		values, err := s.encode(r.plan.Columns, r.formats, r.values)
+		s.env = gap.env
+		values, err := s.encode(gap.plan.Columns, gap.formats, gap.values)
 		if err != nil {
 			return fmt.Errorf("%w: its results could not be printed: %v", kv.ErrAmbiguous, err)
 		}
-		s.client.InsertDataRow(r.at+s.client.Buffered()-before, values)
+		s.client.InsertDataRow(gap.at+s.client.Buffered()-before, values)
 	}
-	s.attempt.deferredRows = nil
+	r.attempt.deferredRows = nil
 	return nil
 }

@@ -55,7 +55,7 @@ func runRows(run *exec.Context, p *exec.Plan, emit func([]types.Value) error) er
 // as its role, has changed by then. It has the turn by then, so once is enough.
 func (s *Session) againWithTurn(change func() error) error {
 	err := change()
-	if errors.Is(err, catalog.ErrReplan) && !s.pin.Running() && !s.pin.Locked() && !s.attempt.oneShot {
+	if errors.Is(err, catalog.ErrReplan) && !s.pin.Running() && !s.pin.Locked() && !s.runner.isOneShot() {
 		s.pin.Restart()
 		err = change()
 	}
@@ -78,7 +78,7 @@ func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
 		}
 	}
 	// Only a statement that is a whole transaction by itself can be made into several.
-	if tag, ok := ddl.Online(n); ok && s.attempt.oneShot && s.attempt.implicit && s.attempt.statements == 1 {
+	if tag, ok := ddl.Online(n); ok && s.runner.isOneShot() && s.runner.shape().isLoneStatement() {
 		return tag, s.changeOnline(n, tag)
 	}
 	err = s.asSchemaStatement(n, func() (err error) {
@@ -192,4 +192,4 @@ func (s *Session) ownTransaction(work func() error) (err error) {
 }
 
 // Alone implements ddl.Session.
-func (c changer) Alone() bool { return c.attempt.implicit && c.attempt.statements == 1 }
+func (c changer) Alone() bool { return c.runner.shape().isLoneStatement() }

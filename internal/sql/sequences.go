@@ -92,11 +92,11 @@ func (s *Session) nextval(table *catalog.Table, _ []types.Value) (n int64, err e
 
 // drawNext takes a sequence's next value. The wait for a block does not count against a speculative run's time.
 func (s *Session) drawNext(table *catalog.Table) (n int64, err error) {
-	if pausedAt, paused := s.attempt.speculation.pauseClock(); paused {
-		defer s.attempt.speculation.resumeClock(pausedAt)
+	if pausedAt, paused := s.runner.pauseClock(); paused {
+		defer s.runner.resumeClock(pausedAt)
 	}
 	began := time.Now()
-	defer func() { s.queueing.NoteSilence(time.Since(began)) }()
+	defer func() { s.runner.queueing.NoteSilence(time.Since(began)) }()
 	key := table.SequenceKey()
 	if table.Sequence.Cache <= 1 && !s.allTemporary(table) { // no other session draws from a temporary one
 		n, err = s.drawInOrder(table)
@@ -107,7 +107,7 @@ func (s *Session) drawNext(table *catalog.Table) (n int64, err error) {
 		last.Last, last.Called = s.drawn.Current[table.ID]
 		n, err = s.engine.sequences.Next(s.env.Context, &s.pin, table, last)
 	}
-	if err == nil && s.attempt.oneShot {
+	if err == nil && s.runner.isOneShot() {
 		s.drawn.Keep(key, n)
 	}
 	return n, err

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
@@ -60,17 +59,11 @@ type Session struct {
 
 	copiedIn bool // the running batch has asked for the data of a COPY
 
-	txn     transaction
-	pin     catalog.Pin
-	attempt attempt
-	ticket  kv.Ticket
-	member  *membership // nil unless it runs a transaction that another session has shipped
-	skip    skipping
-	// lastEnded is the latest transaction once it has ended, and otherwise zero.
-	// It is the loser if its client was told to retry. The next transaction then takes its place in the queues for
-	// locks, so that no client loses for ever.
-	lastEnded, loser base.TxnID
-	queueing         kv.Queueing // of the client's transaction, through all its runs
+	txn    transaction
+	pin    catalog.Pin
+	runner runner
+	member *membership // nil unless it runs a transaction that another session has shipped
+	skip   skipping
 
 	env       types.Env
 	run       exec.Context
@@ -115,8 +108,7 @@ type Session struct {
 
 // boundMethods are methods of the session that it passes on. Binding one allocates, so that is done once.
 type boundMethods struct {
-	runOnce, emit    func() error
-	startSpeculating func() bool
+	runOnce, emit func() error
 }
 
 // NewSession opens a session with the parameters of a client's startup message ("user", "database",
@@ -153,9 +145,8 @@ func (e *Engine) newSession(client Client) *Session {
 	s.account.Pool = &e.budget
 	s.holds.lasting.Small = true
 	s.run = exec.Context{Env: &s.env, Session: s}
-	s.bound = boundMethods{runOnce: s.runOnce, emit: s.emit, startSpeculating: s.startSpeculating}
-	s.queueing.CanShip = s.canShip
-	s.ticket = e.config.DB.NewTicket(s.fingerprint)
+	s.bound = boundMethods{runOnce: s.runOnce, emit: s.emit}
+	s.runner.init(s)
 	s.pin.Reset(e.catalog)
 	s.locks = e.ordering.NewLocks(&s.pin, lockEnv{s})
 	s.placer = placing.NewPlacer(e.config.Cluster, &s.pin, placeEnv{s})
@@ -279,7 +270,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 			began := s.tracker.begin()
 			s.failedStep = st
 			s.dropUnnamedFor(st) // also if an error takes the place of all the transaction's answers
-			n, err = s.runSome(steps)
+			n, err = s.runner.runSome(steps)
 			s.tracker.end(began, st, err)
 			if err != nil {
 				s.fail(err, s.failedStep)
@@ -372,7 +363,7 @@ func (s *Session) fail(err error, at *step) {
 	}
 	s.spoil()
 	if e.Code == sqlerr.SerializationFailure || e.Code == sqlerr.DeadlockDetected || errors.Is(err, kv.ErrCrowded) {
-		s.loser = s.lastEnded
+		s.runner.loser = s.runner.lastEnded
 	}
 }
 
@@ -414,7 +405,7 @@ func (s *Session) runStep(st *step) error {
 	s.env.Styles = s.settings.current.Styles
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 {
 		var cancel context.CancelFunc
-		s.deadline = cmp.Or(s.attempt.deadline, time.Now().Add(timeout))
+		s.deadline = cmp.Or(s.runner.deadline(), time.Now().Add(timeout))
 		s.env.Context, cancel = context.WithDeadline(s.ctx, s.deadline)
 		defer func() {
 			cancel()

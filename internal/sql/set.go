@@ -155,7 +155,7 @@ func (s *Session) reset(name string, local bool) error {
 
 func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) {
 	isKey := settings.Fold(n.Name) == settings.IdempotencyKey // for which finishImplicit has an error
-	if n.IsLocal && !s.inBlock(at) && s.attempt.statements < 2 && !isKey {
+	if n.IsLocal && !s.inBlock(at) && s.runner.shape().statements < 2 && !isKey {
 		s.warn(sqlerr.NoActiveSQLTransaction, "SET LOCAL can only be used in transaction blocks")
 	}
 	switch n.Kind {
@@ -184,7 +184,7 @@ func (s *Session) setStatement(n *pg.VariableSetStmt, at *step) (string, error) 
 	case "TRANSACTION SNAPSHOT":
 		return "SET", s.importSnapshot(n.Args[0].GetAConst().GetSval().GetSval())
 	case "TRANSACTION":
-		if !s.inBlock(at) && s.attempt.statements < 2 {
+		if !s.inBlock(at) && s.runner.shape().statements < 2 {
 			s.warn(sqlerr.NoActiveSQLTransaction, "SET TRANSACTION can only be used in transaction blocks")
 		}
 		return "SET", s.setModes(n.Args, "transaction_")

@@ -76,24 +76,24 @@ func (c *contentionShare) shipsAll() bool { return c.shipAll.Load() && c.isRecen
 func (e *Engine) SetGroupCommit(on bool) { e.groupCommitOff.Store(!on) }
 
 // shouldShip comes before each run of a one-shot transaction, and reports whether it is contended.
-func (s *Session) shouldShip() bool {
-	if !s.mayShip() {
+func (r *runner) shouldShip() bool {
+	if !r.mayShip() {
 		return false
 	}
-	share := &s.attempt.lastQuery.contention
-	return s.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: share.shipsAll()})
+	share := &r.attempt.lastQuery.contention
+	return r.attempt.policy.ShouldShip(run.Heat{Recent: share.isRecent(), Most: share.shipsAll()})
 }
 
 // mayShip reports whether the running transaction is of a kind that is shipped, and has not been yet.
-func (s *Session) mayShip() bool {
-	a := &s.attempt
-	e := s.engine
+func (r *runner) mayShip() bool {
+	a := &r.attempt
+	e := r.s.engine
 	suitable := a.mayAssume && a.repeatable && a.lastQuery != nil && !a.policy.Shipped
 	return suitable && e.config.Groups != nil && !e.groupCommitOff.Load()
 }
 
 // canShip is kv.Queueing.CanShip.
-func (s *Session) canShip() bool { return s.attempt.portable && !s.attempt.final && s.mayShip() }
+func (r *runner) canShip() bool { return r.attempt.portable && !r.attempt.final && r.mayShip() }
 
 // noteContention tells the transaction's statement how its shipment went. One that has only left a queue says nothing,
 // or a statement that only adds to a hot row would be shipped for ever after.
@@ -112,8 +112,9 @@ func (a *attempt) noteUnshipped() {
 }
 
 // ship has the executor run a transaction. Unless done is true, it has not committed, and the session is as it was.
-func (s *Session) ship(steps []step) (done bool, err error) {
-	a := &s.attempt
+func (r *runner) ship(steps []step) (done bool, err error) {
+	s := r.s
+	a := &r.attempt
 	a.policy.Shipped = true
 	a.leftQueue = a.policy.LeftQueue()
 	hasLost := a.policy.HasLost()
@@ -138,14 +139,14 @@ func (s *Session) ship(steps []step) (done bool, err error) {
 	s.publish(a.lastQuery)
 	sentAt := time.Now()
 	spentWith := func(got receipt) time.Duration {
-		return max(got.spent, s.queueing.Spent+min(time.Since(sentAt), run.LongestLostRun))
+		return max(got.spent, r.queueing.Spent+min(time.Since(sentAt), run.LongestLostRun))
 	}
-	got, err := s.sendShipment(ctx, request)
+	got, err := r.sendShipment(ctx, request)
 	if err == nil && got.fate == withdrawn && ctx.Err() == nil { // its executor has lost touch, so there is another by now
 		packed.spent = spentWith(got)
-		got, err = s.sendShipment(ctx, codec.Append(nil, packed))
+		got, err = r.sendShipment(ctx, codec.Append(nil, packed))
 	}
-	s.queueing.Spent = max(packed.spent, spentWith(got))
+	r.queueing.Spent = max(packed.spent, spentWith(got))
 	if errors.Is(err, kv.ErrOverloaded) {
 		a.noteContention(true)
 	}
@@ -167,8 +168,9 @@ func (s *Session) ship(steps []step) (done bool, err error) {
 }
 
 // sendShipment waits for a credit, and then for the executor's reply.
-func (s *Session) sendShipment(ctx context.Context, request []byte) (got receipt, err error) {
-	if err := s.ticket.EnterLane(ctx, maphash.String(fingerprintSeed, s.attempt.lastQuery.text)); err != nil {
+func (r *runner) sendShipment(ctx context.Context, request []byte) (got receipt, err error) {
+	s := r.s
+	if err := r.ticket.EnterLane(ctx, maphash.String(fingerprintSeed, r.attempt.lastQuery.text)); err != nil {
 		return got, err
 	}
 	s.committing.Store(true)
@@ -183,7 +185,7 @@ func (s *Session) sendShipment(ctx context.Context, request []byte) (got receipt
 	// A routine can raise the same code, but must not narrow a lane that others share.
 	crowded := got.err != nil && got.err.Code == sqlerr.InsufficientResources && !got.err.Raised
 	refused := errors.Is(err, kv.ErrOverloaded) || crowded
-	s.ticket.LeaveLane(ctx, refused)
+	r.ticket.LeaveLane(ctx, refused)
 	return got, err
 }
 
@@ -197,7 +199,7 @@ func (s *Session) pack(steps []step) (_ *shipment, parsed map[int]prepared, ok b
 	packed := &shipment{
 		session: s.id, user: s.user, role: s.loginRole, database: s.database, origin: s.origin,
 		began: s.env.StatementTime.UnixNano(), state: s.exportState(), steps: len(steps),
-		spent: s.queueing.Spent,
+		spent: s.runner.queueing.Spent,
 	}
 	var names []string // of the statements that the executor will have
 	for i := range steps {

@@ -81,20 +81,22 @@ func (s *slowness) noteTimely() {
 }
 
 // speculationOffer returns the kv.Speculation for the transaction that is beginning, or nil.
-func (s *Session) speculationOffer() *kv.Speculation {
-	p := &s.attempt.speculation
-	if !s.attempt.policy.Mode.MaySpeculate() || s.txn.stale && s.member == nil {
+func (r *runner) speculationOffer() *kv.Speculation {
+	s := r.s
+	p := &r.attempt.speculation
+	if !r.attempt.policy.Mode.MaySpeculate() || s.txn.stale && s.member == nil {
 		return nil
 	}
-	p.offer.Start = s.bound.startSpeculating
+	p.offer.Start = r.boundStart
 	p.offer.NotBefore = s.pin.MinReadTime()
 	return &p.offer
 }
 
 // startSpeculating is kv.Speculation.Start.
-func (s *Session) startSpeculating() bool {
-	a := &s.attempt
-	if a.final || !a.policy.Mode.MaySpeculate() || !a.policy.Mode.Assumes() && !s.readsInSteps() {
+func (r *runner) startSpeculating() bool {
+	s := r.s
+	a := &r.attempt
+	if a.final || !a.policy.Mode.MaySpeculate() || !a.policy.Mode.Assumes() && !r.readsInSteps() {
 		return false
 	}
 	limit := maxSpeculationTime
@@ -121,40 +123,42 @@ func (s *Session) readClock() (time.Time, error) {
 }
 
 // pauseClock stops the time limit of a speculative run, and reports whether resumeClock must follow.
-func (p *speculation) pauseClock() (pausedAt time.Time, paused bool) {
+func (r *runner) pauseClock() (pausedAt time.Time, paused bool) {
+	p := &r.attempt.speculation
 	if !p.running() || !p.timer.Stop() {
 		return time.Time{}, false
 	}
 	return time.Now(), true
 }
 
-func (p *speculation) resumeClock(pausedAt time.Time) {
+func (r *runner) resumeClock(pausedAt time.Time) {
+	p := &r.attempt.speculation
 	p.excused = min(p.excused+time.Since(pausedAt), maxExcusedTime)
 	p.timer.Reset(time.Until(p.due) + p.excused)
 }
 
 // readsInSteps reports whether a transaction that only reads would take more than one trip. If it would not,
 // speculation could only add work.
-func (s *Session) readsInSteps() bool {
-	plan := s.execution.plan
-	return plan != nil && (s.attempt.queries > 1 || plan.Calls || plan.ReadsInSteps)
+func (r *runner) readsInSteps() bool {
+	plan := r.s.execution.plan
+	return plan != nil && (r.attempt.queries > 1 || plan.Calls || plan.ReadsInSteps)
 }
 
 // stopSpeculating is called when a run has ended.
-func (s *Session) stopSpeculating() {
-	p := &s.attempt.speculation
+func (r *runner) stopSpeculating() {
+	p := &r.attempt.speculation
 	if p.running() {
 		p.timer.Stop()
 		p.timer = nil
-		s.env.Overdue = nil
+		r.s.env.Overdue = nil
 	}
 }
 
 // stopClock ends the time limit of a run that has computed all its results. It fails if the limit had passed, since
 // code that is interrupted may cut its work short and count on the statement to fail.
-func (s *Session) stopClock() error {
-	overdue := s.env.Overdue
-	s.env.Overdue = nil
+func (r *runner) stopClock() error {
+	overdue := r.s.env.Overdue
+	r.s.env.Overdue = nil
 	if overdue != nil && overdue.Load() {
 		return types.ErrOverdue
 	}
@@ -163,15 +167,16 @@ func (s *Session) stopClock() error {
 
 // validateSpeculativeError reports whether a statement's error, such as a decline, is one that the current rows give
 // too. If it has found that they may not, it returns why in place of the error.
-func (s *Session) validateSpeculativeError(err error) (genuine bool, _ error) {
-	a := &s.attempt
+func (r *runner) validateSpeculativeError(err error) (genuine bool, _ error) {
+	s := r.s
+	a := &r.attempt
 	raised, ok := err.(*sqlerr.Error)
 	ofStatement := ok && raised.Unwrap() == nil
 	canGoOn := s.txn.savepoints != nil // the client could return to one, in a transaction that still speculates
 	if !a.speculation.running() || !ofStatement || s.txn.kv == nil || len(a.deferredRows) > 0 || canGoOn {
 		return false, err
 	}
-	if overdue := s.stopClock(); overdue != nil {
+	if overdue := r.stopClock(); overdue != nil {
 		return false, overdue
 	}
 	ctx := s.ctx
@@ -187,36 +192,30 @@ func (s *Session) validateSpeculativeError(err error) (genuine bool, _ error) {
 }
 
 // forgoSpeculation comes before a wait whose length may depend on the rows.
-func (s *Session) forgoSpeculation() error {
-	if s.attempt.speculation.running() || s.member != nil {
+func (r *runner) forgoSpeculation() error {
+	if r.speculates() || r.s.member != nil {
 		return &kv.LostSpeculation{}
 	}
-	s.attempt.policy.Mode = s.attempt.policy.Mode.WithoutSpeculation()
+	r.attempt.policy.Mode = r.attempt.policy.Mode.WithoutSpeculation()
 	return nil
 }
 
 // expectWrites is called before each statement that writes. Only a transaction that is optimistic can write without a
 // trip.
-func (s *Session) expectWrites(plan *exec.Plan) error {
-	a := &s.attempt
-	onlyLocks := plan.Writes == exec.ForUpdate && s.execution.plan == nil // in a routine, writes will follow
-	if a.policy.Mode.MaySpeculate() && !a.mayAssume && !a.final && !s.pin.Locked() && !onlyLocks {
+func (r *runner) expectWrites(plan *exec.Plan) error {
+	a := &r.attempt
+	onlyLocks := plan.Writes == exec.ForUpdate && r.s.execution.plan == nil // in a routine, writes will follow
+	if a.policy.Mode.MaySpeculate() && !a.mayAssume && !a.final && !r.s.pin.Locked() && !onlyLocks {
 		return errWritesAfterAll
 	}
 	return nil
 }
 
 // noteOverdue follows a speculative run that has used up its time.
-func (s *Session) noteOverdue() {
-	a := &s.attempt
+func (r *runner) noteOverdue() {
+	a := &r.attempt
 	a.lastQuery.slowness.noteOverdue(time.Now())
 	if !a.deadline.IsZero() { // the time that speculation has wasted is not the client's
-		a.deadline = a.deadline.Add(min(maxSpeculationTime, s.settings.current.StatementTimeout/4))
+		a.deadline = a.deadline.Add(min(maxSpeculationTime, r.s.settings.current.StatementTimeout/4))
 	}
-}
-
-// Speculative implements exec.Session.
-func (s *Session) Speculative() bool {
-	mode := s.attempt.policy.Mode
-	return mode == run.Speculative || mode == run.Member
 }

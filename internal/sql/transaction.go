@@ -93,7 +93,7 @@ func (t *transaction) untouched() bool {
 func (s *Session) open() {
 	if !s.txn.open {
 		s.txn = transaction{open: true, settings: s.settings, readOnly: s.settings.current.DefaultReadOnly}
-		s.lastEnded = base.TxnID{}
+		s.runner.lastEnded = base.TxnID{}
 		s.env.TxnTime = s.env.StatementTime
 		s.pin.Reset(s.engine.catalog)
 	}
@@ -104,14 +104,12 @@ func (s *Session) Txn() kv.Txn {
 	t := &s.txn
 	if at := s.wantedPast(); at != 0 && t.kv == nil {
 		// With MaxStaleness a replica in this region may answer. The snapshot is At all the same.
-		options := kv.Options{At: at, MaxStaleness: 1, Ticket: s.ticket, Catalog: &s.pin, Holder: txnHolder{s}}
+		options := kv.Options{At: at, MaxStaleness: 1, Ticket: s.runner.ticket, Catalog: &s.pin, Holder: txnHolder{s}}
 		t.kv = pastTxn{s.engine.config.DB.Begin(options), at}
 	}
 	if t.kv == nil {
 		options := kv.Options{
-			Holder:     txnHolder{s},
-			Optimistic: s.attempt.policy.Mode.Assumes(), Retry: s.attempt.retry, Ticket: s.ticket,
-			Catalog: &s.pin, Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id, Queueing: &s.queueing,
+			Holder: txnHolder{s}, Catalog: &s.pin, Guard: commitGuard{s}, Locking: lockPolicy{s}, Session: s.id,
 		}
 		t.stale = (t.stale || t.readOnly) && s.allowedStaleness() > 0
 		if t.stale {
@@ -119,12 +117,7 @@ func (s *Session) Txn() kv.Txn {
 			options.MaxStaleness = t.staleness
 			options.NotBefore = s.pin.MinReadTime()
 		}
-		options.Speculation = s.speculationOffer()
-		options.Retry = cmp.Or(options.Retry, s.loser)
-		s.loser = base.TxnID{}
-		options.MayWrite = !t.readOnly && !t.stale && (!s.attempt.oneShot || s.attempt.mayAssume)
-		t.kv = s.engine.config.DB.Begin(options)
-		s.attempt.retry = base.TxnID{}
+		t.kv = s.runner.beginKV(options, !t.readOnly && !t.stale)
 	}
 	if s.member != nil {
 		s.member.noteTimeouts(&s.settings.current)
@@ -304,7 +297,7 @@ func (s *Session) useKey(key string, local bool) error {
 		return err
 	}
 	t.key = key
-	s.attempt.keyed = true
+	s.runner.noteKey()
 	return s.writeKey()
 }
 
@@ -374,7 +367,7 @@ func (s *Session) commit() error {
 		err = s.validateError(err)
 	}
 	if err == nil {
-		err = s.stopClock()
+		err = s.runner.stopClock()
 	}
 	if err == nil {
 		err = s.locks.ProbeGateLocks() // or else its client would believe that no writer has got in
@@ -397,8 +390,8 @@ func (s *Session) commit() error {
 		err = t.kv.Commit(s.env.Context)
 		s.committing.Store(false)
 	}
-	if err == nil && len(s.attempt.deferredRows) > 0 {
-		err = s.fillGaps()
+	if err == nil && s.runner.gaps() > 0 {
+		err = s.runner.fillGaps()
 	}
 	if err != nil {
 		s.rollback()
@@ -430,9 +423,7 @@ func (s *Session) end() {
 	if s.txn.listens != nil { // if the commit failed, it may have subscribed to more
 		s.listener.Keep(s.listener.Channels())
 	}
-	if s.member == nil && (!s.attempt.oneShot || s.attempt.final) { // or else it may run again
-		s.queueing.Spent = 0
-	}
+	s.runner.noteTxnEnd()
 	s.account.ResetWork()
 	s.txn = transaction{}
 }
@@ -448,7 +439,7 @@ func (s *Session) release() {
 	s.locks.ReleaseAdvisoryAside()
 	if t.kv != nil {
 		t.kv.Rollback()
-		s.lastEnded = t.kv.ID()
+		s.runner.lastEnded = t.kv.ID()
 	}
 	s.locks.EndTxn()
 	if t.tried {
@@ -505,7 +496,7 @@ func (s *Session) endStatement(n *pg.TransactionStmt) (tag string, err error) {
 	}
 	tag = "ROLLBACK"
 	if t.failed || n.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
-		if s.attempt.oneShot && s.attempt.unvalidated {
+		if s.runner.holdsUnvalidated() {
 			err = s.validate()
 		}
 		s.rollback()

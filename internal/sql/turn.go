@@ -29,8 +29,8 @@ func (s *Session) clientIsOrdinary() bool {
 
 // permitCatalogLock lets only a superuser keep the lock beyond one statement.
 func (s *Session) permitCatalogLock(to string) error {
-	a := &s.attempt
-	if alone := a.oneShot && a.implicit && a.statements == 1 && !a.lingers; !alone && s.clientIsOrdinary() {
+	a := s.runner.shape()
+	if alone := a.oneShot && a.isLoneStatement() && !a.lingers; !alone && s.clientIsOrdinary() {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction,
 			"a role that is not a superuser can %s only in a transaction of that one statement", to)
 	}

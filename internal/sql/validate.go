@@ -21,7 +21,7 @@ func (s *Session) validate() error {
 		return err
 	}
 	err := s.txn.kv.Validate(s.env.Context)
-	s.attempt.unvalidated = err != nil
+	s.runner.noteUnvalidated(err != nil)
 	return err
 }
 
@@ -58,13 +58,13 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 	if txn == nil || s.Optimistic() || class == classRollbackTo || class == classEmpty {
 		return err
 	}
-	heldBack := s.attempt.oneShot && !s.attempt.final
+	heldBack := s.runner.holdsBack()
 	if err != nil {
 		err = s.validateError(err)
 	} else if !heldBack {
 		err = s.validate()
 	}
-	s.attempt.unvalidated = heldBack && !txn.Validated()
+	s.runner.noteUnvalidated(heldBack && !txn.Validated())
 	if !heldBack && !txn.Validated() {
 		s.takeBackStep()
 	}

@@ -588,11 +588,11 @@ var rules = []rule{
 	},
 	{
 		"A speculative run shows nothing before it has committed", "sql.OutdatedRowsDecideNothing",
-		"sql/returning.go", "Assumes() || a.speculation.running() ||", "Assumes() ||",
+		"sql/runner.go", "r.speculates() || r.gaps() > 0", "r.gaps() > 0",
 	},
 	{
 		"A speculative run has no effect outside its transaction", "sql.OutdatedRowsDecideNothing",
-		"sql/oneshot.go", "Assumes() || s.attempt.speculation.running()", "Assumes()",
+		"sql/runner.go", "Assumes() || r.speculates() }", "Assumes() }",
 	},
 	{
 		"A speculative run that exhausts a limit runs again", "sql.OutdatedRowsDecideNothing",
