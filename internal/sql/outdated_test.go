@@ -35,7 +35,7 @@ func upgraded(t *testing.T, db *memkv.DB, writer exprversion.Version, changes ..
 		t.Fatal(err)
 	}
 	c := connect(t, newEngine(t, db, db))
-	c.must("SET lock_timeout = 1")
+	c.must("SET lock_timeout = 500") // it also limits the statements that wait for nothing, so a stall must not reach it
 	return c
 }
 
