@@ -152,7 +152,8 @@ func (c *cluster) start(n *node) {
 	seeds := c.seedsOf(n)
 	n.Core, err = core.New(core.Config{
 		Self: p.ID(), Founder: fresh && n.ID == membership.FounderID, Members: n.joined, Recovering: inDoubt, Seeds: seeds,
-		Host: p, Network: p, Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
+		ExactCheckpoints: true, // the plan chooses them
+		Host:             p, Network: p, Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
 		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter, OrphanedAfter: c.orphanedAfter,
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
 		CPUSupply: c.cpuSupplyOf(n), BalanceEvery: c.balanceEvery,

@@ -62,6 +62,7 @@ type Config struct {
 	TxnMemory         int64          // for all the open transactions of this gateway; zero: txn.UsualMemory
 	CatchUpRate       int64          // see replica.Config
 	Limits            replica.Limits // zero: replica.DefaultLimits
+	ExactCheckpoints  bool           // otherwise each node adds up to a quarter to Limits.Checkpoints
 	DeadAfter         time.Duration  // before a dead node's replicas are rebuilt; zero: five minutes
 	SupportPeriod     time.Duration  // zero: liveness.Period
 	BalanceEvery      time.Duration  // zero: placement.BalanceEvery
@@ -125,16 +126,22 @@ type Core struct {
 	finished   map[base.Process]liveness.Finished
 }
 
-// New loads a node's state. Nothing runs until Start.
-func New(cfg Config) (*Core, error) {
+func (cfg *Config) setDefaults() {
 	if cfg.Limits == (replica.Limits{}) {
 		cfg.Limits = replica.DefaultLimits
+	}
+	if !cfg.ExactCheckpoints {
 		// Nodes that were started together must not all be busy with their checkpoints at once.
 		cfg.Limits.Checkpoints += time.Duration(cfg.Host.Random() % uint64(cfg.Limits.Checkpoints/4))
 	}
 	if cfg.DeadAfter == 0 {
 		cfg.DeadAfter = 5 * time.Minute
 	}
+}
+
+// New loads a node's state. Nothing runs until Start.
+func New(cfg Config) (*Core, error) {
+	cfg.setDefaults()
 	c := &Core{cfg: cfg, finished: map[base.Process]liveness.Finished{}}
 	c.life, c.end = context.WithCancel(context.Background())
 
