@@ -49,6 +49,10 @@ type Options struct {
 	// Repeatable is for the simulator: files are compacted within Flush and never in the background, so
 	// that even Size depends only on the calls that were made.
 	Repeatable bool
+	// Background, if not nil, is called first by each goroutine that flushes or compacts, which ends with that work.
+	Background func()
+	// Compactions is how many may run at once; 0 means one.
+	Compactions int
 	// Watcher is nil but in the simulator.
 	Watcher Watcher
 }
@@ -122,6 +126,10 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		BackgroundError: s.backgroundError, DataCorruption: s.foundCorruption,
 		CompactionEnd: s.compacted, FlushEnd: s.flushed,
 	}
+	if opts.Background != nil {
+		events.FlushBegin = func(pebble.FlushInfo) { opts.Background() }
+		events.CompactionBegin = func(pebble.CompactionInfo) { opts.Background() }
+	}
 	o := &pebble.Options{
 		FS:                      checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption},
 		Comparer:                comparer,
@@ -141,7 +149,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		// A write that stalls holds up every range of a shard. Slower reads are the lesser evil.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              max(4*memTable, 64<<20),
-		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(opts.Compactions, 1) },
 		MaxOpenFiles:               min(cmp.Or(opts.MaxOpenFiles, maxOpenFiles), maxOpenFiles),
 	}
 	o.DisableAutomaticCompactions = opts.Repeatable

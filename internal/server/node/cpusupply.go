@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"regionfast/internal/base/priority"
 )
 
 // cpuSupply is core.Config.CPUSupply for this process. What the process could have had is what it used and what its
@@ -19,7 +21,7 @@ func (s *cpuSupply) read() (used, offered time.Duration) {
 	used = cpuTime()
 	idle, known := idleTime()
 	if !s.at.IsZero() {
-		most := now.Sub(s.at) * time.Duration(usableCores) // a container's limit may be below its cores
+		most := now.Sub(s.at) * time.Duration(priority.Cores()) // a container's limit may be below its cores
 		if known && idle >= s.idle {
 			most = min(most, used-s.used+idle-s.idle)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
@@ -161,6 +162,8 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		return nil, err
 	}
 	rows.MaxOpenFiles = ownFileLimits().store
+	rows.Background = priority.Demote
+	rows.Compactions = min(priority.Cores()/2, 4) // each keeps a processor, even while it waits for a core
 	if m.store, err = mvcc.Open(rows); err != nil {
 		return nil, err
 	}

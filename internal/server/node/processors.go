@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"regionfast/internal/base/priority"
 )
 
 const (
@@ -20,13 +22,16 @@ const (
 // idle processor for work at each wake-up, and its collector takes all of them at once, which costs a node that
 // needs four cores of thirty-two a tenth of its CPU, and stalls whatever shares the machine.
 func fitProcessors(ctx context.Context) {
-	most := runtime.GOMAXPROCS(0)
-	if os.Getenv("GOMAXPROCS") != "" || most <= fewestProcessors {
+	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	current := fewestProcessors
-	peak := 0
+	most := priority.Cores() + priority.SpareProcessors
+	current := min(fewestProcessors, most)
 	runtime.GOMAXPROCS(current)
+	if current == most {
+		return
+	}
+	peak := 0
 	at := time.Now()
 	used := cpuTime()
 	since := time.Now()
@@ -51,10 +56,7 @@ func wantedProcessors(coresInUse float64, most int) int {
 	return min(max(int(math.Ceil(coresInUse*1.4))+1, fewestProcessors), most)
 }
 
-// usableCores is read before fitProcessors lowers GOMAXPROCS. Go's default heeds both affinity and a container's limit.
-var usableCores = runtime.GOMAXPROCS(0)
-
-func cpuTimePerCore() time.Duration { return cpuTime() / time.Duration(usableCores) }
+func cpuTimePerCore() time.Duration { return cpuTime() / time.Duration(priority.Cores()) }
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
@@ -70,7 +72,7 @@ func (processCPU) Used() time.Duration { return cpuTime() }
 // CanGet spins for several periods of a container's CPU quota. It asks for no more than the process could ever use.
 func (processCPU) CanGet(cpu time.Duration) bool {
 	const trial = 500 * time.Millisecond
-	processors := runtime.GOMAXPROCS(0)
+	processors := min(runtime.GOMAXPROCS(0), priority.Cores())
 	cores := min(cpu.Seconds(), 0.8*float64(processors))
 	start := time.Now()
 	before := cpuTime()

@@ -7,6 +7,8 @@ import (
 	"net"
 	"runtime"
 	"time"
+
+	"regionfast/internal/base/priority"
 )
 
 // A client is a stranger until it has authenticated. Strangers must neither keep others out, nor take the CPU from
@@ -35,7 +37,7 @@ const (
 // keyExchanges is how many may hold a turn at once. Most of those only wait for a core (see takeTurn), so each round of
 // the scheduler has eight for each core at most, which delays an established connection by about 4 ms. A full node's
 // rounds take some 25 ms, so logins still get a sixth of it. With less, a pool that had to grow a little timed out.
-func keyExchanges() int { return 8 * runtime.GOMAXPROCS(0) }
+func keyExchanges() int { return 8 * min(runtime.GOMAXPROCS(0), priority.Cores()) }
 
 // plainLogins is the same for a node without TLS, where a login and its first statements cost a fifth as much.
 func plainLogins() int { return 5 * keyExchanges() }

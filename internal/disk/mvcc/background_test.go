@@ -1,0 +1,32 @@
+package mvcc
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionfast/internal/base"
+)
+
+func TestFlushesAndCompactionsRunInTheBackground(t *testing.T) {
+	var begun atomic.Int64
+	s, err := Open(Options{FS: vfs.NewMem(), Dir: "rows", Repeatable: true, Background: func() { begun.Add(1) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for i := range repeatableRuns {
+		b := s.NewBatch()
+		b.Put("row", base.Version{Time: base.Timestamp(i + 1)}, []byte("value"))
+		if err := b.Commit(); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.Flush(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if m := s.Metrics(); m.Compactions == 0 || begun.Load() != m.Flushes+m.Compactions {
+		t.Errorf("%d of %d flushes and %d compactions began in the background", begun.Load(), m.Flushes, m.Compactions)
+	}
+}
