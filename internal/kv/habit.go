@@ -5,7 +5,7 @@ import "sync/atomic"
 // Habit is what transactions have been seen to do after one operation of a statement. Applications repeat
 // themselves, so it predicts what the next transaction will do, in time to take the right lock at once:
 //
-//   - A Change whose row is usually read afterwards takes the exclusive lock, as in PostgreSQL. A shared lock would
+//   - A Delta whose row is usually read afterwards takes the exclusive lock, as in PostgreSQL. A shared lock would
 //     have to be upgraded, and two upgrades deadlock. So does one that is usually followed by a draw: see Txn.HoldRows.
 //   - A Get whose row is usually written afterwards, and that has lost a race for it, waits for its turn among the
 //     others that do the same. Otherwise all would read one version, and all but one would fail.
@@ -21,7 +21,7 @@ type Habit struct {
 // maxScore is how many transactions it takes to unlearn a habit.
 const maxScore = 32
 
-// Observe notes whether, in one transaction, a Change was followed by a read of its row, or a Get by a write.
+// Observe notes whether, in one transaction, a Delta was followed by a read of its row, or a Get by a write.
 func (h *Habit) Observe(followed bool) {
 	score := h.score.Load()
 	switch {
@@ -43,7 +43,7 @@ func (h *Habit) SetContended(contended bool) { h.contended.Store(contended) }
 // Contended returns what was last set.
 func (h *Habit) Contended() bool { return h.contended.Load() }
 
-// SetDraws notes whether a transaction has drawn from a sequence after a Change.
+// SetDraws notes whether a transaction has drawn from a sequence after a Delta.
 func (h *Habit) SetDraws(draws bool) {
 	if draws != h.Draws() {
 		h.draws.Store(draws)

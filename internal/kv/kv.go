@@ -56,7 +56,7 @@ type Ticket interface {
 // Options say how a transaction runs.
 type Options struct {
 	// Optimistic is for a transaction whose results nobody sees until it has committed. Its Absent and
-	// Change operations make no trip: they report success, and are checked by Commit. If Commit
+	// Delta operations make no trip: they report success, and are checked by Commit. If Commit
 	// returns ErrWrongAssumption, or anything before it fails, the caller runs it again without Optimistic.
 	Optimistic bool
 	// Speculation, if not nil, lets a one-shot transaction read from nearby replicas, and leave the checks to Commit.
@@ -117,8 +117,8 @@ type LockPolicy interface {
 
 // Catalog is the cached schema that a transaction's statements were planned with.
 //
-// A CatalogLease keeps the cache true to the transaction's timestamp. Beside that, a schema change calls Txn.Fence on
-// the spans of the tables that it changes; those ranges then remember its timestamp, and turn away any request that
+// A CatalogLease keeps the cache true to the transaction's timestamp. Beside that, a schema change calls Txn.SetBarrier
+// on the spans of the tables that it changes; those ranges then remember its timestamp, and turn away any request that
 // was planned with a catalog read before that. So nobody reads, even at an old snapshot, rows that were discarded.
 type Catalog interface {
 	// ReadAt returns the snapshot at which the cached catalog was read.
@@ -126,7 +126,7 @@ type Catalog interface {
 	// Refresh is called when a range has a schema barrier above ReadAt. It reads the catalog again, in a
 	// transaction of its own, so that ReadAt is at least the barrier. It returns nil if everything that this
 	// transaction has used is unchanged, and the request is then sent again. Any error goes to the caller.
-	Refresh(ctx context.Context, fence base.Timestamp) error
+	Refresh(ctx context.Context, barrier base.Timestamp) error
 }
 
 // Txn is one transaction, for use by one goroutine at a time. It sees its own writes, which are
@@ -259,13 +259,13 @@ const (
 	// Absent is Lock for a key that is about to be inserted. Under Optimistic it reports that there is no row,
 	// unless this transaction knows of one.
 	Absent
-	// Unwritten assumptions that the key has no row, and has not been written since Options.At, not even to delete one.
+	// Unwritten assumes that the key has no row, and has not been written since Options.At, not even to delete one.
 	// It needs Optimistic, and a key that the transaction has not used otherwise.
 	Unwritten
 	// Queue takes the exclusive lock of a key that is used for nothing else, only so as to take turns. Commit does
 	// not check that it is still held.
 	Queue
-	// Delta makes Op.Change under a lock that other changes share, and sets Done. Otherwise nothing
+	// Delta makes Op.Delta under a lock that other changes share, and sets Done. Otherwise nothing
 	// is written and Row is a row that shows why: nil, or one that fails a test or does not suit.
 	// The caller then evaluates its statement on that row in the ordinary way, to get PostgreSQL's
 	// error or "UPDATE 0". If that comes to a write after all, it must Lock the row and start over:
@@ -289,22 +289,22 @@ type Op struct {
 	Wait  WaitPolicy
 	Key   base.Key
 	Delta *row.Delta
-	// OrLock makes a Change that finds no row lock its key, so that the caller can insert one.
+	// OrLock makes a Delta that finds no row lock its key, so that the caller can insert one.
 	OrLock bool
-	// LockIfDeclined makes a Change whose row fails a test lock that row and try once more, for a caller that would lock
+	// LockIfDeclined makes a Delta whose row fails a test lock that row and try once more, for a caller that would lock
 	// it anyway. A Lock that came afterwards would fail if the row had come to pass the test meanwhile.
 	LockIfDeclined bool
 	// OnlyVacant is for a Lock or an Absent of a key that a Get has just found to have no row. If one has been committed
 	// meanwhile, its lock is given back, and the statement starts again or fails with ErrConflict.
 	OnlyVacant bool
-	// Selects, if not nil, says that a Lock or a Change is of no use unless the key has a row that passes these clauses.
+	// Selects, if not nil, says that a Lock or a Delta is of no use unless the key has a row that passes these clauses.
 	// If it has none, the transaction may read that at its snapshot, and not wait for another's lock. Row is then nil,
 	// and Done false.
 	Selects *row.Pushdown
-	// After, if not nil, is given the row as a Change that writes, and is Done, leaves it, by the time that Commit succeeds. That
-	// takes no lock, but a trip after the commit; if that trip fails, Commit returns ErrAmbiguous.
+	// After, if not nil, is given the row as a Delta that writes, and is Done, leaves it, by the time that Commit
+	// succeeds. That takes no lock, but a trip after the commit; if that trip fails, Commit returns ErrAmbiguous.
 	After *[]byte
-	// Habit, if not nil, is shared by the Gets, or by the Changes, that one place in a statement makes.
+	// Habit, if not nil, is shared by the Gets, or by the Deltas, that one place in a statement makes.
 	Habit *Habit
 	// Columns, if not nil, are all that the caller uses of a Get's row, in order. The transaction may then leave the
 	// others out of Row, and does not conflict with those that change only others.
@@ -315,5 +315,5 @@ type Op struct {
 
 	Row     []byte         // result
 	Written base.Timestamp // result of Get: as in Pair
-	Done    bool           // result: false only for a Lock that was skipped or of no use, or a Change that was not made
+	Done    bool           // result: false only for a Lock that was skipped or of no use, or a Delta that was not made
 }

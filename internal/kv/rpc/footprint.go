@@ -17,7 +17,7 @@ type Mode uint8
 const (
 	Read   Mode = iota // relies on the row as it was at ReadAt
 	Exists             // relies only on there being a row
-	Delta              // makes a row.Change, which commutes with others
+	Delta              // makes a row.Delta, which commutes with others
 	Write              // replaces or deletes the row
 )
 
@@ -26,7 +26,7 @@ type Item struct {
 	Key    base.Key
 	ReadAt base.Timestamp // if not zero, the row must have no later version
 	Row    []byte         // for Write; nil deletes
-	Delta  *row.Delta     // for Change; for Write, if not nil, the row that is replaced must fit it
+	Delta  *row.Delta     // for Delta; for Write, if not nil, the row that is replaced must fit it
 	Trail  string         // a kv.Trail, to be stored with the version that the item writes
 	// A speculative transaction has these, for Read and Write. The row must be as Digest says, unless that is empty.
 	// ForUpdate says that the transaction has skipped taking the row's lock, so nobody else may have it.
@@ -207,7 +207,7 @@ func SpanAt(spans []base.Span, key base.Key) base.Span {
 	return spans[i]
 }
 
-// HasBarrier reports whether the part is of a schema change that fences some of it.
+// HasBarrier reports whether the part is of a schema change that sets a barrier on some of it.
 func (p Footprint) HasBarrier() bool {
 	return slices.ContainsFunc(p.SpanItems, func(s SpanItem) bool { return s.Barrier })
 }

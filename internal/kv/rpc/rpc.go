@@ -46,10 +46,10 @@ const (
 	QueryTxn                    // after attempt Txn
 	CollectOutcomes             // answer once no record at or below Time is left, or can come
 	Split                       // at each Item's key
-	SetHome                     // of the ranges that the Stretch holds
-	Discard                     // the ranges that the Stretch holds, whose rows are from Time or before
+	SetHome                     // of the ranges that the SpanItem holds
+	Discard                     // the ranges that the SpanItem holds, whose rows are from Time or before
 	Unpin                       // the range that starts at each Item's key, so that it may be merged away
-	RaiseBarrier                // the catalogs that were read before Time, in the Stretch; answered once no write under one is undecided
+	RaiseBarrier                // against catalogs from before Time, in the SpanItem; waits for their writes
 	Await                       // the end of any schema change that is committing
 	Unlock                      // Owner's waiting Lock, and its locks on the Items but those in mode Exists; has no reply
 	Overtake                    // for Owner's waiting Lock, take away the shared locks that are in its way; has no reply
@@ -98,7 +98,7 @@ type Request struct {
 	Term, Generation uint64
 
 	Party    base.Party     // Lock
-	Anchor   base.Key       // Prepare: a key of the range that gets Whole
+	Anchor   base.Key       // Prepare: a key of the range that gets AllKeys
 	Before   base.Timestamp // Prepare: unless it is zero, the record's timestamp must be below this
 	AllKeys  Packed         // Prepare, at the anchor: an outline of all parts
 	Limit    int            // Scan: rows; with tallies, zero asks for a small reply
@@ -204,7 +204,7 @@ type Reply struct {
 	Rest      base.Span    // Scan: the bounds of what is still to be read
 	Committed bool         // Prepare, QueryTxn: the outcome is known already
 	Overtaken bool         // Get, Scan, Recheck, Lock: a commit above the request's Time may have changed the answer
-	AllKeys   Packed       // Inquire, from the anchor
+	AllKeys   Packed       // QueryTxn, from the anchor
 	Holders   []base.TxnID // Waiting; and for a Lock with NoWait, one for each exclusive lock that was refused
 	Shared    bool         // Waiting: the Holders only change the row, and have not seen it
 	Credits   int          // Grant
@@ -234,7 +234,7 @@ func (r *Reply) Address(gateway, via base.NodeID) base.NodeID {
 type Row struct {
 	Key base.Key // only in a Scan
 	Row []byte
-	// Written is when the row was committed. For a Change or an Exists that a Lock has granted, the answer holds from
+	// Written is when the row was committed. For a Delta or an Exists that a Lock has granted, the answer holds from
 	// then on; or, if this is the Item's ReadAt, it held at that timestamp as well as now.
 	Written base.Timestamp
 	Granted bool // Lock
