@@ -177,11 +177,9 @@ func (x *Executor) commit(g *group) error {
 		x.cfg.Sealed(g.owner, members)
 	}
 	prepare := rpc.Request{Kind: rpc.Prepare, Flags: rpc.Speculative, Footprint: g.buf.Footprint(0, nil)}
-	var trails buffer.JointTrails
-	for _, run := range g.runs {
-		trails.Add(run.buf, run.window.Traced)
-	}
-	trails.AddTo(prepare.Items)
+	buffer.AddJointTrails(prepare.Items, len(g.runs), func(i int) (*buffer.Set, func(base.Key) bool) {
+		return g.runs[i].buf, g.runs[i].window.Traced
+	})
 	terms := commit.Terms{
 		Owner: &g.owner, Catalog: &g.catalog, Before: g.before, Extender: g, Bytes: g.buf.Bytes, HearsAll: true,
 	}

@@ -6,6 +6,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/group"
+	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/waits"
@@ -38,8 +39,8 @@ func (t *Txn) CommitInGroup(ctx context.Context) error {
 	}
 	if !t.member.Serial() {
 		// It waits here, alone, for a range that has no leaseholder or no room. Its group will wait for neither.
-		call, err := t.admitPrepares(ctx)
-		if err != nil {
+		call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Prepare, Footprint: t.footprint()}}
+		if err := t.admit(ctx, call); err != nil {
 			return err
 		}
 		call.ReturnCredits()

@@ -86,37 +86,30 @@ func (s *Set) AddTrails(items []rpc.Item, traced func(base.Key) bool) {
 	}
 }
 
-// JointTrails makes the trails of a group, whose steps are those of one member after another. They keep the members'
-// order too, so they are needed as soon as two have written traced keys.
-type JointTrails struct {
-	writes              map[base.Key]stepWrites
-	firstStep, lastStep kv.Step
-	needed              bool
-}
-
-// Add takes the writes of the next member.
-func (j *JointTrails) Add(member *Set, traced func(base.Key) bool) {
-	followsWriter := len(j.writes) > 0
-	member.eachWrite(traced, func(key base.Key, w Write) {
-		if j.writes == nil {
-			j.writes = map[base.Key]stepWrites{}
-		}
-		w.Step += j.firstStep
-		j.lastStep = max(j.lastStep, w.Step)
-		j.writes[key] = j.writes[key].with(w)
-		j.needed = j.needed || followsWriter || len(j.writes[key]) > 1
-	})
-	j.firstStep += member.step + 1
-}
-
-// AddTo gives the group's items their trails.
-func (j *JointTrails) AddTo(items []rpc.Item) {
-	if !j.needed {
+// AddJointTrails is for the items of a group, whose steps are those of one member after another. They keep the members'
+// order too, so they are needed as soon as two have written traced keys. member returns the set of each of so many
+// members, and which keys it traces.
+func AddJointTrails(items []rpc.Item, members int, member func(i int) (*Set, func(base.Key) bool)) {
+	writes := map[base.Key]stepWrites{}
+	var firstStep, lastStep kv.Step
+	needed := false
+	for i := range members {
+		set, traced := member(i)
+		followsWriter := len(writes) > 0
+		set.eachWrite(traced, func(key base.Key, w Write) {
+			w.Step += firstStep
+			lastStep = max(lastStep, w.Step)
+			writes[key] = writes[key].with(w)
+			needed = needed || followsWriter || len(writes[key]) > 1
+		})
+		firstStep += set.step + 1
+	}
+	if !needed {
 		return
 	}
 	for i := range items {
-		if list := j.writes[items[i].Key]; list != nil {
-			items[i].Trail = string(list.trail(j.lastStep))
+		if list := writes[items[i].Key]; list != nil {
+			items[i].Trail = string(list.trail(lastStep))
 		}
 	}
 }
