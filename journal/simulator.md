@@ -131,8 +131,10 @@ id, the mistake is no longer masked, and the mark will show that. Until then a u
 - Bursts on ranges of 6 KiB split them for ever, so the cluster was never whole (seed 400001863). It was, once the bursts
   were stopped. Those seeds now have ranges of 1.2 MiB.
 
-The new checks found no bug in the database. Five marks were reached once or never in 3,000 seeds, and `marks_test.go`
-lists them.
+The new checks found no bug in the database. Of seeds 410000001 to 410003000, one failed an older check: in 410001809 a
+distant node with two seats of time did not notice that its clock had [stood still](stopped-clocks.md) for 100 ms.
+
+Five marks were reached once or never in 3,000 seeds, and `marks_test.go` lists them.
 
 **Cost.** A seed took 0.37 s of CPU, and takes 0.55 s with the checks, the duels and the bursts. CI runs 200 seeds where
 it ran 30. The whole package went from about 510 s of CPU to 640 s, each measured once on a busy machine.
