@@ -50,6 +50,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [No request holds a shard for long](holding-a-shard.md)
 - [Dividing `kv/replica` by who owns the state](dividing-the-replica.md)
 - [Dividing `kv/txn` by who owns the state](dividing-the-transaction.md)
+- [Dividing `sql.Session` by who owns the state](dividing-the-session.md)
 - [The faults of the first outside test, and the tests that guard them](outside-test-faults.md)
 - [Where a failover's seconds go](failover.md)
 - [Overload ends by itself: credits from the leaseholders](credits.md)
