@@ -172,6 +172,10 @@ type Txn interface {
 	// passes the version of a table's definition, so that it never reads a table as it was before that.
 	Snapshot(ctx context.Context, atLeast base.Timestamp) (base.Timestamp, error)
 
+	// ConfirmSnapshot comes before the Snapshot whose timestamp others will read at. A transaction's own reads find out if
+	// this node's clock has been paused, but those at Options.At cannot. It may take a trip to the nearest time server.
+	ConfirmSnapshot(ctx context.Context) error
+
 	// FixSnapshot keeps the snapshot, which must have been taken, where it is. Whatever would move it up fails with
 	// ErrConflict instead.
 	FixSnapshot()

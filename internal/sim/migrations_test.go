@@ -69,6 +69,31 @@ func TestAFrozenGatewayReadsWhatWasCommittedMeanwhile(t *testing.T) {
 	})
 }
 
+// A backup, an exported snapshot and pg_current_wal_lsn() read nothing that could be overtaken before they name a time.
+func TestAFrozenGatewayNamesATimeAfterWhatWasCommittedMeanwhile(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		east := c.pin(world.USEast)
+		gateway := oneOf(c.rand, without(c.nodes, east)...)
+		c.pass(4 * second)
+		lift := c.drop(func(m world.Message) bool { return m.To == gateway.ID && pings(m) })
+		c.After(second, lift)
+		c.freeze(gateway, base.MaxPause)
+		c.pass(200 * ms)
+		c.commitNow(east, writing(1000, "a0"))
+		write := c.txns[len(c.txns)-1]
+		var named base.Timestamp
+		naming := func(s *session) (err error) {
+			named, err = kv.ConfirmedNow(s.ctx, s.db)
+			return err
+		}
+		c.wakeTo(gateway, &order{readOnly: true, statements: []statement{naming}})
+		c.pass(second) // for the outcome to be seen
+		if named < write.Version.Time {
+			c.fail("%v names %v, which is before %v", gateway, named, write)
+		}
+	})
+}
+
 // The two writes share no key and no range, so only their timestamps order them.
 func TestAFrozenGatewayWritesAfterWhatWasCommittedMeanwhile(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {

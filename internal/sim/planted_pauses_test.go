@@ -6,6 +6,7 @@ package sim
 var _ = plant([]plantedBug{
 	{"an overtaken read is not checked", "AFrozenGatewayReads", "kv/txn/txn.go", "if reply.Overtaken {", "if false {"},
 	{"an overtaken read is not checked at random", "", "kv/txn/txn.go", "if reply.Overtaken {", "if false {"},
+	{"a time is named unchecked", "AFrozenGatewayNames", "kv/run.go", "txn.ConfirmSnapshot(ctx)", "error(nil)"},
 	{"a later commit overtakes no read", "AFrozenGatewayReads", "kv/replica/participant/overtaken.go",
 		"p.newestCommit > q.Time", "false"},
 	{"a later commit overtakes no decline", "AFrozenGatewayReads", "kv/replica/participant/lock.go",

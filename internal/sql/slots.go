@@ -18,7 +18,7 @@ func lsnValue(t base.Timestamp) types.Value { return types.NewInt(int64(t)) }
 // currentLSN is above that of every transaction whose commit has been acknowledged, and below that of any that begins
 // afterwards. Like a commit, it waits until the latter is sure.
 func (s *Session) currentLSN([]types.Value) (types.Value, error) {
-	now, err := kv.Now(s.env.Context, s.engine.config.DB)
+	now, err := kv.ConfirmedNow(s.env.Context, s.engine.config.DB)
 	if err != nil {
 		return types.Null, err
 	}

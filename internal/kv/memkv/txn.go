@@ -177,6 +177,8 @@ func (t *txn) Statement(_ context.Context, run func() error) error {
 
 func (t *txn) KeepReads() { t.statementReads = len(t.reads) }
 
+func (t *txn) ConfirmSnapshot(context.Context) error { return nil }
+
 func (t *txn) FixSnapshot() { t.fixed = true }
 
 func (t *txn) Validated() bool { return !t.ahead && !t.speculating }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -34,6 +35,17 @@ func (t *Txn) now(ctx context.Context) (base.Interval, error) {
 	t.view.began = t.c.cfg.Clock.Moment()
 	t.view.unchecked = true
 	return t.c.now(ctx)
+}
+
+// ConfirmSnapshot is as in kv.Txn. Nothing has been read too early, so the snapshot need only move up.
+func (t *Txn) ConfirmSnapshot(ctx context.Context) error {
+	if _, err := t.Snapshot(ctx, 0); err != nil {
+		return err
+	}
+	if err := t.checkClock(ctx); !errors.Is(err, errRestart) {
+		return err
+	}
+	return t.advance(ctx)
 }
 
 // checkClock comes before an overtaken answer is used. If the clock may have been behind, it has the snapshot move up

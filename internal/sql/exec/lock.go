@@ -96,7 +96,7 @@ func (l *LockRows) Run(c *Context, emit func() error) error {
 func (l *LockRows) beginAside(c *Context) (_ kv.Txn, err error) {
 	var at base.Timestamp
 	if l.Shares {
-		if at, err = c.Session.Txn().Snapshot(c.ctx(), 0); err != nil {
+		if at, err = kv.ConfirmedSnapshot(c.ctx(), c.Session.Txn(), 0); err != nil {
 			return nil, err
 		}
 	}
