@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/txn"
 	"regionfast/internal/sim/world"
 )
 
@@ -72,6 +73,7 @@ func TestASweptCommitIsNotReportedAsRefused(t *testing.T) {
 func TestASweptCommitIsNotAnnouncedForEver(t *testing.T) {
 	runScenario(t, sweeping, func(c *cluster) {
 		gateway, _ := c.commitAndCutOff(true)
-		c.within(patience, "the gateway lets go", func() bool { return gateway.DB().(interface{ Unsettled() int }).Unsettled() == 0 })
+		committer := gateway.DB().(*txn.Coordinator).Committer()
+		c.within(patience, "the gateway lets go", func() bool { return committer.Unsettled() == 0 })
 	})
 }
