@@ -33,7 +33,7 @@ A stop makes `Earliest` too low, which is always safe. Only the uses of `Latest`
 | A gateway with its own lease | The lease may have gone to another. | A reply is marked, too, if the lease ends within `MaxPause`. | `MaxPause` |
 | The catalog's lease | The same. | A holder stops `MaxPause` before a changer may take its lease for ended. | `MaxPause` |
 | Bounded staleness | The read is P older. | The snapshot is `MaxPause` younger. | `MaxPause` |
-| A time server | Others advance its last reply too far. `Earliest` can rise only to the next honest lower bound. | A server that has been set back starts again at once, so that lagging counters do not add up to a majority. | one machine at a time |
+| A time server | Others advance its last reply too far. `Earliest` can rise only to the next honest lower bound, so the promise is missed by at most the skew between two counters: up to 61 µs in the simulator, in clusters of three nodes in one region. | A server that has been set back starts again at once, so that lagging counters do not add up to a majority. | one machine at a time |
 
 ## What cannot be done
 
@@ -81,6 +81,8 @@ builds ran the same seeds.
 | The same: transfers | 131.5 ms, 1.67 s | 131.4 ms, 1.54 s |
 | From the loss of a region until every range takes a write, 159 losses | 1.7 s, 4.4 s | 1.6 s, 2.3 s |
 
+The last row's p99 is of two runs. With other seeds the new build took 4.4 s as well.
+
 - A prepare reads the clock once more at its leaseholder, and a transaction that reads does so twice more at its gateway.
 - The first overtaken read after a quiet second waits for a trip to the nearest other time server.
 - While reads are overtaken a node sends 100 polls a second to each time server, in place of 4. In a large cluster it sends
@@ -92,7 +94,9 @@ builds ran the same seeds.
   server lost 100 ms, and kept a `Latest` that was 20 ms below what was past.
 - The second looked for a rise of both bounds, and the third for a reply that beat the quickest trip. Both missed most of
   those seeds. A poll that is under way during the stop seems to take 30 ms in place of 130, and that one reply raised the
-  lower bound and spoiled the quickest trip. Now one trip can take only a sixteenth off.
+  lower bound and spoiled the quickest trip. Letting each trip take a sixteenth off still failed 2 of 1,500 seeds,
+  as a dozen extra polls span one stop. Now it falls by a sixteenth in each period, from a view's first half second on.
+  Two seconds there let a node that had just restarted miss a stop.
 - The catalog's margin was first the changer's to wait. A change beside a half cut-off holder then took over 10 s in 9 of 48
   seeds, where it had in 1. The holder's lease is renewed seconds ahead, so there the margin is free.
 - A time server that lagged by less than the interval's width did not start again. With three nodes, the next stop

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"regionfast/internal/base"
@@ -12,6 +13,9 @@ const (
 	noticeWithin = 2500 * ms
 	// maxUnnoticed is the most that it may never notice: the longest way between two regions, and the clock's margin.
 	maxUnnoticed = 80 * ms
+	// counterSkew is how far apart two time servers' counters may be. While a third is taken to be further than it is,
+	// one node's Earliest may go by the higher of the two, and another's Latest by the lower.
+	counterSkew = ms
 )
 
 // frozen is the last time that a node stood still together with its clock.
@@ -24,10 +28,19 @@ type frozen struct {
 func (c *cluster) lostTime(n *node) time.Duration {
 	if n == nil {
 		return 0
-	} else if c.Now() > n.frozen.from+n.frozen.length+noticeWithin {
-		return n.frozen.unnoticed
 	}
-	return n.frozen.length + n.frozen.unnoticed
+	lost := n.frozen.unnoticed
+	if c.frozeLately(n) {
+		lost += n.frozen.length
+	}
+	if slices.ContainsFunc(c.nodes, c.frozeLately) {
+		lost += counterSkew
+	}
+	return lost
+}
+
+func (c *cluster) frozeLately(n *node) bool {
+	return n.frozen.length != 0 && c.Now() <= n.frozen.from+n.frozen.length+noticeWithin
 }
 
 // freeze stops a node and its clock, as a live migration does. It returns at once.

@@ -94,6 +94,22 @@ func TestAFrozenGatewayNamesATimeAfterWhatWasCommittedMeanwhile(t *testing.T) {
 	})
 }
 
+// Another transaction holds a debit, so the leaseholder judges the gateway's by the row at the gateway's timestamp.
+func TestAFrozenGatewayIsNotDeclinedByAnOldRow(t *testing.T) {
+	runScenario(t, idle, func(c *cluster) {
+		east := c.pin(world.USEast)
+		gateway := c.in(world.USCentral)[0]
+		c.commitNow(east, writing(0, "a0"))
+		c.pass(4 * second)
+		c.freeze(gateway, base.MaxPause)
+		c.pass(120 * ms)
+		c.commitNow(east, writing(1000, "a0"))
+		idling := func(s *session) error { return host.Sleep(s.ctx, s.process, second) }
+		c.send(east, &order{abandon: true, statements: []statement{taking(true, "a0", 900), idling}})
+		c.wakeTo(gateway, &order{abandon: true, statements: []statement{taking(false, "a0", 500)}})
+	})
+}
+
 // The two writes share no key and no range, so only their timestamps order them.
 func TestAFrozenGatewayWritesAfterWhatWasCommittedMeanwhile(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {

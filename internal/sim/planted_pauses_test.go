@@ -9,7 +9,7 @@ var _ = plant([]plantedBug{
 	{"a time is named unchecked", "AFrozenGatewayNames", "kv/run.go", "txn.ConfirmSnapshot(ctx)", "error(nil)"},
 	{"a later commit overtakes no read", "AFrozenGatewayReads", "kv/replica/participant/overtaken.go",
 		"p.newestCommit > q.Time", "false"},
-	{"a later commit overtakes no decline", "AFrozenGatewayReads", "kv/replica/participant/lock.go",
+	{"a later commit overtakes no decline", "AFrozenGatewayIsNotDeclined", "kv/replica/participant/lock.go",
 		"declined && p.overtaken(q)", "declined && false"},
 	{"a later record overtakes no read", "AFrozenGatewayDoesNotPass", "kv/replica/participant/overtaken.go",
 		"!p.table.Readable(q.Footprint, base.MaxTimestamp)", "false"},

@@ -84,13 +84,14 @@ func (v *view) hasShifted(b bounds) bool {
 }
 
 // quickestWith returns the quickest round trip, given one more. A trip that spans a pause seems too short, so once a
-// few have been seen, each can take only a little off.
+// few have been seen, it falls by at most a sixteenth in each period.
 func (v *view) quickestWith(b bounds) time.Duration {
 	quickest := min(v.quickest, b.high.Sub(b.low))
-	if b.at-v.since < expiry {
+	if b.at-v.since < 2*pollPeriod {
 		return quickest
 	}
-	return max(quickest, v.quickest-v.quickest/16)
+	sinceLast := min(b.at-v.bounds.at, pollPeriod)
+	return max(quickest, v.quickest-v.quickest/16*sinceLast/pollPeriod)
 }
 
 // pausedLately reports whether a pause has been noticed so recently that it may explain a counter which is behind.
