@@ -16,6 +16,7 @@ one type. No type named how a transaction runs: that was inferred from two flags
 | Copies of the retry policy | 3 | 1 |
 | A transfer's allocations, and bytes | 27, 1,720 | 27, 1,720 |
 | A balance read's | 4, 232 | 4, 232 |
+| A transfer in µs, median and range of 10 alternate runs on a busy machine | 25.1; 19.9 to 30.4 | 25.5; 21.5 to 29.2 |
 
 ## The owners
 
