@@ -54,7 +54,8 @@ type Change struct {
 	Previous []byte // nil if the key had no row, or if the mode does not ask for it
 	// PreviousOmitted says that both rows together did not fit in a message. Read the key just below the version.
 	PreviousOmitted bool
-	Trail           Trail // see InSteps
+	Trail           Trail       // see InSteps
+	unapplied       *stepDeltas // only in a change from InSteps: see Applied
 }
 
 // Code is the change's form between nodes.
@@ -69,7 +70,7 @@ func (c *Change) Code(coder *codec.Coder) {
 }
 
 // Size is about the memory that the change takes.
-func (c *Change) Size() int { return len(c.Key) + len(c.Row) + len(c.Previous) + len(c.Trail) + 112 }
+func (c *Change) Size() int { return len(c.Key) + len(c.Row) + len(c.Previous) + len(c.Trail) + 120 }
 
 // CommitOrder orders changes by transaction, the oldest first, and within a transaction by key.
 func CommitOrder(a, b Change) int {

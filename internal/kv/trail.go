@@ -67,7 +67,31 @@ type StepChanges struct {
 	Changes []Change
 }
 
-// InSteps divides the changes of one commit, which are in order of key and have their Previous.
+// An addition takes a few bytes of a trail, however wide its row is. So the rows of all of a commit's steps need not fit
+// in memory, and those that are wider than narrowRow are made only when they are asked for.
+const narrowRow = 512
+
+// stepDeltas are still to be applied to a change's rows. Either may be nil.
+type stepDeltas struct{ row, previous *row.Delta }
+
+// Deferred reports whether Applied has to make the change's rows.
+func (c *Change) Deferred() bool { return c.unapplied != nil }
+
+// Applied returns a change from InSteps with its own rows.
+func (c *Change) Applied() Change {
+	applied := *c
+	applied.unapplied = nil
+	if c.Deferred() && c.unapplied.row != nil {
+		applied.Row = c.unapplied.row.Apply(c.Row)
+	}
+	if c.Deferred() && c.unapplied.previous != nil {
+		applied.Previous = c.unapplied.previous.Apply(c.Previous)
+	}
+	return applied
+}
+
+// InSteps divides the changes of one commit, which are in order of key and have their Previous. Call Applied for the
+// rows of the changes that it returns.
 func InSteps(commit []Change) (steps []StepChanges, _ error) {
 	if !slices.ContainsFunc(commit, func(c Change) bool { return c.Trail != "" }) {
 		return []StepChanges{{LastStep, commit}}, nil
@@ -89,15 +113,20 @@ func InSteps(commit []Change) (steps []StepChanges, _ error) {
 				return nil, fmt.Errorf("reading the trail of %q: %w", change.Key, err)
 			}
 		}
-		previous := change.Previous
-		for _, w := range t.earlier {
-			if w.Delta != nil {
-				w.Row = w.Delta.Apply(change.Previous)
+		previous := StepWrite{Row: change.Previous}
+		for _, w := range append(t.earlier, StepWrite{Step: t.last, Row: change.Row}) {
+			if w.Delta != nil && len(change.Previous) <= narrowRow {
+				w = StepWrite{Step: w.Step, Row: w.Delta.Apply(change.Previous)}
+			} else if w.Delta != nil {
+				w.Row = change.Previous
 			}
-			add(w.Step, Change{Key: change.Key, Version: change.Version, Row: w.Row, Previous: previous})
-			previous = w.Row
+			next := Change{Key: change.Key, Version: change.Version, Row: w.Row, Previous: previous.Row}
+			if w.Delta != nil || previous.Delta != nil {
+				next.unapplied = &stepDeltas{w.Delta, previous.Delta}
+			}
+			add(w.Step, next)
+			previous = w
 		}
-		add(t.last, Change{Key: change.Key, Version: change.Version, Row: change.Row, Previous: previous})
 	}
 	slices.SortFunc(steps, func(a, b StepChanges) int { return cmp.Compare(a.Step, b.Step) })
 	return steps, nil

@@ -113,7 +113,9 @@ func checkTrail(change kv.Change, order *history.Order) error {
 	}
 	var got []kv.Change
 	for _, step := range steps {
-		got = append(got, step.Changes...)
+		for _, change := range step.Changes {
+			got = append(got, change.Applied())
+		}
 	}
 	want := order.Steps(change.Key, change.Version)
 	if !slices.EqualFunc(got, want, func(c kv.Change, row []byte) bool { return history.Same(c.Row, row) }) {

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/types"
@@ -34,6 +35,19 @@ type event struct {
 	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
 	replaces  bool              // it is a truncation that stands for a rewrite: see replaceAllRows
 	old, new  []types.Value     // in the order of the table's Columns; nil where the operation has none
+	deferred  *kv.Change        // if not nil, old and new are left out, and are to be made from this: see withRows
+}
+
+// withRows returns the event with its old and new rows.
+func (e event) withRows() event {
+	if e.deferred == nil {
+		return e
+	}
+	decoded, err := decodeChange(e.deferred, e.table, published{Table: e.table})
+	assert.NoError(err, "decoding a change for the second time")
+	e.old = decoded.old
+	e.new = decoded.new
+	return e
 }
 
 // published is a table of which the feed sends some operations.
@@ -335,6 +349,10 @@ func (d *decoder) finish(events []event, changes []kv.Change) ([]event, error) {
 func decodeChange(change *kv.Change, was *catalog.Table, table published) (e event, err error) {
 	e = table.event(0, nil, nil)
 	e.key = change.Key
+	if change.Deferred() {
+		e.deferred = change
+		change = new(change.Applied())
+	}
 	if change.Row != nil {
 		e.operation = catalog.Insert
 		if e.new, err = table.Values(change.Key, change.Row); err != nil {

@@ -177,7 +177,8 @@ func (p *pgoutput) encode(t *transaction, committed time.Time, send func(base.Ti
 		if e.operation == catalog.Truncate {
 			p.truncation(together)
 		} else {
-			p.change(e)
+			whole := e.withRows()
+			p.change(&whole)
 		}
 		send(t.lsnOf(i), p.buf)
 	}

@@ -23,7 +23,13 @@ func (d *decoder) decodeSteps(steps []kv.StepChanges) (events []event, _ error) 
 		if some, err = d.finish(some, step.Changes); err != nil {
 			return nil, err
 		}
-		events = append(events, some...)
+		for _, e := range some {
+			if e.deferred != nil {
+				e.old = nil
+				e.new = nil
+			}
+			events = append(events, e)
+		}
 	}
 	return events, nil
 }
@@ -116,12 +122,13 @@ func definedIn(s *catalog.Snapshot, tables []published) (defined []published) {
 
 // netChanges returns what some steps come to, in order of key.
 func netChanges(steps []kv.StepChanges) (changes []kv.Change) {
-	if len(steps) == 1 {
+	if len(steps) == 1 && !slices.ContainsFunc(steps[0].Changes, func(c kv.Change) bool { return c.Deferred() }) {
 		return steps[0].Changes
 	}
 	byKey := map[base.Key]kv.Change{}
 	for _, step := range steps {
 		for _, change := range step.Changes {
+			change = change.Applied()
 			if first, ok := byKey[change.Key]; ok {
 				change.Previous = first.Previous
 			}

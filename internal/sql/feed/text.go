@@ -54,6 +54,7 @@ func (o *textOutput) encode(t *transaction, committed time.Time, send func(base.
 		send(t.lsnOf(0), []byte("BEGIN"+suffix))
 	}
 	for i, e := range t.events {
+		e = e.withRows()
 		schema := catalog.Get[*catalog.Schema](e.catalog, e.table.Parent)
 		line := fmt.Appendf(nil, "table %s.%s: %s:",
 			catalog.Quote(schema.Name), catalog.Quote(e.table.Name), operationNames[e.operation])
