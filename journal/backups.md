@@ -82,6 +82,7 @@ receipt when it begins, which its end checks, so that the folders cannot be put 
 
 **What it does not see.** All receipts are in one range. Copies that were made of running nodes at different moments can
 leave another range older than that one, and such a cluster is not consistent in itself. Two copies of one cluster that
-run side by side, and begin to write to one place in the same instant, can both pass. And files from before receipts
-cannot be judged: after an upgrade the archiver takes a backup that compares every row, and only the moments before that
-one rest on them.
+run side by side, and begin to write to one place in the same instant, can both pass, until an archiver looks again.
+And files from before receipts cannot be judged: after an upgrade the archiver takes a backup that compares every row, and
+only the moments before that one rest on them. For these two cases a restore
+[compares the segments that overlap](bugs/new-second-history-in-a-place.md), which misses a difference from before its backup.

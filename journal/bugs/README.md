@@ -35,10 +35,13 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Y1. A subscriber never got past a transaction that took it over a minute](y1-slow-subscriber.md)
 - [Y16. Debezium took a healthy slot for a lost one](y16-slot-looks-lost.md)
 - [Y15. Debezium 3.3 delivered nothing](y15-current-debezium.md)
+- [Many additions to a wide row filled the memory of the feed's node](new-wide-additions-fill-the-feed.md)
+- [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md)
 
 ### Backups and restores
 
 - [V13. After folders were put back, backups verified and lacked commits](v13-backup-after-a-folder-was-put-back.md)
+- [A place could still mix two histories](new-second-history-in-a-place.md)
 - [V7. `restore` without `--at` left the archive out](v7-restore-leaves-the-archive-out.md)
 - [V12. The backup of an encrypted cluster was plain](v12-plain-backup-of-an-encrypted-cluster.md)
 - [Y2, Y3. A folder that could not be read, or was a link, looked empty](y2-unreadable-folder-looks-empty.md)
@@ -465,6 +468,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ## Suspected, and ruled out
 
 - [Ruled out by attacks on the fixes](ruled-out/attacks-on-fixes.md)
+- [Attacks on the fixes of backups and the feed](ruled-out/attacks-on-the-fixes-of-backups-and-the-feed.md)
 - [Attacks on the fixes of SQL and founding](ruled-out/attacks-on-the-fixes-of-sql-and-founding.md)
 - [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
 - [Ruled out: how the executor reads and adds](ruled-out/executor.md)
