@@ -28,7 +28,7 @@ Lines are without tests. "Before" is f6db6450. A fix for paused clocks added two
 
 Within `txn`, `mode` names the seven ways in which a transaction runs. `lockState`, `prediction` and `group.Run` hold
 the state of locking, predicted and member runs, and `view` holds the timestamps. Serial ids are `claims` and `shares`,
-in `drew.go`, `places.go` and `share.go`. They also have seven fields of `buffer.Entry`, and `overtaken` in the executor.
+in `drew.go`, `places.go` and `share.go`. They also have seven fields of `buffer.Entry`, and the executor's `overtaken`.
 
 ## The proof that nothing changed
 
@@ -68,6 +68,8 @@ A `Txn` is still in Go's size class of 1,024 bytes, with 8 to spare. A member's 
 - Planted bugs were moved by a script that looked for the one file in which their text fits. After a rename, the text of
   one fitted only `recover.go`, which has the same line for another rule. Read the list of those that change their file.
   All 130 were compiled afterwards, and 31 were run, and each of those was caught.
+- Hashes and the compiler both missed a test that reached a moved method through a type assertion. It panicked on main
+  for twenty minutes. Run all the scenarios after a move, and not only the seeds.
 
 ## What is left
 
