@@ -64,6 +64,7 @@ These held:
   for a table that is not published.
 - **An overwritten image is seen.** 150 MB of them showed in no read of the past, forwards or backwards, nor after a crash. The
   backups and the archive of that time came to 108 KB.
+- **The images are never collected.** With an archiver running, the node's data fell from 153 MB to 5 MB within six minutes.
 
 ## Y9: LSNs
 
