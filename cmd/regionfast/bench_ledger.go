@@ -57,6 +57,12 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.DurationVar(&o.Confirm, "confirm", time.Minute, "for how long the peak must be held")
 	f.DurationVar(&o.Age, "age", 0, "run --rate for this long before the search; old versions are collected from 5m on")
 	addWorkloadFlags(f, &o.Workload)
+	f.StringVar((*string)(&o.Schema), "schema", "", "another ledger than the standard one: serial (bigserial keys), "+
+		"mixed (text and uuid keys, numeric, jsonb, indexes, no placement) or orm (as an ORM writes it)")
+	f.StringVar((*string)(&o.FeeOrder), "fee-order", "",
+		"with --schema orm and --fee: the fee account is added to first, added to last (the default), or locked")
+	f.DurationVar(&o.Patience, "patience", 0,
+		"for a connection or an answer, before a client tries another node (default 1s, or 30s with --schema orm)")
 	f.StringVar(&o.Lose, "lose", "", "in each step, lose this region, this node (us-west-1), or \"merchant\" for its leaseholder")
 	f.StringVar((*string)(&o.LoseHow), "lose-how", "kill", "kill, cut or term")
 	f.DurationVar(&o.LoseAt, "lose-at", 5*time.Second, "how far into the step")
@@ -82,7 +88,7 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 	f.StringSliceVar(&o.nodes, "node", nil, "use this running node: `REGION=HOST:PORT` or REGION=postgres://...")
 	f.IntVar(&o.httpPort, "http-port", 0, "where each --node has /metrics and profiles")
 	f.StringVar(&o.clusterFile, "cluster", "", "use the running cluster that this JSON `file` describes")
-	f.BoolVar(&o.Drop, "drop", false, "first drop the tables accounts, transfers and entries, with all their rows")
+	f.BoolVar(&o.Drop, "drop", false, "first drop the ledger's tables, with all their rows")
 	f.BoolVar(&o.postgres, "postgres", false, "each --node is the way from its region to a PostgreSQL primary")
 	addPostgresFlag(f, &o.postgresBin)
 	f.BoolVar(&o.earlyRelease, "early-release", false, "PostgreSQL commits locally, freeing its locks, and then waits for the standbys")

@@ -76,9 +76,13 @@ func (s Step) writeBreakdown(w io.Writer) {
 // result is a step's line for programs. Only a run that has passed its check prints it.
 func (s Step) result() string {
 	each := 1 / max(s.Achieved, 1)
-	return fmt.Sprintf("RESULT offered=%.0f achieved=%.0f cpu_us=%.0f busy_pct=%.0f others_pct=%.0f allocs=%.0f "+
+	decimals := 0
+	if s.Achieved < 100 { // as behind one locked row
+		decimals = 1
+	}
+	return fmt.Sprintf("RESULT offered=%.0f achieved=%.*f cpu_us=%.0f busy_pct=%.0f others_pct=%.0f allocs=%.0f "+
 		"p50_ms=%.1f p99_ms=%.1f held=%t check=ok",
-		s.Offered, s.Achieved, 1000*s.Cost.MillisPerTransfer, s.Cost.BusyPercent, s.Cost.OthersPercent,
+		s.Offered, decimals, s.Achieved, 1000*s.Cost.MillisPerTransfer, s.Cost.BusyPercent, s.Cost.OthersPercent,
 		s.Cost.Work.Allocations*each, millis(s.All, 50), millis(s.All, 99), s.Held)
 }
 

@@ -87,6 +87,12 @@ func (o LedgerOptions) Validate() error {
 		return errors.New("--sql runs during every second step, so give a rate twice, and no --backup")
 	case o.Backup && (len(o.Rates) < 2 || o.FindPeak):
 		return errors.New("--backup runs during every second step, so give a rate twice: --rate 1000,1000")
+	case o.Schema != ledger.Standard && o.Feed:
+		return errors.New("--feed needs the standard schema")
+	case o.Schema == ledger.Mixed && o.Lose == Merchant:
+		return errors.New("--lose merchant needs integer keys, so name a region or a node")
+	case o.Patience < 0:
+		return errors.New("--patience cannot be negative")
 	case o.Archive && o.Backup:
 		return errors.New("give --archive or --backup, not both")
 	case o.Feed && (o.FindPeak || len(o.Await) > 0):

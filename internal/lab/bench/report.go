@@ -72,6 +72,12 @@ func describe(w ledger.Workload) string {
 	if w.Layout != "" && w.System == ledger.Regionfast {
 		text += fmt.Sprintf(", tables %s", w.Layout)
 	}
+	if w.Schema != ledger.Standard {
+		text += " --schema " + string(w.Schema)
+	}
+	if w.FeeOrder != "" {
+		text += " --fee-order " + string(w.FeeOrder)
+	}
 	variants := map[string]bool{"fee": w.Fee, "flash": w.Flash, "near-zero": w.NearZero, "one-by-one": w.OneByOne,
 		"for-update": w.ForUpdate, "function": w.Function, "no-homes": w.NoHomes, "uniform": w.Uniform}
 	for _, name := range slices.Sorted(maps.Keys(variants)) {
@@ -134,6 +140,7 @@ func (s Step) writeTable(w io.Writer) {
 	}
 	writeRow(w, "all reads", s.Reads)
 	writeRow(w, "  quiet local balances", s.QuietReads)
+	writeRow(w, "a transfer's look-up of the fee", s.FeeLookUps)
 	if s.Feed != nil {
 		writeRow(w, "until the feed had a transfer", s.Feed.Delays)
 		s.Feed.write(w)

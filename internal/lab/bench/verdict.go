@@ -84,7 +84,7 @@ func secondsSince(start, moment time.Duration) float64 {
 // normalFor returns the most that a workload's p99 may be with a region gone. A transfer that makes many trips has
 // the target of an unmodified application.
 func normalFor(w ledger.Workload) time.Duration {
-	if w.OneByOne || w.ForUpdate || w.Function {
+	if w.OneByOne || w.ForUpdate || w.Function || w.Schema == ledger.ORM {
 		return ledger.CardTimeout
 	}
 	return normalP99

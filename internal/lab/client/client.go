@@ -8,6 +8,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,8 @@ type Config struct {
 	Statements  []Statement
 	Connections int  // at most, in all; each node gets an equal share
 	RealNetwork bool // the way to other regions has its own delay, so add none
+	// Patience is how long an attempt waits for a connection, and for each answer. The default is Silence.
+	Patience time.Duration
 	// Probe asks a node of the given region something that only a working node can answer.
 	Probe func(*Conn, wan.Region) error
 }
@@ -73,6 +76,7 @@ func New(config Config) (*Fleet, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("there is no node to connect to")
 	}
+	config.Patience = cmp.Or(config.Patience, Silence)
 	f := &Fleet{config: config, started: time.Now(), errors: map[string]Trouble{}}
 	for i, e := range config.Endpoints {
 		parsed, err := pgconn.ParseConfig(e.DSN)

@@ -27,6 +27,7 @@ type Conn struct {
 	socket   net.Conn
 	wire     *pgproto3.Frontend
 	distance time.Duration // the round trip to add to each exchange
+	patience time.Duration // for each exchange
 	broken   bool
 	inBlock  bool // inside BEGIN, failed or not
 
@@ -60,7 +61,7 @@ func dial(ctx context.Context, config *pgconn.Config, statements []Statement) (*
 	}
 	c.wire.SendSync(&pgproto3.Sync{})
 	deadline, _ := ctx.Deadline()
-	if _, err := c.exchange(deadline); err != nil {
+	if _, err := c.exchange(deadline, nil); err != nil {
 		c.close()
 		return nil, err
 	}
@@ -83,17 +84,20 @@ func (c *Conn) Queue(statement int, args ...[]byte) {
 	c.wire.SendExecute(&c.execute)
 }
 
-// Sync sends the batch and waits for all its answers, for no longer than Silence.
-func (c *Conn) Sync() (Result, error) {
+// Sync sends the batch and waits for all its answers, for no longer than Config.Patience.
+func (c *Conn) Sync() (Result, error) { return c.SyncRows(nil) }
+
+// SyncRows is Sync that also shows each row to visit, in binary format. The bytes last until visit returns.
+func (c *Conn) SyncRows(visit func(row [][]byte)) (Result, error) {
 	c.numbers = c.numbers[:0]
 	c.wire.SendSync(&pgproto3.Sync{})
-	deadline := time.Now().Add(Silence)
+	deadline := time.Now().Add(c.patience)
 	time.Sleep(c.distance / 2)
 	defer time.Sleep(c.distance / 2)
-	return c.exchange(deadline.Add(-c.distance / 2))
+	return c.exchange(deadline.Add(-c.distance/2), visit)
 }
 
-func (c *Conn) exchange(deadline time.Time) (result Result, err error) {
+func (c *Conn) exchange(deadline time.Time, visit func(row [][]byte)) (result Result, err error) {
 	c.broken = true // until the server says that it is ready again
 	if err := errors.Join(c.socket.SetDeadline(deadline), c.wire.Flush()); err != nil {
 		return result, err
@@ -106,6 +110,9 @@ func (c *Conn) exchange(deadline time.Time) (result Result, err error) {
 		switch m := message.(type) {
 		case *pgproto3.DataRow:
 			result.Rows++
+			if visit != nil {
+				visit(m.Values)
+			}
 			if len(m.Values) > 0 && len(m.Values[0]) == 8 {
 				result.Int = int64(binary.BigEndian.Uint64(m.Values[0]))
 			}
@@ -124,7 +131,7 @@ func (c *Conn) exchange(deadline time.Time) (result Result, err error) {
 
 func (c *Conn) rollBack() {
 	c.wire.SendQuery(&pgproto3.Query{String: "ROLLBACK"})
-	if _, err := c.exchange(time.Now().Add(Silence)); err != nil || c.inBlock {
+	if _, err := c.exchange(time.Now().Add(Silence), nil); err != nil || c.inBlock {
 		c.broken = true
 	}
 }

@@ -32,6 +32,7 @@ func (n *node) try(distance time.Duration, attempt func(*Conn) error) error {
 		return err
 	}
 	c.distance = distance
+	c.patience = n.fleet.config.Patience
 	if err = attempt(c); c.inBlock && !c.broken {
 		go func() { // the client has its answer, and does not wait for this
 			c.rollBack()
@@ -54,7 +55,7 @@ func (n *node) borrow() (*Conn, error) {
 	return c, err
 }
 
-// await puts a token in, unless there is no room for as long as Silence.
+// await puts a token in, unless there is no room for as long as Config.Patience.
 func (n *node) await(tokens chan struct{}) bool {
 	select {
 	case tokens <- struct{}{}:
@@ -65,7 +66,7 @@ func (n *node) await(tokens chan struct{}) bool {
 	select {
 	case tokens <- struct{}{}:
 		return true
-	case <-time.After(Silence):
+	case <-time.After(n.fleet.config.Patience):
 		return false
 	}
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -16,6 +18,7 @@ type Config struct {
 	Endpoints   []client.Endpoint
 	Connections int             // at most; default: DefaultConnections, or what PostgreSQL can bear
 	From        []wan.Region    // whose clients this machine plays; default: all, or in a team of 5, 10, ... the home of its share
+	Patience    time.Duration   // for an answer, before a client tries again; default: client.Silence, or longer for ORM
 	RealNetwork bool            // add no round trips, as the network has them
 	Team        *loadgroup.Team // the load machines; default: this one alone
 	Run         uint8           // from 0: how many runs have used the ledger before this one
@@ -54,6 +57,15 @@ func Open(config Config) (*Bank, error) {
 	if config.Team == nil {
 		config.Team = new(loadgroup.Team)
 	}
+	if config.Schema != Standard && (config.Team.Size() > 1 || config.Run > 0) {
+		return nil, errors.New("--schema goes with neither --team nor --run")
+	}
+	if config.Schema != Standard {
+		config.Layout = ""
+	}
+	if config.Schema == ORM {
+		config.Patience = cmp.Or(config.Patience, ormPatience)
+	}
 	if parts := config.Team.Size(); len(config.From) == 0 && parts%wan.Regions == 0 {
 		config.From = []wan.Region{wan.Region(config.Team.Part * wan.Regions / parts)}
 	} else if len(config.From) == 0 {
@@ -72,7 +84,7 @@ func Open(config Config) (*Bank, error) {
 // MoveTo points the bank at another database, such as a restored one. No flow may be running.
 func (b *Bank) MoveTo(endpoints []client.Endpoint) error {
 	clients, err := client.New(client.Config{Endpoints: endpoints, Statements: b.statements(),
-		Connections: b.Connections, RealNetwork: b.RealNetwork, Probe: b.askLiveness})
+		Connections: b.Connections, RealNetwork: b.RealNetwork, Patience: b.Patience, Probe: b.askLiveness})
 	if err != nil {
 		return err
 	} else if b.Clients != nil {

@@ -62,6 +62,7 @@ func (b *Bank) Seal(ctx context.Context, progress Progress) error {
 //   - each acknowledged transfer is there once, with its entries, and each declined one not at all;
 //   - one with no answer is there wholly or not at all, as Seal found, and nothing else is there;
 //   - with Workload.Function, each account's entries form one chain of balances (see checkChains);
+//   - with another Workload.Schema, its documents, serial ids and indexes are right (see checkExtras);
 //   - no read or decline contradicts the transfers acknowledged before it (see checkFreshness).
 //
 // Every load machine calls it, after Seal, and all get the same verdict.
@@ -84,6 +85,14 @@ func (b *Bank) readAll(ctx context.Context, progress Progress) (*audit, error) {
 		return nil, err
 	}
 	a := b.newAudit(b.ownShare(), logs)
+	if b.Schema != Standard {
+		progress("checking every answer", 0, 0)
+		rows, err := b.fetchWhole(ctx)
+		if err == nil {
+			a.take(chunk{first: a.first, end: a.end}, rows)
+		}
+		return a, err
+	}
 	chunks := a.chunks()
 	err = runAll(ctx, progress, "checking every answer", b.bulkAtOnce(), len(chunks), func(ctx context.Context, i int) error {
 		rows, err := b.fetch(ctx, chunks[i])
@@ -114,6 +123,7 @@ type rows struct {
 	transfers []transferRow
 	entries   []entryRow
 	versions  map[int64]int64 // with Workload.Function: of the accounts
+	extras
 }
 
 type transferRow struct {
@@ -133,13 +143,16 @@ type audit struct {
 	share
 	known   []*transfer
 	sent    [][]*transfer     // by part and serial; nil where it is not known
-	found   [][]atomic.Uint32 // likewise: a bit for each leg, and rowBit
+	found   [][]atomic.Uint32 // likewise: a bit for each leg, rowBit and documentBit
 	earlier []int64           // for each account: the sum of the entries of earlier runs
 
 	accounts, transfers, entries, gain atomic.Int64
 }
 
-const rowBit = 1 << 3
+const (
+	rowBit      = 1 << 3
+	documentBit = 1 << 4
+)
 
 // newAudit takes each part's transfers, in order of serial.
 func (b *Bank) newAudit(s share, logs [][]*transfer) *audit {
@@ -195,6 +208,7 @@ func (a *audit) take(c chunk, r rows) {
 	if a.Function {
 		a.checkChains(r)
 	}
+	a.checkExtras(r)
 	a.accounts.Add(int64(len(r.accounts)))
 	a.entries.Add(int64(len(r.entries)))
 }
@@ -260,6 +274,9 @@ func (a *audit) whole(t *transfer) (bits uint32) {
 	}
 	if a.has(t.payer) {
 		bits |= rowBit
+	}
+	if a.has(t.payer) && a.hasDocuments() {
+		bits |= documentBit
 	}
 	return bits
 }

@@ -66,6 +66,7 @@ func verdict(b *Bank, r *rows) Verdict {
 			slices.DeleteFunc(slices.Clone(r.transfers), func(t transferRow) bool { return !s.has(t.payer) }),
 			slices.DeleteFunc(slices.Clone(r.entries), func(e entryRow) bool { return !s.has(e.account) }),
 			r.versions,
+			extras{},
 		})
 		verdicts = append(verdicts, a.finish())
 	}

@@ -82,6 +82,9 @@ func (b *Bank) Warm(ctx context.Context, rate float64) error {
 	if b.OneByOne || b.System != Regionfast {
 		held = 0.35
 	}
+	if b.Schema == ORM {
+		held = 1
+	}
 	return client.InParallel(ctx, wan.Regions, len(b.From), func(ctx context.Context, i int) error {
 		return b.Clients.Warm(ctx, b.From[i], int(rate*held)/len(b.From))
 	})
@@ -258,12 +261,12 @@ func (all Flows) Stop(patience time.Duration) {
 func (b *Bank) Sweep(ctx context.Context, r, from wan.Region, spread time.Duration) (time.Duration, error) {
 	start := b.Now()
 	d := newDrawer(b.Workload, uint64(start)<<8|uint64(r))
-	written := make([]time.Duration, b.probes())
+	written := make([]time.Duration, b.Probes())
 	var missed atomic.Int64
 	var wg sync.WaitGroup
-	for probe := range b.probes() {
+	for probe := range b.Probes() {
 		t := b.newTransfer()
-		d.drawProbe(t, r, probe, start+spread*time.Duration(probe)/time.Duration(b.probes()))
+		d.drawProbe(t, r, probe, start+spread*time.Duration(probe)/time.Duration(b.Probes()))
 		time.Sleep(t.due - b.Now())
 		wg.Go(func() {
 			b.send(ctx, t, from, &t.first)

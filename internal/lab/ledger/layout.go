@@ -44,7 +44,7 @@ func (b *Bank) AdaptLayout(ctx context.Context) error {
 // grouping returns the statements that give new tables their layout.
 func (b *Bank) grouping() []string {
 	switch {
-	case b.System != Regionfast || b.withoutGroups:
+	case b.System != Regionfast || b.withoutGroups || b.Schema != Standard:
 		return nil
 	case b.Layout == Together:
 		return []string{"SELECT regionfast.place_with('transfers', 'accounts')"}
@@ -56,6 +56,9 @@ func (b *Bank) grouping() []string {
 
 // placedTables returns the tables by account that need their own homes and splits.
 func (w Workload) placedTables() []string {
+	if w.Schema == Serial {
+		return serialByAccount
+	}
 	if w.Layout == Together {
 		return tablesByAccount[:1]
 	}
@@ -73,8 +76,8 @@ func (w Workload) slices() int64 {
 	return w.keySlices()
 }
 
-// probes is how many transfers it takes to write to every range of a region. Together, one can write to two slices.
-func (w Workload) probes() int64 {
+// Probes is how many transfers it takes to write to every range of a region. Together, one can write to two slices.
+func (w Workload) Probes() int64 {
 	if w.Layout == Together {
 		return (w.slices() + 1) / 2
 	}

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
+	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -35,7 +35,26 @@ const (
 // ErrTablesExist means that Create found the ledger's tables already there.
 var ErrTablesExist = errors.New("the database already has a table that the ledger needs")
 
+// schema returns the statements that make the tables.
 func (b *Bank) schema() []string {
+	var schema []string
+	switch b.Schema {
+	case Standard:
+		schema = b.standardTables()
+	case Serial:
+		schema = slices.Clone(serialTables)
+	case Mixed:
+		schema = slices.Clone(mixedTables)
+	case ORM:
+		return b.ormTables()
+	}
+	if b.System != Regionfast {
+		schema = append(schema, `CREATE TABLE idempotency_keys (key text COLLATE "C" CONSTRAINT idempotency_key PRIMARY KEY, committed_at timestamptz DEFAULT now())`)
+	}
+	return schema
+}
+
+func (b *Bank) standardTables() []string {
 	memo := ""
 	if (b.Ballast > 0 || b.LargeRanges > 0) && !b.NarrowBallast {
 		memo = "memo text, "
@@ -52,9 +71,6 @@ func (b *Bank) schema() []string {
 		"CREATE TABLE entries (account bigint REFERENCES accounts, at timestamptz DEFAULT now(), transfer uuid, " +
 			"amount bigint NOT NULL, " + chain + "PRIMARY KEY (account, at, transfer))",
 	}
-	if b.System != Regionfast {
-		schema = append(schema, `CREATE TABLE idempotency_keys (key text COLLATE "C" CONSTRAINT idempotency_key PRIMARY KEY, committed_at timestamptz DEFAULT now())`)
-	}
 	if b.Function {
 		schema = append(schema, transferFunction)
 	}
@@ -64,7 +80,9 @@ func (b *Bank) schema() []string {
 // Drop removes the ledger's tables.
 func (b *Bank) Drop(ctx context.Context) error {
 	names := []string{"entries", "transfers", "accounts"}
-	if b.System != Regionfast {
+	if b.Schema == ORM {
+		names = append(names, "outbox", "fee_schedules")
+	} else if b.System != Regionfast {
 		names = append(names, "idempotency_keys")
 	}
 	for _, table := range names {
@@ -88,7 +106,7 @@ func (b *Bank) Create(ctx context.Context, progress Progress) error {
 			return err
 		}
 	}
-	if b.System != Regionfast {
+	if b.System != Regionfast || b.unplaced() {
 		return nil
 	}
 	homes, splits := b.placement()
@@ -178,8 +196,8 @@ func (b *Bank) Load(ctx context.Context, progress Progress) error {
 	err := runAll(ctx, progress, "loading accounts", b.bulkAtOnce(), len(copies), func(ctx context.Context, i int) error {
 		var rows []byte
 		for id := copies[i].first; id < copies[i].end; id++ {
-			rows = append(strconv.AppendInt(rows, id, 10), '\t')
-			rows = append(strconv.AppendInt(rows, b.openingOf(id), 10), '\n')
+			rows = append(b.appendAccount(rows, id), '\t')
+			rows = append(b.appendMoney(rows, b.openingOf(id)), '\n')
 		}
 		return b.copyIn(ctx, b.home(copies[i].first), "accounts (id, balance)", rows)
 	})

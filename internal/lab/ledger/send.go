@@ -39,27 +39,43 @@ const (
 	checkViolation  = "23514"
 )
 
+func statement(sql string, params ...uint32) client.Statement {
+	return client.Statement{SQL: sql, Params: params}
+}
+
 func (w Workload) statements() []client.Statement {
-	const bigint, uuid, text = pgtype.Int8OID, pgtype.UUIDOID, pgtype.TextOID
-	s := func(sql string, params ...uint32) client.Statement { return client.Statement{SQL: sql, Params: params} }
+	const uuid, text = pgtype.UUIDOID, pgtype.TextOID
+	account := w.accountType()
+	money := w.moneyType()
+	s := statement
 	all := []client.Statement{
 		begin:          s("BEGIN"),
 		useKey:         s("SELECT set_config('regionfast.idempotency_key', $1, true)", text),
-		lockAccount:    s("SELECT balance FROM accounts WHERE id = $1 FOR UPDATE", bigint),
-		debit:          s("UPDATE accounts SET balance = balance - $1 WHERE id = $2", bigint, bigint),
-		credit:         s("UPDATE accounts SET balance = balance + $1 WHERE id = $2", bigint, bigint),
-		insertTransfer: s("INSERT INTO transfers VALUES ($1, $2, $3, $4)", bigint, uuid, bigint, bigint),
-		insertEntries:  s("INSERT INTO entries (account, transfer, amount) VALUES ($2, $1, $3), ($4, $1, $5)", uuid, bigint, bigint, bigint, bigint),
+		lockAccount:    s("SELECT balance FROM accounts WHERE id = $1 FOR UPDATE", account),
+		debit:          s("UPDATE accounts SET balance = balance - $1 WHERE id = $2", money, account),
+		credit:         s("UPDATE accounts SET balance = balance + $1 WHERE id = $2", money, account),
+		insertTransfer: s("INSERT INTO transfers VALUES ($1, $2, $3, $4)", account, uuid, account, money),
+		insertEntries:  s("INSERT INTO entries (account, transfer, amount) VALUES ($2, $1, $3), ($4, $1, $5)", uuid, account, money, account, money),
 		commit:         s("COMMIT"),
-		readBalance:    s("SELECT balance FROM accounts WHERE id = $1", bigint),
-		readHistory:    s("SELECT amount, at, transfer FROM entries WHERE account = $1 ORDER BY at DESC LIMIT 20", bigint),
-		findTransfer:   s("SELECT amount FROM transfers WHERE payer = $1 AND id = $2", bigint, uuid),
+		readBalance:    s("SELECT balance FROM accounts WHERE id = $1", account),
+		readHistory:    s("SELECT amount, at, transfer FROM entries WHERE account = $1 ORDER BY at DESC LIMIT 20", account),
+		findTransfer:   s("SELECT amount FROM transfers WHERE payer = $1 AND id = $2", account, uuid),
 	}
 	if w.Function {
-		all[callFunction] = s("SELECT ledger_transfer($1, $2, $3, $4)", uuid, bigint, bigint, bigint)
+		all[callFunction] = s("SELECT ledger_transfer($1, $2, $3, $4)", uuid, account, account, money)
 	}
 	if w.Fee {
-		all[insertEntries] = s(all[insertEntries].SQL+", ($6, $1, $7)", append(all[insertEntries].Params, bigint, bigint)...)
+		all[insertEntries] = s(all[insertEntries].SQL+", ($6, $1, $7)", append(all[insertEntries].Params, account, money)...)
+	}
+	switch w.Schema {
+	case Serial:
+		all[insertTransfer].SQL = "INSERT INTO transfers (payer, reference, payee, amount) VALUES ($1, $2, $3, $4)"
+		all[findTransfer].SQL = "SELECT amount FROM transfers WHERE payer = $1 AND reference = $2"
+	case Mixed:
+		all[insertTransfer] = s("INSERT INTO transfers (payer, id, payee, amount, metadata) VALUES ($1, $2, $3, $4, $5)",
+			account, uuid, account, money, pgtype.JSONBOID)
+	case ORM:
+		return w.ormStatements(all)
 	}
 	if w.System != Regionfast {
 		all[useKey] = s("INSERT INTO idempotency_keys (key) VALUES ($1)", text)
@@ -75,16 +91,20 @@ func (w Workload) statements() []client.Statement {
 type batch struct {
 	*client.Conn
 	oneByOne bool
+	result   client.Result // one by one: of the latest statement
 	err      error
 }
 
-func (b *batch) add(statement int, args ...[]byte) {
+func (b *batch) add(statement int, args ...[]byte) { b.query(nil, statement, args...) }
+
+// query is add that shows the statement's rows to visit, if statements are sent one by one.
+func (b *batch) query(visit func(row [][]byte), statement int, args ...[]byte) {
 	if b.err != nil {
 		return
 	}
 	b.Queue(statement, args...)
 	if b.oneByOne {
-		_, b.err = b.Sync()
+		b.result, b.err = b.SyncRows(visit)
 	}
 }
 
@@ -96,11 +116,18 @@ func (b *batch) finish() error {
 }
 
 func (b *Bank) key(t *transfer) []byte {
+	if b.Schema == ORM {
+		id := b.id(t)
+		return id[:]
+	}
 	return b.id(t).appendText(append(append(make([]byte, 0, 48), t.from.String()...), '/'))
 }
 
 // attempt runs the transfer's transaction once.
-func (b *Bank) attempt(c *client.Conn, t *transfer) error {
+func (b *Bank) attempt(c *client.Conn, t *transfer, s *sending) error {
+	if b.Schema == ORM {
+		return b.attemptORM(c, t, s)
+	}
 	q := batch{Conn: c, oneByOne: b.OneByOne}
 	q.add(begin)
 	if b.System == PostgresEarlyRelease {
@@ -130,7 +157,7 @@ func (b *Bank) addStatements(q *batch, t *transfer) {
 	slices.SortFunc(sorted, func(x, y leg) int { return cmp.Compare(x.account, y.account) })
 	for _, l := range sorted {
 		if b.ForUpdate && (l.account == t.payer || l.account == t.payee) {
-			q.add(lockAccount, c.Int(l.account))
+			q.add(lockAccount, b.accountArg(c, l.account))
 		}
 	}
 	updates := legs
@@ -139,17 +166,27 @@ func (b *Bank) addStatements(q *batch, t *transfer) {
 	}
 	for _, l := range updates {
 		if l.amount < 0 {
-			q.add(debit, c.Int(-l.amount), c.Int(l.account))
+			q.add(debit, b.moneyArg(c, -l.amount), b.accountArg(c, l.account))
 		} else {
-			q.add(credit, c.Int(l.amount), c.Int(l.account))
+			q.add(credit, b.moneyArg(c, l.amount), b.accountArg(c, l.account))
 		}
 	}
-	q.add(insertTransfer, c.Int(t.payer), id[:], c.Int(t.payee), c.Int(t.amount))
-	args := append(make([][]byte, 0, 7), id[:])
-	for _, l := range legs {
-		args = append(args, c.Int(l.account), c.Int(l.amount))
+	args := make([][]byte, 0, 5)
+	args = append(args, b.accountArg(c, t.payer), id[:], b.accountArg(c, t.payee), b.moneyArg(c, t.amount))
+	if b.Schema == Mixed {
+		args = append(args, b.documentArg(t))
 	}
-	q.add(insertEntries, args...)
+	q.add(insertTransfer, args...)
+	q.add(insertEntries, b.entryArgs(c, id[:], legs)...)
+}
+
+// entryArgs returns the arguments of insertEntries.
+func (w Workload) entryArgs(c *client.Conn, transfer []byte, legs []leg) [][]byte {
+	args := append(make([][]byte, 0, 7), transfer)
+	for _, l := range legs {
+		args = append(args, w.accountArg(c, l.account), w.moneyArg(c, l.amount))
+	}
+	return args
 }
 
 // mayBounce reports whether the transfer could rightly be declined at one moment and paid at another.
@@ -159,11 +196,11 @@ func (b *Bank) mayBounce(t *transfer) bool { return b.openingOf(t.payer) == 0 &&
 func (b *Bank) send(ctx context.Context, t *transfer, from wan.Region, s *sending) {
 	var answer outcome
 	journey, err := b.Clients.Do(ctx, from, func(c *client.Conn) error {
-		err := b.attempt(c, t)
+		err := b.attempt(c, t, s)
 		switch {
 		case err == nil:
 			answer = committed
-		case client.Code(err) == checkViolation:
+		case client.Code(err) == checkViolation || errors.Is(err, errOverdraft):
 			answer = declined
 		case client.Code(err) == uniqueViolation:
 			answer = repeated
@@ -218,7 +255,7 @@ func (b *Bank) seal(ctx context.Context, t *transfer, from wan.Region) (answer o
 	}
 	_, err = b.Clients.Do(ctx, from, func(c *client.Conn) error {
 		id := b.id(t)
-		c.Queue(findTransfer, c.Int(t.payer), id[:])
+		c.Queue(findTransfer, b.accountArg(c, t.payer), id[:])
 		result, err := c.Sync()
 		if err == nil && result.Rows > 0 {
 			answer = repeated
@@ -240,7 +277,13 @@ func (b *Bank) sendRead(ctx context.Context, t *transfer) {
 	}
 	var result client.Result
 	_, err := b.Clients.Do(ctx, t.from, func(c *client.Conn) (err error) {
-		c.Queue(statement, c.Int(t.read.account))
+		c.Queue(statement, b.accountArg(c, t.read.account))
+		if b.decimal() {
+			var balance int64
+			result, err = c.SyncRows(func(row [][]byte) { balance = b.hundredths(row[0]) })
+			result.Int = balance
+			return err
+		}
 		result, err = c.Sync()
 		return err
 	})
@@ -256,7 +299,7 @@ func (b *Bank) sendRead(ctx context.Context, t *transfer) {
 
 // askLiveness reads an account whose lease the node's own region should hold.
 func (b *Bank) askLiveness(c *client.Conn, r wan.Region) error {
-	c.Queue(readBalance, c.Int(b.firstAccount(r)))
+	c.Queue(readBalance, b.accountArg(c, b.firstAccount(r)))
 	_, err := c.Sync()
 	return err
 }

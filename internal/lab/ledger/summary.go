@@ -32,7 +32,8 @@ type Summary struct {
 	CrossRegion histogram.Histogram        `json:"cross_region"`
 	Merchant    histogram.Histogram        `json:"merchant"`
 	Reads       histogram.Histogram        `json:"reads"`
-	QuietReads  histogram.Histogram        `json:"quiet_reads"` // of the balance of a local account that is seldom written
+	QuietReads  histogram.Histogram        `json:"quiet_reads"`           // of the balance of a local account that is seldom written
+	FeeLookUps  histogram.Histogram        `json:"fee_look_ups,omitzero"` // with ORM
 	Regions     [wan.Regions]RegionSummary `json:"regions"`
 	Lateness    histogram.Histogram        `json:"generator_lateness"` // part of every wait above
 
@@ -139,6 +140,9 @@ func (s *Summary) count(t *transfer, wait, readWait time.Duration) {
 	if t.read.kind == quietRead {
 		s.QuietReads.Add(readWait)
 	}
+	if t.feeLookUp > 0 {
+		s.FeeLookUps.Add(time.Duration(t.feeLookUp) * time.Microsecond)
+	}
 	s.Lateness.AddRoughly(time.Duration(t.first.late) * time.Microsecond)
 }
 
@@ -152,7 +156,8 @@ func one(b bool) int64 {
 func (s *Summary) parts() (counts []*int64, histograms []*histogram.Histogram) {
 	counts = []*int64{&s.Due, &s.Committed, &s.Declined, &s.Failed, &s.Unfinished, &s.Retried, &s.SentTwice,
 		&s.OverCardTimeout, &s.UnansweredReads, &s.Answered}
-	histograms = []*histogram.Histogram{&s.All, &s.Local, &s.CrossRegion, &s.Merchant, &s.Reads, &s.QuietReads, &s.Lateness}
+	histograms = []*histogram.Histogram{&s.All, &s.Local, &s.CrossRegion, &s.Merchant, &s.Reads, &s.QuietReads,
+		&s.FeeLookUps, &s.Lateness}
 	for i := range s.Regions {
 		counts = append(counts, &s.Regions[i].Answered)
 		histograms = append(histograms, &s.Regions[i].All, &s.Regions[i].Local)

@@ -18,6 +18,7 @@ type transfer struct {
 	payer, payee, amount int64
 	random               uint64 // the first half of its id
 	serial               uint32 // its place in the log
+	feeLookUp            uint32 // with ORM: the microseconds that the first copy's latest look-up of the fee took
 	from, secondFrom     wan.Region
 	class                class
 	twice                bool

@@ -22,6 +22,9 @@ type Workload struct {
 	// LargeRanges of transfers, each in another region, are filled until they are about to split.
 	LargeRanges int `json:"large_ranges,omitempty"`
 
+	Schema   Schema   `json:"schema,omitempty"`
+	FeeOrder FeeOrder `json:"fee_order,omitempty"` // with ORM and Fee
+
 	Fee       bool `json:"fee"`        // a third leg, to one account
 	Flash     bool `json:"flash"`      // the merchant changes every 10 s
 	NearZero  bool `json:"near_zero"`  // the merchant opens empty, is in half of all transfers, and pays out half of those
@@ -77,7 +80,7 @@ func (w Workload) Validate() error {
 	case w.Flash && w.NearZero:
 		return errors.New("--near-zero needs one merchant, so it does not go with --flash")
 	}
-	return nil
+	return w.validateSchema()
 }
 
 // Region r is home to the accounts from r*perRegion up to the next region's.
@@ -139,6 +142,9 @@ type drawer struct {
 func newDrawer(w Workload, stream uint64) *drawer {
 	n := w.perRegion()
 	d := &drawer{Workload: w, random: rand.New(rand.NewPCG(w.Seed, stream)), zipf: newZipf(n, zipfSkew)}
+	if w.Schema == ORM {
+		d.zipf = payeeZipf(w.Accounts)
+	}
 	d.offset = int64(w.Seed % uint64(n))
 	for d.stride = int64(float64(n) / math.Phi); gcd(d.stride, n) != 1; {
 		d.stride++
@@ -179,27 +185,10 @@ func (d *drawer) draw(t *transfer, from wan.Region, due time.Duration) {
 	t.amount = 1 + d.random.Int64N(maxAmount)
 	merchant := d.merchantAt(due)
 	var quiet bool
-	t.payer, quiet = d.account(from, merchant, -1)
-
-	withMerchant := 0.1
-	payouts := 0.15
-	if d.NearZero {
-		withMerchant = 0.5
-		payouts = 0.5
-	}
-	switch {
-	case !d.Uniform && d.chance(withMerchant):
-		t.class = merchantClass
-		t.payee = merchant
-		if d.chance(payouts) {
-			t.payer, t.payee, quiet = t.payee, t.payer, false
-		}
-	case d.chance(0.2):
-		t.class = crossRegionClass
-		t.payee, _ = d.account(d.otherRegion(from), merchant, t.payer)
-	default:
-		t.class = localClass
-		t.payee, _ = d.account(from, merchant, t.payer)
+	if d.Schema == ORM {
+		quiet = d.drawORMAccounts(t)
+	} else {
+		quiet = d.drawAccounts(t, merchant)
 	}
 	if d.chance(0.02) {
 		t.amount += tooMuch
@@ -220,6 +209,33 @@ func (d *drawer) draw(t *transfer, from wan.Region, due time.Duration) {
 	default:
 		t.read.kind = busyRead
 	}
+}
+
+// drawAccounts draws a transfer's payer and payee, and reports whether the payer is quiet.
+func (d *drawer) drawAccounts(t *transfer, merchant int64) (quiet bool) {
+	t.payer, quiet = d.account(t.from, merchant, -1)
+
+	withMerchant := 0.1
+	payouts := 0.15
+	if d.NearZero {
+		withMerchant = 0.5
+		payouts = 0.5
+	}
+	switch {
+	case !d.Uniform && d.chance(withMerchant):
+		t.class = merchantClass
+		t.payee = merchant
+		if d.chance(payouts) {
+			t.payer, t.payee, quiet = t.payee, t.payer, false
+		}
+	case d.chance(0.2):
+		t.class = crossRegionClass
+		t.payee, _ = d.account(d.otherRegion(t.from), merchant, t.payer)
+	default:
+		t.class = localClass
+		t.payee, _ = d.account(t.from, merchant, t.payer)
+	}
+	return quiet
 }
 
 // drawProbe fills in one of the transfers that, between them, write to every range of a region.

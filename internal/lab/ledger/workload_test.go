@@ -76,7 +76,7 @@ func TestProbesCoverEveryRangeOfATableGroup(t *testing.T) {
 	for _, ranges := range []int{0, 20, 40, 60_000} {
 		w := Workload{Accounts: 1_000_000, Ranges: ranges, Layout: Together}
 		accounts, keys := map[int64]bool{}, map[int64]bool{}
-		for probe := range w.probes() {
+		for probe := range w.Probes() {
 			payer, payee, key := w.probed(probe)
 			accounts[payer], accounts[payee], keys[key] = true, true, true
 		}
