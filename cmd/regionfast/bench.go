@@ -25,7 +25,7 @@ func benchCommand() *cobra.Command {
 		Long:  "The project's benchmarks. docs/benchmarking.md says what each does and how to read it.",
 	}
 	cmd.AddCommand(benchLedgerCommand(), benchFailoverCommand(), benchStressCommand(),
-		benchIdleCommand(), benchReturnCommand(), benchPgledgerCommand(), benchLocksCommand())
+		benchIdleCommand(), benchReturnCommand(), benchPgledgerCommand(), benchLocksCommand(), benchQueueCommand())
 	return cmd
 }
 

@@ -78,6 +78,34 @@ func benchLocksCommand() *cobra.Command {
 	})
 }
 
+func benchQueueCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "queue",
+		Short: "Have workers in five regions claim jobs from one table with SKIP LOCKED",
+		Args:  cobra.NoArgs,
+	}
+	var o bench.QueueOptions
+	f := cmd.Flags()
+	f.IntVar(&o.Workers, "workers", 4, "in each region")
+	f.IntVar(&o.Jobs, "jobs", 100_000, "that are ready at the start; they must not run out")
+	f.DurationVar(&o.Duration, "duration", 20*time.Second, "for which the workers claim jobs")
+	f.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "before that, not counted")
+	f.StringVar(&o.Lose, "lose", "", "lose this region, or this node (us-west-1)")
+	f.StringVar((*string)(&o.LoseHow), "lose-how", "kill", "kill, cut or term")
+	f.DurationVar(&o.LoseAt, "lose-at", 5*time.Second, "how far into --duration")
+	return runsOnTarget(cmd, func() error {
+		switch {
+		case o.Workers < 1 || o.Jobs < 1 || o.Duration < time.Second || o.WarmUp < 0:
+			return errors.New("there must be a worker, a job and a second of --duration, and --warm-up cannot be negative")
+		case o.Lose != "" && (o.LoseAt < 0 || o.LoseAt >= o.Duration):
+			return errors.New("--lose-at must be inside --duration")
+		}
+		return o.LoseHow.Validate()
+	}, func(ctx context.Context, target *bench.Target, observer bench.Observer) (bench.Report, error) {
+		return bench.Queue(ctx, target, o, observer)
+	})
+}
+
 // runsOnTarget makes cmd check its flags, start Regionfast or PostgreSQL on this machine, and call run.
 func runsOnTarget(
 	cmd *cobra.Command, checkFlags func() error,

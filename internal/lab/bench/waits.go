@@ -17,7 +17,7 @@ import (
 	"regionfast/internal/lab/wan"
 )
 
-// WaitsReport is the result of Pgledger or of Locks.
+// WaitsReport is the result of Pgledger or of Locks, and most of that of Queue.
 type WaitsReport struct {
 	Title string       `json:"title"`
 	Steps []*WaitsStep `json:"steps"`
