@@ -96,7 +96,7 @@ func benchQueueCommand() *cobra.Command {
 	return runsOnTarget(cmd, func() error {
 		switch {
 		case o.Workers < 1 || o.Jobs < 1 || o.Duration < time.Second || o.WarmUp < 0:
-			return errors.New("there must be a worker, a job and a second of --duration, and --warm-up cannot be negative")
+			return errors.New("give a worker, a job, a second of --duration, and no negative --warm-up")
 		case o.Lose != "" && (o.LoseAt < 0 || o.LoseAt >= o.Duration):
 			return errors.New("--lose-at must be inside --duration")
 		}

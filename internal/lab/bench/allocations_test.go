@@ -48,7 +48,7 @@ func TestATransferAllocatesLittle(t *testing.T) {
 			least = min(least, each)
 		}
 		if least > maxAllocations {
-			t.Errorf("a transfer takes %.0f allocations, and may take %d; 'regionfast bench ledger --cost' saves their profile",
+			t.Errorf("a transfer takes %.0f allocations, and may take %d; 'bench ledger --cost' profiles them",
 				least, maxAllocations)
 		}
 		return nil

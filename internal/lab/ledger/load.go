@@ -49,7 +49,8 @@ func (b *Bank) schema() []string {
 		return b.ormTables()
 	}
 	if b.System != Regionfast {
-		schema = append(schema, `CREATE TABLE idempotency_keys (key text COLLATE "C" CONSTRAINT idempotency_key PRIMARY KEY, committed_at timestamptz DEFAULT now())`)
+		schema = append(schema, `CREATE TABLE idempotency_keys (key text COLLATE "C"
+			CONSTRAINT idempotency_key PRIMARY KEY, committed_at timestamptz DEFAULT now())`)
 	}
 	return schema
 }

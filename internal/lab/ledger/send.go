@@ -55,17 +55,20 @@ func (w Workload) statements() []client.Statement {
 		debit:          s("UPDATE accounts SET balance = balance - $1 WHERE id = $2", money, account),
 		credit:         s("UPDATE accounts SET balance = balance + $1 WHERE id = $2", money, account),
 		insertTransfer: s("INSERT INTO transfers VALUES ($1, $2, $3, $4)", account, uuid, account, money),
-		insertEntries:  s("INSERT INTO entries (account, transfer, amount) VALUES ($2, $1, $3), ($4, $1, $5)", uuid, account, money, account, money),
-		commit:         s("COMMIT"),
-		readBalance:    s("SELECT balance FROM accounts WHERE id = $1", account),
-		readHistory:    s("SELECT amount, at, transfer FROM entries WHERE account = $1 ORDER BY at DESC LIMIT 20", account),
-		findTransfer:   s("SELECT amount FROM transfers WHERE payer = $1 AND id = $2", account, uuid),
+		insertEntries: s("INSERT INTO entries (account, transfer, amount) VALUES ($2, $1, $3), ($4, $1, $5)",
+			uuid, account, money, account, money),
+		commit:      s("COMMIT"),
+		readBalance: s("SELECT balance FROM accounts WHERE id = $1", account),
+		readHistory: s("SELECT amount, at, transfer FROM entries WHERE account = $1 ORDER BY at DESC LIMIT 20",
+			account),
+		findTransfer: s("SELECT amount FROM transfers WHERE payer = $1 AND id = $2", account, uuid),
 	}
 	if w.Function {
 		all[callFunction] = s("SELECT ledger_transfer($1, $2, $3, $4)", uuid, account, account, money)
 	}
 	if w.Fee {
-		all[insertEntries] = s(all[insertEntries].SQL+", ($6, $1, $7)", append(all[insertEntries].Params, account, money)...)
+		all[insertEntries] = s(all[insertEntries].SQL+", ($6, $1, $7)",
+			append(all[insertEntries].Params, account, money)...)
 	}
 	switch w.Schema {
 	case Serial:

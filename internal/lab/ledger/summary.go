@@ -32,7 +32,7 @@ type Summary struct {
 	CrossRegion histogram.Histogram        `json:"cross_region"`
 	Merchant    histogram.Histogram        `json:"merchant"`
 	Reads       histogram.Histogram        `json:"reads"`
-	QuietReads  histogram.Histogram        `json:"quiet_reads"`           // of the balance of a local account that is seldom written
+	QuietReads  histogram.Histogram        `json:"quiet_reads"`           // of a local balance that is seldom written
 	FeeLookUps  histogram.Histogram        `json:"fee_look_ups,omitzero"` // with ORM
 	Regions     [wan.Regions]RegionSummary `json:"regions"`
 	Lateness    histogram.Histogram        `json:"generator_lateness"` // part of every wait above

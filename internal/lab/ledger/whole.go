@@ -169,7 +169,8 @@ func (a *audit) checkSerials(table string, ids []serialID) {
 			continue
 		}
 		if youngest != nil && t.acknowledgedAt() < youngest.due {
-			a.faults.add("in %s, %v has a higher id than %v, which fell due after it was acknowledged", table, t, youngest)
+			a.faults.add("in %s, %v has a higher id than %v, which fell due after it was acknowledged",
+				table, t, youngest)
 		}
 		if youngest == nil || t.due > youngest.due {
 			youngest = t
