@@ -93,6 +93,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Running real protocol code from a seed](simulated-world.md)
 - [Checking hot balances from outside](outside-check.md)
 - [A load generator that can be believed](load-generator.md)
+- [Measuring a transfer's cost, and other ledgers](measuring-cost-and-other-ledgers.md)
 - [Load from several machines](several-load-machines.md)
 - [What five separate machines showed](separate-machines.md)
 - [Go's garbage collector needs a spare core](collector-stalls.md)
