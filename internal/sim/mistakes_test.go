@@ -25,11 +25,12 @@ var mistakes = []struct{ name, file, right, wrong string }{
 	{"a checkpoint has no outcomes", "kv/replica/state/state.go",
 		"codec.Slice(c, &s.Outcomes.list,", "codec.Slice(c, new([]withTxn[base.Timestamp]),"},
 	{"a checkpoint has no records", "kv/replica/state/state.go",
-		"records := s.SortedRecords()\n\tcodec", "var records []*PreparedTxn\n\tcodec"},
+		"codec.Slice(c, &s.Records.list,", "codec.Slice(c, new([]withTxn[Record]),"},
 	{"a split drops the outcomes", "kv/replica/state/state.go", "= s.Outcomes.Clone(),", "= right.Outcomes,"},
 	{"a buffer is reused", "kv/replica/apply.go", "return bytes.Clone(s.encoder.Written())", "return bytes.TrimRight(s.encoder.Written(), \"\")"},
-	{"a follower skips deletions", "kv/replica/apply.go", "r.state.Resolve(&command, r.batch())",
-		`if p := r.state.Records.Get(command.Txn); p != nil && r.lead == nil {
+	{"a follower skips deletions", "kv/replica/apply.go", "r.state.Resolve(command, r.batch())",
+		`if coded := r.state.Records.Get(command.Txn); coded != nil && r.lead == nil {
+			p := coded.Decode()
 			kept := *p
 			kept.Items = nil
 			for _, it := range p.Items {
@@ -39,7 +40,7 @@ var mistakes = []struct{ name, file, right, wrong string }{
 			}
 			r.state.Prepare(&kept)
 		}
-		r.state.Resolve(&command, r.batch())`},
+		r.state.Resolve(command, r.batch())`},
 	{"a vote is not stored", "kv/replica/consensus/fastpath.go", "hard.Vote = m.From", "hard.Vote = 0"},
 	{"a follower acknowledges before its sync", "kv/replica/consensus/fastpath.go", "g.acknowledgeWhenDurable(g.leader)",
 		"g.send(raftpb.Message{Type: raftpb.MsgAppResp, To: m.From, Term: g.term, Index: g.log.LastIndex()})"},

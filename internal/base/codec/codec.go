@@ -15,6 +15,8 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
+	"slices"
 	"unsafe"
 
 	"regionfast/internal/base"
@@ -103,18 +105,53 @@ func Uint[T integer](c *Coder, v *T) {
 }
 
 func (c *Coder) uvarint() uint64 {
-	if b := c.buf; len(b) > 0 && b[0] < 0x80 {
+	b := c.buf
+	if len(b) > 0 && b[0] < 0x80 {
 		c.buf = b[1:]
 		return uint64(b[0])
 	}
-	u, n := binary.Uvarint(c.buf)
+	if len(b) > 8 { // a timestamp or a range's id takes nine bytes, so they are read a word at a time
+		word := binary.LittleEndian.Uint64(b)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			c.buf = b[bits.TrailingZeros64(ends)/8+1:]
+			return joinGroups(word & (ends ^ (ends - 1)))
+		}
+		if b[8] < 0x80 {
+			c.buf = b[9:]
+			return joinGroups(word) | uint64(b[8])<<56
+		}
+	}
+	u, n := binary.Uvarint(b)
 	if n <= 0 {
 		c.Fail()
 		return 0
 	}
-	c.buf = c.buf[n:]
+	c.buf = b[n:]
 	return u
 }
+
+// joinGroups joins the low seven bits of each byte of a word.
+func joinGroups(w uint64) uint64 {
+	w = w&0x007f007f007f007f | w&0x7f007f007f007f00>>1
+	w = w&0x00003fff00003fff | w&0x3fff00003fff0000>>2
+	return w&0x000000000fffffff | w&0x0fffffff00000000>>4
+}
+
+// Count reads the length of a list that Slice wrote, for a caller that takes the elements one at a time.
+func (c *Coder) Count() int {
+	n := c.uvarint()
+	if n > uint64(len(c.buf)) {
+		c.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Rest returns a reader's remaining input.
+func (c *Coder) Rest() []byte { return c.buf }
+
+// Put has a writer add bytes that are already in binary form.
+func (c *Coder) Put(coded []byte) { c.buf = append(c.buf, coded...) }
 
 func (c *Coder) take(n uint64) []byte {
 	if n > uint64(len(c.buf)) {
@@ -175,6 +212,20 @@ func Slice[T any](c *Coder, v *[]T, code func(*T, *Coder)) {
 		}
 		*v = make([]T, n)
 	}
+	for i := range *v {
+		code(&(*v)[i], c)
+	}
+}
+
+// Refill is Slice, but a reader uses the memory that the slice already has. Whatever that held is lost.
+func Refill[T any](c *Coder, v *[]T, code func(*T, *Coder)) {
+	if !c.reading {
+		Slice(c, v, code)
+		return
+	}
+	n := c.Count()
+	*v = slices.Grow((*v)[:0], n)[:n]
+	clear(*v)
 	for i := range *v {
 		code(&(*v)[i], c)
 	}

@@ -83,7 +83,7 @@ var rules = []rule{
 	},
 	{
 		"A schema change raises the replicated fence", "kv/replica.NoReadPassesASchemaChangeThatIsCommitting",
-		"kv/replica/state/state.go", "s.SchemaBarrier = max(s.SchemaBarrier, m.Time)", "",
+		"kv/replica/state/record.go", "s.SchemaBarrier = max(s.SchemaBarrier, outcome.Time)", "",
 	},
 	{
 		"A leader serves only its own keys", "kv/replica.ALeaderServesOnlyItsOwnKeys",

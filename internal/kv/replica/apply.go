@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/mvcc"
@@ -54,18 +55,38 @@ func (s *shard) encode(command *state.Command) []byte {
 func (r *replica) apply(e *raftpb.Entry) {
 	r.state.Applied = e.Index
 	r.state.AppliedTerm = e.Term
-	switch command := storage.DecodeCommand(&r.shard.commands, e); command.Kind {
-	case state.Prepare:
-		r.state.Prepare(command.Prepared)
-		r.shard.countRecord(recordIn{r.state.Descriptor.ID, command.Prepared.Txn}, len(e.Data), 0)
-		if r.lead != nil {
-			r.lead.txns.OnPrepared(command.Prepared.Txn)
-		}
-	case state.Resolve:
-		r.state.Resolve(&command, r.batch())
-		if r.lead != nil {
-			r.lead.txns.OnResolved(command.Txn)
-		}
+	switch {
+	case storage.IsKind(e, state.Prepare):
+		r.applyPrepare(e.Data)
+	case storage.IsKind(e, state.Resolve):
+		r.applyResolve(e.Data)
+	default:
+		r.applyRare(storage.DecodeCommand(&r.shard.commands, e))
+	}
+}
+
+func (r *replica) applyPrepare(data []byte) {
+	txn := r.state.AddRecord(state.RecordIn(data))
+	r.shard.countRecord(recordIn{r.of, txn}, len(data), 0)
+	if r.lead != nil {
+		r.lead.txns.OnPrepared(txn)
+	}
+}
+
+func (r *replica) applyResolve(data []byte) {
+	reader, command := &r.shard.commands, &r.shard.outcome
+	reader.Borrow(data)
+	command.Code(reader)
+	assert.That(reader.Err() == nil && !reader.More(), "an entry of the log is malformed")
+	r.state.Resolve(command, r.batch())
+	clear(command.Folded)
+	if r.lead != nil {
+		r.lead.txns.OnResolved(command.Txn)
+	}
+}
+
+func (r *replica) applyRare(command state.Command) {
+	switch command.Kind {
 	case state.RaiseBarrier:
 		r.state.SchemaBarrier = max(r.state.SchemaBarrier, command.Time)
 		if r.lead != nil {

@@ -96,7 +96,7 @@ func (r *replica) hasAllWritesThrough(t base.Timestamp) bool {
 		return r.lead.resolveThrough(t)
 	}
 	for _, record := range r.state.Records.All() {
-		if record.Time <= t {
+		if record.Time() <= t {
 			return false
 		}
 	}

@@ -304,7 +304,7 @@ func (r *replica) canAnswer(q *participant.Request) bool {
 	}
 	span := q.Bounds()
 	for _, record := range r.state.Records.All() {
-		if record.Time <= q.Time && record.Bounds().Overlaps(span) {
+		if record.Time() <= q.Time && record.Decode().Bounds().Overlaps(span) {
 			return false
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"regionfast/internal/kv/replica/peers"
 	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/reshape"
+	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/storage"
 	"regionfast/internal/kv/replica/transfer"
 )
@@ -69,6 +70,7 @@ type scratch struct {
 
 	messages, commands codec.Coder     // readers
 	encoder            codec.Coder     // a writer
+	outcome            state.Command   // the Resolve that is being applied
 	situation          lease.Situation // see replica.situation
 }
 

@@ -38,7 +38,7 @@ func warm(batch []*replica) {
 			continue
 		}
 		r.log.WarmEntries()
-		prefetch.Value(r.state.Records.First())
+		prefetch.Slice(r.state.Records.First())
 		if l := r.lead; l != nil {
 			prefetch.Slice(r.state.Descriptor.Replicas)
 			l.txns.WarmOldestAttempt()

@@ -181,10 +181,27 @@ func combine(a, b Field, op func(d, x, y *apd.Decimal) (apd.Condition, error)) F
 
 // Code is the change's form in messages and in the log.
 func (c *Delta) Code(coder *codec.Coder) {
-	codec.Slice(coder, &c.Tests, func(t *Test, coder *codec.Coder) {
-		codec.Uint(coder, &t.Comparison)
-		t.Operand.Code(coder)
-	})
+	codec.Slice(coder, &c.Tests, (*Test).code)
 	codec.Slice(coder, &c.Adds, (*Field).Code)
 	codec.Slice(coder, &c.Sets, (*Field).Code)
+}
+
+func (t *Test) code(coder *codec.Coder) {
+	codec.Uint(coder, &t.Comparison)
+	t.Operand.Code(coder)
+}
+
+// SkipDelta reads past a change without building it, and returns what its Writes would.
+func SkipDelta(coder *codec.Coder) (writes bool) {
+	var scratch Test
+	for range coder.Count() {
+		scratch.code(coder)
+	}
+	for range 2 { // Adds and Sets
+		for range coder.Count() {
+			scratch.Operand.Code(coder)
+			writes = true
+		}
+	}
+	return writes
 }

@@ -220,16 +220,37 @@ func (p Footprint) OnlyWrites() bool {
 // Code is the part's binary form.
 func (p *Footprint) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Items, (*Item).code)
-	codec.Slice(c, &p.SpanItems, func(s *SpanItem, c *codec.Coder) {
-		c.Span(&s.Span)
-		s.Only.Code(c)
-		codec.Uint(c, &s.ReadAt)
-		codec.String(c, &s.Digest)
-		c.Bool(&s.Barrier)
-	})
+	codec.Slice(c, &p.SpanItems, (*SpanItem).Code)
+}
+
+// Code is the item's binary form.
+func (s *SpanItem) Code(c *codec.Coder) {
+	c.Span(&s.Span)
+	s.Only.Code(c)
+	codec.Uint(c, &s.ReadAt)
+	codec.String(c, &s.Digest)
+	c.Bool(&s.Barrier)
 }
 
 func (it *Item) code(c *codec.Coder) {
+	if !it.codeUpToDelta(c) {
+		return
+	}
+	if c.Reading() {
+		it.Delta = new(row.Delta)
+	}
+	it.Delta.Code(c)
+}
+
+// ReadWithoutDelta reads all of an item but its Delta, and so allocates nothing if the reader borrows. It returns what
+// Writes would. The item must be zero.
+func (it *Item) ReadWithoutDelta(c *codec.Coder) (writes bool) {
+	deltaWrites := it.codeUpToDelta(c) && row.SkipDelta(c)
+	return it.Mode == Write || deltaWrites
+}
+
+// codeUpToDelta reports whether a Delta follows.
+func (it *Item) codeUpToDelta(c *codec.Coder) bool {
 	codec.String(c, &it.Key)
 	const hasTrail = 16
 	mode := it.Mode
@@ -248,15 +269,12 @@ func (it *Item) code(c *codec.Coder) {
 	case Write:
 		it.codeConditions(c)
 		c.Bytes(&it.Row)
-		codec.Optional(c, &it.Delta, (*row.Delta).Code)
+		hasDelta := it.Delta != nil
+		return c.Bool(&hasDelta)
 	case Read:
 		it.codeConditions(c)
-	case Delta:
-		if c.Reading() {
-			it.Delta = new(row.Delta)
-		}
-		it.Delta.Code(c)
 	}
+	return it.Mode == Delta
 }
 
 // codeConditions takes one byte for an item that has no digest.

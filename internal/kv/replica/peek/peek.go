@@ -68,7 +68,11 @@ func (p *Index) Update(s *state.State, log *raftlog.Group, reader *codec.Coder) 
 		p = &Index{descriptor: s.Descriptor, through: s.Applied, term: s.AppliedTerm}
 		// Their order does not matter: unresolved records share a key only if their writes commute.
 		items := 0
-		for _, record := range s.Records.All() {
+		for _, coded := range s.Records.All() {
+			if len(coded) > maxPeekedEntryBytes {
+				continue
+			}
+			record := coded.Decode()
 			items += 1 + min(len(record.Items), maxPeekedItems)
 			if items > maxPeekedBacklog {
 				break

@@ -97,7 +97,7 @@ func (s *Shard) checkNextRange() {
 func (s *Shard) OnAuditing(r Replica, m *wire.Message) {
 	at := base.Timestamp(m.LogTerm)
 	for _, record := range r.State().Records.All() {
-		if record.Time <= at {
+		if record.Time() <= at {
 			return
 		}
 	}

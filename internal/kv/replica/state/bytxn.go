@@ -12,6 +12,9 @@ import (
 // in it, so it is mostly touched at its ends: one cache line, where a hash table takes four. The zero value is empty.
 type ByTxn[V any] struct{ list []withTxn[V] }
 
+// shortList is the room that Take leaves to an empty list, so that a quiet range's next record allocates nothing.
+const shortList = 4
+
 type withTxn[V any] struct {
 	id    base.TxnID
 	value V
@@ -56,6 +59,8 @@ func (m *ByTxn[V]) Get(id base.TxnID) V {
 func (m *ByTxn[V]) Set(id base.TxnID, value V) {
 	if i, ok := m.find(id); ok {
 		m.list[i].value = value
+	} else if i == len(m.list) {
+		m.list = append(m.list, withTxn[V]{id, value})
 	} else {
 		m.list = slices.Insert(m.list, i, withTxn[V]{id, value})
 	}
@@ -69,9 +74,9 @@ func (m *ByTxn[V]) Take(id base.TxnID) (value V) {
 	}
 	value = m.list[i].value
 	switch {
-	case len(m.list) == 1:
+	case len(m.list) == 1 && cap(m.list) > shortList:
 		m.list = nil
-	case i < len(m.list)/2:
+	case i < len(m.list)/2 && len(m.list) > shortList:
 		copy(m.list[1:], m.list[:i])
 		m.list[0], m.list = withTxn[V]{}, m.list[1:]
 	default:

@@ -57,7 +57,7 @@ func (m *Command) Code(c *codec.Coder) {
 	case Resolve:
 		codec.Uint(c, &m.Time)
 		c.Txn(&m.Txn)
-		codec.Slice(c, &m.Folded, func(row *[]byte, c *codec.Coder) { c.Bytes(row) })
+		codec.Refill(c, &m.Folded, func(row *[]byte, c *codec.Coder) { c.Bytes(row) })
 	case Merge:
 		codec.Optional(c, &m.MergePayload, (*MergePayload).Code)
 		fallthrough
@@ -83,13 +83,20 @@ func Tells(command []byte) (t Told) {
 	if len(command) < 2 || Kind(command[0]) != Prepare || command[1] == 0 {
 		return t
 	}
+	var c codec.Coder
+	c.Borrow(command[1:])
+	t = readTold(&c)
+	codec.Uint(&c, &t.Time)
+	return t
+}
+
+// readTold reads a Prepare from after its kind up to its record.
+func readTold(c *codec.Coder) (t Told) {
 	var present bool
-	c := codec.Reader(command[1:])
 	codec.Uint(c, &t.Gateway)
 	codec.Uint(c, &t.Via)
 	codec.Uint(c, &t.Request)
 	c.Bool(&present)
-	codec.Uint(c, &t.Time)
 	return t
 }
 
@@ -106,13 +113,17 @@ type PreparedTxn struct {
 
 // Code is the record's binary form.
 func (r *PreparedTxn) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Time) // first, for Tells
-	c.Txn(&r.Txn)
-	c.Txn(&r.Owner)
-	c.Bool(&r.Urgent)
+	r.codeHead(c)
 	r.Footprint.Code(c)
 	codec.String(c, &r.Anchor)
 	r.AllKeys.Code(c)
+}
+
+func (r *PreparedTxn) codeHead(c *codec.Coder) {
+	codec.Uint(c, &r.Time) // first, for Tells and Record.Time
+	c.Txn(&r.Txn)
+	c.Txn(&r.Owner)
+	c.Bool(&r.Urgent)
 }
 
 // preparedOverhead bounds the ids and the timestamp in a record's binary form.

@@ -17,7 +17,6 @@ import (
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/kv/rpc"
 )
 
 // A new range's log begins after this made-up entry, so that a replica with nothing needs a snapshot.
@@ -31,7 +30,7 @@ type State struct {
 	Descriptor           *directory.Descriptor
 	Applied, AppliedTerm uint64
 
-	Records ByTxn[*PreparedTxn]
+	Records ByTxn[Record]
 	// Outcomes has the commit timestamp of each resolved attempt, or zero for one that can never commit.
 	Outcomes ByTxn[base.Timestamp]
 	// OutcomeGCThreshold is the newest attempt whose outcome this replica has dropped. An unknown attempt at or below
@@ -70,9 +69,6 @@ func New(d *directory.Descriptor) *State {
 	return &State{Descriptor: d, Applied: FirstIndex, AppliedTerm: FirstTerm}
 }
 
-// Prepare adds a record.
-func (s *State) Prepare(r *PreparedTxn) { s.Records.Set(r.Txn, r) }
-
 // Resolve applies a command of that kind. The first outcome of an attempt stands.
 func (s *State) Resolve(m *Command, rows Rows) {
 	if _, resolved := s.Outcomes.Lookup(m.Txn); resolved {
@@ -81,35 +77,8 @@ func (s *State) Resolve(m *Command, rows Rows) {
 	}
 	s.Outcomes.Set(m.Txn, m.Time)
 	r := s.Records.Take(m.Txn)
-	if r == nil || m.Time == 0 {
-		return
-	}
-	if r.HasBarrier() {
-		s.SchemaBarrier = max(s.SchemaBarrier, m.Time)
-	}
-	folded := m.Folded
-	for i := range r.Items {
-		it := &r.Items[i]
-		if !it.Writes() {
-			continue
-		}
-		row := it.Row
-		if it.Mode == rpc.Delta {
-			row = folded[0]
-			folded = folded[1:]
-		}
-		version := base.Version{Time: m.Time, Txn: m.Txn}
-		rows.Put(it.Key, version, row)
-		if it.Trail != "" {
-			rows.PutTrail(it.Key, version, it.Trail)
-			s.Written += int64(len(it.Key) + len(it.Trail))
-			s.Overwritten++
-		}
-		s.noteWrite(m.Time, row)
-		s.Written += int64(len(it.Key) + len(row))
-		if !it.Absent {
-			s.Overwritten++
-		}
+	if r != nil && m.Time != 0 {
+		s.commit(r, m, rows)
 	}
 }
 
@@ -117,7 +86,7 @@ func (s *State) Resolve(m *Command, rows Rows) {
 // and all the outcomes: an attempt that was refused for good must stay refused on both sides.
 func (s *State) Split(m *Command) (born []*State) {
 	records := s.SortedRecords()
-	s.Descriptor, s.Records = m.Descriptors[0], ByTxn[*PreparedTxn]{}
+	s.Descriptor, s.Records = m.Descriptors[0], ByTxn[Record]{}
 	for _, d := range m.Descriptors[1:] {
 		right := New(d)
 		right.Outcomes, right.OutcomeGCThreshold, right.SchemaBarrier = s.Outcomes.Clone(), s.OutcomeGCThreshold, s.SchemaBarrier
@@ -166,7 +135,7 @@ func (s *State) OutcomeBytes() int { return outcomeSize * s.Outcomes.Len() }
 // SortedRecords returns the records in the order in which they were prepared.
 func (s *State) SortedRecords() (records []*PreparedTxn) {
 	for _, r := range s.Records.All() {
-		records = append(records, r)
+		records = append(records, r.Decode())
 	}
 	slices.SortStableFunc(records, func(a, b *PreparedTxn) int { return cmp.Compare(a.Time, b.Time) })
 	return records
@@ -191,15 +160,28 @@ func (s *State) Code(c *codec.Coder) {
 	})
 	codec.Optional(c, &s.Into, (*directory.Descriptor).Code)
 
-	records := s.SortedRecords()
-	codec.Slice(c, &records, func(r **PreparedTxn, c *codec.Coder) {
-		codec.Optional(c, r, (*PreparedTxn).Code)
-		if c.Reading() && *r != nil {
-			s.Prepare(*r)
-		}
-	})
+	s.codeRecords(c)
 	codec.Slice(c, &s.Outcomes.list, func(o *withTxn[base.Timestamp], c *codec.Coder) {
 		c.Txn(&o.id)
 		codec.Uint(c, &o.value)
 	})
+}
+
+// codeRecords codes a list of optional records, in any order.
+func (s *State) codeRecords(c *codec.Coder) {
+	if !c.Reading() {
+		codec.Slice(c, &s.Records.list, func(r *withTxn[Record], c *codec.Coder) {
+			present := true
+			c.Bool(&present)
+			c.Put(r.value)
+		})
+		return
+	}
+	for range c.Count() {
+		var r *PreparedTxn
+		codec.Optional(c, &r, (*PreparedTxn).Code)
+		if r != nil && c.Err() == nil {
+			s.Prepare(r)
+		}
+	}
 }
