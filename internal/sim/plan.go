@@ -128,5 +128,6 @@ func newPlan(seed uint64) *plan {
 	p.ships = r.IntN(2) == 0
 	p.holdsUnhurried = r.IntN(2) == 0
 	p.alwaysUsesProxies = r.IntN(4) != 0
+	p.limits.CacheBytes = oneOf[int64](r, 0, 8<<10, 8<<10, 32<<10, 32<<10, 8<<20)
 	return p
 }

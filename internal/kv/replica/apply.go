@@ -8,7 +8,6 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/cluster/directory"
-	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/participant/locks"
 	"regionfast/internal/kv/replica/state"
@@ -113,9 +112,9 @@ func (r *replica) applyRare(command state.Command) {
 }
 
 // batch returns the batch for the row versions that the replica applies.
-func (r *replica) batch() *mvcc.Batch {
+func (r *replica) batch() state.Rows {
 	if r.lead != nil {
-		return r.shard.rows.Led
+		return (*ledRows)(r.lead)
 	}
 	return r.shard.rows.Batch
 }

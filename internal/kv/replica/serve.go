@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base/host"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/participant/locks"
+	"regionfast/internal/kv/replica/participant/rowcache"
 	"regionfast/internal/kv/replica/repair"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
@@ -75,6 +76,25 @@ func (r *replica) oldestPreload() base.Timestamp {
 		return base.MaxTimestamp
 	}
 	return r.lead.txns.OldestPreload()
+}
+
+// cacheConfig returns a shard's share of the cache of rows.
+func cacheConfig(cfg *Config) rowcache.Config {
+	return rowcache.Config{
+		Bytes: int(cfg.Limits.CacheBytes / rpc.Shards), FiltersAfter: cfg.Limits.FiltersAfter, Checked: cfg.Observer != nil,
+	}
+}
+
+// ledRows is a leader as a state.Rows. Its participant must hear of every version: see package rowcache.
+type ledRows leader
+
+func (o *ledRows) Put(key base.Key, v base.Version, row []byte) {
+	o.shard.rows.Led.Put(key, v, row)
+	o.txns.OnPut(key, v, row)
+}
+
+func (o *ledRows) PutTrail(key base.Key, v base.Version, trail string) {
+	o.shard.rows.Led.PutTrail(key, v, trail)
 }
 
 // participantRange is a leader as package participant sees it.

@@ -83,6 +83,7 @@ func newShard(st *Store, index int) *shard {
 	s.raft.AppendBytes = st.cfg.Limits.AppendBytes
 	s.server = participant.NewServer((*participantNode)(s), &s.rows)
 	s.server.Observer = st.cfg.Observer
+	s.server.Cache.Config = cacheConfig(s.cfg)
 	s.loop.Init(s.cfg, host.ShardPort+host.Port(index), st.workers.Add(s.run))
 	s.peers.Init(s.cfg, &s.loop)
 	shared := env.Shard{

@@ -209,6 +209,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 	room := ownLimits(n.cfg.Memory)
 	limits := replica.DefaultLimits
 	limits.LockBytes = room.transactions
+	limits.CacheBytes = min(n.cfg.Memory/32, maxRowCacheBytes)
 	if space, err := n.dir.Space(); err == nil {
 		limits.LogBytes = space.Total / 10
 	}

@@ -24,6 +24,10 @@ import (
 // roomyPercent lets the heap grow to five times what is live: a node has little live data and much garbage.
 const roomyPercent, tightPercent = 400, 50
 
+// maxRowCacheBytes bounds the leaseholders' cache: some two million rows, and filters for a hundred million keys. A
+// shard's part of it grows by copying, which then takes a few milliseconds.
+const maxRowCacheBytes = 512 << 20
+
 // DefaultMemory is a quarter of what the machine, or the process's container, has.
 func DefaultMemory() int64 { return max(systemMemory()/4, minMemory) }
 

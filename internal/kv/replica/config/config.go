@@ -88,12 +88,16 @@ type Limits struct {
 	Audits      time.Duration // between the consistency checks that a node starts, at least; zero: none
 	LockBytes   int64         // of the locks in the ranges that the node leads, and of large commits; zero: no limit
 	Sizes       rpc.SizeLimits
+
+	CacheBytes   int64         // of what the leaseholders remember of their rows: see package rowcache
+	FiltersAfter time.Duration // how long a range is led before it reads its keys into filters
 }
 
 // DefaultLimits are a server's.
 var DefaultLimits = Limits{
 	RangeBytes: 512 << 20, RangeRate: 500, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute,
 	Checkpoints: 10 * time.Second, MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
+	CacheBytes: 8 << 20, FiltersAfter: 15 * time.Second,
 }
 
 const (

@@ -26,6 +26,7 @@ import (
 	"regionfast/internal/kv/replica/lease"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
+	"regionfast/internal/kv/replica/participant/rowcache"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
@@ -77,6 +78,7 @@ type Participant struct {
 	lease  *lease.Holder // the leader's lease, which remembers the highest timestamp served
 	state  *state.State  // the replicated state, as applied. Only the log changes it
 
+	rows     rowcache.Range        // the way to the stored rows
 	table    *locks.Table          // the claims on rows; nil until Start
 	attempts state.ByTxn[*attempt] // the attempts that have a record here, or a log entry on its way
 	parked   []*Request            // the requests that wait for a lock, an outcome or the lease
@@ -116,8 +118,10 @@ func (p *Participant) Start(held []locks.Held) {
 	}
 	if p.Started() {
 		p.table.StopCounting()
+	} else {
+		p.rows.Open(p.server.Cache, p.state)
 	}
-	p.table = locks.NewTable(p.server.rows)
+	p.table = locks.NewTable(&p.rows)
 	p.table.CountIn(p.server.node.LockMemory())
 	p.attempts = state.ByTxn[*attempt]{}
 	for _, record := range p.state.SortedRecords() {
@@ -161,10 +165,14 @@ func (p *Participant) Stop() {
 	}
 	p.parked = nil
 	p.stopped = true
+	p.rows.Close()
 	if p.Started() {
 		p.table.StopCounting()
 	}
 }
+
+// OnPut must be called for each row version that the leader applies.
+func (p *Participant) OnPut(key base.Key, v base.Version, row []byte) { p.rows.Put(key, v, row) }
 
 // Started reports whether Start has been called.
 func (p *Participant) Started() bool { return p.table != nil }

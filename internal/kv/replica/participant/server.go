@@ -9,6 +9,7 @@ import (
 	"regionfast/internal/base/assert"
 	"regionfast/internal/kv/replica/observe"
 	"regionfast/internal/kv/replica/participant/locks"
+	"regionfast/internal/kv/replica/participant/rowcache"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/rpc"
 )
@@ -96,6 +97,7 @@ type Storage interface {
 // task may use it, apart from Counts.
 type Server struct {
 	Observer observe.Observer // nil but in the simulator
+	Cache    *rowcache.Cache  // of the rows that the shard leads. It keeps nothing until it is given a Config
 
 	node   Node           // the shard
 	rows   locks.Stored   // the rows that the shard's ranges have applied
@@ -107,7 +109,9 @@ type Server struct {
 }
 
 // NewServer returns the Server of a shard.
-func NewServer(node Node, rows locks.Stored) *Server { return &Server{node: node, rows: rows} }
+func NewServer(node Node, rows locks.Stored) *Server {
+	return &Server{Cache: rowcache.New(rows, node.Now), node: node, rows: rows}
+}
 
 // Counts returns how many prepares have been admitted, and how many refused.
 func (s *Server) Counts() (prepares, refusals int64) { return s.prepares.Load(), s.refusals.Load() }
