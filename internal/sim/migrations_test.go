@@ -69,6 +69,40 @@ func TestAFrozenGatewayReadsWhatWasCommittedMeanwhile(t *testing.T) {
 	})
 }
 
+// By the node's own clock its poll, the freeze, the read and the news of the freeze all come at one instant, as they
+// can on a clock that advances in steps. The replies to that poll are from before the write.
+func TestAFrozenGatewayDoesNotTrustThePollOfItsLastInstant(t *testing.T) {
+	twoInTheEast := func(p *plan) {
+		idle(p)
+		p.nodes = append(p.nodes, world.USEast)
+	}
+	runScenario(t, twoInTheEast, func(c *cluster) {
+		east := c.pin(world.USEast)
+		if len(east.Inspector().Leases(nil)) == 0 {
+			east = c.in(world.USEast)[1]
+		}
+		gateway := without(c.in(world.USEast), east)[0] // so its read is back before its next poll
+		for round := range int64(16) {
+			c.pass(6 * second)
+			deaf := round%2 == 0            // otherwise it hears of the freeze, but from no ping that is later than the write
+			sent := map[time.Duration]int{} // a poll goes to all the others at once, and a reply to one
+			lift := c.drop(func(m world.Message) bool {
+				if m.From.Node == gateway.ID && onlyTime(m) {
+					sent[c.Now()]++
+				}
+				return deaf && m.To == gateway.ID && pings(m)
+			})
+			c.RunUntil(second, func() bool { return sent[c.Now()] >= 4 })
+			c.freeze(gateway, base.MaxPause)
+			c.pass(200 * ms)
+			deaf = true
+			c.commitNow(east, writing(1000+round, "a0"))
+			c.wakeTo(gateway, readingKey("a0"))
+			lift()
+		}
+	})
+}
+
 // A backup, an exported snapshot and pg_current_wal_lsn() read nothing that could be overtaken before they name a time.
 func TestAFrozenGatewayNamesATimeAfterWhatWasCommittedMeanwhile(t *testing.T) {
 	runScenario(t, idle, func(c *cluster) {

@@ -32,7 +32,7 @@ const (
 
 // checks is what a node knows about pauses of its own clock. All its times are local.
 type checks struct {
-	checked   time.Duration // every moment up to this is either good or doubted
+	checked   time.Duration // every moment before this is either good or doubted
 	doubted   []stretch     // in order
 	noticedAt time.Duration // replies to polls from before this give no time
 	pauses    int64         // how many have been noticed
@@ -40,7 +40,8 @@ type checks struct {
 	polledAt  time.Duration // the latest poll of the seats
 }
 
-// A stretch is the moments after from, up to and including to.
+// A stretch is the moments between two, both included. A pause takes no local time, so of two things that came at one
+// moment, either may have come before it.
 type stretch struct{ from, to time.Duration }
 
 // noticePause is called on finding that Latest has been too low, by at least so much.
@@ -51,7 +52,7 @@ func (m *machine) noticePause(now, atLeast time.Duration) {
 
 // suspectPause gives up the bounds, and doubts all that has not been checked.
 func (m *machine) suspectPause(now time.Duration) {
-	m.checks.noticedAt = now
+	m.checks.noticedAt = max(now, m.checks.polledAt+1) // a poll of this very moment may be from before the pause
 	m.checks.doubtUpTo(now)
 	m.checks.suspect = new(m.reading)
 	m.out.pollNow = true
@@ -113,7 +114,7 @@ func (c *checks) doubtUpTo(now time.Duration) {
 }
 
 func (c *checks) doubts(moment time.Duration) bool {
-	return slices.ContainsFunc(c.doubted, func(s stretch) bool { return s.from < moment && moment <= s.to })
+	return slices.ContainsFunc(c.doubted, func(s stretch) bool { return s.from <= moment && moment <= s.to })
 }
 
 // usable returns the seats whose bounds have not been overtaken by a noticed pause.
@@ -181,10 +182,10 @@ func (s *Service) Check(ctx context.Context, moment, timeout time.Duration) (rig
 		if now-moment < checkFor && !exact {
 			s.checkUntil = now + checkFor
 		}
-		if now < s.checkUntil || moment > c.checked && !exact {
+		if now < s.checkUntil || moment >= c.checked && !exact {
 			s.startPolling()
 		}
-		if moment <= c.checked || exact {
+		if moment < c.checked || exact {
 			right = !c.doubts(moment)
 			s.mu.Unlock()
 			return right, nil
@@ -193,7 +194,7 @@ func (s *Service) Check(ctx context.Context, moment, timeout time.Duration) (rig
 			signal = s.cfg.Host.NewSignal()
 		}
 		s.checkers = append(s.checkers, signal)
-		unpolled := c.polledAt < moment
+		unpolled := c.polledAt <= moment
 		s.mu.Unlock()
 
 		if unpolled {
