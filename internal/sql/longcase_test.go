@@ -28,3 +28,10 @@ func TestAnUpdateThatCommutesTriesEachBranchOfACaseOnce(t *testing.T) {
 	c.must("UPDATE accounts SET balance = CASE WHEN id = 20 THEN balance + 1 END WHERE id IN (20, 99)")
 	c.expect("SELECT coalesce(balance, -1) FROM accounts ORDER BY id", "21; -1; SELECT 2")
 }
+
+func TestAnUpdateThatCommutesTriesTheConditionsOfACaseThatAddsNothing(t *testing.T) {
+	c, _ := open(t, "CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (0, 0)")
+	const same = "CASE WHEN 1 / id = 1 THEN balance ELSE balance END"
+	c.expect("UPDATE accounts SET balance = "+same+" + 1 WHERE id = 0", "ERROR 22012")
+	c.expect("UPDATE accounts SET balance = balance + 1 WHERE id = 0 AND "+same+" >= 0", "ERROR 22012")
+}

@@ -67,10 +67,16 @@ func checksOf(u *exec.Update) (checks []exec.Check) {
 }
 
 // doubted reports whether a stored row may fail a check. One that it once passed may depend on the time or a setting,
-// or call a routine that has been replaced since, whatever that claims to be.
+// or on the catalog.
 func doubted(check exec.Check) bool {
-	callsRoutine := check.Expr.Contains(func(e *expr) bool { return e.Routine != nil })
-	return check.Def.NotValid || callsRoutine || volatilityOf(check.Expr) != builtin.Immutable
+	return check.Def.NotValid || check.Expr.Contains(mayBeRedefined) || volatilityOf(check.Expr) != builtin.Immutable
+}
+
+// mayBeRedefined reports whether a schema change can give one operation another result, and look at no row. A routine
+// can be replaced, whatever it claims to be, a label can be renamed, and a domain can get a constraint.
+func mayBeRedefined(e *expr) bool {
+	leavesDomain := e.Op == exec.Call && e.Domain != 0 // see checkedAs
+	return e.Routine != nil || spelledEnums(e) != nil || leavesDomain
 }
 
 // readsClock reports whether an expression calls one of the functions that use types.Env.Clock.
@@ -219,10 +225,9 @@ func (m *commuter) sum(e *expr) (exec.Sum, bool) {
 	return sum, ok && exact(term.Value.Type) && !reads(term.Value).meets(m.unseen)
 }
 
-// branches reads a CASE as a sum of one term, or of none if no branch adds anything.
+// branches reads a CASE as a sum of one term. Its conditions may fail, so that stays even if no branch adds anything.
 func (m *commuter) branches(e *expr) (all exec.Sum, _ bool) {
 	var branches []exec.Branch
-	adds := false
 	for rest := e.Args; len(rest) > 0; rest = rest[1:] {
 		var when *expr
 		if len(rest) > 1 {
@@ -239,11 +244,8 @@ func (m *commuter) branches(e *expr) (all exec.Sum, _ bool) {
 			sum.Terms = []exec.Term{{Value: constant(e.Type, types.Null), Type: e.Type}} // no Change adds that
 		}
 		branches = append(branches, exec.Branch{When: when, Terms: sum.Terms})
-		adds = adds || sum.Terms != nil
 	}
-	if adds {
-		all.Terms = []exec.Term{{Branches: branches}}
-	}
+	all.Terms = []exec.Term{{Branches: branches}}
 	return all, all.Column != nil
 }
 

@@ -100,7 +100,8 @@ func checkedAs(e, value *expr, checks []exec.Check) *expr {
 	for _, check := range checks {
 		f := &builtin.Func{Name: check.Domain.Name, Result: e.Type}
 		f.Eval = func(*types.Env, []types.Value) (types.Value, error) { return types.Null, check.OutsideDomain() }
-		choice.Args = append(choice.Args, not(check.Expr), &expr{Op: exec.Call, Func: f, Type: e.Type})
+		refusal := &expr{Op: exec.Call, Func: f, Type: e.Type, Domain: check.Domain.ID}
+		choice.Args = append(choice.Args, not(check.Expr), refusal)
 	}
 	if choice.Args == nil {
 		return e

@@ -155,3 +155,30 @@ DROP TABLE pots CASCADE
 	DROP TABLE
 DROP ROLE pot_filler
 	DROP ROLE
+
+# The catalog can make a row fail a CHECK whose functions are all immutable.
+CREATE DOMAIN modest AS int
+	CREATE DOMAIN
+CREATE TYPE hue AS ENUM ('red', 'blue')
+	CREATE TYPE
+CREATE TABLE jars (id int PRIMARY KEY, n int, size int CHECK (size::modest > 0), \
+  hue hue CONSTRAINT red CHECK (hue::text = 'red'))
+	CREATE TABLE
+INSERT INTO jars VALUES (1, 0, 50, NULL), (2, 0, NULL, 'red'), (3, 0, 5, NULL)
+	INSERT 0 3
+ALTER DOMAIN modest ADD CONSTRAINT modest CHECK (VALUE < 10)
+	ALTER DOMAIN
+ALTER TYPE hue RENAME VALUE 'red' TO 'scarlet'
+	ALTER TYPE
+UPDATE jars SET n = n + 1 WHERE id = 1
+	ERROR 23514 modest
+UPDATE jars SET n = n + 1 WHERE id = 2
+	ERROR 23514 red
+UPDATE jars SET n = n + 1 WHERE id = 3
+	UPDATE 1
+DROP TABLE jars
+	DROP TABLE
+DROP DOMAIN modest
+	DROP DOMAIN
+DROP TYPE hue
+	DROP TYPE
