@@ -67,6 +67,31 @@ func TestARunThatIsDiscardedGivesBackNoValueThatWasShown(t *testing.T) {
 	}
 }
 
+// The same, for a reader on the node that draws. It is shown the run's own values, and writes nothing to the position.
+func TestARunThatIsDiscardedGivesBackNoValueThatItsNodeHasShown(t *testing.T) {
+	for step, reached := 1, true; reached; step++ {
+		_, db := open(t, deposits)
+		hook := &meddling{DB: db}
+		engine := newEngine(t, hook, hook)
+		c, reader := connect(t, engine), connect(t, engine)
+		reader.must("SET statement_timeout = 100")
+		hook.meddle = func() {
+			if hook.calls == step {
+				hook.mu.Unlock() // the reader's own steps come here too
+				defer hook.mu.Lock()
+				reader.ask("INSERT INTO entries SELECT -1, last_value FROM entries_id_seq WHERE is_called")
+			}
+		}
+		c.must("INSERT INTO entries (balance) SELECT (SELECT balance FROM entries) FROM generate_series(1, 2)")
+		hook.mu.Lock()
+		reached = hook.calls >= step
+		hook.meddle = nil
+		hook.mu.Unlock()
+		reader.must("RESET statement_timeout")
+		reader.expect("SELECT FROM entries WHERE id BETWEEN 1 AND balance", "SELECT 0")
+	}
+}
+
 func TestAStatementDrawsAboveTheLastValueThatItHasRead(t *testing.T) {
 	other, db := open(t, "CREATE SEQUENCE ids")
 	for step, reached := 1, true; reached; step++ {
