@@ -1,8 +1,11 @@
 package sql
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"regionfast/internal/check/knownbug"
 )
 
 const countedPayments = `CREATE TABLE pay (saw bigint); CREATE TABLE log (line text);
@@ -54,6 +57,29 @@ func TestAWriterThatReadsAViewIsSerializedWithItsRefresh(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Whoever has seen a payment beside the old rows puts that payment before the refresh, which must then count it.
+func TestThoseWhoDoNotWaitForARefreshAreSerializedWithIt(t *testing.T) {
+	for _, c := range []struct{ refresh, pay string }{
+		{"REFRESH MATERIALIZED VIEW total", "INSERT INTO pay VALUES (1)"},
+		{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "INSERT INTO pay SELECT n FROM total"},
+	} {
+		var symptom error
+		atEachStep(t, c.refresh, func(other conn) (meddle, check func()) {
+			var saw string
+			meddle = func() {
+				other.ask(c.pay)
+				saw = other.ask("SELECT n, (SELECT count(*) FROM pay) FROM total")
+			}
+			return meddle, func() {
+				if saw == "0|1; SELECT 1" && other.number("SELECT n FROM total") == 100 {
+					symptom = errors.New(c.refresh + " lacks a payment that was seen beside the old rows")
+				}
+			}
+		})
+		knownbug.Expect(t, "new-refresh-is-two-transactions", symptom)
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"regionfast/internal/check/knownbug"
 )
 
 // The balance keeps coming back to what it was, so a run that is validated only by value outlasts later postings.
@@ -66,6 +69,27 @@ func TestAdditionsCommitInTheOrderOfTheirClocks(t *testing.T) {
 			n.expect("SELECT string_agg(note, ' ' ORDER BY at) FROM stamps", "first first second")
 		})
 	}
+}
+
+// In PostgreSQL the second transaction would wait for the first, and here time out.
+func TestAdditionsCommitInTheOrderOfTheStatementTimesOfTheirRoutines(t *testing.T) {
+	const add, stamp = "UPDATE rows SET v = v + 1 WHERE id = 1", "INSERT INTO stamps VALUES (stamp())"
+	const create = "CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE plpgsql " +
+		"AS 'BEGIN RETURN statement_timestamp(); END'"
+	n := nodeWithRows(t)
+	first := n.openSession(createStamps, create, "BEGIN", add, stamp)
+	second := n.openSession("SET lock_timeout = '300ms'", "BEGIN")
+	symptom := errors.New("a later time has committed before an earlier one")
+	for _, statement := range []string{add, stamp, "COMMIT"} {
+		if _, code := second.try(statement); code == "55P03" {
+			symptom = nil
+		}
+	}
+	first.ends("COMMIT", "")
+	if symptom != nil {
+		n.expect("SELECT count(*) FROM stamps", "2")
+	}
+	knownbug.Expect(t, "new-statement-time-in-routines", symptom)
 }
 
 // keepPosting is keepWriting for clients that each send one of some whole transactions.
