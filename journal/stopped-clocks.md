@@ -29,6 +29,7 @@ A stop makes `Earliest` too low, which is always safe. Only the uses of `Latest`
 | A restart that waits out its promises | Nothing. Its polls were all sent after the last run had ended. | | any P |
 | A new leaseholder | It writes below what the old one served, which breaks even serializability. | Votes, releases and handovers carry the sender's `Earliest`. | any P |
 | A gateway that reads | It misses commits. | The leaseholder marks the reply if a later write exists, and the gateway then checks its clock. | any P |
+| A gateway that names a time for others | A backup, an exported snapshot or an LSN misses commits. | It [checks its clock first](bugs/new-woken-node-named-an-old-time.md). | any P |
 | A gateway that writes | It is ordered before an acknowledged commit. | A conflict orders it anyway. Besides, the leaseholder stamps no lower than its own `Earliest`. | any P, if the leaseholder is another node |
 | A gateway with its own lease | The lease may have gone to another. | A reply is marked, too, if the lease ends within `MaxPause`. | `MaxPause` |
 | The catalog's lease | The same. | A holder stops `MaxPause` before a changer may take its lease for ended. | `MaxPause` |

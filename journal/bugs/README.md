@@ -8,8 +8,8 @@ share one page. [The cost of all the fixes together](../../docs/results/2027-01-
 
 Each has a line in [the README](../../README.md#known-issues).
 
-- [Mere locks order no times](new-shared-locks-order-nothing.md) (partly fixed)
-- [`init` on an emptied node that reached no other founded a second cluster](new-second-init-on-an-emptied-node.md) (partly fixed)
+- [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open)
+- [No lock orders `statement_timestamp()` inside a routine](new-statement-time-in-routines.md) (open)
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
@@ -57,6 +57,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V5, V15. An emptied node founded a second cluster](v5-emptied-node-founds-a-cluster.md), after [the earlier attempts](new-second-init-on-an-emptied-node.md)
 - [Clusters of the lab deleted each other's stamp pages](new-lab-shares-stamp-pages.md)
 - [Y10. A machine that was paused for 100 ms gave stale reads](y10-paused-machine-gave-stale-reads.md)
+- [A woken node named a time before acknowledged commits, and trusted a poll from before its pause](new-woken-node-named-an-old-time.md)
 - [Y8, Y12, Y13. A node misjudged its machine](y8-limits-of-the-machine.md)
 
 ### Locks, order and settings
@@ -66,6 +67,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [V6, V10, V11. Settings outlasted their scope](v6-settings-outlast-their-scope.md)
 - [W4. An UPDATE by key skipped a CHECK that reads the time or a setting](w4-update-by-key-skipped-a-check.md)
 - [W9. An UPDATE with a CASE branch for each row took cubic time](w9-long-case-took-cubic-time.md)
+- [An UPDATE by key skipped a CHECK that the catalog had changed, and a CASE's errors](new-update-by-key-skipped-a-redefined-check.md)
 - [V3. A sequence's `last_value` was ahead of `nextval`, and then fell](v3-last-value-was-ahead.md)
 - [V16. A lone REFRESH MATERIALIZED VIEW was not serializable](v16-lone-refresh-was-not-serializable.md)
 
@@ -470,6 +472,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Ruled out by attacks on the fixes](ruled-out/attacks-on-fixes.md)
 - [Attacks on the fixes of backups and the feed](ruled-out/attacks-on-the-fixes-of-backups-and-the-feed.md)
 - [Attacks on the fixes of SQL and founding](ruled-out/attacks-on-the-fixes-of-sql-and-founding.md)
+- [Attacks on the fixes of time and the fast paths](ruled-out/attacks-on-the-fixes-of-time-and-fast-paths.md)
 - [Built-in functions, operators and casts: a second comparison](ruled-out/built-ins.md)
 - [Ruled out: how the executor reads and adds](ruled-out/executor.md)
 - [Ruled out: losses and overloads](ruled-out/losses.md)
