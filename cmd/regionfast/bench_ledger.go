@@ -73,6 +73,8 @@ It starts a cluster on this machine, unless --node or --cluster names one.`,
 		"at most, after a return, for every range to be healthy")
 	f.BoolVar(&o.NoSweep, "no-sweep", false, "after a loss, do not aim a write at every range")
 	f.StringArrayVar(&o.SQL, "sql", nil, "run this `statement` during every second step, which lasts until it ends; several take turns")
+	f.IntVar(&o.HeavyQueries, "heavy-queries", 0, "so many sessions of one role, on one node, repeat --heavy-query")
+	f.StringVar(&o.HeavyQuery, "heavy-query", bench.DefaultHeavyQuery, "the `statement` that those repeat")
 	f.BoolVar(&o.Backup, "backup", false, "take backups all through every second step; at the end restore into a new cluster, and check that too")
 	f.BoolVar(&o.BackupDirect, "backup-direct", true, "take those backups and restore them with --direct")
 	f.BoolVar(&o.Feed, "feed", false,

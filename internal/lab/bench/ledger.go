@@ -59,6 +59,9 @@ type LedgerOptions struct {
 
 	SQL []string // one of these runs during every second step
 
+	HeavyQueries int // so many sessions repeat HeavyQuery all through each step
+	HeavyQuery   string
+
 	ProfileDir string
 	BreakDown  bool // each step's CPU time by stage, from profiles of all nodes
 }
@@ -83,6 +86,8 @@ func (o LedgerOptions) Validate() error {
 		return errors.New("--await-loss takes one rate, and goes with neither --find-peak nor --lose")
 	case o.Run > 0 && o.Drop:
 		return errors.New("--drop starts the ledger afresh, so it goes with --run 0")
+	case o.HeavyQueries < 0 || o.HeavyQueries > 0 && o.FindPeak:
+		return errors.New("--heavy-queries must be at least 0, and does not go with --find-peak")
 	case o.SQL != nil && (len(o.Rates) < 2 || o.FindPeak || o.Backup):
 		return errors.New("--sql runs during every second step, so give a rate twice, and no --backup")
 	case o.Backup && (len(o.Rates) < 2 || o.FindPeak):
@@ -404,7 +409,10 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 			}
 		})
 	}
-	var lossErr, backupErr, sqlErr error
+	var lossErr, backupErr, sqlErr, heavyErr error
+	if r.HeavyQueries > 0 {
+		side.Go(func() { heavyErr = r.keepQuerying(sideCtx, length) })
+	}
 	if r.Backup && len(r.report.Steps)%2 == 1 {
 		side.Go(func() { backupErr = r.keepBackingUp(sideCtx, from+length, step) })
 	}
@@ -443,7 +451,7 @@ func (r *ledgerRun) measure(ctx context.Context, flow *ledger.Flow, length time.
 		step.Cost.Elections = r.target.elections(ctx) - electedBefore
 	}
 	side.Wait()
-	return from, to, errors.Join(context.Cause(ctx), lossErr, backupErr, sqlErr)
+	return from, to, errors.Join(context.Cause(ctx), lossErr, backupErr, sqlErr, heavyErr)
 }
 
 func (r *ledgerRun) profile(ctx context.Context, step *Step, length time.Duration) (err error) {
