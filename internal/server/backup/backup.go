@@ -10,7 +10,7 @@
 //	000003/w5n4-0.rows                               did not finish
 //
 // The first way needs no credentials on the nodes and no shared folder, but is only as fast as one machine. The
-// second grows with the cluster. Either way each node paces its own reading (package pace).
+// second grows with the cluster. Either way each node paces its own reading (priority.Pacer).
 //
 // Old versions are soon collected, so a backup takes a hold on its timestamp, which every node obeys. That is
 // only a courtesy: a range refuses a read that it can no longer answer, and the backup then fails.

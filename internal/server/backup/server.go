@@ -13,7 +13,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/encryption"
-	"regionfast/internal/base/pace"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
 	"regionfast/internal/kv/walltime"
@@ -40,7 +40,7 @@ type Server struct {
 	Encrypted bool  // its data folder is
 	Log       *slog.Logger
 
-	pace       pace.Pacer
+	pace       priority.Pacer
 	issuer     string // see Receipt
 	issuerOnce sync.Once
 }
@@ -292,7 +292,7 @@ func (s *Server) begin(ctx context.Context, txn kv.Txn, reply *message) (err err
 }
 
 func (s *Server) read(ctx context.Context, txn kv.Txn, q, reply *message) error {
-	queueing := max(pace.CoreWait(), s.Queueing())
+	queueing := max(priority.CoreWait(), s.Queueing())
 	rows, rest, err := txn.Scan(ctx, q.spans[0], q.limit, false)
 	if i := slices.IndexFunc(rows, func(r kv.Pair) bool { return r.Key >= kv.FirstTransientKey }); i >= 0 {
 		rows = rows[:i]
@@ -308,7 +308,7 @@ func (s *Server) read(ctx context.Context, txn kv.Txn, q, reply *message) error 
 }
 
 func (s *Server) readChanges(ctx context.Context, q, reply *message) error {
-	queueing := max(pace.CoreWait(), s.Queueing())
+	queueing := max(priority.CoreWait(), s.Queueing())
 	page, err := s.Cluster.Changes(ctx, kv.ChangeQuery{
 		Spans: q.spans, After: q.since, Through: q.at, Mode: kv.NewestChange, MaxBytes: fileBytes / 2,
 	})

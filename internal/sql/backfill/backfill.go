@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/pace"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retry"
@@ -34,7 +34,7 @@ const (
 	pageRows = 4096
 	// A chunk takes about 0.3 s across regions, nearly all of it waiting, so these allow a node 30,000 rows a second.
 	writersPerNode, maxWriters, writersPerReader = 36, 512, 12
-	// entryWeight has a build begin at 65,000 rows a second, and never fall below 16,000: see package pace.
+	// entryWeight has a build begin at 65,000 rows a second, and never fall below 16,000: see priority.Pacer.
 	entryWeight = 128
 	// An index starts in a range for each bytesPerPiece of its table, or one shard would do all the work.
 	bytesPerPiece, maxPieces = 1 << 20, 32
@@ -67,7 +67,7 @@ type build struct {
 	chunks chan chunk
 
 	turn      sync.Mutex
-	pace      pace.Pacer
+	pace      priority.Pacer
 	overslept time.Duration // at the last turn, for want of a core
 }
 

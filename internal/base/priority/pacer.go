@@ -1,6 +1,4 @@
-// Package pace keeps bulk work, such as a backup or an index build, behind a node's live traffic: the work speeds up
-// while requests hardly queue, and slows down when they do, as a flow of package catchup does.
-package pace
+package priority
 
 import (
 	"sync"
@@ -19,7 +17,8 @@ const (
 	forgetAfter = 10 * time.Second
 )
 
-// Pacer is the rate of one kind of work. It is safe for concurrent use.
+// Pacer is the rate of bulk work that mostly costs other tasks and other nodes, such as a backup or an index build. The
+// work speeds up while requests hardly queue, and slows down when they do. It is safe for concurrent use.
 type Pacer struct {
 	mu    sync.Mutex
 	rate  float64
