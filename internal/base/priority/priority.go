@@ -1,8 +1,23 @@
 // Package priority decides which of a node's work goes first.
 //
-// Go has one run queue, and lets a goroutine that does not wait keep its processor for 10 ms. A compaction would so
-// add 10 ms to every step of a ping or a commit. Such work runs on a thread of low priority instead, which the kernel
-// interrupts at once, and Go is given spare processors, so that the threads which wait for a core hold up nobody.
+// Go has one run queue, and lets a goroutine that does not wait keep its processor for 10 ms. So each long task adds
+// 10 ms to every step of a ping or a commit. A node's work is therefore in five classes. Each has a small share of the
+// CPU for certain, and beyond that only what the classes above it leave.
+//
+//	1  time and pings                      never wait here, and have connections of their own (host.Control)
+//	2  replication, and commits under way  never wait here
+//	3  new short transactions              wait for a credit, oldest first (package admission)
+//	4  logins                              Scheduler.Login
+//	5  bulk work                           Work.Tick, Scheduler.Pay, Demote and Pacer
+//
+// Nothing can be moved ahead in Go's queue, so a class goes first by the lower ones keeping out of it. There are three
+// ways to keep out:
+//
+//   - Work that can pause pays for each slice of CPU with a rest. It holds nothing while it rests, or while it waits for
+//     anything else, so it cannot deadlock here. A container's quota is heeded, because rests use none of it.
+//   - Work that cannot pause, such as a compaction, runs on a thread of low priority, which the kernel interrupts. Go is
+//     given spare processors, so that the threads which wait for a core hold up nobody.
+//   - Work that mostly costs other tasks and nodes, such as a backup, finds its rate with a Pacer.
 package priority
 
 import "runtime"
@@ -17,7 +32,7 @@ var cores = runtime.GOMAXPROCS(0)
 func Cores() int { return cores }
 
 // Demote moves the calling goroutine to a thread of low priority, for good: only a privileged process could raise it
-// again. The thread ends with the goroutine.
+// again. The thread ends with the goroutine. It may wait long for a core, so it should hold locks only briefly.
 func Demote() {
 	runtime.LockOSThread()
 	lowerThread()

@@ -1,0 +1,208 @@
+package priority
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"regionfast/internal/base/host"
+)
+
+// journal/priorities.md has the measurements behind these. Shares are parts of a node's CPU.
+const (
+	// leastBulkShare is what bulk work gets however busy the node is.
+	leastBulkShare = 0.1
+	// backlogLoginShare is what logins get while transactions wait for credits. More connections cannot commit more
+	// then, but a pool that may not grow at all times its requests out.
+	backlogLoginShare = 0.15
+	// Bulk work fills a node only up to fullShare, and leaves the other classes room to grow by a factor of headroom.
+	fullShare, headroom = 0.95, 1.15
+	// longWait is the mean wait for a core at which bulk work backs off, whatever seems to be spare. Another program
+	// may have that.
+	longWait = 4 * time.Millisecond
+	// In one round, the share of bulk work changes by one of these factors at most.
+	backOff, speedUp = 0.7, 1.25
+	shareRound       = 100 * time.Millisecond
+	// lateness is how much of a rest that has lasted too long is made up for. Go's timers are up to 1 ms late.
+	lateness = 2 * time.Millisecond
+)
+
+// Line is whose bulk work it is. The lines that have work divide the share evenly, however many tasks each has.
+type Line struct {
+	Kind LineKind
+	ID   uint64 // of the role, for Reads and Writes
+}
+
+// LineKind is a kind of bulk work.
+type LineKind uint8
+
+// The kinds.
+const (
+	Reads       LineKind = iota // long statements that only read
+	Writes                      // those whose locks others may wait for, which must not queue behind the Reads too
+	Collection                  // of old versions
+	Compactions                 // where a thread's priority does not count
+)
+
+// Scheduler gives logins and bulk work their shares of one node's CPU. It is safe for concurrent use. A nil Scheduler
+// holds nothing back.
+type Scheduler struct {
+	host  host.Host
+	cores float64
+
+	mu sync.Mutex
+	// A slice of work moves these times on, by as long as it takes the share to cover it. Its task rests until then.
+	loginsPaid, bulkPaid time.Duration
+	linesPaid            map[Line]time.Duration // of the lines that have had work lately
+
+	bulkCores float64 // the share of bulk work
+	backlog   bool
+	round     shareTally
+	stats     Stats
+}
+
+// shareTally is what has been seen since the share of bulk work was last set.
+type shareTally struct {
+	began, usedBefore time.Duration
+	bulk              time.Duration // that has been paid for
+	waits, samples    time.Duration
+}
+
+// Stats are a scheduler's numbers.
+type Stats struct {
+	BulkMillicores int64 `help:"The CPU that long statements and other bulk work may use now."`
+	BulkMicros     int64 `counter:"" help:"CPU time that bulk work has been charged for."`
+	BulkRestMicros int64 `counter:"" help:"Time for which bulk work has rested, summed over its tasks."`
+	LoginsDelayed  int64 `counter:"" help:"Logins that have waited because transactions had a backlog."`
+}
+
+// NewScheduler returns the scheduler of a node that has so many cores. A container may have part of one.
+func NewScheduler(h host.Host, cores float64) *Scheduler {
+	return &Scheduler{host: h, cores: cores, bulkCores: cores, linesPaid: map[Line]time.Duration{}}
+}
+
+// Stats returns the scheduler's numbers.
+func (s *Scheduler) Stats() Stats {
+	if s == nil {
+		return Stats{}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stats := s.stats
+	stats.BulkMillicores = int64(s.bulkCores * 1000)
+	return stats
+}
+
+// Load is how the higher classes fare.
+type Load struct {
+	Used     time.Duration // the CPU time that the node has used since it started, for all classes
+	CoreWait time.Duration // how long their work now waits for a core
+	Serving  bool          // the cluster has short transactions
+	Backlog  bool          // those of this node wait for credits
+}
+
+// Observe takes a sample of the load. A node calls it at least a few times a second.
+func (s *Scheduler) Observe(l Load) {
+	now := s.host.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.backlog = l.Backlog
+	r := &s.round
+	r.waits += min(l.CoreWait, 3*longWait) // one hiccup is no queue
+	r.samples++
+	if now-r.began < shareRound {
+		return
+	}
+	if r.began != 0 {
+		length := (now - r.began).Seconds()
+		s.setBulkCores(l.Serving, (l.Used-r.usedBefore).Seconds()/length, r.bulk.Seconds()/length, r.waits/r.samples)
+	}
+	s.round = shareTally{began: now, usedBefore: l.Used}
+	for line, paid := range s.linesPaid {
+		if paid < now-lateness {
+			delete(s.linesPaid, line)
+		}
+	}
+}
+
+// setBulkCores takes the cores that the node has used in a round, and those that bulk work has paid for.
+//
+// Slices are timed by the clock, so one that includes a wait pays for more than it has used. The others then seem to use
+// less, or even less than nothing, and the share rises by as much.
+func (s *Scheduler) setBulkCores(serving bool, used, bulk float64, coreWait time.Duration) {
+	others := used - bulk
+	spare := fullShare*s.cores - max(others, headroom*others)
+	least := s.cores
+	if serving {
+		least = leastBulkShare * s.cores
+	}
+	wanted := s.bulkCores * speedUp
+	if coreWait > longWait {
+		wanted = min(s.bulkCores, bulk) * backOff
+	}
+	s.bulkCores = max(min(wanted, spare), least)
+}
+
+// Pay follows a slice of bulk work, and rests for as long as that takes, or until ctx is done. The caller must hold no
+// mutex. Others wait for as long as a slice lasts, so it should be of a millisecond or a few.
+func (s *Scheduler) Pay(ctx context.Context, line Line, slice time.Duration) {
+	if s != nil {
+		s.rest(ctx, s.chargeBulk(line, slice))
+	}
+}
+
+// chargeBulk returns how long to rest. A line goes on once its even part of the share covers its work. It goes on
+// sooner if the whole share covers all work, so that what one line leaves is not lost.
+func (s *Scheduler) chargeBulk(line Line, slice time.Duration) time.Duration {
+	now := s.host.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	began := now - slice - lateness
+	s.linesPaid[line] = max(s.linesPaid[line], began)
+	cost := time.Duration(float64(slice) / s.bulkCores)
+	s.bulkPaid = max(s.bulkPaid, began) + cost
+	paid := min(s.linesPaid[line]+cost*time.Duration(len(s.linesPaid)), s.bulkPaid)
+	s.linesPaid[line] = paid
+
+	rest := max(paid-now, 0)
+	s.round.bulk += slice
+	s.stats.BulkMicros += slice.Microseconds()
+	s.stats.BulkRestMicros += rest.Microseconds()
+	return rest
+}
+
+// Login waits until a login that will take so much CPU may begin, or until ctx is done. The caller bounds how many wait.
+func (s *Scheduler) Login(ctx context.Context, cost time.Duration) {
+	if s != nil {
+		s.rest(ctx, s.chargeLogin(cost))
+	}
+}
+
+func (s *Scheduler) chargeLogin(cost time.Duration) time.Duration {
+	now := s.host.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.backlog {
+		return 0
+	}
+	// A node with a backlog wakes its tasks late, so the share is kept over a whole round.
+	turn := max(s.loginsPaid, now-shareRound)
+	s.loginsPaid = turn + time.Duration(float64(cost)/(backlogLoginShare*s.cores))
+	if turn > now {
+		s.stats.LoginsDelayed++
+	}
+	return turn - now
+}
+
+func (s *Scheduler) rest(ctx context.Context, d time.Duration) {
+	if d > 0 {
+		_ = host.Sleep(ctx, s.host, d) // the caller looks at ctx itself
+	}
+}
+
+// Demote is the function of that name, for protocol code. The simulator's tasks have no threads, so there it does nothing.
+func (s *Scheduler) Demote() {
+	if s != nil && s.host == (host.Machine{}) {
+		Demote()
+	}
+}

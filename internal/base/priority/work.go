@@ -1,0 +1,95 @@
+package priority
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// freeTicks is how many ticks pass before the clock is first read. A short transaction has fewer.
+	freeTicks = 256
+	// allowance is how long work runs before it counts as bulk.
+	allowance = 5 * time.Millisecond
+	// slice is how long bulk work runs between rests. It is also the most that one look at the clock is charged for,
+	// since a longer gap has most likely been spent waiting for something else.
+	slice = time.Millisecond
+	// The clock is read about every lookEvery, and at least once in maxStride ticks.
+	lookEvery, maxStride = slice / 4, 256
+)
+
+// Work is one task's work of unknown length, such as a session's statements. It drops to the bulk class once it has
+// run for long. A nil Work never does.
+type Work struct {
+	scheduler *Scheduler
+	line      func() (_ Line, mayRest bool)
+
+	untilLook, stride int           // in ticks
+	lookedAt          time.Duration // or zero
+	unpaid            time.Duration
+	free              time.Duration // how much may stay unpaid
+	isBulk            bool
+}
+
+// NewWork returns a Work that has begun. It calls line before each rest, which the work forgoes if a higher class is
+// waiting for it.
+func (s *Scheduler) NewWork(line func() (_ Line, mayRest bool)) *Work {
+	if s == nil {
+		return nil
+	}
+	w := &Work{scheduler: s, line: line}
+	w.Begin()
+	return w
+}
+
+// Begin starts the task's next piece of work. That has no allowance if the last was long, or a stream of long
+// statements would have much of its CPU for free.
+func (w *Work) Begin() {
+	if w == nil {
+		return
+	}
+	w.free = allowance
+	if w.isBulk {
+		w.free = slice
+	}
+	w.untilLook = freeTicks
+	w.stride = freeTicks / 4
+	w.lookedAt = 0
+	w.unpaid = 0
+	w.isBulk = false
+}
+
+// Tick is called all through the work, where it holds no mutex. It may rest, but not beyond the end of ctx.
+func (w *Work) Tick(ctx context.Context) {
+	if w == nil {
+		return
+	}
+	w.untilLook--
+	if w.untilLook <= 0 {
+		w.look(ctx)
+	}
+}
+
+func (w *Work) look(ctx context.Context) {
+	now := w.scheduler.host.Now()
+	if w.lookedAt != 0 {
+		gap := now - w.lookedAt
+		w.unpaid += min(gap, slice)
+		if gap < lookEvery/2 {
+			w.stride = min(2*w.stride, maxStride)
+		} else if gap > 2*lookEvery {
+			w.stride = max(int(time.Duration(w.stride)*lookEvery/gap), 1)
+		}
+	}
+	w.lookedAt = now
+	w.untilLook = w.stride
+	if w.unpaid < w.free {
+		return
+	}
+	if line, mayRest := w.line(); mayRest {
+		w.scheduler.Pay(ctx, line, w.unpaid)
+		w.lookedAt = w.scheduler.host.Now()
+	}
+	w.unpaid = 0
+	w.free = slice
+	w.isBulk = true
+}
