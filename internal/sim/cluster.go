@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/mvcc"
@@ -70,6 +71,8 @@ type node struct {
 	witness *witness
 	catalog *catalog
 	views   *viewCache
+
+	scheduler *priority.Scheduler // of the present process, if that has a CPU budget
 }
 
 func (n *node) up() bool { return n.process.Alive() }
@@ -150,13 +153,14 @@ func (c *cluster) start(n *node) {
 	n.catalog = &catalog{}
 	opened = true
 	seeds := c.seedsOf(n)
+	n.scheduler = c.schedulerOf(p)
 	n.Core, err = core.New(core.Config{
 		Self: p.ID(), Founder: fresh && n.ID == membership.FounderID, Members: n.joined, Recovering: inDoubt, Seeds: seeds,
 		ExactCheckpoints: true, // the plan chooses them
 		Host:             p, Network: p, Monotonic: p.Now, Log: log, Store: rows, Synced: func() { w.Note(log.Stamp()) },
 		Logger: slog.New(slog.DiscardHandler), Limits: c.limits, CatchUpRate: c.catchUpRate, DeadAfter: c.deadAfter, OrphanedAfter: c.orphanedAfter,
 		Spend: spend, CPU: c.cpuOf(p), SupportPeriod: n.supportPeriod, Sealed: c.onSealed,
-		CPUSupply: c.cpuSupplyOf(n), BalanceEvery: c.balanceEvery,
+		CPUSupply: c.cpuSupplyOf(n), Scheduler: n.scheduler, BalanceEvery: c.balanceEvery,
 		AlwaysUsesProxies: c.alwaysUsesProxies, Observer: n.witness,
 	})
 	assert.NoError(err, "starting a node")

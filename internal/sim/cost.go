@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/kv/replica"
 	"regionfast/internal/sim/world"
@@ -60,6 +61,13 @@ func (c *cluster) cpuOf(p *world.Process) health.CPU {
 		return nil
 	}
 	return budgetCPU{p, c.cores}
+}
+
+func (c *cluster) schedulerOf(p *world.Process) *priority.Scheduler {
+	if c.cores == 0 {
+		return nil
+	}
+	return priority.NewScheduler(p, float64(c.cores))
 }
 
 // cpuSupplyOf returns core.Config.CPUSupply for a node's new process.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
 )
 
 // logins is a node's queue of logins. It stands in for package pgwire, which has real sockets. As there, a few
@@ -34,7 +35,7 @@ var (
 )
 
 // serve does a node's side of a login.
-func (q *logins) serve(s *session, kind loginKind) {
+func (q *logins) serve(s *session, kind loginKind, scheduler *priority.Scheduler) {
 	c := s.c
 	l := &login{since: c.Now(), turn: s.process.NewSignal()}
 	q.waiting = append(q.waiting, l)
@@ -46,6 +47,8 @@ func (q *logins) serve(s *session, kind loginKind) {
 			return
 		}
 	}
+	slowdown := float64(c.cores) / s.process.UsefulCores()
+	scheduler.Login(s.ctx, time.Duration(float64(kind.cost)*slowdown))
 	_ = host.Sleep(context.Background(), s.process, µs) // goes to the back of the queue for a core
 	if c.Now()-l.since < silence {
 		s.process.Compute(kind.cost)

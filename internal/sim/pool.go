@@ -227,7 +227,7 @@ func (f *fleet) accept(p *pool) func(*session) error {
 		if f.secure {
 			kind = secureLogin
 		}
-		logins.serve(s, kind)
+		logins.serve(s, kind, n.scheduler)
 		return nil
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
@@ -56,6 +57,8 @@ type Config struct {
 	Log             *slog.Logger // for changes of privileges, and work taken over; may be nil
 	// AutoAnalyze has tables sampled in the background. Without it, plans change only with ANALYZE, as tests need.
 	AutoAnalyze bool
+	// Scheduler, if not nil, makes long statements give way to short ones.
+	Scheduler *priority.Scheduler
 }
 
 // Engine is one node's SQL layer. It is safe for concurrent use.

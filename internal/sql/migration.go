@@ -85,6 +85,7 @@ func (s *Session) twin(ctx context.Context) *Session {
 	t.origin = s.origin
 	t.tempSchema = s.tempSchema
 	t.env.StatementTime = s.env.StatementTime
+	t.env.Work = s.engine.config.Scheduler.NewWork(t.bulkLine)
 	t.open()
 	t.pin.Follow(&s.pin)
 	return t

@@ -118,6 +118,7 @@ func (e *Engine) NewSession(ctx context.Context, startup map[string]string, clie
 	s.user = startup["user"]
 	s.account.Reclaim = s.reclaim
 	s.env.Context = ctx
+	s.env.Work = e.config.Scheduler.NewWork(s.bulkLine)
 	if err := s.start(startup); err != nil {
 		return nil, sqlerr.From(err)
 	}
@@ -255,6 +256,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 	s.setRunning(ctx, true)
 	defer s.setRunning(ctx, false)
 	s.env.StatementTime = s.engine.config.WallClock()
+	s.env.Work.Begin()
 	s.out.lastComplete = -1
 	s.locks.BeginBatch()
 	s.copiedIn = false

@@ -14,6 +14,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/detour"
 	"regionfast/internal/cluster/directory"
@@ -58,6 +59,8 @@ type Config struct {
 	// CPUSupply returns the CPU time that the node has used, and that which it could have had. If it is nil, the node
 	// takes no part in evening out the load.
 	CPUSupply func() (used, offered time.Duration)
+	// Scheduler, if not nil, is told of the node's load, and needs CPU for that.
+	Scheduler *priority.Scheduler
 
 	TxnMemory         int64          // for all the open transactions of this gateway; zero: txn.UsualMemory
 	CatchUpRate       int64          // see replica.Config
@@ -212,6 +215,7 @@ func New(cfg Config) (*Core, error) {
 		Self:          cfg.Self, Founder: cfg.Founder, Recovering: cfg.Recovering, Limits: cfg.Limits, CatchUpRate: cfg.CatchUpRate,
 		Host: cfg.Host, Network: c.detours.ToGateways(), Clock: c.clock, Log: cfg.Log, Rows: cfg.Store, Logger: cfg.Logger,
 		Liveness: c.liveness, Directory: c.directory, Cluster: c.cluster.Load, Synced: cfg.Synced, Finished: c.isFinished, Running: c.working,
+		Scheduler:     cfg.Scheduler,
 		Grantor:       &c.grantor,
 		Remove:        c.removeMissing,
 		Removed:       c.isRemoved,
@@ -415,21 +419,23 @@ type Stats struct {
 	limiterStats
 	shipStats
 	groupStats
+	priorityStats
 	LogBytes int64 `help:"Raft log on disk."`
 }
 
 type (
-	replicaStats = replica.Stats
-	txnStats     = txn.Stats
-	limiterStats = admission.Stats
-	shipStats    = ship.Stats
-	groupStats   = group.Stats
+	replicaStats  = replica.Stats
+	txnStats      = txn.Stats
+	limiterStats  = admission.Stats
+	shipStats     = ship.Stats
+	groupStats    = group.Stats
+	priorityStats = priority.Stats
 )
 
 // Stats returns the node's numbers.
 func (c *Core) Stats() Stats {
 	return Stats{
 		c.replicas.Stats(), c.txns.Stats(), c.limiter.Stats(), c.shipping.Stats(), c.txns.Executor().Stats(),
-		c.cfg.Log.Bytes(),
+		c.cfg.Scheduler.Stats(), c.cfg.Log.Bytes(),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/health"
 	"regionfast/internal/kv/admission"
 )
@@ -63,9 +64,20 @@ func (c *Core) watchQueues(ctx context.Context) {
 		waits[network] = c.linkWait()
 		waits[oneShard], waits[replication] = c.replicas.TakeRequestWaits()
 		c.grantor.Observe(now, c.steeringDelay(waits, state.strain), c.limiter, c.others())
+		c.tellScheduler(waits[cpu])
 		c.reportOverload(&state, waits, pause+now-due)
 		c.cutOff.Store(c.seemsCutOff())
 	}
+}
+
+// tellScheduler tells the lower classes of work how the higher ones fare.
+func (c *Core) tellScheduler(coreWait time.Duration) {
+	if c.cfg.Scheduler == nil {
+		return
+	}
+	c.cfg.Scheduler.Observe(priority.Load{
+		Used: c.cfg.CPU.Used(), CoreWait: coreWait, Serving: c.pacing.anyServing.Load(), Backlog: c.grantor.Limiting(),
+	})
 }
 
 func (c *Core) others() admission.Others {

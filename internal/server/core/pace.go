@@ -17,9 +17,10 @@ const (
 	syncsPerQueue = 8
 )
 
-// pacing is the node's part in pacing the cluster's moves. One task calls pace, and any may read serving.
+// pacing is the node's part in pacing the cluster's moves. One task calls pace, and any may read the flags.
 type pacing struct {
-	serving atomic.Bool
+	serving    atomic.Bool
+	anyServing atomic.Bool // this node is, or a live peer
 
 	pacer    placement.Pacer
 	requests int64         // at the last call
@@ -38,7 +39,9 @@ func (c *Core) pace() {
 	p.serving.Store(p.servedAt != 0 && now-p.servedAt < servingFor)
 
 	moving, transferring := c.replicas.AwaitingTurns()
-	c.replicas.SetPace(p.pacer.Update(c.activity(), moving, transferring))
+	activity := c.activity()
+	p.anyServing.Store(activity.Serving)
+	c.replicas.SetPace(p.pacer.Update(activity, moving, transferring))
 }
 
 func (c *Core) activity() placement.Activity {

@@ -14,7 +14,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
-	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/clock"
 	"regionfast/internal/cluster/membership"
 	"regionfast/internal/disk/datadir"
@@ -57,6 +56,8 @@ type member struct {
 	backlogs  *backlog.Cluster
 	clients   *pgwire.Server
 	tasks     taskHost
+
+	background *background
 
 	filesMu sync.Mutex // keeps a scrape off files that are being closed
 	closed  bool
@@ -111,6 +112,7 @@ func (n *node) serve(ctx context.Context, fresh bool) error {
 	}
 	m.tasks.Go(func() { n.watchForFirstCluster(life, m) })
 	m.tasks.Go(func() { m.admitInBatches(life) })
+	m.tasks.Go(func() { m.background.watch(life, m.store) })
 	m.tasks.Go(func() {
 		if err := n.becomeReady(life, m); err != nil && life.Err() == nil {
 			n.fail(err)
@@ -162,8 +164,8 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		return nil, err
 	}
 	rows.MaxOpenFiles = ownFileLimits().store
-	rows.Background = priority.Demote
-	rows.Compactions = min(priority.Cores()/2, 4) // each keeps a processor, even while it waits for a core
+	m.background = newBackground()
+	m.background.govern(&rows)
 	if m.store, err = mvcc.Open(rows); err != nil {
 		return nil, err
 	}
@@ -218,7 +220,7 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Host: &m.tasks, Network: m.network, Monotonic: clock.Monotonic, CPU: processCPU{},
 		Log: m.raftLog, Store: m.store, Synced: func() { m.syncStamp.Note(m.raftLog.Stamp()) },
 		TxnMemory: room.transactions, CatchUpRate: n.cfg.CatchUpRate, Limits: limits, Logger: m.log,
-		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read,
+		CPUTime: cpuTimePerCore, CPUSupply: new(cpuSupply).read, Scheduler: m.background.scheduler,
 	})
 	if err != nil {
 		m.network.Close()
@@ -230,9 +232,12 @@ func (n *node) open(fresh bool) (_ *member, err error) {
 		Room: n.roomForBacklogs, Go: m.tasks.Go, Log: m.log})
 	m.engine = sql.NewEngine(sql.Config{DB: m.db, Cluster: m.backlogs, Groups: m.core.Groups(),
 		Peers: peers{n, m}, Queueing: m.core.Queueing, AutoAnalyze: true, StatementMemory: room.statements,
-		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log})
+		WallClock: clock.Wall, Node: id.Node, ClusterID: id.Cluster, Memory: n.cfg.Memory, Log: m.log,
+		Scheduler: m.background.scheduler})
 	maxSessions := min(room.sessions, ownFileLimits().sessions)
-	m.clients = pgwire.NewServer(m.engine, pgwire.Config{TLS: n.security(false), Log: m.log, MaxSessions: maxSessions})
+	m.clients = pgwire.NewServer(m.engine, pgwire.Config{
+		TLS: n.security(false), Log: m.log, MaxSessions: maxSessions, Scheduler: m.background.scheduler,
+	})
 	return m, nil
 }
 

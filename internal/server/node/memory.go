@@ -3,16 +3,11 @@ package node
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"math"
 	"os"
-	"path"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -41,38 +36,6 @@ func systemMemory() int64 {
 		}
 	}
 	return min(total, groupLimit(os.DirFS("/")), addressLimit())
-}
-
-// groupLimit is the least that the process's control group, or one above it, allows. A container may see its own group
-// as the root. A service of systemd does not, and has its MemoryMax further down.
-func groupLimit(root fs.FS) int64 {
-	least := int64(math.MaxInt64)
-	readUp := func(mount, group, file string) {
-		for group = path.Join("/", group); ; group = path.Dir(group) {
-			text, _ := fs.ReadFile(root, path.Join(mount, group, file))
-			if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-				least = min(least, limit)
-			}
-			if group == "/" {
-				return
-			}
-		}
-	}
-	var v1, v2 string
-	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
-	for line := range strings.Lines(string(groups)) {
-		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
-		controllers, group, _ := strings.Cut(rest, ":")
-		if controllers == "" {
-			v2 = group
-		} else if slices.Contains(strings.Split(controllers, ","), "memory") {
-			v1 = group
-		}
-	}
-	readUp("sys/fs/cgroup", v2, "memory.max")
-	readUp("sys/fs/cgroup", v2, "memory.high") // above which the process is throttled
-	readUp("sys/fs/cgroup/memory", v1, "memory.limit_in_bytes")
-	return least
 }
 
 // addressLimit is what ulimit allows the process.

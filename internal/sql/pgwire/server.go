@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/base/priority"
 	"regionfast/internal/network/preauth"
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/audit"
@@ -49,6 +50,8 @@ type Config struct {
 	Log *slog.Logger
 	// MaxSessions, unless zero, replaces the constant. One too many is refused with 53300.
 	MaxSessions int
+	// Scheduler, if not nil, slows logins while transactions have a backlog.
+	Scheduler *priority.Scheduler
 }
 
 // Server serves one engine's SQL. It is safe for concurrent use.
@@ -65,6 +68,7 @@ type Server struct {
 	turns             turns // of key exchanges
 	plainTurns        turns // of logins without TLS
 	logins            loginPacer
+	scheduler         *priority.Scheduler
 	warnedOfCrowd     atomic.Int64 // when, in Unix nanoseconds
 	refusals          audit.Refusals
 	unloggedRefusals  atomic.Int64 // since the last that was logged
@@ -83,6 +87,7 @@ func NewServer(engine *sql.Engine, config Config) *Server {
 		maxSessions: cmp.Or(config.MaxSessions, MaxSessions),
 		tls:         config.TLS.Clone(),
 		log:         config.Log,
+		scheduler:   config.Scheduler,
 		arriving:    preauth.Set{Size: maxStrangers},
 		proving:     preauth.Set{Size: maxStrangers},
 		turns:       turns{limit: keyExchanges(), freshFor: freshKeyExchange},

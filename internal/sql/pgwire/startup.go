@@ -113,7 +113,7 @@ func (c *conn) admit() (params map[string]string, err error) {
 		return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "no PostgreSQL user name specified in startup packet")
 	}
 	if c.server.tls == nil {
-		if err := c.takeTurn(&c.server.plainTurns); err != nil {
+		if err := c.takeTurn(&c.server.plainTurns, plainLoginCost); err != nil {
 			return nil, err
 		}
 		defer c.server.plainTurns.end()

@@ -30,6 +30,8 @@ const (
 	// freshKeyExchange is how long a key exchange may wait before newer ones go ahead of it. It has already waited for
 	// its address's turn.
 	freshKeyExchange = 150 * time.Millisecond
+	// These are the CPU that a login and its first statements take: see journal/connection-storms.md.
+	secureLoginCost, plainLoginCost = 800 * time.Microsecond, 300 * time.Microsecond
 	// crowdWarningInterval spaces the warnings that strangers are being pushed out.
 	crowdWarningInterval = time.Minute
 )
@@ -87,12 +89,13 @@ func takingTurns(config *tls.Config) *tls.Config {
 }
 
 // takeTurn waits for one of the node's turns, for at most handshakeTimeout. Unless it fails, the caller ends the turn.
-func (c *conn) takeTurn(turns *turns) error {
+func (c *conn) takeTurn(turns *turns, cost time.Duration) error {
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
 	if _, err := turns.take(ctx); err != nil {
 		return err
 	}
+	c.server.scheduler.Login(ctx, cost)
 	// Without this yield a login would end before the next began, so the turns would never run out, and a storm would
 	// queue for the cores ahead of everything else. With it, each round of the scheduler has only a few.
 	runtime.Gosched()
@@ -106,7 +109,7 @@ func (c *conn) takeTurn(turns *turns) error {
 // awaitTurn waits until the key exchange may begin.
 func (h *handshaker) awaitTurn() error {
 	c := h.c
-	if err := c.takeTurn(&c.server.turns); err != nil {
+	if err := c.takeTurn(&c.server.turns, secureLoginCost); err != nil {
 		return err
 	}
 	h.hasTurn = true

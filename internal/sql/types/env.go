@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"regionfast/internal/base/priority"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/types/datetime"
 )
@@ -14,6 +15,7 @@ import (
 type Env struct {
 	Context context.Context // of the running statement; may be nil
 	Overdue *atomic.Bool    // if not nil, set when a speculative run has had its time
+	Work    *priority.Work  // by which a long statement gives way to short ones; may be nil
 	Zone    *time.Location  // from LoadZone; nil means UTC
 	Styles
 	TxnTime          time.Time       // now()
@@ -61,12 +63,17 @@ func (e *Env) Location() *time.Location {
 // ErrOverdue interrupts a speculative run. It never reaches a client, since the transaction is then run again.
 var ErrOverdue = errors.New("a speculative run has taken too long")
 
-// Interrupted returns an error if the statement has been cancelled. Long loops call it.
+// Interrupted returns an error if the statement has been cancelled. Long loops call it, and hold no mutex
+// meanwhile, because a statement that has run long rests here.
 func (e *Env) Interrupted() error {
-	if e != nil && e.Overdue != nil && e.Overdue.Load() {
+	if e == nil {
+		return nil
+	}
+	e.Work.Tick(e.Context)
+	if e.Overdue != nil && e.Overdue.Load() {
 		return ErrOverdue
 	}
-	if e == nil || e.Context == nil || e.Context.Err() == nil {
+	if e.Context == nil || e.Context.Err() == nil {
 		return nil
 	}
 	return context.Cause(e.Context)

@@ -10,6 +10,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/cluster/liveness"
 	"regionfast/internal/cluster/placement"
@@ -39,7 +40,8 @@ type Config struct {
 	Rows      *mvcc.Store
 	Liveness  *liveness.Tracker
 	Directory *directory.Directory
-	Grantor   *admission.Grantor // or nil, to grant no credits
+	Grantor   *admission.Grantor  // or nil, to grant no credits
+	Scheduler *priority.Scheduler // or nil, to hold no bulk work back
 	Logger    *slog.Logger
 
 	// Cluster returns the same value until something changes. The caller then calls Wake.

@@ -124,6 +124,7 @@ func (s *Shard) sum(r Replica, m *wire.Message) {
 		pace.own.Add(1)
 	}
 	s.Config.Host.Go(func() {
+		s.Config.Scheduler.Demote()
 		start := s.Config.Host.Now()
 		sum, err := s.Config.Rows.Checksum(d.Span, at)
 		assert.NoError(err, "summing a range")

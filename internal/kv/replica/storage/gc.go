@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
 	"regionfast/internal/kv/replica/config"
 	"regionfast/internal/kv/replica/state"
 )
@@ -182,7 +183,9 @@ func (c *Collector) collectIfPaid(ctx context.Context, g garbage, threshold base
 		start := h.Now()
 		rest, err = c.cfg.Rows.Collect(rest, threshold, 10_000)
 		assert.NoError(err, "collecting old versions")
-		host.Sleep(ctx, h, h.Now()-start) // at most half a core
+		took := h.Now() - start
+		c.cfg.Scheduler.Pay(ctx, priority.Line{Kind: priority.Collection}, took)
+		host.Sleep(ctx, h, took) // at most half a core
 	}
 	if size > state.MergeableBytes {
 		c.compactIfEmptied(ctx, g.span)

@@ -37,3 +37,28 @@ func TestANodeFindsTheLimitOfItsControlGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeFindsItsQuotaOfCPU(t *testing.T) {
+	for _, c := range []struct {
+		name, groups string
+		files        map[string]string
+		want         float64
+	}{
+		{"no groups", "", nil, math.Inf(1)},
+		{"no quota", "0::/\n", map[string]string{"cpu.max": "max 100000\n"}, math.Inf(1)},
+		{"a container", "0::/\n", map[string]string{"cpu.max": "150000 100000\n"}, 1.5},
+		{"a slice", "0::/a/b\n", map[string]string{"a/cpu.max": "50000 100000\n", "a/b/cpu.max": "max 100000\n"}, 0.5},
+		{"version 1", "5:cpu,cpuacct:/a\n", map[string]string{
+			"cpu/cpu.cfs_quota_us": "-1\n", "cpu/cpu.cfs_period_us": "100000\n",
+			"cpu/a/cpu.cfs_quota_us": "200000\n", "cpu/a/cpu.cfs_period_us": "100000\n",
+		}, 2},
+	} {
+		root := fstest.MapFS{"proc/self/cgroup": {Data: []byte(c.groups)}}
+		for name, text := range c.files {
+			root["sys/fs/cgroup/"+name] = &fstest.MapFile{Data: []byte(text)}
+		}
+		if got := groupQuota(root); got != c.want {
+			t.Errorf("%s: the quota is %v", c.name, got)
+		}
+	}
+}

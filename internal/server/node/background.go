@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionfast/internal/base/host"
+	"regionfast/internal/base/priority"
+	"regionfast/internal/disk/mvcc"
+)
+
+// mostRuns is how many sorted runs a store may have before it counts as behind. It usually has about ten, and stops its
+// writers at 200.
+const mostRuns = 32
+
+// background keeps the store's flushes and compactions in the bulk class, unless the store is behind. Every read is then
+// slowed by what they have left undone, so they take the class of transactions. Those find the node busier, and
+// admission slows them gradually.
+type background struct {
+	scheduler *priority.Scheduler
+	// rationed says that a container's quota limits the node, and not its cores. A thread of low priority then finds a
+	// free core, and uses the quota up like any other.
+	rationed bool
+	behind   atomic.Bool
+}
+
+func newBackground() *background {
+	quota := groupQuota(os.DirFS("/"))
+	return &background{
+		scheduler: priority.NewScheduler(host.Machine{}, min(quota, float64(priority.Cores()))),
+		rationed:  quota < float64(runtime.NumCPU()),
+	}
+}
+
+// govern has a store that is about to be opened ask for its CPU.
+func (b *background) govern(rows *mvcc.Options) {
+	rows.Compactions = min(priority.Cores()/2, 4) // each keeps a processor, even while it waits for a core
+	rows.Background = func() {
+		if !b.behind.Load() {
+			priority.Demote()
+		}
+	}
+	if b.rationed {
+		rows.FS = pacedFS{rows.FS, b}
+	}
+}
+
+// watch notes whether the store is behind, until ctx ends.
+func (b *background) watch(ctx context.Context, store *mvcc.Store) {
+	for sleep(ctx, time.Second) {
+		b.behind.Store(store.Metrics().ReadAmplification > mostRuns)
+	}
+}
+
+// pacedFS makes compactions rest as they write, which is the one place where Pebble lets them. Flushes do not, as they
+// are short, and writers soon wait for them.
+type pacedFS struct {
+	vfs.FS
+	background *background
+}
+
+func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || category != "pebble-compaction" {
+		return file, err
+	}
+	b := fs.background
+	line := func() (priority.Line, bool) { return priority.Line{Kind: priority.Compactions}, !b.behind.Load() }
+	return pacedFile{file, b.scheduler.NewWork(line)}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	work *priority.Work
+}
+
+func (f pacedFile) Write(p []byte) (int, error) {
+	f.work.Tick(context.Background())
+	return f.File.Write(p)
+}
