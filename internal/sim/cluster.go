@@ -195,7 +195,7 @@ func (c *cluster) kill(n *node) {
 	c.tally(n)
 	n.process.Crash()
 	rows := n.rows
-	if c.oneIn(3) { // as when a memtable fills between two checkpoints
+	if c.oneIn(3) { // as when an arena fills between two checkpoints
 		assert.NoError(rows.Flush(), "flushing rows")
 	}
 	n.disk.rows = syncedPart(n.disk.rows)

@@ -142,7 +142,7 @@ type unflushed struct {
 	size    int
 }
 
-// maxUnflushed is less than makes Pebble flush by itself, after which nobody knows which batches the files have.
+// maxUnflushed is less than makes the store flush by itself, after which nobody knows which batches the files have.
 const maxUnflushed = 500 << 10
 
 func (u *unflushed) add(w mvcc.Written) {
@@ -153,7 +153,7 @@ func (u *unflushed) add(w mvcc.Written) {
 	}
 }
 
-// keepPrefix adds some of the batches to the files that a crash has left, as if a memtable had filled after them.
+// keepPrefix adds some of the batches to the files that a crash has left, as if an arena had filled after them.
 func (u *unflushed) keepPrefix(fs *vfs.MemFS, dice *rand.Rand) {
 	if len(u.batches) == 0 {
 		return

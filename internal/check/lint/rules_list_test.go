@@ -355,12 +355,32 @@ var rules = []rule{
 		"disk/mvcc/changed.go", "instant(t).Lower, math", "instant(t+2).Lower, math",
 	},
 	{
-		"An old iterator reads no row that was written since", "disk/mvcc.AReaderKeepsItsIteratorUntilItsRowChanges",
-		"disk/mvcc/freshness.go", "raise(&c.byRow[slot], number)", "_ = slot",
+		"An old iterator sees the rows that were written since", "disk/mvcc.AReaderKeepsItsIteratorAcrossCommits",
+		"disk/mvcc/reader.go", "r.it.catchUp()", "",
 	},
 	{
-		"An old iterator reads nothing after a range tombstone", "disk/mvcc.AReaderKeepsItsIteratorUntilItsRowChanges",
-		"disk/mvcc/batch.go", "b.wide = true", "",
+		"An old iterator sees the spans that were cleared since", "disk/mvcc.AReaderKeepsItsIteratorAcrossCommits",
+		"disk/mvcc/iterator.go", "it.cursors[0].layer = it.cursors[0].now()", "it.cursors[0].end = it.cursors[0].now().end",
+	},
+	{
+		"An old iterator is not used once its arena is flushed", "disk/mvcc.AReaderKeepsItsIteratorAcrossCommits",
+		"disk/mvcc/reader.go", "if r.view != r.store.view.Load() {", "if false {",
+	},
+	{
+		"A clear in an arena hides the rows of the files", "disk/mvcc.LayersAgainstAPlainMap",
+		"disk/mvcc/iterator.go", "span := it.clearedByNewer(); span != nil", "span := it.clearedByNewer(); false",
+	},
+	{
+		"A flush writes no row that its arena has cleared", "disk/mvcc.LayersAgainstAPlainMap",
+		"disk/mvcc/arena.go", "next[0].at > c.at", "false",
+	},
+	{
+		"A clear goes on in the next file of its flush", "disk/mvcc.LayersAgainstAPlainMap",
+		"disk/mvcc/ingest.go", "if goesOn {\n\t\t\tbreak", "if false {\n\t\t\tbreak",
+	},
+	{
+		"A flush returns only once its rows are durable", "disk/mvcc.LayersAgainstAPlainMap",
+		"disk/mvcc/flush.go", "err := s.queue.awaitFlushed(sealed)", "err := s.queue.awaitFlushed(sealed - 1)",
 	},
 
 	// Old disks.

@@ -19,6 +19,7 @@ func TestFlushesAndCompactionsRunInTheBackground(t *testing.T) {
 	for i := range repeatableRuns {
 		b := s.NewBatch()
 		b.Put("row", base.Version{Time: base.Timestamp(i + 1)}, []byte("value"))
+		b.SetMeta("state", nil) // so that the files overlap
 		if err := b.Commit(); err != nil {
 			t.Fatal(err)
 		}

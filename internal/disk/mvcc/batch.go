@@ -4,21 +4,17 @@ import (
 	"cmp"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"regionfast/internal/base"
 	"regionfast/internal/base/assert"
 )
 
 // Batch is writes that take effect together, in order. It copies what it is given.
 type Batch struct {
-	store *Store
-	batch *pebble.Batch // nil until the first write
-	key   []byte
-	err   error // the first, kept for Commit
-
-	slots []uint16 // of the rows that it writes: see changeLog
-	wide  bool     // it has a range tombstone
+	store   *Store
+	entries []byte
+	count   int
+	key     []byte
+	err     error // the first, kept for Commit
 
 	puts      bool           // Put has been called
 	oldestPut base.Timestamp // the lowest timestamp that it was given
@@ -27,29 +23,16 @@ type Batch struct {
 // NewBatch returns an empty batch. It needs no closing.
 func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
 
-func (b *Batch) writes() *pebble.Batch {
-	if b.batch == nil {
-		b.batch = b.store.db.NewBatch()
-	}
-	return b.batch
-}
-
 func (b *Batch) note(err error) { b.err = cmp.Or(b.err, err) }
 
-func (b *Batch) set(stored, value []byte) {
-	b.slots = append(b.slots, slotOf(stored))
-	b.note(b.writes().Set(stored, value, nil))
+func (b *Batch) add(kind entryKind, key, value []byte) {
+	b.entries = appendEntry(b.entries, kind, key, value)
+	b.count++
 }
 
-func (b *Batch) delete(stored []byte) {
-	b.slots = append(b.slots, slotOf(stored))
-	b.note(b.writes().Delete(stored, nil))
-}
-
-func (b *Batch) deleteRange(lower, upper []byte) {
-	b.wide = true
-	b.note(b.writes().DeleteRange(lower, upper, nil))
-}
+func (b *Batch) set(stored, value []byte)        { b.add(setEntry, stored, value) }
+func (b *Batch) delete(stored []byte)            { b.add(deleteEntry, stored, nil) }
+func (b *Batch) deleteRange(lower, upper []byte) { b.add(clearEntry, lower, upper) }
 
 // Put writes a version of a row. A nil row is a deletion; an empty one is a row.
 func (b *Batch) Put(key base.Key, v base.Version, row []byte) {
@@ -89,10 +72,10 @@ func (b *Batch) DeleteMeta(name string) {
 // Clear removes every version in a span, those put earlier in this batch too. Nobody else may write
 // to the span until Commit. If the span holds nothing, it writes nothing.
 func (b *Batch) Clear(span base.Span) {
-	if span.Empty() {
+	lower, upper := bounds(span)
+	if compare(lower, upper) >= 0 {
 		return
 	}
-	lower, upper := bounds(span)
 	if b.putsIn(lower, upper) {
 		b.deleteRange(lower, upper)
 		return
@@ -108,27 +91,20 @@ func (b *Batch) Clear(span base.Span) {
 }
 
 func (b *Batch) putsIn(lower, upper []byte) bool {
-	if b.batch == nil {
-		return false
-	}
-	for writes := b.batch.Reader(); ; {
-		kind, stored, _, ok, err := writes.Next()
-		b.note(err)
-		if !ok {
-			return false
-		}
-		if kind == pebble.InternalKeyKindSet && compare(lower, stored) <= 0 && compare(stored, upper) < 0 {
+	for e := entry(b.entries); len(e) > 0; e = e.next() {
+		if e.kind() == setEntry && compare(lower, e.key()) <= 0 && compare(e.key(), upper) < 0 {
 			return true
 		}
 	}
+	return false
 }
 
-// maxPointDeletes is where one range tombstone becomes cheaper. It is high because each new range
-// tombstone makes the next reader sort all those in the memtable again.
+// maxPointDeletes is where one range tombstone becomes cheaper. It is high because every read of a file, or of an
+// arena, searches the range tombstones there.
 const maxPointDeletes = 256
 
 // deleteUpTo deletes from the iterator's position up to a stored key, and returns the steps it took.
-func (b *Batch) deleteUpTo(it *pebble.Iterator, end []byte) (steps int) {
+func (b *Batch) deleteUpTo(it *iterator, end []byte) (steps int) {
 	for ; it.Valid() && compare(it.Key(), end) < 0; it.Next() {
 		steps++
 		if steps > maxPointDeletes {
@@ -140,16 +116,11 @@ func (b *Batch) deleteUpTo(it *pebble.Iterator, end []byte) (steps int) {
 	return steps
 }
 
-// Len returns the size of the writes in bytes. Pebble takes no batch of 4 GiB.
-func (b *Batch) Len() int {
-	if b.batch == nil {
-		return 0
-	}
-	return b.batch.Len()
-}
+// Len returns the size of the writes in bytes, which must stay below 4 GiB.
+func (b *Batch) Len() int { return len(b.entries) }
 
 // Empty reports whether Commit has nothing to do.
-func (b *Batch) Empty() bool { return b.batch == nil && b.err == nil }
+func (b *Batch) Empty() bool { return b.count == 0 && b.err == nil }
 
 // Commit makes the writes visible, all or none, and leaves the batch empty.
 func (b *Batch) Commit() error {
@@ -160,28 +131,24 @@ func (b *Batch) Commit() error {
 		b.puts = false
 	}
 	err := cmp.Or(b.err, b.store.corrupt())
-	if b.batch != nil {
-		if err == nil {
-			err = b.store.commit(b)
-		}
-		err = cmp.Or(err, b.batch.Close())
+	if err == nil && b.count > 0 {
+		err = b.store.commit(b.entries, b.count)
 	}
-	b.batch = nil
+	b.discard()
 	b.err = nil
-	b.slots = b.slots[:0]
-	if cap(b.slots) > rowSlots {
-		b.slots = nil
-	}
-	b.wide = false
 	return err
 }
 
+// maxKeptBytes is the most memory that an empty batch keeps.
+const maxKeptBytes = 128 << 10
+
 // discard drops the writes, but not an error.
 func (b *Batch) discard() {
-	if b.batch != nil {
-		b.note(b.batch.Close())
-		b.batch = nil
+	if cap(b.entries) > maxKeptBytes || b.store.isLarge(footprint(len(b.entries), b.count)) {
+		b.entries = nil
 	}
+	b.entries = b.entries[:0]
+	b.count = 0
 }
 
 func lowerTo(lowest *atomic.Int64, t base.Timestamp) {

@@ -23,7 +23,7 @@ type checkedFS struct {
 	damaged func(pebble.DataCorruptionInfo)
 }
 
-func (fs checkedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+func (fs *checkedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, opts...)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err

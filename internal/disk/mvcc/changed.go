@@ -11,7 +11,7 @@ import (
 
 // A transaction that has read a whole table must show at its commit that nothing there has been written since. To
 // look at every row would hold the range up for seconds. So each block of each file notes the times of its versions,
-// and the search skips the blocks that are too old. It still visits the memtables.
+// and the search skips the blocks that are too old. It still visits the arenas.
 
 const timeProperty = "regionfast.time.1"
 
@@ -63,7 +63,7 @@ func (r *Reader) changedWithin(span base.Span, isChange func([]byte) bool, steps
 		found, err := r.seek(span.Start, base.MaxTimestamp) // one row: the Bloom filters can answer
 		return found && isChange(r.it.Key()), err
 	}
-	err = r.within(span, func(it *pebble.Iterator) {
+	err = r.within(span, func(it *iterator) {
 		for ok := it.First(); ok && *steps > 0 && !changed; ok = it.NextPrefix() {
 			changed = isChange(it.Key())
 			*steps--
@@ -79,7 +79,7 @@ func (s *Store) changedInNewBlocks(
 	opts.LowerBound, opts.UpperBound = bounds(base.Span{Start: spans[0].Start, End: spans[len(spans)-1].End})
 	newer := sstable.NewBlockIntervalFilter(timeProperty, instant(t).Lower, math.MaxUint64, nil)
 	opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), newer) // Pebble adds one
-	it, err := s.db.NewIter(&opts)
+	it, _, err := s.newIterator(&opts)
 	if err != nil {
 		return false, err
 	}

@@ -13,7 +13,7 @@ import (
 // Most of a ledger is rows that are written once, and a pass that read them all in search of old
 // versions would cost more than the writes did. So each block of each file notes the times from
 // which it holds garbage: that of a deletion, and that of a version which the file holds together
-// with an older one. Collect visits only the rows of blocks whose time has come, and of memtables.
+// with an older one. Collect visits only the rows of blocks whose time has come, and of arenas.
 //
 // Two versions in different files go unnoticed until a compaction brings them together. That leaves
 // a row at most one old version in each level, like any overwritten key in an LSM tree.
@@ -70,6 +70,9 @@ func (s *Store) Collect(span base.Span, threshold base.Timestamp, maxKeys int) (
 
 // Compact rewrites the files of a span, which gives back the space of what has been collected there.
 func (s *Store) Compact(ctx context.Context, span base.Span) error {
+	if err := s.flushArenas(); err != nil {
+		return err
+	}
 	lower, upper := bounds(span)
 	return s.db.Compact(ctx, lower, upper, false)
 }
@@ -122,7 +125,7 @@ func (s *Store) findGarbage(span base.Span, threshold base.Timestamp, maxKeys in
 		due := sstable.NewBlockIntervalFilter(garbageProperty, 0, instant(threshold).Upper, nil)
 		opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), due) // Pebble adds one
 	}
-	suspects, err := it.Clone(pebble.CloneOptions{IterOptions: &opts})
+	suspects, err := it.Clone(&opts)
 	if err != nil {
 		_ = it.Close()
 		b.note(err)
@@ -140,8 +143,7 @@ func (s *Store) findGarbage(span base.Span, threshold base.Timestamp, maxKeys in
 		steps++
 		// Most rows only share a block with garbage, and a seek of the plain iterator would cost many steps.
 		prefix = append(prefix[:0], prefixOf(suspects.Key())...)
-		value := suspects.LazyValue()
-		suspect := deleted(suspects.Key()) || len(suspects.Key())+value.Len() >= largeVersion
+		suspect := deleted(suspects.Key()) || len(suspects.Key())+suspects.ValueLen() >= largeVersion
 		ok = suspects.Next()
 		if ok && bytes.Equal(prefixOf(suspects.Key()), prefix) {
 			suspect = true
@@ -157,7 +159,7 @@ func (s *Store) findGarbage(span base.Span, threshold base.Timestamp, maxKeys in
 }
 
 // collectRow deletes all of a row's garbage, so that a deletion never goes before what it hides. Rows must come in order.
-func (b *Batch) collectRow(it *pebble.Iterator, prefix []byte, threshold base.Timestamp, deletions bool) (steps int) {
+func (b *Batch) collectRow(it *iterator, prefix []byte, threshold base.Timestamp, deletions bool) (steps int) {
 	b.key = appendSeek(append(b.key[:0], prefix...), threshold)
 	// The step past the row before may have led here. A seek costs several steps.
 	there := it.Valid() && compare(it.Key(), b.key) >= 0

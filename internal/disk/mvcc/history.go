@@ -12,17 +12,17 @@ import (
 
 // History reads the versions with After < Time <= Through, from the store as it was when the History was made.
 // It skips the blocks of files that have no such version (see changed.go), so it costs about as much as was written
-// in that time, and not as much as the span holds. It must be closed, and soon, since it holds on to memtables.
+// in that time, and not as much as the span holds. It must be closed, and soon, since it holds on to arenas.
 type History struct {
 	after, through base.Timestamp
-	exact          *pebble.Iterator
-	recent         *pebble.Iterator // skips blocks, so it only suggests keys; nil until it is needed
+	exact          *iterator
+	recent         *iterator // skips blocks, so it only suggests keys; nil until it is needed
 	key            []byte
 }
 
 // History returns a reader of the versions with after < Time <= through. Making one reads nothing.
 func (s *Store) History(after, through base.Timestamp) (*History, error) {
-	exact, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	exact, _, err := s.newIterator(&pebble.IterOptions{UseL6Filters: true})
 	return &History{after: after, through: through, exact: exact}, err
 }
 
@@ -40,7 +40,7 @@ func (h *History) Keys(span base.Span, visit func(key base.Key, changed bool) bo
 	if h.recent == nil {
 		window := sstable.NewBlockIntervalFilter(timeProperty, instant(h.after).Upper, instant(h.through).Upper, nil)
 		filters := append(make([]pebble.BlockPropertyFilter, 0, 2), window) // Pebble adds one
-		h.recent, err = h.exact.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{PointKeyFilters: filters}})
+		h.recent, err = h.exact.Clone(&pebble.IterOptions{PointKeyFilters: filters})
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"regionfast/internal/base"
 )
 
-// The versions are spread over files and the memtable, and one key has far more than fewVersions.
+// The versions are spread over files and the arena, and one key has far more than fewVersions.
 func TestHistoryAgreesWithAList(t *testing.T) {
 	store, err := Open(Options{FS: vfs.NewMem(), Repeatable: true})
 	if err != nil {

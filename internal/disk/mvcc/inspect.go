@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -37,10 +36,10 @@ func (s *Store) position() uint64 {
 	return uint64(s.db.Metrics().Snapshots.EarliestSeqNum)
 }
 
-// noteFlush is for one flush at a time.
-func (s *Store) noteFlush(info pebble.FlushInfo) {
-	for i := 0; info.Err == nil && i < len(info.Output); i++ {
-		s.flushedTo.Store(max(s.flushedTo.Load(), uint64(info.Output[i].LargestSeqNum)+1))
+// noteIngested is for one ingestion at a time.
+func (s *Store) noteIngested(info pebble.TableIngestInfo) {
+	if info.Err == nil {
+		s.flushedTo.Store(uint64(info.GlobalSeqNum) + uint64(len(info.Tables)))
 	}
 }
 
@@ -64,12 +63,13 @@ func inspect(opts Options) (Condition, error) {
 	if err != nil {
 		return c, err
 	}
-	s := &Store{log: slog.New(slog.DiscardHandler), onCorruption: opts.Corrupt}
+	opts.Log = nil
+	s := newStore(opts)
 	options := s.pebbleOptions(opts)
 	options.ReadOnly = true
 	var newest uint64
 	if s.db, err = pebble.Open(opts.Dir, options); err == nil {
-		defer s.Close()
+		defer s.db.Close()
 		newest, err = s.describe(&c)
 	}
 	if err != nil && !errors.Is(err, pebble.ErrDBDoesNotExist) {

@@ -6,7 +6,6 @@ import (
 	"math/big"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"regionfast/internal/base"
 )
@@ -64,10 +63,9 @@ func (s *Store) Middle(span base.Span) (middle base.Key, ok bool, err error) {
 	var before []int // the bytes before each key, counting newest versions only
 	total := 0
 	for more := it.First(); more && len(keys) < sampleRows; more = it.NextPrefix() {
-		value := it.LazyValue()
 		keys = append(keys, keyOf(it.Key()))
 		before = append(before, total)
-		total += len(it.Key()) + value.Len()
+		total += len(it.Key()) + it.ValueLen()
 	}
 	if len(keys) < 2 {
 		return "", false, nil
@@ -91,7 +89,7 @@ func (s *Store) Middle(span base.Span) (middle base.Key, ok bool, err error) {
 
 // bisect finds the row in [low, high] with about half bytes between start and it. Each step moves a
 // bound to a real row, so the empty stretches of the key space cost nothing.
-func (s *Store) bisect(it *pebble.Iterator, start, low, high base.Key, half int64) (base.Key, error) {
+func (s *Store) bisect(it *iterator, start, low, high base.Key, half int64) (base.Key, error) {
 	for i := 0; i < maxBisections && low < high; i++ {
 		guess := midpoint(low, high)
 		size, err := s.Size(base.Span{Start: start, End: guess})

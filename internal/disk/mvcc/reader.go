@@ -12,13 +12,12 @@ import (
 // Reader reads rows. It sees at least the batches that were committed before it was made or last
 // refreshed, and each call sees a batch whole or not at all.
 //
-// It keeps one iterator for many calls, which holds on to memtables and files. So refresh a reader
+// It keeps one iterator for many calls, which holds on to arenas and files. So refresh a reader
 // now and then, even when it is idle.
 type Reader struct {
 	store   *Store
-	it      *pebble.Iterator // nil until needed, and while a call has it
-	changes uint64           // the store's count before the iterator was made
-	wanted  uint64           // the store's count at the last Refresh
+	it      *iterator // nil until needed, and while a call has it
+	view    *view     // the iterator's
 	bounded bool
 	key     []byte
 }
@@ -28,8 +27,7 @@ func (s *Store) NewReader() *Reader { return &Reader{store: s} }
 
 // Refresh makes later calls see every batch committed so far. It is cheap.
 func (r *Reader) Refresh() {
-	r.wanted = r.store.changes.count.Load()
-	if r.changes < r.store.changes.wide.Load() {
+	if r.view != r.store.view.Load() {
 		r.Close()
 	}
 }
@@ -40,23 +38,23 @@ func (r *Reader) Close() {
 		_ = r.it.Close() // the call that met an error has returned it
 		r.it = nil
 	}
+	r.view = nil
 }
 
+// open readies the iterator for a seek. A new one must open a file in each sorted run, but commits change no file.
 func (r *Reader) open() (err error) {
-	if r.it == nil {
-		r.changes = r.store.changes.count.Load()
-		r.bounded = false
-		r.it, err = r.store.db.NewIter(&pebble.IterOptions{UseL6Filters: r.store.filtersFitInCache()})
+	if r.it != nil {
+		r.it.catchUp()
+		return nil
 	}
+	r.bounded = false
+	r.it, r.view, err = r.store.newIterator(&pebble.IterOptions{UseL6Filters: r.store.filtersFitInCache()})
 	return err
 }
 
 // seek finds a row's newest version with Time <= at.
 func (r *Reader) seek(key base.Key, at base.Timestamp) (bool, error) {
 	r.key = appendSeek(appendPrefix(r.key[:0], key), at)
-	if r.changes < r.wanted && r.changes < r.store.changes.byRow[slotOf(r.key)].Load() {
-		r.Close()
-	}
 	if err := r.open(); err != nil {
 		return false, err
 	}
@@ -96,27 +94,24 @@ func (r *Reader) Before(key base.Key, v base.Version) ([]byte, error) {
 
 // within lends the iterator to walk, bounded to a span. Meanwhile the reader has none, so that walk
 // may call the reader again.
-func (r *Reader) within(span base.Span, walk func(*pebble.Iterator)) error {
+func (r *Reader) within(span base.Span, walk func(*iterator)) error {
 	if span.Empty() {
 		return nil
-	}
-	if r.changes < r.wanted {
-		r.Close()
 	}
 	if err := r.open(); err != nil {
 		return err
 	}
 	it := r.it
-	changes := r.changes
+	view := r.view
 	r.it = nil
 	it.SetBounds(bounds(span))
 	walk(it)
-	// If the store has changed, walk may have called Refresh, which could not reach this iterator.
-	if it.Error() != nil || r.it != nil || changes != r.store.changes.count.Load() {
+	// If the view has changed, walk may have called Refresh, which could not reach this iterator.
+	if it.Error() != nil || r.it != nil || view != r.store.view.Load() {
 		return it.Close()
 	}
 	r.it = it
-	r.changes = changes
+	r.view = view
 	r.bounded = true
 	return nil
 }
@@ -134,7 +129,7 @@ type visitor = func(base.Key, []byte, base.Version) bool
 // Walk is Scan, but also calls fn with a nil row for each key that it passes over, because that was deleted or not
 // yet written at the timestamp. There may be millions in a row, and the caller can stop among them.
 func (r *Reader) Walk(span base.Span, at base.Timestamp, reverse bool, fn visitor) error {
-	return r.within(span, func(it *pebble.Iterator) {
+	return r.within(span, func(it *iterator) {
 		if reverse {
 			walkBackward(it, at, fn)
 			return
@@ -160,7 +155,7 @@ const stepsBeforeSkip = 3
 // caller can bound its work, fn is called with a nil row for each such key from which the walk seeks.
 func (r *Reader) WalkOnly(span base.Span, at base.Timestamp, only Filter, fn visitor) error {
 	var target []byte
-	return r.within(span, func(it *pebble.Iterator) {
+	return r.within(span, func(it *iterator) {
 		passed := 0 // keys of other tables, since the last that the filter held
 		for ok := it.First(); ok; {
 			prefix := prefixOf(it.Key())
@@ -182,7 +177,7 @@ func (r *Reader) WalkOnly(span base.Span, at base.Timestamp, only Filter, fn vis
 
 // visitAt calls fn for the key whose newest version the iterator is at, and moves to the next key. It reports whether
 // there is one, and fn wants it.
-func visitAt(it *pebble.Iterator, at base.Timestamp, scratch *[]byte, fn visitor) bool {
+func visitAt(it *iterator, at base.Timestamp, scratch *[]byte, fn visitor) bool {
 	if timeOf(it.Key()) > at {
 		*scratch = appendSeek(append((*scratch)[:0], prefixOf(it.Key())...), at)
 		if !it.SeekGE(*scratch) {
@@ -197,7 +192,7 @@ func visitAt(it *pebble.Iterator, at base.Timestamp, scratch *[]byte, fn visitor
 }
 
 // current returns a copy of the iterator's row, which is nil for a deletion. If that fails, the iterator has the error.
-func current(it *pebble.Iterator) (row []byte, v base.Version, ok bool) {
+func current(it *iterator) (row []byte, v base.Version, ok bool) {
 	if deleted(it.Key()) {
 		return nil, versionOf(it.Key()), true
 	}
@@ -207,7 +202,7 @@ func current(it *pebble.Iterator) (row []byte, v base.Version, ok bool) {
 
 // scanForward visits each key. If that has a version with Time <= at, visible is true, and the iterator is at the
 // newest such version.
-func scanForward(it *pebble.Iterator, at base.Timestamp, visit func(prefix []byte, visible bool) bool) {
+func scanForward(it *iterator, at base.Timestamp, visit func(prefix []byte, visible bool) bool) {
 	var target []byte
 	for ok := it.First(); ok; {
 		if timeOf(it.Key()) <= at {
@@ -227,11 +222,7 @@ const stepsBeforeSeek = 4
 
 // walkBackward is Walk from the last key. Going back it meets a key's oldest version first, so it knows the right one
 // only once it has passed that.
-//
-// It never calls Prev after SeekGE. Pebble keeps a large batch as a sorted list until the next flush, and a forward
-// seek that passes the upper bound jumps to the end of that list. A step back then walks all the way back from there,
-// and to do that for each row takes quadratic time.
-func walkBackward(it *pebble.Iterator, at base.Timestamp, fn visitor) {
+func walkBackward(it *iterator, at base.Timestamp, fn visitor) {
 	var prefix []byte
 	for valid := it.Last(); valid; {
 		prefix = append(prefix[:0], prefixOf(it.Key())...)

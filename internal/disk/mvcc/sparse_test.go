@@ -33,7 +33,7 @@ func TestImportingAChunkDoesNotVisitEveryRowThatItRemoves(t *testing.T) {
 	defer export.Close()
 	writes := 0
 	count := func(b *Batch) error {
-		writes += int(b.writes().Count())
+		writes += b.count
 		return b.Commit()
 	}
 	for last := false; !last; {

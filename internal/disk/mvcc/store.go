@@ -8,8 +8,13 @@
 // with other contents. That is what lets a replica replay its log over rows that are already there,
 // and merge a snapshot into them.
 //
-// Pebble's own log is off, because the Raft log already has every write. So a committed batch is
-// visible at once but durable only after Flush, and a crash leaves a prefix of the batches.
+// Pebble holds only files. Batches gather in an arena, which is written as sorted files and ingested, all at once:
+//
+//	Batch --> arena (takes writes) --> full arenas --> sorted files --> Pebble, which compacts them
+//	          `------------- every read sees all of these, through one iterator --------------'
+//
+// There is no log, because the Raft log already has every write. So a committed batch is visible at once but durable
+// only after Flush. Every kind of write takes this one way, in order, so a crash leaves a prefix of the batches.
 //
 // Locks, unresolved writes and which timestamps may be read are package replica's business.
 package mvcc
@@ -17,6 +22,7 @@ package mvcc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/bits"
@@ -63,15 +69,28 @@ type Store struct {
 	db  *pebble.DB
 	log *slog.Logger
 
+	fs          vfs.FS
+	dir         string
+	fileOptions sstable.WriterOptions
+	fileBytes   int           // of entries, from which a file is full
+	stagedFiles atomic.Uint64 // how many have been named
+	background  func()
+
+	arenaBytes int
+	view       atomic.Pointer[view] // changed under queue.mu
+	queue      arenaQueue
+	writing    sync.Mutex // orders the batches, and guards active. It is taken before queue.mu
+	active     *arena     // the view's newest, if that takes writes
+
 	repeatable bool
 	watcher    Watcher
 	flushes    atomic.Uint64
 	flushedTo  atomic.Uint64 // see Flushed
 
+	cache        *pebble.Cache
 	cacheBytes   int64
 	flushedBytes atomic.Int64 // the size of the files, as of the last Flush
 
-	changes          changeLog // so that a reader can tell whether its iterator will do
 	backgroundErrors atomic.Uint64
 	corruption       atomic.Pointer[error]
 	onCorruption     func(error)
@@ -90,18 +109,43 @@ type Store struct {
 
 // Open opens a store, or creates one.
 func Open(opts Options) (*Store, error) {
-	s := &Store{log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), repeatable: opts.Repeatable, onCorruption: opts.Corrupt, partial: map[base.Key]struct{}{}}
-	s.watcher = opts.Watcher
-	options := s.pebbleOptions(opts)
-	s.cacheBytes = options.CacheSize
-	db, err := pebble.Open(opts.Dir, options)
-	if err != nil {
+	s := newStore(opts)
+	if err := s.open(s.pebbleOptions(opts)); err != nil {
 		return nil, fmt.Errorf("opening the rows in %s: %w", opts.Dir, err)
 	}
-	s.db = db
+	return s, nil
+}
+
+func newStore(opts Options) *Store {
+	memory := cmp.Or(opts.Memory, 256<<20)
+	s := &Store{
+		log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), dir: opts.Dir, repeatable: opts.Repeatable,
+		watcher: opts.Watcher, background: opts.Background, onCorruption: opts.Corrupt,
+		cacheBytes: memory * 3 / 8, arenaBytes: int(min(max(memory/32, 1<<20), 128<<20)),
+		fileBytes: 16 << 20, partial: map[base.Key]struct{}{},
+	}
+	s.queue.init()
+	s.view.Store(new(view))
+	return s
+}
+
+func (s *Store) open(options *pebble.Options) (err error) {
+	s.cache = pebble.NewCache(s.cacheBytes)
+	defer s.cache.Unref() // Pebble keeps it until Close
+	options.Cache = s.cache
+	options.EnsureDefaults()
+	s.fs = options.FS
+	if s.db, err = pebble.Open(s.dir, options); err != nil {
+		return err
+	}
+	if err := s.removeStagedFiles(); err != nil {
+		return errors.Join(err, s.db.Close())
+	}
+	s.fileOptions = options.MakeWriterOptions(0, s.db.TableFormat())
+	s.fileOptions.DisableValueBlocks = true // as in compactions
 	s.flushedTo.Store(s.position())
 	s.measureFiles()
-	return s, nil
+	return nil
 }
 
 func (s *Store) measureFiles() { s.flushedBytes.Store(s.db.Metrics().Total().TablesSize) }
@@ -120,18 +164,15 @@ const repeatableRuns = 4
 
 // pebbleOptions holds the tuning. The measurements are in journal/storage-tuning.md.
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
-	memory := cmp.Or(opts.Memory, 256<<20)
-	memTable := min(max(memory/32, 1<<20), 32<<20)
 	events := &pebble.EventListener{
 		BackgroundError: s.backgroundError, DataCorruption: s.foundCorruption,
-		CompactionEnd: s.compacted, FlushEnd: s.flushed,
+		CompactionEnd: s.compacted, TableIngested: s.noteIngested,
 	}
 	if opts.Background != nil {
-		events.FlushBegin = func(pebble.FlushInfo) { opts.Background() }
 		events.CompactionBegin = func(pebble.CompactionInfo) { opts.Background() }
 	}
 	o := &pebble.Options{
-		FS:                      checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption},
+		FS:                      &checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption},
 		Comparer:                comparer,
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		DisableWAL:              true,
@@ -139,16 +180,13 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		EventListener:           events,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newGarbageCollector, newTimeCollector},
 
-		CacheSize:                   memory * 3 / 8, // memtables are counted in it
-		MemTableSize:                uint64(memTable),
-		MemTableStopWritesThreshold: 4,
+		MemTableSize: 256 << 10, // it stays empty
 
 		// Every flush spans all keys, so each compaction out of level 0 rewrites the level below. Five replicas pay for
 		// that, and one for a read of each flush that waits. Pebble counts a flush twice, so this is eight.
-		L0CompactionThreshold: 16,
-		// A write that stalls holds up every range of a shard. Slower reads are the lesser evil.
-		L0StopWritesThreshold:      200,
-		LBaseMaxBytes:              max(4*memTable, 64<<20),
+		L0CompactionThreshold:      16,
+		L0StopWritesThreshold:      maxRuns,
+		LBaseMaxBytes:              max(4*int64(s.arenaBytes), 64<<20),
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(opts.Compactions, 1) },
 		MaxOpenFiles:               min(cmp.Or(opts.MaxOpenFiles, maxOpenFiles), maxOpenFiles),
 	}
@@ -166,12 +204,17 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
 	}
+	// Collect's tombstones make a tenth of a flush's blocks dense. At Pebble's 0.1, that compacts all of level 0 early.
+	o.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	o.Experimental.FileCacheShards = 4
 	return o
 }
 
 // Close does not flush.
-func (s *Store) Close() error { return s.db.Close() }
+func (s *Store) Close() error {
+	s.dropArenas()
+	return s.db.Close()
+}
 
 // Flush returns once every batch that was committed before it is durable. While the disk is full it
 // waits.
@@ -179,13 +222,9 @@ func (s *Store) Flush() error {
 	if err := s.corrupt(); err != nil {
 		return err
 	}
-	defer s.changes.noteRewrite()
 	defer s.measureFiles()
-	if err := s.db.Flush(); err != nil {
+	if err := s.flushArenas(); err != nil {
 		return err
-	}
-	if s.watcher != nil {
-		s.watcher.Flushed()
 	}
 	if !s.repeatable || s.flushes.Add(1)%repeatableRuns != 0 {
 		return nil
@@ -196,7 +235,7 @@ func (s *Store) Flush() error {
 
 // Meta calls fn with a copy of each piece of metadata, in order.
 func (s *Store) Meta(fn func(name string, value []byte)) error {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: appendMeta(nil, "")})
+	it, _, err := s.newIterator(&pebble.IterOptions{LowerBound: appendMeta(nil, "")})
 	if err != nil {
 		return err
 	}
@@ -211,7 +250,7 @@ func (s *Store) Meta(fn func(name string, value []byte)) error {
 }
 
 // copyValue never returns nil without an error. The iterator keeps the error too.
-func copyValue(it *pebble.Iterator) ([]byte, error) {
+func copyValue(it *iterator) ([]byte, error) {
 	value, err := it.ValueAndErr()
 	if err != nil {
 		return nil, err
@@ -219,19 +258,14 @@ func copyValue(it *pebble.Iterator) ([]byte, error) {
 	return append(make([]byte, 0, len(value)), value...), nil
 }
 
-func (s *Store) iterate(span base.Span) (*pebble.Iterator, error) {
+func (s *Store) iterate(span base.Span) (*iterator, error) {
 	lower, upper := bounds(span)
-	return s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	it, _, err := s.newIterator(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	return it, err
 }
 
 // compacted has readers let go of the files that were replaced. On a full disk no write may come to do that.
-func (s *Store) compacted(pebble.CompactionInfo) { s.changes.noteRewrite() }
-
-// flushed does the same for a memtable.
-func (s *Store) flushed(info pebble.FlushInfo) {
-	s.noteFlush(info)
-	s.changes.noteRewrite()
-}
+func (s *Store) compacted(pebble.CompactionInfo) { s.renewView() }
 
 // foundCorruption makes every later Commit and Flush fail, so that the node stops even if only a
 // compaction met the damage.
@@ -252,7 +286,7 @@ func (s *Store) corrupt() error {
 	return nil
 }
 
-// backgroundError logs the 1st, 2nd, 4th, ... failure, because Pebble retries without a pause.
+// backgroundError logs the 1st, 2nd, 4th, ... failure, because retries come fast.
 func (s *Store) backgroundError(err error) {
 	if n := s.backgroundErrors.Add(1); bits.OnesCount64(n) == 1 {
 		s.log.Error("cannot write rows to disk; trying again", "error", err.Error(), "failures", n)
@@ -285,17 +319,17 @@ func (s *Store) Metrics() Metrics {
 	m := s.db.Metrics()
 	var written uint64
 	for _, level := range m.Levels {
-		written += level.TableBytesFlushed + level.TableBytesCompacted
+		written += level.TableBytesIngested + level.TableBytesCompacted
 	}
 	return Metrics{
 		DiskBytes:           int64(m.DiskSpaceUsage()),
-		MemTableBytes:       int64(m.MemTable.Size + m.MemTable.ZombieSize),
+		MemTableBytes:       s.view.Load().bytes(),
 		CacheBytes:          m.BlockCache.Size,
 		CompactionDebtBytes: int64(m.Compact.EstimatedDebt),
 		ReadAmplification:   int64(m.ReadAmp()),
 		CacheHits:           m.BlockCache.Hits,
 		CacheMisses:         m.BlockCache.Misses,
-		Flushes:             m.Flush.Count,
+		Flushes:             s.queue.flushedCount(),
 		Compactions:         m.Compact.Count,
 		WrittenBytes:        int64(written),
 		BackgroundErrors:    int64(s.backgroundErrors.Load()),

@@ -106,7 +106,7 @@ func TestAScanMayCallItsReader(t *testing.T) {
 	}
 }
 
-// Memtables are small, so power is lost in the middle of background flushes and compactions too.
+// Arenas are small, so power is lost in the middle of background flushes and compactions too.
 func TestACrashLeavesAPrefixOfTheBatches(t *testing.T) {
 	fs, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	s := open(t, fs)
@@ -136,7 +136,7 @@ func TestAFlushOutlastsAFullDisk(t *testing.T) {
 	var failures atomic.Int32
 	fs := vfs.NewCrashableMem()
 	s := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") && failures.Add(1) <= 5 {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, stagedSuffix) && failures.Add(1) <= 5 {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -311,7 +311,7 @@ func TestARowWithManyVersionsIsNotWalked(t *testing.T) {
 			t.Fatalf("at %d: %v, %v", time, v, err)
 		}
 	}
-	stats := r.it.Stats()
+	stats := r.it.files.Stats()
 	if steps := stats.ForwardStepCount[pebble.InternalIterCall] + stats.ReverseStepCount[pebble.InternalIterCall]; steps > 200 {
 		t.Errorf("%d steps", steps)
 	}
@@ -379,7 +379,7 @@ func TestShardsWriteReadAndCollectTogether(t *testing.T) {
 	}
 }
 
-func TestAReaderKeepsItsIteratorUntilItsRowChanges(t *testing.T) {
+func TestAReaderKeepsItsIteratorAcrossCommits(t *testing.T) {
 	s, err := Open(Options{FS: vfs.NewMem(), Repeatable: true})
 	must(t, err)
 	defer s.Close()
@@ -387,30 +387,35 @@ func TestAReaderKeepsItsIteratorUntilItsRowChanges(t *testing.T) {
 	defer r.Close()
 	expect := func(key base.Key, want string, reopens bool) {
 		t.Helper()
-		before := r.changes
+		before := r.it
 		r.Refresh()
 		row, _, err := r.Get(key, base.MaxTimestamp)
 		must(t, err)
-		if string(row) != want || (r.changes != before) != reopens {
-			t.Fatalf("%q is %q, and not %q; the iterator was of change %d, and is of %d", key, row, want, before, r.changes)
+		if string(row) != want || (r.it != before) != reopens {
+			t.Fatalf("%q is %q, and not %q; a new iterator: %t", key, row, want, r.it != before)
 		}
 	}
 	b := s.NewBatch()
-	expect("a", "", false)
+	expect("a", "", true)
 	b.Put("a", base.Version{Time: 1}, []byte("one"))
 	must(t, b.Commit())
-	expect("b", "", false)
-	expect("a", "one", true)
+	expect("b", "", true) // the first write has begun an arena
+	expect("a", "one", false)
 
 	b.Clear(base.Point("a")) // with a point tombstone
 	must(t, b.Commit())
-	expect("a", "", true)
+	expect("a", "", false)
 
 	b.Put("a", base.Version{Time: 2}, []byte("two"))
 	must(t, b.Commit())
-	expect("a", "two", true)
+	expect("a", "two", false)
 	b.Put("c", base.Version{Time: 3}, []byte("three"))
 	b.Clear(base.Span{Start: "a", End: "d"}) // with a range tombstone
 	must(t, b.Commit())
-	expect("a", "", true)
+	expect("a", "", false)
+
+	must(t, s.Flush())
+	b.Put("a", base.Version{Time: 4}, []byte("four"))
+	must(t, b.Commit())
+	expect("a", "four", true)
 }

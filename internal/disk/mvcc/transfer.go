@@ -75,17 +75,17 @@ func CutChunk(data []byte, within base.Span, end base.Key) ([]byte, error) {
 	return k.encode(len(data)), nil
 }
 
-// Export is a span's versions as they were at one moment. It holds no memtable or file between
+// Export is a span's versions as they were at one moment. It holds no arena or file between
 // calls, so it may be read slowly.
 type Export struct {
-	snapshot *pebble.Snapshot
+	snapshot *snapshot
 	from, to []byte
 }
 
 // Export begins an export of what has been committed so far. It must be closed.
 func (s *Store) Export(span base.Span) *Export {
 	from, to := bounds(span)
-	return &Export{s.db.NewSnapshot(), from, to}
+	return &Export{s.newSnapshot(from, to), from, to}
 }
 
 // versionOverhead is about what a version adds to a chunk besides its key and row.
@@ -94,13 +94,13 @@ const versionOverhead = 4
 // Next returns the next chunk, of about maxBytes but with at least one version if any is left.
 // Together the chunks cover the span, by key and then newest first; there is always at least one.
 func (e *Export) Next(maxBytes int) (data []byte, last bool, err error) {
-	it, err := e.snapshot.NewIter(&pebble.IterOptions{LowerBound: e.from, UpperBound: e.to})
+	it, err := e.snapshot.newIterator(&pebble.IterOptions{LowerBound: e.from, UpperBound: e.to})
 	if err != nil {
 		return nil, false, err
 	}
 	k := chunk{from: e.from, to: e.to}
 	size := 0
-	var arena []byte // if it moves as it grows, earlier versions keep the old one
+	var copies []byte // if it moves as it grows, earlier versions keep the old one
 	for ok := it.First(); ok; ok = it.Next() {
 		row, err := it.ValueAndErr()
 		if err != nil {
@@ -111,21 +111,21 @@ func (e *Export) Next(maxBytes int) (data []byte, last bool, err error) {
 			k.to = bytes.Clone(it.Key())
 			break
 		}
-		start := len(arena)
-		arena = append(append(arena, it.Key()...), row...)
-		k.versions = append(k.versions, storedVersion{arena[start:][:len(it.Key())], arena[start+len(it.Key()):]})
+		start := len(copies)
+		copies = append(append(copies, it.Key()...), row...)
+		k.versions = append(k.versions, storedVersion{copies[start:][:len(it.Key())], copies[start+len(it.Key()):]})
 	}
 	if err := it.Close(); err != nil {
 		return nil, false, err
 	}
 	e.from = k.to
-	return k.encode(len(arena) + versionOverhead*len(k.versions) + 2*len(k.to) + 64), bytes.Equal(k.to, e.to), nil
+	return k.encode(len(copies) + versionOverhead*len(k.versions) + 2*len(k.to) + 64), bytes.Equal(k.to, e.to), nil
 }
 
 // Close ends the export. It may be called again.
 func (e *Export) Close() {
 	if e.snapshot != nil {
-		_ = e.snapshot.Close() // it has no error to give
+		e.snapshot.close()
 		e.snapshot = nil
 	}
 }
@@ -173,7 +173,7 @@ func (s *Store) importWith(
 		s.partial[done.End] = struct{}{}
 	}
 
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: k.from, UpperBound: k.to})
+	it, _, err := s.newIterator(&pebble.IterOptions{LowerBound: k.from, UpperBound: k.to})
 	if err != nil {
 		return err
 	}
@@ -219,7 +219,7 @@ func (s *Store) importWith(
 
 // deleteRowsBefore deletes from an iterator's position up to the row of the next incoming version, or else to that of a
 // chunk's end. It moves the iterator there, and reports whether that is still valid.
-func (b *Batch) deleteRowsBefore(it *pebble.Iterator, incoming []storedVersion, end []byte) bool {
+func (b *Batch) deleteRowsBefore(it *iterator, incoming []storedVersion, end []byte) bool {
 	if len(incoming) > 0 {
 		end = incoming[0].key
 	}

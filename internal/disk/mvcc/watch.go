@@ -2,10 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"regionfast/internal/base"
 )
@@ -19,48 +15,22 @@ type Watcher interface {
 }
 
 // Written is a copy of a batch.
-type Written struct{ repr []byte }
-
-// Size returns a bound on what the batch takes in a memtable.
-func (w Written) Size() int {
-	const maxNodeBytes = 200
-	header, _ := batchrepr.ReadHeader(w.repr)
-	return len(w.repr) + maxNodeBytes*int(header.Count)
+type Written struct {
+	entries []byte
+	count   int
 }
+
+// Size returns what the batch takes in an arena.
+func (w Written) Size() int { return footprint(len(w.entries), w.count) }
 
 // Meta calls fn for each piece of metadata that the batch sets.
 func (w Written) Meta(fn func(name string, value []byte)) {
-	for writes := batchrepr.Read(w.repr); ; {
-		kind, stored, value, ok, _ := writes.Next() // the batch has been committed, so it is well formed
-		if !ok {
-			return
-		}
-		if kind == pebble.InternalKeyKindSet && bytes.HasPrefix(stored, []byte(base.MaxKey)) {
-			fn(string(keyOf(stored)[len(base.MaxKey):]), value)
+	for e := entry(w.entries); len(e) > 0; e = e.next() {
+		if e.kind() == setEntry && bytes.HasPrefix(e.key(), []byte(base.MaxKey)) {
+			fn(string(keyOf(e.key())[len(base.MaxKey):]), e.value())
 		}
 	}
 }
 
 // Redo commits a batch that was written to another store.
-func (s *Store) Redo(w Written) error {
-	batch := s.db.NewBatch()
-	if err := batch.SetRepr(bytes.Clone(w.repr)); err != nil {
-		return err
-	}
-	defer s.changes.noteRewrite()
-	return cmp.Or(batch.Commit(pebble.NoSync), batch.Close())
-}
-
-// commit makes a batch visible.
-func (s *Store) commit(b *Batch) error {
-	var written Written
-	if s.watcher != nil {
-		written.repr = bytes.Clone(b.batch.Repr()) // Pebble takes a large batch's memory over
-	}
-	err := b.batch.Commit(pebble.NoSync)
-	s.changes.noteCommit(b.slots, b.wide)
-	if s.watcher != nil && err == nil {
-		s.watcher.Committed(written)
-	}
-	return err
-}
+func (s *Store) Redo(w Written) error { return s.commit(w.entries, w.count) }

@@ -3,12 +3,10 @@ package mvcc
 // These tests count work, and not time.
 
 import (
-	"log/slog"
 	"slices"
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
@@ -16,21 +14,20 @@ import (
 
 // openCounting returns a store that counts its comparisons of keys. It flushes only when it is told to.
 func openCounting(t *testing.T) (*Store, *atomic.Int64) {
-	s, count := &Store{log: slog.New(slog.DiscardHandler)}, new(atomic.Int64)
-	options, counting := s.pebbleOptions(Options{FS: vfs.NewMem(), Memory: 32 << 20, Repeatable: true}), *comparer
+	opts := Options{FS: vfs.NewMem(), Memory: 32 << 20, Repeatable: true}
+	s, count := newStore(opts), new(atomic.Int64)
+	options, counting := s.pebbleOptions(opts), *comparer
 	counting.Compare = func(a, b []byte) int {
 		count.Add(1)
 		return compare(a, b)
 	}
 	options.Comparer = &counting
-	var err error
-	s.db, err = pebble.Open("", options)
-	must(t, err)
+	must(t, s.open(options))
 	t.Cleanup(func() { must(t, s.Close()) })
 	return s, count
 }
 
-// A load is one large batch, which Pebble keeps as a list. All its keys lie above those that are scanned.
+// A load is one large batch, which is an arena of its own. All its keys lie above those that are scanned.
 func TestABackwardScanAfterALoadTakesLinearTime(t *testing.T) {
 	const rows, scanned = 6000, 1000
 	s, comparisons := openCounting(t)

@@ -21,7 +21,7 @@ const (
 	DefaultHTTP   = "127.0.0.1:7480"
 )
 
-// minMemory is the least in which the memtables, the queues and one statement fit.
+// minMemory is the least in which the arenas, the queues and one statement fit.
 const minMemory = 64 << 20
 
 // Config is the flags of "regionfast start". Errors name them as flags.

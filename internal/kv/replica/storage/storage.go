@@ -2,8 +2,8 @@
 //
 // All ranges share one store of rows, which has no log of its own, since the Raft log is that:
 //
-//	apply --> Rows (a shard's batches) --> memtable --> Flusher --> files --> Collector
-//	          with a state now and then                 the log may be cut
+//	apply --> Rows (a shard's batches) --> arena --> Flusher --> files --> Collector
+//	          with a state now and then              the log may be cut
 //
 // A crash leaves a prefix of the batches. So a state is written after its rows, and a threshold before the deletions
 // that rely on it. A restart then applies the log again from each saved state. Spans says which range may write to

@@ -1,0 +1,281 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// view is the arenas that a read must lay over the files. It never changes, but is replaced.
+type view struct {
+	arenas []*arena // the newest first
+}
+
+func (v *view) layers() []layer {
+	layers := make([]layer, len(v.arenas))
+	for i, a := range v.arenas {
+		layers[i] = a.now()
+	}
+	return layers
+}
+
+func (v *view) bytes() (sum int64) {
+	for _, a := range v.arenas {
+		sum += a.size.Load()
+	}
+	return sum
+}
+
+// arenaQueue is how far the arenas have come. They are flushed one at a time, the oldest first.
+type arenaQueue struct {
+	mu              sync.Mutex // never held during a call to Pebble
+	changed         sync.Cond
+	sealed, flushed int64 // counts, since Open
+	flushing        bool
+	stopped         error // why no more will be flushed
+	snapshots       map[*snapshot]struct{}
+}
+
+func (q *arenaQueue) init() {
+	q.changed.L = &q.mu
+	q.snapshots = map[*snapshot]struct{}{}
+}
+
+func (q *arenaQueue) flushedCount() int64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.flushed
+}
+
+// awaitFlushed returns once so many arenas have been flushed.
+func (q *arenaQueue) awaitFlushed(count int64) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.flushed < count {
+		if q.stopped != nil {
+			return q.stopped
+		}
+		q.changed.Wait()
+	}
+	return nil
+}
+
+// ifCurrent calls hold, and reports that, if a view is still the store's. Its arenas are then alive, and any files
+// that were seen since it was loaded have all that is older than those, and nothing newer.
+func (s *Store) ifCurrent(v *view, hold func()) bool {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	if s.view.Load() != v {
+		return false
+	}
+	hold()
+	return true
+}
+
+// renewView has readers make new iterators.
+func (s *Store) renewView() {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	s.view.Store(&view{s.view.Load().arenas})
+}
+
+const (
+	// maxArenas take an eighth of a node's memory. With so many, writes wait for a flush.
+	maxArenas = 4
+	// maxRuns is how many flushes may wait for a compaction before the next one waits too. A write that stalls holds up
+	// every range of a shard, so slower reads are the lesser evil.
+	maxRuns = 200
+	// retryPause is between attempts to flush.
+	retryPause = 20 * time.Millisecond
+)
+
+// isLarge reports whether a batch becomes an arena of its own, which is indexed without holding up the other writers.
+// The limit is some 80,000 narrow rows, or 30 ms.
+func (s *Store) isLarge(size int) bool { return size > min(s.arenaBytes/2, 8<<20) }
+
+// commit makes a batch visible. It keeps the entries of a large one.
+func (s *Store) commit(entries []byte, count int) error {
+	if len(entries) >= int(noOffset) {
+		return fmt.Errorf("a batch of %d bytes is too large", len(entries))
+	}
+	var err error
+	if size := footprint(len(entries), count); s.isLarge(size) {
+		err = s.addArena(arenaOf(entries))
+	} else {
+		err = s.addEntries(entries, size)
+	}
+	if s.watcher != nil && err == nil {
+		s.watcher.Committed(Written{bytes.Clone(entries), count})
+	}
+	return err
+}
+
+func (s *Store) addEntries(entries []byte, size int) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.active == nil || !s.active.hasRoom(size) {
+		if err := s.makeRoom(maxArenas - 1); err != nil {
+			return err
+		}
+		a, err := mapArena(s.arenaBytes)
+		if err != nil {
+			return err
+		}
+		s.push(a)
+	}
+	s.active.add(entries)
+	return nil
+}
+
+func (s *Store) addArena(a *arena) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.makeRoom(maxArenas - 1); err != nil {
+		return err
+	}
+	s.push(a)
+	return s.makeRoom(maxArenas)
+}
+
+// makeRoom seals the active arena, and waits until no more than some are left. The caller holds s.writing.
+func (s *Store) makeRoom(left int64) error {
+	if s.repeatable {
+		left = 0
+	}
+	return s.queue.awaitFlushed(s.seal() - left)
+}
+
+// push makes an arena the active one. The caller holds s.writing.
+func (s *Store) push(a *arena) {
+	a.unreserve = s.cache.Reserve(min(len(a.data), s.arenaBytes))
+	s.active = a
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	s.view.Store(&view{append([]*arena{a}, s.view.Load().arenas...)})
+}
+
+// seal has the active arena flushed, if there is one, and returns the count so far. The caller holds s.writing.
+func (s *Store) seal() int64 {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	if s.active != nil {
+		s.active = nil
+		s.queue.sealed++
+		s.startFlush()
+	}
+	return s.queue.sealed
+}
+
+// flushArenas returns once every batch so far is in files.
+func (s *Store) flushArenas() error {
+	s.writing.Lock()
+	sealed := s.seal()
+	s.writing.Unlock()
+	err := s.queue.awaitFlushed(sealed)
+	if s.watcher != nil && err == nil {
+		s.watcher.Flushed()
+	}
+	return err
+}
+
+// startFlush begins the next flush, if one is due. The caller holds queue.mu.
+func (s *Store) startFlush() {
+	q := &s.queue
+	if q.flushing || q.stopped != nil || q.flushed == q.sealed {
+		return
+	}
+	q.flushing = true
+	arenas := s.view.Load().arenas
+	go s.flush(arenas[len(arenas)-1])
+}
+
+func (s *Store) flush(oldest *arena) {
+	if s.background != nil {
+		s.background()
+	}
+	err := s.ingestPatiently(oldest.now())
+	if err == nil {
+		s.retire(oldest)
+	}
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if err == nil {
+		q.flushed++
+	} else {
+		q.stopped = err
+	}
+	q.flushing = false
+	q.changed.Broadcast()
+	s.startFlush()
+}
+
+// ingestPatiently outlasts a full disk, and compactions that are far behind. It fails on damage, and at Close.
+func (s *Store) ingestPatiently(l layer) error {
+	for {
+		if s.db.Metrics().Levels[0].Sublevels < maxRuns || s.repeatable {
+			err := s.ingestLayer(l)
+			if err == nil {
+				return nil
+			}
+			s.backgroundError(err)
+		}
+		s.queue.mu.Lock()
+		stopped := s.queue.stopped
+		s.queue.mu.Unlock()
+		if err := errors.Join(stopped, s.corrupt()); err != nil {
+			return err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+func (s *Store) ingestLayer(l layer) error {
+	files := s.newSortedFiles(l.cleared)
+	defer files.discard()
+	if err := l.each(nil, nil, files.add); err != nil {
+		return err
+	}
+	return files.ingest()
+}
+
+// retire lets go of the oldest arena, which the files now have.
+func (s *Store) retire(oldest *arena) {
+	s.queue.mu.Lock()
+	arenas := s.view.Load().arenas
+	s.view.Store(&view{slices.Clone(arenas[:len(arenas)-1])})
+	snapshots := slices.Collect(maps.Keys(s.queue.snapshots))
+	s.queue.mu.Unlock()
+	for _, snapshot := range snapshots {
+		snapshot.detach(oldest)
+	}
+	oldest.unreserve()
+	oldest.release()
+}
+
+// dropArenas waits for a flush that is under way, and forgets the batches that are left.
+func (s *Store) dropArenas() {
+	q := &s.queue
+	q.mu.Lock()
+	q.stopped = pebble.ErrClosed
+	for q.flushing {
+		q.changed.Wait()
+	}
+	q.changed.Broadcast()
+	dropped := s.view.Swap(new(view))
+	q.mu.Unlock()
+
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.active = nil
+	for _, a := range dropped.arenas {
+		a.unreserve()
+		a.release()
+	}
+}
