@@ -132,8 +132,14 @@ func (w *witness) checkStoredState(stored *state.State) {
 	if c.forced || c.damaged {
 		return
 	}
-	// Nothing above this has been collected anywhere.
-	kept := c.past.Add(2*lookEvery - c.retention)
+	// Nothing above this has been collected anywhere. A node that has just woken may be far ahead of the last look.
+	past := c.past.Add(2 * lookEvery)
+	for _, n := range c.nodes {
+		if n.Core != nil {
+			past = max(past, n.Clock().Past())
+		}
+	}
+	kept := past.Add(-c.retention)
 	var commits []base.Version
 	for txn, at := range stored.Outcomes.All() {
 		if at > max(kept, 0) {
