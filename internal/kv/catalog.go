@@ -2,7 +2,7 @@ package kv
 
 import (
 	"context"
-	"maps"
+	"slices"
 
 	"regionfast/internal/base"
 )
@@ -10,33 +10,60 @@ import (
 // Footprint is a set of entries of the catalog: those that a transaction has read, or those that a schema change
 // writes. An entry is a number that SQL derives from an object's id or from a name. The zero Footprint is empty.
 type Footprint struct {
-	All     bool // it holds every entry
-	Entries map[uint64]struct{}
+	All bool // it holds every entry
+
+	entries []uint64            // oldest first
+	later   map[uint64]struct{} // those after the first searchedEntries
 }
 
-// Add puts an entry in the set, and reports whether it is new.
-func (f *Footprint) Add(entry uint64) bool {
-	if _, ok := f.Entries[entry]; ok {
-		return false
+// searchedEntries is how many entries are found by going through them. A transfer has about fifteen, which take two
+// cache lines, and each transaction would otherwise fill a map and empty it again.
+const searchedEntries = 32
+
+// Entries returns the entries that have been added, oldest first. The caller must not modify them.
+func (f *Footprint) Entries() []uint64 { return f.entries }
+
+// Lists reports whether an entry has been added, whatever All says.
+func (f *Footprint) Lists(entry uint64) bool {
+	if len(f.entries) <= searchedEntries {
+		return slices.Contains(f.entries, entry)
 	}
-	if f.Entries == nil {
-		f.Entries = map[uint64]struct{}{}
+	_, ok := f.later[entry]
+	return ok || slices.Contains(f.entries[:searchedEntries], entry)
+}
+
+// Add puts an entry in the set.
+func (f *Footprint) Add(entry uint64) {
+	if f.Lists(entry) {
+		return
 	}
-	f.Entries[entry] = struct{}{}
-	return true
+	if len(f.entries) >= searchedEntries {
+		if f.later == nil {
+			f.later = map[uint64]struct{}{}
+		}
+		f.later[entry] = struct{}{}
+	}
+	f.entries = append(f.entries, entry)
+}
+
+// Truncate takes out all entries but the oldest n.
+func (f *Footprint) Truncate(n int) {
+	for i := max(n, searchedEntries); i < len(f.entries); i++ {
+		delete(f.later, f.entries[i])
+	}
+	f.entries = f.entries[:n]
 }
 
 // Merge puts all of another set in this one.
 func (f *Footprint) Merge(other *Footprint) {
-	if f.Entries == nil {
-		f.Entries = map[uint64]struct{}{}
-	}
 	f.All = f.All || other.All
-	maps.Copy(f.Entries, other.Entries)
+	for _, entry := range other.entries {
+		f.Add(entry)
+	}
 }
 
 // Empty reports whether the set holds nothing. A nil set is empty.
-func (f *Footprint) Empty() bool { return f == nil || !f.All && len(f.Entries) == 0 }
+func (f *Footprint) Empty() bool { return f == nil || !f.All && len(f.entries) == 0 }
 
 // Overlaps reports whether two sets share an entry.
 func (f *Footprint) Overlaps(other *Footprint) bool {
@@ -46,17 +73,10 @@ func (f *Footprint) Overlaps(other *Footprint) bool {
 	if f.All || other.All {
 		return true
 	}
-	small := f.Entries
-	large := other.Entries
-	if len(small) > len(large) {
-		small, large = large, small
+	if len(f.entries) > len(other.entries) {
+		f, other = other, f
 	}
-	for entry := range small {
-		if _, ok := large[entry]; ok {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(f.entries, other.Lists)
 }
 
 // CatalogLease tells a node, without a trip, that its cached catalog is still the catalog. Package cataloglease

@@ -48,7 +48,7 @@ type round struct {
 // Change implements kv.CatalogLease.
 func (l *Lease) Change(writes *kv.Footprint) kv.Guard {
 	c := &change{lease: l, writes: *writes, window: firstWindow}
-	if len(writes.Entries) > maxEntries {
+	if len(writes.Entries()) > maxEntries {
 		c.writes = kv.Footprint{All: true}
 	}
 	return c

@@ -41,7 +41,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Time)
 	codec.Uint(c, &m.Since)
 	c.Bool(&m.Writes.All)
-	entries := slices.Sorted(maps.Keys(m.Writes.Entries))
+	entries := slices.Sorted(slices.Values(m.Writes.Entries()))
 	codec.Uints(c, &entries)
 	if c.Reading() {
 		for _, entry := range entries {

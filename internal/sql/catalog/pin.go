@@ -66,9 +66,9 @@ type Pin struct {
 
 // Reset starts the pin afresh on the store's newest catalog.
 func (p *Pin) Reset(store *Store) {
-	const keepEntries = 256 // a larger map is not worth keeping for the next transaction
+	const keepEntries = 256 // a larger set is not worth keeping for the next transaction
 	reads := p.reads
-	if len(reads.order) > keepEntries {
+	if len(reads.footprint.Entries()) > keepEntries {
 		reads = Reads{}
 	}
 	reads.rewind(readsMark{})
@@ -359,7 +359,7 @@ func (p *Pin) canAdopt(next *Cached) bool {
 	if writes == nil {
 		return true
 	}
-	_, userSchemaChanged := writes.Entries[p.userSchema]
+	userSchemaChanged := writes.Lists(p.userSchema)
 	return p.private == nil && !p.reads.overlapsBefore(p.earlier, writes) && !lacksAny(next, p.used[:p.usedEarlier]) &&
 		!(userSchemaChanged && p.earlier.entries > 0) && p.queriesHoldIn(next)
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
@@ -57,8 +58,7 @@ func HasClosing(set *kv.Footprint, table ID) bool {
 	if set == nil {
 		return false
 	}
-	_, has := set.Entries[entry(gateEntry, table, "")]
-	return has || set.All
+	return set.All || set.Lists(entry(gateEntry, table, ""))
 }
 
 // ReadClosings returns the Closings of all the gates that have ever been closed.
@@ -80,18 +80,12 @@ func ReadClosings(ctx context.Context, txn kv.Txn) (*kv.Footprint, error) {
 // Reads is what a plan or a transaction has read of the catalog. A nil *Reads takes no notes.
 type Reads struct {
 	footprint kv.Footprint
-	order     []uint64  // the footprint's entries, oldest first
 	of        *contents // for a plan: the catalog that it was made from
 	sealed    bool      // the plan is finished and may be shared, so nothing more is noted
 	// included are the plans whose reads were added last. It spares a loop from adding them again at every lap.
 	included [8]*Reads
 	next     int // the place in included that is used next
-	// recent has some of the footprint's entries, each at the place that its hash gives. A routine with more plans than
-	// fit in included adds the same few entries for each, and this finds them faster than the footprint does.
-	recent *[recentEntries]uint64
 }
-
-const recentEntries = 64
 
 func (r *Reads) note(kind byte, id ID, name string) {
 	if r != nil && !r.sealed {
@@ -99,11 +93,7 @@ func (r *Reads) note(kind byte, id ID, name string) {
 	}
 }
 
-func (r *Reads) add(entry uint64) {
-	if r.footprint.Add(entry) {
-		r.order = append(r.order, entry)
-	}
-}
+func (r *Reads) add(entry uint64) { r.footprint.Add(entry) }
 
 func (r *Reads) noteAll() {
 	if r != nil && !r.sealed {
@@ -122,18 +112,7 @@ func (r *Reads) include(other *Reads) {
 	}
 	r.included[r.next] = other
 	r.next = (r.next + 1) % len(r.included)
-	r.footprint.All = r.footprint.All || other.footprint.All
-	if r.next == 0 && r.recent == nil {
-		r.recent = new([recentEntries]uint64)
-	}
-	for _, entry := range other.order {
-		if r.recent == nil {
-			r.add(entry)
-		} else if place := &r.recent[entry%recentEntries]; *place != entry {
-			r.add(entry)
-			*place = entry
-		}
-	}
+	r.footprint.Merge(&other.footprint)
 }
 
 // readsMark is a state of a Reads, which only grows.
@@ -142,20 +121,14 @@ type readsMark struct {
 	all     bool
 }
 
-func (r *Reads) mark() readsMark { return readsMark{len(r.order), r.footprint.All} }
+func (r *Reads) mark() readsMark { return readsMark{len(r.footprint.Entries()), r.footprint.All} }
 
 // rewind forgets what was noted after a mark.
 func (r *Reads) rewind(to readsMark) {
-	for _, entry := range r.order[to.entries:] {
-		delete(r.footprint.Entries, entry)
-	}
-	r.order = r.order[:to.entries]
+	r.footprint.Truncate(to.entries)
 	r.footprint.All = to.all
 	clear(r.included[:])
 	r.next = 0
-	if r.recent != nil {
-		clear(r.recent[:])
-	}
 }
 
 // overlapsBefore reports whether anything that was noted before a mark is among some writes.
@@ -163,12 +136,7 @@ func (r *Reads) overlapsBefore(mark readsMark, writes *kv.Footprint) bool {
 	if mark.all {
 		return !writes.Empty()
 	}
-	for _, entry := range r.order[:mark.entries] {
-		if _, written := writes.Entries[entry]; written {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.footprint.Entries()[:mark.entries], writes.Lists)
 }
 
 // Record returns the same catalog, noting what is read of it in a new Reads. That is for a plan, which later

@@ -73,7 +73,7 @@ func (c *gates) mayHaveClosed(table catalog.ID) bool {
 func (c *gates) beginSurvey() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.surveyed != nil && !c.since.All && len(c.since.Entries) <= maxUnsurveyed {
+	if c.surveyed != nil && !c.since.All && len(c.since.Entries()) <= maxUnsurveyed {
 		return false
 	}
 	c.earlier = new(c.since)
