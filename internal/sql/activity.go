@@ -100,7 +100,7 @@ func (s *Session) publish(st *statement) {
 		a.before, a.statement, a.queried = a.statement, st.summary(), s.env.StatementTime
 	} else {
 		a.statement, a.before = a.statement.summary(), a.before.summary() // they may have gained plans
-		a.application, _ = s.settings.current.Get("application_name")
+		a.application = s.settings.current.Application
 	}
 }
 

@@ -3,8 +3,8 @@ package sql
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
+	"strconv"
 	"unicode/utf8"
 
 	"regionfast/internal/sql/catalog"
@@ -464,18 +464,20 @@ func (s *Session) complete(tag string) {
 
 // countedTag returns "UPDATE 3" and the like, without allocating for the commonest.
 func countedTag(command string, rows int64) string {
-	if tags, ok := smallTags[command]; ok && rows < int64(len(tags)) {
-		return tags[rows]
-	} else if command == "CALL" || command == "DO" || command == "NOTIFY" {
+	var small []string
+	switch command {
+	case "CALL", "DO", "NOTIFY":
 		return command
-	} else if command == "INSERT" {
+	case "SELECT":
+		small = []string{"SELECT 0", "SELECT 1"}
+	case "UPDATE":
+		small = []string{"UPDATE 0", "UPDATE 1"}
+	case "INSERT":
+		small = []string{"INSERT 0 0", "INSERT 0 1", "INSERT 0 2", "INSERT 0 3"}
 		command = "INSERT 0"
 	}
-	return fmt.Sprint(command, " ", rows)
-}
-
-var smallTags = map[string][]string{
-	"SELECT": {"SELECT 0", "SELECT 1"},
-	"UPDATE": {"UPDATE 0", "UPDATE 1"},
-	"INSERT": {"INSERT 0 0", "INSERT 0 1", "INSERT 0 2", "INSERT 0 3"},
+	if rows < int64(len(small)) {
+		return small[rows]
+	}
+	return command + " " + strconv.FormatInt(rows, 10)
 }

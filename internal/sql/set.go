@@ -58,6 +58,9 @@ func (s *Session) permitSetting(name, value string) error {
 }
 
 func (s *Session) set(name, value string, local bool) error {
+	if name == settings.IdempotencyKey && local { // the transaction keeps it, and bounds its size
+		return s.useKey(value, local)
+	}
 	if err := s.permitSetting(name, value); err != nil {
 		return err
 	}

@@ -38,8 +38,11 @@ type Pin struct {
 	excused     bool      // what it reads need not be current
 	userSchema  uint64    // the entry for search_path's "$user", or zero
 
-	lastQuestion schemaQuestion // of HasUserSchema
-	lastAnswer   bool
+	lastSchema struct { // of HasUserSchema; it outlasts the transaction
+		question schemaQuestion
+		entry    uint64
+		exists   bool
+	}
 
 	queries    []query      // that stand in for reads of the whole catalog: see ReplaceReads
 	everything kv.Footprint // what the lease is asked about while there are queries
@@ -72,7 +75,7 @@ func (p *Pin) Reset(store *Store) {
 		reads = Reads{}
 	}
 	reads.rewind(readsMark{})
-	*p = Pin{store: store, view: p.view, reads: reads, used: p.used[:0]}
+	*p = Pin{store: store, view: p.view, reads: reads, used: p.used[:0], lastSchema: p.lastSchema}
 	p.moveTo(store.Current())
 	p.raised = false
 }
@@ -149,18 +152,18 @@ func (p *Pin) Committed() *Snapshot { return p.cached.Snapshot }
 // HasUserSchema reports whether a schema exists, for search_path's "$user". The answer counts as read only if the
 // transaction reads anything else of the catalog. So SELECT 1 needs no lease, and works on a node that is cut off.
 func (p *Pin) HasUserSchema(database ID, user string) bool {
-	asked := entry(nameEntry, database, user)
-	question := schemaQuestion{p.Snapshot().contents, database, user}
-	if p.userSchema != 0 && p.userSchema != asked { // a routine runs as another role
+	last := &p.lastSchema
+	if question := (schemaQuestion{p.Snapshot().contents, database, user}); question != last.question {
+		unnoted := Snapshot{contents: question.catalog}
+		last.question = question
+		last.entry = entry(nameEntry, database, user)
+		last.exists = unnoted.Schema(database, user) != nil
+	}
+	if p.userSchema != 0 && p.userSchema != last.entry { // a routine runs as another role
 		p.reads.add(p.userSchema)
 	}
-	p.userSchema = asked
-	if question != p.lastQuestion { // a routine asks before each of its expressions
-		unnoted := Snapshot{contents: question.catalog}
-		p.lastQuestion = question
-		p.lastAnswer = unnoted.Schema(database, user) != nil
-	}
-	return p.lastAnswer
+	p.userSchema = last.entry
+	return last.exists
 }
 
 // schemaQuestion is what the answer of HasUserSchema depends on.

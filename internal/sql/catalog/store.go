@@ -44,12 +44,25 @@ type Store struct {
 type Cached struct {
 	*Snapshot
 	ReadAt base.Timestamp
+
+	switches []string
 }
+
+func newCached(s *Snapshot, readAt base.Timestamp) *Cached {
+	c := &Cached{Snapshot: s, ReadAt: readAt}
+	if everybody := Get[*Role](s, Everybody); everybody != nil {
+		c.switches = everybody.Switches
+	}
+	return c
+}
+
+// Switched is Snapshot.Switched with no look-up, since every batch asks.
+func (c *Cached) Switched(name string) bool { return slices.Contains(c.switches, name) }
 
 // NewStore returns a cache that holds the initial catalog until it is reloaded. Only a Pin needs the lease.
 func NewStore(db kv.DB, lease kv.CatalogLease) *Store {
 	s := &Store{db: db, lease: lease, catchingUp: make(chan struct{}, 1), mending: make(chan struct{}, 1)}
-	s.current.Store(&Cached{Snapshot: initial()})
+	s.current.Store(newCached(initial(), 0))
 	s.past = make(chan *Cached, 1)
 	s.past <- nil
 	return s
@@ -114,7 +127,7 @@ func (s *Store) Past(ctx context.Context, at base.Timestamp) (*Snapshot, error) 
 	}
 	then, err := build(s.Current().Snapshot, version, pairs)
 	if err == nil {
-		last = &Cached{then, at}
+		last = newCached(then, at)
 	}
 	return then, err
 }
@@ -191,15 +204,16 @@ func (s *Store) reload(ctx context.Context, atLeast base.Timestamp) (*Cached, er
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	current := s.Current()
-	next := &Cached{current.Snapshot, max(readAt, current.ReadAt)}
+	snapshot := current.Snapshot
 	if version.Written < current.version {
 		return current, nil
 	} else if version.Written > current.version {
-		if next.Snapshot, err = build(current.Snapshot, version, pairs); err != nil {
+		if snapshot, err = build(current.Snapshot, version, pairs); err != nil {
 			return nil, err
 		}
 		s.replaced = append(slices.Delete(s.replaced, 0, max(0, len(s.replaced)+1-maxReplaced)), current)
 	}
+	next := newCached(snapshot, max(readAt, current.ReadAt))
 	s.current.Store(next)
 	return next, nil
 }

@@ -125,8 +125,8 @@ func (n *Node) Invalidate(writes *kv.Footprint) {
 	}
 }
 
-// lookUp returns the gates of some tables, and whether they are all current.
-func (c *gates) lookUp(tables []catalog.ID) (found []gate, current bool, epoch int) {
+// lookUp appends the gates of some tables to found, and reports whether they are all current.
+func (c *gates) lookUp(tables []catalog.ID, found []gate) (_ []gate, current bool, epoch int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	current = true
@@ -175,9 +175,13 @@ func (n *Node) ForgetDropped(in *catalog.Snapshot) {
 	maps.DeleteFunc(c.known, func(id catalog.ID, _ gate) bool { return catalog.Get[*catalog.Table](in, id) == nil })
 }
 
+// usualTables is how many tables' gates are looked up without an allocation.
+const usualTables = 8
+
 // gatesOf returns some tables' gates, with every closing of which the lease has told this node. That seldom takes a trip.
-func (n *Node) gatesOf(ctx context.Context, tables []catalog.ID) ([]gate, error) {
-	found, current, epoch := n.gates.lookUp(tables)
+// It may use the space of room, which is empty.
+func (n *Node) gatesOf(ctx context.Context, tables []catalog.ID, room []gate) ([]gate, error) {
+	found, current, epoch := n.gates.lookUp(tables, room)
 	if current {
 		return found, nil
 	}

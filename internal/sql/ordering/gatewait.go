@@ -73,5 +73,5 @@ func (l *Locks) openOverdueGates(tables []catalog.ID, found []gate) ([]gate, err
 	if err := l.tryGates(ctx, overdue, kv.SkipLocked); err != nil {
 		return nil, err
 	}
-	return l.node.gatesOf(ctx, tables)
+	return l.node.gatesOf(ctx, tables, nil)
 }

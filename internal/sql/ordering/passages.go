@@ -71,21 +71,21 @@ func (l *Locks) gateLock(table catalog.ID) *advisoryLock {
 
 // hasGate reports whether other transactions can write a table.
 func (l *Locks) hasGate(table *catalog.Table) bool {
-	return table.Kind == catalog.Stored && catalog.Get[*catalog.Table](l.pin.Committed(), table.ID) != nil &&
-		!l.env.IsTemporary(table)
+	isNew := l.pin.Locked() && catalog.Get[*catalog.Table](l.pin.Committed(), table.ID) == nil
+	return table.Kind == catalog.Stored && !isNew && !l.env.IsTemporary(table)
 }
 
 // PassGates takes the transaction through the gates of some tables, before it writes them.
 func (l *Locks) PassGates(written []*catalog.Table, policy kv.WaitPolicy) error {
 	p := &l.passages
-	var tables []catalog.ID
+	tables := make([]catalog.ID, 0, usualTables)
 	for _, table := range written {
 		if !p.hasPassed(table.ID) && l.hasGate(table) && l.gateLock(table.ID) == nil {
 			l.pin.UseGate(table.ID)
 			tables = append(tables, table.ID)
 		}
 	}
-	if tables == nil {
+	if len(tables) == 0 {
 		return nil
 	}
 	// The commit would notice a closing of which the node has only just been told, but then it is too late to wait.
@@ -94,7 +94,7 @@ func (l *Locks) PassGates(written []*catalog.Table, policy kv.WaitPolicy) error 
 			return err
 		}
 	}
-	found, err := l.node.gatesOf(l.env.Context(), tables)
+	found, err := l.node.gatesOf(l.env.Context(), tables, make([]gate, 0, usualTables))
 	if err == nil && l.env.Member() != nil {
 		found, err = l.openOverdueGates(tables, found)
 	}
@@ -229,7 +229,7 @@ func (l *Locks) CheckGates(ctx context.Context, w *GateWatch, window *kv.Window)
 		window.KeysSince = w.readAt
 		return err
 	}
-	found, err := l.node.gatesOf(ctx, w.tables)
+	found, err := l.node.gatesOf(ctx, w.tables, make([]gate, 0, usualTables))
 	for i, g := range found {
 		if g.closedAt > w.passages[i].closedAt {
 			return ErrGateClosed

@@ -3,7 +3,9 @@ package pgwire
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"sync"
+	"sync/atomic"
 
 	"regionfast/internal/sql"
 	"regionfast/internal/sql/sqlerr"
@@ -17,8 +19,6 @@ const (
 	// A connection keeps between batches no more than a few transfers need.
 	keptRequests = 64
 	keptParams   = 256
-	keptNames    = 64
-	keptNameSize = 128
 )
 
 // batch decodes messages into requests. Decoding them with pgproto3 would allocate four times for each
@@ -28,7 +28,6 @@ type batch struct {
 	size     int
 	params   [][]byte // requests' slices are cut from these two
 	formats  []int16
-	names    map[string]string
 }
 
 // spareBatches are those of connections that have ended, so that a short connection need not grow its own.
@@ -59,15 +58,15 @@ func (b *batch) add(kind byte, body []byte) error {
 	case 'Q':
 		r.Kind, r.SQL = sql.Query, string(f.cstring())
 	case 'P':
-		r.Kind, r.Statement, r.SQL = sql.Parse, b.name(f.cstring()), string(f.cstring())
+		r.Kind, r.Statement, r.SQL = sql.Parse, nameOf(f.cstring()), string(f.cstring())
 		for n := f.uint16(); n > 0 && !f.short; n-- {
 			r.ParamOIDs = append(r.ParamOIDs, uint32(f.int32()))
 		}
 	case 'B':
-		r.Kind, r.Portal, r.Statement = sql.Bind, b.name(f.cstring()), b.name(f.cstring())
+		r.Kind, r.Portal, r.Statement = sql.Bind, nameOf(f.cstring()), nameOf(f.cstring())
 		r.ParamFormats, r.Params, r.ResultFormats = b.readFormats(&f), b.readParams(&f), b.readFormats(&f)
 	case 'E':
-		r.Kind, r.Portal, r.MaxRows = sql.Execute, b.name(f.cstring()), max(f.int32(), 0)
+		r.Kind, r.Portal, r.MaxRows = sql.Execute, nameOf(f.cstring()), max(f.int32(), 0)
 	case 'D':
 		r = b.readTarget(&f, sql.DescribeStatement, sql.DescribePortal)
 	case 'C':
@@ -90,9 +89,9 @@ func (b *batch) add(kind byte, body []byte) error {
 func (b *batch) readTarget(f *fields, ifStatement, ifPortal sql.RequestKind) sql.Request {
 	switch string(f.take(1)) {
 	case "S":
-		return sql.Request{Kind: ifStatement, Statement: b.name(f.cstring())}
+		return sql.Request{Kind: ifStatement, Statement: nameOf(f.cstring())}
 	case "P":
-		return sql.Request{Kind: ifPortal, Portal: b.name(f.cstring())}
+		return sql.Request{Kind: ifPortal, Portal: nameOf(f.cstring())}
 	}
 	f.short = true
 	return sql.Request{}
@@ -118,19 +117,27 @@ func (b *batch) readParams(f *fields) [][]byte {
 	return b.params[first:len(b.params):len(b.params)]
 }
 
-// name returns the name of a statement or portal as a string, the same one each time.
-func (b *batch) name(raw []byte) string {
-	if len(raw) == 0 || len(raw) > keptNameSize {
+// knownNames has names of statements and portals, each at the place that its hash gives. A pool's connections all use
+// the same few, so these stay in the processor's cache, as a table for each connection would not.
+var (
+	knownNames [4096]atomic.Pointer[string]
+	nameSeed   = maphash.MakeSeed()
+)
+
+// maxKnownName bounds knownNames at 512 KiB.
+const maxKnownName = 128
+
+// nameOf returns the name of a statement or portal as a string, usually the same one each time.
+func nameOf(raw []byte) string {
+	if len(raw) == 0 || len(raw) > maxKnownName {
 		return string(raw)
 	}
-	name, ok := b.names[string(raw)]
-	if !ok {
-		if b.names == nil || len(b.names) == keptNames {
-			b.names = map[string]string{}
-		}
-		name = string(raw)
-		b.names[name] = name
+	place := &knownNames[maphash.Bytes(nameSeed, raw)%uint64(len(knownNames))]
+	if known := place.Load(); known != nil && *known == string(raw) {
+		return *known
 	}
+	name := string(raw)
+	place.Store(&name)
 	return name
 }
 

@@ -136,7 +136,6 @@ func (c *conn) converse() error {
 	c.batch = *spareBatches.Get().(*batch)
 	defer func() {
 		c.batch.reset()
-		clear(c.batch.names)
 		spareBatches.Put(new(c.batch))
 	}()
 	for {

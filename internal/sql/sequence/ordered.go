@@ -45,10 +45,13 @@ type tally struct{ all, sinceTrip int64 }
 
 // End makes the next call's value higher than all that were drawn before that call.
 func (d *Drawing) End() {
+	d.since = time.Time{}
+	if len(d.drawn) == 0 { // as for most statements, and even to start on an empty map costs a random number
+		return
+	}
 	for o, drawn := range d.drawn {
 		o.usual.Store(min(drawn.all, growth))
 	}
-	d.since = time.Time{}
 	clear(d.drawn)
 }
 

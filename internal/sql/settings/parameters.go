@@ -69,7 +69,7 @@ var parameters = []parameter{
 	{"IntervalStyle", "postgres", true, intervalStyle},
 	{"default_transaction_read_only", "off", true, defaultReadOnly},
 	{"client_min_messages", "notice", false, minMessages},
-	{"application_name", "", true, anything},
+	{"application_name", "", true, application},
 
 	// Every transaction is serializable, whatever it asks for.
 	{"default_transaction_isolation", "serializable", false, isolation},
@@ -185,6 +185,11 @@ func invalid(name, text string) error {
 }
 
 func anything(_ *Values, _, text string) (string, error) { return text, nil }
+
+func application(v *Values, _, text string) (string, error) {
+	v.Application = text
+	return text, nil
+}
 
 func intervalStyle(v *Values, name, text string) (string, error) {
 	v.IntervalStyle = Fold(text)

@@ -28,6 +28,7 @@ type Values struct {
 	Path                      []string // SearchPath, divided
 	Role                      string   // that SET ROLE has named, or empty
 	Authorization             string   // that SET SESSION AUTHORIZATION has named, or empty
+	Application               string
 	AsReplica                 bool
 	DefaultReadOnly           bool
 	HideNotices, HideWarnings bool
@@ -54,14 +55,17 @@ type parameter struct {
 // Fold returns a name or a keyword in lower case. As in PostgreSQL, only the letters of ASCII have two cases. Whoever
 // checks a setting must fold it with this, or a spelling could pass the check as one thing and be applied as another.
 func Fold(text string) string {
-	if !strings.ContainsFunc(text, func(r rune) bool { return 'A' <= r && r <= 'Z' }) {
-		return text
-	}
-	folded := []byte(text)
-	for i, c := range folded {
-		if 'A' <= c && c <= 'Z' {
+	var folded []byte
+	for i := range len(text) {
+		if c := text[i]; 'A' <= c && c <= 'Z' {
+			if folded == nil {
+				folded = []byte(text)
+			}
 			folded[i] = c - 'A' + 'a'
 		}
+	}
+	if folded == nil {
+		return text
 	}
 	return string(folded)
 }
