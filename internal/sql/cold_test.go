@@ -1,24 +1,26 @@
 package sql
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-// benchmarkCold times a batch as a node meets it, with its code and its data out of the core's own caches.
+// benchmarkCold times a batch as a node meets it, with its code and its data out of the processor's caches.
 func benchmarkCold(b *testing.B, calls []call) {
 	run := pipeline(b, calls, true)
 	other := make([]byte, 64<<20)
-	var took time.Duration
+	var took []time.Duration
 	for b.Loop() {
 		for i := 0; i < len(other); i += 64 {
 			other[i]++
 		}
 		began := time.Now()
 		run()
-		took += min(time.Since(began), 600*time.Microsecond) // a longer one has lost its core
+		took = append(took, time.Since(began))
 	}
-	b.ReportMetric(float64(took)/float64(b.N), "ns/op")
+	slices.Sort(took)
+	b.ReportMetric(float64(took[len(took)/2]), "ns/op") // the median, since some have lost their core
 }
 
 func BenchmarkColdTransfer(b *testing.B) { benchmarkCold(b, transferCalls) }

@@ -202,6 +202,8 @@ type Context struct {
 	large     map[*Expr]int // the bytes of each expression's latest value, if that is large: see memory.go
 	rehearsal *rehearsal
 	triggers  map[triggerEvent]*statementTrigger
+
+	spareBatch *directBatch // or nil
 	nesting
 }
 

@@ -56,16 +56,21 @@ func (n *Insert) Run(c *Context, emit func() error) error {
 	if n.Conflict != nil {
 		return n.upsert(c, emit)
 	}
-	return c.metered(n.Input).Run(c, func() error {
-		t, err := n.propose(c)
-		if err != nil {
-			return unlessSkipped(err)
-		}
-		if err := t.insert(c); err != nil {
-			return err
-		}
-		return emit()
-	})
+	if values := c.plainValues(n.Input); values != nil {
+		return values.Run(c, func() error { return n.insertRow(c, emit) })
+	}
+	return c.metered(n.Input).Run(c, func() error { return n.insertRow(c, emit) })
+}
+
+func (n *Insert) insertRow(c *Context, emit func() error) error {
+	t, err := n.propose(c)
+	if err != nil {
+		return unlessSkipped(err)
+	}
+	if err := t.insert(c); err != nil {
+		return err
+	}
+	return emit()
 }
 
 // propose puts the next row in Target.Row, and returns the target that is to have it: for a partitioned table, a partition's.

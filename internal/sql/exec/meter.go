@@ -19,6 +19,16 @@ func (c *Context) metered(n Node) Node {
 	return meter{n}
 }
 
+// plainValues returns a node if it is a Values that needs no meter, and otherwise nil. A closure that is passed to that
+// directly, and not through the interface, is not allocated.
+func (c *Context) plainValues(n Node) *Values {
+	values, _ := n.(*Values)
+	if c.Meters != nil {
+		return nil
+	}
+	return values
+}
+
 type meter struct{ Node }
 
 // Run implements Node.

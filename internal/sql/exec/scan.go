@@ -371,7 +371,7 @@ func (s *Scan) readPoints(c *Context, spans []base.Span, visit visitor) error {
 		if err := c.doIn(s.txn(c), ops); err != nil {
 			return err
 		}
-		page := make([]kv.Pair, 0, len(ops))
+		page := slices.Grow(make([]kv.Pair, 0, 1), len(ops)) // a lone row's stays on the stack
 		for _, op := range ops {
 			if op.Row != nil && op.Done {
 				page = append(page, kv.Pair{Key: op.Key, Row: op.Row, Written: op.Written})

@@ -137,19 +137,43 @@ func (u *Update) Run(c *Context, emit func() error) error {
 	if !u.Direct {
 		return u.each(c, func(old oldRow) error { return u.update(c, old, emit) })
 	}
-	b := new(directBatch)
-	b.ops = b.room.ops[:0]
-	b.inputs = b.room.inputs[:0]
-	err := c.metered(u.Input).Run(c, func() error {
-		if err := u.aim(c, b); err != nil || len(b.ops) < BatchRows {
-			return err
-		}
-		return u.fire(c, b, emit)
-	})
+	b := c.takeDirectBatch()
+	defer c.keepDirectBatch(b)
+	var err error
+	if values := c.plainValues(u.Input); values != nil {
+		err = values.Run(c, func() error { return u.gather(c, b, emit) })
+	} else {
+		err = c.metered(u.Input).Run(c, func() error { return u.gather(c, b, emit) })
+	}
 	if err != nil {
 		return err
 	}
 	return u.fire(c, b, emit)
+}
+
+// gather takes in a row of the input, and makes the trip once the batch is full.
+func (u *Update) gather(c *Context, b *directBatch, emit func() error) error {
+	if err := u.aim(c, b); err != nil || len(b.ops) < BatchRows {
+		return err
+	}
+	return u.fire(c, b, emit)
+}
+
+// takeDirectBatch returns an empty batch. One update may run inside another, so each has its own until it ends.
+func (c *Context) takeDirectBatch() *directBatch {
+	b := c.spareBatch
+	c.spareBatch = nil
+	if b == nil {
+		b = new(directBatch)
+	}
+	b.ops = b.room.ops[:0]
+	b.inputs = b.room.inputs[:0]
+	return b
+}
+
+func (c *Context) keepDirectBatch(b *directBatch) {
+	*b = directBatch{}
+	c.spareBatch = b
 }
 
 // maxChangeBytes is more than a transaction can commit. Each change has its own copy of the values that it sets, and

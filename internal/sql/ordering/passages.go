@@ -17,6 +17,8 @@ type passages struct {
 	kept         []base.Key     // see keepGateIfPassed
 	above        base.Timestamp // its values must be reserved after this, when the last of the open ones was opened
 
+	watch GateWatch // the latest, whose space the next one uses
+
 	locked    map[base.Key]bool // the gates that it has locked itself
 	lockedFor base.Timestamp    // the latest snapshot after whose taking it has found all those locks in place
 }
@@ -27,7 +29,7 @@ type Passage struct {
 	closedAt base.Timestamp
 }
 
-func (p *passages) reset() { *p = passages{open: p.open[:0]} }
+func (p *passages) reset() { *p = passages{open: p.open[:0], watch: p.watch} }
 
 // NoteParents takes the tables that a statement is about to write, for PassGatesOfPartitions.
 func (l *Locks) NoteParents(written []*catalog.Table) {
@@ -183,6 +185,7 @@ type GateWatch struct {
 // WatchGates comes before the pin's BeginAttempt. A closing then waits for the attempt, unless that has a window which
 // is not the lease's.
 func (l *Locks) WatchGates(ctx context.Context) (w GateWatch, err error) {
+	w = GateWatch{passages: l.passages.watch.passages[:0], tables: l.passages.watch.tables[:0]}
 	for _, p := range l.passages.open {
 		lock := l.gateLock(p.table)
 		if lock == nil || !lock.closed || lock.closedBefore != p.closedAt { // or else only this transaction has closed it
@@ -191,7 +194,8 @@ func (l *Locks) WatchGates(ctx context.Context) (w GateWatch, err error) {
 			w.tables = append(w.tables, p.table)
 		}
 	}
-	if w.tables != nil && l.pin.Locked() { // now, since others wait for a schema change once it has its window
+	l.passages.watch = w
+	if len(w.tables) > 0 && l.pin.Locked() { // now, since others wait for a schema change once it has its window
 		err = l.node.readWatched(ctx, &w)
 	}
 	return w, err
@@ -218,7 +222,7 @@ func (n *Node) readWatched(ctx context.Context, w *GateWatch) error {
 
 // CheckGates lets an attempt commit in its window only if no gate has been closed since the transaction passed it.
 func (l *Locks) CheckGates(ctx context.Context, w *GateWatch, window *kv.Window) (err error) {
-	if w.tables == nil {
+	if len(w.tables) == 0 {
 		return nil
 	}
 	if !window.Unchanged.Empty() {
