@@ -17,6 +17,11 @@ func Value[T any](p *T) {
 	}
 }
 
+// Before asks for the fields of a struct that lie before one of them.
+func Before[T, F any](p *T, field *F) {
+	lines(unsafe.Pointer(p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p)))
+}
+
 // Slice asks for the start of a list.
 func Slice[T any](list []T) {
 	if len(list) > 0 {

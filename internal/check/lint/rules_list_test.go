@@ -41,8 +41,8 @@ var rules = []rule{
 	{
 		"An outcome is logged before the next record on its rows",
 		"kv/replica.AnOutcomeIsLoggedBeforeThePrepareThatReliesOnIt",
-		"kv/replica/lease.go", "deferred := l.deferred\n",
-		"if l.txns.Attempts() > 1 {\nreturn\n}\ndeferred := l.deferred\n",
+		"kv/replica/propose.go", "if len(l.deferred) == 0 {\n\t\treturn",
+		"if len(l.deferred) == 0 || l.txns.Attempts() > 1 {\nreturn",
 	},
 	{
 		"The first outcome stands", "kv/replica.TheFirstOutcomeStands",
@@ -237,7 +237,7 @@ var rules = []rule{
 	},
 	{
 		"A range is named before its prepares are closed", "kv/replica.ARangeIsNamedBeforeItsPreparesAreClosed",
-		"kv/replica/lease.go", "\tl.deferUpdate()\n", "",
+		"kv/replica/propose.go", "Propose(e)\n\tl.deferUpdate()\n", "Propose(e)\n",
 	},
 	{
 		"A leader closes only what its lease covers", "kv/replica.ALeaderClosesOnlyWhatItsLeaseCovers",

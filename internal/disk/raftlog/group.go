@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -45,8 +46,13 @@ func (g *Group) unlock() {
 }
 
 func (g *Group) publish() {
-	g.exists.Store(true)
-	g.pinned.Store(g.summary.oldestSegment())
+	// An atomic store waits for all earlier ones, and these seldom change.
+	if !g.exists.Load() {
+		g.exists.Store(true)
+	}
+	if oldest := g.summary.oldestSegment(); g.pinned.Load() != oldest {
+		g.pinned.Store(oldest)
+	}
 }
 
 // Warm has what an append touches fetched from memory.
@@ -179,6 +185,9 @@ func (g *Group) View(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	return entries, nil
 }
 
+// maxKeptCache is the most room, in entries, that a cache keeps once it is nearly empty. It goes when the log is empty.
+const maxKeptCache = 128
+
 // Release lets the entries up to an index leave memory. They are read back if they are asked for.
 func (g *Group) Release(index uint64) {
 	h := g.summary.held
@@ -186,12 +195,16 @@ func (g *Group) Release(index uint64) {
 		return
 	}
 	n := min(index-h.cache[0].Index, uint64(len(h.cache)-1)) + 1
-	clear(h.cache[:n])
-	h.cache = h.cache[n:]
-	if len(h.cache) <= len(h.short.cache) { // so that the next Append need not allocate
-		left := copy(h.short.cache[:], h.cache)
-		clear(h.short.cache[left:])
-		h.cache = h.short.cache[:left]
+	// What is left moves to the front if that is cheap, so that the next Append need not allocate.
+	switch left := h.cache[n:]; {
+	case len(left) <= len(h.short.cache) && cap(h.cache) > maxKeptCache:
+		h.cache = append(h.short.cache[:0], left...)
+		clear(h.short.cache[len(left):])
+	case uint64(len(left)) <= 4*n:
+		h.cache = slices.Delete(h.cache, 0, int(n))
+	default:
+		clear(h.cache[:n])
+		h.cache = left
 	}
 }
 

@@ -34,7 +34,7 @@ type held struct {
 	short struct {
 		terms [1]termRun
 		trees [4]root
-		pins  [1]pin
+		pins  [3]pin
 		cache [3]raftpb.Entry
 	}
 }
@@ -148,6 +148,9 @@ func (s *summary) term(index uint64) uint64 {
 }
 
 func (h *held) runOf(index uint64) int {
+	if last := len(h.terms) - 1; h.terms[last].from <= index {
+		return last
+	}
 	return sort.Search(len(h.terms), func(i int) bool { return h.terms[i].from > index }) - 1
 }
 

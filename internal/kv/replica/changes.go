@@ -56,6 +56,11 @@ func (st *Store) Survey(ctx context.Context, query kv.ChangeQuery) (changes.Surv
 
 // survey fills in the parts at some places. It returns the history that they share, or nil if none has changed.
 func (s *shard) survey(query kv.ChangeQuery, holds []storage.HeldSpan, places []int, parts []changes.Part) *mvcc.History {
+	for _, i := range places {
+		if r := s.replicas[holds[i].By]; r != nil {
+			r.raft.ApplyLate()
+		}
+	}
 	s.rows.Commit()
 	history, err := s.cfg.Rows.History(query.After, query.Through)
 	assert.NoError(err, "reading changes")

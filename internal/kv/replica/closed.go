@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/wire"
@@ -23,7 +24,15 @@ import (
 //
 // The closed timestamp trails the present by closeAfter. By then a transaction's two entries have committed
 // everywhere, so one mention of its range says all that there is to say, and followers apply both at once.
+//
+// The same lists stand in for the timers of a range that is written to. Its leader is visited twice, in a batch:
+//
+//	prepare ... outcome arrives ... midway: it is proposed ... beforeClosing: the range is named
 const (
+	midwayAfter = 750 * time.Millisecond
+	// routineFor is how long writes that go well can do without a whole tick, which looks at placement too.
+	routineFor = 10 * time.Second
+
 	closeAfter         = 1200 * time.Millisecond
 	busyUpdateInterval = 50 * time.Millisecond
 	idleUpdateInterval = 250 * time.Millisecond
@@ -37,6 +46,8 @@ type closing struct {
 	queued     []*leader
 	written    []*leader // since the next closed timestamp was last raised
 	waiting    []unclosed
+	visited    int           // how many of those are past midway
+	midwayAt   time.Duration // when the next that has any range will be, or zero
 	received   []receivedAnnouncement
 	peers      loop.PerPeer[closingPeer]
 }
@@ -91,6 +102,9 @@ func (s *shard) closingWith(node base.NodeID) *closingPeer {
 func (c *closing) due() time.Duration {
 	if len(c.queued) > 0 || len(c.waiting) > 0 && len(c.waiting[0].written)+len(c.written) > 0 {
 		return c.sentAt + busyUpdateInterval
+	}
+	if c.midwayAt != 0 {
+		return min(nextBeat(c.sentAt), max(c.midwayAt, c.sentAt+busyUpdateInterval))
 	}
 	return nextBeat(c.sentAt)
 }
@@ -162,10 +176,10 @@ func (s *shard) sendUpdates() {
 	}
 	c.waiting = append(c.waiting, unclosed{c.nextClosed, s.loop.Now, c.written})
 	c.written = nil
+	s.visitMidway()
 	for ; s.loop.Now-c.waiting[0].at >= closeAfter; c.waiting = c.waiting[1:] {
-		eachWarm(c.waiting[0].written, func(l **leader) *replica { return (*l).r }, func(l **leader) {
-			(*l).beforeClosing()
-		})
+		eachLeader(c.waiting[0].written, (*leader).beforeClosing)
+		c.visited--
 		c.closed = c.waiting[0].nextClosed
 		c.waiting[0].written = nil
 	}
@@ -217,21 +231,77 @@ func (s *shard) sendUpdates() {
 	}
 }
 
+func eachLeader(leaders []*leader, do func(*leader)) {
+	for _, l := range leaders {
+		prefetch.Before(l, &l.shard)
+	}
+	const needs = allParts &^ unappliedPart
+	eachWarm(leaders, needs, func(l **leader) *replica { return (*l).r }, func(l **leader) { do(*l) })
+}
+
+func (s *shard) visitMidway() {
+	c := &s.closing
+	for ; s.loop.Now-c.waiting[c.visited].at >= midwayAfter; c.visited++ {
+		eachLeader(c.waiting[c.visited].written, (*leader).midway)
+	}
+	c.midwayAt = 0
+	if i := slices.IndexFunc(c.waiting[c.visited:], func(u unclosed) bool { return len(u.written) > 0 }); i >= 0 {
+		c.midwayAt = c.waiting[c.visited+i].at + midwayAfter
+	}
+}
+
+// isRoutine reports whether the range is as it should be, and has nothing under way but outcomes to propose.
+func (l *leader) isRoutine() bool {
+	last := l.published
+	whole := last != nil && last.FullyReplicated && last.Descriptor == l.state.Descriptor
+	return whole && l.open() && l.txns.Attempts() <= len(l.deferred)
+}
+
+// tickRoutine is the part of a tick that any write calls for.
+func (l *leader) tickRoutine() {
+	l.proposeDeferred()
+	unfinished := l.tickFollowers()
+	if unfinished || slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.current }) {
+		l.r.tickIn(0)
+	}
+}
+
+// midway proposes a range's outcomes in time for them to commit before it is named.
+func (l *leader) midway() {
+	switch {
+	case l.r.lead != l:
+	case l.isRoutine():
+		l.tickRoutine()
+	default:
+		l.tickLeader()
+	}
+}
+
 // beforeClosing has a range named whose writes are about to be closed, and ticks it while it is at hand.
 func (l *leader) beforeClosing() {
 	if l.r.lead == l {
-		if len(l.state.Young) == 0 && l.r.stall == nil { // the leader's part does not ask again for the ticks of those
-			l.r.due = 0
-		}
-		l.tickLeader()
+		l.tickBeforeClosing()
 		last := l.r.raft.LastProposed()
 		awaited := func(f *follower) bool { return f.current && f.Match() < last }
-		if l.state.Applied < last || slices.ContainsFunc(l.followers, awaited) {
+		if l.state.Applied < last || len(l.deferred) > 0 || slices.ContainsFunc(l.followers, awaited) {
 			l.r.tickIn(idleTick)
 		}
 		l.queueUpdate()
 	}
 	l.unclosed = false
+}
+
+func (l *leader) tickBeforeClosing() {
+	now := l.shard.loop.Now
+	if l.isRoutine() && now < l.routineUntil {
+		l.tickRoutine()
+		return
+	}
+	if len(l.state.Young) == 0 && l.r.stall == nil { // the leader's part does not ask again for the ticks of those
+		l.r.due = 0
+	}
+	l.routineUntil = now + routineFor
+	l.tickLeader()
 }
 
 // takeAnnouncements runs after the turn's appends have reached the log, since it looks at that.
@@ -246,9 +316,11 @@ func (s *shard) takeAnnouncements() {
 		if p.stream == nil || p.stream.run != a.from.Incarnation || a.Number != p.stream.number+1 {
 			p.stream = &stream{run: a.from.Incarnation, all: a.Number == 1}
 		}
-		eachWarm(a.Names, func(n *wire.RangeUpdate) *replica { return s.replicas[n.Range] }, func(n *wire.RangeUpdate) {
-			if r := s.replicas[n.Range]; r != nil && r.lead == nil {
+		named := func(n *wire.RangeUpdate) *replica { return s.replicas[n.Range] }
+		eachWarm(a.Names, statePart|unappliedPart, named, func(n *wire.RangeUpdate) {
+			if r := named(n); r != nil && r.lead == nil {
 				r.onNamed(p, *n)
+				r.raft.ApplyLate()
 			}
 		})
 		p.stream.number = a.Number
@@ -298,6 +370,7 @@ func (r *replica) closedAt() base.Timestamp {
 
 // canAnswer reports whether a follower has everything that a read must see.
 func (r *replica) canAnswer(q *participant.Request) bool {
+	r.raft.ApplyLate()
 	if q.Kind != rpc.Get && q.Kind != rpc.Scan || q.Empty() || !q.Within(r.state.Descriptor.Span) ||
 		q.Time > r.closedAt() || r.outdated(q) || r.wiped() {
 		return false

@@ -24,33 +24,34 @@ const (
 type follower struct {
 	id    directory.ReplicaID
 	epoch uint64 // of the promise under which it has acknowledged this term
-	run   uint32
-
 	consensus.Progress
+	largeEntry uint64 // the index of one that is on its way, or zero: see largeentries.go
 	// current says that it keeps up: it reaches each goal, the end of the log at the time, soon enough.
-	current bool
+	current    bool
+	missing    bool // it has no state
+	recoveries bool // it is in recovery
+	run        uint32
+
+	// An append or an acknowledgement touches nothing beyond this one's first field.
+	lag
+	queued catchup.Priority // at which it is in line, or zero
+	owed   int64            // bytes, as counted in its flow
+
 	goal    uint64
 	goalAt  time.Duration
 	nudgeAt time.Duration
 	nudged  uint64 // the epoch of its support at the time
 
-	lag
-	queued catchup.Priority // at which it is in line, or zero
-	owed   int64            // bytes, as counted in its flow
-
-	missing    bool // it has no state
 	snapshot   *transfer.Outgoing
 	restartsAt uint64        // the index of the last snapshot that it was sent, until it has caught up or gone away
 	snapshotAt time.Duration // no new one before this
 	offerAt    time.Duration // the same, while its disk is full: see room.go
 
-	hasAtMost  uint64 // while it is silent: where the log ended at a roll call, or zero
-	largeEntry uint64 // the index of one that is on its way, or zero: see largeentries.go
+	hasAtMost uint64 // while it is silent: where the log ended at a roll call, or zero
 
 	// A run that is in recovery, and the entry whose commit will vouch for it.
-	doubter    uint32
-	barrier    uint64
-	recoveries bool
+	doubter uint32
+	barrier uint64
 }
 
 func (l *leader) follower(id directory.ReplicaID) *follower {
@@ -115,13 +116,18 @@ func (l *leader) onAnswer(m *wire.Message) {
 	if !l.answeredBehind(f, m) {
 		had := f.Match()
 		l.r.raft.OnAnswer(&f.Progress, &m.Message)
-		if f.Match() > had {
-			l.noteMatch(f)
-			l.sendTimeoutNow(f)
-		}
+		l.noteProgress(f, had)
 	}
 	if !f.current {
 		l.r.tickIn(10 * time.Millisecond)
+	}
+}
+
+// noteProgress follows an answer from a follower whose match was some index before it.
+func (l *leader) noteProgress(f *follower, had uint64) {
+	if f.Match() > had {
+		l.noteMatch(f)
+		l.sendTimeoutNow(f)
 	}
 }
 

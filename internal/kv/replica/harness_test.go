@@ -19,7 +19,9 @@ import (
 	"regionfast/internal/cluster/placement"
 	"regionfast/internal/disk/mvcc"
 	"regionfast/internal/disk/raftlog"
+	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/lease"
+	"regionfast/internal/kv/replica/loop"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/replica/wire"
 	"regionfast/internal/kv/rpc"
@@ -104,7 +106,18 @@ func (w *still) Send(to base.NodeID, _ host.Class, port host.Port, data []byte) 
 		}
 		m := new(wire.Message)
 		codec.Uint(c, &m.Kind)
-		m.Code(c)
+		switch m.Kind {
+		case wire.AppendKind:
+			var a wire.Append
+			a.Code(c)
+			*m = a.Message()
+		case wire.AckKind:
+			var a wire.Ack
+			a.Code(c)
+			*m = a.Message()
+		default:
+			m.Code(c)
+		}
 		w.sent = append(w.sent, m)
 		if m.Kind == wire.Poll {
 			w.polls = slices.DeleteFunc(w.polls, func(old *wire.Message) bool { return old.Nonce != m.Nonce })
@@ -150,8 +163,29 @@ func (w *still) hear(from base.NodeID, m wire.Message) {
 	w.settle()
 }
 
+// hearRaft takes a message of Raft's in the form in which a node would send it.
 func (w *still) hearRaft(from base.NodeID, m raftpb.Message) {
-	w.hear(from, wire.Message{Kind: wire.Raft, Message: m})
+	address := wire.Address{Range: 1, From: w.member(from), To: w.member(2)}
+	var typed codec.Message
+	switch {
+	case m.Type == raftpb.MsgApp:
+		after := raftlog.Position{Term: m.LogTerm, Index: m.Index}
+		typed = &wire.Append{
+			Address: address, Append: consensus.Append{Term: m.Term, After: after, Commit: m.Commit, Entries: m.Entries},
+		}
+	case m.Type == raftpb.MsgAppResp && !m.Reject:
+		typed = &wire.Ack{Address: address, Term: m.Term, Index: m.Index}
+	default:
+		w.hear(from, wire.Message{Kind: wire.Raft, Message: m})
+		return
+	}
+	w.hearTyped(from, typed)
+}
+
+func (w *still) hearTyped(from base.NodeID, m codec.Message) {
+	w.receive(&loop.Event{From: base.Process{Node: from}, Message: codec.Append(nil, m)})
+	w.takeArrived()
+	w.settle()
 }
 
 // follower starts the replica, and has it follow node 1 in term 2, with some commands that have not committed.

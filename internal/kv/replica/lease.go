@@ -35,15 +35,20 @@ type leader struct {
 
 	electedAt time.Duration // on the host's clock
 	followers []*follower   // the other members of the range
+	room      [4]*follower  // for the usual list of them, which saves a cache miss
 	lease     lease.Holder  // the end of the lease, and the highest timestamp served
 
-	txns participant.Participant // the transactions that use the range
+	// An acknowledgement touches nothing below.
 
 	deferred   []raftpb.Entry // the entries that wait to be sent with the next proposal
 	deferredAt time.Duration  // the time at which the first of them was queued
 
+	txns participant.Participant // the transactions that use the range
+
 	shape     reshape.Range    // the progress of moves, splits and merges
 	published *directory.Entry // the entry that the directory was last given, or nil
+
+	routineUntil time.Duration // see isRoutine
 
 	updateQueued bool // the range will be in the shard's next update to its followers
 	unclosed     bool // the range has new entries, and will be in an update before those are closed
@@ -57,6 +62,7 @@ func newLeader(r *replica) *leader {
 	l := &leader{
 		r: r, shard: r.shard, state: r.state, electedAt: r.shard.loop.Now, lease: lease.NewHolder(r.shard.loop.Now),
 	}
+	l.followers = l.room[:0]
 	l.shape = r.shard.reshape.Begin((*reshapeLeader)(l), r.id, r.state, &r.raft, &l.lease)
 	l.shape.RestsTo = r.restsTo
 	l.txns = participant.New(r.shard.server, (*participantRange)(l), &l.lease, r.state, r.term())
@@ -134,37 +140,6 @@ func (l *leader) establish() {
 // they have been passed on: see locktransfer.go.
 func (l *leader) takeUpRecords(why occasion) {
 	l.txns.Start(l.heldLocks(why))
-}
-
-// propose queues a command for the log. All of a turn's go to each follower in one message.
-func (l *leader) propose(command *state.Command) {
-	l.proposeEntry(raftpb.Entry{Data: l.shard.encode(command)})
-}
-
-// proposeSoon queues a command that nobody is waiting for. It rides with the next one that somebody is, which
-// saves a whole round of messages, or else goes by itself after a while.
-func (l *leader) proposeSoon(command *state.Command) {
-	if len(l.deferred) == 0 {
-		l.deferredAt = l.shard.loop.Now
-	}
-	l.deferred = append(l.deferred, raftpb.Entry{Data: l.shard.encode(command)})
-	l.r.tickIn(idleTick)
-}
-
-// proposeDeferred must come before any other proposal: the lock table counts on the log's order.
-func (l *leader) proposeDeferred() {
-	deferred := l.deferred
-	l.deferred = nil
-	for _, e := range deferred {
-		l.proposeEntry(e)
-	}
-}
-
-func (l *leader) proposeEntry(e raftpb.Entry) {
-	l.proposeDeferred()
-	l.r.raft.Propose(e)
-	l.deferUpdate()
-	l.r.tickIn(idleTick)
 }
 
 // tickLeader is the leader's tick.

@@ -1,79 +1,37 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/base/probe"
 	"regionfast/internal/disk/raftlog"
-	"regionfast/internal/kv/replica/loop"
-	"regionfast/internal/kv/replica/participant"
 	"regionfast/internal/kv/replica/wire"
-	"regionfast/internal/kv/rpc"
 )
 
-// arrival is a request, or else a message from another replica.
-type arrival struct {
-	from    base.Process
-	at      time.Duration
-	request *participant.Request
-	wire.Message
+// hears is false for a node that has been removed: see ignoresSkipped.
+func (s *shard) hears(from base.Process) bool {
+	removed := s.peers.Removed(from.Node) && from.Node != s.cfg.Self.Node
+	return !removed
 }
 
-// receive reads a row of requests and messages. They are acted on in batches, so as to be warmed together.
-func (s *shard) receive(e *loop.Event) {
-	c := &s.messages
-	from := e.From
-	for c.Borrow(e.Message); c.More(); {
-		s.batch = append(s.batch, arrival{from: from, at: e.At})
-		a := &s.batch[len(s.batch)-1]
-		codec.Uint(c, &a.Kind)
-		if a.Kind == rpc.RequestTag {
-			a.request = &participant.Request{From: from, Arrived: s.loop.Now}
-			a.request.Code(c)
-			a.Range = a.request.Range
-		} else {
-			c.Keep()
-			a.Code(c)
-		}
-		if c.Err() != nil {
-			s.batch = slices.Delete(s.batch, len(s.batch)-1, len(s.batch))
-		} else if len(s.batch) == warmBatch {
-			s.takeArrived()
-		}
-	}
-}
-
-func (s *shard) takeArrived() {
-	eachWarm(s.batch, func(a *arrival) *replica { return s.replicas[a.Range] }, func(a *arrival) {
-		s.arrived = a.at
-		if a.request != nil {
-			s.work.Requests++
-			s.noteLoad(a.request, s.loop.Now-a.at)
-			s.request(a.request)
-		} else {
-			s.work.Messages++
-			s.dispatch(a.from, &a.Message)
-		}
-	})
-	s.batch = loop.Emptied(s.batch)
-}
-
+// dispatch is the general path, which takes any message.
 func (s *shard) dispatch(from base.Process, m *wire.Message) {
 	if s.repair.Unconfirmed && m.Kind != wire.Overridden && m.Kind != wire.Poll { // a poll allows for old disks
 		return
 	}
-	if s.peers.Removed(from.Node) && from.Node != s.cfg.Self.Node { // see ignoresSkipped
+	if !s.hears(from) {
 		return
 	}
 	if m.Past != 0 {
 		s.cfg.Clock.NotePast(m.Past)
 	}
 	r := s.replicas[m.Range]
+	if r != nil {
+		r.raft.ApplyLate()
+	}
 	if r != nil && r.id < m.Receiver() { // the range has removed this replica, and added the node again
 		r.destroy()
 		r = nil

@@ -75,14 +75,37 @@ func (o *raftOwner) Send(m raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		out.Start = o.state.Descriptor.Span.Start
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if promise := o.voter.Promise(); promise.Leader == out.Receiver() && promise.Term == m.Term {
-			out.Epoch = promise.Epoch
-		}
+		out.Epoch = o.epochFor(out.Receiver(), m.Term)
 	}
 	if o.lead == nil || !consensus.FromLeader(&m) || !o.lead.sendBehindLargeEntry(&out) {
 		(*replica)(o).send(&out)
 	}
 }
+
+// epochFor returns the epoch of the promise that binds the replica to the leader of a term, or zero.
+func (o *raftOwner) epochFor(leader directory.ReplicaID, term uint64) uint64 {
+	if promise := o.voter.Promise(); promise.Leader == leader && promise.Term == term {
+		return promise.Epoch
+	}
+	return 0
+}
+
+func (o *raftOwner) SendAppend(to directory.ReplicaID, a *consensus.Append) {
+	f := o.lead.follower(to)
+	o.lead.noteEntries(f, a.Entries)
+	if f.largeEntry != 0 {
+		o.Send(a.Message(o.id, to))
+		return
+	}
+	o.shard.loop.SendAppend(&wire.Append{Address: wire.Address{Range: o.of, From: o.id, To: to}, Append: *a})
+}
+
+func (o *raftOwner) Acknowledge(leader directory.ReplicaID, term, index uint64) {
+	address := wire.Address{Range: o.of, From: o.id, To: leader}
+	o.shard.loop.SendAck(&wire.Ack{Address: address, Term: term, Index: index, Epoch: o.epochFor(leader, term)})
+}
+
+func (o *raftOwner) Warm() { wantOf((*replica)(o), 0) }
 
 // Stored has each prepare acknowledged to its gateway, once it is durable.
 func (o *raftOwner) Stored(entries []raftpb.Entry) {
@@ -132,12 +155,13 @@ func (s *shard) sendGatewayAck(ack *gatewayAck) {
 	reply := rpc.Reply{ID: ack.Request, Status: rpc.Stored, Replica: ack.replica, Term: ack.term, Index: ack.index}
 	if ack.members != nil {
 		reply.Time = ack.Time
-		reply.Voters = make([]directory.ReplicaID, 0, len(ack.members.Replicas))
+		s.voters = s.voters[:0]
 		for _, member := range ack.members.Replicas {
 			if member.Role == directory.Voter {
-				reply.Voters = append(reply.Voters, member.ID)
+				s.voters = append(s.voters, member.ID)
 			}
 		}
+		reply.Voters = s.voters
 	}
 	s.loop.Reply(reply.Address(ack.Gateway, ack.Via), &reply)
 }

@@ -25,12 +25,16 @@ type replica struct {
 	state *state.State        // the replicated state, as applied. The pointer never changes
 	log   *raftlog.Group      // the range's part of the node's log
 
-	// raft does not run while the replica is in recovery, or waits for a snapshot to reach the disk.
-	raft consensus.Group
+	lead  *leader // the leader's state, or nil unless the replica is Raft's leader
+	stall *stall  // the reason why it cannot apply its log, or nil
+	gone  bool    // it has been taken out of its shard
 
-	voter   lease.Voter   // the promises that limit whom the replica may elect
-	lead    *leader       // the leader's state, or nil unless the replica is Raft's leader
-	stall   *stall        // the reason why it cannot apply its log, or nil
+	// raft does not run while the replica is in recovery, or waits for a snapshot to reach the disk.
+	raft  consensus.Group
+	voter lease.Voter // the promises that limit whom the replica may elect
+
+	// An append or an acknowledgement touches nothing below.
+
 	closed  closedReplica // the closed timestamp that its leader has promised it
 	pending *peek.Index   // the index for peeks, or nil unless there has lately been one
 	stored  stored        // the progress of its checkpoints and garbage collection
@@ -39,7 +43,6 @@ type replica struct {
 	restsTo time.Duration // reshape.Range.RestsTo, between its terms as a leader
 	mending bool          // it has asked for a snapshot to end a stall
 	due     time.Duration // the time of its next tick, or zero
-	gone    bool          // it has been taken out of its shard
 	ended   bool          // it is gone because its whole range is
 }
 

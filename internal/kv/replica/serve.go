@@ -44,6 +44,7 @@ func (r *replica) canPeek(q *participant.Request) bool {
 	if r.lead != nil {
 		return r.lead.txns.Started()
 	}
+	r.raft.ApplyLate()
 	return q.Time <= r.closedAt() && !r.outdated(q)
 }
 

@@ -6,9 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
+	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/replica/consensus"
 	"regionfast/internal/kv/replica/env"
 	"regionfast/internal/kv/replica/lease"
@@ -64,20 +67,22 @@ type shard struct {
 // scratch means nothing between two turns. It is kept to spare allocations.
 type scratch struct {
 	work    Work
-	batch   []arrival
+	batch   arrivals
 	arrived time.Duration // when the message at hand was put in the inbox
 	due     []timer
 
-	messages, commands codec.Coder     // readers
-	encoder            codec.Coder     // a writer
-	outcome            state.Command   // the Resolve that is being applied
-	situation          lease.Situation // see replica.situation
+	messages, commands codec.Coder           // readers
+	encoder            codec.Coder           // a writer
+	outcome            state.Command         // the Resolve that is being applied
+	voters             []directory.ReplicaID // for a gatewayAck
+	situation          lease.Situation       // see replica.situation
 }
 
 func newShard(st *Store, index int) *shard {
 	s := &shard{
 		store: st, cfg: &st.cfg, replicas: map[base.RangeID]*replica{}, rows: st.storage.NewRows(),
 	}
+	s.batch.entries = make([]raftpb.Entry, 0, batchEntries)
 	s.raft = consensus.NewScheduler(st.cfg.Log)
 	s.raft.Observer = st.cfg.Observer
 	s.raft.AppendBytes = st.cfg.Limits.AppendBytes
@@ -127,6 +132,11 @@ func (s *shard) turn(events []loop.Event) {
 	view := s.cfg.Liveness.View()
 	cluster := s.cfg.Cluster()
 	s.takeNews(view, cluster)
+	s.take(events)
+}
+
+// take is the rest of a turn, once the shard knows of the other nodes.
+func (s *shard) take(events []loop.Event) {
 	s.takeSynced()
 	for i := range events {
 		if e := &events[i]; e.Do != nil {
@@ -172,7 +182,7 @@ func (s *shard) tickDue() {
 		s.due = append(s.due, s.timers.TakeFirst())
 	}
 	s.work.Visits += len(s.due)
-	eachWarm(s.due, func(t *timer) *replica { return t.For }, func(t *timer) {
+	eachWarm(s.due, allParts, func(t *timer) *replica { return t.For }, func(t *timer) {
 		if r := t.For; r.due == t.At && !r.gone {
 			r.due = 0
 			r.tick()
@@ -184,7 +194,7 @@ func (s *shard) tickDue() {
 // visit does a background job's work on some replicas.
 func (s *shard) visit(replicas []*replica, each func(*replica)) {
 	s.work.Visits += len(replicas)
-	warm(replicas)
+	warmAll(replicas, logPart|statePart|leaderPart)
 	for _, r := range replicas {
 		if !r.gone {
 			each(r)

@@ -5,57 +5,127 @@ import "regionfast/internal/base/prefetch"
 // warmBatch is how many replicas are warmed at once. Their lines fit in a core's own cache many times over.
 const warmBatch = 64
 
-// warm has the memory of some replicas fetched before they are worked on. Any of them may be nil. Each pass follows
-// the pointers that the last one fetched, so the batch waits for memory four times, and not forty times each.
-func warm(batch []*replica) {
-	for _, r := range batch {
+// parts is a set of the parts of a replica's memory. All of a leader is some sixty cache lines, and a core fetches
+// only a dozen or two at a time, so each step asks for just what it will touch.
+type parts uint8
+
+const (
+	logPart       parts = 1 << iota // the end of the log
+	unappliedPart                   // the oldest entries that are in memory, and the records that they may resolve
+	statePart                       // the state, and a leader's transactions
+	followersPart                   // how far a leader's followers are
+	leaderPart                      // all the rest, which a tick looks at
+
+	allParts = logPart | unappliedPart | statePart | followersPart | leaderPart
+)
+
+// want is some parts of a replica. It is zero for none.
+type want struct {
+	*replica
+	parts parts
+}
+
+// wantOf begins to fetch a replica, which may be nil. The caller passes the result to warm.
+func wantOf(r *replica, p parts) want {
+	switch {
+	case r == nil:
+		return want{}
+	case p&^(logPart|followersPart) == 0:
+		prefetch.Before(r, &r.closed)
+	default:
 		prefetch.Value(r)
 	}
-	for _, r := range batch {
-		if r != nil {
-			prefetch.Value(r.state)
-			prefetch.Value(r.log)
-			prefetch.Value(r.lead)
-			r.raft.Warm()
+	return want{r, p}
+}
+
+// warm has the memory of some replicas fetched before they are worked on. Each pass follows the pointers that the
+// last one fetched, so the batch waits for memory four times, and not forty times each.
+func warm(batch []want) {
+	for _, w := range batch {
+		w.warmHeaders()
+	}
+	for _, w := range batch {
+		w.warmLists()
+	}
+	for _, w := range batch {
+		w.warmItems()
+	}
+}
+
+func (w want) has(p parts) bool { return w.parts&p != 0 }
+
+func (w want) warmHeaders() {
+	if w.has(logPart | unappliedPart | followersPart) {
+		prefetch.Value(w.log)
+	}
+	if w.has(statePart) {
+		prefetch.Value(w.state)
+	}
+	if !w.has(followersPart|statePart|leaderPart) || w.lead == nil {
+		return
+	}
+	w.raft.Warm()
+	if l := w.lead; w.has(statePart | leaderPart) {
+		prefetch.Value(l)
+	} else {
+		prefetch.Before(l, &l.deferred)
+	}
+}
+
+func (w want) warmLists() {
+	if w.has(logPart | unappliedPart) {
+		w.log.Warm()
+	}
+	if w.has(statePart) {
+		w.state.Outcomes.Warm()
+		w.state.Records.Warm()
+		if w.lead != nil || w.has(leaderPart) {
+			prefetch.Value(w.state.Descriptor)
+		}
+		if w.lead != nil {
+			w.lead.txns.Warm()
 		}
 	}
-	for _, r := range batch {
-		if r == nil {
-			continue
-		}
-		prefetch.Value(r.state.Descriptor)
-		r.log.Warm()
-		r.state.Records.Warm()
-		r.state.Outcomes.Warm()
-		if l := r.lead; l != nil {
-			prefetch.Slice(l.followers)
-			r.raft.WarmFollowers()
-			l.txns.Warm()
-		}
+	if w.has(leaderPart) && w.lead != nil {
+		prefetch.Value(w.lead.published)
 	}
-	for _, r := range batch {
-		if r == nil {
-			continue
-		}
-		r.log.WarmEntries()
-		prefetch.Slice(r.state.Records.First())
-		if l := r.lead; l != nil {
-			prefetch.Slice(r.state.Descriptor.Replicas)
-			l.txns.WarmOldestAttempt()
-			for _, f := range l.followers {
+	if w.has(followersPart) && w.lead != nil {
+		for _, f := range w.lead.followers {
+			if w.has(leaderPart) {
 				prefetch.Value(f)
+			} else if f != nil { // which spares the compiler's own check, a read of f
+				prefetch.Before(f, &f.lag.from)
 			}
 		}
 	}
 }
 
-// eachWarm calls do for the items in order, with their replicas warm.
-func eachWarm[T any](items []T, of func(*T) *replica, do func(*T)) {
-	var batch [warmBatch]*replica
+func (w want) warmItems() {
+	if w.has(unappliedPart) {
+		w.log.WarmEntries()
+		prefetch.Slice(w.state.Records.First())
+	}
+	if w.has(statePart) && w.lead != nil {
+		prefetch.Slice(w.state.Descriptor.Replicas)
+		w.lead.txns.WarmOldestAttempt()
+	}
+}
+
+// warmAll warms the same parts of some replicas.
+func warmAll(replicas []*replica, p parts) {
+	eachWarm(replicas, p, func(r **replica) *replica { return *r }, func(**replica) {})
+}
+
+// eachWarm calls do for the items in order, with some parts of their replicas warm.
+func eachWarm[T any](items []T, p parts, of func(*T) *replica, do func(*T)) {
+	if len(items) == 0 {
+		return
+	}
+	var batch [warmBatch]want
 	for len(items) > 0 {
 		n := min(len(items), warmBatch)
 		for i := range n {
-			batch[i] = of(&items[i])
+			batch[i] = wantOf(of(&items[i]), p)
 		}
 		warm(batch[:n])
 		for i := range n {

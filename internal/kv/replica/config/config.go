@@ -93,6 +93,9 @@ type Limits struct {
 
 	CacheBytes   int64         // of what the leaseholders remember of their rows: see package rowcache
 	FiltersAfter time.Duration // how long a range is led before it reads its keys into filters
+
+	// GeneralEvery has one in so many appends and acknowledgements take the general path, unless it is zero.
+	GeneralEvery int
 }
 
 // DefaultLimits are a server's.

@@ -23,6 +23,8 @@ var seeds = flag.Uint64("seeds", 1000, "how many seeds TestAgainstTheLibrary run
 // step the two must have the same term, vote, leader, log and commit index, and must have given the same answers. The
 // other members are the library alone, so that its leaders and followers meet ours.
 //
+// Ours may be behind in applying, but only by a few plain entries.
+//
 // A leader's appends are not compared, as the two pace them differently. They must be true to the twin's log, and must
 // bring every follower up to date once the network is sound.
 func TestAgainstTheLibrary(t *testing.T) {
@@ -35,14 +37,17 @@ func TestAgainstTheLibrary(t *testing.T) {
 		run.converge()
 	}
 	t.Logf("%+v", sum)
-	fast := min(sum.fastAppends, sum.fastHeartbeats, sum.fastVotes)
+	fast := min(sum.fastAppends, sum.fastHeartbeats, sum.fastVotes, sum.lateApplies)
 	if min(fast, sum.ledCommits, sum.rejections, sum.overwrites) < int(*seeds)/4 {
 		t.Error("the runs have become too tame to show much")
 	}
 }
 
 // coverage counts what our groups have been through.
-type coverage struct{ fastAppends, fastHeartbeats, fastVotes, ledCommits, rejections, overwrites int }
+type coverage struct {
+	fastAppends, fastHeartbeats, fastVotes, lateApplies int
+	ledCommits, rejections, overwrites                  int
+}
 
 // pair is one member of the group.
 type pair struct {
@@ -167,11 +172,14 @@ func (r *run) deliver(m raftpb.Message) {
 	_ = p.twin.Step(m)
 	if o := p.ours; o != nil {
 		wasFast, last, commit := o.OnFastPath() && !o.leads(), o.log.Last(), o.Commit()
-		o.receive(m)
+		if r.rand.IntN(4) == 0 || !o.receiveTyped(m) {
+			o.receive(m)
+		}
 		stayedFast := wasFast && o.OnFastPath() && m.Term == o.Term()
 		o.settle()
 		term, err := o.log.Term(last.Index)
 		count(&r.fastAppends, stayedFast && m.Type == raftpb.MsgApp)
+		count(&r.lateApplies, o.late > 0 && o.Commit() > commit)
 		count(&r.fastHeartbeats, stayedFast && m.Type == raftpb.MsgHeartbeat)
 		count(&r.fastVotes, stayedFast && m.Type == raftpb.MsgVote)
 		count(&r.ledCommits, o.leads() && o.Commit() > commit)
@@ -298,7 +306,7 @@ func (r *run) compareState(p *pair) {
 	hard := o.log.State()
 	const format = "term %d (stored %d), vote %x, leader %x, leads %t, commit %d, applied %d"
 	ours := fmt.Sprintf(format, o.Term(), hard.Term, hard.Vote, o.Leader(), o.leads(),
-		o.Commit(), o.LastApplied().Index)
+		o.Commit(), o.LastApplied().Index+uint64(o.late))
 	theirs := fmt.Sprintf(format, status.Term, status.Term, status.Vote, status.Lead, p.leads(),
 		status.Commit, status.Commit)
 	if ours != theirs {
@@ -312,7 +320,11 @@ func (r *run) compareState(p *pair) {
 	if want := p.twinsLog(1, last); !sameEntries(log, want) {
 		r.fail(p, "our log is\n%s\nand the library's\n%s", show(log), show(want))
 	}
-	if want := p.twinsLog(1, status.Commit); !sameEntries(o.applied, want) {
+	late := p.twinsLog(o.LastApplied().Index+1, status.Commit)
+	if len(late) > MaxLate || slices.ContainsFunc(late, notPlain) || len(late) > 0 && o.leads() {
+		r.fail(p, "ours has yet to apply %s", show(late))
+	}
+	if want := p.twinsLog(1, o.LastApplied().Index); !sameEntries(o.applied, want) {
 		r.fail(p, "ours has applied\n%s\nand not\n%s", show(o.applied), show(want))
 	}
 }

@@ -14,6 +14,9 @@
 //
 // differential_test.go checks the two against each other on random messages.
 //
+// The two messages that make nearly all of the traffic have calls of their own, AppendPlain and OnAck, which touch
+// little memory and allocate none. AppendPlain also lets a follower apply late, and so several entries at a time.
+//
 // Nothing here has a timer. Package lease decides when a replica campaigns and which requests for votes it sees, and
 // the owner decides when to send heartbeats and snapshots.
 package consensus
@@ -43,6 +46,12 @@ type Owner interface {
 	Stored(entries []raftpb.Entry)
 	// Send sends a message to another replica. Its entries last only until Send returns.
 	Send(m raftpb.Message)
+	// SendAppend is Send for a leader's append, all of which lasts only until it returns.
+	SendAppend(to directory.ReplicaID, a *Append)
+	// Acknowledge is Send for a follower's word that its log agrees with its leader's up to an index, and is durable.
+	Acknowledge(leader directory.ReplicaID, term, index uint64)
+	// Warm has the Group, and what Acknowledge needs, fetched from memory. It reads nothing.
+	Warm()
 	// Replicates reports whether a follower should be sent new entries now.
 	Replicates(follower directory.ReplicaID) bool
 	// Elected is called when the group has won an election. The owner must add the followers, and propose an entry.
@@ -65,6 +74,9 @@ type Group struct {
 	lead    *leadership // nil unless this replica leads
 	library *library    // nil on the fast path
 
+	plainFrom uint64 // the log from here on came through AppendPlain; zero if its last entry did not
+	late      uint32 // how many committed entries AppendPlain has left unapplied
+
 	running   bool
 	blocked   bool // the owner could not apply the next committed entry
 	scheduled bool // it is in the scheduler's list
@@ -85,6 +97,7 @@ func (g *Group) Start() {
 	g.running = true
 	g.blocked = false
 	g.leader = 0
+	g.plainFrom = 0
 	hard := g.savedState()
 	g.term = hard.Term
 	g.commit = hard.Commit
@@ -129,15 +142,11 @@ func (g *Group) Commit() uint64 { return g.commit }
 // OnFastPath reports whether the group is doing without the library.
 func (g *Group) OnFastPath() bool { return g.library == nil }
 
-// Warm has a leader's state fetched from memory, and WarmFollowers, a little later, its list of followers.
+// Warm has a leader's state fetched from memory.
 func (g *Group) Warm() { prefetch.Value(g.lead) }
 
-// WarmFollowers goes with Warm.
-func (g *Group) WarmFollowers() {
-	if g.lead != nil {
-		prefetch.Slice(g.lead.followers)
-	}
-}
+// Scheduled reports whether the group waits for Process.
+func (g *Group) Scheduled() bool { return g.scheduled }
 
 // FromLeader reports whether a message is of a type that only leaders send to keep their followers in step.
 func FromLeader(m *raftpb.Message) bool {
@@ -147,6 +156,7 @@ func FromLeader(m *raftpb.Message) bool {
 // Step takes a message from another replica. A leader's answers from followers of its term go to OnAnswer instead.
 func (g *Group) Step(m *raftpb.Message) {
 	assert.That(g.running, "a message reached a group that is not running")
+	g.ApplyLate()
 	if FromLeader(m) && m.Term < g.term {
 		probe.Hit("a deposed leader is told of a later term")
 		// A replica raises its term only with a quorum's pre-votes, so the sender has to step down.
@@ -242,6 +252,13 @@ func (g *Group) send(m raftpb.Message) {
 	g.owner.Send(m)
 }
 
+func (g *Group) acknowledge(leader directory.ReplicaID, term, index uint64) {
+	if observer := g.scheduler.Observer; observer != nil {
+		g.reportSent(observer, &raftpb.Message{Type: raftpb.MsgAppResp, Term: term, Index: index})
+	}
+	g.owner.Acknowledge(leader, term, index)
+}
+
 // Observed describes the replica to an observer.
 func (g *Group) Observed() observe.Replica {
 	return observe.Replica{Range: g.owner.Members(), ID: g.id, Term: g.term}
@@ -270,6 +287,7 @@ func (g *Group) store(entries []raftpb.Entry, commit uint64) {
 	probe.HitIf(entries[0].Index <= g.log.LastIndex(), "a follower's tail is replaced")
 	probe.HitIf(len(entries) >= 32, "many entries are logged together")
 	g.log.Append(entries, commit)
+	g.plainFrom = 0
 	for len(entries) > 0 && (entries[0].Term != g.term || entries[0].Index <= commit) {
 		entries = entries[1:]
 	}

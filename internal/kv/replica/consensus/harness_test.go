@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -58,6 +60,28 @@ func (o *owner) Apply(entries []raftpb.Entry) int {
 func (o *owner) Send(m raftpb.Message) {
 	m.Entries = append([]raftpb.Entry(nil), m.Entries...)
 	o.sent = append(o.sent, m)
+}
+
+func (o *owner) SendAppend(to directory.ReplicaID, a *Append) { o.Send(a.Message(o.id, to)) }
+
+func (o *owner) Acknowledge(leader directory.ReplicaID, term, index uint64) {
+	o.Send(raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(o.id), To: uint64(leader), Term: term, Index: index})
+}
+
+// notPlain picks a leader's first entry, and a fifth of the others.
+func notPlain(e raftpb.Entry) bool { return len(e.Data) == 0 || e.Data[len(e.Data)-1]%5 == 0 }
+
+// receiveTyped is receive by the calls for the common messages, and reports whether they took it.
+func (o *owner) receiveTyped(m raftpb.Message) bool {
+	if m.Type == raftpb.MsgAppResp && !m.Reject && o.leads() && m.Term == o.Term() {
+		o.OnAck(o.followers[directory.ReplicaID(m.From)], m.Index)
+		return true
+	}
+	a := appendIn(&m)
+	a.Entries = slices.Clone(a.Entries)
+	defer clear(a.Entries)
+	return m.Type == raftpb.MsgApp && !slices.ContainsFunc(m.Entries, notPlain) &&
+		o.AppendPlain(directory.ReplicaID(m.From), &a)
 }
 
 func (o *owner) Elected() {

@@ -31,6 +31,26 @@ type leadership struct {
 	proposals []raftpb.Entry // not yet in the log
 	first     uint64         // the index of this term's first entry
 	synced    uint64         // the leader's own log is durable up to here
+
+	// Counting a majority reads the members, which are cold. So it waits until at least so many followers as it needs
+	// are ahead of the commit index.
+	ahead, needed int
+
+	short struct { // room for the usual lists, which saves a cache miss each
+		followers [4]*Progress
+		proposals [2]raftpb.Entry
+	}
+}
+
+// followersNeeded returns a number of followers that no majority can do with fewer than.
+func followersNeeded(members *directory.Descriptor) int {
+	voters := 0
+	for _, member := range members.Replicas {
+		if member.Role == directory.Voter {
+			voters++
+		}
+	}
+	return voters / 2
 }
 
 // Progress is how much of the leader's log a follower has, and has been sent. The owner keeps it beside whatever else
@@ -61,7 +81,9 @@ func (p *Progress) Rewind() {
 }
 
 func (g *Group) becomeLeader() {
-	g.lead = &leadership{first: g.log.LastIndex() + 1}
+	g.lead = &leadership{first: g.log.LastIndex() + 1, needed: followersNeeded(g.owner.Members())}
+	g.lead.followers = g.lead.short.followers[:0]
+	g.lead.proposals = g.lead.short.proposals[:0]
 	if observer := g.scheduler.Observer; observer != nil {
 		observer.Leads(g.Observed(), g.log)
 	}
@@ -114,15 +136,16 @@ func (g *Group) LastProposed() uint64 {
 func (g *Group) replicate() bool {
 	lead := g.lead
 	if entries := lead.proposals; len(entries) > 0 {
-		lead.proposals = nil
 		g.store(entries, g.commit)
+		lead.proposals = lead.short.proposals[:0]
+		clear(lead.short.proposals[:])
 		g.acknowledgeWhenDurable(g.id)
 		for _, p := range lead.followers {
 			g.sendRest(p)
 		}
 		return true
 	}
-	if lead.synced <= g.commit {
+	if !g.mayCommit() {
 		return false
 	}
 	commit := min(uint64(g.owner.Members().Majority(g.matchOf)), lead.synced)
@@ -135,8 +158,23 @@ func (g *Group) replicate() bool {
 		term, _ := g.log.Term(commit) // an entry that is not applied is still in the log
 		observer.Commits(g.Observed(), raftlog.Position{Term: term, Index: commit})
 	}
+	lead.ahead = 0
+	for _, p := range lead.followers {
+		if p.match > commit {
+			lead.ahead++
+		}
+	}
 	g.commitTo(commit)
 	return true
+}
+
+// mayCommit reports whether a majority is worth counting.
+func (g *Group) mayCommit() bool { return g.lead.synced > g.commit && g.lead.ahead >= g.lead.needed }
+
+func (g *Group) scheduleCount() {
+	if g.mayCommit() {
+		g.schedule()
+	}
 }
 
 func (g *Group) matchOf(id directory.ReplicaID) int64 {
@@ -170,17 +208,28 @@ func (g *Group) OnAnswer(p *Progress, m *raftpb.Message) {
 			p.probing = true
 			g.sendAppend(p)
 		}
-	case m.Index > p.match || m.Index == p.match && p.probing:
-		p.match = m.Index
-		if p.probing || p.next <= p.match {
-			p.next = p.match + 1
-			p.probing = false
-		}
-		if p.match > g.commit {
-			g.schedule()
-		}
-		g.sendRest(p)
+	default:
+		g.OnAck(p, m.Index)
 	}
+}
+
+// OnAck is OnAnswer for a follower's word, in the leader's term, that it has the log up to an index.
+func (g *Group) OnAck(p *Progress, index uint64) {
+	if index < p.match || index == p.match && !p.probing {
+		return
+	}
+	if p.match <= g.commit && index > g.commit {
+		g.lead.ahead++
+	}
+	p.match = index
+	if p.probing || p.next <= p.match {
+		p.next = p.match + 1
+		p.probing = false
+	}
+	if p.match > g.commit {
+		g.scheduleCount()
+	}
+	g.sendRest(p)
 }
 
 // sendRest sends a follower what it has not been sent, unless too much is on its way.
@@ -204,38 +253,40 @@ func (g *Group) sendAppend(p *Progress) uint64 {
 	if !g.owner.Replicates(p.id) {
 		return 0
 	}
-	m, err := g.appendAfter(p.id, p.next-1)
+	a := &g.scheduler.outgoing
+	err := g.beginAppend(a, p.next-1)
 	if err == nil && !g.windowFull(p) {
-		m.Entries, err = g.log.View(p.next, g.log.LastIndex()+1, uint64(g.appendBytes()))
+		a.Entries, err = g.log.View(p.next, g.log.LastIndex()+1, uint64(g.appendBytes()))
 	}
 	if errors.Is(err, raft.ErrCompacted) {
 		probe.Hit("a follower needs an entry that is compacted")
 		return 0 // the owner will find that it needs a snapshot
 	}
 	assert.NoError(err, "reading the log for a follower")
-	g.send(m)
-	return uint64(len(m.Entries))
+	g.owner.SendAppend(p.id, a)
+	sent := len(a.Entries)
+	a.Entries = nil
+	return uint64(sent)
 }
 
 func (g *Group) appendBytes() int { return cmp.Or(g.scheduler.AppendBytes, MaxAppendBytes) }
 
-// appendAfter returns an append that has no entries yet.
-func (g *Group) appendAfter(to directory.ReplicaID, index uint64) (raftpb.Message, error) {
-	logTerm, err := g.log.Term(index)
-	return raftpb.Message{
-		Type: raftpb.MsgApp, From: uint64(g.id), To: uint64(to), Term: g.term,
-		LogTerm: logTerm, Index: index, Commit: g.commit,
-	}, err
+// beginAppend fills in an append that follows an index, but for its entries.
+func (g *Group) beginAppend(a *Append, index uint64) error {
+	term, err := g.log.Term(index)
+	*a = Append{Term: g.term, After: raftlog.Position{Term: term, Index: index}, Commit: g.commit}
+	return err
 }
 
 // CatchUp returns an append from an index on, for the owner to send to a lagging follower at a pace of its own.
 func (g *Group) CatchUp(to directory.ReplicaID, from uint64, maxBytes int) raftpb.Message {
-	m, err := g.appendAfter(to, from-1)
+	var a Append
+	err := g.beginAppend(&a, from-1)
 	if err == nil {
-		m.Entries, err = g.log.Entries(from, g.log.LastIndex()+1, uint64(min(maxBytes, g.appendBytes())))
+		a.Entries, err = g.log.Entries(from, g.log.LastIndex()+1, uint64(min(maxBytes, g.appendBytes())))
 	}
 	assert.NoError(err, "reading the log for a follower")
-	return m
+	return a.Message(g.id, to)
 }
 
 // Heartbeat sends a heartbeat, whose answer has the follower sent whatever it lacks. It carries no commit index, which

@@ -34,6 +34,9 @@ func CommandIn(e *raftpb.Entry) []byte {
 
 // ChangeMembers is called while an entry is applied, once the owner's Members are the new ones.
 func (g *Group) ChangeMembers(old *directory.Descriptor) {
+	if g.lead != nil {
+		g.lead.needed = followersNeeded(g.owner.Members())
+	}
 	g.schedule()        // a leader may have a quorum now
 	if g.OnFastPath() { // a new node gets its members from the owner
 		return

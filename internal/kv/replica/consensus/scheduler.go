@@ -3,7 +3,6 @@ package consensus
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"regionfast/internal/base/prefetch"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/disk/raftlog"
 	"regionfast/internal/kv/replica/observe"
@@ -19,6 +18,7 @@ type Scheduler struct {
 	log      *raftlog.Log
 	ready    []*Group
 	unsynced []unsynced // in order of written
+	outgoing Append     // the one that is being sent
 }
 
 // NewScheduler returns a scheduler for groups of a log.
@@ -28,6 +28,7 @@ func NewScheduler(log *raftlog.Log) Scheduler { return Scheduler{log: log} }
 type unsynced struct {
 	written uint64 // the log's Written, when it was queued
 	group   *Group
+	owner   Owner // the group's, which can be warmed without a look at the group
 
 	// That the group's log reaches an index, to the leader of a term, which may be the group itself.
 	leader      directory.ReplicaID
@@ -63,6 +64,7 @@ func (s *Scheduler) AwaitsSync() bool { return len(s.unsynced) > 0 }
 func (g *Group) whenDurable(u unsynced) {
 	u.written = g.scheduler.log.Written()
 	u.group = g
+	u.owner = g.owner
 	g.scheduler.unsynced = append(g.scheduler.unsynced, u)
 }
 
@@ -78,7 +80,7 @@ func (g *Group) acknowledgeWhenDurable(leader directory.ReplicaID) {
 func (s *Scheduler) Synced(synced uint64) {
 	done := 0
 	for ; done < len(s.unsynced) && s.unsynced[done].written <= synced; done++ {
-		prefetch.Value(s.unsynced[done].group)
+		s.unsynced[done].owner.Warm()
 	}
 	if done == 0 {
 		return
@@ -98,10 +100,10 @@ func (g *Group) onDurable(u *unsynced) {
 	case u.leader == g.id:
 		if g.lead != nil && g.term == u.term {
 			g.lead.synced = u.index
-			g.schedule()
+			g.scheduleCount()
 		}
 	case u.leader != 0:
-		g.send(raftpb.Message{Type: raftpb.MsgAppResp, To: uint64(u.leader), Term: u.term, Index: u.index})
+		g.acknowledge(u.leader, u.term, u.index)
 	default:
 		node := u.node // a step may add to the list that u points into
 		for _, m := range u.messages {

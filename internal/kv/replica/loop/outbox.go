@@ -88,6 +88,22 @@ func (l *Loop) Send(to base.NodeID, m *wire.Message) {
 	l.sendIfFull(to, class, l.Port, buffer, earlier)
 }
 
+// SendAppend is Send for an append.
+func (l *Loop) SendAppend(a *wire.Append) {
+	buffer := &l.outbox(a.To.Node()).live
+	earlier := len(buffer.Written())
+	a.Code(buffer)
+	l.sendIfFull(a.To.Node(), host.Live, l.Port, buffer, earlier)
+}
+
+// SendAck is Send for an acknowledgement.
+func (l *Loop) SendAck(a *wire.Ack) {
+	buffer := &l.outbox(a.To.Node()).live
+	earlier := len(buffer.Written())
+	a.Code(buffer)
+	l.sendIfFull(a.To.Node(), host.Live, l.Port, buffer, earlier)
+}
+
 // Reply queues an answer for a gateway.
 func (l *Loop) Reply(to base.NodeID, reply *rpc.Reply) {
 	buffer := &l.outbox(to).replies

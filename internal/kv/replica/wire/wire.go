@@ -3,7 +3,7 @@
 // Each shard speaks only to the shard of the same number on another node, except for merges. All that it has for that
 // node in one turn goes in one row, which may also hold a gateway's requests. The first byte of each tells them apart:
 //
-//	[Raft r7 append] [Raft r15 append] [Announce #8] [rpc.RequestTag ...]
+//	[Append r7] [Append r15] [Ack r23] [Announce #8] [rpc.RequestTag ...]
 //
 // Any message may be lost, late or repeated, and no handler may count on more. What to do with one is left to package
 // replica, whose dispatch names the handler of each kind.
@@ -67,6 +67,10 @@ const (
 	LearnersSeen // ... by all that this replica has stored, they are only learners in Descriptor
 
 	Salvage // for the whole node: under order Nonce, start Descriptor with the rows that you have. See repair/leftovers.go
+
+	// These two are not Messages: see typed.go.
+	AppendKind
+	AckKind
 )
 
 // Message is what one replica says to another. Those for one node and shard travel in a row.
