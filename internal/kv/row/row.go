@@ -115,10 +115,35 @@ func (f Field) Number(d *apd.Decimal) bool {
 		d.SetInt64(f.Int)
 		return true
 	case Decimal:
+		if setShort(d, f.Bytes) {
+			return true
+		}
 		_, _, err := d.SetString(string(f.Bytes))
 		return err == nil
 	}
 	return false
+}
+
+// setShort reads a number like -12.50 that surely fits in 64 bits, many times faster than apd would. It reports whether
+// the text was of that form.
+func setShort(d *apd.Decimal, text []byte) bool {
+	const maxDigits = 18
+	digits, negative := bytes.CutPrefix(text, []byte("-"))
+	var coefficient int64
+	scale := 0
+	for i, c := range digits {
+		switch {
+		case c >= '0' && c <= '9' && i < maxDigits:
+			coefficient = 10*coefficient + int64(c-'0')
+		case c == '.' && scale == 0 && i < len(digits)-1:
+			scale = len(digits) - 1 - i
+		default:
+			return false
+		}
+	}
+	d.SetFinite(coefficient, int32(-scale))
+	d.Negative = negative
+	return len(digits) > 0
 }
 
 // Same reports whether two fields are stored alike.
