@@ -29,6 +29,10 @@ type attempt struct {
 	resolving   bool            // its outcome is proposed, or will be once its deltas are materialized
 	proposedAt  time.Duration   // the time at which its record was proposed, if that is being measured
 	waiting     []*Request      // the requests to serve again when its next log entry is applied
+
+	// These share its allocation.
+	record       state.PreparedTxn // if this leader admitted it
+	firstWaiting [1]*Request
 }
 
 func (p *Participant) addAttempt(id base.TxnID, a *attempt) *attempt {
@@ -46,6 +50,9 @@ func (a *attempt) wait(q *Request) {
 	oldest := slices.IndexFunc(a.waiting, func(other *Request) bool { return other.Kind == q.Kind })
 	if len(a.waiting) >= 2 && oldest >= 0 && q.Arrived-a.waiting[oldest].Arrived > parkFor {
 		a.waiting = slices.Delete(a.waiting, oldest, oldest+1)
+	}
+	if a.waiting == nil {
+		a.waiting = a.firstWaiting[:0]
 	}
 	a.waiting = append(a.waiting, q)
 }
@@ -115,7 +122,9 @@ func (p *Participant) prepare(q *Request) {
 		return
 	}
 	s := p.server
-	record := &state.PreparedTxn{
+	a := &attempt{speculative: q.Flags&rpc.Speculative != 0}
+	record := &a.record
+	*record = state.PreparedTxn{
 		Txn: q.Txn, Owner: q.Owner, Urgent: q.Flags&rpc.Urgent != 0,
 		Footprint: q.Footprint, Anchor: q.Anchor, AllKeys: q.AllKeys,
 		Time: max(p.startOf(q.Txn), p.lease.MaxServed()+1, p.leader.NextClosed()+1),
@@ -154,8 +163,8 @@ func (p *Participant) prepare(q *Request) {
 	s.slices.busyUntil = s.node.Now() + busyFor
 	p.lease.ServeWrite(record.Time)
 	p.reportServed(record.Time)
-	a := p.addAttempt(q.Txn, &attempt{prepared: p.table.Add(record), speculative: q.Flags&rpc.Speculative != 0})
-	a.wait(q)
+	a.prepared = p.table.Add(record)
+	p.addAttempt(q.Txn, a).wait(q)
 	if timesReplication(q) {
 		a.proposedAt = s.node.Now()
 	}
@@ -352,6 +361,7 @@ func (p *Participant) OnResolved(id base.TxnID) {
 			p.table.Decide(a.prepared, 0, p.proposeFolded)
 		}
 		p.table.Remove(a.prepared)
+		a.prepared = nil
 	}
 	p.serveWaiting(a)
 	if len(p.parked) > 0 {
@@ -360,8 +370,9 @@ func (p *Participant) OnResolved(id base.TxnID) {
 }
 
 func (p *Participant) serveWaiting(a *attempt) {
-	waiting := a.waiting
+	waiting := append(make([]*Request, 0, 4), a.waiting...) // a copy, as they may wait here again
 	a.waiting = nil
+	a.firstWaiting[0] = nil
 	for _, q := range waiting {
 		// What has been applied stays true during a lease transfer or a split, so known may answer then too.
 		if q.Kind == rpc.Resolve || !p.known(q) {

@@ -122,6 +122,7 @@ func (p *Participant) Start(held []locks.Held) {
 		p.rows.Open(p.server.Cache, p.state)
 	}
 	p.table = locks.NewTable(&p.rows)
+	p.table.Share(&p.server.spares)
 	p.table.CountIn(p.server.node.LockMemory())
 	p.attempts = state.ByTxn[*attempt]{}
 	for _, record := range p.state.SortedRecords() {

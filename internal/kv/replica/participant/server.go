@@ -101,6 +101,7 @@ type Server struct {
 
 	node   Node           // the shard
 	rows   locks.Stored   // the rows that the shard's ranges have applied
+	spares locks.Spares   // what their lock tables have freed
 	slices sliceQueue     // the requests that are served in slices
 	woken  []*Participant // the participants whose parked requests may be able to go on
 

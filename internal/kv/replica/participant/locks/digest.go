@@ -35,6 +35,9 @@ func (t *Table) isRewritten(it *rpc.Item) bool {
 // mismatchedSpan returns the first span that is not as its digest says, at a timestamp at which it is Readable.
 // A span counts as mismatched, too, if there are too many keys to look at.
 func (t *Table) mismatchedSpan(stretches []rpc.SpanItem, at base.Timestamp) (_ base.Span, found bool) {
+	if len(stretches) == 0 {
+		return base.Span{}, false // before room is allocated
+	}
 	room := rpc.MaxDigestedRows
 	for _, stretch := range stretches {
 		if stretch.Digest == "" {

@@ -51,10 +51,24 @@ func (e *escrow) column(id row.Column) *column {
 
 // accumulate adds a field's value to a sum, or takes it off. With no precision set, apd is exact.
 func accumulate(sum, value *apd.Decimal, sign int) {
-	if sign > 0 {
+	negative := value.Negative != (sign < 0)
+	if sum.IsZero() {
+		sum.Exponent = value.Exponent
+	}
+	switch {
+	case value.IsZero():
+	case sum.Exponent != value.Exponent && sign > 0:
 		apd.BaseContext.Add(sum, sum, value)
-	} else {
+	case sum.Exponent != value.Exponent:
 		apd.BaseContext.Sub(sum, sum, value)
+	// Integers, and amounts of one scale, need none of apd's scaling and rounding.
+	case sum.Negative == negative:
+		sum.Coeff.Add(&sum.Coeff, &value.Coeff)
+	case sum.Coeff.Cmp(&value.Coeff) >= 0:
+		sum.Coeff.Sub(&sum.Coeff, &value.Coeff)
+	default:
+		sum.Coeff.Sub(&value.Coeff, &sum.Coeff)
+		sum.Negative = negative
 	}
 }
 

@@ -251,8 +251,8 @@ func TestResultIsThatOfTimestampOrder(t *testing.T) {
 				m.decide(m.undecided()[0])
 			}
 		}
-		if m.check(); m.table.keyStates.Len() != 0 {
-			t.Fatalf("seed %d: %d slots are left", seed, m.table.keyStates.Len())
+		if m.check(); m.table.keyStates.count != 0 {
+			t.Fatalf("seed %d: %d slots are left", seed, m.table.keyStates.count)
 		}
 		admitted += m.admitted
 	}

@@ -148,20 +148,12 @@ func (t *Table) Scan(
 // time to look at. found is false if storage has everything.
 func (t *Table) nextStop(span base.Span, at base.Timestamp, reverse bool) (stop *keyState, found bool) {
 	looked := 0
-	look := func(key base.Key, s *keyState) bool {
-		if !span.Contains(key) {
-			return reverse && key == span.End
-		}
+	t.keyStates.each(span, reverse, func(s *keyState) bool {
 		looked++
 		stop = s
 		found = looked == keysPerLook || len(s.decided) > 0 && s.decided[0].prepared.version.Time <= at
 		return !found
-	}
-	if reverse {
-		t.keyStates.Descend(span.End, look)
-	} else {
-		t.keyStates.Ascend(span.Start, look)
-	}
+	})
 	return stop, found
 }
 

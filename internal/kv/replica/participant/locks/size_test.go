@@ -108,7 +108,7 @@ func TestLockedRowsDoNotStayInMemory(t *testing.T) {
 		items = append(items, rpc.Item{Key: key, Mode: rpc.Write, Absent: true})
 	}
 	kept := 0
-	for _, s := range table.keyStates.Values() {
+	for s := range table.keyStates.all() {
 		kept += len(s.row)
 	}
 	if kept > 2*maxKeptBytes {

@@ -17,9 +17,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/apd/v3"
-	"github.com/tidwall/btree"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/prefetch"
 	"regionfast/internal/kv/replica/state"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
@@ -42,7 +42,8 @@ type Visitor = func(base.Key, []byte, base.Version) bool
 // Table is the claims on one range.
 type Table struct {
 	stored    Stored
-	keyStates btree.Map[base.Key, *keyState]
+	keyStates keyIndex
+	spares    *Spares
 	owners    map[base.TxnID][]*claim // held claims
 	spanning  []*Prepared             // undecided, with spans
 	pending   int                     // undecided
@@ -96,7 +97,9 @@ func (t *Table) Starving(it *rpc.Item) { t.enqueue(it.Key, direction(it.Delta)) 
 
 // keyState is the claims on one key.
 type keyState struct {
-	key base.Key
+	key     base.Key
+	hash    uint64 // of the key
+	indexed bool   // it is in a table, and not a spare
 	// The newest row that is folded or stored, once something has needed it.
 	loaded  bool
 	present bool // a row is stored, but was too large to keep. This says nothing once loaded is set
@@ -112,11 +115,13 @@ type keyState struct {
 	escrow    escrow
 	growth    growth
 	pins      int // preloads that keep it
+
+	firstUndecided, firstDecided [1]*claim // room for the only claim that most keys ever have
 }
 
 type claim struct {
 	*rpc.Item
-	keyState *keyState
+	keyState *keyState // nil once it has left the key
 	owner    base.TxnID
 	prepared *Prepared // nil while only held
 	result   []byte    // once folded
@@ -131,6 +136,19 @@ type Prepared struct {
 	members         []row.Member // of the spans, each once
 	version         base.Version
 	decided, folded bool
+
+	// Room for the claims and the results of a small record.
+	fewClaims  [4]claim
+	fewResults [2][]byte
+}
+
+// warm has the memory of a small record fetched at once, since nothing has touched that for a round trip.
+func (p *Prepared) warm() {
+	prefetch.Value(p)
+	for i := range min(len(p.claims), len(p.fewClaims)) {
+		prefetch.Value(p.claims[i].Item)
+		prefetch.Value(p.claims[i].keyState)
+	}
 }
 
 // Decided reports whether the outcome is known.
@@ -140,18 +158,26 @@ func (p *Prepared) Decided() bool { return p.decided }
 func NewTable(stored Stored) *Table { return &Table{stored: stored} }
 
 func (t *Table) keyState(key base.Key) *keyState {
-	s, ok := t.keyStates.Get(key)
-	if !ok {
-		s = &keyState{key: key}
-		t.keyStates.Set(key, s)
+	hash := hashOf(key)
+	s := t.keyStates.find(hash, key)
+	if s == nil {
+		s = t.free().keyStates.take()
+		s.key = key
+		s.hash = hash
+		s.indexed = true
+		s.undecided = s.firstUndecided[:0]
+		s.decided = s.firstDecided[:0]
+		t.keyStates.add(s)
 	}
 	return s
 }
 
-// tidy drops a key state that has no claims.
+// tidy drops a key state that has no claims. It may then become another key's, so no pointer to it may be kept.
 func (t *Table) tidy(s *keyState) {
-	if len(s.held)+len(s.undecided)+len(s.decided)+s.pins == 0 && s.turn == nil {
-		t.keyStates.Delete(s.key)
+	if len(s.held)+len(s.undecided)+len(s.decided)+s.pins == 0 && s.turn == nil && s.indexed {
+		t.keyStates.remove(s)
+		*s = keyState{escrow: s.escrow[:0]}
+		t.free().keyStates.give(s)
 	}
 }
 
@@ -167,10 +193,7 @@ func (t *Table) load(s *keyState) {
 // eachKey calls fn for the key states in a span until it returns false, and reports whether it never did.
 func (t *Table) eachKey(span base.Span, fn func(*keyState) bool) bool {
 	all := true
-	t.keyStates.Ascend(span.Start, func(key base.Key, s *keyState) bool {
-		if key >= span.End {
-			return false
-		}
+	t.keyStates.each(span, false, func(s *keyState) bool {
 		all = fn(s)
 		return all
 	})
@@ -201,7 +224,9 @@ func (t *Table) Changing() bool { return t.barriers > 0 || t.barrierQueued }
 // Add takes in a record that has been admitted, or that an earlier leaseholder left. Records that share
 // a key must come in order of timestamp.
 func (t *Table) Add(r *state.PreparedTxn) *Prepared {
-	p := &Prepared{PreparedTxn: r, claims: make([]claim, len(r.Items))}
+	p := t.free().prepared.take()
+	p.PreparedTxn = r
+	p.claims = slices.Grow(p.fewClaims[:0], len(r.Items))[:len(r.Items)]
 	for i := range r.Items {
 		s := t.keyState(r.Items[i].Key)
 		c := &p.claims[i]
@@ -235,8 +260,9 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 
 // Decide notes that a record committed at a timestamp that is past, or aborted if that is zero. It
 // calls folded for each committed record, this or another, that can now be written, in the order in
-// which they must enter the log. The caller calls Remove once p's outcome is applied.
+// which they must enter the log. The rows are valid until Remove, which the caller calls once an outcome is applied.
 func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, at base.Timestamp, rows [][]byte)) {
+	p.warm()
 	p.decided = true
 	p.version = base.Version{Time: at, Txn: p.Txn}
 	t.pending--
@@ -263,13 +289,16 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 			}
 		}
 	}
-	var next []*Prepared
+	next := make([]*Prepared, 0, 8)
 	if at != 0 {
 		next = append(next, p)
 	}
 	next = p.unblocked(next)
 	for i := range p.claims {
-		t.tidy(p.claims[i].keyState)
+		if c := &p.claims[i]; at == 0 || !c.Writes() {
+			t.tidy(c.keyState)
+			c.keyState = nil
+		}
 	}
 	for ; len(next) > 0; next = next[1:] {
 		if q := next[0]; !q.folded && q.foldable() {
@@ -285,7 +314,7 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 // unblocked appends the records that are now first in line on one of p's keys.
 func (p *Prepared) unblocked(list []*Prepared) []*Prepared {
 	for i := range p.claims {
-		if s := p.claims[i].keyState; s.folded < len(s.decided) && s.decided[s.folded].prepared != p {
+		if s := p.claims[i].keyState; s != nil && s.folded < len(s.decided) && s.decided[s.folded].prepared != p {
 			list = append(list, s.decided[s.folded].prepared)
 		}
 	}
@@ -305,6 +334,7 @@ func (p *Prepared) foldable() bool {
 
 func (t *Table) materialize(p *Prepared) (changed [][]byte) {
 	p.folded = true
+	changed = p.fewResults[:0]
 	for i := range p.claims {
 		c := &p.claims[i]
 		s := p.claims[i].keyState
@@ -327,8 +357,9 @@ func (t *Table) materialize(p *Prepared) (changed [][]byte) {
 	return changed
 }
 
-// Remove forgets a decided record, whose rows storage now has.
+// Remove forgets a decided record, whose rows storage now has. The caller must not use it again.
 func (t *Table) Remove(p *Prepared) {
+	p.warm()
 	t.preparedBytes -= p.Size()
 	for i := range p.claims {
 		if c, s := &p.claims[i], p.claims[i].keyState; p.folded && c.Writes() {
@@ -337,6 +368,10 @@ func (t *Table) Remove(p *Prepared) {
 			t.tidy(s)
 		}
 	}
+	if p.folded || p.version.Time == 0 { // so none of its claims is on a key
+		*p = Prepared{}
+		t.free().prepared.give(p)
+	}
 }
 
 // without removes an element, cheaply if it is the first, as it mostly is.
@@ -344,7 +379,7 @@ func without[T comparable](list []T, element T) []T {
 	switch i := slices.Index(list, element); {
 	case i < 0:
 		return list
-	case i == 0:
+	case i == 0 && len(list) > 1:
 		clear(list[:1])
 		return list[1:]
 	default:
