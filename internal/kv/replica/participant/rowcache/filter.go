@@ -127,7 +127,7 @@ func (r *Range) buildIfEarned(key base.Key, place int) {
 		gap.End = r.filters[place].span.Start
 	}
 	if !gap.Contains(key) {
-		return // it is not the range's key, so Put may never hear of it
+		return // a malformed request has named another range's key
 	}
 	f, cost := c.build(gap, key, r.reach)
 	r.credit -= factor * cost
@@ -135,12 +135,24 @@ func (r *Range) buildIfEarned(key base.Key, place int) {
 		probe.Hit("a filter covers a part of its range")
 		r.reach = min(2*r.reach, c.maxReach())
 	}
+	f.span = openEnded(f.span, r.descriptor.Span)
 	if len(r.filters) == 0 {
 		r.place = len(c.filtered)
 		c.filtered = append(c.filtered, r)
 	}
 	r.filters = slices.Insert(r.filters, place, f)
 	c.filterBytes += f.bytes()
+}
+
+// openEnded widens a span that reaches an end of its range, so that comparing a key with it reads no cold memory.
+func openEnded(span, whole base.Span) base.Span {
+	if span.Start == whole.Start {
+		span.Start = ""
+	}
+	if span.End == whole.End {
+		span.End = base.MaxKey
+	}
+	return span
 }
 
 // build returns a filter for as much of a gap as lies within reach of a key, and what it cost.

@@ -100,39 +100,37 @@ func (r *Range) forget() {
 
 func hashOf(key base.Key) uint64 { return xxhash.Sum64String(string(key)) }
 
-// Get returns a copy of a row's newest version with Time <= at.
+// Get returns a copy of a row's newest version with Time <= at. The key must be one of the range's.
 func (r *Range) Get(key base.Key, at base.Timestamp) ([]byte, base.Version) {
 	c := r.cache
 	if r.descriptor != r.state.Descriptor {
 		r.forget()
 	}
 	hash := hashOf(key)
+	place, covered := r.filterOf(key)
+	if covered && r.filters[place].excludes(hash) {
+		probe.Hit("a filter says that a key is new")
+		c.check(key, nil, base.Version{})
+		r.earn()
+		return nil, base.Version{}
+	}
 	stored, newest, cached := c.newest.get(hash, r.era, key, c.Bytes/2)
-	if cached && newest.Time <= at {
+	if cached {
 		probe.Hit("a row comes from the cache")
 		c.check(key, stored, newest)
-		return bytes.Clone(stored), newest
-	}
-	if !cached {
-		place, covered := r.filterOf(key)
-		if covered && r.filters[place].excludes(hash) {
-			probe.Hit("a filter says that a key is new")
-			c.check(key, nil, base.Version{})
-			r.earn()
-			return nil, base.Version{}
-		}
+		stored = bytes.Clone(stored)
+	} else {
 		stored, newest = c.store.Get(key, base.MaxTimestamp)
-		if stored != nil {
-			c.newest.set(hash, r.era, key, newest, stored, c.Bytes/2)
-		} else if newest == (base.Version{}) && !covered {
-			r.earn()
-			r.buildIfEarned(key, place)
-		}
-		if newest.Time <= at {
-			return stored, newest
-		}
+		c.newest.set(hash, r.era, key, newest, stored, c.Bytes/2)
 	}
-	return c.store.Get(key, at)
+	if newest == (base.Version{}) && !covered {
+		r.earn()
+		r.buildIfEarned(key, place)
+	}
+	if newest.Time > at {
+		return c.store.Get(key, at)
+	}
+	return stored, newest
 }
 
 func (c *Cache) check(key base.Key, claimed []byte, version base.Version) {
