@@ -56,8 +56,13 @@ func (r *replica) servePeek(q *participant.Request) {
 	}
 	s.count.peeks.Add(1)
 	r.pending = r.pending.Update(r.state, r.log, &s.commands)
-	s.rows.Commit()
-	s.server.Peek(q, r.pending.Over(&s.rows, q.Owner))
+	var rows locks.Stored = &s.rows
+	if r.lead != nil {
+		rows = r.lead.txns.Rows()
+	} else {
+		s.rows.Commit()
+	}
+	s.server.Peek(q, r.pending.Over(rows, q.Owner))
 }
 
 // outdated reports whether a request was planned before the last schema change here.

@@ -172,6 +172,9 @@ func (p *Participant) Stop() {
 	}
 }
 
+// Rows returns the range's stored rows, through the cache. It comes after Start.
+func (p *Participant) Rows() locks.Stored { return &p.rows }
+
 // OnPut must be called for each row version that the leader applies.
 func (p *Participant) OnPut(key base.Key, v base.Version, row []byte) { p.rows.Put(key, v, row) }
 

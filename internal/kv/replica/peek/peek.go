@@ -102,8 +102,8 @@ func (p *Index) Update(s *state.State, log *raftlog.Group, reader *codec.Coder) 
 func (p *Index) Spent(applied uint64) bool { return p != nil && p.through <= applied }
 
 // Over returns what a transaction's peek sees.
-func (p *Index) Over(rows *storage.Rows, peeker base.TxnID) locks.Stored {
-	return peekedRows{Rows: rows, pending: p, ignored: peeker}
+func (p *Index) Over(rows locks.Stored, peeker base.TxnID) locks.Stored {
+	return peekedRows{Stored: rows, pending: p, ignored: peeker}
 }
 
 func (p *Index) take(command state.Command, index uint64) {
@@ -152,7 +152,7 @@ func (p *Index) remove(record *state.PreparedTxn) {
 
 // peekedRows is a locks.Stored that shows the newest rows with the pending writes on top, whatever the timestamp.
 type peekedRows struct {
-	*storage.Rows
+	locks.Stored
 	pending *Index
 	ignored base.TxnID // the peeking transaction, whose earlier attempts have aborted
 }
@@ -171,7 +171,7 @@ func (v peekedRows) overlay(row []byte, writes []pendingWrite) []byte {
 }
 
 func (v peekedRows) Get(key base.Key, _ base.Timestamp) ([]byte, base.Version) {
-	row, version := v.Rows.Get(key, base.MaxTimestamp)
+	row, version := v.Stored.Get(key, base.MaxTimestamp)
 	writes, _ := v.pending.byKey.Get(key)
 	return v.overlay(row, writes), version
 }
@@ -184,7 +184,7 @@ func (v peekedRows) Scan(span base.Span, only row.Member, _ base.Timestamp, reve
 		more = fn(written[0], v.overlay(stored, writes), version)
 		written = written[1:]
 	}
-	v.Rows.Scan(span, only, base.MaxTimestamp, reverse, func(key base.Key, row []byte, version base.Version) bool {
+	v.Stored.Scan(span, only, base.MaxTimestamp, reverse, func(key base.Key, row []byte, version base.Version) bool {
 		for more && len(written) > 0 && written[0] != key && (written[0] < key) != reverse {
 			emitWritten(nil, base.Version{})
 		}
