@@ -48,6 +48,7 @@ func newPayments(ranges, accounts int, field func(cents int64) row.Field) *payme
 	rng := rand.New(rand.NewPCG(1, 0))
 	for i := range w.slots {
 		account := base.Key(fmt.Sprintf("t%08d", rng.IntN(accounts)))
+		transfer := base.Key(fmt.Sprintf("/2/%016x", rng.Uint64()))
 		debit := &row.Delta{
 			Adds: []row.Add{field(-1234)}, Tests: []row.Test{{Comparison: row.AtLeast, Operand: field(1234)}},
 		}
@@ -55,7 +56,7 @@ func newPayments(ranges, accounts int, field func(cents int64) row.Field) *payme
 		w.slots[i].items = []rpc.Item{
 			{Key: account, Mode: rpc.Delta, Delta: debit},
 			{Key: account + base.Key(fmt.Sprintf("/1/%024d", i)), Mode: rpc.Write, Absent: true, Row: w.account},
-			{Key: account + base.Key(fmt.Sprintf("/2/%016x", rng.Uint64())), Mode: rpc.Write, Absent: true, Row: w.account},
+			{Key: account + transfer, Mode: rpc.Write, Absent: true, Row: w.account},
 		}
 	}
 	for range 2 * len(w.slots) {

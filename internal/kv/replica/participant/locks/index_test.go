@@ -27,7 +27,8 @@ func TestTheIndexIsASortedMap(t *testing.T) {
 			key := randomKey()
 			s := index.find(hash(key), key)
 			if s != plain[key] || index.count != len(plain) {
-				t.Fatalf("seed %d: %q has %v among %d, and not %v among %d", seed, key, s, index.count, plain[key], len(plain))
+				t.Fatalf("seed %d: %q has %v among %d, and not %v among %d",
+					seed, key, s, index.count, plain[key], len(plain))
 			}
 			adds := rng.IntN(100) < []int{90, 50, 1}[step/10_000%3]
 			if s == nil && adds {

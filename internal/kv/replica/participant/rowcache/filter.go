@@ -161,13 +161,14 @@ func (c *Cache) build(gap base.Span, key base.Key, reach int) (f filter, cost in
 	// read takes in the keys of a span. If it must stop, it returns the last that it took.
 	read := func(span base.Span, reverse bool) (last base.Key, stopped bool) {
 		limit := cost + reach
-		c.store.Scan(span, row.Member{}, base.MaxTimestamp, reverse, func(key base.Key, stored []byte, _ base.Version) bool {
+		take := func(key base.Key, stored []byte, _ base.Version) bool {
 			c.hashes = append(c.hashes, hashOf(key))
 			cost += 1 + (len(key)+len(stored))/bytesPerKey
 			last = key
 			stopped = cost >= limit
 			return !stopped
-		})
+		}
+		c.store.Scan(span, row.Member{}, base.MaxTimestamp, reverse, take)
 		return last, stopped
 	}
 	f.span = gap

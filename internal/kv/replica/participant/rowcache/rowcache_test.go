@@ -3,7 +3,9 @@ package rowcache
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -249,5 +251,49 @@ func TestFiltersCostLittleWhereTheyCannotHelp(t *testing.T) {
 	}
 	if s.scanned == 0 || s.scanned > inserts*earnedByLookUp/crowdedFactor {
 		t.Errorf("%d inserts have read %d keys", inserts, s.scanned)
+	}
+}
+
+// BenchmarkNewKey times the look-ups of inserts, with the filters that those build, in a store of a million rows and
+// several sorted runs. The writes are not timed.
+func BenchmarkNewKey(b *testing.B) {
+	const stored, runs, together = 1_000_000, 6, 100
+	for _, shape := range slices.Sorted(maps.Keys(keyShapes)) {
+		for _, cacheBytes := range []int{0, 16 << 20} {
+			b.Run(fmt.Sprintf("%s/cache=%d", shape, cacheBytes), func(b *testing.B) {
+				rng := rand.New(rand.NewPCG(1, 0))
+				s := newStore(b)
+				n := 0
+				for ; n < stored; n++ {
+					s.put(nil, keyShapes[shape](rng, n), []byte("a narrow row"))
+					if n%(stored/runs) == 0 {
+						s.commit()
+						assert.NoError(s.rows.Flush(), "flushing")
+					}
+				}
+				c := s.cache(Config{Bytes: cacheBytes})
+				r := open(c, base.Everything)
+				var keys [together]base.Key
+				var spent time.Duration
+				for b.Loop() {
+					for i := range keys {
+						n++
+						keys[i] = keyShapes[shape](rng, n)
+					}
+					s.commit()
+					start := time.Now()
+					for _, key := range keys {
+						r.Get(key, base.MaxTimestamp)
+					}
+					spent += time.Since(start)
+					for _, key := range keys {
+						s.put(r, key, []byte("a narrow row"))
+					}
+				}
+				b.ReportMetric(float64(spent)/float64(n-stored), "ns/key")
+				b.ReportMetric(100*float64(s.gets)/float64(n-stored), "%looked-up")
+				b.ReportMetric(float64(c.filterBytes)/float64(n), "B/row")
+			})
+		}
 	}
 }
