@@ -60,6 +60,10 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A woken node named a time before acknowledged commits, and trusted a poll from before its pause](new-woken-node-named-an-old-time.md)
 - [Y8, Y12, Y13. A node misjudged its machine](y8-limits-of-the-machine.md)
 
+### Failovers
+
+- [The first node of a returning region was given every range](new-first-node-back-gets-every-range.md)
+
 ### Locks, order and settings
 
 - [V17. An upsert whose WHERE failed took no lock](v17-declined-upsert-took-no-lock.md)

@@ -121,8 +121,9 @@ type Core struct {
 	ready    atomic.Bool
 	cluster  atomic.Pointer[placement.Cluster]
 
-	mu              sync.Mutex // guards nodes and cfg.DeadAfter, and orders the updates of cluster
+	mu              sync.Mutex // guards nodes, absences and cfg.DeadAfter, and orders the updates of cluster
 	nodes           []placement.Node
+	absences        placement.Absences
 	livenessChanges uint64 // of liveness, when the replicas were last woken
 
 	finishedMu sync.RWMutex

@@ -293,10 +293,9 @@ func (c *Core) survey() {
 			continue
 		}
 		n := placement.Node{ID: m.ID, Region: m.Region, Bucket: m.Bucket, Live: true, Fit: c.fit() && !c.draining.Load()}
-		if peer, met := peers[m.ID]; m.ID != c.cfg.Self.Node {
+		if peer := peers[m.ID]; m.ID != c.cfg.Self.Node {
 			n.Live = peer.Live
 			n.Fit = peer.Gossip.Fit && !peer.Gossip.Draining
-			n.Unwanted = met && !peer.Live && now-peer.LastLive > c.cfg.DeadAfter
 			n.RoundTrip = peer.RoundTrip.Round(16 * time.Millisecond) // coarse, so that it seldom changes
 		}
 		if c.healthOf(m.ID).Sick {
@@ -311,6 +310,13 @@ func (c *Core) survey() {
 		}
 		nodes = append(nodes, n)
 	}
+	lastLive := func(id base.NodeID) time.Duration {
+		if peer, met := peers[id]; met {
+			return peer.LastLive
+		}
+		return now
+	}
+	c.absences.Mark(nodes, c.cfg.Self.Node, lastLive, now, c.cfg.DeadAfter)
 	c.reach.update(nodes, func(id base.NodeID) time.Duration { return peers[id].RoundTrip })
 	if !slices.Equal(nodes, c.nodes) || c.cluster.Load() == nil {
 		c.nodes = nodes
