@@ -51,7 +51,7 @@ var _ = plant([]plantedBug{
 		" || s.outweighs(r, in, m.Chunk.RangeBytes)", ""},
 	{"a restart forgets garbage", "ARestartedFollowerCollects", "kv/replica/replica.go", "r.noteGarbage()", ""},
 	{"news of a follower that is behind waits", "AFollowerThatFallsBehind", "kv/replica/lease.go",
-		"case l.warnsAtOnce(p, &e):", "case false:"},
+		"case l.warnsAtOnce(last, &e):", "case false:"},
 	{"a survivor's old rows are dropped", "AnOverrideKeepsEveryOldRow", "kv/replica/repair/leftovers.go", "!s.mayNeed(span) {", "true {"},
 	{"a restart forgets leftovers", "AnOverrideKeepsTheOldRowsOfASurvivorThatHasRestarted", "kv/replica/storage/storage.go",
 		"left = append(left, l)", "_ = l"},

@@ -24,6 +24,7 @@ type Gossip struct {
 	Load            Load           // by which placement evens out the nodes
 	Membership      uint64         // digest of its membership table
 	Published       uint64         // how many changes it has published to the directory
+	Unreported      []base.NodeID  // these may be behind in any range that it leads, whatever the directory says
 	Finished        Finished       // the commit attempts of this run whose outcomes need not be kept
 	Orphaned, Swept base.Timestamp // see txn.Sweeps
 	Links           []Link         // its active peers that answer
@@ -137,6 +138,7 @@ func (g *Gossip) Code(c *codec.Coder) {
 	codec.Uint(c, &g.Load.Requests)
 	codec.Uint(c, &g.Membership)
 	codec.Uint(c, &g.Published)
+	codec.Uints(c, &g.Unreported)
 	codec.Uint(c, &g.Finished.Below)
 	codec.Slice(c, &g.Finished.Except, func(i *Interval, c *codec.Coder) {
 		codec.Uint(c, &i.First)

@@ -135,7 +135,8 @@ func (t *Tracker) watch() {
 // batch and one more to ask for it, and any of them may be lost too.
 func (t *Tracker) tellNews(gossip Gossip, now time.Duration) {
 	sameLinks := slices.EqualFunc(gossip.Links, t.said.Links, func(a, b Link) bool { return a.Node == b.Node })
-	if !sameLinks || !gossip.sameFitness(&t.said) || gossip.Membership != t.said.Membership || gossip.Published != t.said.Published {
+	sameRanges := gossip.Published == t.said.Published && slices.Equal(gossip.Unreported, t.said.Unreported)
+	if !sameLinks || !sameRanges || !gossip.sameFitness(&t.said) || gossip.Membership != t.said.Membership {
 		t.hurryUntil = now + 5*t.hurriedRound()
 	}
 	t.said = gossip

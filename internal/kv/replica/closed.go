@@ -254,7 +254,7 @@ func (s *shard) visitMidway() {
 func (l *leader) isRoutine() bool {
 	last := l.published
 	whole := last != nil && last.FullyReplicated && last.Descriptor == l.state.Descriptor
-	return whole && l.open() && l.txns.Attempts() <= len(l.deferred)
+	return whole && len(l.unreported) == 0 && l.open() && l.txns.Attempts() <= len(l.deferred)
 }
 
 // tickRoutine is the part of a tick that any write calls for.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,6 +48,9 @@ type leader struct {
 	published *directory.Entry // the entry that the directory was last given, or nil
 
 	routineUntil time.Duration // see isRoutine
+
+	unreported []base.NodeID // the nodes that are behind, though that entry does not say so: see unreported.go
+	reportAt   time.Duration // when one of those that is back must be reported, or zero
 
 	updateQueued bool // the range will be in the shard's next update to its followers
 	unclosed     bool // the range has new entries, and will be in an update before those are closed
@@ -250,23 +252,34 @@ func (l *leader) publish(leased bool) {
 		FullyReplicated: leased && l.fullyReplicated(), Bytes: l.shape.Bytes(),
 	}
 	e.Behind = l.behind()
-	sameHealth := l.published != nil && l.published.FullyReplicated == e.FullyReplicated &&
-		slices.Equal(l.published.Behind, e.Behind)
-	switch p := l.published; {
-	case p == nil || p.Descriptor != e.Descriptor || p.Leased != e.Leased:
-		l.published = l.shard.cfg.Directory.Publish(e)
-	case l.warnsAtOnce(p, &e):
-		l.published = l.shard.cfg.Directory.Publish(e)
-	case sameHealth && p.Bytes == e.Bytes || !l.mayReport():
+	last := l.published
+	if last == nil || last.Descriptor != e.Descriptor || last.Leased != e.Leased {
+		l.publishWhole(e)
+		return
+	}
+	sameHealth, unreported := l.compareHealth(last, &e)
+	l.leaveUnreported(unreported)
+	switch {
+	case l.warnsAtOnce(last, &e):
+		l.publishWhole(e)
+	case sameHealth && last.Bytes == e.Bytes || !l.mayReport():
 	case !sameHealth:
-		l.published = l.shard.cfg.Directory.Publish(e)
+		l.publishWhole(e)
 	default:
+		e.FullyReplicated, e.Behind = last.FullyReplicated, last.Behind
 		l.published = l.shard.cfg.Directory.PublishMinor(e)
 	}
 }
 
+// publishWhole publishes an entry that leaves nothing to the gossip.
+func (l *leader) publishWhole(e directory.Entry) {
+	l.published = l.shard.cfg.Directory.Publish(e)
+	l.leaveUnreported(nil)
+	l.reportAt = 0
+}
+
 // mayReport reports whether the range's size or health may be published now. If not, a tick comes later. No request
-// needs either, and thousands of ranges change them at once: at a checkpoint, or when a node comes or goes.
+// needs either, and thousands of ranges change them at once: at a checkpoint, or when a node returns.
 func (l *leader) mayReport() bool {
 	s := l.shard
 	if l.makesWay() {
@@ -279,8 +292,8 @@ func (l *leader) mayReport() bool {
 	return false
 }
 
-// makesWay reports whether lesser news should wait, because a follower has just died. Every node hears that by
-// gossip, and after a region's loss 48,000 ranges would say so just ahead of the 12,000 new leases.
+// makesWay reports whether lesser news should wait, because a follower has just died. It would travel just ahead of the
+// new leases. The range shows as degraded meanwhile in any case.
 func (l *leader) makesWay() bool {
 	for _, f := range l.followers {
 		peer := l.shard.peers.View.Peers[f.id.Node()]

@@ -50,6 +50,8 @@ type Store struct {
 	repair  *repair.Node
 	reports loop.Throttle // see mayReport
 
+	unreported unreportedCounts
+
 	support supportPeriod
 	// mayVote is set once any promise that an earlier run gave has lapsed.
 	mayVote      atomic.Bool

@@ -17,8 +17,12 @@ func (l *leader) behind() (nodes []base.NodeID) {
 		return nil
 	}
 	last := l.lastPublished()
+	unreported := l.unreported
+	if last != nil && l.published == nil {
+		unreported = l.shard.peers.View.Peers[last.Publisher.Node].Gossip.Unreported
+	}
 	for _, f := range l.followers {
-		wasBehind := last != nil && slices.Contains(last.Behind, f.id.Node())
+		wasBehind := last != nil && slices.Contains(last.Behind, f.id.Node()) || slices.Contains(unreported, f.id.Node())
 		if !l.keepsUp(f.id) || wasBehind && !f.current {
 			nodes = append(nodes, f.id.Node())
 		}
@@ -34,7 +38,9 @@ const warnEvery = 50 * time.Millisecond
 // that.
 func (l *leader) warnsAtOnce(last, next *directory.Entry) bool {
 	s := l.shard
-	isNews := func(node base.NodeID) bool { return s.peers.Live(node) && !slices.Contains(last.Behind, node) }
+	isNews := func(node base.NodeID) bool {
+		return !slices.Contains(l.unreported, node) && !slices.Contains(last.Behind, node)
+	}
 	if s.loop.Now < s.warnAt || !slices.ContainsFunc(next.Behind, isNews) {
 		return false
 	}

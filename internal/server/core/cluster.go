@@ -135,8 +135,10 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 	members := c.membership.View()
 	nodes := c.Core.cluster.Load()
 	inDoubt := map[base.NodeID]bool{}
+	unreported := map[base.NodeID][]base.NodeID{} // by publisher
 	for _, m := range members.Members {
 		inDoubt[m.ID] = c.caveatsOf(m.ID).InDoubt
+		unreported[m.ID] = c.unreportedBy(m.ID)
 	}
 	var end base.Key
 	gapTo := func(start base.Key) {
@@ -161,6 +163,10 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 			status.Replicas = append(status.Replicas, r.ID.Node())
 			status.ReplicaRegions = append(status.ReplicaRegions, m.Region)
 			status.Healthy = status.Healthy && c.bothReach(e.Publisher.Node, r.ID.Node()) && !inDoubt[r.ID.Node()]
+			if slices.Contains(unreported[e.Publisher.Node], m.ID) && !slices.Contains(e.Behind, m.ID) {
+				status.Behind = append(slices.Clip(status.Behind), m.ID)
+				status.Healthy = false
+			}
 			homeUp = homeUp || m.Region == e.Home
 		}
 		if c.leased(e) {

@@ -103,6 +103,14 @@ func (c *Core) caveatsOf(node base.NodeID) liveness.Caveats {
 	return c.liveness.View().Peers[node].Caveats
 }
 
+// unreportedBy returns a node's liveness.Gossip.Unreported.
+func (c *Core) unreportedBy(node base.NodeID) []base.NodeID {
+	if node == c.cfg.Self.Node {
+		return c.replicas.Unreported()
+	}
+	return c.liveness.View().Peers[node].Gossip.Unreported
+}
+
 func (c *Core) removeMissing(nodes []base.NodeID) {
 	var members []membership.Member
 	for _, id := range nodes {
@@ -241,7 +249,7 @@ func (c *Core) gossip() liveness.Gossip {
 	moving, transferring := c.replicas.AwaitingTurns()
 	return liveness.Gossip{
 		Fit: c.fit(), Draining: c.draining.Load(), Health: c.health.Report(), Membership: c.membership.View().Digest,
-		Published: c.directory.Published(), Finished: c.txns.Committer().Finished(),
+		Published: c.directory.Published(), Unreported: c.replicas.Unreported(), Finished: c.txns.Committer().Finished(),
 		Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
 		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(), BacklogRate: c.grantor.BacklogRate(),
 		Reach:   c.reach.get(),

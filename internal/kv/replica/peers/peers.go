@@ -31,11 +31,12 @@ type Peers struct {
 	loop      *loop.Loop
 	active    loop.PerPeer[bool] // it shares a range with the shard
 	regrouped bool               // a replica has come or gone since the active peers were counted
+	spare     int                // no range has so few voters that it could not do without this many
 }
 
 // Init readies a shard's Peers, which knows of no node yet.
 func (n *Peers) Init(cfg *config.Config, shard *loop.Loop) {
-	*n = Peers{View: &liveness.View{}, cfg: cfg, loop: shard}
+	*n = Peers{View: &liveness.View{}, cfg: cfg, loop: shard, spare: placement.Copies}
 }
 
 // Live reports whether a node answers. This one always does.
@@ -85,6 +86,7 @@ func (n *Peers) RoundTrip(a, b base.NodeID) time.Duration {
 // Meet makes sure that this node keeps up its support with a range's other nodes.
 func (n *Peers) Meet(d *directory.Descriptor) {
 	n.Regroup()
+	n.spare = min(n.spare, spareVoters(d))
 	for _, other := range d.Replicas {
 		node := other.ID.Node()
 		if active := n.active.Of(n.loop.Peer(node)); !*active && node != n.cfg.Self.Node {
@@ -92,6 +94,31 @@ func (n *Peers) Meet(d *directory.Descriptor) {
 			n.cfg.Liveness.AddActivePeer(node)
 		}
 	}
+}
+
+// spareVoters returns how many nodes a range can lose, whichever they are.
+func spareVoters(d *directory.Descriptor) int {
+	var before, after int
+	for _, r := range d.Replicas {
+		if r.Role == directory.Voter || r.Role == directory.Outgoing {
+			before++
+		}
+		if r.Role == directory.Voter || r.Role == directory.Incoming {
+			after++
+		}
+	}
+	return (min(before, after) - 1) / 2
+}
+
+// MayLackMajority reports whether so many nodes are down that one of the shard's ranges might have no majority.
+func (n *Peers) MayLackMajority() bool {
+	down := 0
+	for _, p := range n.loop.Peers() {
+		if *n.active.Of(p) && !n.Live(p.Node) {
+			down++
+		}
+	}
+	return down > n.spare
 }
 
 // Regroup notes that a replica has come or gone, so that the next Release has something to look for.
@@ -104,7 +131,9 @@ func (n *Peers) Release(ranges iter.Seq[*directory.Descriptor]) {
 	}
 	n.regrouped = false
 	shared := map[base.NodeID]bool{}
+	n.spare = placement.Copies
 	for d := range ranges {
+		n.spare = min(n.spare, spareVoters(d))
 		for _, other := range d.Replicas {
 			shared[other.ID.Node()] = true
 		}

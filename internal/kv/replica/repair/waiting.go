@@ -81,7 +81,8 @@ func (n *Node) ExplainWaits(ctx context.Context) {
 
 func (s *Shard) noteWaits() {
 	var reasons map[string][]base.RangeID
-	if slices.ContainsFunc(s.Loop.Peers(), func(p *loop.Peer) bool { return !s.Peers.Live(p.Node) }) {
+	anyDown := slices.ContainsFunc(s.Loop.Peers(), func(p *loop.Peer) bool { return !s.Peers.Live(p.Node) })
+	if s.Peers.MayLackMajority() || anyDown && s.Count.Recovering.Load() > 0 {
 		reasons = map[string][]base.RangeID{}
 		s.owner.Each(func(r Replica) {
 			if reason := s.whyWaiting(r); reason != "" {
