@@ -63,6 +63,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ### Failovers
 
 - [The first node of a returning region was given every range](new-first-node-back-gets-every-range.md)
+- [A node with flapping links won and lost its leases again and again](new-flapping-node-keeps-losing-leases.md)
 
 ### Locks, order and settings
 

@@ -48,6 +48,7 @@ type Peer struct {
 	Live        bool          // it answers
 	Active      bool          // it shares ranges with this node
 	Overdue     bool          // its answer to a ping is late, so it may be about to count as dead
+	Shaky       bool          // it keeps losing this node's support, so no lease should go to it yet: see flaps.go
 	Watched     bool          // it is pinged often, so that Queueing is fresh
 	LastLive    time.Duration // on the host's clock
 	RoundTrip   time.Duration // the lowest of late
@@ -62,7 +63,7 @@ type Peer struct {
 // View is every peer at one moment. It is never modified.
 type View struct {
 	Peers map[base.NodeID]Peer
-	// Changes rises when a peer comes or goes, restarts, or changes an epoch or its fitness.
+	// Changes rises when a peer comes or goes, restarts, or changes an epoch, its fitness or Shaky.
 	Changes uint64
 }
 
@@ -101,6 +102,7 @@ type peer struct {
 	stale   bool
 	sharing int // calls of Partner, less those of Part
 	pinging
+	flaps      flaps
 	answered   time.Duration // when the newest ping that it has answered was sent
 	echo       time.Duration // its clock, in that answer
 	lowest     time.Duration // round trip since RoundTrip was last renewed
@@ -218,6 +220,11 @@ func (t *Tracker) tick() {
 			p.Overdue = overdue
 			t.note(p)
 		}
+		if shaky := p.flaps.onProbation(now, p.sharing > 0 && p.Given == 0); shaky != p.Shaky {
+			p.Shaky = shaky
+			t.changed = true
+			t.note(p)
+		}
 		if p.Live && p.sharing > 0 {
 			gossip.Links = append(gossip.Links, Link{p.node, p.RoundTrip, p.Received.Epoch != 0})
 		} else if p.sharing > 0 {
@@ -239,6 +246,9 @@ func (t *Tracker) endLapsedPromises() {
 	for _, p := range t.known {
 		if ok && p.Given != 0 && p.givenUntil < now.Earliest {
 			p.Given = 0
+			if p.sharing > 0 {
+				p.flaps.lapse(t.cfg.Host.Now())
+			}
 			t.changed = true
 			t.note(p)
 		}

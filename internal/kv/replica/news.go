@@ -37,7 +37,8 @@ func (s *shard) takeNews(view *liveness.View, cluster *placement.Cluster) {
 		is := view.Peers[p.Node]
 		changed := was.Live != is.Live || was.Incarnation != is.Incarnation ||
 			was.Received.Epoch != is.Received.Epoch || oldCluster.Node(p.Node) != cluster.Node(p.Node)
-		if changed || was.Gossip.Health.Has(health.DiskFull) && !is.Gossip.Health.Has(health.DiskFull) {
+		hasRoomAgain := was.Gossip.Health.Has(health.DiskFull) && !is.Gossip.Health.Has(health.DiskFull)
+		if changed || hasRoomAgain || was.Shaky && !is.Shaky {
 			forLeaders = append(forLeaders, p.Node)
 		}
 		if changed || was.Given != is.Given {

@@ -58,6 +58,9 @@ func (n *Peers) NoteFullDisks() {
 // Fit reports whether a node should have leases.
 func (n *Peers) Fit(node base.NodeID) bool { return n.Cluster.Node(node).Fit }
 
+// Shaky reports whether a node has lost its leases several times of late, and would probably lose the next.
+func (n *Peers) Shaky(node base.NodeID) bool { return n.View.Peers[node].Shaky }
+
 // HasRoom is by the node's last ping, even if it is dead.
 func (n *Peers) HasRoom(node base.NodeID) bool { return n.View.Peers[node].Gossip.HasRoom }
 

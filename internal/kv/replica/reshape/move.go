@@ -103,7 +103,8 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	case node.KeepsLeases:
 		handOver = false
 	case node.Fit:
-		handOver = handOver && next == nil // it finishes its moves first
+		// It finishes its moves first. The end of a node's probation brings a tick.
+		handOver = handOver && next == nil && !s.Peers.Shaky(transferee.Node())
 	}
 	l.transferGranted = l.transferGranted && handOver
 	if handOver && self.Role != directory.Outgoing && !l.mayTransferLease() {
@@ -152,7 +153,8 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	}
 	// The directory does not say when a node that should have the lease is ready for it.
 	readyAtHome := func(r directory.Replica) bool {
-		return s.Peers.Cluster.Node(r.ID.Node()).Region == d.Home && l.leader.CaughtUp(r.ID)
+		return s.Peers.Cluster.Node(r.ID.Node()).Region == d.Home && l.leader.CaughtUp(r.ID) &&
+			!s.Peers.Shaky(r.ID.Node())
 	}
 	awaited := d.Home != "" && s.Peers.Cluster.Node(l.id.Node()).Region != d.Home &&
 		slices.ContainsFunc(d.Replicas, readyAtHome)
