@@ -111,7 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 	} else if rotated {
 		cfg.Log.Info("the data folder has been rotated to the first key of the key file", "file", cfg.EncryptionKey)
 	}
-	files := vfs.Default
+	files := raftlog.Padded(vfs.Default)
 	if ring != nil {
 		files = ring.FS(files, raftlog.IsSpare)
 	}
