@@ -58,10 +58,26 @@ func (g *Group) publish() {
 // Warm has what an append touches fetched from memory.
 func (g *Group) Warm() { prefetch.Value(g.summary.held) }
 
-// WarmEntries, a little later, does that for the oldest entries that have not been released.
+// WarmEnd, a little later, does that for the ends of any lists that have outgrown their room.
+func (g *Group) WarmEnd() {
+	if h := g.summary.held; h != nil {
+		warmEnd(h.trees, len(h.short.trees))
+		warmEnd(h.terms, len(h.short.terms))
+		warmEnd(h.pins, len(h.short.pins))
+		warmEnd(h.cache, len(h.short.cache))
+	}
+}
+
+func warmEnd[T any](list []T, room int) {
+	if cap(list) != room {
+		prefetch.Slice(list[max(len(list)-2, 0):min(len(list)+1, cap(list))])
+	}
+}
+
+// WarmEntries does the same for the oldest entries that have not been released.
 func (g *Group) WarmEntries() {
 	if h := g.summary.held; h != nil {
-		prefetch.Slice(h.trees)
+		warmEnd(h.terms, len(h.short.terms))
 		for i := range h.cache[:min(len(h.cache), 2)] {
 			prefetch.Slice(h.cache[i].Data)
 		}

@@ -60,6 +60,7 @@ func (s *shard) receive(e *loop.Event) {
 		if c.Err() != nil {
 			return
 		}
+		s.finder.expect(a.of)
 		b.order = append(b.order, a)
 		if len(b.order) == warmBatch {
 			s.takeArrived()
@@ -114,8 +115,8 @@ func (s *shard) takeArrived() {
 	b := &s.batch
 	for i := range b.order {
 		a := &b.order[i]
-		a.replica = s.replicas[a.of]
-		b.wanted[i] = wantOf(a.replica, a.needs)
+		b.wanted[i] = s.finder.want(a.of, a.needs)
+		a.replica = b.wanted[i].replica
 	}
 	warm(b.wanted[:len(b.order)])
 	clear(b.wanted[:len(b.order)])

@@ -236,7 +236,7 @@ func eachLeader(leaders []*leader, do func(*leader)) {
 		prefetch.Before(l, &l.shard)
 	}
 	const needs = allParts &^ unappliedPart
-	eachWarm(leaders, needs, func(l **leader) *replica { return (*l).r }, func(l **leader) { do(*l) })
+	eachWarm(leaders, func(l **leader) want { return wantOf((*l).r, needs) }, func(l **leader, _ *replica) { do(*l) })
 }
 
 func (s *shard) visitMidway() {
@@ -316,13 +316,7 @@ func (s *shard) takeAnnouncements() {
 		if p.stream == nil || p.stream.run != a.from.Incarnation || a.Number != p.stream.number+1 {
 			p.stream = &stream{run: a.from.Incarnation, all: a.Number == 1}
 		}
-		named := func(n *wire.RangeUpdate) *replica { return s.replicas[n.Range] }
-		eachWarm(a.Names, statePart|unappliedPart, named, func(n *wire.RangeUpdate) {
-			if r := named(n); r != nil && r.lead == nil {
-				r.onNamed(p, *n)
-				r.raft.ApplyLate()
-			}
-		})
+		s.takeNames(p, a.Names)
 		p.stream.number = a.Number
 		p.stream.closed = a.Closed
 		p.stream.all = p.stream.all || a.All
@@ -332,6 +326,19 @@ func (s *shard) takeAnnouncements() {
 		}
 	}
 	s.closing.received = loop.Emptied(s.closing.received)
+}
+
+func (s *shard) takeNames(from *closingPeer, names []wire.RangeUpdate) {
+	for i := range names[:min(len(names), warmBatch)] {
+		s.finder.expect(names[i].Range)
+	}
+	named := func(n *wire.RangeUpdate) want { return s.finder.want(n.Range, statePart|unappliedPart) }
+	eachWarm(names, named, func(n *wire.RangeUpdate, r *replica) {
+		if r != nil && !r.gone && r.lead == nil {
+			r.onNamed(from, *n)
+			r.raft.ApplyLate()
+		}
+	})
 }
 
 func (r *replica) onNamed(from *closingPeer, n wire.RangeUpdate) {

@@ -58,6 +58,7 @@ func (s *shard) open(st *state.State, promised lease.Voter) *replica {
 	}
 	r.raft.Init((*raftOwner)(r), &s.raft, r.log, r.id)
 	s.replicas[d.ID] = r
+	s.finder.add(r)
 	s.count.replicas.Add(1)
 
 	hard := r.log.State()
@@ -163,6 +164,7 @@ func (r *replica) stop() {
 	r.shard.repair.Stopped(r.of)
 	r.gone = true
 	delete(r.shard.replicas, r.state.Descriptor.ID)
+	r.shard.finder.remove(r.of)
 	r.shard.count.replicas.Add(-1)
 	r.shard.peers.Regroup()
 }

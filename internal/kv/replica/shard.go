@@ -42,6 +42,7 @@ type shard struct {
 	jobs     loop.Jobs[replica]
 	peers    peers.Peers
 	replicas map[base.RangeID]*replica
+	finder   finder // the same replicas
 	early    early
 	scratch
 
@@ -182,8 +183,8 @@ func (s *shard) tickDue() {
 		s.due = append(s.due, s.timers.TakeFirst())
 	}
 	s.work.Visits += len(s.due)
-	eachWarm(s.due, allParts, func(t *timer) *replica { return t.For }, func(t *timer) {
-		if r := t.For; r.due == t.At && !r.gone {
+	eachWarm(s.due, func(t *timer) want { return wantOf(t.For, allParts) }, func(t *timer, r *replica) {
+		if r.due == t.At && !r.gone {
 			r.due = 0
 			r.tick()
 		}

@@ -101,6 +101,9 @@ func (w want) warmLists() {
 }
 
 func (w want) warmItems() {
+	if w.has(logPart) {
+		w.log.WarmEnd()
+	}
 	if w.has(unappliedPart) {
 		w.log.WarmEntries()
 		prefetch.Slice(w.state.Records.First())
@@ -113,11 +116,11 @@ func (w want) warmItems() {
 
 // warmAll warms the same parts of some replicas.
 func warmAll(replicas []*replica, p parts) {
-	eachWarm(replicas, p, func(r **replica) *replica { return *r }, func(**replica) {})
+	eachWarm(replicas, func(r **replica) want { return wantOf(*r, p) }, func(**replica, *replica) {})
 }
 
-// eachWarm calls do for the items in order, with some parts of their replicas warm.
-func eachWarm[T any](items []T, p parts, of func(*T) *replica, do func(*T)) {
+// eachWarm calls do for the items in order, with their replicas warm. One may be nil, or have gone meanwhile.
+func eachWarm[T any](items []T, of func(*T) want, do func(*T, *replica)) {
 	if len(items) == 0 {
 		return
 	}
@@ -125,11 +128,11 @@ func eachWarm[T any](items []T, p parts, of func(*T) *replica, do func(*T)) {
 	for len(items) > 0 {
 		n := min(len(items), warmBatch)
 		for i := range n {
-			batch[i] = wantOf(of(&items[i]), p)
+			batch[i] = of(&items[i])
 		}
 		warm(batch[:n])
 		for i := range n {
-			do(&items[i])
+			do(&items[i], batch[i].replica)
 		}
 		items = items[n:]
 	}
