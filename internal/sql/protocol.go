@@ -21,6 +21,7 @@ type prepared struct {
 	columns     []exec.Output
 	returnsRows bool
 	simple      bool // it comes from a Query, so nobody has seen its columns yet
+	checked     checkedPlan
 }
 
 var errTransactionFailed = sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
@@ -157,6 +158,9 @@ func (s *Session) remove(name string) {
 	p := s.prepared[name]
 	s.drop(p.statement, p.bytesAs(name))
 	delete(s.prepared, name)
+	if p.checked.plan != nil {
+		s.checked.forget()
+	}
 }
 
 func (s *Session) forgetAll() {
@@ -186,6 +190,9 @@ func noSuchStatement(name string) error {
 
 // planFor returns the present plan of a prepared statement, which must still fit what the client knows.
 func (s *Session) planFor(p *prepared) (*exec.Plan, error) {
+	if plan, err := s.recallPlan(p); plan != nil || err != nil {
+		return plan, err
+	}
 	plan, err := s.plan(p.statement, p.declared, !p.simple)
 	same := func(a, b *types.Type) bool { return a.Declared() == b.Declared() }
 	if err == nil && !slices.EqualFunc(plan.Params, p.params, same) {
@@ -279,8 +286,11 @@ func (s *Session) bind(r *Request) (err error) {
 		return err
 	}
 	if from.statement.class == classQuery {
-		if _, err := s.planFor(from); err != nil {
+		plan, err := s.planFor(from)
+		if err != nil {
 			return err
+		} else if r.Statement != "" {
+			s.rememberPlan(from, plan)
 		}
 	}
 	p := &s.portal

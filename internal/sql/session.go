@@ -48,6 +48,7 @@ type Session struct {
 	reported settings.Values // as the client knows them
 
 	prepared    map[string]*prepared // by name
+	checked     checkedPlans
 	unnamed     prepared
 	portal      portal             // the unnamed one
 	heldCursors map[string]*portal // WITH HOLD, whose transactions have committed

@@ -178,8 +178,7 @@ func (s *Session) planAsCached(st *statement, declared []types.OID, moreParams b
 		known = *list
 	}
 	for _, p := range known {
-		if p.scope.Same(scope.Snapshot) && p.scope.DatabaseID == scope.DatabaseID && p.scope.Temp == scope.Temp &&
-			p.moreParams == moreParams && slices.Equal(p.scope.Path, scope.Path) && slices.Equal(p.declared, declared) &&
+		if resolvesAlike(&p.scope, &scope) && p.moreParams == moreParams && slices.Equal(p.declared, declared) &&
 			p.Suits(scope.UserID) && p.Current() {
 			scope.Reuse(p.CatalogReads)
 			return p.Plan, nil
@@ -207,6 +206,11 @@ func (s *Session) planAsCached(st *statement, declared []types.OID, moreParams b
 		err = s.engine.statements.setPlans(st, known)
 	}
 	return built, err
+}
+
+// resolvesAlike reports whether every name means the same in two scopes.
+func resolvesAlike(a, b *catalog.Scope) bool {
+	return a.Same(b.Snapshot) && a.DatabaseID == b.DatabaseID && a.Temp == b.Temp && slices.Equal(a.Path, b.Path)
 }
 
 func typesOf(scope catalog.Scope, oids []types.OID) ([]*types.Type, error) {
