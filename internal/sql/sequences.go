@@ -208,6 +208,9 @@ func (s *Session) dropOwnPositions() {
 
 // writeOwnPositions comes just before the commit.
 func (s *Session) writeOwnPositions() {
+	if len(s.txn.positions) == 0 {
+		return
+	}
 	s.dropOwnPositions()
 	for key, own := range s.txn.positions {
 		s.Txn().Put(key, own.Row())

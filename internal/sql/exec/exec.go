@@ -214,7 +214,7 @@ func (c *Context) Value(slot Slot) types.Value { return c.slots[slot] }
 // given as rows one after another.
 func (c *Context) Run(p *Plan, input []types.Value, emit func() error) error {
 	defer c.finish()
-	if err := c.run(p, input, emit); err != nil {
+	if err := c.run(p, input, emit); err != nil || len(c.writes.deferredChecks) == 0 {
 		return err
 	}
 	return c.settle(false)
@@ -233,9 +233,12 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 	if input != nil {
 		c.caches[0] = &buffer{values: input}
 	}
-	err := c.admit(p)
+	var err error
+	if c.outer != nil {
+		err = c.admit(p)
+	}
 	c.plan = p
-	if err == nil {
+	if err == nil && p.Triggers != nil {
 		err = c.statementTriggers(p, true)
 	}
 	if err == nil {
@@ -251,17 +254,24 @@ func (c *Context) run(p *Plan, input []types.Value, emit func() error) error {
 	if p.Audited != nil && c.rehearsal == nil { // last, or a DELETE from the log could take its own entry too
 		c.Session.AuditWrites(p)
 	}
+	if p.Triggers == nil {
+		return nil
+	}
 	return c.statementTriggers(p, false)
 }
 
 // runRoot runs a plan's operators, and leaves no coroutine behind.
 func (c *Context) runRoot(p *Plan, emit func() error) (err error) {
-	if show := c.hideLaterWrites(p); show != nil {
-		defer func() { err = cmp.Or(show(), err) }()
+	if c.outer != nil {
+		if show := c.hideLaterWrites(p); show != nil {
+			defer func() { err = cmp.Or(show(), err) }()
+		}
 	}
 	defer func() {
-		for cache := range c.caches {
-			c.dropLazy(cache)
+		for cache, kept := range c.caches {
+			if kept != nil {
+				c.dropLazy(cache)
+			}
 		}
 	}()
 	err = c.metered(p.Root).Run(c, emit)

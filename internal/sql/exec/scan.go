@@ -196,7 +196,44 @@ func spanBytes(spans ...base.Span) (bytes int) {
 const maxBatchKeyBytes = 2 << 20
 
 // Run implements Node.
-func (s *Scan) Run(c *Context, emit func() error) error { return s.run(c, nil, nil, emit) }
+func (s *Scan) Run(c *Context, emit func() error) error {
+	if s.readsOneRow() && c.rehearsal == nil && c.plan != nil && !c.plan.Calls {
+		return s.readOneRow(c, emit)
+	}
+	return s.run(c, nil, nil, emit)
+}
+
+// readsOneRow reports whether the scan only ever reads one primary key, at the snapshot.
+func (s *Scan) readsOneRow() bool {
+	return s.Point && !s.Lock && s.Cache == 0 && s.Search == nil && s.Index == s.Table.Primary && len(s.Ranges) == 1 &&
+		!slices.ContainsFunc(s.Ranges[0].Equal, func(term KeyTerm) bool { return term.Many })
+}
+
+// readOneRow is run for a scan that readsOneRow, without the pages and the batches.
+func (s *Scan) readOneRow(c *Context, emit func() error) error {
+	spans, err := s.spans(c, make([]base.Span, 0, 1))
+	if err != nil || len(spans) == 0 {
+		return err
+	}
+	txn := s.txn(c)
+	if _, err := txn.Snapshot(c.ctx(), s.Table.Written); err != nil {
+		return err
+	}
+	ops := []kv.Op{s.rowOp(c, spans[0].Start, nil)}
+	op := &ops[0]
+	if err := c.doIn(txn, ops); err != nil || op.Row == nil || !op.Done {
+		return err
+	}
+	bytes := len(op.Key) + len(op.Row)
+	defer c.Grow(-bytes)
+	if err := cmp.Or(c.Grow(bytes), c.tick()); err != nil {
+		return err
+	}
+	if ok, err := s.load(c, op.Key, op.Row); !ok {
+		return err
+	}
+	return emit()
+}
 
 // run is Run, except that the ranges may count rows instead of sending them. Merge is given their totals, with what the
 // group has in common in the slots.

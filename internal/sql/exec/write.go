@@ -183,8 +183,13 @@ func (c *Context) earliest(err error) error {
 }
 
 func (c *Context) applyWrites() error {
-	if err := c.answer(); err != nil || len(c.writes.list) == 0 {
-		return err
+	if len(c.writes.ops) > 0 {
+		if err := c.answer(); err != nil {
+			return err
+		}
+	}
+	if len(c.writes.list) == 0 {
+		return nil
 	}
 	c.putStaged()
 	c.writes.list = emptied(c.writes.list)
