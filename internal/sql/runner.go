@@ -20,9 +20,10 @@ import (
 // shipped (ship.go and member.go). The rest of the session runs one step at a time. It asks the runner what kind of run
 // that is in, and tells it of whatever cannot be taken back, but never touches its attempt.
 type runner struct {
-	s       *Session
-	attempt attempt
-	names   []binding // for survey
+	s        *Session
+	attempt  attempt
+	names    []binding // for survey
+	compiled compiledBatches
 
 	ticket   kv.Ticket
 	queueing kv.Queueing // of the client's transaction, through all its runs
