@@ -28,15 +28,7 @@ var errTooMuchToHold = errors.New("the answers are too large to hold back")
 // runSome runs steps from the first on, and returns how many it has dealt with. They hold no stepReady.
 func (r *runner) runSome(steps []step) (int, error) {
 	s := r.s
-	var found shape
-	compiled := r.findCompiled(steps)
-	if compiled != nil {
-		found = compiled.shape
-		r.compiled.running = compiled.calls
-	} else {
-		found = r.survey(steps)
-	}
-	wasOpen := s.txn.open
+	found := r.survey(steps)
 	if !found.oneShot {
 		runAll := s.runSteps
 		if found.onlyOnce && found.mayWrite && len(s.heldCursors) == 0 { // the rows of a held cursor would be lost
@@ -52,10 +44,6 @@ func (r *runner) runSome(steps []step) (int, error) {
 		return found.steps, err
 	}
 	err := r.runOneShot(steps[:found.steps], found)
-	r.compiled.running = nil
-	if compiled == nil && err == nil && !wasOpen {
-		r.compile(steps[:found.steps], found)
-	}
 	r.ticket.End(err)
 	r.queueing.Reset()
 	return found.steps, err
@@ -100,7 +88,7 @@ func (r *runner) runOneShot(steps []step, found shape) error {
 		}
 		began := time.Now()
 		spent := r.queueing.Spent
-		err := r.runCompiled(steps)
+		err := s.runSteps(steps)
 		if err == nil {
 			a.noteUnshipped()
 			if a.speculation.running() {

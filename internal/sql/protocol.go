@@ -158,7 +158,6 @@ func (s *Session) remove(name string) {
 	p := s.prepared[name]
 	s.drop(p.statement, p.bytesAs(name))
 	delete(s.prepared, name)
-	s.runner.compiled = compiledBatches{}
 	if p.checked.plan != nil {
 		s.checked.forget()
 	}

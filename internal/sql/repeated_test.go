@@ -93,7 +93,6 @@ func (r *repeater) prepare(name, statement int) string {
 func (r *repeater) run(batch []Request) string {
 	if r.forgets {
 		r.own.checked.forget()
-		r.own.runner.compiled = compiledBatches{}
 	}
 	answers := r.own.send(batch...)
 	shown, _ := r.own.look()
@@ -191,7 +190,7 @@ func TestARepeatedBatchIsAnsweredAsItsFirstRunWouldBe(t *testing.T) {
 			default:
 				batch := requestsFor(random, statements, describes)
 				compare(statements, func(r *repeater) string { return r.run(batch) })
-				remembered += min(len(quick.own.runner.compiled.list), 1)
+				remembered += len(quick.own.checked.statements)
 			}
 		}
 		for _, sql := range []string{

@@ -20,10 +20,9 @@ import (
 // shipped (ship.go and member.go). The rest of the session runs one step at a time. It asks the runner what kind of run
 // that is in, and tells it of whatever cannot be taken back, but never touches its attempt.
 type runner struct {
-	s        *Session
-	attempt  attempt
-	names    []binding // for survey
-	compiled compiledBatches
+	s       *Session
+	attempt attempt
+	names   []binding // for survey
 
 	ticket   kv.Ticket
 	queueing kv.Queueing // of the client's transaction, through all its runs

@@ -48,10 +48,6 @@ func (s *Session) executeAndValidate(p *portal, at *step) error {
 	s.audited = audited{}
 	s.viewer.ForgetLocks()
 	err := s.executeAndTrack(p, at)
-	return s.validateExecuted(class, err)
-}
-
-func (s *Session) validateExecuted(class class, err error) error {
 	if s.audited.caught != nil { // only now is it known whether the statement sets a password
 		s.auditDenial(s.audited.caught)
 	}
