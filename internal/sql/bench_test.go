@@ -128,7 +128,7 @@ func BenchmarkTransferWithLiterals(b *testing.B) {
 }
 
 func TestABalanceReadAllocatesLittle(t *testing.T) {
-	if got := testing.AllocsPerRun(10, pipeline(t, readCalls, true)); got > 15 {
+	if got := testing.AllocsPerRun(10, pipeline(t, readCalls, true)); got > 4 {
 		t.Errorf("%v allocations", got)
 	}
 }
@@ -136,7 +136,7 @@ func TestABalanceReadAllocatesLittle(t *testing.T) {
 // Parsing or planning a statement again would allocate hundreds of times.
 func TestATransferAllocatesLittle(t *testing.T) {
 	for _, named := range []bool{true, false} {
-		if got := testing.AllocsPerRun(10, pipeline(t, transferCalls, named)); got > 30 {
+		if got := testing.AllocsPerRun(10, pipeline(t, transferCalls, named)); got > 20 {
 			t.Errorf("named %v: %v allocations", named, got)
 		}
 	}
