@@ -39,7 +39,7 @@ any node can repeat it. The node at `--host` passes requests on, since an operat
 Each node paces its own reading (package `pace`) by how long work waits for a core, in its shards and on its links: 30% slower when the mean is over 2 ms, else 15% faster, four times a second.
 Catch-up's flows were not reused: they put up with 10 ms at the least of their probes, which suits one link, and a commit meets about ten of a node's queues.
 
-Five nodes on one machine of 8 cores, with TLS; [the first version's results](../docs/results/first-version.md#tls-backups-and-the-console) have the command.
+Five nodes on one machine of 8 cores, with TLS; [the first version's results](results/first-version.md#tls-backups-and-the-console) have the command.
 
 | Design | Data, and transfers/s | A backup took | p99 without, and with, ms |
 | --- | --- | --- | --- |

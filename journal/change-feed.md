@@ -1,7 +1,7 @@
 # A change feed without a log to read
 
 Status: built. The simulator and `regionfast verify` check it under faults, and
-[the figures](../docs/results/2027-01-01-operations.md) are from `bench ledger --feed`.
+[the figures](results/2027-01-01-operations.md) are from `bench ledger --feed`.
 
 **Problem.** Payments teams feed warehouses and fraud systems from the ledger, with tools that speak PostgreSQL's
 logical replication. Those expect one log in commit order. We have 60,000 Raft logs, each cut within seconds.

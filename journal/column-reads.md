@@ -26,5 +26,5 @@ were read. A later read of the whole row must agree with them, or the transactio
 **Tests must not wait for a lock.** An addition waits at its commit for whoever holds the row's lock. A plain read never
 did, and could now have deadlocked with the holder. So a row that is only tested is admitted as a read.
 
-**Result.** [TPC-C](../docs/results/2027-01-01-applications.md#tpc-c) reaches half of PostgreSQL's rate, with no
+**Result.** [TPC-C](results/2027-01-01-applications.md#tpc-c) reaches half of PostgreSQL's rate, with no
 `40001`. `internal/sim/columns_test.go` races such reads with writes, and a planted bug leaves out the check.

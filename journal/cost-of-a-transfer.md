@@ -1,7 +1,7 @@
 # A transfer's CPU, after table groups
 
 Status: a record of measurements. It follows [the first rounds](speed.md), [table groups](table-groups.md) and
-[fewer packets](fewer-packets.md). [The results](../docs/results/2027-01-01-cost.md) have every run.
+[fewer packets](fewer-packets.md). [The results](results/2027-01-01-cost.md) have every run.
 
 **Problem.** The aim was 60% of eb4638d's CPU for a transfer, and 1.6 times its peak. Table groups had reached about 72%
 and 1.4 times, in short steps.

@@ -1,6 +1,6 @@
 # Overload ends by itself: credits from the leaseholders
 
-Status: in use since e02b764. It replaces [a rate at the gateway](overload.md). [The last runs](../docs/results/2027-01-01-losses.md)
+Status: in use since e02b764. It replaces [a rate at the gateway](overload.md). [The last runs](results/2027-01-01-losses.md)
 say which targets are met, and "What is still missed" why the others are not.
 
 ## The problem, and how we knew
@@ -12,7 +12,7 @@ than before. The admission controller was a rate at each gateway, steered by tha
 
 All figures below are single runs with 60,000 ranges, unless they say otherwise. "One machine" is five nodes with four
 cores each, on a virtual machine of 32 whose host had other tenants. "25 machines" have four cores each, of which
-network tunnels use about a third. [docs/results](../docs/results/2027-01-01.md) has every run and its command.
+network tunnels use about a third. [journal/results](results/2027-01-01.md) has every run and its command.
 
 ## The design
 
@@ -137,7 +137,7 @@ from every node each second, which walked all 60,000 ranges. `/metrics?scope=nod
 
 ## What is still missed
 
-At f558196, fifteen losses at 70% of the peak and one flood [met every target](../docs/results/2027-01-01-losses.md).
+At f558196, fifteen losses at 70% of the peak and one flood [met every target](results/2027-01-01-losses.md).
 
 - **The goal of no wait over 2 s.** The longest waits were 3.3 to 5.4 s. After the elections, the backlog and the write to
   every range still have to be committed with the spare capacity.

@@ -87,7 +87,7 @@ may be a copy has the copy's note, so it waits for the longest period that any r
 The figures above are for a period of 1.5 s. Waiting for it to lapse was three quarters of a failover, so 717197d shortened it.
 A lease now moves only if no ping arrives for 1.2 s. A pause of 400 ms, with the interval between pings, makes a gap of 600 ms,
 which leaves as much again for lost packets. The half-hour scenario with pauses and losses still moves no lease, under four seeds.
-[The results](../docs/results/2027-01-01-returns.md) have the runs on real processes.
+[The results](results/2027-01-01-returns.md) have the runs on real processes.
 
 ## What it would take to elect inside the support period
 

@@ -21,7 +21,7 @@ segments. So a segment gets a new salt when it is reused. After a crash the log 
 **Why not leave it to LUKS.** For the folder that is as good, and we do not discourage it. It does nothing for a bucket.
 
 **What it costs.** Encrypting and writing the files is 2.3% of a node's CPU under the ledger's load, and the
-[difference for a transfer](../docs/results/2027-01-01-operations.md#encryption-at-rest) is below the noise.
+[difference for a transfer](results/2027-01-01-operations.md#encryption-at-rest) is below the noise.
 
 **Retiring a key does not destroy it.** At first it did. But the command cannot know whether a node or a place has yet
 to be rotated, and one that had been forgotten could never be opened again. The old keys now move to a second file.

@@ -1,6 +1,6 @@
 # An overload of the executor waits at the gateways
 
-**Status:** in use since e030209, and [measured](../docs/results/2027-01-02-losses.md) after a loss. `kv/admission/lanes.go` has the gateway's
+**Status:** in use since e030209, and [measured](results/2027-01-02-losses.md) after a loss. `kv/admission/lanes.go` has the gateway's
 side, and `kv/txn/turn.go` the executor's.
 
 ## The problem, and how we knew
@@ -27,7 +27,7 @@ A refusal's pause came on top of the waits before it. And with Zipf's skew membe
 each other, of which none looked crowded (b2f2c4b).
 
 The host of our machine then began to take up to 13 of its 32 cores, and no later run says anything about the design.
-It may have spoiled that second run too. [The results](../docs/results/2027-01-01-ledgers.md) list them all.
+It may have spoiled that second run too. [The results](results/2027-01-01-ledgers.md) list them all.
 
 **Late answers no longer count one by one.** They did at first, and [closed the lanes](bugs/new-lane-closed-by-late-group.md)
 after every failover.

@@ -8,7 +8,7 @@ the live traffic, it took 21 and 22 s until every range had taken a write. Behin
 transfer again, and every copy is prepared and aborted.
 
 The runs are `bench return --second-loss REGION`, after 30 or 45 s away, on eight cores, with ranges and rate cut in the same proportion, so that the test's own write to every
-range weighs as much against the cap as it does at full size. [The benchmarks](../docs/results/first-version.md#a-region-returns) have later runs. Each figure is one run.
+range weighs as much against the cap as it does at full size. [The benchmarks](results/first-version.md#a-region-returns) have later runs. Each figure is one run.
 
 | us-west is lost: 30,000 ranges, 1,000/s | Every range written after |
 | --- | --- |

@@ -44,7 +44,7 @@ limited, so a "read" is a system call and not always a wait for the disk.
 - **The row for writes understates.** It is of a million scattered writes after a fill in order of key, and depends on
   which compactions those happened to start. They do not reach the lowest levels, as months of writes would.
 
-Five nodes with 4 and 12 times their `--memory` are in [the results](../docs/results/2027-01-01-cost.md#narrow-rows).
+Five nodes with 4 and 12 times their `--memory` are in [the results](results/2027-01-01-cost.md#narrow-rows).
 
 ## 30 TB, by calculation
 

@@ -42,7 +42,7 @@ Three more things had been shared, and are now by row:
 
 A cold transfer that is shipped is now a transaction of its own, with its own prepares. At 1,000/s with the standard
 skew the median fell from about 257 ms (on a busy machine) to 218, and p99 stayed at 330. A refusal for a cold row now
-spares the large group unless it is connected to it. [The results](../docs/results/2027-01-01-ledgers.md) have every run.
+spares the large group unless it is connected to it. [The results](results/2027-01-01-ledgers.md) have every run.
 
 ## What failed, and wrong guesses
 

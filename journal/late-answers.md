@@ -20,4 +20,4 @@ expression could fail after the commit. An attempt that fails with a gap in its 
 
 **Upserts** guess that the row is there. They never guess that it is not, because such a prepare would stop a hot row's additions until it was refused. A statement that keeps finding new rows goes back to locking.
 
-With 200 transactions a second on one row across regions, the median was 140 ms with `RETURNING balance` and 72 ms for an upsert, where a plain addition took 73: see [the first version's results](../docs/results/first-version.md#sql-beside-the-transfers).
+With 200 transactions a second on one row across regions, the median was 140 ms with `RETURNING balance` and 72 ms for an upsert, where a plain addition took 73: see [the first version's results](results/first-version.md#sql-beside-the-transfers).

@@ -41,7 +41,7 @@ credits, behind a queue of some thousand clients. Replication stood still behind
 | After: a kill | 5.3 | 4.4 | 2,511 |
 | After: a cut | 4.1 | 4.0 | 3,236 |
 
-The nodes were restarted between the two pairs. [Three more runs](../docs/results/2027-01-01-machines.md) had longest
+The nodes were restarted between the two pairs. [Three more runs](results/2027-01-01-machines.md) had longest
 waits of 4.7 to 6.8 s. Only one of the five was back under a p99 of 300 ms in time, so that is the next problem.
 
 **Wrong guesses.** We had blamed earlier runs of this shape on weak machines, on the cost of refusals, and on admission

@@ -110,7 +110,7 @@ Without idling, 10 seeds of 400 have a wait over 10 s, and the worst is 12.2 s. 
 order: twenty clients at six commits a second wait over 3 s on average. Telling the next waiter of a commit directly,
 and not through the leaseholder, would save at most a sixth. Sent as one batch, the same transactions commit in groups
 and meet the goal. PostgreSQL does far worse here, as it takes a second to find each deadlock:
-[the results](../docs/results/2027-01-01-ledgers.md) have both.
+[the results](results/2027-01-01-ledgers.md) have both.
 
 ## Other regions, and silent cuts
 

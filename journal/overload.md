@@ -5,7 +5,7 @@ Status: replaced by [credits from the leaseholders](credits.md) in e02b764. This
 **Problem.** Offered more than it could take, the first version collapsed. Clients timed out after a second and sent everything again, and 12,000/s offered
 gave 2,700 to 7,700. A region's failure did the same to a cluster at 70% of its peak, since for three seconds a third of all transfers wait, and are sent again.
 
-All figures are of `regionfast bench ledger --ranges 60000 --memory 4GiB`, one run each. [The first version's results](../docs/results/first-version.md) have the final ones.
+All figures are of `regionfast bench ledger --ranges 60000 --memory 4GiB`, one run each. [The first version's results](results/first-version.md) have the final ones.
 
 ## What was tried
 

@@ -51,7 +51,7 @@ Real processes ran `bench stress resize --ranges 20000 --cores-per-region 0` on 
 ## On nodes with one core, p99 still misses
 
 On a quiet machine, with one core for each node and half of it in use, p99 was 325 ms while doubling and 478 ms while halving
-([the runs](../docs/results/2027-01-01-returns.md)). With cores to spare and half the pace it was 187 and 183 ms.
+([the runs](results/2027-01-01-returns.md)). With cores to spare and half the pace it was 187 and 183 ms.
 
 We first blamed the lease transfers. But the simulator, made to move the same share of busy ranges each second, stayed at 156 ms.
 What it lacks is compactions. Snapshots force flushes, and a profile of an old node showed 22% of its CPU in the compactions behind

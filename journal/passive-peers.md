@@ -21,4 +21,4 @@ asks that peer itself. Every verdict is still first-hand, so nothing else in the
 - *Support is given only to a node that asks.* Otherwise passive peers would gain and lose it each time that the rate changed.
 - *A change among the nodes visits only the replicas that share them.* Among 1,000, some node is always changing.
 
-**What still grows.** Each node holds connections to all others, copies a table of all peers with each answer, and sends each change of the directory to all. [The first version's results](../docs/results/first-version.md) have the figures.
+**What still grows.** Each node holds connections to all others, copies a table of all peers with each answer, and sends each change of the directory to all. [The first version's results](results/first-version.md) have the figures.

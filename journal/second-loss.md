@@ -1,6 +1,6 @@
 # A second region is lost while the first catches up
 
-Status: in use (`kv/replica/failover.go`). [The results](../docs/results/2027-01-01-returns.md) have every run.
+Status: in use (`kv/replica/failover.go`). [The results](results/2027-01-01-returns.md) have every run.
 
 **Problem, and how we knew.** Five regions should survive the loss of one while another is still behind. At eb4638d every
 range had taken a write only after 7 to 25 s, or never. [One candidate for each election](elections.md) mended the

@@ -2,7 +2,7 @@
 
 Status: a record of measurements. This entry dates from 839ff4f.
 
-The figures are in [the first version's results](../docs/results/first-version.md#separate-machines). One machine of 32 cores had hidden most of this, by lending any node all the CPU that it wanted for a moment, and by short runs.
+The figures are in [the first version's results](results/first-version.md#separate-machines). One machine of 32 cores had hidden most of this, by lending any node all the CPU that it wanted for a moment, and by short runs.
 
 ## Five minutes in, every node slowed down
 The search for the peak kept failing at lower and lower rates. We blamed the hosts, which did steal CPU; but all five nodes had gone from 1.5 cores to 2.0 in the same 20 s. Versions had become old enough to collect,

@@ -5,7 +5,7 @@ Status: a record of measurements. This entry dates from f9a36a2.
 **Problem.** The first version waited about as long as the network allows at a light load, but at 5,000 transfers/s over 60,000 ranges it
 took 4.0 ms of CPU for each, where 1.5 is required, and its p99 was 188 to 255 ms. All figures here are of
 `regionfast bench ledger --ranges 60000 --memory 4GiB` with short steps, on 32 virtual CPUs that nodes, relay and generator share. They are noisy:
-two runs of one build at 10,000/s gave a p99 of 287 and of 840 ms. [The first version's results](../docs/results/first-version.md) have the final comparison.
+two runs of one build at 10,000/s gave a p99 of 287 and of 840 ms. [The first version's results](results/first-version.md) have the final comparison.
 
 | Step | Commit | ms of CPU at 5,000/s | at 7,000/s | at 10,000/s | p99 at 7,000/s |
 | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Splitting ranges by their load, and by the regions that use them
 
-Status: in use since 2bba05c. [The results](../docs/results/2027-01-01-cost.md#no-splits-and-no-homes) have the runs.
+Status: in use since 2bba05c. [The results](results/2027-01-01-cost.md#no-splits-and-no-homes) have the runs.
 
 **Problem, and how we knew.** A ledger that calls neither `split_at` nor `set_home` starts with one range for each
 table, and one leaseholder for five regions' clients. At eb4638d a range split in two every ten seconds, and only above

@@ -64,7 +64,7 @@ all of them. The cost: on a busier node, ranges that its own clients have begun 
 ## Spreading against the nearest region, under load
 
 8725e41 gives all the leases to the nearest region, with the same admission and elections as 147d0fe, which spreads them.
-Each cell is the longest wait in one run after us-east was lost ([the commands](../docs/results/2027-01-01.md)).
+Each cell is the longest wait in one run after us-east was lost ([the commands](results/2027-01-01.md)).
 
 | | Nearest region | Spread |
 | --- | --- | --- |

@@ -77,7 +77,7 @@ A scan of rows that are all rewritten often is slower. Memory that can be planne
 
 Go's heap was then flat, at 35 to 70 MB, and resident memory still crept up by 2 MB a minute: a node with 50 MB of cache and memtables had 185 MB of its own pages. The cache is in the C heap, which by default
 gives back little of what is freed. Above three quarters of `--memory` a node now calls `malloc_trim` every ten seconds.
-`TestANodeNearItsAllowanceReturnsTheCHeapsFreePages` tests it, and so did [the runs](../docs/testing.md#sick-disks-restarts-and-steady-updates).
+`TestANodeNearItsAllowanceReturnsTheCHeapsFreePages` tests it, and so did [the runs](test-runs.md#sick-disks-restarts-and-steady-updates).
 
 ## Two ways to bring a deleted row back
 

@@ -1,4 +1,4 @@
-// Package clauses tests those promises of docs/promises.md that a recorded load does not, clause by clause. Every node
+// Package clauses tests those promises of journal/promises.md that a recorded load does not, clause by clause. Every node
 // is a real process, and is known only through SQL, its commands, signals and files. A test's name begins with the ID
 // of its promise.
 //

@@ -1,5 +1,5 @@
 // Ledgercheck runs a ledger against a five-region cluster while nodes fail, records what clients send and get back,
-// and checks the record against the promises in docs/promises.md. See README.md.
+// and checks the record against the promises in journal/promises.md. See README.md.
 package main
 
 import (

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// covered lists the promises of docs/promises.md that a run can put to the test.
+// covered lists the promises of journal/promises.md that a run can put to the test.
 var covered = [][2]string{
 	{"B1", "acknowledged commits are kept"},
 	{"B2", "strictly serializable"},

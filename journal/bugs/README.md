@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, its cause, the fix, the test that shows it, and what the fix cost. A letter and a
 number are a bug's ID in the review of that commit, and a bug that was found twice has two. [Earlier bugs](../bugs.md)
-share one page. [The cost of all the fixes together](../../docs/results/2027-01-02-fixes.md) is measured apart.
+share one page. [The cost of all the fixes together](../results/2027-01-02-fixes.md) is measured apart.
 
 ## Open
 

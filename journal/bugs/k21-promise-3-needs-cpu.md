@@ -11,7 +11,7 @@ clients' retries all need CPU at once.
 **Fix.** Five of the former are mended: [a starved survivor was judged sick](new-starved-survivor-judged-sick.md),
 lanes [collapsed](a2-lane-collapses.md) and [stayed closed](new-lane-closed-by-late-group.md),
 [gateways waited for a useless executor](a6-half-cut-executor.md), and [recalls starved](p1-whole-transfer-starves.md).
-[On real processes](../../docs/results/2027-01-02-losses.md), five nodes met the 10 s at 70% of their peak, and floods ended by
+[On real processes](../results/2027-01-02-losses.md), five nodes met the 10 s at 70% of their peak, and floods ended by
 themselves (K24). With busy loops on their cores no survivor gave up its leases, commits went on, and the backlog drained.
 But waits were then over a minute. With two cores a region, some second losses missed the 10 s too, and
 nearly all losses on 25 nodes. In a later series so did five of six first losses on five nodes.
@@ -29,7 +29,7 @@ Tried on the test below, and no help: a sixteenth of the least credits, one logi
 nodes spend all their CPU on accepting the clients' attempts. [Running the executor's excess at the gateways](../executor-overload.md)
 made hot rows starve.
 
-[At 415a7ea9](../../docs/results/2027-01-02-losses.md#at-415a7ea9-on-ten-cores) four of twelve losses on five nodes held, on cores
+[At 415a7ea9](../results/2027-01-02-losses.md#at-415a7ea9-on-ten-cores) four of twelve losses on five nodes held, on cores
 that the rig and other work shared. The same command took 35 s in one run and 5 s in another. In the first, two survivors'
 profiles were flat: under half was clients' connections, and a third was the shards. Most failed attempts never reached a node.
 They waited for one of the clients' connections, which transactions on their way to a refusal held. The survivors committed

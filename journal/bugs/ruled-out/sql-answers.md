@@ -19,4 +19,4 @@ Each was compared with PostgreSQL 15. Scripts are in `internal/sql/sqltest/testd
 | Answers differ on several nodes, under faults | 2,989 statements of generated histories agreed on three nodes, while two were killed or paused in turn. |
 | Faults during large statements, and results of over 200,000 rows | In the same run, with 13 kills and 10 pauses, 30 updates and 136 reads of 250,000 rows: by key, by index, and through a cursor. Every read had every row once, all of one update, and none older than was acknowledged. 18 more lost their connection or got none. |
 | Large statements in a group commit | 143 functions that wrote 6,000 rows each, among 8,714 payments to the same hot row, of which nearly all joined groups. Every balance equalled its entries. |
-| Real drivers | `clients/run.sh` and [four applications](../../../docs/results/2027-01-01-applications.md) pass as before. No pooler was tried. |
+| Real drivers | `clients/run.sh` and [four applications](../../results/2027-01-01-applications.md) pass as before. No pooler was tried. |

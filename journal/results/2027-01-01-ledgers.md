@@ -1,12 +1,12 @@
 # Runs of 1 January 2027: ledgers that read their balances
 
 Five nodes on one machine with 32 virtual CPUs (AMD EPYC) that ran nothing else, over the
-[five regions' round trips](../benchmarking.md#the-five-regions). PostgreSQL 15 ran over the same links, with its primary
+[five regions' round trips](../../docs/benchmarking.md#the-five-regions). PostgreSQL 15 ran over the same links, with its primary
 in us-central and a commit waiting for any two of four standbys: add `--postgres-bin /usr/lib/postgresql/15/bin` to the
 command. Every run is listed, and every run passed its check of the answers unless its line says otherwise. Waits are in
 milliseconds, and three numbers in a cell are three runs. `bench ledger` had `--seed 1`, `2` and `3`.
 
-The steps last 5 to 40 s, so none of these rates is a peak as [benchmarking.md](../benchmarking.md) defines it.
+The steps last 5 to 40 s, so none of these rates is a peak as [benchmarking.md](../../docs/benchmarking.md) defines it.
 
 ## Light loads, at 03945b0
 

@@ -1,6 +1,6 @@
 # Runs of 1 January 2027: the change feed, the archive and encryption
 
-Five nodes on one machine with 32 virtual CPUs, over the [five regions' round trips](../benchmarking.md#the-five-regions).
+Five nodes on one machine with 32 virtual CPUs, over the [five regions' round trips](../../docs/benchmarking.md#the-five-regions).
 Each run had 16 or 8 of those CPUs to itself, unless it says otherwise, and the other 16 were busy with builds and tests.
 The steps are short, and there are few runs. Every run is listed. Each commit is named as it landed, and some binaries
 were built just before it was rebased.
@@ -65,7 +65,7 @@ all of them the restored moment passed, and in those with `--feed` the copy did.
 | with segments of 2 s, and no `--fallback` | killed for 6 s | 11.6 and 13.7 s | 5.9 s |
 | d2fff38 | cut off for 25 s | 7.6 s | 14.5 s |
 
-[The journal](../../journal/point-in-time.md#the-archive) says why the first were so far behind.
+[The journal](../point-in-time.md#the-archive) says why the first were so far behind.
 
 ## A long backlog
 
@@ -127,6 +127,6 @@ These ran on shared CPUs, and `verify` with `--untimed`.
 | That subscriber, disabled for longer than `change_retention` | the slot is `lost`, the hold ends, and the subscriber logs why |
 | `clients/run.sh subscriber pg_recvlogical debezium` | passed |
 | Five moments between such schema changes, restored from incremental backups and the archive | each equalled the database of its moment |
-| A wrong `UPDATE` under load, undone by [the guide's commands](../recovery.md#read-the-past) while a region was down | every balance agreed with its entries, and the audit log named the role |
+| A wrong `UPDATE` under load, undone by [the guide's commands](../../docs/recovery.md#read-the-past) while a region was down | every balance agreed with its entries, and the audit log named the role |
 | A wrong key and no key, for a node and for `backup`, `archive`, `restore` and `backup list` | each said so; the node's files were unchanged |
 | A backup by eb4638d, restored by 50266d1 | the schema and the rows were the same |

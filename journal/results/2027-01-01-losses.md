@@ -3,11 +3,11 @@
 Five nodes with 60,000 ranges, 1 million accounts and the standard workload, on a virtual machine of 32 cores (AMD EPYC)
 whose host had other tenants. Each region is pinned. "Stolen" is how many seconds the virtual CPUs waited for the host
 during the whole run, all added up; a run of 75 s has 2,400 such seconds. Each row is one run, and none is left out.
-[`losses.sh`](losses.sh) has the commands. [The journal](../../journal/credits.md) says what was learned.
+[`losses.sh`](losses.sh) has the commands. [The journal](../credits.md) says what was learned.
 
 ## At f558196
 
-`docs/results/losses.sh`, with four cores for each region and nothing else on the machine. Every ledger passed its check,
+`journal/results/losses.sh`, with four cores for each region and nothing else on the machine. Every ledger passed its check,
 no transfer failed, and **every run met its targets.**
 
 **The peak is 10,378/s,** held for 60 s with a p99 of 161 ms, after five minutes at 10,000/s (p99 163 ms). At 11,105/s
@@ -64,7 +64,7 @@ In steps of 8 s, 8afafcf held 14,000/s with a p99 of 164 ms, and not 16,000. Los
 
 In both runs that were never normal, the backlog was gone within 10 s, and p99 was then about 200 ms in most seconds.
 The run's last second had a p99 of 336 ms in one, and 606 ms in the other. Such seconds came about every seven, as
-[the garbage collector's](../../journal/collector-stalls.md) do.
+[the garbage collector's](../collector-stalls.md) do.
 
 | `bench stress`, `--peak 14000` | Build | Result | Stolen, s |
 | --- | --- | --- | --- |
@@ -82,4 +82,4 @@ The other half of the machine had five times as much work as cores. The peak was
 | us-east cut at 4,500/s, TLS, 30,000 ranges | near 8afafcf | every range written in 6.2 s; longest wait 5.8 s; normal after 11 s | not read |
 | us-east cut at 5,000/s, while it was profiled | 64bb9fd | every range written in **12.7 s**; longest wait **12.8 s**; **never** normal | 208 |
 | `flood --hold 30s` | 64bb9fd | **40%** of the peak in the worst 5 s; shares 95 to 106% | 488 |
-| us-central cut at 4,800/s, TLS, 30,000 ranges, six runs | near 5332a28 | longest waits of 6.9 to **15.1 s**: see [the journal](../../journal/connection-storms.md) | 38 to 71 |
+| us-central cut at 4,800/s, TLS, 30,000 ranges, six runs | near 5332a28 | longest waits of 6.9 to **15.1 s**: see [the journal](../connection-storms.md) | 38 to 71 |

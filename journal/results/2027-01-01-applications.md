@@ -26,7 +26,7 @@ The counts of Blnk and River include subtests.
   two left behind, and passes when run alone. `adapterTest.ts` was not run, since it needs a generated Prisma client.
   The test that replays all migrations passed, but in two earlier runs it had gone over its limit of 10 s.
 
-All four ran again near 7a29dccd, after [the fixes](../../journal/bugs/README.md), on a busy machine. pgledger and
+All four ran again near 7a29dccd, after [the fixes](../bugs/README.md), on a busy machine. pgledger and
 pg-boss had the same results, and Blnk the same two failures. River's first run, with `-parallel 6`, failed 190 tests.
 Six migrations at once take 10 s, as they do at a1363c0, so one met its limit of 10 s, and 188 more tests were given its
 half-made schema. With `-parallel 3` that package passed. The other failure allows a migration 3 s, and passed alone.
@@ -70,8 +70,8 @@ left at 25bb028.
 | With `-in-step` | Statements | What they are |
 | --- | --- | --- |
 | Another error, which follows from an earlier difference | 48 | 21 follow a refused PREPARE TRANSACTION, which leaves our transaction failed and ends PostgreSQL's. 8 need the invalid index of a failed build. |
-| Another error, of its own | 28 | 10 compare a timestamp with a date beyond its range. All are in [sql.md](../sql.md#not-supported), or follow from the differences that it lists. |
-| Another result | 257 | Most show the catalog, or rows that tie in a window. [sql.md](../sql.md#where-we-differ) lists them by kind. |
+| Another error, of its own | 28 | 10 compare a timestamp with a date beyond its range. All are in [sql.md](../../docs/sql.md#not-supported), or follow from the differences that it lists. |
+| Another result | 257 | Most show the catalog, or rows that tie in a window. [sql.md](../../docs/sql.md#where-we-differ) lists them by kind. |
 | Another order under ORDER BY | 12 | The rows tie. |
 | Accepted, though PostgreSQL refuses it | 98 | We read a sample of each kind. |
 
@@ -98,7 +98,7 @@ $T prepare --no-check && $T run --time 15s --ignore-error && $T check
 | Regionfast, 1917c19, without `--ignore-error` | 4 on the busy machine | 9,143 |
 
 No transaction failed with `40001`. The eight that were under way when the time ended count as errors. `check` passed
-after the last run, in 26 s. Before [look-ups relied only on their columns](../../journal/column-reads.md), the rate
+after the last run, in 26 s. Before [look-ups relied only on their columns](../column-reads.md), the rate
 was 17% of PostgreSQL's.
 
 At f558196 the two systems took turns three times, without `--ignore-error`. They had eight cores to themselves, but the
@@ -120,7 +120,7 @@ No client stopped early, and `check` passed afterwards.
 | An EXISTS in an EXISTS, under a join of 100,000 pairs | 14 s | 130 to 180 ms | 4 to 11 ms |
 
 The second row's last two figures are of six runs each, after the TPC-C runs above. It took 293 ms before semi-joins
-could move, at another hour. [The journal](../../journal/statistics.md) says what cured them.
+could move, at another hour. [The journal](../statistics.md) says what cured them.
 
 ## What a transfer pays
 
@@ -132,7 +132,7 @@ A transfer costs the SQL layer more than it did. `BenchmarkTransfer` in `interna
 | f558196 | 98,400 | 23.0, 23.6, 23.1, 21.2, 23.4 | 24 | 1,584 |
 
 The instructions are callgrind's count for 12,000 transfers less that for 2,000, with `GOGC=off`. About 22,000 of the
-35,000 more are for [confirming what a transaction has read of the catalog](../../journal/statistics.md#what-a-transfer-pays),
+35,000 more are for [confirming what a transaction has read of the catalog](../statistics.md#what-a-transfer-pays),
 and not for the features on this page. That cost has not been removed.
 
 Over five regions, an insert whose trigger calls `pg_notify` took 71 ms, and one without the trigger 70 ms.

@@ -13,15 +13,15 @@ it. It is no proof. The checks in the table below were all repeated on that comm
 restores or the PostgreSQL subscriber.
 On a starved machine the checks of B3, D19, D26, D29, D33 and D77 missed their limits of time, and one rebuild took over a minute.
 With less load they passed, so D26, D29 and D33 are "kept" only where the nodes have CPU to spare.
-[testing.md](testing.md#the-promises-checked-a-fifth-time) has the commits, the seeds and every run.
+[testing.md](test-runs.md#the-promises-checked-a-fifth-time) has the commits, the seeds and every run.
 
 | "Checked by" | What it is |
 | --- | --- |
 | ledger | [`checks/run ledger`](../checks/README.md), which prints a verdict under the promise's ID |
 | promises | [`checks/run promises`](../checks/README.md), with the name of a verdict or a scenario |
-| verify | [`regionfast verify`](testing.md), also with `--scenario rare --with all` |
+| verify | [`regionfast verify`](../docs/testing.md), also with `--scenario rare --with all` |
 | clauses | The test in [checks/clauses](../checks/clauses/doc.go) whose name has the promise's ID |
-| reproductions | The reproductions of the bugs that broke it at a1363c0, on real processes. They are not in this repository, but each bug's [page](../journal/bugs/README.md) names a test that is. They show only that those bugs are gone. |
+| reproductions | The reproductions of the bugs that broke it at a1363c0, on real processes. They are not in this repository, but each bug's [page](bugs/README.md) names a test that is. They show only that those bugs are gone. |
 
 ## The brief: five promises, and three failures at scale
 
@@ -29,10 +29,10 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | --- | --- | --- | --- | --- |
 | B1 | A transaction is saved once its commit is acknowledged. It survives the loss of any one region, or any two replicas of a range, and is never rolled back. | brief; README, promise 1 | kept | ledger; promises `durable`; verify; power loss; reproductions |
 | B2 | Committed transactions are strictly serializable. A read sees every commit acknowledged before the read began. | brief; README, promise 2 | kept | ledger; promises `strictly-serializable`, `fresh-reads`; verify; reproductions |
-| B3 | After any single region fails, every range has a leaseholder in the surviving regions and accepts writes again within 10 seconds. | brief; README, promise 3 | **broken**: [short of CPU](../journal/bugs/k21-promise-3-needs-cpu.md), [just after two reboots](../journal/bugs/k33-three-replicas-gone-or-rebooted.md) | ledger; promises `recovery`; verify; reproductions |
+| B3 | After any single region fails, every range has a leaseholder in the surviving regions and accepts writes again within 10 seconds. | brief; README, promise 3 | **broken**: [short of CPU](bugs/k21-promise-3-needs-cpu.md), [just after two reboots](bugs/k33-three-replicas-gone-or-rebooted.md) | ledger; promises `recovery`; verify; reproductions |
 | B4 | A range without a majority refuses or delays reads and writes. Reads are stale only when a client asks for bounded staleness, and never older than the bound. | brief; README, promise 4 | kept | ledger; promises `minority`, `staleness-bound`; verify; reproductions |
 | B5 | A commit whose outcome is unknown returns an explicit ambiguous-result error. Retrying with the same idempotency key never applies the transaction twice. | brief; README, promise 5 | kept | ledger; promises `honest-errors`, `idempotency`; verify; reproductions |
-| B6 | When a region dies and about 12,000 of 60,000 ranges lose their leaseholders at once, at 50,000 write transactions a second on 150 nodes, failover takes seconds and not minutes. | brief, first failure at scale | **broken**: [short of CPU](../journal/bugs/k21-promise-3-needs-cpu.md); that rate and 150 nodes were not run | [`regionfast bench failover`](results/2027-01-02-losses.md), with 60,000 ranges on one machine; reproductions |
+| B6 | When a region dies and about 12,000 of 60,000 ranges lose their leaseholders at once, at 50,000 write transactions a second on 150 nodes, failover takes seconds and not minutes. | brief, first failure at scale | **broken**: [short of CPU](bugs/k21-promise-3-needs-cpu.md); that rate and 150 nodes were not run | [`regionfast bench failover`](results/2027-01-02-losses.md), with 60,000 ranges on one machine; reproductions |
 | B7 | A leaseholder that pauses for 2 seconds, or is cut off while its clock is 300 ms off, serves no stale read and accepts no conflicting write. | brief, second failure at scale | kept | ledger; promises `pause-leaseholder`, `cut-leaseholder-with-skew` |
 | B8 | A region that returns after an hour, behind on all its replicas, catches up without starving live traffic. | brief, third failure at scale; operations.md, "A node or a region comes back" | kept | promises `region-returns`, with an absence of seconds and not an hour; reproductions |
 
@@ -55,13 +55,13 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D13 | Primary keys, unique indexes, CHECKs and foreign keys hold in every committed state, and a violation is reported only if some serial order gives it. | sql.md, first line, and "Transactions and errors" | kept | ledger; reproductions |
 | D14 | Splits, merges, homes and table groups change no answer. | sql.md, "Placement" and "Table groups" ("No answer changes") | kept | ledger |
 | D15 | Partitions by range, list and hash work as in PostgreSQL, and a row hashes to the same partition. | sql.md, "Partitions" | kept | ledger (hash partitions); the SQL scripts; reproductions |
-| D16 | With no fault and no overload, no client gets `40003` or `57P03`, and no statement hangs. Errors are only the documented ones. | README, table of SQLSTATEs; testing.md, "Also" | **broken**: [a large commit on a slow link](../journal/bugs/new-large-commit-blocks-link.md), [stalls seen once](../journal/bugs/k28-stalls-seen-once.md) | ledger; verify; reproductions |
+| D16 | With no fault and no overload, no client gets `40003` or `57P03`, and no statement hangs. Errors are only the documented ones. | README, table of SQLSTATEs; testing.md, "Also" | **broken**: [a large commit on a slow link](bugs/new-large-commit-blocks-link.md), [stalls seen once](bugs/k28-stalls-seen-once.md) | ledger; verify; reproductions |
 | D17 | A read under `max_staleness` sees one consistent snapshot. A transaction that writes, and a SELECT that locks rows or calls a volatile function, is never stale. | sql.md, "Transactions and errors" | kept | ledger; promises `staleness-snapshot`; reproductions |
-| D18 | Results, errors and error codes are PostgreSQL 15's, but for the listed differences. Whatever is lacking fails with `0A000`, names the feature and changes nothing. | sql.md, first paragraph | **broken**: [locks that order nothing](../journal/bugs/new-shared-locks-order-nothing.md), [a deadlock](../journal/bugs/new-additions-that-draw-deadlock.md), [wrong codes](../journal/bugs/k44-wrong-codes-and-early-checks.md), [the catalog](../journal/bugs/new-descriptions-differ.md), [look-ups that wait](../journal/bugs/new-look-up-waits-for-rows-not-selected.md), [rare forms](../journal/bugs/new-rare-forms-differ.md) | the SQL scripts, which hold PostgreSQL's answers; reproductions |
-| D19 | A transfer that is sent whole commits in one round across the WAN, also if it reads and has no rival. | README; sql.md, "A transfer in one round" | **broken**: [with a `serial`](../journal/bugs/new-serial-costs-two-trips.md) | clauses |
+| D18 | Results, errors and error codes are PostgreSQL 15's, but for the listed differences. Whatever is lacking fails with `0A000`, names the feature and changes nothing. | sql.md, first paragraph | **broken**: [locks that order nothing](bugs/new-shared-locks-order-nothing.md), [a deadlock](bugs/new-additions-that-draw-deadlock.md), [wrong codes](bugs/k44-wrong-codes-and-early-checks.md), [the catalog](bugs/new-descriptions-differ.md), [look-ups that wait](bugs/new-look-up-waits-for-rows-not-selected.md), [rare forms](bugs/new-rare-forms-differ.md) | the SQL scripts, which hold PostgreSQL's answers; reproductions |
+| D19 | A transfer that is sent whole commits in one round across the WAN, also if it reads and has no rival. | README; sql.md, "A transfer in one round" | **broken**: [with a `serial`](bugs/new-serial-costs-two-trips.md) | clauses |
 | D20 | Functions, procedures, triggers and domains run in the caller's transaction, as in PostgreSQL. EXCEPTION catches neither conflicts, nor a used idempotency key, nor a cancellation, nor `0A000`. | sql.md, "Functions, triggers and domains" | kept | ledger; reproductions |
 | D21 | Hanging up cancels the running statement within half a second. `statement_timeout`, `lock_timeout`, cancel requests and `idle_in_transaction_session_timeout` work as in PostgreSQL. | clients.md, "What differs"; diagnosis.md | kept | clauses; reproductions |
-| D22 | The listed drivers, ORMs and tools work, and a plain `pg_dump` loads both ways between Regionfast and PostgreSQL. | clients.md, "What is tested" | **broken**: [some views are dumped wrongly](../journal/bugs/new-dumped-views-differ.md) | `clients/run.sh`; reproductions |
+| D22 | The listed drivers, ORMs and tools work, and a plain `pg_dump` loads both ways between Regionfast and PostgreSQL. | clients.md, "What is tested" | **broken**: [some views are dumped wrongly](bugs/new-dumped-views-differ.md) | `clients/run.sh`; reproductions |
 
 ## The schema
 
@@ -115,7 +115,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D48 | A backup fails rather than be wrong, and then leaves no manifest. `backup` refuses a place that holds another cluster's backups. | operations.md, "Backups" | kept | clauses; reproductions |
 | D49 | `backup verify` reads every file that a restore would need. A restore checks every file first, shows no table until all are whole, and can be run again if it is interrupted. | operations.md, "Backups" | kept | clauses; reproductions |
 | D50 | With `--direct`, a folder that only looks shared is noticed, and if a node dies the one at `--host` does its share. | operations.md, "Backups" | kept | clauses |
-| D51 | The archive copies every change, is at most about four seconds behind, turns to another node if its own dies, and goes on where it was after a stop. Two may write to one place. A gap is reported. | recovery.md, "Keep an archive" | **broken**: [it may report a gap that is not there](../journal/bugs/new-archiver-warns-of-no-gap.md) | clauses; twenty restores through faults; reproductions |
+| D51 | The archive copies every change, is at most about four seconds behind, turns to another node if its own dies, and goes on where it was after a stop. Two may write to one place. A gap is reported. | recovery.md, "Keep an archive" | **broken**: [it may report a gap that is not there](bugs/new-archiver-warns-of-no-gap.md) | clauses; twenty restores through faults; reproductions |
 | D52 | `restore --at` gives whole transactions and a state that the database really had, with the tables, roles, sequences and idempotency keys of that moment. A moment that the archive lacks is refused. | recovery.md | kept | clauses; twenty restores through faults; reproductions |
 | D53 | `restore --table` brings back one table's columns, primary key and rows while the cluster is in use, also a dropped table, and shows it only once it is whole. | recovery.md, "Bring one table back" | kept | clauses; reproductions |
 | D54 | `regionfast.as_of` reads the database as it was, within `version_retention`. A table that has been created, altered or truncated since, or a collected time, is refused with `72000`. | recovery.md, "Read the past" | kept | ledger; reproductions |
@@ -127,13 +127,13 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | --- | --- | --- | --- | --- |
 | D56 | No node exits unasked, panics or reports a replica that disagrees. SIGKILL is always safe. | testing.md, "Also"; operations.md, "Routine work" | kept | ledger; verify; reproductions |
 | D57 | Wall clocks may be wrong by any amount, and may jump. Only `now()`, the logs and certificates use them. | guarantees.md; operations.md, "Clocks" | kept | ledger; promises `clock-steps`; reproductions |
-| D58 | With at most two of a range's disks lost or put back to older copies at once, nothing is lost and the range recovers by itself. The same command line restarts a node with an intact, old or empty folder. | guarantees.md; operations.md, "A disk is an old copy" | **broken**: [if other machines reboot too](../journal/bugs/k33-three-replicas-gone-or-rebooted.md), [as a cluster grows](../journal/bugs/new-old-voters-return-after-a-restart.md) | ledger; promises `wipe-disk`, `rollback-disk`; verify; reproductions |
-| D59 | Five regions survive the loss of any two, also while another catches up. Three regions survive the loss of one. | operations.md, "Deploying five regions", "A region dies" | **broken**: [if the region that catches up has only just rebooted](../journal/bugs/k33-three-replicas-gone-or-rebooted.md) | ledger (two of five only); reproductions |
-| D60 | With a majority lost, statements fail with `57P03` and nothing is lost. Service resumes by itself when the regions return, and within 20 s of a restart of everything. | operations.md, "A majority is lost"; testing.md, "Also" | **broken**: [one stall, not explained](../journal/bugs/k28-stalls-seen-once.md) | ledger; verify; reproductions |
-| D61 | After any faults the cluster settles by itself: every range is healthy, with a replica in each region and its lease at home, and every node commits. | testing.md, "Also"; operations.md, "When something breaks" | **broken**: [with three replicas gone, hidden or rebooted](../journal/bugs/k33-three-replicas-gone-or-rebooted.md), [as a cluster grows](../journal/bugs/new-old-voters-return-after-a-restart.md) | ledger; promises `settles`; verify; reproductions |
+| D58 | With at most two of a range's disks lost or put back to older copies at once, nothing is lost and the range recovers by itself. The same command line restarts a node with an intact, old or empty folder. | guarantees.md; operations.md, "A disk is an old copy" | **broken**: [if other machines reboot too](bugs/k33-three-replicas-gone-or-rebooted.md), [as a cluster grows](bugs/new-old-voters-return-after-a-restart.md) | ledger; promises `wipe-disk`, `rollback-disk`; verify; reproductions |
+| D59 | Five regions survive the loss of any two, also while another catches up. Three regions survive the loss of one. | operations.md, "Deploying five regions", "A region dies" | **broken**: [if the region that catches up has only just rebooted](bugs/k33-three-replicas-gone-or-rebooted.md) | ledger (two of five only); reproductions |
+| D60 | With a majority lost, statements fail with `57P03` and nothing is lost. Service resumes by itself when the regions return, and within 20 s of a restart of everything. | operations.md, "A majority is lost"; testing.md, "Also" | **broken**: [one stall, not explained](bugs/k28-stalls-seen-once.md) | ledger; verify; reproductions |
+| D61 | After any faults the cluster settles by itself: every range is healthy, with a replica in each region and its lease at home, and every node commits. | testing.md, "Also"; operations.md, "When something breaks" | **broken**: [with three replicas gone, hidden or rebooted](bugs/k33-three-replicas-gone-or-rebooted.md), [as a cluster grows](bugs/new-old-voters-return-after-a-restart.md) | ledger; promises `settles`; verify; reproductions |
 | D62 | If one link fails, the two nodes talk through a third, and commits go on. | architecture/recovery.md; testing.md, bridge partition | kept | ledger; reproductions |
-| D63 | An overloaded node makes transactions wait and refuses some with `53000`. It keeps its leases, and the overload ends by itself. At 70% of the peak the cluster recovers from a region's loss by itself. | operations.md, "A node is overloaded"; architecture/overload.md | **broken** in its last sentence: [with two cores a region](../journal/bugs/k21-promise-3-needs-cpu.md), near 70% of the peak, the backlog often stayed until the region was back | ledger; [benchmarks](results/2027-01-02-losses.md); reproductions |
-| D64 | A sick node (cannot replicate, disk full, slow disk, slow network, short of CPU) gives up its leases within ten seconds, is shown as sick, and answers 503. Leases return after the cause has gone. | operations.md, "A node is sick" | **broken**: [some sick nodes are missed](../journal/bugs/k38-some-sick-nodes-are-missed.md), [lossy links](../journal/bugs/new-lossy-links.md) | clauses (a full disk, and short of CPU) |
+| D63 | An overloaded node makes transactions wait and refuses some with `53000`. It keeps its leases, and the overload ends by itself. At 70% of the peak the cluster recovers from a region's loss by itself. | operations.md, "A node is overloaded"; architecture/overload.md | **broken** in its last sentence: [with two cores a region](bugs/k21-promise-3-needs-cpu.md), near 70% of the peak, the backlog often stayed until the region was back | ledger; [benchmarks](results/2027-01-02-losses.md); reproductions |
+| D64 | A sick node (cannot replicate, disk full, slow disk, slow network, short of CPU) gives up its leases within ten seconds, is shown as sick, and answers 503. Leases return after the cause has gone. | operations.md, "A node is sick" | **broken**: [some sick nodes are missed](bugs/k38-some-sick-nodes-are-missed.md), [lossy links](bugs/new-lossy-links.md) | clauses (a full disk, and short of CPU) |
 | D65 | A node whose disk is nearly full refuses new rows with `53100`, still runs DELETE and DROP, and takes rows again once there is room. Clients see `53100` only when most of a range's disks are full. | operations.md, "A disk fills" | kept | clauses; reproductions |
 | D66 | A node with a damaged disk exits and names the file. A replica that disagrees with the majority is found, drops its rows and is rebuilt. | operations.md, "A disk is damaged", "A replica disagrees" | kept | verify (a damaged disk only); reproductions |
 | D67 | SIGTERM hands leases over and exits. `node drain` refuses if the cluster cannot spare the node. | operations.md, "Routine work" | kept | ledger; promises `kill-nodes`; clauses; reproductions |
@@ -143,7 +143,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | D71 | `status`, `node list`, the console, `/health/ready`, `pg_stat_activity` and `pg_locks` tell the truth, and answer when ranges do not. | operations.md, "Watching it"; diagnosis.md | kept | clauses (sick nodes only); reproductions |
 | D72 | Every node obeys a setting within a few seconds. Defaults for roles and databases apply to new sessions, and `CONNECTION LIMIT` and `VALID UNTIL` hold across nodes. | operations.md, "Settings"; diagnosis.md, "Limits" | kept | clauses |
 | D73 | Ranges need no care: they split above 512 MiB or 500 requests a second, small cold ones merge, and leases follow homes and traffic. Space comes back after DROP, and after `version_retention` for deleted rows. | operations.md, "Where ranges go", "A disk fills" | kept | clauses (not the split by size); reproductions |
-| D74 | Nodes can be upgraded one at a time. Nodes with no protocol in common refuse each other, and a binary that cannot read a folder leaves it untouched. | operations.md, "Upgrading" | kept between builds that share a protocol. a1363c0, 858e19d and 6d63ac8e share none with this one, and are replaced all at once. [The way back to them was given up](../journal/bugs/new-older-build-opens-a-newer-folder.md) | clauses; `TestReleases` |
+| D74 | Nodes can be upgraded one at a time. Nodes with no protocol in common refuse each other, and a binary that cannot read a folder leaves it untouched. | operations.md, "Upgrading" | kept between builds that share a protocol. a1363c0, 858e19d and 6d63ac8e share none with this one, and are replaced all at once. [The way back to them was given up](bugs/new-older-build-opens-a-newer-folder.md) | clauses; `TestReleases` |
 
 ## Limits
 
@@ -151,7 +151,7 @@ With less load they passed, so D26, D29 and D33 are "kept" only where the nodes 
 | --- | --- | --- | --- | --- |
 | D75 | Sessions hold at most half of `--memory`. A statement that needs more fails with `53200`, and the node stops the largest sessions before it runs out. A payment does not fail because another session took the rest. | sql.md, "Limits" | kept | clauses; reproductions |
 | D76 | A transaction over 192 MiB fails with `54000`, and what is nested too deeply with `54001`. A million small rows fit. A value or a message may take 64 MiB, and a key 8,191 bytes. | sql.md, "Limits"; clients.md | kept | clauses; reproductions |
-| D77 | A bulk load or a large scan holds up other work for only a short time. Results stream. | operations.md, "Large transactions"; sql.md, "Limits" | **broken**: [a large commit on a slow link](../journal/bugs/new-large-commit-blocks-link.md) | clauses |
+| D77 | A bulk load or a large scan holds up other work for only a short time. Results stream. | operations.md, "Large transactions"; sql.md, "Limits" | **broken**: [a large commit on a slow link](bugs/new-large-commit-blocks-link.md) | clauses |
 | D78 | A node takes 20,000 sessions. | clients.md, "What differs" | kept | clauses (19,500, which the limit on files allowed); reproductions |
 
 ## Security

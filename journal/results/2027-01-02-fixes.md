@@ -1,6 +1,6 @@
 # What the fixes of a1363c0's bugs cost
 
-Each [bug's page](../../journal/bugs/README.md) has the cost of its own fix. This is the standard workload with most of
+Each [bug's page](../bugs/README.md) has the cost of its own fix. This is the standard workload with most of
 them in, at ec3bfed, against a1363c0. Four later builds are below: [79fbfde0](#again-at-79fbfde0),
 [d67db033](#again-at-d67db033), [63ed1c0d](#again-at-63ed1c0d) and [a796f509](#again-at-a796f509), which has every fix.
 
@@ -71,7 +71,7 @@ waited longer for their host: 79 s in all, against 4 to 35 s in the other five.
 
 ## Again, at 63ed1c0d
 
-The same commands and turns, on a fourth such machine. This has every fix up to 3e3d45ff but [that one](../../journal/bugs/new-two-survivors-relieve-each-other.md),
+The same commands and turns, on a fourth such machine. This has every fix up to 3e3d45ff but [that one](../bugs/new-two-survivors-relieve-each-other.md),
 which only keeps a lease from being given away twice in a minute while its home is down.
 
 | | a1363c0 | 63ed1c0d |
@@ -117,8 +117,8 @@ By the medians, a transfer takes 3% more CPU, and one through a function 9% more
 none of fifteen. The runs vary too much to say how large the loss is.
 
 **This workload uses no sequence.** A ledger whose entries have a `serial` or identity column [is slower than
-before](../../journal/bugs/k6-sequence-goes-backwards.md), unless it sets `CACHE`. Its ids also commit in order for each
-row, so [some transactions take turns](../../journal/bugs/new-serial-costs-two-trips.md) on a hot row, three or four a
+before](../bugs/k6-sequence-goes-backwards.md), unless it sets `CACHE`. Its ids also commit in order for each
+row, so [some transactions take turns](../bugs/new-serial-costs-two-trips.md) on a hot row, three or four a
 second: those that add to it before they draw and are sent one statement at a time, and those that first take it
 `FOR SHARE`. A ledger that floods its hot rows
-[gets refusals where it used to wait](../../journal/bugs/new-crowded-rows.md).
+[gets refusals where it used to wait](../bugs/new-crowded-rows.md).

@@ -25,7 +25,7 @@ regionfast bench return --cores-per-region 2 --memory 3GiB --ballast-gb 0 --outa
     --second-loss us-central,us-west,eu-west,eu-central --second-loss-how cut    # or kill; a dash: not in that run
 ```
 
-Seconds until every range had taken a write. [The journal](../../journal/second-loss.md) says what changed after the first row.
+Seconds until every range had taken a write. [The journal](../second-loss.md) says what changed after the first row.
 
 | Build | How | us-central | us-west | eu-west | eu-central | Stolen, s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -64,7 +64,7 @@ regionfast bench return --cores-per-region 0 --memory 1GiB --ballast-gb 0 --rang
 ```
 
 In the first run, single seconds had a p99 of 250 to 470 ms for the 12 s in which the leases went home, and about 175 ms afterwards.
-So the target for p99 is met only when catching up takes much longer than that. [The journal](../../journal/catching-up.md) has the cause.
+So the target for p99 is met only when catching up takes much longer than that. [The journal](../catching-up.md) has the cause.
 In the second run the slow region finished within a second of the others.
 
 The simulator's `TestOverloadReturn` (`-overload`, d69cce5, one core for each node, 60% of the peak) was healthy after 8 s, and
@@ -82,7 +82,7 @@ The simulator's `TestOverloadReturn` (`-overload`, d69cce5, one core for each no
 
 The peak of 2,400 is an estimate: the nodes used half of their CPU at half of it. The shared run was far below half of its peak.
 Three more runs did not finish. One was stopped during its doubling, after a profile, with `GOMAXPROCS=1` on shared CPUs; its seconds
-had a p99 of 160 to 700 ms. The others ran out of machine time as they began. [The journal](../../journal/pacing-moves.md) says why one core misses.
+had a p99 of 160 to 700 ms. The others ran out of machine time as they began. [The journal](../pacing-moves.md) says why one core misses.
 
 ## A slow node
 
@@ -118,7 +118,7 @@ That is **100 transfers a second and 600 ranges.** No transfer failed.
 A lapse of support would have moved 120 leases at once. In the second run we watched every range for 200 s. The leases that moved were
 of ranges with the cluster's own data, which have no home: four had just been split off, and went to their traffic. So 7af1df1 counts
 such handovers apart. The verdict no longer sees a pause that makes a fit node hand over a range without a home.
-We did not find out what all 23 were, but a later pair of runs [shows that pauses are not the cause](../../journal/bugs/ruled-out/outside-check.md).
+We did not find out what all 23 were, but a later pair of runs [shows that pauses are not the cause](../bugs/ruled-out/outside-check.md).
 
 In the simulator, with 1% of all messages lost as well, no lease moved in half an hour under four seeds (d69cce5;
 `-run ShortPauses -elections.pauses 1300 -elections.ranges 5 -elections.rate 5`). **Lost packets on separate machines were not run.**

@@ -1,7 +1,7 @@
 # Runs of 1 January 2027 on separate machines
 
 Each server has four virtual cores (AMD EPYC), `--memory 10GiB --insecure`, and CUBIC. The regions have
-[the usual round trips](../benchmarking.md#the-five-regions), and 1 to 3 ms inside. **Traffic passes through tunnels that
+[the usual round trips](../../docs/benchmarking.md#the-five-regions), and 1 to 3 ms inside. **Traffic passes through tunnels that
 use about one core of each server,** and the hosts have other tenants. Each group of runs had new machines. Every run
 has 60,000 ranges and the standard workload, and passed its check of the ledger.
 [Earlier runs of that day](2027-01-01.md#25-machines) are on their own page.
@@ -56,7 +56,7 @@ At 10,000/s a transfer inside one region took 11 to 13 ms more than the trip to 
 ## The same machines: us-east lost at 16,400/s, 70% of that peak
 
 Between the third and the fourth run, every node was restarted with [two locks taken off the links'
-readers](../../journal/lock-convoys.md). That build had the non-test code of 87274a2, but for a few SQL error codes. The
+readers](../lock-convoys.md). That build had the non-test code of 87274a2, but for a few SQL error codes. The
 peak was not measured again. No transfer failed in any run.
 
 | Build | How | Every range written, s | Longest wait, s | Normal after, s | p99 after takeover, ms | p99 catching up, ms |

@@ -103,7 +103,7 @@ loss a node used 1.1 to 1.5 cores with either build.
 **25 nodes** at 2,500/s, with us-east lost for 20 s. In none was every range **ever** written, or were waits normal again. Each was stopped at its
 verdict, so its ledger was not checked, and its longest wait says little more than how long it lasted. "Unfinished" is of some
 55,000 transfers, 3 s after the load ended. The draft is 12fff79e with the two changes that became 85077daf, and with
-[three to admission](../../journal/bugs/k21-promise-3-needs-cpu.md) that were not kept.
+[three to admission](../bugs/k21-promise-3-needs-cpu.md) that were not kept.
 
 | Build | Killed: unfinished | Longest wait | Cut: unfinished | Longest wait | Stolen |
 | --- | --- | --- | --- | --- | --- |
@@ -178,7 +178,7 @@ times the peak offered for 15 s, 267% of the peak was answered in the worst five
 load fell.
 
 **Transfers that lock and read both balances,** 1,500 a second, with us-east lost. "The lanes" is
-[this fix](../../journal/bugs/new-lane-closed-by-late-group.md). Drafts are builds that were never committed.
+[this fix](../bugs/new-lane-closed-by-late-group.md). Drafts are builds that were never committed.
 
 | Build | Ranges | How | Written | Longest wait | Normal |
 | --- | --- | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Every run has 60,000 ranges and the standard workload, unless it says otherwise. Each row is one run. The steps are
 short, and only one cluster had run for five minutes, so **none of these is a peak** as
-[benchmarking.md](../benchmarking.md) defines it. [The journal](../../journal/credits.md) says what was learned.
+[benchmarking.md](../../docs/benchmarking.md) defines it. [The journal](../credits.md) says what was learned.
 
 ## One machine
 

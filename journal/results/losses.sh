@@ -1,7 +1,7 @@
 #!/bin/bash
 # Measures what losses and overloads cost on one machine, and prints each run's verdict.
 #
-#   docs/results/losses.sh [PART...]
+#   journal/results/losses.sh [PART...]
 #
 # Part      Runs                                                             Minutes, about
 # peak      the peak of a pinned cluster that is over five minutes old       9

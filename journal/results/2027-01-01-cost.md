@@ -1,6 +1,6 @@
 # Runs of 1 January 2027: the cost of a transfer, placement and large stores
 
-Every run here ended with the ledger's check, and passed it. [The journal](../../journal/cost-of-a-transfer.md) says
+Every run here ended with the ledger's check, and passed it. [The journal](../cost-of-a-transfer.md) says
 what was learned. `B` stands for `regionfast bench ledger`.
 
 ## Against the targets
@@ -137,4 +137,4 @@ stores' files from the page cache every second, with `posix_fadvise`. The host m
   collector's headroom multiplies. The 498 MiB came just after the accounts were loaded, in copies of 100,000 rows.
   Earlier runs with 1 GiB and wide rows were over by 2 and 8%.
 
-[What grows with a node's data](../../journal/growing-data.md) has one store of up to 8 GB.
+[What grows with a node's data](../growing-data.md) has one store of up to 8 GB.

@@ -1,6 +1,6 @@
 # Runs of the first version, up to eb4638d
 
-What was measured, and on what. [benchmarking.md](../benchmarking.md) says how to run the benchmarks and how to read them.
+What was measured, and on what. [benchmarking.md](../../docs/benchmarking.md) says how to run the benchmarks and how to read them.
 
 This page is of eb4638d and earlier. [The runs since](2027-01-01.md) cover credits, table groups, and the loss of
 a region with each region on cores of its own, which the losses below did not have.
@@ -49,7 +49,7 @@ Five nodes on 32 cores, with PostgreSQL 15 over the same links. A range is over 
 | One node, eight clients: UPDATE, SELECT; SELECT, UPDATE | under 1% fail, at half of PostgreSQL's rate; its rate | none fail at 75 to 82%; 0.1% fail at 56 to 59% | 1,533 to 1,758/s; 1,891 to 2,085/s | met; **goal missed** |
 | Twenty clients lock two of four rows, and a region is lost | no wait over 10 s; 3 s | 6.6 to 8.7 s. Sent as one batch: 1.6 to 1.9 s | 48 to 60 s | met; **goal missed** unless sent as one batch |
 
-The last row is met with little room. In the simulator [1 seed in 40](../../journal/lock-queues.md) has a wait over 10 s, and
+The last row is met with little room. In the simulator [1 seed in 40](../lock-queues.md) has a wait over 10 s, and
 most seeds do if the clients also idle with their locks.
 
 ## Transfers, against the baseline
@@ -141,7 +141,7 @@ about 10,000/s by the short steps above, so 70% is 7,000/s. No transfer failed o
 us-east-1 founded the cluster, and by the rules of `internal/cluster/clock` keeps one of its slots; the run did not look to see that it had.
 
 **PostgreSQL 15** had its primary in us-central and a standby in each other region, behind a separate relay with the same round trips, and waited for
-any two standbys. To repeat this, set one up as [benchmarking.md](../benchmarking.md#postgresql) says and describe it in `cluster.json`. It does not recover from overload, so each rate is a run with its own check:
+any two standbys. To repeat this, set one up as [benchmarking.md](../../docs/benchmarking.md#postgresql) says and describe it in `cluster.json`. It does not recover from overload, so each rate is a run with its own check:
 
 ```
 P="bin/regionfast bench ledger --cluster cluster.json --seed 7 --warm-up 2s --duration 6s --drain 3s"
@@ -170,7 +170,7 @@ A virtual machine with 32 CPUs ("Intel Xeon"), whose host took next to nothing. 
 | --- | --- | --- | --- | --- |
 | Three runs, in a row | 80, 79, 87 | 181, 180, **294** | 1.44, 1.41, 1.43 | 2.5, 2.2, 3.3% |
 
-The baseline and PostgreSQL were not run beside these. [The journal](../../journal/speed.md#what-is-left) has the profile.
+The baseline and PostgreSQL were not run beside these. [The journal](../speed.md#what-is-left) has the profile.
 
 **Half an hour:** `$B --rate 8500 --duration 30m` at 2d46fb6, on 22 cores; 15.3 million transfers, none retried, no election, and the longest wait 394 ms.
 
@@ -272,9 +272,9 @@ Seconds until every range had taken a write, and in brackets until a node far aw
 | 60,000 | cut | 6d1b5e7 | | 3.03 (2.49) | 4.65 (4.58) | 5.53 (5.38) | 3.47 (2.39) | 4.58 (4.40) | 4.58 |
 | 60,000 | cut, with profiles | 1e8f4c0 | | 3.01 (2.49) | 4.80 (4.46) | 5.63 (5.42) | 3.39 (2.32) | 4.60 (4.39) | 4.60 |
 
-The first figure is mostly the measurement's own work: it adds 15,000 transfers in two seconds, statement by statement, which is nearly five times the load. [The journal](../../journal/failover.md) has
+The first figure is mostly the measurement's own work: it adds 15,000 transfers in two seconds, statement by statement, which is nearly five times the load. [The journal](../failover.md) has
 the elections by themselves, and the single runs along the way, the worst of which took 13.7 s. After a cut, 98% of the leases move as quickly as after a kill, and [a few hundred
-do not](../../journal/failover.md#a-cut-has-a-tail).
+do not](../failover.md#a-cut-has-a-tail).
 
 **With too little CPU,** us-east killed, one run each, stopped before the check:
 
@@ -293,7 +293,7 @@ do not](../../journal/failover.md#a-cut-has-a-tail).
 the system, but Go does not move objects, and the survivors were born scattered over a heap five times their size. Now a node that is making replicas in bulk, and
 is not busy, collects more often. Replicas that are made under load are not packed in that way, and we have not measured a cluster that has gone idle after a load.
 
-**150 processes** (`bench idle --nodes-per-region 30 --ranges 6000 --memory 256MiB`). An idle node pings its partners, two neighbours and 20 strangers a second, whatever the size of the cluster: see [the journal](../../journal/passive-peers.md).
+**150 processes** (`bench idle --nodes-per-region 30 --ranges 6000 --memory 256MiB`). An idle node pings its partners, two neighbours and 20 strangers a second, whatever the size of the cluster: see [the journal](../passive-peers.md).
 
 | Each node | 25 nodes, 3 ranges | 150, 3 ranges | 25, 60,000 ranges | 150, 6,000 ranges |
 | --- | --- | --- | --- | --- |
@@ -309,7 +309,7 @@ A node that keeps publishing changes to the directory pings faster, at most 250 
 `regionfast bench return`: five nodes, 60,000 ranges, all written to during the outage, and `--memory 4GiB`. The machines had **eight** virtual CPUs (AMD EPYC) and 24 GB of free disk for
 nodes, relay and load together. **So no run is of the full size, 5 GB and 2,000 transfers/s at once:** at that rate the machine has no CPU to spare, and five hour-long logs
 would be 55 GB. Links are capped in proportion to the live traffic, so a lower rate is no easier on them. Each column is one run, and passed the check of its answers.
-The journal has [the alternatives](../../journal/catching-up.md).
+The journal has [the alternatives](../catching-up.md).
 
 | | Target | 5 GB, pictured | The hour | Empty disks | 2,000/s |
 | --- | --- | --- | --- | --- | --- |
@@ -359,7 +359,7 @@ The other runs since the lanes were mended, the worse ones among them. All passe
 | us-central | **25.0 s** | **21.6 s**; **not within 64 s** with `--headroom 4` | 11.5 to 21.6 s in seven trials at half; not within 75 s in one beside another benchmark |
 
 Every run that got through passed the check, so no acknowledged commit was lost; the others ended before it. In those the CPU was full: elections, the test's 7,500
-transfers in 2 s and clients' retries start a collapse that admission did not end. With us-central lost the links are the limit too, as us-west must carry three regions' writes; [the journal](../../journal/full-links.md)
+transfers in 2 s and clients' retries start a collapse that admission did not end. With us-central lost the links are the limit too, as us-west must carry three regions' writes; [the journal](../full-links.md)
 has what was tried. No fix was aimed at the collapse between the runs of eu-west, so do not count on its 8.3 s. One run had CPU to spare: on 32 cores at 6d1b5e7, with 60,000 ranges, 2,000/s and 1 GB, losing us-west took **11.2 s**, and nothing collapsed.
 
 ### A calculation, not a measurement: 30 TB and 50,000 transfers/s
@@ -377,9 +377,9 @@ It assumes that the disks keep up. Reading a log back is one random read for eac
 
 ## Separate machines
 
-Five virtual machines of 4 cores and 16 GiB, one in each region, with the round trips added by the network, and a load machine in each region ([how](../benchmarking.md#from-several-machines)). 8 million accounts in 12,000 ranges, `--memory 10GiB`, about 1 GB on each disk.
+Five virtual machines of 4 cores and 16 GiB, one in each region, with the round trips added by the network, and a load machine in each region ([how](../../docs/benchmarking.md#from-several-machines)). 8 million accounts in 12,000 ranges, `--memory 10GiB`, about 1 GB on each disk.
 **Their traffic passes through tunnels that use the machines' own cores,** about 0.7 of them, and their hosts took away from 0 to 2.2 more, changing by the minute. A node got about 2.3 cores at most. Four of the load machines had one core.
-**Nothing has run on 25 or 150 machines:** we could not get them. [The journal](../../journal/separate-machines.md) has what these runs found. All here passed the check, except that the two losses at faedcf4 were in a run that was stopped before it.
+**Nothing has run on 25 or 150 machines:** we could not get them. [The journal](../separate-machines.md) has what these runs found. All here passed the check, except that the two losses at faedcf4 were in a run that was stopped before it.
 
 | | Commit | Measured |
 | --- | --- | --- |
@@ -437,7 +437,7 @@ Step 1 may still be compacting what was loaded.
 | 3 | 371, 170 | 39 s | 219, 206 (-6%) | 40 s | 4 to 46% | 58 s |
 
 **Five of the six pairs are within the goal, but only one was taken on a quiet host,** and those that begin above 160 ms flatter it. All restored ledgers passed the whole check, against every answer that the first cluster had given. An incremental backup took 14 to 18 s. The second run's host left
-the machine half of its cores; the backup was near its slowest pace, and p99 was rising without it too, so the miss cannot be pinned on either. [The journal](../../journal/backups.md) has
+the machine half of its cores; the backup was near its slowest pace, and p99 was rising without it too, so the miss cannot be pinned on either. [The journal](../backups.md) has
 earlier designs, one of which doubled p99. Nothing larger than this has been tried, nor a real S3.
 
 **The console** at 60,014 ranges (`regionfast demo --ranges 60000 --accounts 1000000 --rate 500`), through the loss and return of a region: a report was 8 to 12 kB and took
