@@ -35,6 +35,9 @@ type Signal interface {
 	Wait(ctx context.Context, timeout time.Duration)
 }
 
+// Forever is a timeout that needs no timer, and is far from overflowing.
+const Forever = 10 * 365 * 24 * time.Hour
+
 // Sleep waits for d, and returns ctx's error if that is done sooner.
 func Sleep(ctx context.Context, h Host, d time.Duration) error {
 	h.NewSignal().Wait(ctx, d)

@@ -36,6 +36,10 @@ func (s *signal) Notify() {
 }
 
 func (s *signal) Wait(ctx context.Context, timeout time.Duration) {
+	if timeout >= Forever {
+		s.waitUntil(ctx.Done())
+		return
+	}
 	select {
 	case <-s.notified:
 		return
@@ -52,4 +56,15 @@ func (s *signal) Wait(ctx context.Context, timeout time.Duration) {
 	case <-ctx.Done():
 	}
 	s.timer.Stop()
+}
+
+func (s *signal) waitUntil(done <-chan struct{}) {
+	if done == nil {
+		<-s.notified // at a third of the cost of a select
+		return
+	}
+	select {
+	case <-s.notified:
+	case <-done:
+	}
 }

@@ -716,7 +716,11 @@ var rules = []rule{
 	},
 	{
 		"The requests of two runs have different ids", "kv/route.RequestsOfTwoRunsHaveDifferentIDs",
-		"kv/route/route.go", "cfg.Host.Random() >> 16", "0",
+		"kv/route/route.go", "cfg.Host.Random() >> 19", "0",
+	},
+	{
+		"A late reply is not taken for the next user of its slot", "kv/route.TablesFindWhatAMapWould",
+		"kv/route/table.go", "s.id == id && id != 0", "s.id != 0",
 	},
 
 	// Time.

@@ -176,14 +176,18 @@ func (x *Executor) commit(g *group) error {
 		}
 		x.cfg.Sealed(g.owner, members)
 	}
-	prepare := rpc.Request{Kind: rpc.Prepare, Flags: rpc.Speculative, Footprint: g.buf.Footprint(0, nil)}
+	prepare := route.NewCall(rpc.Prepare)
+	defer prepare.Free()
+	prepare.Signal = x.cfg.Host.NewSignal()
+	prepare.Flags = rpc.Speculative
+	prepare.Footprint = g.buf.Footprint(0, nil, prepare.Room(g.buf.Len()))
 	buffer.AddJointTrails(prepare.Items, len(g.runs), func(i int) (*buffer.Set, func(base.Key) bool) {
 		return g.runs[i].buf, g.runs[i].window.Traced
 	})
 	terms := commit.Terms{
 		Owner: &g.owner, Catalog: &g.catalog, Before: g.before, Extender: g, Bytes: g.buf.Bytes, HearsAll: true,
 	}
-	result, err := x.cfg.Committer.Commit(x.life, &route.Call{Signal: x.cfg.Host.NewSignal(), Request: prepare}, terms)
+	result, err := x.cfg.Committer.Commit(x.life, prepare, terms)
 	g.committedAt = result.Version.Time
 	g.conflicts = g.buf.BlameRows(result.Conflicts)
 	return err

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/rpc"
@@ -34,7 +33,7 @@ func (r *Router) Admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 	if !ticket.Admitted() && (c.Kind == rpc.Get || c.Kind == rpc.Scan) {
 		c.refusableAt = r.cfg.Host.Now() + admission.AnswerWithin
 	}
-	var room [fewSubRequests]base.NodeID
+	var room [2 * fewSubRequests]base.NodeID
 	nodes, served := r.locate(c, room[:0])
 	if !served && (!ticket.Admitted() || c.Kind == rpc.Prepare) {
 		ticket.Release()
@@ -54,22 +53,19 @@ func (r *Router) Admit(ctx context.Context, c *Call, ticket *admission.Ticket) e
 }
 
 // locate appends the distinct leaseholders of a call's ranges to nodes, and reports whether every range has one that
-// answers. It leaves the ranges in c.Ranges, so that Do need not look for them again.
+// answers. It leaves the ranges in c.ranges, so that Do need not look for them again.
 func (r *Router) locate(c *Call, nodes []base.NodeID) (_ []base.NodeID, served bool) {
 	if c.Flags&rpc.Stale != 0 {
 		return nodes, true // a replica near by is tried first, and it needs no lease
 	}
 	c.news = r.cfg.Directory.News()
-	if c.Ranges == nil {
-		c.Ranges = make([]*directory.Entry, 0, min(len(c.Items)+len(c.SpanItems), fewSubRequests))
-	}
-	c.Ranges = c.Ranges[:0]
+	c.ranges = c.rangeRoom[:0]
 	c.unserved = nil
 	served = !r.turnsClientsAway()
 	for rest := c.Footprint; !rest.Empty(); {
 		entry, end := r.cfg.Directory.Find(rest.First())
 		_, rest = rest.Cut(end)
-		c.Ranges = append(c.Ranges, entry)
+		c.ranges = append(c.ranges, entry)
 		switch {
 		case entry == nil || !entry.Leased || !r.cfg.Answering(entry.Publisher):
 			served = false
@@ -86,7 +82,7 @@ func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admissi
 	r.awaiting.Add(1)
 	defer r.awaiting.Add(-1)
 	began := r.cfg.Host.Now()
-	var room [fewSubRequests]base.NodeID
+	var room [2 * fewSubRequests]base.NodeID
 	for waited := time.Duration(0); waited < CallTimeout; waited = r.cfg.Host.Now() - began {
 		waiters := r.awaiting.Load()
 		// An admitted transaction is not refused, because its work so far would be wasted.

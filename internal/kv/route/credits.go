@@ -44,8 +44,8 @@ func (c *Call) settleCredits(expired bool) {
 
 // unanswered returns the leaseholders that have the call's requests and have not answered them.
 func (c *Call) unanswered() (nodes []base.NodeID) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
 	for _, l := range c.subRequests {
 		arrived := slices.ContainsFunc(c.answered, func(a answer) bool { return a.subRequest == l })
 		if !l.done && l.id != 0 && !arrived {

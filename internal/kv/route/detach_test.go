@@ -11,8 +11,8 @@ import (
 func TestARowDoesNotKeepTheRepliesThatCameWithIt(t *testing.T) {
 	r := New(Config{Host: host.Machine{}})
 	call := &Call{Request: rpc.Request{Kind: rpc.Get}, inFlight: 2}
-	r.pending[0].subRequests[0] = &subRequest{call: call}
-	message := codec.Append(nil, &rpc.Reply{Rows: []rpc.Row{{Row: []byte("mine")}, {}, {Row: []byte{}}}})
+	id := r.tables[0].add(&subRequest{call: call}, 0)
+	message := codec.Append(nil, &rpc.Reply{ID: id, Rows: []rpc.Row{{Row: []byte("mine")}, {}, {Row: []byte{}}}})
 	message = codec.Append(message, &rpc.Reply{ID: 1, Rows: []rpc.Row{{Row: make([]byte, 1<<20)}}})
 	r.Receive(1, message)
 	clear(message)

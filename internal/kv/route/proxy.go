@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"regionfast/internal/base"
-	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/rpc"
@@ -136,14 +135,14 @@ func (r *Router) passOn(from base.NodeID, reply *rpc.Reply) {
 		}
 		class = host.Live
 	}
-	coder := coders.Get().(*codec.Coder)
+	e := encoders.Get().(*encoder)
+	defer e.free()
+	coder := &e.coder
 	if grant.Status == rpc.Grant {
 		grant.Code(coder)
 	}
 	reply.Code(coder)
 	r.cfg.Network.Send(gateway, class, host.ReplyPort, coder.Written())
-	coder.Reset()
-	coders.Put(coder)
 	r.proxy.passed.Add(1)
 }
 

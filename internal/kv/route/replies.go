@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"regionfast/internal/base"
@@ -43,54 +44,71 @@ func (r *Router) sentLargeReplies(node base.NodeID, now time.Duration) bool {
 	return ok && now-at.(time.Duration) <= CallTimeout
 }
 
+// decoder is the memory in which replies are read. All its parts would escape from a stack.
+type decoder struct {
+	coder  codec.Coder
+	reply  rpc.Reply
+	voters [8]directory.ReplicaID
+}
+
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
+
+func (d *decoder) free() {
+	*d = decoder{}
+	decoders.Put(d)
+}
+
 // Receive takes a message for host.ReplyPort.
 func (r *Router) Receive(from base.NodeID, message []byte) {
 	if len(message) >= largeReplies {
 		r.largeRepliesAt.Store(from, r.cfg.Host.Now())
 	}
-	var reply rpc.Reply
-	for c := codec.Reader(message); c.More(); {
-		reply = rpc.Reply{}
-		reply.Code(c)
-		if c.Err() != nil {
+	d := decoders.Get().(*decoder)
+	defer d.free()
+	reply := &d.reply
+	for d.coder = *codec.Reader(message); d.coder.More(); {
+		*reply = rpc.Reply{}
+		reply.Voters = d.voters[:0]
+		reply.Code(&d.coder)
+		switch {
+		case d.coder.Err() != nil:
 			return
-		}
-		if reply.Status == rpc.Grant {
-			r.takeGrant(from, &reply)
-			continue
-		}
-		if reply.For != 0 {
-			r.passOn(from, &reply)
-			continue
-		}
-		if reply.Status == rpc.Stored && !r.count(&reply) {
-			continue
-		}
-		final := reply.Status != rpc.Waiting
-		l := r.take(reply.ID, final)
-		if l == nil {
-			continue
-		}
-		call := l.call
-		a := answer{subRequest: l, id: reply.ID, status: reply.Status, time: reply.Time}
-		if call.Kind != rpc.Prepare && call.Kind != rpc.Resolve || reply.Committed || len(reply.Conflicts) > 0 {
-			detachRows(&reply, message)
-			a.fullReply = new(reply)
-		}
-		call.mu.Lock()
-		if call.answered == nil {
-			call.answered = make([]answer, 0, call.inFlight)
-		}
-		call.answered = append(call.answered, a)
-		if final {
-			call.inFlight--
-		}
-		wake := call.inFlight == 0 || reply.Status != rpc.OK
-		call.mu.Unlock()
-		if wake {
-			call.Signal.Notify()
+		case reply.Status == rpc.Grant:
+			r.takeGrant(from, reply)
+		case reply.For != 0:
+			r.passOn(from, reply)
+		default:
+			detachRows(reply, message)
+			r.wake(r.tables[reply.ID%tables].take(reply))
 		}
 	}
+}
+
+// take gives a reply to the call that waits for it, if any does.
+func (t *table) take(reply *rpc.Reply) wakeUp {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.find(reply.ID)
+	if s == nil || reply.Status == rpc.Stored && !s.request.count(reply) {
+		return wakeUp{}
+	}
+	c := s.request.call
+	a := answer{subRequest: s.request, id: reply.ID, status: reply.Status, time: reply.Time}
+	if c.Kind != rpc.Prepare && c.Kind != rpc.Resolve || reply.Committed || len(reply.Conflicts) > 0 {
+		a.fullReply = replies.Get().(*rpc.Reply)
+		*a.fullReply = *reply
+		a.fullReply.Voters = nil
+	}
+	c.answered = append(c.answered, a)
+	if reply.Status != rpc.Waiting {
+		t.remove(s)
+		c.inFlight--
+	}
+	c.trouble = c.trouble || reply.Status != rpc.OK
+	if c.inFlight > 0 && reply.Status == rpc.OK {
+		return wakeUp{}
+	}
+	return c.rouse()
 }
 
 func (r *Router) takeGrant(from base.NodeID, grant *rpc.Reply) {
@@ -102,16 +120,11 @@ func (r *Router) takeGrant(from base.NodeID, grant *rpc.Reply) {
 	r.proxy.noteGrant(from, grant.Credits)
 }
 
-// count adds a Stored to the tally of the request that waits for it, and returns as tally.add does.
-func (r *Router) count(reply *rpc.Reply) (committed bool) {
-	l := r.take(reply.ID, false)
-	if l == nil {
-		return false
-	}
-	l.call.mu.Lock()
-	defer l.call.mu.Unlock()
+// count adds a Stored to the sub-request's tally, and returns as tally.add does.
+func (l *subRequest) count(reply *rpc.Reply) (committed bool) {
 	if l.tally == nil {
-		l.tally = new(tally)
+		l.tally = tallies.Get().(*tally)
+		*l.tally = tally{}
 	}
 	return l.tally.add(reply)
 }
@@ -124,6 +137,7 @@ type tally struct {
 	// The leader's word, which says who counts. Until that has come there are no voters.
 	leader stored
 	voters []directory.ReplicaID
+	seats  [5]directory.ReplicaID // for voters, likewise
 	time   base.Timestamp
 }
 
@@ -145,7 +159,7 @@ func (t *tally) add(reply *rpc.Reply) (committed bool) {
 	t.stored = append(t.stored, word)
 	if len(t.voters) == 0 && len(reply.Voters) > 0 {
 		t.leader = word
-		t.voters = reply.Voters
+		t.voters = append(t.seats[:0], reply.Voters...)
 		t.time = reply.Time
 	}
 	votes := 0

@@ -22,11 +22,10 @@ func TestAPrepareCountsAsStoredOnlyOnAQuorumOfOneEntry(t *testing.T) {
 		"one voter twice":    {[]rpc.Reply{leader, same(2), same(2)}, false},
 		"all but the leader": {[]rpc.Reply{same(2), same(3), same(4), same(5)}, false},
 	} {
-		r := New(Config{Host: host.Machine{}})
-		r.pending[0].subRequests[0] = &subRequest{call: new(Call)}
+		var request subRequest
 		committed := false
 		for _, reply := range c.replies {
-			committed = r.count(&reply)
+			committed = request.count(&reply)
 		}
 		if committed != c.committed {
 			t.Errorf("with %s, committed is %t", name, committed)
@@ -36,7 +35,7 @@ func TestAPrepareCountsAsStoredOnlyOnAQuorumOfOneEntry(t *testing.T) {
 
 func TestRequestsOfTwoRunsHaveDifferentIDs(t *testing.T) {
 	before, after := New(Config{Host: host.Machine{}}), New(Config{Host: host.Machine{}})
-	if before.lastID.Load() == after.lastID.Load() {
+	if before.serial.Load() == after.serial.Load() {
 		t.Error("a late answer to the run before would be taken for this one's")
 	}
 }

@@ -3,6 +3,8 @@
 // A call is cut into sub-requests, one for each range, and all are sent at once. A sub-request that is turned away, or
 // whose leaseholder has changed, is cut and sent again. The gateway learns of a death from the directory,
 // when the successor speaks, and not from a time-out.
+//
+// A small call that meets no trouble allocates nothing (call.go), has no timer, and wakes its task once (park.go).
 package route
 
 import (
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/base/host"
 	"regionfast/internal/cluster/directory"
@@ -39,8 +42,6 @@ const (
 	// A call that outlasts an ordinary failover is stalled, and each of those puts off every call's next look by a
 	// little. So all together look 5,000 times a second at most, and leave the cores to the elections that they wait for.
 	stalledAfter, perStalled, slowestLook = 3 * time.Second, 200 * time.Microsecond, 3 * time.Second
-	// fewSubRequests is as many as most calls have.
-	fewSubRequests = 8
 )
 
 // Config is what a Router needs.
@@ -66,135 +67,91 @@ type Config struct {
 // Router sends calls. It is safe for concurrent use.
 type Router struct {
 	cfg     Config
-	lastID  atomic.Uint64
-	stalled atomic.Int64 // calls
+	serial  atomic.Uint64 // see table
+	stalled atomic.Int64  // calls
 
 	awaiting  atomic.Int64 // calls that Admit holds until their ranges have leaseholders
 	lateReads atomic.Int64 // see maxLateReads
 
 	largeRepliesAt sync.Map // by node, when it last sent largeReplies
 
-	deliveries deliveries
-	proxyUse   proxyUse
-	proxy      proxy
+	proxyUse proxyUse
+	proxy    proxy
 
-	pending [64]struct {
-		sync.Mutex
-		subRequests map[uint64]*subRequest
-	}
+	watching atomic.Bool // a task is running watch
+	tables   [tables]table
 }
 
 // New returns a router.
 func New(cfg Config) *Router {
 	r := &Router{cfg: cfg}
-	r.lastID.Store(cfg.Host.Random() >> 16) // so that no answer to an earlier run is taken for ours
 	r.proxyUse.directUntil = map[base.NodeID]time.Duration{}
 	r.proxy.grants = map[base.NodeID]int{}
-	for i := range r.pending {
-		r.pending[i].subRequests = map[uint64]*subRequest{}
+	r.serial.Store(cfg.Host.Random() >> 19) // so that no answer to an earlier run is taken for ours
+	for i := range r.tables {
+		r.tables[i] = table{serial: &r.serial, number: uint64(i), slots: make([]slot, fewestSlots)}
 	}
 	return r
 }
 
-// Call is a request for any number of ranges.
-type Call struct {
-	rpc.Request
-	// Signal is the calling task's.
-	Signal host.Signal
-	// Each, if not nil, takes the answer for one range's share, and must copy it to keep it. An error ends the call.
+// Handlers is what a call's task does while it waits. They are not in the Call, so that they need not be on the heap.
+type Handlers struct {
+	// Each, if not nil, takes the answer for one range's share. It must copy the reply to keep it, and may share the
+	// reply's slices. An error ends the call.
 	Each func(share rpc.Footprint, reply *rpc.Reply) error
 	// Check, if not nil, is asked whenever the task wakes. An error ends the call.
 	Check func() error
-
-	// Unhurried says that no client waits for the call, so it may wait a little to share a packet.
-	Unhurried bool
-
-	// Ranges, in order of key, are where the call is expected to go, and afterwards where it first went. A second
-	// call with the same keys can take them over, and spare the directory.
-	Ranges []*directory.Entry
-	// RangesNews is the directory's News as of a prepare's Ranges. Deliver takes it over with them.
-	RangesNews uint64
-
-	ticket      *admission.Ticket // holds the call's credits, from Admit until they are returned
-	unserved    *directory.Entry  // a range that Admit last found without a leaseholder
-	refusableAt time.Duration     // from when a transaction's first read is late, or zero
-	lateRead    bool              // it counts against maxLateReads
-
-	subRequests []*subRequest
-	plain       rpc.Reply
-	startedAt   time.Duration
-	news        uint64 // the directory's, when it was last looked at
-	moves       int    // how often an unanswered request has been sent on to a new leaseholder
-	leftProxy   bool   // a request has been sent again while a copy of it was with a proxy
-	wentAsBulk  bool   // a request was too large for the Live connection
-
-	mu       sync.Mutex
-	inFlight int
-	answered []answer
-}
-
-// answer is a reply. Most say no more than how it went and when, and a whole one is six times as large.
-type answer struct {
-	subRequest *subRequest
-	id         uint64
-	status     rpc.Status
-	time       base.Timestamp
-	fullReply  *rpc.Reply
-}
-
-type subRequest struct {
-	call      *Call
-	footprint rpc.Footprint
-	entry     *directory.Entry // by which it was cut
-	id        uint64           // zero unless it is in flight
-	due       time.Duration    // when to send it again, even if the directory has no news
-	pause     time.Duration
-	via       base.NodeID // the proxy of the copy in flight, or zero
-	done      bool
-
-	first      bool // no copy has been sent before
-	nearby     bool // a replica near by is yet to be tried
-	unanswered bool // the last copy was
-	maybe      bool // an earlier copy may have been acted on
-
-	tally *tally // guarded by call.mu
 }
 
 // Do sends the call, and returns once every range has answered.
-func (r *Router) Do(ctx context.Context, c *Call) error {
+func (r *Router) Do(ctx context.Context, c *Call, h Handlers) error {
 	defer r.endCall(c)
-	if err := r.start(c); err != nil {
+	defer r.abandon(c)
+	if err := r.start(ctx, c); err != nil {
 		return err
 	}
-	return r.await(ctx, c)
+	return r.await(c, h, r.park(c))
 }
 
 // start sends the call to the ranges that have a leaseholder.
-func (r *Router) start(c *Call) error {
+func (r *Router) start(ctx context.Context, c *Call) error {
+	r.begin(c)
+	c.ctx = ctx
 	if !r.fits(c) {
-		c.subRequests = []*subRequest{{call: c, footprint: c.Footprint}} // for Undelivered
+		c.addSubRequest().footprint = c.Footprint // for Undelivered
 		return fmt.Errorf("%w: what it reads and writes does not fit in one message", kv.ErrTooLarge)
 	}
-	now := r.cfg.Host.Now()
-	c.startedAt = now
-	c.subRequests = make([]*subRequest, 0, min(len(c.Items)+len(c.SpanItems), fewSubRequests))
-	if c.Ranges == nil { // otherwise there may be news already
+	if c.ranges == nil { // otherwise there may be news already
 		c.news = r.cfg.Directory.News()
 	}
-	r.dispatch(c, subRequest{footprint: c.Footprint, first: true, nearby: c.Flags&rpc.Stale != 0}, c.Ranges, now)
+	whole := subRequest{footprint: c.Footprint, first: true, nearby: c.Flags&rpc.Stale != 0}
+	r.dispatch(c, &whole, c.ranges, c.startedAt)
 	if c.Kind == rpc.Prepare {
-		c.RangesNews = c.news
-		c.Ranges = c.Ranges[:0]
+		c.rangesNews = c.news
+		c.ranges = c.rangeRoom[:0]
 		for _, l := range c.subRequests {
-			c.Ranges = append(c.Ranges, l.entry)
+			c.ranges = append(c.ranges, l.entry)
 		}
 	}
 	return nil
 }
 
-// await takes the answers to a call that has been started, and sends its requests again where that is needed.
-func (r *Router) await(ctx context.Context, c *Call) error {
-	defer r.abandon(c)
+// begin readies a call for dispatch.
+func (r *Router) begin(c *Call) {
+	assert.That(c.table == nil, "a call is sent twice")
+	c.table = &r.tables[r.cfg.Host.Random()%tables] // not in turn, as leaseholders sample requests by their ids
+	c.startedAt = r.cfg.Host.Now()
+	c.subRequests = c.listRoom[:0]
+	c.answered = c.answerRoom[:0]
+}
+
+// await takes the answers to a call that has been started, and sends its requests again where that is needed. The
+// caller abandons those that are left.
+func (r *Router) await(c *Call, h Handlers, isParked bool) error {
+	ctx := c.ctx
+	if !isParked {
+		c.Signal.Notify() // for the answers that have come already
+	}
 	now := c.startedAt
 	creditsEnd := now + admission.CreditLife
 	extra := extraTime(c.Footprint)
@@ -219,22 +176,21 @@ func (r *Router) await(ctx context.Context, c *Call) error {
 			stalled = true
 			r.stalled.Add(1)
 		}
-		c.Signal.Wait(ctx, max(look-now, min(time.Duration(r.stalled.Load())*perStalled, slowestLook)))
+		if isParked {
+			c.sleep()
+			isParked = false
+		} else {
+			c.Signal.Wait(ctx, max(look-now, min(time.Duration(r.stalled.Load())*perStalled, slowestLook)))
+		}
 		now = r.cfg.Host.Now()
 		if now > creditsEnd {
 			c.settleCredits(true)
 		}
-		c.mu.Lock()
-		answered := c.answered
-		c.answered = nil
-		c.mu.Unlock()
+		answered := c.takeAnswers()
 		for i := range answered {
 			a := &answered[i]
 			l := a.subRequest
-			reply := a.fullReply
-			if reply == nil {
-				c.plain, reply = rpc.Reply{ID: a.id, Status: a.status, Time: a.time}, &c.plain
-			}
+			reply := a.reply()
 			switch {
 			case reply.ID != l.id:
 				continue // it has been sent again since
@@ -255,11 +211,12 @@ func (r *Router) await(ctx context.Context, c *Call) error {
 				left += r.askForRest(c, l, reply, now) - 1
 			}
 			giveUp = now + patience
-			if c.Each != nil {
-				if err := c.Each(l.footprint, reply); err != nil {
+			if h.Each != nil {
+				if err := h.Each(l.footprint, reply); err != nil {
 					return err
 				}
 			}
+			freeReply(reply)
 		}
 		if left == 0 {
 			return nil
@@ -269,8 +226,8 @@ func (r *Router) await(ctx context.Context, c *Call) error {
 			return r.timedOut(c, now)
 		} else if err := r.noteLateRead(c, now); err != nil {
 			return err
-		} else if c.Check != nil {
-			if err := c.Check(); err != nil {
+		} else if h.Check != nil {
+			if err := h.Check(); err != nil {
 				return err
 			}
 		}
@@ -310,7 +267,7 @@ func (r *Router) askForRest(c *Call, l *subRequest, reply *rpc.Reply, now time.D
 	rest := subRequest{footprint: rpc.Footprint{Items: l.footprint.Items[answered:]}, nearby: l.nearby}
 	l.footprint.Items = l.footprint.Items[:answered]
 	before := len(c.subRequests)
-	r.dispatch(c, rest, nil, now)
+	r.dispatch(c, &rest, nil, now)
 	return len(c.subRequests) - before
 }
 
@@ -331,9 +288,15 @@ func (c *Call) lookEvery() time.Duration {
 
 // Post sends the request once to each range that has a leaseholder, and waits for nothing.
 func (r *Router) Post(request rpc.Request) {
-	c := &Call{Request: request, Signal: r.cfg.Host.NewSignal()}
-	r.dispatch(c, subRequest{footprint: c.Footprint, first: true}, nil, r.cfg.Host.Now())
+	if request.Empty() {
+		return
+	}
+	c := NewCall(request.Kind)
+	c.Request = request
+	r.begin(c)
+	r.dispatch(c, &subRequest{footprint: c.Footprint, first: true}, nil, c.startedAt)
 	r.abandon(c)
+	c.Free()
 }
 
 // lookAgain sends the sub-requests that are due, or that the directory has news of.
@@ -365,7 +328,7 @@ func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left
 			}
 			r.forget(l)
 			l.done = true
-			r.dispatch(c, again, nil, now)
+			r.dispatch(c, &again, nil, now)
 		}
 	}
 	next = now + c.lookEvery()
@@ -399,9 +362,13 @@ func moved(old, e *directory.Entry, inFlight bool) bool {
 }
 
 // dispatch cuts a sub-request by the directory, and sends each piece that has somewhere to go.
-func (r *Router) dispatch(c *Call, whole subRequest, expected []*directory.Entry, now time.Duration) {
+func (r *Router) dispatch(c *Call, whole *subRequest, expected []*directory.Entry, now time.Duration) {
 	for rest := whole.footprint; !rest.Empty(); {
-		l := &subRequest{call: c, nearby: whole.nearby, maybe: whole.maybe, unanswered: whole.unanswered, pause: min(max(2*whole.pause, 4*firstLook), 4*lastLook)}
+		l := c.addSubRequest()
+		l.nearby = whole.nearby
+		l.maybe = whole.maybe
+		l.unanswered = whole.unanswered
+		l.pause = min(max(2*whole.pause, 4*firstLook), 4*lastLook)
 		var entry *directory.Entry
 		var end base.Key
 		if len(expected) > 0 && expected[0] != nil && expected[0].Span.Contains(rest.First()) {
@@ -414,7 +381,6 @@ func (r *Router) dispatch(c *Call, whole subRequest, expected []*directory.Entry
 		l.footprint, rest = rest.Cut(end)
 		l.entry = entry
 		l.due = now + l.pause
-		c.subRequests = append(c.subRequests, l)
 		if entry == nil {
 			continue
 		}
@@ -431,7 +397,7 @@ func (r *Router) dispatch(c *Call, whole subRequest, expected []*directory.Entry
 		}
 		if to != 0 {
 			l.due = now + l.silence()
-			r.send(l, to)
+			r.send(l, to, now)
 		}
 	}
 }
@@ -455,24 +421,36 @@ func extraTime(part rpc.Footprint) time.Duration {
 	return time.Duration(len(part.Items))*timePerItem + time.Duration(bytes)*timePerByte
 }
 
-var coders = sync.Pool{New: func() any { return new(codec.Coder) }}
+// encoder is the memory in which a request is put together. Both parts would escape from a stack.
+type encoder struct {
+	coder   codec.Coder
+	request rpc.Request
+}
 
-func (r *Router) send(l *subRequest, to base.NodeID) {
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
+
+func (e *encoder) free() {
+	e.coder.Reset()
+	e.request = rpc.Request{}
+	encoders.Put(e)
+}
+
+func (r *Router) send(l *subRequest, to base.NodeID, now time.Duration) {
 	c := l.call
-	l.id = r.lastID.Add(1)
-	c.mu.Lock()
+	t := c.table
+	t.mu.Lock()
+	l.id = t.add(l, c.nextWatch(now))
 	c.inFlight++
-	c.mu.Unlock()
-	p := &r.pending[l.id%uint64(len(r.pending))]
-	p.Lock()
-	p.subRequests[l.id] = l
-	p.Unlock()
+	t.mu.Unlock()
 	r.transmit(l, to)
 }
 
 func (r *Router) transmit(l *subRequest, to base.NodeID) {
 	c := l.call
-	q := c.Request
+	e := encoders.Get().(*encoder)
+	defer e.free()
+	q, coder := &e.request, &e.coder
+	*q = c.Request
 	q.ID, q.Range, q.Footprint = l.id, l.entry.ID, l.footprint
 	q.Via = l.via
 	if q.Kind == rpc.Lock {
@@ -491,7 +469,6 @@ func (r *Router) transmit(l *subRequest, to base.NodeID) {
 	if !l.entry.Span.Contains(q.Anchor) {
 		q.AllKeys = nil
 	}
-	coder := coders.Get().(*codec.Coder)
 	tag := uint8(rpc.RequestTag)
 	codec.Uint(coder, &tag)
 	q.Code(coder)
@@ -508,27 +485,17 @@ func (r *Router) transmit(l *subRequest, to base.NodeID) {
 	} else {
 		r.cfg.Network.Send(to, class, rpc.Port(q.Range), coder.Written())
 	}
-	coder.Reset()
-	coders.Put(coder)
-}
-
-// take finds the sub-request that waits for a reply, and if the reply is final stops it from waiting.
-func (r *Router) take(id uint64, final bool) *subRequest {
-	p := &r.pending[id%uint64(len(r.pending))]
-	p.Lock()
-	defer p.Unlock()
-	l := p.subRequests[id]
-	if final {
-		delete(p.subRequests, id)
-	}
-	return l
 }
 
 func (r *Router) forget(l *subRequest) {
-	if l.id != 0 && r.take(l.id, true) != nil {
-		l.call.mu.Lock()
-		l.call.inFlight--
-		l.call.mu.Unlock()
+	if l.id != 0 {
+		t := l.call.table
+		t.mu.Lock()
+		if s := t.find(l.id); s != nil {
+			t.remove(s)
+			l.call.inFlight--
+		}
+		t.mu.Unlock()
 	}
 	l.maybe = l.maybe || l.id != 0
 	l.id = 0

@@ -29,8 +29,8 @@ func TestManyStalledCallsLeaveTheCoresAlone(t *testing.T) {
 		for range 3000 {
 			calls.Go(func() {
 				call := &Call{Request: rpc.Request{Footprint: rpc.Footprint{Items: []rpc.Item{{Key: "a"}}}}, Signal: h.NewSignal()}
-				call.Check = func() error { looks.Add(1); return nil }
-				if r.Do(t.Context(), call) == nil {
+				check := func() error { looks.Add(1); return nil }
+				if r.Do(t.Context(), call, Handlers{Check: check}) == nil {
 					t.Error("a call was answered")
 				}
 			})

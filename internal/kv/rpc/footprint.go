@@ -121,10 +121,13 @@ func (p Footprint) Cut(at base.Key) (below, rest Footprint) {
 }
 
 // Outline returns the part's keys and spans, and nothing else.
-func (p Footprint) Outline() Footprint {
-	outline := Footprint{Items: make([]Item, len(p.Items))}
+func (p Footprint) Outline() Footprint { return p.OutlineIn(make([]Item, 0, len(p.Items))) }
+
+// OutlineIn is Outline, with the items appended to an empty list.
+func (p Footprint) OutlineIn(room []Item) Footprint {
+	outline := Footprint{Items: room}
 	for i := range p.Items {
-		outline.Items[i].Key = p.Items[i].Key
+		outline.Items = append(outline.Items, Item{Key: p.Items[i].Key})
 	}
 	for _, s := range p.SpanItems {
 		outline.SpanItems = append(outline.SpanItems, SpanItem{Span: s.Span})

@@ -81,7 +81,7 @@ const (
 
 // Request is one range's share of a call.
 type Request struct {
-	ID      uint64
+	ID      uint64 // higher than that of every request which its gateway's process has sent before
 	Range   base.RangeID
 	Kind    Kind
 	Flags   Flags
@@ -265,7 +265,7 @@ func (r *Reply) Code(c *codec.Coder) {
 		codec.Uint(c, &r.Replica)
 		codec.Uint(c, &r.Term)
 		codec.Uint(c, &r.Index)
-		codec.Uints(c, &r.Voters)
+		r.codeVoters(c)
 	case Busy, Changed, Unmet:
 		codec.Slice(c, &r.Conflicts, (*Conflict).code)
 	case Grant:
@@ -280,6 +280,18 @@ func (r *Reply) Code(c *codec.Coder) {
 			codec.String(c, &row.Key)
 			c.Bytes(&row.Row)
 		})
+	}
+}
+
+// codeVoters reads into the room that Voters has, if that is enough.
+func (r *Reply) codeVoters(c *codec.Coder) {
+	n := uint64(len(r.Voters))
+	codec.Uint(c, &n)
+	for i := uint64(0); i < n && c.Err() == nil; i++ {
+		if c.Reading() {
+			r.Voters = append(r.Voters, 0)
+		}
+		codec.Uint(c, &r.Voters[i])
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"regionfast/internal/base/host"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/admission"
 	"regionfast/internal/kv/route"
@@ -13,12 +14,13 @@ import (
 // ticket is a kv.Ticket.
 type ticket struct {
 	*admission.Ticket
-	c *Coordinator
+	c      *Coordinator
+	signal host.Signal // for all the client's transactions, of which one waits at a time
 }
 
 // NewTicket returns a client's place at the limiter.
 func (c *Coordinator) NewTicket(identify func() uint64) kv.Ticket {
-	return ticket{c.cfg.Limiter.NewTicket(identify), c}
+	return ticket{c.cfg.Limiter.NewTicket(identify), c, c.cfg.Host.NewSignal()}
 }
 
 func (t ticket) Enter(ctx context.Context) error { return t.explain(t.Ticket.Enter(ctx)) }

@@ -41,12 +41,13 @@ func (t *Txn) getColumns(ctx context.Context, ops []*kv.Op) error {
 	for _, op := range ops {
 		entries = append(entries, t.buf.Entry(op.Key))
 	}
-	call, err := t.readCall(ctx, rpc.Get, buffer.Keys(entries))
+	call, err := t.readCall(ctx, rpc.Get)
 	if err != nil {
 		return err
 	}
-	rows := make([]rpc.Row, len(call.Items))
-	wanted := call.Footprint
+	wanted := buffer.Keys(entries, nil) // it outlasts the call
+	call.Footprint = wanted
+	rows := make([]rpc.Row, len(wanted.Items))
 	err = t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		copy(rows[wanted.From(share.First()):], reply.Rows)
 		return nil

@@ -66,8 +66,9 @@ func (t *Txn) Commit(ctx context.Context) error {
 		case isFenced:
 			err = t.options.Catalog.Refresh(ctx, fence.At)
 		case err == refusal.ErrChanging && tries < maxAttempts:
-			await := rpc.Request{Kind: rpc.Await, Footprint: t.footprint().Outline()}
-			err = t.call(ctx, &route.Call{Request: await}, func(rpc.Footprint, *rpc.Reply) error { return nil })
+			await := route.NewCall(rpc.Await)
+			await.Footprint = t.footprint(await).Outline()
+			err = t.call(ctx, await, func(rpc.Footprint, *rpc.Reply) error { return nil })
 		case t.mode.peeks():
 			return t.loseCommit(err)
 		case showsRows:
@@ -87,8 +88,10 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 }
 
-// footprint returns everything that the transaction relies on and does.
-func (t *Txn) footprint() rpc.Footprint { return t.buf.Footprint(t.view.snapshot, t.windowReads()) }
+// footprint returns everything that the transaction relies on and does, in the memory of a call.
+func (t *Txn) footprint(call *route.Call) rpc.Footprint {
+	return t.buf.Footprint(t.view.snapshot, t.windowReads(), call.Room(t.buf.Len()))
+}
 
 // lockAgain queues for the rows that a prepare found busy, which a prepare itself may not do.
 func (t *Txn) lockAgain(ctx context.Context, tries int) error {
@@ -124,11 +127,21 @@ func (t *Txn) lockAgain(ctx context.Context, tries int) error {
 // admitPrepares returns the call of the next attempt once it may be sent. The caller passes it to attempt, or else
 // returns its credits.
 func (t *Txn) admitPrepares(ctx context.Context) (*route.Call, error) {
-	call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Prepare, Footprint: t.footprint()}}
+	call := route.NewCall(rpc.Prepare)
+	call.Signal = t.taskSignal()
+	call.Footprint = t.footprint(call)
 	return call, t.admit(ctx, call)
 }
 
-// attempt tries once to commit. Any error but ErrAmbiguous means that this attempt never will.
+// awaitRoomForPrepares waits as an attempt would before it is sent, and sends nothing.
+func (t *Txn) awaitRoomForPrepares(ctx context.Context) error {
+	call, err := t.admitPrepares(ctx)
+	call.ReturnCredits()
+	call.Free()
+	return err
+}
+
+// attempt tries once to commit, and frees the call. Any error but ErrAmbiguous means that this attempt never will.
 func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	if t.buf.HasBarriers() {
 		call.Flags = rpc.Urgent
@@ -144,6 +157,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 		After: t.attempts.window.After, Before: t.attempts.window.Before, Extender: (*windowExtender)(t),
 		Bytes: t.buf.Bytes, WasSlow: t.attempts.wasSlow, Plain: t.isPlain(),
 	})
+	call.Free()
 	t.attempts.wasSlow = t.attempts.wasSlow || result.Slow
 	if err != nil {
 		return err

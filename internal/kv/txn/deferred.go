@@ -32,10 +32,13 @@ func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) erro
 	for i, o := range t.predicted.deferredRows {
 		entries[i] = o.entry
 	}
-	call := &route.Call{Request: rpc.Request{Kind: rpc.Get, Time: committed.Time, Txn: committed.Txn}}
+	call := route.NewCall(rpc.Get)
+	defer call.Free()
+	call.Time = committed.Time
+	call.Txn = committed.Txn
 	call.Signal = t.taskSignal()
-	call.Footprint = buffer.Keys(entries)
-	call.Each = func(share rpc.Footprint, reply *rpc.Reply) error {
+	call.Footprint = buffer.Keys(entries, call.Room(len(entries)))
+	each := func(share rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Status != rpc.OK {
 			return refusal.Of(reply)
 		}
@@ -47,8 +50,8 @@ func (t *Txn) readDeferredRows(ctx context.Context, committed base.Version) erro
 		}
 		return nil
 	}
-	call.Check = t.c.committer.GraceCheck(ctx) // it has committed, so a cancellation comes too late
-	if err := t.c.cfg.Router.Do(t.c.life, call); err != nil {
+	check := t.c.committer.GraceCheck(ctx) // it has committed, so a cancellation comes too late
+	if err := t.c.cfg.Router.Do(t.c.life, call, route.Handlers{Each: each, Check: check}); err != nil {
 		return fmt.Errorf("%w: its results could not be read: %v", kv.ErrAmbiguous, err)
 	}
 	for _, o := range t.predicted.deferredRows {

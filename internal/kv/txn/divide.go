@@ -26,7 +26,7 @@ func (t *Txn) divide(ctx context.Context) error {
 		return nil
 	}
 	request := rpc.Request{Kind: rpc.Split, Flags: rpc.Unpinned, Footprint: rpc.Footprint{Items: splits}}
-	return t.c.cfg.Router.Do(ctx, &route.Call{Request: request, Signal: t.taskSignal()})
+	return t.c.cfg.Router.Do(ctx, &route.Call{Request: request, Signal: t.taskSignal()}, route.Handlers{})
 }
 
 // splitKeys looks at every so many of the transaction's keys, and returns those at which a range should begin.

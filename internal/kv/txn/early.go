@@ -56,13 +56,13 @@ func (t *Txn) recheckEarly(atLeast base.Timestamp) {
 	t.locks.early = early
 	t.c.cfg.Host.Go(func() {
 		call := &route.Call{Request: request, Signal: t.c.cfg.Host.NewSignal()}
-		call.Each = func(_ rpc.Footprint, reply *rpc.Reply) error {
+		each := func(_ rpc.Footprint, reply *rpc.Reply) error {
 			if reply.Status != rpc.OK {
 				return refusal.Of(reply)
 			}
 			return nil
 		}
-		err := t.c.cfg.Router.Do(t.c.life, call)
+		err := t.c.cfg.Router.Do(t.c.life, call, route.Handlers{Each: each})
 		early.held = err == nil
 		early.ended.Store(true)
 		early.done.Notify()

@@ -39,8 +39,8 @@ func (t *Txn) guardedAttempt(ctx context.Context) error {
 		}
 		// The window may give it one more span to check, or other keys to write.
 		if !t.attempts.window.Unchanged.Empty() || t.attempts.window.Rewritten {
-			call.Footprint = t.footprint()
-			call.Ranges = nil
+			call.Footprint = t.footprint(call)
+			call.ForgetRanges()
 		}
 		t.buf.AddTrails(call.Items, t.attempts.window.Traced)
 		err = t.attempt(ctx, call)

@@ -60,8 +60,9 @@ func (t *Txn) readKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	call := &route.Call{Request: rpc.Request{Kind: rpc.Get, Time: now.Latest}}
-	call.Items = []rpc.Item{{Key: t.key.Key}}
+	call := route.NewCall(rpc.Get)
+	call.Time = now.Latest
+	call.Items = append(call.Room(1), rpc.Item{Key: t.key.Key})
 	return t.call(ctx, call, func(_ rpc.Footprint, reply *rpc.Reply) error {
 		if reply.Rows[0].Row != nil {
 			return kv.ErrKeyUsed
@@ -78,11 +79,9 @@ func (t *Txn) lookUpKeyIfRepeatsAreCommon(ctx context.Context) error {
 	}
 	// Only a transaction's first call can be held back or refused. If that were the read, the prepares would pass
 	// leaseholders that have no room, and would wait for a missing one until the client had hung up.
-	prepares, err := t.admitPrepares(ctx)
-	if err != nil {
+	if err := t.awaitRoomForPrepares(ctx); err != nil {
 		return err
 	}
-	prepares.ReturnCredits()
 	t.c.keyLookUps.Add(1)
 	return t.readKey(ctx)
 }

@@ -6,7 +6,6 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/group"
-	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
 	"regionfast/internal/kv/txn/waits"
@@ -39,11 +38,9 @@ func (t *Txn) CommitInGroup(ctx context.Context) error {
 	}
 	if !t.member.Serial() {
 		// It waits here, alone, for a range that has no leaseholder or no room. Its group will wait for neither.
-		call := &route.Call{Signal: t.taskSignal(), Request: rpc.Request{Kind: rpc.Prepare, Footprint: t.footprint()}}
-		if err := t.admit(ctx, call); err != nil {
+		if err := t.awaitRoomForPrepares(ctx); err != nil {
 			return err
 		}
-		call.ReturnCredits()
 	}
 	return t.member.Join(ctx)
 }

@@ -79,12 +79,14 @@ func (t *Txn) advance(ctx context.Context) error {
 	return nil
 }
 
-func (t *Txn) readCall(ctx context.Context, kind rpc.Kind, part rpc.Footprint) (*route.Call, error) {
+// readCall returns the call for a read, without its footprint.
+func (t *Txn) readCall(ctx context.Context, kind rpc.Kind) (*route.Call, error) {
 	if t.mode.peeks() {
-		return t.peekCall(kind, part), nil
+		return t.peekCall(kind), nil
 	}
 	at, err := t.Snapshot(ctx, 0)
-	call := &route.Call{Request: rpc.Request{Kind: kind, Time: at, Footprint: part}}
+	call := route.NewCall(kind)
+	call.Time = at
 	if t.view.stale {
 		call.Flags = rpc.Stale
 	}
@@ -96,10 +98,11 @@ func (t *Txn) get(ctx context.Context, entries []*buffer.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	call, err := t.readCall(ctx, rpc.Get, buffer.Keys(entries))
+	call, err := t.readCall(ctx, rpc.Get)
 	if err != nil {
 		return err
 	}
+	call.Footprint = buffer.Keys(entries, call.Room(len(entries)))
 	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		for i, got := range reply.Rows {
 			if e := t.buf.Entry(share.Items[i].Key); !e.Agrees(got.Row) {

@@ -124,10 +124,11 @@ func (t *Txn) ask(ctx context.Context, q kv.Query, asked base.Span, each func(rp
 	for _, span := range asked.Clip(q.Spans) {
 		part.SpanItems = append(part.SpanItems, rpc.SpanItem{Span: span, Only: q.Only})
 	}
-	call, err := t.readCall(ctx, rpc.Scan, part)
+	call, err := t.readCall(ctx, rpc.Scan)
 	if err != nil {
 		return err
 	}
+	call.Footprint = part
 	call.Limit = q.Limit
 	call.Pushdown = q.Pushdown
 	if q.Reverse {
@@ -225,7 +226,7 @@ func (t *Txn) readTotals(ctx context.Context, q kv.Query) (page kv.Page, err err
 		asked = t.reach(q, totalsFan/4, maxFan)
 	}
 	err = t.ask(ctx, q, asked, func(share rpc.Footprint, reply *rpc.Reply) {
-		pieces = append(pieces, piece{share.Bounds(), reply})
+		pieces = append(pieces, piece{share.Bounds(), new(*reply)})
 		if !reply.Rest.Empty() {
 			pieces[len(pieces)-1].End = reply.Rest.Start
 		}

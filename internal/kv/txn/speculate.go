@@ -123,7 +123,8 @@ func (t *Txn) peek(ctx context.Context, entries []*buffer.Entry) error {
 }
 
 func (t *Txn) peekAtReplicas(ctx context.Context, entries []*buffer.Entry) error {
-	call := t.peekCall(rpc.Get, buffer.Keys(entries))
+	call := t.peekCall(rpc.Get)
+	call.Footprint = buffer.Keys(entries, call.Room(len(entries)))
 	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
 		for i, got := range reply.Rows {
 			if err := t.notePeeked(t.buf.Entry(share.Items[i].Key), got); err != nil {
@@ -134,14 +135,16 @@ func (t *Txn) peekAtReplicas(ctx context.Context, entries []*buffer.Entry) error
 	})
 }
 
-func (t *Txn) peekCall(kind rpc.Kind, part rpc.Footprint) *route.Call {
-	overlooked := t.owner
+// peekCall returns the call for a peek, without its footprint.
+func (t *Txn) peekCall(kind rpc.Kind) *route.Call {
+	call := route.NewCall(kind)
+	call.Flags = rpc.Stale | rpc.Peek
+	call.Time = t.buf.Peeks.NotBefore
+	call.Owner = t.owner // whose locks are overlooked
 	if t.mode.isMember() {
-		overlooked = t.member.PeekOwner()
+		call.Owner = t.member.PeekOwner()
 	}
-	return &route.Call{Request: rpc.Request{
-		Kind: kind, Flags: rpc.Stale | rpc.Peek, Time: t.buf.Peeks.NotBefore, Owner: overlooked, Footprint: part,
-	}}
+	return call
 }
 
 func (t *Txn) notePeeked(e *buffer.Entry, got rpc.Row) error {

@@ -82,8 +82,22 @@ func (t *Txn) Statement(ctx context.Context, run func() error) error {
 	return nil
 }
 
-// call makes a call whose refusals are errors, and passes each other answer on. It may do that twice.
+func newCall(request rpc.Request) *route.Call {
+	call := route.NewCall(request.Kind)
+	call.Request = request
+	return call
+}
+
+// call makes a call whose refusals are errors, and frees it. It passes each other answer on, and may do that twice.
 func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprint, *rpc.Reply) error) error {
+	return t.checkedCall(ctx, call, nil, each)
+}
+
+// checkedCall is call, with a route.Handlers.Check.
+func (t *Txn) checkedCall(
+	ctx context.Context, call *route.Call, check func() error, each func(rpc.Footprint, *rpc.Reply) error,
+) error {
+	defer call.Free()
 	for {
 		if t.options.Catalog != nil {
 			call.Catalog = t.options.Catalog.ReadAt()
@@ -96,7 +110,7 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 		}
 		call.Signal = t.taskSignal()
 		heardAt := t.c.cfg.Host.Now()
-		call.Each = func(share rpc.Footprint, reply *rpc.Reply) error {
+		take := func(share rpc.Footprint, reply *rpc.Reply) error {
 			now := t.c.cfg.Host.Now()
 			t.options.Queueing.NoteSilence(now - heardAt)
 			heardAt = now
@@ -121,7 +135,7 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 		if err := t.admit(ctx, call); err != nil {
 			return err
 		}
-		err := t.c.cfg.Router.Do(ctx, call)
+		err := t.c.cfg.Router.Do(ctx, call, route.Handlers{Each: take, Check: check})
 		if errors.Is(err, kv.ErrOverloaded) {
 			t.c.overloaded.Add(1)
 		}
@@ -131,12 +145,17 @@ func (t *Txn) call(ctx context.Context, call *route.Call, each func(rpc.Footprin
 		} else if err := t.options.Catalog.Refresh(ctx, fence.At); err != nil {
 			return err
 		}
-		call = &route.Call{Request: call.Request, Check: call.Check}
+		call = newCall(call.Request)
 	}
 }
 
 func (t *Txn) taskSignal() host.Signal {
-	if t.signal == nil {
+	if t.signal != nil {
+		return t.signal
+	}
+	if given, ok := t.options.Ticket.(ticket); ok {
+		t.signal = given.signal
+	} else {
 		t.signal = t.c.cfg.Host.NewSignal()
 	}
 	return t.signal

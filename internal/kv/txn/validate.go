@@ -8,7 +8,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/buffer"
@@ -132,7 +131,7 @@ func (t *Txn) recheck(ctx context.Context, at base.Timestamp, reads rpc.Footprin
 	if request.Empty() {
 		return nil
 	}
-	return t.call(ctx, &route.Call{Request: request}, func(rpc.Footprint, *rpc.Reply) error { return nil })
+	return t.call(ctx, newCall(request), func(rpc.Footprint, *rpc.Reply) error { return nil })
 }
 
 func recheckRequest(at base.Timestamp, part rpc.Footprint, entries []*buffer.Entry) rpc.Request {

@@ -6,7 +6,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
-	"regionfast/internal/kv/route"
 	"regionfast/internal/kv/rpc"
 	"regionfast/internal/kv/txn/waits"
 )
@@ -39,7 +38,7 @@ func (t *Txn) waitForLocks(
 	waited := false // so the graph's mutex is not taken for a lock that is free
 	sentAt := c.cfg.Host.Now()
 	queue := queueWatch{t: t, sentAt: sentAt, movedAt: sentAt}
-	call := &route.Call{Request: request, Check: func() error {
+	check := func() error {
 		if waited {
 			if err := t.locks.vertex.Verdict(); err != nil {
 				return err
@@ -51,8 +50,8 @@ func (t *Txn) waitForLocks(
 			return nil
 		}
 		return w.check(holder)
-	}}
-	err := t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
+	}
+	err := t.checkedCall(ctx, newCall(request), check, func(share rpc.Footprint, reply *rpc.Reply) error {
 		// This answer only shows a row. The holder may have got the lock from an earlier try that had the same id, and
 		// still think that it waits for that.
 		onlyShows := !waited && request.Flags&(rpc.ShowRow|rpc.Holding) == rpc.ShowRow

@@ -21,7 +21,7 @@ func (c *Core) Cluster() kv.Cluster { return cluster{c} }
 type cluster struct{ *Core }
 
 func (c cluster) do(ctx context.Context, request rpc.Request) error {
-	return c.router.Do(ctx, &route.Call{Request: request, Signal: c.cfg.Host.NewSignal()})
+	return c.router.Do(ctx, &route.Call{Request: request, Signal: c.cfg.Host.NewSignal()}, route.Handlers{})
 }
 
 func (c cluster) Lockers() []kv.Locker { return c.txns.Lockers() }

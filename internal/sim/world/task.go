@@ -10,8 +10,7 @@ import (
 	"regionfast/internal/base/host"
 )
 
-// forever is a timeout that needs no timer, and is far from overflowing.
-const forever = 10 * 365 * 24 * time.Hour
+const forever = host.Forever
 
 // A task is a coroutine that runs one function after another, as a new one costs a stack.
 type task struct {

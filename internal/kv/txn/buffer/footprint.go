@@ -21,8 +21,9 @@ func (s *Set) NeedsNoPrepare(optimistic bool) bool {
 }
 
 // Footprint returns everything that the transaction relies on and does, after some other spans that it relies on.
-func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem) rpc.Footprint {
-	part := rpc.Footprint{Items: make([]rpc.Item, 0, s.entries.Len())}
+// The items are appended to room, which is empty.
+func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []rpc.Item) rpc.Footprint {
+	part := rpc.Footprint{Items: room}
 	part.SpanItems = append(others, scanned(s.reads, snapshot)...)
 	part.SpanItems = append(part.SpanItems, s.PeekedSpanItems()...)
 	for _, span := range s.barriers {
@@ -74,18 +75,21 @@ func (s *Set) newestAllowed(e *Entry) base.Timestamp {
 }
 
 // Items sorts the entries, and returns an item for each distinct one.
-func Items(entries []*Entry, item func(*Entry) rpc.Item) (part rpc.Footprint) {
-	slices.SortFunc(entries, func(a, b *Entry) int { return cmp.Compare(a.Key, b.Key) })
-	part.Items = make([]rpc.Item, 0, len(entries))
-	for i, e := range entries {
-		if i == 0 || e != entries[i-1] {
-			part.Items = append(part.Items, item(e))
-		}
-	}
-	return part
+func Items(entries []*Entry, item func(*Entry) rpc.Item) rpc.Footprint {
+	return itemsIn(make([]rpc.Item, 0, len(entries)), entries, item)
 }
 
-// Keys is Items for a request that names only the keys.
-func Keys(entries []*Entry) rpc.Footprint {
-	return Items(entries, func(e *Entry) rpc.Item { return rpc.Item{Key: e.Key} })
+// Keys is Items for a request that names only the keys. They are appended to room, which is empty.
+func Keys(entries []*Entry, room []rpc.Item) rpc.Footprint {
+	return itemsIn(room, entries, func(e *Entry) rpc.Item { return rpc.Item{Key: e.Key} })
+}
+
+func itemsIn(room []rpc.Item, entries []*Entry, item func(*Entry) rpc.Item) rpc.Footprint {
+	slices.SortFunc(entries, func(a, b *Entry) int { return cmp.Compare(a.Key, b.Key) })
+	for i, e := range entries {
+		if i == 0 || e != entries[i-1] {
+			room = append(room, item(e))
+		}
+	}
+	return rpc.Footprint{Items: room}
 }

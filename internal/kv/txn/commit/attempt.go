@@ -74,9 +74,12 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	}
 	a := c.newAttempt(max(now.Latest, terms.After+1))
 	signal := call.Signal
-	whole := call.Footprint.Outline()
+	// Only a commit that is known at once goes on to use this call. Otherwise it is never freed, so whole lasts.
+	outcome := route.NewCall(rpc.Resolve)
+	outcome.Footprint = call.OutlineIn(outcome.Room(len(call.Items)))
+	whole := outcome.Footprint
 	call.Anchor = call.Footprint.First()
-	call.AllKeys = whole.Pack()
+	call.SetAllKeys(&outcome.Footprint)
 	call.Owner = *terms.Owner
 	call.Txn = a.id
 	call.Before = terms.Before
@@ -88,11 +91,13 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 	}
 	path := call.Flags & rpc.ByProxy // the outcome takes the same
 	var heard answers
-	hearsAll := terms.HearsAll
-	call.Each = func(_ rpc.Footprint, reply *rpc.Reply) error { return heard.note(reply, hearsAll) }
-	c.watch(ctx, call, terms.Extender)
+	watch := watch{ctx: ctx, extender: terms.Extender, grace: graceTimer{host: c.cfg.Host}, sentAt: c.cfg.Host.Now()}
+	handlers := route.Handlers{
+		Each:  func(_ rpc.Footprint, reply *rpc.Reply) error { return heard.note(reply, terms.HearsAll) },
+		Check: func() error { return watch.check(call) },
+	}
 
-	result.Slow, err = c.sendPrepares(call, terms.Bytes, terms.WasSlow)
+	result.Slow, err = c.sendPrepares(call, handlers, terms.Bytes, terms.WasSlow)
 	result.Conflicts = heard.conflicts
 	err = cmp.Or(heard.firstRefusal, err)
 	refused := heard.firstRefusal != nil
@@ -118,7 +123,7 @@ func (c *Committer) Commit(ctx context.Context, call *route.Call, terms Terms) (
 		return result, fmt.Errorf("%w: %v", kv.ErrAmbiguous, err)
 	}
 	result.Version = base.Version{Time: heard.at, Txn: a.id}
-	c.announceCommit(a, heard.at, whole, call, terms.Plain)
+	c.announceCommit(a, heard.at, outcome, call, terms.Plain)
 	return result, nil
 }
 
@@ -136,24 +141,27 @@ func (a *answers) note(reply *rpc.Reply, hearsAll bool) error {
 	return nil
 }
 
-// watch gives the call of an attempt a check, which extends its window, and ends it some time after ctx.
-func (c *Committer) watch(ctx context.Context, call *route.Call, extender kv.Extender) {
-	grace := graceTimer{host: c.cfg.Host}
-	sentAt := c.cfg.Host.Now()
-	call.Check = func() error {
-		if call.Before != 0 && c.cfg.Host.Now()-sentAt > extendAfter {
-			call.Before = extender.Extend() // for the copies that are yet to be sent
-		}
-		if errors.Is(context.Cause(ctx), kv.ErrClientGone) {
-			// Nobody waits for an early answer. Giving up would mean asking every range for the outcome, and perhaps
-			// aborting what the client is about to send again.
-			return nil
-		}
-		return grace.check(ctx)
-	}
+// watch extends the window of an attempt, and ends its call some time after ctx.
+type watch struct {
+	ctx      context.Context
+	extender kv.Extender
+	grace    graceTimer
+	sentAt   time.Duration
 }
 
-// GraceCheck returns a route.Call.Check that fails once ctx has been done for longer than Grace.
+func (w *watch) check(call *route.Call) error {
+	if extender := w.extender; call.Before != 0 && w.grace.host.Now()-w.sentAt > extendAfter {
+		call.Before = extender.Extend() // for the copies that are yet to be sent
+	}
+	if errors.Is(context.Cause(w.ctx), kv.ErrClientGone) {
+		// Nobody waits for an early answer. Giving up would mean asking every range for the outcome, and perhaps
+		// aborting what the client is about to send again.
+		return nil
+	}
+	return w.grace.check(w.ctx)
+}
+
+// GraceCheck returns a route.Handlers.Check that fails once ctx has been done for longer than Grace.
 func (c *Committer) GraceCheck(ctx context.Context) func() error {
 	grace := graceTimer{host: c.cfg.Host}
 	return func() error { return grace.check(ctx) }
@@ -178,7 +186,9 @@ func (g *graceTimer) check(ctx context.Context) error {
 // prepare has been encoded or has arrived. A recovery would abort it, and every further attempt alike. So after one
 // slow attempt, this node starts none until the call has ended, which has a time limit of its own. The first attempt is
 // not spared: its prepare may be lost, and its other rows would then be held until that is sent again.
-func (c *Committer) sendPrepares(call *route.Call, bytes int, wasSlow bool) (slow bool, err error) {
+func (c *Committer) sendPrepares(
+	call *route.Call, handlers route.Handlers, bytes int, wasSlow bool,
+) (slow bool, err error) {
 	if wasSlow {
 		c.mu.Lock()
 		c.sending[call.Txn] = true
@@ -189,9 +199,12 @@ func (c *Committer) sendPrepares(call *route.Call, bytes int, wasSlow bool) (slo
 			delete(c.sending, call.Txn)
 		}()
 	}
+	if bytes < largeAttempt {
+		return false, c.cfg.Router.Do(c.life, call, handlers)
+	}
 	began := c.cfg.Host.Now()
-	err = c.cfg.Router.Do(c.life, call)
-	return bytes >= largeAttempt && c.cfg.Host.Now()-began >= slowAttempt, err
+	err = c.cfg.Router.Do(c.life, call, handlers)
+	return c.cfg.Host.Now()-began >= slowAttempt, err
 }
 
 // abort sends the outcome of an attempt that has failed to the participants of its prepare.
@@ -216,21 +229,23 @@ func (c *Committer) abortAheadOfPrepare(abort rpc.Request) {
 
 // announceCommit sends the outcome to the participants of a prepare, and does not wait for them. It is on its way
 // before the client's next transaction can be, which would otherwise meet these records.
-func (c *Committer) announceCommit(
-	a *attempt, at base.Timestamp, whole rpc.Footprint, prepare *route.Call, plain bool,
-) {
-	flags := prepare.Flags & rpc.ByProxy
-	call := &route.Call{
-		Request: rpc.Request{Kind: rpc.Resolve, Flags: flags, Txn: a.id, Time: at, Footprint: whole},
-		Ranges:  prepare.Ranges, RangesNews: prepare.RangesNews, Unhurried: plain,
+func (c *Committer) announceCommit(a *attempt, at base.Timestamp, outcome, prepare *route.Call, plain bool) {
+	outcome.Flags = prepare.Flags & rpc.ByProxy
+	outcome.Txn = a.id
+	outcome.Time = at
+	outcome.Unhurried = plain
+	outcome.Follow(prepare)
+	c.cfg.Router.Deliver(c.life, outcome, a)
+}
+
+// Delivered is as in route.Sender, for the call of announceCommit.
+func (a *attempt) Delivered(outcome *route.Call, err error) {
+	if c := a.committer; err == nil || c.isSwept(outcome.Time) {
+		a.finished.Store(true)
+	} else {
+		c.finish(a, outcome.Footprint, new(outcome.Time))
 	}
-	c.cfg.Router.Deliver(c.life, call, func(err error) {
-		if err == nil || c.isSwept(at) {
-			a.finished.Store(true)
-		} else {
-			c.finish(a, call.Footprint, new(at))
-		}
-	})
+	outcome.Free()
 }
 
 // finish tells the participants the outcome, which it first finds out if that is nil. It never gives up: until

@@ -115,5 +115,6 @@ func (c *Committer) WaitPast(ctx context.Context, signal host.Signal, t base.Tim
 
 // send makes a call from a background task.
 func (c *Committer) send(request rpc.Request, each func(rpc.Footprint, *rpc.Reply) error) error {
-	return c.cfg.Router.Do(c.life, &route.Call{Request: request, Signal: c.cfg.Host.NewSignal(), Each: each})
+	call := &route.Call{Request: request, Signal: c.cfg.Host.NewSignal()}
+	return c.cfg.Router.Do(c.life, call, route.Handlers{Each: each})
 }

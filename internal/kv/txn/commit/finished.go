@@ -13,8 +13,9 @@ import (
 // attempt is one try at a commit. It is finished once no participant can need another's word on it: when it
 // has aborted, or when all have applied its commit.
 type attempt struct {
-	id       base.TxnID
-	finished atomic.Bool
+	committer *Committer
+	id        base.TxnID
+	finished  atomic.Bool
 }
 
 func (a *attempt) isFinished() bool { return a.finished.Load() }
@@ -40,12 +41,19 @@ type attempts struct {
 	stragglers []*attempt          // in order of id, and all older than recent
 	exceptions []liveness.Interval // cover the stragglers; replaced, and never modified
 	reviewAt   time.Duration       // on the host's clock
+	unused     []attempt           // they are allocated several at a time
 }
 
 func (c *Committer) newAttempt(latest base.Timestamp) *attempt {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a := &attempt{id: c.newID(latest)}
+	if len(c.attempts.unused) == 0 {
+		c.attempts.unused = make([]attempt, 16)
+	}
+	a := &c.attempts.unused[0]
+	c.attempts.unused = c.attempts.unused[1:]
+	a.committer = c
+	a.id = c.newID(latest)
 	c.attempts.recent = append(c.attempts.recent, a)
 	return a
 }
