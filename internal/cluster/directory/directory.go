@@ -65,11 +65,19 @@ type Map struct {
 	byEnd btree.Map[base.Key, *slot]
 	news  atomic.Uint64
 
+	flat    atomic.Pointer[flat] // or nil
+	copying sync.Mutex           // guards next
+	next    *nextFlat            // or nil
+	misses  atomic.Int64         // see noteMiss
+
 	highest atomic.Uint64 // generation
 }
 
 // slot holds the latest entry of one range, for as long as that range keeps its bounds.
-type slot = atomic.Pointer[Entry]
+type slot struct {
+	atomic.Pointer[Entry]
+	retired atomic.Bool // it has left the tree
+}
 
 // News rises whenever some keys get a new leaseholder or a new range.
 func (m *Map) News() uint64 { return m.news.Load() }
@@ -86,6 +94,20 @@ func (m *Map) Len() int {
 
 // Find returns the entry for a key, or nil, and the end of the stretch for which that is the answer.
 func (m *Map) Find(key base.Key) (found *Entry, end base.Key) {
+	if f := m.flat.Load(); f != nil {
+		found, end = f.find(key)
+		if found != nil {
+			return found, end
+		}
+	}
+	found, end = m.findInTree(key)
+	if found != nil {
+		m.noteMiss(m.Len())
+	}
+	return found, end
+}
+
+func (m *Map) findInTree(key base.Key) (found *Entry, end base.Key) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	end = base.MaxKey
@@ -116,10 +138,7 @@ func (m *Map) Before(key base.Key) *Entry {
 // Within returns the entries that overlap a span, in order.
 func (m *Map) Within(span base.Span) []*Entry {
 	if span == base.Everything {
-		// That takes milliseconds, and once news waits for the lock, every look-up does. A copy shares the tree.
-		m.mu.Lock()
-		all := m.byEnd.Copy()
-		m.mu.Unlock()
+		all := m.copyTree()
 		entries := make([]*Entry, 0, all.Len())
 		all.Scan(func(_ base.Key, s *slot) bool {
 			entries = append(entries, s.Load())
@@ -130,6 +149,14 @@ func (m *Map) Within(span base.Span) []*Entry {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.within(span)
+}
+
+// copyTree is for a walk through all the ranges. That takes milliseconds, and once news waits for the lock, every
+// look-up does. A copy shares the tree's nodes.
+func (m *Map) copyTree() *btree.Map[base.Key, *slot] {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.byEnd.Copy()
 }
 
 func (m *Map) within(span base.Span) (entries []*Entry) {
@@ -160,9 +187,8 @@ func (m *Map) Learn(e *Entry) bool {
 		}
 	}
 	for _, old := range overlapped {
-		if old.Span.End != e.Span.End {
-			m.byEnd.Delete(old.Span.End)
-		}
+		s, _ := m.byEnd.Delete(old.Span.End)
+		s.retired.Store(true)
 	}
 	s := new(slot)
 	s.Store(e)
