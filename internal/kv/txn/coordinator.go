@@ -132,6 +132,7 @@ func (c *Coordinator) Begin(options kv.Options) kv.Txn {
 	}
 	t := new(Txn)
 	t.begin(c, options)
+	t.buf.Borrow() // which a member must not, as its group shares its entries
 	return t
 }
 

@@ -172,8 +172,12 @@ func (t *Txn) setDelta(op *kv.Op, e *buffer.Entry, c *row.Delta) {
 
 // fetch makes the trips that let the operations go on, and returns those that it has answered itself.
 func (t *Txn) fetch(ctx context.Context, ops []*kv.Op) (answered map[*kv.Op]bool, err error) {
-	if partial := slices.DeleteFunc(slices.Clone(ops), t.readsWholeRow); len(partial) > 0 {
+	if slices.ContainsFunc(ops, func(op *kv.Op) bool { return !t.readsWholeRow(op) }) {
+		partial := slices.DeleteFunc(slices.Clone(ops), t.readsWholeRow)
 		return nil, t.getColumns(ctx, partial) // the others follow in the next trip
+	}
+	if !slices.ContainsFunc(ops, t.needsMoreThanGet) {
+		return nil, t.getAll(ctx, ops)
 	}
 	var gets, turns, locks []*buffer.Entry
 	changes := map[*buffer.Entry]*pendingDelta{}

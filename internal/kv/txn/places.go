@@ -39,9 +39,10 @@ const (
 
 // claims is the rows that PostgreSQL would have locked for a transaction, and what it has drawn under them.
 type claims struct {
-	rows  []*buffer.Entry // in the order of their claims; nil for one that has been unlocked
-	held  int             // how many of them HoldRows has seen
-	above base.Timestamp  // the next value must be reserved after this
+	rows  []*buffer.Entry  // in the order of their claims; nil for one that has been unlocked
+	room  [4]*buffer.Entry // for rows, to spare allocations
+	held  int              // how many of them HoldRows has seen
+	above base.Timestamp   // the next value must be reserved after this
 
 	// A statement that reads the clock for each row that it locks has as many draws as rows, so none is searched for.
 	draws  []draw           // in the order of their first values
@@ -59,6 +60,9 @@ type draw struct {
 func (t *Txn) WillLock(key base.Key) { t.claims.add(t.buf.Entry(key)) }
 
 func (c *claims) add(e *buffer.Entry) {
+	if c.rows == nil {
+		c.rows = c.room[:0]
+	}
 	if e.Claim == 0 {
 		c.rows = append(c.rows, e)
 		e.Claim = len(c.rows)

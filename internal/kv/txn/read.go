@@ -93,6 +93,22 @@ func (t *Txn) readCall(ctx context.Context, kind rpc.Kind) (*route.Call, error) 
 	return call, err
 }
 
+// needsMoreThanGet reports whether an operation may need a lock or a turn.
+func (t *Txn) needsMoreThanGet(op *kv.Op) bool {
+	return op.Kind != kv.Get || op.OnlyVacant || t.takesTurn(op) || t.buf.Entry(op.Key).Delta != nil
+}
+
+// getAll is fetch for operations that need no more.
+func (t *Txn) getAll(ctx context.Context, ops []*kv.Op) error {
+	entries := make([]*buffer.Entry, 0, 4) // on the stack
+	for _, op := range ops {
+		if e := t.buf.Entry(op.Key); !e.NeedsNoGet() {
+			entries = append(entries, e)
+		}
+	}
+	return t.get(ctx, entries)
+}
+
 // get reads entries at the snapshot.
 func (t *Txn) get(ctx context.Context, entries []*buffer.Entry) error {
 	if len(entries) == 0 {

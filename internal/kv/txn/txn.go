@@ -177,6 +177,7 @@ func (t *Txn) end(release func(*buffer.Entry) bool) {
 		}
 	}
 	t.ended = true
+	defer t.returnBuffer()
 	if !t.locks.vertex.Added() {
 		return
 	}
@@ -189,4 +190,18 @@ func (t *Txn) end(release func(*buffer.Entry) bool) {
 		return true
 	})
 	t.c.cfg.Router.Post(request)
+}
+
+// returnBuffer passes the buffer's memory on to later transactions. One that has ended may still be called, so it
+// forgets every entry that it has kept.
+func (t *Txn) returnBuffer() {
+	if t.inStatement || !t.buf.Return() {
+		return
+	}
+	t.key = nil
+	t.claims = claims{}
+	t.shares = shares{}
+	t.locks.habits = nil
+	t.locks.early = nil
+	t.predicted.deferredRows = nil
 }

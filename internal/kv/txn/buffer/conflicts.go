@@ -29,7 +29,7 @@ func (s *Set) writesInSpansOf(reader *Set) (found bool) {
 func (s *Set) AddClaimsOf(other *Set) {
 	other.entries.Scan(func(key base.Key, e *Entry) bool {
 		if _, known := s.entries.Get(key); e.ClaimsWrite() || e.IsUsed() && !known {
-			s.entries.Set(key, e)
+			s.entries.Set(e)
 		}
 		return true
 	})

@@ -55,7 +55,7 @@ type Write struct {
 	Put   bool
 	Step  kv.Step
 	Row   []byte
-	Delta *row.Delta   // without its tests
+	Delta *row.Delta   // its own tests do not count: see Entry.Tests
 	after kv.Savepoint // the first that includes it
 }
 
@@ -81,8 +81,11 @@ func (e *Entry) Agrees(stored []byte) bool {
 	return !e.Absent && e.Pending().Fits(stored)
 }
 
-// Pending returns the entry's tests and its change, as one.
+// Pending returns the entry's tests and its change, as one. The caller must not modify that.
 func (e *Entry) Pending() *row.Delta {
+	if d := e.Delta; d != nil && len(d.Tests) == len(e.Tests) && (len(e.Tests) == 0 || &d.Tests[0] == &e.Tests[0]) {
+		return d // as after a first change
+	}
 	c := &row.Delta{Tests: e.Tests}
 	if e.Delta != nil {
 		c.Adds = e.Delta.Adds

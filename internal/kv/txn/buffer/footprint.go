@@ -33,7 +33,7 @@ func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []r
 		if !e.Matters() {
 			return true
 		}
-		assert.That(e.Delta == nil || !e.Known(), "a change to %q would be lost", key)
+		assert.That(e.Delta == nil || !e.Known(), "a change to a row that is known would be lost")
 		it := rpc.Item{Key: key, ReadAt: e.LockedAt, Absent: e.Absent || e.Known() && e.Stored == nil}
 		if e.Read || e.MustRetain && !e.Known() { // which a scan has shown
 			it.ReadAt = snapshot

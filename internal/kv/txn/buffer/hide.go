@@ -36,7 +36,9 @@ func (s *Set) Hide(since kv.Savepoint, disagreement error) (show func() error) {
 	for _, u := range s.undo[from:to] {
 		u.entry.MaterializeDelta()
 	}
+	s.hiding++
 	return func() (err error) {
+		s.hiding--
 		for i := from; i < to; i++ {
 			s.undo[i].swap()
 		}

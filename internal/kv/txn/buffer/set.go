@@ -16,8 +16,6 @@ package buffer
 import (
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
@@ -25,11 +23,14 @@ import (
 
 // Set is one transaction's buffer. The zero value is empty. It is not safe for concurrent use.
 type Set struct {
-	entries    btree.Map[base.Key, *Entry]
+	entries    index
 	undo       []undo
 	step       kv.Step // of the next write: see trail.go
 	overwrites bool    // it has written a table's key twice
+	hiding     int32   // how many calls of Hide have yet to show their writes
 	barriers   []base.Span
+	room       *room        // see Borrow
+	returnedAt kv.Savepoint // see Return
 
 	reads     []read // at the snapshot
 	statement int    // where the running one began in reads
@@ -54,8 +55,9 @@ type undo struct {
 func (s *Set) Entry(key base.Key) *Entry {
 	e, ok := s.entries.Get(key)
 	if !ok {
-		e = &Entry{Key: key}
-		s.entries.Set(key, e)
+		e = s.newEntry()
+		e.Key = key
+		s.entries.Set(e)
 		s.Bytes += len(key)
 	}
 	return e
@@ -68,10 +70,7 @@ func (s *Set) Get(key base.Key) (*Entry, bool) { return s.entries.Get(key) }
 func (s *Set) Len() int { return s.entries.Len() }
 
 // KeyAt returns the key of the entry at a position, in order of key.
-func (s *Set) KeyAt(i int) base.Key {
-	key, _, _ := s.entries.GetAt(i)
-	return key
-}
+func (s *Set) KeyAt(i int) base.Key { return s.entries.At(i).Key }
 
 // Scan visits the entries in order of key, until visit returns false.
 func (s *Set) Scan(visit func(base.Key, *Entry) bool) { s.entries.Scan(visit) }
@@ -138,7 +137,7 @@ func (s *Set) HasLocked(keys []base.Key) bool {
 }
 
 // Savepoint marks the present state of the writes.
-func (s *Set) Savepoint() kv.Savepoint { return kv.Savepoint(len(s.undo)) }
+func (s *Set) Savepoint() kv.Savepoint { return s.returnedAt + kv.Savepoint(len(s.undo)) }
 
 // RollbackTo undoes the writes since a savepoint.
 func (s *Set) RollbackTo(to kv.Savepoint) {
