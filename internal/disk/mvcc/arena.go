@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"regionfast/internal/base/assert"
 )
 
@@ -27,9 +29,11 @@ type arena struct {
 	clears  atomic.Pointer[clearsAsOf] // never nil
 	size    atomic.Int64               // see footprint
 
-	users     atomic.Int32
-	mapped    bool   // data is outside Go's heap, and is unmapped by the last user
-	unreserve func() // gives its memory back to the block cache
+	users  atomic.Int32
+	mapped bool // data is outside Go's heap, and is unmapped by the last user
+
+	reserved  int      // how much the block cache has made way for
+	unreserve []func() // gives that back
 }
 
 // footprint returns the memory that some entries take in an arena, with their share of the index.
@@ -67,8 +71,28 @@ func (a *arena) hold() { assert.That(a.users.Add(1) > 1, "an arena is used after
 
 func (a *arena) release() {
 	if a.users.Add(-1) == 0 && a.mapped {
-		assert.NoError(syscall.Munmap(a.data), "releasing an arena")
+		// That takes milliseconds, and the last user is mostly a shard's reader.
+		go func() { assert.NoError(syscall.Munmap(a.data), "releasing an arena") }()
 	}
+}
+
+// reserveStep is small enough that the block cache gives it up within 0.1 ms.
+const reserveStep = 256 << 10
+
+// reserve shrinks the block cache by what the arena has grown.
+func (a *arena) reserve(cache *pebble.Cache) {
+	if lacking := int(a.size.Load()) - a.reserved; lacking > 0 {
+		a.unreserve = append(a.unreserve, cache.Reserve(lacking+reserveStep))
+		a.reserved += lacking + reserveStep
+	}
+}
+
+// leaveStore is the store's own release.
+func (a *arena) leaveStore() {
+	for _, unreserve := range a.unreserve {
+		unreserve()
+	}
+	a.release()
 }
 
 // maxClears is how many cleared spans fill an arena. Each batch that clears one copies their list.

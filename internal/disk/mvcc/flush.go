@@ -130,6 +130,7 @@ func (s *Store) addEntries(entries []byte, size int) error {
 		s.push(a)
 	}
 	s.active.add(entries)
+	s.active.reserve(s.cache)
 	return nil
 }
 
@@ -153,7 +154,7 @@ func (s *Store) makeRoom(left int64) error {
 
 // push makes an arena the active one. The caller holds s.writing.
 func (s *Store) push(a *arena) {
-	a.unreserve = s.cache.Reserve(min(len(a.data), s.arenaBytes))
+	a.reserve(s.cache)
 	s.active = a
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
@@ -255,8 +256,7 @@ func (s *Store) retire(oldest *arena) {
 	for _, snapshot := range snapshots {
 		snapshot.detach(oldest)
 	}
-	oldest.unreserve()
-	oldest.release()
+	oldest.leaveStore()
 }
 
 // dropArenas waits for a flush that is under way, and forgets the batches that are left.
@@ -275,7 +275,6 @@ func (s *Store) dropArenas() {
 	defer s.writing.Unlock()
 	s.active = nil
 	for _, a := range dropped.arenas {
-		a.unreserve()
-		a.release()
+		a.leaveStore()
 	}
 }
