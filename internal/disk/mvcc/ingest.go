@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"regionfast/internal/base"
 )
 
 // sortedFiles is the one way in which writes reach Pebble. It takes entries in the order of their keys, from any source
@@ -21,6 +23,7 @@ type sortedFiles struct {
 	store   *Store
 	cleared clearedSpans // what is left to write of them
 	paths   []string
+	inMeta  bool // the rows are over
 
 	writer  *sstable.Writer // nil between files
 	written int             // to that file, before compression
@@ -39,15 +42,9 @@ func (s *Store) newSortedFiles(cleared clearedSpans) *sortedFiles {
 
 // add takes a setEntry or a deleteEntry, whose key is above all before it.
 func (f *sortedFiles) add(e entry) error {
-	if f.written >= f.store.fileBytes { // a file ends between rows, so that it knows which of its versions are old
-		row := prefixOf(e.key())
-		if f.lastRow == nil {
-			f.lastRow = bytes.Clone(row)
-		}
-		if !bytes.Equal(row, f.lastRow) {
-			if err := f.finishFile(bytes.Clone(row)); err != nil {
-				return err
-			}
+	if f.endsBefore(e.key()) {
+		if err := f.finishFile(bytes.Clone(prefixOf(e.key()))); err != nil {
+			return err
 		}
 	}
 	if err := f.beginFile(); err != nil {
@@ -58,6 +55,23 @@ func (f *sortedFiles) add(e entry) error {
 		return f.writer.Delete(e.key())
 	}
 	return f.writer.Set(e.key(), e.value())
+}
+
+// endsBefore reports whether a key should begin a new file.
+func (f *sortedFiles) endsBefore(key []byte) bool {
+	// Metadata lies above all rows. Without it, a load's file overlaps no other, and is never rewritten.
+	if !f.inMeta && bytes.HasPrefix(key, []byte(base.MaxKey)) {
+		f.inMeta = true
+		return f.written >= f.store.fileBytes/8
+	}
+	if f.written < f.store.fileBytes {
+		return false
+	}
+	// A full file ends between rows, so that it knows which of its versions are old.
+	if f.lastRow == nil {
+		f.lastRow = bytes.Clone(prefixOf(key))
+	}
+	return !bytes.Equal(prefixOf(key), f.lastRow)
 }
 
 // beginFile does nothing if one is being written.

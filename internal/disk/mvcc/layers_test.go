@@ -35,6 +35,9 @@ func (m storedKeys) sorted(lower, upper []byte) (keys [][]byte) {
 
 // randomStored returns keys that collide often, and some that share more bytes than a head holds.
 func randomStored(rng *rand.Rand) []byte {
+	if rng.IntN(20) == 0 {
+		return appendMeta(nil, string(randomKey(rng)))
+	}
 	key := []base.Key{"", "a long way to the first difference"}[rng.IntN(2)] + randomKey(rng)
 	return appendVersion(nil, key, at(rng.IntN(12)), isRow)
 }
@@ -335,5 +338,21 @@ func TestASlowExportKeepsNoArena(t *testing.T) {
 	must(t, err)
 	if k, _ := decodeChunk(data, span); len(k.versions) != 10 || held.users.Load() != 0 {
 		t.Errorf("it has %d versions, and the arena has %d users", len(k.versions), held.users.Load())
+	}
+}
+
+func TestALoadInOrderIsWrittenOnce(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	const flushes, rows = 20, 2000
+	for i := range flushes {
+		fill(t, s, i*rows, (i+1)*rows, 1)
+		b := s.NewBatch()
+		b.SetMeta("state", nil)
+		must(t, b.Commit())
+		must(t, s.Flush())
+	}
+	if m := s.db.Metrics(); m.Levels[6].TablesIngested <= flushes {
+		t.Errorf("%d files of %d flushes went straight to the last level", m.Levels[6].TablesIngested, flushes)
 	}
 }

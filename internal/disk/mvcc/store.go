@@ -122,8 +122,9 @@ func newStore(opts Options) *Store {
 		log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler)), dir: opts.Dir, repeatable: opts.Repeatable,
 		watcher: opts.Watcher, background: opts.Background, onCorruption: opts.Corrupt,
 		cacheBytes: memory * 3 / 8, arenaBytes: int(min(max(memory/32, 1<<20), 128<<20)),
-		fileBytes: 16 << 20, partial: map[base.Key]struct{}{},
+		partial: map[base.Key]struct{}{},
 	}
+	s.fileBytes = s.arenaBytes // a flush that is cut at random places makes compactions overlap: a quarter more writing
 	s.queue.init()
 	s.view.Store(new(view))
 	return s
