@@ -16,34 +16,74 @@ import (
 // with an older one. Collect visits only the rows of blocks whose time has come, and of arenas.
 //
 // Two versions in different files go unnoticed until a compaction brings them together. That leaves
-// a row at most one old version in each level, like any overwritten key in an LSM tree.
+// a row at most one old version in each level, like any overwritten key in an LSM tree. So do a few
+// small old versions among many rows, until they are a quarter of their block.
 
 const garbageProperty = "regionfast.garbage.1"
 
-// garbageMapper sees the keys of one file in order.
-type garbageMapper struct{ previous []byte }
+// garbageCollector sees the keys of one file in order, and notes the times of the blocks that are worth a visit.
+type garbageCollector struct {
+	pebble.BlockPropertyCollector // keeps and encodes the times, and asks MapPointKey for each block's
+	previous                      []byte
+	block                         blockGarbage
+}
+
+type blockGarbage struct {
+	due                    sstable.BlockInterval
+	versions, old          int
+	hasDeletion, endsInOld bool
+}
+
+// A visit costs a step for each version of the block, and a seek in every sorted run for each row with garbage.
+// That is paid only where one version in oldShare is old, so that a pass costs in proportion to what it removes.
+//
+// Sizes are hidden here, so versions are counted. A block of fewVersionsInBlock has large ones, and a very large one
+// ends its block. What a deletion hides may be of any size, and scans step over it.
+const oldShare, fewVersionsInBlock = 4, 48
+
+func (b *blockGarbage) worthAVisit() bool {
+	return b.old*oldShare >= b.versions || b.versions < fewVersionsInBlock || b.endsInOld || b.hasDeletion
+}
 
 func newGarbageCollector() pebble.BlockPropertyCollector {
-	return sstable.NewBlockIntervalCollector(garbageProperty, new(garbageMapper), nil)
+	c := new(garbageCollector)
+	c.BlockPropertyCollector = sstable.NewBlockIntervalCollector(garbageProperty, c, nil)
+	return c
 }
 
-func (m *garbageMapper) MapPointKey(key pebble.InternalKey, _ []byte) (sstable.BlockInterval, error) {
-	var due sstable.BlockInterval
+func (c *garbageCollector) AddPointKey(key pebble.InternalKey, _ []byte) error {
 	stored, kind := key.UserKey, key.Kind()
 	if !isVersion(stored) || kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete {
-		return due, nil
+		return nil
 	}
+	b := &c.block
+	b.versions++
 	if deleted(stored) {
-		due = instant(timeOf(stored))
+		b.hasDeletion = true
+		b.due.UnionWith(instant(timeOf(stored)))
 	}
-	if bytes.Equal(prefixOf(m.previous), prefixOf(stored)) {
-		due.UnionWith(instant(timeOf(m.previous)))
+	b.endsInOld = bytes.Equal(prefixOf(c.previous), prefixOf(stored))
+	if b.endsInOld {
+		b.old++
+		b.due.UnionWith(instant(timeOf(c.previous)))
 	}
-	m.previous = append(m.previous[:0], stored...)
-	return due, nil
+	c.previous = append(c.previous[:0], stored...)
+	return nil
 }
 
-func (*garbageMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
+func (c *garbageCollector) FinishDataBlock(buf []byte) ([]byte, error) {
+	if c.block.worthAVisit() {
+		_ = c.BlockPropertyCollector.AddPointKey(pebble.InternalKey{}, nil) // MapPointKey cannot fail
+	}
+	c.block = blockGarbage{}
+	return c.BlockPropertyCollector.FinishDataBlock(buf)
+}
+
+func (c *garbageCollector) MapPointKey(pebble.InternalKey, []byte) (sstable.BlockInterval, error) {
+	return c.block.due, nil
+}
+
+func (*garbageCollector) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
 	return sstable.BlockInterval{}, nil
 }
 

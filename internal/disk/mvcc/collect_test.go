@@ -54,3 +54,41 @@ func TestARowThatIsAppliedDuringCollectionStaysDeleted(t *testing.T) {
 		t.Errorf("%d versions are left, want only the recent one", n)
 	}
 }
+
+// Each case has an old version for every hundredth row, in a store that is searched by its blocks' notes.
+func TestCollectVisitsOnlyBlocksThatAreWorthIt(t *testing.T) {
+	const rows, oneIn = 20_000, 100
+	for _, c := range []struct {
+		name        string
+		old, newest []byte
+		versions    int
+		collected   bool
+	}{
+		{"a small old version among many rows is mostly left", []byte{1}, []byte{2}, 1, false},
+		{"many are collected", []byte{1}, []byte{2}, 80, true},
+		{"so is a large one", noise(1, 20_000), []byte{2}, 1, true},
+		{"and a deleted one", []byte{1}, nil, 1, true},
+	} {
+		s := open(t, vfs.NewMem())
+		b := s.NewBatch()
+		for i := range rows {
+			if i%oneIn != 0 {
+				b.Put(numbered(i), at(1), []byte{0})
+				continue
+			}
+			for time := range c.versions {
+				b.Put(numbered(i), at(1+time), c.old)
+			}
+			b.Put(numbered(i), at(100), c.newest)
+		}
+		must(t, b.Commit())
+		must(t, s.Flush())
+		_, err := s.collect(base.Everything, 200, 100*rows, true)
+		must(t, err)
+		left, garbage := countVersions(t, s)-rows, rows/oneIn*c.versions
+		if c.collected && left > garbage/20 || !c.collected && left < garbage/2 {
+			t.Errorf("%s: %d of %d old versions are left", c.name, left, garbage)
+		}
+		must(t, s.Close())
+	}
+}
