@@ -183,12 +183,6 @@ func (s *Store) findGarbage(span base.Span, threshold base.Timestamp, maxKeys in
 		steps++
 		// Most rows only share a block with garbage, and a seek of the plain iterator would cost many steps.
 		prefix = append(prefix[:0], prefixOf(suspects.Key())...)
-		if timeOf(suspects.Key()) > threshold {
-			ok = skipNewer(suspects, prefix, threshold, &b.key)
-			if !ok || !bytes.Equal(prefixOf(suspects.Key()), prefix) {
-				continue
-			}
-		}
 		suspect := deleted(suspects.Key()) || len(suspects.Key())+suspects.ValueLen() >= largeVersion
 		ok = suspects.Next()
 		if ok && bytes.Equal(prefixOf(suspects.Key()), prefix) {
@@ -202,17 +196,6 @@ func (s *Store) findGarbage(span base.Span, threshold base.Timestamp, maxKeys in
 	b.note(suspects.Close())
 	b.note(it.Close())
 	return b, rest
-}
-
-// skipNewer moves an iterator past the versions of its row that have Time > threshold.
-func skipNewer(it *iterator, prefix []byte, threshold base.Timestamp, scratch *[]byte) bool {
-	*scratch = appendSeek(append((*scratch)[:0], prefix...), threshold)
-	for range stepsBeforeSeek {
-		if !it.Next() || compare(it.Key(), *scratch) >= 0 {
-			return it.Valid()
-		}
-	}
-	return it.SeekGE(*scratch)
 }
 
 // collectRow deletes all of a row's garbage, so that a deletion never goes before what it hides. Rows must come in order.
