@@ -1,9 +1,7 @@
 package mvcc
 
 import (
-	"bufio"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
@@ -31,34 +29,6 @@ func (fs *checkedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 		return file, err
 	}
 	return checkedTable{file, name, fs.damaged}, nil
-}
-
-// Create buffers the writes of tables. Pebble would make a system call for each 4 KiB.
-func (fs *checkedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, stagedSuffix) {
-		return file, err
-	}
-	return &bufferedTable{file, bufio.NewWriterSize(file, 64<<10)}, nil
-}
-
-// bufferedTable is only appended to, and is synced before anybody reads it.
-type bufferedTable struct {
-	vfs.File
-	buffer *bufio.Writer
-}
-
-func (t *bufferedTable) Write(data []byte) (int, error) { return t.buffer.Write(data) }
-
-func (t *bufferedTable) Sync() error     { return errors.Join(t.buffer.Flush(), t.File.Sync()) }
-func (t *bufferedTable) SyncData() error { return errors.Join(t.buffer.Flush(), t.File.SyncData()) }
-func (t *bufferedTable) Close() error    { return errors.Join(t.buffer.Flush(), t.File.Close()) }
-
-func (t *bufferedTable) SyncTo(length int64) (fullSync bool, err error) {
-	if err := t.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return t.File.SyncTo(length)
 }
 
 type checkedTable struct {
