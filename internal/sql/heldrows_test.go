@@ -23,6 +23,28 @@ func TestTheRowsThatACursorHasReadAheadAreCounted(t *testing.T) {
 	}
 }
 
+func TestARowThatIsReadByKeyIsCountedOnce(t *testing.T) {
+	c, _ := open(t, "CREATE TABLE docs (id int PRIMARY KEY, body text)",
+		"INSERT INTO docs VALUES (1, repeat('x', 4000000))")
+	isRefused := func(id int) (refused bool) {
+		for i := 0; i < 20 && !refused; i++ {
+			got := c.ask("DECLARE c%d CURSOR FOR SELECT id FROM docs WHERE id = %d; MOVE 1 c%[1]d", i, id)
+			refused = strings.Contains(got, "ERROR 53200")
+		}
+		return refused
+	}
+	c.must("BEGIN")
+	if !isRefused(1) {
+		t.Error("twenty cursors hold 4 MB each")
+	}
+	c.must("ROLLBACK")
+	c.must("BEGIN")
+	c.must("INSERT INTO docs VALUES (2, repeat('x', 4000000))")
+	if isRefused(2) {
+		t.Error("each cursor was charged for the transaction's own row")
+	}
+}
+
 func TestValuesThatOutgrowTheirTextAreCounted(t *testing.T) {
 	c, _ := open(t, "CREATE TABLE sparse (id int UNIQUE, parent int REFERENCES sparse (id), "+
 		listOf(100, "c# text", ", ")+")")

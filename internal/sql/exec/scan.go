@@ -224,7 +224,10 @@ func (s *Scan) readOneRow(c *Context, emit func() error) error {
 	if err := c.doIn(txn, ops); err != nil || op.Row == nil || !op.Done {
 		return err
 	}
-	bytes := len(op.Key) + len(op.Row)
+	bytes := 0
+	if op.Written != 0 { // the transaction counts its own
+		bytes = len(op.Key) + len(op.Row)
+	}
 	defer c.Grow(-bytes)
 	if err := cmp.Or(c.Grow(bytes), c.tick()); err != nil {
 		return err
