@@ -33,3 +33,18 @@ func TestAFlappingNodeGetsItsLeasesBackEverMoreSlowly(t *testing.T) {
 		})
 	}
 }
+
+// Each stall comes soon after the leases have gone home, so the probation grows every time.
+func TestTheClusterSettlesSoonAfterAnyNumberOfFlaps(t *testing.T) {
+	runScenario(t, manyRanges, func(c *cluster) {
+		home := c.pin(world.USEast)
+		ranges := int64(len(c.splitInto("m", 5)) + 1)
+		for range 8 {
+			c.Partition(ids([]*node{home}), ids(without(c.nodes, home)), world.Hold)
+			c.pass(4 * second)
+			c.Heal()
+			c.pass(second)
+			c.within(25*second, "the leases go home", func() bool { return home.Stats().Leases == ranges })
+		}
+	})
+}

@@ -5,8 +5,9 @@ import "time"
 // Each lapse of support is a failover of all the node's leases. One lapse says nothing of the next, and the leases go
 // home at once. After a relapse the node must first keep its support for a probation, which doubles each time.
 const (
-	firstProbation, longestProbation = 5 * time.Second, 10 * time.Minute
-	// relapseWithin is for how long after a probation a lapse is a relapse, unless the probation itself was longer.
+	// A probation shows as degraded ranges, and so the longest bounds how soon a cluster settles after its last fault.
+	firstProbation, longestProbation = 5 * time.Second, 20 * time.Second
+	// relapseWithin is for how long after a probation a lapse is a relapse.
 	relapseWithin = time.Minute
 )
 
@@ -21,7 +22,7 @@ type flaps struct {
 func (f *flaps) lapse(now time.Duration) {
 	switch {
 	case f.serving:
-	case f.endsAt != 0 && now-f.endsAt < max(relapseWithin, f.probation):
+	case f.endsAt != 0 && now-f.endsAt < relapseWithin:
 		f.probation = min(max(2*f.probation, firstProbation), longestProbation)
 	default:
 		f.probation = 0
