@@ -28,6 +28,8 @@ type Page struct {
 	Rows   []Pair
 	Groups []row.Group // the same group may come more than once
 	Rest   []base.Span // what is still to be read
+
+	Examined int // how many rows the ranges have looked at for it, if that is known
 }
 
 // ScanBy is Txn.Scan for whoever has a Txn.Read.

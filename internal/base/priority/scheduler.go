@@ -23,6 +23,8 @@ const (
 	// In one round, the share of bulk work changes by one of these factors at most.
 	backOff, speedUp = 0.7, 1.25
 	shareRound       = 100 * time.Millisecond
+	// scanMemory is for how long after a scan the other nodes' waits count too. They report those twice a second.
+	scanMemory = time.Second
 	// lateness is how much of a rest that has lasted too long is made up for. Go's timers are up to 1 ms late.
 	lateness = 2 * time.Millisecond
 )
@@ -55,8 +57,9 @@ type Scheduler struct {
 	loginsPaid, bulkPaid time.Duration
 	linesPaid            map[Line]time.Duration // of the lines that have had work lately
 
-	bulkCores float64 // the share of bulk work
-	backlog   bool
+	bulkCores float64       // the share of bulk work
+	load      Load          // the latest
+	scannedAt time.Duration // when bulk work last had ranges scan for it
 	round     shareTally
 	stats     Stats
 }
@@ -97,6 +100,7 @@ func (s *Scheduler) Stats() Stats {
 type Load struct {
 	Used     time.Duration // the CPU time that the node has used since it started, for all classes
 	CoreWait time.Duration // how long their work now waits for a core
+	PeerWait time.Duration // how long it has lately waited on the busiest other nodes
 	Serving  bool          // the cluster has short transactions
 	Backlog  bool          // those of this node wait for credits
 }
@@ -106,7 +110,10 @@ func (s *Scheduler) Observe(l Load) {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.backlog = l.Backlog
+	s.load = l
+	if s.scannedAt != 0 && now-s.scannedAt < scanMemory {
+		l.CoreWait = max(l.CoreWait, l.PeerWait)
+	}
 	r := &s.round
 	r.waits += min(l.CoreWait, 3*longWait) // one hiccup is no queue
 	r.samples++
@@ -171,6 +178,15 @@ func (s *Scheduler) chargeBulk(line Line, slice time.Duration) time.Duration {
 	return rest
 }
 
+// noteScan reports whether the work of ranges is to be paid for. In an idle cluster it delays nobody.
+func (s *Scheduler) noteScan() bool {
+	now := s.host.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.scannedAt = now
+	return s.load.Serving
+}
+
 // Login waits until a login that will take so much CPU may begin, or until ctx is done. The caller bounds how many wait.
 func (s *Scheduler) Login(ctx context.Context, cost time.Duration) {
 	if s != nil {
@@ -182,7 +198,7 @@ func (s *Scheduler) chargeLogin(cost time.Duration) time.Duration {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.backlog {
+	if !s.load.Backlog {
 		return 0
 	}
 	// A node with a backlog wakes its tasks late, so the share is kept over a whole round.

@@ -2,6 +2,7 @@ package priority_test
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -225,5 +226,35 @@ func TestBulkWorkYieldsWhenTheCoresAreNotAllThere(t *testing.T) {
 	n.run()
 	if n.longestWait > 50*ms {
 		t.Errorf("a transaction waited for %v", n.longestWait)
+	}
+}
+
+func TestScansYieldToWaitsOnOtherNodes(t *testing.T) {
+	const rows, trip = 50_000, 100 * ms // 30 ms of the ranges' CPU
+	for _, c := range []struct {
+		load  priority.Load
+		cores float64
+	}{
+		{priority.Load{PeerWait: 10 * ms}, 4.8},
+		{priority.Load{Serving: true, PeerWait: ms}, 4.8},
+		{priority.Load{Serving: true, PeerWait: 10 * ms}, 0.1},
+	} {
+		n := newNode(t, 1, 1)
+		n.load = c.load
+		var scanned time.Duration
+		for range 16 {
+			work := n.scheduler.NewWork(func() (priority.Line, bool) { return priority.Line{}, true })
+			n.Go(func() {
+				for {
+					n.oversleep(trip)
+					if n.w.Now() > settling {
+						scanned += 30 * ms
+					}
+					work.AddScanned(context.Background(), rows)
+				}
+			})
+		}
+		n.run()
+		near(t, fmt.Sprintf("at %+v, scans", c.load), scanned.Seconds()/runTime.Seconds(), c.cores)
 	}
 }

@@ -13,6 +13,8 @@ const (
 	// slice is how long bulk work runs between rests. It is also the most that one look at the clock is charged for,
 	// since a longer gap has most likely been spent waiting for something else.
 	slice = time.Millisecond
+	// rowCost is about the CPU that a range takes to scan a narrow row.
+	rowCost = 600 * time.Nanosecond
 	// The clock is read about every lookEvery, and at least once in maxStride ticks.
 	lookEvery, maxStride = slice / 4, 256
 )
@@ -82,6 +84,18 @@ func (w *Work) look(ctx context.Context) {
 	}
 	w.lookedAt = now
 	w.untilLook = w.stride
+	w.payIfDue(ctx)
+}
+
+// AddScanned counts the rows that ranges have looked at for the work, on whichever nodes. It may rest as Tick does.
+func (w *Work) AddScanned(ctx context.Context, rows int) {
+	if w != nil && rows >= freeTicks && w.scheduler.noteScan() {
+		w.unpaid += time.Duration(rows) * rowCost
+		w.payIfDue(ctx)
+	}
+}
+
+func (w *Work) payIfDue(ctx context.Context) {
 	if w.unpaid < w.free {
 		return
 	}

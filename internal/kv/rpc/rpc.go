@@ -202,6 +202,7 @@ type Reply struct {
 
 	Groups    []row.Group  // Scan
 	Rest      base.Span    // Scan: the bounds of what is still to be read
+	Examined  int          // Scan: how many rows the range has looked at
 	Committed bool         // Prepare, QueryTxn: the outcome is known already
 	Overtaken bool         // Get, Scan, Recheck, Lock: a commit above the request's Time may have changed the answer
 	AllKeys   Packed       // QueryTxn, from the anchor
@@ -295,10 +296,13 @@ func (r *Reply) codeVoters(c *codec.Coder) {
 	}
 }
 
-// codeFlags codes Committed, Overtaken, and whether Holders follow, in one byte. Few replies have any.
+// codeFlags codes Committed, Overtaken, and whether Examined and Holders follow, in one byte. Few replies have any.
 func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
-	const committed, holders, overtaken = 1, 2, 4
+	const committed, holders, overtaken, examined = 1, 2, 4, 8
 	var flags uint8
+	if r.Examined > 0 {
+		flags |= examined
+	}
 	if r.Committed {
 		flags |= committed
 	}
@@ -312,6 +316,9 @@ func (r *Reply) codeFlags(c *codec.Coder) (hasHolders bool) {
 	if c.Reading() {
 		r.Committed = flags&committed != 0
 		r.Overtaken = flags&overtaken != 0
+	}
+	if flags&examined != 0 {
+		codec.Uint(c, &r.Examined)
 	}
 	return flags&holders != 0
 }

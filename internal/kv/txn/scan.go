@@ -22,6 +22,7 @@ const (
 
 // scanPace is what a transaction's scans have learned about how much to ask for at once.
 type scanPace struct {
+	examined   int  // see kv.Page; of the page that is being read
 	fan        int  // how many ranges the next one asks
 	manyGroups bool // a range has had more than fit in a small reply
 }
@@ -59,6 +60,8 @@ func (t *Txn) Read(ctx context.Context, q kv.Query) (page kv.Page, err error) {
 	if _, err := t.lock(ctx, changed, kv.Wait); err != nil {
 		return page, err
 	}
+	t.scans.examined = 0
+	defer func() { page.Examined = t.scans.examined }()
 	if q.Pushdown.Counts() {
 		return t.readTotals(ctx, q)
 	}
@@ -135,6 +138,7 @@ func (t *Txn) ask(ctx context.Context, q kv.Query, asked base.Span, each func(rp
 		call.Flags |= rpc.Reverse
 	}
 	return t.call(ctx, call, func(share rpc.Footprint, reply *rpc.Reply) error {
+		t.scans.examined += reply.Examined
 		each(share, reply)
 		return nil
 	})

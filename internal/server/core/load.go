@@ -76,7 +76,8 @@ func (c *Core) tellScheduler(coreWait time.Duration) {
 		return
 	}
 	c.cfg.Scheduler.Observe(priority.Load{
-		Used: c.cfg.CPU.Used(), CoreWait: coreWait, Serving: c.pacing.anyServing.Load(), Backlog: c.grantor.Limiting(),
+		Used: c.cfg.CPU.Used(), CoreWait: coreWait, PeerWait: time.Duration(c.pacing.queueing.Load()),
+		Serving: c.pacing.anyServing.Load(), Backlog: c.grantor.Limiting(),
 	})
 }
 

@@ -17,10 +17,11 @@ const (
 	syncsPerQueue = 8
 )
 
-// pacing is the node's part in pacing the cluster's moves. One task calls pace, and any may read the flags.
+// pacing is the node's part in pacing the cluster's moves. One task calls pace, and any may read the atomic fields.
 type pacing struct {
 	serving    atomic.Bool
-	anyServing atomic.Bool // this node is, or a live peer
+	anyServing atomic.Bool  // this node is, or a live peer
+	queueing   atomic.Int64 // see placement.Activity
 
 	pacer    placement.Pacer
 	requests int64         // at the last call
@@ -41,6 +42,7 @@ func (c *Core) pace() {
 	moving, transferring := c.replicas.AwaitingTurns()
 	activity := c.activity()
 	p.anyServing.Store(activity.Serving)
+	p.queueing.Store(int64(activity.Queueing))
 	c.replicas.SetPace(p.pacer.Update(activity, moving, transferring))
 }
 

@@ -356,6 +356,7 @@ func (s *Scan) readSpans(c *Context, q kv.Query, merge func([]row.Total) error, 
 		if err != nil {
 			return err
 		}
+		c.Env.Work.AddScanned(c.ctx(), page.Examined)
 		for _, group := range page.Groups {
 			if q.Pushdown.Group.Any() {
 				err = s.Table.Decode(base.Key(group.Key), group.Row, s.Slots, c.slots)

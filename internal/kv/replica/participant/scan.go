@@ -104,6 +104,7 @@ func (s *Server) scan(q *Request, table *locks.Table) *rpc.Reply {
 	}
 	left, full := q.readSlice(table, allowed)
 	q.gathered.reply.Groups = q.gathered.groups.List
+	q.gathered.reply.Examined += allowed - left
 	*allowance -= allowed - left
 	if q.Empty() {
 		return &q.gathered.reply
