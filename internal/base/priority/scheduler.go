@@ -25,6 +25,8 @@ const (
 	shareRound       = 100 * time.Millisecond
 	// scanMemory is for how long after a scan the other nodes' waits count too. They report those twice a second.
 	scanMemory = time.Second
+	// scanSpread is on how many nodes a scan is taken to fall, if there are so many: one in each region.
+	scanSpread = 5
 	// lateness is how much of a rest that has lasted too long is made up for. Go's timers are up to 1 ms late.
 	lateness = 2 * time.Millisecond
 )
@@ -101,6 +103,7 @@ type Load struct {
 	Used     time.Duration // the CPU time that the node has used since it started, for all classes
 	CoreWait time.Duration // how long their work now waits for a core
 	PeerWait time.Duration // how long it has lately waited on the busiest other nodes
+	Peers    int           // how many other nodes there are
 	Serving  bool          // the cluster has short transactions
 	Backlog  bool          // those of this node wait for credits
 }
@@ -178,13 +181,17 @@ func (s *Scheduler) chargeBulk(line Line, slice time.Duration) time.Duration {
 	return rest
 }
 
-// noteScan reports whether the work of ranges is to be paid for. In an idle cluster it delays nobody.
-func (s *Scheduler) noteScan() bool {
+// noteScan takes the CPU that ranges have spent on a scan, and returns about how much of that fell on any one node. In
+// an idle cluster it delays nobody, and is free.
+func (s *Scheduler) noteScan(cost time.Duration) time.Duration {
 	now := s.host.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.scannedAt = now
-	return s.load.Serving
+	if !s.load.Serving {
+		return 0
+	}
+	return cost / time.Duration(min(s.load.Peers+1, scanSpread))
 }
 
 // Login waits until a login that will take so much CPU may begin, or until ctx is done. The caller bounds how many wait.

@@ -238,6 +238,7 @@ func TestScansYieldToWaitsOnOtherNodes(t *testing.T) {
 		{priority.Load{PeerWait: 10 * ms}, 4.8},
 		{priority.Load{Serving: true, PeerWait: ms}, 4.8},
 		{priority.Load{Serving: true, PeerWait: 10 * ms}, 0.1},
+		{priority.Load{Serving: true, PeerWait: 10 * ms, Peers: 24}, 0.5},
 	} {
 		n := newNode(t, 1, 1)
 		n.load = c.load

@@ -89,8 +89,8 @@ func (w *Work) look(ctx context.Context) {
 
 // AddScanned counts the rows that ranges have looked at for the work, on whichever nodes. It may rest as Tick does.
 func (w *Work) AddScanned(ctx context.Context, rows int) {
-	if w != nil && rows >= freeTicks && w.scheduler.noteScan() {
-		w.unpaid += time.Duration(rows) * rowCost
+	if w != nil && rows >= freeTicks {
+		w.unpaid += w.scheduler.noteScan(time.Duration(rows) * rowCost)
 		w.payIfDue(ctx)
 	}
 }

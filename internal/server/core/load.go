@@ -77,7 +77,7 @@ func (c *Core) tellScheduler(coreWait time.Duration) {
 	}
 	c.cfg.Scheduler.Observe(priority.Load{
 		Used: c.cfg.CPU.Used(), CoreWait: coreWait, PeerWait: time.Duration(c.pacing.queueing.Load()),
-		Serving: c.pacing.anyServing.Load(), Backlog: c.grantor.Limiting(),
+		Peers: len(c.liveness.View().Peers), Serving: c.pacing.anyServing.Load(), Backlog: c.grantor.Limiting(),
 	})
 }
 
