@@ -13,8 +13,8 @@ const (
 	// leastBulkShare is what bulk work gets however busy the node is.
 	leastBulkShare = 0.1
 	// backlogLoginShare is what logins get while transactions wait for credits. More connections cannot commit more
-	// then, but a pool that may not grow at all times its requests out.
-	backlogLoginShare = 0.15
+	// then, but a pool that grows too slowly times its requests out, and asks again.
+	backlogLoginShare = 0.25
 	// Bulk work fills a node only up to fullShare, and leaves the other classes room to grow by a factor of headroom.
 	fullShare, headroom = 0.95, 1.15
 	// longWait is the mean wait for a core at which bulk work backs off, whatever seems to be spare. Another program

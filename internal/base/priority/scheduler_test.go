@@ -202,7 +202,7 @@ func TestACancelledStatementEndsItsRest(t *testing.T) {
 }
 
 func TestLoginsAreSlowedOnlyByABacklog(t *testing.T) {
-	for backlog, want := range map[bool]float64{false: 1, true: 0.15} {
+	for backlog, want := range map[bool]float64{false: 1, true: 0.25} {
 		n := newNode(t, 1, 1)
 		n.load.Backlog = backlog
 		for range 8 {
