@@ -69,6 +69,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Reading a transaction whole off the wire](wire-protocol.md)
 - [Keeping one statement from killing a node](memory-limits.md)
 - [A storm of new connections](connection-storms.md)
+- [Priorities inside a node](priorities.md)
 - [Getting PostgreSQL's answers for operators and functions](matching-postgresql.md)
 - [PostgreSQL as the oracle for whole statements](sql-oracle.md)
 - [Functions and triggers, over a transaction that has one version of each row](routines.md)
