@@ -71,6 +71,7 @@ type Session struct {
 	execution execution
 	bound     boundMethods
 	out       output
+	timer     statementTimer
 	lost      error // why the client cannot be reached
 
 	steps            []step
@@ -287,6 +288,7 @@ func (s *Session) Run(ctx context.Context, requests []Request) error {
 		}
 	}
 	s.publish(nil)
+	s.timer.stop()
 	s.deadline = time.Time{} // a Sync that comes later has no part in that statement's time
 	s.queryText = ""
 	s.current = nil
@@ -342,6 +344,7 @@ func (s *Session) ready(st *step) {
 
 // fail reports an error, and ends or spoils the transaction.
 func (s *Session) fail(err error, at *step) {
+	s.timer.stop()
 	e := sqlerr.From(err)
 	if errors.Is(err, context.Canceled) && s.parent.Err() != nil && e.Code != sqlerr.OutcomeUnknown {
 		s.lost = s.parent.Err()
@@ -407,13 +410,8 @@ func (s *Session) runStep(st *step) error {
 	s.env.Zone = s.settings.current.Zone
 	s.env.Styles = s.settings.current.Styles
 	if timeout := s.settings.current.StatementTimeout; timeout > 0 {
-		var cancel context.CancelFunc
-		s.deadline = cmp.Or(s.runner.deadline(), time.Now().Add(timeout))
-		s.env.Context, cancel = context.WithDeadline(s.ctx, s.deadline)
-		defer func() {
-			cancel()
-			s.env.Context = s.ctx
-		}()
+		s.beginTimedStep(st, timeout)
+		defer s.endTimedStep(st)
 	}
 	defer s.account.ReleaseScratch()
 	defer s.locks.ReleaseAdvisoryAside()
