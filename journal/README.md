@@ -9,6 +9,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Leases from support between pairs of nodes](leases.md)
 - [Where a lost region's leases go](spreading-leases.md)
 - [Elections with one candidate](elections.md)
+- [A failover with more ranges than the survivors can take at once](crowded-failovers.md)
 - [Testing our part of Raft against the library](consensus.md)
 - [A commit in one round, and forgetting it afterwards](commit.md)
 - [Hot rows: escrow in the leaseholder's memory, and whole rows on disk](hot-rows.md)

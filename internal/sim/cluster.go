@@ -39,6 +39,8 @@ type cluster struct {
 	rules
 	feed changeReader
 
+	shardsSlower float64 // if above one, the shards' work costs so many times as much, as if there were more ranges
+
 	unclosed []*mvcc.Store
 	reshaped Reshaped
 	damaged  bool // a scenario has changed rows behind the replicas' backs

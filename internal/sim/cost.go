@@ -38,8 +38,9 @@ func (c *cluster) giveCPU(p *world.Process) func(replica.Work) {
 	}
 	p.SetCPU(world.CPU{Cores: c.cores, PerWake: wakeCost, PerMessage: messageCost})
 	return func(w replica.Work) {
-		p.Compute(requestCost*time.Duration(w.Requests) + replicaMessageCost*time.Duration(w.Messages) +
-			applyCost*time.Duration(w.Applied) + visitCost*time.Duration(w.Visits))
+		cost := requestCost*time.Duration(w.Requests) + replicaMessageCost*time.Duration(w.Messages) +
+			applyCost*time.Duration(w.Applied) + visitCost*time.Duration(w.Visits)
+		p.Compute(time.Duration(float64(cost) * max(c.shardsSlower, 1)))
 	}
 }
 

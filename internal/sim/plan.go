@@ -87,6 +87,7 @@ func randomPlan(seed uint64) *plan {
 	if seed%5 < 2 {
 		p.limits.AppendBytes = 100 // an entry or two, so that a follower can have a part of what it lacks
 	}
+	p.limits.Elections = []int{0, 1, 1}[seed/7%3]
 	p.limits.GeneralEvery = []int{0, 0, 0, 0, 1, 3, 10}[seed%7]
 	p.echoes = seed%3 != 1
 	if seed%16 == 7 {

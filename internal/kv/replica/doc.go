@@ -18,7 +18,7 @@
 //	loop         the inbox, the timers and the outboxes       shard.go takes the turns
 //	wire         the messages                                 message.go dispatches them
 //	participant  locks, reads and prepares                    serve.go
-//	lease        who may vote, and who may serve              election.go, lease.go
+//	lease        who may vote, and who may serve              election.go, queue.go, lease.go
 //	consensus    Raft                                         raft.go, followers.go
 //	logsync      one fsync for all ranges                     disk.go
 //	state        what an entry does to a range                apply.go

@@ -29,7 +29,11 @@ func (r *replica) follow(leader directory.ReplicaID, run uint32) {
 	if peer := r.shard.peers.View.Peers[leader.Node()]; peer.GivenTo == run {
 		promise.Epoch = peer.Given
 	}
+	stood := r.voter.Stands()
 	r.tickAt(r.voter.Follow(r.shard.loop.Now, promise))
+	if stood && !r.voter.Stands() {
+		r.shard.elections.End(r)
+	}
 }
 
 func (r *replica) tickAt(at time.Duration) {
@@ -46,7 +50,7 @@ func (r *replica) situation() *lease.Situation {
 		Self: r.id, Members: r.state.Descriptor, Term: r.term(), HasVoted: hard.Term == r.term() && hard.Vote != 0,
 		Log: r.log.Last(), MinElectableLog: repair.MinElectableLog(hard),
 		Restarted: !s.store.mayVote.Load(), NodeStalled: s.store.Stalled(), CannotApply: r.stall != nil,
-		Returning: r.hushed(),
+		Returning: r.hushed(), Crowded: s.elections.called != r && s.elections.Crowded(),
 	}
 	return &s.situation
 }
@@ -63,6 +67,16 @@ func (r *replica) carryOut(fx *lease.Effects) {
 		r.sendForVoter(&fx.Send[i])
 	}
 	r.tickAt(fx.TickAt)
+	queue := &r.shard.elections
+	if fx.Joins {
+		queue.Join(r, fx.Line)
+	}
+	if fx.Stood {
+		queue.Begin(r, r.shard.loop.Now)
+	}
+	if !r.voter.Stands() && r.lead == nil {
+		queue.End(r)
+	}
 	if fx.Admit.Kind != 0 {
 		request := voteRequest(&fx.Admit)
 		r.raft.Step(&request)

@@ -133,6 +133,7 @@ func (l *leader) establish() {
 		// Whatever an earlier leader served was past before this one was elected.
 		l.lease.Serve(max(now.Latest, l.state.InheritedMaxServed))
 		l.takeUpRecords(occasion{term: l.r.term()})
+		l.shard.elections.Serve(l.r, l.shard.loop.Now)
 		l.queueUpdate()
 		l.r.tickIn(0)
 	}
@@ -178,6 +179,7 @@ func (l *leader) tickLease() bool {
 			return s.peers.Live(id.Node()) && l.support(id) != 0
 		})
 		facts.Serving = facts.Supported && l.txns.Started() && l.covers(now.Latest)
+		facts.Excused = !facts.Serving && l.merelySlow(facts.Supported)
 	}
 	switch l.lease.Tick(facts) {
 	case lease.AwaitPast:
@@ -229,6 +231,7 @@ func (l *leader) end() {
 	r := l.r
 	s := l.shard
 	r.lead = nil
+	s.elections.End(r)
 	followers := make([]directory.ReplicaID, 0, len(l.followers))
 	for _, f := range l.followers {
 		followers = append(followers, f.id)

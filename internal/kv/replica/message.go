@@ -90,6 +90,8 @@ func (r *replica) receive(from base.Process, m *wire.Message) {
 		r.onRaft(from, m)
 	case wire.PreVote, wire.PreVoteGranted, wire.PreVoteRefused, wire.Withdrawn:
 		r.onElection(m)
+	case wire.Wanted:
+		r.onWanted()
 	case wire.Released:
 		r.voter.OnReleased(m.Sender(), m.Term)
 	case wire.RecoveryProof:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -58,11 +59,12 @@ type shard struct {
 	warnAt           time.Duration // see warnsAtOnce
 
 	// The work beside it, each part of which keeps its own state.
-	flows    *transfer.Flows
-	sender   *transfer.Sender
-	receiver *transfer.Receiver
-	reshape  *reshape.Shard
-	repair   *repair.Shard
+	elections elections
+	flows     *transfer.Flows
+	sender    *transfer.Sender
+	receiver  *transfer.Receiver
+	reshape   *reshape.Shard
+	repair    *repair.Shard
 }
 
 // scratch means nothing between two turns. It is kept to spare allocations.
@@ -92,6 +94,7 @@ func newShard(st *Store, index int) *shard {
 	s.server.Cache.Config = cacheConfig(s.cfg)
 	s.loop.Init(s.cfg, host.ShardPort+host.Port(index), st.workers.Add(s.run))
 	s.peers.Init(s.cfg, &s.loop)
+	s.elections.Queue = lease.NewQueue[*replica](cmp.Or(st.cfg.Limits.Elections, DefaultLimits.Elections))
 	shared := env.Shard{
 		Config: s.cfg, Loop: &s.loop, Peers: &s.peers, Rows: &s.rows, Storage: &st.storage, Syncer: &st.syncer,
 	}
@@ -151,6 +154,7 @@ func (s *shard) take(events []loop.Event) {
 	s.settle()
 	s.takeAnnouncements()
 	s.tickDue()
+	s.startElections()
 	s.settle()
 	s.reshape.GiveTurns()
 	s.flows.Run()

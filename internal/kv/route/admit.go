@@ -77,17 +77,26 @@ func (r *Router) locate(c *Call, nodes []base.NodeID) (_ []base.NodeID, served b
 	return nodes, served
 }
 
+// wantEvery is how often a waiting call asks for its range's election to go ahead of others.
+const wantEvery = 500 * time.Millisecond
+
 func (r *Router) awaitLeaseholders(ctx context.Context, c *Call, ticket *admission.Ticket) error {
 	ticket.NoteDelay()
 	r.awaiting.Add(1)
 	defer r.awaiting.Add(-1)
 	began := r.cfg.Host.Now()
 	var room [2 * fewSubRequests]base.NodeID
+	var wantAt time.Duration
 	for waited := time.Duration(0); waited < CallTimeout; waited = r.cfg.Host.Now() - began {
 		waiters := r.awaiting.Load()
 		// An admitted transaction is not refused, because its work so far would be wasted.
 		if waited >= admission.MaxWait && waiters > maxLongWaiters && !ticket.Admitted() {
 			return r.refusal("a range that it needs has no leaseholder yet, and many transactions wait already")
+		}
+		// A lease that its holder has given up is as a rule being transferred, which needs no reminder.
+		if e := c.unserved; e != nil && waited >= wantAt && (waited >= wantEvery || !r.cfg.Running(e.Publisher)) {
+			r.cfg.Wanted(e.Descriptor)
+			wantAt = waited + wantEvery
 		}
 		c.Signal.Wait(ctx, lookForLeaseholder+time.Duration(waiters)*lookPerWaiter)
 		if err := ctx.Err(); err != nil {

@@ -26,6 +26,8 @@ func gateway(leaseholder base.NodeID, cutOff bool) *Router {
 	return New(Config{
 		Host: h, Directory: ranges, Limiter: admission.NewLimiter(1, h),
 		Answering: func(p base.Process) bool { return p.Node == 1 },
+		Running:   func(p base.Process) bool { return p.Node == 1 },
+		Wanted:    func(*directory.Descriptor) {},
 		CutOff:    func() bool { return cutOff },
 	})
 }

@@ -55,6 +55,7 @@ type Config struct {
 	CutOff     func() bool                             // whether this node seems to have lost the other regions
 	Limiter    *admission.Limiter                      // takes the grants that come with replies
 	Unanswered func(base.NodeID)                       // called when a leaseholder has left a request unanswered for long
+	Wanted     func(*directory.Descriptor)             // called while a request waits for a range's election
 	Nearby     func(*directory.Descriptor) base.NodeID // a live replica in this region, or zero
 
 	// Proxy returns a healthy replica of a range in this region that reaches its leaseholder in another, or else zero.
@@ -398,6 +399,8 @@ func (r *Router) dispatch(c *Call, whole *subRequest, expected []*directory.Entr
 		if to != 0 {
 			l.due = now + l.silence()
 			r.send(l, to, now)
+		} else if !r.cfg.Running(entry.Publisher) {
+			r.cfg.Wanted(entry.Descriptor)
 		}
 	}
 }

@@ -194,7 +194,7 @@ func New(cfg Config) (*Core, error) {
 		Host: cfg.Host, Network: c.detours, Directory: &c.directory.Map, Limiter: c.limiter, Sizes: cfg.Limits.Sizes,
 		Running: c.running, Answering: c.answering, Nearby: c.nearby, Unanswered: c.suspect,
 		Proxy: c.proxy, ProxyAnswers: c.proxyAnswers, SendVia: c.detours.SendVia, AlwaysUsesProxies: cfg.AlwaysUsesProxies,
-		CutOff: c.cutOff.Load,
+		CutOff: c.cutOff.Load, Wanted: func(d *directory.Descriptor) { c.replicas.Want(d) },
 	})
 	c.txns = txn.New(c.life, txn.Config{
 		Self: cfg.Self, Host: cfg.Host, Network: c.detours, Clock: c.clock, Router: c.router, Limiter: c.limiter, Working: c.working,

@@ -89,6 +89,7 @@ type Limits struct {
 	MergeAfter  time.Duration // how long small neighbours are cold before they merge; zero: never
 	Audits      time.Duration // between the consistency checks that a node starts, at least; zero: none
 	LockBytes   int64         // of the locks in the ranges that the node leads, and of large commits; zero: no limit
+	Elections   int           // that a shard has under way, at most: see lease.Queue; zero: the default
 	Sizes       rpc.SizeLimits
 
 	CacheBytes   int64         // of what the leaseholders remember of their rows: see package rowcache
@@ -102,7 +103,7 @@ type Limits struct {
 var DefaultLimits = Limits{
 	RangeBytes: 512 << 20, RangeRate: 500, LogBytes: 4 << 30, ChunkBytes: 256 << 10, Retention: 5 * time.Minute,
 	Checkpoints: 10 * time.Second, MergeAfter: 2 * time.Minute, Audits: 2 * time.Second,
-	CacheBytes: 8 << 20, FiltersAfter: 15 * time.Second,
+	CacheBytes: 8 << 20, FiltersAfter: 15 * time.Second, Elections: 512,
 }
 
 const (

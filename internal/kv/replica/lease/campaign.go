@@ -79,6 +79,8 @@ func (v *Voter) stand(s *Situation, place uint8, fx *Effects) {
 	assert.That(v.free(s, false), "range %d has a candidate that is not free", s.Members.ID)
 	e := v.election
 	e.nominated = false
+	e.queued = false
+	fx.Stood = true
 	e.campaign = &campaign{bid: bid{s.Log, place, s.Self}, term: s.Term + 1}
 	v.ask(s, fx)
 	v.countPreVotes(s, fx)

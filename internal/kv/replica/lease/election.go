@@ -38,6 +38,8 @@ type election struct {
 
 	firstCampaignAt time.Duration // when the first in line should stand; zero until the replica is free
 	nominated       bool          // it stands at once, whatever its place
+	queued          bool          // it waits in its shard's Queue
+	wanted          bool          // a request waits for the range
 	campaign        *campaign     // nil unless it stands
 	attempts        int           // how often it has asked for votes, or would have but for MinElectableLog
 }
@@ -269,10 +271,44 @@ func (v *Voter) awaitTurn(s *Situation, fx *Effects) {
 		wait := e.resendAfter(s)
 		e.firstCampaignAt = s.Now + wait - time.Duration(v.place(s))*successorDelay // it has had its turn in line
 		fx.tickAt(s.Now + wait)
+	case s.Crowded && !e.nominated:
+		fx.Joins = !e.queued
+		fx.Line = wantedLine
+		if !e.wanted {
+			fx.Line += 1 + Line(min(place, lastPlace))
+		}
+		e.queued = true
 	default:
 		v.stand(s, place, fx)
 	}
 }
+
+// LeaveQueue takes the replica's turn, and reports whether it was still waiting for that.
+func (v *Voter) LeaveQueue() bool {
+	if v.election == nil || !v.election.queued {
+		return false
+	}
+	v.election.queued = false
+	return true
+}
+
+// Hurry notes that a request waits for the election, and reports whether to call Tick. The successors all hear that at
+// once, so those in a Queue keep their distances from now.
+func (v *Voter) Hurry(now time.Duration) bool {
+	e := v.election
+	if e == nil || e.wanted {
+		return false
+	}
+	e.wanted = true
+	if !v.LeaveQueue() {
+		return false
+	}
+	e.firstCampaignAt = now
+	return true
+}
+
+// Stands reports whether the replica is a candidate.
+func (v *Voter) Stands() bool { return v.election != nil && v.election.campaign != nil }
 
 // place returns how many replicas should stand before this one.
 func (v *Voter) place(s *Situation) uint8 {

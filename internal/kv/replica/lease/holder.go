@@ -10,6 +10,8 @@ import (
 const (
 	// unleasedTimeout is how long a leader goes without a lease before it steps down.
 	unleasedTimeout = 1500 * time.Millisecond
+	// SlowTimeout is the same for one that has a quorum. If that is merely slow, another election would be no quicker.
+	SlowTimeout = 3 * unleasedTimeout
 	// transferTimeout is how long a leader waits for its transferee to be elected before it steps down.
 	transferTimeout = 1500 * time.Millisecond
 )
@@ -93,6 +95,7 @@ type Leadership struct {
 	Supported   bool // the node can tell the time, and a live quorum is bound to this leader
 	Serving     bool // it has applied all earlier terms' entries, and the lease covers the present
 	FeedsQuorum bool // it only waits for a follower to catch up, which another leader would have to begin again
+	Excused     bool // a failover explains why it has no lease yet
 }
 
 // Verdict is what a leader must do after a Tick.
@@ -116,10 +119,10 @@ func (h *Holder) Tick(l Leadership) Verdict {
 	}
 	limit := unleasedTimeout + 2*l.Slowness
 	if l.Supported {
-		limit *= 3 // a quorum that is merely slow would be no quicker for another election
+		limit = SlowTimeout + 6*l.Slowness
 	}
 	switch {
-	case h.unleasedAt != 0 && l.Now-h.unleasedAt > limit:
+	case h.unleasedAt != 0 && l.Now-h.unleasedAt > limit && !l.Excused:
 		return StepDown
 	case h.transferee != 0 && l.Now-h.transferAt > transferTimeout:
 		return StepDown

@@ -66,6 +66,7 @@ type Situation struct {
 	NodeStalled bool // its disk or its network is stuck, so it could not lead
 	CannotApply bool // it could not serve, but its log may be the only one that can win
 	Returning   bool // the node has been away, and leaders are still getting in touch with its replicas
+	Crowded     bool // the shard has all the elections that it can take, and it is not this replica's turn
 }
 
 func (s *Situation) isPast(t base.Timestamp) bool { return isPast(t, s.Earliest) }
@@ -94,6 +95,11 @@ type Effects struct {
 	StartVote uint64
 	// BelowMinElectable says that the replica has long been unable to stand because of MinElectableLog.
 	BelowMinElectable bool
+	// Stood says that a campaign has begun, which the shard's Queue must count.
+	Stood bool
+	// Joins says that the replica must be put in a Line of that Queue.
+	Joins bool
+	Line  Line
 }
 
 func (fx *Effects) tickAt(at time.Duration) {

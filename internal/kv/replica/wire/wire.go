@@ -68,6 +68,8 @@ const (
 
 	Salvage // for the whole node: under order Nonce, start Descriptor with the rows that you have. See repair/leftovers.go
 
+	Wanted // a request waits for the range to have a leader
+
 	// These two are not Messages: see typed.go.
 	AppendKind
 	AckKind
@@ -104,7 +106,8 @@ func (m *Message) ofPreVoteRound() bool { return m.Kind >= PreVote && m.Kind <= 
 
 // OfElection reports whether the message travels on the Control class, where it waits behind no range's log.
 func (m *Message) OfElection() bool {
-	return m.ofPreVoteRound() || m.Kind == Raft && (m.Type == raftpb.MsgVote || m.Type == raftpb.MsgVoteResp)
+	return m.ofPreVoteRound() || m.Kind == Wanted ||
+		m.Kind == Raft && (m.Type == raftpb.MsgVote || m.Type == raftpb.MsgVoteResp)
 }
 
 // EndsLease reports whether a message may tell, or rest on, the news that all that a leader has served is past. It then
