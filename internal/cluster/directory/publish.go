@@ -37,6 +37,9 @@ type Directory struct {
 	cfg  Config
 	wake host.Signal
 
+	inbox     inbox
+	delivered host.Signal
+
 	mu          sync.Mutex
 	changes     uint64 // published here
 	unsent      []Entry
@@ -87,11 +90,14 @@ func (b *batch) Code(c *codec.Coder) {
 
 // New returns an empty directory.
 func New(cfg Config) *Directory {
-	return &Directory{cfg: cfg, wake: cfg.Host.NewSignal(), sources: map[base.NodeID]*source{}}
+	return &Directory{
+		cfg: cfg, wake: cfg.Host.NewSignal(), delivered: cfg.Host.NewSignal(), sources: map[base.NodeID]*source{},
+	}
 }
 
-// Start sends batches until ctx is done.
+// Start sends batches, and applies those that are delivered, until ctx is done.
 func (d *Directory) Start(ctx context.Context) {
+	d.cfg.Host.Go(func() { d.applyInbox(ctx) })
 	d.cfg.Host.Go(func() {
 		for ctx.Err() == nil {
 			if wait := d.untilDue(); wait > 0 {
@@ -232,7 +238,7 @@ func (d *Directory) send(to base.NodeID, b *batch) {
 	d.cfg.Network.Send(to, host.Live, host.DirectoryPort, codec.Append(nil, b))
 }
 
-// Receive takes a message for host.DirectoryPort.
+// Receive applies a message for host.DirectoryPort, which may take long: see Deliver.
 func (d *Directory) Receive(from base.Process, message []byte) {
 	var b batch
 	if codec.Decode(message, &b) != nil {

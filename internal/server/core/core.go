@@ -298,7 +298,7 @@ func (c *Core) Receive(from base.Process, port host.Port, message []byte) {
 	case host.MembershipPort:
 		c.membership.Receive(from, message)
 	case host.DirectoryPort:
-		c.directory.Receive(from, message)
+		c.directory.Deliver(from, message)
 	case host.DetourPort:
 		c.detours.Receive(from, message)
 	case host.ReplyPort:
