@@ -75,6 +75,8 @@ So the reports pay with two thirds to three quarters of their speed. Some of tha
 - We thought that a statement's own CPU was enough to count. A sum over a table is done by the ranges, and p99 was 313 ms, against
   392 with no scheduler. A scan's reply now says how many rows it has examined, at a nominal 0.6 µs each.
 - Charging all those rows to the gateway's share cut the sums from 372 to 24 and 43. They are now spread over five nodes.
+- A scan of 400 ranges counted as traffic, and so gave way to itself: on an idle node, forty sums rested for 5 s of their 8. A scan
+  that reaches an end of its range is no longer traffic, and they do not rest at all. A bulk load still is.
 
 ## Logins
 

@@ -224,7 +224,8 @@ type counters struct {
 	snapshotsSent, splits, merges             atomic.Int64
 }
 
-// TableRequests returns how many requests for users' rows this node's leaseholders have had.
+// TableRequests returns how many requests for users' rows this node's leaseholders have had, but for scans that
+// reach an end of their range.
 func (st *Store) TableRequests() (sum int64) {
 	for _, s := range st.shards {
 		sum += s.reshape.Count.TableRequests.Load()

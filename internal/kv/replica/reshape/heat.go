@@ -23,7 +23,10 @@ func (l *Range) NoteRequest(q *participant.Request) (soon, now bool) {
 		return false, false
 	}
 	s := l.shard
-	if q.First() >= kv.FirstTableKey {
+	// A scan of a table asks hundreds of ranges. If that counted as traffic, the scan would give way to itself.
+	span := l.state.Descriptor.Span
+	sweeps := q.Kind == rpc.Scan && (q.Bounds().Start <= span.Start || q.Bounds().End >= span.End)
+	if q.First() >= kv.FirstTableKey && !sweeps {
 		s.Count.TableRequests.Add(1)
 	}
 	hasHome := l.state.Descriptor.Home != ""
