@@ -3,7 +3,9 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -11,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
 )
 
 // sortedFiles is the one way in which writes reach Pebble. It takes entries in the order of their keys, from any source
@@ -33,6 +36,23 @@ type sortedFiles struct {
 
 // stagedSuffix ends the name of a file that Pebble does not have yet.
 const stagedSuffix = ".staged"
+
+// stagingFS hands staged files to Pebble by renaming them. Pebble would make a hard link, which some file systems
+// refuse, and then remove the old name.
+type stagingFS struct{ vfs.FS }
+
+func (fs *stagingFS) Link(from, to string) error {
+	assert.That(strings.HasSuffix(from, stagedSuffix), "%s is linked, and is not staged", from)
+	return fs.Rename(from, to)
+}
+
+func (fs *stagingFS) Remove(name string) error {
+	err := fs.FS.Remove(name)
+	if strings.HasSuffix(name, stagedSuffix) && errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
 
 // newSortedFiles begins files that remove what the store has within some spans, but none of their own entries.
 // The caller must call discard in the end.
@@ -127,11 +147,7 @@ func (f *sortedFiles) ingest() error {
 	if err := f.finishFile(nil); err != nil {
 		return err
 	}
-	err := f.store.db.Ingest(context.Background(), f.paths)
-	if err == nil {
-		f.paths = nil // Pebble has removed those names
-	}
-	return err
+	return f.store.db.Ingest(context.Background(), f.paths)
 }
 
 // discard removes the files, unless they were ingested. What it cannot remove, the next Open does.

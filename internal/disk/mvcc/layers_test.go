@@ -356,3 +356,19 @@ func TestALoadInOrderIsWrittenOnce(t *testing.T) {
 		t.Errorf("%d files of %d flushes went straight to the last level", m.Levels[6].TablesIngested, flushes)
 	}
 }
+
+func TestAFlushNeedsNoHardLinks(t *testing.T) {
+	var refusals atomic.Int32
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpLink && refusals.Add(1) < 3 {
+			return syscall.EPERM
+		}
+		return nil
+	})))
+	defer s.Close()
+	fill(t, s, 0, 100, 1)
+	must(t, s.Flush())
+	if failures := s.Metrics().BackgroundErrors; failures > 0 {
+		t.Errorf("it failed %d times", failures)
+	}
+}

@@ -173,7 +173,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		events.CompactionBegin = func(pebble.CompactionInfo) { opts.Background() }
 	}
 	o := &pebble.Options{
-		FS:                      &checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption},
+		FS:                      &stagingFS{&checkedFS{cmp.Or(opts.FS, vfs.Default), s.foundCorruption}},
 		Comparer:                comparer,
 		FormatMajorVersion:      pebble.FormatValueSeparation,
 		DisableWAL:              true,
