@@ -163,7 +163,7 @@ func (s *Store) filtersFitInCache() bool {
 // repeatableRuns is how many flushes a Repeatable store compacts together.
 const repeatableRuns = 4
 
-// pebbleOptions holds the tuning. The measurements are in journal/storage-tuning.md.
+// pebbleOptions holds the tuning. The measurements are in journal/storage-tuning.md and journal/arena.md.
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	events := &pebble.EventListener{
 		BackgroundError: s.backgroundError, DataCorruption: s.foundCorruption,
@@ -184,8 +184,8 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		MemTableSize: 256 << 10, // it stays empty
 
 		// Every flush spans all keys, so each compaction out of level 0 rewrites the level below. Five replicas pay for
-		// that, and one for a read of each flush that waits. Pebble counts a flush twice, so this is eight.
-		L0CompactionThreshold:      16,
+		// that, and one for a read of each flush that waits. Pebble counts a flush twice, so this is six.
+		L0CompactionThreshold:      12,
 		L0StopWritesThreshold:      maxRuns,
 		LBaseMaxBytes:              max(4*int64(s.arenaBytes), 64<<20),
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(opts.Compactions, 1) },
