@@ -62,6 +62,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [How long should a busy node wait to fill a frame?](filling-frames.md)
 - [A shared Raft log that may grow for an hour](raft-log.md)
 - [What a row costs in Pebble, and finding old versions cheaply](storage-tuning.md)
+- [An arena in place of the memtable, and a cheaper collection](arena.md)
 
 ## SQL
 - [One-shot transactions run optimistically, with their answers held back](whole-transactions-in-sql.md)

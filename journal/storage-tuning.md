@@ -1,6 +1,6 @@
 # What a row costs in Pebble, and finding old versions cheaply
 
-Status: in use. This entry dates from b9c1ebf.
+Status: in use, but [an arena](arena.md) has replaced the memtable. This entry dates from b9c1ebf.
 
 **Problem.** Every replica writes six rows for each transfer, at random places. That is among the largest costs of a
 transfer, so we looked for a setting that lowers it.
