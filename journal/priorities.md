@@ -68,6 +68,10 @@ regionfast bench ledger --cores-per-region 1 --accounts 100000 --ranges 2000 --m
 
 So the reports pay with two thirds to three quarters of their speed. Some of that is headroom which might be won back.
 
+The last change below came after those runs. With it, on the shared machine at 600 a second, the generated rows gave a p99 of 159 ms.
+The sums gave 0.7, 6.8 and 2.5 s, while other programs had 23, 44 and 45% of the nodes' cores. The build of the table gave 34 s at 55%.
+So those runs say nothing of that change, and the sums should be run again on a quiet machine.
+
 **Wrong guesses,** each from single runs of 15 s at 600 a second on the shared machine.
 
 - We first let bulk work keep whatever brought the node to half of its cores, so that another program's noise would not slow
