@@ -64,9 +64,26 @@ Five real nodes had 570,000 ranges and half a core each, on an overloaded machin
 and let their leases lapse, with no node lost. In a profile of 8 s, the directory took 1.19 s of the readers' 1.30 s,
 and 0.71 s of that went to answering questions. Its messages now wait in an inbox, for a goroutine of their own.
 
+## 600,000 ranges on real nodes
+
+Five nodes with `--memory 2800MiB` shared six cores with other work, on a machine with a load average of 150. us-east
+was killed with 120,000 leases. These are single runs, and the times say little.
+
+| Design | Every range had a leader | Elections | CPU of the survivors |
+| --- | --- | --- | --- |
+| As above | after 24 s, and then all was quiet | 160,000 | 103 s |
+| Later successors held back while the first ones advance, and no transfers meanwhile | not in 30 s; 29,000 had none | 125,000 | 130 s |
+
+The first run's further 40,000 elections were, by the counts of leases, those that the nearest region took and passed
+on. The second design was to spare them, and is the commit "lease: hold later successors back while the first ones
+advance". It was ahead until 12 s. Then one node lost 22,000 leases, and few elections ended although the cores were
+full. No node was sick, and no link broken. **The cause is not known, and the first design may share it.** The nodes
+were near their limit of memory, so Go's collector is one suspect. Another is transfers, which still time out in 1.5 s.
+
 ## What to do next
 
-- In that profile `takeNews` took 29% and `sendUpdates` 21%. They walk all replicas or all leaders whenever a node's
-  fitness or support changes, which a sick node's does every second or two.
+- Repeat those runs on a quiet machine, with more memory and a profile.
+- In the profile of 570,000 ranges `takeNews` took 29% and `sendUpdates` 21%.
+  They walk all replicas or all leaders whenever a node's fitness or support changes.
 - A node whose links are judged broken still lets its leases lapse during a failover.
 - The directory's `answer` still walks every range for each question.

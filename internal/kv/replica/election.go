@@ -29,12 +29,10 @@ func (r *replica) follow(leader directory.ReplicaID, run uint32) {
 	if peer := r.shard.peers.View.Peers[leader.Node()]; peer.GivenTo == run {
 		promise.Epoch = peer.Given
 	}
-	stood, queued := r.voter.Stands(), r.voter.Queued()
+	stood := r.voter.Stands()
 	r.tickAt(r.voter.Follow(r.shard.loop.Now, promise))
 	if stood && !r.voter.Stands() {
 		r.shard.elections.End(r)
-	} else if queued && !r.voter.Queued() {
-		r.shard.elections.Relieve(r.shard.loop.Now)
 	}
 }
 

@@ -156,9 +156,7 @@ func (s *shard) take(events []loop.Event) {
 	s.tickDue()
 	s.startElections()
 	s.settle()
-	if !s.elections.Advancing(s.loop.Now) || !s.elections.Crowded() { // a long failover outlasts peers.FailoverTime
-		s.reshape.GiveTurns()
-	}
+	s.reshape.GiveTurns()
 	s.flows.Run()
 	if s.loop.Now >= s.closing.due() {
 		s.sendUpdates()

@@ -285,15 +285,12 @@ func (v *Voter) awaitTurn(s *Situation, fx *Effects) {
 
 // LeaveQueue takes the replica's turn, and reports whether it was still waiting for that.
 func (v *Voter) LeaveQueue() bool {
-	if !v.Queued() {
+	if v.election == nil || !v.election.queued {
 		return false
 	}
 	v.election.queued = false
 	return true
 }
-
-// Queued reports whether the replica waits in a Queue.
-func (v *Voter) Queued() bool { return v.election != nil && v.election.queued }
 
 // Hurry notes that a request waits for the election, and reports whether to call Tick. The successors all hear that at
 // once, so those in a Queue keep their distances from now.

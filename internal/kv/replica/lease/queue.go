@@ -35,7 +35,6 @@ type Queue[R comparable] struct {
 	underWay    map[R]time.Duration // since when
 	begun       []begun[R]          // in order, with some that have ended
 	servedAt    time.Duration       // when the last of them gave a lease, or zero
-	relievedAt  time.Duration       // when one that waited last heard of a leader on another node, or zero
 }
 
 type begun[R comparable] struct {
@@ -67,15 +66,9 @@ func (q *Queue[R]) Next(now time.Duration) (r R, found bool) {
 		if len(line) == 0 || len(q.underWay) >= room {
 			continue
 		}
-		// An election costs every node about the same, so helping the first successors out is no gain while they advance.
-		// It would only put leases where they are not wanted.
-		helps := Line(i) > wantedLine+1
-		if helps && q.relievedAt != 0 && now-q.relievedAt < unleasedTimeout {
-			break
-		}
-		// All nodes have their lines in about the same order. One that helps begins at the far end, so that they seldom
-		// stand for the same range.
-		if helps {
+		// All nodes have their lines in about the same order. One that helps the first successors out begins at the far
+		// end, so that they seldom stand for the same range.
+		if Line(i) > wantedLine+1 {
 			r, line = line[len(line)-1], line[:len(line)-1]
 		} else {
 			r, line = line[0], line[1:]
@@ -102,9 +95,6 @@ func (q *Queue[R]) expire(now time.Duration) {
 }
 
 func (q *Queue[R]) narrow() { q.bound = max(q.bound-1, q.most/narrowest, 1) }
-
-// Relieve notes that a replica which waited has heard of a leader.
-func (q *Queue[R]) Relieve(now time.Duration) { q.relievedAt = now }
 
 // Begin counts a replica's election.
 func (q *Queue[R]) Begin(r R, now time.Duration) {
