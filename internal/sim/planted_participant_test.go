@@ -11,6 +11,7 @@ var _ = plant([]plantedBug{
 	{"a filter misses writes", "", "kv/replica/participant/rowcache/filter.go", "isNew = f.add(hash)", ""},
 	{"a filter misses stored keys", "", "kv/replica/participant/rowcache/filter.go", "\t\tf.add(hash)", "_ = hash"},
 	{"the cache outlives a lease", "", "kv/replica/participant/rowcache/rowcache.go", "r.cache.eras++", ""},
+	{"the cache outlives a descriptor", "", "kv/replica/participant/rowcache/rowcache.go", "r.descriptor != r.state.Descriptor", "false"},
 	{"fences are ignored", "", "kv/replica/participant/server.go", "return q.Catalog != 0 && q.Catalog < barrier", "return false"},
 	{"reads below the horizon", "", "kv/replica/participant/server.go", "if s.collected(q.Time, q.Footprint) {", "if false {"},
 	{"peeked rows are not checked", "", "kv/replica/participant/locks/admit.go", "if !t.rowMatches(it, base.MaxTimestamp) {", "if false {"},
