@@ -48,6 +48,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Fewer packets for a transfer in a large cluster](fewer-packets.md)
 - [A transfer's CPU, after table groups](cost-of-a-transfer.md)
 - [Repeated batches: trim the general path, and do not compile it](repeated-batches.md)
+- [The leaseholder's memory: a cache of rows, filters for new keys, and a hash table](leaseholders-memory.md)
 - [What grows with a node's data](growing-data.md)
 - [No request holds a shard for long](holding-a-shard.md)
 - [Dividing `kv/replica` by who owns the state](dividing-the-replica.md)
