@@ -72,6 +72,7 @@ was killed with 120,000 leases. These are single runs, and the times say little.
 | Design | Every range had a leader | Elections | CPU of the survivors |
 | --- | --- | --- | --- |
 | As above | after 24 s, and then all was quiet | 160,000 | 103 s |
+| The same again | after 18 to 20 s | 157,000 | 93 s |
 | Later successors held back while the first ones advance, and no transfers meanwhile | not in 30 s; 29,000 had none | 125,000 | 130 s |
 
 The first run's further 40,000 elections were, by the counts of leases, those that the nearest region took and passed

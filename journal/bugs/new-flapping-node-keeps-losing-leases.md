@@ -24,5 +24,9 @@ are lost twice, and with 12 s four times. Without the fix they are lost ten time
 
 **Cost.** After a second loss within a minute, leases stay away from home for 5 s more. A first loss costs nothing.
 
+**Wrong guess.** The probation first held back the relief of a lost home's nearest region too. But a restart just before
+a second loss can count as a relapse, and `TestALeaseRestsThoughASurvivorHasForgottenItsLostHome` saw leases move late.
+Relief is spared, as it already rests for a minute.
+
 **What is left.** A node on probation can still win an election, or be given the lease of one that is sick or draining.
 A leaseholder that restarts forgets its peers' probations. A node that stalls less often than every 20 s loses its leases each time.

@@ -103,8 +103,8 @@ func (l *Range) TickPlacement() (unfinished bool) {
 	case node.KeepsLeases:
 		handOver = false
 	case node.Fit:
-		// It finishes its moves first. The end of a node's probation brings a tick.
-		handOver = handOver && next == nil && !s.Peers.Shaky(transferee.Node())
+		// It finishes its moves first. The end of a node's probation brings a tick. Relief has ReliefRest instead.
+		handOver = handOver && next == nil && (relieved || !s.Peers.Shaky(transferee.Node()))
 	}
 	l.transferGranted = l.transferGranted && handOver
 	if handOver && self.Role != directory.Outgoing && !l.mayTransferLease() {
