@@ -22,6 +22,28 @@ one replica. "Files" is flushes and compactions. A scan is of an account's last 
 machine, where the same code varied by a fifth between rounds. So compare within a table, and trust the counts of bytes and
 runs, which repeat. The benchmark has no ranges' states.
 
+## The result
+
+Three runs of each, side by side. The earlier code is cd3b168c, with this benchmark copied in.
+
+| | Write | Files | Collect | **Sum** | Bytes written; on disk | Get | Scan |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 13.0, 12.7, 12.7 | 42.9, 42.0, 42.8 | 8.4, 7.9, 8.3 | **64, 63, 64** | 2,433; 249 | 20.9, 20.5, 20.7 | 55, 51, 54 |
+| After | 5.3, 5.5, 5.9 | 18.8, 18.3, 20.8 | 8.5, 8.3, 9.3 | **33, 32, 36** | 1,024; 258 | 18.5, 18.9, 20.4 | 49, 50, 55 |
+
+So collection is no cheaper than it was. Its new rule only pays for the runs and the old blocks that early compactions used to remove.
+
+In a young cluster on six shared cores (`bench ledger --cost --accounts 100000 --ranges 1000 --memory 512MiB --rate 2000
+--duration 21s`; two runs of each, in turn; µs of all nodes for a transfer):
+
+| | Reads | Writes | Flushes | All stages | p99, ms | Most memory, MiB | Elections |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 82, 68 | 91, 84 | 28, 26 | 1,768, 1,768 | 180, 175 | 241, 243 | 0, 0 |
+| After | 54, 55 | 42, 42 | 17, 17 | 1,754, 1,823 | 170, 162 | 228, 227 | 5, 0 |
+
+The store's stages fell by about 75 µs, and **the total did not.** At an equal rate freed CPU tends to go on smaller turns, but that
+was not checked here, and the five elections were not explained. Nothing has been timed on a quiet machine, or in an aged cluster.
+
 ## Step by step
 
 ### Settings, with the memtable (36 flushes, one run of each)
