@@ -100,6 +100,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [Trying to break the protocol's latest changes](reviewing-the-protocol.md)
 - [Running real protocol code from a seed](simulated-world.md)
 - [Checking hot balances from outside](outside-check.md)
+- [Checking the new data path from outside](check-of-the-new-data-path.md)
 - [A load generator that can be believed](load-generator.md)
 - [Measuring a transfer's cost, and other ledgers](measuring-cost-and-other-ledgers.md)
 - [Load from several machines](several-load-machines.md)
