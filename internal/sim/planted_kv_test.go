@@ -12,7 +12,7 @@ var _ = plant([]plantedBug{
 	{"a proxy answers before a quorum", "AProxyAnswersOnly", "kv/route/proxy.go", "if !t.add(reply) {", "if t.add(reply); len(t.stored) < 2 {"},
 	{"a dead proxy is waited for", "AProxyThatFails", "kv/route/proxy.go", "l.via != 0 && !r.cfg.ProxyAnswers(l.via)", "false"},
 	{"a proxy that loses requests is used again", "AProxyThatLoses", "kv/route/proxy.go", "u.directUntil[leaseholder] = now + directFor", ""},
-	{"an outcome that is turned away counts as applied", "AnOutcomeIsSentUntil", "kv/route/park.go", "len(c.subRequests) && !c.trouble", "len(c.subRequests)"},
+	{"an outcome that is turned away counts as applied", "AnOutcomeIsSentUntil", "kv/route/replies.go", "trouble := reply.Status != rpc.OK", "trouble := reply.Status != rpc.OK && c.sender == nil"},
 	{"a lost outcome is not sent again", "AnOutcomeIsSentUntil", "kv/route/park.go", "case r.needsAttention(", "case c.sender == nil && r.needsAttention("},
 	{"a gateway counts two copies", "Finding09", "kv/route/replies.go", "votes > len(t.voters)/2", "votes >= len(t.voters)/2"},
 	{"a lost shipment is called not committed", "GroupsWhoseReplies", "kv/ship/ship.go",

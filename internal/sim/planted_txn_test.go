@@ -20,7 +20,7 @@ var _ = plant([]plantedBug{
 	{"an abort takes no proxy", "AProxiedPrepareIsNot", "kv/txn/commit/attempt.go", "Kind: rpc.Resolve, Flags: path,", "Kind: rpc.Resolve, Flags: path & 0,"},
 	{"a decline is not validated", "AnErrorFitsEarlierReads", "kv/txn/lock.go", "p.decline(e)\n\t\t\tt.noteReport(e, p.holds)", "p.decline(e)"},
 	{"staleness beyond the bound", "Finding20AFollower", "kv/txn/read.go", "*99/100", "*2"},
-	{"a window is not extended", "AViewsUserCommits", "kv/txn/commit/attempt.go", "call.Before = extender.Extend()", ""},
+	{"a window is not extended", "AViewsUserCommits", "kv/txn/commit/attempt.go", "call.Before = w.extender.Extend()", ""},
 	{"a change ignores new holders", "AViewsChangeIsRefusedIf", "kv/txn/guard.go",
 		"if t.attempts.window.Unchanged.Empty() {", "if true {"},
 	{"locks do not move a transaction's catalog", "AViewIsNotOlderThanALock", "kv/txn/read.go",

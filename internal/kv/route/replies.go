@@ -104,8 +104,9 @@ func (t *table) take(reply *rpc.Reply) wakeUp {
 		t.remove(s)
 		c.inFlight--
 	}
-	c.trouble = c.trouble || reply.Status != rpc.OK
-	if c.inFlight > 0 && reply.Status == rpc.OK {
+	trouble := reply.Status != rpc.OK
+	c.trouble = c.trouble || trouble
+	if c.inFlight > 0 && !trouble {
 		return wakeUp{}
 	}
 	return c.rouse()

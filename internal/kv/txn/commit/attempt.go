@@ -150,8 +150,8 @@ type watch struct {
 }
 
 func (w *watch) check(call *route.Call) error {
-	if extender := w.extender; call.Before != 0 && w.grace.host.Now()-w.sentAt > extendAfter {
-		call.Before = extender.Extend() // for the copies that are yet to be sent
+	if call.Before != 0 && w.grace.host.Now()-w.sentAt > extendAfter {
+		call.Before = w.extender.Extend() // for the copies that are yet to be sent
 	}
 	if errors.Is(context.Cause(w.ctx), kv.ErrClientGone) {
 		// Nobody waits for an early answer. Giving up would mean asking every range for the outcome, and perhaps
