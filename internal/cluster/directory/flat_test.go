@@ -41,7 +41,8 @@ func TestTheFlatCopyAnswersAsTheTreeDoes(t *testing.T) {
 				key := randomKey()
 				got, gotEnd := m.Find(key)
 				if want, wantEnd := m.findInTree(key); got != want || gotEnd != wantEnd {
-					t.Fatalf("seed %d, step %d: %q is in %v to %q, and not %v to %q", seed, step, key, want, wantEnd, got, gotEnd)
+					t.Fatalf("seed %d, step %d: %q is in %v to %q, and not %v to %q",
+						seed, step, key, want, wantEnd, got, gotEnd)
 				}
 				if f := m.flat.Load(); f != nil {
 					if e, _ := f.find(key); e != nil {

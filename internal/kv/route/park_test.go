@@ -26,8 +26,9 @@ func newLeaseholder(h host.Host) *leaseholder {
 	ranges := new(directory.Map)
 	bounds := []base.Key{"", "b", "c", base.MaxKey}
 	for i := range 3 {
+		span := base.Span{Start: bounds[i], End: bounds[i+1]}
 		ranges.Learn(&directory.Entry{
-			Descriptor: &directory.Descriptor{ID: base.RangeID(i + 1), Span: base.Span{Start: bounds[i], End: bounds[i+1]}},
+			Descriptor: &directory.Descriptor{ID: base.RangeID(i + 1), Span: span},
 			Leased:     true, Publisher: base.Process{Node: 2},
 		})
 	}
@@ -120,7 +121,7 @@ type senderFunc func(*Call, error)
 
 func (f senderFunc) Delivered(c *Call, err error) { f(c, err) }
 
-// Replies are lost, late and repeated, while the calls' memory is used over and over. Each names the call that it is for.
+// Replies are late and repeated, while the calls' memory is used over and over. Each names the call that it is for.
 func TestCallsThatReuseMemoryHearOnlyTheirOwnReplies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := bubble{start: time.Now()}
@@ -164,13 +165,14 @@ func TestCallsThatReuseMemoryHearOnlyTheirOwnReplies(t *testing.T) {
 					call := overThreeRanges(rpc.Prepare, at)
 					call.Signal = signal
 					heard := 0
-					err := l.router.Do(t.Context(), call, Handlers{Each: func(share rpc.Footprint, reply *rpc.Reply) error {
+					each := func(share rpc.Footprint, reply *rpc.Reply) error {
 						heard++
 						if reply.Time != at*10+base.Timestamp(share.First()[0]-'a'+1) {
 							return fmt.Errorf("%q was answered with %d", share.First(), reply.Time)
 						}
 						return nil
-					}})
+					}
+					err := l.router.Do(t.Context(), call, Handlers{Each: each})
 					if err != nil || heard != 3 {
 						t.Errorf("call %d has heard %d answers, and ended with %v", at, heard, err)
 					}

@@ -33,8 +33,8 @@ func TestAnIndexHasWhatAMapWould(t *testing.T) {
 			x.Scan(func(key base.Key, _ *Entry) bool { all = append(all, key); return true })
 			x.Ascend(from, func(key base.Key, _ *Entry) bool { rest = append(rest, key); return true })
 			got, _ := x.Get(from)
-			if got != plain[from] || x.Len() != len(keys) || !slices.Equal(all, keys) || !slices.Equal(rest, keys[place:]) ||
-				place < len(keys) && x.At(place) != plain[keys[place]] {
+			if got != plain[from] || x.Len() != len(keys) || !slices.Equal(all, keys) ||
+				!slices.Equal(rest, keys[place:]) || place < len(keys) && x.At(place) != plain[keys[place]] {
 				t.Fatalf("seed %d, step %d: it has %q, and %q from %q, and not %q", seed, step, all, rest, from, keys)
 			}
 		}
