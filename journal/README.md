@@ -53,6 +53,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [No request holds a shard for long](holding-a-shard.md)
 - [Dividing `kv/replica` by who owns the state](dividing-the-replica.md)
 - [Dividing `kv/txn` by who owns the state](dividing-the-transaction.md)
+- [What a call costs at the gateway](cost-of-the-gateway.md)
 - [Dividing `sql.Session` by who owns the state](dividing-the-session.md)
 - [The faults of the first outside test, and the tests that guard them](outside-test-faults.md)
 - [Where a failover's seconds go](failover.md)
