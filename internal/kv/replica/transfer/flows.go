@@ -75,6 +75,19 @@ type nodeFlow struct {
 	catchup.Flow
 	greetings       loop.Throttle
 	replicas, bytes atomic.Int64 // behind, and left to send
+	registerUntil   atomic.Int64 // until when the shard with the first range wants the flow's turns
+}
+
+// registerClaim outlasts the longest pause after which a shard that waits for a turn asks again.
+const registerClaim = 300 * time.Millisecond
+
+// yieldsToRegister reports whether work of a priority must leave the flow to the first range. A queue orders only one
+// shard's work, and under a low cap a round of all the shards' turns takes many seconds.
+func (f *nodeFlow) yieldsToRegister(now time.Duration, p catchup.Priority) bool {
+	if p == catchup.Register {
+		f.registerUntil.Store(int64(now + registerClaim))
+	}
+	return p > catchup.Register && int64(now) < f.registerUntil.Load()
 }
 
 // shardQueue is a shard's work for one flow.
@@ -224,6 +237,9 @@ func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
 	}
 	if next := line.sentAt + failoverTurnEvery; p != catchup.Needed && now < next && s.Peers.FailoverUnderWay() {
 		return min(next, now+loop.TurnsEvery) // a replica that a quorum needs may be due sooner
+	}
+	if line.nodeFlow.yieldsToRegister(now, p) {
+		return now + loop.TurnsEvery
 	}
 	allowed, again := line.flow.Allow(now, p == catchup.Needed)
 	if allowed == 0 {
