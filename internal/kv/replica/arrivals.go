@@ -83,7 +83,7 @@ func (b *arrivals) read(c *codec.Coder, a *arrival, now time.Duration) {
 		m := grow(&b.acks, &a.index)
 		m.Code(c)
 		a.of = m.Range
-		a.needs = followersPart
+		a.needs = ackPart
 	case rpc.RequestTag:
 		q := &participant.Request{From: a.from, Arrived: now}
 		*grow(&b.requests, &a.index) = q
@@ -117,13 +117,16 @@ func (s *shard) takeArrived() {
 		a := &b.order[i]
 		b.wanted[i] = s.finder.want(a.of, a.needs)
 		a.replica = b.wanted[i].replica
+		if a.kind == wire.AckKind {
+			b.wanted[i].from = b.acks[a.index].From
+		}
 	}
 	warm(b.wanted[:len(b.order)])
 	clear(b.wanted[:len(b.order)])
 	for i := range b.order {
 		s.takeArrival(&b.order[i])
 	}
-	warmAll(b.committing, statePart|unappliedPart)
+	warmAll(b.committing, statePart|unappliedPart|followersPart)
 
 	b.order = loop.Emptied(b.order)
 	b.requests = loop.Emptied(b.requests)

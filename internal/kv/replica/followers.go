@@ -55,10 +55,21 @@ type follower struct {
 }
 
 func (l *leader) follower(id directory.ReplicaID) *follower {
+	if f := l.likelyFollower(id); f != nil && f.id == id {
+		return f
+	}
 	for _, f := range l.followers {
 		if f.id == id {
 			return f
 		}
+	}
+	return nil
+}
+
+// likelyFollower is follower without a look at any follower's memory, so it may be wrong.
+func (l *leader) likelyFollower(id directory.ReplicaID) *follower {
+	if i := slices.Index(l.roomNodes[:], id.Node()); i >= 0 && i < len(l.followers) {
+		return l.followers[i]
 	}
 	return nil
 }
@@ -84,6 +95,9 @@ func (l *leader) matchFollowers(added bool) {
 			l.r.raft.AddFollower(&f.Progress, f.id)
 			l.followers = append(l.followers, f)
 		}
+	}
+	for i, f := range l.followers[:min(len(l.followers), len(l.roomNodes))] {
+		l.roomNodes[i] = f.id.Node()
 	}
 }
 

@@ -32,10 +32,11 @@ type leader struct {
 	shard *shard       // the same as r.shard
 	state *state.State // the same as r.state
 
-	electedAt time.Duration // on the host's clock
-	followers []*follower   // the other members of the range
-	room      [4]*follower  // for the usual list of them, which saves a cache miss
-	lease     lease.Holder  // the end of the lease, and the highest timestamp served
+	electedAt time.Duration  // on the host's clock
+	followers []*follower    // the other members of the range
+	room      [4]*follower   // for the usual list of them, which saves a cache miss
+	roomNodes [4]base.NodeID // the nodes of the first ones
+	lease     lease.Holder   // the end of the lease, and the highest timestamp served
 
 	// An acknowledgement touches nothing below.
 

@@ -1,6 +1,9 @@
 package replica
 
-import "regionfast/internal/base/prefetch"
+import (
+	"regionfast/internal/base/prefetch"
+	"regionfast/internal/cluster/directory"
+)
 
 // warmBatch is how many replicas are warmed at once. Their lines fit in a core's own cache many times over.
 const warmBatch = 64
@@ -14,6 +17,7 @@ const (
 	unappliedPart                   // the oldest entries that are in memory, and the records that they may resolve
 	statePart                       // the state, and a leader's transactions
 	followersPart                   // how far a leader's followers are
+	ackPart                         // the same of only one
 	leaderPart                      // all the rest, which a tick looks at
 
 	allParts = logPart | unappliedPart | statePart | followersPart | leaderPart
@@ -23,6 +27,7 @@ const (
 type want struct {
 	*replica
 	parts parts
+	from  directory.ReplicaID // the follower, for ackPart
 }
 
 // wantOf begins to fetch a replica, which may be nil. The caller passes the result to warm.
@@ -30,12 +35,14 @@ func wantOf(r *replica, p parts) want {
 	switch {
 	case r == nil:
 		return want{}
+	case p == ackPart:
+		prefetch.Before(r, &r.voter)
 	case p&^(logPart|followersPart) == 0:
 		prefetch.Before(r, &r.closed)
 	default:
 		prefetch.Value(r)
 	}
-	return want{r, p}
+	return want{replica: r, parts: p}
 }
 
 // warm has the memory of some replicas fetched before they are worked on. Each pass follows the pointers that the
@@ -61,10 +68,10 @@ func (w want) warmHeaders() {
 	if w.has(statePart) {
 		prefetch.Value(w.state)
 	}
-	if !w.has(followersPart|statePart|leaderPart) || w.lead == nil {
+	if !w.has(ackPart|followersPart|statePart|leaderPart) || w.lead == nil {
 		return
 	}
-	w.raft.Warm()
+	w.raft.Warm(!w.has(ackPart))
 	if l := w.lead; w.has(statePart | leaderPart) {
 		prefetch.Value(l)
 	} else {
@@ -93,10 +100,19 @@ func (w want) warmLists() {
 		for _, f := range w.lead.followers {
 			if w.has(leaderPart) {
 				prefetch.Value(f)
-			} else if f != nil { // which spares the compiler's own check, a read of f
-				prefetch.Before(f, &f.lag.from)
+			} else {
+				f.warmProgress()
 			}
 		}
+	}
+	if w.has(ackPart) && w.lead != nil {
+		w.lead.likelyFollower(w.from).warmProgress()
+	}
+}
+
+func (f *follower) warmProgress() {
+	if f != nil { // which also spares the compiler's own check, a read of f
+		prefetch.Before(f, &f.lag.from)
 	}
 }
 

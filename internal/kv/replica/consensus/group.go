@@ -142,8 +142,14 @@ func (g *Group) Commit() uint64 { return g.commit }
 // OnFastPath reports whether the group is doing without the library.
 func (g *Group) OnFastPath() bool { return g.library == nil }
 
-// Warm has a leader's state fetched from memory.
-func (g *Group) Warm() { prefetch.Value(g.lead) }
+// Warm has a leader's state fetched from memory: all of it, or only what OnAck looks at.
+func (g *Group) Warm(all bool) {
+	if lead := g.lead; lead != nil && !all {
+		prefetch.Before(lead, &lead.first)
+	} else {
+		prefetch.Value(lead)
+	}
+}
 
 // Scheduled reports whether the group waits for Process.
 func (g *Group) Scheduled() bool { return g.scheduled }

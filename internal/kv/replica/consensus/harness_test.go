@@ -37,6 +37,7 @@ func (o *owner) Members() *directory.Descriptor      { return o.members }
 func (o *owner) Stored([]raftpb.Entry)               {}
 func (o *owner) Replicates(directory.ReplicaID) bool { return true }
 func (o *owner) Deposed()                            { o.followers = nil }
+func (o *owner) Warm()                               {}
 
 func (o *owner) LastApplied() raftlog.Position {
 	if len(o.applied) == 0 {

@@ -27,14 +27,16 @@ const (
 
 // leadership is a group's state for one term as the leader.
 type leadership struct {
-	followers []*Progress
-	proposals []raftpb.Entry // not yet in the log
-	first     uint64         // the index of this term's first entry
-	synced    uint64         // the leader's own log is durable up to here
+	last   uint64 // the log's LastIndex, which spares an acknowledgement a look at the log
+	synced uint64 // the leader's own log is durable up to here
 
 	// Counting a majority reads the members, which are cold. So it waits until at least so many followers as it needs
 	// are ahead of the commit index.
 	ahead, needed int
+
+	first     uint64 // the index of this term's first entry
+	followers []*Progress
+	proposals []raftpb.Entry // not yet in the log
 
 	short struct { // room for the usual lists, which saves a cache miss each
 		followers [4]*Progress
@@ -81,7 +83,8 @@ func (p *Progress) Rewind() {
 }
 
 func (g *Group) becomeLeader() {
-	g.lead = &leadership{first: g.log.LastIndex() + 1, needed: followersNeeded(g.owner.Members())}
+	last := g.log.LastIndex()
+	g.lead = &leadership{last: last, first: last + 1, needed: followersNeeded(g.owner.Members())}
 	g.lead.followers = g.lead.short.followers[:0]
 	g.lead.proposals = g.lead.short.proposals[:0]
 	if observer := g.scheduler.Observer; observer != nil {
@@ -137,6 +140,7 @@ func (g *Group) replicate() bool {
 	lead := g.lead
 	if entries := lead.proposals; len(entries) > 0 {
 		g.store(entries, g.commit)
+		lead.last = g.log.LastIndex()
 		lead.proposals = lead.short.proposals[:0]
 		clear(lead.short.proposals[:])
 		g.acknowledgeWhenDurable(g.id)
@@ -234,7 +238,7 @@ func (g *Group) OnAck(p *Progress, index uint64) {
 
 // sendRest sends a follower what it has not been sent, unless too much is on its way.
 func (g *Group) sendRest(p *Progress) {
-	for !p.probing && p.next <= g.log.LastIndex() && !g.windowFull(p) {
+	for !p.probing && p.next <= g.lead.last && !g.windowFull(p) {
 		sent := g.sendAppend(p)
 		if sent == 0 {
 			return
