@@ -49,6 +49,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [A transfer's CPU, after table groups](cost-of-a-transfer.md)
 - [Repeated batches: trim the general path, and do not compile it](repeated-batches.md)
 - [The leaseholder's memory: a cache of rows, filters for new keys, and a hash table](leaseholders-memory.md)
+- [A short path for replication, and followers that apply late](flat-raft.md)
 - [What grows with a node's data](growing-data.md)
 - [No request holds a shard for long](holding-a-shard.md)
 - [Dividing `kv/replica` by who owns the state](dividing-the-replica.md)
