@@ -16,7 +16,7 @@ import (
 
 // maxAllocations bounds what five nodes allocate for one transfer, from pgwire to the stores. Lower it with each gain,
 // to about a tenth above what the test logs.
-const maxAllocations = 310
+const maxAllocations = 130
 
 // Whatever else happens in a round, such as a retry, a flush or a slow machine, can only add to its count. So the
 // test passes at the first round that is within the bound, and fails only if none of many is.
