@@ -477,6 +477,7 @@ Each has a line in [the README](../../README.md#known-issues).
 ## Suspected, and ruled out
 
 - [Ruled out by attacks on the fixes](ruled-out/attacks-on-fixes.md)
+- [Attacks on the cheaper failover](ruled-out/attacks-on-the-cheaper-failover.md)
 - [Attacks on the fixes of backups and the feed](ruled-out/attacks-on-the-fixes-of-backups-and-the-feed.md)
 - [Attacks on the fixes of SQL and founding](ruled-out/attacks-on-the-fixes-of-sql-and-founding.md)
 - [Attacks on the fixes of time and the fast paths](ruled-out/attacks-on-the-fixes-of-time-and-fast-paths.md)

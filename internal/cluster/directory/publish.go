@@ -41,15 +41,16 @@ type Directory struct {
 	delivered host.Signal
 
 	mu          sync.Mutex
-	changes     uint64 // published here
 	unsent      []Entry
 	urgent      bool          // some of those are more than minor
 	unsentSince time.Duration // when the first of them was published
 
 	// Pings use these, and so must never wait for the map, which in a storm of changes has a long queue.
-	sent      atomic.Uint64 // changes
-	sourcesMu sync.Mutex
-	sources   map[base.NodeID]*source
+	changes    atomic.Uint64 // published here; raised under mu
+	sent       atomic.Uint64 // of those
+	sourcesMu  sync.Mutex
+	sources    map[base.NodeID]*source
+	unreported unreported // by this node
 }
 
 // source is how much of a publisher's changes this node has.
@@ -60,6 +61,9 @@ type source struct {
 	had    uint64 // have, at that time
 	asks   uint64 // so far
 	asking bool   // the answer to the last may be on its way
+
+	unreported        unreported
+	unreportedEarlier []base.NodeID // by its last run
 
 	// The rest is for Withdrawn.
 	recheckAt time.Duration   // when it may ask again, or zero if it has never asked
@@ -126,9 +130,8 @@ func (d *Directory) publish(e Entry, urgent bool) *Entry {
 		d.wake.Notify()
 	}
 	d.urgent = d.urgent || urgent
-	d.changes++
 	e.Publisher = d.cfg.Self
-	e.Change = d.changes
+	e.Change = d.changes.Add(1)
 	d.Learn(&e)
 	d.unsent = append(d.unsent, e)
 	return &e
@@ -153,7 +156,8 @@ func (d *Directory) Published() uint64 { return d.sent.Load() }
 
 func (d *Directory) flush() {
 	d.mu.Lock()
-	b := batch{After: d.changes - uint64(len(d.unsent)), Through: d.changes, Entries: d.unsent}
+	changes := d.changes.Load()
+	b := batch{After: changes - uint64(len(d.unsent)), Through: changes, Entries: d.unsent}
 	d.unsent = nil
 	d.urgent = false
 	d.mu.Unlock()
@@ -172,18 +176,24 @@ func (d *Directory) flush() {
 func (d *Directory) source(of base.Process) *source {
 	s := d.sources[of.Node]
 	if s == nil || s.run != of.Incarnation {
-		s = &source{run: of.Incarnation}
+		next := &source{run: of.Incarnation}
+		if s != nil {
+			next.unreportedEarlier = s.unreported.after(s.have)
+		}
+		s = next
 		d.sources[of.Node] = s
 	}
 	return s
 }
 
-// Heard takes a node's gossip of how many changes it has sent. A ping can overtake a batch, so it minds
+// Heard takes what a node's Gossip has returned. A ping can overtake a batch, so it minds
 // only what the ping before had already promised, and only if no batch has come in order since.
-func (d *Directory) Heard(from base.Process, published uint64) {
+func (d *Directory) Heard(from base.Process, published uint64, unreported ...base.NodeID) {
 	d.sourcesMu.Lock()
 	defer d.sourcesMu.Unlock()
 	s := d.source(from)
+	s.unreported.after(s.have)
+	s.unreported.update(unreported, published)
 	switch stuck := s.have < s.known && s.have == s.had; {
 	case s.known == 0 && s.have < published && !s.asking:
 		d.ask(from.Node, s)

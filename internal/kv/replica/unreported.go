@@ -30,6 +30,14 @@ func (st *Store) Unreported() []base.NodeID {
 	return slices.Sorted(maps.Keys(u.byNode))
 }
 
+// unreportedBy is Unreported for any publisher.
+func (st *Store) unreportedBy(publisher base.Process) []base.NodeID {
+	if publisher == st.cfg.Self {
+		return st.Unreported()
+	}
+	return st.cfg.Directory.Unreported(publisher)
+}
+
 // leaveUnreported replaces the nodes that the leader leaves to the gossip.
 func (l *leader) leaveUnreported(nodes []base.NodeID) {
 	if slices.Equal(nodes, l.unreported) {

@@ -19,7 +19,7 @@ func (l *leader) behind() (nodes []base.NodeID) {
 	last := l.lastPublished()
 	unreported := l.unreported
 	if last != nil && l.published == nil {
-		unreported = l.shard.peers.View.Peers[last.Publisher.Node].Gossip.Unreported
+		unreported = l.shard.store.unreportedBy(last.Publisher)
 	}
 	for _, f := range l.followers {
 		wasBehind := last != nil && slices.Contains(last.Behind, f.id.Node()) || slices.Contains(unreported, f.id.Node())
@@ -48,12 +48,16 @@ func (l *leader) warnsAtOnce(last, next *directory.Entry) bool {
 	return true
 }
 
-// lastPublished returns the last word on the range's keys, by this leader or an earlier one, or nil.
+// lastPublished returns the last word on the range's followers, by this leader or an earlier one, or nil.
 func (l *leader) lastPublished() *directory.Entry {
 	if l.published != nil {
 		return l.published
 	}
-	e, _ := l.shard.cfg.Directory.Find(l.state.Descriptor.Span.Start)
+	start := l.state.Descriptor.Span.Start
+	e, _ := l.shard.cfg.Directory.Find(start)
+	if e == nil { // after a split, only the left half has an entry
+		e = l.shard.cfg.Directory.Before(start)
+	}
 	return e
 }
 

@@ -135,10 +135,13 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 	members := c.membership.View()
 	nodes := c.Core.cluster.Load()
 	inDoubt := map[base.NodeID]bool{}
-	unreported := map[base.NodeID][]base.NodeID{} // by publisher
+	unreported := map[base.Process][]base.NodeID{c.cfg.Self: c.replicas.Unreported()} // by publisher
 	for _, m := range members.Members {
 		inDoubt[m.ID] = c.caveatsOf(m.ID).InDoubt
-		unreported[m.ID] = c.unreportedBy(m.ID)
+		if m.ID != c.cfg.Self.Node { // before the entries are read, as a name goes when they come
+			publisher := base.Process{Node: m.ID, Incarnation: c.liveness.View().Peers[m.ID].Incarnation}
+			unreported[publisher] = c.directory.Unreported(publisher)
+		}
 	}
 	var end base.Key
 	gapTo := func(start base.Key) {
@@ -155,6 +158,9 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 		status.Replicas, status.ReplicaRegions = make([]base.NodeID, 0, len(e.Replicas)), make([]string, 0, len(e.Replicas))
 		status.Voters = e.Voters()
 		status.Behind = e.Behind
+		if _, read := unreported[e.Publisher]; !read {
+			unreported[e.Publisher] = c.directory.Unreported(e.Publisher)
+		}
 		// The leaseholder's word may be older than what this node knows of the others.
 		status.Healthy = e.FullyReplicated && c.leased(e) && placement.Settled(e.Descriptor, nodes.Targets(e.Descriptor))
 		homeUp := false
@@ -163,7 +169,7 @@ func (c cluster) Ranges() (ranges []kv.RangeStatus) {
 			status.Replicas = append(status.Replicas, r.ID.Node())
 			status.ReplicaRegions = append(status.ReplicaRegions, m.Region)
 			status.Healthy = status.Healthy && c.bothReach(e.Publisher.Node, r.ID.Node()) && !inDoubt[r.ID.Node()]
-			if slices.Contains(unreported[e.Publisher.Node], m.ID) && !slices.Contains(e.Behind, m.ID) {
+			if slices.Contains(unreported[e.Publisher], m.ID) && !slices.Contains(e.Behind, m.ID) {
 				status.Behind = append(slices.Clip(status.Behind), m.ID)
 				status.Healthy = false
 			}

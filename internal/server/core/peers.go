@@ -103,14 +103,6 @@ func (c *Core) caveatsOf(node base.NodeID) liveness.Caveats {
 	return c.liveness.View().Peers[node].Caveats
 }
 
-// unreportedBy returns a node's liveness.Gossip.Unreported.
-func (c *Core) unreportedBy(node base.NodeID) []base.NodeID {
-	if node == c.cfg.Self.Node {
-		return c.replicas.Unreported()
-	}
-	return c.liveness.View().Peers[node].Gossip.Unreported
-}
-
 func (c *Core) removeMissing(nodes []base.NodeID) {
 	var members []membership.Member
 	for _, id := range nodes {
@@ -247,9 +239,10 @@ func (c *Core) fit() bool {
 func (c *Core) gossip() liveness.Gossip {
 	sweeps := c.txns.Committer().Sweeps()
 	moving, transferring := c.replicas.AwaitingTurns()
+	published, unreported := c.directory.Gossip(c.replicas.Unreported())
 	return liveness.Gossip{
 		Fit: c.fit(), Draining: c.draining.Load(), Health: c.health.Report(), Membership: c.membership.View().Digest,
-		Published: c.directory.Published(), Unreported: c.replicas.Unreported(), Finished: c.txns.Committer().Finished(),
+		Published: published, Unreported: unreported, Finished: c.txns.Committer().Finished(),
 		Orphaned: sweeps.Orphaned, Swept: sweeps.Swept,
 		HasRoom: c.room.spare.Load(), BacklogAge: c.grantor.BacklogAge(), BacklogRate: c.grantor.BacklogRate(),
 		Reach:   c.reach.get(),
@@ -261,7 +254,7 @@ func (c *Core) heard(from base.Process, g liveness.Gossip) {
 	if g.Membership != c.membership.View().Digest {
 		c.membership.Offer(from.Node)
 	}
-	c.directory.Heard(from, g.Published)
+	c.directory.Heard(from, g.Published, g.Unreported...)
 	c.noteFinished(from, g.Finished)
 	c.txns.Committer().HearOf(commit.Sweeps{Orphaned: g.Orphaned, Swept: g.Swept})
 }
