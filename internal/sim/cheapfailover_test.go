@@ -2,11 +2,13 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
+	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -23,16 +25,36 @@ func (c *cluster) returnBehind(back *node, meanwhile func()) {
 
 // neverShowCurrent fails if, within 8 s, a node shows a range that has a lease and a current replica on back.
 func (c *cluster) neverShowCurrent(back *node) {
+	if err := c.showsCurrent(back); err != nil {
+		c.fail("%v", err)
+	}
+}
+
+// showsCurrent returns the failure of neverShowCurrent, if there is one.
+func (c *cluster) showsCurrent(back *node) error {
 	current := func(r kv.RangeStatus) bool {
 		return r.Leaseholder != 0 && slices.Contains(r.Replicas, back.ID) && !slices.Contains(r.Behind, back.ID)
 	}
 	for start := c.Now(); c.Now() < start+8*second; c.pass(20 * ms) {
 		for _, n := range without(c.running(), back) {
 			if slices.ContainsFunc(n.Cluster().Ranges(), current) {
-				c.fail("%v shows %v as current, %v after its return", n, back, c.Now()-start)
+				return fmt.Errorf("%v shows %v as current, %v after its return", n, back, c.Now()-start)
 			}
 		}
 	}
+	return nil
+}
+
+func TestANodeThatIsBehindShowsSoAcrossItsLeadersRestart(t *testing.T) {
+	knownbug.Expect(t, "restarted-leader-forgets-who-is-behind", searchFor(t, 40, manyRanges, func(c *cluster) error {
+		leader := c.pin(world.USEast)
+		back := c.in(world.EUWest)[0]
+		c.returnBehind(back, func() {
+			c.kill(leader)
+			c.start(leader)
+		})
+		return c.showsCurrent(back)
+	}))
 }
 
 func TestANodeThatIsBehindShowsSoThoughGossipOvertakesTheDirectory(t *testing.T) {

@@ -8,6 +8,7 @@ share one page. [The cost of all the fixes together](../results/2027-01-02-fixes
 
 Each has a line in [the README](../../README.md#known-issues).
 
+- [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed)
 - [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open)
 - [No lock orders `statement_timestamp()` inside a routine](new-statement-time-in-routines.md) (open)
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails)
@@ -16,6 +17,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
+- [A leaseholder that has restarted shows a lagging replica as current](new-restarted-leader-forgets-who-is-behind.md) (open)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
 - [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
