@@ -72,8 +72,8 @@ No run lost data or gave a wrong answer.
 | `builtin/newer.go` | On a node, a user's `xid8` and `pg_current_xact_id()` were made after a view, a default, a CHECK and a function that use the built-in ones. All kept their meaning. |
 | `kv.ConfirmedSnapshot` | Its four callers, and the order of confirming and raising the snapshot. |
 
-One doubt is left. A node drops a returned follower from its gossip as it publishes that the follower is behind, and the two
-travel apart. A reader may take the follower for current in between. That was only read, and can only mislead `status` or a drain.
+One doubt came of reading alone. A node dropped a returned follower from its gossip as it published that the follower was behind,
+and the two travel apart, so a reader could take the follower for current in between. fc7570f9 closes that gap.
 
 ## Two changed tests
 
@@ -105,3 +105,24 @@ The machine's 32 cores had a load average of 70 to 290, so no time here means mu
 | Whole scans of 300,000 rows on one node, because of that | 9a36dc1e and ebb4cc01 | | the same CPU within 8%, either way |
 | `verify --with all`, mixed, 7 minutes | ebb4cc01 | 7402 | passed, 16 rounds; a region's loss took up to 4.5 s |
 | The ledger under an operator, with full, slow and frozen disks, 7 minutes | ebb4cc01 | 7501 | passed, 46,517 transactions, with its restores |
+| The model, strict, from 85308f66 with a kill, encrypted | 2da4cd65 and drafts | 7205 | passed, 46,000 answers |
+
+## The check of fc7570f9
+
+That is the last commit that changed the program. These nine ran side by side, once each, with a load average of up to 232.
+All passed. The minutes are those in which faults began. `ledger all` had 11 in place of its 12, and still played all 23 faults.
+
+| Run | Seed | Minutes | What it covered | Longest wait for writes after a region's loss |
+| --- | --- | --- | --- | --- |
+| `ledger all` | 8801 | 11 | 68,172 transactions, of which 4 hung near a fault | 4.5 s |
+| `ledger moving` | 8802 | 8 | 64,671 transactions, 14 faults | 3.3 s |
+| `ledger groups` | 8803 | 8 | 57,521 transactions, 13 faults | 3.1 s |
+| `ledger adds` | 8804 | 4 | 46,280 transactions, 7 faults | 1.6 s |
+| `ledger calm` | 8805 | 2 | 13,478 transactions | |
+| `power-loss` | 8806 | 4 | 7 rounds, 48,035 acknowledged transfers | |
+| `verify`, mixed | 8807 | 10 | 25 rounds, 20,137 committed writes | 6.1 s, of a node or a region |
+| `verify`, with regions killed, cut off and paused | 8808 | 8 | 19 rounds, 16,454 committed writes | 5.4 s |
+| The reproductions of wrong answers | | 4 | 35 of 35 | |
+
+The five ledgers skip D47, D51, D52, D64, D65, D69 and D82. The run under an operator, on ebb4cc01, had backups, revocations and
+failing disks, and no decommission. Old versions are collected only after five minutes, so only the longer runs reach that.
