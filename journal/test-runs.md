@@ -439,8 +439,14 @@ The runs of 100,000 below each ran `./sim.test -test.run TestSeeds -test.timeout
 | **3e3d45ff,** which mends that | 280,000,001 to 280,100,000 | **0** | 912 hours | 13,529,118 | 14,610 | 1.6 s, 5.5 s |
 | Between 415a7ea9 and a796f509 | over 80,000 from 292,000,001 on, of all kinds. The last 40,000, from 310,000,001, were at 620bd0a3 | 0 | | | | |
 | **a796f509,** the last fix | 320,000,001 to 320,100,000 | **0** | 911 hours | 13,499,598 | 14,400 | 1.7 s, 5.4 s |
+| 1533a7c5, with the checks of rules as they apply | 420,000,001 to 420,010,000 | **1** (420,007,751), in which a new check missed a row that had rightly been collected | 106 hours | 1,879,866 | 1,378 | 1.7 s, 5.1 s |
+| b5e9ac69, with the first steps of the new data path | 430,000,001 to 430,004,000 | 0 | 43 hours | 747,103 | 526 | 1.7 s, 4.8 s |
+| **fc7570f9** | 440,000,001 to 440,010,000 | **0** | 106 hours | 1,892,286 | 1,361 | 1.7 s, 5.0 s |
 
-The quarter of a million seeds before those, on earlier commits, found two wrong answers and [nine kinds of stall](bugs.md#stalls-that-took-tens-of-thousands-of-seeds).
+Between 85308f66 and 1533a7c5, two seeds ended with a cluster that had not settled (7,300,055 and 7,310,199). Nobody found
+out why. Both pass at 1533a7c5, where they are other runs, and the 24,000 seeds of the last three rows had no such end.
+
+The quarter of a million seeds before the first row, on earlier commits, found two wrong answers and [nine kinds of stall](bugs.md#stalls-that-took-tens-of-thousands-of-seeds).
 The last of them showed once in some 100,000 seeds, so rarer ones may well be left.
 
 ## Against PostgreSQL
