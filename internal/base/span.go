@@ -1,6 +1,9 @@
 package base
 
-import "sort"
+import (
+	"sort"
+	"strings"
+)
 
 import "fmt"
 
@@ -9,6 +12,9 @@ type Key string
 
 // MaxKey is above every key in use: no key begins with the byte 0xff.
 const MaxKey Key = "\xff"
+
+// Clone returns a copy of k, which keeps no larger buffer in memory.
+func (k Key) Clone() Key { return Key(strings.Clone(string(k))) }
 
 // Next returns the lowest key above k.
 func (k Key) Next() Key { return k + "\x00" }

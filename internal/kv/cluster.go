@@ -12,6 +12,8 @@ type Cluster interface {
 	// Split starts a range at each key, never to be merged away by itself. A call costs a few trips
 	// however many keys it has, so callers collect a statement's keys.
 	Split(ctx context.Context, keys []base.Key) error
+	// Divide is Split for ranges that may be merged away again.
+	Divide(ctx context.Context, keys []base.Key) error
 	// Unpin takes back a Split: the ranges that start at the keys may be merged away again.
 	Unpin(ctx context.Context, keys []base.Key) error
 	// SetHome splits at both ends of the span, and keeps its leases in a region. It fails with

@@ -12,6 +12,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/sorted"
 )
 
 // FirstSQLKey is where SQL's keys begin. They end below base.MaxKey.
@@ -160,6 +161,11 @@ type Txn interface {
 	// Put writes a row, or deletes it if value is nil. It makes no trip. The key is usually one that Lock
 	// or Absent has returned; otherwise the write is blind.
 	Put(key base.Key, value []byte)
+	// Ingest is Put for many rows, at a small part of the cost. Only more of it and Commit may follow, since the
+	// transaction does not see these rows, and RollbackTo does not undo them. It must use their keys in no other way.
+	// Commit does not wait for those keys, and fails with an OccupiedError if they are not vacant. If Ingest fails, the
+	// transaction must be rolled back.
+	Ingest(rows sorted.Block, vacancy Vacancy) error
 
 	// UseKey puts the transaction under an idempotency key: a row that must not exist, and that Commit
 	// writes. It fails with ErrKeyUsed, or under Optimistic leaves that to Commit. It is a write like any other,

@@ -57,6 +57,11 @@ func (c *cluster) notePrepare(id base.RangeID, e *raftpb.Entry) {
 			p.writes = append(p.writes, it.Key)
 		}
 	}
+	for block := range record.Blocks {
+		for key := range block.Rows.All() {
+			p.writes = append(p.writes, key)
+		}
+	}
 	c.prepares[record.Txn] = append(c.prepares[record.Txn], p)
 }
 

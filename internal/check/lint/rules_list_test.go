@@ -441,7 +441,7 @@ var rules = []rule{
 	},
 	{
 		"A schema change waits for the undecided records", "kv/replica/participant/locks.ASchemaChangeIsPendingAlone",
-		"kv/replica/participant/locks/admit.go", "if r.HasBarrier() && t.pending > 0 {", "if false {",
+		"kv/replica/participant/locks/admit.go", "if r.HasBarrier() && t.pending+len(t.ingesting) > 0 {", "if false {",
 	},
 	{
 		"A scan conflicts with undecided writes", "kv/replica/participant/locks.ResultIsThatOfTimestampOrder",

@@ -39,6 +39,7 @@ type txn struct {
 	byKey    btree.Map[base.Key, []int] // positions in log
 	absent   []base.Key                 // assumed
 	barriers []base.Span
+	blocks   []block
 
 	declined []write // for each change that failed a test, that it still would
 
@@ -540,7 +541,7 @@ func (t *txn) Observed() (snapshot, latest base.Timestamp) {
 // Commit leaves out a window's bounds, as no lease ends here and time moves only with commits.
 func (t *txn) Commit(ctx context.Context) error {
 	guard := t.options.Guard
-	if guard == nil || len(t.log)+len(t.absent)+len(t.barriers) == 0 {
+	if guard == nil || len(t.log)+len(t.absent)+len(t.barriers)+len(t.blocks) == 0 {
 		return t.commit(ctx)
 	}
 	for {
@@ -570,7 +571,7 @@ func (t *txn) commit(ctx context.Context) error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	defer t.unlockAll()
-	if len(t.log)+len(t.absent)+len(t.barriers) == 0 {
+	if len(t.log)+len(t.absent)+len(t.barriers)+len(t.blocks) == 0 {
 		return t.validate()
 	}
 	db.stats.Trips++
@@ -585,6 +586,9 @@ func (t *txn) commit(ctx context.Context) error {
 		}
 	}
 	if err := t.prepare(ctx); err != nil {
+		return err
+	}
+	if err := t.checkBlocks(); err != nil {
 		return err
 	}
 	keys := t.byKey.Keys()
@@ -603,6 +607,11 @@ func (t *txn) commit(ctx context.Context) error {
 		positions, _ := t.byKey.Get(key)
 		if slices.ContainsFunc(positions, func(i int) bool { return t.log[i].delta == nil || t.log[i].delta.Writes() }) {
 			db.write(key, values[i])
+		}
+	}
+	for _, b := range t.blocks {
+		for key, value := range b.rows.All() {
+			db.write(key, value)
 		}
 	}
 	for _, span := range t.barriers {

@@ -113,7 +113,7 @@ func (o *participantRange) Covers(t base.Timestamp) bool { return (*leader)(o).m
 func (o *participantRange) NextClosed() base.Timestamp { return o.shard.closing.nextClosed }
 
 func (o *participantRange) Propose(command state.Command) {
-	if o.shard.peers.SomeAreFull && command.Kind == state.Prepare && participant.Fills(command.Prepared.Items) {
+	if o.shard.peers.SomeAreFull && command.Kind == state.Prepare && participant.Fills(command.Prepared.Footprint) {
 		(*leader)(o).spareFullDisks()
 	}
 	(*leader)(o).propose(&command)

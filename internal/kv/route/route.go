@@ -421,6 +421,9 @@ func extraTime(part rpc.Footprint) time.Duration {
 	for i := range part.Items {
 		bytes += len(part.Items[i].Row)
 	}
+	for block := range part.Blocks {
+		bytes += block.Rows.Size()
+	}
 	return time.Duration(len(part.Items))*timePerItem + time.Duration(bytes)*timePerByte
 }
 

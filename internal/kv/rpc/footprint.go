@@ -8,6 +8,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/base/codec"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/sorted"
 )
 
 // Mode is what a transaction does with a key.
@@ -46,13 +47,19 @@ func (it *Item) OnlyShares() bool {
 	return it.Mode == Delta && !it.Delta.Writes() && len(it.Delta.Tests) == 0
 }
 
-// SpanItem is one span of a request: one that was read, or that a schema change puts a barrier on.
+// SpanItem is one span of a request: one that was read, that a schema change puts a barrier on, or that gets a block.
 type SpanItem struct {
 	Span    base.Span
 	Only    row.Member     // which of the span's keys are meant
 	ReadAt  base.Timestamp // if not zero, the span must have no later version
 	Digest  Digest         // if not empty, the span's rows must be as it says
 	Barrier bool
+
+	// Ingests says that the item only writes Rows, which lie in the span. It relies on none of the span's other keys.
+	Ingests        bool
+	Absent         bool           // none of those keys may have a row
+	UnwrittenSince base.Timestamp // with Absent, if not zero: nor a later version
+	Rows           sorted.Block
 }
 
 // Footprint is the keys and spans of a request. It can be cut wherever ranges happen to meet.
@@ -110,6 +117,9 @@ func (p Footprint) Cut(at base.Key) (below, rest Footprint) {
 		right := s
 		left.Span.End = min(s.Span.End, at)
 		right.Span.Start = max(s.Span.Start, at)
+		if s.Ingests && !left.Span.Empty() && !right.Span.Empty() {
+			left.Rows, right.Rows = s.Rows.Cut(at)
+		}
 		if !left.Span.Empty() {
 			below.SpanItems = append(below.SpanItems, left)
 		}
@@ -215,6 +225,31 @@ func (p Footprint) HasBarrier() bool {
 	return slices.ContainsFunc(p.SpanItems, func(s SpanItem) bool { return s.Barrier })
 }
 
+// Blocks yields the span items that ingest.
+func (p Footprint) Blocks(yield func(*SpanItem) bool) {
+	for i := range p.SpanItems {
+		if p.SpanItems[i].Ingests && !yield(&p.SpanItems[i]) {
+			return
+		}
+	}
+}
+
+// Ingests reports whether the part has any such item.
+func (p Footprint) Ingests() bool {
+	for range p.Blocks {
+		return true
+	}
+	return false
+}
+
+// WithoutBlocks returns the rest of the part.
+func (p Footprint) WithoutBlocks() Footprint {
+	if p.Ingests() {
+		p.SpanItems = slices.DeleteFunc(slices.Clone(p.SpanItems), func(s SpanItem) bool { return s.Ingests })
+	}
+	return p
+}
+
 // OnlyWrites reports whether the part relies on no key but those that it writes.
 func (p Footprint) OnlyWrites() bool {
 	return len(p.SpanItems) == 0 && !slices.ContainsFunc(p.Items, func(it Item) bool { return !it.Writes() })
@@ -232,7 +267,23 @@ func (s *SpanItem) Code(c *codec.Coder) {
 	s.Only.Code(c)
 	codec.Uint(c, &s.ReadAt)
 	codec.String(c, &s.Digest)
-	c.Bool(&s.Barrier)
+	const barrier, ingests = 1, 2
+	var kind uint8
+	if s.Barrier {
+		kind = barrier
+	} else if s.Ingests {
+		kind = ingests
+	}
+	codec.Uint(c, &kind)
+	if c.Reading() {
+		s.Barrier = kind == barrier
+		s.Ingests = kind == ingests
+	}
+	if kind == ingests {
+		c.Bool(&s.Absent)
+		codec.Uint(c, &s.UnwrittenSince)
+		s.Rows.Code(c)
+	}
 }
 
 func (it *Item) code(c *codec.Coder) {

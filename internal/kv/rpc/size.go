@@ -81,6 +81,9 @@ func (p Footprint) Size() int {
 	}
 	for _, s := range p.SpanItems {
 		size += spanOverhead + len(s.Span.Start) + len(s.Span.End) + len(s.Digest) + len(s.Only.Tag)
+		if s.Ingests {
+			size += spanOverhead + s.Rows.Size()
+		}
 	}
 	return size
 }

@@ -69,6 +69,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 			await := route.NewCall(rpc.Await)
 			await.Footprint = t.footprint(await).Outline()
 			err = t.call(ctx, await, func(rpc.Footprint, *rpc.Reply) error { return nil })
+		case showsRows && t.buf.Blocks() != nil:
+			return occupied(refused.Conflicts)
 		case t.mode.peeks():
 			return t.loseCommit(err)
 		case showsRows:
@@ -149,7 +151,7 @@ func (t *Txn) attempt(ctx context.Context, call *route.Call) error {
 	if t.mode.peeks() {
 		call.Flags |= rpc.Speculative
 	}
-	if t.mayDeclineSpeculatively() {
+	if t.mayDeclineSpeculatively() && t.buf.Blocks() == nil {
 		call.Flags |= rpc.ShowFailed
 	}
 	result, err := t.c.committer.Commit(ctx, call, commit.Terms{

@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"regionfast/internal/cluster/directory"
 	"regionfast/internal/kv/route"
@@ -18,13 +20,14 @@ const samplesPerPart = 8
 // divide splits ranges until none holds much more of the transaction's keys than SizeLimits.PartItems.
 func (t *Txn) divide(ctx context.Context) error {
 	limit := t.c.cfg.Sizes.PartItems()
-	if t.buf.Len() <= limit {
-		return nil
+	splits := t.blockSplits(limit)
+	if t.buf.Len() > limit {
+		splits = append(splits, t.splitKeys(limit/samplesPerPart)...)
 	}
-	splits := t.splitKeys(limit / samplesPerPart)
 	if len(splits) == 0 {
 		return nil
 	}
+	slices.SortFunc(splits, func(a, b rpc.Item) int { return cmp.Compare(a.Key, b.Key) })
 	request := rpc.Request{Kind: rpc.Split, Flags: rpc.Unpinned, Footprint: rpc.Footprint{Items: splits}}
 	return t.c.cfg.Router.Do(ctx, &route.Call{Request: request, Signal: t.taskSignal()}, route.Handlers{})
 }

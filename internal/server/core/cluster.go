@@ -27,15 +27,18 @@ func (c cluster) do(ctx context.Context, request rpc.Request) error {
 func (c cluster) Lockers() []kv.Locker { return c.txns.Lockers() }
 
 func (c cluster) Split(ctx context.Context, keys []base.Key) error {
-	return c.atKeys(ctx, rpc.Split, keys)
+	return c.atKeys(ctx, rpc.Request{Kind: rpc.Split}, keys)
+}
+
+func (c cluster) Divide(ctx context.Context, keys []base.Key) error {
+	return c.atKeys(ctx, rpc.Request{Kind: rpc.Split, Flags: rpc.Unpinned}, keys)
 }
 
 func (c cluster) Unpin(ctx context.Context, keys []base.Key) error {
-	return c.atKeys(ctx, rpc.Unpin, keys)
+	return c.atKeys(ctx, rpc.Request{Kind: rpc.Unpin}, keys)
 }
 
-func (c cluster) atKeys(ctx context.Context, kind rpc.Kind, keys []base.Key) error {
-	request := rpc.Request{Kind: kind}
+func (c cluster) atKeys(ctx context.Context, request rpc.Request, keys []base.Key) error {
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		if len(key) > rpc.MaxSplitKey {
 			return fmt.Errorf("%w: the first key of a range may have at most %d bytes", kv.ErrTooLarge, rpc.MaxSplitKey)

@@ -146,7 +146,9 @@ func (p *Participant) prepare(q *Request) {
 	default:
 		s.refusals.Add(1)
 		refusal := rpc.Reply{Status: status, Time: p.SchemaBarrier()}
-		if status == rpc.Unmet && q.Flags&rpc.ShowFailed != 0 {
+		if status == rpc.Busy && q.Ingests() {
+			refusal.Conflicts = p.table.Occupied(q.Txn, q.Footprint)
+		} else if status == rpc.Unmet && q.Flags&rpc.ShowFailed != 0 {
 			refusal.Conflicts = p.table.FailedTests(q.Footprint)
 		} else if status == rpc.Busy || status == rpc.Changed || status == rpc.Unmet {
 			refusal.Conflicts = p.table.Conflicts(q.Owner, q.Footprint)
@@ -200,7 +202,7 @@ func (p *Participant) admit(q *Request, record *state.PreparedTxn) rpc.Status {
 		return rpc.SchemaChanged
 	case q.Before != 0 && record.Time >= q.Before:
 		return rpc.Late
-	case p.leader.DiskFull() && Fills(q.Items):
+	case p.leader.DiskFull() && Fills(q.Footprint):
 		return rpc.DiskFull
 	case node.Unsynced() > maxUnsynced:
 		return rpc.Overloaded
@@ -245,8 +247,8 @@ func (p *Participant) lowestTimestamp(record *state.PreparedTxn) base.Timestamp 
 
 // Fills reports whether some item adds to a table. A full disk still takes deletions and changes of the catalog and
 // of the membership, as those are how room is made.
-func Fills(items []rpc.Item) bool {
-	return slices.ContainsFunc(items, func(it rpc.Item) bool {
+func Fills(part rpc.Footprint) bool {
+	return part.Ingests() || slices.ContainsFunc(part.Items, func(it rpc.Item) bool {
 		return it.Writes() && (it.Mode != rpc.Write || it.Row != nil) && it.Key >= kv.FirstTableKey
 	})
 }
@@ -332,7 +334,7 @@ func (p *Participant) proposeFolded(record *locks.Prepared, at base.Timestamp, r
 		return // the lock table is about to be built again, here or by the next leaseholder
 	}
 	p.leader.ProposeSoon(state.Command{Kind: state.Resolve, Txn: record.Txn, Time: at, Folded: rows})
-	if record.HasBarrier() || len(record.Items) > 100 {
+	if record.HasBarrier() || len(record.Items) > 100 || record.Ingests() {
 		p.leader.ProposeDeferred() // everything waits for a schema change, and a large record takes memory
 	}
 }

@@ -8,6 +8,10 @@ import (
 
 // lock takes a Lock's items in order, and answers with their rows. If it must wait, it keeps those that it has.
 func (p *Participant) lock(q *Request) {
+	if p.table.Ingesting(q.Footprint, base.MaxTimestamp) {
+		p.Park(q)
+		return
+	}
 	rows := make([]rpc.Row, len(q.Items))
 	var refusedBy []base.TxnID
 	wait := q.Flags&rpc.NoWait == 0

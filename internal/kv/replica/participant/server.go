@@ -218,5 +218,7 @@ func (s *Server) collected(at base.Timestamp, part rpc.Footprint) bool {
 	tooOld := func(readAt base.Timestamp) bool { return readAt != 0 && readAt < threshold }
 	return at < threshold ||
 		slices.ContainsFunc(part.Items, func(it rpc.Item) bool { return tooOld(it.ReadAt) }) ||
-		slices.ContainsFunc(part.SpanItems, func(it rpc.SpanItem) bool { return tooOld(it.ReadAt) })
+		slices.ContainsFunc(part.SpanItems, func(it rpc.SpanItem) bool {
+			return tooOld(it.ReadAt) || tooOld(it.UnwrittenSince)
+		})
 }

@@ -46,7 +46,13 @@ func (s *Server) takeSlice(q *Request) bool {
 	if *allowance <= 0 {
 		return false
 	}
-	*allowance -= min(len(q.Items)+len(q.SpanItems), sliceSeeks) * sliceRows / sliceSeeks
+	seeks := len(q.Items) + len(q.SpanItems)
+	for block := range q.Blocks {
+		if block.Absent {
+			seeks += block.Rows.Len()
+		}
+	}
+	*allowance -= min(seeks, sliceSeeks) * sliceRows / sliceSeeks
 	return true
 }
 
@@ -78,7 +84,7 @@ func (s *Server) recheck(q *Request, table *locks.Table) (status rpc.Status, fin
 // now. If not, the request has been queued for another slice.
 func (p *Participant) preload(q *Request) (done bool) {
 	s := p.server
-	if len(q.Items) <= fewItems {
+	if len(q.Items) <= fewItems && !q.Ingests() {
 		return true
 	}
 	rows := 0
@@ -88,6 +94,7 @@ func (p *Participant) preload(q *Request) (done bool) {
 		rows = sliceSeeks
 	}
 	done, q.preloadedBytes = p.table.Preload(q.Txn, q.Items, rows)
+	done = p.table.CheckBlocks(q.Txn, q.Footprint, rows) && done
 	p.leader.TickIn(waitersTick) // for tickPreloads
 	if done || p.tooLarge(q) {
 		return true

@@ -78,6 +78,9 @@ func (s *State) commit(r Record, outcome *Command, rows Rows) {
 		if it.Barrier {
 			s.SchemaBarrier = max(s.SchemaBarrier, outcome.Time)
 		}
+		if it.Rows.Len() > 0 {
+			s.ingest(&it, version, rows)
+		}
 	}
 	assert.That(c.Err() == nil, "a prepared record is malformed")
 }

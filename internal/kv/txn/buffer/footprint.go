@@ -12,7 +12,7 @@ import (
 
 // NeedsNoPrepare reports whether the transaction writes nothing, and has no assumption left to check.
 func (s *Set) NeedsNoPrepare(optimistic bool) bool {
-	needed := len(s.barriers) > 0
+	needed := len(s.barriers)+len(s.blocks) > 0
 	s.entries.Scan(func(_ base.Key, e *Entry) bool {
 		needed = needed || e.Put || e.Delta != nil || optimistic && e.Reported() || e.Peeked && e.ForUpdate
 		return !needed
@@ -26,6 +26,7 @@ func (s *Set) Footprint(snapshot base.Timestamp, others []rpc.SpanItem, room []r
 	part := rpc.Footprint{Items: room}
 	part.SpanItems = append(others, scanned(s.reads, snapshot)...)
 	part.SpanItems = append(part.SpanItems, s.PeekedSpanItems()...)
+	part.SpanItems = append(part.SpanItems, s.blocks...)
 	for _, span := range s.barriers {
 		part.SpanItems = append(part.SpanItems, rpc.SpanItem{Span: span, Barrier: true})
 	}

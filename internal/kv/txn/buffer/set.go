@@ -19,6 +19,7 @@ import (
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
+	"regionfast/internal/kv/rpc"
 )
 
 // Set is one transaction's buffer. The zero value is empty. It is not safe for concurrent use.
@@ -28,6 +29,7 @@ type Set struct {
 	step       kv.Step // of the next write: see trail.go
 	overwrites bool    // it has written a table's key twice
 	hiding     int32   // how many calls of Hide have yet to show their writes
+	blocks     []rpc.SpanItem
 	barriers   []base.Span
 	room       *room        // see Borrow
 	returnedAt kv.Savepoint // see Return
@@ -172,3 +174,12 @@ func (s *Set) WithWrites(stored []kv.Pair, spans []base.Span, only row.Member) [
 	}
 	return append(merged, stored...)
 }
+
+// Ingest adds an item that has a block.
+func (s *Set) Ingest(block rpc.SpanItem) {
+	s.blocks = append(s.blocks, block)
+	s.Bytes += block.Rows.Size()
+}
+
+// Blocks returns those items.
+func (s *Set) Blocks() []rpc.SpanItem { return s.blocks }

@@ -18,10 +18,15 @@ func (t *Table) Admit(r *state.PreparedTxn) rpc.Status {
 	if t.Changing() {
 		return rpc.Changing
 	}
-	if r.HasBarrier() && t.pending > 0 {
+	if r.HasBarrier() && t.pending+len(t.ingesting) > 0 {
 		// Nothing else waits for a schema change, so it can wait for anything.
 		t.barrierQueued = true
 		return rpc.Waiting
+	}
+	if len(t.ingesting)+len(r.SpanItems) > 0 {
+		if status := t.admitBesideBlocks(r); status != rpc.OK {
+			return status
+		}
 	}
 	verdict := rpc.OK
 	meet := func(other *Prepared) {
@@ -31,7 +36,7 @@ func (t *Table) Admit(r *state.PreparedTxn) rpc.Status {
 			verdict = rpc.Waiting
 		}
 	}
-	for _, stretch := range r.SpanItems {
+	for _, stretch := range r.WithoutBlocks().SpanItems {
 		t.eachKeyOf(stretch, func(s *keyState) bool {
 			for _, c := range s.undecided {
 				if c.Writes() {

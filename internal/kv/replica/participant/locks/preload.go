@@ -14,7 +14,8 @@ type preload struct {
 	keyStates    []*keyState // of the prepare's first items
 	bytes        int         // of their rows
 	changedBytes int         // of those rows that deltas will change
-	idle         bool        // there has been no slice since the last ExpirePreloads
+	blocks       []*blockCheck
+	idle         bool // there has been no slice since the last ExpirePreloads
 }
 
 // smallRow is the size up to which a row may stay in memory without a second thought. A larger one is counted, or is
@@ -27,15 +28,7 @@ const rowCost = 8 << 10
 // Preload reads about so many more of the rows that Admit will need. It reports whether it has them all, and their
 // size so far. They stay until EndPreload.
 func (t *Table) Preload(id base.TxnID, items []rpc.Item, rows int) (done bool, bytes int) {
-	p := t.preloads[id]
-	if p == nil {
-		if t.preloads == nil {
-			t.preloads = map[base.TxnID]*preload{}
-		}
-		p = new(preload)
-		t.preloads[id] = p
-	}
-	p.idle = false
+	p := t.preloadOf(id)
 	for ; rows > 0 && len(p.keyStates) < len(items); rows-- {
 		it := &items[len(p.keyStates)]
 		s := t.keyState(it.Key)
@@ -57,6 +50,19 @@ func (t *Table) Preload(id base.TxnID, items []rpc.Item, rows int) (done bool, b
 		}
 	}
 	return len(p.keyStates) >= len(items), p.bytes
+}
+
+func (t *Table) preloadOf(id base.TxnID) *preload {
+	p := t.preloads[id]
+	if p == nil {
+		if t.preloads == nil {
+			t.preloads = map[base.TxnID]*preload{}
+		}
+		p = new(preload)
+		t.preloads[id] = p
+	}
+	p.idle = false
+	return p
 }
 
 // Preloading reports whether rows are being kept for an attempt's prepare.

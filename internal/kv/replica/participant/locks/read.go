@@ -21,6 +21,9 @@ func (s *keyState) blocksRead(at base.Timestamp) bool {
 
 // Readable reports whether every write to the part at or below a timestamp is decided.
 func (t *Table) Readable(part rpc.Footprint, at base.Timestamp) bool {
+	if t.Ingesting(part, at) {
+		return false
+	}
 	if t.pending == 0 {
 		return true
 	}

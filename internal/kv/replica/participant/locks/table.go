@@ -46,6 +46,7 @@ type Table struct {
 	spares    *Spares
 	owners    map[base.TxnID][]*claim // held claims
 	spanning  []*Prepared             // undecided, with spans
+	ingesting []*Prepared             // with blocks that storage may yet get: see ingest.go
 	pending   int                     // undecided
 	barriers  int                     // undecided
 
@@ -247,10 +248,13 @@ func (t *Table) Add(r *state.PreparedTxn) *Prepared {
 	}
 	t.preparedBytes += r.Size()
 	t.pending++
-	if len(r.SpanItems) > 0 {
-		p.spans = r.Spans()
-		p.members = r.Members()
+	if read := r.WithoutBlocks(); len(read.SpanItems) > 0 {
+		p.spans = read.Spans()
+		p.members = read.Members()
 		t.spanning = append(t.spanning, p)
+	}
+	if r.Ingests() {
+		t.ingesting = append(t.ingesting, p)
 	}
 	if r.HasBarrier() {
 		t.barriers++
@@ -270,6 +274,9 @@ func (t *Table) Decide(p *Prepared, at base.Timestamp, folded func(p *Prepared, 
 		t.barriers--
 	}
 	t.spanning = without(t.spanning, p)
+	if at == 0 {
+		t.ingesting = without(t.ingesting, p)
+	}
 	for i := range p.claims {
 		c := &p.claims[i]
 		s := p.claims[i].keyState
@@ -361,6 +368,10 @@ func (t *Table) materialize(p *Prepared) (changed [][]byte) {
 func (t *Table) Remove(p *Prepared) {
 	p.warm()
 	t.preparedBytes -= p.Size()
+	if len(t.ingesting)+len(t.preloads) > 0 && p.version.Time != 0 {
+		t.ingesting = without(t.ingesting, p)
+		t.noteStored(p)
+	}
 	for i := range p.claims {
 		if c, s := &p.claims[i], p.claims[i].keyState; p.folded && c.Writes() {
 			s.decided = without(s.decided, c)

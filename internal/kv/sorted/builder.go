@@ -1,0 +1,125 @@
+package sorted
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"unsafe"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/assert"
+)
+
+// Builder gathers rows in any order, up to 4 GiB of them. The zero Builder is empty.
+type Builder struct {
+	offsets, data []byte // as in a Block
+	tags          []int64
+	last          base.Key // points into data
+	common        int      // how many bytes all the keys begin with
+	unordered     bool
+}
+
+// Add copies a row. The tag is any number by which the caller knows it, such as its line in a file.
+func (b *Builder) Add(key base.Key, value []byte, tag int64) {
+	if len(b.tags) == 0 {
+		b.offsets = append(b.offsets, 0, 0, 0, 0)
+		b.common = len(key)
+	} else {
+		b.unordered = b.unordered || key <= b.last
+		b.common = min(b.common, len(key))
+		for key[:b.common] != b.last[:b.common] {
+			b.common--
+		}
+	}
+	start := len(b.data)
+	b.data = grow(b.data, binary.MaxVarintLen32+len(key)+len(value))
+	b.data = append(append(binary.AppendUvarint(b.data, uint64(len(key))), key...), value...)
+	assert.That(len(b.data) <= math.MaxUint32, "a block is too large")
+	b.last, _ = splitRow(b.data[start:])
+	b.offsets = binary.LittleEndian.AppendUint32(grow(b.offsets, offsetBytes), uint32(len(b.data)))
+	b.tags = append(grow(b.tags, 1), tag)
+}
+
+// grow doubles a slice that lacks room. Left to append, a large one would be copied five times over.
+func grow[T any](s []T, room int) []T {
+	if cap(s)-len(s) >= room {
+		return s
+	}
+	return slices.Grow(s, max(room, cap(s)))
+}
+
+// Len returns the number of rows.
+func (b *Builder) Len() int { return len(b.tags) }
+
+// RowOverhead is about what a row takes while it is sorted, apart from its key and its value.
+const RowOverhead = 40
+
+// Run is a builder's rows in order.
+type Run struct {
+	// Block has the first row that was added with each key, and Tags has their tags.
+	Block
+	Tags []int64
+	// Repeat is the first row that was added with the key of an earlier one, or nil.
+	Repeat *Repeat
+}
+
+// Repeat is a row that a Run leaves out.
+type Repeat struct {
+	Key   base.Key
+	Value []byte
+	Tag   int64
+}
+
+// place is a row that is being sorted. Most comparisons need only the sixteen bytes of its key that are here.
+type place struct {
+	high, low uint64
+	row       int
+}
+
+// Sort returns the rows, and leaves the builder empty.
+func (b *Builder) Sort() (run Run) {
+	defer func() { *b = Builder{} }()
+	rows := Block{stringOf(b.offsets), stringOf(b.data)}
+	if !b.unordered {
+		return Run{Block: rows, Tags: b.tags}
+	}
+	places := make([]place, rows.Len())
+	for i := range places {
+		var head [16]byte
+		copy(head[:], rows.Key(i)[b.common:])
+		places[i] = place{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), i}
+	}
+	slices.SortFunc(places, func(x, y place) int {
+		switch {
+		case x.high != y.high:
+			return cmp.Compare(x.high, y.high)
+		case x.low != y.low:
+			return cmp.Compare(x.low, y.low)
+		}
+		return cmp.Or(cmp.Compare(rows.Key(x.row), rows.Key(y.row)), x.row-y.row)
+	})
+
+	offsets := make([]byte, offsetBytes, len(b.offsets))
+	data := make([]byte, 0, len(b.data))
+	run.Tags = make([]int64, 0, len(places))
+	repeat := len(places)
+	for i, p := range places {
+		if before := places[max(i-1, 0)]; i > 0 && p.low == before.low && rows.Key(p.row) == rows.Key(before.row) {
+			repeat = min(repeat, p.row)
+			continue
+		}
+		data = append(data, rows.data[rows.start(p.row):rows.start(p.row+1)]...)
+		offsets = binary.LittleEndian.AppendUint32(offsets, uint32(len(data)))
+		run.Tags = append(run.Tags, b.tags[p.row])
+	}
+	run.Block = Block{stringOf(offsets), stringOf(data)}
+	if repeat < len(places) {
+		key, value := rows.Row(repeat)
+		run.Repeat = &Repeat{key, value, b.tags[repeat]}
+	}
+	return run
+}
+
+// stringOf takes bytes that nobody will change.
+func stringOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
