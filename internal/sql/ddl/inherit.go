@@ -262,7 +262,7 @@ func (d *change) alterTree(t *catalog.Table, command *pg.AlterTableCmd, only boo
 	since := d.Scope().NextID()
 	partitions := d.Scope().Tree(t)[1:]
 	if only && len(partitions) > 0 {
-		checkAlterableAlone(partitions, command)
+		checkAlterableAlone(t, partitions, command)
 		partitions = nil
 	}
 	d.alter(t, command)
@@ -329,7 +329,7 @@ func (d *change) checkAlterable(t *catalog.Table, command *pg.AlterTableCmd) {
 }
 
 // checkAlterableAlone refuses ONLY for a command that the partitions must follow.
-func checkAlterableAlone(partitions []*catalog.Table, command *pg.AlterTableCmd) {
+func checkAlterableAlone(t *catalog.Table, partitions []*catalog.Table, command *pg.AlterTableCmd) {
 	needNotNull := func(names ...string) {
 		for _, part := range partitions {
 			if slices.ContainsFunc(names, func(name string) bool { return !columnOf(part, name).NotNull }) {
@@ -338,8 +338,13 @@ func checkAlterableAlone(partitions []*catalog.Table, command *pg.AlterTableCmd)
 		}
 	}
 	switch c := command.Def.GetConstraint(); command.Subtype {
+	case pg.AlterTableType_AT_DropConstraint: // a key or a foreign key takes the partitions' copies with it
+		if check, _, _ := constraintNamed(t, command.Name); check != nil {
+			fail(sqlerr.InvalidTableDefinition,
+				"cannot remove constraint from only the partitioned table when partitions exist")
+		}
 	case pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_AlterColumnType,
-		pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_ValidateConstraint:
+		pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_ValidateConstraint:
 		fail(sqlerr.InvalidTableDefinition, "cannot change only the partitioned table when partitions exist")
 	case pg.AlterTableType_AT_SetNotNull:
 		needNotNull(command.Name)
