@@ -3,14 +3,17 @@ package sql
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/copyio"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/parse"
@@ -23,7 +26,7 @@ func (s *Session) copy(n *pg.CopyStmt, source string, at *step) (string, error) 
 	if n.IsProgram || n.Filename != "" {
 		return "", sqlerr.Unsupported("COPY with a file or a program on the server").WithHint("Use STDIN or STDOUT, as psql's \\copy does.")
 	}
-	options, err := copyio.ParseOptions(n.Options)
+	options, err := copyio.ParseOptions(n.Options, s.settings.current.Encoding)
 	if err != nil {
 		return "", err
 	}
@@ -78,34 +81,122 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		return 0, err
 	}
 	at.copied.next = 0
-	reader := copyio.NewReader(at.copied, options, names)
+	in := &copyInput{s: s, table: n.Relation.Relname, fields: fields, reader: copyio.NewReader(at.copied, options, names)}
+	return in.insertAll(p)
+}
+
+// copyInput is one run through the data of a COPY FROM.
+type copyInput struct {
+	s      *Session
+	table  string
+	fields []types.Field
+	reader *copyio.Reader
+
+	// These are the batch that is being written.
+	values []types.Value
+	lines  []int64      // of its rows
+	share  budget.Share // covers values, which may take far more than their text
+}
+
+// insertAll runs a plan on each batch of rows, and returns how many it has inserted.
+func (in *copyInput) insertAll(p *exec.Plan) (rows int64, err error) {
+	s := in.s
 	// A row may refer to one of the same table that comes much later, and triggers must see one statement.
 	together := p.Calls || refersToItself(s.Scope(), p.Targets)
 	start := s.Txn().Savepoint()
-	var share budget.Share // covers values, which may take far more than their text
-	defer share.Release(&s.account)
+	defer in.share.Release(&s.account)
 	for more := true; more; {
-		var values []types.Value
-		for size := 0; more && (together || len(values) < copyRows*max(len(fields), 1) && size < copyBytes); {
-			earlier := len(values)
-			values, more, err = s.parseRow(reader, fields, values)
-			if err != nil {
-				return 0, err
-			}
-			size += exec.SizeOf(values[earlier:])
-			s.account.ReleaseScratch()
-			if err := share.Cover(&s.account, size); err != nil {
-				return 0, err
-			}
+		if more, err = in.readBatch(together); err != nil {
+			return 0, err
 		}
-		count, err := s.runPlan(p, nil, values, nil)
+		s.run.InputRow = 0
+		count, err := s.runPlan(p, nil, in.values, nil)
 		if err != nil {
 			s.Txn().RollbackTo(start)
+			if row := s.run.InputRow; row > 0 {
+				err = in.at(in.lines[row-1], "", err)
+			}
 			return 0, err
 		}
 		rows += count
 	}
 	return rows, nil
+}
+
+// readBatch parses the next rows, or all that are left.
+func (in *copyInput) readBatch(all bool) (more bool, err error) {
+	in.values = in.values[:0]
+	in.lines = in.lines[:0]
+	for size := 0; all || len(in.lines) < copyRows && size < copyBytes; {
+		earlier := len(in.values)
+		if more, err = in.parseRow(); err != nil || !more {
+			return false, err
+		}
+		in.lines = append(in.lines, in.reader.Line())
+		size += exec.SizeOf(in.values[earlier:])
+		in.s.account.ReleaseScratch()
+		if err := in.share.Cover(&in.s.account, size); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (in *copyInput) parseRow() (more bool, _ error) {
+	reader := in.reader
+	row, err := reader.Next()
+	if err == io.EOF {
+		return false, nil
+	}
+	// PostgreSQL converts the fields that a line has before it misses the others.
+	short := err != nil && !reader.Binary && len(row) < len(in.fields) && sqlerr.CodeOf(err) == sqlerr.BadCopyFileFormat
+	for i := 0; i < len(row) && (err == nil || short); i++ {
+		if err := in.parseField(&in.fields[i], row[i]); err != nil {
+			return false, in.at(reader.Line(), in.describe(&in.fields[i], row[i]), err)
+		}
+	}
+	if err != nil {
+		return false, in.at(reader.Line(), reader.Text(), err)
+	}
+	if len(in.fields) == 0 { // see plan.CopyFrom
+		in.values = append(in.values, types.Null)
+	}
+	return true, nil
+}
+
+func (in *copyInput) parseField(field *types.Field, data []byte) (err error) {
+	binary, from := in.reader.Binary, in.reader.Encoding
+	if binary && from != 0 {
+		if data, err = convertValue(from.Decode, field.Type, data, true); err != nil {
+			return err
+		}
+	}
+	v, err := in.s.decode(field.Type, data, binary)
+	in.values = append(in.values, v)
+	if err != nil && !binary && !utf8.Valid(data) {
+		return sqlerr.From(types.CheckText(string(data))).
+			WithHint("If the file is not in UTF-8, name its encoding, as in (ENCODING 'WIN1252').")
+	}
+	return err
+}
+
+// describe returns what the context of an error says of a field.
+func (in *copyInput) describe(field *types.Field, data []byte) string {
+	if in.reader.Binary {
+		return ", column " + field.Name
+	}
+	return ", column " + field.Name + copyio.Quote(data)
+}
+
+// at says in an error of the statement's own at which line it arose.
+func (in *copyInput) at(line int64, more string, err error) error {
+	own, ok := err.(*sqlerr.Error)
+	if !ok {
+		return err
+	}
+	placed := *own
+	placed.Context = fmt.Sprintf("COPY %s, line %d%s", in.table, max(line, 1), more)
+	return &placed
 }
 
 // refersToItself reports whether one of some tables has a foreign key to another of them, or to a partitioned table
@@ -120,26 +211,6 @@ func refersToItself(in catalog.Scope, tables []*catalog.Table) bool {
 	return slices.ContainsFunc(tables, func(t *catalog.Table) bool {
 		return slices.ContainsFunc(t.ForeignKeys, func(key *catalog.ForeignKey) bool { return written[key.Parent] })
 	})
-}
-
-func (s *Session) parseRow(reader *copyio.Reader, fields []types.Field, values []types.Value) (_ []types.Value, more bool, _ error) {
-	row, err := reader.Next()
-	if err == io.EOF {
-		return values, false, nil
-	}
-	// PostgreSQL converts the fields that a line has before it misses the others.
-	short := err != nil && !reader.Binary && len(row) < len(fields) && sqlerr.CodeOf(err) == sqlerr.BadCopyFileFormat
-	for i := 0; i < len(row) && (err == nil || short); i++ {
-		v, err := s.decode(fields[i].Type, row[i], reader.Binary)
-		if err != nil {
-			return nil, false, err
-		}
-		values = append(values, v)
-	}
-	if len(fields) == 0 { // see plan.CopyFrom
-		values = append(values, types.Null)
-	}
-	return values, true, err
 }
 
 // copyData is the client's side of COPY FROM, as a reader that can start over.
@@ -206,29 +277,40 @@ func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) 
 		formats[0] = binaryFormat
 	}
 	writer := copyio.NewWriter(options, names)
-	send := func(data []byte) {
-		if len(data) > 0 {
+	// A line of text is converted whole, once it is escaped.
+	ofLines, ofValues := options.Encoding, charset.Encoding(0)
+	if options.Binary {
+		ofLines, ofValues = ofValues, ofLines
+	}
+	send := func(data []byte) (err error) {
+		if ofLines != 0 {
+			data, err = ofLines.Encode(nil, data)
+		}
+		if len(data) > 0 && err == nil {
 			s.client.CopyData(data)
 		}
+		return err
 	}
 	s.client.CopyOutResponse(options.Binary, len(names))
 	line := writer.AppendHeader(nil)
 	if !options.Binary { // a binary header shares its message with the first row
-		send(line)
+		if err := send(line); err != nil {
+			return 0, err
+		}
 		line = line[:0]
 	}
 	rows, err := s.runPlan(p, nil, nil, sinkFunc(func(row []types.Value) (int, error) {
-		values, err := s.encode(p.Columns, formats, row)
+		values, err := s.encodeFor(ofValues, p.Columns, formats, row)
 		if err != nil {
 			return 0, err
 		}
 		line = writer.AppendRow(line, values)
-		send(line)
+		err = send(line)
 		line = line[:0]
-		return 0, nil
+		return 0, err
 	}))
 	if err == nil {
-		send(writer.AppendTrailer(line))
+		err = send(writer.AppendTrailer(line))
 		s.client.CopyDone()
 	}
 	return rows, err

@@ -40,6 +40,9 @@ func init() {
 		fact("current_user", types.Name, func(s *Session) types.Value { return types.NewString(s.User()) }),
 		fact("pg_trigger_depth", types.Int4, func(s *Session) types.Value { return types.NewInt(int64(s.triggerDepth)) }),
 		fact("session_user", types.Name, func(s *Session) types.Value { return types.NewString(s.sessionUser()) }),
+		fact("pg_client_encoding", types.Name, func(s *Session) types.Value {
+			return types.NewString(s.settings.current.Encoding.String())
+		}),
 		fact("pg_backend_pid", types.Int4, func(s *Session) types.Value { return types.NewInt(int64(s.id)) }),
 		fact("version", types.Text, func(*Session) types.Value {
 			return types.NewString("PostgreSQL " + settings.Version + " (Regionfast) on " + runtime.GOARCH + "-" + runtime.GOOS + ", 64-bit")

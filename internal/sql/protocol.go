@@ -337,6 +337,12 @@ func (s *Session) bindValues(p *portal, r *Request) error {
 }
 
 func (s *Session) decodeParam(t *types.Type, data []byte, binary bool) (types.Value, error) {
+	if from := s.settings.current.Encoding; from != 0 {
+		var err error
+		if data, err = convertValue(from.Decode, t, data, binary); err != nil {
+			return types.Null, err
+		}
+	}
 	if t.Declared() < catalog.FirstUserID {
 		return s.decode(t, data, binary)
 	}
@@ -433,7 +439,7 @@ func (s *Session) encode(columns []exec.Output, formats []int16, row []types.Val
 
 // sendDataRow puts a row in the client's buffer.
 func (s *Session) sendDataRow(columns []exec.Output, formats []int16, row []types.Value) error {
-	values, err := s.encode(columns, formats, row)
+	values, err := s.encodeFor(s.settings.current.Encoding, columns, formats, row)
 	if err == nil {
 		s.client.DataRow(values)
 	}

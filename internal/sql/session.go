@@ -309,6 +309,9 @@ func (s *Session) divide(requests []Request) []step {
 	s.steps = slices.Grow(s.steps[:0], len(requests)+2) // a Sync is two steps
 	for i := range requests {
 		r := &requests[i]
+		if s.settings.current.Encoding != 0 {
+			s.decodeStatement(r)
+		}
 		switch r.Kind {
 		case Query:
 			s.querySteps(r)

@@ -90,6 +90,10 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Y14. Nodes on different machines computed different keys](y14-machines-computed-other-keys.md)
 - [W5, W6. Expressions that differ were taken for the same](w5-unlike-expressions-were-merged.md)
 
+### Loads
+
+- [W17, W19, W20. Dumps and files as people save them were refused, and an error named no line](w20-files-as-people-save-them.md)
+
 ### Other SQL
 
 - [W21, W23 to W26. Five small differences from PostgreSQL](w21-small-differences.md)

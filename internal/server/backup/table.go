@@ -215,7 +215,7 @@ type tableLoader struct {
 }
 
 var copyText = func() *copyio.Writer {
-	options, _ := copyio.ParseOptions(nil) // the defaults
+	options, _ := copyio.ParseOptions(nil, 0) // the defaults
 	return copyio.NewWriter(options, nil)
 }()
 

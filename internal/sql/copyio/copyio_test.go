@@ -17,7 +17,7 @@ func options(t *testing.T, text string) Options {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o, err := ParseOptions(statements[0].Node.GetCopyStmt().Options)
+	o, err := ParseOptions(statements[0].Node.GetCopyStmt().Options, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

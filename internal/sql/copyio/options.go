@@ -11,12 +11,15 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/sqlerr"
 )
 
 // Options are those of one COPY statement.
 type Options struct {
 	Binary bool
+	// Encoding is the file's. In the binary format, converting it is left to the caller.
+	Encoding charset.Encoding
 
 	csv, header, matchHeader            bool
 	delimiter, quote, escape            byte
@@ -42,7 +45,7 @@ func (o Options) CheckColumns(copied []string) error {
 }
 
 // ParseOptions checks a statement's options, and fills in the defaults.
-func ParseOptions(nodes []*pg_query.Node) (Options, error) {
+func ParseOptions(nodes []*pg_query.Node, client charset.Encoding) (Options, error) {
 	given := map[string]*pg_query.Node{}
 	for _, node := range nodes {
 		option := node.GetDefElem()
@@ -66,6 +69,7 @@ func ParseOptions(nodes []*pg_query.Node) (Options, error) {
 			return o, sqlerr.New(sqlerr.InvalidParameterValue, "COPY format %q not recognized", word(arg))
 		}
 	}
+	o.Encoding = client
 	for _, node := range nodes {
 		if err := o.set(node.GetDefElem().Defname, node.GetDefElem().Arg); err != nil {
 			return o, err
@@ -116,8 +120,10 @@ func (o *Options) set(name string, arg *pg_query.Node) (err error) {
 			err = sqlerr.New(sqlerr.SyntaxError, `header requires a Boolean value or "match"`)
 		}
 	case "encoding":
-		if e := strings.ToLower(word(arg)); e != "utf8" && e != "utf-8" {
-			err = sqlerr.New(sqlerr.FeatureNotSupported, "COPY encoding %q is not supported", word(arg))
+		var found bool
+		o.Encoding, found = charset.Find(word(arg))
+		if !found {
+			err = sqlerr.Unsupported("COPY encoding %q", word(arg)).WithHint(charset.Hint)
 		}
 	default:
 		err = sqlerr.New(sqlerr.SyntaxError, "option %q not recognized", name)

@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"regionfast/internal/sql/sqlerr"
 )
@@ -30,7 +32,10 @@ type Reader struct {
 	from    *bufio.Reader
 	started bool
 	ending  string // of the first line, which the others must have too
+	number  int64  // of the line that is being read, from 1
 	line    []byte
+	spare   []byte // for converting it
+	whole   bool   // all of it has been read, and converted
 	decoded []byte // what fields point into; never nil, so that an empty field is not NULL
 	fields  [][]byte
 }
@@ -50,6 +55,7 @@ func (r *Reader) Next() ([][]byte, error) {
 		}
 	}
 	if r.Binary {
+		r.number++
 		err := r.readBinary()
 		return r.fields, err
 	}
@@ -57,7 +63,54 @@ func (r *Reader) Next() ([][]byte, error) {
 	return r.fields, err
 }
 
+// Line returns the number of the line on which the last row ended, or at which reading has failed.
+func (r *Reader) Line() int64 { return r.number }
+
+// Text returns the start of that row as it was given, for an error to quote. It is empty if there is nothing to quote.
+func (r *Reader) Text() string {
+	if !r.whole {
+		return ""
+	}
+	return Quote(r.line)
+}
+
+// Quote returns the start of some text as PostgreSQL has it in the context of an error, or "" if it is not UTF-8.
+func Quote(text []byte) string {
+	const longest = 100
+	switch {
+	case !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0:
+		return ""
+	case len(text) > longest:
+		return fmt.Sprintf(`: "%s..."`, bytes.ToValidUTF8(text[:longest], nil))
+	}
+	return fmt.Sprintf(`: "%s"`, text)
+}
+
+// byteOrderMark is what spreadsheets put before a CSV file in UTF-8.
+const byteOrderMark = "\uFEFF"
+
+// skipByteOrderMark keeps that out of the first field, and refuses a file that has the mark of UTF-16.
+func (r *Reader) skipByteOrderMark() error {
+	start, err := r.from.Peek(len(byteOrderMark))
+	switch {
+	case err != nil && err != io.EOF:
+		return err
+	case bytes.HasPrefix(start, []byte("\xff\xfe")) || bytes.HasPrefix(start, []byte("\xfe\xff")):
+		r.number = 1
+		return sqlerr.New(sqlerr.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8": %#x`, start[0]).
+			WithHint("The file is in UTF-16. Save it as UTF-8.")
+	case r.csv && string(start) == byteOrderMark:
+		r.from.Discard(len(start))
+	}
+	return nil
+}
+
 func (r *Reader) readHeader() error {
+	if !r.Binary && r.Encoding == 0 {
+		if err := r.skipByteOrderMark(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case r.Binary:
 		return r.readBinaryHeader()
@@ -111,6 +164,22 @@ func (r *Reader) readText() error {
 
 // readLine reads one row's text, without its line ending. It may hold newlines, quoted or escaped.
 func (r *Reader) readLine() error {
+	r.number++
+	err := r.readRawLine()
+	if r.csv && r.ending != "\r" {
+		r.number += int64(bytes.Count(r.line, []byte("\n")))
+	} else if r.csv {
+		r.number += int64(bytes.Count(r.line, []byte("\r")))
+	}
+	if err == nil && r.Encoding != 0 {
+		r.spare, err = r.Encoding.Decode(r.spare[:0], r.line)
+		r.line, r.spare = r.spare, r.line
+	}
+	r.whole = err == nil
+	return err
+}
+
+func (r *Reader) readRawLine() error {
 	r.line = r.line[:0]
 	var within literalState
 	for {

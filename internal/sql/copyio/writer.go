@@ -96,6 +96,7 @@ func (w *Writer) appendEscaped(dst, field []byte) []byte {
 
 func (w *Writer) needsQuotes(field []byte) bool {
 	return string(field) == w.null || len(w.columns) == 1 && string(field) == endMarker ||
+		bytes.HasPrefix(field, []byte(byteOrderMark)) ||
 		bytes.IndexByte(field, w.delimiter) >= 0 || bytes.IndexByte(field, w.quote) >= 0 || bytes.ContainsAny(field, "\r\n")
 }
 

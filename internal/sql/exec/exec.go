@@ -186,6 +186,8 @@ type Context struct {
 	Meters *Meters
 	// ReadAhead, if not nil, collects what the volatile routines that the statement calls have read.
 	ReadAhead *ReadAhead
+	// InputRow is the row of the input that is being written, from 1. After an error it is the one at fault, or zero.
+	InputRow int
 
 	slots     []types.Value
 	caches    []any         // of subqueries, CTEs and virtual tables

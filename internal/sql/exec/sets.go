@@ -183,8 +183,18 @@ func (s *CTEScan) Run(c *Context, emit func() error) error {
 	rows, err := s.CTE.rows(c)
 	if err != nil || rows == nil {
 		return err
+	} else if s.CTE.Node != nil || c.plan == nil || c.plan.Command != "COPY" {
+		return rows.replay(c, s.Slots, emit)
 	}
-	return rows.replay(c, s.Slots, emit)
+	c.InputRow = 0
+	err = rows.replay(c, s.Slots, func() error {
+		c.InputRow++
+		return emit()
+	})
+	if err == nil {
+		c.InputRow = 0
+	}
+	return err
 }
 
 // Recursive is the UNION of a recursive CTE: Step is run on the rows of the last round, which it reads

@@ -44,6 +44,7 @@ type question struct {
 	entry  []byte  // what the unique key will hold
 	rowKey base.Key
 	row    []byte
+	input  int  // as in Context.InputRow
 	moved  bool // as in DeferredCheck
 	place  int  // among the deferredChecks, at which a missing parent is to be looked for again
 }
@@ -120,6 +121,7 @@ func (c *Context) ask(op kv.Op, q question) {
 	if op.Kind == kv.Lock {
 		c.Session.Txn().WillLock(op.Key)
 	}
+	q.input = c.InputRow
 	c.writes.ops = append(c.writes.ops, op)
 	c.writes.questions = append(c.writes.questions, q)
 }
@@ -156,6 +158,7 @@ func (c *Context) answer() error {
 			merged = append(merged, DeferredCheck{parent: q.parent, key: q.rowKey, moved: q.moved})
 			placed = q.place
 		case q.unique != nil && op.Row != nil && !(q.unique.Def.Building && bytes.Equal(op.Row, q.entry)):
+			c.InputRow = q.input
 			return q.target.duplicate(c, q.unique, q.rowKey, q.row)
 		}
 	}

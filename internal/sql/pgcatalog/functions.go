@@ -78,7 +78,6 @@ func init() {
 	define("row_security_active", types.Bool, byName(rowSecurityActive), "text")
 	constant("pg_is_in_recovery", types.Bool, false, "")
 	constant("getdatabaseencoding", types.Name, "UTF8", "")
-	constant("pg_client_encoding", types.Name, "UTF8", "")
 	lookup("pg_my_temp_schema", types.Oid, func(s scope, _ args) any { return cmp.Or(s.Schema(s.DatabaseID, s.Temp), &catalog.Schema{}).ID }, "")
 	lookup("pg_is_other_temp_schema", types.Bool, func(s scope, a args) any { return s.temporary(a.oid(0)) && s.schemaName(a.oid(0)) != s.Temp }, "oid")
 	constant("pg_tablespace_location", types.Text, "", "oid")

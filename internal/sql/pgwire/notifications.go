@@ -31,7 +31,7 @@ func (c *conn) pushNotifications() {
 	if !c.mayPush {
 		return
 	}
-	out := output{to: c.to}
+	out := output{to: c.to, encoding: c.encoding}
 	out.notifications(c.listener.Take())
 	if out.Flush() != nil {
 		c.interrupt()
@@ -48,6 +48,7 @@ func (c *conn) ReadyForQuery(status byte) {
 
 func (o *output) notifications(list []*notify.Notification) {
 	for _, n := range list {
-		o.keep((&pgproto3.NotificationResponse{PID: n.Sender, Channel: n.Channel.Name, Payload: n.Payload}).Encode(o.buf))
+		m := pgproto3.NotificationResponse{PID: n.Sender, Channel: o.text(n.Channel.Name), Payload: o.text(n.Payload)}
+		o.keep(m.Encode(o.buf))
 	}
 }

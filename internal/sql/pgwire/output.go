@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionfast/internal/sql"
+	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/sqlerr"
 )
 
@@ -19,6 +20,26 @@ type output struct {
 	to  io.Writer
 	buf []byte
 	err error // once set, nothing more is sent
+
+	encoding charset.Encoding // that the client has last been told of
+}
+
+// text converts a name or a message for the client. A character that its encoding lacks becomes a question mark.
+func (o *output) text(s string) string {
+	if o.encoding == 0 {
+		return s
+	}
+	converted, _ := o.encoding.Encode(nil, []byte(s))
+	return string(converted)
+}
+
+func (o *output) converted(e *pgproto3.ErrorResponse) *pgproto3.ErrorResponse {
+	for _, s := range []*string{
+		&e.Message, &e.Detail, &e.Hint, &e.Where, &e.ConstraintName, &e.TableName, &e.ColumnName, &e.SchemaName,
+	} {
+		*s = o.text(*s)
+	}
+	return e
 }
 
 // keep takes the result of a message's Encode(o.buf). Calling that directly, not through an
@@ -76,7 +97,10 @@ func (o *output) ReadyForQuery(status byte) {
 }
 
 func (o *output) ParameterStatus(name, value string) {
-	o.keep((&pgproto3.ParameterStatus{Name: name, Value: printable(value)}).Encode(o.buf))
+	if name == "client_encoding" {
+		o.encoding, _ = charset.Find(value)
+	}
+	o.keep((&pgproto3.ParameterStatus{Name: name, Value: o.text(printable(value))}).Encode(o.buf))
 }
 
 func (o *output) ParameterDescription(oids []uint32) {
@@ -87,7 +111,7 @@ func (o *output) RowDescription(fields []sql.Field) {
 	described := make([]pgproto3.FieldDescription, 0, 8)
 	for _, f := range fields {
 		described = append(described, pgproto3.FieldDescription{
-			Name: []byte(f.Name), TableOID: f.TableOID, TableAttributeNumber: uint16(f.Column),
+			Name: []byte(o.text(f.Name)), TableOID: f.TableOID, TableAttributeNumber: uint16(f.Column),
 			DataTypeOID: f.TypeOID, DataTypeSize: f.Size, TypeModifier: f.Modifier, Format: f.Format,
 		})
 	}
@@ -117,11 +141,11 @@ func copyFormats(binary bool, columns int) (overall byte, each []uint16) {
 func (o *output) Error(err *sqlerr.Error) { o.report("ERROR", err) }
 
 func (o *output) report(severity string, err *sqlerr.Error) {
-	o.keep(errorResponse(severity, err).Encode(o.buf))
+	o.keep(o.converted(errorResponse(severity, err)).Encode(o.buf))
 }
 
 func (o *output) Notice(severity string, notice *sqlerr.Error) {
-	o.keep((*pgproto3.NoticeResponse)(errorResponse(severity, notice)).Encode(o.buf))
+	o.keep((*pgproto3.NoticeResponse)(o.converted(errorResponse(severity, notice))).Encode(o.buf))
 }
 
 func errorResponse(severity string, err *sqlerr.Error) *pgproto3.ErrorResponse {
@@ -129,7 +153,7 @@ func errorResponse(severity string, err *sqlerr.Error) *pgproto3.ErrorResponse {
 		Severity: severity, SeverityUnlocalized: severity, Code: string(err.Code),
 		Message: printable(err.Message), Detail: printable(err.Detail), Hint: printable(err.Hint),
 		Position: int32(err.Position), ConstraintName: err.Constraint, TableName: err.Table, ColumnName: err.Column,
-		SchemaName: err.Schema,
+		SchemaName: err.Schema, Where: printable(err.Context),
 	}
 }
 

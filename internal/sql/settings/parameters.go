@@ -9,6 +9,7 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 	"regionfast/internal/sql/types/datetime"
@@ -70,6 +71,7 @@ var parameters = []parameter{
 	{"default_transaction_read_only", "off", true, defaultReadOnly},
 	{"client_min_messages", "notice", false, minMessages},
 	{"application_name", "", true, application},
+	{"client_encoding", "UTF8", true, clientEncoding},
 
 	// Every transaction is serializable, whatever it asks for.
 	{"default_transaction_isolation", "serializable", false, isolation},
@@ -78,7 +80,6 @@ var parameters = []parameter{
 	{"transaction_deferrable", "off", false, boolean},
 
 	// These accept only what we do.
-	{"client_encoding", "UTF8", true, only("UTF8", "utf-8", "unicode", "'utf-8'", "sql_ascii")},
 	{"standard_conforming_strings", "on", true, only("on", "true")},
 	{"bytea_output", "hex", false, only("hex")},
 	{"array_nulls", "on", false, only("on", "true")},
@@ -326,4 +327,13 @@ func duration(field func(*Values) *time.Duration) func(*Values, string, string) 
 		}
 		return "0", nil
 	}
+}
+
+func clientEncoding(v *Values, name, text string) (string, error) {
+	encoding, found := charset.Find(text)
+	if !found {
+		return "", sqlerr.Unsupported("setting %s to %q", name, text).WithHint(charset.Hint)
+	}
+	v.Encoding = encoding
+	return encoding.String(), nil
 }

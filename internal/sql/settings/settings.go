@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"regionfast/internal/base"
+	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
@@ -29,6 +30,7 @@ type Values struct {
 	Role                      string   // that SET ROLE has named, or empty
 	Authorization             string   // that SET SESSION AUTHORIZATION has named, or empty
 	Application               string
+	Encoding                  charset.Encoding // of the client
 	AsReplica                 bool
 	DefaultReadOnly           bool
 	HideNotices, HideWarnings bool

@@ -17,7 +17,8 @@ import (
 type Error struct {
 	Code                      Code
 	Message, Detail, Hint     string
-	Position                  int // in characters of the query, from 1; 0 if there is none
+	Context                   string // where in its input the statement was
+	Position                  int    // in characters of the query, from 1; 0 if there is none
 	Constraint, Table, Column string
 	Schema                    string
 	Reveals                   uint32 // the OID of the table whose values Detail shows, if any

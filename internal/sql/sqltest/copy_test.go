@@ -35,3 +35,78 @@ func TestACopyMayReferToItsLaterRowsThroughPartitions(t *testing.T) {
 		}
 	}
 }
+
+// copyConn returns a connection to a new database, in which some statements have run.
+func copyConn(t *testing.T, setup string) *pgconn.PgConn {
+	conn, err := pgconn.Connect(t.Context(), serve(t, memkv.New()).URL("admin"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close(t.Context()) })
+	if _, err := conn.Exec(t.Context(), setup).ReadAll(); err != nil {
+		t.Fatal(err)
+	}
+	return conn
+}
+
+func TestAnErrorOfCopyNamesItsLine(t *testing.T) {
+	conn := copyConn(t, "CREATE TABLE pay (id int PRIMARY KEY, note text NOT NULL); INSERT INTO pay VALUES (0, '')")
+	var many strings.Builder
+	for id := 1; id <= 20_000; id++ {
+		fmt.Fprintf(&many, "%d,a\n", id)
+	}
+	for data, want := range map[string]string{
+		"1,a\nn/a,b\n":          `line 3, column id: "n/a"`,
+		"1,\"a\nb\"\nx,b\n":     `line 4, column id: "x"`,
+		"1,a\n2\n":              `line 3: "2"`,
+		"1,a,b\n":               `line 2: "1,a,b"`,
+		"1,Ren\xe9\n":           `line 2, column note`,
+		"1,a\n2,\n3,c\n":        `line 3`,
+		"1,a\n2,b\n1,c\n4,d\n":  `line 4`,
+		"1,a\n0,b\n2,c\n":       `line 3`,
+		many.String() + "0,b\n": `line 20002`,
+	} {
+		_, err := conn.CopyFrom(t.Context(), strings.NewReader("id,note\n"+data), "COPY pay FROM STDIN (FORMAT csv, HEADER)")
+		if failure, _ := err.(*pgconn.PgError); failure == nil || failure.Where != "COPY pay, "+want {
+			t.Errorf("%.40q gave %#v, and not an error at %s", data, err, want)
+		}
+	}
+}
+
+func TestTheByteOrderMarkOfASpreadsheetIsNoData(t *testing.T) {
+	conn := copyConn(t, "CREATE TABLE t (name text)")
+	load := func(data string) error {
+		_, err := conn.CopyFrom(t.Context(), strings.NewReader(data), "COPY t FROM STDIN (FORMAT csv)")
+		return err
+	}
+	var saved strings.Builder // a value that begins with the same character must survive
+	if _, err := conn.CopyTo(t.Context(), &saved, `COPY (SELECT E'\uFEFFb') TO STDOUT (FORMAT csv)`); err != nil {
+		t.Fatal(err)
+	}
+	for _, data := range []string{"\uFEFFa\n", saved.String()} {
+		if err := load(data); err != nil {
+			t.Fatal(err)
+		}
+	}
+	got := conn.ExecParams(t.Context(), "SELECT string_agg(name, ',' ORDER BY name) FROM t", nil, nil, nil, nil).Read()
+	if got.Err != nil || string(got.Rows[0][0]) != "a,\uFEFFb" {
+		t.Errorf("the table has %q (%v)", got.Rows, got.Err)
+	}
+	if failure, _ := load("\xff\xfea\x00\n\x00").(*pgconn.PgError); failure == nil || !strings.Contains(failure.Hint, "UTF-16") {
+		t.Errorf("a file in UTF-16 gave %#v", failure)
+	}
+}
+
+func TestAClientsEncodingCoversParametersNamesAndErrors(t *testing.T) {
+	conn := copyConn(t, "SET client_encoding = WIN1252")
+	for _, format := range []int16{0, 1} {
+		query := "SELECT $1::text AS \"caf\xe9\", (ascii($1) = 8364)::text, '\\x80'::bytea"
+		got := conn.ExecParams(t.Context(), query, [][]byte{{0x80}}, nil, []int16{format}, []int16{format, 0, 1}).Read()
+		if text := fmt.Sprintf("%s", got.Rows); text != "[[\x80 true \x80]]" || got.FieldDescriptions[0].Name != "caf\xe9" {
+			t.Errorf("in format %d the answer is %q (%v)", format, text, got.Err)
+		}
+	}
+	if _, err := conn.Exec(t.Context(), "SELECT '\xe9'::int").ReadAll(); !strings.Contains(fmt.Sprint(err), "\"\xe9\"") {
+		t.Errorf("the error is %q", err)
+	}
+}
