@@ -74,6 +74,7 @@ type Engine struct {
 	sessionList sessionList
 	budget      budget.Pool
 	largePage   feed.LargePage
+	issuedLSNs  feed.IssuedLSNs
 	background  context.Context // ends when the engine stops
 	started     time.Time
 

@@ -23,6 +23,7 @@ func (s *Session) currentLSN([]types.Value) (types.Value, error) {
 		return types.Null, err
 	}
 	lsn := kv.CeilTick(now)
+	s.engine.issuedLSNs.Add(lsn)
 	return lsnValue(lsn), s.engine.config.Cluster.AwaitPast(s.env.Context, lsn)
 }
 

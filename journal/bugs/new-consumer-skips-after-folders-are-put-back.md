@@ -1,6 +1,6 @@
 # After folders were put back, a subscriber skipped commits
 
-Status: fixed for a consumer that connects while it is ahead of the cluster.
+Status: fixed.
 
 **How it showed.** A node's folder was put back to a copy that was 25 s old. Its PostgreSQL subscriber was refused for some
 seconds, and then went on by itself. It kept a row that was gone, and never got one that had been committed meanwhile.
@@ -8,13 +8,21 @@ seconds, and then went on by itself. It kept a row that was gone, and never got 
 **Cause.** A starting point was refused only while it was ahead of the present, and the cluster's time runs again over the same
 timestamps ([V13](v13-backup-after-a-folder-was-put-back.md)).
 
-**Fix.** The slot remembers the last point that it has refused, and goes on refusing it. The slot is not lost, so a mistyped LSN
-harms no other consumer.
+**Fix.** A stream stores how far it may send before it does, with the renewal of its claim (`sql/feed/history.go`). The slot
+is put back with the folders, so every position of the lost history is above that mark. Such a position is taken only if the
+clock epoch is still the slot's, or if this process gave it out as the current LSN. Folders cannot all be put back without a
+cold start, which opens an epoch. The slot also goes on refusing the last point that it has refused, whoever reads it meanwhile.
 
-**Test.** `TestAPositionThatWasOnceAheadOfThePresentStaysRefused` in `sql/feed`.
+**What we tried, or did not choose.**
 
-**Cost.** None.
+- The first fix only remembered a point that had been ahead of the present. A consumer that came later was not noticed.
+- Refusing every position that was never sent stops Debezium on a slot that was made for it. It takes its own snapshot, and
+  starts from `pg_current_wal_lsn()`.
+- Starting such a consumer from the mark skips nothing, but leaves it the lost rows with no word.
+- Letting time jump by the wall clock at a cold start would keep the histories apart, but no wall clock is trusted.
 
-**What is left.** A consumer that first connects after the time has passed its position is not noticed, so the guide says to drop
-the slots. The slot does know that it never sent that position. But the protocol lets a consumer start at any later LSN, and
-one that has taken a snapshot of its own does so.
+**Test.** `TestAPositionOfALostHistoryIsRefusedHoweverLateItComes` in `server/node`, and
+`TestAPositionThatWasOnceAheadOfThePresentStaysRefused` in `sql/feed`.
+
+**Cost.** No further commit. After a cold start, a good position that another node gave out is refused until the slot has
+been used or advanced. A second reader that streams from the slot first moves the mark, as it takes the consumer's changes.

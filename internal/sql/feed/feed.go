@@ -28,6 +28,7 @@ type Source struct {
 	Cluster   kv.Cluster
 	WallClock func() time.Time
 	LargePage *LargePage
+	Issued    *IssuedLSNs
 }
 
 // LargePage is the memory that a node lends to one feed at a time, if that is far behind.

@@ -22,7 +22,7 @@ func (hangsUp) CopyBoth() error { return errBegun }
 func TestAPositionThatWasOnceAheadOfThePresentStaysRefused(t *testing.T) {
 	ctx, db := t.Context(), memkv.New()
 	clock := &paused{DB: db}
-	source := Source{DB: clock, Cluster: db, WallClock: time.Now}
+	source := Source{DB: clock, Cluster: db, WallClock: time.Now, Issued: new(IssuedLSNs)}
 	slot, err := source.CreateSlot(ctx, Slot{Name: "s", Database: catalog.DefaultDatabase, Plugin: textPlugin})
 	if err != nil {
 		t.Fatal(err)

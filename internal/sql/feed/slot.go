@@ -45,7 +45,10 @@ type Slot struct {
 	Recoveries uint64 `json:",omitempty"`
 	// Restart is zero until RestartLSN first moves.
 	Restart base.Timestamp `json:",omitempty"`
-	// Foreign is the last starting point that was refused for being ahead of the present, or zero.
+	// Vouched is at or above every position that has been sent, and Epoch is the clock epoch in which it last moved.
+	Vouched base.Timestamp `json:",omitempty"`
+	Epoch   uint32         `json:",omitempty"`
+	// Foreign is the last starting point that was refused, or zero: see history.go.
 	Foreign base.Timestamp `json:",omitempty"`
 	// Starting says that the slot is as the first transaction of its creation left it.
 	Starting bool `json:",omitempty"`
@@ -77,6 +80,9 @@ func (s Source) slotOf(ctx context.Context, txn kv.Txn, hold *retention.Hold) (*
 	slot := &Slot{Name: strings.TrimPrefix(hold.Name, slotPrefix), Confirmed: hold.At, written: hold.Written}
 	if err := json.Unmarshal(hold.Data, slot); err != nil {
 		return nil, err
+	}
+	if slot.Vouched == 0 { // an earlier release has written it
+		slot.Vouched = hold.Written.Add(claimLife)
 	}
 	silent := now.Sub(hold.Written)
 	if slot.Owner != 0 && silent > temporaryLife {
@@ -209,6 +215,7 @@ func (s Source) startNow(ctx context.Context, txn kv.Txn, slot *Slot) error {
 	slot.Confirmed = kv.CeilTick(now)
 	slot.Created = slot.Confirmed
 	slot.Starting = true
+	s.vouch(slot, slot.Confirmed)
 	slot.put(txn)
 	return err
 }
@@ -232,6 +239,9 @@ func (s Source) AdvanceSlot(ctx context.Context, name string, session uint32, to
 		if position := kv.FloorTick(min(to, now)); position > slot.Confirmed {
 			slot.Confirmed = position
 			slot.Restart = position - kv.ChangeTick
+		}
+		if to >= slot.Foreign && slot.Confirmed >= slot.Foreign {
+			slot.Foreign = 0
 		}
 		slot.put(txn)
 		return err

@@ -94,7 +94,7 @@ type stream struct {
 	confirmed atomic.Int64              // the consumer has stored them up to this one
 	heardAt   atomic.Pointer[time.Time] // with its monotonic reading, so that a step of the wall clock ends no stream
 	restarts  restartPoints
-	claimedAt atomic.Int64 // a timestamp from before the last renewal of the claim
+	claimedAt atomic.Int64 // a timestamp from before the last renewal of the claim, and at most Slot.Vouched
 }
 
 // Stream sends a slot's changes until the consumer ends the stream, and then returns nil.
@@ -108,9 +108,6 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 	defer st.release(ctx)
 
 	from := max(st.slot.Confirmed, kv.FloorTick(request.From))
-	if err := st.checkStart(ctx, from); err != nil {
-		return err
-	}
 	st.sent.Store(int64(from))
 	if st.decoder, err = s.newDecoder(ctx, from, selects); err != nil {
 		return st.explain(err)
@@ -122,35 +119,12 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 	return nil
 }
 
-// checkStart refuses a starting point that is ahead of the present. The consumer will try again until the present has
-// caught up, and would then skip all that was committed meanwhile. So the slot remembers that point.
-func (st *stream) checkStart(ctx context.Context, from base.Timestamp) error {
-	now, err := kv.Now(ctx, st.DB)
-	if err != nil {
-		return err
-	}
-	refused := from == st.slot.Foreign && from > st.slot.Confirmed
-	if !refused && from <= now.Add(time.Second) {
-		return nil
-	}
-	_, err = st.edit(ctx, st.slot.Name, func(txn kv.Txn, slot *Slot) error {
-		slot.Foreign = from
-		slot.put(txn)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return sqlerr.New(sqlerr.InvalidParameterValue,
-		"requested starting point %s was ahead of the present when it was first asked for", FormatLSN(from)).
-		WithDetail("It may be a position in another cluster, or from before this one's data folders were put back.").
-		WithHint("Drop the slot, and start the consumer again from a new snapshot.")
-}
-
 // claim makes this session the slot's reader, and starts the slot's plugin.
 func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 	request := st.request
+	from := kv.FloorTick(request.From)
 	var at base.Timestamp
+	var refused bool
 	st.slot, err = st.editWhenFree(ctx, request.Slot, request.Session, false, func(txn kv.Txn, slot *Slot) (err error) {
 		if slot.Database != request.Database {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
@@ -162,12 +136,22 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 		if at, err = txn.Snapshot(ctx, 0); err != nil {
 			return err
 		}
+		refused = !st.knowsPosition(slot, from, at)
+		if refused {
+			slot.Foreign = from
+			slot.put(txn)
+			return nil
+		}
+		st.vouch(slot, max(at, from))
 		st.plugin = plugins[slot.Plugin]()
 		selects, err = st.plugin.start(request)
 		slot.Reader = request.Session
 		slot.put(txn)
 		return err
 	})
+	if err == nil && refused {
+		return nil, errForeign(from)
+	}
 	st.claimedAt.Store(int64(at))
 	return selects, err
 }
@@ -230,10 +214,11 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if now.Sub(base.Timestamp(st.claimedAt.Load())) > claimLife { // another stream may have the slot by now
+	claimedAt := base.Timestamp(st.claimedAt.Load())
+	if now.Sub(claimedAt) > claimLife { // another stream may have the slot by now
 		return false, fmt.Errorf("%w: the claim on the slot has not been renewed", kv.ErrUnavailable)
 	}
-	through := kv.FloorTick(now.Add(-kv.ClosedAfter))
+	through := kv.FloorTick(min(now.Add(-kv.ClosedAfter), claimedAt))
 	if err := st.refreshTimeline(ctx); err != nil {
 		return false, err
 	}
@@ -388,12 +373,15 @@ func (st *stream) store(ctx context.Context, reader uint32) error {
 		} else if slot.Lost {
 			return slot.errLost()
 		}
+		if at, err = txn.Snapshot(ctx, 0); err != nil {
+			return err
+		}
+		st.vouch(slot, at)
 		slot.Reader = reader
 		slot.Confirmed = max(slot.Confirmed, base.Timestamp(st.confirmed.Load()))
 		slot.Restart = max(slot.Restart, st.restarts.reached(slot.Confirmed))
 		slot.put(txn)
-		at, err = txn.Snapshot(ctx, 0)
-		return err
+		return nil
 	})
 	if err == nil {
 		st.claimedAt.Store(int64(at))

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pglogrepl"
+)
+
+func (n *testNode) expectFeedFrom(slot string, from pglogrepl.LSN, want string) []pglogrepl.LSN {
+	n.t.Helper()
+	lines, ends, err := n.readFeed("admin", slot, from)
+	ok(n.t, err)
+	if got := strings.Join(lines, "; "); got != want {
+		n.t.Fatalf("the feed is %q, and not %q", got, want)
+	}
+	return ends
+}
+
+func TestAPositionOfALostHistoryIsRefusedHoweverLateItComes(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, "east").start().awaitReady()
+	n.run("CREATE TABLE t (name text); CREATE PUBLICATION p FOR TABLE t",
+		"SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')",
+		"SELECT lsn FROM pg_create_logical_replication_slot('unused', 'pgoutput')")
+	n.stop()
+	earlier := filepath.Join(t.TempDir(), "copy")
+	ok(t, os.RemoveAll(filepath.Join(n.Data, "ballast")))
+	ok(t, os.CopyFS(earlier, os.DirFS(n.Data)))
+	n.start().awaitReady().run("INSERT INTO t VALUES ('undone')")
+	lost := n.expectFeedFrom("s", 0, "I t[undone]")[0]
+	n.stop()
+	n.start().awaitReady().run("INSERT INTO t VALUES ('too')")
+	n.expectFeedFrom("s", lost, "I t[too]") // a restart alone refuses nothing
+
+	n.stop()
+	ok(t, os.RemoveAll(n.Data))
+	ok(t, os.Rename(earlier, n.Data))
+	n.start().awaitReady().run("INSERT INTO t VALUES ('new')")
+	eventually(t, func() error {
+		if n.value(fmt.Sprintf("SELECT pg_current_wal_lsn() > '%v'", lost)) != "t" {
+			return errors.New("the time has not caught up")
+		}
+		return nil
+	})
+	for range 2 {
+		_, _, err := n.readFeed("admin", "s", lost)
+		fails(t, err, "22023")
+	}
+
+	// Debezium takes a snapshot of its own if it finds its slot already there.
+	own, err := pglogrepl.ParseLSN(n.value("SELECT pg_current_wal_lsn()"))
+	ok(t, err)
+	n.run("INSERT INTO t VALUES ('last')")
+	n.expectFeedFrom("unused", own, "I t[last]")
+
+	n.expectFeedFrom("s", 0, "I t[new]; I t[last]")
+	_, _, err = n.readFeed("admin", "s", lost)
+	fails(t, err, "22023") // although somebody has looked at the slot since
+}
