@@ -26,7 +26,7 @@ func TestATableIsSentAnewTogetherWithThoseThatReferToIt(t *testing.T) {
 		`ALTER TABLE child DROP CONSTRAINT child_p_fkey; INSERT INTO other VALUES (7);
 		ALTER TABLE parent ALTER id TYPE text USING 'p' || id; ALTER TABLE child ALTER p TYPE text USING 'p' || p;
 		ALTER TABLE child ADD FOREIGN KEY (p) REFERENCES parent`,
-		"T parent[], T child[], T grandchild[], I parent[p1], I child[2 p1], I grandchild[2], I other[7]",
+		"I other[7], T parent[], T child[], T grandchild[], I parent[p1], I child[2 p1], I grandchild[2]",
 	})
 }
 

@@ -23,7 +23,7 @@ type transaction struct {
 	refilled []published
 	// Such a transaction is sent in parts. Only the first has a beginning, and only the last a commit.
 	begun bool
-	later int // at least as many as the events of the later parts; zero in the last
+	later int // the events of the later parts
 }
 
 // event is one change of a table.
@@ -33,6 +33,7 @@ type event struct {
 	catalog   *catalog.Snapshot // that has the table
 	key       base.Key          // of the row that has been written, if there is one
 	untraced  bool              // the commit's entries of the table's indexes are not this event's, as after a rewrite
+	rewritten bool              // no statement made it: it says how a rewrite has changed the rows
 	replaces  bool              // it is a truncation that stands for a rewrite: see replaceAllRows
 	old, new  []types.Value     // in the order of the table's Columns; nil where the operation has none
 	deferred  *kv.Change        // if not nil, old and new are left out, and are to be made from this: see withRows
@@ -47,6 +48,20 @@ func (e event) withRows() event {
 	assert.NoError(err, "decoding a change for the second time")
 	e.old = decoded.old
 	e.new = decoded.new
+	return e
+}
+
+// halves returns an update as a deletion and an insertion.
+func (e event) halves() (deletion, insertion event) {
+	return e.withOnly(catalog.Delete, e.old, nil), e.withOnly(catalog.Insert, nil, e.new)
+}
+
+// withOnly returns another change of the same row.
+func (e event) withOnly(operation catalog.Operations, old, new []types.Value) event {
+	e.operation = operation
+	e.old = old
+	e.new = new
+	e.deferred = nil
 	return e
 }
 
@@ -85,6 +100,8 @@ type decoder struct {
 	unique  []uniqueIndex // of those tables: see order.go
 	// upcoming are more spans to read, because the next tick changes the catalog and may write to new tables.
 	upcoming []base.Span
+	// working is called often during long work that emits nothing.
+	working func()
 	// earlierSteps are those of the commit that is being decoded, up to the edit that is: see steps.go.
 	earlierSteps []kv.StepChanges
 }

@@ -95,9 +95,9 @@ func (d *decoder) splitUntraced(events []event) []event {
 		return events
 	}
 	for _, i := range places {
-		t, update := d.byID[events[i].table.ID], events[i]
-		events[i] = t.event(catalog.Delete, update.old, nil)
-		events = append(events, t.event(catalog.Insert, nil, update.new))
+		deletion, insertion := events[i].halves()
+		events[i] = deletion
+		events = append(events, insertion)
 	}
 	return events
 }
@@ -120,7 +120,8 @@ func (d *decoder) giversFirst(events []event, from map[base.Key][]base.Key) (sor
 		const replace = catalog.Delete | catalog.Insert
 		u.placed = true
 		if t := d.byID[u.table.ID]; u.inCycle && t.operations&replace == replace {
-			sorted = append(sorted, t.event(catalog.Delete, u.old, nil), t.event(catalog.Insert, nil, u.new))
+			deletion, insertion := u.halves()
+			sorted = append(sorted, deletion, insertion)
 		} else {
 			sorted = append(sorted, u.event)
 		}

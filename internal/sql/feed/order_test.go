@@ -20,7 +20,7 @@ func TestOneRowOfACycleIsDeletedAndInserted(t *testing.T) {
 	for _, e := range d.giversFirst(events, map[base.Key][]base.Key{"1": {"3"}, "2": {"1"}, "3": {"2"}}) {
 		got += fmt.Sprintf("%c%s ", changeKinds[e.operation], e.key)
 	}
-	if want := "U2 U3 D I "; got != want {
+	if want := "U2 U3 D1 I1 "; got != want {
 		t.Errorf("the events are %q, and not %q", got, want)
 	}
 }

@@ -25,9 +25,14 @@ func (d *decoder) explainSchemaChange(
 		case was == nil:
 		case was.Truncations != t.Truncations:
 			events = append(events, t.event(catalog.Truncate, nil, nil))
-		case was.Primary.Prefix() != t.Primary.Prefix() || was.Primary.Member() != t.Primary.Member():
+		case !sameKeys(was.Primary, t.Primary):
 			if events, err = d.compareWithOldRows(ctx, events, was, t, at); err != nil {
 				return nil, err
+			}
+			for i := range events {
+				if events[i].table.ID == t.ID {
+					events[i].rewritten = true
+				}
 			}
 		case !sameIdentity(was, t.Table):
 			events = d.nameByOldIdentity(events, was, t)
@@ -35,6 +40,8 @@ func (d *decoder) explainSchemaChange(
 	}
 	return events, nil
 }
+
+func sameKeys(a, b *catalog.Index) bool { return a.Prefix() == b.Prefix() && a.Member() == b.Member() }
 
 // keyOf returns the index by which a consumer finds a table's rows, or nil if it goes by all their columns.
 func keyOf(t *catalog.Table) *catalog.Index {
@@ -72,7 +79,9 @@ func (d *decoder) nameByOldIdentity(events []event, was *catalog.Table, t publis
 		if e.table != t.Table || e.old == nil || e.operation&t.operations == 0 {
 			continue
 		}
-		deletions = append(deletions, d.oldDeletion(was, recast(t.Table, was, e.old)))
+		deletion := d.oldDeletion(was, recast(t.Table, was, e.old))
+		deletion.key = e.key
+		deletions = append(deletions, deletion)
 		e.old = nil
 		e.operation = 0
 		if e.new != nil {
@@ -129,7 +138,7 @@ func (d *decoder) compareWithOldRows(
 		return image
 	}
 	var deletions []event
-	err := d.eachRow(ctx, was, at-1, func(old []types.Value) error {
+	err := d.eachRow(ctx, was, at-1, func(_ base.Key, old []types.Value) error {
 		name := textOf(was, old, identity)
 		if len(inserted[name]) == 0 {
 			deletions = append(deletions, t.event(catalog.Delete, oldImage(old), nil))
@@ -172,7 +181,7 @@ func (d *decoder) replaceAllRows(
 		truncation.replaces = true
 		return append(events, truncation), nil
 	}
-	err := d.eachRow(ctx, was, at-1, func(old []types.Value) error {
+	err := d.eachRow(ctx, was, at-1, func(_ base.Key, old []types.Value) error {
 		events = append(events, d.oldDeletion(was, old))
 		return nil
 	})
@@ -184,8 +193,7 @@ func (d *decoder) replaceAllRows(
 func (d *decoder) withReferrers(events []event) (tables []published) {
 	add := func(id catalog.ID) {
 		const needed = catalog.Truncate | catalog.Insert
-		known := slices.ContainsFunc(tables, func(t published) bool { return t.ID == id })
-		if t := d.byID[id]; !known && t.operations&needed == needed {
+		if t := d.byID[id]; !hasTable(tables, id) && t.operations&needed == needed {
 			tables = append(tables, t)
 		}
 	}
@@ -209,14 +217,14 @@ func (d *decoder) withReferrers(events []event) (tables []published) {
 // eachRow visits a table's rows as of a timestamp, and as the earlierSteps have then left them. The slot's hold keeps
 // them from being discarded.
 func (d *decoder) eachRow(
-	ctx context.Context, t *catalog.Table, at base.Timestamp, visit func([]types.Value) error,
+	ctx context.Context, t *catalog.Table, at base.Timestamp, visit func(base.Key, []types.Value) error,
 ) error {
 	visitRow := func(key base.Key, row []byte) error {
 		values, err := t.Values(key, row)
 		if err != nil {
 			return err
 		}
-		return visit(values)
+		return visit(key, values)
 	}
 	written := map[base.Key]bool{}
 	for _, change := range netChanges(d.earlierSteps) {

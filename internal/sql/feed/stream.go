@@ -113,6 +113,7 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 		return st.explain(err)
 	}
 	st.decoder.allTables = st.slot.SendsAllTables()
+	st.decoder.working = st.flushKeepalive
 	if err := st.run(ctx); err != nil {
 		return errors.Join(st.explain(err), ErrBroken)
 	}
@@ -278,8 +279,7 @@ func (st *stream) read(ctx context.Context, query kv.ChangeQuery) (page kv.Chang
 		case <-done:
 			return page, err
 		case <-time.After(keepaliveEvery):
-			st.keepalive()
-			_ = st.conn.Flush() // the error is kept for the next Flush
+			st.flushKeepalive()
 		}
 	}
 }
@@ -310,6 +310,13 @@ func (st *stream) sendData(lsn base.Timestamp, message []byte) {
 func (st *stream) keepalive() {
 	if time.Since(st.keepaliveAt) >= keepaliveEvery {
 		st.sendKeepalive()
+	}
+}
+
+func (st *stream) flushKeepalive() {
+	if time.Since(st.keepaliveAt) >= keepaliveEvery {
+		st.sendKeepalive()
+		_ = st.conn.Flush() // the error is kept for the next Flush
 	}
 }
 
