@@ -146,6 +146,6 @@ func (c catalogCache) Load(ctx context.Context, expectChange bool) error {
 
 func (c catalogCache) Invalidate(writes *kv.Footprint) {
 	c.engine.sequences.Invalidate(writes)
-	c.engine.textSlots.invalidate(writes)
+	c.engine.wideSlots.invalidate(writes)
 	c.engine.ordering.Invalidate(writes)
 }

@@ -70,7 +70,7 @@ type Engine struct {
 	routines    routine.Cache
 	sequences   *sequence.Allocators
 	ordering    *ordering.Node
-	textSlots   textSlots
+	wideSlots   wideSlots
 	sessionList sessionList
 	budget      budget.Pool
 	largePage   feed.LargePage
@@ -149,7 +149,7 @@ func (e *Engine) Start(ctx context.Context) error {
 	})
 	if err == nil {
 		e.ordering.SurveyGates(ctx)
-		e.surveyTextSlots(ctx)
+		e.surveyWideSlots(ctx)
 		if groups := e.config.Groups; groups != nil {
 			groups.Serve(e.runShipped)
 		}
@@ -189,7 +189,7 @@ func (e *Engine) followCatalog(ctx context.Context) {
 			e.statistics.ForgetDropped(now)
 		}
 		e.ordering.SurveyGates(ctx)
-		e.surveyTextSlots(ctx)
+		e.surveyWideSlots(ctx)
 	}
 }
 

@@ -126,7 +126,7 @@ func (g commitGuard) BeginAttempt(ctx context.Context) (kv.Window, error) {
 		return window, err
 	}
 	if mayNeedTrails {
-		window.Traced = g.s.pin.Traced(g.s.engine.textSlots.mayExist())
+		window.Traced = g.s.pin.Traced(g.s.engine.wideSlots.mayExist())
 	}
 	err = g.s.locks.CheckGates(ctx, &watch, &window)
 	if outbox := g.s.txn.outbox; err == nil && outbox.Len() > 0 {

@@ -143,9 +143,7 @@ func (s *Session) createSlot(name, plugin string, temporary bool) (*feed.Slot, e
 		wanted.Owner = s.id
 	}
 	source := s.engine.feeds()
-	if wanted.SendsAllTables() {
-		source.DB = announcing{source.DB, s.engine.lease}
-	}
+	source.DB = announcing{source.DB, s.engine.lease}
 	slot, err := source.CreateSlot(s.env.Context, wanted)
 	if err == nil && temporary {
 		life, end := context.WithCancel(s.engine.background)

@@ -377,7 +377,7 @@ func (s *Session) commit() error {
 		err = s.locks.GuardAdvisory()
 	}
 	if err == nil && t.kv != nil {
-		err = s.pin.Prepare(s.env.Context, t.kv, s.engine.textSlots.mayExist())
+		err = s.pin.Prepare(s.env.Context, t.kv, s.engine.wideSlots.mayExist())
 	}
 	if err == nil {
 		err = s.guardTokens()

@@ -38,6 +38,7 @@ Each has a line in [the README](../../README.md#known-issues).
 - [Y16. Debezium took a healthy slot for a lost one](y16-slot-looks-lost.md)
 - [Y15. Debezium 3.3 delivered nothing](y15-current-debezium.md)
 - [Many additions to a wide row filled the memory of the feed's node](new-wide-additions-fill-the-feed.md)
+- [In two cases the feed sent only a transaction's net effect](new-feed-sent-net-effects.md)
 - [After folders were put back, a subscriber skipped commits](new-consumer-skips-after-folders-are-put-back.md)
 
 ### Backups and restores

@@ -25,6 +25,6 @@ trails under faults. Once, 2,473 random transactions gave the same changes of ea
 a second stored entry for each published row, and the hot row's earlier images. Making a slot of `test_decoding` waits
 for the other nodes as a schema change does. The disk format is 14.
 
-**What is left.** The guide lists two cases that are sent as their net effect.
+**What was left.** [Two cases](new-feed-sent-net-effects.md) were still sent as their net effect.
 
 **Wrong guesses.** We took "is the table in a publication?" for the whole test. A slot of `test_decoding` has none.

@@ -581,7 +581,9 @@ func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err erro
 	if p.private == nil || p.private.Same(p.cached.Snapshot) {
 		return nil
 	}
-	if err := p.writeFeedNote(ctx, txn, allTables); err != nil {
+	// A slot that has lost its publication may come to send any table.
+	endsPublication := turn{before: p.cached.Snapshot, after: p.private.Unnoted()}.endsPublication()
+	if err := p.writeFeedNote(ctx, txn, allTables || endsPublication); err != nil {
 		return err
 	}
 	gently := func(was, _ *Table) bool { return p.online && was.PendingElements == nil }
@@ -596,7 +598,7 @@ func (p *Pin) Prepare(ctx context.Context, txn kv.Txn, allTables bool) (err erro
 	// migration has closed then open again at once, and not when that node's lease has run out.
 	if !p.private.Same(p.asFound) {
 		writes := writesBetween(p.cached.Snapshot, p.private, gently)
-		if p.private.Unnoted().publishesMore(p.cached.Snapshot) {
+		if endsPublication || p.private.Unnoted().publishesMore(p.cached.Snapshot) {
 			writes.Merge(FeedChange())
 		}
 		p.change = p.store.lease.Change(writes)

@@ -13,7 +13,7 @@ import (
 // This file says which keys a change feed may read, and so which need trails: see kv.Trail.
 
 // FeedChange is written by whatever makes feeds read a table that they did not: a change of the publications, or a
-// new slot that sends all tables. A commit that may need trails waits for such a change, but does not conflict with it.
+// new slot. A commit that may need trails waits for such a change, but does not conflict with it.
 func FeedChange() *kv.Footprint {
 	change := new(kv.Footprint)
 	change.Add(entry(feedEntry, 0, ""))

@@ -92,13 +92,14 @@ func (p *pgoutput) start(request *Request) (_ selection, err error) {
 			return nil, errNoPublication(name)
 		}
 	}
-	return func(s *catalog.Snapshot) []published { return selectPublished(s, request, names) }, nil
+	request.publications = names
+	return func(s *catalog.Snapshot) []published { return selectPublished(s, request) }, nil
 }
 
 // selectPublished returns the tables of some publications. While one of them is missing, any table may be meant.
-func selectPublished(s *catalog.Snapshot, request *Request, names []string) []published {
+func selectPublished(s *catalog.Snapshot, request *Request) []published {
 	var publications []*catalog.Publication
-	for _, name := range names {
+	for _, name := range request.publications {
 		publication := publicationAt(s, request, name)
 		if publication == nil {
 			tables := selectTables(s, request.Database, everyOperation)
@@ -109,9 +110,14 @@ func selectPublished(s *catalog.Snapshot, request *Request, names []string) []pu
 		}
 		publications = append(publications, publication)
 	}
+	wide := request.slot.IsWide(s)
 	return selectTables(s, request.Database, func(t *catalog.Table) (operations catalog.Operations) {
+		covers := func(p *catalog.Publication) bool { return p.Covers(s, t) }
+		if !wide && !slices.ContainsFunc(s.Publications(request.Database), covers) {
+			return 0 // a publication that the consumer has only named since then does not reach back to this table
+		}
 		for _, publication := range publications {
-			if publication.Covers(s, t) {
+			if covers(publication) {
 				operations |= publication.Operations
 			}
 		}

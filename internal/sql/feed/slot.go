@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -50,6 +49,8 @@ type Slot struct {
 	Epoch   uint32         `json:",omitempty"`
 	// Foreign is the last starting point that was refused, or zero: see history.go.
 	Foreign base.Timestamp `json:",omitempty"`
+	// Followed is the publications that its streams have named, the latest last.
+	Followed []followed `json:",omitempty"`
 	// Starting says that the slot is as the first transaction of its creation left it.
 	Starting bool `json:",omitempty"`
 
@@ -122,12 +123,6 @@ func (s *Slot) RestartLSN() base.Timestamp { return max(s.Restart, s.Created-kv.
 
 // SendsAllTables reports whether the slot's plugin follows no publications.
 func (s *Slot) SendsAllTables() bool { return s.Plugin == textPlugin }
-
-// AnySlotSendsAllTables reports whether there is such a slot that is not lost.
-func (s Source) AnySlotSendsAllTables(ctx context.Context) (bool, error) {
-	slots, err := s.Slots(ctx)
-	return slices.ContainsFunc(slots, func(slot *Slot) bool { return slot.SendsAllTables() && !slot.Lost }), err
-}
 
 // LoseSlots makes every slot lost, if a transaction commits.
 func LoseSlots(ctx context.Context, txn kv.Txn) error {

@@ -53,6 +53,9 @@ type Request struct {
 	Env      *types.Env        // for the text of values
 	// Permitted is asked now and then, and its error ends the stream.
 	Permitted func() error
+
+	publications []string // that the options name
+	slot         *Slot
 }
 
 // Conn is a connection on which both sides send CopyData messages.
@@ -145,7 +148,11 @@ func (st *stream) claim(ctx context.Context) (selects selection, err error) {
 		}
 		st.vouch(slot, max(at, from))
 		st.plugin = plugins[slot.Plugin]()
-		selects, err = st.plugin.start(request)
+		request.slot = slot
+		if selects, err = st.plugin.start(request); err != nil {
+			return err
+		}
+		err = slot.follow(ctx, txn, request.publications)
 		slot.Reader = request.Session
 		slot.put(txn)
 		return err

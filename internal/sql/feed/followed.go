@@ -1,0 +1,50 @@
+package feed
+
+import (
+	"context"
+	"slices"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+)
+
+// followed is the publications that a slot's streams have named, from some version of the catalog on.
+type followed struct {
+	Since base.Timestamp
+	Names []string
+}
+
+// follow notes the publications of a new stream.
+func (s *Slot) follow(ctx context.Context, txn kv.Txn, names []string) error {
+	if names == nil || len(s.Followed) > 0 && slices.Equal(s.Followed[len(s.Followed)-1].Names, names) {
+		return nil
+	}
+	// No node is told of this commit, so it must not make the slot wide.
+	now, err := catalog.ReadForReplay(ctx, txn)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if now.Publication(s.Database, name) == nil {
+			return errNoPublication(name)
+		}
+	}
+	for len(s.Followed) > 1 && s.Followed[1].Since <= s.Confirmed {
+		s.Followed = s.Followed[1:]
+	}
+	s.Followed = slices.DeleteFunc(s.Followed, func(f followed) bool { return f.Since == now.Version() })
+	s.Followed = append(s.Followed, followed{now.Version(), names})
+	return nil
+}
+
+// IsWide reports whether the slot may come to send what is written to any table under some catalog. That is so while
+// it follows no publications, or one of them is missing, since the next of that name may have any table.
+func (s *Slot) IsWide(under *catalog.Snapshot) bool {
+	for _, f := range slices.Backward(s.Followed) {
+		if f.Since <= under.Version() {
+			return slices.ContainsFunc(f.Names, func(name string) bool { return under.Publication(s.Database, name) == nil })
+		}
+	}
+	return true
+}
