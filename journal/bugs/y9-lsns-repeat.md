@@ -12,8 +12,10 @@ resumed after the real owner of that LSN.
 **Fix.** Beyond its own tick, a transaction uses only the lower half of each. Commits, and the last 510 changes of each
 transaction, are in the upper halves.
 
-Two large transactions that commit close together can still share the LSNs of some changes. That loses nothing: a stream
-that resumes from a change's LSN has that change again, so the first match is never later than the right one.
+That first fix still let two large transactions that commit close together share LSNs, which a consumer that removes
+duplicates by LSN takes for repeats. No rule without state avoids it, as each tick may hold a transaction that needs more
+than a tick has. So a transaction now steps over the LSNs that earlier ones have taken (`sql/feed/lsn.go`). The slot stores
+those as of its confirmed position, and every stream decodes from there, as PostgreSQL's does, whatever it is asked to skip.
 
 **What we did not choose.**
 
@@ -21,9 +23,11 @@ that resumes from a change's LSN has that change again, so the first match is ne
   would differ between slots. PostgreSQL's subscriber hands a table over from one slot to another at an LSN, and would
   then apply some rows twice.
 - Counting forwards fails because Debezium resumes from a change's LSN, which would be past its commit.
-- Stepping over the LSNs that earlier transactions have taken depends on where the stream began.
+- Storing each large transaction's LSNs before sending it would cost a commit across regions for each.
 
-**Test.** `TestALargeTransactionTakesNoLSNOfTheSmallOnesBeforeIt` in `sql/feed`.
+**Test.** `TestALargeTransactionTakesNoLSNOfTheSmallOnesBeforeIt` and `TestEveryChangeKeepsOneLSNOfItsOwn`
+in `sql/feed`.
 
 **Cost.** The changes of transactions with over 1,022 have other LSNs than under 85308f66, so Debezium must not be in
-the middle of one at the upgrade.
+the middle of one at the upgrade. A stream reads again what its consumer has stored and not confirmed. Advancing a slot
+cannot see what it skips, so it counts all the LSNs of that time as taken, and of half a second before.

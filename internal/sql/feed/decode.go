@@ -17,6 +17,7 @@ import (
 type transaction struct {
 	end    base.Timestamp // of the tick
 	events []event
+	taken  runs // the spare LSNs of earlier transactions: see lsn.go
 	// restored are the tables that get their names, after they have been filled from a backup: see restored.go.
 	restored []published
 	// refilled are truncated together, and then sent as those are: see withReferrers.

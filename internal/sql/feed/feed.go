@@ -6,8 +6,8 @@
 //
 // There is no write-ahead log of the whole cluster, so a log sequence number (LSN) is a timestamp. All that committed
 // in one kv.ChangeTick is one transaction of the feed, and its LSN is the end of that tick. Any node can therefore
-// go on from any LSN, and produces the very same messages. A slot is only a hold on history (package retention), with
-// the position that its consumer has confirmed.
+// go on from any LSN, and produces the very same messages. A slot is a hold on history (package retention), with
+// the position that its consumer has confirmed, and a little of what it has sent: see history.go and lsn.go.
 //
 // A transaction does nothing for the feed, unless it overwrites its own writes or commits in a group: see steps.go.
 // Parsing the commands of a replication connection is in command.go, and running them is package sql's job.

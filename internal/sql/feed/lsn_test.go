@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"regionfast/internal/base"
@@ -26,5 +27,40 @@ func TestALargeTransactionTakesNoLSNOfTheSmallOnesBeforeIt(t *testing.T) {
 			t.Fatalf("change %d has the LSN %d, after %d (another transaction has it: %t)", i, lsn, last, taken[lsn])
 		}
 		last = lsn
+	}
+}
+
+// Streams send some transactions, store a position among them, and end.
+func TestEveryChangeKeepsOneLSNOfItsOwn(t *testing.T) {
+	for seed := range uint64(10) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		all := []transaction{{end: 1 << 30}}
+		for i := range 200 {
+			gap := base.Timestamp(1+rng.IntN(1+2*int(seed))) * kv.ChangeTick
+			all = append(all, transaction{end: all[i].end + gap, later: 1 + rng.IntN(2000)})
+		}
+		type change struct{ transaction, event int }
+		owners, given := map[base.Timestamp]change{}, map[change]base.Timestamp{}
+		var stored runs
+		for confirmed := 0; confirmed < len(all)-1; {
+			stream := numbering{taken: stored}
+			sent := min(confirmed+1+rng.IntN(8), len(all)-1)
+			for i := confirmed + 1; i <= sent; i++ {
+				txn := all[i]
+				stream.number(&txn)
+				for j := range txn.later {
+					c, lsn := change{i, j}, txn.lsnOf(j)
+					owner, taken := owners[lsn]
+					if taken && owner != c || given[c] != 0 && given[c] != lsn || lsn >= txn.lsnOf(j+1) {
+						t.Fatalf("seed %d: %v has the LSN %d of %v, and had %d", seed, c, lsn, owner, given[c])
+					}
+					owners[lsn] = c
+					given[c] = lsn
+				}
+			}
+			next := confirmed + rng.IntN(sent-confirmed+1)
+			stored = stream.advance(stored, all[confirmed].end, all[next].end)
+			confirmed = next
+		}
 	}
 }

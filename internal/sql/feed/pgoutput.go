@@ -29,25 +29,6 @@ var plugins = map[string]func() plugin{
 	textPlugin: func() plugin { return new(textOutput) },
 }
 
-// The LSNs of a transaction, as consumers expect them: its changes have rising ones of their own, then comes the
-// commit's, and then the end, from which the consumer would resume. They count back from the end of its tick, so that a
-// consumer which resumes from a change's LSN is sent that transaction again.
-//
-// Debezium skips all up to the first message that has the LSN which it last stored. So a transaction that does not fit
-// in its own tick takes only the lower halves of earlier ones. It stays clear of every commit, and of the last 510
-// changes of every transaction.
-//
-//	|  large  |      small, its commit |  large  |         |  large ...  its commit |
-func (t *transaction) commitLSN() base.Timestamp { return t.end - 1 }
-func (t *transaction) lsnOf(event int) base.Timestamp {
-	const half = kv.ChangeTick / 2
-	back := 1 + base.Timestamp(t.later+len(t.events)-event)
-	if back >= kv.ChangeTick {
-		back += (back - half) / half * half
-	}
-	return t.end - back
-}
-
 // xid returns a transaction id, which comes round again every 73 minutes. The three lowest are PostgreSQL's own.
 func (t *transaction) xid() uint32 { return max(uint32(t.end/kv.ChangeTick), 3) }
 

@@ -51,6 +51,8 @@ type Slot struct {
 	Foreign base.Timestamp `json:",omitempty"`
 	// Followed is the publications that its streams have named, the latest last.
 	Followed []followed `json:",omitempty"`
+	// Taken is the spare LSNs of the transactions up to Confirmed: see lsn.go.
+	Taken runs `json:",omitempty"`
 	// Starting says that the slot is as the first transaction of its creation left it.
 	Starting bool `json:",omitempty"`
 
@@ -232,6 +234,9 @@ func (s Source) AdvanceSlot(ctx context.Context, name string, session uint32, to
 		}
 		now, err := txn.Snapshot(ctx, 0)
 		if position := kv.FloorTick(min(to, now)); position > slot.Confirmed {
+			if slot.Vouched > slot.Confirmed {
+				slot.Taken = slot.Taken.afterUnknown(slot.Confirmed, min(position, kv.CeilTick(slot.Vouched)))
+			}
 			slot.Confirmed = position
 			slot.Restart = position - kv.ChangeTick
 		}

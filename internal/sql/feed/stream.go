@@ -84,6 +84,7 @@ type stream struct {
 	slot    *Slot
 	plugin  plugin
 	decoder *decoder
+	start   base.Timestamp // the consumer has asked for nothing up to here
 
 	heard        retention.Heard // the unsafe recoveries that the slot is known to be later than
 	timeline     walltime.Timeline
@@ -97,6 +98,7 @@ type stream struct {
 	confirmed atomic.Int64              // the consumer has stored them up to this one
 	heardAt   atomic.Pointer[time.Time] // with its monotonic reading, so that a step of the wall clock ends no stream
 	restarts  restartPoints
+	numbering numbering
 	claimedAt atomic.Int64 // a timestamp from before the last renewal of the claim, and at most Slot.Vouched
 }
 
@@ -110,7 +112,9 @@ func (s Source) Stream(ctx context.Context, request *Request, conn Conn) error {
 	st.confirmed.Store(int64(st.slot.Confirmed))
 	defer st.release(ctx)
 
-	from := max(st.slot.Confirmed, kv.FloorTick(request.From))
+	from := st.slot.Confirmed // even if the consumer is further on, since a change's LSN depends on those before it
+	st.start = kv.FloorTick(request.From)
+	st.numbering.taken = st.slot.Taken
 	st.sent.Store(int64(from))
 	if st.decoder, err = s.newDecoder(ctx, from, selects); err != nil {
 		return st.explain(err)
@@ -247,7 +251,14 @@ func (st *stream) sendPage(ctx context.Context) (caughtUp bool, _ error) {
 		st.heard = heard
 	}
 	err = st.decoder.decode(ctx, query, page, func(t *transaction) error {
-		st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData)
+		if !t.begun {
+			st.numbering.number(t)
+		}
+		if t.end > st.start {
+			st.plugin.encode(t, st.timeline.Wall(t.end), st.sendData)
+		} else {
+			st.flushKeepalive()
+		}
 		if t.later == 0 {
 			st.sent.Store(int64(t.end))
 			st.restarts.noteSent(t.end)
@@ -332,7 +343,7 @@ func (st *stream) sendKeepalive() {
 	st.keepaliveAt = time.Now()
 	st.unanswerable = 0
 	st.buf = append(st.buf[:0], 'k')
-	st.appendPosition(st.decoder.position)
+	st.appendPosition(max(st.decoder.position, st.start))
 	st.appendNow()
 	var replyNow byte
 	if st.silence() > ConsumerTimeout/2 {
@@ -352,7 +363,7 @@ func (st *stream) listen() error {
 		}
 		st.heardAt.Store(new(time.Now()))
 		if len(message) >= 17 && message[0] == 'r' { // then come the positions that are written, flushed and applied
-			flushed := min(base.Timestamp(wire.Uint64(message[9:])), base.Timestamp(st.sent.Load()))
+			flushed := min(base.Timestamp(wire.Uint64(message[9:])), max(base.Timestamp(st.sent.Load()), st.start))
 			st.confirmed.Store(max(st.confirmed.Load(), int64(kv.FloorTick(flushed))))
 		}
 	}
@@ -380,6 +391,7 @@ func (st *stream) release(ctx context.Context) {
 
 func (st *stream) store(ctx context.Context, reader uint32) error {
 	var at base.Timestamp
+	confirmed := min(base.Timestamp(st.confirmed.Load()), base.Timestamp(st.sent.Load()))
 	_, err := st.edit(ctx, st.slot.Name, func(txn kv.Txn, slot *Slot) (err error) {
 		if slot.Created != st.slot.Created || slot.Reader != 0 && slot.Reader != st.request.Session {
 			return sqlerr.New(sqlerr.ObjectInUse, "replication slot %q has been taken over by another session",
@@ -392,7 +404,8 @@ func (st *stream) store(ctx context.Context, reader uint32) error {
 		}
 		st.vouch(slot, at)
 		slot.Reader = reader
-		slot.Confirmed = max(slot.Confirmed, base.Timestamp(st.confirmed.Load()))
+		slot.Taken = st.numbering.advance(slot.Taken, slot.Confirmed, confirmed)
+		slot.Confirmed = max(slot.Confirmed, confirmed)
 		slot.Restart = max(slot.Restart, st.restarts.reached(slot.Confirmed))
 		slot.put(txn)
 		return nil
