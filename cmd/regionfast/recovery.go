@@ -175,6 +175,8 @@ func connectSQL(ctx context.Context, c admin.Client, database string) (*pgconn.P
 			return nil, err
 		}
 		config.Database = database
+		// The database's owner may have set a path that finds its own functions and types first.
+		config.RuntimeParams["search_path"] = "pg_catalog"
 		config.TLSConfig = c.Dialer.TLS
 		return pgconn.ConnectConfig(ctx, config)
 	}

@@ -79,6 +79,7 @@ type activity struct {
 	application, client    string
 	opened, began, queried time.Time // the session, the transaction (if any), and the statement's batch
 	terminate              func()
+	loan                   loan
 	catalog                base.Timestamp // the version that its open transaction uses, unless that is changing it
 }
 

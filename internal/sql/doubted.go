@@ -41,6 +41,7 @@ func (e *Engine) whileDoubted(
 		schema := catalog.Get[*catalog.Schema](current.Snapshot, table.Parent)
 		s := e.internalSession(ctx, schema.Parent)
 		defer s.closeInternal()
+		s.confinement.mending = true
 		return work(s, table)
 	})
 }

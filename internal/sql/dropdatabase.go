@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/base/sleep"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/sqlerr"
@@ -37,6 +38,9 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 	if database == nil || database.ID == s.database || database.ID == catalog.TemplateDatabase {
 		return nil // package ddl has the error for each
 	}
+	if err := access.CheckOwner(s.pin.Snapshot(), s.role(), database); err != nil {
+		return err
+	}
 	for began := time.Now(); ; {
 		users, allAnswered := s.sessionsOf(database.ID)
 		if len(users) == 0 && allAnswered {
@@ -50,7 +54,9 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 			return inUse.WithDetail("Sessions that are using the database: %d.", len(users))
 		}
 		if force {
-			s.terminateAll(users)
+			if err := s.terminateAll(users); err != nil {
+				return err
+			}
 		}
 		if err := sleep.For(s.env.Context, vacateEvery); err != nil {
 			return err
@@ -58,22 +64,36 @@ func (s *Session) vacateDatabase(drop *pg.DropdbStmt) error {
 	}
 }
 
-// sessionsOf returns the process ids of a database's sessions, on all live nodes.
-func (s *Session) sessionsOf(database catalog.ID) (pids []uint32, allAnswered bool) {
+// sessionsOf returns a database's sessions, on all live nodes.
+func (s *Session) sessionsOf(database catalog.ID) (users []monitor.Activity, allAnswered bool) {
 	reports, silent := s.gatherReports(monitor.TopicSessions)
 	for _, report := range reports {
 		for _, session := range report.Sessions {
 			if session.Database == database {
-				pids = append(pids, session.PID)
+				users = append(users, session)
 			}
 		}
 	}
-	return pids, silent == nil
+	return users, silent == nil
 }
 
-// terminateAll ends sessions for a superuser. One that it misses is still there at the next look.
-func (s *Session) terminateAll(pids []uint32) {
-	for _, pid := range pids {
-		_, _ = s.signal(Signal{PID: pid, Terminate: true, Role: s.roleID(), Superuser: true})
+// terminateAll ends some sessions, if the user has the rights of all their roles. One that it misses is still there at
+// the next look.
+func (s *Session) terminateAll(users []monitor.Activity) error {
+	in := s.pin.Snapshot()
+	for _, user := range users {
+		var err error
+		if role := catalog.Get[*catalog.Role](in, user.Role); role == nil || role.Superuser {
+			err = access.CheckSuperuser(s.role(), "end a superuser's session")
+		} else {
+			err = access.CheckMember(in, s.role(), role.ID)
+		}
+		if err != nil {
+			return err
+		}
 	}
+	for _, user := range users {
+		_, _ = s.signal(Signal{PID: user.PID, Terminate: true, Role: user.Role})
+	}
+	return nil
 }

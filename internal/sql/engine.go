@@ -79,7 +79,8 @@ type Engine struct {
 	started     time.Time
 
 	maxBorrowedTurn time.Duration // the constant, but in tests
-	maxCatalogBytes int64         // as it is stored: see checkCatalogSize
+	borrowers       borrowers
+	maxCatalogBytes int64 // as it is stored: see checkCatalogSize
 
 	notifications *notify.Hub
 	auditQueue    *audit.Queue

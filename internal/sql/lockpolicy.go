@@ -13,6 +13,9 @@ import (
 type lockPolicy struct{ s *Session }
 
 func (p lockPolicy) LockTimeout() time.Duration {
+	if p.s.txn.awaitsTurn {
+		return p.s.patienceForTurn()
+	}
 	timeout := p.s.settings.current.LockTimeout
 	if most := p.s.engine.maxBorrowedTurn; p.s.txn.borrowedTurn {
 		return min(cmp.Or(timeout, most), most)
@@ -27,7 +30,10 @@ func (p lockPolicy) Preempts() (sets []kv.KeySet) {
 	if !pin.Locked() {
 		return nil
 	}
-	sets = append(sets, kv.KeySet{Span: catalog.Gates})
+	// A role that has only made temporary tables has no business with the gates, and its wait is bounded.
+	if !p.s.txn.borrowedTurn || p.s.loan().migrates {
+		sets = append(sets, kv.KeySet{Span: catalog.Gates})
+	}
 	for _, table := range catalog.All[*catalog.Table](pin.Committed()) {
 		if table.Kind == catalog.Stored && (pin.Alters(table) || slices.Contains(p.s.txn.truncated, table.ID)) {
 			for _, index := range append([]*catalog.Index{table.Primary}, table.Indexes...) {

@@ -127,12 +127,17 @@ func (s *Session) carryOutOnce(job ddl.Job) error {
 }
 
 // checkRows checks the old rows against a job's constraint.
-func (s *Session) checkRows(job ddl.Job) (ddl.Checked, error) {
-	if table := catalog.Get[*catalog.Table](s.pin.Snapshot(), job.Table); table != nil && s.internal {
-		s.definer = table.OwnerID() // nobody knows who began the job
-		defer func() { s.definer = 0 }()
+func (s *Session) checkRows(job ddl.Job) (checked ddl.Checked, err error) {
+	check := func() (err error) {
+		checked, err = ddl.Check(changer{s}, job)
+		return err
 	}
-	return ddl.Check(changer{s}, job)
+	if table := catalog.Get[*catalog.Table](s.pin.Snapshot(), job.Table); table != nil && s.internal {
+		err = changer{s}.As(table.OwnerID(), check) // nobody knows who began the job
+	} else {
+		err = check()
+	}
+	return checked, err
 }
 
 // abandon removes what a job has made, unless it turns out to be finished. If it fails, the job is left to be taken over.

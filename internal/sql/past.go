@@ -121,7 +121,7 @@ func (s *Session) permitPast(p *exec.Plan) error {
 			"permission denied to read the past under a policy that depends on the present")
 	}
 	readable := func(t *catalog.Table) bool {
-		return access.Held(in, caller, t)&access.Select != 0 && !access.Restricted(in, caller, t)
+		return access.Selects(in, caller, t) && !access.Restricted(in, caller, t)
 	}
 	for _, t := range p.Uses {
 		borrowed := s.definer != 0 || slices.Contains(p.Borrowed, t)
@@ -166,7 +166,7 @@ func (s *Session) permitThen(at base.Timestamp, p *exec.Plan) error {
 	for _, t := range p.Uses {
 		readable := func(t *catalog.Table) bool {
 			was := catalog.Get[*catalog.Table](then, t.ID)
-			return was != nil && access.Held(then, caller, was)&access.Select != 0 && !access.Restricted(then, caller, was)
+			return was != nil && access.Selects(then, caller, was) && !access.Restricted(then, caller, was)
 		}
 		if t.Kind != catalog.Stored || slices.ContainsFunc(append(now.Ancestors(t), t), readable) {
 			continue

@@ -106,12 +106,6 @@ func (s *Session) loggedInAsSuperuser() bool {
 	return access.CheckSuperuser(catalog.Get[*catalog.Role](s.pin.Snapshot(), s.loginRole), "") == nil
 }
 
-// actsForOwner reports whether a superuser has taken on a lesser role, outside any SECURITY DEFINER routine. Such a
-// session may change what that role owns. It gains nothing by that, since it could as well reset its role.
-func (s *Session) actsForOwner() bool {
-	return s.definer == 0 && s.role() != nil && s.loggedInAsSuperuser()
-}
-
 // setAuthorization is SET SESSION AUTHORIZATION, which also ends SET ROLE.
 func (s *Session) setAuthorization(name string, local bool) error {
 	if s.definer == 0 && name == s.user && name == s.sessionUser() && s.settings.current.Role == "" {
@@ -319,49 +313,53 @@ func (s *Session) permitSequence(function string, sequence *catalog.Table) error
 	})
 }
 
-// permitSchemaChange admits superusers, also when they act for an owner, and a plain TRUNCATE by whoever has been granted that.
-func (s *Session) permitSchemaChange(n *pg.Node) error {
-	if s.roleID() == catalog.OwnerRole {
-		return nil
-	} else if err := s.freshCatalog(); err != nil {
-		return err
-	}
-	truncate := n.GetTruncateStmt()
-	if truncate != nil && !truncate.RestartSeqs && truncate.Behavior != pg.DropBehavior_DROP_CASCADE &&
-		!slices.ContainsFunc(truncate.Relations, func(name *pg.Node) bool {
-			table, err := s.Scope().FindTable(name.GetRangeVar().Schemaname, name.GetRangeVar().Relname)
-			return err != nil || access.Held(s.pin.Snapshot(), s.role(), table)&access.Truncate == 0
-		}) {
-		return s.permitCatalogLock("truncate a table")
-	}
-	if s.actsForOwner() && truncate == nil && ddl.IsForOwners(n) {
-		return nil
-	}
-	return access.CheckSuperuser(s.role(), "change the schema")
+// permitConnection checks that the role which has logged in may connect to the session's database.
+func (s *Session) permitConnection() error {
+	return s.permit(func() error {
+		database := catalog.Get[*catalog.Database](s.pin.Snapshot(), s.database)
+		if database == nil {
+			return sqlerr.New(sqlerr.InvalidCatalogName, "the database has just been dropped")
+		}
+		return access.Check(s.pin.Snapshot(), s.role(), access.Need{Object: database, Privileges: access.Connect})
+	})
 }
 
 // changeAccess runs a statement about roles or privileges.
 func (s *Session) changeAccess(n *pg.Node) error {
 	// Refuse before taking the catalog's lock, which an open transaction would keep from everybody else.
-	if err := s.permit(func() error { return access.Permit(s.Scope(), s.role(), s.actsForOwner(), n) }); err != nil {
+	if err := s.permit(func() error { return access.Permit(s.Scope(), s.role(), n) }); err != nil {
 		return err
 	}
-	if err := s.permitCatalogLock("change its own password"); err != nil {
-		return err
-	}
-	if err := s.chargeOwnPassword(); err != nil {
-		return err
+	if access.OnlySetsPassword(n) {
+		if err := s.permitOwnPassword(); err != nil {
+			return err
+		}
 	}
 	return s.changeCatalogBy(n, access.Tag(n), func() error {
-		after, summary, err := access.Apply(s.Scope(), s.role(), s.actsForOwner(), n, ddl.FindRoutine)
+		outcome, err := access.Apply(s.Scope(), s.role(), n, ddl.FindRoutine)
 		if err == nil && access.SetsPassword(n) {
 			err = s.auditPassword()
 		}
 		if err == nil {
-			s.pin.Change(after)
-			s.auditChange(after, audit.Privileges, access.Tag(n), summary)
-			s.engine.config.Log.Info("a transaction is changing roles or privileges", "user", s.user, "change", summary)
+			for _, warning := range outcome.Warnings {
+				s.Warning(warning)
+			}
+			s.pin.Change(outcome.After)
+			s.auditChange(outcome.After, audit.Privileges, access.Tag(n), outcome.Summary)
+			s.engine.config.Log.Info("a transaction is changing roles or privileges",
+				"user", s.user, "change", outcome.Summary)
 		}
 		return err
 	})
+}
+
+// permitOwnPassword lets a role that is no superuser change a password only by itself, and not too often. That needs no
+// privilege, so no REVOKE could stop a role that kept the catalog's lock in this way.
+func (s *Session) permitOwnPassword() error {
+	a := s.runner.shape()
+	if alone := a.oneShot && a.isLoneStatement() && !a.lingers; !alone && s.clientIsOrdinary() {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction,
+			"a role that is not a superuser can change its own password only in a transaction of that one statement")
+	}
+	return s.chargeOwnPassword()
 }

@@ -23,6 +23,9 @@ import (
 
 // Call implements exec.Session.
 func (s *Session) Call(c *exec.Context, r *catalog.Routine, args []types.Value) ([]types.Value, error) {
+	if err := s.permitCall(r); err != nil {
+		return nil, err
+	}
 	if c.CallsForPolicy(r) {
 		s.policyCalls++
 		defer func() { s.policyCalls-- }()
@@ -47,7 +50,7 @@ func (s *Session) Cascade(need access.Need, work func() error) error {
 	})
 }
 
-// As implements ddl.Session.
+// As does some work with the rights of a role, as a SECURITY DEFINER routine of that role's would.
 func (s *Session) As(role catalog.ID, work func() error) error {
 	defer func(definer catalog.ID) { s.definer = definer }(s.definer)
 	s.definer = role
@@ -128,7 +131,6 @@ func (h host) Enter(r *catalog.Routine) (leave func(), err error) {
 		h.definer = definer
 		h.enclosures--
 		h.disguises--
-		h.watchTurn()
 	}
 	if err != nil {
 		leave()
@@ -193,7 +195,10 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 		return h.setConstraints(n.GetConstraintsSetStmt())
 	case access.Tag(n) != "":
 		h.audited.triedPassword = h.audited.triedPassword || access.SetsPassword(n)
-		if err := h.permit(func() error { return access.CheckSuperuser(h.role(), "change roles from a routine") }); err != nil {
+		if access.OnlySetsPassword(n) { // see permitOwnPassword
+			err = h.permit(func() error { return access.CheckSuperuser(h.role(), "change a password from a routine") })
+		}
+		if err != nil {
 			return err
 		}
 		return h.changeAccess(n)
@@ -201,11 +206,6 @@ func (h host) runUtility(c *exec.Context, n *pg.Node, o plan.Options, tag *strin
 		return sqlerr.Unsupported("%s in a routine", plan.Describe(n))
 	case ddl.Standalone(n) != "":
 		return h.outsideBlock(inBlock, ddl.Standalone(n))
-	}
-	if err := h.permitSchemaChange(n); err != nil {
-		return err
-	} else if err := access.CheckSuperuser(h.role(), "truncate a table from a routine"); err != nil { // see permitCatalogLock
-		return err
 	}
 	return h.asSchemaStatement(n, func() (err error) {
 		*tag, err = ddl.Run(innerChanger{changer(h), c}, n, o)
@@ -222,14 +222,14 @@ type innerChanger struct {
 func (innerChanger) Alone() bool { return false }
 
 func (c innerChanger) Run(p *exec.Plan, emit func([]types.Value) error) error {
-	if !c.context.Running() {
-		return runRows(c.context, p, emit)
+	run := c.context
+	if run.Running() { // as when the rows of one plan are written by another
+		var err error
+		if run, err = run.Inner(true); err != nil {
+			return err
+		}
 	}
-	inner, err := c.context.Inner(true) // as when the rows of one plan are written by another
-	if err != nil {
-		return err
-	}
-	return runRows(inner, p, emit)
+	return c.unvetted(func() error { return runRows(run, p, emit) })
 }
 
 func (h host) UnlessStale(err error) error {

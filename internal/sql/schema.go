@@ -31,14 +31,12 @@ func (c changer) Scope() catalog.Scope {
 	return scope
 }
 
-func (c changer) ActsForOwner() bool { return c.actsForOwner() }
-
 func (c changer) Permit(p *exec.Plan) error { return c.permitPlan(p) }
 
 func (c changer) Role() *catalog.Role { return c.role() }
 
 func (c changer) Run(p *exec.Plan, emit func([]types.Value) error) error {
-	return runRows(c.newContext(), p, emit)
+	return c.unvetted(func() error { return runRows(c.newContext(), p, emit) })
 }
 
 func runRows(run *exec.Context, p *exec.Plan, emit func([]types.Value) error) error {
@@ -64,9 +62,6 @@ func (s *Session) againWithTurn(change func() error) error {
 
 // changeSchema runs a DDL statement.
 func (s *Session) changeSchema(n *pg.Node, at *step) (tag string, err error) {
-	if err := s.permitSchemaChange(n); err != nil {
-		return "", err
-	}
 	if command := ddl.Standalone(n); command != "" {
 		if err := s.outsideBlock(at, command); err != nil {
 			return "", err
@@ -113,9 +108,6 @@ func (s *Session) changeCatalog(command string, change func() error) error {
 // changeCatalogBy is changeCatalog for a statement whose syntax may show that deferred checks can wait.
 func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() error) error {
 	err := s.mayWrite(command)
-	if err == nil && s.definer != 0 {
-		err = s.permitCatalogLock("call a routine that changes the schema or roles")
-	}
 	if err == nil && len(s.txn.deferred) > 0 {
 		err = s.settleEarly(ddl.Upsets(s.Scope(), n))
 	}
@@ -125,8 +117,6 @@ func (s *Session) changeCatalogBy(n *pg.Node, command string, change func() erro
 	if err != nil {
 		return err
 	}
-	s.txn.borrowedTurn = s.txn.borrowedTurn || s.clientIsOrdinary()
-	s.watchTurn()
 	s.publish(nil) // it is not among those that a gentle change waits for
 	s.txn.queried = true
 	s.txn.wrote = true
@@ -163,11 +153,23 @@ func (s *Session) checkCatalogSize(n *pg.Node, before *catalog.Snapshot) error {
 		return budget.Exhausted().WithDetail("The definitions of all objects and roles may take %d MiB.", most>>20).
 			WithHint("Drop some, or give every node more with --memory.")
 	}
+	if growth <= 0 || !s.clientIsOrdinary() || n.Node == nil || n.GetAlterRoleStmt() != nil {
+		return nil
+	}
+	// No role takes more than it leaves free, and the last sixteenth is for superusers.
+	most := s.engine.maxCatalogBytes
+	if free := most - bytes; free < most/16 || free < bytes && free < s.pin.Snapshot().BytesOf(s.roleID()) {
+		return budget.Exhausted().WithDetail("The role's definitions have used up its share of %d MiB.", most>>20).
+			WithHint("Drop some, or give every node more with --memory.")
+	}
 	return nil
 }
 
 // settleEarly makes some deferred checks as the commit would have: with the client's rights, and not a definer's.
 func (s *Session) settleEarly(isDue func(exec.DeferredCheck) bool) error {
+	if err := s.unlessRestricted("fire deferred trigger"); err != nil {
+		return err
+	}
 	defer func(definer catalog.ID) { s.definer = definer }(s.definer)
 	s.definer = 0
 	return s.settleWhere(isDue)

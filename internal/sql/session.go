@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
@@ -27,17 +28,19 @@ import (
 
 // Session is one connection's state. Only Cancel may be called concurrently with other methods.
 type Session struct {
-	engine     *Engine
-	client     Client
-	internal   bool // no client has opened it
-	id         uint32
-	user       string
-	definer    catalog.ID // inside a SECURITY DEFINER routine, its owner
-	loginRole  catalog.ID // it never changes, so other goroutines may read it
-	superuser  bool       // when it logged in; other goroutines may read this too
-	database   catalog.ID
-	tempSchema string    // once it has made a temporary table
-	excusedAt  time.Time // see excuseIfLeaseIsSilent
+	engine      *Engine
+	client      Client
+	internal    bool // no client has opened it
+	id          uint32
+	user        string
+	definer     catalog.ID // inside a SECURITY DEFINER routine, its owner
+	paths       usablePaths
+	confinement confinement
+	loginRole   catalog.ID // it never changes, so other goroutines may read it
+	superuser   bool       // when it logged in; other goroutines may read this too
+	database    catalog.ID
+	tempSchema  string    // once it has made a temporary table
+	excusedAt   time.Time // see excuseIfLeaseIsSilent
 
 	origin     origin
 	replicates bool // it takes the commands of the replication protocol too
@@ -175,6 +178,9 @@ func (s *Session) start(startup map[string]string) (err error) {
 		return 0, sqlerr.New(sqlerr.InvalidCatalogName, "database %q does not exist", name)
 	})
 	if err != nil {
+		return err
+	}
+	if err := s.permitConnection(); err != nil {
 		return err
 	}
 	s.initial.Force("session_authorization", s.user)
@@ -508,10 +514,17 @@ func (s *Session) Scope() catalog.Scope {
 		path = slices.Clone(path)
 		path[i] = user
 	}
-	return catalog.Scope{
+	scope := catalog.Scope{
 		Snapshot: s.pin.Snapshot(), DatabaseID: s.database, Path: path, Temp: s.tempSchema, UserID: role,
-		SessionID: s.sessionRole(), Env: &s.env,
+		SessionID: s.sessionRole(), Env: &s.env, Namer: access.Namer(catalog.OwnerRole),
 	}
+	if s.tempSchema != "" {
+		scope.Definer = s.definer
+	}
+	if role != catalog.OwnerRole {
+		s.paths.restrict(&scope)
+	}
+	return scope
 }
 
 // User implements catalog.Viewer.
@@ -548,7 +561,12 @@ func (s *Session) Notice(notice *sqlerr.Error) {
 }
 
 func (s *Session) warn(code sqlerr.Code, format string, args ...any) {
+	s.Warning(sqlerr.New(code, format, args...))
+}
+
+// Warning is Notice for something that is probably a mistake.
+func (s *Session) Warning(warning *sqlerr.Error) {
 	if !s.settings.current.HideWarnings {
-		s.client.Notice("WARNING", sqlerr.New(code, format, args...))
+		s.client.Notice("WARNING", warning)
 	}
 }

@@ -143,6 +143,7 @@ func (e *Engine) rebuildStale(ctx context.Context, table *catalog.Table, index c
 		return e.contain("rebuilding an index", func() error {
 			s := e.internalSession(ctx, schema.Parent)
 			defer s.closeInternal()
+			s.confinement.mending = true
 			return s.alterIfStale(table, index, change)
 		})
 	}

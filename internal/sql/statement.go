@@ -210,7 +210,7 @@ func (s *Session) planAsCached(st *statement, declared []types.OID, moreParams b
 
 // resolvesAlike reports whether every name means the same in two scopes.
 func resolvesAlike(a, b *catalog.Scope) bool {
-	return a.Same(b.Snapshot) && a.DatabaseID == b.DatabaseID && a.Temp == b.Temp && slices.Equal(a.Path, b.Path)
+	return a.Same(b.Snapshot) && a.FindsSameNames(b)
 }
 
 func typesOf(scope catalog.Scope, oids []types.OID) ([]*types.Type, error) {

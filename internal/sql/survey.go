@@ -28,6 +28,8 @@ func (e *Engine) Report(topic monitor.Topic) monitor.Report {
 		report.Statements = e.usage.All()
 	case monitor.TopicResetStatements:
 		e.usage.Reset()
+	case monitor.TopicTurnWanted, monitor.TopicTurnOverdue:
+		e.recallTurn(topic == monitor.TopicTurnOverdue)
 	}
 	return report
 }

@@ -22,11 +22,14 @@ func (e *Engine) tempPrefix() string { return fmt.Sprintf("%s%d_", catalog.TempP
 func (e *Engine) tempRun() string    { return fmt.Sprintf("%s%x_", e.tempPrefix(), uint32(e.instance)) }
 
 // TempSchema implements ddl.Session.
-func (c changer) TempSchema() string {
+func (c changer) TempSchema() (string, error) {
+	if err := c.unlessRestricted("create temporary table"); err != nil {
+		return "", err
+	}
 	if c.tempSchema == "" {
 		c.tempSchema = fmt.Sprint(c.engine.tempRun(), c.id)
 	}
-	return c.tempSchema
+	return c.tempSchema, nil
 }
 
 // dropTemporaries drops a schema of the session's database, in the running transaction.
@@ -39,6 +42,9 @@ func (s *Session) dropTemporaries(schema string) error {
 
 // dropTempSchema drops a temporary schema that has no session any more.
 func (e *Engine) dropTempSchema(database catalog.ID, schema string) {
+	place := e.borrowers.placeOf(noRole) // however many sessions end at once, one of them is in the queue for the turn
+	place <- struct{}{}
+	defer func() { <-place }()
 	e.persist(100, func(ctx context.Context) error {
 		return e.contain("dropping temporary tables", func() error {
 			s := e.internalSession(ctx, database)

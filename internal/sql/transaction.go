@@ -53,8 +53,8 @@ type transaction struct {
 	deferred   []exec.DeferredCheck
 	timing     []timing // from SET CONSTRAINTS, the latest last
 
-	borrowedTurn bool // it has the catalog's lock, and its client is no superuser: see turn.go
-	turnTimer    *time.Timer
+	awaitsTurn   bool         // it is a borrower that is in the queue for the catalog's lock
+	borrowedTurn bool         // it has asked for the catalog's lock, and its client is no superuser: see turn.go
 	truncated    []catalog.ID // see lockPolicy.Preempts
 
 	positions map[base.Key]ownPosition // by the keys of their sequences
@@ -431,7 +431,7 @@ func (s *Session) end() {
 // release lets go of all that the transaction holds.
 func (s *Session) release() {
 	t := &s.txn
-	t.returnTurn()
+	s.returnTurn()
 	s.portal.close()
 	for _, p := range t.portals {
 		p.close()

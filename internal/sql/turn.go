@@ -2,24 +2,57 @@ package sql
 
 import (
 	"cmp"
-	"errors"
-	"math/rand/v2"
+	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base/sleep"
 	"regionfast/internal/kv"
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/ordering"
-	"regionfast/internal/sql/sqlerr"
 )
 
-// This file keeps a role that is not a superuser from holding the catalog's lock for long. It would hold up every
-// change of the schema, and the REVOKE that is meant for it. Such a role comes by the lock when it changes its
-// password, truncates a table, or calls a SECURITY DEFINER routine that changes the schema.
+// One transaction at a time has the turn to change the catalog, by holding its lock. A client that is no superuser only
+// borrows the turn, since it would hold up every other change, and the REVOKE that is meant for it. It may keep the
+// turn for as long as nobody waits. Those who wait say so to every node, and a borrower then loses its connection:
+//
+//   - after maxBorrowedTurn, if it may only make temporary objects, truncate tables or change its password;
+//   - after turnsOfMigration times that if it owns or may create permanent objects, or once it has been idle for one;
+//   - in any case, once a superuser has waited for maxBorrowedTurn.
 
-// maxBorrowedTurn is how long such a role may keep the lock. It is enough for a commit that meets a failover.
-const maxBorrowedTurn = 15 * time.Second
+const (
+	// maxBorrowedTurn is enough for a commit that meets a failover.
+	maxBorrowedTurn = 15 * time.Second
+	// turnsOfMigration make ten minutes, so that another role's temporary table does not end a migration that is at work.
+	turnsOfMigration = 40
+	// turnsToWait is a borrower's patience. It outlasts one role that is in the queue at each of five nodes.
+	turnsToWait = 8
+	// asksInTurn is how often in maxBorrowedTurn a waiter makes itself known.
+	asksInTurn = 8
+)
+
+// loan is a session's borrowed turn. The zero loan is none.
+type loan struct {
+	since    time.Time
+	migrates bool // see access.Migrates
+	// idleSince is when recallTurn first found the session idle after the batch that began at idleAfter.
+	idleSince, idleAfter time.Time
+}
+
+// borrowers lets one session of each role at a time have the turn or queue for it. So however many sessions a role has,
+// others wait for at most one at each node.
+type borrowers struct {
+	places sync.Map    // by the role's ID, a channel that has room for one
+	asking atomic.Bool // some waiter other than a superuser speaks for them all
+}
+
+func (b *borrowers) placeOf(role catalog.ID) chan struct{} {
+	place, _ := b.places.LoadOrStore(role, make(chan struct{}, 1))
+	return place.(chan struct{})
+}
 
 // clientIsOrdinary reports whether the session's client is no superuser, whatever routine is running.
 func (s *Session) clientIsOrdinary() bool {
@@ -27,51 +60,120 @@ func (s *Session) clientIsOrdinary() bool {
 	return !s.loggedInAsSuperuser() && access.CheckSuperuser(caller, "") != nil
 }
 
-// permitCatalogLock lets only a superuser keep the lock beyond one statement.
-func (s *Session) permitCatalogLock(to string) error {
-	a := s.runner.shape()
-	if alone := a.oneShot && a.isLoneStatement() && !a.lingers; !alone && s.clientIsOrdinary() {
-		return sqlerr.New(sqlerr.ActiveSQLTransaction,
-			"a role that is not a superuser can %s only in a transaction of that one statement", to)
-	}
-	return nil
-}
-
-// takeTurn takes the catalog's lock. A borrower does not queue for it, but asks until it is free. So however many
-// sessions a role has, a superuser waits for one at most. No check for deadlocks sees such a wait, so it is bounded.
+// takeTurn takes the catalog's lock.
 func (s *Session) takeTurn() error {
+	if s.pin.Locked() {
+		return nil
+	}
 	ctx := s.env.Context
-	if !s.clientIsOrdinary() {
+	borrows := s.clientIsOrdinary()
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	go s.engine.askForTurn(waiting, s.engine.maxBorrowedTurn/asksInTurn, !borrows && !s.internal)
+	if !borrows {
 		return s.pin.Lock(ctx, s.Txn(), kv.Wait)
 	}
-	const turnsToWait, longestPause = 4, time.Second
-	patience := turnsToWait * s.engine.maxBorrowedTurn
-	deadline := time.Now().Add(min(patience, cmp.Or(s.settings.current.LockTimeout, patience)))
-	for pause := 20 * time.Millisecond; ; pause = min(2*pause, longestPause) {
-		if err := s.pin.Lock(ctx, s.Txn(), kv.NoWait); !errors.Is(err, kv.ErrLocked) {
-			return err
-		} else if time.Now().After(deadline) {
+	if !s.txn.borrowedTurn {
+		select { // no check for deadlocks sees this wait, so it is bounded
+		case s.engine.borrowers.placeOf(s.loginRole) <- struct{}{}:
+			s.txn.borrowedTurn = true
+		case <-time.After(s.patienceForTurn()):
 			return ordering.ErrLockTimeout()
-		} else if err := sleep.For(ctx, min(rand.N(pause), time.Until(deadline))); err != nil {
-			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	s.txn.awaitsTurn = true
+	err := s.pin.Lock(ctx, s.Txn(), kv.Wait)
+	s.txn.awaitsTurn = false
+	if s.loan().since.IsZero() { // it may have the lock even after an error
+		s.setLoan(loan{since: time.Now(), migrates: access.Migrates(s.pin.Snapshot().Unnoted(), s.role())})
+	}
+	return err
+}
+
+func (s *Session) patienceForTurn() time.Duration {
+	patience := turnsToWait * s.engine.maxBorrowedTurn
+	return min(patience, cmp.Or(s.settings.current.LockTimeout, patience))
+}
+
+// returnTurn is called when the transaction lets go of its locks.
+func (s *Session) returnTurn() {
+	if s.txn.borrowedTurn {
+		s.txn.borrowedTurn = false
+		s.setLoan(loan{})
+		<-s.engine.borrowers.placeOf(s.loginRole)
+	}
+}
+
+func (s *Session) loan() loan {
+	a, _ := s.look()
+	return a.loan
+}
+
+func (s *Session) setLoan(l loan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity.loan = l
+}
+
+// askForTurn tells all nodes now and then that somebody is waiting, until ctx ends.
+func (e *Engine) askForTurn(ctx context.Context, every time.Duration, forSuperuser bool) {
+	speaks := forSuperuser
+	for asks := 1; sleep.For(ctx, every) == nil; asks++ {
+		if !speaks && e.borrowers.asking.CompareAndSwap(false, true) {
+			speaks = true
+			context.AfterFunc(ctx, func() { e.borrowers.asking.Store(false) })
+		}
+		if !speaks {
+			continue
+		}
+		topic := monitor.TopicTurnWanted
+		if forSuperuser && asks >= asksInTurn {
+			topic = monitor.TopicTurnOverdue
+		}
+		e.Report(topic)
+		if peers := e.config.Peers; peers != nil {
+			survey, cancel := context.WithTimeout(ctx, every)
+			peers.Survey(survey, topic)
+			cancel()
 		}
 	}
 }
 
-// watchTurn has the statement cancelled if it keeps a borrowed lock for too long, as by sleeping or by waiting for
-// another session of its role. The time starts once no SECURITY DEFINER routine is running, since a superuser has
-// written that, and it may have much to do. Until then only its waits for rows are bounded: see Session.Txn.
-func (s *Session) watchTurn() {
-	if t := &s.txn; t.borrowedTurn && t.turnTimer == nil && s.definer == 0 {
-		t.turnTimer = time.AfterFunc(s.engine.maxBorrowedTurn, s.Cancel)
+// recallTurn ends the connection of a borrower at this node, if its time is up. To cancel its statement would not do,
+// since a savepoint keeps the lock.
+func (e *Engine) recallTurn(overdue bool) {
+	for _, s := range e.sessionList.all() {
+		if terminate := s.recallable(overdue); terminate != nil {
+			e.config.Log.Warn("ending a session that has kept others from changing the schema",
+				"user", s.user, "pid", s.id)
+			terminate()
+		}
 	}
 }
 
-// returnTurn is called when the transaction lets go of its locks.
-func (t *transaction) returnTurn() {
-	if t.turnTimer != nil {
-		t.turnTimer.Stop()
+// recallable returns the function that ends the session, if it has had the turn for too long, and otherwise nil.
+func (s *Session) recallable(overdue bool) (terminate func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := &s.activity.loan
+	if l.since.IsZero() {
+		return nil
 	}
-	t.turnTimer = nil
-	t.borrowedTurn = false
+	if s.running || l.idleSince.IsZero() || !l.idleAfter.Equal(s.activity.queried) {
+		l.idleSince = time.Now()
+		l.idleAfter = s.activity.queried
+	}
+	turn := s.engine.maxBorrowedTurn
+	limit := turn
+	if overdue {
+		limit = turn / asksInTurn // a short change that has only just got the turn is let finish
+	} else if l.migrates {
+		limit = turnsOfMigration * turn
+	}
+	if time.Since(l.since) < limit && time.Since(l.idleSince) < turn {
+		return nil
+	}
+	return s.activity.terminate
 }

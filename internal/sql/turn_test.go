@@ -2,9 +2,11 @@ package sql
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,20 +24,102 @@ func connectAs(t *testing.T, e *Engine, user string) conn {
 	return c
 }
 
-func TestARoleThatSleepsOrWaitsWithTheCatalogsLockLosesIt(t *testing.T) {
+// holdTurn has a new session of a role run some statements that take the catalog's lock, and then wait to be ended.
+func holdTurn(t *testing.T, e *Engine, user, statements string) conn {
+	holder := connectAs(t, e, user)
+	ended, end := context.WithCancel(t.Context())
+	holder.OnTerminate(func() {
+		holder.Cancel()
+		end()
+	})
+	var work sync.WaitGroup
+	t.Cleanup(work.Wait)
+	work.Go(func() {
+		holder.ask("%s", statements)
+		<-ended.Done()
+		holder.ask("ROLLBACK")
+	})
+	for holder.loan().since.IsZero() {
+		time.Sleep(time.Millisecond)
+	}
+	return holder
+}
+
+const owners = `CREATE USER app; CREATE USER other; CREATE USER guest; GRANT CREATE ON SCHEMA public TO app, other;
+	CREATE TABLE staging (id int); GRANT TRUNCATE ON staging TO guest;
+	CREATE FUNCTION clear() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN TRUNCATE staging; END'`
+
+func TestARoleLosesTheCatalogsLockToThoseWhoWait(t *testing.T) {
+	for _, hold := range [][2]string{
+		{"guest", "BEGIN; CREATE TEMP TABLE t ()"},
+		{"guest", "BEGIN; TRUNCATE staging"},
+		{"guest", "TRUNCATE staging; SELECT pg_sleep(40)"},
+		{"guest", "DO $$ BEGIN TRUNCATE staging; PERFORM pg_sleep(40); END $$"},
+		{"guest", "BEGIN; SAVEPOINT s; DROP TABLE staging"},
+		{"guest", "BEGIN; SELECT clear()"},
+		{"guest", "DO $$ BEGIN PERFORM clear(); PERFORM pg_sleep(40); END $$"},
+		{"app", "BEGIN; CREATE TABLE t ()"},
+		{"app", "CREATE TABLE t (); SELECT pg_sleep(40)"},
+	} {
+		for _, waiter := range []string{"admin", "other"} {
+			t.Run(waiter+" after "+hold[1], func(t *testing.T) {
+				admin, _ := open(t, owners)
+				admin.engine.maxBorrowedTurn = 16 * time.Millisecond
+				holdTurn(t, admin.engine, hold[0], hold[1])
+				c := connectAs(t, admin.engine, waiter)
+				c.must("SET statement_timeout = '20s'")
+				got := "ERROR 55P03"
+				for tries := 0; got == "ERROR 55P03" && tries < 100; tries++ {
+					got = c.ask("CREATE TABLE mine ()")
+				}
+				if got != "CREATE TABLE" {
+					t.Errorf("the waiter got %s", got)
+				}
+			})
+		}
+	}
+}
+
+func TestAMigrationAtWorkOutlastsATemporaryTable(t *testing.T) {
+	for user, wantEnded := range map[string]bool{"app": false, "guest": true} {
+		admin, _ := open(t, owners)
+		holder := holdTurn(t, admin.engine, user, "BEGIN; CREATE TEMP TABLE t ()")
+		l := holder.loan()
+		l.since = l.since.Add(-2 * maxBorrowedTurn)
+		holder.setLoan(l)
+		if ended := holder.recallable(false) != nil; ended != wantEnded {
+			t.Errorf("%s would be ended: %v", user, ended)
+		}
+	}
+}
+
+func TestAFloodOfTemporaryTablesLeavesRoomForOthers(t *testing.T) {
+	admin, _ := open(t, owners)
+	admin.engine.maxCatalogBytes = 64 << 10
+	guest := connectAs(t, admin.engine, "guest")
+	got := "CREATE TABLE"
+	for i := 0; got == "CREATE TABLE"; i++ {
+		got = guest.ask("CREATE TEMP TABLE t%d (a int, b int, c int)", i)
+	}
+	if got != "ERROR 53200" {
+		t.Errorf("the flood ended with %s", got)
+	}
+	app := connectAs(t, admin.engine, "app")
+	for i := range 10 {
+		app.must(fmt.Sprintf("CREATE TABLE t%d (a int, b int, c int)", i))
+	}
+	guest.must("DISCARD TEMP", "CREATE TEMP TABLE t ()")
+}
+
+func TestARoleThatWaitsWithTheCatalogsLockLosesIt(t *testing.T) {
 	admin, _ := open(t, "CREATE USER app; CREATE TABLE staging (id int PRIMARY KEY); GRANT ALL ON staging TO app",
-		"CREATE FUNCTION clear() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN TRUNCATE staging; END'",
 		`CREATE TABLE runs (id int PRIMARY KEY); INSERT INTO runs VALUES (1); GRANT ALL ON runs TO app;
 		CREATE FUNCTION run() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS
 		'BEGIN TRUNCATE staging; PERFORM FROM runs FOR UPDATE; END'`)
 	admin.engine.maxBorrowedTurn = 50 * time.Millisecond
 	app, accomplice := connectAs(t, admin.engine, "app"), connectAs(t, admin.engine, "app")
-	app.expect("DO $$ BEGIN PERFORM clear(); PERFORM pg_sleep(20); END $$", "ERROR 57014")
 	accomplice.must("BEGIN", "SELECT FROM runs FOR UPDATE")
-	// On a slow machine it may be cancelled too, before it has reported that it could not have the row.
-	if got := app.ask("SELECT run()"); got != "ERROR 55P03" && got != "ERROR 57014" {
-		t.Errorf("waiting for a row gave %s", got)
-	}
+	app.expect("SELECT run()", "ERROR 55P03")
 	admin.must("REVOKE ALL ON staging FROM app")
 }
 

@@ -201,7 +201,8 @@ func (s *Session) checkDomains(declared []types.OID, values []types.Value) error
 		if err != nil {
 			return err
 		}
-		if err := runRows(s.newContext(), check, func([]types.Value) error { return nil }); err != nil {
+		run := func() error { return runRows(s.newContext(), check, func([]types.Value) error { return nil }) }
+		if err := s.unvetted(run); err != nil {
 			return err
 		}
 	}
@@ -284,7 +285,10 @@ func (s *Session) vacuum(n *pg.VacuumStmt, at *step) (tag string, err error) {
 	tables, err := resolved(s, func() ([]*catalog.Table, error) { return s.tablesToVacuum(n) })
 	for _, table := range tables {
 		// PostgreSQL too skips the tables of others. One that this transaction has made or altered is sampled later.
-		mayAnalyze := table.OwnerID() == s.roleID() || access.CheckSuperuser(s.role(), "") == nil
+		in := s.pin.Snapshot()
+		database := catalog.Get[*catalog.Database](in, s.database)
+		mayAnalyze := access.CheckOwner(in, s.role(), table) == nil ||
+			database != nil && access.CheckOwner(in, s.role(), database) == nil
 		if err == nil && analyze && mayAnalyze && table.Kind == catalog.Stored && s.pin.Committed().Has(table) {
 			err = s.engine.statistics.Analyze(s.env.Context, table)
 		}

@@ -1,10 +1,10 @@
 // Package access decides who may do what: roles, their passwords, GRANT and REVOKE.
 //
-// The model is the part of PostgreSQL's that a ledger needs. A superuser may do anything, and nobody
-// else may change the schema, roles or placement, not even an object's owner. (A superuser who has taken on
-// another role may change what that role owns.) Other roles may do to a
-// relation or a routine what they, a role that they are members of, or PUBLIC hold on it. An owner starts
-// with every privilege, and PUBLIC starts with EXECUTE. All else must be granted:
+// The model is PostgreSQL 15's, without grant options and privileges on columns. A superuser may do anything, and
+// nobody else may change roles. An object may be changed by its owner, and by the members of that role. Beyond that, a
+// role may do to a database, a schema, a relation or a routine what it, a role that it is a member of, or PUBLIC holds
+// on it. An owner starts with every privilege. PUBLIC starts with EXECUTE, CONNECT and TEMPORARY, and with USAGE on the
+// schema public. All else must be granted:
 //
 //	CREATE ROLE teller LOGIN PASSWORD '...';
 //	GRANT SELECT, INSERT ON entries TO teller;   -- it can add entries, but never change them
@@ -27,10 +27,13 @@ const (
 	Update
 	Delete
 	Truncate
-	References // this and Trigger allow nothing, as only superusers change the schema
+	References
 	Trigger
-	Usage   // of a sequence
+	Usage   // of a sequence or a schema
 	Execute // of a routine
+	Create  // in a schema or a database
+	Temporary
+	Connect
 )
 
 // Privilege is one privilege, as SQL and as an ACL spell it.
@@ -44,11 +47,14 @@ type Privilege struct {
 var Privileges = []Privilege{
 	{Insert, "insert", "a"}, {Select, "select", "r"}, {Update, "update", "w"}, {Delete, "delete", "d"},
 	{Truncate, "truncate", "D"}, {References, "references", "x"}, {Trigger, "trigger", "t"}, {Usage, "usage", "U"},
-	{Execute, "execute", "X"},
+	{Execute, "execute", "X"}, {Create, "create", "C"}, {Temporary, "temporary", "T"}, {Connect, "connect", "c"},
 }
 
 // Named returns the privilege with a name in lower case, or 0.
 func Named(name string) catalog.Privileges {
+	if name == "temp" {
+		return Temporary
+	}
 	for _, p := range Privileges {
 		if p.Name == name {
 			return p.Bit
@@ -62,6 +68,8 @@ const (
 	kindTable    = 'r' // or a view
 	kindSequence = 'S'
 	kindRoutine  = 'f'
+	kindSchema   = 'n'
+	kindDatabase = 'd'
 )
 
 // kindOf returns 0 for an object that has no privileges.
@@ -69,6 +77,10 @@ func kindOf(object catalog.Object) byte {
 	switch o := object.(type) {
 	case *catalog.Routine:
 		return kindRoutine
+	case *catalog.Schema:
+		return kindSchema
+	case *catalog.Database:
+		return kindDatabase
 	case *catalog.Table:
 		if o.Kind == catalog.Sequence {
 			return kindSequence
@@ -89,20 +101,30 @@ func allOn(kind byte) catalog.Privileges {
 		return Select | Update | Usage
 	case kindRoutine:
 		return Execute
+	case kindSchema:
+		return Usage | Create
+	case kindDatabase:
+		return Create | Temporary | Connect
 	}
 	return 0
 }
 
 // ungranted returns what a role holds on a kind of object before any GRANT or REVOKE.
 func ungranted(role catalog.ID, kind byte, owner catalog.ID) catalog.Privileges {
-	if role == owner || role == catalog.Everybody && kind == kindRoutine {
+	switch role {
+	case owner:
 		return allOn(kind)
+	case catalog.Everybody:
+		return allOn(kind) & (Execute | Temporary | Connect)
 	}
 	return 0
 }
 
 // Initial returns what a role holds on an object before any GRANT or REVOKE.
 func Initial(role *catalog.Role, object catalog.Object) catalog.Privileges {
+	if schema, ok := object.(*catalog.Schema); ok && !schema.Private && role.ID == catalog.Everybody {
+		return Usage
+	}
 	return ungranted(role.ID, kindOf(object), object.Header().OwnerID())
 }
 
@@ -133,7 +155,7 @@ func Memberships(s *catalog.Snapshot, role *catalog.Role) iter.Seq[*catalog.Role
 // forSuperusers is the tables of pg_catalog that PostgreSQL keeps from other roles. They hold no secret here.
 var forSuperusers = []string{"pg_authid", "pg_largeobject", "pg_user_mapping"}
 
-// Held returns what a role may do to a relation or a routine. A nil role is one that has been dropped.
+// Held returns what a role may do to an object. A nil role is one that has been dropped.
 func Held(s *catalog.Snapshot, role *catalog.Role, object catalog.Object) (held catalog.Privileges) {
 	t, _ := object.(*catalog.Table)
 	switch {
@@ -152,7 +174,7 @@ func Held(s *catalog.Snapshot, role *catalog.Role, object catalog.Object) (held 
 	return held
 }
 
-// Need is something that a statement does to a relation or a routine.
+// Need is something that a statement does to an object.
 type Need struct {
 	Object     catalog.Object
 	Privileges catalog.Privileges
@@ -183,6 +205,16 @@ func noun(object catalog.Object) string {
 			return "procedure"
 		}
 		return "function"
+	case *catalog.Schema:
+		return "schema"
+	case *catalog.Database:
+		return "database"
+	case *catalog.Publication:
+		return "publication"
+	case *catalog.Extension:
+		return "extension"
+	case *catalog.Enum:
+		return "type"
 	case *catalog.Table:
 		if o.IsMaterialized() {
 			return "materialized view"
@@ -192,6 +224,8 @@ func noun(object catalog.Object) string {
 			return "view"
 		case catalog.Sequence:
 			return "sequence"
+		case catalog.Composite, catalog.Domain:
+			return "type"
 		}
 	}
 	return "table"
@@ -220,7 +254,15 @@ func CheckOwner(s *catalog.Snapshot, role *catalog.Role, object catalog.Object) 
 	if role != nil && role.Superuser || isMember(s, role, object.Header().OwnerID()) {
 		return nil
 	}
-	return sqlerr.New(sqlerr.InsufficientPrivilege, "must be owner of %s", object.Header().Name)
+	return sqlerr.New(sqlerr.InsufficientPrivilege, "must be owner of %s %s", noun(object), object.Header().Name)
+}
+
+// CheckMember returns an error unless the role is a superuser or a member of another.
+func CheckMember(s *catalog.Snapshot, role *catalog.Role, of catalog.ID) error {
+	if role != nil && role.Superuser || isMember(s, role, of) {
+		return nil
+	}
+	return sqlerr.New(sqlerr.InsufficientPrivilege, "must be member of role %q", catalog.Get[*catalog.Role](s, of).Name)
 }
 
 // isMember reports whether a role, which may be nil, is one of some roles or a member of one.
@@ -259,7 +301,7 @@ func Restricted(s *catalog.Snapshot, role *catalog.Role, table *catalog.Table) b
 // ReadsAll reports whether a role may read every row of a table, and so may be shown any of its keys or values.
 func ReadsAll(s *catalog.Snapshot, role *catalog.Role, table *catalog.Table) bool {
 	restricts := func(t *catalog.Table) bool { return Restricted(s, role, t) }
-	return Held(s, role, table)&Select != 0 && !slices.ContainsFunc(append(s.Ancestors(table), table), restricts)
+	return Selects(s, role, table) && !slices.ContainsFunc(append(s.Ancestors(table), table), restricts)
 }
 
 // GuardDiffers reports whether a table has another owner, or other row security, in a later catalog.

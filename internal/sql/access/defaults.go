@@ -6,6 +6,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // This file is ALTER DEFAULT PRIVILEGES, which says what is granted on the objects that a role will create.
@@ -54,6 +55,9 @@ func (c *change) alterDefaults(s *pg_query.AlterDefaultPrivilegesStmt) error {
 	if kind == 0 {
 		return checkAlreadySo(s.Action)
 	}
+	if kind == kindSchema && schemas[0] != 0 {
+		return sqlerr.New("0LP01", "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS")
+	}
 	privileges, names, err := listed(s.Action.Privileges, kind)
 	if err != nil {
 		return err
@@ -78,8 +82,8 @@ func (c *change) defaultsConcern(options []*pg_query.Node) (creators []*catalog.
 		for _, item := range option.GetDefElem().Arg.GetList().Items {
 			if spec := item.GetRoleSpec(); spec != nil {
 				role, err := c.find(spec)
-				if err == nil && !isMember(c.Snapshot, c.user, role.ID) {
-					err = CheckSuperuser(c.user, "change the default privileges of another role")
+				if err == nil {
+					err = CheckMember(c.Snapshot, c.user, role.ID)
 				}
 				if err != nil {
 					return nil, nil, err

@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -17,6 +18,8 @@ var kindsNamed = map[pg_query.ObjectType]byte{
 	pg_query.ObjectType_OBJECT_FUNCTION:  kindRoutine,
 	pg_query.ObjectType_OBJECT_PROCEDURE: kindRoutine,
 	pg_query.ObjectType_OBJECT_ROUTINE:   kindRoutine,
+	pg_query.ObjectType_OBJECT_SCHEMA:    kindSchema,
+	pg_query.ObjectType_OBJECT_DATABASE:  kindDatabase,
 }
 
 func (c *change) grant(s *pg_query.GrantStmt) error {
@@ -40,16 +43,42 @@ func (c *change) grant(s *pg_query.GrantStmt) error {
 	}
 	for _, object := range objects {
 		privileges, names, err := listed(s.Privileges, kindOf(object))
-		if err = cmp.Or(err, CheckOwner(c.Snapshot, c.user, object)); err != nil {
+		if err != nil {
 			return err
 		}
-		schema := catalog.Get[*catalog.Schema](c.Snapshot, object.Header().Parent)
-		name := catalog.Qualified(schema.Name, object.Header().Name)
+		if CheckOwner(c.Snapshot, c.user, object) != nil {
+			if err := c.grantNothing(object, s.IsGrant); err != nil {
+				return err
+			}
+			continue
+		}
+		if kindOf(object) == kindSchema && catalog.IsSystem(object) && !s.IsGrant && privileges&Usage != 0 {
+			return sqlerr.Unsupported("revoking USAGE on a system schema")
+		}
+		name := object.Header().Name
+		if schema := catalog.Get[*catalog.Schema](c.Snapshot, object.Header().Parent); schema != nil {
+			name = catalog.Qualified(schema.Name, name)
+		}
 		for _, grantee := range grantees {
 			c.setDirect(grantee.ID, object, amended(Direct(c.role(grantee.ID), object), privileges, s.IsGrant))
 			c.note("%s %v on %s %q, for %q", grantOrRevoke(s.IsGrant), names, noun(object), name, grantee.Name)
 		}
 	}
+	return nil
+}
+
+// grantNothing is a GRANT or a REVOKE by a role that does not own the object. As in PostgreSQL, that is an error only if
+// the role holds nothing on it.
+func (c *change) grantNothing(object catalog.Object, isGrant bool) error {
+	if Held(c.Snapshot, c.user, object) == 0 {
+		return Check(c.Snapshot, c.user, Need{Object: object, Privileges: allOn(kindOf(object))})
+	}
+	warning := sqlerr.New("01006", "no privileges could be revoked for %q", object.Header().Name)
+	if isGrant {
+		warning = sqlerr.New("01007", "no privileges were granted for %q", object.Header().Name)
+	}
+	c.warnings = append(c.warnings, warning)
+	c.note("%s", warning.Message)
 	return nil
 }
 
@@ -71,6 +100,11 @@ func (c *change) setDirect(role catalog.ID, object catalog.Object, privileges ca
 		return
 	}
 	c.edit(role, func(r *catalog.Role) {
+		isGone := func(id catalog.ID, _ catalog.Privileges) bool {
+			return catalog.Get[catalog.Object](c.Snapshot, id) == nil
+		}
+		maps.DeleteFunc(r.Grants, isGone)
+		maps.DeleteFunc(r.Waived, isGone)
 		r.Grants = withEntry(r.Grants, id, granted)
 		r.Waived = withEntry(r.Waived, id, waived)
 	})
@@ -109,21 +143,15 @@ func (c *change) grantees(s *pg_query.GrantStmt) (grantees []*catalog.Role, _ er
 	return grantees, nil
 }
 
-// checkAlreadySo accepts what scripts usually say of databases and schemas, where it is true anyway:
-// every role may connect to them and use them, and only superusers may create anything there.
+// checkAlreadySo accepts a grant of USAGE on a type or a language, which every role has anyway.
 func checkAlreadySo(s *pg_query.GrantStmt) error {
-	holds := func(node *pg_query.Node) bool {
-		if !s.IsGrant {
-			return node.GetAccessPriv().PrivName == "create"
-		}
-		return slices.Contains([]string{"usage", "connect"}, node.GetAccessPriv().PrivName)
-	}
-	if len(s.Privileges) == 0 || slices.ContainsFunc(s.Privileges, func(node *pg_query.Node) bool {
-		return !holds(node)
-	}) {
-		return sqlerr.Unsupported("this %s on anything but a table, view, sequence or routine",
-			grantOrRevoke(s.IsGrant)).
-			WithDetail("Every role may use every database, schema and type. Only superusers may create objects.")
+	hasOnlyUsage := slices.Contains([]pg_query.ObjectType{
+		pg_query.ObjectType_OBJECT_TYPE, pg_query.ObjectType_OBJECT_DOMAIN, pg_query.ObjectType_OBJECT_LANGUAGE,
+	}, s.Objtype)
+	isOther := func(node *pg_query.Node) bool { return node.GetAccessPriv().PrivName != "usage" }
+	if !s.IsGrant || len(s.Privileges) == 0 && !hasOnlyUsage || slices.ContainsFunc(s.Privileges, isOther) {
+		return sqlerr.Unsupported("this %s on anything but a database, schema, table, view, sequence or routine",
+			grantOrRevoke(s.IsGrant)).WithDetail("Every role may use every type and language.")
 	}
 	return nil
 }
@@ -140,7 +168,7 @@ func (c *change) targets(s *pg_query.GrantStmt) (objects []catalog.Object, _ err
 			continue
 		}
 		schema, err := c.schema(n.GetString_().Sval)
-		if err != nil {
+		if err = cmp.Or(err, c.CheckUsage(n.GetString_().Sval)); err != nil {
 			return nil, err
 		}
 		if schema.ID == catalog.PgCatalog && kindsNamed[s.Objtype] == kindRoutine && !s.IsGrant {
@@ -153,7 +181,7 @@ func (c *change) targets(s *pg_query.GrantStmt) (objects []catalog.Object, _ err
 		}
 	}
 	if slices.ContainsFunc(objects, func(o catalog.Object) bool {
-		return catalog.IsSystem(o) && !catalog.IsSystemTable(o)
+		return catalog.IsSystem(o) && !catalog.IsSystemTable(o) && kindOf(o) != kindSchema
 	}) {
 		return nil, sqlerr.Unsupported("changing the privileges of a system view")
 	}
@@ -161,6 +189,12 @@ func (c *change) targets(s *pg_query.GrantStmt) (objects []catalog.Object, _ err
 }
 
 func (c *change) target(n *pg_query.Node, keyword pg_query.ObjectType) (object catalog.Object, err error) {
+	switch kindsNamed[keyword] {
+	case kindSchema:
+		return c.schema(n.GetString_().Sval)
+	case kindDatabase:
+		return c.database(n.GetString_().Sval)
+	}
 	if name := n.GetRangeVar(); name != nil {
 		object, err = c.FindTable(name.Schemaname, name.Relname)
 	} else {
@@ -186,6 +220,13 @@ func (c *change) schema(name string) (*catalog.Schema, error) {
 		return schema, nil
 	}
 	return nil, sqlerr.New(sqlerr.InvalidSchemaName, "schema %q does not exist", name)
+}
+
+func (c *change) database(name string) (*catalog.Database, error) {
+	if database := c.Database(name); database != nil {
+		return database, nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidCatalogName, "database %q does not exist", name)
 }
 
 // listed reads a statement's privileges on a kind of object, of which none means all.

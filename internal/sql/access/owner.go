@@ -38,6 +38,38 @@ func isNeeded(s *catalog.Snapshot, role *catalog.Role) bool {
 		if t, ok := object.(*catalog.Table); ok && t.Policy != nil {
 			return slices.Contains(t.Policy.Roles, role.ID)
 		}
+		if database, ok := object.(*catalog.Database); ok &&
+			(ownsAny(role, database.Publications) || ownsAny(role, database.Extensions)) {
+			return true
+		}
 		return object.Header().OwnerID() == role.ID || role.Grants[object.Header().ID] != 0
 	})
+}
+
+func ownsAny[T catalog.Object](role *catalog.Role, objects []T) bool {
+	return slices.ContainsFunc(objects, func(object T) bool { return object.Header().OwnerID() == role.ID })
+}
+
+// Strip returns the catalog once a role has lost its privileges on those of some objects that the user owns, and once no
+// default privilege of the scope's database is from it or for it. That is a part of DROP OWNED.
+func Strip(scope catalog.Scope, user *catalog.Role, role catalog.ID, objects []catalog.Object) Outcome {
+	c := change{Scope: scope, user: user}
+	for _, object := range objects {
+		switch {
+		case c.role(role).Grants[object.Header().ID] == 0:
+		case CheckOwner(c.Snapshot, user, object) == nil:
+			c.setDirect(role, object, 0)
+		default:
+			_ = c.grantNothing(object, false) // it only warns, since the user has the role's privileges
+		}
+	}
+	for _, creator := range catalog.All[*catalog.Role](c.Snapshot) {
+		goes := func(d catalog.DefaultGrant) bool {
+			return d.Database == c.DatabaseID && (creator.ID == role || d.Grantee == role)
+		}
+		if slices.ContainsFunc(creator.Defaults, goes) {
+			c.edit(creator.ID, func(r *catalog.Role) { r.Defaults = slices.DeleteFunc(r.Defaults, goes) })
+		}
+	}
+	return Outcome{After: c.Snapshot, Warnings: c.warnings}
 }

@@ -26,6 +26,9 @@ func SameWay(then, now *catalog.Snapshot, user *catalog.Role, needs []Need, uses
 		if was == nil || need.Privileges&^Held(then, role, was) != 0 {
 			return false
 		}
+		if need.ViewOwner == 0 && !reaches(then, role, was) {
+			return false
+		}
 		if !Restricted(then, role, was) {
 			continue
 		}

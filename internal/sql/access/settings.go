@@ -42,11 +42,17 @@ func (c *change) alterSettings(spec *pg_query.RoleSpec, databaseName string, set
 	}
 	setting := catalog.Setting{Name: settings.Spelling(set.Name)}
 	if databaseName != "" {
-		database := c.Snapshot.Database(databaseName)
-		if database == nil {
-			return sqlerr.New(sqlerr.InvalidCatalogName, "database %q does not exist", databaseName)
+		database, err := c.database(databaseName)
+		if err == nil && spec == nil {
+			err = CheckOwner(c.Snapshot, c.user, database)
+		}
+		if err != nil {
+			return err
 		}
 		setting.Database = database.ID
+	}
+	if err := CheckSetter(c.user, setting.Name); err != nil {
+		return err
 	}
 	switch set.Kind {
 	case pg_query.VariableSetKind_VAR_SET_VALUE:
@@ -62,13 +68,21 @@ func (c *change) alterSettings(spec *pg_query.RoleSpec, databaseName string, set
 	c.edit(role.ID, func(r *catalog.Role) {
 		r.Settings = slices.DeleteFunc(slices.Clone(r.Settings), func(old catalog.Setting) bool {
 			named := old.Name == setting.Name || set.Kind == pg_query.VariableSetKind_VAR_RESET_ALL
-			return old.Database == setting.Database && named
+			return old.Database == setting.Database && named && CheckSetter(c.user, old.Name) == nil
 		})
 		if set.Kind == pg_query.VariableSetKind_VAR_SET_VALUE {
 			r.Settings = append(r.Settings, setting)
 		}
 	})
 	c.note("set the default of %q for %q", setting.Name, role.Name)
+	return nil
+}
+
+// CheckSetter returns an error unless a role may store a value of a parameter, for sessions or calls to come.
+func CheckSetter(role *catalog.Role, name string) error {
+	if settings.Fold(name) == settings.ReplicationRole { // which turns off triggers and foreign keys
+		return CheckSuperuser(role, "set "+settings.ReplicationRole)
+	}
 	return nil
 }
 

@@ -41,30 +41,45 @@ func grantOrRevoke(isGrant bool) string {
 	return "REVOKE"
 }
 
-// Permit returns an error unless the user is a superuser, or only sets their own password. A superuser who acts for an
-// owner may also grant what that role owns, or will.
-func Permit(scope catalog.Scope, user *catalog.Role, forOwner bool, statement *pg_query.Node) error {
-	if forOwner && (statement.GetGrantStmt() != nil || statement.GetAlterDefaultPrivilegesStmt() != nil) {
+// Permit returns an error if a statement is only for superusers, and the user is none. Apply checks who owns what.
+func Permit(scope catalog.Scope, user *catalog.Role, statement *pg_query.Node) error {
+	isSelf := func(spec *pg_query.RoleSpec) bool {
+		role, err := FindRole(scope, user, spec)
+		return err == nil && role.ID == user.ID
+	}
+	setFor := statement.GetAlterRoleSetStmt().GetRole()
+	switch {
+	case user == nil:
+	case statement.GetGrantStmt() != nil, statement.GetAlterDefaultPrivilegesStmt() != nil,
+		statement.GetAlterDatabaseSetStmt() != nil, setFor != nil && isSelf(setFor),
+		OnlySetsPassword(statement) && isSelf(statement.GetAlterRoleStmt().Role):
 		return nil
 	}
-	s := statement.GetAlterRoleStmt()
-	if user != nil && len(s.GetOptions()) == 1 && s.Options[0].GetDefElem().Defname == "password" {
-		if role, err := FindRole(scope, user, s.Role); err == nil && role.ID == user.ID {
-			return nil
-		}
-	}
 	return CheckSuperuser(user, "change roles or privileges")
+}
+
+// OnlySetsPassword reports whether a statement is ALTER ROLE ... PASSWORD, with no other option.
+func OnlySetsPassword(statement *pg_query.Node) bool {
+	options := statement.GetAlterRoleStmt().GetOptions()
+	return len(options) == 1 && options[0].GetDefElem().Defname == "password"
 }
 
 // RoutineFinder returns the routine that a statement names. That takes the planner, which itself needs this package.
 type RoutineFinder func(catalog.Scope, pg_query.ObjectType, *pg_query.ObjectWithArgs) (*catalog.Routine, error)
 
-// Apply returns the catalog after a statement that user has sent, and a line for the log that holds no password.
+// Outcome is what a statement has done.
+type Outcome struct {
+	After    *catalog.Snapshot
+	Summary  string // a line for the log, which holds no password
+	Warnings []*sqlerr.Error
+}
+
+// Apply runs a statement that user has sent.
 func Apply(
-	scope catalog.Scope, user *catalog.Role, forOwner bool, statement *pg_query.Node, findRoutine RoutineFinder,
-) (after *catalog.Snapshot, summary string, err error) {
-	if err := Permit(scope, user, forOwner, statement); err != nil {
-		return nil, "", err
+	scope catalog.Scope, user *catalog.Role, statement *pg_query.Node, findRoutine RoutineFinder,
+) (_ Outcome, err error) {
+	if err := Permit(scope, user, statement); err != nil {
+		return Outcome{}, err
 	}
 	c := change{Scope: scope, user: user, findRoutine: findRoutine}
 	switch n := statement.Node.(type) {
@@ -86,10 +101,10 @@ func Apply(
 		err = c.grantRoles(n.GrantRoleStmt)
 	}
 	if err != nil {
-		return nil, "", err
+		return Outcome{}, err
 	}
 	c.ensureDecoySecret()
-	return c.Snapshot, strings.Join(c.notes, "; "), nil
+	return Outcome{c.Snapshot, strings.Join(c.notes, "; "), c.warnings}, nil
 }
 
 // change is a statement at work. Its Snapshot is replaced as it goes.
@@ -98,6 +113,7 @@ type change struct {
 	user        *catalog.Role
 	findRoutine RoutineFinder
 	notes       []string // for the log
+	warnings    []*sqlerr.Error
 }
 
 func (c *change) role(id catalog.ID) *catalog.Role { return catalog.Get[*catalog.Role](c.Snapshot, id) }
@@ -183,6 +199,9 @@ func (c *change) setOptions(role *catalog.Role, options []*pg_query.Node) error 
 		case name == "bypassrls":
 			c.edit(role.ID, func(r *catalog.Role) { r.BypassRLS = on })
 			c.note("set bypassrls of %q to %v", role.Name, on)
+		case name == "createdb":
+			c.edit(role.ID, func(r *catalog.Role) { r.CreateDB = on })
+			c.note("set createdb of %q to %v", role.Name, on)
 		case name == "connectionlimit":
 			if err := c.setConnectionLimit(role, int(arg.GetInteger().GetIval())); err != nil {
 				return err
@@ -200,9 +219,9 @@ func (c *change) setOptions(role *catalog.Role, options []*pg_query.Node) error 
 					return err
 				}
 			}
-		case (name == "createdb" || name == "createrole") && c.role(role.ID).Superuser:
-			// A superuser may do these anyway. pg_dumpall names them after SUPERUSER.
-		case arg.GetBoolean() != nil && on == (name == "inherit"): // NOCREATEDB and the like: as every role is
+		case name == "createrole" && c.role(role.ID).Superuser:
+			// A superuser may do that anyway. pg_dumpall names it after SUPERUSER.
+		case arg.GetBoolean() != nil && on == (name == "inherit"): // NOCREATEROLE and the like: as every role is
 		default:
 			return sqlerr.Unsupported("the role option %q", name)
 		}
@@ -242,7 +261,7 @@ func (c *change) dropRoles(s *pg_query.DropRoleStmt) error {
 			return sqlerr.New(sqlerr.ObjectInUse, "session user cannot be dropped")
 		case role.ID == catalog.OwnerRole || isNeeded(c.Snapshot, role):
 			return sqlerr.New(sqlerr.DependentObjectsStillExist, "role %q cannot be dropped because some objects depend on it", role.Name).
-				WithHint("Revoke its privileges first, and give what it owns to another role with REASSIGN OWNED.")
+				WithHint("Run REASSIGN OWNED and DROP OWNED for it first, in each database.")
 		}
 		for _, member := range catalog.All[*catalog.Role](c.Snapshot) {
 			if i := slices.Index(member.MemberOf, role.ID); i >= 0 {

@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"regionfast/internal/base"
@@ -58,7 +59,27 @@ type Database struct {
 }
 
 // Schema holds tables and types.
-type Schema struct{ Meta }
+type Schema struct {
+	Meta
+	// Private says that PUBLIC starts without USAGE. That is so of all but a database's first schema, public, and those
+	// that were made before schemas had privileges.
+	Private bool `json:",omitempty"`
+	// Given says that it has been given to its owner by name, and so does not go with its database: see OwnersSchema.
+	Given bool `json:",omitempty"`
+}
+
+// IsTemporary reports whether the schema is that of some session's temporary objects.
+func (s *Schema) IsTemporary() bool { return strings.HasPrefix(s.Name, TempPrefix) }
+
+// OwnersSchema returns the schema public of a database, if that belongs to whoever owns the database, and otherwise
+// nil. In PostgreSQL its owner is then pg_database_owner.
+func (s *Snapshot) OwnersSchema(database *Database) *Schema {
+	public := s.Schema(database.ID, "public")
+	if public == nil || public.Private || public.Given || public.OwnerID() != database.OwnerID() {
+		return nil
+	}
+	return public
+}
 
 // Enum is an enumerated type.
 type Enum struct {

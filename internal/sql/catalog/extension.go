@@ -10,7 +10,11 @@ type Extension struct {
 	Name    string
 	Schema  ID
 	Comment string `json:",omitempty"`
+	Owner   ID     `json:",omitempty"` // as in Meta
 }
+
+// Header lets an extension's owner be checked as any object's is. It has no ID of its own.
+func (e *Extension) Header() *Meta { return &Meta{Name: e.Name, Owner: e.Owner} }
 
 // AvailableExtension is one that CREATE EXTENSION accepts.
 type AvailableExtension struct {

@@ -34,7 +34,7 @@ func TestACommitThatOutlastsTheLeaseIsCheckedByTheCatalogsRange(t *testing.T) {
 
 	before := initial()
 	id, after := before.NewID()
-	after = after.With(&Schema{Meta{ID: id, Parent: DefaultDatabase, Name: "new"}})
+	after = after.With(&Schema{Meta: Meta{ID: id, Parent: DefaultDatabase, Name: "new"}})
 	txn := db.Begin(kv.Options{})
 	if err := errors.Join(write(ctx, txn, before, after, sameRevision), txn.Commit(ctx)); err != nil {
 		t.Fatal(err)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -184,6 +185,11 @@ func writesBetween(before, after *Snapshot, gently func(was, now *Table) bool) *
 			addIndexes(writes, nowTable)
 			continue
 		}
+		wasRole, _ := was.(*Role)
+		nowRole, _ := now.(*Role)
+		if wasRole != nil && nowRole != nil && addRegranted(writes, wasRole, nowRole, after) {
+			continue
+		}
 		addObject(writes, was)
 		if now != nil {
 			addObject(writes, now)
@@ -195,6 +201,36 @@ func writesBetween(before, after *Snapshot, gently func(was, now *Table) bool) *
 		}
 	}
 	return writes
+}
+
+// addRegranted is for a role that has changed. Nearly every transaction reads its roles, and PUBLIC. So that a lesser
+// role cannot fail them all, a grant on a temporary object, or to PUBLIC on an object of no superuser's, counts as a
+// change of only that object. It reports whether nothing else has changed that a transaction relies on. Settings and
+// Defaults are only read by a new session, under the catalog's lock, or with the whole catalog.
+func addRegranted(writes *kv.Footprint, was, now *Role, after *Snapshot) bool {
+	rest := func(r Role) Role {
+		r.Written, r.Grants, r.Waived, r.Settings, r.Defaults = 0, nil, nil, nil, nil
+		return r
+	}
+	if !bytes.Equal(encode(rest(*was)), encode(rest(*now))) {
+		return false
+	}
+	for _, entries := range []map[ID]Privileges{was.Grants, was.Waived, now.Grants, now.Waived} {
+		for id := range entries {
+			object := after.byID(id)
+			if object == nil || was.Grants[id] == now.Grants[id] && was.Waived[id] == now.Waived[id] {
+				continue
+			}
+			schema, _ := after.byID(object.Header().Parent).(*Schema)
+			owner, _ := after.byID(object.Header().OwnerID()).(*Role)
+			isTemporary := schema != nil && schema.IsTemporary()
+			if !isTemporary && (now.ID != Everybody || owner == nil || owner.Superuser) {
+				return false
+			}
+			addObject(writes, object)
+		}
+	}
+	return true
 }
 
 // sameRevision reports whether all the committed changes between two definitions of a table were gentle.

@@ -19,9 +19,10 @@ type Role struct {
 	Login, Superuser bool
 	Replication      bool              `json:",omitempty"` // it may use replication slots, and so read every table
 	BypassRLS        bool              `json:",omitempty"` // no policy applies to it
+	CreateDB         bool              `json:",omitempty"` // it may create databases
 	Password         string            `json:",omitempty"` // a SCRAM verifier, never the password itself
 	MemberOf         []ID              `json:",omitempty"`
-	Grants           map[ID]Privileges `json:",omitempty"` // by relation or routine; those that are gone may linger
+	Grants           map[ID]Privileges `json:",omitempty"` // by object; those that are gone may linger
 	// Waived is what has been revoked of the privileges that come without a grant: an owner's, and PUBLIC's EXECUTE.
 	Waived   map[ID]Privileges `json:",omitempty"`
 	Defaults []DefaultGrant    `json:",omitempty"` // for the objects that this role creates
@@ -68,7 +69,7 @@ func (s *Snapshot) WithSwitch(name string, on bool) *Snapshot {
 type DefaultScope struct {
 	Database ID
 	Schema   ID   // zero for all of the database's
-	Kind     byte // pg_default_acl.defaclobjtype: 'r' for tables and views, 'S' for sequences, 'f' for routines
+	Kind     byte // as in pg_default_acl: 'r' for tables and views, 'S' for sequences, 'f' for routines, 'n' for schemas
 }
 
 // DefaultGrant is what one role gets on each new object of a scope. One for a whole database replaces the privileges

@@ -182,6 +182,9 @@ func (s Scope) routineBySignature(text string) (types.OID, error) {
 	names = append([]string{""}, names...)
 	schemaName := names[len(names)-2]
 	name := names[len(names)-1]
+	if err := s.CheckUsage(schemaName); err != nil {
+		return 0, err
+	}
 	for _, r := range s.FindRoutines(schemaName, name) {
 		if slices.Equal(r.Signature(), signature) {
 			return r.ID, nil

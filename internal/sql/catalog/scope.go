@@ -15,13 +15,54 @@ import (
 type Scope struct {
 	*Snapshot
 	DatabaseID ID
-	Path       []string // search_path, with "$user" replaced
+	Path       []string // search_path, with "$user" replaced, and without the schemas that the user may not use
 	Temp       string   // the schema of the session's temporary tables, if it has had any
 	UserID     ID       // whose row security policies apply; zero for the work of the system itself
 	SessionID  ID       // the role that SESSION_USER names
+	// Namer is the user, who needs USAGE on each schema that a statement spells out. It is nil for the text of a stored
+	// definition, whose names were checked when it was made.
+	Namer Namer
+	// Definer is the role whose rights the session has borrowed, if it has, and if it has a temporary schema.
+	Definer ID
 	// Env, if not nil, is the session's, so that planning in this scope counts its memory and can be cancelled.
 	// A Scope that outlives its statement must not keep it.
 	Env *types.Env
+}
+
+// Namer is a role, as package access judges it.
+type Namer interface {
+	CheckUsage(*Snapshot, *Schema) error
+}
+
+// Unchecked returns the scope for names that the user has not written.
+func (s Scope) Unchecked() Scope {
+	s.Namer = nil
+	return s
+}
+
+// Guarded returns the schema with a name, if to spell that out needs a privilege, and otherwise nil.
+func (s Scope) Guarded(schemaName string) *Schema {
+	if s.Namer == nil || schemaName == "" || schemaName == s.Temp {
+		return nil
+	}
+	if schema := s.Schema(s.DatabaseID, schemaName); schema != nil && !IsSystem(schema) {
+		return schema
+	}
+	return nil
+}
+
+// CheckUsage returns an error if the user may not look into the schema with a name, which may be empty.
+func (s Scope) CheckUsage(schemaName string) error {
+	if schema := s.Guarded(schemaName); schema != nil {
+		return s.Namer.CheckUsage(s.Snapshot, schema)
+	}
+	return nil
+}
+
+// FindsSameNames reports whether two scopes of one catalog resolve every name alike.
+func (s Scope) FindsSameNames(other *Scope) bool {
+	return s.DatabaseID == other.DatabaseID && s.Temp == other.Temp && s.Definer == other.Definer &&
+		slices.Equal(s.Path, other.Path)
 }
 
 // TempPrefix begins the name of each schema of temporary tables.
@@ -40,6 +81,8 @@ func (s Scope) Schemas(implicit bool) (schemas []*Schema) {
 	for _, name := range s.Path {
 		if name == "pg_temp" {
 			name = s.Temp
+		} else if name != s.Temp && strings.HasPrefix(name, TempPrefix) { // it is another session's
+			continue
 		}
 		if schema := s.Schema(s.DatabaseID, name); schema != nil && !slices.Contains(schemas, schema) {
 			schemas = append(schemas, schema)
@@ -68,9 +111,32 @@ func (s Scope) Searched(schemaName string) []*Schema {
 	return nil
 }
 
+// searchedFor is Searched for a relation or a type. A caller's temporary object is the last that a definer finds by
+// its name. Otherwise any role could put its own table, with a trigger, in place of one that a definer's routine uses.
+func (s Scope) searchedFor(schemaName, name string) []*Schema {
+	schemas := s.Searched(schemaName)
+	i := slices.IndexFunc(schemas, (*Schema).IsTemporary)
+	if s.Definer == 0 || i < 0 {
+		return schemas
+	}
+	temp := schemas[i]
+	relation, _ := s.Relation(temp.ID, name)
+	userType := s.UserType(temp.ID, name)
+	if relation != nil && !s.definerTrusts(relation) || userType != nil && !s.definerTrusts(userType) {
+		return append(slices.Delete(schemas, i, i+1), temp)
+	}
+	return schemas
+}
+
+// definerTrusts reports whether an object belongs to the Definer or to a superuser.
+func (s Scope) definerTrusts(object Object) bool {
+	owner := Get[*Role](s.Snapshot, object.Header().OwnerID())
+	return owner.ID == s.Definer || owner.Superuser
+}
+
 // FindRelation is Snapshot.Relation for a schema's name, which may be empty.
 func (s Scope) FindRelation(schemaName, name string) (*Table, *Index) {
-	for _, schema := range s.Searched(schemaName) {
+	for _, schema := range s.searchedFor(schemaName, name) {
 		if table, index := s.Relation(schema.ID, name); table != nil {
 			return table, index
 		}
@@ -86,6 +152,9 @@ var missing string
 
 // FindTable is FindRelation for what must exist and not be an index.
 func (s Scope) FindTable(schemaName, name string) (*Table, error) {
+	if err := s.CheckUsage(schemaName); err != nil {
+		return nil, err
+	}
 	switch table, index := s.FindRelation(schemaName, name); {
 	case table == nil && strings.Contains(missing, "\n"+Qualified(cmp.Or(schemaName, "pg_catalog"), name)+"\n"):
 		return nil, sqlerr.Unsupported("the system relation %s", name)
@@ -100,12 +169,21 @@ func (s Scope) FindTable(schemaName, name string) (*Table, error) {
 
 // FindType is Snapshot.UserType for a schema's name, which may be empty.
 func (s Scope) FindType(schemaName, name string) Object {
-	for _, schema := range s.Searched(schemaName) {
+	for _, schema := range s.searchedFor(schemaName, name) {
 		if object := s.UserType(schema.ID, name); object != nil {
 			return object
 		}
 	}
 	return nil
+}
+
+// FindCastType is FindType for a name that is called like a function. As with a routine, one in the temporary schema is
+// found only if that is spelled out.
+func (s Scope) FindCastType(schemaName, name string) Object {
+	if schemaName == "" {
+		s.Temp = ""
+	}
+	return s.FindType(schemaName, name)
 }
 
 // HidesBuiltInType reports whether the search path finds a user's type of this name before pg_catalog.
@@ -214,6 +292,9 @@ func (s Scope) OIDOf(kind *types.Type, text string) (types.OID, error) {
 	names = append([]string{""}, names...)
 	schemaName := names[len(names)-2]
 	name := names[len(names)-1]
+	if err := s.CheckUsage(schemaName); err != nil {
+		return 0, err
+	}
 	switch kind.Base() {
 	case types.RegClass:
 		if table, index := s.FindRelation(schemaName, name); index != nil {

@@ -290,6 +290,25 @@ func (s *Snapshot) Measure(earlier *Snapshot) (bytes, growth int64) {
 	return s.bytes, growth
 }
 
+// BytesOf returns the stored size of all that a role has defined, with its own settings and those of its databases.
+func (s *Snapshot) BytesOf(role ID) (bytes int64) {
+	for id, object := range s.all() {
+		owned := object
+		if t, ok := object.(*Table); ok && t.Policy != nil {
+			owned = s.byID(t.Policy.Table)
+		}
+		if id == role || owned.Header().OwnerID() == role {
+			bytes += int64(len(encode(storedOf(object))))
+		}
+	}
+	for _, setting := range Get[*Role](s, Everybody).Settings {
+		if database := Get[*Database](s, setting.Database); database != nil && database.OwnerID() == role {
+			bytes += int64(len(setting.Name) + len(setting.Value))
+		}
+	}
+	return bytes
+}
+
 // With returns a snapshot in which the object is added or replaced. It takes the object over.
 func (s *Snapshot) With(object Object) *Snapshot {
 	next := s.copy()

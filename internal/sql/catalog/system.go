@@ -41,9 +41,9 @@ func ViewerOf(env *types.Env) Viewer { return env.Session.(Viewer) }
 // system holds the objects that are built in, and never stored.
 var system = func() *Snapshot {
 	objects := new(sharded[idKey, Object])
-	objects.put(idKey(PgCatalog), &Schema{Meta{ID: PgCatalog, Name: "pg_catalog"}})
-	objects.put(idKey(InformationSchema), &Schema{Meta{ID: InformationSchema, Name: "information_schema"}})
-	objects.put(idKey(RegionfastSchema), &Schema{Meta{ID: RegionfastSchema, Name: "regionfast"}})
+	objects.put(idKey(PgCatalog), &Schema{Meta: Meta{ID: PgCatalog, Name: "pg_catalog"}})
+	objects.put(idKey(InformationSchema), &Schema{Meta: Meta{ID: InformationSchema, Name: "information_schema"}})
+	objects.put(idKey(RegionfastSchema), &Schema{Meta: Meta{ID: RegionfastSchema, Name: "regionfast"}})
 	return &Snapshot{contents: &contents{objects: objects}}
 }()
 
@@ -117,7 +117,7 @@ func initial() *Snapshot {
 	s.add(&Role{Meta: Meta{ID: OwnerRole, Name: "admin"}, Login: true, Superuser: true})
 	addDatabase := func(id, schema ID, name string) {
 		s.add(&Database{Meta: Meta{ID: id, Name: name}})
-		s.add(&Schema{Meta{ID: schema, Parent: id, Name: "public", Comment: "standard public schema"}})
+		s.add(&Schema{Meta: Meta{ID: schema, Parent: id, Name: "public", Comment: "standard public schema"}})
 	}
 	addDatabase(DefaultDatabase, PublicSchema, "regionfast")
 	addDatabase(PostgresDatabase, postgresSchema, "postgres")

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
@@ -122,6 +123,9 @@ func (d *change) support(names []string, signature []types.OID) (_ catalog.Suppo
 	best := builtin.Choose(candidates, args)
 	if len(best) != 1 {
 		fail(sqlerr.UndefinedFunction, "function %s does not exist for the aggregate's types", name)
+	}
+	if id := routines[best[0]]; id != 0 {
+		d.mustHold(catalog.Get[*catalog.Routine](d.Scope().Snapshot, id), access.Execute)
 	}
 	returned := best[0].Result
 	if !slices.ContainsFunc(args, (*types.Type).IsPolymorphic) {

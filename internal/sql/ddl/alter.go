@@ -21,6 +21,7 @@ func (d *change) alterTable(s *pg.AlterTableStmt) {
 	if t == nil {
 		return
 	}
+	d.checkKind(s.Relation, s.Objtype)
 	for _, command := range inPasses(s.Cmds) {
 		if command.Subtype != pg.AlterTableType_AT_AlterColumnType {
 			d.finishRetyping()
@@ -173,6 +174,9 @@ func (d *change) alter(t *catalog.Table, command *pg.AlterTableCmd) {
 		d.editColumn(t.ID, name, func(c *catalog.Column) { c.NotNull = false })
 	case pg.AlterTableType_AT_AddConstraint:
 		d.addConstraints(t.ID, []*pg.Constraint{command.Def.GetConstraint()}, false)
+		if c := command.Def.GetConstraint(); c.Contype == pg.ConstrType_CONSTR_CHECK && !c.SkipValidation {
+			d.mayCheckNew(t)
+		}
 	case pg.AlterTableType_AT_DropConstraint:
 		d.dropConstraint(t, name, command.MissingOk)
 	case pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_AlterConstraint:

@@ -10,6 +10,7 @@ import (
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/routine"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // PostgreSQL binds a body with BEGIN ATOMIC or RETURN when it is made. Here it is text, in which the user's objects have
@@ -21,6 +22,8 @@ func (d *change) settleBody(r *catalog.Routine) bool {
 	statements, err := routine.Settled(plan.Respelling{From: d.Scope(), To: d.Scope(), Env: d.Env()}, r)
 	if err == nil {
 		r.Body = standardBody(pg.MakeListNode(statements))
+	} else if sqlerr.From(err).Code == sqlerr.InsufficientPrivilege {
+		check(err)
 	}
 	return err == nil
 }
@@ -108,7 +111,7 @@ func anyBody(string) bool { return true }
 
 // keepAtomicBodies follows any statement but ALTER TABLE.
 func (d *change) keepAtomicBodies(before catalog.Scope, n *pg.Node) {
-	if n.GetRenameStmt() == nil && n.GetAlterObjectSchemaStmt() == nil && n.GetDropStmt() == nil {
+	if n.GetRenameStmt() == nil && n.GetAlterObjectSchemaStmt() == nil && !isDrop(n) {
 		return
 	}
 	for again := true; again; {

@@ -3,6 +3,7 @@ package ddl
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/settings"
@@ -37,6 +38,9 @@ func (d *change) securityLabel(s *pg.SecLabelStmt) {
 }
 
 func (d *change) markAudited(table catalog.ID, on bool) {
+	if !on && d.table(table).Audited { // or else an owner could write unseen
+		check(access.CheckSuperuser(d.Role(), "stop the auditing of a table"))
+	}
 	d.edit(table, func(t *catalog.Table) { t.Audited = on })
 	if on && !d.Scope().Switched(catalog.AuditSwitch) {
 		d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "the audit log is off, so nothing is logged yet").

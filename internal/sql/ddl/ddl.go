@@ -38,9 +38,7 @@ type Session interface {
 	SplitEdit()
 	// Role returns the current user, who owns what the statement creates.
 	Role() *catalog.Role
-	// ActsForOwner reports whether the session is a superuser's, whatever role that has taken on.
-	ActsForOwner() bool
-	// As does some work with the rights of a role, as a SECURITY DEFINER routine of that role's would.
+	// As runs a role's code with that role's rights. The code can leave nothing behind in the session.
 	As(role catalog.ID, work func() error) error
 	// Permit returns an error unless the user may run a query. Run does not ask.
 	Permit(*exec.Plan) error
@@ -48,11 +46,12 @@ type Session interface {
 	Env() *types.Env
 	Run(p *exec.Plan, emit func(row []types.Value) error) error
 	Notice(*sqlerr.Error)
+	Warning(*sqlerr.Error)
 	SequenceState(*catalog.Table) (last int64, called bool, err error)
 	// Strand has a table's rows deleted after the commit, from among those of its group.
 	Strand(*catalog.Table)
-	// TempSchema names the schema for the session's temporary tables, which need not exist.
-	TempSchema() string
+	// TempSchema names the schema for the session's temporary tables, which need not exist. It fails inside As.
+	TempSchema() (string, error)
 	// Alone reports whether the statement is all of its transaction, so that another one sees the same rows.
 	Alone() bool
 	Migration
@@ -63,10 +62,10 @@ type change struct {
 	Session
 	before    catalog.Scope // as the statement began, when no name could find what it makes
 	cascade   bool
-	borrowing bool                // see usedTable
-	doomed    map[catalog.ID]bool // what the statement drops, so that nothing is kept for its sake
-	defined   catalog.ID          // the routine that the statement creates or replaces
-	retypings []*retyping         // whose rows are still to be converted
+	excuses   func(catalog.Object) bool // see excusing
+	doomed    map[catalog.ID]bool       // what the statement drops, so that nothing is kept for its sake
+	defined   catalog.ID                // the routine that the statement creates or replaces
+	retypings []*retyping               // whose rows are still to be converted
 	// droppedExtensions have functions that still work, but that no definition may go on calling.
 	droppedExtensions []*catalog.AvailableExtension
 	// later, if not nil, collects the constraints that are to be validated by later transactions.
@@ -181,6 +180,8 @@ func handler(n *pg.Node) (run func(*change), tag string) {
 		return func(d *change) { d.alterOwner(n.AlterOwnerStmt) }, "ALTER " + kindName(n.AlterOwnerStmt.ObjectType)
 	case *pg.Node_ReassignOwnedStmt:
 		return func(d *change) { d.reassignOwned(n.ReassignOwnedStmt) }, "REASSIGN OWNED"
+	case *pg.Node_DropOwnedStmt:
+		return func(d *change) { d.dropOwned(n.DropOwnedStmt) }, "DROP OWNED"
 	case *pg.Node_AlterObjectSchemaStmt:
 		return func(d *change) { d.setSchema(n.AlterObjectSchemaStmt) }, "ALTER " + kindName(n.AlterObjectSchemaStmt.ObjectType)
 	case *pg.Node_RenameStmt:
@@ -268,14 +269,11 @@ func Run(s Session, n *pg.Node, o plan.Options) (tag string, err error) {
 	return tag, err
 }
 
-// put adds or replaces an object.
+// put adds or replaces an object. That may be a side effect on another role's, so whoever finds one checks its owner.
 func (d *change) put(o catalog.Object) {
 	if catalog.Get[catalog.Object](d.Scope().Snapshot, o.Header().ID) == nil {
 		d.create(o)
 		return
-	}
-	if _, isTable := o.(*catalog.Table); !isTable { // a table also changes as a side effect, so relation checks for it
-		d.mustOwn(catalog.Get[catalog.Object](d.Scope().Snapshot, o.Header().ID))
 	}
 	d.Change(d.Scope().With(o))
 }
@@ -326,6 +324,7 @@ func (d *change) needBarrier(id catalog.ID) {
 func (d *change) split(names []string) (schema, name string) {
 	schema, name, err := plan.SplitName(d.Scope(), names)
 	check(err)
+	check(d.Scope().CheckUsage(schema))
 	return schema, name
 }
 
@@ -353,9 +352,7 @@ func (d *change) relation(names []string, missingOK bool) (*catalog.Table, *cata
 		return nil, nil
 	}
 	own(t)
-	if !d.borrowing {
-		d.mustOwn(t)
-	}
+	d.mustOwn(t)
 	return t, index
 }
 
@@ -380,21 +377,30 @@ func (d *change) schema(name string) *catalog.Schema {
 	return schema
 }
 
-// home returns the schema and the name of something new.
+// home returns the schema and the name of something new, which the user must be allowed to create there.
 func (d *change) home(names []string) (schema catalog.ID, name string) {
-	schemaName, name := d.split(names)
-	if path := d.Scope().Path; schemaName == "pg_temp" || schemaName == "" && len(path) > 0 && path[0] == "pg_temp" {
-		schemaName = d.TempSchema()
-		if d.Scope().Schema(d.Scope().DatabaseID, schemaName) == nil {
-			d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: d.Scope().DatabaseID, Name: schemaName}})
+	schemaName, name, err := plan.SplitName(d.Scope(), names)
+	check(err)
+	schema = d.schemaToCreateIn(schemaName).ID
+	d.mayCreateIn(schema)
+	return schema, name
+}
+
+// schemaToCreateIn returns the schema with a name, or with none the first of the search path.
+func (d *change) schemaToCreateIn(name string) *catalog.Schema {
+	if path := d.Scope().Path; name == "pg_temp" || name == "" && len(path) > 0 && path[0] == "pg_temp" {
+		name = must(d.TempSchema())
+		if d.Scope().Schema(d.Scope().DatabaseID, name) == nil {
+			meta := catalog.Meta{ID: d.newID(), Parent: d.Scope().DatabaseID, Name: name}
+			d.Change(d.Scope().With(&catalog.Schema{Meta: meta, Private: true})) // with no default privileges
 		}
 	}
-	if path := d.Scope().Schemas(false); schemaName == "" && len(path) == 0 {
+	if path := d.Scope().Schemas(false); name == "" && len(path) == 0 {
 		fail(sqlerr.InvalidSchemaName, "no schema has been selected to create in")
-	} else if schemaName == "" {
-		schemaName = path[0].Name
+	} else if name == "" {
+		name = path[0].Name
 	}
-	return d.schema(schemaName).ID, name
+	return d.schema(name)
 }
 
 func (d *change) temporary(t *catalog.Table) bool {

@@ -76,7 +76,7 @@ func (d *change) dropBroken(before catalog.Scope) {
 // brokenByDrop is broken, but also finds a definition that would go on working with something else: another overload,
 // a type of another schema, or the built-in function of an extension.
 func (d *change) brokenByDrop(before catalog.Scope) (*catalog.Table, error) {
-	if t, err := d.broken(); t != nil {
+	if t, err := d.broken(before); t != nil {
 		return t, err
 	}
 	suspect := mentionsAny(d.changedNames(before))
@@ -164,6 +164,9 @@ func (d *change) dropBrokenPart(before catalog.Scope, t *catalog.Table) bool {
 // dropper finds an object, dooms it, and returns the function that drops it; or nil if it is missing.
 func (d *change) dropper(kind pg.ObjectType, object *pg.Node, missingOK bool) func() {
 	scope := d.Scope()
+	if kind != pg.ObjectType_OBJECT_POLICY && kind != pg.ObjectType_OBJECT_TRIGGER {
+		defer d.excusing(d.ownsSchemaOf)()
+	}
 	switch kind {
 	case pg.ObjectType_OBJECT_SCHEMA:
 		name := object.GetString_().Sval
@@ -171,8 +174,7 @@ func (d *change) dropper(kind pg.ObjectType, object *pg.Node, missingOK bool) fu
 			d.tolerate(missingOK, sqlerr.InvalidSchemaName, "schema %q does not exist", name)
 			return nil
 		}
-		schema := d.schema(name)
-		d.mustOwn(schema)
+		schema := d.ownedSchema(name)
 		return func() { d.dropSchema(schema) }
 	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
 		if t := d.userType(plan.Strings(object.GetTypeName().Names), missingOK); t != nil {
@@ -336,11 +338,7 @@ func (d *change) dropSchema(schema *catalog.Schema) {
 		}
 	}
 	for _, t := range slices.Backward(tables) {
-		if t.IsType() {
-			d.dropType(t)
-		} else {
-			d.dropRelation(t.ID)
-		}
+		d.dropTableOrType(t)
 	}
 	for _, enum := range catalog.All[*catalog.Enum](d.Scope().Snapshot) {
 		if enum.Parent == schema.ID {
@@ -350,6 +348,14 @@ func (d *change) dropSchema(schema *catalog.Schema) {
 	}
 	d.dropExtensionsIn(schema)
 	d.remove(schema.ID)
+}
+
+func (d *change) dropTableOrType(t *catalog.Table) {
+	if t.IsType() {
+		d.dropType(t)
+	} else {
+		d.dropRelation(t.ID)
+	}
 }
 
 // DropTemporaries drops a schema of temporary tables, if it exists.
@@ -411,7 +417,9 @@ func (d *change) dropDatabase(s *pg.DropdbStmt) {
 	database := d.database(s.Dbname, s.MissingOk)
 	if database == nil {
 		return
-	} else if database.ID == catalog.TemplateDatabase {
+	}
+	d.mustOwn(database)
+	if database.ID == catalog.TemplateDatabase {
 		fail(sqlerr.WrongObjectType, "cannot drop a template database")
 	} else if database.ID == d.Scope().DatabaseID {
 		fail(sqlerr.ObjectInUse, "cannot drop the currently open database")

@@ -14,12 +14,15 @@ import (
 // This file records extensions. catalog/extension.go says what that is for.
 
 func (d *change) currentDatabase() *catalog.Database {
-	return catalog.Get[*catalog.Database](d.Scope().Snapshot, d.Scope().DatabaseID)
+	database := catalog.Get[*catalog.Database](d.Scope().Snapshot, d.Scope().DatabaseID)
+	if database == nil {
+		fail(sqlerr.InvalidCatalogName, "the current database has been dropped")
+	}
+	return database
 }
 
 // setExtension replaces the record of an extension, or for nil removes it.
 func (d *change) setExtension(name string, now *catalog.Extension) {
-	check(access.CheckSuperuser(d.Role(), "change an extension"))
 	database := *d.currentDatabase()
 	database.Extensions = slices.DeleteFunc(slices.Clone(database.Extensions), func(e *catalog.Extension) bool {
 		return e.Name == name
@@ -32,7 +35,7 @@ func (d *change) setExtension(name string, now *catalog.Extension) {
 
 func (d *change) createExtension(s *pg.CreateExtensionStmt) {
 	exists := s.Extname == "plpgsql" || d.currentDatabase().Extension(s.Extname) != nil
-	if s.Extname == catalog.StatementsExtension && !d.Scope().Switched(catalog.StatementsSwitch) {
+	if s.Extname == catalog.StatementsExtension && !d.Scope().Switched(catalog.StatementsSwitch) && d.user().Superuser {
 		d.Change(d.Scope().WithSwitch(catalog.StatementsSwitch, true))
 		exists = false // ALTER SYSTEM may have stopped it, and this starts it again
 	}
@@ -42,11 +45,16 @@ func (d *change) createExtension(s *pg.CreateExtensionStmt) {
 	}
 	available := catalog.ExtensionNamed(s.Extname)
 	refuse(available == nil, "the extension "+s.Extname)
+	if s.Extname == catalog.StatementsExtension { // the others are trusted, as in PostgreSQL
+		check(access.CheckSuperuser(d.Role(), "create extension "+s.Extname))
+	}
+	d.mustHold(d.currentDatabase(), access.Create)
 	schema := ""
 	if n := first(s.Options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "schema" }); n != nil {
 		schema = optionText(n.GetDefElem().Arg)
 	}
 	e := &catalog.Extension{Name: s.Extname, Schema: d.extensionHome(schema), Comment: available.Comment}
+	e.Owner = d.user().ID
 	if available.Functions != nil {
 		d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion,
 			"of extension %q, only the functions for random UUIDs, random bytes and digests are built in", e.Name))
@@ -59,9 +67,9 @@ func (d *change) extensionHome(name string) catalog.ID {
 	if name == "pg_catalog" {
 		return catalog.PgCatalog
 	}
-	schema, _ := d.home([]string{name, ""})
-	refuse(d.temporary(&catalog.Table{Meta: catalog.Meta{Parent: schema}}), "an extension in a temporary schema")
-	return schema
+	schema := d.schemaToCreateIn(name)
+	refuse(schema.IsTemporary(), "an extension in a temporary schema")
+	return schema.ID
 }
 
 // extension returns a copy of an extension's record. If it may be missing and is, it returns nil.
@@ -69,6 +77,7 @@ func (d *change) extension(name string, missingOK bool) *catalog.Extension {
 	refuse(name == "plpgsql", "dropping or moving plpgsql")
 	if available := catalog.ExtensionNamed(name); available != nil {
 		if e := pgcatalog.Extension(d.Scope(), available); e != nil {
+			d.mustOwn(e)
 			return new(*e)
 		}
 	}
@@ -86,6 +95,7 @@ func (d *change) commentOnExtension(name, comment string) {
 
 func (d *change) moveExtension(name, schema string) {
 	e := d.extension(name, false)
+	check(access.CheckSuperuser(d.Role(), "move the functions of an extension"))
 	e.Schema = d.extensionHome(schema)
 	d.setExtension(name, e)
 }

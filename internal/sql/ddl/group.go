@@ -23,7 +23,7 @@ func (d *change) inferGroup(id catalog.ID) {
 		parent := d.table(key.Parent)
 		owns := len(key.Columns) == 1 && key.Columns[0] == child.Primary.Keys[0].Column &&
 			parent != child && parent.Partitioning == nil && key.ParentIndex == parent.Primary.ID
-		if !owns || !catalog.CanInterleave(child, parent) {
+		if !owns || !catalog.CanInterleave(child, parent) || !d.owns(parent) {
 			continue
 		}
 		isNew := catalog.Get[*catalog.Table](d.Committed(), parent.ID) == nil
@@ -92,6 +92,7 @@ func (d *change) groupable(id catalog.ID) *catalog.Table {
 	if t == nil {
 		fail(sqlerr.UndefinedTable, "the table has been dropped")
 	}
+	d.mustOwn(t)
 	refuse(t.Partitioning != nil, "a table group with a partitioned table, and not one of its partitions,")
 	if !t.HasPrimaryKey() || catalog.IsSystem(t) || d.temporary(t) {
 		fail(sqlerr.WrongObjectType, "%q is not a permanent table of yours with a primary key", t.Name)

@@ -118,6 +118,7 @@ func (d *change) nameIndex(t *catalog.Table, index *catalog.Index, words []strin
 // built later, it takes over one that an earlier try left unfinished.
 func (d *change) createIndex(s *pg.IndexStmt, later bool) catalog.ID {
 	t := d.findIndexable(namesOf(s.Relation))
+	d.mayIndex(t)
 	refuse(s.Concurrent && t.Partitioning != nil, "CREATE INDEX CONCURRENTLY on a partitioned table")
 	index, words := d.defineIndex(t, s)
 	if unfinished := first(t.Indexes, func(x *catalog.Index) bool {
@@ -174,7 +175,7 @@ func (d *change) fillIndex(t *catalog.Table, index *catalog.Index) {
 	for rest := t.Primary.Span(); !rest.Empty(); {
 		rows, after, err := t.Primary.Scan(d.Env().Context, d.Txn(), rest, 0)
 		check(err)
-		check(WhileIndexing(d.Run(must(plan.Backfill(d.Scope(), t, index, rows)), ignoreRow)))
+		check(WhileIndexing(d.runAsOwner(t, must(plan.Backfill(d.Scope(), t, index, rows)))))
 		rest = after
 	}
 }
@@ -191,6 +192,7 @@ func WhileIndexing(err error) error {
 // addKey adds PRIMARY KEY or UNIQUE. Rows are stored by their primary key, so adding one rewrites the table.
 func (d *change) addKey(table catalog.ID, c *pg.Constraint, fresh bool) {
 	old := d.table(table)
+	d.mayIndex(old)
 	primary := c.Contype == pg.ConstrType_CONSTR_PRIMARY
 	index := d.keyIndex(old, c, primary)
 	index.ConstraintID = d.newID()

@@ -90,7 +90,7 @@ func (d *change) fillView(t, old *catalog.Table) (rows int) {
 		}
 		rows += len(batch)
 		batch = nil
-		return d.Run(insert, ignoreRow)
+		return d.runAsOwner(t, insert)
 	}
 	keep := func(row []types.Value) error {
 		batch = append(batch, slices.Clone(row))
@@ -102,7 +102,7 @@ func (d *change) fillView(t, old *catalog.Table) (rows int) {
 	read := func(s Session) error {
 		return s.As(owner, func() error { return s.Run(query, keep) })
 	}
-	if d.Alone() && d.user().Superuser && !(query.Calls && query.Volatile) { // a volatile routine may write
+	if d.Alone() && !(query.Calls && query.Volatile) { // a volatile routine may write
 		if old != nil {
 			check(d.Announce(d.Committed().WithPendingElement(old.ID, catalog.PendingElement{Closed: true})))
 		}

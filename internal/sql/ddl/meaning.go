@@ -29,7 +29,7 @@ func (d *change) keepMeanings(before catalog.Scope, n *pg.Node) {
 		now = d.Scope()
 	}
 	d.keepDefaults(before)
-	if n.GetDropStmt() != nil { // a type takes columns with it
+	if isDrop(n) { // a type takes columns with it
 		d.keepBodyMeanings(before, true, anyBody)
 	} else {
 		d.keepBodyMeanings(before, false, suspect)
@@ -38,13 +38,15 @@ func (d *change) keepMeanings(before catalog.Scope, n *pg.Node) {
 		old := catalog.Get[*catalog.Table](before.Snapshot, t.ID)
 		if old == nil || sameMeaning(before, now, old, t, suspect, plan.KeepsBindings) {
 			continue
-		} else if n.GetDropStmt() != nil {
+		} else if isDrop(n) {
 			fail(sqlerr.DependentObjectsStillExist, "cannot drop this because the definition of %q depends on it", t.Name)
 		}
 		check(sqlerr.Unsupported("giving another meaning to a name in the definition of %q", t.Name).
 			WithHint("Choose another name, or drop that definition first and make it again afterwards."))
 	}
 }
+
+func isDrop(n *pg.Node) bool { return n.GetDropStmt() != nil || n.GetDropOwnedStmt() != nil }
 
 // changedNames returns the names that the statement has added or taken away, in the form of namesOnlyIn.
 func (d *change) changedNames(before catalog.Scope) []string {

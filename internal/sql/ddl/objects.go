@@ -245,11 +245,14 @@ func (d *change) createSchema(s *pg.CreateSchemaStmt) {
 	if s.Authrole != nil {
 		owner = catalog.Get[*catalog.Role](d.Scope().Snapshot, d.role(s.Authrole))
 	}
+	d.mustHold(d.currentDatabase(), access.Create)
+	d.mustBeMember(owner.ID)
 	name := cmp.Or(s.Schemaname, owner.Name)
 	if !d.vacantSchema(name, s.IfNotExists) {
 		return
 	}
-	d.put(&catalog.Schema{Meta: catalog.Meta{ID: d.newID(), Parent: d.Scope().DatabaseID, Name: name, Owner: owner.ID}})
+	meta := catalog.Meta{ID: d.newID(), Parent: d.Scope().DatabaseID, Name: name, Owner: owner.ID}
+	d.put(&catalog.Schema{Meta: meta, Private: true})
 	refuse(s.SchemaElts != nil && owner.ID != d.user().ID, "CREATE SCHEMA with both contents and another owner")
 	inside := &change{Session: inSchema{d.Session, name}, before: d.before, doomed: d.doomed}
 	for _, n := range slices.SortedStableFunc(slices.Values(s.SchemaElts), byCreationOrder) {
@@ -299,7 +302,7 @@ var databaseOptions = map[string][]string{
 }
 
 func (d *change) createDatabase(s *pg.CreatedbStmt) {
-	var owner catalog.ID
+	owner := d.user().ID
 	copiesTemplate1 := true
 	given := map[string]string{}
 	for _, n := range s.Options {
@@ -314,6 +317,8 @@ func (d *change) createDatabase(s *pg.CreatedbStmt) {
 			}
 		}
 	}
+	d.mayCreateDatabases()
+	d.mustBeMember(owner)
 	if d.Scope().Database(s.Dbname) != nil {
 		fail(sqlerr.DuplicateDatabase, "database %q already exists", s.Dbname)
 	}
@@ -329,8 +334,8 @@ func (d *change) createDatabase(s *pg.CreatedbStmt) {
 		database.Extensions = d.extensionsOfTemplate(public)
 	}
 	d.put(database)
-	const comment = "standard public schema"
-	d.put(&catalog.Schema{Meta: catalog.Meta{ID: public, Parent: database.ID, Name: "public", Comment: comment}})
+	meta := catalog.Meta{ID: public, Parent: database.ID, Name: "public", Comment: "standard public schema", Owner: owner}
+	d.Change(d.Scope().With(&catalog.Schema{Meta: meta})) // this database's default privileges do not apply there
 }
 
 // template1Changed reports whether template1 holds anything that PostgreSQL would copy into a new database.
@@ -347,7 +352,8 @@ func (d *change) template1Changed() bool {
 			!strings.HasPrefix(meta.Name, catalog.TempPrefix)
 		role, isRole := object.(*catalog.Role)
 		hasDefaults := isRole && slices.ContainsFunc(access.Defaults(snapshot, role), inTemplate)
-		if meta.Parent == public.ID || isOtherSchema || hasDefaults {
+		hasGrants := isRole && access.Direct(role, public) != access.Initial(role, public)
+		if meta.Parent == public.ID || isOtherSchema || hasDefaults || hasGrants {
 			return true
 		}
 	}

@@ -278,6 +278,7 @@ func (d *change) boundValue(parent *catalog.Table, position int, n *pg.Node) (va
 // detachPartition is ALTER TABLE ... DETACH PARTITION. It reads no row, so CONCURRENTLY has nothing to add.
 func (d *change) detachPartition(parent *catalog.Table, command *pg.PartitionCmd) {
 	mustBePartitioned(parent)
+	defer d.excusing(anyObject)() // it is enough to own the parent
 	t := d.find(namesOf(command.Name), catalog.Stored, false)
 	if t.PartitionOf != parent.ID {
 		fail(sqlerr.UndefinedTable, "relation %q is not a partition of relation %q", t.Name, parent.Name)

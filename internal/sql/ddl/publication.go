@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
@@ -15,7 +16,9 @@ func (d *change) publication(name string, missingOK bool) *catalog.Publication {
 	p := d.Scope().Publication(d.Scope().DatabaseID, name)
 	if p == nil {
 		d.tolerate(missingOK, sqlerr.UndefinedObject, "publication %q does not exist", name)
+		return nil
 	}
+	d.mustOwn(p)
 	return p
 }
 
@@ -44,6 +47,10 @@ func (d *change) editPublication(name string, modify func(*catalog.Publication))
 }
 
 func (d *change) createPublication(s *pg.CreatePublicationStmt) {
+	d.mustHold(d.currentDatabase(), access.Create)
+	if s.ForAllTables {
+		check(access.CheckSuperuser(d.Role(), "publish all tables"))
+	}
 	p := &catalog.Publication{
 		Meta:       catalog.Meta{ID: d.newID(), Name: s.Pubname, Owner: d.user().ID},
 		Operations: catalog.AllOperations, AllTables: s.ForAllTables,
@@ -94,6 +101,9 @@ func (d *change) changeMembers(p *catalog.Publication, objects []*pg.Node, actio
 		p.Tables = nil
 		p.Schemas = nil
 	}
+	if action == pg.AlterPublicationAction_AP_DropObjects {
+		defer d.excusing(anyObject)()
+	}
 	for _, n := range objects {
 		list := &p.Schemas
 		kind := "schema"
@@ -105,8 +115,10 @@ func (d *change) changeMembers(p *catalog.Publication, objects []*pg.Node, actio
 		} else if spec.Name != "" {
 			member = &d.schema(spec.Name).Meta
 		} else {
-			current, _ := d.home([]string{""})
-			member = &catalog.Get[*catalog.Schema](d.Scope().Snapshot, current).Meta
+			member = &d.schemaToCreateIn("").Meta
+		}
+		if list == &p.Schemas && action != pg.AlterPublicationAction_AP_DropObjects {
+			check(access.CheckSuperuser(d.Role(), "publish all the tables of a schema"))
 		}
 		switch i := slices.Index(*list, member.ID); {
 		case action == pg.AlterPublicationAction_AP_DropObjects && i < 0:

@@ -114,7 +114,8 @@ func (d *change) recheckColumns(t *catalog.Table, f *Findings) {
 	for _, c := range t.Columns {
 		if hasEnum(c.Type) {
 			query := parseOne(fmt.Sprintf("SELECT %s FROM ONLY %s", catalog.QuoteAlways(c.Name), name))
-			check(d.Run(must(plan.Statement(plan.Options{Scope: d.Scope()}, query)), func(values []types.Value) error {
+			in := plan.Options{Scope: d.Scope().Unchecked()}
+			check(d.Run(must(plan.Statement(in, query)), func(values []types.Value) error {
 				f.noteLostLabels(c.Type, values[0])
 				return nil
 			}))

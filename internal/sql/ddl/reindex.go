@@ -27,13 +27,14 @@ func (d *change) reindex(s *pg.ReindexStmt) {
 		tree := d.Scope().Tree(d.findIndexable(namesOf(s.Relation)))
 		d.rebuildIndexesWhere(func(t *catalog.Table) bool { return slices.Contains(tree, t) })
 	case pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA:
-		schema := d.schema(s.Name)
+		schema := d.ownedSchema(s.Name)
 		d.rebuildIndexesWhere(func(t *catalog.Table) bool { return t.Parent == schema.ID })
 	default:
 		current := catalog.Get[*catalog.Database](d.Scope().Snapshot, d.Scope().DatabaseID)
 		if s.Name != "" && d.Scope().Database(s.Name) != current {
 			fail(sqlerr.FeatureNotSupported, "can only reindex the currently open database")
 		}
+		d.mustOwn(d.currentDatabase())
 		if s.Kind == pg.ReindexObjectType_REINDEX_OBJECT_DATABASE { // or else SYSTEM, and our catalog has no indexes
 			d.rebuildIndexesWhere(func(t *catalog.Table) bool { return !d.temporary(t) })
 		}

@@ -3,10 +3,10 @@ package ddl
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
@@ -19,6 +19,8 @@ func (d *change) rename(s *pg.RenameStmt) {
 	case pg.ObjectType_OBJECT_SCHEMA:
 		schema := *d.schema(s.Subname)
 		d.vacantSchema(s.Newname, false)
+		d.mustOwn(&schema)
+		d.mustHold(d.currentDatabase(), access.Create)
 		schema.Name = s.Newname
 		d.put(&schema)
 		for _, t := range d.tables() {
@@ -32,7 +34,10 @@ func (d *change) rename(s *pg.RenameStmt) {
 		d.editType(d.userType(plan.Strings(s.Object.GetList().Items), false), func(m *catalog.Meta) { m.Name = s.Newname })
 	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE,
 		pg.ObjectType_OBJECT_AGGREGATE:
-		d.editRoutine(s.RenameType, s.Object.GetObjectWithArgs(), func(r *catalog.Routine) { r.Name = s.Newname })
+		d.editRoutine(s.RenameType, s.Object.GetObjectWithArgs(), func(r *catalog.Routine) {
+			d.mayCreateIn(r.Parent)
+			r.Name = s.Newname
+		})
 	case pg.ObjectType_OBJECT_TRIGGER:
 		t := d.findTriggered(namesOf(s.Relation), false)
 		if triggerNamed(t, s.Newname) != nil {
@@ -50,10 +55,10 @@ func (d *change) rename(s *pg.RenameStmt) {
 		if t == nil {
 			return
 		}
-		if kind := s.RenameType; kind == pg.ObjectType_OBJECT_VIEW || kind == pg.ObjectType_OBJECT_SEQUENCE ||
-			kind == pg.ObjectType_OBJECT_MATVIEW {
-			d.findAs(namesOf(s.Relation), kind)
+		if s.RenameType != pg.ObjectType_OBJECT_COLUMN && s.RenameType != pg.ObjectType_OBJECT_TABCONSTRAINT {
+			d.mayCreateIn(t.Parent)
 		}
+		d.checkKind(s.Relation, s.RenameType)
 		for _, t := range append([]*catalog.Table{t}, d.renamedWith(t, s)...) {
 			d.keepPolicies(t, s)
 			d.edit(t.ID, func(t *catalog.Table) { d.renameIn(t, index, s) })
@@ -66,6 +71,14 @@ func (d *change) rename(s *pg.RenameStmt) {
 		refuse(true, "renaming a "+kindName(s.RenameType))
 	}
 	d.followRenames(before)
+}
+
+// checkKind fails if ALTER VIEW, SEQUENCE or MATERIALIZED VIEW names something else. ALTER TABLE may name any relation.
+func (d *change) checkKind(name *pg.RangeVar, kind pg.ObjectType) {
+	switch kind {
+	case pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_MATVIEW:
+		d.findAs(namesOf(name), kind)
+	}
 }
 
 func (d *change) renameIn(t *catalog.Table, index *catalog.Index, s *pg.RenameStmt) {
@@ -117,14 +130,19 @@ func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 		return
 	}
 	if s.ObjectType == pg.ObjectType_OBJECT_TYPE || s.ObjectType == pg.ObjectType_OBJECT_DOMAIN {
-		d.editType(d.userType(plan.Strings(s.Object.GetList().Items), false), func(m *catalog.Meta) { m.Parent = d.schema(s.Newschema).ID })
+		d.editType(d.userType(plan.Strings(s.Object.GetList().Items), false), func(m *catalog.Meta) {
+			m.Parent = d.destination(m, s.Newschema).ID
+		})
 		d.followRenames(before)
 		return
 	}
 	if routine := s.Object.GetObjectWithArgs(); routine != nil && s.ObjectType != pg.ObjectType_OBJECT_OPERATOR {
+		if r := must(FindRoutine(before, s.ObjectType, routine)); d.destination(r, s.Newschema).ID == r.Parent {
+			return
+		}
 		hasDefault := func(p catalog.Param) bool { return p.Default != "" }
 		refuse(slices.ContainsFunc(d.findRoutine(s.ObjectType, routine, false).Params, hasDefault), "SET SCHEMA for a routine with defaults")
-		d.editRoutine(s.ObjectType, routine, func(r *catalog.Routine) { r.Parent = d.schema(s.Newschema).ID })
+		d.editRoutine(s.ObjectType, routine, func(r *catalog.Routine) { r.Parent = d.destination(r, s.Newschema).ID })
 		d.followRenames(before)
 		return
 	}
@@ -133,10 +151,9 @@ func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 	if moved == nil {
 		return
 	}
+	d.checkKind(s.Relation, s.ObjectType)
 	refuse(s.Newschema == "pg_catalog", "moving a relation into pg_catalog")
-	refuse(d.temporary(moved) || s.Newschema == "pg_temp" || strings.HasPrefix(s.Newschema, catalog.TempPrefix),
-		"moving a relation into or out of a temporary schema")
-	schema := d.schema(s.Newschema)
+	schema := d.destination(moved, s.Newschema)
 	if moved.Parent == schema.ID {
 		return
 	} else if index != nil {
@@ -157,15 +174,25 @@ func (d *change) setSchema(s *pg.AlterObjectSchemaStmt) {
 	d.followRenames(before)
 }
 
+// destination finds the schema to which an object is to move.
+func (d *change) destination(moved catalog.Object, name string) *catalog.Schema {
+	from := catalog.Get[*catalog.Schema](d.Scope().Snapshot, moved.Header().Parent)
+	to := d.schemaToCreateIn(name)
+	d.mayCreateIn(to.ID)
+	refuse(from.IsTemporary() || to.IsTemporary(), "moving an object into or out of a temporary schema")
+	return to
+}
+
 func (d *change) comment(s *pg.CommentStmt) {
 	names := plan.Strings(s.Object.GetList().GetItems())
 	switch s.Objtype {
 	case pg.ObjectType_OBJECT_SCHEMA:
-		schema := *d.schema(s.Object.GetString_().Sval)
+		schema := *d.ownedSchema(s.Object.GetString_().Sval)
 		schema.Comment = s.Comment
 		d.put(&schema)
 	case pg.ObjectType_OBJECT_DATABASE:
 		database := *d.database(s.Object.GetString_().Sval, false)
+		d.mustOwn(&database)
 		database.Comment = s.Comment
 		d.put(&database)
 	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:

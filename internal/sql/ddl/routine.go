@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/parse"
@@ -74,6 +75,7 @@ func (d *change) createRoutine(s *pg.CreateFunctionStmt) {
 	}
 	isSettled := !r.Atomic || r.Language != "sql" || d.settleBody(r)
 	d.putRoutine(r, s.Replace)
+	d.mustHold(r, access.Execute)                        // as PostgreSQL's check of the body does
 	if again := *r; !isSettled && d.settleBody(&again) { // it calls itself
 		r = &again
 		d.put(r)
@@ -152,6 +154,7 @@ func standardBody(body *pg.Node) string {
 
 // qualified returns a copy of RETURN or BEGIN ATOMIC in which the user's tables, routines and types have their schemas.
 // PostgreSQL binds such a body at once, so it must not depend on the caller's search path, which a dump leaves empty.
+// For the same reason it is now that the user needs USAGE on the schemas.
 func (d *change) qualified(body *pg.Node) *pg.Node {
 	body = proto.CloneOf(body)
 	in := d.Scope()
@@ -163,13 +166,14 @@ func (d *change) qualified(body *pg.Node) *pg.Node {
 		parse.Each(clause, func(name *pg.RangeVar) { locked[name] = true })
 	})
 	parse.Each(body, func(name *pg.RangeVar) {
+		check(in.CheckUsage(name.Schemaname))
 		t, _ := in.FindRelation("", name.Relname)
 		if t != nil && name.Schemaname == "" && !withNames[name] && !locked[name] && !d.temporary(t) {
 			name.Schemaname = schemaOf(t)
 		}
 	})
 	parse.Each(body, func(call *pg.FuncCall) {
-		name := plan.Strings(call.Funcname)[0]
+		_, name := d.split(plan.Strings(call.Funcname))
 		found := in.FindRoutines("", name)
 		elsewhere := func(r *catalog.Routine) bool { return r.Parent != found[0].Parent }
 		if len(call.Funcname) == 1 && found != nil && !slices.ContainsFunc(found, elsewhere) &&
@@ -178,7 +182,7 @@ func (d *change) qualified(body *pg.Node) *pg.Node {
 		}
 	})
 	parse.Each(body, func(t *pg.TypeName) {
-		name := plan.Strings(t.Names)[0]
+		_, name := d.split(plan.Strings(t.Names))
 		found := in.FindType("", name)
 		if len(t.Names) == 1 && found != nil && (types.ByName(name) == nil || builtin.IsNewer(name)) {
 			t.Names = slices.Insert(t.Names, 0, pg.MakeStrNode(schemaOf(found)))
@@ -231,7 +235,11 @@ func (d *change) routineOptions(r *catalog.Routine, options []*pg.Node) {
 			r.Definer = def.Arg.GetBoolean().GetBoolval()
 		case "set":
 			d.routineSetting(r, def.Arg.GetVariableSetStmt())
-		case "parallel", "cost", "rows", "leakproof":
+		case "leakproof":
+			if def.Arg.GetBoolean().GetBoolval() {
+				check(access.CheckSuperuser(d.Role(), "define a leakproof function"))
+			}
+		case "parallel", "cost", "rows":
 		default:
 			refuse(true, "a routine with "+strings.ToUpper(def.Defname))
 		}
@@ -240,6 +248,7 @@ func (d *change) routineOptions(r *catalog.Routine, options []*pg.Node) {
 
 func (d *change) routineSetting(r *catalog.Routine, s *pg.VariableSetStmt) {
 	name := settings.Fold(s.Name)
+	check(access.CheckSetter(d.Role(), name))
 	r.Settings = slices.DeleteFunc(slices.Clone(r.Settings), func(o [2]string) bool { return o[0] == name || s.Kind == pg.VariableSetKind_VAR_RESET_ALL })
 	value, _ := catalog.ViewerOf(d.Env()).Setting(name)
 	if s.Kind == pg.VariableSetKind_VAR_SET_VALUE {
@@ -258,9 +267,11 @@ func (d *change) sameSignature(r *catalog.Routine) *catalog.Routine {
 
 func (d *change) replaceRoutine(old, r *catalog.Routine, allowed bool) {
 	same := func(a, b catalog.Param) bool { return a.TypeOID == b.TypeOID && a.Name == b.Name }
-	switch {
-	case !allowed:
+	if !allowed {
 		fail(sqlerr.DuplicateFunction, "function %q already exists with same argument types", r.Name)
+	}
+	d.mustOwn(old)
+	switch {
 	case old.Procedure != r.Procedure || (old.Aggregate == nil) != (r.Aggregate == nil):
 		fail(sqlerr.WrongObjectType, "cannot change routine kind")
 	case old.Result != r.Result || old.Set != r.Set || r.Result == types.Record.OID && !slices.EqualFunc(old.Outputs(), r.Outputs(), same):
@@ -278,7 +289,7 @@ func (d *change) replaceRoutine(old, r *catalog.Routine, allowed bool) {
 // FindRoutine finds the routine that a statement names. It is an access.RoutineFinder.
 func FindRoutine(in catalog.Scope, kind pg.ObjectType, o *pg.ObjectWithArgs) (*catalog.Routine, error) {
 	schema, name, err := plan.SplitName(in, plan.Strings(o.Objname))
-	if err != nil {
+	if err = cmp.Or(err, in.CheckUsage(schema)); err != nil {
 		return nil, err
 	}
 	found := in.FindRoutines(schema, name)
@@ -328,7 +339,8 @@ func listsAllParams(o *pg.ObjectWithArgs, listed []types.OID, r *catalog.Routine
 // findRoutine is FindRoutine for one that may be missing, in which case it returns nil.
 func (d *change) findRoutine(kind pg.ObjectType, o *pg.ObjectWithArgs, missingOK bool) *catalog.Routine {
 	r, err := FindRoutine(d.Scope(), kind, o)
-	if err != nil && missingOK && sqlerr.From(err).Code != sqlerr.AmbiguousFunction {
+	notMissing := []sqlerr.Code{sqlerr.AmbiguousFunction, sqlerr.InsufficientPrivilege}
+	if err != nil && missingOK && !slices.Contains(notMissing, sqlerr.From(err).Code) {
 		name := strings.Join(plan.Strings(o.Objname), ".")
 		d.tolerate(true, sqlerr.UndefinedFunction, "function %s does not exist", name)
 		return nil

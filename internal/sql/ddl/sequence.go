@@ -44,6 +44,7 @@ func identityType(t *types.Type) *types.Type {
 // ownSequence makes a column serial or, with a kind, an identity.
 func (d *change) ownSequence(table catalog.ID, column string, kind catalog.Identity, options []*pg.Node) {
 	t := d.table(table)
+	d.mayCreateIn(t.Parent)
 	c := columnOf(t, column)
 	name := chooseName(t.Name, []string{column}, "seq", func(name string) bool { return d.taken(t.Parent, name) })
 	meta := catalog.Meta{ID: d.newID(), Parent: t.Parent, Name: name, Owner: t.OwnerID()}

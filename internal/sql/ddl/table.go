@@ -377,7 +377,7 @@ func (d *change) rewriteIn(old *catalog.Table, in *catalog.Area, using map[row.C
 	d.close(old)
 	d.abandonRows(old)
 	t := d.renumber(old.ID, in)
-	err := d.Run(must(plan.Rewrite(d.Scope(), old, t, using)), ignoreRow)
+	err := d.runRewrite(t, must(plan.Rewrite(d.Scope(), old, t, using)))
 	switch e, _ := err.(*sqlerr.Error); {
 	case e == nil:
 	case e.Code == sqlerr.NotNullViolation:
@@ -414,6 +414,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 					WithDetail("Table %q references %q.", ref.Child.Name, d.table(tables[i]).Name))
 			}
 			d.Notice(sqlerr.New(sqlerr.SuccessfulCompletion, "truncate cascades to table %q", ref.Child.Name))
+			d.mustHold(ref.Child, access.Truncate)
 			tables = append(tables, ref.Child.ID)
 		}
 	}
@@ -440,6 +441,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 	}
 	for _, t := range d.tables() {
 		if s.RestartSeqs && t.Kind == catalog.Sequence && slices.Contains(tables, t.Sequence.OwnerTable) {
+			d.mustOwn(t)
 			d.edit(t.ID, func(t *catalog.Table) { restart(t.Sequence, t.Sequence.Start) })
 		}
 	}

@@ -38,7 +38,9 @@ func parseExpr(sql string) *pg.Node {
 // table's definition. One that makes no sense is left for plan.Define to explain.
 func (d *change) settled(t *catalog.Table, n *pg.Node, as *types.Type) *pg.Node {
 	spelled, err := d.settle(t, n, as)
-	ofNames := []sqlerr.Code{sqlerr.UndefinedFunction, sqlerr.AmbiguousFunction, sqlerr.UndefinedObject}
+	ofNames := []sqlerr.Code{
+		sqlerr.UndefinedFunction, sqlerr.AmbiguousFunction, sqlerr.UndefinedObject, sqlerr.InsufficientPrivilege,
+	}
 	if err != nil && slices.Contains(ofNames, sqlerr.From(err).Code) { // plan.Define would look in other schemas
 		check(err)
 	}
@@ -101,28 +103,36 @@ func (d *change) asWritten(t *catalog.Table, text string) *pg.Node {
 	return n
 }
 
-// broken returns a relation whose expressions or query no longer make sense, and why. It finds what
-// depends on a type or a sequence by a name in its text.
-func (d *change) broken() (*catalog.Table, error) {
+// broken returns a relation whose definition the statement has kept from being planned, and the error. One that was
+// broken before does not count, or else its owner could keep everybody from dropping or renaming anything.
+func (d *change) broken(before catalog.Scope) (*catalog.Table, error) {
 	for _, t := range d.tables() {
-		if t.View != nil {
-			if _, err := plan.ViewQuery(d.Scope(), t); err != nil {
-				return t, err
-			}
+		err := planDefinition(d.Scope(), t)
+		if err == nil {
+			continue
 		}
-		for _, e := range t.Expressions() {
-			var err error
-			if e.When {
-				_, _, err = plan.DefineWhen(d.Scope(), t, parseExpr(*e.Text))
-			} else {
-				_, err = plan.Define(d.Scope(), t, parseExpr(*e.Text), "a definition", nil)
-			}
-			if err != nil {
-				return t, err
-			}
+		if old := catalog.Get[*catalog.Table](before.Snapshot, t.ID); old == nil || planDefinition(before, old) == nil {
+			return t, err
 		}
 	}
 	return nil, nil
+}
+
+// planDefinition returns the error, if any, of planning a relation's query and expressions.
+func planDefinition(in catalog.Scope, t *catalog.Table) (err error) {
+	if t.View != nil {
+		_, err = plan.ViewQuery(in, t)
+	}
+	for _, e := range t.Expressions() {
+		switch {
+		case err != nil:
+		case e.When:
+			_, _, err = plan.DefineWhen(in, t, parseExpr(*e.Text))
+		default:
+			_, err = plan.Define(in, t, parseExpr(*e.Text), "a definition", nil)
+		}
+	}
+	return err
 }
 
 // followRenames makes all definitions mean what they did before something was renamed or moved.
@@ -132,7 +142,7 @@ func (d *change) followRenames(before catalog.Scope) {
 	}
 	d.respellDefaults(before, anyBody)
 	d.respellBodies(before, anyBody)
-	if t, err := d.broken(); t != nil {
+	if t, err := d.broken(before); t != nil {
 		check(sqlerr.Unsupported("renaming what the definition of %q spells out", t.Name).WithDetail("It would fail with: %s", sqlerr.From(err).Message))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
@@ -18,8 +19,16 @@ const timingInstead = 1 << 6
 
 func (d *change) createTrigger(s *pg.CreateTrigStmt) {
 	refuse(s.Constrrel != nil, "a trigger with FROM")
+	found := d.excusing(anyObject)
 	t := d.findTriggered(namesOf(s.Relation), false)
+	found()
+	for _, part := range d.Scope().Tree(t) {
+		if part == t || s.Row {
+			d.mustHold(part, access.Trigger)
+		}
+	}
 	r := must(FindRoutine(d.Scope(), pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: s.Funcname}))
+	d.mustHold(r, access.Execute)
 	trigger := &catalog.Trigger{ID: d.newID(), Name: s.Trigname, Routine: r.ID, Args: plan.Strings(s.Args), Events: catalog.Event(s.Events),
 		Before: s.Timing != 0, Instead: s.Timing == timingInstead, Row: s.Row,
 		Columns:    columnIDs(t, plan.Strings(s.Columns), ""),

@@ -57,7 +57,7 @@ func (d *change) createDomain(s *pg.CreateDomainStmt) {
 
 // withHiddenTypeQualified makes a new domain's own name, in its constraints, go on meaning the type that it means now.
 func (d *change) withHiddenTypeQualified(s *pg.CreateDomainStmt) *pg.CreateDomainStmt {
-	_, name := d.split(plan.Strings(s.Domainname))
+	_, name := d.home(plan.Strings(s.Domainname))
 	schema := "pg_catalog"
 	if scope := d.Scope(); types.ByName(name) == nil || scope.HidesBuiltInType(name) {
 		hidden := scope.FindType("", name)
@@ -207,8 +207,8 @@ func (d *change) copyDefault(domain, base *catalog.Table) {
 func (d *change) checkDomain(t *catalog.Table, c *catalog.Column) {
 	if c.Domain != 0 {
 		d.close(t)
-		d.first(t, "SELECT count(%s::%s) FROM ONLY %s", catalog.QuoteAlways(c.Name), d.Scope().FullName(d.table(c.Domain)),
-			d.Scope().FullName(t))
+		d.first(t, "SELECT pg_catalog.count(%s::%s) FROM ONLY %s", catalog.QuoteAlways(c.Name),
+			d.Scope().FullName(d.table(c.Domain)), d.Scope().FullName(t))
 	}
 }
 

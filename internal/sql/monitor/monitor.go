@@ -29,6 +29,9 @@ const (
 	TopicLocks           Topic = "locks"
 	TopicStatements      Topic = "statements"
 	TopicResetStatements Topic = "reset statements"
+	// These two say that somebody is waiting for the catalog's lock, and that a superuser has been for long.
+	TopicTurnWanted  Topic = "turn wanted"
+	TopicTurnOverdue Topic = "turn overdue"
 )
 
 // Report is a node's answer. Only the fields of its topic are set.

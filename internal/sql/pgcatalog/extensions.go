@@ -77,7 +77,7 @@ func pgExtension(s scope, add func(fields)) {
 	add(fields{"oid": plpgsqlExtension, "extname": "plpgsql", "extowner": catalog.OwnerRole,
 		"extnamespace": catalog.PgCatalog, "extversion": "1.0"})
 	s.eachExtension(func(available *catalog.AvailableExtension, e *catalog.Extension) {
-		add(fields{"oid": available.ID, "extname": e.Name, "extowner": catalog.OwnerRole, "extnamespace": e.Schema,
+		add(fields{"oid": available.ID, "extname": e.Name, "extowner": e.Header().OwnerID(), "extnamespace": e.Schema,
 			"extrelocatable": true, "extversion": available.Version})
 	})
 }

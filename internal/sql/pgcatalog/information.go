@@ -62,7 +62,7 @@ func (s scope) ofConstraint(c constraint, f fields) fields {
 }
 
 func schemata(s scope, add func(fields)) {
-	for _, schema := range s.schemas() {
+	for _, schema := range shown(s, anyPrivilege, s.schemas()) {
 		add(fields{"catalog_name": s.databaseName(), "schema_name": schema.Name, "schema_owner": s.ownerName(schema)})
 	}
 }

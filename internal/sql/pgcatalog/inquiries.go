@@ -30,8 +30,8 @@ func init() {
 	inquiry("has_sequence_privilege", types.RegClass, "select update usage", scope.mayUseSequence)
 	inquiry("has_function_privilege", types.RegProcedure, "execute", scope.mayCall)
 	inquiry("has_schema_privilege", types.RegNamespace, "usage create", scope.mayUseSchema)
-	inquiry("has_type_privilege", types.RegType, "usage", scope.mayEnter)
-	inquiry("has_database_privilege", nil, "connect create temporary temp", scope.mayEnter)
+	inquiry("has_type_privilege", types.RegType, "usage", scope.mayUseType)
+	inquiry("has_database_privilege", nil, "connect create temporary temp", scope.mayUseDatabase)
 	inquiry("pg_has_role", types.RegRole, "member usage", scope.isMember)
 	registerColumnInquiries()
 }
@@ -70,15 +70,42 @@ func (s scope) mayCall(q question) (types.Value, error) {
 }
 
 func (s scope) mayUseSchema(q question) (types.Value, error) {
-	if catalog.Get[*catalog.Schema](s.Snapshot, q.object) == nil && !q.role.Superuser {
+	schema := catalog.Get[*catalog.Schema](s.Snapshot, q.object)
+	switch {
+	case q.role.Superuser:
+		return types.NewBool(true), nil
+	case schema == nil:
 		return types.Null, nil
+	case schema.Name != s.Temp || q.toGrant:
+		return s.answer(q, schema), nil
+	case q.privilege == "usage":
+		return types.NewBool(true), nil
 	}
-	return s.mayEnter(q)
+	return s.mayUseDatabase(question{role: q.role, object: s.DatabaseID, privilege: "temporary"})
 }
 
-// mayEnter answers for schemas, types and databases, which every role may use and only a superuser change.
-func (s scope) mayEnter(q question) (types.Value, error) {
-	return types.NewBool(q.role.Superuser || !q.toGrant && (q.privilege == "usage" || q.privilege == "connect")), nil
+func (s scope) mayUseDatabase(q question) (types.Value, error) {
+	if database := catalog.Get[*catalog.Database](s.Snapshot, q.object); database != nil {
+		return s.answer(q, database), nil
+	} else if q.role.Superuser {
+		return types.NewBool(true), nil
+	}
+	return types.Null, nil
+}
+
+// mayUseType answers for types, which every role may use.
+func (s scope) mayUseType(q question) (types.Value, error) {
+	return types.NewBool(q.role.Superuser || !q.toGrant), nil
+}
+
+// askedObject finds an object by its name, as a kind or, if that is nil, as a database.
+func (s scope) askedObject(kind *types.Type, name string) (catalog.ID, error) {
+	if kind != nil {
+		return s.OIDOf(kind, choose(kind == types.RegNamespace, catalog.QuoteAlways(name), name))
+	} else if database := s.Database(name); database != nil {
+		return database.ID, nil
+	}
+	return 0, sqlerr.New(sqlerr.InvalidCatalogName, "database %q does not exist", name)
 }
 
 func (s scope) isMember(q question) (types.Value, error) {
@@ -103,7 +130,7 @@ func (s scope) askedRole(who types.Value) (*catalog.Role, error) {
 }
 
 // inquiry registers name([role,] object, privileges), where the role and the object are names or OIDs. An object's name
-// is looked up as a kind, unless that is nil. known lists the privileges that it has.
+// is looked up by askedObject. known lists the privileges that it has.
 func inquiry(name string, kind *types.Type, known string, ask func(scope, question) (types.Value, error)) {
 	privileges := strings.Fields(known)
 	eval := func(env *types.Env, a []types.Value) (found types.Value, err error) {
@@ -115,8 +142,8 @@ func inquiry(name string, kind *types.Type, known string, ask func(scope, questi
 		}
 		q := question{object: catalog.ID(a[0].Int())}
 		q.role, err = s.askedRole(who)
-		if err == nil && a[0].Kind() != types.KindInt && kind != nil {
-			q.object, err = s.OIDOf(kind, a[0].Str())
+		if err == nil && a[0].Kind() != types.KindInt {
+			q.object, err = s.askedObject(kind, a[0].Str())
 		}
 		if err != nil {
 			return types.Null, err

@@ -24,18 +24,15 @@ const (
 
 func pgNamespace(s scope, add func(fields)) {
 	for _, schema := range s.schemas() {
-		// pg_dump takes a public schema without this for one whose USAGE was revoked.
-		owner := schema.OwnerID()
-		acl := when(schema.Name == "public", []string{s.aclItem(owner, "UC", owner), s.aclItem(catalog.Everybody, "U", owner)})
-		add(fields{"oid": schema.ID, "nspname": schema.Name, "nspowner": owner, "nspacl": acl})
+		add(fields{"oid": schema.ID, "nspname": schema.Name, "nspowner": schema.OwnerID(), "nspacl": s.acl(schema)})
 	}
 }
 
 func pgDatabase(s scope, add func(fields)) {
 	for _, d := range catalog.All[*catalog.Database](s.Snapshot) {
 		add(fields{"oid": d.ID, "datname": d.Name, "datdba": d.OwnerID(), "encoding": utf8Encoding, "datlocprovider": "c",
-			"datistemplate": d.ID == catalog.TemplateDatabase,
-			"datallowconn":  true, "datconnlimit": -1, "dattablespace": defaultTablespace, "datcollate": "C",
+			"datistemplate": d.ID == catalog.TemplateDatabase, "datacl": s.acl(d),
+			"datallowconn": true, "datconnlimit": -1, "dattablespace": defaultTablespace, "datcollate": "C",
 			"datctype": choose(d.UnderC, "C", "C.UTF-8")})
 	}
 }

@@ -31,9 +31,9 @@ func roleRow(r *catalog.Role, password any) fields {
 		limit = *r.ConnectionLimit
 	}
 	return fields{"oid": r.ID, "rolname": r.Name, "rolsuper": r.Superuser, "rolcreaterole": r.Superuser,
-		"rolcreatedb": r.Superuser, "rolcanlogin": r.Login, "rolinherit": true, "rolreplication": r.Replication ||
-			r.ID == catalog.OwnerRole,
-		"rolbypassrls": r.BypassRLS, "rolconnlimit": limit, "rolpassword": password, "rolvaliduntil": validUntil(r)}
+		"rolcreatedb": r.Superuser || r.CreateDB, "rolcanlogin": r.Login, "rolinherit": true,
+		"rolreplication": r.Replication || r.ID == catalog.OwnerRole,
+		"rolbypassrls":   r.BypassRLS, "rolconnlimit": limit, "rolpassword": password, "rolvaliduntil": validUntil(r)}
 }
 
 func validUntil(r *catalog.Role) any {
@@ -87,8 +87,9 @@ func (t *table) authIDs(env *types.Env, emit func([]types.Value) error) error {
 func pgUser(s scope, add func(fields)) {
 	for _, r := range s.roles() {
 		if r.Login {
-			add(fields{"usesysid": r.ID, "usename": r.Name, "usesuper": r.Superuser, "usecreatedb": r.Superuser,
-				"userepl": r.Replication, "usebypassrls": r.BypassRLS, "passwd": hidden, "valuntil": validUntil(r),
+			add(fields{"usesysid": r.ID, "usename": r.Name, "usesuper": r.Superuser,
+				"usecreatedb": r.Superuser || r.CreateDB,
+				"userepl":     r.Replication, "usebypassrls": r.BypassRLS, "passwd": hidden, "valuntil": validUntil(r),
 				"useconfig": roleConfig(r, 0)})
 		}
 	}
@@ -144,9 +145,10 @@ func (s scope) aclOf(owner catalog.ID, holds func(*catalog.Role) catalog.Privile
 	return items
 }
 
-// acl is pg_class.relacl or pg_proc.proacl, which is NULL if every role holds just what it did at first.
+// acl is a column such as pg_class.relacl, which is NULL if every role holds just what acldefault says.
 func (s scope) acl(object catalog.Object) any {
-	changed := false
+	schema, isSchema := object.(*catalog.Schema)
+	changed := isSchema && !schema.Private && !catalog.IsSystem(schema)
 	items := s.aclOf(object.Header().OwnerID(), func(r *catalog.Role) catalog.Privileges {
 		changed = changed || access.Direct(r, object) != access.Initial(r, object)
 		return access.Direct(r, object)

@@ -72,10 +72,8 @@ func (p *Placer) mayPlace(function string) error {
 		return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute %s() in a read-only transaction", function)
 	} else if p.env.Optimistic() { // it may have come here by a wrong assumption, and this is not undone
 		return kv.ErrWrongAssumption
-	} else if err := p.env.FreshCatalog(); err != nil {
-		return err
 	}
-	return access.CheckSuperuser(p.env.Role(), "change placement")
+	return p.env.FreshCatalog()
 }
 
 // placed resolves the name that a placement function is given, to a table and an index that begins with a column.
@@ -90,6 +88,9 @@ func (p *Placer) placed(name string) (*catalog.Table, *catalog.Index, error) {
 		table = catalog.Get[*catalog.Table](scope.Snapshot, id)
 		index = table.Primary
 	}
+	if err := access.CheckOwner(scope.Snapshot, p.env.Role(), table); err != nil {
+		return nil, nil, err
+	}
 	if table.Partitioning != nil {
 		return nil, nil, sqlerr.New(sqlerr.WrongObjectType, "%q is partitioned, and has no rows to place", name).
 			WithHint("Name each of its partitions.")
@@ -97,7 +98,25 @@ func (p *Placer) placed(name string) (*catalog.Table, *catalog.Index, error) {
 	if index == nil || len(index.Keys) == 0 || index.Keys[0].Expr != "" || index.Inverted {
 		return nil, nil, sqlerr.New(sqlerr.WrongObjectType, "%q is neither a table with a primary key nor an index that begins with a column", name)
 	}
-	return table, index, nil
+	return table, index, p.mayPlaceKeys(table, index)
+}
+
+// mayPlaceKeys checks that the owner of a table would move nobody else's rows with an index's. Nor may every role that
+// can log in add ranges by way of a temporary table.
+func (p *Placer) mayPlaceKeys(table *catalog.Table, index *catalog.Index) error {
+	in := p.env.Scope().Snapshot
+	if catalog.Get[*catalog.Schema](in, table.Parent).IsTemporary() {
+		return access.CheckSuperuser(p.env.Role(), "place a temporary table")
+	}
+	if index != table.Primary || p.env.Role().Superuser {
+		return nil
+	}
+	for _, member := range in.Group(table.Area()) {
+		if err := access.CheckOwner(in, p.env.Role(), member); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func firstKey(env *types.Env, index *catalog.Index, column *catalog.Column, t *types.Type, v types.Value) (base.Key, error) {

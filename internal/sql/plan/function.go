@@ -137,7 +137,7 @@ func namedType(e *expr) types.OID { return cmp.Or(e.Domain, e.Type.RowOf) }
 
 // userCastCall binds the name of a domain or an enum that is used as a function, or returns nil.
 func (s site) userCastCall(n *pg.FuncCall, routines []*catalog.Routine, args []*expr) *expr {
-	oid := s.castTarget(n, s.Scope.FindType(s.split(Strings(n.Funcname), n.Location)), routines, args)
+	oid := s.castTarget(n, s.Scope.FindCastType(s.split(Strings(n.Funcname), n.Location)), routines, args)
 	if oid == 0 {
 		return nil
 	}

@@ -3,10 +3,12 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/types"
 )
 
 // A plan is shared between users, so it only notes the privileges that it needs, for the session to check. What a
@@ -35,6 +37,35 @@ func (b *builder) addNeeds(needs ...access.Need) {
 			b.plan.Needs = append(b.plan.Needs, need)
 		}
 	}
+}
+
+// needUsage is for a name that spells out its schema. The session has left the others' schemas out of the search path.
+// The user is checked at once too, so as not to be told what the schema has or lacks.
+func (b *builder) needUsage(schemaName string) error {
+	if schema := b.Scope.Guarded(schemaName); schema != nil {
+		b.addNeeds(access.Need{Object: schema, Privileges: access.Usage})
+	}
+	return b.Scope.CheckUsage(schemaName)
+}
+
+// literalNames resolves the names in literals, such as 'billing.ids'::regclass.
+type literalNames struct {
+	catalog.Scope
+	b *builder
+}
+
+func (n literalNames) OIDOf(kind *types.Type, text string) (types.OID, error) {
+	names, ok := catalog.SplitNames(text, '.')
+	if !ok || kind.Base() == types.RegProcedure {
+		qualified, _, _ := strings.Cut(text, "(")
+		names, _ = catalog.SplitNames(qualified, '.')
+	}
+	if len(names) > 1 {
+		if err := n.b.needUsage(names[len(names)-2]); err != nil {
+			return 0, err
+		}
+	}
+	return n.Scope.OIDOf(kind, text)
 }
 
 // needThrough is need for a table that is written, and for each of the views that it is written through.
@@ -82,6 +113,20 @@ func (b *builder) needToStore(t *exec.Target, event catalog.Event, set []*expr) 
 	if event == catalog.OnUpdate {
 		exprs = append(exprs, recomputed(t, set)...)
 	}
+	b.needCallsOf(exprs)
+}
+
+// needToRoute notes the routines that choose the partition of a new row.
+func (b *builder) needToRoute(t *exec.Target) {
+	if t.Router != nil {
+		b.needCallsOf(t.Router.Key.Keys)
+		for _, part := range t.Router.Parts {
+			b.needToRoute(part)
+		}
+	}
+}
+
+func (b *builder) needCallsOf(exprs []*expr) {
 	for _, e := range exprs {
 		e.Walk(func(e *expr) bool {
 			if e.Routine != nil {

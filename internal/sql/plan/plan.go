@@ -130,7 +130,7 @@ func build[T any](o Options, bind func(b *builder) T) (result T, err error) {
 	b.idleCasts = map[*pg.TypeCast]bool{}
 	b.arrayed = map[catalog.ID]types.Collation{}
 	b.elementDomains = map[*expr]catalog.ID{}
-	b.env = &types.Env{Names: o.Scope}
+	b.env = &types.Env{Names: literalNames{o.Scope.Unchecked(), b}}
 	if session := o.Scope.Env; session != nil {
 		b.env.Context = session.Context
 		b.env.Memory = session.Memory

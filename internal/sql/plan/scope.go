@@ -158,6 +158,7 @@ func (s site) qualifier(ref *pg.ColumnRef) *relation {
 func (b *builder) split(names []string, location int32) (schema, name string) {
 	schema, name, err := SplitName(b.Scope, names)
 	b.check(location, err)
+	b.check(location, b.needUsage(schema))
 	return schema, name
 }
 

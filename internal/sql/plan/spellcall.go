@@ -25,7 +25,7 @@ func (s site) callee(in catalog.Scope, schema, name string, n *pg.FuncCall, args
 	routines := in.FindRoutines(schema, name)
 	rivals := builtin.Overloads(builtInName(schema, name, routines))
 	if rivals == nil {
-		if target := s.castTarget(n, in.FindType(schema, name), routines, args); target != 0 {
+		if target := s.castTarget(n, in.FindCastType(schema, name), routines, args); target != 0 {
 			return target, true
 		}
 	}

@@ -54,14 +54,14 @@ type speller struct {
 func TableScope(in catalog.Scope, table *catalog.Table) catalog.Scope {
 	in.Path = []string{catalog.Get[*catalog.Schema](in.Snapshot, table.Parent).Name, "public"}
 	in.Temp = ""
-	return in
+	return in.Unchecked()
 }
 
 // ViewScope returns the scope in which a view's query is read.
 func ViewScope(in catalog.Scope, view *catalog.ViewDef) catalog.Scope {
 	in.Path = view.Path
 	in.Temp = ""
-	return in
+	return in.Unchecked()
 }
 
 // Expr respells in place an expression over a table, as From has that. Unless as is nil, it is assigned to that type.

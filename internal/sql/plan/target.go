@@ -325,6 +325,7 @@ func referentialAction(in catalog.Scope, child *exec.Child, action catalog.Actio
 			sets = append(sets, name+" = "+value)
 		}
 	}
+	in = in.Unchecked()
 	in.UserID = 0 // a foreign key holds for the rows that a policy hides too
 	table := in.FullName(child.Child)
 	where := strings.Join(matches, " AND ")

@@ -19,6 +19,9 @@ func (b *builder) writes(t *exec.Target, event catalog.Event, set []*expr) {
 	if !slices.Contains(b.plan.Named, t.Table) {
 		b.plan.Named = append(b.plan.Named, t.Table)
 	}
+	if event == catalog.OnInsert {
+		b.needToRoute(t)
+	}
 	for _, leaf := range t.Leaves() {
 		b.plan.Targets = append(b.plan.Targets, leaf.Table)
 		if event != catalog.OnInsert {

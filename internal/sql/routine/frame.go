@@ -99,7 +99,7 @@ type namedType struct {
 // typeNamedBy returns a declaration's type. It is looked up again only when the catalog or the search path has changed.
 func (c *compiled) typeNamedBy(in catalog.Scope, d plpgsql.Declaration) (*namedType, error) {
 	known := c.namedTypes[d.Index].Load()
-	if known != nil && known.scope.Same(in.Snapshot) && findsSameNames(known.scope, in) {
+	if known != nil && known.scope.Same(in.Snapshot) && known.scope.FindsSameNames(&in) {
 		in.Reuse(known.reads)
 		return known, nil
 	}

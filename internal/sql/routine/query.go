@@ -49,11 +49,6 @@ func sameField(a, b types.Field) bool {
 	return a.Name == b.Name && a.Domain == b.Domain && a.Collation == b.Collation && sameType(a.Type, b.Type)
 }
 
-// findsSameNames reports whether two scopes of one catalog resolve every name alike.
-func findsSameNames(a, b catalog.Scope) bool {
-	return a.DatabaseID == b.DatabaseID && a.Temp == b.Temp && slices.Equal(a.Path, b.Path)
-}
-
 func (f *frame) options(in catalog.Scope, q *plpgsql.Query) plan.Options {
 	o := plan.Options{Scope: in, Params: f.types, Variables: q.Sees, Conflict: f.Conflict, Transitions: f.transitions()}
 	ofArguments := argumentCollation(in, f.routine)
@@ -104,7 +99,7 @@ func (f *frame) planIn(in catalog.Scope, q *plpgsql.Query, maxRows int64) (*exec
 		known = *list
 	}
 	for _, p := range known {
-		fits := findsSameNames(p.scope, in) && p.transitions == f.transitions() && p.maxRows == maxRows
+		fits := in.FindsSameNames(&p.scope) && p.transitions == f.transitions() && p.maxRows == maxRows
 		fits = fits && p.underC == f.routine.UnderC
 		for v := q.Sees; v != nil && fits; v = v.Earlier {
 			fits = sameType(p.types[v.Index], f.types[v.Index]) && p.declared[v.Index] == f.declared[v.Index]

@@ -145,6 +145,7 @@ func Check(in catalog.Scope, r *catalog.Routine) error {
 // asSettled binds a stored body with BEGIN ATOMIC or RETURN. That names the schemas of its objects, so no search path
 // may take a call from a built-in function. Only one that could not be bound when it was made still needs the path.
 func asSettled[T any](in catalog.Scope, bind func(catalog.Scope) (T, error)) (T, error) {
+	in = in.Unchecked()
 	pathless := in
 	pathless.Path = nil
 	bound, err := bind(pathless)

@@ -63,18 +63,6 @@ func TestARoleThatMayOnlyReadCannotHinderOthers(t *testing.T) {
 		SELECT pg_get_expr('(FROM entries)', 0, true), pg_get_expr('(; SHOW ALL)', 0, true) => SELECT 1`)
 }
 
-func TestARoleThatMayTruncateCannotKeepTheCatalogLocked(t *testing.T) {
-	server := serve(t, memkv.New())
-	admin := connect(t, server, "admin")
-	expect(t, admin, "CREATE TABLE staging (id int); CREATE USER loader; GRANT TRUNCATE ON staging TO loader")
-	expect(t, connect(t, server, "loader"), `
-		TRUNCATE staging => TRUNCATE TABLE
-		TRUNCATE staging; SELECT pg_sleep(1) => ERROR 25001
-		DO $$ BEGIN TRUNCATE staging; PERFORM pg_sleep(1); END $$ => ERROR 42501
-		BEGIN; TRUNCATE staging => ERROR 25001`)
-	expect(t, admin, "BEGIN; TRUNCATE staging; REVOKE TRUNCATE ON staging FROM loader; COMMIT")
-}
-
 func TestAnOpenTransactionDoesNotKeepWhatWasRevoked(t *testing.T) {
 	server := serve(t, memkv.New())
 	admin := connect(t, server, "admin")

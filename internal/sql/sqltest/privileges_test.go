@@ -66,7 +66,8 @@ func TestARoleMayAddEntriesButNeverChangeThem(t *testing.T) {
 		CREATE TABLE copied AS TABLE secrets
 		SELECT * INTO copied FROM secrets
 		CREATE DATABASE mine
-		GRANT UPDATE ON entries TO teller
+		GRANT UPDATE ON secrets TO teller
+		GRANT UPDATE ON entries TO teller; UPDATE entries SET amount = 0
 		ALTER ROLE teller SUPERUSER
 		ALTER ROLE admin PASSWORD 'mine'
 		CREATE USER friend`) {
@@ -101,7 +102,7 @@ func TestGrantsAndRevocationsHoldAtOnceOnEveryNode(t *testing.T) {
 		{"BEGIN; REVOKE tellers FROM teller; ROLLBACK", "INSERT INTO notes VALUES (1)", "INSERT"},
 		{"REVOKE tellers FROM teller", "INSERT INTO notes VALUES (1)", "ERROR 42501"},
 		{"ALTER ROLE teller SUPERUSER", "CREATE TABLE mine (); TABLE secrets", "SELECT"},
-		{"ALTER ROLE teller NOSUPERUSER", "DROP TABLE mine", "ERROR 42501"},
+		{"ALTER ROLE teller NOSUPERUSER", "DROP TABLE notes", "ERROR 42501"},
 		{"GRANT tellers TO teller", "INSERT INTO notes VALUES (1)", "INSERT"},
 		{"REASSIGN OWNED BY teller TO admin; DROP ROLE teller; CREATE USER teller SUPERUSER", "INSERT INTO notes VALUES (1)", "ERROR 42501"},
 	} {
@@ -118,7 +119,7 @@ func TestGrantsAndRevocationsHoldAtOnceOnEveryNode(t *testing.T) {
 		GRANT teller TO tellers; GRANT tellers TO teller => ERROR 0LP01
 		GRANT SELECT ON secrets TO nobody => ERROR 42704
 		GRANT SELECT (id) ON secrets TO teller => ERROR 0A000
-		REVOKE CONNECT ON DATABASE regionfast FROM PUBLIC => ERROR 0A000`)
+		REVOKE USAGE ON LANGUAGE sql FROM PUBLIC => ERROR 0A000`)
 }
 
 func TestARoutineHasItsCallersPrivilegesUnlessItIsTheDefiners(t *testing.T) {

@@ -76,14 +76,14 @@ func TestTheBoundsOfRangesAreNotShownToARoleUnderPolicies(t *testing.T) {
 	expect(t, ann, bounds+" => SELECT 0")
 }
 
-func TestOnlyASuperuserHoldsTheCatalogsLockBeyondAStatement(t *testing.T) {
+func TestAChangeOfPasswordDoesNotHoldTheCatalogsLockBeyondItsStatement(t *testing.T) {
 	admin, ann, _ := tenants(t)
 	expect(t, admin, `CREATE TABLE staging (n int)
 		CREATE FUNCTION clear() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN TRUNCATE staging; END'
 		BEGIN; SET LOCAL ROLE ann; SELECT clear(); COMMIT`)
 	expect(t, ann, `
 		SELECT clear() => SELECT 1
-		BEGIN; SELECT clear() => ERROR 25001
+		BEGIN; SELECT clear(); ALTER ROLE ann PASSWORD NULL => ERROR 25001
 		ROLLBACK`)
 	const change = `wire: Parse "" "ALTER ROLE ann PASSWORD 'new'" | Bind "" "" | Execute "" 0 | `
 	if ann.Play(change + `Parse "" "SELECT 1" | Sync`); !strings.Contains(ann.Message, "only in a transaction") {

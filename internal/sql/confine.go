@@ -1,0 +1,61 @@
+package sql
+
+import (
+	"cmp"
+
+	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// To build an index or to refresh a view is to run its owner's code, perhaps in a superuser's session. The code has
+// only the owner's rights. Nor may it leave anything behind that the session would later find or run with its own: a
+// temporary object, a setting or a deferred trigger. PostgreSQL calls that a security-restricted operation.
+
+// confinement is what limits the code that a session runs for a schema change.
+type confinement struct {
+	restricted bool // it is inside changer.As
+	// unvetted says that it runs plans which come from definitions, and whose needs nobody has checked.
+	unvetted bool
+	// mending says that it only computes again what was stored before an upgrade or a recovery.
+	mending bool
+}
+
+// As implements ddl.Session.
+func (c changer) As(role catalog.ID, work func() error) error {
+	defer func(was bool) { c.confinement.restricted = was }(c.confinement.restricted)
+	defer c.restoreSettings(c.settings)
+	c.confinement.restricted = true
+	// The client's own deferred checks are set aside, so that the code cannot have them made with its rights.
+	deferred := c.txn.deferred
+	c.txn.deferred = nil
+	defer func() { c.txn.deferred = deferred }()
+	if err := c.Session.As(role, work); err != nil || len(c.txn.deferred) == 0 {
+		return err
+	}
+	return c.unlessRestricted("fire deferred trigger")
+}
+
+// unlessRestricted returns an error inside changer.As. The action completes "cannot".
+func (s *Session) unlessRestricted(action string) error {
+	if s.confinement.restricted {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "cannot %s within security-restricted operation", action)
+	}
+	return nil
+}
+
+// permitCall checks a call that a new default, constraint or index makes for the rows that are there already.
+func (s *Session) permitCall(r *catalog.Routine) error {
+	r = cmp.Or(r.Generic, r)
+	if !s.confinement.unvetted || s.confinement.mending || r.ID == 0 { // a DO block has no ID
+		return nil
+	}
+	return access.Check(s.pin.Snapshot(), s.role(), access.Need{Object: r, Privileges: access.Execute})
+}
+
+// unvetted runs a plan whose calls permitCall is to check.
+func (s *Session) unvetted(run func() error) error {
+	defer func(was bool) { s.confinement.unvetted = was }(s.confinement.unvetted)
+	s.confinement.unvetted = true
+	return run()
+}
