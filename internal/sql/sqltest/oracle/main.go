@@ -3,6 +3,7 @@
 //	oracle -postgres URL record FILE...             write PostgreSQL's answers into scripts
 //	oracle -postgres URL diff FILE...               play scripts on both systems, and print the steps that differ
 //	oracle -postgres URL [-seed 1] [-n 10000] compare   run generated statements on both systems
+//	oracle -postgres URL [-seed 1] [-n 10000] rights    the same for random grants, and statements of several roles
 //	oracle [-seed 1] [-n 10000] generate            print them as a script, to be recorded
 //	oracle -postgres URL suite FOLDER [NAME...]     run its regression suite (src/test/regress) on both systems
 //
@@ -33,6 +34,7 @@ var (
 	inStep     = flag.Bool("in-step", false, "for suite: keep from PostgreSQL what we refuse, so that no difference is due to that")
 	wide       = flag.Bool("wide", true, "generate views, routines, partitions, parameters and schema changes too")
 	histories  = flag.Bool("histories", false, "generate transactions that may fail, over constraints and triggers")
+	verbose    = flag.Bool("v", false, "for rights: print every statement, with both answers")
 	count      = flag.Int("n", 10000, "number of statements")
 )
 
@@ -53,6 +55,8 @@ func main() {
 		}
 	case "compare":
 		err = withBoth(compare)
+	case "rights":
+		err = compareRights()
 	case "suite":
 		err = runSuite(flag.Arg(1), flag.Args()[min(2, flag.NArg()):])
 	case "generate":
@@ -61,7 +65,7 @@ func main() {
 			fmt.Println(strings.Join(append(g.Setup(), statements(g)...), "\n"))
 		}
 	default:
-		err = errors.New("usage: oracle [flags] record FILE... | diff FILE... | compare | generate")
+		err = errors.New("usage: oracle [flags] record FILE... | diff FILE... | compare | rights | generate")
 	}
 	if err != nil {
 		log.Fatal(err)
