@@ -213,6 +213,28 @@ check_liquibase() {
 }
 check_rails() { ruby ruby/check_rails.rb; }
 
+# A role that is no superuser makes its own databases, migrates them, and dumps and restores one.
+check_ordinary_role() {
+  sql -c "CREATE USER deployer$$ CREATEDB" -c "CREATE USER reader$$"
+  export PGUSER=deployer$$
+  local tool
+  for tool in django sqlalchemy rails; do
+    createdb "${tool}_$PGDATABASE"
+    PGDATABASE=${tool}_$PGDATABASE "check_$tool"
+  done
+  createdb "own_$PGDATABASE"
+  createdb "copy_$PGDATABASE"
+  sql -d "own_$PGDATABASE" -f psql/ledger.sql -c 'CREATE EXTENSION IF NOT EXISTS pgcrypto' -c 'CREATE SCHEMA reports' \
+    -c "GRANT USAGE ON SCHEMA reports TO reader$$" -c 'REVOKE ALL ON SCHEMA public FROM PUBLIC' \
+    -c "ALTER DEFAULT PRIVILEGES IN SCHEMA reports GRANT SELECT ON TABLES TO reader$$"
+  pg_dump -Fc "own_$PGDATABASE" | pg_restore --exit-on-error -d "copy_$PGDATABASE"
+  dump() { pg_dump "$1_$PGDATABASE" | grep -v '^\\\(un\)\?restrict ' >"$work/$1.sql"; }
+  dump own
+  dump copy
+  grep "GRANT USAGE ON SCHEMA reports TO reader$$" "$work/copy.sql"
+  diff "$work/own.sql" "$work/copy.sql"
+}
+
 check_examples() {
   cd ../examples
   sql -f schema.sql -f role.sql
@@ -241,6 +263,11 @@ check_console() {
 check_generated_queries() {
   cd .. && go run ./internal/sql/sqltest/oracle -n 3000 -postgres "postgres://admin@127.0.0.1:$postgres_port/postgres" \
     -regionfast "postgres://admin@$PGHOST:$PGPORT/$PGDATABASE" compare
+}
+
+check_generated_rights() {
+  cd .. && go run ./internal/sql/sqltest/oracle -seed 100 -n 10000 \
+    -postgres "postgres://admin@127.0.0.1:$postgres_port/postgres" rights
 }
 
 install
