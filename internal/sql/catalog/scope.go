@@ -186,8 +186,10 @@ func (s Scope) FindCastType(schemaName, name string) Object {
 	return s.FindType(schemaName, name)
 }
 
-// HidesBuiltInType reports whether the search path finds a user's type of this name before pg_catalog.
+// HidesBuiltInType reports whether the search path finds a user's type of this name before pg_catalog. A temporary
+// one never counts, since any role could then have its domain's checks run inside a definer's routine.
 func (s Scope) HidesBuiltInType(name string) bool {
+	s.Temp = ""
 	if builtin.IsNewer(name) {
 		return s.FindType("", name) != nil
 	} else if slices.Index(s.Path, "pg_catalog") <= 0 {
