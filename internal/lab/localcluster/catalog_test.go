@@ -168,3 +168,18 @@ func TestATransactionSeesTheCatalogAsOfItsTimestamp(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnIdleMigrationGivesWayToARoleInAnotherRegion(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	c, err := localcluster.Start(ctx, localcluster.Config{Binary: testbinary.Build(t)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	admin := talkTo(t, c.Nodes[0], "admin")
+	admin.expect("CREATE USER ann; CREATE USER bob; GRANT CREATE ON SCHEMA public TO ann, bob", "")
+	talkTo(t, c.Nodes[4], "ann").expect("BEGIN; CREATE TABLE t ()", "")
+	talkTo(t, c.Nodes[1], "bob").expect("CREATE TABLE t ()", "")
+	admin.expect("SELECT tableowner FROM pg_tables WHERE tablename = 't'", "bob")
+}
