@@ -94,7 +94,7 @@ func TestRangesWhoseLeaseIsToGoHomeCatchUpFirst(t *testing.T) {
 		c.within(patience, "half of its replicas have caught up", func() bool {
 			return total(c.nodes, replicasBehind) < int64(len(keys))/2
 		})
-		if leases := int(back.Stats().Leases); leases < *electionRanges*2/3 {
+		if leases := int(back.Stats().Leases); leases < *electionRanges {
 			c.fail("only %d of its %d leases are home", leases, *electionRanges)
 		}
 	})

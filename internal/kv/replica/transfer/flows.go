@@ -75,19 +75,28 @@ type nodeFlow struct {
 	catchup.Flow
 	greetings       loop.Throttle
 	replicas, bytes atomic.Int64 // behind, and left to send
-	registerUntil   atomic.Int64 // until when the shard with the first range wants the flow's turns
+
+	claimedUntil [catchup.Safe + 1]atomic.Int64 // by priority, until when some shard waits for a turn
 }
 
-// registerClaim outlasts the longest pause after which a shard that waits for a turn asks again.
-const registerClaim = 300 * time.Millisecond
+// claimLasts outlasts the longest pause after which a shard that waits for a turn asks again.
+const claimLasts = 300 * time.Millisecond
 
-// yieldsToRegister reports whether work of a priority must leave the flow to the first range. A queue orders only one
-// shard's work, and under a low cap a round of all the shards' turns takes many seconds.
-func (f *nodeFlow) yieldsToRegister(now time.Duration, p catchup.Priority) bool {
-	if p == catchup.Register {
-		f.registerUntil.Store(int64(now + registerClaim))
+// claim says that a shard waits for a turn, with work of a priority.
+func (f *nodeFlow) claim(now time.Duration, p catchup.Priority) {
+	f.claimedUntil[p].Store(int64(now + claimLasts))
+}
+
+// yields reports whether work of a priority must leave the flow to another shard's. A queue orders only one shard's
+// work, and under a low cap a round of all the shards' turns takes many seconds. Nobody yields to the priorities before
+// catchup.Register, which have paces of their own.
+func (f *nodeFlow) yields(now time.Duration, p catchup.Priority) bool {
+	for first := catchup.Register; first < p; first++ {
+		if int64(now) < f.claimedUntil[first].Load() {
+			return true
+		}
 	}
-	return p > catchup.Register && int64(now) < f.registerUntil.Load()
+	return false
 }
 
 // shardQueue is a shard's work for one flow.
@@ -238,11 +247,12 @@ func (s *Flows) useTurn(line *shardQueue) (again time.Duration) {
 	if next := line.sentAt + failoverTurnEvery; p != catchup.Needed && now < next && s.Peers.FailoverUnderWay() {
 		return min(next, now+loop.TurnsEvery) // a replica that a quorum needs may be due sooner
 	}
-	if line.nodeFlow.yieldsToRegister(now, p) {
+	if line.nodeFlow.yields(now, p) {
 		return now + loop.TurnsEvery
 	}
 	allowed, again := line.flow.Allow(now, p == catchup.Needed)
 	if allowed == 0 {
+		line.nodeFlow.claim(now, p)
 		return again
 	}
 	line.sentAt = now
