@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -8,39 +9,63 @@ import (
 	"regionfast/internal/sim/world"
 )
 
-// The row takes 5 s to cross the link, which is longer than any copy of the request is waited for.
-func TestReadersOfALargeRowOnASlowLinkAreServedOrToldOfTheOverload(t *testing.T) {
+// withALargeRowOnASlowLink runs a script in which a row of us-east takes 5 s to cross a link. That is longer than any
+// copy of a request is waited for.
+func withALargeRowOnASlowLink(t *testing.T, script episode) {
 	runScenario(t, func(p *plan) { threeIdle(p); p.limits.Audits = 0 }, func(c *cluster) {
 		c.pin(world.USEast)
 		c.mustCommit(noise(1<<20, "m"))
 		c.pass(2 * second)
 		c.Links.BytesPerSecond = 200 << 10
-		n := c.in(world.USCentral)[0]
-		read := func(readers int) (served, overloaded int) {
-			ended := 0
-			for range readers {
-				n.process.Go(func() {
-					txn := n.DB().Begin(kv.Options{})
-					defer txn.Rollback()
-					err := txn.Do(t.Context(), []kv.Op{{Kind: kv.Get, Key: "m"}})
-					if err == nil {
-						served++
-					} else if errors.Is(err, kv.ErrOverloaded) {
-						overloaded++
-					}
-					ended++
-				})
+		script(c)
+		c.Links.BytesPerSecond = 0
+	})
+}
+
+// readLargeRow has so many clients in us-central read that row at once.
+func (c *cluster) readLargeRow(ctx context.Context, readers int, meanwhile func()) (served, overloaded int) {
+	n := c.in(world.USCentral)[0]
+	ended := 0
+	for range readers {
+		n.process.Go(func() {
+			txn := n.DB().Begin(kv.Options{})
+			defer txn.Rollback()
+			err := txn.Do(ctx, []kv.Op{{Kind: kv.Get, Key: "m"}})
+			if err == nil {
+				served++
+			} else if errors.Is(err, kv.ErrOverloaded) {
+				overloaded++
 			}
-			c.within(patience, "all have an answer", func() bool { return ended == readers })
-			c.pass(60 * second) // for the link to empty
-			return served, overloaded
-		}
-		if served, _ := read(1); served != 1 {
+			ended++
+		})
+	}
+	meanwhile()
+	c.within(patience, "all have an answer", func() bool { return ended == readers })
+	c.pass(60 * second) // for the link to empty
+	return served, overloaded
+}
+
+func TestReadersOfALargeRowOnASlowLinkAreServedOrToldOfTheOverload(t *testing.T) {
+	withALargeRowOnASlowLink(t, func(c *cluster) {
+		if served, _ := c.readLargeRow(t.Context(), 1, func() {}); served != 1 {
 			c.fail("a lone reader was not served")
 		}
-		if served, overloaded := read(4); served == 0 || served+overloaded != 4 {
+		if served, overloaded := c.readLargeRow(t.Context(), 4, func() {}); served == 0 || served+overloaded != 4 {
 			c.fail("of 4 readers, %d were served and %d were told of the overload", served, overloaded)
 		}
-		c.Links.BytesPerSecond = 0
+	})
+}
+
+// The next leaseholder gets the requests too late to answer any.
+func TestReadersOfALargeRowAreToldOfTheOverloadWhenItsLeaseMoves(t *testing.T) {
+	withALargeRowOnASlowLink(t, func(c *cluster) {
+		served, overloaded := c.readLargeRow(t.Context(), 4, func() {
+			c.pass(6 * second)
+			c.in(world.USEast)[0].SetDiskFull(true)
+		})
+		c.in(world.USEast)[0].SetDiskFull(false)
+		if served+overloaded != 4 {
+			c.fail("of 4 readers, %d were served and %d were told of the overload", served, overloaded)
+		}
 	})
 }

@@ -20,3 +20,8 @@ of 128 MB, 377 such errors became none.
 
 **Cost.** A range that has really lost its majority may give `53000` in place of `57P03`, while its leaseholder sends
 large rows of other ranges.
+
+**When the lease moves.** In seed 13 of that test the replies held up the leaseholder's replication, so it counted as sick
+and gave up its lease after 7 s. Its successor had sent nothing large by the tenth second, so the readers got `57P03`.
+A call now also asks about the leaseholder that it has left. `TestReadersOfALargeRowAreToldOfTheOverloadWhenItsLeaseMoves`
+fails without that. Large replies still share a connection with replication, and so can still move a lease.

@@ -47,6 +47,8 @@ type Call struct {
 	leftProxy   bool   // a request has been sent again while a copy of it was with a proxy
 	wentAsBulk  bool   // a request was too large for the Live connection
 
+	movedFrom base.NodeID // the last leaseholder that a request has had to leave
+
 	// The table has the ids of its requests, and guards the fields below.
 	table    *table
 	state    state

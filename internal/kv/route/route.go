@@ -327,6 +327,9 @@ func (r *Router) lookAgain(c *Call, now time.Duration) (next time.Duration, left
 			} else if l.id != 0 {
 				c.moves++
 			}
+			if l.entry != nil && e != nil && e.Publisher != l.entry.Publisher {
+				c.movedFrom = l.entry.Publisher.Node
+			}
 			r.forget(l)
 			l.done = true
 			r.dispatch(c, &again, nil, now)
@@ -529,9 +532,11 @@ func (r *Router) timedOut(c *Call, now time.Duration) error {
 		if l.done || l.entry == nil {
 			continue
 		}
-		// A leaseholder that is sending this node large rows has not failed. The answer is behind those.
+		// A leaseholder that is sending this node large rows has not failed. The answer is behind those. They may
+		// also fill its links so that it gives up the lease, which leaves its successor too little of the call's time.
 		leaseholder := l.entry.Publisher
-		if c.reads() && l.id != 0 && r.cfg.Answering(leaseholder) && r.sentLargeReplies(leaseholder.Node, now) {
+		crowded := r.sentLargeReplies(leaseholder.Node, now) || r.sentLargeReplies(c.movedFrom, now)
+		if c.reads() && l.id != 0 && r.cfg.Answering(leaseholder) && crowded {
 			return r.refusal("too many large rows are being read from a node that it needs")
 		}
 		return unavailable(l.entry)
