@@ -75,6 +75,7 @@ func TestALoneSetLocalUsesNoKey(t *testing.T) {
 	const setKey = "SET LOCAL regionfast.idempotency_key = 'k'"
 	c.expectError(setKey, "25P01")
 	c.expectError("SET LOCAL statement_timeout = '5s'; "+setKey+"; SET LOCAL lock_timeout = '1s'", "25P01")
+	c.expectError(setKey+"; SET CONSTRAINTS ALL DEFERRED", "25P01")
 	c.expectError("BEGIN; COMMIT; "+setKey, "25P01")
 	extended := func(sql string) []Request {
 		return []Request{{Kind: Parse, SQL: sql}, {Kind: Bind}, {Kind: Execute}}

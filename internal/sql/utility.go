@@ -38,6 +38,7 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 		s.txn.sets++
 		tag, err = s.setStatement(n.VariableSetStmt, at)
 	case *pg.Node_ConstraintsSetStmt:
+		s.txn.sets++
 		if !s.inBlock(at) {
 			s.warn(sqlerr.NoActiveSQLTransaction, "SET CONSTRAINTS can only be used in transaction blocks")
 		}
