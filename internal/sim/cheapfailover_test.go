@@ -8,7 +8,6 @@ import (
 
 	"regionfast/internal/base"
 	"regionfast/internal/base/host"
-	"regionfast/internal/check/knownbug"
 	"regionfast/internal/kv"
 	"regionfast/internal/sim/world"
 )
@@ -46,7 +45,7 @@ func (c *cluster) showsCurrent(back *node) error {
 }
 
 func TestANodeThatIsBehindShowsSoAcrossItsLeadersRestart(t *testing.T) {
-	knownbug.Expect(t, "restarted-leader-forgets-who-is-behind", searchFor(t, 40, manyRanges, func(c *cluster) error {
+	symptom := searchFor(t, 40, manyRanges, func(c *cluster) error {
 		leader := c.pin(world.USEast)
 		back := c.in(world.EUWest)[0]
 		c.returnBehind(back, func() {
@@ -54,7 +53,10 @@ func TestANodeThatIsBehindShowsSoAcrossItsLeadersRestart(t *testing.T) {
 			c.start(leader)
 		})
 		return c.showsCurrent(back)
-	}))
+	})
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }
 
 func TestANodeThatIsBehindShowsSoThoughGossipOvertakesTheDirectory(t *testing.T) {

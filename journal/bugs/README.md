@@ -17,7 +17,6 @@ Each has a line in [the README](../../README.md#known-issues).
 - [A restart within one sync of a change of voters brings the old voters back](new-old-voters-return-after-a-restart.md) (open)
 - [Links that keep breaking, but pass most messages, can hold a client up for over 10 s](new-lossy-links.md) (partly fixed)
 - [One large commit holds up all others on a slow link](new-large-commit-blocks-link.md) (partly fixed)
-- [A leaseholder that has restarted shows a lagging replica as current](new-restarted-leader-forgets-who-is-behind.md) (open)
 - [K38. Some sick nodes are not found](k38-some-sick-nodes-are-missed.md) (partly fixed)
 - [A flood from one client crowds others out](new-floods-crowd-others-out.md) (partly fixed)
 - [A transfer that draws a serial does not commit in one round](new-serial-costs-two-trips.md) (open)
@@ -67,6 +66,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ### Failovers
 
+- [A leaseholder that has restarted shows a lagging replica as current](new-restarted-leader-forgets-who-is-behind.md)
 - [The first node of a returning region was given every range](new-first-node-back-gets-every-range.md)
 - [A node with flapping links won and lost its leases again and again](new-flapping-node-keeps-losing-leases.md)
 

@@ -1,6 +1,6 @@
 # A leaseholder that has restarted shows a lagging replica as current
 
-Status: open.
+Status: fixed.
 
 **How it showed.** A follower missed a write, and came back with its replication cut off, just as the leaseholder
 restarted and won its range again. For up to 2 s the nodes showed that follower as current. `status` and `node drain` count
@@ -8,7 +8,10 @@ on that reading. No commit does, since only a replica that has the log can ackno
 
 **Cause.** A leader with no directory entry for a range thinks well of each follower until `behindAfter` has passed.
 
-**Fix.** None yet. Such a leader could take every follower for behind until it answers, which changes what every node
-shows after each restart.
+**Fix.** Such a leader takes a follower for behind until that has shown its log. So does one whose entry is by a process
+whose gossip it never heard. A survivor of a failover has both the entry and the gossip, so there is no second wave.
 
-**Test.** `TestANodeThatIsBehindShowsSoAcrossItsLeadersRestart` in `sim`, which is expected to fail.
+**Test.** `TestANodeThatIsBehindShowsSoAcrossItsLeadersRestart` in `sim`.
+
+**Cost.** Those ranges show their slower followers as behind until the next entry. That entry was due anyway, to call the
+range fully replicated.

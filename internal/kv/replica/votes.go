@@ -11,7 +11,8 @@ import (
 // This file tells the operator's commands which replicas are up and yet add nothing to a majority.
 
 // behind returns the nodes of the followers that do not keep up. One that the directory has as behind stays so until
-// it is current, as a new leader would otherwise begin by thinking well of all.
+// it is current, as a new leader would otherwise begin by thinking well of all. A leader that cannot know who was
+// behind counts each follower so until it has shown its log.
 func (l *leader) behind() (nodes []base.NodeID) {
 	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.current }) {
 		return nil
@@ -21,13 +22,26 @@ func (l *leader) behind() (nodes []base.NodeID) {
 	if last != nil && l.published == nil {
 		unreported = l.shard.store.unreportedBy(last.Publisher)
 	}
+	uninformed := !l.knowsGossipOf(last)
 	for _, f := range l.followers {
 		wasBehind := last != nil && slices.Contains(last.Behind, f.id.Node()) || slices.Contains(unreported, f.id.Node())
-		if !l.keepsUp(f.id) || wasBehind && !f.current {
+		unproven := uninformed && f.Match() < f.goal
+		if !l.keepsUp(f.id) || (wasBehind || unproven) && !f.current {
 			nodes = append(nodes, f.id.Node())
 		}
 	}
 	return nodes
+}
+
+// knowsGossipOf reports whether there is an entry, and this process can have heard what its publisher left unreported.
+func (l *leader) knowsGossipOf(e *directory.Entry) bool {
+	switch self := l.shard.cfg.Self; {
+	case e == nil:
+		return false
+	case e.Publisher.Node == self.Node:
+		return e.Publisher == self
+	}
+	return l.shard.peers.View.Peers[e.Publisher.Node].Incarnation != 0
 }
 
 // warnEvery spaces a shard's warnings, which are too few to compete with a failover.

@@ -15,12 +15,9 @@ answered and its replication cut off. No node may then show it as current, since
   follower at first. This was older than the gossip. It now starts from the left half's entry. A new leader also reads
   its own node's names, which are not among the peers' gossip.
 
-## Open
+## Fixed later
 
-- **A leader that restarts forgets who was behind.** Restart the leaseholder just as the follower returns. If it wins the
-  range again, it has no entry for it, and shows the follower as current until `behindAfter` (2 s) has passed. The same
-  story fails before the gossip of dead followers. A leader with no entry could take every follower for behind until it
-  answers. That was not tried, as it changes what every node shows after each restart.
+- **[A leader that restarts forgot who was behind](../new-restarted-leader-forgets-who-is-behind.md).**
 
 ## Ruled out
 
