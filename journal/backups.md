@@ -80,9 +80,22 @@ These were reasoned, not measured.
 would soon reach the first one's numbers; and a node that died in its commit would hold up the archive. A backup gets one
 receipt when it begins, which its end checks, so that the folders cannot be put back in between; and one after its reads.
 
+**Clones that race.** Two that run side by side can both pass a check of the place's files, so the store must decide.
+
+| Option, reasoned and not measured | Why not |
+| --- | --- |
+| Look again after the write | A writer that dies in between leaves its file. |
+| Link each file to the last, and judge at the restore | The loser learns nothing until then, and pruning breaks the links. |
+| An owner's file, replaced only when the writer changes | A paused writer stores one more file after it is deposed. |
+| **Create the next numbered file, a turn, before each manifest or segment** | |
+
+A turn's receipt stands for the turn before too. Expiry frees old numbers, so a writer checks afterwards that the turn before
+its own is still there. Turns rest on the store's exclusive create, which `single_writer=true` and a file system without hard
+links lack.
+
 **What it does not see.** All receipts are in one range. Copies that were made of running nodes at different moments can
-leave another range older than that one, and such a cluster is not consistent in itself. Two copies of one cluster that
-run side by side, and begin to write to one place in the same instant, can both pass, until an archiver looks again.
+leave another range older than that one, and such a cluster is not consistent in itself. Clones of a machine's memory share
+a process, and so its receipts.
 And files from before receipts cannot be judged: after an upgrade the archiver takes a backup that compares every row, and
-only the moments before that one rest on them. For these two cases a restore
+only the moments before that one rest on them. For these cases a restore
 [compares the segments that overlap](bugs/new-second-history-in-a-place.md), which misses a difference from before its backup.

@@ -11,10 +11,11 @@ Status: fixed, but for the limits in [the design](../backups.md#one-history-to-a
 **Cause.** An archiver looked at the place's receipts only when its node had restarted. A restore took any one of the segments
 that overlap.
 
-**Fix.** The archiver also looks after any pause of 4 s, and once a minute. `restore` and `verify` compare the segments that overlap,
+**Fix.** At first the archiver also looked after any pause, and once a minute. [Turns](new-clones-race-for-a-place.md) have replaced that.
+`restore` and `verify` compare the segments that overlap,
 and refuse any moment from their first difference on. The error names the last moment that they share.
 
 **Test.** `overlap_test.go` in `server/backup`.
 
-**Cost.** Each minute the archiver lists two folders of segments, and reads a manifest and a segment. A restore reads the
+**Cost.** A restore reads the
 overlapping segments once more, which is all of them if two archivers write to one place.

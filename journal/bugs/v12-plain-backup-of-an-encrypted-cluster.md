@@ -9,11 +9,15 @@ Status: fixed.
 The command never asked.
 
 **Fix.**
-`backup` and `archive` ask their node, which asks the other live ones, since plain and encrypted nodes work
-together. If any is encrypted, a plain place needs `--unencrypted`. Whenever the archiver turns to another process, it
-asks only that one, so that a failover does not wait for the dead. A node that is down is not counted, so that it cannot prevent a backup.
+Plain and encrypted nodes work together. Each encrypted one commits a row that says so before it is first ready, and again
+beside each restart. If any that has not been removed has one, a plain place needs `--unencrypted`. The archiver asks with
+each segment. A node that has never been ready under this release has no row. To refuse for every such node would stop the
+backups of plain clusters.
 
-**Test.** `TestAPlainPlaceGetsTheRowsOfAnEncryptedClusterOnlyOnRequest` in `server/node`.
+The first fix asked the live nodes, and so missed one that was down or slow. A flag in the membership table would have changed
+three stored forms.
+
+**Test.** `TestAPlainPlaceGetsTheRowsOfAnEncryptedClusterOnlyOnRequest` and `TestAnEncryptedNodeCountsWhileItIsDown` in `server/node`.
 
 **Cost.**
-A round of calls for each plain backup, of at most 2 s.
+A short scan for each plain backup or segment, and a commit for each start of an encrypted node.

@@ -122,6 +122,12 @@ func (s *Server) nextSegment(ctx context.Context, q, reply *message) error {
 		}
 		return err
 	})
+	if q.yes {
+		trips.Go(func() (err error) {
+			reply.yes, err = s.anyEncrypted(ctx)
+			return err
+		})
+	}
 	if err := trips.Wait(); err != nil {
 		return err
 	}

@@ -39,10 +39,6 @@ const (
 	warnEvery = 5 * time.Second
 	// A backup that has failed is taken again after a pause that doubles up to the last, since each try leaves files.
 	firstBackupPause, lastBackupPause = time.Second, 30 * time.Minute
-	// A copy of the cluster can write to the place only if it has the last receipt there, so only while the archive stands
-	// still. The archiver looks for that after a pause of idleSegments, and after recheckSegments in any case, since
-	// two copies may have begun together. They come to 4 s and a minute.
-	idleSegments, recheckSegments = 2, 30
 	// tendEvery is how often the archiver looks after its place. Files expire by whole days.
 	tendEvery = time.Hour
 
@@ -85,9 +81,7 @@ type Archiver struct {
 	receipt atomic.Pointer[Receipt] // of the last segment, or of the start; set before durable
 	durable atomic.Int64            // the timestamp up to which the place has every change
 	density int64                   // of the last segment: see kv.ChangePage.Density
-
-	// These have no monotonic reading, which would leave out a sleep of the machine.
-	storedAt, checkedAt time.Time
+	turn    turn                    // of the last segment
 
 	tendEvery time.Duration // zero for the constant, but in tests
 
@@ -122,7 +116,7 @@ func (r *Archiver) begin(ctx context.Context) (began message, err error) {
 	if err := r.Archive.checkTakes(ctx, r.Node.ask, cluster.text); err != nil {
 		return began, err
 	}
-	if err := r.Archive.checkSecret(ctx, r.Node.ask, opAnyEncrypted, r.Backup); err != nil {
+	if err := r.Archive.checkSecret(ctx, r.Node.ask, r.Backup); err != nil {
 		return began, err
 	}
 	if err := r.Archive.store.checkExclusive(ctx); err != nil {
@@ -281,9 +275,12 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 	}
 	request := r.request(opArchive)
 	request.bytes = r.density
+	request.yes = r.Archive.refusesSecrets(r.Backup)
 	reply, err := nodes.ask(ctx, request, warn)
 	if err != nil {
 		return false, err
+	} else if reply.yes {
+		return false, errWouldBePlain
 	}
 	var s segment
 	if err := codec.Decode(reply.data, &s); err != nil {
@@ -324,7 +321,7 @@ func (r *Archiver) copySegment(ctx context.Context, nodes *rotation) (caughtUp b
 func (r *Archiver) store(ctx context.Context, ask asker, s *segment) error {
 	err := r.checkPlace(ctx)
 	if err == nil {
-		err = r.checkStillTakes(ctx, ask, s)
+		r.turn, err = r.Archive.takeTurn(ctx, ask, r.cluster, s.receipt, r.turn)
 	}
 	if err == nil {
 		_, err = r.Archive.putSegment(ctx, s)
@@ -332,25 +329,7 @@ func (r *Archiver) store(ctx context.Context, ask asker, s *segment) error {
 	if err != nil {
 		return err
 	}
-	r.storedAt = time.Now().Round(0)
 	return r.checkPlace(ctx)
-}
-
-// checkStillTakes fails if the place has heard from a copy of the cluster since the last segment. If this one is from
-// another process, the cluster may also have been encrypted.
-func (r *Archiver) checkStillTakes(ctx context.Context, ask asker, s *segment) error {
-	if s.receipt.Issuer != r.receipt.Load().Issuer {
-		return errors.Join(r.Archive.checkContinues(ctx, ask), r.Archive.checkSecret(ctx, ask, opEncrypted, r.Backup))
-	}
-	if time.Since(r.storedAt).Abs() < idleSegments*r.Every && time.Since(r.checkedAt).Abs() < recheckSegments*r.Every {
-		return nil
-	}
-	// A backup that this user cannot read is no sign of a copy, and must not hold the archive up.
-	if err := r.Archive.checkContinues(ctx, ask); isFinal(err) || outOfReach(err) {
-		return err
-	}
-	r.checkedAt = time.Now().Round(0)
-	return nil
 }
 
 func (r *Archiver) checkPlace(ctx context.Context) error {

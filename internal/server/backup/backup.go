@@ -20,7 +20,7 @@
 //
 // The continuous archive (archiver.go, segment.go) has every change in between, so that a restore can go on from a
 // backup to any moment (moment.go). table.go restores one table into a cluster that is in use. A place holds one
-// history of one cluster, which receipt.go makes sure of.
+// history of one cluster, which receipt.go and turn.go make sure of.
 package backup
 
 import (
@@ -45,7 +45,7 @@ func Take(ctx context.Context, node *Client, a *Archive, parent *Chain, o Option
 			return nil, fmt.Errorf("%w; take a full backup", err)
 		}
 	}
-	if err := a.checkSecret(ctx, node.ask, opAnyEncrypted, o); err != nil {
+	if err := a.checkSecret(ctx, node.ask, o); err != nil {
 		return nil, err
 	}
 	if err := a.store.checkExclusive(ctx); err != nil {
@@ -114,6 +114,9 @@ func (a *Archive) finish(ctx context.Context, node *Client, m *Manifest) error {
 		}
 	}
 	if err := a.renew(ctx); err != nil {
+		return err
+	}
+	if _, err := a.takeTurn(ctx, node.ask, m.Cluster, m.Receipt, turn{}); err != nil {
 		return err
 	}
 	return a.putManifest(ctx, m)

@@ -38,14 +38,15 @@ const (
 	opDescribe     // returns nodes, and the cluster's id as text
 	opBeginArchive // text names the hold: returns its position as at, since, a receipt, and yes if it is new
 	// text, at, receipts, the last density as bytes: returns a segment as data, its density, the present as at, nodes
+	// With yes, it also does opAnyEncrypted.
 	opArchive
 	opMoveArchive  // text, at, receipts: returns nodes
 	opStopArchive  // text
 	opClaimed      // returns the claim of an unfinished restore as text
 	opDiscard      // text, a span
 	opCheckHistory // receipts, at: fails if the cluster lacks one of them, or has yet to reach that timestamp
-	opEncrypted    // returns yes if the node's folder is
-	opAnyEncrypted // returns yes if that of any node is
+	opReceipt      // receipts: fails if the cluster lacks one of them; returns a new one
+	opAnyEncrypted // returns yes if the folder of any node is
 
 	// These are a worker's. They take the files of a chain, and a node needs the place too, with its keys as data.
 	// They return the spans that are left.

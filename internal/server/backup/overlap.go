@@ -11,9 +11,9 @@ import (
 	"regionfast/internal/kv"
 )
 
-// Receipts keep a second history out of a place, but older versions had none, and two copies of a cluster can pass
-// their check in the same instant. Both histories then go on from one hold, so their segments overlap. Those of one
-// history agree wherever they overlap, since a page of changes is whole or fails.
+// Receipts and turns keep a second history out of a place, but older versions had neither. Both histories then went on
+// from one hold, so their segments overlap. Those of one history agree wherever they overlap, since a page of changes
+// is whole or fails.
 
 // checkOverlaps fails if two of the chain's segments differ about the time between its backup and its moment.
 func (c *Chain) checkOverlaps(ctx context.Context) error {

@@ -50,12 +50,7 @@ func TestAnArchiverThatWasHeldUpDoesNotFollowTheBackupOfAClone(t *testing.T) {
 	r := &Archiver{Node: f.Client, Archive: a, Every: time.Millisecond, Log: slog.New(slog.DiscardHandler)}
 	archiveUntil(t, r, hasPeriod(t, a))
 
-	last, err := a.lastManifest(t.Context())
-	ok(t, err)
-	last.Number += 10
-	last.Receipt = Receipt{Issuer: "a clone", Serial: 2}
-	ok(t, a.putManifest(t.Context(), last))
-	time.Sleep(r.Every * 10)
+	ok(t, f.clone().writer(a, "manifest")())
 
 	f.goOn()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -41,8 +41,8 @@ func (r *Receipt) code(c *codec.Coder) {
 }
 
 var errPutBack = fmt.Errorf("this cluster lacks commits that have been copied to that place, as when its data folders "+
-	"have been put back to earlier copies; it then counts as a new one, so keep that place, end its archive with "+
-	"--stop, and %w", errTaken)
+	"have been put back to earlier copies, or a clone of it has written there; it then counts as a new one, so keep "+
+	"that place, end its archive with --stop, and %w", errTaken)
 
 // lastSerials returns how far some issuers have counted.
 func lastSerials(ctx context.Context, txn kv.Txn, receipts []Receipt) ([]int64, error) {

@@ -3,49 +3,65 @@ package backup
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
-	"time"
+	"strconv"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
 )
 
 var errWouldBePlain = errors.New("this cluster is encrypted at rest, and that place would have its rows in the " +
 	"clear; give --encryption-key with an encrypted or a new place, or --unencrypted if that is what you want")
 
+// refusesSecrets reports whether the place must not get the rows of an encrypted cluster.
+func (a *Archive) refusesSecrets(o Options) bool { return a.ring == nil && !o.Unencrypted }
+
 // checkSecret fails if a plain place would get the rows of an encrypted cluster, unless the operator wants that.
-// The question is opAnyEncrypted, or opEncrypted for a caller that cannot wait for nodes which may have died.
-func (a *Archive) checkSecret(ctx context.Context, ask asker, question op, o Options) error {
-	if a.ring != nil || o.Unencrypted {
+func (a *Archive) checkSecret(ctx context.Context, ask asker, o Options) error {
+	if !a.refusesSecrets(o) {
 		return nil
 	}
-	reply, err := ask(ctx, message{op: question})
+	reply, err := ask(ctx, message{op: opAnyEncrypted})
 	if err == nil && reply.yes {
 		return errWouldBePlain
 	}
 	return err
 }
 
-// othersPatience is how long a node waits for the others to say whether they are encrypted. It is many round trips, and
-// less than the command waits before it turns to another node.
-const othersPatience = 2 * time.Second
+// Each node with an encrypted folder has a row among the cluster's own keys, so that it counts while it is down.
+// Nothing converts a folder, so the row is true until the node is removed.
+const encryptedPrefix base.Key = "\x02encrypted"
 
-// anyEncrypted reports whether the folder of this node is encrypted, or that of another which answers. One that does
-// not must not prevent a backup.
-func (s *Server) anyEncrypted(ctx context.Context) bool {
+// NoteEncrypted records that a node's folder is encrypted.
+func NoteEncrypted(ctx context.Context, db kv.DB, node base.NodeID) error {
+	return kv.Update(ctx, db, func(txn kv.Txn) error {
+		key := encryptedPrefix + base.Key(strconv.Itoa(int(node)))
+		txn.Put(key, row.Append(nil, row.Field{Kind: row.Integer, Int: int64(node)}))
+		return nil
+	})
+}
+
+// anyEncrypted reports whether the folder of any member is encrypted, be it up or down.
+func (s *Server) anyEncrypted(ctx context.Context) (bool, error) {
 	if s.Encrypted {
-		return true
+		return true, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, othersPatience)
-	defer cancel()
-	addresses := s.liveNodes()
-	answers := make([]bool, len(addresses))
-	var asking sync.WaitGroup
-	for i, address := range addresses {
-		asking.Go(func() {
-			other := &Client{dialer: s.Dialer, address: address}
-			defer other.Close()
-			answers[i] = other.try(ctx, message{op: opEncrypted}).yes
-		})
-	}
-	asking.Wait()
-	return slices.Contains(answers, true)
+	return kv.View(s.DB, func(txn kv.Txn) (bool, error) {
+		const pageRows = 100 // the first will do, unless its node has been removed
+		for rest := (base.Span{Start: encryptedPrefix, End: encryptedPrefix + "\xff"}); !rest.Empty(); {
+			rows, after, err := txn.Scan(ctx, rest, pageRows, false)
+			if err != nil {
+				return false, err
+			}
+			for _, r := range rows {
+				for f := range row.Fields(r.Row) {
+					if !s.Cluster.Removed(base.NodeID(f.Int)) {
+						return true, nil
+					}
+				}
+			}
+			rest = after
+		}
+		return false, nil
+	})
 }

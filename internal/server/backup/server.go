@@ -140,12 +140,11 @@ func (s *Server) do(ctx context.Context, q, reply *message) error {
 			return err
 		}
 		return s.issueReceipt(ctx, q, reply)
-	case opEncrypted:
-		reply.yes = s.Encrypted
-		return nil
+	case opReceipt:
+		return s.issueReceipt(ctx, q, reply)
 	case opAnyEncrypted:
-		reply.yes = s.anyEncrypted(ctx)
-		return nil
+		reply.yes, err = s.anyEncrypted(ctx)
+		return err
 	case opCheckHistory:
 		return s.checkHistory(ctx, q)
 	case opHold:

@@ -126,3 +126,28 @@ func TestAPlainPlaceGetsTheRowsOfAnEncryptedClusterOnlyOnRequest(t *testing.T) {
 	_, err = backup.Take(t.Context(), encrypted.backups(), a, nil, backup.Options{})
 	ok(t, err)
 }
+
+func TestAnEncryptedNodeCountsWhileItIsDown(t *testing.T) {
+	t.Parallel()
+	plain := newTestNode(t, "east").start().awaitReady()
+	for _, region := range []string{"west", "north"} {
+		other := newTestNode(t, region)
+		other.Join = []string{plain.Listen}
+		other.start().awaitReady()
+	}
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	archiver := backup.Archiver{Node: plain.backups(), Archive: openArchive(t, t.TempDir()), Every: time.Second,
+		Log: plain.Log}
+	ended := make(chan error, 1)
+	go func() { ended <- archiver.Run(ctx) }()
+	plain.awaitLog("the backup has finished")
+
+	encrypted := newTestNode(t, "east")
+	encrypted.EncryptionKey = newKeyFile(t).Path
+	encrypted.Join = []string{plain.Listen}
+	encrypted.start().awaitReady().stop()
+	_, err := backup.Take(t.Context(), plain.backups(), openArchive(t, t.TempDir()), nil, backup.Options{})
+	fails(t, err, "--unencrypted")
+	fails(t, <-ended, "--unencrypted")
+}

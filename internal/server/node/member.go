@@ -272,6 +272,12 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 		return fmt.Errorf("cannot load the catalog: %w", err)
 	}
 	go ownLimits(n.cfg.Memory).guardHeap(ctx, m.engine)
+	if id := n.dir.Identity; id.Encrypted && id.Served {
+		// An older version made no record, and an unsafe recovery may lose one. A restart does not wait for the commit.
+		m.tasks.Go(func() { m.noteEncrypted(ctx) })
+	} else if id.Encrypted && !m.noteEncrypted(ctx) {
+		return nil
+	}
 	if id := *n.dir.Identity; !id.Served {
 		if err := m.beginForming(ctx, id.Regions); err != nil {
 			return err
@@ -300,6 +306,17 @@ func (n *node) becomeReady(ctx context.Context, m *member) error {
 		return fmt.Errorf("cannot accept SQL connections: %w", err)
 	}
 	return nil
+}
+
+// noteEncrypted tries to record that the folder is encrypted until ctx ends, and reports whether it has.
+func (m *member) noteEncrypted(ctx context.Context) bool {
+	for {
+		err := backup.NoteEncrypted(ctx, m.core.DB(), m.self.Node)
+		if err == nil || !sleep(ctx, time.Second) {
+			return err == nil
+		}
+		m.log.Warn("cannot yet record in the cluster that this node is encrypted", "why", err)
+	}
 }
 
 func (n *node) sqlURL() string {

@@ -1,0 +1,16 @@
+# Two clones could race for one place
+
+Status: fixed.
+
+**How it showed.** A clone stored a backup or a segment between the original's check and its write. Both succeeded, and the
+place had two histories.
+
+**Cause.** The check and the write were two steps, and the two files had different names, so the store refused neither.
+
+**Fix.** Each writer first creates the next of one series of numbered files. The loser gets the error for a cluster that was put
+back, and stores no manifest or segment. [The options](../backups.md#one-history-to-a-place).
+
+**Test.** `turn_test.go` in `server/backup`.
+
+**Cost.** One more small file, written and read once, for each segment and backup. A commit too, if the last turn was through
+another process.
