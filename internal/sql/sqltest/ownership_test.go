@@ -144,13 +144,12 @@ func TestAnOwnerPlacesOnlyItsOwnRows(t *testing.T) {
 func TestPrivilegesOnSchemasAndDatabasesHoldAtOnceOnEveryNode(t *testing.T) {
 	admin, app, node := appWithSchema(t)
 	expect(t, admin, "CREATE SCHEMA s; CREATE TABLE s.t (); GRANT SELECT ON s.t TO app")
-	expect(t, app, "SET search_path = s")
 	for _, change := range []string{"SELECT", "ALTER SCHEMA s OWNER TO guest"} {
 		expect(t, admin, change+"; GRANT USAGE ON SCHEMA s TO PUBLIC")
-		expect(t, app, "TABLE t\nTABLE s.t")
+		expect(t, app, "SET search_path = s\nTABLE t\nTABLE s.t")
 		expect(t, admin, "REVOKE USAGE ON SCHEMA s FROM PUBLIC")
-		expect(t, app, "TABLE t => ERROR 42P01")
-		expect(t, connect(t, node, "admin"), "TABLE s.t") // whose plan app then finds
+		expect(t, app, "TABLE t => ERROR 42P01\nSET search_path = public")
+		expect(t, connect(t, node, "admin"), "SET search_path = public\nTABLE s.t") // whose plan app then finds
 		expect(t, app, "TABLE s.t => ERROR 42501")
 	}
 	expect(t, admin, "REVOKE CONNECT ON DATABASE regionfast FROM PUBLIC; GRANT CONNECT ON DATABASE regionfast TO app")
