@@ -85,6 +85,7 @@ Entries name code as it was called when they were written. [The models](models/R
 - [`RETURNING balance` without a lock](late-answers.md)
 - [Revoking a privilege from a cache that has no lease](privileges.md)
 - [Owners, EXECUTE, and views that hide rows](owners.md)
+- [Letting an ordinary role change the schema](ordinary-owners.md)
 - [How a stored expression keeps the objects that it named](stored-names.md)
 - [Looking like PostgreSQL to frameworks and their tools](tools.md)
 - [Notifications in the order of commits, without a queue to take turns at](notifications.md)
