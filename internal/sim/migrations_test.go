@@ -311,6 +311,24 @@ func TestAFrozenNodeFarFromTheOthersPutsItsTimeRight(t *testing.T) {
 	})
 }
 
+// The far node's round trip is longer than the freeze, so no reply contradicts its lower bound on the frozen counter.
+// The restarted time server then copies that counter, and the two make a majority that is behind.
+func TestAFrozenTimeServerIsNotTakenToBeFurtherThanItIs(t *testing.T) {
+	farOne := func(p *plan) {
+		idle(p)
+		p.nodes = []world.Region{world.USCentral, world.USWest, world.EUCentral}
+	}
+	runScenario(t, farOne, func(c *cluster) {
+		c.pass(4*second + c.upTo(second))
+		restarted := c.in(world.USWest)[0]
+		c.kill(restarted)
+		c.start(restarted)
+		c.pass(400 * ms)
+		c.freeze(c.in(world.USCentral)[0], 100*ms)
+		c.pass(3 * noticeWithin)
+	})
+}
+
 func TestMachinesMigrateUnderLoad(t *testing.T) {
 	runScenario(t, busy(transfer, read, staleRead, rewrite, checkedTransfer, useView, replaceView), migrations)
 }

@@ -28,4 +28,6 @@ var _ = plant([]plantedBug{
 		"s.from <= moment", "s.from < moment"},
 	{"a pause within a round trip goes unnoticed", "AFrozenNodeFarFrom", "cluster/clock/machine.go",
 		"case v.hasShifted(b):", "case false:"},
+	{"a paused time server keeps its lower bound", "AFrozenTimeServer", "cluster/clock/machine.go",
+		"if v.hasFallenBack(b) {", "if false {"},
 })

@@ -283,6 +283,9 @@ func (m *machine) combine(now time.Duration, v, next *view, from base.NodeID) {
 		next.bounds = both
 		next.since = v.since
 		next.quickest = v.quickestWith(b)
+		if v.hasFallenBack(b) {
+			next.bounds.low = b.low
+		}
 	}
 }
 

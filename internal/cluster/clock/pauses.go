@@ -84,6 +84,13 @@ func (v *view) hasShifted(b bounds) bool {
 	return b.low.Add(v.quickestWith(b)/2) > v.bounds.advance(b.at).high.Add(shiftMargin)
 }
 
+// hasFallenBack reports whether a reply puts the counter below the view's lower bound, if its way out took half of the
+// quickest round trip. The time server has then been paused, for less than the round trip. A false alarm only widens
+// the interval.
+func (v *view) hasFallenBack(b bounds) bool {
+	return b.high.Add(-v.quickestWith(b)/2) < v.bounds.advance(b.at).low
+}
+
 // quickestWith returns the quickest round trip, given one more. A trip that spans a pause seems too short, so once a
 // few have been seen, it falls by at most a sixteenth in each period.
 func (v *view) quickestWith(b bounds) time.Duration {
