@@ -242,7 +242,8 @@ func (s *session) run(o *order, guess bool) error {
 		Name:  fmt.Sprintf("#%d on n%d", len(c.txns), s.process.ID().Node),
 		Start: c.Now(), End: history.Never, Staleness: o.staleness, Guessed: guess || s.offer != nil, Key: o.key,
 	}
-	t.LostTime = c.lostTime(c.node(s.process.ID().Node))
+	gateway := c.node(s.process.ID().Node)
+	c.excuse(t, gateway)
 	c.txns = append(c.txns, t)
 	options := kv.Options{Optimistic: guess, MaxStaleness: o.staleness, Retry: s.retry, Ticket: s.ticket}
 	options.Speculation = s.offer
@@ -271,11 +272,13 @@ func (s *session) run(o *order, guess bool) error {
 	}
 	if err == nil {
 		t.Outcome = history.Unknown
+		noteOwnLeases(t, gateway)
 		c.SetLabel(t)
 		err = s.txn.Commit(s.ctx)
 		c.SetLabel(nil)
 	}
 	s.txn.Rollback()
+	noteOwnLeases(t, gateway)
 	t.End = c.Now()
 	t.Err = err
 	switch {

@@ -1,18 +1,19 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"regionfast/internal/base"
 	"regionfast/internal/cluster/clock"
+	"regionfast/internal/sim/history"
+	"regionfast/internal/sim/world"
 )
 
 const (
-	// noticeWithin is how long a node may take to notice a freeze. By then its older replies have expired.
-	noticeWithin = 2500 * ms
-	// maxUnnoticed is the most that it may never notice: the longest way between two regions, and the clock's margin.
-	maxUnnoticed = 80 * ms
+	// noticeWithin is how long a node that hears from no other may go on after a freeze. Then its replies have expired.
+	noticeWithin = 2*second + 2*second*clock.MaxRateError/1e6
+	// noticeMargin, with the way from the nearest other time server, is the most that a node may never notice.
+	noticeMargin = 5 * ms
 	// counterSkew is how far apart two time servers' counters may be. While a third is taken to be further than it is,
 	// one node's Earliest may go by the higher of the two, and another's Latest by the lower.
 	counterSkew = ms
@@ -21,52 +22,105 @@ const (
 // frozen is the last time that a node stood still together with its clock.
 type frozen struct {
 	from, length time.Duration
-	unnoticed    time.Duration // the sum of the freezes so far that were too short to be noticed for certain
+	run          *world.Process // a later run has lost nothing
+	pauses       int64          // that the run had noticed before
+	setBack      time.Duration  // what the cluster's time has lost, if it rested on this clock alone
+	keptTime     bool
+	lost         time.Duration // in this freeze, and in those before it that the run had not noticed
+	unnoticed    time.Duration // the part of that which came in freezes too short to be noticed
 }
 
-// lostTime returns by how much a node's Latest may be too low now.
+// unaware reports whether the run of a node that froze last has noticed nothing since.
+func (n *node) unaware() bool {
+	return n.frozen.run == n.process && n.Clock().Pauses() == n.frozen.pauses
+}
+
+// lostTime returns by how much a node's Latest may be too low now, for its own freezes.
 func (c *cluster) lostTime(n *node) time.Duration {
-	if n == nil {
+	switch {
+	case !n.unaware():
 		return 0
+	case c.frozeLately(n):
+		return n.frozen.lost
 	}
-	lost := n.frozen.unnoticed
-	if c.frozeLately(n) {
-		lost += n.frozen.length
+	return n.frozen.unnoticed
+}
+
+// skew returns by how much any node's Latest may be too low now, for a time server's freeze.
+func (c *cluster) skew() (most time.Duration) {
+	for _, n := range c.nodes {
+		most = max(most, n.frozen.setBack)
+		if n.frozen.keptTime && c.frozeLately(n) {
+			most = max(most, counterSkew)
+		}
 	}
-	if slices.ContainsFunc(c.nodes, c.frozeLately) {
-		lost += counterSkew
-	}
-	return lost
+	return most
 }
 
 func (c *cluster) frozeLately(n *node) bool {
 	return n.frozen.length != 0 && c.Now() <= n.frozen.from+n.frozen.length+noticeWithin
 }
 
+// excuse gives a transaction that begins now the exceptions of docs/guarantees.md.
+func (c *cluster) excuse(t *history.Txn, gateway *node) {
+	t.Skew = c.skew()
+	if gateway != nil {
+		t.LostTime = c.lostTime(gateway)
+		noteOwnLeases(t, gateway)
+	}
+}
+
+// noteOwnLeases adds the leases that a transaction's gateway has now, if that had lost time.
+func noteOwnLeases(t *history.Txn, gateway *node) {
+	if t.LostTime == 0 {
+		return
+	}
+	for _, lease := range gateway.Inspector().Leases(nil) {
+		t.OwnLeases = append(t.OwnLeases, lease.Span)
+	}
+}
+
 // freeze stops a node and its clock, as a live migration does. It returns at once.
 func (c *cluster) freeze(n *node, d time.Duration) {
 	c.logEvent("%v and its clock stand still for %v", n, d)
-	n.frozen = frozen{c.Now(), d, n.frozen.unnoticed}
-	if d <= maxUnnoticed {
-		n.frozen.unnoticed += d
-	}
 	p := n.process
+	next := frozen{from: c.Now(), length: d, run: p, pauses: n.Clock().Pauses(), keptTime: n.seats() > 0}
+	next.lost = c.lostTime(n) + d
+	if n.unaware() {
+		next.unnoticed = n.frozen.unnoticed
+	}
+	if d < c.wayFromTimeServer(n)+noticeMargin {
+		next.unnoticed += d
+	}
+	n.frozen = next
 	p.Freeze(d)
 	c.After(d, p.Resume)
 }
 
-// mayFreeze reports whether a node is up, and the cluster's time does not rest on its clock alone.
-func (c *cluster) mayFreeze(n *node) bool {
-	if !n.up() || n.process.Paused() {
-		return false
-	}
-	seats := 0
+// wayFromTimeServer returns how long a message takes to a node from the nearest other time server.
+func (c *cluster) wayFromTimeServer(n *node) time.Duration {
+	way := base.MaxPause
 	for _, seat := range n.Clock().Status().Seats {
-		if seat.Holder == n.ID {
-			seats++
+		if holder := c.node(seat.Holder); holder != nil && holder != n {
+			way = min(way, world.RoundTrip(n.region, holder.region)/2)
 		}
 	}
-	return seats <= clock.Seats/2
+	return way
+}
+
+// seats returns how many of the time servers' seats a node holds.
+func (n *node) seats() (held int) {
+	for _, seat := range n.Clock().Status().Seats {
+		if seat.Holder == n.ID {
+			held++
+		}
+	}
+	return held
+}
+
+// mayFreeze reports whether a node is up, and the cluster's time does not rest on its clock alone.
+func (c *cluster) mayFreeze(n *node) bool {
+	return n.up() && !n.process.Paused() && n.seats() <= clock.Seats/2
 }
 
 // migrations freezes one node after another for up to base.MaxPause, while leases move and links fail. Clients turn to

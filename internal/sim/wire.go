@@ -180,13 +180,14 @@ func (c *cluster) onReplies(m world.Message) {
 // lowestLatest reads every node's time, and checks that none is below what another has seen as past.
 func (c *cluster) lowestLatest() base.Timestamp {
 	lowest := base.MaxTimestamp
+	skew := c.skew()
 	for _, n := range c.nodes {
 		c.past = max(c.past, n.Clock().Past())
 		if !n.up() { // it may have had time only between two looks
 			continue
 		}
 		if now, ok := n.Clock().Now(); ok {
-			lowest = min(lowest, now.Latest.Add(c.lostTime(n)))
+			lowest = min(lowest, now.Latest.Add(c.lostTime(n)+skew))
 			c.past = max(c.past, now.Earliest)
 		}
 	}

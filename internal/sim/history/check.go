@@ -56,9 +56,9 @@ func (o *Order) checkRealTime(txns []*Txn) error {
 				known = append(known, milestone{ended.End, places[ended], ended})
 			}
 		}
-		start := t.Start - max(t.Staleness, t.LostTime)
+		start := t.Start - max(t.Staleness, t.leeway())
 		from := known[sort.Search(len(known), func(i int) bool { return known[i].at >= start })-1]
-		if t.LostTime != 0 {
+		if t.leeway() != 0 {
 			if seen := o.lastWriteSeenBy(t); seen.place > from.place {
 				from = seen
 			}

@@ -2,9 +2,35 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"regionfast/internal/base"
 )
+
+// leeway returns how long before a transaction began a commit may have been acknowledged, and still be ordered after
+// it. Lost time counts only if the transaction has used a lease of its own gateway.
+func (t *Txn) leeway() time.Duration {
+	for i := range t.Steps {
+		if slices.ContainsFunc(t.OwnLeases, t.Steps[i].touches) {
+			return t.LostTime + t.Skew
+		}
+	}
+	return t.Skew
+}
+
+// touches reports whether the step reads or writes within a span.
+func (s *Step) touches(span base.Span) bool {
+	overlaps := func(other base.Span) bool { return other.Start < span.End && span.Start < other.End }
+	switch s.Kind {
+	case Get, Lock, Put, Change:
+		return span.Contains(s.Key)
+	case Scan:
+		return overlaps(s.Span)
+	case Total:
+		return slices.ContainsFunc(s.Spans, overlaps)
+	}
+	return false
+}
 
 // lastWriteSeenBy returns the place of the last commit that was acknowledged before a transaction began, and that wrote
 // something which the transaction has read or overwritten. Even a gateway whose clock has lost time must come after it.
