@@ -34,7 +34,7 @@ A stop makes `Earliest` too low, which is always safe. Only the uses of `Latest`
 | A gateway with its own lease | The lease may have gone to another. | A reply is marked, too, if the lease ends within `MaxPause`. | `MaxPause` |
 | The catalog's lease | The same. | A holder stops `MaxPause` before a changer may take its lease for ended. | `MaxPause` |
 | Bounded staleness | The read is P older. | The snapshot is `MaxPause` younger. | `MaxPause` |
-| A time server | Others advance its last reply too far. `Earliest` can rise only to the next honest lower bound, so the promise is missed by at most the skew between two counters: up to 61 µs in the simulator, in clusters of three nodes in one region. | A server that has been set back starts again at once, so that lagging counters do not add up to a majority. | one machine at a time |
+| A time server | Others advance its last reply too far. `Earliest` can rise only to the next honest lower bound, so the promise is missed by at most the skew between two counters: up to 61 µs in the simulator, in clusters of three nodes in one region. | A node drops a lower bound that a reply makes unlikely. A server that has been set back starts again at once, so that lagging counters do not add up to a majority. | one machine at a time |
 
 ## What cannot be done
 
@@ -49,6 +49,29 @@ the same limit: it is right in its own rows, but does not push later writers of 
 **A small loss cannot be told from a slow link.** A node suspects a stop if a reply, given half of the quickest round
 trip for its way back, is 5 ms above its upper bound. A smaller loss leaves `Latest` near the true time or above it. Every
 `Earliest` is behind the true time by the way from its third-nearest server, so in five regions that is harmless.
+
+## What is left of a short stop
+
+Each of these has a counterexample in `sim/stoppedclocks_test.go`, which is expected to fail. The prices are worked out from
+the round trips. None of these remedies was built.
+
+| Case | Counterexample | What would close it, and its price |
+| --- | --- | --- |
+| The node's own lease | us-east acknowledges a write. us-west wakes 77 ms later and writes another range, 151 ms below it. The test drops its pings, as a client can be read before them. | The timestamp is fixed before any message, so it must be 300 ms ahead, or be open to a veto. A veto needs a poll in every commit. It also needs a second round: once every record exists, recovery may commit the transaction without its gateway. Followers could instead each raise the timestamp, but then two majorities give two timestamps, and choosing one is that second round. |
+| Two nodes | The node with three seats wakes 284 ms behind the other's `Earliest`. | It would have to hear from the other to have time. Its interval would grow from nothing to a round trip, which commits wait out, and time would end with either node. |
+| Two stops at once | eu-west checks its clock against eu-central, which has lost as much, while the others' news is lost. It gives a stale read. | Wait for k other time servers, to cover k stops. For two, the check takes 70 ms in eu-west in place of 30, and 90 in eu-central. A transfer that reads an overtaken row waits for that check. |
+| Congested polls | Replies and pings come 400 ms late, so none shows a loss of 300 ms. The read is stale. | The node sees just what it would if the delay had fallen to 100 ms. It could refuse slow replies as witnesses. Overtaken reads on healthy clocks would then wait or restart for as long as the congestion lasts. |
+| The first half second | A poll spans a stop of 100 ms, and seems to take 30 ms in place of 130. `Latest` stays below what is past. | The node sees just what it would on a link of 30 ms that has become congested. It could drop its tightest upper bound whenever replies are slower. Every commit would then wait out the delay of the polls. Doing so only for a node's first replies would be cheap, and would shorten the error without preventing it. |
+
+## What the simulator excuses
+
+It first excused every transaction of a node for 2.5 s after a stop, and any stop of up to 80 ms for ever, through restarts.
+Now a node's `Latest` is excused until it counts a pause or restarts, and for two seconds at most. Only a stop that is shorter
+than the way from its nearest other time server, plus 5 ms, is excused for longer. A transaction is excused only if it
+touches a key whose lease its gateway had at its start, its commit or its end.
+
+One of the first 500 seeds of `-episode migrations` then failed: 7310163, for
+[a lower bound that outlived a time server's stop](bugs/new-stopped-time-server-kept-its-lower-bound.md).
 
 ## The options
 

@@ -15,8 +15,15 @@ poll. Votes and pings carry what is past. Leases and bounds leave room for 300 m
 it has the time anew, logs an error and raises a metric. [The journal](../stopped-clocks.md) has the argument.
 
 **Test.** The scenarios of `sim/migrations_test.go`, each with a planted bug that it catches, and the episode `migrations`
-in the random runs. What is left has no test that is expected to fail, since it is a stated limit of the design, and
-no rule is known that ends it without a longer wait in every commit.
+in the random runs. [What is left](../stopped-clocks.md#what-is-left-of-a-short-stop) has these tests in
+`sim/stoppedclocks_test.go`, which are expected to fail:
+
+- `TestALeaseholderReadsWhatWasCommittedDuringALongStop`
+- `TestAWriteOnAWokenNodesOwnLeaseComesAfterWhatWasCommittedMeanwhile`
+- `TestTheTimeKeeperOfTwoNodesWakesAboveWhatIsPast`
+- `TestAGatewayThatStopsWithItsNearestTimeServerReadsWhatWasCommittedMeanwhile`
+- `TestAGatewayWithCongestedPollsReadsWhatWasCommittedMeanwhile`
+- `TestANodeNoticesAStopInItsFirstHalfSecond`
 
 **Cost.** No trip or wait is added to a transfer. A read of a row that is being written may wait for a poll.
 A stale read is 300 ms fresher, so it needs that much larger a bound to use a follower.

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"regionfast/internal/base"
+	"regionfast/internal/check/knownbug"
+	"regionfast/internal/cluster/clock"
+	"regionfast/internal/sim/history"
+	"regionfast/internal/sim/world"
+)
+
+// These scenarios show what a machine that stops with its clock still gets wrong. journal/stopped-clocks.md says why.
+
+func (c *cluster) lastTxn() *history.Txn { return c.txns[len(c.txns)-1] }
+
+// readOnWaking has one node write a row while another is frozen, and that one read it as it wakes. It returns an error
+// if the read is stale, and then leaves the read out of the history, so that all the rest is still checked.
+func (c *cluster) readOnWaking(writer, woken *node) error {
+	c.commitNow(writer, writing(1000, "a0"))
+	write := c.lastTxn()
+	if c.Now() >= woken.frozen.from+woken.frozen.length {
+		c.fail("%v woke before the end of %v", woken, write)
+	}
+	k := c.wakeTo(woken, readingKey("a0"))[0]
+	if k.err != nil || history.Same(k.record.Steps[0].Row, write.Steps[len(write.Steps)-1].Row) {
+		return nil
+	}
+	c.txns = slices.DeleteFunc(c.txns, func(t *history.Txn) bool { return t == k.record })
+	return fmt.Errorf("%v\nhas missed %v", k.record, write)
+}
+
+func TestALeaseholderReadsWhatWasCommittedDuringALongStop(t *testing.T) {
+	knownbug.Expect(t, "Y10", symptomOf(t, idle, func(c *cluster) error {
+		old := c.pin(world.USEast)
+		c.pass(4 * second)
+		c.sever(func(world.Message) bool { return true }, old) // so no ping is waiting for it
+		c.freeze(old, 5*second)
+		c.pass(3 * second)
+		return c.readOnWaking(c.in(world.USCentral)[0], old)
+	}))
+}
+
+func TestAWriteOnAWokenNodesOwnLeaseComesAfterWhatWasCommittedMeanwhile(t *testing.T) {
+	knownbug.Expect(t, "Y10", symptomOf(t, idle, func(c *cluster) error {
+		c.twoRanges()
+		west := c.in(world.USWest)[0]
+		c.pass(4 * second)
+		c.After(400*ms, c.drop(func(m world.Message) bool { return m.To == west.ID && pings(m) }))
+		c.freeze(west, base.MaxPause)
+		c.pass(150 * ms)
+		c.commitNow(c.in(world.USEast)[0], writing(1000, "a0"))
+		first := c.lastTxn()
+		next := c.wakeTo(west, writing(1, "x0"))[0].record
+		c.pass(second) // for the outcome to be seen
+		if next.Outcome == history.Committed && next.Version.Time <= first.Version.Time {
+			return fmt.Errorf("%v\nis ordered before %v", next, first)
+		}
+		return nil
+	}))
+}
+
+// The gateway checks its clock against the nearest time server, which has lost as much. The others' news is lost.
+func TestAGatewayThatStopsWithItsNearestTimeServerReadsWhatWasCommittedMeanwhile(t *testing.T) {
+	knownbug.Expect(t, "Y10", searchFor(t, 64, idle, func(c *cluster) error {
+		east := c.pin(world.USEast)
+		gateway, nearest := c.in(world.EUWest)[0], c.in(world.EUCentral)[0]
+		stops := func(id base.NodeID) bool { return id == gateway.ID || id == nearest.ID }
+		c.pass(4 * second)
+		c.After(700*ms, c.drop(func(m world.Message) bool {
+			return stops(m.To) && !stops(m.From.Node) && (pings(m) || onlyTime(m))
+		}))
+		c.pass(100 * ms)
+		c.freeze(gateway, base.MaxPause)
+		c.freeze(nearest, base.MaxPause)
+		c.pass(150 * ms)
+		return c.readOnWaking(east, gateway)
+	}))
+}
+
+// Every reply to a poll takes longer than the stop, so none is above the gateway's bounds.
+func TestAGatewayWithCongestedPollsReadsWhatWasCommittedMeanwhile(t *testing.T) {
+	knownbug.Expect(t, "Y10", symptomOf(t, idle, func(c *cluster) error {
+		east := c.pin(world.USEast)
+		gateway := c.in(world.EUWest)[0]
+		c.pass(4 * second)
+		c.After(3*second, c.decide(func(m world.Message) (world.Fate, bool) {
+			return world.Fate{Delay: 400 * ms}, m.To == gateway.ID && (pings(m) || onlyTime(m))
+		}))
+		c.pass(1500 * ms)
+		c.freeze(gateway, base.MaxPause)
+		c.pass(150 * ms)
+		return c.readOnWaking(east, gateway)
+	}))
+}
+
+// A poll that spans the stop seems quick, and the node has seen too few others to know better.
+func TestANodeNoticesAStopInItsFirstHalfSecond(t *testing.T) {
+	farOne := func(p *plan) {
+		idle(p)
+		p.nodes = []world.Region{world.EUWest, world.EUCentral, world.USWest}
+	}
+	knownbug.Expect(t, "Y10", searchFor(t, 160, farOne, func(c *cluster) error {
+		far := c.in(world.USWest)[0]
+		c.pass(4 * second)
+		c.kill(far)
+		c.start(far)
+		c.pass(c.upTo(500 * ms))
+		c.freeze(far, 100*ms)
+		far.frozen.unnoticed = 100 * ms
+		c.pass(2 * noticeWithin)
+		own, hasTime := far.Clock().Now()
+		others, _ := c.in(world.EUWest)[0].Clock().Now()
+		if hasTime && own.Latest < others.Earliest {
+			return fmt.Errorf("%v is still %v behind what is past", far, others.Earliest.Sub(own.Latest))
+		}
+		return nil
+	}))
+}
+
+// One of two nodes holds three seats, so it takes its own clock for the cluster's time.
+func TestTheTimeKeeperOfTwoNodesWakesAboveWhatIsPast(t *testing.T) {
+	two := func(p *plan) {
+		idle(p)
+		p.nodes = []world.Region{world.USEast, world.USCentral}
+	}
+	knownbug.Expect(t, "Y10", symptomOf(t, two, func(c *cluster) error {
+		keeper := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.seats() > clock.Seats/2 })]
+		other := without(c.nodes, keeper)[0]
+		c.pass(4 * second)
+		c.freeze(keeper, base.MaxPause)
+		keeper.frozen.setBack = base.MaxPause // the guarantees leave out a cluster of two
+		c.wakeTo(keeper)
+		own, _ := keeper.Clock().Now()
+		others, _ := other.Clock().Now()
+		if own.Latest < others.Earliest {
+			return fmt.Errorf("%v woke %v behind what was past", keeper, others.Earliest.Sub(own.Latest))
+		}
+		return nil
+	}))
+}
