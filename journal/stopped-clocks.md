@@ -72,6 +72,7 @@ touches a key whose lease its gateway had at its start, its commit or its end.
 
 One of the first 500 seeds of `-episode migrations` then failed: 7310163, for
 [a lower bound that outlived a time server's stop](bugs/new-stopped-time-server-kept-its-lower-bound.md).
+So did one of the next 800: 7320763, for [a stop just above the stated limit](bugs/new-short-stop-went-unnoticed.md).
 
 ## The options
 

@@ -311,6 +311,22 @@ func TestAFrozenNodeFarFromTheOthersPutsItsTimeRight(t *testing.T) {
 	})
 }
 
+// A poll that spans the freeze lowers the quickest round trip, by which the node judges the later replies.
+func TestAFrozenNodeNoticesTheShortestPauseThatItMust(t *testing.T) {
+	farOne := func(p *plan) {
+		idle(p)
+		p.nodes = []world.Region{world.EUWest, world.USWest} // the first has three seats, so its Earliest does not lag
+	}
+	runScenario(t, farOne, func(c *cluster) {
+		far := c.in(world.USWest)[0]
+		for range 4 {
+			c.pass(4*second + c.upTo(second))
+			c.freeze(far, c.wayFromTimeServer(far)+noticeMargin)
+			c.pass(2 * noticeWithin)
+		}
+	})
+}
+
 // The far node's round trip is longer than the freeze, so no reply contradicts its lower bound on the frozen counter.
 // The restarted time server then copies that counter, and the two make a majority that is behind.
 func TestAFrozenTimeServerIsNotTakenToBeFurtherThanItIs(t *testing.T) {

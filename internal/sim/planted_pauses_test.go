@@ -28,6 +28,7 @@ var _ = plant([]plantedBug{
 		"s.from <= moment", "s.from < moment"},
 	{"a pause within a round trip goes unnoticed", "AFrozenNodeFarFrom", "cluster/clock/machine.go",
 		"case v.hasShifted(b):", "case false:"},
+	{"a poll that spans a pause hides it", "AFrozenNodeNoticesTheShortest", "cluster/clock/pauses.go", " + quickest/8", ""},
 	{"a paused time server keeps its lower bound", "AFrozenTimeServer", "cluster/clock/machine.go",
 		"if v.hasFallenBack(b) {", "if false {"},
 })

@@ -81,7 +81,9 @@ func (m *machine) settleSuspicion(now time.Duration) {
 // quickest round trip. A pause that is shorter than the round trip contradicts nothing, but does that. So, rarely, does
 // a link that is slow first one way and then the other.
 func (v *view) hasShifted(b bounds) bool {
-	return b.low.Add(v.quickestWith(b)/2) > v.bounds.advance(b.at).high.Add(shiftMargin)
+	quickest := v.quickestWith(b)
+	wayBack := quickest/2 + quickest/8 // polls that spanned the pause have lowered the quickest trip
+	return b.low.Add(wayBack) > v.bounds.advance(b.at).high.Add(shiftMargin)
 }
 
 // hasFallenBack reports whether a reply puts the counter below the view's lower bound, if its way out took half of the
