@@ -141,12 +141,16 @@ func TestTheEndOfALeaseIsWorkedOutAgainForNewVoters(t *testing.T) {
 	}
 }
 
+// A prepare is also stamped above the node's Earliest, which hides this rule unless that has fallen.
 func TestNoPrepareLandsBelowTheClosedTimestamp(t *testing.T) {
-	w := newStill(t)
-	w.serving()
-	closed := w.closeUpTo(time.Minute).Closed
-	if at := w.mustPrepare(firstTxn, writeOf("a")); at <= closed {
-		t.Errorf("it lands %v below reads that followers may have answered", closed.Sub(at))
+	for _, fallen := range []time.Duration{0, time.Second} {
+		w := newStill(t)
+		w.serving()
+		closed := w.closeUpTo(time.Minute).Closed
+		w.moveClock(time.Minute - fallen)
+		if at := w.mustPrepare(firstTxn, writeOf("a")); at <= closed {
+			t.Errorf("it lands %v below reads that followers may have answered", closed.Sub(at))
+		}
 	}
 }
 
