@@ -40,7 +40,7 @@ var _ = plant([]plantedBug{
 		"st.syncer.StepAge() > config.StalledAfter", "st.syncer.Age() > config.StalledAfter"},
 	{"a survivor that has left a range counts for it", "AnOverrideDoesNotCountOn", "kv/replica/repair/unsaferecovery.go",
 		"answer.Index = 1", ""},
-	{"a lease is relieved again at once", "ALeaseRestsBetween", "kv/replica/reshape/move.go", " && s.Loop.Now >= l.RestsTo", ""},
+	{"a lease is relieved again at once", "ALeaseThatComesBack", "kv/replica/reshape/move.go", " && s.Loop.Now >= l.RestsTo", ""},
 	{"replicas that are behind count as votes", "ReplicasThatAreBehind", "kv/replica/lease.go",
 		"e.Behind = l.behind()", ""},
 	{"keys with no survivor stay a gap", "AnOverrideStartsEmpty", "kv/replica/repair/gaps.go", "s.fill(gap, in.order)", "_ = gap"},

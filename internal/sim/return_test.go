@@ -130,6 +130,30 @@ func TestTheRegionThatGetsTheClientsIsSparedTheLeases(t *testing.T) {
 	})
 }
 
+// Here a change of home brings the lease back, as a second node would that took itself for the nearest.
+func TestALeaseThatComesBackFromItsReliefRests(t *testing.T) {
+	runScenario(t, manyRanges, func(c *cluster) {
+		nearest := c.pin(world.USCentral)
+		c.kill(c.in(world.USEast)[0])
+		c.pass(5 * second) // until all know that it is down
+		setHome := func(home world.Region) {
+			c.mustRun(func(ctx context.Context, n *node) error {
+				return n.Cluster().SetHome(ctx, base.Everything, home.String())
+			})
+		}
+		relieved := func() bool { return nearest.Stats().Leases == 0 }
+		setHome(world.USEast)
+		c.within(20*second, "it has handed the lease on", relieved)
+		setHome(world.USCentral)
+		c.within(20*second, "the lease is back", func() bool { return !relieved() })
+		setHome(world.USEast)
+		if c.pass(20 * second); relieved() {
+			c.fail("the lease has had no rest")
+		}
+		c.within(time.Minute, "it has handed the lease on again", relieved)
+	})
+}
+
 // A follower that is behind gets no live appends, so commits take the longer trip to the next region. That is no queue,
 // and must not make the leaseholder hold transactions back.
 func TestAFollowerThatIsBehindIsNotTakenForAQueue(t *testing.T) {

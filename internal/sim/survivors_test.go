@@ -31,7 +31,7 @@ func TestALeaseRestsThoughASurvivorHasForgottenItsLostHome(t *testing.T) {
 }
 
 // In this seed two of three survivors each take themselves for the nearest to a range's lost home. A change to the
-// protocol makes it another run, so a planted bug watches that it still gets there.
+// protocol makes it another run, so TestALeaseThatComesBackFromItsReliefRests guards the rule itself.
 func TestALeaseRestsBetweenTwoThatThinkThemselvesNearest(t *testing.T) {
 	const seed = 270039583
 	if result := run(seed, randomPlan(seed)); result.Err != nil {

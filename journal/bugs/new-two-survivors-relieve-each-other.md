@@ -12,7 +12,8 @@ Each node judges that by its own record of round trips, which nobody can measure
 ticked an idle range when that minute was over, so its lease stayed until the next write. It now asks for that tick:
 `TestAnIdleRangeIsTickedUntilItsRestEnds` in `kv/replica`.
 
-**Test.** `TestALeaseRestsBetweenTwoThatThinkThemselvesNearest` in `sim`, with a planted bug. The older planted bug "a lease is
+**Test.** `TestALeaseThatComesBackFromItsReliefRests` in `sim`, with a planted bug.
+`TestALeaseRestsBetweenTwoThatThinkThemselvesNearest` runs that seed, which by 09ce9c72 passed without the fix. The older planted bug "a lease is
 relieved by a guess" is gone, since this fix also ends the exchange that it caused. Its scenario and its rule are unchanged.
 
 **Cost.** Two such nodes may still exchange a lease once a minute. If such a handover fails, the next is a minute later.
