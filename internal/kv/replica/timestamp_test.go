@@ -45,3 +45,14 @@ func TestASpeculativeRecordGoesAboveOnlyWhatItMust(t *testing.T) {
 		}
 	}
 }
+
+// Another range has raised the first transaction's timestamp above that of its record here.
+func TestARecordGoesAboveTheLastCommitOfItsKey(t *testing.T) {
+	w := newStill(t)
+	w.serving()
+	w.mustPrepare(firstTxn, writeOf("a"))
+	w.ask(outcomeOf(firstTxn, soon, "a"))
+	if at := w.mustPrepare(secondTxn, writeOf("a")); at <= soon {
+		t.Errorf("it lands %v below that commit", soon.Sub(at))
+	}
+}
