@@ -12,3 +12,5 @@ Status: fixed.
 **Test.** `TestNodesWithLimitsOfTheirOwnCheckpointOutOfStep` in `server/core`.
 
 **Cost.** A restart applies up to a quarter more log. [Priorities](../priorities.md) has the rest of that soak.
+
+The test was seen to fail with the jitter only under the default limits.

@@ -14,3 +14,5 @@ back, and stores no manifest or segment. [The options](../backups.md#one-history
 
 **Cost.** One more small file, written and read once, for each segment and backup. A commit too, if the last turn was through
 another process.
+
+[A later attack](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -26,3 +26,5 @@ cold start, which opens an epoch. The slot also goes on refusing the last point 
 
 **Cost.** No further commit. After a cold start, a good position that another node gave out is refused until the slot has
 been used or advanced. A second reader that streams from the slot first moves the mark, as it takes the consumer's changes.
+
+[A second reading](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -23,3 +23,5 @@ first stream, all tables get trails. A publication that a consumer turns to late
 
 **Cost.** Such tables are read twice, first to count their rows. Making any slot waits for the other nodes as a schema
 change does.
+
+[A later attack](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -15,3 +15,5 @@ whose gossip it never heard. A survivor of a failover has both the entry and the
 
 **Cost.** Those ranges show their slower followers as behind until the next entry. That entry was due anyway, to call the
 range fully replicated.
+
+[A second reading](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -16,3 +16,5 @@ by a sixteenth. This, jitter and drift all added to the margin of 5 ms.
 quick. The node then has no time for one round trip.
 
 **Wrong guesses.** The stated limit was taken from the margin alone, and the simulator excused any stop of up to 80 ms.
+
+[A second reading](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

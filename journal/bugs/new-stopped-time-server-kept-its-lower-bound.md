@@ -18,3 +18,5 @@ always safe.
 
 **Wrong guesses.** [The first design](../stopped-clocks.md) saw that a stop within a round trip contradicts no bound, but
 mended only the stopped node's upper bounds.
+
+[A second reading](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

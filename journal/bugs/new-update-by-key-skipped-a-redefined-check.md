@@ -14,3 +14,5 @@ dropped together with its conditions.
 **Test.** The end of `checks_that_stop_holding.sql`, and `TestAnUpdateThatCommutesTriesTheConditionsOfACaseThatAddsNothing` in `sql`.
 
 **Cost.** Under such a CHECK an update commutes only once its node has seen the row.
+
+[A later attack](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

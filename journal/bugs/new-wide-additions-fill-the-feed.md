@@ -14,3 +14,5 @@ in order, and are decoded again as they are sent. That node now takes 280 MB.
 **Test.** `TestManyAdditionsToAWideRowAreNotAllInMemoryAtOnce` in `sql/feed`. Its events took 398 MiB with nothing deferred.
 
 **Cost.** Such a row is decoded twice. Narrow ones, such as a ledger's accounts, are not.
+
+[A second reading](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -23,3 +23,5 @@ before it, and one from the instant at which the node noticed gives no time (`cl
 **Cost.** Those four may wait for a trip to the nearest other time server. The LSN has to wait until it is past anyway.
 
 **Wrong guess.** The stale read looked like lagging time servers that had added up to a majority. A trace showed replies with a round trip of zero.
+
+[A second reading](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -20,3 +20,5 @@ deposit that committed while it waited gave it `40001`. The change now asks for 
 
 **Also looked at.** An UPDATE whose WHERE fails, and `DO NOTHING` on a row that exists, lock nothing in PostgreSQL either. A plain
 INSERT orders no later draws if it is sent whole. That shows only if the row is deleted again before a rival with the same key commits.
+
+[A later attack](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -32,3 +32,6 @@ back, and a plain `SET` strikes its name out (`plain_set_in_a_routine.sql`).
 **Test.** `sql/scopes_test.go`, and `settings_end_with_their_scope.sql` in `sql/sqltest`.
 
 **Cost.** A transaction cannot read both the past and the present. It never could, but it used not to say so.
+
+[A later attack](ruled-out/attacks-on-the-later-fixes.md) found that `SET CONSTRAINTS` beside a key still used it up.
+That is fixed, and `TestALoneSetLocalUsesNoKey` has it.

@@ -25,3 +25,5 @@ within 16 hours of it, and a date under any DateStyle. With one unique index for
 named the morning's updated the evening's row, where PostgreSQL gives `23505`. The plan now keeps every index that could fit, and each
 run reads the literals under its own settings (`exec.Index.IsInferred`). That costs only upserts whose literals need it a reading of
 them for each row. The test is `arbiters_under_each_setting.sql`.
+
+[A later attack](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -18,3 +18,5 @@ An index that may hold results of the C library notes a digest of them, and a no
 Nothing was run on arm64.
 
 **Cost.** New rules for a zone need a new build, and all nodes stopped. The digest is of a sample, so it can miss a rare difference.
+
+`TestABinaryWithOtherTimeZonesIsRefused` was seen to fail without the check in the handshake.

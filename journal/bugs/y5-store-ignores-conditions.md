@@ -17,3 +17,5 @@ tried too, since its manifests and rotations race as well. `single_writer=true` 
 
 **Cost.**
 Two or three requests for each command.
+
+[A later attack](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.

@@ -31,3 +31,5 @@ in `sql/feed`.
 **Cost.** The changes of transactions with over 1,022 have other LSNs than under 85308f66, so Debezium must not be in
 the middle of one at the upgrade. A stream reads again what its consumer has stored and not confirmed. Advancing a slot
 cannot see what it skips, so it counts all the LSNs of that time as taken, and of half a second before.
+
+[A second reading](ruled-out/attacks-on-the-later-fixes.md) found no fault in this fix.
