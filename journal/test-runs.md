@@ -380,6 +380,37 @@ Every change to an existing fault test since 415a7ea9 was read, and none asks fo
 cap that a real process has, and one planted bug has moved to a test that catches it. The failover with 60,000 ranges and the losses at 70% of
 the peak were not part of this check.
 
+## The check of 09ce9c72
+
+[The checks before it](check-of-the-new-data-path.md) have a page of their own. These ran once each, on five cores that they
+shared with builds. The load average reached 63, and 5 to 9% of the relay's writes were late. No payment hung.
+
+| Check | Seed | Result |
+| --- | --- | --- |
+| `ledger all` | 451000001 | passed; 12,973 payments committed |
+| `ledger moving` | 451000002 | passed; 9,437 |
+| `ledger groups` | 451000003 | passed; 8,657 |
+| `ledger adds` | 451000004 | passed; 6,474 |
+| `ledger calm` | 451000005 | passed; 3,172 |
+| `power-loss` | 451000011 | passed; 7 rounds, 50,194 transfers |
+| `regionfast verify` | 451000021 | every promise kept |
+| The same with empty disks and lost regions, on a draft of b7e55ebe | 451000022 | every promise kept |
+| Clause D78 | | passed; 13,976 sessions in 763 MiB |
+| 150 seeds of the simulator, on a draft of 1d989eb8 | from 451100001 | passed |
+| `TestGroupsDoNotWaitForASlowMember`, on that draft | 1 to 200 | passed; [its rare failure](bugs/new-hot-rows-pause.md) stays open |
+| 120 seeds with `-episode migrations`, at eac80489 | from 451200001 | passed |
+
+**Planted bugs.** All 78 of `kv/replica` and all 16 of `consensus` were caught. The run was stopped after 348 of the
+simulator's 381, 192 of the 206 safety rules and 0 of the clock's 31. Three were missed, and are now caught:
+
+- "No prepare lands below the closed timestamp" was hidden, since prepares are now stamped above `Earliest` too.
+- "a lease is relieved again at once" rested on one seed, which had become another run.
+- "an outcome does not raise the mark" passed its scenario, and now has a test in `kv/replica`.
+
+Four more met a limit of five minutes that only this run had. "a gateway recovers its own large commit" and "a merge drops the
+outcomes" were then caught by their own scenarios. "unknown outcome reported as failure" was caught by a scenario, and its random
+seeds were not finished. "an outcome passes for the left's" has no verdict.
+
 ## Sick disks, restarts and steady updates
 
 Five nodes with the real round trips, on one machine of 8 cores, at 81714e0 unless it says otherwise. For the disks, the node with ten of twenty leases had a file system of its own, of 1 GiB,
