@@ -407,9 +407,9 @@ simulator's 381, 192 of the 206 safety rules and 0 of the clock's 31. Three were
 - "a lease is relieved again at once" rested on one seed, which had become another run.
 - "an outcome does not raise the mark" passed its scenario, and now has a test in `kv/replica`.
 
-Four more met a limit of five minutes that only this run had. "a gateway recovers its own large commit" and "a merge drops the
+Five more met a limit of five minutes that only this run had. "a gateway recovers its own large commit" and "a merge drops the
 outcomes" were then caught by their own scenarios. "unknown outcome reported as failure" was caught by a scenario, and its random
-seeds were not finished. "an outcome passes for the left's" has no verdict.
+seeds were not finished. "an outcome passes for the left's" and "a record goes below its keys' versions" have no verdict.
 
 ## Sick disks, restarts and steady updates
 
