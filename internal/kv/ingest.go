@@ -11,7 +11,7 @@ const (
 	AnyKeys Vacancy = iota
 	// AbsentKeys must have no row, as for Absent.
 	AbsentKeys
-	// UnwrittenKeys must also have no version after Options.At, as for Unwritten.
+	// UnwrittenKeys must also have no version after Options.At, not even a deletion.
 	UnwrittenKeys
 )
 

@@ -269,9 +269,6 @@ const (
 	// Absent is Lock for a key that is about to be inserted. Under Optimistic it reports that there is no row,
 	// unless this transaction knows of one.
 	Absent
-	// Unwritten assumes that the key has no row, and has not been written since Options.At, not even to delete one.
-	// It needs Optimistic, and a key that the transaction has not used otherwise.
-	Unwritten
 	// Queue takes the exclusive lock of a key that is used for nothing else, only so as to take turns. Commit does
 	// not check that it is still held.
 	Queue

@@ -11,6 +11,7 @@ import (
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/kv/rpc"
+	"regionfast/internal/kv/sorted"
 	"regionfast/internal/sim/world"
 )
 
@@ -78,9 +79,11 @@ func TestAKeyWhoseNothingWasDeletedIsNotUnwritten(t *testing.T) {
 			_ = host.Sleep(t.Context(), n.process, second) // or its record would be in the way
 			txn := n.DB().Begin(kv.Options{At: at, Optimistic: true})
 			if err == nil {
-				err = txn.Do(t.Context(), []kv.Op{{Kind: kv.Unwritten, Key: "x"}})
+				var entry sorted.Builder
+				entry.Add("x", c.newRow(1), 0)
+				err = txn.Ingest(entry.Sort().Block, kv.UnwrittenKeys)
 			}
-			if txn.Put("x", c.newRow(1)); err == nil {
+			if err == nil {
 				err = txn.Commit(t.Context())
 			}
 			if !errors.Is(err, kv.ErrConflict) && !errors.Is(err, kv.ErrWrongAssumption) { // either way it has not committed

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -49,7 +48,7 @@ func (s *Session) copy(n *pg.CopyStmt, source string, at *step) (string, error) 
 const copyRows, copyBytes = 16384, 8 << 20
 
 // copyFrom keeps the data that it reads, so that it can be run again, and so can assume that its keys are
-// free: a COPY of any size commits in one round.
+// free, and commit in one round. Only one that is too large for that does not: see copyroute.go.
 func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string, at *step) (rows int64, err error) {
 	var fields []types.Field
 	p, err := resolved(s, func() (p *exec.Plan, err error) {
@@ -69,7 +68,7 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 		err = cmp.Or(s.permitPlan(p), options.CheckColumns(names), s.mayWrite(p.Writes))
 	}
 	if err == nil && at.copied == nil {
-		at.copied = &copyData{account: &s.account}
+		at.copied = &copyData{account: &s.account, binary: options.Binary}
 		at.copied.from, s.lost = s.client.CopyIn(options.Binary, len(fields))
 		s.copiedIn = true
 		s.runner.holdFromStart()
@@ -80,8 +79,22 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	if err != nil {
 		return 0, err
 	}
-	at.copied.next = 0
-	in := &copyInput{s: s, table: n.Relation.Relname, fields: fields, reader: copyio.NewReader(at.copied, options, names)}
+	if !at.copied.rewind() {
+		return 0, errCopyRestarted
+	}
+	in := &copyInput{s: s, table: n.Relation.Relname, fields: fields, data: at.copied}
+	in.reader = copyio.NewReader(in.data, options, names)
+	switch route, err := in.route(p); {
+	case err != nil:
+		return 0, err
+	case route == inBlocks:
+		return in.ingestAll(p)
+	case route == intoNewSpace:
+		return in.loadAll(p, func(scope catalog.Scope) (*exec.Plan, error) {
+			p, _, err := plan.CopyFrom(plan.Options{Scope: scope, Text: source}, n)
+			return p, err
+		})
+	}
 	return in.insertAll(p)
 }
 
@@ -90,6 +103,7 @@ type copyInput struct {
 	s      *Session
 	table  string
 	fields []types.Field
+	data   *copyData
 	reader *copyio.Reader
 
 	// These are the batch that is being written.
@@ -104,23 +118,37 @@ func (in *copyInput) insertAll(p *exec.Plan) (rows int64, err error) {
 	// A row may refer to one of the same table that comes much later, and triggers must see one statement.
 	together := p.Calls || refersToItself(s.Scope(), p.Targets)
 	start := s.Txn().Savepoint()
-	defer in.share.Release(&s.account)
+	rows, err = in.eachBatch(together, func() (int64, error) { return in.insertBatch(p) })
+	if err != nil {
+		s.Txn().RollbackTo(start)
+	}
+	return rows, err
+}
+
+// eachBatch calls insert for each batch of rows, or once for all, and adds up its counts.
+func (in *copyInput) eachBatch(all bool, insert func() (int64, error)) (rows int64, err error) {
+	defer in.share.Release(&in.s.account)
 	for more := true; more; {
-		if more, err = in.readBatch(together); err != nil {
+		if more, err = in.readBatch(all); err != nil {
 			return 0, err
 		}
-		s.run.InputRow = 0
-		count, err := s.runPlan(p, nil, in.values, nil)
+		count, err := insert()
 		if err != nil {
-			s.Txn().RollbackTo(start)
-			if row := s.run.InputRow; row > 0 {
-				err = in.at(in.lines[row-1], "", err)
-			}
 			return 0, err
 		}
 		rows += count
 	}
 	return rows, nil
+}
+
+func (in *copyInput) insertBatch(p *exec.Plan) (int64, error) {
+	s := in.s
+	s.run.InputRow = 0
+	count, err := s.runPlan(p, nil, in.values, nil)
+	if row := s.run.InputRow; err != nil && row > 0 {
+		err = in.at(in.lines[row-1], "", err)
+	}
+	return count, err
 }
 
 // readBatch parses the next rows, or all that are left.
@@ -211,40 +239,6 @@ func refersToItself(in catalog.Scope, tables []*catalog.Table) bool {
 	return slices.ContainsFunc(tables, func(t *catalog.Table) bool {
 		return slices.ContainsFunc(t.ForeignKeys, func(key *catalog.ForeignKey) bool { return written[key.Parent] })
 	})
-}
-
-// copyData is the client's side of COPY FROM, as a reader that can start over.
-type copyData struct {
-	from    io.Reader
-	err     error // that from has ended with
-	chunks  [][]byte
-	next    int // the chunk to read
-	account *budget.Account
-	share   budget.Share // covers bytes
-	bytes   int
-}
-
-func (d *copyData) Read(p []byte) (int, error) {
-	if d.next == len(d.chunks) && d.err == nil {
-		const chunkBytes = 48 // apart from its data
-		var n int
-		n, d.err = d.from.Read(p)
-		d.chunks = append(d.chunks, bytes.Clone(p[:n]))
-		d.bytes = d.bytes + n + chunkBytes
-		if err := d.share.Cover(d.account, d.bytes); err != nil {
-			d.err = err
-		}
-	}
-	if d.next == len(d.chunks) {
-		return 0, d.err
-	}
-	n := copy(p, d.chunks[d.next])
-	if rest := d.chunks[d.next][n:]; len(rest) > 0 {
-		d.chunks[d.next] = d.chunks[d.next][:n]
-		d.chunks = slices.Insert(d.chunks, d.next+1, rest)
-	}
-	d.next++
-	return n, nil
 }
 
 func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) (int64, error) {

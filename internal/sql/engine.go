@@ -80,6 +80,7 @@ type Engine struct {
 
 	maxBorrowedTurn time.Duration // the constant, but in tests
 	borrowers       borrowers
+	loadSizes       loadSizes
 	maxCatalogBytes int64 // as it is stored: see checkCatalogSize
 
 	notifications *notify.Hub
@@ -125,6 +126,7 @@ func NewEngine(config Config) *Engine {
 	e.statistics = statistics.NewCollector(config.DB, config.Cluster)
 	e.budget.Limit = cmp.Or(config.StatementMemory, config.Memory/2)
 	e.largePage.Bytes = int(config.Memory / 16)
+	e.loadSizes = loadSizesFor(e.budget.Limit)
 	e.maxCatalogBytes = max(config.Memory/32, 16<<20)
 	e.routines.Limit = int(max(config.Memory/32, 32<<20))
 	e.statements.pool = &e.budget

@@ -84,7 +84,7 @@ func checkIndexes(c conn, db kv.DB, name string) {
 		c.t.Errorf("%s still has trials", name)
 	}
 	for _, index := range table.Indexes {
-		p, err := plan.Backfill(c.Scope(), table, index, nil)
+		p, err := plan.Backfill(c.Scope(), table, index)
 		if err != nil || index.Building {
 			c.t.Fatalf("%s is not built: %v", index.Name, err)
 		}

@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/kv/retry"
 	"regionfast/internal/sql/audit"
 	"regionfast/internal/sql/backfill"
+	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
@@ -228,14 +229,20 @@ func (e *Engine) adopt(ctx context.Context, job ddl.Job) {
 
 // backfill gives a table's old rows their entries in an index.
 func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *catalog.Index) error {
-	p, err := plan.Backfill(scope, table, index, nil)
+	p, err := plan.Backfill(scope, table, index)
 	if err != nil {
 		return err
 	}
 	e := s.engine
+	var share budget.Share
+	defer share.Release(&s.account)
+	config, err := s.bulkConfig(&share)
+	if err != nil {
+		return err
+	}
 	return backfill.Run(s.env.Context, backfill.Job{
 		Table: table, Index: index,
-		DB: e.config.DB, Cluster: e.config.Cluster, Catalog: e.catalog, Queueing: e.config.Queueing,
+		DB: e.config.DB, Catalog: e.catalog, Bulk: config,
 		NewIndexer: func(ctx context.Context) (*exec.Indexer, func()) {
 			twin := s.twin(ctx) // for the functions that the index calls
 			twin.definer = table.OwnerID()

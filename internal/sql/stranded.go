@@ -38,6 +38,7 @@ func (e *Engine) deleteStranded(key base.Key) {
 
 func (e *Engine) watchStranded(ctx context.Context) {
 	for sleep.For(ctx, strandedIdleFor) == nil {
+		e.endSilentLoads(ctx, strandedIdleFor)
 		e.resumeStranded(ctx, strandedIdleFor)
 	}
 }

@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -33,8 +34,9 @@ type transaction struct {
 	number     int64      // for txid_current, or zero until that is called
 	tried      bool       // it may have announced pending elements
 	stranded   []base.Key // of the notes that it has made with catalog.Strand, some perhaps undone
-	exported   bool       // others may read at its snapshot, which therefore stays
-	stale      bool       // it reads with bounded staleness, or will if it starts now
+	loads      []ownLoad
+	exported   bool // others may read at its snapshot, which therefore stays
+	stale      bool // it reads with bounded staleness, or will if it starts now
 
 	staleness time.Duration  // the bound under which it has begun to read
 	imported  base.Timestamp // the snapshot that SET TRANSACTION SNAPSHOT has named, or zero
@@ -44,6 +46,8 @@ type transaction struct {
 	key    string
 	keyAt  kv.Savepoint // just before the key was written
 	doomed error        // why it must never commit, whatever savepoint it returns to
+	// explainOccupied, if not nil, gives the error for keys that it has ingested, and that were not vacant.
+	explainOccupied func(*kv.OccupiedError) error
 
 	sets int // how many of its statements are SET or RESET
 
@@ -376,6 +380,9 @@ func (s *Session) commit() error {
 		s.writeOwnPositions()
 		err = s.locks.GuardAdvisory()
 	}
+	if err == nil && t.loads != nil {
+		err = s.completeLoads()
+	}
 	if err == nil && t.kv != nil {
 		err = s.pin.Prepare(s.env.Context, t.kv, s.engine.wideSlots.mayExist())
 	}
@@ -390,6 +397,9 @@ func (s *Session) commit() error {
 		err = t.kv.Commit(s.env.Context)
 		s.committing.Store(false)
 	}
+	if occupied, ok := errors.AsType[*kv.OccupiedError](err); ok && t.explainOccupied != nil {
+		err = t.explainOccupied(occupied)
+	}
 	if err == nil && s.runner.gaps() > 0 {
 		err = s.runner.fillGaps()
 	}
@@ -399,6 +409,9 @@ func (s *Session) commit() error {
 	}
 	if before, after := s.pin.Committed(), s.pin.Snapshot(); !before.Same(after) {
 		t.tried = false
+		if t.loads != nil {
+			before = s.pin.WithoutLoads()
+		}
 		s.engine.schemaChanged(before, after)
 		for _, key := range t.stranded {
 			go s.engine.deleteStranded(key)
@@ -445,6 +458,7 @@ func (s *Session) release() {
 	if t.tried {
 		s.engine.endPendingElements()
 	}
+	s.endLoads()
 	t.kv = nil
 	t.portals = nil
 	t.tried = false

@@ -306,8 +306,6 @@ func (t *txn) answerLocally(op *kv.Op) bool {
 		t.answer(op, value)
 	case t.options.Optimistic && op.Kind == kv.Delta:
 		t.record(write{key: op.Key, delta: op.Delta, after: op.After})
-	case op.Kind == kv.Unwritten:
-		t.absent, t.reads = append(t.absent, op.Key), append(t.reads, read{span: base.Point(op.Key)})
 	case t.options.Optimistic && op.Kind == kv.Absent && !changed:
 		t.absent = append(t.absent, op.Key)
 	default:

@@ -3,6 +3,7 @@ package sorted
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 	"unsafe"
@@ -52,6 +53,14 @@ func grow[T any](s []T, room int) []T {
 // Len returns the number of rows.
 func (b *Builder) Len() int { return len(b.tags) }
 
+// All yields the rows in the order in which they were added. They are valid until Reset.
+func (b *Builder) All() iter.Seq2[base.Key, []byte] {
+	return Block{stringOf(b.offsets), stringOf(b.data)}.All()
+}
+
+// Reset empties the builder, and keeps its memory.
+func (b *Builder) Reset() { *b = Builder{offsets: b.offsets[:0], data: b.data[:0], tags: b.tags[:0]} }
+
 // RowOverhead is about what a row takes while it is sorted, apart from its key and its value.
 const RowOverhead = 40
 
@@ -60,8 +69,8 @@ type Run struct {
 	// Block has the first row that was added with each key, and Tags has their tags.
 	Block
 	Tags []int64
-	// Repeat is the first row that was added with the key of an earlier one, or nil.
-	Repeat *Repeat
+	// Repeats are the other rows, in the order in which they were added.
+	Repeats []Repeat
 }
 
 // Repeat is a row that a Run leaves out.
@@ -103,10 +112,10 @@ func (b *Builder) Sort() (run Run) {
 	offsets := make([]byte, offsetBytes, len(b.offsets))
 	data := make([]byte, 0, len(b.data))
 	run.Tags = make([]int64, 0, len(places))
-	repeat := len(places)
+	var repeats []int
 	for i, p := range places {
 		if before := places[max(i-1, 0)]; i > 0 && p.low == before.low && rows.Key(p.row) == rows.Key(before.row) {
-			repeat = min(repeat, p.row)
+			repeats = append(repeats, p.row)
 			continue
 		}
 		data = append(data, rows.data[rows.start(p.row):rows.start(p.row+1)]...)
@@ -114,9 +123,10 @@ func (b *Builder) Sort() (run Run) {
 		run.Tags = append(run.Tags, b.tags[p.row])
 	}
 	run.Block = Block{stringOf(offsets), stringOf(data)}
-	if repeat < len(places) {
+	slices.Sort(repeats)
+	for _, repeat := range repeats {
 		key, value := rows.Row(repeat)
-		run.Repeat = &Repeat{key, value, b.tags[repeat]}
+		run.Repeats = append(run.Repeats, Repeat{key, value, b.tags[repeat]})
 	}
 	return run
 }

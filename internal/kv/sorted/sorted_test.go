@@ -32,19 +32,19 @@ func keysOf(b Block) (keys []base.Key) {
 func anyRun(t *testing.T, r *rand.Rand) (Run, map[base.Key]int64) {
 	var b Builder
 	first := map[base.Key]int64{}
-	repeat := int64(-1)
+	var repeats []int64
 	for tag := range r.Int64N(40) {
 		key := anyKey(r)
 		b.Add(key, fmt.Append(nil, tag), tag)
 		if _, seen := first[key]; !seen {
 			first[key] = tag
-		} else if repeat < 0 {
-			repeat = tag
+		} else {
+			repeats = append(repeats, tag)
 		}
 	}
 	run := b.Sort()
-	if run.Repeat == nil != (repeat < 0) || run.Repeat != nil && run.Repeat.Tag != repeat {
-		t.Fatalf("the first repeat is %v, and not row %d", run.Repeat, repeat)
+	if !slices.EqualFunc(run.Repeats, repeats, func(r Repeat, tag int64) bool { return r.Tag == tag }) {
+		t.Fatalf("the repeats are %v, and not the rows %d", run.Repeats, repeats)
 	}
 	return run, first
 }

@@ -109,9 +109,6 @@ func (t *Txn) local(op *kv.Op) bool {
 		fallthrough
 	case kv.Lock:
 		ok = mine || op.Kind == kv.Absent && ok && t.mode.isOptimistic()
-	case kv.Unwritten:
-		e.Read = true
-		ok = true
 	case kv.Queue:
 		ok = mine
 		e.LockedAt = 0

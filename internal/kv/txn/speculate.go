@@ -66,7 +66,7 @@ func (t *Txn) screen(ops []kv.Op) error {
 		op := &ops[i]
 		// The workers of a queue would all choose the same job, as none would see the others' locks.
 		needsRealLock := op.Wait == kv.SkipLocked || op.Kind == kv.Queue
-		if needsRealLock || op.Kind == kv.Unwritten || op.Kind != kv.Get && !t.mode.isOptimistic() {
+		if needsRealLock || op.Kind != kv.Get && !t.mode.isOptimistic() {
 			return t.forgoSpeculation()
 		}
 		if op.Kind == kv.Lock {

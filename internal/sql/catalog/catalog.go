@@ -136,6 +136,8 @@ type Table struct {
 	IdentityIndex ID   `json:",omitempty"`
 	// Truncations changes with each TRUNCATE that a change feed could not tell from the rows.
 	Truncations uint32 `json:",omitempty"`
+	// Loaded is nil unless the table has had its rows from a Load.
+	Loaded *Loaded `json:",omitempty"`
 	// Audited says that statements which write the table, or its partitions, go into the audit log.
 	Audited bool `json:",omitempty"`
 

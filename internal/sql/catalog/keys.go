@@ -19,13 +19,14 @@ import (
 //	space 0     'a' advisory locks | 'c' the cluster's settings | 'g' stranded rows | 'h' locks' tokens |
 //	            'l' objects' locks | 'o' objects | 's' sequences | 't' the turn to change the catalog |
 //	            'v' the catalog's version | 'p' kv.PlacePrefix |
-//	            'd' the last note for change feeds | 'e' tables' gates | 'f' their closings
+//	            'd' the last note for change feeds | 'e' tables' gates | 'f' their closings | 'b' the notes of loads
 //	a row       space, index number, primary key                 ->  the other columns
 //	... guest   its Area, first column, tag, rest of the key     ->  the other columns (see group.go)
 //	an entry    space, index number, indexed values, primary key ->  how long that primary key is
 //	... unique  space, index number, indexed values              ->  the primary key
 const (
 	advisoryPrefix = kv.FirstSQLKey + "a"
+	loadPrefix     = kv.FirstSQLKey + "b"
 	gatePrefix     = kv.FirstSQLKey + "e"
 	closingPrefix  = kv.FirstSQLKey + "f"
 	tokenPrefix    = kv.FirstSQLKey + "h"
@@ -135,6 +136,16 @@ func (t *Table) Entry(indexed []byte, unique bool, rowKey base.Key) (base.Key, [
 		return base.Key(indexed), row.Append(nil, row.Field{Kind: row.Opaque, Bytes: []byte(suffix)})
 	}
 	return base.Key(indexed) + suffix, row.Append(nil, row.Field{Kind: row.Integer, Int: int64(len(suffix))})
+}
+
+// AppendEntry is Entry, but appends the rest of the key and then the value. It also returns the length of the key.
+func (t *Table) AppendEntry(indexed []byte, unique bool, rowKey base.Key) (_ []byte, keyBytes int) {
+	suffix := rowKey[len(t.Primary.prefix):]
+	if unique {
+		return row.Append(indexed, row.Field{Kind: row.Opaque, Bytes: []byte(suffix)}), len(indexed)
+	}
+	indexed = append(indexed, suffix...)
+	return row.Append(indexed, row.Field{Kind: row.Integer, Int: int64(len(suffix))}), len(indexed)
 }
 
 // RowKeyOf returns the key of the row that an entry of a secondary index points to.
@@ -308,7 +319,8 @@ func Difference(before, after *Snapshot) (bounds []base.Key, garbage []base.Span
 	old := bySpace(before)
 	now := bySpace(after)
 	for _, space := range slices.Sorted(maps.Keys(now)) {
-		if space >= before.counters.NextSpace && space < after.counters.NextSpace {
+		isNew := space >= before.counters.NextSpace || old[space] == nil // a Load reserves its spaces beforehand
+		if isNew && space < after.counters.NextSpace {
 			old[space] = &Table{Space: space, Primary: new(Index)}
 			bounds = append(bounds, now[space].Span().Start, now[space].Span().End)
 		}

@@ -73,6 +73,19 @@ func (s *Snapshot) WithPendingElement(table ID, trial PendingElement) *Snapshot 
 // Announce commits a snapshot that differs from Committed only in its pending elements. It does so gently, and apart
 // from the pin's transaction, which must be Locked.
 func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
+	return p.announce(ctx, next, func(kv.Txn) {})
+}
+
+// unlessAmbiguous takes the error of a step's commit. Of the client's own transaction, nothing is in doubt.
+func unlessAmbiguous(err error) error {
+	if errors.Is(err, kv.ErrAmbiguous) {
+		return fmt.Errorf("%w: a step of the schema change did not end in time", kv.ErrUnavailable)
+	}
+	return err
+}
+
+// announce is Announce, with more writes in the same commit.
+func (p *Pin) announce(ctx context.Context, next *Snapshot, also func(kv.Txn)) error {
 	// A barrier waits only for a table's writers, and those whom a materialized view is closed to only read it. So the
 	// catalog's lease must end their commits.
 	gently := func(was, _ *Table) bool { return !was.IsMaterialized() }
@@ -80,11 +93,10 @@ func (p *Pin) Announce(ctx context.Context, next *Snapshot) error {
 	defer txn.Rollback()
 	err := write(ctx, txn, p.cached.Snapshot, next, gently)
 	if err == nil {
-		err = txn.Commit(ctx)
+		also(txn)
+		err = unlessAmbiguous(txn.Commit(ctx))
 	}
-	if errors.Is(err, kv.ErrAmbiguous) { // of the client's own transaction, nothing is in doubt
-		return fmt.Errorf("%w: a step of the schema change did not end in time", kv.ErrUnavailable)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	current, err := p.store.Reload(ctx)

@@ -53,11 +53,12 @@ type Pin struct {
 	minReadTime base.Timestamp // the transaction must not read rows at a timestamp below this
 	raised      bool           // floor has risen since the transaction's snapshot was last compared with it
 
-	private *Snapshot // once the transaction has locked the catalog, what it has made of it
-	tried   []*Table  // those of cached that have the transaction's pending elements
-	online  bool
-	change  kv.Guard  // once Prepare has put changes of the catalog into the transaction
-	asFound *Snapshot // private as Lock made it, before any statement changed it
+	private  *Snapshot // once the transaction has locked the catalog, what it has made of it
+	tried    []*Table  // those of cached that have the transaction's pending elements
+	numbered []*Table  // see KeepNumbers
+	online   bool
+	change   kv.Guard  // once Prepare has put changes of the catalog into the transaction
+	asFound  *Snapshot // private as Lock made it, before any statement changed it
 	// turns are the statements that have changed how written tables are published, by their place among the writes.
 	turns   map[kv.Savepoint]turn
 	editing *EditStart          // of the last statement that has begun to change the catalog
@@ -551,7 +552,11 @@ func (p *Pin) Lock(ctx context.Context, txn kv.Txn, wait kv.WaitPolicy) error {
 
 // Change makes a snapshot, which comes from the present one or an earlier, the transaction's catalog.
 func (p *Pin) Change(next *Snapshot) {
-	for _, tried := range p.tried { // a pending element's keys stay in use, even if its statement is undone
+	// The keys of pending elements and of loads stay in use, even if their statements are undone.
+	if reserved := p.cached.counters.NextSpace; next.counters.NextSpace < reserved {
+		next = next.withNextSpace(reserved)
+	}
+	for _, tried := range slices.Concat(p.tried, p.numbered) {
 		if t := Get[*Table](next, tried.ID); t != nil && t.LastIndex < tried.LastIndex {
 			t = t.Clone()
 			t.LastIndex = tried.LastIndex

@@ -24,11 +24,15 @@ var StrandedSpan = base.Prefix(strandedPrefix)
 
 // Strand puts a note of a table's rows in the transaction that drops or replaces them, and returns its key.
 func Strand(txn kv.Txn, t *Table) base.Key {
+	key := strandedKey(t)
+	txn.Put(key, strandedNote(t))
+	return key
+}
+
+func strandedNote(t *Table) []byte {
 	member := t.Primary.member
 	assert.That(member != row.Member{}, "the rows of %q cannot be told from its group's", t.Name)
-	key := strandedKey(t)
-	txn.Put(key, encode(stranded{Area: t.Area(), Shape: member.Shape, Tag: []byte(member.Tag)}))
-	return key
+	return encode(stranded{Area: t.Area(), Shape: member.Shape, Tag: []byte(member.Tag)})
 }
 
 func strandedKey(t *Table) base.Key {

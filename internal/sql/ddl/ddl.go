@@ -55,6 +55,7 @@ type Session interface {
 	// Alone reports whether the statement is all of its transaction, so that another one sees the same rows.
 	Alone() bool
 	Migration
+	Loading
 }
 
 // change is one statement in progress.

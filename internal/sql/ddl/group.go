@@ -67,14 +67,8 @@ func Regroup(s Session, table, with catalog.ID) error {
 // returns nil. Unlike Regroup it leaves the secondary indexes where they are.
 func SeparateIfEmpty(s Session, table catalog.ID) (separated *catalog.Table, err error) {
 	err = do(s, func(d *change) {
-		primary := d.groupable(table).Primary
-		for rest := primary.Span(); !rest.Empty(); {
-			rows, after, err := primary.Scan(d.Env().Context, d.Txn(), rest, 1)
-			check(err)
-			if len(rows) > 0 {
-				return
-			}
-			rest = after
+		if d.hasRows(d.groupable(table)) {
+			return
 		}
 		separated = d.edit(table, func(t *catalog.Table) {
 			t.LastIndex++

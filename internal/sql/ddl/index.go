@@ -170,16 +170,6 @@ func (d *change) addDeferrable(t *catalog.Table, index *catalog.Index, fill bool
 	}
 }
 
-// fillIndex gives the rows their entries within the transaction.
-func (d *change) fillIndex(t *catalog.Table, index *catalog.Index) {
-	for rest := t.Primary.Span(); !rest.Empty(); {
-		rows, after, err := t.Primary.Scan(d.Env().Context, d.Txn(), rest, 0)
-		check(err)
-		check(WhileIndexing(d.runAsOwner(t, must(plan.Backfill(d.Scope(), t, index, rows)))))
-		rest = after
-	}
-}
-
 // WhileIndexing rewords a duplicate key that was found in rows that were already there.
 func WhileIndexing(err error) error {
 	if e, ok := err.(*sqlerr.Error); ok && e.Code == sqlerr.UniqueViolation {

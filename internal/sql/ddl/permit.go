@@ -114,16 +114,16 @@ func (d *change) runAsOwner(t *catalog.Table, p *exec.Plan) error {
 	return d.As(t.OwnerID(), func() error { return d.Run(p, ignoreRow) })
 }
 
-// runRewrite runs a plan that computes a table's rows anew. PostgreSQL does that as the user, and then builds the
+// asRewriter runs a plan that computes a table's rows anew. PostgreSQL does that as the user, and then builds the
 // indexes as the owner. Here one plan does both, so if an index calls a routine, all of it has the owner's rights.
-func (d *change) runRewrite(t *catalog.Table, p *exec.Plan) error {
+func (d *change) asRewriter(t *catalog.Table, run func() error) error {
 	calls := func(text string) bool {
 		return text != "" && len(must(plan.Define(d.Scope(), t, parseExpr(text), "a definition", nil)).Routines) > 0
 	}
 	for _, index := range t.Indexes {
 		if calls(index.Where) || slices.ContainsFunc(index.Keys, func(k catalog.IndexKey) bool { return calls(k.Expr) }) {
-			return d.runAsOwner(t, p)
+			return d.As(t.OwnerID(), run)
 		}
 	}
-	return d.Run(p, ignoreRow)
+	return run()
 }

@@ -351,20 +351,26 @@ func (d *change) createTableAs(s *pg.CreateTableAsStmt, o plan.Options) (tag str
 // one of their own if that is nil.
 func (d *change) renumber(id catalog.ID, in *catalog.Area) *catalog.Table {
 	return d.edit(id, func(t *catalog.Table) {
+		giveNewKeys(t, in)
 		for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
-			t.LastIndex++
-			index.Number = t.LastIndex
-			index.Stale = false
-			index.Unmendable = false
 			index.Machine = d.machineOf(index)
 		}
-		t.StrayFields = false
-		t.Primary.In = in
-		t.Primary.Inferred = t.Primary.Inferred && in != nil
-		for _, c := range t.Columns {
-			c.Missing = nil
-		}
 	})
+}
+
+func giveNewKeys(t *catalog.Table, in *catalog.Area) {
+	for _, index := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
+		t.LastIndex++
+		index.Number = t.LastIndex
+		index.Stale = false
+		index.Unmendable = false
+	}
+	t.StrayFields = false
+	t.Primary.In = in
+	t.Primary.Inferred = t.Primary.Inferred && in != nil
+	for _, c := range t.Columns {
+		c.Missing = nil
+	}
 }
 
 // rewrite copies the rows from an earlier definition of a table to its present one.
@@ -377,7 +383,11 @@ func (d *change) rewriteIn(old *catalog.Table, in *catalog.Area, using map[row.C
 	d.close(old)
 	d.abandonRows(old)
 	t := d.renumber(old.ID, in)
-	err := d.runRewrite(t, must(plan.Rewrite(d.Scope(), old, t, using)))
+	loaded, err := d.rewriteByLoad(old, using)
+	if !loaded {
+		p := must(plan.Rewrite(d.Scope(), old, t, using))
+		err = d.asRewriter(t, func() error { return d.Run(p, ignoreRow) })
+	}
 	switch e, _ := err.(*sqlerr.Error); {
 	case e == nil:
 	case e.Code == sqlerr.NotNullViolation:

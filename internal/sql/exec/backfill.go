@@ -1,16 +1,17 @@
 package exec
 
 import (
+	"cmp"
+
 	"regionfast/internal/base"
 	"regionfast/internal/kv"
 )
 
-// Backfill is the root of a plan that gives old rows their entries in a new index. Run writes them in the
-// statement's transaction, and emits nothing.
+// Backfill is the root of a plan that gives the rows in Context.Given their entries in a new index. Run writes them in
+// the statement's transaction, or to its Sink, and emits nothing.
 type Backfill struct {
 	Target *Target
 	Index  *Index
-	Rows   []kv.Pair
 }
 
 // Parts implements Node.
@@ -19,18 +20,26 @@ func (b *Backfill) Parts() Parts { return Parts{} }
 // Run implements Node.
 func (b *Backfill) Run(c *Context, _ func() error) error {
 	t := b.Target
-	for _, r := range b.Rows {
+	for _, r := range c.Given {
 		if err := t.Table.Decode(r.Key, r.Row, t.Row, c.slots); err != nil {
 			return err
 		}
-		if err := t.moveEntry(c, b.Index, entry{}, r.Key, r.Row); err != nil {
-			return err
-		}
-		if err := c.rowDone(); err != nil {
+		if err := b.index(c, r); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (b *Backfill) index(c *Context, r kv.Pair) error {
+	t := b.Target
+	if c.Sink != nil {
+		return cmp.Or(t.loadEntries(c, c.Sink.BeginRow(t), r.Key), c.tick())
+	}
+	if err := t.moveEntry(c, b.Index, entry{}, r.Key, r.Row); err != nil {
+		return err
+	}
+	return c.rowDone()
 }
 
 // Indexer works out entries for a build that writes them itself.
@@ -56,6 +65,13 @@ func (x *Indexer) Entries(r kv.Pair) ([]base.Key, []byte, error) {
 		return e.terms, e.value, err
 	}
 	return []base.Key{e.key}, e.value, err
+}
+
+// Load gives a sink the entries of some rows, in the stream after the first.
+func (x *Indexer) Load(rows []kv.Pair, to Sink) error {
+	x.c.Given, x.c.Sink = rows, to
+	defer func() { x.c.Given, x.c.Sink = nil, nil }()
+	return x.Run(&x.c, nil)
 }
 
 // Duplicate returns the error for a row whose entry another has.

@@ -188,11 +188,15 @@ type Context struct {
 	ReadAhead *ReadAhead
 	// InputRow is the row of the input that is being written, from 1. After an error it is the one at fault, or zero.
 	InputRow int
+	// Sink, if not nil, takes the rows that are inserted. Given is the rows for a Given: see load.go.
+	Sink  Sink
+	Given []kv.Pair
 
 	slots     []types.Value
 	caches    []any         // of subqueries, CTEs and virtual tables
 	stack     []types.Value // arguments of the calls in progress
 	scratch   []byte
+	loaded    []byte // the key and the row that are on their way to Sink
 	writes    writeSet
 	aside     kv.Txn // of the running LockRows
 	overran   bool   // see NoteOverrun
@@ -307,6 +311,7 @@ func (c *Context) finish() {
 	c.large = nil
 	c.triggers = nil
 	c.spoiled = nil
+	c.loaded = nil
 	if cap(c.scratch) > 64<<10 {
 		c.scratch = nil
 	}

@@ -422,14 +422,20 @@ func (p *Parent) recheck(c *Context, obligations []DeferredCheck) error {
 			return err
 		}
 		if i := slices.IndexFunc(ops, func(op kv.Op) bool { return !op.Done }); i >= 0 {
-			var values []types.Value
-			for _, id := range p.Key.Columns {
-				values = append(values, rows[i][p.Child.Ordinal(id)])
-			}
-			return p.violation("Key %s is not present in table %q.", DescribeKey(c.Env, p.Child, p.Key.Columns, values), p.Table.Name)
+			return p.missing(c, rows[i])
 		}
 	}
 	return nil
+}
+
+// missing returns the error for a child row that has no parent.
+func (p *Parent) missing(c *Context, child []types.Value) error {
+	var values []types.Value
+	for _, id := range p.Key.Columns {
+		values = append(values, child[p.Child.Ordinal(id)])
+	}
+	key := DescribeKey(c.Env, p.Child, p.Key.Columns, values)
+	return p.violation("Key %s is not present in table %q.", key, p.Table.Name)
 }
 
 // DescribeKey returns "(a, b)=(1, 2)".

@@ -151,6 +151,8 @@ func (t *Target) checkOptions(c *Context, event catalog.Event) (err error) {
 func (t *Target) insert(c *Context) error {
 	if err := t.checkOptions(c, catalog.OnInsert); err != nil {
 		return err
+	} else if c.Sink != nil {
+		return t.load(c)
 	}
 	return t.write(c, oldRow{})
 }
@@ -226,7 +228,13 @@ func (t *Target) entry(c *Context, index *Index, rowKey base.Key) (_ entry, err 
 		e.unique = false
 		e.later = len(c.scratch)
 	}
-	e.key, e.value = t.Table.Entry(c.scratch, e.unique, rowKey)
+	if c.Sink == nil {
+		e.key, e.value = t.Table.Entry(c.scratch, e.unique, rowKey)
+	} else { // it is copied at once
+		var keyBytes int
+		c.scratch, keyBytes = t.Table.AppendEntry(c.scratch, e.unique, rowKey)
+		e.key, e.value = viewOf(c.scratch[:keyBytes]), c.scratch[keyBytes:]
+	}
 	return e, checkKeySize(e.key, index)
 }
 

@@ -56,6 +56,7 @@ type writeSet struct {
 
 	ops       []kv.Op
 	questions []question
+	parents   map[base.Key]bool // that rows for a Sink have asked for
 
 	deferredChecks []DeferredCheck
 }
@@ -152,6 +153,8 @@ func (c *Context) answer() error {
 	placed := 0
 	for i, q := range questions {
 		switch op := &ops[i]; {
+		case q.parent != nil && !op.Done && c.Sink != nil:
+			return q.orphan(c)
 		case q.parent != nil && !op.Done:
 			// The statement may yet write the parent, so this is looked at again at its end.
 			merged = append(merged, w.deferredChecks[placed:q.place]...)

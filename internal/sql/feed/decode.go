@@ -22,6 +22,8 @@ type transaction struct {
 	restored []published
 	// refilled are truncated together, and then sent as those are: see withReferrers.
 	refilled []published
+	// emptied are earlier definitions, all of whose rows are deleted before that: see loaded.go.
+	emptied []published
 	// Such a transaction is sent in parts. Only the first has a beginning, and only the last a commit.
 	begun bool
 	later int // the events of the later parts
@@ -269,7 +271,9 @@ func firstCommit(changes []kv.Change) []kv.Change {
 func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transaction, error) {
 	t := new(transaction)
 	start := d.catalog
+	loaded := map[catalog.ID]bool{}
 	for len(tick) > 0 {
+		before := d.catalog
 		commit := firstCommit(tick)
 		tick = tick[len(commit):]
 		events, err := d.decodeCommit(ctx, commit)
@@ -278,10 +282,18 @@ func (d *decoder) decodeTick(ctx context.Context, tick []kv.Change) (*transactio
 			return nil, err
 		}
 		t.events = append(t.events, events...)
+		if d.catalog != before {
+			d.noteLoaded(before.Snapshot, loaded)
+		}
 	}
 	if d.catalog != start {
 		t.restored = d.restoredSince(start.Snapshot)
-		t.refilled = d.withReferrers(t.events)
+		truncated, err := d.planLoaded(ctx, t, start.Snapshot, loaded)
+		if err != nil {
+			d.adopt(start)
+			return nil, err
+		}
+		t.refilled = d.withReferrers(t.events, truncated)
 	}
 	for _, table := range slices.Concat(t.restored, t.refilled) {
 		if table.missing != "" {

@@ -36,6 +36,14 @@ func (d *decoder) emitRestored(ctx context.Context, t *transaction, emit func(*t
 		}
 	}
 	eachLacking := func(visit func(event) error) error {
+		for _, was := range t.emptied {
+			err := d.eachRow(ctx, was.Table, d.position, func(_ base.Key, old []types.Value) error {
+				return visit(was.event(catalog.Delete, old, nil))
+			})
+			if err != nil {
+				return fmt.Errorf("cannot delete the old rows of table %q: %v", was.Name, err) // not wrapped, as below
+			}
+		}
 		for _, table := range tables {
 			err := d.eachRow(ctx, table.Table, t.end, func(key base.Key, values []types.Value) error {
 				if r.sent[key] {

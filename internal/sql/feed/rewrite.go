@@ -25,7 +25,7 @@ func (d *decoder) explainSchemaChange(
 		case was == nil:
 		case was.Truncations != t.Truncations:
 			events = append(events, t.event(catalog.Truncate, nil, nil))
-		case !sameKeys(was.Primary, t.Primary):
+		case !sameKeys(was.Primary, t.Primary) && t.LoadedSince(was) == nil:
 			if events, err = d.compareWithOldRows(ctx, events, was, t, at); err != nil {
 				return nil, err
 			}
@@ -189,16 +189,20 @@ func (d *decoder) replaceAllRows(
 }
 
 // withReferrers returns the tables that are sent anew by a transaction's events, and all that refer to them, if there
-// are any of the latter. PostgreSQL's subscriber truncates no table without those.
-func (d *decoder) withReferrers(events []event) (tables []published) {
+// are any of the latter. PostgreSQL's subscriber truncates no table without those. If some tables that have been
+// loaded are to be truncated, it returns those too, with all others that the transaction truncates.
+func (d *decoder) withReferrers(events []event, loaded []catalog.ID) (tables []published) {
 	add := func(id catalog.ID) {
 		const needed = catalog.Truncate | catalog.Insert
 		if t := d.byID[id]; !hasTable(tables, id) && t.operations&needed == needed {
 			tables = append(tables, t)
 		}
 	}
+	for _, id := range loaded {
+		add(id)
+	}
 	for _, e := range events {
-		if e.replaces {
+		if e.replaces || e.operation == catalog.Truncate && loaded != nil {
 			add(e.table.ID)
 		}
 	}
@@ -208,7 +212,7 @@ func (d *decoder) withReferrers(events []event) (tables []published) {
 			add(ref.Child.ID)
 		}
 	}
-	if len(tables) == replaced {
+	if len(tables) == replaced && loaded == nil {
 		return nil
 	}
 	return tables

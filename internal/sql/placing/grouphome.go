@@ -87,6 +87,27 @@ func (p *Placer) separate(table *catalog.Table, ranges []kv.RangeStatus) (separa
 	return separated, p.copyPlacement(table.Primary, separated.Primary, ranges)
 }
 
+// CopyPlacement gives the new keys of some tables the splits and homes that their present ones have.
+func (p *Placer) CopyPlacement(present, moved []*catalog.Table) error {
+	ranges := p.cluster.Ranges()
+	defer p.Forget()
+	for i, t := range present {
+		to := append([]*catalog.Index{moved[i].Primary}, moved[i].Indexes...)
+		for j, from := range append([]*catalog.Index{t.Primary}, t.Indexes...) {
+			if from.Prefix() == to[j].Prefix() { // it stays in its group
+				continue
+			} else if err := p.copyPlacement(from, to[j], ranges); err != nil {
+				return err
+			}
+			p.asked.splits = slices.DeleteFunc(p.asked.splits, func(key base.Key) bool { return key == to[j].Prefix() })
+		}
+	}
+	if len(p.asked.splits) == 0 {
+		return nil
+	}
+	return p.cluster.Split(p.env.Context(), p.asked.splits)
+}
+
 // copyPlacement gives an index the splits and homes that another has, or is to have when the statement ends.
 func (p *Placer) copyPlacement(from, to *catalog.Index, ranges []kv.RangeStatus) error {
 	type home struct {

@@ -6,7 +6,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"regionfast/internal/kv"
 	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/builtin"
 	"regionfast/internal/sql/catalog"
@@ -141,10 +140,22 @@ func Default(in catalog.Scope, table *catalog.Table, c *catalog.Column) (*exec.P
 // Rewrite plans the copying of a table's rows to a new definition of it, whose indexes are empty. A
 // column gets its expression in using, which reads the old row; or else its old value; or else its default.
 func Rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg.Node) (*exec.Plan, error) {
+	return rewrite(in, old, now, using, false)
+}
+
+// RewriteGiven is Rewrite for the rows in exec.Context.Given.
+func RewriteGiven(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg.Node) (*exec.Plan, error) {
+	return rewrite(in, old, now, using, true)
+}
+
+func rewrite(in catalog.Scope, old, now *catalog.Table, using map[row.Column]*pg.Node, given bool) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
 		scan := b.newScan(old, "")
 		scan.Only = true
 		n := &exec.Insert{Input: scan, Target: b.unlinkedTarget(now, b.newSlots(len(now.Columns)))}
+		if given {
+			n.Input = &exec.Given{Table: old, Slots: scan.Slots}
+		}
 		n.Target.Builds = true
 		n.Target.Checks = slices.DeleteFunc(n.Target.Checks, func(c exec.Check) bool { // old rows may break these
 			return c.Def.NotValid && !c.Def.Adding
@@ -189,12 +200,13 @@ func Fill(o Options, table *catalog.Table, source *pg.Node) (*exec.Plan, error) 
 }
 
 // Backfill plans the making of entries in an index: see exec.Backfill.
-func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index, rows []kv.Pair) (*exec.Plan, error) {
+func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index) (*exec.Plan, error) {
 	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
 		t := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns)), Builds: true}
 		finished := *index
 		finished.Building, finished.Clearing = false, false // the old rows' faults are the build's own
-		b.plan.Root = &exec.Backfill{Target: t, Index: b.index(table, t.Row, &finished), Rows: rows}
+		t.Indexes = []*exec.Index{b.index(table, t.Row, &finished)}
+		b.plan.Root = &exec.Backfill{Target: t, Index: t.Indexes[0]}
 		return b.plan
 	})
 }

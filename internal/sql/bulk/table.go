@@ -1,0 +1,175 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/base/sleep"
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/retry"
+	"regionfast/internal/kv/sorted"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+)
+
+// Sink takes the new rows of some tables, and their entries, from the executor. Each index is one stream.
+type Sink struct {
+	To *Buffer
+	// Lines has the tag for each row of the executor's input, if they have any.
+	Lines []int64
+	// Rows counts those that it has taken.
+	Rows int64
+
+	streams []stream
+	numbers map[*exec.Target]int // of each target's first stream
+}
+
+type stream struct {
+	target  *exec.Target
+	index   *exec.Index
+	vacancy kv.Vacancy
+}
+
+// NewSink returns a Sink for a plan that exec.Loadable accepts. It has yet to be given a buffer.
+func NewSink(p *exec.Plan) *Sink {
+	s := &Sink{numbers: map[*exec.Target]int{}}
+	for _, t := range exec.LoadTargets(p) {
+		s.numbers[t] = len(s.streams)
+		s.addStream(t, t.Primary, t.Table.HasPrimaryKey())
+		for _, index := range t.Indexes {
+			s.addStream(t, index, index.Def.Unique)
+		}
+	}
+	return s
+}
+
+func (s *Sink) addStream(t *exec.Target, index *exec.Index, unique bool) {
+	vacancy := kv.AnyKeys
+	if unique {
+		vacancy = kv.AbsentKeys
+	}
+	s.streams = append(s.streams, stream{t, index, vacancy})
+}
+
+// BeginRow implements exec.Sink.
+func (s *Sink) BeginRow(t *exec.Target) (firstStream int) {
+	s.Rows++
+	return s.numbers[t]
+}
+
+// Add implements exec.Sink.
+func (s *Sink) Add(stream int, key base.Key, value []byte, inputRow int) {
+	var line int64
+	if inputRow > 0 {
+		line = s.Lines[inputRow-1]
+	}
+	s.To.Add(stream, key, value, line)
+}
+
+// Duplicate is the error for a row whose key in a unique index is taken.
+type Duplicate struct {
+	Target *exec.Target
+	Index  *exec.Index
+	Row    kv.Pair // its Row is nil if the sink was given only the entry
+	Line   int64
+}
+
+func (d *Duplicate) Error() string { return "a key of " + d.Index.Def.Name + " is taken" }
+
+func (s *Sink) duplicate(runs []sorted.Run, number int, of sorted.Repeat) error {
+	t := s.streams[number].target
+	d := &Duplicate{Target: t, Index: s.streams[number].index, Row: kv.Pair{Key: of.Key, Row: of.Value}, Line: of.Tag}
+	if primary := s.numbers[t]; number != primary {
+		d.Row = kv.Pair{Key: t.Table.RowKeyOf(of.Key, of.Value)}
+		if rows := runs[primary]; rows.Has(d.Row.Key) {
+			_, d.Row.Row = rows.Row(rows.From(d.Row.Key))
+		}
+	}
+	return d
+}
+
+// Taken returns the Duplicate for the earliest row that has one of some keys, which are among the runs'.
+func (s *Sink) Taken(runs []sorted.Run, keys []base.Key) error {
+	var first *sorted.Repeat
+	var stream int
+	for number, run := range runs {
+		for _, key := range keys {
+			if i := run.From(key); run.Has(key) && (first == nil || run.Tags[i] < first.Tag) {
+				_, value := run.Row(i)
+				first, stream = &sorted.Repeat{Key: key, Value: value, Tag: run.Tags[i]}, number
+			}
+		}
+	}
+	return s.duplicate(runs, stream, *first)
+}
+
+// repeated returns the Duplicate for the earliest row that repeats a key within some runs, or nil.
+func (s *Sink) repeated(runs []sorted.Run) error {
+	stream := -1
+	for number, run := range runs {
+		if run.Repeats != nil && (stream < 0 || run.Repeats[0].Tag < runs[stream].Repeats[0].Tag) {
+			stream = number
+		}
+	}
+	if stream < 0 {
+		return nil
+	}
+	return s.duplicate(runs, stream, runs[stream].Repeats[0])
+}
+
+// Ingest gives all the rows to one transaction, and returns them for Taken.
+func (s *Sink) Ingest(txn kv.Txn) (runs []sorted.Run, err error) {
+	runs = s.To.Sort()
+	err = s.repeated(runs)
+	for i := 0; i < len(runs) && err == nil; i++ {
+		err = txn.Ingest(runs[i].Block, s.streams[i].vacancy)
+	}
+	return runs, err
+}
+
+// chunkTimeout outlasts a failover.
+const chunkTimeout = time.Minute
+
+// WriteChunk is a Config.Write for the keys of a load, which nobody else writes.
+//
+// A chunk must be written exactly once, or it would seem to repeat its own keys. So its transaction also writes a
+// receipt, which every try reads first.
+func (s *Sink) WriteChunk(ctx context.Context, db kv.DB, load *catalog.Load, worker int, chunk Chunk) error {
+	if chunk.Repeats != nil {
+		return s.repeated(chunk.Runs)
+	}
+	receipt := []byte(rand.Text())
+	var taken []base.Key
+	try := func() error {
+		txn := db.Begin(kv.Options{})
+		defer txn.Rollback()
+		last, err := load.SwapReceipt(ctx, txn, worker, receipt)
+		if err != nil || bytes.Equal(last, receipt) {
+			return err
+		} else if taken != nil { // and not by an earlier try
+			return s.Taken(chunk.Runs, taken)
+		} else if err := txn.Ingest(chunk.Rows, s.streams[chunk.Stream].vacancy); err != nil {
+			return err
+		}
+		return txn.Commit(ctx)
+	}
+	for end := time.Now().Add(chunkTimeout); ; {
+		err := try()
+		if occupied, ok := errors.AsType[*kv.OccupiedError](err); ok {
+			taken = occupied.Taken
+		} else if !retry.IsTransient(err) && !errors.Is(err, kv.ErrBacklogged) {
+			return err
+		}
+		if time.Now().After(end) { // of the client's own transaction, nothing is in doubt
+			return fmt.Errorf("%w: a part of the load could not be written for %v: %v", kv.ErrUnavailable, chunkTimeout, err)
+		} else if err := sleep.For(ctx, mathrand.N(500*time.Millisecond)); err != nil {
+			return err
+		}
+	}
+}

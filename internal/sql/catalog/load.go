@@ -1,0 +1,245 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// A transaction that has more rows for a table than one commit can take writes them beforehand, into a space that no
+// catalog has. Its commit then only gives the table that space:
+//
+//	reserve the space, and write a note --> many small transactions --> commit: the table moves, and the note goes
+//	                                                                \-> or else: the note is marked, and the space discarded
+//
+// Every one of those transactions reads the note. So nothing is written after the mark, and no commit follows it.
+// The load's node also writes a sign of life now and then. Any node may abandon a load that has given none for long.
+
+// Loads holds the notes. Under each note's key are its sign of life and its receipts.
+var Loads = base.Prefix(loadPrefix)
+
+// Load is a note.
+type Load struct {
+	Space, Spaces uint32 // the first, and how many
+	// Guests has a stranded for each table whose rows go among those of its group, and cannot be discarded as a span.
+	Guests    []NotedRow `json:",omitempty"`
+	Abandoned bool       `json:",omitempty"`
+}
+
+// Loaded tells change feeds that a table's rows were written before the commit that gave it its Space.
+type Loaded struct {
+	Space, Number uint32 // the table's and its primary index's, at the time
+	// SameRows says that they are the rows that the table had, with the same values. NewRows says that some may be new.
+	SameRows, NewRows bool `json:",omitempty"`
+}
+
+// LoadedSince returns how the table has been loaded since an earlier definition, which may be nil. It returns nil if the
+// table has not been.
+func (t *Table) LoadedSince(was *Table) *Loaded {
+	switch {
+	case t.Loaded == nil || t.Loaded.Space != t.Space || was != nil && was.Space == t.Space:
+		return nil
+	case t.Loaded.Number != t.Primary.Number || was == nil: // it has had other keys since
+		return &Loaded{NewRows: true}
+	}
+	return t.Loaded
+}
+
+// ErrLoadAbandoned is for a load that has been silent for so long that another node took it for dead.
+var ErrLoadAbandoned = sqlerr.New(sqlerr.SerializationFailure, "the rows that were being loaded have been discarded").
+	WithHint("This node could not reach the others for minutes. Nothing was committed. Retry it.")
+
+// Key returns the key of the note.
+func (l *Load) Key() base.Key { return base.Key(appendNumber([]byte(loadPrefix), l.Space)) }
+
+func (l *Load) lifeKey() base.Key { return l.Key() + "l" }
+
+// Span returns the load's spaces.
+func (l *Load) Span() base.Span {
+	return base.Span{Start: base.Key(appendNumber(nil, l.Space)), End: base.Key(appendNumber(nil, l.Space+l.Spaces))}
+}
+
+// Holds reports whether a table is in one of them.
+func (l *Load) Holds(t *Table) bool {
+	return t.Kind == Stored && t.Space >= l.Space && t.Space < l.Space+l.Spaces
+}
+
+// UsedBy reports whether any table of a catalog has keys in them, if only as a member of a group.
+func (l *Load) UsedBy(s *Snapshot) bool {
+	return slices.ContainsFunc(All[*Table](s.Unnoted()), func(t *Table) bool {
+		return t.Kind == Stored && slices.ContainsFunc(t.Spans(), l.Span().Overlaps)
+	})
+}
+
+// newLoad gives each of some tables a space, from one that is unused on, and returns a catalog that counts those as used.
+func newLoad(in *Snapshot, first uint32, tables []*Table) (*Load, *Snapshot) {
+	l := &Load{Space: first, Spaces: uint32(len(tables))}
+	for i, t := range tables {
+		if t.Primary.In != nil {
+			moved := *t
+			moved.Space = first + uint32(i)
+			moved.Primary = new(*t.Primary)
+			moved.linkPrimary()
+			l.Guests = append(l.Guests, NotedRow{[]byte(strandedKey(&moved)), strandedNote(&moved)})
+		}
+	}
+	return l, in.withNextSpace(first + l.Spaces)
+}
+
+func (s *Snapshot) withNextSpace(space uint32) *Snapshot {
+	next := s.withObjects(s.objects)
+	next.counters.NextSpace = space
+	return next
+}
+
+// BeginLoad reserves a space for each of some tables, which are defined as they will be but for that. It commits apart
+// from the pin's transaction. Unless the pin is Locked, it waits for the turn to change the catalog, and gives it back.
+func (p *Pin) BeginLoad(ctx context.Context, tables []*Table) (*Load, error) {
+	if p.private != nil {
+		l, next := newLoad(p.cached.Snapshot, p.private.counters.NextSpace, tables)
+		return l, p.announce(ctx, next, func(txn kv.Txn) { txn.Put(l.Key(), encode(l)) })
+	}
+	txn := p.store.db.Begin(kv.Options{}) // no query sees the count of spaces, so this needs no notice
+	defer txn.Rollback()
+	current, err := p.store.lock(ctx, txn, kv.Wait)
+	if err != nil {
+		return nil, err
+	}
+	l, next := newLoad(current.Snapshot, current.counters.NextSpace, tables)
+	if err := write(ctx, txn, current.Snapshot, next, nil); err != nil {
+		return nil, err
+	}
+	txn.Put(l.Key(), encode(l))
+	return l, unlessAmbiguous(txn.Commit(ctx))
+}
+
+// WithoutLoads returns Committed, but with the spaces unused that have been reserved since the pin was Locked. The
+// transaction may have made tables below those, and dropped them again.
+func (p *Pin) WithoutLoads() *Snapshot { return p.cached.withNextSpace(p.asFound.counters.NextSpace) }
+
+// HasReadAll reports whether any change of the catalog would outdate the transaction.
+func (p *Pin) HasReadAll() bool { return p.reads.footprint.All }
+
+// KeepNumbers keeps a table's present index numbers from being used again, even if the running statement is undone.
+func (p *Pin) KeepNumbers(t *Table) { p.numbered = append(p.numbered, t) }
+
+// checkNote takes the row of a load's note.
+func checkNote(row []byte) error {
+	var found Load
+	if row == nil || decode(row, &found) != nil || found.Abandoned {
+		return ErrLoadAbandoned
+	}
+	return nil
+}
+
+// SwapReceipt makes a transaction one of the load's. It writes a worker's receipt, and returns the last.
+func (l *Load) SwapReceipt(ctx context.Context, txn kv.Txn, worker int, receipt []byte) (last []byte, _ error) {
+	ops := []kv.Op{{Kind: kv.Get, Key: l.Key()}, {Kind: kv.Get, Key: l.Key() + base.Key(fmt.Sprint("r", worker))}}
+	if err := txn.Do(ctx, ops); err != nil {
+		return nil, err
+	}
+	txn.Put(ops[1].Key, receipt)
+	return ops[1].Row, checkNote(ops[0].Row)
+}
+
+// ShowLife keeps other nodes from abandoning the load.
+func (l *Load) ShowLife(ctx context.Context, db kv.DB) error {
+	return kv.Update(ctx, db, func(txn kv.Txn) error {
+		ops := []kv.Op{{Kind: kv.Get, Key: l.Key()}}
+		if err := txn.Do(ctx, ops); err != nil {
+			return err
+		}
+		txn.Put(l.lifeKey(), []byte{})
+		return checkNote(ops[0].Row)
+	})
+}
+
+// Complete removes the note in the transaction that gives tables the load's spaces. Tidy should follow its commit.
+func (l *Load) Complete(ctx context.Context, txn kv.Txn) error {
+	ops := []kv.Op{{Kind: kv.Lock, Key: l.Key()}}
+	if err := txn.Do(ctx, ops); err != nil {
+		return err
+	}
+	txn.Put(l.Key(), nil)
+	return checkNote(ops[0].Row)
+}
+
+// Abandon makes sure that the load is never completed, unless it has been already. If it reports true, the caller
+// discards the load's Span, and deletes the rows of its Guests. Tidy should follow in either case.
+func (l *Load) Abandon(ctx context.Context, store *Store) (abandoned bool, err error) {
+	err = kv.Update(ctx, store.db, func(txn kv.Txn) error {
+		ops := []kv.Op{{Kind: kv.Lock, Key: l.Key()}}
+		if err := txn.Do(ctx, ops); err != nil {
+			return err
+		}
+		current, err := store.Reload(ctx) // an unsafe recovery may have kept the note of a load that was completed
+		abandoned = err == nil && ops[0].Row != nil && !l.UsedBy(current.Snapshot)
+		if abandoned {
+			txn.Put(l.Key(), encode(Load{Space: l.Space, Spaces: l.Spaces, Abandoned: true}))
+			for _, guest := range l.Guests {
+				txn.Put(base.Key(guest.Key), guest.Row)
+			}
+		}
+		return err
+	})
+	return abandoned && err == nil, err
+}
+
+// Tidy removes all that is left of the note of a load that has ended.
+func (l *Load) Tidy(ctx context.Context, db kv.DB) error {
+	return kv.Update(ctx, db, func(txn kv.Txn) error {
+		rows, err := kv.ScanAll(ctx, txn, base.Prefix(l.Key()))
+		for _, row := range rows {
+			txn.Put(row.Key, nil)
+		}
+		return err
+	})
+}
+
+// SilentLoads returns those that have given no sign of life for some time.
+func SilentLoads(ctx context.Context, db kv.DB, silence time.Duration) (loads []*Load, _ error) {
+	txn := db.Begin(kv.Options{})
+	defer txn.Rollback()
+	rows, err := kv.ScanAll(ctx, txn, Loads)
+	now, _ := txn.Observed()
+	for len(rows) > 0 && err == nil {
+		number := []byte(rows[0].Key[len(loadPrefix):])
+		l := &Load{Space: parseNumber(number[:numberLength(number[0])])}
+		if rows[0].Key == l.Key() { // or else it was completed, and only receipts are left
+			err = decode(rows[0].Row, l)
+		}
+		silent := true
+		for ; len(rows) > 0 && base.Prefix(l.Key()).Contains(rows[0].Key); rows = rows[1:] {
+			silent = silent && now.Sub(rows[0].Written) >= silence
+		}
+		if silent {
+			loads = append(loads, l)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return loads, nil
+}
+
+// numberLength returns how many bytes appendNumber has written, given the first.
+func numberLength(first byte) int {
+	switch first {
+	case 0xf0:
+		return 3
+	case 0xf1:
+		return 5
+	}
+	return 1
+}
+
+// MayBeFed reports whether a change feed may send a table. allTables is as for Traced.
+func (s *Snapshot) MayBeFed(t *Table, allTables bool) bool {
+	e := exposureOf(s.Unnoted(), t.ID)
+	return e.publications != nil || allTables && e.name != ""
+}

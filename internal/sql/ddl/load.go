@@ -1,0 +1,184 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/kv/row"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// A table that is too large to be rewritten by one commit is copied into a space of its own: see catalog.Load.
+
+// Loading is what a session does for such a table.
+type Loading interface {
+	// Large reports whether a table has enough committed rows for that.
+	Large(*catalog.Table) (bool, error)
+	// Huge reports whether it has so many that one commit may not do.
+	Huge(*catalog.Table) (bool, error)
+	// MayBeFed reports whether a change feed may send a table.
+	MayBeFed(*catalog.Table) bool
+	// BeginLoad reserves a space for each of some tables, until the transaction ends, and returns the first.
+	BeginLoad(...*catalog.Table) (space uint32, _ error)
+	// IsLoading reports whether a table is in such a space, where no other transaction can see it.
+	IsLoading(*catalog.Table) bool
+	// EachPage reads the committed rows of a table that nobody writes, without making the transaction rely on them.
+	EachPage(t *catalog.Table, inOrder bool, visit func([]kv.Pair) error) error
+	// RunOn runs a plan with some rows as exec.Context.Given.
+	RunOn(p *exec.Plan, rows []kv.Pair) error
+	// Load does that for each of some pages, but writes its rows into a table that IsLoading.
+	Load(t *catalog.Table, p *exec.Plan, pages Pages) error
+}
+
+// Pages passes all the rows of a table to a function.
+type Pages func(visit func([]kv.Pair) error) error
+
+// pagesOf returns a table's rows as the transaction sees them. It closes the table if that is large.
+func (d *change) pagesOf(t *catalog.Table, large, inOrder bool) Pages {
+	theirs := catalog.Get[*catalog.Table](d.Committed(), t.ID)
+	if large && theirs != nil && theirs.Primary.Number == t.Primary.Number && !theirs.Closed() { // it was empty just now
+		check(d.Announce(d.Committed().WithPendingElement(t.ID, catalog.PendingElement{Closed: true})))
+	}
+	if large && !d.holds(t) {
+		return func(visit func([]kv.Pair) error) error { return d.EachPage(t, inOrder, visit) }
+	}
+	return func(visit func([]kv.Pair) error) error {
+		for rest := t.Primary.Span(); !rest.Empty(); {
+			rows, after, err := t.Primary.Scan(d.Env().Context, d.Txn(), rest, 0)
+			if err == nil {
+				err = visit(rows)
+			}
+			if err != nil {
+				return err
+			}
+			rest = after
+		}
+		return nil
+	}
+}
+
+// rewriteByLoad copies the rows of a table that has been renumbered, and reports false if it leaves that to the caller.
+func (d *change) rewriteByLoad(old *catalog.Table, using map[row.Column]*pg.Node) (done bool, _ error) {
+	t := d.table(old.ID)
+	// A feed could not tell the transaction's own writes from the rows that were there.
+	if d.holds(old) && d.MayBeFed(old) || !must(d.Large(old)) ||
+		!exec.Loadable(must(plan.RewriteGiven(d.Scope(), old, t, using))) {
+		return false, nil
+	}
+	theirs := catalog.Get[*catalog.Table](d.Committed(), old.ID)
+	before := old.LoadedSince(theirs)
+	if before == nil {
+		asCommitted := theirs != nil && theirs.Primary.Number == old.Primary.Number
+		before = &catalog.Loaded{SameRows: asCommitted, NewRows: !asCommitted}
+	}
+	how := catalog.Loaded{NewRows: before.NewRows || d.holds(old)}
+	how.SameRows = before.SameRows && !how.NewRows && len(using) == 0 &&
+		slices.EqualFunc(theirs.Columns, t.Columns, sameColumn)
+	if !how.SameRows && d.MayBeFed(old) && !must(d.Huge(old)) { // a feed sends only the differences of one commit
+		return false, nil
+	}
+	space := must(d.BeginLoad(t))
+	t = d.edit(t.ID, func(t *catalog.Table) { moveTo(t, space, how) })
+	return true, d.loadRows(old, t, using, true)
+}
+
+func moveTo(t *catalog.Table, space uint32, how catalog.Loaded) {
+	how.Space = space
+	how.Number = t.Primary.Number
+	t.Space = space
+	t.Loaded = &how
+}
+
+// loadRows copies the rows from an earlier definition of a table into one that IsLoading.
+func (d *change) loadRows(old, t *catalog.Table, using map[row.Column]*pg.Node, large bool) error {
+	p := must(plan.RewriteGiven(d.Scope(), old, t, using))
+	inOrder := p.Volatile || !t.HasPrimaryKey() // the order then shows, in serial numbers or in scans
+	pages := d.pagesOf(old, large, inOrder)
+	if err := d.asRewriter(t, func() error { return d.Load(t, p, pages) }); err != nil {
+		return err
+	}
+	for _, index := range t.Indexes {
+		d.checkLoaded(t, index)
+	}
+	return nil
+}
+
+// checkLoaded finds the duplicates that a load does not.
+func (d *change) checkLoaded(t *catalog.Table, index *catalog.Index) {
+	if index.Deferrable {
+		d.checkDistinct(t, index)
+	}
+}
+
+// fillIndex gives the rows their entries, for a table that others cannot write, or that was empty a moment ago.
+func (d *change) fillIndex(t *catalog.Table, index *catalog.Index) {
+	p := must(plan.Backfill(d.Scope(), t, index))
+	if d.IsLoading(t) && exec.Loadable(p) {
+		pages := d.pagesOf(t, true, false)
+		check(WhileIndexing(d.As(t.OwnerID(), func() error { return d.Load(t, p, pages) })))
+		d.checkLoaded(t, index)
+		return
+	}
+	check(d.pagesOf(t, false, true)(func(rows []kv.Pair) error {
+		return WhileIndexing(d.As(t.OwnerID(), func() error { return d.RunOn(p, rows) }))
+	}))
+}
+
+// ForLoad returns a catalog in which some tables have new and empty keys, in the spaces from one on, for a COPY to fill.
+func ForLoad(in *catalog.Snapshot, tables []*catalog.Table, firstSpace uint32) *catalog.Snapshot {
+	next := in.Unnoted()
+	for i, old := range tables {
+		var group *catalog.Area
+		if len(in.Unnoted().Group(old.Area())) > 1 {
+			group = new(old.Area())
+		}
+		t := old.Clone()
+		giveNewKeys(t, group)
+		moveTo(t, firstSpace+uint32(i), catalog.Loaded{NewRows: true})
+		next = next.With(t)
+	}
+	return next
+}
+
+// FinishLoad gives tables the definitions that ForLoad has made of earlier ones. It adds any rows that they have.
+func FinishLoad(s Session, earlier, loaded []*catalog.Table) error {
+	return do(s, func(d *change) {
+		for i, t := range loaded {
+			old := earlier[i]
+			if !d.Scope().Has(old) {
+				check(catalog.ErrOutdated)
+			}
+			d.close(old)
+			d.abandonRows(old)
+			d.put(t.Clone())
+			if !d.hasRows(old) {
+				continue
+			} else if d.MayBeFed(old) { // a feed would send them again
+				check(ErrWrittenDuringLoad)
+			}
+			check(d.loadRows(old, d.table(t.ID), nil, must(d.Large(old))))
+		}
+	})
+}
+
+// ErrWrittenDuringLoad is for a published table that was empty when a COPY began.
+var ErrWrittenDuringLoad = sqlerr.New(sqlerr.SerializationFailure, "the table was written during so large a COPY").
+	WithHint("Load it before others write it, or in several smaller COPYs.")
+
+// hasRows reports whether the transaction sees any row under some definition of a table.
+func (d *change) hasRows(t *catalog.Table) bool {
+	for rest := t.Primary.Span(); !rest.Empty(); {
+		rows, after, err := t.Primary.Scan(d.Env().Context, d.Txn(), rest, 1)
+		check(err)
+		if len(rows) > 0 {
+			return true
+		}
+		rest = after
+	}
+	return false
+}
