@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"regionfast/internal/base"
@@ -80,7 +81,8 @@ type activity struct {
 	opened, began, queried time.Time // the session, the transaction (if any), and the statement's batch
 	terminate              func()
 	loan                   loan
-	catalog                base.Timestamp // the version that its open transaction uses, unless that is changing it
+	progress               *monitor.Progress // never changed, only replaced
+	catalog                base.Timestamp    // the version that its open transaction uses, unless that is changing it
 }
 
 // publish shows other sessions the transaction's state, and a statement unless that is nil.
@@ -163,7 +165,7 @@ func (e *Engine) Sessions() (all []monitor.Activity) {
 		all = append(all, monitor.Activity{
 			Node: e.config.Node, PID: s.id, Database: s.database, Role: s.loginRole, User: s.user,
 			Application: a.application, State: state, Query: a.statement.shown(),
-			Opened: a.opened, Began: a.began, Queried: a.queried, Client: a.client,
+			Opened: a.opened, Began: a.began, Queried: a.queried, Client: a.client, Progress: a.progress,
 		})
 	}
 	return all
@@ -259,4 +261,23 @@ func signalFunction(name string, terminate bool) builtin.Func {
 		}
 		return types.NewBool(outcome == Delivered), err
 	})
+}
+
+// showProgress takes how far the running statement has come, or nil at its end. Any goroutine may call it.
+func (s *Session) showProgress(p *monitor.Progress) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity.progress = p
+}
+
+// showBuild begins to show the build of an index, and returns a function that counts rows for it.
+func (s *Session) showBuild(t *catalog.Table, index *catalog.Index) (count func(rows int)) {
+	var done atomic.Int64
+	count = func(rows int) {
+		s.showProgress(&monitor.Progress{
+			Command: monitor.CreateIndex, Table: t.ID, Index: index.ID, Rows: done.Add(int64(rows)),
+		})
+	}
+	count(0)
+	return count
 }

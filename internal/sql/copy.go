@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/sql/charset"
 	"regionfast/internal/sql/copyio"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/monitor"
 	"regionfast/internal/sql/parse"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
@@ -29,6 +30,7 @@ func (s *Session) copy(n *pg.CopyStmt, source string, at *step) (string, error) 
 	if err != nil {
 		return "", err
 	}
+	defer s.showProgress(nil)
 	var rows int64
 	if n.IsFrom {
 		err = s.replanning(func() (err error) {
@@ -84,6 +86,8 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 	}
 	in := &copyInput{s: s, table: n.Relation.Relname, fields: fields, data: at.copied}
 	in.reader = copyio.NewReader(in.data, options, names)
+	in.progress = monitor.Progress{Command: monitor.CopyFrom, Table: p.Named[0].ID}
+	s.showProgress(new(in.progress))
 	switch route, err := in.route(p); {
 	case err != nil:
 		return 0, err
@@ -100,11 +104,12 @@ func (s *Session) copyFrom(n *pg.CopyStmt, options copyio.Options, source string
 
 // copyInput is one run through the data of a COPY FROM.
 type copyInput struct {
-	s      *Session
-	table  string
-	fields []types.Field
-	data   *copyData
-	reader *copyio.Reader
+	s        *Session
+	table    string
+	fields   []types.Field
+	data     *copyData
+	reader   *copyio.Reader
+	progress monitor.Progress
 
 	// These are the batch that is being written.
 	values []types.Value
@@ -137,6 +142,10 @@ func (in *copyInput) eachBatch(all bool, insert func() (int64, error)) (rows int
 			return 0, err
 		}
 		rows += count
+		in.progress.Rows += int64(len(in.lines))
+		in.progress.Excluded = in.progress.Rows - rows
+		in.progress.Bytes = in.data.taken
+		in.s.showProgress(new(in.progress))
 	}
 	return rows, nil
 }
@@ -155,7 +164,8 @@ func (in *copyInput) insertBatch(p *exec.Plan) (int64, error) {
 func (in *copyInput) readBatch(all bool) (more bool, err error) {
 	in.values = in.values[:0]
 	in.lines = in.lines[:0]
-	for size := 0; all || len(in.lines) < copyRows && size < copyBytes; {
+	most := min(copyBytes, in.s.engine.loadSizes.oneStatement/4)
+	for size := 0; all || len(in.lines) < copyRows && size < most; {
 		earlier := len(in.values)
 		if more, err = in.parseRow(); err != nil || !more {
 			return false, err
@@ -293,12 +303,21 @@ func (s *Session) copyTo(n *pg.CopyStmt, options copyio.Options, source string) 
 		}
 		line = line[:0]
 	}
+	progress := monitor.Progress{Command: monitor.CopyTo}
+	if n.Query == nil && len(p.Columns) > 0 {
+		progress.Table = p.Columns[0].Table
+	}
 	rows, err := s.runPlan(p, nil, nil, sinkFunc(func(row []types.Value) (int, error) {
+		if progress.Rows%copyRows == 0 {
+			s.showProgress(new(progress))
+		}
 		values, err := s.encodeFor(ofValues, p.Columns, formats, row)
 		if err != nil {
 			return 0, err
 		}
 		line = writer.AppendRow(line, values)
+		progress.Rows++
+		progress.Bytes += int64(len(line))
 		err = send(line)
 		line = line[:0]
 		return 0, err

@@ -17,7 +17,12 @@ type copyData struct {
 	chunks       [][]byte // all full but the last
 	next, offset int      // the chunk to read, and the place in it
 	bytes, lines int      // of all that has been kept
-	passing      bool     // no more is kept
+	taken        int64    // by Read, since the last rewind
+	triedBlocks  bool     // a run has taken the route inBlocks
+
+	// letsGo, if not nil, is asked before more is kept. If it says so, the data can no longer be rewound.
+	letsGo  func() bool
+	passing bool // no more is kept
 
 	account *budget.Account
 	share   budget.Share // covers the chunks
@@ -27,14 +32,18 @@ const copyChunkBytes = 32 << 10
 
 // rewind has the data read again from its start, and reports whether it can be.
 func (d *copyData) rewind() bool {
-	d.next, d.offset = 0, 0
+	d.next, d.offset, d.taken = 0, 0, 0
+	d.letsGo = nil
 	return !d.passing
 }
 
-// stopKeeping gives up the means to rewind.
-func (d *copyData) stopKeeping() { d.passing = true }
-
 func (d *copyData) Read(p []byte) (int, error) {
+	n, err := d.read(p)
+	d.taken += int64(n)
+	return n, err
+}
+
+func (d *copyData) read(p []byte) (int, error) {
 	for {
 		if d.next < len(d.chunks) && d.offset < len(d.chunks[d.next]) {
 			n := copy(p, d.chunks[d.next][d.offset:])
@@ -51,6 +60,8 @@ func (d *copyData) Read(p []byte) (int, error) {
 			d.chunks = nil
 			d.share.Release(d.account)
 			return d.from.Read(p)
+		case d.letsGo != nil && d.letsGo():
+			d.passing = true
 		default:
 			d.receive()
 		}

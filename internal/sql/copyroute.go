@@ -24,7 +24,7 @@ const (
 	// inBlocks has the commit ingest them. The transaction never sees them, so it must have no other statement.
 	inBlocks
 	// intoNewSpace writes them as they come, and takes any number: see catalog.Load. Any rows that the tables have are
-	// then copied too, so they must have few.
+	// then copied too, so they must have few, or be at rest.
 	intoNewSpace
 )
 
@@ -40,36 +40,40 @@ func (in *copyInput) route(p *exec.Plan) (copyRoute, error) {
 	}
 	tables := loadedTables(p)
 	takes := func(memory, perKey int) bool {
-		return data.readAhead(func() bool { return data.memory(tables, perKey) > memory })
+		return data.readAhead(func() bool { return data.memory(tables, perKey) > memory || data.bytes > sizes.oneStatement })
 	}
-	ranges, placed := s.rangesOf(tables)
+	ranges, stored, placed := s.rangesOf(tables)
 
 	// A new space needs new ranges, more work by feeds, and the turn to change the catalog until the commit.
-	if (alone || s.pin.Locked()) && !placed && len(tables) == 1 && !(changer{s}).MayBeFed(tables[0]) && hasBytes(sizes.spaceFrom) {
+	costsLittle := (alone || s.pin.Locked()) && !placed && len(tables) == 1 && !changer{s}.MayBeFed(tables[0])
+	if costsLittle && hasBytes(min(sizes.spaceFrom, sizes.oneStatement)) {
 		if empty, err := s.haveFewRows(tables, 0); empty || err != nil {
-			return intoNewSpace, err
-		}
-	}
-	perKey := perInsert
-	if alone {
-		perKey = perBlockRow
-	}
-	if takes(sizes.oneCommit, perKey) {
-		if few, err := s.haveFewRows(tables, sizes.largeRows); few || err != nil {
 			return intoNewSpace, err
 		}
 	}
 
 	// Every range between a block's first and last key takes part in the commit.
 	const rowsPerRange = 8
-	if !alone || takes(2*sizes.oneCommit, perBlockRow) || data.rows() < rowsPerRange*ranges {
+	suitsBlocks := alone && !takes(min(2*sizes.oneStatement, sizes.oneCommit), perBlockRow) &&
+		data.rows() >= rowsPerRange*ranges
+	// After a commit has found some keys in use, the next run should wait for their locks, or find the first at fault.
+	switch suitsInserts := !takes(sizes.oneCommit, perInsert); {
+	case suitsBlocks && !(data.triedBlocks && suitsInserts):
+		data.triedBlocks = true
+		return inBlocks, nil
+	case suitsInserts:
 		return asInserts, nil
 	}
-	// A run that follows a failed one should wait for locks, and find the first row at fault.
-	if !s.Optimistic() && !takes(sizes.oneCommit, perInsert) {
-		return asInserts, nil
+
+	const mostCopied = 16 << 30 // which keeps the table's writers out for up to an hour
+	possible, err := s.haveFewRows(tables, sizes.largeRows)
+	if !possible && err == nil && stored <= mostCopied {
+		possible, err = s.areAtRest(tables)
 	}
-	return inBlocks, nil
+	if possible {
+		return intoNewSpace, err
+	}
+	return asInserts, err // the sizes are only estimates
 }
 
 // suitsBulk reports whether nothing needs to see the rows before the statement has ended.
@@ -93,8 +97,8 @@ func loadedTables(p *exec.Plan) (tables []*catalog.Table) {
 	return tables
 }
 
-// rangesOf counts the ranges of some tables, and reports whether their users have said where any rows are to be.
-func (s *Session) rangesOf(tables []*catalog.Table) (count int, placed bool) {
+// rangesOf counts the ranges of some tables and their bytes, and reports whether a user has placed any.
+func (s *Session) rangesOf(tables []*catalog.Table) (count int, bytes int64, placed bool) {
 	ranges := s.engine.config.Cluster.Ranges()
 	for _, t := range tables {
 		placed = placed || len(s.pin.Snapshot().Unnoted().Group(t.Area())) > 1
@@ -104,11 +108,12 @@ func (s *Session) rangesOf(tables []*catalog.Table) (count int, placed bool) {
 			})
 			for i := first; i < len(ranges) && ranges[i].Span.Start < span.End; i++ {
 				count++
+				bytes += ranges[i].Bytes
 				placed = placed || ranges[i].Home != "" || ranges[i].Pinned && ranges[i].Span.Start > span.Start
 			}
 		}
 	}
-	return count, placed
+	return count, bytes, placed
 }
 
 // haveFewRows reports whether no table has more than so many. One that a feed may send must have none.
@@ -122,6 +127,17 @@ func (s *Session) haveFewRows(tables []*catalog.Table, most int) (bool, error) {
 		}
 		many, err := s.engine.source(t).Exceeds(s.env.Context, rows, s.engine.loadSizes.largeBytes)
 		if many || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// areAtRest reports whether no table has writers, or a feed that would send all its rows again.
+func (s *Session) areAtRest(tables []*catalog.Table) (bool, error) {
+	for _, t := range tables {
+		written, err := changer{s}.IsWritten(t)
+		if written || err != nil || (changer{s}).MayBeFed(t) {
 			return false, err
 		}
 	}
@@ -187,7 +203,7 @@ func (in *copyInput) described(p *exec.Plan, err error) error {
 // loadAll is the route intoNewSpace. It is given the plan, and how to make that for another catalog.
 func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Plan, error)) (rows int64, err error) {
 	s := in.s
-	if s.Optimistic() { // there will be no second run
+	if s.Optimistic() { // there may be no second run
 		return 0, kv.ErrWrongAssumption
 	}
 	// A wait for the turn outside the transaction could be part of a deadlock that nobody sees.
@@ -204,8 +220,8 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 	if err := s.placer.CopyPlacement(loadedTables(p), loaded); err != nil {
 		return 0, err
 	}
-	s.runner.letAnswersStand()
-	in.data.stopKeeping()
+	// Several COPYs may have found the table empty. All but one then run again, if they still have their data.
+	in.data.letsGo = in.letsDataGo
 	err = s.fill(s.loadOf(loaded[0]), moved, func(sink *bulk.Sink, flush func() error) (err error) {
 		rows, err = in.sinkAll(moved, sink, flush)
 		return err
@@ -223,6 +239,16 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 		}
 		return ddl.FinishLoad(changer{s}, loadedTables(p), loaded)
 	})
+}
+
+// letsDataGo reports whether the data has become too much to keep, and then makes this run the last.
+func (in *copyInput) letsDataGo() bool {
+	e := in.s.engine
+	if in.s.runner.isOneShot() && in.data.bytes <= e.loadSizes.oneStatement && e.budget.Used() <= e.budget.Limit/4*3 {
+		return false
+	}
+	in.s.runner.letAnswersStand()
+	return true
 }
 
 // planForNewSpace begins a load, and returns a plan that writes into it. The plan uses what the original does.

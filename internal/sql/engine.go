@@ -54,7 +54,9 @@ type Config struct {
 	Memory    int64 // the node's budget in bytes, of which statements may hold half
 	// StatementMemory, unless it is zero, replaces that half.
 	StatementMemory int64
-	Log             *slog.Logger // for changes of privileges, and work taken over; may be nil
+	// TransactionMemory is what DB has for the writes of all transactions, or zero for the usual gigabyte.
+	TransactionMemory int64
+	Log               *slog.Logger // for changes of privileges, and work taken over; may be nil
 	// AutoAnalyze has tables sampled in the background. Without it, plans change only with ANALYZE, as tests need.
 	AutoAnalyze bool
 	// Scheduler, if not nil, makes long statements give way to short ones.
@@ -126,7 +128,7 @@ func NewEngine(config Config) *Engine {
 	e.statistics = statistics.NewCollector(config.DB, config.Cluster)
 	e.budget.Limit = cmp.Or(config.StatementMemory, config.Memory/2)
 	e.largePage.Bytes = int(config.Memory / 16)
-	e.loadSizes = loadSizesFor(e.budget.Limit)
+	e.loadSizes = loadSizesFor(e.budget.Limit, config.TransactionMemory)
 	e.maxCatalogBytes = max(config.Memory/32, 16<<20)
 	e.routines.Limit = int(max(config.Memory/32, 32<<20))
 	e.statements.pool = &e.budget

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,19 +30,21 @@ type loadSizes struct {
 	largeRows, largeBytes int
 	// A COPY with so much data goes in blocks, or into a space of its own, if it can: see copyroute.go.
 	blocksFrom, spaceFrom int
-	// oneCommit is the most memory that a COPY is expected to take, as one commit.
-	oneCommit int
-	runBytes  int
+	// One commit is expected to take at most so much of the memory for transactions, and of that for statements.
+	oneCommit, oneStatement int
+	runBytes                int
 }
 
 // A commit takes about so much memory for each byte of its rows, and for each key that it inserts, or has in a block.
 const perByte, perInsert, perBlockRow = 4, 400, 120
 
-func loadSizesFor(statementMemory int64) loadSizes {
-	memory := int(min(statementMemory, 1<<30))
+func loadSizesFor(statementMemory, transactionMemory int64) loadSizes {
+	const most = 1 << 30 // beyond which a commit would not fit in its messages
+	statements := int(min(statementMemory, most))
 	return loadSizes{
 		largeRows: 10_000, largeBytes: 4 << 20, blocksFrom: 64 << 10, spaceFrom: 16 << 20,
-		oneCommit: memory / 2, runBytes: memory / 4 / bulk.RunsHeld,
+		oneCommit: int(min(cmp.Or(transactionMemory, most), most)) / 4 * 3, oneStatement: statements / 2,
+		runBytes: statements / 4 / bulk.RunsHeld,
 	}
 }
 
@@ -62,8 +65,10 @@ func (c changer) Large(t *catalog.Table) (bool, error) {
 }
 
 func (c changer) Huge(t *catalog.Table) (bool, error) {
-	half := c.engine.loadSizes.oneCommit / 2
-	return c.engine.source(t).Exceeds(c.env.Context, half/perInsert/(1+len(t.Indexes)), half/perByte)
+	sizes := c.engine.loadSizes
+	keys := min(sizes.oneCommit/2/perInsert, sizes.oneStatement/perBlockRow)
+	bytes := min(sizes.oneCommit/2/perByte, sizes.oneStatement)
+	return c.engine.source(t).Exceeds(c.env.Context, keys/(1+len(t.Indexes)), bytes)
 }
 
 func (c changer) MayBeFed(t *catalog.Table) bool {
@@ -88,6 +93,29 @@ func (c changer) BeginLoad(tables ...*catalog.Table) (space uint32, _ error) {
 	}()
 	bounds := []base.Key{load.Span().Start, load.Span().End}
 	return load.Space, retry.ThroughFailover(ctx, func() error { return e.config.Cluster.Divide(ctx, bounds) })
+}
+
+func (c changer) IsWritten(t *catalog.Table) (bool, error) {
+	const lately = 10 * time.Second
+	config := &c.engine.config
+	now, err := kv.Now(c.env.Context, config.DB)
+	query := kv.ChangeQuery{
+		Spans: []base.Span{t.Primary.Span()}, After: max(now.Add(-lately), t.Written), Through: now,
+		Mode: kv.NewestChange, MaxBytes: 64 << 10,
+	}
+	for err == nil && len(query.Spans) > 0 && !c.IsLoading(t) {
+		var page kv.ChangePage
+		page, err = config.Cluster.Changes(c.env.Context, query)
+		if slices.ContainsFunc(page.Changes, func(change kv.Change) bool { return t.Primary.Member().Holds(change.Key) }) {
+			return true, nil
+		}
+		query.Spans = page.Rest
+	}
+	return false, err
+}
+
+func (c changer) CopyPlacement(from, to *catalog.Table) error {
+	return c.placer.CopyPlacement([]*catalog.Table{from}, []*catalog.Table{to})
 }
 
 func (c changer) IsLoading(t *catalog.Table) bool { return c.loadOf(t) != nil }
@@ -117,6 +145,12 @@ func (c changer) RunOn(p *exec.Plan, rows []kv.Pair) error {
 
 func (c changer) Load(t *catalog.Table, p *exec.Plan, pages ddl.Pages) error {
 	c.pin.KeepNumbers(t)
+	index := t.Primary
+	if backfill, ok := p.Root.(*exec.Backfill); ok {
+		index = backfill.Index.Def
+	}
+	count := c.showBuild(t, index)
+	defer c.showProgress(nil)
 	run := c.newContext()
 	err := c.fill(c.loadOf(t), p, func(sink *bulk.Sink, flush func() error) error {
 		run.Sink = sink
@@ -130,6 +164,7 @@ func (c changer) Load(t *catalog.Table, p *exec.Plan, pages ddl.Pages) error {
 					return err
 				}
 			}
+			count(len(rows))
 			return nil
 		})
 	})

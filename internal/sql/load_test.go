@@ -21,7 +21,8 @@ import (
 
 // tinyLoads has a few dozen rows take the routes of millions.
 var tinyLoads = loadSizes{
-	largeRows: 8, largeBytes: 1 << 20, blocksFrom: 20, spaceFrom: 200, oneCommit: 12_000, runBytes: 1,
+	largeRows: 8, largeBytes: 1 << 20, blocksFrom: 20, spaceFrom: 200, oneCommit: 24_000, oneStatement: 6000,
+	runBytes: 1,
 }
 
 // ingesting calls a function in place of each commit that ingests rows.
@@ -102,6 +103,7 @@ var loadedStatements = []string{
 	"UPDATE t SET v = -v WHERE id % 7 = 0", "SELECT count(*) FROM pg_class WHERE relname = 't'",
 	"ALTER TABLE t ADD PRIMARY KEY (id)", "ALTER TABLE t DROP CONSTRAINT IF EXISTS t_pkey",
 	"ALTER TABLE t ALTER v TYPE bigint USING v + 1000", "ALTER TABLE t ALTER id TYPE int USING id / 2",
+	"REINDEX TABLE t",
 	"CREATE INDEX ON t (v, a)", "CREATE UNIQUE INDEX ON t (id, v)", "CREATE UNIQUE INDEX x ON t (a); DROP INDEX x",
 	"ALTER TABLE t ADD UNIQUE (a, id) DEFERRABLE", "CREATE INDEX ON t USING gin ((ARRAY[a, id]))",
 }
@@ -128,8 +130,8 @@ func TestBulkWorkGivesTheSameAnswersAsRowByRow(t *testing.T) {
 			both := func(statement, data string) string {
 				script = append(script, fmt.Sprintf("%s %.30q", statement, data))
 				want, got := plain.copyIn(statement, data), inBulk.copyIn(statement, data)
-				eitherKey := strings.NewReplacer("23505 t_v_key", "23505 t_pkey") // where both have duplicates
-				if eitherKey.Replace(got) != eitherKey.Replace(want) {
+				const duplicate = "ERROR 23505" // a COPY may have them in several indexes, and name any
+				if got != want && !(data != "" && strings.HasPrefix(got, duplicate) && strings.HasPrefix(want, duplicate)) {
 					t.Fatalf("seed %d: %s\n got: %s\nwant: %s", seed, strings.Join(script, "\n"), got, want)
 				}
 				return got
@@ -185,17 +187,21 @@ func TestOthersSeeNothingOfALoadAndLoseNothingToIt(t *testing.T) {
 		{"INSERT INTO t VALUES (900, 0, 900)", "COPY 50", "51"},
 		{"INSERT INTO t SELECT i, 0, i FROM generate_series(901, 930) i", "COPY 50", "80"},
 		{"INSERT INTO t VALUES (900, 0, 7)", "ERROR 23505 t_v_key", "1"},
-		{"ALTER TABLE t ADD CHECK (v < 10)", "ERROR 40001", "0"},
+		{"ALTER TABLE t ADD CHECK (v < 10)", "ERROR 23514 t_v_check", "0"},
+		{"COPY t FROM STDIN", "COPY 50", "100"},
 		{"CREATE TABLE another (id int)", "COPY 50", "50"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			other, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, v int UNIQUE)")
+			db := memkv.New()
+			other, _ := loader(t, db)
+			other.must("CREATE TABLE t (id int PRIMARY KEY, a int, v int UNIQUE)")
 			c, hook := loader(t, db)
 			var done atomic.Bool
 			hook.commit = func(really func() error) error {
 				err := really()
 				if !done.Swap(true) {
 					other.expect("SELECT count(*) FROM t", "0; SELECT 1")
+					other.out.copyIn = lines(101, 150)
 					other.must(test.meanwhile)
 				}
 				return err
@@ -224,7 +230,7 @@ func TestALoadThatIsTakenForDeadNeverCommits(t *testing.T) {
 					return really()
 				}
 				c.must("BEGIN")
-				got := c.copyIn(statement, lines(1, 50))
+				got := c.copyIn(statement, lines(1, 100))
 				other.engine.endSilentLoads(t.Context(), 0)
 				checkNothingIsLeft(other, db)
 				if got += c.ask("COMMIT"); !strings.Contains(got, "ERROR 40001") {
@@ -249,5 +255,53 @@ func TestALoadKeepsTheSplitsAndHomesOfItsTable(t *testing.T) {
 	c.expect(ranges, before)
 	if table, _ := c.Scope().FindRelation("", "t"); table.Loaded == nil {
 		t.Error("the COPY was too small to be a load")
+	}
+}
+
+func TestAHugeCopyCopiesATableThatIsAtRestButDoesNotStopItsWriters(t *testing.T) {
+	other, db := open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, v int UNIQUE)")
+	c, hook := loader(t, db)
+	for _, from := range []int{1, 1001} {
+		if got := c.copyIn("COPY t FROM STDIN", lines(from, from+299)); got != "COPY 300" {
+			t.Fatal(got)
+		}
+	}
+	var done atomic.Bool
+	hook.commit = func(really func() error) error {
+		if !done.Swap(true) {
+			other.must("DELETE FROM t WHERE id = 1")
+		}
+		return really()
+	}
+	if got := c.copyIn("COPY t FROM STDIN", lines(2001, 9000)); got != "ERROR 40001" {
+		t.Errorf("beside a writer, the COPY gave %s", got)
+	}
+	other.expect("SELECT count(*) FROM t", "599; SELECT 1")
+	checkIndexes(other, db, "t")
+}
+
+func TestBulkWorkShowsItsProgress(t *testing.T) {
+	c, hook := loader(t, memkv.New())
+	watcher := connect(t, c.engine)
+	c.must("CREATE TABLE t (id int NOT NULL, a int, v int)")
+	const views = `SELECT relid::regclass, command, tuples_processed, tuples_excluded FROM pg_stat_progress_copy
+		UNION ALL SELECT relid::regclass, command, tuples_done, 0 FROM pg_stat_progress_create_index`
+	c.engine.loadSizes.runBytes = 1 << 20 // so that all is read before anything is written
+	for _, step := range [][2]string{
+		{"COPY t FROM STDIN WHERE id > 10", "t|COPY FROM|40|10"},
+		{"CREATE INDEX ON t (v)", "t|CREATE INDEX|40|0"},
+		{"ALTER TABLE t ADD PRIMARY KEY (id)", "t|CREATE INDEX|40|0"},
+	} {
+		var looked atomic.Bool
+		hook.commit = func(really func() error) error {
+			if !looked.Swap(true) {
+				watcher.expect(views, step[1]+"; SELECT 1")
+			}
+			return really()
+		}
+		if got := c.copyIn(step[0], lines(1, 50)); !looked.Load() {
+			t.Errorf("%s wrote no chunk: %s", step[0], got)
+		}
+		watcher.expect(views, "SELECT 0")
 	}
 }

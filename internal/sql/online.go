@@ -240,8 +240,9 @@ func (s *Session) backfill(scope catalog.Scope, table *catalog.Table, index *cat
 	if err != nil {
 		return err
 	}
+	defer s.showProgress(nil)
 	return backfill.Run(s.env.Context, backfill.Job{
-		Table: table, Index: index,
+		Table: table, Index: index, Count: s.showBuild(table, index),
 		DB: e.config.DB, Catalog: e.catalog, Bulk: config,
 		NewIndexer: func(ctx context.Context) (*exec.Indexer, func()) {
 			twin := s.twin(ctx) // for the functions that the index calls

@@ -96,6 +96,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 ### Loads
 
+- [U3. `pg_restore` ran out of memory at ADD PRIMARY KEY](u3-primary-key-after-the-rows.md)
 - [W17, W19, W20. Dumps and files as people save them were refused, and an error named no line](w20-files-as-people-save-them.md)
 
 ### Other SQL

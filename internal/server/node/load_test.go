@@ -36,7 +36,7 @@ func (c loadingConn) run(statements ...string) {
 		}
 		var data strings.Builder
 		for id := 1; id <= loadedRows; id++ {
-			fmt.Fprintf(&data, "%d\t%0500d\n", id, id)
+			fmt.Fprintf(&data, "%d\t%01800d\n", id, id)
 		}
 		_, err := c.CopyFrom(c.t.Context(), strings.NewReader(data.String()), statement+" FROM STDIN")
 		ok(c.t, err)

@@ -31,6 +31,8 @@ type Job struct {
 	Index *catalog.Index
 	// NewIndexer returns an indexer for one goroutine, and a function that frees it.
 	NewIndexer func(context.Context) (indexer *exec.Indexer, free func())
+	// Count is told of the rows that have been read, by several goroutines.
+	Count func(rows int)
 
 	DB      kv.DB
 	Catalog *catalog.Store
@@ -103,6 +105,7 @@ func (b *build) readInto(ctx context.Context, writer *bulk.Writer) error {
 	return source.Read(ctx, bulk.Readers, func(ctx context.Context, page bulk.Page) error {
 		indexer, free := b.job.NewIndexer(ctx)
 		defer free()
+		defer b.job.Count(len(page.Rows))
 		const rowsPerAdd = 1024 // a row may have very many entries
 		var entries pageEntries
 		for rows := range slices.Chunk(page.Rows, rowsPerAdd) {

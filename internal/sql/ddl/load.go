@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -10,7 +11,6 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
-	"regionfast/internal/sql/sqlerr"
 )
 
 // A table that is too large to be rewritten by one commit is copied into a space of its own: see catalog.Load.
@@ -23,6 +23,10 @@ type Loading interface {
 	Huge(*catalog.Table) (bool, error)
 	// MayBeFed reports whether a change feed may send a table.
 	MayBeFed(*catalog.Table) bool
+	// IsWritten reports whether other transactions have written a table's rows in the last few seconds.
+	IsWritten(*catalog.Table) (bool, error)
+	// CopyPlacement gives a table the splits and homes that it had under other keys, of the same form.
+	CopyPlacement(from, to *catalog.Table) error
 	// BeginLoad reserves a space for each of some tables, until the transaction ends, and returns the first.
 	BeginLoad(...*catalog.Table) (space uint32, _ error)
 	// IsLoading reports whether a table is in such a space, where no other transaction can see it.
@@ -124,6 +128,11 @@ func (d *change) fillIndex(t *catalog.Table, index *catalog.Index) {
 		d.checkLoaded(t, index)
 		return
 	}
+	if exec.Loadable(p) && !d.MayBeFed(t) && must(d.Huge(t)) { // only a new space can hide so many entries
+		d.rewrite(t, nil)
+		check(d.CopyPlacement(t, d.table(t.ID)))
+		return
+	}
 	check(d.pagesOf(t, false, true)(func(rows []kv.Pair) error {
 		return WhileIndexing(d.As(t.OwnerID(), func() error { return d.RunOn(p, rows) }))
 	}))
@@ -153,6 +162,10 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table) error {
 			if !d.Scope().Has(old) {
 				check(catalog.ErrOutdated)
 			}
+			large := must(d.Large(old))
+			if large && must(d.IsWritten(old)) && must(d.Huge(old)) { // its writers would wait for long
+				check(ErrWrittenDuringLoad)
+			}
 			d.close(old)
 			d.abandonRows(old)
 			d.put(t.Clone())
@@ -161,14 +174,14 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table) error {
 			} else if d.MayBeFed(old) { // a feed would send them again
 				check(ErrWrittenDuringLoad)
 			}
-			check(d.loadRows(old, d.table(t.ID), nil, must(d.Large(old))))
+			check(d.loadRows(old, d.table(t.ID), nil, large))
 		}
 	})
 }
 
-// ErrWrittenDuringLoad is for a published table that was empty when a COPY began.
-var ErrWrittenDuringLoad = sqlerr.New(sqlerr.SerializationFailure, "the table was written during so large a COPY").
-	WithHint("Load it before others write it, or in several smaller COPYs.")
+// ErrWrittenDuringLoad is for a table that was empty or at rest when a COPY began, and is so no longer.
+var ErrWrittenDuringLoad = fmt.Errorf("%w: others wrote the table during a large COPY; smaller ones can run beside them",
+	kv.ErrConflict)
 
 // hasRows reports whether the transaction sees any row under some definition of a table.
 func (d *change) hasRows(t *catalog.Table) bool {

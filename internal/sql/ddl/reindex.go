@@ -101,6 +101,7 @@ func (d *change) rebuildIndex(table catalog.ID, index *catalog.Index) {
 	}
 	rebuilt := d.table(table).Clone().Index(index.ID)
 	d.addIndex(table, rebuilt, true)
+	rebuilt = d.table(table).Index(rebuilt.ID) // a large table may have got new keys
 	d.edit(table, func(t *catalog.Table) {
 		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == rebuilt.ID })
 		t.Index(index.ID).Number = rebuilt.Number

@@ -32,7 +32,15 @@ type Activity struct {
 	Database, Role                  catalog.ID
 	User, Application, State, Query string
 	Opened, Began, Queried          time.Time
-	Client                          string // its address and port
+	Client                          string    // its address and port
+	Progress                        *Progress // nil unless it is at such work
+}
+
+func (v *Viewer) databaseName(a Activity) types.Value {
+	if d := catalog.Get[*catalog.Database](v.pin.Snapshot(), a.Database); d != nil {
+		return types.NewString(d.Name)
+	}
+	return types.Null
 }
 
 func activityRows(env *types.Env, emit func([]types.Value) error) error {
@@ -53,10 +61,7 @@ func activityRows(env *types.Env, emit func([]types.Value) error) error {
 		}
 	}
 	for _, a := range all {
-		database := types.Null
-		if d := catalog.Get[*catalog.Database](viewer.pin.Snapshot(), a.Database); d != nil {
-			database = text(d.Name)
-		}
+		database := viewer.databaseName(a)
 		state, kind := text(a.State), text("client backend")
 		waitType, wait := types.Null, types.Null
 		if !viewer.maySee(a.Role) {
