@@ -73,7 +73,7 @@ var _ = plant([]plantedBug{
 	{"a large member keeps no place", "GroupsHaveRoom", "kv/group/executor.go", "if eldest != m || ", "if eldest != nil || "},
 	{"a group never queues for a lock", "GroupsWaitForALock", "kv/group/recall.go",
 		"if len(inUse) == 0 && !(isRetry && len(g.conflicts) > 0) {", "if isRetry || true {"},
-	{"a deletion counts as unwritten", "AKeyWhoseNothing", "kv/txn/lock.go", "e.Read = true\n\t\tok = true", "e.Absent, ok = true, true"},
+	{"a deletion counts as unwritten", "AKeyWhoseNothing", "kv/txn/ingest.go", "item.UnwrittenSince = t.options.At", ""},
 	{"a discarded row is a result", "AResultFromADiscarded", "kv/txn/deferred.go", "if got.Row == nil {", "if false {"},
 	{"a deadlock of upgrades is an error", "AdditionsThatAreReadBack", "kv/txn/wait.go", "case reply.Shared:", "case false:"},
 	{"overtaking has no bound", "OvertakingDoesNot", "kv/txn/waits/probes.go", "min(v.wait.overtakes+1, maxOvertakes)", "0"},
