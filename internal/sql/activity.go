@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"crypto/subtle"
 	"iter"
 	"maps"
 	"slices"
@@ -83,6 +84,7 @@ type activity struct {
 	loan                   loan
 	progress               *monitor.Progress // never changed, only replaced
 	catalog                base.Timestamp    // the version that its open transaction uses, unless that is changing it
+	cancelKey              *CancelKey
 }
 
 // publish shows other sessions the transaction's state, and a statement unless that is nil.
@@ -198,6 +200,15 @@ type Signal struct {
 	Terminate bool
 	Role      catalog.ID // who asks
 	Superuser bool
+	Key       *CancelKey // of a cancel request, which has no role
+}
+
+// mayStop reports whether the asker may stop a session of some role, which has that key or none.
+func (s Signal) mayStop(role catalog.ID, key *CancelKey) bool {
+	if s.Key != nil {
+		return key != nil && subtle.ConstantTimeCompare(s.Key[:], key[:]) == 1
+	}
+	return s.Superuser || s.Role == role
 }
 
 // MayBeOn reports whether the session can be a node's.
@@ -218,10 +229,12 @@ func (e *Engine) Signal(signal Signal) Signalled {
 	target := e.sessionList.find(signal.PID)
 	if target == nil {
 		return NoSuchSession
-	} else if !signal.Superuser && target.loginRole != signal.Role {
+	}
+	a, _ := target.look()
+	if !signal.mayStop(target.loginRole, a.cancelKey) {
 		return NotPermitted
 	}
-	if a, _ := target.look(); !signal.Terminate {
+	if !signal.Terminate {
 		target.Cancel()
 	} else if a.terminate != nil {
 		a.terminate()

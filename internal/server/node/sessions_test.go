@@ -1,10 +1,14 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"regionfast/internal/server/admin"
 )
@@ -36,6 +40,42 @@ func TestASessionIsSeenAndStoppedFromAnotherNode(t *testing.T) {
 		fails(t, <-ended, want)
 	}
 	nodes[2].expect("SELECT pg_cancel_backend(5)", "f")
+}
+
+func TestACancelRequestMayComeToAnyNode(t *testing.T) {
+	t.Parallel()
+	nodes := threeRegions(t)
+	conn := nodes[1].connect("admin")
+	pid, secret := conn.PgConn().PID(), conn.PgConn().SecretKey()
+	cancel := func(secret []byte) {
+		socket, err := net.Dial("tcp", nodes[0].SQL)
+		ok(t, err)
+		defer socket.Close()
+		request, err := (&pgproto3.CancelRequest{ProcessID: pid, SecretKey: secret}).Encode(nil)
+		ok(t, err)
+		_, err = socket.Write(request)
+		ok(t, err)
+		_, err = io.Copy(io.Discard, socket) // the node hangs up when it has acted
+		ok(t, err)
+	}
+	ctx, giveUp := context.WithTimeout(t.Context(), patience)
+	defer giveUp()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := conn.Exec(ctx, "SELECT pg_sleep(600)")
+		ended <- err
+	}()
+	state := fmt.Sprint("SELECT state FROM pg_stat_activity WHERE pid = ", pid)
+	eventually(t, func() error {
+		if got, err := nodes[0].query(state); got != "active" {
+			return fmt.Errorf("the session is %q: %v", got, err)
+		}
+		return nil
+	})
+	cancel([]byte{^secret[0], secret[1], secret[2], secret[3]})
+	nodes[0].expect(state, "active")
+	cancel(secret)
+	fails(t, <-ended, "57014")
 }
 
 func TestTheHottestRowAndTheSlowestStatementShow(t *testing.T) {

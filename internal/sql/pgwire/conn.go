@@ -25,7 +25,6 @@ type conn struct {
 	server       *Server
 	socket       net.Conn // beneath TLS
 	session      *sql.Session
-	secret       [4]byte        // proves that a cancel request is this client's
 	leavePreauth func()         // of the one that it is in, while it is a stranger
 	address      *clientAddress // nil unless the client has asked for TLS
 	endLogin     func()         // or nil: see loginPacer

@@ -15,7 +15,6 @@ package pgwire
 import (
 	"cmp"
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -68,6 +67,7 @@ type Server struct {
 	turns             turns // of key exchanges
 	plainTurns        turns // of logins without TLS
 	logins            loginPacer
+	forwarding        chan struct{} // an item for each cancel request that was lately sent to another node
 	scheduler         *priority.Scheduler
 	warnedOfCrowd     atomic.Int64 // when, in Unix nanoseconds
 	refusals          audit.Refusals
@@ -77,7 +77,7 @@ type Server struct {
 	mu          sync.Mutex
 	listeners   []net.Listener
 	conns       map[*conn]struct{}
-	sessions    map[uint32]*conn // by the process id of cancel requests
+	sessions    map[uint32]*conn // by process id
 }
 
 // NewServer returns a server, which does nothing until Serve.
@@ -93,6 +93,7 @@ func NewServer(engine *sql.Engine, config Config) *Server {
 		turns:       turns{limit: keyExchanges(), freshFor: freshKeyExchange},
 		plainTurns:  turns{limit: plainLogins(), freshFor: freshLogin},
 		logins:      loginPacer{addresses: map[netip.Addr]*clientAddress{}},
+		forwarding:  make(chan struct{}, maxForwarded),
 		conns:       map[*conn]struct{}{},
 		sessions:    map[uint32]*conn{},
 	}
@@ -193,7 +194,7 @@ func (s *Server) connections() []*conn {
 	return conns
 }
 
-// register makes a connection's session reachable by cancel requests, unless there are too many.
+// register counts a connection's session, unless there are too many.
 func (s *Server) register(c *conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -214,14 +215,5 @@ func (s *Server) forget(c *conn) {
 	delete(s.conns, c)
 	if c.session != nil {
 		delete(s.sessions, c.session.ID())
-	}
-}
-
-func (s *Server) cancelStatement(id uint32, secret []byte) {
-	s.mu.Lock()
-	c := s.sessions[id]
-	s.mu.Unlock()
-	if c != nil && subtle.ConstantTimeCompare(c.secret[:], secret) == 1 {
-		c.session.Cancel()
 	}
 }

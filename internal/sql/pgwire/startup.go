@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -42,11 +41,11 @@ func (c *conn) start() error {
 		c.terminated.Store(true)
 		c.interrupt()
 	})
-	rand.Read(c.secret[:])
+	key := c.session.NewCancelKey()
 	if !c.server.register(c) {
 		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already")
 	}
-	c.keep((&pgproto3.BackendKeyData{ProcessID: c.session.ID(), SecretKey: c.secret[:]}).Encode(c.buf))
+	c.keep((&pgproto3.BackendKeyData{ProcessID: c.session.ID(), SecretKey: key[:]}).Encode(c.buf))
 	c.ReadyForQuery('I')
 	return c.Flush()
 }
@@ -131,7 +130,8 @@ func (c *conn) negotiate() (map[string]string, error) {
 		f := fields{rest: packet}
 		switch code := f.int32(); {
 		case code == cancelRequest:
-			c.server.cancelStatement(uint32(f.int32()), f.rest)
+			pid := uint32(f.int32())
+			c.cancelStatement(pid, f.rest)
 			return nil, nil
 		case code == tlsRequest && c.server.tls != nil && c.encrypted() == nil:
 			err = c.startTLS()
