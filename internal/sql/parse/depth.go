@@ -23,17 +23,39 @@ func tooDeep() error {
 // A group is the text between two brackets, or between CASE and END. Commas (WHEN, in a CASE) divide it
 // into items, which are siblings in the tree: a group is as deep as its deepest item. An item is at most
 // as deep as its number of operators and keywords, plus its deepest group.
+//
+// AND and OR divide it too, since they bind last, and the parser makes one flat list of a run of either.
 type group struct {
 	isCase       bool
 	links, inner int // of the current item
+	betweens     int // in the current item, whose AND is yet to come
 	deepest      int // of the items before it
+	connectives  int // the levels that AND and OR add above the items
+	joins        int // which chain across the conditions of ON
 }
 
-func (g *group) endItem() int {
+func (g *group) endItem() {
 	g.deepest = max(g.deepest, g.links+g.inner)
 	g.links = 0
 	g.inner = 0
-	return g.deepest
+	g.betweens = 0
+}
+
+// connect notes an AND or an OR.
+func (g *group) connect() {
+	if g.betweens > 0 {
+		g.betweens--
+		g.links++
+		return
+	}
+	g.connectives = 2
+	g.endItem()
+}
+
+// end returns the group's depth.
+func (g *group) end() int {
+	g.endItem()
+	return g.deepest + g.connectives + g.joins
 }
 
 // gauge computes an upper bound on the depth of one statement, a token at a time.
@@ -46,7 +68,7 @@ type gauge struct {
 func (g *gauge) top() *group { return &g.open[len(g.open)-1] }
 
 func (g *gauge) closeGroup() {
-	depth := g.top().endItem() + 1
+	depth := g.top().end() + 1
 	g.open = g.open[:len(g.open)-1]
 	g.top().inner = max(g.top().inner, depth)
 }
@@ -72,6 +94,13 @@ func (g *gauge) add(t *pg_query.ScanToken) {
 		}
 	case pg_query.Token_ASCII_44: // ,
 		g.top().endItem()
+	case pg_query.Token_AND, pg_query.Token_OR:
+		g.top().connect()
+	case pg_query.Token_BETWEEN:
+		g.top().betweens++
+		g.top().links++
+	case pg_query.Token_JOIN:
+		g.top().joins++
 	case pg_query.Token_UNION, pg_query.Token_INTERSECT, pg_query.Token_EXCEPT:
 		g.setOps++
 	case pg_query.Token_IDENT, pg_query.Token_ICONST, pg_query.Token_FCONST, pg_query.Token_SCONST,
@@ -85,7 +114,7 @@ func (g *gauge) depth() int {
 	for len(g.open) > 1 {
 		g.closeGroup()
 	}
-	return g.top().endItem() + g.setOps
+	return g.top().end() + g.setOps
 }
 
 // checkDepth refuses text whose tree might be deeper than maxDepth.

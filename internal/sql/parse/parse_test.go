@@ -103,12 +103,26 @@ func TestTextThatWouldKeepTheScannerBusyIsRefused(t *testing.T) {
 	}
 }
 
+func TestChainsThroughAndOrAreDeep(t *testing.T) {
+	for _, sql := range []string{
+		"SELECT a" + strings.Repeat(" BETWEEN 1 AND 2 IS NULL", 5000),
+		"SELECT FROM t" + strings.Repeat(" JOIN t ON a OR b", 5000),
+		"SELECT " + strings.Repeat("a OR b AND (", 1000) + "c" + strings.Repeat(")", 1000),
+	} {
+		if err := checkDepth(sql); code(err) != "54001" {
+			t.Errorf("%.40s: %v", sql, err)
+		}
+	}
+}
+
 func TestLongFlatTextIsAccepted(t *testing.T) {
 	for _, sql := range []string{
 		"INSERT INTO t VALUES " + strings.Repeat("(-1, NULL, 'a'::text), ", 5000) + "(1, 2, 3)",
 		"SELECT CASE " + strings.Repeat("WHEN id = 1 THEN 2 ", 5000) + "END",
 		strings.Repeat("SELECT 1 UNION SELECT 2 FROM t;", 5000),
 		"SELECT 1" + strings.Repeat("+1", maxDepth-1),
+		"SELECT FROM t WHERE " + strings.Repeat("(a = 1 AND b = 2) OR ", 20_000) + "false",
+		"SELECT FROM t WHERE " + strings.Repeat("a BETWEEN 1 AND 2 AND NOT b OR ", 5000) + "false",
 	} {
 		if _, err := Statements(sql); err != nil {
 			t.Errorf("%.40s: %v", sql, err)
