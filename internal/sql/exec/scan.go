@@ -15,9 +15,6 @@ import (
 // BatchRows is how many rows share one trip when each needs a look-up: at 150 ms a trip, 27,000 rows a second.
 const BatchRows = 4096
 
-// maxSpans bounds the product of the lists in a key's conditions.
-const maxSpans = 1 << 20
-
 // Scan reads a stored table, in the order of one of its indexes.
 type Scan struct {
 	Table    *catalog.Table
@@ -55,22 +52,6 @@ type Scan struct {
 	Last int
 }
 
-// KeyRange is conditions on an index's first columns: some are equal to values, and the next is bounded.
-type KeyRange struct {
-	Equal  []KeyTerm
-	Bounds []KeyTerm
-}
-
-// KeyTerm is a condition on one column of an index.
-type KeyTerm struct {
-	Value *Expr // nil for IS NULL
-	Many  bool  // Value is an array, of which any element will do
-	// Lower and Inclusive describe a bound, in the order of values.
-	Lower, Inclusive bool
-	Type             *types.Type
-	Order            types.Order
-}
-
 // Parts implements Node.
 func (s *Scan) Parts() Parts {
 	p := Parts{Exprs: []*Expr{s.Filter}, Makes: append(slices.Clip(s.Slots), s.Key, s.OID, s.Stored)}
@@ -80,116 +61,6 @@ func (s *Scan) Parts() Parts {
 		}
 	}
 	return p
-}
-
-// spans appends what is to be read, in order and disjoint. Those of a Point scan have only a Start.
-func (s *Scan) spans(c *Context, spans []base.Span) (_ []base.Span, err error) {
-	if s.Prunings != nil {
-		if pruned, err := s.pruned(c); pruned || err != nil {
-			return spans, err
-		}
-	}
-	if len(s.Ranges) == 0 {
-		return append(spans, s.Index.Span()), nil
-	}
-	first := len(spans)
-	var room [64]byte
-	var building buffer // which only counts them; a caller that keeps them counts them again
-	defer building.free(c)
-	for i := range s.Ranges {
-		prefix := append(room[:0], s.Index.Prefix()...)
-		if spans, err = s.expand(c, &building, &s.Ranges[i], 0, prefix, spans); err != nil {
-			return nil, err
-		}
-	}
-	if len(spans) > first+1 {
-		spans = spans[:first+len(union(spans[first:]))]
-	}
-	return spans, nil
-}
-
-// union sorts and merges spans in place.
-func union(spans []base.Span) []base.Span {
-	slices.SortFunc(spans, func(a, b base.Span) int { return cmp.Compare(a.Start, b.Start) })
-	merged := spans[:0]
-	for _, span := range spans {
-		if n := len(merged) - 1; n >= 0 && (span.Start <= merged[n].End || span.Start == merged[n].Start) {
-			merged[n].End = max(merged[n].End, span.End)
-		} else {
-			merged = append(merged, span)
-		}
-	}
-	return merged
-}
-
-// expand appends the spans that begin with prefix, which covers the first done of r.Equal.
-func (s *Scan) expand(
-	c *Context, building *buffer, r *KeyRange, done int, prefix []byte, spans []base.Span,
-) (_ []base.Span, err error) {
-	for ; done < len(r.Equal); done++ {
-		term := &r.Equal[done]
-		v := types.Null
-		if term.Value != nil {
-			if v, err = term.Value.Eval(c); err != nil || v.IsNull() {
-				return spans, err
-			}
-		}
-		if !term.Many {
-			prefix = s.Index.AppendColumn(prefix, done, term.Type, v)
-			continue
-		}
-		for _, element := range v.List() {
-			if element.IsNull() {
-				continue
-			}
-			longer := s.Index.AppendColumn(prefix, done, term.Type, element)
-			if spans, err = s.expand(c, building, r, done+1, longer, spans); err != nil {
-				return nil, err
-			}
-		}
-		return spans, nil
-	}
-	if len(spans) > maxSpans {
-		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "the condition names more than %d keys", maxSpans)
-	}
-	start := base.Key(prefix)
-	if s.Point {
-		point := base.Span{Start: start}
-		return append(spans, point), building.charge(c, spanBytes(point))
-	}
-	span := base.Prefix(start)
-	if len(r.Bounds) > 0 {
-		low, high := types.NotNullKeys()
-		span = base.Span{Start: start + base.Key(low), End: start + base.Key(high)}
-	}
-	for _, bound := range r.Bounds {
-		v, err := bound.Value.Eval(c)
-		if err != nil || v.IsNull() {
-			return spans, err
-		}
-		at := base.Prefix(base.Key(bound.Type.AppendKey(prefix, v, bound.Order)))
-		if !bound.Inclusive {
-			at.Start, at.End = at.End, at.Start
-		}
-		if bound.Lower != bound.Order.Descending {
-			span.Start = max(span.Start, at.Start)
-		} else {
-			span.End = min(span.End, at.End)
-		}
-	}
-	if span.Empty() {
-		return spans, nil
-	}
-	return append(spans, span), building.charge(c, spanBytes(span))
-}
-
-// spanBytes is the memory of some spans, and of their copies in a request. A list of short values after a long one
-// makes that far more than the values themselves take.
-func spanBytes(spans ...base.Span) (bytes int) {
-	for _, span := range spans {
-		bytes += 32 + 2*(len(span.Start)+len(span.End))
-	}
-	return bytes
 }
 
 // maxBatchKeyBytes ends a batch of look-ups early if its keys are long.
