@@ -136,12 +136,8 @@ func (s *Scan) run(c *Context, counting *row.Pushdown, merge func([]row.Total) e
 		return emit()
 	}
 	if s.Search != nil {
-		choices, err := s.Search.choices(c)
-		if err != nil && !ownFault(err) { // the filter reports its own, if a row comes to it
+		if done, err := s.trySearch(c, visit); done || err != nil {
 			return err
-		}
-		if len(choices) > 0 {
-			return s.search(c, choices, visit)
 		}
 	}
 	if f, err := s.atHand(c, spans); err != nil {

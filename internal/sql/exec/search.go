@@ -55,10 +55,39 @@ func moveTerms(c *Context, index *Index, was, now entry) error {
 	return nil
 }
 
-// Search is how a Scan finds its rows through an inverted index. Its conditions stay in the scan's Filter.
+// Search is how a Scan finds its rows through an inverted index, or through a union of ordinary ones. Its conditions
+// stay in the scan's Filter.
 type Search struct {
 	Index      *catalog.Index
 	Conditions []SearchCondition
+	// Arms, if set, stand for both: see union.go.
+	Arms []Arm
+}
+
+// trySearch visits the rows that the scan's Search finds, unless this run's values leave it nothing to look for.
+func (s *Scan) trySearch(c *Context, visit visitor) (done bool, _ error) {
+	if s.Search.Arms != nil {
+		return s.tryUnion(c, visit)
+	}
+	choices, err := s.Search.choices(c)
+	if err != nil && !ownFault(err) { // the filter reports its own, if a row comes to it
+		return false, err
+	}
+	if len(choices) == 0 {
+		return false, nil
+	}
+	return true, s.search(c, choices, visit)
+}
+
+// onlyOnce returns a visitor that skips the rows whose keys it has seen.
+func onlyOnce(c *Context, seen *keySet, visit visitor) visitor {
+	return func(entry base.Key, r kv.Pair) error {
+		seen.key = append(seen.key[:0], r.Key...)
+		if _, isNew, err := seen.add(c); !isNew || err != nil {
+			return err
+		}
+		return visit(entry, r)
+	}
 }
 
 // SearchCondition is "indexed column, Operator, Operand".
@@ -107,13 +136,7 @@ func (s *Scan) search(c *Context, choices [][]base.Span, visit visitor) error {
 	}
 	var seen keySet
 	defer seen.free(c)
-	once := func(entry base.Key, r kv.Pair) error {
-		seen.key = append(seen.key[:0], r.Key...)
-		if _, isNew, err := seen.add(c); !isNew || err != nil {
-			return err
-		}
-		return visit(entry, r)
-	}
+	once := onlyOnce(c, &seen, visit)
 	through := *s
 	through.Index = s.Search.Index
 	if len(choices) > 1 {

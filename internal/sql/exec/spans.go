@@ -5,19 +5,22 @@ import (
 	"slices"
 
 	"regionfast/internal/base"
+	"regionfast/internal/sql/builtin/pattern"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
 )
 
 // This file turns a scan's conditions on an index into spans of keys.
 
-// maxSpans bounds the product of the lists in a key's conditions.
+// maxSpans bounds the keys that a scan's conditions name.
 const maxSpans = 1 << 20
 
 // KeyRange is conditions on an index's first columns: some are equal to values, and the next is bounded.
 type KeyRange struct {
 	Equal  []KeyTerm
 	Bounds []KeyTerm
+	// Like, if set, has a pattern that the bounded column matches. Only its fixed start narrows the range.
+	Like *KeyTerm
 }
 
 // KeyTerm is a condition on one column of an index.
@@ -28,6 +31,9 @@ type KeyTerm struct {
 	Lower, Inclusive bool
 	Type             *types.Type
 	Order            types.Order
+	// Tie, if set, bounds the next column of the entries that are equal to this inclusive bound, at the same end of the
+	// index. It is what a comparison of rows means.
+	Tie *KeyTerm
 }
 
 // spans appends what is to be read, in order and disjoint. Those of a Point scan have only a Start.
@@ -115,20 +121,45 @@ func (s *Scan) expand(
 		if err != nil || v.IsNull() {
 			return spans, err
 		}
-		at := base.Prefix(base.Key(bound.Type.AppendKey(prefix, v, bound.Order)))
-		if !bound.Inclusive {
-			at.Start, at.End = at.End, at.Start
-		}
-		if bound.Lower != bound.Order.Descending {
+		at := s.edges(c, prefix, done, &bound, v)
+		if bound.AtStart() {
 			span.Start = max(span.Start, at.Start)
 		} else {
 			span.End = min(span.End, at.End)
+		}
+	}
+	if r.Like != nil {
+		if v, err := r.Like.Value.Eval(c); err == nil && !v.IsNull() { // the filter reports an error, if a row comes to it
+			like := base.Prefix(base.Key(types.AppendTextKeyStart(prefix, pattern.LikePrefix(v.Str()), r.Like.Order)))
+			span.Start = max(span.Start, like.Start)
+			span.End = min(span.End, like.End)
 		}
 	}
 	if span.Empty() {
 		return spans, nil
 	}
 	return append(spans, span), building.charge(c, spanBytes(span))
+}
+
+// AtStart reports whether a bound is at the start of its span.
+func (t *KeyTerm) AtStart() bool { return t.Lower != t.Order.Descending }
+
+// edges returns where a span would start, and where it would end, if its bound on one column had the value v.
+func (s *Scan) edges(c *Context, prefix []byte, column int, bound *KeyTerm, v types.Value) base.Span {
+	for ; bound.Tie != nil; column++ {
+		next, err := bound.Tie.Value.Eval(c)
+		if err != nil || next.IsNull() { // that is left to the filter
+			break
+		}
+		prefix = s.Index.AppendColumn(prefix, column, bound.Type, v)
+		bound = bound.Tie
+		v = next
+	}
+	at := base.Prefix(base.Key(bound.Type.AppendKey(prefix, v, bound.Order)))
+	if !bound.Inclusive {
+		at.Start, at.End = at.End, at.Start
+	}
+	return at
 }
 
 // spanBytes is the memory of some spans, and of their copies in a request. A list of short values after a long one

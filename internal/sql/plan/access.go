@@ -12,8 +12,9 @@ import (
 type path struct {
 	index   *exec.Index
 	ranges  []exec.KeyRange
-	search  *exec.Search // through an inverted index, and then index is the primary key
-	used    []*expr      // the conditions that ranges enforce exactly
+	search  *exec.Search  // through an inverted index or a union, and then index is the primary key
+	like    *exec.KeyTerm // on the first column, if there are no ranges. Only a run can tell whether it is of use.
+	used    []*expr       // the conditions that ranges enforce exactly
 	point   bool
 	ordered bool
 	reverse bool
@@ -38,6 +39,9 @@ func (b *builder) access(scan *exec.Scan, d demand) bool {
 func (p path) apply(scan *exec.Scan, d demand) {
 	scan.Index = p.index.Def
 	scan.Ranges = p.ranges
+	if p.like != nil && p.ordered {
+		scan.Ranges = []exec.KeyRange{{Like: p.like}}
+	}
 	scan.Search = p.search
 	scan.Point = p.point
 	scan.Reverse = p.reverse
@@ -111,6 +115,8 @@ func (b *builder) sizedPath(scan *exec.Scan, d demand) path {
 func (b *builder) paths(scan *exec.Scan, d demand) (paths []path) {
 	own := makes(scan)
 	indexes := b.indexesOf(scan)
+	// A scan that reads another table's row is run for each, and does better to keep all its own rows than to search.
+	maySearch := reads(d.filters...).minus(own).empty()
 	for i, index := range indexes {
 		if !implied(conjuncts(index.Where), d.filters) {
 			continue
@@ -119,13 +125,15 @@ func (b *builder) paths(scan *exec.Scan, d demand) (paths []path) {
 		if !index.Def.Inverted {
 			p = matchIndex(index, own, d.filters)
 			p.findOrder(scan, d.order)
-		} else if reads(d.filters...).minus(own).empty() {
-			// A scan that reads another table's row is run for each, and does better to keep all its own rows.
+		} else if maySearch {
 			p = path{index: indexes[0], search: matchInverted(index, d.filters), rows: searchRows}
 		}
 		if i == 0 || p.selects() || p.ordered || p.index == index && index.Where != nil {
 			paths = append(paths, p)
 		}
+	}
+	if maySearch && !slices.ContainsFunc(paths, func(p path) bool { return p.point }) {
+		paths = append(paths, matchUnions(indexes, own, d.filters)...)
 	}
 	return paths
 }
@@ -188,11 +196,11 @@ func matchIndex(index *exec.Index, own slotSet, conditions []*expr) path {
 			union.ranges = append(union.ranges, p.ranges...)
 			union.point = union.point && p.point
 			union.rows = max(union.rows, 2*p.rows)
-			if union.rows >= best.rows {
+			if union.rows > best.rows {
 				break
 			}
 		}
-		if union.rows < best.rows {
+		if union.rows <= best.rows {
 			best = union
 		}
 	}
@@ -215,6 +223,7 @@ func matchRange(index *exec.Index, own slotSet, conditions []*expr, alone bool) 
 			if !ok || e.Op == exec.Query && !alone {
 				continue
 			} else if isBound {
+				term.Tie = matchTie(index, i, own, term, conditions)
 				r.Bounds = append(r.Bounds, term)
 				bounding = append(bounding, e)
 			} else if equalTo == nil || equalTo.Many && !term.Many {
@@ -224,6 +233,7 @@ func matchRange(index *exec.Index, own slotSet, conditions []*expr, alone bool) 
 		}
 		if equalTo == nil {
 			p.used = append(p.used, bounding...)
+			r.Like = matchLike(index, i, own, conditions)
 			break
 		}
 		r.Equal = append(r.Equal, *equalTo)
@@ -236,6 +246,7 @@ func matchRange(index *exec.Index, own slotSet, conditions []*expr, alone bool) 
 	}
 	switch {
 	case r.Equal == nil && r.Bounds == nil:
+		p.like = r.Like
 		return p
 	case unique && len(r.Equal) == len(index.Keys):
 		p.point = true
@@ -247,6 +258,53 @@ func matchRange(index *exec.Index, own slotSet, conditions []*expr, alone bool) 
 	}
 	p.ranges = []exec.KeyRange{r}
 	return p
+}
+
+// matchTie returns what conditions say of the next column, for entries that are equal to a bound on one. It knows the
+// form of compareRows: a >= x AND (a <> x OR b > y).
+func matchTie(index *exec.Index, column int, own slotSet, bound exec.KeyTerm, conditions []*expr) *exec.KeyTerm {
+	if !bound.Inclusive || column+1 == len(index.Keys) {
+		return nil
+	}
+	next := index.Keys[column+1]
+	for _, e := range conditions {
+		if e.Op != exec.Or || len(e.Args) != 2 {
+			continue
+		}
+		name, l, r, _ := comparison(e.Args[0])
+		if name == "<>" && !equal(l, index.Keys[column]) {
+			l, r = r, l
+		}
+		if name != "<>" || !equal(l, index.Keys[column]) || !equal(r, bound.Value) {
+			continue
+		}
+		rest := conjuncts(e.Args[1])
+		for _, part := range rest {
+			tie, isBound, ok := keyTerm(next, own, part)
+			tie.Type = next.Type
+			tie.Order = index.Def.Keys[column+1].Order
+			if ok && isBound && tie.AtStart() == bound.AtStart() {
+				tie.Tie = matchTie(index, column+1, own, tie, rest)
+				return &tie
+			}
+		}
+	}
+	return nil
+}
+
+// matchLike returns the term for a condition that a column is LIKE a pattern, or nil.
+func matchLike(index *exec.Index, column int, own slotSet, conditions []*expr) *exec.KeyTerm {
+	key := index.Keys[column]
+	for _, e := range conditions {
+		if e.Op != exec.Call || e.Routine != nil || e.Func.Name != "~~" || !equal(e.Args[0], key) {
+			continue
+		}
+		pattern := e.Args[1]
+		if alike(key.Type, types.Text) && alike(e.Args[0].Type, types.Text) && !reads(pattern).meets(own) && !volatile(pattern) {
+			return &exec.KeyTerm{Value: pattern, Type: key.Type, Order: index.Def.Keys[column].Order}
+		}
+	}
+	return nil
 }
 
 // keyTerm reads a condition as one on a key, whose table fills the slots own.
@@ -288,6 +346,13 @@ func atMostOne(scan *exec.Scan) bool {
 	return scan.Point && len(scan.Ranges) == 1 && !slices.ContainsFunc(scan.Ranges[0].Equal, func(t exec.KeyTerm) bool { return t.Many })
 }
 
+// fixes reports whether all of a path's entries have one value in a column.
+func (p *path) fixes(column int) bool {
+	return p.ranges != nil && !slices.ContainsFunc(p.ranges, func(r exec.KeyRange) bool {
+		return column >= len(r.Equal) || r.Equal[column].Many || r.Equal[column].Value != p.ranges[0].Equal[column].Value
+	})
+}
+
 // findOrder sees whether reading the path forwards or backwards gives an order. The entries of a
 // secondary index that are equal in its columns lie in the order of the primary key.
 func (p *path) findOrder(scan *exec.Scan, order []exec.SortKey) {
@@ -295,7 +360,7 @@ func (p *path) findOrder(scan *exec.Scan, order []exec.SortKey) {
 	var have []exec.SortKey
 	var fixed []*expr
 	for i, key := range p.index.Keys {
-		if len(p.ranges) == 1 && i < len(p.ranges[0].Equal) && !p.ranges[0].Equal[i].Many {
+		if p.fixes(i) {
 			fixed = append(fixed, key)
 		} else {
 			have = append(have, exec.SortKey{Expr: key, Order: p.index.Def.Keys[i].Order})

@@ -73,16 +73,29 @@ func (b *builder) estimate(table *catalog.Table, p *path) {
 		return
 	}
 	all := max(known.Rows, minRows)
-	if p.ranges == nil {
+	switch {
+	case p.ranges != nil:
+		p.rows = rowsWithin(p.ranges, all, known.RowsPerKey[p.index.Def.ID])
+	case p.search == nil:
 		p.rows = all
-		if p.search != nil {
-			p.rows = min(searchRows, all/listRows)
+	case p.search.Arms == nil:
+		p.rows = min(searchRows, all/listRows)
+	default:
+		p.rows = 0
+		for _, arm := range p.search.Arms {
+			if arm.Point {
+				p.rows += float64(len(arm.Ranges))
+			} else {
+				p.rows += rowsWithin(arm.Ranges, all, known.RowsPerKey[arm.Index.ID])
+			}
 		}
-		return
+		p.rows = min(p.rows, all*likeShare)
 	}
-	perKey := known.RowsPerKey[p.index.Def.ID]
-	p.rows = 0
-	for _, r := range p.ranges {
+}
+
+// rowsWithin estimates how many of all an index's entries are in some ranges.
+func rowsWithin(ranges []exec.KeyRange, all float64, perKey []float64) (sum float64) {
+	for _, r := range ranges {
 		rows := all
 		for i, term := range r.Equal {
 			if i < len(perKey) {
@@ -97,8 +110,9 @@ func (b *builder) estimate(table *catalog.Table, p *path) {
 		for range min(len(r.Bounds), 2) {
 			rows *= boundShare
 		}
-		p.rows += max(rows, 1)
+		sum += max(rows, 1)
 	}
+	return sum
 }
 
 // lookupTrips returns the cost of the trips for looking up so many keys through a path.

@@ -114,11 +114,26 @@ func describe(n node) (title string, details []string) {
 	return title, details
 }
 
+func describeSearch(s *exec.Search) (title, indexes string) {
+	if s.Arms == nil {
+		return "Inverted Index Scan", s.Index.Name
+	}
+	var names []string
+	for _, arm := range s.Arms {
+		names = append(names, arm.Index.Name)
+	}
+	if len(names) == 1 {
+		return "Index Scan", names[0]
+	}
+	return "Index Union", strings.Join(names, ", ")
+}
+
 func describeScan(s *exec.Scan) string {
 	title := "Index Scan"
 	switch {
 	case s.Search != nil:
-		return strings.TrimSpace("Inverted Index Scan using " + s.Search.Index.Name + " on " + s.Table.Name + " " + s.Alias)
+		title, indexes := describeSearch(s.Search)
+		return strings.TrimSpace(title + " using " + indexes + " on " + s.Table.Name + " " + s.Alias)
 	case s.Point && s.Lock:
 		title = "Locking Key Lookup"
 	case s.Point:

@@ -195,8 +195,7 @@ func namedScan(s *exec.Scan) *Explained {
 	out := &Explained{RelationName: s.Table.Name, Alias: cmp.Or(s.Alias, s.Table.Name), Filter: showIfAny(s.Filter)}
 	switch {
 	case s.Search != nil:
-		out.NodeType = "Inverted Index Scan"
-		out.IndexName = s.Search.Index.Name
+		out.NodeType, out.IndexName = describeSearch(s.Search)
 	case s.Ranges == nil && s.Index == s.Table.Primary && !s.Reverse:
 		out.NodeType = "Seq Scan"
 	default:

@@ -209,3 +209,10 @@ func appendJSONKey(buf []byte, text string) []byte {
 	}
 	return buf
 }
+
+// AppendTextKeyStart appends what the keys of all texts that begin with start have in common.
+func AppendTextKeyStart(buf []byte, start string, order Order) []byte {
+	const terminator = 2 // bytes: see appendStringKey
+	key := Text.AppendKey(buf, NewString(start), order)
+	return key[:len(key)-terminator]
+}

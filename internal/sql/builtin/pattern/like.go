@@ -134,3 +134,14 @@ func Similar(pattern, escape string) (string, error) {
 	}
 	return "^(?:" + out.String() + ")$", checkEscape(escape)
 }
+
+// LikePrefix returns the text with which everything that matches a pattern of Like begins.
+func LikePrefix(pattern string) string {
+	var prefix []byte
+	for pattern != "" && pattern != `\` && pattern[0] != '%' && pattern[0] != '_' {
+		pattern = strings.TrimPrefix(pattern, `\`)
+		prefix = append(prefix, pattern[0])
+		pattern = pattern[1:]
+	}
+	return string(prefix)
+}
