@@ -69,3 +69,19 @@ func TestIndexesFindWhatAFullScanFinds(t *testing.T) {
 		}
 	}
 }
+
+func TestLongListsOnTwoColumnsOfAKeyAreNotMultipliedOut(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY (a, b)", "UNIQUE (a, b)", "PRIMARY KEY (a, b, c)", "UNIQUE (c, a, b)"} {
+		c, _ := open(t,
+			"CREATE TABLE list AS SELECT generate_series(1, 1100) AS n",
+			"CREATE TABLE t (a int, b int, c int, v int, "+key+")",
+			"INSERT INTO t VALUES (1, 1, 0, 0), (2, 5000, 0, 0), (5000, 2, 0, 0), (1100, 300, 0, 0)")
+		const where = " WHERE a IN (SELECT n FROM list) AND b IN (SELECT n FROM list) AND c = 0"
+		c.expect("SELECT a FROM t"+where+" ORDER BY a DESC", "1100; 1; SELECT 2")
+		c.must("BEGIN", "INSERT INTO t VALUES (7, 8, 0, 0)")
+		c.expect("SELECT a FROM t"+where+" ORDER BY a FOR UPDATE", "1; 7; 1100; SELECT 3")
+		c.must("COMMIT")
+		c.expect("UPDATE t SET v = v + 1"+where, "UPDATE 3")
+		c.expect("DELETE FROM t"+where+" AND v = 1", "DELETE 3")
+	}
+}

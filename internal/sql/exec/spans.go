@@ -52,7 +52,12 @@ func (s *Scan) spans(c *Context, spans []base.Span) (_ []base.Span, err error) {
 	defer building.free(c)
 	for i := range s.Ranges {
 		prefix := append(room[:0], s.Index.Prefix()...)
-		if spans, err = s.expand(c, &building, &s.Ranges[i], 0, prefix, spans); err != nil {
+		if r := &s.Ranges[i]; s.namesTooMany(c, r) {
+			spans, err = s.expandPresent(c, &building, r, spans)
+		} else {
+			spans, err = s.expand(c, &building, r, 0, prefix, spans)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
