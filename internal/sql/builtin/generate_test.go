@@ -111,7 +111,7 @@ var departures = regexp.MustCompile(strings.Join([]string{
 }, "|"))
 
 // unrepeatable functions have no one right answer, or are not among PostgreSQL's own.
-var unrepeatable = words("now|transaction_timestamp|statement_timestamp|clock_timestamp|timeofday|pg_get_keywords|random|gen_random_uuid|uuid_generate_v4|gen_random_bytes|digest|hmac|jsonb_set_member")
+var unrepeatable = words("now|transaction_timestamp|statement_timestamp|clock_timestamp|timeofday|pg_get_keywords|random|gen_random_uuid|uuid_generate_v4|uuidv4|uuidv7|uuid_extract_version|uuid_extract_timestamp|gen_random_bytes|digest|hmac|jsonb_set_member")
 
 var (
 	scalarNames = slices.Sorted(maps.Keys(samples))

@@ -1,21 +1,11 @@
 package builtin
 
 import (
-	"crypto/rand"
-
 	"regionfast/internal/sql/types"
 	"regionfast/internal/sql/types/decimal"
 )
 
 func init() {
-	randomUUID := func(*env, []value) (value, error) {
-		var id [16]byte
-		rand.Read(id[:])
-		id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80 // version 4, RFC 4122
-		return types.NewString(string(id[:])), nil
-	}
-	define("gen_random_uuid", nil, types.UUID, randomUUID).volatile()
-	define("uuid_generate_v4", nil, types.UUID, randomUUID).volatile() // of the extension uuid-ossp
 	typed("pg_typeof", of(types.Any), types.RegType, func(_ *env, t []*types.Type, _ []value) (value, error) {
 		return types.NewInt(int64(t[0].Declared())), nil
 	}).onNull().stable()

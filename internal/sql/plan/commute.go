@@ -82,7 +82,7 @@ func mayBeRedefined(e *expr) bool {
 // readsClock reports whether an expression calls one of the functions that use types.Env.Clock.
 func readsClock(e *expr) bool {
 	return e.Contains(func(e *expr) bool {
-		return e.Op == exec.Call && (e.Func.Name == "clock_timestamp" || e.Func.Name == "timeofday")
+		return e.Op == exec.Call && slices.Contains([]string{"clock_timestamp", "timeofday", "uuidv7"}, e.Func.Name)
 	})
 }
 

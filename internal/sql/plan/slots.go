@@ -141,7 +141,7 @@ func volatile(e *expr) bool {
 // withoutEffect are the volatile functions of which a call that is thrown away leaves no trace.
 var withoutEffect = []string{
 	"random", "gen_random_uuid", "uuid_generate_v4", "gen_random_bytes", "clock_timestamp", "timeofday",
-	"txid_current", "pg_current_xact_id",
+	"txid_current", "pg_current_xact_id", "uuidv4", "uuidv7",
 }
 
 // hasEffect reports whether it may matter how often an expression is evaluated.

@@ -24,6 +24,7 @@ type Env struct {
 	OldRows, NewRows []Value         // the transition tables of the innermost trigger that has them
 	Names            Names           // may be nil
 	Session          any             // for the functions that other packages give to builtin.Register
+	LastUUIDTick     int64           // the time in the session's last uuidv7()
 	OnlyASCIILetters bool            // the function that is being called has the collation "C"
 
 	// Clock is clock_timestamp(), and may be nil. It may wait for locks, so its error must end the statement.
