@@ -3,9 +3,9 @@ package sql
 import (
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
+	"regionfast/internal/sql/access"
 	"regionfast/internal/sql/budget"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/parse"
@@ -57,8 +57,8 @@ func (c *statementCache) find(sql string) []*statement {
 // add makes the statements of a query string that has just been parsed.
 func (c *statementCache) add(sql string, all []parse.Statement, footprint int) []*statement {
 	secret := slices.ContainsFunc(all, func(p parse.Statement) bool {
-		return p.Node.GetCreateRoleStmt() != nil || p.Node.GetAlterRoleStmt() != nil ||
-			p.Node.GetDoStmt() != nil && strings.Contains(strings.ToLower(p.Text), "password")
+		return p.Node.GetCreateRoleStmt() != nil || p.Node.GetAlterRoleStmt() != nil || access.SetsPassword(p.Node) ||
+			(p.Node.GetDoStmt() != nil || p.Node.GetCreateFunctionStmt() != nil) && parse.MayHoldPassword(p.Text)
 	})
 	statements := make([]*statement, len(all))
 	for i, parsed := range all {

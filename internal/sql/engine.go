@@ -168,6 +168,7 @@ func (e *Engine) Start(ctx context.Context) error {
 		go e.watchPendingElements(ctx)
 		go e.watchStranded(ctx)
 		go e.watchRecoveries(ctx)
+		go e.subscriptions().Watch(ctx)
 		go e.auditQueue.Run(ctx, e.stamp)
 	}
 	return err

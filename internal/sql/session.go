@@ -69,6 +69,8 @@ type Session struct {
 	member *membership // nil unless it runs a transaction that another session has shipped
 	skip   skipping
 
+	subscriber *subscriber // nil unless a subscription's worker has opened it
+
 	env       types.Env
 	run       exec.Context
 	execution execution

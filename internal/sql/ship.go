@@ -249,7 +249,7 @@ func (s *Session) canName(name string, p *prepared) bool {
 // isPortable reports whether another node can open a session that no transaction could tell from this one.
 func (s *Session) isPortable() bool {
 	return !s.txn.open && s.tempSchema == "" && s.locks.Count() == 0 && len(s.heldCursors) == 0 &&
-		len(s.listener.Channels()) == 0 && s.settings.current.Encoding == 0
+		len(s.listener.Channels()) == 0 && s.settings.current.Encoding == 0 && s.subscriber == nil
 }
 
 // isPortable reports whether a statement can be part of a shipped transaction. One that leaves a transaction open,

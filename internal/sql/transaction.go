@@ -365,6 +365,9 @@ func (s *Session) commit() error {
 	if err == nil && s.tempSchema != "" && t.wrote {
 		err = ddl.EmptyOnCommitTables(changer{s})
 	}
+	if err == nil && s.subscriber != nil {
+		err = s.subscriber.beforeCommit()
+	}
 	s.pin.Keep()
 	err = s.confirmed(err)
 	if err != nil {

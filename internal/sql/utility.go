@@ -15,6 +15,7 @@ import (
 	"regionfast/internal/sql/settings"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/statistics"
+	"regionfast/internal/sql/subscription"
 	"regionfast/internal/sql/types"
 )
 
@@ -84,6 +85,11 @@ func (s *Session) utility(p *portal, at *step) (err error) {
 		tag = "LOCK TABLE"
 		err = s.lockTables(n.LockStmt, at)
 	default:
+		tag = subscription.Tag(p.statement.node)
+		if tag != "" {
+			err = s.againWithTurn(func() error { return s.changeSubscription(p.statement.node, at) })
+			break
+		}
 		tag = access.Tag(p.statement.node)
 		if tag != "" {
 			err = s.againWithTurn(func() error { return s.changeAccess(p.statement.node) })

@@ -95,8 +95,11 @@ func parseVerifier(text string) (_ scram.StoredCredentials, ok bool) {
 		StoredKey: decode(parts[3]), ServerKey: decode(parts[4])}, true
 }
 
-// SetsPassword reports whether a statement gives a role a password.
+// SetsPassword reports whether a statement gives a role a password, or a subscription its connection string.
 func SetsPassword(statement *pg_query.Node) bool {
+	if statement.GetCreateSubscriptionStmt() != nil || statement.GetAlterSubscriptionStmt().GetConninfo() != "" {
+		return true
+	}
 	options := slices.Concat(statement.GetCreateRoleStmt().GetOptions(), statement.GetAlterRoleStmt().GetOptions())
 	return slices.ContainsFunc(options, func(n *pg_query.Node) bool {
 		return n.GetDefElem().GetArg().GetString_() != nil && n.GetDefElem().Defname == "password"

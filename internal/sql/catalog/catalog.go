@@ -53,9 +53,10 @@ func (m *Meta) OwnerID() ID { return cmp.Or(m.Owner, OwnerRole) }
 // Database holds schemas.
 type Database struct {
 	Meta
-	Publications []*Publication `json:",omitempty"`
-	Extensions   []*Extension   `json:",omitempty"`
-	UnderC       bool           `json:",omitempty"` // its LC_CTYPE is C
+	Publications  []*Publication `json:",omitempty"`
+	Subscriptions []Meta         `json:",omitempty"` // package subscription keeps the rest of each
+	Extensions    []*Extension   `json:",omitempty"`
+	UnderC        bool           `json:",omitempty"` // its LC_CTYPE is C
 }
 
 // Schema holds tables and types.

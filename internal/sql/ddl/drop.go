@@ -423,6 +423,8 @@ func (d *change) dropDatabase(s *pg.DropdbStmt) {
 		fail(sqlerr.WrongObjectType, "cannot drop a template database")
 	} else if database.ID == d.Scope().DatabaseID {
 		fail(sqlerr.ObjectInUse, "cannot drop the currently open database")
+	} else if len(database.Subscriptions) > 0 {
+		fail(sqlerr.ObjectInUse, "database %q is being used by logical replication subscription", database.Name)
 	}
 	d.doomed[database.ID] = true
 	d.remove(database.ID)

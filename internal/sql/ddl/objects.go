@@ -113,6 +113,9 @@ func setViewOptions(view *catalog.ViewDef, options []*pg.Node, reset bool) {
 }
 
 // optionText returns an option's value, which the parser may have taken for a number or the name of a type.
+// OptionText returns the value of an option in a WITH clause.
+func OptionText(value *pg.Node) string { return optionText(value) }
+
 func optionText(value *pg.Node) string {
 	switch {
 	case value == nil:

@@ -417,7 +417,7 @@ func (d *change) truncate(s *pg.TruncateStmt) {
 	}
 	for i := 0; i < len(tables); i++ {
 		for _, ref := range d.Scope().ReferencesToRows(d.table(tables[i])) { // each partition has its own foreign keys
-			if slices.Contains(tables, ref.Child.ID) {
+			if slices.Contains(tables, ref.Child.ID) || d.IgnoresReferences() {
 				continue
 			} else if s.Behavior != pg.DropBehavior_DROP_CASCADE {
 				check(sqlerr.New(sqlerr.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").

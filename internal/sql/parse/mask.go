@@ -7,15 +7,22 @@ import (
 )
 
 // MaskPasswords returns the text of a routine's definition, or of a DO block, with '***' for each literal that follows
-// the keyword PASSWORD. It looks inside other literals too, as those hold the body and what that executes. It goes by
-// tokens, so nothing but such a literal can be made to disappear.
+// the keyword PASSWORD or CONNECTION. It looks inside other literals too, as those hold the body and what that
+// executes. It goes by tokens, so nothing but such a literal can be made to disappear.
 func MaskPasswords(text string) string {
 	const levels = 3 // the statement, its body, and an EXECUTE
 	return maskPasswords(text, levels)
 }
 
+// MayHoldPassword reports whether a text has the words that come before a role's password, or a subscription's.
+func MayHoldPassword(text string) bool {
+	lower := strings.ToLower(text)
+	return strings.Contains(lower, "password") ||
+		strings.Contains(lower, "subscription") && strings.Contains(lower, "connection")
+}
+
 func maskPasswords(text string, levels int) string {
-	if levels == 0 || !strings.Contains(strings.ToLower(text), "password") {
+	if levels == 0 || !MayHoldPassword(text) {
 		return text
 	}
 	scanned, err := pg.Scan(text)
@@ -37,7 +44,8 @@ func maskPasswords(text string, levels int) string {
 			masked.WriteString(literal)
 			done = int(token.End)
 		}
-		afterKeyword = token.Token == pg.Token_PASSWORD || afterKeyword && token.Token == pg.Token_SCONST // it may go on
+		afterKeyword = token.Token == pg.Token_PASSWORD || token.Token == pg.Token_CONNECTION ||
+			afterKeyword && token.Token == pg.Token_SCONST // it may go on
 	}
 	return masked.String() + text[done:]
 }

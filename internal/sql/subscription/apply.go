@@ -1,0 +1,153 @@
+package subscription
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// This file commits the source's transactions. Whatever has arrived during one commit goes into the next, so the rate
+// does not depend on the round trip, and readers see only states that the source has had.
+
+// A weight estimates the bytes that changes take until they have committed.
+const (
+	// batchWeight bounds a commit of many transactions, to about 40,000 narrow rows.
+	batchWeight = 32 << 20
+	// wholeWeight is the largest transaction that is one commit here: about 300,000 narrow rows, or 80 MiB of values.
+	// With its index entries, that is near the least memory that a node has for transactions.
+	wholeWeight = 256 << 20
+)
+
+func (c change) weight() int {
+	const perRow, perValue, perByte = 400, 64, 3
+	weight := perRow
+	values := c.new
+	if values == nil {
+		values = c.old
+	}
+	for _, value := range values {
+		weight += perValue + perByte*len(value.Data)
+	}
+	for _, value := range c.old {
+		weight += len(value.Data)
+	}
+	return weight
+}
+
+type applier struct {
+	*worker
+	session Session
+	queue   *queue
+	at      position
+}
+
+func (a *applier) run(ctx context.Context) error {
+	for {
+		var batch []*transaction
+		weight := 0
+		for len(batch) == 0 || len(a.queue.waiting) > 0 && weight < batchWeight && len(batch) < queueLength {
+			select {
+			case t := <-a.queue.waiting:
+				batch = append(batch, t)
+				weight += t.weight
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		a.queue.weight.Add(-int64(weight))
+		if err := a.apply(ctx, batch); err != nil {
+			return err
+		} else if err := a.endSkip(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// apply commits a batch. If it cannot, it commits all that comes before the transaction which fails, and names that.
+func (a *applier) apply(ctx context.Context, batch []*transaction) error {
+	err := a.commit(ctx, batch, false)
+	if sqlerr.CodeOf(err) == sqlerr.UniqueViolation { // which merging may have caused
+		err = a.commit(ctx, batch, true)
+	}
+	if err == nil || ctx.Err() != nil || passes(err) || errors.Is(err, errFenced) {
+		return err
+	}
+	if t := batch[0]; len(batch) == 1 {
+		if !tooLarge(err) || len(t.changes) < minPart*2 {
+			return fmt.Errorf("applying the transaction that finished at %s: %w", t.commit, err)
+		}
+		batch = t.halves()
+	}
+	half := len(batch) / 2
+	if err := a.apply(ctx, batch[:half]); err != nil {
+		return err
+	}
+	return a.apply(ctx, batch[half:])
+}
+
+// minPart keeps a passing want of memory from cutting an ordinary transaction in two.
+const minPart = 10000
+
+func (t *transaction) halves() []*transaction {
+	first, second := *t, *t
+	half := len(t.changes) / 2
+	first.changes, first.end = t.changes[:half], 0
+	second.changes, second.earlier = t.changes[half:], t.earlier+half
+	return []*transaction{&first, &second}
+}
+
+func (a *applier) commit(ctx context.Context, batch []*transaction, careful bool) error {
+	m := merger{scope: a.scope(), members: a.def.Tables, careful: careful}
+	to := a.at
+	for _, t := range batch {
+		changes := t.changes
+		if t.commit == to.Partial { // an earlier worker may have cut it elsewhere
+			changes = changes[min(max(to.Changes-t.earlier, 0), len(changes)):]
+		}
+		if t.commit != a.def.Skip && t.commit >= to.LSN {
+			if err := m.add(t.commit, changes); err != nil {
+				return err
+			}
+		}
+		to = to.after(t)
+	}
+	if to == a.at {
+		return nil
+	}
+	if err := advance(ctx, a.worker, a.session, m.finish(), a.keys.position(), a.at, to); err != nil {
+		return err
+	}
+	if to.Partial != 0 && to.Partial != a.at.Partial {
+		a.log.Warn("a transaction is too large for one commit, and is applied in parts", "finished_at", to.Partial)
+	}
+	a.at = to
+	a.queue.committed.Store(uint64(to.LSN))
+	return nil
+}
+
+func (p position) after(t *transaction) position {
+	if t.end > p.LSN {
+		p.LSN, p.At = t.end, t.sent.UnixMicro()
+	} else if t.end == 0 && t.commit >= p.LSN {
+		p.Partial, p.Changes = t.commit, max(p.Changes, t.earlier+len(t.changes))
+	}
+	if p.LSN > p.Partial {
+		p.Partial, p.Changes = 0, 0
+	}
+	return p
+}
+
+// endSkip forgets what ALTER SUBSCRIPTION ... SKIP has said, once the position is past it.
+func (a *applier) endSkip(ctx context.Context) error {
+	if a.def.Skip == 0 || a.at.LSN <= a.def.Skip {
+		return nil
+	}
+	a.log.Info("a subscription has passed the transaction that it was to skip", "finished_at", a.def.Skip)
+	a.def.Skip = 0
+	return a.update(ctx, func(txn kv.Txn) error {
+		return a.editDefinition(ctx, txn, func(d *definition) { d.Skip = 0 })
+	})
+}

@@ -1,0 +1,262 @@
+package subscription
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/jackc/pglogrepl"
+
+	"regionfast/internal/sql/catalog"
+)
+
+// This file reduces the changes of one commit to each row's net change, so that a table needs a few statements however
+// many changes it has had. Nobody sees the states in between. No trigger fires and no foreign key is checked, so the
+// order among tables does not matter.
+
+// merger turns changes into statements.
+type merger struct {
+	scope   catalog.Scope
+	members map[catalog.ID]member
+	// careful has a table pass only through states that it has had at the source. Otherwise rows that swap the values of
+	// a unique index may seem to conflict.
+	careful    bool
+	byRelation map[*relation]*mergedTable
+	tables     []*mergedTable
+	statements []Statement
+}
+
+// netChange is what has become of one row.
+type netChange struct {
+	old, new tuple  // nil if there was no row before, or is none after
+	origin   string // the key of old
+}
+
+// mergedTable is the changes of one relation that are not yet statements.
+type mergedTable struct {
+	*target
+	rows    []*netChange
+	live    map[string][]*netChange // by their present keys
+	origins map[string]bool
+	shape   string // of the last change, if the merger is careful
+}
+
+// add takes the changes of a transaction, but for those that the copy of their table has.
+func (m *merger) add(commit lsn, changes []change) error {
+	for _, c := range changes {
+		if c.truncated != nil {
+			if err := m.truncate(commit, c); err != nil {
+				return err
+			}
+			continue
+		}
+		t, err := m.tableFor(commit, c.relation)
+		switch {
+		case err != nil:
+			return err
+		case t == nil:
+		case c.old != nil && t.key == nil:
+			return t.errNoKey()
+		default:
+			m.merge(t, c)
+		}
+	}
+	return nil
+}
+
+// tableFor returns nil if a transaction's changes to the relation are not to be applied.
+func (m *merger) tableFor(commit lsn, r *relation) (*mergedTable, error) {
+	if t := m.byRelation[r]; t != nil { // commits only rise
+		return t, nil
+	}
+	table, err := m.subscribed(commit, r)
+	if table == nil {
+		return nil, err
+	}
+	to, err := newTarget(m.scope, table, r)
+	if err != nil {
+		return nil, err
+	}
+	// The source may have described the table anew, or may now send a partition's rows under another name.
+	if slices.ContainsFunc(m.tables, func(other *mergedTable) bool { return m.overlap(other.table, table) }) {
+		m.finish()
+	}
+	if m.byRelation == nil {
+		m.byRelation = map[*relation]*mergedTable{}
+	}
+	t := &mergedTable{target: to, live: map[string][]*netChange{}, origins: map[string]bool{}}
+	m.byRelation[r] = t
+	m.tables = append(m.tables, t)
+	return t, nil
+}
+
+func (m *merger) overlap(a, b *catalog.Table) bool {
+	return a == b || slices.Contains(m.scope.Ancestors(a), b) || slices.Contains(m.scope.Ancestors(b), a)
+}
+
+func (m *merger) subscribed(commit lsn, r *relation) (*catalog.Table, error) {
+	table, err := findTable(m.scope, r.name())
+	if err != nil {
+		return nil, err
+	}
+	if known, ok := m.members[table.ID]; ok && commit >= known.Since {
+		return table, nil
+	} else if ok {
+		return nil, nil
+	}
+	for _, other := range m.members {
+		if other.Source == r.name() {
+			return nil, errReplaced(r.name())
+		}
+	}
+	return nil, nil
+}
+
+func (m *merger) truncate(commit lsn, c change) error {
+	var names []tableName
+	for _, r := range c.truncated {
+		if table, err := m.subscribed(commit, r); err != nil {
+			return err
+		} else if table != nil {
+			names = append(names, r.name())
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	// A table that is left out may refer to these, and have been copied after the truncation.
+	s := Statement{SQL: "TRUNCATE " + list(names, tableName.quoted), IgnoresReferences: len(names) < len(c.truncated)}
+	if c.restart {
+		s.SQL += " RESTART IDENTITY"
+	}
+	m.statements = append(m.finish(), s)
+	return nil
+}
+
+// keyOf is empty if there is no row, or the table has no key.
+func (t *target) keyOf(values tuple) string {
+	var key []byte
+	for i := 0; i < len(t.key) && values != nil; i++ {
+		value := values[t.key[i]]
+		key = binary.AppendUvarint(append(key, value.DataType), uint64(len(value.Data)))
+		key = append(key, value.Data...)
+	}
+	return string(key)
+}
+
+func (m *merger) merge(t *mergedTable, c change) {
+	from, to := t.keyOf(c.old), t.keyOf(c.new)
+	if m.careful {
+		if shape := t.shapeOf(&netChange{c.old, c.new, from}); shape != t.shape {
+			m.flush(t)
+			t.shape = shape
+		}
+	}
+	// Statements find rows by their origins. So an origin stands for one row, and no other row may move there.
+	reused := t.origins[from] && len(t.live[from]) == 0
+	if t.unique && c.old != nil && (reused || from != to && t.origins[to]) {
+		m.flush(t)
+	}
+	var row *netChange
+	if known := t.live[from]; len(known) > 0 {
+		row = known[len(known)-1]
+		t.live[from] = known[:len(known)-1]
+	} else {
+		row = &netChange{old: c.old, origin: from}
+		t.rows = append(t.rows, row)
+	}
+	if row.old != nil {
+		t.origins[row.origin] = true
+	}
+	row.new = overlay(row.new, c.new)
+	if to != "" {
+		t.live[to] = append(t.live[to], row)
+	}
+}
+
+func isUnchanged(value *pglogrepl.TupleDataColumn) bool {
+	return value.DataType == pglogrepl.TupleDataTypeToast
+}
+
+// overlay returns the later of two versions of a row, with the values that it leaves out taken from the earlier.
+func overlay(earlier, later tuple) tuple {
+	if earlier == nil || !slices.ContainsFunc(later, isUnchanged) {
+		return later
+	}
+	whole := slices.Clone(later)
+	for i, value := range later {
+		if isUnchanged(value) {
+			whole[i] = earlier[i]
+		}
+	}
+	return whole
+}
+
+// A shape is what the rows of one statement have in common. That of an update has a mark for each column.
+const (
+	shapeInsert, shapeDelete = "insert", "delete"
+	markSet, markKept        = 'x', '-'
+)
+
+func (t *target) shapeOf(row *netChange) string {
+	if row.old == nil {
+		return shapeInsert
+	} else if row.new == nil {
+		return shapeDelete
+	}
+	keepsKey := t.unique && t.keyOf(row.new) == row.origin
+	marks := make([]byte, len(row.new))
+	for i, value := range row.new {
+		marks[i] = markSet
+		if isUnchanged(value) || keepsKey && slices.Contains(t.key, i) {
+			marks[i] = markKept
+		}
+	}
+	return string(marks)
+}
+
+// flush deletes first and inserts last, so that keys are free before they are used again.
+func (m *merger) flush(t *mergedTable) {
+	byShape := map[string][]*netChange{shapeDelete: {}, shapeInsert: {}}
+	order := []string{shapeDelete}
+	for _, row := range t.rows {
+		if row.old == nil && row.new == nil {
+			continue
+		}
+		shape := t.shapeOf(row)
+		if byShape[shape] == nil {
+			order = append(order, shape)
+		}
+		byShape[shape] = append(byShape[shape], row)
+	}
+	for _, shape := range append(order, shapeInsert) {
+		for rows := byShape[shape]; len(rows) > 0; {
+			n := statementRows(rows)
+			if s := t.write(shape, rows[:n], m.careful); s.SQL != "" {
+				m.statements = append(m.statements, s)
+			}
+			rows = rows[n:]
+		}
+	}
+	t.rows = nil
+	t.live, t.origins = map[string][]*netChange{}, map[string]bool{}
+}
+
+// statementRows returns how many of some rows one statement takes. That keeps its arrays well below the largest value.
+func statementRows(rows []*netChange) (n int) {
+	for weight := 0; n < len(rows); n++ {
+		weight += change{old: rows[n].old, new: rows[n].new}.weight()
+		if weight > batchWeight && n > 0 {
+			break
+		}
+	}
+	return n
+}
+
+// finish returns the statements for all the changes so far.
+func (m *merger) finish() []Statement {
+	for _, t := range m.tables {
+		m.flush(t)
+	}
+	m.tables, m.byRelation = nil, nil
+	return m.statements
+}

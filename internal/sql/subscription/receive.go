@@ -1,0 +1,307 @@
+package subscription
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
+
+	"regionfast/internal/base/sleep"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/sqlerr"
+)
+
+// This file reads the slot, and tells the source what is committed.
+
+const (
+	// confirmEvery is how often the source is told the position, well within its wal_sender_timeout.
+	confirmEvery = 100 * time.Millisecond
+	// sourceTimeout is how long the source may be silent. It is PostgreSQL's wal_receiver_timeout.
+	sourceTimeout = time.Minute
+	// queueLength is how many transactions may wait: over a second of all that PostgreSQL can commit.
+	queueLength = 1 << 16
+)
+
+// connectToSlot makes sure that the slot can go on from a position. It takes a slot that is new to it as it stands.
+func (w *worker) connectToSlot(ctx context.Context, at *position) (_ source, err error) {
+	from, err := connect(ctx, w.def.Connection, w.meta.Name, true)
+	if err != nil {
+		return from, err
+	}
+	defer func() {
+		if err != nil {
+			from.close()
+		}
+	}()
+	system, err := pglogrepl.IdentifySystem(ctx, from.PgConn)
+	if err != nil {
+		return from, sourceError(ctx, "could not identify the publisher", err)
+	}
+	slots, err := ask[struct{ Confirmed uint64 }](ctx, from,
+		"SELECT confirmed_flush_lsn - '0/0' AS confirmed FROM pg_replication_slots WHERE slot_name = "+literal(w.def.Slot))
+	if err != nil {
+		return from, err
+	} else if len(slots) == 0 {
+		return from, notNow("replication slot %q does not exist on the publisher", w.def.Slot)
+	}
+	switch confirmed := lsn(slots[0].Confirmed); {
+	case at.Slot != w.def.Slot:
+		if at.System != system.SystemID || at.LSN < confirmed {
+			*at = position{System: system.SystemID, LSN: confirmed}
+		}
+		at.Slot = w.def.Slot
+		return from, w.update(ctx, func(txn kv.Txn) error {
+			put(txn, w.keys.position(), at)
+			return nil
+		})
+	case at.System != system.SystemID:
+		return from, notNow("the publisher is system %s, and the subscription has followed system %s",
+			system.SystemID, at.System)
+	case confirmed > at.LSN:
+		return from, notNow("replication slot %q has moved on to %s, so the changes since %s are lost to the subscription",
+			w.def.Slot, confirmed, at.LSN)
+	case system.XLogPos < at.LSN:
+		return from, notNow("the publisher has gone back to %s, and the subscription has applied up to %s",
+			system.XLogPos, at.LSN)
+	}
+	return from, nil
+}
+
+// follow applies the source's changes, until something fails.
+func (w *worker) follow(ctx context.Context, at position) error {
+	from, err := w.connectToSlot(ctx, &at)
+	if err != nil {
+		return err
+	}
+	defer from.close()
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{
+		"proto_version '1'", "publication_names " + literal(list(w.def.Publications, catalog.QuoteAlways)),
+	}}
+	err = pglogrepl.StartReplication(ctx, from.PgConn, catalog.QuoteAlways(w.def.Slot), at.LSN, options)
+	if err != nil {
+		return sourceError(ctx, "could not start WAL streaming", err)
+	}
+	session, err := w.openSession(ctx)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	w.show(func(c *claim) { c.PID = session.ID() })
+	w.log.Info("a subscription is following its publisher", "from", at.LSN)
+
+	q := &queue{waiting: make(chan *transaction, queueLength)}
+	q.committed.Store(uint64(at.LSN))
+	r := &receiver{worker: w, from: from, queue: q, queued: at.LSN, relations: map[uint32]*relation{}, heard: time.Now()}
+	a := &applier{worker: w, session: session, queue: q, at: at}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{r.run, a.run} {
+		group.Go(func() error { return w.Contain("following a subscription", func() error { return run(ctx) }) })
+	}
+	return group.Wait()
+}
+
+// queue is all that the receiver and the applier share.
+type queue struct {
+	waiting   chan *transaction
+	weight    atomic.Int64  // of what waits
+	committed atomic.Uint64 // the LSN of the position
+}
+
+// transaction is one of the source's, or a part of a very large one. One with no commit only moves the position.
+type transaction struct {
+	commit  lsn
+	end     lsn // zero if another part follows
+	earlier int // how many changes its earlier parts have
+	changes []change
+	weight  int
+	sent    time.Time
+}
+
+// change is one row's, or a TRUNCATE.
+type change struct {
+	relation *relation
+	old, new tuple // an insert has no old one, and a delete no new one. Only the identity of the old one counts.
+
+	truncated []*relation
+	restart   bool // RESTART IDENTITY
+}
+
+type tuple = []*pglogrepl.TupleDataColumn
+
+// receiver turns the slot's messages into transactions.
+type receiver struct {
+	*worker
+	from      source
+	queue     *queue
+	relations map[uint32]*relation
+	open      *transaction
+	queued    lsn // the end of the last transaction
+	queuedAt  time.Time
+	reached   lsn // what the source has said that it has sent, outside a transaction
+
+	sent, heard, confirmed time.Time
+}
+
+func (r *receiver) run(ctx context.Context) error {
+	const what = "could not receive data from WAL stream"
+	for {
+		if err := r.confirm(ctx); err != nil {
+			return err
+		} else if err := r.passIdle(ctx); err != nil {
+			return err
+		}
+		message, err := r.from.ReceiveMessage(context.Background()) // confirm has set a deadline
+		switch m := message.(type) {
+		case *pgproto3.CopyData:
+			r.heard = time.Now()
+			if err := r.take(ctx, m.Data); err != nil {
+				return err
+			}
+		case *pgproto3.ErrorResponse:
+			err = pgconn.ErrorResponseToPgError(m)
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			err = errors.New("the publisher has ended the stream")
+		}
+		if err != nil && (!errors.Is(err, os.ErrDeadlineExceeded) || time.Since(r.heard) > sourceTimeout) {
+			return sourceError(ctx, what, err)
+		}
+	}
+}
+
+// confirm tells the source the committed position, if that is due.
+func (r *receiver) confirm(ctx context.Context) error {
+	now := time.Now()
+	if now.Sub(r.confirmed) < confirmEvery {
+		return nil
+	} else if err := ctx.Err(); err != nil {
+		return err
+	}
+	r.confirmed = now
+	r.show(func(c *claim) { c.Received, c.Sent, c.Heard = r.queued, r.sent, r.heard })
+	status := pglogrepl.StandbyStatusUpdate{
+		WALWritePosition: lsn(r.queue.committed.Load()), ReplyRequested: now.Sub(r.heard) > sourceTimeout/6,
+	}
+	socket := r.from.Conn()
+	err := errors.Join(socket.SetWriteDeadline(now.Add(sourceTimeout)), socket.SetReadDeadline(now.Add(confirmEvery)))
+	if err == nil {
+		err = pglogrepl.SendStandbyStatusUpdate(ctx, r.from.PgConn, status)
+	}
+	return sourceError(ctx, "could not send data to WAL stream", err)
+}
+
+// passIdle moves the position past log that has nothing for the subscription, so that the source can discard it.
+func (r *receiver) passIdle(ctx context.Context) error {
+	if r.open != nil || r.reached <= r.queued || time.Since(r.queuedAt) < confirmEvery {
+		return nil
+	}
+	return r.enqueue(ctx, &transaction{end: r.reached})
+}
+
+// enqueue waits while a whole batch is waiting already.
+func (r *receiver) enqueue(ctx context.Context, t *transaction) error {
+	for r.queue.weight.Load() >= batchWeight || len(r.queue.waiting) == queueLength {
+		if err := errors.Join(sleep.For(ctx, confirmEvery/20), r.confirm(ctx)); err != nil {
+			return err
+		}
+		r.heard = time.Now()
+	}
+	t.sent = r.sent
+	r.queued, r.queuedAt = max(r.queued, t.end), time.Now()
+	r.queue.weight.Add(int64(t.weight))
+	r.queue.waiting <- t
+	return nil
+}
+
+func (r *receiver) take(ctx context.Context, data []byte) error {
+	if data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
+		keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
+		r.sent = keepalive.ServerTime
+		if r.open == nil {
+			r.reached = keepalive.ServerWALEnd
+		}
+		return err
+	}
+	record, err := pglogrepl.ParseXLogData(data[1:])
+	if err != nil {
+		return err
+	}
+	r.sent = record.ServerTime
+	message, err := pglogrepl.Parse(record.WALData)
+	if err != nil {
+		return err
+	}
+	var c change
+	switch m := message.(type) {
+	case *pglogrepl.BeginMessage:
+		r.open = &transaction{commit: m.FinalLSN}
+		return nil
+	case *pglogrepl.CommitMessage:
+		return r.commit(ctx, m.TransactionEndLSN)
+	case *pglogrepl.RelationMessage:
+		r.relations[m.RelationID] = &relation{RelationMessage: m}
+		return nil
+	case *pglogrepl.InsertMessage:
+		c = change{relation: r.relations[m.RelationID], new: m.Tuple.Columns}
+	case *pglogrepl.DeleteMessage:
+		c = change{relation: r.relations[m.RelationID], old: m.OldTuple.Columns}
+	case *pglogrepl.UpdateMessage:
+		c = updateOf(r.relations[m.RelationID], m)
+	case *pglogrepl.TruncateMessage:
+		c.restart = m.Option&pglogrepl.TruncateOptionRestartIdentity != 0
+		for _, id := range m.RelationIDs {
+			c.truncated = append(c.truncated, r.relations[id])
+		}
+	default:
+		return nil
+	}
+	return r.add(ctx, c)
+}
+
+var errOutOfOrder = sqlerr.New(sqlerr.ProtocolViolation, "the publisher has sent a message out of order")
+
+func (r *receiver) commit(ctx context.Context, end lsn) error {
+	t := r.open
+	if t == nil {
+		return errOutOfOrder
+	}
+	r.open = nil
+	t.end = end
+	return r.enqueue(ctx, t)
+}
+
+func (r *receiver) add(ctx context.Context, c change) error {
+	t := r.open
+	if t == nil || c.relation == nil && c.truncated == nil {
+		return errOutOfOrder
+	}
+	t.changes = append(t.changes, c)
+	t.weight += c.weight()
+	if t.weight < wholeWeight {
+		return nil
+	}
+	r.open = &transaction{commit: t.commit, earlier: t.earlier + len(t.changes)}
+	return r.enqueue(ctx, t)
+}
+
+// updateOf completes an update. The source sends the old row only if it must, and leaves large values that have not
+// changed out of the new one. Those of the identity are then in the old one.
+func updateOf(r *relation, m *pglogrepl.UpdateMessage) change {
+	c := change{relation: r, old: m.NewTuple.Columns, new: m.NewTuple.Columns}
+	if m.OldTuple == nil || r == nil {
+		return c
+	}
+	c.old = m.OldTuple.Columns
+	for i, value := range c.new {
+		if value.DataType == pglogrepl.TupleDataTypeToast && r.identifies(i) {
+			c.new[i] = c.old[i]
+		}
+	}
+	return c
+}

@@ -1,0 +1,54 @@
+// Package subscription follows a live PostgreSQL: CREATE SUBSCRIPTION, the first copy, and then every change.
+//
+//	PostgreSQL --snapshot--> copy.go ------------------------------> COPY
+//	           --pgoutput--> receive.go --> apply.go --> merge.go --> write.go --> INSERT, UPDATE, DELETE of many rows
+//	                         whole          batches      each row's
+//	                         transactions                net change
+//
+// One node at a time runs a subscription's worker (worker.go). Every transaction of the worker also reads the
+// subscription's epoch, and writes how far it has come (state.go). So the rows and the position commit together or not
+// at all, and a worker commits nothing once another has taken over. The source hears only of committed positions.
+//
+// Rows are written by SQL, in an ordinary Session, so constraints, indexes, partitions and the change feed all apply.
+package subscription
+
+import (
+	"context"
+	"log/slog"
+
+	"regionfast/internal/base"
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/catalog"
+)
+
+// Node is what the workers of one node stand on.
+type Node struct {
+	ID      base.NodeID
+	DB      kv.DB
+	Cluster kv.Cluster
+	Catalog *catalog.Store
+	Log     *slog.Logger
+	// Open returns a session that fires no triggers, checks no foreign keys, and has an empty search path.
+	Open func(ctx context.Context, database, role catalog.ID) (Session, error)
+	// Contain turns a panic into an error, since another node would take the same work over.
+	Contain func(what string, work func() error) error
+}
+
+// Session runs SQL for a worker.
+type Session interface {
+	// Commit runs statements as one transaction, and calls finish in it just before it commits. It may run all of that
+	// more than once. It returns the first value of the last row that a statement has returned.
+	Commit(ctx context.Context, statements []Statement, finish func(kv.Txn) error) (string, error)
+	// ID returns the session's process id.
+	ID() uint32
+	Close()
+}
+
+// Statement is SQL with its parameters, in text form, or with the data of its COPY.
+type Statement struct {
+	SQL    string
+	Params [][]byte
+	Data   []byte
+	// IgnoresReferences lets TRUNCATE empty a table that foreign keys refer to.
+	IgnoresReferences bool
+}

@@ -1,0 +1,182 @@
+package subscription
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/types"
+)
+
+// This file writes many rows' net changes as one statement. Values are never part of its text. Each column is a
+// parameter, an array of text, and unnest makes the rows v of them again.
+
+// builder builds one statement.
+type builder struct {
+	*target
+	rows   []*netChange
+	params [][]byte
+}
+
+// write returns no SQL if there is nothing to do.
+func (t *target) write(shape string, rows []*netChange, careful bool) Statement {
+	b := &builder{target: t, rows: rows}
+	var sql string
+	switch {
+	case shape == shapeInsert:
+		sql = b.insert()
+	case !t.unique:
+		sql = b.rewriteByValue(shape == shapeDelete)
+	case shape == shapeDelete:
+		match := b.matchKey()
+		sql = fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", t.name().quoted(), b.from(), match)
+	default:
+		sql = b.update(shape, careful)
+	}
+	return Statement{SQL: sql, Params: b.params}
+}
+
+// param makes a parameter of one value from each row, and returns its name in v.
+func (b *builder) param(valueOf func(*netChange) *pglogrepl.TupleDataColumn) string {
+	array := []byte{'{'}
+	for _, row := range b.rows {
+		array = append(appendElement(array, valueOf(row)), ',')
+	}
+	array[len(array)-1] = '}'
+	b.params = append(b.params, array)
+	return fmt.Sprintf("v.p%d", len(b.params))
+}
+
+func appendElement(array []byte, value *pglogrepl.TupleDataColumn) []byte {
+	if value.DataType == pglogrepl.TupleDataTypeNull {
+		return append(array, "NULL"...)
+	}
+	array = append(array, '"')
+	for _, c := range value.Data {
+		if c == '"' || c == '\\' {
+			array = append(array, '\\')
+		}
+		array = append(array, c)
+	}
+	return append(array, '"')
+}
+
+func (b *builder) oldValue(i int) string {
+	return b.param(func(row *netChange) *pglogrepl.TupleDataColumn { return row.old[i] }) + "::" + b.typeName(i)
+}
+
+func (b *builder) newValue(i int) string {
+	return b.param(func(row *netChange) *pglogrepl.TupleDataColumn { return row.new[i] }) + "::" + b.typeName(i)
+}
+
+// unlimited names the types whose plain names stand for a length of one.
+var unlimited = map[string]string{"character": "bpchar", "character[]": "bpchar[]", "bit": "varbit", "bit[]": "varbit[]"}
+
+// typeName names a column's type without its modifier. A cast would cut a value short, where an assignment refuses it.
+func (b *builder) typeName(i int) string {
+	t := b.columns[i].Type
+	if name, ok := b.scope.NameOf(types.RegType, t.Declared()); ok && t.Declared() >= catalog.FirstUserID {
+		return name
+	} else if name, ok := unlimited[t.Plain()]; ok {
+		return name
+	}
+	return t.Plain()
+}
+
+// from returns the rows v, with the parameters so far.
+func (b *builder) from() string {
+	var arrays, names []string
+	for i := range b.params {
+		arrays = append(arrays, fmt.Sprintf("$%d::text[]", i+1))
+		names = append(names, fmt.Sprintf("p%d", i+1))
+	}
+	return fmt.Sprintf("unnest(%s) v(%s)", strings.Join(arrays, ", "), strings.Join(names, ", "))
+}
+
+func quotedName(c *catalog.Column) string { return catalog.QuoteAlways(c.Name) }
+
+func (b *builder) insertInto(columns []*catalog.Column) string {
+	return fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE", b.name().quoted(), list(columns, quotedName))
+}
+
+func (b *builder) insert() string {
+	if len(b.columns) == 0 {
+		return fmt.Sprintf("INSERT INTO %s SELECT FROM generate_series(1, %d)", b.name().quoted(), len(b.rows))
+	}
+	var values []string
+	for i := range b.columns {
+		values = append(values, b.newValue(i))
+	}
+	return fmt.Sprintf("%s SELECT %s FROM %s", b.insertInto(b.columns), strings.Join(values, ", "), b.from())
+}
+
+func (b *builder) matchKey() string {
+	return joined(b.key, " AND ", func(i int) string { return "t." + quotedName(b.columns[i]) + " = " + b.oldValue(i) })
+}
+
+func (b *builder) update(shape string, careful bool) string {
+	var set []int
+	for i := range b.columns {
+		if shape[i] == markSet {
+			set = append(set, i)
+		}
+	}
+	if set == nil {
+		return ""
+	}
+	if careful || slices.ContainsFunc(set, func(i int) bool { return b.columns[i].Identity == catalog.IdentityAlways }) {
+		return b.rewriteByKey(set)
+	}
+	assignments := list(set, func(i int) string { return quotedName(b.columns[i]) + " = " + b.newValue(i) })
+	match := b.matchKey()
+	return fmt.Sprintf("UPDATE %s t SET %s FROM %s WHERE %s", b.name().quoted(), assignments, b.from(), match)
+}
+
+// stored returns the local columns that an insert can name.
+func (b *builder) stored() []*catalog.Column {
+	return slices.DeleteFunc(slices.Clone(b.table.Columns), func(c *catalog.Column) bool { return c.Generated != "" })
+}
+
+// rewriteByKey updates rows by deleting them all, and inserting them again. Unlike UPDATE, that can set a column that
+// is GENERATED ALWAYS AS IDENTITY, and lets rows swap their unique values.
+func (b *builder) rewriteByKey(set []int) string {
+	values := list(b.stored(), func(c *catalog.Column) string {
+		if i := slices.Index(b.columns, c); slices.Contains(set, i) {
+			return b.newValue(i) + " AS " + quotedName(c)
+		}
+		return "t." + quotedName(c)
+	})
+	match := b.matchKey()
+	return fmt.Sprintf("WITH gone AS (DELETE FROM %s t USING %s WHERE %s RETURNING %s) %s SELECT * FROM gone",
+		b.name().quoted(), b.from(), match, values, b.insertInto(b.stored()))
+}
+
+// rewriteByValue updates or deletes in a table with no key, in one scan. Rows are compared as text, since not every type
+// has an equality. A change applies to just one of several equal rows, and nothing tells those apart. So all of them
+// are deleted, numbered and paired with the changes, and those that are to stay are inserted again.
+func (b *builder) rewriteByValue(deletes bool) string {
+	present := "ROW(" + list(b.columns, func(c *catalog.Column) string { return "t." + quotedName(c) }) + ")::text"
+	sought := "ROW(" + list(b.key, func(i int) string {
+		if t := b.columns[i].Type; t.Mod >= 0 { // which may have rounded or padded what is stored
+			return b.oldValue(i) + "::" + t.String()
+		}
+		return b.oldValue(i)
+	}) + ")::text"
+	returned := list(b.stored(), func(c *catalog.Column) string { return fmt.Sprintf("t.%s AS c%d", quotedName(c), c.ID) })
+	values := list(b.stored(), func(c *catalog.Column) string {
+		if i := slices.Index(b.columns, c); i >= 0 && !deletes {
+			return fmt.Sprintf("CASE WHEN v.n IS NULL THEN g.c%d ELSE %s END", c.ID, b.newValue(i))
+		}
+		return fmt.Sprintf("g.c%d", c.ID)
+	})
+	const numbered = "SELECT *, row_number() OVER (PARTITION BY image) AS n FROM"
+	return fmt.Sprintf(`
+		WITH changes AS (SELECT v.*, %[1]s AS image FROM %[2]s),
+			gone AS (DELETE FROM %[3]s t WHERE %[4]s IN (SELECT image FROM changes) RETURNING %[5]s, %[4]s AS image)
+		%[6]s SELECT %[7]s FROM (%[8]s gone) g LEFT JOIN (%[8]s changes) v ON v.image = g.image AND v.n = g.n
+		WHERE v.n IS NULL OR %[9]t`,
+		sought, b.from(), b.name().quoted(), present, returned, b.insertInto(b.stored()), values, numbered, !deletes)
+}

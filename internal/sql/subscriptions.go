@@ -1,0 +1,178 @@
+package sql
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"regionfast/internal/kv"
+	"regionfast/internal/sql/access"
+	"regionfast/internal/sql/audit"
+	"regionfast/internal/sql/builtin"
+	"regionfast/internal/sql/catalog"
+	"regionfast/internal/sql/settings"
+	"regionfast/internal/sql/sqlerr"
+	"regionfast/internal/sql/subscription"
+	"regionfast/internal/sql/types"
+)
+
+// This file is what package subscription needs of sessions: that of its statements, and those of its workers.
+
+func init() {
+	reset := function("pg_stat_reset_subscription_stats", builtin.Volatile, types.Void, of(types.Oid), resetSubscription)
+	reset.CalledOnNull = true
+	builtin.Register(reset)
+}
+
+func resetSubscription(s *Session, args []types.Value) (types.Value, error) {
+	err := s.permit(func() error { return access.CheckSuperuser(s.role(), "reset the statistics of subscriptions") })
+	if err != nil {
+		return void, err
+	}
+	var id catalog.ID
+	if !args[0].IsNull() {
+		id = catalog.ID(args[0].Int())
+	}
+	return void, s.Subscriptions().ResetErrors(s.env.Context, s.pin.Snapshot(), id)
+}
+
+func (e *Engine) subscriptions() *subscription.Node {
+	return &subscription.Node{
+		ID: e.config.Node, DB: e.config.DB, Cluster: e.config.Cluster, Catalog: e.catalog, Log: e.config.Log,
+		Open: e.openSubscriber, Contain: e.contain,
+	}
+}
+
+// Subscriptions implements subscription.Host.
+func (s *Session) Subscriptions() *subscription.Node { return s.engine.subscriptions() }
+
+func (s *Session) changeSubscription(n *pg.Node, at *step) error {
+	if err := s.freshCatalog(); err != nil {
+		return err
+	}
+	if err := s.permit(func() error { return access.CheckSuperuser(s.role(), "manage subscriptions") }); err != nil {
+		return err
+	} else if err := s.mayWrite(subscription.Tag(n)); err != nil {
+		return err
+	}
+	return s.Subscriptions().Run(s.env.Context, subscriptionCaller{s, n, at}, n)
+}
+
+// subscriptionCaller implements subscription.Caller.
+type subscriptionCaller struct {
+	*Session
+	statement *pg.Node
+	at        *step
+}
+
+func (c subscriptionCaller) OutsideBlock(command string) error { return c.outsideBlock(c.at, command) }
+
+func (c subscriptionCaller) Read(work func(kv.Txn) error) error {
+	if c.txn.wrote {
+		return c.asStatement(func() error { return work(c.Txn()) })
+	}
+	// The statement may yet wait for the source, while the worker writes what it has read.
+	_, err := kv.View(c.engine.config.DB, func(txn kv.Txn) (struct{}, error) { return struct{}{}, work(txn) })
+	return err
+}
+
+func (c subscriptionCaller) Change(name string, work func(kv.Txn) (*catalog.Snapshot, error)) error {
+	tag := subscription.Tag(c.statement)
+	return c.changeCatalogBy(c.statement, tag, func() error {
+		after, err := work(c.Txn())
+		if err == nil && access.SetsPassword(c.statement) {
+			err = c.auditPassword()
+		}
+		if err == nil {
+			c.pin.Change(after)
+			c.auditChange(after, audit.Schema, tag, name)
+		}
+		return err
+	})
+}
+
+func (c subscriptionCaller) Commit() error {
+	defer c.open()
+	return c.commit()
+}
+
+// subscriber is a session of a subscription's worker, and that session's client. It implements subscription.Session.
+type subscriber struct {
+	noClient
+	session *Session
+	work    []subscription.Statement
+	finish  func(kv.Txn) error
+	value   string
+	err     error
+}
+
+func (e *Engine) openSubscriber(ctx context.Context, database, role catalog.ID) (_ subscription.Session, err error) {
+	snapshot := e.catalog.Current().Snapshot
+	in, as := catalog.Get[*catalog.Database](snapshot, database), catalog.Get[*catalog.Role](snapshot, role)
+	if in == nil || as == nil {
+		return nil, sqlerr.New(sqlerr.UndefinedObject, "the subscription's database or owner has been dropped")
+	}
+	c := new(subscriber)
+	c.session, err = e.NewSession(ctx, map[string]string{
+		"user": as.Name, "database": in.Name, "application_name": "logical replication worker",
+		settings.ReplicationRole: "replica", "search_path": "", "statement_timeout": "0", "lock_timeout": "0",
+		"default_transaction_read_only": "off", "regionfast.max_staleness": "0", "intervalstyle": "postgres",
+		"extra_float_digits": "3", "client_encoding": "UTF8",
+	}, c)
+	if err != nil {
+		return nil, err
+	}
+	c.session.subscriber = c
+	return c, nil
+}
+
+func (c *subscriber) ID() uint32 { return c.session.id }
+func (c *subscriber) Close()     { c.session.Close() }
+
+// Commit sends the statements as one batch, so that they are a one-shot transaction.
+func (c *subscriber) Commit(ctx context.Context, work []subscription.Statement, finish func(kv.Txn) error) (string, error) {
+	*c = subscriber{session: c.session, work: work, finish: finish}
+	defer func() { c.work = nil }()
+	if len(work) == 0 {
+		return "", kv.Update(ctx, c.session.engine.config.DB, finish)
+	}
+	var requests []Request
+	for _, s := range work {
+		requests = append(requests, Request{Kind: Parse, SQL: s.SQL}, Request{Kind: Bind, Params: s.Params},
+			Request{Kind: Execute})
+	}
+	requests = append(requests, Request{Kind: Sync})
+	if work[0].Data != nil { // a Sync before the data of a COPY would not count
+		requests = []Request{{Kind: Query, SQL: work[0].SQL}}
+	}
+	lost := c.session.Run(ctx, requests)
+	return c.value, cmp.Or(lost, c.err)
+}
+
+// beforeCommit is called in each try at the transaction.
+func (c *subscriber) beforeCommit() error {
+	if c.finish == nil {
+		return nil
+	}
+	s := c.session
+	s.txn.wrote = true
+	return s.asStatement(func() error { return c.finish(s.Txn()) })
+}
+
+func (c *subscriber) DataRow(values [][]byte) { c.value = string(values[0]) }
+func (c *subscriber) Error(err *sqlerr.Error) { c.err = err }
+
+func (c *subscriber) CopyIn(bool, int) (io.Reader, error) {
+	return bytes.NewReader(c.work[0].Data), nil
+}
+
+// IgnoresReferences implements ddl.Session.
+func (c changer) IgnoresReferences() bool {
+	return c.subscriber != nil && slices.ContainsFunc(c.subscriber.work, func(s subscription.Statement) bool {
+		return s.IgnoresReferences
+	})
+}
