@@ -44,6 +44,7 @@ synchronous_standby_names = 'ANY 2 (*)'
 type Postgres struct {
 	WAN *wan.Network
 
+	alone   bool // it is a publisher, with no standbys
 	binDir  string
 	dir     string
 	block   byte // N of its network, 127.N
@@ -54,7 +55,15 @@ type Postgres struct {
 
 // StartPostgres starts the servers from the programs in binDir, and returns once every standby is streaming.
 func StartPostgres(ctx context.Context, binDir string) (*Postgres, error) {
-	p := &Postgres{binDir: binDir}
+	return startPostgres(ctx, &Postgres{binDir: binDir})
+}
+
+// StartPublisher starts only the primary, as a source for subscriptions.
+func StartPublisher(ctx context.Context, binDir string) (*Postgres, error) {
+	return startPostgres(ctx, &Postgres{binDir: binDir, alone: true})
+}
+
+func startPostgres(ctx context.Context, p *Postgres) (*Postgres, error) {
 	if err := p.start(ctx); err != nil {
 		p.Close()
 		return nil, fmt.Errorf("starting PostgreSQL: %w", err)
@@ -75,7 +84,7 @@ func (p *Postgres) start(ctx context.Context) (err error) {
 	if err := p.startRelay(); err != nil {
 		return err
 	}
-	if err := p.startPrimary(ctx); err != nil {
+	if err := p.startPrimary(ctx); err != nil || p.alone {
 		return err
 	}
 	for _, region := range PostgresPrimary.Nearest() {
@@ -151,7 +160,16 @@ func (p *Postgres) startPrimary(ctx context.Context) error {
 	if err := os.WriteFile(filepath.Join(data, "pg_hba.conf"), []byte(access), 0o600); err != nil {
 		return err
 	}
-	if err := p.startServer(PostgresPrimary); err != nil {
+	return p.RestartPrimary(ctx)
+}
+
+// RestartPrimary starts the primary on the data that it has.
+func (p *Postgres) RestartPrimary(ctx context.Context) error {
+	var args []string
+	if p.alone {
+		args = []string{"-c", "wal_level=logical", "-c", "synchronous_standby_names="}
+	}
+	if err := p.startServer(PostgresPrimary, args...); err != nil {
 		return err
 	}
 	return p.awaitTrue(ctx, "SELECT true")
