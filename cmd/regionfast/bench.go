@@ -26,6 +26,7 @@ func benchCommand() *cobra.Command {
 	}
 	cmd.AddCommand(benchLedgerCommand(), benchFailoverCommand(), benchStressCommand(),
 		benchIdleCommand(), benchReturnCommand(), benchPgledgerCommand(), benchLocksCommand(), benchQueueCommand())
+	cmd.AddCommand(benchFollowCommand())
 	return cmd
 }
 

@@ -47,7 +47,11 @@ func (f *Findings) add(value float64, unit, format string, args ...any) {
 
 // WriteTable writes the figures, and the waits of each period.
 func (f *Findings) WriteTable(w io.Writer) {
-	fmt.Fprintf(w, "%s, %s\n%s\n\n", f.Title, f.Pinning, describe(f.Workload))
+	fmt.Fprintf(w, "%s, %s\n", f.Title, f.Pinning)
+	if f.Workload.Accounts > 0 {
+		fmt.Fprintln(w, describe(f.Workload))
+	}
+	fmt.Fprintln(w)
 	for _, figure := range f.Figures {
 		decimals := 2
 		if figure.Value == float64(int64(figure.Value)) || figure.Value >= 1000 {
