@@ -117,6 +117,7 @@ Entries name code as it was called when they were written. [The models](models/R
 ## The rest
 - [Backups from a store that forgets after five minutes](backups.md)
 - [A change feed without a log to read](change-feed.md)
+- [Following a live PostgreSQL](subscriptions.md)
 - [Trails: the rows that a commit overwrites](trails.md)
 - [Restoring any moment, and backing up only what changed](point-in-time.md)
 - [Encryption at rest, under the file system's interface](encryption.md)
