@@ -212,6 +212,10 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 			return 0, err
 		}
 	}
+	unchecked, err := s.hasTooManyParents(loadedTables(p))
+	if err != nil {
+		return 0, err
+	}
 	moved, err := in.planForNewSpace(p, planIn)
 	if err != nil {
 		return 0, err
@@ -223,6 +227,7 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 	// Several COPYs may have found the table empty. All but one then run again, if they still have their data.
 	in.data.letsGo = in.letsDataGo
 	err = s.fill(s.loadOf(loaded[0]), moved, func(sink *bulk.Sink, flush func() error) (err error) {
+		sink.Unchecked = unchecked
 		rows, err = in.sinkAll(moved, sink, flush)
 		return err
 	})
@@ -237,8 +242,39 @@ func (in *copyInput) loadAll(p *exec.Plan, planIn func(catalog.Scope) (*exec.Pla
 		} else if err := s.catchUp(); err != nil {
 			return err
 		}
-		return ddl.FinishLoad(changer{s}, loadedTables(p), loaded)
+		return ddl.FinishLoad(changer{s}, loadedTables(p), loaded, unchecked)
 	})
+}
+
+// hasTooManyParents reports whether a load should close the tables that its rows refer to, at its end, in place of locking
+// each parent as it comes. That is for tables which are huge, and at rest.
+func (s *Session) hasTooManyParents(tables []*catalog.Table) (tooMany bool, _ error) {
+	if s.AsReplica() {
+		return false, nil
+	}
+	scope := s.Scope()
+	seen := map[catalog.ID]bool{}
+	var parents []*catalog.Table
+	for _, t := range tables {
+		for _, key := range t.ForeignKeys {
+			if !seen[key.Parent] {
+				parents = append(parents, scope.Tree(catalog.Get[*catalog.Table](scope.Snapshot, key.Parent))...)
+			}
+			seen[key.Parent] = true
+		}
+	}
+	for _, parent := range parents {
+		written, err := changer{s}.IsWritten(parent)
+		if written || err != nil || slices.ContainsFunc(parent.Spans(), s.Txn().Holds) {
+			return false, err
+		}
+		if !tooMany {
+			if tooMany, err = (changer{s}).Huge(parent); err != nil {
+				return false, err
+			}
+		}
+	}
+	return tooMany, nil
 }
 
 // letsDataGo reports whether the data has become too much to keep, and then makes this run the last.

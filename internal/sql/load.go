@@ -17,6 +17,8 @@ import (
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
 	"regionfast/internal/sql/exec"
+	"regionfast/internal/sql/plan"
+	"regionfast/internal/sql/sqlerr"
 )
 
 // This file is ddl.Loading, and the life of a catalog.Load.
@@ -135,6 +137,29 @@ func (c changer) EachPage(t *catalog.Table, inOrder bool, visit func([]kv.Pair) 
 		readers = 1
 	}
 	return c.engine.source(t).Each(c.env.Context, readers, visit)
+}
+
+func (c changer) AllHaveParents(t *catalog.Table, key *catalog.ForeignKey) (bool, error) {
+	p, err := plan.ParentKeys(c.Scope(), t, key)
+	if err != nil {
+		return false, err
+	}
+	var share budget.Share
+	defer share.Release(&c.account)
+	config, err := c.bulkConfig(&share)
+	if err != nil {
+		return false, err
+	}
+	parentsOf := func(ctx context.Context, rows []kv.Pair) ([]base.Key, error) {
+		twin := c.twin(ctx)
+		defer twin.closeInternal()
+		return exec.NewIndexer(p, *twin.newContext()).Parents(rows)
+	}
+	all, err := c.engine.source(t).AllHaveParents(c.env.Context, config.RunBytes*bulk.RunsHeld, parentsOf)
+	if _, ofSomeRow := err.(*sqlerr.Error); ofSomeRow {
+		return false, nil
+	}
+	return all, err
 }
 
 func (c changer) RunOn(p *exec.Plan, rows []kv.Pair) error {

@@ -305,3 +305,42 @@ func TestBulkWorkShowsItsProgress(t *testing.T) {
 		watcher.expect(views, "SELECT 0")
 	}
 }
+
+func TestALoadWithManyParentsChecksThemAtItsEnd(t *testing.T) {
+	for meanwhile, want := range map[string]string{
+		"SELECT": "COPY 200", "DELETE FROM p WHERE id = 7": "ERROR 23503 t_v_fkey", "DELETE FROM p WHERE id = 201": "COPY 200",
+	} {
+		other, db := open(t, "CREATE TABLE p (id int PRIMARY KEY, a int, v int); SET lock_timeout = 100",
+			"CREATE TABLE t (id int PRIMARY KEY, a int, v int REFERENCES p)")
+		c, hook := loader(t, db)
+		c.copyIn("COPY p FROM STDIN", lines(1, 300))
+		var done atomic.Bool
+		hook.commit = func(really func() error) error {
+			if !done.Swap(true) {
+				other.must(meanwhile) // so no parent is locked
+			}
+			return really()
+		}
+		if got := c.copyIn("COPY t FROM STDIN", lines(1, 200)); got != want {
+			t.Errorf("beside %s, the COPY gave %s", meanwhile, got)
+		}
+	}
+}
+
+func TestTheCheckOfALargeTableFindsItsOneOrphan(t *testing.T) {
+	c, _ := loader(t, memkv.New())
+	c.must("CREATE TABLE p (id bigint, a int, UNIQUE (a, id)); CREATE TABLE t (id int, a int, v int)",
+		"INSERT INTO p SELECT i, i % 5 FROM generate_series(1, 99) i; INSERT INTO t SELECT id, a FROM p")
+	for _, form := range []string{"%s", "SELECT 1 WHERE false; %s"} { // online, and in a migration
+		for _, test := range []struct{ row, match, want string }{
+			{"7, 3", "", "ERROR 23503 k"}, {"7, NULL", "MATCH FULL", "ERROR 23503 k"}, {"700, NULL", "", "ALTER TABLE"},
+		} {
+			c.must("INSERT INTO t VALUES (" + test.row + ", 1)")
+			got := c.ask(form, "ALTER TABLE t ADD CONSTRAINT k FOREIGN KEY (id, a) REFERENCES p (id, a) "+test.match)
+			if !strings.HasSuffix(got, test.want) {
+				t.Errorf("with the row (%s): %s", test.row, got)
+			}
+			c.must("ALTER TABLE t DROP CONSTRAINT IF EXISTS k", "DELETE FROM t WHERE v = 1")
+		}
+	}
+}

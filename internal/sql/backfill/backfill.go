@@ -125,6 +125,8 @@ type pageEntries struct{ sorted.Builder }
 
 func (*pageEntries) BeginRow(*exec.Target) int { return 0 }
 
+func (*pageEntries) ChecksParents() bool { return false }
+
 func (e *pageEntries) Add(_ int, key base.Key, value []byte, _ int) { e.Builder.Add(key, value, 0) }
 
 func (b *build) required(key base.Key, value []byte) requiredEntry {

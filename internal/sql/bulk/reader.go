@@ -104,7 +104,7 @@ func (s Source) readPart(ctx context.Context, span base.Span, began base.Timesta
 				return err
 			}
 			page.At = max(began, now.Add(-readLag))
-			txn := s.DB.Begin(kv.Options{At: page.At, MaxStaleness: 1, Catalog: s.Catalog})
+			txn := s.beginAt(page.At)
 			defer txn.Rollback()
 			page.Rows, rest, err = s.Rows.Scan(ctx, txn, span, 0)
 			return err
@@ -118,6 +118,11 @@ func (s Source) readPart(ctx context.Context, span base.Span, began base.Timesta
 		span = rest
 	}
 	return nil
+}
+
+// beginAt returns a transaction that a replica near by may answer.
+func (s Source) beginAt(at base.Timestamp) kv.Txn {
+	return s.DB.Begin(kv.Options{At: at, MaxStaleness: 1, Catalog: s.Catalog})
 }
 
 // Exceeds reports whether the table has more than so many rows, or bytes.

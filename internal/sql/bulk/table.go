@@ -25,6 +25,8 @@ type Sink struct {
 	Lines []int64
 	// Rows counts those that it has taken.
 	Rows int64
+	// Unchecked says that its user will check the foreign keys of all the rows afterwards.
+	Unchecked bool
 
 	streams []stream
 	numbers map[*exec.Target]int // of each target's first stream
@@ -62,6 +64,9 @@ func (s *Sink) BeginRow(t *exec.Target) (firstStream int) {
 	s.Rows++
 	return s.numbers[t]
 }
+
+// ChecksParents implements exec.Sink.
+func (s *Sink) ChecksParents() bool { return s.Unchecked }
 
 // Add implements exec.Sink.
 func (s *Sink) Add(stream int, key base.Key, value []byte, inputRow int) {

@@ -33,6 +33,8 @@ type Loading interface {
 	IsLoading(*catalog.Table) bool
 	// EachPage reads the committed rows of a table that nobody writes, without making the transaction rely on them.
 	EachPage(t *catalog.Table, inOrder bool, visit func([]kv.Pair) error) error
+	// AllHaveParents reports true only if a foreign key that all writers obey holds for a table's committed rows.
+	AllHaveParents(*catalog.Table, *catalog.ForeignKey) (bool, error)
 	// RunOn runs a plan with some rows as exec.Context.Given.
 	RunOn(p *exec.Plan, rows []kv.Pair) error
 	// Load does that for each of some pages, but writes its rows into a table that IsLoading.
@@ -155,7 +157,8 @@ func ForLoad(in *catalog.Snapshot, tables []*catalog.Table, firstSpace uint32) *
 }
 
 // FinishLoad gives tables the definitions that ForLoad has made of earlier ones. It adds any rows that they have.
-func FinishLoad(s Session, earlier, loaded []*catalog.Table) error {
+// If the loaded rows are unchecked, it checks their foreign keys, whose parents the transaction must not have written.
+func FinishLoad(s Session, earlier, loaded []*catalog.Table, unchecked bool) error {
 	return do(s, func(d *change) {
 		for i, t := range loaded {
 			old := earlier[i]
@@ -169,6 +172,10 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table) error {
 			d.close(old)
 			d.abandonRows(old)
 			d.put(t.Clone())
+			for i := 0; unchecked && i < len(t.ForeignKeys); i++ {
+				d.close(d.Scope().Tree(d.table(t.ForeignKeys[i].Parent))...)
+				d.checkCommittedParents(d.table(t.ID), t.ForeignKeys[i])
+			}
 			if !d.hasRows(old) {
 				continue
 			} else if d.MayBeFed(old) { // a feed would send them again
@@ -177,6 +184,14 @@ func FinishLoad(s Session, earlier, loaded []*catalog.Table) error {
 			check(d.loadRows(old, d.table(t.ID), nil, large))
 		}
 	})
+}
+
+// checkCommittedParents is checkParents for tables that the transaction has not written, and whose writers cannot break
+// the key. The query is then needed only to find the row at fault.
+func (d *change) checkCommittedParents(t *catalog.Table, key *catalog.ForeignKey) {
+	if !must(d.Large(t)) || !must(d.AllHaveParents(t, key)) {
+		d.checkParents(t, key)
+	}
 }
 
 // ErrWrittenDuringLoad is for a table that was empty or at rest when a COPY began, and is so no longer.

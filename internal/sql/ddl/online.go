@@ -168,6 +168,8 @@ func Check(s Session, job Job) (checked Checked, err error) {
 		checked = d.rowsOf(job)
 		if t, _ := d.subject(job); job.NotNull != 0 {
 			d.checkNotNull(t, t.Column(job.NotNull).Name)
+		} else if _, key := constraintByID(t, job.ID); key != nil {
+			d.checkCommittedParents(t, key)
 		} else {
 			d.checkRows(job.Table, job.ID)
 		}

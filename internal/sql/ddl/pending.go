@@ -202,7 +202,7 @@ func (d *change) vetKey(child *catalog.Table, key catalog.ForeignKey) {
 	default:
 		check(d.Announce(d.Committed().WithPendingElement(child.ID, catalog.PendingElement{ForeignKey: &key}).
 			WithPendingElement(parent.ID, catalog.PendingElement{ForeignKey: &key, Child: child.ID})))
-		d.vet(true, func(d *change) { d.checkParents(child, &key) })
+		d.vet(true, func(d *change) { d.checkCommittedParents(child, &key) })
 		return
 	}
 	d.checkParents(child, &key)

@@ -74,5 +74,22 @@ func (x *Indexer) Load(rows []kv.Pair, to Sink) error {
 	return x.Run(&x.c, nil)
 }
 
+// Parents returns the keys that some rows refer to, for the plan of a foreign key's check.
+func (x *Indexer) Parents(rows []kv.Pair) (keys []base.Key, _ error) {
+	t := x.Target
+	for _, r := range rows {
+		if err := t.Table.Decode(r.Key, r.Row, t.Row, x.c.slots); err != nil {
+			return nil, err
+		}
+		key, err := t.Parents[0].keyFor(&x.c, t.values(&x.c))
+		if err := cmp.Or(err, x.c.tick()); err != nil {
+			return nil, err
+		} else if key != "" {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
 // Duplicate returns the error for a row whose entry another has.
 func (x *Indexer) Duplicate(r kv.Pair) error { return x.Target.duplicate(&x.c, x.Index, r.Key, r.Row) }

@@ -17,6 +17,8 @@ type Sink interface {
 	BeginRow(*Target) (firstStream int)
 	// Add copies a row or an entry. inputRow is Context.InputRow.
 	Add(stream int, key base.Key, value []byte, inputRow int)
+	// ChecksParents reports whether foreign keys are its business too.
+	ChecksParents() bool
 }
 
 // Given emits the rows in Context.Given, in place of a scan of their table.
@@ -129,7 +131,7 @@ func (t *Target) loadEntries(c *Context, rowStream int, rowKey base.Key) error {
 
 // requireForLoad is require for a row that the transaction will never show. It asks for each parent once.
 func (p *Parent) requireForLoad(c *Context, values []types.Value, rowKey base.Key, stored []byte) error {
-	if c.Session.AsReplica() {
+	if c.Session.AsReplica() || c.Sink.ChecksParents() {
 		return nil
 	}
 	key, err := p.keyFor(c, values)

@@ -210,3 +210,15 @@ func Backfill(in catalog.Scope, table *catalog.Table, index *catalog.Index) (*ex
 		return b.plan
 	})
 }
+
+// ParentKeys returns a plan for exec.Indexer.Parents.
+func ParentKeys(in catalog.Scope, table *catalog.Table, key *catalog.ForeignKey) (*exec.Plan, error) {
+	return build(Options{Scope: in}, func(b *builder) *exec.Plan {
+		finished := *key
+		finished.Adding = false // the old rows' faults are the check's own
+		t := &exec.Target{Table: table, Row: b.newSlots(len(table.Columns))}
+		t.Parents = []*exec.Parent{b.parent(table, &finished)}
+		b.plan.Root = &exec.Backfill{Target: t}
+		return b.plan
+	})
+}
