@@ -109,11 +109,17 @@ func (s *Session) rangesOf(tables []*catalog.Table) (count int, bytes int64, pla
 			for i := first; i < len(ranges) && ranges[i].Span.Start < span.End; i++ {
 				count++
 				bytes += ranges[i].Bytes
-				placed = placed || ranges[i].Home != "" || ranges[i].Pinned && ranges[i].Span.Start > span.Start
+				placed = placed || ranges[i].Home != "" || ranges[i].Pinned && isAmongRows(t, ranges[i].Span.Start)
 			}
 		}
 	}
 	return count, bytes, placed
+}
+
+// isAmongRows reports whether a key lies inside one of a table's indexes, and not at the start.
+func isAmongRows(t *catalog.Table, key base.Key) bool {
+	inside := func(x *catalog.Index) bool { return x.Span().Contains(key) && key != x.Prefix() }
+	return inside(t.Primary) || slices.ContainsFunc(t.Indexes, inside)
 }
 
 // haveFewRows reports whether no table has more than so many. One that a feed may send must have none.
