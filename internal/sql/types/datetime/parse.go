@@ -208,6 +208,9 @@ func (m *moment) saw(p part) {
 }
 
 func parseMoment(text string, now time.Time, order DateOrder, clockOnly bool) (moment, error) {
+	if date, clock, zone, ok := plainMoment(text, now.Location()); ok && !clockOnly {
+		return moment{date: date, clock: clock, zone: zone}, nil
+	}
 	m := moment{zone: now.Location(), now: now, order: order, clockOnly: clockOnly}
 	tokens, err := tokenize(text)
 	if len(tokens) > 2 && tokens[0] == "y" && isDigit(tokens[1][0]) && tokens[2] == "m" {
