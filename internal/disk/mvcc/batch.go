@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 
 	"regionfast/internal/base"
@@ -26,6 +27,9 @@ func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
 func (b *Batch) note(err error) { b.err = cmp.Or(b.err, err) }
 
 func (b *Batch) add(kind entryKind, key, value []byte) {
+	if len(b.entries) >= maxKeptBytes && cap(b.entries) < len(spareEntries{}) {
+		b.entries = append(spares.Get().(*spareEntries)[:0], b.entries...)
+	}
 	b.entries = appendEntry(b.entries, kind, key, value)
 	b.count++
 }
@@ -142,9 +146,18 @@ func (b *Batch) Commit() error {
 // maxKeptBytes is the most memory that an empty batch keeps.
 const maxKeptBytes = 128 << 10
 
+// spareEntries is the memory of a larger one, which would otherwise grow anew for each block of a load.
+type spareEntries [2 << 20]byte
+
+var spares = sync.Pool{New: func() any { return new(spareEntries) }}
+
 // discard drops the writes, but not an error.
 func (b *Batch) discard() {
-	if cap(b.entries) > maxKeptBytes || b.store.isLarge(footprint(len(b.entries), b.count)) {
+	isArena := b.store.isLarge(footprint(len(b.entries), b.count))
+	if !isArena && cap(b.entries) == len(spareEntries{}) {
+		spares.Put((*spareEntries)(b.entries[:cap(b.entries)]))
+	}
+	if cap(b.entries) > maxKeptBytes || isArena {
 		b.entries = nil
 	}
 	b.entries = b.entries[:0]

@@ -17,6 +17,10 @@ type index struct {
 	data  []byte
 	shape sync.RWMutex
 	root  *node
+
+	// last is the leaf of the last entry, and inOrder says that the entry before went there too, as those of a block do.
+	last    *node
+	inOrder bool
 }
 
 const (
@@ -93,8 +97,33 @@ func (x *index) precedes(at offset, p *position) bool {
 	return order < 0 || order == 0 && at >= p.below
 }
 
-// insert adds the newest entry. It splits full nodes on the way down, so that a parent always has room.
+// insert adds the newest entry.
 func (x *index) insert(at offset) {
+	p := positionOf(x.keyAt(at), noOffset)
+	n := x.last
+	if !x.inOrder || !x.holds(n, &p) {
+		n = x.leafFor(&p)
+		x.inOrder = n == x.last
+	} else if n.count == fanout {
+		n = x.leafFor(&p)
+	}
+	x.last = n
+	i := n.count
+	if !x.inOrder || !x.precedes(n.entries[i-1], &p) {
+		i = x.search(n, &p)
+	}
+	n.mu.Lock()
+	n.insert(i, at, p.prefix)
+	n.mu.Unlock()
+}
+
+// holds reports whether a position lies in a node.
+func (x *index) holds(n *node, p *position) bool {
+	return (n.low == noOffset || x.precedes(n.low, p)) && (n.high == noOffset || !x.precedes(n.high, p))
+}
+
+// leafFor returns the leaf for a new entry. It splits full nodes on the way down, so that each has room.
+func (x *index) leafFor(p *position) *node {
 	if x.root.count == fanout {
 		root := newNode(noOffset, noOffset)
 		root.children = &[fanout + 1]*node{x.root}
@@ -102,20 +131,16 @@ func (x *index) insert(at offset) {
 		x.root = root
 		x.shape.Unlock()
 	}
-	p := positionOf(x.keyAt(at), noOffset)
 	n := x.root
 	for n.children != nil {
-		i := x.search(n, &p)
+		i := x.search(n, p)
 		if n.children[i].count == fanout {
 			x.split(n, i)
-			i = x.search(n, &p)
+			i = x.search(n, p)
 		}
 		n = n.children[i]
 	}
-	i := x.search(n, &p)
-	n.mu.Lock()
-	n.insert(i, at, p.prefix)
-	n.mu.Unlock()
+	return n
 }
 
 func (n *node) insert(i int, at offset, prefix []byte) {
