@@ -29,6 +29,9 @@ type arena struct {
 	clears  atomic.Pointer[clearsAsOf] // never nil
 	size    atomic.Int64               // see footprint
 
+	stretch   stretch   // the last: see fresh.go
+	stretches []stretch // the long ones before it
+
 	users  atomic.Int32
 	mapped bool // data is outside Go's heap, and is unmapped by the last user
 
@@ -122,6 +125,7 @@ func (a *arena) publish(end int) {
 			spans = spans.add(clearedSpan{e.key(), e.value(), offset(at)})
 		} else {
 			a.index.insert(offset(at))
+			a.noteEntry(offset(at))
 		}
 		at += e.size()
 	}

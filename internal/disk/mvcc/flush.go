@@ -240,6 +240,10 @@ func (s *Store) ingestPatiently(l layer) error {
 func (s *Store) ingestLayer(l layer) error {
 	files := s.newSortedFiles(l.cleared)
 	defer files.discard()
+	var err error
+	if files.bounds, err = s.freshBounds(l.arena); err != nil {
+		return err
+	}
 	if err := l.each(nil, nil, files.add); err != nil {
 		return err
 	}

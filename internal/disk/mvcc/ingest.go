@@ -25,6 +25,7 @@ import (
 type sortedFiles struct {
 	store   *Store
 	cleared clearedSpans // what is left to write of them
+	bounds  [][]byte     // the prefixes at which files are yet to begin, in order
 	paths   []string
 	inMeta  bool // the rows are over
 
@@ -79,6 +80,13 @@ func (f *sortedFiles) add(e entry) error {
 
 // endsBefore reports whether a key should begin a new file.
 func (f *sortedFiles) endsBefore(key []byte) bool {
+	passed := false
+	for ; len(f.bounds) > 0 && bytes.Compare(prefixOf(key), f.bounds[0]) >= 0; f.bounds = f.bounds[1:] {
+		passed = true
+	}
+	if passed {
+		return f.writer != nil
+	}
 	// Metadata lies above all rows. Without it, a load's file overlaps no other, and is never rewritten.
 	if !f.inMeta && bytes.HasPrefix(key, []byte(base.MaxKey)) {
 		f.inMeta = true

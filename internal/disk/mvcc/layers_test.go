@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -357,6 +358,26 @@ func TestALoadInOrderIsWrittenOnce(t *testing.T) {
 	}
 }
 
+func TestALoadInOrderIsWrittenOnceAmongOtherWrites(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	const flushes, rows = 12, 20_000
+	for i := range flushes {
+		b := s.NewBatch()
+		payment := base.Version{Time: base.Timestamp(2*i + 1)}
+		b.Put("a", payment, []byte{})
+		for row := i * rows; row < (i+1)*rows; row++ {
+			b.Put(base.Key(fmt.Sprintf("k%09d", row)), base.Version{Time: payment.Time + 1}, []byte{})
+		}
+		b.Put("z", payment, []byte{})
+		must(t, b.Commit())
+		must(t, s.Flush())
+	}
+	if m := s.db.Metrics(); m.Levels[0].TableBytesIngested > m.Total().TableBytesIngested/10 {
+		t.Errorf("%d bytes of %d went to level 0", m.Levels[0].TableBytesIngested, m.Total().TableBytesIngested)
+	}
+}
+
 func TestAFlushNeedsNoHardLinks(t *testing.T) {
 	var refusals atomic.Int32
 	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -370,5 +391,26 @@ func TestAFlushNeedsNoHardLinks(t *testing.T) {
 	must(t, s.Flush())
 	if failures := s.Metrics().BackgroundErrors; failures > 0 {
 		t.Errorf("it failed %d times", failures)
+	}
+}
+
+// BenchmarkBlock is a replica's work for a row of a load, up to the flush.
+func BenchmarkBlock(b *testing.B) {
+	const rows, keyBytes = 8192, 12
+	s := newStore(Options{Memory: 4 << 30})
+	memory := make([]byte, s.arenaBytes)
+	a := newArena(memory)
+	batch := s.NewBatch()
+	key := make([]byte, keyBytes)
+	for i := uint64(1); b.Loop(); i++ {
+		binary.BigEndian.PutUint64(key[keyBytes-8:], i)
+		batch.Put(base.Key(key), base.Version{Time: 1}, key)
+		if i%rows != 0 {
+			continue
+		} else if !a.hasRoom(2 * batch.Len()) {
+			a = newArena(memory)
+		}
+		a.add(batch.entries)
+		batch.discard()
 	}
 }
