@@ -16,6 +16,7 @@ import (
 	"regionfast/internal/base/priority"
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retention"
+	"regionfast/internal/kv/sorted"
 	"regionfast/internal/kv/walltime"
 	"regionfast/internal/network/transport"
 	"regionfast/internal/sql/catalog"
@@ -84,6 +85,8 @@ func (s *Server) try(ctx context.Context, request message) (reply message) {
 	}
 	if errors.Is(err, kv.ErrTooOld) {
 		err = errors.New("a node has dropped old versions that this backup needs; take it again")
+	} else if errors.Is(err, kv.ErrWrongAssumption) { // an earlier copy of the request is still writing those rows
+		err = kv.ErrConflict
 	}
 	if err != nil {
 		reply = message{problem: err.Error(), passing: kv.Passing(err) || errors.Is(err, context.Canceled)}
@@ -459,16 +462,21 @@ func (s *Server) write(ctx context.Context, txn kv.Txn, q *message) error {
 	if retention.HeardOf(s.Cluster) != (retention.Heard{}) {
 		return errors.New("an unsafe recovery may have lost rows that had been restored; start a new cluster")
 	}
+	var rows sorted.Builder
 	for _, p := range q.rows {
 		if !everything.Contains(p.key) {
 			return fmt.Errorf("the backup has a row with the key %q, which is not the database's", p.key)
 		}
-		txn.Put(p.key, p.value)
+		if p.value != nil && q.op == opWrite && tableKeys.Contains(p.key) {
+			rows.Add(p.key, p.value, 0)
+		} else {
+			txn.Put(p.key, p.value)
+		}
 	}
 	if q.op == opFinish {
 		txn.Put(catalog.RestoreKey, nil)
 		txn.Put(catalog.RestoredKey, []byte(q.text))
 		return feed.LoseSlots(ctx, txn) // they would pass over the rows, which had no tables when they were written
 	}
-	return nil
+	return txn.Ingest(rows.Sort().Block, kv.AnyKeys)
 }
