@@ -229,7 +229,8 @@ func (s *Session) bulkConfig(share *budget.Share) (bulk.Config, error) {
 	e := s.engine
 	free := int(e.budget.Limit - e.budget.Used())
 	run := min(e.loadSizes.runBytes, max(free/4/bulk.RunsHeld, shortestRun))
-	config := bulk.Config{Cluster: e.config.Cluster, Queueing: e.config.Queueing, RunBytes: run}
+	pressure := func() time.Duration { return e.config.Scheduler.Pressure(e.config.Queueing()) }
+	config := bulk.Config{Cluster: e.config.Cluster, Queueing: pressure, RunBytes: run}
 	return config, share.Cover(&s.account, run*bulk.RunsHeld)
 }
 

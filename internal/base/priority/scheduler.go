@@ -108,6 +108,22 @@ type Load struct {
 	Backlog  bool          // those of this node wait for credits
 }
 
+// Pressure returns the wait by which work that loads every node should pace itself, given that on this one. While the
+// cluster has no short transactions, the queues are the work's own, and may be much longer. The scheduler may be nil.
+func (s *Scheduler) Pressure(wait time.Duration) time.Duration {
+	const ownQueues = 32
+	if s == nil {
+		return wait
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wait = max(wait, s.load.PeerWait)
+	if !s.load.Serving {
+		return wait / ownQueues
+	}
+	return wait
+}
+
 // Observe takes a sample of the load. A node calls it at least a few times a second.
 func (s *Scheduler) Observe(l Load) {
 	now := s.host.Now()

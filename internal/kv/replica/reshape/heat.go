@@ -23,10 +23,10 @@ func (l *Range) NoteRequest(q *participant.Request) (soon, now bool) {
 		return false, false
 	}
 	s := l.shard
-	// A scan of a table asks hundreds of ranges. If that counted as traffic, the scan would give way to itself.
+	// A scan of a table asks hundreds of ranges. If that counted as traffic, it would give way to itself, as would a load.
 	span := l.state.Descriptor.Span
 	sweeps := q.Kind == rpc.Scan && (q.Bounds().Start <= span.Start || q.Bounds().End >= span.End)
-	if q.First() >= kv.FirstTableKey && !sweeps {
+	if q.First() >= kv.FirstTableKey && !sweeps && !q.Ingests() {
 		s.Count.TableRequests.Add(1)
 	}
 	hasHome := l.state.Descriptor.Home != ""
