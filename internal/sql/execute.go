@@ -15,6 +15,12 @@ import (
 
 // execute runs a portal, or goes on with one that was suspended.
 func (s *Session) execute(p *portal, at *step) error {
+	s.beginStatementTime(at)
+	return s.runPortal(p, at)
+}
+
+// runPortal is execute within a statement that has begun.
+func (s *Session) runPortal(p *portal, at *step) error {
 	s.publish(p.statement)
 	// A rollback does not wait for the check, so that it works while the cluster is unavailable.
 	if p.statement.class != classRollback {
@@ -73,9 +79,6 @@ func (s *Session) query(p *portal, at *step) error {
 		} else if err != nil {
 			return err
 		}
-		if err := s.renewStatementTime(plan, at); err != nil {
-			return err
-		}
 		if p.simple && plan.ReturnsRows {
 			s.sendColumns(plan.Columns, p.formats)
 		}
@@ -91,19 +94,6 @@ func (s *Session) query(p *portal, at *step) error {
 		}
 		return err
 	})
-}
-
-// renewStatementTime takes the time of a statement that is a message of its own, and that follows others of its
-// transaction. PostgreSQL would not have come to that message until those had their locks.
-func (s *Session) renewStatementTime(plan *exec.Plan, at *step) error {
-	if !plan.ReadsStatementTime || s.txn.kv == nil || at.kind == stepSimple && !at.alone {
-		return nil
-	}
-	now, err := s.readClock()
-	if err == nil {
-		s.env.StatementTime = now
-	}
-	return err
 }
 
 // replanning runs a statement, and again if it turns out to have been planned with a stale catalog.
@@ -209,6 +199,11 @@ func (s *Session) runPlan(plan *exec.Plan, params, input []types.Value, to sink)
 func (s *Session) beginQuery(plan *exec.Plan) error {
 	if err := s.permitPlan(plan); err != nil {
 		return err
+	}
+	if plan.ReadsStatementTime {
+		if err := s.settleStatementTime(); err != nil {
+			return err
+		}
 	}
 	s.txn.queried = true
 	if plan.Writes != "" {

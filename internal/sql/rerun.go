@@ -19,6 +19,7 @@ type statementStart struct {
 
 	key             string
 	wrote, readOnly bool
+	timeIsOpen      bool
 	settings        sessionSettings
 	timing          []timing
 	deferred        []exec.DeferredCheck
@@ -32,7 +33,7 @@ func (s *Session) statementStart() statementStart {
 		mark: s.client.Buffered(), flushes: s.out.flushes, deferredRows: s.runner.gaps(),
 		unrepeatables: s.unrepeatables, notified: t.outbox.Len(), advisory: s.locks.Mark(),
 		key: t.key, wrote: t.wrote, readOnly: t.readOnly, settings: s.settings, timing: t.timing,
-		deferred: t.deferred, listens: t.listens, lasting: s.lastingState(),
+		deferred: t.deferred, listens: t.listens, lasting: s.lastingState(), timeIsOpen: t.timeIsOpen,
 	}
 }
 
@@ -93,6 +94,7 @@ func (s *Session) startOver(from *statementStart) error {
 	t.wrote = from.wrote
 	t.outbox.Truncate(from.notified)
 	t.timing = from.timing
+	t.timeIsOpen = from.timeIsOpen
 	s.restoreSettings(from.settings)
 	s.restoreLasting(&from.lasting)
 	s.locks.SetAdvisoryAside(from.advisory)

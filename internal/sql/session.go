@@ -148,7 +148,9 @@ func (e *Engine) newSession(client Client) *Session {
 	for s.id == 0 || e.sessionList.find(s.id) != nil { // the count goes round
 		s.id = processID(e.config.Node, e.sessions.Add(1))
 	}
-	s.env = types.Env{Clock: s.readClock, Names: names{s}, Session: s, Memory: &s.account}
+	s.env = types.Env{
+		Clock: s.readClock, SettleStatementTime: s.settleStatementTime, Names: names{s}, Session: s, Memory: &s.account,
+	}
 	s.origin.nodeStarted = types.NewTimestamptz(e.started).Int()
 	s.account.Pool = &e.budget
 	s.holds.lasting.Small = true

@@ -112,16 +112,6 @@ func (r *runner) startSpeculating() bool {
 	return true
 }
 
-// readClock is clock_timestamp(). A ledger may tell an account's latest entry by that, as it may by a serial.
-func (s *Session) readClock() (time.Time, error) {
-	if s.txn.kv != nil {
-		if err := s.txn.kv.ReadClock(s.env.Context); err != nil {
-			return time.Time{}, err
-		}
-	}
-	return s.engine.config.WallClock(), nil
-}
-
 // pauseClock stops the time limit of a speculative run, and reports whether resumeClock must follow.
 func (r *runner) pauseClock() (pausedAt time.Time, paused bool) {
 	p := &r.attempt.speculation

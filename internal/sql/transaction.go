@@ -65,6 +65,8 @@ type transaction struct {
 
 	outbox  *notify.Outbox // nil until its first NOTIFY
 	listens []notify.Change
+
+	timeIsOpen bool // the latest statement has yet to take its time: see clock.go
 }
 
 type savepoint struct {

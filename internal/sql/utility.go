@@ -195,7 +195,7 @@ func (s *Session) executeStatement(n *pg.ExecuteStmt, p *portal, at *step) error
 	p.prepared = *target
 	p.values = rows[0]
 	p.done = false
-	return s.execute(p, at)
+	return s.runPortal(p, at)
 }
 
 // checkDomains fails if a parameter is outside a domain of the type that it was declared with.

@@ -10,7 +10,6 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [Y10. A machine that is stopped with its clock for over 300 ms can give a stale read](y10-paused-machine-gave-stale-reads.md) (partly fixed)
 - [To those who do not wait for it, a lone refresh is two transactions](new-refresh-is-two-transactions.md) (open)
-- [No lock orders `statement_timestamp()` inside a routine](new-statement-time-in-routines.md) (open)
 - [`LOCK TABLE` fails the writers under way, and does not wait for them](new-lock-table-let-writers-pass.md) (the cost of a fix, so no test fails)
 - [K21, K22, K24, K25, K26. A region's loss takes over 10 s on nodes that have no CPU to spare](k21-promise-3-needs-cpu.md) (partly fixed)
 - [K33, K35. Three replicas that are each gone or just rebooted wait for an operator](k33-three-replicas-gone-or-rebooted.md) (open)
@@ -77,6 +76,7 @@ Each has a line in [the README](../../README.md#known-issues).
 
 - [V17. An upsert whose WHERE failed took no lock](v17-declined-upsert-took-no-lock.md)
 - [V9. Mere locks and additions ordered no times](new-shared-locks-order-nothing.md)
+- [No lock ordered `statement_timestamp()` inside a routine](new-statement-time-in-routines.md)
 - [V6, V10, V11. Settings outlasted their scope](v6-settings-outlast-their-scope.md)
 - [W4. An UPDATE by key skipped a CHECK that reads the time or a setting](w4-update-by-key-skipped-a-check.md)
 - [W9. An UPDATE with a CASE branch for each row took cubic time](w9-long-case-took-cubic-time.md)

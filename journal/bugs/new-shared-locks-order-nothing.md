@@ -15,8 +15,8 @@ it shares. An UPDATE that sets a column from the clock does not commute. No rese
 the node's `Earliest` has read its clock already. The transaction only waits until the rows that it has seen are past, which they nearly always are.
 
 In PostgreSQL a lock orders the `statement_timestamp()` of later messages too. So a statement that calls it, and is a message of its own,
-reads the clock in the same way before it runs. One that calls it only through a routine, or as one of several in a query string, keeps the time
-at which it arrived. By the routine's call it is too late to take another time, since the statement may have compared that with its clock.
+reads the clock in the same way before it runs. One of several in a query string keeps the time at which it arrived.
+A call through a routine was [mended later](new-statement-time-in-routines.md).
 
 The order is that in which the clocks are read. The times rise only as far as the nodes' wall clocks agree, and
 [those may be anything](../../docs/guarantees.md#clocks-and-disks). A transaction could get a later time only by being told one that is not its

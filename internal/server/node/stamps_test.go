@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -9,8 +8,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"regionfast/internal/check/knownbug"
 )
 
 // The balance keeps coming back to what it was, so a run that is validated only by value outlasts later postings.
@@ -73,23 +70,52 @@ func TestAdditionsCommitInTheOrderOfTheirClocks(t *testing.T) {
 
 // In PostgreSQL the second transaction would wait for the first, and here time out.
 func TestAdditionsCommitInTheOrderOfTheStatementTimesOfTheirRoutines(t *testing.T) {
-	const add, stamp = "UPDATE rows SET v = v + 1 WHERE id = 1", "INSERT INTO stamps VALUES (stamp())"
-	const create = "CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE plpgsql " +
-		"AS 'BEGIN RETURN statement_timestamp(); END'"
-	n := nodeWithRows(t)
-	first := n.openSession(createStamps, create, "BEGIN", add, stamp)
-	second := n.openSession("SET lock_timeout = '300ms'", "BEGIN")
-	symptom := errors.New("a later time has committed before an earlier one")
-	for _, statement := range []string{add, stamp, "COMMIT"} {
-		if _, code := second.try(statement); code == "55P03" {
-			symptom = nil
+	const add = "UPDATE rows SET v = v + 1 WHERE id = 1"
+	for name, stamp := range map[string]string{
+		"function":           "INSERT INTO stamps VALUES (stamp())",
+		"dynamic":            "INSERT INTO stamps VALUES (hidden())",
+		"trigger":            "INSERT INTO fires VALUES (1)",
+		"trigger in a block": "DO 'BEGIN INSERT INTO fires VALUES (1); END'",
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeWithRows(t)
+			first := n.openSession(createStamps, createStampers, "BEGIN", add, stamp)
+			n.openSession("SET lock_timeout = '300ms'", "BEGIN").endsInTurn("55P03", add, stamp, "COMMIT")
+			second := n.openSession("BEGIN")
+			var waiting sync.WaitGroup
+			waiting.Go(func() { second.endsInTurn("", add, stamp) })
+			time.Sleep(300 * time.Millisecond) // if the second is later than that, the test only shows less
+			first.ends("INSERT INTO stamps (note) VALUES ('between')", "")
+			first.ends("COMMIT", "")
+			waiting.Wait()
+			second.ends("COMMIT", "")
+			n.expect("SELECT string_agg(coalesce(note, '-'), ' ' ORDER BY at) FROM stamps", "- between -")
+		})
+	}
+}
+
+const createStampers = `
+	CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE plpgsql AS 'BEGIN RETURN statement_timestamp(); END';
+	CREATE FUNCTION hidden(OUT t timestamptz) LANGUAGE plpgsql
+		AS $$BEGIN EXECUTE 'SELECT statement_' || 'timestamp()' INTO t; END$$;
+	CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql
+		AS 'BEGIN INSERT INTO stamps VALUES (statement_timestamp()); RETURN NEW; END';
+	CREATE TABLE fires (n int);
+	CREATE TRIGGER fire AFTER INSERT ON fires FOR EACH ROW EXECUTE FUNCTION fire()`
+
+func TestAStatementAndItsRoutinesHaveOneTimeThatIsNotAfterItsClock(t *testing.T) {
+	s := nodeWithRows(t).openSession(createStamps, createStampers, "BEGIN", "UPDATE rows SET v = v + 1 WHERE id = 1")
+	for _, query := range []string{
+		"SELECT clock_timestamp() >= hidden()",
+		"SELECT count(DISTINCT hidden()) = 1 FROM generate_series(1, 100)",
+		"SELECT clock_timestamp() - stamp() >= '10ms' FROM pg_sleep(0.02)",
+	} {
+		var holds bool
+		ok(t, s.conn.QueryRow(t.Context(), query).Scan(&holds))
+		if !holds {
+			t.Errorf("%s is false", query)
 		}
 	}
-	first.ends("COMMIT", "")
-	if symptom != nil {
-		n.expect("SELECT count(*) FROM stamps", "2")
-	}
-	knownbug.Expect(t, "new-statement-time-in-routines", symptom)
 }
 
 // keepPosting is keepWriting for clients that each send one of some whole transactions.

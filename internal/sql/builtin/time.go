@@ -28,11 +28,15 @@ func init() {
 }
 
 func defineClocks() {
-	reading := func(names string, read func(*env) time.Time) aliases {
-		return define(names, nil, types.Timestamptz, func(env *env, _ []value) (value, error) { return types.NewTimestamptz(read(env)), nil })
-	}
-	reading("now transaction_timestamp", func(env *env) time.Time { return env.TxnTime }).stable()
-	reading("statement_timestamp", func(env *env) time.Time { return env.StatementTime }).stable()
+	define("now transaction_timestamp", nil, types.Timestamptz, func(env *env, _ []value) (value, error) {
+		return types.NewTimestamptz(env.TxnTime), nil
+	}).stable()
+	define("statement_timestamp", nil, types.Timestamptz, func(env *env, _ []value) (_ value, err error) {
+		if env.SettleStatementTime != nil {
+			err = env.SettleStatementTime()
+		}
+		return types.NewTimestamptz(env.StatementTime), err
+	}).stable()
 	define("clock_timestamp", nil, types.Timestamptz, func(env *env, _ []value) (value, error) {
 		now, err := readClock(env)
 		return types.NewTimestamptz(now), err

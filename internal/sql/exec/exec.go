@@ -87,7 +87,7 @@ type Plan struct {
 	ReadsPresent    bool
 	PolicyOfPresent *catalog.Table
 
-	ReadsStatementTime bool // it calls statement_timestamp(), and not just through a routine
+	ReadsStatementTime bool // it calls statement_timestamp(), or a routine or trigger whose body names that
 
 	// Outdated, if not nil, reports whether the statistics have changed so that another plan may be better.
 	Outdated func() bool

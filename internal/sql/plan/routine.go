@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -255,6 +256,7 @@ func (b *builder) invoke(r *catalog.Routine, args []*expr) *expr {
 		f.Columns = []types.Field{{Name: outputs[0].Name, Type: f.Result}}
 	}
 	b.routines++
+	b.noteStatementTime(r)
 	if len(b.inPolicies) > 0 {
 		b.plan.PolicyCalls = append(b.plan.PolicyCalls, r)
 	}
@@ -357,4 +359,11 @@ func (b *builder) writeLast(input node, t *exec.Target) node {
 			return slices.ContainsFunc(leaf.Triggers, func(t *exec.Trigger) bool { return t.Def.Before })
 		})
 	})
+}
+
+// noteStatementTime has the statement take its time before it runs, if a routine is likely to ask for that.
+func (b *builder) noteStatementTime(r *catalog.Routine) {
+	if strings.Contains(strings.ToLower(r.Body), "statement_timestamp") {
+		b.plan.ReadsStatementTime = true
+	}
 }

@@ -114,6 +114,7 @@ func (b *builder) addTriggers(
 			at = len(*list)
 			*list = append(*list, trigger)
 			b.plan.Calls = true
+			b.noteStatementTime(trigger.Routine)
 		}
 		if !forRows && !def.Before {
 			b.afterWrite = append(b.afterWrite, (*list)[at])

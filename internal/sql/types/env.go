@@ -29,6 +29,8 @@ type Env struct {
 
 	// Clock is clock_timestamp(), and may be nil. It may wait for locks, so its error must end the statement.
 	Clock func() (time.Time, error)
+	// SettleStatementTime, if not nil, comes before statement_timestamp() reads StatementTime. It may call Clock.
+	SettleStatementTime func() error
 }
 
 // Styles are the settings that change how values are read and written. The zero Styles are the defaults.

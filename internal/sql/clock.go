@@ -1,0 +1,36 @@
+package sql
+
+import "time"
+
+// This file is the wall clock as statements see it. PostgreSQL would not come to a message until the earlier ones of
+// its transaction had their locks. Here an addition takes its lock only if the transaction reads the clock. So the time
+// of a later message is its first reading. That is before it runs, if its plan is seen to ask for the time.
+
+// beginStatementTime leaves the time open for a statement that is a message of its own, and that follows others.
+func (s *Session) beginStatementTime(at *step) {
+	s.txn.timeIsOpen = s.txn.kv != nil && (at.kind != stepSimple || at.alone)
+}
+
+// settleStatementTime comes before any use of statement_timestamp().
+func (s *Session) settleStatementTime() error {
+	if !s.txn.timeIsOpen {
+		return nil
+	}
+	_, err := s.readClock()
+	return err
+}
+
+// readClock is clock_timestamp(). A ledger may tell an account's latest entry by that, as it may by a serial.
+func (s *Session) readClock() (time.Time, error) {
+	if s.txn.kv != nil {
+		if err := s.txn.kv.ReadClock(s.env.Context); err != nil {
+			return time.Time{}, err
+		}
+	}
+	now := s.engine.config.WallClock()
+	if s.txn.timeIsOpen {
+		s.env.StatementTime = now
+		s.txn.timeIsOpen = false
+	}
+	return now, nil
+}
