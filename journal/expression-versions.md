@@ -44,9 +44,14 @@ nodes were killed three times.
 ## Generated columns
 
 PostgreSQL never computes a stored value again. But here the old value came from our bug, and a unique constraint on it takes a
-second row with the same input. So the nodes compute it again, and write only rows that differ. They leave two kinds alone, and log
-them: a column that identifies rows, and one that calls a routine. A routine may have been replaced on purpose, and then the old
-values exist nowhere else.
+second row with the same input. So the nodes compute it again, and write only rows that differ. At first they left alone a column in a key,
+and one that calls a routine, which may have been replaced on purpose. That kept our bug's values, so now those are computed too, as
+a restore of a dump would do. The values of a replaced routine go with them, since nothing tells the two kinds apart.
+
+A value stays if the new one would take another row's primary key, break a constraint, or leave children behind. No `ON UPDATE` action
+runs: `SET NULL` would lose a link, and `CASCADE` would fire triggers. The row's other columns are still renewed, and the table stays
+doubted, so the log repeats the remedy. Parents go before children, and up to four passes let a row take a key that a later row gives up.
+The planner uses a column's expression only to write, so queries go by the stored value throughout.
 
 ## Machines that differ
 
@@ -59,8 +64,7 @@ fused multiply-add, one glibc's `exp` differed for 50 of 100,000 arguments.
 | Nodes whose libraries differ refuse each other | An update of the operating system would shut a node out, though no index uses such a function. |
 | **An index that may call one notes a digest of its builder's results** | Chosen. It takes 25 ms, once, on a node that meets such an index. |
 
-**Wrong guesses.** Marking a whole table as doubted for a generated column looked simplest. But a replaced routine makes such a
-doubt last for ever, and no query prunes a doubted partition. A first test of pruning passed without the fix, because the literals
+**Wrong guesses.** A first test of pruning passed without the fix, because the literals
 of its query had become parameters.
 
 **Left out.** A domain's CHECK is not compared with old rows again. A partition key has no digest of its machine.

@@ -179,7 +179,7 @@ func TestAPartitionIsNotPrunedByAKeyThatHasChanged(t *testing.T) {
 func TestGeneratedColumnsAreComputedAgainAfterAnUpgrade(t *testing.T) {
 	_, db := open(t, `CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT replace($1, 'old', '')$$;
 		CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$`,
-		`CREATE TABLE t (id int PRIMARY KEY, a text, kept text GENERATED ALWAYS AS (f(a)) STORED,
+		`CREATE TABLE t (id int PRIMARY KEY, a text, called text GENERATED ALWAYS AS (f(a)) STORED,
 		g text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED CONSTRAINT once UNIQUE CHECK (g <> '7')); CREATE INDEX ON t (g, id)`,
 		"INSERT INTO t SELECT n, 'new' || n FROM generate_series(1, 2500) n",
 		"CREATE TRIGGER fires BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION refuse()",
@@ -189,10 +189,52 @@ func TestGeneratedColumnsAreComputedAgainAfterAnUpgrade(t *testing.T) {
 	c.expect("INSERT INTO t VALUES (0, '1')", "ERROR 55P03")
 	c.settle()
 	c.expect("SELECT id, g FROM t WHERE g <> id::text", "7|new7; SELECT 1") // its new value would break the CHECK
-	c.expect("SELECT count(*) FROM t WHERE kept = a", "2500; SELECT 1")
-	c.expect("SELECT g FROM keyed", "new1; SELECT 1")
+	c.expect("SELECT count(*) FROM t WHERE called = id::text", "2500; SELECT 1")
+	c.expect("SELECT g FROM keyed", "1; SELECT 1")
 	c.expect("INSERT INTO t VALUES (0, '1')", "ERROR 23505 once")
 	checkIndexes(c, db, "t")
+	c.must("DELETE FROM t WHERE id = 7")
+	c.settle()
+	c.expectNothingOutdated()
+}
+
+const generatedText = " text GENERATED ALWAYS AS (replace(a, 'old', '')) STORED "
+
+func TestGeneratedKeysAreComputedAgainUnlessThatLosesARowOrALink(t *testing.T) {
+	_, db := open(t, "CREATE TABLE t (a text UNIQUE, g"+generatedText+"PRIMARY KEY, h"+generatedText+")",
+		"INSERT INTO t VALUES ('new1'), ('new2'), ('2'), ('new3'), ('new4'), ('nenewwz'), ('newz')",
+		"CREATE TABLE nulled (g text REFERENCES t ON UPDATE SET NULL); INSERT INTO nulled VALUES ('new3')",
+		"CREATE TABLE follows (g text REFERENCES t ON UPDATE CASCADE); INSERT INTO follows VALUES ('new4')")
+	c := upgraded(t, db, unnumbered, "'old'", "'new'")
+	c.expect("SELECT g FROM t WHERE replace(a, 'new', '') = '1'", "new1; SELECT 1")
+	c.expect("SELECT a FROM t WHERE g = 'new1'", "new1; SELECT 1")
+	c.settle()
+	c.expect("SELECT g, h FROM t ORDER BY h, g", "1|1; 2|2; new2|2; new3|3; new4|4; newz|newz; z|z; SELECT 7")
+	c.expect("TABLE nulled UNION ALL TABLE follows", "new3; new4; SELECT 2")
+	checkIndexes(c, db, "t")
+	if !c.engine.doWork(t.Context(), c.engine.catalog.Current().Snapshot, map[workID]time.Time{}) {
+		t.Error("the old values have been forgotten")
+	}
+	c.must("DELETE FROM t WHERE a = '2'", "UPDATE t SET g = DEFAULT")
+	c.expect("TABLE follows", "4; SELECT 1")
+	c.settle()
+	c.expectNothingOutdated()
+}
+
+func TestGeneratedForeignKeysAreComputedAgainAfterTheirParents(t *testing.T) {
+	_, db := open(t, "CREATE TABLE child (a text, g"+generatedText+")",
+		"CREATE TABLE parent (a text, g"+generatedText+"UNIQUE)",
+		"ALTER TABLE child ADD FOREIGN KEY (g) REFERENCES parent (g) DEFERRABLE INITIALLY DEFERRED",
+		"INSERT INTO parent VALUES ('new1'), ('1new'), ('new2'); INSERT INTO child VALUES ('new1'), ('new2')",
+		"CREATE TABLE own (a text, g"+generatedText+"UNIQUE, h"+generatedText+"REFERENCES own (g))",
+		"INSERT INTO own VALUES ('new1')")
+	c := upgraded(t, db, unnumbered, "'old'", "'new'")
+	c.settle()
+	c.expect("SELECT g FROM child ORDER BY g", "1; new2; SELECT 2")
+	c.expect("SELECT count(*) FROM child JOIN parent USING (g)", "2; SELECT 1")
+	c.must("UPDATE parent SET g = DEFAULT WHERE a = 'new2'; UPDATE child SET g = DEFAULT",
+		"DELETE FROM parent WHERE a = 'new1'", "UPDATE own SET g = DEFAULT, h = DEFAULT")
+	c.settle()
 	c.expectNothingOutdated()
 }
 

@@ -1,15 +1,15 @@
 package sql
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"regionfast/internal/kv"
 	"regionfast/internal/kv/retry"
+	"regionfast/internal/kv/row"
 	"regionfast/internal/sql/catalog"
 	"regionfast/internal/sql/ddl"
-	"regionfast/internal/sql/exec"
 	"regionfast/internal/sql/plan"
 	"regionfast/internal/sql/sqlerr"
 	"regionfast/internal/sql/types"
@@ -22,39 +22,79 @@ import (
 // regeneratedRows is how many rows share a transaction, which locks those that change for two or three trips.
 const regeneratedRows = 1024
 
-// regeneration is one pass over a table.
+// maxRegenerations bounds the passes over a table. A row's new key may be free only once a later row has moved, but a
+// long chain of such rows must not cost a pass for each.
+const maxRegenerations = 4
+
+// regeneration is the work on one table.
 type regeneration struct {
 	*Session
 	table *catalog.Table
-	kept  map[string]int // by column, how many values differ from the expression's and are meant to stay
-	// failed is how many rows could not take their new values, and failure is the first one's error.
-	failed  int
-	failure error
+	// In the latest pass, kept is how many values could not be renewed, and refusals says why, by column.
+	kept     int
+	refusals map[row.Column]*refusedValues
+}
+
+type refusedValues struct {
+	rows  int
+	first error
 }
 
 func (e *Engine) regenerate(ctx context.Context, table catalog.ID) error {
 	return e.whileDoubted(ctx, table, (*catalog.Table).HasOutdatedColumns, func(s *Session, t *catalog.Table) error {
-		r := &regeneration{Session: s, table: t, kept: map[string]int{}}
-		for rest := t.Primary.Span(); !rest.Empty(); {
-			err := retry.ThroughFailover(ctx, func() error {
-				txn := e.config.DB.Begin(kv.Options{})
-				defer txn.Rollback()
-				rows, after, err := t.Primary.Scan(ctx, txn, rest, regeneratedRows)
-				if err == nil {
-					err = r.renew(rows)
-				}
-				if err == nil {
-					rest = after
-				}
+		r := &regeneration{Session: s, table: t}
+		for range maxRegenerations {
+			before := r.kept
+			if err := r.pass(ctx); err != nil {
 				return err
-			})
-			if err != nil {
-				return err
+			}
+			if r.kept == 0 || r.kept == before {
+				break
 			}
 		}
 		r.report()
 		return s.alter(stepTag, r.finish)
 	})
+}
+
+// awaitsParents reports whether a table refers to another whose keys may be about to change.
+func awaitsParents(in *catalog.Snapshot, t *catalog.Table) bool {
+	var isOutdated func(*catalog.Table) bool
+	isOutdated = func(parent *catalog.Table) bool {
+		return parent.ID != t.ID && parent.HasOutdatedColumns() || slices.ContainsFunc(in.Partitions(parent), isOutdated)
+	}
+	return slices.ContainsFunc(t.ForeignKeys, func(key *catalog.ForeignKey) bool {
+		return isOutdated(catalog.Get[*catalog.Table](in, key.Parent))
+	})
+}
+
+func (r *regeneration) pass(ctx context.Context) error {
+	r.kept = 0
+	r.refusals = map[row.Column]*refusedValues{}
+	var columns []row.Column
+	for _, c := range r.table.Columns {
+		if c.Outdated {
+			columns = append(columns, c.ID)
+		}
+	}
+	for rest := r.table.Primary.Span(); !rest.Empty(); {
+		err := retry.ThroughFailover(ctx, func() error {
+			txn := r.engine.config.DB.Begin(kv.Options{})
+			defer txn.Rollback()
+			rows, after, err := r.table.Primary.Scan(ctx, txn, rest, regeneratedRows)
+			if err == nil && len(rows) > 0 {
+				err = r.renew(columns, rows)
+			}
+			if err == nil {
+				rest = after
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // present returns the table as the transaction has it, if its rows are still where the pass reads them.
@@ -66,61 +106,59 @@ func (r *regeneration) present() (*catalog.Table, error) {
 	return now, nil
 }
 
-// renew gives some rows their new values. It leaves out any that is at fault.
-func (r *regeneration) renew(rows []kv.Pair) error {
-	err := r.renewAtOnce(rows)
+// renew gives some rows their new values in some columns. It leaves out any value that is at fault.
+func (r *regeneration) renew(columns []row.Column, rows []kv.Pair) error {
+	err := r.renewAtOnce(columns, rows)
 	if _, isOwn := errors.AsType[*sqlerr.Error](err); !isOwn && !errors.Is(err, kv.ErrTooLarge) || isPassing(err) {
 		return err
 	}
-	if len(rows) <= 1 {
-		r.failed += len(rows)
-		r.failure = cmp.Or(r.failure, err)
-		return r.env.Context.Err()
+	if half := len(rows) / 2; half > 0 {
+		if err := r.renew(columns, rows[:half]); err != nil {
+			return err
+		}
+		return r.renew(columns, rows[half:])
 	}
-	if err := r.renew(rows[:len(rows)/2]); err != nil {
-		return err
+	// The columns of the primary key go last and together, since the row is elsewhere afterwards.
+	i := slices.IndexFunc(columns, func(id row.Column) bool { return !slices.Contains(r.table.Primary.Uses, id) })
+	if i >= 0 && len(columns) > 1 {
+		if err := r.renew(columns[i:i+1], rows); err != nil {
+			return err
+		}
+		return r.renew(slices.Concat(columns[:i], columns[i+1:]), rows)
 	}
-	return r.renew(rows[len(rows)/2:])
+	for _, id := range columns {
+		if r.refusals[id] == nil {
+			r.refusals[id] = &refusedValues{first: err}
+		}
+		r.refusals[id].rows++
+		r.kept++
+	}
+	return r.env.Context.Err()
 }
 
-func (r *regeneration) renewAtOnce(rows []kv.Pair) error {
-	var work *exec.Regenerate
-	err := r.ownTransaction(func() error {
+func (r *regeneration) renewAtOnce(columns []row.Column, rows []kv.Pair) error {
+	return r.ownTransaction(func() error {
 		now, err := r.present()
 		if err != nil {
 			return err
 		}
-		p, err := plan.Regenerate(r.Scope(), now, rows)
+		p, err := plan.Regenerate(r.Scope(), now, columns, rows)
 		if err != nil {
 			return err
 		}
-		work = p.Root.(*exec.Regenerate)
 		r.txn.wrote = true
 		return changer{r.Session}.As(now.OwnerID(), func() error {
 			return r.asStatement(func() error { return changer{r.Session}.Run(p, func([]types.Value) error { return nil }) })
 		})
 	})
-	if err != nil {
-		return err
-	}
-	for i, count := range work.Kept {
-		if count > 0 {
-			r.kept[work.Target.Table.Columns[i].Name] += count
-		}
-	}
-	return nil
 }
 
 func (r *regeneration) report() {
-	log := r.engine.config.Log
-	const remedy = "; to renew them, run UPDATE ... SET column = DEFAULT"
-	for column, rows := range r.kept {
-		log.Error("a generated column keeps values that its expression no longer gives"+remedy,
-			"table", r.table.Name, "column", column, "rows", rows)
-	}
-	if r.failed > 0 {
-		log.Error("rows keep the old values of their generated columns, as the new ones do not fit"+remedy,
-			"table", r.table.Name, "rows", r.failed, "error", r.failure)
+	const message = "rows keep the old values of a generated column, as the new ones do not fit; " +
+		"mend what the error names, and run UPDATE ... SET column = DEFAULT"
+	for id, refused := range r.refusals {
+		r.engine.config.Log.Error(message,
+			"table", r.table.Name, "column", r.table.Column(id).Name, "rows", refused.rows, "error", refused.first)
 	}
 }
 
@@ -130,6 +168,7 @@ func (r *regeneration) finish() error {
 		return err
 	}
 	now = now.Clone()
+	now.Doubted = now.Doubted || r.kept > 0 // so the log goes on complaining until the rows are mended
 	for _, c := range now.Columns {
 		c.Outdated = false
 	}

@@ -77,14 +77,16 @@ func (e *Engine) doWork(ctx context.Context, current *catalog.Snapshot, failedAt
 	if tried {
 		return true
 	}
-	for _, t := range tables {
-		if t.Kind == catalog.Stored && t.HasOutdatedColumns() {
-			try(t.ID, func() error { return e.regenerate(ctx, t.ID) },
-				"cannot compute generated columns again after an upgrade, and will try again", "table", t.Name)
+	for _, inCircle := range []bool{false, true} { // parents go first, for as long as some table waits for none
+		for _, t := range tables {
+			if t.Kind == catalog.Stored && t.HasOutdatedColumns() && awaitsParents(current, t) == inCircle {
+				try(t.ID, func() error { return e.regenerate(ctx, t.ID) },
+					"cannot compute generated columns again after an upgrade, and will try again", "table", t.Name)
+			}
 		}
-	}
-	if tried {
-		return true
+		if tried {
+			return true
+		}
 	}
 	rebuild(others)
 	if tried {

@@ -129,8 +129,12 @@ func (d *change) recheckColumns(t *catalog.Table, f *Findings) {
 		}
 		nullable := *c
 		nullable.NotNull = false
+		remedy := "mend the rows"
+		if c.Generated != "" {
+			remedy = fmt.Sprintf("run UPDATE %s SET %s = DEFAULT, and mend what refuses that", name, catalog.Quote(c.Name))
+		}
 		lasting(func(d *change) { d.checkValues(t, []*catalog.Column{&nullable}) },
-			fmt.Sprintf("Column %q has a value that its definition does not allow; mend the rows", c.Name))
+			fmt.Sprintf("Column %q has a value that its definition does not allow; %s", c.Name, remedy))
 	}
 	if t.PartitionOf != 0 {
 		lasting(func(d *change) {

@@ -15,8 +15,6 @@ type Regenerate struct {
 	Old    []Slot // for a row as it is stored
 	// Set has a NULL for each column that is to be computed again, and nil for the others.
 	Set []*Expr
-	// Kept is where Run counts, for each column that is Outdated and not in Set, the rows whose values differ.
-	Kept []int
 }
 
 // Parts implements Node.
@@ -43,6 +41,9 @@ func (r *Regenerate) Run(c *Context, _ func() error) error {
 		if op.Row == nil { // it has been deleted since
 			continue
 		}
+		if c.writes.touched(op.Key) { // an earlier row wants this one's key
+			return t.duplicate(c, t.Primary, op.Key, op.Row)
+		}
 		if err := t.Table.Decode(op.Key, op.Row, r.Old, c.slots); err != nil {
 			return err
 		}
@@ -53,8 +54,8 @@ func (r *Regenerate) Run(c *Context, _ func() error) error {
 	return nil
 }
 
-// compare reports whether a row must be written, and counts the values that stay as they are though they differ.
-func (r *Regenerate) compare(c *Context, pair kv.Pair) (changes bool, _ error) {
+// compare reports whether a row must be written.
+func (r *Regenerate) compare(c *Context, pair kv.Pair) (bool, error) {
 	t := r.Target
 	if err := t.Table.Decode(pair.Key, pair.Row, t.Row, c.slots); err != nil {
 		return false, err
@@ -62,7 +63,7 @@ func (r *Regenerate) compare(c *Context, pair kv.Pair) (changes bool, _ error) {
 	values := t.values(c)
 	stored := t.Table.AppendRow(nil, values)
 	for i, column := range t.Table.Columns {
-		if !column.Outdated || column.Generated == "" {
+		if r.Set[i] == nil {
 			continue
 		}
 		was := values[i]
@@ -73,13 +74,9 @@ func (r *Regenerate) compare(c *Context, pair kv.Pair) (changes bool, _ error) {
 		values[i] = now
 		same := bytes.Equal(stored, t.Table.AppendRow(c.scratch[:0], values))
 		values[i] = was
-		switch {
-		case same && (!column.InKey() || !now.IsNull() && types.Compare(was, now) == 0):
-		case r.Set[i] != nil:
-			changes = true
-		default:
-			r.Kept[i]++
+		if !same || column.InKey() && (now.IsNull() || types.Compare(was, now) != 0) {
+			return true, nil
 		}
 	}
-	return changes, nil
+	return false, nil
 }
