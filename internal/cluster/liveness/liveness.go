@@ -304,7 +304,9 @@ func (t *Tracker) Receive(from base.Process, data []byte) {
 	} else {
 		t.onPing(from, p, &m, now)
 	}
-	changed := t.changed && t.publish()
+	// A new view, and what follows from it, takes time for every node. When a region comes or goes, hundreds of passive
+	// peers change, so they share the next tick's.
+	changed := t.changed && (p.Watched || len(t.nodes) <= smallCluster) && t.publish()
 	t.mu.Unlock()
 	if !m.Pong {
 		t.cfg.Heard(from, m.Gossip)

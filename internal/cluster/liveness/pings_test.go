@@ -177,3 +177,11 @@ func BenchmarkIdleSecond(b *testing.B) {
 		})
 	}
 }
+
+func TestPassivePeersThatComeTogetherShareAView(t *testing.T) {
+	const nodes = 300
+	c := newCrowd(t, nodes, true)
+	if views := c.trackers[1].View().Changes; views > nodes/5 {
+		t.Errorf("a node made %d views for %d peers", views, nodes)
+	}
+}
